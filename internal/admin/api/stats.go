@@ -1,0 +1,55 @@
+// Package api holds the JSON types of the admin HTTP API and a client for it.
+package api
+
+// Stats is the reply to GET /v1/stats: one node's counters since its process started. System shards are left out.
+type Stats struct {
+	Node   string `json:"node"`
+	BootID uint64 `json:"boot_id,string"`
+	// StagedBytes counts the bytes of bulk copying that this node received from other regions.
+	StagedBytes uint64 `json:"staged_bytes"`
+	// ReplicaBytes, LeaderBytes and RetainedBytes are the user data in all replicas, in the replicas that lead, and
+	// in retained or partly staged copies.
+	ReplicaBytes  uint64 `json:"replica_bytes"`
+	LeaderBytes   uint64 `json:"leader_bytes"`
+	RetainedBytes uint64 `json:"retained_bytes"`
+	ReplicaCount  int    `json:"replica_count"`
+	LeaderCount   int    `json:"leader_count"`
+	// JointCount is the number of replicas in a joint configuration.
+	JointCount int `json:"joint_count"`
+	// LeaderlessCount is the number of voters that know no leader.
+	LeaderlessCount int `json:"leaderless_count"`
+	// MaxLeaderlessMs is the longest time that a voter here knew no leader while a quorum of its shard was responsive.
+	MaxLeaderlessMs int64 `json:"max_leaderless_ms"`
+	// ExpiredPromiseCount counts the liveness promises to peers that expired.
+	ExpiredPromiseCount uint64 `json:"expired_promise_count"`
+	// Moves lists the shards that this node moved as their leader. It is filled only for ?moves=true.
+	Moves []ShardMoves `json:"moves,omitempty"`
+}
+
+// ShardMoves counts one shard's completed, planned leader transfers and voter swaps.
+type ShardMoves struct {
+	Shard            string `json:"shard"`
+	HandoffCount     int    `json:"handoff_count"`
+	VoterChangeCount int    `json:"voter_change_count"`
+}
+
+// Shard is the reply to GET /v1/shard?name=NAME.
+type Shard struct {
+	Name            string   `json:"name"`
+	SizeBytes       uint64   `json:"size_bytes"`
+	LeaderRegion    string   `json:"leader_region"`
+	ReaderRegions   []string `json:"reader_regions"`
+	VoterRegions    []string `json:"voter_regions"`
+	LearnerRegions  []string `json:"learner_regions"`
+	RetainedRegions []string `json:"retained_regions"`
+	// VoterNodes names the voters' nodes, and LostVoterNodes those of them that must be rebuilt.
+	VoterNodes     []string `json:"voter_nodes"`
+	LostVoterNodes []string `json:"lost_voter_nodes"`
+}
+
+// Pin is the body of POST /v1/shard/pin.
+type Pin struct {
+	Name    string   `json:"name"`
+	Leader  string   `json:"leader"`
+	Readers []string `json:"readers"`
+}

@@ -1,0 +1,58 @@
+// Package kv is the contract between command layers and the replicated store. A shard is an ordered map of records,
+// changed by a deterministic state machine. Nothing below this contract knows the Redis protocol.
+package kv
+
+// Reader is a consistent view of one shard's records. A storage error is recorded by the implementation and makes
+// the caller discard the result, so the methods return none.
+type Reader interface {
+	// Get returns the value of key. The value is valid until the state machine call returns and must not be modified.
+	Get(key []byte) (value []byte, found bool)
+	// Scan visits the records in [lower, upper) in key order, or in descending order if reverse is set, until visit
+	// returns false. A nil bound is unbounded. The arguments of visit are valid only during that call, and visit
+	// must not write.
+	Scan(lower, upper []byte, reverse bool, visit func(key, value []byte) bool)
+}
+
+// Txn is the atomic update of one log entry. It reads its own writes, and copies its arguments.
+type Txn interface {
+	Reader
+	Put(key, value []byte)
+	Delete(key []byte)
+	// Index returns the log index of the entry. It increases with every entry of the shard.
+	Index() uint64
+	// Stamp returns the entry's cluster time in Unix milliseconds. It never decreases within a shard.
+	Stamp() int64
+	// MaintenanceDue returns the stamp from which the leader calls PlanMaintenance, or 0 for never.
+	MaintenanceDue() int64
+	// SetMaintenanceDue replaces that stamp.
+	SetMaintenanceDue(stamp int64)
+}
+
+// ReadStatus tells the store what to do with the result of StateMachine.Read.
+type ReadStatus uint8
+
+const (
+	// ReadDone means that the result is the answer.
+	ReadDone ReadStatus = iota
+	// ReadEmpty means that the result is a valid answer, and that a request with BlockFor may wait for a better one.
+	ReadEmpty
+	// ReadNeedsWrite means that only a log entry can answer, for example because a key seems to have expired. The
+	// store then submits the same payload and keys as a write.
+	ReadNeedsWrite
+)
+
+// StateMachine interprets payloads. Its methods are safe for concurrent use, keep no state between calls, and never
+// panic on any payload.
+//
+// Lease holders serve a read while writes to other keys are in flight. An entry must therefore change only what reads
+// of its declared Keys can observe; an advancing stamp alone must not change the answer of any read.
+type StateMachine interface {
+	// Apply executes a write. Its effects and its result depend only on txn and payload.
+	Apply(txn Txn, payload []byte) (result []byte)
+	// Read executes a read and appends the result to buffer. now is the later of the node's cluster time and the
+	// shard's last stamp, in Unix milliseconds.
+	Read(reader Reader, now int64, payload, buffer []byte) (result []byte, status ReadStatus)
+	// PlanMaintenance returns a write of bounded cost that does work due at now, such as expiry. Applying it must
+	// update the maintenance stamp.
+	PlanMaintenance(reader Reader, now int64) (payload []byte, keys Keys)
+}

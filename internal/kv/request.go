@@ -1,0 +1,68 @@
+package kv
+
+import (
+	"errors"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"sunkv/internal/mono"
+)
+
+// MaxPayloadBytes limits a request's payload, and MaxResultBytes its result.
+const (
+	MaxPayloadBytes = 4 << 20
+	MaxResultBytes  = 16 << 20
+)
+
+// Keys declares which user keys a request reads or changes. A read waits only for in-flight writes that overlap it.
+type Keys struct {
+	// Hashes holds HashKey of each key.
+	Hashes []uint64
+	// All stands for every key of the shard.
+	All bool
+}
+
+// HashKey returns the hash that represents key in Keys. It is part of the stored format.
+func HashKey(key []byte) uint64 { return xxhash.Sum64(key) }
+
+// Request is one atomic read or write of one shard.
+type Request struct {
+	// Shard is the shard's name. The first write creates it; a read of a missing shard sees no records.
+	Shard   string
+	Write   bool
+	Keys    Keys
+	Payload []byte
+	// Deadline is when the request fails if it has no result yet.
+	Deadline mono.Time
+	// BlockFor lets a read whose status is ReadEmpty wait up to this long for a write to Keys. It can return the
+	// empty result earlier, and must be well below the time to Deadline.
+	BlockFor time.Duration
+}
+
+// Response is the outcome of a Request.
+type Response struct {
+	Result []byte
+	// Empty reports that a read's status was ReadEmpty.
+	Empty bool
+	// Err is nil, or wraps ErrUnavailable or ErrOutcomeUnknown and names the cause.
+	Err error
+}
+
+var (
+	// ErrUnavailable classifies a request that was not applied and never will be.
+	ErrUnavailable = errors.New("request was not applied")
+	// ErrOutcomeUnknown classifies a write that may have been applied, or may still be.
+	ErrOutcomeUnknown = errors.New("write may have been applied")
+)
+
+// Executor runs requests from any goroutine, wherever their shard is.
+type Executor interface {
+	// TryRead serves a read on the calling goroutine if this node holds the shard's lease and no overlapping write
+	// is in flight. It appends the result to buffer and retains nothing of request. If ok is false, call Submit.
+	TryRead(request *Request, buffer []byte) (result []byte, ok bool)
+	// Submit takes ownership of request and calls done exactly once, by the deadline. done runs on the event loop or
+	// within Submit, and must not block. Writes to one shard take effect in the order of their Submit calls, each at
+	// most once. Reads are not ordered with writes that are still in flight.
+	Submit(request *Request, done func(Response))
+}
