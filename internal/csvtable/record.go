@@ -1,0 +1,164 @@
+package csvtable
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+)
+
+// timeLayouts are the unambiguous spellings of a time. Those without an offset are UTC.
+var timeLayouts = []string{
+	time.RFC3339, "2006-01-02 15:04:05Z07:00", "2006-01-02T15:04Z07:00", "2006-01-02 15:04:05Z07",
+	"2006-01-02T15:04:05", "2006-01-02T15:04", time.DateTime, "2006-01-02 15:04", "2006/1/2 15:04:05", "2006/1/2 15:04",
+}
+
+// Record is the current row of a table. A getter that meets an invalid value returns zero and fails the row.
+type Record struct {
+	reader       *csv.Reader
+	limiter      *rowLimiter
+	columns      []string
+	fieldIndexes []int
+	fieldCount   int
+	delimiter    rune
+	headerRow    int
+	fields       []string
+	err          error
+	// lastTimeText and lastTime save parsing, because sorted rows repeat their time.
+	lastTimeText string
+	lastTime     time.Time
+}
+
+// readNext advances to the next row that is not blank.
+func (r *Record) readNext() error {
+	for {
+		var err error
+		r.limiter.rowBytes = 0
+		if r.fields, err = r.reader.Read(); err != nil {
+			if parseError, ok := errors.AsType[*csv.ParseError](err); ok {
+				return fmt.Errorf("row %d: %w", r.headerRow+parseError.StartLine, parseError.Err)
+			}
+			if errors.Is(err, io.ErrUnexpectedEOF) {
+				return fmt.Errorf("the input is truncated: %w", err)
+			}
+			return err
+		}
+		if len(r.fields) > r.fieldCount && slices.ContainsFunc(r.fields[r.fieldCount:], hasText) {
+			return fmt.Errorf("row %d has %d fields, but the header has %d: quote values that contain %q",
+				r.rowNumber(), len(r.fields), r.fieldCount, r.delimiter)
+		}
+		if slices.ContainsFunc(r.fields, hasText) {
+			return nil
+		}
+	}
+}
+
+func hasText(field string) bool { return strings.TrimSpace(field) != "" }
+
+func (r *Record) rowNumber() int {
+	line, _ := r.reader.FieldPos(0)
+	return r.headerRow + line
+}
+
+// Reject fails the row with an error that names the row, the column, its value and what was expected instead.
+func (r *Record) Reject(column int, expected string) {
+	if r.err == nil {
+		r.err = fmt.Errorf("row %d, column %s: invalid value %.80q: expected %s",
+			r.rowNumber(), r.columns[column], r.OptionalText(column), expected)
+	}
+}
+
+// OptionalText returns a field without surrounding spaces.
+func (r *Record) OptionalText(column int) string {
+	if index := r.fieldIndexes[column]; index < len(r.fields) {
+		return strings.TrimSpace(r.fields[index])
+	}
+	return ""
+}
+
+// Text returns a field that must not be empty. It shares memory with the whole row: clone it to keep it for long.
+func (r *Record) Text(column int) string {
+	text := r.OptionalText(column)
+	if text == "" {
+		r.Reject(column, "a name")
+	} else if !utf8.ValidString(text) {
+		r.Reject(column, "UTF-8 text: save the file as CSV UTF-8")
+	}
+	return text
+}
+
+// Number returns a finite number.
+func (r *Record) Number(column int) float64 {
+	text := r.OptionalText(column)
+	if r.delimiter != ',' {
+		if separator := strings.IndexAny(text, ",."); separator > 0 && text[0] != '0' && len(text)-separator == 4 {
+			r.Reject(column, "a number without a thousands separator or exactly three decimals, which look alike")
+			return 0
+		}
+		text = strings.Replace(text, ",", ".", 1)
+	}
+	value, err := strconv.ParseFloat(text, 64)
+	if err != nil || math.IsNaN(value) || math.IsInf(value, 0) {
+		r.Reject(column, "a number without units or thousands separators")
+		return 0
+	}
+	return value
+}
+
+// Count returns a whole number from 0 to 2^53.
+func (r *Record) Count(column int) int64 {
+	if count, err := strconv.ParseUint(r.OptionalText(column), 10, 53); err == nil {
+		return int64(count)
+	}
+	value := r.Number(column)
+	if value < 0 || value > 1<<53 || value != math.Trunc(value) {
+		r.Reject(column, "a whole number from 0 to 2^53")
+		return 0
+	}
+	return int64(value)
+}
+
+// Time returns a time in UTC, in the years 1970 to 2200.
+func (r *Record) Time(column int) time.Time {
+	text := r.OptionalText(column)
+	if text == r.lastTimeText && text != "" {
+		return r.lastTime
+	}
+	for _, layout := range timeLayouts {
+		if parsed, err := time.Parse(layout, text); err == nil && parsed.Year() >= 1970 && parsed.Year() <= 2200 {
+			r.lastTimeText, r.lastTime = text, parsed.UTC()
+			return r.lastTime
+		}
+	}
+	r.Reject(column, "a time from 1970 to 2200, year first, such as 2027-02-01T09:00:00Z")
+	return time.Time{}
+}
+
+// Choice returns the element of choices that equals the field, ignoring case. Empty choices allow any text.
+func (r *Record) Choice(column int, choices []string) string {
+	text := r.Text(column)
+	if len(choices) == 0 {
+		return text
+	}
+	index := slices.Index(choices, text)
+	if index < 0 {
+		index = slices.IndexFunc(choices, func(choice string) bool { return strings.EqualFold(choice, text) })
+	}
+	if index < 0 {
+		r.Reject(column, "one of "+strings.Join(choices, ", "))
+		return ""
+	}
+	return choices[index]
+}
+
+// FormatTime formats a field that Time reads back.
+func FormatTime(value time.Time) string { return value.UTC().Format(time.RFC3339Nano) }
+
+// FormatNumber formats a field that Number reads back.
+func FormatNumber(value float64) string { return strconv.FormatFloat(value, 'f', -1, 64) }
