@@ -1,0 +1,132 @@
+package liveness
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/mono"
+)
+
+// maxSupportCount bounds the epochs that are remembered per peer.
+const maxSupportCount = 4
+
+// Promise is one epoch of this node's commitment to honor its grants to one boot of a peer.
+type Promise struct {
+	Epoch uint64
+	Boot  cluster.BootID
+
+	until       mono.Time
+	isDeclining bool
+	hasEnded    bool
+}
+
+// HasEnded reports whether the promise has expired, which ends its grants. Observers are told when this changes.
+func (p *Promise) HasEnded() bool { return p.hasEnded }
+
+// Decline stops renewing the promise, so that it ends within PromiseDuration (rule 18).
+func (p *Promise) Decline() { p.isDeclining = true }
+
+// Support is one epoch of a peer's promise to this node.
+type Support struct {
+	Epoch uint64
+
+	validUntil atomic.Int64
+	// isExpired is the state that observers were last told.
+	isExpired bool
+}
+
+// IsValid reports whether the peer's promise certainly holds at now. It is safe for concurrent use.
+func (s *Support) IsValid(now mono.Time) bool { return int64(now) < s.validUntil.Load() }
+
+// FindPromise returns the promise to the boot of node that renewed last, or nil if none is in force.
+func (m *Monitor) FindPromise(node cluster.NodeID) *Promise {
+	var latest *Promise
+	if state := m.peers[node]; state != nil {
+		for _, promise := range state.promises {
+			if latest == nil || promise.until > latest.until {
+				latest = promise
+			}
+		}
+	}
+	return latest
+}
+
+// FindSupport returns the support of node in epoch, or nil if no response with that epoch is remembered.
+func (m *Monitor) FindSupport(node cluster.NodeID, epoch uint64) *Support {
+	if state := m.peers[node]; state != nil {
+		for _, support := range state.supports {
+			if support.Epoch == epoch {
+				return support
+			}
+		}
+	}
+	return nil
+}
+
+// renewPromise implements rule 1. It returns epoch 0 if it declines.
+func (m *Monitor) renewPromise(state *peerState, boot cluster.BootID, now mono.Time) (epoch uint64, isNew bool) {
+	m.expirePromises(state, now)
+	index := slices.IndexFunc(state.promises, func(promise *Promise) bool { return promise.Boot == boot })
+	if isNew = index < 0; isNew {
+		m.lastEpoch++
+		index = len(state.promises)
+		state.promises = append(state.promises, &Promise{Epoch: m.lastEpoch, Boot: boot})
+	}
+	promise := state.promises[index]
+	if promise.isDeclining {
+		return 0, false
+	}
+	promise.until = now.Add(PromiseDuration)
+	m.scheduleExpiry(promise.until)
+	return promise.Epoch, isNew
+}
+
+// expirePromises ends the promises that are due, and reports whether there were any.
+func (m *Monitor) expirePromises(state *peerState, now mono.Time) bool {
+	promiseCount := len(state.promises)
+	state.promises = slices.DeleteFunc(state.promises, func(promise *Promise) bool {
+		if promise.hasEnded = now >= promise.until; !promise.hasEnded {
+			m.scheduleExpiry(promise.until)
+		} else if state.watchCount > 0 {
+			m.expiredPromiseCount++
+		}
+		return promise.hasEnded
+	})
+	return len(state.promises) < promiseCount
+}
+
+// extendSupport implements rule 2, and reports whether the support became valid.
+func (m *Monitor) extendSupport(state *peerState, epoch uint64, sendTime, now mono.Time) bool {
+	support := m.FindSupport(state.id, epoch)
+	if support == nil {
+		if len(state.supports) == maxSupportCount {
+			// A Support is never extended once it is forgotten, so whatever refers to it expires for good.
+			state.supports[0].validUntil.Store(0)
+			state.supports = slices.Delete(state.supports, 0, 1)
+		}
+		support = &Support{Epoch: epoch, isExpired: true}
+		state.supports = append(state.supports, support)
+	}
+	wasValid := !support.isExpired && support.IsValid(now)
+	validUntil := max(mono.Time(support.validUntil.Load()), sendTime.Add(validDuration))
+	support.validUntil.Store(int64(validUntil))
+	if !support.IsValid(now) {
+		return false
+	}
+	support.isExpired = false
+	m.scheduleExpiry(validUntil)
+	return !wasValid
+}
+
+// expireSupports reports whether any support has expired since the last call.
+func (m *Monitor) expireSupports(state *peerState, now mono.Time) (isChanged bool) {
+	for _, support := range state.supports {
+		if support.IsValid(now) {
+			m.scheduleExpiry(mono.Time(support.validUntil.Load()))
+		} else if !support.isExpired {
+			support.isExpired, isChanged = true, true
+		}
+	}
+	return isChanged
+}

@@ -1,0 +1,88 @@
+// Package shard defines a shard's replicated state, and the contracts between the replicas of a node and the services
+// around them.
+package shard
+
+import (
+	"slices"
+
+	"sunkv/internal/cluster"
+)
+
+// ID identifies a shard. A shard that is created again under the same name has another ID.
+type ID uint64
+
+// VoterCount is the number of voters in each half of a configuration.
+const VoterCount = 3
+
+// NewConfig returns the first configuration of a shard. The first of voters campaigns first.
+func NewConfig(id ID, name string, voters []cluster.Node) *Config {
+	config := &Config{Id: uint64(id), Name: []byte(name), Generation: 1, NextReplicaId: 1, Settings: &Settings{}}
+	for _, node := range voters {
+		config.Members = append(config.Members, &Member{ReplicaId: config.NextReplicaId, NodeId: uint64(node.ID), Region: node.Region})
+		config.NextReplicaId++
+	}
+	return config
+}
+
+// ShardID returns the shard's id.
+func (c *Config) ShardID() ID { return ID(c.GetId()) }
+
+// FindNode returns the member on node, or nil.
+func (c *Config) FindNode(node cluster.NodeID) *Member {
+	return c.findMember(func(member *Member) bool { return member.Node() == node })
+}
+
+// FindReplica returns the member with replicaID, or nil.
+func (c *Config) FindReplica(replicaID uint64) *Member {
+	return c.findMember(func(member *Member) bool { return member.ReplicaId == replicaID })
+}
+
+func (c *Config) findMember(matches func(*Member) bool) *Member {
+	if index := slices.IndexFunc(c.GetMembers(), matches); index >= 0 {
+		return c.Members[index]
+	}
+	return nil
+}
+
+// IsJoint reports whether a voter swap has begun and not ended.
+func (c *Config) IsJoint() bool {
+	return c.findMember(func(member *Member) bool { return member.Role == Role_ROLE_INCOMING }) != nil
+}
+
+// IsReader reports whether the settings give node a read lease.
+func (c *Config) IsReader(node cluster.NodeID) bool {
+	return slices.Contains(c.GetSettings().GetReaderNodes(), uint64(node))
+}
+
+// AllowsRegion reports whether the shard's data may be placed in region.
+func (c *Config) AllowsRegion(region string) bool {
+	allowed := c.GetSettings().GetAllowedRegions()
+	return len(allowed) == 0 || slices.Contains(allowed, region)
+}
+
+// HasQuorum reports whether the members that satisfy includes are a majority of both halves of the configuration.
+func (c *Config) HasQuorum(includes func(*Member) bool) bool {
+	var newMargin, oldMargin int
+	for _, member := range c.GetMembers() {
+		if !member.IsVoter() {
+			continue
+		}
+		vote := -1
+		if includes(member) {
+			vote = 1
+		}
+		if member.Role != Role_ROLE_OUTGOING {
+			newMargin += vote
+		}
+		if member.Role != Role_ROLE_INCOMING {
+			oldMargin += vote
+		}
+	}
+	return newMargin > 0 && oldMargin > 0
+}
+
+// Node returns the member's node, or 0 for a nil member.
+func (m *Member) Node() cluster.NodeID { return cluster.NodeID(m.GetNodeId()) }
+
+// IsVoter reports whether the member exists and votes in either half of the configuration.
+func (m *Member) IsVoter() bool { return m != nil && m.Role != Role_ROLE_LEARNER }

@@ -1,0 +1,24 @@
+package shard
+
+import (
+	"sunkv/internal/cluster"
+	"sunkv/internal/storage"
+)
+
+// DiskGuard keeps a node that restarted on an old copy of its disk out of its shards. Methods are called on the event
+// loop.
+type DiskGuard interface {
+	// PrepareSync is called for each synced batch of Raft state. write adds the next write sequence to the batch on a
+	// worker, and the Host calls onDurable on the loop afterwards, before it sends any message that depends on the batch.
+	PrepareSync() (write func(storage.Batch), onDurable func())
+	// DurableSequence returns the write sequence that outgoing batches of shard messages carry.
+	DurableSequence() uint64
+	// ObserveSequence records the sequence of an incoming batch. If it returns false, the batch is dropped.
+	ObserveSequence(from cluster.NodeID, boot cluster.BootID, sequence uint64) bool
+	// IsCleared reports whether a replica that was loaded from disk may take part in its shard, whose other voters are
+	// on these nodes. Before it creates a replica, the Host asks with the nodes that it knows of that shard. A true
+	// answer is final for a boot.
+	IsCleared(voters []cluster.NodeID) bool
+	// OnClearance sets a callback that runs whenever IsCleared may have become true for more replicas.
+	OnClearance(callback func())
+}

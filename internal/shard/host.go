@@ -1,0 +1,108 @@
+package shard
+
+import (
+	"errors"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/kv"
+)
+
+// Status is what a local replica knows of its shard.
+type Status struct {
+	// Config is the applied configuration and settings. It must not be modified.
+	Config        *Config
+	Term          uint64
+	AppliedIndex  uint64
+	UserBytes     uint64
+	DeletionCount uint64
+	// Leader is 0 while no leader is known.
+	Leader   cluster.NodeID
+	IsLeader bool
+	HasLease bool
+	// IsChanging reports, at the leader, that a handoff, a membership change or a settings update is under way.
+	IsChanging bool
+}
+
+// Progress is what the leader knows of another member.
+type Progress struct {
+	// IsCaughtUp reports that the member's node is responsive, and that it follows the log and lags by little.
+	IsCaughtUp bool
+	// HasGrant reports that the member has acknowledged this leader's read grant.
+	HasGrant bool
+}
+
+// Outcome is the result of one attempt of a request at one replica.
+type Outcome uint8
+
+const (
+	// OutcomeDone means that the result is valid. For a write, this attempt or an earlier one was applied.
+	OutcomeDone Outcome = iota
+	// OutcomeEmpty is OutcomeDone for a read whose status was kv.ReadEmpty.
+	OutcomeEmpty
+	// OutcomeNeedsWrite means that a read's status was kv.ReadNeedsWrite.
+	OutcomeNeedsWrite
+	// OutcomeRedirect refuses the attempt: there is no replica here, or it does not lead or holds no lease.
+	OutcomeRedirect
+	// OutcomeOverloaded refuses the attempt: too much work is queued.
+	OutcomeOverloaded
+	// OutcomeOutOfOrder refuses a write's attempt: its previous_sequence has not been applied.
+	OutcomeOutOfOrder
+	// OutcomeStaleBase refuses a write's attempt: its session is unknown, and may have been evicted after base_index.
+	// The sender may raise base_index and try again only if every earlier attempt was refused too.
+	OutcomeStaleBase
+	// OutcomeUnknown means that a write's attempt was proposed and its fate is not known here. Another attempt is safe.
+	OutcomeUnknown
+	// OutcomeResultLost means that the write's session has reached its sequence, and that no result is stored.
+	OutcomeResultLost
+)
+
+// ErrBusy refuses a change for now: this replica does not lead, another change is under way, or a member is not ready.
+var ErrBusy = errors.New("shard cannot change now")
+
+// Observer receives a Host's notifications, each in a deferred callback, so it may call the Host.
+type Observer interface {
+	// OnShardChange reports that a replica was initialized or removed, or that its leader, its Config, IsChanging or a
+	// member's IsCaughtUp changed. Every replica is reported once after a start.
+	OnShardChange(id ID)
+}
+
+// Host holds the replicas of a node. Except for TryRead, its methods must be called on the event loop. A done callback
+// runs exactly once, on the event loop and never within the call that passed it.
+type Host interface {
+	// FindShard returns the id of the local replica of the shard with this name.
+	FindShard(name string) (ID, bool)
+	// Status returns false if there is no initialized replica of id here.
+	Status(id ID) (Status, bool)
+	// ListShards returns the ids of all initialized replicas, sorted.
+	ListShards() []ID
+	Progress(id ID, node cluster.NodeID) Progress
+	Observe(observer Observer)
+
+	// CreateShard starts this node's replica of a first configuration, and tells the other members. Only a
+	// configuration that the catalog or the init record has committed may be passed. It does nothing if the replica
+	// exists or has existed.
+	CreateShard(config *Config)
+
+	// TryRead implements kv.Executor.TryRead, and is safe for concurrent use.
+	TryRead(request *kv.Request, buffer []byte) (result []byte, ok bool)
+	// Read serves a linearizable read under this replica's lease. It waits for overlapping writes, for a leader's
+	// first lease and for BlockFor; any other wait of over 500 ms ends with OutcomeRedirect.
+	Read(id ID, request *kv.Request, done func(outcome Outcome, result []byte))
+	// Propose replicates write, which nobody may modify afterwards. During a handoff it queues the write, and then
+	// redirects it. done runs within about 3 s, and in proposal order for writes that are applied.
+	Propose(id ID, write *Write, done func(outcome Outcome, result []byte))
+
+	// The following methods start one change at the leader. They return ErrBusy, or another error if the change would
+	// break an invariant. A change that was started can still fail: read Status again after OnShardChange.
+
+	// UpdateSettings replaces the settings, provided that settings.Version is the current version.
+	UpdateSettings(id ID, settings *Settings) error
+	// AddLearner adds a member on node. It fetches what it lacks through its Copier, so stage a copy first.
+	AddLearner(id ID, node cluster.Node) error
+	RemoveLearner(id ID, node cluster.NodeID) error
+	// SwapVoter makes the caught-up learner on incoming a voter, and the voter on outgoing, which is not the leader, a
+	// learner. Any leader finishes the joint configuration by itself.
+	SwapVoter(id ID, incoming, outgoing cluster.NodeID) error
+	// TransferLeader hands the shard to the voter on node. This node keeps a read lease throughout if it is a reader.
+	TransferLeader(id ID, node cluster.NodeID) error
+}

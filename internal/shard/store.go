@@ -1,0 +1,64 @@
+package shard
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"sunkv/internal/peer"
+	"sunkv/internal/storage"
+)
+
+// The last byte of a key under storage.PrefixReplica. These values are part of the stored format.
+const (
+	SuffixApplied   = 'a'
+	SuffixConfig    = 'c'
+	SuffixHardState = 'h'
+	SuffixLogStart  = 'l'
+	SuffixTombstone = 't'
+)
+
+// EncodeReplicaKey returns the key of one part of a replica's state.
+func EncodeReplicaKey(id ID, suffix byte) []byte {
+	key := append(make([]byte, 0, 10), storage.PrefixReplica)
+	return append(binary.BigEndian.AppendUint64(key, uint64(id)), suffix)
+}
+
+// LoadState returns the applied state of the initialized replica of id, or nil if there is none. If reader is a
+// snapshot, its records of the shard are exactly that state, unless the Copier is installing.
+func LoadState(reader storage.Reader, id ID) (*State, error) {
+	applied, found, err := reader.Get(EncodeReplicaKey(id, SuffixApplied), nil)
+	if err != nil || !found {
+		return nil, err
+	}
+	config, _, err := reader.Get(EncodeReplicaKey(id, SuffixConfig), nil)
+	if err != nil {
+		return nil, err
+	}
+	state := &State{Config: &Config{}}
+	if err := state.UnmarshalVT(applied); err != nil {
+		return nil, fmt.Errorf("applied state of shard %x is corrupt: %w", id, err)
+	}
+	if err := state.Config.UnmarshalVT(config); err != nil {
+		return nil, fmt.Errorf("configuration of shard %x is corrupt: %w", id, err)
+	}
+	return state, nil
+}
+
+// PutState writes state to batch. Its Config is written only if includeConfig is set.
+func PutState(batch storage.Batch, state *State, includeConfig bool) {
+	id := state.Config.ShardID()
+	applied := state.CopyShallow()
+	applied.Config = nil
+	batch.Put(EncodeReplicaKey(id, SuffixApplied), peer.Marshal(applied))
+	if includeConfig {
+		batch.Put(EncodeReplicaKey(id, SuffixConfig), peer.Marshal(state.Config))
+	}
+}
+
+// CopyShallow returns a State that shares the Config and the Sessions of s.
+func (s *State) CopyShallow() *State {
+	return &State{
+		Index: s.Index, Term: s.Term, Stamp: s.Stamp, MaintenanceDue: s.MaintenanceDue, UserBytes: s.UserBytes,
+		DeletionCount: s.DeletionCount, Sessions: s.Sessions, EvictedIndex: s.EvictedIndex, Config: s.Config,
+	}
+}

@@ -1,0 +1,65 @@
+// Package storage is a node's ordered key-value store, and the layout of shards' records in it.
+package storage
+
+// The first byte of a key names its owner. These values are part of the stored format.
+const (
+	// PrefixNode holds the format version, the node's identity, the slot map and what it knows of peers' disks.
+	PrefixNode = 'n'
+	// PrefixReplica holds each replica's Raft state and applied state, and replica tombstones.
+	PrefixReplica = 'r'
+	// PrefixLog holds Raft log entries.
+	PrefixLog = 'l'
+	// PrefixData holds the records of replicas and of copies.
+	PrefixData = 'd'
+	// PrefixSpool holds the records that a lagging replica has received and not yet installed.
+	PrefixSpool = 's'
+	// PrefixCopy holds the progress of copies, and tombstone horizons.
+	PrefixCopy = 'c'
+	// PrefixForecast holds forecast models and hints.
+	PrefixForecast = 'f'
+)
+
+// Reader reads keys. One call sees each batch completely or not at all.
+type Reader interface {
+	// Get appends the value of key to buffer.
+	Get(key, buffer []byte) (value []byte, found bool, err error)
+	// Scan visits the keys in [lower, upper), in descending order if reverse is set, until visit returns false. The
+	// arguments of visit are valid only during that call.
+	Scan(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) error
+}
+
+// Snapshot is a Reader of one point in time.
+type Snapshot interface {
+	Reader
+	Close()
+}
+
+// Batch is an atomic group of writes. It copies its arguments, and is not safe for concurrent use.
+type Batch interface {
+	Put(key, value []byte)
+	Delete(key []byte)
+	// DeleteRange deletes [lower, upper). It slows later reads, so use it only for large ranges.
+	DeleteRange(lower, upper []byte)
+	// SizeBytes returns the approximate size of the writes so far.
+	SizeBytes() int
+	// Commit makes the writes visible and releases the batch. A crash keeps a prefix of the committed batches, which
+	// includes every batch up to the last one committed with sync.
+	Commit(sync bool) error
+	// Discard releases a batch that is not committed.
+	Discard()
+}
+
+// IndexedBatch is a Batch that reads the engine's current state with its own writes on top.
+type IndexedBatch interface {
+	Batch
+	Reader
+}
+
+// Engine is safe for concurrent use.
+type Engine interface {
+	Reader
+	NewBatch() Batch
+	NewIndexedBatch() IndexedBatch
+	NewSnapshot() Snapshot
+	Close() error
+}
