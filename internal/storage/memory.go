@@ -1,0 +1,169 @@
+package storage
+
+import (
+	"bytes"
+	"sync"
+
+	"github.com/google/btree"
+)
+
+const treeDegree = 8
+
+type treeItem struct{ key, value []byte }
+
+// tree is a copy-on-write map. A published tree is only read, and cloned under its engine's mutex.
+type tree struct{ items *btree.BTreeG[treeItem] }
+
+func (t tree) clone() tree { return tree{t.items.Clone()} }
+
+func (t tree) Get(key, buffer []byte) ([]byte, bool, error) {
+	item, found := t.items.Get(treeItem{key: key})
+	return append(buffer, item.value...), found, nil
+}
+
+func (t tree) Scan(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) error {
+	if !reverse {
+		t.items.AscendRange(treeItem{key: lower}, treeItem{key: upper}, func(item treeItem) bool { return visit(item.key, item.value) })
+		return nil
+	}
+	t.items.DescendLessOrEqual(treeItem{key: upper}, func(item treeItem) bool {
+		return bytes.Equal(item.key, upper) || bytes.Compare(item.key, lower) >= 0 && visit(item.key, item.value)
+	})
+	return nil
+}
+
+func (tree) Close() {}
+
+// MemoryEngine is a deterministic Engine in memory that models which batches survive a crash.
+type MemoryEngine struct {
+	mutex sync.Mutex
+	// versions holds the durable state, followed by the state after each unsynced batch.
+	versions []tree
+}
+
+// NewMemoryEngine returns an empty engine.
+func NewMemoryEngine() *MemoryEngine {
+	isLess := func(a, b treeItem) bool { return bytes.Compare(a.key, b.key) < 0 }
+	return &MemoryEngine{versions: []tree{{btree.NewG(treeDegree, isLess)}}}
+}
+
+// UnsyncedBatchCount returns the number of batches committed after the last synced one.
+func (e *MemoryEngine) UnsyncedBatchCount() int {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return len(e.versions) - 1
+}
+
+// CrashClone returns, in constant time, an independent engine with the synced batches and up to keptBatchCount of the
+// unsynced ones, oldest first.
+func (e *MemoryEngine) CrashClone(keptBatchCount int) *MemoryEngine {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return &MemoryEngine{versions: []tree{e.versions[min(keptBatchCount, len(e.versions)-1)].clone()}}
+}
+
+// Clone returns, in constant time, an independent engine in which every committed batch is durable.
+func (e *MemoryEngine) Clone() *MemoryEngine { return e.CrashClone(e.UnsyncedBatchCount()) }
+
+func (e *MemoryEngine) currentTree() tree {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.versions[len(e.versions)-1]
+}
+
+// Get implements Reader.
+func (e *MemoryEngine) Get(key, buffer []byte) ([]byte, bool, error) {
+	return e.currentTree().Get(key, buffer)
+}
+
+// Scan implements Reader.
+func (e *MemoryEngine) Scan(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) error {
+	return e.currentTree().Scan(lower, upper, reverse, visit)
+}
+
+// NewBatch implements Engine.
+func (e *MemoryEngine) NewBatch() Batch { return &memoryBatch{engine: e} }
+
+// NewIndexedBatch implements Engine.
+func (e *MemoryEngine) NewIndexedBatch() IndexedBatch { return &memoryBatch{engine: e} }
+
+// NewSnapshot implements Engine.
+func (e *MemoryEngine) NewSnapshot() Snapshot { return e.currentTree() }
+
+// Close implements Engine. The contents stay available for CrashClone.
+func (e *MemoryEngine) Close() error { return nil }
+
+type memoryBatch struct {
+	engine    *MemoryEngine
+	writes    []func(tree)
+	sizeBytes int
+	// view is base with the first appliedCount writes.
+	base, view   tree
+	appliedCount int
+}
+
+func (b *memoryBatch) add(sizeBytes int, write func(tree)) {
+	b.sizeBytes += sizeBytes
+	b.writes = append(b.writes, write)
+}
+
+func (b *memoryBatch) Put(key, value []byte) {
+	item := treeItem{bytes.Clone(key), bytes.Clone(value)}
+	b.add(len(key)+len(value), func(t tree) { t.items.ReplaceOrInsert(item) })
+}
+
+func (b *memoryBatch) Delete(key []byte) {
+	item := treeItem{key: bytes.Clone(key)}
+	b.add(len(key), func(t tree) { t.items.Delete(item) })
+}
+
+func (b *memoryBatch) DeleteRange(lower, upper []byte) {
+	first, limit := treeItem{key: bytes.Clone(lower)}, treeItem{key: bytes.Clone(upper)}
+	b.add(len(lower)+len(upper), func(t tree) {
+		t.items.Clone().AscendRange(first, limit, func(item treeItem) bool {
+			t.items.Delete(item)
+			return true
+		})
+	})
+}
+
+func (b *memoryBatch) SizeBytes() int { return b.sizeBytes }
+
+// updateViewLocked returns the engine's current state with all of the batch's writes.
+func (b *memoryBatch) updateViewLocked() tree {
+	if current := b.engine.versions[len(b.engine.versions)-1]; current != b.base {
+		b.base, b.view, b.appliedCount = current, current.clone(), 0
+	}
+	for ; b.appliedCount < len(b.writes); b.appliedCount++ {
+		b.writes[b.appliedCount](b.view)
+	}
+	return b.view
+}
+
+func (b *memoryBatch) updateView() tree {
+	b.engine.mutex.Lock()
+	defer b.engine.mutex.Unlock()
+	return b.updateViewLocked()
+}
+
+func (b *memoryBatch) Get(key, buffer []byte) ([]byte, bool, error) {
+	return b.updateView().Get(key, buffer)
+}
+
+func (b *memoryBatch) Scan(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) error {
+	return b.updateView().clone().Scan(lower, upper, reverse, visit)
+}
+
+func (b *memoryBatch) Commit(sync bool) error {
+	b.engine.mutex.Lock()
+	defer b.engine.mutex.Unlock()
+	view := b.updateViewLocked()
+	if sync {
+		b.engine.versions = nil
+	}
+	b.engine.versions = append(b.engine.versions, view)
+	b.Discard()
+	return nil
+}
+
+func (b *memoryBatch) Discard() { *b = memoryBatch{} }

@@ -1,0 +1,235 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// FormatVersion is the version of the stored format that this program reads and writes.
+	FormatVersion = 1
+	// DefaultCacheBytes is the default of Options.CacheBytes.
+	DefaultCacheBytes = 512 << 20
+
+	memTableBytes = 32 << 20
+)
+
+var formatVersionKey = append([]byte{PrefixNode}, "format-version"...)
+
+// Options configure OpenPebble. The zero value is valid.
+type Options struct {
+	// CacheBytes limits the block cache, which includes the memtables.
+	CacheBytes int64
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+	// FileSystem defaults to that of the operating system.
+	FileSystem vfs.FS
+	// OnFatal receives a failure after which the store cannot continue, such as a failed write to its log. It must not
+	// return. The default logs the failure and exits with status 1.
+	OnFatal func(error)
+}
+
+// OpenPebble opens or creates the Pebble store in directory.
+func OpenPebble(directory string, options Options) (Engine, error) {
+	db, err := pebble.Open(directory, buildPebbleOptions(directory, options))
+	if err != nil {
+		return nil, fmt.Errorf("open store %q: %w", directory, err)
+	}
+	engine := &pebbleEngine{pebbleReader{db}, db}
+	if err := checkFormatVersion(engine); err != nil {
+		return nil, errors.Join(fmt.Errorf("open store %q: %w", directory, err), db.Close())
+	}
+	return engine, nil
+}
+
+func checkFormatVersion(engine Engine) error {
+	expected := strconv.Itoa(FormatVersion)
+	stored, found, err := engine.Get(formatVersionKey, nil)
+	switch {
+	case err != nil:
+		return err
+	case !found:
+		batch := engine.NewBatch()
+		batch.Put(formatVersionKey, []byte(expected))
+		return batch.Commit(true)
+	case string(stored) != expected:
+		return fmt.Errorf("its format version is %q and this program supports version %s: run the newer sunkv that wrote it", stored, expected)
+	}
+	return nil
+}
+
+func buildPebbleOptions(directory string, options Options) *pebble.Options {
+	logger := &pebbleLogger{Logger: cmp.Or(options.Logger, slog.Default()).With("store", directory), onFatal: options.OnFatal}
+	result := &pebble.Options{
+		FS:                          options.FileSystem,
+		Logger:                      logger,
+		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		CacheSize:                   cmp.Or(options.CacheBytes, DefaultCacheBytes),
+		MemTableSize:                memTableBytes,
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       2,
+		// A write stall expires leases, so this limit is far above the depth at which IsOverloaded slows copying.
+		L0StopWritesThreshold:      200,
+		LBaseMaxBytes:              256 << 20,
+		MaxOpenFiles:               4096,
+		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
+		FlushDelayDeleteRange:      10 * time.Second,
+		BlockPropertyCollectors:    []func() pebble.BlockPropertyCollector{newIndexCollector},
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { logger.Error("background storage operation failed", "error", err) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				logger.Error("storage file is corrupt: replace this node's data directory", "file", info.Path, "error", info.Details)
+			},
+			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
+				logger.Warn("storage writes are stalled", "reason", info.Reason)
+			},
+		},
+	}
+	result.TargetFileSizes[0] = 8 << 20
+	for level := range result.Levels {
+		result.Levels[level].BlockSize = 8 << 10
+		result.Levels[level].IndexBlockSize = 128 << 10
+		result.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
+	}
+	result.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	return result
+}
+
+type pebbleLogger struct {
+	*slog.Logger
+	onFatal func(error)
+}
+
+func (l *pebbleLogger) Infof(format string, arguments ...any) {
+	l.Debug(fmt.Sprintf(format, arguments...))
+}
+
+func (l *pebbleLogger) Errorf(format string, arguments ...any) {
+	l.Error(fmt.Sprintf(format, arguments...))
+}
+
+func (l *pebbleLogger) Fatalf(format string, arguments ...any) {
+	err := fmt.Errorf("storage failed, check that the disk is writable and has free space: %s", fmt.Sprintf(format, arguments...))
+	if l.onFatal != nil {
+		l.onFatal(err)
+	}
+	l.Error("node stopped", "error", err)
+	os.Exit(1)
+}
+
+type pebbleReader struct{ source pebble.Reader }
+
+func (r pebbleReader) Get(key, buffer []byte) ([]byte, bool, error) {
+	value, closer, err := r.source.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return buffer, false, nil
+	} else if err != nil {
+		return buffer, false, fmt.Errorf("read from store: %w", err)
+	}
+	return append(buffer, value...), true, closer.Close()
+}
+
+func (r pebbleReader) Scan(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) error {
+	return r.iterate(&pebble.IterOptions{LowerBound: lower, UpperBound: upper}, reverse, visit)
+}
+
+func (r pebbleReader) iterate(options *pebble.IterOptions, reverse bool, visit func(key, value []byte) bool) error {
+	if string(options.LowerBound) >= string(options.UpperBound) {
+		return nil
+	}
+	iterator, err := r.source.NewIter(options)
+	if err != nil {
+		return fmt.Errorf("scan store: %w", err)
+	}
+	start, advance := (*pebble.Iterator).First, (*pebble.Iterator).Next
+	if reverse {
+		start, advance = (*pebble.Iterator).Last, (*pebble.Iterator).Prev
+	}
+	for isValid := start(iterator); isValid; isValid = advance(iterator) {
+		var value []byte
+		if value, err = iterator.ValueAndErr(); err != nil || !visit(iterator.Key(), value) {
+			break
+		}
+	}
+	if err = cmp.Or(iterator.Close(), err); err != nil {
+		return fmt.Errorf("scan store: %w", err)
+	}
+	return nil
+}
+
+type pebbleEngine struct {
+	pebbleReader
+	db *pebble.DB
+}
+
+func (e *pebbleEngine) NewBatch() Batch { return newPebbleBatch(e.db.NewBatch()) }
+
+func (e *pebbleEngine) NewIndexedBatch() IndexedBatch { return newPebbleBatch(e.db.NewIndexedBatch()) }
+
+func (e *pebbleEngine) NewSnapshot() Snapshot {
+	return pebbleSnapshot{pebbleReader{e.db.NewSnapshot()}}
+}
+
+func (e *pebbleEngine) Close() error { return e.db.Close() }
+
+type pebbleSnapshot struct{ pebbleReader }
+
+// Close discards the error of Pebble's Snapshot.Close, which is always nil.
+func (s pebbleSnapshot) Close() { _ = s.source.Close() }
+
+type pebbleBatch struct {
+	pebbleReader
+	batch *pebble.Batch
+	// err is the first failure of a write. Commit returns it.
+	err error
+}
+
+func newPebbleBatch(batch *pebble.Batch) *pebbleBatch {
+	return &pebbleBatch{pebbleReader: pebbleReader{batch}, batch: batch}
+}
+
+func (b *pebbleBatch) Put(key, value []byte) { b.err = cmp.Or(b.err, b.batch.Set(key, value, nil)) }
+
+func (b *pebbleBatch) Delete(key []byte) { b.err = cmp.Or(b.err, b.batch.Delete(key, nil)) }
+
+func (b *pebbleBatch) DeleteRange(lower, upper []byte) {
+	b.err = cmp.Or(b.err, b.batch.DeleteRange(lower, upper, nil))
+}
+
+func (b *pebbleBatch) SizeBytes() int { return b.batch.Len() }
+
+func (b *pebbleBatch) Commit(sync bool) error {
+	defer b.Discard()
+	options := pebble.NoSync
+	if sync {
+		options = pebble.Sync
+		if b.batch.Empty() {
+			// Pebble skips an empty batch, which would leave earlier batches unsynced.
+			b.err = cmp.Or(b.err, b.batch.LogData(nil, nil))
+		}
+	}
+	if b.err == nil {
+		b.err = b.batch.Commit(options)
+	}
+	if b.err != nil {
+		return fmt.Errorf("write to store: %w", b.err)
+	}
+	return nil
+}
+
+func (b *pebbleBatch) Discard() {
+	if b.batch != nil {
+		// Close fails only for a batch that is already closed.
+		_ = b.batch.Close()
+		b.batch, b.source = nil, nil
+	}
+}

@@ -1,0 +1,72 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// ShardPrefixBytes is the length of the prefix and shard id that start a record's key.
+const ShardPrefixBytes = 9
+
+// ErrCorruptRecord classifies a stored value that is not an encoded Record.
+var ErrCorruptRecord = errors.New("record is corrupt")
+
+// Record is a stored value under PrefixData or PrefixSpool.
+type Record struct {
+	// Index is the Raft index of the entry that last wrote the key.
+	Index       uint64
+	IsTombstone bool
+	Value       []byte
+}
+
+// Append appends the encoding of r to buffer.
+func (r Record) Append(buffer []byte) []byte {
+	header := r.Index << 1
+	if r.IsTombstone {
+		header |= 1
+	}
+	return append(binary.AppendUvarint(buffer, header), r.Value...)
+}
+
+// DecodeRecord parses an encoded record. The Value of the result aliases encoded.
+func DecodeRecord(encoded []byte) (Record, error) {
+	header, length := binary.Uvarint(encoded)
+	if length <= 0 {
+		return Record{}, ErrCorruptRecord
+	}
+	return Record{Index: header >> 1, IsTombstone: header&1 == 1, Value: encoded[length:len(encoded):len(encoded)]}, nil
+}
+
+// AppendShardKey appends the engine key of a shard's key under prefix to buffer.
+func AppendShardKey(buffer []byte, prefix byte, shardID uint64, key []byte) []byte {
+	return append(binary.BigEndian.AppendUint64(append(buffer, prefix), shardID), key...)
+}
+
+// AppendShardLimit appends the lowest engine key above all of a shard's keys under prefix to buffer.
+func AppendShardLimit(buffer []byte, prefix byte, shardID uint64) []byte {
+	if shardID+1 == 0 {
+		return append(buffer, prefix+1)
+	}
+	return AppendShardKey(buffer, prefix, shardID+1, nil)
+}
+
+// ComputeChecksum returns a hash of a shard's keys and values. Tombstones and indexes do not affect it.
+func ComputeChecksum(reader Reader, shardID uint64) (uint64, error) {
+	records := NewShardReader(reader, shardID)
+	defer records.Release()
+	digest := xxhash.New()
+	var buffer []byte
+	records.Scan(nil, nil, false, func(key, value []byte) bool {
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer[:0], uint64(len(key))), uint64(len(value)))
+		buffer = append(append(buffer, key...), value...)
+		_, _ = digest.Write(buffer) // A hash never fails.
+		return true
+	})
+	if err := records.Err(); err != nil {
+		return 0, fmt.Errorf("compute checksum: %w", err)
+	}
+	return digest.Sum64(), nil
+}

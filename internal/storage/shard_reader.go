@@ -1,0 +1,100 @@
+package storage
+
+import (
+	"fmt"
+	"sync"
+)
+
+// maxPooledBytes limits the capacity of a buffer that returns to a pool.
+const maxPooledBytes = 64 << 10
+
+var shardReaderPool = sync.Pool{New: func() any { return new(ShardReader) }}
+
+// ShardReader is the kv.Reader of one shard's live records. It is as consistent as the Reader below it, and is not
+// safe for concurrent use.
+type ShardReader struct {
+	reader  Reader
+	shardID uint64
+	// arena holds the keys and values that are in use. It only grows, so earlier slices of it stay valid.
+	arena          []byte
+	operationCount int
+	err            error
+}
+
+// NewShardReader returns a reader of the records of shardID. Values that it returns are valid until Release.
+func NewShardReader(reader Reader, shardID uint64) *ShardReader {
+	result := shardReaderPool.Get().(*ShardReader)
+	result.reader, result.shardID = reader, shardID
+	return result
+}
+
+// Release returns r and its buffers to a pool.
+func (r *ShardReader) Release() {
+	*r = ShardReader{arena: recycleBuffer(r.arena)}
+	shardReaderPool.Put(r)
+}
+
+func recycleBuffer(buffer []byte) []byte {
+	if cap(buffer) > maxPooledBytes {
+		return nil
+	}
+	return buffer[:0]
+}
+
+// Err returns the first storage error. If it is not nil, every result must be discarded.
+func (r *ShardReader) Err() error { return r.err }
+
+// OperationCount returns the number of Get and Scan calls.
+func (r *ShardReader) OperationCount() int { return r.operationCount }
+
+func (r *ShardReader) recordError(err error) {
+	if err != nil && r.err == nil {
+		r.err = fmt.Errorf("records of shard %x: %w", r.shardID, err)
+	}
+}
+
+func (r *ShardReader) encodeKey(key []byte) []byte {
+	start := len(r.arena)
+	r.arena = AppendShardKey(r.arena, PrefixData, r.shardID, key)
+	return r.arena[start:]
+}
+
+// Get implements kv.Reader.
+func (r *ShardReader) Get(key []byte) (value []byte, found bool) {
+	r.operationCount++
+	return r.getLive(r.encodeKey(key))
+}
+
+func (r *ShardReader) getLive(engineKey []byte) (value []byte, found bool) {
+	start := len(r.arena)
+	arena, found, err := r.reader.Get(engineKey, r.arena)
+	if err != nil || !found {
+		r.recordError(err)
+		return nil, false
+	}
+	r.arena = arena
+	record, err := DecodeRecord(arena[start:])
+	if err != nil || record.IsTombstone {
+		r.recordError(err)
+		return nil, false
+	}
+	return record.Value, true
+}
+
+// Scan implements kv.Reader.
+func (r *ShardReader) Scan(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) {
+	r.operationCount++
+	lower = r.encodeKey(lower)
+	if upper != nil {
+		upper = r.encodeKey(upper)
+	} else {
+		start := len(r.arena)
+		r.arena = AppendShardLimit(r.arena, PrefixData, r.shardID)
+		upper = r.arena[start:]
+	}
+	r.recordError(r.reader.Scan(lower, upper, reverse, func(key, value []byte) bool {
+		record, err := DecodeRecord(value)
+		r.recordError(err)
+		return err == nil && (record.IsTombstone || visit(key[ShardPrefixBytes:], record.Value))
+	}))
+}
