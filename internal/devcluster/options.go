@@ -1,0 +1,85 @@
+package devcluster
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+)
+
+// Options describe a cluster. Binary and Directory are required.
+type Options struct {
+	// Binary is the path of the sunkv executable.
+	Binary string
+	// Directory holds cluster.json, and each node's data directory and log. Starting on it again keeps the data.
+	Directory string
+	// Regions and RTTMillis default to DefaultRegions and DefaultRTTMillis if Regions is nil. Otherwise a nil
+	// RTTMillis means no delay.
+	Regions   []string
+	RTTMillis [][]float64
+	// NodesPerRegion defaults to 1.
+	NodesPerRegion int
+	// BasePort is the first of 10 ports per node. With 0, the cluster chooses free ports.
+	BasePort int
+	// LinkMbitS caps every link, and is stored in the cluster's settings. 0 means uncapped.
+	LinkMbitS float64
+	// Policy is the placement policy. If it is empty, the cluster's setting is not changed.
+	Policy string
+	// NodeFlags are appended to the command line of every node.
+	NodeFlags []string
+	// Logger receives faults and unexpected exits of nodes. It may be nil.
+	Logger *slog.Logger
+}
+
+// DefaultRegions are the regions of `sunkv dev`.
+var DefaultRegions = []string{"tokyo", "singapore", "mumbai", "frankfurt", "virginia", "oregon"}
+
+// DefaultRTTMillis holds the round trip of each pair of DefaultRegions.
+var DefaultRTTMillis = [][]float64{
+	{0, 70, 130, 250, 150, 100},
+	{70, 0, 60, 160, 215, 165},
+	{130, 60, 0, 120, 190, 220},
+	{250, 160, 120, 0, 90, 140},
+	{150, 215, 190, 90, 0, 65},
+	{100, 165, 220, 140, 65, 0},
+}
+
+func (o *Options) applyDefaults() {
+	if o.Regions == nil {
+		o.Regions, o.RTTMillis = DefaultRegions, DefaultRTTMillis
+	}
+	if o.NodesPerRegion == 0 {
+		o.NodesPerRegion = 1
+	}
+	if o.Logger == nil {
+		o.Logger = slog.New(slog.DiscardHandler)
+	}
+}
+
+func (o *Options) validate() error {
+	hasWrongLength := func(row []float64) bool { return len(row) != len(o.Regions) }
+	switch {
+	case o.Binary == "" || o.Directory == "":
+		return fmt.Errorf("binary is %q and directory is %q: expected two paths", o.Binary, o.Directory)
+	case len(o.Regions) < 3:
+		return fmt.Errorf("regions are %q: expected at least 3", o.Regions)
+	case o.RTTMillis != nil && (len(o.RTTMillis) != len(o.Regions) || slices.ContainsFunc(o.RTTMillis, hasWrongLength)):
+		return fmt.Errorf("round trips are %v: expected %d rows and columns", o.RTTMillis, len(o.Regions))
+	case o.NodesPerRegion < 1 || o.NodesPerRegion > maxNodeCount/len(o.Regions):
+		return fmt.Errorf("nodes per region is %d: expected 1 to %d", o.NodesPerRegion, maxNodeCount/len(o.Regions))
+	case o.BasePort < 0 || o.BasePort > 65536-o.nodeCount()*portsPerNode:
+		return fmt.Errorf("port is %d: expected 0 to %d for %d nodes", o.BasePort, 65536-o.nodeCount()*portsPerNode, o.nodeCount())
+	case !(o.LinkMbitS >= 0):
+		return fmt.Errorf("link capacity is %v Mbit/s: expected 0 or more", o.LinkMbitS)
+	}
+	return nil
+}
+
+func (o *Options) nodeCount() int { return len(o.Regions) * o.NodesPerRegion }
+
+func (o *Options) getRoundTrip(from, to string) time.Duration {
+	if o.RTTMillis == nil {
+		return 0
+	}
+	return time.Duration(o.RTTMillis[slices.Index(o.Regions, from)][slices.Index(o.Regions, to)] * float64(time.Millisecond))
+}
