@@ -1,0 +1,81 @@
+package planner
+
+import "math"
+
+const (
+	// regularPresence is the forecast presence from which demand counts as regular or announced.
+	regularPresence = 0.25
+	// deltaShare is the share of a shard that a retained copy is assumed to lack.
+	deltaShare = 0.02
+	// maxCandidateCount bounds the search in clusters with many regions.
+	maxCandidateCount = 6
+	// handoffPauseMsHours is the write latency, in milliseconds, that a handoff adds per write per real hour: writes
+	// that arrive during its pause of one second wait half of it.
+	handoffPauseMsHours = 500.0 / 3600
+)
+
+// escalateCost raises the cost of a move in the second half of the daily limit, which reserves the last moves for
+// the most valuable ones.
+func escalateCost(cost float64, moveCount, limit int) float64 {
+	if moveCount >= limit {
+		return math.Inf(1)
+	}
+	return cost * math.Exp2(1.5*float64(max(moveCount-limit/2, 0)))
+}
+
+// computeAdditionCost returns the cost of making region a voter. recurrence is the probability that its copy will
+// be used regularly.
+func (p *Planner) computeAdditionCost(region int, recurrence float64) float64 {
+	if p.input.Voters.Has(region) {
+		return 0
+	}
+	byteCount := float64(p.input.SizeBytes)
+	if p.input.Copies.Has(region) {
+		byteCount *= deltaShare
+	}
+	wastedShare := max(1-recurrence/regularPresence, 0)
+	return escalateCost(p.tuning.SwapCost, p.input.SwapCount, MaxSwapCount) +
+		byteCount*(wastedShare/p.tuning.WastedBytesPerRead+1/p.tuning.UsefulBytesPerRead)
+}
+
+// selectCandidates projects every region's demand, and keeps the regions in which a lease could repay its cost.
+func (p *Planner) selectCandidates() {
+	if len(p.curves) < len(p.input.Regions) {
+		p.curves = make([]demandCurve, len(p.input.Regions))
+	}
+	p.candidates = 0
+	var busiestRate float64
+	for region := range p.input.Available.All() {
+		if p.projectDemand(region) {
+			p.candidates = p.candidates.With(region)
+			if curve := &p.curves[region]; curve.peakPresence >= regularPresence {
+				busiestRate = max(busiestRate, curve.usualRate)
+			}
+		}
+	}
+	for region := range (p.candidates &^ p.input.Voters).All() {
+		curve := &p.curves[region]
+		if curve.totalValue < p.computeAdditionCost(region, curve.peakPresence) || p.isTraveller(region, busiestRate) {
+			p.candidates = p.candidates.Without(region)
+		}
+	}
+	for p.candidates.Len() > maxCandidateCount {
+		least := NoRegion
+		for region := range p.candidates.All() {
+			if least == NoRegion || p.curves[region].totalValue < p.curves[least].totalValue {
+				least = region
+			}
+		}
+		p.candidates = p.candidates.Without(least)
+	}
+}
+
+// isTraveller reports whether the region's demand is neither regular nor heavy enough to justify a whole copy.
+func (p *Planner) isTraveller(region int, busiestRate float64) bool {
+	if p.input.Copies.Has(region) || p.curves[region].peakPresence >= regularPresence {
+		return false
+	}
+	_, live := p.selectDemand(region)
+	return float64(live.RequestCount) < p.tuning.MinSpikeRequests ||
+		live.ReadsPerHour+live.WritesPerHour < p.tuning.MinSpikeRateShare*busiestRate
+}

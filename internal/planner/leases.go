@@ -1,0 +1,185 @@
+package planner
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// leaseDwell is how far ahead a held lease is valued, so that a short lull does not revoke it.
+	leaseDwell = 15 * time.Minute
+	// maxWakeInterval bounds the time between plans of a shard with demand from several regions.
+	maxWakeInterval = 2 * time.Hour
+	// earlyHandoffDiscount breaks ties toward the earliest handoff, which leaves the most slack.
+	earlyHandoffDiscount = 1e-4
+)
+
+// leaseChoice names the lease holders in one step.
+type leaseChoice struct {
+	leader  int
+	readers RegionSet
+}
+
+func (c leaseChoice) holders() RegionSet { return c.readers.With(c.leader) }
+
+// leaderOption is one row of the dynamic program: the best choices in each step, given that region leads in it.
+type leaderOption struct {
+	region int
+	// quorumMs is the round trip to the nearest region that could be the second voter.
+	quorumMs float64
+	readers  [stepCount]RegionSet
+	// costToEnd is the least cost from the current step on, and nextOption the row that attains it from each step.
+	costToEnd  float64
+	nextOption [stepCount]uint8
+}
+
+// planFromDemand finds the cheapest sequence of lease holders over the next day, and returns its first step.
+func (p *Planner) planFromDemand() Plan {
+	input := p.input
+	p.selectCandidates()
+	leaders := p.candidates
+	if input.Available.Has(input.Leader) {
+		leaders = leaders.With(input.Leader)
+	} else if leaders&input.Voters == 0 {
+		leaders = leaders.With(p.findNearest(input.Leader, input.Voters&input.Available))
+	}
+	if leaders&input.Voters == 0 {
+		return Plan{Leader: input.Leader}
+	}
+	p.searchPath(leaders)
+	p.requireHolders()
+	p.requireQuorumPartners()
+	plan := Plan{Leader: p.path[0].leader, Readers: p.path[0].readers}
+	for step, choice := range p.path {
+		if choice != p.path[0] {
+			plan.NextMove = Move{At: input.Now.Add(stepOffsets[step]), Leader: choice.leader, Readers: choice.readers}
+			break
+		}
+	}
+	plan.WakeAt = p.computeWakeTime(&plan)
+	return plan
+}
+
+// computeWakeTime polls while silence could end a lease, and otherwise sleeps until shortly before the next move.
+func (p *Planner) computeWakeTime(plan *Plan) time.Time {
+	interval := maxWakeInterval
+	switch {
+	case plan.Readers != 0:
+		interval = fineStep
+	case !plan.NextMove.At.IsZero():
+		remaining := plan.NextMove.At.Sub(p.input.Now) - p.toScenarioDuration(fromSeconds(p.tuning.SwapLeadSeconds))
+		interval = min(max(remaining/2, fineStep), interval)
+	case p.candidates.Without(plan.Leader) == 0:
+		return time.Time{}
+	}
+	return p.input.Now.Add(interval)
+}
+
+// searchPath fills p.path by dynamic programming over the leader of each step, from the last step to the first.
+func (p *Planner) searchPath(leaders RegionSet) {
+	input := p.input
+	p.options = p.options[:0]
+	for region := range leaders.All() {
+		option := leaderOption{region: region}
+		if partner := p.findNearest(region, input.Available); partner != NoRegion {
+			option.quorumMs = input.RoundTripMs[region][partner]
+		}
+		p.options = append(p.options, option)
+	}
+	bestOption := 0
+	for step := stepCount - 1; step >= 0; step-- {
+		handoffCost := p.computeHandoffCost(step + 1)
+		switchCost := p.options[bestOption].costToEnd + handoffCost
+		for index := range p.options {
+			option := &p.options[index]
+			option.nextOption[step] = uint8(index)
+			if switchCost < option.costToEnd {
+				option.nextOption[step], option.costToEnd = uint8(bestOption), switchCost
+			}
+			option.costToEnd += p.chooseReaders(option, step) * computeStepHours(step)
+		}
+		for index := range p.options {
+			if p.options[index].costToEnd < p.options[bestOption].costToEnd {
+				bestOption = index
+			}
+		}
+	}
+	option := p.chooseFirstOption()
+	for step := range p.path {
+		p.path[step] = leaseChoice{leader: option.region, readers: option.readers[step]}
+		option = &p.options[option.nextOption[step]]
+	}
+}
+
+// chooseFirstOption returns the cheapest leader among the current voters.
+func (p *Planner) chooseFirstOption() *leaderOption {
+	var best *leaderOption
+	var bestCost float64
+	for index := range p.options {
+		option, cost := &p.options[index], p.options[index].costToEnd
+		if option.region != p.input.Leader && p.input.Available.Has(p.input.Leader) {
+			cost += p.computeHandoffCost(0)
+		}
+		if p.input.Voters.Has(option.region) && (best == nil || cost < bestCost) {
+			best, bestCost = option, cost
+		}
+	}
+	return best
+}
+
+// computeHandoffCost returns the cost of changing the leader at the start of step.
+func (p *Planner) computeHandoffCost(step int) float64 {
+	step = min(step, stepCount-1)
+	var writesPerHour float64
+	for region := range p.candidates.All() {
+		writesPerHour += p.curves[region].writesPerHour[step]
+	}
+	cost := p.tuning.HandoffCost + writesPerHour*p.input.Speed*handoffPauseMsHours*p.tuning.WriteCostPerMs
+	return escalateCost(cost, p.input.HandoffCount, MaxHandoffCount) + earlyHandoffDiscount*float64(step)
+}
+
+// chooseReaders stores the option's best readers in step, and returns the cost per hour of that choice. A write
+// travels to the leader, and then waits for the quorum and for the farthest reader.
+func (p *Planner) chooseReaders(option *leaderOption, step int) float64 {
+	roundTrips := p.input.RoundTripMs[option.region]
+	var values [maxCandidateCount]float64
+	var regions [maxCandidateCount]int
+	var count int
+	var baseCost, waitCostPerMs float64
+	for region := range p.candidates.All() {
+		writeCostPerMs := p.curves[region].writesPerHour[step] * p.tuning.WriteCostPerMs
+		waitCostPerMs += writeCostPerMs
+		if region == option.region {
+			continue
+		}
+		value := p.computeLeaseValue(region, step)
+		baseCost += value + writeCostPerMs*roundTrips[region]
+		if value > p.tuning.LeaseCostPerHour && (step > 0 || p.input.Voters.Has(region)) {
+			values[count], regions[count] = value-p.tuning.LeaseCostPerHour, region
+			count++
+		}
+	}
+	bestCost, bestReaders := waitCostPerMs*option.quorumMs, RegionSet(0)
+	for first := range count {
+		for second := first; second < count; second++ {
+			cost := waitCostPerMs*math.Max(roundTrips[regions[first]], roundTrips[regions[second]]) - values[first]
+			if second != first {
+				cost -= values[second]
+			}
+			if cost < bestCost {
+				bestCost, bestReaders = cost, RegionSet(0).With(regions[first]).With(regions[second])
+			}
+		}
+	}
+	option.readers[step] = bestReaders
+	return baseCost + bestCost
+}
+
+// computeLeaseValue returns the value per hour of a lease in step, with hysteresis for the lease holders of now.
+func (p *Planner) computeLeaseValue(region, step int) float64 {
+	values := &p.curves[region].leaseValue
+	if step > 0 || !p.input.Readers.With(p.input.Leader).Has(region) {
+		return values[step]
+	}
+	return max(values[0], values[findStep(leaseDwell)]) * p.tuning.LeaseHysteresis
+}

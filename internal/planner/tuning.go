@@ -1,0 +1,55 @@
+package planner
+
+import "time"
+
+// Tuning holds the planner's weights. Every cost is in slow reads. journal/planner.md has the measurements behind
+// the defaults.
+type Tuning struct {
+	// ArrivalWeight is the extra cost of a slow read in the first hour of a session.
+	ArrivalWeight float64
+	// ArrivalRateFloor is added to the reads per hour of an arriving session, so that quiet shards are ready too.
+	ArrivalRateFloor float64
+	// WriteCostPerMs is the cost of one millisecond of one write's latency.
+	WriteCostPerMs float64
+	// LeaseCostPerHour is the cost of holding a read lease that delays no write.
+	LeaseCostPerHour float64
+	// LeaseHysteresis multiplies the value of a read lease that is already held.
+	LeaseHysteresis float64
+	// HandoffCost and SwapCost are the costs of a shard's first moves of a day. They rise toward the daily limits.
+	HandoffCost, SwapCost float64
+	// WastedBytesPerRead and UsefulBytesPerRead are the copied bytes that cost as much as a slow read, for a copy that
+	// serves one session at most and for one that serves every day.
+	WastedBytesPerRead, UsefulBytesPerRead float64
+	// MinSpikeRequests and MinSpikeRateShare distinguish unannounced demand from a traveller: the former has this many
+	// requests, at this share of the shard's usual rate.
+	MinSpikeRequests, MinSpikeRateShare float64
+	// SessionHours is the mean remaining duration of a session that the forecast does not know.
+	SessionHours float64
+	// SilenceWeight discounts the evidence of silence, because requests come in bursts.
+	SilenceWeight float64
+	// LeaseLeadSeconds and SwapLeadSeconds are the real durations of granting a lease and of replacing a voter.
+	LeaseLeadSeconds, SwapLeadSeconds float64
+}
+
+// DefaultTuning returns the weights that a node uses.
+func DefaultTuning() Tuning {
+	return Tuning{
+		ArrivalWeight:      10,
+		ArrivalRateFloor:   5,
+		WriteCostPerMs:     0.01,
+		LeaseCostPerHour:   0.3,
+		LeaseHysteresis:    1.5,
+		HandoffCost:        1,
+		SwapCost:           1.5,
+		WastedBytesPerRead: 1500,
+		UsefulBytesPerRead: 200_000,
+		MinSpikeRequests:   3,
+		MinSpikeRateShare:  0.3,
+		SessionHours:       2.5,
+		SilenceWeight:      0.7,
+		LeaseLeadSeconds:   0.6,
+		SwapLeadSeconds:    3,
+	}
+}
+
+func fromSeconds(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
