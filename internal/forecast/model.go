@@ -28,6 +28,9 @@ type Sample struct {
 	Reads, Writes float64
 }
 
+// End returns the end of the interval.
+func (s Sample) End() time.Time { return s.Start.Add(s.Duration) }
+
 // Region is the state that all models on one node share. The zero value is ready to use.
 type Region struct {
 	state struct{ Reads, Writes float64 }
