@@ -1,0 +1,90 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const progressInterval = 5 * time.Second
+
+// Progress prints what a run is doing, one line at a time with the elapsed seconds. It is safe for concurrent use.
+type Progress struct {
+	mutex  sync.Mutex
+	output io.Writer
+	start  time.Time
+}
+
+// NewProgress returns a Progress that writes to output.
+func NewProgress(output io.Writer) *Progress { return &Progress{output: output, start: time.Now()} }
+
+// Printf prints one line.
+func (p *Progress) Printf(format string, arguments ...any) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	fmt.Fprintf(p.output, "[%4.0fs] %s\n", time.Since(p.start).Seconds(), fmt.Sprintf(format, arguments...))
+}
+
+// startTicker calls report every progressInterval until the returned function is called.
+func startTicker(report func()) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var reporter sync.WaitGroup
+	reporter.Go(func() {
+		for sleepUntil(ctx, time.Now().Add(progressInterval)) == nil {
+			report()
+		}
+	})
+	return func() {
+		cancel()
+		reporter.Wait()
+	}
+}
+
+// runTasks calls run for all inputs, concurrency at a time, reports progress, and stops at the first error.
+func runTasks[T any](ctx context.Context, progress *Progress, title string, inputs []T, concurrency int, run func(context.Context, T) error) error {
+	var doneCount atomic.Int64
+	report := func() { progress.Printf("%s: %d of %d", title, doneCount.Load(), len(inputs)) }
+	defer startTicker(report)()
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrency)
+	for _, input := range inputs {
+		if groupCtx.Err() != nil {
+			break
+		}
+		group.Go(func() error {
+			defer doneCount.Add(1)
+			return run(groupCtx, input)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	report()
+	return context.Cause(ctx)
+}
+
+// reportReplay prints the load of the last interval until the returned function is called.
+func (g *generator) reportReplay(progress *Progress, describeCluster func() string) (stop func()) {
+	return startTicker(func() {
+		offset := time.Since(g.origin)
+		if offset < 0 {
+			return
+		}
+		busiestRegion, busiestCount := "none", int64(0)
+		for region, name := range g.workload.Regions {
+			if count := g.live.requestsByRegion[region].Swap(0); count > busiestCount {
+				busiestRegion, busiestCount = name, count
+			}
+		}
+		progress.Printf("%3.0f%%  %s UTC  %6.0f requests/s, most from %-10s slow reads %6.2f%%  errors %d%s",
+			100*min(offset.Seconds()/g.workload.ReplayDuration().Seconds(), 1),
+			g.workload.toScenarioTime(offset).UTC().Format("Mon 15:04"),
+			float64(g.live.requestCount.Swap(0))/min(offset, progressInterval).Seconds(), busiestRegion,
+			100*divide(g.live.slowReadCount.Swap(0), g.live.readCount.Swap(0)), g.live.errorCount.Swap(0), describeCluster())
+	})
+}

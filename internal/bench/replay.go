@@ -1,0 +1,151 @@
+package bench
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"sunkv/internal/history"
+)
+
+// slowThreshold is the latency from which a read is slow.
+const slowThreshold = 10 * time.Millisecond
+
+// recorder performs operations and records them, with times that count from origin.
+type recorder struct {
+	*client
+	// origin is when the replay starts. It has a monotonic reading.
+	origin time.Time
+	log    *history.Log
+}
+
+// performOperation sends operation once from its region, completes it and records it.
+func (r *recorder) performOperation(operation *history.Operation) (nodeIndex int, err error) {
+	codec := acquireCodec(r.workload)
+	defer codecPool.Put(codec)
+	codec.addOperation(operation)
+	operation.Call = time.Since(r.origin)
+	nodeIndex, err = r.regions[operation.Region].Do(r.workload.shards[operation.Key.Shard].slot, &codec.Call)
+	operation.Return = time.Since(r.origin)
+	if err == nil {
+		err = codec.decodeReply(operation)
+	}
+	operation.Outcome = classifyError(err)
+	r.log.Add(*operation)
+	operation.Entries = nil
+	return nodeIndex, err
+}
+
+// generator replays one share.
+type generator struct {
+	recorder
+	share Share
+	plan  *plan
+
+	inFlight                 sync.WaitGroup
+	writeCount, sessionCount atomic.Uint64
+	errors                   errorTable
+	live                     liveCounters
+	canaryMutex              sync.Mutex
+	canarySuccesses          map[canaryWriter][]time.Duration
+}
+
+// liveCounters feed the progress lines. They include warm-up and faulted requests.
+type liveCounters struct {
+	requestCount, readCount, slowReadCount, errorCount atomic.Int64
+	requestsByRegion                                   [maxRegionCount]atomic.Int64
+}
+
+// replay sends every request at its scheduled time, whatever became of the earlier ones, and waits for all replies.
+func (g *generator) replay(ctx context.Context) error {
+	defer g.inFlight.Wait()
+	g.startProbes(ctx)
+	for index := range g.plan.requests {
+		scheduled := &g.plan.requests[index]
+		if err := sleepPrecisely(ctx, g.origin.Add(scheduled.scheduled)); err != nil {
+			return err
+		}
+		g.inFlight.Add(1)
+		go g.sendRequest(scheduled)
+	}
+	return sleepUntil(ctx, g.origin.Add(g.workload.ReplayDuration()))
+}
+
+// sleepPrecisely sleeps in the kernel. Go's timers wait in the network poller, which on Linux rounds up to a whole
+// millisecond: a tenth of slowThreshold.
+func sleepPrecisely(ctx context.Context, deadline time.Time) error {
+	for ctx.Err() == nil {
+		remaining := time.Until(deadline)
+		if remaining <= 0 {
+			return nil
+		}
+		timeout := unix.NsecToTimeval(int64(min(remaining, 50*time.Millisecond)))
+		_, _ = unix.Select(0, nil, nil, nil, &timeout) // After EINTR, the loop sleeps again.
+	}
+	return context.Cause(ctx)
+}
+
+func sleepUntil(ctx context.Context, deadline time.Time) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(time.Until(deadline)):
+		return nil
+	}
+}
+
+// newOperation returns an operation that is ready to perform. A write gets a number that is above those of preloaded
+// values and that no other load generator uses.
+func (g *generator) newOperation(kind history.Kind, key history.Key, region int) history.Operation {
+	operation := history.Operation{Kind: kind, Key: key, Region: uint8(region)}
+	if kind == history.ReadTail {
+		operation.Limit = tailLength
+	}
+	if kind.IsWrite() {
+		operation.Value = g.valuePrefix() | g.writeCount.Add(1)
+	}
+	return operation
+}
+
+func (g *generator) valuePrefix() uint64 {
+	regionNumber := maxRegionCount + 1
+	for region, name := range g.workload.Regions {
+		if name == g.share.Region {
+			regionNumber = region + 1
+		}
+	}
+	return uint64(regionNumber)<<56 | uint64(g.share.PartIndex)<<40
+}
+
+func (g *generator) sendRequest(scheduled *request) {
+	defer g.inFlight.Done()
+	region := int(g.plan.rows[scheduled.rowIndex].region)
+	operation := g.newOperation(scheduled.kind, g.plan.findKey(scheduled), region)
+	if scheduled.followUpRegion != noRegion {
+		operation.Session = uint32(g.sessionCount.Add(1))
+	}
+	nodeIndex, err := g.performOperation(&operation)
+	scheduled.nodeIndex = int16(nodeIndex)
+	scheduled.lagMicros = uint32((operation.Call - scheduled.scheduled).Microseconds())
+	scheduled.latencyMicros = uint32((operation.Return - scheduled.scheduled).Microseconds())
+	g.live.requestCount.Add(1)
+	g.live.requestsByRegion[region].Add(1)
+	if err != nil {
+		scheduled.errorNumber = g.errors.internError(err)
+		g.live.errorCount.Add(1)
+	}
+	if !scheduled.kind.IsWrite() {
+		g.live.readCount.Add(1)
+		if scheduled.isSlow() {
+			g.live.slowReadCount.Add(1)
+		}
+	}
+	if operation.Session != 0 && err == nil {
+		g.readInSession(&operation, int(scheduled.followUpRegion))
+	}
+}
+
+func (r *request) isSlow() bool { return r.errorNumber != 0 || r.latency() >= slowThreshold }

@@ -1,0 +1,139 @@
+package respclient
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"sync"
+	"time"
+)
+
+const (
+	// maxConnectionCount bounds the requests in flight to one node. Further requests fail with ErrNotSent.
+	maxConnectionCount = 4096
+	maxIdleCount       = 512
+)
+
+// ErrNotSent classifies a request of which no byte left the client.
+var ErrNotSent = errors.New("request was not sent")
+
+type connection struct {
+	net.Conn
+	reader *bufio.Reader
+}
+
+func dialNode(address string, deadline time.Time) (*connection, error) {
+	socket, err := (&net.Dialer{Deadline: deadline}).Dial("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
+	}
+	return &connection{socket, bufio.NewReader(socket)}, nil
+}
+
+func (c *connection) exchange(call *Call, deadline time.Time) error {
+	if err := c.SetDeadline(deadline); err != nil {
+		return fmt.Errorf("%w: %w", ErrNotSent, err)
+	}
+	if _, err := c.Write(call.request); err != nil {
+		return err
+	}
+	return call.readReplies(c.reader)
+}
+
+// pool holds the connections to one node.
+type pool struct {
+	address   string
+	nodeIndex int
+
+	mutex sync.Mutex
+	// idle is a stack, so that the few connections that steady load needs stay in the processor's cache.
+	idle      []*connection
+	busyCount int
+}
+
+func (p *pool) exchange(call *Call, deadline time.Time) error {
+	leased, err := p.acquireConnection(deadline)
+	if err != nil {
+		return err
+	}
+	if err = leased.exchange(call, deadline); err != nil {
+		leased.Close()
+		p.releaseConnection(nil)
+		p.handleFailure(err)
+		return err
+	}
+	p.releaseConnection(leased)
+	return call.findServerError()
+}
+
+// handleFailure closes the idle connections if err suggests that the node's process has ended.
+func (p *pool) handleFailure(err error) {
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
+		p.closeIdle()
+	}
+}
+
+func (p *pool) acquireConnection(deadline time.Time) (*connection, error) {
+	p.mutex.Lock()
+	if p.busyCount >= maxConnectionCount {
+		p.mutex.Unlock()
+		return nil, fmt.Errorf("%w: %d requests to %s are in flight", ErrNotSent, maxConnectionCount, p.address)
+	}
+	p.busyCount++
+	if last := len(p.idle) - 1; last >= 0 {
+		leased := p.idle[last]
+		p.idle = p.idle[:last]
+		p.mutex.Unlock()
+		return leased, nil
+	}
+	p.mutex.Unlock()
+	leased, err := dialNode(p.address, deadline)
+	if err != nil {
+		p.releaseConnection(nil)
+	}
+	return leased, err
+}
+
+// releaseConnection ends a lease. leased is nil if the connection failed.
+func (p *pool) releaseConnection(leased *connection) {
+	p.mutex.Lock()
+	p.busyCount--
+	if leased != nil && len(p.idle) < maxIdleCount {
+		p.idle, leased = append(p.idle, leased), nil
+	}
+	p.mutex.Unlock()
+	if leased != nil {
+		leased.Close()
+	}
+}
+
+// openConnections makes sure that count connections are idle, and that the node has accepted each of them.
+func (p *pool) openConnections(count int, deadline time.Time) error {
+	var ping Call
+	ping.AddCommand("PING", 0)
+	for range count {
+		leased, err := p.acquireConnection(deadline)
+		if err != nil {
+			return err
+		}
+		if err := leased.exchange(&ping, deadline); err != nil {
+			leased.Close()
+			p.releaseConnection(nil)
+			return err
+		}
+		defer p.releaseConnection(leased)
+	}
+	return nil
+}
+
+func (p *pool) closeIdle() {
+	p.mutex.Lock()
+	idle := p.idle
+	p.idle = nil
+	p.mutex.Unlock()
+	for _, closing := range idle {
+		closing.Close()
+	}
+}

@@ -1,0 +1,152 @@
+package respclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sort"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"sunkv/internal/cluster"
+)
+
+const (
+	// RequestTimeout is how long a request waits for its reply. It is twice a node's default deadline.
+	RequestTimeout = 5 * time.Second
+
+	refreshInterval    = time.Second
+	minRefreshInterval = 50 * time.Millisecond
+)
+
+type slotRange struct {
+	first, last int64
+	pool        *pool
+}
+
+// Region routes requests to the nodes of one region by their slot map. It is safe for concurrent use.
+type Region struct {
+	addresses []string
+	// pools is used by one goroutine at a time: Connect, then refreshUntilDone, then Close.
+	pools     map[string]*pool
+	seedPools []*pool
+	// ranges is sorted and covers every slot.
+	ranges        atomic.Pointer[[]slotRange]
+	refreshSignal chan struct{}
+	stop          context.CancelFunc
+	refresher     sync.WaitGroup
+}
+
+// Connect returns a client for the nodes with the given client addresses. Until one of them answers CLUSTER SLOTS,
+// it sends all requests to the first. It refreshes the slot map every second and after failures, until Close.
+func Connect(addresses []string) *Region {
+	r := &Region{addresses: addresses, pools: map[string]*pool{}, refreshSignal: make(chan struct{}, 1)}
+	for _, address := range addresses {
+		r.seedPools = append(r.seedPools, r.findPool(address))
+	}
+	r.ranges.Store(&[]slotRange{{0, cluster.SlotCount - 1, r.seedPools[0]}})
+	r.refreshSlots(r.seedPools[0])
+	ctx, stop := context.WithCancel(context.Background())
+	r.stop = stop
+	r.refresher.Go(func() { r.refreshUntilDone(ctx) })
+	return r
+}
+
+// Close closes all connections. No call may be in flight.
+func (r *Region) Close() {
+	r.stop()
+	r.refresher.Wait()
+	for _, nodePool := range r.pools {
+		nodePool.closeIdle()
+	}
+}
+
+// OpenConnections opens count connections to each node, so that a burst of requests does not wait for handshakes.
+func (r *Region) OpenConnections(count int) error {
+	for _, nodePool := range r.seedPools {
+		if err := nodePool.openConnections(count, time.Now().Add(4*RequestTimeout)); err != nil {
+			return fmt.Errorf("open %d connections to %s: %w", count, nodePool.address, err)
+		}
+	}
+	return nil
+}
+
+// Do sends call once to the node that serves slot. It returns that node's index in the addresses given to Connect,
+// or -1 for another node. The error is a ServerError, wraps ErrNotSent, or leaves the outcome unknown.
+func (r *Region) Do(slot uint16, call *Call) (nodeIndex int, err error) {
+	ranges := *r.ranges.Load()
+	nodePool := ranges[sort.Search(len(ranges), func(index int) bool { return ranges[index].last >= int64(slot) })].pool
+	if err = nodePool.exchange(call, time.Now().Add(RequestTimeout)); err != nil {
+		select {
+		case r.refreshSignal <- struct{}{}:
+		default:
+		}
+	}
+	return nodePool.nodeIndex, err
+}
+
+func (r *Region) findPool(address string) *pool {
+	if r.pools[address] == nil {
+		r.pools[address] = &pool{address: address, nodeIndex: slices.Index(r.addresses, address)}
+	}
+	return r.pools[address]
+}
+
+func (r *Region) refreshUntilDone(ctx context.Context) {
+	for index := 1; ; index++ {
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.refreshSignal:
+			time.Sleep(minRefreshInterval)
+		case <-time.After(refreshInterval):
+		}
+		r.refreshSlots(r.seedPools[index%len(r.seedPools)])
+	}
+}
+
+// refreshSlots keeps the current map if the node does not answer. It uses a new connection, because a node redirects
+// with MOVED only on connections that fetched the map, and forwards on all others.
+func (r *Region) refreshSlots(source *pool) {
+	deadline := time.Now().Add(refreshInterval)
+	var call Call
+	call.AddCommand("CLUSTER", 1)
+	call.AddStrings("SLOTS")
+	fetcher, err := dialNode(source.address, deadline)
+	if err == nil {
+		defer fetcher.Close()
+		err = fetcher.exchange(&call, deadline)
+	}
+	if errors.Is(err, ErrNotSent) {
+		source.handleFailure(err)
+	}
+	if err == nil {
+		if ranges, ok := r.parseSlots(call.Tokens); ok {
+			r.ranges.Store(&ranges)
+		}
+	}
+}
+
+// parseSlots returns false unless the reply to CLUSTER SLOTS assigns every slot once.
+func (r *Region) parseSlots(tokens []Token) ([]slotRange, bool) {
+	var ranges []slotRange
+	// Each element is [first, last, [host, port, ...], ...].
+	for tokens = tokens[1:]; len(tokens) >= 6; tokens = SkipElement(tokens) {
+		address := net.JoinHostPort(string(tokens[4].Text), strconv.FormatInt(tokens[5].Number, 10))
+		ranges = append(ranges, slotRange{tokens[1].Number, tokens[2].Number, r.findPool(address)})
+	}
+	slices.SortFunc(ranges, func(a, b slotRange) int { return cmp.Compare(a.first, b.first) })
+	var nextSlot int64
+	for _, assigned := range ranges {
+		if assigned.first != nextSlot {
+			return nil, false
+		}
+		nextSlot = assigned.last + 1
+	}
+	return ranges, nextSlot == cluster.SlotCount
+}
