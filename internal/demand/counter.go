@@ -1,0 +1,124 @@
+package demand
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/peer"
+)
+
+const (
+	stripeCount = 64
+	// maxShardsPerStripe bounds the counts that await the event loop.
+	maxShardsPerStripe = 4096
+	// Requests are collected for this long. Those that left the region wait less, because they may trigger a move.
+	localCollectDelay     = 100 * time.Millisecond
+	forwardedCollectDelay = 10 * time.Millisecond
+)
+
+type requestCounts struct{ reads, writes uint32 }
+
+// counterStripe is padded to a cache line.
+type counterStripe struct {
+	mutex  sync.Mutex
+	counts map[string]*requestCounts
+	_      [48]byte
+}
+
+// counter collects requests from all goroutines until the event loop takes them.
+type counter struct {
+	stripes [stripeCount]counterStripe
+	// hasLocal and hasForwarded report that a collection is scheduled with the respective delay.
+	hasLocal, hasForwarded atomic.Bool
+}
+
+// ObserveRequest counts one client request at this node. isForwarded reports a read that had no local lease. It is
+// safe for concurrent use, and does not retain shardName.
+func (s *Service) ObserveRequest(shardName string, isWrite, isForwarded bool) {
+	if strings.HasPrefix(shardName, cluster.SystemShardPrefix) {
+		return
+	}
+	s.counter.stripes[xxhash.Sum64String(shardName)%stripeCount].add(shardName, isWrite)
+	if isForwarded && !isWrite {
+		if !s.counter.hasForwarded.Load() && s.counter.hasForwarded.CompareAndSwap(false, true) {
+			s.config.Loop.Post(func() { s.forwardedTimer.Reset(forwardedCollectDelay) })
+		}
+	} else if !s.counter.hasLocal.Load() && s.counter.hasLocal.CompareAndSwap(false, true) {
+		s.config.Loop.Post(func() { s.localTimer.Reset(localCollectDelay) })
+	}
+}
+
+func (c *counterStripe) add(shardName string, isWrite bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	counts := c.counts[shardName]
+	if counts == nil {
+		if c.counts == nil {
+			c.counts = make(map[string]*requestCounts)
+		} else if len(c.counts) >= maxShardsPerStripe {
+			return
+		}
+		counts = &requestCounts{}
+		c.counts[strings.Clone(shardName)] = counts
+	}
+	if isWrite {
+		counts.writes++
+	} else {
+		counts.reads++
+	}
+}
+
+func (c *counterStripe) take() map[string]*requestCounts {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	counts := c.counts
+	c.counts = nil
+	return counts
+}
+
+// collectCounts records the counts of this node's slots, and passes the others to their owners. While a scenario's
+// clock stands still, requests load data and are not demand.
+func (s *Service) collectCounts() {
+	isRunning, now := s.config.Clock.IsRunning(), s.config.Clock.Now()
+	batches := make(map[cluster.NodeID]*CountBatch)
+	for index := range s.counter.stripes {
+		counts := s.counter.stripes[index].take()
+		if !isRunning || counts == nil {
+			continue
+		}
+		for _, name := range slices.Sorted(maps.Keys(counts)) {
+			count, owner := counts[name], s.findOwner(s.self.Region, name)
+			if owner == s.self.ID {
+				s.recordRequests(name, now, count.reads, count.writes)
+				continue
+			}
+			if batches[owner] == nil {
+				batches[owner] = &CountBatch{}
+			}
+			batches[owner].Counts = append(batches[owner].Counts, &CountBatch_Count{Shard: []byte(name), Reads: count.reads, Writes: count.writes})
+		}
+	}
+	for _, owner := range slices.Sorted(maps.Keys(batches)) {
+		if owner != 0 && s.config.Topology.Health(owner) == cluster.Live {
+			s.config.Network.Send(owner, peer.ClassReplication, kindCounts, peer.Marshal(batches[owner]))
+		}
+	}
+}
+
+func (s *Service) receiveCounts(message peer.Message) {
+	var batch CountBatch
+	if batch.UnmarshalVT(message.Payload) != nil {
+		return
+	}
+	now := s.config.Clock.Now()
+	for _, count := range batch.Counts {
+		s.recordRequests(string(count.Shard), now, count.Reads, count.Writes)
+	}
+}

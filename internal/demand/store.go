@@ -1,0 +1,178 @@
+package demand
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/eventloop"
+	"sunkv/internal/peer"
+	"sunkv/internal/storage"
+)
+
+const (
+	// storeDelay is how long a changed model waits to be stored. A crash loses that much demand.
+	storeDelay        = 20 * time.Second
+	maxModelsPerBatch = 1024
+	// The second byte of a key under storage.PrefixForecast. These values are part of the stored format.
+	keyModel  = 'm'
+	keyRegion = 'r'
+)
+
+// modelStore tracks the models that differ from their stored form.
+type modelStore struct {
+	timer     eventloop.Timer
+	dirty     []*record
+	isWriting bool
+	// waiters are called once dirty has been written and synced.
+	waiters []func()
+}
+
+func encodeModelKey(name string) []byte {
+	return append([]byte{storage.PrefixForecast, keyModel}, name...)
+}
+
+// loadModels skips a model that it cannot decode, such as one of another format version: it is learned again.
+func (s *Service) loadModels() error {
+	err := s.config.Engine.Scan([]byte{storage.PrefixForecast}, []byte{storage.PrefixForecast + 1}, false, func(key, value []byte) bool {
+		if len(key) == 2 && key[1] == keyRegion {
+			_ = s.region.UnmarshalBinary(value)
+		} else if len(key) >= 2 && key[1] == keyModel {
+			if r := (&record{name: string(key[2:])}); r.Model.UnmarshalBinary(value) == nil {
+				s.records[r.name] = r
+			}
+		}
+		return true
+	})
+	if err != nil {
+		return fmt.Errorf("load the forecast models: %w", err)
+	}
+	return nil
+}
+
+func (s *Service) markDirty(r *record) {
+	if r.isDirty {
+		return
+	}
+	r.isDirty = true
+	if s.store.dirty = append(s.store.dirty, r); len(s.store.dirty) == 1 {
+		s.store.timer.Reset(storeDelay)
+	}
+}
+
+// storeModels writes every changed model in bounded batches. If done is not nil, it runs once they are durable.
+func (s *Service) storeModels(done func()) {
+	if done != nil {
+		s.store.waiters = append(s.store.waiters, done)
+	}
+	if s.store.isWriting {
+		return
+	}
+	count := min(len(s.store.dirty), maxModelsPerBatch)
+	keys, values := [][]byte{{storage.PrefixForecast, keyRegion}}, make([][]byte, 1, count+1)
+	values[0], _ = s.region.MarshalBinary() // Encoding forecast state cannot fail.
+	for _, r := range s.store.dirty[:count] {
+		r.isDirty = false
+		var value []byte
+		if current := s.records[r.name]; current != nil {
+			value, _ = current.Model.MarshalBinary()
+		}
+		keys, values = append(keys, encodeModelKey(r.name)), append(values, value)
+	}
+	s.store.dirty = s.store.dirty[count:]
+	var waiters []func()
+	isLast := len(s.store.dirty) == 0
+	if isLast {
+		waiters, s.store.waiters = s.store.waiters, nil
+	}
+	s.store.isWriting = true
+	s.config.Loop.Submit(eventloop.QueueBulk, func() error { return writeValues(s.config.Engine, keys, values, len(waiters) > 0) }, func() {
+		s.store.isWriting = false
+		for _, waiter := range waiters {
+			waiter()
+		}
+		if !isLast || len(s.store.waiters) > 0 {
+			s.storeModels(nil)
+		} else if len(s.store.dirty) > 0 {
+			s.store.timer.Reset(storeDelay)
+		}
+	})
+}
+
+// writeValues deletes the keys whose value is nil.
+func writeValues(engine storage.Engine, keys, values [][]byte, sync bool) error {
+	batch := engine.NewBatch()
+	for index, key := range keys {
+		if values[index] == nil {
+			batch.Delete(key)
+		} else {
+			batch.Put(key, values[index])
+		}
+	}
+	return batch.Commit(sync)
+}
+
+func (s *Service) encodeModels(to cluster.NodeID, records []*record) ([]byte, []*record) {
+	isLive := s.config.Topology.Health(to) == cluster.Live
+	records = slices.DeleteFunc(records, func(r *record) bool {
+		return !isLive || s.records[r.name] != r || s.findOwner(s.self.Region, r.name) != to
+	})
+	batch := &ModelBatch{}
+	for _, r := range records {
+		state, _ := r.Model.MarshalBinary() // Encoding forecast state cannot fail.
+		batch.Models = append(batch.Models, &ModelBatch_Model{Shard: []byte(r.name), State: state})
+	}
+	return peer.Marshal(batch), records
+}
+
+// serveModels adopts the models of slots that this node has taken over. It keeps a model of its own that predicts more,
+// because the sender may have counted only a few stray requests.
+func (s *Service) serveModels(_ cluster.NodeID, payload []byte) []byte {
+	var batch ModelBatch
+	if batch.UnmarshalVT(payload) != nil {
+		return nil
+	}
+	reply, now := &ReportReply{}, s.config.Clock.Now()
+	for index, model := range batch.Models {
+		var received Tracker
+		name := string(model.Shard)
+		if s.findOwner(s.self.Region, name) != s.self.ID {
+			reply.RejectedIndexes = append(reply.RejectedIndexes, uint32(index))
+			continue
+		}
+		if received.Model.UnmarshalBinary(model.State) != nil {
+			continue
+		}
+		received.Update(&s.region, now)
+		if r := s.ensureRecord(name); r != nil && sumReads(received.Outlook()) >= sumReads(r.Outlook()) {
+			r.Model = received.Model
+			s.finishModelChange(r, 0)
+		}
+	}
+	return peer.Marshal(reply)
+}
+
+func (s *Service) receiveModelReply(to cluster.NodeID, records []*record, payload []byte) {
+	var reply ReportReply
+	if reply.UnmarshalVT(payload) != nil {
+		return
+	}
+	for index, r := range records {
+		if slices.Contains(reply.RejectedIndexes, uint32(index)) {
+			if s.records[r.name] == r {
+				s.updates.Add(r, storeDelay)
+			}
+		} else if s.findOwner(s.self.Region, r.name) == to {
+			s.deleteRecord(r)
+		}
+	}
+}
+
+// finishModelChange stores a model that was changed from outside, and predicts from it after delay.
+func (s *Service) finishModelChange(r *record, delay time.Duration) {
+	r.isProvisional = false
+	r.InvalidateOutlook()
+	s.markDirty(r)
+	s.updates.Add(r, delay)
+}

@@ -1,0 +1,165 @@
+package demand
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/forecast"
+	"sunkv/internal/peer"
+	"sunkv/internal/planner"
+)
+
+// reportTransit is the real time allowed for a report's way to the leader.
+const reportTransit = 300 * time.Millisecond
+
+// Subscription is the leader's view of the demand for one shard.
+type Subscription struct {
+	name     string
+	onChange func()
+	// regions holds only the regions that have reported demand.
+	regions []planner.Region
+	// owners lists the nodes at which the subscription was requested, and unanswered those that have not replied.
+	owners, unanswered []cluster.NodeID
+}
+
+// FindRegion returns the demand in a region. The caller must not modify its Outlook.
+func (s *Subscription) FindRegion(name string) planner.Region {
+	if s != nil {
+		for _, region := range s.regions {
+			if region.Name == name {
+				return region
+			}
+		}
+	}
+	return planner.Region{Name: name}
+}
+
+// EstimateReads returns the reads that all regions are expected to send within the forecast's horizon.
+func (s *Subscription) EstimateReads() (reads float64) {
+	if s == nil {
+		return 0
+	}
+	for _, region := range s.regions {
+		if reads += region.Live.ReadsPerHour; region.Outlook != nil {
+			reads += sumReads(region.Outlook)
+		}
+	}
+	return reads
+}
+
+// Subscribe starts to collect the demand for a shard that this node leads. onChange must not call the Service.
+func (s *Service) Subscribe(shardName string, onChange func()) *Subscription {
+	subscription := &Subscription{name: shardName, onChange: onChange}
+	s.subscriptions[shardName] = subscription
+	s.requestReports(subscription)
+	return subscription
+}
+
+// Unsubscribe ends a subscription. It ignores nil.
+func (s *Service) Unsubscribe(subscription *Subscription) {
+	if subscription != nil && s.subscriptions[subscription.name] == subscription {
+		delete(s.subscriptions, subscription.name)
+	}
+}
+
+// IsComplete reports whether every live region has answered the subscription.
+func (s *Service) IsComplete(subscription *Subscription) bool {
+	return !slices.ContainsFunc(subscription.unanswered, func(owner cluster.NodeID) bool {
+		return s.config.Topology.Health(owner) == cluster.Live
+	})
+}
+
+// requestReports subscribes at each region's slot owner, unless it has already.
+func (s *Service) requestReports(subscription *Subscription) {
+	var owners []cluster.NodeID
+	for _, region := range s.config.Topology.Regions() {
+		if owner := s.findOwner(region, subscription.name); owner != 0 {
+			owners = append(owners, owner)
+			if !slices.Contains(subscription.owners, owner) {
+				subscription.unanswered = append(subscription.unanswered, owner)
+			}
+		}
+	}
+	subscription.owners = owners
+	subscription.unanswered = slices.DeleteFunc(subscription.unanswered, func(owner cluster.NodeID) bool { return !slices.Contains(owners, owner) })
+	for _, owner := range subscription.unanswered {
+		s.subscriptionBatches.Add(owner, subscription)
+	}
+}
+
+// encodeSubscriptions leaves out a failed owner. Reschedule asks it again when it returns.
+func (s *Service) encodeSubscriptions(to cluster.NodeID, subscriptions []*Subscription) ([]byte, []*Subscription) {
+	isLive := s.config.Topology.Health(to) == cluster.Live
+	subscriptions = slices.DeleteFunc(subscriptions, func(subscription *Subscription) bool {
+		return !isLive || s.subscriptions[subscription.name] != subscription || !slices.Contains(subscription.unanswered, to)
+	})
+	batch := &SubscriptionBatch{}
+	for _, subscription := range subscriptions {
+		batch.Shards = append(batch.Shards, []byte(subscription.name))
+	}
+	return peer.Marshal(batch), subscriptions
+}
+
+func (s *Service) receiveSubscriptionReply(from cluster.NodeID, subscriptions []*Subscription, payload []byte) {
+	s.serveReports(from, payload)
+	for _, subscription := range subscriptions {
+		subscription.unanswered = slices.DeleteFunc(subscription.unanswered, func(owner cluster.NodeID) bool { return owner == from })
+		if s.subscriptions[subscription.name] == subscription && s.IsComplete(subscription) {
+			subscription.onChange()
+		}
+	}
+}
+
+func (s *Service) serveReports(from cluster.NodeID, payload []byte) []byte {
+	var batch ReportBatch
+	sender, isKnown := s.config.Topology.Node(from)
+	if batch.UnmarshalVT(payload) != nil || !isKnown {
+		return nil
+	}
+	reply := &ReportReply{}
+	for index, report := range batch.Reports {
+		if subscription := s.subscriptions[string(report.Shard)]; subscription != nil {
+			s.applyReport(subscription, sender.Region, report)
+		} else {
+			reply.RejectedIndexes = append(reply.RejectedIndexes, uint32(index))
+		}
+	}
+	return peer.Marshal(reply)
+}
+
+func (s *Service) applyReport(subscription *Subscription, regionName string, report *Report) {
+	index := slices.IndexFunc(subscription.regions, func(region planner.Region) bool { return region.Name == regionName })
+	if index < 0 {
+		index = len(subscription.regions)
+		subscription.regions = append(subscription.regions, planner.Region{Name: regionName})
+	}
+	region := &subscription.regions[index]
+	if outlook := new(forecast.Outlook); report.Outlook != nil && outlook.UnmarshalBinary(report.Outlook) == nil {
+		if region.Outlook = outlook; outlook.IsEmpty() {
+			region.Outlook = nil
+		}
+	}
+	if live := report.Live; live != nil {
+		now := s.config.Clock.Now()
+		region.Live = planner.Live{
+			Start:          now.Add(-time.Duration(live.StartAge) * time.Second),
+			LastRequest:    now.Add(-time.Duration(live.LastRequestAge) * time.Second),
+			SilenceKnownAt: now.Add(ReportInterval + time.Duration(float64(reportTransit)*s.config.Clock.Speed())),
+			RequestCount:   int(live.RequestCount),
+			ReadsPerHour:   sanitizeRate(live.ReadsPerHour), WritesPerHour: sanitizeRate(live.WritesPerHour),
+		}
+	}
+	if s.IsComplete(subscription) {
+		subscription.onChange()
+	}
+}
+
+// sanitizeRate maps a negative, infinite or undefined rate to 0.
+func sanitizeRate(rate float32) float64 {
+	if rate > 0 && rate <= math.MaxFloat32 {
+		return float64(rate)
+	}
+	return 0
+}

@@ -1,0 +1,127 @@
+package demand
+
+import (
+	"math"
+	"time"
+
+	"sunkv/internal/forecast"
+	"sunkv/internal/planner"
+)
+
+const (
+	// ReportInterval is the longest scenario time for which a request stays unreported. A leader that hears nothing for
+	// longer knows that the region has been silent.
+	ReportInterval = 10 * time.Minute
+	// reportGrowth is the factor by which a session's requests must grow to be reported sooner.
+	reportGrowth = 1.3
+	// rateWindow is the time constant of a session's moving average.
+	rateWindow = time.Hour
+	// ratePrior is added to the observed duration, so that a few close requests do not suggest a high rate.
+	ratePrior = 4 * time.Minute
+	// livePredictionInterval is the shortest time between two predictions that live demand causes.
+	livePredictionInterval = 2 * time.Hour
+	minSampleDuration      = time.Minute
+)
+
+// Tracker turns the requests for one shard in one region into the forecast and the live session that its leader
+// plans with. It has no clock: every time is a parameter, on the scenario's clock. The zero value is ready to use.
+type Tracker struct {
+	// Model is the part that is stored. Call InvalidateOutlook after changing it.
+	Model forecast.Model
+
+	// outlook is the last prediction that was worth reporting.
+	outlook                forecast.Outlook
+	predictedAt, refreshAt time.Time
+
+	sessionStart, lastRequest time.Time
+	requestCount              int
+	// decayedReads and decayedWrites weigh each request by its age at lastRequest.
+	decayedReads, decayedWrites float64
+
+	// unreported holds the requests since the last report.
+	unreported    forecast.Sample
+	reportedAt    time.Time
+	reportedCount int
+}
+
+// Observe records requests. Call Update afterwards.
+func (t *Tracker) Observe(now time.Time, reads, writes int) {
+	silence := now.Sub(t.lastRequest)
+	if t.requestCount == 0 || silence.Abs() > planner.SessionGap {
+		t.sessionStart, t.requestCount, t.reportedCount, t.decayedReads, t.decayedWrites = now, 0, 0, 0, 0
+	}
+	decay := math.Exp(-max(silence, 0).Hours() / rateWindow.Hours())
+	t.decayedReads, t.decayedWrites = t.decayedReads*decay+float64(reads), t.decayedWrites*decay+float64(writes)
+	t.lastRequest, t.requestCount = now, min(t.requestCount+reads+writes, math.MaxInt32)
+	if !t.hasUnreportedRequests() {
+		t.unreported.Start = now
+	}
+	t.unreported.Duration = min(max(now.Sub(t.unreported.Start), minSampleDuration), forecast.Step)
+	t.unreported.Reads += float64(reads)
+	t.unreported.Writes += float64(writes)
+}
+
+func (t *Tracker) hasUnreportedRequests() bool { return t.unreported.Reads+t.unreported.Writes > 0 }
+
+// Changes names what the leader must be told.
+type Changes struct {
+	HasLive, HasOutlook bool
+}
+
+// Update does the work that is due at now. Call it again at NextUpdate.
+func (t *Tracker) Update(region *forecast.Region, now time.Time) Changes {
+	var changes Changes
+	hasGrown := float64(t.requestCount) >= float64(t.reportedCount)*reportGrowth
+	if t.hasUnreportedRequests() && (hasGrown || now.Sub(t.reportedAt).Abs() >= ReportInterval) {
+		t.Model.ObserveLive(region, t.unreported)
+		t.unreported, t.reportedAt, t.reportedCount = forecast.Sample{}, now, t.requestCount
+		changes.HasLive = true
+		if due := t.predictedAt.Add(livePredictionInterval); due.Before(t.refreshAt) {
+			t.refreshAt = due
+		}
+	}
+	if !now.Before(t.refreshAt) || now.Before(t.predictedAt.Add(-ReportInterval)) {
+		var outlook forecast.Outlook
+		outlook, t.refreshAt = t.Model.Predict(region, now)
+		t.predictedAt = now
+		if outlook.Supersedes(&t.outlook) {
+			t.outlook, changes.HasOutlook = outlook, true
+		}
+	}
+	return changes
+}
+
+// NextUpdate returns when Update has work to do, if no request comes before.
+func (t *Tracker) NextUpdate() time.Time {
+	if due := t.reportedAt.Add(ReportInterval); t.hasUnreportedRequests() && due.Before(t.refreshAt) {
+		return due
+	}
+	return t.refreshAt
+}
+
+// InvalidateOutlook makes the next Update predict again, and report any outlook that is not empty.
+func (t *Tracker) InvalidateOutlook() {
+	t.refreshAt = time.Time{}
+	if !t.outlook.IsEmpty() {
+		// The leader may hold the old outlook, which only an outlook that differs from it replaces.
+		t.outlook = forecast.NewOutlook(time.Unix(0, 0), func(time.Time) forecast.Point { return forecast.Point{Presence: 1} })
+	}
+}
+
+// Outlook returns the forecast as of the last Update.
+func (t *Tracker) Outlook() *forecast.Outlook { return &t.outlook }
+
+// Live returns the current session, or the zero value if there is none. SilenceKnownAt is left to the receiver.
+func (t *Tracker) Live(now time.Time) planner.Live {
+	if t.requestCount == 0 || now.Sub(t.lastRequest).Abs() > planner.SessionGap {
+		return planner.Live{}
+	}
+	age := max(t.lastRequest.Sub(t.sessionStart), 0)
+	observedHours := rateWindow.Hours()*-math.Expm1(-age.Hours()/rateWindow.Hours()) + ratePrior.Hours()
+	// The session is observed from a request to a request, which overstates its rate.
+	scale := (1 - 0.5/(t.decayedReads+t.decayedWrites)) / observedHours
+	return planner.Live{
+		Start: t.sessionStart, LastRequest: t.lastRequest, RequestCount: t.requestCount,
+		ReadsPerHour: t.decayedReads * scale, WritesPerHour: t.decayedWrites * scale,
+	}
+}

@@ -1,0 +1,92 @@
+// Package schedule runs per-key work at set times on one event loop timer, and converts the scenario's clock to those
+// times.
+package schedule
+
+import (
+	"time"
+
+	"github.com/google/btree"
+
+	"sunkv/internal/eventloop"
+	"sunkv/internal/mono"
+)
+
+const (
+	// maxKeysPerTurn and turnPause keep a burst of due keys from delaying the loop's other events.
+	maxKeysPerTurn = 32
+	turnPause      = 500 * time.Microsecond
+	treeDegree     = 16
+)
+
+type entry[Key comparable] struct {
+	at mono.Time
+	// sequence orders entries with the same time.
+	sequence uint64
+	key      Key
+}
+
+// Schedule holds at most one time per key. Its methods must be called on the event loop.
+type Schedule[Key comparable] struct {
+	loop         eventloop.Loop
+	run          func(Key)
+	timer        eventloop.Timer
+	timerAt      mono.Time
+	lastSequence uint64
+	entries      map[Key]entry[Key]
+	order        *btree.BTreeG[entry[Key]]
+}
+
+// New returns a Schedule that calls run for each key that is due, in order of time.
+func New[Key comparable](loop eventloop.Loop, run func(Key)) *Schedule[Key] {
+	s := &Schedule[Key]{loop: loop, run: run, entries: make(map[Key]entry[Key])}
+	s.order = btree.NewG(treeDegree, func(a, b entry[Key]) bool { return a.at < b.at || a.at == b.at && a.sequence < b.sequence })
+	s.timer = loop.NewTimer(s.runDueKeys)
+	return s
+}
+
+// Add makes key due after delay, unless it is already due earlier.
+func (s *Schedule[Key]) Add(key Key, delay time.Duration) {
+	delay = max(delay, 0)
+	at := s.loop.Now().Add(delay)
+	if existing, ok := s.entries[key]; ok && existing.at <= at {
+		return
+	}
+	s.Remove(key)
+	s.lastSequence++
+	added := entry[Key]{at: at, sequence: s.lastSequence, key: key}
+	s.entries[key] = added
+	s.order.ReplaceOrInsert(added)
+	if s.timerAt == 0 || at < s.timerAt {
+		s.timerAt = at
+		s.timer.Reset(delay)
+	}
+}
+
+// Remove cancels key, if it is scheduled.
+func (s *Schedule[Key]) Remove(key Key) {
+	if existing, ok := s.entries[key]; ok {
+		delete(s.entries, key)
+		s.order.Delete(existing)
+	}
+}
+
+// Len returns the number of scheduled keys.
+func (s *Schedule[Key]) Len() int { return len(s.entries) }
+
+func (s *Schedule[Key]) runDueKeys() {
+	now := s.loop.Now()
+	for range maxKeysPerTurn {
+		first, ok := s.order.Min()
+		if !ok || first.at > now {
+			break
+		}
+		s.Remove(first.key)
+		s.run(first.key)
+	}
+	s.timerAt = 0
+	if first, ok := s.order.Min(); ok {
+		delay := max(first.at.Sub(s.loop.Now()), turnPause)
+		s.timerAt = s.loop.Now().Add(delay)
+		s.timer.Reset(delay)
+	}
+}
