@@ -1,0 +1,195 @@
+// Package realloop implements eventloop.Loop with goroutines and a real clock.
+package realloop
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"sunkv/internal/eventloop"
+	"sunkv/internal/mono"
+)
+
+const (
+	// maxTimersPerIteration lets messages interleave with a burst of expirations.
+	maxTimersPerIteration = 256
+	// maxDeferRounds lets a deferred callback's output be flushed in the same iteration, but keeps a callback that
+	// always defers itself from starving other events.
+	maxDeferRounds = 3
+	// After the process was stopped for stallThreshold, timers wait for stallGrace. Otherwise a timeout would fire
+	// before the network goroutines have posted a reply that arrived in time.
+	stallThreshold = 100 * time.Millisecond
+	stallGrace     = 10 * time.Millisecond
+)
+
+// Loop runs iterations of posted callbacks, then due timers, then deferred callbacks.
+type Loop struct {
+	mono.Clock
+	random  *rand.Rand
+	queues  [eventloop.QueueCount]*workQueue
+	workers sync.WaitGroup
+
+	wake      chan struct{}
+	isStopped atomic.Bool
+	// hasAlarmFired is not implied by alarmAt, because Go's timers and Clock can run at different rates.
+	hasAlarmFired atomic.Bool
+	busyNanos     atomic.Int64
+
+	mutex     sync.Mutex
+	posted    []func()
+	isWaiting bool
+	err       error
+
+	// The remaining fields belong to the loop's goroutine.
+	spare    []func() // the buffer that replaces posted or deferred while their callbacks run
+	deferred []func()
+	timers   timerHeap
+	// alarm wakes the loop at alarmAt, which is no later than the first timer.
+	alarm           *time.Timer
+	alarmAt         mono.Time
+	timersHeldUntil mono.Time
+}
+
+var _ eventloop.Loop = (*Loop)(nil)
+
+// New returns a loop whose workers already run. The caller must call Close.
+func New(clock mono.Clock) *Loop {
+	var seed [32]byte
+	cryptorand.Read(seed[:])
+	l := &Loop{Clock: clock, random: rand.New(rand.NewChaCha8(seed)), wake: make(chan struct{}, 1)}
+	l.alarm = time.AfterFunc(time.Hour, func() {
+		l.hasAlarmFired.Store(true)
+		l.signal()
+	})
+	l.startWorkers()
+	return l
+}
+
+// Run runs callbacks until ctx ends or the loop fails, and returns the failure, if any.
+func (l *Loop) Run(ctx context.Context) error {
+	defer context.AfterFunc(ctx, func() { l.Fail(nil) })()
+	now := l.Now()
+	for !l.isStopped.Load() {
+		// Only timers due before the posted callbacks were collected run, so none overtakes an earlier message.
+		l.runPosted()
+		if now >= l.timersHeldUntil {
+			l.runTimers(now)
+		}
+		for round := 0; round < maxDeferRounds && len(l.deferred) > 0; round++ {
+			batch := l.deferred
+			l.deferred = l.spare
+			l.runBatch(batch)
+		}
+		finishedAt := l.Now()
+		l.busyNanos.Add(int64(finishedAt.Sub(now)))
+		wereTimersHeld := now < l.timersHeldUntil
+		expectedAt := now
+		if now = finishedAt; l.waitForEvent(now) {
+			expectedAt, now = l.alarmAt, l.Now()
+		}
+		if !wereTimersHeld && now.Sub(expectedAt) > stallThreshold {
+			l.timersHeldUntil = now.Add(stallGrace)
+		}
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.err
+}
+
+func (l *Loop) runPosted() {
+	l.mutex.Lock()
+	batch := l.posted
+	l.posted, l.isWaiting = l.spare, false
+	l.mutex.Unlock()
+	l.runBatch(batch)
+}
+
+func (l *Loop) runBatch(batch []func()) {
+	for _, callback := range batch {
+		if l.isStopped.Load() {
+			break
+		}
+		callback()
+	}
+	clear(batch)
+	l.spare = batch[:0]
+}
+
+// waitForEvent blocks unless an event is ready, and reports whether it blocked.
+func (l *Loop) waitForEvent(now mono.Time) bool {
+	deadline := now.Add(time.Hour)
+	if len(l.timers) > 0 {
+		deadline = max(l.timers[0].deadline, l.timersHeldUntil)
+	}
+	if len(l.deferred) > 0 || deadline <= now {
+		return false
+	}
+	l.mutex.Lock()
+	isIdle := len(l.posted) == 0
+	l.isWaiting = isIdle
+	l.mutex.Unlock()
+	if !isIdle {
+		return false
+	}
+	// An alarm that is early costs one empty iteration, so it is not moved when the first timer was stopped.
+	if l.hasAlarmFired.Swap(false) || deadline < l.alarmAt || l.alarmAt <= now {
+		l.alarm.Reset(deadline.Sub(now))
+		l.alarmAt = deadline
+	}
+	<-l.wake
+	return true
+}
+
+func (l *Loop) signal() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Post implements eventloop.Loop. After the loop has stopped, it discards callback.
+func (l *Loop) Post(callback func()) {
+	if l.isStopped.Load() {
+		return
+	}
+	l.mutex.Lock()
+	l.posted = append(l.posted, callback)
+	mustWake := l.isWaiting
+	l.isWaiting = false
+	l.mutex.Unlock()
+	if mustWake {
+		l.signal()
+	}
+}
+
+// Defer implements eventloop.Loop.
+func (l *Loop) Defer(callback func()) { l.deferred = append(l.deferred, callback) }
+
+// Fail implements eventloop.Loop, and is safe for concurrent use. Only the first call counts.
+func (l *Loop) Fail(err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.isStopped.Swap(true) {
+		l.err = err
+	}
+	l.signal()
+}
+
+// Rand implements eventloop.Loop. The generator is seeded by the operating system.
+func (l *Loop) Rand() *rand.Rand { return l.random }
+
+// BusyTime returns the total time spent in callbacks. It is safe for concurrent use.
+func (l *Loop) BusyTime() time.Duration { return time.Duration(l.busyNanos.Load()) }
+
+// Close stops the loop, discards the jobs that have not started, and waits for those that have.
+func (l *Loop) Close() {
+	l.Fail(nil)
+	l.alarm.Stop()
+	for _, queue := range l.queues {
+		queue.close()
+	}
+	l.workers.Wait()
+}

@@ -1,0 +1,100 @@
+package realloop
+
+import (
+	"runtime"
+	"sync"
+
+	"sunkv/internal/eventloop"
+)
+
+// minReadWorkerCount keeps several disk reads in flight on a small machine.
+const minReadWorkerCount = 8
+
+// StorageError is the failure of a submitted job.
+type StorageError struct{ Err error }
+
+func (e *StorageError) Error() string { return "storage failure: " + e.Err.Error() }
+func (e *StorageError) Unwrap() error { return e.Err }
+
+type job struct {
+	work func() error
+	done func()
+}
+
+// workQueue is a first-in, first-out queue. Its submitters bound its length.
+type workQueue struct {
+	mutex      sync.Mutex
+	isNotEmpty sync.Cond
+	jobs       []job
+	isClosed   bool
+}
+
+func countWorkers(queue eventloop.Queue) int {
+	switch queue {
+	case eventloop.QueueRead:
+		return max(minReadWorkerCount, runtime.GOMAXPROCS(0))
+	case eventloop.QueueScan: // Half of the cores stay free for requests.
+		return max(2, runtime.GOMAXPROCS(0)/2)
+	default:
+		return 1
+	}
+}
+
+func (l *Loop) startWorkers() {
+	for index := range eventloop.QueueCount {
+		queue := &workQueue{}
+		queue.isNotEmpty.L = &queue.mutex
+		l.queues[index] = queue
+		for range countWorkers(index) {
+			l.workers.Go(func() { l.runWorker(queue) })
+		}
+	}
+}
+
+func (l *Loop) runWorker(queue *workQueue) {
+	for {
+		next, isOpen := queue.take()
+		if !isOpen || l.isStopped.Load() {
+			return
+		}
+		if err := next.work(); err != nil {
+			l.Fail(&StorageError{Err: err})
+		} else if next.done != nil {
+			l.Post(next.done)
+		}
+	}
+}
+
+// Submit implements eventloop.Loop.
+func (l *Loop) Submit(queue eventloop.Queue, work func() error, done func()) {
+	target := l.queues[queue]
+	target.mutex.Lock()
+	target.jobs = append(target.jobs, job{work, done})
+	target.mutex.Unlock()
+	target.isNotEmpty.Signal()
+}
+
+func (q *workQueue) take() (next job, isOpen bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for len(q.jobs) == 0 && !q.isClosed {
+		q.isNotEmpty.Wait()
+	}
+	if q.isClosed {
+		return job{}, false
+	}
+	next, q.jobs[0] = q.jobs[0], job{}
+	if len(q.jobs) == 1 {
+		q.jobs = q.jobs[:0] // The next job reuses this slot.
+	} else {
+		q.jobs = q.jobs[1:]
+	}
+	return next, true
+}
+
+func (q *workQueue) close() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.isClosed = true
+	q.isNotEmpty.Broadcast()
+}
