@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"sunkv/internal/arrival"
 	"sunkv/internal/history"
 )
 
@@ -15,7 +16,7 @@ const (
 	// tailLength is the COUNT of a replayed XREVRANGE.
 	tailLength = 10
 	// followUpInterval is the mean number of writes per session probe, while another region also has demand.
-	followUpInterval = 8
+	followUpInterval = 2
 	noRegion         = -1
 	maxPartCount     = 1 << 16
 	// maxPlannedRequests bounds the memory of one load generator to about 20 GB.
@@ -50,7 +51,6 @@ type demandRow struct {
 	readCount, writeCount int64
 	// arrivalStart and arrivalEnd delimit the arrival reads of the latest arrival of this shard in this region.
 	arrivalStart, arrivalEnd time.Duration
-	arrivalNumber            uint32
 	shard                    uint32
 	region                   uint8
 	isFirstArrival           bool
@@ -81,7 +81,6 @@ type plan struct {
 	requests []request
 	// isMultiRegion tells for each shard whether it has measured demand from more than one region.
 	isMultiRegion []bool
-	arrivalCount  uint32
 }
 
 func (p *plan) findKey(scheduled *request) history.Key {
@@ -121,7 +120,7 @@ func buildPlan(w *Workload, share Share) (*plan, error) {
 // readRows returns a plan without requests.
 func readRows(w *Workload) (*plan, error) {
 	p := &plan{isMultiRegion: make([]bool, len(w.Shards))}
-	detector := arrivalDetector{pairs: make([][]pairHistory, len(w.Shards))}
+	detectors := make([]arrival.Detector, len(w.Shards))
 	measuredRegions := make([]string, len(w.Shards))
 	for row, err := range w.ReadDemand() {
 		if err != nil {
@@ -129,21 +128,20 @@ func readRows(w *Workload) (*plan, error) {
 		}
 		shard, _ := w.ShardIndex(row.Shard)
 		region := slices.Index(w.Regions, row.Region)
-		latest := detector.observeRow(shard, region, row.Start, row.End())
+		latest, _ := detectors[shard].ObserveRow(region, row.Start, row.End())
 		if row.Start.Before(w.ReplayStart) || !row.Start.Before(w.ReplayEnd) || row.Reads+row.Writes == 0 {
 			continue
 		}
 		p.rows = append(p.rows, demandRow{
 			start: w.ToRealOffset(row.Start), end: w.ToRealOffset(row.End()), readCount: row.Reads, writeCount: row.Writes,
-			arrivalStart: w.ToRealOffset(latest.start), arrivalEnd: w.ToRealOffset(latest.start.Add(arrivalWindow)),
-			arrivalNumber: latest.number, isFirstArrival: latest.isFirst, shard: uint32(shard), region: uint8(region),
+			arrivalStart: w.ToRealOffset(latest.Start), arrivalEnd: w.ToRealOffset(latest.Start.Add(arrival.Window)),
+			isFirstArrival: latest.IsFirst, shard: uint32(shard), region: uint8(region),
 		})
 		if row.End().After(w.MeasureStart) {
 			measuredRegions[shard] = cmp.Or(measuredRegions[shard], w.Regions[region])
 			p.isMultiRegion[shard] = p.isMultiRegion[shard] || measuredRegions[shard] != row.Region
 		}
 	}
-	p.arrivalCount = detector.arrivalCount
 	return p, nil
 }
 

@@ -16,12 +16,18 @@ import (
 // earlyArrivalWindow separates a lease that came slightly late from one that did not come in time at all.
 const earlyArrivalWindow = 10 * time.Minute
 
+type arrivalID struct {
+	shard  uint32
+	region uint8
+	start  time.Duration
+}
+
 // listSamples yields the replayed requests in scheduled order. The sample is reused between iterations.
 func (g *generator) listSamples() iter.Seq[*sample] {
 	return func(yield func(*sample) bool) {
 		w, outages, writes := g.workload, g.workload.listOutages(), g.plan.indexWrites()
 		measureStart := w.ToRealOffset(w.MeasureStart)
-		arrivalHasRead := make([]bool, g.plan.arrivalCount+1)
+		arrivalHasRead := map[arrivalID]bool{}
 		var current sample
 		for index := range g.plan.requests {
 			sent := &g.plan.requests[index]
@@ -38,7 +44,8 @@ func (g *generator) listSamples() iter.Seq[*sample] {
 				isArrivalRead: !sent.kind.IsWrite() && sent.scheduled < row.arrivalEnd,
 			}
 			if current.isArrivalRead {
-				current.isFirstRead, arrivalHasRead[row.arrivalNumber] = !arrivalHasRead[row.arrivalNumber], true
+				id := arrivalID{row.shard, row.region, row.arrivalStart}
+				current.isFirstRead, arrivalHasRead[id] = !arrivalHasRead[id], true
 			}
 			if !sent.kind.IsWrite() && sent.isSlow() {
 				current.hasWriteRace = overlapsWrite(writes[current.key], sent)

@@ -26,7 +26,7 @@ const (
 	// minValueBytes holds a value's number and 8 bytes that depend on it. Canaries write values of this size.
 	minValueBytes = 16
 	// maxValueBytes keeps a page of stream entries within a node's reply limit.
-	maxValueBytes     = 1 << 20
+	maxValueBytes     = 512 << 10
 	maxRegionCount    = 127
 	canariesPerRegion = 3
 	scenarioDay       = 24 * time.Hour

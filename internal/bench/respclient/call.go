@@ -41,9 +41,6 @@ type Call struct {
 // Reset removes all commands.
 func (c *Call) Reset() { c.request, c.commandCount = c.request[:0], 0 }
 
-// RequestBytes returns the encoded size of the commands.
-func (c *Call) RequestBytes() int { return len(c.request) }
-
 // AddCommand starts a command. The caller then adds exactly argumentCount arguments.
 func (c *Call) AddCommand(name string, argumentCount int) {
 	c.commandCount++
