@@ -39,14 +39,14 @@ type counter struct {
 	hasLocal, hasForwarded atomic.Bool
 }
 
-// ObserveRequest counts one client request at this node. isForwarded reports a read that had no local lease. It is
+// ObserveRequest counts one client request at this node. isLocal is false if it had to be forwarded. It is
 // safe for concurrent use, and does not retain shardName.
-func (s *Service) ObserveRequest(shardName string, isWrite, isForwarded bool) {
+func (s *Service) ObserveRequest(shardName string, isWrite, isLocal bool) {
 	if strings.HasPrefix(shardName, cluster.SystemShardPrefix) {
 		return
 	}
 	s.counter.stripes[xxhash.Sum64String(shardName)%stripeCount].add(shardName, isWrite)
-	if isForwarded && !isWrite {
+	if !isLocal && !isWrite {
 		if !s.counter.hasForwarded.Load() && s.counter.hasForwarded.CompareAndSwap(false, true) {
 			s.config.Loop.Post(func() { s.forwardedTimer.Reset(forwardedCollectDelay) })
 		}

@@ -32,6 +32,7 @@ type Tracker struct {
 	// outlook is the last prediction that was worth reporting.
 	outlook                forecast.Outlook
 	predictedAt, refreshAt time.Time
+	isInvalid              bool
 
 	sessionStart, lastRequest time.Time
 	requestCount              int
@@ -84,9 +85,11 @@ func (t *Tracker) Update(region *forecast.Region, now time.Time) Changes {
 		var outlook forecast.Outlook
 		outlook, t.refreshAt = t.Model.Predict(region, now)
 		t.predictedAt = now
-		if outlook.Supersedes(&t.outlook) {
+		isDifferent := outlook != t.outlook && !(outlook.IsEmpty() && t.outlook.IsEmpty())
+		if t.isInvalid && isDifferent || outlook.Supersedes(&t.outlook) {
 			t.outlook, changes.HasOutlook = outlook, true
 		}
+		t.isInvalid = false
 	}
 	return changes
 }
@@ -99,14 +102,8 @@ func (t *Tracker) NextUpdate() time.Time {
 	return t.refreshAt
 }
 
-// InvalidateOutlook makes the next Update predict again, and report any outlook that is not empty.
-func (t *Tracker) InvalidateOutlook() {
-	t.refreshAt = time.Time{}
-	if !t.outlook.IsEmpty() {
-		// The leader may hold the old outlook, which only an outlook that differs from it replaces.
-		t.outlook = forecast.NewOutlook(time.Unix(0, 0), func(time.Time) forecast.Point { return forecast.Point{Presence: 1} })
-	}
-}
+// InvalidateOutlook makes the next Update predict again, and report even a small difference.
+func (t *Tracker) InvalidateOutlook() { t.refreshAt, t.isInvalid = time.Time{}, true }
 
 // Outlook returns the forecast as of the last Update.
 func (t *Tracker) Outlook() *forecast.Outlook { return &t.outlook }

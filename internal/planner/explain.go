@@ -21,6 +21,8 @@ func Explain(input *Input, plan *Plan) string {
 	switch {
 	case input.Pin != nil && input.Pin.Leader != NoRegion:
 		clauses = append(clauses, "pinned to "+input.Regions[input.Pin.Leader].Name)
+	case input.IsHeld:
+		clauses = append(clauses, "only repair moves the shard, because its demand is not known")
 	case !input.Policy.UsesLiveDemand() && input.Home != NoRegion:
 		clauses = append(clauses, fmt.Sprintf("policy %s keeps the leader in its home region %s", input.Policy, input.Regions[input.Home].Name))
 	default:

@@ -119,6 +119,8 @@ type Input struct {
 	SizeBytes uint64
 	Home      int
 	Pin       *Pin
+	// IsHeld keeps the current placement, except for repair. A Pin overrides it.
+	IsHeld bool
 	// HandoffCount and SwapCount are the moves within the last MoveWindow.
 	HandoffCount, SwapCount int
 }
@@ -192,6 +194,8 @@ func (p *Planner) ComputePlan(input *Input) Plan {
 	case input.Pin != nil:
 		plan = p.planFixed(input.Pin.Leader, input.Pin.Readers)
 		p.requireNearestVoter(input.Pin.Leader)
+	case input.IsHeld:
+		plan = p.planFixed(input.Leader, input.Readers)
 	case input.Policy == Static:
 		plan = p.planFixed(input.Home, 0)
 	case input.Policy == StaticReaders:

@@ -32,24 +32,3 @@ type ShardMoves struct {
 	HandoffCount     int    `json:"handoff_count"`
 	VoterChangeCount int    `json:"voter_change_count"`
 }
-
-// Shard is the reply to GET /v1/shard?name=NAME.
-type Shard struct {
-	Name            string   `json:"name"`
-	SizeBytes       uint64   `json:"size_bytes"`
-	LeaderRegion    string   `json:"leader_region"`
-	ReaderRegions   []string `json:"reader_regions"`
-	VoterRegions    []string `json:"voter_regions"`
-	LearnerRegions  []string `json:"learner_regions"`
-	RetainedRegions []string `json:"retained_regions"`
-	// VoterNodes names the voters' nodes, and LostVoterNodes those of them that must be rebuilt.
-	VoterNodes     []string `json:"voter_nodes"`
-	LostVoterNodes []string `json:"lost_voter_nodes"`
-}
-
-// Pin is the body of POST /v1/shard/pin.
-type Pin struct {
-	Name    string   `json:"name"`
-	Leader  string   `json:"leader"`
-	Readers []string `json:"readers"`
-}

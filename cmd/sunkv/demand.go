@@ -1,0 +1,117 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"sunkv/internal/admin/api"
+	"sunkv/internal/demandcsv"
+)
+
+func init() { commandConstructors = append(commandConstructors, newDemandCommand, newHintCommand) }
+
+// importer uploads CSV to one endpoint.
+type importer struct {
+	admin  *adminFlags
+	output *outputFlags
+	path   string
+	// rowName is what the result calls the imported rows.
+	rowName string
+}
+
+func newDemandCommand() *cobra.Command {
+	command := &cobra.Command{Use: "demand", Short: "Load demand history for the forecaster"}
+	rows := importer{addAdminFlags(command), addOutputFlags(command), "/v1/demand", "rows"}
+	command.AddCommand(rows.newImportCommand("start,minutes,shard,region,reads,writes", "  sunkv demand import demand.csv.gz"))
+	return command
+}
+
+func newHintCommand() *cobra.Command {
+	command := &cobra.Command{Use: "hint", Short: "Announce events, so that their shards move in advance"}
+	hints := importer{addAdminFlags(command), addOutputFlags(command), "/v1/hints", "hints"}
+	command.AddCommand(newHintAddCommand(hints), hints.newImportCommand("shard,region,start,end", "  sunkv hint import hints.csv"))
+	return command
+}
+
+func newHintAddCommand(hints importer) *cobra.Command {
+	var hint demandcsv.Hint
+	command := &cobra.Command{
+		Use:     "add NAME --region REGION --start TIME --end TIME",
+		Short:   "Announce demand for a shard from a region",
+		Example: "  sunkv hint add acme --region oregon --start 2027-03-01T17:00:00Z --end 2027-03-01T21:00:00Z",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			if !hint.End.After(hint.Start) {
+				return fmt.Errorf("--end %s is not after --start %s", hint.End.Format(time.RFC3339), hint.Start.Format(time.RFC3339))
+			}
+			hint.Shard = args[0]
+			var body bytes.Buffer
+			if err := demandcsv.WriteHints(&body, slices.Values([]demandcsv.Hint{hint})); err != nil {
+				return err
+			}
+			return hints.upload(command, &body)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&hint.Region, "region", "", "`region` of the event's users")
+	flags.TimeVar(&hint.Start, "start", time.Time{}, []string{time.RFC3339}, "start of the event, in RFC 3339")
+	flags.TimeVar(&hint.End, "end", time.Time{}, []string{time.RFC3339}, "end of the event, in RFC 3339")
+	for _, name := range []string{"region", "start", "end"} {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+	return command
+}
+
+func (i importer) newImportCommand(columns, example string) *cobra.Command {
+	return &cobra.Command{
+		Use:   "import FILE",
+		Short: "Import " + i.rowName + " from a CSV file",
+		Long: "Import a plain or gzipped CSV file with the columns " + columns + ", or standard input if\n" +
+			"FILE is -. If any row is invalid, nothing is imported. Importing a file again changes nothing.",
+		Example: example,
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			if args[0] == "-" {
+				return i.upload(command, command.InOrStdin())
+			}
+			file, err := os.Open(args[0])
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			if err := i.upload(command, file); err != nil {
+				return fmt.Errorf("%s: %w", args[0], err)
+			}
+			return nil
+		},
+	}
+}
+
+func (i importer) upload(command *cobra.Command, body io.Reader) error {
+	const progressInterval = 10 * time.Second
+	client, err := i.admin.newClient()
+	if err != nil {
+		return err
+	}
+	var result api.Imported
+	finished := make(chan error, 1)
+	go func() { finished <- client.Upload(command.Context(), http.MethodPost, i.path, "text/csv", body, &result) }()
+	for start := time.Now(); ; {
+		select {
+		case <-time.After(progressInterval):
+			fmt.Fprintf(command.ErrOrStderr(), "importing for %v\n", time.Since(start).Round(time.Second))
+		case err := <-finished:
+			if err != nil {
+				return err
+			}
+			return i.output.printResult(command, result, func(output io.Writer) { fmt.Fprintf(output, "imported %s: %d\n", i.rowName, result.RowCount) })
+		}
+	}
+}

@@ -1,0 +1,102 @@
+package admin
+
+import (
+	"fmt"
+	"io"
+	"iter"
+	"net/http"
+	"os"
+	"strings"
+
+	"sunkv/internal/admin/api"
+	"sunkv/internal/cluster"
+	"sunkv/internal/demand"
+	"sunkv/internal/demandcsv"
+)
+
+// maxImportBytes limits the body of one import, which is spooled to a temporary file.
+const maxImportBytes = 16 << 30
+
+// importFormat describes one kind of imported row.
+type importFormat[Row any] struct {
+	read      func(input io.Reader, regions ...string) iter.Seq2[Row, error]
+	shardName func(Row) string
+	add       func(*demand.Import, Row)
+}
+
+// AddDemandEndpoints adds POST /v1/demand and POST /v1/hints, whose bodies are plain or gzipped CSV.
+func AddDemandEndpoints(server *Server, service *demand.Service, topology cluster.Topology) {
+	rows := importFormat[demandcsv.Row]{demandcsv.ReadRows, func(row demandcsv.Row) string { return row.Shard }, (*demand.Import).AddRow}
+	hints := importFormat[demandcsv.Hint]{demandcsv.ReadHints, func(hint demandcsv.Hint) string { return hint.Shard }, (*demand.Import).AddHint}
+	server.Handle("POST /v1/demand", func(request *http.Request) (any, error) { return rows.serve(server, service, topology, request) })
+	server.Handle("POST /v1/hints", func(request *http.Request) (any, error) { return hints.serve(server, service, topology, request) })
+}
+
+// serve validates the whole body before it imports any row.
+func (f importFormat[Row]) serve(server *Server, service *demand.Service, topology cluster.Topology, request *http.Request) (any, error) {
+	regions := topology.Regions()
+	if len(regions) == 0 {
+		return nil, api.Errorf(http.StatusServiceUnavailable, "the node has not joined a cluster yet")
+	}
+	if request.ContentLength > maxImportBytes {
+		return nil, api.Errorf(http.StatusRequestEntityTooLarge, "the body has %d bytes: expected at most %d", request.ContentLength, maxImportBytes)
+	}
+	spool, err := os.CreateTemp("", "sunkv-import-")
+	if err != nil {
+		return nil, fmt.Errorf("create a temporary file for the import: %w", err)
+	}
+	defer spool.Close()
+	if err := os.Remove(spool.Name()); err != nil {
+		return nil, fmt.Errorf("unlink the temporary file of the import: %w", err)
+	}
+	size, err := io.Copy(spool, http.MaxBytesReader(nil, request.Body, maxImportBytes))
+	if err != nil {
+		return nil, api.Errorf(http.StatusBadRequest, "nothing was imported: receive the body: %v", err)
+	}
+	if err := f.validate(f.read(io.NewSectionReader(spool, 0, size), regions...)); err != nil {
+		return nil, api.Errorf(http.StatusBadRequest, "nothing was imported: %v", err)
+	}
+	rowCount, err := f.distribute(f.read(io.NewSectionReader(spool, 0, size), regions...), topology, func(rows *demand.Import) error {
+		_, err := Await(request.Context(), server, func(done func(any, error)) { service.Distribute(rows, func(err error) { done(nil, err) }) })
+		return err
+	})
+	if err != nil {
+		return nil, api.Errorf(http.StatusServiceUnavailable, "the import stopped after %d rows, and can safely be repeated: %v", rowCount, err)
+	}
+	return api.Imported{RowCount: rowCount}, nil
+}
+
+func (f importFormat[Row]) validate(rows iter.Seq2[Row, error]) error {
+	rowNumber := 1
+	for row, err := range rows {
+		if err != nil {
+			return err
+		}
+		rowNumber++
+		if name := f.shardName(row); len(name) > demand.MaxImportNameBytes || strings.Contains(name, cluster.SystemShardPrefix) {
+			return fmt.Errorf("row %d, column shard is %.40q: expected a name of at most %d bytes, without }", rowNumber, name, demand.MaxImportNameBytes)
+		}
+	}
+	return nil
+}
+
+// distribute sends one part after another, which keeps the rows of each model in order.
+func (f importFormat[Row]) distribute(rows iter.Seq2[Row, error], topology cluster.Topology, send func(*demand.Import) error) (rowCount int, err error) {
+	part := demand.NewImport(topology)
+	for row, err := range rows {
+		if err != nil {
+			return rowCount, err
+		}
+		if f.add(part, row); part.RowCount() < demand.MaxImportRows {
+			continue
+		}
+		if err := send(part); err != nil {
+			return rowCount, err
+		}
+		rowCount, part = rowCount+part.RowCount(), demand.NewImport(topology)
+	}
+	if err := send(part); err != nil {
+		return rowCount, err
+	}
+	return rowCount + part.RowCount(), nil
+}

@@ -1,0 +1,124 @@
+package placement
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"sunkv/internal/admin/api"
+	"sunkv/internal/cluster"
+	"sunkv/internal/forecast"
+	"sunkv/internal/peer"
+	"sunkv/internal/planner"
+	"sunkv/internal/shard"
+)
+
+const (
+	findCopyTimeout = time.Second
+	// describedHourCount is the length of a forecast in a description.
+	describedHourCount = 24
+)
+
+// describeShard calls done once the regions without a member have said whether they retain a copy.
+func (s *Service) describeShard(current *situation, done func(api.Shard)) {
+	description := s.describePlacement(current)
+	pendingCount := 1
+	finish := func() {
+		if pendingCount--; pendingCount == 0 {
+			slices.Sort(description.RetainedRegions)
+			done(description)
+		}
+	}
+	request := binary.LittleEndian.AppendUint64(nil, uint64(current.led.id))
+	for _, region := range s.view.regions {
+		owner := s.config.Topology.SlotOwner(region, current.led.slot)
+		if owner == 0 || current.status.Config.FindNode(owner) != nil || s.config.Topology.Health(owner) != cluster.Live {
+			continue
+		}
+		pendingCount++
+		s.findCopyMethod.Call(owner, peer.ClassReplication, request, findCopyTimeout, func(reply []byte, err error) {
+			if err == nil && len(reply) > 0 {
+				description.RetainedRegions = append(description.RetainedRegions, region)
+			}
+			finish()
+		})
+	}
+	finish()
+}
+
+// serveFindCopy replies with one byte if this node has a copy of the shard, and otherwise with none.
+func (s *Service) serveFindCopy(request peer.Message, reply func([]byte)) {
+	if len(request.Payload) == 8 {
+		if _, ok := s.config.Stager.FindCopy(shard.ID(binary.LittleEndian.Uint64(request.Payload))); ok {
+			reply([]byte{1})
+			return
+		}
+	}
+	reply(nil)
+}
+
+func (s *Service) describePlacement(current *situation) api.Shard {
+	input, plan, led := &current.input, &current.plan, current.led
+	description := api.Shard{
+		Name: led.name, SizeBytes: current.status.UserBytes, LeaderRegion: s.self.Region, HomeRegion: led.state.HomeRegion,
+		ReaderRegions: []string{}, VoterRegions: []string{}, LearnerRegions: []string{}, RetainedRegions: []string{},
+		VoterNodes: []string{}, LostVoterNodes: []string{}, Forecast: describeForecasts(input),
+		Reason: planner.Explain(input, plan), HandoffCount: input.HandoffCount, VoterChangeCount: input.SwapCount,
+	}
+	s.describeConfig(current, &description)
+	if pin := led.state.Pin; pin != nil {
+		description.Pin = &api.Pin{Name: led.name, Leader: pin.LeaderRegion, Readers: pin.ReaderRegions}
+	}
+	move := plan.NextMove
+	if plan.Leader != input.Leader || plan.Readers != input.Readers {
+		move = planner.Move{At: input.Now, Leader: plan.Leader, Readers: plan.Readers}
+	}
+	if !move.At.IsZero() {
+		description.NextMove = &api.Move{
+			At: move.At.UTC().Truncate(time.Minute), LeaderRegion: s.view.regions[move.Leader], ReaderRegions: input.ListNames(move.Readers),
+		}
+	}
+	description.IsSettled = !current.status.IsChanging && plan.Leader == input.Leader && len(current.replacements) == 0 &&
+		len(description.LearnerRegions) == 0 && slices.Equal(description.ReaderRegions, input.ListNames(plan.Readers))
+	return description
+}
+
+func (s *Service) describeConfig(current *situation, description *api.Shard) {
+	config := current.status.Config
+	for _, member := range config.Members {
+		if !member.IsVoter() {
+			description.LearnerRegions = append(description.LearnerRegions, member.Region)
+			continue
+		}
+		node, _ := s.config.Topology.Node(member.Node())
+		description.VoterRegions, description.VoterNodes = append(description.VoterRegions, member.Region), append(description.VoterNodes, node.Name)
+		if s.config.Topology.Health(member.Node()) == cluster.Lost {
+			description.LostVoterNodes = append(description.LostVoterNodes, node.Name)
+		}
+		if member.Node() != s.self.ID && config.IsReader(member.Node()) && s.config.Host.Progress(current.led.id, member.Node()).HasGrant {
+			description.ReaderRegions = append(description.ReaderRegions, member.Region)
+		}
+	}
+	for _, names := range [][]string{description.ReaderRegions, description.VoterRegions, description.LearnerRegions, description.VoterNodes} {
+		slices.Sort(names)
+	}
+}
+
+func describeForecasts(input *planner.Input) []api.RegionForecast {
+	forecasts := []api.RegionForecast{}
+	for _, region := range input.Regions {
+		described := api.RegionForecast{Region: region.Name, Start: input.Now.UTC().Truncate(forecast.Step)}
+		if input.Now.Sub(region.Live.LastRequest) < planner.SessionGap {
+			described.LastRequest = region.Live.LastRequest.UTC().Truncate(time.Second)
+			described.LiveReadsPerHour, described.LiveWritesPerHour = region.Live.ReadsPerHour, region.Live.WritesPerHour
+		} else if region.Outlook == nil {
+			continue
+		}
+		for hour := 0; hour < describedHourCount && region.Outlook != nil; hour++ {
+			point := region.Outlook.At(described.Start.Add(time.Duration(hour)*time.Hour + time.Hour/2))
+			described.Presence, described.ReadsPerHour = append(described.Presence, point.Presence), append(described.ReadsPerHour, point.ReadsPerHour)
+		}
+		forecasts = append(forecasts, described)
+	}
+	return forecasts
+}

@@ -1,0 +1,218 @@
+// Package placement moves the shards that a node leads toward their plans, one safe step at a time.
+//
+// Each step is derived from the shard's replicated configuration and from the current plan alone, so any new leader
+// finishes or undoes what its predecessor began. The Host checks every step, so a wrong plan costs only speed.
+package placement
+
+import (
+	"cmp"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"sunkv/internal/admin/api"
+	"sunkv/internal/cluster"
+	"sunkv/internal/demand"
+	"sunkv/internal/eventloop"
+	"sunkv/internal/mono"
+	"sunkv/internal/outbox"
+	"sunkv/internal/peer"
+	"sunkv/internal/planner"
+	"sunkv/internal/schedule"
+	"sunkv/internal/shard"
+	"sunkv/internal/staging"
+)
+
+// Package demand uses the kinds below peer.KindBasePlacement+8.
+const (
+	kindStage = peer.KindBasePlacement + 8 + iota
+	kindReady
+	kindCommand
+	kindFindCopy
+	kindDrain
+)
+
+// Stager is the part of staging.Service that placement uses.
+type Stager interface {
+	Stage(staging.Request) (staging.Progress, error)
+	OnReady(func(shard.ID))
+	CancelStage(shard.ID)
+	DeleteCopy(shard.ID)
+	FindCopy(shard.ID) (staging.Copy, bool)
+	SetUsefulness(func(staging.Copy) float64)
+}
+
+// Config holds a Service's dependencies.
+type Config struct {
+	Loop     eventloop.Loop
+	Network  peer.Network
+	Topology cluster.Topology
+	Clock    schedule.Clock
+	Host     shard.Host
+	Stager   Stager
+	Demand   *demand.Service
+	// ListPeers returns the nodes that share a shard with this one.
+	ListPeers     func() []cluster.NodeID
+	ResolveLeader demand.LeaderResolver
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+}
+
+// ledShard is a shard that this node leads.
+type ledShard struct {
+	id   shard.ID
+	name string
+	slot uint16
+	term uint64
+	// subscription is nil for a system shard, and while the policy ignores demand.
+	subscription *demand.Subscription
+	// state is the stored State of settingsVersion, plus the moves and copies that have not been stored yet.
+	state           *State
+	settingsVersion uint64
+	stages          []*stage
+	// learnerSince is when each current learner was first seen.
+	learnerSince map[cluster.NodeID]mono.Time
+	// purgedRegions lists the forbidden regions that were told to delete their copy.
+	purgedRegions []string
+
+	// lastStep is the last step that the Host accepted, and repeatCount how often it was started again in a row.
+	lastStep    step
+	repeatCount int
+	// notBefore delays the repetition of a step that failed.
+	notBefore mono.Time
+	// isChanging reports that the shard counts against the node's limit, and isWaiting that it waits for it.
+	isChanging, isWaiting bool
+}
+
+func (l *ledShard) isSystem() bool { return strings.HasPrefix(l.name, cluster.SystemShardPrefix) }
+
+// Service is a node's planner and reconciler. Its methods must be called on the event loop.
+type Service struct {
+	config  Config
+	self    cluster.Node
+	planner *planner.Planner
+	view    clusterView
+
+	shards   map[shard.ID]*ledShard
+	schedule *schedule.Schedule[shard.ID]
+	limiter  changeLimiter
+	moves    map[string]*api.ShardMoves
+
+	stageRequests *outbox.Outbox[*stage]
+	readyNotices  *outbox.Outbox[shard.ID]
+	// stageRequesters holds the leader that waits for each copy that is being staged to this node.
+	stageRequesters map[shard.ID]stageRequester
+
+	commandMethod, findCopyMethod *peer.Method
+	drain                         drainState
+}
+
+// New returns a Service, which starts to work when the loop runs.
+func New(config Config) *Service {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	s := &Service{
+		config: config, self: config.Topology.Self(), planner: planner.New(planner.DefaultTuning()),
+		shards: make(map[shard.ID]*ledShard), moves: make(map[string]*api.ShardMoves),
+		stageRequesters: make(map[shard.ID]stageRequester),
+	}
+	loop, network := config.Loop, config.Network
+	s.schedule = schedule.New(loop, s.reconcile)
+	s.stageRequests = outbox.New(outbox.Config[*stage]{
+		Loop: loop, Network: network, Kind: kindStage, Encode: s.encodeStageRequests, Serve: s.serveStageRequests,
+		OnReply: func(from cluster.NodeID, _ []*stage, reply []byte) { s.serveReadyNotices(from, reply) },
+	})
+	s.readyNotices = outbox.New(outbox.Config[shard.ID]{
+		Loop: loop, Network: network, Kind: kindReady, Encode: s.encodeReadyNotices, Serve: s.serveReadyNotices,
+	})
+	s.commandMethod = peer.NewMethod(loop, network, kindCommand, s.serveCommand)
+	s.findCopyMethod = peer.NewMethod(loop, network, kindFindCopy, s.serveFindCopy)
+	network.Handle(kindDrain, s.receiveDrainNotice)
+	config.Stager.OnReady(s.announceReadyCopy)
+	config.Stager.SetUsefulness(func(retained staging.Copy) float64 { return config.Demand.EstimateReads(retained.Name) })
+	config.Host.Observe(s)
+	s.view.timer = loop.NewTimer(s.pollCluster)
+	s.view.timer.Reset(0)
+	return s
+}
+
+// OnShardChange implements shard.Observer.
+func (s *Service) OnShardChange(id shard.ID) {
+	status, ok := s.config.Host.Status(id)
+	led := s.shards[id]
+	if led != nil && (!ok || !status.IsLeader || status.Term != led.term) {
+		if led.lastStep.kind == stepTransfer && ok && status.Leader == 0 {
+			// Whether the handoff succeeded is known once there is a leader again.
+			s.releaseLimit(led)
+			s.config.Demand.Unsubscribe(led.subscription)
+			return
+		}
+		s.forgetShard(led, status.Leader)
+		led = nil
+	}
+	if !ok || !status.IsLeader {
+		return
+	}
+	if led == nil {
+		name := string(status.Config.Name)
+		led = &ledShard{id: id, name: name, slot: cluster.ComputeSlot(name), term: status.Term}
+		s.shards[id] = led
+	}
+	s.schedule.Add(id, 0)
+}
+
+func (s *Service) forgetShard(led *ledShard, successor cluster.NodeID) {
+	if led.lastStep.kind == stepTransfer && successor == led.lastStep.node {
+		s.findMoves(led).HandoffCount++
+	}
+	s.releaseLimit(led)
+	s.config.Demand.Unsubscribe(led.subscription)
+	s.schedule.Remove(led.id)
+	delete(s.shards, led.id)
+}
+
+// updateSubscription subscribes to the shard's demand if the policy uses any.
+func (s *Service) updateSubscription(led *ledShard) {
+	policy := s.view.policy
+	if isNeeded := !led.isSystem() && (policy.UsesForecast() || policy.UsesLiveDemand()); !isNeeded {
+		s.config.Demand.Unsubscribe(led.subscription)
+		led.subscription = nil
+	} else if led.subscription == nil {
+		led.subscription = s.config.Demand.Subscribe(led.name, func() { s.schedule.Add(led.id, 0) })
+	}
+}
+
+// replanAll plans every shard again. With resubscribe, it also fetches their demand again.
+func (s *Service) replanAll(resubscribe bool) {
+	for _, id := range slices.Sorted(maps.Keys(s.shards)) {
+		if led := s.shards[id]; resubscribe {
+			s.config.Demand.Unsubscribe(led.subscription)
+			led.subscription = nil
+		}
+		s.schedule.Add(id, 0)
+	}
+}
+
+func (s *Service) findMoves(led *ledShard) *api.ShardMoves {
+	if led.isSystem() {
+		return &api.ShardMoves{}
+	}
+	if s.moves[led.name] == nil {
+		s.moves[led.name] = &api.ShardMoves{Shard: led.name}
+	}
+	return s.moves[led.name]
+}
+
+// ListMoves returns the handoffs and voter swaps that this node has completed since it started, sorted by shard.
+func (s *Service) ListMoves() []api.ShardMoves {
+	moves := make([]api.ShardMoves, 0, len(s.moves))
+	for _, name := range slices.Sorted(maps.Keys(s.moves)) {
+		moves = append(moves, *s.moves[name])
+	}
+	return moves
+}
+
+func (s *Service) computeRealDelay(instant time.Time) time.Duration {
+	return s.config.Clock.ComputeRealDelay(instant)
+}

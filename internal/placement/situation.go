@@ -1,0 +1,157 @@
+package placement
+
+import (
+	"time"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/planner"
+	"sunkv/internal/shard"
+	"sunkv/internal/staging"
+)
+
+// regionMembers is a shard's presence in one region.
+type regionMembers struct {
+	voter *shard.Member
+	// target is the node on which the region's voter belongs, or 0 if there is none.
+	target cluster.NodeID
+	// isTargetLive reports that target can receive a replica now.
+	isTargetLive bool
+}
+
+// replacement is a voter to add.
+type replacement struct {
+	node cluster.NodeID
+	// outgoing is the voter of the same region that it replaces. If it is 0, the plan's removals apply.
+	outgoing      cluster.NodeID
+	priority      staging.Priority
+	deadline      time.Time
+	expectedReads float64
+}
+
+// situation is a shard's current placement together with its plan.
+type situation struct {
+	led    *ledShard
+	status shard.Status
+	// regions is indexed like clusterView.regions.
+	regions      []regionMembers
+	input        planner.Input
+	plan         planner.Plan
+	replacements []replacement
+}
+
+// planShard returns nil while a voter's region is not in the topology. The configuration must not be joint.
+func (s *Service) planShard(led *ledShard, status shard.Status) *situation {
+	now := s.config.Clock.Now()
+	s.recordMoves(led, status.Config, now)
+	current := &situation{led: led, status: status, regions: make([]regionMembers, len(s.view.regions))}
+	current.input = planner.Input{
+		Now: now, Speed: s.config.Clock.Speed(), Policy: s.view.policy, RoundTripMs: s.view.roundTripMs,
+		Leader: s.view.findRegion(s.self.Region), Home: s.view.findRegion(led.state.HomeRegion),
+		Copies: s.view.findRegions(led.state.CopyRegions), SizeBytes: status.UserBytes,
+		HandoffCount: len(led.state.HandoffMinutes), SwapCount: len(led.state.SwapMinutes),
+		IsHeld: led.isSystem() || led.subscription != nil && !s.config.Demand.IsComplete(led.subscription),
+	}
+	if current.input.Leader == planner.NoRegion {
+		return nil
+	}
+	if pin := led.state.Pin; pin != nil {
+		current.input.Pin = &planner.Pin{Leader: s.view.findRegion(pin.LeaderRegion), Readers: s.view.findRegions(pin.ReaderRegions)}
+	}
+	s.describeMembers(current)
+	s.describeRegions(current)
+	current.plan = s.planner.ComputePlan(&current.input)
+	s.listReplacements(current)
+	return current
+}
+
+// describeMembers fills in the voters, readers and learners. A voter in a region that has left the cluster is omitted,
+// so that the plan adds another.
+func (s *Service) describeMembers(current *situation) {
+	config, input := current.status.Config, &current.input
+	for _, member := range config.Members {
+		region := s.view.findRegion(member.Region)
+		switch {
+		case region == planner.NoRegion:
+		case !member.IsVoter():
+			input.Copies = input.Copies.With(region)
+		default:
+			current.regions[region].voter, input.Voters = member, input.Voters.With(region)
+			if config.IsReader(member.Node()) && region != input.Leader {
+				input.Readers = input.Readers.With(region)
+			}
+		}
+	}
+}
+
+func (s *Service) describeRegions(current *situation) {
+	config, input := current.status.Config, &current.input
+	input.Regions = make([]planner.Region, len(s.view.regions))
+	for region, name := range s.view.regions {
+		input.Regions[region] = current.led.subscription.FindRegion(name)
+		members, regionHealth := &current.regions[region], s.view.regionHealth[region]
+		if !config.AllowsRegion(name) || regionHealth == cluster.Lost {
+			continue
+		}
+		if members.target = s.findTarget(name, current.led.slot, members.voter); members.target == 0 {
+			continue
+		}
+		input.Eligible = input.Eligible.With(region)
+		members.isTargetLive = regionHealth == cluster.Live && s.readHealth(members.target) == cluster.Live
+		isAvailable := members.isTargetLive
+		if voter := members.voter.Node(); voter != 0 {
+			// A voter gives up its lease once the learner that replaces it exists.
+			isLeaving := voter != members.target && config.FindNode(members.target) != nil
+			isAvailable = regionHealth == cluster.Live && s.readHealth(voter) == cluster.Live && !isLeaving
+		}
+		if isAvailable {
+			input.Available = input.Available.With(region)
+		}
+	}
+}
+
+// listReplacements lists the voters to add: first those that replace a voter of their own region, then the plan's.
+func (s *Service) listReplacements(current *situation) {
+	var hasFailedVoter bool
+	for region := range current.input.Voters.All() {
+		health := s.readHealth(current.regions[region].voter.Node())
+		hasFailedVoter = hasFailedVoter || health == cluster.Suspect || health == cluster.Lost
+	}
+	for region := range (current.plan.Voters & current.input.Voters).All() {
+		members := current.regions[region]
+		voter := members.voter.Node()
+		if voter == members.target || !members.isTargetLive {
+			continue
+		}
+		added := replacement{node: members.target, outgoing: voter, priority: staging.PriorityRegionRepair, deadline: current.input.Now}
+		if s.config.Topology.Health(voter) == cluster.Lost {
+			added.priority = staging.PriorityRepair
+		} else if hasFailedVoter {
+			continue
+		}
+		added.expectedReads = current.led.subscription.EstimateReads()
+		current.replacements = append(current.replacements, added)
+	}
+	for _, addition := range current.plan.Additions {
+		current.replacements = append(current.replacements, s.convertRequirement(current, addition))
+	}
+}
+
+func (s *Service) convertRequirement(current *situation, required planner.Requirement) replacement {
+	added := replacement{
+		node: current.regions[required.Region].target, priority: staging.PriorityForecast,
+		deadline: required.Deadline, expectedReads: required.ExpectedReads,
+	}
+	switch required.Urgency {
+	case planner.UrgencyPresent:
+		added.priority = staging.PriorityDemand
+	case planner.UrgencyRepair:
+		added.priority, added.expectedReads = staging.PriorityRegionRepair, current.led.subscription.EstimateReads()
+		for region := range current.input.Voters.All() {
+			if s.view.regionHealth[region] != cluster.Lost && s.config.Topology.Health(current.regions[region].voter.Node()) == cluster.Lost {
+				added.priority = staging.PriorityRepair
+			}
+		}
+	case planner.UrgencyForecast:
+	}
+	return added
+}

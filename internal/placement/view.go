@@ -1,0 +1,178 @@
+package placement
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/eventloop"
+	"sunkv/internal/mono"
+	"sunkv/internal/planner"
+	"sunkv/internal/shard"
+)
+
+const (
+	pollInterval = 200 * time.Millisecond
+	// maxClockDrift is the real deviation of cluster time from monotonic time that counts as a step.
+	maxClockDrift = 500 * time.Millisecond
+	// A round trip must change by both of these before plans use the new value.
+	roundTripToleranceShare = 0.15
+	roundTripToleranceMs    = 5
+	// slotsPerPoll bounds the part of the slot map that one poll checks.
+	slotsPerPoll = 2048
+)
+
+type nodeHealth struct {
+	id     cluster.NodeID
+	health cluster.Health
+}
+
+// clusterView is the part of the topology that plans depend on. It is polled, so that every shard is planned again
+// when it changes, and no shard needs a timer of its own.
+type clusterView struct {
+	timer        eventloop.Timer
+	policy       planner.Policy
+	clock        cluster.ScenarioClock
+	regions      []string
+	regionHealth []cluster.Health
+	nodes        []nodeHealth
+	roundTripMs  [][]float64
+	// clusterTime was read at readAt.
+	clusterTime time.Time
+	readAt      mono.Time
+	// slotHashes holds a hash of the owners of each block of slotsPerPoll slots.
+	slotHashes [cluster.SlotCount / slotsPerPoll]uint64
+	nextBlock  int
+}
+
+// findRegion returns the index of a region, or planner.NoRegion.
+func (v *clusterView) findRegion(name string) int { return slices.Index(v.regions, name) }
+
+func (v *clusterView) findRegions(names []string) (regions planner.RegionSet) {
+	for _, name := range names {
+		regions = regions.With(v.findRegion(name))
+	}
+	return regions
+}
+
+func (s *Service) pollCluster() {
+	s.view.timer.Reset(pollInterval)
+	hasNewPolicy, hasNewClock := s.pollSettings()
+	hasNewMembers := s.pollMembers()
+	hasNewOwners := s.pollSlotMap()
+	hasNewRoundTrips := s.pollRoundTrips()
+	hasNewDrains := s.expireDrainNotices()
+	if hasNewClock || hasNewMembers || hasNewOwners {
+		s.config.Demand.Reschedule()
+	}
+	if hasNewPolicy || hasNewClock || hasNewMembers || hasNewOwners || hasNewRoundTrips || hasNewDrains {
+		s.replanAll(hasNewPolicy || hasNewClock)
+	}
+	s.expireStageRequesters()
+	// A resumed shard that had nothing left to do leaves its room unused.
+	s.resumeWaitingShards(maxChangeCount)
+}
+
+func (s *Service) pollSettings() (hasNewPolicy, hasNewClock bool) {
+	view, settings := &s.view, s.config.Topology.Settings()
+	now, clusterTime, clock := s.config.Loop.Now(), s.config.Clock.ClusterTime(), settings.ScenarioClock
+	hasNewPolicy = view.policy != planner.Policy(settings.Policy)
+	hasNewClock = !view.clock.RealOrigin.Equal(clock.RealOrigin) || !view.clock.ScenarioOrigin.Equal(clock.ScenarioOrigin) ||
+		view.clock.DaySeconds != clock.DaySeconds || clusterTime.Sub(view.clusterTime.Add(now.Sub(view.readAt))).Abs() > maxClockDrift
+	view.policy, view.clock, view.clusterTime, view.readAt = planner.Policy(settings.Policy), clock, clusterTime, now
+	return hasNewPolicy, hasNewClock
+}
+
+func (s *Service) pollMembers() bool {
+	topology, view := s.config.Topology, &s.view
+	regions := topology.Regions()
+	regions = regions[:min(len(regions), planner.MaxRegionCount)]
+	regionHealth := make([]cluster.Health, len(regions))
+	for index, region := range regions {
+		regionHealth[index] = topology.RegionHealth(region)
+	}
+	nodes := make([]nodeHealth, 0, len(view.nodes))
+	for _, node := range topology.Nodes() {
+		nodes = append(nodes, nodeHealth{node.ID, topology.Health(node.ID)})
+	}
+	if slices.Equal(regions, view.regions) && slices.Equal(regionHealth, view.regionHealth) && slices.Equal(nodes, view.nodes) {
+		return false
+	}
+	if !slices.Equal(regions, view.regions) {
+		view.roundTripMs = make([][]float64, len(regions))
+		for index := range regions {
+			view.roundTripMs[index] = make([]float64, len(regions))
+		}
+	}
+	view.regions, view.regionHealth, view.nodes = regions, regionHealth, nodes
+	return true
+}
+
+// pollSlotMap checks one block of slots.
+func (s *Service) pollSlotMap() bool {
+	const hashPrime = 1099511628211
+	view := &s.view
+	block := view.nextBlock
+	view.nextBlock = (block + 1) % len(view.slotHashes)
+	var hash uint64
+	for _, region := range view.regions {
+		for slot := block * slotsPerPoll; slot < (block+1)*slotsPerPoll; slot++ {
+			hash = (hash ^ uint64(s.config.Topology.SlotOwner(region, uint16(slot)))) * hashPrime
+		}
+	}
+	isChanged := view.slotHashes[block] != hash && view.slotHashes[block] != 0
+	view.slotHashes[block] = hash
+	return isChanged
+}
+
+func (s *Service) pollRoundTrips() (isChanged bool) {
+	for from, row := range s.view.roundTripMs {
+		for to := range row {
+			if from == to {
+				continue
+			}
+			measured := float64(s.config.Topology.RoundTrip(s.view.regions[from], s.view.regions[to])) / float64(time.Millisecond)
+			if difference := math.Abs(measured - row[to]); difference > roundTripToleranceMs && difference > roundTripToleranceShare*row[to] {
+				row[to], isChanged = measured, true
+			}
+		}
+	}
+	return isChanged
+}
+
+// readHealth is the topology's opinion of a node, and Suspect for a node that is shutting down.
+func (s *Service) readHealth(node cluster.NodeID) cluster.Health {
+	health := s.config.Topology.Health(node)
+	if health == cluster.Live && s.isShuttingDown(node) {
+		return cluster.Suspect
+	}
+	return health
+}
+
+// mustVacate reports whether the replicas on a node with this health must be replaced.
+func mustVacate(health cluster.Health) bool {
+	return health == cluster.Lost || health == cluster.Draining
+}
+
+// findTarget returns the node of a region on which the shard's replica belongs, or 0 if the region has none. That is
+// the slot's owner, unless it must be vacated and the slot map has not been changed yet.
+func (s *Service) findTarget(region string, slot uint16, voter *shard.Member) cluster.NodeID {
+	topology := s.config.Topology
+	if owner := topology.SlotOwner(region, slot); owner != 0 && !mustVacate(topology.Health(owner)) {
+		return owner
+	}
+	if voter != nil && !mustVacate(topology.Health(voter.Node())) {
+		return voter.Node()
+	}
+	var substitutes []cluster.NodeID
+	for _, node := range topology.Nodes() {
+		if node.Region == region && topology.Health(node.ID) == cluster.Live {
+			substitutes = append(substitutes, node.ID)
+		}
+	}
+	if len(substitutes) == 0 {
+		return 0
+	}
+	return substitutes[int(slot)%len(substitutes)]
+}
