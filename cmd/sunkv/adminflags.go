@@ -2,27 +2,39 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
+	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
 	"sunkv/internal/admin/api"
+	"sunkv/internal/certs"
 )
 
 // adminFlags holds the flags that select and authenticate to a node's admin API.
 type adminFlags struct {
-	address string
+	address        string
+	certsDirectory string
 }
 
-// addAdminFlags adds --admin to command and its subcommands.
+// addAdminFlags adds --admin and --certs-dir to command and its subcommands.
 func addAdminFlags(command *cobra.Command) *adminFlags {
 	flags := &adminFlags{}
 	command.PersistentFlags().StringVar(&flags.address, "admin", api.DefaultAddress, "admin `address` of any node")
+	command.PersistentFlags().StringVar(&flags.certsDirectory, "certs-dir", "", "for a secured cluster, the admin `directory` that sunkv certs wrote")
 	return flags
 }
 
 func (f *adminFlags) newClient() (*api.Client, error) {
-	return api.NewClient(f.address), nil
+	if f.certsDirectory == "" {
+		return api.NewClient(f.address), nil
+	}
+	caller, err := certs.LoadAdmin(f.certsDirectory)
+	if err != nil {
+		return nil, fmt.Errorf("--certs-dir: %w", err)
+	}
+	return api.NewTLSClient(f.address, caller.TLS, caller.Password), nil
 }
 
 // outputFlags holds the flag that selects the output format.
@@ -46,4 +58,9 @@ func (f *outputFlags) printResult(command *cobra.Command, result any, printText 
 	encoder := json.NewEncoder(command.OutOrStdout())
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(result)
+}
+
+// newTable returns a writer that aligns tab-separated columns when it is flushed.
+func newTable(output io.Writer) *tabwriter.Writer {
+	return tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 }

@@ -2,6 +2,8 @@ package admin
 
 import (
 	"context"
+	"crypto/sha256"
+	"crypto/subtle"
 	"crypto/tls"
 	"errors"
 	"log/slog"
@@ -12,6 +14,7 @@ import (
 	"time"
 
 	"sunkv/internal/admin/api"
+	"sunkv/internal/certs"
 )
 
 const (
@@ -20,12 +23,12 @@ const (
 	maxHeaderBytes    = 64 << 10
 )
 
-// Serve answers the requests of listener until ctx ends. With a tlsConfig, that configuration authenticates clients.
+// Serve answers the requests of listener until ctx ends. With credentials, it requires TLS and the admin password.
 // With nil, anyone who can connect is trusted, except web pages of other origins.
-func (s *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config) {
+func (s *Server) Serve(ctx context.Context, listener net.Listener, credentials *certs.Node) {
 	handler := http.NewCrossOriginProtection().Handler(s)
-	if tlsConfig != nil {
-		listener = tls.NewListener(listener, tlsConfig)
+	if credentials != nil {
+		listener, handler = tls.NewListener(listener, credentials.Server), s.requirePassword(credentials.AdminPassword, handler)
 	} else if IsLoopback(listener.Addr().String()) {
 		handler = s.requireLoopbackHost(handler)
 	}
@@ -37,6 +40,21 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tl
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		s.logger.Error("admin server stopped", "error", err)
 	}
+}
+
+// requirePassword checks HTTP basic authentication with any user name. Health probes need none.
+func (s *Server) requirePassword(expected string, next http.Handler) http.Handler {
+	expectedHash := sha256.Sum256([]byte(expected))
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		_, password, _ := request.BasicAuth()
+		hash := sha256.Sum256([]byte(password))
+		if subtle.ConstantTimeCompare(hash[:], expectedHash[:]) != 1 && request.URL.Path != "/healthz" && request.URL.Path != "/readyz" {
+			writer.Header().Set("WWW-Authenticate", `Basic realm="sunkv"`)
+			s.WriteError(writer, request, api.Errorf(http.StatusUnauthorized, "the admin password is missing or wrong"))
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
 }
 
 // requireLoopbackHost prevents DNS rebinding, in which a web page reaches loopback under its own host name.

@@ -41,6 +41,7 @@ func NewServer(loop Poster, logger *slog.Logger) *Server {
 // ServeHTTP implements http.Handler.
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	writer.Header().Set("X-Frame-Options", "DENY")
 	s.mux.ServeHTTP(writer, request)
 }
 

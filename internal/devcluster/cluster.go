@@ -13,6 +13,8 @@ import (
 	"strings"
 	"sync"
 
+	"sunkv/internal/admin/api"
+	"sunkv/internal/certs"
 	"sunkv/internal/netemu"
 )
 
@@ -45,6 +47,7 @@ type Cluster struct {
 	network        *netemu.Network
 	supervisors    []*supervisor
 	controlAddress string
+	adminCaller    *certs.Caller // nil without Options.CertsDirectory
 	// lifetime ends at Stop, which then waits for background.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -80,6 +83,9 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 
 func (c *Cluster) start(ctx context.Context) error {
 	_ = os.Remove(filepath.Join(c.options.Directory, manifestFileName)) // A run that was killed leaves one behind.
+	if err := c.loadCredentials(); err != nil {
+		return err
+	}
 	if err := errors.Join(c.startNetwork(), c.startControlServer()); err != nil {
 		return err
 	}
@@ -92,6 +98,23 @@ func (c *Cluster) start(ctx context.Context) error {
 	defer c.mutex.Unlock()
 	c.isPublished = true
 	return c.writeManifest()
+}
+
+func (c *Cluster) loadCredentials() (err error) {
+	if c.options.CertsDirectory != "" {
+		nodeDirectory := filepath.Join(c.options.CertsDirectory, certs.NodeDirectory)
+		c.options.NodeFlags = append([]string{"--certs-dir", nodeDirectory}, c.options.NodeFlags...)
+		c.adminCaller, err = certs.LoadAdmin(nodeDirectory)
+	}
+	return err
+}
+
+// NewAdminClient returns a client for the admin API of node.
+func (c *Cluster) NewAdminClient(node Node) *api.Client {
+	if c.adminCaller == nil {
+		return api.NewClient(node.AdminAddress)
+	}
+	return api.NewTLSClient(node.AdminAddress, c.adminCaller.TLS, c.adminCaller.Password)
 }
 
 // startNetwork reserves the ports, creates the supervisors and starts the emulator.

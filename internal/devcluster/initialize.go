@@ -28,7 +28,7 @@ func (c *Cluster) initialize(ctx context.Context) error {
 	if c.options.Policy != "" {
 		settings["policy"] = c.options.Policy
 	}
-	client := api.NewClient(c.supervisors[0].node.AdminAddress)
+	client := c.NewAdminClient(c.supervisors[0].node)
 	err := c.retryUntilSuccess(ctx, "initialize the cluster", func(ctx context.Context) error {
 		return client.Post(ctx, "/v1/init", settings, nil)
 	})
@@ -48,7 +48,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error { return c.waitForAl
 
 func (c *Cluster) waitForAllNodes(ctx context.Context, path string) error {
 	for _, supervisor := range c.supervisors {
-		client := api.NewClient(supervisor.node.AdminAddress)
+		client := c.NewAdminClient(supervisor.node)
 		err := c.retryUntilSuccess(ctx, "wait for node "+supervisor.node.Name, func(ctx context.Context) error {
 			return client.Get(ctx, path, nil)
 		})

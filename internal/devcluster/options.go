@@ -25,6 +25,8 @@ type Options struct {
 	LinkMbitS float64
 	// Policy is the placement policy. If it is empty, the cluster's setting is not changed.
 	Policy string
+	// CertsDirectory, if set, is a directory that `sunkv certs` wrote. All nodes then require TLS and passwords.
+	CertsDirectory string
 	// NodeFlags are appended to the command line of every node.
 	NodeFlags []string
 	// Logger receives faults and unexpected exits of nodes. It may be nil.

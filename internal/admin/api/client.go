@@ -41,6 +41,7 @@ func HasStatus(err error, statusCode int) bool {
 type Client struct {
 	address    string
 	scheme     string
+	password   string
 	httpClient *http.Client
 }
 
@@ -51,9 +52,9 @@ func NewClient(address string) *Client {
 	return &Client{address: address, scheme: "http", httpClient: plainHTTPClient}
 }
 
-// NewTLSClient returns a client that authenticates with the certificate in tlsConfig.
-func NewTLSClient(address string, tlsConfig *tls.Config) *Client {
-	return &Client{address: address, scheme: "https", httpClient: &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}}}
+// NewTLSClient returns a client for a secured node.
+func NewTLSClient(address string, tlsConfig *tls.Config, password string) *Client {
+	return &Client{address: address, scheme: "https", password: password, httpClient: &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}}}
 }
 
 // Get requests path, which may have a query, and decodes the JSON reply into reply unless that is nil.
@@ -107,6 +108,9 @@ func (c *Client) Stream(ctx context.Context, method, path, contentType string, b
 	if contentType != "" {
 		request.Header.Set("Content-Type", contentType)
 	}
+	if c.password != "" {
+		request.SetBasicAuth("admin", c.password)
+	}
 	response, err := c.httpClient.Do(request)
 	if urlError, ok := errors.AsType[*url.Error](err); ok {
 		err = urlError.Err
@@ -124,6 +128,10 @@ func (c *Client) Stream(ctx context.Context, method, path, contentType string, b
 func (c *Client) decodeError(response *http.Response) error {
 	body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBodyBytes))
 	reply := &Error{StatusCode: response.StatusCode}
+	if bytes.Contains(body, []byte("HTTP request to an HTTPS server")) {
+		reply.Message = fmt.Sprintf("the node at %s is secured: pass --certs-dir", c.address)
+		return reply
+	}
 	if json.Unmarshal(body, reply) != nil || reply.Message == "" {
 		reply.Message = fmt.Sprintf("%s %s at %s: %s: %.200q", response.Request.Method, response.Request.URL.Path, c.address,
 			response.Status, strings.TrimSpace(string(body)))

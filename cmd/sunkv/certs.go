@@ -1,0 +1,49 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"sunkv/internal/certs"
+)
+
+const maxCertificateDays = 3650
+
+func init() { commandConstructors = append(commandConstructors, newCertsCommand) }
+
+func newCertsCommand() *cobra.Command {
+	var hosts []string
+	var dayCount int
+	command := &cobra.Command{
+		Use:   "certs DIR",
+		Short: "Create the certificates and passwords of a secured cluster",
+		Long: `Create a certificate authority, a node certificate and two passwords, in one subdirectory of DIR per role.
+Run it again on the same DIR to renew the node certificate or change its hosts: the authority and the passwords stay.`,
+		Example: "  sunkv certs ./certs --hosts '*.db.example.com,10.0.1.5'",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if dayCount < 1 || dayCount > maxCertificateDays {
+				return fmt.Errorf("--days is %d: expected 1 to %d", dayCount, maxCertificateDays)
+			}
+			if err := certs.Generate(arguments[0], hosts, time.Duration(dayCount)*24*time.Hour); err != nil {
+				return err
+			}
+			table := newTable(command.OutOrStdout())
+			for _, row := range [][2]string{
+				{certs.NodeDirectory, "copy to each node, and pass as --certs-dir to sunkv node"},
+				{certs.AdminDirectory, "pass as --certs-dir to admin commands"},
+				{certs.ClientDirectory, "give to applications"},
+				{certs.AuthorityDirectory, "keep offline, for renewals"},
+			} {
+				fmt.Fprintf(table, "%s\t%s\n", filepath.Join(arguments[0], row[0]), row[1])
+			}
+			return table.Flush()
+		},
+	}
+	command.Flags().StringSliceVar(&hosts, "hosts", nil, "DNS names, wildcards and IP addresses under which clients reach the nodes; loopback is always included")
+	command.Flags().IntVar(&dayCount, "days", 730, "validity of the node certificate")
+	return command
+}

@@ -1,0 +1,81 @@
+package certs
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+func generateNode(t *testing.T, directory string, hosts ...string) *Node {
+	t.Helper()
+	if err := Generate(directory, hosts, time.Hour); err != nil {
+		t.Fatal(err)
+	}
+	node, err := LoadNode(filepath.Join(directory, NodeDirectory))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return node
+}
+
+func performHandshake(clientConfig, serverConfig *tls.Config) error {
+	clientEnd, serverEnd := net.Pipe()
+	serverErrors := make(chan error)
+	go func() {
+		err := tls.Server(serverEnd, serverConfig).Handshake()
+		serverEnd.Close()
+		serverErrors <- err
+	}()
+	client := tls.Client(clientEnd, clientConfig)
+	_ = clientEnd.SetDeadline(time.Now().Add(time.Minute))
+	err := client.Handshake()
+	_, _ = client.Read(make([]byte, 1)) // net.Pipe is unbuffered, so the server's alert needs a reader.
+	clientEnd.Close()
+	return errors.Join(err, <-serverErrors)
+}
+
+func TestPeersNeedCertificateOfSameAuthority(t *testing.T) {
+	directory := t.TempDir()
+	first, foreign := generateNode(t, directory), generateNode(t, t.TempDir())
+	renewed := generateNode(t, directory, "db.example.com", "192.0.2.1")
+	if err := performHandshake(first.PeerClient, renewed.PeerServer); err != nil || renewed.AdminPassword != first.AdminPassword {
+		t.Errorf("renewal changed the authority or a password: %v", err)
+	}
+	for _, host := range []string{"db.example.com", "192.0.2.1", "localhost"} {
+		if err := renewed.Server.Certificates[0].Leaf.VerifyHostname(host); err != nil {
+			t.Error(err)
+		}
+	}
+	for name, certificates := range map[string][]tls.Certificate{"no": nil, "a foreign": foreign.PeerClient.Certificates} {
+		dialer := first.PeerClient.Clone()
+		dialer.Certificates = certificates
+		if performHandshake(dialer, first.PeerServer) == nil {
+			t.Errorf("a peer with %s certificate was accepted", name)
+		}
+	}
+}
+
+func TestInvalidInputIsNamed(t *testing.T) {
+	directory := t.TempDir()
+	generateNode(t, directory)
+	_, wrongRoleErr := LoadAdmin(filepath.Join(directory, ClientDirectory))
+	hostErr := Generate(directory, []string{"db:7000"}, time.Hour)
+	expiredErr := Generate(directory, nil, -time.Hour)
+	if expiredErr == nil {
+		_, expiredErr = LoadNode(filepath.Join(directory, NodeDirectory))
+	}
+	missingAuthorityErr := os.RemoveAll(filepath.Join(directory, AuthorityDirectory))
+	if missingAuthorityErr == nil {
+		missingAuthorityErr = Generate(directory, nil, time.Hour)
+	}
+	for expected, err := range map[string]error{"admin-password": wrongRoleErr, `"db:7000"`: hostErr, "expired": expiredErr, "restore it": missingAuthorityErr} {
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected one with %q", err, expected)
+		}
+	}
+}

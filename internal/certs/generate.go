@@ -1,0 +1,136 @@
+// Package certs creates and loads the certificates and passwords of a secured cluster.
+package certs
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"time"
+)
+
+// The subdirectories that Generate writes. Each holds only what its role needs.
+const (
+	AuthorityDirectory = "authority"
+	NodeDirectory      = "node"
+	AdminDirectory     = "admin"
+	ClientDirectory    = "client"
+)
+
+const (
+	authorityCertificateFile = "ca.crt"
+	authorityKeyFile         = "ca.key"
+	nodeCertificateFile      = "node.crt"
+	nodeKeyFile              = "node.key"
+	adminPasswordFile        = "admin-password"
+	clientPasswordFile       = "client-password"
+
+	// nodeName is in every node certificate. Peers and admin commands verify it instead of a host name.
+	nodeName = "node.sunkv.internal"
+
+	authorityLifetime = 20 * 365 * 24 * time.Hour
+	// backdating lets a machine whose clock is behind accept a new certificate.
+	backdating = 7 * 24 * time.Hour
+)
+
+var hostNamePattern = regexp.MustCompile(`^(\*\.)?[A-Za-z0-9_-]{1,63}(\.[A-Za-z0-9_-]{1,63})*$`)
+
+// Generate writes a node certificate that is valid for hosts and loopback, and the files of each role. It keeps the
+// authority and the passwords that directory already has, so a second call renews the certificate.
+func Generate(directory string, hosts []string, lifetime time.Duration) error {
+	template, err := newNodeTemplate(hosts, lifetime)
+	if err != nil {
+		return err
+	}
+	files, err := loadOrCreateSecrets(filepath.Join(directory, AuthorityDirectory))
+	if err != nil {
+		return err
+	}
+	authority, err := tls.X509KeyPair(files[authorityCertificateFile], files[authorityKeyFile])
+	if err != nil {
+		return fmt.Errorf("load the authority in %s: %w", directory, err)
+	}
+	if files[nodeCertificateFile], files[nodeKeyFile], err = issueCertificate(template, &authority); err != nil {
+		return err
+	}
+	return errors.Join(
+		writeFiles(filepath.Join(directory, NodeDirectory), files,
+			authorityCertificateFile, nodeCertificateFile, nodeKeyFile, adminPasswordFile, clientPasswordFile),
+		writeFiles(filepath.Join(directory, AdminDirectory), files, authorityCertificateFile, adminPasswordFile),
+		writeFiles(filepath.Join(directory, ClientDirectory), files, authorityCertificateFile, clientPasswordFile))
+}
+
+func newNodeTemplate(hosts []string, lifetime time.Duration) (*x509.Certificate, error) {
+	template := &x509.Certificate{
+		Subject: pkix.Name{CommonName: "sunkv node"}, NotAfter: time.Now().Add(lifetime),
+		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	for _, host := range append([]string{nodeName, "localhost", "127.0.0.1", "::1"}, hosts...) {
+		if address := net.ParseIP(host); address != nil {
+			template.IPAddresses = append(template.IPAddresses, address)
+		} else if hostNamePattern.MatchString(host) {
+			template.DNSNames = append(template.DNSNames, host)
+		} else {
+			return nil, fmt.Errorf("host is %q: expected an IP address or a DNS name, without a port", host)
+		}
+	}
+	return template, nil
+}
+
+// loadOrCreateSecrets returns the files of the authority's directory by name. It creates them if it does not exist.
+func loadOrCreateSecrets(directory string) (files map[string][]byte, err error) {
+	names := []string{authorityCertificateFile, authorityKeyFile, adminPasswordFile, clientPasswordFile}
+	if _, err := os.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
+		return readFiles(directory, names...)
+	}
+	if _, err := os.Stat(filepath.Join(filepath.Dir(directory), NodeDirectory)); err == nil {
+		return nil, fmt.Errorf("%s is missing, and a new authority would not match the existing nodes: restore it, or use another directory", directory)
+	}
+	files = map[string][]byte{adminPasswordFile: []byte(rand.Text() + "\n"), clientPasswordFile: []byte(rand.Text() + "\n")}
+	files[authorityCertificateFile], files[authorityKeyFile], err = issueCertificate(&x509.Certificate{
+		Subject: pkix.Name{CommonName: "sunkv authority"}, NotAfter: time.Now().Add(authorityLifetime),
+		KeyUsage: x509.KeyUsageCertSign, IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true,
+	}, nil)
+	if err != nil {
+		return nil, err
+	}
+	return files, writeFiles(directory, files, names...)
+}
+
+// issueCertificate creates a key and its certificate, which is self-signed if issuer is nil.
+func issueCertificate(template *x509.Certificate, issuer *tls.Certificate) (certificatePEM, keyPEM []byte, err error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, nil, err
+	}
+	if issuer == nil {
+		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
+	}
+	template.NotBefore = time.Now().Add(-backdating)
+	certificateDER, certificateErr := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
+	keyDER, keyErr := x509.MarshalPKCS8PrivateKey(key)
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateDER}),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), errors.Join(certificateErr, keyErr)
+}
+
+func writeFiles(directory string, files map[string][]byte, names ...string) error {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if err := os.WriteFile(filepath.Join(directory, name), files[name], 0o600); err != nil {
+			return err
+		}
+	}
+	return nil
+}
