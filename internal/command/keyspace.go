@@ -1,0 +1,104 @@
+package command
+
+import "encoding/binary"
+
+func (e *execution) getRecord(key []byte) ([]byte, bool) {
+	value, found := e.reader.Get(key)
+	e.accessedBytes += len(value)
+	return value, found
+}
+
+func (e *execution) putRecord(key, value []byte) {
+	e.accessedBytes += len(key) + len(value)
+	e.txn.Put(key, value)
+}
+
+// scanRecords is kv.Reader.Scan with accounting.
+func (e *execution) scanRecords(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) {
+	e.reader.Scan(lower, upper, reverse, func(key, value []byte) bool {
+		e.accessedBytes += len(key) + len(value)
+		return visit(key, value)
+	})
+}
+
+// loadObject returns the object of key, of typeNone if the key is missing. Only a log entry decides that a key has
+// expired: a write deletes it, and a read that finds it due is repeated as a write.
+func (e *execution) loadObject(key []byte) object {
+	e.keyScratch = appendObjectKey(e.keyScratch[:0], key)
+	record, _ := e.getRecord(e.keyScratch)
+	loaded := decodeObject(key, record)
+	if !loaded.isExpired(e.now) {
+		return loaded
+	}
+	if e.requireTxn() {
+		e.deleteObject(&loaded)
+	}
+	return object{key: key}
+}
+
+// loadTyped is loadObject for a key that must be missing or of the given type.
+func (e *execution) loadTyped(key []byte, kind objectType) (object, error) {
+	loaded := e.loadObject(key)
+	if loaded.exists() && loaded.kind != kind {
+		return loaded, errWrongType
+	}
+	return loaded, nil
+}
+
+// storeObject replaces previous, the loaded object of a key, and leaves its elements alone.
+func (e *execution) storeObject(previous *object, kind objectType, body []byte, expiry int64) {
+	// Records restored from a backup can have versions above the log index.
+	version := max(e.txn.Index(), previous.version+1)
+	e.writeObject(previous, &object{key: previous.key, kind: kind, version: version, expiry: expiry, body: body})
+}
+
+func (e *execution) writeObject(previous, next *object) {
+	e.moveExpiryTimer(next.key, previous.expiry, next.expiry)
+	e.keyScratch = appendObjectKey(e.keyScratch[:0], next.key)
+	e.recordScratch = appendObject(e.recordScratch[:0], next)
+	e.putRecord(e.keyScratch, e.recordScratch)
+}
+
+// updateExpiry changes the expiry of an existing key, and deletes the key if the expiry has passed.
+func (e *execution) updateExpiry(current *object, expiry int64) {
+	if expiry <= e.now {
+		e.deleteObject(current)
+		return
+	}
+	e.storeObject(current, current.kind, current.body, expiry)
+}
+
+// deleteObject deletes a key in constant time.
+func (e *execution) deleteObject(current *object) {
+	e.discardElements(current)
+	e.unlinkObject(current)
+}
+
+// unlinkObject deletes a key and leaves its elements alone.
+func (e *execution) unlinkObject(current *object) {
+	e.moveExpiryTimer(current.key, current.expiry, 0)
+	e.keyScratch = appendObjectKey(e.keyScratch[:0], current.key)
+	e.txn.Delete(e.keyScratch)
+}
+
+// discardElements hands the element records of an object, if it has any, to maintenance.
+func (e *execution) discardElements(current *object) {
+	id := current.collectionID()
+	if id == 0 {
+		return
+	}
+	lower := appendCollectionPrefix(nil, id)
+	upper := computePrefixEnd(lower)
+	if current.kind == typeStream {
+		lower = appendEntryKey(nil, id, decodeStream(*current).first)
+	}
+	e.scheduleGarbage(lower, upper)
+}
+
+func (e *execution) allocateCollectionID() uint64 {
+	key := []byte{prefixCounter}
+	record, _ := e.getRecord(key)
+	id, _ := binary.Uvarint(record)
+	e.putRecord(key, binary.AppendUvarint(nil, id+1))
+	return id + 1
+}

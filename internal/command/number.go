@@ -1,0 +1,92 @@
+package command
+
+import (
+	"math"
+	"math/big"
+	"regexp"
+	"strconv"
+	"strings"
+)
+
+// IsKeyword reports whether argument equals the lowercase ASCII keyword, ignoring case.
+func IsKeyword(argument []byte, keyword string) bool {
+	if len(argument) != len(keyword) {
+		return false
+	}
+	for index, character := range argument {
+		if toLower(character) != keyword[index] {
+			return false
+		}
+	}
+	return true
+}
+
+func toLower(character byte) byte {
+	if 'A' <= character && character <= 'Z' {
+		return character + 'a' - 'A'
+	}
+	return character
+}
+
+// parseInteger accepts only the canonical decimal form of an int64: no plus sign, spaces or leading zeros.
+func parseInteger(text []byte) (int64, error) {
+	const maxLength = len("-9223372036854775808")
+	if len(text) > maxLength {
+		return 0, errNotInteger
+	}
+	var canonical [maxLength]byte
+	value, err := strconv.ParseInt(string(text), 10, 64)
+	if err != nil || string(strconv.AppendInt(canonical[:0], value, 10)) != string(text) {
+		return 0, errNotInteger
+	}
+	return value, nil
+}
+
+func addIntegers(value, increment int64) (int64, error) {
+	if increment > 0 && value > math.MaxInt64-increment || increment < 0 && value < math.MinInt64-increment {
+		return 0, errOverflow
+	}
+	return value + increment, nil
+}
+
+// Floats have the precision and range of the x87 long double, as in Valkey on x86-64. Software arithmetic gives the
+// same result on every replica's processor.
+const (
+	floatMantissaBits = 64
+	floatMaxExponent  = 16384
+	floatMinExponent  = -16444
+	floatDecimals     = 17
+	maxFloatBytes     = 5120
+)
+
+const errFloatOverflow = Error("ERR increment would produce NaN or Infinity")
+
+var floatPattern = regexp.MustCompile(`^[+-]?((\d+\.?\d*|\.\d+)([eE][+-]?\d{1,4})?|inf|Inf)$`)
+
+func parseFloat(text []byte) (value *big.Float, ok bool) {
+	if len(text) >= maxFloatBytes || !floatPattern.Match(text) {
+		return nil, false
+	}
+	value, _, err := big.ParseFloat(string(text), 10, floatMantissaBits, big.ToNearestEven)
+	if err != nil {
+		return nil, false
+	}
+	exponent := value.MantExp(nil)
+	return value, floatMinExponent <= exponent && exponent <= floatMaxExponent
+}
+
+// addFloats returns the text of the sum.
+func addFloats(value, increment *big.Float) ([]byte, error) {
+	if value.IsInf() || increment.IsInf() {
+		return nil, errFloatOverflow
+	}
+	sum := new(big.Float).SetPrec(floatMantissaBits).Add(value, increment)
+	if sum.MantExp(nil) > floatMaxExponent {
+		return nil, errFloatOverflow
+	}
+	text := strings.TrimSuffix(strings.TrimRight(sum.Text('f', floatDecimals), "0"), ".")
+	if text == "-0" {
+		text = "0"
+	}
+	return []byte(text), nil
+}

@@ -1,0 +1,167 @@
+package command
+
+import "slices"
+
+// handler executes a command whose arity is valid. arguments excludes the command's name.
+type handler func(e *execution, arguments [][]byte) error
+
+// Spec describes a command that runs in a shard.
+type Spec struct {
+	// Name is in lowercase.
+	Name string
+	// Arity counts the name and the arguments. A negative value is a minimum.
+	Arity int
+	Write bool
+	// FirstKey, LastKey and KeyStep locate the keys as in the reply to COMMAND: the name has index 0, and a negative
+	// LastKey counts from the end. They are 0 if the options determine the keys.
+	FirstKey, LastKey, KeyStep int
+
+	opcode byte
+	run    handler
+}
+
+// AcceptsCount reports whether wordCount, which includes the name, satisfies the arity.
+func (s *Spec) AcceptsCount(wordCount int) bool {
+	return wordCount == s.Arity || s.Arity < 0 && wordCount >= -s.Arity
+}
+
+// IsWatch reports whether the command is WATCH, whose result belongs to Transaction.AddWatches.
+func (s *Spec) IsWatch() bool { return s.opcode == opcodeWatch }
+
+// Opcodes that code outside the table refers to.
+const (
+	opcodeOnce         = 1
+	opcodeRequire      = 2
+	opcodeWatch        = 3
+	opcodeCheckVersion = 4
+	opcodeLiteral      = 5
+	opcodeScan         = 6
+	opcodeXRead        = 7
+)
+
+// keyLayout is FirstKey, LastKey and KeyStep.
+type keyLayout [3]int
+
+var (
+	noFixedKey = keyLayout{}
+	oneKey     = keyLayout{1, 1, 1}
+	twoKeys    = keyLayout{1, 2, 1}
+	allKeys    = keyLayout{1, -1, 1}
+	keyPairs   = keyLayout{1, -1, 2}
+)
+
+func newReadSpec(opcode byte, name string, arity int, keys keyLayout, run handler) *Spec {
+	return &Spec{Name: name, Arity: arity, FirstKey: keys[0], LastKey: keys[1], KeyStep: keys[2], opcode: opcode, run: run}
+}
+
+func newWriteSpec(opcode byte, name string, arity int, keys keyLayout, run handler) *Spec {
+	spec := newReadSpec(opcode, name, arity, keys, run)
+	spec.Write = true
+	return spec
+}
+
+// publicSpecs lists the commands that clients can send. Opcodes are stored in the log: never change or reuse one.
+var publicSpecs = []*Spec{
+	newWriteSpec(opcodeOnce, "once", 3, oneKey, runCondition),
+	newReadSpec(opcodeRequire, "require", -3, oneKey, runCondition),
+	newReadSpec(opcodeWatch, "watch", -2, allKeys, runWatch),
+	newReadSpec(opcodeScan, "scan", -2, noFixedKey, runScan),
+	newReadSpec(opcodeXRead, "xread", -4, noFixedKey, runXRead),
+
+	newWriteSpec(16, "del", -2, allKeys, runDel),
+	newWriteSpec(17, "unlink", -2, allKeys, runDel),
+	newReadSpec(18, "exists", -2, allKeys, runExists),
+	newReadSpec(19, "type", 2, oneKey, runType),
+	newWriteSpec(20, "rename", 3, twoKeys, runRename),
+	newWriteSpec(21, "renamenx", 3, twoKeys, runRenameNX),
+	newWriteSpec(22, "expire", -3, oneKey, newExpireHandler("ex")),
+	newWriteSpec(23, "pexpire", -3, oneKey, newExpireHandler("px")),
+	newWriteSpec(24, "expireat", -3, oneKey, newExpireHandler("exat")),
+	newWriteSpec(25, "pexpireat", -3, oneKey, newExpireHandler("pxat")),
+	newReadSpec(26, "ttl", 2, oneKey, newTTLHandler("ex")),
+	newReadSpec(27, "pttl", 2, oneKey, newTTLHandler("px")),
+	newReadSpec(28, "expiretime", 2, oneKey, newTTLHandler("exat")),
+	newReadSpec(29, "pexpiretime", 2, oneKey, newTTLHandler("pxat")),
+	newWriteSpec(30, "persist", 2, oneKey, runPersist),
+
+	newReadSpec(48, "get", 2, oneKey, runGet),
+	newWriteSpec(49, "set", -3, oneKey, runSet),
+	newReadSpec(50, "mget", -2, allKeys, runMGet),
+	newWriteSpec(51, "mset", -3, keyPairs, runMSet),
+	newWriteSpec(52, "msetnx", -3, keyPairs, runMSetNX),
+	newWriteSpec(53, "setnx", 3, oneKey, runMSetNX),
+	newWriteSpec(54, "setex", 4, oneKey, runSetEx),
+	newWriteSpec(55, "psetex", 4, oneKey, runPSetEx),
+	newWriteSpec(56, "getset", 3, oneKey, runGetSet),
+	newWriteSpec(57, "getdel", 2, oneKey, runGetDel),
+	newWriteSpec(58, "getex", -2, oneKey, runGetEx),
+	newWriteSpec(59, "delifeq", 3, oneKey, runDelIfEq),
+	newWriteSpec(60, "incr", 2, oneKey, runIncr),
+	newWriteSpec(61, "decr", 2, oneKey, runDecr),
+	newWriteSpec(62, "incrby", 3, oneKey, runIncrBy),
+	newWriteSpec(63, "decrby", 3, oneKey, runDecrBy),
+	newWriteSpec(64, "incrbyfloat", 3, oneKey, runIncrByFloat),
+	newWriteSpec(65, "append", 3, oneKey, runAppend),
+	newReadSpec(66, "strlen", 2, oneKey, runStrLen),
+	newReadSpec(67, "getrange", 4, oneKey, runGetRange),
+	newWriteSpec(68, "setrange", 4, oneKey, runSetRange),
+
+	newWriteSpec(80, "hset", -4, oneKey, runHSet),
+	newWriteSpec(81, "hmset", -4, oneKey, runHMSet),
+	newWriteSpec(82, "hsetnx", 4, oneKey, newHashHandler(runHSetNX)),
+	newReadSpec(83, "hget", 3, oneKey, newHashHandler(runHGet)),
+	newReadSpec(84, "hmget", -3, oneKey, newHashHandler(runHMGet)),
+	newReadSpec(85, "hgetall", 2, oneKey, newHashHandler(runHGetAll)),
+	newReadSpec(86, "hkeys", 2, oneKey, newHashHandler(runHKeys)),
+	newReadSpec(87, "hvals", 2, oneKey, newHashHandler(runHVals)),
+	newReadSpec(88, "hlen", 2, oneKey, newHashHandler(runHLen)),
+	newReadSpec(89, "hexists", 3, oneKey, newHashHandler(runHExists)),
+	newReadSpec(90, "hstrlen", 3, oneKey, newHashHandler(runHStrLen)),
+	newWriteSpec(91, "hdel", -3, oneKey, newHashHandler(runHDel)),
+	newWriteSpec(92, "hincrby", 4, oneKey, runHIncrBy),
+	newWriteSpec(93, "hincrbyfloat", 4, oneKey, runHIncrByFloat),
+	newReadSpec(94, "hscan", -3, oneKey, runHScan),
+
+	newWriteSpec(112, "xadd", -5, oneKey, runXAdd),
+	newReadSpec(113, "xrange", -4, oneKey, runXRange),
+	newReadSpec(114, "xrevrange", -4, oneKey, runXRevRange),
+	newReadSpec(115, "xlen", 2, oneKey, runXLen),
+	newWriteSpec(116, "xdel", -3, oneKey, runXDel),
+	newWriteSpec(117, "xtrim", -4, oneKey, runXTrim),
+}
+
+var internalSpecs = []*Spec{
+	newReadSpec(opcodeCheckVersion, "check version", 3, oneKey, runCondition),
+	newReadSpec(opcodeLiteral, "literal", 2, noFixedKey, runLiteral),
+}
+
+var specsByOpcode, specsByName = indexSpecs()
+
+func indexSpecs() (byOpcode [256]*Spec, byName map[string]*Spec) {
+	byName = make(map[string]*Spec)
+	for _, spec := range publicSpecs {
+		byName[spec.Name] = spec
+	}
+	for _, spec := range slices.Concat(publicSpecs, internalSpecs) {
+		byOpcode[spec.opcode] = spec
+	}
+	return byOpcode, byName
+}
+
+// ListSpecs returns every command that runs in a shard. Callers must not modify the result.
+func ListSpecs() []*Spec { return publicSpecs }
+
+// FindSpec returns the command of the given name, in any case, or nil.
+func FindSpec(name []byte) *Spec { return FindByName(specsByName, name) }
+
+// FindByName looks name up in a table of lowercase command names, without allocating.
+func FindByName[Entry any](table map[string]*Entry, name []byte) *Entry {
+	var lowercase [16]byte
+	if len(name) > len(lowercase) {
+		return nil
+	}
+	for index, character := range name {
+		lowercase[index] = toLower(character)
+	}
+	return table[string(lowercase[:len(name)])]
+}

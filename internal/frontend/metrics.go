@@ -1,0 +1,38 @@
+package frontend
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	commands           prometheus.Counter
+	refusedConnections prometheus.Counter
+	failures           *prometheus.CounterVec
+	// readSeconds and writeSeconds leave out reads that the connection's goroutine serves, which take microseconds.
+	readSeconds, writeSeconds prometheus.Observer
+}
+
+func newMetrics(s *Server) *metrics {
+	factory := promauto.With(s.config.Registerer)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sunkv_client_connections", Help: "Open client connections."},
+		func() float64 { return float64(s.ConnectionCount()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sunkv_client_buffered_bytes", Help: "Bytes of large commands, pending requests and unsent replies."},
+		func() float64 { return float64(s.BufferedBytes()) })
+	seconds := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name:    "sunkv_client_request_seconds",
+		Help:    "Time from receipt to result, of writes and of reads that could not be served at once.",
+		Buckets: []float64{0.001, 0.005, 0.01, 0.05, 0.1, 0.2, 0.3, 0.5, 1, 2.5},
+	}, []string{"kind"})
+	return &metrics{
+		commands: factory.NewCounter(prometheus.CounterOpts{Name: "sunkv_client_commands_total", Help: "Commands received from clients."}),
+		refusedConnections: factory.NewCounter(prometheus.CounterOpts{
+			Name: "sunkv_client_refused_connections_total", Help: "Connections refused at the connection limit.",
+		}),
+		failures: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "sunkv_client_failures_total", Help: "Commands that failed in the store, by error code: TRYAGAIN, UNAVAILABLE or UNKNOWN.",
+		}, []string{"code"}),
+		readSeconds:  seconds.WithLabelValues("read"),
+		writeSeconds: seconds.WithLabelValues("write"),
+	}
+}
