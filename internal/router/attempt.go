@@ -1,0 +1,189 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/mono"
+	"sunkv/internal/peer"
+	"sunkv/internal/shard"
+)
+
+// attemptTimeout is how long an attempt may take beyond its round trip and its BlockFor. It exceeds a commit across
+// the farthest regions, and leaves time for a probe and a second attempt within a client's deadline.
+const attemptTimeout = 800 * time.Millisecond
+
+// attempt is one execution of an operation at one node.
+type attempt struct {
+	path
+	op *operation
+	// id and timeoutAt are 0 for an attempt at this node.
+	id        uint64
+	timeoutAt mono.Time
+	// window holds windowBytes for the attempt, if it is set.
+	window      *readWindow
+	windowBytes int
+}
+
+func (r *Router) recordAttempt(sent *attempt) {
+	op := sent.op
+	if op.wasSent {
+		r.stats.RetryCount++
+	}
+	op.wasSent, op.current, op.unanswered = true, sent, append(op.unanswered, sent)
+}
+
+func (r *Router) forgetAttempt(sent *attempt) {
+	if sent.id != 0 {
+		delete(r.attempts, sent.id)
+	}
+	if sent.window != nil {
+		r.releaseWindow(sent.window, sent.windowBytes)
+	}
+}
+
+func (r *Router) startLocalAttempt(op *operation) func(shard.Outcome, []byte) {
+	sent := &attempt{op: op, path: path{target: r.self, nextHop: r.self}}
+	r.recordAttempt(sent)
+	return func(outcome shard.Outcome, result []byte) { r.handleOutcome(sent, outcome, result) }
+}
+
+// sendWrite returns false if the attempt did not leave this node.
+func (r *Router) sendWrite(op *operation, leader path, write *shard.Write) bool {
+	if leader.target == r.self {
+		write.Session = uint64(r.config.BootID)
+		r.config.Host.Propose(shard.ID(op.state.route.ShardId), write, r.startLocalAttempt(op))
+		return true
+	}
+	r.stats.ForwardedWriteCount++
+	return r.forward(&attempt{op: op, path: leader}, peer.ClassReplication, &Attempt{Write: write})
+}
+
+// sendRead returns false if the read still needs an attempt.
+func (r *Router) sendRead(op *operation, holder path) bool {
+	if holder.target == r.self {
+		r.config.Host.Read(shard.ID(op.state.route.ShardId), op.request, r.startLocalAttempt(op))
+		return true
+	}
+	sent := &attempt{op: op, path: holder}
+	// A blocking read is mostly not on the link, and the catalog must stay reachable through an overload.
+	if op.request.BlockFor == 0 && !op.state.isSystem {
+		if window := r.findWindow(holder.nextHop); window != nil {
+			r.enterWindow(window, sent)
+			return true
+		}
+	}
+	return r.forwardRead(sent)
+}
+
+func (r *Router) forwardRead(sent *attempt) bool {
+	request := sent.op.request
+	r.stats.ForwardedReadCount++
+	return r.forward(sent, peer.ClassRead, &Attempt{Read: &Read{
+		KeyHashes: request.Keys.Hashes, AllKeys: request.Keys.All, Payload: request.Payload,
+		TimeoutMs: uint32(max(sent.op.deadline.Sub(r.loop.Now()).Milliseconds(), 0)), BlockForMs: uint32(request.BlockFor.Milliseconds()),
+	}})
+}
+
+func (r *Router) forward(sent *attempt, class peer.Class, message *Attempt) bool {
+	op := sent.op
+	r.lastAttemptID++
+	message.Id, message.ShardId, message.RouteVersion = r.lastAttemptID, op.state.route.ShardId, op.state.route.computeVersion()
+	roundTrip := r.estimateRoundTrip(sent.nextHop)
+	if sent.nextHop != sent.target {
+		r.stats.RelayCount++
+		message.RelayTo = uint64(sent.target)
+		roundTrip += r.estimateRoundTrip(sent.target)
+	}
+	if !r.config.Network.Send(sent.nextHop, class, kindAttempt, peer.Marshal(message)) {
+		op.state.lastError = peer.ErrNotSent
+		return false
+	}
+	sent.id, sent.timeoutAt = message.Id, r.loop.Now().Add(roundTrip+attemptTimeout+op.request.BlockFor)
+	r.attempts[sent.id] = sent
+	r.recordAttempt(sent)
+	r.scheduleCheck(op.state, sent.timeoutAt)
+	return true
+}
+
+func (r *Router) receiveReply(message peer.Message) {
+	var reply Reply
+	if reply.UnmarshalVT(message.Payload) != nil {
+		return
+	}
+	if reply.RelayTo != 0 {
+		r.server.relayReply(&reply, message.Class)
+		return
+	}
+	sent := r.attempts[reply.Id]
+	if sent == nil || sent.nextHop != message.From || reply.Outcome > uint32(shard.OutcomeResultLost) {
+		return
+	}
+	state, outcome := sent.op.state, shard.Outcome(reply.Outcome)
+	if sent.window != nil && outcome == shard.OutcomeDone {
+		sent.window.observeReply(len(message.Payload))
+	}
+	state.route.AppliedIndex = max(state.route.AppliedIndex, reply.AppliedIndex)
+	if reply.Route != nil {
+		r.mergeRoute(state, reply.Route)
+	}
+	if leader := state.route.leaderNode(); outcome == shard.OutcomeRedirect && sent.target == leader && reply.Route.leaderNode() != leader {
+		r.doubtLeader(state)
+	}
+	r.handleOutcome(sent, outcome, reply.Result)
+}
+
+func (r *Router) handleOutcome(sent *attempt, outcome shard.Outcome, result []byte) {
+	op := sent.op
+	index := slices.Index(op.unanswered, sent)
+	if index < 0 {
+		return
+	}
+	op.unanswered = slices.Delete(op.unanswered, index, index+1)
+	r.forgetAttempt(sent)
+	if outcome == shard.OutcomeOverloaded {
+		op.state.lastError = errReplicaOverloaded
+	}
+	switch {
+	case outcome == shard.OutcomeDone || outcome == shard.OutcomeEmpty:
+		op.state.backoff = 0
+		r.finish(op, kv.Response{Result: result, Empty: outcome == shard.OutcomeEmpty})
+	case op.isWrite:
+		r.handleWriteFailure(sent, outcome)
+	case outcome == shard.OutcomeNeedsWrite:
+		r.convertToWrite(op)
+	case sent == op.current:
+		r.retryRead(op)
+	}
+}
+
+func (r *Router) handleWriteFailure(sent *attempt, outcome shard.Outcome) {
+	op, state := sent.op, sent.op.state
+	switch outcome {
+	case shard.OutcomeUnknown:
+		op.isUncertain = true
+	case shard.OutcomeResultLost:
+		// A later write passes this one only after this one has finished here, so it was applied. Only an earlier
+		// attempt can still bring its result.
+		op.isUncertain, op.isApplied, op.current = true, true, nil
+		op.deadline = min(op.deadline, r.loop.Now().Add(attemptTimeout))
+		r.scheduleCheck(state, op.deadline.Add(-checkGranularity))
+	}
+	switch {
+	case op.isApplied && len(op.unanswered) == 0:
+		r.fail(op, errResultLost)
+	case sent != op.current:
+	case outcome == shard.OutcomeStaleBase && op.isUncertain:
+		r.fail(op, errSessionEvicted)
+	default:
+		state.rewindWrites(state.findWrite(op))
+		// The first retry is immediate, unless the replica asked for less load.
+		if state.backoff == 0 && outcome != shard.OutcomeOverloaded {
+			state.backoff = minBackoff / 2
+		} else {
+			r.backOff(state, &state.writeRetryAt)
+		}
+		r.markDirty(state)
+	}
+}

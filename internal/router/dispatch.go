@@ -1,0 +1,180 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/mono"
+	"sunkv/internal/shard"
+)
+
+const (
+	// checkGranularity is the least time between two scans of a shard's operations. An operation expires up to twice
+	// this long before its deadline.
+	checkGranularity = 5 * time.Millisecond
+	minBackoff       = 10 * time.Millisecond
+	maxBackoff       = 200 * time.Millisecond
+)
+
+// markDirty makes advance run for state at the end of this iteration of the loop.
+func (r *Router) markDirty(state *shardState) {
+	if state.isDirty || state.usage.count == 0 {
+		return
+	}
+	if len(r.dirtyShards) == 0 {
+		r.loop.Defer(r.advanceDirtyShards)
+	}
+	state.isDirty = true
+	r.dirtyShards = append(r.dirtyShards, state)
+}
+
+func (r *Router) advanceDirtyShards() {
+	for index := 0; index < len(r.dirtyShards); index++ {
+		state := r.dirtyShards[index]
+		state.isDirty = false
+		r.advance(state)
+	}
+	clear(r.dirtyShards)
+	r.dirtyShards = r.dirtyShards[:0]
+}
+
+// advance sends the attempts that are due, and searches for a leader if any operation needs one.
+func (r *Router) advance(state *shardState) {
+	local, hasReplica := r.findLocalStatus(state)
+	if hasReplica {
+		r.mergeStatus(state, local)
+	}
+	leader := r.findLeaderPath(state, local)
+	if leader.target != 0 {
+		r.sendWrites(state, leader)
+	}
+	needsProbe := len(state.unsentReads) > 0 && r.sendReads(state, leader, r.findReaderPath(state, local, leader))
+	if needsProbe || leader.target == 0 && len(state.writes) > 0 {
+		r.continueSearch(state)
+	}
+}
+
+func (r *Router) sendWrites(state *shardState, leader path) {
+	if r.loop.Now() < state.writeRetryAt {
+		r.scheduleCheck(state, state.writeRetryAt)
+		return
+	}
+	for ; state.sentWriteCount < len(state.writes); state.sentWriteCount++ {
+		op := state.writes[state.sentWriteCount]
+		if op.isApplied {
+			continue
+		}
+		if !op.mayHaveApplied() {
+			op.baseIndex = state.route.AppliedIndex
+		}
+		write := &shard.Write{
+			Sequence: op.sequence, BaseIndex: op.baseIndex,
+			KeyHashes: op.request.Keys.Hashes, AllKeys: op.request.Keys.All, Payload: op.request.Payload,
+		}
+		if state.sentWriteCount > 0 {
+			write.PreviousSequence = state.writes[state.sentWriteCount-1].sequence
+		}
+		if !r.sendWrite(op, leader, write) {
+			r.backOff(state, &state.writeRetryAt)
+			return
+		}
+	}
+}
+
+// sendReads reports whether any read waits for a leader to be found or confirmed.
+func (r *Router) sendReads(state *shardState, leader, reader path) (needsProbe bool) {
+	now := r.loop.Now()
+	state.unsentReads = slices.DeleteFunc(state.unsentReads, func(op *operation) bool {
+		chosen := reader
+		if op.prefersLeader || op.isResolve {
+			chosen = leader
+		}
+		switch {
+		case op.isFinished || op.isWrite || op.emptyResponse != nil:
+		case chosen.target == 0, chosen.target != r.self && state.search.confirmedAt < op.confirmAfter:
+			needsProbe = true
+			return false
+		case op.isResolve:
+			r.finish(op, kv.Response{})
+		case op.wasSent && !op.prefersLeader && now < state.readRetryAt:
+			r.scheduleCheck(state, state.readRetryAt)
+			return false
+		case !r.sendRead(op, chosen):
+			r.backOff(state, &state.readRetryAt)
+			return false
+		}
+		return true
+	})
+	return needsProbe
+}
+
+// retryRead abandons the current attempt of a read. Attempts alternate between the nearest reader and the leader.
+func (r *Router) retryRead(op *operation) {
+	state := op.state
+	op.prefersLeader = op.current.target != state.route.leaderNode()
+	op.current = nil
+	if !op.prefersLeader {
+		r.backOff(state, &state.readRetryAt)
+	}
+	state.unsentReads = append(state.unsentReads, op)
+	r.markDirty(state)
+}
+
+// backOff sets retryAt, unless it is still ahead. The delay doubles until an operation of the shard succeeds.
+func (r *Router) backOff(state *shardState, retryAt *mono.Time) {
+	if now := r.loop.Now(); *retryAt <= now {
+		state.backoff = min(max(2*state.backoff, minBackoff), maxBackoff)
+		*retryAt = now.Add(state.backoff)
+	}
+	r.scheduleCheck(state, *retryAt)
+}
+
+// scheduleCheck makes checkOperations run for state no later than at. One timer serves all of a shard's operations,
+// and finishing one does not touch it.
+func (r *Router) scheduleCheck(state *shardState, at mono.Time) {
+	if state.checkAt == 0 || at < state.checkAt {
+		state.checkAt = at
+		state.timer.Reset(at.Sub(r.loop.Now()))
+	}
+}
+
+// checkOperations handles the deadlines, timeouts and silent targets of a shard's operations.
+func (r *Router) checkOperations(state *shardState) {
+	state.checkAt = 0
+	now := r.loop.Now()
+	var next mono.Time
+	for _, op := range slices.Concat(state.writes, state.reads) {
+		due := op.deadline.Add(-checkGranularity)
+		if due <= now.Add(checkGranularity) {
+			r.expire(op)
+			continue
+		}
+		if current := op.current; current != nil && current.target != r.self {
+			if current.timeoutAt <= now || !op.isWrite && r.config.Liveness.SilentFor(current.nextHop) > 0 {
+				r.abandonAttempt(op)
+			} else {
+				due = min(due, current.timeoutAt)
+			}
+		}
+		if next == 0 || due < next {
+			next = due
+		}
+	}
+	if next != 0 {
+		r.scheduleCheck(state, max(next, now.Add(checkGranularity)))
+		r.markDirty(state)
+	}
+}
+
+func (r *Router) abandonAttempt(op *operation) {
+	state := op.state
+	if op.current.target == state.route.leaderNode() {
+		r.doubtLeader(state)
+	}
+	if op.isWrite {
+		state.rewindWrites(state.findWrite(op))
+	} else {
+		r.retryRead(op)
+	}
+}

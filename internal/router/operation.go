@@ -1,0 +1,229 @@
+package router
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/mono"
+)
+
+// usage measures a set of operations.
+type usage struct {
+	count, byteCount int
+}
+
+var (
+	nodeLimit  = usage{count: 1 << 17, byteCount: 256 << 20}
+	shardLimit = usage{count: 1 << 14, byteCount: 32 << 20}
+	// From busyNodeUsage on, a shard is held to busyShardLimit, which leaves the rest of nodeLimit to the other shards.
+	busyNodeUsage  = usage{count: nodeLimit.count / 2, byteCount: nodeLimit.byteCount / 2}
+	busyShardLimit = usage{count: 64, byteCount: 256 << 10}
+)
+
+var (
+	errNodeOverloaded  = fmt.Errorf("%w: too many requests are pending on this node", kv.ErrUnavailable)
+	errShardOverloaded = fmt.Errorf("%w: too many requests are pending for this shard", kv.ErrUnavailable)
+	errLinkOverloaded  = fmt.Errorf("%w: forwarded reads exceed the capacity of the link", kv.ErrUnavailable)
+
+	errNoLeader          = errors.New("the shard had no reachable leader or lease holder before the deadline")
+	errNoReply           = errors.New("the shard did not reply before the deadline")
+	errReplicaOverloaded = errors.New("the shard's replica is overloaded")
+	errResultLost        = errors.New("its result was lost")
+	errSessionEvicted    = errors.New("the shard no longer remembers this node's earlier writes")
+)
+
+func (u *usage) isBelow(limit usage) bool {
+	return u.count < limit.count && u.byteCount < limit.byteCount
+}
+
+func (u *usage) add(op *operation) {
+	op.byteCount = len(op.request.Payload) + 8*len(op.request.Keys.Hashes)
+	u.count++
+	u.byteCount += op.byteCount
+}
+
+func (u *usage) remove(op *operation) {
+	u.count--
+	u.byteCount -= op.byteCount
+}
+
+// operation is a request from Submit until its done callback.
+type operation struct {
+	request   *kv.Request
+	done      func(kv.Response)
+	state     *shardState
+	deadline  mono.Time
+	byteCount int
+	// sequence orders the operations of this boot. It is also a write's sequence in the session.
+	sequence uint64
+	// isWrite is also set for a read that only a log entry can answer.
+	isWrite    bool
+	isResolve  bool
+	isFinished bool
+	wasSent    bool
+
+	// current is the attempt whose refusal or timeout causes the next one, or nil.
+	current *attempt
+	// unanswered holds current, and the earlier attempts that have not been answered.
+	unanswered []*attempt
+	// isUncertain records that a write's attempt was answered with neither a result nor a refusal.
+	isUncertain bool
+	// isApplied records that a write needs no further attempt, and waits only for an earlier one's result.
+	isApplied bool
+	baseIndex uint64
+
+	// readIndex is a read's index in shardState.reads.
+	readIndex int
+	// prefersLeader records that the read's last attempt, at a node other than the leader, failed.
+	prefersLeader bool
+	// confirmAfter makes a call of Resolve wait for a round of probes that began then or later.
+	confirmAfter mono.Time
+	// emptyResponse is the answer of a blocking read of a missing shard, which it returns at its deadline.
+	emptyResponse *kv.Response
+}
+
+// mayHaveApplied reports whether any attempt of a write was not definitely refused.
+func (op *operation) mayHaveApplied() bool { return op.isUncertain || len(op.unanswered) > 0 }
+
+// admit adds op to its shard, or refuses it.
+func (r *Router) admit(state *shardState, op *operation) {
+	if err := r.checkLimits(state); err != nil {
+		r.stats.OverloadCount++
+		op.done(kv.Response{Err: err})
+		return
+	}
+	if op.deadline <= r.loop.Now() {
+		op.done(kv.Response{Err: fmt.Errorf("%w: its deadline passed while it was queued", kv.ErrUnavailable)})
+		return
+	}
+	if state.usage.count == 0 {
+		r.activateShard(state)
+	}
+	r.usage.add(op)
+	state.usage.add(op)
+	op.state = state
+	r.enqueue(op)
+	r.scheduleCheck(state, op.deadline.Add(-checkGranularity))
+}
+
+func (r *Router) checkLimits(state *shardState) error {
+	isNodeBusy := !state.isSystem && !r.usage.isBelow(busyNodeUsage)
+	switch {
+	case isNodeBusy && !r.usage.isBelow(nodeLimit):
+		return errNodeOverloaded
+	case !state.usage.isBelow(shardLimit), isNodeBusy && !state.usage.isBelow(busyShardLimit):
+		return errShardOverloaded
+	}
+	return nil
+}
+
+func (r *Router) enqueue(op *operation) {
+	state := op.state
+	r.lastSequence++
+	op.sequence = r.lastSequence
+	if op.isWrite {
+		state.writes = append(state.writes, op)
+	} else {
+		op.readIndex = len(state.reads)
+		state.reads = append(state.reads, op)
+		state.unsentReads = append(state.unsentReads, op)
+	}
+	r.markDirty(state)
+}
+
+// dequeue undoes enqueue, and forgets the attempts of op.
+func (r *Router) dequeue(op *operation) {
+	state := op.state
+	for _, unanswered := range op.unanswered {
+		r.forgetAttempt(unanswered)
+	}
+	op.unanswered, op.current = nil, nil
+	if !op.isWrite {
+		last := state.reads[len(state.reads)-1]
+		state.reads[op.readIndex], last.readIndex = last, op.readIndex
+		state.reads = slices.Delete(state.reads, len(state.reads)-1, len(state.reads))
+		return
+	}
+	index := state.findWrite(op)
+	if index < state.sentWriteCount {
+		state.sentWriteCount--
+	}
+	if index == 0 && len(state.writes) > 1 {
+		state.writes[0] = nil
+		state.writes = state.writes[1:]
+	} else {
+		state.writes = slices.Delete(state.writes, index, index+1)
+	}
+}
+
+func (r *Router) finish(op *operation, response kv.Response) {
+	state := op.state
+	r.dequeue(op)
+	op.isFinished = true
+	r.usage.remove(op)
+	if state.usage.remove(op); state.usage.count == 0 {
+		r.deactivateShard(state)
+	}
+	op.done(response)
+}
+
+// fail finishes op with the class of error that its attempts justify.
+func (r *Router) fail(op *operation, cause error) {
+	class := kv.ErrUnavailable
+	if op.request.Write && op.mayHaveApplied() {
+		class = kv.ErrOutcomeUnknown
+	}
+	r.finish(op, kv.Response{Err: fmt.Errorf("%w: %w", class, cause)})
+}
+
+func (r *Router) expire(op *operation) {
+	switch {
+	case op.emptyResponse != nil:
+		r.finish(op, *op.emptyResponse)
+	case op.isApplied:
+		r.fail(op, errResultLost)
+	case op.current != nil:
+		r.fail(op, errNoReply)
+	case op.state.lastError != nil:
+		r.fail(op, op.state.lastError)
+	default:
+		r.fail(op, errNoLeader)
+	}
+}
+
+// convertToWrite resubmits a read whose status was kv.ReadNeedsWrite.
+func (r *Router) convertToWrite(op *operation) {
+	r.dequeue(op)
+	op.isWrite = true
+	r.enqueue(op)
+}
+
+type emptyReader struct{}
+
+func (emptyReader) Get([]byte) ([]byte, bool)                            { return nil, false }
+func (emptyReader) Scan([]byte, []byte, bool, func([]byte, []byte) bool) {}
+
+// readMissingShard answers a read that arrived before a lookup that found no shard.
+func (r *Router) readMissingShard(op *operation) {
+	// No replica can wake a blocking read of a missing shard, so it returns early and its caller repeats it.
+	const maxBlockFor = 500 * time.Millisecond
+	if op.isResolve {
+		r.finish(op, kv.Response{Err: ErrShardNotFound})
+		return
+	}
+	now := r.config.Liveness.ClusterTime().UnixMilli()
+	result, status := r.config.SelectMachine(op.state.name).Read(emptyReader{}, now, op.request.Payload, nil)
+	switch {
+	case status == kv.ReadNeedsWrite:
+		r.convertToWrite(op)
+	case status == kv.ReadEmpty && op.request.BlockFor > 0:
+		op.emptyResponse = &kv.Response{Result: result, Empty: true}
+		op.deadline = min(op.deadline, r.loop.Now().Add(min(op.request.BlockFor, maxBlockFor)))
+		r.scheduleCheck(op.state, op.deadline.Add(-checkGranularity))
+	default:
+		r.finish(op, kv.Response{Result: result, Empty: status == kv.ReadEmpty})
+	}
+}

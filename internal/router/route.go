@@ -1,0 +1,220 @@
+package router
+
+import (
+	"cmp"
+	"container/list"
+	"slices"
+	"strings"
+	"time"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/eventloop"
+	"sunkv/internal/mono"
+	"sunkv/internal/shard"
+)
+
+// maxCachedShardCount bounds the shards that are remembered while they have no operations.
+const maxCachedShardCount = 1 << 16
+
+// shardState holds the operations of one shard name, and what this node knows of the shard.
+type shardState struct {
+	name     string
+	isSystem bool
+	// route is nil until a replica or the catalog has described the shard.
+	route *Route
+	// doubtedAt is when route.Leader refused or ignored an attempt, or 0 if it has confirmed its role since.
+	doubtedAt mono.Time
+	// relay is a member that can reach the leader, for use while this node cannot.
+	relay cluster.NodeID
+
+	// writes is in sequence order. The first sentWriteCount of them need no attempt now.
+	writes         []*operation
+	sentWriteCount int
+	reads          []*operation
+	// unsentReads holds the reads that need an attempt. It can hold finished ones.
+	unsentReads []*operation
+	usage       usage
+	// No write is sent before writeRetryAt, and no read that has failed is sent before readRetryAt.
+	writeRetryAt, readRetryAt mono.Time
+	backoff                   time.Duration
+	// lastError explains an expiry better than errNoLeader, if it is set.
+	lastError error
+	search    search
+
+	timer       eventloop.Timer
+	checkAt     mono.Time
+	isDirty     bool
+	activeIndex int
+	element     *list.Element
+}
+
+func (s *shardState) findWrite(op *operation) int {
+	index, _ := slices.BinarySearchFunc(s.writes, op.sequence, func(write *operation, sequence uint64) int {
+		return cmp.Compare(write.sequence, sequence)
+	})
+	return index
+}
+
+// rewindWrites makes the writes from index on need a new attempt. Each depends on its predecessor, so they are all
+// sent again, in order.
+func (s *shardState) rewindWrites(index int) {
+	for ; s.sentWriteCount > index; s.sentWriteCount-- {
+		s.writes[s.sentWriteCount-1].current = nil
+	}
+}
+
+func (r *Router) ensureShard(name string) *shardState {
+	if state := r.shards[name]; state != nil {
+		return state
+	}
+	for len(r.shards)-len(r.activeShards) >= maxCachedShardCount {
+		if oldest := r.recency.Front().Value.(*shardState); oldest.usage.count > 0 {
+			r.recency.MoveToBack(oldest.element)
+		} else {
+			r.recency.Remove(oldest.element)
+			delete(r.shards, oldest.name)
+		}
+	}
+	state := &shardState{name: strings.Clone(name), isSystem: isSystemShard(name)}
+	state.timer = r.loop.NewTimer(func() { r.checkOperations(state) })
+	state.element = r.recency.PushBack(state)
+	r.shards[state.name] = state
+	return state
+}
+
+func (r *Router) activateShard(state *shardState) {
+	r.recency.MoveToBack(state.element)
+	state.activeIndex = len(r.activeShards)
+	r.activeShards = append(r.activeShards, state)
+}
+
+func (r *Router) deactivateShard(state *shardState) {
+	last := r.activeShards[len(r.activeShards)-1]
+	r.activeShards[state.activeIndex], last.activeIndex = last, state.activeIndex
+	r.activeShards = slices.Delete(r.activeShards, len(r.activeShards)-1, len(r.activeShards))
+	state.lastError = nil
+}
+
+func (r *Router) findLocalStatus(state *shardState) (shard.Status, bool) {
+	id, hasReplica := r.config.Host.FindShard(state.name)
+	if !hasReplica {
+		return shard.Status{}, false
+	}
+	return r.config.Host.Status(id)
+}
+
+func (x *Route) leaderNode() cluster.NodeID { return cluster.NodeID(x.GetLeader()) }
+
+// computeVersion returns a number that grows with every change of the leader, the members or the readers.
+func (x *Route) computeVersion() uint64 { return x.Term + x.Generation + x.SettingsVersion }
+
+func computeStatusVersion(status shard.Status) uint64 {
+	return status.Term + status.Config.Generation + status.Config.GetSettings().GetVersion()
+}
+
+func buildRoute(status shard.Status) *Route {
+	config := status.Config
+	route := &Route{
+		ShardId: config.Id, Generation: config.Generation, AppliedIndex: status.AppliedIndex,
+		Readers: config.GetSettings().GetReaderNodes(), SettingsVersion: config.GetSettings().GetVersion(),
+	}
+	// The term of a candidate says nothing about who leads.
+	if status.Leader != 0 {
+		route.Leader, route.Term = uint64(status.Leader), status.Term
+	}
+	for _, member := range config.Members {
+		route.Members = append(route.Members, member.NodeId)
+	}
+	return route
+}
+
+// mergeStatus is mergeRoute for the local replica. It allocates nothing unless the status has news.
+func (r *Router) mergeStatus(state *shardState, status shard.Status) {
+	route, config := state.route, status.Config
+	if route == nil || route.ShardId == config.Id && (status.Leader != 0 && status.Term > route.Term ||
+		config.Generation > route.Generation || config.GetSettings().GetVersion() > route.SettingsVersion) {
+		r.mergeRoute(state, buildRoute(status))
+	} else if route.ShardId == config.Id {
+		route.AppliedIndex = max(route.AppliedIndex, status.AppliedIndex)
+	}
+}
+
+// mergeRoute keeps the newer of each part of two routes. Only the catalog can change the id of a name, so a route
+// with another id is ignored.
+func (r *Router) mergeRoute(state *shardState, received *Route) {
+	if state.route == nil {
+		state.route, state.search.isAbsent = &Route{ShardId: received.ShardId}, false
+	}
+	route := state.route
+	if route.ShardId != received.ShardId {
+		return
+	}
+	if received.Generation > route.Generation {
+		route.Generation, route.Members = received.Generation, received.Members
+	}
+	if received.SettingsVersion >= route.SettingsVersion {
+		route.SettingsVersion, route.Readers = received.SettingsVersion, received.Readers
+	}
+	route.AppliedIndex = max(route.AppliedIndex, received.AppliedIndex)
+	if received.Leader != 0 && received.Term > route.Term {
+		if received.Leader != route.Leader {
+			state.rewindWrites(0)
+		}
+		route.Leader, route.Term = received.Leader, received.Term
+		state.doubtedAt, state.relay, state.writeRetryAt, state.readRetryAt = 0, 0, 0, 0
+		state.search.failedRoundCount, state.search.firstConfig = 0, nil
+	}
+	r.markDirty(state)
+}
+
+// doubtLeader stops attempts at the known leader until it answers a probe. A probe follows this node's earlier writes
+// through the same queue, so a write is never sent again while it is still queued.
+func (r *Router) doubtLeader(state *shardState) {
+	if state.doubtedAt == 0 {
+		state.doubtedAt = r.loop.Now()
+	}
+	r.markDirty(state)
+}
+
+// path is the way to a node that executes attempts. Its zero value means that there is none.
+type path struct {
+	target cluster.NodeID
+	// nextHop is target, or a relay.
+	nextHop cluster.NodeID
+}
+
+// findLeaderPath returns the way to the leader, if one is known and believed to work.
+func (r *Router) findLeaderPath(state *shardState, local shard.Status) path {
+	leader := state.route.leaderNode()
+	switch {
+	case leader == r.self && local.IsLeader:
+		return path{target: leader, nextHop: leader}
+	case leader == 0 || leader == r.self || state.doubtedAt != 0:
+		return path{}
+	case state.relay != 0 && !r.config.Liveness.IsResponsive(leader) && !r.isSilent(state.relay):
+		// Heartbeats must continue, so that the direct path is used again when it recovers.
+		r.isSilent(leader)
+		return path{target: leader, nextHop: state.relay}
+	case r.isSilent(leader):
+		return path{}
+	}
+	return path{target: leader, nextHop: leader}
+}
+
+// findReaderPath returns the way to the nearest node that should hold a lease.
+func (r *Router) findReaderPath(state *shardState, local shard.Status, leader path) path {
+	if local.HasLease && local.Config.Id == state.route.GetShardId() {
+		return path{target: r.self, nextHop: r.self}
+	}
+	nearest := leader
+	for _, reader := range state.route.GetReaders() {
+		node := cluster.NodeID(reader)
+		if node == r.self || node == state.route.leaderNode() || r.isSilent(node) {
+			continue
+		}
+		if nearest.target == 0 || nearest.nextHop != nearest.target || r.estimateRoundTrip(node) < r.estimateRoundTrip(nearest.target) {
+			nearest = path{target: node, nextHop: node}
+		}
+	}
+	return nearest
+}

@@ -1,0 +1,269 @@
+// Package router implements kv.Executor. It runs a request on the local replica if it can, and otherwise finds the
+// shard's leader or nearest lease holder and forwards the request there. docs/routing.md describes the protocol.
+package router
+
+import (
+	"container/list"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/eventloop"
+	"sunkv/internal/kv"
+	"sunkv/internal/liveness"
+	"sunkv/internal/mono"
+	"sunkv/internal/peer"
+	"sunkv/internal/shard"
+)
+
+const (
+	kindAttempt = peer.KindBaseRouter + iota
+	kindReply
+	kindProbe
+)
+
+const resolveTimeout = 2500 * time.Millisecond
+
+// ErrShardNotFound means that the catalog has no shard of that name.
+var ErrShardNotFound = errors.New("shard does not exist")
+
+// Catalog records each shard's first configuration. Its methods are called, and their callbacks run, on the event loop.
+type Catalog interface {
+	// Lookup is a linearizable read. It yields nil if the shard does not exist.
+	Lookup(name string, deadline mono.Time, done func(*shard.Config, error))
+	// Create yields the existing record, or commits a new one whose first voter is in this node's region.
+	Create(name string, deadline mono.Time, done func(*shard.Config, error))
+	// FindSystemShard returns the first configuration of a system shard, or nil while this node does not know it.
+	FindSystemShard(name string) *shard.Config
+}
+
+// DemandObserver counts the requests of this node's clients. It is not told of system shards.
+type DemandObserver interface {
+	// ObserveRequest is called once per request, on any goroutine. shardName is valid only during the call. isLocal
+	// reports that this node could serve the request without forwarding it.
+	ObserveRequest(shardName string, isWrite, isLocal bool)
+}
+
+// Config holds a Router's dependencies.
+type Config struct {
+	Loop     eventloop.Loop
+	Network  peer.Network
+	Host     shard.Host
+	Topology cluster.Topology
+	Liveness *liveness.Monitor
+	BootID   cluster.BootID
+	// SelectMachine returns the state machine of a shard name.
+	SelectMachine func(shardName string) kv.StateMachine
+	// Demand may be nil.
+	Demand DemandObserver
+}
+
+// Stats counts what a Router has done since it started.
+type Stats struct {
+	ForwardedReadCount  uint64
+	ForwardedWriteCount uint64
+	// RetryCount counts the attempts after the first of each request.
+	RetryCount uint64
+	// RelayCount counts the attempts that were sent through another node, because the leader was unreachable.
+	RelayCount uint64
+	// OverloadCount counts the requests that a shard's, this node's or a link's limit refused on the event loop.
+	OverloadCount uint64
+	// PendingCount is the number of requests that await their result now.
+	PendingCount int
+}
+
+// Router is a node's kv.Executor. Except for TryRead and Submit, its methods must be called on the event loop.
+type Router struct {
+	config  Config
+	loop    eventloop.Loop
+	self    cluster.NodeID
+	catalog Catalog
+	probes  *peer.Method
+	server  *server
+	stats   Stats
+
+	inboxMutex sync.Mutex
+	inbox      []*operation
+	inboxUsage usage
+	spareInbox []*operation
+
+	lastSequence  uint64
+	lastAttemptID uint64
+	// attempts holds the unanswered remote attempts of unfinished operations.
+	attempts map[uint64]*attempt
+	usage    usage
+
+	shards map[string]*shardState
+	// recency orders the values of shards, least recently used first.
+	recency list.List
+	// activeShards have operations. dirtyShards await a call of advance.
+	activeShards []*shardState
+	dirtyShards  []*shardState
+	windows      map[string]*readWindow
+}
+
+var _ kv.Executor = (*Router)(nil)
+
+// New returns a Router. Call SetCatalog before the loop runs.
+func New(config Config) *Router {
+	r := &Router{
+		config: config, loop: config.Loop, self: config.Topology.Self().ID,
+		// A random origin keeps a reply to an earlier boot from matching an attempt of this one.
+		lastAttemptID: config.Loop.Rand().Uint64() >> 1,
+		attempts:      make(map[uint64]*attempt), shards: make(map[string]*shardState), windows: make(map[string]*readWindow),
+	}
+	r.server = newServer(r)
+	r.probes = peer.NewMethod(config.Loop, config.Network, kindProbe, r.server.receiveProbe)
+	config.Network.Handle(kindAttempt, r.server.receiveAttempt)
+	config.Network.Handle(kindReply, r.receiveReply)
+	config.Host.Observe(r)
+	config.Liveness.Observe(r)
+	config.Liveness.ObserveRoundTrips(r.observeRoundTrip)
+	return r
+}
+
+// SetCatalog completes the Router. The catalog cannot be part of Config, because it runs its own requests here.
+func (r *Router) SetCatalog(catalog Catalog) { r.catalog = catalog }
+
+// Stats returns the Router's counters.
+func (r *Router) Stats() Stats {
+	stats := r.stats
+	stats.PendingCount = r.usage.count
+	return stats
+}
+
+// TryRead implements kv.Executor.
+func (r *Router) TryRead(request *kv.Request, buffer []byte) (result []byte, ok bool) {
+	result, ok = r.config.Host.TryRead(request, buffer)
+	if ok && r.config.Demand != nil && !isSystemShard(request.Shard) {
+		r.config.Demand.ObserveRequest(request.Shard, false, true)
+	}
+	return result, ok
+}
+
+// Submit implements kv.Executor.
+func (r *Router) Submit(request *kv.Request, done func(kv.Response)) {
+	if len(request.Payload) > kv.MaxPayloadBytes {
+		done(kv.Response{Err: fmt.Errorf("%w: payload of %d bytes exceeds the limit of %d", kv.ErrUnavailable, len(request.Payload), kv.MaxPayloadBytes)})
+		return
+	}
+	op := &operation{request: request, done: done, isWrite: request.Write, deadline: request.Deadline}
+	r.inboxMutex.Lock()
+	isFirst, isAdmitted := len(r.inbox) == 0, r.inboxUsage.isBelow(nodeLimit) || isSystemShard(request.Shard)
+	if isAdmitted {
+		r.inbox = append(r.inbox, op)
+		r.inboxUsage.add(op)
+	}
+	r.inboxMutex.Unlock()
+	if !isAdmitted {
+		done(kv.Response{Err: errNodeOverloaded})
+	} else if isFirst {
+		r.loop.Post(r.drainInbox)
+	}
+}
+
+func (r *Router) drainInbox() {
+	r.inboxMutex.Lock()
+	operations := r.inbox
+	r.inbox, r.inboxUsage = r.spareInbox, usage{}
+	r.inboxMutex.Unlock()
+	for _, op := range operations {
+		state := r.ensureShard(op.request.Shard)
+		if r.config.Demand != nil && !state.isSystem {
+			status, _ := r.findLocalStatus(state)
+			r.config.Demand.ObserveRequest(state.name, op.isWrite, status.IsLeader || !op.isWrite && status.HasLease)
+		}
+		r.admit(state, op)
+	}
+	clear(operations)
+	r.spareInbox = operations[:0]
+}
+
+// Location says where a shard was last known to be.
+type Location struct {
+	ID      shard.ID
+	Leader  cluster.NodeID
+	Members []cluster.NodeID
+}
+
+// Resolve finds the leader of the shard with this name, and never creates one. With forceRefresh, it asks the replicas
+// instead of trusting the cache. done runs exactly once, on the event loop and never within Resolve. Its error is
+// ErrShardNotFound, or wraps kv.ErrUnavailable.
+func (r *Router) Resolve(name string, forceRefresh bool, done func(Location, error)) {
+	r.loop.Defer(func() {
+		state := r.ensureShard(name)
+		var confirmAfter mono.Time
+		if forceRefresh {
+			confirmAfter = r.loop.Now()
+		}
+		r.admit(state, &operation{
+			request: &kv.Request{Shard: name}, deadline: r.loop.Now().Add(resolveTimeout), isResolve: true, confirmAfter: confirmAfter,
+			done: func(response kv.Response) {
+				if response.Err != nil {
+					done(Location{}, response.Err)
+					return
+				}
+				location := Location{ID: shard.ID(state.route.ShardId), Leader: state.route.leaderNode()}
+				for _, member := range state.route.Members {
+					location.Members = append(location.Members, cluster.NodeID(member))
+				}
+				done(location, nil)
+			},
+		})
+	})
+}
+
+// OnShardChange implements shard.Observer.
+func (r *Router) OnShardChange(id shard.ID) {
+	status, hasReplica := r.config.Host.Status(id)
+	if !hasReplica {
+		return
+	}
+	r.server.answerProbes(id, status)
+	if state := r.shards[string(status.Config.Name)]; state != nil {
+		r.markDirty(state)
+	}
+}
+
+// OnPeerChange implements liveness.Observer.
+func (r *Router) OnPeerChange(cluster.NodeID) {
+	now := r.loop.Now()
+	for _, state := range r.activeShards {
+		r.scheduleCheck(state, now)
+	}
+}
+
+func isSystemShard(name string) bool { return strings.HasPrefix(name, cluster.SystemShardPrefix) }
+
+// isSilent reports whether node has stopped answering heartbeats. It also keeps heartbeats with node going.
+func (r *Router) isSilent(node cluster.NodeID) bool {
+	if node == r.self {
+		return false
+	}
+	// A Monitor keeps a peer for a while after its last Unwatch, so nodes that are no longer used need no cleanup here.
+	monitor := r.config.Liveness
+	monitor.Watch(node)
+	monitor.Unwatch(node)
+	return monitor.SilentFor(node) > 0
+}
+
+// estimateRoundTrip returns the round trip to node, including the link's queue, for timeouts and for choosing a reader.
+func (r *Router) estimateRoundTrip(node cluster.NodeID) time.Duration {
+	const unknownRoundTrip, maxRoundTrip = 300 * time.Millisecond, time.Second
+	if node == r.self {
+		return 0
+	}
+	if measured := r.config.Liveness.RoundTrip(node); measured > 0 {
+		return min(measured, maxRoundTrip)
+	}
+	topology := r.config.Topology
+	if member, isKnown := topology.Node(node); isKnown {
+		if regional := topology.RoundTrip(topology.Self().Region, member.Region); regional > 0 {
+			return regional
+		}
+	}
+	return unknownRoundTrip
+}

@@ -1,0 +1,207 @@
+package router
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/mono"
+	"sunkv/internal/peer"
+	"sunkv/internal/shard"
+)
+
+const (
+	// probeTimeout is how long a probe may take beyond its round trip.
+	probeTimeout   = maxProbeDelay + 200*time.Millisecond
+	catalogTimeout = 2 * time.Second
+	// roundInterval is the least time between the starts of two rounds of one shard.
+	roundInterval = 50 * time.Millisecond
+	// sampledNodeCount is the number of random nodes that a round asks when all likely ones have failed.
+	sampledNodeCount = 16
+)
+
+// search is the state of finding a shard's leader. It proceeds in rounds of parallel probes, each wider than the
+// last: the known members, then the slot's owners, then the first voters in the catalog, then random nodes.
+type search struct {
+	activeRound *round
+	nextRoundAt mono.Time
+	// confirmedAt is the start of the last round that confirmed the leader.
+	confirmedAt      mono.Time
+	failedRoundCount int
+	// firstConfig is the catalog's record, from a lookup until a leader is found.
+	firstConfig      *shard.Config
+	isCatalogPending bool
+	// isAbsent records that the last lookup found no shard, so that probes would be in vain. It proves nothing.
+	isAbsent bool
+}
+
+type round struct {
+	startedAt    mono.Time
+	pendingCount int
+	isWide       bool
+	hasReplica   bool
+}
+
+func (r *Router) continueSearch(state *shardState) {
+	search, now := &state.search, r.loop.Now()
+	if state.isSystem && state.route == nil {
+		r.consultCatalog(state)
+	}
+	switch {
+	case search.isAbsent:
+		r.consultCatalog(state)
+	case search.activeRound != nil, search.isCatalogPending && state.route == nil:
+	case now < search.nextRoundAt:
+		r.scheduleCheck(state, search.nextRoundAt)
+	default:
+		r.startRound(state)
+	}
+}
+
+// listCandidates returns the nodes that a round asks.
+func (r *Router) listCandidates(state *shardState, isWide bool) []cluster.NodeID {
+	topology := r.config.Topology
+	nodes := []cluster.NodeID{state.route.leaderNode()}
+	for _, member := range state.route.GetMembers() {
+		nodes = append(nodes, cluster.NodeID(member))
+	}
+	for _, member := range state.search.firstConfig.GetMembers() {
+		nodes = append(nodes, member.Node())
+	}
+	if isWide {
+		slot := cluster.ComputeSlot(state.name)
+		for _, region := range topology.Regions() {
+			nodes = append(append(nodes, topology.SlotOwner(region, slot)), topology.EarlierOwners(region, slot)...)
+		}
+	}
+	if members := topology.Nodes(); state.route != nil && state.search.failedRoundCount >= 2 && len(members) > 0 {
+		first := r.loop.Rand().IntN(len(members))
+		for index := range min(sampledNodeCount, len(members)) {
+			nodes = append(nodes, members[(first+index)%len(members)].ID)
+		}
+	}
+	slices.Sort(nodes)
+	return slices.DeleteFunc(slices.Compact(nodes), func(node cluster.NodeID) bool { return node == 0 || r.isSilent(node) })
+}
+
+func (r *Router) startRound(state *shardState) {
+	search := &state.search
+	current := &round{startedAt: r.loop.Now(), isWide: state.route == nil || search.failedRoundCount > 0}
+	search.activeRound, search.nextRoundAt = current, current.startedAt.Add(roundInterval)
+	probe := &Probe{Name: []byte(state.name), MinTerm: state.route.GetTerm() + 1}
+	if state.route.GetGeneration() == 1 {
+		probe.FirstConfig = search.firstConfig
+	}
+	payload := peer.Marshal(probe)
+	for _, node := range r.listCandidates(state, current.isWide) {
+		current.pendingCount++
+		r.probes.Call(node, peer.ClassReplication, payload, r.estimateRoundTrip(node)+probeTimeout, func(reply []byte, err error) {
+			route := &Route{}
+			if err == nil && route.UnmarshalVT(reply) == nil && route.ShardId != 0 {
+				r.handleProbeReply(state, current, node, route)
+			}
+			if current.pendingCount--; current.pendingCount == 0 {
+				r.finishRound(state, current)
+			}
+		})
+	}
+	if current.pendingCount == 0 {
+		r.finishRound(state, current)
+	}
+}
+
+func (r *Router) handleProbeReply(state *shardState, current *round, from cluster.NodeID, received *Route) {
+	r.mergeRoute(state, received)
+	route, leader := state.route, state.route.leaderNode()
+	if received.ShardId != route.ShardId {
+		return
+	}
+	current.hasReplica = true
+	if leader == 0 || received.Leader != route.Leader || received.Term != route.Term || current.startedAt < state.doubtedAt {
+		return
+	}
+	isUnreachable := !r.config.Liveness.IsResponsive(leader) && (state.doubtedAt != 0 || r.isSilent(leader))
+	switch {
+	case from == leader && !r.isSilent(leader):
+	case from != leader && from != r.self && received.IsLeaderResponsive && isUnreachable:
+		state.relay = from
+	default:
+		return
+	}
+	state.doubtedAt, state.search.confirmedAt = 0, max(state.search.confirmedAt, current.startedAt)
+	r.finishRound(state, current)
+	r.markDirty(state)
+}
+
+func (r *Router) finishRound(state *shardState, finished *round) {
+	search := &state.search
+	if search.activeRound != finished {
+		return
+	}
+	search.activeRound = nil
+	r.markDirty(state)
+	local, _ := r.findLocalStatus(state)
+	if r.findLeaderPath(state, local).target != 0 || state.usage.count == 0 {
+		search.failedRoundCount = 0
+		return
+	}
+	search.failedRoundCount++
+	// A group that never had a leader may lack replicas, if its creator crashed.
+	mayBeUnstarted := state.route.GetGeneration() == 1 && state.route.Leader == 0 && search.firstConfig == nil
+	if mayBeUnstarted || finished.isWide && !finished.hasReplica {
+		r.consultCatalog(state)
+	}
+}
+
+// consultCatalog looks the shard up, or creates it if a write is waiting.
+func (r *Router) consultCatalog(state *shardState) {
+	if state.isSystem {
+		if config := r.catalog.FindSystemShard(state.name); config != nil {
+			r.adoptFirstConfig(state, config)
+		}
+		return
+	}
+	if state.search.isCatalogPending {
+		return
+	}
+	state.search.isCatalogPending = true
+	lastSequence := r.lastSequence
+	call := r.catalog.Lookup
+	if len(state.writes) > 0 {
+		call = r.catalog.Create
+	}
+	call(state.name, r.loop.Now().Add(catalogTimeout), func(config *shard.Config, err error) {
+		r.loop.Defer(func() { r.handleCatalogReply(state, lastSequence, config, err) })
+	})
+}
+
+// handleCatalogReply handles a call that began after the operations up to lastSequence had arrived.
+func (r *Router) handleCatalogReply(state *shardState, lastSequence uint64, config *shard.Config, err error) {
+	search := &state.search
+	search.isCatalogPending, search.isAbsent = false, false
+	r.markDirty(state)
+	switch {
+	case err != nil:
+		// The class of the catalog's error must not become that of a client's request.
+		state.lastError = fmt.Errorf("the catalog is unavailable: %s", err.Error())
+	case config != nil:
+		r.adoptFirstConfig(state, config)
+	default:
+		search.isAbsent, search.failedRoundCount = state.route == nil, 0
+		for _, op := range slices.Clone(state.unsentReads) {
+			if op.sequence <= lastSequence && !op.isFinished && !op.isWrite && op.emptyResponse == nil {
+				r.readMissingShard(op)
+			}
+		}
+	}
+}
+
+func (r *Router) adoptFirstConfig(state *shardState, config *shard.Config) {
+	if state.route == nil || state.route.ShardId != config.Id {
+		state.route, state.search.failedRoundCount, state.search.nextRoundAt = nil, 0, 0
+		state.rewindWrites(0)
+	}
+	r.mergeRoute(state, buildRoute(shard.Status{Config: config}))
+	state.search.firstConfig = config
+}

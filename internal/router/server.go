@@ -1,0 +1,206 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/eventloop"
+	"sunkv/internal/kv"
+	"sunkv/internal/peer"
+	"sunkv/internal/shard"
+)
+
+const (
+	// maxProbeDelay is how long a replica that knows no suitable leader delays its reply to a probe.
+	maxProbeDelay        = 400 * time.Millisecond
+	maxDelayedProbeCount = 1 << 16
+)
+
+type delayedProbe struct {
+	minTerm uint64
+	reply   func([]byte)
+	timer   eventloop.Timer
+}
+
+// server executes the attempts of other nodes, and answers their probes.
+type server struct {
+	router *Router
+	host   shard.Host
+	// lastWriteAttempts holds the highest id of a write attempt from each boot. Entries are never removed, because a
+	// duplicate can arrive after its sender has reported the refusal and stopped.
+	lastWriteAttempts map[cluster.BootID]uint64
+	delayedProbes     map[shard.ID][]*delayedProbe
+	delayedProbeCount int
+}
+
+func newServer(router *Router) *server {
+	return &server{
+		router: router, host: router.config.Host,
+		lastWriteAttempts: make(map[cluster.BootID]uint64), delayedProbes: make(map[shard.ID][]*delayedProbe),
+	}
+}
+
+// replyAddress is what the reply to an attempt needs of it.
+type replyAddress struct {
+	to           cluster.NodeID
+	class        peer.Class
+	id           uint64
+	relayTo      uint64
+	shardID      shard.ID
+	routeVersion uint64
+}
+
+func (s *server) receiveAttempt(message peer.Message) {
+	var received Attempt
+	if received.UnmarshalVT(message.Payload) != nil || (received.Write == nil) == (received.Read == nil) {
+		return
+	}
+	boot := message.FromBoot
+	if received.OriginNode != 0 {
+		boot = cluster.BootID(received.OriginBoot)
+	}
+	if received.Write != nil {
+		// A refusal is final only if no duplicate of the attempt runs later. An overtaken attempt counts as lost.
+		if received.Id <= s.lastWriteAttempts[boot] {
+			return
+		}
+		s.lastWriteAttempts[boot] = received.Id
+	}
+	address := replyAddress{
+		to: message.From, class: message.Class, id: received.Id, relayTo: received.OriginNode,
+		shardID: shard.ID(received.ShardId), routeVersion: received.RouteVersion,
+	}
+	done := func(outcome shard.Outcome, result []byte) { s.sendReply(address, outcome, result) }
+	switch {
+	case received.RelayTo != 0:
+		if !s.relayAttempt(&received, message) {
+			// Without a route, the reply makes the sender search again.
+			address.shardID = 0
+			s.sendReply(address, shard.OutcomeRedirect, nil)
+		}
+	case received.Write != nil:
+		received.Write.Session = uint64(boot)
+		s.host.Propose(shard.ID(received.ShardId), received.Write, done)
+	case s.isReadLinkFull(message.From):
+		done(shard.OutcomeOverloaded, nil)
+	default:
+		s.executeRead(shard.ID(received.ShardId), received.Read, done)
+	}
+}
+
+// isReadLinkFull reports whether earlier results were so much larger than node expected that they are still queued.
+func (s *server) isReadLinkFull(node cluster.NodeID) bool {
+	queuedBytes := s.router.config.Network.QueuedBytes(node, peer.ClassRead)
+	if queuedBytes < minWaitingBytes {
+		return false
+	}
+	topology := s.router.config.Topology
+	member, _ := topology.Node(node)
+	return member.Region != topology.Self().Region && queuedBytes > 2*s.router.computeMaxWindowBytes(member.Region)
+}
+
+func (s *server) executeRead(id shard.ID, read *Read, done func(shard.Outcome, []byte)) {
+	status, hasReplica := s.host.Status(id)
+	if !hasReplica {
+		done(shard.OutcomeRedirect, nil)
+		return
+	}
+	s.host.Read(id, &kv.Request{
+		Shard: string(status.Config.Name), Keys: kv.Keys{Hashes: read.KeyHashes, All: read.AllKeys}, Payload: read.Payload,
+		Deadline: s.router.loop.Now().Add(time.Duration(read.TimeoutMs) * time.Millisecond),
+		BlockFor: time.Duration(read.BlockForMs) * time.Millisecond,
+	}, done)
+}
+
+func (s *server) sendReply(address replyAddress, outcome shard.Outcome, result []byte) {
+	reply := &Reply{Id: address.id, Outcome: uint32(outcome), Result: result, RelayTo: address.relayTo}
+	if status, hasReplica := s.host.Status(address.shardID); hasReplica {
+		reply.AppliedIndex = status.AppliedIndex
+		if outcome == shard.OutcomeRedirect || computeStatusVersion(status) > address.routeVersion {
+			reply.Route = buildRoute(status)
+		}
+	}
+	s.router.config.Network.Send(address.to, address.class, kindReply, peer.Marshal(reply))
+}
+
+// relayAttempt returns false if the attempt did not leave this node.
+func (s *server) relayAttempt(received *Attempt, message peer.Message) bool {
+	target := cluster.NodeID(received.RelayTo)
+	received.RelayTo, received.OriginNode, received.OriginBoot = 0, uint64(message.From), uint64(message.FromBoot)
+	return s.router.config.Liveness.IsResponsive(target) && s.router.config.Network.Send(target, message.Class, kindAttempt, peer.Marshal(received))
+}
+
+func (s *server) relayReply(reply *Reply, class peer.Class) {
+	origin := cluster.NodeID(reply.RelayTo)
+	reply.RelayTo = 0
+	s.router.config.Network.Send(origin, class, kindReply, peer.Marshal(reply))
+}
+
+func (s *server) receiveProbe(message peer.Message, reply func([]byte)) {
+	var probe Probe
+	if probe.UnmarshalVT(message.Payload) != nil {
+		return
+	}
+	id, isExpected := s.host.FindShard(string(probe.Name))
+	if first := probe.FirstConfig; !isExpected && len(first.GetMembers()) == shard.VoterCount && first.FindNode(s.router.self) != nil {
+		s.host.CreateShard(first)
+		id, isExpected = first.ShardID(), true
+	}
+	if !isExpected {
+		reply(nil)
+		return
+	}
+	if status, hasReplica := s.host.Status(id); hasReplica && knowsLeader(status, probe.MinTerm) || s.delayedProbeCount >= maxDelayedProbeCount {
+		reply(s.encodeRoute(id))
+		return
+	}
+	// A replica with a waiting request elects first.
+	s.executeRead(id, &Read{TimeoutMs: uint32(maxProbeDelay.Milliseconds())}, func(shard.Outcome, []byte) {})
+	s.delayProbe(id, &delayedProbe{minTerm: probe.MinTerm, reply: reply})
+}
+
+func knowsLeader(status shard.Status, minTerm uint64) bool {
+	return status.IsLeader || status.Leader != 0 && status.Term >= minTerm
+}
+
+func (s *server) encodeRoute(id shard.ID) []byte {
+	status, hasReplica := s.host.Status(id)
+	if !hasReplica {
+		return nil
+	}
+	route := buildRoute(status)
+	route.IsLeaderResponsive = s.router.config.Liveness.IsResponsive(status.Leader)
+	return peer.Marshal(route)
+}
+
+func (s *server) delayProbe(id shard.ID, delayed *delayedProbe) {
+	delayed.timer = s.router.loop.NewTimer(func() {
+		s.answerMatchingProbes(id, func(other *delayedProbe) bool { return other == delayed })
+	})
+	delayed.timer.Reset(maxProbeDelay)
+	s.delayedProbes[id] = append(s.delayedProbes[id], delayed)
+	s.delayedProbeCount++
+}
+
+// answerProbes answers the delayed probes of id that status satisfies.
+func (s *server) answerProbes(id shard.ID, status shard.Status) {
+	if len(s.delayedProbes[id]) > 0 {
+		s.answerMatchingProbes(id, func(delayed *delayedProbe) bool { return knowsLeader(status, delayed.minTerm) })
+	}
+}
+
+func (s *server) answerMatchingProbes(id shard.ID, matches func(*delayedProbe) bool) {
+	s.delayedProbes[id] = slices.DeleteFunc(s.delayedProbes[id], func(delayed *delayedProbe) bool {
+		if !matches(delayed) {
+			return false
+		}
+		delayed.timer.Stop()
+		delayed.reply(s.encodeRoute(id))
+		s.delayedProbeCount--
+		return true
+	})
+	if len(s.delayedProbes[id]) == 0 {
+		delete(s.delayedProbes, id)
+	}
+}

@@ -1,0 +1,130 @@
+package router
+
+import (
+	"time"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/kv"
+)
+
+const (
+	minWindowBytes = 32 << 10
+	maxWindowBytes = 64 << 20
+	// minWaitingBytes is the burst of reads that may always wait for a window.
+	minWaitingBytes = 256 << 10
+	// readLinkShare is the share of a link's bandwidth-delay product that forwarded reads may occupy.
+	readLinkShare = 0.75
+	// congestionDelay is the rise of a heartbeat's round trip that shows a queue on the link.
+	congestionDelay = 60 * time.Millisecond
+	// attemptOverheadBytes approximates what an attempt adds to its payload on the wire.
+	attemptOverheadBytes = 48
+)
+
+// readWindow bounds the bytes that forwarded reads and their expected results have in flight to one region.
+type readWindow struct {
+	limitBytes    int
+	inFlightBytes int
+	// replyBytes is a moving average of the size of a reply.
+	replyBytes int
+	// waiting holds the attempts that do not fit, oldest first.
+	waiting      []*attempt
+	waitingBytes int
+	isDraining   bool
+}
+
+func (w *readWindow) observeReply(byteCount int) { w.replyBytes += (byteCount - w.replyBytes) / 8 }
+
+// computeMaxWindowBytes returns what the configured capacity of the link to region allows.
+func (r *Router) computeMaxWindowBytes(region string) int {
+	// Below minRoundTrip, the time that a read spends in the two nodes dominates.
+	const minRoundTrip = 20 * time.Millisecond
+	topology := r.config.Topology
+	mbitS := topology.Settings().LinkMbitS
+	if mbitS <= 0 {
+		return maxWindowBytes
+	}
+	roundTrip := max(topology.RoundTrip(topology.Self().Region, region), minRoundTrip)
+	return int(min(max(readLinkShare*mbitS*1e6/8*roundTrip.Seconds(), minWindowBytes), maxWindowBytes))
+}
+
+// findWindow returns the window of the link to node, or nil if no link between regions is involved.
+func (r *Router) findWindow(node cluster.NodeID) *readWindow {
+	const firstReplyBytes = 512
+	member, isKnown := r.config.Topology.Node(node)
+	if !isKnown || member.Region == r.config.Topology.Self().Region {
+		return nil
+	}
+	window := r.windows[member.Region]
+	if window == nil {
+		window = &readWindow{limitBytes: r.computeMaxWindowBytes(member.Region), replyBytes: firstReplyBytes}
+		r.windows[member.Region] = window
+	}
+	return window
+}
+
+// observeRoundTrip shrinks a window while its link has a queue, and restores it afterwards. That covers a capacity
+// that is unknown or wrong, and the other nodes that share the link.
+func (r *Router) observeRoundTrip(node cluster.NodeID, roundTrip time.Duration) {
+	window := r.findWindow(node)
+	if window == nil {
+		return
+	}
+	topology := r.config.Topology
+	member, _ := topology.Node(node)
+	limitBytes := window.limitBytes * 5 / 4
+	if roundTrip > topology.RoundTrip(topology.Self().Region, member.Region)+congestionDelay {
+		// A window that is nearly unused did not cause the queue.
+		if window.inFlightBytes < minWindowBytes {
+			return
+		}
+		limitBytes = min(window.limitBytes, window.inFlightBytes) * 3 / 4
+	}
+	window.limitBytes = min(max(limitBytes, minWindowBytes), r.computeMaxWindowBytes(member.Region))
+	r.scheduleDrain(window)
+}
+
+// enterWindow forwards a read when the window has room for it, or refuses it if too many are waiting.
+func (r *Router) enterWindow(window *readWindow, sent *attempt) {
+	if window.waitingBytes >= max(2*window.limitBytes, minWaitingBytes) {
+		r.stats.OverloadCount++
+		r.finish(sent.op, kv.Response{Err: errLinkOverloaded})
+		return
+	}
+	// The two directions of a link have separate capacity.
+	sent.windowBytes = max(sent.op.byteCount+attemptOverheadBytes, window.replyBytes)
+	window.waiting = append(window.waiting, sent)
+	window.waitingBytes += sent.windowBytes
+	r.scheduleDrain(window)
+}
+
+func (r *Router) releaseWindow(window *readWindow, byteCount int) {
+	window.inFlightBytes -= byteCount
+	r.scheduleDrain(window)
+}
+
+func (r *Router) scheduleDrain(window *readWindow) {
+	if !window.isDraining && len(window.waiting) > 0 && window.inFlightBytes < window.limitBytes {
+		window.isDraining = true
+		r.loop.Defer(func() { r.drainWindow(window) })
+	}
+}
+
+func (r *Router) drainWindow(window *readWindow) {
+	window.isDraining = false
+	for len(window.waiting) > 0 && window.inFlightBytes < window.limitBytes {
+		sent := window.waiting[0]
+		window.waiting[0] = nil
+		window.waiting = window.waiting[1:]
+		window.waitingBytes -= sent.windowBytes
+		op := sent.op
+		switch {
+		case op.isFinished || op.isWrite:
+		case r.config.Liveness.SilentFor(sent.nextHop) == 0 && r.forwardRead(sent):
+			sent.window, sent.windowBytes = window, max(sent.windowBytes, window.replyBytes)
+			window.inFlightBytes += sent.windowBytes
+		default:
+			op.wasSent, op.current = true, sent
+			r.retryRead(op)
+		}
+	}
+}
