@@ -15,6 +15,8 @@ const (
 	windowBytes = 32 << 20
 	// A pipe's read buffer starts small, because most connections carry only heartbeats.
 	initialReadBytes = 4 << 10
+	// maxUninterruptibleSleep is the last part of a delay, which is precise but delays a shutdown.
+	maxUninterruptibleSleep = 250 * time.Millisecond
 )
 
 type segment struct {
@@ -113,7 +115,10 @@ func (p *pipe) waitForDue(ctx context.Context) (due net.Buffers, byteCount int64
 	}
 	arrival := p.segments[0].arrival
 	p.mutex.Unlock()
-	sleepUntil(ctx, arrival)
+	sleepUntil(ctx, arrival.Add(-maxUninterruptibleSleep))
+	if remaining := time.Until(arrival); remaining > 0 && ctx.Err() == nil {
+		sleepPrecisely(remaining)
+	}
 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
