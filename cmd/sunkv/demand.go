@@ -102,7 +102,9 @@ func (i importer) upload(command *cobra.Command, body io.Reader) error {
 	}
 	var result api.Imported
 	finished := make(chan error, 1)
-	go func() { finished <- client.Upload(command.Context(), http.MethodPost, i.path, "text/csv", body, &result) }()
+	go func() {
+		finished <- client.Upload(command.Context(), http.MethodPost, i.path, "text/csv", body, &result)
+	}()
 	for start := time.Now(); ; {
 		select {
 		case <-time.After(progressInterval):

@@ -14,6 +14,11 @@ import (
 // reportTransit is the real time allowed for a report's way to the leader.
 const reportTransit = 300 * time.Millisecond
 
+// ComputeReportDelay returns the longest scenario time from one report to the next that a request in between causes.
+func ComputeReportDelay(speed float64) time.Duration {
+	return reportInterval + time.Duration(float64(reportTransit)*speed)
+}
+
 // Subscription is the leader's view of the demand for one shard.
 type Subscription struct {
 	name     string
@@ -146,7 +151,7 @@ func (s *Service) applyReport(subscription *Subscription, regionName string, rep
 		region.Live = planner.Live{
 			Start:          now.Add(-time.Duration(live.StartAge) * time.Second),
 			LastRequest:    now.Add(-time.Duration(live.LastRequestAge) * time.Second),
-			SilenceKnownAt: now.Add(ReportInterval + time.Duration(float64(reportTransit)*s.config.Clock.Speed())),
+			SilenceKnownAt: now.Add(ComputeReportDelay(s.config.Clock.Speed())),
 			RequestCount:   int(live.RequestCount),
 			ReadsPerHour:   sanitizeRate(live.ReadsPerHour), WritesPerHour: sanitizeRate(live.WritesPerHour),
 		}

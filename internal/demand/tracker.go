@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// ReportInterval is the longest scenario time for which a request stays unreported. A leader that hears nothing for
+	// reportInterval is the longest scenario time for which a request stays unreported. A leader that hears nothing for
 	// longer knows that the region has been silent.
-	ReportInterval = 10 * time.Minute
+	reportInterval = 10 * time.Minute
 	// reportGrowth is the factor by which a session's requests must grow to be reported sooner.
 	reportGrowth = 1.3
 	// rateWindow is the time constant of a session's moving average.
@@ -73,7 +73,7 @@ type Changes struct {
 func (t *Tracker) Update(region *forecast.Region, now time.Time) Changes {
 	var changes Changes
 	hasGrown := float64(t.requestCount) >= float64(t.reportedCount)*reportGrowth
-	if t.hasUnreportedRequests() && (hasGrown || now.Sub(t.reportedAt).Abs() >= ReportInterval) {
+	if t.hasUnreportedRequests() && (hasGrown || now.Sub(t.reportedAt).Abs() >= reportInterval) {
 		t.Model.ObserveLive(region, t.unreported)
 		t.unreported, t.reportedAt, t.reportedCount = forecast.Sample{}, now, t.requestCount
 		changes.HasLive = true
@@ -81,7 +81,7 @@ func (t *Tracker) Update(region *forecast.Region, now time.Time) Changes {
 			t.refreshAt = due
 		}
 	}
-	if !now.Before(t.refreshAt) || now.Before(t.predictedAt.Add(-ReportInterval)) {
+	if !now.Before(t.refreshAt) || now.Before(t.predictedAt.Add(-reportInterval)) {
 		var outlook forecast.Outlook
 		outlook, t.refreshAt = t.Model.Predict(region, now)
 		t.predictedAt = now
@@ -96,7 +96,7 @@ func (t *Tracker) Update(region *forecast.Region, now time.Time) Changes {
 
 // NextUpdate returns when Update has work to do, if no request comes before.
 func (t *Tracker) NextUpdate() time.Time {
-	if due := t.reportedAt.Add(ReportInterval); t.hasUnreportedRequests() && due.Before(t.refreshAt) {
+	if due := t.reportedAt.Add(reportInterval); t.hasUnreportedRequests() && due.Before(t.refreshAt) {
 		return due
 	}
 	return t.refreshAt

@@ -3,8 +3,8 @@ package planner
 import "math"
 
 const (
-	// regularPresence is the forecast presence from which demand counts as regular or announced.
-	regularPresence = 0.25
+	// RegularPresence is the forecast presence from which demand counts as regular or announced.
+	RegularPresence = 0.25
 	// deltaShare is the share of a shard that a retained copy is assumed to lack.
 	deltaShare = 0.02
 	// maxCandidateCount bounds the search in clusters with many regions.
@@ -33,7 +33,7 @@ func (p *Planner) computeAdditionCost(region int, recurrence float64) float64 {
 	if p.input.Copies.Has(region) {
 		byteCount *= deltaShare
 	}
-	wastedShare := max(1-recurrence/regularPresence, 0)
+	wastedShare := max(1-recurrence/RegularPresence, 0)
 	return escalateCost(p.tuning.SwapCost, p.input.SwapCount, MaxSwapCount) +
 		byteCount*(wastedShare/p.tuning.WastedBytesPerRead+1/p.tuning.UsefulBytesPerRead)
 }
@@ -48,7 +48,7 @@ func (p *Planner) selectCandidates() {
 	for region := range p.input.Available.All() {
 		if p.projectDemand(region) {
 			p.candidates = p.candidates.With(region)
-			if curve := &p.curves[region]; curve.peakPresence >= regularPresence {
+			if curve := &p.curves[region]; curve.peakPresence >= RegularPresence {
 				busiestRate = max(busiestRate, curve.usualRate)
 			}
 		}
@@ -72,7 +72,7 @@ func (p *Planner) selectCandidates() {
 
 // isTraveller reports whether the region's demand is neither regular nor heavy enough to justify a whole copy.
 func (p *Planner) isTraveller(region int, busiestRate float64) bool {
-	if p.input.Copies.Has(region) || p.curves[region].peakPresence >= regularPresence {
+	if p.input.Copies.Has(region) || p.curves[region].peakPresence >= RegularPresence {
 		return false
 	}
 	_, live := p.selectDemand(region)

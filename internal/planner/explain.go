@@ -55,7 +55,7 @@ func explainDemand(input *Input, region int) string {
 	}
 	if input.Policy.UsesForecast() {
 		for offset := time.Duration(0); offset < 24*time.Hour; offset += fineStep {
-			if instant := input.Now.Add(offset); readForecast(demand.Outlook, instant).Presence >= regularPresence {
+			if instant := input.Now.Add(offset); readForecast(demand.Outlook, instant).Presence >= RegularPresence {
 				return fmt.Sprintf("users are expected in %s at %s", demand.Name, formatTime(instant))
 			}
 		}

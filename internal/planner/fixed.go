@@ -52,7 +52,7 @@ func (p *Planner) findRegularRegions() RegionSet {
 		if input.Readers.Has(region) {
 			reads[region] *= p.tuning.LeaseHysteresis
 		}
-		if input.Readers.Has(region) || peakPresence >= regularPresence {
+		if input.Readers.Has(region) || peakPresence >= RegularPresence {
 			regular = append(regular, region)
 		}
 	}

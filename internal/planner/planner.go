@@ -26,6 +26,9 @@ const (
 	StaticReaders Policy = "static-readers"
 )
 
+// Policies lists every Policy.
+var Policies = []Policy{Predictive, Reactive, Static, StaticReaders}
+
 // UsesForecast reports whether plans depend on Region.Outlook.
 func (p Policy) UsesForecast() bool { return p != Static && p != Reactive }
 
