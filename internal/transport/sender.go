@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 	"sync"
-	"syscall"
 	"time"
 
 	"sunkv/internal/peer"
@@ -20,11 +19,9 @@ const (
 	// A connection is dead when bytes are outstanding and no acknowledgement arrives for this plus two round trips.
 	baseAckTimeout = time.Second
 	// ackGrace is a last read after a timeout. If this process was stopped, acknowledgements wait in the socket.
-	ackGrace = 20 * time.Millisecond
-	// maxInlineWriteBytes is the most that the loop writes itself. That avoids waking a goroutine for each batch.
-	maxInlineWriteBytes = 64 << 10
-	maxKeptBufferBytes  = 256 << 10
-	ackBufferBytes      = 256
+	ackGrace           = 20 * time.Millisecond
+	maxKeptBufferBytes = 256 << 10
+	ackBufferBytes     = 256
 )
 
 var errIdle = errors.New("connection is idle")
@@ -47,8 +44,6 @@ type sender struct {
 	isRunning bool
 	// connection is set from the hello until the failure.
 	connection *dialedConnection
-	// rawSocket is set while the loop may write inline: without TLS, and while the writer has no write in progress.
-	rawSocket syscall.RawConn
 	// deadline is when the connection counts as dead or, with no unacknowledged bytes, as idle.
 	deadline  time.Time
 	isInGrace bool
@@ -81,9 +76,6 @@ func (s *sender) countQueuedBytes() int {
 func (s *sender) flush() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.rawSocket != nil && len(s.pending) > 0 && len(s.pending) <= maxInlineWriteBytes {
-		s.writeInline()
-	}
 	switch {
 	case len(s.pending) == 0:
 	case !s.isRunning:
@@ -94,20 +86,6 @@ func (s *sender) flush() {
 		case s.wakeWriter <- struct{}{}:
 		default:
 		}
-	}
-}
-
-// writeInline makes one nonblocking write. It leaves the rest, and any error, to the writer.
-func (s *sender) writeInline() {
-	writtenBytes := 0
-	_ = s.rawSocket.Write(func(descriptor uintptr) bool {
-		writtenBytes, _ = syscall.Write(int(descriptor), s.pending)
-		return true
-	})
-	if writtenBytes > 0 {
-		s.recordTaken(writtenBytes)
-		s.counters.sent.Add(uint64(writtenBytes))
-		s.pending = s.pending[:copy(s.pending, s.pending[writtenBytes:])]
 	}
 }
 
@@ -152,11 +130,11 @@ func (s *sender) run() {
 	}
 }
 
-// dropQueue detaches the connection, and forgets all queued bytes. pending can start within a frame.
+// dropQueue detaches the connection, and forgets all queued bytes.
 func (s *sender) dropQueue() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.pending, s.unackedBytes, s.connection, s.rawSocket = nil, 0, nil, nil
+	s.pending, s.unackedBytes, s.connection = nil, 0, nil
 }
 
 // transmit uses connection until it fails or is idle, and closes it.
@@ -184,12 +162,8 @@ func (s *sender) transmit(connection *dialedConnection) error {
 	return err
 }
 
-// writePending writes what the loop did not, until connection fails or is detached.
+// writePending writes all pending bytes with one call each time, until connection fails or is detached.
 func (s *sender) writePending(ctx context.Context, connection *dialedConnection) {
-	var rawSocket syscall.RawConn
-	if s.transport.config.ClientTLS == nil {
-		rawSocket, _ = connection.socket.SyscallConn() // On failure, all writes happen here.
-	}
 	var batch []byte
 	for {
 		s.mutex.Lock()
@@ -197,9 +171,8 @@ func (s *sender) writePending(ctx context.Context, connection *dialedConnection)
 			s.mutex.Unlock()
 			return
 		}
-		batch, s.pending, s.rawSocket = s.pending, batch[:0], rawSocket
+		batch, s.pending = s.pending, batch[:0]
 		if len(batch) > 0 {
-			s.rawSocket = nil
 			s.recordTaken(len(batch))
 		}
 		s.mutex.Unlock()
@@ -276,7 +249,7 @@ func (s *sender) handleDeadline() error {
 		s.resetDeadline()
 		return nil
 	case s.unackedBytes == 0:
-		s.connection, s.rawSocket = nil, nil
+		s.connection = nil
 		return errIdle
 	case s.isInGrace:
 		return fmt.Errorf("%d bytes were not acknowledged in time", s.unackedBytes)

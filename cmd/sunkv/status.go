@@ -1,0 +1,111 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"sunkv/internal/admin/api"
+	"sunkv/internal/clusterstatus"
+)
+
+func init() { commandConstructors = append(commandConstructors, newStatusCommand) }
+
+func newStatusCommand() *cobra.Command {
+	return newQueryCommand(&cobra.Command{
+		Use: "status", Short: "Show the cluster's health, links and staging backlog",
+		Example: "  sunkv status\n  sunkv status --admin 10.0.1.5:7001 --certs-dir certs/admin --json",
+	}, "/v1/status", printStatus)
+}
+
+// newQueryCommand makes command print the reply to a GET request for path.
+func newQueryCommand[Reply any](command *cobra.Command, path string, printText func(io.Writer, *Reply)) *cobra.Command {
+	admin, output := addAdminFlags(command), addOutputFlags(command)
+	command.Args = cobra.NoArgs
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		client, err := admin.newClient()
+		if err != nil {
+			return err
+		}
+		reply := new(Reply)
+		if err := client.Get(command.Context(), path, reply); err != nil {
+			return err
+		}
+		return output.printResult(command, reply, func(writer io.Writer) { printText(writer, reply) })
+	}
+	return command
+}
+
+func printStatus(output io.Writer, status *api.Status) {
+	health := "healthy"
+	if !status.IsHealthy {
+		health = "degraded"
+	}
+	fmt.Fprintf(output, "The cluster is %s, as seen from %s. Policy: %s.\n", health, status.Node, status.Settings.Policy)
+	for _, warning := range status.Warnings {
+		fmt.Fprintf(output, "  %s: %s\n", warning.Code, warning.Message)
+	}
+	fmt.Fprintln(output)
+	printRegions(output, status.Nodes)
+	fmt.Fprintln(output)
+	printLinks(output, status)
+	fmt.Fprintln(output)
+	printBacklog(output, status.Staging)
+}
+
+// printRegions expects nodes to be sorted by region.
+func printRegions(output io.Writer, nodes []api.NodeStatus) {
+	table := newTable(output)
+	defer table.Flush()
+	fmt.Fprintln(table, "REGION\tNODES UP\tLEADERS\tREPLICAS\tREPLICA DATA\tRETAINED DATA")
+	for len(nodes) > 0 {
+		region, nodeCount, answerCount := nodes[0].Region, 0, 0
+		var sum api.Stats
+		for ; len(nodes) > 0 && nodes[0].Region == region; nodes = nodes[1:] {
+			nodeCount++
+			if report := nodes[0].Report; report != nil {
+				answerCount++
+				sum.LeaderCount += report.Stats.LeaderCount
+				sum.ReplicaCount += report.Stats.ReplicaCount
+				sum.ReplicaBytes += report.Stats.ReplicaBytes
+				sum.RetainedBytes += report.Stats.RetainedBytes
+			}
+		}
+		fmt.Fprintf(table, "%s\t%d/%d\t%d\t%d\t%s\t%s\n", region, answerCount, nodeCount,
+			sum.LeaderCount, sum.ReplicaCount, humanize.Bytes(sum.ReplicaBytes), humanize.Bytes(sum.RetainedBytes))
+	}
+}
+
+// printLinks prints one row per region pair, with the rates of both directions.
+func printLinks(output io.Writer, status *api.Status) {
+	table := newTable(output)
+	defer table.Flush()
+	rates := map[[2]string]api.ClassRates{}
+	for _, link := range status.Links {
+		rates[[2]string{link.From, link.To}] = link.MbitS
+	}
+	fmt.Fprintln(table, "LINK (Mbit/s each way)\tROUND TRIP\tLIVENESS\tREPLICATION\tREAD\tBULK")
+	for _, link := range status.Links {
+		if link.From > link.To {
+			continue
+		}
+		fmt.Fprintf(table, "%s/%s\t%.0f ms", link.From, link.To, link.RoundTripMs)
+		for _, class := range clusterstatus.ClassNames {
+			fmt.Fprintf(table, "\t%.2f/%.2f", link.MbitS[class], rates[[2]string{link.To, link.From}][class])
+		}
+		fmt.Fprintln(table)
+	}
+}
+
+func printBacklog(output io.Writer, backlog api.Backlog) {
+	if backlog.ShardCount == 0 {
+		fmt.Fprintln(output, "Staging: no copy is in progress.")
+		return
+	}
+	fmt.Fprintf(output, "Staging: %d copies with %s left, at %s/s, done in about %v; %d expected late.\n", backlog.ShardCount,
+		humanize.Bytes(backlog.RemainingBytes), humanize.Bytes(uint64(backlog.BytesPerSecond)),
+		time.Duration(backlog.EstimatedSeconds)*time.Second, backlog.LateShardCount)
+}

@@ -1,0 +1,87 @@
+package clusterstatus
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"sunkv/internal/admin/api"
+	"sunkv/internal/cluster"
+)
+
+const maxClockOffsetSeconds = 5
+
+func summarize(topology cluster.Topology, clusterTime time.Time, nodes []api.NodeStatus) api.Status {
+	status := api.Status{
+		Node: topology.Self().Name, ClusterTime: clusterTime.UTC(), Settings: topology.Settings(), Nodes: nodes,
+		Links: sumLinks(topology, nodes), Warnings: []api.Warning{},
+	}
+	for _, node := range nodes {
+		status.Warnings = append(status.Warnings, findNodeWarnings(node)...)
+		if node.Report != nil {
+			addBacklog(&status.Staging, node.Report.Staging)
+		}
+	}
+	if backlog := status.Staging; backlog.LateShardCount > 0 {
+		status.Warnings = append(status.Warnings, api.Warning{Code: "staging_late", Message: fmt.Sprintf(
+			"%d of %d copies are expected to finish after their users arrive", backlog.LateShardCount, backlog.ShardCount)})
+	}
+	status.IsHealthy = len(status.Warnings) == 0
+	return status
+}
+
+// findNodeWarnings reports a cause, and omits the warnings that follow from it.
+func findNodeWarnings(node api.NodeStatus) (warnings []api.Warning) {
+	warn := func(code, format string, arguments ...any) {
+		warnings = append(warnings, api.Warning{Code: code, Message: "node " + node.Name + " " + fmt.Sprintf(format, arguments...)})
+	}
+	switch report := node.Report; {
+	case node.Health == HealthNames[cluster.Lost]:
+		warn("node_lost", "is lost, so its replicas are rebuilt on other nodes")
+	case report == nil:
+		warn("node_unreachable", "does not answer")
+	case report.NotReadyReason != "":
+		warn("node_not_ready", "is not ready: %s", report.NotReadyReason)
+	default:
+		if report.Stats.LeaderlessCount > 0 {
+			warn("shards_leaderless", "knows no leader for %d shards", report.Stats.LeaderlessCount)
+		}
+		if math.Abs(report.ClockOffsetSeconds) > maxClockOffsetSeconds {
+			warn("clock_offset", "has a wall clock that is %+.0f s from cluster time", report.ClockOffsetSeconds)
+		}
+	}
+	return warnings
+}
+
+func addBacklog(sum *api.Backlog, backlog api.Backlog) {
+	sum.ShardCount += backlog.ShardCount
+	sum.RemainingBytes += backlog.RemainingBytes
+	sum.LateShardCount += backlog.LateShardCount
+	sum.BytesPerSecond += backlog.BytesPerSecond
+	sum.EstimatedSeconds = max(sum.EstimatedSeconds, backlog.EstimatedSeconds)
+}
+
+func sumLinks(topology cluster.Topology, nodes []api.NodeStatus) []api.Link {
+	links := []api.Link{}
+	for _, from := range topology.Regions() {
+		for _, to := range topology.Regions() {
+			if from != to {
+				roundTripMs := float64(topology.RoundTrip(from, to).Microseconds()) / 1000
+				links = append(links, api.Link{From: from, To: to, RoundTripMs: roundTripMs, MbitS: sumRates(nodes, from, to)})
+			}
+		}
+	}
+	return links
+}
+
+func sumRates(nodes []api.NodeStatus, from, to string) api.ClassRates {
+	rates := api.ClassRates{}
+	for _, node := range nodes {
+		if node.Region == from && node.Report != nil {
+			for _, class := range ClassNames {
+				rates[class] += node.Report.SentMbitS[to][class]
+			}
+		}
+	}
+	return rates
+}

@@ -1,0 +1,44 @@
+package clusterstatus
+
+import (
+	"sunkv/internal/admin/api"
+	"sunkv/internal/eventloop"
+	"sunkv/internal/mono"
+	"sunkv/internal/peer"
+)
+
+// trafficMeter turns the network's byte counters into rates over the last trafficSamplePeriod.
+type trafficMeter struct {
+	config    Config
+	timer     eventloop.Timer
+	sampledAt mono.Time
+	sentBytes map[string][peer.ClassCount]uint64
+	// sentMbitS is replaced and never modified, because reports refer to it.
+	sentMbitS map[string]api.ClassRates
+}
+
+func startTrafficMeter(config Config) *trafficMeter {
+	meter := &trafficMeter{config: config, sampledAt: config.Loop.Now(), sentBytes: map[string][peer.ClassCount]uint64{}}
+	meter.timer = config.Loop.NewTimer(meter.takeSample)
+	meter.timer.Reset(trafficSamplePeriod)
+	return meter
+}
+
+func (m *trafficMeter) takeSample() {
+	now := m.config.Loop.Now()
+	m.sentMbitS = map[string]api.ClassRates{}
+	for _, region := range m.config.Topology.Regions() {
+		if region == m.config.Topology.Self().Region {
+			continue
+		}
+		var current [peer.ClassCount]uint64
+		rates := api.ClassRates{}
+		for class := range peer.ClassCount {
+			current[class], _ = m.config.Network.Traffic(region, class)
+			rates[ClassNames[class]] = float64(current[class]-m.sentBytes[region][class]) * 8 / 1e6 / now.Sub(m.sampledAt).Seconds()
+		}
+		m.sentBytes[region], m.sentMbitS[region] = current, rates
+	}
+	m.sampledAt = now
+	m.timer.Reset(trafficSamplePeriod)
+}

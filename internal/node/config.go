@@ -1,0 +1,143 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"net/url"
+	"regexp"
+	"strconv"
+
+	"sunkv/internal/admin"
+	"sunkv/internal/cluster"
+	"sunkv/internal/mono"
+)
+
+// Config holds the flags of `sunkv node`, which its errors name.
+type Config struct {
+	Name, Region  string
+	DataDirectory string
+	// JoinAddresses are peer addresses of the cluster's first nodes, or of any members.
+	JoinAddresses []string
+	// ClientAddress, AdminAddress and PeerAddress are listen addresses. AdvertiseHost, if set, replaces their hosts
+	// in what other nodes and clients are told.
+	ClientAddress, AdminAddress, PeerAddress string
+	AdvertiseHost                            string
+	// PeerProxy is empty, or the URL of an HTTP CONNECT proxy for outgoing peer connections.
+	PeerProxy string
+	// CertsDirectory is empty, or a copy of certs.NodeDirectory.
+	CertsDirectory string
+	// IsInsecure allows listening beyond loopback without CertsDirectory.
+	IsInsecure     bool
+	CacheMiB       int
+	MaxConnections int
+	DisablePacing  bool
+
+	Clock  mono.Clock
+	Logger *slog.Logger
+}
+
+const minCacheMiB, maxCacheMiB = 64, 1 << 24
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+
+// validate reports every invalid flag.
+func (c *Config) validate() error {
+	problems := []error{
+		checkName("--region", c.Region), checkName("--name", c.Name),
+		c.checkListenAddress("--client-address", c.ClientAddress),
+		c.checkListenAddress("--admin-address", c.AdminAddress),
+		c.checkListenAddress("--peer-address", c.PeerAddress),
+	}
+	reject := func(flag string, value any, expected string) {
+		problems = append(problems, fmt.Errorf("%s is %#v: expected %s", flag, value, expected))
+	}
+	for _, address := range c.JoinAddresses {
+		if host, port, err := splitAddress(address); err != nil || host == "" || port == 0 {
+			reject("an address of --join", address, "HOST:PORT")
+		}
+	}
+	if _, _, err := net.SplitHostPort(c.AdvertiseHost); err == nil {
+		reject("--advertise-host", c.AdvertiseHost, "a host without a port")
+	}
+	if c.DataDirectory == "" {
+		reject("--data-dir", c.DataDirectory, "a directory")
+	}
+	if c.CacheMiB < minCacheMiB || c.CacheMiB > maxCacheMiB {
+		reject("--cache-mib", c.CacheMiB, fmt.Sprintf("%d to %d", minCacheMiB, maxCacheMiB))
+	}
+	if c.MaxConnections < 1 {
+		reject("--max-connections", c.MaxConnections, "1 or more")
+	}
+	if c.IsInsecure && c.CertsDirectory != "" {
+		reject("--certs-dir", c.CertsDirectory, "either it or --insecure")
+	}
+	if proxy, err := url.Parse(c.PeerProxy); c.PeerProxy != "" && (err != nil || proxy.Scheme != "http" || proxy.Port() == "") {
+		reject("--peer-proxy", c.PeerProxy, "http://HOST:PORT")
+	}
+	return errors.Join(problems...)
+}
+
+func checkName(flag, name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("%s is %q: expected 1 to 63 letters, digits, dots, hyphens and underscores", flag, name)
+	}
+	return nil
+}
+
+func splitAddress(address string) (host string, port uint64, err error) {
+	host, portText, err := net.SplitHostPort(address)
+	if err == nil {
+		port, err = strconv.ParseUint(portText, 10, 16)
+	}
+	return host, port, err
+}
+
+func (c *Config) checkListenAddress(flag, address string) error {
+	host, _, err := splitAddress(address)
+	if err != nil {
+		return fmt.Errorf("%s is %q: expected HOST:PORT", flag, address)
+	}
+	if !admin.IsLoopback(address) && c.CertsDirectory == "" && !c.IsInsecure {
+		return fmt.Errorf("%s is %q, which is not loopback: pass --certs-dir (see `sunkv certs`), or --insecure to allow "+
+			"unencrypted and unauthenticated access", flag, address)
+	}
+	if ip, _ := netip.ParseAddr(host); (host == "" || ip.IsUnspecified()) && c.AdvertiseHost == "" {
+		return fmt.Errorf("%s is %q, which others cannot dial: pass --advertise-host", flag, address)
+	}
+	return nil
+}
+
+// listeners are a node's open ports.
+type listeners struct{ client, admin, peer net.Listener }
+
+// openListeners returns the listeners, and the node's description without its id.
+func (c *Config) openListeners() (opened listeners, self cluster.Node, err error) {
+	listen := func(flag, address string) (listener net.Listener, advertised string) {
+		listener, listenErr := net.Listen("tcp", address)
+		if listenErr != nil {
+			err = errors.Join(err, fmt.Errorf("%s: %w", flag, listenErr))
+			return nil, ""
+		}
+		host, _, _ := net.SplitHostPort(address)
+		if c.AdvertiseHost != "" {
+			host = c.AdvertiseHost
+		}
+		return listener, net.JoinHostPort(host, strconv.Itoa(listener.Addr().(*net.TCPAddr).Port))
+	}
+	self = cluster.Node{Name: c.Name, Region: c.Region}
+	opened.client, self.ClientAddress = listen("--client-address", c.ClientAddress)
+	opened.admin, self.AdminAddress = listen("--admin-address", c.AdminAddress)
+	opened.peer, self.PeerAddress = listen("--peer-address", c.PeerAddress)
+	return opened, self, err
+}
+
+func (l listeners) close() {
+	for _, listener := range []net.Listener{l.client, l.admin, l.peer} {
+		if listener != nil {
+			listener.Close()
+		}
+	}
+}
