@@ -92,7 +92,7 @@ func (s *server) receiveAttempt(message peer.Message) {
 // isReadLinkFull reports whether earlier results were so much larger than node expected that they are still queued.
 func (s *server) isReadLinkFull(node cluster.NodeID) bool {
 	queuedBytes := s.router.config.Network.QueuedBytes(node, peer.ClassRead)
-	if queuedBytes < minWaitingBytes {
+	if queuedBytes <= 2*minWindowBytes {
 		return false
 	}
 	topology := s.router.config.Topology

@@ -10,8 +10,8 @@ import (
 const (
 	minWindowBytes = 32 << 10
 	maxWindowBytes = 64 << 20
-	// minWaitingBytes is the burst of reads that may always wait for a window.
-	minWaitingBytes = 256 << 10
+	// minWaitingCount is the burst of reads that may always wait for a window.
+	minWaitingCount = 512
 	// readLinkShare is the share of a link's bandwidth-delay product that forwarded reads may occupy.
 	readLinkShare = 0.75
 	// congestionDelay is the rise of a heartbeat's round trip that shows a queue on the link.
@@ -27,12 +27,16 @@ type readWindow struct {
 	// replyBytes is a moving average of the size of a reply.
 	replyBytes int
 	// waiting holds the attempts that do not fit, oldest first.
-	waiting      []*attempt
-	waitingBytes int
-	isDraining   bool
+	waiting    []*attempt
+	isDraining bool
 }
 
 func (w *readWindow) observeReply(byteCount int) { w.replyBytes += (byteCount - w.replyBytes) / 8 }
+
+// estimateBytes returns the larger of a read's request and reply, because each direction has its own capacity.
+func (w *readWindow) estimateBytes(op *operation) int {
+	return max(op.byteCount+attemptOverheadBytes, w.replyBytes)
+}
 
 // computeMaxWindowBytes returns what the configured capacity of the link to region allows.
 func (r *Router) computeMaxWindowBytes(region string) int {
@@ -49,7 +53,8 @@ func (r *Router) computeMaxWindowBytes(region string) int {
 
 // findWindow returns the window of the link to node, or nil if no link between regions is involved.
 func (r *Router) findWindow(node cluster.NodeID) *readWindow {
-	const firstReplyBytes = 512
+	// A high first estimate limits the burst that is sent before any reply has been seen.
+	const firstReplyBytes = 2048
 	member, isKnown := r.config.Topology.Node(node)
 	if !isKnown || member.Region == r.config.Topology.Self().Region {
 		return nil
@@ -85,15 +90,12 @@ func (r *Router) observeRoundTrip(node cluster.NodeID, roundTrip time.Duration) 
 
 // enterWindow forwards a read when the window has room for it, or refuses it if too many are waiting.
 func (r *Router) enterWindow(window *readWindow, sent *attempt) {
-	if window.waitingBytes >= max(2*window.limitBytes, minWaitingBytes) {
+	if len(window.waiting) >= minWaitingCount && len(window.waiting)*window.estimateBytes(sent.op) >= 2*window.limitBytes {
 		r.stats.OverloadCount++
 		r.finish(sent.op, kv.Response{Err: errLinkOverloaded})
 		return
 	}
-	// The two directions of a link have separate capacity.
-	sent.windowBytes = max(sent.op.byteCount+attemptOverheadBytes, window.replyBytes)
 	window.waiting = append(window.waiting, sent)
-	window.waitingBytes += sent.windowBytes
 	r.scheduleDrain(window)
 }
 
@@ -115,12 +117,11 @@ func (r *Router) drainWindow(window *readWindow) {
 		sent := window.waiting[0]
 		window.waiting[0] = nil
 		window.waiting = window.waiting[1:]
-		window.waitingBytes -= sent.windowBytes
 		op := sent.op
 		switch {
 		case op.isFinished || op.isWrite:
 		case r.config.Liveness.SilentFor(sent.nextHop) == 0 && r.forwardRead(sent):
-			sent.window, sent.windowBytes = window, max(sent.windowBytes, window.replyBytes)
+			sent.window, sent.windowBytes = window, window.estimateBytes(op)
 			window.inFlightBytes += sent.windowBytes
 		default:
 			op.wasSent, op.current = true, sent

@@ -1,0 +1,281 @@
+package router
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/kv"
+	"sunkv/internal/peer"
+	"sunkv/internal/shard"
+	"sunkv/internal/virtual"
+)
+
+// newWarmFixture returns the shard "s", whose route node 5 has cached. Its leader, node 1, is 200 ms away.
+func newWarmFixture(t *testing.T, linkMbitS float64) (*fixture, *fakeGroup) {
+	f := newFixture(t, linkMbitS)
+	group := f.addShard("s")
+	f.requireSuccess(f.submitRead(5, "s"))
+	f.world.RunFor(time.Second)
+	group.readNodes = nil
+	return f, group
+}
+
+// withholdFirst withholds the next message of kind, and stores it in the returned packet.
+func (f *fixture) withholdFirst(kind peer.Kind) *virtual.Packet {
+	withheld := &virtual.Packet{}
+	f.world.SetFilter(func(packet *virtual.Packet) bool {
+		if packet.Kind != kind || withheld.From != 0 {
+			return true
+		}
+		*withheld = *packet
+		return false
+	})
+	return withheld
+}
+
+func TestPipelinedWritesTakeOneRoundTrip(t *testing.T) {
+	f, group := newWarmFixture(t, 0)
+	calls := f.submitWrites(5, "s", "a", "b", "c")
+	f.requireSuccess(calls...)
+	f.requireApplied(group, "a", "b", "c")
+	if latency := calls[2].latency; latency != 4*regionSpacing || f.lookupCount != 0 {
+		t.Fatalf("latency = %v with %d catalog lookups, expected one round trip and none", latency, f.lookupCount)
+	}
+}
+
+func TestWritesStayOrderedAndApplyOnce(t *testing.T) {
+	for name, inject := range map[string]func(*fixture, *fakeGroup){
+		"redirect":     func(f *fixture, group *fakeGroup) { f.electLeader(group, 3) },
+		"lost attempt": func(f *fixture, _ *fakeGroup) { f.withholdFirst(kindAttempt) },
+		"lost reply":   func(f *fixture, _ *fakeGroup) { f.withholdFirst(kindReply) },
+		"overload":     func(_ *fixture, group *fakeGroup) { group.forcedOutcomes = []shard.Outcome{shard.OutcomeOverloaded} },
+		"unknown":      func(_ *fixture, group *fakeGroup) { group.forcedOutcomes = []shard.Outcome{shard.OutcomeUnknown} },
+		"stale base":   func(_ *fixture, group *fakeGroup) { group.evictedIndex = 100 },
+		"paused leader": func(f *fixture, group *fakeGroup) {
+			f.nodes[1].Pause()
+			f.world.After(1800*time.Millisecond, func() { f.electLeader(group, 2) })
+		},
+		"cut link to the leader": func(f *fixture, _ *fakeGroup) { f.world.SetBlocked(1, 5, true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, group := newWarmFixture(t, 0)
+			inject(f, group)
+			f.requireSuccess(f.submitWrites(5, "s", "a", "b", "c")...)
+			f.requireApplied(group, "a", "b", "c")
+		})
+	}
+}
+
+func TestQueuedWriteIsNotSentAgain(t *testing.T) {
+	f, group := newWarmFixture(t, 0)
+	f.world.SetLinkRate("e", "a", 4)
+	payload := string(make([]byte, 700_000))
+	f.requireSuccess(f.submitWrites(5, "s", payload)...)
+	f.requireApplied(group, payload)
+	if sentBytes, _ := f.nodes[5].Traffic("a", peer.ClassReplication); sentBytes > 800_000 {
+		t.Fatalf("sent %d bytes for a payload of %d", sentBytes, len(payload))
+	}
+}
+
+func TestRefusedWriteIsNotAppliedByDuplicate(t *testing.T) {
+	f, group := newWarmFixture(t, 0)
+	group.forcedOutcomes = slices.Repeat([]shard.Outcome{shard.OutcomeOverloaded}, 100)
+	var attempts []*virtual.Packet
+	f.world.SetFilter(func(packet *virtual.Packet) bool {
+		if packet.Kind == kindAttempt {
+			attempts = append(attempts, packet)
+		}
+		return true
+	})
+	refused := f.submitWrites(5, "s", "a")[0]
+	if f.waitForCalls(refused); !errors.Is(refused.Err, kv.ErrUnavailable) {
+		t.Fatalf("error = %v, expected ErrUnavailable", refused.Err)
+	}
+	group.forcedOutcomes = nil
+	for _, packet := range attempts {
+		f.world.Deliver(packet)
+	}
+	f.world.RunFor(time.Second)
+	f.requireApplied(group)
+}
+
+func TestUnansweredAttemptMakesOutcomeUnknown(t *testing.T) {
+	f, group := newWarmFixture(t, 0)
+	delayed := f.withholdFirst(kindAttempt)
+	f.world.After(100*time.Millisecond, func() { f.electLeader(group, 0) })
+	write := f.submitWrites(5, "s", "a")[0]
+	if f.waitForCalls(write); !errors.Is(write.Err, kv.ErrOutcomeUnknown) {
+		t.Fatalf("error = %v, expected ErrOutcomeUnknown", write.Err)
+	}
+	f.electLeader(group, 1)
+	f.world.Deliver(delayed)
+	f.world.RunFor(time.Second)
+	f.requireApplied(group, "a")
+}
+
+func TestBaseIndexIsNotRaisedAfterUncertainAttempt(t *testing.T) {
+	f, group := newWarmFixture(t, 0)
+	f.withholdFirst(kindReply)
+	write := f.submitWrites(5, "s", "a")[0]
+	f.world.RunFor(300 * time.Millisecond)
+	clear(group.sessions)
+	group.evictedIndex = 100
+	if f.waitForCalls(write); !errors.Is(write.Err, kv.ErrOutcomeUnknown) {
+		t.Fatalf("error = %v, expected ErrOutcomeUnknown", write.Err)
+	}
+	f.requireApplied(group, "a")
+}
+
+func TestReadGoesToNearestResponsiveHolder(t *testing.T) {
+	f, group := newWarmFixture(t, 0)
+	group.config.Settings = &shard.Settings{Version: 1, ReaderNodes: []uint64{3}}
+	for range 2 {
+		f.requireSuccess(f.submitRead(5, "s"))
+	}
+	f.nodes[3].Pause()
+	f.requireSuccess(f.submitRead(5, "s"))
+	if expected := []cluster.NodeID{1, 3, 1}; !slices.Equal(group.readNodes, expected) {
+		t.Fatalf("reads ran on the nodes %v, expected %v", group.readNodes, expected)
+	}
+}
+
+func TestReadThatNeedsWriteIsProposed(t *testing.T) {
+	f, group := newWarmFixture(t, 0)
+	f.requireSuccess(f.submit(5, &kv.Request{Shard: "s", Payload: []byte("expired")}))
+	f.requireApplied(group, "expired")
+}
+
+func TestReadOfMissingShardNeedsLaterLookup(t *testing.T) {
+	f := newFixture(t, 0)
+	first := f.submitRead(5, "s")
+	f.world.RunUntil(clientDeadline, func() bool { return f.lookupCount == 1 })
+	f.addShard("s")
+	second := f.submitRead(5, "s")
+	f.requireSuccess(first, second)
+	if string(first.Result) != "missing" || !first.Empty || second.Empty {
+		t.Fatalf("responses = %+v and %+v, expected only the first to miss the shard", first.Response, second.Response)
+	}
+}
+
+func TestBlockingReadOfMissingShardWaits(t *testing.T) {
+	f := newFixture(t, 0)
+	read := f.submit(5, &kv.Request{Shard: "s", BlockFor: time.Second})
+	if f.requireSuccess(read); !read.Empty || read.latency < 700*time.Millisecond || len(f.groups) != 0 {
+		t.Fatalf("response = %+v after %v with %d shards, expected a delayed empty one and no shard", read.Response, read.latency, len(f.groups))
+	}
+}
+
+func TestWriteStartsMissingOrUnstartedShard(t *testing.T) {
+	f := newFixture(t, 0)
+	f.recordShard("recorded", 1, 2, 3)
+	for name, expectedLeader := range map[string]cluster.NodeID{"missing": 4, "recorded": 1} {
+		f.requireSuccess(f.submitWrites(4, name, "a", "b")...)
+		if f.requireApplied(f.groups[name], "a", "b"); f.groups[name].leader != expectedLeader {
+			t.Fatalf("node %d leads shard %q, expected node %d", f.groups[name].leader, name, expectedLeader)
+		}
+	}
+}
+
+func TestShardIsFoundAfterAllKnownMembersLeft(t *testing.T) {
+	f := newFixture(t, 0)
+	group := f.recordShard("s", 1)
+	group.isStarted = true
+	f.requireSuccess(f.submitWrites(5, "s", "a")...)
+	group.config.Members[0].NodeId, group.config.Generation = 4, 2
+	f.electLeader(group, 4)
+	f.requireSuccess(f.submitWrites(5, "s", "b")...)
+	f.requireApplied(group, "a", "b")
+}
+
+func TestResolveRefreshesOnlyWhenForced(t *testing.T) {
+	f, group := newWarmFixture(t, 0)
+	f.electLeader(group, 2)
+	resolve := func(name string, forceRefresh bool) (location Location, err error) {
+		isDone := false
+		f.routers[5].Resolve(name, forceRefresh, func(found Location, foundErr error) { location, err, isDone = found, foundErr, true })
+		f.world.RunUntil(2*resolveTimeout, func() bool { return isDone })
+		return location, err
+	}
+	cached, _ := resolve("s", false)
+	refreshed, _ := resolve("s", true)
+	if _, err := resolve("other", false); cached.Leader != 1 || refreshed.Leader != 2 || !errors.Is(err, ErrShardNotFound) {
+		t.Fatalf("cached = %v, refreshed = %v, error for a missing shard = %v", cached, refreshed, err)
+	}
+}
+
+func TestDemandSeesEachClientRequestOnce(t *testing.T) {
+	f := newFixture(t, 0)
+	f.addShard("s")
+	f.routers[1].TryRead(&kv.Request{Shard: "s"}, nil)
+	f.routers[5].TryRead(&kv.Request{Shard: "s"}, nil)
+	f.requireSuccess(f.submitRead(5, "s"))
+	f.requireSuccess(f.submitWrites(1, "s", "a")...)
+	f.waitForCalls(f.submitRead(1, cluster.SystemShardPrefix+"catalog"))
+	if expected := []demandRecord{{"s", false, true}, {"s", false, false}, {"s", true, true}}; !slices.Equal(f.demand, expected) {
+		t.Fatalf("demand = %v, expected %v", f.demand, expected)
+	}
+}
+
+func TestHotShardsDoNotStarveOthers(t *testing.T) {
+	f, _ := newWarmFixture(t, 0)
+	payload := string(make([]byte, 1<<20))
+	var hotCalls []*call
+	for index := range 20 {
+		name := "hot" + strconv.Itoa(index)
+		f.addShard(name).leader = 0
+		hotCalls = append(hotCalls, f.submitWrites(5, name, slices.Repeat([]string{payload}, 100)...)...)
+		f.world.RunFor(time.Millisecond)
+	}
+	if byteCount := f.routers[5].usage.byteCount; byteCount > nodeLimit.byteCount || !errors.Is(hotCalls[99].Err, errShardOverloaded) {
+		t.Fatalf("%d bytes are pending, and the last write of a hot shard got %v", byteCount, hotCalls[99].Err)
+	}
+	f.requireSuccess(f.submitWrites(5, "s", "a")...)
+	if f.waitForCalls(hotCalls...); f.routers[5].usage != (usage{}) {
+		t.Fatalf("usage = %+v after all requests finished", f.routers[5].usage)
+	}
+}
+
+func TestForwardedReadsDoNotFillLinkQueue(t *testing.T) {
+	const linkMbitS, resultBytes, duration = 7, 1000, 20 * time.Second
+	for name, configuredMbitS := range map[string]float64{"configured": linkMbitS, "twice too high": 2 * linkMbitS} {
+		t.Run(name, func(t *testing.T) {
+			f, group := newWarmFixture(t, linkMbitS)
+			f.settings.LinkMbitS, group.resultBytes = configuredMbitS, resultBytes
+			f.world.RunFor(5 * time.Second)
+			var calls []*call
+			var maxBacklog time.Duration
+			for range duration / time.Millisecond {
+				calls = append(calls, f.submitRead(5, "s"), f.submitRead(5, "s"), f.submitRead(5, "s"))
+				f.world.RunFor(time.Millisecond)
+				maxBacklog = max(maxBacklog, f.world.LinkBacklog("a", "e"))
+			}
+			f.waitForCalls(calls...)
+			servedBytes := 0
+			for _, read := range calls {
+				if servedBytes += len(read.Result); read.Err != nil && !errors.Is(read.Err, errLinkOverloaded) {
+					t.Fatalf("error = %v, expected only refusals by the window", read.Err)
+				}
+			}
+			utilization := float64(servedBytes) * 8 / (linkMbitS * 1e6 * duration.Seconds())
+			if t.Logf("backlog %v, utilization %.2f", maxBacklog, utilization); maxBacklog > 300*time.Millisecond || utilization < 0.6 {
+				t.Fatal("expected a backlog of at most 300 ms at a utilization of at least 0.6")
+			}
+		})
+	}
+}
+
+func FuzzMessagesLeaveRouterWorking(f *testing.F) {
+	f.Add(uint8(0), peer.Marshal(&Attempt{Id: 1, ShardId: 1, Read: &Read{}, RelayTo: 2}))
+	f.Add(uint8(1), peer.Marshal(&Reply{Id: 1, Outcome: 200, Route: &Route{}}))
+	f.Add(uint8(2), append(make([]byte, 9), peer.Marshal(&Probe{Name: []byte("x"), FirstConfig: &shard.Config{}})...))
+	f.Fuzz(func(t *testing.T, kindOffset uint8, payload []byte) {
+		fixture, _ := newWarmFixture(t, 0)
+		fixture.nodes[4].Send(1, peer.ClassReplication, kindAttempt+peer.Kind(kindOffset%3), payload)
+		fixture.world.RunFor(time.Second)
+		fixture.requireSuccess(fixture.submitWrites(5, "s", "a")...)
+	})
+}
