@@ -1,17 +1,31 @@
-// Package staging copies shards' records between nodes, and owns the copies that have no Raft identity.
+// Package staging copies shards' records between nodes, and owns the copies that have no Raft identity. One mechanism,
+// a resumable pass over the records that changed after an index, serves new learners, retained copies and lagging
+// voters. docs/staging.md describes the protocol.
 package staging
 
 import (
-	"errors"
+	"cmp"
+	"fmt"
 	"log/slog"
+	"time"
 
+	"sunkv/internal/bandwidth"
 	"sunkv/internal/cluster"
 	"sunkv/internal/eventloop"
 	"sunkv/internal/liveness"
+	"sunkv/internal/mono"
 	"sunkv/internal/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 )
+
+const (
+	kindPull = peer.KindBaseStaging + iota
+	kindFragment
+)
+
+// maintenanceInterval is the time between rounds of expiry, eviction and sweeping.
+const maintenanceInterval = time.Second
 
 // Config holds a Service's dependencies.
 type Config struct {
@@ -22,71 +36,148 @@ type Config struct {
 	Liveness *liveness.Monitor
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
-	// DisablePacing ignores the link budget.
+	// TombstoneLifetime defaults to DefaultTombstoneLifetime.
+	TombstoneLifetime time.Duration
+	// DisablePacing is bandwidth.Config.DisablePacing.
 	DisablePacing bool
 }
 
-// Service implements shard.Copier. Its methods must be called on the event loop. Copying is not implemented yet.
-type Service struct{}
+// Service implements shard.Copier, and stages copies ahead of time. Its methods must be called on the event loop.
+type Service struct {
+	config    Config
+	host      shard.Host
+	budget    *bandwidth.Budget
+	startTime mono.Time
+	transfers map[shard.ID]*transfer
+	// tombstones holds the sweep state of the shards that have one. A change replaces the value.
+	tombstones map[shard.ID]*Tombstones
+
+	scheduler scheduler
+	receiver  receiver
+	sweeper   sweeper
+
+	onReady           func(shard.ID)
+	computeUsefulness func(Copy) float64
+	stats             Stats
+	maintenanceTimer  eventloop.Timer
+}
 
 var _ shard.Copier = (*Service)(nil)
 
 // New loads the copies on disk. It does not call the Topology before Start.
-func New(Config) (*Service, error) { return &Service{}, nil }
+func New(config Config) (*Service, error) {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.TombstoneLifetime = cmp.Or(config.TombstoneLifetime, DefaultTombstoneLifetime)
+	s := &Service{
+		config: config, startTime: config.Loop.Now(),
+		transfers: make(map[shard.ID]*transfer), tombstones: make(map[shard.ID]*Tombstones),
+	}
+	s.scheduler.initialize(s)
+	s.receiver.initialize(s)
+	s.sweeper.initialize(s)
+	if err := s.loadProgress(); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
 
-// Start begins to serve and to copy.
-func (s *Service) Start(shard.Host) {}
+// Start begins to serve and to copy. The methods of shard.Copier may be called earlier.
+func (s *Service) Start(host shard.Host) {
+	config := s.config
+	s.host = host
+	s.budget = bandwidth.New(bandwidth.Config{
+		Loop: config.Loop, Network: config.Network, Topology: config.Topology, Liveness: config.Liveness, DisablePacing: config.DisablePacing,
+	})
+	config.Network.Handle(kindPull, newSource(config, s.sweeper.recordPass).receivePull)
+	config.Network.Handle(kindFragment, s.receiver.receiveFragment)
+	s.maintenanceTimer = config.Loop.NewTimer(s.runMaintenance)
+	s.maintenanceTimer.Reset(maintenanceInterval)
+	s.scheduler.wake()
+}
+
+func (s *Service) runMaintenance() {
+	s.maintenanceTimer.Reset(maintenanceInterval)
+	transfers := s.listTransfers()
+	s.expireTransfers(transfers)
+	s.evictCopies(transfers)
+	s.sweeper.checkShards()
+}
 
 // Stage starts or updates the staging of a shard to this node. It is idempotent and cheap.
-func (s *Service) Stage(Request) (Progress, error) { return Progress{}, errors.ErrUnsupported }
+func (s *Service) Stage(request Request) (Progress, error) {
+	id := request.Config.ShardID()
+	if request.Config == nil || request.Priority > PriorityForecast {
+		return Progress{}, fmt.Errorf("stage shard %x: request has no Config, or an unknown Priority %d", id, request.Priority)
+	}
+	if region := s.config.Topology.Self().Region; !request.Config.AllowsRegion(region) {
+		s.DeleteCopy(id)
+		return Progress{}, fmt.Errorf("stage shard %q in %s: %w", request.Config.Name, region, ErrRegionNotAllowed)
+	}
+	if err := s.checkNoReplica(id); err != nil {
+		return Progress{}, fmt.Errorf("stage shard %q: %w", request.Config.Name, err)
+	}
+	t := s.ensureTransfer(id)
+	t.setRequest(request, s.config.Loop.Now())
+	s.advance(t)
+	progress, _ := s.Progress(id)
+	return progress, nil
+}
+
+// checkNoReplica returns an error unless the shard's records on this node belong to the Service.
+func (s *Service) checkNoReplica(id shard.ID) error {
+	t := s.transfers[id]
+	if _, exists := s.host.Status(id); exists || t != nil && t.isInstalling {
+		return ErrHasReplica
+	}
+	if t != nil && t.hasCopy() {
+		return nil
+	}
+	// A replica that is being removed has left the Host before PrepareRetain hands its records over.
+	_, exists, err := s.config.Engine.Get(shard.EncodeReplicaKey(id, shard.SuffixApplied), nil)
+	if err == nil && exists {
+		return ErrHasReplica
+	}
+	return err
+}
 
 // Progress returns false if no Request for the shard is in force.
-func (s *Service) Progress(shard.ID) (Progress, bool) { return Progress{}, false }
+func (s *Service) Progress(id shard.ID) (Progress, bool) {
+	t := s.transfers[id]
+	if t == nil || t.request == nil {
+		return Progress{}, false
+	}
+	progress := Progress{IsReady: t.request.isReady, CopiedBytes: t.request.copiedBytes}
+	if !progress.IsReady {
+		now := s.config.Loop.Now()
+		progress.RemainingBytes = t.estimateRemainingBytes()
+		progress.EstimatedWait = s.scheduler.estimateWait(t, now)
+		progress.IsLate = t.request.Deadline != 0 && now.Add(progress.EstimatedWait) > t.request.Deadline
+	}
+	return progress, true
+}
 
 // OnReady sets a callback that runs, deferred, when a requested copy becomes ready.
-func (s *Service) OnReady(func(shard.ID)) {}
+func (s *Service) OnReady(callback func(shard.ID)) { s.onReady = callback }
 
 // CancelStage withdraws a Request. What was copied stays as a retained copy.
-func (s *Service) CancelStage(shard.ID) {}
+func (s *Service) CancelStage(id shard.ID) {
+	if t := s.transfers[id]; t != nil {
+		t.request = nil
+		s.advance(t)
+	}
+}
 
-// DeleteCopy withdraws a Request and deletes the copy, unless a catch-up uses it.
-func (s *Service) DeleteCopy(shard.ID) {}
-
-// SetUsefulness sets the function that values a copy, as expected reads. The least useful per byte is evicted first.
-func (s *Service) SetUsefulness(func(Copy) float64) {}
-
-// FindCopy returns this node's copy of a shard.
-func (s *Service) FindCopy(shard.ID) (Copy, bool) { return Copy{}, false }
-
-// ListCopies returns all copies, sorted by ID.
-func (s *Service) ListCopies() []Copy { return nil }
-
-// Backlog summarizes the unfinished copies.
-func (s *Service) Backlog() Backlog { return Backlog{} }
+// Backlog summarizes the unfinished copies, as of the last planning round.
+func (s *Service) Backlog() Backlog { return s.scheduler.backlog }
 
 // Stats returns the counters.
-func (s *Service) Stats() Stats { return Stats{} }
-
-// CatchUp implements shard.Copier.
-func (s *Service) CatchUp(shard.CatchUpRequest, func(*shard.State)) {}
-
-// CancelCatchUp implements shard.Copier.
-func (s *Service) CancelCatchUp(shard.ID) {}
-
-// PrepareInstall implements shard.Copier.
-func (s *Service) PrepareInstall(shard.ID) func(storage.Batch) { return func(storage.Batch) {} }
-
-// FinishInstall implements shard.Copier.
-func (s *Service) FinishInstall(shard.ID, func()) {}
-
-// IsInstalling implements shard.Copier.
-func (s *Service) IsInstalling(shard.ID) bool { return false }
-
-// PrepareRetain implements shard.Copier.
-func (s *Service) PrepareRetain(*shard.State) func(storage.Batch) { return func(storage.Batch) {} }
-
-// FinishRetain implements shard.Copier.
-func (s *Service) FinishRetain(shard.ID) {}
-
-// HasCopy implements shard.Copier.
-func (s *Service) HasCopy(shard.ID) bool { return false }
+func (s *Service) Stats() Stats {
+	stats := s.stats
+	for _, t := range s.transfers {
+		if cursor := t.copy.cursor; cursor != nil && !isSystemShard(cursor.Name) {
+			stats.CopyCount++
+			stats.RetainedBytes += cursor.SizeBytes
+		}
+	}
+	return stats
+}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,6 +22,8 @@ const (
 	DefaultCacheBytes = 512 << 20
 
 	memTableBytes = 32 << 20
+	// overloadSublevelCount is the depth of level 0 from which compaction counts as lagging.
+	overloadSublevelCount = 10
 )
 
 var formatVersionKey = append([]byte{PrefixNode}, "format-version"...)
@@ -44,7 +47,7 @@ func OpenPebble(directory string, options Options) (Engine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open store %q: %w", directory, err)
 	}
-	engine := &pebbleEngine{pebbleReader{db}, db}
+	engine := &pebbleEngine{pebbleReader: pebbleReader{db}, db: db}
 	if err := checkFormatVersion(engine); err != nil {
 		return nil, errors.Join(fmt.Errorf("open store %q: %w", directory, err), db.Close())
 	}
@@ -169,6 +172,14 @@ func (r pebbleReader) iterate(options *pebble.IterOptions, reverse bool, visit f
 type pebbleEngine struct {
 	pebbleReader
 	db *pebble.DB
+	// snapshots is the set of open snapshots, which a stopped service may have left.
+	snapshots sync.Map
+}
+
+// IsOverloaded reports whether the engine's compactions lag, so that writes which can wait should. It can block briefly.
+func IsOverloaded(engine Engine) bool {
+	store, ok := engine.(*pebbleEngine)
+	return ok && store.db.Metrics().Levels[0].Sublevels >= overloadSublevelCount
 }
 
 func (e *pebbleEngine) NewBatch() Batch { return newPebbleBatch(e.db.NewBatch()) }
@@ -176,15 +187,28 @@ func (e *pebbleEngine) NewBatch() Batch { return newPebbleBatch(e.db.NewBatch())
 func (e *pebbleEngine) NewIndexedBatch() IndexedBatch { return newPebbleBatch(e.db.NewIndexedBatch()) }
 
 func (e *pebbleEngine) NewSnapshot() Snapshot {
-	return pebbleSnapshot{pebbleReader{e.db.NewSnapshot()}}
+	snapshot := &pebbleSnapshot{pebbleReader{e.db.NewSnapshot()}, e}
+	e.snapshots.Store(snapshot, nil)
+	return snapshot
 }
 
-func (e *pebbleEngine) Close() error { return e.db.Close() }
+func (e *pebbleEngine) Close() error {
+	for snapshot := range e.snapshots.Range {
+		snapshot.(Snapshot).Close()
+	}
+	return e.db.Close()
+}
 
-type pebbleSnapshot struct{ pebbleReader }
+type pebbleSnapshot struct {
+	pebbleReader
+	engine *pebbleEngine
+}
 
-// Close discards the error of Pebble's Snapshot.Close, which is always nil.
-func (s pebbleSnapshot) Close() { _ = s.source.Close() }
+func (s *pebbleSnapshot) Close() {
+	if _, isOpen := s.engine.snapshots.LoadAndDelete(s); isOpen {
+		_ = s.source.Close() // Pebble's Snapshot.Close always returns nil.
+	}
+}
 
 type pebbleBatch struct {
 	pebbleReader

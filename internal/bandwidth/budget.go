@@ -1,0 +1,175 @@
+// Package bandwidth budgets bulk traffic on each link into a region. Every node reports its traffic and heartbeat
+// delay to the region's allocator, which estimates each link's spare capacity and divides it. All state is soft.
+package bandwidth
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/eventloop"
+	"sunkv/internal/liveness"
+	"sunkv/internal/mono"
+	"sunkv/internal/peer"
+)
+
+const (
+	// Nodes report at activeInterval while any node of the region waits for budget, and otherwise at idleInterval.
+	activeInterval = 100 * time.Millisecond
+	idleInterval   = time.Second
+	// allocationLifetime is how long a node uses its share without a renewal.
+	allocationLifetime = 3 * idleInterval
+	// minRate keeps every node's copies moving, in bytes per second.
+	minRate = 4e3
+)
+
+const (
+	kindReport = peer.KindBaseBandwidth + iota
+	kindAllocation
+)
+
+// Config holds a Budget's dependencies.
+type Config struct {
+	Loop     eventloop.Loop
+	Network  peer.Network
+	Topology cluster.Topology
+	Liveness *liveness.Monitor
+	// DisablePacing gives every link an unlimited rate. It is off by default because copies then fill the link's queue
+	// and delay writes and heartbeats. Turn it on only to measure what pacing gains: see journal/link-budget.md.
+	DisablePacing bool
+}
+
+// Budget holds a node's shares of the links into its region. Its methods, and those of its Links, must be called on
+// the event loop.
+type Budget struct {
+	config            Config
+	links             map[string]*Link
+	linkOrder         []*Link
+	timer             eventloop.Timer
+	isReportScheduled bool
+	// isActive repeats the last Allocation, which arrived at allocationTime.
+	isActive       bool
+	allocationTime mono.Time
+}
+
+// New starts a Budget.
+func New(config Config) *Budget {
+	b := &Budget{config: config, links: make(map[string]*Link)}
+	newAllocator(config)
+	config.Network.Handle(kindAllocation, b.receiveAllocation)
+	config.Liveness.ObserveRoundTrips(b.observeRoundTrip)
+	b.timer = config.Loop.NewTimer(b.sendReport)
+	b.scheduleReport()
+	return b
+}
+
+// Link returns the link from region, which may be this node's own.
+func (b *Budget) Link(region string) *Link {
+	link := b.links[region]
+	if link == nil {
+		link = &Link{budget: b, region: region, rate: b.computeFallbackRate(region)}
+		link.tokens, link.refillTime = link.burstBytes(), b.config.Loop.Now()
+		b.links[region], b.linkOrder = link, append(b.linkOrder, link)
+	}
+	return link
+}
+
+// ListLinks returns the links from all regions of the Topology and all that Link has returned, nearest first.
+func (b *Budget) ListLinks() []*Link {
+	for _, region := range b.config.Topology.Regions() {
+		b.Link(region)
+	}
+	return slices.SortedStableFunc(slices.Values(b.linkOrder), func(a, b *Link) int { return cmp.Compare(a.RoundTrip(), b.RoundTrip()) })
+}
+
+// computeFallbackRate returns the rate of a node without an allocation: half of an equal share.
+func (b *Budget) computeFallbackRate(region string) float64 {
+	if b.config.DisablePacing {
+		return unlimitedRate
+	}
+	capacity := newEstimator(findConfiguredCapacity(b.config.Topology, region), 0).capacity
+	return max(capacity/2/float64(countRegionNodes(b.config.Topology)), minRate)
+}
+
+func (b *Budget) observeRoundTrip(node cluster.NodeID, roundTrip time.Duration) {
+	if description, ok := b.config.Topology.Node(node); ok {
+		b.Link(description.Region).meter.observeRoundTrip(node, roundTrip, b.config.Loop.Now())
+	}
+}
+
+func (b *Budget) scheduleReport() {
+	if !b.isReportScheduled && !b.config.DisablePacing {
+		b.isReportScheduled = true
+		b.timer.Reset(0)
+	}
+}
+
+func (b *Budget) sendReport() {
+	b.isReportScheduled = false
+	now := b.config.Loop.Now()
+	isExpired := now.Sub(b.allocationTime) > allocationLifetime
+	interval := idleInterval
+	report := &Report{}
+	for _, region := range b.config.Topology.Regions() {
+		link := b.Link(region)
+		usage := &Usage{Region: region, Urgency: uint32(link.findUrgency())}
+		link.meter.measureTraffic(usage, b.config.Network, now)
+		link.meter.measureDelay(usage, now)
+		report.Links = append(report.Links, usage)
+		if isExpired {
+			link.setRate(min(link.rate, b.computeFallbackRate(region)))
+		}
+		if usage.Urgency > 0 || b.isActive && !isExpired {
+			interval = activeInterval
+		}
+	}
+	b.config.Network.Send(b.findAllocator(), peer.ClassReplication, kindReport, peer.Marshal(report))
+	b.timer.Reset(interval)
+}
+
+// findAllocator returns the first live node of this region.
+func (b *Budget) findAllocator() cluster.NodeID {
+	self := b.config.Topology.Self()
+	for _, node := range b.config.Topology.Nodes() {
+		if node.Region == self.Region && b.config.Topology.Health(node.ID) == cluster.Live && b.config.Liveness.SilentFor(node.ID) == 0 {
+			return node.ID
+		}
+	}
+	return self.ID
+}
+
+func (b *Budget) receiveAllocation(message peer.Message) {
+	var allocation Allocation
+	if allocation.UnmarshalVT(message.Payload) != nil || b.config.DisablePacing || message.From != b.findAllocator() {
+		return
+	}
+	if allocation.IsActive && !b.isActive {
+		b.scheduleReport()
+	}
+	b.isActive, b.allocationTime = allocation.IsActive, b.config.Loop.Now()
+	for _, share := range allocation.Shares {
+		if link := b.links[share.Region]; link != nil && isValidRate(share.Rate) {
+			link.setRate(max(float64(share.Rate), minRate))
+		}
+	}
+}
+
+// findConfiguredCapacity returns the bytes per second that the settings give the link from region, or 0.
+func findConfiguredCapacity(topology cluster.Topology, region string) float64 {
+	if region == topology.Self().Region {
+		return 0
+	}
+	return min(max(topology.Settings().LinkMbitS, 0)*1e6/8, unlimitedRate)
+}
+
+// countRegionNodes returns the number of working nodes in this node's region, which is at least 1.
+func countRegionNodes(topology cluster.Topology) int {
+	self, count := topology.Self(), 1
+	for _, node := range topology.Nodes() {
+		if node.Region == self.Region && node.ID != self.ID && topology.Health(node.ID) != cluster.Lost {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,126 @@
+package bandwidth
+
+import (
+	"time"
+
+	"sunkv/internal/mono"
+)
+
+const (
+	// burstDuration is how much of its rate a Link grants at once.
+	burstDuration = 50 * time.Millisecond
+	minBurstBytes = 4 << 10
+	// windowMargin is added to the round trip, so that grants continue while earlier ones are being sent.
+	windowMargin   = 125 * time.Millisecond
+	maxWindowBytes = 32 << 20
+	// urgencyLifetime is how long a refused reservation counts as demand.
+	urgencyLifetime = 200 * time.Millisecond
+)
+
+// Urgency weighs the nodes that compete for a link.
+type Urgency uint32
+
+const (
+	// UrgencyBackground is copying that nobody waits for.
+	UrgencyBackground Urgency = iota + 1
+	// UrgencyDemand is copying that users or an operator wait for.
+	UrgencyDemand
+	// UrgencyRepair restores redundancy.
+	UrgencyRepair
+)
+
+// Link is this node's share of the bulk budget from one region. It limits both the rate of reservations and the bytes
+// in flight, so that copying slows down by itself when the link does.
+type Link struct {
+	budget *Budget
+	region string
+	meter  meter
+	// rate is in bytes per second.
+	rate float64
+	// tokens may be negative after an urgent reservation or a Charge.
+	tokens        float64
+	refillTime    mono.Time
+	inFlightBytes int
+	// refusalTimes holds when a reservation of each Urgency was last cut short.
+	refusalTimes [UrgencyRepair + 1]mono.Time
+}
+
+// Region returns the region that sends on the link.
+func (l *Link) Region() string { return l.region }
+
+// Rate returns this node's share in bytes per second. It is positive.
+func (l *Link) Rate() float64 { return l.rate }
+
+// RoundTrip returns the link's round trip without queueing.
+func (l *Link) RoundTrip() time.Duration {
+	topology := l.budget.config.Topology
+	return topology.RoundTrip(topology.Self().Region, l.region)
+}
+
+func (l *Link) burstBytes() float64 { return max(l.rate*burstDuration.Seconds(), minBurstBytes) }
+
+func (l *Link) refill() {
+	now := l.budget.config.Loop.Now()
+	l.tokens = min(l.tokens+l.rate*now.Sub(l.refillTime).Seconds(), l.burstBytes())
+	l.refillTime = now
+}
+
+func (l *Link) setRate(rate float64) {
+	l.refill()
+	l.rate = rate
+}
+
+// Reserve grants up to requestedBytes, which stay in flight until Complete or Cancel. If it grants nothing, retryAfter
+// says when to ask again. An urgent reservation can overdraw by one burst, so that it does not wait for others.
+func (l *Link) Reserve(requestedBytes int, urgency Urgency) (grantedBytes int, retryAfter time.Duration) {
+	l.refill()
+	burst := l.burstBytes()
+	window := min(max(l.rate*(l.RoundTrip()+windowMargin).Seconds(), 2*burst), maxWindowBytes)
+	available := min(l.tokens, window-float64(l.inFlightBytes))
+	if urgency > UrgencyBackground {
+		available += burst
+	}
+	if available < float64(requestedBytes) {
+		l.recordRefusal(urgency)
+	}
+	if missing := min(float64(requestedBytes), burst/2, window/2) - available; missing > 0 {
+		return 0, min(time.Duration(missing/l.rate*float64(time.Second))+time.Millisecond, burstDuration)
+	}
+	grantedBytes = min(requestedBytes, int(available))
+	l.tokens -= float64(grantedBytes)
+	l.inFlightBytes += grantedBytes
+	return grantedBytes, 0
+}
+
+// Complete records the arrival of reserved bytes.
+func (l *Link) Complete(byteCount int) { l.inFlightBytes -= byteCount }
+
+// Cancel returns reserved bytes that will not be sent.
+func (l *Link) Cancel(byteCount int) {
+	l.inFlightBytes -= byteCount
+	l.tokens += float64(byteCount)
+	l.refill()
+}
+
+// Charge records the arrival of bytes that were not reserved.
+func (l *Link) Charge(byteCount int) {
+	l.refill()
+	l.tokens -= float64(byteCount)
+}
+
+func (l *Link) recordRefusal(urgency Urgency) {
+	if urgency > l.findUrgency() {
+		l.budget.scheduleReport()
+	}
+	l.refusalTimes[urgency] = l.refillTime
+}
+
+// findUrgency returns the highest Urgency that was refused recently, or 0.
+func (l *Link) findUrgency() Urgency {
+	now := l.budget.config.Loop.Now()
+	urgency := UrgencyRepair
+	for urgency > 0 && (l.refusalTimes[urgency] == 0 || now.Sub(l.refusalTimes[urgency]) > urgencyLifetime) {
+		urgency--
+	}
+	return urgency
+}

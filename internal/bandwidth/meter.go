@@ -1,0 +1,98 @@
+package bandwidth
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/mono"
+	"sunkv/internal/peer"
+)
+
+const (
+	// rateWindow is the shortest interval over which traffic is averaged.
+	rateWindow = 280 * time.Millisecond
+	// A peer's uncongested round trip is the smallest of the last one to two baseWindows.
+	baseWindow = time.Minute
+	// sampleLifetime is how long a heartbeat describes the link.
+	sampleLifetime = time.Second
+)
+
+type trafficSample struct {
+	time                            mono.Time
+	liveBytes, bulkBytes, sentBytes uint64
+}
+
+type roundTripHistory struct {
+	node                            cluster.NodeID
+	latest, minimum, earlierMinimum time.Duration
+	latestTime, windowStart         mono.Time
+}
+
+// meter measures this node's traffic and queueing delay on one link.
+type meter struct {
+	samples []trafficSample
+	peers   []*roundTripHistory
+}
+
+func (m *meter) observeRoundTrip(node cluster.NodeID, roundTrip time.Duration, now mono.Time) {
+	index := slices.IndexFunc(m.peers, func(history *roundTripHistory) bool { return history.node == node })
+	if index < 0 {
+		index = len(m.peers)
+		m.peers = append(m.peers, &roundTripHistory{node: node, minimum: roundTrip, earlierMinimum: roundTrip, windowStart: now})
+	}
+	history := m.peers[index]
+	if now.Sub(history.windowStart) > baseWindow {
+		history.earlierMinimum, history.minimum, history.windowStart = history.minimum, roundTrip, now
+	}
+	history.latest, history.latestTime, history.minimum = roundTrip, now, min(history.minimum, roundTrip)
+}
+
+// measureDelay fills in the smallest excess over all peers: they share the link's queue, but not their other delays.
+func (m *meter) measureDelay(usage *Usage, now mono.Time) {
+	m.peers = slices.DeleteFunc(m.peers, func(history *roundTripHistory) bool { return now.Sub(history.latestTime) > 2*baseWindow })
+	for _, history := range m.peers {
+		base := min(history.minimum, history.earlierMinimum)
+		if now.Sub(history.latestTime) < sampleLifetime {
+			usage.mergeDelay(cmp.Or(int64(base), 1), int64(history.latest-base))
+		}
+	}
+}
+
+func (m *meter) measureTraffic(usage *Usage, network peer.Network, now mono.Time) {
+	latest := trafficSample{time: now}
+	for class := range peer.ClassCount {
+		sentBytes, receivedBytes := network.Traffic(usage.Region, class)
+		latest.sentBytes += sentBytes
+		if class == peer.ClassBulk {
+			latest.bulkBytes = receivedBytes
+		} else {
+			latest.liveBytes += receivedBytes
+		}
+	}
+	m.samples = append(m.samples, latest)
+	for len(m.samples) > 1 && now.Sub(m.samples[1].time) >= rateWindow {
+		m.samples = m.samples[1:]
+	}
+	first := m.samples[0]
+	seconds := float32(max(now.Sub(first.time), rateWindow).Seconds())
+	usage.LiveRate = float32(latest.liveBytes-first.liveBytes) / seconds
+	usage.BulkRate = float32(latest.bulkBytes-first.bulkBytes) / seconds
+	usage.SentRate = float32(latest.sentBytes-first.sentBytes) / seconds
+}
+
+func (u *Usage) mergeDelay(roundTripNs, queueDelayNs int64) {
+	if roundTripNs > 0 && (u.RoundTripNs == 0 || queueDelayNs < u.QueueDelayNs) {
+		u.RoundTripNs, u.QueueDelayNs = roundTripNs, queueDelayNs
+	}
+}
+
+// merge adds another node's view of the same link.
+func (u *Usage) merge(other *Usage) {
+	u.LiveRate += other.LiveRate
+	u.BulkRate += other.BulkRate
+	u.SentRate += other.SentRate
+	u.Urgency = max(u.Urgency, other.Urgency)
+	u.mergeDelay(other.RoundTripNs, other.QueueDelayNs)
+}

@@ -1,0 +1,130 @@
+package staging
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/klauspost/compress/s2"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"sunkv/internal/peer"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+)
+
+const (
+	checksumBytes = 8
+	// maxChunkBytes bounds a chunk, compressed or not: its target size plus the largest record.
+	maxChunkBytes = 32 << 20
+)
+
+var errChunkCorrupt = errors.New("chunk is corrupt")
+
+// encodeChunk compresses chunk and appends a checksum of the uncompressed bytes.
+func encodeChunk(chunk *Chunk) []byte {
+	data := peer.Marshal(chunk)
+	encoded := s2.Encode(make([]byte, s2.MaxEncodedLen(len(data))+checksumBytes), data)
+	return binary.LittleEndian.AppendUint64(encoded, xxhash.Sum64(data))
+}
+
+func decodeChunk(encoded []byte) (*Chunk, error) {
+	if len(encoded) < checksumBytes {
+		return nil, errChunkCorrupt
+	}
+	compressed, checksum := encoded[:len(encoded)-checksumBytes], encoded[len(encoded)-checksumBytes:]
+	if length, err := s2.DecodedLen(compressed); err != nil || length > maxChunkBytes {
+		return nil, errChunkCorrupt
+	}
+	data, err := s2.Decode(nil, compressed)
+	chunk := &Chunk{}
+	if err != nil || xxhash.Sum64(data) != binary.LittleEndian.Uint64(checksum) || chunk.UnmarshalVT(data) != nil {
+		return nil, errChunkCorrupt
+	}
+	return chunk, nil
+}
+
+// fillRecords reads the chunk's records from snapshot, until they reach targetBytes, and sets NextKey.
+func (c *Chunk) fillRecords(snapshot storage.Snapshot, targetBytes int) error {
+	var encoded []byte
+	return storage.ScanChanges(snapshot, c.ShardId, c.StartKey, c.BaseIndex, func(key []byte, record storage.Record) bool {
+		if len(c.Records) >= targetBytes {
+			c.NextKey = bytes.Clone(key)
+			return false
+		}
+		encoded = record.Append(encoded[:0])
+		c.Records = protowire.AppendBytes(protowire.AppendBytes(c.Records, key), encoded)
+		return true
+	})
+}
+
+// putRecords writes the chunk's records under prefix, and returns the size of their live keys and values.
+func (c *Chunk) putRecords(batch storage.Batch, prefix byte) (userBytes uint64, err error) {
+	var engineKey []byte
+	for rest := c.Records; len(rest) > 0; {
+		key, keyLength := protowire.ConsumeBytes(rest)
+		if keyLength < 0 {
+			return 0, errChunkCorrupt
+		}
+		encoded, recordLength := protowire.ConsumeBytes(rest[keyLength:])
+		record, err := storage.DecodeRecord(encoded)
+		if err != nil || record.Index > c.Index {
+			return 0, errChunkCorrupt
+		}
+		rest = rest[keyLength+recordLength:]
+		engineKey = storage.AppendShardKey(engineKey[:0], prefix, c.ShardId, key)
+		batch.Put(engineKey, encoded)
+		if !record.IsTombstone {
+			userBytes += uint64(len(key) + len(record.Value))
+		}
+	}
+	return userBytes, nil
+}
+
+// decodeState returns the State that the chunk carries, or nil.
+func (c *Chunk) decodeState() (*shard.State, error) {
+	if len(c.State) == 0 {
+		return nil, nil
+	}
+	state := &shard.State{}
+	if state.UnmarshalVT(c.State) != nil || state.Index != c.Index || state.Config.GetId() != c.ShardId {
+		return nil, errChunkCorrupt
+	}
+	return state, nil
+}
+
+// checkContinues returns an error unless chunk is the next one for the cursor. These conditions alone make a copy
+// correct, whatever was lost, duplicated or reordered on the way.
+func (c *Cursor) checkContinues(id shard.ID, chunk *Chunk) error {
+	switch {
+	case chunk.ShardId != uint64(id) || chunk.BaseIndex != c.BaseIndex || !bytes.Equal(chunk.StartKey, c.NextKey):
+		return fmt.Errorf("chunk after index %d does not continue the pass after index %d", chunk.BaseIndex, c.BaseIndex)
+	case chunk.Index < c.HighIndex:
+		return fmt.Errorf("chunk at index %d is older than the copy at index %d", chunk.Index, c.HighIndex)
+	case c.BaseIndex > 0 && chunk.Horizon > c.BaseIndex:
+		return fmt.Errorf("chunk lacks the tombstones from index %d to %d", c.BaseIndex, chunk.Horizon)
+	}
+	return nil
+}
+
+// advance returns the cursor after chunk, whose live records have userBytes.
+func (c *Cursor) advance(chunk *Chunk, userBytes uint64) *Cursor {
+	next := c.CloneVT()
+	next.NextKey, next.HighIndex = chunk.NextKey, chunk.Index
+	if len(c.NextKey) == 0 {
+		next.PassIndex = chunk.Index
+	}
+	if c.BaseIndex == 0 {
+		next.SizeBytes += userBytes
+		next.Horizon = max(c.Horizon, chunk.Horizon)
+	}
+	if len(chunk.NextKey) == 0 {
+		next.BaseIndex, next.SizeBytes = next.PassIndex, chunk.UserBytes
+	}
+	return next
+}
+
+// isExact reports whether the records are the shard's state at HighIndex: the last pass read only that index.
+func (c *Cursor) isExact() bool { return len(c.NextKey) == 0 && c.BaseIndex == c.HighIndex }

@@ -1,0 +1,270 @@
+package staging
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/google/btree"
+
+	"sunkv/internal/bandwidth"
+	"sunkv/internal/cluster"
+	"sunkv/internal/eventloop"
+	"sunkv/internal/mono"
+	"sunkv/internal/storage"
+)
+
+const (
+	// checkInterval is the longest time between two rounds of the scheduler while any transfer is queued.
+	checkInterval = 200 * time.Millisecond
+	// finalPassBytes is the size up to which a catch-up goes before everything else.
+	finalPassBytes = 128 << 10
+	// maxLinkStreamCount bounds the streams on one link. Urgent classes may open as many again.
+	maxLinkStreamCount = 128
+	// maxCandidateCount bounds the transfers of one class that a round considers for one link.
+	maxCandidateCount = 1024
+)
+
+// class orders the queued transfers. A lower value goes first.
+type class uint8
+
+const (
+	classFinalPass class = iota
+	classRepair
+	classDemand
+	classRegionRepair
+	classForecast
+	classCount
+)
+
+var (
+	priorityClasses = [...]class{
+		PriorityRepair: classRepair, PriorityDemand: classDemand, PriorityRegionRepair: classRegionRepair, PriorityForecast: classForecast,
+	}
+	classUrgencies = [classCount]bandwidth.Urgency{
+		classFinalPass: bandwidth.UrgencyRepair, classRepair: bandwidth.UrgencyRepair, classDemand: bandwidth.UrgencyDemand,
+		classRegionRepair: bandwidth.UrgencyBackground, classForecast: bandwidth.UrgencyBackground,
+	}
+)
+
+func (c class) isUrgent() bool { return c <= classDemand }
+
+// queuePosition is a transfer's key in the scheduler's queues.
+type queuePosition struct {
+	isQueued bool
+	class    class
+	// order is the key within class. The last planning round set finishTime, or left it 0.
+	order      float64
+	finishTime mono.Time
+}
+
+// scheduler gives each link's budget to the first queued transfer that can use it.
+type scheduler struct {
+	service *Service
+	queues  [classCount]*btree.BTreeG[*transfer]
+	timer   eventloop.Timer
+	isAwake bool
+	// repairLeads holds by how many bytes region repair is ahead of forecast copies on each link.
+	repairLeads map[*bandwidth.Link]int
+	// checkTime and planTime are when streams are next checked, and the queues next planned.
+	checkTime, planTime mono.Time
+	backlog             Backlog
+	// isOverloaded is the last answer of storage.IsOverloaded.
+	isOverloaded, isCheckingDisk bool
+}
+
+func (s *scheduler) initialize(service *Service) {
+	s.service, s.repairLeads = service, make(map[*bandwidth.Link]int)
+	s.timer = service.config.Loop.NewTimer(s.runRound)
+	for index := range s.queues {
+		s.queues[index] = btree.NewG(16, func(a, b *transfer) bool {
+			return cmp.Or(cmp.Compare(a.position.order, b.position.order), cmp.Compare(a.id, b.id)) < 0
+		})
+	}
+}
+
+func (t *transfer) findClass() class {
+	result := classForecast
+	if t.request != nil {
+		result = priorityClasses[t.request.Priority]
+	}
+	switch {
+	case t.catchUp == nil && t.request.isReady:
+		return classForecast
+	case t.catchUp == nil:
+		return result
+	case t.currentArea().cursor.BaseIndex > 0 && t.passBytes+t.estimateRemainingBytes() <= finalPassBytes:
+		return classFinalPass
+	case t.catchUp.IsInitialized:
+		return classRepair
+	case result == classRegionRepair:
+		return result
+	}
+	return min(result, classDemand)
+}
+
+// update queues or dequeues a transfer after a change.
+func (s *scheduler) update(t *transfer) {
+	isQueued := t.needsPass() && !t.isInstalling && !t.isRetaining && t.currentArea().cursor != nil
+	if t.position.isQueued && (!isQueued || t.position.class != t.findClass()) {
+		s.queues[t.position.class].Delete(t)
+		t.position.isQueued = false
+		s.wake()
+	}
+	if isQueued && !t.position.isQueued {
+		t.position = queuePosition{isQueued: true, class: t.findClass()}
+		t.position.order = s.computeOrder(t)
+		s.queues[t.position.class].ReplaceOrInsert(t)
+	}
+	if isQueued && t.canOpenStream() {
+		s.wake()
+	}
+}
+
+// computeOrder returns the first key of a transfer in its class: the deadline, the reads per byte, or the arrival.
+func (s *scheduler) computeOrder(t *transfer) float64 {
+	now := s.service.config.Loop.Now()
+	switch {
+	case t.position.class == classForecast:
+		return float64(max(t.request.Deadline, now))
+	case t.position.class == classFinalPass:
+		return float64(now)
+	case t.request == nil || isSystemShard(t.request.Config.Name):
+		// A member already waits for these records, so they precede copies that have no learner yet.
+		return -1e30 / float64(now)
+	}
+	return -t.computeDensity()
+}
+
+// computeDensity returns the reads that a transfer makes local per byte that it lacks.
+func (t *transfer) computeDensity() float64 {
+	return max(t.request.ExpectedReads, 1e-9) / float64(t.estimateRemainingBytes())
+}
+
+func (s *scheduler) wake() {
+	if !s.isAwake && s.service.budget != nil {
+		s.isAwake = true
+		s.service.config.Loop.Defer(s.runRound)
+	}
+}
+
+func (s *scheduler) runRound() {
+	service, now := s.service, s.service.config.Loop.Now()
+	s.isAwake = true
+	defer func() { s.isAwake = false }()
+	if !slices.ContainsFunc(s.queues[:], func(queue *btree.BTreeG[*transfer]) bool { return queue.Len() > 0 }) {
+		s.backlog, s.planTime = Backlog{}, 0
+		s.timer.Stop()
+		return
+	}
+	if now >= s.checkTime {
+		s.checkTime = now.Add(checkInterval)
+		service.receiver.checkStreams()
+		s.checkDisk()
+	}
+	if now >= s.planTime {
+		s.planQueues(now)
+	}
+	delay := s.checkTime.Sub(now)
+	for _, link := range service.budget.ListLinks() {
+		delay = min(delay, s.fillLink(link))
+	}
+	s.timer.Reset(delay)
+}
+
+func (s *scheduler) checkDisk() {
+	if s.isCheckingDisk || s.service.receiver.unwrittenBytes == 0 && !s.isOverloaded {
+		return
+	}
+	s.isCheckingDisk = true
+	var isOverloaded bool
+	s.service.config.Loop.Submit(eventloop.QueueScan, func() error {
+		isOverloaded = storage.IsOverloaded(s.service.config.Engine)
+		return nil
+	}, func() { s.isOverloaded, s.isCheckingDisk = isOverloaded, false })
+}
+
+// fillLink spends the link's available budget, and returns when to look again.
+func (s *scheduler) fillLink(link *bandwidth.Link) time.Duration {
+	classes := [classCount]class{classFinalPass, classRepair, classDemand, classRegionRepair, classForecast}
+	if s.repairLeads[link] > 0 {
+		classes[classRegionRepair], classes[classForecast] = classForecast, classRegionRepair
+	}
+	for _, class := range classes {
+		if class != classFinalPass && (s.isOverloaded || s.service.receiver.unwrittenBytes > maxUnwrittenBytes) {
+			return pollInterval
+		}
+		var retryAfter time.Duration
+		candidateCount := 0
+		s.queues[class].Ascend(func(t *transfer) bool {
+			retryAfter = s.offerBudget(t, link)
+			candidateCount++
+			return retryAfter == 0 && candidateCount < maxCandidateCount
+		})
+		if retryAfter > 0 {
+			return retryAfter
+		}
+	}
+	return checkInterval
+}
+
+// offerBudget gives a transfer the credit that it can use on link. It returns 0 unless the budget is exhausted.
+func (s *scheduler) offerBudget(t *transfer, link *bandwidth.Link) (retryAfter time.Duration) {
+	receiver := &s.service.receiver
+	var source cluster.NodeID
+	var neededBytes int
+	if t.stream != nil && t.stream.link == link {
+		neededBytes = t.stream.expectedBytes - t.stream.reservedBytes
+	} else if source = s.chooseSource(t, link); source != 0 {
+		neededBytes = receiver.estimateWireBytes(t)
+	}
+	for neededBytes > 0 {
+		grantedBytes, retryAfter := link.Reserve(neededBytes, classUrgencies[t.position.class])
+		if grantedBytes == 0 {
+			return retryAfter
+		}
+		if t.stream == nil {
+			receiver.openStream(t, source, link)
+		}
+		receiver.grantCredit(t.stream, grantedBytes)
+		neededBytes -= grantedBytes
+		// The lead never exceeds one grant, so that neither class saves up a share while the other is idle.
+		switch t.position.class {
+		case classRegionRepair:
+			s.repairLeads[link] = min(s.repairLeads[link], 0) + grantedBytes
+		case classForecast:
+			s.repairLeads[link] = max(s.repairLeads[link], 0) - grantedBytes
+		}
+	}
+	return 0
+}
+
+// chooseSource returns the member behind link from which a transfer should open a stream now, or 0. A transfer that
+// nobody waits for takes any link with room, and an urgent one only the link on which it would finish first.
+func (s *scheduler) chooseSource(t *transfer, link *bandwidth.Link) (source cluster.NodeID) {
+	isUrgent, streamCount := t.position.class.isUrgent(), s.service.receiver.linkCounts[link]
+	if !t.canOpenStream() || streamCount >= 2*maxLinkStreamCount || !isUrgent && streamCount >= maxLinkStreamCount {
+		return 0
+	}
+	var bestLink *bandwidth.Link
+	var bestSeconds float64
+	for _, member := range t.findConfig().Members {
+		if !isUrgent && member.Region != link.Region() || !s.service.isUsableSource(t, member) {
+			continue
+		}
+		candidate := s.service.budget.Link(member.Region)
+		sharedRate := candidate.Rate() / float64(1+s.service.receiver.linkCounts[candidate])
+		seconds := candidate.RoundTrip().Seconds() + float64(t.estimateRemainingBytes())/sharedRate
+		if !member.IsVoter() {
+			// A learner may have no records yet.
+			seconds += minBackoff.Seconds()
+		}
+		if bestLink == nil || seconds < bestSeconds {
+			source, bestLink, bestSeconds = member.Node(), candidate, seconds
+		}
+	}
+	if bestLink != link {
+		return 0
+	}
+	return source
+}
