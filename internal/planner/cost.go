@@ -7,6 +7,8 @@ const (
 	RegularPresence = 0.25
 	// deltaShare is the share of a shard that a retained copy is assumed to lack.
 	deltaShare = 0.02
+	// moveCostGrowth is the factor by which each move in the second half of a daily limit raises the cost of the next.
+	moveCostGrowth = 3
 	// maxCandidateCount bounds the search in clusters with many regions.
 	maxCandidateCount = 6
 	// handoffPauseMsHours is the write latency, in milliseconds, that a handoff adds per write per real hour: writes
@@ -20,7 +22,10 @@ func escalateCost(cost float64, moveCount, limit int) float64 {
 	if moveCount >= limit {
 		return math.Inf(1)
 	}
-	return cost * math.Exp2(1.5*float64(max(moveCount-limit/2, 0)))
+	for range moveCount - limit/2 {
+		cost *= moveCostGrowth
+	}
+	return cost
 }
 
 // computeAdditionCost returns the cost of making region a voter. recurrence is the probability that its copy will

@@ -38,7 +38,9 @@ var stepOffsets = func() (offsets [stepCount + 1]time.Duration) {
 	return offsets
 }()
 
-func computeStepHours(step int) float64 { return (stepOffsets[step+1] - stepOffsets[step]).Hours() }
+func computeStepHours(step int) float64 {
+	return float64(stepOffsets[step+1]-stepOffsets[step]) * (1 / float64(time.Hour))
+}
 
 // findStep returns the last step that starts at or before offset.
 func findStep(offset time.Duration) int {

@@ -78,7 +78,12 @@ func (p *Planner) computeWakeTime(plan *Plan) time.Time {
 // searchPath fills p.path by dynamic programming over the leader of each step, from the last step to the first.
 func (p *Planner) searchPath(leaders RegionSet) {
 	input := p.input
-	p.options = p.options[:0]
+	if p.options = p.options[:0]; leaders == RegionSet(0).With(input.Leader) {
+		for step := range p.path {
+			p.path[step] = leaseChoice{leader: input.Leader}
+		}
+		return
+	}
 	for region := range leaders.All() {
 		option := leaderOption{region: region}
 		if partner := p.findNearest(region, input.Available); partner != NoRegion {

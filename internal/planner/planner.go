@@ -193,6 +193,7 @@ func New(tuning Tuning) *Planner { return &Planner{tuning: tuning} }
 func (p *Planner) ComputePlan(input *Input) Plan {
 	p.input, p.requirements = input, p.requirements[:0]
 	var plan Plan
+	swapAllowance := VoterCount
 	switch {
 	case input.Pin != nil:
 		plan = p.planFixed(input.Pin.Leader, input.Pin.Readers)
@@ -204,9 +205,9 @@ func (p *Planner) ComputePlan(input *Input) Plan {
 	case input.Policy == StaticReaders:
 		plan = p.planFixed(input.Home, p.findRegularRegions())
 	default:
-		plan = p.planFromDemand()
+		plan, swapAllowance = p.planFromDemand(), MaxSwapCount-input.SwapCount
 	}
-	p.chooseVoters(&plan)
+	p.chooseVoters(&plan, swapAllowance)
 	p.vacateLeader(&plan)
 	return plan
 }

@@ -95,8 +95,9 @@ func (p *Planner) choosePartner(leader int, writeCount float64, neighbors Region
 }
 
 // chooseVoters keeps the regions that are needed soonest, as an optimal cache does. It fills the remaining positions
-// with current voters, and then with the regions nearest to the leader.
-func (p *Planner) chooseVoters(plan *Plan) {
+// with current voters, and then with the regions nearest to the leader. It adds at most swapAllowance voters, except
+// for repair.
+func (p *Planner) chooseVoters(plan *Plan, swapAllowance int) {
 	input := p.input
 	slices.SortStableFunc(p.requirements, func(a, b requirement) int { return cmp.Compare(a.rank, b.rank) })
 	keptVoters := input.Voters & input.Eligible
@@ -106,7 +107,9 @@ func (p *Planner) chooseVoters(plan *Plan) {
 		plan.Voters = keptVoters
 	}
 	for _, required := range p.requirements {
-		if plan.Voters.Len() < VoterCount {
+		if !input.Voters.Has(required.Region) && len(plan.Additions) >= swapAllowance {
+			continue
+		} else if plan.Voters.Len() < VoterCount {
 			p.addVoter(plan, required.Requirement)
 		} else if !(input.Voters | input.Copies | plan.Voters).Has(required.Region) {
 			plan.Copies = append(plan.Copies, required.Requirement)
