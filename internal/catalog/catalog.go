@@ -1,0 +1,175 @@
+// Package catalog records which shards exist, in a fixed number of ordinary shards. A shard's record holds its first
+// configuration, and is written only when the shard is created or dropped.
+package catalog
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"time"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/kv"
+	"sunkv/internal/mono"
+	"sunkv/internal/peer"
+	"sunkv/internal/shard"
+)
+
+const (
+	// DefaultRecordShardCount is the number of shards over which a new cluster spreads the records.
+	DefaultRecordShardCount = 16
+	// MaxPageSize limits the records that one call of List returns.
+	MaxPageSize = 1000
+
+	roundTripPollInterval = 50 * time.Millisecond
+)
+
+var errNotJoined = fmt.Errorf("%w: this node has not joined an initialized cluster", kv.ErrUnavailable)
+
+// Cluster is what a Catalog needs to know of the cluster.
+type Cluster interface {
+	cluster.Topology
+	// SystemShards returns the first configurations in the order of ListSystemShardNames, or nil before the node joins.
+	SystemShards() []*shard.Config
+	// HasRoundTrips reports whether the round trips between the responsive regions have been measured.
+	HasRoundTrips() bool
+}
+
+// Catalog looks up, creates and lists shards. The comment on Store applies to its methods too.
+type Catalog struct {
+	store   *Store
+	cluster Cluster
+}
+
+// New returns a Catalog.
+func New(store *Store, cluster Cluster) *Catalog { return &Catalog{store: store, cluster: cluster} }
+
+// Lookup yields the first configuration of the shard with this name, or nil if it does not exist. It is linearizable.
+func (c *Catalog) Lookup(name string, deadline mono.Time, done func(*shard.Config, error)) {
+	if recordShard, ok := c.findRecordShard(name, done); ok {
+		c.store.Get(recordShard, name, deadline, func(record *Record, err error) { done(decodeConfig(record, err)) })
+	}
+}
+
+// Create yields the first configuration of the shard with this name, and records one if there is none. The caller
+// passes it to shard.Host.CreateShard.
+func (c *Catalog) Create(name, homeRegion string, deadline mono.Time, done func(*shard.Config, error)) {
+	recordShard, ok := c.findRecordShard(name, done)
+	if !ok {
+		return
+	}
+	loop := c.store.Loop
+	if !c.cluster.HasRoundTrips() && loop.Now().Add(roundTripPollInterval) < deadline {
+		loop.NewTimer(func() { c.Create(name, homeRegion, deadline, done) }).Reset(roundTripPollInterval)
+		return
+	}
+	voters, err := chooseVoters(c.cluster, cluster.ComputeSlot(name), homeRegion)
+	if err != nil {
+		loop.Defer(func() { done(nil, err) })
+		return
+	}
+	config := shard.NewConfig(shard.ID(loop.Rand().Uint64()|1), name, voters)
+	c.putFirstConfig(recordShard, config, 1, deadline, done)
+}
+
+func (c *Catalog) putFirstConfig(recordShard string, config *shard.Config, version uint64, deadline mono.Time, done func(*shard.Config, error)) {
+	proposed := &Record{Version: version, Value: peer.Marshal(config)}
+	c.store.Put(recordShard, string(config.Name), proposed, deadline, func(stored *Record, err error) {
+		if isDropped := err == nil && len(stored.Value) == 0; isDropped {
+			c.putFirstConfig(recordShard, config, stored.Version+1, deadline, done)
+			return
+		}
+		done(decodeConfig(stored, err))
+	})
+}
+
+// Drop erases the record of the shard with this name if it still has this id, so that Create gives the name a new
+// shard. The caller must first have stopped that shard for good.
+func (c *Catalog) Drop(name string, id shard.ID, deadline mono.Time, done func(error)) {
+	recordShard, ok := c.findRecordShard(name, func(_ *shard.Config, err error) {
+		if err == nil {
+			err = fmt.Errorf("system shard %q cannot be dropped", name)
+		}
+		done(err)
+	})
+	if !ok {
+		return
+	}
+	c.store.Get(recordShard, name, deadline, func(record *Record, err error) {
+		config, err := decodeConfig(record, err)
+		if config == nil || config.ShardID() != id {
+			done(err)
+			return
+		}
+		c.store.Put(recordShard, name, &Record{Version: record.Version + 1}, deadline, func(_ *Record, err error) { done(err) })
+	})
+}
+
+// Cursor is a position in the listing of all shards. Its zero value is the start.
+type Cursor struct {
+	RecordShard int    `json:"record_shard"`
+	Key         []byte `json:"key"`
+}
+
+// List yields the first configurations of up to limit shards, possibly none, and the cursor of the next page, which is
+// nil after the last one. A listing includes each shard that exists throughout it exactly once.
+func (c *Catalog) List(cursor Cursor, limit int, deadline mono.Time, done func([]*shard.Config, *Cursor, error)) {
+	recordShardCount := len(c.cluster.SystemShards()) - 1
+	if cursor.RecordShard < 0 || cursor.RecordShard >= recordShardCount {
+		err := fmt.Errorf("cursor names record shard %d, but this node knows %d", cursor.RecordShard, max(recordShardCount, 0))
+		c.store.Loop.Defer(func() { done(nil, nil, err) })
+		return
+	}
+	request := &Request{Key: cursor.Key, Limit: uint32(min(max(limit, 1), MaxPageSize))}
+	c.store.submit(string(c.cluster.SystemShards()[1+cursor.RecordShard].Name), request, deadline, func(result *Result, err error) {
+		var configs []*shard.Config
+		for _, record := range result.Records {
+			var config *shard.Config
+			if config, err = decodeConfig(record, err); config != nil {
+				configs = append(configs, config)
+			}
+		}
+		switch {
+		case err != nil:
+			done(nil, nil, err)
+		case len(result.NextKey) > 0:
+			done(configs, &Cursor{RecordShard: cursor.RecordShard, Key: result.NextKey}, nil)
+		case cursor.RecordShard+1 < recordShardCount:
+			done(configs, &Cursor{RecordShard: cursor.RecordShard + 1}, nil)
+		default:
+			done(configs, nil, nil)
+		}
+	})
+}
+
+// findRecordShard returns the system shard that holds the record of name. If none does, it answers through done.
+func (c *Catalog) findRecordShard(name string, done func(*shard.Config, error)) (string, bool) {
+	systemShards := c.cluster.SystemShards()
+	if len(systemShards) == 0 {
+		c.store.Loop.Defer(func() { done(nil, errNotJoined) })
+		return "", false
+	}
+	if !strings.HasPrefix(name, cluster.SystemShardPrefix) {
+		recordShards := systemShards[1:]
+		return string(recordShards[kv.HashKey([]byte(name))%uint64(len(recordShards))].Name), true
+	}
+	for _, config := range systemShards {
+		if bytes.Equal(config.Name, []byte(name)) {
+			c.store.Loop.Defer(func() { done(config, nil) })
+			return "", false
+		}
+	}
+	c.store.Loop.Defer(func() { done(nil, fmt.Errorf("%w: there is no system shard %q", kv.ErrUnavailable, name)) })
+	return "", false
+}
+
+func decodeConfig(record *Record, err error) (*shard.Config, error) {
+	if err != nil || len(record.Value) == 0 {
+		return nil, err
+	}
+	config := &shard.Config{}
+	if err := config.UnmarshalVT(record.Value); err != nil {
+		return nil, fmt.Errorf("catalog record is corrupt: %w", err)
+	}
+	return config, nil
+}

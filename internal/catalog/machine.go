@@ -1,0 +1,67 @@
+package catalog
+
+import (
+	"bytes"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/peer"
+)
+
+// Machine is the state machine of the system shards: a map of versioned records. A malformed payload changes nothing
+// and yields a Result without records.
+type Machine struct{}
+
+var _ kv.StateMachine = Machine{}
+
+// Apply stores the request's record unless the stored version is at least as high, and returns the stored record. A
+// writer that proposes a committed version plus one thus performs a compare-and-set.
+func (Machine) Apply(txn kv.Txn, payload []byte) []byte {
+	var request Request
+	if request.UnmarshalVT(payload) != nil || request.Record == nil {
+		return nil
+	}
+	record := readRecord(txn, request.Key)
+	if record.Version < request.Record.Version {
+		record = request.Record
+		txn.Put(request.Key, peer.Marshal(record))
+	}
+	return peer.Marshal(&Result{Records: []*Record{record}})
+}
+
+// Read returns one record, or a page of records.
+func (Machine) Read(reader kv.Reader, _ int64, payload, buffer []byte) ([]byte, kv.ReadStatus) {
+	var request Request
+	if request.UnmarshalVT(payload) != nil {
+		return buffer, kv.ReadDone
+	}
+	if request.Limit == 0 {
+		return append(buffer, peer.Marshal(&Result{Records: []*Record{readRecord(reader, request.Key)}})...), kv.ReadDone
+	}
+	result := &Result{}
+	reader.Scan(request.Key, nil, false, func(key, value []byte) bool {
+		if len(result.Records) == int(min(request.Limit, MaxPageSize)) {
+			result.NextKey = bytes.Clone(key)
+			return false
+		}
+		result.Records = append(result.Records, decodeRecord(value))
+		return true
+	})
+	return append(buffer, peer.Marshal(result)...), kv.ReadDone
+}
+
+// PlanMaintenance is never called, because Apply sets no maintenance stamp.
+func (Machine) PlanMaintenance(kv.Reader, int64) ([]byte, kv.Keys) { return nil, kv.Keys{} }
+
+func readRecord(reader kv.Reader, key []byte) *Record {
+	value, _ := reader.Get(key)
+	return decodeRecord(value)
+}
+
+// decodeRecord decodes what Apply encoded. The engine verifies checksums, so a failure is a programming error.
+func decodeRecord(value []byte) *Record {
+	record := &Record{}
+	if err := record.UnmarshalVT(value); err != nil {
+		panic(err)
+	}
+	return record
+}

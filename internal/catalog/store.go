@@ -1,0 +1,75 @@
+package catalog
+
+import (
+	"fmt"
+	"strconv"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/eventloop"
+	"sunkv/internal/kv"
+	"sunkv/internal/mono"
+	"sunkv/internal/peer"
+)
+
+// ClusterShardName names the system shard that holds the nodes and the settings.
+const ClusterShardName = cluster.SystemShardPrefix + "cluster"
+
+// ListSystemShardNames returns ClusterShardName, followed by the names of recordShardCount record shards.
+func ListSystemShardNames(recordShardCount int) []string {
+	names := []string{ClusterShardName}
+	for index := range recordShardCount {
+		names = append(names, cluster.SystemShardPrefix+"catalog-"+strconv.Itoa(index))
+	}
+	return names
+}
+
+// Store reads and writes the records of system shards. Its methods must be called on the event loop. A done callback
+// runs once, by the deadline and never within the call. Every request is idempotent, so any error is retryable.
+type Store struct {
+	Loop eventloop.Loop
+	// Executor must be set before the loop runs.
+	Executor kv.Executor
+}
+
+// Get reads a record linearizably.
+func (s *Store) Get(shardName, key string, deadline mono.Time, done func(*Record, error)) {
+	s.submit(shardName, &Request{Key: []byte(key)}, deadline, expectOneRecord(done))
+}
+
+// Put stores record, whose version must be a committed version of key plus one. done receives the record that is
+// stored afterwards, which is another writer's if that one came first.
+func (s *Store) Put(shardName, key string, record *Record, deadline mono.Time, done func(*Record, error)) {
+	s.submit(shardName, &Request{Key: []byte(key), Record: record}, deadline, expectOneRecord(done))
+}
+
+func expectOneRecord(done func(*Record, error)) func(*Result, error) {
+	return func(result *Result, err error) {
+		switch {
+		case err != nil:
+			done(nil, err)
+		case len(result.Records) != 1:
+			done(nil, fmt.Errorf("catalog returned %d records for one key", len(result.Records)))
+		default:
+			done(result.Records[0], nil)
+		}
+	}
+}
+
+func (s *Store) submit(shardName string, request *Request, deadline mono.Time, done func(*Result, error)) {
+	keys := kv.Keys{All: true}
+	if request.Limit == 0 {
+		keys = kv.Keys{Hashes: []uint64{kv.HashKey(request.Key)}}
+	}
+	submitted := &kv.Request{Shard: shardName, Write: request.Record != nil, Keys: keys, Payload: peer.Marshal(request), Deadline: deadline}
+	s.Executor.Submit(submitted, func(response kv.Response) {
+		result, err := &Result{}, response.Err
+		if err == nil {
+			err = result.UnmarshalVT(response.Result)
+		}
+		if err != nil {
+			// The cause is not wrapped: an unknown outcome here says nothing about the caller's own request.
+			err = fmt.Errorf("%w: catalog shard %q: %s", kv.ErrUnavailable, shardName, err.Error())
+		}
+		s.Loop.Defer(func() { done(result, err) })
+	})
+}

@@ -1,0 +1,51 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/kv"
+	"sunkv/internal/shard"
+)
+
+// chooseVoters returns one node in each of the three live regions nearest to homeRegion, nearest first. If only two
+// regions are live, the third voter is a failed node.
+func chooseVoters(topology cluster.Topology, slot uint16, homeRegion string) ([]cluster.Node, error) {
+	regions := slices.Clone(topology.Regions())
+	slices.SortStableFunc(regions, func(a, b string) int {
+		return cmp.Compare(topology.RoundTrip(homeRegion, a), topology.RoundTrip(homeRegion, b))
+	})
+	if index := slices.Index(regions, homeRegion); index > 0 {
+		regions = slices.Insert(slices.Delete(regions, index, index+1), 0, homeRegion)
+	}
+	var live, failed []cluster.Node
+	for _, region := range regions {
+		if node := chooseNode(topology, region, slot); topology.Health(node.ID) == cluster.Live {
+			live = append(live, node)
+		} else if node.ID != 0 {
+			failed = append(failed, node)
+		}
+		if len(live) == shard.VoterCount {
+			break
+		}
+	}
+	if voters := append(live, failed...); 2*len(live) > shard.VoterCount && len(voters) >= shard.VoterCount {
+		return voters[:shard.VoterCount], nil
+	}
+	return nil, fmt.Errorf("%w: a new shard needs two live regions out of three, but %d of %d are live", kv.ErrUnavailable, len(live), len(regions))
+}
+
+// chooseNode returns the owner of slot in region, even if it has failed, because other nodes look for replicas there.
+func chooseNode(topology cluster.Topology, region string, slot uint16) cluster.Node {
+	if owner, ok := topology.Node(topology.SlotOwner(region, slot)); ok {
+		return owner
+	}
+	for _, node := range topology.Nodes() {
+		if node.Region == region {
+			return node
+		}
+	}
+	return cluster.Node{}
+}

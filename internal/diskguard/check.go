@@ -1,0 +1,81 @@
+package diskguard
+
+import (
+	"fmt"
+	"time"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/peer"
+)
+
+const (
+	// checkTimeout is how long a check may take before it is repeated.
+	checkTimeout = time.Second
+	// checkSpacing is the least time between two failed checks of one peer, and between two prompts for one.
+	checkSpacing = 200 * time.Millisecond
+	// maxPendingReplyCount bounds the checks that wait for a stalled disk.
+	maxPendingReplyCount = 4096
+)
+
+// observe records a peer's sequence. It returns false for a boot that has not passed a check here, which is either a
+// new one that may run on an old disk, or an earlier one whose messages were delayed.
+func (g *Guard) observe(c *contact, boot cluster.BootID, sequence uint64) bool {
+	if c.seenBoot != boot && c.seenBoot != 0 {
+		if now := g.config.Loop.Now(); now >= c.nextCheckPrompt {
+			c.nextCheckPrompt = now.Add(checkSpacing)
+			g.config.Network.Send(c.node, peer.ClassLiveness, kindCheckPrompt, nil)
+		}
+		return false
+	}
+	if sequence > c.seenSequence {
+		c.seenBoot, c.seenSequence = boot, sequence
+		g.markDirty(c)
+	}
+	return true
+}
+
+func (g *Guard) receiveCheckPrompt(message peer.Message) { g.sendCheck(g.ensureContact(message.From)) }
+
+// requestCheck sends a check unless one is outstanding or has just failed.
+func (g *Guard) requestCheck(c *contact) {
+	if c.pendingCheckCount == 0 && g.config.Loop.Now() >= c.nextCheck {
+		g.sendCheck(c)
+	}
+}
+
+func (g *Guard) sendCheck(c *contact) {
+	c.pendingCheckCount++
+	request := &CheckRequest{Boots: g.identity.Boots, Sequence: g.writer.durable}
+	g.checkMethod.Call(c.node, peer.ClassLiveness, peer.Marshal(request), checkTimeout, func(payload []byte, err error) {
+		c.pendingCheckCount--
+		var reply CheckReply
+		switch {
+		case err != nil || reply.UnmarshalVT(payload) != nil:
+			c.nextCheck = g.config.Loop.Now().Add(checkSpacing)
+		case reply.Missing != nil:
+			g.Abandon(fmt.Errorf("the data directory is an old copy: node %x has seen write %d of boot %x, which it lacks",
+				c.node, reply.Missing.Sequence, reply.Missing.BootId))
+		default:
+			c.recordedSequence = max(c.recordedSequence, request.Sequence)
+			g.advance()
+		}
+	})
+}
+
+// serveCheck answers even before this node is cleared itself, so that all nodes can restart together.
+func (g *Guard) serveCheck(message peer.Message, reply func([]byte)) {
+	var request CheckRequest
+	if request.UnmarshalVT(message.Payload) != nil || len(request.Boots) == 0 || len(g.writer.waiters) >= maxPendingReplyCount {
+		return
+	}
+	c := g.ensureContact(message.From)
+	if seen := (&Position{BootId: uint64(c.seenBoot), Sequence: c.seenSequence}); c.seenBoot != 0 && !containsPosition(request.Boots, seen) {
+		reply(peer.Marshal(&CheckReply{Missing: seen}))
+		return
+	}
+	c.seenBoot, c.seenSequence = message.FromBoot, max(c.seenSequence, request.Sequence)
+	g.afterDurable(g.markDirty(c), func() { reply(nil) })
+	if c.phase != phaseOpen && g.config.Liveness.SilentFor(c.node) == 0 {
+		g.resumeContact(c)
+	}
+}

@@ -1,0 +1,272 @@
+// Package diskguard detects that a node has restarted on an old copy of its disk, before the node votes or answers.
+//
+// Every synced write advances the node's write sequence, which its peers store. After a restart, a replica waits until
+// its other voters and a quorum of the node's witnesses have compared the disk with what they have seen. A silent
+// voter is skipped if the disk shows that contact with it was closed, because contact resumes only after a quorum of
+// witnesses has stored a later sequence. docs/membership.md has the argument.
+package diskguard
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/eventloop"
+	"sunkv/internal/liveness"
+	"sunkv/internal/mono"
+	"sunkv/internal/peer"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+)
+
+const (
+	// tickInterval is the time between two beacons, and bounds how long a peer's sequence stays only in memory.
+	tickInterval = liveness.HeartbeatInterval
+	// maxQueuedBeaconBytes is the backlog to a peer from which beacons are left out.
+	maxQueuedBeaconBytes = 4 << 10
+)
+
+const (
+	kindBeacon = peer.KindBaseDiskGuard + iota
+	kindCheck
+	kindCheckPrompt
+)
+
+// ErrAbandoned stops a node whose disk is old. After StartBoot, it can start again with a new node id.
+var ErrAbandoned = errors.New("node must restart with a new node id")
+
+// Cluster is what a Guard needs to know of the other nodes. Its methods are called on the event loop.
+type Cluster interface {
+	// ListWitnesses returns the nodes, in different regions, that should store this node's sequence.
+	ListWitnesses() []cluster.NodeID
+	// ListSilentNodes returns the nodes that this node or a majority of regions does not hear.
+	ListSilentNodes() []cluster.NodeID
+	// IsRetired reports whether node was removed or superseded, so that it never takes part again.
+	IsRetired(node cluster.NodeID) bool
+	// IsOverdue reports whether a majority of regions has reported node silent for the repair time, during this boot.
+	IsOverdue(node cluster.NodeID) bool
+}
+
+// Config holds a Guard's dependencies.
+type Config struct {
+	Loop     eventloop.Loop
+	Network  peer.Network
+	Engine   storage.Engine
+	Liveness *liveness.Monitor
+	Cluster  Cluster
+	Logger   *slog.Logger
+}
+
+// Guard implements shard.DiskGuard. Its methods must be called on the event loop.
+type Guard struct {
+	config   Config
+	identity *Identity
+	started  mono.Time
+	// isFirstBoot reports that the node id is new, so that no peer can know of a write that the disk lacks.
+	isFirstBoot  bool
+	contacts     map[cluster.NodeID]*contact
+	contactOrder []*contact
+	writer       writer
+	witnesses    witnesses
+	checkMethod  *peer.Method
+	tickTimer    eventloop.Timer
+	onClearance  func()
+	// hasWitnessClearance is set once a quorum of the stored witnesses has cleared this boot.
+	hasWitnessClearance bool
+}
+
+var _ shard.DiskGuard = (*Guard)(nil)
+
+// New starts the Guard of the boot that StartBoot recorded last.
+func New(config Config) (*Guard, error) {
+	g := &Guard{config: config, identity: &Identity{}, started: config.Loop.Now(), contacts: make(map[cluster.NodeID]*contact)}
+	g.witnesses.stored = &Witnesses{}
+	if err := errors.Join(storage.LoadMessage(config.Engine, identityKey, g.identity), storage.LoadMessage(config.Engine, witnessesKey, g.witnesses.stored)); err != nil {
+		return nil, err
+	}
+	if len(g.identity.Boots) == 0 {
+		return nil, errors.New("the engine has no node identity: call StartBoot first")
+	}
+	g.isFirstBoot = len(g.identity.Boots) == 1
+	g.hasWitnessClearance = g.isFirstBoot
+	g.writer.prepared = g.identity.Boots[len(g.identity.Boots)-1].Sequence
+	g.writer.durable, g.witnesses.changeSequence = g.writer.prepared, g.writer.prepared
+	if err := g.loadContacts(); err != nil {
+		return nil, err
+	}
+	g.checkMethod = peer.NewMethod(config.Loop, config.Network, kindCheck, g.serveCheck)
+	config.Network.Handle(kindBeacon, g.receiveBeacon)
+	config.Network.Handle(kindCheckPrompt, g.receiveCheckPrompt)
+	config.Liveness.Observe(g)
+	g.tickTimer = config.Loop.NewTimer(g.tick)
+	g.tickTimer.Reset(0)
+	return g, nil
+}
+
+func (g *Guard) loadContacts() error {
+	var decodeErr error
+	err := g.config.Engine.Scan([]byte(contactKeyPrefix), []byte(contactKeyLimit), false, func(key, value []byte) bool {
+		var stored Contact
+		if decodeErr = stored.UnmarshalVT(value); decodeErr != nil {
+			return false
+		}
+		c := g.ensureContact(cluster.NodeID(binary.BigEndian.Uint64(key[len(contactKeyPrefix):])))
+		c.seenBoot, c.seenSequence = cluster.BootID(stored.Seen.GetBootId()), stored.Seen.GetSequence()
+		c.wasClosedAtBoot, c.needsWitnesses = stored.IsClosed, stored.NeedsWitnesses
+		if stored.IsClosed {
+			c.phase = phaseClosed
+		} else if stored.NeedsWitnesses {
+			c.phase, c.phaseSequence = phaseResuming, g.writer.durable
+		}
+		return true
+	})
+	if err = errors.Join(err, decodeErr); err != nil {
+		return fmt.Errorf("load the sequences of peers: %w", err)
+	}
+	return nil
+}
+
+// ObserveSequence implements shard.DiskGuard.
+func (g *Guard) ObserveSequence(from cluster.NodeID, boot cluster.BootID, sequence uint64) bool {
+	c := g.ensureContact(from)
+	if !g.observe(c, boot, sequence) || g.identity.IsAbandoned || g.config.Cluster.IsRetired(from) {
+		return false
+	}
+	if c.phase != phaseOpen && g.config.Liveness.SilentFor(from) == 0 {
+		g.resumeContact(c)
+	}
+	return c.phase == phaseOpen
+}
+
+// IsCleared implements shard.DiskGuard.
+func (g *Guard) IsCleared(voters []cluster.NodeID) bool {
+	if g.isFirstBoot {
+		return true
+	}
+	isCleared := g.hasWitnessClearance && !g.identity.IsAbandoned
+	for _, node := range voters {
+		if uint64(node) == g.identity.NodeId {
+			continue
+		}
+		if c := g.ensureContact(node); !g.hasClearance(c) {
+			c.isAwaited, isCleared = true, false
+			g.requestCheck(c)
+		}
+	}
+	return isCleared
+}
+
+// OnClearance implements shard.DiskGuard.
+func (g *Guard) OnClearance(callback func()) { g.onClearance = callback }
+
+// HasWitnessClearance reports whether the witnesses have cleared this boot. Until then no replica takes part.
+func (g *Guard) HasWitnessClearance() bool { return g.hasWitnessClearance }
+
+// ListAwaitedNodes returns the voters whose clearance some replica still waits for.
+func (g *Guard) ListAwaitedNodes() []cluster.NodeID {
+	var nodes []cluster.NodeID
+	for _, c := range g.contactOrder {
+		if c.isAwaited {
+			nodes = append(nodes, c.node)
+		}
+	}
+	return nodes
+}
+
+// Abandon gives up the node id and every replica, and then stops the node with ErrAbandoned.
+func (g *Guard) Abandon(cause error) {
+	if g.identity.IsAbandoned {
+		return
+	}
+	g.identity.IsAbandoned = true
+	g.config.Logger.Warn("discarding this node's replicas and taking a new node id", "cause", cause)
+	encoded := peer.Marshal(g.identity)
+	g.config.Loop.Submit(eventloop.QueueLog, func() error {
+		batch := g.config.Engine.NewBatch()
+		batch.Put([]byte(identityKey), encoded)
+		return batch.Commit(true)
+	}, func() { g.config.Loop.Fail(fmt.Errorf("%w: %w", ErrAbandoned, cause)) })
+}
+
+// OnPeerChange implements liveness.Observer.
+func (g *Guard) OnPeerChange(node cluster.NodeID) {
+	if g.config.Liveness.IsResponsive(node) {
+		c := g.ensureContact(node)
+		g.resumeContact(c)
+		if !g.hasClearance(c) || c.wasClosedAtBoot && c.recordedSequence == 0 {
+			g.requestCheck(c)
+		}
+	}
+}
+
+func (g *Guard) tick() {
+	g.tickTimer.Reset(tickInterval)
+	g.updateWitnesses()
+	g.closeSilentContacts()
+	g.advance()
+	g.forgetRetiredContacts()
+	g.requestSync()
+	g.sendBeacons()
+}
+
+// advance takes every step that a reply, a durable write or the passage of time has made possible.
+func (g *Guard) advance() {
+	if g.identity.IsAbandoned {
+		return
+	}
+	mayClearMore := false
+	if !g.hasWitnessClearance && g.awaitWitnesses(g.witnesses.stored.Sets, 1, countCheckQuorum) {
+		g.hasWitnessClearance, mayClearMore = true, true
+	}
+	for _, c := range g.contactOrder {
+		if c.isAwaited {
+			if c.isSkipped = g.isGone(c.node); g.hasClearance(c) {
+				c.isAwaited, mayClearMore = false, true
+			} else {
+				g.requestCheck(c)
+			}
+		}
+		g.advanceContact(c)
+	}
+	g.finishWitnessChange()
+	if mayClearMore && g.onClearance != nil {
+		g.config.Loop.Defer(g.onClearance)
+	}
+}
+
+// isGone reports whether node is treated as having lost its disk.
+func (g *Guard) isGone(node cluster.NodeID) bool {
+	return g.config.Cluster.IsRetired(node) || g.config.Cluster.IsOverdue(node)
+}
+
+func (g *Guard) forgetRetiredContacts() {
+	g.contactOrder = slices.DeleteFunc(g.contactOrder, func(c *contact) bool {
+		if c.isAwaited || !g.config.Cluster.IsRetired(c.node) {
+			return false
+		}
+		delete(g.contacts, c.node)
+		c.isForgotten = true
+		g.markDirty(c)
+		return true
+	})
+}
+
+// sendBeacons tells the peers the durable sequence, which advances with every tick, so that they can detect a
+// rollback even if no shard message was sent meanwhile.
+func (g *Guard) sendBeacons() {
+	beacon := binary.AppendUvarint(nil, g.writer.durable)
+	for _, node := range g.config.Liveness.Peers() {
+		if g.config.Network.QueuedBytes(node, peer.ClassLiveness) < maxQueuedBeaconBytes {
+			g.config.Network.Send(node, peer.ClassLiveness, kindBeacon, beacon)
+		}
+	}
+}
+
+func (g *Guard) receiveBeacon(message peer.Message) {
+	if sequence, length := binary.Uvarint(message.Payload); length > 0 {
+		g.observe(g.ensureContact(message.From), message.FromBoot, sequence)
+	}
+}

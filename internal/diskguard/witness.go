@@ -1,0 +1,87 @@
+package diskguard
+
+import (
+	"slices"
+
+	"sunkv/internal/cluster"
+)
+
+// witnesses is the nodes that store this node's sequence on behalf of the peers with which contact is closed.
+type witnesses struct {
+	stored  *Witnesses
+	isDirty bool
+	// changeSequence is the write that added the second set. The first set is dropped once it has stored that write,
+	// so that every disk that lists only the first set is known to be old.
+	changeSequence uint64
+}
+
+// countCheckQuorum returns how many of witnessCount witnesses must clear a boot. The node's own region counts for
+// nothing, because its disk is what is in doubt.
+func countCheckQuorum(witnessCount int) int { return (witnessCount + 1) / 2 }
+
+// countRecordQuorum returns how many witnesses must store a sequence, so that every check quorum includes one of them.
+func countRecordQuorum(witnessCount int) int { return witnessCount/2 + 1 }
+
+// awaitWitnesses reports whether a quorum of each set has stored sequence, and otherwise asks those that have not. If
+// too many witnesses are gone for a quorum, all the others suffice.
+func (g *Guard) awaitWitnesses(sets []*WitnessSet, sequence uint64, countQuorum func(int) int) bool {
+	isReached := true
+	for _, set := range sets {
+		var missing []*contact
+		recordedCount := 0
+		for _, node := range set.Nodes {
+			if c := g.ensureContact(cluster.NodeID(node)); c.recordedSequence >= sequence {
+				recordedCount++
+			} else if !g.isGone(c.node) {
+				missing = append(missing, c)
+			}
+		}
+		if recordedCount >= countQuorum(len(set.Nodes)) || len(missing) == 0 {
+			continue
+		}
+		isReached = false
+		for _, c := range missing {
+			g.requestCheck(c)
+		}
+	}
+	return isReached
+}
+
+func (g *Guard) hasResponsiveWitnesses() bool {
+	for _, set := range g.witnesses.stored.Sets {
+		responsiveCount, silentCount := 0, 0
+		for _, node := range set.Nodes {
+			if g.config.Liveness.IsResponsive(cluster.NodeID(node)) {
+				responsiveCount++
+			} else if !g.isGone(cluster.NodeID(node)) {
+				silentCount++
+			}
+		}
+		if responsiveCount < countCheckQuorum(len(set.Nodes)) && silentCount > 0 {
+			return false
+		}
+	}
+	return len(g.witnesses.stored.Sets) > 0
+}
+
+// updateWitnesses begins a change to the witnesses that the cluster proposes, one change at a time.
+func (g *Guard) updateWitnesses() {
+	sets := g.witnesses.stored.Sets
+	proposed := &WitnessSet{}
+	for _, node := range g.config.Cluster.ListWitnesses() {
+		proposed.Nodes = append(proposed.Nodes, uint64(node))
+	}
+	if len(sets) > 1 || len(proposed.Nodes) == 0 || len(sets) == 1 && slices.Equal(sets[0].Nodes, proposed.Nodes) {
+		return
+	}
+	g.witnesses = witnesses{stored: &Witnesses{Sets: append(sets, proposed)}, isDirty: true, changeSequence: g.writer.prepared + 1}
+	g.requestSync()
+}
+
+func (g *Guard) finishWitnessChange() {
+	w := &g.witnesses
+	if sets := w.stored.Sets; len(sets) > 1 && g.hasWitnessClearance && g.writer.durable >= w.changeSequence &&
+		g.awaitWitnesses(sets[:1], w.changeSequence, countRecordQuorum) {
+		w.stored, w.isDirty = &Witnesses{Sets: sets[1:]}, true
+	}
+}

@@ -1,0 +1,215 @@
+package membership
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/eventloop"
+	"sunkv/internal/mono"
+)
+
+// viewBatchDelay collects the reports that arrive together into one view.
+const viewBatchDelay = 10 * time.Millisecond
+
+// health derives which nodes are silent, from this node's own heartbeats and from the reports of all nodes.
+type health struct {
+	timer       eventloop.Timer
+	isScheduled bool
+	// silentPeers is what the Monitor said when the view was last scheduled.
+	silentPeers []cluster.NodeID
+	// silentSince holds the nodes that are lost or that a majority of regions reports silent, and since when.
+	silentSince map[cluster.NodeID]mono.Time
+	silentNodes []cluster.NodeID
+}
+
+func (s *Service) initializeHealth() {
+	s.health.timer = s.config.Loop.NewTimer(func() {
+		s.health.isScheduled = false
+		s.observeNeighbors()
+		s.publishView()
+	})
+	s.roundTrips = roundTrips{samples: make(map[string]*samples), matrix: make(map[regionPair]time.Duration)}
+	s.config.Liveness.Observe(s)
+	s.config.Liveness.ObserveRoundTrips(s.observeRoundTrip)
+}
+
+// OnPeerChange implements liveness.Observer.
+func (s *Service) OnPeerChange(node cluster.NodeID) {
+	if s.config.Liveness.IsResponsive(node) == s.view.Load().suspects[node] {
+		s.scheduleView()
+	}
+}
+
+// ListSilentNodes implements diskguard.Cluster.
+func (s *Service) ListSilentNodes() []cluster.NodeID { return s.health.silentNodes }
+
+// IsOverdue implements diskguard.Cluster.
+func (s *Service) IsOverdue(node cluster.NodeID) bool {
+	return !s.config.Liveness.IsResponsive(node) && s.measureSilence(node) >= convertSeconds(s.layout.settings.RepairAfterSeconds)
+}
+
+// measureSilence returns how long a majority of regions has reported node silent, as far as this boot has seen.
+func (s *Service) measureSilence(node cluster.NodeID) time.Duration {
+	if since, ok := s.health.silentSince[node]; ok {
+		return s.config.Loop.Now().Sub(since)
+	}
+	return 0
+}
+
+func (s *Service) scheduleView() {
+	if !s.health.isScheduled {
+		s.health.isScheduled = true
+		s.health.timer.Reset(viewBatchDelay)
+	}
+}
+
+// observeNeighbors renews this node's own report if it no longer holds.
+func (s *Service) observeNeighbors() {
+	monitor := s.config.Liveness
+	silentPeers := slices.DeleteFunc(monitor.Peers(), func(node cluster.NodeID) bool { return monitor.SilentFor(node) == 0 })
+	if !slices.Equal(silentPeers, s.health.silentPeers) {
+		s.health.silentPeers = silentPeers
+		s.scheduleView()
+	}
+	previous := s.findReport(s.config.Self.ID)
+	report := &Report{Node: previous.Node, Sequence: previous.Sequence + 1, RoundTrips: s.measureRoundTrips()}
+	for _, n := range s.gossip.neighbors {
+		if monitor.SilentFor(n.id) > 0 {
+			report.SilentNodes = append(report.SilentNodes, uint64(n.id))
+		}
+	}
+	if !slices.Equal(report.SilentNodes, previous.SilentNodes) || !areSimilar(report.RoundTrips, previous.RoundTrips) {
+		s.storeReport(&storedReport{Report: report})
+	}
+}
+
+// accusation is the reports that one node is silent.
+type accusation struct {
+	reporterCount int
+	regions       []string
+}
+
+// collectAccusations counts the reports of the working nodes that isCredible accepts.
+func (s *Service) collectAccusations(isCredible func(cluster.NodeID) bool) map[cluster.NodeID]accusation {
+	accusations := make(map[cluster.NodeID]accusation)
+	for _, report := range s.gossip.reportOrder {
+		if len(report.SilentNodes) == 0 {
+			continue
+		}
+		reporter := s.layout.state.findMember(cluster.NodeID(report.Node))
+		if !reporter.isWorking() || !isCredible(reporter.nodeID()) {
+			continue
+		}
+		for _, node := range report.SilentNodes {
+			a := accusations[cluster.NodeID(node)]
+			if a.reporterCount++; !slices.Contains(a.regions, reporter.Region) {
+				a.regions = append(a.regions, reporter.Region)
+			}
+			accusations[cluster.NodeID(node)] = a
+		}
+	}
+	return accusations
+}
+
+// findSuspects also updates silentSince and silentNodes. This node's own heartbeats overrule the reports, and the
+// report of a node that is silent itself may be out of date, so it does not count.
+func (s *Service) findSuspects() map[cluster.NodeID]bool {
+	monitor, self := s.config.Liveness, s.config.Self
+	majority := s.countWorkingRegions()/2 + 1
+	unfiltered := s.collectAccusations(func(cluster.NodeID) bool { return true })
+	accusations := s.collectAccusations(func(reporter cluster.NodeID) bool {
+		return monitor.IsResponsive(reporter) || len(unfiltered[reporter].regions) < majority
+	})
+	suspects, silentSince := make(map[cluster.NodeID]bool), make(map[cluster.NodeID]mono.Time)
+	s.health.silentNodes = nil
+	for _, member := range s.layout.state.Members {
+		id, a := member.nodeID(), accusations[member.nodeID()]
+		if member.isRetired() || id == self.ID {
+			continue
+		}
+		isAgreed, isSilentHere := len(a.regions) >= majority || !member.isWorking(), monitor.SilentFor(id) > 0
+		if isAgreed {
+			if silentSince[id] = s.health.silentSince[id]; silentSince[id] == 0 {
+				silentSince[id] = s.config.Loop.Now()
+			}
+		}
+		isReported := a.reporterCount >= 2 || member.Region != self.Region && slices.Contains(a.regions, self.Region)
+		if isSilentHere || (isAgreed || isReported) && !monitor.IsResponsive(id) {
+			suspects[id] = true
+		}
+		if isSilentHere || isAgreed && suspects[id] {
+			s.health.silentNodes = append(s.health.silentNodes, id)
+		}
+	}
+	s.health.silentSince = silentSince
+	return suspects
+}
+
+func (s *Service) countWorkingRegions() int {
+	count := 0
+	for _, r := range s.layout.regions {
+		if len(r.working) > 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// publishView replaces the view, and tells the observers if it changed.
+func (s *Service) publishView() {
+	previous := s.view.Load()
+	next := &view{layout: s.layout, suspects: s.findSuspects(), regionHealth: make(map[string]cluster.Health)}
+	for name, r := range s.layout.regions {
+		next.regionHealth[name] = r.assessHealth(next.suspects)
+	}
+	next.roundTrips = maps.Clone(s.roundTrips.matrix)
+	next.hasRoundTrips = previous != nil && previous.hasRoundTrips || s.isMatrixComplete(next.regionHealth)
+	isSameHealth := previous != nil && previous.layout == next.layout && maps.Equal(previous.suspects, next.suspects)
+	if isSameHealth && previous.hasRoundTrips == next.hasRoundTrips && maps.Equal(previous.roundTrips, next.roundTrips) {
+		return
+	}
+	next.servingRanges = s.computeServingRanges(next.suspects)
+	s.view.Store(next)
+	for _, observer := range s.observers {
+		s.config.Loop.Defer(observer)
+	}
+}
+
+func (r *region) assessHealth(suspects map[cluster.NodeID]bool) cluster.Health {
+	silentCount := 0
+	for _, member := range r.working {
+		if suspects[member.nodeID()] {
+			silentCount++
+		}
+	}
+	switch {
+	case len(r.working) == 0:
+		return cluster.Lost
+	case 2*silentCount > len(r.working):
+		return cluster.Suspect
+	case len(r.slots) == 0:
+		return cluster.Draining
+	}
+	return cluster.Live
+}
+
+// computeServingRanges gives a silent node's slots to the nodes that will own them if it is lost.
+func (s *Service) computeServingRanges(suspects map[cluster.NodeID]bool) []cluster.SlotRange {
+	var ranges []cluster.SlotRange
+	if home := s.layout.regions[s.config.Self.Region]; home != nil {
+		slots := home.slots
+		if slices.ContainsFunc(home.working, func(member *Member) bool { return suspects[member.nodeID()] }) {
+			slots = home.computeSlots(func(member *Member) bool { return isActive(member) && !suspects[member.nodeID()] })
+		}
+		ranges = make([]cluster.SlotRange, len(slots))
+		for index, owned := range slots {
+			ranges[index] = cluster.SlotRange{First: owned.First, Last: owned.Last, Node: home.byPosition[owned.Position].toNode()}
+		}
+	}
+	if len(ranges) == 0 {
+		return []cluster.SlotRange{{Last: cluster.SlotCount - 1, Node: s.config.Self}}
+	}
+	return ranges
+}
