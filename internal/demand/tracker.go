@@ -85,7 +85,7 @@ func (t *Tracker) Update(region *forecast.Region, now time.Time) Changes {
 		var outlook forecast.Outlook
 		outlook, t.refreshAt = t.Model.Predict(region, now)
 		t.predictedAt = now
-		isDifferent := outlook != t.outlook && !(outlook.IsEmpty() && t.outlook.IsEmpty())
+		isDifferent := outlook != t.outlook && (!outlook.IsEmpty() || !t.outlook.IsEmpty())
 		if t.isInvalid && isDifferent || outlook.Supersedes(&t.outlook) {
 			t.outlook, changes.HasOutlook = outlook, true
 		}

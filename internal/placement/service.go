@@ -53,6 +53,8 @@ type Config struct {
 	Host     shard.Host
 	Stager   Stager
 	Demand   *demand.Service
+	// ReadTopologyVersion returns a number that changes whenever the slot map does.
+	ReadTopologyVersion func() uint64
 	// ListPeers returns the nodes that share a shard with this one.
 	ListPeers     func() []cluster.NodeID
 	ResolveLeader demand.LeaderResolver
@@ -103,7 +105,8 @@ type Service struct {
 	stageRequests *outbox.Outbox[*stage]
 	readyNotices  *outbox.Outbox[shard.ID]
 	// stageRequesters holds the leader that waits for each copy that is being staged to this node.
-	stageRequesters map[shard.ID]stageRequester
+	stageRequesters     map[shard.ID]stageRequester
+	requestersExpiredAt mono.Time
 
 	commandMethod, findCopyMethod *peer.Method
 	drain                         drainState

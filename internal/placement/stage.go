@@ -187,9 +187,9 @@ func (s *Service) announceReadyCopy(id shard.ID) {
 	}
 }
 
-// expireStageRequesters runs once in each cycle of polls over the slot map.
 func (s *Service) expireStageRequesters() {
-	if now := s.config.Loop.Now(); s.view.nextBlock == 0 {
+	if now := s.config.Loop.Now(); now.Sub(s.requestersExpiredAt) >= time.Minute {
+		s.requestersExpiredAt = now
 		maps.DeleteFunc(s.stageRequesters, func(_ shard.ID, requester stageRequester) bool { return requester.expiresAt < now })
 	}
 }

@@ -19,8 +19,6 @@ const (
 	// A round trip must change by both of these before plans use the new value.
 	roundTripToleranceShare = 0.15
 	roundTripToleranceMs    = 5
-	// slotsPerPoll bounds the part of the slot map that one poll checks.
-	slotsPerPoll = 2048
 )
 
 type nodeHealth struct {
@@ -41,9 +39,7 @@ type clusterView struct {
 	// clusterTime was read at readAt.
 	clusterTime time.Time
 	readAt      mono.Time
-	// slotHashes holds a hash of the owners of each block of slotsPerPoll slots.
-	slotHashes [cluster.SlotCount / slotsPerPoll]uint64
-	nextBlock  int
+	version     uint64
 }
 
 // findRegion returns the index of a region, or planner.NoRegion.
@@ -60,7 +56,9 @@ func (s *Service) pollCluster() {
 	s.view.timer.Reset(pollInterval)
 	hasNewPolicy, hasNewClock := s.pollSettings()
 	hasNewMembers := s.pollMembers()
-	hasNewOwners := s.pollSlotMap()
+	version := s.config.ReadTopologyVersion()
+	hasNewOwners := version != s.view.version
+	s.view.version = version
 	hasNewRoundTrips := s.pollRoundTrips()
 	hasNewDrains := s.expireDrainNotices()
 	if hasNewClock || hasNewMembers || hasNewOwners {
@@ -107,23 +105,6 @@ func (s *Service) pollMembers() bool {
 	}
 	view.regions, view.regionHealth, view.nodes = regions, regionHealth, nodes
 	return true
-}
-
-// pollSlotMap checks one block of slots.
-func (s *Service) pollSlotMap() bool {
-	const hashPrime = 1099511628211
-	view := &s.view
-	block := view.nextBlock
-	view.nextBlock = (block + 1) % len(view.slotHashes)
-	var hash uint64
-	for _, region := range view.regions {
-		for slot := block * slotsPerPoll; slot < (block+1)*slotsPerPoll; slot++ {
-			hash = (hash ^ uint64(s.config.Topology.SlotOwner(region, uint16(slot)))) * hashPrime
-		}
-	}
-	isChanged := view.slotHashes[block] != hash && view.slotHashes[block] != 0
-	view.slotHashes[block] = hash
-	return isChanged
 }
 
 func (s *Service) pollRoundTrips() (isChanged bool) {
