@@ -47,11 +47,12 @@ func (o Options) isScored(p *pair) bool {
 
 // Report is the result of a backtest.
 type Report struct {
-	RowCount     int       `json:"row_count"`
-	TestStart    time.Time `json:"test_start"`
-	TestEnd      time.Time `json:"test_end"`
-	PairCount    int       `json:"scored_pair_count"`
-	ArrivalCount int       `json:"arrival_count"`
+	RowCount         int            `json:"row_count"`
+	RowCountByRegion map[string]int `json:"row_count_by_region"`
+	TestStart        time.Time      `json:"test_start"`
+	TestEnd          time.Time      `json:"test_end"`
+	PairCount        int            `json:"scored_pair_count"`
+	ArrivalCount     int            `json:"arrival_count"`
 	// PresentHours is what a perfect forecast would lease, and BaselineHours what the same hour last week leases.
 	PresentHours  float64 `json:"present_hours"`
 	BaselineHours float64 `json:"baseline_hours"`
@@ -98,7 +99,7 @@ func Run(ctx context.Context, rows iter.Seq2[demandcsv.Row, error], options Opti
 		options.TestStart = laterOf(data.end.Add(-data.end.Sub(data.start)/4), data.start.Add(7*day+time.Hour)).Truncate(time.Hour)
 	}
 	options.TestStart = options.TestStart.UTC().Truncate(forecast.Step)
-	report := &Report{RowCount: data.rowCount, TestStart: options.TestStart, TestEnd: data.end, BudgetFactors: budgetFactors}
+	report := &Report{RowCount: data.rowCount, RowCountByRegion: data.rowCountByRegion, TestStart: options.TestStart, TestEnd: data.end, BudgetFactors: budgetFactors}
 	if report.PairCount, err = checkTestPeriod(data, options); err != nil {
 		return nil, err
 	}
@@ -137,9 +138,6 @@ func replayAll(ctx context.Context, data *dataset, options Options) ([]tally, er
 		pairsByRegion[p.region] = append(pairsByRegion[p.region], p)
 	}
 	regions := slices.Sorted(maps.Keys(pairsByRegion))
-	if len(regions) > maxRegionCount {
-		return nil, fmt.Errorf("the demand has %d regions: expected at most %d", len(regions), maxRegionCount)
-	}
 	results := make([]*tally, len(candidates)*len(regions))
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))

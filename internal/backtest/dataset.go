@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"sunkv/internal/arrival"
 	"sunkv/internal/demandcsv"
 	"sunkv/internal/forecast"
 )
@@ -22,9 +23,6 @@ const (
 
 	maxRegionCount = 256
 	day            = 24 * time.Hour
-	// arrivalGap is the least silence before an arrival, and arrivalWindow is how long its reads count as arrival reads.
-	arrivalGap    = 3 * time.Hour
-	arrivalWindow = time.Hour
 )
 
 // pair is the demand for one shard from one region.
@@ -36,8 +34,6 @@ type pair struct {
 	arrivals      []int
 	hints         []demandcsv.Hint
 	isMultiRegion bool
-	// end is the latest end of any row.
-	end time.Time
 }
 
 // dataset is a demand file, grouped by pair.
@@ -45,11 +41,13 @@ type dataset struct {
 	pairs        []*pair
 	pairsByShard map[string][]*pair
 	rowCount     int
-	start, end   time.Time
+	// rowCountByRegion is reported, so that a misspelled region is visible.
+	rowCountByRegion map[string]int
+	start, end       time.Time
 }
 
 func loadDataset(ctx context.Context, rows iter.Seq2[demandcsv.Row, error]) (*dataset, error) {
-	data := &dataset{pairsByShard: map[string][]*pair{}}
+	data := &dataset{pairsByShard: map[string][]*pair{}, rowCountByRegion: map[string]int{}}
 	for row, err := range rows {
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
@@ -82,11 +80,15 @@ func (d *dataset) addRow(row demandcsv.Row) error {
 		return fmt.Errorf("the demand spans %s to %s: expected at most %d days", d.start.Format(time.DateOnly), d.end.Format(time.DateOnly), MaxSpan/day)
 	}
 	p := d.findOrAddPair(row.Shard, row.Region)
+	if d.rowCountByRegion[p.region]++; len(d.rowCountByRegion) > maxRegionCount {
+		return fmt.Errorf("the demand has more than %d regions: check the column region", maxRegionCount)
+	}
 	p.rows = append(p.rows, forecast.Sample{Start: row.Start, Duration: row.Duration, Reads: float64(row.Reads), Writes: float64(row.Writes)})
 	return nil
 }
 
 func (d *dataset) findOrAddPair(shard, region string) *pair {
+	region = strings.ToLower(region)
 	for _, existing := range d.pairsByShard[shard] {
 		if existing.region == region {
 			return existing
@@ -97,30 +99,26 @@ func (d *dataset) findOrAddPair(shard, region string) *pair {
 	return added
 }
 
-// findArrivals sorts the rows of one shard's pairs, and marks each row that is the first of its pair, or follows a
-// silence of arrivalGap in which another region had demand.
+// findArrivals sorts the rows of one shard's pairs, and marks those that are arrivals.
 func findArrivals(pairs []*pair) {
 	type rowReference struct {
-		pair  *pair
-		index int
+		forecast.Sample
+		pairIndex, rowIndex int
 	}
 	var references []rowReference
-	for _, p := range pairs {
+	for pairIndex, p := range pairs {
 		p.isMultiRegion = len(pairs) > 1
 		slices.SortStableFunc(p.rows, func(a, b forecast.Sample) int { return a.Start.Compare(b.Start) })
-		for index := range p.rows {
-			references = append(references, rowReference{p, index})
+		for rowIndex, row := range p.rows {
+			references = append(references, rowReference{row, pairIndex, rowIndex})
 		}
 	}
-	slices.SortStableFunc(references, func(a, b rowReference) int { return a.pair.rows[a.index].Start.Compare(b.pair.rows[b.index].Start) })
-	var shardEnd time.Time
-	for _, reference := range references {
-		p, row := reference.pair, reference.pair.rows[reference.index]
-		if reference.index == 0 || row.Start.Sub(p.end) >= arrivalGap && shardEnd.After(p.end) {
-			p.arrivals = append(p.arrivals, reference.index)
+	slices.SortStableFunc(references, func(a, b rowReference) int { return a.Start.Compare(b.Start) })
+	var detector arrival.Detector
+	for _, row := range references {
+		if _, isArrival := detector.ObserveRow(row.pairIndex, row.Start, row.End()); isArrival {
+			pairs[row.pairIndex].arrivals = append(pairs[row.pairIndex].arrivals, row.rowIndex)
 		}
-		p.end = laterOf(p.end, row.End())
-		shardEnd = laterOf(shardEnd, p.end)
 	}
 }
 

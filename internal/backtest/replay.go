@@ -4,14 +4,18 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"time"
 
+	"sunkv/internal/arrival"
 	"sunkv/internal/forecast"
 )
 
-// cell is the resolution at which live demand is counted and forecasts are scored.
-const cell = 5 * time.Minute
+const (
+	// cell is the resolution at which live demand is counted and forecasts are scored.
+	cell = 5 * time.Minute
+	// reactiveHold is how long a request keeps a lease without any forecast. Every forecaster is charged for it.
+	reactiveHold = 30 * time.Minute
+)
 
 // rowCursor finds the rows of a pair that overlap an interval. Intervals must not move backward.
 type rowCursor struct {
@@ -43,6 +47,7 @@ type pairReplay struct {
 	observed, next rowCursor
 	// arrivalCount counts the arrivals that are scored or skipped.
 	arrivalCount int
+	lastRequest  time.Time
 }
 
 // replayRegion runs one candidate on the pairs of one region. Every candidate sees the same requests.
@@ -88,6 +93,7 @@ func (r *pairReplay) observeStep(now time.Time, random *rand.Rand) {
 		sample := forecast.Sample{Start: now.Add(offset), Duration: cell, Reads: drawPoisson(random, reads), Writes: drawPoisson(random, writes)}
 		if sample.Reads+sample.Writes > 0 {
 			r.forecaster.observeLive(sample)
+			r.lastRequest = sample.Start
 		}
 	}
 }
@@ -118,15 +124,19 @@ func (r *pairReplay) scoreStep(start time.Time, result *tally) {
 	for offset := time.Duration(0); offset < forecast.Step; offset += cell {
 		reads, _, presence := r.next.sumInterval(start.Add(offset), cell)
 		probability := r.forecaster.estimatePresence(start.Add(offset + cell/2))
-		result.addCell(probability, presence, reads)
+		result.addError(probability, presence)
+		if start.Add(offset).Sub(r.lastRequest) <= reactiveHold {
+			probability = 1
+		}
+		result.findBin(probability).addScaled(totals{hours: cell.Hours(), reads: reads}, 1)
 	}
 }
 
 // scoreArrival also spreads one first read over the cells, by the probability that it falls in each.
 func (r *pairReplay) scoreArrival(rowIndex int, result *tally) {
-	cursor := rowCursor{slices.Clip(r.rows[rowIndex:])}
+	cursor := rowCursor{r.rows[rowIndex:]}
 	noReadYet := 1.0
-	for offset := time.Duration(0); offset < arrivalWindow; offset += cell {
+	for offset := time.Duration(0); offset < arrival.Window; offset += cell {
 		start := r.rows[rowIndex].Start.Add(offset)
 		reads, _, _ := cursor.sumInterval(start, cell)
 		bin := result.findBin(r.forecaster.estimatePresence(start.Add(cell / 2)))

@@ -28,8 +28,7 @@ func toBinIndex(probability float64) int { return int(math.Sqrt(probability) * b
 
 func (t *tally) findBin(probability float64) *totals { return &t.bins[toBinIndex(probability)] }
 
-func (t *tally) addCell(probability, presence, reads float64) {
-	t.findBin(probability).addScaled(totals{hours: cell.Hours(), reads: reads}, 1)
+func (t *tally) addError(probability, presence float64) {
 	t.squaredErrorHours += cell.Hours() * (presence*(1-probability)*(1-probability) + (1-presence)*probability*probability)
 	t.presentHours += cell.Hours() * presence
 }

@@ -10,12 +10,14 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 	"unicode/utf8"
 )
 
 // timeLayouts are the unambiguous spellings of a time. Those without an offset are UTC.
 var timeLayouts = []string{
 	time.RFC3339, "2006-01-02 15:04:05Z07:00", "2006-01-02T15:04Z07:00", "2006-01-02 15:04:05Z07",
+	"2006-01-02T15:04:05Z0700", "2006-01-02 15:04:05Z0700",
 	"2006-01-02T15:04:05", "2006-01-02T15:04", time.DateTime, "2006-01-02 15:04", "2006/1/2 15:04:05", "2006/1/2 15:04",
 }
 
@@ -140,10 +142,13 @@ func (r *Record) Time(column int) time.Time {
 	return time.Time{}
 }
 
-// Choice returns the element of choices that equals the field, ignoring case. Empty choices allow any text.
+// Choice returns the element of choices that equals the field, ignoring case. Empty choices allow any printable text.
 func (r *Record) Choice(column int, choices []string) string {
 	text := r.Text(column)
 	if len(choices) == 0 {
+		if strings.ContainsFunc(text, unicode.IsControl) {
+			r.Reject(column, "a name without control characters")
+		}
 		return text
 	}
 	index := slices.Index(choices, text)

@@ -100,14 +100,20 @@ func Write[T any](output io.Writer, columns []string, rows iter.Seq[T], format f
 func openTable(input io.Reader, columns []string) (*Record, error) {
 	buffered := bufio.NewReaderSize(input, bufferBytes)
 	input = buffered
-	if magic, _ := buffered.Peek(len(gzipMagic)); bytes.Equal(magic, gzipMagic) {
-		var err error
+	if magic, err := buffered.Peek(len(gzipMagic)); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	} else if bytes.Equal(magic, gzipMagic) {
 		if input, err = gzip.NewReader(buffered); err != nil {
 			return nil, err
 		}
 	}
 	limiter := &rowLimiter{input: transform.NewReader(input, unicode.BOMOverride(transform.Nop))}
 	lines := bufio.NewReaderSize(limiter, bufferBytes)
+	if start, err := lines.Peek(4096); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	} else if !bytes.ContainsRune(start, '\n') && bytes.ContainsRune(start, '\r') {
+		lines = bufio.NewReaderSize(carriageReturnReader{lines}, bufferBytes)
+	}
 	for lineNumber := 1; lineNumber <= maxPreambleRows; lineNumber++ {
 		line, err := lines.ReadString('\n')
 		if err != nil && !errors.Is(err, io.EOF) {
@@ -156,6 +162,15 @@ func parseHeader(line string, columns []string) (*Record, error) {
 		}
 	}
 	return nil, nil
+}
+
+// carriageReturnReader converts the line ends of Excel's "CSV (Macintosh)".
+type carriageReturnReader struct{ input io.Reader }
+
+func (r carriageReturnReader) Read(buffer []byte) (int, error) {
+	count, err := r.input.Read(buffer)
+	copy(buffer, bytes.ReplaceAll(buffer[:count], []byte("\r"), []byte("\n")))
+	return count, err
 }
 
 // rowLimiter fails once a row exceeds MaxRowBytes, to within one buffer.

@@ -1,23 +1,40 @@
 // Package forecast predicts the demand for one shard from one region. It is deterministic and has no goroutines or
 // clocks: every time is a parameter, on the scenario's clock. No type is safe for concurrent use.
+//
+// A Model remembers in which 15-minute steps of the last four weeks users were present. The probability of presence
+// on a coming day is the product of attendance (will they come?) and shape (at what hours?), corrected by what has
+// been seen today and merged with hints.
 package forecast
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
-	"math"
 	"time"
 )
 
 const (
 	formatVersion = 1
 	stepMinutes   = 15
+	stepsPerHour  = 4
 	stepsPerDay   = 96
-	historySteps  = 28 * stepsPerDay
-	maxHints      = 4
+	// historyDays counts today and the four weeks before it.
+	historyDays = 29
+
+	// sessionGapMinutes is the silence after which demand counts as the start of a working day.
+	sessionGapMinutes = 180
+	// maxClockErrorMinutes is how far ahead of the clock recorded demand may plausibly lie.
+	maxClockErrorMinutes = 180
+	// A period of presence extends paddingGaps mean gaps, and at most maxPaddingMinutes, beyond its requests.
+	paddingGaps       = 0.6
+	maxPaddingMinutes = 90
 )
 
-func toMinute(instant time.Time) int32 { return int32(instant.Unix() / 60) }
+// toMinute returns minutes since the Unix epoch, limited to the years 1971 to 3000 so that no index is negative.
+func toMinute(instant time.Time) int32 {
+	const minutesPerYear = 365 * 24 * 60
+	return int32(min(max(instant.Unix()/60, minutesPerYear), 1030*minutesPerYear))
+}
 
 func toTime(minute int32) time.Time { return time.Unix(int64(minute)*60, 0).UTC() }
 
@@ -31,131 +48,145 @@ type Sample struct {
 // End returns the end of the interval.
 func (s Sample) End() time.Time { return s.Start.Add(s.Duration) }
 
-// Region is the state that all models on one node share. The zero value is ready to use.
-type Region struct {
-	state struct{ Reads, Writes float64 }
+func (s Sample) hasRequests() bool {
+	return s.Reads >= 0 && s.Writes >= 0 && s.Reads+s.Writes > 0 && s.Reads+s.Writes < 1e18
 }
 
-// MarshalBinary encodes the region.
-func (r *Region) MarshalBinary() ([]byte, error) { return encodeState(nil, &r.state) }
-
-// UnmarshalBinary decodes the output of MarshalBinary.
-func (r *Region) UnmarshalBinary(data []byte) error { return decodeState(data, &r.state) }
+// toMinutes returns the interval as at least one whole minute.
+func (s Sample) toMinutes() (start, end int32) {
+	start = toMinute(s.Start)
+	return start, max(toMinute(s.End()), start+1)
+}
 
 // Model is the state for one shard in one region. It holds no pointers, and the zero value is ready to use.
 type Model struct {
-	state struct {
-		Presence              [historySteps / 8]uint8
-		FirstStep, LastStep   int32
-		LastImport            int32
-		Reads, Writes, Active float32
-		Hints                 [maxHints][2]int32
-	}
+	state modelState
+}
+
+// modelState has exported fields for encoding/binary. Times are minutes since the Unix epoch, and 0 is never.
+type modelState struct {
+	Presence presenceRing
+	Rates    rateProfile
+	Hints    hintSet
+	// FirstDemand and LastDemand are the start and the end of all recorded demand.
+	FirstDemand, LastDemand int32
+	// PresentUntil is the end of the presence inferred from live demand, which may lie in the future.
+	PresentUntil int32
+	// LastImport is the latest start of an imported row.
+	LastImport int32
 }
 
 // ObserveLive records requests that the node counted. Call it in time order, for intervals of up to about Step.
 // Intervals without requests need no call.
+//
+// Requests only sample presence, so short gaps between them are bridged, and the first and the last are padded in
+// proportion to the mean gap.
 func (m *Model) ObserveLive(region *Region, sample Sample) {
-	if sample.Reads+sample.Writes <= 0 {
+	if !sample.hasRequests() {
 		return
 	}
-	if gap := sample.Start.Sub(m.LastDemand()); gap > 0 && gap < 2*time.Hour {
-		sample.Start, sample.Duration = sample.Start.Add(-gap), sample.Duration+gap
+	s := &m.state
+	start, end := sample.toMinutes()
+	m.recoverFromFuture(region, end)
+	padding := int32(min(paddingGaps*s.Rates.meanGapMinutes(), maxPaddingMinutes))
+	presentFrom := start - padding
+	if float64(start-s.LastDemand) <= s.Rates.computeBridgeMinutes() {
+		presentFrom = min(start, s.LastDemand)
 	}
-	m.record(region, sample, true)
+	presentUntil := max(end+padding, s.PresentUntil)
+	s.Rates.addRequests(start, end, sample)
+	s.Rates.addPresence(max(presentFrom, s.PresentUntil), presentUntil)
+	s.PresentUntil = presentUntil
+	if padding <= stepMinutes {
+		m.reportArrival(region, presentFrom)
+	}
+	m.markPresent(region, presentFrom, presentUntil)
+	m.extendDemand(start, end)
+}
+
+// recoverFromFuture drops state that would block learning at the minute now, because the clock moved back or an
+// imported row was dated far ahead.
+func (m *Model) recoverFromFuture(region *Region, now int32) {
+	s, step := &m.state, now/stepMinutes
+	if s.PresentUntil > now+maxPaddingMinutes+maxClockErrorMinutes || s.Presence.Head > step+7*stepsPerDay {
+		*s = modelState{Hints: s.Hints}
+	}
+	if region.state.HeadDay > step/stepsPerDay+7 {
+		*region = Region{}
+	}
 }
 
 // ImportHistory records a history row, throughout which users were present. Rows should come in order of Start.
 // Importing a row again changes nothing.
 func (m *Model) ImportHistory(region *Region, sample Sample) {
-	if sample.Reads+sample.Writes <= 0 {
+	if !sample.hasRequests() {
 		return
 	}
-	m.record(region, sample, toMinute(sample.Start) > m.state.LastImport)
-	m.state.LastImport = max(m.state.LastImport, toMinute(sample.Start))
-}
-
-func (m *Model) record(region *Region, sample Sample, isNew bool) {
 	s := &m.state
-	first, last := toMinute(sample.Start)/stepMinutes, toMinute(sample.Start.Add(sample.Duration))/stepMinutes
-	for step := max(s.LastStep, last-historySteps) + 1; step <= last; step++ {
-		s.Presence[step%historySteps/8] &^= 1 << (step % 8)
+	start, end := sample.toMinutes()
+	m.reportArrival(region, start)
+	if isNew := m.markPresent(region, start, end); isNew || start > s.LastImport {
+		s.Rates.addRequests(start, end, sample)
+		s.Rates.addPresence(start, end)
 	}
-	if s.LastStep = max(s.LastStep, last); s.FirstStep == 0 || first < s.FirstStep {
-		s.FirstStep = first
-	}
-	for step := max(first, s.LastStep-historySteps+1); step <= last; step++ {
-		s.Presence[step%historySteps/8] |= 1 << (step % 8)
-	}
-	if isNew {
-		s.Reads, s.Writes, s.Active = s.Reads+float32(sample.Reads), s.Writes+float32(sample.Writes), s.Active+float32(sample.Duration.Hours())
-		region.state.Reads, region.state.Writes = region.state.Reads+sample.Reads, region.state.Writes+sample.Writes
+	s.LastImport = max(s.LastImport, start)
+	m.extendDemand(start, end)
+}
+
+func (m *Model) extendDemand(start, end int32) {
+	s := &m.state
+	if s.LastDemand = max(s.LastDemand, end); s.FirstDemand == 0 || start < s.FirstDemand {
+		s.FirstDemand = start
 	}
 }
 
-// AddHint announces demand from start to end. A model keeps four hints, and reports false if all are still pending.
-func (m *Model) AddHint(now, start, end time.Time) bool {
-	added := [2]int32{toMinute(start), toMinute(end)}
-	for index, hint := range m.state.Hints {
-		if hint == added || hint[1] < toMinute(now) {
-			m.state.Hints[index] = added
-			return true
+// markPresent marks the steps whose middle is in the interval, or else the nearest, and reports whether any is new.
+func (m *Model) markPresent(region *Region, start, end int32) (isNew bool) {
+	first, limit := roundToStep(start), roundToStep(end)
+	if first == limit {
+		first = (start + (end-start)/2) / stepMinutes
+		limit = first + 1
+	}
+	for step := limit - 1; step >= max(first, limit-ringSteps); step-- {
+		if m.state.Presence.set(step) {
+			region.addPresence(step)
+			isNew = true
 		}
 	}
-	return false
+	return isNew
 }
 
-// LastDemand returns about when demand was last recorded.
-func (m *Model) LastDemand() time.Time { return toTime(m.state.LastStep * stepMinutes) }
+func roundToStep(minute int32) int32 { return (minute + stepMinutes/2) / stepMinutes }
+
+// reportArrival tells the region how the start of a punctual team's day compares with the week before.
+func (m *Model) reportArrival(region *Region, start int32) {
+	if start-m.state.LastDemand < sessionGapMinutes {
+		return
+	}
+	step := roundToStep(start)
+	weekOffset, ok := m.state.Presence.findArrivalNear(step - 7*stepsPerDay)
+	for _, age := range [...]int32{6, 8} {
+		offset, hasArrival := m.state.Presence.findArrivalNear(step - age*stepsPerDay)
+		if ok && hasArrival && max(offset-weekOffset, weekOffset-offset) <= 1 {
+			region.addArrival(step, -weekOffset)
+			return
+		}
+	}
+}
+
+// AddHint announces demand from start to end. A model keeps the four hints that start soonest, and reports false if
+// that leaves one out.
+func (m *Model) AddHint(now, start, end time.Time) bool {
+	return m.state.Hints.add(toMinute(now), hint{Start: toMinute(start), End: toMinute(end)})
+}
+
+// LastDemand returns the end of the latest recorded demand, or the Unix epoch if there is none.
+func (m *Model) LastDemand() time.Time { return toTime(m.state.LastDemand) }
 
 // IsExpired reports whether the model holds nothing that affects a prediction, so that it can be deleted.
 func (m *Model) IsExpired(now time.Time) bool {
-	for _, hint := range m.state.Hints {
-		if hint[1] > toMinute(now) {
-			return false
-		}
-	}
-	return toMinute(now)/stepMinutes-m.state.LastStep > historySteps
-}
-
-// Predict returns the outlook from now on, and the time at which to predict again even if no demand is observed.
-// Predict again after new demand or a hint too, and send the result if it Supersedes the last one sent.
-func (m *Model) Predict(region *Region, now time.Time) (outlook Outlook, refreshAt time.Time) {
-	s := &m.state
-	reads, writes := 20.0, 20*region.state.Writes/max(region.state.Reads, 1)
-	if s.Active > 0 {
-		reads, writes = float64(s.Reads/s.Active), float64(s.Writes/s.Active)
-	}
-	return NewOutlook(now, func(instant time.Time) Point {
-		presence := m.estimatePresence(toMinute(instant)/stepMinutes, toMinute(now)/stepMinutes)
-		for _, hint := range s.Hints {
-			if minute := toMinute(instant); minute >= hint[0]-stepMinutes && minute < hint[1] {
-				presence = max(presence, 0.7)
-			}
-		}
-		return Point{Presence: presence, ReadsPerHour: presence * reads, WritesPerHour: presence * writes}
-	}), now.Add(4 * time.Hour)
-}
-
-func (m *Model) estimatePresence(step, nowStep int32) float64 {
-	s := &m.state
-	isWeekend := func(step int32) bool { return (step/stepsPerDay+3)%7 >= 5 }
-	present, total := 0.0, 0.3
-	for past := step - stepsPerDay; past >= max(s.FirstStep-stepsPerDay/2, nowStep-historySteps+2); past -= stepsPerDay {
-		weight := 0.02
-		if past >= nowStep {
-			continue
-		} else if (step-past)%(7*stepsPerDay) == 0 {
-			weight = 3
-		} else if isWeekend(past) == isWeekend(step) {
-			weight = 1
-		}
-		total += weight
-		for near := past - 1; near <= min(past+1, s.LastStep); near++ {
-			present += weight * float64(s.Presence[near%historySteps/8]>>(near%8)&1) / 3
-		}
-	}
-	return math.Min(present/total, 1)
+	minute := toMinute(now)
+	return !m.state.Hints.isPending(minute) && minute-m.state.LastDemand > historyDays*stepsPerDay*stepMinutes
 }
 
 // AppendBinary appends the model's encoding.
@@ -164,8 +195,18 @@ func (m *Model) AppendBinary(buffer []byte) ([]byte, error) { return encodeState
 // MarshalBinary returns the model's encoding.
 func (m *Model) MarshalBinary() ([]byte, error) { return m.AppendBinary(nil) }
 
-// UnmarshalBinary decodes the output of MarshalBinary.
-func (m *Model) UnmarshalBinary(data []byte) error { return decodeState(data, &m.state) }
+// UnmarshalBinary decodes the output of MarshalBinary, and leaves m unchanged if that fails.
+func (m *Model) UnmarshalBinary(data []byte) error {
+	var state modelState
+	if err := decodeState(data, &state); err != nil {
+		return err
+	}
+	if !state.Rates.isValid() || min(state.FirstDemand, state.LastDemand, state.PresentUntil, state.Presence.Head) < 0 {
+		return errors.New("invalid forecast model: a rate or a time is out of range")
+	}
+	m.state = state
+	return nil
+}
 
 func encodeState(buffer []byte, state any) ([]byte, error) {
 	return binary.Append(append(buffer, formatVersion), binary.LittleEndian, state)

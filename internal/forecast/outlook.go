@@ -87,15 +87,17 @@ func (o *Outlook) createPoint(index int, presence float64) Point {
 // Supersedes reports whether o is worth sending to a receiver that holds previous: it differs materially, or previous
 // covers less than the next 24 hours.
 func (o *Outlook) Supersedes(previous *Outlook) bool {
+	// Differences of presence beyond tolerance are summed over the steps.
+	const tolerance, minDifferenceSteps = 0.08, 0.5
 	offset := int(o.firstStep - previous.firstStep)
 	if offset < 0 || offset > StepCount-stepsPerDay {
 		return !o.IsEmpty() || !previous.IsEmpty()
 	}
 	var difference float64
 	for index := range StepCount - offset {
-		difference += max(math.Abs(o.AtStep(index).Presence-previous.AtStep(index+offset).Presence)-0.1, 0)
+		difference += max(math.Abs(o.AtStep(index).Presence-previous.AtStep(index+offset).Presence)-tolerance, 0)
 	}
-	return difference > 1
+	return difference > minDifferenceSteps
 }
 
 // AppendBinary appends at most MaxOutlookBytes. A byte of levelCount or more repeats the level before it.
