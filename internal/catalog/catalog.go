@@ -3,7 +3,6 @@
 package catalog
 
 import (
-	"bytes"
 	"fmt"
 	"strings"
 	"time"
@@ -51,19 +50,19 @@ func (c *Catalog) Lookup(name string, deadline mono.Time, done func(*shard.Confi
 	}
 }
 
-// Create yields the first configuration of the shard with this name, and records one if there is none. The caller
-// passes it to shard.Host.CreateShard.
-func (c *Catalog) Create(name, homeRegion string, deadline mono.Time, done func(*shard.Config, error)) {
+// Create yields the first configuration of the shard with this name, and records one, led from this node's region, if
+// there is none. The caller passes it to shard.Host.CreateShard.
+func (c *Catalog) Create(name string, deadline mono.Time, done func(*shard.Config, error)) {
 	recordShard, ok := c.findRecordShard(name, done)
 	if !ok {
 		return
 	}
 	loop := c.store.Loop
 	if !c.cluster.HasRoundTrips() && loop.Now().Add(roundTripPollInterval) < deadline {
-		loop.NewTimer(func() { c.Create(name, homeRegion, deadline, done) }).Reset(roundTripPollInterval)
+		loop.NewTimer(func() { c.Create(name, deadline, done) }).Reset(roundTripPollInterval)
 		return
 	}
-	voters, err := chooseVoters(c.cluster, cluster.ComputeSlot(name), homeRegion)
+	voters, err := chooseVoters(c.cluster, cluster.ComputeSlot(name), c.cluster.Self().Region)
 	if err != nil {
 		loop.Defer(func() { done(nil, err) })
 		return
@@ -153,14 +152,22 @@ func (c *Catalog) findRecordShard(name string, done func(*shard.Config, error)) 
 		recordShards := systemShards[1:]
 		return string(recordShards[kv.HashKey([]byte(name))%uint64(len(recordShards))].Name), true
 	}
-	for _, config := range systemShards {
-		if bytes.Equal(config.Name, []byte(name)) {
-			c.store.Loop.Defer(func() { done(config, nil) })
-			return "", false
+	config, err := c.FindSystemShard(name), error(nil)
+	if config == nil {
+		err = fmt.Errorf("%w: there is no system shard %q", kv.ErrUnavailable, name)
+	}
+	c.store.Loop.Defer(func() { done(config, err) })
+	return "", false
+}
+
+// FindSystemShard returns the first configuration of the system shard with this name, or nil if this node knows none.
+func (c *Catalog) FindSystemShard(name string) *shard.Config {
+	for _, config := range c.cluster.SystemShards() {
+		if string(config.Name) == name {
+			return config
 		}
 	}
-	c.store.Loop.Defer(func() { done(nil, fmt.Errorf("%w: there is no system shard %q", kv.ErrUnavailable, name)) })
-	return "", false
+	return nil
 }
 
 func decodeConfig(record *Record, err error) (*shard.Config, error) {

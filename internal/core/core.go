@@ -1,0 +1,229 @@
+// Package core wires the event loop services of one node. The real node and the simulator both run it.
+package core
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"sunkv/internal/admin/api"
+	"sunkv/internal/catalog"
+	"sunkv/internal/cluster"
+	"sunkv/internal/command"
+	"sunkv/internal/demand"
+	"sunkv/internal/diskguard"
+	"sunkv/internal/eventloop"
+	"sunkv/internal/kv"
+	"sunkv/internal/liveness"
+	"sunkv/internal/membership"
+	"sunkv/internal/peer"
+	"sunkv/internal/placement"
+	"sunkv/internal/router"
+	"sunkv/internal/schedule"
+	"sunkv/internal/staging"
+	"sunkv/internal/storage"
+)
+
+const readinessInterval = 50 * time.Millisecond
+
+// ErrRestart is the class of a Loop.Fail after which the caller starts the node again on the same engine, with a new
+// boot id. StartBoot then returns a new node id.
+var ErrRestart = diskguard.ErrAbandoned
+
+// StartBoot durably records a boot and returns the node's id. Call it before creating the network and before New.
+func StartBoot(engine storage.Engine, boot cluster.BootID, random *rand.Rand) (cluster.NodeID, error) {
+	return diskguard.StartBoot(engine, boot, random)
+}
+
+// Config holds a Core's environment and options.
+type Config struct {
+	Loop    eventloop.Loop
+	Network peer.Network
+	Engine  storage.Engine
+	// BootID was passed to StartBoot, which returned Self.ID.
+	BootID cluster.BootID
+	Self   cluster.Node
+	// JoinAddresses are peer addresses of other nodes. They may include this node's own.
+	JoinAddresses []string
+	// Machine is the state machine of clients' shards. The default is command.Machine.
+	Machine kv.StateMachine
+	// DisablePlanner leaves out demand and placement, for a simulator that requests the moves itself.
+	DisablePlanner bool
+	// DisablePacing is staging.Config.DisablePacing.
+	DisablePacing bool
+	// CatalogShardCount is membership.Config.RecordShardCount.
+	CatalogShardCount int
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+}
+
+// Core is the services of one node. Its methods must be called on the event loop unless their comments say otherwise,
+// and a done callback runs there.
+type Core struct {
+	Executor   kv.Executor
+	Topology   cluster.Topology
+	Liveness   *liveness.Monitor
+	Membership *membership.Service
+	Guard      *diskguard.Guard
+	Catalog    *catalog.Catalog
+	Host       Host
+	Router     *router.Router
+	Staging    *staging.Service
+	// Demand and Placement are nil if Config.DisablePlanner is set.
+	Demand    *demand.Service
+	Placement *placement.Service
+
+	config         Config
+	store          *catalog.Store
+	unreadyCause   atomic.Pointer[string]
+	readinessTimer eventloop.Timer
+}
+
+// New loads and starts every service. Call it before the loop runs.
+func New(config Config) (*Core, error) {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.Machine == nil {
+		config.Machine = command.Machine{}
+	}
+	c := &Core{config: config, store: &catalog.Store{Loop: config.Loop}}
+	for _, create := range []func() error{c.createMembership, c.createHost, c.createDemand} {
+		if err := create(); err != nil {
+			return nil, err
+		}
+	}
+	c.createRouter()
+	c.createPlacement()
+	c.Staging.Start(c.Host)
+	c.Membership.Start(c.Host)
+	c.readinessTimer = config.Loop.NewTimer(c.updateReadiness)
+	c.updateReadiness()
+	return c, nil
+}
+
+func (c *Core) createMembership() (err error) {
+	config := c.config
+	c.Liveness = liveness.NewMonitor(liveness.Config{
+		Loop: config.Loop, Network: config.Network, Self: config.Self, BootID: config.BootID,
+		FindRegion: func(id cluster.NodeID) string {
+			node, _ := c.Topology.Node(id)
+			return node.Region
+		},
+	})
+	c.Membership, err = membership.New(membership.Config{
+		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Liveness: c.Liveness, Store: c.store,
+		Self: config.Self, BootID: config.BootID, JoinAddresses: config.JoinAddresses, RecordShardCount: config.CatalogShardCount,
+		Abandon: func(cause error) { c.Guard.Abandon(cause) }, Logger: config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	c.Topology, c.Catalog = c.Membership, catalog.New(c.store, c.Membership)
+	c.Guard, err = diskguard.New(diskguard.Config{
+		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Liveness: c.Liveness, Cluster: c.Membership, Logger: config.Logger,
+	})
+	return err
+}
+
+func (c *Core) createHost() (err error) {
+	config := c.config
+	c.Staging, err = staging.New(staging.Config{
+		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Topology: c.Topology, Liveness: c.Liveness,
+		Logger: config.Logger, DisablePacing: config.DisablePacing,
+	})
+	if err == nil {
+		c.Host, err = c.newHost()
+	}
+	return err
+}
+
+func (c *Core) createDemand() (err error) {
+	if config := c.config; !config.DisablePlanner {
+		c.Demand, err = demand.New(demand.Config{
+			Loop: config.Loop, Network: config.Network, Engine: config.Engine, Topology: c.Topology, Clock: c.ScenarioClock(),
+			ResolveLeader: c.resolveLeader,
+		})
+	}
+	return err
+}
+
+func (c *Core) createRouter() {
+	config := router.Config{
+		Loop: c.config.Loop, Network: c.config.Network, Host: c.Host, Topology: c.Topology, Liveness: c.Liveness,
+		BootID: c.config.BootID, SelectMachine: c.selectMachine,
+	}
+	if c.Demand != nil {
+		config.Demand = c.Demand
+	}
+	c.Router = router.New(config)
+	c.Router.SetCatalog(c.Catalog)
+	c.Executor, c.store.Executor = c.Router, c.Router
+}
+
+func (c *Core) createPlacement() {
+	if config := c.config; !config.DisablePlanner {
+		c.Placement = placement.New(placement.Config{
+			Loop: config.Loop, Network: config.Network, Topology: c.Topology, Clock: c.ScenarioClock(), Host: c.Host, Stager: c.Staging,
+			Demand: c.Demand, ListPeers: c.Liveness.Peers, ResolveLeader: c.resolveLeader, Logger: config.Logger,
+		})
+	}
+}
+
+// ScenarioClock returns the clock of forecast and placement. It is safe for concurrent use.
+func (c *Core) ScenarioClock() schedule.Clock {
+	return schedule.Clock{Topology: c.Topology, ClusterTime: c.Liveness.ClusterTime}
+}
+
+func (c *Core) resolveLeader(shardName string, done func(cluster.NodeID, error)) {
+	c.Router.Resolve(shardName, true, func(location router.Location, err error) { done(location.Leader, err) })
+}
+
+func (c *Core) selectMachine(shardName string) kv.StateMachine {
+	if strings.HasPrefix(shardName, cluster.SystemShardPrefix) {
+		return catalog.Machine{}
+	}
+	return c.config.Machine
+}
+
+// Init is membership.Service.Init.
+func (c *Core) Init(settingsPatch []byte, done func(error)) { c.Membership.Init(settingsPatch, done) }
+
+// UpdateSettings is membership.Service.UpdateSettings.
+func (c *Core) UpdateSettings(patch []byte, done func(cluster.Settings, error)) {
+	c.Membership.UpdateSettings(patch, done)
+}
+
+// RemoveNode is membership.Service.RemoveNode.
+func (c *Core) RemoveNode(name string, done func(error)) { c.Membership.RemoveNode(name, done) }
+
+// IsReady reports whether the node has finished starting and can serve clients. It is safe for concurrent use.
+func (c *Core) IsReady() bool { return c.UnreadyCause() == "" }
+
+// UnreadyCause returns what the node waits for, or "" once it is ready. It is safe for concurrent use.
+func (c *Core) UnreadyCause() string { return *c.unreadyCause.Load() }
+
+func (c *Core) updateReadiness() {
+	cause := c.Membership.FindUnreadyCause()
+	if cause == "" && !c.Guard.HasWitnessClearance() {
+		cause = fmt.Sprintf("waiting for other regions to confirm that the data directory of node %q is current", c.config.Self.Name)
+	}
+	c.unreadyCause.Store(&cause)
+	if cause != "" {
+		c.readinessTimer.Reset(readinessInterval)
+	}
+}
+
+// Stats returns the node's counters, with Moves only if includeMoves is set.
+func (c *Core) Stats(includeMoves bool) api.Stats {
+	stats, copies := c.readHostStats(), c.Staging.Stats()
+	stats.Node, stats.BootID = c.config.Self.Name, uint64(c.config.BootID)
+	stats.StagedBytes, stats.RetainedBytes = copies.StagedBytes, copies.RetainedBytes
+	stats.ExpiredPromiseCount = c.Liveness.ExpiredPromiseCount()
+	if includeMoves && c.Placement != nil {
+		stats.Moves = c.Placement.ListMoves()
+	}
+	return stats
+}
