@@ -1,5 +1,7 @@
 package cluster
 
+import "strings"
+
 // SlotCount is the number of hash slots, as in Redis Cluster.
 const SlotCount = 16384
 
@@ -25,3 +27,6 @@ func ComputeSlot(shardName string) uint16 {
 	}
 	return crc % SlotCount
 }
+
+// IsSystemShard reports whether shardName names an internal shard.
+func IsSystemShard(shardName string) bool { return strings.HasPrefix(shardName, SystemShardPrefix) }

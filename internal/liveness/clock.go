@@ -51,14 +51,15 @@ func (c *clusterClock) update(ownRegion string, now mono.Time, wallTime time.Tim
 			offsets = append(offsets, sample.offset)
 		}
 	}
-	if len(offsets) >= minClockRegionCount {
+	hasEnoughRegions := len(offsets) >= minClockRegionCount
+	if hasEnoughRegions || len(offsets) > 1 && !c.isAgreed.Load() {
 		slices.Sort(offsets)
 		// The lower median, because a late clock delays an expiry and an early one destroys data.
 		c.offset.Store(offsets[(len(offsets)-1)/2])
-		c.isAgreed.Store(true)
+		c.isAgreed.Store(hasEnoughRegions)
 	}
 }
 
 // IsClusterTimeAgreed reports whether three regions have contributed to ClusterTime since this node started. Until
-// then it is only the local wall clock. It is safe for concurrent use.
+// then it is the earliest wall clock seen. It is safe for concurrent use.
 func (m *Monitor) IsClusterTimeAgreed() bool { return m.clock.isAgreed.Load() }

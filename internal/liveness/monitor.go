@@ -58,6 +58,8 @@ type peerState struct {
 	lastResponse mono.Time
 	isResponsive bool
 	roundTrip    time.Duration
+	// baseRoundTrip follows the smallest round trip, and rises slowly if the path changes.
+	baseRoundTrip time.Duration
 	// promises holds this node's unexpired promises, one per boot of the peer.
 	promises []*Promise
 	// supports holds the peer's promises to this node, oldest first.
@@ -155,6 +157,14 @@ func (m *Monitor) RoundTrip(node cluster.NodeID) time.Duration {
 	return 0
 }
 
+// BaseRoundTrip returns the round trip to node without queueing, or 0.
+func (m *Monitor) BaseRoundTrip(node cluster.NodeID) time.Duration {
+	if state := m.peers[node]; state != nil {
+		return state.baseRoundTrip
+	}
+	return 0
+}
+
 // ClusterTime returns the median of the regions' wall clocks. It is safe for concurrent use, and can step.
 func (m *Monitor) ClusterTime() time.Time { return m.clock.read(m.config.Loop.Now()) }
 
@@ -233,7 +243,10 @@ func (m *Monitor) receiveHeartbeat(message peer.Message) {
 	}
 	m.config.Network.Send(message.From, peer.ClassLiveness, kindHeartbeatResponse, peer.Marshal(response))
 	if state.isResponsive {
-		m.clock.observe(m.config.FindRegion(message.From), now, time.UnixMilli(heartbeat.WallTime).Add(state.roundTrip/2))
+		m.clock.observe(m.config.FindRegion(message.From), now, time.UnixMilli(heartbeat.WallTime).Add(state.baseRoundTrip/2))
+		if !m.IsClusterTimeAgreed() {
+			m.clock.update(m.config.Self.Region, now, m.config.Loop.WallTime())
+		}
 	}
 	if isNewEpoch {
 		m.notify(message.From)
@@ -250,6 +263,10 @@ func (m *Monitor) receiveResponse(message peer.Message) {
 	}
 	sendTime := mono.Time(response.SendTime)
 	state.lastResponse, state.roundTrip = now, now.Sub(sendTime)
+	if state.baseRoundTrip == 0 {
+		state.baseRoundTrip = min(state.roundTrip, SilenceTimeout)
+	}
+	state.baseRoundTrip = min(state.roundTrip, state.baseRoundTrip+time.Millisecond)
 	m.scheduleExpiry(now.Add(SilenceTimeout))
 	isChanged := response.Epoch != 0 && m.extendSupport(state, response.Epoch, sendTime, now)
 	if !state.isResponsive {

@@ -16,13 +16,20 @@ type Promise struct {
 	Epoch uint64
 	Boot  cluster.BootID
 
-	until       mono.Time
-	isDeclining bool
-	hasEnded    bool
+	until        mono.Time
+	lastSequence uint64
+	isDeclining  bool
+	hasEnded     bool
 }
 
 // HasEnded reports whether the promise has expired, which ends its grants. Observers are told when this changes.
 func (p *Promise) HasEnded() bool { return p.hasEnded }
+
+// NextSequence returns a number for a new grant. It increases within the epoch.
+func (p *Promise) NextSequence() uint64 {
+	p.lastSequence++
+	return p.lastSequence
+}
 
 // Decline stops renewing the promise, so that it ends within PromiseDuration (rule 18).
 func (p *Promise) Decline() { p.isDeclining = true }
@@ -31,7 +38,8 @@ func (p *Promise) Decline() { p.isDeclining = true }
 type Support struct {
 	Epoch uint64
 
-	validUntil atomic.Int64
+	validUntil    atomic.Int64
+	firstReceived mono.Time
 	// isExpired is the state that observers were last told.
 	isExpired bool
 }
@@ -62,6 +70,16 @@ func (m *Monitor) FindSupport(node cluster.NodeID, epoch uint64) *Support {
 		}
 	}
 	return nil
+}
+
+// IsEpochOver reports whether an epoch of node that existed at knownAt can never be valid again. That is so once node
+// has answered a later heartbeat in another epoch, which began over PromiseDuration ago.
+func (m *Monitor) IsEpochOver(node cluster.NodeID, epoch uint64, knownAt mono.Time) bool {
+	state := m.peers[node]
+	return state != nil && slices.ContainsFunc(state.supports, func(support *Support) bool {
+		lastSendTime := mono.Time(support.validUntil.Load()).Add(-validDuration)
+		return support.Epoch != epoch && lastSendTime > max(knownAt, support.firstReceived.Add(PromiseDuration))
+	})
 }
 
 // renewPromise implements rule 1. It returns epoch 0 if it declines.
@@ -105,7 +123,7 @@ func (m *Monitor) extendSupport(state *peerState, epoch uint64, sendTime, now mo
 			state.supports[0].validUntil.Store(0)
 			state.supports = slices.Delete(state.supports, 0, 1)
 		}
-		support = &Support{Epoch: epoch, isExpired: true}
+		support = &Support{Epoch: epoch, firstReceived: now, isExpired: true}
 		state.supports = append(state.supports, support)
 	}
 	wasValid := !support.isExpired && support.IsValid(now)

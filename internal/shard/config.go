@@ -44,6 +44,22 @@ func (c *Config) findMember(matches func(*Member) bool) *Member {
 	return nil
 }
 
+// ListVoterNodes returns the nodes of the voters of both halves, except excluded.
+func (c *Config) ListVoterNodes(excluded cluster.NodeID) []cluster.NodeID {
+	var nodes []cluster.NodeID
+	for _, member := range c.GetMembers() {
+		if member.IsVoter() && member.Node() != excluded {
+			nodes = append(nodes, member.Node())
+		}
+	}
+	return nodes
+}
+
+// HasRemoved reports whether the replica was a member once and is none now. It never becomes one again.
+func (c *Config) HasRemoved(replicaID uint64) bool {
+	return replicaID < c.GetNextReplicaId() && c.FindReplica(replicaID) == nil
+}
+
 // IsJoint reports whether a voter swap has begun and not ended.
 func (c *Config) IsJoint() bool {
 	return c.findMember(func(member *Member) bool { return member.Role == Role_ROLE_INCOMING }) != nil

@@ -155,8 +155,11 @@ type Config struct {
 	Generation    uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	NextReplicaId uint64 `protobuf:"varint,4,opt,name=next_replica_id,json=nextReplicaId,proto3" json:"next_replica_id,omitempty"`
 	// At most one member per node, and one voter per region in each half.
-	Members       []*Member `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
-	Settings      *Settings `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
+	Members  []*Member `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
+	Settings *Settings `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
+	// The log entry that last changed the members, or 0 for the first configuration.
+	MemberIndex   uint64 `protobuf:"varint,7,opt,name=member_index,json=memberIndex,proto3" json:"member_index,omitempty"`
+	MemberTerm    uint64 `protobuf:"varint,8,opt,name=member_term,json=memberTerm,proto3" json:"member_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,6 +234,20 @@ func (x *Config) GetSettings() *Settings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *Config) GetMemberIndex() uint64 {
+	if x != nil {
+		return x.MemberIndex
+	}
+	return 0
+}
+
+func (x *Config) GetMemberTerm() uint64 {
+	if x != nil {
+		return x.MemberTerm
+	}
+	return 0
 }
 
 type Settings struct {
@@ -595,7 +612,7 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x12\x16\n" +
 	"\x06region\x18\x03 \x01(\tR\x06region\x12%\n" +
-	"\x04role\x18\x04 \x01(\x0e2\x11.sunkv.shard.RoleR\x04role\"\xd6\x01\n" +
+	"\x04role\x18\x04 \x01(\x0e2\x11.sunkv.shard.RoleR\x04role\"\x9a\x02\n" +
 	"\x06Config\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1e\n" +
@@ -604,7 +621,10 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"generation\x12&\n" +
 	"\x0fnext_replica_id\x18\x04 \x01(\x04R\rnextReplicaId\x12-\n" +
 	"\amembers\x18\x05 \x03(\v2\x13.sunkv.shard.MemberR\amembers\x121\n" +
-	"\bsettings\x18\x06 \x01(\v2\x15.sunkv.shard.SettingsR\bsettings\"\x8e\x01\n" +
+	"\bsettings\x18\x06 \x01(\v2\x15.sunkv.shard.SettingsR\bsettings\x12!\n" +
+	"\fmember_index\x18\a \x01(\x04R\vmemberIndex\x12\x1f\n" +
+	"\vmember_term\x18\b \x01(\x04R\n" +
+	"memberTerm\"\x8e\x01\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\freader_nodes\x18\x02 \x03(\x06R\vreaderNodes\x12'\n" +

@@ -49,6 +49,8 @@ func (m *Config) CloneVT() *Config {
 	r.Generation = m.Generation
 	r.NextReplicaId = m.NextReplicaId
 	r.Settings = m.Settings.CloneVT()
+	r.MemberIndex = m.MemberIndex
+	r.MemberTerm = m.MemberTerm
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -271,6 +273,16 @@ func (m *Config) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MemberTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemberTerm))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.MemberIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemberIndex))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Settings != nil {
 		size, err := m.Settings.MarshalToSizedBufferVT(dAtA[:i])
@@ -658,6 +670,12 @@ func (m *Config) SizeVT() (n int) {
 	if m.Settings != nil {
 		l = m.Settings.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MemberIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MemberIndex))
+	}
+	if m.MemberTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MemberTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1096,6 +1114,44 @@ func (m *Config) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemberIndex", wireType)
+			}
+			m.MemberIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MemberIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemberTerm", wireType)
+			}
+			m.MemberTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MemberTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,249 @@
+// Package multiraft runs the replicas of a node on its event loop. It batches their messages per peer, and shares one
+// disk sync and one apply batch among them.
+package multiraft
+
+import (
+	"cmp"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/eventloop"
+	"sunkv/internal/kv"
+	"sunkv/internal/liveness"
+	"sunkv/internal/mono"
+	"sunkv/internal/peer"
+	"sunkv/internal/replica"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+)
+
+const (
+	defaultMaxLogEntryCount = 20_000
+	defaultMaxLogBytes      = 64 << 20
+)
+
+// Config holds a Host's dependencies.
+type Config struct {
+	Loop     eventloop.Loop
+	Network  peer.Network
+	Engine   storage.Engine
+	Liveness *liveness.Monitor
+	Self     cluster.Node
+	Copier   shard.Copier
+	Guard    shard.DiskGuard
+	// SelectMachine returns the state machine of a shard.
+	SelectMachine func(shardName string) kv.StateMachine
+	Logger        *slog.Logger
+	// MaxLogEntryCount and MaxLogBytes bound the log that a replica keeps for a lagging member. 0 selects the default.
+	MaxLogEntryCount uint64
+	MaxLogBytes      int
+}
+
+// group is a replica with the host's bookkeeping.
+type group struct {
+	*replica.Replica
+	id shard.ID
+	// name and machine are set once the replica is initialized.
+	name    string
+	machine kv.StateMachine
+	timer   eventloop.Timer
+	// wakeAt is when timer fires, or 0.
+	wakeAt mono.Time
+	// position is the index in Host.groupOrder.
+	position int
+
+	isCleared, isDirty, isInBackground, isChanged, isDestroying bool
+}
+
+// Host implements shard.Host.
+type Host struct {
+	config Config
+	env    replica.Environment
+
+	groups map[shard.ID]*group
+	// groupOrder lets the host visit the groups in a reproducible order.
+	groupOrder []*group
+	// names maps a shard's name to its initialized group. Other goroutines read it.
+	names     sync.Map
+	uncleared []*group
+	observers []shard.Observer
+
+	scheduler scheduler
+	links     links
+	logWriter logWriter
+	applier   applier
+}
+
+var _ shard.Host = (*Host)(nil)
+
+// New loads the node's replicas and starts them.
+func New(config Config) (*Host, error) {
+	h := &Host{config: config, groups: make(map[shard.ID]*group)}
+	now := config.Loop.Now()
+	h.env = replica.Environment{
+		Host: h, Node: config.Self.ID, Liveness: config.Liveness, Reader: config.Engine, Rand: config.Loop.Rand(),
+		Now: now, StartedAt: now,
+		MaxLogEntryCount: cmp.Or(config.MaxLogEntryCount, defaultMaxLogEntryCount),
+		MaxLogBytes:      cmp.Or(config.MaxLogBytes, defaultMaxLogBytes),
+	}
+	h.scheduler.timer = config.Loop.NewTimer(h.processBackground)
+	h.scheduler.flush = h.flush
+	h.links.byNode = make(map[cluster.NodeID]*link)
+	if err := h.loadGroups(); err != nil {
+		return nil, err
+	}
+	config.Network.Handle(kindBatch, h.receiveBatch)
+	config.Liveness.Observe(h)
+	config.Guard.OnClearance(h.checkClearance)
+	config.Loop.Defer(h.checkClearance)
+	return h, nil
+}
+
+// readClock sets the time of the current event.
+func (h *Host) readClock() { h.env.Now = h.config.Loop.Now() }
+
+// findGroup returns the initialized group of id, or nil.
+func (h *Host) findGroup(id shard.ID) *group {
+	h.readClock()
+	if g := h.groups[id]; g != nil && g.IsInitialized() {
+		return g
+	}
+	return nil
+}
+
+func (h *Host) findName(name string) *group {
+	value, _ := h.names.Load(name)
+	g, _ := value.(*group)
+	return g
+}
+
+// FindShard implements shard.Host.
+func (h *Host) FindShard(name string) (shard.ID, bool) {
+	if g := h.findName(name); g != nil {
+		return g.id, true
+	}
+	return 0, false
+}
+
+// Status implements shard.Host.
+func (h *Host) Status(id shard.ID) (shard.Status, bool) {
+	if g := h.findGroup(id); g != nil {
+		return g.Status(), true
+	}
+	return shard.Status{}, false
+}
+
+// ListShards implements shard.Host.
+func (h *Host) ListShards() []shard.ID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(h.groups)), func(id shard.ID) bool { return !h.groups[id].IsInitialized() })
+}
+
+// Progress implements shard.Host.
+func (h *Host) Progress(id shard.ID, node cluster.NodeID) shard.Progress {
+	if g := h.findGroup(id); g != nil {
+		return g.Progress(node)
+	}
+	return shard.Progress{}
+}
+
+// Observe implements shard.Host.
+func (h *Host) Observe(observer shard.Observer) { h.observers = append(h.observers, observer) }
+
+// Propose implements shard.Host.
+func (h *Host) Propose(id shard.ID, write *shard.Write, done func(shard.Outcome, []byte)) {
+	if g := h.admitRequest(id, done); g != nil {
+		g.Propose(write, done)
+	}
+}
+
+// Read implements shard.Host.
+func (h *Host) Read(id shard.ID, request *kv.Request, done func(shard.Outcome, []byte)) {
+	if g := h.admitRequest(id, done); g != nil {
+		g.Read(request, done)
+	}
+}
+
+// admitRequest returns the group that takes a request, or redirects the request and returns nil.
+func (h *Host) admitRequest(id shard.ID, done func(shard.Outcome, []byte)) *group {
+	g := h.findGroup(id)
+	if g == nil || !g.isCleared || g.IsRemoved() {
+		h.config.Loop.Defer(func() { done(shard.OutcomeRedirect, nil) })
+		return nil
+	}
+	h.markDirty(g)
+	return g
+}
+
+func (h *Host) change(id shard.ID, start func(*group) error) error {
+	g := h.findGroup(id)
+	if g == nil {
+		return shard.ErrBusy
+	}
+	err := start(g)
+	if err == nil {
+		h.markDirty(g)
+	}
+	return err
+}
+
+// UpdateSettings implements shard.Host.
+func (h *Host) UpdateSettings(id shard.ID, settings *shard.Settings) error {
+	return h.change(id, func(g *group) error { return g.UpdateSettings(settings) })
+}
+
+// AddLearner implements shard.Host.
+func (h *Host) AddLearner(id shard.ID, node cluster.Node) error {
+	return h.change(id, func(g *group) error { return g.AddLearner(node) })
+}
+
+// RemoveLearner implements shard.Host.
+func (h *Host) RemoveLearner(id shard.ID, node cluster.NodeID) error {
+	return h.change(id, func(g *group) error { return g.RemoveLearner(node) })
+}
+
+// SwapVoter implements shard.Host.
+func (h *Host) SwapVoter(id shard.ID, incoming, outgoing cluster.NodeID) error {
+	return h.change(id, func(g *group) error { return g.SwapVoter(incoming, outgoing) })
+}
+
+// TransferLeader implements shard.Host.
+func (h *Host) TransferLeader(id shard.ID, node cluster.NodeID) error {
+	return h.change(id, func(g *group) error { return g.TransferLeader(node) })
+}
+
+// Stats summarizes the replicas of user shards.
+type Stats struct {
+	ReplicaCount, LeaderCount, JointCount, LeaderlessCount int
+	ReplicaBytes, LeaderBytes                              uint64
+	// MaxLeaderless is the longest time that a voter knew no leader while a quorum of its shard was responsive.
+	MaxLeaderless time.Duration
+}
+
+// Stats visits every replica.
+func (h *Host) Stats() Stats {
+	h.readClock()
+	stats := Stats{MaxLeaderless: h.env.MaxLeaderless}
+	for _, g := range h.groupOrder {
+		if !g.IsInitialized() || cluster.IsSystemShard(g.name) {
+			continue
+		}
+		status := g.Status()
+		stats.ReplicaCount++
+		stats.ReplicaBytes += status.UserBytes
+		if status.IsLeader {
+			stats.LeaderCount++
+			stats.LeaderBytes += status.UserBytes
+		}
+		if status.Config.IsJoint() {
+			stats.JointCount++
+		}
+		if status.Leader == 0 && status.Config.FindReplica(g.ID()).IsVoter() {
+			stats.LeaderlessCount++
+		}
+	}
+	return stats
+}

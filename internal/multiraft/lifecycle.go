@@ -1,0 +1,222 @@
+package multiraft
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/raftlog"
+	"sunkv/internal/replica"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+)
+
+// loadGroups starts a group for every stored hard state.
+func (h *Host) loadGroups() error {
+	var ids []shard.ID
+	err := h.config.Engine.Scan([]byte{storage.PrefixReplica}, []byte{storage.PrefixReplica + 1}, false, func(key, _ []byte) bool {
+		if key[len(key)-1] == shard.SuffixHardState {
+			ids = append(ids, shard.ID(binary.BigEndian.Uint64(key[1:])))
+		}
+		return true
+	})
+	for _, id := range ids {
+		if err == nil {
+			err = h.loadGroup(id)
+		}
+	}
+	return err
+}
+
+func (h *Host) loadGroup(id shard.ID) error {
+	stored := replica.Stored{HardState: &raftlog.HardState{}, IsInstalling: h.config.Copier.IsInstalling(id)}
+	start := &raftlog.Position{}
+	var err error
+	if stored.State, err = shard.LoadState(h.config.Engine, id); err != nil {
+		return err
+	}
+	if _, err := h.loadRecord(id, shard.SuffixHardState, stored.HardState); err != nil {
+		return err
+	}
+	if _, err := h.loadRecord(id, shard.SuffixLogStart, start); err != nil {
+		return err
+	}
+	if stored.Log, err = raftlog.LoadLog(h.config.Engine, id, start, stored.State.GetIndex()); err != nil {
+		return err
+	}
+	loaded, err := replica.Load(&h.env, id, stored)
+	if err != nil {
+		return err
+	}
+	g := h.addGroup(id, loaded)
+	h.uncleared = append(h.uncleared, g)
+	if stored.IsInstalling {
+		h.config.Loop.Defer(func() { h.finishInstall(g) })
+	}
+	if g.State().Config.HasRemoved(g.ID()) {
+		g.Remove()
+	}
+	return nil
+}
+
+func (h *Host) loadRecord(id shard.ID, suffix byte, record interface{ UnmarshalVT([]byte) error }) (found bool, err error) {
+	value, found, err := h.config.Engine.Get(shard.EncodeReplicaKey(id, suffix), nil)
+	if err == nil {
+		err = record.UnmarshalVT(value)
+	}
+	if err != nil {
+		return false, fmt.Errorf("read record %q of the replica of shard %x: %w", suffix, id, err)
+	}
+	return found, nil
+}
+
+func (h *Host) addGroup(id shard.ID, added *replica.Replica) *group {
+	g := &group{Replica: added, id: id, position: len(h.groupOrder)}
+	h.groups[id] = g
+	h.groupOrder = append(h.groupOrder, g)
+	h.registerName(g)
+	return g
+}
+
+// registerName makes a group that has been initialized reachable by its name.
+func (h *Host) registerName(g *group) {
+	if g.machine == nil && g.IsInitialized() {
+		g.name = string(g.State().Config.Name)
+		g.machine = h.config.SelectMachine(g.name)
+		h.names.Store(g.name, g)
+	}
+}
+
+// checkClearance starts the loaded groups that the disk guard has cleared.
+func (h *Host) checkClearance() {
+	h.readClock()
+	h.uncleared = slices.DeleteFunc(h.uncleared, func(g *group) bool {
+		if g.isCleared = h.config.Guard.IsCleared(g.ListVoterNodes()); g.isCleared {
+			h.markBackground(g)
+		}
+		return g.isCleared
+	})
+}
+
+// findTombstone returns the tombstone of id, which is empty if there is none.
+func (h *Host) findTombstone(id shard.ID) (tombstone *replica.Tombstone, ok bool) {
+	tombstone = &replica.Tombstone{}
+	if _, err := h.loadRecord(id, shard.SuffixTombstone, tombstone); err != nil {
+		h.config.Loop.Fail(err)
+		return nil, false
+	}
+	return tombstone, true
+}
+
+// CreateShard implements shard.Host.
+func (h *Host) CreateShard(config *shard.Config) {
+	h.readClock()
+	id, member := config.ShardID(), config.FindNode(h.config.Self.ID)
+	if member == nil || config.Generation != 1 || h.groups[id] != nil || h.config.Copier.HasCopy(id) {
+		return
+	}
+	if tombstone, ok := h.findTombstone(id); !ok || tombstone.ReplicaId >= member.ReplicaId {
+		return
+	}
+	if h.config.Guard.IsCleared(config.ListVoterNodes(h.config.Self.ID)) {
+		created, err := replica.Create(&h.env, config)
+		h.startGroup(id, created, err)
+	}
+}
+
+func (h *Host) startGroup(id shard.ID, created *replica.Replica, err error) *group {
+	if err != nil {
+		h.config.Loop.Fail(fmt.Errorf("create a replica of shard %x: %w", id, err))
+		return nil
+	}
+	g := h.addGroup(id, created)
+	g.isCleared = true
+	h.markDirty(g)
+	return g
+}
+
+// dispatch hands a message to its replica. It creates one that a leader or a candidate expects, and answers for one
+// that was removed.
+func (h *Host) dispatch(from cluster.NodeID, message *replica.Message) {
+	id := shard.ID(message.ShardId)
+	g := h.groups[id]
+	switch {
+	case message.To == 0:
+	case message.Kind == replica.Kind_KIND_CREATE:
+		h.CreateShard(message.Config)
+	case g != nil && !g.isCleared:
+	case g != nil && g.ID() == message.To && !g.IsRemoved():
+		g.Step(from, message)
+		h.markDirty(g)
+	case g != nil && g.ID() >= message.To:
+		h.answerAsRemoved(from, message, g.BuildTombstone())
+	case g != nil:
+		// A node holds one member of a shard, so a later member here proves that this one was removed.
+		g.Remove()
+		h.markDirty(g)
+	default:
+		h.dispatchToAbsent(from, message)
+	}
+}
+
+func (h *Host) dispatchToAbsent(from cluster.NodeID, message *replica.Message) {
+	id := shard.ID(message.ShardId)
+	tombstone, ok := h.findTombstone(id)
+	if !ok {
+		return
+	}
+	if tombstone.ReplicaId >= message.To {
+		h.answerAsRemoved(from, message, tombstone)
+		return
+	}
+	isExpected := message.Kind.IsFromLeader() || message.Kind.IsVoteRequest()
+	voters := append(message.Config.ListVoterNodes(h.config.Self.ID), from)
+	if !isExpected || h.config.Liveness.FindPromise(from) == nil || !h.config.Guard.IsCleared(voters) {
+		return
+	}
+	created, err := replica.NewUninitialized(&h.env, id, message.To)
+	if g := h.startGroup(id, created, err); g != nil {
+		g.Step(from, message)
+	}
+}
+
+// answerAsRemoved replies at the end of the current flush, when a replica that was just removed has closed its Gate.
+func (h *Host) answerAsRemoved(from cluster.NodeID, message *replica.Message, tombstone *replica.Tombstone) {
+	if reply := tombstone.Answer(message); reply != nil {
+		h.queueMessage(from, reply)
+		h.scheduleFlush()
+	}
+}
+
+func (h *Host) finishInstall(g *group) {
+	h.config.Copier.FinishInstall(g.id, func() {
+		g.FinishInstall()
+		h.markDirty(g)
+	})
+}
+
+// destroyGroup deletes a removed replica, and hands its records to the Copier.
+func (h *Host) destroyGroup(g *group) {
+	g.isDestroying = true
+	job := logJob{group: g, extraWrites: []func(storage.Batch){g.PrepareDestroy()}}
+	if g.IsInitialized() {
+		job.extraWrites = append(job.extraWrites, h.config.Copier.PrepareRetain(g.State()))
+	}
+	h.logWriter.queued = append(h.logWriter.queued, job)
+}
+
+func (h *Host) finishDestroy(g *group) {
+	last := h.groupOrder[len(h.groupOrder)-1]
+	h.groupOrder[g.position], last.position = last, g.position
+	h.groupOrder = slices.Delete(h.groupOrder, len(h.groupOrder)-1, len(h.groupOrder))
+	delete(h.groups, g.id)
+	if g.timer != nil {
+		g.timer.Stop()
+	}
+	if g.IsInitialized() {
+		h.names.CompareAndDelete(g.name, g)
+		h.config.Copier.FinishRetain(g.id)
+		h.markChanged(g)
+	}
+}

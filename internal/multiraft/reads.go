@@ -1,0 +1,96 @@
+package multiraft
+
+import (
+	"sunkv/internal/eventloop"
+	"sunkv/internal/kv"
+	"sunkv/internal/replica"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+)
+
+// readResult is the outcome of one call of a state machine's Read.
+type readResult struct {
+	result []byte
+	status kv.ReadStatus
+	// isAtomic reports that the read made a single storage call, which is consistent by itself.
+	isAtomic bool
+	err      error
+}
+
+func (h *Host) readRecords(g *group, source storage.Reader, stamp int64, payload, buffer []byte) readResult {
+	reader := storage.NewShardReader(source, uint64(g.id))
+	defer reader.Release()
+	result, status := g.machine.Read(reader, h.readStamp(stamp), payload, buffer)
+	return readResult{result: result, status: status, isAtomic: reader.OperationCount() <= 1, err: reader.Err()}
+}
+
+func (h *Host) readSnapshot(g *group, stamp int64, payload, buffer []byte) readResult {
+	snapshot := h.config.Engine.NewSnapshot()
+	defer snapshot.Close()
+	return h.readRecords(g, snapshot, stamp, payload, buffer)
+}
+
+// readStamp returns the later of cluster time and a shard's last stamp.
+func (h *Host) readStamp(lastStamp int64) int64 {
+	return max(h.config.Liveness.ClusterTime().UnixMilli(), lastStamp)
+}
+
+// TryRead implements shard.Host. It reads without a snapshot, and checks afterwards that nothing interfered.
+func (h *Host) TryRead(request *kv.Request, buffer []byte) ([]byte, bool) {
+	g := h.findName(request.Shard)
+	if g == nil {
+		return buffer, false
+	}
+	before, ok := g.Gate().Admit(h.config.Loop, request.Keys)
+	if !ok {
+		return buffer, false
+	}
+	read := h.readRecords(g, h.config.Engine, before.Stamp, request.Payload, buffer)
+	after := g.Gate().View()
+	if !read.isAtomic && !after.HasSameValues(&before, request.Keys) {
+		read = h.readSnapshot(g, after.Stamp, request.Payload, buffer)
+		after = g.Gate().View()
+	}
+	isFinal := read.status == kv.ReadDone || read.status == kv.ReadEmpty && request.BlockFor == 0
+	if read.err != nil || !isFinal || !after.HasSameRecords(&before) {
+		// The slow path repeats the read, and reports a storage error.
+		return buffer, false
+	}
+	return read.result, true
+}
+
+func (h *Host) startReads(g *group, reads []*replica.Read) {
+	h.config.Loop.Submit(eventloop.QueueRead, func() error {
+		for _, read := range reads {
+			outcome := h.readSnapshot(g, read.View.Stamp, read.Request.Payload, nil)
+			// Records that are being replaced or deleted can look corrupt. FinishRead discards such a result.
+			if view := g.Gate().View(); outcome.err != nil && view.HasSameRecords(&read.View) {
+				return outcome.err
+			}
+			read.Result, read.Status = outcome.result, outcome.status
+		}
+		return nil
+	}, func() {
+		for _, read := range reads {
+			g.FinishRead(read)
+		}
+		h.markDirty(g)
+	})
+}
+
+func (h *Host) planMaintenance(g *group) {
+	stamp, write := g.State().Stamp, &shard.Write{}
+	h.config.Loop.Submit(eventloop.QueueRead, func() error {
+		snapshot := h.config.Engine.NewSnapshot()
+		defer snapshot.Close()
+		reader := storage.NewShardReader(snapshot, uint64(g.id))
+		defer reader.Release()
+		payload, keys := g.machine.PlanMaintenance(reader, h.readStamp(stamp))
+		write.Payload, write.KeyHashes, write.AllKeys = append([]byte(nil), payload...), keys.Hashes, keys.All
+		return reader.Err()
+	}, func() {
+		h.readClock()
+		g.ProposeMaintenance(write, func() { h.markDirty(g) })
+		h.markDirty(g)
+	})
+}

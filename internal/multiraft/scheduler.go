@@ -1,0 +1,188 @@
+package multiraft
+
+import (
+	"time"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/eventloop"
+	"sunkv/internal/mono"
+	"sunkv/internal/replica"
+	"sunkv/internal/shard"
+)
+
+const (
+	// An event that concerns many idle replicas reaches backgroundBatchCount of them per backgroundInterval, so that
+	// heartbeats and requests get through meanwhile.
+	backgroundBatchCount = 256
+	backgroundInterval   = 4 * time.Millisecond
+	// campaignInterval separates the elections that a node starts for shards without a waiting request.
+	campaignInterval = 80 * time.Microsecond
+)
+
+// scheduler decides when groups are processed.
+type scheduler struct {
+	dirty      []*group
+	changed    []*group
+	background []*group
+	timer      eventloop.Timer
+	// flush is Host.flush, bound once.
+	flush            func()
+	isFlushScheduled bool
+	// The earliest free slots for elections of recently active and of idle shards.
+	nextActiveCampaign, nextIdleCampaign mono.Time
+}
+
+// markDirty processes g at the end of the current loop iteration.
+func (h *Host) markDirty(g *group) {
+	if !g.isDirty && g.isCleared {
+		g.isDirty = true
+		h.scheduler.dirty = append(h.scheduler.dirty, g)
+		h.scheduleFlush()
+	}
+}
+
+// markBackground processes g soon.
+func (h *Host) markBackground(g *group) {
+	s := &h.scheduler
+	if g.isInBackground {
+		return
+	}
+	if len(s.background) == 0 {
+		s.timer.Reset(0)
+	}
+	g.isInBackground = true
+	s.background = append(s.background, g)
+}
+
+func (h *Host) markChanged(g *group) {
+	if !g.isChanged {
+		g.isChanged = true
+		h.scheduler.changed = append(h.scheduler.changed, g)
+	}
+}
+
+func (h *Host) scheduleFlush() {
+	if s := &h.scheduler; !s.isFlushScheduled {
+		s.isFlushScheduled = true
+		h.config.Loop.Defer(s.flush)
+	}
+}
+
+func (h *Host) processBackground() {
+	s := &h.scheduler
+	count := min(len(s.background), backgroundBatchCount)
+	for _, g := range s.background[:count] {
+		g.isInBackground = false
+		h.markDirty(g)
+	}
+	if s.background = s.background[count:]; len(s.background) > 0 {
+		s.timer.Reset(backgroundInterval)
+	} else {
+		s.background = nil
+	}
+}
+
+// OnPeerChange implements liveness.Observer.
+func (h *Host) OnPeerChange(node cluster.NodeID) {
+	h.readClock()
+	for _, g := range h.groupOrder {
+		if !g.NotifyPeerChange(node) {
+			continue
+		}
+		if g.IsActive() && len(h.scheduler.dirty) < 8*backgroundBatchCount {
+			h.markDirty(g)
+		} else {
+			h.markBackground(g)
+		}
+	}
+}
+
+// ReserveCampaign implements replica.Host.
+func (h *Host) ReserveCampaign(isActive bool) mono.Time {
+	s := &h.scheduler
+	slot := max(h.env.Now, s.nextActiveCampaign)
+	if isActive {
+		s.nextActiveCampaign = slot.Add(campaignInterval)
+		s.nextIdleCampaign = max(s.nextIdleCampaign, h.env.Now).Add(campaignInterval)
+		return slot
+	}
+	slot = max(slot, s.nextIdleCampaign)
+	s.nextIdleCampaign = slot.Add(campaignInterval)
+	return slot
+}
+
+// flush processes the dirty groups, and then starts their I/O and runs their callbacks.
+func (h *Host) flush() {
+	s := &h.scheduler
+	dirty := s.dirty
+	s.dirty, s.isFlushScheduled = nil, false
+	// A lease check must use a time after the arrival of every read that it admits.
+	h.readClock()
+	var callbacks []func()
+	for _, g := range dirty {
+		g.isDirty = false
+		if output := g.Process(); output != nil {
+			h.perform(g, output)
+			callbacks = append(callbacks, output.Callbacks...)
+		}
+		if g.CanDestroy() && !g.isDestroying {
+			h.destroyGroup(g)
+		}
+	}
+	h.startLogWrite()
+	h.startApply()
+	h.sendBatches()
+	for _, callback := range callbacks {
+		callback()
+	}
+	changed := s.changed
+	s.changed = nil
+	for _, g := range changed {
+		g.isChanged = false
+		for _, observer := range h.observers {
+			observer.OnShardChange(g.id)
+		}
+	}
+}
+
+func (h *Host) perform(g *group, output *replica.Output) {
+	h.registerName(g)
+	for _, envelope := range output.Messages {
+		h.queueMessage(envelope.To, envelope.Message)
+	}
+	if output.CancelCatchUp {
+		h.config.Copier.CancelCatchUp(g.id)
+	}
+	for _, write := range output.LogWrites {
+		h.queueLogWrite(g, write)
+	}
+	if output.CatchUp != nil {
+		h.config.Copier.CatchUp(*output.CatchUp, func(state *shard.State) {
+			g.OfferState(state)
+			h.markDirty(g)
+		})
+	}
+	if output.Apply != nil {
+		h.applier.queued = append(h.applier.queued, applyJob{group: g, task: output.Apply})
+	}
+	if len(output.Reads) > 0 {
+		h.startReads(g, output.Reads)
+	}
+	if output.PlanMaintenance {
+		h.planMaintenance(g)
+	}
+	if output.IsChanged && g.IsInitialized() {
+		h.markChanged(g)
+	}
+	// A timer is only ever moved to an earlier time: a needless wake-up is cheaper than a heap operation per event.
+	if output.WakeAt != 0 && (g.wakeAt == 0 || output.WakeAt < g.wakeAt) {
+		if g.timer == nil {
+			g.timer = h.config.Loop.NewTimer(func() {
+				g.wakeAt = 0
+				h.markDirty(g)
+			})
+		}
+		g.wakeAt = output.WakeAt
+		g.timer.Reset(output.WakeAt.Sub(h.env.Now))
+	}
+}

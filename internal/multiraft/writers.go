@@ -1,0 +1,140 @@
+package multiraft
+
+import (
+	"sunkv/internal/eventloop"
+	"sunkv/internal/replica"
+	"sunkv/internal/storage"
+)
+
+const (
+	// maxLogBatchBytes bounds one synced batch, so that a backlog is not mistaken for a stalled disk.
+	maxLogBatchBytes = 8 << 20
+	// maxApplyBatchBytes is the size from which the applier commits its batch and starts another.
+	maxApplyBatchBytes = 1 << 20
+)
+
+// logJob is a replica's write, or its destruction if write is nil.
+type logJob struct {
+	group       *group
+	write       *replica.LogWrite
+	extraWrites []func(storage.Batch)
+}
+
+// logWriter syncs one batch at a time. What is queued meanwhile forms the next batch.
+type logWriter struct {
+	queued []logJob
+	isBusy bool
+}
+
+func (h *Host) queueLogWrite(g *group, write *replica.LogWrite) {
+	job := logJob{group: g, write: write}
+	if write.IsInstall {
+		job.extraWrites = append(job.extraWrites, h.config.Copier.PrepareInstall(g.id))
+	}
+	h.logWriter.queued = append(h.logWriter.queued, job)
+}
+
+// takeBatch removes the jobs of the next batch from the queue.
+func (w *logWriter) takeBatch() []logJob {
+	count, sizeBytes := 0, 0
+	for ; count < len(w.queued) && sizeBytes < maxLogBatchBytes; count++ {
+		if write := w.queued[count].write; write != nil {
+			for _, entry := range write.Entries {
+				sizeBytes += len(entry.Data)
+			}
+		}
+	}
+	jobs := w.queued[:count]
+	w.queued = append([]logJob(nil), w.queued[count:]...)
+	return jobs
+}
+
+func (h *Host) startLogWrite() {
+	w := &h.logWriter
+	if w.isBusy || len(w.queued) == 0 {
+		return
+	}
+	jobs := w.takeBatch()
+	w.isBusy = true
+	h.config.Liveness.SetLogPendingSince(h.env.Now)
+	writeSequence, onDurable := h.config.Guard.PrepareSync()
+	h.config.Loop.Submit(eventloop.QueueLog, func() error {
+		batch := h.config.Engine.NewBatch()
+		for _, job := range jobs {
+			if job.write != nil {
+				job.write.AddTo(batch)
+			}
+			for _, write := range job.extraWrites {
+				write(batch)
+			}
+		}
+		writeSequence(batch)
+		return batch.Commit(true)
+	}, func() {
+		w.isBusy = false
+		h.config.Liveness.SetLogPendingSince(0)
+		onDurable()
+		h.finishLogJobs(jobs)
+	})
+}
+
+func (h *Host) finishLogJobs(jobs []logJob) {
+	h.readClock()
+	h.scheduleFlush()
+	for _, job := range jobs {
+		if job.write == nil {
+			h.finishDestroy(job.group)
+			continue
+		}
+		job.group.FinishLogWrite(job.write)
+		h.markDirty(job.group)
+		if job.write.IsInstall {
+			h.finishInstall(job.group)
+		}
+	}
+}
+
+type applyJob struct {
+	group *group
+	task  *replica.ApplyTask
+}
+
+// applier applies the committed entries of many groups in one batch. It needs no sync: the log is durable.
+type applier struct {
+	queued []applyJob
+	isBusy bool
+}
+
+func (h *Host) startApply() {
+	a := &h.applier
+	if a.isBusy || len(a.queued) == 0 {
+		return
+	}
+	jobs := a.queued
+	a.queued, a.isBusy = nil, true
+	h.config.Loop.Submit(eventloop.QueueApply, func() error { return applyJobs(h.config.Engine, jobs) }, func() {
+		a.isBusy = false
+		h.readClock()
+		h.scheduleFlush()
+		for _, job := range jobs {
+			job.group.FinishApply(job.task)
+			h.markDirty(job.group)
+		}
+	})
+}
+
+func applyJobs(engine storage.Engine, jobs []applyJob) error {
+	for len(jobs) > 0 {
+		batch := engine.NewIndexedBatch()
+		for ; len(jobs) > 0 && batch.SizeBytes() < maxApplyBatchBytes; jobs = jobs[1:] {
+			if err := jobs[0].task.Run(batch, jobs[0].group.machine); err != nil {
+				batch.Discard()
+				return err
+			}
+		}
+		if err := batch.Commit(false); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,69 @@
+package raftlog
+
+import (
+	"encoding/binary"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"sunkv/internal/peer"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+)
+
+// maxPointDeletionCount is the number of entries above which one range deletion is cheaper.
+const maxPointDeletionCount = 4096
+
+// Write is one atomic change of a replica's stored Raft state. Its parts take effect in the order of its fields.
+type Write struct {
+	Shard shard.ID
+	// The entries in [DeleteFrom, DeleteTo) are deleted.
+	DeleteFrom, DeleteTo uint64
+	// Start, if set, becomes the position before the first entry.
+	Start     *Position
+	Entries   []*raftpb.Entry
+	HardState *HardState
+}
+
+// AddTo adds the write to batch.
+func (w *Write) AddTo(batch storage.Batch) {
+	var key [entryKeyBytes]byte
+	if w.DeleteTo > w.DeleteFrom+maxPointDeletionCount {
+		batch.DeleteRange(appendEntryKey(nil, w.Shard, w.DeleteFrom), appendEntryKey(nil, w.Shard, w.DeleteTo))
+	} else {
+		for index := w.DeleteFrom; index < w.DeleteTo; index++ {
+			batch.Delete(appendEntryKey(key[:0], w.Shard, index))
+		}
+	}
+	if w.Start != nil {
+		batch.Put(shard.EncodeReplicaKey(w.Shard, shard.SuffixLogStart), peer.Marshal(w.Start))
+	}
+	for _, entry := range w.Entries {
+		batch.Put(appendEntryKey(key[:0], w.Shard, entry.GetIndex()), peer.Marshal(EncodeEntry(entry)))
+	}
+	if w.HardState != nil {
+		batch.Put(shard.EncodeReplicaKey(w.Shard, shard.SuffixHardState), peer.Marshal(w.HardState))
+	}
+}
+
+// EncodeEntry returns the stored and transmitted form of entry.
+func EncodeEntry(entry *raftpb.Entry) *Entry {
+	return &Entry{Term: entry.GetTerm(), IsMemberChange: entry.GetType() == raftpb.EntryConfChangeV2, Data: entry.Data}
+}
+
+// Decode returns the Raft entry at index. It shares memory with e.
+func (e *Entry) Decode(index uint64) *raftpb.Entry {
+	entry := &raftpb.Entry{Term: &e.Term, Index: &index, Data: e.Data}
+	if e.IsMemberChange {
+		entry.Type = raftpb.EntryConfChangeV2.Enum()
+	}
+	return entry
+}
+
+const entryKeyBytes = 17
+
+func appendEntryKey(key []byte, id shard.ID, index uint64) []byte {
+	key = binary.BigEndian.AppendUint64(append(key, storage.PrefixLog), uint64(id))
+	return binary.BigEndian.AppendUint64(key, index)
+}
+
+func decodeEntryIndex(key []byte) uint64 { return binary.BigEndian.Uint64(key[entryKeyBytes-8:]) }

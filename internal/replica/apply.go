@@ -1,0 +1,176 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+)
+
+const (
+	// Above keptSessionCount sessions, one that is idle for sessionIdleTime is evicted, and above maxSessionCount any.
+	// Eviction is always safe, because Write.BaseIndex reveals it.
+	keptSessionCount = 8
+	maxSessionCount  = 1024
+	sessionIdleTime  = time.Minute
+)
+
+type entryResult struct {
+	outcome shard.Outcome
+	result  []byte
+	// isAccepted reports that a membership entry took effect.
+	isAccepted bool
+}
+
+// ApplyTask applies committed entries. Its result is the same on every replica.
+type ApplyTask struct {
+	entries   []*entry
+	responses []*raftpb.Message
+	// state is the applied state before Run, and a new one after it.
+	state   *shard.State
+	results []entryResult
+}
+
+// txn implements kv.Txn.
+type txn struct {
+	*storage.ShardWriter
+	state *shard.State
+}
+
+func (t *txn) Index() uint64                 { return t.state.Index }
+func (t *txn) Stamp() int64                  { return t.state.Stamp }
+func (t *txn) MaintenanceDue() int64         { return t.state.MaintenanceDue }
+func (t *txn) SetMaintenanceDue(stamp int64) { t.state.MaintenanceDue = stamp }
+
+// Run adds the entries' effects and the new applied state to batch. It may run on any goroutine.
+func (t *ApplyTask) Run(batch storage.IndexedBatch, machine kv.StateMachine) error {
+	oldConfig := t.state.Config
+	t.state = t.state.CopyShallow()
+	t.state.Sessions = slices.Clone(t.state.Sessions)
+	update := &txn{ShardWriter: storage.NewShardWriter(batch, oldConfig.Id), state: t.state}
+	defer update.Release()
+	t.results = make([]entryResult, len(t.entries))
+	for position, entry := range t.entries {
+		t.state.Index, t.state.Term, t.state.Stamp = entry.index, entry.term, max(t.state.Stamp, entry.command.Stamp)
+		result := &t.results[position]
+		switch {
+		case entry.members != nil:
+			result.isAccepted = applyMembers(t.state, entry)
+		case entry.command.Settings != nil:
+			applySettings(t.state, entry.command.Settings)
+		case entry.command.Write != nil:
+			if result.outcome = advanceSession(t.state, entry.command.Write); result.outcome == shard.OutcomeDone {
+				update.SetIndex(entry.index)
+				result.result = machine.Apply(update, entry.command.Write.Payload)
+			}
+		}
+	}
+	t.state.UserBytes += uint64(update.ByteDelta())
+	t.state.DeletionCount += update.DeletionCount()
+	shard.PutState(batch, t.state, t.state.Config != oldConfig)
+	return update.Err()
+}
+
+func applyMembers(state *shard.State, entry *entry) (isAccepted bool) {
+	config := state.Config.CloneVT()
+	config.Members, config.NextReplicaId, config.Generation = entry.members.Members, entry.members.NextReplicaId, entry.members.Generation
+	config.MemberIndex, config.MemberTerm = entry.index, entry.term
+	if validateMembers(state.Config, config) != nil {
+		return false
+	}
+	state.Config = config
+	return true
+}
+
+func applySettings(state *shard.State, settings *shard.Settings) {
+	if settings.Version == state.Config.Settings.GetVersion()+1 {
+		state.Config = state.Config.CloneVT()
+		state.Config.Settings = settings
+	}
+}
+
+// advanceSession returns OutcomeDone if write is the next one of its session, and records it.
+func advanceSession(state *shard.State, write *shard.Write) shard.Outcome {
+	if write.Session == 0 {
+		return shard.OutcomeDone
+	}
+	position := slices.IndexFunc(state.Sessions, func(session *shard.Session) bool { return session.Id == write.Session })
+	var lastSequence uint64
+	if position >= 0 {
+		lastSequence = state.Sessions[position].Sequence
+	} else if write.BaseIndex < state.EvictedIndex {
+		return shard.OutcomeStaleBase
+	}
+	if write.Sequence <= lastSequence {
+		return shard.OutcomeResultLost
+	}
+	if write.PreviousSequence > lastSequence {
+		return shard.OutcomeOutOfOrder
+	}
+	// The sessions stay ordered by their last write.
+	if position >= 0 {
+		state.Sessions = slices.Delete(state.Sessions, position, position+1)
+	}
+	state.Sessions = append(state.Sessions, &shard.Session{Id: write.Session, Sequence: write.Sequence, Index: state.Index, Stamp: state.Stamp})
+	oldest := state.Sessions[0]
+	isIdle := state.Stamp-oldest.Stamp > sessionIdleTime.Milliseconds()
+	if len(state.Sessions) > maxSessionCount || len(state.Sessions) > keptSessionCount && isIdle {
+		state.Sessions, state.EvictedIndex = state.Sessions[1:], oldest.Index
+	}
+	return shard.OutcomeDone
+}
+
+func (r *Replica) startApply() {
+	responses := r.io.applyResponses
+	if len(responses) == 0 || r.io.isApplying || r.io.isInstalling {
+		return
+	}
+	lastEntries := responses[len(responses)-1].Entries
+	entryCount := lastEntries[len(lastEntries)-1].GetIndex() - r.state.Index
+	r.io.isApplying, r.io.applyResponses = true, nil
+	r.ensureOutput().Apply = &ApplyTask{entries: r.unapplied[:entryCount], responses: responses, state: r.state}
+}
+
+// FinishApply reports that the batch of task is committed.
+func (r *Replica) FinishApply(task *ApplyTask) {
+	oldConfig := r.state.Config
+	r.io.isApplying, r.state = false, task.state
+	if r.unapplied = r.unapplied[len(task.entries):]; len(r.unapplied) == 0 {
+		r.unapplied = nil
+	}
+	r.log.Evict(r.state.Index)
+	for position, entry := range task.entries {
+		r.finishEntry(entry, task.results[position])
+	}
+	if r.isRemoved {
+		return
+	}
+	if r.state.Config.Generation != oldConfig.Generation {
+		r.adoptMembers(oldConfig)
+	}
+	r.deliverResponses(task.responses)
+	r.drainReady()
+}
+
+func (r *Replica) finishEntry(entry *entry, result entryResult) {
+	if entry.members != nil {
+		r.releaseOlderTerms()
+		if result.isAccepted {
+			r.raw.ApplyConfChange(entry.change)
+		}
+	}
+	if write := entry.command.Write; write != nil && write.Session != 0 {
+		if result.outcome == shard.OutcomeDone {
+			r.env.Results.add(write, result.result)
+		} else if result.outcome == shard.OutcomeResultLost {
+			if stored, found := r.env.Results.find(write); found {
+				result = entryResult{outcome: shard.OutcomeDone, result: stored}
+			}
+		}
+	}
+	r.finishRequests(entry, result)
+}

@@ -1,0 +1,229 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"sunkv/internal/lease"
+	"sunkv/internal/liveness"
+	"sunkv/internal/mono"
+	"sunkv/internal/shard"
+)
+
+const (
+	// leaderlessTimeout is how long a replica keeps its grants without a leader (rule 20).
+	leaderlessTimeout = 750 * time.Millisecond
+	// A pre-vote is repeated after minCampaignInterval to maxCampaignInterval, and a real election after
+	// minElectionTimeout to maxElectionTimeout (rule 21).
+	minCampaignInterval = 100 * time.Millisecond
+	maxCampaignInterval = 250 * time.Millisecond
+	minElectionTimeout  = 750 * time.Millisecond
+	maxElectionTimeout  = time.Second
+	// tieBreakDuration and deferenceDuration are the periods of rule 22.
+	tieBreakDuration  = 4 * time.Second
+	deferenceDuration = 500 * time.Millisecond
+	// rankDelay lets the voter that would win a tie campaign alone first.
+	rankDelay = 200 * time.Millisecond
+	// firstElectionDelay is how long the other voters of a new shard leave the election to its first one.
+	firstElectionDelay = 1500 * time.Millisecond
+)
+
+// election is the state of a replica that does not lead.
+type election struct {
+	// leaderlessSince is when the replica lost its leader, or 0 while it has one.
+	leaderlessSince mono.Time
+	// electableSince is the same, but counts only while a quorum is responsive.
+	electableSince mono.Time
+	termSince      mono.Time
+	campaignAt     mono.Time
+	// reservedAt is the host's slot for the next campaign, or 0.
+	reservedAt   mono.Time
+	lastCampaign mono.Time
+	lastInquiry  mono.Time
+	deferUntil   mono.Time
+	// successorUntil is how long the candidate of a handoff is reported as the leader.
+	successorUntil mono.Time
+	// isFirst marks the voter that starts a new shard's first election.
+	isFirst bool
+}
+
+// votingStart returns when the promises of this node's previous boot have certainly expired (rule 3).
+func (r *Replica) votingStart() mono.Time { return r.env.StartedAt.Add(liveness.PromiseDuration) }
+
+func (r *Replica) prepareFirstElection() {
+	r.lastActive = r.env.Now
+	r.election.isFirst = r.state.Config.Members[0].ReplicaId == r.id
+	if !r.election.isFirst {
+		r.election.campaignAt = max(r.env.Now, r.votingStart()).Add(firstElectionDelay)
+	}
+	for _, peer := range r.peers {
+		r.send(peer.Peer, &Message{Kind: Kind_KIND_CREATE, Config: r.state.Config})
+	}
+}
+
+// recordElectionState follows a change of term, role or leader.
+func (r *Replica) recordElectionState(oldTerm, oldLeader uint64) {
+	e, now := &r.election, r.env.Now
+	if r.leader != raft.None {
+		r.recordLeaderless()
+		*e = election{}
+		return
+	}
+	if oldLeader != raft.None {
+		e.leaderlessSince, e.campaignAt = now, now.Add(r.computeRankDelay(oldLeader))
+	}
+	if r.term != oldTerm {
+		e.termSince, e.campaignAt = now, now.Add(r.drawDuration(minElectionTimeout, maxElectionTimeout))
+		e.isFirst, e.successorUntil = false, 0
+	}
+}
+
+func (r *Replica) computeRankDelay(oldLeader uint64) time.Duration {
+	if slices.ContainsFunc(r.state.Config.GetMembers(), func(member *shard.Member) bool {
+		return member.ReplicaId < r.id && member.ReplicaId != oldLeader && member.IsVoter() && r.env.Liveness.IsResponsive(member.Node())
+	}) {
+		return rankDelay
+	}
+	return 0
+}
+
+func (r *Replica) recordLeaderless() {
+	if since := r.election.electableSince; since != 0 {
+		r.env.MaxLeaderless = max(r.env.MaxLeaderless, r.env.Now.Sub(since))
+	}
+}
+
+// processElection runs while the replica does not lead.
+func (r *Replica) processElection() {
+	env := r.leaseEnvironment()
+	if leader := r.leader; leader != raft.None {
+		// Rules 19 and 20.
+		r.grantor.Revoke(env, func(holder lease.Peer) bool { return holder.Replica != leader })
+		if r.grantor.IsBoundTo(func(holder lease.Peer) bool { return holder.Replica == leader }) {
+			return
+		}
+		r.forgetLeader()
+	}
+	if r.hasReached(r.election.leaderlessSince.Add(leaderlessTimeout)) {
+		r.dropAllGrants()
+	}
+	if r.election.successorUntil != 0 {
+		r.hasReached(r.election.successorUntil)
+	}
+	r.inquire()
+	r.recordLeaderless()
+	if !r.isVoter() || !r.hasResponsiveQuorum() {
+		r.election.electableSince = 0
+		return
+	}
+	if r.election.electableSince == 0 {
+		r.election.electableSince = r.env.Now
+	}
+	if r.isCampaignDue() {
+		r.campaign()
+	}
+}
+
+func (r *Replica) forgetLeader() {
+	// Until the old leader's node fell silent, the shard had a leader.
+	var silence time.Duration
+	if peer := r.findPeer(r.leader); peer != nil {
+		silence = min(r.env.Liveness.SilentFor(peer.Node), liveness.PromiseDuration)
+	}
+	_ = r.raw.ForgetLeader()
+	r.drainReady()
+	r.election.electableSince = r.env.Now.Add(-silence)
+}
+
+func (r *Replica) isCampaignDue() bool {
+	e := &r.election
+	if r.io.isInstalling || r.io.pendingWriteCount > 0 || !r.hasReached(max(e.campaignAt, e.deferUntil, r.votingStart())) {
+		return false
+	}
+	if r.hasWaitingRequest() {
+		e.reservedAt = r.env.Now
+	} else if e.reservedAt == 0 {
+		e.reservedAt = r.env.Host.ReserveCampaign(r.IsActive())
+	}
+	if !r.hasReached(e.reservedAt) {
+		return false
+	}
+	// One voter whose queues are clear is reason enough: the other may be unable to receive.
+	return slices.ContainsFunc(r.peers, func(peer *peerState) bool {
+		return r.state.Config.FindReplica(peer.Replica).IsVoter() && !r.mustYield(peer.Node) &&
+			r.isRetryDue(peer.Node, e.lastCampaign, 0)
+	})
+}
+
+func (r *Replica) campaign() {
+	e, now := &r.election, r.env.Now
+	// After a long time without success, attempts slow down to about one a second.
+	backoff := min(max(now.Sub(e.electableSince)-tieBreakDuration, 0)/4, time.Second)
+	e.lastCampaign, e.reservedAt = now, 0
+	e.campaignAt = now.Add(r.drawDuration(minCampaignInterval, maxCampaignInterval) + backoff)
+	if e.isFirst && r.role == raft.StateFollower && r.isSupportedByQuorum() {
+		// A new shard has no leader to disturb, so its first election skips the pre-vote.
+		r.stepLocal(r.peers[0].Replica, &Message{Kind: Kind_KIND_TIMEOUT_NOW})
+	} else {
+		_ = r.raw.Campaign()
+		r.drainReady()
+	}
+	r.hasReached(e.campaignAt)
+}
+
+// isSupportedByQuorum reports whether promises are exchanged with a quorum, so that rule 17 lets a request pass.
+func (r *Replica) isSupportedByQuorum() bool {
+	return r.state.Config.HasQuorum(func(member *shard.Member) bool {
+		return member.ReplicaId == r.id || r.env.Liveness.FindPromise(member.Node()) != nil
+	})
+}
+
+func (r *Replica) stepVoteRequest(from lease.Peer, message *Message) {
+	e, now := &r.election, r.env.Now
+	// Rules 3 and 17.
+	if now < r.votingStart() || r.env.Liveness.FindPromise(from.Node) == nil {
+		return
+	}
+	r.ensurePeer(from)
+	if !message.IsTransfer {
+		r.requestContact(from.Replica)
+	}
+	// Rule 5.
+	if r.grantor.IsBoundTo(func(holder lease.Peer) bool { return holder.Replica != from.Replica }) {
+		return
+	}
+	// Rule 22.
+	if r.leader == raft.None && now.Sub(max(e.leaderlessSince, e.termSince)) < tieBreakDuration && message.Term > r.term {
+		isEqual := message.LogTerm == r.lastTerm && message.Index == r.lastIndex
+		if isEqual && r.role == raft.StatePreCandidate && message.Kind == Kind_KIND_PRE_VOTE && from.Replica > r.id {
+			return
+		}
+		if message.LogTerm > r.lastTerm || message.LogTerm == r.lastTerm && message.Index >= r.lastIndex {
+			e.deferUntil = now.Add(deferenceDuration)
+		}
+	}
+	wasLeader := r.leadership != nil
+	r.stepRaft(decodeMessage(message))
+	if wasLeader && message.IsTransfer && r.vote == from.Replica {
+		// Requests can travel to the successor right behind the vote that elects it.
+		e.successorUntil = now.Add(leaderlessTimeout)
+	}
+}
+
+func (r *Replica) stepPreVoteResponse(message *Message) {
+	if r.env.Now < r.election.deferUntil && !message.Reject {
+		return
+	}
+	hintIndex, hintTerm := message.Index, message.LogTerm
+	r.stepRaft(decodeMessage(message))
+	// Rule 23: the voter that this replica still counts on may have applied its own demotion.
+	hinted := r.findUnapplied(hintIndex)
+	if message.Reject && r.leader == raft.None && hintIndex > r.commit && hinted != nil && hinted.term == hintTerm {
+		saved := r.election
+		r.stepLocal(message.From, &Message{Kind: Kind_KIND_HEARTBEAT, Commit: hintIndex})
+		r.forgetLeader()
+		r.election = saved
+	}
+}

@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/shard"
+)
+
+// entry is a decoded log entry. It is never modified.
+type entry struct {
+	index, term uint64
+	command     Command
+	// change and members are set for a membership entry.
+	change  *raftpb.ConfChangeV2
+	members *shard.Config
+}
+
+func decodeEntry(raftEntry *raftpb.Entry) (*entry, error) {
+	decoded := &entry{index: raftEntry.GetIndex(), term: raftEntry.GetTerm()}
+	if raftEntry.GetType() != raftpb.EntryConfChangeV2 {
+		return decoded, decoded.command.UnmarshalVT(raftEntry.Data)
+	}
+	decoded.change, decoded.members = &raftpb.ConfChangeV2{}, &shard.Config{}
+	if err := proto.Unmarshal(raftEntry.Data, decoded.change); err != nil {
+		return nil, err
+	}
+	return decoded, decoded.members.UnmarshalVT(decoded.change.Context)
+}
+
+// overlaps reports whether the entry can change what a read of keys returns.
+func (e *entry) overlaps(keys kv.Keys) bool {
+	write := e.command.Write
+	if write == nil {
+		return false
+	}
+	if write.AllKeys || keys.All {
+		return true
+	}
+	for _, hash := range write.KeyHashes {
+		if slices.Contains(keys.Hashes, hash) {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Replica) appendUnapplied(entries []*raftpb.Entry) error {
+	for _, raftEntry := range entries {
+		decoded, err := decodeEntry(raftEntry)
+		if err != nil {
+			return fmt.Errorf("entry %d of shard %x is corrupt: %w", raftEntry.GetIndex(), r.shardID, err)
+		}
+		r.unapplied = append(r.unapplied, decoded)
+		r.needsEvaluation = r.needsEvaluation || decoded.members != nil
+	}
+	return nil
+}
+
+// findUnapplied returns the unapplied entry at index, or nil.
+func (r *Replica) findUnapplied(index uint64) *entry {
+	if index <= r.state.Index || index > r.lastIndex {
+		return nil
+	}
+	return r.unapplied[index-r.state.Index-1]
+}

@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/lease"
+	"sunkv/internal/mono"
+	"sunkv/internal/shard"
+)
+
+const (
+	// preparationTimeout bounds the phase of a handoff in which writes continue, and transferTimeout the one in which
+	// they wait.
+	preparationTimeout = 3 * time.Second
+	transferTimeout    = 1500 * time.Millisecond
+)
+
+// handoff is a leader transfer that keeps both the old and the new leader's lease (rule 25).
+type handoff struct {
+	target uint64
+	// minApplied is the index that the target must have applied, so that it can campaign and serve at once.
+	minApplied     uint64
+	deadline       mono.Time
+	isTransferring bool
+}
+
+// TransferLeader implements shard.Host.TransferLeader.
+func (r *Replica) TransferLeader(node cluster.NodeID) error {
+	if !r.canChange() {
+		return shard.ErrBusy
+	}
+	member := r.state.Config.FindNode(node)
+	if !member.IsVoter() || member.ReplicaId == r.id {
+		return fmt.Errorf("node %x holds no voter of the shard, or its leader", node)
+	}
+	if !r.Progress(node).IsCaughtUp {
+		return shard.ErrBusy
+	}
+	r.leadership.handoff = &handoff{target: member.ReplicaId, minApplied: r.commit, deadline: r.env.Now.Add(preparationTimeout)}
+	return nil
+}
+
+func (r *Replica) isTransferring() bool {
+	return r.leadership != nil && r.leadership.handoff != nil && r.leadership.handoff.isTransferring
+}
+
+func (r *Replica) processHandoff() {
+	h := r.leadership.handoff
+	if h == nil {
+		return
+	}
+	target := r.findPeer(h.target)
+	if r.hasReached(h.deadline) || !r.env.Liveness.IsResponsive(target.Node) {
+		r.leadership.handoff = nil
+		r.raw.TransferLeader(r.id)
+		r.drainReady()
+		r.proposeQueued()
+		return
+	}
+	if h.isTransferring {
+		return
+	}
+	grantIndex, hasGrant := r.grantor.FindAcknowledged(h.target, r.term)
+	if target.follower.applied < max(h.minApplied, grantIndex) {
+		target.follower.needsContact = true
+		return
+	}
+	isBoundToOther := r.grantor.IsBoundTo(func(holder lease.Peer) bool { return holder.Replica != h.target })
+	if !hasGrant || isBoundToOther || !r.holder.HasGrant(r.leaseEnvironment(), h.target, r.term) {
+		return
+	}
+	h.isTransferring, h.deadline = true, r.env.Now.Add(transferTimeout)
+	r.hasReached(h.deadline)
+	r.raw.TransferLeader(h.target)
+	r.drainReady()
+}

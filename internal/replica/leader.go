@@ -1,0 +1,333 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/lease"
+	"sunkv/internal/mono"
+	"sunkv/internal/shard"
+)
+
+const (
+	// ackTimeout is how long after a round trip a lease holder's acknowledgement is late, and grantPenalty how long it
+	// then gets no grant (rule 18).
+	ackTimeout   = 750 * time.Millisecond
+	grantPenalty = 5 * time.Second
+	// maxContactInterval bounds the backoff between heartbeats to a follower that is behind.
+	maxContactInterval = 2 * time.Second
+	// stepDownTimeout is how long a leader stays one without a lease.
+	stepDownTimeout = 2 * time.Second
+	// maxMaintenanceWait bounds a wait for a stamp, because cluster time can step.
+	maxMaintenanceWait = time.Minute
+	// maintenanceInterval separates the maintenance entries of one shard.
+	maintenanceInterval = 20 * time.Millisecond
+)
+
+// leadership is the state of one term as the leader.
+type leadership struct {
+	// firstIndex is the leader's first entry of its term.
+	firstIndex uint64
+	// changeIndex is the last entry that may change the members or the settings.
+	changeIndex uint64
+	// proposedSettings are acted on before they are applied, since any grant is safe.
+	proposedSettings *shard.Settings
+	handoff          *handoff
+	// leaselessSince is 0 while the leader holds a lease.
+	leaselessSince  mono.Time
+	isMaintaining   bool
+	lastMaintenance mono.Time
+}
+
+// follower is what a leader knows of a peer in its term.
+type follower struct {
+	// acked is the highest index that the peer has acknowledged, and stepped the highest that Raft was told (rule 6).
+	acked, stepped  uint64
+	commit, applied uint64
+	// awaitedIndex is the last index as of awaitedSince, or 0 if the peer has acknowledged all entries.
+	awaitedIndex uint64
+	awaitedSince mono.Time
+	// wasTimely reports that the previous awaitedIndex was acknowledged in time.
+	wasTimely       bool
+	wasCaughtUp     bool
+	needsContact    bool
+	unansweredCount uint8
+	lastSent        mono.Time
+	noGrantUntil    mono.Time
+}
+
+func (r *Replica) beginLeadership() {
+	r.leadership = &leadership{firstIndex: r.lastIndex, changeIndex: r.lastIndex}
+	for _, peer := range r.peers {
+		peer.follower = follower{}
+	}
+}
+
+func (r *Replica) endLeadership(isSameTerm bool) {
+	r.leadership = nil
+	if isSameTerm {
+		// No successor exists, and the followers elect none until their grants end.
+		r.dropAllGrants()
+	}
+}
+
+func (r *Replica) isChanging() bool {
+	l := r.leadership
+	return l != nil && (l.handoff != nil || l.changeIndex > r.state.Index || r.state.Config.IsJoint())
+}
+
+func (r *Replica) canChange() bool { return r.leadership != nil && !r.isRemoved && !r.isChanging() }
+
+func (r *Replica) processLeadership() {
+	l := r.leadership
+	if l.changeIndex <= r.state.Index {
+		l.proposedSettings = nil
+		if r.state.Config.IsJoint() {
+			r.leaveJoint()
+		}
+	}
+	r.proposeQueued()
+	r.processHandoff()
+	r.updateGrants()
+	r.stepWithheldAcks()
+	replicatedIndex := r.commit
+	for _, peer := range r.peers {
+		if r.state.Config.FindReplica(peer.Replica) != nil {
+			r.processFollower(peer)
+			replicatedIndex = min(replicatedIndex, peer.follower.acked)
+		}
+	}
+	r.replicatedIndex = max(r.replicatedIndex, replicatedIndex)
+	r.scheduleMaintenance()
+	r.checkOwnLease()
+}
+
+func (r *Replica) stepFromFollower(message *Message) {
+	peer := r.findPeer(message.From)
+	if r.leadership == nil || message.Term != r.term || peer == nil {
+		// A response of another term only matters for its term. An acknowledgement never bypasses rule 6.
+		if message.Term > r.term {
+			r.stepRaft(decodeMessage(message))
+		}
+		return
+	}
+	f := &peer.follower
+	if !message.IsCatchingUp {
+		f.unansweredCount = 0
+	}
+	// A restarted follower has a lower commit index than before.
+	f.commit, f.applied = message.Commit, message.Commit-min(message.ApplyLag, message.Commit)
+	if message.Kind == Kind_KIND_HEARTBEAT_RESPONSE || message.Reject {
+		if message.Kind == Kind_KIND_HEARTBEAT_RESPONSE && !message.IsCatchingUp {
+			// If Raft waits for a snapshot, the request or the acknowledgement was lost.
+			r.raw.ReportSnapshot(peer.Replica, raft.SnapshotFailure)
+		}
+		r.stepRaft(decodeMessage(message))
+		return
+	}
+	if message.Index > r.lastIndex {
+		return
+	}
+	r.recordAck(peer, message.Index)
+	message.Index = min(message.Index, r.computeAckLimit())
+	f.stepped = max(f.stepped, message.Index)
+	r.stepRaft(decodeMessage(message))
+}
+
+func (r *Replica) recordAck(peer *peerState, index uint64) {
+	f := &peer.follower
+	f.acked = max(f.acked, index)
+	if f.awaitedIndex != 0 && f.acked >= f.awaitedIndex {
+		f.wasTimely, f.awaitedIndex = r.env.Now < r.computeAckDeadline(peer), 0
+	}
+}
+
+func (r *Replica) computeAckDeadline(peer *peerState) mono.Time {
+	return peer.follower.awaitedSince.Add(ackTimeout + r.env.Liveness.BaseRoundTrip(peer.Node))
+}
+
+// computeAckLimit implements rule 6: no entry commits before every holder that binds this leader has it.
+func (r *Replica) computeAckLimit() uint64 {
+	return max(r.commit, r.grantor.ComputeCommitLimit(r.lastIndex, func(replica uint64) uint64 {
+		if peer := r.findPeer(replica); peer != nil {
+			return peer.follower.acked
+		}
+		return 0
+	}))
+}
+
+func (r *Replica) stepWithheldAcks() {
+	for _, peer := range r.peers {
+		f := &peer.follower
+		if f.stepped == f.acked {
+			continue
+		}
+		if index := min(f.acked, r.computeAckLimit()); index > f.stepped {
+			f.stepped = index
+			r.stepLocal(peer.Replica, &Message{Kind: Kind_KIND_APPEND_RESPONSE, Index: index})
+		}
+	}
+}
+
+func (r *Replica) isCaughtUp(peer *peerState) bool {
+	f := &peer.follower
+	if f.acked == 0 || !r.env.Liveness.IsResponsive(peer.Node) {
+		return false
+	}
+	// A distant follower of a busy shard never reaches the commit index, so timely acknowledgements count too.
+	isLate := f.awaitedIndex != 0 && r.env.Now >= r.computeAckDeadline(peer)
+	return f.acked == r.lastIndex || !isLate && (f.acked >= r.commit || f.wasTimely)
+}
+
+// Progress implements shard.Host.Progress.
+func (r *Replica) Progress(node cluster.NodeID) shard.Progress {
+	peer := r.findPeer(r.state.Config.FindNode(node).GetReplicaId())
+	if r.leadership == nil || peer == nil {
+		return shard.Progress{}
+	}
+	_, hasGrant := r.grantor.FindAcknowledged(peer.Replica, r.term)
+	return shard.Progress{IsCaughtUp: r.isCaughtUp(peer), HasGrant: hasGrant}
+}
+
+// isGrantee reports whether the leader wants peer to hold a lease.
+func (r *Replica) isGrantee(peer lease.Peer) bool {
+	l, settings := r.leadership, r.state.Config.Settings
+	if l.handoff != nil {
+		return peer.Replica == l.handoff.target
+	}
+	if l.proposedSettings != nil {
+		settings = l.proposedSettings
+	}
+	return slices.Contains(settings.GetReaderNodes(), uint64(peer.Node)) && r.state.Config.FindReplica(peer.Replica).IsVoter()
+}
+
+// updateGrants implements the leader's part of rules 14, 18 and 19.
+func (r *Replica) updateGrants() {
+	env := r.leaseEnvironment()
+	r.grantor.Revoke(env, func(holder lease.Peer) bool {
+		peer := r.findPeer(holder.Replica)
+		if peer == nil || !r.isGrantee(holder) {
+			return true
+		}
+		r.awaitAck(peer)
+		if peer.follower.awaitedIndex == 0 || !r.hasReached(r.computeAckDeadline(peer)) {
+			return false
+		}
+		peer.follower.noGrantUntil = r.env.Now.Add(grantPenalty)
+		return true
+	})
+	for _, peer := range r.peers {
+		if !r.isGrantee(peer.Peer) || !r.isCaughtUp(peer) || !r.hasReached(peer.follower.noGrantUntil) {
+			continue
+		}
+		if promise := r.env.Liveness.FindPromise(peer.Node); promise != nil {
+			r.grantor.Grant(env, peer.Peer, promise, r.term, true, r.lastIndex)
+		}
+	}
+}
+
+func (r *Replica) awaitAck(peer *peerState) {
+	if f := &peer.follower; f.awaitedIndex == 0 && f.acked < r.lastIndex {
+		f.awaitedIndex, f.awaitedSince = r.lastIndex, r.env.Now
+	}
+}
+
+// processFollower sends a heartbeat to a follower that lacks something. A shard whose followers have confirmed its
+// log, its commit index and their grants sends nothing and has no timer (rule 24).
+func (r *Replica) processFollower(peer *peerState) {
+	f := &peer.follower
+	r.awaitAck(peer)
+	if isCaughtUp := r.isCaughtUp(peer); isCaughtUp != f.wasCaughtUp {
+		f.wasCaughtUp = isCaughtUp
+		r.ensureOutput().IsChanged = true
+	}
+	isSettled := f.acked == r.lastIndex && f.commit >= r.commit && r.holder.HasGrant(r.leaseEnvironment(), peer.Replica, r.term)
+	if isSettled && !f.needsContact {
+		return
+	}
+	interval := min(resendInterval<<(f.unansweredCount/2), maxContactInterval)
+	if f.needsContact && f.unansweredCount == 0 {
+		interval = 0
+	}
+	if r.isRetryDue(peer.Node, f.lastSent, interval) && !r.mustYield(peer.Node) {
+		f.unansweredCount = min(f.unansweredCount+1, 8)
+		r.sendHeartbeat(peer)
+		r.hasReached(r.env.Now.Add(resendInterval))
+	}
+}
+
+func (r *Replica) sendHeartbeat(peer *peerState) {
+	r.sendToFollower(peer, &Message{Kind: Kind_KIND_HEARTBEAT, Term: r.term, Commit: min(peer.follower.acked, r.commit)})
+}
+
+func (r *Replica) sendToFollower(peer *peerState, message *Message) {
+	peer.follower.lastSent, peer.follower.needsContact = r.env.Now, false
+	message.ReplicationLag = message.Commit - min(r.replicatedIndex, message.Commit)
+	r.send(peer.Peer, message)
+}
+
+// requestContact makes a leader send a heartbeat to a replica that seems not to know it.
+func (r *Replica) requestContact(replica uint64) {
+	if peer := r.findPeer(replica); peer != nil && r.leadership != nil {
+		peer.follower.needsContact, peer.follower.unansweredCount = true, 0
+	}
+}
+
+// announceTruncation lets the followers of a shard that has gone idle discard their logs too.
+func (r *Replica) announceTruncation() {
+	if r.leadership != nil {
+		for _, peer := range r.peers {
+			r.sendHeartbeat(peer)
+		}
+	}
+}
+
+// checkOwnLease makes a leader step down that cannot reach a quorum.
+func (r *Replica) checkOwnLease() {
+	l := r.leadership
+	if r.evaluateLease(); r.hasLease() {
+		l.leaselessSince = 0
+		return
+	}
+	if l.leaselessSince == 0 {
+		l.leaselessSince = r.env.Now
+	}
+	if !r.hasReached(l.leaselessSince.Add(stepDownTimeout)) || r.hasResponsiveQuorum() {
+		return
+	}
+	// Two election timeouts without a response fail the library's quorum check.
+	for r.leadership != nil {
+		r.raw.Tick()
+		r.drainReady()
+	}
+}
+
+func (r *Replica) scheduleMaintenance() {
+	l, due := r.leadership, r.state.MaintenanceDue
+	if due == 0 || l.isMaintaining || l.handoff != nil || r.state.Index < l.firstIndex {
+		return
+	}
+	waitMs := min(due-max(r.env.Liveness.ClusterTime().UnixMilli(), r.state.Stamp), maxMaintenanceWait.Milliseconds())
+	if r.hasReached(max(r.env.Now.Add(time.Duration(max(waitMs, 0))*time.Millisecond), l.lastMaintenance.Add(maintenanceInterval))) {
+		l.isMaintaining = true
+		r.ensureOutput().PlanMaintenance = true
+	}
+}
+
+// ProposeMaintenance answers Output.PlanMaintenance. After done, Process must run again.
+func (r *Replica) ProposeMaintenance(write *shard.Write, done func()) {
+	l := r.leadership
+	if l == nil {
+		return
+	}
+	r.Propose(write, func(outcome shard.Outcome, _ []byte) {
+		l.isMaintaining, l.lastMaintenance = false, r.env.Now
+		if outcome != shard.OutcomeDone {
+			l.lastMaintenance = r.env.Now.Add(time.Second)
+		}
+		done()
+	})
+}

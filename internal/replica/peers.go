@@ -1,0 +1,125 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/lease"
+	"sunkv/internal/mono"
+)
+
+const (
+	// maxPeerCount bounds the peers that are remembered beyond the members.
+	maxPeerCount = 12
+	// resendInterval is how long after a round trip an unanswered message is repeated (rule 15).
+	resendInterval = 250 * time.Millisecond
+	// deliveryPollInterval is how often a resend checks whether the original is still queued.
+	deliveryPollInterval = 100 * time.Millisecond
+	// congestionDelay is the queueing delay on the way to a peer from which idle shards hold their messages back.
+	congestionDelay = 150 * time.Millisecond
+)
+
+type peerState struct {
+	lease.Peer
+	// follower is meaningful only while this replica leads.
+	follower follower
+}
+
+func (r *Replica) findPeer(id uint64) *peerState {
+	for _, peer := range r.peers {
+		if peer.Replica == id {
+			return peer
+		}
+	}
+	return nil
+}
+
+// ensurePeer remembers where a replica is, and exchanges heartbeats with its node.
+func (r *Replica) ensurePeer(peer lease.Peer) *peerState {
+	state := r.findPeer(peer.Replica)
+	if state != nil {
+		return state
+	}
+	if len(r.peers) >= maxPeerCount {
+		r.removePeers(func(old *peerState) bool {
+			return r.state.Config.FindReplica(old.Replica) == nil && old.Replica != r.leader
+		})
+	}
+	state = &peerState{Peer: peer}
+	r.peers = append(r.peers, state)
+	r.env.Liveness.Watch(peer.Node)
+	return state
+}
+
+func (r *Replica) removePeers(matches func(*peerState) bool) {
+	r.peers = slices.DeleteFunc(r.peers, func(peer *peerState) bool {
+		if !matches(peer) {
+			return false
+		}
+		r.env.Liveness.Unwatch(peer.Node)
+		return true
+	})
+}
+
+// updatePeers follows a new applied configuration.
+func (r *Replica) updatePeers() {
+	config := r.state.Config
+	r.removePeers(func(peer *peerState) bool { return config.HasRemoved(peer.Replica) })
+	for _, member := range config.GetMembers() {
+		if member.ReplicaId != r.id {
+			r.ensurePeer(lease.Peer{Replica: member.ReplicaId, Node: member.Node()})
+		}
+	}
+}
+
+// ListVoterNodes returns the other voters' nodes in the applied and in every logged configuration. For an
+// uninitialized replica it returns the nodes that it knows.
+func (r *Replica) ListVoterNodes() []cluster.NodeID {
+	nodes := r.state.Config.ListVoterNodes(r.env.Node)
+	for _, entry := range r.unapplied {
+		nodes = append(nodes, entry.members.ListVoterNodes(r.env.Node)...)
+	}
+	if !r.IsInitialized() {
+		for _, peer := range r.peers {
+			nodes = append(nodes, peer.Node)
+		}
+	}
+	return nodes
+}
+
+// NotifyPeerChange tells the replica of a liveness event, and reports whether that concerns it.
+func (r *Replica) NotifyPeerChange(node cluster.NodeID) bool {
+	isPeer := false
+	for _, peer := range r.peers {
+		if peer.Node == node {
+			isPeer, peer.follower.unansweredCount = true, 0
+		}
+	}
+	// A grant or its release can outlive the membership of the other party.
+	isPeer = isPeer || r.grantor.Involves(node) || r.holder.Involves(node)
+	r.needsEvaluation = r.needsEvaluation || isPeer
+	return isPeer
+}
+
+// isRetryDue reports whether node had interval and a round trip to answer what was sent at lastSent, and whether that
+// has left the queues. While node is silent, only a liveness event makes the replica ask again.
+func (r *Replica) isRetryDue(node cluster.NodeID, lastSent mono.Time, interval time.Duration) bool {
+	if !r.env.Liveness.IsResponsive(node) || !r.hasReached(lastSent.Add(interval+r.env.Liveness.BaseRoundTrip(node))) {
+		return false
+	}
+	return r.env.Host.IsDelivered(node, lastSent) || r.hasReached(r.env.Now.Add(deliveryPollInterval))
+}
+
+// mustYield reports whether this shard is idle and the way to node is congested. If so, Process runs again later.
+func (r *Replica) mustYield(node cluster.NodeID) bool {
+	monitor := r.env.Liveness
+	if r.IsActive() || !monitor.IsResponsive(node) || monitor.RoundTrip(node)-monitor.BaseRoundTrip(node) < congestionDelay {
+		return false
+	}
+	return !r.hasReached(r.env.Now.Add(r.drawDuration(deliveryPollInterval, 4*deliveryPollInterval)))
+}
+
+func (r *Replica) drawDuration(low, high time.Duration) time.Duration {
+	return low + time.Duration(r.env.Rand.Int64N(int64(high-low)))
+}

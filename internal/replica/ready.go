@@ -1,0 +1,237 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"sunkv/internal/raftlog"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+)
+
+const (
+	// A log is truncated once this many entries, or all entries of a log of this size, are no longer needed.
+	truncationEntryCount = 16
+	truncationBytes      = 32 << 10
+)
+
+// storageProgress tracks the work that the replica has handed to its host.
+type storageProgress struct {
+	pendingWriteCount      int
+	storedTerm, storedVote uint64
+	// applyResponses holds the library's messages for the committed entries that are not applied yet.
+	applyResponses []*raftpb.Message
+	isApplying     bool
+	// isInstalling is set from when Raft accepts a snapshot until its records are in place.
+	isInstalling bool
+	// installCount increases whenever the records change other than by applying entries.
+	installCount uint64
+}
+
+// LogWrite is a synced write of one replica.
+type LogWrite struct {
+	raftlog.Write
+	// State, if set, replaces the applied state.
+	State *shard.State
+	// IsInstall reports that State comes from the Copier. The host adds PrepareInstall to the batch, and calls
+	// FinishInstall on the Copier and then on the replica.
+	IsInstall bool
+
+	// responses are delivered once the write is durable.
+	responses []*raftpb.Message
+}
+
+// AddTo adds the write to batch.
+func (w *LogWrite) AddTo(batch storage.Batch) {
+	w.Write.AddTo(batch)
+	if w.State != nil {
+		shard.PutState(batch, w.State, true)
+	}
+}
+
+func (w *LogWrite) isEmpty() bool {
+	return len(w.Entries) == 0 && w.HardState == nil && w.State == nil
+}
+
+// drainReady takes all output of the RawNode and updates the replica's mirror of it.
+func (r *Replica) drainReady() {
+	for r.raw.HasReady() {
+		ready := r.raw.Ready()
+		write := &LogWrite{Write: raftlog.Write{Shard: r.shardID}}
+		if !raft.IsEmptySnap(ready.Snapshot) {
+			r.beginInstall(write)
+		}
+		hasMemberChange := r.recordEntries(write, ready.Entries)
+		r.recordState(&ready)
+		// The commit index is stored only where a restart depends on it: with a snapshot, and with a membership entry,
+		// whose predecessor must be known to be committed.
+		if r.term != r.io.storedTerm || r.vote != r.io.storedVote || hasMemberChange || write.IsInstall {
+			write.HardState = r.buildHardState()
+		}
+		for _, message := range ready.Messages {
+			r.routeRaftMessage(write, message)
+		}
+		if !write.isEmpty() || len(write.responses) > 0 && r.io.pendingWriteCount > 0 {
+			r.queueLogWrite(write)
+		} else {
+			r.deliverResponses(write.responses)
+		}
+	}
+}
+
+func (r *Replica) routeRaftMessage(write *LogWrite, message *raftpb.Message) {
+	switch message.GetType() {
+	case raftpb.MsgStorageAppend:
+		for _, response := range message.Responses {
+			if response.GetType() == raftpb.MsgVoteResp && !response.GetReject() {
+				r.holder.RecordVote(response.GetTo())
+			}
+		}
+		write.responses = append(write.responses, message.Responses...)
+	case raftpb.MsgStorageApply:
+		r.io.applyResponses = append(r.io.applyResponses, message.Responses...)
+	case raftpb.MsgVote, raftpb.MsgApp:
+		// These wait for the sync. A candidate that won with an unsynced term could crash, and then lead the same term
+		// with another log. And a follower that has an entry must know a write sequence of the leader that covers it.
+		write.responses = append(write.responses, message)
+	default:
+		r.sendRaft(message)
+	}
+}
+
+// recordEntries adds new log entries to write, and reports whether one of them changes the members.
+func (r *Replica) recordEntries(write *LogWrite, entries []*raftpb.Entry) (hasMemberChange bool) {
+	if len(entries) == 0 {
+		return false
+	}
+	first, last := entries[0].GetIndex(), entries[len(entries)-1]
+	if first <= r.lastIndex {
+		write.DeleteFrom, write.DeleteTo = last.GetIndex()+1, r.lastIndex+1
+		// The Gate may still be reading the replaced elements.
+		r.unapplied = slices.Clip(r.unapplied[:first-r.state.Index-1])
+		r.needsEvaluation = true
+		r.abandonRequests(first)
+	}
+	if err := r.appendUnapplied(entries); err != nil {
+		panic(err)
+	}
+	write.Entries, r.lastIndex, r.lastTerm = entries, last.GetIndex(), last.GetTerm()
+	return slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChangeV2 })
+}
+
+func (r *Replica) recordState(ready *raft.Ready) {
+	oldTerm, oldRole, oldLeader := r.term, r.role, r.leader
+	if ready.HardState != nil {
+		r.term, r.vote, r.commit = ready.GetTerm(), ready.GetVote(), ready.GetCommit()
+	}
+	if ready.SoftState != nil {
+		r.role, r.leader = ready.RaftState, ready.Lead
+	}
+	if r.term == oldTerm && r.role == oldRole && r.leader == oldLeader {
+		return
+	}
+	if r.role == raft.StateLeader {
+		r.beginLeadership()
+	} else if r.leadership != nil {
+		r.endLeadership(r.term == oldTerm)
+	}
+	r.recordElectionState(oldTerm, oldLeader)
+}
+
+func (r *Replica) buildHardState() *raftlog.HardState {
+	r.io.storedTerm, r.io.storedVote = r.term, r.vote
+	state := &raftlog.HardState{ReplicaId: r.id, Term: r.term, Vote: r.vote, Commit: r.commit}
+	if !r.IsInitialized() && len(r.peers) > 0 {
+		contact := r.peers[len(r.peers)-1]
+		state.ContactReplica, state.ContactNode = contact.Replica, uint64(contact.Node)
+	}
+	return state
+}
+
+func (r *Replica) queueLogWrite(write *LogWrite) {
+	r.io.pendingWriteCount++
+	output := r.ensureOutput()
+	output.LogWrites = append(output.LogWrites, write)
+}
+
+// FinishLogWrite reports that write is durable.
+func (r *Replica) FinishLogWrite(write *LogWrite) {
+	r.io.pendingWriteCount--
+	if write.IsInstall {
+		r.log = raftlog.NewLog(r.env.Reader, r.shardID, write.State.Index, write.State.Term)
+	}
+	r.log.Append(write.Entries)
+	if !r.isRemoved {
+		r.deliverResponses(write.responses)
+		r.drainReady()
+	}
+}
+
+func (r *Replica) deliverResponses(responses []*raftpb.Message) {
+	for _, response := range responses {
+		if response.GetTo() == r.id {
+			_ = r.raw.Step(response)
+		} else {
+			r.sendRaft(response)
+		}
+	}
+}
+
+// truncateLog discards the applied entries that every member has, and others if the log exceeds its limits.
+func (r *Replica) truncateLog() {
+	start, applied := r.log.StartIndex(), r.state.Index
+	if r.io.isInstalling || applied <= start {
+		return
+	}
+	index := min(r.replicatedIndex, applied)
+	isLarge := r.log.SizeBytes() >= truncationBytes
+	switch {
+	case applied-start > r.env.MaxLogEntryCount || r.log.SizeBytes() > r.env.MaxLogBytes:
+		index = max(index, start+(applied-start+3)/4)
+	case index >= start+truncationEntryCount:
+	case isLarge && index == r.lastIndex:
+		r.announceTruncation()
+	default:
+		return
+	}
+	r.queueLogWrite(&LogWrite{Write: r.log.Truncate(index)})
+}
+
+// raftStorage adds the replica's state to its log.
+type raftStorage struct {
+	*raftlog.Log
+	replica *Replica
+}
+
+func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	r := s.replica
+	return &raftpb.HardState{Term: new(r.term), Vote: new(r.vote), Commit: new(r.commit)}, buildConfState(r.state.Config), nil
+}
+
+// Snapshot returns only metadata. The receiver copies the records from any member.
+func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) { return buildSnapshot(s.replica.state), nil }
+
+func buildSnapshot(state *shard.State) *raftpb.Snapshot {
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
+		Index: new(state.Index), Term: new(state.Term), ConfState: buildConfState(state.Config),
+	}}
+}
+
+// raftLogger discards the library's messages, which are per group and too many, and keeps its panics.
+type raftLogger struct{}
+
+func (raftLogger) Debug(...any)                      {}
+func (raftLogger) Debugf(string, ...any)             {}
+func (raftLogger) Info(...any)                       {}
+func (raftLogger) Infof(string, ...any)              {}
+func (raftLogger) Warning(...any)                    {}
+func (raftLogger) Warningf(string, ...any)           {}
+func (raftLogger) Error(...any)                      {}
+func (raftLogger) Errorf(string, ...any)             {}
+func (raftLogger) Fatal(args ...any)                 { panic(fmt.Sprint(args...)) }
+func (raftLogger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }
+func (raftLogger) Panic(args ...any)                 { panic(fmt.Sprint(args...)) }
+func (raftLogger) Panicf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

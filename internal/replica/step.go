@@ -1,0 +1,162 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/lease"
+	"sunkv/internal/raftlog"
+)
+
+// transferContext marks the vote request of a leader transfer in the Raft library.
+var transferContext = []byte("CampaignTransfer")
+
+// IsFromLeader reports whether only a leader sends messages of this kind.
+func (k Kind) IsFromLeader() bool {
+	return k == Kind_KIND_APPEND || k == Kind_KIND_HEARTBEAT || k == Kind_KIND_SNAPSHOT
+}
+
+// IsVoteRequest reports whether the kind asks for a vote or a pre-vote.
+func (k Kind) IsVoteRequest() bool { return k == Kind_KIND_VOTE || k == Kind_KIND_PRE_VOTE }
+
+func (k Kind) isLease() bool { return k >= Kind_KIND_GRANT && k <= Kind_KIND_RELEASE_ACK }
+
+// Step handles a message from a replica on node. The replica keeps message.
+func (r *Replica) Step(node cluster.NodeID, message *Message) {
+	from := lease.Peer{Replica: message.From, Node: node}
+	switch {
+	case r.isRemoved || message.From == r.id || message.From == raft.None || raft.IsLocalMsgTarget(message.From):
+	case message.Kind.isLease():
+		r.stepLease(from, message)
+	case message.Kind == Kind_KIND_MEMBERS:
+		r.learnConfig(message.Config)
+	case message.Kind == Kind_KIND_INQUIRY:
+		r.answerInquiry(from)
+	case r.state.Config.HasRemoved(message.From):
+		r.sendMembers(from)
+	case message.Term == 0:
+	case message.Kind.IsFromLeader():
+		r.stepFromLeader(from, message)
+	case message.Kind.IsVoteRequest():
+		r.stepVoteRequest(from, message)
+	case message.Kind == Kind_KIND_APPEND_RESPONSE || message.Kind == Kind_KIND_HEARTBEAT_RESPONSE:
+		r.stepFromFollower(message)
+	case message.Kind == Kind_KIND_PRE_VOTE_RESPONSE:
+		r.stepPreVoteResponse(message)
+	case message.Kind == Kind_KIND_VOTE_RESPONSE:
+		r.stepRaft(decodeMessage(message))
+	case message.Kind == Kind_KIND_TIMEOUT_NOW:
+		// Rule 3.
+		if r.env.Now >= r.votingStart() && !r.io.isInstalling {
+			r.stepRaft(decodeMessage(message))
+		}
+	}
+}
+
+func (r *Replica) stepFromLeader(from lease.Peer, message *Message) {
+	// Rule 17.
+	promise := r.env.Liveness.FindPromise(from.Node)
+	if promise == nil {
+		return
+	}
+	r.ensurePeer(from)
+	if message.Kind == Kind_KIND_SNAPSHOT {
+		r.stepSnapshotRequest(from, message)
+	} else {
+		if message.Kind == Kind_KIND_HEARTBEAT && message.Commit > r.lastIndex {
+			// Only a node that lost acknowledged entries gets here. The library would panic.
+			return
+		}
+		r.stepRaft(decodeMessage(message))
+	}
+	if r.leader != from.Replica || r.term != message.Term {
+		return
+	}
+	if len(message.Entries) > 0 && message.Entries[0].Data != nil {
+		r.lastActive = r.env.Now
+	}
+	r.replicatedIndex = max(r.replicatedIndex, message.Commit-min(message.ReplicationLag, message.Commit))
+	// Rule 14.
+	r.grantor.Grant(r.leaseEnvironment(), from, promise, r.term, false, 0)
+}
+
+// stepRaft steps message. The library's errors only say that a message is of no use.
+func (r *Replica) stepRaft(message *raftpb.Message) {
+	_ = r.raw.Step(message)
+	r.drainReady()
+}
+
+// stepLocal steps a message that this replica makes up in the name of another, in the current term.
+func (r *Replica) stepLocal(from uint64, message *Message) {
+	message.From, message.To, message.Term = from, r.id, r.term
+	r.stepRaft(decodeMessage(message))
+}
+
+// decodeMessage returns a Raft message that points into message.
+func decodeMessage(message *Message) *raftpb.Message {
+	decoded := &raftpb.Message{
+		Type: (*raftpb.MessageType)(&message.Kind), From: &message.From, To: &message.To, Term: &message.Term,
+		Index: &message.Index, LogTerm: &message.LogTerm, Commit: &message.Commit,
+		Reject: &message.Reject, RejectHint: &message.RejectHint,
+	}
+	if message.IsTransfer {
+		decoded.Context = transferContext
+	}
+	if len(message.Entries) > 0 {
+		decoded.Entries = make([]*raftpb.Entry, len(message.Entries))
+		for offset, entry := range message.Entries {
+			decoded.Entries[offset] = entry.Decode(message.Index + 1 + uint64(offset))
+		}
+	}
+	return decoded
+}
+
+// sendRaft sends a message of the library, with what this protocol adds to it.
+func (r *Replica) sendRaft(raftMessage *raftpb.Message) {
+	peer := r.findPeer(raftMessage.GetTo())
+	if peer == nil {
+		return
+	}
+	message := &Message{
+		Kind: Kind(raftMessage.GetType()), Term: raftMessage.GetTerm(), Index: raftMessage.GetIndex(),
+		LogTerm: raftMessage.GetLogTerm(), Commit: raftMessage.GetCommit(),
+		Reject: raftMessage.GetReject(), RejectHint: raftMessage.GetRejectHint(),
+	}
+	switch message.Kind {
+	case Kind_KIND_APPEND:
+		if r.env.Liveness.SilentFor(peer.Node) > 0 {
+			return
+		}
+		if len(raftMessage.Entries) > 0 {
+			message.Entries = make([]*raftlog.Entry, len(raftMessage.Entries))
+			for offset, entry := range raftMessage.Entries {
+				message.Entries[offset] = raftlog.EncodeEntry(entry)
+			}
+		}
+	case Kind_KIND_SNAPSHOT:
+		r.sendSnapshotRequest(peer, message.Term)
+		return
+	case Kind_KIND_APPEND_RESPONSE, Kind_KIND_HEARTBEAT_RESPONSE:
+		message.Commit, message.ApplyLag = r.commit, r.commit-r.findReadableIndex()
+		message.IsCatchingUp = r.catchUp != nil
+	case Kind_KIND_VOTE:
+		message.IsTransfer = len(raftMessage.Context) > 0
+	case Kind_KIND_PRE_VOTE_RESPONSE:
+		if message.Reject {
+			// Rule 23.
+			message.Index, message.LogTerm = r.state.Config.GetMemberIndex(), r.state.Config.GetMemberTerm()
+		}
+	}
+	if message.Kind.IsFromLeader() {
+		r.sendToFollower(peer, message)
+	} else {
+		r.send(peer.Peer, message)
+	}
+}
+
+func (r *Replica) send(to lease.Peer, message *Message) {
+	message.ShardId, message.From, message.To = uint64(r.shardID), r.id, to.Replica
+	output := r.ensureOutput()
+	output.Messages = append(output.Messages, Envelope{To: to.Node, Message: message})
+}
