@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +19,7 @@ import (
 	"sunkv/internal/kv"
 	"sunkv/internal/liveness"
 	"sunkv/internal/membership"
+	"sunkv/internal/multiraft"
 	"sunkv/internal/peer"
 	"sunkv/internal/placement"
 	"sunkv/internal/router"
@@ -57,6 +57,9 @@ type Config struct {
 	DisablePacing bool
 	// CatalogShardCount is membership.Config.RecordShardCount.
 	CatalogShardCount int
+	// MaxLogEntryCount and MaxLogBytes are those of multiraft.Config.
+	MaxLogEntryCount uint64
+	MaxLogBytes      int
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -70,7 +73,7 @@ type Core struct {
 	Membership *membership.Service
 	Guard      *diskguard.Guard
 	Catalog    *catalog.Catalog
-	Host       Host
+	Host       *multiraft.Host
 	Router     *router.Router
 	Staging    *staging.Service
 	// Demand and Placement are nil if Config.DisablePlanner is set.
@@ -135,7 +138,11 @@ func (c *Core) createHost() (err error) {
 		Logger: config.Logger, DisablePacing: config.DisablePacing,
 	})
 	if err == nil {
-		c.Host, err = c.newHost()
+		c.Host, err = multiraft.New(multiraft.Config{
+			Loop: config.Loop, Network: config.Network, Engine: config.Engine, Liveness: c.Liveness, Self: config.Self,
+			Copier: c.Staging, Guard: c.Guard, SelectMachine: c.selectMachine, Logger: config.Logger,
+			MaxLogEntryCount: config.MaxLogEntryCount, MaxLogBytes: config.MaxLogBytes,
+		})
 	}
 	return err
 }
@@ -182,7 +189,7 @@ func (c *Core) resolveLeader(shardName string, done func(cluster.NodeID, error))
 }
 
 func (c *Core) selectMachine(shardName string) kv.StateMachine {
-	if strings.HasPrefix(shardName, cluster.SystemShardPrefix) {
+	if cluster.IsSystemShard(shardName) {
 		return catalog.Machine{}
 	}
 	return c.config.Machine
@@ -218,10 +225,15 @@ func (c *Core) updateReadiness() {
 
 // Stats returns the node's counters, with Moves only if includeMoves is set.
 func (c *Core) Stats(includeMoves bool) api.Stats {
-	stats, copies := c.readHostStats(), c.Staging.Stats()
-	stats.Node, stats.BootID = c.config.Self.Name, uint64(c.config.BootID)
-	stats.StagedBytes, stats.RetainedBytes = copies.StagedBytes, copies.RetainedBytes
-	stats.ExpiredPromiseCount = c.Liveness.ExpiredPromiseCount()
+	replicas, copies := c.Host.Stats(), c.Staging.Stats()
+	stats := api.Stats{
+		Node: c.config.Self.Name, BootID: uint64(c.config.BootID),
+		StagedBytes: copies.StagedBytes, RetainedBytes: copies.RetainedBytes,
+		ReplicaBytes: replicas.ReplicaBytes, LeaderBytes: replicas.LeaderBytes,
+		ReplicaCount: replicas.ReplicaCount, LeaderCount: replicas.LeaderCount, JointCount: replicas.JointCount,
+		LeaderlessCount: replicas.LeaderlessCount, MaxLeaderlessMs: replicas.MaxLeaderless.Milliseconds(),
+		ExpiredPromiseCount: c.Liveness.ExpiredPromiseCount(),
+	}
 	if includeMoves && c.Placement != nil {
 		stats.Moves = c.Placement.ListMoves()
 	}
