@@ -32,6 +32,14 @@ func FindSlotName(key []byte) []byte {
 	return key
 }
 
+// FindShardName returns the name of the shard that holds key.
+func FindShardName(key []byte) string {
+	if tag := findHashTag(key); tag != nil {
+		return string(tag)
+	}
+	return DefaultShard
+}
+
 // shardNames is a direct-mapped cache of valid names, so that a request for a recent shard allocates no string.
 var shardNames [1 << 16]atomic.Pointer[string]
 

@@ -1,0 +1,72 @@
+package client
+
+import (
+	"errors"
+	"net"
+	"strings"
+
+	"github.com/redis/go-redis/v9"
+)
+
+var (
+	// ErrUnavailable classifies a command that failed until the retry timeout. It was not applied and never will be.
+	ErrUnavailable = errors.New("sunkv: command was not applied")
+	// ErrOutcomeUnknown classifies a write that failed until the retry timeout, and may have been applied or still be.
+	// Repeating it is safe only with the same token: see WithToken.
+	ErrOutcomeUnknown = errors.New("sunkv: write may have been applied")
+)
+
+// IsConditionFailed reports whether err says that a Require condition was false, so that its block changed nothing.
+func IsConditionFailed(err error) bool {
+	var reply redis.Error
+	return errors.As(err, &reply) && strings.HasPrefix(reply.Error(), "EXECABORT REQUIRE failed")
+}
+
+// failureKind is why an attempt should be repeated.
+type failureKind uint8
+
+const (
+	// noFailure is a final answer, which can be an error reply such as WRONGTYPE.
+	noFailure failureKind = iota
+	redirected
+	// storeFailed is a failure that the node reported. The shard or the node's whole region can be the cause.
+	storeFailed
+	connectionFailed
+	poolExhausted
+)
+
+// classifyError returns the kind of a command's error, and whether the command may have been applied despite it.
+func classifyError(err error) (kind failureKind, isAmbiguous bool) {
+	var reply redis.Error
+	var operation *net.OpError
+	switch {
+	case err == nil:
+		return noFailure, false
+	case errors.Is(err, redis.ErrPoolTimeout):
+		return poolExhausted, false
+	case errors.As(err, &reply):
+		return classifyReply(reply.Error())
+	case errors.As(err, &operation) && operation.Op == "dial":
+		return connectionFailed, false
+	case isLocalError(err):
+		return noFailure, false
+	}
+	return connectionFailed, true
+}
+
+// isLocalError reports whether go-redis could not encode an argument, or the client is closed.
+func isLocalError(err error) bool {
+	return errors.Is(err, redis.ErrClosed) || strings.HasPrefix(err.Error(), "redis: can't marshal")
+}
+
+func classifyReply(text string) (kind failureKind, isAmbiguous bool) {
+	switch code, _, _ := strings.Cut(text, " "); {
+	case code == "MOVED":
+		return redirected, false
+	case code == "TRYAGAIN" || code == "UNAVAILABLE" || code == "UNKNOWN":
+		return storeFailed, code == "UNKNOWN"
+	case strings.HasPrefix(text, "ERR max number of clients"):
+		return connectionFailed, false
+	}
+	return noFailure, false
+}

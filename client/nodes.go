@@ -1,0 +1,208 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/redis/go-redis/v9/maintnotifications"
+)
+
+const (
+	// suspectInterval is how often one command tries a node that has failed.
+	suspectInterval = 3 * time.Second
+	// suspectFailureCount consecutive failures reported by a node make it suspect. One can be due to one shard.
+	suspectFailureCount = 3
+	// A region's slot map is fetched again after slotMapMaxAge, or after a failure and slotMapMinAge.
+	slotMapMaxAge = 30 * time.Second
+	slotMapMinAge = time.Second
+)
+
+func newNodeClient(options *Options, address string) *redis.Client {
+	return redis.NewClient(&redis.Options{
+		Addr:      address,
+		Password:  options.Password,
+		TLSConfig: options.TLS,
+		PoolSize:  options.PoolSize,
+		// go-redis must not resend by itself, and the context of each attempt is its only timeout.
+		MaxRetries:               -1,
+		DialerRetries:            1,
+		ReadTimeout:              -1,
+		WriteTimeout:             -1,
+		DialTimeout:              options.AttemptTimeout,
+		PoolTimeout:              options.AttemptTimeout / 2,
+		ContextTimeoutEnabled:    true,
+		DisableIdentity:          true,
+		MaintNotificationsConfig: &maintnotifications.Config{Mode: maintnotifications.ModeDisabled},
+	})
+}
+
+type node struct {
+	client *redis.Client
+	region *region
+	// nextTrial is when a command may try the node again, or nil if the node is not suspect.
+	nextTrial    atomic.Pointer[time.Time]
+	failureCount atomic.Int32
+}
+
+func (n *node) recordSuccess() {
+	n.failureCount.Store(0)
+	n.nextTrial.Store(nil)
+}
+
+func (n *node) markSuspect() { n.nextTrial.Store(new(time.Now().Add(suspectInterval))) }
+
+// admitCommand reports whether the node is healthy, or it is the caller's turn to try it.
+func (n *node) admitCommand() bool {
+	nextTrial := n.nextTrial.Load()
+	return nextTrial == nil || time.Now().After(*nextTrial) && n.nextTrial.CompareAndSwap(nextTrial, new(time.Now().Add(suspectInterval)))
+}
+
+// region is guarded by nodeSet.mutex.
+type region struct {
+	// nodes only grows. It starts with the configured addresses.
+	nodes        []*node
+	slots        []redis.ClusterSlot
+	fetchTime    time.Time
+	isFetching   bool
+	fetchedCount int
+}
+
+// nodeSet holds the connection pools and slot maps of all regions.
+type nodeSet struct {
+	options *Options
+	fetches sync.WaitGroup
+
+	mutex    sync.Mutex
+	regions  []*region
+	isClosed bool
+}
+
+func newNodeSet(options *Options) *nodeSet {
+	s := &nodeSet{options: options}
+	for _, addresses := range options.Regions {
+		added := new(region)
+		for _, address := range addresses {
+			s.openNode(added, address)
+		}
+		s.regions = append(s.regions, added)
+	}
+	return s
+}
+
+func (s *nodeSet) openNode(owner *region, address string) *node {
+	index := slices.IndexFunc(owner.nodes, func(known *node) bool { return known.client.Options().Addr == address })
+	if index < 0 {
+		index, owner.nodes = len(owner.nodes), append(owner.nodes, &node{client: newNodeClient(s.options, address), region: owner})
+	}
+	return owner.nodes[index]
+}
+
+func (s *nodeSet) close() (err error) {
+	defer s.fetches.Wait()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isClosed = true
+	for _, closed := range s.regions {
+		for _, known := range closed.nodes {
+			err = errors.Join(err, known.client.Close())
+		}
+	}
+	return err
+}
+
+// refreshSlots starts to fetch a region's slot map if it is older than maxAge. Commands never wait for it, because any
+// node serves any key. The caller holds s.mutex.
+func (s *nodeSet) refreshSlots(stale *region, maxAge time.Duration) {
+	if stale.isFetching || s.isClosed || time.Since(stale.fetchTime) < maxAge {
+		return
+	}
+	source := stale.nodes[stale.fetchedCount%len(stale.nodes)]
+	stale.isFetching = true
+	stale.fetchedCount++
+	s.fetches.Go(func() {
+		ctx, cancel := context.WithTimeout(context.Background(), s.options.AttemptTimeout)
+		defer cancel()
+		slots, err := source.client.ClusterSlots(ctx).Result()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		stale.isFetching, stale.fetchTime = false, time.Now()
+		if err == nil {
+			stale.slots = slots
+		}
+	})
+}
+
+// findSlotOwner returns nil if the region's map is not known yet. The caller holds s.mutex.
+func (s *nodeSet) findSlotOwner(searched *region, slot uint16) *node {
+	s.refreshSlots(searched, slotMapMaxAge)
+	for _, slotRange := range searched.slots {
+		if slotRange.Start <= int(slot) && int(slot) <= slotRange.End && len(slotRange.Nodes) > 0 && !s.isClosed {
+			return s.openNode(searched, slotRange.Nodes[0].Addr)
+		}
+	}
+	return nil
+}
+
+// route is the sequence of nodes that one request tries.
+type route struct {
+	set  *nodeSet
+	slot uint16
+	// failed holds the nodes to skip until all have been tried.
+	failed []*node
+}
+
+func (s *nodeSet) newRoute(slot uint16) *route { return &route{set: s, slot: slot} }
+
+// chooseNode prefers nodes that are not suspect, then nearer regions, then the slot's owner.
+func (r *route) chooseNode() *node {
+	r.set.mutex.Lock()
+	defer r.set.mutex.Unlock()
+	isUntried := func(candidate *node) bool { return !slices.Contains(r.failed, candidate) }
+	if chosen := r.findNode(func(candidate *node) bool { return isUntried(candidate) && candidate.admitCommand() }); chosen != nil {
+		return chosen
+	}
+	if chosen := r.findNode(isUntried); chosen != nil {
+		return chosen
+	}
+	r.failed = nil
+	if chosen := r.findNode((*node).admitCommand); chosen != nil {
+		return chosen
+	}
+	return r.findNode(isUntried)
+}
+
+func (r *route) findNode(isAcceptable func(*node) bool) *node {
+	for _, searched := range r.set.regions {
+		if owner := r.set.findSlotOwner(searched, r.slot); owner != nil && isAcceptable(owner) {
+			return owner
+		}
+		if index := slices.IndexFunc(searched.nodes, isAcceptable); index >= 0 {
+			return searched.nodes[index]
+		}
+	}
+	return nil
+}
+
+func (r *route) recordFailure(target *node, kind failureKind) {
+	r.set.mutex.Lock()
+	defer r.set.mutex.Unlock()
+	switch kind {
+	case redirected:
+		r.set.refreshSlots(target.region, 0)
+	case connectionFailed:
+		target.markSuspect()
+		r.failed = append(r.failed, target)
+		r.set.refreshSlots(target.region, slotMapMinAge)
+	case storeFailed:
+		if target.failureCount.Add(1) >= suspectFailureCount {
+			target.markSuspect()
+		}
+		// The region's other nodes would forward to the same replicas over the same links.
+		r.failed = append(r.failed, target.region.nodes...)
+	}
+}

@@ -1,0 +1,214 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"golang.org/x/sync/errgroup"
+
+	"sunkv/internal/command"
+)
+
+const (
+	// maxConcurrentShards limits the blocks of one pipeline that are in progress at once.
+	maxConcurrentShards = 32
+	// tokenLength base-32 characters hold 100 random bits. Tokens are replicated, so they are no longer than needed.
+	tokenLength = 20
+)
+
+type tokenContextKey struct{}
+
+// WithToken makes the write that is run with the returned context use token instead of a random one. For 10 minutes,
+// the same write with the same token returns the first reply and changes nothing, from any process. A shard refuses a
+// different write with that token.
+func WithToken(ctx context.Context, token string) context.Context {
+	return context.WithValue(ctx, tokenContextKey{}, token)
+}
+
+func chooseToken(ctx context.Context) string {
+	if token, ok := ctx.Value(tokenContextKey{}).(string); ok {
+		return token
+	}
+	return rand.Text()[:tokenLength]
+}
+
+// request is one command, or one block, with what is needed to route and to repeat it.
+type request struct {
+	commands []redis.Cmder
+	isBlock  bool
+	isWrite  bool
+	// key is the first key, if hasKey is set.
+	key    string
+	hasKey bool
+	// blockTimeout is the wait of XREAD BLOCK.
+	blockTimeout time.Duration
+	// dependsOnStart is set for XREAD from "$" or "+", which would skip entries if it were repeated.
+	dependsOnStart bool
+}
+
+func formatArgument(argument any) string {
+	if data, ok := argument.([]byte); ok {
+		return string(data)
+	}
+	return fmt.Sprint(argument)
+}
+
+func newRequest(commands ...redis.Cmder) *request {
+	r := &request{commands: commands, isBlock: len(commands) > 1}
+	for _, added := range commands {
+		spec, arguments := command.FindSpec([]byte(added.Name())), added.Args()
+		if spec == nil || !spec.AcceptsCount(len(arguments)) {
+			continue
+		}
+		r.isWrite = r.isWrite || spec.Write
+		if spec.FirstKey > 0 {
+			r.addKey(formatArgument(arguments[spec.FirstKey]))
+		} else {
+			r.inspectOptions(spec, arguments)
+		}
+	}
+	r.isBlock = r.isBlock || r.isWrite
+	return r
+}
+
+func (r *request) addKey(key string) {
+	if !r.hasKey {
+		r.key, r.hasKey = key, true
+	}
+}
+
+func (r *request) inspectOptions(spec *command.Spec, arguments []any) {
+	words := make([][]byte, len(arguments))
+	for index, argument := range arguments {
+		words[index] = []byte(formatArgument(argument))
+	}
+	keys, _, err := spec.FindKeys(words)
+	if err != nil || len(keys) == 0 {
+		return
+	}
+	r.addKey(string(keys[0]))
+	r.blockTimeout = spec.BlockTimeout(words)
+	r.dependsOnStart = r.blockTimeout > 0 && slices.ContainsFunc(words[len(words)-len(keys):], func(id []byte) bool {
+		return string(id) == "$" || string(id) == "+"
+	})
+}
+
+func (r *request) shardName() string { return command.FindShardName([]byte(r.key)) }
+
+// send makes one attempt, and leaves the outcome in each command.
+func (r *request) send(ctx context.Context, target *redis.Client, token string) {
+	r.setError(nil)
+	if !r.isBlock {
+		r.setError(target.Process(ctx, r.commands[0]))
+		return
+	}
+	block := target.TxPipeline()
+	if r.isWrite && r.commands[0].Name() != "once" {
+		block.Do(ctx, "once", r.key, token)
+	}
+	for _, queued := range r.commands {
+		_ = block.Process(ctx, queued)
+	}
+	// If ONCE was refused, its error names the cause.
+	if sent, err := block.Exec(ctx); len(sent) > len(r.commands) && sent[0].Err() != nil && !redis.IsExecAbortError(err) {
+		r.setError(err)
+	}
+}
+
+func (r *request) setError(err error) {
+	for _, failed := range r.commands {
+		failed.SetErr(err)
+	}
+}
+
+// findFailure returns the first error that calls for another attempt.
+func (r *request) findFailure() (kind failureKind, isAmbiguous bool, cause error) {
+	for _, sent := range r.commands {
+		sentKind, isSentAmbiguous := classifyError(sent.Err())
+		if isAmbiguous = isAmbiguous || isSentAmbiguous; kind == noFailure && sentKind != noFailure {
+			kind, cause = sentKind, sent.Err()
+		}
+	}
+	return kind, isAmbiguous, cause
+}
+
+// findFirstError prefers the error that made EXEC abort to the EXECABORT of the block's other commands.
+func findFirstError(commands []redis.Cmder) (first error) {
+	for _, finished := range commands {
+		if err := finished.Err(); err != nil && !redis.IsExecAbortError(err) {
+			return err
+		} else if first == nil {
+			first = err
+		}
+	}
+	return first
+}
+
+// sessionCommands change the state of a connection, which the next command would not use.
+var sessionCommands = []string{"multi", "exec", "discard", "watch", "unwatch", "hello", "auth", "reset", "quit"}
+
+func refuseSessionCommands(commands []redis.Cmder) error {
+	for _, checked := range commands {
+		if slices.Contains(sessionCommands, checked.Name()) {
+			err := fmt.Errorf("sunkv: %q needs a dedicated connection; use TxPipelined with Require conditions, or Options", checked.Name())
+			(&request{commands: commands}).setError(err)
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Client) runCommand(ctx context.Context, single redis.Cmder) error {
+	if err := refuseSessionCommands([]redis.Cmder{single}); err != nil {
+		return err
+	}
+	c.runWithRetries(ctx, newRequest(single))
+	return single.Err()
+}
+
+func (c *Client) runPipeline(ctx context.Context, commands []redis.Cmder) error {
+	isTransaction := len(commands) > 2 && commands[0].Name() == "multi" && commands[len(commands)-1].Name() == "exec"
+	if isTransaction {
+		commands = commands[1 : len(commands)-1]
+	}
+	if err := refuseSessionCommands(commands); err != nil {
+		return err
+	}
+	if isTransaction {
+		block := newRequest(commands...)
+		block.isBlock = true
+		c.runWithRetries(ctx, block)
+		return findFirstError(commands)
+	}
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentShards)
+	for _, part := range splitByShard(commands) {
+		group.Go(func() error {
+			c.runWithRetries(ctx, newRequest(part...))
+			return nil
+		})
+	}
+	_ = group.Wait()
+	return findFirstError(commands)
+}
+
+// splitByShard keeps the order within each shard. A retry of single commands could reorder them, and one of a block cannot.
+func splitByShard(commands []redis.Cmder) (parts [][]redis.Cmder) {
+	indexByShard := make(map[string]int)
+	for _, added := range commands {
+		single := newRequest(added)
+		if index, found := indexByShard[single.shardName()]; found && single.hasKey {
+			parts[index] = append(parts[index], added)
+			continue
+		}
+		if single.hasKey {
+			indexByShard[single.shardName()] = len(parts)
+		}
+		parts = append(parts, []redis.Cmder{added})
+	}
+	return parts
+}

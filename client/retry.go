@@ -1,0 +1,79 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"sunkv/internal/cluster"
+)
+
+const (
+	minBackoff = 10 * time.Millisecond
+	maxBackoff = time.Second
+)
+
+// runWithRetries repeats r, always with the same token, until a node answers. It leaves the outcome in r's commands.
+func (c *Client) runWithRetries(ctx context.Context, r *request) {
+	var token string
+	if r.isWrite {
+		token = chooseToken(ctx)
+	}
+	route := c.nodes.newRoute(cluster.ComputeSlot(r.shardName()))
+	var retryEnd time.Time
+	var cause error
+	mayHaveApplied := false
+	for backoff := minBackoff; ctx.Err() == nil; backoff = min(2*backoff, maxBackoff) {
+		target := route.chooseNode()
+		c.attempt(ctx, r, target, token)
+		kind, isAmbiguous, err := r.findFailure()
+		if kind == noFailure && (!mayHaveApplied || !isRefusedBeforeExecution(r)) {
+			target.recordSuccess()
+			return
+		}
+		if kind == noFailure {
+			cause = findFirstError(r.commands)
+			break
+		}
+		cause, mayHaveApplied = err, mayHaveApplied || isAmbiguous && r.isWrite
+		if deadline, hasDeadline := ctx.Deadline(); ctx.Err() == nil && (!hasDeadline || time.Now().Before(deadline)) {
+			route.recordFailure(target, kind)
+		}
+		if retryEnd.IsZero() {
+			retryEnd = time.Now().Add(c.options.RetryTimeout)
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(backoff/2 + rand.N(backoff/2)):
+		}
+		// The wall clock also counts time during which the machine was suspended, and the token may have expired.
+		if now := time.Now(); now.After(retryEnd) || now.Round(0).After(retryEnd.Round(0)) || r.dependsOnStart && kind != redirected {
+			break
+		}
+	}
+	class := ErrUnavailable
+	if mayHaveApplied {
+		class = ErrOutcomeUnknown
+	}
+	r.setError(fmt.Errorf("%w: %w", class, errors.Join(cause, ctx.Err())))
+}
+
+// isRefusedBeforeExecution reports a final error that says nothing about the outcome of earlier attempts.
+func isRefusedBeforeExecution(r *request) bool {
+	err := findFirstError(r.commands)
+	return err != nil && (errors.Is(err, redis.ErrClosed) || redis.IsAuthError(err))
+}
+
+func (c *Client) attempt(ctx context.Context, r *request, target *node, token string) {
+	timeout := c.options.AttemptTimeout
+	if !r.isBlock {
+		timeout += r.blockTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	r.send(ctx, target.client, token)
+}

@@ -1,0 +1,211 @@
+package frontend_test
+
+import (
+	"flag"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"sunkv/internal/command"
+	"sunkv/internal/frontend"
+	"sunkv/internal/frontend/frontendtest"
+	"sunkv/internal/kv"
+	"sunkv/internal/resp"
+	"sunkv/internal/resp/resptest"
+	"sunkv/internal/testwait"
+)
+
+var (
+	firstSeed = flag.Uint64("differential.first-seed", 1, "first seed of the comparison with Valkey")
+	seedCount = flag.Uint64("differential.seeds", 8, "number of seeds of the comparison with Valkey")
+)
+
+const stepsPerSeed = 3000
+
+// startValkey returns the path of a new server's Unix socket.
+func startValkey(t *testing.T) string {
+	binary, err := exec.LookPath("valkey-server")
+	if err != nil {
+		t.Skip("valkey-server is not on PATH")
+	}
+	if version, _ := exec.Command(binary, "--version").Output(); !strings.Contains(string(version), " v=9.") {
+		t.Skipf("replies are compared with Valkey 9, and PATH has %s", version)
+	}
+	// t.TempDir can exceed the length limit of a socket's path.
+	directory, err := os.MkdirTemp("", "valkey")
+	if err != nil {
+		t.Fatal(err)
+	}
+	path := filepath.Join(directory, "socket")
+	server := exec.Command(binary, "--port", "0", "--unixsocket", path, "--save", "", "--dir", directory, "--hz", "500")
+	if err := server.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		_ = server.Process.Kill()
+		_ = server.Wait()
+		os.RemoveAll(directory)
+	})
+	return path
+}
+
+func dialValkey(t *testing.T, path string) *resptest.Client {
+	var connection net.Conn
+	testwait.Until(t, "valkey-server listens", func() bool {
+		connection, _ = net.Dial("unix", path)
+		return connection != nil
+	})
+	return resptest.NewClient(t, connection)
+}
+
+// clientPair sends the same commands to both servers.
+type clientPair struct {
+	t             *testing.T
+	sunkv, valkey *resptest.Client
+	// history is shared by all pairs of a test.
+	history *[]string
+	// queued holds the names of the commands after MULTI.
+	queued []string
+	// successCounts counts the replies other than errors, by command name.
+	successCounts map[string]int
+}
+
+func (p *clientPair) compare(words ...string) {
+	p.t.Helper()
+	name := strings.ToLower(words[0])
+	actual, expected := p.sunkv.Call(words...), p.valkey.Call(words...)
+	*p.history = append(*p.history, fmt.Sprintf("%.40q -> %.100s", words[:min(len(words), 12)], expected))
+	if !p.areEquivalent(name, actual, expected) {
+		p.t.Fatalf("sunkv returned\n%.2000s\nValkey returned\n%.2000s\nfor the last of:\n%s",
+			actual, expected, strings.Join((*p.history)[max(0, len(*p.history)-12):], "\n"))
+	}
+	if expected.Matches("+QUEUED") {
+		p.queued = append(p.queued, name)
+	} else if name == "exec" || name == "discard" {
+		p.queued = nil
+	} else if expected.Type != '-' {
+		p.successCounts[name]++
+	}
+}
+
+func (p *clientPair) areEquivalent(name string, actual, expected resptest.Reply) bool {
+	if actual.Type != expected.Type || len(actual.Elements) != len(expected.Elements) || len(expected.Elements) == 0 && expected.Type != ':' {
+		return actual.String() == expected.String()
+	}
+	switch name {
+	case "exec":
+		for index, queuedName := range p.queued {
+			if !p.areEquivalent(queuedName, actual.Elements[index], expected.Elements[index]) {
+				return false
+			}
+		}
+		return true
+	case "ttl", "expiretime":
+		return areClose(actual, expected, 600)
+	case "pttl", "pexpiretime":
+		return areClose(actual, expected, 600_000)
+	case "hgetall":
+		return slices.Equal(sortGroups(actual, 2), sortGroups(expected, 2))
+	case "hkeys", "hvals":
+		return slices.Equal(sortGroups(actual, 1), sortGroups(expected, 1))
+	case "scan", "hscan":
+		return actual.Elements[0].Text == "0" && slices.Equal(sortGroups(actual.Elements[1], 1), sortGroups(expected.Elements[1], 1))
+	}
+	return actual.String() == expected.String()
+}
+
+// areClose allows for the time between the two servers' executions.
+func areClose(actual, expected resptest.Reply, tolerance int64) bool {
+	a, _ := strconv.ParseInt(actual.Text, 10, 64)
+	b, _ := strconv.ParseInt(expected.Text, 10, 64)
+	return a == b || a > 0 && b > 0 && max(a-b, b-a) <= tolerance
+}
+
+func sortGroups(reply resptest.Reply, groupSize int) (groups []string) {
+	for group := range slices.Chunk(reply.Elements, groupSize) {
+		groups = append(groups, fmt.Sprint(group))
+	}
+	slices.Sort(groups)
+	return groups
+}
+
+// compareBlock runs a MULTI block, perhaps after WATCH and a command of another connection.
+func (p *clientPair) compareBlock(g *generator, other *clientPair) {
+	if g.isOneIn(2) {
+		key := g.generateKey(g.pick("S", "H", "X")[0])
+		p.compare("WATCH", key)
+		template := g.pick("GET key", "SET key value NX", "DEL key", "HSET key field value", "HDEL key field", "PERSIST key",
+			"EXPIRE key seconds", "XADD key new-id field value", "XDEL key id", "XTRIM key trim", "INCR key")
+		words := g.expandTemplate(template, 'S')
+		words[1] = key
+		other.compare(words...)
+		if g.isOneIn(4) {
+			other.compare("DEL", key)
+		}
+		if g.isOneIn(8) {
+			p.compare("UNWATCH")
+		}
+	}
+	p.compare("MULTI")
+	for range g.random.IntN(5) {
+		if words := g.generateCommand(); !isRefusedEarly(words) {
+			p.compare(words...)
+		}
+	}
+	if g.isOneIn(10) {
+		p.compare(strings.Fields(g.pick("MULTI", "WATCH {t}S1", "UNWATCH", "NOSUCHCOMMAND a b"))...)
+	}
+	p.compare(g.pick("EXEC", "EXEC", "EXEC", "EXEC", "EXEC", "DISCARD"))
+}
+
+// isRefusedEarly reports a documented difference. The options of SCAN and XREAD select the shard, so an invalid one
+// aborts a block, whereas Valkey returns the error from EXEC. Likewise for the arguments of PING.
+func isRefusedEarly(words []string) bool {
+	arguments := make([][]byte, len(words))
+	for index, word := range words {
+		arguments[index] = []byte(word)
+	}
+	spec := command.FindSpec(arguments[0])
+	if spec == nil {
+		return len(words) > 2
+	}
+	return spec.FirstKey == 0 && spec.Encode(new(kv.Request), resp.RESP2, arguments) != nil
+}
+
+func TestRepliesMatchValkey(t *testing.T) {
+	path := startValkey(t)
+	successCounts := make(map[string]int)
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			server := frontendtest.StartServer(t, frontend.Config{})
+			var history []string
+			var pairs [2]*clientPair
+			for index := range pairs {
+				pairs[index] = &clientPair{t: t, sunkv: resptest.Dial(t, server.Address), valkey: dialValkey(t, path),
+					history: &history, successCounts: successCounts}
+			}
+			pairs[0].valkey.Expect("FLUSHALL", "+OK")
+			pairs[1].sunkv.Expect("HELLO 3", `{"server"...`)
+			pairs[1].valkey.Expect("HELLO 3", `{"server"...`)
+			g := newGenerator(seed)
+			for range stepsPerSeed {
+				if index := g.random.IntN(2); g.isOneIn(10) {
+					pairs[index].compareBlock(g, pairs[1-index])
+				} else {
+					pairs[index].compare(g.generateCommand()...)
+				}
+			}
+		})
+	}
+	for _, spec := range command.ListSpecs() {
+		if successCounts[spec.Name] == 0 && spec.Name != "once" && spec.Name != "require" {
+			t.Errorf("no %s command succeeded, so the test does not cover it", spec.Name)
+		}
+	}
+}

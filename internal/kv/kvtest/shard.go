@@ -1,0 +1,125 @@
+// Package kvtest implements the contracts of package kv in memory, for tests of the layers above them.
+package kvtest
+
+import (
+	"bytes"
+
+	"github.com/google/btree"
+
+	"sunkv/internal/kv"
+)
+
+type record struct {
+	key, value  []byte
+	isTombstone bool
+}
+
+// Cost counts the work of state machine calls.
+type Cost struct {
+	// Gets counts lookups, and Writes counts puts and deletions.
+	Gets, Writes int
+	// Scanned counts the records that scans passed, including tombstones.
+	Scanned int
+}
+
+// Shard is one shard's records. Like the real store, it keeps a tombstone for each deletion. It is not safe for
+// concurrent use.
+type Shard struct {
+	// Cost accumulates until the caller resets it.
+	Cost Cost
+
+	records        *btree.BTreeG[record]
+	index          uint64
+	stamp          int64
+	maintenanceDue int64
+	isScanning     bool
+}
+
+var _ kv.Txn = (*Shard)(nil)
+
+// NewShard returns an empty shard.
+func NewShard() *Shard {
+	return &Shard{records: btree.NewG(16, func(a, b record) bool { return bytes.Compare(a.key, b.key) < 0 })}
+}
+
+// Apply executes payload as the next log entry, stamped with now or the previous stamp, whichever is later.
+func (s *Shard) Apply(machine kv.StateMachine, now int64, payload []byte) []byte {
+	s.index, s.stamp = s.index+1, max(s.stamp, now)
+	return machine.Apply(s, payload)
+}
+
+// Maintain applies one entry of maintenance if that is due at now, and reports whether it did.
+func (s *Shard) Maintain(machine kv.StateMachine, now int64) bool {
+	if s.maintenanceDue == 0 || s.maintenanceDue > now {
+		return false
+	}
+	payload, _ := machine.PlanMaintenance(s, now)
+	s.Apply(machine, now, payload)
+	return true
+}
+
+// Get implements kv.Reader.
+func (s *Shard) Get(key []byte) ([]byte, bool) {
+	s.Cost.Gets++
+	stored, found := s.records.Get(record{key: key})
+	return stored.value, found && !stored.isTombstone
+}
+
+// Scan implements kv.Reader.
+func (s *Shard) Scan(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) {
+	s.isScanning = true
+	defer func() { s.isScanning = false }()
+	step := func(stored record) bool {
+		if upper != nil && bytes.Compare(stored.key, upper) >= 0 {
+			return reverse
+		}
+		if bytes.Compare(stored.key, lower) < 0 {
+			return false
+		}
+		s.Cost.Scanned++
+		if stored.isTombstone {
+			return true
+		}
+		// The arguments are overwritten afterwards, so that a visitor that retains them fails its tests.
+		key, value := bytes.Clone(stored.key), bytes.Clone(stored.value)
+		defer clear(key)
+		defer clear(value)
+		return visit(key, value)
+	}
+	switch {
+	case !reverse:
+		s.records.AscendGreaterOrEqual(record{key: lower}, step)
+	case upper == nil:
+		s.records.Descend(step)
+	default:
+		s.records.DescendLessOrEqual(record{key: upper}, step)
+	}
+}
+
+func (s *Shard) write(written record) {
+	if s.isScanning {
+		panic("kvtest: write within Scan")
+	}
+	s.Cost.Writes++
+	s.records.ReplaceOrInsert(written)
+}
+
+// Put implements kv.Txn.
+func (s *Shard) Put(key, value []byte) {
+	s.write(record{key: bytes.Clone(key), value: bytes.Clone(value)})
+}
+
+// Delete implements kv.Txn.
+func (s *Shard) Delete(key []byte) { s.write(record{key: bytes.Clone(key), isTombstone: true}) }
+
+// Index implements kv.Txn.
+func (s *Shard) Index() uint64 { return s.index }
+
+// Stamp implements kv.Txn.
+func (s *Shard) Stamp() int64 { return s.stamp }
+
+// MaintenanceDue implements kv.Txn.
+func (s *Shard) MaintenanceDue() int64 { return s.maintenanceDue }
+
+// SetMaintenanceDue implements kv.Txn.
+func (s *Shard) SetMaintenanceDue(stamp int64) { s.maintenanceDue = stamp }
