@@ -3,6 +3,7 @@ package core
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -185,7 +186,12 @@ func (c *Core) ScenarioClock() schedule.Clock {
 }
 
 func (c *Core) resolveLeader(shardName string, done func(cluster.NodeID, error)) {
-	c.Router.Resolve(shardName, true, func(location router.Location, err error) { done(location.Leader, err) })
+	c.Router.Resolve(shardName, true, func(location router.Location, err error) {
+		if errors.Is(err, router.ErrShardNotFound) {
+			err = demand.ErrNoShard
+		}
+		done(location.Leader, err)
+	})
 }
 
 func (c *Core) selectMachine(shardName string) kv.StateMachine {
