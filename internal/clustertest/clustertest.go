@@ -63,7 +63,7 @@ func RunCommand(t testing.TB, arguments ...string) (string, error) {
 	command := exec.CommandContext(t.Context(), BuildBinary(t), arguments...)
 	command.Stdout, command.Stderr = &stdout, &stderr
 	if err := command.Run(); err != nil {
-		return stdout.String(), fmt.Errorf("sunkv %q: %w: %s", arguments, err, &stderr)
+		return stdout.String(), fmt.Errorf("%w: %s", err, &stderr)
 	}
 	return stdout.String(), nil
 }

@@ -158,9 +158,9 @@ func (c *Cluster) newSupervisor(nodeIndex int) *supervisor {
 		Name: fmt.Sprintf("%s-%d", region, nodeIndex%options.NodesPerRegion+1), Region: region,
 		ClientAddress: getAddress(clientPortOffset), AdminAddress: getAddress(adminPortOffset),
 	}
-	joinAddresses := make([]string, options.nodeCount())
+	joinAddresses := make([]string, len(options.Regions))
 	for index := range joinAddresses {
-		joinAddresses[index] = formatAddress(options.BasePort, index, peerPortOffset)
+		joinAddresses[index] = formatAddress(options.BasePort, index*options.NodesPerRegion, peerPortOffset)
 	}
 	dataDirectory := filepath.Join(options.Directory, node.Name)
 	return &supervisor{

@@ -30,7 +30,7 @@ func (c *Cluster) initialize(ctx context.Context) error {
 	}
 	client := c.NewAdminClient(c.supervisors[0].node)
 	err := c.retryUntilSuccess(ctx, "initialize the cluster", func(ctx context.Context) error {
-		return client.Post(ctx, "/v1/init", settings, nil)
+		return client.Post(ctx, fmt.Sprint("/v1/init?nodes=", len(c.supervisors)), settings, nil)
 	})
 	if err != nil {
 		return err

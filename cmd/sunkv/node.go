@@ -1,0 +1,96 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"sunkv/internal/admin/api"
+	"sunkv/internal/frontend"
+	"sunkv/internal/mono"
+	"sunkv/internal/node"
+	"sunkv/internal/storage"
+)
+
+func init() { commandConstructors = append(commandConstructors, newNodeCommand) }
+
+func newNodeCommand() *cobra.Command {
+	var config node.Config
+	var logFormat, logLevel string
+	var isSupervised bool
+	command := &cobra.Command{
+		Use:   "node",
+		Short: "Run a node, or list and remove nodes",
+		Long: `Run one node. It joins the cluster of the nodes at --join, or waits for sunkv init if they have none yet.
+On SIGINT or SIGTERM it hands off its leases, answers the commands in progress and exits. A second signal ends it at once.`,
+		Example: `  sunkv node --region tokyo --data-dir data --join 127.0.0.1:7012,127.0.0.1:7022
+  sunkv node --region tokyo --data-dir /var/lib/sunkv --join db1:7002,db2:7002,db3:7002 --certs-dir certs/node \
+    --advertise-host db1 --client-address :7000 --admin-address :7001 --peer-address :7002`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			logger, err := newLogger(command.ErrOrStderr(), logFormat, logLevel)
+			if err != nil {
+				return err
+			}
+			config.Logger, config.Clock = logger.With("node", config.Name), mono.NewSystemClock()
+			slog.SetDefault(config.Logger)
+			if isSupervised {
+				config.Clock = node.NewSupervisedClock(command.InOrStdin(), func() { os.Exit(1) })
+			}
+			node.TuneGarbageCollector()
+			context.AfterFunc(command.Context(), func() { signal.Reset(os.Interrupt, syscall.SIGTERM) })
+			return node.Run(command.Context(), config)
+		},
+	}
+	hostName, _ := os.Hostname() // Without one, validation asks for --name.
+	flags := command.Flags()
+	flags.StringVar(&config.Region, "region", "", "`name` of this node's region (required)")
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "`directory` of this node's data (required)")
+	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "peer `addresses` of some other nodes, separated by commas")
+	flags.StringVar(&config.Name, "name", "", "`name` of this node, unique in the cluster (default: REGION-"+hostName+")")
+	flags.StringVar(&config.ClientAddress, "client-address", "127.0.0.1:7000", "listen `address` for Redis clients")
+	flags.StringVar(&config.AdminAddress, "admin-address", api.DefaultAddress, "listen `address` for the admin API and metrics")
+	flags.StringVar(&config.PeerAddress, "peer-address", "127.0.0.1:7002", "listen `address` for other nodes")
+	flags.StringVar(&config.AdvertiseHost, "advertise-host", "", "`host` under which nodes and clients reach this node (default: that of each listen address)")
+	flags.StringVar(&config.CertsDirectory, "certs-dir", "", "the node `directory` that sunkv certs wrote; requires TLS and authentication on every port")
+	flags.BoolVar(&config.IsInsecure, "insecure", false, "allow listening beyond loopback without TLS and authentication")
+	flags.StringVar(&config.PeerProxy, "peer-proxy", "", "`URL` of an HTTP CONNECT proxy for connections to other nodes")
+	flags.IntVar(&config.CacheMiB, "cache-mib", storage.DefaultCacheBytes>>20, "size of the storage cache")
+	flags.IntVar(&config.MaxConnections, "max-connections", frontend.DefaultMaxConnections, "limit of client connections")
+	flags.BoolVar(&config.DisablePacing, "no-pacing", false, "copy shards without the link budget; for experiments, because it delays live traffic")
+	flags.StringVar(&logFormat, "log-format", "text", "text or json")
+	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
+	// Only sunkv dev passes this flag: it lets standard input falsify the clocks. See journal/network-emulator.md.
+	flags.BoolVar(&isSupervised, "supervised", false, "read clock faults from standard input, and exit when it ends")
+	_ = flags.MarkHidden("supervised")
+	_ = command.MarkFlagRequired("region")
+	_ = command.MarkFlagRequired("data-dir")
+	command.PreRun = func(*cobra.Command, []string) {
+		if config.Name == "" {
+			config.Name = fmt.Sprintf("%.63s", config.Region+"-"+hostName)
+		}
+	}
+	command.AddCommand(newNodeListCommand(), newNodeRemoveCommand())
+	return command
+}
+
+func newLogger(output io.Writer, format, levelName string) (*slog.Logger, error) {
+	var level slog.Level
+	if level.UnmarshalText([]byte(levelName)) != nil {
+		return nil, fmt.Errorf("--log-level is %q: expected debug, info, warn or error", levelName)
+	}
+	switch options := (&slog.HandlerOptions{Level: level}); format {
+	case "text":
+		return slog.New(slog.NewTextHandler(output, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(output, options)), nil
+	default:
+		return nil, fmt.Errorf("--log-format is %q: expected text or json", format)
+	}
+}

@@ -1,0 +1,74 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"sunkv/internal/cluster"
+)
+
+func init() { commandConstructors = append(commandConstructors, newSettingsCommand) }
+
+// addSettingsFlags adds one flag per cluster setting. buildPatch returns the JSON fields of those that were given.
+func addSettingsFlags(command *cobra.Command) (buildPatch func() map[string]any) {
+	flags := command.Flags()
+	policy := flags.String("policy", "", "placement `policy`: predictive, reactive, static or static-readers")
+	numbers := map[string]*float64{
+		"link-mbit-s":    flags.Float64("link-mbit-s", 0, "capacity of each direction of each link between regions; 0 is unknown"),
+		"retained-share": flags.Float64("retained-share", 0, "limit of a node's retained and staged copies, as a share of its replicas' bytes"),
+	}
+	durations := map[string]*time.Duration{
+		"repair-after":        flags.Duration("repair-after", 0, "how long a node is silent before its replicas are rebuilt"),
+		"region-repair-after": flags.Duration("region-repair-after", 0, "how long a region is silent before its replicas are rebuilt"),
+	}
+	return func() map[string]any {
+		patch := map[string]any{}
+		addIfChanged := func(flagName, fieldSuffix string, value any) {
+			if flags.Changed(flagName) {
+				patch[strings.ReplaceAll(flagName, "-", "_")+fieldSuffix] = value
+			}
+		}
+		addIfChanged("policy", "", *policy)
+		for name, number := range numbers {
+			addIfChanged(name, "", *number)
+		}
+		for name, duration := range durations {
+			addIfChanged(name, "_seconds", duration.Seconds())
+		}
+		return patch
+	}
+}
+
+func newSettingsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "settings", Short: "Show or change the cluster's settings", Args: cobra.NoArgs,
+		Example: "  sunkv settings\n  sunkv settings --link-mbit-s 10000 --repair-after 10m",
+	}
+	admin, output, buildPatch := addAdminFlags(command), addOutputFlags(command), addSettingsFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		client, err := admin.newClient()
+		if err != nil {
+			return err
+		}
+		var settings cluster.Settings
+		if patch := buildPatch(); len(patch) > 0 {
+			err = client.Patch(command.Context(), "/v1/settings", patch, &settings)
+		} else {
+			err = client.Get(command.Context(), "/v1/settings", &settings)
+		}
+		if err != nil {
+			return err
+		}
+		return output.printResult(command, settings, func(writer io.Writer) {
+			table := newTable(writer)
+			fmt.Fprintf(table, "policy\t%s\nlink-mbit-s\t%v\nretained-share\t%v\nrepair-after\t%vs\nregion-repair-after\t%vs\n",
+				settings.Policy, settings.LinkMbitS, settings.RetainedShare, settings.RepairAfterSeconds, settings.RegionRepairAfterSeconds)
+			table.Flush()
+		})
+	}
+	return command
+}

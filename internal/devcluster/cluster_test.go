@@ -1,0 +1,137 @@
+package devcluster_test
+
+import (
+	"math"
+	"net"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"sunkv/internal/admin/api"
+	"sunkv/internal/clustertest"
+	"sunkv/internal/devcluster"
+	"sunkv/internal/testwait"
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+func startFault(t *testing.T, cluster *devcluster.Cluster, fault devcluster.Fault) {
+	t.Helper()
+	if err := cluster.StartFault(fault); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// waitForNodeStatus waits until the first node's view of the member called name satisfies isExpected.
+func waitForNodeStatus(t *testing.T, cluster *devcluster.Cluster, name, description string, isExpected func(api.NodeStatus) bool) (found api.NodeStatus) {
+	t.Helper()
+	testwait.Until(t, name+" "+description, func() bool {
+		var list api.NodeList
+		err := cluster.NewAdminClient(cluster.Nodes()[0]).Get(t.Context(), "/v1/nodes", &list)
+		return err == nil && slices.ContainsFunc(list.Nodes, func(node api.NodeStatus) bool {
+			found = node
+			return node.Name == name && isExpected(node)
+		})
+	})
+	return found
+}
+
+func isServing(node api.NodeStatus) bool {
+	return node.Report != nil && node.Report.NotReadyReason == ""
+}
+
+func TestOutageStartsAndEnds(t *testing.T) {
+	for action, target := range map[string]string{"kill": "virginia", "pause": "virginia-1", "partition": "virginia"} {
+		t.Run(action, func(t *testing.T) {
+			t.Parallel()
+			cluster := clustertest.StartCluster(t, devcluster.Options{Regions: clustertest.ThreeRegions})
+			pid := cluster.Nodes()[2].PID
+			startFault(t, cluster, devcluster.Fault{Action: action, Target: target, Duration: 5 * time.Second})
+			waitForNodeStatus(t, cluster, "virginia-1", "is silent", func(node api.NodeStatus) bool { return node.Report == nil })
+			waitForNodeStatus(t, cluster, "virginia-1", "serves again", isServing)
+			if hasRestarted := cluster.Nodes()[2].PID != pid; hasRestarted != (action == "kill") {
+				t.Errorf("the process id went from %d to %d", pid, cluster.Nodes()[2].PID)
+			}
+		})
+	}
+}
+
+func TestDiskFaultGivesNewIdentity(t *testing.T) {
+	for _, action := range []string{"wipe", "rollback"} {
+		t.Run(action, func(t *testing.T) {
+			t.Parallel()
+			cluster := clustertest.StartCluster(t, devcluster.Options{Regions: clustertest.ThreeRegions})
+			before := waitForNodeStatus(t, cluster, "virginia-1", "serves", isServing)
+			startFault(t, cluster, devcluster.Fault{Action: action, Target: "virginia-1", Duration: 3 * time.Second})
+			if err := clustertest.NewRedisClient(t, cluster.Nodes()[0]).Set(t.Context(), "{a}key", "value", 0).Err(); err != nil && action == "rollback" {
+				t.Fatal(err)
+			}
+			waitForNodeStatus(t, cluster, "virginia-1", "serves under a new id", func(node api.NodeStatus) bool {
+				return node.ID != before.ID && isServing(node)
+			})
+		})
+	}
+}
+
+func TestClockStepSurvivesRestart(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.StartCluster(t, devcluster.Options{Regions: clustertest.ThreeRegions})
+	startFault(t, cluster, devcluster.Fault{Action: "clock_step", Target: "virginia", Value: -3600})
+	startFault(t, cluster, devcluster.Fault{Action: "kill", Target: "virginia", Duration: time.Millisecond})
+	waitForNodeStatus(t, cluster, "virginia-1", "is an hour behind", func(node api.NodeStatus) bool {
+		return node.Report != nil && math.Abs(node.Report.ClockOffsetSeconds+3600) < 60
+	})
+	for expected, fault := range map[string]devcluster.Fault{
+		`"explode"`:       {Action: "explode", Target: "tokyo"},
+		`"tokyo-2"`:       {Action: "kill", Target: "tokyo-2"},
+		"expected a node": {Action: "wipe", Target: "tokyo"},
+		"value is 0":      {Action: "cap", Target: "tokyo/virginia"},
+		"0.95 to 1.05":    {Action: "clock_rate", Target: "tokyo", Value: 2},
+		"duration is 0s":  {Action: "rollback", Target: "tokyo-1"},
+	} {
+		if err := cluster.StartFault(fault); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%+v gave %v, expected an error with %s", fault, err, expected)
+		}
+	}
+}
+
+func TestDevCommandPublishesNodesAndLeavesNoneBehind(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "dev", "--dir", directory, "--port", "0", "--no-latency")
+	command.Stderr = os.Stderr
+	if err := command.Start(); err != nil {
+		t.Fatal(err)
+	}
+	var manifest devcluster.Manifest
+	readManifest := func() (err error) { manifest, err = devcluster.ReadManifest(directory); return err }
+	testwait.Until(t, "cluster.json exists", func() bool { return readManifest() == nil })
+	if _, err := clustertest.RunCommand(t, "dev", "--dir", directory, "--port", "0"); err == nil || !strings.Contains(err.Error(), "in use") {
+		t.Errorf("a second cluster on the directory gave %v", err)
+	}
+	for _, fault := range [][2]string{{"kill", "tokyo"}, {"pause", "oregon"}} {
+		if _, err := clustertest.RunCommand(t, "dev", "fault", "--dir", directory, fault[0], fault[1]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	crashedPID := manifest.Nodes[1].PID
+	if err := syscall.Kill(crashedPID, syscall.SIGKILL); err != nil {
+		t.Fatal(err)
+	}
+	testwait.Until(t, "cluster.json shows the killed node and the restarted one", func() bool {
+		return readManifest() == nil && manifest.Nodes[0].PID == 0 && manifest.Nodes[1].PID != 0 && manifest.Nodes[1].PID != crashedPID
+	})
+
+	_ = command.Process.Kill()
+	_ = command.Wait()
+	for _, node := range manifest.Nodes {
+		testwait.Until(t, node.Name+" has released its port", func() bool {
+			listener, err := net.Listen("tcp", node.AdminAddress)
+			return err == nil && listener.Close() == nil
+		})
+	}
+}

@@ -1,0 +1,151 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+	"strconv"
+	"time"
+
+	"sunkv/internal/admin"
+	"sunkv/internal/admin/api"
+	"sunkv/internal/cluster"
+	"sunkv/internal/membership"
+)
+
+// healthTimeout is how long the event loop of a healthy node may take to run a callback.
+const healthTimeout = 5 * time.Second
+
+// endpoints holds the handlers that concern the node and its membership.
+type endpoints struct {
+	*boot
+	server *admin.Server
+}
+
+func (b *boot) newAdminServer() *admin.Server {
+	server := admin.NewServer(b.loop, b.config.Logger)
+	e := endpoints{boot: b, server: server}
+	server.Handle("GET /healthz", e.checkHealth)
+	server.Handle("GET /readyz", e.checkReadiness)
+	server.Handle("GET /v1/stats", e.getStats)
+	server.Handle("GET /v1/status", func(request *http.Request) (any, error) { return e.collectStatus(request.Context()) })
+	server.Handle("GET /v1/nodes", e.listNodes)
+	server.Handle("GET /v1/settings", e.getSettings)
+	server.Handle("PATCH /v1/settings", e.patchSettings)
+	server.Handle("POST /v1/init", e.initializeCluster)
+	server.Handle("POST /v1/node/remove", e.removeNode)
+	server.HandleHTTP("GET /metrics", e.newMetricsHandler())
+	server.HandleHTTP("GET /debug/pprof/", http.HandlerFunc(pprof.Index))
+	server.HandleHTTP("GET /debug/pprof/profile", http.HandlerFunc(pprof.Profile))
+	server.HandleHTTP("GET /debug/pprof/trace", http.HandlerFunc(pprof.Trace))
+	admin.AddShardEndpoints(server, b.core.Placement)
+	admin.AddDemandEndpoints(server, b.core.Demand, b.core.Topology)
+	return server
+}
+
+func (e endpoints) checkHealth(request *http.Request) (any, error) {
+	ctx, cancel := context.WithTimeout(request.Context(), healthTimeout)
+	defer cancel()
+	if _, err := admin.Call(ctx, e.server, func() bool { return true }); err != nil {
+		return nil, api.Errorf(http.StatusServiceUnavailable, "the event loop has not responded for %v", healthTimeout)
+	}
+	return nil, nil
+}
+
+func (e endpoints) checkReadiness(*http.Request) (any, error) {
+	if cause := e.findUnreadyCause(); cause != "" {
+		return nil, api.Errorf(http.StatusServiceUnavailable, "%s", cause)
+	}
+	return nil, nil
+}
+
+// requireMembership fails while this node knows no cluster.
+func (e endpoints) requireMembership() error {
+	if e.core.Membership.ClusterID() == 0 {
+		return api.Errorf(http.StatusServiceUnavailable, "node %s is not in a cluster: %s", e.self.Name, e.core.UnreadyCause())
+	}
+	return nil
+}
+
+func (e endpoints) getStats(request *http.Request) (any, error) {
+	includeMoves := request.URL.Query().Get("moves") == "true"
+	return admin.Call(request.Context(), e.server, func() api.Stats { return e.core.Stats(includeMoves) })
+}
+
+func (e endpoints) collectStatus(ctx context.Context) (api.Status, error) {
+	if err := e.requireMembership(); err != nil {
+		return api.Status{}, err
+	}
+	return admin.Await(ctx, e.server, func(done func(api.Status, error)) {
+		e.status.Collect(func(status api.Status) { done(status, nil) })
+	})
+}
+
+func (e endpoints) listNodes(request *http.Request) (any, error) {
+	status, err := e.collectStatus(request.Context())
+	return api.NodeList{Nodes: status.Nodes}, err
+}
+
+func (e endpoints) getSettings(*http.Request) (any, error) {
+	return e.core.Topology.Settings(), e.requireMembership()
+}
+
+func (e endpoints) patchSettings(request *http.Request) (any, error) {
+	var patch json.RawMessage
+	if err := admin.DecodeJSON(request, &patch); err != nil {
+		return nil, err
+	}
+	return admin.Await(request.Context(), e.server, func(done func(cluster.Settings, error)) {
+		e.core.UpdateSettings(patch, func(settings cluster.Settings, err error) { done(settings, classifyMembershipError(err)) })
+	})
+}
+
+// initializeCluster takes a patch of the default settings. With ?nodes=N, it refuses until N nodes have asked to join.
+func (e endpoints) initializeCluster(request *http.Request) (any, error) {
+	var patch json.RawMessage
+	if err := admin.DecodeJSON(request, &patch); err != nil {
+		return nil, err
+	}
+	nodeCountText := request.URL.Query().Get("nodes")
+	expectedNodeCount, err := strconv.Atoi(nodeCountText)
+	if err != nil && nodeCountText != "" {
+		return nil, api.Errorf(http.StatusBadRequest, "nodes is %q: expected an integer", nodeCountText)
+	}
+	return nil, e.changeMembership(request.Context(), func(done func(error)) {
+		if count := e.core.Membership.CandidateCount(); e.core.Membership.ClusterID() == 0 && count < expectedNodeCount {
+			done(fmt.Errorf("%d of %d nodes have asked node %s to join", count, expectedNodeCount, e.self.Name))
+			return
+		}
+		e.core.Init(patch, done)
+	})
+}
+
+func (e endpoints) removeNode(request *http.Request) (any, error) {
+	var body api.RemoveNode
+	if err := admin.DecodeJSON(request, &body); err != nil {
+		return nil, err
+	}
+	return nil, e.changeMembership(request.Context(), func(done func(error)) { e.core.RemoveNode(body.Name, done) })
+}
+
+func (e endpoints) changeMembership(ctx context.Context, start func(done func(error))) error {
+	_, err := admin.Await(ctx, e.server, func(done func(struct{}, error)) {
+		start(func(err error) { done(struct{}{}, classifyMembershipError(err)) })
+	})
+	return err
+}
+
+// classifyMembershipError gives status 400 to invalid requests, and 503 to failures that can be retried.
+func classifyMembershipError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, membership.ErrInvalid):
+		return api.Errorf(http.StatusBadRequest, "%v", err)
+	default:
+		return api.Errorf(http.StatusServiceUnavailable, "%v", err)
+	}
+}

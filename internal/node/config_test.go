@@ -1,0 +1,55 @@
+package node
+
+import (
+	"runtime"
+	"runtime/metrics"
+	"strings"
+	"testing"
+
+	"sunkv/internal/testwait"
+)
+
+func TestValidate(t *testing.T) {
+	for _, test := range []struct {
+		change        func(*Config)
+		expectedError string
+	}{
+		{func(*Config) {}, ""},
+		{func(c *Config) { c.Region = "a/b" }, `--region is "a/b"`},
+		{func(c *Config) { c.JoinAddresses = []string{"host"} }, `--join is "host"`},
+		{func(c *Config) { c.ClientAddress = "7000" }, `--client-address is "7000"`},
+		{func(c *Config) { c.ClientAddress = "192.0.2.1:7000" }, "--insecure"},
+		{func(c *Config) { c.AdminAddress = ":7001" }, "--insecure"},
+		{func(c *Config) { c.PeerAddress = "db.example.com:7002" }, "--insecure"},
+		{func(c *Config) { c.PeerAddress, c.IsInsecure = "192.0.2.1:7002", true }, ""},
+		{func(c *Config) { c.PeerAddress, c.CertsDirectory = "0.0.0.0:7002", "certs" }, "--advertise-host"},
+		{func(c *Config) { c.PeerAddress, c.CertsDirectory, c.AdvertiseHost = ":7002", "certs", "db.example.com" }, ""},
+		{func(c *Config) { c.CacheMiB = 0 }, "--cache-mib is 0"},
+		{func(c *Config) { c.PeerProxy = "proxy" }, `--peer-proxy is "proxy"`},
+	} {
+		config := Config{
+			Name: "tokyo-1", Region: "tokyo", DataDirectory: "data", CacheMiB: 512, MaxConnections: 1,
+			ClientAddress: "127.0.0.1:0", AdminAddress: "localhost:0", PeerAddress: "[::1]:0",
+		}
+		test.change(&config)
+		err := config.validate()
+		if (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
+			t.Errorf("%+v gave %v, expected %q", config, err, test.expectedError)
+		}
+	}
+}
+
+func TestGCPercentFollowsLiveHeap(t *testing.T) {
+	t.Setenv("GOGC", "")
+	TuneGarbageCollector()
+	collectAndReadPercent := func() uint64 {
+		runtime.GC()
+		samples := []metrics.Sample{{Name: "/gc/gogc:percent"}}
+		metrics.Read(samples)
+		return samples[0].Value.Uint64()
+	}
+	ballast := make([]byte, 2*minHeapGrowthBytes)
+	testwait.Until(t, "GOGC is 100 for a large heap", func() bool { return collectAndReadPercent() == 100 })
+	runtime.KeepAlive(ballast)
+	testwait.Until(t, "GOGC rises for a small heap", func() bool { return collectAndReadPercent() > 500 })
+}

@@ -1,0 +1,132 @@
+package node
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sys/unix"
+
+	"sunkv/internal/admin"
+	"sunkv/internal/cluster"
+	"sunkv/internal/clusterstatus"
+	"sunkv/internal/peer"
+)
+
+const (
+	gauge   = prometheus.GaugeValue
+	counter = prometheus.CounterValue
+
+	maxConcurrentScrapes = 4
+)
+
+// samples accumulates one scrape's metrics.
+type samples []prometheus.Metric
+
+// add takes labels as alternating names and values.
+func (s *samples) add(valueType prometheus.ValueType, name, help string, value float64, labels ...string) {
+	var labelNames, labelValues []string
+	for index := 0; index < len(labels); index += 2 {
+		labelNames, labelValues = append(labelNames, labels[index]), append(labelValues, labels[index+1])
+	}
+	*s = append(*s, prometheus.MustNewConstMetric(prometheus.NewDesc("sunkv_"+name, help, labelNames, nil), valueType, value, labelValues...))
+}
+
+func convertBool(isTrue bool) float64 {
+	if isTrue {
+		return 1
+	}
+	return 0
+}
+
+// nodeCollector reads the services' counters on the event loop, at each scrape.
+type nodeCollector struct{ endpoints }
+
+func (e endpoints) newMetricsHandler() http.Handler {
+	e.registry.MustRegister(nodeCollector{e}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return promhttp.HandlerFor(e.registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes})
+}
+
+// Describe sends nothing, because the regions in the labels are not known in advance.
+func (nodeCollector) Describe(chan<- *prometheus.Desc) {}
+
+// Collect omits the event loop's metrics if it does not respond.
+func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
+	ctx, cancel := context.WithTimeout(context.Background(), healthTimeout)
+	defer cancel()
+	collected, err := admin.Call(ctx, c.server, func() (collected samples) {
+		c.sampleShards(&collected)
+		c.sampleRequests(&collected)
+		return collected
+	})
+	collected.add(gauge, "ready", "Whether the node serves clients.", convertBool(err == nil && c.findUnreadyCause() == ""))
+	c.sampleProcess(&collected)
+	c.sampleCluster(&collected)
+	for _, metric := range collected {
+		metrics <- metric
+	}
+}
+
+func (c nodeCollector) sampleShards(s *samples) {
+	report := c.status.BuildReport()
+	stats, backlog := report.Stats, report.Staging
+	s.add(gauge, "replicas", "Replicas on this node.", float64(stats.ReplicaCount))
+	s.add(gauge, "leaders", "Replicas that lead their shard.", float64(stats.LeaderCount))
+	s.add(gauge, "leaderless_replicas", "Voters that know no leader.", float64(stats.LeaderlessCount))
+	s.add(gauge, "joint_replicas", "Replicas in a joint configuration.", float64(stats.JointCount))
+	s.add(gauge, "replica_bytes", "User data in replicas.", float64(stats.ReplicaBytes))
+	s.add(gauge, "retained_bytes", "User data in retained and partly staged copies.", float64(stats.RetainedBytes))
+	s.add(counter, "expired_promises_total", "Liveness promises to peers that expired.", float64(stats.ExpiredPromiseCount))
+	s.add(counter, "staged_bytes_total", "Bulk bytes received from other regions.", float64(stats.StagedBytes))
+	s.add(gauge, "staging_shards", "Unfinished copies to this node.", float64(backlog.ShardCount))
+	s.add(gauge, "staging_remaining_bytes", "Estimated bytes that unfinished copies lack.", float64(backlog.RemainingBytes))
+	s.add(gauge, "staging_late_shards", "Copies that are expected to miss their deadline.", float64(backlog.LateShardCount))
+	s.add(gauge, "clock_offset_seconds", "Wall clock minus cluster time.", report.ClockOffsetSeconds)
+}
+
+func (c nodeCollector) sampleRequests(s *samples) {
+	stats := c.core.Router.Stats()
+	for requestType, count := range map[string]uint64{"read": stats.ForwardedReadCount, "write": stats.ForwardedWriteCount} {
+		s.add(counter, "forwarded_requests_total", "Requests sent to another node.", float64(count), "type", requestType)
+	}
+	s.add(counter, "overloaded_requests_total", "Requests that a limit refused.", float64(stats.OverloadCount))
+	s.add(gauge, "pending_requests", "Requests that await their result.", float64(stats.PendingCount))
+}
+
+func (c nodeCollector) sampleProcess(s *samples) {
+	s.add(gauge, "node_info", "Identity of the node.", 1, "name", c.self.Name, "region", c.self.Region, "version", Version())
+	s.add(counter, "event_loop_busy_seconds_total", "Time that the event loop spent in callbacks.", c.loop.BusyTime().Seconds())
+	var expiryUnixSeconds int64
+	if c.credentials != nil {
+		expiryUnixSeconds = c.credentials.Expiry.Unix()
+	}
+	s.add(gauge, "certificate_expiry_timestamp_seconds", "End of the node certificate's validity, or 0 without TLS.", float64(expiryUnixSeconds))
+	var disk unix.Statfs_t
+	if unix.Statfs(c.config.DataDirectory, &disk) == nil {
+		s.add(gauge, "disk_available_bytes", "Free space of the data directory's file system.", float64(disk.Bavail)*float64(disk.Bsize))
+		s.add(gauge, "disk_size_bytes", "Size of the data directory's file system.", float64(disk.Blocks)*float64(disk.Bsize))
+	}
+}
+
+func (c nodeCollector) sampleCluster(s *samples) {
+	topology := c.core.Topology
+	memberCounts := map[cluster.Health]float64{}
+	for _, member := range topology.Nodes() {
+		memberCounts[topology.Health(member.ID)]++
+	}
+	for health, name := range clusterstatus.HealthNames {
+		s.add(gauge, "members", "Members by their health, as this node sees it.", memberCounts[health], "health", name)
+	}
+	for _, region := range topology.Regions() {
+		s.add(gauge, "region_live", "Whether most nodes of a region answer.", convertBool(topology.RegionHealth(region) == cluster.Live), "region", region)
+		s.add(gauge, "round_trip_seconds", "Smallest recent round trip to a region.", topology.RoundTrip(c.self.Region, region).Seconds(), "region", region)
+		for class := range peer.ClassCount {
+			sentBytes, receivedBytes := c.transport.Traffic(region, class)
+			labels := []string{"region", region, "class", clusterstatus.ClassNames[class]}
+			s.add(counter, "peer_sent_bytes_total", "Bytes sent to the nodes of a region.", float64(sentBytes), labels...)
+			s.add(counter, "peer_received_bytes_total", "Bytes received from the nodes of a region.", float64(receivedBytes), labels...)
+		}
+	}
+}

@@ -1,0 +1,232 @@
+// Package node runs one real node: it connects the services of package core to a disk, sockets and a clock.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/url"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"sunkv/internal/admin/api"
+	"sunkv/internal/certs"
+	"sunkv/internal/cluster"
+	"sunkv/internal/clusterstatus"
+	"sunkv/internal/core"
+	"sunkv/internal/frontend"
+	"sunkv/internal/membership"
+	"sunkv/internal/placement"
+	"sunkv/internal/realloop"
+	"sunkv/internal/storage"
+	"sunkv/internal/transport"
+)
+
+const (
+	// connectionDrainTimeout is longer than the deadline of a command.
+	connectionDrainTimeout = 5 * time.Second
+	// forwardingGrace lets peers finish the requests that they forwarded here before the last lease moved.
+	forwardingGrace = 500 * time.Millisecond
+	// workerStopTimeout bounds the wait for disk operations in progress, which a stalled disk never finishes.
+	workerStopTimeout = 4 * time.Second
+)
+
+// errDiskStalled means that a worker still uses the store, which must therefore stay open.
+var errDiskStalled = fmt.Errorf("a disk operation has not finished after %v", workerStopTimeout)
+
+// Run serves until ctx ends, then drains the node. It also returns nil when the node was removed from its cluster.
+func Run(ctx context.Context, config Config) (err error) {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	var credentials *certs.Node
+	if config.CertsDirectory != "" {
+		if credentials, err = certs.LoadNode(config.CertsDirectory); err != nil {
+			return fmt.Errorf("--certs-dir: %w", err)
+		}
+	}
+	engine, err := openStore(&config)
+	if err != nil {
+		return err
+	}
+	for {
+		err = (&boot{config: &config, credentials: credentials, engine: engine}).run(ctx)
+		if errors.Is(err, errDiskStalled) {
+			return err
+		}
+		if !errors.Is(err, core.ErrRestart) {
+			return errors.Join(explainExit(&config, err), engine.Close())
+		}
+		config.Logger.Warn("restarting under a new node id", "cause", err)
+	}
+}
+
+func openStore(config *Config) (storage.Engine, error) {
+	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
+		return nil, fmt.Errorf("--data-dir: %w", err)
+	}
+	engine, err := storage.OpenPebble(config.DataDirectory, storage.Options{CacheBytes: int64(config.CacheMiB) << 20, Logger: config.Logger})
+	if _, isPathError := errors.AsType[*fs.PathError](err); errors.Is(err, syscall.EAGAIN) && !isPathError {
+		return nil, fmt.Errorf("--data-dir %s is in use by another process", config.DataDirectory)
+	}
+	return engine, err
+}
+
+func explainExit(config *Config, err error) error {
+	if _, isStorageError := errors.AsType[*realloop.StorageError](err); isStorageError {
+		return fmt.Errorf("%w; check that %s is writable and has free space, or start on an empty directory to rebuild "+
+			"this node from the others", err, config.DataDirectory)
+	}
+	if errors.Is(err, membership.ErrRemoved) {
+		config.Logger.Info("node was removed from the cluster, and its data directory can be deleted", "data_directory", config.DataDirectory)
+		return nil
+	}
+	return err
+}
+
+// boot is one run of a node's services, under one node id and boot id.
+type boot struct {
+	config      *Config
+	credentials *certs.Node // nil without TLS
+	engine      storage.Engine
+
+	self       cluster.Node
+	bootID     cluster.BootID
+	loop       *realloop.Loop
+	transport  *transport.Transport
+	core       *core.Core
+	status     *clusterstatus.Service
+	frontend   *frontend.Server
+	registry   *prometheus.Registry
+	isDraining atomic.Bool
+}
+
+// run returns nil after ctx ended, and otherwise the failure of the loop.
+func (b *boot) run(ctx context.Context) (err error) {
+	opened, self, err := b.config.openListeners()
+	defer opened.close()
+	if err != nil {
+		return err
+	}
+	b.self, b.loop = self, realloop.New(b.config.Clock)
+	defer func() { err = errors.Join(err, b.stopServices()) }()
+	if err := b.createServices(); err != nil {
+		return err
+	}
+
+	lifetime, endLifetime := context.WithCancel(context.WithoutCancel(ctx))
+	var servers sync.WaitGroup
+	b.transport.Listen(opened.peer)
+	servers.Go(func() { b.newAdminServer().Serve(lifetime, opened.admin, b.credentials) })
+	servers.Go(func() {
+		if err := b.frontend.Serve(opened.client); err != nil {
+			b.loop.Fail(err)
+		}
+	})
+	servers.Go(func() { b.drainOnSignal(ctx, lifetime) })
+	b.config.Logger.Info("node started", "region", b.self.Region, "id", b.self.ID, "version", Version(), "tls", b.credentials != nil,
+		"client_address", b.self.ClientAddress, "admin_address", b.self.AdminAddress, "peer_address", b.self.PeerAddress)
+
+	err = b.loop.Run(lifetime)
+	endLifetime()
+	_ = b.frontend.Shutdown(lifetime) // lifetime has ended, so this closes the remaining connections at once.
+	servers.Wait()
+	return err
+}
+
+func (b *boot) createServices() (err error) {
+	config := b.config
+	b.bootID = cluster.BootID(max(1, b.loop.Rand().Uint64()))
+	if b.self.ID, err = core.StartBoot(b.engine, b.bootID, b.loop.Rand()); err != nil {
+		return &realloop.StorageError{Err: err}
+	}
+	b.registry = prometheus.NewRegistry()
+	transportConfig := transport.Config{Loop: b.loop, Self: b.self, BootID: b.bootID, Logger: config.Logger}
+	frontendConfig := frontend.Config{
+		Clock: config.Clock, MaxConnections: config.MaxConnections, Version: Version(), Logger: config.Logger, Registerer: b.registry,
+	}
+	if config.PeerProxy != "" {
+		transportConfig.Proxy, _ = url.Parse(config.PeerProxy) // validate has checked it.
+	}
+	if b.credentials != nil {
+		transportConfig.ServerTLS, transportConfig.ClientTLS = b.credentials.PeerServer, b.credentials.PeerClient
+		frontendConfig.TLS, frontendConfig.Password = b.credentials.Server, b.credentials.ClientPassword
+	}
+	b.transport = transport.New(transportConfig)
+	b.core, err = core.New(core.Config{
+		Loop: b.loop, Network: b.transport, Engine: b.engine, BootID: b.bootID, Self: b.self,
+		JoinAddresses: config.JoinAddresses, DisablePacing: config.DisablePacing, Logger: config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	b.status = clusterstatus.New(clusterstatus.Config{
+		Loop: b.loop, Network: b.transport, Topology: b.core.Topology, ClusterTime: b.core.Liveness.ClusterTime, BuildReport: b.buildReport,
+	})
+	frontendConfig.Executor, frontendConfig.Topology = b.core.Executor, b.core.Topology
+	b.frontend = frontend.NewServer(frontendConfig)
+	return nil
+}
+
+func (b *boot) stopServices() error {
+	if b.transport != nil {
+		b.transport.Close()
+	}
+	stopped := make(chan struct{})
+	go func() {
+		b.loop.Close()
+		close(stopped)
+	}()
+	select {
+	case <-stopped:
+		return nil
+	case <-time.After(workerStopTimeout):
+		return errDiskStalled
+	}
+}
+
+// drainOnSignal waits for signal to end. It then hands off the leases while it still serves, answers the commands
+// that it has received, and stops the loop.
+func (b *boot) drainOnSignal(signal, lifetime context.Context) {
+	select {
+	case <-signal.Done():
+	case <-lifetime.Done():
+		return
+	}
+	defer b.loop.Fail(nil)
+	b.isDraining.Store(true)
+	if b.core.IsReady() {
+		b.config.Logger.Info("handing off leases")
+		// The timeout matters only if the loop is blocked.
+		handoffs, finishHandoffs := context.WithTimeout(lifetime, placement.DrainTimeout+forwardingGrace)
+		defer finishHandoffs()
+		b.loop.Post(func() { b.core.Placement.Drain(func() { time.AfterFunc(forwardingGrace, finishHandoffs) }) })
+		<-handoffs.Done()
+	}
+	b.config.Logger.Info("closing client connections", "connection_count", b.frontend.ConnectionCount())
+	ctx, cancel := context.WithTimeout(lifetime, connectionDrainTimeout)
+	defer cancel()
+	if err := b.frontend.Shutdown(ctx); err != nil {
+		b.config.Logger.Warn("some clients were disconnected before their replies", "error", err)
+	}
+}
+
+// findUnreadyCause returns "" while clients should use this node. It is safe for concurrent use.
+func (b *boot) findUnreadyCause() string {
+	if b.isDraining.Load() {
+		return "the node is shutting down"
+	}
+	return b.core.UnreadyCause()
+}
+
+func (b *boot) buildReport() api.NodeReport {
+	return api.NodeReport{
+		Version: Version(), NotReadyReason: b.findUnreadyCause(), Stats: b.core.Stats(false), Staging: api.Backlog(b.core.Staging.Backlog()),
+	}
+}

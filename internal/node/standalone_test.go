@@ -1,0 +1,108 @@
+package node_test
+
+import (
+	"encoding/json"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"sunkv/internal/admin/api"
+	"sunkv/internal/clustertest"
+	"sunkv/internal/devcluster"
+	"sunkv/internal/testwait"
+)
+
+// standaloneNode is a process of `sunkv node` on free ports. Its addresses come from its first log record.
+type standaloneNode struct {
+	Message       string `json:"msg"`
+	ClientAddress string `json:"client_address"`
+	AdminAddress  string `json:"admin_address"`
+	PeerAddress   string `json:"peer_address"`
+	dataDirectory string
+	exitErrors    chan error
+}
+
+func startStandaloneNode(t *testing.T, name string, joinAddresses ...string) *standaloneNode {
+	t.Helper()
+	node := &standaloneNode{dataDirectory: t.TempDir(), exitErrors: make(chan error, 1)}
+	logFile, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer logFile.Close()
+	region, _, _ := strings.Cut(name, "-")
+	command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "node", "--name", name, "--region", region,
+		"--data-dir", node.dataDirectory, "--join", strings.Join(joinAddresses, ","), "--log-format", "json",
+		"--client-address", "127.0.0.1:0", "--admin-address", "127.0.0.1:0", "--peer-address", "127.0.0.1:0")
+	command.Stderr = logFile
+	if err := command.Start(); err != nil {
+		t.Fatal(err)
+	}
+	go func() { node.exitErrors <- command.Wait(); close(node.exitErrors) }()
+	t.Cleanup(func() {
+		<-node.exitErrors
+		if log, _ := os.ReadFile(logFile.Name()); t.Failed() {
+			t.Logf("log of %s:\n%s", name, log)
+		}
+	})
+	testwait.Until(t, name+" has logged its addresses", func() bool {
+		log, _ := os.ReadFile(logFile.Name())
+		for line := range strings.Lines(string(log)) {
+			if json.Unmarshal([]byte(line), node) == nil && node.Message == "node started" {
+				return true
+			}
+		}
+		return false
+	})
+	return node
+}
+
+func (n *standaloneNode) isReady(t *testing.T) bool {
+	return api.NewClient(n.AdminAddress).Get(t.Context(), "/readyz", nil) == nil
+}
+
+func occupyAddress(t *testing.T, address string) {
+	if listener, err := net.Listen("tcp", address); err == nil { // Otherwise something else occupies it.
+		t.Cleanup(func() { listener.Close() })
+	}
+}
+
+func expectFailure(t *testing.T, expectedError string, arguments ...string) {
+	t.Helper()
+	if _, err := clustertest.RunCommand(t, arguments...); err == nil || !strings.Contains(err.Error(), expectedError) {
+		t.Errorf("error is %v, expected one with %q", err, expectedError)
+	}
+}
+
+func TestInitJoinAndRemove(t *testing.T) {
+	t.Parallel()
+	tokyo := startStandaloneNode(t, "tokyo-1")
+	expectFailure(t, "regions", "init", "--timeout", "2s", "--admin", tokyo.AdminAddress)
+	frankfurt := startStandaloneNode(t, "frankfurt-1", tokyo.PeerAddress)
+	virginia := startStandaloneNode(t, "virginia-1", tokyo.PeerAddress, frankfurt.PeerAddress)
+	if tokyo.isReady(t) {
+		t.Error("a node is ready before init")
+	}
+	for range 2 {
+		if _, err := clustertest.RunCommand(t, "init", "--admin", virginia.AdminAddress); err != nil {
+			t.Fatal(err)
+		}
+	}
+	setUntilAcknowledged(t, clustertest.NewRedisClient(t, devcluster.Node{ClientAddress: tokyo.ClientAddress}), "{acme}key", "value")
+	expectFailure(t, "another process", "node", "--region", "tokyo", "--data-dir", tokyo.dataDirectory,
+		"--client-address", "127.0.0.1:0", "--admin-address", "127.0.0.1:0", "--peer-address", "127.0.0.1:0")
+
+	replacement := startStandaloneNode(t, "tokyo-2", virginia.PeerAddress)
+	testwait.Until(t, "the new node is ready", func() bool { return replacement.isReady(t) })
+	expectFailure(t, "oslo-1", "node", "remove", "oslo-1", "--admin", virginia.AdminAddress)
+	if _, err := clustertest.RunCommand(t, "node", "remove", "tokyo-1", "--admin", virginia.AdminAddress); err != nil {
+		t.Fatal(err)
+	}
+	if err := testwait.Receive(t, tokyo.exitErrors); err != nil {
+		t.Errorf("the removed node exited with %v", err)
+	}
+	expectValue(t, clustertest.NewRedisClient(t, devcluster.Node{ClientAddress: replacement.ClientAddress}), "{acme}key", "value")
+}
