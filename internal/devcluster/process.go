@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"regexp"
 	"runtime"
 	"strings"
 	"sync"
@@ -18,8 +19,10 @@ import (
 
 const (
 	crashRestartDelay = time.Second
-	logTailBytes      = 2 << 10
+	logTailBytes      = 256 << 10
 )
+
+var exitCausePattern = regexp.MustCompile(`^(sunkv|panic|fatal error): |node stopped`)
 
 // process is one run of a node.
 type process struct {
@@ -162,23 +165,31 @@ func (s *supervisor) restartAfterCrash(watched *process) {
 	}
 }
 
-// describeExit returns nil after exit status 0, and otherwise an error with the end of the node's log.
+// describeExit returns nil after exit status 0, and otherwise an error with the cause from the node's log.
 func (s *supervisor) describeExit(exited *process) error {
 	if exited.command.ProcessState.Success() {
 		return nil
 	}
-	return fmt.Errorf("node %s exited with %v; %s ends with:\n%s", s.node.Name, exited.command.ProcessState, s.logPath, readTail(s.logPath))
+	return fmt.Errorf("node %s ended with %v (see %s)%s", s.node.Name, exited.command.ProcessState, s.logPath, readExitCause(s.logPath))
 }
 
-func readTail(path string) string {
-	file, err := os.Open(path)
+// readExitCause returns ": " and the last run's error or panic message, or "" if the end of the log has none.
+func readExitCause(logPath string) (cause string) {
+	file, err := os.Open(logPath)
 	if err != nil {
-		return err.Error()
+		return ""
 	}
 	defer file.Close()
 	_, _ = file.Seek(-logTailBytes, io.SeekEnd) // A shorter file is read from its start.
 	tail, _ := io.ReadAll(file)
-	return strings.TrimSpace(string(tail))
+	for line := range strings.Lines(string(tail)) {
+		if exitCausePattern.MatchString(line) {
+			cause = ": " + strings.TrimSpace(line)
+		} else if strings.Contains(line, "node started") {
+			cause = ""
+		}
+	}
+	return cause
 }
 
 func startProcess(commandLine []string, logPath string) (*process, error) {
