@@ -175,7 +175,8 @@ func (c *Core) createPlacement() {
 	if config := c.config; !config.DisablePlanner {
 		c.Placement = placement.New(placement.Config{
 			Loop: config.Loop, Network: config.Network, Topology: c.Topology, Clock: c.ScenarioClock(), Host: c.Host, Stager: c.Staging,
-			Demand: c.Demand, ListPeers: c.Liveness.Peers, ResolveLeader: c.resolveLeader, Logger: config.Logger,
+			Demand: c.Demand, ListPeers: c.Liveness.Peers, ReadTopologyVersion: c.Membership.Version,
+			ResolveLeader: c.resolveLeader, Logger: config.Logger,
 		})
 	}
 }
