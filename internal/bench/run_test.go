@@ -1,0 +1,205 @@
+package bench
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"sunkv/internal/admin/api"
+	"sunkv/internal/command"
+	"sunkv/internal/demandcsv"
+	"sunkv/internal/frontend"
+	"sunkv/internal/frontend/frontendtest"
+	"sunkv/internal/history"
+	"sunkv/internal/kv"
+	"sunkv/internal/kv/kvtest"
+)
+
+// submitFunc stands in for Executor.Submit from replay_start on. Until then, primary and stale get the same writes.
+type submitFunc func(primary, stale kv.Executor, request *kv.Request, done func(kv.Response))
+
+// mockCluster is the real Redis frontend over one in-memory store for all regions, with a mock admin API.
+type mockCluster struct {
+	Target
+	primary, stale   kv.Executor
+	submit           submitFunc
+	isReplaying      atomic.Bool
+	importedRowCount atomic.Int64
+}
+
+func (m *mockCluster) TryRead(*kv.Request, []byte) ([]byte, bool) { return nil, false }
+
+func (m *mockCluster) Submit(request *kv.Request, done func(kv.Response)) {
+	if !m.isReplaying.Load() {
+		m.stale.Submit(request, func(kv.Response) {})
+	} else if m.submit != nil {
+		m.submit(m.primary, m.stale, request, done)
+		return
+	}
+	m.primary.Submit(request, done)
+}
+
+func (m *mockCluster) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	var reply any
+	switch request.URL.Path {
+	case "/v1/settings":
+		body, _ := io.ReadAll(request.Body)
+		// The link capacity is the last setting before the replay.
+		m.isReplaying.CompareAndSwap(false, strings.Contains(string(body), "link_mbit_s"))
+	case "/v1/demand":
+		for range demandcsv.ReadRows(request.Body) {
+			m.importedRowCount.Add(1)
+		}
+	case "/v1/stats":
+		reply = api.Stats{BootID: 1, ReplicaBytes: 300, RetainedBytes: 50, LeaderBytes: 100}
+	case "/v1/shard":
+		reply = api.Shard{VoterNodes: []string{"east-1", "middle-1", "west-1"}}
+	}
+	_ = json.NewEncoder(writer).Encode(reply)
+}
+
+func startMockCluster(t *testing.T, w *Workload, submit submitFunc) *mockCluster {
+	m := &mockCluster{primary: kvtest.NewExecutor(command.Machine{}), stale: kvtest.NewExecutor(command.Machine{}), submit: submit}
+	admin := httptest.NewServer(m)
+	t.Cleanup(admin.Close)
+	for _, region := range w.Regions {
+		server := frontendtest.StartServer(t, frontend.Config{Executor: m, Deadline: time.Minute})
+		m.Nodes = append(m.Nodes, Node{Name: region + "-1", Region: region, ClientAddress: server.Address, AdminAddress: admin.Listener.Addr().String()})
+	}
+	return m
+}
+
+func newTestOptions() Options {
+	return Options{Policy: "predictive", Progress: NewProgress(io.Discard)}
+}
+
+func ignoreResponse(kv.Response) {}
+
+func TestRunPassesCorrectStore(t *testing.T) {
+	t.Parallel()
+	w, options := loadTestWorkload(t, 1, mixedDemand, ""), newTestOptions()
+	options.DiagnosticsDirectory = t.TempDir()
+	mock := startMockCluster(t, w, nil)
+	report, err := Run(t.Context(), w, &mock.Target, options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report.Err() != nil || report.RequestCount != 1100 || report.ErrorCount != 0 || report.StoredCopies != 3.5 || report.MaxUnavailableMs == 0 {
+		t.Errorf("unexpected report: %+v, %+v, %v", report.Metrics, report.Check, report.Errors)
+	}
+	// The final reads cover all 1500 strings and 16 streams of the multi-region shard.
+	if report.Check.KeyCount < 1516 || mock.importedRowCount.Load() != 1 {
+		t.Errorf("checked %d keys and imported %d rows, expected at least 1516 and exactly 1", report.Check.KeyCount, mock.importedRowCount.Load())
+	}
+	if content, err := os.ReadFile(filepath.Join(options.DiagnosticsDirectory, "shard-writes.csv")); !strings.Contains(string(content), "\na,east,west,true,40,") {
+		t.Errorf("shard-writes.csv lacks the 40 writes from west: %q, %v", content, err)
+	}
+	if err := Prepare(t.Context(), w, &mock.Target, options.Progress); err == nil || !strings.Contains(err.Error(), "exists") {
+		t.Errorf("expected a refusal to preload the same cluster again, got %v", err)
+	}
+}
+
+func TestRunFailsFaultyStore(t *testing.T) {
+	t.Parallel()
+	var readCount atomic.Int64
+	testCases := map[history.Class]submitFunc{
+		history.NotLinearizable: func(primary, stale kv.Executor, request *kv.Request, done func(kv.Response)) {
+			if !request.Write && readCount.Add(1)%2 == 0 {
+				primary = stale
+			}
+			primary.Submit(request, done)
+		},
+		history.LostWrite: func(primary, stale kv.Executor, request *kv.Request, done func(kv.Response)) {
+			if request.Write {
+				primary = stale
+			}
+			primary.Submit(request, done)
+		},
+		history.DuplicatedWrite: func(primary, _ kv.Executor, request *kv.Request, done func(kv.Response)) {
+			primary.Submit(request, ignoreResponse)
+			primary.Submit(request, done)
+		},
+		history.RefusedWriteApplied: func(primary, _ kv.Executor, request *kv.Request, done func(kv.Response)) {
+			primary.Submit(request, func(response kv.Response) {
+				if request.Write {
+					response = kv.Response{Err: kv.ErrUnavailable}
+				}
+				done(response)
+			})
+		},
+	}
+	var runs errgroup.Group
+	for expected, submit := range testCases {
+		w := loadTestWorkload(t, 1, mixedDemand, "")
+		mock := startMockCluster(t, w, submit)
+		runs.Go(func() error {
+			report, err := Run(t.Context(), w, &mock.Target, newTestOptions())
+			hasClass := func(finding history.Finding) bool { return finding.Class == expected }
+			if err == nil && (report.Err() == nil || !slices.ContainsFunc(report.Check.Findings, hasClass)) {
+				t.Errorf("expected a failure with a finding of class %q, got %v", expected, report.Check.Findings)
+			}
+			return err
+		})
+	}
+	if err := runs.Wait(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestRolesProduceOneReport(t *testing.T) {
+	t.Parallel()
+	w, options, directory := loadTestWorkload(t, 1, mixedDemand, ""), newTestOptions(), t.TempDir()
+	target := &startMockCluster(t, w, nil).Target
+	if err := Prepare(t.Context(), w, target, options.Progress); err != nil {
+		t.Fatal(err)
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	roles, ctx := errgroup.WithContext(t.Context())
+	coordinatorPath := filepath.Join(directory, "coordinator")
+	roles.Go(func() error { return Coordinate(ctx, w, target, listener, 8*time.Second, coordinatorPath, options) })
+	paths := []string{coordinatorPath}
+	for index, share := range []Share{{"east", 0, 2}, {"east", 1, 2}, {"middle", 0, 1}, {"west", 0, 1}} {
+		path := filepath.Join(directory, fmt.Sprint(index))
+		paths = append(paths, path)
+		roles.Go(func() error { return GenerateLoad(ctx, w, target, share, listener.Addr().String(), path, options) })
+	}
+	if err := roles.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	options.CheckedShardCount = 1
+	report, err := MergeRecords(t.Context(), w, target, paths, options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	check := report.Check
+	if report.Err() != nil || report.RequestCount != 1100 || report.ArrivalReadCount != 700 || check.MaxClockUncertaintyMs <= 0 ||
+		check.CheckedShardCount != check.ShardCount-1 || check.KeyCount < 1516 {
+		t.Errorf("unexpected report: %+v, %+v", report.Metrics, check)
+	}
+	if _, err := MergeRecords(t.Context(), loadTestWorkload(t, 2, mixedDemand, ""), target, paths, options); err == nil {
+		t.Error("expected a refusal of records from another scenario")
+	}
+}
+
+func TestRunRefusesFaultsThatNobodyInjects(t *testing.T) {
+	w := loadTestWorkload(t, 1, "", "2027-02-01T01:00:00Z,kill,west,12,0\n")
+	if _, err := Run(t.Context(), w, &Target{}, newTestOptions()); err == nil || !strings.Contains(err.Error(), "--manual-faults") {
+		t.Errorf("expected an error that names --manual-faults, got %v", err)
+	}
+}
