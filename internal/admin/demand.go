@@ -7,27 +7,41 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"time"
 
 	"sunkv/internal/admin/api"
 	"sunkv/internal/cluster"
+	"sunkv/internal/csvtable"
 	"sunkv/internal/demand"
 	"sunkv/internal/demandcsv"
+	"sunkv/internal/schedule"
 )
 
-// maxImportBytes limits the body of one import, which is spooled to a temporary file.
-const maxImportBytes = 16 << 30
+const (
+	// maxImportBytes limits the body of one import, which is spooled to a temporary file.
+	maxImportBytes = 16 << 30
+	// maxHistoryLead is how far in the future a row of history may start, which allows for a wrong clock.
+	maxHistoryLead = time.Hour
+)
 
 // importFormat describes one kind of imported row.
 type importFormat[Row any] struct {
-	read      func(input io.Reader, regions ...string) iter.Seq2[Row, error]
-	shardName func(Row) string
-	add       func(*demand.Import, Row)
+	read func(input io.Reader, regions ...string) iter.Seq2[Row, error]
+	// check returns an error for a row that is well formed but must not be imported.
+	check func(Row) error
+	add   func(*demand.Import, Row)
 }
 
 // AddDemandEndpoints adds POST /v1/demand and POST /v1/hints, whose bodies are plain or gzipped CSV.
-func AddDemandEndpoints(server *Server, service *demand.Service, topology cluster.Topology) {
-	rows := importFormat[demandcsv.Row]{demandcsv.ReadRows, func(row demandcsv.Row) string { return row.Shard }, (*demand.Import).AddRow}
-	hints := importFormat[demandcsv.Hint]{demandcsv.ReadHints, func(hint demandcsv.Hint) string { return hint.Shard }, (*demand.Import).AddHint}
+func AddDemandEndpoints(server *Server, service *demand.Service, clock schedule.Clock) {
+	topology := clock.Topology
+	rows := importFormat[demandcsv.Row]{demandcsv.ReadRows, func(row demandcsv.Row) error {
+		if now := clock.Now(); row.Start.After(now.Add(maxHistoryLead)) {
+			return fmt.Errorf("column start is %s: expected history, which starts before %s", csvtable.FormatTime(row.Start), csvtable.FormatTime(now))
+		}
+		return checkShardName(row.Shard)
+	}, (*demand.Import).AddRow}
+	hints := importFormat[demandcsv.Hint]{demandcsv.ReadHints, func(hint demandcsv.Hint) error { return checkShardName(hint.Shard) }, (*demand.Import).AddHint}
 	server.Handle("POST /v1/demand", func(request *http.Request) (any, error) { return rows.serve(server, service, topology, request) })
 	server.Handle("POST /v1/hints", func(request *http.Request) (any, error) { return hints.serve(server, service, topology, request) })
 }
@@ -73,9 +87,16 @@ func (f importFormat[Row]) validate(rows iter.Seq2[Row, error]) error {
 			return err
 		}
 		rowNumber++
-		if name := f.shardName(row); len(name) > demand.MaxImportNameBytes || strings.Contains(name, cluster.SystemShardPrefix) {
-			return fmt.Errorf("row %d, column shard is %.40q: expected a name of at most %d bytes, without }", rowNumber, name, demand.MaxImportNameBytes)
+		if err := f.check(row); err != nil {
+			return fmt.Errorf("row %d, %w", rowNumber, err)
 		}
+	}
+	return nil
+}
+
+func checkShardName(name string) error {
+	if len(name) > demand.MaxImportNameBytes || strings.Contains(name, cluster.SystemShardPrefix) {
+		return fmt.Errorf("column shard is %.40q: expected a name of at most %d bytes, without }", name, demand.MaxImportNameBytes)
 	}
 	return nil
 }

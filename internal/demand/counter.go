@@ -42,7 +42,7 @@ type counter struct {
 // ObserveRequest counts one client request at this node. isLocal is false if it had to be forwarded. It is
 // safe for concurrent use, and does not retain shardName.
 func (s *Service) ObserveRequest(shardName string, isWrite, isLocal bool) {
-	if strings.HasPrefix(shardName, cluster.SystemShardPrefix) {
+	if cluster.IsSystemShard(shardName) {
 		return
 	}
 	s.counter.stripes[xxhash.Sum64String(shardName)%stripeCount].add(shardName, isWrite)

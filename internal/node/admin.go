@@ -42,7 +42,7 @@ func (b *boot) newAdminServer() *admin.Server {
 	server.HandleHTTP("GET /debug/pprof/profile", http.HandlerFunc(pprof.Profile))
 	server.HandleHTTP("GET /debug/pprof/trace", http.HandlerFunc(pprof.Trace))
 	admin.AddShardEndpoints(server, b.core.Placement)
-	admin.AddDemandEndpoints(server, b.core.Demand, b.core.Topology)
+	admin.AddDemandEndpoints(server, b.core.Demand, b.core.ScenarioClock())
 	return server
 }
 

@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"sunkv/internal/admin/api"
@@ -88,7 +87,7 @@ type ledShard struct {
 	isChanging, isWaiting bool
 }
 
-func (l *ledShard) isSystem() bool { return strings.HasPrefix(l.name, cluster.SystemShardPrefix) }
+func (l *ledShard) isSystem() bool { return cluster.IsSystemShard(l.name) }
 
 // Service is a node's planner and reconciler. Its methods must be called on the event loop.
 type Service struct {
