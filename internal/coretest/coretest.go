@@ -1,0 +1,191 @@
+// Package coretest runs whole cores in virtual time, for tests that script a schedule.
+package coretest
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/command"
+	"sunkv/internal/core"
+	"sunkv/internal/devcluster"
+	"sunkv/internal/kv"
+	"sunkv/internal/resp"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+	"sunkv/internal/virtual"
+)
+
+// RequestTimeout is the deadline of each request, as at the frontend.
+const RequestTimeout = 2500 * time.Millisecond
+
+// Options describe a cluster. The zero value has one node in each of the six regions of `sunkv dev`, and no planner.
+type Options struct {
+	Seed           uint64
+	NodesPerRegion int
+	LinkMbitS      float64
+	// Settings is the JSON patch of the cluster's settings.
+	Settings      string
+	EnablePlanner bool
+	// Configure may change the configuration of each boot.
+	Configure func(*core.Config)
+}
+
+// Node is a machine. Its embedded fields belong to its current boot.
+type Node struct {
+	*virtual.Node
+	*core.Core
+	Engine *storage.MemoryEngine
+
+	description cluster.Node
+}
+
+// ID returns the node id of the current boot.
+func (n *Node) ID() cluster.NodeID { return n.Self.ID }
+
+// Cluster is an initialized cluster.
+type Cluster struct {
+	*virtual.World
+	Nodes []*Node
+
+	t       testing.TB
+	options Options
+}
+
+// Start returns a cluster whose nodes are all ready.
+func Start(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	c := &Cluster{t: t, options: options}
+	c.World = virtual.NewWorld(virtual.Config{Seed: options.Seed, LinkMbitS: options.LinkMbitS, RoundTrip: findRoundTrip, OnFail: c.handleFailure})
+	for _, region := range devcluster.DefaultRegions {
+		for number := 1; number <= cmp.Or(options.NodesPerRegion, 1); number++ {
+			name := fmt.Sprintf("%s-%d", region, number)
+			c.Nodes = append(c.Nodes, &Node{Engine: storage.NewMemoryEngine(), description: cluster.Node{Name: name, Region: region, PeerAddress: name}})
+		}
+	}
+	for _, node := range c.Nodes {
+		c.boot(node)
+	}
+	c.Nodes[0].Init([]byte(cmp.Or(options.Settings, "{}")), func(err error) {
+		if err != nil {
+			t.Fatalf("init: %v", err)
+		}
+	})
+	c.WaitUntil("all nodes are ready", time.Minute, func() bool {
+		return !slices.ContainsFunc(c.Nodes, func(node *Node) bool { return !node.IsReady() })
+	})
+	c.RunFor(5 * time.Second)
+	return c
+}
+
+func findRoundTrip(from, to string) time.Duration {
+	regions := devcluster.DefaultRegions
+	return time.Duration(devcluster.DefaultRTTMillis[slices.Index(regions, from)][slices.Index(regions, to)]) * time.Millisecond
+}
+
+func (c *Cluster) boot(node *Node) {
+	bootID := cluster.BootID(c.Rand().Uint64() | 1)
+	self := node.description
+	var err error
+	if self.ID, err = core.StartBoot(node.Engine, bootID, c.Rand()); err != nil {
+		c.t.Fatalf("start a boot of %s: %v", self.Name, err)
+	}
+	node.Node = c.StartNode(self)
+	node.Boot = bootID
+	config := core.Config{
+		Loop: node.Node, Network: node.Node, Engine: node.Engine, BootID: bootID, Self: self,
+		DisablePlanner: !c.options.EnablePlanner, CatalogShardCount: 2, Logger: slog.New(slog.DiscardHandler),
+	}
+	for _, other := range c.Nodes {
+		config.JoinAddresses = append(config.JoinAddresses, other.description.PeerAddress)
+	}
+	if c.options.Configure != nil {
+		c.options.Configure(&config)
+	}
+	if node.Core, err = core.New(config); err != nil {
+		c.t.Fatalf("start %s: %v", self.Name, err)
+	}
+}
+
+func (c *Cluster) handleFailure(failed *virtual.Node, err error) {
+	if !errors.Is(err, core.ErrRestart) {
+		c.t.Fatalf("node %s failed: %v", failed.Self.Name, err)
+	}
+	c.After(0, func() { c.boot(c.Node(failed.Self.Name)) })
+}
+
+// Node returns the node with name, or the first node of the region with that name.
+func (c *Cluster) Node(name string) *Node {
+	return c.Nodes[slices.IndexFunc(c.Nodes, func(node *Node) bool { return node.description.Name == name || node.description.Region == name })]
+}
+
+// Restart crashes node, if it runs, and starts it again without its unsynced writes.
+func (c *Cluster) Restart(node *Node) {
+	node.Crash()
+	node.Engine = node.Engine.CrashClone(0)
+	c.boot(node)
+}
+
+// WaitUntil fails the test if condition does not hold within timeout.
+func (c *Cluster) WaitUntil(description string, timeout time.Duration, condition func() bool) {
+	c.t.Helper()
+	if !c.RunUntil(timeout, condition) {
+		c.t.Fatalf("timed out after %v waiting until %s", timeout, description)
+	}
+}
+
+// NewRequest encodes a Redis command for node.
+func (c *Cluster) NewRequest(node *Node, words ...string) *kv.Request {
+	arguments := make([][]byte, len(words))
+	for index, word := range words {
+		arguments[index] = []byte(word)
+	}
+	request := &kv.Request{}
+	if err := command.FindSpec(arguments[0]).Encode(request, resp.RESP2, arguments); err != nil {
+		c.t.Fatalf("encode %q: %v", words, err)
+	}
+	request.Deadline = node.Now().Add(RequestTimeout)
+	return request
+}
+
+// Run executes a Redis command at node, and returns its RESP2 reply.
+func (c *Cluster) Run(node *Node, words ...string) (string, error) {
+	c.t.Helper()
+	var response *kv.Response
+	node.Executor.Submit(c.NewRequest(node, words...), func(received kv.Response) { response = &received })
+	c.WaitUntil(fmt.Sprintf("%q has a response", words), 2*RequestTimeout, func() bool { return response != nil })
+	return string(response.Result), response.Err
+}
+
+// MustRun is Run for a command that must not fail.
+func (c *Cluster) MustRun(node *Node, words ...string) string {
+	c.t.Helper()
+	reply, err := c.Run(node, words...)
+	if err != nil {
+		c.t.Fatalf("%q at %s: %v", words, node.Self.Name, err)
+	}
+	return reply
+}
+
+// TryRead returns the reply to a read if node serves it at once, under its own lease.
+func (c *Cluster) TryRead(node *Node, words ...string) (reply string, ok bool) {
+	result, ok := node.Host.TryRead(c.NewRequest(node, words...), nil)
+	return string(result), ok
+}
+
+// FindLeader returns the running node that leads the shard in the highest term, or nil.
+func (c *Cluster) FindLeader(id shard.ID) *Node {
+	var leader *Node
+	var term uint64
+	for _, node := range c.Nodes {
+		if status, _ := node.Host.Status(id); node.IsRunning() && status.IsLeader && status.Term > term {
+			leader, term = node, status.Term
+		}
+	}
+	return leader
+}
