@@ -73,7 +73,9 @@ func (c *Cluster) SetReaders(id shard.ID, readers ...*Node) {
 func (c *Cluster) ReplaceVoter(id shard.ID, outgoing, incoming *Node) {
 	c.t.Helper()
 	c.Change(id, func(leader *Node, _ *shard.Config) error { return leader.Host.AddLearner(id, incoming.Self) })
-	c.Change(id, func(leader *Node, _ *shard.Config) error { return leader.Host.SwapVoter(id, incoming.ID(), outgoing.ID()) })
+	c.Change(id, func(leader *Node, _ *shard.Config) error {
+		return leader.Host.SwapVoter(id, incoming.ID(), outgoing.ID())
+	})
 	c.Change(id, func(leader *Node, _ *shard.Config) error { return leader.Host.RemoveLearner(id, outgoing.ID()) })
 }
 

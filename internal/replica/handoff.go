@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"sunkv/internal/cluster"
 	"sunkv/internal/lease"
 	"sunkv/internal/mono"
@@ -75,4 +77,10 @@ func (r *Replica) processHandoff() {
 	r.hasReached(h.deadline)
 	r.raw.TransferLeader(h.target)
 	r.drainReady()
+	if target.follower.stepped < r.lastIndex {
+		// Raft would wait a round trip for the last acknowledgement. This follows the last entry instead, and the
+		// target ignores it unless that entry has arrived.
+		timeoutNow := &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), To: new(h.target), Term: new(r.term), Index: new(r.lastIndex)}
+		r.submitLogWrite(&LogWrite{responses: []*raftpb.Message{timeoutNow}})
+	}
 }

@@ -19,6 +19,8 @@ const (
 	grantPenalty = 5 * time.Second
 	// maxContactInterval bounds the backoff between heartbeats to a follower that is behind.
 	maxContactInterval = 2 * time.Second
+	// maxExtensionCount bounds the repeats of a leader's first append, each of which carries all its entries again.
+	maxExtensionCount = 3
 	// stepDownTimeout is how long a leader stays one without a lease.
 	stepDownTimeout = 2 * time.Second
 	// maxMaintenanceWait bounds a wait for a stamp, because cluster time can step.
@@ -36,6 +38,7 @@ type leadership struct {
 	// proposedSettings are acted on before they are applied, since any grant is safe.
 	proposedSettings *shard.Settings
 	handoff          *handoff
+	extensionCount   int
 	// leaselessSince is 0 while the leader holds a lease.
 	leaselessSince  mono.Time
 	isMaintaining   bool
@@ -71,6 +74,19 @@ func (r *Replica) endLeadership(isSameTerm bool) {
 	if isSameTerm {
 		// No successor exists, and the followers elect none until their grants end.
 		r.dropAllGrants()
+	}
+}
+
+// extendFirstAppend sends new entries to the followers that have not answered in this term yet. Raft would wait for
+// that answer, which adds a round trip to the writes that were waiting for the election.
+func (r *Replica) extendFirstAppend() {
+	if l := r.leadership; l.extensionCount < maxExtensionCount && r.commit < l.firstIndex {
+		l.extensionCount++
+		for _, peer := range r.peers {
+			if peer.follower.acked == 0 {
+				r.stepLocal(peer.Replica, &Message{Kind: Kind_KIND_HEARTBEAT_RESPONSE})
+			}
+		}
 	}
 }
 

@@ -74,11 +74,16 @@ func (r *Replica) drainReady() {
 		for _, message := range ready.Messages {
 			r.routeRaftMessage(write, message)
 		}
-		if !write.isEmpty() || len(write.responses) > 0 && r.io.pendingWriteCount > 0 {
-			r.queueLogWrite(write)
-		} else {
-			r.deliverResponses(write.responses)
-		}
+		r.submitLogWrite(write)
+	}
+}
+
+// submitLogWrite delivers the responses of write once it and all earlier writes are durable.
+func (r *Replica) submitLogWrite(write *LogWrite) {
+	if !write.isEmpty() || len(write.responses) > 0 && r.io.pendingWriteCount > 0 {
+		r.queueLogWrite(write)
+	} else {
+		r.deliverResponses(write.responses)
 	}
 }
 

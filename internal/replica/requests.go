@@ -110,6 +110,7 @@ func (r *Replica) proposeQueued() {
 	}
 	q.proposed, q.queued = append(q.proposed, q.queued...), nil
 	r.drainReady()
+	r.extendFirstAppend()
 }
 
 func (r *Replica) finishProposal(p proposal, outcome shard.Outcome, result []byte) {

@@ -48,7 +48,7 @@ func (r *Replica) Step(node cluster.NodeID, message *Message) {
 		r.stepRaft(decodeMessage(message))
 	case message.Kind == Kind_KIND_TIMEOUT_NOW:
 		// Rule 3.
-		if r.env.Now >= r.votingStart() && !r.io.isInstalling {
+		if r.env.Now >= r.votingStart() && !r.io.isInstalling && message.Index <= r.lastIndex {
 			r.stepRaft(decodeMessage(message))
 		}
 	}
