@@ -1,0 +1,132 @@
+package simulator
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/core"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+	"sunkv/internal/virtual"
+)
+
+// host is a simulated machine. It outlives its processes and its disks.
+type host struct {
+	name        string
+	regionIndex int
+	disk        *storage.MemoryEngine
+	process     *process
+	clockRate   float64
+	wallStep    time.Duration
+	// lastClockJump is the last end of a pause or change of clockRate. Either can make a timer late.
+	lastClockJump time.Duration
+	// shardMessageLossCount counts the faults that drop the shard messages to this host.
+	shardMessageLossCount int
+}
+
+func (h *host) String() string { return h.name }
+
+// process is one boot of a host.
+type process struct {
+	*virtual.Node
+	simulation *simulation
+	host       *host
+	core       *core.Core
+	calls      []*clientCall
+}
+
+func (p *process) String() string { return p.host.name }
+
+// isServing reports whether the process accepts clients.
+func (p *process) isServing() bool { return p.IsRunning() && p.core.IsReady() }
+
+// OnShardChange implements shard.Observer.
+func (p *process) OnShardChange(id shard.ID) {
+	s := p.simulation
+	status, hasReplica := p.core.Host.Status(id)
+	if !hasReplica {
+		s.coverage["replica_removal"]++
+		s.tracef("%s removed its replica of %x", p, id)
+		return
+	}
+	if s.trace != nil {
+		s.tracef("%s status %s", p, s.formatStatus(status))
+	}
+	s.require(s.oracle.observeStatus(status))
+}
+
+func (s *simulation) createHosts() {
+	for regionIndex, region := range s.regions {
+		for number := range s.plan.NodesPerRegion {
+			name := fmt.Sprintf("%s%d", region, number+1)
+			s.hosts = append(s.hosts, &host{name: name, regionIndex: regionIndex, disk: storage.NewMemoryEngine(), clockRate: 1})
+		}
+	}
+	for _, h := range s.hosts {
+		s.startProcess(h)
+	}
+}
+
+func (s *simulation) startProcess(h *host) {
+	boot := cluster.BootID(s.random.Uint64() | 1)
+	id, err := core.StartBoot(h.disk, boot, s.random)
+	s.require(err)
+	node := s.world.StartNode(cluster.Node{ID: id, Name: h.name, Region: s.regions[h.regionIndex], PeerAddress: h.name})
+	node.Boot = boot
+	node.SetClockRate(h.clockRate)
+	node.StepWallClock(h.wallStep)
+	s.hostsByNode[id] = h
+	config := core.Config{
+		Loop: node, Network: node, Engine: h.disk, BootID: boot, Self: node.Self, Machine: machine{onApply: s.observeApply},
+		DisablePlanner: s.plan.Policy == "", CatalogShardCount: 1, MaxLogEntryCount: s.plan.MaxLogEntryCount, Logger: s.createLogger(h),
+	}
+	for _, other := range s.hosts {
+		config.JoinAddresses = append(config.JoinAddresses, other.name)
+	}
+	h.process = &process{Node: node, simulation: s, host: h}
+	if h.process.core, err = core.New(config); err != nil {
+		node.Crash()
+		s.failf("%s does not start: %v", h.name, err)
+		return
+	}
+	h.process.core.Host.Observe(h.process)
+	s.applyPartitions()
+	s.tracef("%s started as node %x", h.name, id)
+}
+
+// stopProcess cuts the power of h, which keeps a random part of the unsynced writes.
+func (s *simulation) stopProcess(h *host) {
+	h.process.Crash()
+	h.disk = h.disk.CrashClone(pickFrom(s.random, 0, s.random.IntN(h.disk.UnsyncedBatchCount()+1)))
+	s.abortCalls(h.process)
+}
+
+// handleNodeFailure restarts a node that has found its disk to be old, as the real node does.
+func (s *simulation) handleNodeFailure(node *virtual.Node, err error) {
+	h := s.hostsByNode[node.Self.ID]
+	if !errors.Is(err, core.ErrRestart) || h != s.damagedHost {
+		s.failf("%s failed: %v", h.name, err)
+		return
+	}
+	s.coverage["old_disk_detection"]++
+	s.stopProcess(h)
+	s.world.After(s.world.RandomDuration(100*time.Millisecond), func() { s.startIfAllowed(h) })
+}
+
+func (s *simulation) createLogger(h *host) *slog.Logger {
+	if s.trace == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(s.trace, &slog.HandlerOptions{
+		Level: slog.LevelDebug,
+		ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+			if attribute.Key == slog.TimeKey {
+				return slog.String(s.formatTime(), h.name)
+			}
+			return attribute
+		},
+	}))
+}

@@ -1,0 +1,93 @@
+package simulator
+
+import (
+	"bytes"
+	"flag"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+var (
+	firstSeed       = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
+	seedCount       = flag.Uint64("seed-count", 200, "the number of seeds that TestSeeds runs")
+	maxFailureCount = flag.Int("max-failures", 20, "the number of failed seeds after which TestSeeds stops")
+	traceSeed       = flag.Uint64("trace-seed", 0, "the seed that TestTrace prints to standard output")
+	traceShard      = flag.String("trace-shard", "", "the name of a shard whose messages TestTrace also prints")
+)
+
+// expectedCoverage lists what any 200 seeds reach.
+var expectedCoverage = []string{
+	"success", "refusal", "unknown_outcome", "local_read", "change", "term", "voter_swap", "replica_removal", "bulk_byte",
+	"retried_attempt", "relayed_attempt", "old_disk_detection",
+}
+
+func TestSeeds(t *testing.T) {
+	var (
+		mutex         sync.Mutex
+		group         errgroup.Group
+		failureCount  int
+		recoveryTimes []time.Duration
+		coverage      = make(Coverage)
+	)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	isStopped := func() bool {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return failureCount >= *maxFailureCount
+	}
+	for seed := *firstSeed; seed < *firstSeed+*seedCount && !isStopped(); seed++ {
+		group.Go(func() error {
+			result := Run(Options{Seed: seed})
+			mutex.Lock()
+			defer mutex.Unlock()
+			if result.Err != nil {
+				failureCount++
+				t.Errorf("seed %d: %v", seed, result.Err)
+			}
+			recoveryTimes = append(recoveryTimes, result.RecoveryTime.Round(time.Millisecond))
+			for name, count := range result.Coverage {
+				coverage[name] += count
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // No goroutine returns an error.
+	slices.Sort(recoveryTimes)
+	runCount := len(recoveryTimes)
+	t.Logf("%d of %d seeds failed; recovery time: median %v, p99 %v, maximum %v",
+		failureCount, runCount, recoveryTimes[runCount/2], recoveryTimes[runCount*99/100], recoveryTimes[runCount-1])
+	t.Logf("coverage: %v", coverage)
+	for _, name := range expectedCoverage {
+		if runCount >= 200 && coverage[name] == 0 {
+			t.Errorf("no seed reached %s", name)
+		}
+	}
+}
+
+func TestSeedDeterminesRun(t *testing.T) {
+	for seed := *firstSeed; seed <= *firstSeed+*seedCount/10; seed++ {
+		var firstTrace, secondTrace bytes.Buffer
+		first, second, untraced := Run(Options{Seed: seed, Trace: &firstTrace}), Run(Options{Seed: seed, Trace: &secondTrace}), Run(Options{Seed: seed})
+		if first.Fingerprint != second.Fingerprint || first.Fingerprint != untraced.Fingerprint || !maps.Equal(first.Coverage, second.Coverage) {
+			t.Errorf("seed %d has the fingerprints %x, %x and %x", seed, first.Fingerprint, second.Fingerprint, untraced.Fingerprint)
+		} else if first.Err == nil && !bytes.Equal(firstTrace.Bytes(), secondTrace.Bytes()) {
+			t.Errorf("seed %d has two different traces", seed)
+		}
+	}
+}
+
+func TestTrace(t *testing.T) {
+	if *traceSeed == 0 {
+		t.Skip("set -trace-seed to print a run")
+	}
+	if err := Run(Options{Seed: *traceSeed, Trace: os.Stdout, TraceShard: *traceShard}).Err; err != nil {
+		t.Fatal(err)
+	}
+}
