@@ -19,6 +19,9 @@ const (
 	checksumBytes = 8
 	// maxChunkBytes bounds a chunk, compressed or not: its target size plus the largest record.
 	maxChunkBytes = 32 << 20
+	// maxScanBytes bounds the work for one chunk, in which each record counts recordScanBytes beyond its size.
+	maxScanBytes    = 16 << 20
+	recordScanBytes = 100
 )
 
 var errChunkCorrupt = errors.New("chunk is corrupt")
@@ -46,16 +49,24 @@ func decodeChunk(encoded []byte) (*Chunk, error) {
 	return chunk, nil
 }
 
-// fillRecords reads the chunk's records from snapshot, until they reach targetBytes, and sets NextKey.
+// fillRecords reads the chunk's records from snapshot, until they reach targetBytes or the scan maxScanBytes, and sets
+// NextKey. Pebble cannot skip unchanged blocks: see journal/staging-protocol.md.
 func (c *Chunk) fillRecords(snapshot storage.Snapshot, targetBytes int) error {
+	if c.BaseIndex == c.Index {
+		return nil
+	}
 	var encoded []byte
-	return storage.ScanChanges(snapshot, c.ShardId, c.StartKey, c.BaseIndex, func(key []byte, record storage.Record) bool {
-		if len(c.Records) >= targetBytes {
+	scannedBytes := 0
+	return storage.ScanRecords(snapshot, c.ShardId, c.StartKey, func(key []byte, record storage.Record) bool {
+		if len(c.Records) >= targetBytes || scannedBytes >= maxScanBytes {
 			c.NextKey = bytes.Clone(key)
 			return false
 		}
-		encoded = record.Append(encoded[:0])
-		c.Records = protowire.AppendBytes(protowire.AppendBytes(c.Records, key), encoded)
+		scannedBytes += recordScanBytes + len(key) + len(record.Value)
+		if record.Index > c.BaseIndex || c.BaseIndex == 0 {
+			encoded = record.Append(encoded[:0])
+			c.Records = protowire.AppendBytes(protowire.AppendBytes(c.Records, key), encoded)
+		}
 		return true
 	})
 }

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"sunkv/internal/bandwidth"
 	"sunkv/internal/cluster"
 	"sunkv/internal/eventloop"
-	"sunkv/internal/mono"
 	"sunkv/internal/peer"
 )
 
@@ -15,8 +15,6 @@ const (
 	fragmentDuration = 3 * time.Millisecond
 	minFragmentBytes = 1200
 	maxFragmentBytes = 256 << 10
-	// maxSendLag is how much of a late timer the sender makes up for.
-	maxSendLag = 4 * time.Millisecond
 	// sendRetryDelay follows a full send queue.
 	sendRetryDelay = 5 * time.Millisecond
 )
@@ -24,17 +22,17 @@ const (
 // sender spaces the fragments of all streams to one node evenly, at the rate that the node asked for.
 type sender struct {
 	source *source
-	to     cluster.NodeID
+	to     cluster.Node
 	// streams is in order of opening.
 	streams []*outgoingStream
 	// rate is in bytes per second.
-	rate         float64
-	nextSendTime mono.Time
-	timer        eventloop.Timer
+	rate  float64
+	pacer *bandwidth.Pacer
+	timer eventloop.Timer
 }
 
-func newSender(source *source, to cluster.NodeID) *sender {
-	s := &sender{source: source, to: to}
+func newSender(source *source, to cluster.Node) *sender {
+	s := &sender{source: source, to: to, pacer: bandwidth.NewPacer(source.config.Loop, source.config.Network, to.Region)}
 	s.timer = source.config.Loop.NewTimer(s.sendFragments)
 	return s
 }
@@ -51,10 +49,16 @@ func (s *sender) findStream(id uint64) *outgoingStream {
 	return nil
 }
 
-// removeStream reports whether other streams remain.
-func (s *sender) removeStream(stream *outgoingStream) bool {
-	s.streams = slices.DeleteFunc(s.streams, func(other *outgoingStream) bool { return other == stream })
-	return len(s.streams) > 0
+func (s *sender) addStream(stream *outgoingStream) {
+	if s.streams = append(s.streams, stream); len(s.streams) == 1 {
+		s.source.busySenderCounts[s.to.Region]++
+	}
+}
+
+func (s *sender) removeStream(stream *outgoingStream) {
+	if s.streams = slices.DeleteFunc(s.streams, func(other *outgoingStream) bool { return other == stream }); len(s.streams) == 0 {
+		s.source.busySenderCounts[s.to.Region]--
+	}
 }
 
 // pickStream returns the oldest stream of the lowest rank that has both data and credit, or nil.
@@ -68,30 +72,31 @@ func (s *sender) pickStream() (best *outgoingStream) {
 }
 
 func (s *sender) sendFragments() {
-	now := s.source.config.Loop.Now()
-	s.nextSendTime = max(s.nextSendTime, now.Add(-maxSendLag))
+	s.pacer.Update(s.rate, max(s.source.busySenderCounts[s.to.Region], 1))
 	for stream := s.pickStream(); stream != nil; stream = s.pickStream() {
-		if s.nextSendTime > now {
-			s.timer.Reset(s.nextSendTime.Sub(now))
+		// A final pass is small and somebody waits for it, so its first fragment does not wait for the pacer.
+		if delay := s.pacer.Delay(); delay > 0 && (class(stream.rank) != classFinalPass || stream.sentOffset > 0) {
+			s.timer.Reset(delay)
 			return
 		}
-		if !s.sendFragment(stream, now) {
-			s.nextSendTime = now.Add(sendRetryDelay)
+		if !s.sendFragment(stream) {
+			s.timer.Reset(sendRetryDelay)
+			return
 		}
 	}
 }
 
-func (s *sender) sendFragment(stream *outgoingStream, now mono.Time) bool {
+func (s *sender) sendFragment(stream *outgoingStream) bool {
 	chunk := stream.chunks[0]
 	length := min(int(min(max(s.rate*fragmentDuration.Seconds(), minFragmentBytes), maxFragmentBytes)), len(chunk))
 	fragment := &Fragment{StreamId: stream.id, Offset: stream.sentOffset, Data: chunk[:length], EndsChunk: length == len(chunk)}
 	fragment.EndsStream = fragment.EndsChunk && stream.hasReadAll && len(stream.chunks) == 1
-	if !s.source.config.Network.Send(s.to, peer.ClassBulk, kindFragment, peer.Marshal(fragment)) {
+	if !s.source.config.Network.Send(s.to.ID, peer.ClassBulk, kindFragment, peer.Marshal(fragment)) {
 		return false
 	}
-	s.nextSendTime = s.nextSendTime.Add(time.Duration(float64(length) / s.rate * float64(time.Second)))
+	s.pacer.RecordSend(length)
 	s.source.bufferedBytes -= length
-	stream.chunks[0], stream.activeTime = chunk[length:], now
+	stream.chunks[0], stream.activeTime = chunk[length:], s.source.config.Loop.Now()
 	stream.sentOffset += uint64(length)
 	if fragment.EndsStream {
 		s.source.closeStream(stream)

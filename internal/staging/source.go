@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// snapshotLifetime is how long a stream reads one engine snapshot. A shorter pass yields an exact state.
-	snapshotLifetime = 30 * time.Second
+	// snapshotLifetime is how long a stream reads one engine snapshot. A shorter pass yields an exact state, so a pass
+	// that may be the final one gets finalSnapshotLifetime, in which it can scan a shard of about 100 GB.
+	snapshotLifetime      = 30 * time.Second
+	finalSnapshotLifetime = 5 * time.Minute
 	// outgoingTimeout closes a stream without any pull or progress.
 	outgoingTimeout = 10 * time.Second
 	// A source that is behind looks again every pollInterval, for maxBehindWait, before it refuses.
@@ -31,16 +33,21 @@ const (
 
 // source serves passes over this node's replicas.
 type source struct {
-	config        Config
-	senders       map[cluster.NodeID]*sender
-	streamCount   int
-	bufferedBytes int
+	config  Config
+	senders map[cluster.NodeID]*sender
+	// busySenderCounts holds, for each region, the number of senders with a stream.
+	busySenderCounts map[string]int
+	streamCount      int
+	bufferedBytes    int
 	// onServe reports that a pass over a shard is in progress.
 	onServe func(shard.ID)
 }
 
 func newSource(config Config, onServe func(shard.ID)) *source {
-	return &source{config: config, senders: make(map[cluster.NodeID]*sender), onServe: onServe}
+	return &source{
+		config: config, onServe: onServe,
+		senders: make(map[cluster.NodeID]*sender), busySenderCounts: make(map[string]int),
+	}
 }
 
 // outgoingStream is one pass to one node.
@@ -97,8 +104,8 @@ func (s *source) sendRefusal(to cluster.NodeID, refusal *Fragment) {
 }
 
 func (s *source) openStream(target cluster.Node, pull *Pull) *outgoingStream {
-	if s.senders[target.ID] == nil {
-		s.senders[target.ID] = newSender(s, target.ID)
+	if s.senders[target.ID] == nil || len(s.senders[target.ID].streams) == 0 && s.senders[target.ID].to.Region != target.Region {
+		s.senders[target.ID] = newSender(s, target)
 	}
 	stream := &outgoingStream{
 		id: pull.StreamId, sender: s.senders[target.ID], openTime: s.config.Loop.Now(),
@@ -113,7 +120,7 @@ func (s *source) openStream(target cluster.Node, pull *Pull) *outgoingStream {
 		s.readAhead(stream)
 	})
 	stream.timer.Reset(outgoingTimeout)
-	stream.sender.streams = append(stream.sender.streams, stream)
+	stream.sender.addStream(stream)
 	s.streamCount++
 	return stream
 }
@@ -123,9 +130,7 @@ func (s *source) closeStream(stream *outgoingStream) {
 	stream.timer.Stop()
 	s.streamCount--
 	s.bufferedBytes -= int(stream.readOffset - stream.sentOffset)
-	if !stream.sender.removeStream(stream) {
-		delete(s.senders, stream.sender.to)
-	}
+	stream.sender.removeStream(stream)
 	if !stream.isReading {
 		s.releaseSnapshot(stream.reader)
 	}
@@ -169,7 +174,7 @@ func (s *source) finishRead(stream *outgoingStream, result readResult) {
 	case result.refusal == Refusal_REFUSAL_BEHIND && s.config.Loop.Now().Sub(stream.openTime) < maxBehindWait:
 		stream.timer.Reset(pollInterval)
 	case result.refusal != Refusal_REFUSAL_NONE:
-		s.sendRefusal(stream.sender.to, &Fragment{StreamId: stream.id, Refusal: result.refusal, AppliedIndex: result.appliedIndex})
+		s.sendRefusal(stream.sender.to.ID, &Fragment{StreamId: stream.id, Refusal: result.refusal, AppliedIndex: result.appliedIndex})
 		s.closeStream(stream)
 	default:
 		s.onServe(shard.ID(stream.reader.pass.ShardId))
@@ -202,7 +207,11 @@ type readResult struct {
 }
 
 func (r *passReader) readChunk(targetBytes int, now mono.Time) (readResult, error) {
-	if r.snapshot == nil || now.Sub(r.snapshotTime) > snapshotLifetime {
+	lifetime := snapshotLifetime
+	if r.pass.NeedsState && r.pass.BaseIndex > 0 {
+		lifetime = finalSnapshotLifetime
+	}
+	if r.snapshot == nil || now.Sub(r.snapshotTime) > lifetime {
 		r.closeSnapshot()
 		r.snapshot, r.snapshotTime = r.engine.NewSnapshot(), now
 		if refusal, err := r.checkSnapshot(); err != nil || refusal != Refusal_REFUSAL_NONE {

@@ -140,22 +140,20 @@ func (s *sweeper) sweepFrom(id shard.ID, state *Tombstones, startKey []byte) {
 	})
 }
 
-func isExpiredTombstone(encoded []byte, horizon uint64) bool {
-	record, err := storage.DecodeRecord(encoded)
-	return err == nil && record.IsTombstone && record.Index <= horizon
+func isExpiredTombstone(record storage.Record, horizon uint64) bool {
+	return record.IsTombstone && record.Index <= horizon
 }
 
 // findTombstones returns the engine keys of some tombstones up to horizon, and the key at which to continue, or nil.
 func findTombstones(reader storage.Reader, id shard.ID, startKey []byte, horizon uint64) (keys [][]byte, nextKey []byte, err error) {
-	lower, upper := encodeBounds(storage.PrefixData, id, startKey)
 	recordCount := 0
-	err = reader.Scan(lower, upper, false, func(key, value []byte) bool {
+	err = storage.ScanRecords(reader, uint64(id), startKey, func(key []byte, record storage.Record) bool {
 		if recordCount++; recordCount > sweepScanCount || len(keys) >= sweepBatchCount {
-			nextKey = bytes.Clone(key[storage.ShardPrefixBytes:])
+			nextKey = bytes.Clone(key)
 			return false
 		}
-		if isExpiredTombstone(value, horizon) {
-			keys = append(keys, bytes.Clone(key))
+		if isExpiredTombstone(record, horizon) {
+			keys = append(keys, storage.AppendShardKey(nil, storage.PrefixData, uint64(id), key))
 		}
 		return true
 	})
@@ -170,7 +168,7 @@ func deleteTombstones(engine storage.Engine, keys [][]byte, horizon uint64) erro
 			if err != nil {
 				return err
 			}
-			if isExpiredTombstone(value, horizon) {
+			if record, err := storage.DecodeRecord(value); err == nil && isExpiredTombstone(record, horizon) {
 				batch.Delete(key)
 			}
 		}

@@ -1,7 +1,6 @@
 package staging
 
 import (
-	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -82,7 +81,7 @@ type transfer struct {
 	position       queuePosition
 }
 
-func isSystemShard(name []byte) bool { return bytes.HasPrefix(name, []byte(cluster.SystemShardPrefix)) }
+func isSystemShard(name []byte) bool { return cluster.IsSystemShard(string(name)) }
 
 func (s *Service) ensureTransfer(id shard.ID) *transfer {
 	t := s.transfers[id]

@@ -86,7 +86,6 @@ func buildPebbleOptions(directory string, options Options) *pebble.Options {
 		MaxOpenFiles:               4096,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		FlushDelayDeleteRange:      10 * time.Second,
-		BlockPropertyCollectors:    []func() pebble.BlockPropertyCollector{newIndexCollector},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { logger.Error("background storage operation failed", "error", err) },
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
@@ -142,14 +141,10 @@ func (r pebbleReader) Get(key, buffer []byte) ([]byte, bool, error) {
 }
 
 func (r pebbleReader) Scan(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) error {
-	return r.iterate(&pebble.IterOptions{LowerBound: lower, UpperBound: upper}, reverse, visit)
-}
-
-func (r pebbleReader) iterate(options *pebble.IterOptions, reverse bool, visit func(key, value []byte) bool) error {
-	if string(options.LowerBound) >= string(options.UpperBound) {
+	if string(lower) >= string(upper) {
 		return nil
 	}
-	iterator, err := r.source.NewIter(options)
+	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
 		return fmt.Errorf("scan store: %w", err)
 	}

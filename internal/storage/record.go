@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -53,20 +54,32 @@ func AppendShardLimit(buffer []byte, prefix byte, shardID uint64) []byte {
 	return AppendShardKey(buffer, prefix, shardID+1, nil)
 }
 
+// ScanRecords visits a shard's records and tombstones in key order from startKey, until visit returns false.
+func ScanRecords(reader Reader, shardID uint64, startKey []byte, visit func(key []byte, record Record) bool) error {
+	lower, upper := AppendShardKey(nil, PrefixData, shardID, startKey), AppendShardLimit(nil, PrefixData, shardID)
+	var decodeErr error
+	scanErr := reader.Scan(lower, upper, false, func(key, value []byte) bool {
+		var record Record
+		record, decodeErr = DecodeRecord(value)
+		return decodeErr == nil && visit(key[ShardPrefixBytes:], record)
+	})
+	if err := cmp.Or(scanErr, decodeErr); err != nil {
+		return fmt.Errorf("scan records of shard %x: %w", shardID, err)
+	}
+	return nil
+}
+
 // ComputeChecksum returns a hash of a shard's keys and values. Tombstones and indexes do not affect it.
 func ComputeChecksum(reader Reader, shardID uint64) (uint64, error) {
-	records := NewShardReader(reader, shardID)
-	defer records.Release()
 	digest := xxhash.New()
 	var buffer []byte
-	records.Scan(nil, nil, false, func(key, value []byte) bool {
-		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer[:0], uint64(len(key))), uint64(len(value)))
-		buffer = append(append(buffer, key...), value...)
-		_, _ = digest.Write(buffer) // A hash never fails.
+	err := ScanRecords(reader, shardID, nil, func(key []byte, record Record) bool {
+		if !record.IsTombstone {
+			buffer = binary.AppendUvarint(binary.AppendUvarint(buffer[:0], uint64(len(key))), uint64(len(record.Value)))
+			buffer = append(append(buffer, key...), record.Value...)
+			_, _ = digest.Write(buffer) // A hash never fails.
+		}
 		return true
 	})
-	if err := records.Err(); err != nil {
-		return 0, fmt.Errorf("compute checksum: %w", err)
-	}
-	return digest.Sum64(), nil
+	return digest.Sum64(), err
 }

@@ -1,0 +1,93 @@
+package staging
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"sunkv/internal/shard"
+)
+
+// stageAll requests one shard of about 300 kB per element, and returns their ids in order of readiness.
+func stageAll(c *testCluster, sources []*testNode, target *testNode, requests []Request) (readyIDs *[]shard.ID) {
+	readyIDs = new([]shard.ID)
+	target.service.OnReady(func(id shard.ID) { *readyIDs = append(*readyIDs, id) })
+	for index, request := range requests {
+		described := c.createShard(shard.ID(index+1), 100, 3000, sources...).buildRequest(request.Priority)
+		described.Deadline, described.ExpectedReads = request.Deadline, request.ExpectedReads
+		target.stage(described)
+	}
+	return readyIDs
+}
+
+func TestCopiesGoByPriorityAndDeadline(t *testing.T) {
+	c, sources, target := startSlowCluster(t, Config{})
+	now := target.loop.Now()
+	readyIDs := stageAll(c, sources[:1], target, []Request{
+		{Priority: PriorityForecast, Deadline: now.Add(time.Hour), ExpectedReads: 1000},
+		{Priority: PriorityForecast, Deadline: now.Add(time.Minute), ExpectedReads: 1},
+		{Priority: PriorityDemand, ExpectedReads: 1},
+		{Priority: PriorityDemand, ExpectedReads: 10},
+		{Priority: PriorityRepair},
+	})
+	c.world.RunFor(5 * time.Second)
+	if fmt.Sprint(*readyIDs) != "[5 4 3 2 1]" {
+		t.Errorf("copies finished in the order %v", *readyIDs)
+	}
+}
+
+func TestOverloadedWaveKeepsTheDensestCopiesOnTime(t *testing.T) {
+	c, sources, target := startSlowCluster(t, Config{})
+	// The link carries about 30 of the 60 copies by their deadlines. The densest have the latest ones.
+	var requests []Request
+	for index := range 60 {
+		deadline := target.loop.Now().Add(10*time.Second + time.Duration(index)*10*time.Millisecond)
+		requests = append(requests, Request{Priority: PriorityForecast, Deadline: deadline, ExpectedReads: float64(index + 1)})
+	}
+	readyIDs := stageAll(c, sources[:1], target, requests)
+	c.world.RunFor(time.Second)
+	backlog := target.service.Backlog()
+	if progress, _ := target.service.Progress(1); !progress.IsLate {
+		t.Errorf("the sparsest copy has progress %+v", progress)
+	}
+	c.world.RunFor(9600 * time.Millisecond)
+	lateCount := len(requests) - len(*readyIDs)
+	if max(backlog.LateShardCount-lateCount, lateCount-backlog.LateShardCount) > 2 || slices.Min(*readyIDs) < 28 {
+		t.Errorf("backlog was %+v, and copies %v were on time", backlog, *readyIDs)
+	}
+}
+
+func TestWaveUsesEveryLink(t *testing.T) {
+	c, sources, target := startSlowCluster(t, Config{})
+	readyIDs := stageAll(c, sources, target, slices.Repeat([]Request{{Priority: PriorityForecast}}, 60))
+	if elapsed := c.waitUntil(time.Minute, "finished wave", func() bool { return len(*readyIDs) == 60 }); elapsed > 7500*time.Millisecond {
+		t.Errorf("18 MB took %v on three links of 1 MB/s", elapsed)
+	}
+}
+
+func TestRegionRepairTakesHalfOfAContendedLink(t *testing.T) {
+	c, sources, target := startSlowCluster(t, Config{})
+	readyIDs := stageAll(c, sources[:1], target, slices.Repeat([]Request{{Priority: PriorityRegionRepair}, {Priority: PriorityForecast}}, 20))
+	c.waitUntil(time.Minute, "half of the copies", func() bool { return len(*readyIDs) == 20 })
+	if repairCount := len(slices.DeleteFunc(*readyIDs, func(id shard.ID) bool { return id%2 == 0 })); repairCount < 9 || repairCount > 11 {
+		t.Errorf("%d of the first 20 copies were region repairs", repairCount)
+	}
+}
+
+func TestHotShardBecomesReadyAndCatchesUp(t *testing.T) {
+	c, sources, target := startSlowCluster(t, Config{})
+	s := c.createShard(1, 4000, 10_000, sources...)
+	var write func()
+	write = func() {
+		s.appendEntry(fmt.Sprintf("key%06d", c.world.Rand().IntN(4000)), c.generateValue(10_000))
+		s.applyAll(sources...)
+		c.world.After(50*time.Millisecond, write)
+	}
+	write()
+	target.stage(s.buildRequest(PriorityForecast))
+	target.waitUntilReady(s)
+	if elapsed := target.catchUp(s); elapsed > 500*time.Millisecond {
+		t.Errorf("the final pass took %v under writes of a fifth of the link", elapsed)
+	}
+}

@@ -1,0 +1,189 @@
+package staging
+
+import (
+	"encoding/binary"
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"sunkv/internal/peer"
+	"sunkv/internal/shard"
+	"sunkv/internal/virtual"
+)
+
+var stormSeed = flag.Uint64("storm.seed", 1, "seed of the storm tests")
+
+const (
+	kindEcho = peer.KindBaseAdmin + iota
+	kindEchoReply
+)
+
+const (
+	stormNodeCount = 3
+	// stormLiveShare is the share of the link's first capacity that live traffic uses.
+	stormLiveShare = 0.2
+)
+
+type stormOptions struct {
+	linkMbitS float64
+	roundTrip time.Duration
+	// duration is the length of the second measurement at each capacity. Minutes include a probe for more capacity.
+	duration      time.Duration
+	hidesCapacity bool
+	disablePacing bool
+}
+
+// storm runs round trips like those of writes from region a to region b, beside copies in the same direction.
+type storm struct {
+	*testCluster
+	latencies []time.Duration
+}
+
+type stormResult struct {
+	spareShare float64
+	p99        time.Duration
+}
+
+func startStorm(t *testing.T, options stormOptions) *storm {
+	s := &storm{testCluster: newTestCluster(t, clusterOptions{
+		world:   virtual.Config{Seed: *stormSeed, LinkMbitS: options.linkMbitS, RoundTrip: func(_, _ string) time.Duration { return options.roundTrip }},
+		regions: []string{"a", "b"}, nodesPerRegion: stormNodeCount,
+		hidesCapacity: options.hidesCapacity, service: Config{DisablePacing: options.disablePacing},
+	})}
+	const writesPerSecond = 100
+	writeBytes := int(stormLiveShare * options.linkMbitS * 1e6 / 8 / writesPerSecond / stormNodeCount)
+	for index := range stormNodeCount {
+		from, to := s.nodes[index].loop, s.nodes[stormNodeCount+index].loop
+		to.Handle(kindEcho, func(message peer.Message) { to.Send(message.From, message.Class, kindEchoReply, message.Payload[:8]) })
+		from.Handle(kindEchoReply, func(message peer.Message) {
+			s.latencies = append(s.latencies, s.world.Now()-time.Duration(binary.LittleEndian.Uint64(message.Payload)))
+		})
+		var sendWrite func()
+		sendWrite = func() {
+			payload := make([]byte, writeBytes)
+			binary.LittleEndian.PutUint64(payload, uint64(s.world.Now()))
+			from.Send(to.Self.ID, peer.ClassReplication, kindEcho, payload)
+			s.world.After(time.Duration(s.world.Rand().ExpFloat64()*float64(time.Second/writesPerSecond)), sendWrite)
+		}
+		sendWrite()
+	}
+	return s
+}
+
+// queueCopies keeps every node of region b copying, by deleting and requesting each copy again once it is ready.
+func (s *storm) queueCopies() {
+	for index := range stormNodeCount {
+		target, requests := s.nodes[stormNodeCount+index], make(map[shard.ID]Request)
+		for range 12 {
+			id := shard.ID(100*index + len(requests) + 1)
+			requests[id] = s.createShard(id, 100, int(s.options.world.LinkMbitS*400), s.nodes[index]).buildRequest(PriorityForecast)
+			target.stage(requests[id])
+		}
+		target.service.OnReady(func(id shard.ID) {
+			target.service.DeleteCopy(id)
+			target.stage(requests[id])
+		})
+	}
+}
+
+func (s *storm) sumBytes() (stagedBytes, liveBytes float64) {
+	for _, node := range s.nodes[stormNodeCount:] {
+		stagedBytes += float64(node.service.Stats().StagedBytes)
+		for class := range peer.ClassBulk {
+			_, receivedBytes := node.loop.Traffic("a", class)
+			liveBytes += float64(receivedBytes)
+		}
+	}
+	return stagedBytes, liveBytes
+}
+
+func (s *storm) measure(duration time.Duration, linkMbitS float64) stormResult {
+	s.latencies = nil
+	stagedBefore, liveBefore := s.sumBytes()
+	s.world.RunFor(duration)
+	stagedBytes, liveBytes := s.sumBytes()
+	slices.Sort(s.latencies)
+	result := stormResult{spareShare: (stagedBytes - stagedBefore) / (linkMbitS*1e6/8*duration.Seconds() - (liveBytes - liveBefore)), p99: duration}
+	if len(s.latencies) > 0 {
+		result.p99 = s.latencies[len(s.latencies)*99/100]
+	}
+	return result
+}
+
+// runStorm returns the targets that were missed, at full capacity and from 3 s after the link silently halves.
+func runStorm(t *testing.T, options stormOptions) (misses []string) {
+	baseline, s := startStorm(t, options), startStorm(t, options)
+	s.queueCopies()
+	for _, linkMbitS := range []float64{options.linkMbitS, options.linkMbitS / 2} {
+		for _, run := range []*storm{baseline, s} {
+			run.world.SetLinkRate("a", "b", linkMbitS)
+			run.world.SetLinkRate("b", "a", linkMbitS)
+			run.world.RunFor(3 * time.Second)
+			if options.hidesCapacity && linkMbitS == options.linkMbitS {
+				run.world.RunFor(5 * time.Second)
+			}
+		}
+		for _, duration := range []time.Duration{5 * time.Second, options.duration} {
+			expected, actual := baseline.measure(duration, linkMbitS), s.measure(duration, linkMbitS)
+			description := fmt.Sprintf("%v at %v Mbit/s: bulk uses %.0f%% of the spare capacity, p99 is %v with bulk and %v without",
+				duration, linkMbitS, 100*actual.spareShare, actual.p99.Round(time.Millisecond), expected.p99.Round(time.Millisecond))
+			if t.Log(description); actual.spareShare < 0.75 || actual.p99 > expected.p99*115/100 {
+				misses = append(misses, description)
+			}
+		}
+	}
+	for _, node := range s.nodes {
+		if count := node.monitor.ExpiredPromiseCount(); count > 0 {
+			misses = append(misses, fmt.Sprintf("%d promises of %s expired", count, node.self.Name))
+		}
+	}
+	return misses
+}
+
+func TestStormLeavesLiveTrafficAlone(t *testing.T) {
+	for _, options := range []stormOptions{
+		{duration: 3 * time.Minute, linkMbitS: 7, roundTrip: 60 * time.Millisecond},
+		{duration: 30 * time.Second, linkMbitS: 7, roundTrip: 250 * time.Millisecond},
+		{duration: 30 * time.Second, linkMbitS: 7, roundTrip: 130 * time.Millisecond, hidesCapacity: true},
+		{duration: 15 * time.Second, linkMbitS: 40, roundTrip: 90 * time.Millisecond},
+		{duration: 15 * time.Second, linkMbitS: 40, roundTrip: 250 * time.Millisecond, hidesCapacity: true},
+	} {
+		t.Run(fmt.Sprintf("%v Mbit/s, %v, hidden %v", options.linkMbitS, options.roundTrip, options.hidesCapacity), func(t *testing.T) {
+			for _, miss := range runStorm(t, options) {
+				t.Error("missed a target: ", miss)
+			}
+		})
+	}
+}
+
+func TestStormFailsWithoutPacing(t *testing.T) {
+	if misses := runStorm(t, stormOptions{duration: 30 * time.Second, linkMbitS: 7, roundTrip: 250 * time.Millisecond, disablePacing: true}); len(misses) < 4 {
+		t.Errorf("an unpaced storm missed only %q", misses)
+	}
+}
+
+func TestStormRecoversLostCapacity(t *testing.T) {
+	s := startStorm(t, stormOptions{linkMbitS: 7, roundTrip: 100 * time.Millisecond})
+	s.queueCopies()
+	s.world.SetLinkRate("a", "b", 3.5)
+	s.world.RunFor(10 * time.Second)
+	s.world.SetLinkRate("a", "b", 7)
+	s.world.RunFor(130 * time.Second)
+	if result := s.measure(5*time.Second, 7); result.spareShare < 0.75 {
+		t.Errorf("bulk uses %.2f of the spare capacity after the link recovered", result.spareShare)
+	}
+}
+
+func TestStormSurvivesTheAllocator(t *testing.T) {
+	s := startStorm(t, stormOptions{linkMbitS: 7, roundTrip: 100 * time.Millisecond})
+	s.queueCopies()
+	s.world.RunFor(3 * time.Second)
+	s.nodes[stormNodeCount].loop.Crash()
+	s.nodes[0].loop.Crash()
+	s.world.RunFor(3 * time.Second)
+	if result := s.measure(5*time.Second, 7); result.spareShare < 0.75 || result.p99 > 115*time.Millisecond {
+		t.Errorf("after the allocator crashed, the result is %+v", result)
+	}
+}
