@@ -164,9 +164,10 @@ func (r *Replica) finishEntry(entry *entry, result entryResult) {
 		}
 	}
 	if write := entry.command.Write; write != nil && write.Session != 0 {
-		if result.outcome == shard.OutcomeDone {
+		switch result.outcome {
+		case shard.OutcomeDone:
 			r.env.Results.add(write, result.result)
-		} else if result.outcome == shard.OutcomeResultLost {
+		case shard.OutcomeResultLost:
 			if stored, found := r.env.Results.find(write); found {
 				result = entryResult{outcome: shard.OutcomeDone, result: stored}
 			}
