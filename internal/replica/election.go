@@ -47,6 +47,8 @@ type election struct {
 	successorUntil mono.Time
 	// isFirst marks the voter that starts a new shard's first election.
 	isFirst bool
+	// yieldsToFirst marks the other voters of a new shard, while they leave the election to that one.
+	yieldsToFirst bool
 }
 
 // votingStart returns when the promises of this node's previous boot have certainly expired (rule 3).
@@ -56,7 +58,7 @@ func (r *Replica) prepareFirstElection() {
 	r.lastActive = r.env.Now
 	r.election.isFirst = r.state.Config.Members[0].ReplicaId == r.id
 	if !r.election.isFirst {
-		r.election.campaignAt = max(r.env.Now, r.votingStart()).Add(firstElectionDelay)
+		r.election.campaignAt, r.election.yieldsToFirst = max(r.env.Now, r.votingStart()).Add(firstElectionDelay), true
 	}
 	for _, peer := range r.peers {
 		r.send(peer.Peer, &Message{Kind: Kind_KIND_CREATE, Config: r.state.Config})
@@ -76,7 +78,7 @@ func (r *Replica) recordElectionState(oldTerm, oldLeader uint64) {
 	}
 	if r.term != oldTerm {
 		e.termSince, e.campaignAt = now, now.Add(r.drawDuration(minElectionTimeout, maxElectionTimeout))
-		e.isFirst, e.successorUntil = false, 0
+		e.isFirst, e.yieldsToFirst, e.successorUntil = false, false, 0
 	}
 }
 
@@ -139,6 +141,9 @@ func (r *Replica) forgetLeader() {
 
 func (r *Replica) isCampaignDue() bool {
 	e := &r.election
+	if first := r.state.Config.Members[0]; e.yieldsToFirst && r.env.Liveness.SilentFor(first.Node()) > 0 {
+		e.campaignAt, e.yieldsToFirst = min(e.campaignAt, r.env.Now.Add(r.computeRankDelay(first.ReplicaId))), false
+	}
 	if r.io.isInstalling || r.io.pendingWriteCount > 0 || !r.hasReached(max(e.campaignAt, e.deferUntil, r.votingStart())) {
 		return false
 	}
