@@ -75,7 +75,7 @@ func (r *Router) ensureShard(name string) *shardState {
 			delete(r.shards, oldest.name)
 		}
 	}
-	state := &shardState{name: strings.Clone(name), isSystem: isSystemShard(name)}
+	state := &shardState{name: strings.Clone(name), isSystem: cluster.IsSystemShard(name)}
 	state.timer = r.loop.NewTimer(func() { r.checkOperations(state) })
 	state.element = r.recency.PushBack(state)
 	r.shards[state.name] = state
@@ -131,7 +131,8 @@ func buildRoute(status shard.Status) *Route {
 // mergeStatus is mergeRoute for the local replica. It allocates nothing unless the status has news.
 func (r *Router) mergeStatus(state *shardState, status shard.Status) {
 	route, config := state.route, status.Config
-	if route == nil || route.ShardId == config.Id && (status.Leader != 0 && status.Term > route.Term ||
+	hasNewLeader := status.Leader != 0 && status.Term > route.GetTerm() || status.IsLeader && status.Term == route.GetTerm() && route.leaderNode() != r.self
+	if route == nil || route.ShardId == config.Id && (hasNewLeader ||
 		config.Generation > route.Generation || config.GetSettings().GetVersion() > route.SettingsVersion) {
 		r.mergeRoute(state, buildRoute(status))
 	} else if route.ShardId == config.Id {
@@ -156,7 +157,8 @@ func (r *Router) mergeRoute(state *shardState, received *Route) {
 		route.SettingsVersion, route.Readers = received.SettingsVersion, received.Readers
 	}
 	route.AppliedIndex = max(route.AppliedIndex, received.AppliedIndex)
-	if received.Leader != 0 && received.Term > route.Term {
+	// Within a term, the later report wins: the candidate of a handoff is named as its leader, and can lose.
+	if received.Leader != 0 && (received.Term > route.Term || received.Term == route.Term && received.Leader != route.Leader) {
 		if received.Leader != route.Leader {
 			state.rewindWrites(0)
 		}

@@ -6,7 +6,6 @@ import (
 	"container/list"
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"time"
 
@@ -138,7 +137,7 @@ func (r *Router) Stats() Stats {
 // TryRead implements kv.Executor.
 func (r *Router) TryRead(request *kv.Request, buffer []byte) (result []byte, ok bool) {
 	result, ok = r.config.Host.TryRead(request, buffer)
-	if ok && r.config.Demand != nil && !isSystemShard(request.Shard) {
+	if ok && r.config.Demand != nil && !cluster.IsSystemShard(request.Shard) {
 		r.config.Demand.ObserveRequest(request.Shard, false, true)
 	}
 	return result, ok
@@ -152,7 +151,7 @@ func (r *Router) Submit(request *kv.Request, done func(kv.Response)) {
 	}
 	op := &operation{request: request, done: done, isWrite: request.Write, deadline: request.Deadline}
 	r.inboxMutex.Lock()
-	isFirst, isAdmitted := len(r.inbox) == 0, r.inboxUsage.isBelow(nodeLimit) || isSystemShard(request.Shard)
+	isFirst, isAdmitted := len(r.inbox) == 0, r.inboxUsage.isBelow(nodeLimit) || cluster.IsSystemShard(request.Shard)
 	if isAdmitted {
 		r.inbox = append(r.inbox, op)
 		r.inboxUsage.add(op)
@@ -235,8 +234,6 @@ func (r *Router) OnPeerChange(cluster.NodeID) {
 		r.scheduleCheck(state, now)
 	}
 }
-
-func isSystemShard(name string) bool { return strings.HasPrefix(name, cluster.SystemShardPrefix) }
 
 // isSilent reports whether node has stopped answering heartbeats. It also keeps heartbeats with node going.
 func (r *Router) isSilent(node cluster.NodeID) bool {

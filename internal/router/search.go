@@ -186,6 +186,7 @@ func (r *Router) handleCatalogReply(state *shardState, lastSequence uint64, conf
 		// The class of the catalog's error must not become that of a client's request.
 		state.lastError = fmt.Errorf("the catalog is unavailable: %s", err.Error())
 	case config != nil:
+		state.lastError = nil
 		r.adoptFirstConfig(state, config)
 	default:
 		search.isAbsent, search.failedRoundCount = state.route == nil, 0
