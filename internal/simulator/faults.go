@@ -11,6 +11,8 @@ import (
 
 const (
 	faultCrash         = "crash"
+	faultEmptyDisk     = "empty_disk"
+	faultOldDisk       = "old_disk"
 	faultPause         = "pause"
 	faultIsolate       = "isolate"
 	faultBlockInbound  = "block_inbound"
@@ -43,8 +45,8 @@ func init() {
 	faultKinds = []*faultKind{
 		{name: faultCrash, restartsNodes: true, start: (*simulation).startCrash},
 		{name: "quick_restart", restartsNodes: true, start: (*simulation).startQuickRestart},
-		{name: "empty_disk", restartsNodes: true, start: (*simulation).startEmptyDisk},
-		{name: "old_disk", restartsNodes: true, start: (*simulation).startOldDisk},
+		{name: faultEmptyDisk, restartsNodes: true, start: (*simulation).startEmptyDisk},
+		{name: faultOldDisk, restartsNodes: true, start: (*simulation).startOldDisk},
 		{name: faultPause, start: (*simulation).startPause},
 		{name: faultIsolate, start: func(_ *simulation, f *fault) {
 			f.isBlocked = func(from, to *host) bool { return f.hasTarget(from) != f.hasTarget(to) }

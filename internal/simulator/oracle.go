@@ -112,7 +112,7 @@ func (o *oracle) observeStatus(status shard.Status) error {
 	if first := recordFirst(o.shardIDs, string(config.Name), id); first != id {
 		return fmt.Errorf("shard %s has the ids %x and %x", config.Name, first, id)
 	}
-	if status.Leader != 0 {
+	if status.IsLeader {
 		if first := recordFirst(o.leaders, shardPoint{id, status.Term}, status.Leader); first != status.Leader {
 			return fmt.Errorf("shard %s has the leaders %x and %x in term %d", config.Name, first, status.Leader, status.Term)
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"sunkv/internal/cluster"
 	"sunkv/internal/history"
 	"sunkv/internal/peer"
 	"sunkv/internal/shard"
@@ -64,12 +65,17 @@ func (s *simulation) injectFaults() {
 	s.runFor(pickFrom(s.random, 0, 3*time.Second, 3*time.Second))
 	injectsFaults = true
 	s.runFor(s.plan.FaultPhase)
-	if s.plan.LastingFault != "" && slices.ContainsFunc(s.plan.Faults, func(name string) bool { return findFaultKind(name).restartsNodes }) {
-		// A restarted replica waits for its other voters, so the lasting fault must not precede the last restart.
-		injectsFaults, s.allowsRestarts = false, false
+	s.allowsRestarts = false
+	// The disk guard gives up availability for safety in two cases, until a silent node is due for repair. A restarted
+	// replica waits for its other voters. And with only three regions, two nodes that have lost contact need the third
+	// region to resume it. The lasting fault therefore does not overlap such faults.
+	hasThreeRegions := s.plan.RegionCount == shard.VoterCount
+	if s.damagedHost != nil || s.plan.LastingFault != "" && (hasThreeRegions || s.plan.hasRestarts()) {
+		injectsFaults = false
 		s.endFaults(nil)
+		s.runFor(3 * time.Second)
 		s.waitUntil(settleTimeout, s.checkNodesCleared)
-		injectsFaults = true
+		injectsFaults = !hasThreeRegions
 		s.runFor(s.world.RandomDuration(3 * time.Second))
 	}
 }
@@ -79,14 +85,13 @@ func (s *simulation) startLastingFault() (lasting *fault, healthy []*host) {
 	name, regionIndex := s.plan.LastingFault, s.random.IntN(len(s.regions))
 	if s.damagedHost != nil {
 		// Its voters are gone, so a fault elsewhere could take a quorum.
-		if regionIndex = s.damagedHost.regionIndex; name == faultLinkCut || name == "" {
-			return nil, slices.DeleteFunc(slices.Clone(s.hosts), func(h *host) bool { return h == s.damagedHost })
+		if regionIndex = s.damagedHost.regionIndex; name == faultLinkCut {
+			name = ""
 		}
 	}
 	if name == "" {
 		return nil, s.hosts
 	}
-	s.allowsRestarts = false
 	lasting = s.startFault(findFaultKind(name), s.listRegionHosts(regionIndex))
 	return lasting, slices.DeleteFunc(slices.Clone(s.hosts), func(h *host) bool { return name != faultLinkCut && lasting.hasTarget(h) })
 }
@@ -106,12 +111,17 @@ func (s *simulation) checkRecovery() {
 	for shardIndex := range hasRecovered {
 		s.writeUntilSuccess(pickRandom(s, healthy), uint32(shardIndex), &hasRecovered[shardIndex])
 	}
-	s.world.RunUntil(settleTimeout, func() bool { return s.err != nil || !slices.Contains(hasRecovered, false) })
-	s.recoveryTime = s.world.Now() - startedAt
-	if shardIndex := slices.Index(hasRecovered, false); shardIndex >= 0 {
-		s.failf("no recovery: shard %s accepted no write for %v", formatShardName(uint32(shardIndex)), settleTimeout)
+	var slowest uint32
+	isRecovered := s.world.RunUntil(settleTimeout, func() bool {
+		for hasRecovered[slowest] && slices.Contains(hasRecovered, false) {
+			slowest++
+		}
+		return s.err != nil || hasRecovered[slowest]
+	})
+	if s.recoveryTime = s.world.Now() - startedAt; !isRecovered {
+		s.failf("no recovery: shard %s accepted no write for %v", formatShardName(slowest), settleTimeout)
 	} else if s.recoveryTime > maxRecoveryTime {
-		s.failf("slow recovery: the last shard accepted a write after %v", s.recoveryTime)
+		s.failf("slow recovery: shard %s accepted a write only after %v", formatShardName(slowest), s.recoveryTime)
 	}
 	s.waitUntil(settleTimeout, func() error { return s.checkNoJointLeader(healthy) })
 	s.endFaults(nil)
@@ -151,6 +161,9 @@ func (p *process) listStatuses() (statuses []shard.Status) {
 // checkConvergence requires a cluster without faults to reach equal replicas and to fall silent.
 func (s *simulation) checkConvergence() {
 	s.tracef("PHASE convergence")
+	if s.plan.Policy != "" {
+		s.stopForecastMoves()
+	}
 	s.waitUntil(settleTimeout, func() error {
 		if s.world.Now()-s.lastShardMessage < idleDuration {
 			return errors.Join(errors.New("idle groups are not silent"), s.checkReplicasAgree())
@@ -160,6 +173,22 @@ func (s *simulation) checkConvergence() {
 	for _, h := range s.hosts {
 		s.verifyReplicas(h.process)
 	}
+}
+
+// stopForecastMoves selects the static policy, because the others keep moving shards for as long as they expect demand.
+func (s *simulation) stopForecastMoves() {
+	var lastAttempt time.Duration
+	s.waitUntil(settleTimeout, func() error {
+		node := pickRandom(s, s.hosts).process
+		if node.core.Topology.Settings().Policy == "static" {
+			return nil
+		}
+		if node.isServing() && s.world.Now()-lastAttempt > time.Second {
+			lastAttempt = s.world.Now()
+			node.core.UpdateSettings([]byte(`{"policy": "static"}`), func(cluster.Settings, error) {})
+		}
+		return errors.New("the policy cannot be changed")
+	})
 }
 
 // checkReplicasAgree returns nil if every shard has a leader with a lease, and every member has applied what it has.

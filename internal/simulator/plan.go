@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -59,5 +60,13 @@ func drawPlan(random *rand.Rand) Plan {
 			plan.Faults = append(plan.Faults, kind.name)
 		}
 	}
+	if slices.Contains(plan.Faults, faultEmptyDisk) || slices.Contains(plan.Faults, faultOldDisk) {
+		// A replica that restarts while another voter loses its disk waits for this long.
+		plan.RepairAfterSeconds = 5
+	}
 	return plan
+}
+
+func (p *Plan) hasRestarts() bool {
+	return slices.ContainsFunc(p.Faults, func(name string) bool { return findFaultKind(name).restartsNodes })
 }

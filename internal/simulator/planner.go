@@ -38,7 +38,7 @@ func (s *simulation) requestRandomChange() {
 }
 
 func isSystemShard(config *shard.Config) bool {
-	return string(config.Name[:1]) == cluster.SystemShardPrefix
+	return cluster.IsSystemShard(string(config.Name))
 }
 
 // drawMember returns the node of a member that satisfies isSuitable, or sometimes any node or none.
