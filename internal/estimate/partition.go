@@ -97,7 +97,7 @@ func (p *partition) runUntil(instant time.Time) {
 	p.now = instant
 }
 
-// findDay returns the index of the current measured day. The warm-up belongs to the first.
+// findDay returns the number of the current measured day, or 0 during the warm-up.
 func (p *partition) findDay() int {
-	return max(int(p.now.Sub(p.source.MeasureStart)/(24*time.Hour)), 0)
+	return max(int((p.now.Sub(p.source.MeasureStart)+24*time.Hour)/(24*time.Hour)), 0)
 }

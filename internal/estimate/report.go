@@ -104,7 +104,7 @@ type Report struct {
 	WriteRatio            float64 `json:"write_ratio"`
 	MultiRegionWriteRatio float64 `json:"multi_region_write_ratio"`
 	StoredCopies          float64 `json:"stored_copies"`
-	// StagedShares holds the staged bytes of each day, over the bytes of user data.
+	// StagedShares holds the staged bytes of each day, over the bytes of user data. The first includes the warm-up.
 	StagedShares         []float64 `json:"staged_shares"`
 	HandoffCount         int       `json:"handoff_count"`
 	VoterChangeCount     int       `json:"voter_change_count"`
@@ -159,7 +159,7 @@ func createReport(source *scenario.Scenario, shards []*shardState) *Report {
 	}
 	for _, shard := range shards {
 		for index, day := range shard.totals.days {
-			report.StagedShares[min(index, len(report.StagedShares)-1)] += divide(day.stagedBytes, userBytes)
+			report.StagedShares[min(max(index-1, 0), len(report.StagedShares)-1)] += divide(day.stagedBytes, userBytes)
 			report.HandoffCount, report.VoterChangeCount = report.HandoffCount+day.handoffCount, report.VoterChangeCount+day.swapCount
 			report.MaxShardHandoffs, report.MaxShardVoterChanges = max(report.MaxShardHandoffs, day.handoffCount), max(report.MaxShardVoterChanges, day.swapCount)
 		}

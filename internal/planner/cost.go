@@ -11,9 +11,8 @@ const (
 	moveCostGrowth = 3
 	// maxCandidateCount bounds the search in clusters with many regions.
 	maxCandidateCount = 6
-	// handoffPauseMsHours is the write latency, in milliseconds, that a handoff adds per write per real hour: writes
-	// that arrive during its pause of one second wait half of it.
-	handoffPauseMsHours = 500.0 / 3600
+	// handoffRoundTrips is the duration of a handoff, in round trips between its two leaders.
+	handoffRoundTrips = 4
 )
 
 // escalateCost raises the cost of a move in the second half of the daily limit, which reserves the last moves for
@@ -64,11 +63,31 @@ func (p *Planner) selectCandidates() {
 			p.candidates = p.candidates.Without(region)
 		}
 	}
-	for p.candidates.Len() > maxCandidateCount {
-		least := NoRegion
+	switch {
+	case !p.hasFewSwapsLeft():
+		p.keepBestCandidates(maxCandidateCount)
+	case p.input.Policy.UsesForecast():
+		p.keepBestCandidates(VoterCount)
+	default:
+		p.candidates &= p.input.Voters.With(p.input.Home)
+		p.keepBestCandidates(VoterCount - 1)
+	}
+}
+
+// hasFewSwapsLeft reports that the remaining swaps are reserved for the three regions with the most demand over the
+// next day, so that the limit never leaves one of those without a voter.
+func (p *Planner) hasFewSwapsLeft() bool { return p.input.SwapCount >= MaxSwapCount-VoterCount }
+
+func (p *Planner) keepBestCandidates(count int) {
+	for p.candidates.Len() > count {
+		least, leastValue := NoRegion, 0.0
 		for region := range p.candidates.All() {
-			if least == NoRegion || p.curves[region].totalValue < p.curves[least].totalValue {
-				least = region
+			value := p.curves[region].totalValue
+			if p.input.Voters.Has(region) {
+				value *= p.tuning.LeaseHysteresis
+			}
+			if least == NoRegion || value < leastValue {
+				least, leastValue = region, value
 			}
 		}
 		p.candidates = p.candidates.Without(least)

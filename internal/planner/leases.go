@@ -48,7 +48,12 @@ func (p *Planner) planFromDemand() Plan {
 	}
 	p.searchPath(leaders)
 	p.requireHolders()
-	p.requireQuorumPartners()
+	if !p.hasFewSwapsLeft() {
+		p.requireQuorumPartners()
+	} else if !input.Policy.UsesForecast() {
+		// Without a forecast, the home region is the best guess of where demand will be.
+		p.addRequirement(input.Home, 0, math.MinInt64, UrgencyPresent, 0)
+	}
 	plan := Plan{Leader: p.path[0].leader, Readers: p.path[0].readers}
 	for step, choice := range p.path {
 		if choice != p.path[0] {
@@ -91,28 +96,34 @@ func (p *Planner) searchPath(leaders RegionSet) {
 		}
 		p.options = append(p.options, option)
 	}
-	bestOption := 0
 	for step := stepCount - 1; step >= 0; step-- {
-		handoffCost := p.computeHandoffCost(step + 1)
-		switchCost := p.options[bestOption].costToEnd + handoffCost
-		for index := range p.options {
-			option := &p.options[index]
-			option.nextOption[step] = uint8(index)
-			if switchCost < option.costToEnd {
-				option.nextOption[step], option.costToEnd = uint8(bestOption), switchCost
-			}
-			option.costToEnd += p.chooseReaders(option, step) * computeStepHours(step)
-		}
-		for index := range p.options {
-			if p.options[index].costToEnd < p.options[bestOption].costToEnd {
-				bestOption = index
-			}
-		}
+		p.relaxOptions(step)
 	}
 	option := p.chooseFirstOption()
 	for step := range p.path {
 		p.path[step] = leaseChoice{leader: option.region, readers: option.readers[step]}
 		option = &p.options[option.nextOption[step]]
+	}
+}
+
+// relaxOptions extends every option backward by one step.
+func (p *Planner) relaxOptions(step int) {
+	var costs [maxCandidateCount + 1]float64
+	for index := range p.options {
+		option := &p.options[index]
+		option.nextOption[step], costs[index] = uint8(index), option.costToEnd
+		for nextIndex := range p.options {
+			next := &p.options[nextIndex]
+			if next.costToEnd >= costs[index] {
+				continue
+			}
+			if cost := next.costToEnd + p.computeHandoffCost(option.region, next.region, step+1); cost < costs[index] {
+				option.nextOption[step], costs[index] = uint8(nextIndex), cost
+			}
+		}
+	}
+	for index := range p.options {
+		p.options[index].costToEnd = costs[index] + p.chooseReaders(&p.options[index], step)*computeStepHours(step)
 	}
 }
 
@@ -123,7 +134,7 @@ func (p *Planner) chooseFirstOption() *leaderOption {
 	for index := range p.options {
 		option, cost := &p.options[index], p.options[index].costToEnd
 		if option.region != p.input.Leader && p.input.Available.Has(p.input.Leader) {
-			cost += p.computeHandoffCost(0)
+			cost += p.computeHandoffCost(p.input.Leader, option.region, 0)
 		}
 		if p.input.Voters.Has(option.region) && (best == nil || cost < bestCost) {
 			best, bestCost = option, cost
@@ -132,14 +143,23 @@ func (p *Planner) chooseFirstOption() *leaderOption {
 	return best
 }
 
-// computeHandoffCost returns the cost of changing the leader at the start of step.
-func (p *Planner) computeHandoffCost(step int) float64 {
-	step = min(step, stepCount-1)
-	var writesPerHour float64
-	for region := range p.candidates.All() {
-		writesPerHour += p.curves[region].writesPerHour[step]
+// computeHandoffCost returns the cost of changing the leader at the start of step. Writes pause meanwhile, and a
+// third region has no lease.
+func (p *Planner) computeHandoffCost(from, to, step int) float64 {
+	if step > 1 && p.input.HandoffCount == MaxHandoffCount-1 {
+		// The last handoff of the day must choose a leader that suits the whole day.
+		return math.Inf(1)
 	}
-	cost := p.tuning.HandoffCost + writesPerHour*p.input.Speed*handoffPauseMsHours*p.tuning.WriteCostPerMs
+	step = min(step, stepCount-1)
+	pauseMs := handoffRoundTrips * p.input.RoundTripMs[from][to]
+	var costPerHour float64
+	for region := range p.candidates.All() {
+		curve := &p.curves[region]
+		if costPerHour += curve.writesPerHour[step] * pauseMs / 2 * p.tuning.WriteCostPerMs; region != from && region != to {
+			costPerHour += curve.leaseValue[step]
+		}
+	}
+	cost := p.tuning.HandoffCost + costPerHour*pauseMs*p.input.Speed/float64(time.Hour/time.Millisecond)
 	return escalateCost(cost, p.input.HandoffCount, MaxHandoffCount) + earlyHandoffDiscount*float64(step)
 }
 
