@@ -19,11 +19,13 @@ import (
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
-func startFault(t *testing.T, cluster *devcluster.Cluster, fault devcluster.Fault) {
+func injectFault(t *testing.T, cluster *devcluster.Cluster, fault devcluster.Fault) (undo func()) {
 	t.Helper()
-	if err := cluster.StartFault(fault); err != nil {
+	undo, err := cluster.InjectFault(fault)
+	if err != nil {
 		t.Fatal(err)
 	}
+	return undo
 }
 
 // waitForNodeStatus waits until the first node's view of the member called name satisfies isExpected.
@@ -50,8 +52,9 @@ func TestOutageStartsAndEnds(t *testing.T) {
 			t.Parallel()
 			cluster := clustertest.StartCluster(t, devcluster.Options{Regions: clustertest.ThreeRegions})
 			pid := cluster.Nodes()[2].PID
-			startFault(t, cluster, devcluster.Fault{Action: action, Target: target, Duration: 5 * time.Second})
+			undo := injectFault(t, cluster, devcluster.Fault{Action: action, Target: target})
 			waitForNodeStatus(t, cluster, "virginia-1", "is silent", func(node api.NodeStatus) bool { return node.Report == nil })
+			undo()
 			waitForNodeStatus(t, cluster, "virginia-1", "serves again", isServing)
 			if hasRestarted := cluster.Nodes()[2].PID != pid; hasRestarted != (action == "kill") {
 				t.Errorf("the process id went from %d to %d", pid, cluster.Nodes()[2].PID)
@@ -66,10 +69,12 @@ func TestDiskFaultGivesNewIdentity(t *testing.T) {
 			t.Parallel()
 			cluster := clustertest.StartCluster(t, devcluster.Options{Regions: clustertest.ThreeRegions})
 			before := waitForNodeStatus(t, cluster, "virginia-1", "serves", isServing)
-			startFault(t, cluster, devcluster.Fault{Action: action, Target: "virginia-1", Duration: 3 * time.Second})
-			if err := clustertest.NewRedisClient(t, cluster.Nodes()[0]).Set(t.Context(), "{a}key", "value", 0).Err(); err != nil && action == "rollback" {
-				t.Fatal(err)
+			undo := injectFault(t, cluster, devcluster.Fault{Action: action, Target: "virginia-1"})
+			if action == "rollback" { // virginia leads this shard, so its peers see writes that the copy lacks.
+				client := clustertest.NewRedisClient(t, cluster.Nodes()[2])
+				testwait.Until(t, "a write succeeds", func() bool { return client.Set(t.Context(), "{a}key", "value", 0).Err() == nil })
 			}
+			undo()
 			waitForNodeStatus(t, cluster, "virginia-1", "serves under a new id", func(node api.NodeStatus) bool {
 				return node.ID != before.ID && isServing(node)
 			})
@@ -80,8 +85,10 @@ func TestDiskFaultGivesNewIdentity(t *testing.T) {
 func TestClockStepSurvivesRestart(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.StartCluster(t, devcluster.Options{Regions: clustertest.ThreeRegions})
-	startFault(t, cluster, devcluster.Fault{Action: "clock_step", Target: "virginia", Value: -3600})
-	startFault(t, cluster, devcluster.Fault{Action: "kill", Target: "virginia", Duration: time.Millisecond})
+	injectFault(t, cluster, devcluster.Fault{Action: "clock_step", Target: "virginia", Value: -3600})
+	if err := cluster.StartFault(devcluster.Fault{Action: "kill", Target: "virginia", Duration: time.Millisecond}); err != nil {
+		t.Fatal(err)
+	}
 	waitForNodeStatus(t, cluster, "virginia-1", "is an hour behind", func(node api.NodeStatus) bool {
 		return node.Report != nil && math.Abs(node.Report.ClockOffsetSeconds+3600) < 60
 	})

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"sunkv/internal/mono"
@@ -49,41 +50,48 @@ var faultActions = map[string]faultAction{
 
 // StartFault returns once fault is in effect, and undoes it in the background. Faults may overlap.
 func (c *Cluster) StartFault(fault Fault) error {
-	action, isKnown := faultActions[fault.Action]
-	if !isKnown {
-		return fmt.Errorf("action is %q: expected one of %s", fault.Action, strings.Join(slices.Sorted(maps.Keys(faultActions)), ", "))
-	}
 	if fault.Duration < 0 || fault.Duration == 0 && fault.Action == "rollback" {
 		return fmt.Errorf("%s: duration is %v: expected more than 0 seconds", fault.Action, fault.Duration)
 	}
-	target, err := c.resolveTarget(fault.Target, action.targetKinds...)
+	undo, err := c.InjectFault(fault)
 	if err != nil {
-		return fmt.Errorf("%s: %w", fault.Action, err)
+		return err
 	}
-	undo, err := action.start(c, target, fault.Value)
-	if err != nil {
-		return fmt.Errorf("%s %s: %w", fault.Action, fault.Target, err)
-	}
-	c.options.Logger.Info("fault started", "action", fault.Action, "target", fault.Target, "duration", fault.Duration, "value", fault.Value)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if fault.Duration > 0 && c.lifetime.Err() == nil {
-		c.background.Go(func() { c.undoAfterDuration(fault, undo) })
+		c.background.Go(func() {
+			select {
+			case <-time.After(fault.Duration):
+				undo()
+			case <-c.lifetime.Done():
+			}
+		})
 	}
 	return nil
 }
 
-func (c *Cluster) undoAfterDuration(fault Fault, undo undoFunc) {
-	select {
-	case <-c.lifetime.Done():
-		return
-	case <-time.After(fault.Duration):
+// InjectFault ignores fault.Duration: the fault lasts until undo is called. Err reports a failure of undo.
+func (c *Cluster) InjectFault(fault Fault) (undo func(), err error) {
+	action, isKnown := faultActions[fault.Action]
+	if !isKnown {
+		return nil, fmt.Errorf("action is %q: expected one of %s", fault.Action, strings.Join(slices.Sorted(maps.Keys(faultActions)), ", "))
 	}
-	if err := undo(); err != nil {
-		c.recordCrash(fmt.Errorf("undo %s %s: %w", fault.Action, fault.Target, err))
-		return
+	target, err := c.resolveTarget(fault.Target, action.targetKinds...)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", fault.Action, err)
 	}
-	c.options.Logger.Info("fault ended", "action", fault.Action, "target", fault.Target)
+	undoAction, err := action.start(c, target, fault.Value)
+	if err != nil {
+		return nil, fmt.Errorf("%s %s: %w", fault.Action, fault.Target, err)
+	}
+	c.options.Logger.Info("fault started", "action", fault.Action, "target", fault.Target, "duration", fault.Duration, "value", fault.Value)
+	return sync.OnceFunc(func() {
+		if err := undoAction(); err != nil {
+			c.recordCrash(fmt.Errorf("undo %s %s: %w", fault.Action, fault.Target, err))
+		}
+		c.options.Logger.Info("fault ended", "action", fault.Action, "target", fault.Target)
+	}), nil
 }
 
 // applyToNodes calls start for each node of target, and returns a function that calls undo for each.

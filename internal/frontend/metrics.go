@@ -24,7 +24,7 @@ func newMetrics(s *Server) *metrics {
 		Help:    "Time from receipt to result, of writes and of reads that could not be served at once.",
 		Buckets: []float64{0.001, 0.005, 0.01, 0.05, 0.1, 0.2, 0.3, 0.5, 1, 2.5},
 	}, []string{"kind"})
-	return &metrics{
+	created := &metrics{
 		commands: factory.NewCounter(prometheus.CounterOpts{Name: "sunkv_client_commands_total", Help: "Commands received from clients."}),
 		refusedConnections: factory.NewCounter(prometheus.CounterOpts{
 			Name: "sunkv_client_refused_connections_total", Help: "Connections refused at the connection limit.",
@@ -35,4 +35,9 @@ func newMetrics(s *Server) *metrics {
 		readSeconds:  seconds.WithLabelValues("read"),
 		writeSeconds: seconds.WithLabelValues("write"),
 	}
+	// A series that first appears with the value 1 has no rate, so an alert would miss the first failure.
+	for _, code := range []string{codeTryAgain, codeUnavailable, codeUnknown} {
+		created.failures.WithLabelValues(code)
+	}
+	return created
 }

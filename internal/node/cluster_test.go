@@ -68,7 +68,8 @@ func TestDataSurvivesKillOfAllNodesAndChangeOfPorts(t *testing.T) {
 }
 
 func TestRollingRestartCausesNoClientError(t *testing.T) {
-	cluster := clustertest.StartCluster(t, devcluster.Options{Regions: clustertest.ThreeRegions})
+	directory := t.TempDir()
+	cluster := clustertest.StartCluster(t, devcluster.Options{Directory: directory, Regions: clustertest.ThreeRegions})
 	nodes := cluster.Nodes()
 	for _, node := range nodes { // Each node creates, and so leads, one shard.
 		setUntilAcknowledged(t, clustertest.NewRedisClient(t, node), "{"+node.Region+"}created", "yes")
@@ -86,10 +87,10 @@ func TestRollingRestartCausesNoClientError(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-	}
-	var stats api.Stats
-	if err := cluster.NewAdminClient(nodes[2]).Get(t.Context(), "/v1/stats", &stats); err != nil || stats.ReplicaCount != len(nodes) {
-		t.Errorf("the last restarted node reports %+v, %v", stats, err)
+		// Without delay between regions, a failover can also finish within the deadline of a command.
+		if log, _ := os.ReadFile(filepath.Join(directory, restarted.Name+".log")); !strings.Contains(string(log), "remaining_leader_count=0") {
+			t.Errorf("%s stopped before it had handed off its shards", restarted.Name)
+		}
 	}
 }
 

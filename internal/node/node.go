@@ -22,6 +22,7 @@ import (
 	"sunkv/internal/core"
 	"sunkv/internal/frontend"
 	"sunkv/internal/membership"
+	"sunkv/internal/mono"
 	"sunkv/internal/placement"
 	"sunkv/internal/realloop"
 	"sunkv/internal/storage"
@@ -34,7 +35,8 @@ const (
 	// forwardingGrace lets peers finish the requests that they forwarded here before the last lease moved.
 	forwardingGrace = 500 * time.Millisecond
 	// workerStopTimeout bounds the wait for disk operations in progress, which a stalled disk never finishes.
-	workerStopTimeout = 4 * time.Second
+	workerStopTimeout    = 4 * time.Second
+	readinessLogInterval = time.Second
 )
 
 // errDiskStalled means that a worker still uses the store, which must therefore stay open.
@@ -96,14 +98,16 @@ type boot struct {
 	credentials *certs.Node // nil without TLS
 	engine      storage.Engine
 
-	self       cluster.Node
-	bootID     cluster.BootID
-	loop       *realloop.Loop
-	transport  *transport.Transport
-	core       *core.Core
-	status     *clusterstatus.Service
-	frontend   *frontend.Server
-	registry   *prometheus.Registry
+	self      cluster.Node
+	bootID    cluster.BootID
+	loop      *realloop.Loop
+	transport *transport.Transport
+	core      *core.Core
+	status    *clusterstatus.Service
+	frontend  *frontend.Server
+	registry  *prometheus.Registry
+	// rejoinTime is when peers can hand shards to this node again after a restart. It is 0 on a first boot.
+	rejoinTime mono.Time
 	isDraining atomic.Bool
 }
 
@@ -132,6 +136,7 @@ func (b *boot) run(ctx context.Context) (err error) {
 	servers.Go(func() { b.drainOnSignal(ctx, lifetime) })
 	b.config.Logger.Info("node started", "region", b.self.Region, "id", b.self.ID, "version", Version(), "tls", b.credentials != nil,
 		"client_address", b.self.ClientAddress, "admin_address", b.self.AdminAddress, "peer_address", b.self.PeerAddress)
+	servers.Go(func() { b.logReadiness(lifetime) })
 
 	err = b.loop.Run(lifetime)
 	endLifetime()
@@ -165,6 +170,9 @@ func (b *boot) createServices() (err error) {
 	})
 	if err != nil {
 		return err
+	}
+	if b.core.Membership.ClusterID() != 0 {
+		b.rejoinTime = b.loop.Now().Add(placement.RejoinDelay)
 	}
 	b.status = clusterstatus.New(clusterstatus.Config{
 		Loop: b.loop, Network: b.transport, Topology: b.core.Topology, ClusterTime: b.core.Liveness.ClusterTime, BuildReport: b.buildReport,
@@ -206,7 +214,12 @@ func (b *boot) drainOnSignal(signal, lifetime context.Context) {
 		// The timeout matters only if the loop is blocked.
 		handoffs, finishHandoffs := context.WithTimeout(lifetime, placement.DrainTimeout+forwardingGrace)
 		defer finishHandoffs()
-		b.loop.Post(func() { b.core.Placement.Drain(func() { time.AfterFunc(forwardingGrace, finishHandoffs) }) })
+		b.loop.Post(func() {
+			b.core.Placement.Drain(func() {
+				b.config.Logger.Info("handoffs ended", "remaining_leader_count", b.core.Stats(false).LeaderCount)
+				time.AfterFunc(forwardingGrace, finishHandoffs)
+			})
+		})
 		<-handoffs.Done()
 	}
 	b.config.Logger.Info("closing client connections", "connection_count", b.frontend.ConnectionCount())
@@ -217,12 +230,36 @@ func (b *boot) drainOnSignal(signal, lifetime context.Context) {
 	}
 }
 
+// logReadiness logs what the node waits for, at each change, until it is ready.
+func (b *boot) logReadiness(ctx context.Context) {
+	for loggedCause := ""; ; {
+		select {
+		case <-time.After(readinessLogInterval):
+		case <-ctx.Done():
+			return
+		}
+		cause := b.findUnreadyCause()
+		if cause == "" {
+			b.config.Logger.Info("node is ready")
+			return
+		}
+		if cause != loggedCause {
+			b.config.Logger.Info("node is not ready", "cause", cause)
+		}
+		loggedCause = cause
+	}
+}
+
 // findUnreadyCause returns "" while clients should use this node. It is safe for concurrent use.
 func (b *boot) findUnreadyCause() string {
 	if b.isDraining.Load() {
 		return "the node is shutting down"
 	}
-	return b.core.UnreadyCause()
+	cause := b.core.UnreadyCause()
+	if cause == "" && b.loop.Now() < b.rejoinTime { // A rolling restart must not stop the next node yet.
+		return "the node has just restarted, and cannot take over leases yet"
+	}
+	return cause
 }
 
 func (b *boot) buildReport() api.NodeReport {

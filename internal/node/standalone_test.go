@@ -22,19 +22,27 @@ type standaloneNode struct {
 	AdminAddress  string `json:"admin_address"`
 	PeerAddress   string `json:"peer_address"`
 	dataDirectory string
+	logPath       string
 	exitErrors    chan error
 }
 
 func startStandaloneNode(t *testing.T, name string, joinAddresses ...string) *standaloneNode {
 	t.Helper()
-	node := &standaloneNode{dataDirectory: t.TempDir(), exitErrors: make(chan error, 1)}
-	logFile, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	return startNodeWithFileSizeLimit(t, "unlimited", name, joinAddresses...)
+}
+
+// startNodeWithFileSizeLimit passes blockLimit to `ulimit -f`.
+func startNodeWithFileSizeLimit(t *testing.T, blockLimit, name string, joinAddresses ...string) *standaloneNode {
+	t.Helper()
+	node := &standaloneNode{dataDirectory: t.TempDir(), logPath: filepath.Join(t.TempDir(), "log"), exitErrors: make(chan error, 1)}
+	logFile, err := os.Create(node.logPath)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer logFile.Close()
 	region, _, _ := strings.Cut(name, "-")
-	command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "node", "--name", name, "--region", region,
+	command := exec.CommandContext(t.Context(), "sh", "-c", `ulimit -f "$0" && exec "$@"`, blockLimit,
+		clustertest.BuildBinary(t), "node", "--name", name, "--region", region,
 		"--data-dir", node.dataDirectory, "--join", strings.Join(joinAddresses, ","), "--log-format", "json",
 		"--client-address", "127.0.0.1:0", "--admin-address", "127.0.0.1:0", "--peer-address", "127.0.0.1:0")
 	command.Stderr = logFile
@@ -44,12 +52,12 @@ func startStandaloneNode(t *testing.T, name string, joinAddresses ...string) *st
 	go func() { node.exitErrors <- command.Wait(); close(node.exitErrors) }()
 	t.Cleanup(func() {
 		<-node.exitErrors
-		if log, _ := os.ReadFile(logFile.Name()); t.Failed() {
+		if log, _ := os.ReadFile(node.logPath); t.Failed() {
 			t.Logf("log of %s:\n%s", name, log)
 		}
 	})
 	testwait.Until(t, name+" has logged its addresses", func() bool {
-		log, _ := os.ReadFile(logFile.Name())
+		log, _ := os.ReadFile(node.logPath)
 		for line := range strings.Lines(string(log)) {
 			if json.Unmarshal([]byte(line), node) == nil && node.Message == "node started" {
 				return true
@@ -105,4 +113,25 @@ func TestInitJoinAndRemove(t *testing.T) {
 		t.Errorf("the removed node exited with %v", err)
 	}
 	expectValue(t, clustertest.NewRedisClient(t, devcluster.Node{ClientAddress: replacement.ClientAddress}), "{acme}key", "value")
+}
+
+func TestNodeThatCannotWriteExitsAndOthersServe(t *testing.T) {
+	t.Parallel()
+	tokyo := startStandaloneNode(t, "tokyo-1")
+	startStandaloneNode(t, "frankfurt-1", tokyo.PeerAddress)
+	virginia := startNodeWithFileSizeLimit(t, "2048", "virginia-1", tokyo.PeerAddress)
+	if _, err := clustertest.RunCommand(t, "init", "--nodes", "3", "--admin", tokyo.AdminAddress); err != nil {
+		t.Fatal(err)
+	}
+	client, value := clustertest.NewRedisClient(t, devcluster.Node{ClientAddress: tokyo.ClientAddress}), strings.Repeat("x", 200_000)
+	testwait.Until(t, "virginia-1 has exited", func() bool {
+		setUntilAcknowledged(t, client, "{acme}key", value)
+		return len(virginia.exitErrors) > 0
+	})
+	log, _ := os.ReadFile(virginia.logPath)
+	if err := <-virginia.exitErrors; err == nil || !strings.Contains(string(log), "has free space") || strings.Contains(string(log), "goroutine ") {
+		t.Errorf("virginia-1 exited with %v: expected a failure with advice and no stack trace", err)
+	}
+	setUntilAcknowledged(t, client, "{acme}key", "after the failure")
+	expectValue(t, client, "{acme}key", "after the failure")
 }

@@ -15,7 +15,9 @@ import (
 const (
 	// A node that shuts down repeats its notice until it stops. A notice outlives the time until its peers suspect it.
 	drainNoticeInterval = 200 * time.Millisecond
-	drainNoticeLifetime = 5 * time.Second
+	drainNoticeLifetime = 3 * time.Second
+	// RejoinDelay is the time after its restart until a drained node's peers have forgotten its notices.
+	RejoinDelay = drainNoticeLifetime + 2*pollInterval
 	// DrainTimeout bounds the wait for leases that no other voter can take.
 	DrainTimeout = 15 * time.Second
 )
