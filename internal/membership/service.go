@@ -133,10 +133,10 @@ func (s *Service) Observe(callback func()) { s.observers = append(s.observers, c
 // FindUnreadyCause returns what this node waits for before it can serve clients, or "" if it waits for nothing.
 func (s *Service) FindUnreadyCause() string {
 	switch {
-	case s.layout.state.Version == 0:
-		return errNotJoined.Error()
 	case s.self == nil && s.join.refusal != "":
 		return "the cluster refuses this node: " + s.join.refusal
+	case s.layout.state.Version == 0:
+		return errNotJoined.Error()
 	case s.self == nil:
 		return "waiting for the cluster to admit this node"
 	case !s.HasRoundTrips():
