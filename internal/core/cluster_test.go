@@ -1,7 +1,10 @@
 package core
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
+	"flag"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -20,6 +23,8 @@ import (
 
 // regionNames lie on a line, so that the round trip grows with the distance between their indexes.
 var regionNames = []string{"a", "b", "c", "d", "e", "f"}
+
+var seedCount = flag.Int("seeds", 30, "number of random fault schedules")
 
 const testSettings = `{"policy": "static", "repair_after_seconds": 10, "region_repair_after_seconds": 30}`
 
@@ -43,6 +48,16 @@ func (registerMachine) Read(reader kv.Reader, _ int64, _, buffer []byte) ([]byte
 
 func (registerMachine) PlanMaintenance(kv.Reader, int64) ([]byte, kv.Keys) { return nil, kv.Keys{} }
 
+// maximumMachine keeps the largest decimal number that was written, so that a late write cannot lower it.
+type maximumMachine struct{ registerMachine }
+
+func (m maximumMachine) Apply(txn kv.Txn, payload []byte) []byte {
+	if stored, _ := txn.Get([]byte("value")); cmp.Or(cmp.Compare(len(payload), len(stored)), bytes.Compare(payload, stored)) > 0 {
+		return m.registerMachine.Apply(txn, payload)
+	}
+	return nil
+}
+
 // testNode is one machine: its disk, and its current boot.
 type testNode struct {
 	*Core
@@ -58,12 +73,13 @@ type testCluster struct {
 	*virtual.World
 	t     *testing.T
 	nodes []*testNode
-	// hasPlanner applies to the nodes that start from now on.
+	// machine and hasPlanner apply to the nodes that start from now on.
+	machine    kv.StateMachine
 	hasPlanner bool
 }
 
 func newTestCluster(t *testing.T, seed uint64) *testCluster {
-	c := &testCluster{t: t}
+	c := &testCluster{t: t, machine: registerMachine{}}
 	c.World = virtual.NewWorld(virtual.Config{Seed: seed, RoundTrip: computeRoundTrip, RequireAddNode: true, OnFail: c.handleFailure})
 	return c
 }
@@ -109,7 +125,7 @@ func (c *testCluster) start(node *testNode) {
 	if err == nil {
 		node.Core, err = New(Config{
 			Loop: node.loop, Network: node.loop, Engine: node.engine, BootID: node.loop.Boot, Self: node.self, JoinAddresses: node.joinAddresses,
-			Machine: registerMachine{}, DisablePlanner: !c.hasPlanner, CatalogShardCount: 3, Logger: slog.New(slog.DiscardHandler),
+			Machine: c.machine, DisablePlanner: !c.hasPlanner, CatalogShardCount: 3, Logger: slog.New(slog.DiscardHandler),
 		})
 	}
 	if err != nil {
@@ -163,6 +179,14 @@ func (c *testCluster) partition(side ...*testNode) {
 
 func (c *testCluster) findNode(name string) *testNode {
 	return c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool { return node.self.Name == name })]
+}
+
+func (c *testCluster) listIDs(nodes ...*testNode) []cluster.NodeID {
+	ids := make([]cluster.NodeID, len(nodes))
+	for index, node := range nodes {
+		ids[index] = node.self.ID
+	}
+	return ids
 }
 
 func (c *testCluster) listRegion(region string) []*testNode {
