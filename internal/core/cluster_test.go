@@ -247,15 +247,18 @@ func (n *testNode) submit(shardName, value string, done func(kv.Response)) {
 	}, done)
 }
 
-func (c *testCluster) execute(node *testNode, shardName, value string) (result string, err error) {
+func (c *testCluster) execute(node *testNode, shardName, value string) (string, error) {
 	c.t.Helper()
-	err = c.await(func(done func(error)) {
-		node.submit(shardName, value, func(response kv.Response) {
-			result = string(response.Result)
-			done(response.Err)
-		})
-	})
-	return result, err
+	var response *kv.Response
+	loop := node.loop
+	node.submit(shardName, value, func(received kv.Response) { response = &received })
+	if !c.RunUntil(2*requestTimeout, func() bool { return response != nil || loop.IsStopped() }) {
+		c.t.Fatalf("a request to shard %q at %s outlived its deadline", shardName, node.self.Name)
+	}
+	if response == nil {
+		return "", fmt.Errorf("%s stopped", node.self.Name)
+	}
+	return string(response.Result), response.Err
 }
 
 // executeWithin retries a request until it succeeds.

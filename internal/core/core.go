@@ -221,7 +221,7 @@ func (c *Core) UnreadyCause() string { return *c.unreadyCause.Load() }
 
 func (c *Core) updateReadiness() {
 	cause := c.Membership.FindUnreadyCause()
-	if cause == "" && !c.Guard.HasWitnessClearance() {
+	if cause == "" && !c.Guard.HasStarted() {
 		cause = fmt.Sprintf("waiting for other regions to confirm that the data directory of node %q is current", c.config.Self.Name)
 	}
 	c.unreadyCause.Store(&cause)

@@ -115,7 +115,7 @@ func TestMinorityCannotDeclareNodesLost(t *testing.T) {
 		c.SetBlocked(c.findNode("f0").self.ID, c.findNode(name).self.ID, true)
 	}
 	c.RunFor(45 * time.Second)
-	c.waitForAll("has the first version", 0, func(node *testNode) bool { return node.Membership.Version() == 1 })
+	c.waitForAll("has made no change", 0, func(node *testNode) bool { return node.Membership.Version() == 2 })
 
 	c.UnblockAll()
 	c.partition(c.nodes[0])
@@ -125,8 +125,8 @@ func TestMinorityCannotDeclareNodesLost(t *testing.T) {
 		c.waitForHealth(node.self.ID, cluster.Live, 5*time.Second)
 	}
 	for _, node := range c.nodes[1:] {
-		if earlierOwners := node.Topology.EarlierOwners(node.self.Region, 0); node.Membership.Version() != 3 {
-			t.Errorf("%s has version %d and earlier owners %x; expected only the loss and the return of a0", node.self.Name, node.Membership.Version(), earlierOwners)
+		if version := node.Membership.Version(); version != 4 {
+			t.Errorf("%s has version %d, expected only the loss and the return of a0 after version 2", node.self.Name, version)
 		}
 	}
 }
@@ -159,7 +159,7 @@ func TestDuplicateNameDoesNotSupersedeRunningNode(t *testing.T) {
 	duplicate.self.Name = "d0"
 	c.restart(duplicate)
 	c.RunFor(5 * time.Second)
-	if cause := duplicate.UnreadyCause(); !strings.Contains(cause, `the name "d0" belongs to the node at d0`) || c.nodes[0].Membership.Version() != 1 {
+	if cause := duplicate.UnreadyCause(); !strings.Contains(cause, `the name "d0" belongs to the node at d0`) || c.nodes[0].Membership.Version() != 2 {
 		t.Fatalf("the duplicate waits for %q, and the version is %d", cause, c.nodes[0].Membership.Version())
 	}
 	c.cutPower(original)

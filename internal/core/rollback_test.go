@@ -47,8 +47,7 @@ func (c trio) expectWriteSurvives(oldDisk *storage.MemoryEngine) {
 		}
 	}
 	c.start(c.leader)
-	// The leader lacks the old victim's clearance until the catalog has superseded that id or the repair time has passed.
-	c.expectValue(70*time.Second, c.third, trioShard, "new")
+	c.expectValue(15*time.Second, c.third, trioShard, "new")
 	if c.victim.self.ID == oldID {
 		c.t.Fatal("the victim kept its node id")
 	}

@@ -1,6 +1,7 @@
 package diskguard
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -51,7 +52,7 @@ func (g *Guard) sendCheck(c *contact) {
 		var reply CheckReply
 		switch {
 		case err != nil || reply.UnmarshalVT(payload) != nil:
-			c.nextCheck = g.config.Loop.Now().Add(checkSpacing)
+			g.handleFailedCheck(c, err)
 		case reply.Missing != nil:
 			g.Abandon(fmt.Errorf("the data directory is an old copy: node %x has seen write %d of boot %x, which it lacks",
 				c.node, reply.Missing.Sequence, reply.Missing.BootId))
@@ -60,6 +61,19 @@ func (g *Guard) sendCheck(c *contact) {
 			g.advance()
 		}
 	})
+}
+
+func (g *Guard) handleFailedCheck(c *contact, err error) {
+	c.nextCheck = g.config.Loop.Now().Add(checkSpacing)
+	if !errors.Is(err, peer.ErrTimeout) {
+		return
+	}
+	g.config.Cluster.ProbeAddress(c.node)
+	if c.isAwaited && !c.hasWarned {
+		c.hasWarned = true
+		g.config.Logger.Warn("replicas wait for a silent voter to confirm that this node's data directory is current; "+
+			"they resume when it answers, or after repair_after_seconds", "voter", fmt.Sprintf("%x", c.node))
+	}
 }
 
 // serveCheck answers even before this node is cleared itself, so that all nodes can restart together.

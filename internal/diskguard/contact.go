@@ -49,6 +49,7 @@ type contact struct {
 	recordedSequence uint64
 	// isAwaited reports that a replica waits for the peer's check, and isSkipped that the wait was given up.
 	isAwaited, isSkipped bool
+	hasWarned            bool
 
 	pendingCheckCount    int
 	nextCheck            mono.Time

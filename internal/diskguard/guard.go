@@ -46,8 +46,10 @@ type Cluster interface {
 	ListSilentNodes() []cluster.NodeID
 	// IsRetired reports whether node was removed or superseded, so that it never takes part again.
 	IsRetired(node cluster.NodeID) bool
-	// IsOverdue reports whether a majority of regions has reported node silent for the repair time, during this boot.
+	// IsOverdue reports whether a majority of regions has reported node silent for the repair time, during this boot,
+	// or whether ProbeAddress has found that it runs with another node id.
 	IsOverdue(node cluster.NodeID) bool
+	ProbeAddress(node cluster.NodeID)
 }
 
 // Config holds a Guard's dependencies.
@@ -162,8 +164,12 @@ func (g *Guard) IsCleared(voters []cluster.NodeID) bool {
 // OnClearance implements shard.DiskGuard.
 func (g *Guard) OnClearance(callback func()) { g.onClearance = callback }
 
-// HasWitnessClearance reports whether the witnesses have cleared this boot. Until then no replica takes part.
-func (g *Guard) HasWitnessClearance() bool { return g.hasWitnessClearance }
+// HasStarted reports whether the witnesses, and every awaited voter that is not silent, have cleared this boot.
+func (g *Guard) HasStarted() bool {
+	return g.hasWitnessClearance && !g.identity.IsAbandoned && !slices.ContainsFunc(g.contactOrder, func(c *contact) bool {
+		return c.isAwaited && g.config.Liveness.SilentFor(c.node) == 0 && !slices.Contains(g.config.Cluster.ListSilentNodes(), c.node)
+	})
+}
 
 // ListAwaitedNodes returns the voters whose clearance some replica still waits for.
 func (g *Guard) ListAwaitedNodes() []cluster.NodeID {

@@ -22,6 +22,8 @@ type health struct {
 	// silentSince holds the nodes that are lost or that a majority of regions reports silent, and since when.
 	silentSince map[cluster.NodeID]mono.Time
 	silentNodes []cluster.NodeID
+	// replaced holds the nodes whose name and address were seen with another node id.
+	replaced map[cluster.NodeID]bool
 }
 
 func (s *Service) initializeHealth() {
@@ -30,6 +32,7 @@ func (s *Service) initializeHealth() {
 		s.observeNeighbors()
 		s.publishView()
 	})
+	s.health.replaced = make(map[cluster.NodeID]bool)
 	s.roundTrips = roundTrips{samples: make(map[string]*samples), matrix: make(map[regionPair]time.Duration)}
 	s.config.Liveness.Observe(s)
 	s.config.Liveness.ObserveRoundTrips(s.observeRoundTrip)
@@ -47,7 +50,20 @@ func (s *Service) ListSilentNodes() []cluster.NodeID { return s.health.silentNod
 
 // IsOverdue implements diskguard.Cluster.
 func (s *Service) IsOverdue(node cluster.NodeID) bool {
-	return !s.config.Liveness.IsResponsive(node) && s.measureSilence(node) >= convertSeconds(s.layout.settings.RepairAfterSeconds)
+	isOverdue := s.health.replaced[node] || s.measureSilence(node) >= convertSeconds(s.layout.settings.RepairAfterSeconds)
+	return isOverdue && !s.config.Liveness.IsResponsive(node)
+}
+
+// ProbeAddress implements diskguard.Cluster. It finds a superseded node without the catalog, which may itself be
+// waiting for that node.
+func (s *Service) ProbeAddress(node cluster.NodeID) {
+	if member := s.layout.state.findMember(node); member != nil {
+		s.config.Network.Discover(member.PeerAddress, func(found cluster.Node, _ uint64, err error) {
+			if err == nil && found.ID != node && found.Name == member.Name {
+				s.health.replaced[node] = true
+			}
+		})
+	}
 }
 
 // measureSilence returns how long a majority of regions has reported node silent, as far as this boot has seen.

@@ -46,7 +46,7 @@ func (s *Service) maintain() {
 				s.config.Logger.Warn("cannot update the cluster state", "error", err)
 			}
 		})
-	} else if !s.hasSeenCatalog || isLeader && now >= m.nextRefresh {
+	} else if isLeader && now >= m.nextRefresh {
 		m.isWaiting, m.nextRefresh = true, now.Add(refreshInterval)
 		s.config.Store.Get(catalog.ClusterShardName, stateRecordKey, now.Add(catalogTimeout), func(record *catalog.Record, err error) {
 			m.isWaiting = false
@@ -62,9 +62,9 @@ func (s *Service) leadsClusterShard() bool {
 	return ok && status.IsLeader
 }
 
-// planRepair returns an edit that declares the overdue nodes lost, or nil if there are none.
+// planRepair returns an edit that declares the overdue nodes lost, or nil if there is nothing to write.
 func (s *Service) planRepair() func(*editor) error {
-	if len(s.listDueNodes()) == 0 {
+	if len(s.listDueNodes()) == 0 && s.layout.state.Version > initVersion {
 		return nil
 	}
 	return func(e *editor) error {

@@ -22,7 +22,13 @@ import (
 	"sunkv/internal/storage"
 )
 
-const tickInterval = 250 * time.Millisecond
+const (
+	tickInterval = 250 * time.Millisecond
+	// exitDelay lets the neighbors of a removed node learn of the removal from that node.
+	exitDelay = 2 * time.Second
+	// initVersion is the version of the init record. The first leader of the cluster shard writes the next one.
+	initVersion = 1
+)
 
 const (
 	kindGossip = peer.KindBaseMembership + iota
@@ -78,8 +84,6 @@ type Service struct {
 	selfChanged   mono.Time
 	isStoring     bool
 	storedVersion uint64
-	// hasSeenCatalog is set once the catalog has answered, or at once for a node that was a member before this boot.
-	hasSeenCatalog bool
 
 	gossip      gossip
 	health      health
@@ -115,7 +119,6 @@ func New(config Config) (*Service, error) {
 	s.tickTimer = config.Loop.NewTimer(s.tick)
 	s.storedVersion = state.Version
 	s.setLayout(loaded)
-	s.hasSeenCatalog = s.self != nil
 	return s, nil
 }
 
@@ -141,8 +144,8 @@ func (s *Service) FindUnreadyCause() string {
 		return "waiting for the cluster to admit this node"
 	case !s.HasRoundTrips():
 		return "measuring the round trips between regions"
-	case !s.hasSeenCatalog:
-		return "waiting for the catalog"
+	case s.layout.state.Version == initVersion:
+		return "waiting for the catalog's first write"
 	}
 	return ""
 }
@@ -221,13 +224,10 @@ func (s *Service) actOnOwnEntry() {
 		s.config.Abandon(fmt.Errorf("the data directory belongs to node id %x, which a later one has superseded", self.ID))
 		return
 	}
-	// The delay lets the neighbors learn of the change from this node, if it made the change itself.
 	s.config.Loop.NewTimer(func() {
 		s.config.Loop.Fail(fmt.Errorf("%w: to add node %q again, empty its data directory", ErrRemoved, self.Name))
 	}).Reset(exitDelay)
 }
-
-const exitDelay = 2 * time.Second
 
 // storeState writes the latest State, with at most one write outstanding.
 func (s *Service) storeState() {

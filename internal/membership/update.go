@@ -130,7 +130,6 @@ func (s *Service) adoptRecord(record *catalog.Record, err error) error {
 		err = state.UnmarshalVT(record.Value)
 	}
 	if err == nil {
-		s.hasSeenCatalog = true
 		s.adopt(state)
 	}
 	return err
