@@ -1,6 +1,7 @@
 package client
 
 import (
+	"crypto/tls"
 	"errors"
 	"net"
 	"strings"
@@ -46,7 +47,7 @@ func classifyError(err error) (kind failureKind, isAmbiguous bool) {
 		return poolExhausted, false
 	case errors.As(err, &reply):
 		return classifyReply(reply.Error())
-	case errors.As(err, &operation) && operation.Op == "dial":
+	case errors.As(err, &operation) && operation.Op == "dial", errors.As(err, new(*tls.CertificateVerificationError)):
 		return connectionFailed, false
 	case isLocalError(err):
 		return noFailure, false
@@ -54,9 +55,9 @@ func classifyError(err error) (kind failureKind, isAmbiguous bool) {
 	return connectionFailed, true
 }
 
-// isLocalError reports whether go-redis could not encode an argument, or the client is closed.
+// isLocalError reports whether go-redis could not encode an argument or convert a reply, or the client is closed.
 func isLocalError(err error) bool {
-	return errors.Is(err, redis.ErrClosed) || strings.HasPrefix(err.Error(), "redis: can't marshal")
+	return errors.Is(err, redis.ErrClosed) || strings.HasPrefix(err.Error(), "redis: can't ")
 }
 
 func classifyReply(text string) (kind failureKind, isAmbiguous bool) {

@@ -127,7 +127,7 @@ func (s *nodeSet) refreshSlots(stale *region, maxAge time.Duration) {
 	s.fetches.Go(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), s.options.AttemptTimeout)
 		defer cancel()
-		slots, err := source.client.ClusterSlots(ctx).Result()
+		slots, err := source.client.ClusterSlots(ctx).Result() //nolint:staticcheck // sunkv has no CLUSTER SHARDS.
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		stale.isFetching, stale.fetchTime = false, time.Now()

@@ -114,8 +114,8 @@ func (r *request) send(ctx context.Context, target *redis.Client, token string) 
 		_ = block.Process(ctx, queued)
 	}
 	// If ONCE was refused, its error names the cause.
-	if sent, err := block.Exec(ctx); len(sent) > len(r.commands) && sent[0].Err() != nil && !redis.IsExecAbortError(err) {
-		r.setError(err)
+	if sent, _ := block.Exec(ctx); len(sent) > len(r.commands) && sent[0].Err() != nil && !redis.IsExecAbortError(sent[0].Err()) {
+		r.setError(sent[0].Err())
 	}
 }
 

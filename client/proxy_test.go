@@ -1,0 +1,85 @@
+package client_test
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"sync/atomic"
+	"testing"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/frontend"
+	"sunkv/internal/frontend/frontendtest"
+	"sunkv/internal/kv"
+)
+
+// faultyNode is a frontend behind a proxy. Several of them share one store, as the regions of a cluster do.
+type faultyNode struct {
+	kv.Executor
+	server  *frontendtest.Server
+	address string
+
+	// lostReplyCount is how many of the next replies to EXEC are replaced by a disconnect.
+	lostReplyCount atomic.Int32
+	// isSilent discards all replies.
+	isSilent atomic.Bool
+	// failure, if set, is the error of every request. With kv.ErrOutcomeUnknown the request is applied.
+	failure      atomic.Pointer[error]
+	requestCount atomic.Int32
+}
+
+func startFaultyNode(t *testing.T, store kv.Executor, config frontend.Config) *faultyNode {
+	n := &faultyNode{Executor: store}
+	config.Executor = n
+	n.server = frontendtest.StartServer(t, config)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { listener.Close() })
+	n.address = listener.Addr().String()
+	n.server.AssignAllSlots(cluster.Node{ID: n.server.Self().ID, ClientAddress: n.address})
+	go func() {
+		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
+			go n.relay(accepted)
+		}
+	}()
+	return n
+}
+
+func (n *faultyNode) relay(accepted net.Conn) {
+	defer accepted.Close()
+	upstream, err := net.Dial("tcp", n.server.Address)
+	if err != nil {
+		return
+	}
+	defer upstream.Close()
+	go func() {
+		_, _ = io.Copy(upstream, accepted)
+		upstream.Close()
+	}()
+	buffer := make([]byte, 64<<10)
+	for count, err := upstream.Read(buffer); err == nil; count, err = upstream.Read(buffer) {
+		// The reply to EXEC is an array that starts with the +OK of ONCE.
+		if _, rest, found := bytes.Cut(buffer[:count], []byte("*")); found && bytes.Contains(rest, []byte("+OK")) && n.lostReplyCount.Add(-1) >= 0 {
+			return
+		}
+		if !n.isSilent.Load() {
+			_, _ = accepted.Write(buffer[:count])
+		}
+	}
+}
+
+func (n *faultyNode) TryRead(*kv.Request, []byte) ([]byte, bool) { return nil, false }
+
+func (n *faultyNode) Submit(request *kv.Request, done func(kv.Response)) {
+	n.requestCount.Add(1)
+	switch failure := n.failure.Load(); {
+	case failure == nil:
+		n.Executor.Submit(request, done)
+	case *failure == kv.ErrOutcomeUnknown: //nolint:errorlint // The tests store the sentinel itself.
+		n.Executor.Submit(request, func(kv.Response) { done(kv.Response{Err: *failure}) })
+	default:
+		done(kv.Response{Err: *failure})
+	}
+}

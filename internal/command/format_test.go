@@ -1,0 +1,85 @@
+package command
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"sunkv/internal/kv"
+)
+
+var updatesGolden = flag.Bool("update", false, "rewrite testdata/format.txt")
+
+var sampleCommands = []string{
+	"SET {a}text value PX 5000",
+	"HSET {a}small f 1 g 2",
+	"HSET {a}large f " + strings.Repeat("x", maxInlineHashBytes),
+	"HSET {a}large f short",
+	"XADD {a}stream MAXLEN ~ 10 * f v",
+	"ONCE {a}text token; REQUIRE {a}small FIELD f EQ 1; INCR {a}count",
+	"WATCH {a}missing",
+	"XREAD BLOCK 0 STREAMS {a}stream $",
+	"SCAN 0 MATCH {a}* COUNT 3",
+}
+
+// Logs and data directories of earlier releases must stay readable, so a change of this file needs a new format version.
+func TestStoredFormat(t *testing.T) {
+	h := newHarness(t)
+	var lines []string
+	for _, spec := range ListSpecs() {
+		lines = append(lines, fmt.Sprintf("opcode %d %s", spec.opcode, spec.Name))
+		if specsByOpcode[spec.opcode] != spec {
+			t.Errorf("%s shares opcode %d with another command", spec.Name, spec.opcode)
+		}
+	}
+	for _, text := range sampleCommands {
+		request := h.encode(text)
+		h.execute(request)
+		lines = append(lines, fmt.Sprintf("payload %.100q", request.Payload))
+	}
+	actual := strings.Join(append(lines, h.listRecords()...), "\n") + "\n"
+	const path = "testdata/format.txt"
+	if *updatesGolden {
+		if err := os.WriteFile(path, []byte(actual), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	expected, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if difference := cmp.Diff(string(expected), actual); difference != "" {
+		t.Errorf("the stored format changed (-expected +actual):\n%s", difference)
+	}
+}
+
+// FuzzMachine checks that no payload panics, that a finished read agrees with its execution as a write, and that two
+// replicas agree.
+func FuzzMachine(f *testing.F) {
+	for _, text := range append(sampleCommands, "XTRIM {a}stream MINID 5", "HSCAN {a}large 0 MATCH [a-f]*", "INCRBYFLOAT {a}count 1e3") {
+		request, _ := encodeRequest(text)
+		f.Add(request.Payload)
+		f.Add(MergeReads([]*kv.Request{&request, &request}).Payload)
+	}
+	f.Add([]byte{payloadMaintenance})
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		first, second := newHarness(t), newHarness(t)
+		for _, text := range sampleCommands {
+			first.execute(first.encode(text))
+			second.execute(second.encode(text))
+		}
+		readResult, status := Machine{}.Read(first.shard, first.now, payload, nil)
+		result := first.shard.Apply(Machine{}, first.now, payload)
+		if status != kv.ReadNeedsWrite && !bytes.Equal(readResult, result) {
+			t.Errorf("Read returned %.200q and Apply returned %.200q", readResult, result)
+		}
+		if !bytes.Equal(result, second.shard.Apply(Machine{}, second.now, payload)) || !cmp.Equal(first.listRecords(), second.listRecords()) {
+			t.Error("two replicas disagree")
+		}
+	})
+}
