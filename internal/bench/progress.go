@@ -81,9 +81,12 @@ func (g *generator) reportReplay(progress *Progress, describeCluster func() stri
 				busiestRegion, busiestCount = name, count
 			}
 		}
-		progress.Printf("%3.0f%%  %s UTC  %6.0f requests/s, most from %-10s slow reads %6.2f%%  errors %d%s",
-			100*min(offset.Seconds()/g.workload.ReplayDuration().Seconds(), 1),
-			g.workload.toScenarioTime(offset).UTC().Format("Mon 15:04"),
+		phase := fmt.Sprintf("%.0f%%", 100*min(offset.Seconds()/g.workload.ReplayDuration().Seconds(), 1))
+		if offset < g.workload.ToRealOffset(g.workload.MeasureStart) {
+			phase = "warm-up"
+		}
+		progress.Printf("%7s  %s UTC  %6.0f requests/s, most from %-10s slow reads %6.2f%%  errors %d%s",
+			phase, g.workload.toScenarioTime(offset).UTC().Format("Mon 15:04"),
 			float64(g.live.requestCount.Swap(0))/min(offset, progressInterval).Seconds(), busiestRegion,
 			100*divide(g.live.slowReadCount.Swap(0), g.live.readCount.Swap(0)), g.live.errorCount.Swap(0), describeCluster())
 	})

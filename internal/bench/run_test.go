@@ -59,8 +59,10 @@ func (m *mockCluster) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 		// The link capacity is the last setting before the replay.
 		m.isReplaying.CompareAndSwap(false, strings.Contains(string(body), "link_mbit_s"))
 	case "/v1/demand":
-		for range demandcsv.ReadRows(request.Body) {
-			m.importedRowCount.Add(1)
+		for _, err := range demandcsv.ReadRows(request.Body) {
+			if err == nil {
+				m.importedRowCount.Add(1)
+			}
 		}
 	case "/v1/stats":
 		reply = api.Stats{BootID: 1, ReplicaBytes: 300, RetainedBytes: 50, LeaderBytes: 100}
