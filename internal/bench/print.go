@@ -7,8 +7,12 @@ import (
 	"text/tabwriter"
 )
 
-// maxPrintedRows limits each list of errors or findings. The JSON report has more.
-const maxPrintedRows = 12
+const (
+	// maxPrintedRows limits each list of errors or findings. The JSON report has more.
+	maxPrintedRows = 12
+	// overloadLagMillis is the 99th percentile of scheduling lag from which a report warns of overload.
+	overloadLagMillis = 2
+)
 
 func formatPercent(share float64) string { return fmt.Sprintf("%.3f%%", 100*share) }
 
@@ -74,6 +78,7 @@ func (r *Report) Print(output io.Writer) error {
 		fmt.Fprintf(table, "%s\t%d\t%d\n", cause.Cause, cause.SlowReadCount, cause.SlowArrivalReadCount)
 	}
 	r.printErrors(table)
+	r.printLagWarning(table)
 	r.printCheck(table)
 	return table.Flush()
 }
@@ -84,6 +89,12 @@ func (r *Report) printErrors(table io.Writer) {
 	}
 	for _, group := range r.Errors[:min(len(r.Errors), maxPrintedRows)] {
 		fmt.Fprintf(table, "%d\t%d\t%q\n", group.ErrorCount, group.FaultedCount, group.Text)
+	}
+}
+
+func (r *Report) printLagWarning(output io.Writer) {
+	if lag := r.SchedulingLagMs.P99; lag >= overloadLagMillis {
+		fmt.Fprintf(output, "\nThe machine was short of CPU: 1%% of requests were sent %.1f ms late or more, which adds to the slow reads.\n", lag)
 	}
 }
 
@@ -117,6 +128,7 @@ func (r *Report) PrintSummary(output io.Writer) error {
 	}
 	fmt.Fprintln(table, strings.Join(lines, "\n"))
 	r.printErrors(table)
+	r.printLagWarning(table)
 	r.printCheck(table)
 	return table.Flush()
 }
