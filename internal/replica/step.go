@@ -27,6 +27,10 @@ func (r *Replica) Step(node cluster.NodeID, message *Message) {
 	from := lease.Peer{Replica: message.From, Node: node}
 	switch {
 	case r.isRemoved || message.From == r.id || message.From == raft.None || raft.IsLocalMsgTarget(message.From):
+	case message.Kind == Kind_KIND_GRANT && r.state.Config.HasRemoved(message.From):
+		// A removed replica sends no inquiry while a grant binds it to its leader, so the grant is released.
+		message.Kind = Kind_KIND_REVOKE
+		r.stepLease(from, message)
 	case message.Kind.isLease():
 		r.stepLease(from, message)
 	case message.Kind == Kind_KIND_MEMBERS:
