@@ -106,7 +106,8 @@ func (s *simulation) checkRecovery() {
 		healthy = slices.DeleteFunc(slices.Clone(healthy), func(h *host) bool { return h == s.damagedHost })
 	}
 	s.tracef("PHASE recovery")
-	startedAt := s.world.Now()
+	// A delayed heartbeat renews a promise, so the fault that delayed it lasts until it has arrived.
+	startedAt := max(s.world.Now(), s.world.LastDelayedArrival())
 	hasRecovered := make([]bool, s.plan.ShardCount)
 	for shardIndex := range hasRecovered {
 		s.writeUntilSuccess(pickRandom(s, healthy), uint32(shardIndex), &hasRecovered[shardIndex])
@@ -118,7 +119,7 @@ func (s *simulation) checkRecovery() {
 		}
 		return s.err != nil || hasRecovered[slowest]
 	})
-	if s.recoveryTime = s.world.Now() - startedAt; !isRecovered {
+	if s.recoveryTime = max(s.world.Now()-startedAt, 0); !isRecovered {
 		s.failf("no recovery: shard %s accepted no write for %v", formatShardName(slowest), settleTimeout)
 	} else if s.recoveryTime > maxRecoveryTime {
 		s.failf("slow recovery: shard %s accepted a write only after %v", formatShardName(slowest), s.recoveryTime)
@@ -165,8 +166,8 @@ func (s *simulation) checkConvergence() {
 		s.stopForecastMoves()
 	}
 	s.waitUntil(settleTimeout, func() error {
-		if s.world.Now()-s.lastShardMessage < idleDuration {
-			return errors.Join(errors.New("idle groups are not silent"), s.checkReplicasAgree())
+		if s.world.Now()-s.lastBatchTime < idleDuration {
+			return errors.Join(fmt.Errorf("idle groups are not silent: %q", s.formatBatch(s.lastBatch, "")), s.checkReplicasAgree())
 		}
 		return errors.Join(s.checkNodesCleared(), s.checkReplicasAgree())
 	})

@@ -61,12 +61,14 @@ type simulation struct {
 	// isActive keeps the random requests, changes and faults going.
 	isActive bool
 
-	oracle           *oracle
-	history          history.Log
-	lastShardMessage time.Duration
-	coverage         Coverage
-	recoveryTime     time.Duration
-	err              error
+	oracle  *oracle
+	history history.Log
+	// lastBatch is the last batch of shard messages, sent at lastBatchTime.
+	lastBatch     *virtual.Packet
+	lastBatchTime time.Duration
+	coverage      Coverage
+	recoveryTime  time.Duration
+	err           error
 }
 
 // Run simulates one seed.
@@ -118,9 +120,11 @@ func (s *simulation) filterPacket(packet *virtual.Packet) bool {
 	if packet.Kind&^0xf != peer.KindBaseMultiraft {
 		return true
 	}
-	s.lastShardMessage = s.world.Now()
+	s.lastBatch, s.lastBatchTime = packet, s.world.Now()
 	if s.options.TraceShard != "" {
-		s.traceBatch(packet)
+		for _, line := range s.formatBatch(packet, s.options.TraceShard) {
+			s.tracef("%s", line)
+		}
 	}
 	receiver := s.hostsByNode[packet.To]
 	return receiver == nil || receiver.shardMessageLossCount == 0

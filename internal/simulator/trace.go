@@ -60,17 +60,28 @@ func (s *simulation) traceReplicas() {
 	}
 }
 
-func (s *simulation) traceBatch(packet *virtual.Packet) {
+// formatBatch describes the messages in packet of the shard with this name, or of all shards if shardName is empty.
+func (s *simulation) formatBatch(packet *virtual.Packet, shardName string) (lines []string) {
 	var batch replica.Batch
 	if batch.UnmarshalVT(packet.Payload) != nil {
-		return
+		return nil
 	}
 	for _, message := range batch.Messages {
-		if shard.ID(message.ShardId) != s.oracle.shardIDs[s.options.TraceShard] {
-			continue
+		for name, id := range s.oracle.shardIDs {
+			if id == shard.ID(message.ShardId) && (shardName == "" || name == shardName) {
+				lines = append(lines, fmt.Sprintf("%s -> %s %s %s", s.formatNode(packet.From), s.formatNode(packet.To), name, formatMessage(message)))
+			}
 		}
-		entryCount, hasConfig := len(message.Entries), message.Config != nil
-		message.ShardId, message.Entries, message.Config = 0, nil, nil
-		s.tracef("%s -> %s %v entries=%d config=%t", s.formatNode(packet.From), s.formatNode(packet.To), message, entryCount, hasConfig)
 	}
+	return lines
+}
+
+func formatMessage(message *replica.Message) string {
+	fields := message.CloneVT()
+	fields.ShardId, fields.Kind, fields.Entries, fields.Config = 0, 0, nil, nil
+	description := strings.TrimPrefix(message.Kind.String(), "KIND_") + " " + strings.Join(strings.Fields(fields.String()), " ")
+	if len(message.Entries) > 0 {
+		description += fmt.Sprint(" entries:", len(message.Entries))
+	}
+	return description
 }

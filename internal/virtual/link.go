@@ -114,6 +114,15 @@ func (p *Packet) arrive() {
 
 func (w *World) drawFault(rate float64) bool { return rate > 0 && w.random.Float64() < rate }
 
+func (w *World) delayArrival(arrival time.Duration) time.Duration {
+	arrival += w.RandomDuration(w.faults.ReorderDelay)
+	w.lastDelayedArrival = max(w.lastDelayedArrival, arrival)
+	return arrival
+}
+
+// LastDelayedArrival returns when the last message that MessageFaults has duplicated or reordered so far arrives.
+func (w *World) LastDelayedArrival() time.Duration { return w.lastDelayedArrival }
+
 // carry applies the random faults to packet, and schedules its arrivals.
 func (w *World) carry(packet *Packet, arrival time.Duration) {
 	if packet.From != packet.To {
@@ -121,10 +130,10 @@ func (w *World) carry(packet *Packet, arrival time.Duration) {
 			return
 		}
 		if w.drawFault(w.faults.DuplicateRate) {
-			w.schedule(arrival+w.RandomDuration(w.faults.ReorderDelay), nil, packet.arrive)
+			w.schedule(w.delayArrival(arrival), nil, packet.arrive)
 		}
 		if w.drawFault(w.faults.ReorderRate) {
-			arrival += w.RandomDuration(w.faults.ReorderDelay)
+			arrival = w.delayArrival(arrival)
 		}
 	}
 	w.schedule(arrival, nil, packet.arrive)

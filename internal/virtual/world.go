@@ -47,6 +47,8 @@ type World struct {
 	blocked   map[[2]cluster.NodeID]bool
 	faults    MessageFaults
 	filter    func(*Packet) bool
+
+	lastDelayedArrival time.Duration
 }
 
 // NewWorld returns a World without nodes, at time 0.
