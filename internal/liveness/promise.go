@@ -15,6 +15,8 @@ const maxSupportCount = 4
 type Promise struct {
 	Epoch uint64
 	Boot  cluster.BootID
+	// Since is when the epoch began. That boot of the peer is at least as old.
+	Since mono.Time
 
 	until        mono.Time
 	lastSequence uint64
@@ -89,7 +91,7 @@ func (m *Monitor) renewPromise(state *peerState, boot cluster.BootID, now mono.T
 	if isNew = index < 0; isNew {
 		m.lastEpoch++
 		index = len(state.promises)
-		state.promises = append(state.promises, &Promise{Epoch: m.lastEpoch, Boot: boot})
+		state.promises = append(state.promises, &Promise{Epoch: m.lastEpoch, Boot: boot, Since: now})
 	}
 	promise := state.promises[index]
 	if promise.isDeclining {

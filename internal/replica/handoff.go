@@ -8,6 +8,7 @@ import (
 
 	"sunkv/internal/cluster"
 	"sunkv/internal/lease"
+	"sunkv/internal/liveness"
 	"sunkv/internal/mono"
 	"sunkv/internal/shard"
 )
@@ -67,6 +68,10 @@ func (r *Replica) processHandoff() {
 	grantIndex, hasGrant := r.grantor.FindAcknowledged(h.target, r.term)
 	if target.follower.applied < max(h.minApplied, grantIndex) {
 		target.follower.needsContact = true
+		return
+	}
+	// A node that has just started would ignore the transfer (rule 3), and writes would wait until it times out.
+	if promise := r.env.Liveness.FindPromise(target.Node); promise == nil || !r.hasReached(promise.Since.Add(liveness.PromiseDuration)) {
 		return
 	}
 	isBoundToOther := r.grantor.IsBoundTo(func(holder lease.Peer) bool { return holder.Replica != h.target })
