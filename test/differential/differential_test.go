@@ -1,4 +1,5 @@
-package frontend_test
+// Package differential_test sends the same seeded commands to sunkv and to valkey-server, and compares the replies.
+package differential_test
 
 import (
 	"flag"
@@ -11,8 +12,11 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
+	"sunkv/internal/clustertest"
 	"sunkv/internal/command"
+	"sunkv/internal/devcluster"
 	"sunkv/internal/frontend"
 	"sunkv/internal/frontend/frontendtest"
 	"sunkv/internal/kv"
@@ -22,8 +26,8 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("differential.first-seed", 1, "first seed of the comparison with Valkey")
-	seedCount = flag.Uint64("differential.seeds", 8, "number of seeds of the comparison with Valkey")
+	firstSeed = flag.Uint64("first-seed", 1, "first seed of the comparison with Valkey")
+	seedCount = flag.Uint64("seed-count", 8, "number of seeds of the comparison with Valkey")
 )
 
 const stepsPerSeed = 3000
@@ -178,29 +182,42 @@ func isRefusedEarly(words []string) bool {
 	return spec.FirstKey == 0 && spec.Encode(new(kv.Request), resp.RESP2, arguments) != nil
 }
 
-func TestRepliesMatchValkey(t *testing.T) {
-	path := startValkey(t)
-	successCounts := make(map[string]int)
+// comparison sends commands over two connections to each server, one in RESP2 and one in RESP3.
+type comparison struct {
+	generator *generator
+	pairs     [2]*clientPair
+}
+
+func newComparison(t *testing.T, seed uint64, valkeyPath string, addresses [2]string, successCounts map[string]int) *comparison {
+	c, history := &comparison{generator: newGenerator(seed)}, new([]string)
+	for index, address := range addresses {
+		c.pairs[index] = &clientPair{t: t, sunkv: resptest.Dial(t, address), valkey: dialValkey(t, valkeyPath), history: history, successCounts: successCounts}
+	}
+	c.pairs[0].valkey.Expect("FLUSHALL", "+OK")
+	c.pairs[1].sunkv.Expect("HELLO 3", `{"server"...`)
+	c.pairs[1].valkey.Expect("HELLO 3", `{"server"...`)
+	return c
+}
+
+func (c *comparison) runSteps(stepCount int) {
+	for range stepCount {
+		if index := c.generator.random.IntN(2); c.generator.isOneIn(10) {
+			c.pairs[index].compareBlock(c.generator, c.pairs[1-index])
+		} else {
+			c.pairs[index].compare(c.generator.generateCommand()...)
+		}
+	}
+}
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+func TestRepliesMatchValkeyInMemory(t *testing.T) {
+	t.Parallel()
+	valkeyPath, successCounts := startValkey(t), make(map[string]int)
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			server := frontendtest.StartServer(t, frontend.Config{})
-			var history []string
-			var pairs [2]*clientPair
-			for index := range pairs {
-				pairs[index] = &clientPair{t: t, sunkv: resptest.Dial(t, server.Address), valkey: dialValkey(t, path),
-					history: &history, successCounts: successCounts}
-			}
-			pairs[0].valkey.Expect("FLUSHALL", "+OK")
-			pairs[1].sunkv.Expect("HELLO 3", `{"server"...`)
-			pairs[1].valkey.Expect("HELLO 3", `{"server"...`)
-			g := newGenerator(seed)
-			for range stepsPerSeed {
-				if index := g.random.IntN(2); g.isOneIn(10) {
-					pairs[index].compareBlock(g, pairs[1-index])
-				} else {
-					pairs[index].compare(g.generateCommand()...)
-				}
-			}
+			address := frontendtest.StartServer(t, frontend.Config{Deadline: time.Minute}).Address
+			newComparison(t, seed, valkeyPath, [2]string{address, address}, successCounts).runSteps(stepsPerSeed)
 		})
 	}
 	for _, spec := range command.ListSpecs() {
@@ -208,4 +225,20 @@ func TestRepliesMatchValkey(t *testing.T) {
 			t.Errorf("no %s command succeeded, so the test does not cover it", spec.Name)
 		}
 	}
+}
+
+// The two connections are in different regions, and the shard's leader moves between batches of steps.
+func TestRepliesMatchValkeyOnACluster(t *testing.T) {
+	t.Parallel()
+	valkeyPath := startValkey(t)
+	nodes := clustertest.StartCluster(t, devcluster.Options{Regions: clustertest.ThreeRegions}).Nodes()
+	c := newComparison(t, *firstSeed, valkeyPath, [2]string{nodes[0].ClientAddress, nodes[1].ClientAddress}, make(map[string]int))
+	for index, leader := range nodes {
+		c.runSteps(stepsPerSeed / 6)
+		reader := nodes[(index+1)%len(nodes)]
+		if _, err := clustertest.RunCommand(t, "shard", "pin", "t", "--leader", leader.Region, "--readers", reader.Region, "--wait", "--admin", leader.AdminAddress); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.runSteps(stepsPerSeed / 6)
 }

@@ -1,4 +1,4 @@
-package frontend_test
+package differential_test
 
 import (
 	"fmt"

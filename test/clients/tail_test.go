@@ -1,0 +1,99 @@
+package clients_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+
+	"sunkv/internal/clustertest"
+	"sunkv/internal/devcluster"
+	"sunkv/internal/testwait"
+)
+
+const tailKey = "{acme}events"
+
+// tailNode yields the entries of XREAD BLOCK 0 on one node, and repeats only reads that were refused.
+func tailNode(ctx context.Context, node *redis.Client) iter.Seq2[redis.XMessage, error] {
+	return func(yield func(redis.XMessage, error) bool) {
+		for lastID := "0"; ; {
+			streams, err := node.XRead(ctx, &redis.XReadArgs{Streams: []string{tailKey, lastID}}).Result()
+			if redis.HasErrorPrefix(err, "UNAVAILABLE") {
+				continue
+			}
+			if err != nil {
+				yield(redis.XMessage{}, err)
+				return
+			}
+			for _, entry := range streams[0].Messages {
+				if lastID = entry.ID; !yield(entry, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// checkEntries expects entries numbered from 1, up to one that is marked as the last.
+func checkEntries(entries iter.Seq2[redis.XMessage, error], receivedCount *atomic.Int64) error {
+	for entry, err := range entries {
+		if number := receivedCount.Add(1); err != nil || entry.Values["number"] != strconv.FormatInt(number, 10) {
+			return fmt.Errorf("entry %d is %v, with error %w", number, entry, err)
+		}
+		if entry.Values["last"] == "1" {
+			return nil
+		}
+	}
+	return errors.New("the entries ended early")
+}
+
+// With the real delays, readers wait at the leader, at a lease holder, at a voter without a lease, and in regions
+// without a replica.
+func TestBlockedReadsAcrossAHandoffAndARegionFailure(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.StartCluster(t, devcluster.Options{})
+	var readers sync.WaitGroup
+	receivedCounts := make([]atomic.Int64, len(cluster.Nodes()))
+	t.Cleanup(readers.Wait)
+	for index, node := range cluster.Nodes() {
+		entries := tailNode(t.Context(), clustertest.NewRedisClient(t, node))
+		if node.Region == "frankfurt" {
+			entries = newSunkvClient(t, cluster, node.Region).TailStream(t.Context(), tailKey, "0")
+		}
+		readers.Go(func() {
+			if err := checkEntries(entries, &receivedCounts[index]); err != nil {
+				t.Errorf("reader in %s: %v", node.Region, err)
+			}
+		})
+	}
+	writer := newSunkvClient(t, cluster, "tokyo")
+	var addedCount atomic.Int64
+	addEntry := func(ctx context.Context, isLast bool) error {
+		defer addedCount.Add(1)
+		return writer.XAdd(ctx, &redis.XAddArgs{Stream: tailKey, Values: []any{"number", addedCount.Load() + 1, "last", isLast}}).Err()
+	}
+	waitForReaders := func(entryCount int64) {
+		for index, node := range cluster.Nodes() {
+			testwait.Until(t, fmt.Sprintf("%s has %d entries", node.Region, entryCount), func() bool {
+				return receivedCounts[index].Load() >= entryCount || t.Failed()
+			})
+		}
+	}
+	stop := runInBackground(t, func(ctx context.Context, _ int) error { return addEntry(ctx, false) })
+	waitForReaders(2)
+	pinShard(t, cluster, "acme", "frankfurt", "tokyo")
+	waitForReaders(addedCount.Load() + 2)
+	killRegion(t, cluster, "frankfurt")
+	waitForReaders(addedCount.Load() + 2)
+	stop()
+	if err := addEntry(t.Context(), true); err != nil {
+		t.Fatal(err)
+	}
+	waitForReaders(addedCount.Load())
+}
