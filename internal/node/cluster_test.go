@@ -68,6 +68,7 @@ func TestDataSurvivesKillOfAllNodesAndChangeOfPorts(t *testing.T) {
 }
 
 func TestRollingRestartCausesNoClientError(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	cluster := clustertest.StartCluster(t, devcluster.Options{Directory: directory, Regions: clustertest.ThreeRegions})
 	nodes := cluster.Nodes()
@@ -112,7 +113,8 @@ func TestSecuredCluster(t *testing.T) {
 	if _, err := clustertest.RunCommand(t, "certs", directory); err != nil {
 		t.Fatal(err)
 	}
-	nodes := clustertest.StartCluster(t, devcluster.Options{Regions: clustertest.ThreeRegions, CertsDirectory: directory}).Nodes()
+	cluster := clustertest.StartCluster(t, devcluster.Options{Directory: directory, Regions: clustertest.ThreeRegions, CertsDirectory: directory})
+	nodes := cluster.Nodes()
 	caller, err := certs.LoadClient(filepath.Join(directory, certs.ClientDirectory))
 	if err != nil {
 		t.Fatal(err)
@@ -137,6 +139,19 @@ func TestSecuredCluster(t *testing.T) {
 	output, err := clustertest.RunCommand(t, "node", "list", "--admin", nodes[0].AdminAddress, "--certs-dir", filepath.Join(directory, certs.AdminDirectory))
 	if err != nil || !strings.Contains(output, "virginia-1") {
 		t.Errorf("node list with credentials gave %q, %v", output, err)
+	}
+
+	var list api.NodeList
+	if err := cluster.NewAdminClient(nodes[0]).Get(t.Context(), "/v1/nodes", &list); err != nil {
+		t.Fatal(err)
+	}
+	unsecured := startStandaloneNode(t, "oslo-1", list.Nodes[0].PeerAddress)
+	testwait.Until(t, "a node without a certificate is rejected", func() bool {
+		log, _ := os.ReadFile(filepath.Join(directory, list.Nodes[0].Name+".log"))
+		return strings.Contains(string(log), "rejected a peer connection")
+	})
+	if unsecured.isReady(t) {
+		t.Error("a node without a certificate has joined")
 	}
 }
 

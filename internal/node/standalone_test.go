@@ -51,7 +51,7 @@ func startNodeWithFileSizeLimit(t *testing.T, blockLimit, name string, joinAddre
 	}
 	go func() { node.exitErrors <- command.Wait(); close(node.exitErrors) }()
 	t.Cleanup(func() {
-		<-node.exitErrors
+		_ = testwait.Receive(t, node.exitErrors) // The end of the test kills the process.
 		if log, _ := os.ReadFile(node.logPath); t.Failed() {
 			t.Logf("log of %s:\n%s", name, log)
 		}

@@ -1,0 +1,61 @@
+# Peer transport
+
+## Problem
+
+Every protocol message crosses the transport, so its cost counts in the work per core. It also decides how soon traffic
+resumes after a partition: TCP's retransmission backoff leaves a connection silent for about as long as the partition
+lasted, and then delivers everything stale that it held.
+
+All figures are from a shared 32-vCPU KVM guest (AMD EPYC), Go 1.26, on loopback.
+
+## Design, and what was rejected
+
+- **Own framing on TCP, not gRPC or HTTP/2.** One multiplexed connection would queue heartbeats behind bulk data, and
+  neither tells the sender which bytes have arrived. Neither was measured here. A frame adds 6 or 7 bytes to a small
+  message, 4 of them a CRC-32C, because TCP's checksum is too weak for terabytes a day.
+- **One direction per connection.** With shared connections, both ends can dial at once and one must lose. The price
+  is that a reply cannot carry the acknowledgement.
+- **Frames follow the hello at once,** and the acceptor checks the expected node id before it delivers any. That saves a
+  round trip on each lazy dial. It also keeps a one-way partition one-way in the emulator, which is the harder case for leases.
+- **Acknowledgements are byte counts,** sent after 50 ms (300 ms for heartbeats) or 128 KiB. They give `QueuedBytes`,
+  and they detect a dead connection: no acknowledgement for 1 s plus two round trips. `TCP_USER_TIMEOUT` would do the second
+  job without traffic, but it is Linux only and does not see through a proxy. A receiver whose loop is busy sends empty
+  acknowledgements, so overload does not look like a dead connection and cause resends.
+- **A dial is hedged every 400 ms and abandoned after 2 s,** with its queue. The kernel retries a SYN after 1 s, then 3 s.
+
+## Wrong guess: writing from the event loop
+
+I expected a nonblocking `write` on the loop to save the wake-up of a writer goroutine, and built it (commit "Add the
+production event loop, clock and peer transport"). `BenchmarkEcho`, 300 bytes, two nodes in one process with 4 threads,
+three alternating runs, load average 4:
+
+| Writer | 1 in flight: µs per round trip | CPU µs | 64 in flight: µs per round trip | CPU µs |
+| --- | --- | --- | --- | --- |
+| loop | 83.5, 77.9, 84.5 | 131, 122, 130 | 3.22, 3.25, 3.20 | 5.4, 5.2, 5.3 |
+| goroutine | 84.8, 80.3, 84.1 | 132, 125, 124 | 3.06, 3.00, 3.42 | 5.2, 4.8, 5.3 |
+
+There was no difference, so it was removed. `strace -c` of the first variant shows why: one round trip takes 2.2 `write`
+and 4.3 `read` calls (half of them `EAGAIN`), but 4.6 `epoll_pwait` and 6 `futex` calls. Waking idle threads dominates,
+and the socket's wake-up has already started one. Batching is what pays: 64 messages in flight cost 25 times less CPU each.
+I did not try to avoid the `EAGAIN` reads.
+
+## Recovery after a silent partition
+
+Time from the heal until the first message sent after it arrives, with one message every 250 ms. 20 partitions of
+different lengths per cell, median and maximum:
+
+| Partition | 70 ms round trip | 250 ms round trip |
+| --- | --- | --- |
+| 4 to 6 s | 0.31 s, 0.48 s | 0.59 s, 0.77 s |
+| 0.3 to 1.25 s | 0.61 s, 1.06 s | 1.13 s, 1.58 s |
+| 4 to 6 s, acknowledgements only | 0.21 s, 0.34 s | 0.27 s, 0.54 s |
+
+Short partitions are the worst case, because the sender has not noticed yet. The emulator is harsher there than real TCP,
+which would retransmit. A shorter timeout would reset healthy connections on a full link, where an acknowledgement can take
+three round trips. Not built: dialing a second connection on suspicion, and keeping whichever answers first.
+
+## Still open
+
+An idle node with five peers used 2.8% and 3.4% of a core in two 10 s samples (load average 60), with about 110 loop
+wake-ups, 80 writes and 4 disk syncs a second. About half of the writes are acknowledgements. The candidates are to send
+those inside heartbeats, and to align all periodic timers.
