@@ -166,7 +166,8 @@ func (h *Host) dispatchToAbsent(from cluster.NodeID, message *replica.Message) {
 	if !ok {
 		return
 	}
-	if tombstone.ReplicaId >= message.To {
+	// A replica that granted and crashed before its first write has left no tombstone (rule 15).
+	if tombstone.ReplicaId >= message.To || message.Kind == replica.Kind_KIND_RELEASE {
 		h.answerAsRemoved(from, message, tombstone)
 		return
 	}
