@@ -167,7 +167,7 @@ func (s *simulation) checkConvergence() {
 	}
 	s.waitUntil(settleTimeout, func() error {
 		if s.world.Now()-s.lastBatchTime < idleDuration {
-			return errors.Join(fmt.Errorf("idle groups are not silent: %q", s.formatBatch(s.lastBatch, "")), s.checkReplicasAgree())
+			return fmt.Errorf("idle groups are not silent: %q", s.formatRecentBatches())
 		}
 		return errors.Join(s.checkNodesCleared(), s.checkReplicasAgree())
 	})

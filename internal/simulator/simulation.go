@@ -63,8 +63,8 @@ type simulation struct {
 
 	oracle  *oracle
 	history history.Log
-	// lastBatch is the last batch of shard messages, sent at lastBatchTime.
-	lastBatch     *virtual.Packet
+	// recentBatches holds the last batches of shard messages, newest first. That one was sent at lastBatchTime.
+	recentBatches [4]*virtual.Packet
 	lastBatchTime time.Duration
 	coverage      Coverage
 	recoveryTime  time.Duration
@@ -120,7 +120,8 @@ func (s *simulation) filterPacket(packet *virtual.Packet) bool {
 	if packet.Kind&^0xf != peer.KindBaseMultiraft {
 		return true
 	}
-	s.lastBatch, s.lastBatchTime = packet, s.world.Now()
+	copy(s.recentBatches[1:], s.recentBatches[:])
+	s.recentBatches[0], s.lastBatchTime = packet, s.world.Now()
 	if s.options.TraceShard != "" {
 		for _, line := range s.formatBatch(packet, s.options.TraceShard) {
 			s.tracef("%s", line)

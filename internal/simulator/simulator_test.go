@@ -22,6 +22,9 @@ var (
 	traceShard      = flag.String("trace-shard", "", "the name of a shard whose messages TestTrace also prints")
 )
 
+// reportedRecoveryTime selects the seeds that come close to failing.
+const reportedRecoveryTime = maxRecoveryTime * 9 / 10
+
 // expectedCoverage lists what any 200 seeds reach.
 var expectedCoverage = []string{
 	"success", "refusal", "unknown_outcome", "local_read", "change", "term", "voter_swap", "replica_removal", "bulk_byte",
@@ -50,6 +53,9 @@ func TestSeeds(t *testing.T) {
 			if result.Err != nil {
 				failureCount++
 				t.Errorf("seed %d: %v", seed, result.Err)
+			}
+			if result.RecoveryTime > reportedRecoveryTime {
+				t.Logf("seed %d recovered after %v", seed, result.RecoveryTime)
 			}
 			recoveryTimes = append(recoveryTimes, result.RecoveryTime.Round(time.Millisecond))
 			for name, count := range result.Coverage {

@@ -60,6 +60,15 @@ func (s *simulation) traceReplicas() {
 	}
 }
 
+func (s *simulation) formatRecentBatches() (lines []string) {
+	for _, packet := range s.recentBatches {
+		if packet != nil {
+			lines = append(lines, s.formatBatch(packet, "")...)
+		}
+	}
+	return lines
+}
+
 // formatBatch describes the messages in packet of the shard with this name, or of all shards if shardName is empty.
 func (s *simulation) formatBatch(packet *virtual.Packet, shardName string) (lines []string) {
 	var batch replica.Batch
