@@ -178,7 +178,7 @@ func (c *coordinator) run(ctx context.Context) error {
 	for _, fault := range c.workload.Faults {
 		if fault.Time.Before(c.workload.ReplayEnd) {
 			group.Go(func() error {
-				return c.target.injectFault(ctx, c.origin.Add(c.workload.ToRealOffset(fault.Time)), fault, c.progress)
+				return c.target.injectFault(ctx, c.origin, c.workload.ToRealOffset(fault.Time), fault, c.progress)
 			})
 		}
 	}

@@ -161,18 +161,21 @@ func TestFailedRequestsAreSlowUnlessFaulted(t *testing.T) {
 
 func TestUnavailabilityCountsOnlyHealthyTime(t *testing.T) {
 	voters := []Node{{Name: "a-1", Region: "a"}, {Name: "b-1", Region: "b"}, {Name: "c-1", Region: "c"}}
+	writerNodes := []Node{{Name: "writer-1", Region: "writer"}, {Name: "writer-2", Region: "writer"}}
 	for name, testCase := range map[string]struct {
 		outages      outageList
 		observations []voterObservation
 		expected     time.Duration
 	}{
-		"no fault":              {expected: 50},
-		"one voter down":        {outages: outageList{{"a", 12, 55}}, expected: 50},
-		"two voters down":       {outages: outageList{{"a", 12, 55}, {"b-1", 30, 35}}, expected: 25},
-		"writer's region down":  {outages: outageList{{"writer", 12, 45}}, expected: 15},
-		"one down, one rebuilt": {outageList{{"a", 12, 55}}, []voterObservation{{5, voters[:2]}, {38, voters}}, 22},
+		"no fault":                       {expected: 50},
+		"one voter down":                 {outages: outageList{{"a", 12, 55}}, expected: 50},
+		"two voters down":                {outages: outageList{{"a", 12, 55}, {"b-1", 30, 35}}, expected: 25},
+		"writer's region down":           {outages: outageList{{"writer", 12, 45}}, expected: 15},
+		"one of the writer's nodes down": {outages: outageList{{"writer-1", 12, 45}}, expected: 50},
+		"all of the writer's nodes down": {outages: outageList{{"writer-1", 12, 45}, {"writer-2", 12, 45}}, expected: 15},
+		"one down, one being rebuilt":    {outageList{{"a", 12, 55}}, []voterObservation{{5, voters[:2]}, {38, voters}}, 22},
 	} {
-		health := canaryHealth{testCase.outages, append([]voterObservation{{0, voters}}, testCase.observations...), "writer"}
+		health := canaryHealth{testCase.outages, append([]voterObservation{{0, voters}}, testCase.observations...), writerNodes}
 		var longest time.Duration
 		health.findUnavailableSpans([]time.Duration{60, 5, 10}, 0, 70, func(from, to time.Duration) { longest = max(longest, to-from) })
 		if longest != testCase.expected {

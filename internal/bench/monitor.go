@@ -31,6 +31,7 @@ type clusterPeriod struct {
 type clusterRecord struct {
 	RunID  int64
 	Policy string
+	Nodes  []Node
 	// Periods holds the warm-up, then each day.
 	Periods []clusterPeriod
 	// CanaryVoters holds at least one observation for each canary.
@@ -54,7 +55,8 @@ type monitor struct {
 
 func newMonitor(w *Workload, target *Target, policy string) monitor {
 	return monitor{workload: w, target: target, lastStats: make([]api.Stats, len(target.Nodes)), record: clusterRecord{
-		Policy: policy, Periods: make([]clusterPeriod, w.newDayClock().count+1), CanaryVoters: make([][]voterObservation, len(w.listCanaries())),
+		Policy: policy, Nodes: target.Nodes,
+		Periods: make([]clusterPeriod, w.newDayClock().count+1), CanaryVoters: make([][]voterObservation, len(w.listCanaries())),
 	}}
 }
 

@@ -64,7 +64,8 @@ type voterObservation struct {
 type canaryHealth struct {
 	outages      outageList
 	observations []voterObservation
-	writerRegion string
+	// writerNodes are the nodes of the writer's region. It is healthy while any of them is.
+	writerNodes []Node
 }
 
 func (h *canaryHealth) isHealthy(offset time.Duration) bool {
@@ -75,7 +76,7 @@ func (h *canaryHealth) isHealthy(offset time.Duration) bool {
 			healthyCount++
 		}
 	}
-	return healthyCount >= 2 && !h.outages.isDown(Node{Region: h.writerRegion}, offset)
+	return healthyCount >= 2 && slices.ContainsFunc(h.writerNodes, func(node Node) bool { return !h.outages.isDown(node, offset) })
 }
 
 // findUnavailableSpans calls visit for each maximal span from start to end that is healthy and has no success.

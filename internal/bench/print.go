@@ -77,6 +77,12 @@ func (r *Report) Print(output io.Writer) error {
 	for _, cause := range r.SlowReadCauses {
 		fmt.Fprintf(table, "%s\t%d\t%d\n", cause.Cause, cause.SlowReadCount, cause.SlowArrivalReadCount)
 	}
+	if len(r.UnavailableSpans) > 0 {
+		fmt.Fprintln(table, "\nunavailable canary\twriter\treplay time\tms")
+	}
+	for _, span := range r.UnavailableSpans[:min(len(r.UnavailableSpans), maxPrintedRows)] {
+		fmt.Fprintf(table, "%s\t%s\t%.1f s\t%d\n", span.Shard, span.WriterRegion, span.StartSeconds, span.DurationMs)
+	}
 	r.printErrors(table)
 	r.printLagWarning(table)
 	r.printCheck(table)

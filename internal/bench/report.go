@@ -12,7 +12,7 @@ import (
 	"sunkv/internal/history"
 )
 
-// maxListedFindings limits the findings that a report spells out. Its counts include all.
+// maxListedFindings limits the findings and the unavailable spans that a report lists. Its counts include all.
 const maxListedFindings = 100
 
 // Percentiles summarize latencies, in milliseconds.
@@ -82,6 +82,15 @@ type ErrorGroup struct {
 	FaultedCount int64  `json:"faulted_request_count"`
 }
 
+// UnavailableSpan is a time in which a canary's writer missed at least two successes in a row.
+type UnavailableSpan struct {
+	Shard        string `json:"shard"`
+	WriterRegion string `json:"writer_region"`
+	// StartSeconds is real time since replay_start.
+	StartSeconds float64 `json:"start_seconds"`
+	DurationMs   int64   `json:"duration_ms"`
+}
+
 // CheckSummary tells what the history check covered and found.
 type CheckSummary struct {
 	ShardCount        int `json:"shard_count"`
@@ -107,7 +116,9 @@ type Report struct {
 	Check          CheckSummary    `json:"check"`
 	SlowReadCauses []SlowReadCause `json:"slow_read_causes"`
 	Errors         []ErrorGroup    `json:"errors"`
-	Series         []SeriesPoint   `json:"series"`
+	// UnavailableSpans is sorted by duration, longest first.
+	UnavailableSpans []UnavailableSpan `json:"unavailable_spans"`
+	Series           []SeriesPoint     `json:"series"`
 }
 
 // Err returns nil only if the check was complete and found no violation.
@@ -226,19 +237,26 @@ func (r *Report) addBreakdowns(w *Workload, merged *tally) {
 }
 
 func (r *Report) addUnavailability(w *Workload, observed *clusterRecord, loads []*loadRecord) {
-	days, outages := w.newDayClock(), w.listOutages()
+	days, outages, spans := w.newDayClock(), w.listOutages(), []UnavailableSpan{}
 	for _, writer := range w.listCanaryWriters() {
 		var successes []time.Duration
 		for _, load := range loads {
 			successes = append(successes, load.CanarySuccesses[writer]...)
 		}
-		health := canaryHealth{outages, observed.CanaryVoters[writer.Canary], w.Regions[writer.Region]}
+		region := w.Regions[writer.Region]
+		regionNodes := slices.DeleteFunc(slices.Clone(observed.Nodes), func(node Node) bool { return node.Region != region })
+		health := canaryHealth{outages, observed.CanaryVoters[writer.Canary], regionNodes}
 		health.findUnavailableSpans(successes, days.origin, w.ReplayDuration(), func(from, to time.Duration) {
 			day := &r.Days[days.findPeriod(from)]
 			day.MaxUnavailableMs = max(day.MaxUnavailableMs, (to - from).Milliseconds())
 			r.MaxUnavailableMs = max(r.MaxUnavailableMs, day.MaxUnavailableMs)
+			if to-from >= 3*canaryInterval {
+				spans = append(spans, UnavailableSpan{w.listCanaries()[writer.Canary].name, region, from.Seconds(), (to - from).Milliseconds()})
+			}
 		})
 	}
+	slices.SortStableFunc(spans, func(a, b UnavailableSpan) int { return cmp.Compare(b.DurationMs, a.DurationMs) })
+	r.UnavailableSpans = spans[:min(len(spans), maxListedFindings)]
 }
 
 func (r *Report) addCheckResult(w *Workload, result history.Result) {

@@ -95,12 +95,12 @@ func (t *Target) checkFaultSupport(w *Workload) error {
 	return nil
 }
 
-// injectFault starts a fault at its time, or tells the operator to.
-func (t *Target) injectFault(ctx context.Context, due time.Time, fault scenario.Fault, progress *Progress) error {
-	if err := sleepUntil(ctx, due); err != nil {
+// injectFault starts a fault at offset from origin, or tells the operator to.
+func (t *Target) injectFault(ctx context.Context, origin time.Time, offset time.Duration, fault scenario.Fault, progress *Progress) error {
+	if err := sleepUntil(ctx, origin.Add(offset)); err != nil {
 		return err
 	}
-	progress.Printf("fault: %s %s for %v, value %v", fault.Action, fault.Target, fault.Duration, fault.Value)
+	progress.Printf("fault at replay time %.1f s: %s %s for %v, value %v", offset.Seconds(), fault.Action, fault.Target, fault.Duration, fault.Value)
 	// A rollback that is never undone is a copy that is never used.
 	if t.sendFault == nil || fault.Action == "rollback" && fault.Duration == 0 {
 		return nil
