@@ -36,7 +36,7 @@ three alternating runs, load average 4:
 
 There was no difference, so it was removed. `strace -c` of the first variant shows why: one round trip takes 2.2 `write`
 and 4.3 `read` calls (half of them `EAGAIN`), but 4.6 `epoll_pwait` and 6 `futex` calls. Waking idle threads dominates,
-and the socket's wake-up has already started one. Batching is what pays: 64 messages in flight cost 25 times less CPU each.
+and the socket's wake-up has already started one. Batching is what pays: 64 messages in flight cost 24 times less CPU each.
 I did not try to avoid the `EAGAIN` reads.
 
 ## Recovery after a silent partition
@@ -57,5 +57,5 @@ three round trips. Not built: dialing a second connection on suspicion, and keep
 ## Still open
 
 An idle node with five peers used 2.8% and 3.4% of a core in two 10 s samples (load average 60), with about 110 loop
-wake-ups, 80 writes and 4 disk syncs a second. About half of the writes are acknowledgements. The candidates are to send
-those inside heartbeats, and to align all periodic timers.
+wake-ups, 80 writes and 4 disk syncs a second. About 40 of the writes carry messages. The candidates are to send
+acknowledgements inside heartbeats, and to align all periodic timers.

@@ -82,6 +82,19 @@ func TestDiskFaultGivesNewIdentity(t *testing.T) {
 	}
 }
 
+func TestRestartAfterNodeRemoval(t *testing.T) {
+	t.Parallel()
+	options := devcluster.Options{Directory: t.TempDir(), Regions: clustertest.ThreeRegions, NodesPerRegion: 2}
+	cluster := clustertest.StartCluster(t, options)
+	if _, err := clustertest.RunCommand(t, "node", "remove", "tokyo-1", "--admin", cluster.Nodes()[0].AdminAddress); err != nil {
+		t.Fatal(err)
+	}
+	testwait.Until(t, "the removed node has exited", func() bool { return cluster.Nodes()[0].PID == 0 })
+	cluster.Stop()
+	restarted := clustertest.StartCluster(t, options)
+	testwait.Until(t, "the removed node has exited again", func() bool { return restarted.Nodes()[0].PID == 0 })
+}
+
 func TestClockStepSurvivesRestart(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.StartCluster(t, devcluster.Options{Regions: clustertest.ThreeRegions})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"sunkv/internal/admin/api"
@@ -28,9 +29,8 @@ func (c *Cluster) initialize(ctx context.Context) error {
 	if c.options.Policy != "" {
 		settings["policy"] = c.options.Policy
 	}
-	client := c.NewAdminClient(c.supervisors[0].node)
 	err := c.retryUntilSuccess(ctx, "initialize the cluster", func(ctx context.Context) error {
-		return client.Post(ctx, fmt.Sprint("/v1/init?nodes=", len(c.supervisors)), settings, nil)
+		return c.newAnyAdminClient().Post(ctx, fmt.Sprint("/v1/init?nodes=", len(c.supervisors)), settings, nil)
 	})
 	if err != nil {
 		return err
@@ -39,17 +39,26 @@ func (c *Cluster) initialize(ctx context.Context) error {
 		return err
 	}
 	return c.retryUntilSuccess(ctx, "store the settings", func(ctx context.Context) error {
-		return client.Patch(ctx, "/v1/settings", settings, nil)
+		return c.newAnyAdminClient().Patch(ctx, "/v1/settings", settings, nil)
 	})
 }
 
-// WaitUntilReady waits until every node serves. It fails if a node crashes meanwhile, or after 2 minutes.
+// newAnyAdminClient returns a client of the first node that has not been removed.
+func (c *Cluster) newAnyAdminClient() *api.Client {
+	index := slices.IndexFunc(c.supervisors, func(s *supervisor) bool { return !s.hasExitedCleanly() })
+	return c.NewAdminClient(c.supervisors[max(index, 0)].node)
+}
+
+// WaitUntilReady waits until every node serves, except those that exited cleanly. It fails if a node crashes meanwhile, or after 2 minutes.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error { return c.waitForAllNodes(ctx, "/readyz") }
 
 func (c *Cluster) waitForAllNodes(ctx context.Context, path string) error {
 	for _, supervisor := range c.supervisors {
 		client := c.NewAdminClient(supervisor.node)
 		err := c.retryUntilSuccess(ctx, "wait for node "+supervisor.node.Name, func(ctx context.Context) error {
+			if supervisor.hasExitedCleanly() {
+				return nil
+			}
 			return client.Get(ctx, path, nil)
 		})
 		if err != nil {

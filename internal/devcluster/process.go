@@ -47,6 +47,7 @@ type supervisor struct {
 	process *process // nil while the node is down
 	// killCount and pauseCount count the active faults that keep the node down or stopped.
 	killCount, pauseCount int
+	hasStarted            bool
 	clockFault            mono.ClockFault
 }
 
@@ -104,6 +105,13 @@ func (s *supervisor) terminate(timeout time.Duration) error {
 	return s.describeExit(s.process)
 }
 
+// hasExitedCleanly reports that the node is down although nothing keeps it down, as after its removal.
+func (s *supervisor) hasExitedCleanly() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.process == nil && s.killCount == 0 && s.hasStarted
+}
+
 // changeClock applies change to the node's clock fault, which also holds for later runs.
 func (s *supervisor) changeClock(change func(*mono.ClockFault)) {
 	s.mutex.Lock()
@@ -141,6 +149,7 @@ func (s *supervisor) startIfDue() {
 		s.onCrash(fmt.Errorf("start node %s: %w", s.node.Name, err))
 		return
 	}
+	s.hasStarted = true
 	s.setProcess(started)
 	s.sendClockFault()
 	if s.pauseCount > 0 {
