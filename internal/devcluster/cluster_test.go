@@ -47,6 +47,7 @@ func isServing(node api.NodeStatus) bool {
 }
 
 func TestOutageStartsAndEnds(t *testing.T) {
+	t.Parallel()
 	for action, target := range map[string]string{"kill": "virginia", "pause": "virginia-1", "partition": "virginia"} {
 		t.Run(action, func(t *testing.T) {
 			t.Parallel()
@@ -64,6 +65,7 @@ func TestOutageStartsAndEnds(t *testing.T) {
 }
 
 func TestDiskFaultGivesNewIdentity(t *testing.T) {
+	t.Parallel()
 	for _, action := range []string{"wipe", "rollback"} {
 		t.Run(action, func(t *testing.T) {
 			t.Parallel()
