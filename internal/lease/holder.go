@@ -183,9 +183,14 @@ func isValid(env Environment, grant heldGrant, now mono.Time) bool {
 	return support != nil && support.IsValid(now)
 }
 
+// HasUnansweredRelease reports whether a Release to a node that matches awaits its acknowledgement.
+func (h *Holder) HasUnansweredRelease(matches func(cluster.NodeID) bool) bool {
+	return slices.ContainsFunc(h.releases, func(record release) bool { return record.lastSent != 0 && matches(record.grantor.Node) })
+}
+
 // Involves reports whether a grant of node is held, or its release is unanswered.
 func (h *Holder) Involves(node cluster.NodeID) bool {
-	return slices.ContainsFunc(h.releases, func(record release) bool { return record.grantor.Node == node && record.lastSent != 0 }) ||
+	return h.HasUnansweredRelease(func(grantor cluster.NodeID) bool { return grantor == node }) ||
 		slices.ContainsFunc(h.sets, func(set grantSet) bool {
 			return slices.ContainsFunc(set.grants, func(grant heldGrant) bool { return grant.grantor.Node == node })
 		})

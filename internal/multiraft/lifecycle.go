@@ -146,7 +146,7 @@ func (h *Host) dispatch(from cluster.NodeID, message *replica.Message) {
 	case message.Kind == replica.Kind_KIND_CREATE:
 		h.CreateShard(message.Config)
 	case g != nil && !g.isCleared:
-	case g != nil && g.ID() == message.To && !g.IsRemoved():
+	case g != nil && g.ID() == message.To && (!g.IsRemoved() || message.Kind == replica.Kind_KIND_RELEASE_ACK):
 		g.Step(from, message)
 		h.markDirty(g)
 	case g != nil && g.ID() >= message.To:

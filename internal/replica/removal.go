@@ -3,7 +3,9 @@ package replica
 import (
 	"time"
 
+	"sunkv/internal/cluster"
 	"sunkv/internal/lease"
+	"sunkv/internal/liveness"
 	"sunkv/internal/peer"
 	"sunkv/internal/raftlog"
 	"sunkv/internal/shard"
@@ -73,12 +75,29 @@ func (r *Replica) Remove() {
 	r.removePeers(func(*peerState) bool { return true })
 }
 
+// processRemoval releases the grants of a removed replica. A grantor that was removed too learns of that in no other way.
+func (r *Replica) processRemoval() {
+	r.holder.Release(r.leaseEnvironment(), func(lease.Peer, uint64) bool { return true })
+	r.holder.Resend(r.leaseEnvironment())
+	if r.mayBindGrantor() {
+		r.hasReached(r.env.Now.Add(resendInterval))
+	}
+}
+
+// mayBindGrantor reports whether a Release is unanswered by a node whose promise may still be in force.
+func (r *Replica) mayBindGrantor() bool {
+	return r.holder.HasUnansweredRelease(func(node cluster.NodeID) bool {
+		silence := r.env.Liveness.SilentFor(node)
+		return r.env.Liveness.IsResponsive(node) || silence > 0 && silence < 2*liveness.PromiseDuration
+	})
+}
+
 // IsRemoved reports whether Remove was called.
 func (r *Replica) IsRemoved() bool { return r.isRemoved }
 
 // CanDestroy reports whether the replica is removed and has no work outstanding.
 func (r *Replica) CanDestroy() bool {
-	return r.isRemoved && r.io.pendingWriteCount == 0 && !r.io.isApplying && !r.io.isInstalling
+	return r.isRemoved && r.io.pendingWriteCount == 0 && !r.io.isApplying && !r.io.isInstalling && !r.mayBindGrantor()
 }
 
 // BuildTombstone returns what remains of a removed replica.

@@ -258,6 +258,9 @@ func (r *Replica) Process() *Output {
 		r.truncateLog()
 		r.startApply()
 	}
+	if r.isRemoved {
+		r.processRemoval()
+	}
 	r.publishGate()
 	r.processRequests()
 	if status := (reportedStatus{r.state.Config, r.findLeaderNode(), r.isChanging()}); status != r.reported {

@@ -26,7 +26,8 @@ func (k Kind) isLease() bool { return k >= Kind_KIND_GRANT && k <= Kind_KIND_REL
 func (r *Replica) Step(node cluster.NodeID, message *Message) {
 	from := lease.Peer{Replica: message.From, Node: node}
 	switch {
-	case r.isRemoved || message.From == r.id || message.From == raft.None || raft.IsLocalMsgTarget(message.From):
+	case r.isRemoved && message.Kind != Kind_KIND_RELEASE_ACK:
+	case message.From == r.id || message.From == raft.None || raft.IsLocalMsgTarget(message.From):
 	case message.Kind == Kind_KIND_GRANT && r.state.Config.HasRemoved(message.From):
 		// A removed replica sends no inquiry while a grant binds it to its leader, so the grant is released.
 		message.Kind = Kind_KIND_REVOKE
