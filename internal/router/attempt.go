@@ -130,6 +130,9 @@ func (r *Router) receiveReply(message peer.Message) {
 	}
 	if leader := state.route.leaderNode(); outcome == shard.OutcomeRedirect && sent.target == leader && reply.Route.leaderNode() != leader {
 		r.doubtLeader(state)
+		if reply.Route == nil && sent.nextHop == r.relays[leader] {
+			delete(r.relays, leader)
+		}
 	}
 	r.handleOutcome(sent, outcome, reply.Result)
 }

@@ -56,6 +56,10 @@ func (r *Router) advance(state *shardState) {
 }
 
 func (r *Router) sendWrites(state *shardState, leader path) {
+	if state.writePath != leader {
+		state.writePath = leader
+		state.rewindWrites(0)
+	}
 	if r.loop.Now() < state.writeRetryAt {
 		r.scheduleCheck(state, state.writeRetryAt)
 		return

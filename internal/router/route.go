@@ -24,13 +24,13 @@ type shardState struct {
 	route *Route
 	// doubtedAt is when route.Leader refused or ignored an attempt, or 0 if it has confirmed its role since.
 	doubtedAt mono.Time
-	// relay is a member that can reach the leader, for use while this node cannot.
-	relay cluster.NodeID
 
 	// writes is in sequence order. The first sentWriteCount of them need no attempt now.
 	writes         []*operation
 	sentWriteCount int
-	reads          []*operation
+	// writePath is the way that those took.
+	writePath path
+	reads     []*operation
 	// unsentReads holds the reads that need an attempt. It can hold finished ones.
 	unsentReads []*operation
 	usage       usage
@@ -159,11 +159,8 @@ func (r *Router) mergeRoute(state *shardState, received *Route) {
 	route.AppliedIndex = max(route.AppliedIndex, received.AppliedIndex)
 	// Within a term, the later report wins: the candidate of a handoff is named as its leader, and can lose.
 	if received.Leader != 0 && (received.Term > route.Term || received.Term == route.Term && received.Leader != route.Leader) {
-		if received.Leader != route.Leader {
-			state.rewindWrites(0)
-		}
 		route.Leader, route.Term = received.Leader, received.Term
-		state.doubtedAt, state.relay, state.writeRetryAt, state.readRetryAt = 0, 0, 0, 0
+		state.doubtedAt, state.writeRetryAt, state.readRetryAt = 0, 0, 0
 		state.search.failedRoundCount, state.search.firstConfig = 0, nil
 	}
 	r.markDirty(state)
@@ -193,11 +190,12 @@ func (r *Router) findLeaderPath(state *shardState, local shard.Status) path {
 		return path{target: leader, nextHop: leader}
 	case leader == 0 || leader == r.self || state.doubtedAt != 0:
 		return path{}
-	case state.relay != 0 && !r.config.Liveness.IsResponsive(leader) && !r.isSilent(state.relay):
-		// Heartbeats must continue, so that the direct path is used again when it recovers.
-		r.isSilent(leader)
-		return path{target: leader, nextHop: state.relay}
-	case r.isSilent(leader):
+	}
+	isSilent := r.isSilent(leader)
+	if relay := r.relays[leader]; relay != 0 && !r.isSilent(relay) {
+		return path{target: leader, nextHop: relay}
+	}
+	if isSilent {
 		return path{}
 	}
 	return path{target: leader, nextHop: leader}

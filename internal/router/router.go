@@ -102,6 +102,8 @@ type Router struct {
 	activeShards []*shardState
 	dirtyShards  []*shardState
 	windows      map[string]*readWindow
+	// relays maps a node that does not answer this one to a node that it does answer.
+	relays map[cluster.NodeID]cluster.NodeID
 }
 
 var _ kv.Executor = (*Router)(nil)
@@ -113,6 +115,7 @@ func New(config Config) *Router {
 		// A random origin keeps a reply to an earlier boot from matching an attempt of this one.
 		lastAttemptID: config.Loop.Rand().Uint64() >> 1,
 		attempts:      make(map[uint64]*attempt), shards: make(map[string]*shardState), windows: make(map[string]*readWindow),
+		relays: make(map[cluster.NodeID]cluster.NodeID),
 	}
 	r.server = newServer(r)
 	r.probes = peer.NewMethod(config.Loop, config.Network, kindProbe, r.server.receiveProbe)
@@ -228,7 +231,10 @@ func (r *Router) OnShardChange(id shard.ID) {
 }
 
 // OnPeerChange implements liveness.Observer.
-func (r *Router) OnPeerChange(cluster.NodeID) {
+func (r *Router) OnPeerChange(node cluster.NodeID) {
+	if r.config.Liveness.IsResponsive(node) {
+		delete(r.relays, node)
+	}
 	now := r.loop.Now()
 	for _, state := range r.activeShards {
 		r.scheduleCheck(state, now)

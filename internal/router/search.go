@@ -125,7 +125,9 @@ func (r *Router) handleProbeReply(state *shardState, current *round, from cluste
 	switch {
 	case from == leader && !r.isSilent(leader):
 	case from != leader && from != r.self && received.IsLeaderResponsive && isUnreachable:
-		state.relay = from
+		if relay := r.relays[leader]; relay == 0 || state.doubtedAt != 0 || r.isSilent(relay) {
+			r.relays[leader] = from
+		}
 	default:
 		return
 	}
