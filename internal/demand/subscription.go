@@ -151,6 +151,7 @@ func (s *Service) applyReport(subscription *Subscription, regionName string, rep
 		region.Live = planner.Live{
 			Start:          now.Add(-time.Duration(live.StartAge) * time.Second),
 			LastRequest:    now.Add(-time.Duration(live.LastRequestAge) * time.Second),
+			ReportedAt:     now,
 			SilenceKnownAt: now.Add(ComputeReportDelay(s.config.Clock.Speed())),
 			RequestCount:   int(live.RequestCount),
 			ReadsPerHour:   sanitizeRate(live.ReadsPerHour), WritesPerHour: sanitizeRate(live.WritesPerHour),

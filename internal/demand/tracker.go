@@ -108,7 +108,7 @@ func (t *Tracker) InvalidateOutlook() { t.refreshAt, t.isInvalid = time.Time{}, 
 // Outlook returns the forecast as of the last Update.
 func (t *Tracker) Outlook() *forecast.Outlook { return &t.outlook }
 
-// Live returns the current session, or the zero value if there is none. SilenceKnownAt is left to the receiver.
+// Live returns the current session, or the zero value if there is none. The times of the report are left to its receiver.
 func (t *Tracker) Live(now time.Time) planner.Live {
 	if t.requestCount == 0 || now.Sub(t.lastRequest).Abs() > planner.SessionGap {
 		return planner.Live{}

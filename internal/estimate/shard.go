@@ -118,7 +118,8 @@ func (s *shardState) updateTracker(region int) {
 		if known.Outlook = &outlook; outlook.IsEmpty() {
 			known.Outlook = nil
 		}
-		known.Live, known.Live.SilenceKnownAt = live, p.now.Add(demand.ComputeReportDelay(p.speed))
+		known.Live = live
+		known.Live.ReportedAt, known.Live.SilenceKnownAt = p.now, p.now.Add(demand.ComputeReportDelay(p.speed))
 		s.reconcile()
 	})
 }
@@ -181,7 +182,7 @@ func (s *shardState) transfer(plan planner.Plan) {
 	roundTripMs := input.RoundTripMs[input.Leader][plan.Leader]
 	s.pausedUntil = p.addRealMs(handoffPauseRoundTrips * roundTripMs)
 	s.startStep(transferRoundTrips*roundTripMs, func() {
-		input.Leader, input.Readers = plan.Leader, plan.Readers
+		input.Leader, input.Readers, input.LastHandoff = plan.Leader, plan.Readers, p.now
 		s.handoffTimes = append(s.handoffTimes, p.now)
 		s.totals.findDay(p.findDay()).handoffCount++
 		s.busyUntil = p.addRealMs(s.findFarthestMs(p.allRegions))

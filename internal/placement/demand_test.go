@@ -9,8 +9,10 @@ import (
 	"sunkv/internal/coretest"
 	"sunkv/internal/demand"
 	"sunkv/internal/demandcsv"
+	"sunkv/internal/devcluster"
 	"sunkv/internal/kv"
 	"sunkv/internal/peer"
+	"sunkv/internal/planner"
 	"sunkv/internal/virtual"
 )
 
@@ -84,6 +86,29 @@ func TestUnannouncedDemandGetsALeaseWithinSeconds(t *testing.T) {
 			t.Logf("%d remote reads", remoteReadCount)
 			if remoteReadCount == 0 || remoteReadCount > 35 {
 				t.Errorf("%d remote reads at 10 a second: expected 1 to 35", remoteReadCount)
+			}
+		})
+	}
+}
+
+func TestAlternatingDemandStaysWithinTheMoveLimits(t *testing.T) {
+	for name, regions := range map[string][]string{"two voters": {"tokyo", "singapore"}, "all regions": devcluster.DefaultRegions} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, coretest.Options{Seed: 12})
+			origin := f.startScenario()
+			for index := range 24 * 60 {
+				// Writes change region every hour, while the first two regions read throughout.
+				writer, reader := f.Node(regions[index/60%len(regions)]), f.Node(regions[index%2])
+				f.After(origin-f.Now()+time.Duration(index)*scenarioHour/60, func() {
+					writer.Executor.Submit(f.NewRequest(writer, "INCR", "{acme}counter"), func(kv.Response) {})
+					for range 10 {
+						reader.Executor.Submit(f.NewRequest(reader, "GET", "{acme}seed"), func(kv.Response) {})
+					}
+				})
+			}
+			f.RunFor(24 * scenarioHour)
+			if handoffCount, voterChangeCount := f.sumMoves(); handoffCount == 0 || handoffCount > planner.MaxHandoffCount || voterChangeCount > planner.MaxSwapCount {
+				t.Errorf("%d handoffs and %d voter changes in a day", handoffCount, voterChangeCount)
 			}
 		})
 	}

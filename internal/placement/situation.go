@@ -54,6 +54,9 @@ func (s *Service) planShard(led *ledShard, status shard.Status) *situation {
 	if current.input.Leader == planner.NoRegion {
 		return nil
 	}
+	if minutes := led.state.HandoffMinutes; len(minutes) > 0 {
+		current.input.LastHandoff = time.Unix(int64(minutes[len(minutes)-1])*60, 0)
+	}
 	if pin := led.state.Pin; pin != nil {
 		current.input.Pin = &planner.Pin{Leader: s.view.findRegion(pin.LeaderRegion), Readers: s.view.findRegions(pin.ReaderRegions)}
 	}

@@ -79,10 +79,14 @@ func trimMoves(minutes []uint32, nowMinute uint32, limit int) []uint32 {
 	return minutes[max(len(minutes)-limit, 0):]
 }
 
-// hasUnstoredSwaps reports whether the stored state lacks a change of voters.
-func hasUnstoredSwaps(led *ledShard, config *shard.Config) bool {
+// hasUnstoredMoves reports whether a successor would not learn of a move from the stored state.
+func hasUnstoredMoves(led *ledShard, config *shard.Config) bool {
 	stored := DecodeState(config)
-	return !slices.Equal(stored.VoterRegions, led.state.VoterRegions) || len(stored.SwapMinutes) < len(led.state.SwapMinutes)
+	lacksLast := func(storedMinutes, minutes []uint32) bool {
+		return len(minutes) > 0 && !slices.Equal(storedMinutes[max(len(storedMinutes)-len(minutes), 0):], minutes)
+	}
+	return !slices.Equal(stored.VoterRegions, led.state.VoterRegions) ||
+		lacksLast(stored.SwapMinutes, led.state.SwapMinutes) || lacksLast(stored.HandoffMinutes, led.state.HandoffMinutes)
 }
 
 // createSettings returns the shard's settings with other readers and another placement state.

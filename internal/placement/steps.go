@@ -54,7 +54,7 @@ func (s *Service) chooseStep(current *situation) step {
 	switch {
 	case swap.kind != stepNone && (!swap.hasSlack || !isTransferDue):
 		return swap
-	case isTransferDue && hasUnstoredSwaps(current.led, config):
+	case isTransferDue && hasUnstoredMoves(current.led, config):
 		return update
 	case isTransferDue:
 		return step{kind: stepTransfer, node: successor}

@@ -142,9 +142,12 @@ func (p *Planner) estimatePresence(outlook *forecast.Outlook, live *Live) presen
 	}
 	for instant.Before(now) {
 		duration := min(now.Sub(instant), 2*fineStep)
+		if instant.Before(live.ReportedAt) {
+			duration = min(duration, live.ReportedAt.Sub(instant))
+		}
 		instant = instant.Add(duration)
 		point := readForecast(outlook, instant)
-		if isSilent {
+		if isSilent || !instant.After(live.ReportedAt) {
 			reads, writes := blendRates(point, live, 0)
 			filter.observeSilence((reads + writes) * duration.Hours() * p.tuning.SilenceWeight)
 		}

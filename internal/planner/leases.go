@@ -8,6 +8,8 @@ import (
 const (
 	// leaseDwell is how far ahead a held lease is valued, so that a short lull does not revoke it.
 	leaseDwell = 15 * time.Minute
+	// leaderDwell is the shortest time between two handoffs that demand causes.
+	leaderDwell = 30 * time.Minute
 	// maxWakeInterval bounds the time between plans of a shard with demand from several regions.
 	maxWakeInterval = 2 * time.Hour
 	// earlyHandoffDiscount breaks ties toward the earliest handoff, which leaves the most slack.
@@ -148,6 +150,9 @@ func (p *Planner) chooseFirstOption() *leaderOption {
 func (p *Planner) computeHandoffCost(from, to, step int) float64 {
 	if step > 1 && p.input.HandoffCount == MaxHandoffCount-1 {
 		// The last handoff of the day must choose a leader that suits the whole day.
+		return math.Inf(1)
+	}
+	if stepOffsets[step] < leaderDwell && p.input.Now.Add(stepOffsets[step]).Sub(p.input.LastHandoff).Abs() < leaderDwell {
 		return math.Inf(1)
 	}
 	step = min(step, stepCount-1)

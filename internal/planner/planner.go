@@ -83,8 +83,9 @@ func (s RegionSet) All() iter.Seq[int] {
 // Live summarizes a region's current session: its requests since the last long silence. The zero value is no session.
 type Live struct {
 	Start, LastRequest time.Time
-	// SilenceKnownAt is the time from which the absence of a newer report proves that no request followed LastRequest.
-	SilenceKnownAt              time.Time
+	// No request followed LastRequest until ReportedAt. From SilenceKnownAt on, the absence of a newer report proves
+	// that none has followed since.
+	ReportedAt, SilenceKnownAt  time.Time
 	RequestCount                int
 	ReadsPerHour, WritesPerHour float64
 }
@@ -126,6 +127,8 @@ type Input struct {
 	IsHeld bool
 	// HandoffCount and SwapCount are the moves within the last MoveWindow.
 	HandoffCount, SwapCount int
+	// LastHandoff is when the leader took over, or the zero value if that was long ago.
+	LastHandoff time.Time
 }
 
 // Urgency orders the copies that compete for a link, most urgent first.
