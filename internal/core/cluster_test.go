@@ -1,13 +1,10 @@
 package core
 
 import (
-	"bytes"
-	"cmp"
 	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -48,14 +45,12 @@ func (registerMachine) Read(reader kv.Reader, _ int64, _, buffer []byte) ([]byte
 
 func (registerMachine) PlanMaintenance(kv.Reader, int64) ([]byte, kv.Keys) { return nil, kv.Keys{} }
 
-// maximumMachine keeps the largest decimal number that was written, so that a late write cannot lower it.
-type maximumMachine struct{ registerMachine }
+// appendMachine appends each payload to the value, so that no write hides the loss of another.
+type appendMachine struct{ registerMachine }
 
-func (m maximumMachine) Apply(txn kv.Txn, payload []byte) []byte {
-	if stored, _ := txn.Get([]byte("value")); cmp.Or(cmp.Compare(len(payload), len(stored)), bytes.Compare(payload, stored)) > 0 {
-		return m.registerMachine.Apply(txn, payload)
-	}
-	return nil
+func (m appendMachine) Apply(txn kv.Txn, payload []byte) []byte {
+	stored, _ := txn.Get([]byte("value"))
+	return m.registerMachine.Apply(txn, slices.Concat(stored, payload))
 }
 
 // testNode is one machine: its disk, and its current boot.
@@ -114,15 +109,12 @@ func (c *testCluster) addNode(name string, joinAddresses ...string) *testNode {
 
 func (c *testCluster) start(node *testNode) {
 	c.t.Helper()
-	// The world draws the boot id, and needs the node id for it, so a trial on a copy determines the node id first.
-	seed := c.Rand().Uint64()
-	id, err := StartBoot(node.engine.Clone(), 1, rand.New(rand.NewPCG(seed, 0)))
+	boot := cluster.BootID(c.Rand().Uint64() | 1)
+	id, err := StartBoot(node.engine, boot, c.Rand())
 	if err == nil {
 		node.self.ID, node.failure = id, nil
 		node.loop = c.StartNode(node.self)
-		_, err = StartBoot(node.engine, node.loop.Boot, rand.New(rand.NewPCG(seed, 0)))
-	}
-	if err == nil {
+		node.loop.Boot = boot
 		node.Core, err = New(Config{
 			Loop: node.loop, Network: node.loop, Engine: node.engine, BootID: node.loop.Boot, Self: node.self, JoinAddresses: node.joinAddresses,
 			Machine: c.machine, DisablePlanner: !c.hasPlanner, CatalogShardCount: 3, Logger: slog.New(slog.DiscardHandler),

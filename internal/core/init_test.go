@@ -95,6 +95,22 @@ func TestConcurrentInitsFormOneCluster(t *testing.T) {
 	}
 }
 
+func TestSecondInitFinishesFirst(t *testing.T) {
+	c := newTestCluster(t, 1)
+	for _, name := range []string{"a0", "b0", "c0", "d0", "e0"} {
+		c.addNode(name, "c0")
+	}
+	c.RunFor(time.Second)
+	first, second := c.findNode("a0"), c.findNode("e0")
+	c.expectSuccess(func(done func(error)) { first.Init(nil, done) })
+	// Only the first proposer knows that its record was chosen.
+	c.partition(first)
+	c.expectSuccess(func(done func(error)) { second.Init(nil, done) })
+	if first.Membership.ClusterID() != second.Membership.ClusterID() {
+		t.Fatal("two clusters were formed")
+	}
+}
+
 func TestSettingsSpreadAndSurviveRestart(t *testing.T) {
 	c := startCluster(t, 6, 4)
 	for _, patch := range []string{`{"policy": "x"}`, `{"link_mbit": 1}`, `{"repair_after_seconds": -1}`, `[`} {

@@ -211,7 +211,7 @@ func measureIdleLoad(c *testCluster) (maxPeerCount int, bytesPerSecond float64) 
 		}
 		return total
 	}
-	const duration = 10 * time.Second
+	const duration = 4 * time.Second
 	before := sumBytes()
 	c.RunFor(duration)
 	for _, node := range c.nodes {

@@ -3,10 +3,11 @@ package core
 import (
 	"fmt"
 	"slices"
-	"strconv"
+	"strings"
 	"testing"
 	"time"
 
+	"sunkv/internal/cluster"
 	"sunkv/internal/kv"
 	"sunkv/internal/storage"
 )
@@ -19,17 +20,19 @@ type trio struct {
 
 const trioShard = "s"
 
+func startTrio(t *testing.T, regionCount int) trio {
+	c := startCluster(t, regionCount, 1)
+	if err := c.updateSettings(c.nodes[0], `{"repair_after_seconds": 60, "region_repair_after_seconds": 600}`); err != nil {
+		t.Fatal(err)
+	}
+	c.executeWithin(requestTimeout, c.nodes[0], trioShard, "old")
+	c.RunFor(time.Second)
+	return trio{testCluster: c, leader: c.nodes[0], victim: c.nodes[1], third: c.nodes[2]}
+}
+
 func runTrios(t *testing.T, run func(*testing.T, trio)) {
 	for _, regionCount := range []int{3, 4, 6} {
-		t.Run(fmt.Sprint(regionCount, " regions"), func(t *testing.T) {
-			c := startCluster(t, regionCount, 1)
-			if err := c.updateSettings(c.nodes[0], `{"repair_after_seconds": 60, "region_repair_after_seconds": 600}`); err != nil {
-				t.Fatal(err)
-			}
-			c.executeWithin(requestTimeout, c.nodes[0], trioShard, "old")
-			c.RunFor(time.Second)
-			run(t, trio{testCluster: c, leader: c.nodes[0], victim: c.nodes[1], third: c.nodes[2]})
-		})
+		t.Run(fmt.Sprint(regionCount, " regions"), func(t *testing.T) { run(t, startTrio(t, regionCount)) })
 	}
 }
 
@@ -86,8 +89,8 @@ func TestRollbackToDiskOnWhichContactIsClosed(t *testing.T) {
 		c.partition(c.leader, c.victim)
 		// No witness can store a later sequence, so contact must not resume.
 		for range 4 {
-			if _, err := c.execute(c.victim, trioShard, "new"); err == nil {
-				c.t.Fatal("a write committed that no witness could testify to")
+			if _, err := c.execute(c.victim, trioShard, "attempt"); err == nil {
+				c.t.Fatal("a write committed that no witness has recorded")
 			}
 		}
 		c.UnblockAll()
@@ -96,6 +99,29 @@ func TestRollbackToDiskOnWhichContactIsClosed(t *testing.T) {
 		c.executeWithin(10*time.Second, c.leader, trioShard, "new")
 		c.expectWriteSurvives(oldDisk)
 	})
+}
+
+// Neither other voter can expose this rollback: one is skipped, and the other has seen nothing later.
+func TestRollbackThatOnlyWitnessesHaveSeen(t *testing.T) {
+	c := startTrio(t, 6)
+	c.partition(c.leader)
+	c.RunFor(4 * time.Second)
+	c.partition(c.third)
+	oldDisk, oldID := c.victim.engine.Clone(), c.victim.self.ID
+	c.UnblockAll()
+	c.partition(c.third)
+	c.executeWithin(5*time.Second, c.leader, trioShard, "new")
+	c.UnblockAll()
+	c.restartOn(c.victim, oldDisk)
+	c.partition(c.victim, c.third)
+	for range 4 {
+		if value, err := c.execute(c.third, trioShard, ""); err == nil {
+			t.Fatalf("read %q from the two voters that lack the last write", value)
+		}
+	}
+	c.UnblockAll()
+	c.waitForHealth(oldID, cluster.Lost, 10*time.Second)
+	c.expectValue(5*time.Second, c.third, trioShard, "new")
 }
 
 func TestRollbackToDiskOfEarlierBoot(t *testing.T) {
@@ -160,38 +186,47 @@ func TestVoterThatFailedAtSameTimeIsSkippedAfterRepairTime(t *testing.T) {
 	})
 }
 
-// counter writes increasing numbers to one shard, and checks every read against the acknowledged ones.
-type counter struct {
+// appender appends unique entries to one shard, and checks every read against the acknowledged ones.
+type appender struct {
 	*testCluster
-	name                      string
-	lastWritten, acknowledged int
+	name         string
+	writeCount   int
+	acknowledged []string
 }
 
-func (c *counter) step() {
-	node := c.nodes[c.Rand().IntN(len(c.nodes))]
+func (a *appender) step() {
+	node := a.nodes[a.Rand().IntN(len(a.nodes))]
 	if !node.loop.IsRunning() {
 		return
 	}
-	minimum := c.acknowledged
-	node.submit(c.name, "", func(response kv.Response) {
-		if value, _ := strconv.Atoi(string(response.Result)); response.Err == nil && value < minimum {
-			c.t.Errorf("at %v, %s read %d from shard %s after %d was acknowledged", c.Now(), node.self.Name, value, c.name, minimum)
-		}
-	})
-	c.lastWritten++
-	value := c.lastWritten
-	node.submit(c.name, strconv.Itoa(value), func(response kv.Response) {
+	expected := a.acknowledged
+	node.submit(a.name, "", func(response kv.Response) {
 		if response.Err == nil {
-			c.acknowledged = max(c.acknowledged, value)
+			a.checkValue(string(response.Result), expected)
 		}
 	})
+	a.writeCount++
+	entry := fmt.Sprintf("[%d]", a.writeCount)
+	node.submit(a.name, entry, func(response kv.Response) {
+		if response.Err == nil {
+			a.acknowledged = append(a.acknowledged, entry)
+		}
+	})
+}
+
+func (a *appender) checkValue(value string, expected []string) {
+	for _, entry := range expected {
+		if !strings.Contains(value, entry) {
+			a.t.Fatalf("at %v, a read of shard %s lacks the acknowledged entry %s", a.Now(), a.name, entry)
+		}
+	}
 }
 
 func TestRandomFaultsAroundRollback(t *testing.T) {
 	for seed := range uint64(*seedCount) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			c := newTestCluster(t, seed)
-			c.machine = maximumMachine{}
+			c.machine = appendMachine{}
 			c.initialize(3+c.Rand().IntN(4), 1+c.Rand().IntN(2))
 			if err := c.updateSettings(c.nodes[0], `{"repair_after_seconds": 90, "region_repair_after_seconds": 600}`); err != nil {
 				t.Fatal(err)
@@ -202,32 +237,40 @@ func TestRandomFaultsAroundRollback(t *testing.T) {
 }
 
 func runRandomRollback(c *testCluster) {
-	var counters []*counter
+	var appenders []*appender
 	for index := range 4 {
-		counters = append(counters, &counter{testCluster: c, name: fmt.Sprint("s", index)})
-		c.executeWithin(requestTimeout, c.nodes[index%len(c.nodes)], counters[index].name, "0")
+		appenders = append(appenders, &appender{testCluster: c, name: fmt.Sprint("s", index)})
+		c.executeWithin(requestTimeout, c.nodes[index%len(c.nodes)], appenders[index].name, "0")
+	}
+	run := func(duration time.Duration) {
+		for end := c.Now() + duration; c.Now() < end; c.RunFor(40 * time.Millisecond) {
+			appenders[c.Rand().IntN(len(appenders))].step()
+		}
 	}
 	runWithFaults := func(faultCount int) {
 		for range faultCount {
 			injectFault(c)
-			for end := c.Now() + time.Second + c.RandomDuration(3*time.Second); c.Now() < end; c.RunFor(40 * time.Millisecond) {
-				counters[c.Rand().IntN(len(counters))].step()
-			}
+			run(time.Second + c.RandomDuration(3*time.Second))
 		}
 	}
 	ids, victim := c.listIDs(c.nodes...), c.nodes[c.Rand().IntN(3)]
 	runWithFaults(3)
 	oldDisk := victim.engine.CrashClone(0)
-	runWithFaults(1 + c.Rand().IntN(3))
-	injectFault(c)
-	c.restartOn(victim, oldDisk)
-	runWithFaults(4)
+	runWithFaults(c.Rand().IntN(3))
+	// The last writes reach only the victim and one other node, and the next faults start without that node.
+	partner := c.nodes[(slices.Index(c.nodes, victim)+1+c.Rand().IntN(2))%len(c.nodes)]
 	repairFaults(c)
-	for _, counter := range counters {
-		minimum := counter.acknowledged
-		if value, _ := strconv.Atoi(c.executeWithin(100*time.Second, c.nodes[0], counter.name, "")); value < minimum {
-			c.t.Errorf("shard %s ends at %d after %d was acknowledged", counter.name, value, minimum)
-		}
+	c.partition(victim, partner)
+	run(time.Second + c.RandomDuration(5*time.Second))
+	repairFaults(c)
+	c.partition(partner)
+	c.restartOn(victim, oldDisk)
+	run(c.RandomDuration(8 * time.Second))
+	runWithFaults(3)
+	repairFaults(c)
+	for _, a := range appenders {
+		expected := a.acknowledged
+		a.checkValue(c.executeWithin(100*time.Second, c.nodes[0], a.name, ""), expected)
 	}
 	for index, node := range c.nodes {
 		if node != victim && node.self.ID != ids[index] {

@@ -19,8 +19,8 @@ const (
 	// MaxPositionCount limits the nodes of one region.
 	MaxPositionCount = 1024
 	// fanOut is the number of positions from which a new one takes its slots, and among which a vacant one's slots are
-	// divided. A larger value balances better, and gives each node more peers.
-	fanOut = 8
+	// divided. A larger value balances better, and gives each node more peers (journal/slot-map.md).
+	fanOut = 12
 )
 
 // Range assigns the slots First to Last, inclusive, to a position.

@@ -1,0 +1,72 @@
+package slotmap
+
+import (
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"sunkv/internal/cluster"
+)
+
+func computeFull(positionCount int) Map { return Compute(slices.Repeat([]bool{true}, positionCount)) }
+
+// listOwners also checks that the ranges cover every slot once.
+func listOwners(t rapid.TB, m Map) []int {
+	var owners []int
+	for _, r := range m {
+		if int(r.First) != len(owners) || r.Last < r.First || m.Find(r.First) != r.Position || m.Find(r.Last) != r.Position {
+			t.Fatalf("range %+v follows slot %d", r, len(owners)-1)
+		}
+		owners = append(owners, slices.Repeat([]int{r.Position}, r.countSlots())...)
+	}
+	if len(owners) != cluster.SlotCount {
+		t.Fatalf("the map covers %d slots", len(owners))
+	}
+	return owners
+}
+
+func TestAddedPositionTakesOnlyItsShare(t *testing.T) {
+	previous := listOwners(t, computeFull(1))
+	for count := 2; count <= 200; count++ {
+		owners, slotCounts := listOwners(t, computeFull(count)), make([]int, count)
+		for slot, owner := range owners {
+			if slotCounts[owner]++; owner != previous[slot] && owner != count-1 {
+				t.Fatalf("adding position %d moved slot %d from %d to %d", count-1, slot, previous[slot], owner)
+			}
+		}
+		if mean := float64(cluster.SlotCount) / float64(count); float64(slices.Max(slotCounts)) > 1.1*mean || float64(slices.Min(slotCounts)) < 0.85*mean {
+			t.Fatalf("%d positions own from %d to %d slots", count, slices.Min(slotCounts), slices.Max(slotCounts))
+		}
+		previous = owners
+	}
+	listOwners(t, computeFull(MaxPositionCount))
+}
+
+func TestIneligiblePositionGivesUpOnlyItsSlots(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		isEligible := rapid.SliceOfN(rapid.Bool(), 2, 60).Draw(t, "isEligible")
+		leaving := rapid.IntRange(0, len(isEligible)-1).Draw(t, "leaving")
+		isEligible[leaving] = true
+		before := listOwners(t, Compute(isEligible))
+		if isEligible[leaving] = false; !slices.Contains(isEligible, true) {
+			if m := Compute(isEligible); m.Find(0) != -1 {
+				t.Fatalf("a region without eligible positions has the map %v", m)
+			}
+			return
+		}
+		for slot, owner := range listOwners(t, Compute(isEligible)) {
+			if !isEligible[owner] || owner != before[slot] && before[slot] != leaving {
+				t.Fatalf("slot %d went from %d to %d", slot, before[slot], owner)
+			}
+		}
+	})
+}
+
+// Every node computes the map by itself, so versions of the program must agree on it.
+func TestMapIsStable(t *testing.T) {
+	expected := Map{{0, 0xfff, 0}, {0x1000, 0x1aaa, 3}, {0x1aab, 0x2555, 0}, {0x2556, 0x2aaa, 3}, {0x2aab, 0x2fff, 0}, {0x3000, 0x3fff, 3}}
+	if m := Compute([]bool{true, false, false, true}); !slices.Equal(m, expected) {
+		t.Errorf("the map is %#v", m)
+	}
+}
