@@ -1,0 +1,37 @@
+# Creating a shard with one catalog write
+
+## Problem
+
+The first write to a shard creates it, and has 2.5 s for the lookup, the catalog, an election and the write itself, over round trips of up to 250 ms. Two
+first writers must end up in one Raft group.
+
+## Options
+
+1. **Two writes**: a record goes from `creating` to `created` before the first client write, and only `creating` may start a group. This prevents a second group
+   from starting on the first configuration after the shard has moved away. It adds a catalog round trip and a commit, by estimate 300 to 500 ms from a far
+   region, and a state in which a crashed creator leaves the record. Not built.
+2. **One write** (chosen). Starting a first configuration again is harmless:
+   - A node that has the replica ignores the request.
+   - A node that had it has a permanent tombstone, and refuses.
+   - A node whose disk was wiped or rolled back has another id, and is not in the configuration.
+   - A first voter that never started its replica may start it late. It is then a lagging member, and the shard could only have moved on through a majority of the
+     first voters, which each have a replica or a tombstone. The late one cannot find a quorum of empty replicas.
+
+The price is that tombstones can never be collected.
+
+The state machine is one rule: store a record if its version is higher than the stored one, and return what is stored. Creation writes version 1, a drop writes
+an empty record one version later, and the members and settings use the same rule. An alternative was to apply joins and removals inside the state machine. That
+avoids retries, but makes every replica's result depend on the slot algorithm of its binary.
+
+## Measured (virtual time, six regions, 60 to 250 ms, three record shards)
+
+2,000 simultaneous first writes to 1,000 shards, most of them raced from two regions: the last finished after 1.19 s, and no replica belonged to a losing
+configuration (`TestConcurrentCreationsAgreeAndAreListed`). Virtual time charges no CPU, so this is the protocol's latency alone.
+
+## Init
+
+The catalog cannot choose its own first configuration. `init` runs single-decree Paxos, with every node that can be reached by following join addresses as the
+quorum. A majority of the join addresses would tolerate a missing node, but two majorities of different lists need not intersect.
+
+The randomized test of concurrent inits (30 seeds, with loss and a restart) still passed when the proposer ignored earlier accepted records, because gossip
+spreads the first record within one round trip. `TestSecondInitFinishesFirst` isolates the first proposer at the right moment, and fails on that mutation.
