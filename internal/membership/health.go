@@ -173,7 +173,7 @@ func (s *Service) countWorkingRegions() int {
 	return count
 }
 
-// publishView replaces the view, and tells the observers if it changed.
+// publishView replaces the view if it changed.
 func (s *Service) publishView() {
 	previous := s.view.Load()
 	next := &view{layout: s.layout, suspects: s.findSuspects(), regionHealth: make(map[string]cluster.Health)}
@@ -188,9 +188,6 @@ func (s *Service) publishView() {
 	}
 	next.servingRanges = s.computeServingRanges(next.suspects)
 	s.view.Store(next)
-	for _, observer := range s.observers {
-		s.config.Loop.Defer(observer)
-	}
 }
 
 func (r *region) assessHealth(suspects map[cluster.NodeID]bool) cluster.Health {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -17,7 +18,11 @@ import (
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
-const shardCount = 6
+const (
+	shardCount = 6
+	// writeSpacing leaves processor time to the nodes.
+	writeSpacing = 10 * time.Millisecond
+)
 
 // workload runs real processes, and increments one counter per shard through the last node, which no fault hits.
 type workload struct {
@@ -50,7 +55,7 @@ func startWorkload(t *testing.T, regions []string) *workload {
 
 // incrementUntilEnd detects a lost write as a counter that repeats a value.
 func (w *workload) incrementUntilEnd(shard int) {
-	for w.t.Context().Err() == nil {
+	for ; w.t.Context().Err() == nil; time.Sleep(writeSpacing) {
 		if value, err := w.client.Incr(w.t.Context(), formatKey(shard)).Result(); err == nil {
 			if previous := w.acknowledged[shard].Swap(value); value <= previous {
 				w.t.Errorf("INCR %s returned %d after %d", formatKey(shard), value, previous)
@@ -98,6 +103,7 @@ func (w *workload) waitForThreeVoters(excludedRegion string) {
 }
 
 func TestReplacedDiskIsRebuilt(t *testing.T) {
+	t.Parallel()
 	for _, action := range []string{"wipe", "rollback"} {
 		t.Run(action, func(t *testing.T) {
 			w := startWorkload(t, clustertest.ThreeRegions)

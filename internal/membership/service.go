@@ -79,7 +79,6 @@ type Service struct {
 	// self is nil until this node id is a member.
 	self      *Member
 	tickTimer eventloop.Timer
-	observers []func()
 	// selfChanged is when self last changed or was loaded.
 	selfChanged   mono.Time
 	isStoring     bool
@@ -128,10 +127,6 @@ func (s *Service) Start(host shard.Host) {
 	s.tickTimer.Reset(0)
 	s.config.Loop.Defer(s.actOnOwnEntry)
 }
-
-// Observe adds a callback that runs, deferred, after the members, the slot map, the settings, a Health or a round trip
-// changed.
-func (s *Service) Observe(callback func()) { s.observers = append(s.observers, callback) }
 
 // FindUnreadyCause returns what this node waits for before it can serve clients, or "" if it waits for nothing.
 func (s *Service) FindUnreadyCause() string {
