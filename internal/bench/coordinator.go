@@ -175,10 +175,13 @@ func (c *coordinator) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return c.target.patchSettings(ctx, map[string]any{"policy": c.record.Policy}) })
 	group.Go(func() error { return c.sampleUntilEnd(ctx) })
-	for _, fault := range c.workload.Faults {
+	for index, fault := range c.workload.Faults {
 		if fault.Time.Before(c.workload.ReplayEnd) {
 			group.Go(func() error {
-				return c.target.injectFault(ctx, c.origin, c.workload.ToRealOffset(fault.Time), fault, c.progress)
+				offset := c.workload.ToRealOffset(fault.Time)
+				err := c.target.injectFault(ctx, c.origin, offset, fault, c.progress)
+				c.record.FaultDelays[index] = time.Since(c.origin) - offset
+				return err
 			})
 		}
 	}

@@ -159,6 +159,16 @@ func TestFailedRequestsAreSlowUnlessFaulted(t *testing.T) {
 	}
 }
 
+func TestRollbackOutagesFollowTheCopy(t *testing.T) {
+	w := loadTestWorkload(t, 240, "", "2027-02-01T00:00:00Z,rollback,west-1,20,0\n") // It is due after 60 s.
+	outages := w.listOutages([]time.Duration{4 * time.Second})
+	for second, expected := range map[time.Duration]bool{59: false, 60: true, 68: true, 69: false, 83: false, 84: true, 88: true, 89: false} {
+		if outages.isFaulted(Node{Name: "west-1"}, second*time.Second, second*time.Second) != expected {
+			t.Errorf("second %d: expected isFaulted=%v with outages %v", second, expected, outages)
+		}
+	}
+}
+
 func TestUnavailabilityCountsOnlyHealthyTime(t *testing.T) {
 	voters := []Node{{Name: "a-1", Region: "a"}, {Name: "b-1", Region: "b"}, {Name: "c-1", Region: "c"}}
 	writerNodes := []Node{{Name: "writer-1", Region: "writer"}, {Name: "writer-2", Region: "writer"}}

@@ -34,6 +34,8 @@ type clusterRecord struct {
 	Nodes  []Node
 	// Periods holds the warm-up, then each day.
 	Periods []clusterPeriod
+	// FaultDelays holds for each fault the time from its schedule until it was in effect. A rollback's copy takes seconds.
+	FaultDelays []time.Duration
 	// CanaryVoters holds at least one observation for each canary.
 	CanaryVoters [][]voterObservation
 }
@@ -55,7 +57,7 @@ type monitor struct {
 
 func newMonitor(w *Workload, target *Target, policy string) monitor {
 	return monitor{workload: w, target: target, lastStats: make([]api.Stats, len(target.Nodes)), record: clusterRecord{
-		Policy: policy, Nodes: target.Nodes,
+		Policy: policy, Nodes: target.Nodes, FaultDelays: make([]time.Duration, len(w.Faults)),
 		Periods: make([]clusterPeriod, w.newDayClock().count+1), CanaryVoters: make([][]voterObservation, len(w.listCanaries())),
 	}}
 }

@@ -22,11 +22,16 @@ type outage struct {
 
 type outageList []outage
 
-func (w *Workload) listOutages() outageList {
+// listOutages takes for each fault the time from its schedule until it was in effect, or nil if that is not known.
+func (w *Workload) listOutages(faultDelays []time.Duration) outageList {
 	var outages outageList
-	for _, fault := range w.Faults {
+	for index, fault := range w.Faults {
 		start := w.ToRealOffset(fault.Time)
-		end := start + fault.Duration
+		inEffect := start
+		if faultDelays != nil {
+			inEffect += faultDelays[index]
+		}
+		end := inEffect + fault.Duration
 		if fault.Duration == 0 {
 			end = endOfTime
 		}
@@ -35,7 +40,7 @@ func (w *Workload) listOutages() outageList {
 			outages = append(outages, outage{fault.Target, start, end})
 		case "rollback":
 			// The node is paused for the copy, runs, and is then killed and restarted at once.
-			outages = append(outages, outage{fault.Target, start, start}, outage{fault.Target, end, end})
+			outages = append(outages, outage{fault.Target, start, inEffect}, outage{fault.Target, end, end})
 		}
 	}
 	return outages

@@ -44,6 +44,8 @@ type generator struct {
 	recorder
 	share Share
 	plan  *plan
+	// faultDelays is the coordinator's FaultDelays, or nil if the coordinator is another process.
+	faultDelays []time.Duration
 
 	inFlight                 sync.WaitGroup
 	writeCount, sessionCount atomic.Uint64

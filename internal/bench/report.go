@@ -237,7 +237,7 @@ func (r *Report) addBreakdowns(w *Workload, merged *tally) {
 }
 
 func (r *Report) addUnavailability(w *Workload, observed *clusterRecord, loads []*loadRecord) {
-	days, outages, spans := w.newDayClock(), w.listOutages(), []UnavailableSpan{}
+	days, outages, spans := w.newDayClock(), w.listOutages(observed.FaultDelays), []UnavailableSpan{}
 	for _, writer := range w.listCanaryWriters() {
 		var successes []time.Duration
 		for _, load := range loads {

@@ -73,6 +73,7 @@ func Run(ctx context.Context, w *Workload, target *Target, options Options) (*Re
 	if target.local != nil {
 		target.local.SetLinkMbitS(0) // The final reads are not measured.
 	}
+	g.faultDelays = c.record.FaultDelays
 	load, err := g.finishRecord(c.record.RunID, options.DiagnosticsDirectory)
 	if err != nil {
 		return nil, err

@@ -25,7 +25,7 @@ type arrivalID struct {
 // listSamples yields the replayed requests in scheduled order. The sample is reused between iterations.
 func (g *generator) listSamples() iter.Seq[*sample] {
 	return func(yield func(*sample) bool) {
-		w, outages, writes := g.workload, g.workload.listOutages(), g.plan.indexWrites()
+		w, outages, writes := g.workload, g.workload.listOutages(g.faultDelays), g.plan.indexWrites()
 		measureStart := w.ToRealOffset(w.MeasureStart)
 		arrivalHasRead := map[arrivalID]bool{}
 		var current sample

@@ -4,20 +4,32 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"os"
 	"sync"
+	"syscall"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 const (
-	// maxConnectionCount bounds the requests in flight to one node. Further requests fail with ErrNotSent.
-	maxConnectionCount = 4096
+	// maxConnectionCount bounds the requests in flight to one node, below a node's default limit on connections.
+	// Further requests fail with ErrNotSent.
+	maxConnectionCount = 9000
 	maxIdleCount       = 512
 )
 
 // ErrNotSent classifies a request of which no byte left the client.
 var ErrNotSent = errors.New("request was not sent")
+
+// descriptorBudget leaves a quarter of the process's file descriptors to the network emulator and to files.
+var descriptorBudget = sync.OnceValue(func() *semaphore.Weighted {
+	limit := syscall.Rlimit{Cur: 1024}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // After a failure, the usual default applies.
+	return semaphore.NewWeighted(int64(min(limit.Cur, math.MaxInt32)) * 3 / 4)
+})
 
 type connection struct {
 	net.Conn
@@ -25,11 +37,21 @@ type connection struct {
 }
 
 func dialNode(address string, deadline time.Time) (*connection, error) {
+	if !descriptorBudget().TryAcquire(1) {
+		return nil, fmt.Errorf("%w: the load generator is at its limit of open files (ulimit -n)", ErrNotSent)
+	}
 	socket, err := (&net.Dialer{Deadline: deadline}).Dial("tcp", address)
 	if err != nil {
+		descriptorBudget().Release(1)
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
 	}
 	return &connection{socket, bufio.NewReader(socket)}, nil
+}
+
+// close must be called exactly once.
+func (c *connection) close() {
+	c.Close()
+	descriptorBudget().Release(1)
 }
 
 func (c *connection) exchange(call *Call, deadline time.Time) error {
@@ -59,7 +81,7 @@ func (p *pool) exchange(call *Call, deadline time.Time) error {
 		return err
 	}
 	if err = leased.exchange(call, deadline); err != nil {
-		leased.Close()
+		leased.close()
 		p.releaseConnection(nil)
 		p.handleFailure(err)
 		return err
@@ -105,7 +127,7 @@ func (p *pool) releaseConnection(leased *connection) {
 	}
 	p.mutex.Unlock()
 	if leased != nil {
-		leased.Close()
+		leased.close()
 	}
 }
 
@@ -119,7 +141,7 @@ func (p *pool) openConnections(count int, deadline time.Time) error {
 			return err
 		}
 		if err := leased.exchange(&ping, deadline); err != nil {
-			leased.Close()
+			leased.close()
 			p.releaseConnection(nil)
 			return err
 		}
@@ -134,6 +156,6 @@ func (p *pool) closeIdle() {
 	p.idle = nil
 	p.mutex.Unlock()
 	for _, closing := range idle {
-		closing.Close()
+		closing.close()
 	}
 }

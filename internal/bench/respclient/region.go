@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"sunkv/internal/cluster"
@@ -119,10 +120,10 @@ func (r *Region) refreshSlots(source *pool) {
 	call.AddStrings("SLOTS")
 	fetcher, err := dialNode(source.address, deadline)
 	if err == nil {
-		defer fetcher.Close()
+		defer fetcher.close()
 		err = fetcher.exchange(&call, deadline)
 	}
-	if errors.Is(err, ErrNotSent) {
+	if errors.Is(err, syscall.ECONNREFUSED) {
 		source.handleFailure(err)
 	}
 	if err == nil {
