@@ -5,6 +5,7 @@ import (
 	"flag"
 	"maps"
 	"os"
+	"regexp"
 	"runtime"
 	"slices"
 	"sync"
@@ -18,6 +19,7 @@ var (
 	firstSeed       = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
 	seedCount       = flag.Uint64("seed-count", 200, "the number of seeds that TestSeeds runs")
 	maxFailureCount = flag.Int("max-failures", 20, "the number of failed seeds after which TestSeeds stops")
+	failurePattern  = flag.String("failure-pattern", "", "a regular expression that selects the failures that TestSeeds reports")
 	traceSeed       = flag.Uint64("trace-seed", 0, "the seed that TestTrace prints to standard output")
 	traceShard      = flag.String("trace-shard", "", "the name of a shard whose messages TestTrace also prints")
 )
@@ -38,6 +40,7 @@ func TestSeeds(t *testing.T) {
 		failureCount  int
 		recoveryTimes []time.Duration
 		coverage      = make(Coverage)
+		pattern       = regexp.MustCompile(*failurePattern)
 	)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	isStopped := func() bool {
@@ -50,7 +53,7 @@ func TestSeeds(t *testing.T) {
 			result := Run(Options{Seed: seed})
 			mutex.Lock()
 			defer mutex.Unlock()
-			if result.Err != nil {
+			if result.Err != nil && pattern.MatchString(result.Err.Error()) {
 				failureCount++
 				t.Errorf("seed %d: %v", seed, result.Err)
 			}
