@@ -13,6 +13,7 @@ const (
 	faultCrash         = "crash"
 	faultEmptyDisk     = "empty_disk"
 	faultOldDisk       = "old_disk"
+	faultInterception  = "interception"
 	faultPause         = "pause"
 	faultIsolate       = "isolate"
 	faultBlockInbound  = "block_inbound"
@@ -21,6 +22,9 @@ const (
 	faultLogStall      = "log_stall"
 )
 
+// The lease protocol assumes clock rates within these bounds.
+const minClockRate, maxClockRate = 0.95, 1.05
+
 // fault is one injected fault.
 type fault struct {
 	kind *faultKind
@@ -28,6 +32,8 @@ type fault struct {
 	targets []*host
 	// isBlocked reports whether the fault drops the messages from one host to another. It can be nil.
 	isBlocked func(from, to *host) bool
+	// interception is set for a fault of single messages.
+	interception *interception
 	// undo ends the fault. It can be nil.
 	undo func()
 }
@@ -62,6 +68,7 @@ func init() {
 		{name: "duplication", start: startMessageFault(func(faults *virtual.MessageFaults) *float64 { return &faults.DuplicateRate })},
 		{name: "reordering", start: startMessageFault(func(faults *virtual.MessageFaults) *float64 { return &faults.ReorderRate })},
 		{name: "shard_message_loss", start: (*simulation).startShardMessageLoss},
+		{name: faultInterception, start: (*simulation).startInterception},
 		{name: "slow_link", start: (*simulation).startSlowLink},
 		{name: faultLogStall, start: startStall(eventloop.QueueLog)},
 		{name: "apply_stall", start: startStall(eventloop.QueueApply)},
@@ -81,20 +88,23 @@ func (s *simulation) listRegionHosts(regionIndex int) []*host {
 	return s.hosts[regionIndex*s.plan.NodesPerRegion:][:s.plan.NodesPerRegion]
 }
 
-// injectRandomFault starts one of the plan's faults, and schedules its end.
+// injectRandomFault starts one of the plan's faults on a random host, region or all hosts.
 func (s *simulation) injectRandomFault() {
-	kind := findFaultKind(pickRandom(s, s.plan.Faults))
-	if kind.restartsNodes && !s.allowsRestarts {
-		return
-	}
 	targets := []*host{pickRandom(s, s.hosts)}
 	if s.drawChance(0.3) {
 		targets = s.listRegionHosts(targets[0].regionIndex)
 	} else if s.drawChance(0.05) {
 		targets = s.hosts
 	}
-	started := s.startFault(kind, targets)
-	s.world.After(s.world.RandomDuration(s.plan.MaxFaultDuration), func() { s.endFault(started) })
+	s.injectFault(pickRandom(s, s.plan.Faults), targets)
+}
+
+// injectFault starts a fault if the phase of the run allows it, and schedules its end.
+func (s *simulation) injectFault(name string, targets []*host) {
+	if kind := findFaultKind(name); s.injectsFaults && (s.allowsRestarts || !kind.restartsNodes) {
+		started := s.startFault(kind, targets)
+		s.world.After(s.world.RandomDuration(s.plan.MaxFaultDuration), func() { s.endFault(started) })
+	}
 }
 
 func (s *simulation) startFault(kind *faultKind, targets []*host) *fault {
@@ -248,17 +258,6 @@ func startMessageFault(selectRate func(*virtual.MessageFaults) *float64) func(*s
 	}
 }
 
-// startShardMessageLoss makes the targets answer heartbeats and receive no shard messages.
-func (s *simulation) startShardMessageLoss(f *fault) {
-	change := func(delta int) {
-		for _, h := range f.targets {
-			h.shardMessageLossCount += delta
-		}
-	}
-	change(1)
-	f.undo = func() { change(-1) }
-}
-
 func (s *simulation) startSlowLink(f *fault) {
 	from, to := s.regions[f.targets[0].regionIndex], s.regions[s.drawOtherRegion(f.targets[0])]
 	s.world.SetLinkRate(from, to, pickFrom(s.random, 0.5, 2))
@@ -284,7 +283,7 @@ func startStall(queues ...eventloop.Queue) func(*simulation, *fault) {
 // startClockRate is never undone: every rate within the bounds of the lease protocol is normal operation.
 func (s *simulation) startClockRate(f *fault) {
 	for _, h := range f.targets {
-		h.clockRate, h.lastClockJump = pickFrom(s.random, 0.95, 1.05, 0.95+0.1*s.random.Float64()), s.world.Now()
+		h.clockRate, h.lastClockJump = pickFrom(s.random, minClockRate, maxClockRate, minClockRate+(maxClockRate-minClockRate)*s.random.Float64()), s.world.Now()
 		h.process.SetClockRate(h.clockRate)
 	}
 }

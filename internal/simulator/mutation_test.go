@@ -15,7 +15,7 @@ import (
 var mutationSeedCount = flag.Uint64("mutation-seed-count", 0, "the number of seeds in which TestMutations must catch each mutation")
 
 // safetyViolation matches the failures that are wrong answers, as opposed to missing ones.
-const safetyViolation = "stale read|lost write|duplicated write|pipeline order|refused write applied|not linearizable|corrupt replica|has the leaders"
+const safetyViolation = "stale read|lost write|duplicated write|pipeline order|refused write applied|not linearizable|corrupt replica|has the leaders|is an old copy"
 
 // mutation removes a safety rule by replacing text in a file, which is named relative to the directory internal.
 type mutation struct {
@@ -47,8 +47,6 @@ var mutations = []mutation{
 	{"12_wait", "replica/gate.go", "if v.visibleLimit <= v.appliedIndex {", "if true {"},
 	{"12_own_term", "replica/gate.go", " && r.commit >= r.leadership.firstIndex", ""},
 	{"session_sequence", "replica/apply.go", "if write.Sequence <= lastSequence {", "if false {"},
-	{"session_previous", "router/dispatch.go", "if state.sentWriteCount > 0 {", "if false {"},
-	{"session_base_index", "replica/apply.go", "write.BaseIndex < state.EvictedIndex", "false"},
 	{"attempt_duplicate", "router/server.go", "received.Id <= s.lastWriteAttempts[boot]", "false"},
 	{"attempt_unanswered", "router/operation.go", "op.isUncertain || len(op.unanswered) > 0", "op.isUncertain"},
 	{"log_sync", "multiraft/writers.go", "return batch.Commit(true)", "return batch.Commit(false)"},

@@ -53,17 +53,11 @@ func (s *simulation) injectFaults() {
 	s.repeat(s.plan.ChangeInterval, s.requestRandomChange)
 	s.repeat(50*time.Millisecond, func() { s.probeLocalReads(s.drawKey()) })
 	s.repeat(time.Second, func() { s.verifyReplicas(pickRandom(s, s.hosts).process) })
-	injectsFaults := false
-	if len(s.plan.Faults) > 0 {
-		s.repeat(s.plan.FaultInterval, func() {
-			if injectsFaults {
-				s.injectRandomFault()
-			}
-		})
-	}
+	s.repeat(s.plan.FaultInterval, s.injectRandomFault)
+	s.repeat(s.plan.InterceptionInterval, func() { s.injectFault(faultInterception, []*host{pickRandom(s, s.hosts)}) })
 	// Most runs create their busiest shards in peace.
 	s.runFor(pickFrom(s.random, 0, 3*time.Second, 3*time.Second))
-	injectsFaults = true
+	s.injectsFaults = true
 	s.runFor(s.plan.FaultPhase)
 	s.allowsRestarts = false
 	// The disk guard gives up availability for safety in two cases, until a silent node is due for repair. A restarted
@@ -71,11 +65,11 @@ func (s *simulation) injectFaults() {
 	// region to resume it. The lasting fault therefore does not overlap such faults.
 	hasThreeRegions := s.plan.RegionCount == shard.VoterCount
 	if s.damagedHost != nil || s.plan.LastingFault != "" && (hasThreeRegions || s.plan.hasRestarts()) {
-		injectsFaults = false
+		s.injectsFaults = false
 		s.endFaults(nil)
 		s.runFor(3 * time.Second)
 		s.waitUntil(settleTimeout, s.checkNodesCleared)
-		injectsFaults = !hasThreeRegions
+		s.injectsFaults = !hasThreeRegions
 		s.runFor(s.world.RandomDuration(3 * time.Second))
 	}
 }
@@ -100,7 +94,7 @@ func (s *simulation) startLastingFault() (lasting *fault, healthy []*host) {
 func (s *simulation) checkRecovery() {
 	lasting, healthy := s.startLastingFault()
 	s.runFor(pickFrom(s.random, 0, s.world.RandomDuration(3*time.Second)))
-	s.isActive = false
+	s.isActive, s.injectsFaults = false, false
 	s.endFaults(lasting)
 	if s.damagedHost != nil {
 		healthy = slices.DeleteFunc(slices.Clone(healthy), func(h *host) bool { return h == s.damagedHost })

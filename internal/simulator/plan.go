@@ -18,14 +18,18 @@ type Plan struct {
 	// Policy is that of the real planner, or "" for none.
 	Policy string
 
-	// The mean times between two client requests, random changes and faults. 0 means none.
-	RequestInterval, ChangeInterval, FaultInterval time.Duration
-	WriteShare                                     float64
-	MaxPipelineLength, MaxPaddingBytes             int
-	MovesSystemShards                              bool
+	// The mean times between two client requests, random changes, faults and interceptions. 0 means none.
+	RequestInterval, ChangeInterval, FaultInterval, InterceptionInterval time.Duration
+	WriteShare                                                           float64
+	MaxPipelineLength, MaxPaddingBytes                                   int
+	MovesSystemShards                                                    bool
 
 	Faults                       []string
 	FaultPhase, MaxFaultDuration time.Duration
+	// TriggerShare is the share of votes, grants and the like that are followed by a fault of a node involved.
+	TriggerShare float64
+	// HasSkewedClocks starts every clock at one of the two extreme rates.
+	HasSkewedClocks bool
 	// LastingFault is in force while recovery is measured, or "" for none.
 	LastingFault string
 }
@@ -54,6 +58,11 @@ func drawPlan(random *rand.Rand) Plan {
 		MaxFaultDuration: pickFrom(random, 500*millisecond, 3*time.Second, 3*time.Second, 8*time.Second),
 		LastingFault:     pickFrom(random, "", faultCrash, faultCrash, faultPause, faultIsolate, faultBlockInbound, faultBlockOutbound, faultLogStall, faultLinkCut),
 	}
+	plan.HasSkewedClocks = random.IntN(2) == 0
+	if random.IntN(2) == 0 {
+		plan.focusOnOneShard(random)
+	}
+	plan.Faults = []string{faultKinds[random.IntN(len(faultKinds))].name}
 	enabledShare := pickFrom(random, 0.15, 0.3, 0.6)
 	for _, kind := range faultKinds {
 		if random.Float64() < enabledShare {
@@ -65,6 +74,16 @@ func drawPlan(random *rand.Rand) Plan {
 		plan.RepairAfterSeconds = 5
 	}
 	return plan
+}
+
+// focusOnOneShard spends the run on races between the messages of one group.
+func (p *Plan) focusOnOneShard(random *rand.Rand) {
+	const millisecond = time.Millisecond
+	p.RegionCount, p.NodesPerRegion, p.ShardCount, p.Policy, p.MovesSystemShards = pickFrom(random, 3, 4, 4, 5), 1, 1, "", false
+	p.RequestInterval, p.ChangeInterval = pickFrom(random, 60*millisecond, 200*millisecond), pickFrom(random, 10*millisecond, 40*millisecond)
+	p.FaultInterval, p.FaultPhase = pickFrom(random, time.Second, 3*time.Second, 10*time.Second), 30*time.Second
+	p.InterceptionInterval = pickFrom(random, 100*millisecond, 300*millisecond, time.Second)
+	p.TriggerShare, p.MaxFaultDuration = pickFrom(random, 0.01, 0.04, 0.1), pickFrom(random, 2*time.Second, 4*time.Second)
 }
 
 func (p *Plan) hasRestarts() bool {

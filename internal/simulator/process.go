@@ -8,6 +8,7 @@ import (
 
 	"sunkv/internal/cluster"
 	"sunkv/internal/core"
+	"sunkv/internal/history"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/virtual"
@@ -23,8 +24,6 @@ type host struct {
 	wallStep    time.Duration
 	// lastClockJump is the last end of a pause or change of clockRate. Either can make a timer late.
 	lastClockJump time.Duration
-	// shardMessageLossCount counts the faults that drop the shard messages to this host.
-	shardMessageLossCount int
 }
 
 func (h *host) String() string { return h.name }
@@ -55,14 +54,28 @@ func (p *process) OnShardChange(id shard.ID) {
 	if s.trace != nil {
 		s.tracef("%s status %s", p, s.formatStatus(status))
 	}
+	if status.HasLease && !isSystemShard(status.Config) {
+		for index := range uint32(keysPerShard) {
+			s.probeLocalReads(history.Key{Shard: parseShardName(status.Config), Index: index})
+		}
+	}
+	termCount := len(s.oracle.leaders)
 	s.require(s.oracle.observeStatus(status))
+	if isNewTerm := len(s.oracle.leaders) > termCount; isNewTerm && s.isActive && !isSystemShard(status.Config) && p.isServing() {
+		// A lease that has wrongly survived an election shows only if the new leader commits a write before it expires.
+		s.issueWrite(p, history.Key{Shard: parseShardName(status.Config), Index: s.drawKey().Index}, func(bool) {})
+	}
 }
 
 func (s *simulation) createHosts() {
 	for regionIndex, region := range s.regions {
 		for number := range s.plan.NodesPerRegion {
 			name := fmt.Sprintf("%s%d", region, number+1)
-			s.hosts = append(s.hosts, &host{name: name, regionIndex: regionIndex, disk: storage.NewMemoryEngine(), clockRate: 1})
+			h := &host{name: name, regionIndex: regionIndex, disk: storage.NewMemoryEngine(), clockRate: 1}
+			if s.plan.HasSkewedClocks {
+				h.clockRate = pickFrom(s.random, minClockRate, maxClockRate)
+			}
+			s.hosts = append(s.hosts, h)
 		}
 	}
 	for _, h := range s.hosts {

@@ -14,7 +14,6 @@ import (
 	"sunkv/internal/devcluster"
 	"sunkv/internal/eventloop"
 	"sunkv/internal/history"
-	"sunkv/internal/peer"
 	"sunkv/internal/virtual"
 )
 
@@ -55,6 +54,7 @@ type simulation struct {
 
 	faults         []*fault
 	messageFaults  virtual.MessageFaults
+	injectsFaults  bool
 	allowsRestarts bool
 	// damagedHost is the host that gets an old or an empty disk, or nil.
 	damagedHost *host
@@ -114,21 +114,6 @@ func (s *simulation) runPhases() {
 	if s.err != nil && s.trace != nil {
 		s.traceReplicas()
 	}
-}
-
-func (s *simulation) filterPacket(packet *virtual.Packet) bool {
-	if packet.Kind&^0xf != peer.KindBaseMultiraft {
-		return true
-	}
-	copy(s.recentBatches[1:], s.recentBatches[:])
-	s.recentBatches[0], s.lastBatchTime = packet, s.world.Now()
-	if s.options.TraceShard != "" {
-		for _, line := range s.formatBatch(packet, s.options.TraceShard) {
-			s.tracef("%s", line)
-		}
-	}
-	receiver := s.hostsByNode[packet.To]
-	return receiver == nil || receiver.shardMessageLossCount == 0
 }
 
 // failf records a violation, which ends the run.

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	"sunkv/internal/history"
 	"sunkv/internal/kv"
+	"sunkv/internal/shard"
 )
 
 const (
@@ -18,6 +20,11 @@ const (
 )
 
 func formatShardName(index uint32) string { return fmt.Sprintf("s%d", index) }
+
+func parseShardName(config *shard.Config) uint32 {
+	index, _ := strconv.Atoi(string(config.Name[1:]))
+	return uint32(index)
+}
 
 func selectKind(key history.Key, isWrite bool) history.Kind {
 	switch isStream := key.Index%2 == 1; {
@@ -174,7 +181,7 @@ func (s *simulation) requireFreshRead(node *process, key history.Key, minOrdinal
 func (s *simulation) probeLocalReads(key history.Key) {
 	request := buildRequest(command{kind: history.Get, key: key})
 	for _, host := range s.hosts {
-		if node := host.process; node.isServing() {
+		if node := host.process; node.IsRunning() {
 			if result, ok := node.core.Host.TryRead(request, nil); ok {
 				s.coverage["local_read"]++
 				s.requireFreshRead(node, key, s.oracle.lastOrdinals[key], result)

@@ -80,7 +80,7 @@ func (w *World) Isolate(id cluster.NodeID) {
 // UnblockAll ends all partitions.
 func (w *World) UnblockAll() { clear(w.blocked) }
 
-// SetFilter makes Send pass every message to filter, which must not modify its payload. If filter returns false, the
+// SetFilter makes Send pass every message to filter, which may replace its Payload but not modify it. If filter returns false, the
 // message is withheld: it is lost, unless the caller keeps it and passes it to Deliver. A nil filter passes everything.
 func (w *World) SetFilter(filter func(*Packet) bool) { w.filter = filter }
 
