@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -20,9 +21,11 @@ const pinPollInterval = 100 * time.Millisecond
 func init() { commandConstructors = append(commandConstructors, newShardCommand) }
 
 func newShardCommand() *cobra.Command {
-	command := &cobra.Command{Use: "shard", Short: "Inspect and pin shards"}
+	command := &cobra.Command{Use: "shard", Short: "List, inspect, place, drop and recover shards"}
 	admin, output := addAdminFlags(command), addOutputFlags(command)
 	command.AddCommand(newShardShowCommand(admin, output), newShardPinCommand(admin, output), newShardUnpinCommand(admin, output))
+	command.AddCommand(newShardListCommand(admin, output), newShardCopiesCommand(admin, output), newShardCreateCommand(admin, output))
+	command.AddCommand(newShardRestrictCommand(admin, output), newShardDropCommand(admin, output), newShardRecoverCommand(admin, output))
 	return command
 }
 
@@ -150,6 +153,10 @@ func printShard(output io.Writer, shard api.Shard) {
 	fmt.Fprintf(table, "name\t%q\nsize_bytes\t%d\nhome_region\t%s\nleader_region\t%s\n", shard.Name, shard.SizeBytes, shard.HomeRegion, shard.LeaderRegion)
 	fmt.Fprintf(table, "reader_regions\t%s\nvoter_regions\t%s\n", formatRegions(shard.ReaderRegions), formatRegions(shard.VoterRegions))
 	fmt.Fprintf(table, "learner_regions\t%s\nretained_regions\t%s\n", formatRegions(shard.LearnerRegions), formatRegions(shard.RetainedRegions))
+	fmt.Fprintf(table, "allowed_regions\t%s\nid\t%s\n", cmp.Or(strings.Join(shard.AllowedRegions, ", "), "any"), shard.ID)
+	if shard.IsLoading {
+		fmt.Fprintln(table, "is_loading\ttrue: it serves nothing until sunkv restore or sunkv shard recover has completed it")
+	}
 	if len(shard.LostVoterNodes) > 0 {
 		fmt.Fprintf(table, "lost_voter_nodes\t%s\n", strings.Join(shard.LostVoterNodes, ", "))
 	}

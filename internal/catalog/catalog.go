@@ -53,32 +53,41 @@ func (c *Catalog) Lookup(name string, deadline mono.Time, done func(*shard.Confi
 // Create yields the first configuration of the shard with this name, and records one, led from this node's region, if
 // there is none. The caller passes it to shard.Host.CreateShard.
 func (c *Catalog) Create(name string, deadline mono.Time, done func(*shard.Config, error)) {
+	c.CreateWith(name, &shard.Settings{}, deadline, done)
+}
+
+// CreateWith is Create for a shard that starts with settings. Its voters are in the allowed regions, and its record
+// replaces that of settings.PredecessorId.
+func (c *Catalog) CreateWith(name string, settings *shard.Settings, deadline mono.Time, done func(*shard.Config, error)) {
 	recordShard, ok := c.findRecordShard(name, done)
 	if !ok {
 		return
 	}
 	loop := c.store.Loop
 	if !c.cluster.HasRoundTrips() && loop.Now().Add(roundTripPollInterval) < deadline {
-		loop.NewTimer(func() { c.Create(name, deadline, done) }).Reset(roundTripPollInterval)
+		loop.NewTimer(func() { c.CreateWith(name, settings, deadline, done) }).Reset(roundTripPollInterval)
 		return
 	}
-	voters, err := chooseVoters(c.cluster, cluster.ComputeSlot(name), c.cluster.Self().Region)
+	voters, err := chooseVoters(c.cluster, cluster.ComputeSlot(name), c.cluster.Self().Region, settings.AllowedRegions)
 	if err != nil {
 		loop.Defer(func() { done(nil, err) })
 		return
 	}
 	config := shard.NewConfig(shard.ID(loop.Rand().Uint64()|1), name, voters)
+	config.Settings = settings
 	c.putFirstConfig(recordShard, config, 1, deadline, done)
 }
 
 func (c *Catalog) putFirstConfig(recordShard string, config *shard.Config, version uint64, deadline mono.Time, done func(*shard.Config, error)) {
+	config.Incarnation = version
 	proposed := &Record{Version: version, Value: peer.Marshal(config)}
 	c.store.Put(recordShard, string(config.Name), proposed, deadline, func(stored *Record, err error) {
-		if isDropped := err == nil && len(stored.Value) == 0; isDropped {
+		existing, err := decodeConfig(stored, err)
+		if isReplaceable := err == nil && (existing == nil || existing.Id == config.Settings.GetPredecessorId()); isReplaceable {
 			c.putFirstConfig(recordShard, config, stored.Version+1, deadline, done)
 			return
 		}
-		done(decodeConfig(stored, err))
+		done(existing, err)
 	})
 }
 

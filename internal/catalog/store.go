@@ -42,6 +42,11 @@ func (s *Store) Put(shardName, key string, record *Record, deadline mono.Time, d
 	s.submit(shardName, &Request{Key: []byte(key), Record: record}, deadline, expectOneRecord(done))
 }
 
+// List reads up to MaxPageSize records from startKey on, linearizably.
+func (s *Store) List(shardName, startKey string, deadline mono.Time, done func(*Result, error)) {
+	s.submit(shardName, &Request{Key: []byte(startKey), Limit: MaxPageSize}, deadline, done)
+}
+
 func expectOneRecord(done func(*Record, error)) func(*Result, error) {
 	return func(result *Result, err error) {
 		switch {

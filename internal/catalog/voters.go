@@ -12,8 +12,10 @@ import (
 
 // chooseVoters returns one node in each of the three live regions nearest to homeRegion, nearest first. If only two
 // regions are live, the third voter is a failed node.
-func chooseVoters(topology cluster.Topology, slot uint16, homeRegion string) ([]cluster.Node, error) {
-	regions := slices.Clone(topology.Regions())
+func chooseVoters(topology cluster.Topology, slot uint16, homeRegion string, allowedRegions []string) ([]cluster.Node, error) {
+	regions := slices.DeleteFunc(slices.Clone(topology.Regions()), func(region string) bool {
+		return len(allowedRegions) > 0 && !slices.Contains(allowedRegions, region)
+	})
 	slices.SortStableFunc(regions, func(a, b string) int {
 		return cmp.Compare(topology.RoundTrip(homeRegion, a), topology.RoundTrip(homeRegion, b))
 	})

@@ -18,6 +18,7 @@ import (
 	"sunkv/internal/diskguard"
 	"sunkv/internal/eventloop"
 	"sunkv/internal/kv"
+	"sunkv/internal/lifecycle"
 	"sunkv/internal/liveness"
 	"sunkv/internal/membership"
 	"sunkv/internal/multiraft"
@@ -77,6 +78,7 @@ type Core struct {
 	Host       *multiraft.Host
 	Router     *router.Router
 	Staging    *staging.Service
+	Lifecycle  *lifecycle.Service
 	// Demand and Placement are nil if Config.DisablePlanner is set.
 	Demand    *demand.Service
 	Placement *placement.Service
@@ -101,6 +103,9 @@ func New(config Config) (*Core, error) {
 	}
 	c.createRouter()
 	c.createPlacement()
+	if err := c.createLifecycle(); err != nil {
+		return nil, err
+	}
 	c.Staging.Start(c.Host)
 	c.Membership.Start(c.Host)
 	c.readinessTimer = config.Loop.NewTimer(c.updateReadiness)
@@ -143,6 +148,7 @@ func (c *Core) createHost() (err error) {
 			Loop: config.Loop, Network: config.Network, Engine: config.Engine, Liveness: c.Liveness, Self: config.Self,
 			Copier: c.Staging, Guard: c.Guard, SelectMachine: c.selectMachine, Logger: config.Logger,
 			MaxLogEntryCount: config.MaxLogEntryCount, MaxLogBytes: config.MaxLogBytes,
+			HasMissedFence: func() bool { return c.Lifecycle.HasMissedFence() },
 		})
 	}
 	return err
@@ -179,6 +185,20 @@ func (c *Core) createPlacement() {
 			ResolveLeader: c.resolveLeader, Logger: config.Logger,
 		})
 	}
+}
+
+func (c *Core) createLifecycle() (err error) {
+	config := c.config
+	forgetDemand := func(string) {}
+	if c.Demand != nil {
+		forgetDemand = c.Demand.Forget
+	}
+	c.Lifecycle, err = lifecycle.New(lifecycle.Config{
+		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Topology: c.Topology, Liveness: c.Liveness, Guard: c.Guard,
+		Store: c.store, Catalog: c.Catalog, Host: c.Host, Router: c.Router, Staging: c.Staging, Machine: config.Machine,
+		ListPinnedRegions: placement.ListPinnedRegions, ForgetDemand: forgetDemand,
+	})
+	return err
 }
 
 // ScenarioClock returns the clock of forecast and placement. It is safe for concurrent use.

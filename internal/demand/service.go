@@ -133,6 +133,14 @@ func (s *Service) EstimateReads(shardName string) float64 {
 	return 0
 }
 
+// Forget deletes this node's forecast model of a shard, with its hints.
+func (s *Service) Forget(shardName string) {
+	if r := s.records[shardName]; r != nil {
+		s.deleteRecord(r)
+		s.storeModels(nil)
+	}
+}
+
 func sumReads(outlook *forecast.Outlook) (reads float64) {
 	for step := range forecast.StepCount {
 		reads += outlook.AtStep(step).ReadsPerHour * forecast.Step.Hours()

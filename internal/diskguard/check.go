@@ -57,6 +57,7 @@ func (g *Guard) sendCheck(c *contact) {
 			g.Abandon(fmt.Errorf("the data directory is an old copy: node %x has seen write %d of boot %x, which it lacks",
 				c.node, reply.Missing.Sequence, reply.Missing.BootId))
 		default:
+			g.peerFenceSequence = max(g.peerFenceSequence, reply.FenceSequence)
 			c.recordedSequence = max(c.recordedSequence, request.Sequence)
 			g.advance()
 		}
@@ -88,8 +89,14 @@ func (g *Guard) serveCheck(message peer.Message, reply func([]byte)) {
 		return
 	}
 	c.seenBoot, c.seenSequence = message.FromBoot, max(c.seenSequence, request.Sequence)
-	g.afterDurable(g.markDirty(c), func() { reply(nil) })
+	g.afterDurable(g.markDirty(c), func() { reply(peer.Marshal(&CheckReply{FenceSequence: g.fenceSequence})) })
 	if c.phase != phaseOpen && g.config.Liveness.SilentFor(c.node) == 0 {
 		g.resumeContact(c)
 	}
 }
+
+// SetFenceSequence sets a number that this node reports to each peer whose boot it clears.
+func (g *Guard) SetFenceSequence(sequence uint64) { g.fenceSequence = sequence }
+
+// PeerFenceSequence returns the highest such number that peers have reported. It rises before their clearance counts.
+func (g *Guard) PeerFenceSequence() uint64 { return g.peerFenceSequence }

@@ -347,7 +347,9 @@ func (x *CheckRequest) GetSequence() uint64 {
 type CheckReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set if the peer has seen a position that the sender's disk does not contain.
-	Missing       *Position `protobuf:"bytes,1,opt,name=missing,proto3" json:"missing,omitempty"`
+	Missing *Position `protobuf:"bytes,1,opt,name=missing,proto3" json:"missing,omitempty"`
+	// The last lifecycle notice that the peer has stored which fences a shard without its quorum.
+	FenceSequence uint64 `protobuf:"varint,2,opt,name=fence_sequence,json=fenceSequence,proto3" json:"fence_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -389,6 +391,13 @@ func (x *CheckReply) GetMissing() *Position {
 	return nil
 }
 
+func (x *CheckReply) GetFenceSequence() uint64 {
+	if x != nil {
+		return x.FenceSequence
+	}
+	return 0
+}
+
 var File_internal_diskguard_diskguard_proto protoreflect.FileDescriptor
 
 const file_internal_diskguard_diskguard_proto_rawDesc = "" +
@@ -412,10 +421,11 @@ const file_internal_diskguard_diskguard_proto_rawDesc = "" +
 	"\x04sets\x18\x01 \x03(\v2\x1b.sunkv.diskguard.WitnessSetR\x04sets\"[\n" +
 	"\fCheckRequest\x12/\n" +
 	"\x05boots\x18\x01 \x03(\v2\x19.sunkv.diskguard.PositionR\x05boots\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"A\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"h\n" +
 	"\n" +
 	"CheckReply\x123\n" +
-	"\amissing\x18\x01 \x01(\v2\x19.sunkv.diskguard.PositionR\amissingB\x1aZ\x18sunkv/internal/diskguardb\x06proto3"
+	"\amissing\x18\x01 \x01(\v2\x19.sunkv.diskguard.PositionR\amissing\x12%\n" +
+	"\x0efence_sequence\x18\x02 \x01(\x04R\rfenceSequenceB\x1aZ\x18sunkv/internal/diskguardb\x06proto3"
 
 var (
 	file_internal_diskguard_diskguard_proto_rawDescOnce sync.Once

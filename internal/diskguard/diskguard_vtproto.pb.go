@@ -156,6 +156,7 @@ func (m *CheckReply) CloneVT() *CheckReply {
 	}
 	r := new(CheckReply)
 	r.Missing = m.Missing.CloneVT()
+	r.FenceSequence = m.FenceSequence
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -502,6 +503,11 @@ func (m *CheckReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FenceSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FenceSequence))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.Missing != nil {
 		size, err := m.Missing.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -630,6 +636,9 @@ func (m *CheckReply) SizeVT() (n int) {
 	if m.Missing != nil {
 		l = m.Missing.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FenceSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FenceSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1314,6 +1323,25 @@ func (m *CheckReply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceSequence", wireType)
+			}
+			m.FenceSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FenceSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -64,6 +64,8 @@ type Config struct {
 
 // Guard implements shard.DiskGuard. Its methods must be called on the event loop.
 type Guard struct {
+	fenceSequence, peerFenceSequence uint64
+
 	config   Config
 	identity *Identity
 	started  mono.Time

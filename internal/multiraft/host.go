@@ -38,6 +38,9 @@ type Config struct {
 	// SelectMachine returns the state machine of a shard.
 	SelectMachine func(shardName string) kv.StateMachine
 	Logger        *slog.Logger
+	// HasMissedFence, if set, reports that some shard may have been replaced while this node was down. Replicas of user
+	// shards stay out of service meanwhile. Call CheckClearance when it has become false.
+	HasMissedFence func() bool
 	// MaxLogEntryCount and MaxLogBytes bound the log that a replica keeps for a lagging member. 0 selects the default.
 	MaxLogEntryCount uint64
 	MaxLogBytes      int
@@ -57,6 +60,8 @@ type group struct {
 	position int
 
 	isCleared, isDirty, isInBackground, isChanged, isDestroying bool
+	// isFenced reports that the replica neither sends nor receives messages, for good.
+	isFenced bool
 }
 
 // Host implements shard.Host.
@@ -98,18 +103,18 @@ func New(config Config) (*Host, error) {
 	}
 	config.Network.Handle(kindBatch, h.receiveBatch)
 	config.Liveness.Observe(h)
-	config.Guard.OnClearance(h.checkClearance)
-	config.Loop.Defer(h.checkClearance)
+	config.Guard.OnClearance(h.CheckClearance)
+	config.Loop.Defer(h.CheckClearance)
 	return h, nil
 }
 
 // readClock sets the time of the current event.
 func (h *Host) readClock() { h.env.Now = h.config.Loop.Now() }
 
-// findGroup returns the initialized group of id, or nil.
+// findGroup returns the group of id if it is visible, or nil.
 func (h *Host) findGroup(id shard.ID) *group {
 	h.readClock()
-	if g := h.groups[id]; g != nil && g.IsInitialized() {
+	if g := h.groups[id]; g != nil && g.isVisible() {
 		return g
 	}
 	return nil
@@ -139,7 +144,7 @@ func (h *Host) Status(id shard.ID) (shard.Status, bool) {
 
 // ListShards implements shard.Host.
 func (h *Host) ListShards() []shard.ID {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(h.groups)), func(id shard.ID) bool { return !h.groups[id].IsInitialized() })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(h.groups)), func(id shard.ID) bool { return !h.groups[id].isVisible() })
 }
 
 // Progress implements shard.Host.
@@ -228,7 +233,7 @@ func (h *Host) Stats() Stats {
 	h.readClock()
 	stats := Stats{MaxLeaderless: h.env.MaxLeaderless}
 	for _, g := range h.groupOrder {
-		if !g.IsInitialized() || cluster.IsSystemShard(g.name) {
+		if !g.isVisible() || cluster.IsSystemShard(g.name) {
 			continue
 		}
 		status := g.Status()

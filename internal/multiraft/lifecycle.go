@@ -51,6 +51,11 @@ func (h *Host) loadGroup(id shard.ID) error {
 	}
 	g := h.addGroup(id, loaded)
 	h.uncleared = append(h.uncleared, g)
+	if isRetired, err := shard.IsRetired(h.config.Engine, id); err != nil {
+		return err
+	} else if isRetired {
+		h.Fence(id)
+	}
 	if stored.IsInstalling {
 		h.config.Loop.Defer(func() { h.finishInstall(g) })
 	}
@@ -79,19 +84,30 @@ func (h *Host) addGroup(id shard.ID, added *replica.Replica) *group {
 	return g
 }
 
-// registerName makes a group that has been initialized reachable by its name.
+// registerName makes a group reachable by its name while it is visible, unless a newer shard of that name is here.
 func (h *Host) registerName(g *group) {
 	if g.machine == nil && g.IsInitialized() {
 		g.name = string(g.State().Config.Name)
 		g.machine = h.config.SelectMachine(g.name)
-		h.names.Store(g.name, g)
+		if other := h.findName(g.name); g.isVisible() && (other == nil || other.State().Config.Incarnation <= g.State().Config.Incarnation) {
+			h.names.Store(g.name, g)
+		}
+	}
+	if g.machine != nil && !g.isVisible() {
+		h.names.CompareAndDelete(g.name, g)
 	}
 }
 
-// checkClearance starts the loaded groups that the disk guard has cleared.
-func (h *Host) checkClearance() {
+// CheckClearance starts the loaded groups that the disk guard has cleared.
+func (h *Host) CheckClearance() {
 	h.readClock()
 	h.uncleared = slices.DeleteFunc(h.uncleared, func(g *group) bool {
+		if g.isFenced {
+			return true
+		}
+		if h.config.HasMissedFence != nil && h.config.HasMissedFence() && !cluster.IsSystemShard(g.name) {
+			return false
+		}
 		if g.isCleared = h.config.Guard.IsCleared(g.ListVoterNodes()); g.isCleared {
 			h.markBackground(g)
 		}
@@ -99,10 +115,18 @@ func (h *Host) checkClearance() {
 	})
 }
 
-// findTombstone returns the tombstone of id, which is empty if there is none.
+// findTombstone returns the tombstone of id, which is empty if there is none. If ok is false, no replica of id may
+// start or answer.
 func (h *Host) findTombstone(id shard.ID) (tombstone *replica.Tombstone, ok bool) {
 	tombstone = &replica.Tombstone{}
-	if _, err := h.loadRecord(id, shard.SuffixTombstone, tombstone); err != nil {
+	isRetired, err := shard.IsRetired(h.config.Engine, id)
+	if isRetired {
+		return nil, false
+	}
+	if err == nil {
+		_, err = h.loadRecord(id, shard.SuffixTombstone, tombstone)
+	}
+	if err != nil {
 		h.config.Loop.Fail(err)
 		return nil, false
 	}
@@ -145,7 +169,7 @@ func (h *Host) dispatch(from cluster.NodeID, message *replica.Message) {
 	case message.To == 0:
 	case message.Kind == replica.Kind_KIND_CREATE:
 		h.CreateShard(message.Config)
-	case g != nil && !g.isCleared:
+	case g != nil && (!g.isCleared || g.isFenced):
 	case g != nil && g.ID() == message.To && (!g.IsRemoved() || message.Kind == replica.Kind_KIND_RELEASE_ACK):
 		g.Step(from, message)
 		h.markDirty(g)

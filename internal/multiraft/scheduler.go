@@ -147,6 +147,9 @@ func (h *Host) flush() {
 
 func (h *Host) perform(g *group, output *replica.Output) {
 	h.registerName(g)
+	if g.isFenced {
+		output.Messages = nil
+	}
 	for _, envelope := range output.Messages {
 		h.queueMessage(envelope.To, envelope.Message)
 	}

@@ -42,6 +42,7 @@ func (b *boot) newAdminServer() *admin.Server {
 	server.HandleHTTP("GET /debug/pprof/profile", http.HandlerFunc(pprof.Profile))
 	server.HandleHTTP("GET /debug/pprof/trace", http.HandlerFunc(pprof.Trace))
 	admin.AddShardEndpoints(server, b.core.Placement)
+	admin.AddLifecycleEndpoints(server, b.core.Lifecycle)
 	admin.AddDemandEndpoints(server, b.core.Demand, b.core.ScenarioClock())
 	return server
 }

@@ -34,6 +34,7 @@ const (
 	KindBasePlacement
 	KindBaseDiskGuard
 	KindBaseAdmin
+	KindBaseLifecycle
 )
 
 // MaxPayloadBytes limits one message.

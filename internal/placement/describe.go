@@ -85,6 +85,8 @@ func (s *Service) describePlacement(current *situation) api.Shard {
 
 func (s *Service) describeConfig(current *situation, description *api.Shard) {
 	config := current.status.Config
+	description.ID, description.IsLoading = config.ShardID().FormatHex(), config.Phase() == shard.Phase_PHASE_LOADING
+	description.AllowedRegions = append([]string{}, config.GetSettings().GetAllowedRegions()...)
 	for _, member := range config.Members {
 		if !member.IsVoter() {
 			description.LearnerRegions = append(description.LearnerRegions, member.Region)

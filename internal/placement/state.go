@@ -28,6 +28,14 @@ func DecodeState(config *shard.Config) *State {
 	return state
 }
 
+// ListPinnedRegions returns the regions that the shard's pin names, if it has one.
+func ListPinnedRegions(config *shard.Config) []string {
+	if pin := DecodeState(config).Pin; pin != nil {
+		return append([]string{pin.LeaderRegion}, pin.ReaderRegions...)
+	}
+	return nil
+}
+
 // recordMoves brings the shard's state up to its current settings and configuration.
 func (s *Service) recordMoves(led *ledShard, config *shard.Config, now time.Time) {
 	if version := config.GetSettings().GetVersion(); led.state == nil {

@@ -41,7 +41,7 @@ type txn struct {
 	state *shard.State
 }
 
-func (t *txn) Index() uint64                 { return t.state.Index }
+func (t *txn) Index() uint64                 { return t.state.TxnIndex() }
 func (t *txn) Stamp() int64                  { return t.state.Stamp }
 func (t *txn) MaintenanceDue() int64         { return t.state.MaintenanceDue }
 func (t *txn) SetMaintenanceDue(stamp int64) { t.state.MaintenanceDue = stamp }
@@ -63,16 +63,30 @@ func (t *ApplyTask) Run(batch storage.IndexedBatch, machine kv.StateMachine) err
 		case entry.command.Settings != nil:
 			applySettings(t.state, entry.command.Settings)
 		case entry.command.Write != nil:
-			if result.outcome = advanceSession(t.state, entry.command.Write); result.outcome == shard.OutcomeDone {
-				update.SetIndex(entry.index)
-				result.result = machine.Apply(update, entry.command.Write.Payload)
-			}
+			*result = applyWrite(update, machine, entry.command.Write)
 		}
 	}
 	t.state.UserBytes += uint64(update.ByteDelta())
 	t.state.DeletionCount += update.DeletionCount()
 	shard.PutState(batch, t.state, t.state.Config != oldConfig)
 	return update.Err()
+}
+
+func applyWrite(update *txn, machine kv.StateMachine, write *shard.Write) entryResult {
+	outcome := checkPhase(update.state.Config, write.IsLoad)
+	if outcome == shard.OutcomeDone {
+		outcome = advanceSession(update.state, write)
+	}
+	if outcome != shard.OutcomeDone {
+		return entryResult{outcome: outcome}
+	}
+	update.SetIndex(update.state.Index)
+	if write.IsLoad {
+		// The proposer has validated the payload, and every replica would stop at the same record.
+		_ = shard.VisitRecords(write.Payload, update.Put)
+		return entryResult{}
+	}
+	return entryResult{result: machine.Apply(update, write.Payload)}
 }
 
 func applyMembers(state *shard.State, entry *entry) (isAccepted bool) {
@@ -87,7 +101,7 @@ func applyMembers(state *shard.State, entry *entry) (isAccepted bool) {
 }
 
 func applySettings(state *shard.State, settings *shard.Settings) {
-	if settings.Version == state.Config.Settings.GetVersion()+1 {
+	if settings.Version == state.Config.Settings.GetVersion()+1 && enterPhase(state, settings) {
 		state.Config = state.Config.CloneVT()
 		state.Config.Settings = settings
 	}

@@ -36,7 +36,7 @@ func decodeEntry(raftEntry *raftpb.Entry) (*entry, error) {
 func (e *entry) overlaps(keys kv.Keys) bool {
 	write := e.command.Write
 	if write == nil {
-		return false
+		return e.command.Settings.GetPhase() == shard.Phase_PHASE_DROPPED
 	}
 	if write.AllKeys || keys.All {
 		return true

@@ -7,6 +7,7 @@ import (
 	"sunkv/internal/kv"
 	"sunkv/internal/lease"
 	"sunkv/internal/mono"
+	"sunkv/internal/shard"
 )
 
 // View is what a read needs to know of a replica, as of its last Process.
@@ -74,6 +75,9 @@ func (r *Replica) buildView() View {
 	view := View{
 		Stamp: r.state.Stamp, lease: r.findLease(), unapplied: r.unapplied, appliedIndex: r.state.Index,
 		visibleLimit: math.MaxUint64, installCount: r.io.installCount,
+	}
+	if r.state.Config.Phase() != shard.Phase_PHASE_SERVING {
+		view.lease = nil
 	}
 	if r.leadership != nil && r.commit >= r.leadership.firstIndex {
 		view.visibleLimit = r.commit

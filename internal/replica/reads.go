@@ -95,6 +95,9 @@ func (r *Replica) advanceRead(read *Read, view *View, hasLease bool) {
 			read.phase, read.since = awaitingLease, r.env.Now
 		}
 	}
+	if outcome := checkPhase(r.state.Config, false); outcome != shard.OutcomeDone && read.phase < running {
+		r.endRead(read, outcome, nil)
+	}
 	if read.phase == awaitingLease {
 		if hasLease {
 			read.phase, read.waitIndex = awaitingIndex, view.findWaitIndex(read.Request.Keys)

@@ -80,6 +80,10 @@ func (r *Replica) Propose(write *shard.Write, done func(shard.Outcome, []byte)) 
 		r.reply(done, shard.OutcomeRedirect, nil)
 		return
 	}
+	if outcome := checkPhase(r.state.Config, write.IsLoad); outcome != shard.OutcomeDone {
+		r.reply(done, outcome, nil)
+		return
+	}
 	q := r.ensureRequests()
 	isNodeFull := r.env.QueuedWriteBytes > maxNodeWriteBytes && q.writeBytes+len(write.Payload) > reservedWriteBytes
 	if isNodeFull || q.writeBytes > maxShardWriteBytes || len(q.queued)+len(r.unapplied) >= maxShardRequestCount {

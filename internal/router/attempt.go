@@ -117,7 +117,7 @@ func (r *Router) receiveReply(message peer.Message) {
 		return
 	}
 	sent := r.attempts[reply.Id]
-	if sent == nil || sent.nextHop != message.From || reply.Outcome > uint32(shard.OutcomeResultLost) {
+	if sent == nil || sent.nextHop != message.From || reply.Outcome > uint32(shard.OutcomeLoading) {
 		return
 	}
 	state, outcome := sent.op.state, shard.Outcome(reply.Outcome)
@@ -145,8 +145,11 @@ func (r *Router) handleOutcome(sent *attempt, outcome shard.Outcome, result []by
 	}
 	op.unanswered = slices.Delete(op.unanswered, index, index+1)
 	r.forgetAttempt(sent)
-	if outcome == shard.OutcomeOverloaded {
+	switch outcome {
+	case shard.OutcomeOverloaded:
 		op.state.lastError = errReplicaOverloaded
+	case shard.OutcomeLoading:
+		op.state.lastError = errShardLoading
 	}
 	switch {
 	case outcome == shard.OutcomeDone || outcome == shard.OutcomeEmpty:

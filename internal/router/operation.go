@@ -31,6 +31,8 @@ var (
 	errNoLeader          = errors.New("the shard had no reachable leader or lease holder before the deadline")
 	errNoReply           = errors.New("the shard did not reply before the deadline")
 	errReplicaOverloaded = errors.New("the shard's replica is overloaded")
+	errShardLoading      = errors.New("the shard is being restored or recovered")
+	errShardReplaced     = errors.New("the shard was dropped or replaced")
 	errResultLost        = errors.New("its result was lost")
 	errSessionEvicted    = errors.New("the shard no longer remembers this node's earlier writes")
 )

@@ -115,7 +115,7 @@ func computeStatusVersion(status shard.Status) uint64 {
 func buildRoute(status shard.Status) *Route {
 	config := status.Config
 	route := &Route{
-		ShardId: config.Id, Generation: config.Generation, AppliedIndex: status.AppliedIndex,
+		ShardId: config.Id, Incarnation: config.Incarnation, Generation: config.Generation, AppliedIndex: status.AppliedIndex,
 		Readers: config.GetSettings().GetReaderNodes(), SettingsVersion: config.GetSettings().GetVersion(),
 	}
 	// The term of a candidate says nothing about who leads.
@@ -132,7 +132,7 @@ func buildRoute(status shard.Status) *Route {
 func (r *Router) mergeStatus(state *shardState, status shard.Status) {
 	route, config := state.route, status.Config
 	hasNewLeader := status.Leader != 0 && status.Term > route.GetTerm() || status.IsLeader && status.Term == route.GetTerm() && route.leaderNode() != r.self
-	if route == nil || route.ShardId == config.Id && (hasNewLeader ||
+	if route == nil || config.Incarnation > route.Incarnation || route.ShardId == config.Id && (hasNewLeader ||
 		config.Generation > route.Generation || config.GetSettings().GetVersion() > route.SettingsVersion) {
 		r.mergeRoute(state, buildRoute(status))
 	} else if route.ShardId == config.Id {
@@ -140,11 +140,36 @@ func (r *Router) mergeStatus(state *shardState, status shard.Status) {
 	}
 }
 
-// mergeRoute keeps the newer of each part of two routes. Only the catalog can change the id of a name, so a route
-// with another id is ignored.
+// forgetRoute ends all attempts at a shard that has lost its name. A write that it may have applied must not be
+// repeated in its successor.
+func (r *Router) forgetRoute(state *shardState) {
+	state.rewindWrites(0)
+	for _, op := range slices.Concat(state.writes, state.reads) {
+		switch {
+		case op.isWrite && op.mayHaveApplied():
+			r.fail(op, errShardReplaced)
+		case !op.isWrite && len(op.unanswered) > 0:
+			if op.current != nil {
+				state.unsentReads = append(state.unsentReads, op)
+			}
+			for _, unanswered := range op.unanswered {
+				r.forgetAttempt(unanswered)
+			}
+			op.unanswered, op.current = nil, nil
+		}
+	}
+	state.route, state.doubtedAt = nil, 0
+	state.search.firstConfig, state.search.failedRoundCount, state.search.nextRoundAt = nil, 0, 0
+}
+
+// mergeRoute keeps the newer of each part of two routes. A route with another id counts only if its incarnation is
+// higher.
 func (r *Router) mergeRoute(state *shardState, received *Route) {
+	if state.route != nil && received.Incarnation > state.route.Incarnation {
+		r.forgetRoute(state)
+	}
 	if state.route == nil {
-		state.route, state.search.isAbsent = &Route{ShardId: received.ShardId}, false
+		state.route, state.search.isAbsent = &Route{ShardId: received.ShardId, Incarnation: received.Incarnation}, false
 	}
 	route := state.route
 	if route.ShardId != received.ShardId {

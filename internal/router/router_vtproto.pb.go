@@ -33,6 +33,7 @@ func (m *Route) CloneVT() *Route {
 	r.SettingsVersion = m.SettingsVersion
 	r.AppliedIndex = m.AppliedIndex
 	r.IsLeaderResponsive = m.IsLeaderResponsive
+	r.Incarnation = m.Incarnation
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -197,6 +198,11 @@ func (m *Route) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Incarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incarnation))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.IsLeaderResponsive {
 		i--
@@ -602,6 +608,9 @@ func (m *Route) SizeVT() (n int) {
 	if m.IsLeaderResponsive {
 		n += 2
 	}
+	if m.Incarnation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Incarnation))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -980,6 +989,25 @@ func (m *Route) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLeaderResponsive = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+			}
+			m.Incarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Incarnation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

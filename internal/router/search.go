@@ -19,6 +19,8 @@ const (
 	roundInterval = 50 * time.Millisecond
 	// sampledNodeCount is the number of random nodes that a round asks when all likely ones have failed.
 	sampledNodeCount = 16
+	// roundsPerLookup is the number of failed rounds after which the catalog is asked even though replicas answer.
+	roundsPerLookup = 8
 )
 
 // search is the state of finding a shard's leader. It proceeds in rounds of parallel probes, each wider than the
@@ -151,7 +153,9 @@ func (r *Router) finishRound(state *shardState, finished *round) {
 	search.failedRoundCount++
 	// A group that never had a leader may lack replicas, if its creator crashed.
 	mayBeUnstarted := state.route.GetGeneration() == 1 && state.route.Leader == 0 && search.firstConfig == nil
-	if mayBeUnstarted || finished.isWide && !finished.hasReplica {
+	// A replica that has missed the drop of its shard still answers, and never names a leader.
+	mayBeDropped := search.failedRoundCount%roundsPerLookup == 0
+	if mayBeUnstarted || mayBeDropped || finished.isWide && !finished.hasReplica {
 		r.consultCatalog(state)
 	}
 }
@@ -168,13 +172,18 @@ func (r *Router) consultCatalog(state *shardState) {
 		return
 	}
 	state.search.isCatalogPending = true
-	lastSequence := r.lastSequence
+	lastSequence, knownRoute := r.lastSequence, state.route
 	call := r.catalog.Lookup
 	if len(state.writes) > 0 {
 		call = r.catalog.Create
 	}
 	call(state.name, r.loop.Now().Add(catalogTimeout), func(config *shard.Config, err error) {
-		r.loop.Defer(func() { r.handleCatalogReply(state, lastSequence, config, err) })
+		r.loop.Defer(func() {
+			if isDropped := err == nil && config == nil && knownRoute != nil; isDropped && state.route == knownRoute {
+				r.forgetRoute(state)
+			}
+			r.handleCatalogReply(state, lastSequence, config, err)
+		})
 	})
 }
 
@@ -201,9 +210,11 @@ func (r *Router) handleCatalogReply(state *shardState, lastSequence uint64, conf
 }
 
 func (r *Router) adoptFirstConfig(state *shardState, config *shard.Config) {
-	if state.route == nil || state.route.ShardId != config.Id {
-		state.route, state.search.failedRoundCount, state.search.nextRoundAt = nil, 0, 0
-		state.rewindWrites(0)
+	if config.Incarnation < state.route.GetIncarnation() {
+		return
+	}
+	if state.route.GetShardId() != config.Id {
+		r.forgetRoute(state)
 	}
 	r.mergeRoute(state, buildRoute(shard.Status{Config: config}))
 	state.search.firstConfig = config

@@ -120,7 +120,7 @@ func (r *Router) drainWindow(window *readWindow) {
 		op := sent.op
 		switch {
 		case op.isFinished || op.isWrite:
-		case r.config.Liveness.SilentFor(sent.nextHop) == 0 && r.forwardRead(sent):
+		case op.state.route != nil && r.config.Liveness.SilentFor(sent.nextHop) == 0 && r.forwardRead(sent):
 			sent.window, sent.windowBytes = window, window.estimateBytes(op)
 			window.inFlightBytes += sent.windowBytes
 		default:

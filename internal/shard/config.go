@@ -3,6 +3,7 @@
 package shard
 
 import (
+	"fmt"
 	"slices"
 
 	"sunkv/internal/cluster"
@@ -10,6 +11,9 @@ import (
 
 // ID identifies a shard. A shard that is created again under the same name has another ID.
 type ID uint64
+
+// FormatHex returns the id as the admin API shows it.
+func (id ID) FormatHex() string { return fmt.Sprintf("%016x", uint64(id)) }
 
 // VoterCount is the number of voters in each half of a configuration.
 const VoterCount = 3
@@ -26,6 +30,9 @@ func NewConfig(id ID, name string, voters []cluster.Node) *Config {
 
 // ShardID returns the shard's id.
 func (c *Config) ShardID() ID { return ID(c.GetId()) }
+
+// Phase returns the phase in the shard's settings.
+func (c *Config) Phase() Phase { return c.GetSettings().GetPhase() }
 
 // FindNode returns the member on node, or nil.
 func (c *Config) FindNode(node cluster.NodeID) *Member {

@@ -54,6 +54,8 @@ const (
 	OutcomeUnknown
 	// OutcomeResultLost means that the write's session has reached its sequence, and that no result is stored.
 	OutcomeResultLost
+	// OutcomeLoading refuses the attempt: the shard is being restored or recovered.
+	OutcomeLoading
 )
 
 // ErrBusy refuses a change for now: this replica does not lead, another change is under way, or a member is not ready.

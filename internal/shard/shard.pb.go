@@ -77,6 +77,58 @@ func (Role) EnumDescriptor() ([]byte, []int) {
 	return file_internal_shard_shard_proto_rawDescGZIP(), []int{0}
 }
 
+// A shard goes from PHASE_LOADING to PHASE_SERVING, and from either to PHASE_DROPPED, and never back.
+type Phase int32
+
+const (
+	Phase_PHASE_SERVING Phase = 0
+	// Only writes with is_load apply, and nothing is read.
+	Phase_PHASE_LOADING Phase = 1
+	// No write applies, and nothing is read.
+	Phase_PHASE_DROPPED Phase = 2
+)
+
+// Enum value maps for Phase.
+var (
+	Phase_name = map[int32]string{
+		0: "PHASE_SERVING",
+		1: "PHASE_LOADING",
+		2: "PHASE_DROPPED",
+	}
+	Phase_value = map[string]int32{
+		"PHASE_SERVING": 0,
+		"PHASE_LOADING": 1,
+		"PHASE_DROPPED": 2,
+	}
+)
+
+func (x Phase) Enum() *Phase {
+	p := new(Phase)
+	*p = x
+	return p
+}
+
+func (x Phase) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Phase) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_shard_shard_proto_enumTypes[1].Descriptor()
+}
+
+func (Phase) Type() protoreflect.EnumType {
+	return &file_internal_shard_shard_proto_enumTypes[1]
+}
+
+func (x Phase) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Phase.Descriptor instead.
+func (Phase) EnumDescriptor() ([]byte, []int) {
+	return file_internal_shard_shard_proto_rawDescGZIP(), []int{1}
+}
+
 type Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ReplicaId     uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
@@ -158,8 +210,10 @@ type Config struct {
 	Members  []*Member `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
 	Settings *Settings `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
 	// The log entry that last changed the members, or 0 for the first configuration.
-	MemberIndex   uint64 `protobuf:"varint,7,opt,name=member_index,json=memberIndex,proto3" json:"member_index,omitempty"`
-	MemberTerm    uint64 `protobuf:"varint,8,opt,name=member_term,json=memberTerm,proto3" json:"member_term,omitempty"`
+	MemberIndex uint64 `protobuf:"varint,7,opt,name=member_index,json=memberIndex,proto3" json:"member_index,omitempty"`
+	MemberTerm  uint64 `protobuf:"varint,8,opt,name=member_term,json=memberTerm,proto3" json:"member_term,omitempty"`
+	// The version of the catalog record that created the shard. Of two shards with one name, the higher one is newer.
+	Incarnation   uint64 `protobuf:"varint,9,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -250,6 +304,13 @@ func (x *Config) GetMemberTerm() uint64 {
 	return 0
 }
 
+func (x *Config) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 type Settings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Increases with every update. An update applies only on top of the version that it was derived from.
@@ -259,9 +320,16 @@ type Settings struct {
 	// If not empty, the only regions in which members may be added or promoted.
 	AllowedRegions []string `protobuf:"bytes,3,rep,name=allowed_regions,json=allowedRegions,proto3" json:"allowed_regions,omitempty"`
 	// Belongs to the planner: home region, pin, and history of moves.
-	Placement     []byte `protobuf:"bytes,4,opt,name=placement,proto3" json:"placement,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Placement []byte `protobuf:"bytes,4,opt,name=placement,proto3" json:"placement,omitempty"`
+	Phase     Phase  `protobuf:"varint,5,opt,name=phase,proto3,enum=sunkv.shard.Phase" json:"phase,omitempty"`
+	// Absent unless the shard was restored or recovered. It never changes.
+	Origin *Origin `protobuf:"bytes,6,opt,name=origin,proto3" json:"origin,omitempty"`
+	// The shard that this one replaces after a recovery, until all nodes have been told to delete it.
+	PredecessorId uint64 `protobuf:"fixed64,7,opt,name=predecessor_id,json=predecessorId,proto3" json:"predecessor_id,omitempty"`
+	// Set until all nodes have been told of the current allowed_regions.
+	HasUnannouncedRegions bool `protobuf:"varint,8,opt,name=has_unannounced_regions,json=hasUnannouncedRegions,proto3" json:"has_unannounced_regions,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -322,6 +390,104 @@ func (x *Settings) GetPlacement() []byte {
 	return nil
 }
 
+func (x *Settings) GetPhase() Phase {
+	if x != nil {
+		return x.Phase
+	}
+	return Phase_PHASE_SERVING
+}
+
+func (x *Settings) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+func (x *Settings) GetPredecessorId() uint64 {
+	if x != nil {
+		return x.PredecessorId
+	}
+	return 0
+}
+
+func (x *Settings) GetHasUnannouncedRegions() bool {
+	if x != nil {
+		return x.HasUnannouncedRegions
+	}
+	return false
+}
+
+// Origin identifies the state of another shard from which a shard's first records came.
+type Origin struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	ShardId uint64                 `protobuf:"fixed64,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	// The kv.Txn index of that state. The new shard's indexes continue from it.
+	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Stamp         int64  `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Origin) Reset() {
+	*x = Origin{}
+	mi := &file_internal_shard_shard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Origin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Origin) ProtoMessage() {}
+
+func (x *Origin) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_shard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Origin.ProtoReflect.Descriptor instead.
+func (*Origin) Descriptor() ([]byte, []int) {
+	return file_internal_shard_shard_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Origin) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *Origin) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Origin) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Origin) GetStamp() int64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
 // Session records the last write that was applied from one boot of one node.
 type Session struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -335,7 +501,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_internal_shard_shard_proto_msgTypes[3]
+	mi := &file_internal_shard_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +513,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shard_proto_msgTypes[3]
+	mi := &file_internal_shard_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +526,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shard_proto_rawDescGZIP(), []int{3}
+	return file_internal_shard_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Session) GetId() uint64 {
@@ -412,7 +578,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_shard_shard_proto_msgTypes[4]
+	mi := &file_internal_shard_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +590,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shard_proto_msgTypes[4]
+	mi := &file_internal_shard_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +603,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shard_proto_rawDescGZIP(), []int{4}
+	return file_internal_shard_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *State) GetIndex() uint64 {
@@ -515,17 +681,19 @@ type Write struct {
 	// The sequence of the session's preceding write to this shard if that one still awaits its result, or else 0.
 	PreviousSequence uint64 `protobuf:"varint,3,opt,name=previous_sequence,json=previousSequence,proto3" json:"previous_sequence,omitempty"`
 	// An applied index of the shard that the sender knew before it sent any attempt that may have been applied.
-	BaseIndex     uint64   `protobuf:"varint,4,opt,name=base_index,json=baseIndex,proto3" json:"base_index,omitempty"`
-	KeyHashes     []uint64 `protobuf:"fixed64,5,rep,packed,name=key_hashes,json=keyHashes,proto3" json:"key_hashes,omitempty"`
-	AllKeys       bool     `protobuf:"varint,6,opt,name=all_keys,json=allKeys,proto3" json:"all_keys,omitempty"`
-	Payload       []byte   `protobuf:"bytes,7,opt,name=payload,proto3" json:"payload,omitempty"`
+	BaseIndex uint64   `protobuf:"varint,4,opt,name=base_index,json=baseIndex,proto3" json:"base_index,omitempty"`
+	KeyHashes []uint64 `protobuf:"fixed64,5,rep,packed,name=key_hashes,json=keyHashes,proto3" json:"key_hashes,omitempty"`
+	AllKeys   bool     `protobuf:"varint,6,opt,name=all_keys,json=allKeys,proto3" json:"all_keys,omitempty"`
+	Payload   []byte   `protobuf:"bytes,7,opt,name=payload,proto3" json:"payload,omitempty"`
+	// The payload holds records to store as they are, in the format of AppendRecord.
+	IsLoad        bool `protobuf:"varint,15,opt,name=is_load,json=isLoad,proto3" json:"is_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_shard_shard_proto_msgTypes[5]
+	mi := &file_internal_shard_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +705,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shard_proto_msgTypes[5]
+	mi := &file_internal_shard_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +718,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shard_proto_rawDescGZIP(), []int{5}
+	return file_internal_shard_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Write) GetSession() uint64 {
@@ -602,6 +770,13 @@ func (x *Write) GetPayload() []byte {
 	return nil
 }
 
+func (x *Write) GetIsLoad() bool {
+	if x != nil {
+		return x.IsLoad
+	}
+	return false
+}
+
 var File_internal_shard_shard_proto protoreflect.FileDescriptor
 
 const file_internal_shard_shard_proto_rawDesc = "" +
@@ -612,7 +787,7 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x12\x16\n" +
 	"\x06region\x18\x03 \x01(\tR\x06region\x12%\n" +
-	"\x04role\x18\x04 \x01(\x0e2\x11.sunkv.shard.RoleR\x04role\"\x9a\x02\n" +
+	"\x04role\x18\x04 \x01(\x0e2\x11.sunkv.shard.RoleR\x04role\"\xbc\x02\n" +
 	"\x06Config\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1e\n" +
@@ -624,12 +799,22 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\bsettings\x18\x06 \x01(\v2\x15.sunkv.shard.SettingsR\bsettings\x12!\n" +
 	"\fmember_index\x18\a \x01(\x04R\vmemberIndex\x12\x1f\n" +
 	"\vmember_term\x18\b \x01(\x04R\n" +
-	"memberTerm\"\x8e\x01\n" +
+	"memberTerm\x12 \n" +
+	"\vincarnation\x18\t \x01(\x04R\vincarnation\"\xc4\x02\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\freader_nodes\x18\x02 \x03(\x06R\vreaderNodes\x12'\n" +
 	"\x0fallowed_regions\x18\x03 \x03(\tR\x0eallowedRegions\x12\x1c\n" +
-	"\tplacement\x18\x04 \x01(\fR\tplacement\"a\n" +
+	"\tplacement\x18\x04 \x01(\fR\tplacement\x12(\n" +
+	"\x05phase\x18\x05 \x01(\x0e2\x12.sunkv.shard.PhaseR\x05phase\x12+\n" +
+	"\x06origin\x18\x06 \x01(\v2\x13.sunkv.shard.OriginR\x06origin\x12%\n" +
+	"\x0epredecessor_id\x18\a \x01(\x06R\rpredecessorId\x126\n" +
+	"\x17has_unannounced_regions\x18\b \x01(\bR\x15hasUnannouncedRegions\"c\n" +
+	"\x06Origin\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\"a\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -645,7 +830,7 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\x0edeletion_count\x18\x06 \x01(\x04R\rdeletionCount\x120\n" +
 	"\bsessions\x18\a \x03(\v2\x14.sunkv.shard.SessionR\bsessions\x12#\n" +
 	"\revicted_index\x18\b \x01(\x04R\fevictedIndex\x12+\n" +
-	"\x06config\x18\t \x01(\v2\x13.sunkv.shard.ConfigR\x06config\"\xdd\x01\n" +
+	"\x06config\x18\t \x01(\v2\x13.sunkv.shard.ConfigR\x06config\"\xf6\x01\n" +
 	"\x05Write\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12+\n" +
@@ -655,13 +840,18 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\n" +
 	"key_hashes\x18\x05 \x03(\x06R\tkeyHashes\x12\x19\n" +
 	"\ball_keys\x18\x06 \x01(\bR\aallKeys\x12\x18\n" +
-	"\apayload\x18\a \x01(\fR\apayload*N\n" +
+	"\apayload\x18\a \x01(\fR\apayload\x12\x17\n" +
+	"\ais_load\x18\x0f \x01(\bR\x06isLoad*N\n" +
 	"\x04Role\x12\x0e\n" +
 	"\n" +
 	"ROLE_VOTER\x10\x00\x12\x10\n" +
 	"\fROLE_LEARNER\x10\x01\x12\x11\n" +
 	"\rROLE_INCOMING\x10\x02\x12\x11\n" +
-	"\rROLE_OUTGOING\x10\x03B\x16Z\x14sunkv/internal/shardb\x06proto3"
+	"\rROLE_OUTGOING\x10\x03*@\n" +
+	"\x05Phase\x12\x11\n" +
+	"\rPHASE_SERVING\x10\x00\x12\x11\n" +
+	"\rPHASE_LOADING\x10\x01\x12\x11\n" +
+	"\rPHASE_DROPPED\x10\x02B\x16Z\x14sunkv/internal/shardb\x06proto3"
 
 var (
 	file_internal_shard_shard_proto_rawDescOnce sync.Once
@@ -675,28 +865,32 @@ func file_internal_shard_shard_proto_rawDescGZIP() []byte {
 	return file_internal_shard_shard_proto_rawDescData
 }
 
-var file_internal_shard_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_shard_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_shard_shard_proto_goTypes = []any{
 	(Role)(0),        // 0: sunkv.shard.Role
-	(*Member)(nil),   // 1: sunkv.shard.Member
-	(*Config)(nil),   // 2: sunkv.shard.Config
-	(*Settings)(nil), // 3: sunkv.shard.Settings
-	(*Session)(nil),  // 4: sunkv.shard.Session
-	(*State)(nil),    // 5: sunkv.shard.State
-	(*Write)(nil),    // 6: sunkv.shard.Write
+	(Phase)(0),       // 1: sunkv.shard.Phase
+	(*Member)(nil),   // 2: sunkv.shard.Member
+	(*Config)(nil),   // 3: sunkv.shard.Config
+	(*Settings)(nil), // 4: sunkv.shard.Settings
+	(*Origin)(nil),   // 5: sunkv.shard.Origin
+	(*Session)(nil),  // 6: sunkv.shard.Session
+	(*State)(nil),    // 7: sunkv.shard.State
+	(*Write)(nil),    // 8: sunkv.shard.Write
 }
 var file_internal_shard_shard_proto_depIdxs = []int32{
 	0, // 0: sunkv.shard.Member.role:type_name -> sunkv.shard.Role
-	1, // 1: sunkv.shard.Config.members:type_name -> sunkv.shard.Member
-	3, // 2: sunkv.shard.Config.settings:type_name -> sunkv.shard.Settings
-	4, // 3: sunkv.shard.State.sessions:type_name -> sunkv.shard.Session
-	2, // 4: sunkv.shard.State.config:type_name -> sunkv.shard.Config
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	2, // 1: sunkv.shard.Config.members:type_name -> sunkv.shard.Member
+	4, // 2: sunkv.shard.Config.settings:type_name -> sunkv.shard.Settings
+	1, // 3: sunkv.shard.Settings.phase:type_name -> sunkv.shard.Phase
+	5, // 4: sunkv.shard.Settings.origin:type_name -> sunkv.shard.Origin
+	6, // 5: sunkv.shard.State.sessions:type_name -> sunkv.shard.Session
+	3, // 6: sunkv.shard.State.config:type_name -> sunkv.shard.Config
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_shard_shard_proto_init() }
@@ -709,8 +903,8 @@ func file_internal_shard_shard_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_shard_shard_proto_rawDesc), len(file_internal_shard_shard_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   6,
+			NumEnums:      2,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

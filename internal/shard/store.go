@@ -15,6 +15,8 @@ const (
 	SuffixHardState = 'h'
 	SuffixLogStart  = 'l'
 	SuffixTombstone = 't'
+	// SuffixRetired marks a shard that was dropped or replaced. No replica of it starts or takes part again.
+	SuffixRetired = 'x'
 )
 
 // EncodeReplicaKey returns the key of one part of a replica's state.
@@ -62,3 +64,12 @@ func (s *State) CopyShallow() *State {
 		DeletionCount: s.DeletionCount, Sessions: s.Sessions, EvictedIndex: s.EvictedIndex, Config: s.Config,
 	}
 }
+
+// IsRetired reports whether this node has stored the mark SuffixRetired for id.
+func IsRetired(reader storage.Reader, id ID) (bool, error) {
+	_, found, err := reader.Get(EncodeReplicaKey(id, SuffixRetired), nil)
+	return found, err
+}
+
+// TxnIndex returns the index that state machines see. In a restored shard it continues from that of its origin.
+func (s *State) TxnIndex() uint64 { return s.Index + s.Config.GetSettings().GetOrigin().GetIndex() }

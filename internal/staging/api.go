@@ -30,6 +30,8 @@ var (
 	ErrRegionNotAllowed = errors.New("shard does not allow this region")
 	// ErrHasReplica refuses a copy of a shard that has a replica on this node.
 	ErrHasReplica = errors.New("node already has a replica of the shard")
+
+	errRetired = errors.New("shard was dropped or replaced")
 )
 
 // Request asks this node to hold a recent copy of a shard.

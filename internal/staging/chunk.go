@@ -124,6 +124,7 @@ func (c *Cursor) checkContinues(id shard.ID, chunk *Chunk) error {
 func (c *Cursor) advance(chunk *Chunk, userBytes uint64) *Cursor {
 	next := c.CloneVT()
 	next.NextKey, next.HighIndex = chunk.NextKey, chunk.Index
+	next.IsLoading, next.IndexOffset = chunk.IsLoading, chunk.IndexOffset
 	if len(c.NextKey) == 0 {
 		next.PassIndex = chunk.Index
 	}

@@ -124,6 +124,7 @@ func (s *Service) PrepareRetain(state *shard.State) func(storage.Batch) {
 	t.spool.discard()
 	t.copy.cursor = &Cursor{
 		Name: state.Config.Name, BaseIndex: state.Index, HighIndex: state.Index, SizeBytes: state.UserBytes,
+		IsLoading: state.Config.Phase() == shard.Phase_PHASE_LOADING, IndexOffset: state.TxnIndex() - state.Index,
 		UpdateTime: s.config.Liveness.ClusterTime().UnixMilli(),
 	}
 	encoded := peer.Marshal(t.copy.cursor)

@@ -113,6 +113,9 @@ func (s *Service) Stage(request Request) (Progress, error) {
 		s.DeleteCopy(id)
 		return Progress{}, fmt.Errorf("stage shard %q in %s: %w", request.Config.Name, region, ErrRegionNotAllowed)
 	}
+	if isRetired, err := shard.IsRetired(s.config.Engine, id); isRetired || err != nil {
+		return Progress{}, fmt.Errorf("stage shard %q: %w", request.Config.Name, cmp.Or(err, errRetired))
+	}
 	if err := s.checkNoReplica(id); err != nil {
 		return Progress{}, fmt.Errorf("stage shard %q: %w", request.Config.Name, err)
 	}

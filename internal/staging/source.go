@@ -222,6 +222,7 @@ func (r *passReader) readChunk(targetBytes int, now mono.Time) (readResult, erro
 	chunk := &Chunk{
 		ShardId: r.pass.ShardId, BaseIndex: r.pass.BaseIndex, StartKey: r.pass.StartKey,
 		Index: r.state.Index, Horizon: r.horizon, UserBytes: r.state.UserBytes,
+		IsLoading: r.state.Config.Phase() == shard.Phase_PHASE_LOADING, IndexOffset: r.state.TxnIndex() - r.state.Index,
 	}
 	if err := chunk.fillRecords(r.snapshot, targetBytes); err != nil {
 		return readResult{}, err

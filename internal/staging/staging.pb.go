@@ -98,7 +98,10 @@ type Cursor struct {
 	// A spool holds the changes after origin_index. If that is 0, it replaces all records of the replica.
 	OriginIndex uint64 `protobuf:"varint,9,opt,name=origin_index,json=originIndex,proto3" json:"origin_index,omitempty"`
 	// The replica's stored State already includes the spool.
-	IsInstalling  bool `protobuf:"varint,10,opt,name=is_installing,json=isInstalling,proto3" json:"is_installing,omitempty"`
+	IsInstalling bool `protobuf:"varint,10,opt,name=is_installing,json=isInstalling,proto3" json:"is_installing,omitempty"`
+	// Those of the latest Chunk.
+	IsLoading     bool   `protobuf:"varint,14,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
+	IndexOffset   uint64 `protobuf:"varint,15,opt,name=index_offset,json=indexOffset,proto3" json:"index_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +204,20 @@ func (x *Cursor) GetIsInstalling() bool {
 		return x.IsInstalling
 	}
 	return false
+}
+
+func (x *Cursor) GetIsLoading() bool {
+	if x != nil {
+		return x.IsLoading
+	}
+	return false
+}
+
+func (x *Cursor) GetIndexOffset() uint64 {
+	if x != nil {
+		return x.IndexOffset
+	}
+	return 0
 }
 
 // Tombstones is the stored state of a shard's tombstone sweeps on one node.
@@ -560,7 +577,10 @@ type Chunk struct {
 	// The encoded shard.State at index, if the chunk ends a Pass with needs_state.
 	State []byte `protobuf:"bytes,8,opt,name=state,proto3" json:"state,omitempty"`
 	// Each record is a length-prefixed key and a length-prefixed storage.Record.
-	Records       []byte `protobuf:"bytes,9,opt,name=records,proto3" json:"records,omitempty"`
+	Records []byte `protobuf:"bytes,9,opt,name=records,proto3" json:"records,omitempty"`
+	// The shard is in PHASE_LOADING at index, and the index of its Origin is index_offset.
+	IsLoading     bool   `protobuf:"varint,14,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
+	IndexOffset   uint64 `protobuf:"varint,15,opt,name=index_offset,json=indexOffset,proto3" json:"index_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -658,11 +678,25 @@ func (x *Chunk) GetRecords() []byte {
 	return nil
 }
 
+func (x *Chunk) GetIsLoading() bool {
+	if x != nil {
+		return x.IsLoading
+	}
+	return false
+}
+
+func (x *Chunk) GetIndexOffset() uint64 {
+	if x != nil {
+		return x.IndexOffset
+	}
+	return 0
+}
+
 var File_internal_staging_staging_proto protoreflect.FileDescriptor
 
 const file_internal_staging_staging_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/staging/staging.proto\x12\rsunkv.staging\"\xb6\x02\n" +
+	"\x1einternal/staging/staging.proto\x12\rsunkv.staging\"\xf8\x02\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
@@ -679,7 +713,10 @@ const file_internal_staging_staging_proto_rawDesc = "" +
 	"updateTime\x12!\n" +
 	"\forigin_index\x18\t \x01(\x04R\voriginIndex\x12#\n" +
 	"\ris_installing\x18\n" +
-	" \x01(\bR\fisInstalling\"\xa2\x01\n" +
+	" \x01(\bR\fisInstalling\x12\x1d\n" +
+	"\n" +
+	"is_loading\x18\x0e \x01(\bR\tisLoading\x12!\n" +
+	"\findex_offset\x18\x0f \x01(\x04R\vindexOffset\"\xa2\x01\n" +
 	"\n" +
 	"Tombstones\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\x12\x1f\n" +
@@ -714,7 +751,7 @@ const file_internal_staging_staging_proto_rawDesc = "" +
 	"\vends_stream\x18\x05 \x01(\bR\n" +
 	"endsStream\x120\n" +
 	"\arefusal\x18\x06 \x01(\x0e2\x16.sunkv.staging.RefusalR\arefusal\x12#\n" +
-	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\"\xf8\x01\n" +
+	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\"\xba\x02\n" +
 	"\x05Chunk\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -726,7 +763,10 @@ const file_internal_staging_staging_proto_rawDesc = "" +
 	"\n" +
 	"user_bytes\x18\a \x01(\x04R\tuserBytes\x12\x14\n" +
 	"\x05state\x18\b \x01(\fR\x05state\x12\x18\n" +
-	"\arecords\x18\t \x01(\fR\arecords*]\n" +
+	"\arecords\x18\t \x01(\fR\arecords\x12\x1d\n" +
+	"\n" +
+	"is_loading\x18\x0e \x01(\bR\tisLoading\x12!\n" +
+	"\findex_offset\x18\x0f \x01(\x04R\vindexOffset*]\n" +
 	"\aRefusal\x12\x10\n" +
 	"\fREFUSAL_NONE\x10\x00\x12\x17\n" +
 	"\x13REFUSAL_UNAVAILABLE\x10\x01\x12\x12\n" +

@@ -33,6 +33,8 @@ func (m *Cursor) CloneVT() *Cursor {
 	r.UpdateTime = m.UpdateTime
 	r.OriginIndex = m.OriginIndex
 	r.IsInstalling = m.IsInstalling
+	r.IsLoading = m.IsLoading
+	r.IndexOffset = m.IndexOffset
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -159,6 +161,8 @@ func (m *Chunk) CloneVT() *Chunk {
 	r.Index = m.Index
 	r.Horizon = m.Horizon
 	r.UserBytes = m.UserBytes
+	r.IsLoading = m.IsLoading
+	r.IndexOffset = m.IndexOffset
 	if rhs := m.StartKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -219,6 +223,21 @@ func (m *Cursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IndexOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IndexOffset))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.IsLoading {
+		i--
+		if m.IsLoading {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.IsInstalling {
 		i--
@@ -591,6 +610,21 @@ func (m *Chunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IndexOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IndexOffset))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.IsLoading {
+		i--
+		if m.IsLoading {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if len(m.Records) > 0 {
 		i -= len(m.Records)
 		copy(dAtA[i:], m.Records)
@@ -685,6 +719,12 @@ func (m *Cursor) SizeVT() (n int) {
 	}
 	if m.IsInstalling {
 		n += 2
+	}
+	if m.IsLoading {
+		n += 2
+	}
+	if m.IndexOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IndexOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -838,6 +878,12 @@ func (m *Chunk) SizeVT() (n int) {
 	l = len(m.Records)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsLoading {
+		n += 2
+	}
+	if m.IndexOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IndexOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1093,6 +1139,45 @@ func (m *Cursor) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsInstalling = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLoading", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLoading = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IndexOffset", wireType)
+			}
+			m.IndexOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IndexOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2031,6 +2116,45 @@ func (m *Chunk) UnmarshalVT(dAtA []byte) error {
 				m.Records = []byte{}
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLoading", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLoading = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IndexOffset", wireType)
+			}
+			m.IndexOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IndexOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

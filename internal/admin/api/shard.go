@@ -11,6 +11,11 @@ type Shard struct {
 	VoterRegions    []string `json:"voter_regions"`
 	LearnerRegions  []string `json:"learner_regions"`
 	RetainedRegions []string `json:"retained_regions"`
+	// ID differs between two shards of one name. IsLoading reports an unfinished restore or recovery.
+	ID        string `json:"id"`
+	IsLoading bool   `json:"is_loading"`
+	// AllowedRegions is empty if the shard may be in any region.
+	AllowedRegions []string `json:"allowed_regions"`
 	// VoterNodes names the voters' nodes, and LostVoterNodes those of them that must be rebuilt.
 	VoterNodes     []string `json:"voter_nodes"`
 	LostVoterNodes []string `json:"lost_voter_nodes"`

@@ -1,0 +1,129 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"net/url"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"sunkv/internal/admin/api"
+)
+
+// addConfirmation adds --yes to command. Unless that is set, the result makes the user type a shard's name.
+func addConfirmation(command *cobra.Command) (confirm func(name string) error) {
+	isConfirmed := command.Flags().Bool("yes", false, "do not ask for confirmation")
+	return func(name string) error {
+		if *isConfirmed {
+			return nil
+		}
+		fmt.Fprint(command.ErrOrStderr(), "Type the shard's name to continue: ")
+		// The main function catches SIGINT, so the read must not block this goroutine.
+		answers := make(chan string, 1)
+		go func() {
+			line, _ := bufio.NewReader(command.InOrStdin()).ReadString('\n')
+			answers <- strings.TrimRight(line, "\r\n")
+		}()
+		select {
+		case <-command.Context().Done():
+			return command.Context().Err()
+		case answer := <-answers:
+			if answer != name {
+				return fmt.Errorf("nothing was changed: the answer is %q, expected %q (scripts can pass --yes)", answer, name)
+			}
+			return nil
+		}
+	}
+}
+
+func newShardDropCommand(admin *adminFlags, output *outputFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "drop NAME",
+		Short: "Delete a shard with every replica and copy",
+		Long: `Delete a shard with every replica, log, copy and forecast. A node that is down deletes its part when it returns.
+Afterwards the name reads as empty, and the next write to it creates a new shard.`,
+		Example: "  sunkv shard drop acme",
+		Args:    cobra.ExactArgs(1),
+	}
+	confirm := addConfirmation(command)
+	isForced := command.Flags().Bool("force", false, "drop it even if it has lost its quorum; its silent nodes must be stopped")
+	command.RunE = admin.runWithClient(func(command *cobra.Command, client *api.Client, args []string) error {
+		copies, err := fetchCopies(command.Context(), client, args[0])
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(command.ErrOrStderr(), "This deletes shard %q (id %s) for good:\n", copies.Name, copies.ID)
+		printCopies(command.ErrOrStderr(), copies)
+		if err := confirm(copies.Name); err != nil {
+			return err
+		}
+		if err := client.Post(command.Context(), "/v1/shard/drop", api.Drop{Name: copies.Name, ID: copies.ID, IsForced: *isForced}, &copies); err != nil {
+			return err
+		}
+		return output.printResult(command, copies, func(writer io.Writer) {
+			fmt.Fprintf(writer, "Dropped shard %q.\n", copies.Name)
+			printPendingDeletions(writer, copies.SilentNodes)
+		})
+	})
+	return command
+}
+
+func newShardRecoverCommand(admin *adminFlags, output *outputFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "recover NAME",
+		Short: "Restart a shard whose quorum is gone for good, from its newest copy",
+		Long: `Replace a shard whose quorum is gone for good by a new one with the records of its newest replica or retained copy.
+Acknowledged writes can be lost: the command first says which, and asks. Run it again if it is interrupted.`,
+		Example: "  sunkv shard recover acme --dry-run\n  sunkv shard recover acme",
+		Args:    cobra.ExactArgs(1),
+	}
+	confirm := addConfirmation(command)
+	isDryRun := command.Flags().Bool("dry-run", false, "only show the plan")
+	regions := command.Flags().StringSlice("regions", nil, "allowed `regions` that replace the shard's own")
+	command.RunE = admin.runWithClient(func(command *cobra.Command, client *api.Client, args []string) error {
+		var plan api.RecoveryPlan
+		if err := client.Get(command.Context(), "/v1/shard/recovery?name="+url.QueryEscape(args[0]), &plan); err != nil {
+			return err
+		}
+		if *isDryRun {
+			return output.printResult(command, plan, func(writer io.Writer) { printRecoveryPlan(writer, plan) })
+		}
+		printRecoveryPlan(command.ErrOrStderr(), plan)
+		if err := confirm(plan.Name); err != nil {
+			return err
+		}
+		result, err := runRecovery(command, client, plan, *regions)
+		if err != nil {
+			return err
+		}
+		return output.printResult(command, result, func(writer io.Writer) {
+			fmt.Fprintf(writer, "Recovered shard %q with %s. Its new id is %s.\n", result.Name, humanize.Bytes(result.SizeBytes), result.ID)
+		})
+	})
+	return command
+}
+
+func runRecovery(command *cobra.Command, client *api.Client, plan api.RecoveryPlan, regions []string) (result api.Restored, err error) {
+	ctx, stop := startProgress(command, func(ctx context.Context) string {
+		// The new shard may not exist yet, and then has no size.
+		shard, _ := fetchShard(ctx, client, plan.Name)
+		return fmt.Sprintf("Recovering: %s of %s", humanize.Bytes(shard.SizeBytes), humanize.Bytes(plan.Source.SizeBytes))
+	})
+	defer stop()
+	err = client.Post(ctx, "/v1/shard/recover", api.Recover{Name: plan.Name, ID: plan.ID, SourceNode: plan.Source.Node, Regions: regions}, &result)
+	return result, err
+}
+
+func printRecoveryPlan(output io.Writer, plan api.RecoveryPlan) {
+	fmt.Fprintf(output, "Shard %q (id %s) has no quorum. What remains of it:\n", plan.Name, plan.ID)
+	printCopies(output, plan.Copies)
+	source := plan.Source
+	fmt.Fprintf(output, "\nA new shard will start from the data on %s, which ends at index %d.\n", source.Node, source.Index)
+	fmt.Fprintf(output, "MAY BE LOST: every write that it lacks, even if it was acknowledged. Its last change: %s.\n", formatChangeTime(source))
+	fmt.Fprintln(output, "The nodes that do not answer must be stopped. If they still run behind a partition, they keep accepting")
+	fmt.Fprintln(output, "writes, which are lost too. When they return, their data of this shard is deleted.")
+}

@@ -1,0 +1,182 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"sunkv/internal/admin/api"
+)
+
+// runWithClient returns a cobra.Command.RunE that calls run with a client of the admin API.
+func (f *adminFlags) runWithClient(run func(command *cobra.Command, client *api.Client, args []string) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, args []string) error {
+		client, err := f.newClient()
+		if err != nil {
+			return err
+		}
+		return run(command, client, args)
+	}
+}
+
+// visitShards calls visit for each shard that exists throughout the listing, in no particular order.
+func visitShards(ctx context.Context, client *api.Client, visit func(api.ListedShard) error) error {
+	for cursor := ""; ; {
+		var page api.ShardPage
+		if err := retryTemporary(ctx, func() error { return client.Get(ctx, "/v1/shards?cursor="+url.QueryEscape(cursor), &page) }); err != nil {
+			return fmt.Errorf("list the shards: %w", err)
+		}
+		for _, shard := range page.Shards {
+			if err := visit(shard); err != nil {
+				return err
+			}
+		}
+		if cursor = page.NextCursor; cursor == "" {
+			return nil
+		}
+	}
+}
+
+func newShardListCommand(admin *adminFlags, output *outputFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:     "list",
+		Short:   "List the id and the name of every shard, one a line, in no particular order",
+		Example: "  sunkv shard list --json",
+		Args:    cobra.NoArgs,
+		RunE: admin.runWithClient(func(command *cobra.Command, client *api.Client, _ []string) error {
+			return visitShards(command.Context(), client, func(shard api.ListedShard) error {
+				if output.isJSON {
+					return json.NewEncoder(command.OutOrStdout()).Encode(shard)
+				}
+				_, err := fmt.Fprintf(command.OutOrStdout(), "%s  %q\n", shard.ID, shard.Name)
+				return err
+			})
+		}),
+	}
+}
+
+func fetchCopies(ctx context.Context, client *api.Client, name string) (copies api.Copies, err error) {
+	err = client.Get(ctx, "/v1/shard/copies?name="+url.QueryEscape(name), &copies)
+	return copies, err
+}
+
+func newShardCopiesCommand(admin *adminFlags, output *outputFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:     "copies NAME",
+		Short:   "Ask every node what it holds of a shard, with or without a quorum",
+		Example: "  sunkv shard copies acme",
+		Args:    cobra.ExactArgs(1),
+		RunE: admin.runWithClient(func(command *cobra.Command, client *api.Client, args []string) error {
+			copies, err := fetchCopies(command.Context(), client, args[0])
+			if err != nil {
+				return err
+			}
+			return output.printResult(command, copies, func(writer io.Writer) { printCopies(writer, copies) })
+		}),
+	}
+}
+
+func formatChangeTime(held api.Copy) string {
+	if held.ChangedAt.IsZero() {
+		return "never"
+	}
+	return held.ChangedAt.Format(time.RFC3339)
+}
+
+func printCopies(output io.Writer, copies api.Copies) {
+	table := newTable(output)
+	fmt.Fprintln(table, "NODE\tREGION\tKIND\tINDEX\tCHANGED\tDATA")
+	for _, held := range copies.Copies {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\t%s\n", held.Node, held.Region, held.Kind, held.Index, formatChangeTime(held), humanize.Bytes(held.SizeBytes))
+	}
+	table.Flush()
+	if len(copies.SilentNodes) > 0 {
+		fmt.Fprintf(output, "No answer from: %s\n", strings.Join(copies.SilentNodes, ", "))
+	}
+}
+
+func printPendingDeletions(output io.Writer, silentNodes []string) {
+	if len(silentNodes) > 0 {
+		fmt.Fprintf(output, "These nodes did not answer, and delete what they hold when they return: %s\n", strings.Join(silentNodes, ", "))
+	}
+}
+
+func newShardCreateCommand(admin *adminFlags, output *outputFlags) *cobra.Command {
+	var regions []string
+	command := &cobra.Command{
+		Use:     "create NAME --regions REGIONS",
+		Short:   "Create an empty shard whose data is never placed outside given regions",
+		Example: "  sunkv shard create acme --regions tokyo,singapore,mumbai",
+		Args:    cobra.ExactArgs(1),
+		RunE: admin.runWithClient(func(command *cobra.Command, client *api.Client, args []string) error {
+			if err := client.Post(command.Context(), "/v1/shard/create", api.Residency{Name: args[0], Regions: regions}, nil); err != nil {
+				return err
+			}
+			return showShard(command, client, output, args[0])
+		}),
+	}
+	command.Flags().StringSliceVar(&regions, "regions", nil, "at least three allowed `regions` (default: any)")
+	return command
+}
+
+func newShardRestrictCommand(admin *adminFlags, output *outputFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restrict NAME --regions REGIONS",
+		Short: "Set the regions that may hold a shard's replicas and copies",
+		Long: `Set the regions that may hold a shard's replicas and copies. The shard moves out of all others, and their copies are
+deleted, also on a node that is down now. That continues if this command is interrupted.`,
+		Example: "  sunkv shard restrict acme --regions tokyo,singapore,mumbai --wait\n  sunkv shard restrict acme --any",
+		Args:    cobra.ExactArgs(1),
+	}
+	regions := command.Flags().StringSlice("regions", nil, "at least three allowed `regions`")
+	allowsAny := command.Flags().Bool("any", false, "remove the restriction")
+	shouldWait := command.Flags().Bool("wait", false, "return once no node that answers holds data outside the regions")
+	command.MarkFlagsMutuallyExclusive("regions", "any")
+	command.RunE = admin.runWithClient(func(command *cobra.Command, client *api.Client, args []string) error {
+		if len(*regions) == 0 && !*allowsAny {
+			return fmt.Errorf("--regions names no region: expected at least three, or --any")
+		}
+		request := api.Residency{Name: args[0], Regions: *regions}
+		if err := client.Post(command.Context(), "/v1/shard/restrict", request, nil); err != nil {
+			return err
+		}
+		if *shouldWait && !*allowsAny {
+			if err := waitForResidency(command.Context(), command.ErrOrStderr(), client, request); err != nil {
+				return err
+			}
+		}
+		return showShard(command, client, output, request.Name)
+	})
+	return command
+}
+
+func waitForResidency(ctx context.Context, output io.Writer, client *api.Client, request api.Residency) error {
+	var copies api.Copies
+	err := pollWithProgress(ctx, output, func() (progress string, err error) {
+		if err := retryTemporary(ctx, func() (err error) { copies, err = fetchCopies(ctx, client, request.Name); return err }); err != nil {
+			return "", err
+		}
+		var nodes []string
+		for _, held := range copies.Copies {
+			if !slices.Contains(request.Regions, held.Region) {
+				nodes = append(nodes, held.Node)
+			}
+		}
+		if len(nodes) > 0 {
+			progress = "data is still on " + strings.Join(nodes, ", ")
+		}
+		return progress, nil
+	})
+	if err == nil {
+		printPendingDeletions(output, copies.SilentNodes)
+	}
+	return err
+}

@@ -1,0 +1,110 @@
+package lifecycle
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"sunkv/internal/admin/api"
+	"sunkv/internal/backup"
+	"sunkv/internal/cluster"
+	"sunkv/internal/shard"
+)
+
+// followerWait is how long a backup waits for a near member to apply what the leader has, before it reads the leader.
+const followerWait = time.Second
+
+// Backup returns one state of a shard that includes every write acknowledged before the call.
+func (o *Operator) Backup(name string) (*Download, error) {
+	if err := validateName(name); err != nil {
+		return nil, err
+	}
+	leader, err := o.runCommand(name, &Command{Action: Command_ACTION_BARRIER})
+	if err != nil {
+		return nil, err
+	}
+	if leader.Config.Phase() != shard.Phase_PHASE_SERVING {
+		return nil, newError(ErrConflict, "shard %q is incomplete: finish its restore or recovery, or drop it", name)
+	}
+	open := func(id cluster.NodeID) (*Download, error) {
+		node, _ := o.service.config.Topology.Node(id)
+		return o.openDownload(node, &Pull{ShardId: leader.Config.Id, MinIndex: leader.AppliedIndex})
+	}
+	var download *Download
+	if nearest := o.findNearestVoter(leader.Config); nearest != 0 && uint64(nearest) != leader.Leader {
+		_ = o.poll(followerWait, func() (string, error) { // The leader is the fallback.
+			if download, err = open(nearest); err != nil {
+				return err.Error(), nil
+			}
+			return "", nil
+		})
+	}
+	if download != nil {
+		return download, nil
+	}
+	return open(cluster.NodeID(leader.Leader))
+}
+
+// findNearestVoter returns 0 if no voter is live.
+func (o *Operator) findNearestVoter(config *shard.Config) cluster.NodeID {
+	topology := o.service.config.Topology
+	voters := slices.DeleteFunc(slices.Clone(config.Members), func(member *shard.Member) bool {
+		return !member.IsVoter() || topology.Health(member.Node()) != cluster.Live
+	})
+	if len(voters) == 0 {
+		return 0
+	}
+	region := topology.Self().Region
+	return slices.MinFunc(voters, func(a, b *shard.Member) int {
+		return cmp.Compare(topology.RoundTrip(region, a.Region), topology.RoundTrip(region, b.Region))
+	}).Node()
+}
+
+// Restore creates the shard of source, which serves nothing until all records are committed. A shard that was created
+// from the same state is completed, or left alone if it is complete. Any other shard of that name is an error.
+// Unless regions is nil, it replaces the allowed regions of source.
+func (o *Operator) Restore(source backup.Source, regions []string) (api.Restored, error) {
+	header := source.Header()
+	name := string(header.Name)
+	if regions == nil {
+		regions = header.AllowedRegions
+	}
+	regions, err := o.normalizeRegions(regions)
+	if err != nil {
+		err = fmt.Errorf("allowed regions of shard %q, which --regions can replace: %w", name, err)
+	}
+	if err := cmp.Or(validateName(name), err); err != nil {
+		return api.Restored{}, err
+	}
+	return o.loadShard(source, &shard.Settings{AllowedRegions: regions})
+}
+
+// loadShard is Restore into a shard that starts with settings.
+func (o *Operator) loadShard(source backup.Source, settings *shard.Settings) (api.Restored, error) {
+	header := source.Header()
+	name := string(header.Name)
+	settings.Phase, settings.Origin = shard.Phase_PHASE_LOADING, header.Origin
+	config, err := o.createShard(name, settings)
+	if err != nil {
+		return api.Restored{}, err
+	}
+	if !proto.Equal(config.Settings.GetOrigin(), header.Origin) {
+		return api.Restored{}, newError(ErrConflict, "shard %q exists with other data, and is never overwritten: drop it first", name)
+	}
+	leader, err := o.runCommand(name, &Command{ShardId: config.Id, Action: Command_ACTION_BARRIER})
+	if err != nil {
+		return api.Restored{}, err
+	}
+	result := api.Restored{Name: name, ID: config.ShardID().FormatHex(), SizeBytes: header.SizeBytes, WasComplete: leader.Config.Phase() == shard.Phase_PHASE_SERVING}
+	if result.WasComplete {
+		return result, nil
+	}
+	if err := o.uploadRecords(leader, source); err != nil {
+		return api.Restored{}, err
+	}
+	_, err = o.runCommand(name, &Command{ShardId: config.Id, Action: Command_ACTION_SET_PHASE, Phase: shard.Phase_PHASE_SERVING})
+	return result, err
+}
