@@ -125,7 +125,7 @@ func (h *Host) flush() {
 			h.perform(g, output)
 			callbacks = append(callbacks, output.Callbacks...)
 		}
-		if g.CanDestroy() && !g.isDestroying {
+		if g.CanDestroy(g.isFenced) && !g.isDestroying {
 			h.destroyGroup(g)
 		}
 	}

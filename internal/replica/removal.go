@@ -95,9 +95,10 @@ func (r *Replica) mayBindGrantor() bool {
 // IsRemoved reports whether Remove was called.
 func (r *Replica) IsRemoved() bool { return r.isRemoved }
 
-// CanDestroy reports whether the replica is removed and has no work outstanding.
-func (r *Replica) CanDestroy() bool {
-	return r.isRemoved && r.io.pendingWriteCount == 0 && !r.io.isApplying && !r.io.isInstalling && !r.mayBindGrantor()
+// CanDestroy reports whether the replica is removed and has no work outstanding. A fenced replica cannot release
+// its grants, and its shard never commits again.
+func (r *Replica) CanDestroy(isFenced bool) bool {
+	return r.isRemoved && r.io.pendingWriteCount == 0 && !r.io.isApplying && !r.io.isInstalling && (isFenced || !r.mayBindGrantor())
 }
 
 // BuildTombstone returns what remains of a removed replica.

@@ -145,16 +145,15 @@ func (r *Router) handleOutcome(sent *attempt, outcome shard.Outcome, result []by
 	}
 	op.unanswered = slices.Delete(op.unanswered, index, index+1)
 	r.forgetAttempt(sent)
-	switch outcome {
-	case shard.OutcomeOverloaded:
+	if outcome == shard.OutcomeOverloaded {
 		op.state.lastError = errReplicaOverloaded
-	case shard.OutcomeLoading:
-		op.state.lastError = errShardLoading
 	}
 	switch {
 	case outcome == shard.OutcomeDone || outcome == shard.OutcomeEmpty:
 		op.state.backoff = 0
 		r.finish(op, kv.Response{Result: result, Empty: outcome == shard.OutcomeEmpty})
+	case outcome == shard.OutcomeLoading && sent == op.current && sent.target == op.state.route.leaderNode():
+		r.fail(op, errShardLoading)
 	case op.isWrite:
 		r.handleWriteFailure(sent, outcome)
 	case outcome == shard.OutcomeNeedsWrite:

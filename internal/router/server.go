@@ -143,7 +143,7 @@ func (s *server) receiveProbe(message peer.Message, reply func([]byte)) {
 		return
 	}
 	id, isExpected := s.host.FindShard(string(probe.Name))
-	if first := probe.FirstConfig; id != first.ShardID() && len(first.GetMembers()) == shard.VoterCount && first.FindNode(s.router.self) != nil {
+	if first := probe.FirstConfig; (!isExpected || id != first.ShardID()) && len(first.GetMembers()) == shard.VoterCount && first.FindNode(s.router.self) != nil {
 		s.host.CreateShard(first)
 		id, isExpected = first.ShardID(), true
 	}

@@ -1,0 +1,187 @@
+package lifecycle_test
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"sunkv/internal/admin/api"
+	"sunkv/internal/backup"
+	"sunkv/internal/coretest"
+	"sunkv/internal/kv"
+	"sunkv/internal/lifecycle"
+	"sunkv/internal/peer"
+	"sunkv/internal/storage"
+	"sunkv/internal/virtual"
+)
+
+// repeatCommand runs a command at node, each time after the last has finished, until stop is called.
+func (f *fixture) repeatCommand(node *coretest.Node, buildWords func() []string, observe func(latency time.Duration)) (stop func()) {
+	isStopped := false
+	var submit func()
+	submit = func() {
+		start := node.Now()
+		node.Executor.Submit(f.NewRequest(node, buildWords()...), func(response kv.Response) {
+			if !isStopped {
+				f.requireSuccess(response.Err)
+				observe(node.Now().Sub(start))
+				submit()
+			}
+		})
+	}
+	submit()
+	return func() { isStopped = true }
+}
+
+func TestBackupUnderWritesIsOneStateWithEveryAcknowledgedWrite(t *testing.T) {
+	f := newFixture(t, coretest.Options{LinkMbitS: 10, Settings: `{"link_mbit_s": 10}`})
+	f.CreateShard(f.Node("tokyo"), "s")
+	f.fillShard("tokyo", "s", 1_000_000)
+	acknowledgedCount := 0
+	keys := []string{"{s}a", "{s}b", "{s}c", "{s}d", "{s}e", "{s}f"}
+	stop := f.repeatCommand(f.Node("tokyo"), func() []string {
+		words := []string{"MSET"}
+		for _, key := range keys {
+			words = append(words, key, strconv.Itoa(acknowledgedCount+1))
+		}
+		return words
+	}, func(time.Duration) { acknowledgedCount++ })
+	f.RunFor(time.Second)
+	countAtStart := acknowledgedCount
+	file := f.writeBackup(f.newOperator("virginia").Backup("s"))
+	if stop(); acknowledgedCount < countAtStart+10 {
+		t.Fatalf("only %d writes overlapped the backup", acknowledgedCount-countAtStart)
+	}
+	f = newFixture(t, coretest.Options{Seed: 2})
+	_, err := restoreBackup(f.newOperator("mumbai"), file)
+	f.requireSuccess(err)
+	value := strings.Fields(f.runUntilServed("mumbai", "GET", keys[0]))[1]
+	if count, _ := strconv.Atoi(value); count < countAtStart {
+		t.Fatalf("the backup ends at write %d, but write %d was acknowledged before it began", count, countAtStart)
+	}
+	f.expectReply("mumbai", "*6\r\n"+strings.Repeat(formatBulk(value), len(keys)), append([]string{"MGET"}, keys...)...)
+}
+
+func TestRestoreKeepsTypesExpiryStreamOrderAndResidency(t *testing.T) {
+	f := newFixture(t, coretest.Options{})
+	f.requireSuccess(f.newOperator("tokyo").Create(api.Residency{Name: "s", Regions: asianRegions}))
+	// The new cluster's clock starts before these stamps.
+	f.RunFor(30 * time.Second)
+	for _, words := range [][]string{
+		{"HSET", "{s}hash", "field", strings.Repeat("v", 10_000)}, {"XADD", "{s}stream", "*", "text", "first"},
+		{"SET", "{s}expiring", "value", "EX", "10"}, {"SET", "{s}deleted", "value"}, {"DEL", "{s}deleted"},
+	} {
+		f.MustRun(f.Node("tokyo"), words...)
+	}
+	entries := f.MustRun(f.Node("tokyo"), "XRANGE", "{s}stream", "-", "+")
+	file := f.writeBackup(f.newOperator("oregon").Backup("s"))
+
+	f = newFixture(t, coretest.Options{Seed: 2})
+	_, err := restoreBackup(f.newOperator("virginia"), file)
+	f.requireSuccess(err)
+	id := f.findShard("tokyo", "s")
+	f.waitForHolders(id, asianRegions...)
+	f.expectReply("oregon", formatBulk(strings.Repeat("v", 10_000)), "HGET", "{s}hash", "field")
+	f.expectReply("oregon", "*2\r\n"+formatBulk("value")+nilReply, "MGET", "{s}expiring", "{s}deleted")
+	f.MustRun(f.Node("oregon"), "XADD", "{s}stream", "*", "text", "second")
+	f.expectReply("oregon", entries, "XRANGE", "{s}stream", "-", "+", "COUNT", "1")
+	f.expectReply("oregon", ":2\r\n", "XLEN", "{s}stream")
+	before, _ := f.Node("tokyo").Host.Status(id)
+	f.WaitUntil("maintenance deletes the expired key without a read", waitTimeout, func() bool {
+		status, _ := f.Node("tokyo").Host.Status(id)
+		return status.DeletionCount > before.DeletionCount
+	})
+	f.expectReply("oregon", nilReply, "GET", "{s}expiring")
+}
+
+func TestInterruptedRestoreServesNothingUntilItIsRepeated(t *testing.T) {
+	source := newFixture(t, coretest.Options{})
+	sourceID := source.CreateShard(source.Node("tokyo"), "s")
+	olderFile := source.writeBackup(source.newOperator("tokyo").Backup("s"))
+	source.fillShard("tokyo", "s", 2_000_000)
+	dropCount := 0
+	source.SetFilter(func(message *virtual.Packet) bool {
+		if message.Class == peer.ClassBulk && len(message.Payload) > 1000 {
+			dropCount++
+			return dropCount != 3 && dropCount != 20
+		}
+		return true
+	})
+	file := source.writeBackup(source.newOperator("virginia").Backup("s"))
+	_, err := restoreBackup(source.newOperator("tokyo"), file)
+	source.requireError(err, lifecycle.ErrConflict, "never overwritten")
+
+	f := newFixture(t, coretest.Options{Seed: 2})
+	_, err = restoreBackup(f.newOperator("tokyo"), file[:len(file)/2])
+	f.requireError(err, backup.ErrDamaged, "truncated")
+	for _, words := range [][]string{{"GET", "{s}seed"}, {"SET", "{s}seed", "other"}} {
+		for _, region := range []string{"tokyo", "virginia"} {
+			if reply, err := f.Run(f.Node(region), words...); !errors.Is(err, kv.ErrUnavailable) {
+				t.Fatalf("%q in %s on a half-restored shard = %q, %v, expected a refusal", words, region, reply, err)
+			}
+		}
+	}
+	_, err = f.newOperator("tokyo").Backup("s")
+	f.requireError(err, lifecycle.ErrConflict, "incomplete")
+	_, err = f.newOperator("tokyo").Salvage("s")
+	f.requireError(err, lifecycle.ErrConflict, "complete copy")
+	_, err = restoreBackup(f.newOperator("tokyo"), olderFile)
+	f.requireError(err, lifecycle.ErrConflict, "other data")
+
+	id := f.findShard("tokyo", "s")
+	f.After(1500*time.Millisecond, f.Node("tokyo").Crash)
+	result, err := restoreBackup(f.newOperator("virginia"), file)
+	if f.requireSuccess(err); result.WasComplete || f.Node("tokyo").IsRunning() {
+		t.Fatalf("result = %+v, expected a restore that outlasts the first leader", result)
+	}
+	expected, _ := storage.ComputeChecksum(source.Node("tokyo").Engine, uint64(sourceID))
+	if checksum, err := storage.ComputeChecksum(f.FindLeader(id).Engine, uint64(id)); checksum != expected || err != nil {
+		t.Fatalf("checksum = %x, %v, expected %x", checksum, err, expected)
+	}
+	f.runUntilServed("virginia", "SET", "{s}seed", "newer")
+	if result, err = restoreBackup(f.newOperator("virginia"), file); err != nil || !result.WasComplete {
+		t.Fatalf("result of a repeated restore = %+v, %v, expected no change", result, err)
+	}
+	f.expectReply("virginia", formatBulk("newer"), "GET", "{s}seed")
+}
+
+// measureTransfer returns the duration of transfer, and the slowest write meanwhile to a shard on the same links.
+func (f *fixture) measureTransfer(transfer func()) (duration, maxLatency time.Duration) {
+	node := f.Node("tokyo")
+	stop := f.repeatCommand(node, func() []string { return []string{"INCR", "{live}count"} }, func(latency time.Duration) { maxLatency = max(maxLatency, latency) })
+	defer stop()
+	start := node.Now()
+	transfer()
+	return node.Now().Sub(start), maxLatency
+}
+
+func TestTransfersLeaveTheLinkToLiveTraffic(t *testing.T) {
+	const sizeBytes, linkMbitS, roundTrip = 8_000_000, 10, 70 * time.Millisecond
+	f := newFixture(t, coretest.Options{LinkMbitS: linkMbitS, Settings: fmt.Sprintf(`{"link_mbit_s": %d}`, linkMbitS)})
+	// Both shards have their nearest follower in singapore, which is also the voter nearest to mumbai.
+	f.CreateShard(f.Node("tokyo"), "s")
+	f.fillShard("tokyo", "s", sizeBytes)
+	f.CreateShard(f.Node("tokyo"), "live")
+	var file []byte
+	transfers := map[string]func(){
+		"backup": func() { file = f.writeBackup(f.newOperator("mumbai").Backup("s")) },
+		"restore": func() {
+			_, err := f.newOperator("tokyo").Drop(api.Drop{Name: "s"})
+			f.requireSuccess(err)
+			_, err = restoreBackup(f.newOperator("tokyo"), file)
+			f.requireSuccess(err)
+		},
+	}
+	for _, name := range slices.Sorted(maps.Keys(transfers)) {
+		duration, maxLatency := f.measureTransfer(transfers[name])
+		t.Logf("%s: %v, %.0f%% of the link, slowest write %v", name, duration, 100*sizeBytes*8/duration.Seconds()/(linkMbitS*1e6), maxLatency)
+		if maxLatency > roundTrip+50*time.Millisecond {
+			t.Errorf("slowest write during the %s = %v, expected about the round trip of %v", name, maxLatency, roundTrip)
+		}
+	}
+}
