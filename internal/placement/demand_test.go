@@ -3,6 +3,7 @@ package placement_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -88,6 +89,21 @@ func TestUnannouncedDemandGetsALeaseWithinSeconds(t *testing.T) {
 				t.Errorf("%d remote reads at 10 a second: expected 1 to 35", remoteReadCount)
 			}
 		})
+	}
+}
+
+func TestTravellerCausesNoCopy(t *testing.T) {
+	f := startFixture(t, coretest.Options{Seed: 13})
+	f.MustRun(f.Node("tokyo"), "SET", "{acme}document", strings.Repeat("x", 100_000))
+	origin, history, remoteReadCount := f.startScenario(), demand.NewImport(f.Node("oregon").Topology), 0
+	for day := -14; day < 0; day++ {
+		history.AddRow(demandcsv.Row{Start: scenarioOrigin.AddDate(0, 0, day), Duration: 8 * time.Hour, Shard: "acme", Region: "tokyo", Reads: 8000, Writes: 400})
+	}
+	f.mustAwait(func(done func(error)) { f.Node("oregon").Demand.Distribute(history, done) })
+	f.runShift("frankfurt", origin+10*scenarioHour, 1, &remoteReadCount)
+	f.RunFor(14 * scenarioHour)
+	if description := f.describe(); slices.Contains(slices.Concat(description.VoterRegions, description.RetainedRegions), "frankfurt") {
+		t.Fatalf("a tenth of the usual rate caused a copy: %+v", description)
 	}
 }
 

@@ -15,6 +15,9 @@ const (
 	learnerTimeout = 2 * time.Minute
 	// urgentSlack is the real time to a deadline below which a step does not wait behind those with more slack.
 	urgentSlack = 10 * time.Second
+	// An urgent learner is added without staging up to these sizes of its shard: the second if it has a retained copy.
+	maxUnstagedBytes         = 256 << 10
+	maxUnstagedRetainedBytes = 16 << 20
 )
 
 type stepKind uint8
@@ -60,7 +63,7 @@ func (s *Service) chooseStep(current *situation) step {
 		return step{kind: stepTransfer, node: successor}
 	}
 	for _, added := range current.replacements {
-		if config.FindNode(added.node) == nil && s.isStaged(current.led, added.node) {
+		if config.FindNode(added.node) == nil && (s.isStaged(current.led, added.node) || s.canSkipStaging(current, added)) {
 			return step{kind: stepAddLearner, node: added.node, hasSlack: s.hasSlack(added)}
 		}
 	}
@@ -93,6 +96,14 @@ func listReaderNodes(current *situation) []uint64 {
 func (s *Service) hasSlack(added replacement) bool {
 	return added.priority == staging.PriorityRegionRepair ||
 		added.priority == staging.PriorityForecast && s.computeRealDelay(added.deadline) > urgentSlack
+}
+
+// canSkipStaging reports whether users are waiting for a learner that can fetch what it lacks in about a round trip.
+func (s *Service) canSkipStaging(current *situation, added replacement) bool {
+	node, _ := s.config.Topology.Node(added.node)
+	hasCopy := slices.Contains(current.led.state.CopyRegions, node.Region)
+	sizeBytes := current.status.UserBytes
+	return added.priority == staging.PriorityDemand && (sizeBytes <= maxUnstagedBytes || hasCopy && sizeBytes <= maxUnstagedRetainedBytes)
 }
 
 // chooseSwap pairs a caught-up learner with a voter that holds no lease.

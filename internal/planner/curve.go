@@ -17,6 +17,9 @@ const (
 const (
 	// SessionGap is the silence that ends a session.
 	SessionGap = 3 * time.Hour
+	// A forecast expects any live session to go on for a while. For this long, its presence is no sign of a habit.
+	minSessionForecast = 2 * time.Hour
+	maxSessionForecast = 6 * time.Hour
 	// arrivalHours is the mean time for which a session counts as arriving.
 	arrivalHours = 0.75
 	// overtimePresence bounds how fast users are believed to leave when the forecast falls to zero.
@@ -57,7 +60,8 @@ type demandCurve struct {
 	writesPerHour [stepCount]float64
 	// totalValue and totalReads are sums over the horizon.
 	totalValue, totalReads float64
-	// peakPresence is the forecast's highest presence, and usualRate its reads per hour while users are present then.
+	// peakPresence is the forecast's highest presence apart from the live session, and usualRate its reads per hour
+	// while users are present then.
 	peakPresence, usualRate float64
 }
 
@@ -168,6 +172,10 @@ func (p *Planner) projectDemand(region int) bool {
 	curve := &p.curves[region]
 	*curve = demandCurve{}
 	filter := p.estimatePresence(outlook, &live)
+	var sessionEnd time.Duration
+	if live.RequestCount > 0 {
+		sessionEnd = min(minSessionForecast+2*live.LastRequest.Sub(live.Start), maxSessionForecast)
+	}
 	for step := range stepCount {
 		hours, end := computeStepHours(step), stepOffsets[step+1]
 		point := readForecast(outlook, p.input.Now.Add(end))
@@ -179,7 +187,7 @@ func (p *Planner) projectDemand(region int) bool {
 		curve.writesPerHour[step] = present * writes
 		curve.totalValue += curve.leaseValue[step] * hours
 		curve.totalReads += present * reads * hours
-		if point.Presence > curve.peakPresence {
+		if point.Presence > curve.peakPresence && end >= sessionEnd {
 			curve.peakPresence, curve.usualRate = point.Presence, point.ReadsPerHour/point.Presence
 		}
 	}
