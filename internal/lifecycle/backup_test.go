@@ -16,6 +16,7 @@ import (
 	"sunkv/internal/kv"
 	"sunkv/internal/lifecycle"
 	"sunkv/internal/peer"
+	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/virtual"
 )
@@ -99,16 +100,26 @@ func TestRestoreKeepsTypesExpiryStreamOrderAndResidency(t *testing.T) {
 	f.expectReply("oregon", nilReply, "GET", "{s}expiring")
 }
 
+func (f *fixture) readRecords(node *coretest.Node, id shard.ID) map[string]string {
+	records := make(map[string]string)
+	f.requireSuccess(storage.ScanRecords(node.Engine, uint64(id), nil, func(key []byte, record storage.Record) bool {
+		records[string(key)] = string(record.Value)
+		return true
+	}))
+	return records
+}
+
 func TestInterruptedRestoreServesNothingUntilItIsRepeated(t *testing.T) {
 	source := newFixture(t, coretest.Options{})
 	sourceID := source.CreateShard(source.Node("tokyo"), "s")
 	olderFile := source.writeBackup(source.newOperator("tokyo").Backup("s"))
 	source.fillShard("tokyo", "s", 2_000_000)
-	dropCount := 0
+	// The backup has to fetch two lost chunks again.
+	chunkCount := 0
 	source.SetFilter(func(message *virtual.Packet) bool {
 		if message.Class == peer.ClassBulk && len(message.Payload) > 1000 {
-			dropCount++
-			return dropCount != 3 && dropCount != 20
+			chunkCount++
+			return chunkCount != 3 && chunkCount != 20
 		}
 		return true
 	})
@@ -139,9 +150,10 @@ func TestInterruptedRestoreServesNothingUntilItIsRepeated(t *testing.T) {
 	if f.requireSuccess(err); result.WasComplete || f.Node("tokyo").IsRunning() {
 		t.Fatalf("result = %+v, expected a restore that outlasts the first leader", result)
 	}
-	expected, _ := storage.ComputeChecksum(source.Node("tokyo").Engine, uint64(sourceID))
-	if checksum, err := storage.ComputeChecksum(f.FindLeader(id).Engine, uint64(id)); checksum != expected || err != nil {
-		t.Fatalf("checksum = %x, %v, expected %x", checksum, err, expected)
+	expected, restored := source.readRecords(source.Node("tokyo"), sourceID), f.readRecords(f.FindLeader(id), id)
+	// The first maintenance entry of the restored shard stores its cursor.
+	if delete(restored, "m"); !maps.Equal(restored, expected) {
+		t.Fatalf("the %d restored records differ from the %d of the source", len(restored), len(expected))
 	}
 	f.runUntilServed("virginia", "SET", "{s}seed", "newer")
 	if result, err = restoreBackup(f.newOperator("virginia"), file); err != nil || !result.WasComplete {
