@@ -226,7 +226,7 @@ func (r *Router) findLeaderPath(state *shardState, local shard.Status) path {
 	return path{target: leader, nextHop: leader}
 }
 
-// findReaderPath returns the way to the nearest node that should hold a lease.
+// findReaderPath returns the way to the node that should hold a lease and answer first.
 func (r *Router) findReaderPath(state *shardState, local shard.Status, leader path) path {
 	if local.HasLease && local.Config.Id == state.route.GetShardId() {
 		return path{target: r.self, nextHop: r.self}
@@ -237,7 +237,7 @@ func (r *Router) findReaderPath(state *shardState, local shard.Status, leader pa
 		if node == r.self || node == state.route.leaderNode() || r.isSilent(node) {
 			continue
 		}
-		if nearest.target == 0 || nearest.nextHop != nearest.target || r.estimateRoundTrip(node) < r.estimateRoundTrip(nearest.target) {
+		if nearest.target == 0 || nearest.nextHop != nearest.target || r.estimateReadTime(node) < r.estimateReadTime(nearest.target) {
 			nearest = path{target: node, nextHop: node}
 		}
 	}

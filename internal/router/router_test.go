@@ -255,17 +255,36 @@ func TestForwardedReadsDoNotFillLinkQueue(t *testing.T) {
 			}
 			f.waitForCalls(calls...)
 			servedBytes := 0
+			var lastLatency time.Duration
 			for _, read := range calls {
+				if read.Err == nil {
+					lastLatency = read.latency
+				}
 				if servedBytes += len(read.Result); read.Err != nil && !errors.Is(read.Err, errLinkOverloaded) {
 					t.Fatalf("error = %v, expected only refusals by the window", read.Err)
 				}
 			}
 			utilization := float64(servedBytes) * 8 / (linkMbitS * 1e6 * duration.Seconds())
-			if t.Logf("backlog %v, utilization %.2f", maxBacklog, utilization); maxBacklog > 300*time.Millisecond || utilization < 0.6 {
-				t.Fatal("expected a backlog of at most 300 ms at a utilization of at least 0.6")
+			t.Logf("backlog %v, utilization %.2f, latency %v", maxBacklog, utilization, lastLatency)
+			if maxBacklog > 300*time.Millisecond || utilization < 0.6 || lastLatency > 450*time.Millisecond {
+				t.Fatal("expected a backlog of at most 300 ms and a latency of at most 450 ms, at a utilization of at least 0.6")
 			}
 		})
 	}
+}
+
+func TestReadsOverflowToAnotherHoldersLink(t *testing.T) {
+	f, group := newWarmFixture(t, 7)
+	f.settings.LinkMbitS, group.resultBytes = 7, 1000
+	group.config.Settings = &shard.Settings{Version: 1, ReaderNodes: []uint64{2}}
+	f.world.RunFor(5 * time.Second)
+	// 1,000 reads a second need 8 Mbit/s.
+	var calls []*call
+	for range 5000 {
+		calls = append(calls, f.submitRead(5, "s"))
+		f.world.RunFor(time.Millisecond)
+	}
+	f.requireSuccess(calls[2000:]...)
 }
 
 func FuzzMessagesLeaveRouterWorking(f *testing.F) {

@@ -5,13 +5,16 @@ import (
 
 	"sunkv/internal/cluster"
 	"sunkv/internal/kv"
+	"sunkv/internal/mono"
 )
 
 const (
 	minWindowBytes = 32 << 10
 	maxWindowBytes = 64 << 20
-	// minWaitingCount is the burst of reads that may always wait for a window.
-	minWaitingCount = 512
+	// A burst of burstReadCount reads may always wait for a window. A queue that lasts for maxBurstDuration is an
+	// overload, in which waiting adds latency and no throughput.
+	burstReadCount   = 512
+	maxBurstDuration = time.Second
 	// readLinkShare is the share of a link's bandwidth-delay product that forwarded reads may occupy.
 	readLinkShare = 0.75
 	// congestionDelay is the rise of a heartbeat's round trip that shows a queue on the link.
@@ -27,8 +30,10 @@ type readWindow struct {
 	// replyBytes is a moving average of the size of a reply.
 	replyBytes int
 	// waiting holds the attempts that do not fit, oldest first.
-	waiting    []*attempt
-	isDraining bool
+	waiting []*attempt
+	// waitingSince is when waiting was last empty.
+	waitingSince mono.Time
+	isDraining   bool
 }
 
 func (w *readWindow) observeReply(byteCount int) { w.replyBytes += (byteCount - w.replyBytes) / 8 }
@@ -67,6 +72,15 @@ func (r *Router) findWindow(node cluster.NodeID) *readWindow {
 	return window
 }
 
+// estimateReadTime returns how long a read at node would take, including its wait for the window.
+func (r *Router) estimateReadTime(node cluster.NodeID) time.Duration {
+	roundTrip := r.estimateRoundTrip(node)
+	if window := r.findWindow(node); window != nil {
+		return roundTrip + roundTrip*time.Duration(len(window.waiting)*window.replyBytes)/time.Duration(window.limitBytes)
+	}
+	return roundTrip
+}
+
 // observeRoundTrip shrinks a window while its link has a queue, and restores it afterwards. That covers a capacity
 // that is unknown or wrong, and the other nodes that share the link.
 func (r *Router) observeRoundTrip(node cluster.NodeID, roundTrip time.Duration) {
@@ -90,7 +104,13 @@ func (r *Router) observeRoundTrip(node cluster.NodeID, roundTrip time.Duration) 
 
 // enterWindow forwards a read when the window has room for it, or refuses it if too many are waiting.
 func (r *Router) enterWindow(window *readWindow, sent *attempt) {
-	if len(window.waiting) >= minWaitingCount && len(window.waiting)*window.estimateBytes(sent.op) >= 2*window.limitBytes {
+	now := r.loop.Now()
+	if len(window.waiting) == 0 {
+		window.waitingSince = now
+	}
+	waitingBytes := len(window.waiting) * window.estimateBytes(sent.op)
+	isFull := len(window.waiting) >= burstReadCount && waitingBytes >= 2*window.limitBytes
+	if isFull || now.Sub(window.waitingSince) >= maxBurstDuration && waitingBytes >= window.limitBytes/2 {
 		r.stats.OverloadCount++
 		r.finish(sent.op, kv.Response{Err: errLinkOverloaded})
 		return
