@@ -128,7 +128,8 @@ func (s *Service) Reschedule() {
 // EstimateReads returns the reads of a shard that this region is expected to send within the forecast's horizon.
 func (s *Service) EstimateReads(shardName string) float64 {
 	if r := s.records[shardName]; r != nil {
-		return sumReads(r.Outlook()) + r.Live(s.config.Clock.Now()).ReadsPerHour
+		now := s.config.Clock.Now()
+		return estimateReads(r.Outlook(), r.Live(now), now)
 	}
 	return 0
 }

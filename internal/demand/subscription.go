@@ -41,17 +41,18 @@ func (s *Subscription) FindRegion(name string) planner.Region {
 	return planner.Region{Name: name}
 }
 
-// EstimateReads returns the reads that all regions are expected to send within the forecast's horizon.
-func (s *Subscription) EstimateReads() (reads float64) {
-	if s == nil {
-		return 0
+// EstimateReads returns the reads that a region is expected to send within the forecast's horizon.
+func (s *Subscription) EstimateReads(regionName string, now time.Time) float64 {
+	region := s.FindRegion(regionName)
+	return estimateReads(region.Outlook, region.Live, now)
+}
+
+// estimateReads takes a current session to last for planner.SessionGap. outlook may be nil.
+func estimateReads(outlook *forecast.Outlook, live planner.Live, now time.Time) (reads float64) {
+	if outlook != nil {
+		reads = sumReads(outlook)
 	}
-	for _, region := range s.regions {
-		if reads += region.Live.ReadsPerHour; region.Outlook != nil {
-			reads += sumReads(region.Outlook)
-		}
-	}
-	return reads
+	return reads + live.ReadsPerHour*max(planner.SessionGap-now.Sub(live.LastRequest).Abs(), 0).Hours()
 }
 
 // Subscribe starts to collect the demand for a shard that this node leads. onChange must not call the Service.

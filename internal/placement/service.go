@@ -170,6 +170,9 @@ func (s *Service) forgetShard(led *ledShard, successor cluster.NodeID) {
 	}
 	s.releaseLimit(led)
 	s.config.Demand.Unsubscribe(led.subscription)
+	for _, request := range led.stages {
+		s.cancelStage(request)
+	}
 	s.schedule.Remove(led.id)
 	delete(s.shards, led.id)
 }

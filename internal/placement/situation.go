@@ -131,12 +131,26 @@ func (s *Service) listReplacements(current *situation) {
 		} else if hasFailedVoter {
 			continue
 		}
-		added.expectedReads = current.led.subscription.EstimateReads()
+		added.expectedReads = s.estimateRepairValue(current, region)
 		current.replacements = append(current.replacements, added)
 	}
 	for _, addition := range current.plan.Additions {
 		current.replacements = append(current.replacements, s.convertRequirement(current, addition))
 	}
+}
+
+// estimateRepairValue orders repairs: first the shards whose users are in the region of the new voter, because their
+// reads cross a link until then, and otherwise the busiest.
+func (s *Service) estimateRepairValue(current *situation, target int) (reads float64) {
+	const otherRegionWeight = 0.02
+	for region, name := range s.view.regions {
+		weight := otherRegionWeight
+		if region == target {
+			weight = 1
+		}
+		reads += weight * current.led.subscription.EstimateReads(name, current.input.Now)
+	}
+	return reads
 }
 
 func (s *Service) convertRequirement(current *situation, required planner.Requirement) replacement {
@@ -148,7 +162,7 @@ func (s *Service) convertRequirement(current *situation, required planner.Requir
 	case planner.UrgencyPresent:
 		added.priority = staging.PriorityDemand
 	case planner.UrgencyRepair:
-		added.priority, added.expectedReads = staging.PriorityRegionRepair, current.led.subscription.EstimateReads()
+		added.priority, added.expectedReads = staging.PriorityRegionRepair, s.estimateRepairValue(current, required.Region)
 		for region := range current.input.Voters.All() {
 			if s.view.regionHealth[region] != cluster.Lost && s.config.Topology.Health(current.regions[region].voter.Node()) == cluster.Lost {
 				added.priority = staging.PriorityRepair

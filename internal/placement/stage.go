@@ -16,7 +16,8 @@ import (
 const (
 	// readyLifetime is how long a copy that was reported ready is taken to be recent enough for a learner.
 	readyLifetime = 20 * time.Second
-	// A request is repeated after half of its slack, within these bounds, in case its receiver has restarted.
+	// A request is repeated in case its receiver has restarted: after half of its slack, or after as long as it has
+	// been waiting, within these bounds.
 	minRequestInterval = 5 * time.Second
 	maxRequestInterval = staging.RequestLifetime / 2
 	// maxDeadline keeps a received deadline from overflowing.
@@ -30,8 +31,10 @@ type stage struct {
 	action StageAction
 	// repeatAt is when to send the request again, and readyAt when the copy was reported ready, or 0.
 	repeatAt, readyAt mono.Time
-	// realDeadline is the deadline that was sent last.
+	createdAt         mono.Time
+	// realDeadline and sentReads are the deadline and the expected reads that were sent last.
 	realDeadline mono.Time
+	sentReads    float64
 }
 
 type stageRequester struct {
@@ -64,9 +67,8 @@ func (s *Service) updateStages(current *situation) {
 			return false
 		}
 		// Once there is a learner, its catch-up has taken over the request.
-		if config.FindNode(request.node) == nil && request.readyAt == 0 {
-			request.action = StageAction_STAGE_ACTION_CANCEL
-			s.stageRequests.Add(request.node, request)
+		if config.FindNode(request.node) == nil {
+			s.cancelStage(request)
 		}
 		return true
 	})
@@ -75,25 +77,47 @@ func (s *Service) updateStages(current *situation) {
 	}
 }
 
+func (s *Service) cancelStage(request *stage) {
+	if request.readyAt == 0 {
+		request.action = StageAction_STAGE_ACTION_CANCEL
+		s.stageRequests.Add(request.node, request)
+	}
+}
+
 // requestStage sends a request if it is new, due for repetition, or materially more urgent than before.
 func (s *Service) requestStage(led *ledShard, added replacement) {
 	request := led.findStage(added.node)
 	if request == nil {
-		request = &stage{led: led}
+		request = &stage{led: led, createdAt: s.config.Loop.Now()}
 		led.stages = append(led.stages, request)
 	}
 	now, slack := s.config.Loop.Now(), s.computeRealDelay(added.deadline)
 	if request.readyAt != 0 && now.Sub(request.readyAt) > readyLifetime {
-		request.readyAt, request.repeatAt = 0, 0
+		request.readyAt, request.repeatAt, request.createdAt = 0, 0, now
 	}
-	isMoreUrgent := added.priority < request.priority || request.realDeadline.Sub(now) > 2*slack+time.Second
+	isMoreUrgent := added.priority < request.priority || request.realDeadline.Sub(now) > 2*slack+time.Second || added.expectedReads > 2*request.sentReads
 	request.replacement = added
 	if request.readyAt == 0 && (now >= request.repeatAt || isMoreUrgent) {
-		request.realDeadline, request.repeatAt = now.Add(slack), now.Add(min(max(slack/2, minRequestInterval), maxRequestInterval))
+		interval := min(max(slack/2, now.Sub(request.createdAt), minRequestInterval), maxRequestInterval)
+		if slack > urgentSlack {
+			interval = min(interval, max(slack/2, minRequestInterval))
+		}
+		request.realDeadline, request.sentReads, request.repeatAt = now.Add(slack), added.expectedReads, now.Add(interval)
 		s.stageRequests.Add(added.node, request)
 	}
 	if request.readyAt == 0 {
 		s.schedule.Add(led.id, request.repeatAt.Sub(now))
+	}
+}
+
+// expediteStageRequests repeats every request within minRequestInterval, because a node that failed or suspected this
+// one has dropped them.
+func (s *Service) expediteStageRequests() {
+	repeatAt := s.config.Loop.Now().Add(minRequestInterval)
+	for _, led := range s.shards {
+		for _, request := range led.stages {
+			request.repeatAt = min(request.repeatAt, repeatAt)
+		}
 	}
 }
 
@@ -118,7 +142,8 @@ func (s *Service) encodeStageRequests(to cluster.NodeID, requests []*stage) ([]b
 	isLive := s.config.Topology.Health(to) == cluster.Live
 	requests = slices.DeleteFunc(requests, func(request *stage) bool {
 		status, ok := s.config.Host.Status(request.led.id)
-		if !isLive || !ok || s.shards[request.led.id] != request.led {
+		isLed := ok && s.shards[request.led.id] == request.led
+		if !isLive || !isLed && request.action != StageAction_STAGE_ACTION_CANCEL {
 			return true
 		}
 		encoded := &StageBatch_Request{Action: request.action, ShardId: uint64(request.led.id)}
@@ -187,10 +212,20 @@ func (s *Service) announceReadyCopy(id shard.ID) {
 	}
 }
 
-func (s *Service) expireStageRequesters() {
-	if now := s.config.Loop.Now(); now.Sub(s.requestersExpiredAt) >= time.Minute {
-		s.requestersExpiredAt = now
-		maps.DeleteFunc(s.stageRequesters, func(_ shard.ID, requester stageRequester) bool { return requester.expiresAt < now })
+// expireStageRequesters withdraws the requests that were not repeated, or whose sender has failed. A successor that
+// still needs the copy asks again, and what was copied is kept.
+func (s *Service) expireStageRequesters(hasNewMembers bool) {
+	now := s.config.Loop.Now()
+	if !hasNewMembers && now.Sub(s.requestersExpiredAt) < time.Minute {
+		return
+	}
+	s.requestersExpiredAt = now
+	for _, id := range slices.Sorted(maps.Keys(s.stageRequesters)) {
+		requester := s.stageRequesters[id]
+		if health := s.config.Topology.Health(requester.node); requester.expiresAt < now || health == cluster.Suspect || health == cluster.Lost {
+			delete(s.stageRequesters, id)
+			s.config.Stager.CancelStage(id)
+		}
 	}
 }
 

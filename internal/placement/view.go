@@ -61,13 +61,16 @@ func (s *Service) pollCluster() {
 	s.view.version = version
 	hasNewRoundTrips := s.pollRoundTrips()
 	hasNewDrains := s.expireDrainNotices()
+	if hasNewMembers {
+		s.expediteStageRequests()
+	}
 	if hasNewClock || hasNewMembers || hasNewOwners {
 		s.config.Demand.Reschedule()
 	}
 	if hasNewPolicy || hasNewClock || hasNewMembers || hasNewOwners || hasNewRoundTrips || hasNewDrains {
 		s.replanAll(hasNewPolicy || hasNewClock)
 	}
-	s.expireStageRequesters()
+	s.expireStageRequesters(hasNewMembers)
 	// A resumed shard that had nothing left to do leaves its room unused.
 	s.resumeWaitingShards(maxChangeCount)
 }

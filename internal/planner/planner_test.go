@@ -178,6 +178,16 @@ func TestSuspectVoterLosesItsLeaseAndStopsSwaps(t *testing.T) {
 	}
 }
 
+func TestSuspectPartnerIsNotSubstituted(t *testing.T) {
+	input := newInput(3)
+	input.Voters, input.Copies, input.Available = setOf(tokyo, singapore, frankfurt), setOf(virginia), allRegions.Without(virginia)
+	addTeam(input, tokyo, 0, 8, 1000)
+	addTeam(input, frankfurt, 8, 16, 1000)
+	if plan := computePlan(input); len(plan.Additions)+len(plan.Copies) > 0 {
+		t.Fatalf("a short failure of frankfurt's nearest region caused a copy: %+v", plan)
+	}
+}
+
 func TestMoveLimitsStopMovesButNotRepair(t *testing.T) {
 	input := newInput(12)
 	input.HandoffCount, input.SwapCount = MaxHandoffCount, MaxSwapCount

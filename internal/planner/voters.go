@@ -82,7 +82,8 @@ func (p *Planner) choosePartner(leader int, writeCount float64, neighbors Region
 		recurrence = p.curves[leader].peakPresence
 	}
 	best, bestCost := NoRegion, 0.0
-	for region := range p.input.Available.Without(leader).All() {
+	// A suspect region counts, because a short failure does not justify a copy elsewhere.
+	for region := range p.input.Eligible.Without(leader).All() {
 		cost := writeCount * p.tuning.WriteCostPerMs * p.input.RoundTripMs[leader][region]
 		if !neighbors.Has(region) {
 			cost += p.computeAdditionCost(region, recurrence)
