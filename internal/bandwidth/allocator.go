@@ -2,6 +2,7 @@ package bandwidth
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -16,6 +17,8 @@ const (
 	reportLifetime = 2 * idleInterval
 	// reallocationDelay coalesces the reports that announce new demand.
 	reallocationDelay = 5 * time.Millisecond
+	// maxCommonDelay bounds removeCommonDelay, so that congestion on all links at once is still found.
+	maxCommonDelay = 30 * time.Millisecond
 	// urgencyWeightShift makes each Urgency weigh 16 times the one below it.
 	urgencyWeightShift = 4
 )
@@ -52,7 +55,7 @@ func (a *allocator) receiveReport(message peer.Message) {
 	current := receivedReport{links: make(map[string]*Usage, len(report.Links)), time: a.config.Loop.Now()}
 	delay := idleInterval
 	for _, usage := range report.Links {
-		if !isValidRate(usage.LiveRate) || !isValidRate(usage.BulkRate) || Urgency(usage.Urgency) > UrgencyRepair {
+		if !isValidRate(usage.LiveRate) || !isValidRate(usage.BulkRate) || !isValidRate(usage.RequestedRate) || Urgency(usage.Urgency) > UrgencyRepair {
 			return
 		}
 		current.links[usage.Region] = usage
@@ -81,15 +84,12 @@ func (a *allocator) allocate() {
 	allocations := make([]Allocation, len(nodes))
 	nodeCount := max(len(nodes), countRegionNodes(a.config.Topology))
 	isActive := false
-	for _, region := range a.config.Topology.Regions() {
-		usages, total := make([]*Usage, len(nodes)), &Usage{}
-		for index, node := range nodes {
-			if usages[index] = a.reports[node].links[region]; usages[index] != nil {
-				total.merge(usages[index])
-			}
-		}
-		isActive = isActive || total.Urgency > 0
-		for index, rate := range divideBudget(a.updateBudget(region, total, now), usages, nodeCount) {
+	regions := a.config.Topology.Regions()
+	usages, totals := a.collectUsages(regions, nodes)
+	removeCommonDelay(totals)
+	for position, region := range regions {
+		isActive = isActive || totals[position].Urgency > 0
+		for index, rate := range divideBudget(a.updateBudget(region, totals[position], now), usages[position], nodeCount) {
 			allocations[index].Shares = append(allocations[index].Shares, &Share{Region: region, Rate: float32(rate)})
 		}
 	}
@@ -102,6 +102,35 @@ func (a *allocator) allocate() {
 	}
 }
 
+// collectUsages returns, for each region, the usage of each node, which may be nil, and their total.
+func (a *allocator) collectUsages(regions []string, nodes []cluster.NodeID) (usages [][]*Usage, totals []*Usage) {
+	for _, region := range regions {
+		regionUsages, total := make([]*Usage, len(nodes)), &Usage{}
+		for index, node := range nodes {
+			if regionUsages[index] = a.reports[node].links[region]; regionUsages[index] != nil {
+				total.merge(regionUsages[index])
+			}
+		}
+		usages, totals = append(usages, regionUsages), append(totals, total)
+	}
+	return usages, totals
+}
+
+// removeCommonDelay subtracts the delay that all links show, which comes from busy processors and not from a queue.
+func removeCommonDelay(totals []*Usage) {
+	commonDelay, measuredCount := int64(maxCommonDelay), 0
+	for _, total := range totals {
+		if total.RoundTripNs > 0 {
+			commonDelay, measuredCount = min(commonDelay, total.QueueDelayNs), measuredCount+1
+		}
+	}
+	if measuredCount > 1 {
+		for _, total := range totals {
+			total.QueueDelayNs -= commonDelay
+		}
+	}
+}
+
 func (a *allocator) updateBudget(region string, total *Usage, now mono.Time) float64 {
 	configured := findConfiguredCapacity(a.config.Topology, region)
 	link := a.estimators[region]
@@ -109,7 +138,10 @@ func (a *allocator) updateBudget(region string, total *Usage, now mono.Time) flo
 		link = newEstimator(configured, now)
 		a.estimators[region] = link
 	}
-	link.update(total, now)
+	previousCeiling := link.ceiling
+	if link.update(total, now); link.ceiling < 0.9*previousCeiling {
+		a.config.Logger.Warn("link delivers less than expected, so copying slows down", "from_region", region, "mbit_s", math.Round(link.ceiling*8/1e5)/10)
+	}
 	return link.budget
 }
 

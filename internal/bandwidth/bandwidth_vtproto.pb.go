@@ -33,6 +33,7 @@ func (m *Usage) CloneVT() *Usage {
 	r.RoundTripNs = m.RoundTripNs
 	r.QueueDelayNs = m.QueueDelayNs
 	r.Urgency = m.Urgency
+	r.RequestedRate = m.RequestedRate
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -138,6 +139,12 @@ func (m *Usage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequestedRate != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.RequestedRate))))
+		i--
+		dAtA[i] = 0x45
 	}
 	if m.Urgency != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Urgency))
@@ -356,6 +363,9 @@ func (m *Usage) SizeVT() (n int) {
 	if m.Urgency != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Urgency))
 	}
+	if m.RequestedRate != 0 {
+		n += 5
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -563,6 +573,17 @@ func (m *Usage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestedRate", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.RequestedRate = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -4,6 +4,7 @@ package bandwidth
 
 import (
 	"cmp"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -35,6 +36,7 @@ type Config struct {
 	Network  peer.Network
 	Topology cluster.Topology
 	Liveness *liveness.Monitor
+	Logger   *slog.Logger
 	// DisablePacing gives every link an unlimited rate. It is off by default because copies then fill the link's queue
 	// and delay writes and heartbeats. Turn it on only to measure what pacing gains: see journal/link-budget.md.
 	DisablePacing bool
@@ -114,7 +116,7 @@ func (b *Budget) sendReport() {
 	for _, region := range b.config.Topology.Regions() {
 		link := b.Link(region)
 		usage := &Usage{Region: region, Urgency: uint32(link.findUrgency())}
-		link.meter.measureTraffic(usage, b.config.Network, now)
+		link.meter.measureTraffic(usage, b.config.Network, link.requestedBytes, now)
 		link.meter.measureDelay(usage, now)
 		report.Links = append(report.Links, usage)
 		if isExpired {

@@ -25,17 +25,20 @@ const (
 	// A queueing delay above the larger of minDelayThreshold and the round trip over delayDivisor is congestion.
 	minDelayThreshold = 8 * time.Millisecond
 	delayDivisor      = 16
-	// confirmDuration is how long congestion lasts before the delivered rate counts as the capacity. It spans two
+	// confirmDuration is how long congestion lasts before the estimate falls to the delivered rate. It spans two
 	// heartbeats, so that one pause of a process does not count.
 	confirmDuration = 380 * time.Millisecond
-	// minOverload is the overload from which one episode of congestion can set the ceiling.
-	minOverload = 0.1
+	// A saturated link delivers a steady rate: the highest of steadyDuration is within steadyRatio of the lowest.
+	steadyDuration = 580 * time.Millisecond
+	steadyRatio    = 1.08
+	// minOverload is by how much the offered rate must exceed a steady one to prove that the link is the limit.
+	minOverload = 1.1
 	// The budget tries to empty the link's queue in drainDuration plus three round trips. Faster overshoots.
 	drainDuration = 500 * time.Millisecond
 
 	// The estimate grows by these factors per second: before any saturation, far from the ceiling, and just above it.
 	startupGrowth = 2.4
-	fastGrowth    = 1.2
+	fastGrowth    = 1.25
 	probeGrowth   = 1.04
 	// probeRange is the multiple of the ceiling from which the link is taken to have become faster.
 	probeRange = 1.3
@@ -43,6 +46,18 @@ const (
 	// second, which must be under 1% of the time.
 	holdDuration = 2 * time.Minute
 )
+
+// congestion is one period of queueing delay.
+type congestion struct {
+	startTime mono.Time
+	// offeredRate and capacity are the total rate that was asked of the link, and the estimate, at startTime.
+	offeredRate, capacity float64
+	// The delivered rate has stayed between lowRate and highRate since steadySince.
+	lowRate, highRate float64
+	steadySince       mono.Time
+	// Each congestion lowers the estimate once and the ceiling once: later rates show the budget, and not the link.
+	hasLoweredCapacity, hasSetCeiling bool
+}
 
 // estimator tracks the capacity of one link from its delivered rate and queueing delay.
 type estimator struct {
@@ -53,14 +68,11 @@ type estimator struct {
 	ceiling     float64
 	ceilingTime mono.Time
 	liveRate    float64
+	offeredRate float64
 	budget      float64
 	updateTime  mono.Time
-	// congestedSince is 0 while the queue is empty. offeredRate is the total rate that was allowed before then.
-	congestedSince mono.Time
-	offeredRate    float64
-	// overload is by what share offeredRate exceeded the delivered rate, once isMeasured.
-	overload   float64
-	isMeasured bool
+	// congestion is nil while the queue is empty.
+	congestion *congestion
 }
 
 func newEstimator(configured float64, now mono.Time) *estimator {
@@ -73,54 +85,63 @@ func (e *estimator) update(usage *Usage, now mono.Time) {
 	elapsed := min(now.Sub(e.updateTime), time.Second)
 	e.updateTime = now
 	smoothing := liveSmoothing
-	if e.congestedSince != 0 {
+	if e.congestion != nil {
 		// A queue delivers live traffic late and then in a burst, which says little of its rate.
 		smoothing *= 4
 	}
 	e.liveRate += (float64(usage.LiveRate) - e.liveRate) * (1 - math.Exp(-elapsed.Seconds()/smoothing.Seconds()))
-	delay := time.Duration(usage.QueueDelayNs)
-	if delay > max(minDelayThreshold, time.Duration(usage.RoundTripNs)/delayDivisor) {
+	delay, roundTrip := time.Duration(usage.QueueDelayNs), time.Duration(usage.RoundTripNs)
+	if delay > max(minDelayThreshold, roundTrip/delayDivisor) {
 		e.observeCongestion(usage, now)
 	} else {
-		delay, e.congestedSince, e.overload, e.isMeasured = 0, 0, 0, false
-		e.offeredRate = e.liveRate + e.budget
+		delay, e.congestion = 0, nil
+		e.offeredRate = e.liveRate + min(e.budget, float64(usage.RequestedRate))
 		e.growCapacity(usage, elapsed, now)
 	}
 	floorShare := backgroundFloorShare
 	if Urgency(usage.Urgency) > UrgencyBackground {
 		floorShare = urgentFloorShare
 	}
-	drainRate := e.capacity * delay.Seconds() / (drainDuration + 3*time.Duration(usage.RoundTripNs)).Seconds()
+	drainRate := e.capacity * delay.Seconds() / (drainDuration + 3*roundTrip).Seconds()
 	e.budget = max(spareShare*(e.capacity-e.liveRate)-drainRate, e.capacity*floorShare)
 }
 
 // observeCongestion lowers the estimate to the delivered rate, which equals the capacity while the queue is not empty.
+// The delay may have another cause, such as a busy processor, so the ceiling falls only for a steady rate.
 func (e *estimator) observeCongestion(usage *Usage, now mono.Time) {
-	e.congestedSince = cmp.Or(e.congestedSince, now)
-	// Only the first measurement counts: later ones show the reduced budget, and not the link.
-	if !e.isMeasured && now.Sub(e.congestedSince) >= confirmDuration {
-		e.isMeasured = true
-		// Without waiting copies, or with a full queue in the opposite direction, the delay says nothing of this one.
-		if usage.Urgency > 0 && float64(usage.SentRate) < 0.95*e.capacity {
-			e.lowerCapacity(min(max(float64(usage.LiveRate+usage.BulkRate), minCapacity), e.capacity), now)
-		}
+	if e.congestion == nil {
+		offeredRate := max(e.offeredRate, e.liveRate+min(e.budget, float64(usage.RequestedRate)))
+		e.congestion = &congestion{startTime: now, offeredRate: offeredRate, capacity: e.capacity}
 	}
-	// A link that delivers less than it is offered builds a queue in proportion. Other causes of delay do not.
-	if e.overload > minOverload && time.Duration(usage.QueueDelayNs).Seconds() > min(e.overload, 1)*confirmDuration.Seconds()/3 {
-		e.ceiling, e.ceilingTime = e.capacity, now
+	current, delivered := e.congestion, max(float64(usage.LiveRate+usage.BulkRate), minCapacity)
+	current.lowRate, current.highRate = min(current.lowRate, delivered), max(current.highRate, delivered)
+	if current.highRate > steadyRatio*current.lowRate {
+		current.lowRate, current.highRate, current.steadySince = delivered, delivered, now
+	}
+	// Without waiting copies, or with a full queue in the opposite direction, the delay says nothing of this one.
+	if usage.Urgency == 0 || float64(usage.SentRate) > 0.95*current.capacity {
+		return
+	}
+	if !current.hasLoweredCapacity && now.Sub(current.startTime) >= confirmDuration {
+		current.hasLoweredCapacity, e.capacity = true, min(e.capacity, delivered)
+	}
+	// A steady rate below the lowered estimate is the effect of that estimate.
+	steadyRate := (current.lowRate + current.highRate) / 2
+	if !current.hasSetCeiling && now.Sub(current.steadySince) >= steadyDuration && steadyRate*steadyRatio > e.capacity {
+		current.hasSetCeiling = true
+		e.setCeiling(min(steadyRate, current.capacity), now)
 	}
 }
 
-func (e *estimator) lowerCapacity(delivered float64, now mono.Time) {
-	e.overload = e.offeredRate/delivered - 1
-	if e.capacity > e.ceiling && (e.ceiling > 0 || e.overload > 0) {
-		// A probe has failed.
-		e.ceiling, e.ceilingTime = max(delivered, 0.97*e.ceiling), now
-	} else if e.ceiling > 0 {
-		// The delay may have another cause, such as a busy processor, so only repetition lowers the ceiling by much.
-		e.ceiling = max(delivered, 0.97*e.ceiling)
+func (e *estimator) setCeiling(steadyRate float64, now mono.Time) {
+	isProbing := e.congestion.capacity > e.ceiling && (e.ceilingTime != 0 || e.configured == 0)
+	if e.congestion.offeredRate > minOverload*steadyRate || isProbing && steadyRate > 0.97*e.ceiling {
+		e.ceiling, e.ceilingTime = steadyRate, now
+	} else {
+		// The link delivered about what it was offered, so only repetition lowers the ceiling by much.
+		e.ceiling = max(steadyRate, 0.97*e.ceiling)
 	}
-	e.capacity = delivered
+	e.capacity = steadyRate
 }
 
 // growCapacity raises the estimate to the ceiling, and after holdDuration beyond it.

@@ -41,6 +41,8 @@ type Link struct {
 	tokens        float64
 	refillTime    mono.Time
 	inFlightBytes int
+	// requestedBytes is the total that was reserved or charged, and not cancelled.
+	requestedBytes int64
 	// refusalTimes holds when a reservation of each Urgency was last cut short.
 	refusalTimes [UrgencyRepair + 1]mono.Time
 }
@@ -70,9 +72,9 @@ func (l *Link) setRate(rate float64) {
 	l.rate = rate
 }
 
-// Reserve grants up to requestedBytes, which stay in flight until Complete or Cancel. If it grants nothing, retryAfter
+// Reserve grants up to maxBytes, which stay in flight until Complete or Cancel. If it grants nothing, retryAfter
 // says when to ask again. An urgent reservation can overdraw by one burst, so that it does not wait for others.
-func (l *Link) Reserve(requestedBytes int, urgency Urgency) (grantedBytes int, retryAfter time.Duration) {
+func (l *Link) Reserve(maxBytes int, urgency Urgency) (grantedBytes int, retryAfter time.Duration) {
 	l.refill()
 	burst := l.burstBytes()
 	window := min(max(l.rate*(l.RoundTrip()+windowMargin).Seconds(), 2*burst), maxWindowBytes)
@@ -80,15 +82,16 @@ func (l *Link) Reserve(requestedBytes int, urgency Urgency) (grantedBytes int, r
 	if urgency > UrgencyBackground {
 		available += burst
 	}
-	if available < float64(requestedBytes) {
+	if available < float64(maxBytes) {
 		l.recordRefusal(urgency)
 	}
-	if missing := min(float64(requestedBytes), burst/2, window/2) - available; missing > 0 {
+	if missing := min(float64(maxBytes), burst/2, window/2) - available; missing > 0 {
 		return 0, min(time.Duration(missing/l.rate*float64(time.Second))+time.Millisecond, burstDuration)
 	}
-	grantedBytes = min(requestedBytes, int(available))
+	grantedBytes = min(maxBytes, int(available))
 	l.tokens -= float64(grantedBytes)
 	l.inFlightBytes += grantedBytes
+	l.requestedBytes += int64(grantedBytes)
 	return grantedBytes, 0
 }
 
@@ -98,6 +101,7 @@ func (l *Link) Complete(byteCount int) { l.inFlightBytes -= byteCount }
 // Cancel returns reserved bytes that will not be sent.
 func (l *Link) Cancel(byteCount int) {
 	l.inFlightBytes -= byteCount
+	l.requestedBytes -= int64(byteCount)
 	l.tokens += float64(byteCount)
 	l.refill()
 }
@@ -106,6 +110,7 @@ func (l *Link) Cancel(byteCount int) {
 func (l *Link) Charge(byteCount int) {
 	l.refill()
 	l.tokens -= float64(byteCount)
+	l.requestedBytes += int64(byteCount)
 }
 
 func (l *Link) recordRefusal(urgency Urgency) {

@@ -22,6 +22,7 @@ const (
 type trafficSample struct {
 	time                            mono.Time
 	liveBytes, bulkBytes, sentBytes uint64
+	requestedBytes                  int64
 }
 
 type roundTripHistory struct {
@@ -60,8 +61,8 @@ func (m *meter) measureDelay(usage *Usage, now mono.Time) {
 	}
 }
 
-func (m *meter) measureTraffic(usage *Usage, network peer.Network, now mono.Time) {
-	latest := trafficSample{time: now}
+func (m *meter) measureTraffic(usage *Usage, network peer.Network, requestedBytes int64, now mono.Time) {
+	latest := trafficSample{time: now, requestedBytes: requestedBytes}
 	for class := range peer.ClassCount {
 		sentBytes, receivedBytes := network.Traffic(usage.Region, class)
 		latest.sentBytes += sentBytes
@@ -79,6 +80,7 @@ func (m *meter) measureTraffic(usage *Usage, network peer.Network, now mono.Time
 	seconds := float32(max(now.Sub(first.time), rateWindow).Seconds())
 	usage.LiveRate = float32(latest.liveBytes-first.liveBytes) / seconds
 	usage.BulkRate = float32(latest.bulkBytes-first.bulkBytes) / seconds
+	usage.RequestedRate = float32(max(latest.requestedBytes-first.requestedBytes, 0)) / seconds
 	usage.SentRate = float32(latest.sentBytes-first.sentBytes) / seconds
 }
 
@@ -92,6 +94,7 @@ func (u *Usage) mergeDelay(roundTripNs, queueDelayNs int64) {
 func (u *Usage) merge(other *Usage) {
 	u.LiveRate += other.LiveRate
 	u.BulkRate += other.BulkRate
+	u.RequestedRate += other.RequestedRate
 	u.SentRate += other.SentRate
 	u.Urgency = max(u.Urgency, other.Urgency)
 	u.mergeDelay(other.RoundTripNs, other.QueueDelayNs)

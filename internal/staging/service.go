@@ -86,7 +86,8 @@ func (s *Service) Start(host shard.Host) {
 	config := s.config
 	s.host = host
 	s.budget = bandwidth.New(bandwidth.Config{
-		Loop: config.Loop, Network: config.Network, Topology: config.Topology, Liveness: config.Liveness, DisablePacing: config.DisablePacing,
+		Loop: config.Loop, Network: config.Network, Topology: config.Topology, Liveness: config.Liveness,
+		Logger: config.Logger, DisablePacing: config.DisablePacing,
 	})
 	config.Network.Handle(kindPull, newSource(config, s.sweeper.recordPass).receivePull)
 	config.Network.Handle(kindFragment, s.receiver.receiveFragment)

@@ -1,6 +1,7 @@
 package staging
 
 import (
+	"cmp"
 	"encoding/binary"
 	"flag"
 	"fmt"
@@ -20,11 +21,8 @@ const (
 	kindEchoReply
 )
 
-const (
-	stormNodeCount = 3
-	// stormLiveShare is the share of the link's first capacity that live traffic uses.
-	stormLiveShare = 0.2
-)
+// stormLiveShare is the share of the link's first capacity that live traffic uses.
+const stormLiveShare = 0.2
 
 type stormOptions struct {
 	linkMbitS float64
@@ -33,6 +31,8 @@ type stormOptions struct {
 	duration      time.Duration
 	hidesCapacity bool
 	disablePacing bool
+	// nodesPerRegion defaults to 3.
+	nodesPerRegion int
 }
 
 // storm runs round trips like those of writes from region a to region b, beside copies in the same direction.
@@ -49,13 +49,13 @@ type stormResult struct {
 func startStorm(t *testing.T, options stormOptions) *storm {
 	s := &storm{testCluster: newTestCluster(t, clusterOptions{
 		world:   virtual.Config{Seed: *stormSeed, LinkMbitS: options.linkMbitS, RoundTrip: func(_, _ string) time.Duration { return options.roundTrip }},
-		regions: []string{"a", "b"}, nodesPerRegion: stormNodeCount,
+		regions: []string{"a", "b", "c"}, nodesPerRegion: cmp.Or(options.nodesPerRegion, 3),
 		hidesCapacity: options.hidesCapacity, service: Config{DisablePacing: options.disablePacing},
 	})}
 	const writesPerSecond = 100
-	writeBytes := int(stormLiveShare * options.linkMbitS * 1e6 / 8 / writesPerSecond / stormNodeCount)
-	for index := range stormNodeCount {
-		from, to := s.nodes[index].loop, s.nodes[stormNodeCount+index].loop
+	writeBytes := int(stormLiveShare * options.linkMbitS * 1e6 / 8 / writesPerSecond / float64(s.options.nodesPerRegion))
+	for index := range s.options.nodesPerRegion {
+		from, to := s.nodes[index].loop, s.nodes[s.options.nodesPerRegion+index].loop
 		to.Handle(kindEcho, func(message peer.Message) { to.Send(message.From, message.Class, kindEchoReply, message.Payload[:8]) })
 		from.Handle(kindEchoReply, func(message peer.Message) {
 			s.latencies = append(s.latencies, s.world.Now()-time.Duration(binary.LittleEndian.Uint64(message.Payload)))
@@ -74,8 +74,8 @@ func startStorm(t *testing.T, options stormOptions) *storm {
 
 // queueCopies keeps every node of region b copying, by deleting and requesting each copy again once it is ready.
 func (s *storm) queueCopies() {
-	for index := range stormNodeCount {
-		target, requests := s.nodes[stormNodeCount+index], make(map[shard.ID]Request)
+	for index := range s.options.nodesPerRegion {
+		target, requests := s.nodes[s.options.nodesPerRegion+index], make(map[shard.ID]Request)
 		for range 12 {
 			id := shard.ID(100*index + len(requests) + 1)
 			requests[id] = s.createShard(id, 100, int(s.options.world.LinkMbitS*400), s.nodes[index]).buildRequest(PriorityForecast)
@@ -89,7 +89,7 @@ func (s *storm) queueCopies() {
 }
 
 func (s *storm) sumBytes() (stagedBytes, liveBytes float64) {
-	for _, node := range s.nodes[stormNodeCount:] {
+	for _, node := range s.nodes[s.options.nodesPerRegion : 2*s.options.nodesPerRegion] {
 		stagedBytes += float64(node.service.Stats().StagedBytes)
 		for class := range peer.ClassBulk {
 			_, receivedBytes := node.loop.Traffic("a", class)
@@ -180,10 +180,36 @@ func TestStormSurvivesTheAllocator(t *testing.T) {
 	s := startStorm(t, stormOptions{linkMbitS: 7, roundTrip: 100 * time.Millisecond})
 	s.queueCopies()
 	s.world.RunFor(3 * time.Second)
-	s.nodes[stormNodeCount].loop.Crash()
+	s.nodes[s.options.nodesPerRegion].loop.Crash()
 	s.nodes[0].loop.Crash()
 	s.world.RunFor(3 * time.Second)
 	if result := s.measure(5*time.Second, 7); result.spareShare < 0.75 || result.p99 > 115*time.Millisecond {
 		t.Errorf("after the allocator crashed, the result is %+v", result)
+	}
+}
+
+// A busy machine delays heartbeats too, and must not pass for a slow link.
+func TestStormToleratesProcessPauses(t *testing.T) {
+	s := startStorm(t, stormOptions{linkMbitS: 7, roundTrip: 100 * time.Millisecond, nodesPerRegion: 1})
+	s.queueCopies()
+	isBusy := true
+	for _, node := range s.nodes {
+		var pause func()
+		pause = func() {
+			node.loop.Pause()
+			s.world.After(time.Duration(s.world.Rand().ExpFloat64()*float64(20*time.Millisecond)), func() {
+				if node.loop.Resume(); isBusy {
+					s.world.After(s.world.RandomDuration(200*time.Millisecond), pause)
+				}
+			})
+		}
+		pause()
+	}
+	during := s.measure(time.Minute, 7)
+	isBusy = false
+	s.world.RunFor(3 * time.Second)
+	after := s.measure(5*time.Second, 7)
+	if t.Logf("during the pauses %+v, after them %+v", during, after); during.spareShare < 0.5 || after.spareShare < 0.75 {
+		t.Error("missed a target: expected half of the spare capacity during the pauses, and 75% after them")
 	}
 }
