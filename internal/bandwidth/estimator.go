@@ -33,6 +33,9 @@ const (
 	steadyRatio    = 1.08
 	// minOverload is by how much the offered rate must exceed a steady one to prove that the link is the limit.
 	minOverload = 1.1
+	// A lesser overload sets the ceiling after minRepetitionCount congestions whose rates agree within this share.
+	repetitionTolerance = 0.03
+	minRepetitionCount  = 3
 	// The budget tries to empty the link's queue in drainDuration plus three round trips. Faster overshoots.
 	drainDuration = 500 * time.Millisecond
 
@@ -71,6 +74,9 @@ type estimator struct {
 	offeredRate float64
 	budget      float64
 	updateTime  mono.Time
+	// The last repetitionCount congestions all delivered about repeatedRate.
+	repetitionCount int
+	repeatedRate    float64
 	// congestion is nil while the queue is empty.
 	congestion *congestion
 }
@@ -124,12 +130,28 @@ func (e *estimator) observeCongestion(usage *Usage, now mono.Time) {
 	}
 	if !current.hasLoweredCapacity && now.Sub(current.startTime) >= confirmDuration {
 		current.hasLoweredCapacity, e.capacity = true, min(e.capacity, delivered)
+		e.countRepetition(delivered, now)
 	}
 	// A steady rate below the lowered estimate is the effect of that estimate.
 	steadyRate := (current.lowRate + current.highRate) / 2
 	if !current.hasSetCeiling && now.Sub(current.steadySince) >= steadyDuration && steadyRate*steadyRatio > e.capacity {
 		current.hasSetCeiling = true
 		e.setCeiling(min(steadyRate, current.capacity), now)
+	}
+}
+
+// countRepetition finds a slight overload, whose congestion ends before the rate is steady: each time, the link
+// delivers the same rate, which is less than it was offered.
+func (e *estimator) countRepetition(delivered float64, now mono.Time) {
+	switch {
+	case e.congestion.offeredRate < (1+repetitionTolerance)*delivered || now.Sub(e.congestion.steadySince) < steadyDuration/3:
+		e.repetitionCount = 0
+	case e.repetitionCount == 0 || math.Abs(delivered/e.repeatedRate-1) > repetitionTolerance:
+		e.repetitionCount, e.repeatedRate = 1, delivered
+	default:
+		if e.repetitionCount++; e.repetitionCount >= minRepetitionCount {
+			e.ceiling, e.ceilingTime, e.congestion.hasSetCeiling = e.capacity, now, true
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sunkv/internal/shard"
+	"sunkv/internal/virtual"
 )
 
 // stageAll requests one shard of about 300 kB per element, and returns their ids in order of readiness.
@@ -89,5 +90,21 @@ func TestHotShardBecomesReadyAndCatchesUp(t *testing.T) {
 	target.waitUntilReady(s)
 	if elapsed := target.catchUp(s); elapsed > 500*time.Millisecond {
 		t.Errorf("the final pass took %v under writes of a fifth of the link", elapsed)
+	}
+}
+
+func TestFastLinkUsesLargeFragments(t *testing.T) {
+	c := newTestCluster(t, clusterOptions{world: virtual.Config{LinkMbitS: 10_000}})
+	s, target := c.createShard(1, 10_000, 10_000, c.nodes[0]), c.nodes[3]
+	fragmentCount := 0
+	c.world.SetFilter(func(packet *virtual.Packet) bool {
+		if packet.Kind == kindFragment {
+			fragmentCount++
+		}
+		return true
+	})
+	target.stage(s.buildRequest(PriorityForecast))
+	if elapsed := target.waitUntilReady(s); elapsed > 700*time.Millisecond || fragmentCount > 600 {
+		t.Errorf("100 MB took %v and %d fragments, expected about 32 MB per round trip of 100 ms", elapsed, fragmentCount)
 	}
 }

@@ -77,9 +77,9 @@ type evictionCandidate struct {
 
 // evictCopies deletes unrequested copies until all copies fit the disk budget.
 func (s *Service) evictCopies(transfers []*transfer) {
-	settings := s.config.Topology.Settings()
+	settings, now := s.config.Topology.Settings(), s.config.Loop.Now()
 	// A node that restarts on an old disk has only copies until repair has turned them into replicas again.
-	if s.config.Loop.Now().Sub(s.startTime) < 2*time.Duration(settings.RepairAfterSeconds*float64(time.Second)) {
+	if now.Sub(s.startTime) < 2*time.Duration(settings.RepairAfterSeconds*float64(time.Second)) {
 		return
 	}
 	var candidates []evictionCandidate
@@ -90,10 +90,12 @@ func (s *Service) evictCopies(transfers []*transfer) {
 			candidates = append(candidates, evictionCandidate{transfer: t})
 		}
 	}
-	if len(candidates) == 0 {
+	// Summing the replicas visits each, so a recent sum suffices to find that nothing must go.
+	if len(candidates) == 0 || now.Sub(s.replicaBytesTime) < listInterval && excessBytes <= settings.RetainedShare*float64(s.replicaBytes) {
 		return
 	}
-	if excessBytes -= settings.RetainedShare * float64(s.sumReplicaBytes()); excessBytes <= 0 {
+	s.replicaBytes, s.replicaBytesTime = s.sumReplicaBytes(), now
+	if excessBytes -= settings.RetainedShare * float64(s.replicaBytes); excessBytes <= 0 {
 		return
 	}
 	s.sortCandidates(candidates)

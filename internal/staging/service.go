@@ -58,8 +58,11 @@ type Service struct {
 
 	onReady           func(shard.ID)
 	computeUsefulness func(Copy) float64
-	stats             Stats
-	maintenanceTimer  eventloop.Timer
+	// replicaBytes was the user data in all replicas at replicaBytesTime.
+	replicaBytes     uint64
+	replicaBytesTime mono.Time
+	stats            Stats
+	maintenanceTimer eventloop.Timer
 }
 
 var _ shard.Copier = (*Service)(nil)

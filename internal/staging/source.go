@@ -104,7 +104,8 @@ func (s *source) sendRefusal(to cluster.NodeID, refusal *Fragment) {
 }
 
 func (s *source) openStream(target cluster.Node, pull *Pull) *outgoingStream {
-	if s.senders[target.ID] == nil || len(s.senders[target.ID].streams) == 0 && s.senders[target.ID].to.Region != target.Region {
+	// The region of a node that was unknown at first is corrected between streams.
+	if existing := s.senders[target.ID]; existing == nil || len(existing.streams) == 0 && existing.to.Region != target.Region {
 		s.senders[target.ID] = newSender(s, target)
 	}
 	stream := &outgoingStream{
