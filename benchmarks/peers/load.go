@@ -1,0 +1,158 @@
+package main
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	shardCount   = 1000
+	valueBytes   = 300
+	zipfExponent = 0.99
+	warmUp       = 2 * time.Second
+)
+
+type measurement struct{ rate, cpuMicros float64 }
+
+// fillValue writes the incompressible value that key has at version. Its first bytes hold the version.
+func fillValue(value []byte, key int, version uint64) {
+	binary.LittleEndian.PutUint64(value, version)
+	source := rand.NewPCG(uint64(key), version)
+	for offset := 8; offset+4 <= len(value); offset += 4 {
+		binary.LittleEndian.PutUint32(value[offset:], uint32(source.Uint64()))
+	}
+}
+
+// client runs groups of requests on one connection, and checks what it reads.
+type client struct {
+	connection
+	requests []request
+	expected []byte
+}
+
+func (c *client) runKeys(isWrite bool, keys []int, version uint64) error {
+	for len(c.requests) < len(keys) {
+		c.requests = append(c.requests, request{value: make([]byte, valueBytes)})
+	}
+	for index, key := range keys {
+		r := &c.requests[index]
+		if r.key = fmt.Appendf(r.key[:0], "{s%d}k%d", key%shardCount, key); isWrite {
+			fillValue(r.value, key, version)
+		}
+	}
+	if err := c.run(isWrite, c.requests[:len(keys)]); err != nil || isWrite {
+		return err
+	}
+	for index, key := range keys {
+		value := c.requests[index].value
+		if fillValue(c.expected, key, binary.LittleEndian.Uint64(value)); !bytes.Equal(value, c.expected) {
+			return fmt.Errorf("key %d has a value that was never written to it", key)
+		}
+	}
+	return nil
+}
+
+// runClients calls body on connectionCount connections, spread over the servers.
+func runClients(store *system, connectionCount int, body func(c *client, index int) error) error {
+	errs := make([]error, connectionCount)
+	var group sync.WaitGroup
+	for index := range connectionCount {
+		group.Go(func() {
+			conn, err := store.connect(index % store.partitionCount)
+			if err == nil {
+				err = errors.Join(body(&client{connection: conn, expected: make([]byte, valueBytes)}, index), conn.Close())
+			}
+			errs[index] = err
+		})
+	}
+	group.Wait()
+	for _, err := range errs {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// preload writes each shard through the server that will lead it.
+func preload(store *system) error {
+	const connectionCount = 30 * replicaCount
+	return runClients(store, connectionCount, func(c *client, index int) error {
+		for shard := index; shard < shardCount; shard += connectionCount {
+			var keys []int
+			for key := shard; key < *keyCount; key += shardCount {
+				if keys = append(keys, key); len(keys) == 25 || key+shardCount >= *keyCount {
+					if err := retry(func() error { return c.runKeys(true, keys, 0) }); err != nil {
+						return err
+					}
+					keys = keys[:0]
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// zipfTable draws the keys of one server. Key k has rank k, so the busiest keys are in different shards.
+type zipfTable struct {
+	keys       []int
+	cumulative []float64
+}
+
+func newZipfTable(partition, partitionCount int) *zipfTable {
+	table, total := &zipfTable{}, 0.0
+	for key := range *keyCount {
+		if key%shardCount%partitionCount == partition {
+			total += math.Pow(float64(key+1), -zipfExponent)
+			table.keys, table.cumulative = append(table.keys, key), append(table.cumulative, total)
+		}
+	}
+	return table
+}
+
+func (t *zipfTable) drawKey(random *rand.Rand) int {
+	return t.keys[sort.SearchFloat64s(t.cumulative, random.Float64()*t.cumulative[len(t.cumulative)-1])]
+}
+
+func measure(store *system, w work) (measurement, error) {
+	var tables []*zipfTable
+	for partition := range store.partitionCount {
+		tables = append(tables, newZipfTable(partition, store.partitionCount))
+	}
+	var operationCount atomic.Int64
+	var isStopped atomic.Bool
+	loadErr := make(chan error)
+	go func() {
+		loadErr <- runClients(store, w.connectionCount, func(c *client, index int) error {
+			random, keys := rand.New(rand.NewPCG(*seed, uint64(index))), make([]int, w.pipelineDepth)
+			for !isStopped.Load() {
+				for position := range keys {
+					keys[position] = tables[index%len(tables)].drawKey(random)
+				}
+				if err := c.runKeys(w.isWrite, keys, random.Uint64()); err != nil {
+					return err
+				}
+				operationCount.Add(int64(len(keys)))
+			}
+			// This checks the values that the writes left.
+			return c.runKeys(false, keys, 0)
+		})
+	}()
+	time.Sleep(warmUp)
+	cpuBefore, errBefore := store.processes.readCPUTime()
+	countBefore, start := operationCount.Load(), time.Now()
+	time.Sleep(*duration)
+	cpuAfter, errAfter := store.processes.readCPUTime()
+	count, elapsed := float64(operationCount.Load()-countBefore), time.Since(start)
+	isStopped.Store(true)
+	result := measurement{rate: count / elapsed.Seconds(), cpuMicros: float64((cpuAfter - cpuBefore).Microseconds()) / count}
+	return result, errors.Join(<-loadErr, errBefore, errAfter)
+}
