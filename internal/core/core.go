@@ -108,6 +108,8 @@ func New(config Config) (*Core, error) {
 	}
 	c.Staging.Start(c.Host)
 	c.Membership.Start(c.Host)
+	watchQueue(config.Loop, eventloop.QueueLog)
+	watchQueue(config.Loop, eventloop.QueueApply)
 	c.readinessTimer = config.Loop.NewTimer(c.updateReadiness)
 	c.updateReadiness()
 	return c, nil
