@@ -47,6 +47,20 @@ func (s *simulation) checkNodesCleared() error {
 	return nil
 }
 
+// checkDisksConfirmed returns nil if every node could start a replica with any other as a voter.
+func (s *simulation) checkDisksConfirmed() error {
+	var nodes []cluster.NodeID
+	for _, h := range s.hosts {
+		nodes = append(nodes, h.process.Self.ID)
+	}
+	for _, h := range s.hosts {
+		if h.process.IsRunning() && !h.process.core.Guard.IsCleared(nodes) {
+			return fmt.Errorf("node is not cleared: not every node has checked the disk of %s", h)
+		}
+	}
+	return nil
+}
+
 func (s *simulation) injectFaults() {
 	s.isActive, s.allowsRestarts = true, true
 	s.repeat(s.plan.RequestInterval, s.issueRandomRequests)
@@ -68,7 +82,7 @@ func (s *simulation) injectFaults() {
 		s.injectsFaults = false
 		s.endFaults(nil)
 		s.runFor(3 * time.Second)
-		s.waitUntil(settleTimeout, s.checkNodesCleared)
+		s.waitUntil(settleTimeout, func() error { return errors.Join(s.checkNodesCleared(), s.checkDisksConfirmed()) })
 		s.injectsFaults = !hasThreeRegions
 		s.runFor(s.world.RandomDuration(3 * time.Second))
 	}
