@@ -16,9 +16,6 @@ const (
 	unlimitedRate   = 12.5e9
 	// spareShare is the part of the spare capacity that bulk traffic may use. The rest is headroom.
 	spareShare = 0.88
-	// Copying keeps these shares of the capacity under any load, because moving a shard is what ends forwarding.
-	backgroundFloorShare = 0.05
-	urgentFloorShare     = 0.15
 	// liveSmoothing is the time constant of the average of live traffic.
 	liveSmoothing = 600 * time.Millisecond
 
@@ -49,6 +46,10 @@ const (
 	// second, which must be under 1% of the time.
 	holdDuration = 2 * time.Minute
 )
+
+// floorShares holds the share of the capacity that copying of each Urgency keeps under any load, because moving a
+// shard is what ends the forwarding of its reads.
+var floorShares = [...]float64{0: 0.05, UrgencyBackground: 0.05, UrgencyDemand: 0.15, UrgencyRepair: 0.3}
 
 // congestion is one period of queueing delay.
 type congestion struct {
@@ -104,12 +105,8 @@ func (e *estimator) update(usage *Usage, now mono.Time) {
 		e.offeredRate = e.liveRate + min(e.budget, float64(usage.RequestedRate))
 		e.growCapacity(usage, elapsed, now)
 	}
-	floorShare := backgroundFloorShare
-	if Urgency(usage.Urgency) > UrgencyBackground {
-		floorShare = urgentFloorShare
-	}
 	drainRate := e.capacity * delay.Seconds() / (drainDuration + 3*roundTrip).Seconds()
-	e.budget = max(spareShare*(e.capacity-e.liveRate)-drainRate, e.capacity*floorShare)
+	e.budget = max(spareShare*(e.capacity-e.liveRate)-drainRate, e.capacity*floorShares[usage.Urgency])
 }
 
 // observeCongestion lowers the estimate to the delivered rate, which equals the capacity while the queue is not empty.

@@ -108,3 +108,28 @@ func TestFastLinkUsesLargeFragments(t *testing.T) {
 		t.Errorf("100 MB took %v and %d fragments, expected about 32 MB per round trip of 100 ms", elapsed, fragmentCount)
 	}
 }
+
+func TestRepeatedRequestReordersRepair(t *testing.T) {
+	c, sources, target := startSlowCluster(t, Config{})
+	readyIDs := stageAll(c, sources[:1], target, slices.Repeat([]Request{{Priority: PriorityRepair}}, 5))
+	request := target.service.transfers[4].request.Request
+	request.ExpectedReads = 100
+	target.stage(request)
+	c.world.RunFor(5 * time.Second)
+	if len(*readyIDs) != 5 || (*readyIDs)[0] != 4 {
+		t.Errorf("copies finished in the order %v, expected the busiest first", *readyIDs)
+	}
+}
+
+func TestRepairBacklogUsesDistantLinks(t *testing.T) {
+	c := newTestCluster(t, clusterOptions{world: virtual.Config{LinkMbitS: 8, RoundTrip: func(from, to string) time.Duration {
+		if from == "a" || to == "a" {
+			return 20 * time.Millisecond
+		}
+		return 500 * time.Millisecond
+	}}})
+	readyIDs := stageAll(c, c.nodes[:3], c.nodes[3], slices.Repeat([]Request{{Priority: PriorityRepair}}, 90))
+	if elapsed := c.waitUntil(time.Minute, "finished repair", func() bool { return len(*readyIDs) == 90 }); elapsed > 12*time.Second {
+		t.Errorf("27 MB took %v on three links of 1 MB/s", elapsed)
+	}
+}

@@ -56,6 +56,13 @@ type queuePosition struct {
 	// order is the key within class. The last planning round set finishTime, or left it 0.
 	order      float64
 	finishTime mono.Time
+	// expectedReads is the value of the Request when the transfer was queued.
+	expectedReads float64
+}
+
+// hasStaleOrder reports whether a repeated Request has changed the key. Planning renews the keys of forecast copies.
+func (t *transfer) hasStaleOrder() bool {
+	return t.request != nil && t.request.ExpectedReads != t.position.expectedReads && t.position.class != classForecast
 }
 
 // scheduler gives each link's budget to the first queued transfer that can use it.
@@ -66,6 +73,8 @@ type scheduler struct {
 	isAwake bool
 	// repairLeads holds by how many bytes region repair is ahead of forecast copies on each link.
 	repairLeads map[*bandwidth.Link]int
+	// divertedBytes holds, while one link is filled, the size of the urgent transfers that wait for each other link.
+	divertedBytes map[*bandwidth.Link]uint64
 	// checkTime and planTime are when streams are next checked, and the queues next planned.
 	checkTime, planTime mono.Time
 	backlog             Backlog
@@ -74,7 +83,7 @@ type scheduler struct {
 }
 
 func (s *scheduler) initialize(service *Service) {
-	s.service, s.repairLeads = service, make(map[*bandwidth.Link]int)
+	s.service, s.repairLeads, s.divertedBytes = service, make(map[*bandwidth.Link]int), make(map[*bandwidth.Link]uint64)
 	s.timer = service.config.Loop.NewTimer(s.runRound)
 	for index := range s.queues {
 		s.queues[index] = btree.NewG(16, func(a, b *transfer) bool {
@@ -106,7 +115,7 @@ func (t *transfer) findClass() class {
 // update queues or dequeues a transfer after a change.
 func (s *scheduler) update(t *transfer) {
 	isQueued := t.needsPass() && !t.isInstalling && !t.isRetaining && t.currentArea().cursor != nil
-	if t.position.isQueued && (!isQueued || t.position.class != t.findClass()) {
+	if t.position.isQueued && (!isQueued || t.position.class != t.findClass() || t.hasStaleOrder()) {
 		s.queues[t.position.class].Delete(t)
 		t.position.isQueued = false
 		s.wake()
@@ -114,6 +123,9 @@ func (s *scheduler) update(t *transfer) {
 	if isQueued && !t.position.isQueued {
 		t.position = queuePosition{isQueued: true, class: t.findClass()}
 		t.position.order = s.computeOrder(t)
+		if t.request != nil {
+			t.position.expectedReads = t.request.ExpectedReads
+		}
 		s.queues[t.position.class].ReplaceOrInsert(t)
 	}
 	if isQueued && t.canOpenStream() {
@@ -187,6 +199,7 @@ func (s *scheduler) checkDisk() {
 // fillLink spends the link's available budget, and returns when to look again.
 func (s *scheduler) fillLink(link *bandwidth.Link) time.Duration {
 	classes := [classCount]class{classFinalPass, classRepair, classDemand, classRegionRepair, classForecast}
+	clear(s.divertedBytes)
 	if s.repairLeads[link] > 0 {
 		classes[classRegionRepair], classes[classForecast] = classForecast, classRegionRepair
 	}
@@ -253,8 +266,9 @@ func (s *scheduler) chooseSource(t *transfer, link *bandwidth.Link) (source clus
 			continue
 		}
 		candidate := s.service.budget.Link(member.Region)
-		sharedRate := candidate.Rate() / float64(1+s.service.receiver.linkCounts[candidate])
-		seconds := candidate.RoundTrip().Seconds() + float64(t.estimateRemainingBytes())/sharedRate
+		// The link's open streams are taken to be as long as this one.
+		queuedBytes := s.divertedBytes[candidate] + t.estimateRemainingBytes()*uint64(1+s.service.receiver.linkCounts[candidate])
+		seconds := candidate.RoundTrip().Seconds() + float64(queuedBytes)/candidate.Rate()
 		if !member.IsVoter() {
 			// A learner may have no records yet.
 			seconds += minBackoff.Seconds()
@@ -264,6 +278,7 @@ func (s *scheduler) chooseSource(t *transfer, link *bandwidth.Link) (source clus
 		}
 	}
 	if bestLink != link {
+		s.divertedBytes[bestLink] += t.estimateRemainingBytes()
 		return 0
 	}
 	return source
