@@ -14,6 +14,7 @@ const (
 	faultEmptyDisk     = "empty_disk"
 	faultOldDisk       = "old_disk"
 	faultInterception  = "interception"
+	faultRemoval       = "node_removal"
 	faultPause         = "pause"
 	faultIsolate       = "isolate"
 	faultBlockInbound  = "block_inbound"
@@ -53,6 +54,8 @@ func init() {
 		{name: "quick_restart", restartsNodes: true, start: (*simulation).startQuickRestart},
 		{name: faultEmptyDisk, restartsNodes: true, start: (*simulation).startEmptyDisk},
 		{name: faultOldDisk, restartsNodes: true, start: (*simulation).startOldDisk},
+		{name: "drain", restartsNodes: true, start: (*simulation).startDrain},
+		{name: faultRemoval, restartsNodes: true, start: (*simulation).startRemoval},
 		{name: faultPause, start: (*simulation).startPause},
 		{name: faultIsolate, start: func(_ *simulation, f *fault) {
 			f.isBlocked = func(from, to *host) bool { return f.hasTarget(from) != f.hasTarget(to) }
@@ -188,6 +191,26 @@ func (s *simulation) startQuickRestart(f *fault) {
 	s.startCrash(f)
 	f.undo()
 	f.undo = nil
+}
+
+// startDrain restarts a node as an operator does: once it has handed off its leases, or else when the fault ends.
+func (s *simulation) startDrain(f *fault) {
+	if node := f.targets[0].process; node.isServing() && node.core.Placement != nil {
+		f.undo = func() {
+			if node.host.process == node {
+				s.stopIfRunning(node.host)
+				s.startIfAllowed(node.host)
+			}
+		}
+		node.core.Placement.Drain(func() { s.world.After(0, func() { s.endFault(f) }) })
+	}
+}
+
+// startRemoval asks the cluster to remove a node. If it does, the host joins again with an empty disk.
+func (s *simulation) startRemoval(f *fault) {
+	if requester := pickRandom(s, s.hosts).process; requester.isServing() && s.plan.Policy != "" && s.claimDisk(f) != nil {
+		requester.core.RemoveNode(s.damagedHost.name, func(err error) { s.tracef("%s requested the removal: %v", requester, err) })
+	}
 }
 
 // claimDisk returns the one host whose disk the fault model lets a run damage, or nil if the run has done so.

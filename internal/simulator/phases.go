@@ -226,6 +226,8 @@ func (s *simulation) checkNodeAgrees(node *process, leaders map[shard.ID]shard.S
 			return fmt.Errorf("no settled leader: %s has %s", node, s.formatStatus(status))
 		case leader.Config.FindNode(node.Self.ID) == nil:
 			return fmt.Errorf("orphaned replica: %s has %s", node, s.formatStatus(status))
+		case s.plan.Policy != "" && slices.ContainsFunc(leader.Config.Members, s.isLostMember):
+			return fmt.Errorf("no repair: %s has %s", node, s.formatStatus(status))
 		case status.AppliedIndex != leader.AppliedIndex:
 			return fmt.Errorf("lagging replica: %s has %s, and the leader has applied %d", node, s.formatStatus(status), leader.AppliedIndex)
 		case !status.HasLease && leader.Config.IsReader(node.Self.ID) && leader.Config.FindNode(node.Self.ID).IsVoter():
@@ -238,6 +240,10 @@ func (s *simulation) checkNodeAgrees(node *process, leaders map[shard.ID]shard.S
 		}
 	}
 	return nil
+}
+
+func (s *simulation) isLostMember(member *shard.Member) bool {
+	return s.hostsByNode[member.Node()].process.Self.ID != member.Node()
 }
 
 // verifyReplicas checks the stored records of a node's replicas against their digests and against other replicas.

@@ -69,7 +69,7 @@ func drawPlan(random *rand.Rand) Plan {
 			plan.Faults = append(plan.Faults, kind.name)
 		}
 	}
-	if slices.Contains(plan.Faults, faultEmptyDisk) || slices.Contains(plan.Faults, faultOldDisk) {
+	if slices.Contains(plan.Faults, faultEmptyDisk) || slices.Contains(plan.Faults, faultRemoval) || slices.Contains(plan.Faults, faultOldDisk) {
 		// A replica that restarts while another voter loses its disk waits for this long.
 		plan.RepairAfterSeconds = 5
 	}

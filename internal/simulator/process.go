@@ -9,6 +9,7 @@ import (
 	"sunkv/internal/cluster"
 	"sunkv/internal/core"
 	"sunkv/internal/history"
+	"sunkv/internal/membership"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/virtual"
@@ -117,15 +118,22 @@ func (s *simulation) stopProcess(h *host) {
 	s.abortCalls(h.process)
 }
 
-// handleNodeFailure restarts a node that has found its disk to be old, as the real node does.
+// handleNodeFailure restarts a node that has found its disk to be old, as the real node does, and
+// replaces one that was removed.
 func (s *simulation) handleNodeFailure(node *virtual.Node, err error) {
 	h := s.hostsByNode[node.Self.ID]
-	if !errors.Is(err, core.ErrRestart) || h != s.damagedHost {
+	isRemoved := errors.Is(err, membership.ErrRemoved)
+	if !isRemoved && !errors.Is(err, core.ErrRestart) || h != s.damagedHost {
 		s.failf("%s failed: %v", h.name, err)
 		return
 	}
-	s.coverage["old_disk_detection"]++
 	s.stopProcess(h)
+	if isRemoved {
+		s.coverage["node_removal"]++
+		h.disk = storage.NewMemoryEngine()
+	} else {
+		s.coverage["old_disk_detection"]++
+	}
 	s.world.After(s.world.RandomDuration(100*time.Millisecond), func() { s.startIfAllowed(h) })
 }
 
