@@ -59,8 +59,9 @@ func parseBlockTimeout(text []byte) (time.Duration, error) {
 	return time.Duration(milliseconds) * time.Millisecond, nil
 }
 
-// resolveReadID returns the id after which XREAD returns entries: "$" is the last id, and "+" precedes the newest entry.
-func (e *execution) resolveReadID(s *stream, text []byte) (streamID, error) {
+// resolveReadID returns the id after which XREAD returns entries: "$" is the last id, and "+" precedes it. As in
+// Valkey, "+" finds nothing if the entry with the last id was deleted.
+func resolveReadID(s *stream, text []byte) (streamID, error) {
 	switch string(text) {
 	case "$":
 		return s.last, nil
@@ -68,7 +69,7 @@ func (e *execution) resolveReadID(s *stream, text []byte) (streamID, error) {
 		if s.entryCount == 0 {
 			return s.last, nil
 		}
-		return e.findEntry(s, 0, true).decrement(), nil
+		return s.last.decrement(), nil
 	case ">":
 		return streamID{}, Error("ERR The > ID can be specified only when calling XREADGROUP using the GROUP <group> <consumer> option.")
 	}
@@ -87,7 +88,7 @@ func runXRead(e *execution, arguments [][]byte) error {
 		if err != nil {
 			return err
 		}
-		if positions[index], err = e.resolveReadID(&s, options.ids[index]); err != nil {
+		if positions[index], err = resolveReadID(&s, options.ids[index]); err != nil {
 			return err
 		}
 		hasEntries, err := e.replyEntriesAfter(&s, positions[index], options.limit)

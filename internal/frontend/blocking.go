@@ -84,7 +84,7 @@ func (c *connection) readBlocking(timeout time.Duration) error {
 }
 
 func (c *connection) replyWithResult(result []byte) error {
-	if !c.server.memory.admitsReply(len(result)) {
+	if !c.server.memory.admits(len(result)) {
 		return c.server.newFailure(codeUnavailable, errNoMemory)
 	}
 	c.replies = append(c.replies, result...)

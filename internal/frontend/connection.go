@@ -122,7 +122,7 @@ func (c *connection) classifyReadError(err error) error {
 // whole pipeline.
 func (c *connection) Read(buffer []byte) (int, error) {
 	c.flush()
-	if c.reader.IsEnlarged() {
+	if c.reader.IsEnlarged() || !c.isAuthenticated {
 		c.hasReadDeadline = true
 		c.limitReadTime(stallTimeout)
 	} else if c.hasReadDeadline {
@@ -169,7 +169,11 @@ func (c *connection) flush() {
 	}
 	c.replies = recycleBuffer(c.replies)
 	c.request.Payload = recycleBuffer(c.request.Payload)
-	c.socket.waitForRoom()
+	if c.isAuthenticated {
+		c.socket.waitForRoom()
+	} else {
+		c.socket.waitUntilSent()
+	}
 }
 
 func recycleBuffer(buffer []byte) []byte {

@@ -87,7 +87,7 @@ func (c *connection) refuseUnknown(words [][]byte) error {
 func (c *connection) execute(request *kv.Request, allowsTryAgain bool) error {
 	if !request.Write && !c.pipeline.hasRequestFor(request.Shard) {
 		if replies, ok := c.server.config.Executor.TryRead(request, c.replies); ok {
-			if !c.server.memory.admitsReply(len(replies) - len(c.replies)) {
+			if !c.server.memory.admits(len(replies) - len(c.replies)) {
 				return c.server.newFailure(codeUnavailable, errNoMemory)
 			}
 			c.replies = replies

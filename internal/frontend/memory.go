@@ -2,8 +2,9 @@ package frontend
 
 import "sync/atomic"
 
-// smallReplyBytes is the largest reply that is accepted while the memory budget is exhausted.
-const smallReplyBytes = 16 << 10
+// smallItemBytes is the largest request or reply that is accepted while the memory budget is exhausted. A connection
+// then holds one at a time, so clients that fill the budget cannot lock out the others.
+const smallItemBytes = 16 << 10
 
 // memoryBudget counts the bytes that all connections hold beyond their fixed buffers.
 type memoryBudget struct {
@@ -25,7 +26,7 @@ func (b *memoryBudget) add(byteCount int) { b.used.Add(int64(byteCount)) }
 
 func (b *memoryBudget) isExhausted() bool { return b.used.Load() >= b.limit }
 
-// admitsReply reports whether a reply of byteCount bytes may be buffered.
-func (b *memoryBudget) admitsReply(byteCount int) bool {
-	return byteCount <= smallReplyBytes || b.used.Load()+int64(byteCount) <= b.limit
+// admits reports whether a request or reply of byteCount bytes may be buffered.
+func (b *memoryBudget) admits(byteCount int) bool {
+	return byteCount <= smallItemBytes || b.used.Load()+int64(byteCount) <= b.limit
 }

@@ -98,7 +98,7 @@ func (p *pipeline) enqueue(precedingReplies []byte, request kv.Request, allowsTr
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.waitForRoom()
-	if p.server.memory.isExhausted() {
+	if !p.server.memory.admits(len(request.Payload)) {
 		return errNoMemory
 	}
 	if p.wake == nil {
@@ -247,7 +247,7 @@ func dropFirst(operations []*operation, count int) []*operation {
 
 // finish records the reply of an operation.
 func (p *pipeline) finish(finished *operation, reply []byte) {
-	if !p.server.memory.admitsReply(len(reply)) {
+	if !p.server.memory.admits(len(reply)) {
 		if finished.request.Write {
 			p.fail(finished, errReplyDropped)
 		} else {

@@ -121,7 +121,8 @@ func TestMemoryBudget(t *testing.T) {
 	if byteCount := server.BufferedBytes(); byteCount > budget+2*command.MaxValueBytes {
 		t.Errorf("%d bytes are buffered, with a budget of %d", byteCount, budget)
 	}
-	client.Expect("GET small", "$nil")
+	client.Send("MULTI", "SET small v", "EXEC", "GET small")
+	client.ExpectReplies("+OK", "+QUEUED", "[+OK]", `"v"`)
 	hoarder.Conn.Close()
 	testwait.Until(t, "the budget is free", func() bool { return server.BufferedBytes() == 0 })
 	client.Expect("SET large "+strings.Repeat("v", command.MaxValueBytes), "+OK")

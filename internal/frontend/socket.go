@@ -13,7 +13,7 @@ const (
 	// maxBacklogBytes is the most unsent reply bytes at which a connection still reads commands. It is large, because
 	// many clients write a whole pipeline before they read.
 	maxBacklogBytes = 64 << 20
-	// stallTimeout closes a connection that holds budgeted memory and transfers no data.
+	// stallTimeout closes a connection that transfers no data while it holds budgeted memory or has not authenticated.
 	stallTimeout = 30 * time.Second
 	// backlogWriteBytes is how much of the backlog must be sent within each stallTimeout.
 	backlogWriteBytes = 256 << 10

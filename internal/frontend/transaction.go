@@ -26,11 +26,12 @@ func (c *connection) resetTransaction() {
 
 // reserveBlockMemory counts the block's growth against the memory budget.
 func (c *connection) reserveBlockMemory() error {
-	growth := c.transaction.block.Size() - c.transaction.reservedBytes
-	if !c.server.memory.reserve(growth) {
+	size := c.transaction.block.Size()
+	if !c.server.memory.admits(size) {
 		return c.server.newFailure(codeUnavailable, errNoMemory)
 	}
-	c.transaction.reservedBytes += growth
+	c.server.memory.add(size - c.transaction.reservedBytes)
+	c.transaction.reservedBytes = size
 	return nil
 }
 
