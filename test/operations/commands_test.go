@@ -1,0 +1,124 @@
+package operations
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"sunkv/internal/admin/api"
+	"sunkv/internal/clustertest"
+	"sunkv/internal/devcluster"
+	"sunkv/internal/testwait"
+)
+
+func TestBackupAndRestoreIntoANewCluster(t *testing.T) {
+	directory := t.TempDir()
+	path, damagedPath := filepath.Join(directory, "all.backup"), filepath.Join(directory, "damaged.backup")
+	source := startFixture(t, devcluster.Options{Regions: clustertest.ThreeRegions})
+	source.writeSample()
+	largestValue := strings.Repeat("x", 1<<20)
+	source.runRedis("SET", "{acme}largest", largestValue)
+	source.expectFailure(`shard "missing"`, "backup", path, "--shard", "acme", "--shard", "missing")
+	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
+		t.Fatalf("a failed backup left %v", entries)
+	}
+	source.expectOutput("Saved 3 shards", "backup", path)
+	source.expectFailure("--overwrite", "backup", path)
+	source.expectFailure("3 of 3 shards were not restored", "restore", path)
+	source.Stop()
+
+	f := startFixture(t, devcluster.Options{Regions: clustertest.ThreeRegions})
+	content, err := os.ReadFile(path)
+	if err == nil {
+		err = os.WriteFile(damagedPath, content[:len(content)-1], 0o600)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.expectFailure("damaged.backup: not a valid backup: it is truncated", "restore", damagedPath)
+	f.expectFailure(`holds no shard "missing"`, "restore", path, "--shard", "missing")
+	f.expectOutput("intact: 3 shards", "restore", path, "--check")
+	if listing, err := f.runCommand("shard", "list"); listing != "" || err != nil {
+		t.Fatalf("shards before the first valid restore = %q, %v, expected none", listing, err)
+	}
+	f.expectOutput("Restored 1 of 1", "restore", path, "--shard", "acme")
+	f.expectOutput("Restored 2 of 3 shards. 1 were restored before", "restore", path)
+	f.checkSample()
+	f.expectReply(largestValue, "GET", "{acme}largest")
+	f.expectOutput(`"../a b,\"é\"\n"`, "shard", "list")
+}
+
+// listHolders returns the regions that report data of a shard, once all nodes answer.
+func (f *fixture) listHolders(name string) (regions []string) {
+	var copies api.Copies
+	testwait.Until(f.t, "all nodes answer", func() bool {
+		f.decodeOutput(&copies, "shard", "copies", name)
+		return len(copies.SilentNodes) == 0
+	})
+	for _, held := range copies.Copies {
+		regions = append(regions, held.Region)
+	}
+	return regions
+}
+
+// waitForReplicaCount waits until all nodes together hold count replicas of user shards, and no copy.
+func (f *fixture) waitForReplicaCount(count int) {
+	testwait.Until(f.t, "all other replicas and copies are deleted", func() bool {
+		remainingCount := count
+		for _, node := range f.Nodes() {
+			var stats api.Stats
+			if err := f.NewAdminClient(node).Get(f.t.Context(), "/v1/stats", &stats); err != nil || stats.RetainedBytes > 0 {
+				return false
+			}
+			remainingCount -= stats.ReplicaCount
+		}
+		return remainingCount == 0
+	})
+}
+
+func TestRestrictDropAndRecover(t *testing.T) {
+	// With these round trips, the catalog is in the first three regions.
+	f := startFixture(t, devcluster.Options{Regions: []string{"a", "b", "c", "d", "e"}, RTTMillis: [][]float64{
+		{0, 0, 0, 40, 40}, {0, 0, 0, 40, 40}, {0, 0, 0, 40, 40}, {40, 40, 40, 0, 0}, {40, 40, 40, 0, 0},
+	}})
+	f.runRedis("SET", "{acme}key", "old")
+	f.expectFailure("at least 3", "shard", "restrict", "acme", "--regions", "a,b")
+	f.expectOutput("c, d, e", "shard", "restrict", "acme", "--regions", "c,d,e", "--wait")
+	if holders := f.listHolders("acme"); !slices.Equal(holders, []string{"c", "d", "e"}) {
+		t.Fatalf("regions with data = %q, expected the allowed ones", holders)
+	}
+
+	f.expectFailure("nothing was changed", "shard", "drop", "acme")
+	f.expectReply("old", "GET", "{acme}key")
+	restart := f.killRegion("e")
+	f.expectOutput("when they return: e-1", "shard", "drop", "acme", "--yes")
+	f.expectReply("<nil>", "GET", "{acme}key")
+	restart()
+	f.waitForReplicaCount(0)
+
+	f.expectOutput("c, d, e", "shard", "create", "acme", "--regions", "c,d,e")
+	f.runRedis("SET", "{acme}key", "new")
+	f.expectFailure("needs no recovery", "shard", "recover", "acme", "--yes")
+	testwait.Until(t, "every replica has the write", func() bool {
+		var copies api.Copies
+		f.decodeOutput(&copies, "shard", "copies", "acme")
+		return len(copies.Copies) == 3 && !slices.ContainsFunc(copies.Copies, func(held api.Copy) bool { return held.SizeBytes == 0 })
+	})
+	restarts := []func(){f.killRegion("d"), f.killRegion("e")}
+	testwait.Until(t, "the last lease has expired", func() bool {
+		output, _ := f.runCommand("shard", "recover", "acme", "--dry-run")
+		return strings.Contains(output, "MAY BE LOST")
+	})
+	f.expectFailure("nothing was changed", "shard", "recover", "acme")
+	f.expectFailure("--regions", "shard", "recover", "acme", "--yes")
+	f.expectOutput("Recovered", "shard", "recover", "acme", "--yes", "--regions", "a,b,c")
+	f.expectReply("new", "GET", "{acme}key")
+	for _, restart := range restarts {
+		restart()
+	}
+	f.waitForReplicaCount(3)
+	f.client = clustertest.NewRedisClient(t, f.Nodes()[4])
+	f.expectReply("new", "GET", "{acme}key")
+}

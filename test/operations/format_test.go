@@ -1,0 +1,79 @@
+package operations
+
+import (
+	"archive/zip"
+	"errors"
+	"flag"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"sunkv/internal/clustertest"
+	"sunkv/internal/devcluster"
+)
+
+const (
+	storedClusterPath = "testdata/cluster-v1.zip"
+	storedBackupPath  = "testdata/v1.backup"
+)
+
+var (
+	shouldUpdate = flag.Bool("update", false, "rewrite testdata in the current format; never for a format that was released")
+	fourRegions  = []string{"tokyo", "frankfurt", "virginia", "oregon"}
+)
+
+// writeStoredFormats kills the cluster, so that its stores have logs to replay. They also hold a retained copy, a
+// pin, a restored shard, a dropped one, and a forecast with a hint.
+func writeStoredFormats(t *testing.T) {
+	directory := t.TempDir()
+	f := startFixture(t, devcluster.Options{Directory: directory, Regions: fourRegions})
+	f.writeSample()
+	f.expectOutput("Saved 3 shards", "backup", storedBackupPath, "--overwrite")
+	f.expectOutput("Dropped", "shard", "drop", "resident", "--yes")
+	f.expectOutput("Restored 1 of 1", "restore", storedBackupPath, "--shard", "resident")
+	f.expectOutput("", "hint", "add", "acme", "--region", "oregon", "--start", "2200-01-01T09:00:00Z", "--end", "2200-01-01T17:00:00Z")
+	f.expectOutput("", "shard", "pin", "acme", "--leader", "tokyo", "--readers", "virginia,frankfurt", "--wait")
+	f.expectOutput("", "shard", "pin", "acme", "--leader", "oregon", "--readers", "tokyo,frankfurt", "--wait")
+	f.KillAll()
+	logs, _ := filepath.Glob(filepath.Join(directory, "*.log"))
+	for _, path := range append(logs, filepath.Join(directory, "cluster.json")) {
+		if err := os.RemoveAll(path); err != nil {
+			t.Fatal(err)
+		}
+	}
+	file, err := os.Create(storedClusterPath)
+	if err != nil {
+		t.Fatal(err)
+	}
+	archive := zip.NewWriter(file)
+	if err := errors.Join(archive.AddFS(os.DirFS(directory)), archive.Close(), file.Close()); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestStoredFormats(t *testing.T) {
+	if *shouldUpdate && !t.Run("update", writeStoredFormats) {
+		return
+	}
+	t.Run("data directories", func(t *testing.T) {
+		archive, err := zip.OpenReader(storedClusterPath)
+		if err != nil {
+			t.Fatal(err)
+		}
+		directory := t.TempDir()
+		if err := errors.Join(os.CopyFS(directory, archive), archive.Close()); err != nil {
+			t.Fatal(err)
+		}
+		f := startFixture(t, devcluster.Options{Directory: directory, Regions: fourRegions})
+		f.checkSample()
+		f.expectOutput("leader oregon, readers frankfurt, tokyo", "shard", "show", "acme")
+		f.expectOutput("1 were restored before", "restore", storedBackupPath, "--shard", "resident")
+		f.expectOutput("", "shard", "pin", "acme", "--leader", "virginia", "--wait")
+		f.expectReply("3", "XLEN", "{acme}stream")
+	})
+	t.Run("backup", func(t *testing.T) {
+		f := startFixture(t, devcluster.Options{Regions: clustertest.ThreeRegions})
+		f.expectOutput("Restored 3 of 3", "restore", storedBackupPath)
+		f.checkSample()
+	})
+}
