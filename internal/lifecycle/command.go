@@ -19,7 +19,10 @@ const (
 	commandCallTimeout = 5 * time.Second
 )
 
-var errLeaderBusy = errors.New("its leader is changing or busy")
+var (
+	errLeaderBusy = errors.New("its leader is changing or busy")
+	errStaleRoute = errors.New("the cached route leads to another shard of its name")
+)
 
 // runCommand sends command to the leader of the shard with this name until it is complete.
 func (s *Service) runCommand(name string, command *Command, done func(*CommandReply, error)) {
@@ -51,8 +54,11 @@ func (s *Service) sendCommand(name string, command *Command, isRetry bool, done 
 		if command.ShardId == 0 {
 			sent = command.CloneVT()
 			sent.ShardId = uint64(location.ID)
-		} else if isRetry && command.ShardId != uint64(location.ID) {
-			done(nil, newError(ErrConflict, "shard %q was dropped or replaced meanwhile", name))
+		} else if command.ShardId != uint64(location.ID) {
+			if err = errStaleRoute; isRetry {
+				err = newError(ErrConflict, "shard %q was dropped or replaced meanwhile", name)
+			}
+			done(nil, err)
 			return
 		}
 		class := peer.ClassReplication

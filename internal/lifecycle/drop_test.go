@@ -186,3 +186,13 @@ func TestOnlyForceDropsAShardWithoutQuorum(t *testing.T) {
 	f.restartOutlyingVoters(id)
 	f.waitForHolders(id)
 }
+
+// No request of a client makes this node doubt its route, whose leader still answers.
+func TestOperatorWithAStaleRouteFindsTheNewShard(t *testing.T) {
+	f := newFixture(t, coretest.Options{})
+	f.CreateShard(f.Node("tokyo"), "s")
+	f.expectReply("frankfurt", formatBulk("seed"), "GET", "{s}seed")
+	_, err := f.newOperator("tokyo").Drop(api.Drop{Name: "s"})
+	f.requireSuccess(err)
+	f.requireSuccess(f.newOperator("frankfurt").Create(api.Residency{Name: "s", Regions: westernRegions}))
+}

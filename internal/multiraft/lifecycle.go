@@ -105,7 +105,7 @@ func (h *Host) CheckClearance() {
 		if g.isFenced {
 			return true
 		}
-		if h.config.HasMissedFence != nil && h.config.HasMissedFence() && !cluster.IsSystemShard(g.name) {
+		if g.IsInitialized() && !cluster.IsSystemShard(g.name) && h.config.HasMissedFence != nil && h.config.HasMissedFence() {
 			return false
 		}
 		if g.isCleared = h.config.Guard.IsCleared(g.ListVoterNodes()); g.isCleared {

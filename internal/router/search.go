@@ -103,6 +103,10 @@ func (r *Router) startRound(state *shardState) {
 			if err == nil && route.UnmarshalVT(reply) == nil && route.ShardId != 0 {
 				r.handleProbeReply(state, current, node, route)
 			}
+			if err == nil && node == state.route.leaderNode() && route.ShardId != state.route.ShardId {
+				// The leader has no replica any more. A call of Resolve makes no attempt that would reveal that.
+				r.doubtLeader(state)
+			}
 			if current.pendingCount--; current.pendingCount == 0 {
 				r.finishRound(state, current)
 			}

@@ -14,6 +14,7 @@ import (
 )
 
 func TestBackupAndRestoreIntoANewCluster(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	path, damagedPath := filepath.Join(directory, "all.backup"), filepath.Join(directory, "damaged.backup")
 	source := startFixture(t, devcluster.Options{Regions: clustertest.ThreeRegions})
@@ -79,6 +80,7 @@ func (f *fixture) waitForReplicaCount(count int) {
 }
 
 func TestRestrictDropAndRecover(t *testing.T) {
+	t.Parallel()
 	// With these round trips, the catalog is in the first three regions.
 	f := startFixture(t, devcluster.Options{Regions: []string{"a", "b", "c", "d", "e"}, RTTMillis: [][]float64{
 		{0, 0, 0, 40, 40}, {0, 0, 0, 40, 40}, {0, 0, 0, 40, 40}, {40, 40, 40, 0, 0}, {40, 40, 40, 0, 0},

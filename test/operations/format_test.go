@@ -52,6 +52,7 @@ func writeStoredFormats(t *testing.T) {
 }
 
 func TestStoredFormats(t *testing.T) {
+	t.Parallel()
 	if *shouldUpdate && !t.Run("update", writeStoredFormats) {
 		return
 	}
