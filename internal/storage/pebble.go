@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"strconv"
 	"sync"
 	"time"
 
+	"github.com/VictoriaMetrics/fastcache"
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,6 +25,8 @@ const (
 	DefaultCacheBytes = 512 << 20
 
 	memTableBytes = 32 << 20
+	// recordCacheDivisor is the inverse of the share of Options.CacheBytes that holds single records.
+	recordCacheDivisor = 4
 	// overloadSublevelCount is the depth of level 0 from which compaction counts as lagging.
 	overloadSublevelCount = 10
 )
@@ -30,7 +35,7 @@ var formatVersionKey = append([]byte{PrefixNode}, "format-version"...)
 
 // Options configure OpenPebble. The zero value is valid.
 type Options struct {
-	// CacheBytes limits the block cache, which includes the memtables.
+	// CacheBytes limits the record cache and the block cache, which includes the memtables.
 	CacheBytes int64
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
@@ -43,11 +48,13 @@ type Options struct {
 
 // OpenPebble opens or creates the Pebble store in directory.
 func OpenPebble(directory string, options Options) (Engine, error) {
+	options.CacheBytes = cmp.Or(options.CacheBytes, DefaultCacheBytes)
 	db, err := pebble.Open(directory, buildPebbleOptions(directory, options))
 	if err != nil {
 		return nil, fmt.Errorf("open store %q: %w", directory, err)
 	}
 	engine := &pebbleEngine{pebbleReader: pebbleReader{db}, db: db}
+	engine.cache.entries = fastcache.New(int(options.CacheBytes/recordCacheDivisor) + 1)
 	if err := checkFormatVersion(engine); err != nil {
 		return nil, errors.Join(fmt.Errorf("open store %q: %w", directory, err), db.Close())
 	}
@@ -76,7 +83,7 @@ func buildPebbleOptions(directory string, options Options) *pebble.Options {
 		FS:                          options.FileSystem,
 		Logger:                      logger,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
-		CacheSize:                   cmp.Or(options.CacheBytes, DefaultCacheBytes),
+		CacheSize:                   options.CacheBytes - options.CacheBytes/recordCacheDivisor,
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       2,
@@ -166,7 +173,8 @@ func (r pebbleReader) Scan(lower, upper []byte, reverse bool, visit func(key, va
 
 type pebbleEngine struct {
 	pebbleReader
-	db *pebble.DB
+	db    *pebble.DB
+	cache recordCache
 	// snapshots is the set of open snapshots, which a stopped service may have left.
 	snapshots sync.Map
 }
@@ -177,9 +185,16 @@ func IsOverloaded(engine Engine) bool {
 	return ok && store.db.Metrics().Levels[0].Sublevels >= overloadSublevelCount
 }
 
-func (e *pebbleEngine) NewBatch() Batch { return newPebbleBatch(e.db.NewBatch()) }
+func (e *pebbleEngine) Get(key, buffer []byte) ([]byte, bool, error) {
+	if isCacheable(key) {
+		return e.cache.get(e.pebbleReader, key, buffer)
+	}
+	return e.pebbleReader.Get(key, buffer)
+}
 
-func (e *pebbleEngine) NewIndexedBatch() IndexedBatch { return newPebbleBatch(e.db.NewIndexedBatch()) }
+func (e *pebbleEngine) NewBatch() Batch { return e.newBatch(e.db.NewBatch()) }
+
+func (e *pebbleEngine) NewIndexedBatch() IndexedBatch { return e.newBatch(e.db.NewIndexedBatch()) }
 
 func (e *pebbleEngine) NewSnapshot() Snapshot {
 	snapshot := &pebbleSnapshot{pebbleReader{e.db.NewSnapshot()}, e}
@@ -191,6 +206,7 @@ func (e *pebbleEngine) Close() error {
 	for snapshot := range e.snapshots.Range {
 		snapshot.(Snapshot).Close()
 	}
+	e.cache.entries.Reset()
 	return e.db.Close()
 }
 
@@ -207,20 +223,47 @@ func (s *pebbleSnapshot) Close() {
 
 type pebbleBatch struct {
 	pebbleReader
-	batch *pebble.Batch
+	engine *pebbleEngine
+	batch  *pebble.Batch
+	// writtenKeys is a Bloom filter of the keys that the batch has written.
+	writtenKeys [64]uint64
 	// err is the first failure of a write. Commit returns it.
 	err error
 }
 
-func newPebbleBatch(batch *pebble.Batch) *pebbleBatch {
-	return &pebbleBatch{pebbleReader: pebbleReader{batch}, batch: batch}
+func (e *pebbleEngine) newBatch(batch *pebble.Batch) *pebbleBatch {
+	return &pebbleBatch{pebbleReader: pebbleReader{batch}, engine: e, batch: batch}
 }
 
-func (b *pebbleBatch) Put(key, value []byte) { b.err = cmp.Or(b.err, b.batch.Set(key, value, nil)) }
+func (b *pebbleBatch) findFilterBits(key []byte) (word *uint64, mask uint64) {
+	hash := xxhash.Sum64(key)
+	return &b.writtenKeys[hash%uint64(len(b.writtenKeys))], 1<<(hash>>58) | 1<<(hash>>52%64)
+}
 
-func (b *pebbleBatch) Delete(key []byte) { b.err = cmp.Or(b.err, b.batch.Delete(key, nil)) }
+func (b *pebbleBatch) recordWrite(key []byte, err error) {
+	if b.batch.Indexed() {
+		word, mask := b.findFilterBits(key)
+		*word |= mask
+	}
+	b.err = cmp.Or(b.err, err)
+}
+
+// Get reads a key that the batch has not written through the engine's cache.
+func (b *pebbleBatch) Get(key, buffer []byte) ([]byte, bool, error) {
+	if word, mask := b.findFilterBits(key); *word&mask != mask {
+		return b.engine.Get(key, buffer)
+	}
+	return b.pebbleReader.Get(key, buffer)
+}
+
+func (b *pebbleBatch) Put(key, value []byte) { b.recordWrite(key, b.batch.Set(key, value, nil)) }
+
+func (b *pebbleBatch) Delete(key []byte) { b.recordWrite(key, b.batch.Delete(key, nil)) }
 
 func (b *pebbleBatch) DeleteRange(lower, upper []byte) {
+	for index := range b.writtenKeys {
+		b.writtenKeys[index] = math.MaxUint64
+	}
 	b.err = cmp.Or(b.err, b.batch.DeleteRange(lower, upper, nil))
 }
 
@@ -237,7 +280,8 @@ func (b *pebbleBatch) Commit(sync bool) error {
 		}
 	}
 	if b.err == nil {
-		b.err = b.batch.Commit(options)
+		// Indexed batches hold what clients have just written, and the others bulk copies.
+		b.err = b.engine.cache.commit(b.batch, b.batch.Indexed(), func() error { return b.batch.Commit(options) })
 	}
 	if b.err != nil {
 		return fmt.Errorf("write to store: %w", b.err)

@@ -1,0 +1,168 @@
+package storage
+
+import (
+	"sync"
+
+	"github.com/VictoriaMetrics/fastcache"
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	cacheStripeCount = 4096
+	// maxCachedValueBytes keeps large values, whose lookup is a small part of their cost, from evicting small ones.
+	maxCachedValueBytes = 8 << 10
+)
+
+// The last byte of a cached value.
+const (
+	cachedAbsent = iota
+	cachedPresent
+)
+
+// cacheStripe orders the cache updates of the keys that hash to it.
+type cacheStripe struct {
+	mutex sync.Mutex
+	// version increases whenever a commit begins.
+	version     uint64
+	writerCount int
+}
+
+// recordCache holds recently used records, and the absence of records. A key is in the cache only while no commit
+// that changes it is in progress, so a hit always equals what Pebble would return.
+type recordCache struct {
+	entries *fastcache.Cache
+	stripes [cacheStripeCount]cacheStripe
+}
+
+func isCacheable(key []byte) bool { return len(key) > 0 && key[0] == PrefixData }
+
+func (c *recordCache) findStripe(hash uint64) *cacheStripe { return &c.stripes[hash%cacheStripeCount] }
+
+// get appends the value of key to buffer. On a miss it reads source, and keeps the result unless a commit interfered.
+func (c *recordCache) get(source pebbleReader, key, buffer []byte) (value []byte, found bool, err error) {
+	if entry, isHit := c.entries.HasGet(buffer, key); isHit {
+		return entry[:len(entry)-1], entry[len(entry)-1] == cachedPresent, nil
+	}
+	stripe := c.findStripe(xxhash.Sum64(key))
+	stripe.mutex.Lock()
+	version, isQuiet := stripe.version, stripe.writerCount == 0
+	stripe.mutex.Unlock()
+	if value, found, err = source.Get(key, buffer); err != nil || !isQuiet {
+		return value, found, err
+	}
+	stripe.mutex.Lock()
+	defer stripe.mutex.Unlock()
+	if stripe.version == version {
+		c.store(key, value[len(buffer):], found)
+	}
+	return value, found, nil
+}
+
+func (c *recordCache) store(key, value []byte, found bool) {
+	if len(value) > maxCachedValueBytes {
+		return
+	}
+	var buffer [512]byte
+	entry := append(append(buffer[:0], value...), cachedAbsent)
+	if found {
+		entry[len(value)] = cachedPresent
+	}
+	c.entries.Set(key, entry)
+}
+
+// begin announces a commit. It returns the new version, or 0 if another commit of the stripe is in progress.
+func (s *cacheStripe) begin() (version uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.version++
+	if s.writerCount++; s.writerCount > 1 {
+		return 0
+	}
+	return s.version
+}
+
+// cacheWrite is a batch's last write of one key.
+type cacheWrite struct {
+	key, value []byte
+	isPut      bool
+	hash       uint64
+	version    uint64
+}
+
+// commit runs commitBatch, during which the keys of batch are out of the cache. If keepValues is set, it then caches
+// their new values.
+func (c *recordCache) commit(batch *pebble.Batch, keepValues bool, commitBatch func() error) error {
+	writes, hasRangeDeletion, err := listCacheWrites(batch, keepValues)
+	if err != nil {
+		return err
+	}
+	if hasRangeDeletion {
+		return c.commitUncached(commitBatch)
+	}
+	for index := range writes {
+		write := &writes[index]
+		write.version = c.findStripe(write.hash).begin()
+		c.entries.Del(write.key)
+	}
+	// Pebble takes the memory of a large batch, but does not modify it, so writes stays valid.
+	err = commitBatch()
+	for _, write := range writes {
+		stripe := c.findStripe(write.hash)
+		stripe.mutex.Lock()
+		if stripe.writerCount--; keepValues && err == nil && stripe.version == write.version {
+			c.store(write.key, write.value, write.isPut)
+		}
+		stripe.mutex.Unlock()
+	}
+	return err
+}
+
+// commitUncached runs commitBatch with an empty cache. Ranges of records are deleted rarely.
+func (c *recordCache) commitUncached(commitBatch func() error) error {
+	for index := range c.stripes {
+		c.stripes[index].begin()
+	}
+	c.entries.Reset()
+	err := commitBatch()
+	for index := range c.stripes {
+		stripe := &c.stripes[index]
+		stripe.mutex.Lock()
+		stripe.writerCount--
+		stripe.mutex.Unlock()
+	}
+	return err
+}
+
+// listCacheWrites returns the batch's writes of records. If onlyLast is set, a later write of a key replaces an
+// earlier one.
+func listCacheWrites(batch *pebble.Batch, onlyLast bool) (writes []cacheWrite, hasRangeDeletion bool, err error) {
+	var positions map[uint64]int
+	if onlyLast {
+		positions = make(map[uint64]int, batch.Count())
+	}
+	for reader := batch.Reader(); ; {
+		kind, key, value, ok, err := reader.Next()
+		if !ok {
+			return writes, false, err
+		}
+		if kind == pebble.InternalKeyKindRangeDelete {
+			if string(key) < string(rune(PrefixData+1)) && string(value) > string(rune(PrefixData)) {
+				return nil, true, nil
+			}
+			continue
+		}
+		if !isCacheable(key) {
+			continue
+		}
+		write := cacheWrite{key: key, value: value, isPut: kind == pebble.InternalKeyKindSet, hash: xxhash.Sum64(key)}
+		if position, found := positions[write.hash]; found && string(writes[position].key) == string(key) {
+			writes[position] = write
+			continue
+		}
+		if onlyLast {
+			positions[write.hash] = len(writes)
+		}
+		writes = append(writes, write)
+	}
+}
