@@ -44,7 +44,7 @@ type fakeGroup struct {
 }
 
 type fixture struct {
-	t           *testing.T
+	t           testing.TB
 	world       *virtual.World
 	nodes       map[cluster.NodeID]*virtual.Node
 	routers     map[cluster.NodeID]*Router
@@ -59,7 +59,7 @@ type demandRecord struct {
 	isWrite, isLocal bool
 }
 
-func newFixture(t *testing.T, linkMbitS float64) *fixture {
+func newFixture(t testing.TB, linkMbitS float64) *fixture {
 	f := &fixture{
 		t: t, world: virtual.NewWorld(virtual.Config{RoundTrip: computeRoundTrip, LinkMbitS: linkMbitS}),
 		nodes: make(map[cluster.NodeID]*virtual.Node), routers: make(map[cluster.NodeID]*Router), groups: make(map[string]*fakeGroup),
