@@ -56,6 +56,10 @@ func (r *Router) sendWrite(op *operation, leader path, write *shard.Write) bool 
 		r.config.Host.Propose(shard.ID(op.state.route.ShardId), write, r.startLocalAttempt(op))
 		return true
 	}
+	if !op.state.isSystem && r.isLinkFull(leader.nextHop, peer.ClassReplication) {
+		op.state.lastError = errLinkFull
+		return false
+	}
 	r.stats.ForwardedWriteCount++
 	return r.forward(&attempt{op: op, path: leader}, peer.ClassReplication, &Attempt{Write: write})
 }

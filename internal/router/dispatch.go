@@ -13,8 +13,10 @@ const (
 	// checkGranularity is the least time between two scans of a shard's operations. An operation expires up to twice
 	// this long before its deadline.
 	checkGranularity = 5 * time.Millisecond
-	minBackoff       = 10 * time.Millisecond
-	maxBackoff       = 200 * time.Millisecond
+	// maxSentWriteCount keeps one node's pipeline within what a replica admits. A refusal would repeat all later writes.
+	maxSentWriteCount = 4096
+	minBackoff        = 10 * time.Millisecond
+	maxBackoff        = 200 * time.Millisecond
 )
 
 // markDirty makes advance run for state at the end of this iteration of the loop.
@@ -64,7 +66,7 @@ func (r *Router) sendWrites(state *shardState, leader path) {
 		r.scheduleCheck(state, state.writeRetryAt)
 		return
 	}
-	for ; state.sentWriteCount < len(state.writes); state.sentWriteCount++ {
+	for ; state.sentWriteCount < min(len(state.writes), maxSentWriteCount); state.sentWriteCount++ {
 		op := state.writes[state.sentWriteCount]
 		if op.isApplied {
 			continue

@@ -29,6 +29,7 @@ var (
 	errLinkOverloaded  = fmt.Errorf("%w: forwarded reads exceed the capacity of the link", kv.ErrUnavailable)
 
 	errNoLeader          = errors.New("the shard had no reachable leader or lease holder before the deadline")
+	errLinkFull          = errors.New("the link to the shard's leader is overloaded")
 	errNoReply           = errors.New("the shard did not reply before the deadline")
 	errReplicaOverloaded = errors.New("the shard's replica is overloaded")
 	errShardLoading      = errors.New("the shard is being restored or recovered")
@@ -152,6 +153,9 @@ func (r *Router) dequeue(op *operation) {
 	index := state.findWrite(op)
 	if index < state.sentWriteCount {
 		state.sentWriteCount--
+	}
+	if len(state.writes) > maxSentWriteCount {
+		r.markDirty(state)
 	}
 	if index == 0 && len(state.writes) > 1 {
 		state.writes[0] = nil

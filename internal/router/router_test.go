@@ -273,6 +273,37 @@ func TestForwardedReadsDoNotFillLinkQueue(t *testing.T) {
 	}
 }
 
+func TestForwardedWritesDoNotFillLinkQueue(t *testing.T) {
+	f, group := newWarmFixture(t, 7)
+	f.settings.LinkMbitS = 7
+	calls := f.submitWrites(5, "s", slices.Repeat([]string{string(make([]byte, 8000))}, 2000)...)
+	var maxBacklog time.Duration
+	f.world.RunUntil(clientDeadline, func() bool {
+		maxBacklog = max(maxBacklog, f.world.LinkBacklog("e", "a"))
+		return false
+	})
+	unknownCount := len(slices.DeleteFunc(calls, func(write *call) bool { return !errors.Is(write.Err, kv.ErrOutcomeUnknown) }))
+	t.Logf("backlog %v, %d applied, %d unknown", maxBacklog, len(group.applied), unknownCount)
+	// The link carries 273 of these writes before the deadline.
+	if maxBacklog > 400*time.Millisecond || len(group.applied) < 200 || unknownCount > 50 {
+		t.Fatal("expected a backlog of at most 400 ms, at least 200 applied writes and at most 50 unknown outcomes")
+	}
+}
+
+func TestLongPipelineIsSentInParts(t *testing.T) {
+	f, group := newWarmFixture(t, 0)
+	payloads := make([]string, 3*maxSentWriteCount)
+	for index := range payloads {
+		payloads[index] = strconv.Itoa(index)
+	}
+	calls := f.submitWrites(5, "s", payloads...)
+	if f.world.RunFor(4 * regionSpacing); len(group.applied) != maxSentWriteCount {
+		t.Fatalf("%d writes were sent in the first round trip, expected %d", len(group.applied), maxSentWriteCount)
+	}
+	f.requireSuccess(calls...)
+	f.requireApplied(group, payloads...)
+}
+
 func TestReadsOverflowToAnotherHoldersLink(t *testing.T) {
 	f, group := newWarmFixture(t, 7)
 	f.settings.LinkMbitS, group.resultBytes = 7, 1000

@@ -82,22 +82,12 @@ func (s *server) receiveAttempt(message peer.Message) {
 	case received.Write != nil:
 		received.Write.Session = uint64(boot)
 		s.host.Propose(shard.ID(received.ShardId), received.Write, done)
-	case s.isReadLinkFull(message.From):
+	case s.router.isLinkFull(message.From, peer.ClassRead):
+		// Earlier results were much larger than the sender expected.
 		done(shard.OutcomeOverloaded, nil)
 	default:
 		s.executeRead(shard.ID(received.ShardId), received.Read, done)
 	}
-}
-
-// isReadLinkFull reports whether earlier results were so much larger than node expected that they are still queued.
-func (s *server) isReadLinkFull(node cluster.NodeID) bool {
-	queuedBytes := s.router.config.Network.QueuedBytes(node, peer.ClassRead)
-	if queuedBytes <= 2*minWindowBytes {
-		return false
-	}
-	topology := s.router.config.Topology
-	member, _ := topology.Node(node)
-	return member.Region != topology.Self().Region && queuedBytes > 2*s.router.computeMaxWindowBytes(member.Region)
 }
 
 func (s *server) executeRead(id shard.ID, read *Read, done func(shard.Outcome, []byte)) {

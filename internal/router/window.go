@@ -6,6 +6,7 @@ import (
 	"sunkv/internal/cluster"
 	"sunkv/internal/kv"
 	"sunkv/internal/mono"
+	"sunkv/internal/peer"
 )
 
 const (
@@ -54,6 +55,18 @@ func (r *Router) computeMaxWindowBytes(region string) int {
 	}
 	roundTrip := max(topology.RoundTrip(topology.Self().Region, region), minRoundTrip)
 	return int(min(max(readLinkShare*mbitS*1e6/8*roundTrip.Seconds(), minWindowBytes), maxWindowBytes))
+}
+
+// isLinkFull reports whether so much of class is queued for a node of another region that more would only wait.
+func (r *Router) isLinkFull(node cluster.NodeID, class peer.Class) bool {
+	const minQueuedBytes = 256 << 10
+	queuedBytes := r.config.Network.QueuedBytes(node, class)
+	if queuedBytes < minQueuedBytes {
+		return false
+	}
+	topology := r.config.Topology
+	member, _ := topology.Node(node)
+	return member.Region != topology.Self().Region && queuedBytes > 2*r.computeMaxWindowBytes(member.Region)
 }
 
 // findWindow returns the window of the link to node, or nil if no link between regions is involved.
