@@ -248,7 +248,7 @@ func (s *simulation) startPause(f *fault) {
 	f.undo = func() {
 		for _, h := range f.targets {
 			if !s.hasFault(faultPause, h) {
-				h.lastClockJump = s.world.Now()
+				h.lastResume = s.world.Now()
 				h.process.Resume()
 			}
 		}
@@ -306,7 +306,7 @@ func startStall(queues ...eventloop.Queue) func(*simulation, *fault) {
 // startClockRate is never undone: every rate within the bounds of the lease protocol is normal operation.
 func (s *simulation) startClockRate(f *fault) {
 	for _, h := range f.targets {
-		h.clockRate, h.lastClockJump = pickFrom(s.random, minClockRate, maxClockRate, minClockRate+(maxClockRate-minClockRate)*s.random.Float64()), s.world.Now()
+		h.clockRate = pickFrom(s.random, minClockRate, maxClockRate, minClockRate+(maxClockRate-minClockRate)*s.random.Float64())
 		h.process.SetClockRate(h.clockRate)
 	}
 }

@@ -23,8 +23,8 @@ type host struct {
 	process     *process
 	clockRate   float64
 	wallStep    time.Duration
-	// lastClockJump is the last end of a pause or change of clockRate. Either can make a timer late.
-	lastClockJump time.Duration
+	// lastResume is when the last pause ended.
+	lastResume time.Duration
 }
 
 func (h *host) String() string { return h.name }

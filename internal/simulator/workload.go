@@ -111,7 +111,7 @@ func (s *simulation) submit(node *process, call *clientCall, request *kv.Request
 			s.failf("%s finished %v twice", node, &call.operation)
 			return
 		}
-		if lateness := node.Now().Sub(request.Deadline); lateness > 0 && node.host.lastClockJump < call.operation.Call {
+		if lateness := node.Now().Sub(request.Deadline); lateness > 0 && node.host.lastResume < call.operation.Call {
 			s.failf("%s finished %v %v after its deadline", node, &call.operation, lateness)
 		}
 		node.calls = slices.Delete(node.calls, index, index+1)

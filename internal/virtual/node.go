@@ -2,6 +2,7 @@ package virtual
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"sunkv/internal/cluster"
@@ -96,6 +97,11 @@ func (n *Node) Resume() {
 // SetClockRate makes the node's clocks advance by rate seconds in each true second.
 func (n *Node) SetClockRate(rate float64) {
 	n.clockOrigin, n.clockSince, n.clockRate = n.Now(), n.world.now, rate
+	for _, pending := range slices.Clone(n.world.events) {
+		if pending.node == n && pending.timer != nil && pending.timer.deadline != 0 {
+			pending.timer.scheduleEvent()
+		}
+	}
 }
 
 // StepWallClock adds step to the node's wall clock.
@@ -167,10 +173,10 @@ func (t *timer) Stop() { t.deadline = 0 }
 
 func (t *timer) scheduleEvent() {
 	node := t.node
-	at := node.world.now + time.Duration(float64(t.deadline.Sub(node.Now()))/node.clockRate) + 1
+	at := node.world.now + time.Duration(float64(max(t.deadline.Sub(node.Now()), 0))/node.clockRate) + 1
 	if !t.hasEvent || at < t.eventTime {
 		t.eventTime, t.hasEvent = at, true
-		node.world.schedule(at, node, t.onEvent)
+		node.world.scheduleEvent(event{at: at, node: node, run: t.onEvent, timer: t})
 	}
 }
 

@@ -122,8 +122,13 @@ func (w *World) RandomDuration(limit time.Duration) time.Duration {
 
 // schedule runs an event of node, or of the World if node is nil. Events of one instant run in the order of scheduling.
 func (w *World) schedule(at time.Duration, node *Node, run func()) {
+	w.scheduleEvent(event{at: at, node: node, run: run})
+}
+
+func (w *World) scheduleEvent(added event) {
 	w.lastSequence++
-	w.events.push(event{at: max(at, w.now), sequence: w.lastSequence, node: node, run: run})
+	added.at, added.sequence = max(added.at, w.now), w.lastSequence
+	w.events.push(added)
 }
 
 type event struct {
@@ -131,6 +136,8 @@ type event struct {
 	sequence uint64
 	node     *Node
 	run      func()
+	// timer is set if the event belongs to one.
+	timer *timer
 }
 
 func (e *event) precedes(other *event) bool {

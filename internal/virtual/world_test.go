@@ -23,18 +23,18 @@ func startPair(config Config) (world *World, sender, receiver *Node, received *[
 
 func TestTimerFollowsClockRateAndLastReset(t *testing.T) {
 	world, node, _, _ := startPair(Config{})
-	node.SetClockRate(2)
 	var firedAt []time.Duration
 	timer := node.NewTimer(func() { firedAt = append(firedAt, world.Now().Round(time.Millisecond)) })
 	timer.Reset(8 * time.Second)
 	timer.Reset(time.Second)
-	timer.Reset(2 * time.Second)
+	timer.Reset(1500 * time.Millisecond)
+	node.SetClockRate(3)
 	world.RunFor(2 * time.Second)
 	timer.Reset(time.Second)
 	timer.Stop()
 	world.RunFor(time.Minute)
-	if !slices.Equal(firedAt, []time.Duration{time.Second}) {
-		t.Fatalf("timer fired at %v, expected once at 1s", firedAt)
+	if !slices.Equal(firedAt, []time.Duration{500 * time.Millisecond}) {
+		t.Fatalf("timer fired at %v, expected once at 500ms", firedAt)
 	}
 }
 
