@@ -46,6 +46,7 @@ func newDemoCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		workload.ReduceCanaries() // The nodes, the emulator and the load must fit in 2 cores.
 		fmt.Fprintf(command.OutOrStdout(), demoIntroduction, len(workload.Shards), workload.DaySeconds)
 		flags.options.Progress = bench.NewProgress(command.OutOrStdout())
 		report, err := runOnLocalCluster(command, workload, *local, flags.options)

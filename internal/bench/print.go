@@ -7,12 +7,8 @@ import (
 	"text/tabwriter"
 )
 
-const (
-	// maxPrintedRows limits each list of errors or findings. The JSON report has more.
-	maxPrintedRows = 12
-	// overloadLagMillis is the 99th percentile of scheduling lag from which a report warns of overload.
-	overloadLagMillis = 2
-)
+// maxPrintedRows limits each list of errors or findings. The JSON report has more.
+const maxPrintedRows = 12
 
 func formatPercent(share float64) string { return fmt.Sprintf("%.3f%%", 100*share) }
 
@@ -99,8 +95,8 @@ func (r *Report) printErrors(table io.Writer) {
 }
 
 func (r *Report) printLagWarning(output io.Writer) {
-	if lag := r.SchedulingLagMs.P99; lag >= overloadLagMillis {
-		fmt.Fprintf(output, "\nThe machine was short of CPU: 1%% of requests were sent %.1f ms late or more, which adds to the slow reads.\n", lag)
+	if lag := r.SchedulingLagMs.P999; lag >= toMillis(slowThreshold) {
+		fmt.Fprintf(output, "\nThe machine was short of CPU: 0.1%% of requests were sent %.1f ms late or more, which adds to the slow reads.\n", lag)
 	}
 }
 

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"sunkv/internal/history"
@@ -46,7 +47,8 @@ func (g *generator) startProbes(ctx context.Context) {
 	}
 	for region, name := range w.Regions {
 		if g.share.includesRegion(name) {
-			g.inFlight.Go(func() { g.runSession(ctx, uint32(len(w.Shards)+region*canariesPerRegion), region) })
+			index := slices.IndexFunc(w.listCanaries(), func(canary shardLayout) bool { return canary.homeRegion == region })
+			g.inFlight.Go(func() { g.runSession(ctx, uint32(len(w.Shards)+index), region) })
 		}
 	}
 }

@@ -79,6 +79,16 @@ func LoadWorkload(directory string) (*Workload, error) {
 	return w, nil
 }
 
+// ReduceCanaries keeps one canary per region. That saves two thirds of the canaries' writes, which in a very small
+// scenario are as many as its own, and makes max_unavailable_ms a smaller sample.
+func (w *Workload) ReduceCanaries() {
+	var kept []shardLayout
+	for canaries := range slices.Chunk(w.listCanaries(), canariesPerRegion) {
+		kept = append(kept, canaries[0])
+	}
+	w.shards = append(w.shards[:len(w.Shards)], kept...)
+}
+
 func (w *Workload) addShard(name string, homeRegion, valueBytes, stringCount, entryCount int) {
 	w.shards = append(w.shards, shardLayout{name, cluster.ComputeSlot(name), homeRegion, valueBytes, stringCount, entryCount})
 }

@@ -38,7 +38,7 @@ var officeMix = []workloadShare{{followTheSun, 30}, {twoOffices, 20}, {oneOffice
 var presets = map[string]preset{
 	"demo": {
 		description: "one day in 90 s, with a morning wave through six regions",
-		shardCount:  400, meanShardBytes: 80_000, meanDailyWrites: 12, loadSigma: 0.6, mix: officeMix,
+		shardCount:  200, meanShardBytes: 80_000, meanDailyWrites: 10, loadSigma: 0.6, mix: officeMix,
 		dailyVisitShare: 0.005, linkMbitS: 20, daySeconds: 72, measureStart: ordinaryTuesday, historyDays: 14, measuredDays: 1,
 	},
 	"faults": {
