@@ -35,8 +35,8 @@ Streams need no search. Entry ids give the only possible order, so one sweep com
   search alone agrees too. Each verdict occurs over 2,000 times.
 - `BenchmarkCheck`, 10 million operations with 750,000 on the hottest key: 1.7 s with `GOMAXPROCS=4` (one run).
 - Whole runs fail against a store that serves stale reads, loses writes, duplicates them or applies refused ones.
-- The first run on a real cluster reported two lost `XADD`s among 155,055 operations, in one shard. Only the final reads saw them:
-  the region that lacked the entries had no demand then. That build had a bug in which a catch-up skipped flushed records. Runs
+- The first run on a real cluster reported two lost `XADD`s among 155,055 operations, in one shard. Only the final reads saw them.
+  That build had a bug in which a catch-up skipped flushed records. Runs
   after its fix have not shown the finding; the link between the two was not proven further.
 
 ## Clock uncertainty
