@@ -63,6 +63,7 @@ On SIGINT or SIGTERM it hands off its leases, answers the commands in progress a
 	flags.StringVar(&config.PeerProxy, "peer-proxy", "", "`URL` of an HTTP CONNECT proxy for connections to other nodes")
 	flags.IntVar(&config.CacheMiB, "cache-mib", storage.DefaultCacheBytes>>20, "size of the storage cache")
 	flags.IntVar(&config.MaxConnections, "max-connections", frontend.DefaultMaxConnections, "limit of client connections")
+	flags.DurationVar(&config.CommandDeadline, "command-deadline", frontend.DefaultDeadline, "time after which a client's command fails; keep it below the clients' timeouts")
 	flags.BoolVar(&config.DisablePacing, "no-pacing", false, "copy shards without the link budget; for experiments, because it delays live traffic")
 	flags.StringVar(&logFormat, "log-format", "text", "text or json")
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"regexp"
 	"strconv"
+	"time"
 
 	"sunkv/internal/admin"
 	"sunkv/internal/cluster"
@@ -30,10 +31,11 @@ type Config struct {
 	// CertsDirectory is empty, or a copy of certs.NodeDirectory.
 	CertsDirectory string
 	// IsInsecure allows listening beyond loopback without CertsDirectory.
-	IsInsecure     bool
-	CacheMiB       int
-	MaxConnections int
-	DisablePacing  bool
+	IsInsecure      bool
+	CacheMiB        int
+	MaxConnections  int
+	CommandDeadline time.Duration
+	DisablePacing   bool
 
 	Clock  mono.Clock
 	Logger *slog.Logger
@@ -70,6 +72,9 @@ func (c *Config) validate() error {
 	}
 	if c.MaxConnections < 1 {
 		reject("--max-connections", c.MaxConnections, "1 or more")
+	}
+	if c.CommandDeadline < time.Second || c.CommandDeadline > time.Minute {
+		reject("--command-deadline", c.CommandDeadline.String(), "1s to 1m")
 	}
 	if c.IsInsecure && c.CertsDirectory != "" {
 		reject("--certs-dir", c.CertsDirectory, "either it or --insecure")

@@ -5,6 +5,7 @@ import (
 	"runtime/metrics"
 	"strings"
 	"testing"
+	"time"
 
 	"sunkv/internal/testwait"
 )
@@ -28,7 +29,7 @@ func TestValidate(t *testing.T) {
 		{func(c *Config) { c.PeerProxy = "proxy" }, `--peer-proxy is "proxy"`},
 	} {
 		config := Config{
-			Name: "tokyo-1", Region: "tokyo", DataDirectory: "data", CacheMiB: 512, MaxConnections: 1,
+			Name: "tokyo-1", Region: "tokyo", DataDirectory: "data", CacheMiB: 512, MaxConnections: 1, CommandDeadline: time.Second,
 			ClientAddress: "127.0.0.1:0", AdminAddress: "localhost:0", PeerAddress: "[::1]:0",
 		}
 		test.change(&config)

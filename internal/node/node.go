@@ -154,7 +154,8 @@ func (b *boot) createServices() (err error) {
 	b.registry = prometheus.NewRegistry()
 	transportConfig := transport.Config{Loop: b.loop, Self: b.self, BootID: b.bootID, Logger: config.Logger}
 	frontendConfig := frontend.Config{
-		Clock: config.Clock, MaxConnections: config.MaxConnections, Version: Version(), Logger: config.Logger, Registerer: b.registry,
+		Clock: config.Clock, Deadline: config.CommandDeadline, MaxConnections: config.MaxConnections,
+		Version: Version(), Logger: config.Logger, Registerer: b.registry,
 	}
 	if config.PeerProxy != "" {
 		transportConfig.Proxy, _ = url.Parse(config.PeerProxy) // validate has checked it.
