@@ -27,19 +27,20 @@ type Grantor struct {
 }
 
 // Grant issues a grant under promise, unless one of this term and role stands already. A leader passes its last log
-// index, and a follower 0.
-func (g *Grantor) Grant(env Environment, holder Peer, promise *liveness.Promise, term uint64, fromLeader bool, index uint64) {
+// index, and a follower 0. It reports whether it issued one.
+func (g *Grantor) Grant(env Environment, holder Peer, promise *liveness.Promise, term uint64, fromLeader bool, index uint64) bool {
 	grant := g.find(holder.Replica, promise.Epoch)
 	if grant == nil {
 		g.grants = append(g.grants, issuedGrant{})
 		grant = &g.grants[len(g.grants)-1]
 	} else if grant.message.Term == term && grant.message.FromLeader == fromLeader && grant.revokedAt == 0 {
-		return
+		return false
 	}
 	*grant = issuedGrant{holder: holder, promise: promise, lastSent: env.Now(), message: Message{
 		Kind: KindGrant, Epoch: promise.Epoch, Sequence: promise.NextSequence(), Term: term, FromLeader: fromLeader, Index: index,
 	}}
 	env.SendLease(holder, grant.message)
+	return true
 }
 
 // Revoke asks every holder that matches to release its grants.

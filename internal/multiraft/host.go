@@ -224,7 +224,7 @@ func (h *Host) TransferLeader(id shard.ID, node cluster.NodeID) error {
 type Stats struct {
 	ReplicaCount, LeaderCount, JointCount, LeaderlessCount int
 	ReplicaBytes, LeaderBytes                              uint64
-	// MaxLeaderless is the longest time that a voter knew no leader while a quorum of its shard was responsive.
+	// MaxLeaderless is the longest time that the winner of an election had known no leader while a quorum of its shard was responsive.
 	MaxLeaderless time.Duration
 }
 

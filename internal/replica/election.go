@@ -69,7 +69,10 @@ func (r *Replica) prepareFirstElection() {
 func (r *Replica) recordElectionState(oldTerm, oldLeader uint64) {
 	e, now := &r.election, r.env.Now
 	if r.leader != raft.None {
-		r.recordLeaderless()
+		// Only the winner can tell. Another voter may just have been unable to hear a working leader.
+		if r.leader == r.id && e.electableSince != 0 {
+			r.env.MaxLeaderless = max(r.env.MaxLeaderless, now.Sub(e.electableSince))
+		}
 		*e = election{}
 		return
 	}
@@ -91,12 +94,6 @@ func (r *Replica) computeRankDelay(oldLeader uint64) time.Duration {
 	return 0
 }
 
-func (r *Replica) recordLeaderless() {
-	if since := r.election.electableSince; since != 0 {
-		r.env.MaxLeaderless = max(r.env.MaxLeaderless, r.env.Now.Sub(since))
-	}
-}
-
 // processElection runs while the replica does not lead.
 func (r *Replica) processElection() {
 	env := r.leaseEnvironment()
@@ -115,7 +112,6 @@ func (r *Replica) processElection() {
 		r.hasReached(r.election.successorUntil)
 	}
 	r.inquire()
-	r.recordLeaderless()
 	if !r.isVoter() || !r.hasResponsiveQuorum() {
 		r.election.electableSince = 0
 		return

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"sunkv/internal/cluster"
 	"sunkv/internal/lease"
@@ -39,6 +40,8 @@ type leadership struct {
 	proposedSettings *shard.Settings
 	handoff          *handoff
 	extensionCount   int
+	// isRepairing is set while Raft handles a response after which even an empty append probes for lost entries.
+	isRepairing bool
 	// leaselessSince is 0 while the leader holds a lease.
 	leaselessSince  mono.Time
 	isMaintaining   bool
@@ -141,7 +144,10 @@ func (r *Replica) stepFromFollower(message *Message) {
 			// If Raft waits for a snapshot, the request or the acknowledgement was lost.
 			r.raw.ReportSnapshot(peer.Replica, raft.SnapshotFailure)
 		}
+		l := r.leadership
+		l.isRepairing = true
 		r.stepRaft(decodeMessage(message))
+		l.isRepairing = false
 		return
 	}
 	if message.Index > r.lastIndex {
@@ -240,7 +246,9 @@ func (r *Replica) updateGrants() {
 			continue
 		}
 		if promise := r.env.Liveness.FindPromise(peer.Node); promise != nil {
-			r.grantor.Grant(env, peer.Peer, promise, r.term, true, r.lastIndex)
+			if r.grantor.Grant(env, peer.Peer, promise, r.term, true, r.lastIndex) && peer.follower.commit < r.commit {
+				r.sendHeartbeat(peer)
+			}
 		}
 	}
 }
@@ -273,6 +281,17 @@ func (r *Replica) processFollower(peer *peerState) {
 		r.sendHeartbeat(peer)
 		r.hasReached(r.env.Now.Add(resendInterval))
 	}
+}
+
+// canOmit reports whether message only announces a commit to a follower that serves nothing. Such a follower learns
+// the commit index from the next append, or from a heartbeat if the shard goes idle.
+func (r *Replica) canOmit(message *raftpb.Message) bool {
+	l, peer := r.leadership, r.findPeer(message.GetTo())
+	if l == nil || peer == nil || len(message.Entries) > 0 || l.isRepairing {
+		return false
+	}
+	return peer.follower.acked > 0 && peer.follower.commit >= l.changeIndex && !r.isGrantee(peer.Peer) &&
+		!r.grantor.IsBoundTo(func(holder lease.Peer) bool { return holder == peer.Peer })
 }
 
 func (r *Replica) sendHeartbeat(peer *peerState) {

@@ -101,7 +101,9 @@ func (r *Replica) routeRaftMessage(write *LogWrite, message *raftpb.Message) {
 	case raftpb.MsgVote, raftpb.MsgApp:
 		// These wait for the sync. A candidate that won with an unsynced term could crash, and then lead the same term
 		// with another log. And a follower that has an entry must know a write sequence of the leader that covers it.
-		write.responses = append(write.responses, message)
+		if !r.canOmit(message) {
+			write.responses = append(write.responses, message)
+		}
 	default:
 		r.sendRaft(message)
 	}

@@ -58,7 +58,7 @@ type Environment struct {
 	// QueuedWriteBytes is the size of all proposals that await their result.
 	QueuedWriteBytes int
 	Results          ResultCache
-	// MaxLeaderless is the longest time that a voter knew no leader while a quorum was responsive.
+	// MaxLeaderless is the longest time that the winner of an election had known no leader while a quorum was responsive.
 	MaxLeaderless time.Duration
 }
 

@@ -18,7 +18,8 @@ type Stats struct {
 	JointCount int `json:"joint_count"`
 	// LeaderlessCount is the number of voters that know no leader.
 	LeaderlessCount int `json:"leaderless_count"`
-	// MaxLeaderlessMs is the longest time that a voter here knew no leader while a quorum of its shard was responsive.
+	// MaxLeaderlessMs is the longest time that a voter here knew no leader, while a quorum of its shard was
+	// responsive, before it won the election.
 	MaxLeaderlessMs int64 `json:"max_leaderless_ms"`
 	// ExpiredPromiseCount counts the liveness promises to peers that expired.
 	ExpiredPromiseCount uint64 `json:"expired_promise_count"`
