@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"sunkv/internal/cluster"
 	"sunkv/internal/lease"
 	"sunkv/internal/liveness"
 	"sunkv/internal/mono"
@@ -137,7 +138,7 @@ func (r *Replica) forgetLeader() {
 
 func (r *Replica) isCampaignDue() bool {
 	e := &r.election
-	if first := r.state.Config.Members[0]; e.yieldsToFirst && r.env.Liveness.SilentFor(first.Node()) > 0 {
+	if first := r.state.Config.Members[0]; e.yieldsToFirst && r.isUnableToLead(first.Node()) {
 		e.campaignAt, e.yieldsToFirst = min(e.campaignAt, r.env.Now.Add(r.computeRankDelay(first.ReplicaId))), false
 	}
 	if r.io.isInstalling || r.io.pendingWriteCount > 0 || !r.hasReached(max(e.campaignAt, e.deferUntil, r.votingStart())) {
@@ -156,6 +157,12 @@ func (r *Replica) isCampaignDue() bool {
 		return r.state.Config.FindReplica(peer.Replica).IsVoter() && !r.mustYield(peer.Node) &&
 			r.isRetryDue(peer.Node, e.lastCampaign, 0)
 	})
+}
+
+// isUnableToLead reports whether node is silent, or has had time to ask for a promise and has not (rule 16).
+func (r *Replica) isUnableToLead(node cluster.NodeID) bool {
+	monitor := r.env.Liveness
+	return monitor.SilentFor(node) > 0 || monitor.FindPromise(node) == nil && r.hasReached(r.election.leaderlessSince.Add(liveness.SilenceTimeout))
 }
 
 func (r *Replica) campaign() {

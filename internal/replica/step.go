@@ -153,6 +153,10 @@ func (r *Replica) sendRaft(raftMessage *raftpb.Message) {
 			message.Index, message.LogTerm = r.state.Config.GetMemberIndex(), r.state.Config.GetMemberTerm()
 		}
 	}
+	if message.Kind.IsVoteRequest() && r.lastIndex == initialIndex {
+		// A first leader elected by voters without a state would be the only replica that can ever lead.
+		message.Config = r.state.Config
+	}
 	if message.Kind.IsFromLeader() {
 		r.sendToFollower(peer, message)
 	} else {

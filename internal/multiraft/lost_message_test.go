@@ -1,0 +1,92 @@
+package multiraft_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/coretest"
+	"sunkv/internal/eventloop"
+	"sunkv/internal/peer"
+	"sunkv/internal/replica"
+	"sunkv/internal/shard"
+	"sunkv/internal/virtual"
+)
+
+// dropShardMessages drops each message of the shard with this id that isDropped selects.
+func dropShardMessages(c *coretest.Cluster, id shard.ID, isDropped func(*virtual.Packet, *replica.Message) bool) {
+	c.SetFilter(func(packet *virtual.Packet) bool {
+		var batch replica.Batch
+		if packet.Kind == peer.KindBaseMultiraft && batch.UnmarshalVT(packet.Payload) == nil {
+			batch.Messages = slices.DeleteFunc(batch.Messages, func(message *replica.Message) bool {
+				return shard.ID(message.ShardId) == id && isDropped(packet, message)
+			})
+			packet.Payload = peer.Marshal(&batch)
+		}
+		return true
+	})
+}
+
+func buildFirstConfig(c *coretest.Cluster) *shard.Config {
+	return shard.NewConfig(1, "s", []cluster.Node{c.Node("tokyo").Self, c.Node("singapore").Self, c.Node("oregon").Self})
+}
+
+func TestNewShardSurvivesLossOfItsFirstLeader(t *testing.T) {
+	c := coretest.Start(t, coretest.Options{})
+	tokyo := c.Node("tokyo")
+	dropShardMessages(c, 1, func(packet *virtual.Packet, message *replica.Message) bool {
+		return packet.From == tokyo.ID() && !message.Kind.IsVoteRequest()
+	})
+	tokyo.Host.CreateShard(buildFirstConfig(c))
+	c.WaitUntil("the first voter leads", 5*time.Second, func() bool { return c.FindLeader(1) == tokyo })
+	tokyo.Crash()
+	c.WaitUntil("another voter leads", 5*time.Second, func() bool { return !slices.Contains([]*coretest.Node{nil, tokyo}, c.FindLeader(1)) })
+}
+
+func TestNewShardDoesNotWaitForFailedFirstVoter(t *testing.T) {
+	for name, fail := range map[string]func(*coretest.Node){
+		"crash":      func(node *coretest.Node) { node.Crash() },
+		"disk stall": func(node *coretest.Node) { node.StallQueue(eventloop.QueueLog, time.Minute) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := coretest.Start(t, coretest.Options{})
+			c.CreateShard(c.Node("tokyo"), "busy")
+			fail(c.Node("tokyo"))
+			startWriter(c, c.Node("tokyo"), "{busy}counter", time.Second)
+			c.RunFor(4 * time.Second)
+			c.Node("singapore").Host.CreateShard(buildFirstConfig(c))
+			c.WaitUntil("another voter leads", 1400*time.Millisecond, func() bool { return c.FindLeader(1) != nil })
+		})
+	}
+}
+
+func TestLearnerThatMissedItsRemovalIsCollected(t *testing.T) {
+	for name, removesLeader := range map[string]bool{"its grant arrives late": false, "its leader is removed too": true} {
+		t.Run(name, func(t *testing.T) {
+			c := coretest.Start(t, coretest.Options{})
+			tokyo, learner := c.Node("tokyo"), c.Node("frankfurt")
+			id := c.CreateShard(tokyo, "s")
+			hasReplica := func() bool {
+				_, found := learner.Host.Status(id)
+				return found
+			}
+			dropShardMessages(c, id, func(packet *virtual.Packet, message *replica.Message) bool {
+				if removesLeader {
+					return packet.To == learner.ID() && hasReplica()
+				}
+				return packet.From == learner.ID() && message.Kind == replica.Kind_KIND_GRANT || packet.To == learner.ID() && hasReplica()
+			})
+			c.Change(id, func(leader *coretest.Node, _ *shard.Config) error { return leader.Host.AddLearner(id, learner.Self) })
+			c.WaitUntil("the learner has a replica", 5*time.Second, hasReplica)
+			if removesLeader {
+				c.TransferLeader(id, c.Node("singapore"))
+				c.ReplaceVoter(id, tokyo, c.Node("mumbai"))
+			}
+			c.Change(id, func(leader *coretest.Node, _ *shard.Config) error { return leader.Host.RemoveLearner(id, learner.ID()) })
+			c.RunFor(3 * time.Second)
+			c.SetFilter(nil)
+			c.WaitUntil("the learner is deleted", 10*time.Second, func() bool { return !hasReplica() })
+		})
+	}
+}
