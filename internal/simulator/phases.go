@@ -75,9 +75,9 @@ func (s *simulation) injectFaults() {
 	s.runFor(s.plan.FaultPhase)
 	s.allowsRestarts = false
 	// The disk guard gives up availability for safety in two cases, until a silent node is due for repair. A restarted
-	// replica waits for its other voters. And with only three regions, two nodes that have lost contact need the third
-	// region to resume it. The lasting fault therefore does not overlap such faults.
-	hasThreeRegions := s.plan.RegionCount == shard.VoterCount
+	// replica waits for its other voters. And with only three regions that are not declared lost, two nodes that have
+	// lost contact need the third region to resume it. The lasting fault therefore does not overlap such faults.
+	hasThreeRegions := s.plan.RegionCount == 3 || s.plan.RegionCount == 4 && s.plan.RepairAfterSeconds == quickRepairSeconds
 	if s.damagedHost != nil || s.plan.LastingFault != "" && (hasThreeRegions || s.plan.hasRestarts()) {
 		s.injectsFaults = false
 		s.endFaults(nil)

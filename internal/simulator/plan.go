@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// quickRepairSeconds is a repair time that the faults of a run can outlast.
+const quickRepairSeconds = 5
+
 // Plan holds the parameters that a seed draws. Each seed enables only some faults, at its own rates, because a fault
 // that is always on hides the states that need its absence.
 type Plan struct {
@@ -45,7 +48,7 @@ func drawPlan(random *rand.Rand) Plan {
 		MaxSyncLatency:     pickFrom(random, millisecond, 5*millisecond, 50*millisecond),
 		MaxApplyLatency:    pickFrom(random, millisecond/5, 5*millisecond, 50*millisecond),
 		MaxLogEntryCount:   pickFrom[uint64](random, 0, 4, 16, 64),
-		RepairAfterSeconds: pickFrom(random, 5, 300),
+		RepairAfterSeconds: pickFrom(random, quickRepairSeconds, 300),
 		Policy:             pickFrom(random, "", "", "", "", "reactive", "predictive"),
 
 		RequestInterval: pickFrom(random, 25*millisecond, 60*millisecond, 200*millisecond, time.Second),
@@ -71,7 +74,7 @@ func drawPlan(random *rand.Rand) Plan {
 	}
 	if slices.Contains(plan.Faults, faultEmptyDisk) || slices.Contains(plan.Faults, faultRemoval) || slices.Contains(plan.Faults, faultOldDisk) {
 		// A replica that restarts while another voter loses its disk waits for this long.
-		plan.RepairAfterSeconds = 5
+		plan.RepairAfterSeconds = quickRepairSeconds
 	}
 	return plan
 }
