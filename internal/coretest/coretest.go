@@ -29,6 +29,8 @@ type Options struct {
 	Seed           uint64
 	NodesPerRegion int
 	LinkMbitS      float64
+	// RoundTrip, if set, replaces the round trip between any two regions.
+	RoundTrip time.Duration
 	// Settings is the JSON patch of the cluster's settings.
 	Settings      string
 	EnablePlanner bool
@@ -61,7 +63,7 @@ type Cluster struct {
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	c := &Cluster{t: t, options: options}
-	c.World = virtual.NewWorld(virtual.Config{Seed: options.Seed, LinkMbitS: options.LinkMbitS, RoundTrip: findRoundTrip, OnFail: c.handleFailure})
+	c.World = virtual.NewWorld(virtual.Config{Seed: options.Seed, LinkMbitS: options.LinkMbitS, RoundTrip: options.findRoundTrip, OnFail: c.handleFailure})
 	for _, region := range devcluster.DefaultRegions {
 		for number := 1; number <= cmp.Or(options.NodesPerRegion, 1); number++ {
 			name := fmt.Sprintf("%s-%d", region, number)
@@ -83,7 +85,10 @@ func Start(t testing.TB, options Options) *Cluster {
 	return c
 }
 
-func findRoundTrip(from, to string) time.Duration {
+func (o Options) findRoundTrip(from, to string) time.Duration {
+	if o.RoundTrip != 0 {
+		return o.RoundTrip
+	}
 	regions := devcluster.DefaultRegions
 	return time.Duration(devcluster.DefaultRTTMillis[slices.Index(regions, from)][slices.Index(regions, to)]) * time.Millisecond
 }

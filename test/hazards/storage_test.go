@@ -1,0 +1,187 @@
+package hazards
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/coretest"
+	"sunkv/internal/eventloop"
+	"sunkv/internal/peer"
+	"sunkv/internal/shard"
+	"sunkv/internal/staging"
+	"sunkv/internal/storage"
+)
+
+const paddingRecordBytes = 16 << 10
+
+// fillShard adds sizeBytes of records to the fixture's shard.
+func (f *fixture) fillShard(sizeBytes int) {
+	for keyIndex := range sizeBytes / paddingRecordBytes {
+		f.proposePadding(f.a, f.id, keyIndex, paddingRecordBytes)
+		f.RunFor(20 * time.Millisecond)
+	}
+	f.commit(f.a)
+	f.RunFor(time.Second)
+}
+
+// waitForBatches runs until n has committed batchCount more batches. Each commit publishes another snapshot.
+func (f *fixture) waitForBatches(n *node, batchCount int) {
+	for range batchCount {
+		before := n.Engine.NewSnapshot()
+		f.WaitUntil("a batch is committed", recoveryTimeout, func() bool { return n.Engine.NewSnapshot() != before })
+	}
+}
+
+// runPowerCuts runs schedule once for each of the first batchCount batches that a node commits after the schedule has
+// returned it. The node loses power right after that batch, and keeps none, one or all of its unsynced batches.
+func runPowerCuts(t *testing.T, options coretest.Options, batchCount int, schedule func(*fixture) *node, finish func(*fixture)) {
+	for committedCount := range batchCount + 1 {
+		for _, keptCount := range []int{0, 1, batchCount} {
+			t.Run(fmt.Sprintf("after %d batches, keeping %d", committedCount, keptCount), func(t *testing.T) {
+				f := startFixture(t, options)
+				victim := schedule(f)
+				f.waitForBatches(victim, committedCount)
+				f.restartKeeping(victim, keptCount)
+				finish(f)
+			})
+		}
+	}
+}
+
+func TestPowerCutDuringSnapshotInstallation(t *testing.T) {
+	runPowerCuts(t, limitLog(shortLinks), 5, func(f *fixture) *node {
+		f.startInstall()
+		return f.b
+	}, func(f *fixture) {
+		f.WaitUntil("the reader holds a lease again", 3*recoveryTimeout, func() bool { return f.hasLocalRead(f.b) })
+	})
+}
+
+// With a log of eight entries, every few batches include an apply and a truncation.
+func TestPowerCutDuringApplyAndTruncation(t *testing.T) {
+	runPowerCuts(t, limitLog(shortLinks), 12, func(f *fixture) *node {
+		f.commitMany(f.a, 2*shortLogEntryCount)
+		for index := range 2 * shortLogEntryCount {
+			f.After(time.Duration(index)*5*time.Millisecond, func() { f.write(f.d, 0) })
+		}
+		f.RunFor(30 * time.Millisecond)
+		return f.a
+	}, func(f *fixture) { f.runWriter(f.d, recoveryTimeout+time.Second, recoveryTimeout) })
+}
+
+func TestPowerCutOfAllVotersKeepsAcknowledgedWrite(t *testing.T) {
+	f := startFixture(t, shortLinks)
+	f.commit(f.a)
+	for _, voter := range []*node{f.a, f.b, f.c} {
+		f.Restart(voter)
+	}
+	f.expectRecovery(f.d)
+}
+
+func TestPowerCutDuringCopy(t *testing.T) {
+	runPowerCuts(t, shortLinks, 12, func(f *fixture) *node {
+		f.fillShard(256 << 10)
+		f.startAddingLearner(f.d)
+		f.WaitUntil("the first chunk has arrived", recoveryTimeout, func() bool { return f.d.Staging.Stats().StagedBytes > 0 })
+		return f.d
+	}, func(f *fixture) {
+		f.swapVoter(f.d, f.c)
+		f.SetReaders(f.id, f.d)
+	})
+}
+
+func TestHandoffDuringCopyCausesNoSecondCopy(t *testing.T) {
+	const shardBytes = 4 << 20
+	f := startFixture(t, limitLog(coretest.Options{LinkMbitS: 8}))
+	f.fillShard(shardBytes)
+	f.startAddingLearner(f.d)
+	f.runWriter(f.a, time.Second, time.Second)
+	f.TransferLeader(f.id, f.b)
+	f.require(!f.b.Host.Progress(f.id, f.d.ID()).IsCaughtUp, "the copy ended before the handoff")
+	for deadline := f.Now() + time.Minute; !f.b.Host.Progress(f.id, f.d.ID()).IsCaughtUp; f.runWriter(f.b, time.Second, time.Second) {
+		f.require(f.Now() < deadline, "the learner did not catch up under writes")
+	}
+	stagedBytes := f.d.Staging.Stats().StagedBytes
+	f.require(stagedBytes >= shardBytes && stagedBytes <= shardBytes*11/10, "the learner copied %d bytes of a shard of %d", stagedBytes, shardBytes)
+	f.swapVoter(f.d, f.c)
+}
+
+func countLogEntries(n *node, id shard.ID) (entryCount int, err error) {
+	prefix := shard.EncodeReplicaKey(id, 0)[:9]
+	prefix[0] = storage.PrefixLog
+	err = n.Engine.Scan(prefix, append(prefix[:9:9], 0xff), false, func(_, _ []byte) bool {
+		entryCount++
+		return true
+	})
+	return entryCount, err
+}
+
+func TestStalledCopyDoesNotPreventTruncation(t *testing.T) {
+	f := startFixture(t, limitLog(longLinks))
+	copies := f.dropCopies(f.d)
+	f.startAddingLearner(f.d)
+	for range 30 {
+		f.runWriter(f.a, time.Second, time.Second)
+		for _, voter := range []*node{f.a, f.b, f.c} {
+			entryCount, err := countLogEntries(voter, f.id)
+			f.require(err == nil && entryCount > 0 && entryCount <= 2*shortLogEntryCount, "%s stores %d entries (error %v)", voter.Self.Name, entryCount, err)
+		}
+	}
+	f.removeFilters(copies)
+	f.swapVoter(f.d, f.c)
+}
+
+// createLargeShards creates shards in every other region, without a replica on target, and returns requests to copy them.
+func (f *fixture) createLargeShards(target *node, shardsPerRegion, shardBytes int) (requests []staging.Request) {
+	others := slices.DeleteFunc(slices.Clone(f.Nodes), func(n *node) bool { return n == target })
+	for index := range shardsPerRegion * len(others) {
+		var voters []cluster.Node
+		for offset := range shard.VoterCount {
+			voters = append(voters, others[(index+offset)%len(others)].Self)
+		}
+		leader, config := others[index%len(others)], shard.NewConfig(shard.ID(index+1), fmt.Sprint("large", index), voters)
+		leader.Host.CreateShard(config)
+		for keyIndex := range shardBytes / paddingRecordBytes {
+			f.proposePadding(leader, config.ShardID(), keyIndex, paddingRecordBytes)
+		}
+		f.RunFor(300 * time.Millisecond)
+		status, _ := leader.Host.Status(config.ShardID())
+		requests = append(requests, staging.Request{Config: config, SizeBytes: status.UserBytes, AppliedIndex: status.AppliedIndex})
+	}
+	return requests
+}
+
+func (f *fixture) countCopiedBytes(target *node) (byteCount uint64) {
+	for _, n := range f.Nodes {
+		_, receivedBytes := target.Traffic(n.Self.Region, peer.ClassBulk)
+		byteCount += receivedBytes
+	}
+	return byteCount
+}
+
+// Five regions send more than the receiver may buffer, while its disk accepts no copied records.
+func TestReceiverBoundsCopiesFromAllRegions(t *testing.T) {
+	const shardsPerRegion, shardBytes, maxBufferedBytes = 8, 2 << 20, 48 << 20
+	f := startFixture(t, shortLinks)
+	target := f.c
+	requests := f.createLargeShards(target, shardsPerRegion, shardBytes)
+	f.restartAndJoin(target)
+	f.SetReaders(f.id, target)
+	target.StallQueue(eventloop.QueueBulk, stallDuration)
+	receivedBefore := f.countCopiedBytes(target)
+	for _, request := range requests {
+		_, err := target.Staging.Stage(request)
+		f.require(err == nil, "stage a shard: %v", err)
+	}
+	for range 30 {
+		f.RunFor(time.Second)
+		f.require(f.hasLocalRead(target), "outage: the receiver serves no local read")
+	}
+	receivedBytes := f.countCopiedBytes(target) - receivedBefore
+	f.require(receivedBytes > 0 && receivedBytes <= maxBufferedBytes, "the stalled receiver accepted %d bytes, expected at most %d", receivedBytes, maxBufferedBytes)
+	target.StallQueue(eventloop.QueueBulk, 0)
+	f.WaitUntil("all copies are written", 2*time.Minute, func() bool { return f.countCopiedBytes(target) >= uint64(len(requests)*shardBytes) })
+}
