@@ -34,6 +34,8 @@ type Options struct {
 	// Settings is the JSON patch of the cluster's settings.
 	Settings      string
 	EnablePlanner bool
+	// ExpectedFailure is a class of error that may stop a node without failing the test.
+	ExpectedFailure error
 	// Configure may change the configuration of each boot.
 	Configure func(*core.Config)
 }
@@ -118,6 +120,9 @@ func (c *Cluster) boot(node *Node) {
 }
 
 func (c *Cluster) handleFailure(failed *virtual.Node, err error) {
+	if errors.Is(err, c.options.ExpectedFailure) {
+		return
+	}
 	if !errors.Is(err, core.ErrRestart) {
 		c.t.Fatalf("node %s failed: %v", failed.Self.Name, err)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sunkv/internal/cluster"
+	"sunkv/internal/core"
 	"sunkv/internal/coretest"
 	"sunkv/internal/eventloop"
 	"sunkv/internal/history"
@@ -119,15 +120,18 @@ func TestWritesResumeWhenReaderGetsNoShardMessages(t *testing.T) {
 }
 
 func TestWritesResumeWhenLeadersDiskStalls(t *testing.T) {
-	for _, idleDuration := range []time.Duration{0, 30 * time.Second} {
+	for _, idleDuration := range []time.Duration{0, 10 * time.Second} {
 		t.Run(fmt.Sprint("idle for ", idleDuration), func(t *testing.T) {
-			f := startFixture(t, longLinks)
+			options := longLinks
+			options.ExpectedFailure = core.ErrDiskStalled
+			f := startFixture(t, options)
 			f.SetReaders(f.id, f.b)
 			for _, queue := range []eventloop.Queue{eventloop.QueueLog, eventloop.QueueApply, eventloop.QueueBulk} {
 				f.a.StallQueue(queue, time.Minute)
 			}
 			f.RunFor(idleDuration)
-			f.runWriter(f.d, 70*time.Second-idleDuration, recoveryTimeout)
+			f.runWriter(f.d, 2*core.MaxDiskStall, recoveryTimeout)
+			f.require(f.a.IsStopped(), "the node with the stalled disk is still in service")
 		})
 	}
 }

@@ -4,6 +4,7 @@
 package hazards
 
 import (
+	"flag"
 	"slices"
 	"testing"
 	"time"
@@ -23,6 +24,8 @@ const (
 	// shortLogEntryCount is the log limit of limitLog.
 	shortLogEntryCount = 8
 )
+
+var seedOffset = flag.Uint64("seed-offset", 0, "added to the seed of every schedule")
 
 // shortLinks lets an election and a commit fit into one promise, which most counterexamples need.
 var shortLinks = coretest.Options{RoundTrip: 20 * time.Millisecond}
@@ -52,6 +55,7 @@ func limitLog(options coretest.Options) coretest.Options {
 func startFixture(t *testing.T, options coretest.Options) *fixture {
 	t.Helper()
 	t.Parallel()
+	options.Seed += *seedOffset
 	f := &fixture{Cluster: coretest.Start(t, options), t: t}
 	f.id = f.CreateShard(f.Nodes[0], formatShardName(0))
 	var voters, others []*node

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"sunkv/internal/core"
 	"sunkv/internal/eventloop"
 	"sunkv/internal/history"
 	"sunkv/internal/replica"
@@ -20,6 +21,7 @@ func TestHandoffToTargetThatNeedsSnapshotExpires(t *testing.T) {
 	appends, requests := f.drop(f.a, f.b, isAppend), f.record(f.a, f.b, isSnapshotRequest)
 	// The target is caught up at the check, and misses every later entry.
 	f.mustStart(f.a.Host.TransferLeader(f.id, f.b.ID()))
+	f.propose(f.a)
 	f.expectRecovery(f.d)
 	f.removeFilters(appends)
 	f.waitForCapture(requests)
@@ -38,7 +40,8 @@ func TestLeaderServesWhileHandoffTargetLags(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t, longLinks)
 			startLag(f)
-			f.runWriter(f.a, time.Minute, 500*time.Millisecond)
+			// A longer stall would stop the node.
+			f.runWriter(f.a, core.MaxDiskStall/3, 500*time.Millisecond)
 			for range 10 {
 				if err := f.a.Host.TransferLeader(f.id, f.b.ID()); err != nil && !errors.Is(err, shard.ErrBusy) {
 					t.Fatal(err)

@@ -8,6 +8,7 @@ import (
 
 	"sunkv/internal/coretest"
 	"sunkv/internal/eventloop"
+	"sunkv/internal/history"
 	"sunkv/internal/replica"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
@@ -26,7 +27,7 @@ func TestMemberChangeEndsGrantsOfEarlierTerms(t *testing.T) {
 	f.startSettingReaders(f.d)
 	f.dropCampaigns(f.a, f.c, f.d)
 	f.drop(f.a, f.d, isRevoke)
-	f.drop(f.d, f.b, isAppendResponse)
+	f.drop(f.b, f.d, isGrant)
 	jointIndex := f.startSwap(f.d, f.c)
 	f.drop(f.a, f.b, isFromLeader, carriesCommit(jointIndex))
 	f.drop(f.a, f.c, isFromLeader, carriesCommit(jointIndex))
@@ -40,6 +41,10 @@ func TestMemberChangeEndsGrantsOfEarlierTerms(t *testing.T) {
 	f.WaitUntil("d has left the joint configuration", recoveryTimeout, func() bool {
 		return f.readStatus(f.d).Config.FindNode(f.d.ID()).Role == shard.Role_ROLE_VOTER
 	})
+	// b revokes its own grant, which d has never received.
+	release := f.record(f.d, f.b, isRelease)
+	f.SetReaders(f.id)
+	f.waitForCapture(release)
 	f.drop(f.b, f.d)
 	f.commit(f.b)
 }
@@ -66,11 +71,17 @@ func TestLeaseNeedsBothHalvesOfJointConfiguration(t *testing.T) {
 	acknowledgements := f.drop(f.a, f.c, isAppendResponse)
 	f.removeFilters(campaigns)
 	f.waitForLeader(f.c)
-	// One acknowledgement commits the write together with the joint configuration.
-	write := f.propose(f.c)
+	write := f.commitWithFirstEntry(f.c, acknowledgements)
+	f.require(isAcknowledged(write), "the old configuration did not commit %v", write)
+}
+
+// commitWithFirstEntry lets one acknowledgement commit a new leader's first entry and a write, so that the leader
+// applies no inherited membership entry in between. It returns the finished write.
+func (f *fixture) commitWithFirstEntry(leader *node, acknowledgements *filter) *history.Operation {
+	write := f.propose(leader)
 	f.RunFor(100 * time.Millisecond)
 	f.removeFilters(acknowledgements)
-	f.require(isAcknowledged(f.await(write)), "the old configuration did not commit %v", write)
+	return f.await(write)
 }
 
 // The reader b stores the entries that replace it with d, and does not apply them. c and d then elect c.
@@ -132,12 +143,11 @@ func TestRestartedVoterIsNotElectedTwoConfigurationsBack(t *testing.T) {
 	}
 	f.restartAndJoin(f.c)
 	f.commit(f.a)
-	f.endGrants(f.a, f.b)
-	for range 50 {
-		f.propose(f.b)
-		f.propose(f.c)
-		f.RunFor(writeInterval)
-	}
+	f.dropRenewals(f.b, f.a)
+	acknowledgements := f.drop(f.b, f.c, isAppendResponse)
+	isElected := f.RunUntil(2*recoveryTimeout, func() bool { return f.readStatus(f.c).IsLeader })
+	f.commitWithFirstEntry(f.c, acknowledgements)
+	f.require(!isElected, "the first configuration has elected a leader")
 }
 
 func TestIsolatedLeaderChangesNoMembers(t *testing.T) {

@@ -1,0 +1,102 @@
+// Package mutation shows that the tests depend on each rule of docs/leases.md. It removes one rule at a time with the
+// -overlay flag of the go command, so the product has no switch that turns a rule off.
+package mutation
+
+import (
+	"cmp"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var (
+	runsSchedules = flag.Bool("mutate", false, "build each mutant, and require its scripted schedule to fail")
+	seedCount     = flag.Uint64("mutation-seed-count", 0, "build each safety mutant, and require one of this many simulator seeds to fail")
+	firstSeed     = flag.Uint64("first-seed", 1, "the first seed of -mutation-seed-count")
+)
+
+const repositoryRoot = "../.."
+
+// patch replaces text that occurs exactly once in a file, which is named relative to the directory internal.
+type patch struct {
+	file, original, replacement string
+}
+
+// mutation removes one rule, and any other guard that would hide the removal.
+type mutation struct {
+	name string
+	// test passes on the product and fails on the mutant. It is in test/hazards, unless it starts with "PACKAGE:".
+	test string
+	// failure is a regular expression that the output of the failed test must match.
+	failure string
+	patches []patch
+}
+
+func writeFile(t *testing.T, name string, content []byte) (path string) {
+	path = filepath.Join(t.TempDir(), name)
+	if err := os.WriteFile(path, content, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// writeOverlay returns the path of a file for the -overlay flag, which applies patches without touching the source tree.
+func writeOverlay(t *testing.T, patches []patch) string {
+	mutatedPaths := make(map[string]string)
+	for _, p := range patches {
+		sourcePath, err := filepath.Abs(filepath.Join(repositoryRoot, "internal", p.file))
+		if err != nil {
+			t.Fatal(err)
+		}
+		source, err := os.ReadFile(cmp.Or(mutatedPaths[sourcePath], sourcePath))
+		if matchCount := strings.Count(string(source), p.original); err != nil || matchCount != 1 {
+			t.Fatalf("%s contains %q %d times, expected once (error: %v)", p.file, p.original, matchCount, err)
+		}
+		mutatedPaths[sourcePath] = writeFile(t, "mutated.go", []byte(strings.Replace(string(source), p.original, p.replacement, 1)))
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": mutatedPaths})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return writeFile(t, "overlay.json", overlay)
+}
+
+// expectFailure runs go test with arguments on a mutant, and requires a failed test whose output matches failure.
+func expectFailure(t *testing.T, overlayPath, failure string, arguments ...string) {
+	// Linking without debug information is faster.
+	command := exec.CommandContext(t.Context(), "go", append([]string{"test", "-overlay", overlayPath, "-vet=off", "-ldflags=-s -w", "-timeout=0"}, arguments...)...)
+	command.Dir = repositoryRoot
+	output, err := command.CombinedOutput()
+	match := regexp.MustCompile(`.*(` + failure + `).*`).Find(output)
+	if err == nil || match == nil || !strings.Contains(string(output), "--- FAIL") {
+		t.Fatalf("the mutant survived, or failed without %q (error: %v):\n%s", failure, err, output)
+	}
+	t.Logf("%s", match)
+}
+
+// TestMutations always checks that the patches apply. It builds the mutants only if a flag asks for that.
+func TestMutations(t *testing.T) {
+	for _, m := range mutations {
+		t.Run(m.name, func(t *testing.T) {
+			overlayPath := writeOverlay(t, m.patches)
+			if *runsSchedules {
+				t.Parallel()
+				directory, test, hasDirectory := strings.Cut(m.test, ":")
+				if !hasDirectory {
+					directory, test = "test/hazards", m.test
+				}
+				expectFailure(t, overlayPath, m.failure, "./"+directory, "-run=^"+test+"$")
+			}
+			if *seedCount > 0 && m.failure != outage && m.failure != needlessWork {
+				expectFailure(t, overlayPath, simulatorViolation, "./internal/simulator", "-run=TestSeeds", "-max-failures=1",
+					"-failure-pattern="+simulatorViolation, fmt.Sprint("-first-seed=", *firstSeed), fmt.Sprint("-seed-count=", *seedCount))
+			}
+		})
+	}
+}
