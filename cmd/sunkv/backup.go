@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"os"
@@ -30,8 +31,8 @@ type backupSummary struct {
 	ShardCount int    `json:"shard_count"`
 	// SizeBytes is the size of the keys and values.
 	SizeBytes uint64 `json:"size_bytes"`
-	// SkippedShards were dropped during the backup, or have an unfinished restore.
-	SkippedShards []string `json:"skipped_shards"`
+	// SkippedShards holds the reason for each listed shard that has since been dropped, or has no complete state.
+	SkippedShards map[string]string `json:"skipped_shards"`
 }
 
 // backupJob downloads shards into one file.
@@ -64,7 +65,7 @@ was acknowledged before the command began. Transfers between regions share the l
 	overwrites := command.Flags().Bool("overwrite", false, "replace FILE if it exists")
 	command.Flags().BoolVar(&job.isSalvage, "salvage", false, "read the newest copy that answers, without a quorum; it may lack acknowledged writes")
 	command.RunE = admin.runWithClient(func(command *cobra.Command, client *api.Client, args []string) error {
-		job.client, job.isListed, job.summary = client, len(*shardNames) == 0, backupSummary{File: args[0], SkippedShards: []string{}}
+		job.client, job.isListed, job.summary = client, len(*shardNames) == 0, backupSummary{File: args[0], SkippedShards: map[string]string{}}
 		if err := checkBackupPath(args[0], *overwrites); err != nil {
 			return err
 		}
@@ -72,8 +73,8 @@ was acknowledged before the command began. Transfers between regions share the l
 			return fmt.Errorf("%s was not written: %w", args[0], err)
 		}
 		return output.printResult(command, job.summary, func(writer io.Writer) {
-			for _, name := range job.summary.SkippedShards {
-				fmt.Fprintf(writer, "Skipped shard %q, which was dropped meanwhile or has an unfinished restore.\n", name)
+			for _, name := range slices.Sorted(maps.Keys(job.summary.SkippedShards)) {
+				fmt.Fprintf(writer, "Skipped %q: %s\n", name, job.summary.SkippedShards[name])
 			}
 			fmt.Fprintf(writer, "Saved %d shards with %s to %s.\n", job.summary.ShardCount, humanize.Bytes(job.summary.SizeBytes), args[0])
 		})
@@ -128,7 +129,7 @@ func (j *backupJob) saveOrSkip(ctx context.Context, name string) error {
 	if j.isListed && (api.HasStatus(err, http.StatusNotFound) || api.HasStatus(err, http.StatusConflict)) {
 		j.mutex.Lock()
 		defer j.mutex.Unlock()
-		j.summary.SkippedShards = append(j.summary.SkippedShards, name)
+		j.summary.SkippedShards[name] = err.Error()
 		return nil
 	}
 	if err != nil {

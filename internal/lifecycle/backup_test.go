@@ -151,8 +151,7 @@ func TestInterruptedRestoreServesNothingUntilItIsRepeated(t *testing.T) {
 		t.Fatalf("result = %+v, expected a restore that outlasts the first leader", result)
 	}
 	expected, restored := source.readRecords(source.Node("tokyo"), sourceID), f.readRecords(f.FindLeader(id), id)
-	// The first maintenance entry of the restored shard stores its cursor.
-	if delete(restored, "m"); !maps.Equal(restored, expected) {
+	if delete(restored, maintenanceCursorKey); !maps.Equal(restored, expected) {
 		t.Fatalf("the %d restored records differ from the %d of the source", len(restored), len(expected))
 	}
 	f.runUntilServed("virginia", "SET", "{s}seed", "newer")

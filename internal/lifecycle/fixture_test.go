@@ -21,7 +21,9 @@ import (
 
 const (
 	waitTimeout = 2 * time.Minute
-	nilReply    = "$-1\r\n"
+	// maintenanceCursorKey is the record that the first maintenance entry adds to a restored shard.
+	maintenanceCursorKey = "m"
+	nilReply             = "$-1\r\n"
 )
 
 var errInterrupted = errors.New("the operation was interrupted")
@@ -168,16 +170,23 @@ func (f *fixture) createSpreadShard(name string) shard.ID {
 	return id
 }
 
-// writeBackup reads all of download, or fails the test if err is set.
-func (f *fixture) writeBackup(download *lifecycle.Download, err error) []byte {
-	f.t.Helper()
-	f.requireSuccess(err)
+// encodeBackup reads all of download, unless err is set.
+func encodeBackup(download *lifecycle.Download, err error) ([]byte, error) {
+	if err != nil {
+		return nil, err
+	}
 	defer download.Close()
 	var file bytes.Buffer
 	writer := backup.NewWriter(&file)
-	f.requireSuccess(writer.WriteShard(download))
-	f.requireSuccess(writer.WriteTrailer())
-	return file.Bytes()
+	err = errors.Join(writer.WriteShard(download), writer.WriteTrailer())
+	return file.Bytes(), err
+}
+
+func (f *fixture) writeBackup(download *lifecycle.Download, err error) []byte {
+	f.t.Helper()
+	file, err := encodeBackup(download, err)
+	f.requireSuccess(err)
+	return file
 }
 
 func restoreBackup(operator *lifecycle.Operator, file []byte) (api.Restored, error) {
