@@ -68,6 +68,18 @@ func TestBackupUnderWritesIsOneStateWithEveryAcknowledgedWrite(t *testing.T) {
 	f.expectReply("mumbai", "*6\r\n"+strings.Repeat(formatBulk(value), len(keys)), append([]string{"MGET"}, keys...)...)
 }
 
+func TestBackupDoesNotReadALaggingVoter(t *testing.T) {
+	f := newFixture(t, coretest.Options{})
+	f.CreateShard(f.Node("tokyo"), "s")
+	f.SetFilter(func(packet *virtual.Packet) bool {
+		return packet.Kind != peer.KindBaseMultiraft || packet.To != f.Node("oregon").ID()
+	})
+	f.MustRun(f.Node("tokyo"), "SET", "{s}key", "acknowledged")
+	if file := f.writeBackup(f.newOperator("oregon").Backup("s")); !strings.Contains(string(file), "acknowledged") {
+		t.Fatalf("backup = %q, expected the acknowledged value in it", file)
+	}
+}
+
 func TestRestoreKeepsTypesExpiryStreamOrderAndResidency(t *testing.T) {
 	f := newFixture(t, coretest.Options{})
 	f.requireSuccess(f.newOperator("tokyo").Create(api.Residency{Name: "s", Regions: asianRegions}))
@@ -137,6 +149,9 @@ func TestInterruptedRestoreServesNothingUntilItIsRepeated(t *testing.T) {
 			}
 		}
 	}
+	if reply, ok := f.TryRead(f.Node("tokyo"), "GET", "{s}seed"); ok {
+		t.Fatalf("the leader of a half-restored shard served %q under its lease", reply)
+	}
 	_, err = f.newOperator("tokyo").Backup("s")
 	f.requireError(err, lifecycle.ErrConflict, "incomplete")
 	_, err = f.newOperator("tokyo").Salvage("s")
@@ -161,10 +176,10 @@ func TestInterruptedRestoreServesNothingUntilItIsRepeated(t *testing.T) {
 	f.expectReply("virginia", formatBulk("newer"), "GET", "{s}seed")
 }
 
-// measureTransfer returns the duration of transfer, and the slowest write meanwhile to a shard on the same links.
+// measureTransfer returns the duration of transfer, and the slowest forwarded read meanwhile.
 func (f *fixture) measureTransfer(transfer func()) (duration, maxLatency time.Duration) {
-	node := f.Node("tokyo")
-	stop := f.repeatCommand(node, func() []string { return []string{"INCR", "{live}count"} }, func(latency time.Duration) { maxLatency = max(maxLatency, latency) })
+	node := f.Node("mumbai")
+	stop := f.repeatCommand(node, func() []string { return []string{"GET", "{live}seed"} }, func(latency time.Duration) { maxLatency = max(maxLatency, latency) })
 	defer stop()
 	start := node.Now()
 	transfer()
@@ -172,27 +187,28 @@ func (f *fixture) measureTransfer(transfer func()) (duration, maxLatency time.Du
 }
 
 func TestTransfersLeaveTheLinkToLiveTraffic(t *testing.T) {
-	const sizeBytes, linkMbitS, roundTrip = 8_000_000, 10, 70 * time.Millisecond
+	const sizeBytes, linkMbitS, roundTrip = 8_000_000, 10, 60 * time.Millisecond
 	f := newFixture(t, coretest.Options{LinkMbitS: linkMbitS, Settings: fmt.Sprintf(`{"link_mbit_s": %d}`, linkMbitS)})
-	// Both shards have their nearest follower in singapore, which is also the voter nearest to mumbai.
+	// The replies to the reads, the backup and the restore all use the link from singapore to mumbai.
 	f.CreateShard(f.Node("tokyo"), "s")
 	f.fillShard("tokyo", "s", sizeBytes)
-	f.CreateShard(f.Node("tokyo"), "live")
+	f.CreateShard(f.Node("singapore"), "live")
+	f.MustRun(f.Node("mumbai"), "GET", "{live}seed")
 	var file []byte
 	transfers := map[string]func(){
 		"backup": func() { file = f.writeBackup(f.newOperator("mumbai").Backup("s")) },
 		"restore": func() {
 			_, err := f.newOperator("tokyo").Drop(api.Drop{Name: "s"})
 			f.requireSuccess(err)
-			_, err = restoreBackup(f.newOperator("tokyo"), file)
+			_, err = restoreBackup(f.newOperator("singapore"), file)
 			f.requireSuccess(err)
 		},
 	}
 	for _, name := range slices.Sorted(maps.Keys(transfers)) {
 		duration, maxLatency := f.measureTransfer(transfers[name])
-		t.Logf("%s: %v, %.0f%% of the link, slowest write %v", name, duration, 100*sizeBytes*8/duration.Seconds()/(linkMbitS*1e6), maxLatency)
+		t.Logf("%s: %v, %.0f%% of the link, slowest read %v", name, duration, 100*sizeBytes*8/duration.Seconds()/(linkMbitS*1e6), maxLatency)
 		if maxLatency > roundTrip+50*time.Millisecond {
-			t.Errorf("slowest write during the %s = %v, expected about the round trip of %v", name, maxLatency, roundTrip)
+			t.Errorf("slowest read during the %s = %v, expected about the round trip of %v", name, maxLatency, roundTrip)
 		}
 	}
 }

@@ -80,6 +80,9 @@ func TestRecoveryKeepsTheSurvivorsLogAndFencesTheOldQuorum(t *testing.T) {
 	}
 	f.Restart(f.Node("virginia"))
 	f.crashOutlyingVoters()
+	for _, region := range outlyingRegions {
+		f.SetBlocked(f.Node(region).ID(), f.Node("virginia").ID(), false)
+	}
 	if replica, _ := f.Node("virginia").Host.Inspect(id); replica.AppliedIndex == replica.LastIndex {
 		t.Fatal("the survivor has applied its whole log, so this schedule proves nothing")
 	}
