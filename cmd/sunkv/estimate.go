@@ -17,6 +17,7 @@ func init() { commandConstructors = append(commandConstructors, newEstimateComma
 
 func newEstimateCommand() *cobra.Command {
 	var policy, tuning string
+	var discardCopies bool
 	command := &cobra.Command{
 		Use:   "estimate DIR",
 		Short: "Estimate a scenario's metrics offline, with the real forecaster and planner",
@@ -27,7 +28,7 @@ func newEstimateCommand() *cobra.Command {
 	}
 	output := addOutputFlags(command)
 	command.RunE = func(command *cobra.Command, args []string) error {
-		options := estimate.Options{Policy: planner.Policy(policy), Tuning: planner.DefaultTuning()}
+		options := estimate.Options{Policy: planner.Policy(policy), Tuning: planner.DefaultTuning(), DiscardCopies: discardCopies}
 		if !slices.Contains(planner.Policies, options.Policy) {
 			return fmt.Errorf("--policy is %q: expected one of %v", policy, planner.Policies)
 		}
@@ -48,5 +49,6 @@ func newEstimateCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&policy, "policy", string(planner.Predictive), "predictive, reactive, static or static-readers")
 	command.Flags().StringVar(&tuning, "tuning", "{}", "JSON object that overrides the planner's weights")
+	command.Flags().BoolVar(&discardCopies, "discard-copies", false, "estimate without retained copies")
 	return command
 }

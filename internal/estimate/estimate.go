@@ -26,6 +26,9 @@ const partitionCount = 4
 type Options struct {
 	Policy planner.Policy
 	Tuning planner.Tuning
+	// DiscardCopies deletes the data of a removed voter, to show what retained copies gain. journal/planner.md has
+	// the result.
+	DiscardCopies bool
 }
 
 // request is one replayed request.

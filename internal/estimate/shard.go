@@ -193,6 +193,9 @@ func (s *shardState) swap(incoming, outgoing int) {
 	p, input := s.partition, &s.input
 	s.startStep(s.computeCommitMs()+swapRoundTrips*input.RoundTripMs[input.Leader][incoming], func() {
 		input.Voters, input.Copies = input.Voters.Without(outgoing).With(incoming), input.Copies.Without(incoming).With(outgoing)
+		if p.options.DiscardCopies {
+			input.Copies = input.Copies.Without(outgoing)
+		}
 		s.regions[incoming].stagedAt, s.regions[outgoing].copiedWriteCount = time.Time{}, s.writeCount
 		s.swapTimes = append(s.swapTimes, p.now)
 		s.totals.findDay(p.findDay()).swapCount++

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sunkv/internal/coretest"
+	"sunkv/internal/kv"
 	"sunkv/internal/shard"
 )
 
@@ -88,4 +89,30 @@ func TestDrainReleasesEveryLeaseUntilTheRestart(t *testing.T) {
 		f.Restart(node)
 	}
 	f.waitForPlacement(20*time.Second, "tokyo [singapore] [oregon singapore tokyo]")
+}
+
+func TestOneNodeHandsOffThousandsOfShardsAMinuteWithinItsLimit(t *testing.T) {
+	const shardCount, minHandoffsPerMinute, maxChangeCount = 800, 5000, 256
+	f := startFixture(t, coretest.Options{Seed: 14, Settings: `{"policy": "static"}`})
+	tokyo := f.Node("tokyo")
+	for index := range shardCount {
+		tokyo.Executor.Submit(f.NewRequest(tokyo, "SET", fmt.Sprintf("{%d}key", index), "value"), func(kv.Response) {})
+		f.RunFor(5 * time.Millisecond)
+	}
+	f.RunFor(10 * time.Second)
+	start, isDone, peakChangeCount := f.Now(), false, 0
+	tokyo.Placement.Drain(func() { isDone = true })
+	for ; !isDone; f.RunFor(20 * time.Millisecond) {
+		changing := slices.DeleteFunc(tokyo.Host.ListShards(), func(id shard.ID) bool {
+			status, _ := tokyo.Host.Status(id)
+			return !status.IsChanging
+		})
+		peakChangeCount = max(peakChangeCount, len(changing))
+	}
+	handoffCount, _ := f.sumMoves()
+	rate := float64(handoffCount) / (f.Now() - start).Minutes()
+	t.Logf("%d handoffs at %.0f a minute, with up to %d at once", handoffCount, rate, peakChangeCount)
+	if handoffCount != shardCount+1 || rate < minHandoffsPerMinute || peakChangeCount > maxChangeCount {
+		t.Errorf("expected %d handoffs, at least %d a minute and at most %d at once", shardCount+1, minHandoffsPerMinute, maxChangeCount)
+	}
 }
