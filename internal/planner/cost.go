@@ -50,7 +50,8 @@ func (p *Planner) selectCandidates() {
 	p.candidates = 0
 	var busiestRate float64
 	for region := range p.input.Available.All() {
-		if p.projectDemand(region) {
+		if outlook, live := p.selectDemand(region); outlook != nil || live.RequestCount > 0 {
+			p.projectDemand(region, outlook, live)
 			p.candidates = p.candidates.With(region)
 			if curve := &p.curves[region]; curve.peakPresence >= RegularPresence {
 				busiestRate = max(busiestRate, curve.usualRate)
@@ -58,8 +59,7 @@ func (p *Planner) selectCandidates() {
 		}
 	}
 	for region := range (p.candidates &^ p.input.Voters).All() {
-		curve := &p.curves[region]
-		if curve.totalValue < p.computeAdditionCost(region, curve.peakPresence) || p.isTraveller(region, busiestRate) {
+		if !p.isWorthAdding(region, busiestRate) {
 			p.candidates = p.candidates.Without(region)
 		}
 	}
@@ -94,12 +94,20 @@ func (p *Planner) keepBestCandidates(count int) {
 	}
 }
 
-// isTraveller reports whether the region's demand is neither regular nor heavy enough to justify a whole copy.
-func (p *Planner) isTraveller(region int, busiestRate float64) bool {
-	if p.input.Copies.Has(region) || p.curves[region].peakPresence >= RegularPresence {
-		return false
+// isWorthAdding reports whether a region's demand repays a voter. Demand that is not regular needs a retained copy,
+// or must be a spike: too many requests for a traveller.
+func (p *Planner) isWorthAdding(region int, busiestRate float64) bool {
+	curve := &p.curves[region]
+	if curve.peakPresence < RegularPresence {
+		_, live := p.selectDemand(region)
+		isSpike := float64(live.RequestCount) >= p.tuning.MinSpikeRequests &&
+			live.ReadsPerHour+live.WritesPerHour >= p.tuning.MinSpikeRateShare*busiestRate
+		if isSpike {
+			// The forecast takes any unexpected session for a short visit.
+			p.projectDemand(region, nil, live)
+		} else if !p.input.Copies.Has(region) {
+			return false
+		}
 	}
-	_, live := p.selectDemand(region)
-	return float64(live.RequestCount) < p.tuning.MinSpikeRequests ||
-		live.ReadsPerHour+live.WritesPerHour < p.tuning.MinSpikeRateShare*busiestRate
+	return curve.totalValue >= p.computeAdditionCost(region, curve.peakPresence)
 }

@@ -163,12 +163,8 @@ func (p *Planner) estimatePresence(outlook *forecast.Outlook, live *Live) presen
 	return filter
 }
 
-// projectDemand fills the region's curve, and reports whether the region has any demand.
-func (p *Planner) projectDemand(region int) bool {
-	outlook, live := p.selectDemand(region)
-	if outlook == nil && live.RequestCount == 0 {
-		return false
-	}
+// projectDemand fills the region's curve. outlook may be nil.
+func (p *Planner) projectDemand(region int, outlook *forecast.Outlook, live Live) {
 	curve := &p.curves[region]
 	*curve = demandCurve{}
 	filter := p.estimatePresence(outlook, &live)
@@ -192,7 +188,6 @@ func (p *Planner) projectDemand(region int) bool {
 		}
 	}
 	p.applyLeaseLead(curve)
-	return true
 }
 
 // applyLeaseLead gives each step the highest value within the time that a grant takes.

@@ -11,7 +11,7 @@ const (
 	// leaderDwell is the shortest time between two handoffs that demand causes.
 	leaderDwell = 30 * time.Minute
 	// maxWakeInterval bounds the time between plans of a shard with demand from several regions.
-	maxWakeInterval = 2 * time.Hour
+	maxWakeInterval = displacementLead / 2
 	// earlyHandoffDiscount breaks ties toward the earliest handoff, which leaves the most slack.
 	earlyHandoffDiscount = 1e-4
 )

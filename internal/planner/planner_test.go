@@ -88,7 +88,7 @@ func TestShardOfOneRegionNeedsNoTimer(t *testing.T) {
 }
 
 func TestWaveIsPreparedHoursAhead(t *testing.T) {
-	input := newInput(2)
+	input := newInput(5)
 	addTeam(input, tokyo, 0, 7, 100)
 	addTeam(input, frankfurt, 8, 16, 100)
 	addTeam(input, virginia, 14, 22, 100)
@@ -105,6 +105,18 @@ func TestWaveIsPreparedHoursAhead(t *testing.T) {
 	}
 	if reason := Explain(input, &plan); !strings.Contains(reason, "frankfurt needs a voter by Tue 0") {
 		t.Fatalf("reason %q does not name the addition", reason)
+	}
+}
+
+func TestDistantNeedDoesNotDisplaceANeededVoter(t *testing.T) {
+	input := newInput(1)
+	input.Voters = setOf(tokyo, singapore, virginia)
+	addTeam(input, tokyo, 0, 7, 100)
+	addTeam(input, frankfurt, 8, 16, 100)
+	addTeam(input, virginia, 14, 22, 100)
+	plan := computePlan(input)
+	if plan.Voters != input.Voters || len(plan.Copies) == 0 || plan.Copies[0].Region != frankfurt || !plan.WakeAt.Before(atHour(6)) {
+		t.Fatalf("expected only a copy for frankfurt, and a wake-up in time for its swap: %+v", plan)
 	}
 }
 

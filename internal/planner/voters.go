@@ -6,8 +6,13 @@ import (
 	"time"
 )
 
-// partnerWriteShare is the share of a leader's writes that may precede the arrival of its quorum partner.
-const partnerWriteShare = 0.02
+const (
+	// partnerWriteShare is the share of a leader's writes that may precede the arrival of its quorum partner.
+	partnerWriteShare = 0.02
+	// displacementLead is how soon a region must be needed to displace a voter that is needed too. Distant forecasts
+	// change their order too often.
+	displacementLead = 3 * time.Hour
+)
 
 // requirement is a Requirement with its rank: the three regions with the lowest ranks are the voters.
 type requirement struct {
@@ -19,6 +24,9 @@ type requirement struct {
 func (p *Planner) addRequirement(region int, offset, rank time.Duration, urgency Urgency, expectedReads float64) {
 	if !p.input.Eligible.Has(region) || !(p.input.Voters | p.input.Available).Has(region) {
 		return
+	}
+	if rank > displacementLead && !p.input.Voters.Has(region) {
+		rank += stepOffsets[stepCount]
 	}
 	added := requirement{Requirement{region, p.input.Now.Add(offset), urgency, expectedReads}, rank}
 	index := slices.IndexFunc(p.requirements, func(r requirement) bool { return r.Region == region })
