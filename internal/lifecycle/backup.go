@@ -35,9 +35,10 @@ func (o *Operator) Backup(name string) (*Download, error) {
 	}
 	var download *Download
 	if nearest := o.findNearestVoter(leader.Config); nearest != 0 && uint64(nearest) != leader.Leader {
-		_ = o.poll(followerWait, func() (string, error) { // The leader is the fallback.
-			if download, err = open(nearest); err != nil {
-				return err.Error(), nil
+		// The leader is the fallback, so neither error matters.
+		_ = o.poll(followerWait, func() (string, error) {
+			if download, _ = open(nearest); download == nil {
+				return "the nearest voter is behind or silent", nil
 			}
 			return "", nil
 		})

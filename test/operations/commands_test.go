@@ -51,6 +51,24 @@ func TestBackupAndRestoreIntoANewCluster(t *testing.T) {
 	f.expectOutput(`"../a b,\"é\"\n"`, "shard", "list")
 }
 
+func TestSalvageFromTheLastRegion(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "salvage.backup")
+	source := startFixture(t, devcluster.Options{Regions: clustertest.ThreeRegions})
+	source.writeSample()
+	source.killRegion("frankfurt")
+	source.runRedis("SET", "{acme}last", "value")
+	source.killRegion("virginia")
+	source.expectOutput("Saved 3 shards", "backup", path, "--salvage")
+	source.Stop()
+
+	f := startFixture(t, devcluster.Options{Regions: []string{"a", "b", "c"}})
+	f.expectFailure(`unknown region "frankfurt"`, "restore", path)
+	f.expectOutput("Restored 1 of 3", "restore", path, "--regions", "")
+	f.expectReply("value", "GET", "{resident}key")
+	f.expectReply("value", "GET", "{acme}last")
+}
+
 // listHolders returns the regions that report data of a shard, once all nodes answer.
 func (f *fixture) listHolders(name string) (regions []string) {
 	var copies api.Copies

@@ -67,7 +67,7 @@ func (f *fixture) runRedis(words ...any) (text string) {
 	f.t.Helper()
 	testwait.Until(f.t, fmt.Sprintf("%.40q is served", words), func() bool {
 		reply, err := f.client.Do(f.t.Context(), words...).Result()
-		isRefused := redis.HasErrorPrefix(err, "TRYAGAIN")
+		isRefused := redis.HasErrorPrefix(err, "TRYAGAIN") || redis.HasErrorPrefix(err, "UNAVAILABLE")
 		if err != nil && !isRefused && !errors.Is(err, redis.Nil) {
 			f.t.Fatalf("%.40q: %v", words, err)
 		}
