@@ -77,6 +77,11 @@ func runDevCluster(ctx context.Context, options devcluster.Options, output io.Wr
 		fmt.Fprintf(table, "%s\t%s\t%s\n", node.Name, node.ClientAddress, node.AdminAddress)
 	}
 	table.Flush()
+	scheme := "http"
+	if options.CertsDirectory != "" {
+		scheme = "https"
+	}
+	fmt.Fprintf(output, "Dashboard: %s://%s/\n", scheme, cluster.Nodes()[0].AdminAddress)
 	fmt.Fprintln(output, "The cluster is ready for any Redis client. Press Ctrl-C to stop it.")
 	<-ctx.Done()
 	return nil

@@ -7,12 +7,18 @@ import (
 
 	"sunkv/internal/admin/api"
 	"sunkv/internal/cluster"
+	"sunkv/internal/demand"
 	"sunkv/internal/eventloop"
 	"sunkv/internal/peer"
 )
 
 const (
-	kindReport          = peer.KindBaseAdmin
+	kindReport = peer.KindBaseAdmin + iota
+	kindActivity
+	kindRegion
+)
+
+const (
 	reportTimeout       = 2 * time.Second
 	maxConcurrentCalls  = 128
 	trafficSamplePeriod = 2 * time.Second
@@ -32,24 +38,33 @@ type Config struct {
 	ClusterTime func() time.Time
 	// BuildReport returns this node's report, except for its clock offset and traffic.
 	BuildReport func() api.NodeReport
+	// BuildActivity returns this node's activity, except for the request rates, which follow from ReadRequestTotals.
+	BuildActivity     func() api.Activity
+	ReadRequestTotals func() demand.RequestTotals
 }
 
 // Service answers other nodes' requests for this node's report. Its methods must be called on the loop.
 type Service struct {
-	config  Config
-	reports *peer.Method
-	traffic *trafficMeter
+	config                       Config
+	reports, activities, regions *peer.Method
+	traffic                      *trafficMeter
+	region                       cachedValue[api.RegionOverview]
+	overview                     cachedValue[api.Overview]
 }
 
 // New registers the service with the network.
 func New(config Config) *Service {
 	s := &Service{config: config, traffic: startTrafficMeter(config)}
-	s.reports = peer.NewMethod(config.Loop, config.Network, kindReport, func(_ peer.Message, reply func([]byte)) {
-		if encoded, err := json.Marshal(s.BuildReport()); err == nil {
-			reply(encoded)
-		}
-	})
+	s.reports = peer.NewMethod(config.Loop, config.Network, kindReport, func(_ peer.Message, reply func([]byte)) { replyWithJSON(reply, s.BuildReport()) })
+	s.activities = peer.NewMethod(config.Loop, config.Network, kindActivity, s.serveActivity)
+	s.regions = peer.NewMethod(config.Loop, config.Network, kindRegion, s.serveRegion)
 	return s
+}
+
+func replyWithJSON(reply func([]byte), value any) {
+	if encoded, err := json.Marshal(value); err == nil {
+		reply(encoded)
+	}
 }
 
 // BuildReport returns this node's report.
@@ -65,24 +80,37 @@ func (s *Service) Collect(done func(api.Status)) {
 	topology := s.config.Topology
 	members := topology.Nodes()
 	nodes := make([]api.NodeStatus, len(members))
-	nextIndex, inFlightCount := 0, 0
-	var callNext func()
-	callNext = func() {
-		for ; nextIndex < len(nodes) && inFlightCount < maxConcurrentCalls; nextIndex++ {
-			node := &nodes[nextIndex]
-			*node = api.NodeStatus{Node: members[nextIndex], Health: HealthNames[topology.Health(members[nextIndex].ID)]}
-			inFlightCount++
-			s.reports.Call(node.ID, peer.ClassReplication, nil, reportTimeout, func(reply []byte, err error) {
-				if report := new(api.NodeReport); err == nil && json.Unmarshal(reply, report) == nil {
-					node.Report = report
-				}
-				inFlightCount--
-				callNext()
-			})
-		}
-		if inFlightCount == 0 {
-			done(summarize(topology, s.config.ClusterTime(), nodes))
-		}
+	runConcurrently(len(nodes), func(index int, finish func()) {
+		node := &nodes[index]
+		*node = api.NodeStatus{Node: members[index], Health: HealthNames[topology.Health(members[index].ID)]}
+		s.reports.Call(node.ID, peer.ClassReplication, nil, reportTimeout, func(reply []byte, err error) {
+			if report := new(api.NodeReport); err == nil && json.Unmarshal(reply, report) == nil {
+				node.Report = report
+			}
+			finish()
+		})
+	}, func() { done(summarize(topology, s.config.ClusterTime(), nodes)) })
+}
+
+// runConcurrently starts count operations, at most maxConcurrentCalls at a time, and calls done after all have finished.
+func runConcurrently(count int, start func(index int, finish func()), done func()) {
+	if count == 0 {
+		done()
 	}
-	callNext()
+	nextIndex, finishedCount := 0, 0
+	var startNext func()
+	startNext = func() {
+		if nextIndex++; nextIndex > count {
+			return
+		}
+		start(nextIndex-1, func() {
+			if finishedCount++; finishedCount == count {
+				done()
+			}
+			startNext()
+		})
+	}
+	for range min(count, maxConcurrentCalls) {
+		startNext()
+	}
 }

@@ -22,12 +22,22 @@ func summarize(topology cluster.Topology, clusterTime time.Time, nodes []api.Nod
 			addBacklog(&status.Staging, node.Report.Staging)
 		}
 	}
-	if backlog := status.Staging; backlog.LateShardCount > 0 {
-		status.Warnings = append(status.Warnings, api.Warning{Code: "staging_late", Message: fmt.Sprintf(
-			"%d of %d copies are expected to finish after their users arrive", backlog.LateShardCount, backlog.ShardCount)})
-	}
+	status.Warnings = append(status.Warnings, findBacklogWarnings(status.Staging, status.Settings.ScenarioClock.Speed())...)
 	status.IsHealthy = len(status.Warnings) == 0
 	return status
+}
+
+// findBacklogWarnings states times on the scenario's clock, which runs at speed times real time.
+func findBacklogWarnings(backlog api.Backlog, speed float64) []api.Warning {
+	if backlog.LateShardCount == 0 {
+		return nil
+	}
+	deadline := "is now"
+	if minutes := int(backlog.FirstLateSeconds * speed / 60); minutes > 0 {
+		deadline = fmt.Sprintf("is in %d h %d min", minutes/60, minutes%60)
+	}
+	return []api.Warning{{Code: "staging_late", Message: fmt.Sprintf(
+		"%d of %d shard copies are expected to finish after their users arrive; the first missed deadline %s", backlog.LateShardCount, backlog.ShardCount, deadline)}}
 }
 
 // findNodeWarnings reports a cause, and omits the warnings that follow from it.
@@ -54,6 +64,9 @@ func findNodeWarnings(node api.NodeStatus) (warnings []api.Warning) {
 }
 
 func addBacklog(sum *api.Backlog, backlog api.Backlog) {
+	if backlog.LateShardCount > 0 && (sum.LateShardCount == 0 || backlog.FirstLateSeconds < sum.FirstLateSeconds) {
+		sum.FirstLateSeconds = backlog.FirstLateSeconds
+	}
 	sum.ShardCount += backlog.ShardCount
 	sum.RemainingBytes += backlog.RemainingBytes
 	sum.LateShardCount += backlog.LateShardCount
@@ -66,12 +79,15 @@ func sumLinks(topology cluster.Topology, nodes []api.NodeStatus) []api.Link {
 	for _, from := range topology.Regions() {
 		for _, to := range topology.Regions() {
 			if from != to {
-				roundTripMs := float64(topology.RoundTrip(from, to).Microseconds()) / 1000
-				links = append(links, api.Link{From: from, To: to, RoundTripMs: roundTripMs, MbitS: sumRates(nodes, from, to)})
+				links = append(links, api.Link{From: from, To: to, RoundTripMs: readRoundTripMs(topology, from, to), MbitS: sumRates(nodes, from, to)})
 			}
 		}
 	}
 	return links
+}
+
+func readRoundTripMs(topology cluster.Topology, from, to string) float64 {
+	return float64(topology.RoundTrip(from, to).Microseconds()) / 1000
 }
 
 func sumRates(nodes []api.NodeStatus, from, to string) api.ClassRates {

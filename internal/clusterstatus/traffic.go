@@ -2,19 +2,22 @@ package clusterstatus
 
 import (
 	"sunkv/internal/admin/api"
+	"sunkv/internal/demand"
 	"sunkv/internal/eventloop"
 	"sunkv/internal/mono"
 	"sunkv/internal/peer"
 )
 
-// trafficMeter turns the network's byte counters into rates over the last trafficSamplePeriod.
+// trafficMeter turns the counters of bytes and requests into rates over the last trafficSamplePeriod.
 type trafficMeter struct {
 	config    Config
 	timer     eventloop.Timer
 	sampledAt mono.Time
 	sentBytes map[string][peer.ClassCount]uint64
 	// sentMbitS is replaced and never modified, because reports refer to it.
-	sentMbitS map[string]api.ClassRates
+	sentMbitS    map[string]api.ClassRates
+	requests     demand.RequestTotals
+	requestRates api.RequestRates
 }
 
 func startTrafficMeter(config Config) *trafficMeter {
@@ -39,6 +42,11 @@ func (m *trafficMeter) takeSample() {
 		}
 		m.sentBytes[region], m.sentMbitS[region] = current, rates
 	}
-	m.sampledAt = now
+	requests, seconds := m.config.ReadRequestTotals(), now.Sub(m.sampledAt).Seconds()
+	m.requestRates = api.RequestRates{
+		Reads: float64(requests.Reads-m.requests.Reads) / seconds, Writes: float64(requests.Writes-m.requests.Writes) / seconds,
+		ForwardedReads: float64(requests.ForwardedReads-m.requests.ForwardedReads) / seconds,
+	}
+	m.requests, m.sampledAt = requests, now
 	m.timer.Reset(trafficSamplePeriod)
 }

@@ -259,7 +259,7 @@ func (c *Core) Stats(includeMoves bool) api.Stats {
 		Node: c.config.Self.Name, BootID: uint64(c.config.BootID),
 		StagedBytes: copies.StagedBytes, RetainedBytes: copies.RetainedBytes,
 		ReplicaBytes: replicas.ReplicaBytes, LeaderBytes: replicas.LeaderBytes,
-		ReplicaCount: replicas.ReplicaCount, LeaderCount: replicas.LeaderCount, JointCount: replicas.JointCount,
+		ReplicaCount: replicas.ReplicaCount, LeaderCount: replicas.LeaderCount, ReadLeaseCount: replicas.ReadLeaseCount, JointCount: replicas.JointCount,
 		LeaderlessCount: replicas.LeaderlessCount, MaxLeaderlessMs: replicas.MaxLeaderless.Milliseconds(),
 		ExpiredPromiseCount: c.Liveness.ExpiredPromiseCount(),
 	}

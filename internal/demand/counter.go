@@ -23,7 +23,7 @@ const (
 	forwardedCollectDelay = 10 * time.Millisecond
 )
 
-type requestCounts struct{ reads, writes uint32 }
+type requestCounts struct{ reads, forwardedReads, writes uint32 }
 
 // counterStripe is padded to a cache line.
 type counterStripe struct {
@@ -45,7 +45,7 @@ func (s *Service) ObserveRequest(shardName string, isWrite, isLocal bool) {
 	if cluster.IsSystemShard(shardName) {
 		return
 	}
-	s.counter.stripes[xxhash.Sum64String(shardName)%stripeCount].add(shardName, isWrite)
+	s.counter.stripes[xxhash.Sum64String(shardName)%stripeCount].add(shardName, isWrite, isLocal)
 	if !isLocal && !isWrite {
 		if !s.counter.hasForwarded.Load() && s.counter.hasForwarded.CompareAndSwap(false, true) {
 			s.config.Loop.Post(func() { s.forwardedTimer.Reset(forwardedCollectDelay) })
@@ -55,7 +55,7 @@ func (s *Service) ObserveRequest(shardName string, isWrite, isLocal bool) {
 	}
 }
 
-func (c *counterStripe) add(shardName string, isWrite bool) {
+func (c *counterStripe) add(shardName string, isWrite, isLocal bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	counts := c.counts[shardName]
@@ -70,8 +70,8 @@ func (c *counterStripe) add(shardName string, isWrite bool) {
 	}
 	if isWrite {
 		counts.writes++
-	} else {
-		counts.reads++
+	} else if counts.reads++; !isLocal {
+		counts.forwardedReads++
 	}
 }
 
@@ -87,6 +87,7 @@ func (c *counterStripe) take() map[string]*requestCounts {
 // clock stands still, requests load data and are not demand.
 func (s *Service) collectCounts() {
 	isRunning, now := s.config.Clock.IsRunning(), s.config.Clock.Now()
+	s.advanceActivity(now)
 	batches := make(map[cluster.NodeID]*CountBatch)
 	for index := range s.counter.stripes {
 		counts := s.counter.stripes[index].take()
@@ -95,6 +96,7 @@ func (s *Service) collectCounts() {
 		}
 		for _, name := range slices.Sorted(maps.Keys(counts)) {
 			count, owner := counts[name], s.findOwner(s.self.Region, name)
+			s.countRequests(count)
 			if owner == s.self.ID {
 				s.recordRequests(name, now, count.reads, count.writes)
 				continue

@@ -124,7 +124,7 @@ func (s *Service) serveSubscriptions(from cluster.NodeID, payload []byte) []byte
 	reply, now := &ReportBatch{}, s.config.Clock.Now()
 	for _, name := range batch.Shards {
 		if r := s.records[string(name)]; r != nil {
-			if r.Update(&s.region, now).HasLive {
+			if s.advanceRecord(r, now).HasLive {
 				s.markDirty(r)
 			}
 			r.leader, r.isProvisional, r.unsent.HasOutlook = from, false, !r.Outlook().IsEmpty()

@@ -78,6 +78,8 @@ type Service struct {
 	updates *schedule.Schedule[*record]
 	store   modelStore
 
+	activity activity
+
 	reports      *outbox.Outbox[*record]
 	unresolved   []*record
 	resolveCount int
@@ -171,6 +173,7 @@ func (s *Service) deleteRecord(r *record) {
 	if s.records[r.name] == r {
 		delete(s.records, r.name)
 		s.updates.Remove(r)
+		s.activity.removeRecord(r)
 		s.markDirty(r)
 	}
 }
@@ -187,7 +190,7 @@ func (s *Service) recordRequests(name string, now time.Time, reads, writes uint3
 
 // updateRecord does the record's due work, reports the result, and schedules the next update.
 func (s *Service) updateRecord(r *record, now time.Time) {
-	changes := r.Update(&s.region, now)
+	changes := s.advanceRecord(r, now)
 	if changes.HasLive {
 		s.markDirty(r)
 	}

@@ -222,6 +222,7 @@ func (h *Host) TransferLeader(id shard.ID, node cluster.NodeID) error {
 
 // Stats summarizes the replicas of user shards.
 type Stats struct {
+	ReadLeaseCount                                         int
 	ReplicaCount, LeaderCount, JointCount, LeaderlessCount int
 	ReplicaBytes, LeaderBytes                              uint64
 	// MaxLeaderless is the longest time that the winner of an election had known no leader while a quorum of its shard was responsive.
@@ -242,6 +243,8 @@ func (h *Host) Stats() Stats {
 		if status.IsLeader {
 			stats.LeaderCount++
 			stats.LeaderBytes += status.UserBytes
+		} else if status.HasLease {
+			stats.ReadLeaseCount++
 		}
 		if status.Config.IsJoint() {
 			stats.JointCount++

@@ -32,6 +32,7 @@ func (b *boot) newAdminServer() *admin.Server {
 	server.Handle("GET /readyz", e.checkReadiness)
 	server.Handle("GET /v1/stats", e.getStats)
 	server.Handle("GET /v1/status", func(request *http.Request) (any, error) { return e.collectStatus(request.Context()) })
+	server.Handle("GET /v1/overview", e.getOverview)
 	server.Handle("GET /v1/nodes", e.listNodes)
 	server.Handle("GET /v1/settings", e.getSettings)
 	server.Handle("PATCH /v1/settings", e.patchSettings)
@@ -41,6 +42,7 @@ func (b *boot) newAdminServer() *admin.Server {
 	server.HandleHTTP("GET /debug/pprof/", http.HandlerFunc(pprof.Index))
 	server.HandleHTTP("GET /debug/pprof/profile", http.HandlerFunc(pprof.Profile))
 	server.HandleHTTP("GET /debug/pprof/trace", http.HandlerFunc(pprof.Trace))
+	admin.AddDashboard(server)
 	admin.AddShardEndpoints(server, b.core.Placement)
 	admin.AddLifecycleEndpoints(server, b.core.Lifecycle)
 	admin.AddDemandEndpoints(server, b.core.Demand, b.core.ScenarioClock())
@@ -82,6 +84,15 @@ func (e endpoints) collectStatus(ctx context.Context) (api.Status, error) {
 	}
 	return admin.Await(ctx, e.server, func(done func(api.Status, error)) {
 		e.status.Collect(func(status api.Status) { done(status, nil) })
+	})
+}
+
+func (e endpoints) getOverview(request *http.Request) (any, error) {
+	if err := e.requireMembership(); err != nil {
+		return nil, err
+	}
+	return admin.Await(request.Context(), e.server, func(done func(api.Overview, error)) {
+		e.status.CollectOverview(func(overview api.Overview) { done(overview, nil) })
 	})
 }
 

@@ -177,6 +177,7 @@ func (b *boot) createServices() (err error) {
 	}
 	b.status = clusterstatus.New(clusterstatus.Config{
 		Loop: b.loop, Network: b.transport, Topology: b.core.Topology, ClusterTime: b.core.Liveness.ClusterTime, BuildReport: b.buildReport,
+		BuildActivity: b.buildActivity, ReadRequestTotals: b.core.Demand.RequestTotals,
 	})
 	frontendConfig.Executor, frontendConfig.Topology = b.core.Executor, b.core.Topology
 	b.frontend = frontend.NewServer(frontendConfig)
@@ -267,4 +268,13 @@ func (b *boot) buildReport() api.NodeReport {
 	return api.NodeReport{
 		Version: Version(), NotReadyReason: b.findUnreadyCause(), Stats: b.core.Stats(false), Staging: api.Backlog(b.core.Staging.Backlog()),
 	}
+}
+
+func (b *boot) buildActivity() api.Activity {
+	activity := api.Activity{Demand: b.core.Demand.BuildSeries(), BusiestShards: b.core.Demand.ListBusiestShards()}
+	activity.RecentHandoffs, activity.HandoffCounts = b.core.Placement.SummarizeHandoffs()
+	for _, due := range b.core.Staging.ListDueCopies() {
+		activity.DueCopies = append(activity.DueCopies, api.DueCopies(due))
+	}
+	return activity
 }

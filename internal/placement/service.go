@@ -100,6 +100,7 @@ type Service struct {
 	schedule *schedule.Schedule[shard.ID]
 	limiter  changeLimiter
 	moves    map[string]*api.ShardMoves
+	handoffs handoffLog
 
 	stageRequests *outbox.Outbox[*stage]
 	readyNotices  *outbox.Outbox[shard.ID]
@@ -167,6 +168,7 @@ func (s *Service) OnShardChange(id shard.ID) {
 func (s *Service) forgetShard(led *ledShard, successor cluster.NodeID) {
 	if led.lastStep.kind == stepTransfer && successor == led.lastStep.node {
 		s.findMoves(led).HandoffCount++
+		s.logHandoff(led, successor)
 	}
 	s.releaseLimit(led)
 	s.config.Demand.Unsubscribe(led.subscription)

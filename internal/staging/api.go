@@ -79,10 +79,20 @@ type Backlog struct {
 	RemainingBytes uint64 `json:"remaining_bytes"`
 	// LateShardCount is the number of forecast copies that are expected to miss their deadline.
 	LateShardCount int `json:"late_shard_count"`
+	// FirstLateSeconds is the time until the earliest deadline of those copies, or 0 if it has passed.
+	FirstLateSeconds float64 `json:"first_late_seconds"`
 	// BytesPerSecond is the expected rate of copying to this node, or 0 if it is not known yet.
 	BytesPerSecond float64 `json:"bytes_per_second"`
 	// EstimatedSeconds is the time until the last copy is ready.
 	EstimatedSeconds float64 `json:"estimated_seconds"`
+}
+
+// DueCopies describes the unfinished copies with a deadline in one hour. The totals include the late copies.
+type DueCopies struct {
+	Count     int
+	Bytes     uint64
+	LateCount int
+	LateBytes uint64
 }
 
 // Stats are a node's counters since it started. System shards are left out.

@@ -18,6 +18,8 @@ const (
 	overdueGraceSeconds = 1
 	// maxEstimateSeconds keeps estimates within a time.Duration.
 	maxEstimateSeconds = 1e9
+	// dueHourCount is the number of hours by which the backlog is divided.
+	dueHourCount = 24
 )
 
 // plannedCopy is a forecast transfer in seconds from now.
@@ -71,12 +73,14 @@ func (s *scheduler) planQueues(now mono.Time) {
 	}
 	s.planTime = now.Add(max(minPlanInterval, time.Duration(len(transfers))*planIntervalPerTransfer))
 	s.backlog = Backlog{ShardCount: len(transfers), BytesPerSecond: s.estimateRate(transfers)}
+	s.dueCopies = [dueHourCount]DueCopies{}
 	var copies []*plannedCopy
 	for _, t := range transfers {
 		s.backlog.RemainingBytes += t.estimateRemainingBytes()
 		duration := float64(t.estimateRemainingBytes()) / max(s.backlog.BytesPerSecond, 1)
 		if t.position.class != classForecast {
 			s.appendToBacklog(t, duration, now)
+			s.countDueCopy(t, 0, false)
 			continue
 		}
 		deadline := max(t.request.Deadline.Sub(now).Seconds(), duration+overdueGraceSeconds)
@@ -88,9 +92,7 @@ func (s *scheduler) planQueues(now mono.Time) {
 	for _, planned := range copies {
 		t := planned.transfer
 		s.appendToBacklog(t, planned.duration, now)
-		if t.position.finishTime > t.request.Deadline && !t.request.isReady {
-			s.backlog.LateShardCount++
-		}
+		s.countDueCopy(t, max(t.request.Deadline.Sub(now), 0), t.position.finishTime > t.request.Deadline && !t.request.isReady)
 		// A new request is ordered by its deadline, so it goes before the copies that would finish after that.
 		t.position.order = float64(t.position.finishTime)
 		queue.ReplaceOrInsert(t)
@@ -101,6 +103,26 @@ func (s *scheduler) appendToBacklog(t *transfer, durationSeconds float64, now mo
 	s.backlog.EstimatedSeconds += durationSeconds
 	t.position.finishTime = now.Add(convertSeconds(s.backlog.EstimatedSeconds))
 }
+
+// countDueCopy adds a transfer whose deadline is slack from now to the backlog's counts.
+func (s *scheduler) countDueCopy(t *transfer, slack time.Duration, isLate bool) {
+	hours := slack.Hours() * s.service.config.Topology.Settings().ScenarioClock.Speed()
+	due := &s.dueCopies[int(min(hours, dueHourCount-1))]
+	due.Count++
+	due.Bytes += t.estimateRemainingBytes()
+	if !isLate {
+		return
+	}
+	due.LateCount++
+	due.LateBytes += t.estimateRemainingBytes()
+	if s.backlog.LateShardCount++; s.backlog.LateShardCount == 1 || slack.Seconds() < s.backlog.FirstLateSeconds {
+		s.backlog.FirstLateSeconds = slack.Seconds()
+	}
+}
+
+// ListDueCopies divides the backlog by the whole hours until the deadline, on the scenario's clock. The last entry holds
+// all later ones.
+func (s *Service) ListDueCopies() []DueCopies { return slices.Clone(s.scheduler.dueCopies[:]) }
 
 func convertSeconds(seconds float64) time.Duration {
 	return time.Duration(min(seconds, maxEstimateSeconds) * float64(time.Second))

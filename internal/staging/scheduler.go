@@ -78,6 +78,7 @@ type scheduler struct {
 	// checkTime and planTime are when streams are next checked, and the queues next planned.
 	checkTime, planTime mono.Time
 	backlog             Backlog
+	dueCopies           [dueHourCount]DueCopies
 	// isOverloaded is the last answer of storage.IsOverloaded.
 	isOverloaded, isCheckingDisk bool
 }
@@ -165,7 +166,7 @@ func (s *scheduler) runRound() {
 	s.isAwake = true
 	defer func() { s.isAwake = false }()
 	if !slices.ContainsFunc(s.queues[:], func(queue *btree.BTreeG[*transfer]) bool { return queue.Len() > 0 }) {
-		s.backlog, s.planTime = Backlog{}, 0
+		s.backlog, s.dueCopies, s.planTime = Backlog{}, [dueHourCount]DueCopies{}, 0
 		s.timer.Stop()
 		return
 	}

@@ -14,6 +14,8 @@ type Stats struct {
 	RetainedBytes uint64 `json:"retained_bytes"`
 	ReplicaCount  int    `json:"replica_count"`
 	LeaderCount   int    `json:"leader_count"`
+	// ReadLeaseCount is the number of replicas that serve reads without leading.
+	ReadLeaseCount int `json:"read_lease_count"`
 	// JointCount is the number of replicas in a joint configuration.
 	JointCount int `json:"joint_count"`
 	// LeaderlessCount is the number of voters that know no leader.

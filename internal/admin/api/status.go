@@ -17,7 +17,7 @@ type Status struct {
 	Settings    cluster.Settings `json:"settings"`
 	Nodes       []NodeStatus     `json:"nodes"`
 	Links       []Link           `json:"links"`
-	// Staging sums the nodes' backlogs, except that EstimatedSeconds is their maximum.
+	// Staging sums the nodes' backlogs, except that EstimatedSeconds is their maximum and FirstLateSeconds their minimum.
 	Staging Backlog `json:"staging"`
 }
 
@@ -71,7 +71,9 @@ type Backlog struct {
 	ShardCount     int    `json:"shard_count"`
 	RemainingBytes uint64 `json:"remaining_bytes"`
 	// LateShardCount is the number of copies that are expected to miss their deadline.
-	LateShardCount   int     `json:"late_shard_count"`
+	LateShardCount int `json:"late_shard_count"`
+	// FirstLateSeconds is the time until the earliest deadline of those copies, or 0 if it has passed.
+	FirstLateSeconds float64 `json:"first_late_seconds"`
 	BytesPerSecond   float64 `json:"bytes_per_second"`
 	EstimatedSeconds float64 `json:"estimated_seconds"`
 }
