@@ -87,6 +87,7 @@ func (c nodeCollector) sampleShards(s *samples) {
 }
 
 func (c nodeCollector) sampleRequests(s *samples) {
+	s.add(gauge, "peers", "Nodes with which heartbeats are exchanged.", float64(len(c.core.Liveness.Peers())))
 	stats := c.core.Router.Stats()
 	for requestType, count := range map[string]uint64{"read": stats.ForwardedReadCount, "write": stats.ForwardedWriteCount} {
 		s.add(counter, "forwarded_requests_total", "Requests sent to another node.", float64(count), "type", requestType)

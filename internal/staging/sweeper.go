@@ -26,7 +26,7 @@ const (
 	passLimitFactor = 8
 	// listInterval is the shortest time between two checks of one shard, and checkCount the checks in one round.
 	listInterval = 10 * time.Second
-	checkCount   = 2048
+	checkCount   = 256
 	// sweepBatchCount bounds the tombstones that one job deletes while applies wait, and sweepScanCount one scan.
 	sweepBatchCount = 256
 	sweepScanCount  = 64 << 10
