@@ -237,9 +237,9 @@ func (m *Monitor) receiveHeartbeat(message peer.Message) {
 		state.lastNeeded = now
 	}
 	response := &HeartbeatResponse{BootId: uint64(message.FromBoot), SendTime: heartbeat.SendTime}
-	isNewEpoch := false
+	isChanged := false
 	if heartbeat.Renew {
-		response.Epoch, isNewEpoch = m.renewPromise(state, message.FromBoot, now)
+		response.Epoch, isChanged = m.renewPromise(state, message.FromBoot, now)
 	}
 	m.config.Network.Send(message.From, peer.ClassLiveness, kindHeartbeatResponse, peer.Marshal(response))
 	if state.isResponsive {
@@ -248,7 +248,7 @@ func (m *Monitor) receiveHeartbeat(message peer.Message) {
 			m.clock.update(m.config.Self.Region, now, m.config.Loop.WallTime())
 		}
 	}
-	if isNewEpoch {
+	if isChanged {
 		m.notify(message.From)
 	}
 }

@@ -84,22 +84,22 @@ func (m *Monitor) IsEpochOver(node cluster.NodeID, epoch uint64, knownAt mono.Ti
 	})
 }
 
-// renewPromise implements rule 1. It returns epoch 0 if it declines.
-func (m *Monitor) renewPromise(state *peerState, boot cluster.BootID, now mono.Time) (epoch uint64, isNew bool) {
-	m.expirePromises(state, now)
+// renewPromise implements rule 1. It returns epoch 0 if it declines, and reports whether any promise began or ended.
+func (m *Monitor) renewPromise(state *peerState, boot cluster.BootID, now mono.Time) (epoch uint64, isChanged bool) {
+	isChanged = m.expirePromises(state, now)
 	index := slices.IndexFunc(state.promises, func(promise *Promise) bool { return promise.Boot == boot })
-	if isNew = index < 0; isNew {
+	if index < 0 {
 		m.lastEpoch++
-		index = len(state.promises)
+		index, isChanged = len(state.promises), true
 		state.promises = append(state.promises, &Promise{Epoch: m.lastEpoch, Boot: boot, Since: now})
 	}
 	promise := state.promises[index]
 	if promise.isDeclining {
-		return 0, false
+		return 0, isChanged
 	}
 	promise.until = now.Add(PromiseDuration)
 	m.scheduleExpiry(promise.until)
-	return promise.Epoch, isNew
+	return promise.Epoch, isChanged
 }
 
 // expirePromises ends the promises that are due, and reports whether there were any.
