@@ -103,6 +103,10 @@ func (r *Replica) routeRaftMessage(write *LogWrite, message *raftpb.Message) {
 		// with another log. And a follower that has an entry must know a write sequence of the leader that covers it.
 		if !r.canOmit(message) {
 			write.responses = append(write.responses, message)
+			if peer := r.findPeer(message.GetTo()); peer != nil {
+				// Otherwise a follower of a shard that was idle would seem overdue during the sync.
+				peer.follower.lastSent = r.env.Now
+			}
 		}
 	default:
 		r.sendRaft(message)

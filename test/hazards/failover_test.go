@@ -210,3 +210,12 @@ func TestMassHandoffAfterRestartMeetsItsRate(t *testing.T) {
 	f.RunFor(handoffTimeout)
 	f.require(f.b.Host.Stats().LeaderCount == shardCount, "%d of %d shards moved in %v", f.b.Host.Stats().LeaderCount, shardCount, handoffTimeout)
 }
+
+// The append waits for the leader's sync, during which the followers must not seem overdue.
+func TestIsolatedWriteCausesNoHeartbeatBeforeItsCommit(t *testing.T) {
+	f := startFixture(t, longLinks)
+	f.RunFor(recoveryTimeout)
+	heartbeats := f.record(f.a, nil, hasKind(replica.Kind_KIND_HEARTBEAT))
+	f.commit(f.a)
+	f.require(len(heartbeats.captured) == 0, "needless work: the write caused %d heartbeats", len(heartbeats.captured))
+}

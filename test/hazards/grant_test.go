@@ -25,6 +25,7 @@ func TestNewLeadersGrantCoversInheritedEntries(t *testing.T) {
 	f.RunFor(time.Second)
 	f.drop(f.a, f.c, carriesCommit(f.readStatus(f.a).AppliedIndex+1))
 	f.proposePadding(f.a, f.id, 0, paddingBytes)
+	f.RunFor(5 * time.Millisecond)
 	f.commit(f.a)
 	f.a.Crash()
 	f.drop(f.c, f.b, func(message *replica.Message) bool {
