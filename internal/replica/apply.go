@@ -17,6 +17,10 @@ const (
 	keptSessionCount = 8
 	maxSessionCount  = 1024
 	sessionIdleTime  = time.Minute
+
+	// maxBacklogCount bounds a follower's committed and unapplied entries, and maxBacklogBytes the excess of its log.
+	maxBacklogCount = 4 * maxShardRequestCount
+	maxBacklogBytes = 4 * maxShardWriteBytes
 )
 
 type entryResult struct {
@@ -136,6 +140,13 @@ func advanceSession(state *shard.State, write *shard.Write) shard.Outcome {
 		state.Sessions, state.EvictedIndex = state.Sessions[1:], oldest.Index
 	}
 	return shard.OutcomeDone
+}
+
+// hasApplyBacklog reports whether a follower must apply committed entries before it takes more. Unapplied entries stay
+// in memory, and the leader's limits do not bound those of a follower that applies more slowly.
+func (r *Replica) hasApplyBacklog() bool {
+	backlogCount := r.commit - r.state.Index
+	return backlogCount > maxBacklogCount || backlogCount > 0 && r.log.SizeBytes() > r.env.MaxLogBytes+maxBacklogBytes
 }
 
 func (r *Replica) startApply() {

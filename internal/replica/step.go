@@ -73,6 +73,10 @@ func (r *Replica) stepFromLeader(from lease.Peer, message *Message) {
 			// Only a node that lost acknowledged entries gets here. The library would panic.
 			return
 		}
+		if len(message.Entries) > 0 && r.hasApplyBacklog() {
+			// To the leader this is a lost append, which it repeats after a heartbeat.
+			return
+		}
 		r.stepRaft(decodeMessage(message))
 	}
 	if r.leader != from.Replica || r.term != message.Term {

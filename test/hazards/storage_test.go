@@ -185,3 +185,19 @@ func TestReceiverBoundsCopiesFromAllRegions(t *testing.T) {
 	target.StallQueue(eventloop.QueueBulk, 0)
 	f.WaitUntil("all copies are written", 2*time.Minute, func() bool { return f.countCopiedBytes(target) >= uint64(len(requests)*shardBytes) })
 }
+
+// b stores entries as fast as they arrive, and applies none. It holds each unapplied entry in memory.
+func TestFollowerWithSlowApplyBoundsItsBacklog(t *testing.T) {
+	const burstCount, burstLength, maxBacklogCount = 60, 1000, 40_000
+	f := startFixture(t, shortLinks)
+	f.b.StallQueue(eventloop.QueueApply, stallDuration)
+	for range burstCount {
+		for range burstLength {
+			f.proposePadding(f.a, f.id, 0, 1)
+		}
+		f.commit(f.a)
+	}
+	follower, _ := f.b.Host.Inspect(f.id)
+	backlogCount := follower.LastIndex - follower.AppliedIndex
+	f.require(backlogCount <= maxBacklogCount, "the follower holds %d unapplied entries, expected at most %d", backlogCount, maxBacklogCount)
+}
