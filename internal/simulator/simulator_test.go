@@ -3,6 +3,7 @@ package simulator
 import (
 	"bytes"
 	"flag"
+	"fmt"
 	"maps"
 	"os"
 	"regexp"
@@ -82,13 +83,16 @@ func TestSeeds(t *testing.T) {
 
 func TestSeedDeterminesRun(t *testing.T) {
 	for seed := *firstSeed; seed <= *firstSeed+*seedCount/10; seed++ {
-		var firstTrace, secondTrace bytes.Buffer
-		first, second, untraced := Run(Options{Seed: seed, Trace: &firstTrace}), Run(Options{Seed: seed, Trace: &secondTrace}), Run(Options{Seed: seed})
-		if first.Fingerprint != second.Fingerprint || first.Fingerprint != untraced.Fingerprint || !maps.Equal(first.Coverage, second.Coverage) {
-			t.Errorf("seed %d has the fingerprints %x, %x and %x", seed, first.Fingerprint, second.Fingerprint, untraced.Fingerprint)
-		} else if first.Err == nil && !bytes.Equal(firstTrace.Bytes(), secondTrace.Bytes()) {
-			t.Errorf("seed %d has two different traces", seed)
-		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			var firstTrace, secondTrace bytes.Buffer
+			first, second, untraced := Run(Options{Seed: seed, Trace: &firstTrace}), Run(Options{Seed: seed, Trace: &secondTrace}), Run(Options{Seed: seed})
+			if first.Fingerprint != second.Fingerprint || first.Fingerprint != untraced.Fingerprint || !maps.Equal(first.Coverage, second.Coverage) {
+				t.Errorf("three runs have the fingerprints %x, %x and %x", first.Fingerprint, second.Fingerprint, untraced.Fingerprint)
+			} else if first.Err == nil && !bytes.Equal(firstTrace.Bytes(), secondTrace.Bytes()) {
+				t.Error("two runs have different traces")
+			}
+		})
 	}
 }
 
