@@ -8,6 +8,7 @@ import (
 	"sunkv/internal/cluster"
 	"sunkv/internal/coretest"
 	"sunkv/internal/eventloop"
+	"sunkv/internal/kv"
 	"sunkv/internal/peer"
 	"sunkv/internal/replica"
 	"sunkv/internal/shard"
@@ -89,4 +90,33 @@ func TestLearnerThatMissedItsRemovalIsCollected(t *testing.T) {
 			c.WaitUntil("the learner is deleted", 10*time.Second, func() bool { return !hasReplica() })
 		})
 	}
+}
+
+func TestIncomingVoterWithLongestLogLearnsOfItsPromotion(t *testing.T) {
+	c := coretest.Start(t, coretest.Options{})
+	tokyo, singapore, incoming := c.Node("tokyo"), c.Node("singapore"), c.Node("frankfurt")
+	id := c.CreateShard(tokyo, "s")
+	c.Change(id, func(leader *coretest.Node, _ *shard.Config) error { return leader.Host.AddLearner(id, incoming.Self) })
+	c.RunFor(3 * time.Second)
+	status, _ := tokyo.Host.Status(id)
+	swapIndex := status.AppliedIndex + 1
+	// Only the incoming voter gets the entry after the swap, and only the others learn that the swap is committed.
+	dropShardMessages(c, id, func(packet *virtual.Packet, message *replica.Message) bool {
+		if packet.To == incoming.ID() {
+			return message.Kind.IsFromLeader() && message.Commit >= swapIndex
+		}
+		return message.Kind == replica.Kind_KIND_APPEND && message.Index+uint64(len(message.Entries)) > swapIndex
+	})
+	c.StartChange(id, func(leader *coretest.Node, _ *shard.Config) error {
+		return leader.Host.SwapVoter(id, incoming.ID(), c.Node("oregon").ID())
+	})
+	c.RunFor(10 * time.Millisecond)
+	tokyo.Executor.Submit(c.NewRequest(tokyo, "SET", "{s}key", "value"), func(kv.Response) {})
+	c.WaitUntil("a voter has applied the swap", 5*time.Second, func() bool {
+		status, _ := singapore.Host.Status(id)
+		return status.Config.IsJoint()
+	})
+	tokyo.Crash()
+	c.SetFilter(nil)
+	c.WaitUntil("the incoming voter leads", 5*time.Second, func() bool { return c.FindLeader(id) == incoming })
 }

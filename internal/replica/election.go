@@ -198,6 +198,7 @@ func (r *Replica) stepVoteRequest(from lease.Peer, message *Message) {
 	if !message.IsTransfer {
 		r.requestContact(from.Replica)
 	}
+	r.stepCommitHint(message)
 	// Rule 5.
 	if r.grantor.IsBoundTo(func(holder lease.Peer) bool { return holder.Replica != from.Replica }) {
 		return
@@ -224,11 +225,16 @@ func (r *Replica) stepPreVoteResponse(message *Message) {
 	if r.env.Now < r.election.deferUntil && !message.Reject {
 		return
 	}
-	hintIndex, hintTerm := message.Index, message.LogTerm
 	r.stepRaft(decodeMessage(message))
-	// Rule 23: the voter that this replica still counts on may have applied its own demotion.
+	r.stepCommitHint(message)
+}
+
+// stepCommitHint implements rule 23. A candidate may count on a voter that has applied its own demotion, and the
+// replica with the longest log may not know that it has become a voter.
+func (r *Replica) stepCommitHint(message *Message) {
+	hintIndex := message.MemberIndex
 	hinted := r.findUnapplied(hintIndex)
-	if message.Reject && r.leader == raft.None && hintIndex > r.commit && hinted != nil && hinted.term == hintTerm {
+	if r.leader == raft.None && hintIndex > r.commit && hinted != nil && hinted.term == message.MemberTerm {
 		saved := r.election
 		r.stepLocal(message.From, &Message{Kind: Kind_KIND_HEARTBEAT, Commit: hintIndex})
 		r.forgetLeader()

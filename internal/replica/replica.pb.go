@@ -196,9 +196,8 @@ type Message struct {
 	To      uint64                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
 	Kind    Kind                   `protobuf:"varint,4,opt,name=kind,proto3,enum=sunkv.replica.Kind" json:"kind,omitempty"`
 	Term    uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	// A rejecting pre-vote response names the sender's last applied membership entry in index and log_term.
-	Index   uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
-	LogTerm uint64 `protobuf:"varint,7,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	Index   uint64                 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
+	LogTerm uint64                 `protobuf:"varint,7,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
 	// The sender's commit index, in responses too.
 	Commit uint64 `protobuf:"varint,8,opt,name=commit,proto3" json:"commit,omitempty"`
 	// The entries after index.
@@ -215,8 +214,11 @@ type Message struct {
 	IsTransfer     bool          `protobuf:"varint,17,opt,name=is_transfer,json=isTransfer,proto3" json:"is_transfer,omitempty"`
 	IsCatchingUp   bool          `protobuf:"varint,18,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
 	Config         *shard.Config `protobuf:"bytes,19,opt,name=config,proto3" json:"config,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A pre-vote and its refusal name the sender's last applied membership entry.
+	MemberIndex   uint64 `protobuf:"varint,20,opt,name=member_index,json=memberIndex,proto3" json:"member_index,omitempty"`
+	MemberTerm    uint64 `protobuf:"varint,21,opt,name=member_term,json=memberTerm,proto3" json:"member_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
@@ -382,6 +384,20 @@ func (x *Message) GetConfig() *shard.Config {
 	return nil
 }
 
+func (x *Message) GetMemberIndex() uint64 {
+	if x != nil {
+		return x.MemberIndex
+	}
+	return 0
+}
+
+func (x *Message) GetMemberTerm() uint64 {
+	if x != nil {
+		return x.MemberTerm
+	}
+	return 0
+}
+
 // Batch holds the messages of many shards from one node to another.
 type Batch struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -523,7 +539,7 @@ const file_internal_replica_replica_proto_rawDesc = "" +
 	"\aCommand\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12(\n" +
 	"\x05write\x18\x02 \x01(\v2\x12.sunkv.shard.WriteR\x05write\x121\n" +
-	"\bsettings\x18\x03 \x01(\v2\x15.sunkv.shard.SettingsR\bsettings\"\xc4\x04\n" +
+	"\bsettings\x18\x03 \x01(\v2\x15.sunkv.shard.SettingsR\bsettings\"\x88\x05\n" +
 	"\aMessage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -547,7 +563,10 @@ const file_internal_replica_replica_proto_rawDesc = "" +
 	"\vis_transfer\x18\x11 \x01(\bR\n" +
 	"isTransfer\x12$\n" +
 	"\x0eis_catching_up\x18\x12 \x01(\bR\fisCatchingUp\x12+\n" +
-	"\x06config\x18\x13 \x01(\v2\x13.sunkv.shard.ConfigR\x06config\"\xbf\x01\n" +
+	"\x06config\x18\x13 \x01(\v2\x13.sunkv.shard.ConfigR\x06config\x12!\n" +
+	"\fmember_index\x18\x14 \x01(\x04R\vmemberIndex\x12\x1f\n" +
+	"\vmember_term\x18\x15 \x01(\x04R\n" +
+	"memberTerm\"\xbf\x01\n" +
 	"\x05Batch\x122\n" +
 	"\bmessages\x18\x01 \x03(\v2\x16.sunkv.replica.MessageR\bmessages\x12)\n" +
 	"\x10durable_sequence\x18\x02 \x01(\x04R\x0fdurableSequence\x12\x1b\n" +

@@ -75,6 +75,8 @@ func (m *Message) CloneVT() *Message {
 	r.RejectHint = m.RejectHint
 	r.IsTransfer = m.IsTransfer
 	r.IsCatchingUp = m.IsCatchingUp
+	r.MemberIndex = m.MemberIndex
+	r.MemberTerm = m.MemberTerm
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*raftlog.Entry, len(rhs))
 		for k, v := range rhs {
@@ -266,6 +268,20 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MemberTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemberTerm))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.MemberIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemberIndex))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Config != nil {
 		if vtmsg, ok := interface{}(m.Config).(interface {
@@ -672,6 +688,12 @@ func (m *Message) SizeVT() (n int) {
 			l = proto.Size(m.Config)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MemberIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MemberIndex))
+	}
+	if m.MemberTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MemberTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1310,6 +1332,44 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemberIndex", wireType)
+			}
+			m.MemberIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MemberIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemberTerm", wireType)
+			}
+			m.MemberTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MemberTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -151,10 +151,10 @@ func (r *Replica) sendRaft(raftMessage *raftpb.Message) {
 		message.IsCatchingUp = r.catchUp != nil
 	case Kind_KIND_VOTE:
 		message.IsTransfer = len(raftMessage.Context) > 0
-	case Kind_KIND_PRE_VOTE_RESPONSE:
-		if message.Reject {
+	case Kind_KIND_PRE_VOTE, Kind_KIND_PRE_VOTE_RESPONSE:
+		if message.Kind == Kind_KIND_PRE_VOTE || message.Reject {
 			// Rule 23.
-			message.Index, message.LogTerm = r.state.Config.GetMemberIndex(), r.state.Config.GetMemberTerm()
+			message.MemberIndex, message.MemberTerm = r.state.Config.GetMemberIndex(), r.state.Config.GetMemberTerm()
 		}
 	}
 	if message.Kind.IsVoteRequest() && r.lastIndex == initialIndex {

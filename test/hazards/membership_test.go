@@ -65,6 +65,8 @@ func TestLeaseNeedsBothHalvesOfJointConfiguration(t *testing.T) {
 	f.Restart(f.a)
 	f.drop(f.d, f.a, isFromLeader)
 	f.drop(f.d, f.c, isFromLeader)
+	// A pre-vote would tell c that the joint configuration is committed.
+	f.drop(f.d, f.c, isPreVote)
 	f.waitForLeader(f.d)
 	f.drop(f.c, f.b)
 	f.drop(f.c, f.d)
