@@ -83,7 +83,7 @@ func (s *simulation) injectFaults() {
 		s.endFaults(nil)
 		s.runFor(3 * time.Second)
 		s.waitUntil(settleTimeout, func() error { return errors.Join(s.checkNodesCleared(), s.checkDisksConfirmed()) })
-		s.injectsFaults = !hasThreeRegions
+		s.injectsFaults, s.isRecovering = !hasThreeRegions, true
 		s.runFor(s.world.RandomDuration(3 * time.Second))
 	}
 }
@@ -134,6 +134,10 @@ func (s *simulation) checkRecovery() {
 	}
 	s.waitUntil(settleTimeout, func() error { return s.checkNoJointLeader(healthy) })
 	s.endFaults(nil)
+	s.isRecovering = false
+	for _, h := range s.hosts {
+		s.startIfAllowed(h)
+	}
 }
 
 // writeUntilSuccess sends a write from h at short intervals, without waiting for the earlier ones.

@@ -134,7 +134,11 @@ func (s *simulation) handleNodeFailure(node *virtual.Node, err error) {
 	} else {
 		s.coverage["old_disk_detection"]++
 	}
-	s.world.After(s.world.RandomDuration(100*time.Millisecond), func() { s.startIfAllowed(h) })
+	s.world.After(s.world.RandomDuration(100*time.Millisecond), func() {
+		if !isRemoved || !s.isRecovering {
+			s.startIfAllowed(h)
+		}
+	})
 }
 
 func (s *simulation) createLogger(h *host) *slog.Logger {

@@ -58,6 +58,8 @@ type simulation struct {
 	allowsRestarts bool
 	// damagedHost is the host that gets an old or an empty disk, or nil.
 	damagedHost *host
+	// isRecovering keeps a removed host from joining again, which counts as a restart.
+	isRecovering bool
 	// isActive keeps the random requests, changes and faults going.
 	isActive bool
 
