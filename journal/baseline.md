@@ -1,0 +1,37 @@
+# Baseline
+
+The tag `baseline` is commit `d74848786da00536a0b31a18910d3f37d5f0af71`. It is the first commit on which the whole main
+job was run and passed. Later versions are measured against it.
+
+## The `small` scenario, seed 101
+
+`sunkv bench small --policy P`, one run each, on a virtual machine with 8 AMD EPYC cores that ran the six nodes, the
+network emulator and the load.
+
+| Metric | `predictive` | `reactive` | `static` | `static-readers` |
+| --- | --- | --- | --- | --- |
+| `slow_arrival_read_share` | 0.48% | 34.1% | 57.6% | 1.00% |
+| `slow_read_share` | 0.10% | 4.70% | 11.9% | 0.15% |
+| `ready_share` | 98.8% | 18.1% | 37.9% | 98.8% |
+| `write_ratio` | 1.17 | 1.29 | 1.39 | 1.77 |
+| `multi_region_write_ratio` | 1.47 | 2.01 | 2.50 | 4.27 |
+| `stored_copies` | 3.25 | 3.09 | 3.00 | 3.22 |
+| `staged_bytes`, day 2 | 28.4 MB | 16.0 MB | 0 | 3.0 MB |
+| `wan_bytes`, day 2 | 92.6 MB | 103.3 MB | 126.4 MB | 62.9 MB |
+| `error_count` | 0 | 690 | 0 | 0 |
+| `violation_count` | 0 | 0 | 0 | 0 |
+
+The errors of `reactive` are forwarded reads that exceeded a link. A day of `small` lasts 120 s, so a handoff of one
+second takes 12 minutes of it, which penalizes reaction. An earlier commit, `08d3c1d`, gave 0.40%, 34.0%, 57.6% and 0.95%
+on the same seed, but the other checks were not run on it.
+
+## Other checks
+
+| Check | Command | Result |
+| --- | --- | --- |
+| Unmodified clients write in tokyo and read in frankfurt | `go test ./test/clients -run ClientsAcross` | passes, standalone and cluster |
+| Data survives SIGKILL of all nodes | `go test ./internal/node -run DataSurvives` | passes |
+| 20 pinned round trips under load | `go test ./internal/placement -run PinnedHandoffsOnProcesses -latency-share 1` | no error or violation; 18,176 reads of an unwritten key, all local |
+| A region is killed under load, among ten faults | `sunkv bench faults`, seeds 1 and 2 | 0 violations; `max_unavailable_ms` 2,762 and 2,789 |
+| The checker fails on a stale read, a lost write and a duplicate | `go test ./internal/history ./internal/bench` | passes |
+| `wrong-forecast`, seed 1 | `sunkv bench wrong-forecast` | 1.72% slow reads (`reactive`: 4.45%); at most 8 handoffs and 12 voter changes |
