@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sunkv/internal/cluster"
+	"sunkv/internal/core"
 	"sunkv/internal/coretest"
 	"sunkv/internal/eventloop"
 	"sunkv/internal/kv"
@@ -119,4 +120,41 @@ func TestIncomingVoterWithLongestLogLearnsOfItsPromotion(t *testing.T) {
 	tokyo.Crash()
 	c.SetFilter(nil)
 	c.WaitUntil("the incoming voter leads", 5*time.Second, func() bool { return c.FindLeader(id) == incoming })
+}
+
+func TestNewLeaderRepeatsSnapshotRequestDuringOlderCatchUp(t *testing.T) {
+	c := coretest.Start(t, coretest.Options{Configure: func(config *core.Config) { config.MaxLogEntryCount = 4 }})
+	tokyo, singapore, lagging := c.Node("tokyo"), c.Node("singapore"), c.Node("oregon")
+	id := c.CreateShard(tokyo, "s")
+	increment := func() {
+		for range 20 {
+			c.MustRun(tokyo, "INCR", "{s}counter")
+		}
+	}
+	dropShardMessages(c, id, func(packet *virtual.Packet, _ *replica.Message) bool { return packet.To == lagging.ID() })
+	increment()
+	// From here on, the next leader stores entries without applying them, and so cannot serve the first catch-up.
+	isRequested, isLost := false, false
+	dropShardMessages(c, id, func(packet *virtual.Packet, message *replica.Message) bool {
+		if packet.To == singapore.ID() && packet.From == tokyo.ID() {
+			message.Commit = 0
+		}
+		return packet.To == lagging.ID()
+	})
+	increment()
+	dropShardMessages(c, id, func(packet *virtual.Packet, message *replica.Message) bool {
+		isSnapshot := message.Kind == replica.Kind_KIND_SNAPSHOT
+		if isSnapshot && packet.From == singapore.ID() && !isLost {
+			isLost = true
+			return true
+		}
+		isRequested = isRequested || isSnapshot
+		return packet.From == tokyo.ID() && packet.To == singapore.ID()
+	})
+	c.WaitUntil("the first leader asks for a catch-up", 10*time.Second, func() bool { return isRequested })
+	tokyo.Crash()
+	c.WaitUntil("the lagging voter has caught up", 10*time.Second, func() bool {
+		status, _ := lagging.Host.Status(id)
+		return isLost && status.AppliedIndex > 40
+	})
 }

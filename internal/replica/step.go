@@ -148,7 +148,8 @@ func (r *Replica) sendRaft(raftMessage *raftpb.Message) {
 		return
 	case Kind_KIND_APPEND_RESPONSE, Kind_KIND_HEARTBEAT_RESPONSE:
 		message.Commit, message.ApplyLag = r.commit, r.commit-r.findReadableIndex()
-		message.IsCatchingUp = r.catchUp != nil
+		// An earlier leader may have asked for an index that this one cannot reach without this replica.
+		message.IsCatchingUp = r.catchUp != nil && r.catchUp.term == r.term
 	case Kind_KIND_VOTE:
 		message.IsTransfer = len(raftMessage.Context) > 0
 	case Kind_KIND_PRE_VOTE, Kind_KIND_PRE_VOTE_RESPONSE:
