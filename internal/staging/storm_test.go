@@ -150,7 +150,7 @@ func TestStormLeavesLiveTrafficAlone(t *testing.T) {
 		{duration: 15 * time.Second, linkMbitS: 40, roundTrip: 90 * time.Millisecond},
 		{duration: 15 * time.Second, linkMbitS: 40, roundTrip: 250 * time.Millisecond, hidesCapacity: true},
 	} {
-		t.Run(fmt.Sprintf("%v Mbit/s, %v, hidden %v", options.linkMbitS, options.roundTrip, options.hidesCapacity), func(t *testing.T) {
+		t.Run(fmt.Sprintf("%v Mbit, %v, hidden %v", options.linkMbitS, options.roundTrip, options.hidesCapacity), func(t *testing.T) {
 			for _, miss := range runStorm(t, options) {
 				t.Error("missed a target: ", miss)
 			}

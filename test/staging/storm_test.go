@@ -25,8 +25,8 @@ const (
 
 type stormResult struct {
 	// rate is the bytes per second on the link from nearRegion to targetRegion.
-	rate float64
-	p99  time.Duration
+	rate     float64
+	p50, p99 time.Duration
 }
 
 // runWrites sends open-loop writes from region until ctx ends, and returns their latencies. A failure counts as 1 minute.
@@ -62,7 +62,8 @@ func (c testCluster) measureWrites(linkMbitS float64, names []string) stormResul
 	start, startBytes := time.Now(), c.LinkBytes(nearRegion, targetRegion)
 	latencies := c.runWrites(ctx, targetRegion, names, 300)
 	slices.Sort(latencies)
-	result := stormResult{rate: float64(c.LinkBytes(nearRegion, targetRegion)-startBytes) / time.Since(start).Seconds(), p99: latencies[len(latencies)*99/100]}
+	result := stormResult{rate: float64(c.LinkBytes(nearRegion, targetRegion)-startBytes) / time.Since(start).Seconds()}
+	result.p50, result.p99 = latencies[len(latencies)/2], latencies[len(latencies)*99/100]
 	<-faultEnd
 	return result
 }
@@ -77,6 +78,7 @@ func (c testCluster) sumExpiredPromises() (count uint64) {
 }
 
 // BenchmarkStorm compares writes with and without a backlog of copies, before and after the link silently halves.
+// It needs an idle machine: other load moves p99 by more than the 15% that it allows.
 func BenchmarkStorm(b *testing.B) {
 	var nodeFlags []string
 	if *disablePacing {
@@ -104,6 +106,7 @@ func BenchmarkStorm(b *testing.B) {
 		spareShare := (actual.rate - baseline.rate) / (linkMbitS*1e6/8 - baseline.rate)
 		b.Logf("%v Mbit/s: live traffic is %.2f Mbit/s, bulk uses %.0f%% of the rest, write p99 is %v with bulk and %v without",
 			linkMbitS, baseline.rate*8/1e6, 100*spareShare, actual.p99.Round(time.Millisecond), baseline.p99.Round(time.Millisecond))
+		b.Logf("write p50 is %v with bulk and %v without", actual.p50.Round(100*time.Microsecond), baseline.p50.Round(100*time.Microsecond))
 		if spareShare < 0.75 || actual.p99 > baseline.p99*115/100 {
 			b.Error("expected bulk to use 75% of the spare capacity, and p99 to rise by at most 15%")
 		}

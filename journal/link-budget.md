@@ -1,0 +1,49 @@
+# Pacing bulk traffic
+
+**Problem.** All traffic between two regions shares one queue, and links are as slow as 7 Mbit/s. Bulk must use 75% of the spare
+capacity and raise write p99 by at most 15%, which is 9 ms on the shortest link, also 3 s after the link silently halves.
+
+## What each part gains
+
+Virtual time; 7 Mbit/s and 60 ms; three senders; live traffic is 20% of the link, in Poisson arrivals. Each row removes one part. Cells are the
+share of spare capacity used and write p99, over 3 minutes. Without bulk, p99 is 62 ms, and 65 ms on the halved link.
+
+| | Full link | Halved link |
+| --- | --- | --- |
+| Everything | 88%, 64 ms | 88%, 70 ms |
+| Source does not pause for its live bursts | 88%, 67 ms | 85%, 86 ms |
+| Source sends each grant at once (window only) | 67%, 168 ms | 75%, 234 ms |
+| Fragments of 32 KiB | 71%, 148 ms | 74%, 358 ms |
+| No reaction to heartbeat delay | 88%, 64 ms | 99%, 916 ms |
+
+With no pacing at all, on a 250 ms link with an unbounded queue, p99 reached 21 s within 40 s, and no copy advanced: receivers took the sources for dead.
+
+Limiting bytes in flight alone is therefore not enough, and neither is a fixed rate. More headroom was the first attempt at the halved link
+(84% instead of 88%): p99 stayed at 74 to 82 ms. The queue came from bursts of live traffic, which the budget sees a round trip late and the
+source sees at once. The first version of that pause shifted the next fragment by the excess over the average, and lost a tenth of the
+bandwidth to the clamp on late timers. Pacing the sum of live and bulk bytes loses none.
+
+## Telling a slow link from a busy machine
+
+Heartbeats are late for both. Lowering the estimate for every delay ruins throughput, and raising it again too early puts a queue
+in over 1% of the time. In order:
+
+1. Set the ceiling to the delivered rate, and probe by 0.4% a second. Each probe spent seconds near saturation: p99 112 ms instead of 95 at 20 Mbit/s.
+   Replaced by a hold of 2 minutes and a faster probe. The price is a slow return after a link recovers.
+2. Trust a delay only if it is in proportion to the overload. Judged once, it used a heartbeat that was 250 ms old, and the estimate oscillated
+   (p99 149 ms). Judged throughout, it passed in virtual time and failed on real processes: the emulator's queue holds one round trip, like a router's, so
+   the delay stopped at 79 ms. Bulk took 95% to 97% of the halved link.
+3. With nodes paused at random for 20 ms on average, that version fell to 33% of the spare capacity, and 9% after the pauses ended. Subtracting the
+   delay common to all links, and comparing with the requested rate instead of the budget, gave 66% and 58%.
+4. **Chosen:** a saturated link delivers a *steady* rate, whatever is requested. A window of 380 ms gave 76% and 89%, but a false
+   ceiling on 3 of 12 seeds. With 580 ms, 24 of 24 seeds pass every storm test, and real processes use 89% of the halved link.
+5. An overload of 10% ends before 580 ms, so a capacity configured 25% too high never settled. Three congestions at the same rate now count too.
+
+Draining the queue in 700 ms overshot on a 250 ms link (69% to 72% used in seconds 3 to 8). Adding three round trips, and averaging live
+traffic more slowly during congestion, gives 79%.
+
+## Not shown
+
+The real-process storm ran only on a machine with a load average of 58 to 106, where p99 without bulk varied from 80 to 238 ms. It cannot
+resolve 15%; in the one run whose baseline was undisturbed and that printed medians, they differed by under 2 ms. It has not run on separate machines. The floor of 30% for repair is a judgement:
+15% left repair slow on links that forwarded reads filled, and the effect of 30% on that scenario was not measured.
