@@ -3,6 +3,7 @@ package clustertest
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -20,7 +21,10 @@ const failureLogBytes = 3 << 10
 // ThreeRegions is the smallest cluster. As Options.Regions without RTTMillis, it has no delay.
 var ThreeRegions = []string{"tokyo", "frankfurt", "virginia"}
 
-var binaryDirectory string
+var (
+	prebuiltBinary  = flag.String("binary", "", "`path` of a sunkv executable to test instead of building one")
+	binaryDirectory string
+)
 
 // Main runs a package's tests, and then deletes the binary that they built. Call it from TestMain.
 func Main(m *testing.M) {
@@ -33,6 +37,9 @@ func Main(m *testing.M) {
 }
 
 var buildOnce = sync.OnceValues(func() (string, error) {
+	if *prebuiltBinary != "" {
+		return filepath.Abs(*prebuiltBinary)
+	}
 	if binaryDirectory == "" {
 		return "", fmt.Errorf("TestMain must call clustertest.Main")
 	}

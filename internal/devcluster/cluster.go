@@ -200,6 +200,15 @@ func (c *Cluster) Err() error {
 	return errors.Join(c.crashes...)
 }
 
+// TakeErr returns what Err does, and forgets it. It is for callers that make a node fail.
+func (c *Cluster) TakeErr() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	err := errors.Join(c.crashes...)
+	c.crashes = nil
+	return err
+}
+
 func (c *Cluster) recordCrash(err error) {
 	c.options.Logger.Error("node failed", "error", err)
 	c.mutex.Lock()

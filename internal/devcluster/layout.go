@@ -24,10 +24,8 @@ const (
 )
 
 const (
-	maxNodeCount = 1200
-	// Free ports are chosen below the ephemeral range, so that no outgoing connection takes the port of a killed node.
-	firstFreePort, lastFreePort = 20000, 32767
-	freePortAttemptCount        = 100
+	maxNodeCount         = 1200
+	freePortAttemptCount = 100
 )
 
 // layout is what a directory records about the cluster that it holds.
@@ -75,8 +73,9 @@ func formatAddress(basePort, nodeIndex, portOffset int) string {
 
 // reserveFreePorts calls reservePorts until it succeeds, first with the base port of the previous run, if any.
 func reserveFreePorts(earlierBasePorts []int, nodeCount int) (basePort int, proxyListeners []net.Listener, err error) {
+	candidates := chooseCandidatePorts(readEphemeralPorts(), nodeCount*portsPerNode)
 	for attempt := range freePortAttemptCount {
-		basePort = firstFreePort + portsPerNode*rand.IntN((lastFreePort-firstFreePort)/portsPerNode-nodeCount)
+		basePort = candidates.first + portsPerNode*rand.IntN(candidates.countPorts()/portsPerNode-nodeCount+1)
 		if attempt == 0 && len(earlierBasePorts) > 0 {
 			basePort = earlierBasePorts[len(earlierBasePorts)-1]
 		}
