@@ -77,13 +77,15 @@ func openStore(config *Config) (storage.Engine, error) {
 	if _, isPathError := errors.AsType[*fs.PathError](err); errors.Is(err, syscall.EAGAIN) && !isPathError {
 		return nil, fmt.Errorf("--data-dir %s is in use by another process", config.DataDirectory)
 	}
-	return engine, err
+	return engine, explainExit(config, err)
 }
 
 func explainExit(config *Config, err error) error {
-	if _, isStorageError := errors.AsType[*realloop.StorageError](err); isStorageError {
-		return fmt.Errorf("%w; check that %s is writable and has free space, or start on an empty directory to rebuild "+
-			"this node from the others", err, config.DataDirectory)
+	if errors.Is(err, storage.ErrCorruptStore) {
+		return fmt.Errorf("%w; %s", err, storage.RebuildAdvice)
+	}
+	if _, isStorageError := errors.AsType[*realloop.StorageError](err); isStorageError || errors.Is(err, syscall.ENOSPC) {
+		return fmt.Errorf("%w; check that %s is writable and has free space, or %s", err, config.DataDirectory, storage.RebuildAdvice)
 	}
 	if errors.Is(err, membership.ErrRemoved) {
 		config.Logger.Info("node was removed from the cluster, and its data directory can be deleted", "data_directory", config.DataDirectory)

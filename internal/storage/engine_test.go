@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"errors"
 	"context"
 	"fmt"
 	"log/slog"
@@ -207,6 +208,7 @@ func TestCorruptTableIsAnError(t *testing.T) {
 	directory := t.TempDir()
 	engine := openTestStore(t, directory, nil)
 	check(t, engine.db.Flush())
+	engine.markers.isDue.Store(false) // OpenPebble reads every marker, and must not be the one to find the damage.
 	put(t, engine, string(AppendShardKey(nil, PrefixData, 1, nil)), string(Record{Index: 1, Value: []byte("original")}.Append(nil)), true)
 	check(t, engine.db.Flush())
 	check(t, engine.Close())
@@ -217,7 +219,7 @@ func TestCorruptTableIsAnError(t *testing.T) {
 	engine = openTestStore(t, directory, nil)
 	defer engine.Close()
 	reader := NewShardReader(engine, 1)
-	if value, found := reader.Get(nil); found || reader.Err() == nil {
+	if value, found := reader.Get(nil); found || !errors.Is(reader.Err(), ErrCorruptStore) {
 		t.Errorf("Get returned %q and error %v", value, reader.Err())
 	}
 	if _, err := ComputeChecksum(engine, 1); err == nil {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"strconv"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/VictoriaMetrics/fastcache"
@@ -49,13 +50,18 @@ type Options struct {
 // OpenPebble opens or creates the Pebble store in directory.
 func OpenPebble(directory string, options Options) (Engine, error) {
 	options.CacheBytes = cmp.Or(options.CacheBytes, DefaultCacheBytes)
-	db, err := pebble.Open(directory, buildPebbleOptions(directory, options))
+	engine, pebbleOptions := &pebbleEngine{}, buildPebbleOptions(directory, options)
+	pebbleOptions.EventListener.WALCreated = func(pebble.WALCreateInfo) { engine.markers.isDue.Store(true) }
+	db, err := pebble.Open(directory, pebbleOptions)
 	if err != nil {
-		return nil, fmt.Errorf("open store %q: %w", directory, err)
+		return nil, fmt.Errorf("open store %q: %w", directory, classifyError(err))
 	}
-	engine := &pebbleEngine{pebbleReader: pebbleReader{db}, db: db}
+	engine.pebbleReader, engine.db = pebbleReader{db}, db
 	engine.cache.entries = fastcache.New(int(options.CacheBytes/recordCacheDivisor) + 1)
-	if err := checkFormatVersion(engine); err != nil {
+	if err = engine.markers.load(engine); err == nil {
+		err = checkFormatVersion(engine)
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open store %q: %w", directory, err), db.Close())
 	}
 	return engine, nil
@@ -94,9 +100,9 @@ func buildPebbleOptions(directory string, options Options) *pebble.Options {
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		FlushDelayDeleteRange:      10 * time.Second,
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { logger.Error("background storage operation failed", "error", err) },
+			BackgroundError: logger.handleBackgroundError,
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				logger.Error("storage file is corrupt: replace this node's data directory", "file", info.Path, "error", info.Details)
+				logger.Error("storage file is corrupt", "file", info.Path, "error", info.Details.Error())
 			},
 			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
 				logger.Warn("storage writes are stalled", "reason", info.Reason)
@@ -126,8 +132,23 @@ func (l *pebbleLogger) Errorf(format string, arguments ...any) {
 	l.Error(fmt.Sprintf(format, arguments...))
 }
 
+// handleBackgroundError stops the node after a failure that Pebble would retry for ever, without a pause.
+func (l *pebbleLogger) handleBackgroundError(err error) {
+	switch err = classifyError(err); {
+	case errors.Is(err, ErrCorruptStore):
+		l.stop(fmt.Errorf("%w; %s", err, RebuildAdvice))
+	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT), errors.Is(err, syscall.EROFS), errors.Is(err, syscall.EIO):
+		l.Fatalf("%v", err)
+	default:
+		l.Error("background storage operation failed", "error", err.Error())
+	}
+}
+
 func (l *pebbleLogger) Fatalf(format string, arguments ...any) {
-	err := fmt.Errorf("storage failed, check that the disk is writable and has free space: %s", fmt.Sprintf(format, arguments...))
+	l.stop(fmt.Errorf("storage failed, check that the disk is writable and has free space: %s", fmt.Sprintf(format, arguments...)))
+}
+
+func (l *pebbleLogger) stop(err error) {
 	if l.onFatal != nil {
 		l.onFatal(err)
 	}
@@ -142,7 +163,7 @@ func (r pebbleReader) Get(key, buffer []byte) ([]byte, bool, error) {
 	if errors.Is(err, pebble.ErrNotFound) {
 		return buffer, false, nil
 	} else if err != nil {
-		return buffer, false, fmt.Errorf("read from store: %w", err)
+		return buffer, false, fmt.Errorf("read from store: %w", classifyError(err))
 	}
 	return append(buffer, value...), true, closer.Close()
 }
@@ -153,7 +174,7 @@ func (r pebbleReader) Scan(lower, upper []byte, reverse bool, visit func(key, va
 	}
 	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
-		return fmt.Errorf("scan store: %w", err)
+		return fmt.Errorf("scan store: %w", classifyError(err))
 	}
 	start, advance := (*pebble.Iterator).First, (*pebble.Iterator).Next
 	if reverse {
@@ -166,15 +187,16 @@ func (r pebbleReader) Scan(lower, upper []byte, reverse bool, visit func(key, va
 		}
 	}
 	if err = cmp.Or(iterator.Close(), err); err != nil {
-		return fmt.Errorf("scan store: %w", err)
+		return fmt.Errorf("scan store: %w", classifyError(err))
 	}
 	return nil
 }
 
 type pebbleEngine struct {
 	pebbleReader
-	db    *pebble.DB
-	cache recordCache
+	db      *pebble.DB
+	cache   recordCache
+	markers logMarkers
 	// snapshots is the set of open snapshots, which a stopped service may have left.
 	snapshots sync.Map
 }
@@ -281,7 +303,7 @@ func (b *pebbleBatch) Commit(sync bool) error {
 	}
 	if b.err == nil {
 		// Indexed batches hold what clients have just written, and the others bulk copies.
-		b.err = b.engine.cache.commit(b.batch, b.batch.Indexed(), func() error { return b.batch.Commit(options) })
+		b.err = b.engine.cache.commit(b.batch, b.batch.Indexed(), func() error { return b.engine.markers.commit(b.engine.db, b.batch, options) })
 	}
 	if b.err != nil {
 		return fmt.Errorf("write to store: %w", b.err)
