@@ -47,6 +47,9 @@ type Loop interface {
 	Defer(callback func())
 	// NewTimer returns a stopped timer.
 	NewTimer(callback func()) Timer
+	// NewPriorityTimer returns a stopped timer that does not wait behind a backlog of other due timers. A node has
+	// only a few of them.
+	NewPriorityTimer(callback func()) Timer
 	// Submit runs work on queue, and then done, if not nil, on the loop. work must not touch state that the loop
 	// uses meanwhile. An error from work is a storage failure: the loop stops the node, and done never runs.
 	// Callers bound the number of their outstanding jobs.

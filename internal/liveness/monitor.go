@@ -3,6 +3,8 @@
 package liveness
 
 import (
+	"cmp"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -47,6 +49,8 @@ type Config struct {
 	BootID  cluster.BootID
 	// FindRegion returns the region of a node, or "" if it is unknown.
 	FindRegion func(cluster.NodeID) string
+	// Logger may be nil.
+	Logger *slog.Logger
 }
 
 type peerState struct {
@@ -85,13 +89,15 @@ type Monitor struct {
 
 // NewMonitor starts a Monitor.
 func NewMonitor(config Config) *Monitor {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	// Epochs count up from a random origin, so that no boot repeats the epoch of another.
 	m := &Monitor{config: config, peers: make(map[cluster.NodeID]*peerState), lastEpoch: config.Loop.Rand().Uint64() >> 1}
 	m.clock.initialize(config.Loop)
 	config.Network.Handle(kindHeartbeat, m.receiveHeartbeat)
 	config.Network.Handle(kindHeartbeatResponse, m.receiveResponse)
-	m.expiryTimer = config.Loop.NewTimer(m.checkExpiries)
-	m.heartbeatTimer = config.Loop.NewTimer(m.sendHeartbeats)
+	// In a mass failover, thousands of replicas' timers are due at once.
+	m.expiryTimer = config.Loop.NewPriorityTimer(m.checkExpiries)
+	m.heartbeatTimer = config.Loop.NewPriorityTimer(m.sendHeartbeats)
 	m.heartbeatTimer.Reset(HeartbeatInterval)
 	return m
 }
@@ -169,7 +175,12 @@ func (m *Monitor) BaseRoundTrip(node cluster.NodeID) time.Duration {
 func (m *Monitor) ClusterTime() time.Time { return m.clock.read(m.config.Loop.Now()) }
 
 // SetLogPendingSince records when the oldest unfinished log write was submitted, or 0 if there is none.
-func (m *Monitor) SetLogPendingSince(since mono.Time) { m.logPendingSince = since }
+func (m *Monitor) SetLogPendingSince(since mono.Time) {
+	if since == 0 && m.IsLogStalled() {
+		m.config.Logger.Warn("a log write was slow enough to endanger leases", "duration", m.config.Loop.Now().Sub(m.logPendingSince))
+	}
+	m.logPendingSince = since
+}
 
 // IsLogStalled reports whether a log write has been pending for SilenceTimeout.
 func (m *Monitor) IsLogStalled() bool {

@@ -110,6 +110,8 @@ func (m *Monitor) expirePromises(state *peerState, now mono.Time) bool {
 			m.scheduleExpiry(promise.until)
 		} else if state.watchCount > 0 {
 			m.expiredPromiseCount++
+			m.config.Logger.Warn("the leases of a peer expired", "peer_id", uint64(state.id), "peer_region", m.config.FindRegion(state.id),
+				"is_responsive", state.isResponsive, "missed_revocation", promise.isDeclining, "round_trip", state.roundTrip)
 		}
 		return promise.hasEnded
 	})

@@ -44,9 +44,9 @@ type Loop struct {
 	err       error
 
 	// The remaining fields belong to the loop's goroutine.
-	spare    []func() // the buffer that replaces posted or deferred while their callbacks run
-	deferred []func()
-	timers   timerHeap
+	spare                  []func() // the buffer that replaces posted or deferred while their callbacks run
+	deferred               []func()
+	timers, priorityTimers timerHeap
 	// alarm wakes the loop at alarmAt, which is no later than the first timer.
 	alarm           *time.Timer
 	alarmAt         mono.Time
@@ -76,7 +76,8 @@ func (l *Loop) Run(ctx context.Context) error {
 		// Only timers due before the posted callbacks were collected run, so none overtakes an earlier message.
 		l.runPosted()
 		if now >= l.timersHeldUntil {
-			l.runTimers(now)
+			l.runTimers(&l.priorityTimers, now)
+			l.runTimers(&l.timers, now)
 		}
 		for round := 0; round < maxDeferRounds && len(l.deferred) > 0; round++ {
 			batch := l.deferred
@@ -121,8 +122,10 @@ func (l *Loop) runBatch(batch []func()) {
 // waitForEvent blocks unless an event is ready, and reports whether it blocked.
 func (l *Loop) waitForEvent(now mono.Time) bool {
 	deadline := now.Add(time.Hour)
-	if len(l.timers) > 0 {
-		deadline = max(l.timers[0].deadline, l.timersHeldUntil)
+	for _, timers := range [...]timerHeap{l.timers, l.priorityTimers} {
+		if len(timers) > 0 {
+			deadline = min(deadline, max(timers[0].deadline, l.timersHeldUntil))
+		}
 	}
 	if len(l.deferred) > 0 || deadline <= now {
 		return false

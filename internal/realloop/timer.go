@@ -13,37 +13,43 @@ const maxDelay = 100 * 365 * 24 * time.Hour
 
 type timer struct {
 	loop     *Loop
+	timers   *timerHeap
 	callback func()
 	deadline mono.Time
-	index    int // in loop.timers, or -1 while stopped
+	index    int // in timers, or -1 while stopped
 }
 
 // NewTimer implements eventloop.Loop.
 func (l *Loop) NewTimer(callback func()) eventloop.Timer {
-	return &timer{loop: l, callback: callback, index: -1}
+	return &timer{loop: l, timers: &l.timers, callback: callback, index: -1}
+}
+
+// NewPriorityTimer implements eventloop.Loop.
+func (l *Loop) NewPriorityTimer(callback func()) eventloop.Timer {
+	return &timer{loop: l, timers: &l.priorityTimers, callback: callback, index: -1}
 }
 
 func (t *timer) Reset(delay time.Duration) {
 	t.deadline = t.loop.Now().Add(min(max(delay, 0), maxDelay))
 	if t.index < 0 {
-		heap.Push(&t.loop.timers, t)
+		heap.Push(t.timers, t)
 	} else {
-		heap.Fix(&t.loop.timers, t.index)
+		heap.Fix(t.timers, t.index)
 	}
 }
 
 func (t *timer) Stop() {
 	if t.index >= 0 {
-		heap.Remove(&t.loop.timers, t.index)
+		heap.Remove(t.timers, t.index)
 	}
 }
 
-func (l *Loop) runTimers(now mono.Time) {
+func (l *Loop) runTimers(timers *timerHeap, now mono.Time) {
 	for range maxTimersPerIteration {
-		if len(l.timers) == 0 || l.timers[0].deadline > now || l.isStopped.Load() {
+		if len(*timers) == 0 || (*timers)[0].deadline > now || l.isStopped.Load() {
 			return
 		}
-		heap.Pop(&l.timers).(*timer).callback()
+		heap.Pop(timers).(*timer).callback()
 	}
 }
 

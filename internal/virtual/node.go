@@ -192,3 +192,6 @@ func (t *timer) checkDeadline() {
 		t.callback()
 	}
 }
+
+// NewPriorityTimer implements eventloop.Loop. Callbacks take no virtual time, so timers have no backlog.
+func (n *Node) NewPriorityTimer(callback func()) eventloop.Timer { return n.NewTimer(callback) }
