@@ -1,0 +1,308 @@
+package blackbox
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// repairDelay is the silence after which a node or a region is rebuilt.
+const repairDelay = 20 * time.Second
+
+// faultInjector runs rounds of faults, one round at a time. Faults that lose no data overlap freely. A disk is lost
+// only while all shards have three voters, and the wall clock is stepped in one region at a time.
+type faultInjector struct {
+	*run
+	random *rand.Rand
+	// roundEnd is the time at which the last fault of the current round is undone.
+	roundEnd time.Duration
+}
+
+var faultRounds = map[string]func(*faultInjector){
+	"single":   (*faultInjector).injectTransientFault,
+	"overlap":  (*faultInjector).overlapFaults,
+	"lease":    (*faultInjector).isolateLeaseHolder,
+	"flap":     (*faultInjector).flapRegions,
+	"split":    (*faultInjector).splitRegions,
+	"clock":    (*faultInjector).stepClock,
+	"wipe":     (*faultInjector).wipeDisk,
+	"rollback": (*faultInjector).rollBackDisk,
+	"compound": (*faultInjector).loseDiskDuringOtherFaults,
+	"outage":   (*faultInjector).exceedRepairDelay,
+	"killall":  (*faultInjector).killAllNodes,
+	"rolling":  (*faultInjector).restartNodesGracefully,
+	"none":     func(*faultInjector) {},
+}
+
+func (f *faultInjector) runRounds(names []string, destroyAt time.Duration) {
+	for {
+		f.random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+		for _, name := range names {
+			if !f.sleep(f.chooseSeconds(1, 5)) {
+				return
+			}
+			if f.now() > destroyAt {
+				destroyAt = never
+				f.destroyRegion()
+			}
+			f.logf("round %s", name)
+			faultRounds[name](f)
+			f.waitForRoundEnd()
+		}
+	}
+}
+
+func (f *faultInjector) waitForRoundEnd() { time.Sleep(f.roundEnd - f.now()) }
+
+func (f *faultInjector) chooseSeconds(low, high float64) time.Duration {
+	return chooseDuration(f.random, time.Duration(low*1e9), time.Duration(high*1e9))
+}
+
+// inject starts a fault. A duration of 0 never ends.
+func (f *faultInjector) inject(action, target string, duration time.Duration, value float64) {
+	fault := faultInterval{Action: action, Target: target, Value: value, Start: f.now()}
+	arguments := []string{"dev", "fault", "--dir", f.directory, action, target, fmt.Sprint("--seconds=", duration.Seconds())}
+	if value != 0 {
+		arguments = append(arguments, fmt.Sprint("--value=", value))
+	}
+	if _, err := f.runCommand(arguments...); err != nil {
+		f.t.Error(err)
+	}
+	f.logf("%s %s for %.2f s, value %g", action, target, duration.Seconds(), value)
+	fault.End = f.now() + duration
+	f.roundEnd = max(f.roundEnd, fault.End)
+	f.history.addFault(fault)
+}
+
+// chooseRegion prefers a region that should hold a lease.
+func (f *faultInjector) chooseRegion() string {
+	live := f.shuffleLiveRegions(f.random)
+	if region := choose(f.random, choose(f.random, f.workloads).pinnedRegions.Load().([]string)); slices.Contains(live, region) {
+		return region
+	}
+	return live[0]
+}
+
+func (f *faultInjector) chooseNode() *node { return f.chooseNodeIn(f.random, f.chooseRegion()) }
+
+func (f *faultInjector) injectTransientFault() {
+	action := choose(f.random, []string{"kill", "pause", "partition", "partition_one_way", "cap"})
+	link := strings.Join(f.shuffleLiveRegions(f.random)[:2], "/")
+	targets, value := []string{f.chooseRegion(), f.chooseNode().Name}, 0.0
+	switch action {
+	case "partition":
+		targets = append(targets, link)
+	case "partition_one_way":
+		targets = []string{link}
+	case "cap":
+		targets, value = []string{link}, choose(f.random, []float64{0.1, 0.5, 2})
+	}
+	f.inject(action, choose(f.random, targets), f.chooseSeconds(0.3, 9), value)
+}
+
+func (f *faultInjector) overlapFaults() {
+	for range 2 + f.random.IntN(3) {
+		f.injectTransientFault()
+		time.Sleep(f.chooseSeconds(0, 2))
+	}
+}
+
+// isolateLeaseHolder gives one region the slowest allowed clock and the others the fastest, and then cuts it off.
+func (f *faultInjector) isolateLeaseHolder() {
+	slowRegion := f.chooseRegion()
+	for _, region := range f.shuffleLiveRegions(f.random) {
+		rate := 1.05
+		if region == slowRegion {
+			rate = 0.95
+		}
+		f.inject("clock_rate", region, 8*time.Second, rate)
+	}
+	time.Sleep(time.Second)
+	f.inject(choose(f.random, []string{"partition", "partition", "pause"}), slowRegion, f.chooseSeconds(3, 7), 0)
+}
+
+func (f *faultInjector) flapRegions() {
+	for range 8 {
+		f.inject(choose(f.random, []string{"kill", "pause", "partition"}), f.chooseNode().Name, f.chooseSeconds(0.1, 2.5), 0)
+		time.Sleep(f.chooseSeconds(0.2, 1.5))
+	}
+}
+
+// splitRegions cuts most links between two groups of regions, in one direction or in both.
+func (f *faultInjector) splitRegions() {
+	live, sideSize, duration := f.shuffleLiveRegions(f.random), 1+f.random.IntN(4), f.chooseSeconds(3, 8)
+	action := choose(f.random, []string{"partition", "partition_one_way"})
+	for _, from := range live[:sideSize] {
+		for _, to := range live[sideSize:] {
+			if f.random.IntN(8) > 0 {
+				f.inject(action, from+"/"+to, duration, 0)
+			}
+		}
+	}
+}
+
+func (f *faultInjector) stepClock() {
+	region := f.chooseRegion()
+	f.inject("clock_step", region, 8*time.Second, choose(f.random, []float64{-86400, -7200, -20, 20, 7200, 86400}))
+	time.Sleep(f.chooseSeconds(0, 3))
+	if action := choose(f.random, []string{"", "kill", "partition"}); action != "" {
+		f.inject(action, region, f.chooseSeconds(0.5, 4), 0)
+	}
+}
+
+func (f *faultInjector) wipeDisk() { f.loseDisk("wipe", f.chooseSeconds(0.1, 4), func() {}) }
+
+func (f *faultInjector) rollBackDisk() { f.loseDisk("rollback", f.chooseSeconds(0.2, 6), func() {}) }
+
+// loseDiskDuringOtherFaults stays inside the documented limits of the detection of old disks: the rollback spans more
+// than 500 ms, and the other voters return before the repair delay ends.
+func (f *faultInjector) loseDiskDuringOtherFaults() {
+	duration := f.chooseSeconds(2, 5)
+	f.loseDisk(choose(f.random, []string{"rollback", "rollback", "wipe"}), duration, func() {
+		time.Sleep(duration - f.chooseSeconds(0.1, 1.5))
+		choose(f.random, []func(){f.overlapFaults, f.splitRegions, f.killAllNodes})()
+	})
+}
+
+// exceedRepairDelay lets a node be declared lost, and return while or after its replicas are rebuilt.
+func (f *faultInjector) exceedRepairDelay() {
+	action := choose(f.random, []string{"kill", "pause", "partition"})
+	f.inject(action, f.chooseNode().Name, repairDelay+f.chooseSeconds(0.5, 7), 0)
+}
+
+func (f *faultInjector) loseDisk(action string, duration time.Duration, injectOtherFaults func()) {
+	if !f.waitForRepair() {
+		return
+	}
+	n := f.chooseNode()
+	f.inject(action, n.Name, duration, 0)
+	injectOtherFaults()
+	f.waitForRoundEnd()
+	time.Sleep(time.Second)
+	f.waitForReadiness(n)
+	f.waitForRepair()
+}
+
+func (f *faultInjector) destroyRegion() {
+	if !f.waitForRepair() {
+		return
+	}
+	region := f.chooseRegion()
+	f.destroyedRegion.Store(region)
+	f.inject("kill", region, 0, 0)
+	// The status needs a moment to notice the failure.
+	time.Sleep(3 * time.Second)
+	f.waitForRepair()
+}
+
+func (f *faultInjector) listLiveNodes() []*node {
+	return slices.DeleteFunc(slices.Clone(f.nodes), func(n *node) bool { return n.Region == f.destroyedRegion.Load() })
+}
+
+func (f *faultInjector) signalNode(n *node, signal syscall.Signal) {
+	if pid := f.readPID(n.Name); pid > 0 {
+		if err := syscall.Kill(pid, signal); err != nil {
+			f.logf("signal %v to %s: %v", signal, n.Name, err)
+		}
+	}
+}
+
+// killAllNodes relies on `sunkv dev` to restart the nodes.
+func (f *faultInjector) killAllNodes() {
+	start := f.now()
+	for _, n := range f.listLiveNodes() {
+		f.signalNode(n, syscall.SIGKILL)
+	}
+	for _, n := range f.listLiveNodes() {
+		f.waitForReadiness(n)
+	}
+	f.history.addFault(faultInterval{Action: "sigkill", Start: start, End: f.now()})
+}
+
+// restartNodesGracefully follows the documented upgrade procedure for three nodes.
+func (f *faultInjector) restartNodesGracefully() {
+	for _, region := range f.shuffleLiveRegions(f.random)[:3] {
+		n := f.chooseNodeIn(f.random, region)
+		f.waitForReadiness(n)
+		start := f.now()
+		f.signalNode(n, syscall.SIGTERM)
+		if err := waitUntil(func() error {
+			if pid := f.readPID(n.Name); pid != 0 {
+				return fmt.Errorf("%s (pid %d) did not exit after SIGTERM", n.Name, pid)
+			}
+			return nil
+		}); err != nil {
+			f.t.Error(err)
+		}
+		f.logf("%s exited %.1f s after SIGTERM", n.Name, (f.now() - start).Seconds())
+		// The end of a kill fault starts a node that is down.
+		if _, err := f.runCommand("dev", "fault", "--dir", f.directory, "kill", n.Name, "--seconds=0.01"); err != nil {
+			f.t.Error(err)
+		}
+		f.waitForReadiness(n)
+		f.history.addFault(faultInterval{Action: "sigterm", Target: n.Name, Start: start, End: f.now()})
+	}
+}
+
+func (f *faultInjector) waitForReadiness(n *node) {
+	client := http.Client{Timeout: replyTimeout}
+	err := waitUntil(func() error {
+		response, err := client.Get("http://" + n.AdminAddress + "/readyz")
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		if response.StatusCode != http.StatusOK {
+			return fmt.Errorf("/readyz of %s: status %d", n.Name, response.StatusCode)
+		}
+		return nil
+	})
+	if err != nil {
+		f.t.Error(err)
+	}
+}
+
+// waitForRepair waits until every shard has three voters in surviving regions, and reports whether that happened.
+func (f *faultInjector) waitForRepair() bool {
+	start := f.now()
+	err := waitUntil(f.checkRepair)
+	if err != nil {
+		f.t.Errorf("%.1f: no repair within %v: %v", f.now().Seconds(), recoveryTimeout, err)
+	}
+	f.logf("repaired after %.1f s", (f.now() - start).Seconds())
+	return err == nil
+}
+
+func (f *faultInjector) checkRepair() error {
+	n := choose(f.random, f.listLiveNodes())
+	var status struct {
+		Healthy  bool
+		Warnings []struct{ Code, Message string }
+	}
+	if err := f.queryAdmin(n, &status, "status"); err != nil {
+		return err
+	}
+	destroyedRegion, _ := f.destroyedRegion.Load().(string)
+	for _, warning := range status.Warnings {
+		if destroyedRegion == "" || !strings.Contains(warning.Message, destroyedRegion) {
+			return fmt.Errorf("status of %s: %v", n.Name, status.Warnings)
+		}
+	}
+	for _, w := range f.workloads {
+		var shard struct {
+			VoterRegions   []string `json:"voter_regions"`
+			LostVoterNodes []string `json:"lost_voter_nodes"`
+		}
+		if err := f.queryAdmin(n, &shard, "shard", "show", w.name); err != nil {
+			return err
+		}
+		if len(shard.VoterRegions) < 3 || len(shard.LostVoterNodes) > 0 || slices.Contains(shard.VoterRegions, destroyedRegion) {
+			return fmt.Errorf("shard %s has voters %+v", w.name, shard)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,91 @@
+package blackbox
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	// replyDeadline is the documented 2.5 s, with an allowance for scheduling.
+	replyDeadline = 2750 * time.Millisecond
+	// recoveryDeadline is the documented limit of a delay during a handoff or a failure.
+	recoveryDeadline = 5 * time.Second
+)
+
+// checkTiming returns the broken promises that an overloaded machine can also cause.
+func checkTiming(h *history) []violation {
+	var v verdict
+	for _, o := range h.Operations {
+		if o.Node == commandLineNode || h.wasNodeStopped(o) {
+			continue
+		}
+		if o.Kind != kindTail && o.Return-o.Call > replyDeadline {
+			v.reject("reply after the deadline", o)
+		}
+		isError := o.Outcome == refused || o.Outcome == unknown
+		if isError && o.Model != dropModel && !h.wasFaultActive(o) {
+			v.reject("error without a fault", o)
+		}
+	}
+	return v.violations
+}
+
+// wasFaultActive reports whether a fault can explain an error of o. A graceful restart or a wrong clock cannot.
+func (h *history) wasFaultActive(o *operation) bool {
+	return slices.ContainsFunc(h.Faults, func(fault faultInterval) bool {
+		isHarmless := fault.Action == "sigterm" || strings.HasPrefix(fault.Action, "clock")
+		return !isHarmless && fault.Start < o.Return && o.Call < fault.End+recoveryDeadline
+	})
+}
+
+// describeWriteGaps lists the intervals above recoveryDeadline in which a shard acknowledged no write from any region.
+func describeWriteGaps(h *history, shards []string, end time.Duration) (lines []string) {
+	for _, shard := range shards {
+		times := []time.Duration{end}
+		for _, o := range h.Operations {
+			if o.Token != "" && o.Outcome == succeeded && o.Return < end && strings.HasPrefix(o.Object, "{"+shard+"}") {
+				times = append(times, o.Return)
+			}
+		}
+		slices.Sort(times)
+		for index := 1; index < len(times); index++ {
+			if gap := times[index] - times[index-1]; gap > recoveryDeadline {
+				lines = append(lines, fmt.Sprintf("%s acknowledged no write for %.1f s from %.1f", shard, gap.Seconds(), times[index-1].Seconds()))
+			}
+		}
+	}
+	return lines
+}
+
+func summarizeHistory(h *history) string {
+	outcomes, localReadCount := map[outcome]int{}, 0
+	for _, o := range h.Operations {
+		outcomes[o.Outcome]++
+		if o.Outcome == succeeded && o.Token == "" && o.Return-o.Call < 30*time.Millisecond {
+			localReadCount++
+		}
+	}
+	actions := map[string]int{}
+	for _, fault := range h.Faults {
+		actions[fault.Action]++
+	}
+	return fmt.Sprintf("%d operations, %d local reads, outcomes %v, faults %v", len(h.Operations), localReadCount, outcomes, actions)
+}
+
+// describeViolations prints the count and the first examples of each rule.
+func describeViolations(violations []violation) string {
+	const exampleCount = 4
+	slices.SortStableFunc(violations, func(a, b violation) int { return cmp.Compare(a.evidence[0].Call, b.evidence[0].Call) })
+	var text strings.Builder
+	counts := map[string]int{}
+	for _, v := range violations {
+		rule, _, _ := strings.Cut(v.rule, ":")
+		if counts[rule]++; counts[rule] <= exampleCount {
+			fmt.Fprintln(&text, v)
+		}
+	}
+	return fmt.Sprintf("%v\n%s", counts, text.String())
+}
