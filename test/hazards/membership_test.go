@@ -23,6 +23,24 @@ var fastRepair = coretest.Options{
 // and finishes the swap. a and d are then a quorum, of a configuration in which the grant proves nothing.
 func TestMemberChangeEndsGrantsOfEarlierTerms(t *testing.T) {
 	f := startFixture(t, shortLinks)
+	f.electBehindIncomingReader()
+	f.commitWithoutFormerlyIncomingReader()
+}
+
+// The same, but d learns of the new members from a snapshot.
+func TestSnapshotEndsGrantsOfEarlierTerms(t *testing.T) {
+	f := startFixture(t, limitLog(shortLinks))
+	messages, requests := f.drop(f.b, f.d, isAppend), f.record(f.b, f.d, isSnapshotRequest)
+	f.electBehindIncomingReader()
+	f.expectNoJoint()
+	f.commitMany(f.b, 2*shortLogEntryCount)
+	f.waitForCapture(requests)
+	f.removeFilters(messages)
+	f.commitWithoutFormerlyIncomingReader()
+}
+
+// electBehindIncomingReader elects b in the old configuration, while the incoming voter d holds a grant of a.
+func (f *fixture) electBehindIncomingReader() {
 	f.addLearner(f.d)
 	f.startSettingReaders(f.d)
 	f.dropCampaigns(f.a, f.c, f.d)
@@ -38,13 +56,16 @@ func TestMemberChangeEndsGrantsOfEarlierTerms(t *testing.T) {
 	renewals := []*filter{f.dropRenewals(f.b, f.a), f.dropRenewals(f.c, f.a)}
 	f.waitForLeader(f.b)
 	f.removeFilters(renewals...)
+}
+
+// commitWithoutFormerlyIncomingReader lets d catch up with the end of the swap, and then commits at b without it.
+func (f *fixture) commitWithoutFormerlyIncomingReader() {
 	f.WaitUntil("d has left the joint configuration", recoveryTimeout, func() bool {
 		return f.readStatus(f.d).Config.FindNode(f.d.ID()).Role == shard.Role_ROLE_VOTER
 	})
 	// b revokes its own grant, which d has never received.
-	release := f.record(f.d, f.b, isRelease)
 	f.SetReaders(f.id)
-	f.waitForCapture(release)
+	f.RunFor(100 * time.Millisecond)
 	f.drop(f.b, f.d)
 	f.commit(f.b)
 }

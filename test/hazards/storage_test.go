@@ -147,11 +147,18 @@ func (f *fixture) createLargeShards(target *node, shardsPerRegion, shardBytes in
 		for keyIndex := range shardBytes / paddingRecordBytes {
 			f.proposePadding(leader, config.ShardID(), keyIndex, paddingRecordBytes)
 		}
-		f.RunFor(300 * time.Millisecond)
+		f.RunFor(time.Second)
 		status, _ := leader.Host.Status(config.ShardID())
 		requests = append(requests, staging.Request{Config: config, SizeBytes: status.UserBytes, AppliedIndex: status.AppliedIndex})
 	}
 	return requests
+}
+
+func (f *fixture) stageAll(target *node, requests []staging.Request) {
+	for _, request := range requests {
+		_, err := target.Staging.Stage(request)
+		f.require(err == nil, "stage a shard: %v", err)
+	}
 }
 
 func (f *fixture) countCopiedBytes(target *node) (byteCount uint64) {
@@ -172,10 +179,7 @@ func TestReceiverBoundsCopiesFromAllRegions(t *testing.T) {
 	f.SetReaders(f.id, target)
 	target.StallQueue(eventloop.QueueBulk, stallDuration)
 	receivedBefore := f.countCopiedBytes(target)
-	for _, request := range requests {
-		_, err := target.Staging.Stage(request)
-		f.require(err == nil, "stage a shard: %v", err)
-	}
+	f.stageAll(target, requests)
 	for range 30 {
 		f.RunFor(time.Second)
 		f.require(f.hasLocalRead(target), "outage: the receiver serves no local read")
@@ -184,6 +188,32 @@ func TestReceiverBoundsCopiesFromAllRegions(t *testing.T) {
 	f.require(receivedBytes > 0 && receivedBytes <= maxBufferedBytes, "the stalled receiver accepted %d bytes, expected at most %d", receivedBytes, maxBufferedBytes)
 	target.StallQueue(eventloop.QueueBulk, 0)
 	f.WaitUntil("all copies are written", 2*time.Minute, func() bool { return f.countCopiedBytes(target) >= uint64(len(requests)*shardBytes) })
+}
+
+// Copies fill every link to the leader's region, and the links then lose half of their capacity without notice.
+func TestCopiesOnFullLinksExpireNoLease(t *testing.T) {
+	const phaseDuration = 10 * time.Second
+	f := startFixture(t, longLinks)
+	requests := f.createLargeShards(f.a, 5, 2<<20)
+	f.SetReaders(f.id, f.b)
+	countExpiries := func() (expiryCount uint64) {
+		for _, n := range f.Nodes {
+			expiryCount += n.Liveness.ExpiredPromiseCount()
+		}
+		return expiryCount
+	}
+	expiryCount := countExpiries()
+	f.stageAll(f.a, requests)
+	for _, mbitS := range []float64{4, 2} {
+		for _, source := range f.Nodes[1:] {
+			f.SetLinkRate(source.Self.Region, f.a.Self.Region, mbitS)
+		}
+		copiedBefore, capacityBytes := f.countCopiedBytes(f.a), float64(len(f.Nodes)-1)*mbitS*1e6/8*phaseDuration.Seconds()
+		f.runWriter(f.a, phaseDuration, time.Second)
+		share := float64(f.countCopiedBytes(f.a)-copiedBefore) / capacityBytes
+		f.require(share > 0.5, "copies used %.2f of links of %v Mbit/s, expected more than half", share, mbitS)
+	}
+	f.require(countExpiries() == expiryCount && f.readStatus(f.b).HasLease, "outage: %d promises expired, or the reader lost its lease", countExpiries()-expiryCount)
 }
 
 // b stores entries as fast as they arrive, and applies none. It holds each unapplied entry in memory.

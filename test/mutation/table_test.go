@@ -47,6 +47,7 @@ var mutations = []mutation{
 		"!slices.ContainsFunc(set.grants, func(held heldGrant) bool { return held.grantor.Replica == candidate })",
 	}}},
 	{"10_member_change", "TestMemberChangeEndsGrantsOfEarlierTerms", staleRead, []patch{{"replica/apply.go", "r.releaseOlderTerms()", "r.needsEvaluation = true"}}},
+	{"10_snapshot", "TestSnapshotEndsGrantsOfEarlierTerms", staleRead, []patch{{"replica/catchup.go", "r.releaseOlderTerms()", "r.needsEvaluation = true"}}},
 	{"11_applied_index", "TestNewLeadersGrantCoversInheritedEntries", staleRead, []patch{{"lease/evaluate.go", "grant.message.Index > appliedIndex", "false"}}},
 	{"11a_leader_grant", "TestFollowersGrantGivesNoLease", staleRead, []patch{{"lease/evaluate.go", "if !includesLeader {", "if !includesLeader && false {"}, acceptFollowersGrant}},
 	{"11a_leader_id", "TestFollowersGrantGivesNoLease", staleRead, []patch{{"replica/lease.go", "FromLeader: wire.FromLeader", "FromLeader: from.Replica == r.leader"}}},
