@@ -88,9 +88,16 @@ func (s *simulation) injectFaults() {
 	}
 }
 
-// startLastingFault fails one region, or one link, and returns the fault and the hosts that must still serve.
+// startLastingFault fails one link or one region, often that of the busiest shard's leader. It returns
+// the fault and the hosts that must still serve.
 func (s *simulation) startLastingFault() (lasting *fault, healthy []*host) {
 	name, regionIndex := s.plan.LastingFault, s.random.IntN(len(s.regions))
+	for _, h := range s.hosts {
+		id, _ := h.process.core.Host.FindShard(formatShardName(0))
+		if status, _ := h.process.core.Host.Status(id); status.IsLeader && s.drawChance(0.6) {
+			regionIndex = h.regionIndex
+		}
+	}
 	if s.damagedHost != nil {
 		// Its voters are gone, so a fault elsewhere could take a quorum.
 		if regionIndex = s.damagedHost.regionIndex; name == faultLinkCut {

@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// quickRepairSeconds is a repair time that the faults of a run can outlast.
-const quickRepairSeconds = 5
+// The faults of a run can outlast only the quick repair time.
+const quickRepairSeconds, defaultRepairSeconds = 5, 300
 
 // Plan holds the parameters that a seed draws. Each seed enables only some faults, at its own rates, because a fault
 // that is always on hides the states that need its absence.
@@ -48,7 +48,7 @@ func drawPlan(random *rand.Rand) Plan {
 		MaxSyncLatency:     pickFrom(random, millisecond, 5*millisecond, 50*millisecond),
 		MaxApplyLatency:    pickFrom(random, millisecond/5, 5*millisecond, 50*millisecond),
 		MaxLogEntryCount:   pickFrom[uint64](random, 0, 4, 16, 64),
-		RepairAfterSeconds: pickFrom(random, quickRepairSeconds, 300),
+		RepairAfterSeconds: pickFrom(random, quickRepairSeconds, defaultRepairSeconds),
 		Policy:             pickFrom(random, "", "", "", "", "reactive", "predictive"),
 
 		RequestInterval: pickFrom(random, 25*millisecond, 60*millisecond, 200*millisecond, time.Second),
@@ -72,6 +72,9 @@ func drawPlan(random *rand.Rand) Plan {
 			plan.Faults = append(plan.Faults, kind.name)
 		}
 	}
+	if plan.InterceptionInterval > 0 && random.IntN(2) == 0 {
+		plan.focusOnFailover(random)
+	}
 	if slices.Contains(plan.Faults, faultEmptyDisk) || slices.Contains(plan.Faults, faultRemoval) || slices.Contains(plan.Faults, faultOldDisk) {
 		// A replica that restarts while another voter loses its disk waits for this long.
 		plan.RepairAfterSeconds = quickRepairSeconds
@@ -87,6 +90,13 @@ func (p *Plan) focusOnOneShard(random *rand.Rand) {
 	p.FaultInterval, p.FaultPhase = pickFrom(random, time.Second, 3*time.Second, 10*time.Second), 30*time.Second
 	p.InterceptionInterval = pickFrom(random, 100*millisecond, 300*millisecond, time.Second)
 	p.TriggerShare, p.MaxFaultDuration = pickFrom(random, 0.01, 0.04, 0.1), pickFrom(random, 2*time.Second, 4*time.Second)
+}
+
+// focusOnFailover makes a short run whose lasting fault needs no pause before it, and so hits a shard in disorder.
+func (p *Plan) focusOnFailover(random *rand.Rand) {
+	p.Faults = append(slices.DeleteFunc(p.Faults, func(name string) bool { return findFaultKind(name).restartsNodes }), faultInterception)
+	p.RegionCount, p.RepairAfterSeconds, p.LastingFault = max(p.RegionCount, 4), defaultRepairSeconds, faultCrash
+	p.FaultPhase = pickFrom(random, 3*time.Second, 6*time.Second)
 }
 
 func (p *Plan) hasRestarts() bool {
