@@ -118,7 +118,7 @@ func New(config Config) (*Core, error) {
 func (c *Core) createMembership() (err error) {
 	config := c.config
 	c.Liveness = liveness.NewMonitor(liveness.Config{
-		Loop: config.Loop, Network: config.Network, Self: config.Self, BootID: config.BootID,
+		Loop: config.Loop, Network: config.Network, Self: config.Self, BootID: config.BootID, Logger: config.Logger,
 		FindRegion: func(id cluster.NodeID) string {
 			node, _ := c.Topology.Node(id)
 			return node.Region
@@ -147,7 +147,8 @@ func (c *Core) createHost() (err error) {
 	})
 	if err == nil {
 		c.Host, err = multiraft.New(multiraft.Config{
-			Loop: config.Loop, Network: config.Network, Engine: config.Engine, Liveness: c.Liveness, Self: config.Self,
+			ReadLinkMbitS: func() float64 { return c.Topology.Settings().LinkMbitS },
+			Loop:          config.Loop, Network: config.Network, Engine: config.Engine, Liveness: c.Liveness, Self: config.Self,
 			Copier: c.Staging, Guard: c.Guard, SelectMachine: c.selectMachine, Logger: config.Logger,
 			MaxLogEntryCount: config.MaxLogEntryCount, MaxLogBytes: config.MaxLogBytes,
 			HasMissedFence: func() bool { return c.Lifecycle.HasMissedFence() },

@@ -37,6 +37,8 @@ type Config struct {
 	Guard    shard.DiskGuard
 	// SelectMachine returns the state machine of a shard.
 	SelectMachine func(shardName string) kv.StateMachine
+	// ReadLinkMbitS returns the capacity of the links between regions, or 0 if it is unknown.
+	ReadLinkMbitS func() float64
 	Logger        *slog.Logger
 	// HasMissedFence, if set, reports that some shard may have been replaced while this node was down. Replicas of user
 	// shards stay out of service meanwhile. Call CheckClearance when it has become false.
@@ -91,7 +93,7 @@ func New(config Config) (*Host, error) {
 	now := config.Loop.Now()
 	h.env = replica.Environment{
 		Host: h, Node: config.Self.ID, Liveness: config.Liveness, Reader: config.Engine, Rand: config.Loop.Rand(),
-		Now: now, StartedAt: now,
+		Now: now, StartedAt: now, ReadLinkMbitS: config.ReadLinkMbitS,
 		MaxLogEntryCount: cmp.Or(config.MaxLogEntryCount, defaultMaxLogEntryCount),
 		MaxLogBytes:      cmp.Or(config.MaxLogBytes, defaultMaxLogBytes),
 	}

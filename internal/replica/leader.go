@@ -36,6 +36,8 @@ type leadership struct {
 	firstIndex uint64
 	// changeIndex is the last entry that may change the members or the settings.
 	changeIndex uint64
+	// abandonedIndex is the last entry whose proposal timed out.
+	abandonedIndex uint64
 	// proposedSettings are acted on before they are applied, since any grant is safe.
 	proposedSettings *shard.Settings
 	handoff          *handoff

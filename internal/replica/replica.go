@@ -55,9 +55,13 @@ type Environment struct {
 	// MaxLogEntryCount and MaxLogBytes bound the log that is kept for a lagging member.
 	MaxLogEntryCount uint64
 	MaxLogBytes      int
+	// ReadLinkMbitS returns the capacity of the links between regions, or 0 if it is unknown.
+	ReadLinkMbitS func() float64
 	// QueuedWriteBytes is the size of all proposals that await their result.
 	QueuedWriteBytes int
-	Results          ResultCache
+	// ProposedBytes is what those of them that are in a log take on a link.
+	ProposedBytes int
+	Results       ResultCache
 	// MaxLeaderless is the longest time that the winner of an election had known no leader while a quorum was responsive.
 	MaxLeaderless time.Duration
 }

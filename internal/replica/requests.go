@@ -37,8 +37,9 @@ type proposal struct {
 type requests struct {
 	// queued holds the writes that are not in the log yet, and proposed the others, in order.
 	queued, proposed []proposal
-	writeBytes       int
-	reads            []*Read
+	// writeBytes covers both lists, and proposedBytes is what the second takes on a link.
+	writeBytes, proposedBytes int
+	reads                     []*Read
 	// refusedAt is when a request last found no leader.
 	refusedAt mono.Time
 }
@@ -86,7 +87,7 @@ func (r *Replica) Propose(write *shard.Write, done func(shard.Outcome, []byte)) 
 	}
 	q := r.ensureRequests()
 	isNodeFull := r.env.QueuedWriteBytes > maxNodeWriteBytes && q.writeBytes+len(write.Payload) > reservedWriteBytes
-	if isNodeFull || q.writeBytes > maxShardWriteBytes || len(q.queued)+len(r.unapplied) >= maxShardRequestCount {
+	if isNodeFull || r.isWriteQueueFull() || len(q.queued)+len(r.unapplied) >= maxShardRequestCount {
 		r.reply(done, shard.OutcomeOverloaded, nil)
 		return
 	}
@@ -95,30 +96,41 @@ func (r *Replica) Propose(write *shard.Write, done func(shard.Outcome, []byte)) 
 	q.queued = append(q.queued, proposal{write: write, done: done, deadline: r.env.Now.Add(proposalTimeout)})
 }
 
-// proposeQueued appends all queued writes to the leader's log in one step, so that they share their messages.
+// proposeQueued appends the queued writes that fit the write window to the leader's log in one step, so that they share their messages.
 func (r *Replica) proposeQueued() {
 	q := r.requests
 	if q == nil || len(q.queued) == 0 || r.isTransferring() {
 		return
 	}
+	count := r.reserveWriteWindow()
+	if count == 0 {
+		return
+	}
 	command := &Command{Stamp: r.env.Liveness.ClusterTime().UnixMilli()}
-	entries := make([]*raftpb.Entry, len(q.queued))
-	for position := range q.queued {
+	entries := make([]*raftpb.Entry, count)
+	for position := range count {
 		command.Write = q.queued[position].write
 		entries[position] = &raftpb.Entry{Data: peer.Marshal(command)}
 		q.queued[position].index = r.lastIndex + 1 + uint64(position)
+		// The entry counts against the window for a full timeout, however long it has waited.
+		q.queued[position].deadline = r.env.Now.Add(proposalTimeout)
 	}
 	if r.raw.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &r.id, Entries: entries}) != nil {
 		r.finishProposals(&q.queued, len(q.queued), shard.OutcomeRedirect)
 		return
 	}
-	q.proposed, q.queued = append(q.proposed, q.queued...), nil
+	q.proposed = append(q.proposed, q.queued[:count]...)
+	clear(q.queued[:count])
+	q.queued = q.queued[count:]
 	r.drainReady()
 	r.extendFirstAppend()
 }
 
 func (r *Replica) finishProposal(p proposal, outcome shard.Outcome, result []byte) {
 	r.requests.writeBytes -= len(p.write.Payload)
+	if p.index != 0 {
+		r.addProposedBytes(-p.estimateLinkBytes())
+	}
 	r.env.QueuedWriteBytes -= len(p.write.Payload)
 	r.reply(p.done, outcome, result)
 }
@@ -184,6 +196,9 @@ func (r *Replica) processRequests() {
 
 func (r *Replica) expireProposals(list *[]proposal, outcome shard.Outcome) {
 	for len(*list) > 0 && r.hasReached((*list)[0].deadline) {
+		if l := r.leadership; l != nil {
+			l.abandonedIndex = max(l.abandonedIndex, (*list)[0].index)
+		}
 		r.finishProposals(list, 1, outcome)
 	}
 }

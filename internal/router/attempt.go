@@ -56,7 +56,7 @@ func (r *Router) sendWrite(op *operation, leader path, write *shard.Write) bool 
 		r.config.Host.Propose(shard.ID(op.state.route.ShardId), write, r.startLocalAttempt(op))
 		return true
 	}
-	if !op.state.isSystem && r.isLinkFull(leader.nextHop, peer.ClassReplication) {
+	if !op.state.isSystem && r.isLinkFull(leader.nextHop, peer.ClassReplication, op.state.isQuiet()) {
 		op.state.lastError = errLinkFull
 		return false
 	}
@@ -126,7 +126,7 @@ func (r *Router) receiveReply(message peer.Message) {
 	}
 	state, outcome := sent.op.state, shard.Outcome(reply.Outcome)
 	if sent.window != nil && outcome == shard.OutcomeDone {
-		sent.window.observeReply(len(message.Payload))
+		sent.window.observeReply(state, len(message.Payload))
 	}
 	state.route.AppliedIndex = max(state.route.AppliedIndex, reply.AppliedIndex)
 	if reply.Route != nil {

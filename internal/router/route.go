@@ -33,7 +33,11 @@ type shardState struct {
 	reads     []*operation
 	// unsentReads holds the reads that need an attempt. It can hold finished ones.
 	unsentReads []*operation
-	usage       usage
+	// waitingReadCount is the number of its attempts that wait for a readWindow.
+	waitingReadCount int
+	// replyBytes is a moving average of the replies to its forwarded reads, or 0.
+	replyBytes int
+	usage      usage
 	// No write is sent before writeRetryAt, and no read that has failed is sent before readRetryAt.
 	writeRetryAt, readRetryAt mono.Time
 	backoff                   time.Duration

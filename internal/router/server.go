@@ -15,6 +15,7 @@ const (
 	// maxProbeDelay is how long a replica that knows no suitable leader delays its reply to a probe.
 	maxProbeDelay        = 400 * time.Millisecond
 	maxDelayedProbeCount = 1 << 16
+	maxSmallResultBytes  = 4 << 10
 )
 
 type delayedProbe struct {
@@ -82,7 +83,7 @@ func (s *server) receiveAttempt(message peer.Message) {
 	case received.Write != nil:
 		received.Write.Session = uint64(boot)
 		s.host.Propose(shard.ID(received.ShardId), received.Write, done)
-	case s.router.isLinkFull(message.From, peer.ClassRead):
+	case s.router.isLinkFull(message.From, peer.ClassRead, true):
 		// Earlier results were much larger than the sender expected.
 		done(shard.OutcomeOverloaded, nil)
 	default:
@@ -104,6 +105,10 @@ func (s *server) executeRead(id shard.ID, read *Read, done func(shard.Outcome, [
 }
 
 func (s *server) sendReply(address replyAddress, outcome shard.Outcome, result []byte) {
+	// The size of a result is known only now. Small ones still pass, so that a hot shard does not starve the others.
+	if address.class == peer.ClassRead && len(result) > maxSmallResultBytes && s.router.isLinkFull(address.to, peer.ClassRead, false) {
+		outcome, result = shard.OutcomeOverloaded, nil
+	}
 	reply := &Reply{Id: address.id, Outcome: uint32(outcome), Result: result, RelayTo: address.relayTo}
 	if status, hasReplica := s.host.Status(address.shardID); hasReplica {
 		reply.AppliedIndex = status.AppliedIndex

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"time"
 
 	"sunkv/internal/cluster"
@@ -22,7 +23,18 @@ const (
 	congestionDelay = 60 * time.Millisecond
 	// attemptOverheadBytes approximates what an attempt adds to its payload on the wire.
 	attemptOverheadBytes = 48
+	// A high first estimate limits the burst that is sent before many replies have been seen.
+	firstReplyBytes = 2048
+	// A quiet shard may use a link until its queue is quietLinkFactor times as long as a busy one may make it.
+	quietLinkFactor = 4
+	// The first maxQuietReadCount waiting reads of a shard do not queue behind other shards' further ones.
+	maxQuietReadCount = 4
 )
+
+// quietShardUsage bounds the pending operations of a shard whose writes may still use a full link.
+var quietShardUsage = usage{count: 32, byteCount: 16 << 10}
+
+func (s *shardState) isQuiet() bool { return s.usage.isBelow(quietShardUsage) }
 
 // readWindow bounds the bytes that forwarded reads and their expected results have in flight to one region.
 type readWindow struct {
@@ -30,18 +42,45 @@ type readWindow struct {
 	inFlightBytes int
 	// replyBytes is a moving average of the size of a reply.
 	replyBytes int
-	// waiting holds the attempts that do not fit, oldest first.
-	waiting []*attempt
-	// waitingSince is when waiting was last empty.
-	waitingSince mono.Time
-	isDraining   bool
+	// quiet and busy hold the attempts that do not fit, by the load of their shard. They get equal bytes.
+	quiet, busy readQueue
+	// quietBytes is what quiet has sent since the last attempt of busy.
+	quietBytes int
+	isDraining bool
 }
 
-func (w *readWindow) observeReply(byteCount int) { w.replyBytes += (byteCount - w.replyBytes) / 8 }
+type readQueue struct {
+	// attempts has the oldest first.
+	attempts []*attempt
+	// waitingSince is when attempts was last empty.
+	waitingSince mono.Time
+}
+
+func (w *readWindow) countWaiting() int { return len(w.quiet.attempts) + len(w.busy.attempts) }
+
+// takeWaiting removes the next attempt. One must be waiting.
+func (w *readWindow) takeWaiting() *attempt {
+	queue := &w.quiet
+	if len(w.quiet.attempts) == 0 || len(w.busy.attempts) > 0 && w.quietBytes >= w.estimateBytes(w.busy.attempts[0].op) {
+		queue, w.quietBytes = &w.busy, 0
+	} else {
+		w.quietBytes += w.estimateBytes(w.quiet.attempts[0].op)
+	}
+	next := queue.attempts[0]
+	queue.attempts[0], queue.attempts = nil, queue.attempts[1:]
+	next.op.state.waitingReadCount--
+	return next
+}
+
+func (w *readWindow) observeReply(state *shardState, byteCount int) {
+	w.replyBytes += (byteCount - w.replyBytes) / 8
+	state.replyBytes = cmp.Or(state.replyBytes, max(byteCount, firstReplyBytes))
+	state.replyBytes += (byteCount - state.replyBytes) / 8
+}
 
 // estimateBytes returns the larger of a read's request and reply, because each direction has its own capacity.
 func (w *readWindow) estimateBytes(op *operation) int {
-	return max(op.byteCount+attemptOverheadBytes, w.replyBytes)
+	return max(op.byteCount+attemptOverheadBytes, cmp.Or(op.state.replyBytes, w.replyBytes))
 }
 
 // computeMaxWindowBytes returns what the configured capacity of the link to region allows.
@@ -58,9 +97,12 @@ func (r *Router) computeMaxWindowBytes(region string) int {
 }
 
 // isLinkFull reports whether so much of class is queued for a node of another region that more would only wait.
-func (r *Router) isLinkFull(node cluster.NodeID, class peer.Class) bool {
+func (r *Router) isLinkFull(node cluster.NodeID, class peer.Class, isQuiet bool) bool {
 	const minQueuedBytes = 256 << 10
 	queuedBytes := r.config.Network.QueuedBytes(node, class)
+	if isQuiet {
+		queuedBytes /= quietLinkFactor
+	}
 	if queuedBytes < minQueuedBytes {
 		return false
 	}
@@ -71,8 +113,6 @@ func (r *Router) isLinkFull(node cluster.NodeID, class peer.Class) bool {
 
 // findWindow returns the window of the link to node, or nil if no link between regions is involved.
 func (r *Router) findWindow(node cluster.NodeID) *readWindow {
-	// A high first estimate limits the burst that is sent before any reply has been seen.
-	const firstReplyBytes = 2048
 	member, isKnown := r.config.Topology.Node(node)
 	if !isKnown || member.Region == r.config.Topology.Self().Region {
 		return nil
@@ -89,7 +129,7 @@ func (r *Router) findWindow(node cluster.NodeID) *readWindow {
 func (r *Router) estimateReadTime(node cluster.NodeID) time.Duration {
 	roundTrip := r.estimateRoundTrip(node)
 	if window := r.findWindow(node); window != nil {
-		return roundTrip + roundTrip*time.Duration(len(window.waiting)*window.replyBytes)/time.Duration(window.limitBytes)
+		return roundTrip + roundTrip*time.Duration(window.countWaiting()*window.replyBytes)/time.Duration(window.limitBytes)
 	}
 	return roundTrip
 }
@@ -117,18 +157,22 @@ func (r *Router) observeRoundTrip(node cluster.NodeID, roundTrip time.Duration) 
 
 // enterWindow forwards a read when the window has room for it, or refuses it if too many are waiting.
 func (r *Router) enterWindow(window *readWindow, sent *attempt) {
-	now := r.loop.Now()
-	if len(window.waiting) == 0 {
-		window.waitingSince = now
+	now, queue := r.loop.Now(), &window.busy
+	if sent.op.state.waitingReadCount < maxQuietReadCount {
+		queue = &window.quiet
 	}
-	waitingBytes := len(window.waiting) * window.estimateBytes(sent.op)
-	isFull := len(window.waiting) >= burstReadCount && waitingBytes >= 2*window.limitBytes
-	if isFull || now.Sub(window.waitingSince) >= maxBurstDuration && waitingBytes >= window.limitBytes/2 {
+	if len(queue.attempts) == 0 {
+		queue.waitingSince = now
+	}
+	waitingBytes := len(queue.attempts) * window.estimateBytes(sent.op)
+	isFull := len(queue.attempts) >= burstReadCount && waitingBytes >= 2*window.limitBytes
+	if isFull || now.Sub(queue.waitingSince) >= maxBurstDuration && waitingBytes >= window.limitBytes/2 {
 		r.stats.OverloadCount++
 		r.finish(sent.op, kv.Response{Err: errLinkOverloaded})
 		return
 	}
-	window.waiting = append(window.waiting, sent)
+	queue.attempts = append(queue.attempts, sent)
+	sent.op.state.waitingReadCount++
 	r.scheduleDrain(window)
 }
 
@@ -138,7 +182,7 @@ func (r *Router) releaseWindow(window *readWindow, byteCount int) {
 }
 
 func (r *Router) scheduleDrain(window *readWindow) {
-	if !window.isDraining && len(window.waiting) > 0 && window.inFlightBytes < window.limitBytes {
+	if !window.isDraining && window.countWaiting() > 0 && window.inFlightBytes < window.limitBytes {
 		window.isDraining = true
 		r.loop.Defer(func() { r.drainWindow(window) })
 	}
@@ -146,10 +190,8 @@ func (r *Router) scheduleDrain(window *readWindow) {
 
 func (r *Router) drainWindow(window *readWindow) {
 	window.isDraining = false
-	for len(window.waiting) > 0 && window.inFlightBytes < window.limitBytes {
-		sent := window.waiting[0]
-		window.waiting[0] = nil
-		window.waiting = window.waiting[1:]
+	for window.countWaiting() > 0 && window.inFlightBytes < window.limitBytes {
+		sent := window.takeWaiting()
 		op := sent.op
 		switch {
 		case op.isFinished || op.isWrite:
