@@ -1,0 +1,192 @@
+package faults
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"sunkv/internal/clustertest"
+	"sunkv/internal/devcluster"
+)
+
+// The victim is the first node.
+const victimName, victimRegion = "tokyo-1", "tokyo"
+
+var canMount = flag.Bool("mount", false, "run the tests that mount a loop device, which needs root and mkfs.ext4")
+
+// startDiskFixture has four regions, so that a restarted node never needs the one that is out of service.
+func startDiskFixture(t *testing.T, directory string) *fixture {
+	t.Helper()
+	f := startFixture(t, devcluster.Options{Directory: directory, Regions: append([]string{victimRegion, "oregon"}, clustertest.ThreeRegions[1:]...)}, chooseShardCount(16))
+	f.startActivity()
+	f.waitForWrites(*requestRate / 4)
+	return f
+}
+
+// expectExit waits until the victim has exited, and requires a message with each of phrases and no stack trace.
+func (f *fixture) expectExit(phrases ...string) {
+	f.Helper()
+	var exit error
+	f.require(f.retryUntilSuccess(func() error {
+		if exit = f.cluster.TakeErr(); exit == nil {
+			return errors.New("the node with the failed disk is still in service")
+		}
+		return nil
+	}))
+	f.logEvent("%v", exit)
+	for _, phrase := range append(phrases, "node "+victimName+" ended with exit status 1") {
+		if !strings.Contains(exit.Error(), phrase) {
+			f.Errorf("the exit message lacks %q", phrase)
+		}
+	}
+}
+
+// replaceDisk checks that the other nodes serve, rebuilds the victim on an empty directory, and checks the history.
+func (f *fixture) replaceDisk() {
+	f.Helper()
+	restart := f.injectFault("wipe", victimName, 0)
+	f.discardVictimExits()
+	expectAtMost(f.T, "time until writes resume", f.measureOutage(f.sampleShards(200), f.listRegionsExcept(victimRegion)), maxOutage)
+	restart()
+	f.finishDiskTest()
+}
+
+// discardVictimExits forgets further exits of the victim, which its supervisor restarts on the same disk.
+func (f *fixture) discardVictimExits() {
+	if err := f.cluster.TakeErr(); err != nil {
+		for line := range strings.Lines(err.Error()) {
+			if !strings.Contains(line, "node "+victimName+" ended with exit status 1") {
+				f.Errorf("unexpected exit: %s", line)
+			}
+		}
+	}
+}
+
+func (f *fixture) finishDiskTest() {
+	f.Helper()
+	f.require(f.cluster.WaitUntilReady(f.Context()))
+	f.waitForWrites(*requestRate / 4)
+	f.stopActivity()
+	f.waitForFullReplication(f.nodes)
+	f.checkHistory()
+}
+
+func TestCorruptFile(t *testing.T) {
+	t.Parallel()
+	for name, pattern := range map[string]string{"table": "*.sst", "log": "*.log", "manifest": "MANIFEST-*"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startDiskFixture(t, "")
+			f.injectFault("kill", victimName, 0)() // A restart writes the log to a table.
+			f.require(f.cluster.WaitUntilReady(t.Context()))
+			f.waitForWrites(*requestRate)
+			restart := f.injectFault("kill", victimName, 0)
+			f.corruptFiles(filepath.Join(f.directory, victimName, pattern))
+			restart()
+			f.expectExit("corrupt", "empty directory")
+			f.replaceDisk()
+		})
+	}
+}
+
+// corruptFiles flips one bit in each KiB of the first half of each file.
+func (f *fixture) corruptFiles(pattern string) {
+	f.Helper()
+	paths, _ := filepath.Glob(pattern)
+	if len(paths) == 0 {
+		f.Fatalf("no file matches %s", pattern)
+	}
+	random := f.newRandom()
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		f.require(err)
+		for start := 0; start < len(content)/2; start += 1024 {
+			content[start+random.IntN(min(1024, len(content)/2-start))] ^= 1 << random.IntN(8)
+		}
+		f.require(os.WriteFile(path, content, 0o600))
+	}
+}
+
+// TestFailedWrite makes every write to a file fail. The next run of the node has no such limit.
+func TestFailedWrite(t *testing.T) {
+	t.Parallel()
+	f := startDiskFixture(t, "")
+	// The limit must leave room for the node's log, which is shorter than the store's.
+	log, err := os.Stat(filepath.Join(f.directory, victimName+".log"))
+	f.require(err)
+	limit := uint64(log.Size()) + 64<<10
+	f.require(unix.Prlimit(f.cluster.Nodes()[0].PID, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: limit, Max: limit}, nil))
+	f.expectExit("free space")
+	f.finishDiskTest()
+}
+
+func runTool(t *testing.T, name string, arguments ...string) {
+	t.Helper()
+	if output, err := exec.Command(name, arguments...).CombinedOutput(); err != nil {
+		t.Fatalf("%s %v: %v: %s", name, arguments, err, output)
+	}
+}
+
+// startMountedFixture gives the victim a file system of its own, and returns its mount point.
+func startMountedFixture(t *testing.T) (*fixture, string) {
+	t.Helper()
+	if !*canMount {
+		t.Skip("needs -mount")
+	}
+	directory := t.TempDir()
+	image, mountPoint := filepath.Join(directory, "disk.img"), filepath.Join(directory, victimName)
+	runTool(t, "mkfs.ext4", "-q", "-m", "0", image, "256M")
+	runTool(t, "mount", "--mkdir", "-o", "loop", image, mountPoint)
+	t.Cleanup(func() { runTool(t, "umount", mountPoint) })
+	return startDiskFixture(t, directory), mountPoint
+}
+
+func TestFullDisk(t *testing.T) {
+	t.Parallel()
+	f, mountPoint := startMountedFixture(t)
+	filler, err := os.Create(filepath.Join(mountPoint, "filler"))
+	f.require(err)
+	for block := make([]byte, 1024); err == nil; {
+		_, err = filler.Write(block)
+	}
+	if filler.Close(); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatal(err)
+	}
+	f.logEvent("the disk is full")
+	f.expectExit("free space")
+	expectAtMost(t, "time until writes resume", f.measureOutage(f.sampleShards(200), f.listRegionsExcept(victimRegion)), maxOutage)
+	restart := f.injectFault("kill", victimName, 0)
+	f.discardVictimExits()
+	f.require(os.Remove(filler.Name()))
+	restart()
+	f.finishDiskTest()
+}
+
+func TestStalledDisk(t *testing.T) {
+	t.Parallel()
+	f, mountPoint := startMountedFixture(t)
+	runTool(t, "fsfreeze", "--freeze", mountPoint)
+	defer exec.Command("fsfreeze", "--unfreeze", mountPoint).Run() //nolint:errcheck // It fails if the test has done so.
+	f.logEvent("the disk is frozen")
+	expectAtMost(t, "time until writes resume", f.measureOutage(f.sampleShards(200), f.listRegionsExcept(victimRegion)), maxOutage)
+	// A process cannot end while the kernel blocks one of its writes, so only its log and its ports show the exit.
+	f.require(f.retryUntilSuccess(func() error {
+		log, _ := os.ReadFile(filepath.Join(f.directory, victimName+".log"))
+		if err := f.callAdmin(f.nodes[0], "/healthz", nil); !errors.Is(err, syscall.ECONNREFUSED) || !strings.Contains(string(log), "check the disk") {
+			return fmt.Errorf("the node is in service or has not named the cause: /healthz returned %w", err)
+		}
+		return nil
+	}))
+	f.logEvent("the node is out of service")
+	runTool(t, "fsfreeze", "--unfreeze", mountPoint)
+	f.expectExit("check the disk")
+	f.finishDiskTest()
+}

@@ -1,0 +1,40 @@
+// Package faults runs real node processes under load, injects faults, and checks the promises of docs/guarantees.md.
+// Without flags it is short and asserts nothing that depends on the machine's speed.
+package faults
+
+import (
+	"cmp"
+	"flag"
+	"testing"
+	"time"
+
+	"sunkv/internal/clustertest"
+)
+
+// maxOutage is the promised bound on the time that a shard with a quorum accepts no write.
+const maxOutage = 5 * time.Second
+
+var (
+	seed           = flag.Uint64("seed", 1, "seed of the load, the moves and the faults")
+	duration       = flag.Duration("duration", 15*time.Second, "how long a test injects faults or overload")
+	shardCount     = flag.Int("shard-count", 0, "number of shards (default: a small number for each test)")
+	nodesPerRegion = flag.Int("nodes-per-region", 0, "nodes in each of the six regions (default: 1 or 2, by test)")
+	requestRate    = flag.Int("request-rate", 200, "recorded requests per second")
+	linkMbitS      = flag.Float64("link-mbit-s", 100, "capacity of each link, except in TestOverload")
+	assertsBounds  = flag.Bool("bounds", false, "also assert time and memory bounds, which needs a quiet machine")
+	logDirectory   = flag.String("log-directory", "", "`directory` that receives the nodes' logs")
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+func chooseShardCount(defaultCount int) int { return cmp.Or(*shardCount, defaultCount) }
+
+// expectAtMost logs a measurement that depends on the machine, and asserts its limit only with -bounds.
+func expectAtMost[T cmp.Ordered](t *testing.T, description string, measured, limit T) {
+	t.Helper()
+	if *assertsBounds && measured > limit {
+		t.Errorf("%s: %v, expected at most %v", description, measured, limit)
+	} else {
+		t.Logf("%s: %v", description, measured)
+	}
+}

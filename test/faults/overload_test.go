@@ -1,0 +1,155 @@
+package faults
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"sunkv/internal/bench/respclient"
+	"sunkv/internal/cluster"
+	"sunkv/internal/devcluster"
+)
+
+const (
+	// maxReplyLatency is the deadline of a command, and time to deliver the reply.
+	maxReplyLatency = 3 * time.Second
+	maxResidentMiB  = 2048
+	floodLinkMbitS  = 20
+)
+
+var residentBytesPattern = regexp.MustCompile(`(?m)^process_resident_memory_bytes (\S+)$`)
+
+// flood is far more load than the links carry.
+type flood struct {
+	shardCount, connectionCount, pipelineLength, valueBytes int
+	isRead                                                  bool
+}
+
+// TestOverload floods tokyo's shards from tokyo and from frankfurt, beside ordinary load on other shards.
+func TestOverload(t *testing.T) {
+	t.Parallel()
+	for name, load := range map[string]flood{
+		"hot shard, large writes": {shardCount: 1, connectionCount: 64, pipelineLength: 4, valueBytes: 64 << 10},
+		"hot shard, small writes": {shardCount: 1, connectionCount: 128, pipelineLength: 256, valueBytes: 100},
+		"hot shard, remote reads": {shardCount: 1, connectionCount: 128, pipelineLength: 16, valueBytes: 16 << 10, isRead: true},
+		"many shards":             {shardCount: 128, connectionCount: 512, pipelineLength: 4, valueBytes: 64 << 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if !*assertsBounds && name != "hot shard, large writes" {
+				t.Skip("needs -bounds")
+			}
+			f := startFixture(t, devcluster.Options{LinkMbitS: floodLinkMbitS, Policy: "static"}, chooseShardCount(24))
+			f.createShards()
+			before, err := f.sumStats(f.nodes)
+			f.require(err)
+			f.startLoad()
+			flooded, peakMiB := f.runFlood(load)
+			after, err := f.sumStats(f.nodes)
+			f.require(err)
+			f.stopActivity()
+
+			flooded.report(t)
+			if flooded.counts["TRYAGAIN"]+flooded.counts["UNAVAILABLE"]+flooded.counts["UNKNOWN"] == 0 {
+				t.Error("no request of the flood got an error: it did not overload the cluster")
+			}
+			expectAtMost(t, "flood requests without a reply", flooded.counts["no reply"], 0)
+			expectAtMost(t, "slowest reply to the flood", flooded.maxLatency, maxReplyLatency)
+			expectAtMost(t, "peak resident MiB of a node", peakMiB, maxResidentMiB)
+			expectAtMost(t, "expired promises", after.ExpiredPromiseCount-before.ExpiredPromiseCount, 0)
+			if load.shardCount == 1 {
+				expectAtMost(t, "failed requests to other shards", f.outcomes.countFailures(), 0)
+			}
+			expectAtMost(t, "time until writes resume", f.measureOutage(f.sampleShards(200), f.regions), maxOutage)
+			f.checkHistory()
+		})
+	}
+}
+
+// runFlood returns the outcome of each pipeline, and the peak memory of the node with the highest one.
+func (f *fixture) runFlood(load flood) (outcomes *outcomeCounts, peakMiB float64) {
+	f.Helper()
+	home, remote := f.connectRegion(sourceRegion), f.connectRegion(targetRegion)
+	value := f.createIncompressibleValue(load.valueBytes)
+	f.require(f.runForIndexes(load.shardCount, 16, func(shard int) error { return sendPipeline(home, shard, 1, "SET", value) }))
+	outcomes = &outcomeCounts{}
+	end := time.Now().Add(*duration)
+	var connections sync.WaitGroup
+	for index := range load.connectionCount {
+		region, command := []*respclient.Region{home, remote}[index/load.shardCount%2], []string{"SET", value}
+		if load.isRead {
+			region, command = remote, []string{"GET"}
+		}
+		connections.Go(func() {
+			for start := time.Now(); start.Before(end); start = time.Now() {
+				err := sendPipeline(region, index%load.shardCount, load.pipelineLength, command[0], command[1:]...)
+				if outcomes.add(!load.isRead, time.Since(start), err); err != nil {
+					time.Sleep(100 * time.Millisecond)
+				}
+			}
+		})
+	}
+	for ; time.Now().Before(end); time.Sleep(time.Second) {
+		for _, node := range f.nodes {
+			peakMiB = max(peakMiB, f.readResidentMiB(node))
+		}
+	}
+	connections.Wait()
+	return outcomes, peakMiB
+}
+
+func (f *fixture) createIncompressibleValue(sizeBytes int) string {
+	random, value := f.newRandom(), make([]byte, sizeBytes)
+	for index := range value {
+		value[index] = byte(random.Uint32())
+	}
+	return string(value)
+}
+
+func (f *fixture) connectRegion(name string) *respclient.Region {
+	var addresses []string
+	for _, node := range f.nodes {
+		if node.Region == name {
+			addresses = append(addresses, node.ClientAddress)
+		}
+	}
+	region := respclient.Connect(addresses)
+	f.Cleanup(region.Close)
+	return region
+}
+
+// sendPipeline sends length copies of a command on one key, and returns the first error.
+func sendPipeline(region *respclient.Region, shard, length int, name string, arguments ...string) error {
+	shardName := fmt.Sprint("flood-", shard)
+	var call respclient.Call
+	for range length {
+		call.AddCommand(name, 1+len(arguments))
+		call.AddStrings("{" + shardName + "}key")
+		call.AddStrings(arguments...)
+	}
+	_, err := region.Do(cluster.ComputeSlot(shardName), &call)
+	return err
+}
+
+func (f *fixture) readResidentMiB(node devcluster.Node) float64 {
+	body, err := f.cluster.NewAdminClient(node).Stream(f.Context(), http.MethodGet, "/metrics", "", nil)
+	if err != nil {
+		f.Error(err)
+		return 0
+	}
+	defer body.Close()
+	var metrics strings.Builder
+	_, _ = io.Copy(&metrics, body) // A partial reply lacks the metric.
+	match := residentBytesPattern.FindStringSubmatch(metrics.String())
+	if match == nil {
+		expectAtMost(f.T, "replies without the resident memory", 1, 0)
+		return 0
+	}
+	residentBytes, _ := strconv.ParseFloat(match[1], 64)
+	return residentBytes / (1 << 20)
+}
