@@ -17,7 +17,7 @@ var policies = []string{"predictive", "reactive", "static", "static-readers"}
 
 // DefaultSettings returns the settings of a new cluster.
 func DefaultSettings() cluster.Settings {
-	return cluster.Settings{Policy: "predictive", RetainedShare: 0.25, RepairAfterSeconds: 300, RegionRepairAfterSeconds: 3600}
+	return cluster.Settings{Policy: "predictive", RetainedShare: 0.5, RepairAfterSeconds: 300, RegionRepairAfterSeconds: 3600}
 }
 
 // patchSettings returns the JSON of settings after it has taken the fields that the JSON object patch contains.
