@@ -34,10 +34,12 @@ rule. **Passing seeds are no evidence for those.** They need scripted schedules.
 
 ## Bugs found
 
-None gave a wrong answer.
+None gave a wrong answer. Most now have a scripted test in `internal/multiraft/lost_message_test.go`.
 
 | Symptom | How often | Cause | Fix |
 | --- | --- | --- | --- |
+| A shard with one voter down has no leader, indefinitely | 1 in 12,000 | The incoming voter of a swap had the longest log, and did not know that the swap was committed. It refused every candidate, and as a learner never campaigned. The commit hint reached only candidates. | Pre-votes carry the hint too. |
+| A leader with one voter down commits nothing, indefinitely | 1 seed | Its snapshot request was lost, and it took the follower's catch-up for an earlier leader as the answer. That one waited for an index that this leader could not commit alone. | A follower reports only a catch-up of the current term. |
 | A new shard never elects a leader | 1 in 20,000 | The message that creates the other voters was lost, so they voted without a state. The winner then lost its disk. | A first vote request carries the configuration. |
 | A shard cannot be created, indefinitely | 1 seed | A node with a stalled disk kept answering heartbeats. It was chosen as a voter, never answered its peers' disk checks, and never became due for repair. | A node stops after 30 s of stall. |
 | Two reported leaders in a term | 3 in 3,000 | A handoff's candidate is named as the leader and can lose. The router ignored a second leader of a term. | See [routing.md](routing.md). |
@@ -46,6 +48,10 @@ None gave a wrong answer.
 | `Release` is repeated for ever | 3 in about 11,000 | An uninitialized replica granted and crashed before its first write, so no tombstone answered. | An absent replica acknowledges a `Release`. |
 | A removed learner is never deleted | 2 in about 16,000 | It missed its removal and repeated its grant, which the leader accepted. Bound to a leader, it never asked. | A removed replica's grant is released. |
 | The same | 1 in about 16,000 | Its leader was removed too, and was deleted with its `Release` unanswered. | A removed replica stays until its grants are released. |
+
+Seen by reading and not fixed: if a lagging voter has a partial copy from a failed leader, and the only other voter has
+applied less, the copy starts again only after 20 s. Until then the shard commits nothing. No seed has reached this,
+because simulated shards are small.
 
 ## Failures that were the simulator's
 

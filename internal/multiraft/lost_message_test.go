@@ -158,3 +158,15 @@ func TestNewLeaderRepeatsSnapshotRequestDuringOlderCatchUp(t *testing.T) {
 		return isLost && status.AppliedIndex > 40
 	})
 }
+
+func TestReleaseToAbsentReplicaIsAcknowledged(t *testing.T) {
+	c := coretest.Start(t, coretest.Options{})
+	isAcknowledged := false
+	dropShardMessages(c, 1, func(_ *virtual.Packet, message *replica.Message) bool {
+		isAcknowledged = isAcknowledged || message.Kind == replica.Kind_KIND_RELEASE_ACK && message.Sequence == 7
+		return false
+	})
+	release := &replica.Message{ShardId: 1, From: 1, To: 4, Kind: replica.Kind_KIND_RELEASE, Epoch: 1, Sequence: 7}
+	c.Node("tokyo").Send(c.Node("oregon").ID(), peer.ClassReplication, peer.KindBaseMultiraft, peer.Marshal(&replica.Batch{Messages: []*replica.Message{release}}))
+	c.WaitUntil("the Release is acknowledged", time.Second, func() bool { return isAcknowledged })
+}

@@ -49,12 +49,13 @@ func TestPipelinedWritesTakeOneRoundTrip(t *testing.T) {
 
 func TestWritesStayOrderedAndApplyOnce(t *testing.T) {
 	for name, inject := range map[string]func(*fixture, *fakeGroup){
-		"redirect":     func(f *fixture, group *fakeGroup) { f.electLeader(group, 3) },
-		"lost attempt": func(f *fixture, _ *fakeGroup) { f.withholdFirst(kindAttempt) },
-		"lost reply":   func(f *fixture, _ *fakeGroup) { f.withholdFirst(kindReply) },
-		"overload":     func(_ *fixture, group *fakeGroup) { group.forcedOutcomes = []shard.Outcome{shard.OutcomeOverloaded} },
-		"unknown":      func(_ *fixture, group *fakeGroup) { group.forcedOutcomes = []shard.Outcome{shard.OutcomeUnknown} },
-		"stale base":   func(_ *fixture, group *fakeGroup) { group.evictedIndex = 100 },
+		"redirect":                      func(f *fixture, group *fakeGroup) { f.electLeader(group, 3) },
+		"other leader of the same term": func(_ *fixture, group *fakeGroup) { group.leader = 3 },
+		"lost attempt":                  func(f *fixture, _ *fakeGroup) { f.withholdFirst(kindAttempt) },
+		"lost reply":                    func(f *fixture, _ *fakeGroup) { f.withholdFirst(kindReply) },
+		"overload":                      func(_ *fixture, group *fakeGroup) { group.forcedOutcomes = []shard.Outcome{shard.OutcomeOverloaded} },
+		"unknown":                       func(_ *fixture, group *fakeGroup) { group.forcedOutcomes = []shard.Outcome{shard.OutcomeUnknown} },
+		"stale base":                    func(_ *fixture, group *fakeGroup) { group.evictedIndex = 100 },
 		"paused leader": func(f *fixture, group *fakeGroup) {
 			f.nodes[1].Pause()
 			f.world.After(1800*time.Millisecond, func() { f.electLeader(group, 2) })
