@@ -28,6 +28,8 @@ const (
 	forecastRequestWeight = 6
 	// minWriteShare is assumed of any demand, because a short session may not have shown a write yet.
 	minWriteShare = 0.02
+	// earlyValueShare is the share of a region's lease value that may precede the deadline of its copy.
+	earlyValueShare = 0.02
 )
 
 // stepOffsets holds the start of each step, and the end of the last, relative to Input.Now.
@@ -63,6 +65,17 @@ type demandCurve struct {
 	// peakPresence is the forecast's highest presence apart from the live session, and usualRate its reads per hour
 	// while users are present then.
 	peakPresence, usualRate float64
+}
+
+// findArrivalStep returns the step in which the value from firstStep on exceeds earlyValueShare, or else firstStep.
+func (c *demandCurve) findArrivalStep(firstStep int) int {
+	var value float64
+	for step := firstStep; step < stepCount; step++ {
+		if value += c.leaseValue[step] * computeStepHours(step); value > earlyValueShare*c.totalValue {
+			return step
+		}
+	}
+	return firstStep
 }
 
 // presenceFilter is a two-state hidden Markov model of whether a region's users are at work. The forecast supplies

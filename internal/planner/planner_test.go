@@ -108,6 +108,15 @@ func TestWaveIsPreparedHoursAhead(t *testing.T) {
 	}
 }
 
+func TestDeadlineOfAnIdleShardIsTheArrivalOfItsUsers(t *testing.T) {
+	input := newInput(1)
+	addTeam(input, frankfurt, 8, 16, 100)
+	plan := computePlan(input)
+	if addition := plan.Additions[0]; addition.Region != frankfurt || addition.Deadline.Before(atHour(7)) || addition.Deadline.After(atHour(7.9)) {
+		t.Fatalf("expected a voter in frankfurt by shortly before 08:00: %+v", addition)
+	}
+}
+
 func TestDistantNeedDoesNotDisplaceANeededVoter(t *testing.T) {
 	input := newInput(1)
 	input.Voters = setOf(tokyo, singapore, virginia)

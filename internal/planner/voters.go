@@ -38,20 +38,22 @@ func (p *Planner) addRequirement(region int, offset, rank time.Duration, urgency
 }
 
 // requireHolders requires a voter in each region of the path, ahead of its first lease by the duration of a swap.
+// The path moves an idle leader as early as it can, so the deadline is not that move but the arrival of the users.
 func (p *Planner) requireHolders() {
 	lead := p.toScenarioDuration(fromSeconds(p.tuning.SwapLeadSeconds)) + fineStep
 	var seen RegionSet
 	for step, choice := range p.path {
 		for region := range (choice.holders() &^ seen).All() {
 			var expectedReads float64
+			dueStep := step
 			if p.candidates.Has(region) {
-				expectedReads = p.curves[region].totalReads
+				expectedReads, dueStep = p.curves[region].totalReads, p.curves[region].findArrivalStep(step)
 			}
 			offset, urgency := stepOffsets[step]-lead, UrgencyForecast
 			if _, live := p.selectDemand(region); offset <= 0 && live.RequestCount > 0 {
-				urgency = UrgencyPresent
+				urgency, dueStep = UrgencyPresent, step
 			}
-			p.addRequirement(region, max(offset, 0), offset, urgency, expectedReads)
+			p.addRequirement(region, max(stepOffsets[dueStep]-lead, 0), offset, urgency, expectedReads)
 		}
 		seen |= choice.holders()
 	}
