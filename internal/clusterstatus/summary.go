@@ -53,8 +53,8 @@ func findNodeWarnings(node api.NodeStatus) (warnings []api.Warning) {
 	case report.NotReadyReason != "":
 		warn("node_not_ready", "is not ready: %s", report.NotReadyReason)
 	default:
-		if report.Stats.LeaderlessCount > 0 {
-			warn("shards_leaderless", "knows no leader for %d shards", report.Stats.LeaderlessCount)
+		if report.Stats.OverdueLeaderCount > 0 {
+			warn("shards_leaderless", "knows no leader for %d of its shards", report.Stats.OverdueLeaderCount)
 		}
 		if math.Abs(report.ClockOffsetSeconds) > maxClockOffsetSeconds {
 			warn("clock_offset", "has a wall clock that is %+.0f s from cluster time", report.ClockOffsetSeconds)

@@ -22,13 +22,14 @@ func TestSummarize(t *testing.T) {
 		return api.NodeStatus{Node: cluster.Node{Name: name, Region: name[:1]}, Health: health, Report: report}
 	}
 	bulkToB := map[string]api.ClassRates{"b": {"bulk": 2}}
-	leaderless := api.Stats{LeaderlessCount: 1}
+	leaderless := api.Stats{LeaderlessCount: 1, OverdueLeaderCount: 1}
 	status := summarize(twoRegionTopology{}, time.Time{}, []api.NodeStatus{
 		newNode("a-1", "live", &api.NodeReport{SentMbitS: bulkToB, Staging: api.Backlog{ShardCount: 3, LateShardCount: 1, EstimatedSeconds: 9}}),
 		newNode("a-2", "live", &api.NodeReport{SentMbitS: bulkToB, Staging: api.Backlog{ShardCount: 4, EstimatedSeconds: 5}}),
 		newNode("b-1", "lost", nil),
 		newNode("b-2", "suspect", nil),
 		newNode("b-3", "live", &api.NodeReport{NotReadyReason: "joining", Stats: leaderless}),
+		newNode("b-5", "live", &api.NodeReport{Stats: api.Stats{LeaderlessCount: 1}}),
 		newNode("b-4", "live", &api.NodeReport{ClockOffsetSeconds: -60, Stats: leaderless}),
 	})
 	var codes []string

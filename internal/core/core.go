@@ -261,7 +261,7 @@ func (c *Core) Stats(includeMoves bool) api.Stats {
 		StagedBytes: copies.StagedBytes, RetainedBytes: copies.RetainedBytes,
 		ReplicaBytes: replicas.ReplicaBytes, LeaderBytes: replicas.LeaderBytes,
 		ReplicaCount: replicas.ReplicaCount, LeaderCount: replicas.LeaderCount, ReadLeaseCount: replicas.ReadLeaseCount, JointCount: replicas.JointCount,
-		LeaderlessCount: replicas.LeaderlessCount, MaxLeaderlessMs: replicas.MaxLeaderless.Milliseconds(),
+		LeaderlessCount: replicas.LeaderlessCount, OverdueLeaderCount: replicas.OverdueLeaderCount, MaxLeaderlessMs: replicas.MaxLeaderless.Milliseconds(),
 		ExpiredPromiseCount: c.Liveness.ExpiredPromiseCount(),
 	}
 	if includeMoves && c.Placement != nil {

@@ -224,7 +224,7 @@ func (h *Host) TransferLeader(id shard.ID, node cluster.NodeID) error {
 
 // Stats summarizes the replicas of user shards.
 type Stats struct {
-	ReadLeaseCount                                         int
+	ReadLeaseCount, OverdueLeaderCount                     int
 	ReplicaCount, LeaderCount, JointCount, LeaderlessCount int
 	ReplicaBytes, LeaderBytes                              uint64
 	// MaxLeaderless is the longest time that the winner of an election had known no leader while a quorum of its shard was responsive.
@@ -253,6 +253,9 @@ func (h *Host) Stats() Stats {
 		}
 		if status.Leader == 0 && status.Config.FindReplica(g.ID()).IsVoter() {
 			stats.LeaderlessCount++
+			if g.IsLeaderOverdue() {
+				stats.OverdueLeaderCount++
+			}
 		}
 	}
 	return stats

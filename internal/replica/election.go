@@ -55,6 +55,11 @@ type election struct {
 // votingStart returns when the promises of this node's previous boot have certainly expired (rule 3).
 func (r *Replica) votingStart() mono.Time { return r.env.StartedAt.Add(liveness.PromiseDuration) }
 
+// IsLeaderOverdue reports whether the replica has known no leader for longer than a handoff takes.
+func (r *Replica) IsLeaderOverdue() bool {
+	return r.election.leaderlessSince != 0 && r.env.Now.Sub(r.election.leaderlessSince) >= leaderlessTimeout
+}
+
 func (r *Replica) prepareFirstElection() {
 	r.lastActive = r.env.Now
 	r.election.isFirst = r.state.Config.Members[0].ReplicaId == r.id

@@ -20,6 +20,8 @@ type Stats struct {
 	JointCount int `json:"joint_count"`
 	// LeaderlessCount is the number of voters that know no leader.
 	LeaderlessCount int `json:"leaderless_count"`
+	// OverdueLeaderCount is the number of those that have known none for longer than a handoff takes.
+	OverdueLeaderCount int `json:"overdue_leader_count"`
 	// MaxLeaderlessMs is the longest time that a voter here knew no leader, while a quorum of its shard was
 	// responsive, before it won the election.
 	MaxLeaderlessMs int64 `json:"max_leaderless_ms"`
