@@ -16,6 +16,7 @@ import (
 	"sync"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
@@ -76,7 +77,7 @@ was acknowledged before the command began. Transfers between regions share the l
 			for _, name := range slices.Sorted(maps.Keys(job.summary.SkippedShards)) {
 				fmt.Fprintf(writer, "Skipped %q: %s\n", name, job.summary.SkippedShards[name])
 			}
-			fmt.Fprintf(writer, "Saved %d shards with %s to %s.\n", job.summary.ShardCount, humanize.Bytes(job.summary.SizeBytes), args[0])
+			fmt.Fprintf(writer, "Saved %s with %s to %s.\n", english.Plural(job.summary.ShardCount, "shard", ""), humanize.Bytes(job.summary.SizeBytes), args[0])
 		})
 	})
 	return command

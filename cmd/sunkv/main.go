@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"sunkv/internal/node"
 )
 
 // commandConstructors holds one entry per top-level command. Each command's file registers it.
@@ -16,15 +19,34 @@ var commandConstructors []func() *cobra.Command
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
-		Use:           "sunkv",
-		Short:         "A multi-region key-value store that moves each shard ahead of its users",
+		Use:   "sunkv",
+		Short: "A multi-region key-value store that moves each shard ahead of its users",
+		Example: `  sunkv demo    # watch shards follow a day of load through six regions
+  sunkv dev     # run a local cluster for any Redis client, on port 7000
+  sunkv status  # inspect it`,
+		Version:       node.Version(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
 	for _, newCommand := range commandConstructors {
-		root.AddCommand(newCommand())
+		command := newCommand()
+		if !command.Runnable() {
+			completeCommandGroup(command)
+		}
+		root.AddCommand(command)
 	}
 	return root
+}
+
+// completeCommandGroup shows the examples of all subcommands in the group's help, and makes an unknown subcommand
+// an error, which cobra does only at the root.
+func completeCommandGroup(group *cobra.Command) {
+	var examples []string
+	for _, command := range group.Commands() {
+		examples = append(examples, command.Example)
+	}
+	group.Example, group.Args = strings.Join(examples, "\n"), cobra.NoArgs
+	group.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
 }
 
 func main() {

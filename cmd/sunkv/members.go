@@ -2,9 +2,11 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"syscall"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -38,11 +40,11 @@ func pollWithProgress(ctx context.Context, output io.Writer, check func() (progr
 	}
 }
 
-// retryWhileUnavailable repeats request while the node answers with status 503.
+// retryWhileUnavailable repeats request while the node answers with status 503, or does not listen yet.
 func retryWhileUnavailable(ctx context.Context, output io.Writer, request func() error) error {
 	return pollWithProgress(ctx, output, func() (string, error) {
 		err := request()
-		if api.HasStatus(err, http.StatusServiceUnavailable) {
+		if api.HasStatus(err, http.StatusServiceUnavailable) || errors.Is(err, syscall.ECONNREFUSED) {
 			return err.Error(), nil
 		}
 		return "", err

@@ -112,3 +112,11 @@ func NewRedisClient(t testing.TB, node devcluster.Node) *redis.Client {
 	t.Cleanup(func() { client.Close() })
 	return client
 }
+
+// RequireProgram skips the test unless the program runs successfully with arguments.
+func RequireProgram(t testing.TB, name string, arguments ...string) {
+	t.Helper()
+	if err := exec.Command(name, arguments...).Run(); err != nil {
+		t.Skipf("%s %q: %v", name, arguments, err)
+	}
+}

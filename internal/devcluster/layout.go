@@ -131,3 +131,12 @@ func writeJSONFile(path string, value any) error {
 	}
 	return os.Rename(path+".tmp", path)
 }
+
+// FindFreePorts returns the first port of nodeCount blocks that are free now, for nodes that are started by other means.
+func FindFreePorts(nodeCount int) (basePort int, err error) {
+	basePort, proxyListeners, err := reserveFreePorts(nil, nodeCount)
+	for _, listener := range proxyListeners {
+		listener.Close()
+	}
+	return basePort, err
+}

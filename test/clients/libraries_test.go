@@ -100,12 +100,12 @@ func runGoRedis(t *testing.T, s *session) {
 }
 
 func runIoredis(t *testing.T, s *session) {
-	requireProgram(t, "node", "--eval", "require('ioredis')")
+	clustertest.RequireProgram(t, "node", "--eval", "require('ioredis')")
 	s.runScript(t, "node", "testdata/check_ioredis.js")
 }
 
 func runRedisPy(t *testing.T, s *session) {
-	requireProgram(t, "python3", "-c", "import redis")
+	clustertest.RequireProgram(t, "python3", "-c", "import redis")
 	s.runScript(t, "python3", "testdata/check_redis_py.py")
 }
 
@@ -145,7 +145,7 @@ func (s *session) runValkeyTool(ctx context.Context, name, clusterFlag, address 
 }
 
 func runValkeyCLI(t *testing.T, s *session) {
-	requireProgram(t, "valkey-cli", "--version")
+	clustertest.RequireProgram(t, "valkey-cli", "--version")
 	key := s.formatKey("count")
 	countOnce := func(ctx context.Context, number int) error {
 		written, writeErr := s.runValkeyTool(ctx, "valkey-cli", "-c", s.writerAddress, "INCR", key)
@@ -167,7 +167,7 @@ func runValkeyCLI(t *testing.T, s *session) {
 }
 
 func runValkeyBenchmark(t *testing.T, s *session) {
-	requireProgram(t, "valkey-benchmark", "--version")
+	clustertest.RequireProgram(t, "valkey-benchmark", "--version")
 	const requestCount = 48
 	runBenchmark := func(ctx context.Context, address string, arguments ...string) error {
 		flags := []string{"-q", "-c", "2", "-P", "4", "-n", strconv.Itoa(requestCount)}

@@ -4,7 +4,6 @@ package clients_test
 
 import (
 	"context"
-	"os/exec"
 	"slices"
 	"testing"
 	"time"
@@ -63,14 +62,6 @@ func killRegion(t *testing.T, cluster *devcluster.Cluster, region string) {
 	t.Helper()
 	if err := cluster.StartFault(devcluster.Fault{Action: "kill", Target: region}); err != nil {
 		t.Fatal(err)
-	}
-}
-
-// requireProgram skips the test unless the command succeeds.
-func requireProgram(t *testing.T, name string, arguments ...string) {
-	t.Helper()
-	if err := exec.Command(name, arguments...).Run(); err != nil {
-		t.Skipf("%s %q: %v", name, arguments, err)
 	}
 }
 
