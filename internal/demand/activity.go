@@ -2,6 +2,7 @@ package demand
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -13,7 +14,8 @@ const (
 	// A series covers a day on either side of the current step.
 	seriesDayStepCount = int64(24 * time.Hour / forecast.Step)
 	// ringStepCount holds that day of history, the current step and an outlook.
-	ringStepCount = seriesDayStepCount + 1 + forecast.StepCount
+	ringStepCount         = seriesDayStepCount + 1 + forecast.StepCount
+	minListedReadsPerHour = 0.5
 )
 
 // RequestTotals counts a node's client requests since it started. Reads includes ForwardedReads.
@@ -91,11 +93,16 @@ func (s *Service) advanceRecord(r *record, now time.Time) Changes {
 	return changes
 }
 
+// averageReads returns the moving average of reads per hour. Unlike the rate of a session, it decays during silence.
+func (t *Tracker) averageReads(now time.Time) float64 {
+	return t.decayedReads * math.Exp(-now.Sub(t.lastRequest).Abs().Hours()/rateWindow.Hours()) / rateWindow.Hours()
+}
+
 func (a *activity) rankRecord(r *record, now time.Time) {
 	if !slices.Contains(a.busiest, r) {
 		a.busiest = append(a.busiest, r)
 	}
-	slices.SortStableFunc(a.busiest, func(x, y *record) int { return cmp.Compare(y.Live(now).ReadsPerHour, x.Live(now).ReadsPerHour) })
+	slices.SortStableFunc(a.busiest, func(x, y *record) int { return cmp.Compare(y.averageReads(now), x.averageReads(now)) })
 	a.busiest = a.busiest[:min(len(a.busiest), api.MaxListedShardCount)]
 }
 
@@ -127,7 +134,7 @@ func (s *Service) BuildSeries() api.DemandSeries {
 func (s *Service) ListBusiestShards() (shards []api.ShardDemand) {
 	now := s.config.Clock.Now()
 	for _, r := range s.activity.busiest {
-		if rate := r.Live(now).ReadsPerHour; rate > 0 {
+		if rate := r.averageReads(now); rate >= minListedReadsPerHour {
 			shards = append(shards, api.ShardDemand{Shard: r.name, ReadsPerHour: rate})
 		}
 	}

@@ -69,7 +69,7 @@ type DemandSeries struct {
 	ForecastReads []float32 `json:"forecast_reads"`
 }
 
-// ShardDemand is a region's current demand for a shard.
+// ShardDemand is the moving average, over about an hour, of a region's reads of a shard.
 type ShardDemand struct {
 	Shard        string  `json:"shard"`
 	ReadsPerHour float64 `json:"reads_per_hour"`

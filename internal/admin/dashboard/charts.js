@@ -8,6 +8,7 @@ import { HOUR_MS, formatBytes, formatClock, formatCount, formatDuration, formatQ
 const STEP_MS = HOUR_MS / 4;
 const TRAFFIC_CLASSES = ["liveness", "replication", "read", "bulk"];
 const MAX_LISTED_LINK_COUNT = 7;
+const MIN_LINK_SCALE_MBIT_S = 0.1;
 
 /** @param {Overview} overview @param {Region[]} regions */
 export function renderDemand(overview, regions) {
@@ -16,7 +17,7 @@ export function renderDemand(overview, regions) {
   const rowHeight = (bottom - 16) / regions.length;
   /** @param {number} time */
   const toX = (time) => left + (width - left) * Math.min(Math.max((time - now) / (48 * HOUR_MS) + 0.5, 0), 1);
-  const rows = regions.map(({ name, demand }, index) => {
+  const rows = regions.map(({ name, demand, answer_count }, index) => {
     const baseline = 16 + rowHeight * (index + 1);
     const actual = demand.actual_reads.slice(0, -1);
     const peak = Math.max(0, ...actual, ...demand.forecast_reads);
@@ -29,7 +30,7 @@ export function renderDemand(overview, regions) {
       createSVG("polygon", { class: "actual", points: `${left},${baseline} ${listPoints(actual)} ${end},${baseline}` }),
       createSVG("polyline", { class: "forecast", points: listPoints(demand.forecast_reads) }),
       createSVG("text", { class: "name", y: baseline - rowHeight / 2 }, name),
-      createSVG("text", { class: "detail", y: baseline - rowHeight / 2 + 15 }, peak >= 0.5 ? `peak ${formatCount(peak * 4)}/h` : "no reads"));
+      createSVG("text", { class: "detail", y: baseline - rowHeight / 2 + 15 }, peak >= 0.5 ? `peak ${formatCount(peak * 4)}/h` : answer_count > 0 ? "no reads" : "no answer"));
   });
   const tickMs = 6 * HOUR_MS;
   const ticks = Array.from({ length: 8 }, (_, index) => (Math.ceil(now / tickMs) - 4 + index) * tickMs).map((time) =>
@@ -60,13 +61,16 @@ export function renderLinks(overview) {
   const links = overview.regions
     .flatMap((from) => Object.entries(from.sent_mbit_s).map(([to, rates]) => ({ from, to, rates, total: sumBy(TRAFFIC_CLASSES, (name) => rates[name]) })))
     .sort((a, b) => b.total - a.total);
-  const scale = Math.max(overview.link_mbit_s, links[0]?.total ?? 0, 0.1);
+  const scale = Math.max(links[0]?.total ?? 0, MIN_LINK_SCALE_MBIT_S);
   const listed = links.slice(0, MAX_LISTED_LINK_COUNT);
-  const rows = listed.map(({ from, to, rates, total }) =>
-    [`${from.name} → ${to}`, `${Math.round(from.round_trip_ms[to] ?? 0)} ms`, renderLinkBar(rates, scale), total.toFixed(2)]);
-  const capacity = overview.link_mbit_s > 0 ? `Use of ${formatCount(overview.link_mbit_s)} Mbit/s` : "Use (capacity not set)";
+  const capacity = overview.link_mbit_s;
+  const rows = listed.map(({ from, to, rates, total }) => [
+    `${from.name} → ${to}`, `${Math.round(from.round_trip_ms[to] ?? 0)} ms`, renderLinkBar(rates, scale), total.toFixed(2),
+    capacity > 0 ? `${Math.round(100 * total / capacity)}%` : "–",
+  ]);
+  const headings = [`Busiest ${listed.length} of ${links.length}`, "RTT", "Traffic by class", "Mbit/s", capacity > 0 ? `of ${formatCount(capacity)}` : "Use"];
   return renderPanel("links", "Links", TRAFFIC_CLASSES.map((name) => [name, name]),
-    links.length === 0 ? renderEmpty("No traffic has been measured yet.") : renderTable([`Busiest ${listed.length} of ${links.length}`, "RTT", capacity, "Mbit/s"], rows));
+    links.length === 0 ? renderEmpty("No traffic has been measured yet.") : renderTable(headings, rows));
 }
 
 /** @param {Overview} overview */
@@ -74,7 +78,7 @@ function renderDueCopies(overview) {
   const [width, height, bottom] = [420, 150, 130];
   const hours = Array.from({ length: Math.max(...overview.regions.map((region) => region.due_copies.length)) }, (_, hour) =>
     overview.regions.flatMap((region) => region.due_copies[hour] ?? []));
-  const peak = Math.max(1, ...hours.map((entries) => sumBy(entries, (due) => due.bytes)));
+  const peak = Math.max(0, ...hours.map((entries) => sumBy(entries, (due) => due.bytes)));
   const pitch = width / hours.length;
   const bars = hours.map((entries, hour) => {
     const [bytes, lateBytes] = [sumBy(entries, (due) => due.bytes), sumBy(entries, (due) => due.late_bytes)];
@@ -89,7 +93,7 @@ function renderDueCopies(overview) {
   });
   return createSVG("svg", { viewBox: `0 0 ${width} ${height}`, role: "group", "aria-label": "Bytes to copy by deadline" },
     createSVG("line", { class: "grid", x1: 0, x2: width, y1: 18, y2: 18 }),
-    createSVG("text", { class: "detail", y: 12 }, formatBytes(peak)),
+    createSVG("text", { class: "detail", y: 12 }, peak > 0 && formatBytes(peak)),
     createSVG("line", { class: "axis", x1: 0, x2: width, y1: bottom, y2: bottom }), bars);
 }
 
@@ -100,11 +104,8 @@ export function renderStaging(overview) {
   const lateCount = sumBy(backlogs, (backlog) => backlog.late_shard_count);
   const seconds = Math.max(...backlogs.map((backlog) => backlog.estimated_seconds)) * overview.speed;
   const remaining = `${formatQuantity(copyCount, "copy", "copies")}, ${formatBytes(sumBy(backlogs, (backlog) => backlog.remaining_bytes))} left`;
-  return renderPanel("staging", "Staging backlog by deadline", [["timely", "on time"], ["late", "late"]], copyCount === 0
-    ? renderEmpty("No copy is waiting.")
-    : [
-      createHTML("p", {}, `${remaining}, done in about ${formatDuration(seconds)}. `,
-        createHTML("b", { class: lateCount > 0 ? "failed" : "healthy" }, lateCount > 0 ? `${formatCount(lateCount)} will be late.` : "None will be late.")),
-      renderDueCopies(overview),
-    ]);
+  const verdict = createHTML("b", { class: lateCount > 0 ? "failed" : "healthy" }, lateCount > 0 ? `${formatCount(lateCount)} will be late.` : "None will be late.");
+  return renderPanel("staging", "Staging backlog by deadline", [["timely", "on time"], ["late", "late"]],
+    createHTML("p", {}, copyCount === 0 ? "No copy is waiting." : [`${remaining}, done in about ${formatDuration(seconds)}. `, verdict]),
+    renderDueCopies(overview));
 }

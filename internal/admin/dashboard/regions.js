@@ -9,6 +9,8 @@ import { formatCount, formatQuantity, sumBy } from "./format.js";
 const WIDTH = 640;
 const HEIGHT = 430;
 const CENTER = { x: WIDTH / 2, y: HEIGHT / 2 };
+/** The distance of a region from CENTER leaves room for its labels. */
+const MAX_OFFSET = { x: 235, y: 130 };
 /** Round trips are compared in multiples of this, so that jitter does not reorder regions. */
 const ROUND_TRIP_STEP_MS = 10;
 
@@ -62,7 +64,7 @@ function renderRegion(region, point, radius, demandShare, leaseCount) {
   const leases = `${formatQuantity(region.leader_count, "leader")} · ${formatQuantity(region.read_lease_count, "read lease")}`;
   return createSVG("g", { class: `region ${state}`, transform: `translate(${point.x},${point.y})` },
     createSVG("circle", { class: "track", r: radius }),
-    createSVG("circle", { class: "demand", r: (radius - 6) * Math.sqrt(demandShare) }),
+    createSVG("circle", { class: "demand", r: radius * 0.86, "fill-opacity": 0.7 * demandShare }),
     renderArc("leader", 0, region.leader_count),
     renderArc("reader", region.leader_count, region.read_lease_count),
     createSVG("text", { class: "value", y: 3 }, isSilent ? "–" : formatCount(region.requests.reads)),
@@ -74,10 +76,9 @@ function renderRegion(region, point, radius, demandShare, leaseCount) {
 /** @param {Region[]} regions */
 export function renderRegions(regions) {
   const radius = Math.min(40, 280 / regions.length);
-  const points = regions.map((_, index) => {
-    const angle = 2 * Math.PI * index / regions.length;
-    return { x: CENTER.x + 235 * Math.cos(angle), y: CENTER.y + (regions.length === 6 ? 146 : 128) * Math.sin(angle) };
-  });
+  const angles = regions.map((_, index) => 2 * Math.PI * index / regions.length);
+  const verticalScale = MAX_OFFSET.y / Math.max(0.5, ...angles.map(Math.sin));
+  const points = angles.map((angle) => ({ x: CENTER.x + MAX_OFFSET.x * Math.cos(angle), y: CENTER.y + verticalScale * Math.sin(angle) }));
   const maxReads = Math.max(1, ...regions.map((region) => region.requests.reads));
   const maxCount = Math.max(1, ...regions.flatMap((region) => Object.values(region.handoff_counts)));
   const leaseCount = Math.max(1, sumBy(regions, (region) => region.leader_count), ...regions.map((region) => region.leader_count + region.read_lease_count));

@@ -34,14 +34,14 @@ function renderPlacement(overview, shard) {
     const [className, role] = findRole(shard, name);
     const forecast = shard.forecast.find((entry) => entry.region === name);
     const demand = forecast?.last_request
-      ? `${formatCount(forecast.live_reads_per_hour)} reads, ${formatCount(forecast.live_writes_per_hour)} writes` : "–";
+      ? `${formatCount(forecast.live_reads_per_hour)} reads, ${formatCount(forecast.live_writes_per_hour)} writes, until ${formatClock(forecast.last_request)}` : "–";
     return [name, createHTML("span", { class: `badge ${className}` }, role), demand, renderPresence(forecast)];
   });
   const start = Date.parse(shard.forecast[0]?.start ?? overview.time);
   const axis = createSVG("svg", { class: "hours" }, [0, 3, 6, 9, 12, 15, 18, 21].map((hour) =>
     createSVG("text", { class: "detail", x: `${100 * hour / 24}%`, y: 12 }, formatClock(start + hour * HOUR_MS))));
   return renderPanel("placement", "Placement and forecast", [["forecast-area", "probability that users are at work, next 24 hours (UTC)"]],
-    renderTable(["Region", "Role", "Current demand per hour", axis], rows));
+    renderTable(["Region", "Role", "Recent demand per hour", axis], rows));
 }
 
 /** @param {Shard} shard */
