@@ -40,8 +40,9 @@ func (s *shardState) isQuiet() bool { return s.usage.isBelow(quietShardUsage) }
 type readWindow struct {
 	limitBytes    int
 	inFlightBytes int
-	// replyBytes is a moving average of the size of a reply.
-	replyBytes int
+	// replyBytes is a moving average of the size of a reply. quietReplyBytes leaves out the shards with a backlog,
+	// and is the estimate for a shard that has had no reply yet.
+	replyBytes, quietReplyBytes int
 	// quiet and busy hold the attempts that do not fit, by the load of their shard. They get equal bytes.
 	quiet, busy readQueue
 	// quietBytes is what quiet has sent since the last attempt of busy.
@@ -74,13 +75,16 @@ func (w *readWindow) takeWaiting() *attempt {
 
 func (w *readWindow) observeReply(state *shardState, byteCount int) {
 	w.replyBytes += (byteCount - w.replyBytes) / 8
+	if state.isQuiet() && state.waitingReadCount < maxQuietReadCount {
+		w.quietReplyBytes += (byteCount - w.quietReplyBytes) / 8
+	}
 	state.replyBytes = cmp.Or(state.replyBytes, max(byteCount, firstReplyBytes))
 	state.replyBytes += (byteCount - state.replyBytes) / 8
 }
 
 // estimateBytes returns the larger of a read's request and reply, because each direction has its own capacity.
 func (w *readWindow) estimateBytes(op *operation) int {
-	return max(op.byteCount+attemptOverheadBytes, cmp.Or(op.state.replyBytes, w.replyBytes))
+	return max(op.byteCount+attemptOverheadBytes, cmp.Or(op.state.replyBytes, w.quietReplyBytes))
 }
 
 // computeMaxWindowBytes returns what the configured capacity of the link to region allows.
@@ -119,7 +123,7 @@ func (r *Router) findWindow(node cluster.NodeID) *readWindow {
 	}
 	window := r.windows[member.Region]
 	if window == nil {
-		window = &readWindow{limitBytes: r.computeMaxWindowBytes(member.Region), replyBytes: firstReplyBytes}
+		window = &readWindow{limitBytes: r.computeMaxWindowBytes(member.Region), replyBytes: firstReplyBytes, quietReplyBytes: firstReplyBytes}
 		r.windows[member.Region] = window
 	}
 	return window

@@ -25,10 +25,11 @@ const (
 
 var residentBytesPattern = regexp.MustCompile(`(?m)^process_resident_memory_bytes (\S+)$`)
 
-// flood is far more load than the links carry.
+// flood is far more load than the cluster can serve.
 type flood struct {
 	shardCount, connectionCount, pipelineLength, valueBytes int
-	isRead                                                  bool
+	// With isUncapped, the limit is the processor or the disk.
+	isRead, isUncapped bool
 }
 
 // TestOverload floods tokyo's shards from tokyo and from frankfurt, beside ordinary load on other shards.
@@ -39,12 +40,18 @@ func TestOverload(t *testing.T) {
 		"hot shard, small writes": {shardCount: 1, connectionCount: 128, pipelineLength: 256, valueBytes: 100},
 		"hot shard, remote reads": {shardCount: 1, connectionCount: 128, pipelineLength: 16, valueBytes: 16 << 10, isRead: true},
 		"many shards":             {shardCount: 128, connectionCount: 512, pipelineLength: 4, valueBytes: 64 << 10},
+		"uncapped, small writes":  {shardCount: 128, connectionCount: 2048, pipelineLength: 256, valueBytes: 100, isUncapped: true},
+		"uncapped, large writes":  {shardCount: 128, connectionCount: 1024, pipelineLength: 16, valueBytes: 64 << 10, isUncapped: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if !*assertsBounds && name != "hot shard, large writes" {
 				t.Skip("needs -bounds")
 			}
-			f := startFixture(t, devcluster.Options{LinkMbitS: floodLinkMbitS, Policy: "static"}, chooseShardCount(24))
+			options := devcluster.Options{LinkMbitS: floodLinkMbitS, Policy: "static"}
+			if load.isUncapped {
+				options.LinkMbitS = 0
+			}
+			f := startFixture(t, options, chooseShardCount(24))
 			f.createShards()
 			before, err := f.sumStats(f.nodes)
 			f.require(err)
