@@ -10,7 +10,7 @@ Every test writes to a stream, tries a local read on every node every 5 ms and a
 to `internal/history`. It then compares the voters' checksums. A register would hide the loss of any write but the last. The engine is the in-memory one, which models
 what a power cut keeps; nothing here runs Pebble.
 
-The package takes 17 s on 2 cores. `-seed-offset N` repeats it with other timing: 12 offsets passed. `-trace-messages` prints the messages of a schedule.
+The package takes 32 s on 2 cores of a busy machine. `-seed-offset N` repeats it with other timing: 12 offsets passed. `-trace-messages` prints the messages of a schedule.
 
 ## Defects found
 
@@ -21,6 +21,9 @@ No schedule gave a wrong answer. Reading the code and the message traces found t
 | A follower accepted entries however far its apply lagged, and kept them all in memory. | 60,060 unapplied entries after 60,060 writes | It drops appends above 32,768 committed and unapplied entries, or 64 MiB beyond the log limit. The bound is per shard, and only the count is tested: `TestFollowerWithSlowApplyBoundsItsBacklog`. |
 | While an idle shard's append waited for the leader's sync, the followers seemed overdue and got a heartbeat, whose response caused an empty append. | 16 messages for an isolated write, now 8 | `TestIsolatedWriteCausesNoHeartbeatBeforeItsCommit` |
 | If a heartbeat of a peer's next boot was handled before the expiry timer, the old promise ended and no replica was told. | Needs a late timer, which virtual time has only after a pause | `TestExpiryFoundByHeartbeatOfLaterBootIsReported` in `internal/liveness` |
+
+The schedules missed a lasting outage that the simulator found: an incoming voter with the longest log that did not know of its promotion. They varied who had each
+membership entry, but not who knew of its commit, and had no write in between. `TestLeaderIsElectedWhereverMembersStopInSwap` now tries 216 such combinations.
 
 ## Limits that remain
 
@@ -52,7 +55,7 @@ No schedule gave a wrong answer. Reading the code and the message traces found t
 | Move that one region's failure disables | [CockroachDB 12768](https://github.com/cockroachdb/cockroach/issues/12768) | `TestSwapSurvivesLossOfAnyMemberAtAnyStep` (4 members at 19 instants); many shards in `TestMassFailoverDuringMoves` of `internal/multiraft` |
 | Election two configurations back | [etcd 7625](https://github.com/etcd-io/etcd/issues/7625) | `TestRestartedVoterIsNotElectedTwoConfigurationsBack` |
 | Member change at an isolated leader | [Redis-Raft 17](https://github.com/RedisLabs/redisraft/issues/17) | `TestIsolatedLeaderChangesNoMembers`. A voter can only be swapped, never just removed. |
-| Outgoing voter's vote still needed | [ScyllaDB 10618](https://github.com/scylladb/scylladb/issues/10618), [Redpanda 3055](https://github.com/redpanda-data/redpanda/pull/3055) | `TestLeaderIsElectedWhicheverMembersHaveSwapEntry`, `TestVoterLearnsOfCommittedSwapFromRefusal`, `TestDemotedLeaderGetsSuccessor`. A leader refuses to swap itself out, so the last one elects the outgoing voter. |
+| Outgoing voter's vote still needed | [ScyllaDB 10618](https://github.com/scylladb/scylladb/issues/10618), [Redpanda 3055](https://github.com/redpanda-data/redpanda/pull/3055) | `TestLeaderIsElectedWhicheverMembersHaveSwapEntry`, `TestLeaderIsElectedWhereverMembersStopInSwap`, `TestVoterLearnsOfCommittedSwapFromRefusal`, `TestDemotedLeaderGetsSuccessor`. A leader refuses to swap itself out, so the last one elects the outgoing voter. |
 | Removed replicas revived | [CockroachDB 2798](https://github.com/cockroachdb/cockroach/pull/2798), [CockroachDB 756](https://github.com/cockroachdb/cockroach/issues/756) | `TestOldMessagesDoNotReviveRemovedReplicas` |
 | Removal never learned | [TiKV 10341](https://github.com/tikv/tikv/issues/10341), [TiKV 3091](https://github.com/tikv/tikv/pull/3091) | `TestPartitionedLearnerLearnsOfItsRemoval`. The replica is deleted, and its records become an evictable retained copy. |
 | Lagging voter promoted while another is down | [CockroachDB 15312](https://github.com/cockroachdb/cockroach/pull/15312), [CockroachDB 15163](https://github.com/cockroachdb/cockroach/issues/15163) | `TestCopyingLearnerIsNotPromotedWhileVoterIsDown` |

@@ -197,10 +197,11 @@ func (f *fixture) waitForJoint(n *node) {
 // expectNoJoint waits until a leader has applied a configuration that is not joint.
 func (f *fixture) expectNoJoint() {
 	f.t.Helper()
-	f.WaitUntil("a leader has left the joint configuration", recoveryTimeout, func() bool {
+	isServing := f.RunUntil(recoveryTimeout, func() bool {
 		leader := f.FindLeader(f.id)
 		return leader != nil && f.readStatus(leader).HasLease && !f.readStatus(leader).IsChanging
 	})
+	f.require(isServing, "outage: no leader serves outside a joint configuration after %v", recoveryTimeout)
 }
 
 // restartKeeping cuts the power of n, and starts it again with its first batchCount unsynced batches.

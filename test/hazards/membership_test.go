@@ -245,6 +245,36 @@ func TestLeaderIsElectedWhicheverMembersHaveSwapEntry(t *testing.T) {
 	}
 }
 
+// The leader appends the joint configuration, a write, the end of the swap and another write. Each other member
+// misses those entries or their commit notifications from a different point on, and then the leader crashes.
+func TestLeaderIsElectedWhereverMembersStopInSwap(t *testing.T) {
+	const cutCount = 6
+	for combination := range cutCount * cutCount * cutCount {
+		cutIndexes := []int{combination % cutCount, combination / cutCount % cutCount, combination / cutCount / cutCount}
+		t.Run(fmt.Sprint("staying, outgoing and incoming at ", cutIndexes), func(t *testing.T) {
+			f := startFixture(t, shortLinks)
+			f.addLearner(f.d)
+			jointIndex := f.startSwap(f.d, f.c)
+			hasFirstWrite, hasJointCommit := carriesEntry(jointIndex+1), carriesCommit(jointIndex)
+			cuts := [cutCount]condition{
+				func(message *replica.Message) bool { return hasFirstWrite(message) || hasJointCommit(message) },
+				hasFirstWrite, hasJointCommit, carriesEntry(jointIndex + 2), carriesEntry(jointIndex + 3), carriesCommit(jointIndex + 2),
+			}
+			for position, member := range []*node{f.b, f.c, f.d} {
+				f.drop(f.a, member, cuts[cutIndexes[position]])
+			}
+			for _, delay := range []time.Duration{10 * time.Millisecond, 20 * time.Millisecond} {
+				f.RunFor(delay)
+				f.propose(f.a)
+			}
+			// Heartbeats bring the commit index to the members that miss only entries.
+			f.RunFor(time.Second)
+			f.a.Crash()
+			f.expectNoJoint()
+		})
+	}
+}
+
 // The demoted c has the longest log. b still counts on its vote, because b does not know that the swap has ended.
 func TestVoterLearnsOfCommittedSwapFromRefusal(t *testing.T) {
 	f := startFixture(t, shortLinks)

@@ -72,6 +72,7 @@ var mutations = []mutation{
 		{"replica/election.go", "< tieBreakDuration && ", "< 0 && "}, {"replica/election.go", "return rankDelay", "return 0"},
 	}},
 	{"23_commit_hint", "TestVoterLearnsOfCommittedSwapFromRefusal", outage, []patch{{"replica/election.go", "hintIndex > r.commit", "false"}}},
+	{"23_hint_in_request", "TestLeaderIsElectedWhereverMembersStopInSwap", outage, []patch{{"replica/step.go", "message.Kind == Kind_KIND_PRE_VOTE || message.Reject", "message.Reject"}}},
 	{"25_wait_for_target", "TestHandoffWaitsUntilTargetHoldsLease", outage, []patch{{"replica/handoff.go", "target.follower.applied < ", "false && 0 < "}}},
 
 	{"stored_commit_index", "TestRestartedVoterIsNotElectedTwoConfigurationsBack", lostWrite, []patch{{"replica/ready.go", "|| hasMemberChange", "|| hasMemberChange && false"}}},
