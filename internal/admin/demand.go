@@ -6,12 +6,10 @@ import (
 	"iter"
 	"net/http"
 	"os"
-	"strings"
 	"time"
 
 	"sunkv/internal/admin/api"
 	"sunkv/internal/cluster"
-	"sunkv/internal/csvtable"
 	"sunkv/internal/demand"
 	"sunkv/internal/demandcsv"
 	"sunkv/internal/schedule"
@@ -26,30 +24,22 @@ const (
 
 // importFormat describes one kind of imported row.
 type importFormat[Row any] struct {
-	read func(input io.Reader, regions ...string) iter.Seq2[Row, error]
-	// check returns an error for a row that is well formed but must not be imported.
-	check func(Row) error
-	add   func(*demand.Import, Row)
+	read func(io.Reader, demandcsv.Constraints) iter.Seq2[Row, error]
+	add  func(*demand.Import, Row)
 }
 
 // AddDemandEndpoints adds POST /v1/demand and POST /v1/hints, whose bodies are plain or gzipped CSV.
 func AddDemandEndpoints(server *Server, service *demand.Service, clock schedule.Clock) {
-	topology := clock.Topology
-	rows := importFormat[demandcsv.Row]{demandcsv.ReadRows, func(row demandcsv.Row) error {
-		if now := clock.Now(); row.Start.After(now.Add(maxHistoryLead)) {
-			return fmt.Errorf("column start is %s: expected history, which starts before %s", csvtable.FormatTime(row.Start), csvtable.FormatTime(now))
-		}
-		return checkShardName(row.Shard)
-	}, (*demand.Import).AddRow}
-	hints := importFormat[demandcsv.Hint]{demandcsv.ReadHints, func(hint demandcsv.Hint) error { return checkShardName(hint.Shard) }, (*demand.Import).AddHint}
-	server.Handle("POST /v1/demand", func(request *http.Request) (any, error) { return rows.serve(server, service, topology, request) })
-	server.Handle("POST /v1/hints", func(request *http.Request) (any, error) { return hints.serve(server, service, topology, request) })
+	rows := importFormat[demandcsv.Row]{demandcsv.ReadRowsWith, (*demand.Import).AddRow}
+	hints := importFormat[demandcsv.Hint]{demandcsv.ReadHintsWith, (*demand.Import).AddHint}
+	server.Handle("POST /v1/demand", func(request *http.Request) (any, error) { return rows.serve(server, service, clock, request) })
+	server.Handle("POST /v1/hints", func(request *http.Request) (any, error) { return hints.serve(server, service, clock, request) })
 }
 
 // serve validates the whole body before it imports any row.
-func (f importFormat[Row]) serve(server *Server, service *demand.Service, topology cluster.Topology, request *http.Request) (any, error) {
-	regions := topology.Regions()
-	if len(regions) == 0 {
+func (f importFormat[Row]) serve(server *Server, service *demand.Service, clock schedule.Clock, request *http.Request) (any, error) {
+	topology := clock.Topology
+	if len(topology.Regions()) == 0 {
 		return nil, api.Errorf(http.StatusServiceUnavailable, "the node has not joined a cluster yet")
 	}
 	if request.ContentLength > maxImportBytes {
@@ -67,10 +57,13 @@ func (f importFormat[Row]) serve(server *Server, service *demand.Service, topolo
 	if err != nil {
 		return nil, api.Errorf(http.StatusBadRequest, "nothing was imported: receive the body: %v", err)
 	}
-	if err := f.validate(f.read(io.NewSectionReader(spool, 0, size), regions...)); err != nil {
-		return nil, api.Errorf(http.StatusBadRequest, "nothing was imported: %v", err)
+	constraints := demandcsv.Constraints{Regions: topology.Regions(), LatestStart: clock.Now().Add(maxHistoryLead), MaxNameBytes: demand.MaxImportNameBytes}
+	for _, err := range f.read(io.NewSectionReader(spool, 0, size), constraints) {
+		if err != nil {
+			return nil, api.Errorf(http.StatusBadRequest, "nothing was imported: %v", err)
+		}
 	}
-	rowCount, err := f.distribute(f.read(io.NewSectionReader(spool, 0, size), regions...), topology, func(rows *demand.Import) error {
+	rowCount, err := f.distribute(f.read(io.NewSectionReader(spool, 0, size), constraints), topology, func(rows *demand.Import) error {
 		_, err := Await(request.Context(), server, func(done func(any, error)) { service.Distribute(rows, func(err error) { done(nil, err) }) })
 		return err
 	})
@@ -78,27 +71,6 @@ func (f importFormat[Row]) serve(server *Server, service *demand.Service, topolo
 		return nil, api.Errorf(http.StatusServiceUnavailable, "the import stopped after %d rows, and can safely be repeated: %v", rowCount, err)
 	}
 	return api.Imported{RowCount: rowCount}, nil
-}
-
-func (f importFormat[Row]) validate(rows iter.Seq2[Row, error]) error {
-	rowNumber := 1
-	for row, err := range rows {
-		if err != nil {
-			return err
-		}
-		rowNumber++
-		if err := f.check(row); err != nil {
-			return fmt.Errorf("row %d, %w", rowNumber, err)
-		}
-	}
-	return nil
-}
-
-func checkShardName(name string) error {
-	if len(name) > demand.MaxImportNameBytes || strings.Contains(name, cluster.SystemShardPrefix) {
-		return fmt.Errorf("column shard is %.40q: expected a name of at most %d bytes, without }", name, demand.MaxImportNameBytes)
-	}
-	return nil
 }
 
 // distribute sends one part after another, which keeps the rows of each model in order.

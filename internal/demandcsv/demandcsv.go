@@ -2,9 +2,11 @@
 package demandcsv
 
 import (
+	"fmt"
 	"io"
 	"iter"
 	"strconv"
+	"strings"
 	"time"
 
 	"sunkv/internal/csvtable"
@@ -41,12 +43,27 @@ func ReadRows(input io.Reader, regions ...string) iter.Seq2[Row, error] {
 	return ReadRowsWith(input, Constraints{Regions: regions})
 }
 
-// Constraints restrict the rows that ReadRowsWith accepts. The zero value accepts all.
+// Constraints restrict the rows that ReadRowsWith and ReadHintsWith accept. The zero value accepts all.
 type Constraints struct {
 	Regions  []string
 	HasShard func(name string) bool
 	// IsSorted requires rows in order of Start.
 	IsSorted bool
+	// LatestStart, unless it is zero, bounds the Start of demand rows.
+	LatestStart time.Time
+	// MaxNameBytes, unless it is 0, requires shard names of at most that length, which a key's hash tag can hold.
+	MaxNameBytes int
+}
+
+func (c Constraints) parseShard(record *csvtable.Record, column int) string {
+	name := record.Text(column)
+	if c.MaxNameBytes > 0 && (len(name) > c.MaxNameBytes || strings.Contains(name, "}")) {
+		record.Reject(column, fmt.Sprintf("a name of at most %d bytes, without }", c.MaxNameBytes))
+	}
+	if c.HasShard != nil && !c.HasShard(name) {
+		record.Reject(column, "a shard of the shards table")
+	}
+	return name
 }
 
 // ReadRowsWith is ReadRows with further constraints.
@@ -54,14 +71,14 @@ func ReadRowsWith(input io.Reader, constraints Constraints) iter.Seq2[Row, error
 	var previousStart time.Time
 	return csvtable.Read(input, demandColumns, func(record *csvtable.Record) Row {
 		row := Row{
-			Start: record.Time(0), Duration: parseMinutes(record, 1), Shard: record.Text(2),
+			Start: record.Time(0), Duration: parseMinutes(record, 1), Shard: constraints.parseShard(record, 2),
 			Region: record.Choice(3, constraints.Regions), Reads: record.Count(4), Writes: record.Count(5),
 		}
 		if constraints.IsSorted && row.Start.Before(previousStart) {
 			record.Reject(0, csvtable.FormatTime(previousStart)+" or later: sort the rows by start")
 		}
-		if constraints.HasShard != nil && !constraints.HasShard(row.Shard) {
-			record.Reject(2, "a shard of the shards table")
+		if latest := constraints.LatestStart; !latest.IsZero() && row.Start.After(latest) {
+			record.Reject(0, "history, which starts before "+csvtable.FormatTime(latest.Truncate(time.Minute)))
 		}
 		previousStart = row.Start
 		return row
@@ -78,8 +95,13 @@ func parseMinutes(record *csvtable.Record, column int) time.Duration {
 
 // ReadHints streams plain or gzipped hints, like ReadRows.
 func ReadHints(input io.Reader, regions ...string) iter.Seq2[Hint, error] {
+	return ReadHintsWith(input, Constraints{Regions: regions})
+}
+
+// ReadHintsWith is ReadHints with further constraints on the shard's name.
+func ReadHintsWith(input io.Reader, constraints Constraints) iter.Seq2[Hint, error] {
 	return csvtable.Read(input, hintColumns, func(record *csvtable.Record) Hint {
-		hint := Hint{Shard: record.Text(0), Region: record.Choice(1, regions), Start: record.Time(2), End: record.Time(3)}
+		hint := Hint{Shard: constraints.parseShard(record, 0), Region: record.Choice(1, constraints.Regions), Start: record.Time(2), End: record.Time(3)}
 		if !hint.End.After(hint.Start) {
 			record.Reject(3, "a time after start")
 		}

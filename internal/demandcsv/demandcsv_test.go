@@ -126,3 +126,20 @@ func BenchmarkReadRows(b *testing.B) {
 		}
 	}
 }
+
+func TestConstraintErrorsNameTheRowOfTheFile(t *testing.T) {
+	constraints := Constraints{LatestStart: time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC), MaxNameBytes: 5}
+	for row, expected := range map[string]string{
+		"2031-01-01 00:00,60,acme,a,1,1":    "row 5, column start",
+		"2029-01-01 00:00,60,ac}me,a,1,1":   "row 5, column shard",
+		"2029-01-01 00:00,60,initech,a,1,1": "row 5, column shard",
+	} {
+		var err error
+		input := "Demand\n\nstart,minutes,shard,region,reads,writes\n\n" + row
+		for _, err = range ReadRowsWith(strings.NewReader(input), constraints) {
+		}
+		if err == nil || !strings.HasPrefix(err.Error(), expected) {
+			t.Errorf("%s gave %v, expected an error in %s", row, err, expected)
+		}
+	}
+}
