@@ -34,6 +34,9 @@ from the start, so the count was wrong, and staging could not order them by dead
 region's lease value has accrued. The choice of voters is unchanged. The same run then said "9 of 24, in 8 h 24 min", which
 matches the budget: 15 copies fit.
 
+One demo run before and one after (other changes landed between them) had 99.73% and 99.76% fast arrival reads. That shows no harm,
+and is no measurement of a gain.
+
 My first test expected 13 late copies, from a capacity of 0.02 Mbit/s. That is below the smallest budget of a link, so the test now
 uses 0.05 Mbit/s and an earlier arrival.
 
@@ -42,3 +45,7 @@ uses 0.05 Mbit/s and an earlier arrival.
 `test/tutorial` runs the shell blocks of docs/getting-started.md. Its first run failed at `sunkv init`, which did not wait for a
 node that had just been started to listen. It does now. `sunkv shard delete` and other unknown subcommands printed help and
 exited with 0.
+
+122 spreadsheet variants of a demand file and a hints file, imported into a running cluster, gave no silent misread and no crash.
+The 33 rejections all named their cause. Reading the code showed that the checks of a future start and of a shard's name counted
+data rows instead of the file's rows, so they moved into the CSV reader.

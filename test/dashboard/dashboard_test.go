@@ -26,10 +26,13 @@ var screenshotDirectory = flag.String("screenshots", "", "absolute path of a `di
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
-// runBrowserScript passes the cluster's addresses and the given parameters to a scenario of testdata/check_dashboard.js.
-func runBrowserScript(t *testing.T, scenario string, cluster *devcluster.Cluster, parameters map[string]any) {
+func requireBrowser(t *testing.T) {
 	clustertest.RequireProgram(t, "chromium", "--version")
 	clustertest.RequireProgram(t, "node", "-e", "require('playwright-core')")
+}
+
+// runBrowserScript passes the cluster's addresses and the given parameters to a scenario of testdata/check_dashboard.js.
+func runBrowserScript(t *testing.T, scenario string, cluster *devcluster.Cluster, parameters map[string]any) {
 	parameters["browserPath"], _ = exec.LookPath("chromium")
 	parameters["binary"], parameters["nodes"], parameters["screenshotDirectory"] = clustertest.BuildBinary(t), cluster.Nodes(), *screenshotDirectory
 	encoded, _ := json.Marshal(parameters)
@@ -40,6 +43,7 @@ func runBrowserScript(t *testing.T, scenario string, cluster *devcluster.Cluster
 
 func TestDashboardOfASecuredCluster(t *testing.T) {
 	t.Parallel()
+	requireBrowser(t)
 	directory, certsDirectory := t.TempDir(), t.TempDir()
 	if err := certs.Generate(certsDirectory, nil, 24*time.Hour); err != nil {
 		t.Fatal(err)
@@ -92,5 +96,8 @@ func TestWaveThatCannotFitIsAnnouncedHoursAhead(t *testing.T) {
 		}
 		return lateCount >= minLateCount && lateCount < shardCount
 	})
-	t.Run("browser", func(t *testing.T) { runBrowserScript(t, "late", cluster, map[string]any{}) })
+	t.Run("browser", func(t *testing.T) {
+		requireBrowser(t)
+		runBrowserScript(t, "late", cluster, map[string]any{})
+	})
 }

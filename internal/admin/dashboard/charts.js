@@ -68,7 +68,7 @@ export function renderLinks(overview) {
     `${from.name} → ${to}`, `${Math.round(from.round_trip_ms[to] ?? 0)} ms`, renderLinkBar(rates, scale), total.toFixed(2),
     capacity > 0 ? `${Math.round(100 * total / capacity)}%` : "–",
   ]);
-  const headings = [`Busiest ${listed.length} of ${links.length}`, "RTT", "Traffic by class", "Mbit/s", capacity > 0 ? `of ${formatCount(capacity)}` : "Use"];
+  const headings = [`Busiest ${listed.length} of ${links.length}`, "RTT", "Traffic by class", "Mbit/s", capacity > 0 ? `of ${Number(capacity.toPrecision(3))}` : "Use"];
   return renderPanel("links", "Links", TRAFFIC_CLASSES.map((name) => [name, name]),
     links.length === 0 ? renderEmpty("No traffic has been measured yet.") : renderTable(headings, rows));
 }
