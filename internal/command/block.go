@@ -81,7 +81,7 @@ func (e *execution) runConditionally(checks, commands [][]byte) {
 			e.replyError(errTooMuchAccess)
 			return
 		}
-		if version, _ := binary.Uvarint(arguments[1]); e.loadObject(arguments[0]).version != version {
+		if version, _ := binary.Uvarint(arguments[1]); e.qualifyVersion(e.loadObject(arguments[0]).version) != version {
 			e.reply = e.protocol.AppendNullArray(e.reply)
 			return
 		}
@@ -169,6 +169,10 @@ func runLiteral(e *execution, arguments [][]byte) error {
 	return nil
 }
 
+// qualifyVersion adds the random shard id to a key's version. Versions repeat in a shard that was dropped and created
+// again, or restored, and a WATCH must not carry over to it.
+func (e *execution) qualifyVersion(version uint64) uint64 { return version + e.reader.ShardID() }
+
 // runWatch returns the version of each key to Transaction.AddWatches. A missing key gets a record that only holds a
 // version, so that EXEC also notices a key that was created and deleted again.
 func runWatch(e *execution, keys [][]byte) error {
@@ -187,7 +191,7 @@ func runWatch(e *execution, keys [][]byte) error {
 			e.writeObject(&current, &placeholder)
 			current = placeholder
 		}
-		e.reply = binary.AppendUvarint(e.reply, current.version)
+		e.reply = binary.AppendUvarint(e.reply, e.qualifyVersion(current.version))
 	}
 	return nil
 }

@@ -138,3 +138,13 @@ func TestReplyAndAccessLimits(t *testing.T) {
 		t.Errorf("the first and the last of 100 large writes returned %s and %s", replies[0], replies[99])
 	}
 }
+
+func TestWatchDoesNotCarryOverToANewShardOfTheSameName(t *testing.T) {
+	dropped := newHarness(t)
+	dropped.expect("SET k old", "+OK")
+	block := dropped.watchKey("k")
+	successor := newHarness(t)
+	successor.shard.ID = 1 << 40
+	successor.expect("SET k new", "+OK")
+	successor.expectExec(block, "SET k overwritten", "*nil")
+}

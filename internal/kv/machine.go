@@ -5,6 +5,8 @@ package kv
 // Reader is a consistent view of one shard's records. A storage error is recorded by the implementation and makes
 // the caller discard the result, so the methods return none.
 type Reader interface {
+	// ShardID tells a shard from its predecessors under the same name. It is 0 for a shard that does not exist.
+	ShardID() uint64
 	// Get returns the value of key. The value is valid until the state machine call returns and must not be modified.
 	Get(key []byte) (value []byte, found bool)
 	// Scan visits the records in [lower, upper) in key order, or in descending order if reverse is set, until visit

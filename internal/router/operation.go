@@ -209,6 +209,7 @@ func (r *Router) convertToWrite(op *operation) {
 
 type emptyReader struct{}
 
+func (emptyReader) ShardID() uint64                                      { return 0 }
 func (emptyReader) Get([]byte) ([]byte, bool)                            { return nil, false }
 func (emptyReader) Scan([]byte, []byte, bool, func([]byte, []byte) bool) {}
 

@@ -44,6 +44,9 @@ func recycleBuffer(buffer []byte) []byte {
 // Err returns the first storage error. If it is not nil, every result must be discarded.
 func (r *ShardReader) Err() error { return r.err }
 
+// ShardID implements kv.Reader.
+func (r *ShardReader) ShardID() uint64 { return r.shardID }
+
 // OperationCount returns the number of Get and Scan calls.
 func (r *ShardReader) OperationCount() int { return r.operationCount }
 

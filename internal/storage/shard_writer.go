@@ -64,6 +64,9 @@ func (w *ShardWriter) ByteDelta() int64 { return w.byteDelta }
 // DeletionCount returns the number of tombstones written since NewShardWriter.
 func (w *ShardWriter) DeletionCount() uint64 { return w.deletionCount }
 
+// ShardID implements kv.Txn.
+func (w *ShardWriter) ShardID() uint64 { return w.records.shardID }
+
 // Get implements kv.Txn.
 func (w *ShardWriter) Get(key []byte) (value []byte, found bool) {
 	engineKey := w.records.encodeKey(key)

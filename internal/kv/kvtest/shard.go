@@ -27,6 +27,8 @@ type Cost struct {
 type Shard struct {
 	// Cost accumulates until the caller resets it.
 	Cost Cost
+	// ID is the result of ShardID.
+	ID uint64
 
 	records        *btree.BTreeG[record]
 	index          uint64
@@ -41,6 +43,9 @@ var _ kv.Txn = (*Shard)(nil)
 func NewShard() *Shard {
 	return &Shard{records: btree.NewG(16, func(a, b record) bool { return bytes.Compare(a.key, b.key) < 0 })}
 }
+
+// ShardID implements kv.Reader.
+func (s *Shard) ShardID() uint64 { return s.ID }
 
 // Apply executes payload as the next log entry, stamped with now or the previous stamp, whichever is later.
 func (s *Shard) Apply(machine kv.StateMachine, now int64, payload []byte) []byte {
