@@ -172,8 +172,8 @@ func (e *estimator) growCapacity(usage *Usage, elapsed time.Duration, now mono.T
 	switch {
 	case e.capacity < e.ceiling:
 		limit = e.ceiling
-	case e.configured == 0 && (usage.Urgency == 0 || float64(usage.BulkRate) < e.budget/2):
-		// Nothing would test a higher estimate.
+	case e.configured == 0 && (usage.Urgency == 0 || float64(max(usage.BulkRate, usage.RequestedRate)) < e.budget/2):
+		// Nothing would test a higher estimate. A restore uses the budget too, but its bytes arrive as live traffic.
 		return
 	case e.ceiling == 0:
 		growth = startupGrowth

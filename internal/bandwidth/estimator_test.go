@@ -73,3 +73,15 @@ func TestBudgetIsDividedByUrgency(t *testing.T) {
 		t.Errorf("rates are %v, expected %v", rates, expected)
 	}
 }
+
+func TestEstimateGrowsForBudgetThatIsSpentAsLiveTraffic(t *testing.T) {
+	now := mono.Time(1)
+	e := newEstimator(0, now)
+	for range 50 {
+		now = now.Add(100 * time.Millisecond)
+		e.update(&Usage{LiveRate: float32(e.budget), RequestedRate: float32(e.budget), Urgency: uint32(UrgencyBackground)}, now)
+	}
+	if e.capacity < 10*initialCapacity {
+		t.Errorf("capacity is %.0f after 5s without queueing, expected at least %.0f", e.capacity, 10*initialCapacity)
+	}
+}
