@@ -17,6 +17,11 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} shards on {{ $labels.instance }} have no leader, and refuse requests."}
+      - alert: SunkvShardsDegraded
+        expr: sum(sunkv_degraded_shards) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} shards run on two voters. Take no other node out of service."}
       - alert: SunkvCommandsFailing
         expr: sum(rate(sunkv_client_failures_total[5m])) / sum(rate(sunkv_client_commands_total[5m])) > 0.001
         for: 5m

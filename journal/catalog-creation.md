@@ -19,6 +19,12 @@ first writers must end up in one Raft group.
 
 The price is that tombstones can never be collected.
 
+**What this argument missed.** It shows that starting twice is harmless, and not that anyone starts the shard at all. The black-box check killed all nodes 0.4 s
+after a first write, between the record and the replicas. Nobody touched that name while two of its first voters lost their disks, minutes apart. A shard without
+replicas has no leader to repair it, so the name stayed unavailable for good. No acknowledged data was lost. Options were the second write after all, on every
+first write's path; scanning all records whenever a node is lost; or a queue. The creating entry now also appends the name to a queue in the record shard. Its
+leader asks the first voters to start, in pages of 128, and removes the names that a majority has started. That costs one record, and no latency.
+
 The state machine is one rule: store a record if its version is higher than the stored one, and return what is stored. Creation writes version 1, a drop writes
 an empty record one version later, and the members and settings use the same rule. An alternative was to apply joins and removals inside the state machine. That
 avoids retries, but makes every replica's result depend on the slot algorithm of its binary.

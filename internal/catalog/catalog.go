@@ -81,14 +81,15 @@ func (c *Catalog) CreateWith(name string, settings *shard.Settings, deadline mon
 func (c *Catalog) putFirstConfig(recordShard string, config *shard.Config, version uint64, deadline mono.Time, done func(*shard.Config, error)) {
 	config.Incarnation = version
 	proposed := &Record{Version: version, Value: peer.Marshal(config)}
-	c.store.Put(recordShard, string(config.Name), proposed, deadline, func(stored *Record, err error) {
+	request := &Request{Key: config.Name, Record: proposed, IsCreation: true}
+	c.store.submit(recordShard, request, deadline, expectOneRecord(func(stored *Record, err error) {
 		existing, err := decodeConfig(stored, err)
 		if isReplaceable := err == nil && (existing == nil || existing.Id == config.Settings.GetPredecessorId()); isReplaceable {
 			c.putFirstConfig(recordShard, config, stored.Version+1, deadline, done)
 			return
 		}
 		done(existing, err)
-	})
+	}))
 }
 
 // Drop erases the record of the shard with this name if it still has this id, so that Create gives the name a new

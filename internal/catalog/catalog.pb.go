@@ -82,9 +82,15 @@ type Request struct {
 	// For a write: replaces the stored record if that has a lower version.
 	Record *Record `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
 	// For a read: if not 0, lists up to this many records from key on, instead of reading key.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// For a write: if the record is stored, its key joins the queue of creations.
+	IsCreation bool `protobuf:"varint,4,opt,name=is_creation,json=isCreation,proto3" json:"is_creation,omitempty"`
+	// For a read: lists the current records of the oldest creations in that queue.
+	ListsCreations bool `protobuf:"varint,5,opt,name=lists_creations,json=listsCreations,proto3" json:"lists_creations,omitempty"`
+	// If not 0, this is a write that removes the creations up to this index from the queue.
+	ConfirmedIndex uint64 `protobuf:"varint,6,opt,name=confirmed_index,json=confirmedIndex,proto3" json:"confirmed_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -138,12 +144,35 @@ func (x *Request) GetLimit() uint32 {
 	return 0
 }
 
+func (x *Request) GetIsCreation() bool {
+	if x != nil {
+		return x.IsCreation
+	}
+	return false
+}
+
+func (x *Request) GetListsCreations() bool {
+	if x != nil {
+		return x.ListsCreations
+	}
+	return false
+}
+
+func (x *Request) GetConfirmedIndex() uint64 {
+	if x != nil {
+		return x.ConfirmedIndex
+	}
+	return 0
+}
+
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The record of the key after the request, or the listed records in key order.
 	Records []*Record `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	// Where a listing continues. It is empty after the last record.
-	NextKey       []byte `protobuf:"bytes,2,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	NextKey []byte `protobuf:"bytes,2,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	// For listed creations: the index of each.
+	Indexes       []uint64 `protobuf:"varint,3,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,6 +221,104 @@ func (x *Result) GetNextKey() []byte {
 	return nil
 }
 
+func (x *Result) GetIndexes() []uint64 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+// StartRequest asks a first voter to start its replicas.
+type StartRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Encoded first configurations.
+	Configs       [][]byte `protobuf:"bytes,1,rep,name=configs,proto3" json:"configs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartRequest) Reset() {
+	*x = StartRequest{}
+	mi := &file_internal_catalog_catalog_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartRequest) ProtoMessage() {}
+
+func (x *StartRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalog_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartRequest.ProtoReflect.Descriptor instead.
+func (*StartRequest) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalog_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StartRequest) GetConfigs() [][]byte {
+	if x != nil {
+		return x.Configs
+	}
+	return nil
+}
+
+type StartReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each configuration, whether its replica had been started before.
+	WasStarted    []bool `protobuf:"varint,1,rep,packed,name=was_started,json=wasStarted,proto3" json:"was_started,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartReply) Reset() {
+	*x = StartReply{}
+	mi := &file_internal_catalog_catalog_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartReply) ProtoMessage() {}
+
+func (x *StartReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalog_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartReply.ProtoReflect.Descriptor instead.
+func (*StartReply) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalog_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StartReply) GetWasStarted() []bool {
+	if x != nil {
+		return x.WasStarted
+	}
+	return nil
+}
+
 var File_internal_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalog_proto_rawDesc = "" +
@@ -199,14 +326,25 @@ const file_internal_catalog_catalog_proto_rawDesc = "" +
 	"\x1einternal/catalog/catalog.proto\x12\rsunkv.catalog\"8\n" +
 	"\x06Record\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"`\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xd3\x01\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12-\n" +
 	"\x06record\x18\x02 \x01(\v2\x15.sunkv.catalog.RecordR\x06record\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"T\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1f\n" +
+	"\vis_creation\x18\x04 \x01(\bR\n" +
+	"isCreation\x12'\n" +
+	"\x0flists_creations\x18\x05 \x01(\bR\x0elistsCreations\x12'\n" +
+	"\x0fconfirmed_index\x18\x06 \x01(\x04R\x0econfirmedIndex\"n\n" +
 	"\x06Result\x12/\n" +
 	"\arecords\x18\x01 \x03(\v2\x15.sunkv.catalog.RecordR\arecords\x12\x19\n" +
-	"\bnext_key\x18\x02 \x01(\fR\anextKeyB\x18Z\x16sunkv/internal/catalogb\x06proto3"
+	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12\x18\n" +
+	"\aindexes\x18\x03 \x03(\x04R\aindexes\"(\n" +
+	"\fStartRequest\x12\x18\n" +
+	"\aconfigs\x18\x01 \x03(\fR\aconfigs\"-\n" +
+	"\n" +
+	"StartReply\x12\x1f\n" +
+	"\vwas_started\x18\x01 \x03(\bR\n" +
+	"wasStartedB\x18Z\x16sunkv/internal/catalogb\x06proto3"
 
 var (
 	file_internal_catalog_catalog_proto_rawDescOnce sync.Once
@@ -220,11 +358,13 @@ func file_internal_catalog_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_catalog_catalog_proto_rawDescData
 }
 
-var file_internal_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_catalog_catalog_proto_goTypes = []any{
-	(*Record)(nil),  // 0: sunkv.catalog.Record
-	(*Request)(nil), // 1: sunkv.catalog.Request
-	(*Result)(nil),  // 2: sunkv.catalog.Result
+	(*Record)(nil),       // 0: sunkv.catalog.Record
+	(*Request)(nil),      // 1: sunkv.catalog.Request
+	(*Result)(nil),       // 2: sunkv.catalog.Result
+	(*StartRequest)(nil), // 3: sunkv.catalog.StartRequest
+	(*StartReply)(nil),   // 4: sunkv.catalog.StartReply
 }
 var file_internal_catalog_catalog_proto_depIdxs = []int32{
 	0, // 0: sunkv.catalog.Request.record:type_name -> sunkv.catalog.Record
@@ -247,7 +387,7 @@ func file_internal_catalog_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_catalog_proto_rawDesc), len(file_internal_catalog_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,13 +17,20 @@ var _ kv.StateMachine = Machine{}
 // writer that proposes a committed version plus one thus performs a compare-and-set.
 func (Machine) Apply(txn kv.Txn, payload []byte) []byte {
 	var request Request
-	if request.UnmarshalVT(payload) != nil || request.Record == nil {
+	if request.UnmarshalVT(payload) != nil {
+		return nil
+	}
+	if request.Record == nil {
+		dequeueCreations(txn, request.ConfirmedIndex)
 		return nil
 	}
 	record := readRecord(txn, request.Key)
 	if record.Version < request.Record.Version {
 		record = request.Record
 		txn.Put(request.Key, peer.Marshal(record))
+		if request.IsCreation {
+			txn.Put(encodeCreationKey(txn.Index()), request.Key)
+		}
 	}
 	return peer.Marshal(&Result{Records: []*Record{record}})
 }
@@ -34,11 +41,17 @@ func (Machine) Read(reader kv.Reader, _ int64, payload, buffer []byte) ([]byte, 
 	if request.UnmarshalVT(payload) != nil {
 		return buffer, kv.ReadDone
 	}
+	if request.ListsCreations {
+		return append(buffer, peer.Marshal(listCreations(reader))...), kv.ReadDone
+	}
 	if request.Limit == 0 {
 		return append(buffer, peer.Marshal(&Result{Records: []*Record{readRecord(reader, request.Key)}})...), kv.ReadDone
 	}
 	result := &Result{}
 	reader.Scan(request.Key, nil, false, func(key, value []byte) bool {
+		if bytes.HasPrefix(key, confirmedIndexKey) {
+			return true
+		}
 		if len(result.Records) == int(min(request.Limit, MaxPageSize)) {
 			result.NextKey = bytes.Clone(key)
 			return false

@@ -62,10 +62,10 @@ func expectOneRecord(done func(*Record, error)) func(*Result, error) {
 
 func (s *Store) submit(shardName string, request *Request, deadline mono.Time, done func(*Result, error)) {
 	keys := kv.Keys{All: true}
-	if request.Limit == 0 {
+	if request.Limit == 0 && !request.ListsCreations {
 		keys = kv.Keys{Hashes: []uint64{kv.HashKey(request.Key)}}
 	}
-	submitted := &kv.Request{Shard: shardName, Write: request.Record != nil, Keys: keys, Payload: peer.Marshal(request), Deadline: deadline}
+	submitted := &kv.Request{Shard: shardName, Write: request.Record != nil || request.ConfirmedIndex != 0, Keys: keys, Payload: peer.Marshal(request), Deadline: deadline}
 	s.Executor.Submit(submitted, func(response kv.Response) {
 		result, err := &Result{}, response.Err
 		if err == nil {

@@ -56,6 +56,9 @@ func findNodeWarnings(node api.NodeStatus) (warnings []api.Warning) {
 		if report.Stats.OverdueLeaderCount > 0 {
 			warn("shards_leaderless", "knows no leader for %d of its shards", report.Stats.OverdueLeaderCount)
 		}
+		if report.Stats.DegradedCount > 0 {
+			warn("shards_degraded", "leads %d shards that have lost a voter: take no other node out of service until they are rebuilt", report.Stats.DegradedCount)
+		}
 		if math.Abs(report.ClockOffsetSeconds) > maxClockOffsetSeconds {
 			warn("clock_offset", "has a wall clock that is %+.0f s from cluster time", report.ClockOffsetSeconds)
 		}

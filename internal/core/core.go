@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +27,7 @@ import (
 	"sunkv/internal/placement"
 	"sunkv/internal/router"
 	"sunkv/internal/schedule"
+	"sunkv/internal/shard"
 	"sunkv/internal/staging"
 	"sunkv/internal/storage"
 )
@@ -108,6 +110,7 @@ func New(config Config) (*Core, error) {
 	}
 	c.Staging.Start(c.Host)
 	c.Membership.Start(c.Host)
+	c.Catalog.FinishCreations(config.Network, c.Host)
 	watchQueue(config.Loop, eventloop.QueueLog)
 	watchQueue(config.Loop, eventloop.QueueApply)
 	c.readinessTimer = config.Loop.NewTimer(c.updateReadiness)
@@ -253,6 +256,12 @@ func (c *Core) updateReadiness() {
 	}
 }
 
+func (c *Core) hasLostVoter(config *shard.Config) bool {
+	return slices.ContainsFunc(config.Members, func(member *shard.Member) bool {
+		return member.IsVoter() && c.Topology.Health(member.Node()) == cluster.Lost
+	})
+}
+
 // Stats returns the node's counters, with Moves only if includeMoves is set.
 func (c *Core) Stats(includeMoves bool) api.Stats {
 	replicas, copies := c.Host.Stats(), c.Staging.Stats()
@@ -262,6 +271,7 @@ func (c *Core) Stats(includeMoves bool) api.Stats {
 		ReplicaBytes: replicas.ReplicaBytes, LeaderBytes: replicas.LeaderBytes,
 		ReplicaCount: replicas.ReplicaCount, LeaderCount: replicas.LeaderCount, ReadLeaseCount: replicas.ReadLeaseCount, JointCount: replicas.JointCount,
 		LeaderlessCount: replicas.LeaderlessCount, OverdueLeaderCount: replicas.OverdueLeaderCount, MaxLeaderlessMs: replicas.MaxLeaderless.Milliseconds(),
+		DegradedCount:       c.Host.CountLedShards(c.hasLostVoter),
 		ExpiredPromiseCount: c.Liveness.ExpiredPromiseCount(),
 	}
 	if includeMoves && c.Placement != nil {

@@ -260,3 +260,13 @@ func (h *Host) Stats() Stats {
 	}
 	return stats
 }
+
+// CountLedShards returns the number of shards, system shards included, that this node leads and that match.
+func (h *Host) CountLedShards(matches func(*shard.Config) bool) (count int) {
+	for _, g := range h.groupOrder {
+		if g.isVisible() && g.Status().IsLeader && matches(g.State().Config) {
+			count++
+		}
+	}
+	return count
+}

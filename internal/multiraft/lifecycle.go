@@ -149,6 +149,15 @@ func (h *Host) CreateShard(config *shard.Config) {
 	}
 }
 
+// HasStarted reports whether this node has, or has had, a replica of id.
+func (h *Host) HasStarted(id shard.ID) bool {
+	if h.groups[id] != nil {
+		return true
+	}
+	tombstone, mayStart := h.findTombstone(id)
+	return !mayStart || tombstone.ReplicaId != 0
+}
+
 func (h *Host) startGroup(id shard.ID, created *replica.Replica, err error) *group {
 	if err != nil {
 		h.config.Loop.Fail(fmt.Errorf("create a replica of shard %x: %w", id, err))

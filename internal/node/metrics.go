@@ -75,6 +75,7 @@ func (c nodeCollector) sampleShards(s *samples) {
 	s.add(gauge, "replicas", "Replicas on this node.", float64(stats.ReplicaCount))
 	s.add(gauge, "leaders", "Replicas that lead their shard.", float64(stats.LeaderCount))
 	s.add(gauge, "leaderless_replicas", "Voters that know no leader.", float64(stats.LeaderlessCount))
+	s.add(gauge, "degraded_shards", "Shards led here that have a voter on a lost node.", float64(stats.DegradedCount))
 	s.add(gauge, "joint_replicas", "Replicas in a joint configuration.", float64(stats.JointCount))
 	s.add(gauge, "replica_bytes", "User data in replicas.", float64(stats.ReplicaBytes))
 	s.add(gauge, "retained_bytes", "User data in retained and partly staged copies.", float64(stats.RetainedBytes))

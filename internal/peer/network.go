@@ -35,6 +35,7 @@ const (
 	KindBaseDiskGuard
 	KindBaseAdmin
 	KindBaseLifecycle
+	KindBaseCatalog
 )
 
 // MaxPayloadBytes limits one message.

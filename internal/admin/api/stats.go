@@ -20,7 +20,9 @@ type Stats struct {
 	JointCount int `json:"joint_count"`
 	// LeaderlessCount is the number of voters that know no leader.
 	LeaderlessCount int `json:"leaderless_count"`
-	// OverdueLeaderCount is the number of those that have known none for longer than a handoff takes.
+	// DegradedCount is the number of shards led here that have a voter on a lost node. System shards count too.
+	DegradedCount int `json:"degraded_count"`
+	// OverdueLeaderCount is the number of voters that have known no leader for longer than a handoff takes.
 	OverdueLeaderCount int `json:"overdue_leader_count"`
 	// MaxLeaderlessMs is the longest time that a voter here knew no leader, while a quorum of its shard was
 	// responsive, before it won the election.

@@ -1,0 +1,183 @@
+package catalog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"time"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/eventloop"
+	"sunkv/internal/kv"
+	"sunkv/internal/peer"
+	"sunkv/internal/shard"
+)
+
+const (
+	kindStart = peer.KindBaseCatalog
+	// sweepInterval separates two looks at a queue of creations that was empty or could not be finished.
+	sweepInterval = 10 * time.Second
+	sweepTimeout  = 5 * time.Second
+	// sweepPageSize keeps the messages of one sweep small beside live traffic, and pageInterval paces a long queue.
+	sweepPageSize = 128
+	pageInterval  = 250 * time.Millisecond
+)
+
+// confirmedIndexKey holds the index up to which creations have left the queue, and prefixes the keys of the queue. No
+// user shard's name starts with it.
+var confirmedIndexKey = []byte(cluster.SystemShardPrefix + "creation")
+
+func encodeCreationKey(index uint64) []byte {
+	return binary.BigEndian.AppendUint64(bytes.Clone(confirmedIndexKey), index)
+}
+
+// scanCreations visits the queue up to lastIndex. It starts after the deleted keys, which a scan would step over.
+func scanCreations(reader kv.Reader, lastIndex uint64, visit func(index uint64, name []byte) bool) {
+	firstIndex := readRecord(reader, confirmedIndexKey).Version + 1
+	reader.Scan(encodeCreationKey(firstIndex), append(encodeCreationKey(lastIndex), 0), false, func(key, name []byte) bool {
+		return visit(binary.BigEndian.Uint64(key[len(confirmedIndexKey):]), name)
+	})
+}
+
+func listCreations(reader kv.Reader) *Result {
+	result, names := &Result{}, [][]byte(nil)
+	scanCreations(reader, ^uint64(0), func(index uint64, name []byte) bool {
+		result.Indexes, names = append(result.Indexes, index), append(names, bytes.Clone(name))
+		return len(names) < sweepPageSize
+	})
+	for _, name := range names {
+		result.Records = append(result.Records, readRecord(reader, name))
+	}
+	return result
+}
+
+func dequeueCreations(txn kv.Txn, lastIndex uint64) {
+	var indexes []uint64
+	scanCreations(txn, lastIndex, func(index uint64, _ []byte) bool {
+		indexes = append(indexes, index)
+		return len(indexes) < sweepPageSize
+	})
+	for _, index := range indexes {
+		txn.Delete(encodeCreationKey(index))
+	}
+	if len(indexes) > 0 {
+		txn.Put(confirmedIndexKey, peer.Marshal(&Record{Version: indexes[len(indexes)-1]}))
+	}
+}
+
+// Host is what finishing creations needs of the node's replicas.
+type Host interface {
+	shard.Host
+	// HasStarted reports whether this node has, or has had, a replica of id.
+	HasStarted(id shard.ID) bool
+}
+
+// FinishCreations makes the leader of each record shard start the shards whose creator failed after writing the
+// record. A shard without replicas is never repaired, so it would be lost for good with two of its first voters.
+func (c *Catalog) FinishCreations(network peer.Network, host Host) {
+	f := &finisher{catalog: c, host: host}
+	f.start = peer.NewMethod(c.store.Loop, network, kindStart, f.serveStart)
+	f.timer = c.store.Loop.NewTimer(func() { f.sweep(1, sweepInterval) })
+	f.timer.Reset(sweepInterval)
+}
+
+type finisher struct {
+	catalog *Catalog
+	host    Host
+	start   *peer.Method
+	timer   eventloop.Timer
+}
+
+func (f *finisher) serveStart(message peer.Message, reply func([]byte)) {
+	var request StartRequest
+	if request.UnmarshalVT(message.Payload) != nil {
+		return
+	}
+	answer := &StartReply{WasStarted: make([]bool, len(request.Configs))}
+	for position, encoded := range request.Configs {
+		if config, _ := decodeConfig(&Record{Value: encoded}, nil); len(config.GetMembers()) == shard.VoterCount {
+			// A replica that starts now is not durable yet, so only the next sweep counts it.
+			answer.WasStarted[position] = f.host.HasStarted(config.ShardID())
+			f.host.CreateShard(config)
+		}
+	}
+	reply(peer.Marshal(answer))
+}
+
+// sweep handles one page of each record shard from position on that this node leads, and then waits for delay.
+func (f *finisher) sweep(position int, delay time.Duration) {
+	systemShards, store := f.catalog.cluster.SystemShards(), f.catalog.store
+	for ; position < len(systemShards); position++ {
+		if status, _ := f.host.Status(systemShards[position].ShardID()); status.IsLeader {
+			break
+		}
+	}
+	if position >= len(systemShards) {
+		f.timer.Reset(delay)
+		return
+	}
+	name := string(systemShards[position].Name)
+	store.submit(name, &Request{ListsCreations: true}, store.Loop.Now().Add(sweepTimeout), func(page *Result, _ error) {
+		f.askVoters(page.Records, func(finishedCount int) {
+			if finishedCount == 0 {
+				f.sweep(position+1, delay)
+				return
+			}
+			if finishedCount == sweepPageSize {
+				delay = pageInterval
+			}
+			// After a failure, the next sweep finds the same page.
+			store.submit(name, &Request{ConfirmedIndex: page.Indexes[finishedCount-1]}, store.Loop.Now().Add(sweepTimeout), func(*Result, error) {
+				f.sweep(position+1, delay)
+			})
+		})
+	})
+}
+
+// askVoters asks the first voters of records to start. done gets the number of leading records that need nothing more:
+// a majority of their voters has started, or is lost.
+func (f *finisher) askVoters(records []*Record, done func(finishedCount int)) {
+	var nodes []cluster.NodeID
+	positions := make(map[cluster.NodeID][]int)
+	startedCounts, lostCounts := make([]int, len(records)), make([]int, len(records))
+	for position, record := range records {
+		config, _ := decodeConfig(record, nil)
+		lostCounts[position] = shard.VoterCount
+		for _, member := range config.GetMembers() {
+			if node := member.Node(); f.catalog.cluster.Health(node) != cluster.Lost {
+				if lostCounts[position]--; positions[node] == nil {
+					nodes = append(nodes, node)
+				}
+				positions[node] = append(positions[node], position)
+			}
+		}
+	}
+	pendingCount := len(nodes) + 1
+	finishCall := func() {
+		if pendingCount--; pendingCount > 0 {
+			return
+		}
+		count := 0
+		for count < len(records) && max(startedCounts[count], lostCounts[count]) > shard.VoterCount/2 {
+			count++
+		}
+		done(count)
+	}
+	for _, node := range nodes {
+		request := &StartRequest{}
+		for _, position := range positions[node] {
+			request.Configs = append(request.Configs, records[position].Value)
+		}
+		f.start.Call(node, peer.ClassBulk, peer.Marshal(request), sweepTimeout, func(payload []byte, _ error) {
+			var reply StartReply
+			if reply.UnmarshalVT(payload) == nil && len(reply.WasStarted) == len(positions[node]) {
+				for offset, position := range positions[node] {
+					if reply.WasStarted[offset] {
+						startedCounts[position]++
+					}
+				}
+			}
+			finishCall()
+		})
+	}
+	finishCall()
+}
