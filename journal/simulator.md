@@ -40,6 +40,7 @@ None gave a wrong answer. Most now have a scripted test in `internal/multiraft/l
 | --- | --- | --- | --- |
 | A shard with one voter down has no leader, indefinitely | 1 in 12,000 | The incoming voter of a swap had the longest log, and did not know that the swap was committed. It refused every candidate, and as a learner never campaigned. The commit hint reached only candidates. | Pre-votes carry the hint too. |
 | A leader with one voter down commits nothing, indefinitely | 1 seed | Its snapshot request was lost, and it took the follower's catch-up for an earlier leader as the answer. That one waited for an index that this leader could not commit alone. | A follower reports only a catch-up of the current term. |
+| No leader for as long as one disk is stalled | 1 in 30,000 | The old leader's disk guard could not store that contact had resumed, so it dropped its followers' messages. No replica attempted a log write, so the node kept renewing their promises. | A stalled write of the guard also stops renewal. |
 | A new shard never elects a leader | 1 in 20,000 | The message that creates the other voters was lost, so they voted without a state. The winner then lost its disk. | A first vote request carries the configuration. |
 | A shard cannot be created, indefinitely | 1 seed | A node with a stalled disk kept answering heartbeats. It was chosen as a voter, never answered its peers' disk checks, and never became due for repair. | A node stops after 30 s of stall. |
 | Two reported leaders in a term | 3 in 3,000 | A handoff's candidate is named as the leader and can lose. The router ignored a second leader of a term. | See [routing.md](routing.md). |

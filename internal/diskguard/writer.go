@@ -103,6 +103,7 @@ func (g *Guard) submitSync() {
 		return
 	}
 	w.isSyncing = true
+	g.config.Liveness.SetGuardPendingSince(g.config.Loop.Now())
 	write, onDurable := g.PrepareSync()
 	g.config.Loop.Submit(eventloop.QueueLog, func() error {
 		batch := g.config.Engine.NewBatch()
@@ -110,6 +111,7 @@ func (g *Guard) submitSync() {
 		return batch.Commit(true)
 	}, func() {
 		w.isSyncing = false
+		g.config.Liveness.SetGuardPendingSince(0)
 		onDurable()
 		g.submitSync()
 	})

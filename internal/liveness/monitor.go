@@ -78,6 +78,8 @@ type Monitor struct {
 	observers []Observer
 	clock     clusterClock
 	lastEpoch uint64
+	// guardPendingSince is when the disk guard submitted its unfinished write, or 0.
+	guardPendingSince mono.Time
 	// logPendingSince is when the oldest unfinished log write was submitted, or 0.
 	logPendingSince     mono.Time
 	expiredPromiseCount uint64
@@ -182,9 +184,16 @@ func (m *Monitor) SetLogPendingSince(since mono.Time) {
 	m.logPendingSince = since
 }
 
-// IsLogStalled reports whether a log write has been pending for SilenceTimeout.
+// SetGuardPendingSince is SetLogPendingSince for the disk guard's own writes. While one is stalled, the guard can
+// drop shard messages, so that no replica would attempt a log write.
+func (m *Monitor) SetGuardPendingSince(since mono.Time) { m.guardPendingSince = since }
+
+// IsLogStalled reports whether a log write has been pending for SilenceTimeout. A write of the disk guard gets twice
+// as long, because it can wait behind a log write.
 func (m *Monitor) IsLogStalled() bool {
-	return m.logPendingSince != 0 && m.config.Loop.Now().Sub(m.logPendingSince) >= SilenceTimeout
+	now := m.config.Loop.Now()
+	return m.logPendingSince != 0 && now.Sub(m.logPendingSince) >= SilenceTimeout ||
+		m.guardPendingSince != 0 && now.Sub(m.guardPendingSince) >= 2*SilenceTimeout
 }
 
 // ExpiredPromiseCount returns how many promises of this node have expired while it watched their holder.

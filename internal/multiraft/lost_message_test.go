@@ -170,3 +170,15 @@ func TestReleaseToAbsentReplicaIsAcknowledged(t *testing.T) {
 	c.Node("tokyo").Send(c.Node("oregon").ID(), peer.ClassReplication, peer.KindBaseMultiraft, peer.Marshal(&replica.Batch{Messages: []*replica.Message{release}}))
 	c.WaitUntil("the Release is acknowledged", time.Second, func() bool { return isAcknowledged })
 }
+
+// A leader whose disk guard cannot write may be dropping its followers' messages, and so never attempt a log write.
+func TestLeaderWithoutLogWritesGivesWayWhenItsDiskStalls(t *testing.T) {
+	c := coretest.Start(t, coretest.Options{})
+	tokyo, singapore := c.Node("tokyo"), c.Node("singapore")
+	id := c.CreateShard(tokyo, "s")
+	tokyo.StallQueue(eventloop.QueueLog, time.Minute)
+	c.WaitUntil("another voter leads", 5*time.Second, func() bool {
+		status, _ := singapore.Host.Status(id)
+		return status.Leader != 0 && status.Leader != tokyo.ID()
+	})
+}
