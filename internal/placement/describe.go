@@ -2,6 +2,7 @@ package placement
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"time"
 
@@ -66,6 +67,12 @@ func (s *Service) describePlacement(current *situation) api.Shard {
 		Reason: planner.Explain(input, plan), HandoffCount: input.HandoffCount, VoterChangeCount: input.SwapCount,
 	}
 	s.describeConfig(current, &description)
+	for _, added := range current.replacements {
+		if outgoing := current.status.Config.FindNode(added.outgoing); outgoing != nil {
+			node, _ := s.config.Topology.Node(added.node)
+			description.Reason += fmt.Sprintf("; the voter in %s is being rebuilt on node %s", outgoing.Region, node.Name)
+		}
+	}
 	if pin := led.state.Pin; pin != nil {
 		description.Pin = &api.Pin{Name: led.name, Leader: pin.LeaderRegion, Readers: pin.ReaderRegions}
 	}

@@ -34,7 +34,7 @@ func Explain(input *Input, plan *Plan) string {
 		clauses = append(clauses, fmt.Sprintf("the voter in %s must be replaced, because that region is lost or not allowed", input.Regions[region].Name))
 	}
 	for region := range (input.Voters & input.Eligible &^ input.Available).All() {
-		clauses = append(clauses, fmt.Sprintf("voter changes wait, because %s is not responding", input.Regions[region].Name))
+		clauses = append(clauses, fmt.Sprintf("the voter in %s cannot serve, so only repair changes the voters", input.Regions[region].Name))
 	}
 	for _, addition := range plan.Additions {
 		clauses = append(clauses, explainRequirement(input, addition, "a voter"))
