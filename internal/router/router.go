@@ -6,7 +6,6 @@ import (
 	"container/list"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"sunkv/internal/cluster"
@@ -84,9 +83,7 @@ type Router struct {
 	server  *server
 	stats   Stats
 
-	inboxMutex sync.Mutex
-	inbox      []*operation
-	inboxUsage usage
+	inbox      inbox
 	spareInbox []*operation
 
 	lastSequence  uint64
@@ -153,14 +150,7 @@ func (r *Router) Submit(request *kv.Request, done func(kv.Response)) {
 		return
 	}
 	op := &operation{request: request, done: done, isWrite: request.Write, deadline: request.Deadline}
-	r.inboxMutex.Lock()
-	isFirst, isAdmitted := len(r.inbox) == 0, r.inboxUsage.isBelow(nodeLimit) || cluster.IsSystemShard(request.Shard)
-	if isAdmitted {
-		r.inbox = append(r.inbox, op)
-		r.inboxUsage.add(op)
-	}
-	r.inboxMutex.Unlock()
-	if !isAdmitted {
+	if isAdmitted, isFirst := r.inbox.push(op); !isAdmitted {
 		done(kv.Response{Err: errNodeOverloaded})
 	} else if isFirst {
 		r.loop.Post(r.drainInbox)
@@ -168,10 +158,10 @@ func (r *Router) Submit(request *kv.Request, done func(kv.Response)) {
 }
 
 func (r *Router) drainInbox() {
-	r.inboxMutex.Lock()
-	operations := r.inbox
-	r.inbox, r.inboxUsage = r.spareInbox, usage{}
-	r.inboxMutex.Unlock()
+	operations, hasMore := r.inbox.take(r.spareInbox, r.loop.Now())
+	if hasMore {
+		r.loop.Post(r.drainInbox)
+	}
 	for _, op := range operations {
 		state := r.ensureShard(op.request.Shard)
 		if r.config.Demand != nil && !state.isSystem {

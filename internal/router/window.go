@@ -27,12 +27,13 @@ const (
 	firstReplyBytes = 2048
 	// A quiet shard may use a link until its queue is quietLinkFactor times as long as a busy one may make it.
 	quietLinkFactor = 4
-	// The first maxQuietReadCount waiting reads of a shard do not queue behind other shards' further ones.
-	maxQuietReadCount = 4
 )
 
 // quietShardUsage bounds the pending operations of a shard whose writes may still use a full link.
 var quietShardUsage = usage{count: 32, byteCount: 16 << 10}
+
+// quietReadUsage bounds the waiting reads of a shard that do not queue behind other shards' further ones.
+var quietReadUsage = usage{count: 32, byteCount: 32 << 10}
 
 func (s *shardState) isQuiet() bool { return s.usage.isBelow(quietShardUsage) }
 
@@ -75,7 +76,7 @@ func (w *readWindow) takeWaiting() *attempt {
 
 func (w *readWindow) observeReply(state *shardState, byteCount int) {
 	w.replyBytes += (byteCount - w.replyBytes) / 8
-	if state.isQuiet() && state.waitingReadCount < maxQuietReadCount {
+	if state.isQuiet() && state.waitingReadCount == 0 {
 		w.quietReplyBytes += (byteCount - w.quietReplyBytes) / 8
 	}
 	state.replyBytes = cmp.Or(state.replyBytes, max(byteCount, firstReplyBytes))
@@ -162,7 +163,8 @@ func (r *Router) observeRoundTrip(node cluster.NodeID, roundTrip time.Duration) 
 // enterWindow forwards a read when the window has room for it, or refuses it if too many are waiting.
 func (r *Router) enterWindow(window *readWindow, sent *attempt) {
 	now, queue := r.loop.Now(), &window.busy
-	if sent.op.state.waitingReadCount < maxQuietReadCount {
+	waitingCount := sent.op.state.waitingReadCount
+	if own := (usage{waitingCount, waitingCount * window.estimateBytes(sent.op)}); own.isBelow(quietReadUsage) {
 		queue = &window.quiet
 	}
 	if len(queue.attempts) == 0 {

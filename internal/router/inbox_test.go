@@ -1,0 +1,40 @@
+package router
+
+import (
+	"testing"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/mono"
+)
+
+func TestInboxAdmitsABurstInPartsAndRefusesALastingBacklog(t *testing.T) {
+	var box inbox
+	push := func(shardName string, sequence int) bool {
+		isAdmitted, _ := box.push(&operation{request: &kv.Request{Shard: shardName}, sequence: uint64(sequence)})
+		return isAdmitted
+	}
+	burstCount := 2 * backlogLimit.count
+	for sequence := range burstCount {
+		if !push("s", sequence) {
+			t.Fatalf("operation %d of a burst was refused", sequence)
+		}
+	}
+	takenCount := 0
+	for now, hasMore := mono.Time(1), true; hasMore; now = now.Add(maxInboxDelay) {
+		var operations []*operation
+		if operations, hasMore = box.take(nil, now); len(operations) > intakeLimit.count {
+			t.Fatalf("took %d operations: expected at most %d", len(operations), intakeLimit.count)
+		}
+		for _, op := range operations {
+			if takenCount++; op.sequence != uint64(takenCount-1) {
+				t.Fatalf("operation %d came at position %d", op.sequence, takenCount-1)
+			}
+		}
+		if takenCount == 2*intakeLimit.count && (push("s", 0) || !push("}cluster", burstCount)) {
+			t.Fatal("expected a lasting backlog to admit only system shards")
+		}
+	}
+	if takenCount != burstCount+1 || !push("s", 0) {
+		t.Errorf("took %d of %d operations, or the empty inbox refused one", takenCount, burstCount+1)
+	}
+}
