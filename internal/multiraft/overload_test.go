@@ -10,6 +10,25 @@ import (
 	"sunkv/internal/kv"
 )
 
+func TestWritesResumeSoonAfterOverloadOfALinkOfUnknownCapacity(t *testing.T) {
+	const shardCount = 40
+	c := coretest.Start(t, coretest.Options{LinkMbitS: 20})
+	tokyo, value := c.Node("tokyo"), strings.Repeat("x", 32<<10)
+	for shard := range shardCount {
+		c.MustRun(tokyo, "SET", fmt.Sprintf("{hot%d}key", shard), "")
+	}
+	// For 20 s, the flood is five times what a link carries.
+	for step := range 8000 {
+		tokyo.Executor.Submit(c.NewRequest(tokyo, "SET", fmt.Sprintf("{hot%d}key", step%shardCount), value), func(kv.Response) {})
+		c.RunFor(2500 * time.Microsecond)
+	}
+	c.RunFor(5 * time.Second)
+	if backlog := c.LinkBacklog("tokyo", "singapore"); backlog > time.Second {
+		t.Errorf("5s after the flood, the link has a backlog of %v", backlog)
+	}
+	c.MustRun(tokyo, "SET", "{hot0}key", "")
+}
+
 func TestHotShardDoesNotStarveItsNeighbor(t *testing.T) {
 	const linkMbitS, valueBytes, duration = 20, 32 << 10, 10 * time.Second
 	value := strings.Repeat("x", valueBytes)

@@ -59,9 +59,8 @@ type Environment struct {
 	ReadLinkMbitS func() float64
 	// QueuedWriteBytes is the size of all proposals that await their result.
 	QueuedWriteBytes int
-	// ProposedBytes is what those of them that are in a log take on a link.
-	ProposedBytes int
-	Results       ResultCache
+	window           nodeWindow
+	Results          ResultCache
 	// MaxLeaderless is the longest time that the winner of an election had known no leader while a quorum was responsive.
 	MaxLeaderless time.Duration
 }

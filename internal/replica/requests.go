@@ -129,7 +129,7 @@ func (r *Replica) proposeQueued() {
 func (r *Replica) finishProposal(p proposal, outcome shard.Outcome, result []byte) {
 	r.requests.writeBytes -= len(p.write.Payload)
 	if p.index != 0 {
-		r.addProposedBytes(-p.estimateLinkBytes())
+		r.releaseWriteWindow(&p)
 	}
 	r.env.QueuedWriteBytes -= len(p.write.Payload)
 	r.reply(p.done, outcome, result)

@@ -1,6 +1,11 @@
 package replica
 
-import "time"
+import (
+	"cmp"
+	"time"
+
+	"sunkv/internal/mono"
+)
 
 // All shards of a node share one queue to each peer. The write window keeps a shard's excess writes at its leader,
 // where they delay no other shard.
@@ -27,11 +32,7 @@ func (r *Replica) computeWriteWindow() int {
 	if mbitS <= 0 {
 		return unlimitedWindowBytes
 	}
-	var roundTrip time.Duration
-	for _, peer := range r.peers {
-		roundTrip = max(roundTrip, r.env.Liveness.BaseRoundTrip(peer.Node))
-	}
-	return int(min(max(mbitS*1e6/8*(roundTrip+writeWindowSlack).Seconds(), minWriteWindowBytes), unlimitedWindowBytes))
+	return int(min(max(mbitS*1e6/8*(r.findLongestRoundTrip()+writeWindowSlack).Seconds(), minWriteWindowBytes), unlimitedWindowBytes))
 }
 
 func (r *Replica) isWriteQueueFull() bool {
@@ -41,18 +42,19 @@ func (r *Replica) isWriteQueueFull() bool {
 
 // reserveWriteWindow returns how many queued writes fit the shard's window and the node's, and counts them as proposed.
 func (r *Replica) reserveWriteWindow() (count int) {
-	q, windowBytes, nodeWindowCount := r.requests, minWriteWindowBytes, nodeWriteWindowCount
+	q, windowBytes, nodeLimitFactor := r.requests, minWriteWindowBytes, 1
 	if q.writeBytes <= reservedWriteBytes {
-		nodeWindowCount *= 2
+		nodeLimitFactor = 2
 	} else if r.state.Index < r.leadership.abandonedIndex {
 		// Entries that outlasted their proposals still load the link, although no window counts them.
 		return 0
 	}
-	if r.env.ProposedBytes+q.writeBytes+entryOverheadBytes*len(q.queued) > windowBytes {
+	if r.env.window.proposedBytes+q.writeBytes+entryOverheadBytes*len(q.queued) > windowBytes {
 		windowBytes = r.computeWriteWindow()
 	}
+	nodeLimitBytes := nodeLimitFactor * min(nodeWriteWindowCount*windowBytes, r.env.window.readLimit())
 	for ; count < len(q.queued) && q.proposedBytes < windowBytes; count++ {
-		if r.env.ProposedBytes >= nodeWindowCount*windowBytes {
+		if r.env.window.proposedBytes >= nodeLimitBytes {
 			r.hasReached(r.env.Now.Add(nodeWindowPollInterval))
 			break
 		}
@@ -63,5 +65,48 @@ func (r *Replica) reserveWriteWindow() (count int) {
 
 func (r *Replica) addProposedBytes(byteCount int) {
 	r.requests.proposedBytes += byteCount
-	r.env.ProposedBytes += byteCount
+	r.env.window.proposedBytes += byteCount
+}
+
+func (r *Replica) findLongestRoundTrip() (roundTrip time.Duration) {
+	for _, peer := range r.peers {
+		roundTrip = max(roundTrip, r.env.Liveness.BaseRoundTrip(peer.Node))
+	}
+	return roundTrip
+}
+
+// releaseWriteWindow ends the reservation of p, whose entry was applied or has timed out.
+func (r *Replica) releaseWriteWindow(p *proposal) {
+	if w := &r.env.window; w.proposedBytes >= w.readLimit()/2 {
+		proposedAt := p.deadline.Add(-proposalTimeout)
+		w.adjustLimit(p.estimateLinkBytes(), proposedAt, r.env.Now, r.findLongestRoundTrip())
+	}
+	r.addProposedBytes(-p.estimateLinkBytes())
+}
+
+const (
+	minNodeLimitBytes     = 1 << 20
+	initialNodeLimitBytes = 8 << 20
+	// maxWriteDelay is the time beyond the round trip from which a write shows a queue.
+	maxWriteDelay = 300 * time.Millisecond
+)
+
+// nodeWindow bounds the writes in flight of all shards of a node by the delay that they cause. That covers a disk or
+// a processor that cannot keep up, and a link whose capacity is unknown or wrong.
+type nodeWindow struct {
+	proposedBytes int
+	// limitBytes is 0 until its first adjustment.
+	limitBytes  int
+	decreasedAt mono.Time
+}
+
+func (w *nodeWindow) readLimit() int { return cmp.Or(w.limitBytes, initialNodeLimitBytes) }
+
+// adjustLimit grows the limit by a quarter per round trip without delay, and shrinks it by a third with one.
+func (w *nodeWindow) adjustLimit(byteCount int, proposedAt, now mono.Time, roundTrip time.Duration) {
+	if now.Sub(proposedAt) < roundTrip+maxWriteDelay {
+		w.limitBytes = min(w.readLimit()+byteCount/4, maxNodeWriteBytes)
+	} else if proposedAt >= w.decreasedAt {
+		w.limitBytes, w.decreasedAt = max(w.readLimit()*2/3, minNodeLimitBytes), now
+	}
 }

@@ -103,7 +103,8 @@ func (r *Router) computeMaxWindowBytes(region string) int {
 
 // isLinkFull reports whether so much of class is queued for a node of another region that more would only wait.
 func (r *Router) isLinkFull(node cluster.NodeID, class peer.Class, isQuiet bool) bool {
-	const minQueuedBytes = 256 << 10
+	// Beyond maxQueuedBytes, encoding a backlog would occupy the loop for longer than a heartbeat interval.
+	const minQueuedBytes, maxQueuedBytes = 256 << 10, 12 << 20
 	queuedBytes := r.config.Network.QueuedBytes(node, class)
 	if isQuiet {
 		queuedBytes /= quietLinkFactor
@@ -113,7 +114,7 @@ func (r *Router) isLinkFull(node cluster.NodeID, class peer.Class, isQuiet bool)
 	}
 	topology := r.config.Topology
 	member, _ := topology.Node(node)
-	return member.Region != topology.Self().Region && queuedBytes > 2*r.computeMaxWindowBytes(member.Region)
+	return member.Region != topology.Self().Region && queuedBytes > min(2*r.computeMaxWindowBytes(member.Region), maxQueuedBytes)
 }
 
 // findWindow returns the window of the link to node, or nil if no link between regions is involved.
