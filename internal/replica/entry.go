@@ -49,14 +49,27 @@ func (e *entry) overlaps(keys kv.Keys) bool {
 	return false
 }
 
-func (r *Replica) appendUnapplied(entries []*raftpb.Entry) error {
+func decodeEntries(decoded []*entry, entries []*raftpb.Entry) ([]*entry, error) {
 	for _, raftEntry := range entries {
-		decoded, err := decodeEntry(raftEntry)
+		next, err := decodeEntry(raftEntry)
 		if err != nil {
-			return fmt.Errorf("entry %d of shard %x is corrupt: %w", raftEntry.GetIndex(), r.shardID, err)
+			return nil, fmt.Errorf("entry %d is corrupt: %w", raftEntry.GetIndex(), err)
 		}
-		r.unapplied = append(r.unapplied, decoded)
-		r.needsEvaluation = r.needsEvaluation || decoded.members != nil
+		decoded = append(decoded, next)
+	}
+	return decoded, nil
+}
+
+func (r *Replica) appendUnapplied(entries []*raftpb.Entry) (err error) {
+	oldCount := len(r.unapplied)
+	if r.env != nil && len(r.env.received) > 0 {
+		// Raft appends a suffix of the entries that it is given.
+		r.unapplied = append(r.unapplied, r.env.received[len(r.env.received)-len(entries):]...)
+	} else if r.unapplied, err = decodeEntries(r.unapplied, entries); err != nil {
+		return fmt.Errorf("log of shard %x: %w", r.shardID, err)
+	}
+	for _, added := range r.unapplied[oldCount:] {
+		r.needsEvaluation = r.needsEvaluation || added.members != nil
 	}
 	return nil
 }

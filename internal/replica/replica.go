@@ -60,7 +60,9 @@ type Environment struct {
 	// QueuedWriteBytes is the size of all proposals that await their result.
 	QueuedWriteBytes int
 	window           nodeWindow
-	Results          ResultCache
+	// received holds the decoded entries of the append that is being stepped.
+	received []*entry
+	Results  ResultCache
 	// MaxLeaderless is the longest time that the winner of an election had known no leader while a quorum was responsive.
 	MaxLeaderless time.Duration
 }

@@ -77,7 +77,9 @@ func (r *Replica) stepFromLeader(from lease.Peer, message *Message) {
 			// To the leader this is a lost append, which it repeats after a heartbeat.
 			return
 		}
-		r.stepRaft(decodeMessage(message))
+		if !r.stepAppend(decodeMessage(message)) {
+			return
+		}
 	}
 	if r.leader != from.Replica || r.term != message.Term {
 		return
@@ -88,6 +90,19 @@ func (r *Replica) stepFromLeader(from lease.Peer, message *Message) {
 	r.replicatedIndex = max(r.replicatedIndex, message.Commit-min(message.ReplicationLag, message.Commit))
 	// Rule 14.
 	r.grantor.Grant(r.leaseEnvironment(), from, promise, r.term, false, 0)
+}
+
+// stepAppend steps message unless one of its entries is malformed. Once in the log, that would stop every replica.
+func (r *Replica) stepAppend(message *raftpb.Message) bool {
+	received, err := decodeEntries(r.env.received[:0], message.Entries)
+	if err != nil {
+		return false
+	}
+	r.env.received = received
+	r.stepRaft(message)
+	clear(received)
+	r.env.received = received[:0]
+	return true
 }
 
 // stepRaft steps message. The library's errors only say that a message is of no use.
