@@ -74,3 +74,10 @@ The first runs required recovery within 5 s after any faults, and failed in 6 of
 A weaker resume would be unsafe. Let A and B resume without C, and commit. Roll A back, stop B and start C. A's disk says
 that B can be skipped, C knows nothing newer, and together they lose the write. So the promise of 5 s does not hold in
 these cases, and the simulator keeps its lasting fault apart from them. Its safety checks still cover them.
+
+## Runs
+
+About 90,000 seeds ran over many commits while these were fixed, and none gave a wrong answer. After the last fix, at
+97ec041, seeds 400,000 to 411,999 all passed, at 0.15 s of CPU each on a busy machine. Their recovery time had a median of
+0.73 s, a p99 of 3.2 s and a maximum of 4.4 s. Liveness bugs were still appearing about once in 10,000 to 30,000 seeds, so
+100,000 seeds at one commit may find another. 401 seeds, run three times each, gave identical messages.
