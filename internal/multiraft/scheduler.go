@@ -166,7 +166,7 @@ func (h *Host) perform(g *group, output *replica.Output) {
 		})
 	}
 	if output.Apply != nil {
-		h.applier.queued = append(h.applier.queued, applyJob{group: g, task: output.Apply})
+		h.queueApply(g, output.Apply)
 	}
 	if len(output.Reads) > 0 {
 		h.startReads(g, output.Reads)

@@ -11,6 +11,8 @@ const (
 	maxLogBatchBytes = 8 << 20
 	// maxApplyBatchBytes is the size from which the applier commits its batch and starts another.
 	maxApplyBatchBytes = 1 << 20
+	// maxApplyJobBytes bounds one job of the apply worker, so that a backlog is not mistaken for a stalled disk.
+	maxApplyJobBytes = 2 << 20
 )
 
 // logJob is a replica's write, or its destruction if write is nil.
@@ -95,8 +97,9 @@ func (h *Host) finishLogJobs(jobs []logJob) {
 }
 
 type applyJob struct {
-	group *group
-	task  *replica.ApplyTask
+	group     *group
+	task      *replica.ApplyTask
+	sizeBytes int
 }
 
 // applier applies the committed entries of many groups in one batch. It needs no sync: the log is durable.
@@ -105,13 +108,24 @@ type applier struct {
 	isBusy bool
 }
 
+func (h *Host) queueApply(g *group, task *replica.ApplyTask) {
+	job := applyJob{group: g, task: task, sizeBytes: task.SizeBytes()}
+	h.applier.queued = append(h.applier.queued, job)
+	h.env.QueuedApplyBytes += job.sizeBytes
+}
+
 func (h *Host) startApply() {
 	a := &h.applier
 	if a.isBusy || len(a.queued) == 0 {
 		return
 	}
-	jobs := a.queued
-	a.queued, a.isBusy = nil, true
+	count, sizeBytes := 0, 0
+	for ; count < len(a.queued) && sizeBytes < maxApplyJobBytes; count++ {
+		sizeBytes += a.queued[count].sizeBytes
+	}
+	jobs := a.queued[:count]
+	a.queued, a.isBusy = append([]applyJob(nil), a.queued[count:]...), true
+	h.env.QueuedApplyBytes -= sizeBytes
 	h.config.Loop.Submit(eventloop.QueueApply, func() error { return applyJobs(h.config.Engine, jobs) }, func() {
 		a.isBusy = false
 		h.readClock()

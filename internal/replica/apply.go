@@ -21,6 +21,8 @@ const (
 	// maxBacklogCount bounds a follower's committed and unapplied entries, and maxBacklogBytes the excess of its log.
 	maxBacklogCount = 4 * maxShardRequestCount
 	maxBacklogBytes = 4 * maxShardWriteBytes
+	// maxQueuedApplyBytes bounds the same over all shards of a node. Its own writes wait behind that queue.
+	maxQueuedApplyBytes = 16 << 20
 )
 
 type entryResult struct {
@@ -37,6 +39,14 @@ type ApplyTask struct {
 	// state is the applied state before Run, and a new one after it.
 	state   *shard.State
 	results []entryResult
+}
+
+// SizeBytes estimates the memory and the work of the task.
+func (t *ApplyTask) SizeBytes() (sizeBytes int) {
+	for _, entry := range t.entries {
+		sizeBytes += len(entry.command.GetWrite().GetPayload()) + entryOverheadBytes
+	}
+	return sizeBytes
 }
 
 // txn implements kv.Txn.
@@ -146,7 +156,8 @@ func advanceSession(state *shard.State, write *shard.Write) shard.Outcome {
 // in memory, and the leader's limits do not bound those of a follower that applies more slowly.
 func (r *Replica) hasApplyBacklog() bool {
 	backlogCount := r.commit - r.state.Index
-	return backlogCount > maxBacklogCount || backlogCount > 0 && r.log.SizeBytes() > r.env.MaxLogBytes+maxBacklogBytes
+	return r.env.QueuedApplyBytes > maxQueuedApplyBytes || backlogCount > maxBacklogCount ||
+		backlogCount > 0 && r.log.SizeBytes() > r.env.MaxLogBytes+maxBacklogBytes
 }
 
 func (r *Replica) startApply() {

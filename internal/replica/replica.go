@@ -62,7 +62,9 @@ type Environment struct {
 	window           nodeWindow
 	// received holds the decoded entries of the append that is being stepped.
 	received []*entry
-	Results  ResultCache
+	// QueuedApplyBytes is the total SizeBytes of the ApplyTasks that wait to be run.
+	QueuedApplyBytes int
+	Results          ResultCache
 	// MaxLeaderless is the longest time that the winner of an election had known no leader while a quorum was responsive.
 	MaxLeaderless time.Duration
 }

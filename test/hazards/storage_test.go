@@ -231,3 +231,37 @@ func TestFollowerWithSlowApplyBoundsItsBacklog(t *testing.T) {
 	backlogCount := follower.LastIndex - follower.AppliedIndex
 	f.require(backlogCount <= maxBacklogCount, "the follower holds %d unapplied entries, expected at most %d", backlogCount, maxBacklogCount)
 }
+
+// No shard reaches its own limit here, so only the node's limit bounds the memory of b.
+func TestFollowerWithSlowApplyBoundsItsBacklogAcrossShards(t *testing.T) {
+	const shardCount, writeBytes, maxStoredCount = 120, 256 << 10, 80
+	f := startFixture(t, shortLinks)
+	var ids []shard.ID
+	for index := range shardCount {
+		name := fmt.Sprint("backlog", index)
+		f.MustRun(f.a, "SET", "{"+name+"}key", "value")
+		id, _ := f.a.Host.FindShard(name)
+		ids = append(ids, id)
+	}
+	f.RunFor(time.Second)
+	f.b.StallQueue(eventloop.QueueApply, stallDuration)
+	for _, id := range ids {
+		f.proposePadding(f.a, id, 0, writeBytes)
+		f.RunFor(100 * time.Millisecond)
+	}
+	storedCount := 0
+	for _, id := range ids {
+		if follower, _ := f.b.Host.Inspect(id); follower.LastIndex > follower.AppliedIndex {
+			storedCount++
+		}
+	}
+	f.require(storedCount > 0 && storedCount <= maxStoredCount, "the follower holds %d unapplied writes, expected 1 to %d", storedCount, maxStoredCount)
+	f.b.StallQueue(eventloop.QueueApply, 0)
+	f.WaitUntil("the follower has applied every write", time.Minute, func() bool {
+		return !slices.ContainsFunc(ids, func(id shard.ID) bool {
+			leader, _ := f.a.Host.Status(id)
+			follower, _ := f.b.Host.Status(id)
+			return follower.AppliedIndex != leader.AppliedIndex
+		})
+	})
+}
