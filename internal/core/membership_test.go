@@ -244,3 +244,15 @@ func TestLoadPerNodeIsFlatInClusterSize(t *testing.T) {
 		t.Errorf("ten times the nodes send %.0f B/s each instead of %.0f", rates[1], rates[0])
 	}
 }
+
+// Every node creates a shard through the catalog, and forwards a write to one shard that they all use.
+func TestForwardingAddsNoPeers(t *testing.T) {
+	c := startCluster(t, 6, 10)
+	for index, node := range c.nodes {
+		c.executeWithin(requestTimeout, node, fmt.Sprint("s", index), "own")
+		c.executeWithin(requestTimeout, node, "common", "shared")
+	}
+	if peerCount, _ := measureIdleLoad(c); peerCount > 20 {
+		t.Errorf("one of %d nodes has %d peers", len(c.nodes), peerCount)
+	}
+}

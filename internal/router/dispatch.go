@@ -175,6 +175,8 @@ func (r *Router) checkOperations(state *shardState) {
 
 func (r *Router) abandonAttempt(op *operation) {
 	state := op.state
+	r.startHeartbeats(op.current.target)
+	r.startHeartbeats(op.current.nextHop)
 	if op.current.target == state.route.leaderNode() {
 		r.doubtLeader(state)
 	}

@@ -194,6 +194,7 @@ func (s *fakeServices) Regions() []string                             { return [
 func (s *fakeServices) EarlierOwners(string, uint16) []cluster.NodeID { return nil }
 func (s *fakeServices) RoundTrip(from, to string) time.Duration       { return computeRoundTrip(from, to) }
 func (s *fakeServices) Settings() cluster.Settings                    { return s.fixture.settings }
+func (s *fakeServices) Health(cluster.NodeID) cluster.Health          { return cluster.Live }
 func (s *fakeServices) Observe(shard.Observer)                        {}
 func (s *fakeServices) FindSystemShard(string) *shard.Config          { return nil }
 func (s *fakeServices) SlotOwner(region string, _ uint16) cluster.NodeID {

@@ -231,16 +231,28 @@ func (r *Router) OnPeerChange(node cluster.NodeID) {
 	}
 }
 
-// isSilent reports whether node has stopped answering heartbeats. It also keeps heartbeats with node going.
+// isSilent reports whether node has stopped answering heartbeats. Forwarding alone starts no heartbeats, or the leader
+// of a catalog shard would exchange them with every node. They start when a node is reported silent or a message to it
+// times out, and continue while it is unreachable.
 func (r *Router) isSilent(node cluster.NodeID) bool {
-	if node == r.self {
+	monitor := r.config.Liveness
+	if monitor.IsResponsive(node) {
 		return false
 	}
-	// A Monitor keeps a peer for a while after its last Unwatch, so nodes that are no longer used need no cleanup here.
-	monitor := r.config.Liveness
-	monitor.Watch(node)
-	monitor.Unwatch(node)
-	return monitor.SilentFor(node) > 0
+	health := r.config.Topology.Health(node)
+	isSilent := monitor.SilentFor(node) > 0 || health == cluster.Suspect || health == cluster.Lost
+	if isSilent {
+		r.startHeartbeats(node)
+	}
+	return isSilent
+}
+
+// startHeartbeats needs no cleanup, because a Monitor drops a peer some time after its last Unwatch.
+func (r *Router) startHeartbeats(node cluster.NodeID) {
+	if node != r.self && node != 0 {
+		r.config.Liveness.Watch(node)
+		r.config.Liveness.Unwatch(node)
+	}
 }
 
 // estimateRoundTrip returns the round trip to node, including the link's queue, for timeouts and for choosing a reader.

@@ -100,6 +100,9 @@ func (r *Router) startRound(state *shardState) {
 		current.pendingCount++
 		r.probes.Call(node, peer.ClassReplication, payload, r.estimateRoundTrip(node)+probeTimeout, func(reply []byte, err error) {
 			route := &Route{}
+			if err != nil {
+				r.startHeartbeats(node)
+			}
 			if err == nil && route.UnmarshalVT(reply) == nil && route.ShardId != 0 {
 				r.handleProbeReply(state, current, node, route)
 			}
