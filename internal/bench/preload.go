@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ import (
 const (
 	maxBatchBytes      = 256 << 10
 	maxBatchValueCount = 800
+	// maxPreloadWorkerCount keeps the preload's connections within the usual limit of open files.
+	maxPreloadWorkerCount = 8192
 	// retryTimeout is how long a preload batch or a final read is retried. It is well below the retention of tokens.
 	retryTimeout = 2 * time.Minute
 )
@@ -25,26 +28,42 @@ const (
 type preloader struct {
 	*client
 	// tokenPrefix makes this run's ONCE tokens differ from those of an earlier run.
-	tokenPrefix   string
-	bytesInFlight *semaphore.Weighted
+	tokenPrefix string
+	// bytesInFlight holds, for each shard, the limit of the node that receives its writes.
+	bytesInFlight []*semaphore.Weighted
+	nodeBytes     int64
 }
 
 // preloadShards first creates all shards, which takes round trips but few bytes, and then fills them, largest first.
-// parallelism is the number of processor cores that the cluster is assumed to have.
+// parallelism is the number of processor cores that the cluster is assumed to have. The limits apply per node: under
+// shared ones, all requests would end up waiting at the slowest node, and overload it.
 func preloadShards(ctx context.Context, c *client, parallelism int, progress *Progress) error {
-	budgetBytes := max(parallelism<<20, 4*maxValueBytes)
-	p := preloader{c, rand.Text(), semaphore.NewWeighted(int64(budgetBytes))}
-	shards := make([]uint32, len(c.workload.shards))
-	for index := range shards {
-		shards[index] = uint32(index)
-	}
-	if err := runTasks(ctx, progress, "creating shards", shards, min(64*parallelism, 8192), p.createShard); err != nil {
+	p := preloader{client: c, tokenPrefix: rand.Text(), bytesInFlight: make([]*semaphore.Weighted, len(c.workload.shards))}
+	queues := p.groupShardsByNode()
+	p.nodeBytes = max(int64(parallelism)<<20/int64(len(queues)), 2*maxBatchBytes)
+	workerCount := max(min(64*parallelism, maxPreloadWorkerCount)/len(queues), 1)
+	if err := runTaskQueues(ctx, progress, "creating shards", queues, workerCount, p.createShard); err != nil {
 		return err
 	}
-	slices.SortStableFunc(shards, func(a, b uint32) int {
-		return cmp.Compare(c.workload.shards[b].stringCount, c.workload.shards[a].stringCount)
-	})
-	return runTasks(ctx, progress, "filling shards", shards, min(4*budgetBytes/maxBatchBytes+32, 8192), p.fillShard)
+	for _, queue := range queues {
+		slices.SortStableFunc(queue, func(a, b uint32) int {
+			return cmp.Compare(c.workload.shards[b].stringCount, c.workload.shards[a].stringCount)
+		})
+		limit := semaphore.NewWeighted(p.nodeBytes)
+		for _, shard := range queue {
+			p.bytesInFlight[shard] = limit
+		}
+	}
+	return runTaskQueues(ctx, progress, "filling shards", queues, min(workerCount, int(4*p.nodeBytes/maxBatchBytes)), p.fillShard)
+}
+
+func (p *preloader) groupShardsByNode() [][]uint32 {
+	shardsByAddress := map[string][]uint32{}
+	for index, layout := range p.workload.shards {
+		address := p.regions[layout.homeRegion].FindAddress(layout.slot)
+		shardsByAddress[address] = append(shardsByAddress[address], uint32(index))
+	}
+	return slices.Collect(maps.Values(shardsByAddress))
 }
 
 func (p *preloader) createShard(ctx context.Context, shard uint32) error {
@@ -80,11 +99,11 @@ func (p *preloader) fillShard(ctx context.Context, shard uint32) error {
 // writeBatch writes the shard's values from first up to end. Strings come first, then entries in turn per stream.
 func (p *preloader) writeBatch(ctx context.Context, shard uint32, first, end int) error {
 	layout := &p.workload.shards[shard]
-	batchBytes := int64((end - first) * layout.valueBytes)
-	if err := p.bytesInFlight.Acquire(ctx, batchBytes); err != nil {
+	batchBytes := min(int64((end-first)*layout.valueBytes), p.nodeBytes)
+	if err := p.bytesInFlight[shard].Acquire(ctx, batchBytes); err != nil {
 		return err
 	}
-	defer p.bytesInFlight.Release(batchBytes)
+	defer p.bytesInFlight[shard].Release(batchBytes)
 	codec := p.beginBatch(shard, first)
 	defer codecPool.Put(codec)
 	if stringsEnd := min(end, layout.stringCount); first < stringsEnd {

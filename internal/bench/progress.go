@@ -47,20 +47,31 @@ func startTicker(report func()) (stop func()) {
 
 // runTasks calls run for all inputs, concurrency at a time, reports progress, and stops at the first error.
 func runTasks[T any](ctx context.Context, progress *Progress, title string, inputs []T, concurrency int, run func(context.Context, T) error) error {
+	return runTaskQueues(ctx, progress, title, [][]T{inputs}, concurrency, run)
+}
+
+// runTaskQueues is runTasks with concurrency workers for each queue, so that a slow queue does not occupy them all.
+func runTaskQueues[T any](ctx context.Context, progress *Progress, title string, queues [][]T, concurrency int, run func(context.Context, T) error) error {
 	var doneCount atomic.Int64
-	report := func() { progress.Printf("%s: %d of %d", title, doneCount.Load(), len(inputs)) }
-	defer startTicker(report)()
+	taskCount := 0
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(concurrency)
-	for _, input := range inputs {
-		if groupCtx.Err() != nil {
-			break
+	for _, queue := range queues {
+		taskCount += len(queue)
+		var takenCount atomic.Int64
+		for range min(concurrency, len(queue)) {
+			group.Go(func() error {
+				for index := takenCount.Add(1) - 1; index < int64(len(queue)) && groupCtx.Err() == nil; index = takenCount.Add(1) - 1 {
+					if err := run(groupCtx, queue[index]); err != nil {
+						return err
+					}
+					doneCount.Add(1)
+				}
+				return nil
+			})
 		}
-		group.Go(func() error {
-			defer doneCount.Add(1)
-			return run(groupCtx, input)
-		})
 	}
+	report := func() { progress.Printf("%s: %d of %d", title, doneCount.Load(), taskCount) }
+	defer startTicker(report)()
 	if err := group.Wait(); err != nil {
 		return err
 	}

@@ -80,8 +80,7 @@ func (r *Region) OpenConnections(count int) error {
 // Do sends call once to the node that serves slot. It returns that node's index in the addresses given to Connect,
 // or -1 for another node. The error is a ServerError, wraps ErrNotSent, or leaves the outcome unknown.
 func (r *Region) Do(slot uint16, call *Call) (nodeIndex int, err error) {
-	ranges := *r.ranges.Load()
-	nodePool := ranges[sort.Search(len(ranges), func(index int) bool { return ranges[index].last >= int64(slot) })].pool
+	nodePool := r.findSlotPool(slot)
 	if err = nodePool.exchange(call, time.Now().Add(RequestTimeout)); err != nil {
 		select {
 		case r.refreshSignal <- struct{}{}:
@@ -89,6 +88,14 @@ func (r *Region) Do(slot uint16, call *Call) (nodeIndex int, err error) {
 		}
 	}
 	return nodePool.nodeIndex, err
+}
+
+// FindAddress returns the address of the node that serves slot.
+func (r *Region) FindAddress(slot uint16) string { return r.findSlotPool(slot).address }
+
+func (r *Region) findSlotPool(slot uint16) *pool {
+	ranges := *r.ranges.Load()
+	return ranges[sort.Search(len(ranges), func(index int) bool { return ranges[index].last >= int64(slot) })].pool
 }
 
 func (r *Region) findPool(address string) *pool {
