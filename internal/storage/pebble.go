@@ -25,7 +25,9 @@ const (
 	// DefaultCacheBytes is the default of Options.CacheBytes.
 	DefaultCacheBytes = 512 << 20
 
-	memTableBytes = 32 << 20
+	// A memtable takes the inverse of memTableDivisor of Options.CacheBytes, within these limits.
+	minMemTableBytes, maxMemTableBytes = 4 << 20, 32 << 20
+	memTableDivisor                    = 8
 	// recordCacheDivisor is the inverse of the share of Options.CacheBytes that holds single records.
 	recordCacheDivisor = 4
 	// overloadSublevelCount is the depth of level 0 from which compaction counts as lagging.
@@ -90,7 +92,7 @@ func buildPebbleOptions(directory string, options Options) *pebble.Options {
 		Logger:                      logger,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		CacheSize:                   options.CacheBytes - options.CacheBytes/recordCacheDivisor,
-		MemTableSize:                memTableBytes,
+		MemTableSize:                uint64(min(max(options.CacheBytes/memTableDivisor, minMemTableBytes), maxMemTableBytes)),
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       2,
 		// A write stall expires leases, so this limit is far above the depth at which IsOverloaded slows copying.
