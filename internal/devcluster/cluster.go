@@ -162,6 +162,10 @@ func (c *Cluster) newSupervisor(nodeIndex int) *supervisor {
 	for index := range joinAddresses {
 		joinAddresses[index] = formatAddress(options.BasePort, index*options.NodesPerRegion, peerPortOffset)
 	}
+	proxyURL := "http://" + node.Name + "@" + getAddress(proxyPortOffset)
+	if options.DisableEmulator {
+		proxyURL = ""
+	}
 	dataDirectory := filepath.Join(options.Directory, node.Name)
 	return &supervisor{
 		node: node, dataDirectory: dataDirectory, logPath: dataDirectory + ".log", killCount: 1,
@@ -169,7 +173,7 @@ func (c *Cluster) newSupervisor(nodeIndex int) *supervisor {
 		commandLine: append([]string{
 			options.Binary, "node", "--supervised", "--name", node.Name, "--region", region, "--data-dir", dataDirectory,
 			"--client-address", node.ClientAddress, "--admin-address", node.AdminAddress, "--peer-address", getAddress(peerPortOffset),
-			"--peer-proxy", "http://" + node.Name + "@" + getAddress(proxyPortOffset), "--join", strings.Join(joinAddresses, ","),
+			"--peer-proxy", proxyURL, "--join", strings.Join(joinAddresses, ","),
 		}, options.NodeFlags...),
 	}
 }

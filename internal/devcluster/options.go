@@ -23,6 +23,9 @@ type Options struct {
 	BasePort int
 	// LinkMbitS caps every link, and is stored in the cluster's settings. 0 means uncapped.
 	LinkMbitS float64
+	// DisableEmulator connects the nodes directly: without delays, caps, link faults or WANBytes. It saves two sockets
+	// per connection in this process. Turn it on for hundreds of nodes: see journal/scale.md.
+	DisableEmulator bool
 	// Policy is the placement policy. If it is empty, the cluster's setting is not changed.
 	Policy string
 	// CertsDirectory, if set, is a directory that `sunkv certs` wrote. All nodes then require TLS and passwords.

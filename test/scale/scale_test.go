@@ -2,7 +2,7 @@
 package scale
 
 import (
-	"bufio"
+	"context"
 	"flag"
 	"fmt"
 	"io"
@@ -26,11 +26,13 @@ var (
 	nodesPerRegion = flag.Int("nodes-per-region", 1, "number of nodes in each region")
 	basePort       = flag.Int("port", 0, "first of 10 ports per node; 0 chooses free ones")
 	settleTime     = flag.Duration("settle", 45*time.Second, "time between the last request and the measurement")
+	idleWindow     = flag.Duration("idle", 125*time.Second, "length of the measurement; the runtime collects garbage every 2 minutes")
+	isDirect       = flag.Bool("direct", false, "connect the nodes without the network emulator")
+	skipsRestart   = flag.Bool("skip-restart", false, "do not measure a restart")
 	cacheMiB       = flag.String("cache-mib", "512", "storage cache of each node")
 )
 
 const (
-	idleWindow = 20 * time.Second
 	// creationBatchCount shards are created in one pipeline, by each of creatorCount clients per region.
 	creationBatchCount = 250
 	creatorCount       = 8
@@ -38,35 +40,66 @@ const (
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
-// readMeanMetrics returns the mean of each Prometheus series over the nodes. With collectGarbage, each node collects first.
-func readMeanMetrics(b *testing.B, cluster *devcluster.Cluster, collectGarbage bool) map[string]float64 {
-	means := map[string]float64{}
-	nodes := cluster.Nodes()
-	for _, node := range nodes {
-		paths := []string{"/metrics"}
-		if collectGarbage {
-			paths = []string{"/debug/pprof/heap?gc=1", "/metrics"}
+// metrics holds the Prometheus series of one node. A name without labels stands for the sum of its series, and
+// NAME/VALUE for the sum of those whose first label has that value.
+type metrics map[string]float64
+
+func readNodeMetrics(ctx context.Context, admin *api.Client, collectGarbage bool) (metrics, error) {
+	paths := []string{"/metrics"}
+	if collectGarbage {
+		paths = []string{"/debug/pprof/heap?gc=1", "/metrics"}
+	}
+	var body []byte
+	for _, path := range paths {
+		stream, err := admin.Stream(ctx, http.MethodGet, path, "", nil)
+		if err == nil {
+			body, err = io.ReadAll(stream)
+			stream.Close()
 		}
-		var body []byte
-		for _, path := range paths {
-			stream, err := cluster.NewAdminClient(node).Stream(b.Context(), http.MethodGet, path, "", nil)
-			if err == nil {
-				body, err = io.ReadAll(stream)
-				stream.Close()
-			}
-			if err != nil {
-				b.Fatal(err)
-			}
+		if err != nil {
+			return nil, err
 		}
-		for lines := bufio.NewScanner(strings.NewReader(string(body))); lines.Scan(); {
-			series, text, _ := strings.Cut(lines.Text(), " ")
-			if value, err := strconv.ParseFloat(text, 64); err == nil {
-				name, _, _ := strings.Cut(series, "{")
-				means[name] += value / float64(len(nodes))
+	}
+	sums := metrics{"time": float64(time.Now().UnixMilli()) / 1000}
+	for line := range strings.Lines(string(body)) {
+		series, text, _ := strings.Cut(strings.TrimSpace(line), " ")
+		if value, err := strconv.ParseFloat(text, 64); err == nil {
+			name, labels, _ := strings.Cut(series, "{")
+			sums[name] += value
+			if parts := strings.Split(labels, `"`); len(parts) > 1 {
+				sums[name+"/"+parts[1]] += value
 			}
 		}
 	}
-	return means
+	return sums, nil
+}
+
+// readMetrics returns the metrics of each node. With collectGarbage, each node collects first.
+func readMetrics(b *testing.B, cluster *devcluster.Cluster, collectGarbage bool) []metrics {
+	nodes := cluster.Nodes()
+	samples := make([]metrics, len(nodes))
+	var group errgroup.Group
+	group.SetLimit(creatorCount)
+	for index, node := range nodes {
+		group.Go(func() (err error) {
+			samples[index], err = readNodeMetrics(b.Context(), cluster.NewAdminClient(node), collectGarbage)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		b.Fatal(err)
+	}
+	return samples
+}
+
+// reportSpread reports the mean and the maximum of readValue over the indexes of the nodes.
+func reportSpread(b *testing.B, unit string, nodeCount int, readValue func(index int) float64) {
+	var sum, maximum float64
+	for index := range nodeCount {
+		sum, maximum = sum+readValue(index), max(maximum, readValue(index))
+	}
+	b.ReportMetric(sum/float64(nodeCount), unit)
+	b.ReportMetric(maximum, "max-"+unit)
 }
 
 func formatKey(index int) string { return fmt.Sprintf("{s%d}key", index) }
@@ -144,28 +177,38 @@ func measureRestart(b *testing.B, cluster *devcluster.Cluster) {
 	b.ReportMetric(time.Since(start).Seconds(), "s-until-all-led")
 }
 
-// BenchmarkIdleCluster reports means per node. Run it with -benchtime 1x.
+// BenchmarkIdleCluster reports means and maximums per node. Run it with -benchtime 1x.
 func BenchmarkIdleCluster(b *testing.B) {
 	cluster := clustertest.StartCluster(b, devcluster.Options{
 		Regions: devcluster.DefaultRegions[:*regionCount], NodesPerRegion: *nodesPerRegion, BasePort: *basePort,
-		NodeFlags: []string{"--cache-mib", *cacheMiB},
+		DisableEmulator: *isDirect, NodeFlags: []string{"--cache-mib", *cacheMiB},
 	})
-	empty, start := readMeanMetrics(b, cluster, true), time.Now()
+	nodeCount := len(cluster.Nodes())
+	empty, start := readMetrics(b, cluster, true), time.Now()
 	createShards(b, cluster)
 	b.ReportMetric(float64(*shardCount)/time.Since(start).Seconds(), "creations/s")
+	created := readMetrics(b, cluster, false)
+	reportSpread(b, "peers-after-creation", nodeCount, func(index int) float64 { return created[index]["sunkv_peers"] })
 	time.Sleep(*settleTime)
-	before, start := readMeanMetrics(b, cluster, true), time.Now()
-	wanBytes := cluster.WANBytes()
-	time.Sleep(idleWindow)
-	wanRate := float64(cluster.WANBytes()-wanBytes) / time.Since(start).Seconds()
-	elapsed := time.Since(start).Seconds()
-	after := readMeanMetrics(b, cluster, false)
-	nodeCount := float64(len(cluster.Nodes()))
-	replicaCount := 3 * float64(*shardCount) / nodeCount
-	b.ReportMetric(replicaCount, "replicas")
-	b.ReportMetric((before["go_memstats_heap_alloc_bytes"]-empty["go_memstats_heap_alloc_bytes"])/replicaCount, "heap-B/replica")
-	b.ReportMetric(100*(after["process_cpu_seconds_total"]-before["process_cpu_seconds_total"])/elapsed, "idle-%core")
-	b.ReportMetric(after["sunkv_peers"], "peers")
-	b.ReportMetric(wanRate/nodeCount, "idle-wan-B/s")
-	measureRestart(b, cluster)
+	before := readMetrics(b, cluster, true)
+	time.Sleep(*idleWindow)
+	after := readMetrics(b, cluster, false)
+	reportRate := func(unit, name string, factor float64) {
+		reportSpread(b, unit, nodeCount, func(index int) float64 {
+			return factor * (after[index][name] - before[index][name]) / (after[index]["time"] - before[index]["time"])
+		})
+	}
+	reportRate("idle-%core", "process_cpu_seconds_total", 100)
+	reportRate("heartbeat-B/s", "sunkv_peer_sent_bytes_total/liveness", 1)
+	// The catalog, gossip and the allocator of the link budget use this class.
+	reportRate("replication-B/s", "sunkv_peer_sent_bytes_total/replication", 1)
+	reportSpread(b, "peers", nodeCount, func(index int) float64 { return after[index]["sunkv_peers"] })
+	reportSpread(b, "replicas", nodeCount, func(index int) float64 { return after[index]["sunkv_replicas"] })
+	reportSpread(b, "heap-B/replica", nodeCount, func(index int) float64 {
+		const name = "go_memstats_heap_alloc_bytes"
+		return (before[index][name] - empty[index][name]) / max(after[index]["sunkv_replicas"], 1)
+	})
+	if !*skipsRestart {
+		measureRestart(b, cluster)
+	}
 }
