@@ -127,6 +127,9 @@ func (b *Budget) sendReport() {
 		}
 	}
 	b.config.Network.Send(b.findAllocator(), peer.ClassReplication, kindReport, peer.Marshal(report))
+	if interval == idleInterval {
+		interval = eventloop.AlignDelay(b.config.Loop, idleInterval)
+	}
 	b.timer.Reset(interval)
 }
 

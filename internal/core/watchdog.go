@@ -23,7 +23,7 @@ func watchQueue(loop eventloop.Loop, queue eventloop.Queue) {
 	pendingIntervalCount := 0
 	var timer eventloop.Timer
 	timer = loop.NewTimer(func() {
-		timer.Reset(watchdogInterval)
+		timer.Reset(eventloop.AlignDelay(loop, watchdogInterval))
 		if pendingIntervalCount++; pendingIntervalCount == 1 {
 			loop.Submit(queue, func() error { return nil }, func() { pendingIntervalCount = 0 })
 		} else if time.Duration(pendingIntervalCount-1)*watchdogInterval >= MaxDiskStall {

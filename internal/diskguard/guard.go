@@ -211,7 +211,7 @@ func (g *Guard) OnPeerChange(node cluster.NodeID) {
 }
 
 func (g *Guard) tick() {
-	g.tickTimer.Reset(tickInterval)
+	g.tickTimer.Reset(eventloop.AlignDelay(g.config.Loop, tickInterval))
 	g.updateWitnesses()
 	g.closeSilentContacts()
 	g.advance()

@@ -49,7 +49,7 @@ func (s *Service) startNoticeLog() error {
 	s.config.Guard.SetFenceSequence(log.stored.FenceSequence)
 	s.config.Network.Handle(kindPosition, s.receivePosition)
 	log.knownSequence, log.gossipTimer = log.stored.Sequence, s.config.Loop.NewTimer(s.gossipPosition)
-	log.gossipTimer.Reset(gossipInterval)
+	log.gossipTimer.Reset(eventloop.AlignDelay(s.config.Loop, gossipInterval))
 	return nil
 }
 
@@ -62,7 +62,7 @@ func (s *Service) HasMissedFence() bool {
 
 func (s *Service) gossipPosition() {
 	log := &s.notices
-	log.gossipTimer.Reset(gossipInterval)
+	log.gossipTimer.Reset(eventloop.AlignDelay(s.config.Loop, gossipInterval))
 	if peers := s.config.Liveness.Peers(); len(peers) > 0 {
 		log.gossipCount++
 		s.sendPosition(peers[log.gossipCount%len(peers)])
@@ -71,7 +71,7 @@ func (s *Service) gossipPosition() {
 }
 
 func (s *Service) sendPosition(to cluster.NodeID) {
-	s.config.Network.Send(to, peer.ClassReplication, kindPosition, peer.Marshal(&Position{Sequence: s.notices.stored.Sequence}))
+	s.config.Network.Send(to, peer.ClassLiveness, kindPosition, peer.Marshal(&Position{Sequence: s.notices.stored.Sequence}))
 }
 
 func (s *Service) receivePosition(message peer.Message) {

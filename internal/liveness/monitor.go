@@ -218,7 +218,7 @@ func (m *Monitor) notify(node cluster.NodeID) {
 }
 
 func (m *Monitor) sendHeartbeats() {
-	m.heartbeatTimer.Reset(HeartbeatInterval)
+	m.heartbeatTimer.Reset(eventloop.AlignDelay(m.config.Loop, HeartbeatInterval))
 	now := m.config.Loop.Now()
 	m.peerOrder = slices.DeleteFunc(m.peerOrder, func(state *peerState) bool {
 		if state.watchCount > 0 || len(state.promises) > 0 || now.Sub(state.lastNeeded) < unwatchedLifetime {

@@ -154,7 +154,7 @@ func (s *Service) ListWitnesses() []cluster.NodeID {
 }
 
 func (s *Service) tick() {
-	s.tickTimer.Reset(tickInterval)
+	s.tickTimer.Reset(eventloop.AlignDelay(s.config.Loop, tickInterval))
 	s.tryJoin()
 	s.observeNeighbors()
 	s.spreadGossip()

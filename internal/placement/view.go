@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	pollInterval = 200 * time.Millisecond
+	pollInterval = 250 * time.Millisecond
 	// maxClockDrift is the real deviation of cluster time from monotonic time that counts as a step.
 	maxClockDrift = 500 * time.Millisecond
 	// A round trip must change by both of these before plans use the new value.
@@ -53,7 +53,7 @@ func (v *clusterView) findRegions(names []string) (regions planner.RegionSet) {
 }
 
 func (s *Service) pollCluster() {
-	s.view.timer.Reset(pollInterval)
+	s.view.timer.Reset(eventloop.AlignDelay(s.config.Loop, pollInterval))
 	hasNewPolicy, hasNewClock := s.pollSettings()
 	hasNewMembers := s.pollMembers()
 	version := s.config.ReadTopologyVersion()

@@ -95,12 +95,12 @@ func (s *Service) Start(host shard.Host) {
 	config.Network.Handle(kindPull, newSource(config, s.sweeper.recordPass).receivePull)
 	config.Network.Handle(kindFragment, s.receiver.receiveFragment)
 	s.maintenanceTimer = config.Loop.NewTimer(s.runMaintenance)
-	s.maintenanceTimer.Reset(maintenanceInterval)
+	s.maintenanceTimer.Reset(eventloop.AlignDelay(s.config.Loop, maintenanceInterval))
 	s.scheduler.wake()
 }
 
 func (s *Service) runMaintenance() {
-	s.maintenanceTimer.Reset(maintenanceInterval)
+	s.maintenanceTimer.Reset(eventloop.AlignDelay(s.config.Loop, maintenanceInterval))
 	transfers := s.listTransfers()
 	s.expireTransfers(transfers)
 	s.evictCopies(transfers)

@@ -19,6 +19,9 @@ const (
 	ackDelay          = 50 * time.Millisecond
 	livenessAckDelay  = 300 * time.Millisecond
 	ackThresholdBytes = 128 << 10
+	// A read this long after the first unacknowledged one is acknowledged at once. The next heartbeat thus triggers the
+	// acknowledgement, which saves a wake-up at each end.
+	ackThresholdAge = 200 * time.Millisecond
 	// keepaliveInterval separates the empty acknowledgements of a receiver that waits for the loop.
 	keepaliveInterval = 250 * time.Millisecond
 	// maxPostedReads bounds the reads of a connection that wait for the loop. TCP then slows the sender.
@@ -40,6 +43,7 @@ type receiver struct {
 	ackMutex     sync.Mutex
 	ackTimer     *time.Timer
 	unackedBytes int
+	unackedSince time.Time
 }
 
 func (t *Transport) serveInbound(socket net.Conn) {
@@ -170,8 +174,10 @@ func (r *receiver) recordReceived(byteCount int) {
 	r.counters.received.Add(uint64(byteCount))
 	r.ackMutex.Lock()
 	isFirst := r.unackedBytes == 0
-	r.unackedBytes += byteCount
-	isDue := r.unackedBytes >= ackThresholdBytes
+	if r.unackedBytes += byteCount; isFirst {
+		r.unackedSince = time.Now()
+	}
+	isDue := r.unackedBytes >= ackThresholdBytes || time.Since(r.unackedSince) >= ackThresholdAge
 	r.ackMutex.Unlock()
 	switch {
 	case isDue:
