@@ -21,8 +21,9 @@ const (
 	// maxBacklogCount bounds a follower's committed and unapplied entries, and maxBacklogBytes the excess of its log.
 	maxBacklogCount = 4 * maxShardRequestCount
 	maxBacklogBytes = 4 * maxShardWriteBytes
-	// maxQueuedApplyBytes bounds the same over all shards of a node. Its own writes wait behind that queue.
-	maxQueuedApplyBytes = 16 << 20
+	// A node delays appends from delayQueuedApplyBytes, and takes none from maxQueuedApplyBytes. Its own writes wait
+	// behind that queue.
+	delayQueuedApplyBytes, maxQueuedApplyBytes = 8 << 20, 24 << 20
 )
 
 type entryResult struct {
@@ -156,8 +157,16 @@ func advanceSession(state *shard.State, write *shard.Write) shard.Outcome {
 // in memory, and the leader's limits do not bound those of a follower that applies more slowly.
 func (r *Replica) hasApplyBacklog() bool {
 	backlogCount := r.commit - r.state.Index
-	return r.env.QueuedApplyBytes > maxQueuedApplyBytes || backlogCount > maxBacklogCount ||
-		backlogCount > 0 && r.log.SizeBytes() > r.env.MaxLogBytes+maxBacklogBytes
+	return backlogCount > maxBacklogCount || backlogCount > 0 && r.log.SizeBytes() > r.env.MaxLogBytes+maxBacklogBytes
+}
+
+// admitAppend reports whether a follower takes the entries of message. While its node lags in applying, it takes
+// only a repeated append that a commit still waits for. That slows all writers, and starves none.
+func (r *Replica) admitAppend(message *Message) bool {
+	queuedBytes := r.env.QueuedApplyBytes
+	isAwaited := r.hasDroppedAppend && message.Commit < message.Index+uint64(len(message.Entries))
+	r.hasDroppedAppend = r.hasApplyBacklog() || queuedBytes > maxQueuedApplyBytes || queuedBytes > delayQueuedApplyBytes && !isAwaited
+	return !r.hasDroppedAppend
 }
 
 func (r *Replica) startApply() {

@@ -119,7 +119,9 @@ type Replica struct {
 
 	// unapplied holds the log entries after state.Index, stored or not (rule 13). The Gate shares its elements.
 	unapplied []*entry
-	io        storageProgress
+	// hasDroppedAppend reports that admitAppend refused the last append.
+	hasDroppedAppend bool
+	io               storageProgress
 
 	grantor    lease.Grantor
 	holder     lease.Holder

@@ -234,7 +234,7 @@ func TestFollowerWithSlowApplyBoundsItsBacklog(t *testing.T) {
 
 // No shard reaches its own limit here, so only the node's limit bounds the memory of b.
 func TestFollowerWithSlowApplyBoundsItsBacklogAcrossShards(t *testing.T) {
-	const shardCount, writeBytes, maxStoredCount = 120, 256 << 10, 80
+	const shardCount, writeBytes, maxStoredCount = 120, 256 << 10, 100
 	f := startFixture(t, shortLinks)
 	var ids []shard.ID
 	for index := range shardCount {
