@@ -117,7 +117,9 @@ func (c *cluster) runCommand(arguments ...string) ([]byte, error) {
 	command.Stderr = &stderr
 	output, err := command.Output()
 	if err != nil {
-		return output, fmt.Errorf("sunkv %s: %w: %s", strings.Join(arguments, " "), err, strings.TrimSpace(stderr.String()))
+		lines := strings.Split(strings.TrimSpace(stderr.String()), "\n")
+		lastLine := lines[len(lines)-1]
+		return output, fmt.Errorf("sunkv %s: %w: %s", strings.Join(arguments, " "), err, lastLine)
 	}
 	return output, nil
 }
@@ -135,7 +137,7 @@ func (c *cluster) queryAdmin(n *node, result any, arguments ...string) error {
 	return json.Unmarshal(output, result)
 }
 
-var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE|Error: ).*`)
+var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE|sunkv: ).*|.*msg="node failed".*ended with exit.*`)
 
 // findCrashes returns the log lines of processes that ended by themselves.
 func (c *cluster) findCrashes() (crashes []string) {

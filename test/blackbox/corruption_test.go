@@ -101,6 +101,17 @@ var corruptions = []struct {
 	{"error without a fault", "error without a fault", replaceOutcome("get b", refused)},
 }
 
+func TestTimingCheckerRejectsSlowFailover(t *testing.T) {
+	for target, expectedCount := range map[string]int{"oregon": 1, "tokyo": 0} {
+		h, byName := newValidHistory()
+		h.addFault(faultInterval{Action: "partition", Target: target, End: time.Minute})
+		byName["set a"].Outcome, byName["set b"].Outcome = refused, refused
+		if violations := checkTiming(h); len(violations) != expectedCount {
+			t.Errorf("partition of %s: violations = %v, expected %d", target, violations, expectedCount)
+		}
+	}
+}
+
 func TestCheckersAcceptValidHistory(t *testing.T) {
 	h, _ := newValidHistory()
 	if violations := append(checkHistory(h), checkTiming(h)...); len(violations) > 0 {

@@ -10,6 +10,9 @@ import (
 	"time"
 )
 
+// permanentFaultEnd is after the end of any run, and leaves room for additions.
+const permanentFaultEnd = never / 2
+
 // repairDelay is the silence after which a node or a region is rebuilt.
 const repairDelay = 20 * time.Second
 
@@ -33,6 +36,8 @@ var faultRounds = map[string]func(*faultInjector){
 	"rollback": (*faultInjector).rollBackDisk,
 	"compound": (*faultInjector).loseDiskDuringOtherFaults,
 	"outage":   (*faultInjector).exceedRepairDelay,
+	"link":     (*faultInjector).cutLink,
+	"replace":  (*faultInjector).replaceNode,
 	"killall":  (*faultInjector).killAllNodes,
 	"rolling":  (*faultInjector).restartNodesGracefully,
 	"none":     func(*faultInjector) {},
@@ -75,6 +80,9 @@ func (f *faultInjector) inject(action, target string, duration time.Duration, va
 	f.logf("%s %s for %.2f s, value %g", action, target, duration.Seconds(), value)
 	fault.End = f.now() + duration
 	f.roundEnd = max(f.roundEnd, fault.End)
+	if duration == 0 {
+		fault.End = permanentFaultEnd
+	}
 	f.history.addFault(fault)
 }
 
@@ -149,9 +157,12 @@ func (f *faultInjector) stepClock() {
 	region := f.chooseRegion()
 	f.inject("clock_step", region, 8*time.Second, choose(f.random, []float64{-86400, -7200, -20, 20, 7200, 86400}))
 	time.Sleep(f.chooseSeconds(0, 3))
-	if action := choose(f.random, []string{"", "kill", "partition"}); action != "" {
-		f.inject(action, region, f.chooseSeconds(0.5, 4), 0)
-	}
+	choose(f.random, []func(){
+		func() { f.inject(choose(f.random, []string{"kill", "partition"}), region, f.chooseSeconds(0.5, 4), 0) },
+		f.splitRegions,
+		f.killAllNodes,
+		func() { f.splitRegions(); f.killAllNodes() },
+	})()
 }
 
 func (f *faultInjector) wipeDisk() { f.loseDisk("wipe", f.chooseSeconds(0.1, 4), func() {}) }
@@ -168,10 +179,16 @@ func (f *faultInjector) loseDiskDuringOtherFaults() {
 	})
 }
 
-// exceedRepairDelay lets a node be declared lost, and return while or after its replicas are rebuilt.
+// cutLink lasts long enough to show whether the clients at both ends of the link recover.
+func (f *faultInjector) cutLink() {
+	link := strings.Join(f.shuffleLiveRegions(f.random)[:2], "/")
+	f.inject(choose(f.random, []string{"partition", "partition_one_way"}), link, f.chooseSeconds(8, 14), 0)
+}
+
+// exceedRepairDelay lets a node or a region be declared lost, and return while or after its replicas are rebuilt.
 func (f *faultInjector) exceedRepairDelay() {
 	action := choose(f.random, []string{"kill", "pause", "partition"})
-	f.inject(action, f.chooseNode().Name, repairDelay+f.chooseSeconds(0.5, 7), 0)
+	f.inject(action, choose(f.random, []string{f.chooseNode().Name, f.chooseRegion()}), repairDelay+f.chooseSeconds(0.5, 7), 0)
 }
 
 func (f *faultInjector) loseDisk(action string, duration time.Duration, injectOtherFaults func()) {
@@ -194,8 +211,7 @@ func (f *faultInjector) destroyRegion() {
 	region := f.chooseRegion()
 	f.destroyedRegion.Store(region)
 	f.inject("kill", region, 0, 0)
-	// The status needs a moment to notice the failure.
-	time.Sleep(3 * time.Second)
+	time.Sleep(repairDelay)
 	f.waitForRepair()
 }
 
@@ -230,22 +246,38 @@ func (f *faultInjector) restartNodesGracefully() {
 		f.waitForReadiness(n)
 		start := f.now()
 		f.signalNode(n, syscall.SIGTERM)
-		if err := waitUntil(func() error {
-			if pid := f.readPID(n.Name); pid != 0 {
-				return fmt.Errorf("%s (pid %d) did not exit after SIGTERM", n.Name, pid)
-			}
-			return nil
-		}); err != nil {
-			f.t.Error(err)
-		}
-		f.logf("%s exited %.1f s after SIGTERM", n.Name, (f.now() - start).Seconds())
-		// The end of a kill fault starts a node that is down.
-		if _, err := f.runCommand("dev", "fault", "--dir", f.directory, "kill", n.Name, "--seconds=0.01"); err != nil {
-			f.t.Error(err)
-		}
-		f.waitForReadiness(n)
-		f.history.addFault(faultInterval{Action: "sigterm", Target: n.Name, Start: start, End: f.now()})
+		f.restartAfterExit(n, "kill", start)
 	}
+}
+
+// replaceNode removes a node under load, and adds an empty one under its name.
+func (f *faultInjector) replaceNode() {
+	if !f.waitForRepair() {
+		return
+	}
+	n, start := f.chooseNode(), f.now()
+	if _, err := f.runAdminCommand(choose(f.random, f.listLiveNodes()), "node", "remove", n.Name); err != nil {
+		f.logf("%v", err)
+	}
+	f.restartAfterExit(n, "wipe", start)
+}
+
+// restartAfterExit waits for a graceful exit that was requested at start. The end of a kill or a wipe starts the node.
+func (f *faultInjector) restartAfterExit(n *node, action string, start time.Duration) {
+	if err := waitUntil(func() error {
+		if pid := f.readPID(n.Name); pid != 0 {
+			return fmt.Errorf("%s (pid %d) did not exit", n.Name, pid)
+		}
+		return nil
+	}); err != nil {
+		f.t.Error(err)
+	}
+	f.logf("%s exited after %.1f s", n.Name, (f.now() - start).Seconds())
+	if _, err := f.runCommand("dev", "fault", "--dir", f.directory, action, n.Name, "--seconds=0.01"); err != nil {
+		f.t.Error(err)
+	}
+	f.waitForReadiness(n)
+	f.history.addFault(faultInterval{Action: "exit", Target: n.Name, Start: start, End: f.now()})
 }
 
 func (f *faultInjector) waitForReadiness(n *node) {
@@ -264,45 +296,4 @@ func (f *faultInjector) waitForReadiness(n *node) {
 	if err != nil {
 		f.t.Error(err)
 	}
-}
-
-// waitForRepair waits until every shard has three voters in surviving regions, and reports whether that happened.
-func (f *faultInjector) waitForRepair() bool {
-	start := f.now()
-	err := waitUntil(f.checkRepair)
-	if err != nil {
-		f.t.Errorf("%.1f: no repair within %v: %v", f.now().Seconds(), recoveryTimeout, err)
-	}
-	f.logf("repaired after %.1f s", (f.now() - start).Seconds())
-	return err == nil
-}
-
-func (f *faultInjector) checkRepair() error {
-	n := choose(f.random, f.listLiveNodes())
-	var status struct {
-		Healthy  bool
-		Warnings []struct{ Code, Message string }
-	}
-	if err := f.queryAdmin(n, &status, "status"); err != nil {
-		return err
-	}
-	destroyedRegion, _ := f.destroyedRegion.Load().(string)
-	for _, warning := range status.Warnings {
-		if destroyedRegion == "" || !strings.Contains(warning.Message, destroyedRegion) {
-			return fmt.Errorf("status of %s: %v", n.Name, status.Warnings)
-		}
-	}
-	for _, w := range f.workloads {
-		var shard struct {
-			VoterRegions   []string `json:"voter_regions"`
-			LostVoterNodes []string `json:"lost_voter_nodes"`
-		}
-		if err := f.queryAdmin(n, &shard, "shard", "show", w.name); err != nil {
-			return err
-		}
-		if len(shard.VoterRegions) < 3 || len(shard.LostVoterNodes) > 0 || slices.Contains(shard.VoterRegions, destroyedRegion) {
-			return fmt.Errorf("shard %s has voters %+v", w.name, shard)
-		}
-	}
-	return nil
 }

@@ -114,7 +114,7 @@ func (h *history) addFault(fault faultInterval) {
 // wasNodeStopped reports whether the process that received o may have been down or suspended during o.
 func (h *history) wasNodeStopped(o *operation) bool {
 	return slices.ContainsFunc(h.Faults, func(fault faultInterval) bool {
-		return slices.Contains([]string{"kill", "pause", "wipe", "rollback", "sigterm", "sigkill"}, fault.Action) &&
+		return slices.Contains([]string{"kill", "pause", "wipe", "rollback", "exit", "sigkill"}, fault.Action) &&
 			strings.HasPrefix(o.Node, fault.Target) && o.Call < fault.End+time.Second && fault.Start < o.Return
 	})
 }

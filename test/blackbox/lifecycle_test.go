@@ -5,12 +5,15 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 )
 
 // commandLineNode is the Node of an operation whose interval is that of a CLI command.
 const commandLineNode = "cli"
+
+const idleShardCount = 30
 
 // raceToCreateShard sends the first writes and reads of a new shard to several regions at once.
 func (r *run) raceToCreateShard(random *rand.Rand) {
@@ -34,7 +37,6 @@ func (r *run) raceToCreateShard(random *rand.Rand) {
 // startIdleShardClients uses shards that are pinned and read, but written so rarely that their Raft groups are idle
 // when a fault begins. Each write is followed by a read in every region.
 func (r *run) startIdleShardClients() {
-	const idleShardCount = 30
 	chooseShard := func(random *rand.Rand) *shardWorkload {
 		return &shardWorkload{run: r, name: fmt.Sprint("idle", random.IntN(idleShardCount))}
 	}
@@ -75,6 +77,45 @@ func (r *run) startDropClients(name string) {
 		o.Return = r.now()
 		r.history.addOperations(o)
 	})
+}
+
+// watchAcrossDrop watches a key whose shard is then dropped and created again by the same number of writes, so that
+// versions which restart with the shard are equal. The block must not replace the second value.
+func (r *run) watchAcrossDrop(random *rand.Rand) {
+	name := "watched" + r.newToken()
+	key, n := "{"+name+"}key", choose(random, r.nodes)
+	newWrite := func() *operation {
+		token := r.newToken()
+		return newOperation(registerModel, key, kindWrite, token, "SET", key, token)
+	}
+	s, first, block := r.openSession(n), newWrite(), newWrite()
+	defer s.disconnect()
+	first.Commands = append(first.Commands, []string{"WATCH", key})
+	if s.execute(first); first.Outcome != succeeded {
+		return
+	}
+	if _, err := r.runAdminCommand(n, "shard", "drop", name, "--yes"); err != nil || !r.execute(choose(random, r.nodes), newWrite()) {
+		return
+	}
+	block.Kind, block.Expected, block.Commands = kindCompare, first.Token, wrapInBlock(block.Commands...)
+	s.execute(block)
+}
+
+// restrictShard confines the shard to three random regions for a few seconds, which deletes its copies elsewhere.
+func (w *shardWorkload) restrictShard(random *rand.Rand) {
+	n, allowed := choose(random, w.nodes), strings.Join(w.shuffleLiveRegions(random)[:3], ",")
+	if _, err := w.runAdminCommand(n, "shard", "unpin", w.name); err != nil {
+		return
+	}
+	// A fault or a concurrent pin can make this fail, with or without an effect.
+	_, _ = w.runAdminCommand(n, "shard", "restrict", w.name, "--regions", allowed)
+	w.sleep(chooseDuration(random, time.Second, 5*time.Second))
+	if err := waitUntil(func() error {
+		_, err := w.runAdminCommand(choose(random, w.nodes), "shard", "restrict", w.name, "--any")
+		return err
+	}); err != nil {
+		w.t.Error(err)
+	}
 }
 
 type backup struct {

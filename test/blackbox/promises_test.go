@@ -103,7 +103,7 @@ func (r *run) shuffleLiveRegions(random *rand.Rand) []string {
 
 func parseRoundNames(t *testing.T) []string {
 	if *roundNames == "all" {
-		return strings.Split("single,overlap,lease,flap,split,clock,wipe,rollback,compound,outage,killall,rolling", ",")
+		return strings.Split("single,overlap,lease,flap,link,split,clock,wipe,rollback,compound,outage,killall,rolling,replace", ",")
 	}
 	names := strings.Split(*roundNames, ",")
 	for _, name := range names {
@@ -154,6 +154,7 @@ func (r *run) applyLoad(injector *faultInjector, rounds []string) {
 	r.startIdleShardClients()
 	r.startDropClients("dropped")
 	r.repeat(time.Second, time.Second, r.raceToCreateShard)
+	r.repeat(4*time.Second, never, r.watchAcrossDrop)
 	r.repeat(*loadDuration/3, never, r.takeBackup)
 	destroyAt := never
 	if *shouldDestroy {

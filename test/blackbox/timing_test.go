@@ -3,6 +3,7 @@ package blackbox
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -25,20 +26,31 @@ func checkTiming(h *history) []violation {
 		if o.Kind != kindTail && o.Return-o.Call > replyDeadline {
 			v.reject("reply after the deadline", o)
 		}
-		isError := o.Outcome == refused || o.Outcome == unknown
-		if isError && o.Model != dropModel && !h.wasFaultActive(o) {
+		if o.Outcome != refused && o.Outcome != unknown || o.Model == dropModel {
+			continue
+		}
+		switch faults := h.listRecentFaults(o); {
+		case len(faults) == 0:
 			v.reject("error without a fault", o)
+		case len(faults) == 1 && faults[0].shouldBeMasked(o):
+			v.reject(fmt.Sprintf("error over 5 s into a single %s: %s", faults[0].Action, faults[0].Target), o)
 		}
 	}
 	return v.violations
 }
 
-// wasFaultActive reports whether a fault can explain an error of o. A graceful restart or a wrong clock cannot.
-func (h *history) wasFaultActive(o *operation) bool {
-	return slices.ContainsFunc(h.Faults, func(fault faultInterval) bool {
-		isHarmless := fault.Action == "sigterm" || strings.HasPrefix(fault.Action, "clock")
-		return !isHarmless && fault.Start < o.Return && o.Call < fault.End+recoveryDeadline
+// listRecentFaults returns the faults that can explain an error of o. A graceful restart or a wrong clock cannot.
+func (h *history) listRecentFaults(o *operation) []faultInterval {
+	return slices.DeleteFunc(slices.Clone(h.Faults), func(fault faultInterval) bool {
+		isHarmless := fault.Action == "exit" || strings.HasPrefix(fault.Action, "clock")
+		return isHarmless || o.Return < fault.Start || fault.End+recoveryDeadline < o.Call
 	})
+}
+
+// shouldBeMasked reports whether the cluster has had time to recover from the fault for clients of o's node.
+func (f faultInterval) shouldBeMasked(o *operation) bool {
+	isOutage := slices.Contains([]string{"kill", "pause", "partition", "partition_one_way"}, f.Action)
+	return isOutage && !strings.HasPrefix(o.Node, f.Target) && o.Call > f.Start+recoveryDeadline
 }
 
 // describeWriteGaps lists the intervals above recoveryDeadline in which a shard acknowledged no write from any region.
@@ -75,14 +87,17 @@ func summarizeHistory(h *history) string {
 	return fmt.Sprintf("%d operations, %d local reads, outcomes %v, faults %v", len(h.Operations), localReadCount, outcomes, actions)
 }
 
-// describeViolations prints the count and the first examples of each rule.
+var digitPattern = regexp.MustCompile(`[0-9]+`)
+
+// describeViolations prints the count and the first examples of each rule and class of object.
 func describeViolations(violations []violation) string {
-	const exampleCount = 4
+	const exampleCount = 2
 	slices.SortStableFunc(violations, func(a, b violation) int { return cmp.Compare(a.evidence[0].Call, b.evidence[0].Call) })
 	var text strings.Builder
 	counts := map[string]int{}
 	for _, v := range violations {
 		rule, _, _ := strings.Cut(v.rule, ":")
+		rule += " " + digitPattern.ReplaceAllString(v.evidence[0].Object, "")
 		if counts[rule]++; counts[rule] <= exampleCount {
 			fmt.Fprintln(&text, v)
 		}

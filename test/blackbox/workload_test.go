@@ -273,6 +273,7 @@ func (w *shardWorkload) startClients() {
 	w.repeat(300*time.Millisecond, time.Second, w.sendPipeline)
 	w.repeat(300*time.Millisecond, 200*time.Millisecond, w.writeShortLivedKey)
 	w.repeat(*moveInterval, time.Second, w.moveShard)
+	w.repeat(30*time.Second, never, w.restrictShard)
 	for _, stream := range []string{w.key("events"), w.key("ledger")} {
 		random := w.newRandom()
 		w.clients.Go(func() { w.tailStream(random, stream) })

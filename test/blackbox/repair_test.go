@@ -1,0 +1,76 @@
+package blackbox
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// waitForRepair waits until every shard has three voters in surviving regions, and reports whether that happened.
+func (f *faultInjector) waitForRepair() bool {
+	start := f.now()
+	err := waitUntil(f.checkRepair)
+	if err != nil {
+		f.t.Errorf("%.1f: no repair within %v: %v", f.now().Seconds(), recoveryTimeout, err)
+	}
+	f.logf("repaired after %.1f s", (f.now() - start).Seconds())
+	return err == nil
+}
+
+func (f *faultInjector) checkRepair() error {
+	n := choose(f.random, f.listLiveNodes())
+	var status struct {
+		Healthy  bool
+		Warnings []struct{ Code, Message string }
+	}
+	if err := f.queryAdmin(n, &status, "status"); err != nil {
+		return err
+	}
+	destroyedRegion, _ := f.destroyedRegion.Load().(string)
+	for _, warning := range status.Warnings {
+		if destroyedRegion == "" || warning.Code != "node_lost" || !strings.Contains(warning.Message, destroyedRegion) {
+			return fmt.Errorf("status of %s: %v", n.Name, status.Warnings)
+		}
+	}
+	var queries errgroup.Group
+	queries.SetLimit(16)
+	for _, name := range f.listLongLivedShards() {
+		queries.Go(func() error { return f.checkVoters(n, name, destroyedRegion) })
+	}
+	return queries.Wait()
+}
+
+// listLongLivedShards omits the shards of raceToCreateShard, whose repair must not depend on a query.
+func (f *faultInjector) listLongLivedShards() []string {
+	const catalogShardCount = 16
+	names := []string{"}cluster"}
+	for index := range catalogShardCount {
+		names = append(names, fmt.Sprint("}catalog-", index))
+	}
+	for index := range idleShardCount {
+		names = append(names, fmt.Sprint("idle", index))
+	}
+	for _, w := range f.workloads {
+		names = append(names, w.name)
+	}
+	return names
+}
+
+func (f *faultInjector) checkVoters(n *node, name, destroyedRegion string) error {
+	var shard struct {
+		VoterRegions   []string `json:"voter_regions"`
+		LostVoterNodes []string `json:"lost_voter_nodes"`
+	}
+	err := f.queryAdmin(n, &shard, "shard", "show", name)
+	switch {
+	case err != nil && strings.Contains(err.Error(), "shard does not exist"):
+		return nil
+	case err != nil:
+		return err
+	case len(shard.VoterRegions) < 3 || len(shard.LostVoterNodes) > 0 || slices.Contains(shard.VoterRegions, destroyedRegion):
+		return fmt.Errorf("shard %s has voters %+v", name, shard)
+	}
+	return nil
+}
