@@ -60,10 +60,15 @@ func TestOverloadedWaveKeepsTheDensestCopiesOnTime(t *testing.T) {
 }
 
 func TestWaveUsesEveryLink(t *testing.T) {
-	c, sources, target := startSlowCluster(t, Config{})
-	readyIDs := stageAll(c, sources, target, slices.Repeat([]Request{{Priority: PriorityForecast}}, 60))
-	if elapsed := c.waitUntil(time.Minute, "finished wave", func() bool { return len(*readyIDs) == 60 }); elapsed > 7500*time.Millisecond {
-		t.Errorf("18 MB took %v on three links of 1 MB/s", elapsed)
+	measureWave := func(sourceCount int) time.Duration {
+		c, sources, target := startSlowCluster(t, Config{})
+		readyIDs := stageAll(c, sources[:sourceCount], target, slices.Repeat([]Request{{Priority: PriorityForecast}}, 60))
+		return c.waitUntil(time.Minute, "finished wave", func() bool { return len(*readyIDs) == 60 })
+	}
+	single, triple := measureWave(1), measureWave(3)
+	t.Logf("18 MB took %v on one link of 1 MB/s, and %v on three", single, triple)
+	if triple > 7500*time.Millisecond || 2*triple > single {
+		t.Error("three links must take at most 7.5s, and under half the time of one")
 	}
 }
 
