@@ -50,9 +50,10 @@ None gave a wrong answer. Most now have a scripted test in `internal/multiraft/l
 | A removed learner is never deleted | 2 in about 16,000 | It missed its removal and repeated its grant, which the leader accepted. Bound to a leader, it never asked. | A removed replica's grant is released. |
 | The same | 1 in about 16,000 | Its leader was removed too, and was deleted with its `Release` unanswered. | A removed replica stays until its grants are released. |
 
-Seen by reading and not fixed: if a lagging voter has a partial copy from a failed leader, and the only other voter has
-applied less, the copy starts again only after 20 s. Until then the shard commits nothing. No seed has reached this,
-because simulated shards are small.
+First seen by reading: if a lagging voter has a partial copy from a failed leader, and the only other voter has
+applied less, the copy started again only after 20 s, and until then the shard committed nothing. We guessed that simulated shards
+were too small to reach this. Seed 1,085,745 at 0802f23 did, and recovered after 16.4 s. A voter whose leader is behind its copy now
+starts again after 200 ms, and that seed recovers in 0.63 s.
 
 ## Failures that were the simulator's
 

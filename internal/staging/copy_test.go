@@ -268,3 +268,20 @@ func TestAbandonedStreamExpires(t *testing.T) {
 		t.Errorf("the source still has snapshot %v, %d streams and %d bytes", reader.snapshot != nil, server.streamCount, server.bufferedBytes)
 	}
 }
+
+func TestVoterRestartsItsCopyAtOnceIfItsLeaderIsBehindIt(t *testing.T) {
+	c, sources, target := startSlowCluster(t, Config{})
+	s := c.createShard(1, 10, 10, sources...)
+	s.appendEntry("late", []byte("value"))
+	s.applyAll(sources[0])
+	target.stage(s.buildRequest(PriorityDemand))
+	target.waitUntilReady(s)
+	sources[0].loop.Crash()
+	c.world.RunFor(2 * time.Second)
+	config := s.config.CloneVT()
+	config.Members[2].NodeId = uint64(target.loop.Self.ID)
+	isReady := false
+	target.service.CatchUp(shard.CatchUpRequest{Config: config, Leader: config.Members[1].Node(), MinIndex: 1}, func(*shard.State) { isReady = true })
+	c.waitUntil(2*time.Second, "finished catch-up", func() bool { return isReady })
+	s.checkRecords(target, 1)
+}

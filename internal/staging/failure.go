@@ -15,6 +15,9 @@ const (
 	maxBackoff = 4 * time.Second
 	// maxBehindDuration is how long a copy waits for any source to reach its highest index before it starts again.
 	maxBehindDuration = 20 * time.Second
+	// maxVoterBehindDuration replaces it for a voter whose leader is behind. That leader may be unable to commit, and so
+	// to reach the index, until this voter has caught up.
+	maxVoterBehindDuration = 200 * time.Millisecond
 )
 
 type sourceFailure struct {
@@ -85,9 +88,13 @@ func (s *Service) handleRefusal(t *transfer, refusal *Fragment) {
 		if t.catchUp == nil && refusal.AppliedIndex < t.request.AppliedIndex || t.catchUp != nil && refusal.AppliedIndex < t.catchUp.findMinIndex() {
 			return
 		}
+		limit := maxBehindDuration
+		if c := t.catchUp; c != nil && c.Leader == failure.node && c.Config.FindNode(s.config.Topology.Self().ID).IsVoter() {
+			limit = maxVoterBehindDuration
+		}
 		if t.failures.behindSince == 0 {
 			t.failures.behindSince = now
-		} else if now.Sub(t.failures.behindSince) > maxBehindDuration {
+		} else if now.Sub(t.failures.behindSince) > limit {
 			s.restartArea(t, "no reachable source has reached its highest index")
 		}
 	}
