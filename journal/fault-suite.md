@@ -21,7 +21,8 @@ it was responsive. Its loop runs 256 timers per iteration, and the heartbeat's t
 Thousands of shards then elected a second time.
 
 Raising the 256 would lengthen the iteration instead. One timer for all replicas would fix this case and not the router's timers.
-The two timers of liveness now have a heap of their own. The next two runs took 4.4 and 4.2 s, and no such promise expired.
+The two timers of liveness now have a heap of their own. The next five runs took 4.4, 4.2, 4.2, 4.3 and 4.9 s. No such promise
+expired in the four whose count was read. The margin to 5 s is thin.
 
 What remains is processor time: elections start at 1.5 s, and the winner's loop is 90% busy for about 2.7 s, or 135 µs per shard.
 No function dominates its profile.

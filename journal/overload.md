@@ -52,10 +52,10 @@ With uncapped links, the flood saturates the machine, which all six nodes share.
 | First | 8, 25 and 5 expired promises | 53 expired promises, 2,498 MiB |
 | At most 1,024 new requests per iteration of the loop | 0 | 45; 2,091 MiB |
 | The limit that follows delay | 0 | 13; 2,023 MiB |
-| A forwarder queues at most 12 MiB per peer | 0 | 0; 1,872 MiB |
+| A forwarder queues at most 12 MiB per peer | 0 and 0 | 0 and 1; 1,872 and 1,550 MiB |
 
-**Not solved:** in these two floods the slowest reply reaches its client after 3.3 to 4.3 s, and the test allows 3 s, so they fail
-with `-bounds`. The client's time includes its own wait for a core and the wait in the socket before the node reads the command.
+**Not solved:** in these two floods the slowest reply reaches its client after 3.3 to 5.0 s, and the test allows 3 s, so they fail
+with `-bounds`. So does the one expired promise, whose cause was not examined. The client's time includes its own wait for a core and the wait in the socket before the node reads the command.
 How much of the excess is the node's was not measured.
 
 Wrong guesses: a lock in the development clock, and a convoy on the inbox's mutex. An execution trace showed the loop blocked
