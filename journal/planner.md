@@ -81,4 +81,29 @@ because a real shard has 300 MB and a visit lasts 30 minutes.
 
 ## Real runs
 
-REAL
+One run each, on a 32-core machine at a load average of 45 to 138 from other work, with the benchmark at `nice -n -5`. Generator lag had a
+p99 of 3.7 to 8.5 ms, so most slow reads of `predictive` waited for a CPU. "Placement" counts only the reads that were remote or waited for a write to
+their key. No run had a violation. The runs of small 1 and standard 1 predate the final weights.
+
+| run | slow arrival | of it, placement | slow | ready | write ratio | multi-region | copies | staged, day 2 | most handoffs, swaps | errors |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| small 1 | 1.22% | 0.43% | 0.79% | 97.8% | 1.261 | 1.612 | 3.217 | 0.80% | 28, 8 | 0 |
+| standard 1 | 5.22% | 0.17% | 3.74% | 93.3% | 1.303 | 1.564 | 3.241 | 1.77% | 6, 10 | 0 |
+| standard 1, day 1 only | 0.69% | | 0.43% | 98.6% | 1.217 | 1.471 | 3.238 | | 6, 8 | 0 |
+| standard 2 | 8.25% | | 8.81% | 91.9% | 2.183 | 2.314 | 5.298 | 0.71% | 7, 9 | 205,503 |
+| standard 2, day 2 only | 6.27% | 0.39% | 3.38% | 93.1% | 1.268 | 1.564 | 3.243 | 0.71% | 6, 7 | 0 |
+| wrong-forecast 1 | 16.3% | 11.9% | 6.15% | 62.5% | 1.445 | 2.081 | 3.299 | 2.8% | 8, 12 | 0 |
+| wrong-forecast 1, reactive | 23.9% | 23.6% | 3.22% | 9.9% | 1.327 | 1.967 | 3.169 | 2.4% | 8, 10 | 0 |
+
+- **No real run has met the targets for slow reads or the write ratio.** They need a run on an idle machine. Writes of single-region
+  shards took 8 to 21 ms more than their floor here, and a write ratio of 1.15 leaves about 6 ms.
+- On wrong-forecast, `predictive` had the busier machine, and its share of slow reads was 1.9 times that of `reactive`. The
+  part due to placement was 1.63% against 2.99%.
+- On day 1 of standard 2, the whole cluster failed nearly every request for 25 s when the load average reached 138, with no injected fault.
+  That run predates the priority of heartbeat timers. Its 5.298 copies are probably an artifact: the metric divides by the bytes in leaders.
+- Standard 1 staged 1.77% on day 2, against an estimate of 0.97% for that version. In standard 2, singapore's nodes held retained copies of up to 0.31 of their
+  replica bytes, and the limit had been 0.25, so copies were probably evicted and staged whole again. With a limit of 0.5, now the default,
+  standard 2 staged 0.71% against an estimate of 0.65%.
+- The 28 handoffs are explained in [demand-reports.md](demand-reports.md).
+
+Not measured: unseen seeds, the headline with retained copies limited to 3.15, and `standard` under the other three policies.
