@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
+	"time"
 )
 
 const (
@@ -13,24 +15,58 @@ const (
 	minHeapGrowthBytes = 128 << 20
 	// runtimeMinHeapBytes is the heap size that the runtime assumes when the live heap is smaller.
 	runtimeMinHeapBytes = 4 << 20
+	// idleCollectorDelay is below the 2 minutes after which the runtime collects although nothing was allocated.
+	idleCollectorDelay = 100 * time.Second
 )
 
+// collectorTuner sets the trigger of the next garbage collection after each one.
+type collectorTuner struct {
+	mutex sync.Mutex
+	// configuredLimit is GOMEMLIMIT.
+	configuredLimit int64
+	idleTimer       *time.Timer
+}
+
 // TuneGarbageCollector lets the heap of this process grow by its live size between collections, but at least by
-// 128 MiB. It does nothing if GOGC is set.
+// 128 MiB, however long that takes. It does nothing if GOGC is set.
 func TuneGarbageCollector() {
 	if os.Getenv("GOGC") == "" {
-		adjustGCPercent(struct{}{})
+		tuner := &collectorTuner{configuredLimit: debug.SetMemoryLimit(-1)}
+		tuner.idleTimer = time.AfterFunc(idleCollectorDelay, tuner.stopPeriodicCollections)
+		tuner.adjustPercent()
 	}
 }
 
-// adjustGCPercent schedules itself to run again after the next collection.
-func adjustGCPercent(struct{}) {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/globals:bytes"}}
-	metrics.Read(samples)
-	var rootBytes uint64
-	for _, sample := range samples {
-		rootBytes += sample.Value.Uint64()
+func sumRuntimeMetrics(names ...string) (sum int64) {
+	samples := make([]metrics.Sample, len(names))
+	for index, name := range names {
+		samples[index].Name = name
 	}
+	metrics.Read(samples)
+	for _, sample := range samples {
+		sum += int64(sample.Value.Uint64())
+	}
+	return sum
+}
+
+// adjustPercent schedules itself to run again after the next collection.
+func (t *collectorTuner) adjustPercent() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	rootBytes := sumRuntimeMetrics("/gc/heap/live:bytes", "/gc/scan/stack:bytes", "/gc/scan/globals:bytes")
 	debug.SetGCPercent(int(max(100, 100*minHeapGrowthBytes/max(rootBytes, runtimeMinHeapBytes))))
-	runtime.AddCleanup(new(*byte), adjustGCPercent, struct{}{})
+	debug.SetMemoryLimit(t.configuredLimit)
+	t.idleTimer.Reset(idleCollectorDelay)
+	runtime.AddCleanup(new(*byte), (*collectorTuner).adjustPercent, t)
+}
+
+// stopPeriodicCollections replaces the percentage by a memory limit with the same goal. Only without a percentage does
+// the runtime not collect every 2 minutes, which costs an idle node with many replicas more than all its work.
+func (t *collectorTuner) stopPeriodicCollections() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	overheadBytes := sumRuntimeMetrics("/memory/classes/total:bytes") -
+		sumRuntimeMetrics("/memory/classes/heap/released:bytes", "/memory/classes/heap/free:bytes", "/memory/classes/heap/objects:bytes")
+	debug.SetMemoryLimit(min(t.configuredLimit, sumRuntimeMetrics("/gc/heap/goal:bytes")+overheadBytes))
+	debug.SetGCPercent(-1)
 }

@@ -1,0 +1,28 @@
+package node
+
+import (
+	"math"
+	"runtime"
+	"runtime/debug"
+	"testing"
+	"time"
+
+	"sunkv/internal/testwait"
+)
+
+func TestCollectionsResumeAfterIdleTime(t *testing.T) {
+	tuner := &collectorTuner{configuredLimit: math.MaxInt64, idleTimer: time.NewTimer(time.Hour)}
+	runtime.GC()
+	tuner.adjustPercent()
+	tuner.stopPeriodicCollections()
+	// Only the memory limit can start a collection now, and that collection removes it.
+	var garbage []byte
+	testwait.Until(t, "a collection has removed the memory limit", func() bool {
+		garbage = make([]byte, 16<<20)
+		return debug.SetMemoryLimit(-1) == math.MaxInt64
+	})
+	runtime.KeepAlive(garbage)
+	if percent := sumRuntimeMetrics("/gc/gogc:percent"); percent < 100 {
+		t.Errorf("the percentage is %d, expected 100 or more", percent)
+	}
+}
