@@ -80,6 +80,7 @@ type Host struct {
 	observers []shard.Observer
 
 	scheduler scheduler
+	notifier  notifier
 	links     links
 	logWriter logWriter
 	applier   applier
@@ -97,6 +98,7 @@ func New(config Config) (*Host, error) {
 		MaxLogEntryCount: cmp.Or(config.MaxLogEntryCount, defaultMaxLogEntryCount),
 		MaxLogBytes:      cmp.Or(config.MaxLogBytes, defaultMaxLogBytes),
 	}
+	h.notifier.timer = config.Loop.NewPriorityTimer(h.continuePeerPass)
 	h.scheduler.timer = config.Loop.NewTimer(h.processBackground)
 	h.scheduler.flush = h.flush
 	h.links.byNode = make(map[cluster.NodeID]*link)

@@ -3,7 +3,6 @@ package multiraft
 import (
 	"time"
 
-	"sunkv/internal/cluster"
 	"sunkv/internal/eventloop"
 	"sunkv/internal/mono"
 	"sunkv/internal/replica"
@@ -79,21 +78,6 @@ func (h *Host) processBackground() {
 		s.timer.Reset(backgroundInterval)
 	} else {
 		s.background = nil
-	}
-}
-
-// OnPeerChange implements liveness.Observer.
-func (h *Host) OnPeerChange(node cluster.NodeID) {
-	h.readClock()
-	for _, g := range h.groupOrder {
-		if !g.NotifyPeerChange(node) {
-			continue
-		}
-		if g.IsActive() && len(h.scheduler.dirty) < 8*backgroundBatchCount {
-			h.markDirty(g)
-		} else {
-			h.markBackground(g)
-		}
 	}
 }
 
