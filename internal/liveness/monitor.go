@@ -136,6 +136,9 @@ func (m *Monitor) Peers() []cluster.NodeID {
 	return nodes
 }
 
+// PeerCount returns the length of Peers.
+func (m *Monitor) PeerCount() int { return len(m.peerOrder) }
+
 // IsResponsive reports whether node answered a heartbeat within SilenceTimeout. This node is always responsive, and
 // a node that is not a peer never is.
 func (m *Monitor) IsResponsive(node cluster.NodeID) bool {

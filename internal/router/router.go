@@ -235,23 +235,30 @@ func (r *Router) OnPeerChange(node cluster.NodeID) {
 // of a catalog shard would exchange them with every node. They start when a node is reported silent or a message to it
 // times out, and continue while it is unreachable.
 func (r *Router) isSilent(node cluster.NodeID) bool {
-	monitor := r.config.Liveness
-	if monitor.IsResponsive(node) {
-		return false
-	}
-	health := r.config.Topology.Health(node)
-	isSilent := monitor.SilentFor(node) > 0 || health == cluster.Suspect || health == cluster.Lost
+	isSilent := r.isKnownSilent(node)
 	if isSilent {
 		r.startHeartbeats(node)
 	}
 	return isSilent
 }
 
+// isKnownSilent is isSilent without starting heartbeats.
+func (r *Router) isKnownSilent(node cluster.NodeID) bool {
+	if r.config.Liveness.IsResponsive(node) {
+		return false
+	}
+	health := r.config.Topology.Health(node)
+	return r.config.Liveness.SilentFor(node) > 0 || health == cluster.Suspect || health == cluster.Lost
+}
+
 // startHeartbeats needs no cleanup, because a Monitor drops a peer some time after its last Unwatch.
 func (r *Router) startHeartbeats(node cluster.NodeID) {
-	if node != r.self && node != 0 {
-		r.config.Liveness.Watch(node)
-		r.config.Liveness.Unwatch(node)
+	// In an overload every message times out, and each new peer would add to the load.
+	const maxPeerCount = 24
+	monitor := r.config.Liveness
+	if node != r.self && node != 0 && (monitor.PeerCount() < maxPeerCount || monitor.SilentFor(node) > 0) {
+		monitor.Watch(node)
+		monitor.Unwatch(node)
 	}
 }
 

@@ -19,6 +19,8 @@ const (
 	roundInterval = 50 * time.Millisecond
 	// sampledNodeCount is the number of random nodes that a round asks when all likely ones have failed.
 	sampledNodeCount = 16
+	// roundsPerSample limits how often that happens, because each such node costs a connection.
+	roundsPerSample = 8
 	// roundsPerLookup is the number of failed rounds after which the catalog is asked even though replicas answer.
 	roundsPerLookup = 8
 )
@@ -77,14 +79,14 @@ func (r *Router) listCandidates(state *shardState, isWide bool) []cluster.NodeID
 			nodes = append(append(nodes, topology.SlotOwner(region, slot)), topology.EarlierOwners(region, slot)...)
 		}
 	}
-	if members := topology.Nodes(); state.route != nil && state.search.failedRoundCount >= 2 && len(members) > 0 {
+	if members := topology.Nodes(); state.route != nil && state.search.failedRoundCount%roundsPerSample == 2 && len(members) > 0 {
 		first := r.loop.Rand().IntN(len(members))
 		for index := range min(sampledNodeCount, len(members)) {
 			nodes = append(nodes, members[(first+index)%len(members)].ID)
 		}
 	}
 	slices.Sort(nodes)
-	return slices.DeleteFunc(slices.Compact(nodes), func(node cluster.NodeID) bool { return node == 0 || r.isSilent(node) })
+	return slices.DeleteFunc(slices.Compact(nodes), func(node cluster.NodeID) bool { return node == 0 || r.isKnownSilent(node) })
 }
 
 func (r *Router) startRound(state *shardState) {
@@ -100,7 +102,7 @@ func (r *Router) startRound(state *shardState) {
 		current.pendingCount++
 		r.probes.Call(node, peer.ClassReplication, payload, r.estimateRoundTrip(node)+probeTimeout, func(reply []byte, err error) {
 			route := &Route{}
-			if err != nil {
+			if err != nil && node == state.route.leaderNode() {
 				r.startHeartbeats(node)
 			}
 			if err == nil && route.UnmarshalVT(reply) == nil && route.ShardId != 0 {
