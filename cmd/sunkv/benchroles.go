@@ -83,8 +83,17 @@ func newBenchLoadCommand() *cobra.Command {
 	region := command.Flags().String("region", "", "replay only the demand of this `region` (default all)")
 	part := command.Flags().Int("part", 1, "`number` of this process among those of the region, from 1")
 	partCount := command.Flags().Int("parts", 1, "`count` of load processes in the region")
-	return flags.bindRole(command, []string{"clock-address", "record"}, func(command *cobra.Command, workload *bench.Workload, target *bench.Target, _ []string) error {
+	nodeName := command.Flags().String("node", "", "replay only the demand that the node with this `name` serves; run one such process for each node")
+	for _, name := range []string{"region", "part", "parts"} {
+		command.MarkFlagsMutuallyExclusive("node", name)
+	}
+	return flags.bindRole(command, []string{"clock-address", "record"}, func(command *cobra.Command, workload *bench.Workload, target *bench.Target, _ []string) (err error) {
 		share := bench.Share{Region: *region, PartIndex: *part - 1, PartCount: *partCount}
+		if *nodeName != "" {
+			if share, err = bench.FindNodeShare(target, *nodeName); err != nil {
+				return err
+			}
+		}
 		return bench.GenerateLoad(command.Context(), workload, target, share, *clockAddress, *recordPath, flags.options)
 	})
 }

@@ -73,7 +73,7 @@ func TestSharesPartitionThePlan(t *testing.T) {
 		}
 		remaining[planned] = true
 	}
-	for _, share := range []Share{{"east", 0, 2}, {"east", 1, 2}, {"middle", 0, 1}, {"west", 0, 1}} {
+	for _, share := range []Share{{Region: "east", PartIndex: 0, PartCount: 2}, {Region: "east", PartIndex: 1, PartCount: 2}, {Region: "middle", PartIndex: 0, PartCount: 1}, {Region: "west", PartIndex: 0, PartCount: 1}} {
 		for _, planned := range mustBuildPlan(t, w, share).requests {
 			if !remaining[planned] {
 				t.Fatalf("share %+v has the repeated or new request %+v", share, planned)
@@ -233,10 +233,10 @@ func TestRecordSetRequiresEachShareOnce(t *testing.T) {
 	w := loadTestWorkload(t, 240, "", "")
 	others := []Share{{Region: "middle"}, {Region: "west"}}
 	for expected, shares := range map[string][]Share{
-		"":                     {{"east", 1, 2}, {"east", 0, 2}},
-		"for 1 of its 2 parts": {{"east", 1, 2}},
+		"":                     {{Region: "east", PartIndex: 1, PartCount: 2}, {Region: "east", PartIndex: 0, PartCount: 2}},
+		"for 1 of its 2 parts": {{Region: "east", PartIndex: 1, PartCount: 2}},
 		"for 0 of its 1 parts": {},
-		"overlaps":             {{"east", 0, 1}, {"east", 1, 2}},
+		"overlaps":             {{Region: "east", PartIndex: 0, PartCount: 1}, {Region: "east", PartIndex: 1, PartCount: 2}},
 	} {
 		records := recordSet{workload: w, observed: &clusterRecord{}}
 		for _, share := range slices.Concat(shares, others) {

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"sunkv/internal/arrival"
+	"sunkv/internal/bench/respclient"
+	"sunkv/internal/cluster"
 	"sunkv/internal/history"
 )
 
@@ -29,6 +31,36 @@ type Share struct {
 	Region string
 	// PartIndex selects one of PartCount disjoint sets of shards. A PartCount of 0 means 1.
 	PartIndex, PartCount int
+	// slots, if set, selects the part's shards by their slot instead of by their index.
+	slots *[cluster.SlotCount]bool
+}
+
+// FindNodeShare returns the demand that the named node serves now. A load process beside each node then needs no
+// network within a region.
+func FindNodeShare(target *Target, name string) (Share, error) {
+	index := slices.IndexFunc(target.Nodes, func(node Node) bool { return node.Name == name })
+	if index < 0 {
+		return Share{}, fmt.Errorf("node %q is not in the cluster's file", name)
+	}
+	own := target.Nodes[index]
+	share := Share{Region: own.Region, slots: new([cluster.SlotCount]bool)}
+	for _, node := range target.Nodes {
+		if node.Name == name {
+			share.PartIndex = share.PartCount
+		}
+		if node.Region == own.Region {
+			share.PartCount++
+		}
+	}
+	region := respclient.Connect([]string{own.ClientAddress})
+	defer region.Close()
+	for slot := range share.slots {
+		share.slots[slot] = region.FindAddress(uint16(slot)) == own.ClientAddress
+	}
+	if !slices.Contains(share.slots[:], true) || share.PartCount > 1 && !slices.Contains(share.slots[:], false) {
+		return Share{}, fmt.Errorf("CLUSTER SLOTS at %s gives node %s no slot or all slots: expected a healthy region of %d nodes", own.ClientAddress, name, share.PartCount)
+	}
+	return share, nil
 }
 
 func (s Share) validate(regions []string) error {
@@ -43,7 +75,12 @@ func (s Share) validate(regions []string) error {
 
 func (s Share) includesRegion(region string) bool { return s.Region == "" || s.Region == region }
 
-func (s Share) includesShard(shard int) bool { return shard%max(s.PartCount, 1) == s.PartIndex }
+func (s Share) includesShard(shard int, slot uint16) bool {
+	if s.slots != nil {
+		return s.slots[slot]
+	}
+	return shard%max(s.PartCount, 1) == s.PartIndex
+}
 
 // demandRow is a replayed row of demand.csv. Its times are real offsets from replay_start.
 type demandRow struct {
@@ -101,7 +138,7 @@ func buildPlan(w *Workload, share Share) (*plan, error) {
 	var requestCount int64
 	for index, row := range p.rows {
 		generator.rowsByShard[row.shard] = append(generator.rowsByShard[row.shard], uint32(index))
-		if share.includesRegion(w.Regions[row.region]) && share.includesShard(int(row.shard)) {
+		if share.includesRegion(w.Regions[row.region]) && share.includesShard(int(row.shard), w.shards[row.shard].slot) {
 			ownRows = append(ownRows, uint32(index))
 			requestCount += min(row.readCount, maxPlannedRequests+1) + min(row.writeCount, maxPlannedRequests+1)
 		}

@@ -176,7 +176,7 @@ func TestRolesProduceOneReport(t *testing.T) {
 	coordinatorPath := filepath.Join(directory, "coordinator")
 	roles.Go(func() error { return Coordinate(ctx, w, target, listener, 8*time.Second, coordinatorPath, options) })
 	paths := []string{coordinatorPath}
-	for index, share := range []Share{{"east", 0, 2}, {"east", 1, 2}, {"middle", 0, 1}, {"west", 0, 1}} {
+	for index, share := range []Share{{Region: "east", PartIndex: 0, PartCount: 2}, {Region: "east", PartIndex: 1, PartCount: 2}, {Region: "middle", PartIndex: 0, PartCount: 1}, {Region: "west", PartIndex: 0, PartCount: 1}} {
 		path := filepath.Join(directory, fmt.Sprint(index))
 		paths = append(paths, path)
 		roles.Go(func() error { return GenerateLoad(ctx, w, target, share, listener.Addr().String(), path, options) })
