@@ -16,6 +16,8 @@ import (
 
 const (
 	commandTimeout = 40 * time.Second
+	// restoreTimeout exceeds the 2 minutes for which the link budget stays low after a cap.
+	restoreTimeout = 4 * time.Minute
 	// recoveryTimeout bounds a wait that must end on any machine once no fault is active.
 	recoveryTimeout = 2 * time.Minute
 )
@@ -110,7 +112,11 @@ func (c *cluster) readPID(name string) int {
 }
 
 func (c *cluster) runCommand(arguments ...string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), commandTimeout)
+	timeout := commandTimeout
+	if arguments[0] == "restore" {
+		timeout = restoreTimeout
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	var stderr strings.Builder
 	command := exec.CommandContext(ctx, c.binary, arguments...)

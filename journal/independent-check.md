@@ -1,0 +1,78 @@
+# Independent check of the promises
+
+**Problem.** The simulator, the fault suite and `sunkv bench` were written together with the product, so they can share its wrong assumptions.
+`test/blackbox` was written from the promises, the user docs and `--help` alone. It imports no product package, has its own RESP client, and
+drives `sunkv dev` through commands and signals.
+
+## What is promised, and how it is checked
+
+| Promise | Check |
+| --- | --- |
+| An acknowledged write survives the loss of a region, a disk, or all processes | Every object is read in every surviving region at the end. Short-lived and idle shards are read in one. |
+| Reads and writes are linearizable; a session never goes backward, also across regions | Registers with unique values, counters and streams, on one clock. Lease holders get most reads, and each write is followed by a read at one. Thirty more shards are mostly idle. |
+| A command or block is atomic | `MSET`/`MGET` and `HSET`/`HMGET` pairs. Transfers append to a stream, and each snapshot must equal the replay up to its version. |
+| `REQUIRE`, `SET IFEQ` and `WATCH` are compare-and-set | At most one write replaces a value. `WATCH` also spans a drop. |
+| `ONCE` applies at most once and repeats its reply | Attempts in other regions: concurrent, after a closed connection, after `UNKNOWN`, and up to 30 s later |
+| `TRYAGAIN` and `UNAVAILABLE` are never applied; no other errors; no `TRYAGAIN` for `EXEC` | Every write but `INCR` has a unique token. A counter has an upper bound. |
+| A pipeline takes effect in order within a shard | Mixed `XADD` and `XLEN`. Only commands that succeeded are compared. |
+| Stream ids increase; `XREAD BLOCK` neither skips nor repeats | Readers that change region are compared with the final stream. |
+| An expired or deleted key never returns; one wrong clock expires nothing early | Keys that are written once, with a tolerance of 1 s and 5% |
+| The first write creates one shard; a missing shard reads as empty | Two to five regions race for a new name every second. |
+| After a drop, no request sees old data, and the name can be used again | A shard is dropped every few seconds under load and moves. |
+| A backup is one state with all earlier writes | Each backup is restored, and checked as a read that spans the backup command. |
+| Repair needs no operator | All long-lived shards have three live voters, and every shard accepts a write. |
+| A reply within 2.5 s; service within 5 s of a failure; no error from a handoff, a rolling restart or a removal | Reported, and a failure only with `-strict-timing` |
+| Pins and residency changes alter only speed | Both are random, and interrupt each other. |
+
+Not checked here: the loss of unsynced writes (SIGKILL keeps the page cache), full or stalled disks, overload, TLS, the pacing of bulk
+copies, oscillation, RESP3, cluster-mode clients, and a restore into a second cluster. Input limits, residency with a node down, and
+`shard recover` were tried once by script, and matched the docs.
+
+## Choice of checker
+
+| Option | Result |
+| --- | --- |
+| Porcupine on the recorded history | Not tried. A paused node collects dozens of concurrent reads per key, and the search is exponential in them. It also names no culprit. |
+| Unique values, so that the order follows from the replies | Chosen. It is polynomial, and prints the two to four operations that contradict each other. |
+
+Porcupine is the reference instead: both must agree on 20,000 random small register histories. That test found a hole in my first version, which
+accepted an unacknowledged compare-and-set on a value that was never written. Each of 32 corruptions of a valid history must trigger its rule.
+
+## Findings
+
+| # | Finding | State |
+| --- | --- | --- |
+| 1 | **Wrong answer.** `SET k`, `WATCH k`, `shard drop`, `SET k` by another client: `EXEC` succeeded and overwrote it. Found by script, then 13 to 25 times in each of seeds 12 to 15. | Fixed in 12455fc. Not seen since, nor across a restore. |
+| 2 | After a disk loss, `status` said healthy while a shard had two voters. An operator could not tell when the next disk may be replaced. | Fixed in 0650afe: `shards_degraded` |
+| 3 | All nodes were killed during a first write. The shard had a record and no replicas, so nothing repaired it. Two disk losses 100 s apart left the name unavailable for good (seed 5). | Fixed in 0650afe, except for a window of about 10 s |
+| 4 | After faults, a restore ran at 0.13 Mbit/s for minutes on idle links (seed 6). 800 KB took 2.5 s before a cap of 8 s, and 34 s and 32 s after it. | Changed in 77551b1. No run has stalled since. After a real cap the budget stays low for 2 minutes by design (47 s for the same restore). |
+| 5 | `shard show` on a shard without a quorum had not answered after 15 s. | Open |
+
+The window of finding 3: 240 first writes, SIGKILL of all nodes, and then a wipe of each node in turn, each once `status` was healthy. With the
+first wipe 5 s after the kill, 33 names became unavailable (in that run, three later wipes went ahead despite `shards_leaderless`). With 20 s, none did.
+No acknowledged write is involved, and `shard drop --force` frees the name. `status` has no warning for a shard of which no copy is left.
+
+## Runs
+
+The machine had 32 cores and other work, with load averages of 10 to over 1,000. Seeds 2 to 26 ran 90 to 240 s of load each, with 57,000 to
+274,000 operations and 110 to 1,200 pins, on 6, 12 or 18 nodes, with and without delay and link caps.
+
+| Seeds | Commits | Result |
+| --- | --- | --- |
+| 1 to 4, 7 to 10 | cc3e9a5 to c5ff0ba | Passed |
+| 5, 6 | a4d95b7 | Findings 3 and 4. No wrong answer. |
+| 11 | c5ff0ba | My error: it wiped a disk 9 s after destroying a region, having checked only the busy shards for repair. Ten shards lost their quorum, as documented. I stopped the run before its history was checked. |
+| 12 to 17 | 9e734ce to 14f132d | Finding 1, and nothing else |
+| 18 to 23 | 1f0c453, dcd0b36 | Passed |
+| 24 to 26, with `-strict-timing` | 97e6555 | Passed |
+
+No reply from a running node took over 2.75 s. Rolling restarts and removals (seeds 4 and 19), and single cut links (seed 16), caused no error
+reply at all. Some shards acknowledged no write for 5 to 11 s. The gaps that I traced had two or more overlapping faults; I did not trace all.
+
+## Running it
+
+```sh
+go test ./test/blackbox -run TestPromises -v -timeout 20m -seed 1 -duration 240s -faults all -shards 4 -nodes-per-region 2 -destroy-region
+```
+
+`-output-directory DIR` keeps the logs, the data and `history.jsonl`. A seed fixes the random choices, but not the timing.
