@@ -54,6 +54,9 @@ Two mistakes showed in a fault scenario. Repairs kept the key of their first req
 waited for its best link, ignoring the others that waited for it: 27 MB took 18.7 s on three links of 1 MB/s with round trips of 20, 500 and 500 ms.
 Counting those bytes brings it under 12 s.
 
+With the same 18 MB wave in virtual time, one source takes 20.8 s and three sources 7.0 s (`TestWaveUsesEveryLink`). That is what
+pulling from several links gains alone.
+
 ## Testing
 
 The property test ran 9,000 schedules of writes, deletions, sweeps, crashes, partitions and message faults. Its default of
