@@ -5,6 +5,7 @@ package staging_test
 import (
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -24,47 +25,61 @@ const (
 	targetRegion = "target"
 )
 
+// testCluster is a development cluster or one on separate machines.
 type testCluster struct {
-	*devcluster.Cluster
-	b *testing.B
+	testing.TB
+	listNodes func() []devcluster.Node
 }
 
-func startCluster(b *testing.B, nodesPerRegion int, nodeFlags ...string) testCluster {
-	return testCluster{b: b, Cluster: clustertest.StartCluster(b, devcluster.Options{
+func startCluster(t testing.TB, nodesPerRegion int, policy string, nodeFlags ...string) (testCluster, *devcluster.Cluster) {
+	cluster := clustertest.StartCluster(t, devcluster.Options{
 		Regions:        []string{homeRegion, "middle", nearRegion, targetRegion},
 		RTTMillis:      [][]float64{{0, 60, 60, 250}, {60, 0, 60, 160}, {60, 60, 0, 70}, {250, 160, 70, 0}},
-		NodesPerRegion: nodesPerRegion, Policy: "static", NodeFlags: nodeFlags,
-	})}
+		NodesPerRegion: nodesPerRegion, Policy: policy, NodeFlags: nodeFlags,
+	})
+	return testCluster{TB: t, listNodes: cluster.Nodes}, cluster
 }
 
 func (c testCluster) check(err error) {
-	c.b.Helper()
+	c.Helper()
 	if err != nil {
-		c.b.Fatal(err)
+		c.Fatal(err)
 	}
 }
 
-func (c testCluster) findNode(region string) devcluster.Node {
-	for _, node := range c.Nodes() {
-		if node.Region == region {
-			return node
-		}
+// listRegionNodes returns at least one node.
+func (c testCluster) listRegionNodes(region string) []devcluster.Node {
+	nodes := slices.DeleteFunc(slices.Clone(c.listNodes()), func(node devcluster.Node) bool { return node.Region != region })
+	if len(nodes) == 0 {
+		c.Fatalf("region %q has no node", region)
 	}
-	c.b.Fatalf("region %q has no node", region)
-	return devcluster.Node{}
+	return nodes
 }
 
-func (c testCluster) limitLinks(mbitS float64) {
-	c.SetLinkMbitS(mbitS)
-	c.check(c.NewAdminClient(c.findNode(homeRegion)).Patch(c.b.Context(), "/v1/settings", map[string]any{"link_mbit_s": mbitS}, nil))
+func (c testCluster) findNode(region string) devcluster.Node { return c.listRegionNodes(region)[0] }
+
+func (c testCluster) newAdminClient(region string) *api.Client {
+	return api.NewClient(c.findNode(region).AdminAddress)
 }
 
-func (c testCluster) pinToTarget(name string) {
-	c.check(c.NewAdminClient(c.findNode(homeRegion)).Post(c.b.Context(), "/v1/shard/pin", api.Pin{Name: name, Leader: targetRegion}, nil))
+func (c testCluster) patchSettings(settings map[string]any) {
+	c.check(c.newAdminClient(homeRegion).Patch(c.Context(), "/v1/settings", settings, nil))
 }
 
-func (c testCluster) readStats(node devcluster.Node) (stats api.Stats, err error) {
-	return stats, c.NewAdminClient(node).Get(c.b.Context(), "/v1/stats", &stats)
+func (c testCluster) pinToTarget(names ...string) {
+	var group errgroup.Group
+	group.SetLimit(64)
+	for _, name := range names {
+		group.Go(func() error {
+			return c.newAdminClient(homeRegion).Post(c.Context(), "/v1/shard/pin", api.Pin{Name: name, Leader: targetRegion}, nil)
+		})
+	}
+	c.check(group.Wait())
+}
+
+func (c testCluster) readStats(node devcluster.Node) (stats api.Stats) {
+	c.check(api.NewClient(node.AdminAddress).Get(c.Context(), "/v1/stats", &stats))
+	return stats
 }
 
 func generateValue(length int) []byte {
@@ -76,9 +91,9 @@ func generateValue(length int) []byte {
 // preload fills each shard from region with recordCount incompressible values.
 func (c testCluster) preload(region string, names []string, recordCount, valueBytes int) {
 	const batchBytes = 256 << 10
-	client := clustertest.NewRedisClient(c.b, c.findNode(region))
+	client := clustertest.NewRedisClient(c, c.findNode(region))
 	var group errgroup.Group
-	group.SetLimit(24)
+	group.SetLimit(64)
 	for first := 0; first < recordCount; first += batchBytes / valueBytes {
 		for _, name := range names {
 			group.Go(func() (err error) {
@@ -87,7 +102,7 @@ func (c testCluster) preload(region string, names []string, recordCount, valueBy
 					pairs = append(pairs, fmt.Sprintf("{%s}%08d", name, number), generateValue(valueBytes))
 				}
 				for range 10 {
-					if err = client.MSet(c.b.Context(), pairs...).Err(); err == nil {
+					if err = client.MSet(c.Context(), pairs...).Err(); err == nil {
 						break
 					}
 					time.Sleep(time.Second)

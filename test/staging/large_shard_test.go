@@ -24,10 +24,10 @@ const (
 	largeLinkMbitS  = 400
 )
 
-func (c testCluster) sumBytesToTarget() (total uint64) {
-	for _, node := range c.Nodes() {
+func sumBytesToTarget(cluster *devcluster.Cluster) (total uint64) {
+	for _, node := range cluster.Nodes() {
 		if node.Region != targetRegion {
-			total += c.LinkBytes(node.Region, targetRegion)
+			total += cluster.LinkBytes(node.Region, targetRegion)
 		}
 	}
 	return total
@@ -42,7 +42,7 @@ func readResidentBytes(node devcluster.Node) int {
 
 func (c testCluster) isLedFromTarget() bool {
 	var description api.Shard
-	err := c.NewAdminClient(c.findNode("middle")).Get(c.b.Context(), "/v1/shard?name="+largeName, &description)
+	err := c.newAdminClient("middle").Get(c.Context(), "/v1/shard?name="+largeName, &description)
 	return err == nil && description.LeaderRegion == targetRegion
 }
 
@@ -52,7 +52,7 @@ func (c testCluster) readSample(region string, recordCount int) string {
 	for number := 0; number < recordCount; number += max(recordCount/500, 1) {
 		keys = append(keys, fmt.Sprintf("{%s}%08d", largeName, number))
 	}
-	values, err := clustertest.NewRedisClient(c.b, c.findNode(region)).MGet(c.b.Context(), keys...).Result()
+	values, err := clustertest.NewRedisClient(c, c.findNode(region)).MGet(c.Context(), keys...).Result()
 	c.check(err)
 	return fmt.Sprint(values)
 }
@@ -60,43 +60,44 @@ func (c testCluster) readSample(region string, recordCount int) string {
 // BenchmarkLargeShard moves one shard under writes, and kills a node for 3 s when half of it is copied.
 func BenchmarkLargeShard(b *testing.B) {
 	for _, victim := range [][2]string{{"none", ""}, {"source", nearRegion}, {"target", targetRegion}, {"leader", homeRegion}} {
-		b.Run(victim[0], func(b *testing.B) { moveLargeShard(startCluster(b, 1), victim[1]) })
+		b.Run(victim[0], func(b *testing.B) { moveLargeShard(b, victim[1]) })
 	}
 }
 
-func moveLargeShard(c testCluster, victimRegion string) {
+func moveLargeShard(b *testing.B, victimRegion string) {
+	c, cluster := startCluster(b, 1, "static")
 	recordCount := *shardBytes / largeValueBytes
 	c.preload(homeRegion, []string{largeName}, recordCount, largeValueBytes)
 	expected := c.readSample(homeRegion, recordCount)
-	stats, err := c.readStats(c.findNode(homeRegion))
-	c.check(err)
-	c.limitLinks(largeLinkMbitS)
-	ctx, cancel := context.WithCancel(c.b.Context())
+	stats := c.readStats(c.findNode(homeRegion))
+	cluster.SetLinkMbitS(largeLinkMbitS)
+	c.patchSettings(map[string]any{"link_mbit_s": largeLinkMbitS})
+	ctx, cancel := context.WithCancel(c.Context())
 	var background sync.WaitGroup
 	defer background.Wait()
 	defer cancel()
 	background.Go(func() { c.runWrites(ctx, "middle", []string{largeName}, 300) })
 
-	start, startBytes, peakResidentBytes := time.Now(), c.sumBytesToTarget(), 0
+	start, startBytes, peakResidentBytes := time.Now(), sumBytesToTarget(cluster), 0
 	c.pinToTarget(largeName)
 	for ; !c.isLedFromTarget(); time.Sleep(100 * time.Millisecond) {
-		if victimRegion != "" && c.sumBytesToTarget()-startBytes > stats.ReplicaBytes/2 {
-			c.check(c.StartFault(devcluster.Fault{Action: "kill", Target: victimRegion, Duration: 3 * time.Second}))
+		if victimRegion != "" && sumBytesToTarget(cluster)-startBytes > stats.ReplicaBytes/2 {
+			c.check(cluster.StartFault(devcluster.Fault{Action: "kill", Target: victimRegion, Duration: 3 * time.Second}))
 			victimRegion = ""
 		}
 		if peakResidentBytes = max(peakResidentBytes, readResidentBytes(c.findNode(targetRegion))); time.Since(start) > 5*time.Minute {
-			c.b.Fatal("the shard did not move within 5 minutes")
+			b.Fatal("the shard did not move within 5 minutes")
 		}
 	}
-	linkRatio := float64(c.sumBytesToTarget()-startBytes) / float64(stats.ReplicaBytes)
-	c.b.ReportMetric(0, "ns/op")
-	c.b.ReportMetric(time.Since(start).Seconds(), "seconds")
-	c.b.ReportMetric(linkRatio, "link-bytes/shard-byte")
-	c.b.ReportMetric(float64(peakResidentBytes)/1e6, "target-MB")
+	linkRatio := float64(sumBytesToTarget(cluster)-startBytes) / float64(stats.ReplicaBytes)
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(time.Since(start).Seconds(), "seconds")
+	b.ReportMetric(linkRatio, "link-bytes/shard-byte")
+	b.ReportMetric(float64(peakResidentBytes)/1e6, "target-MB")
 	if linkRatio > 1.05 {
-		c.b.Errorf("the links carried %.3f times the shard, expected at most 1.05", linkRatio)
+		b.Errorf("the links carried %.3f times the shard, expected at most 1.05", linkRatio)
 	}
 	if c.readSample(targetRegion, recordCount) != expected {
-		c.b.Error("records differ after the move")
+		b.Error("records differ after the move")
 	}
 }
