@@ -15,7 +15,7 @@ const (
 	minCapacity     = 32e3
 	unlimitedRate   = 12.5e9
 	// spareShare is the part of the spare capacity that bulk traffic may use. The rest is headroom.
-	spareShare = 0.88
+	spareShare = 0.83
 	// liveSmoothing is the time constant of the average of live traffic.
 	liveSmoothing = 600 * time.Millisecond
 
@@ -30,7 +30,9 @@ const (
 	steadyRatio    = 1.08
 	// minOverload is by how much the offered rate must exceed a steady one to prove that the link is the limit.
 	minOverload = 1.1
-	// A lesser overload sets the ceiling after minRepetitionCount congestions whose rates agree within this share.
+	// An overload of minRepeatedOverload sets the ceiling after minRepetitionCount congestions whose rates agree within
+	// repetitionTolerance.
+	minRepeatedOverload = 1.015
 	repetitionTolerance = 0.03
 	minRepetitionCount  = 3
 	// The budget tries to empty the link's queue in drainDuration plus three round trips. Faster overshoots.
@@ -141,7 +143,7 @@ func (e *estimator) observeCongestion(usage *Usage, now mono.Time) {
 // delivers the same rate, which is less than it was offered.
 func (e *estimator) countRepetition(delivered float64, now mono.Time) {
 	switch {
-	case e.congestion.offeredRate < (1+repetitionTolerance)*delivered || now.Sub(e.congestion.steadySince) < steadyDuration/3:
+	case e.congestion.offeredRate < minRepeatedOverload*delivered || now.Sub(e.congestion.steadySince) < steadyDuration/3:
 		e.repetitionCount = 0
 	case e.repetitionCount == 0 || math.Abs(delivered/e.repeatedRate-1) > repetitionTolerance:
 		e.repetitionCount, e.repeatedRate = 1, delivered

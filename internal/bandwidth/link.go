@@ -3,6 +3,7 @@ package bandwidth
 import (
 	"time"
 
+	"sunkv/internal/cluster"
 	"sunkv/internal/mono"
 )
 
@@ -13,6 +14,9 @@ const (
 	// windowMargin is added to the round trip, so that grants continue while earlier ones are being sent.
 	windowMargin   = 125 * time.Millisecond
 	maxWindowBytes = 32 << 20
+	// Another source starts once the bytes in flight take at most the round trip plus switchMargin, or minSwitchDuration.
+	switchMargin      = 2 * time.Millisecond
+	minSwitchDuration = 25 * time.Millisecond
 	// urgencyLifetime is how long a refused reservation counts as demand.
 	urgencyLifetime = 200 * time.Millisecond
 )
@@ -41,6 +45,8 @@ type Link struct {
 	tokens        float64
 	refillTime    mono.Time
 	inFlightBytes int
+	// source is the node that got the last reservation after SwitchSource.
+	source cluster.NodeID
 	// requestedBytes is the total that was reserved or charged, and not cancelled.
 	requestedBytes int64
 	// refusalTimes holds when a reservation of each Urgency was last cut short.
@@ -70,6 +76,19 @@ func (l *Link) refill() {
 func (l *Link) setRate(rate float64) {
 	l.refill()
 	l.rate = rate
+}
+
+// SwitchSource makes source the sender of the next reservations, or returns when to ask again. Every source sends at
+// the full rate, so it must not start while the previous one has credit left.
+func (l *Link) SwitchSource(source cluster.NodeID, urgency Urgency) (retryAfter time.Duration) {
+	flightDuration := time.Duration(float64(l.inFlightBytes) / l.rate * float64(time.Second))
+	if excess := flightDuration - max(l.RoundTrip()+switchMargin, minSwitchDuration); source != l.source && excess > 0 {
+		l.refill()
+		l.recordRefusal(urgency)
+		return min(excess+time.Millisecond, burstDuration)
+	}
+	l.source = source
+	return 0
 }
 
 // Reserve grants up to maxBytes, which stay in flight until Complete or Cancel. If it grants nothing, retryAfter

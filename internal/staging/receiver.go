@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// A source may send slackDuration of the rate beyond its credit, so that a low estimate costs no round trip.
+	// A source may send slackDuration of the rate beyond its last credit, so that a low estimate costs no round trip.
 	slackDuration = 20 * time.Millisecond
 	minSlackBytes = 32 << 10
 	maxSlackBytes = 256 << 10
@@ -95,7 +95,10 @@ func computeSlackBytes(link *bandwidth.Link) int {
 // grantCredit passes bytes that were reserved on the link to the source.
 func (r *receiver) grantCredit(stream *incomingStream, byteCount int) {
 	stream.reservedBytes += byteCount
-	stream.limit = max(stream.limit, stream.reservedBytes+computeSlackBytes(stream.link))
+	stream.limit = max(stream.limit, stream.reservedBytes)
+	if stream.reservedBytes >= stream.expectedBytes {
+		stream.limit = max(stream.limit, stream.reservedBytes+computeSlackBytes(stream.link))
+	}
 	r.sendPull(stream, false)
 }
 

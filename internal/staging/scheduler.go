@@ -228,9 +228,15 @@ func (s *scheduler) offerBudget(t *transfer, link *bandwidth.Link) (retryAfter t
 	var source cluster.NodeID
 	var neededBytes int
 	if t.stream != nil && t.stream.link == link {
-		neededBytes = t.stream.expectedBytes - t.stream.reservedBytes
+		source, neededBytes = t.stream.source, t.stream.expectedBytes-t.stream.reservedBytes
 	} else if source = s.chooseSource(t, link); source != 0 {
 		neededBytes = receiver.estimateWireBytes(t)
+	}
+	// A final pass is small and somebody waits for it, so it overlaps with the stream that it interrupts.
+	if neededBytes > 0 && t.position.class != classFinalPass {
+		if retryAfter := link.SwitchSource(source, classUrgencies[t.position.class]); retryAfter > 0 {
+			return retryAfter
+		}
 	}
 	for neededBytes > 0 {
 		grantedBytes, retryAfter := link.Reserve(neededBytes, classUrgencies[t.position.class])

@@ -31,6 +31,10 @@ type stormOptions struct {
 	duration      time.Duration
 	hidesCapacity bool
 	disablePacing bool
+	// mixesSources gives each copy a random source in region a. Otherwise each node copies from one source.
+	mixesSources bool
+	// isUrgent copies for present demand, and not for a forecast.
+	isUrgent bool
 	// nodesPerRegion defaults to 3.
 	nodesPerRegion int
 }
@@ -38,7 +42,9 @@ type stormOptions struct {
 // storm runs round trips like those of writes from region a to region b, beside copies in the same direction.
 type storm struct {
 	*testCluster
-	latencies []time.Duration
+	priority     Priority
+	mixesSources bool
+	latencies    []time.Duration
 }
 
 type stormResult struct {
@@ -52,6 +58,10 @@ func startStorm(t *testing.T, options stormOptions) *storm {
 		regions: []string{"a", "b", "c"}, nodesPerRegion: cmp.Or(options.nodesPerRegion, 3),
 		hidesCapacity: options.hidesCapacity, service: Config{DisablePacing: options.disablePacing},
 	})}
+	s.mixesSources = options.mixesSources
+	if s.priority = PriorityForecast; options.isUrgent {
+		s.priority = PriorityDemand
+	}
 	const writesPerSecond = 100
 	writeBytes := int(stormLiveShare * options.linkMbitS * 1e6 / 8 / writesPerSecond / float64(s.options.nodesPerRegion))
 	for index := range s.options.nodesPerRegion {
@@ -78,7 +88,11 @@ func (s *storm) queueCopies() {
 		target, requests := s.nodes[s.options.nodesPerRegion+index], make(map[shard.ID]Request)
 		for range 12 {
 			id := shard.ID(100*index + len(requests) + 1)
-			requests[id] = s.createShard(id, 100, int(s.options.world.LinkMbitS*400), s.nodes[index]).buildRequest(PriorityForecast)
+			source := s.nodes[index]
+			if s.mixesSources {
+				source = s.nodes[s.world.Rand().IntN(s.options.nodesPerRegion)]
+			}
+			requests[id] = s.createShard(id, 100, int(s.options.world.LinkMbitS*400), source).buildRequest(s.priority)
 			target.stage(requests[id])
 		}
 		target.service.OnReady(func(id shard.ID) {
@@ -149,8 +163,11 @@ func TestStormLeavesLiveTrafficAlone(t *testing.T) {
 		{duration: 30 * time.Second, linkMbitS: 7, roundTrip: 130 * time.Millisecond, hidesCapacity: true},
 		{duration: 15 * time.Second, linkMbitS: 40, roundTrip: 90 * time.Millisecond},
 		{duration: 15 * time.Second, linkMbitS: 40, roundTrip: 250 * time.Millisecond, hidesCapacity: true},
+		{duration: time.Minute, linkMbitS: 9, roundTrip: 70 * time.Millisecond, mixesSources: true, isUrgent: true},
+		{duration: 30 * time.Second, linkMbitS: 7, roundTrip: 250 * time.Millisecond, mixesSources: true},
+		{duration: 15 * time.Second, linkMbitS: 40, roundTrip: 90 * time.Millisecond, mixesSources: true},
 	} {
-		t.Run(fmt.Sprintf("%v Mbit, %v, hidden %v", options.linkMbitS, options.roundTrip, options.hidesCapacity), func(t *testing.T) {
+		t.Run(fmt.Sprintf("%v Mbit, %v, hidden %v, mixed %v", options.linkMbitS, options.roundTrip, options.hidesCapacity, options.mixesSources), func(t *testing.T) {
 			for _, miss := range runStorm(t, options) {
 				t.Error("missed a target: ", miss)
 			}
