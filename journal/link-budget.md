@@ -44,6 +44,6 @@ traffic more slowly during congestion, gives 79%.
 
 ## Not shown
 
-The real-process storm ran only on a machine with a load average of 58 to 106, where p99 without bulk varied from 80 to 238 ms. It cannot
-resolve 15%; in the one run whose baseline was undisturbed and that printed medians, they differed by under 2 ms. It has not run on separate machines. The floor of 30% for repair is a judgement:
-15% left repair slow on links that forwarded reads filled, and the effect of 30% on that scenario was not measured.
+The figures above are from a budget of 88% and one source for each node. staging-storm.md has real processes, separate machines, and
+why the budget is now 83%. The floor of 30% for repair is a judgement: 15% left repair slow on links that forwarded reads filled, and
+the effect of 30% on that scenario was not measured.

@@ -98,6 +98,9 @@ func (c testCluster) compareWithBaseline(linkMbitS float64, baseline, actual sto
 	if min(share, earlyShare) < 0.75 || p99 > baselineP99*115/100 {
 		c.Error("expected bulk to use 75% of the spare capacity, and p99 to rise by at most 15%")
 	}
+	if share > 1.1 {
+		c.Errorf("the link carried more than %v Mbit/s, so its cap is not in force", linkMbitS)
+	}
 }
 
 // BenchmarkStorm compares writes with and without a backlog of copies, before and after the link silently halves.
