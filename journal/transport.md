@@ -58,4 +58,4 @@ three round trips. Not built: dialing a second connection on suspicion, and keep
 
 An idle node with five peers used 2.8% and 3.4% of a core in two 10 s samples (load average 60), with about 110 loop
 wake-ups, 80 writes and 4 disk syncs a second. About 40 of the writes carry messages. The candidates are to send
-acknowledgements inside heartbeats, and to align all periodic timers.
+acknowledgements inside heartbeats, and to align all periodic timers. [scale.md](scale.md) has what became of them.

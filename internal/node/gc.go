@@ -61,7 +61,7 @@ func (t *collectorTuner) adjustPercent() {
 }
 
 // stopPeriodicCollections replaces the percentage by a memory limit with the same goal. Only without a percentage does
-// the runtime not collect every 2 minutes, which costs an idle node with many replicas more than all its work.
+// the runtime not collect every 2 minutes, and each collection scans all replicas.
 func (t *collectorTuner) stopPeriodicCollections() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

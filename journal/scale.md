@@ -1,0 +1,62 @@
+# Scale: what broke first
+
+docs/scale.md has the hardware and the final figures. This is how they came about. Every figure is from a single run
+unless it says otherwise, and the virtual machines differ in speed by up to a factor of 2.
+
+## A follower's apply backlog killed 15 of 60 nodes
+
+The preload of `large` ended with 15 nodes exiting with "a write to the data directory has not finished after 30s". No disk
+was slow. A follower outside the quorum's path stores entries faster than it applies them, and the only limit was per shard.
+Surviving heaps were up to 1.8 GB. One apply job took the whole queue, so each job was longer than the last, until the
+watchdog fired.
+
+| Attempt | Result on the 60 machines |
+| --- | --- |
+| Jobs of 2 MiB, and drop all appends above 16 MiB queued | No exit, heaps under 420 MB. But with both followers lagging, fresh traffic took every free byte, and one shard's write failed for 2 minutes. |
+| The same, but from 8 to 24 MiB take a repeated append that a commit waits for | The preload finished (one run). Kept. |
+
+Before that, the preload itself had failed: its 512 workers shared one limit, all ended up at the slowest node, and that node's
+loop was busy for 162 of 240 s. The limits are now per node. I did not find out what the loop spent that time on.
+
+## Liveness events blocked the loop
+
+2,000,000 shards on 12 local processes stalled near 700,000, with promises expiring for ever, even after the machine's load had fallen.
+89% of one node's loop was `OnPeerChange`, which visited all replicas (about 175,000) at once. That delayed heartbeats, which
+caused the next event. The visit now takes 4,096 replicas per iteration, and repeated events of one peer share a pass.
+The next run reached 2,000,000, but on 24 processes, so the two runs differ in more than this change.
+An index from peer to replicas would avoid the scan. It was not built: grants can outlive membership, so it needs hooks in the lease code.
+
+## Peers of the catalog's leaders
+
+The router exchanged heartbeats with every node that it forwarded to. While 60 nodes created shards, sampled nodes had up to 45 peers.
+
+| Attempt | Result |
+| --- | --- |
+| Start heartbeats only after a timeout or a report of silence | 96 nodes had 11 peers right after creating shards. But 960 starved nodes reached 200 to 300 peers each, and `init` never finished: every probe timed out, each search round asked 16 random nodes, and each became a peer. |
+| Also: at most 24 peers, none for probes of other nodes than the leader, random nodes in every eighth round only | The same 960 nodes formed a cluster with 11 peers. Kept. |
+
+Still open: with 480 starved nodes all creating shards, one catalog shard timed out for about 2 minutes, until the clients stopped.
+Three nodes had 122 to 223 peers, since the limit applies only at the side that starts heartbeats, and each machine had over 55,000 sockets.
+The cluster recovered by itself. I did not separate the product's share from that of the saturated machines.
+
+## Idle CPU
+
+A profile of an idle node is wake-ups: 42% scheduler, 34% system calls, 11% event loop.
+
+| Change | 3 processes on one machine, 20 s | 6 machines, 125 s |
+| --- | --- | --- |
+| none | 4.5% | 3.9% to 11.4% |
+| Periodic timers aligned, acknowledgements on the arrival of a heartbeat | 1.6% | 3.4% to 6.4% (beside the row above, on the same machines) |
+| Also no periodic garbage collection | | 3.5% to 5.9%, and 3.7% to 6.6% |
+
+The first column misled me: processes on one machine share a clock, so their aligned heartbeats coincide, and there were only two peers.
+The two changes of the second row were not measured apart. I expected the collection every 2 minutes to cost 1% of a core; no gain
+shows above the noise. Not built: fewer goroutine hops per message (reader, loop, writer), and one packet for a heartbeat and a response.
+The disk guard's four syncs a second are 6% of the profile, so I left them: they bound an undetected rollback.
+
+## Measurements that failed
+
+- 960 processes at the lowest priority on the shared 32-core machine: load average 1,600, never ready. An idle process costs 2.5% of a core, so they need about 30 free cores.
+- One load machine per region: its user-space network tunnel took 1.4 cores at 27,000 requests/s, and the tunnel of each node another 0.7 of its 2 cores.
+  95% of the slow arrival reads were local delay or generator lag. That led to `bench load --node`.
+- Read latency at 70% of peak with generator and six nodes on one machine: more connections made it worse, so the generator competes with the nodes.
