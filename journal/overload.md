@@ -60,3 +60,21 @@ How much of the excess is the node's was not measured.
 
 Wrong guesses: a lock in the development clock, and a convoy on the inbox's mutex. An execution trace showed the loop blocked
 for 0.16 s of 5 s. It was simply given up to 131,072 requests per iteration, with heartbeats behind them.
+
+### Limiting the busy connections
+
+Go runs goroutines in turn, so the loop, the heartbeat readers and the log writer each wait behind up to 2,048 runnable
+connections. Now at most a quarter of the processors work through large input at once; small requests and local reads need no
+permit. Two virtual machines, old and new alternating:
+
+| | Before (3 runs) | With permits (4 runs) |
+| --- | --- | --- |
+| Small writes: slowest reply | 4.7 to 5.2 s | 3.0 to 3.8 s |
+| Small writes: expired promises | 10, 0, 15 | 4, 0, 0, 0 |
+| Large writes: slowest reply (2 runs before) | 5.4 and 6.9 s | 3.6 to 5.6 s |
+| Large writes: expired promises (2 runs before) | 24, 29 | 20, 4, 13, 2 |
+
+The first "before" run was on a third machine. It helps, and **both floods still fail**. The earlier counts of 0 and 1 expired
+promises did not repeat on these machines. The log of one run shows log writes of 630 to 830 ms, above the 600 ms after which a node
+gives up its leases. Not tried: the load on another machine, to separate the client's wait from the node's, and telling a
+slow disk from a stalled one by its progress.

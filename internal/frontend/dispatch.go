@@ -94,6 +94,9 @@ func (c *connection) execute(request *kv.Request, allowsTryAgain bool) error {
 			return nil
 		}
 	}
+	if len(request.Payload)+c.reader.Buffered() >= permitBytes {
+		c.pipeline.permit.acquire()
+	}
 	if err := c.pipeline.enqueue(c.replies, cloneRequest(request), allowsTryAgain); err != nil {
 		return c.server.newFailure(codeUnavailable, err)
 	}

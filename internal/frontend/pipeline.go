@@ -39,6 +39,8 @@ type pipeline struct {
 	server *Server
 	// output never blocks.
 	output io.Writer
+	// permit belongs to the connection's goroutine.
+	permit permit
 	// pendingCount is len(pending), stored after replies are written. While it is 0, only the connection's goroutine
 	// uses the pipeline.
 	pendingCount atomic.Int32
@@ -70,7 +72,7 @@ type completion struct {
 }
 
 func newPipeline(server *Server, output io.Writer) *pipeline {
-	p := &pipeline{server: server, output: output}
+	p := &pipeline{server: server, output: output, permit: permit{permits: server.permits}}
 	p.progress.L = &p.mutex
 	return p
 }
@@ -132,6 +134,7 @@ func (p *pipeline) charge(charged *operation, byteCount int) {
 
 // flush submits queued requests, and sends replies after those of every request.
 func (p *pipeline) flush(replies []byte) error {
+	defer p.permit.release()
 	if !p.isIdle() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
@@ -169,6 +172,7 @@ func (p *pipeline) waitWhile(condition func() bool) {
 		p.advance()
 	}
 	for len(p.pending) > 0 && condition() {
+		p.permit.release()
 		p.progress.Wait()
 	}
 }

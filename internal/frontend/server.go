@@ -58,6 +58,7 @@ type Server struct {
 	config    Config
 	memory    memoryBudget
 	metrics   *metrics
+	permits   chan struct{}
 	startTime mono.Time
 
 	// draining is closed, and isDraining set, when Shutdown begins.
@@ -80,6 +81,7 @@ func NewServer(config Config) *Server {
 	s := &Server{
 		config:      config,
 		memory:      memoryBudget{limit: config.MaxBufferBytes},
+		permits:     newPermits(),
 		startTime:   config.Clock.Now(),
 		draining:    make(chan struct{}),
 		connections: make(map[*connection]struct{}),
