@@ -35,3 +35,17 @@ on the same seed, but the other checks were not run on it.
 | A region is killed under load, among ten faults | `sunkv bench faults`, seeds 1 and 2 | 0 violations; `max_unavailable_ms` 2,762 and 2,789 |
 | The checker fails on a stale read, a lost write and a duplicate | `go test ./internal/history ./internal/bench` | passes |
 | `wrong-forecast`, seed 1 | `sunkv bench wrong-forecast` | 1.72% slow reads (`reactive`: 4.45%); at most 8 handoffs and 12 voter changes |
+
+## Later versions against it
+
+`standard`, seed 1 (used for tuning), `predictive`, one run each on the same 8-core virtual machine:
+
+| | Slow arrival reads | Slow reads | `write_ratio` | Multi-region | Staged on day 2 | `wan_bytes`, day 2 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `baseline` | 0.50% | 0.39% | 1.164 | 1.42 | 1.84% | 384 MB |
+| `0650afe` | 0.46% | 0.27% | 1.151 | 1.39 | 0.80% | 289 MB |
+
+The first three columns are within the variation between runs: on other machines of that size, fresh seeds gave 0.55% to 1.43%. Three quarters
+of the baseline's slow arrival reads waited for a processor. I suspected garbage collection in the load generator, but a trace showed cycles
+of about 10 ms, 30 s apart. With 32 cores, seed 201 fell from 1.34% to 0.24%, and its remote reads stayed the same. CPU time per operation is
+compared in docs/performance.md.

@@ -41,7 +41,7 @@ alternating 15 s runs.
 I expected the larger memtable to let log entries and their deletions cancel before a flush. It lost instead, probably
 because each insert into the larger skiplist misses the processor's cache more often.
 
-**The target is missed: 1.1 to 1.25 times etcd, not 2.** The profile is flat: event loop 40%, apply 22%, flush and
+**The target is missed: 1.0 to 1.25 times etcd over five runs, not 2.** The profile is flat: event loop 40%, apply 22%, flush and
 compaction 16%, log writes 11%, garbage collection 5%. Its top entries are plain field loads, that is, cache misses. The
 cause is structural. etcd puts the 1,536 writes in flight into one log and one message. Here they are spread over 1,000
 Raft groups, so each write or two pays for its own `Ready`, messages and applied state, on memory that has gone cold.

@@ -95,7 +95,7 @@ their key. No run had a violation. The runs of small 1 and standard 1 predate th
 | wrong-forecast 1 | 16.3% | 11.9% | 6.15% | 62.5% | 1.445 | 2.081 | 3.299 | 2.8% | 8, 12 | 0 |
 | wrong-forecast 1, reactive | 23.9% | 23.6% | 3.22% | 9.9% | 1.327 | 1.967 | 3.169 | 2.4% | 8, 10 | 0 |
 
-- **No real run has met the targets for slow reads or the write ratio.** They need a run on an idle machine. Writes of single-region
+- **None of these runs met the targets for slow reads or the write ratio.** They need a run on an idle machine. Writes of single-region
   shards took 8 to 21 ms more than their floor here, and a write ratio of 1.15 leaves about 6 ms.
 - On wrong-forecast, `predictive` had the busier machine, and its share of slow reads was 1.9 times that of `reactive`. The
   part due to placement was 1.63% against 2.99%.
@@ -106,4 +106,4 @@ their key. No run had a violation. The runs of small 1 and standard 1 predate th
   standard 2 staged 0.71% against an estimate of 0.65%.
 - The 28 handoffs are explained in [demand-reports.md](demand-reports.md).
 
-Not measured: unseen seeds, the headline with retained copies limited to 3.15, and `standard` under the other three policies.
+docs/performance.md has the later runs on unseen seeds, under all four policies and with fewer retained copies.
