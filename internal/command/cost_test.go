@@ -2,6 +2,7 @@ package command
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
 
 	"sunkv/internal/kv/kvtest"
@@ -32,15 +33,33 @@ func TestGetAndSetCost(t *testing.T) {
 	}
 }
 
+// sizeIndependentCommands run in this order on a shard from fillShard.
+var sizeIndependentCommands = []string{
+	"HGET hash f7", "HLEN hash", "HSCAN hash 0", "SCAN 0 SHARD default", "XLEN stream", "XREVRANGE stream + - COUNT 10",
+	"XRANGE stream 500 + COUNT 10", "XREAD COUNT 10 STREAMS stream 0", "XADD stream * f v", "XDEL stream 0-1", "XTRIM stream MINID 50",
+	"XTRIM stream MAXLEN 10", "XRANGE stream - +", "RENAME hash moved", "DEL moved", "HSET moved f v", "HGETALL moved", "SET stream v",
+}
+
+// BenchmarkMemoryByShardSize logs the bytes that each command allocates. Run it with -benchtime 1x -v.
+func BenchmarkMemoryByShardSize(b *testing.B) {
+	for _, count := range []int{1000, 1_000_000} {
+		h := newHarness(b)
+		h.fillShard(count)
+		for _, text := range append([]string{"GET k1", "GET k7", "SET k7 w"}, sizeIndependentCommands...) {
+			var before, after runtime.MemStats
+			runtime.ReadMemStats(&before)
+			cost := h.measureCost(text)
+			runtime.ReadMemStats(&after)
+			b.Logf("%7d records, %-30s %6d bytes, %+v", count, text, after.TotalAlloc-before.TotalAlloc, cost)
+		}
+	}
+}
+
 func TestCostDoesNotDependOnShardSize(t *testing.T) {
 	small, large := newHarness(t), newHarness(t)
 	small.fillShard(1000)
 	large.fillShard(20_000)
-	for _, text := range []string{
-		"HGET hash f7", "HLEN hash", "HSCAN hash 0", "SCAN 0 SHARD default", "XLEN stream", "XREVRANGE stream + - COUNT 10",
-		"XRANGE stream 500 + COUNT 10", "XREAD COUNT 10 STREAMS stream 0", "XADD stream * f v", "XDEL stream 0-1", "XTRIM stream MINID 50",
-		"XTRIM stream MAXLEN 10", "XRANGE stream - +", "RENAME hash moved", "DEL moved", "HSET moved f v", "HGETALL moved", "SET stream v",
-	} {
+	for _, text := range sizeIndependentCommands {
 		if smallCost, largeCost := small.measureCost(text), large.measureCost(text); smallCost != largeCost {
 			t.Errorf("%s costs %+v in a small shard and %+v in a large one", text, smallCost, largeCost)
 		}
