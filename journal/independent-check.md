@@ -76,3 +76,9 @@ go test ./test/blackbox -run TestPromises -v -timeout 20m -seed 1 -duration 240s
 ```
 
 `-output-directory DIR` keeps the logs, the data and `history.jsonl`. A seed fixes the random choices, but not the timing.
+
+## After the last fixes
+
+`go test ./test/blackbox -run TestPromises -v -timeout 20m -seed S -duration 240s -faults all -shards 4 -nodes-per-region 2 -destroy-region`
+passed with seeds 27, 28 and 29 at `fe2e93c` (172,000 to 186,000 operations each), and with seed 30 and 200 s after the one later
+product change, the frontend's permits. The gaps in the docs about `shards_degraded`, about drop and about this check are closed.
