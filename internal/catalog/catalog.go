@@ -4,7 +4,6 @@ package catalog
 
 import (
 	"fmt"
-	"strings"
 	"time"
 
 	"sunkv/internal/cluster"
@@ -158,7 +157,7 @@ func (c *Catalog) findRecordShard(name string, done func(*shard.Config, error)) 
 		c.store.Loop.Defer(func() { done(nil, errNotJoined) })
 		return "", false
 	}
-	if !strings.HasPrefix(name, cluster.SystemShardPrefix) {
+	if !cluster.IsSystemShard(name) {
 		recordShards := systemShards[1:]
 		return string(recordShards[kv.HashKey([]byte(name))%uint64(len(recordShards))].Name), true
 	}

@@ -36,10 +36,10 @@ func (h *Host) loadGroup(id shard.ID) error {
 	if stored.State, err = shard.LoadState(h.config.Engine, id); err != nil {
 		return err
 	}
-	if _, err := h.loadRecord(id, shard.SuffixHardState, stored.HardState); err != nil {
+	if err := shard.LoadReplicaRecord(h.config.Engine, id, shard.SuffixHardState, stored.HardState); err != nil {
 		return err
 	}
-	if _, err := h.loadRecord(id, shard.SuffixLogStart, start); err != nil {
+	if err := shard.LoadReplicaRecord(h.config.Engine, id, shard.SuffixLogStart, start); err != nil {
 		return err
 	}
 	if stored.Log, err = raftlog.LoadLog(h.config.Engine, id, start, stored.State.GetIndex()); err != nil {
@@ -63,17 +63,6 @@ func (h *Host) loadGroup(id shard.ID) error {
 		g.Remove()
 	}
 	return nil
-}
-
-func (h *Host) loadRecord(id shard.ID, suffix byte, record interface{ UnmarshalVT([]byte) error }) (found bool, err error) {
-	value, found, err := h.config.Engine.Get(shard.EncodeReplicaKey(id, suffix), nil)
-	if err == nil {
-		err = record.UnmarshalVT(value)
-	}
-	if err != nil {
-		return false, fmt.Errorf("read record %q of the replica of shard %x: %w", suffix, id, err)
-	}
-	return found, nil
 }
 
 func (h *Host) addGroup(id shard.ID, added *replica.Replica) *group {
@@ -124,7 +113,7 @@ func (h *Host) findTombstone(id shard.ID) (tombstone *replica.Tombstone, ok bool
 		return nil, false
 	}
 	if err == nil {
-		_, err = h.loadRecord(id, shard.SuffixTombstone, tombstone)
+		err = shard.LoadReplicaRecord(h.config.Engine, id, shard.SuffixTombstone, tombstone)
 	}
 	if err != nil {
 		h.config.Loop.Fail(err)

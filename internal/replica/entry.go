@@ -62,7 +62,7 @@ func decodeEntries(decoded []*entry, entries []*raftpb.Entry) ([]*entry, error) 
 
 func (r *Replica) appendUnapplied(entries []*raftpb.Entry) (err error) {
 	oldCount := len(r.unapplied)
-	if r.env != nil && len(r.env.received) > 0 {
+	if len(r.env.received) > 0 {
 		// Raft appends a suffix of the entries that it is given.
 		r.unapplied = append(r.unapplied, r.env.received[len(r.env.received)-len(entries):]...)
 	} else if r.unapplied, err = decodeEntries(r.unapplied, entries); err != nil {

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"fmt"
+
 	"sunkv/internal/kv"
 	"sunkv/internal/raftlog"
 	"sunkv/internal/shard"
@@ -37,18 +39,18 @@ func (r *Replica) LastEntry() (index, term uint64) { return r.lastIndex, r.lastT
 // the records through batch, and never commits it.
 func ReplayLog(reader storage.Reader, state *shard.State, batch storage.IndexedBatch, machine kv.StateMachine) (*shard.State, error) {
 	id, start := state.Config.ShardID(), &raftlog.Position{}
-	if err := storage.LoadMessage(reader, string(shard.EncodeReplicaKey(id, shard.SuffixLogStart)), start); err != nil {
+	if err := shard.LoadReplicaRecord(reader, id, shard.SuffixLogStart, start); err != nil {
 		return nil, err
 	}
 	log, err := raftlog.LoadLog(reader, id, start, state.Index)
 	if err != nil {
 		return nil, err
 	}
-	decoder := &Replica{shardID: id}
-	if err := decoder.appendUnapplied(log.Cached()); err != nil {
-		return nil, err
+	entries, err := decodeEntries(nil, log.Cached())
+	if err != nil {
+		return nil, fmt.Errorf("log of shard %x: %w", id, err)
 	}
-	task := &ApplyTask{entries: decoder.unapplied, state: state}
+	task := &ApplyTask{entries: entries, state: state}
 	err = task.Run(batch, machine)
 	return task.state, err
 }

@@ -25,6 +25,14 @@ func EncodeReplicaKey(id ID, suffix byte) []byte {
 	return append(binary.BigEndian.AppendUint64(key, uint64(id)), suffix)
 }
 
+// LoadReplicaRecord decodes one part of a replica's state into record, which stays empty if that part is absent.
+func LoadReplicaRecord(reader storage.Reader, id ID, suffix byte, record interface{ UnmarshalVT([]byte) error }) error {
+	if err := storage.LoadMessage(reader, string(EncodeReplicaKey(id, suffix)), record); err != nil {
+		return fmt.Errorf("read record %q of the replica of shard %x: %w", suffix, id, err)
+	}
+	return nil
+}
+
 // LoadState returns the applied state of the initialized replica of id, or nil if there is none. If reader is a
 // snapshot, its records of the shard are exactly that state, unless the Copier is installing.
 func LoadState(reader storage.Reader, id ID) (*State, error) {
