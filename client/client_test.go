@@ -143,6 +143,29 @@ func TestConditions(t *testing.T) {
 	}
 }
 
+func TestValueConditions(t *testing.T) {
+	c, _, _ := startRegions(t, client.Options{})
+	ctx := t.Context()
+	expectResult(t, c.Set(ctx, "{a}version", 7, 0), "OK")
+	expectResult(t, c.HSet(ctx, "{a}members", "ada", "admin"), 1)
+	for _, test := range []struct {
+		version        int
+		role           string
+		expectsFailure bool
+	}{{6, "admin", true}, {7, "guest", true}, {7, "admin", false}} {
+		_, err := c.TxPipelined(ctx, func(block redis.Pipeliner) error {
+			client.RequireValue(ctx, block, "{a}version", test.version)
+			client.RequireField(ctx, block, "{a}members", "ada", test.role)
+			block.Incr(ctx, "{a}version")
+			return nil
+		})
+		if client.IsConditionFailed(err) != test.expectsFailure || (err != nil) != test.expectsFailure {
+			t.Errorf("the block %+v returned %v", test, err)
+		}
+	}
+	expectResult(t, c.Get(ctx, "{a}version"), "8")
+}
+
 func TestClientReturnsToTheNearRegion(t *testing.T) {
 	c, near, _ := startRegions(t, client.Options{})
 	near.failure.Store(&kv.ErrUnavailable)
