@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"sunkv/internal/devcluster"
 )
 
 // preset is a recipe for Generate.
@@ -74,6 +76,7 @@ type site struct {
 	holidays []string
 }
 
+// sites has the order of devcluster.DefaultRegions, whose round trips it uses.
 var sites = []site{
 	{"tokyo", "Asia/Tokyo", []string{"2027-02-11", "2027-02-23", "2027-03-22"}},
 	{"singapore", "Asia/Singapore", []string{"2027-02-08", "2027-03-10", "2027-03-26"}},
@@ -83,19 +86,9 @@ var sites = []site{
 	{"oregon", "America/Los_Angeles", []string{"2027-02-15"}},
 }
 
-// siteRTTMillis holds the round trips between sites, by index.
-var siteRTTMillis = [][]float64{
-	{0, 70, 130, 250, 150, 100},
-	{70, 0, 60, 160, 215, 165},
-	{130, 60, 0, 120, 190, 220},
-	{250, 160, 120, 0, 90, 140},
-	{150, 215, 190, 90, 0, 65},
-	{100, 165, 220, 140, 65, 0},
-}
-
 func (p preset) createConfig(name string, seed int64) Config {
 	config := Config{
-		Name: name, Seed: seed, RTTMillis: siteRTTMillis, LinkMbitS: p.linkMbitS, NodesPerRegion: 1, DaySeconds: p.daySeconds,
+		Name: name, Seed: seed, RTTMillis: devcluster.DefaultRTTMillis, LinkMbitS: p.linkMbitS, NodesPerRegion: 1, DaySeconds: p.daySeconds,
 		ReplayStart: p.measureStart.Add(-warmUp), MeasureStart: p.measureStart, ReplayEnd: p.measureStart.AddDate(0, 0, p.measuredDays),
 		ValueBytes: 300, KeyZipf: 0.99, StreamReadShare: 0.1, StreamWriteShare: 0.5,
 	}
