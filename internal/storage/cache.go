@@ -3,7 +3,6 @@ package storage
 import (
 	"sync"
 
-	"github.com/VictoriaMetrics/fastcache"
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -12,12 +11,6 @@ const (
 	cacheStripeCount = 4096
 	// maxCachedValueBytes keeps large values, whose lookup is a small part of their cost, from evicting small ones.
 	maxCachedValueBytes = 8 << 10
-)
-
-// The last byte of a cached value.
-const (
-	cachedAbsent = iota
-	cachedPresent
 )
 
 // cacheStripe orders the cache updates of the keys that hash to it.
@@ -31,7 +24,7 @@ type cacheStripe struct {
 // recordCache holds recently used records, and the absence of records. A key is in the cache only while no commit
 // that changes it is in progress, so a hit always equals what Pebble would return.
 type recordCache struct {
-	entries *fastcache.Cache
+	entries *cacheTable
 	stripes [cacheStripeCount]cacheStripe
 }
 
@@ -41,10 +34,11 @@ func (c *recordCache) findStripe(hash uint64) *cacheStripe { return &c.stripes[h
 
 // get appends the value of key to buffer. On a miss it reads source, and keeps the result unless a commit interfered.
 func (c *recordCache) get(source pebbleReader, key, buffer []byte) (value []byte, found bool, err error) {
-	if entry, isHit := c.entries.HasGet(buffer, key); isHit {
-		return entry[:len(entry)-1], entry[len(entry)-1] == cachedPresent, nil
+	hash := xxhash.Sum64(key)
+	if value, found, isHit := c.entries.get(hash, key, buffer); isHit {
+		return value, found, nil
 	}
-	stripe := c.findStripe(xxhash.Sum64(key))
+	stripe := c.findStripe(hash)
 	stripe.mutex.Lock()
 	version, isQuiet := stripe.version, stripe.writerCount == 0
 	stripe.mutex.Unlock()
@@ -54,21 +48,15 @@ func (c *recordCache) get(source pebbleReader, key, buffer []byte) (value []byte
 	stripe.mutex.Lock()
 	defer stripe.mutex.Unlock()
 	if stripe.version == version {
-		c.store(key, value[len(buffer):], found)
+		c.store(hash, key, value[len(buffer):], found)
 	}
 	return value, found, nil
 }
 
-func (c *recordCache) store(key, value []byte, found bool) {
-	if len(value) > maxCachedValueBytes {
-		return
+func (c *recordCache) store(hash uint64, key, value []byte, found bool) {
+	if len(value) <= maxCachedValueBytes {
+		c.entries.set(hash, key, value, found)
 	}
-	var buffer [512]byte
-	entry := append(append(buffer[:0], value...), cachedAbsent)
-	if found {
-		entry[len(value)] = cachedPresent
-	}
-	c.entries.Set(key, entry)
 }
 
 // begin announces a commit. It returns the new version, or 0 if another commit of the stripe is in progress.
@@ -103,7 +91,7 @@ func (c *recordCache) commit(batch *pebble.Batch, keepValues bool, commitBatch f
 	for index := range writes {
 		write := &writes[index]
 		write.version = c.findStripe(write.hash).begin()
-		c.entries.Del(write.key)
+		c.entries.delete(write.hash)
 	}
 	// Pebble takes the memory of a large batch, but does not modify it, so writes stays valid.
 	err = commitBatch()
@@ -111,7 +99,7 @@ func (c *recordCache) commit(batch *pebble.Batch, keepValues bool, commitBatch f
 		stripe := c.findStripe(write.hash)
 		stripe.mutex.Lock()
 		if stripe.writerCount--; keepValues && err == nil && stripe.version == write.version {
-			c.store(write.key, write.value, write.isPut)
+			c.store(write.hash, write.key, write.value, write.isPut)
 		}
 		stripe.mutex.Unlock()
 	}
@@ -123,7 +111,7 @@ func (c *recordCache) commitUncached(commitBatch func() error) error {
 	for index := range c.stripes {
 		c.stripes[index].begin()
 	}
-	c.entries.Reset()
+	c.entries.deleteAll()
 	err := commitBatch()
 	for index := range c.stripes {
 		stripe := &c.stripes[index]

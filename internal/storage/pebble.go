@@ -12,7 +12,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/VictoriaMetrics/fastcache"
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -59,12 +58,14 @@ func OpenPebble(directory string, options Options) (Engine, error) {
 		return nil, fmt.Errorf("open store %q: %w", directory, classifyError(err))
 	}
 	engine.pebbleReader, engine.db = pebbleReader{db}, db
-	engine.cache.entries = fastcache.New(int(options.CacheBytes/recordCacheDivisor) + 1)
+	if engine.cache.entries, err = newCacheTable(options.CacheBytes / recordCacheDivisor); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
 	if err = engine.markers.load(engine); err == nil {
 		err = checkFormatVersion(engine)
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("open store %q: %w", directory, err), db.Close())
+		return nil, errors.Join(fmt.Errorf("open store %q: %w", directory, err), engine.Close())
 	}
 	return engine, nil
 }
@@ -230,8 +231,7 @@ func (e *pebbleEngine) Close() error {
 	for snapshot := range e.snapshots.Range {
 		snapshot.(Snapshot).Close()
 	}
-	e.cache.entries.Reset()
-	return e.db.Close()
+	return errors.Join(e.cache.entries.close(), e.db.Close())
 }
 
 type pebbleSnapshot struct {
