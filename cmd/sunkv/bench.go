@@ -132,6 +132,7 @@ The subcommands divide such a run among machines. The exit status is 1 unless al
 	flags.addDiagnosticsFlag(command)
 	flags.addReportFlags(command)
 	local := addLocalClusterFlags(command)
+	command.Flags().Float64Var(&flags.options.MaxCopies, "max-copies", 0, maxCopiesUsage)
 	command.Flags().StringArrayVar(&local.NodeFlags, "node-flag", nil, "add this `flag` to every node's command line; repeatable")
 	for _, name := range []string{"port", "dir", "node-flag"} {
 		command.MarkFlagsMutuallyExclusive("cluster", name)

@@ -13,13 +13,16 @@ import (
 
 func init() { commandConstructors = append(commandConstructors, newSettingsCommand) }
 
+const maxCopiesUsage = "limit of the bytes in all replicas and copies, as a multiple of the data, such as 3.15; 0 is none"
+
 // addSettingsFlags adds one flag per cluster setting. buildPatch returns the JSON fields of those that were given.
 func addSettingsFlags(command *cobra.Command) (buildPatch func() map[string]any) {
 	flags := command.Flags()
 	policy := flags.String("policy", "", "placement `policy`: predictive, reactive, static or static-readers")
 	numbers := map[string]*float64{
 		"link-mbit-s":    flags.Float64("link-mbit-s", 0, "capacity of each direction of each link between regions; 0 is unknown"),
-		"retained-share": flags.Float64("retained-share", 0, "limit of a node's retained and staged copies, as a share of its replicas' bytes"),
+		"retained-share": flags.Float64("retained-share", 0, "share of its replicas' bytes beyond which a node evicts retained copies"),
+		"max-copies":     flags.Float64("max-copies", 0, maxCopiesUsage),
 	}
 	durations := map[string]*time.Duration{
 		"repair-after":        flags.Duration("repair-after", 0, "how long a node is silent before its replicas are rebuilt"),
@@ -65,8 +68,8 @@ func newSettingsCommand() *cobra.Command {
 		}
 		return output.printResult(command, settings, func(writer io.Writer) {
 			table := newTable(writer)
-			fmt.Fprintf(table, "policy\t%s\nlink-mbit-s\t%v\nretained-share\t%v\nrepair-after\t%vs\nregion-repair-after\t%vs\n",
-				settings.Policy, settings.LinkMbitS, settings.RetainedShare, settings.RepairAfterSeconds, settings.RegionRepairAfterSeconds)
+			fmt.Fprintf(table, "policy\t%s\nlink-mbit-s\t%v\nretained-share\t%v\nmax-copies\t%v\nrepair-after\t%vs\nregion-repair-after\t%vs\n",
+				settings.Policy, settings.LinkMbitS, settings.RetainedShare, settings.MaxCopies, settings.RepairAfterSeconds, settings.RegionRepairAfterSeconds)
 			table.Flush()
 		})
 	}

@@ -22,6 +22,8 @@ const (
 type Options struct {
 	// Policy is one of Policies.
 	Policy string
+	// MaxCopies, unless it is 0, makes Run change the cluster setting max_copies before the preload.
+	MaxCopies float64
 	// DiagnosticsDirectory, if set, receives every slow read and error, and each shard's write latency.
 	DiagnosticsDirectory string
 	// CheckedShardCount limits the history check to that many shards besides the canaries. 0 means all.
@@ -47,6 +49,11 @@ func Run(ctx context.Context, w *Workload, target *Target, options Options) (*Re
 	schedule, err := buildPlan(w, Share{})
 	if err != nil {
 		return nil, err
+	}
+	if options.MaxCopies != 0 {
+		if err := target.patchSettings(ctx, map[string]any{"max_copies": options.MaxCopies}); err != nil {
+			return nil, err
+		}
 	}
 	if err := Prepare(ctx, w, target, options.Progress); err != nil {
 		return nil, err

@@ -8,8 +8,11 @@ type Settings struct {
 	Policy string `json:"policy"`
 	// LinkMbitS is the capacity of each direction of each region pair, or 0 if it is unknown.
 	LinkMbitS float64 `json:"link_mbit_s"`
-	// RetainedShare limits a node's retained and staged copies to this share of the bytes in its replicas.
+	// RetainedShare is the share of the bytes in its replicas beyond which a node evicts the copies that nobody requests.
 	RetainedShare float64 `json:"retained_share"`
+	// MaxCopies limits the bytes in all replicas and copies to this multiple of the user data, or is 0 for no limit. A
+	// limit saves disk and costs write latency, so it is off unless disk is short: see journal/copy-limit.md.
+	MaxCopies float64 `json:"max_copies"`
 	// RepairAfterSeconds is how long a node is silent before its replicas are rebuilt elsewhere.
 	RepairAfterSeconds float64 `json:"repair_after_seconds"`
 	// RegionRepairAfterSeconds is the same for a whole region.

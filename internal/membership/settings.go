@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"sunkv/internal/cluster"
+	"sunkv/internal/shard"
 )
 
 // maxSettingSeconds keeps every setting within the range of a time.Duration.
@@ -32,12 +33,16 @@ func patchSettings(settings cluster.Settings, patch []byte) ([]byte, error) {
 	if !slices.Contains(policies, settings.Policy) {
 		return nil, fmt.Errorf("%w: policy is %q, but must be one of %q", ErrInvalid, settings.Policy, policies)
 	}
+	if settings.MaxCopies != 0 && settings.MaxCopies < shard.VoterCount {
+		return nil, fmt.Errorf("%w: max_copies is %v, but must be 0 for no limit, or at least %d", ErrInvalid, settings.MaxCopies, shard.VoterCount)
+	}
 	for _, field := range []struct {
 		name                    string
 		value, minimum, maximum float64
 	}{
 		{"link_mbit_s", settings.LinkMbitS, 0, 1e9},
 		{"retained_share", settings.RetainedShare, 0, 1e6},
+		{"max_copies", settings.MaxCopies, 0, 1e6},
 		{"repair_after_seconds", settings.RepairAfterSeconds, 1, maxSettingSeconds},
 		{"region_repair_after_seconds", settings.RegionRepairAfterSeconds, 1, maxSettingSeconds},
 		{"scenario_clock.day_seconds", settings.ScenarioClock.DaySeconds, 0, maxSettingSeconds},

@@ -116,7 +116,7 @@ func (x Command_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Command_Action.Descriptor instead.
 func (Command_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_placement_placement_proto_rawDescGZIP(), []int{4, 0}
+	return file_internal_placement_placement_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // State is the content of shard.Settings.placement. Its times are minutes since the Unix epoch on the scenario's clock.
@@ -132,7 +132,9 @@ type State struct {
 	HandoffMinutes []uint32 `protobuf:"varint,5,rep,packed,name=handoff_minutes,json=handoffMinutes,proto3" json:"handoff_minutes,omitempty"`
 	SwapMinutes    []uint32 `protobuf:"varint,6,rep,packed,name=swap_minutes,json=swapMinutes,proto3" json:"swap_minutes,omitempty"`
 	// The regions that probably hold a retained or staged copy.
-	CopyRegions   []string `protobuf:"bytes,7,rep,name=copy_regions,json=copyRegions,proto3" json:"copy_regions,omitempty"`
+	CopyRegions []string `protobuf:"bytes,7,rep,name=copy_regions,json=copyRegions,proto3" json:"copy_regions,omitempty"`
+	// Absent unless a node has refused a standby copy.
+	Refusal       *Refusal `protobuf:"bytes,8,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,6 +218,66 @@ func (x *State) GetCopyRegions() []string {
 	return nil
 }
 
+func (x *State) GetRefusal() *Refusal {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
+}
+
+// Refusal is the last time that a standby copy did not fit, and the setting max_copies then.
+type Refusal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Minute        uint32                 `protobuf:"varint,1,opt,name=minute,proto3" json:"minute,omitempty"`
+	MaxCopies     float64                `protobuf:"fixed64,2,opt,name=max_copies,json=maxCopies,proto3" json:"max_copies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Refusal) Reset() {
+	*x = Refusal{}
+	mi := &file_internal_placement_placement_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Refusal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Refusal) ProtoMessage() {}
+
+func (x *Refusal) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_placement_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
+func (*Refusal) Descriptor() ([]byte, []int) {
+	return file_internal_placement_placement_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Refusal) GetMinute() uint32 {
+	if x != nil {
+		return x.Minute
+	}
+	return 0
+}
+
+func (x *Refusal) GetMaxCopies() float64 {
+	if x != nil {
+		return x.MaxCopies
+	}
+	return 0
+}
+
 type Pin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	LeaderRegion  string                 `protobuf:"bytes,1,opt,name=leader_region,json=leaderRegion,proto3" json:"leader_region,omitempty"`
@@ -226,7 +288,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_internal_placement_placement_proto_msgTypes[1]
+	mi := &file_internal_placement_placement_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -238,7 +300,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_placement_proto_msgTypes[1]
+	mi := &file_internal_placement_placement_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -251,7 +313,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_internal_placement_placement_proto_rawDescGZIP(), []int{1}
+	return file_internal_placement_placement_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Pin) GetLeaderRegion() string {
@@ -278,7 +340,7 @@ type StageBatch struct {
 
 func (x *StageBatch) Reset() {
 	*x = StageBatch{}
-	mi := &file_internal_placement_placement_proto_msgTypes[2]
+	mi := &file_internal_placement_placement_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -290,7 +352,7 @@ func (x *StageBatch) String() string {
 func (*StageBatch) ProtoMessage() {}
 
 func (x *StageBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_placement_proto_msgTypes[2]
+	mi := &file_internal_placement_placement_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -303,7 +365,7 @@ func (x *StageBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageBatch.ProtoReflect.Descriptor instead.
 func (*StageBatch) Descriptor() ([]byte, []int) {
-	return file_internal_placement_placement_proto_rawDescGZIP(), []int{2}
+	return file_internal_placement_placement_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StageBatch) GetRequests() []*StageBatch_Request {
@@ -315,15 +377,17 @@ func (x *StageBatch) GetRequests() []*StageBatch_Request {
 
 // ReadyBatch names the shards whose copies are ready at the sender. It is also the reply to a StageBatch.
 type ReadyBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ShardIds      []uint64               `protobuf:"fixed64,1,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	ShardIds []uint64               `protobuf:"fixed64,1,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
+	// The shards whose standby copies the sender has no room for.
+	RefusedShardIds []uint64 `protobuf:"fixed64,2,rep,packed,name=refused_shard_ids,json=refusedShardIds,proto3" json:"refused_shard_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadyBatch) Reset() {
 	*x = ReadyBatch{}
-	mi := &file_internal_placement_placement_proto_msgTypes[3]
+	mi := &file_internal_placement_placement_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -335,7 +399,7 @@ func (x *ReadyBatch) String() string {
 func (*ReadyBatch) ProtoMessage() {}
 
 func (x *ReadyBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_placement_proto_msgTypes[3]
+	mi := &file_internal_placement_placement_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -348,12 +412,19 @@ func (x *ReadyBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadyBatch.ProtoReflect.Descriptor instead.
 func (*ReadyBatch) Descriptor() ([]byte, []int) {
-	return file_internal_placement_placement_proto_rawDescGZIP(), []int{3}
+	return file_internal_placement_placement_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReadyBatch) GetShardIds() []uint64 {
 	if x != nil {
 		return x.ShardIds
+	}
+	return nil
+}
+
+func (x *ReadyBatch) GetRefusedShardIds() []uint64 {
+	if x != nil {
+		return x.RefusedShardIds
 	}
 	return nil
 }
@@ -370,7 +441,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_placement_placement_proto_msgTypes[4]
+	mi := &file_internal_placement_placement_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -382,7 +453,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_placement_proto_msgTypes[4]
+	mi := &file_internal_placement_placement_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -395,7 +466,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_placement_placement_proto_rawDescGZIP(), []int{4}
+	return file_internal_placement_placement_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Command) GetShard() []byte {
@@ -433,7 +504,7 @@ type CommandReply struct {
 
 func (x *CommandReply) Reset() {
 	*x = CommandReply{}
-	mi := &file_internal_placement_placement_proto_msgTypes[5]
+	mi := &file_internal_placement_placement_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +516,7 @@ func (x *CommandReply) String() string {
 func (*CommandReply) ProtoMessage() {}
 
 func (x *CommandReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_placement_proto_msgTypes[5]
+	mi := &file_internal_placement_placement_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +529,7 @@ func (x *CommandReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandReply.ProtoReflect.Descriptor instead.
 func (*CommandReply) Descriptor() ([]byte, []int) {
-	return file_internal_placement_placement_proto_rawDescGZIP(), []int{5}
+	return file_internal_placement_placement_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CommandReply) GetNeedsRetry() bool {
@@ -494,13 +565,15 @@ type StageBatch_Request struct {
 	ExpectedReads float32 `protobuf:"fixed32,6,opt,name=expected_reads,json=expectedReads,proto3" json:"expected_reads,omitempty"`
 	SizeBytes     uint64  `protobuf:"varint,7,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	AppliedIndex  uint64  `protobuf:"varint,8,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	IsStandby     bool    `protobuf:"varint,9,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`
+	IsPinned      bool    `protobuf:"varint,10,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StageBatch_Request) Reset() {
 	*x = StageBatch_Request{}
-	mi := &file_internal_placement_placement_proto_msgTypes[6]
+	mi := &file_internal_placement_placement_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +585,7 @@ func (x *StageBatch_Request) String() string {
 func (*StageBatch_Request) ProtoMessage() {}
 
 func (x *StageBatch_Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_placement_proto_msgTypes[6]
+	mi := &file_internal_placement_placement_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +598,7 @@ func (x *StageBatch_Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageBatch_Request.ProtoReflect.Descriptor instead.
 func (*StageBatch_Request) Descriptor() ([]byte, []int) {
-	return file_internal_placement_placement_proto_rawDescGZIP(), []int{2, 0}
+	return file_internal_placement_placement_proto_rawDescGZIP(), []int{3, 0}
 }
 
 func (x *StageBatch_Request) GetAction() StageAction {
@@ -584,11 +657,25 @@ func (x *StageBatch_Request) GetAppliedIndex() uint64 {
 	return 0
 }
 
+func (x *StageBatch_Request) GetIsStandby() bool {
+	if x != nil {
+		return x.IsStandby
+	}
+	return false
+}
+
+func (x *StageBatch_Request) GetIsPinned() bool {
+	if x != nil {
+		return x.IsPinned
+	}
+	return false
+}
+
 var File_internal_placement_placement_proto protoreflect.FileDescriptor
 
 const file_internal_placement_placement_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/placement/placement.proto\x12\x0fsunkv.placement\"\x89\x02\n" +
+	"\"internal/placement/placement.proto\x12\x0fsunkv.placement\"\xbd\x02\n" +
 	"\x05State\x12\x1f\n" +
 	"\vhome_region\x18\x01 \x01(\tR\n" +
 	"homeRegion\x12&\n" +
@@ -597,13 +684,18 @@ const file_internal_placement_placement_proto_rawDesc = "" +
 	"\rvoter_regions\x18\x04 \x03(\tR\fvoterRegions\x12'\n" +
 	"\x0fhandoff_minutes\x18\x05 \x03(\rR\x0ehandoffMinutes\x12!\n" +
 	"\fswap_minutes\x18\x06 \x03(\rR\vswapMinutes\x12!\n" +
-	"\fcopy_regions\x18\a \x03(\tR\vcopyRegions\"Q\n" +
+	"\fcopy_regions\x18\a \x03(\tR\vcopyRegions\x122\n" +
+	"\arefusal\x18\b \x01(\v2\x18.sunkv.placement.RefusalR\arefusal\"@\n" +
+	"\aRefusal\x12\x16\n" +
+	"\x06minute\x18\x01 \x01(\rR\x06minute\x12\x1d\n" +
+	"\n" +
+	"max_copies\x18\x02 \x01(\x01R\tmaxCopies\"Q\n" +
 	"\x03Pin\x12#\n" +
 	"\rleader_region\x18\x01 \x01(\tR\fleaderRegion\x12%\n" +
-	"\x0ereader_regions\x18\x02 \x03(\tR\rreaderRegions\"\xea\x02\n" +
+	"\x0ereader_regions\x18\x02 \x03(\tR\rreaderRegions\"\xa6\x03\n" +
 	"\n" +
 	"StageBatch\x12?\n" +
-	"\brequests\x18\x01 \x03(\v2#.sunkv.placement.StageBatch.RequestR\brequests\x1a\x9a\x02\n" +
+	"\brequests\x18\x01 \x03(\v2#.sunkv.placement.StageBatch.RequestR\brequests\x1a\xd6\x02\n" +
 	"\aRequest\x124\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1c.sunkv.placement.StageActionR\x06action\x12\x16\n" +
 	"\x06config\x18\x02 \x01(\fR\x06config\x12\x19\n" +
@@ -614,10 +706,15 @@ const file_internal_placement_placement_proto_rawDesc = "" +
 	"\x0eexpected_reads\x18\x06 \x01(\x02R\rexpectedReads\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\a \x01(\x04R\tsizeBytes\x12#\n" +
-	"\rapplied_index\x18\b \x01(\x04R\fappliedIndex\")\n" +
+	"\rapplied_index\x18\b \x01(\x04R\fappliedIndex\x12\x1d\n" +
+	"\n" +
+	"is_standby\x18\t \x01(\bR\tisStandby\x12\x1b\n" +
+	"\tis_pinned\x18\n" +
+	" \x01(\bR\bisPinned\"U\n" +
 	"\n" +
 	"ReadyBatch\x12\x1b\n" +
-	"\tshard_ids\x18\x01 \x03(\x06R\bshardIds\"\xb3\x01\n" +
+	"\tshard_ids\x18\x01 \x03(\x06R\bshardIds\x12*\n" +
+	"\x11refused_shard_ids\x18\x02 \x03(\x06R\x0frefusedShardIds\"\xb3\x01\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\fR\x05shard\x127\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x1f.sunkv.placement.Command.ActionR\x06action\x12&\n" +
@@ -648,29 +745,31 @@ func file_internal_placement_placement_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_placement_placement_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_placement_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_placement_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_placement_placement_proto_goTypes = []any{
 	(StageAction)(0),           // 0: sunkv.placement.StageAction
 	(Command_Action)(0),        // 1: sunkv.placement.Command.Action
 	(*State)(nil),              // 2: sunkv.placement.State
-	(*Pin)(nil),                // 3: sunkv.placement.Pin
-	(*StageBatch)(nil),         // 4: sunkv.placement.StageBatch
-	(*ReadyBatch)(nil),         // 5: sunkv.placement.ReadyBatch
-	(*Command)(nil),            // 6: sunkv.placement.Command
-	(*CommandReply)(nil),       // 7: sunkv.placement.CommandReply
-	(*StageBatch_Request)(nil), // 8: sunkv.placement.StageBatch.Request
+	(*Refusal)(nil),            // 3: sunkv.placement.Refusal
+	(*Pin)(nil),                // 4: sunkv.placement.Pin
+	(*StageBatch)(nil),         // 5: sunkv.placement.StageBatch
+	(*ReadyBatch)(nil),         // 6: sunkv.placement.ReadyBatch
+	(*Command)(nil),            // 7: sunkv.placement.Command
+	(*CommandReply)(nil),       // 8: sunkv.placement.CommandReply
+	(*StageBatch_Request)(nil), // 9: sunkv.placement.StageBatch.Request
 }
 var file_internal_placement_placement_proto_depIdxs = []int32{
-	3, // 0: sunkv.placement.State.pin:type_name -> sunkv.placement.Pin
-	8, // 1: sunkv.placement.StageBatch.requests:type_name -> sunkv.placement.StageBatch.Request
-	1, // 2: sunkv.placement.Command.action:type_name -> sunkv.placement.Command.Action
-	3, // 3: sunkv.placement.Command.pin:type_name -> sunkv.placement.Pin
-	0, // 4: sunkv.placement.StageBatch.Request.action:type_name -> sunkv.placement.StageAction
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 0: sunkv.placement.State.pin:type_name -> sunkv.placement.Pin
+	3, // 1: sunkv.placement.State.refusal:type_name -> sunkv.placement.Refusal
+	9, // 2: sunkv.placement.StageBatch.requests:type_name -> sunkv.placement.StageBatch.Request
+	1, // 3: sunkv.placement.Command.action:type_name -> sunkv.placement.Command.Action
+	4, // 4: sunkv.placement.Command.pin:type_name -> sunkv.placement.Pin
+	0, // 5: sunkv.placement.StageBatch.Request.action:type_name -> sunkv.placement.StageAction
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_placement_placement_proto_init() }
@@ -684,7 +783,7 @@ func file_internal_placement_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_placement_placement_proto_rawDesc), len(file_internal_placement_placement_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -37,6 +37,7 @@ const (
 type Stager interface {
 	Stage(staging.Request) (staging.Progress, error)
 	OnReady(func(shard.ID))
+	OnRefusal(func(shard.ID))
 	CancelStage(shard.ID)
 	DeleteCopy(shard.ID)
 	FindCopy(shard.ID) (staging.Copy, bool)
@@ -103,10 +104,11 @@ type Service struct {
 	handoffs handoffLog
 
 	stageRequests *outbox.Outbox[*stage]
-	readyNotices  *outbox.Outbox[shard.ID]
+	readyNotices  *outbox.Outbox[stageOutcome]
 	// stageRequesters holds the leader that waits for each copy that is being staged to this node.
 	stageRequesters     map[shard.ID]stageRequester
 	requestersExpiredAt mono.Time
+	copyValues          map[shard.ID]copyValue
 
 	commandMethod, findCopyMethod *peer.Method
 	drain                         drainState
@@ -118,7 +120,7 @@ func New(config Config) *Service {
 	s := &Service{
 		config: config, self: config.Topology.Self(), planner: planner.New(planner.DefaultTuning()),
 		shards: make(map[shard.ID]*ledShard), moves: make(map[string]*api.ShardMoves),
-		stageRequesters: make(map[shard.ID]stageRequester),
+		stageRequesters: make(map[shard.ID]stageRequester), copyValues: make(map[shard.ID]copyValue),
 	}
 	loop, network := config.Loop, config.Network
 	s.schedule = schedule.New(loop, s.reconcile)
@@ -126,14 +128,15 @@ func New(config Config) *Service {
 		Loop: loop, Network: network, Kind: kindStage, Encode: s.encodeStageRequests, Serve: s.serveStageRequests,
 		OnReply: func(from cluster.NodeID, _ []*stage, reply []byte) { s.serveReadyNotices(from, reply) },
 	})
-	s.readyNotices = outbox.New(outbox.Config[shard.ID]{
+	s.readyNotices = outbox.New(outbox.Config[stageOutcome]{
 		Loop: loop, Network: network, Kind: kindReady, Encode: s.encodeReadyNotices, Serve: s.serveReadyNotices,
 	})
 	s.commandMethod = peer.NewMethod(loop, network, kindCommand, s.serveCommand)
 	s.findCopyMethod = peer.NewMethod(loop, network, kindFindCopy, s.serveFindCopy)
 	network.Handle(kindDrain, s.receiveDrainNotice)
-	config.Stager.OnReady(s.announceReadyCopy)
-	config.Stager.SetUsefulness(func(retained staging.Copy) float64 { return config.Demand.EstimateReads(retained.Name) })
+	config.Stager.OnReady(func(id shard.ID) { s.announceOutcome(stageOutcome{id: id}) })
+	config.Stager.OnRefusal(func(id shard.ID) { s.announceOutcome(stageOutcome{id: id, isRefused: true}) })
+	config.Stager.SetUsefulness(s.computeUsefulness)
 	config.Host.Observe(s)
 	s.view.timer = loop.NewTimer(s.pollCluster)
 	s.view.timer.Reset(0)

@@ -26,6 +26,8 @@ type replacement struct {
 	priority      staging.Priority
 	deadline      time.Time
 	expectedReads float64
+	// isStandby and isPinned are those of staging.Request.
+	isStandby, isPinned bool
 }
 
 // situation is a shard's current placement together with its plan.
@@ -47,7 +49,7 @@ func (s *Service) planShard(led *ledShard, status shard.Status) *situation {
 	current.input = planner.Input{
 		Now: now, Speed: s.config.Clock.Speed(), Policy: s.view.policy, RoundTripMs: s.view.roundTripMs,
 		Leader: s.view.findRegion(s.self.Region), Home: s.view.findRegion(led.state.HomeRegion),
-		Copies: s.view.findRegions(led.state.CopyRegions), SizeBytes: status.UserBytes,
+		Copies: s.view.findRegions(led.state.CopyRegions), CopyBudget: s.findCopyBudget(led.state, now), SizeBytes: status.UserBytes,
 		HandoffCount: len(led.state.HandoffMinutes), SwapCount: len(led.state.SwapMinutes),
 		IsHeld: led.isSystem() || led.subscription != nil && !s.config.Demand.IsComplete(led.subscription),
 	}
@@ -131,7 +133,7 @@ func (s *Service) listReplacements(current *situation) {
 		} else if hasFailedVoter {
 			continue
 		}
-		added.expectedReads = s.estimateRepairValue(current, region)
+		added.expectedReads = s.estimateVoterValue(current, region)
 		current.replacements = append(current.replacements, added)
 	}
 	for _, addition := range current.plan.Additions {
@@ -139,9 +141,9 @@ func (s *Service) listReplacements(current *situation) {
 	}
 }
 
-// estimateRepairValue orders repairs: first the shards whose users are in the region of the new voter, because their
+// estimateVoterValue orders repairs and quorum partners: first the shards whose users are in the region of the new voter, because their
 // reads cross a link until then, and otherwise the busiest.
-func (s *Service) estimateRepairValue(current *situation, target int) (reads float64) {
+func (s *Service) estimateVoterValue(current *situation, target int) (reads float64) {
 	const otherRegionWeight = 0.02
 	for region, name := range s.view.regions {
 		weight := otherRegionWeight
@@ -156,19 +158,23 @@ func (s *Service) estimateRepairValue(current *situation, target int) (reads flo
 func (s *Service) convertRequirement(current *situation, required planner.Requirement) replacement {
 	added := replacement{
 		node: current.regions[required.Region].target, priority: staging.PriorityForecast,
-		deadline: required.Deadline, expectedReads: required.ExpectedReads,
+		deadline: required.Deadline, expectedReads: required.ExpectedReads, isPinned: current.input.Pin != nil,
 	}
 	switch required.Urgency {
 	case planner.UrgencyPresent:
 		added.priority = staging.PriorityDemand
 	case planner.UrgencyRepair:
-		added.priority, added.expectedReads = staging.PriorityRegionRepair, s.estimateRepairValue(current, required.Region)
+		added.priority, added.expectedReads = staging.PriorityRegionRepair, s.estimateVoterValue(current, required.Region)
 		for region := range current.input.Voters.All() {
 			if s.view.regionHealth[region] != cluster.Lost && s.config.Topology.Health(current.regions[region].voter.Node()) == cluster.Lost {
 				added.priority = staging.PriorityRepair
 			}
 		}
 	case planner.UrgencyForecast:
+		if added.expectedReads == 0 {
+			// A quorum partner saves write latency, in proportion to the shard's demand.
+			added.expectedReads = s.estimateVoterValue(current, required.Region)
+		}
 	}
 	return added
 }

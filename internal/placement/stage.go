@@ -37,6 +37,12 @@ type stage struct {
 	sentReads    float64
 }
 
+// stageOutcome tells a leader that its requested copy is ready, or that it was refused.
+type stageOutcome struct {
+	id        shard.ID
+	isRefused bool
+}
+
 type stageRequester struct {
 	node      cluster.NodeID
 	expiresAt mono.Time
@@ -59,7 +65,9 @@ func (s *Service) updateStages(current *situation) {
 	led, config := current.led, current.status.Config
 	needed := slices.Clone(current.replacements)
 	for _, required := range current.plan.Copies {
-		needed = append(needed, s.convertRequirement(current, required))
+		standby := s.convertRequirement(current, required)
+		standby.isStandby = true
+		needed = append(needed, standby)
 	}
 	needed = slices.DeleteFunc(needed, func(added replacement) bool { return config.FindNode(added.node) != nil })
 	led.stages = slices.DeleteFunc(led.stages, func(request *stage) bool {
@@ -95,7 +103,8 @@ func (s *Service) requestStage(led *ledShard, added replacement) {
 	if request.readyAt != 0 && now.Sub(request.readyAt) > readyLifetime {
 		request.readyAt, request.repeatAt, request.createdAt = 0, 0, now
 	}
-	isMoreUrgent := added.priority < request.priority || request.realDeadline.Sub(now) > 2*slack+time.Second || added.expectedReads > 2*request.sentReads
+	isMoreUrgent := added.priority < request.priority || request.realDeadline.Sub(now) > 2*slack+time.Second ||
+		added.expectedReads > 2*request.sentReads || request.isStandby && !added.isStandby || added.isPinned && !request.isPinned
 	request.replacement = added
 	if request.readyAt == 0 && (now >= request.repeatAt || isMoreUrgent) {
 		interval := min(max(slack/2, now.Sub(request.createdAt), minRequestInterval), maxRequestInterval)
@@ -153,6 +162,7 @@ func (s *Service) encodeStageRequests(to cluster.NodeID, requests []*stage) ([]b
 			encoded = &StageBatch_Request{
 				Config: peer.Marshal(config), Priority: uint32(request.priority), ExpectedReads: float32(request.expectedReads),
 				DeadlineMs: uint64(max(request.realDeadline.Sub(now), 0).Milliseconds()), SizeBytes: status.UserBytes, AppliedIndex: status.AppliedIndex,
+				IsStandby: request.isStandby, IsPinned: request.isPinned,
 			}
 		}
 		batch.Requests = append(batch.Requests, encoded)
@@ -190,10 +200,12 @@ func (s *Service) startStaging(leader cluster.NodeID, request *StageBatch_Reques
 	if config.UnmarshalVT(request.Config) != nil {
 		return 0, false
 	}
+	s.recordCopyValue(config.ShardID(), float64(request.ExpectedReads))
 	progress, err := s.config.Stager.Stage(staging.Request{
 		Config: config, Priority: staging.Priority(min(request.Priority, uint32(staging.PriorityForecast))),
 		Deadline:      now.Add(time.Duration(min(request.DeadlineMs, uint64(maxDeadline.Milliseconds()))) * time.Millisecond),
 		ExpectedReads: float64(request.ExpectedReads), SizeBytes: request.SizeBytes, AppliedIndex: request.AppliedIndex,
+		IsStandby: request.IsStandby, IsPinned: request.IsPinned,
 	})
 	if err != nil {
 		// A replica that has not heard of its removal yet becomes a retained copy when its successor is added.
@@ -205,10 +217,10 @@ func (s *Service) startStaging(leader cluster.NodeID, request *StageBatch_Reques
 	return config.ShardID(), progress.IsReady
 }
 
-func (s *Service) announceReadyCopy(id shard.ID) {
-	if requester, ok := s.stageRequesters[id]; ok {
-		delete(s.stageRequesters, id)
-		s.readyNotices.Add(requester.node, id)
+func (s *Service) announceOutcome(outcome stageOutcome) {
+	if requester, ok := s.stageRequesters[outcome.id]; ok {
+		delete(s.stageRequesters, outcome.id)
+		s.readyNotices.Add(requester.node, outcome)
 	}
 }
 
@@ -220,6 +232,7 @@ func (s *Service) expireStageRequesters(hasNewMembers bool) {
 		return
 	}
 	s.requestersExpiredAt = now
+	s.expireCopyValues()
 	for _, id := range slices.Sorted(maps.Keys(s.stageRequesters)) {
 		requester := s.stageRequesters[id]
 		if health := s.config.Topology.Health(requester.node); requester.expiresAt < now || health == cluster.Suspect || health == cluster.Lost {
@@ -229,15 +242,19 @@ func (s *Service) expireStageRequesters(hasNewMembers bool) {
 	}
 }
 
-func (s *Service) encodeReadyNotices(to cluster.NodeID, ids []shard.ID) ([]byte, []shard.ID) {
+func (s *Service) encodeReadyNotices(to cluster.NodeID, outcomes []stageOutcome) ([]byte, []stageOutcome) {
 	if health := s.config.Topology.Health(to); health == cluster.Suspect || health == cluster.Lost {
 		return nil, nil
 	}
 	batch := &ReadyBatch{}
-	for _, id := range ids {
-		batch.ShardIds = append(batch.ShardIds, uint64(id))
+	for _, outcome := range outcomes {
+		if outcome.isRefused {
+			batch.RefusedShardIds = append(batch.RefusedShardIds, uint64(outcome.id))
+		} else {
+			batch.ShardIds = append(batch.ShardIds, uint64(outcome.id))
+		}
 	}
-	return peer.Marshal(batch), ids
+	return peer.Marshal(batch), outcomes
 }
 
 func (s *Service) serveReadyNotices(from cluster.NodeID, payload []byte) []byte {
@@ -250,6 +267,12 @@ func (s *Service) serveReadyNotices(from cluster.NodeID, payload []byte) []byte 
 		if led := s.shards[shard.ID(id)]; led != nil && led.findStage(from) != nil {
 			led.findStage(from).readyAt = s.config.Loop.Now()
 			led.state.addCopyRegion(sender.Region)
+			s.schedule.Add(led.id, 0)
+		}
+	}
+	for _, id := range batch.RefusedShardIds {
+		if led := s.shards[shard.ID(id)]; led != nil && led.findStage(from) != nil {
+			s.recordRefusal(led, sender.Region)
 			s.schedule.Add(led.id, 0)
 		}
 	}

@@ -87,13 +87,17 @@ func trimMoves(minutes []uint32, nowMinute uint32, limit int) []uint32 {
 	return minutes[max(len(minutes)-limit, 0):]
 }
 
-// hasUnstoredMoves reports whether a successor would not learn of a move from the stored state.
+// hasUnstoredMoves reports whether a successor would not learn of a move or a refusal from the stored state.
 func hasUnstoredMoves(led *ledShard, config *shard.Config) bool {
 	stored := DecodeState(config)
 	lacksLast := func(storedMinutes, minutes []uint32) bool {
 		return len(minutes) > 0 && !slices.Equal(storedMinutes[max(len(storedMinutes)-len(minutes), 0):], minutes)
 	}
-	return !slices.Equal(stored.VoterRegions, led.state.VoterRegions) ||
+	// A repeated refusal is stored once in each half of its lifetime.
+	refusal := led.state.Refusal
+	lacksRefusal := refusal.GetMaxCopies() != stored.Refusal.GetMaxCopies() ||
+		time.Duration(int64(refusal.GetMinute())-int64(stored.Refusal.GetMinute())).Abs() > refusalLifetime/2/time.Minute
+	return !slices.Equal(stored.VoterRegions, led.state.VoterRegions) || lacksRefusal ||
 		lacksLast(stored.SwapMinutes, led.state.SwapMinutes) || lacksLast(stored.HandoffMinutes, led.state.HandoffMinutes)
 }
 

@@ -101,7 +101,8 @@ func (s *Service) hasSlack(added replacement) bool {
 // canSkipStaging reports whether users are waiting for a learner that can fetch what it lacks in about a round trip.
 func (s *Service) canSkipStaging(current *situation, added replacement) bool {
 	node, _ := s.config.Topology.Node(added.node)
-	hasCopy := slices.Contains(current.led.state.CopyRegions, node.Region)
+	// Under a limit, the copy may have been evicted.
+	hasCopy := current.input.CopyBudget == planner.CopiesUnlimited && slices.Contains(current.led.state.CopyRegions, node.Region)
 	sizeBytes := current.status.UserBytes
 	return added.priority == staging.PriorityDemand && (sizeBytes <= maxUnstagedBytes || hasCopy && sizeBytes <= maxUnstagedRetainedBytes)
 }

@@ -104,6 +104,19 @@ type Pin struct {
 	Readers RegionSet
 }
 
+// CopyBudget says whether the copies of a shard beyond its voters are kept.
+type CopyBudget uint8
+
+const (
+	// CopiesUnlimited takes every copy to be kept.
+	CopiesUnlimited CopyBudget = iota
+	// CopiesLimited lists the existing copies in Plan.Copies too, so that their nodes learn what they save.
+	CopiesLimited
+	// CopiesRefused is CopiesLimited after a copy did not fit. Regions with users then stay voters, at the cost of a
+	// more distant quorum.
+	CopiesRefused
+)
+
 // Input is everything that a plan depends on.
 type Input struct {
 	Now time.Time
@@ -119,10 +132,11 @@ type Input struct {
 	Leader          int
 	Readers, Voters RegionSet
 	// Copies are the regions with a learner, or a retained or staged copy.
-	Copies    RegionSet
-	SizeBytes uint64
-	Home      int
-	Pin       *Pin
+	Copies     RegionSet
+	CopyBudget CopyBudget
+	SizeBytes  uint64
+	Home       int
+	Pin        *Pin
 	// IsHeld keeps the current placement, except for repair. A Pin overrides it.
 	IsHeld bool
 	// HandoffCount and SwapCount are the moves within the last MoveWindow.

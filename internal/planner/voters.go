@@ -12,6 +12,8 @@ const (
 	// displacementLead is how soon a region must be needed to displace a voter that is needed too. Distant forecasts
 	// change their order too often.
 	displacementLead = 3 * time.Hour
+	// lastHolderRank exceeds the rank of every lease holder.
+	lastHolderRank = 48 * time.Hour
 )
 
 // requirement is a Requirement with its rank: the three regions with the lowest ranks are the voters.
@@ -62,6 +64,10 @@ func (p *Planner) requireHolders() {
 // requireQuorumPartners requires, for each leader of the path, the second voter that makes its writes cheapest. Steps
 // with a reader do not count, because the reader then completes the quorum.
 func (p *Planner) requireQuorumPartners() {
+	var holders RegionSet
+	for _, required := range p.requirements {
+		holders = holders.With(required.Region)
+	}
 	for first := 0; first < stepCount; {
 		leader, end := p.path[first].leader, first
 		var writes [stepCount]float64
@@ -77,10 +83,17 @@ func (p *Planner) requireQuorumPartners() {
 			writes[end] = writeCount
 		}
 		neighbors |= p.path[min(end, stepCount-1)].holders()
+		if p.input.CopyBudget == CopiesRefused {
+			neighbors = holders
+		}
 		if writeCount > 0 {
 			step := slices.IndexFunc(writes[:], func(count float64) bool { return count > writeCount*partnerWriteShare })
 			partner := p.choosePartner(leader, writeCount, neighbors)
-			p.addRequirement(partner, stepOffsets[step], stepOffsets[step], UrgencyForecast, 0)
+			rank := stepOffsets[step]
+			if p.input.CopyBudget == CopiesRefused {
+				rank += lastHolderRank
+			}
+			p.addRequirement(partner, stepOffsets[step], rank, UrgencyForecast, 0)
 		}
 		first = end
 	}
@@ -88,7 +101,7 @@ func (p *Planner) requireQuorumPartners() {
 
 func (p *Planner) choosePartner(leader int, writeCount float64, neighbors RegionSet) int {
 	var recurrence float64
-	if p.candidates.Has(leader) {
+	if p.candidates.Has(leader) && p.input.CopyBudget != CopiesRefused {
 		recurrence = p.curves[leader].peakPresence
 	}
 	best, bestCost := NoRegion, 0.0
@@ -122,7 +135,7 @@ func (p *Planner) chooseVoters(plan *Plan, swapAllowance int) {
 			continue
 		} else if plan.Voters.Len() < VoterCount {
 			p.addVoter(plan, required.Requirement)
-		} else if !(input.Voters | input.Copies | plan.Voters).Has(required.Region) {
+		} else if !(input.Voters | plan.Voters).Has(required.Region) && (input.CopyBudget != CopiesUnlimited || !input.Copies.Has(required.Region)) {
 			plan.Copies = append(plan.Copies, required.Requirement)
 		}
 	}

@@ -94,6 +94,7 @@ type testNode struct {
 	monitor  *liveness.Monitor
 	service  *Service
 	replicas map[shard.ID]*shard.State
+	observer shard.Observer
 }
 
 func (n *testNode) Self() cluster.Node                   { return n.self }
@@ -101,6 +102,8 @@ func (n *testNode) Regions() []string                    { return n.cluster.opti
 func (n *testNode) Settings() cluster.Settings           { return n.cluster.settings }
 func (n *testNode) Health(cluster.NodeID) cluster.Health { return cluster.Live }
 func (n *testNode) ListShards() []shard.ID               { return slices.Sorted(maps.Keys(n.replicas)) }
+
+func (n *testNode) Observe(observer shard.Observer) { n.observer = observer }
 
 func (n *testNode) Node(id cluster.NodeID) (cluster.Node, bool) {
 	return n.cluster.nodes[id-1].self, true
@@ -122,7 +125,7 @@ func (n *testNode) RoundTrip(from, to string) time.Duration {
 
 func (n *testNode) Status(id shard.ID) (shard.Status, bool) {
 	state := n.replicas[id]
-	return shard.Status{AppliedIndex: state.GetIndex(), UserBytes: state.GetUserBytes(), DeletionCount: state.GetDeletionCount()}, state != nil
+	return shard.Status{Config: state.GetConfig(), AppliedIndex: state.GetIndex(), UserBytes: state.GetUserBytes(), DeletionCount: state.GetDeletionCount()}, state != nil
 }
 
 func (n *testNode) start() {

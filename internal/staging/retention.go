@@ -3,7 +3,6 @@ package staging
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"sunkv/internal/shard"
 )
@@ -69,62 +68,70 @@ func (s *Service) expireTransfers(transfers []*transfer) {
 	}
 }
 
-type evictionCandidate struct {
-	transfer *transfer
-	// value is the usefulness per byte.
-	value float64
-}
-
-// evictCopies deletes unrequested copies until all copies fit the disk budget.
+// evictCopies deletes unrequested copies until all copies fit cluster.Settings.RetainedShare.
 func (s *Service) evictCopies(transfers []*transfer) {
-	settings, now := s.config.Topology.Settings(), s.config.Loop.Now()
-	// A node that restarts on an old disk has only copies until repair has turned them into replicas again.
-	if now.Sub(s.startTime) < 2*time.Duration(settings.RepairAfterSeconds*float64(time.Second)) {
-		return
-	}
-	var candidates []evictionCandidate
+	var candidates []*transfer
 	var excessBytes float64
 	for _, t := range transfers {
 		excessBytes += float64(t.copy.cursor.GetSizeBytes())
 		if t.copy.cursor != nil && !t.isRequested() {
-			candidates = append(candidates, evictionCandidate{transfer: t})
+			candidates = append(candidates, t)
 		}
 	}
-	// Summing the replicas visits each, so a recent sum suffices to find that nothing must go.
-	if len(candidates) == 0 || now.Sub(s.replicaBytesTime) < listInterval && excessBytes <= settings.RetainedShare*float64(s.replicaBytes) {
+	share := s.config.Topology.Settings().RetainedShare
+	if len(candidates) == 0 || s.isEvictionSuspended() || excessBytes <= share*s.readReplicaBytes() {
 		return
 	}
-	s.replicaBytes, s.replicaBytesTime = s.sumReplicaBytes(), now
-	if excessBytes -= settings.RetainedShare * float64(s.replicaBytes); excessBytes <= 0 {
-		return
-	}
-	s.sortCandidates(candidates)
-	for _, candidate := range candidates {
+	s.sumReplicaBytes()
+	excessBytes -= share * s.readReplicaBytes()
+	s.sortByUsefulness(candidates)
+	for _, t := range candidates {
 		if excessBytes <= 0 {
 			return
 		}
-		excessBytes -= float64(candidate.transfer.copy.cursor.GetSizeBytes())
-		s.stats.EvictionCount++
-		s.DeleteCopy(candidate.transfer.id)
+		excessBytes -= float64(t.copy.cursor.GetSizeBytes())
+		s.evictCopy(t)
 	}
 }
 
-func (s *Service) sortCandidates(candidates []evictionCandidate) {
-	if s.computeUsefulness != nil {
-		for index := range candidates {
-			description := candidates[index].transfer.describeCopy()
-			candidates[index].value = s.computeUsefulness(description) / float64(max(description.SizeBytes, 1))
+// isEvictionSuspended protects a node that restarts on an old disk. It has only copies until repair has turned them
+// into replicas again.
+func (s *Service) isEvictionSuspended() bool {
+	return s.config.Loop.Now().Sub(s.startTime) < 2*convertSeconds(s.config.Topology.Settings().RepairAfterSeconds)
+}
+
+func (s *Service) evictCopy(t *transfer) {
+	if t.copy.cursor.GetSizeBytes() > 0 {
+		s.stats.EvictionCount++
+	}
+	s.DeleteCopy(t.id)
+}
+
+// sortByUsefulness puts the copy with the fewest expected reads per byte first.
+func (s *Service) sortByUsefulness(transfers []*transfer) {
+	densities := make(map[*transfer]float64, len(transfers))
+	for _, t := range transfers {
+		if s.computeUsefulness != nil && t.copy.cursor != nil {
+			densities[t] = s.computeUsefulness(t.describeCopy()) / max(t.computeFinalBytes(), 1)
 		}
 	}
-	slices.SortStableFunc(candidates, func(a, b evictionCandidate) int {
-		return cmp.Or(cmp.Compare(a.value, b.value), cmp.Compare(a.transfer.copy.cursor.GetUpdateTime(), b.transfer.copy.cursor.GetUpdateTime()))
+	slices.SortStableFunc(transfers, func(a, b *transfer) int {
+		return cmp.Or(cmp.Compare(densities[a], densities[b]), cmp.Compare(a.copy.cursor.GetUpdateTime(), b.copy.cursor.GetUpdateTime()))
 	})
 }
 
-func (s *Service) sumReplicaBytes() (totalBytes uint64) {
+// readReplicaBytes returns the user data in all replicas. Summing it visits each, so the sum is up to listInterval old.
+func (s *Service) readReplicaBytes() float64 {
+	if s.replicaBytesTime == 0 || s.config.Loop.Now().Sub(s.replicaBytesTime) >= listInterval {
+		s.sumReplicaBytes()
+	}
+	return float64(s.replicaBytes)
+}
+
+func (s *Service) sumReplicaBytes() {
+	s.replicaBytes, s.replicaBytesTime = 0, s.config.Loop.Now()
 	for _, id := range s.host.ListShards() {
 		status, _ := s.host.Status(id)
-		totalBytes += status.UserBytes
+		s.replicaBytes += status.UserBytes
 	}
-	return totalBytes
 }

@@ -229,7 +229,7 @@ func (s *scheduler) offerBudget(t *transfer, link *bandwidth.Link) (retryAfter t
 	var neededBytes int
 	if t.stream != nil && t.stream.link == link {
 		source, neededBytes = t.stream.source, t.stream.expectedBytes-t.stream.reservedBytes
-	} else if source = s.chooseSource(t, link); source != 0 {
+	} else if source = s.chooseSource(t, link); source != 0 && s.service.quota.admit(t) {
 		neededBytes = receiver.estimateWireBytes(t)
 	}
 	// A final pass is small and somebody waits for it, so it overlaps with the stream that it interrupts.

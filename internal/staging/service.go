@@ -55,9 +55,10 @@ type Service struct {
 	scheduler scheduler
 	receiver  receiver
 	sweeper   sweeper
+	quota     quota
 
-	onReady           func(shard.ID)
-	computeUsefulness func(Copy) float64
+	onReady, onRefusal func(shard.ID)
+	computeUsefulness  func(Copy) float64
 	// replicaBytes was the user data in all replicas at replicaBytesTime.
 	replicaBytes     uint64
 	replicaBytesTime mono.Time
@@ -78,6 +79,7 @@ func New(config Config) (*Service, error) {
 	s.scheduler.initialize(s)
 	s.receiver.initialize(s)
 	s.sweeper.initialize(s)
+	s.quota.initialize(s)
 	if err := s.loadProgress(); err != nil {
 		return nil, err
 	}
@@ -88,6 +90,7 @@ func New(config Config) (*Service, error) {
 func (s *Service) Start(host shard.Host) {
 	config := s.config
 	s.host = host
+	host.Observe(&s.quota)
 	s.budget = bandwidth.New(bandwidth.Config{
 		Loop: config.Loop, Network: config.Network, Topology: config.Topology, Liveness: config.Liveness,
 		Logger: config.Logger, DisablePacing: config.DisablePacing,
@@ -104,6 +107,7 @@ func (s *Service) runMaintenance() {
 	transfers := s.listTransfers()
 	s.expireTransfers(transfers)
 	s.evictCopies(transfers)
+	s.quota.enforce(transfers)
 	s.sweeper.checkShards()
 }
 
@@ -165,6 +169,9 @@ func (s *Service) Progress(id shard.ID) (Progress, bool) {
 
 // OnReady sets a callback that runs, deferred, when a requested copy becomes ready.
 func (s *Service) OnReady(callback func(shard.ID)) { s.onReady = callback }
+
+// OnRefusal sets a callback that runs, deferred, when a standby Request is dropped and its copy deleted for lack of room.
+func (s *Service) OnRefusal(callback func(shard.ID)) { s.onRefusal = callback }
 
 // CancelStage withdraws a Request. What was copied stays as a retained copy.
 func (s *Service) CancelStage(id shard.ID) {

@@ -48,6 +48,8 @@ type stageRequest struct {
 	isReady     bool
 	needsPass   bool
 	copiedBytes uint64
+	// isAdmitted reports that the whole copy counts against the quota, so that passes may start.
+	isAdmitted bool
 }
 
 type catchUp struct {
