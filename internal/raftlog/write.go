@@ -19,7 +19,8 @@ type Write struct {
 	// The entries in [DeleteFrom, DeleteTo) are deleted.
 	DeleteFrom, DeleteTo uint64
 	// Start, if set, becomes the position before the first entry.
-	Start     *Position
+	Start *Position
+	// Entries must not replace stored entries, other than those that this write deletes.
 	Entries   []*raftpb.Entry
 	HardState *HardState
 }
@@ -38,7 +39,7 @@ func (w *Write) AddTo(batch storage.Batch) {
 		batch.Put(shard.EncodeReplicaKey(w.Shard, shard.SuffixLogStart), peer.Marshal(w.Start))
 	}
 	for _, entry := range w.Entries {
-		batch.Put(appendEntryKey(key[:0], w.Shard, entry.GetIndex()), peer.Marshal(EncodeEntry(entry)))
+		batch.Insert(appendEntryKey(key[:0], w.Shard, entry.GetIndex()), peer.Marshal(EncodeEntry(entry)))
 	}
 	if w.HardState != nil {
 		batch.Put(shard.EncodeReplicaKey(w.Shard, shard.SuffixHardState), peer.Marshal(w.HardState))

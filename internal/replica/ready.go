@@ -120,7 +120,7 @@ func (r *Replica) recordEntries(write *LogWrite, entries []*raftpb.Entry) (hasMe
 	}
 	first, last := entries[0].GetIndex(), entries[len(entries)-1]
 	if first <= r.lastIndex {
-		write.DeleteFrom, write.DeleteTo = last.GetIndex()+1, r.lastIndex+1
+		write.DeleteFrom, write.DeleteTo = first, r.lastIndex+1
 		// The Gate may still be reading the replaced elements.
 		r.unapplied = slices.Clip(r.unapplied[:first-r.state.Index-1])
 		r.needsEvaluation = true

@@ -13,7 +13,7 @@ func TestDamagedManifestNeverHidesWrites(t *testing.T) {
 	directory := t.TempDir()
 	engine := openTestStore(t, directory, nil)
 	put(t, engine, "earlier", "value", true)
-	check(t, engine.db.Flush())
+	check(t, engine.base.db.Flush())
 	put(t, engine, "later", "value", true)
 	check(t, engine.Close())
 	logs, _ := filepath.Glob(filepath.Join(directory, "*.log"))
@@ -52,13 +52,13 @@ func TestEveryLogHasAMarker(t *testing.T) {
 	directory := t.TempDir()
 	engine := openTestStore(t, directory, nil)
 	for range flushCount {
-		check(t, engine.db.Flush())
+		check(t, engine.base.db.Flush())
 		put(t, engine, "key", "value", false)
 	}
 	check(t, engine.Close())
 	engine = openTestStore(t, directory, nil)
 	defer engine.Close()
-	if count := engine.markers.nextNumber; count != flushCount+1 {
+	if count := engine.base.markers.nextNumber; count != flushCount+1 {
 		t.Errorf("the store has %d markers after %d flushes: expected %d", count, flushCount, flushCount+1)
 	}
 }

@@ -17,6 +17,8 @@ const (
 	PrefixCopy = 'c'
 	// PrefixForecast holds forecast models and hints.
 	PrefixForecast = 'f'
+	// PrefixRedo holds the batches that the write buffer has not stored under their own keys yet.
+	PrefixRedo = 'w'
 )
 
 // Reader reads keys. One call sees each batch completely or not at all.
@@ -37,6 +39,8 @@ type Snapshot interface {
 // Batch is an atomic group of writes. It copies its arguments, and is not safe for concurrent use.
 type Batch interface {
 	Put(key, value []byte)
+	// Insert is Put for a key that is absent. If the key is deleted soon, that costs less.
+	Insert(key, value []byte)
 	Delete(key []byte)
 	// DeleteRange deletes [lower, upper). It slows later reads, so use it only for large ranges.
 	DeleteRange(lower, upper []byte)
@@ -55,7 +59,7 @@ type IndexedBatch interface {
 	Reader
 }
 
-// Engine is safe for concurrent use.
+// Engine is safe for concurrent use, but two batches that write the same key must not be committed concurrently.
 type Engine interface {
 	Reader
 	NewBatch() Batch

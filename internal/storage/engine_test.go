@@ -30,11 +30,11 @@ func check(t reporter, err error) {
 	}
 }
 
-func openTestStore(t reporter, directory string, fileSystem vfs.FS) *pebbleEngine {
+func openTestStore(t reporter, directory string, fileSystem vfs.FS) *bufferedEngine {
 	t.Helper()
 	engine, err := OpenPebble(directory, Options{FileSystem: fileSystem, Logger: slog.New(slog.DiscardHandler)})
 	check(t, err)
-	return engine.(*pebbleEngine)
+	return engine.(*bufferedEngine)
 }
 
 func put(t reporter, engine Engine, key, value string, sync bool) {
@@ -150,8 +150,8 @@ func TestRecordsMatchModel(t *testing.T) {
 		model := &shardModel{values: map[string]string{}, indexes: map[string]uint64{}}
 		for range rapid.IntRange(1, 8).Draw(t, "entryCount") {
 			model.applyEntry(t, engine, shardID, rapid.Uint64Range(1, 20).Draw(t, "index"))
-			if store, ok := engine.(*pebbleEngine); ok && rapid.Bool().Draw(t, "flushes") {
-				check(t, store.db.Flush())
+			if store, ok := engine.(*bufferedEngine); ok && rapid.Bool().Draw(t, "flushes") {
+				check(t, store.base.db.Flush())
 			}
 			model.checkIndexes(t, engine, shardID)
 			reader := NewShardReader(engine, shardID)
@@ -207,10 +207,10 @@ func TestNewerFormatIsRefused(t *testing.T) {
 func TestCorruptTableIsAnError(t *testing.T) {
 	directory := t.TempDir()
 	engine := openTestStore(t, directory, nil)
-	check(t, engine.db.Flush())
-	engine.markers.isDue.Store(false) // OpenPebble reads every marker, and must not be the one to find the damage.
+	check(t, engine.base.db.Flush())
+	engine.base.markers.isDue.Store(false) // OpenPebble reads every marker, and must not be the one to find the damage.
 	put(t, engine, string(AppendShardKey(nil, PrefixData, 1, nil)), string(Record{Index: 1, Value: []byte("original")}.Append(nil)), true)
-	check(t, engine.db.Flush())
+	check(t, engine.base.db.Flush())
 	check(t, engine.Close())
 	tables, _ := filepath.Glob(filepath.Join(directory, "*.sst"))
 	content, err := os.ReadFile(slices.Max(tables))
@@ -258,7 +258,7 @@ func openBenchmarkStore(b *testing.B) Engine {
 		key := AppendShardKey(nil, PrefixData, 1, fmt.Appendf(nil, "key%08d", number))
 		put(b, engine, string(key), string(Record{Index: 1, Value: value}.Append(nil)), false)
 	}
-	check(b, engine.db.Compact(context.Background(), []byte{0}, []byte{255}, true))
+	check(b, engine.base.db.Compact(context.Background(), []byte{0}, []byte{255}, true))
 	return engine
 }
 

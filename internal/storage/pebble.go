@@ -5,14 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"os"
 	"strconv"
 	"sync"
 	"syscall"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,6 +25,8 @@ const (
 	// A memtable takes the inverse of memTableDivisor of Options.CacheBytes, within these limits.
 	minMemTableBytes, maxMemTableBytes = 4 << 20, 32 << 20
 	memTableDivisor                    = 8
+	// checkpointDivisor is the inverse of the share of a memtable from which the write buffer starts a checkpoint.
+	checkpointDivisor = 2
 	// recordCacheDivisor is the inverse of the share of Options.CacheBytes that holds single records.
 	recordCacheDivisor = 4
 	// overloadSublevelCount is the depth of level 0 from which compaction counts as lagging.
@@ -61,13 +61,17 @@ func OpenPebble(directory string, options Options) (Engine, error) {
 	if engine.cache.entries, err = newCacheTable(options.CacheBytes / recordCacheDivisor); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
+	buffered := newBufferedEngine(engine, int(pebbleOptions.MemTableSize/checkpointDivisor))
 	if err = engine.markers.load(engine); err == nil {
-		err = checkFormatVersion(engine)
+		err = checkFormatVersion(buffered)
+	}
+	if err == nil {
+		err = buffered.replay()
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("open store %q: %w", directory, err), engine.Close())
+		return nil, errors.Join(fmt.Errorf("open store %q: %w", directory, err), buffered.Close())
 	}
-	return engine, nil
+	return buffered, nil
 }
 
 func checkFormatVersion(engine Engine) error {
@@ -195,6 +199,7 @@ func (r pebbleReader) Scan(lower, upper []byte, reverse bool, visit func(key, va
 	return nil
 }
 
+// pebbleEngine is Pebble with its record cache.
 type pebbleEngine struct {
 	pebbleReader
 	db      *pebble.DB
@@ -206,8 +211,8 @@ type pebbleEngine struct {
 
 // IsOverloaded reports whether the engine's compactions lag, so that writes which can wait should. It can block briefly.
 func IsOverloaded(engine Engine) bool {
-	store, ok := engine.(*pebbleEngine)
-	return ok && store.db.Metrics().Levels[0].Sublevels >= overloadSublevelCount
+	store, ok := engine.(*bufferedEngine)
+	return ok && store.base.db.Metrics().Levels[0].Sublevels >= overloadSublevelCount
 }
 
 func (e *pebbleEngine) Get(key, buffer []byte) ([]byte, bool, error) {
@@ -216,10 +221,6 @@ func (e *pebbleEngine) Get(key, buffer []byte) ([]byte, bool, error) {
 	}
 	return e.pebbleReader.Get(key, buffer)
 }
-
-func (e *pebbleEngine) NewBatch() Batch { return e.newBatch(e.db.NewBatch()) }
-
-func (e *pebbleEngine) NewIndexedBatch() IndexedBatch { return e.newBatch(e.db.NewIndexedBatch()) }
 
 func (e *pebbleEngine) NewSnapshot() Snapshot {
 	snapshot := &pebbleSnapshot{pebbleReader{e.db.NewSnapshot()}, e}
@@ -246,48 +247,23 @@ func (s *pebbleSnapshot) Close() {
 }
 
 type pebbleBatch struct {
-	pebbleReader
 	engine *pebbleEngine
 	batch  *pebble.Batch
-	// writtenKeys is a Bloom filter of the keys that the batch has written.
-	writtenKeys [64]uint64
+	// keepValues puts the written records into the record cache.
+	keepValues bool
 	// err is the first failure of a write. Commit returns it.
 	err error
 }
 
-func (e *pebbleEngine) newBatch(batch *pebble.Batch) *pebbleBatch {
-	return &pebbleBatch{pebbleReader: pebbleReader{batch}, engine: e, batch: batch}
+func (e *pebbleEngine) newBatch(keepValues bool) *pebbleBatch {
+	return &pebbleBatch{engine: e, batch: e.db.NewBatch(), keepValues: keepValues}
 }
 
-func (b *pebbleBatch) findFilterBits(key []byte) (word *uint64, mask uint64) {
-	hash := xxhash.Sum64(key)
-	return &b.writtenKeys[hash%uint64(len(b.writtenKeys))], 1<<(hash>>58) | 1<<(hash>>52%64)
-}
+func (b *pebbleBatch) Put(key, value []byte) { b.err = cmp.Or(b.err, b.batch.Set(key, value, nil)) }
 
-func (b *pebbleBatch) recordWrite(key []byte, err error) {
-	if b.batch.Indexed() {
-		word, mask := b.findFilterBits(key)
-		*word |= mask
-	}
-	b.err = cmp.Or(b.err, err)
-}
-
-// Get reads a key that the batch has not written through the engine's cache.
-func (b *pebbleBatch) Get(key, buffer []byte) ([]byte, bool, error) {
-	if word, mask := b.findFilterBits(key); *word&mask != mask {
-		return b.engine.Get(key, buffer)
-	}
-	return b.pebbleReader.Get(key, buffer)
-}
-
-func (b *pebbleBatch) Put(key, value []byte) { b.recordWrite(key, b.batch.Set(key, value, nil)) }
-
-func (b *pebbleBatch) Delete(key []byte) { b.recordWrite(key, b.batch.Delete(key, nil)) }
+func (b *pebbleBatch) Delete(key []byte) { b.err = cmp.Or(b.err, b.batch.Delete(key, nil)) }
 
 func (b *pebbleBatch) DeleteRange(lower, upper []byte) {
-	for index := range b.writtenKeys {
-		b.writtenKeys[index] = math.MaxUint64
-	}
 	b.err = cmp.Or(b.err, b.batch.DeleteRange(lower, upper, nil))
 }
 
@@ -304,8 +280,7 @@ func (b *pebbleBatch) Commit(sync bool) error {
 		}
 	}
 	if b.err == nil {
-		// Indexed batches hold what clients have just written, and the others bulk copies.
-		b.err = b.engine.cache.commit(b.batch, b.batch.Indexed(), func() error { return b.engine.markers.commit(b.engine.db, b.batch, options) })
+		b.err = b.engine.cache.commit(b.batch, b.keepValues, func() error { return b.engine.markers.commit(b.engine.db, b.batch, options) })
 	}
 	if b.err != nil {
 		return fmt.Errorf("write to store: %w", b.err)
@@ -317,6 +292,6 @@ func (b *pebbleBatch) Discard() {
 	if b.batch != nil {
 		// Close fails only for a batch that is already closed.
 		_ = b.batch.Close()
-		b.batch, b.source = nil, nil
+		b.batch = nil
 	}
 }

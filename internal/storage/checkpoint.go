@@ -1,0 +1,131 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	// maxBufferAge is how long a write stays buffered at most. It frees the memory of a node that has gone idle.
+	maxBufferAge = 2 * time.Second
+	// checkpointBatchBytes bounds the time for which a checkpoint delays other commits.
+	checkpointBatchBytes = 256 << 10
+)
+
+// checkpoint returns when all writes that were buffered before the call are stored under their own keys.
+func (e *bufferedEngine) checkpoint() error {
+	e.checkpointMutex.Lock()
+	defer e.checkpointMutex.Unlock()
+	table, firstNumber, nextNumber, err := e.freezeTable()
+	if table == nil {
+		return err
+	}
+	if err = e.storeWrites(table); err == nil {
+		err = e.deleteRedoRecords(firstNumber, nextNumber)
+	}
+	e.commitMutex.Lock()
+	defer e.commitMutex.Unlock()
+	if e.err = err; err == nil {
+		e.tables.Store(&bufferTables{active: e.tables.Load().active})
+	}
+	return err
+}
+
+// freezeTable ends the writes to the active table, and returns it with the range of its redo records.
+func (e *bufferedEngine) freezeTable() (table *writeTable, firstNumber, nextNumber uint64, err error) {
+	e.commitMutex.Lock()
+	defer e.commitMutex.Unlock()
+	if table = e.tables.Load().active; table == nil || e.err != nil {
+		return nil, 0, 0, e.err
+	}
+	e.checkpointTimer.Stop()
+	e.tables.Store(&bufferTables{frozen: table})
+	e.epoch.Add(1)
+	firstNumber, e.firstNumber, e.activeBytes, e.lastKeyCount = e.firstNumber, e.nextNumber, 0, len(table.keys)
+	return table, firstNumber, e.nextNumber, nil
+}
+
+// sortableWrite lets most comparisons do without the memory of the key.
+type sortableWrite struct {
+	*version
+	keyStart uint64
+}
+
+// listFinalWrites returns the last write of each key of a frozen table, in key order.
+func listFinalWrites(table *writeTable) []sortableWrite {
+	writes := make([]sortableWrite, 0, len(table.latest))
+	for _, latest := range table.latest {
+		if !latest.isCancelled() {
+			writes = append(writes, sortableWrite{latest, pebble.DefaultComparer.AbbreviatedKey(latest.key)})
+		}
+	}
+	slices.SortFunc(writes, func(a, b sortableWrite) int {
+		if a.keyStart != b.keyStart {
+			return cmp.Compare(a.keyStart, b.keyStart)
+		}
+		return bytes.Compare(a.key, b.key)
+	})
+	return writes
+}
+
+func (e *bufferedEngine) storeWrites(table *writeTable) error {
+	writes := listFinalWrites(table)
+	for len(writes) > 0 {
+		batch := e.base.newBatch(true)
+		for ; len(writes) > 0 && batch.SizeBytes() < checkpointBatchBytes; writes = writes[1:] {
+			writes[0].addTo(batch)
+		}
+		if err := batch.Commit(false); err != nil {
+			return err
+		}
+		runtime.Gosched()
+	}
+	return nil
+}
+
+// deleteRedoRecords needs no sync: a crash that keeps the deletions keeps the writes before them.
+func (e *bufferedEngine) deleteRedoRecords(firstNumber, nextNumber uint64) error {
+	batch := e.base.newBatch(false)
+	for number := firstNumber; number < nextNumber; number++ {
+		batch.Delete(encodeRedoKey(number))
+	}
+	return batch.Commit(false)
+}
+
+// replay checkpoints the redo records of an earlier process.
+func (e *bufferedEngine) replay() error {
+	table := newWriteTable(0)
+	addWrite := func(w write) {
+		if w.kind == kindInsert {
+			// An interrupted checkpoint may have stored the key, so that a later deletion does not cancel it.
+			w.kind = kindPut
+		}
+		table.addLocked(w)
+	}
+	var recordErr error
+	scanErr := e.base.Scan([]byte{PrefixRedo}, []byte{PrefixRedo + 1}, false, func(key, record []byte) bool {
+		if e.firstNumber == e.nextNumber && len(key) == len(encodeRedoKey(0)) {
+			e.firstNumber = binary.BigEndian.Uint64(key[1:])
+			e.nextNumber = e.firstNumber
+		}
+		if !bytes.Equal(key, encodeRedoKey(e.nextNumber)) {
+			recordErr = fmt.Errorf("%w: it lacks redo record %d, and has later ones", ErrCorruptStore, e.nextNumber)
+			return false
+		}
+		e.nextNumber++
+		recordErr = decodeWrites(bytes.Clone(record), addWrite)
+		return recordErr == nil
+	})
+	if err := cmp.Or(scanErr, recordErr); err != nil || e.firstNumber == e.nextNumber {
+		return err
+	}
+	e.tables.Store(&bufferTables{active: table})
+	return e.checkpoint()
+}
