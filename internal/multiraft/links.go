@@ -26,6 +26,8 @@ type link struct {
 	echoedTime, peerTime uint64
 	lastProbe            mono.Time
 	needsEcho, isPending bool
+	// resync is nil until a follower on node has asked for a turn since the last liveness event.
+	resync *resyncQueue
 }
 
 type links struct {
@@ -129,4 +131,5 @@ func (h *Host) receiveBatch(message peer.Message) {
 	for _, shardMessage := range batch.Messages {
 		h.dispatch(message.From, shardMessage)
 	}
+	h.observeResyncEcho(l)
 }

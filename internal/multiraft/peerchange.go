@@ -28,6 +28,7 @@ type notifier struct {
 
 // OnPeerChange implements liveness.Observer.
 func (h *Host) OnPeerChange(node cluster.NodeID) {
+	h.cancelResync(node)
 	n := &h.notifier
 	if index := slices.IndexFunc(n.passes, func(pass peerPass) bool { return pass.node == node }); index >= 0 {
 		n.passes[index].mustRepeat = true

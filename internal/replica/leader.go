@@ -42,7 +42,7 @@ type leadership struct {
 	proposedSettings *shard.Settings
 	handoff          *handoff
 	extensionCount   int
-	// isRepairing is set while Raft handles a response after which even an empty append probes for lost entries.
+	// isRepairing is set during stepRepair.
 	isRepairing bool
 	// leaselessSince is 0 while the leader holds a lease.
 	leaselessSince  mono.Time
@@ -65,6 +65,7 @@ type follower struct {
 	unansweredCount uint8
 	lastSent        mono.Time
 	noGrantUntil    mono.Time
+	resync          resync
 }
 
 func (r *Replica) beginLeadership() {
@@ -136,6 +137,7 @@ func (r *Replica) stepFromFollower(message *Message) {
 		return
 	}
 	f := &peer.follower
+	f.resync.hasAnswered = f.resync.hasAnswered || message.Kind == Kind_KIND_HEARTBEAT_RESPONSE
 	if !message.IsCatchingUp {
 		f.unansweredCount = 0
 	}
@@ -146,10 +148,9 @@ func (r *Replica) stepFromFollower(message *Message) {
 			// If Raft waits for a snapshot, the request or the acknowledgement was lost.
 			r.raw.ReportSnapshot(peer.Replica, raft.SnapshotFailure)
 		}
-		l := r.leadership
-		l.isRepairing = true
-		r.stepRaft(decodeMessage(message))
-		l.isRepairing = false
+		if !f.resync.isPaused {
+			r.stepRepair(message)
+		}
 		return
 	}
 	if message.Index > r.lastIndex {
@@ -159,6 +160,14 @@ func (r *Replica) stepFromFollower(message *Message) {
 	message.Index = min(message.Index, r.computeAckLimit())
 	f.stepped = max(f.stepped, message.Index)
 	r.stepRaft(decodeMessage(message))
+}
+
+// stepRepair steps a response after which even an empty append probes for lost entries.
+func (r *Replica) stepRepair(response *Message) {
+	l := r.leadership
+	l.isRepairing = true
+	r.stepRaft(decodeMessage(response))
+	l.isRepairing = false
 }
 
 func (r *Replica) recordAck(peer *peerState, index uint64) {
@@ -270,27 +279,42 @@ func (r *Replica) processFollower(peer *peerState) {
 		f.wasCaughtUp = isCaughtUp
 		r.ensureOutput().IsChanged = true
 	}
-	isSettled := f.acked == r.lastIndex && f.commit >= r.commit && r.holder.HasGrant(r.leaseEnvironment(), peer.Replica, r.term)
-	if isSettled && !f.needsContact {
+	if r.pauseIfSilent(peer); f.resync.isPaused && f.resync.hasAnswered {
+		r.requestResync(peer)
+		return
+	}
+	hasGrant := r.holder.HasGrant(r.leaseEnvironment(), peer.Replica, r.term)
+	if f.acked == r.lastIndex && f.commit >= r.commit && hasGrant && !f.needsContact {
 		return
 	}
 	interval := min(resendInterval<<(f.unansweredCount/2), maxContactInterval)
 	if f.needsContact && f.unansweredCount == 0 {
 		interval = 0
 	}
-	if r.isRetryDue(peer.Node, f.lastSent, interval) && !r.mustYield(peer.Node) {
-		f.unansweredCount = min(f.unansweredCount+1, 8)
-		r.sendHeartbeat(peer)
+	switch {
+	case !r.isRetryDue(peer.Node, f.lastSent, interval):
+	case f.resync.isPaused || !hasGrant:
+		r.requestResync(peer)
+	case !r.mustYield(peer.Node):
+		r.contactFollower(peer)
 		r.hasReached(r.env.Now.Add(resendInterval))
 	}
 }
 
-// canOmit reports whether message only announces a commit to a follower that serves nothing. Such a follower learns
-// the commit index from the next append, or from a heartbeat if the shard goes idle.
+func (r *Replica) contactFollower(peer *peerState) {
+	peer.follower.unansweredCount = min(peer.follower.unansweredCount+1, 8)
+	r.sendHeartbeat(peer)
+}
+
+// canOmit reports whether message is for a paused follower, or only announces a commit to one that serves nothing. The
+// latter learns the commit index from the next append, or from a heartbeat if the shard goes idle.
 func (r *Replica) canOmit(message *raftpb.Message) bool {
 	l, peer := r.leadership, r.findPeer(message.GetTo())
-	if l == nil || peer == nil || len(message.Entries) > 0 || l.isRepairing {
+	if l == nil || peer == nil {
 		return false
+	}
+	if isPaused := peer.follower.resync.isPaused; isPaused || len(message.Entries) > 0 || l.isRepairing {
+		return isPaused
 	}
 	return peer.follower.acked > 0 && peer.follower.commit >= l.changeIndex && !r.isGrantee(peer.Peer) &&
 		!r.grantor.IsBoundTo(func(holder lease.Peer) bool { return holder == peer.Peer })

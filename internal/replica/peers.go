@@ -93,7 +93,7 @@ func (r *Replica) NotifyPeerChange(node cluster.NodeID) bool {
 	isPeer := false
 	for _, peer := range r.peers {
 		if peer.Node == node {
-			isPeer, peer.follower.unansweredCount = true, 0
+			isPeer, peer.follower.unansweredCount, peer.follower.resync.isQueued = true, 0, false
 		}
 	}
 	// A grant or its release can outlive the membership of the other party.

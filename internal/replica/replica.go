@@ -39,6 +39,8 @@ type Host interface {
 	IsDelivered(node cluster.NodeID, sentAt mono.Time) bool
 	// ReserveCampaign returns when the node has room for another election.
 	ReserveCampaign(isActive bool) mono.Time
+	// QueueResync calls Resync once the link to node has room, unless NotifyPeerChange comes first.
+	QueueResync(id shard.ID, node cluster.NodeID, priority ResyncPriority)
 }
 
 // Environment holds the dependencies of all replicas of a node.

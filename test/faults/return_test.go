@@ -1,0 +1,176 @@
+package faults
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/coretest"
+	"sunkv/internal/kv"
+	"sunkv/internal/liveness"
+)
+
+// The density of a node at the peak of the scenario with 200,000 shards on 60 nodes.
+const (
+	peakShardCount  = 4000
+	peakReadRate    = 2570
+	peakWriteRate   = 130
+	peakLinkMbitS   = 4
+	peakValueBytes  = 300
+	peakTickCount   = 100
+	returningRegion = "frankfurt"
+	// neighborRegion leads the shards of returningRegion while that is down, and has voters of its own shards there.
+	neighborRegion = "virginia"
+)
+
+// peakShard has one key, whose value starts with its version.
+type peakShard struct {
+	name                        string
+	node                        *coretest.Node
+	sentVersion, durableVersion int
+}
+
+// peakLoad sends open-loop requests of one region to its shards, a few of which get most of them.
+type peakLoad struct {
+	*coretest.Cluster
+	t                 *testing.T
+	shards            []*peakShard
+	cumulativeWeights []float64
+
+	pendingCount, readCount, localReadCount, failedWriteCount int
+}
+
+func createPeakLoad(t *testing.T, c *coretest.Cluster, region string, shardCount int) *peakLoad {
+	load, totalWeight := &peakLoad{Cluster: c, t: t}, 0.0
+	for index := range shardCount {
+		name := fmt.Sprintf("%s%d", region, index)
+		owner, _ := c.Nodes[0].Topology.Node(c.Nodes[0].Topology.SlotOwner(region, cluster.ComputeSlot(name)))
+		totalWeight += math.Exp(1.4 * c.Rand().NormFloat64())
+		load.shards = append(load.shards, &peakShard{name: name, node: c.Node(owner.Name)})
+		load.cumulativeWeights = append(load.cumulativeWeights, totalWeight)
+		c.WaitUntil("few creations are pending", time.Minute, func() bool { return load.pendingCount < 1000 })
+		load.sendWrite(load.shards[index])
+	}
+	return load
+}
+
+func (l *peakLoad) sendWrite(shard *peakShard) {
+	shard.sentVersion++
+	l.pendingCount++
+	version := shard.sentVersion
+	value := fmt.Sprintf("%08d", version) + strings.Repeat("v", peakValueBytes-8)
+	shard.node.Executor.Submit(l.NewRequest(shard.node, "SET", "{"+shard.name+"}key", value), func(response kv.Response) {
+		if l.pendingCount--; response.Err != nil {
+			l.failedWriteCount++
+		} else {
+			shard.durableVersion = max(shard.durableVersion, version)
+		}
+	})
+}
+
+func (l *peakLoad) sendRead(shard *peakShard) {
+	minReply := fmt.Sprintf("$%d\r\n%08d", peakValueBytes, shard.durableVersion)
+	checkResponse := func(response kv.Response) {
+		if response.Err != nil && !errors.Is(response.Err, kv.ErrUnavailable) || response.Err == nil && string(response.Result) < minReply {
+			l.t.Fatalf("read of shard %s returned %.16q and error %v, expected a retryable error or at least %q", shard.name, response.Result, response.Err, minReply)
+		}
+	}
+	l.readCount++
+	request := l.NewRequest(shard.node, "GET", "{"+shard.name+"}key")
+	if result, isLocal := shard.node.Executor.TryRead(request, nil); isLocal {
+		l.localReadCount++
+		checkResponse(kv.Response{Result: result})
+	} else {
+		shard.node.Executor.Submit(request, checkResponse)
+	}
+}
+
+// startRequests calls send for rate shards a second, unless the shard's node is down.
+func (l *peakLoad) startRequests(rate int, send func(*peakShard)) {
+	l.After(time.Second/peakTickCount, func() { l.startRequests(rate, send) })
+	for range int(float64(rate)/peakTickCount + l.Rand().Float64()) {
+		index, _ := slices.BinarySearch(l.cumulativeWeights, l.Rand().Float64()*l.cumulativeWeights[len(l.shards)-1])
+		if shard := l.shards[index]; shard.node.IsRunning() && shard.node.IsReady() {
+			send(shard)
+		}
+	}
+}
+
+// TestRegionReturnsAtPeak kills a busy region for 20 s, in virtual time. What its replicas have missed takes the link
+// several seconds, while its clients forward more reads than the link carries.
+func TestRegionReturnsAtPeak(t *testing.T) {
+	nodeCount := cmp.Or(*nodesPerRegion, 1)
+	c := coretest.Start(t, coretest.Options{Seed: *seed, NodesPerRegion: nodeCount, EnablePlanner: true})
+	returning := createPeakLoad(t, c, returningRegion, nodeCount*peakShardCount)
+	neighbor := createPeakLoad(t, c, neighborRegion, nodeCount*peakShardCount)
+	c.RunFor(3 * time.Second)
+	capLinks(t, c, float64(nodeCount*peakLinkMbitS))
+	returning.startRequests(nodeCount*peakReadRate, returning.sendRead)
+	returning.startRequests(nodeCount*peakWriteRate, returning.sendWrite)
+	neighbor.startRequests(nodeCount*peakWriteRate, neighbor.sendWrite)
+	c.RunFor(3 * time.Second)
+
+	failed := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *coretest.Node) bool { return node.Self.Region != returningRegion })
+	for _, node := range failed {
+		node.Crash()
+	}
+	c.RunFor(20 * time.Second)
+	for _, node := range failed {
+		c.Restart(node)
+	}
+	expiredCount := countExpiredPromises(c)
+	var maxBacklog time.Duration
+	c.RunUntil(12*time.Second, func() bool {
+		maxBacklog = max(maxBacklog, c.LinkBacklog(neighborRegion, returningRegion), c.LinkBacklog(returningRegion, neighborRegion))
+		return false
+	})
+	returning.readCount, returning.localReadCount = 0, 0
+	c.RunFor(time.Second)
+	localShare := float64(returning.localReadCount) / float64(returning.readCount)
+	t.Logf("longest backlog of the link: %v; local reads after 12 s: %.1f%%", maxBacklog, 100*localShare)
+
+	if maxBacklog >= liveness.SilenceTimeout {
+		t.Errorf("the link had a backlog of %v, expected less than %v", maxBacklog, liveness.SilenceTimeout)
+	}
+	if count := countExpiredPromises(c) - expiredCount; count > 0 {
+		t.Errorf("%d promises expired after the restart, expected none", count)
+	}
+	if count := returning.failedWriteCount + neighbor.failedWriteCount; count > 0 {
+		t.Errorf("%d writes failed, expected none", count)
+	}
+	if localShare < 0.9 {
+		t.Errorf("%.1f%% of the reads in %s are local 12 s after its restart, expected at least 90%%", 100*localShare, returningRegion)
+	}
+}
+
+// capLinks limits every link to mbitS, tells the cluster, and compresses its day to 720 s.
+func capLinks(t *testing.T, c *coretest.Cluster, mbitS float64) {
+	first := c.Nodes[0]
+	for _, from := range first.Topology.Regions() {
+		for _, to := range first.Topology.Regions() {
+			if from != to {
+				c.SetLinkRate(from, to, mbitS)
+			}
+		}
+	}
+	now := first.Liveness.ClusterTime().Format(time.RFC3339Nano)
+	patch := fmt.Appendf(nil, `{"link_mbit_s": %v, "scenario_clock": {"real_origin": %q, "scenario_origin": %q, "day_seconds": 720}}`, mbitS, now, now)
+	first.UpdateSettings(patch, func(_ cluster.Settings, err error) {
+		if err != nil {
+			t.Errorf("update the settings: %v", err)
+		}
+	})
+}
+
+func countExpiredPromises(c *coretest.Cluster) (count uint64) {
+	for _, node := range c.Nodes {
+		count += node.Liveness.ExpiredPromiseCount()
+	}
+	return count
+}
