@@ -50,6 +50,7 @@ type fixture struct {
 	routers     map[cluster.NodeID]*Router
 	groups      map[string]*fakeGroup
 	settings    cluster.Settings
+	members     []cluster.Node
 	lookupCount int
 	demand      []demandRecord
 }
@@ -189,7 +190,7 @@ type fakeServices struct {
 
 func (s *fakeServices) Self() cluster.Node                            { return s.node.Self }
 func (s *fakeServices) Node(id cluster.NodeID) (cluster.Node, bool)   { return describeNode(id), true }
-func (s *fakeServices) Nodes() []cluster.Node                         { return nil }
+func (s *fakeServices) Nodes() []cluster.Node                         { return s.fixture.members }
 func (s *fakeServices) Regions() []string                             { return []string{"a", "b", "c", "d", "e"} }
 func (s *fakeServices) EarlierOwners(string, uint16) []cluster.NodeID { return nil }
 func (s *fakeServices) RoundTrip(from, to string) time.Duration       { return computeRoundTrip(from, to) }

@@ -274,6 +274,29 @@ func TestForwardedReadsDoNotFillLinkQueue(t *testing.T) {
 	}
 }
 
+func TestIdleReadWindowIsTheNodesShareOfTheLink(t *testing.T) {
+	const linkMbitS, regionNodeCount, resultBytes = 80, 10, 2000
+	f, group := newWarmFixture(t, linkMbitS)
+	f.settings.LinkMbitS, group.resultBytes = linkMbitS, resultBytes
+	f.members = slices.Repeat([]cluster.Node{describeNode(5)}, regionNodeCount)
+	f.world.RunFor(10 * time.Second)
+	var countsPerRoundTrip []int
+	for range 20 {
+		group.readNodes = nil
+		for range 200 {
+			for range 5 {
+				f.submitRead(5, "s")
+			}
+			f.world.RunFor(time.Millisecond)
+		}
+		countsPerRoundTrip = append(countsPerRoundTrip, len(group.readNodes))
+	}
+	const linkCount = linkMbitS * 1e6 / 8 * 0.2 / resultBytes
+	if first, last := countsPerRoundTrip[0], countsPerRoundTrip[19]; first > 2*linkCount/regionNodeCount || last < linkCount/2 {
+		t.Fatalf("reads per round trip = %v, expected at most %v at first and at least %v at last", countsPerRoundTrip, 2*linkCount/regionNodeCount, linkCount/2)
+	}
+}
+
 func TestForwardedWritesDoNotFillLinkQueue(t *testing.T) {
 	f, group := newWarmFixture(t, 7)
 	f.settings.LinkMbitS = 7

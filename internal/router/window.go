@@ -101,6 +101,18 @@ func (r *Router) computeMaxWindowBytes(region string) int {
 	return int(min(max(readLinkShare*mbitS*1e6/8*roundTrip.Seconds(), minWindowBytes), maxWindowBytes))
 }
 
+// computeInitialWindowBytes returns this node's share of the link to region. All nodes of a region that has lost its
+// leases start to forward at once.
+func (r *Router) computeInitialWindowBytes(region string) int {
+	topology, nodeCount := r.config.Topology, 0
+	for _, node := range topology.Nodes() {
+		if node.Region == topology.Self().Region {
+			nodeCount++
+		}
+	}
+	return max(r.computeMaxWindowBytes(region)/max(nodeCount, 1), minWindowBytes)
+}
+
 // isLinkFull reports whether so much of class is queued for a node of another region that more would only wait.
 func (r *Router) isLinkFull(node cluster.NodeID, class peer.Class, isQuiet bool) bool {
 	// Beyond maxQueuedBytes, encoding a backlog would occupy the loop for longer than a heartbeat interval.
@@ -125,7 +137,7 @@ func (r *Router) findWindow(node cluster.NodeID) *readWindow {
 	}
 	window := r.windows[member.Region]
 	if window == nil {
-		window = &readWindow{limitBytes: r.computeMaxWindowBytes(member.Region), replyBytes: firstReplyBytes, quietReplyBytes: firstReplyBytes}
+		window = &readWindow{limitBytes: r.computeInitialWindowBytes(member.Region), replyBytes: firstReplyBytes, quietReplyBytes: firstReplyBytes}
 		r.windows[member.Region] = window
 	}
 	return window
@@ -156,6 +168,9 @@ func (r *Router) observeRoundTrip(node cluster.NodeID, roundTrip time.Duration) 
 			return
 		}
 		limitBytes = min(window.limitBytes, window.inFlightBytes) * 3 / 4
+	} else if window.inFlightBytes < window.limitBytes/2 {
+		// An unused window says nothing about the link, so it returns to this node's share.
+		limitBytes = min(limitBytes, max(window.limitBytes*7/8, r.computeInitialWindowBytes(member.Region)))
 	}
 	window.limitBytes = min(max(limitBytes, minWindowBytes), r.computeMaxWindowBytes(member.Region))
 	r.scheduleDrain(window)
