@@ -23,6 +23,8 @@ const (
 	maxLinkStreamCount = 128
 	// maxCandidateCount bounds the transfers of one class that a round considers for one link.
 	maxCandidateCount = 1024
+	// searchPausePerCandidate keeps the searches for a link that no queued transfer can use to a small share of the loop.
+	searchPausePerCandidate = 100 * time.Microsecond
 )
 
 // class orders the queued transfers. A lower value goes first.
@@ -75,6 +77,10 @@ type scheduler struct {
 	repairLeads map[*bandwidth.Link]int
 	// divertedBytes holds, while one link is filled, the size of the urgent transfers that wait for each other link.
 	divertedBytes map[*bandwidth.Link]uint64
+	// searchTimes holds when each link next looks for a new stream among the transfers that nobody waits for.
+	searchTimes map[*bandwidth.Link]mono.Time
+	// offerCount counts the calls of offerBudget, which are most of the scheduler's work.
+	offerCount int
 	// checkTime and planTime are when streams are next checked, and the queues next planned.
 	checkTime, planTime mono.Time
 	backlog             Backlog
@@ -85,6 +91,7 @@ type scheduler struct {
 
 func (s *scheduler) initialize(service *Service) {
 	s.service, s.repairLeads, s.divertedBytes = service, make(map[*bandwidth.Link]int), make(map[*bandwidth.Link]uint64)
+	s.searchTimes = make(map[*bandwidth.Link]mono.Time)
 	s.timer = service.config.Loop.NewTimer(s.runRound)
 	for index := range s.queues {
 		s.queues[index] = btree.NewG(16, func(a, b *transfer) bool {
@@ -204,26 +211,47 @@ func (s *scheduler) fillLink(link *bandwidth.Link) time.Duration {
 	if s.repairLeads[link] > 0 {
 		classes[classRegionRepair], classes[classForecast] = classForecast, classRegionRepair
 	}
+	now, streamCount := s.service.config.Loop.Now(), s.service.receiver.linkCounts[link]
+	pause, searchedCount := s.searchTimes[link].Sub(now), 0
 	for _, class := range classes {
 		if class != classFinalPass && (s.isOverloaded || s.service.receiver.unwrittenBytes > maxUnwrittenBytes) {
 			return pollInterval
 		}
-		var retryAfter time.Duration
-		candidateCount := 0
-		s.queues[class].Ascend(func(t *transfer) bool {
-			retryAfter = s.offerBudget(t, link)
-			candidateCount++
-			return retryAfter == 0 && candidateCount < maxCandidateCount
-		})
+		maySearch := class.isUrgent() || pause <= 0
+		if !maySearch && streamCount == 0 {
+			continue
+		}
+		retryAfter, candidateCount := s.offerToClass(class, link, maySearch)
 		if retryAfter > 0 {
 			return retryAfter
 		}
+		if !class.isUrgent() {
+			searchedCount += candidateCount
+		}
+	}
+	if pause > 0 {
+		return pause
+	}
+	if s.service.receiver.linkCounts[link] == streamCount {
+		s.searchTimes[link] = now.Add(time.Duration(searchedCount) * searchPausePerCandidate)
 	}
 	return checkInterval
 }
 
+// offerToClass offers the link's budget to the first transfers of a class: only to those with a stream, unless maySearch.
+func (s *scheduler) offerToClass(class class, link *bandwidth.Link, maySearch bool) (retryAfter time.Duration, candidateCount int) {
+	s.queues[class].Ascend(func(t *transfer) bool {
+		if candidateCount++; maySearch || t.stream != nil {
+			retryAfter = s.offerBudget(t, link)
+		}
+		return retryAfter == 0 && candidateCount < maxCandidateCount
+	})
+	return retryAfter, candidateCount
+}
+
 // offerBudget gives a transfer the credit that it can use on link. It returns 0 unless the budget is exhausted.
 func (s *scheduler) offerBudget(t *transfer, link *bandwidth.Link) (retryAfter time.Duration) {
+	s.offerCount++
 	receiver := &s.service.receiver
 	var source cluster.NodeID
 	var neededBytes int
