@@ -60,6 +60,9 @@ func (c *clusterClock) update(ownRegion string, now mono.Time, wallTime time.Tim
 	}
 }
 
+// ClusterTimeAt returns ClusterTime for a recent reading of the monotonic clock. It is safe for concurrent use.
+func (m *Monitor) ClusterTimeAt(now mono.Time) time.Time { return m.clock.read(now) }
+
 // IsClusterTimeAgreed reports whether three regions have contributed to ClusterTime since this node started. Until
 // then it is the earliest wall clock seen. It is safe for concurrent use.
 func (m *Monitor) IsClusterTimeAgreed() bool { return m.clock.isAgreed.Load() }

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"sunkv/internal/cluster"
@@ -75,7 +74,7 @@ type Host struct {
 	// groupOrder lets the host visit the groups in a reproducible order.
 	groupOrder []*group
 	// names maps a shard's name to its initialized group. Other goroutines read it.
-	names     sync.Map
+	names     nameTable
 	uncleared []*group
 	observers []shard.Observer
 
@@ -124,11 +123,7 @@ func (h *Host) findGroup(id shard.ID) *group {
 	return nil
 }
 
-func (h *Host) findName(name string) *group {
-	value, _ := h.names.Load(name)
-	g, _ := value.(*group)
-	return g
-}
+func (h *Host) findName(name string) *group { return h.names.Load(name) }
 
 // FindShard implements shard.Host.
 func (h *Host) FindShard(name string) (shard.ID, bool) {

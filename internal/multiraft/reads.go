@@ -3,6 +3,7 @@ package multiraft
 import (
 	"sunkv/internal/eventloop"
 	"sunkv/internal/kv"
+	"sunkv/internal/mono"
 	"sunkv/internal/replica"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
@@ -20,19 +21,19 @@ type readResult struct {
 func (h *Host) readRecords(g *group, source storage.Reader, stamp int64, payload, buffer []byte) readResult {
 	reader := storage.NewShardReader(source, uint64(g.id))
 	defer reader.Release()
-	result, status := g.machine.Read(reader, h.readStamp(stamp), payload, buffer)
+	result, status := g.machine.Read(reader, stamp, payload, buffer)
 	return readResult{result: result, status: status, isAtomic: reader.OperationCount() <= 1, err: reader.Err()}
 }
 
 func (h *Host) readSnapshot(g *group, stamp int64, payload, buffer []byte) readResult {
 	snapshot := h.config.Engine.NewSnapshot()
 	defer snapshot.Close()
-	return h.readRecords(g, snapshot, stamp, payload, buffer)
+	return h.readRecords(g, snapshot, h.computeStamp(h.config.Loop.Now(), stamp), payload, buffer)
 }
 
-// readStamp returns the later of cluster time and a shard's last stamp.
-func (h *Host) readStamp(lastStamp int64) int64 {
-	return max(h.config.Liveness.ClusterTime().UnixMilli(), lastStamp)
+// computeStamp returns the later of the cluster time at now and a shard's last stamp.
+func (h *Host) computeStamp(now mono.Time, lastStamp int64) int64 {
+	return max(h.config.Liveness.ClusterTimeAt(now).UnixMilli(), lastStamp)
 }
 
 // TryRead implements shard.Host. It reads without a snapshot, and checks afterwards that nothing interfered.
@@ -41,11 +42,11 @@ func (h *Host) TryRead(request *kv.Request, buffer []byte) ([]byte, bool) {
 	if g == nil {
 		return buffer, false
 	}
-	before, ok := g.Gate().Admit(h.config.Loop, request.Keys)
+	before, now, ok := g.Gate().Admit(h.config.Loop, request.Keys)
 	if !ok {
 		return buffer, false
 	}
-	read := h.readRecords(g, h.config.Engine, before.Stamp, request.Payload, buffer)
+	read := h.readRecords(g, h.config.Engine, h.computeStamp(now, before.Stamp), request.Payload, buffer)
 	after := g.Gate().View()
 	if !read.isAtomic && !after.HasSameValues(&before, request.Keys) {
 		read = h.readSnapshot(g, after.Stamp, request.Payload, buffer)
@@ -85,7 +86,7 @@ func (h *Host) planMaintenance(g *group) {
 		defer snapshot.Close()
 		reader := storage.NewShardReader(snapshot, uint64(g.id))
 		defer reader.Release()
-		payload, keys := g.machine.PlanMaintenance(reader, h.readStamp(stamp))
+		payload, keys := g.machine.PlanMaintenance(reader, h.computeStamp(h.config.Loop.Now(), stamp))
 		write.Payload, write.KeyHashes, write.AllKeys = append([]byte(nil), payload...), keys.Hashes, keys.All
 		return reader.Err()
 	}, func() {

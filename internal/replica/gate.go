@@ -38,9 +38,10 @@ func (g *Gate) View() View {
 
 // Admit reports whether a read of keys is linearizable if it runs now. clock is read after the view, because a view
 // proves nothing for a time at which its lease had expired, however long the caller was suspended.
-func (g *Gate) Admit(clock mono.Clock, keys kv.Keys) (View, bool) {
-	view := g.View()
-	return view, view.findWaitIndex(keys) == 0 && view.lease.IsValid(clock.Now())
+func (g *Gate) Admit(clock mono.Clock, keys kv.Keys) (view View, now mono.Time, isAdmitted bool) {
+	view = g.View()
+	now = clock.Now()
+	return view, now, view.findWaitIndex(keys) == 0 && view.lease.IsValid(now)
 }
 
 // findWaitIndex implements rule 12. It returns 0 if a read of keys need not wait.
