@@ -35,7 +35,7 @@ var commandLimits = resp.Limits{
 type connection struct {
 	server *Server
 	id     int64
-	socket *socket
+	socket *clientSocket
 	// stream is socket, or TLS over it.
 	stream   net.Conn
 	reader   *resp.Reader

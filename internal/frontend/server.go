@@ -138,7 +138,7 @@ func (s *Server) startConnection(accepted net.Conn) {
 func (s *Server) refuseConnection(accepted net.Conn) {
 	s.metrics.refusedConnections.Inc()
 	if s.config.TLS == nil {
-		newSocket(accepted, &s.memory).writeImmediately(resp.AppendError(nil, "ERR max number of clients reached"))
+		newSocket(accepted, &s.memory).WriteImmediately(resp.AppendError(nil, "ERR max number of clients reached"))
 	}
 	accepted.Close()
 }

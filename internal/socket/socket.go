@@ -1,0 +1,136 @@
+// Package socket wraps a network connection, so that writing to it never blocks.
+package socket
+
+import (
+	"bytes"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+const (
+	// StallTimeout closes a connection whose backlog makes no progress.
+	StallTimeout = 30 * time.Second
+	// maxImmediateBytes bounds the time of a system call during which the goroutine cannot be preempted.
+	maxImmediateBytes = 256 << 10
+	// backlogWriteBytes is how much of the backlog must be sent within each StallTimeout.
+	backlogWriteBytes = 256 << 10
+)
+
+// Socket is a net.Conn whose Write never blocks. It writes on the caller's goroutine what the kernel accepts, and
+// leaves the rest to a goroutine that exists only while there is a backlog.
+type Socket struct {
+	net.Conn
+	countBacklog func(byteCount int)
+	// raw is nil if Conn has no file descriptor. Every write then goes through the backlog.
+	raw syscall.RawConn
+	// writeUnsent is bound once, so that a write allocates nothing. It sends a prefix of unsent.
+	writeUnsent func(descriptor uintptr) bool
+	unsent      []byte
+
+	mutex          sync.Mutex
+	backlogChanged sync.Cond
+	backlog        [][]byte
+	// backlogBytes changes only under mutex. It is positive exactly while sendBacklog runs.
+	backlogBytes atomic.Int64
+	writeErr     error
+}
+
+// New returns a Socket that calls countBacklog with each change of its backlog's size.
+func New(connection net.Conn, countBacklog func(byteCount int)) *Socket {
+	s := &Socket{Conn: connection, countBacklog: countBacklog}
+	s.backlogChanged.L = &s.mutex
+	if withDescriptor, ok := connection.(syscall.Conn); ok {
+		s.raw, _ = withDescriptor.SyscallConn()
+	}
+	s.writeUnsent = func(descriptor uintptr) bool {
+		if byteCount, err := writeDescriptor(descriptor, s.unsent[:min(len(s.unsent), maxImmediateBytes)]); err == nil {
+			s.unsent = s.unsent[byteCount:]
+		}
+		return true
+	}
+	return s
+}
+
+// WriteImmediately returns the part of data that cannot be sent without blocking. It ignores errors, and must not run
+// concurrently with Write.
+func (s *Socket) WriteImmediately(data []byte) (unsent []byte) {
+	if s.raw == nil {
+		return data
+	}
+	s.unsent = data
+	_ = s.raw.Write(s.writeUnsent)
+	unsent, s.unsent = s.unsent, nil
+	return unsent
+}
+
+// Write returns an error only if an earlier write has failed.
+func (s *Socket) Write(data []byte) (int, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.writeErr != nil {
+		return 0, s.writeErr
+	}
+	unsent := data
+	if s.backlogBytes.Load() == 0 {
+		if unsent = s.WriteImmediately(data); len(unsent) > 0 {
+			go s.sendBacklog()
+		}
+	}
+	if len(unsent) > 0 {
+		s.backlog = append(s.backlog, bytes.Clone(unsent))
+		s.addBacklogBytes(len(unsent))
+	}
+	return len(data), nil
+}
+
+func (s *Socket) addBacklogBytes(byteCount int) {
+	s.backlogBytes.Add(int64(byteCount))
+	s.countBacklog(byteCount)
+}
+
+func (s *Socket) sendBacklog() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for len(s.backlog) > 0 {
+		data := s.backlog[0]
+		s.backlog[0], s.backlog = nil, s.backlog[1:]
+		if s.writeErr == nil {
+			s.mutex.Unlock()
+			err := s.writeBlocking(data)
+			s.mutex.Lock()
+			s.writeErr = err
+		}
+		s.addBacklogBytes(-len(data))
+		s.backlogChanged.Broadcast()
+	}
+}
+
+// writeBlocking closes the connection if it fails, which also ends a blocked read.
+func (s *Socket) writeBlocking(data []byte) (err error) {
+	for len(data) > 0 && err == nil {
+		_ = s.SetWriteDeadline(time.Now().Add(StallTimeout))
+		var byteCount int
+		byteCount, err = s.Conn.Write(data[:min(len(data), backlogWriteBytes)])
+		data = data[byteCount:]
+	}
+	if err != nil {
+		s.Close()
+		return err
+	}
+	return s.SetWriteDeadline(time.Time{})
+}
+
+// WaitForBacklog blocks until the backlog is empty or acceptable.
+func (s *Socket) WaitForBacklog(isAcceptable func(byteCount int64) bool) {
+	if s.backlogBytes.Load() == 0 {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for s.backlogBytes.Load() > 0 && !isAcceptable(s.backlogBytes.Load()) {
+		s.backlogChanged.Wait()
+	}
+}
