@@ -116,6 +116,7 @@ func buildPebbleOptions(directory string, options Options) *pebble.Options {
 			},
 		},
 	}
+	result.Experimental.CompactionScheduler = newCompactionScheduler()
 	result.TargetFileSizes[0] = 8 << 20
 	for level := range result.Levels {
 		result.Levels[level].BlockSize = 8 << 10
