@@ -222,6 +222,8 @@ func (m *Monitor) notify(node cluster.NodeID) {
 
 func (m *Monitor) sendHeartbeats() {
 	m.heartbeatTimer.Reset(eventloop.AlignDelay(m.config.Loop, HeartbeatInterval))
+	// While all peers answer, this moves the expiry timer beyond the next heartbeat, so it never wakes the node.
+	m.checkExpiries()
 	now := m.config.Loop.Now()
 	m.peerOrder = slices.DeleteFunc(m.peerOrder, func(state *peerState) bool {
 		if state.watchCount > 0 || len(state.promises) > 0 || now.Sub(state.lastNeeded) < unwatchedLifetime {

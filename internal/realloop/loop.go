@@ -43,7 +43,8 @@ type Loop struct {
 	isWaiting bool
 	err       error
 
-	// The remaining fields belong to the loop's goroutine.
+	// ownership guards the remaining fields, and whatever callbacks use. Run releases it only while it waits.
+	ownership              sync.Mutex
 	spare                  []func() // the buffer that replaces posted or deferred while their callbacks run
 	deferred               []func()
 	timers, priorityTimers timerHeap
@@ -71,6 +72,8 @@ func New(clock mono.Clock) *Loop {
 // Run runs callbacks until ctx ends or the loop fails, and returns the failure, if any.
 func (l *Loop) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { l.Fail(nil) })()
+	l.ownership.Lock()
+	defer l.ownership.Unlock()
 	now := l.Now()
 	for !l.isStopped.Load() {
 		// Only timers due before the posted callbacks were collected run, so none overtakes an earlier message.
@@ -79,11 +82,7 @@ func (l *Loop) Run(ctx context.Context) error {
 			l.runTimers(&l.priorityTimers, now)
 			l.runTimers(&l.timers, now)
 		}
-		for round := 0; round < maxDeferRounds && len(l.deferred) > 0; round++ {
-			batch := l.deferred
-			l.deferred = l.spare
-			l.runBatch(batch)
-		}
+		l.runDeferred()
 		finishedAt := l.Now()
 		l.busyNanos.Add(int64(finishedAt.Sub(now)))
 		wereTimersHeld := now < l.timersHeldUntil
@@ -108,6 +107,14 @@ func (l *Loop) runPosted() {
 	l.runBatch(batch)
 }
 
+func (l *Loop) runDeferred() {
+	for round := 0; round < maxDeferRounds && len(l.deferred) > 0; round++ {
+		batch := l.deferred
+		l.deferred = l.spare
+		l.runBatch(batch)
+	}
+}
+
 func (l *Loop) runBatch(batch []func()) {
 	for _, callback := range batch {
 		if l.isStopped.Load() {
@@ -119,14 +126,20 @@ func (l *Loop) runBatch(batch []func()) {
 	l.spare = batch[:0]
 }
 
-// waitForEvent blocks unless an event is ready, and reports whether it blocked.
-func (l *Loop) waitForEvent(now mono.Time) bool {
+// findDeadline returns when the first timer can run.
+func (l *Loop) findDeadline(now mono.Time) mono.Time {
 	deadline := now.Add(time.Hour)
 	for _, timers := range [...]timerHeap{l.timers, l.priorityTimers} {
 		if len(timers) > 0 {
 			deadline = min(deadline, max(timers[0].deadline, l.timersHeldUntil))
 		}
 	}
+	return deadline
+}
+
+// waitForEvent blocks unless an event is ready, and reports whether it blocked.
+func (l *Loop) waitForEvent(now mono.Time) bool {
+	deadline := l.findDeadline(now)
 	if len(l.deferred) > 0 || deadline <= now {
 		return false
 	}
@@ -142,7 +155,9 @@ func (l *Loop) waitForEvent(now mono.Time) bool {
 		l.alarm.Reset(deadline.Sub(now))
 		l.alarmAt = deadline
 	}
+	l.ownership.Unlock()
 	<-l.wake
+	l.ownership.Lock()
 	return true
 }
 

@@ -7,10 +7,14 @@ import (
 	"encoding/base64"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
 	"time"
+
+	"sunkv/internal/peer"
+	"sunkv/internal/socket"
 )
 
 const (
@@ -29,6 +33,9 @@ type dialedConnection struct {
 	socket *net.TCPConn
 	// roundTrip is the duration of the TCP handshake.
 	roundTrip time.Duration
+	id        uint32
+	// ackedBytes is the total that the acceptor has acknowledged. The sender's mutex guards it.
+	ackedBytes uint64
 }
 
 // abort closes the connection, and discards the bytes that the kernel has not sent yet.
@@ -37,15 +44,19 @@ func (c *dialedConnection) abort() {
 	c.socket.Close()
 }
 
-// dial connects to a peer address, through the proxy and with TLS if they are configured.
-func (t *Transport) dial(address string) (*dialedConnection, error) {
+// dial connects to a peer address, through the proxy and with TLS if they are configured. Writes to a connection of the
+// liveness class never block.
+func (t *Transport) dial(address string, class peer.Class) (*dialedConnection, error) {
 	connection, err := t.dialHedged(address)
+	if err == nil && class == peer.ClassLiveness {
+		connection.Conn = socket.NewWithRawReads(connection.socket)
+	}
 	if err != nil || t.config.ClientTLS == nil {
 		return connection, err
 	}
 	ctx, cancel := context.WithTimeout(t.lifetime, dialTimeout)
 	defer cancel()
-	secured := tls.Client(connection.socket, t.config.ClientTLS)
+	secured := tls.Client(connection.Conn, t.config.ClientTLS)
 	if err := secured.HandshakeContext(ctx); err != nil {
 		connection.abort()
 		if ctx.Err() == nil {
@@ -107,7 +118,7 @@ func (t *Transport) dialSocket(ctx context.Context, address string) (*dialedConn
 			return nil, fmt.Errorf("connect to %s through proxy %s: %w", address, firstHop, err)
 		}
 	}
-	return &dialedConnection{Conn: socket, socket: socket.(*net.TCPConn), roundTrip: time.Since(start)}, nil
+	return &dialedConnection{Conn: socket, socket: socket.(*net.TCPConn), roundTrip: time.Since(start), id: rand.Uint32()}, nil
 }
 
 // requestTunnel sends a CONNECT request. The acceptor never speaks first, so nothing follows the response.
@@ -129,7 +140,7 @@ func (t *Transport) requestTunnel(socket net.Conn, address string) error {
 
 // askIdentity exchanges hellos with the process at address.
 func (t *Transport) askIdentity(address string) (hello, error) {
-	connection, err := t.dial(address)
+	connection, err := t.dial(address, peer.ClassReplication)
 	if err != nil {
 		return hello{}, err
 	}

@@ -31,6 +31,8 @@ type hello struct {
 	// To is the node that the dialer expects, or 0 if it only asks who listens.
 	To    cluster.NodeID `json:"to,string,omitempty"`
 	Class peer.Class     `json:"class,omitempty"`
+	// ConnectionID tells the dialer's successive connections apart.
+	ConnectionID uint32 `json:"connection,omitempty"`
 	// Rejection is the acceptor's reason to refuse the connection.
 	Rejection string `json:"rejection,omitempty"`
 }

@@ -8,20 +8,20 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sunkv/internal/peer"
+	"sunkv/internal/socket"
 )
 
 const (
 	// Received bytes are acknowledged after ackDelay, or at once from ackThresholdBytes. Nothing paces itself by the
-	// queue of heartbeats, so theirs wait longer.
+	// queue of heartbeats, so theirs wait for the next refresh. If the loop is late, a read acknowledges them once the
+	// last acknowledgement is livenessAckDelay old.
 	ackDelay          = 50 * time.Millisecond
 	livenessAckDelay  = 300 * time.Millisecond
 	ackThresholdBytes = 128 << 10
-	// A read this long after the first unacknowledged one is acknowledged at once. The next heartbeat thus triggers the
-	// acknowledgement, which saves a wake-up at each end.
-	ackThresholdAge = 200 * time.Millisecond
 	// keepaliveInterval separates the empty acknowledgements of a receiver that waits for the loop.
 	keepaliveInterval = 250 * time.Millisecond
 	// maxPostedReads bounds the reads of a connection that wait for the loop. TCP then slows the sender.
@@ -39,25 +39,36 @@ type receiver struct {
 	counters   *byteCounters
 	// postedReads holds one element per read that the loop has not processed.
 	postedReads chan struct{}
+	// post passes a callback to the loop.
+	post func(callback func())
+	// reverse is the liveness sender to the dialer, if this connection is of that class too.
+	reverse atomic.Pointer[sender]
 
-	ackMutex     sync.Mutex
-	ackTimer     *time.Timer
-	unackedBytes int
-	unackedSince time.Time
+	ackMutex      sync.Mutex
+	ackTimer      *time.Timer
+	receivedBytes uint64
+	// unackedBytes are not acknowledged on this connection, though a kindAck may have covered them.
+	unackedBytes    int
+	deadlineSetTime time.Time
+	lastAckTime     time.Time
 }
 
-func (t *Transport) serveInbound(socket net.Conn) {
+// replaceableConn lets the connection below TLS be wrapped once the hello has named its class.
+type replaceableConn struct{ net.Conn }
+
+func (t *Transport) serveInbound(accepted net.Conn) {
 	ctx, cancel := context.WithCancel(t.lifetime)
 	defer cancel()
-	context.AfterFunc(ctx, func() { socket.Close() })
-	r := &receiver{transport: t, connection: socket, close: cancel, postedReads: make(chan struct{}, maxPostedReads)}
+	context.AfterFunc(ctx, func() { accepted.Close() })
+	plain := &replaceableConn{accepted}
+	r := &receiver{transport: t, connection: plain, close: cancel, post: t.config.Loop.Post, postedReads: make(chan struct{}, maxPostedReads)}
 	if t.config.ServerTLS != nil {
-		r.connection = tls.Server(socket, t.config.ServerTLS)
+		r.connection = tls.Server(plain, t.config.ServerTLS)
 	}
 	helloBytes, err := r.answerHello()
 	if err != nil {
 		if _, isNetworkError := errors.AsType[net.Error](err); !isNetworkError && !errors.Is(err, io.EOF) {
-			t.warn("rejected a peer connection", err, "address", socket.RemoteAddr().String())
+			t.warn("rejected a peer connection", err, "address", accepted.RemoteAddr().String())
 		}
 		return
 	}
@@ -65,10 +76,16 @@ func (t *Transport) serveInbound(socket net.Conn) {
 		t.config.Loop.Post(func() { t.recordNode(r.dialer.Node) })
 		return
 	}
+	if r.dialer.Class == peer.ClassLiveness {
+		plain.Conn = socket.NewWithRawReads(accepted)
+		if loop, ok := t.config.Loop.(dispatcher); ok {
+			r.post = loop.Dispatch
+		}
+	}
+	r.ackTimer = time.AfterFunc(time.Hour, r.flushAck)
+	defer r.ackTimer.Stop()
 	t.config.Loop.Post(r.register)
 	defer t.config.Loop.Post(r.unregister)
-	r.ackTimer = time.AfterFunc(time.Hour, r.sendAck)
-	defer r.ackTimer.Stop()
 	r.recordReceived(helloBytes)
 	if err := r.readFrames(ctx); errors.Is(err, errCorruptFrame) {
 		t.warn("closed a peer connection", err, "peer", r.dialer.Node.Name)
@@ -99,7 +116,11 @@ func (r *receiver) answerHello() (helloBytes int, err error) {
 
 // register records the dialer, and closes its previous connection of this class. It runs on the loop.
 func (r *receiver) register() {
-	slot := &r.transport.recordNode(r.dialer.Node).receivers[r.dialer.Class]
+	source := r.transport.recordNode(r.dialer.Node)
+	if r.dialer.Class == peer.ClassLiveness {
+		r.transport.startRefresh(source)
+	}
+	slot := &source.receivers[r.dialer.Class]
 	if *slot != nil {
 		(*slot).close()
 	}
@@ -125,13 +146,13 @@ func (r *receiver) readFrames(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if len(frames) > 0 {
+		r.recordReceived(byteCount)
+		if frames = r.extractAcks(frames); len(frames) > 0 {
 			if err := r.waitForLoop(ctx); err != nil {
 				return err
 			}
-			r.transport.config.Loop.Post(func() { r.deliver(frames) })
+			r.post(func() { r.deliver(frames) })
 		}
-		r.recordReceived(byteCount)
 		if byteCount == len(buffer) && len(buffer) < maxReadBytes {
 			buffer = make([]byte, 4*len(buffer))
 		}
@@ -151,7 +172,7 @@ func (r *receiver) waitForLoop(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-time.After(keepaliveInterval):
-			r.sendAck()
+			r.sendKeepalive()
 		}
 	}
 }
@@ -173,32 +194,46 @@ func (r *receiver) deliver(frames []frame) {
 func (r *receiver) recordReceived(byteCount int) {
 	r.counters.received.Add(uint64(byteCount))
 	r.ackMutex.Lock()
-	isFirst := r.unackedBytes == 0
-	if r.unackedBytes += byteCount; isFirst {
-		r.unackedSince = time.Now()
+	defer r.ackMutex.Unlock()
+	r.receivedBytes += uint64(byteCount)
+	r.unackedBytes += byteCount
+	// The dialer closes an idle connection. This deadline ends one whose close was lost.
+	now, idleTimeout := time.Now(), r.transport.config.IdleTimeout
+	if now.Sub(r.deadlineSetTime) > idleTimeout/2 {
+		r.deadlineSetTime = now
+		_ = r.connection.SetReadDeadline(now.Add(2*idleTimeout + handshakeTimeout))
 	}
-	isDue := r.unackedBytes >= ackThresholdBytes || time.Since(r.unackedSince) >= ackThresholdAge
-	r.ackMutex.Unlock()
+	isLiveness := r.dialer.Class == peer.ClassLiveness
 	switch {
-	case isDue:
+	case r.unackedBytes >= ackThresholdBytes, isLiveness && now.Sub(r.lastAckTime) >= livenessAckDelay:
 		r.ackTimer.Stop()
-		r.sendAck()
-	case isFirst && r.dialer.Class == peer.ClassLiveness:
-		r.ackTimer.Reset(livenessAckDelay)
-	case isFirst:
+		r.writeAck()
+	case r.unackedBytes == byteCount && !isLiveness:
 		r.ackTimer.Reset(ackDelay)
 	}
 }
 
-func (r *receiver) sendAck() {
+// flushAck acknowledges the received bytes, if there are any. For the liveness class, it never blocks.
+func (r *receiver) flushAck() {
 	r.ackMutex.Lock()
 	defer r.ackMutex.Unlock()
+	if r.unackedBytes > 0 {
+		r.writeAck()
+	}
+}
+
+func (r *receiver) sendKeepalive() {
+	r.ackMutex.Lock()
+	defer r.ackMutex.Unlock()
+	r.writeAck()
+}
+
+// writeAck acknowledges the received bytes. The caller holds ackMutex.
+func (r *receiver) writeAck() {
 	writtenBytes, err := r.connection.Write(binary.AppendUvarint(nil, uint64(r.unackedBytes)))
 	if err != nil {
 		r.close()
 	}
-	r.unackedBytes = 0
+	r.unackedBytes, r.lastAckTime = 0, time.Now()
 	r.counters.sent.Add(uint64(writtenBytes))
-	// The dialer closes an idle connection. This deadline ends one whose close was lost.
-	_ = r.connection.SetReadDeadline(time.Now().Add(2*r.transport.config.IdleTimeout + handshakeTimeout))
 }

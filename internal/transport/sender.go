@@ -45,8 +45,12 @@ type sender struct {
 	// connection is set from the hello until the failure.
 	connection *dialedConnection
 	// deadline is when the connection counts as dead or, with no unacknowledged bytes, as idle.
-	deadline  time.Time
-	isInGrace bool
+	deadline time.Time
+	// lastProgressTime is when an acknowledgement last covered new bytes.
+	lastProgressTime time.Time
+	// hasReadDeadline reports that deadline is set on connection. For the liveness class, it is so only near deadline.
+	hasReadDeadline bool
+	isInGrace       bool
 }
 
 func newSender(transport *Transport, remote *remote, class peer.Class) *sender {
@@ -81,12 +85,22 @@ func (s *sender) flush() {
 	case !s.isRunning:
 		s.isRunning = true
 		s.transport.goroutines.Go(s.run)
+	case s.class == peer.ClassLiveness && s.connection != nil:
+		s.writeDirectly()
 	default:
 		select {
 		case s.wakeWriter <- struct{}{}:
 		default:
 		}
 	}
+}
+
+// writeDirectly writes pending to a connection that never blocks. A failure closes it, which ends readAcks.
+func (s *sender) writeDirectly() {
+	s.recordTaken(len(s.pending))
+	writtenBytes, _ := s.connection.Write(s.pending)
+	s.counters.sent.Add(uint64(writtenBytes))
+	s.pending = s.pending[:0]
 }
 
 // recordTaken counts bytes as unacknowledged, and starts the timeout if they are the first.
@@ -102,14 +116,32 @@ func (s *sender) resetDeadline() {
 		timeout = baseAckTimeout + 2*s.connection.roundTrip
 	}
 	s.deadline, s.isInGrace = time.Now().Add(timeout), false
-	_ = s.connection.SetReadDeadline(s.deadline) // It fails only if the socket is closed.
+	if s.class != peer.ClassLiveness {
+		s.setReadDeadline(s.deadline)
+	} else if s.hasReadDeadline {
+		s.setReadDeadline(time.Time{})
+	}
+}
+
+func (s *sender) setReadDeadline(deadline time.Time) {
+	s.hasReadDeadline = !deadline.IsZero()
+	_ = s.connection.SetReadDeadline(deadline) // It fails only if the socket is closed.
+}
+
+// refreshDeadline sets the read deadline if it could pass before the next refresh.
+func (s *sender) refreshDeadline() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.connection != nil && !s.hasReadDeadline && time.Until(s.deadline) < 2*refreshInterval {
+		s.setReadDeadline(s.deadline)
+	}
 }
 
 // run connects and transmits, again after each failure, until nothing is pending.
 func (s *sender) run() {
 	for isRunning := true; isRunning; {
 		start, node := time.Now(), s.remote.node.Load()
-		connection, err := s.transport.dial(node.PeerAddress)
+		connection, err := s.transport.dial(node.PeerAddress, s.class)
 		if err == nil {
 			err = s.transmit(connection)
 		} else {
@@ -146,15 +178,19 @@ func (s *sender) transmit(connection *dialedConnection) error {
 	context.AfterFunc(ctx, connection.abort)
 
 	greeting := s.transport.newHello()
-	greeting.To, greeting.Class = s.remote.node.Load().ID, s.class
+	greeting.To, greeting.Class, greeting.ConnectionID = s.remote.node.Load().ID, s.class, connection.id
 	encodedGreeting := greeting.encode()
 	s.mutex.Lock()
 	s.pending, s.connection = append(encodedGreeting, s.pending...), connection
+	if s.class == peer.ClassLiveness {
+		s.writeDirectly()
+	} else {
+		writer.Go(func() {
+			s.writePending(ctx, connection)
+			cancel()
+		})
+	}
 	s.mutex.Unlock()
-	writer.Go(func() {
-		s.writePending(ctx, connection)
-		cancel()
-	})
 	err := s.readAcks(connection)
 	if !errors.Is(err, errIdle) {
 		s.dropQueue()
@@ -202,24 +238,35 @@ func (s *sender) readAcks(connection *dialedConnection) error {
 	if err == nil {
 		err = s.transport.checkAcceptor(&acceptor)
 	}
-	for err == nil {
+	for totalBytes := uint64(0); err == nil; {
 		var ackedBytes uint64
 		if ackedBytes, err = binary.ReadUvarint(reader); err == nil {
-			err = errors.Join(s.recordAck(ackedBytes), s.transport.checkCluster(&acceptor))
+			totalBytes += ackedBytes
+			err = errors.Join(s.recordAck(totalBytes), s.transport.checkCluster(&acceptor))
 		}
 	}
 	return err
 }
 
-func (s *sender) recordAck(ackedBytes uint64) error {
+func (s *sender) recordAck(totalBytes uint64) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if ackedBytes > uint64(s.unackedBytes) {
-		return fmt.Errorf("%d bytes were acknowledged, but only %d are outstanding", ackedBytes, s.unackedBytes)
+	if !s.advanceAcked(totalBytes) && totalBytes > s.connection.ackedBytes {
+		return fmt.Errorf("%d bytes were acknowledged, but only %d are outstanding", totalBytes-s.connection.ackedBytes, s.unackedBytes)
 	}
-	s.unackedBytes -= int(ackedBytes)
 	s.resetDeadline()
 	return nil
+}
+
+// advanceAcked records that the acceptor has received totalBytes, and reports whether that is new and possible.
+func (s *sender) advanceAcked(totalBytes uint64) bool {
+	ackedBytes := s.connection.ackedBytes
+	if totalBytes <= ackedBytes || totalBytes-ackedBytes > uint64(s.unackedBytes) {
+		return false
+	}
+	s.unackedBytes -= int(totalBytes - ackedBytes)
+	s.connection.ackedBytes, s.lastProgressTime = totalBytes, time.Now()
+	return true
 }
 
 // ackReader reads from a sender's connection, and tells an idle connection from a dead one at the read deadline.
@@ -255,5 +302,6 @@ func (s *sender) handleDeadline() error {
 		return fmt.Errorf("%d bytes were not acknowledged in time", s.unackedBytes)
 	}
 	s.isInGrace = true
-	return s.connection.SetReadDeadline(time.Now().Add(ackGrace))
+	s.setReadDeadline(time.Now().Add(ackGrace))
+	return nil
 }

@@ -1,8 +1,9 @@
 // Package transport implements peer.Network over TCP.
 //
 // A node dials one connection per peer and class when it first sends there. Frames flow from the dialer to the
-// acceptor, and counts of received bytes flow back. A connection whose bytes stay unacknowledged is replaced, and its
-// messages are dropped: the protocols above resend what they still need.
+// acceptor, and counts of received bytes flow back; for the liveness class, they mostly accompany the acceptor's own
+// heartbeats. A connection whose bytes stay unacknowledged is replaced, and its messages are dropped: the protocols
+// above resend what they still need.
 package transport
 
 import (
@@ -61,6 +62,8 @@ type Transport struct {
 	unflushed       []*sender
 	flush           func() // flushSenders, bound once so that Send does not allocate
 	selfQueuedBytes [peer.ClassCount]int
+	refreshed       []*remote
+	isRefreshDue    bool
 }
 
 var _ peer.Network = (*Transport)(nil)
@@ -74,6 +77,8 @@ type remote struct {
 	node      atomic.Pointer[cluster.Node]
 	senders   [peer.ClassCount]*sender
 	receivers [peer.ClassCount]*receiver
+	// isRefreshed reports that Transport.refreshed holds this peer.
+	isRefreshed bool
 }
 
 // New returns a transport that can send. The caller must call Close.
@@ -132,6 +137,9 @@ func (t *Transport) Send(to cluster.NodeID, class peer.Class, kind peer.Kind, pa
 	}
 	if target.senders[class] == nil {
 		target.senders[class] = newSender(t, target, class)
+		if class == peer.ClassLiveness {
+			t.startRefresh(target)
+		}
 	}
 	sender := target.senders[class]
 	if !sender.enqueue(kind, payload) {
@@ -147,6 +155,10 @@ func (t *Transport) Send(to cluster.NodeID, class peer.Class, kind peer.Kind, pa
 }
 
 func (t *Transport) flushSenders() {
+	if t.isRefreshDue {
+		t.isRefreshDue = false
+		t.refreshLiveness()
+	}
 	for _, sender := range t.unflushed {
 		sender.isUnflushed = false
 		sender.flush()

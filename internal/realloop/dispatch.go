@@ -1,0 +1,33 @@
+package realloop
+
+// Dispatch is Post, except that the calling goroutine runs callback and its deferred callbacks if the loop is waiting.
+// That saves the wake-up of a second thread, which costs more than a small message does. The caller must hold no lock
+// that a callback can take.
+func (l *Loop) Dispatch(callback func()) {
+	if !l.tryRun(callback) {
+		l.Post(callback)
+	}
+}
+
+func (l *Loop) tryRun(callback func()) bool {
+	if !l.ownership.TryLock() {
+		return false
+	}
+	defer l.ownership.Unlock()
+	// While isWaiting is set, every earlier callback has run.
+	l.mutex.Lock()
+	isWaiting := l.isWaiting
+	l.mutex.Unlock()
+	if !isWaiting || l.isStopped.Load() {
+		return false
+	}
+	start := l.Now()
+	callback()
+	l.runDeferred()
+	now := l.Now()
+	l.busyNanos.Add(int64(now.Sub(start)))
+	if len(l.deferred) > 0 || l.findDeadline(now) < l.alarmAt {
+		l.signal()
+	}
+	return true
+}
