@@ -28,7 +28,7 @@ func newEstimateCommand() *cobra.Command {
 	}
 	output := addOutputFlags(command)
 	command.RunE = func(command *cobra.Command, args []string) error {
-		options := estimate.Options{Policy: planner.Policy(policy), Tuning: planner.DefaultTuning(), DiscardCopies: discardCopies}
+		options := estimate.Options{Policy: planner.Policy(policy), Tuning: planner.DefaultTuning(planner.Policy(policy)), DiscardCopies: discardCopies}
 		if !slices.Contains(planner.Policies, options.Policy) {
 			return fmt.Errorf("--policy is %q: expected one of %v", policy, planner.Policies)
 		}

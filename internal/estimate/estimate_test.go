@@ -22,7 +22,7 @@ func generateScenario(t testing.TB, preset string, shardCount int) *scenario.Sce
 
 func estimatePolicy(t testing.TB, source *scenario.Scenario, policy planner.Policy) *Report {
 	t.Helper()
-	report, err := Run(t.Context(), source, Options{Policy: policy, Tuning: planner.DefaultTuning()})
+	report, err := Run(t.Context(), source, Options{Policy: policy, Tuning: planner.DefaultTuning(policy)})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -27,6 +27,8 @@ const (
 type regionState struct {
 	tracker  *demand.Tracker
 	updateAt time.Time
+	// leaseAt is when the region last held a lease.
+	leaseAt time.Time
 	// stagedAt is when the copy that is being staged is ready, or the zero value.
 	stagedAt time.Time
 	// copiedWriteCount is the shard's writeCount that the region's copy includes.
@@ -144,6 +146,19 @@ func countRecentMoves(times []time.Time, now time.Time) (count int) {
 	return count
 }
 
+func (s *shardState) updateRecentHolders() {
+	input := &s.input
+	input.RecentHolders = 0
+	for region := range s.regions {
+		if input.Readers.With(input.Leader).Has(region) {
+			s.regions[region].leaseAt = input.Now
+		}
+		if input.Now.Sub(s.regions[region].leaseAt) <= planner.MoveWindow {
+			input.RecentHolders = input.RecentHolders.With(region)
+		}
+	}
+}
+
 // reconcile takes the same steps in the same order as the placement service.
 func (s *shardState) reconcile() {
 	p, input := s.partition, &s.input
@@ -152,6 +167,7 @@ func (s *shardState) reconcile() {
 		return
 	}
 	input.Now, input.HandoffCount, input.SwapCount = p.now, countRecentMoves(s.handoffTimes, p.now), countRecentMoves(s.swapTimes, p.now)
+	s.updateRecentHolders()
 	s.plan = p.planner.ComputePlan(input)
 	s.totals.planCount++
 	plan := s.plan

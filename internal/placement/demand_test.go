@@ -92,6 +92,20 @@ func TestUnannouncedDemandGetsALeaseWithinSeconds(t *testing.T) {
 	}
 }
 
+func TestReactiveKeepsRecentLeaseHoldersAsVoters(t *testing.T) {
+	f := startFixture(t, coretest.Options{Seed: 16, Settings: `{"policy": "reactive"}`})
+	origin, remoteReadCount := f.startScenario(), 0
+	for index, region := range []string{"tokyo", "frankfurt", "virginia"} {
+		f.runShift(region, origin+time.Duration(1+7*index)*scenarioHour, 7, &remoteReadCount)
+	}
+	f.RunFor(21 * scenarioHour)
+	f.waitForPlacement(scenarioHour, "virginia [] [frankfurt tokyo virginia]")
+	// A day after their last leases, the nearest region may take a voter.
+	f.runShift("virginia", origin+44*scenarioHour, 4, &remoteReadCount)
+	f.RunFor(26 * scenarioHour)
+	f.waitForPlacement(scenarioHour, "virginia [] [frankfurt oregon virginia]")
+}
+
 func TestTravellerCausesNoCopy(t *testing.T) {
 	f := startFixture(t, coretest.Options{Seed: 13})
 	f.MustRun(f.Node("tokyo"), "SET", "{acme}document", strings.Repeat("x", 100_000))

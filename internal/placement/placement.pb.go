@@ -116,7 +116,7 @@ func (x Command_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Command_Action.Descriptor instead.
 func (Command_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_placement_placement_proto_rawDescGZIP(), []int{5, 0}
+	return file_internal_placement_placement_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // State is the content of shard.Settings.placement. Its times are minutes since the Unix epoch on the scenario's clock.
@@ -134,7 +134,9 @@ type State struct {
 	// The regions that probably hold a retained or staged copy.
 	CopyRegions []string `protobuf:"bytes,7,rep,name=copy_regions,json=copyRegions,proto3" json:"copy_regions,omitempty"`
 	// Absent unless a node has refused a standby copy.
-	Refusal       *Refusal `protobuf:"bytes,8,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Refusal *Refusal `protobuf:"bytes,8,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The regions that held a lease within the last day, if the policy's tuning uses them.
+	RecentHolders []*RecentHolder `protobuf:"bytes,9,rep,name=recent_holders,json=recentHolders,proto3" json:"recent_holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -225,6 +227,66 @@ func (x *State) GetRefusal() *Refusal {
 	return nil
 }
 
+func (x *State) GetRecentHolders() []*RecentHolder {
+	if x != nil {
+		return x.RecentHolders
+	}
+	return nil
+}
+
+type RecentHolder struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Region string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	// When it last held a lease.
+	Minute        uint32 `protobuf:"varint,2,opt,name=minute,proto3" json:"minute,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecentHolder) Reset() {
+	*x = RecentHolder{}
+	mi := &file_internal_placement_placement_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecentHolder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecentHolder) ProtoMessage() {}
+
+func (x *RecentHolder) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_placement_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecentHolder.ProtoReflect.Descriptor instead.
+func (*RecentHolder) Descriptor() ([]byte, []int) {
+	return file_internal_placement_placement_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RecentHolder) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *RecentHolder) GetMinute() uint32 {
+	if x != nil {
+		return x.Minute
+	}
+	return 0
+}
+
 // Refusal is the last time that a standby copy did not fit, and the setting max_copies then.
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -236,7 +298,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_placement_placement_proto_msgTypes[1]
+	mi := &file_internal_placement_placement_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -248,7 +310,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_placement_proto_msgTypes[1]
+	mi := &file_internal_placement_placement_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -261,7 +323,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_placement_placement_proto_rawDescGZIP(), []int{1}
+	return file_internal_placement_placement_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Refusal) GetMinute() uint32 {
@@ -288,7 +350,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_internal_placement_placement_proto_msgTypes[2]
+	mi := &file_internal_placement_placement_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -300,7 +362,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_placement_proto_msgTypes[2]
+	mi := &file_internal_placement_placement_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -313,7 +375,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_internal_placement_placement_proto_rawDescGZIP(), []int{2}
+	return file_internal_placement_placement_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Pin) GetLeaderRegion() string {
@@ -340,7 +402,7 @@ type StageBatch struct {
 
 func (x *StageBatch) Reset() {
 	*x = StageBatch{}
-	mi := &file_internal_placement_placement_proto_msgTypes[3]
+	mi := &file_internal_placement_placement_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -352,7 +414,7 @@ func (x *StageBatch) String() string {
 func (*StageBatch) ProtoMessage() {}
 
 func (x *StageBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_placement_proto_msgTypes[3]
+	mi := &file_internal_placement_placement_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -365,7 +427,7 @@ func (x *StageBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageBatch.ProtoReflect.Descriptor instead.
 func (*StageBatch) Descriptor() ([]byte, []int) {
-	return file_internal_placement_placement_proto_rawDescGZIP(), []int{3}
+	return file_internal_placement_placement_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StageBatch) GetRequests() []*StageBatch_Request {
@@ -387,7 +449,7 @@ type ReadyBatch struct {
 
 func (x *ReadyBatch) Reset() {
 	*x = ReadyBatch{}
-	mi := &file_internal_placement_placement_proto_msgTypes[4]
+	mi := &file_internal_placement_placement_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +461,7 @@ func (x *ReadyBatch) String() string {
 func (*ReadyBatch) ProtoMessage() {}
 
 func (x *ReadyBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_placement_proto_msgTypes[4]
+	mi := &file_internal_placement_placement_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +474,7 @@ func (x *ReadyBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadyBatch.ProtoReflect.Descriptor instead.
 func (*ReadyBatch) Descriptor() ([]byte, []int) {
-	return file_internal_placement_placement_proto_rawDescGZIP(), []int{4}
+	return file_internal_placement_placement_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadyBatch) GetShardIds() []uint64 {
@@ -441,7 +503,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_placement_placement_proto_msgTypes[5]
+	mi := &file_internal_placement_placement_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +515,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_placement_proto_msgTypes[5]
+	mi := &file_internal_placement_placement_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +528,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_placement_placement_proto_rawDescGZIP(), []int{5}
+	return file_internal_placement_placement_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Command) GetShard() []byte {
@@ -504,7 +566,7 @@ type CommandReply struct {
 
 func (x *CommandReply) Reset() {
 	*x = CommandReply{}
-	mi := &file_internal_placement_placement_proto_msgTypes[6]
+	mi := &file_internal_placement_placement_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +578,7 @@ func (x *CommandReply) String() string {
 func (*CommandReply) ProtoMessage() {}
 
 func (x *CommandReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_placement_proto_msgTypes[6]
+	mi := &file_internal_placement_placement_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +591,7 @@ func (x *CommandReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandReply.ProtoReflect.Descriptor instead.
 func (*CommandReply) Descriptor() ([]byte, []int) {
-	return file_internal_placement_placement_proto_rawDescGZIP(), []int{6}
+	return file_internal_placement_placement_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CommandReply) GetNeedsRetry() bool {
@@ -573,7 +635,7 @@ type StageBatch_Request struct {
 
 func (x *StageBatch_Request) Reset() {
 	*x = StageBatch_Request{}
-	mi := &file_internal_placement_placement_proto_msgTypes[7]
+	mi := &file_internal_placement_placement_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +647,7 @@ func (x *StageBatch_Request) String() string {
 func (*StageBatch_Request) ProtoMessage() {}
 
 func (x *StageBatch_Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_placement_proto_msgTypes[7]
+	mi := &file_internal_placement_placement_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +660,7 @@ func (x *StageBatch_Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageBatch_Request.ProtoReflect.Descriptor instead.
 func (*StageBatch_Request) Descriptor() ([]byte, []int) {
-	return file_internal_placement_placement_proto_rawDescGZIP(), []int{3, 0}
+	return file_internal_placement_placement_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *StageBatch_Request) GetAction() StageAction {
@@ -675,7 +737,7 @@ var File_internal_placement_placement_proto protoreflect.FileDescriptor
 
 const file_internal_placement_placement_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/placement/placement.proto\x12\x0fsunkv.placement\"\xbd\x02\n" +
+	"\"internal/placement/placement.proto\x12\x0fsunkv.placement\"\x83\x03\n" +
 	"\x05State\x12\x1f\n" +
 	"\vhome_region\x18\x01 \x01(\tR\n" +
 	"homeRegion\x12&\n" +
@@ -685,7 +747,11 @@ const file_internal_placement_placement_proto_rawDesc = "" +
 	"\x0fhandoff_minutes\x18\x05 \x03(\rR\x0ehandoffMinutes\x12!\n" +
 	"\fswap_minutes\x18\x06 \x03(\rR\vswapMinutes\x12!\n" +
 	"\fcopy_regions\x18\a \x03(\tR\vcopyRegions\x122\n" +
-	"\arefusal\x18\b \x01(\v2\x18.sunkv.placement.RefusalR\arefusal\"@\n" +
+	"\arefusal\x18\b \x01(\v2\x18.sunkv.placement.RefusalR\arefusal\x12D\n" +
+	"\x0erecent_holders\x18\t \x03(\v2\x1d.sunkv.placement.RecentHolderR\rrecentHolders\">\n" +
+	"\fRecentHolder\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12\x16\n" +
+	"\x06minute\x18\x02 \x01(\rR\x06minute\"@\n" +
 	"\aRefusal\x12\x16\n" +
 	"\x06minute\x18\x01 \x01(\rR\x06minute\x12\x1d\n" +
 	"\n" +
@@ -745,31 +811,33 @@ func file_internal_placement_placement_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_placement_placement_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_placement_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_placement_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_placement_placement_proto_goTypes = []any{
 	(StageAction)(0),           // 0: sunkv.placement.StageAction
 	(Command_Action)(0),        // 1: sunkv.placement.Command.Action
 	(*State)(nil),              // 2: sunkv.placement.State
-	(*Refusal)(nil),            // 3: sunkv.placement.Refusal
-	(*Pin)(nil),                // 4: sunkv.placement.Pin
-	(*StageBatch)(nil),         // 5: sunkv.placement.StageBatch
-	(*ReadyBatch)(nil),         // 6: sunkv.placement.ReadyBatch
-	(*Command)(nil),            // 7: sunkv.placement.Command
-	(*CommandReply)(nil),       // 8: sunkv.placement.CommandReply
-	(*StageBatch_Request)(nil), // 9: sunkv.placement.StageBatch.Request
+	(*RecentHolder)(nil),       // 3: sunkv.placement.RecentHolder
+	(*Refusal)(nil),            // 4: sunkv.placement.Refusal
+	(*Pin)(nil),                // 5: sunkv.placement.Pin
+	(*StageBatch)(nil),         // 6: sunkv.placement.StageBatch
+	(*ReadyBatch)(nil),         // 7: sunkv.placement.ReadyBatch
+	(*Command)(nil),            // 8: sunkv.placement.Command
+	(*CommandReply)(nil),       // 9: sunkv.placement.CommandReply
+	(*StageBatch_Request)(nil), // 10: sunkv.placement.StageBatch.Request
 }
 var file_internal_placement_placement_proto_depIdxs = []int32{
-	4, // 0: sunkv.placement.State.pin:type_name -> sunkv.placement.Pin
-	3, // 1: sunkv.placement.State.refusal:type_name -> sunkv.placement.Refusal
-	9, // 2: sunkv.placement.StageBatch.requests:type_name -> sunkv.placement.StageBatch.Request
-	1, // 3: sunkv.placement.Command.action:type_name -> sunkv.placement.Command.Action
-	4, // 4: sunkv.placement.Command.pin:type_name -> sunkv.placement.Pin
-	0, // 5: sunkv.placement.StageBatch.Request.action:type_name -> sunkv.placement.StageAction
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5,  // 0: sunkv.placement.State.pin:type_name -> sunkv.placement.Pin
+	4,  // 1: sunkv.placement.State.refusal:type_name -> sunkv.placement.Refusal
+	3,  // 2: sunkv.placement.State.recent_holders:type_name -> sunkv.placement.RecentHolder
+	10, // 3: sunkv.placement.StageBatch.requests:type_name -> sunkv.placement.StageBatch.Request
+	1,  // 4: sunkv.placement.Command.action:type_name -> sunkv.placement.Command.Action
+	5,  // 5: sunkv.placement.Command.pin:type_name -> sunkv.placement.Pin
+	0,  // 6: sunkv.placement.StageBatch.Request.action:type_name -> sunkv.placement.StageAction
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_placement_placement_proto_init() }
@@ -783,7 +851,7 @@ func file_internal_placement_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_placement_placement_proto_rawDesc), len(file_internal_placement_placement_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

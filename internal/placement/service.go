@@ -118,7 +118,7 @@ type Service struct {
 func New(config Config) *Service {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	s := &Service{
-		config: config, self: config.Topology.Self(), planner: planner.New(planner.DefaultTuning()),
+		config: config, self: config.Topology.Self(), planner: planner.New(planner.DefaultTuning(planner.Predictive)),
 		shards: make(map[shard.ID]*ledShard), moves: make(map[string]*api.ShardMoves),
 		stageRequesters: make(map[shard.ID]stageRequester), copyValues: make(map[shard.ID]copyValue),
 	}

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"time"
 
 	"sunkv/internal/cluster"
@@ -43,7 +44,7 @@ type situation struct {
 
 // planShard returns nil while a voter's region is not in the topology. The configuration must not be joint.
 func (s *Service) planShard(led *ledShard, status shard.Status) *situation {
-	now := s.config.Clock.Now()
+	now, tuning := s.config.Clock.Now(), planner.DefaultTuning(s.view.policy)
 	s.recordMoves(led, status.Config, now)
 	current := &situation{led: led, status: status, regions: make([]regionMembers, len(s.view.regions))}
 	current.input = planner.Input{
@@ -64,6 +65,10 @@ func (s *Service) planShard(led *ledShard, status shard.Status) *situation {
 	}
 	s.describeMembers(current)
 	s.describeRegions(current)
+	if tuning.KeepsRecentHolders {
+		s.describeRecentHolders(current)
+	}
+	s.planner.SetTuning(tuning)
 	current.plan = s.planner.ComputePlan(&current.input)
 	s.listReplacements(current)
 	return current
@@ -85,6 +90,21 @@ func (s *Service) describeMembers(current *situation) {
 				input.Readers = input.Readers.With(region)
 			}
 		}
+	}
+}
+
+// describeRecentHolders adds the current lease holders to the shard's state, and fills in those of the last day.
+func (s *Service) describeRecentHolders(current *situation) {
+	state, input := current.led.state, &current.input
+	holders, minute := input.Readers.With(input.Leader), uint32(input.Now.Unix()/60)
+	state.RecentHolders = slices.DeleteFunc(state.RecentHolders, func(holder *RecentHolder) bool {
+		return holders.Has(s.view.findRegion(holder.Region)) || isOutsideWindow(holder.Minute, minute, planner.MoveWindow)
+	})
+	for region := range holders.All() {
+		state.RecentHolders = append(state.RecentHolders, &RecentHolder{Region: s.view.regions[region], Minute: minute})
+	}
+	for _, holder := range state.RecentHolders {
+		input.RecentHolders = input.RecentHolders.With(s.view.findRegion(holder.Region))
 	}
 }
 

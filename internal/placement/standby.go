@@ -30,7 +30,7 @@ func (s *Service) findCopyBudget(state *State, now time.Time) planner.CopyBudget
 	switch {
 	case maxCopies == 0:
 		return planner.CopiesUnlimited
-	case refusal.GetMaxCopies() >= maxCopies && now.Sub(time.Unix(int64(refusal.GetMinute())*60, 0)).Abs() < refusalLifetime:
+	case refusal.GetMaxCopies() >= maxCopies && !isOutsideWindow(refusal.GetMinute(), uint32(now.Unix()/60), refusalLifetime):
 		return planner.CopiesRefused
 	}
 	return planner.CopiesLimited

@@ -78,12 +78,14 @@ func (state *State) addCopyRegion(region string) {
 	}
 }
 
-// trimMoves keeps at most limit of the moves within planner.MoveWindow of nowMinute. The window extends into the
-// future, because clocks differ.
+// isOutsideWindow compares two times of a State. The window extends into the future, because clocks differ.
+func isOutsideWindow(minute, nowMinute uint32, window time.Duration) bool {
+	return time.Duration(int64(nowMinute)-int64(minute)).Abs() > window/time.Minute
+}
+
+// trimMoves keeps at most limit of the moves within planner.MoveWindow of nowMinute.
 func trimMoves(minutes []uint32, nowMinute uint32, limit int) []uint32 {
-	minutes = slices.DeleteFunc(minutes, func(minute uint32) bool {
-		return time.Duration(int64(nowMinute)-int64(minute)).Abs() > planner.MoveWindow/time.Minute
-	})
+	minutes = slices.DeleteFunc(minutes, func(minute uint32) bool { return isOutsideWindow(minute, nowMinute, planner.MoveWindow) })
 	return minutes[max(len(minutes)-limit, 0):]
 }
 
@@ -96,7 +98,7 @@ func hasUnstoredMoves(led *ledShard, config *shard.Config) bool {
 	// A repeated refusal is stored once in each half of its lifetime.
 	refusal := led.state.Refusal
 	lacksRefusal := refusal.GetMaxCopies() != stored.Refusal.GetMaxCopies() ||
-		time.Duration(int64(refusal.GetMinute())-int64(stored.Refusal.GetMinute())).Abs() > refusalLifetime/2/time.Minute
+		isOutsideWindow(stored.Refusal.GetMinute(), refusal.GetMinute(), refusalLifetime/2)
 	return !slices.Equal(stored.VoterRegions, led.state.VoterRegions) || lacksRefusal ||
 		lacksLast(stored.SwapMinutes, led.state.SwapMinutes) || lacksLast(stored.HandoffMinutes, led.state.HandoffMinutes)
 }

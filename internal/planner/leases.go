@@ -50,6 +50,7 @@ func (p *Planner) planFromDemand() Plan {
 	}
 	p.searchPath(leaders)
 	p.requireHolders()
+	p.requireRecentHolders()
 	if !p.hasFewSwapsLeft() {
 		p.requireQuorumPartners()
 	} else if !input.Policy.UsesForecast() {

@@ -131,6 +131,8 @@ type Input struct {
 
 	Leader          int
 	Readers, Voters RegionSet
+	// RecentHolders are the regions that held a lease within MoveWindow.
+	RecentHolders RegionSet
 	// Copies are the regions with a learner, or a retained or staged copy.
 	Copies     RegionSet
 	CopyBudget CopyBudget
@@ -205,6 +207,9 @@ type Planner struct {
 
 // New returns a Planner.
 func New(tuning Tuning) *Planner { return &Planner{tuning: tuning} }
+
+// SetTuning replaces the weights.
+func (p *Planner) SetTuning(tuning Tuning) { p.tuning = tuning }
 
 // ComputePlan returns the desired placement for input.
 func (p *Planner) ComputePlan(input *Input) Plan {

@@ -68,7 +68,7 @@ func addSession(input *Input, region int, age time.Duration, readsPerHour float6
 	}
 }
 
-func computePlan(input *Input) Plan { return New(DefaultTuning()).ComputePlan(input) }
+func computePlan(input *Input) Plan { return New(DefaultTuning(input.Policy)).ComputePlan(input) }
 
 func requireHolders(t *testing.T, plan Plan, leader int, readers RegionSet) {
 	t.Helper()
@@ -292,7 +292,7 @@ func TestPlansAreValidAndConverge(t *testing.T) {
 }
 
 func BenchmarkComputePlan(b *testing.B) {
-	input, planner := newInput(7.5), New(DefaultTuning())
+	input, planner := newInput(7.5), New(DefaultTuning(Predictive))
 	addTeam(input, tokyo, 0, 9, 100)
 	addTeam(input, frankfurt, 8, 16, 100)
 	addTeam(input, virginia, 14, 22, 100)

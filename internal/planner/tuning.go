@@ -29,11 +29,14 @@ type Tuning struct {
 	SilenceWeight float64
 	// LeaseLeadSeconds and SwapLeadSeconds are the real durations of granting a lease and of replacing a voter.
 	LeaseLeadSeconds, SwapLeadSeconds float64
+	// KeepsRecentHolders prefers Input.RecentHolders to quorum partners as voters. It lowers the slow arrival reads of
+	// Reactive by a quarter and slows writes. With a forecast it gains nothing, so it is off: see journal/reactive.md.
+	KeepsRecentHolders bool
 }
 
-// DefaultTuning returns the weights that a node uses.
-func DefaultTuning() Tuning {
-	return Tuning{
+// DefaultTuning returns the weights that a node uses under policy.
+func DefaultTuning(policy Policy) Tuning {
+	tuning := Tuning{
 		ArrivalWeight:      10,
 		ArrivalRateFloor:   5,
 		WriteCostPerMs:     0.02,
@@ -50,6 +53,12 @@ func DefaultTuning() Tuning {
 		LeaseLeadSeconds:   0.6,
 		SwapLeadSeconds:    3,
 	}
+	if policy == Reactive {
+		// Without a forecast, any request may start a daily session, and what is given up must be fetched while users wait.
+		tuning.MinSpikeRequests, tuning.WastedBytesPerRead, tuning.SessionHours = 1, tuning.UsefulBytesPerRead, 8
+		tuning.HandoffCost, tuning.LeaseCostPerHour, tuning.KeepsRecentHolders = 16, 0.02, true
+	}
+	return tuning
 }
 
 func fromSeconds(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }

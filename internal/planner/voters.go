@@ -61,6 +61,16 @@ func (p *Planner) requireHolders() {
 	}
 }
 
+// requireRecentHolders keeps the voters that held a lease lately. They rank after the lease holders of now, and before
+// any quorum partner.
+func (p *Planner) requireRecentHolders() {
+	if p.tuning.KeepsRecentHolders {
+		for region := range (p.input.RecentHolders & p.input.Voters).All() {
+			p.addRequirement(region, 0, -1, UrgencyForecast, 0)
+		}
+	}
+}
+
 // requireQuorumPartners requires, for each leader of the path, the second voter that makes its writes cheapest. Steps
 // with a reader do not count, because the reader then completes the quorum.
 func (p *Planner) requireQuorumPartners() {
