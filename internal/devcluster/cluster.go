@@ -167,14 +167,18 @@ func (c *Cluster) newSupervisor(nodeIndex int) *supervisor {
 		proxyURL = ""
 	}
 	dataDirectory := filepath.Join(options.Directory, node.Name)
+	var prefix []string
+	if options.BuildCommandPrefix != nil {
+		prefix = options.BuildCommandPrefix(node)
+	}
 	return &supervisor{
 		node: node, dataDirectory: dataDirectory, logPath: dataDirectory + ".log", killCount: 1,
 		onChange: c.updateManifest, onCrash: c.recordCrash,
-		commandLine: append([]string{
+		commandLine: slices.Concat(prefix, []string{
 			options.Binary, "node", "--supervised", "--name", node.Name, "--region", region, "--data-dir", dataDirectory,
 			"--client-address", node.ClientAddress, "--admin-address", node.AdminAddress, "--peer-address", getAddress(peerPortOffset),
 			"--peer-proxy", proxyURL, "--join", strings.Join(joinAddresses, ","),
-		}, options.NodeFlags...),
+		}, options.NodeFlags),
 	}
 }
 

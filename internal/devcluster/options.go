@@ -32,6 +32,8 @@ type Options struct {
 	CertsDirectory string
 	// NodeFlags are appended to the command line of every node.
 	NodeFlags []string
+	// BuildCommandPrefix, if set, returns a command that executes a node's command line, such as taskset.
+	BuildCommandPrefix func(Node) []string
 	// Logger receives faults and unexpected exits of nodes. It may be nil.
 	Logger *slog.Logger
 }

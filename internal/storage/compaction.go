@@ -22,3 +22,13 @@ func (s compactionScheduler) UpdateGetAllowedWithoutPermission() {
 		}
 	}()
 }
+
+// CountCompactedBytes returns the bytes that compactions have written since engine was opened. It can block briefly.
+func CountCompactedBytes(engine Engine) (byteCount uint64) {
+	if store, ok := engine.(*bufferedEngine); ok {
+		for _, level := range store.base.db.Metrics().Levels {
+			byteCount += level.TableBytesCompacted
+		}
+	}
+	return byteCount
+}

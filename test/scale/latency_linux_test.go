@@ -1,0 +1,234 @@
+package scale
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"sunkv/benchmarks/workload"
+	"sunkv/internal/admin/api"
+	"sunkv/internal/clustertest"
+	"sunkv/internal/devcluster"
+)
+
+var (
+	serverCoreCount = flag.Int("server-cores", 2, "cores of the node whose read latency is measured")
+	loadWindow      = flag.Duration("load", 20*time.Second, "length of the latency measurement")
+	linkMbitS       = flag.Float64("link-mbit-s", 100, "capacity of each link during the latency measurement")
+	loadSeed        = flag.Uint64("seed", uint64(time.Now().Unix()), "seed of the key choices")
+)
+
+const (
+	loadShare  = 0.7
+	peakWindow = 5 * time.Second
+	// minOtherCoreCount is what the other nodes and the generator need together, to stay out of the measurement.
+	minOtherCoreCount = 10
+	// minStagingShare is the share of the seconds in which the node must receive copies.
+	minStagingShare   = 0.9
+	evictionInterval  = 250 * time.Millisecond
+	servedRegion      = "tokyo"
+	remoteRegion      = "frankfurt"
+	servedShardCount  = 1000
+	remoteShardCount  = 200
+	keysPerLoadedNode = 500_000
+)
+
+// divideCores returns disjoint lists for taskset.
+func divideCores(b *testing.B) (server, otherNodes, generator string) {
+	var allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil || allowed.Count() < *serverCoreCount+minOtherCoreCount {
+		b.Fatalf("%d cores are available (error: %v), expected at least %d", allowed.Count(), err, *serverCoreCount+minOtherCoreCount)
+	}
+	var cores []string
+	for core := 0; len(cores) < allowed.Count(); core++ {
+		if allowed.IsSet(core) {
+			cores = append(cores, strconv.Itoa(core))
+		}
+	}
+	middle := (*serverCoreCount + len(cores)) / 2
+	return strings.Join(cores[:*serverCoreCount], ","), strings.Join(cores[*serverCoreCount:middle], ","), strings.Join(cores[middle:], ",")
+}
+
+// pinProcess confines this process to cores until the benchmark ends.
+func pinProcess(b *testing.B, cores, originalCores string) {
+	setCores := func(cores string) {
+		if output, err := exec.Command("taskset", "-a", "-p", "-c", cores, strconv.Itoa(os.Getpid())).CombinedOutput(); err != nil {
+			b.Fatalf("taskset: %v: %s", err, output)
+		}
+	}
+	setCores(cores)
+	b.Cleanup(func() { setCores(originalCores) })
+}
+
+// latencyRun is a cluster in which one node serves the load, and another leads shards that are copied to it.
+type latencyRun struct {
+	*testing.B
+	cluster        *devcluster.Cluster
+	server         devcluster.Node
+	dataDirectory  string
+	served, remote *workload.Workload
+}
+
+func startLatencyRun(b *testing.B, cacheMiB int) *latencyRun {
+	serverCores, nodeCores, generatorCores := divideCores(b)
+	r, directory := &latencyRun{B: b}, b.TempDir()
+	r.cluster = clustertest.StartCluster(b, devcluster.Options{
+		Directory: directory, BasePort: *basePort, NodeFlags: []string{"--cache-mib", strconv.Itoa(cacheMiB)},
+		BuildCommandPrefix: func(node devcluster.Node) []string {
+			if node.Region == servedRegion {
+				return []string{"taskset", "-c", serverCores}
+			}
+			return []string{"taskset", "-c", nodeCores}
+		},
+	})
+	pinProcess(b, generatorCores, serverCores+","+nodeCores+","+generatorCores)
+	var preloads errgroup.Group
+	for _, node := range r.cluster.Nodes() {
+		switch node.Region {
+		case servedRegion:
+			r.server, r.dataDirectory, r.served = node, filepath.Join(directory, node.Name), r.startPreload(&preloads, node, servedShardCount)
+		case remoteRegion:
+			r.remote = r.startPreload(&preloads, node, remoteShardCount)
+		}
+	}
+	r.check(preloads.Wait())
+	r.cluster.SetLinkMbitS(*linkMbitS)
+	r.check(r.cluster.NewAdminClient(r.server).Patch(b.Context(), "/v1/settings", map[string]float64{"link_mbit_s": *linkMbitS}, nil))
+	return r
+}
+
+func (r *latencyRun) check(err error) {
+	if r.Helper(); err != nil {
+		r.Fatal(err)
+	}
+}
+
+func (r *latencyRun) startPreload(preloads *errgroup.Group, node devcluster.Node, shardCount int) *workload.Workload {
+	w, err := workload.New(workload.Config{
+		Address: node.ClientAddress, ShardCount: shardCount, KeysPerShard: keysPerLoadedNode / shardCount, ConnectionCount: 1500,
+		WriteShare: 0.05, PreloadKeysInFlight: 10_000, Seed: *loadSeed,
+	})
+	r.check(err)
+	r.Cleanup(w.Close)
+	preloads.Go(func() error { return w.Preload(r.Context()) })
+	return w
+}
+
+// stageShards gives every shard a reader in another region, which has no copy of it. It spreads them evenly until end.
+func (r *latencyRun) stageShards(w *workload.Workload, leader, reader string, end time.Time) error {
+	var group errgroup.Group
+	admin, names := r.cluster.NewAdminClient(r.server), w.ListShards()
+	for index, name := range names {
+		group.Go(func() error {
+			return admin.Post(r.Context(), "/v1/shard/pin", api.Pin{Name: name, Leader: leader, Readers: []string{reader}}, nil)
+		})
+		time.Sleep(time.Until(end) / time.Duration(len(names)-index))
+	}
+	return group.Wait()
+}
+
+// evictTables keeps the server's tables out of the operating system's page cache, until ctx ends.
+func (r *latencyRun) evictTables(ctx context.Context) {
+	for ; ctx.Err() == nil; time.Sleep(evictionInterval) {
+		paths, _ := filepath.Glob(filepath.Join(r.dataDirectory, "*.sst"))
+		for _, path := range paths {
+			if file, err := os.Open(path); err == nil { // A compaction may have deleted it.
+				_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+				file.Close()
+			}
+		}
+	}
+}
+
+// sampleServer returns the server's metrics at each second of the load window.
+func (r *latencyRun) sampleServer(start time.Time) (samples []metrics, err error) {
+	for elapsed := time.Duration(0); elapsed <= *loadWindow && err == nil; elapsed += time.Second {
+		time.Sleep(time.Until(start.Add(elapsed)))
+		var sample metrics
+		sample, err = readNodeMetrics(r.Context(), r.cluster.NewAdminClient(r.server), false)
+		samples = append(samples, sample)
+	}
+	return samples, err
+}
+
+// reportBackgroundWork fails the benchmark unless the server staged and compacted during the measurement.
+func (r *latencyRun) reportBackgroundWork(samples []metrics) {
+	const stagedBytes, compactedBytes = "sunkv_staged_bytes_total", "sunkv_storage_compacted_bytes_total"
+	computeRate := func(name string) float64 {
+		first, last := samples[0], samples[len(samples)-1]
+		return (last[name] - first[name]) / (last["time"] - first["time"])
+	}
+	stagingSecondCount := 0
+	for index, sample := range samples[1:] {
+		if sample[stagedBytes] > samples[index][stagedBytes] {
+			stagingSecondCount++
+		}
+	}
+	r.ReportMetric(computeRate(stagedBytes)/1e6, "staged-in-MB/s")
+	r.ReportMetric(computeRate("sunkv_peer_sent_bytes_total/bulk")/1e6, "staged-out-MB/s")
+	r.ReportMetric(computeRate(compactedBytes)/1e6, "compacted-MB/s")
+	r.ReportMetric(100*computeRate("process_cpu_seconds_total")/float64(*serverCoreCount), "%server-CPU")
+	r.ReportMetric(computeRate("sunkv_expired_promises_total")*loadWindow.Seconds(), "expired-promises")
+	if float64(stagingSecondCount) < minStagingShare*loadWindow.Seconds() || computeRate(compactedBytes) == 0 {
+		r.Errorf("the server received copies in %d s of %v, and compacted %.0f B/s",
+			stagingSecondCount, *loadWindow, computeRate(compactedBytes))
+	}
+}
+
+func (r *latencyRun) reportLatency(result *workload.Result) {
+	for unit, percentile := range map[string]float64{"p50-ms": 50, "p99-ms": 99, "p99.9-ms": 99.9} {
+		r.ReportMetric(result.ComputeReadMillis(percentile), unit)
+	}
+	for unit, count := range map[string]int64{
+		"%slow-late": result.LateReadCount, "%slow-conflicting": result.ConflictingReadCount, "%slow-other": result.OtherSlowReadCount,
+	} {
+		r.ReportMetric(100*float64(count)/float64(result.ReadCount), unit)
+	}
+	r.ReportMetric(float64(result.ErrorCount), "errors")
+}
+
+func measureReadLatency(b *testing.B, cacheMiB int, evictsTables bool) {
+	r := startLatencyRun(b, cacheMiB)
+	if evictsTables {
+		var evictor sync.WaitGroup
+		evictor.Go(func() { r.evictTables(b.Context()) })
+		b.Cleanup(evictor.Wait)
+	}
+	peak, err := r.served.Measure(b.Context(), time.Now().Add(workload.WarmUp), peakWindow, 0)
+	r.check(err)
+	peakRate := float64(peak.ReadCount+peak.WriteCount) / peakWindow.Seconds()
+	b.ReportMetric(peakRate, "peak-ops/s")
+
+	start := time.Now().Add(workload.WarmUp)
+	var samples []metrics
+	var background errgroup.Group
+	background.Go(func() error { return r.stageShards(r.served, servedRegion, remoteRegion, start.Add(*loadWindow)) })
+	background.Go(func() error { return r.stageShards(r.remote, remoteRegion, servedRegion, start.Add(*loadWindow)) })
+	background.Go(func() (err error) {
+		samples, err = r.sampleServer(start)
+		return err
+	})
+	result, err := r.served.Measure(b.Context(), start, *loadWindow, loadShare*peakRate)
+	r.check(errors.Join(err, background.Wait()))
+	r.reportLatency(result)
+	r.reportBackgroundWork(samples)
+}
+
+// BenchmarkReadLatency measures one node's peak throughput, and then its read latency at 70% of that while it sends and
+// receives copies and compacts. The node has 150 MB of values, and cores of its own. Run it with -benchtime 1x.
+func BenchmarkReadLatency(b *testing.B) {
+	b.Run("cached", func(b *testing.B) { measureReadLatency(b, 1024, false) })
+	b.Run("page_cache", func(b *testing.B) { measureReadLatency(b, 32, false) })
+	b.Run("disk", func(b *testing.B) { measureReadLatency(b, 32, true) })
+}
