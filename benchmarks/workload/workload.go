@@ -172,9 +172,9 @@ func (c *client) sendRequest(key int, isWrite bool) (kind requestKind, err error
 	version := state.acknowledged.Load() + 1
 	if !isWrite || !state.sent.CompareAndSwap(version-1, version) {
 		if state.sent.Load() >= version {
-			kind = kindConflictingRead
+			return kindConflictingRead, c.readKey(key)
 		}
-		return kind, c.readKey(key)
+		return kindRead, c.readKey(key)
 	}
 	if err = c.writeKeys(key, key+1, version); err == nil {
 		state.acknowledged.Store(version)

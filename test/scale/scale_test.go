@@ -22,7 +22,7 @@ import (
 
 var (
 	shardCount     = flag.Int("shard-count", 50_000, "number of shards")
-	regionCount    = flag.Int("region-count", 3, "number of regions, at most 6")
+	regionCount    = flag.Int("region-count", 3, "number of regions; each adds a peer to every node")
 	nodesPerRegion = flag.Int("nodes-per-region", 1, "number of nodes in each region")
 	basePort       = flag.Int("port", 0, "first of 10 ports per node; 0 chooses free ones")
 	settleTime     = flag.Duration("settle", 45*time.Second, "time between the last request and the measurement")
@@ -177,10 +177,27 @@ func measureRestart(b *testing.B, cluster *devcluster.Cluster) {
 	b.ReportMetric(time.Since(start).Seconds(), "s-until-all-led")
 }
 
+// buildRegions returns the first regions of `sunkv dev`, or more than those with round trips of 20 to 250 ms.
+// Processes on one machine send their heartbeats together, and only the delays make them arrive apart.
+func buildRegions() (regions []string, rttMillis [][]float64) {
+	for from := range *regionCount {
+		name, row := fmt.Sprint("region", from), make([]float64, *regionCount)
+		for to := range row {
+			row[to] = float64(min(max(from-to, to-from), 1) * (20 + (37*(from+to)+11*from*to)%231))
+		}
+		if *regionCount <= len(devcluster.DefaultRegions) {
+			name, row = devcluster.DefaultRegions[from], devcluster.DefaultRTTMillis[from][:*regionCount]
+		}
+		regions, rttMillis = append(regions, name), append(rttMillis, row)
+	}
+	return regions, rttMillis
+}
+
 // BenchmarkIdleCluster reports means and maximums per node. Run it with -benchtime 1x.
 func BenchmarkIdleCluster(b *testing.B) {
+	regions, rttMillis := buildRegions()
 	cluster := clustertest.StartCluster(b, devcluster.Options{
-		Regions: devcluster.DefaultRegions[:*regionCount], NodesPerRegion: *nodesPerRegion, BasePort: *basePort,
+		Regions: regions, RTTMillis: rttMillis, NodesPerRegion: *nodesPerRegion, BasePort: *basePort,
 		DisableEmulator: *isDirect, NodeFlags: []string{"--cache-mib", *cacheMiB},
 	})
 	nodeCount := len(cluster.Nodes())
