@@ -83,18 +83,19 @@ func (f *fixture) runFlood(load flood) (outcomes *outcomeCounts, peakMiB float64
 	f.Helper()
 	home, remote := f.connectRegion(sourceRegion), f.connectRegion(targetRegion)
 	value := f.createIncompressibleValue(load.valueBytes)
-	f.require(f.runForIndexes(load.shardCount, 16, func(shard int) error { return sendPipeline(home, shard, 1, "SET", value) }))
+	f.require(f.runForIndexes(load.shardCount, 16, func(shard int) error { return encodePipeline(shard, 1, "SET", value).send(home) }))
+	pipelines := load.encodePipelines(value)
 	outcomes = &outcomeCounts{}
 	end := time.Now().Add(*duration)
 	var connections sync.WaitGroup
 	for index := range load.connectionCount {
-		region, command := []*respclient.Region{home, remote}[index/load.shardCount%2], []string{"SET", value}
+		region, pipeline := []*respclient.Region{home, remote}[index/load.shardCount%2], pipelines[index%load.shardCount]
 		if load.isRead {
-			region, command = remote, []string{"GET"}
+			region = remote
 		}
 		connections.Go(func() {
 			for start := time.Now(); start.Before(end); start = time.Now() {
-				err := sendPipeline(region, index%load.shardCount, load.pipelineLength, command[0], command[1:]...)
+				err := pipeline.send(region)
 				if outcomes.add(!load.isRead, time.Since(start), err); err != nil {
 					time.Sleep(100 * time.Millisecond)
 				}
@@ -130,8 +131,32 @@ func (f *fixture) connectRegion(name string) *respclient.Region {
 	return region
 }
 
-// sendPipeline sends length copies of a command on one key, and returns the first error.
-func sendPipeline(region *respclient.Region, shard, length int, name string, arguments ...string) error {
+// encodedPipeline holds commands on one key. Its copies share the encoded commands, and each has its own replies.
+type encodedPipeline struct {
+	slot uint16
+	call respclient.Call
+}
+
+// send returns the first error.
+func (p *encodedPipeline) send(region *respclient.Region) error {
+	_, err := region.Do(p.slot, &p.call)
+	return err
+}
+
+// encodePipelines returns the pipeline of each shard. This process also emulates the network, so encoding gigabytes
+// during the flood would delay the nodes' heartbeats.
+func (load flood) encodePipelines(value string) (pipelines []encodedPipeline) {
+	command := []string{"SET", value}
+	if load.isRead {
+		command = []string{"GET"}
+	}
+	for shard := range load.shardCount {
+		pipelines = append(pipelines, *encodePipeline(shard, load.pipelineLength, command[0], command[1:]...))
+	}
+	return pipelines
+}
+
+func encodePipeline(shard, length int, name string, arguments ...string) *encodedPipeline {
 	shardName := fmt.Sprint("flood-", shard)
 	var call respclient.Call
 	for range length {
@@ -139,8 +164,7 @@ func sendPipeline(region *respclient.Region, shard, length int, name string, arg
 		call.AddStrings("{" + shardName + "}key")
 		call.AddStrings(arguments...)
 	}
-	_, err := region.Do(cluster.ComputeSlot(shardName), &call)
-	return err
+	return &encodedPipeline{slot: cluster.ComputeSlot(shardName), call: call}
 }
 
 func (f *fixture) readResidentMiB(node devcluster.Node) float64 {
