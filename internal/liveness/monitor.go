@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"sunkv/internal/cluster"
@@ -70,7 +71,7 @@ type peerState struct {
 	supports []*Support
 }
 
-// Monitor tracks a node's peers. Except for ClusterTime, its methods must be called on the event loop.
+// Monitor tracks a node's peers. Except for ClusterTime and NoteApplyProgress, its methods must be called on the event loop.
 type Monitor struct {
 	config    Config
 	peers     map[cluster.NodeID]*peerState
@@ -81,7 +82,9 @@ type Monitor struct {
 	// guardPendingSince is when the disk guard submitted its unfinished write, or 0.
 	guardPendingSince mono.Time
 	// logPendingSince is when the oldest unfinished log write was submitted, or 0.
-	logPendingSince     mono.Time
+	logPendingSince mono.Time
+	// applyProgressAt is when the apply worker last got a job or applied a write, or 0 while it has no job.
+	applyProgressAt     atomic.Int64
 	expiredPromiseCount uint64
 	heartbeatTimer      eventloop.Timer
 	expiryTimer         eventloop.Timer
@@ -243,8 +246,8 @@ func (m *Monitor) sendHeartbeats() {
 func (m *Monitor) sendHeartbeat(state *peerState) {
 	heartbeat := &Heartbeat{
 		SendTime: int64(m.config.Loop.Now()),
-		// Rule 16: a node that cannot hear the peer, or cannot write its log, lets the peer's promise lapse.
-		Renew:      state.isResponsive && !m.IsLogStalled(),
+		// Rule 16: a node that cannot hear the peer, or cannot write or apply its log, lets the peer's promise lapse.
+		Renew:      state.isResponsive && !m.IsLogStalled() && !m.isApplyStalled(),
 		WallTime:   m.config.Loop.WallTime().UnixMilli(),
 		IsWatching: state.watchCount > 0,
 	}

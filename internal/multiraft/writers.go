@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"sunkv/internal/eventloop"
+	"sunkv/internal/liveness"
 	"sunkv/internal/replica"
 	"sunkv/internal/storage"
 )
@@ -126,8 +127,10 @@ func (h *Host) startApply() {
 	jobs := a.queued[:count]
 	a.queued, a.isBusy = append([]applyJob(nil), a.queued[count:]...), true
 	h.env.QueuedApplyBytes -= sizeBytes
-	h.config.Loop.Submit(eventloop.QueueApply, func() error { return applyJobs(h.config.Engine, jobs) }, func() {
+	h.config.Liveness.NoteApplyProgress()
+	h.config.Loop.Submit(eventloop.QueueApply, func() error { return applyJobs(h.config.Engine, h.config.Liveness, jobs) }, func() {
 		a.isBusy = false
+		h.config.Liveness.NoteApplyDone()
 		h.readClock()
 		h.scheduleFlush()
 		for _, job := range jobs {
@@ -137,11 +140,13 @@ func (h *Host) startApply() {
 	})
 }
 
-func applyJobs(engine storage.Engine, jobs []applyJob) error {
+func applyJobs(engine storage.Engine, monitor *liveness.Monitor, jobs []applyJob) error {
+	machine := &progressMachine{monitor: monitor}
 	for len(jobs) > 0 {
 		batch := engine.NewIndexedBatch()
 		for ; len(jobs) > 0 && batch.SizeBytes() < maxApplyBatchBytes; jobs = jobs[1:] {
-			if err := jobs[0].task.Run(batch, jobs[0].group.machine); err != nil {
+			machine.StateMachine = jobs[0].group.machine
+			if err := jobs[0].task.Run(batch, machine); err != nil {
 				batch.Discard()
 				return err
 			}

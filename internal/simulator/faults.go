@@ -21,6 +21,7 @@ const (
 	faultBlockOutbound = "block_outbound"
 	faultLinkCut       = "link_cut"
 	faultLogStall      = "log_stall"
+	faultApplyStall    = "apply_stall"
 )
 
 // The lease protocol assumes clock rates within these bounds.
@@ -74,7 +75,7 @@ func init() {
 		{name: faultInterception, start: (*simulation).startInterception},
 		{name: "slow_link", start: (*simulation).startSlowLink},
 		{name: faultLogStall, start: startStall(eventloop.QueueLog)},
-		{name: "apply_stall", start: startStall(eventloop.QueueApply)},
+		{name: faultApplyStall, start: startStall(eventloop.QueueApply)},
 		{name: "background_stall", start: startStall(eventloop.QueueBulk, eventloop.QueueRead, eventloop.QueueScan)},
 		{name: "clock_rate", start: (*simulation).startClockRate},
 		{name: "clock_step", start: (*simulation).startClockStep},

@@ -136,6 +136,35 @@ func TestWritesResumeWhenLeadersDiskStalls(t *testing.T) {
 	}
 }
 
+func TestWritesResumeWhenLeaderAppliesNothing(t *testing.T) {
+	for _, hasReader := range []bool{false, true} {
+		t.Run(fmt.Sprint("has reader ", hasReader), func(t *testing.T) {
+			options := longLinks
+			options.ExpectedFailure = core.ErrDiskStalled
+			f := startFixture(t, options)
+			if hasReader {
+				f.SetReaders(f.id, f.b)
+			}
+			f.a.StallQueue(eventloop.QueueApply, stallDuration)
+			f.runWriter(f.d, 2*core.MaxDiskStall, recoveryTimeout)
+		})
+	}
+}
+
+// Each job takes longer than a log write may, and the worker is never idle.
+func TestLeaderThatAppliesSlowlyKeepsItsLease(t *testing.T) {
+	f := startFixture(t, longLinks)
+	term := f.readStatus(f.a).Term
+	for range 20 {
+		const jobDuration = liveness.ApplyTimeout * 9 / 10
+		f.a.StallQueue(eventloop.QueueApply, jobDuration)
+		f.proposePadding(f.a, f.id, 0, 1)
+		f.RunFor(jobDuration + 10*time.Millisecond)
+		status := f.readStatus(f.a)
+		f.require(status.IsLeader && status.HasLease && status.Term == term, "outage: the leader of term %d has the status %+v", term, status)
+	}
+}
+
 func TestCachedRouteToPausedLeaderIsReplaced(t *testing.T) {
 	f := startFixture(t, longLinks)
 	f.await(f.write(f.d, 0))

@@ -62,6 +62,7 @@ var mutations = []mutation{
 	{"6_at_least_commit", "TestHandoffCausesNoSnapshot", needlessWork, []patch{{"replica/leader.go", "max(r.commit, r.grantor.ComputeCommitLimit", "max(0, r.grantor.ComputeCommitLimit"}}},
 	{"15_resend_release", "TestDemotedLeaderRepeatsLostRelease", outage, []patch{{"replica/lease.go", "r.holder.Resend(env)", ""}}},
 	{"16_response", "TestWritesResumeWhenLeaderCannotReceive", outage, []patch{{"liveness/monitor.go", "state.isResponsive && !m.IsLogStalled()", "!m.IsLogStalled()"}}},
+	{"16_apply", "TestWritesResumeWhenLeaderAppliesNothing", outage, []patch{{"liveness/monitor.go", " && !m.isApplyStalled()", ""}}},
 	{"16_log_write", "TestWritesResumeWhenLeadersDiskStalls", outage, []patch{{"liveness/monitor.go", " && !m.IsLogStalled()", ""}}},
 	{"18_revoke", "TestWritesResumeWhenReaderGetsNoShardMessages", outage, []patch{{"replica/leader.go", "peer.follower.awaitedIndex == 0 || ", "true || "}}},
 	{"18_decline", "TestWritesResumeWhenReaderGetsNoShardMessages", outage, []patch{{"lease/grantor.go", "grant.promise.Decline()", ""}}},

@@ -1,0 +1,45 @@
+package multiraft
+
+import (
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/kv"
+	"sunkv/internal/liveness"
+	"sunkv/internal/virtual"
+)
+
+// slowMachine takes writeDuration of virtual time for each write.
+type slowMachine struct {
+	kv.StateMachine
+	world         *virtual.World
+	writeDuration time.Duration
+}
+
+func (m *slowMachine) Apply(kv.Txn, []byte) []byte {
+	m.world.RunFor(m.writeDuration)
+	return nil
+}
+
+func TestLongApplyJobIsNotAStall(t *testing.T) {
+	var log strings.Builder
+	world := virtual.NewWorld(virtual.Config{})
+	node := world.StartNode(cluster.Node{ID: 1})
+	monitor := liveness.NewMonitor(liveness.Config{Loop: node, Network: node, Logger: slog.New(slog.NewTextHandler(&log, nil))})
+	machine := &progressMachine{StateMachine: &slowMachine{world: world, writeDuration: liveness.ApplyTimeout / 2}, monitor: monitor}
+	monitor.NoteApplyProgress()
+	for range 10 {
+		machine.Apply(nil, nil)
+	}
+	if monitor.NoteApplyDone(); log.Len() > 0 {
+		t.Fatalf("a job that made progress counted as stalled: %s", &log)
+	}
+	monitor.NoteApplyProgress()
+	world.RunFor(liveness.ApplyTimeout)
+	if monitor.NoteApplyDone(); log.Len() == 0 {
+		t.Fatalf("a job without progress for %v did not count as stalled", liveness.ApplyTimeout)
+	}
+}
