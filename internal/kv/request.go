@@ -45,6 +45,8 @@ type Response struct {
 	Result []byte
 	// Empty reports that a read's status was ReadEmpty.
 	Empty bool
+	// IsCongested reports that a full queue delayed or refused the request, so that its sender should send less.
+	IsCongested bool
 	// Err is nil, or wraps ErrUnavailable or ErrOutcomeUnknown and names the cause.
 	Err error
 }

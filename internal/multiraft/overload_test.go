@@ -77,6 +77,10 @@ func TestHotShardDoesNotStarveItsNeighbor(t *testing.T) {
 			if t.Logf("%d errors of the flood, slowest quiet request %v", floodErrorCount, maxLatency); floodErrorCount == 0 || maxLatency > time.Second {
 				t.Error("expected errors of the flood, and quiet requests within 1s")
 			}
+			// A link carries 760 of the 4,000 writes within the flood's duration.
+			if successCount := int(duration/(2500*time.Microsecond)) - floodErrorCount; flood.command == "SET" && successCount < 700 {
+				t.Errorf("%d writes of the flood succeeded, expected at least 700", successCount)
+			}
 		})
 	}
 }

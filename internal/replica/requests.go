@@ -102,6 +102,7 @@ func (r *Replica) proposeQueued() {
 	if q == nil || len(q.queued) == 0 || r.isTransferring() {
 		return
 	}
+	defer r.refuseHeldWrites()
 	count := r.reserveWriteWindow()
 	if count == 0 {
 		return

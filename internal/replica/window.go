@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"sunkv/internal/mono"
+	"sunkv/internal/shard"
 )
 
 // All shards of a node share one queue to each peer. The write window keeps a shard's excess writes at its leader,
@@ -13,6 +14,8 @@ const (
 	minWriteWindowBytes = 256 << 10
 	// writeWindowSlack is the time that a write spends on disks and in queues, beyond its round trip.
 	writeWindowSlack = 100 * time.Millisecond
+	// maxWindowWait ends a write's wait for the window before its sender repeats it.
+	maxWindowWait = 500 * time.Millisecond
 	// maxQueuedWindowCount bounds the wait for the window to about a second.
 	maxQueuedWindowCount = 4
 	// All shards of a node together have nodeWriteWindowCount windows, since they use several links. Shards with at
@@ -61,6 +64,14 @@ func (r *Replica) reserveWriteWindow() (count int) {
 		r.addProposedBytes(q.queued[count].estimateLinkBytes())
 	}
 	return count
+}
+
+// refuseHeldWrites empties the queue once its oldest write has waited too long for the window. Each write depends on
+// its predecessor, and only their senders know which of them still have time.
+func (r *Replica) refuseHeldWrites() {
+	if q := r.requests; len(q.queued) > 0 && r.hasReached(q.queued[0].deadline.Add(maxWindowWait-proposalTimeout)) {
+		r.finishProposals(&q.queued, len(q.queued), shard.OutcomeOverloaded)
+	}
 }
 
 func (r *Replica) addProposedBytes(byteCount int) {

@@ -57,7 +57,7 @@ func (r *Router) sendWrite(op *operation, leader path, write *shard.Write) bool 
 		return true
 	}
 	if !op.state.isSystem && r.isLinkFull(leader.nextHop, peer.ClassReplication, op.state.isQuiet()) {
-		op.state.lastError = errLinkFull
+		r.noteCongestion(op.state, errLinkFull)
 		return false
 	}
 	r.stats.ForwardedWriteCount++
@@ -149,7 +149,9 @@ func (r *Router) handleOutcome(sent *attempt, outcome shard.Outcome, result []by
 	}
 	op.unanswered = slices.Delete(op.unanswered, index, index+1)
 	r.forgetAttempt(sent)
-	if outcome == shard.OutcomeOverloaded {
+	if outcome == shard.OutcomeOverloaded && op.isWrite {
+		r.noteCongestion(op.state, errReplicaOverloaded)
+	} else if outcome == shard.OutcomeOverloaded {
 		op.state.lastError = errReplicaOverloaded
 	}
 	switch {

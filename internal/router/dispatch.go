@@ -66,6 +66,7 @@ func (r *Router) sendWrites(state *shardState, leader path) {
 		r.scheduleCheck(state, state.writeRetryAt)
 		return
 	}
+	r.shedWrites(state)
 	for ; state.sentWriteCount < min(len(state.writes), maxSentWriteCount); state.sentWriteCount++ {
 		op := state.writes[state.sentWriteCount]
 		if op.isApplied {

@@ -95,7 +95,7 @@ func (op *operation) mayHaveApplied() bool { return op.isUncertain || len(op.una
 func (r *Router) admit(state *shardState, op *operation) {
 	if err := r.checkLimits(state); err != nil {
 		r.stats.OverloadCount++
-		op.done(kv.Response{Err: err})
+		op.done(kv.Response{Err: err, IsCongested: true})
 		return
 	}
 	if op.deadline <= r.loop.Now() {
@@ -173,6 +173,7 @@ func (r *Router) finish(op *operation, response kv.Response) {
 	if state.usage.remove(op); state.usage.count == 0 {
 		r.deactivateShard(state)
 	}
+	response.IsCongested = op.isCongested()
 	op.done(response)
 }
 

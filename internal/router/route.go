@@ -28,6 +28,7 @@ type shardState struct {
 	// writes is in sequence order. The first sentWriteCount of them need no attempt now.
 	writes         []*operation
 	sentWriteCount int
+	congestion     congestion
 	// writePath is the way that those took.
 	writePath path
 	reads     []*operation

@@ -151,7 +151,7 @@ func (r *Router) Submit(request *kv.Request, done func(kv.Response)) {
 	}
 	op := &operation{request: request, done: done, isWrite: request.Write, deadline: request.Deadline}
 	if isAdmitted, isFirst := r.inbox.push(op); !isAdmitted {
-		done(kv.Response{Err: errNodeOverloaded})
+		done(kv.Response{Err: errNodeOverloaded, IsCongested: true})
 	} else if isFirst {
 		r.loop.Post(r.drainInbox)
 	}

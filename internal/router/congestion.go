@@ -1,0 +1,52 @@
+package router
+
+import (
+	"time"
+
+	"sunkv/internal/mono"
+)
+
+const (
+	// minCongestedTimeLeft is the time to its deadline that a congested write needs for another attempt. It covers the
+	// leader's queue and a commit across the farthest regions.
+	minCongestedTimeLeft = 1250 * time.Millisecond
+	// minBurstTimeLeft replaces it for the first attempt of a write with no younger write to make room for.
+	minBurstTimeLeft = minCongestedTimeLeft / 2
+)
+
+// congestion is the last time that a write of a shard found a full queue.
+type congestion struct {
+	// lastSequence is that of the newest operation at that time.
+	lastSequence uint64
+	cause        error
+}
+
+func (op *operation) isCongested() bool { return op.sequence <= op.state.congestion.lastSequence }
+
+// noteCongestion records that a full queue holds up the pending operations of state.
+func (r *Router) noteCongestion(state *shardState, cause error) {
+	state.congestion, state.lastError = congestion{lastSequence: r.lastSequence, cause: cause}, cause
+}
+
+// shedWrites fails the oldest unsent writes while they are congested and near their deadline. They would otherwise
+// take the capacity of younger writes, and end with an unknown outcome.
+func (r *Router) shedWrites(state *shardState) {
+	for index := state.sentWriteCount; index < len(state.writes); {
+		switch op := state.writes[index]; {
+		case !op.isCongested() || op.hasTimeForAttempt(r.loop.Now()):
+			return
+		case op.mayHaveApplied():
+			index++
+		default:
+			r.stats.OverloadCount++
+			r.fail(op, state.congestion.cause)
+		}
+	}
+}
+
+func (op *operation) hasTimeForAttempt(now mono.Time) bool {
+	if youngest := op.state.writes[len(op.state.writes)-1]; !op.wasSent && youngest.deadline.Sub(now) < minCongestedTimeLeft {
+		return op.deadline.Sub(now) >= minBurstTimeLeft
+	}
+	return op.deadline.Sub(now) >= minCongestedTimeLeft
+}
