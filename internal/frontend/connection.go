@@ -45,7 +45,9 @@ type connection struct {
 	replies []byte
 	// request is reused, so that a local read allocates nothing.
 	request kv.Request
-	// receiptTime is when the socket last returned data, and commandCount counts the commands since the last flush.
+	backlog inputBacklog
+	// receiptTime is when the socket last returned data, less the delay of backlog. commandCount counts the commands
+	// since the last flush.
 	receiptTime     mono.Time
 	commandCount    int
 	startsBatch     bool
@@ -96,6 +98,9 @@ func (c *connection) serve() {
 			c.transaction.hasFailed = c.transaction.isOpen
 		}
 		c.startsBatch = false
+		if c.backlog.isDrained && c.reader.Buffered() == 0 {
+			c.backlog = inputBacklog{}
+		}
 		if len(c.replies) >= flushBytes {
 			c.flush()
 		}
@@ -107,6 +112,8 @@ func (c *connection) classifyReadError(err error) error {
 	switch {
 	case errors.Is(err, resp.ErrNoMemory) && !c.isAuthenticated:
 		return errNoAuth
+	case errors.Is(err, resp.ErrNoMemory) && c.backlog.isRefused:
+		return c.server.refuseExcessWrite()
 	case errors.Is(err, resp.ErrNoMemory):
 		return c.server.newFailure(codeUnavailable, errNoMemory)
 	case errors.Is(err, resp.ErrProtocol):
@@ -138,16 +145,16 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		c.limitReadTime(probeTimeout)
 	}
 	byteCount, err := c.stream.Read(buffer)
-	c.receiptTime, c.startsBatch = c.server.config.Clock.Now(), true
+	c.noteRead(byteCount, len(buffer))
 	if byteCount > 0 {
 		c.pipeline.noteInput()
 	}
 	return byteCount, err
 }
 
-// Reserve implements resp.Memory. A client gets no memory before it has authenticated.
+// Reserve implements resp.Memory. A client gets no memory before it has authenticated, or for a refused backlog.
 func (c *connection) Reserve(byteCount int) bool {
-	return c.isAuthenticated && c.server.memory.reserve(byteCount)
+	return c.isAuthenticated && !c.backlog.isRefused && c.server.memory.reserve(byteCount)
 }
 
 // Release implements resp.Memory.

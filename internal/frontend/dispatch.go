@@ -94,10 +94,16 @@ func (c *connection) execute(request *kv.Request, allowsTryAgain bool) error {
 			return nil
 		}
 	}
-	if len(request.Payload)+c.reader.Buffered() >= permitBytes {
-		c.pipeline.permit.acquire()
+	return c.queueRequest(*request, allowsTryAgain)
+}
+
+func (c *connection) queueRequest(request kv.Request, allowsTryAgain bool) error {
+	reserved, err := c.admitRequest(&request)
+	if err != nil {
+		return err
 	}
-	if err := c.pipeline.enqueue(c.replies, cloneRequest(request), allowsTryAgain); err != nil {
+	if err := c.pipeline.enqueue(c.replies, c.detachRequest(&request), reserved, allowsTryAgain); err != nil {
+		c.server.admission.release(reserved, kv.Response{Err: err})
 		return c.server.newFailure(codeUnavailable, err)
 	}
 	c.replies = c.replies[:0]
@@ -108,4 +114,14 @@ func cloneRequest(request *kv.Request) kv.Request {
 	clone := *request
 	clone.Payload, clone.Keys.Hashes = bytes.Clone(request.Payload), slices.Clone(request.Keys.Hashes)
 	return clone
+}
+
+// detachRequest is cloneRequest, but takes a large payload from the connection instead of copying it.
+func (c *connection) detachRequest(request *kv.Request) kv.Request {
+	if len(request.Payload) <= retainedBufferBytes {
+		return cloneRequest(request)
+	}
+	detached := *request
+	detached.Keys.Hashes, c.request.Payload = slices.Clone(request.Keys.Hashes), nil
+	return detached
 }

@@ -69,10 +69,12 @@ type fixture struct {
 	client *resptest.Client
 }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t *testing.T) *fixture { return newFixtureWithDeadline(t, frontend.DefaultDeadline) }
+
+func newFixtureWithDeadline(t *testing.T, deadline time.Duration) *fixture {
 	f := &fixture{clock: new(manualClock)}
 	f.manualExecutor = &manualExecutor{t: t, store: kvtest.NewExecutor(command.Machine{}), submissions: make(chan submission, 100_000)}
-	f.server = frontendtest.StartServer(t, frontend.Config{Executor: f.manualExecutor, Clock: f.clock})
+	f.server = frontendtest.StartServer(t, frontend.Config{Executor: f.manualExecutor, Clock: f.clock, Deadline: deadline})
 	f.client = resptest.Dial(t, f.server.Address)
 	return f
 }

@@ -24,6 +24,15 @@ var (
 	errQueuedTooLong = fmt.Errorf("%w: the deadline passed behind earlier commands of this connection", kv.ErrUnavailable)
 )
 
+// errExcessWrite is a complete reply, because a flood can need a million of them a second.
+var errExcessWrite = command.Errorf("%s %v: the node is overloaded", codeUnavailable, kv.ErrUnavailable)
+
+// refuseExcessWrite is newFailure for a write that was not admitted.
+func (s *Server) refuseExcessWrite() error {
+	s.metrics.unavailableFailures.Inc()
+	return errExcessWrite
+}
+
 // classifyFailure returns codeUnknown or codeUnavailable. A read changes nothing, whatever became of its request.
 func classifyFailure(cause error, isWrite bool) string {
 	if isWrite && !errors.Is(cause, kv.ErrUnavailable) {

@@ -9,6 +9,8 @@ type metrics struct {
 	commands           prometheus.Counter
 	refusedConnections prometheus.Counter
 	failures           *prometheus.CounterVec
+	// unavailableFailures is the series of failures for codeUnavailable.
+	unavailableFailures prometheus.Counter
 	// readSeconds and writeSeconds leave out reads that the connection's goroutine serves, which take microseconds.
 	readSeconds, writeSeconds prometheus.Observer
 }
@@ -19,6 +21,8 @@ func newMetrics(s *Server) *metrics {
 		func() float64 { return float64(s.ConnectionCount()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sunkv_client_buffered_bytes", Help: "Bytes of large commands, pending requests and unsent replies."},
 		func() float64 { return float64(s.BufferedBytes()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sunkv_client_admission_limit_bytes", Help: "Limit on the large and pipelined writes in flight."},
+		func() float64 { return float64(s.admission.readLimitBytes()) })
 	seconds := factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name:    "sunkv_client_request_seconds",
 		Help:    "Time from receipt to result, of writes and of reads that could not be served at once.",
@@ -39,5 +43,6 @@ func newMetrics(s *Server) *metrics {
 	for _, code := range []string{codeTryAgain, codeUnavailable, codeUnknown} {
 		created.failures.WithLabelValues(code)
 	}
+	created.unavailableFailures = created.failures.WithLabelValues(codeUnavailable)
 	return created
 }

@@ -2,9 +2,6 @@ package frontend
 
 import "runtime"
 
-// permitBytes is the unprocessed input from which a connection needs a permit to queue a request.
-const permitBytes = 8 << 10
-
 // newPermits returns the semaphore of connections that may work through large input at once. Go schedules goroutines
 // in turn, so thousands of busy connections would otherwise delay heartbeats and log writes until leases expire.
 func newPermits() chan struct{} { return make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1)) }

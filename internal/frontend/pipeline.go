@@ -25,6 +25,7 @@ type operation struct {
 	request          kv.Request
 	// allowsTryAgain is set if the connection had no other unanswered command at the receipt of this one.
 	allowsTryAgain bool
+	reservation    reservation
 
 	isDone bool
 	reply  []byte
@@ -96,7 +97,7 @@ func (p *pipeline) hasRequestFor(shard string) bool {
 }
 
 // enqueue adds a copy of precedingReplies and a request, which the next flush submits. On an error it adds neither.
-func (p *pipeline) enqueue(precedingReplies []byte, request kv.Request, allowsTryAgain bool) error {
+func (p *pipeline) enqueue(precedingReplies []byte, request kv.Request, reserved reservation, allowsTryAgain bool) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.waitForRoom()
@@ -107,7 +108,7 @@ func (p *pipeline) enqueue(precedingReplies []byte, request kv.Request, allowsTr
 		p.wake, p.queues = make(chan struct{}, 1), make(map[string]*shardQueue)
 		go p.handleCompletions()
 	}
-	added := &operation{precedingReplies: bytes.Clone(precedingReplies), request: request, allowsTryAgain: allowsTryAgain}
+	added := &operation{precedingReplies: bytes.Clone(precedingReplies), request: request, reservation: reserved, allowsTryAgain: allowsTryAgain}
 	p.hasLaterInput.Store(!allowsTryAgain)
 	p.addOperation(added)
 	queue := p.queues[request.Shard]

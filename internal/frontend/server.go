@@ -59,6 +59,7 @@ type Server struct {
 	memory    memoryBudget
 	metrics   *metrics
 	permits   chan struct{}
+	admission *admission
 	startTime mono.Time
 
 	// draining is closed, and isDraining set, when Shutdown begins.
@@ -82,6 +83,7 @@ func NewServer(config Config) *Server {
 		config:      config,
 		memory:      memoryBudget{limit: config.MaxBufferBytes},
 		permits:     newPermits(),
+		admission:   newAdmission(config.Clock),
 		startTime:   config.Clock.Now(),
 		draining:    make(chan struct{}),
 		connections: make(map[*connection]struct{}),

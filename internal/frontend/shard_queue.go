@@ -62,7 +62,9 @@ func (p *pipeline) submitReady(queue *shardQueue) {
 	for len(queue.waiting) > 0 && !queue.isReadInFlight {
 		switch {
 		case queue.waiting[0].request.Deadline <= now:
-			p.fail(queue.takeOperations(1)[0], errQueuedTooLong)
+			expired := queue.takeOperations(1)[0]
+			p.server.admission.release(expired.reservation, kv.Response{Err: errQueuedTooLong})
+			p.fail(expired, errQueuedTooLong)
 		case queue.waitingWriteCount > 0:
 			queue.writesInFlight++
 			p.submit(queue, queue.takeOperations(1), true)
@@ -99,6 +101,7 @@ func (p *pipeline) applyCompletion(completed *completion) {
 	queue, operations, response := completed.queue, completed.operations, completed.response
 	if completed.asWrite {
 		queue.writesInFlight--
+		p.server.admission.release(operations[0].reservation, response)
 	} else {
 		queue.isReadInFlight = false
 	}

@@ -15,6 +15,10 @@ const (
 	maxDeclaredLength = 512 << 20
 	// maxHeaderBytes is the longest header line, including its type byte and CRLF.
 	maxHeaderBytes = 16
+	// maxGrowthFactor bounds an enlarged buffer by the bytes that have arrived.
+	maxGrowthFactor = 8
+	// trailerBytes is the room for options behind a large argument.
+	trailerBytes = 1 << 10
 	// retainedArgumentCount is the largest argument list whose memory is kept between commands.
 	retainedArgumentCount = 256
 )
@@ -46,7 +50,7 @@ type Memory interface {
 // span locates an argument, relative to the start of its command.
 type span struct{ offset, length int32 }
 
-// Reader decodes commands. Its buffer grows only as data arrives, never from a declared length.
+// Reader decodes commands. Its buffer grows only when data has filled it, never from a declared length alone.
 type Reader struct {
 	source io.Reader
 	limits Limits
@@ -196,6 +200,7 @@ func (r *Reader) readBulk(length int) error {
 	for remaining > r.Buffered() {
 		remaining -= r.Buffered()
 		r.position = r.end
+		r.makeRoom(remaining)
 		if err := r.fill(); err != nil {
 			return err
 		}
@@ -241,15 +246,23 @@ func (r *Reader) require(byteCount int) error {
 	return nil
 }
 
+// makeRoom enlarges a buffer that the current command fills, and refuses the command if it cannot. At least
+// missingBytes of the command are still to come.
+func (r *Reader) makeRoom(missingBytes int) {
+	if r.refusal != nil || r.end-r.start < len(r.buffer) {
+		return
+	}
+	addedBytes := min(max(missingBytes+trailerBytes, len(r.buffer)), (maxGrowthFactor-1)*len(r.buffer))
+	if r.memory.Reserve(addedBytes) {
+		r.replaceBuffer(make([]byte, len(r.buffer)+addedBytes))
+	} else {
+		r.refusal = ErrNoMemory
+	}
+}
+
 // fill makes room in the buffer and reads from the source once.
 func (r *Reader) fill() error {
-	if r.refusal == nil && r.end-r.start == len(r.buffer) {
-		if r.memory.Reserve(len(r.buffer)) {
-			r.replaceBuffer(make([]byte, 2*len(r.buffer)))
-		} else {
-			r.refusal = ErrNoMemory
-		}
-	}
+	r.makeRoom(0)
 	if r.refusal != nil {
 		r.start = r.position
 	}

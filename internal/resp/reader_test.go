@@ -92,6 +92,14 @@ func TestDeclaredLengthReservesNoMemory(t *testing.T) {
 	}
 }
 
+func TestLargeArgumentEnlargesTheBufferOnce(t *testing.T) {
+	memory := &countingMemory{limit: 1 << 30}
+	decodeAll(strings.NewReader(encodeCommand("SET", "k", strings.Repeat("x", 40_000), "NX")), memory)
+	if bufferBytes := BaseBufferBytes + memory.peak; bufferBytes > 42_000 {
+		t.Errorf("an argument of 40000 bytes took a buffer of %d", bufferBytes)
+	}
+}
+
 func TestRefusedMemorySkipsOneCommand(t *testing.T) {
 	input := encodeCommand("SET", "k", strings.Repeat("x", 40_000)) + encodeCommand("PING")
 	results := decodeAll(strings.NewReader(input), &countingMemory{limit: BaseBufferBytes})
