@@ -37,7 +37,7 @@ and 2.34; static-readers 4.08 against 4.13). Every figure in this section is an 
 | hard 1 | 0.232% | 0.086% | 98.56% | 1.323 | 1.435 | 3.659 | 3.23% | 5, 10 |
 | hard 1, reactive | 10.62% | 2.268% | 12.97% | 1.413 | 1.557 | 3.356 | 9.75% | 7, 6 |
 
-`reactive` shares the weights and was not tuned separately. A compressed day penalizes it: one second is three minutes.
+These rows of `reactive` predate [its own weights](reactive.md). A compressed day penalizes it: one second is three minutes.
 
 ### What each part gains alone, on standard 1
 
