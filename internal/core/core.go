@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -27,7 +26,6 @@ import (
 	"sunkv/internal/placement"
 	"sunkv/internal/router"
 	"sunkv/internal/schedule"
-	"sunkv/internal/shard"
 	"sunkv/internal/staging"
 	"sunkv/internal/storage"
 )
@@ -256,11 +254,7 @@ func (c *Core) updateReadiness() {
 	}
 }
 
-func (c *Core) hasLostVoter(config *shard.Config) bool {
-	return slices.ContainsFunc(config.Members, func(member *shard.Member) bool {
-		return member.IsVoter() && c.Topology.Health(member.Node()) == cluster.Lost
-	})
-}
+func (c *Core) isLost(node cluster.NodeID) bool { return c.Topology.Health(node) == cluster.Lost }
 
 // Stats returns the node's counters, with Moves only if includeMoves is set.
 func (c *Core) Stats(includeMoves bool) api.Stats {
@@ -271,7 +265,7 @@ func (c *Core) Stats(includeMoves bool) api.Stats {
 		ReplicaBytes: replicas.ReplicaBytes, LeaderBytes: replicas.LeaderBytes,
 		ReplicaCount: replicas.ReplicaCount, LeaderCount: replicas.LeaderCount, ReadLeaseCount: replicas.ReadLeaseCount, JointCount: replicas.JointCount,
 		LeaderlessCount: replicas.LeaderlessCount, OverdueLeaderCount: replicas.OverdueLeaderCount, MaxLeaderlessMs: replicas.MaxLeaderless.Milliseconds(),
-		DegradedCount:       c.Host.CountLedShards(c.hasLostVoter),
+		DegradedCount: c.Host.CountLedVoters(c.isLost), HandoffCount: replicas.HandoffCount,
 		ExpiredPromiseCount: c.Liveness.ExpiredPromiseCount(),
 	}
 	if includeMoves && c.Placement != nil {

@@ -9,10 +9,11 @@ import (
 	"sunkv/internal/cluster"
 	"sunkv/internal/coretest"
 	"sunkv/internal/kv"
+	"sunkv/internal/multiraft"
 	"sunkv/internal/shard"
 )
 
-var failoverShardCount = flag.Int("failover-shard-count", 1000, "shards in TestMassFailoverDuringMoves; the link rate scales with it")
+var failoverShardCount = flag.Int("failover-shard-count", 1000, "shards in the tests of mass failover; the link rate scales with it")
 
 // mover takes every shard from tokyo to frankfurt: learner, swap, read lease, handoff.
 type mover struct {
@@ -80,7 +81,8 @@ func (m *mover) countUnsettled() (leaderlessCount, jointCount int) {
 	return leaderlessCount, jointCount
 }
 
-func TestMassFailoverDuringMoves(t *testing.T) {
+// runMassFaults injects each fault into a cluster whose shards startMoves has set in motion, and checks the recovery.
+func runMassFaults(t *testing.T, startMoves func(*testing.T, *mover)) {
 	faults := map[string]func(c *coretest.Cluster){
 		"source killed": func(c *coretest.Cluster) { c.Node("tokyo").Crash() },
 		"target killed": func(c *coretest.Cluster) { c.Node("frankfurt").Crash() },
@@ -97,36 +99,122 @@ func TestMassFailoverDuringMoves(t *testing.T) {
 			for _, id := range tokyo.Host.ListShards() {
 				if status, _ := tokyo.Host.Status(id); !cluster.IsSystemShard(string(status.Config.Name)) {
 					m.ids = append(m.ids, id)
-					c.After(c.RandomDuration(4*time.Second), func() { m.advance(id) })
 				}
 			}
-			c.RunFor(4 * time.Second)
-			_, jointCount := m.countUnsettled()
-			movedCount := c.Node("frankfurt").Host.Stats().LeaderCount
-			if t.Logf("at the fault, %d of %d shards are joint and %d have moved", jointCount, len(m.ids), movedCount); jointCount == 0 || movedCount == 0 {
-				t.Fatal("the fault must hit both swaps and handoffs")
-			}
+			startMoves(t, m)
 			m.isStopped = true
 			inject(c)
-			var recoveredAfter time.Duration
-			for elapsed := 100 * time.Millisecond; elapsed <= 5*time.Second; elapsed += 100 * time.Millisecond {
-				c.RunFor(100 * time.Millisecond)
-				if leaderlessCount, _ := m.countUnsettled(); leaderlessCount > 0 {
-					recoveredAfter = elapsed + 100*time.Millisecond
-				}
-			}
-			if t.Logf("every shard has a leader with a lease from %v on", recoveredAfter); recoveredAfter > 5*time.Second {
-				leaderlessCount, _ := m.countUnsettled()
-				t.Fatalf("%d shards have no leader after 5s", leaderlessCount)
-			}
-			for index, reply := range runOnShards(t, c, c.Node("mumbai"), "INCR") {
-				if reply != ":2\r\n" {
-					t.Fatalf("second increment of shard %d returned %q", index, reply)
-				}
-			}
-			if _, jointCount := m.countUnsettled(); jointCount > 0 {
-				t.Errorf("%d shards stay in a joint configuration", jointCount)
+			m.expectRecovery(t)
+		})
+	}
+}
+
+func (m *mover) expectRecovery(t *testing.T) {
+	var recoveredAfter time.Duration
+	for elapsed := 100 * time.Millisecond; elapsed <= 5*time.Second; elapsed += 100 * time.Millisecond {
+		m.c.RunFor(100 * time.Millisecond)
+		if leaderlessCount, _ := m.countUnsettled(); leaderlessCount > 0 {
+			recoveredAfter = elapsed + 100*time.Millisecond
+		}
+	}
+	if t.Logf("every shard has a leader with a lease from %v on", recoveredAfter); recoveredAfter > 5*time.Second {
+		leaderlessCount, _ := m.countUnsettled()
+		t.Fatalf("%d shards have no leader after 5s", leaderlessCount)
+	}
+	for index, reply := range runOnShards(t, m.c, m.c.Node("mumbai"), "INCR") {
+		if reply != ":2\r\n" {
+			t.Fatalf("second increment of shard %d returned %q", index, reply)
+		}
+	}
+	if _, jointCount := m.countUnsettled(); jointCount > 0 {
+		t.Errorf("%d shards stay in a joint configuration", jointCount)
+	}
+	for _, node := range m.c.Nodes {
+		if node.IsRunning() {
+			expectCurrentStats(t, node)
+		}
+	}
+}
+
+// expectCurrentStats compares the running totals of a host with its replicas.
+func expectCurrentStats(t *testing.T, node *coretest.Node) {
+	t.Helper()
+	stats := node.Host.Stats()
+	expected := multiraft.Stats{MaxLeaderless: stats.MaxLeaderless, OverdueLeaderCount: stats.OverdueLeaderCount}
+	for _, id := range node.Host.ListShards() {
+		status, _ := node.Host.Status(id)
+		if cluster.IsSystemShard(string(status.Config.Name)) {
+			continue
+		}
+		expected.ReplicaCount++
+		expected.ReplicaBytes += status.UserBytes
+		if status.IsLeader {
+			expected.LeaderCount++
+			expected.LeaderBytes += status.UserBytes
+		} else if status.HasLease {
+			expected.ReadLeaseCount++
+		}
+		if status.Config.IsJoint() {
+			expected.JointCount++
+		}
+		if status.Leader == 0 && status.Config.FindNode(node.ID()).IsVoter() {
+			expected.LeaderlessCount++
+		}
+	}
+	if stats != expected {
+		t.Errorf("%s has the totals %+v, expected %+v", node.Self.Name, stats, expected)
+	}
+}
+
+func TestMassFailoverDuringMoves(t *testing.T) {
+	runMassFaults(t, func(t *testing.T, m *mover) {
+		for _, id := range m.ids {
+			m.c.After(m.c.RandomDuration(4*time.Second), func() { m.advance(id) })
+		}
+		m.c.RunFor(4 * time.Second)
+		_, jointCount := m.countUnsettled()
+		movedCount := m.c.Node("frankfurt").Host.Stats().LeaderCount
+		if t.Logf("at the fault, %d of %d shards are joint and %d have moved", jointCount, len(m.ids), movedCount); jointCount == 0 || movedCount == 0 {
+			t.Fatal("the fault must hit both swaps and handoffs")
+		}
+	})
+}
+
+// startOnAll makes a change to each of ids, all of which tokyo leads, at a random time within spread.
+func (m *mover) startOnAll(t *testing.T, ids []shard.ID, spread time.Duration, change func(shard.ID) error) {
+	for _, id := range ids {
+		m.c.After(m.c.RandomDuration(spread), func() {
+			if err := change(id); err != nil {
+				t.Fatalf("change shard %x: %v", id, err)
 			}
 		})
+	}
+}
+
+// TestMassFailoverInsideSteps starts a swap in half of the shards and a handoff in the others, so that nearly all are
+// inside that step at the fault.
+func TestMassFailoverInsideSteps(t *testing.T) {
+	runMassFaults(t, startSimultaneousSteps)
+}
+
+func startSimultaneousSteps(t *testing.T, m *mover) {
+	const preparationSpread, handoffSpread, swapSpread = 4 * time.Second, 700 * time.Millisecond, 100 * time.Millisecond
+	c, tokyo, frankfurt := m.c, m.c.Node("tokyo"), m.c.Node("frankfurt").Self
+	swapping, handingOff := m.ids[:len(m.ids)/2], m.ids[len(m.ids)/2:]
+	swap := func(id shard.ID) error { return tokyo.Host.SwapVoter(id, frankfurt.ID, c.Node("singapore").ID()) }
+	c.RunFor(preparationSpread)
+	m.startOnAll(t, m.ids, preparationSpread, func(id shard.ID) error { return tokyo.Host.AddLearner(id, frankfurt) })
+	c.RunFor(2 * preparationSpread)
+	m.startOnAll(t, handingOff, preparationSpread, swap)
+	c.RunFor(2 * preparationSpread)
+	m.startOnAll(t, handingOff, handoffSpread, func(id shard.ID) error { return tokyo.Host.TransferLeader(id, frankfurt.ID) })
+	c.RunFor(handoffSpread - 2*swapSpread)
+	m.startOnAll(t, swapping, swapSpread, swap)
+	c.RunFor(2 * swapSpread)
+	leaderlessCount, jointCount := m.countUnsettled()
+	transferCount := tokyo.Host.Stats().HandoffCount + leaderlessCount
+	t.Logf("at the fault, %d of %d shards are joint and %d are in a handoff", jointCount, len(m.ids), transferCount)
+	if minCount := len(m.ids) * 2 / 5; jointCount < minCount || transferCount < minCount {
+		t.Fatalf("expected at least %d of each", minCount)
 	}
 }

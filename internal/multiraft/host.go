@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"time"
 
 	"sunkv/internal/cluster"
 	"sunkv/internal/eventloop"
@@ -59,6 +58,8 @@ type group struct {
 	wakeAt mono.Time
 	// position is the index in Host.groupOrder.
 	position int
+	// counted is what Host.totals includes of the group.
+	counted summary
 
 	isCleared, isDirty, isInBackground, isChanged, isDestroying bool
 	// isFenced reports that the replica neither sends nor receives messages, for good.
@@ -83,6 +84,7 @@ type Host struct {
 	links     links
 	logWriter logWriter
 	applier   applier
+	totals    totals
 }
 
 var _ shard.Host = (*Host)(nil)
@@ -101,6 +103,7 @@ func New(config Config) (*Host, error) {
 	h.scheduler.timer = config.Loop.NewTimer(h.processBackground)
 	h.scheduler.flush = h.flush
 	h.links.byNode = make(map[cluster.NodeID]*link)
+	h.totals.ledCountByVoter = make(map[cluster.NodeID]int)
 	if err := h.loadGroups(); err != nil {
 		return nil, err
 	}
@@ -217,53 +220,4 @@ func (h *Host) SwapVoter(id shard.ID, incoming, outgoing cluster.NodeID) error {
 // TransferLeader implements shard.Host.
 func (h *Host) TransferLeader(id shard.ID, node cluster.NodeID) error {
 	return h.change(id, func(g *group) error { return g.TransferLeader(node) })
-}
-
-// Stats summarizes the replicas of user shards.
-type Stats struct {
-	ReadLeaseCount, OverdueLeaderCount                     int
-	ReplicaCount, LeaderCount, JointCount, LeaderlessCount int
-	ReplicaBytes, LeaderBytes                              uint64
-	// MaxLeaderless is the longest time that the winner of an election had known no leader while a quorum of its shard was responsive.
-	MaxLeaderless time.Duration
-}
-
-// Stats visits every replica.
-func (h *Host) Stats() Stats {
-	h.readClock()
-	stats := Stats{MaxLeaderless: h.env.MaxLeaderless}
-	for _, g := range h.groupOrder {
-		if !g.isVisible() || cluster.IsSystemShard(g.name) {
-			continue
-		}
-		status := g.Status()
-		stats.ReplicaCount++
-		stats.ReplicaBytes += status.UserBytes
-		if status.IsLeader {
-			stats.LeaderCount++
-			stats.LeaderBytes += status.UserBytes
-		} else if status.HasLease {
-			stats.ReadLeaseCount++
-		}
-		if status.Config.IsJoint() {
-			stats.JointCount++
-		}
-		if status.Leader == 0 && status.Config.FindReplica(g.ID()).IsVoter() {
-			stats.LeaderlessCount++
-			if g.IsLeaderOverdue() {
-				stats.OverdueLeaderCount++
-			}
-		}
-	}
-	return stats
-}
-
-// CountLedShards returns the number of shards, system shards included, that this node leads and that match.
-func (h *Host) CountLedShards(matches func(*shard.Config) bool) (count int) {
-	for _, g := range h.groupOrder {
-		if g.isVisible() && g.Status().IsLeader && matches(g.State().Config) {
-			count++
-		}
-	}
-	return count
 }

@@ -70,6 +70,7 @@ func (h *Host) addGroup(id shard.ID, added *replica.Replica) *group {
 	h.groups[id] = g
 	h.groupOrder = append(h.groupOrder, g)
 	h.registerName(g)
+	h.totals.update(g)
 	return g
 }
 

@@ -112,6 +112,7 @@ func (h *Host) flush() {
 		if g.CanDestroy(g.isFenced) && !g.isDestroying {
 			h.destroyGroup(g)
 		}
+		h.totals.update(g)
 	}
 	h.startLogWrite()
 	h.startApply()

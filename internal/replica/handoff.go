@@ -45,8 +45,11 @@ func (r *Replica) TransferLeader(node cluster.NodeID) error {
 	return nil
 }
 
+// IsHandingOff reports whether the replica leads, and has begun a handoff.
+func (r *Replica) IsHandingOff() bool { return r.leadership != nil && r.leadership.handoff != nil }
+
 func (r *Replica) isTransferring() bool {
-	return r.leadership != nil && r.leadership.handoff != nil && r.leadership.handoff.isTransferring
+	return r.IsHandingOff() && r.leadership.handoff.isTransferring
 }
 
 func (r *Replica) processHandoff() {

@@ -18,6 +18,8 @@ type Stats struct {
 	ReadLeaseCount int `json:"read_lease_count"`
 	// JointCount is the number of replicas in a joint configuration.
 	JointCount int `json:"joint_count"`
+	// HandoffCount is the number of leaders that are handing off their shard.
+	HandoffCount int `json:"handoff_count"`
 	// LeaderlessCount is the number of voters that know no leader.
 	LeaderlessCount int `json:"leaderless_count"`
 	// DegradedCount is the number of shards led here that have a voter on a lost node. System shards count too.
