@@ -24,6 +24,7 @@ func addSettingsFlags(command *cobra.Command) (buildPatch func() map[string]any)
 		"retained-share": flags.Float64("retained-share", 0, "share of its replicas' bytes beyond which a node evicts retained copies"),
 		"max-copies":     flags.Float64("max-copies", 0, maxCopiesUsage),
 	}
+	maxChanges := flags.Int("max-concurrent-changes", 0, "limit of the handoffs, swaps and other steps that one node runs at once")
 	durations := map[string]*time.Duration{
 		"repair-after":        flags.Duration("repair-after", 0, "how long a node is silent before its replicas are rebuilt"),
 		"region-repair-after": flags.Duration("region-repair-after", 0, "how long a region is silent before its replicas are rebuilt"),
@@ -36,6 +37,7 @@ func addSettingsFlags(command *cobra.Command) (buildPatch func() map[string]any)
 			}
 		}
 		addIfChanged("policy", "", *policy)
+		addIfChanged("max-concurrent-changes", "", *maxChanges)
 		for name, number := range numbers {
 			addIfChanged(name, "", *number)
 		}
@@ -70,6 +72,7 @@ func newSettingsCommand() *cobra.Command {
 			table := newTable(writer)
 			fmt.Fprintf(table, "policy\t%s\nlink-mbit-s\t%v\nretained-share\t%v\nmax-copies\t%v\nrepair-after\t%vs\nregion-repair-after\t%vs\n",
 				settings.Policy, settings.LinkMbitS, settings.RetainedShare, settings.MaxCopies, settings.RepairAfterSeconds, settings.RegionRepairAfterSeconds)
+			fmt.Fprintf(table, "max-concurrent-changes\t%d\n", settings.MaxConcurrentChanges)
 			table.Flush()
 		})
 	}

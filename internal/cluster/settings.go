@@ -13,6 +13,8 @@ type Settings struct {
 	// MaxCopies limits the bytes in all replicas and copies to this multiple of the user data, or is 0 for no limit. A
 	// limit saves disk and costs write latency, so it is off unless disk is short: see journal/copy-limit.md.
 	MaxCopies float64 `json:"max_copies"`
+	// MaxConcurrentChanges limits the handoffs, swaps and other steps that one node runs at once.
+	MaxConcurrentChanges int `json:"max_concurrent_changes"`
 	// RepairAfterSeconds is how long a node is silent before its replicas are rebuilt elsewhere.
 	RepairAfterSeconds float64 `json:"repair_after_seconds"`
 	// RegionRepairAfterSeconds is the same for a whole region.

@@ -18,7 +18,7 @@ var policies = []string{"predictive", "reactive", "static", "static-readers"}
 
 // DefaultSettings returns the settings of a new cluster.
 func DefaultSettings() cluster.Settings {
-	return cluster.Settings{Policy: "predictive", RetainedShare: 0.5, RepairAfterSeconds: 300, RegionRepairAfterSeconds: 3600}
+	return cluster.Settings{Policy: "predictive", RetainedShare: 0.5, MaxConcurrentChanges: 256, RepairAfterSeconds: 300, RegionRepairAfterSeconds: 3600}
 }
 
 // patchSettings returns the JSON of settings after it has taken the fields that the JSON object patch contains.
@@ -43,6 +43,7 @@ func patchSettings(settings cluster.Settings, patch []byte) ([]byte, error) {
 		{"link_mbit_s", settings.LinkMbitS, 0, 1e9},
 		{"retained_share", settings.RetainedShare, 0, 1e6},
 		{"max_copies", settings.MaxCopies, 0, 1e6},
+		{"max_concurrent_changes", float64(settings.MaxConcurrentChanges), 1, 1e6},
 		{"repair_after_seconds", settings.RepairAfterSeconds, 1, maxSettingSeconds},
 		{"region_repair_after_seconds", settings.RegionRepairAfterSeconds, 1, maxSettingSeconds},
 		{"scenario_clock.day_seconds", settings.ScenarioClock.DaySeconds, 0, maxSettingSeconds},

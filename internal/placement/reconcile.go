@@ -18,15 +18,15 @@ const (
 	minRepeatDelay = 500 * time.Millisecond
 	maxRepeatDelay = 30 * time.Second
 
-	// maxChangeCount bounds a node's concurrent changes. At a second each, that is 15,000 a minute. Steps with slack
-	// start only below maxSlackChangeCount, which spreads a wave over the time that it has.
-	maxChangeCount      = 256
+	// Steps with slack start only while fewer than maxSlackChangeCount changes run, which spreads a wave over the time
+	// that it has.
 	maxSlackChangeCount = 32
 )
 
 // changeLimiter bounds a node's concurrent changes.
 type changeLimiter struct {
-	changeCount int
+	// maxChangeCount follows cluster.Settings.MaxConcurrentChanges.
+	changeCount, maxChangeCount int
 	// urgent and withSlack hold the waiting shards in order of arrival.
 	urgent, withSlack []*ledShard
 }
@@ -116,9 +116,9 @@ func (s *Service) tryStep(current *situation, next step) {
 
 // admitChange reports whether the node has room for another change. If not, the shard is checked again once it has.
 func (s *Service) admitChange(led *ledShard, hasSlack bool) bool {
-	limit, queue := maxChangeCount, &s.limiter.urgent
+	limit, queue := s.limiter.maxChangeCount, &s.limiter.urgent
 	if hasSlack {
-		limit, queue = maxSlackChangeCount, &s.limiter.withSlack
+		limit, queue = min(limit, maxSlackChangeCount), &s.limiter.withSlack
 	}
 	if s.limiter.changeCount < limit {
 		return true
@@ -144,9 +144,9 @@ func (s *Service) releaseLimit(led *ledShard) {
 func (s *Service) resumeWaitingShards(count int) {
 	limiter := &s.limiter
 	for resumedCount := range count {
-		queue, limit := &limiter.urgent, maxChangeCount
+		queue, limit := &limiter.urgent, limiter.maxChangeCount
 		if len(limiter.urgent) == 0 {
-			queue, limit = &limiter.withSlack, maxSlackChangeCount
+			queue, limit = &limiter.withSlack, min(limit, maxSlackChangeCount)
 		}
 		if len(*queue) == 0 || limiter.changeCount+resumedCount >= limit {
 			return

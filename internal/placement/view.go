@@ -72,12 +72,13 @@ func (s *Service) pollCluster() {
 	}
 	s.expireStageRequesters(hasNewMembers)
 	// A resumed shard that had nothing left to do leaves its room unused.
-	s.resumeWaitingShards(maxChangeCount)
+	s.resumeWaitingShards(s.limiter.maxChangeCount)
 }
 
 func (s *Service) pollSettings() (hasNewPolicy, hasNewClock bool) {
 	view, settings := &s.view, s.config.Topology.Settings()
 	now, clusterTime, clock := s.config.Loop.Now(), s.config.Clock.ClusterTime(), settings.ScenarioClock
+	s.limiter.maxChangeCount = settings.MaxConcurrentChanges
 	hasNewPolicy = view.policy != planner.Policy(settings.Policy)
 	hasNewClock = !view.clock.RealOrigin.Equal(clock.RealOrigin) || !view.clock.ScenarioOrigin.Equal(clock.ScenarioOrigin) ||
 		view.clock.DaySeconds != clock.DaySeconds || clusterTime.Sub(view.clusterTime.Add(now.Sub(view.readAt))).Abs() > maxClockDrift

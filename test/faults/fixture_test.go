@@ -196,6 +196,7 @@ func (f *fixture) sumStats(nodes []devcluster.Node) (sum api.Stats, err error) {
 		sum.ReplicaCount += stats.ReplicaCount
 		sum.LeaderCount += stats.LeaderCount
 		sum.JointCount += stats.JointCount
+		sum.HandoffCount += stats.HandoffCount
 		sum.LeaderlessCount += stats.LeaderlessCount
 		sum.ExpiredPromiseCount += stats.ExpiredPromiseCount
 		sum.MaxLeaderlessMs = max(sum.MaxLeaderlessMs, stats.MaxLeaderlessMs)

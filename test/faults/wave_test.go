@@ -14,7 +14,13 @@ const sourceRegion, targetRegion = "tokyo", "frankfurt"
 
 // TestFaultDuringWave moves all shards from one region to another, and injects a fault while some are in a voter swap
 // and others in a handoff.
-func TestFaultDuringWave(t *testing.T) {
+func TestFaultDuringWave(t *testing.T) { runWaveFaults(t, (*fixture).startWave) }
+
+// TestFaultInsideSteps lifts the limit on concurrent changes, so that the fault finds a large part of the shards in a
+// joint configuration or in a handoff.
+func TestFaultInsideSteps(t *testing.T) { runWaveFaults(t, (*fixture).startSimultaneousSteps) }
+
+func runWaveFaults(t *testing.T, startMoves func(*fixture)) {
 	if *shardCount == 0 {
 		t.Skip("needs -shard-count; internal/multiraft has a short version in virtual time")
 	}
@@ -26,7 +32,7 @@ func TestFaultDuringWave(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t, devcluster.Options{LinkMbitS: *linkMbitS, Policy: "static"}, *shardCount)
 			f.setRepairDelay(time.Hour)
-			f.startWave()
+			startMoves(f)
 			survivors, regions := f.listNodesOutside(fault.Target), f.listRegionsExcept(fault.Target)
 			canaries := f.sampleShards(50)
 			f.injectFault(fault.Action, fault.Target, 0)
@@ -45,12 +51,12 @@ func TestFaultDuringWave(t *testing.T) {
 	}
 }
 
-// startWave gives half of the shards a voter in the target region beforehand, so that their handoffs coincide with
-// the voter swaps of the others. It returns when both kinds of move are under way.
-func (f *fixture) startWave() {
+// prepareWave gives half of the shards a voter in the target region, so that their handoffs coincide with the voter
+// swaps of the others.
+func (f *fixture) prepareWave() (sources, targets []devcluster.Node) {
 	f.Helper()
-	sources := slices.DeleteFunc(slices.Clone(f.nodes), func(node devcluster.Node) bool { return node.Region != sourceRegion })
-	targets := slices.DeleteFunc(slices.Clone(f.nodes), func(node devcluster.Node) bool { return node.Region != targetRegion })
+	sources = slices.DeleteFunc(slices.Clone(f.nodes), func(node devcluster.Node) bool { return node.Region != sourceRegion })
+	targets = slices.DeleteFunc(slices.Clone(f.nodes), func(node devcluster.Node) bool { return node.Region != targetRegion })
 	f.require(f.runOnShards(1024, func(shard int) error { return f.writeShard(shard, slices.Index(f.regions, sourceRegion)) }))
 	f.logEvent("created %d shards", len(f.shardNames))
 	preparedCount := len(f.shardNames) / 2
@@ -63,8 +69,47 @@ func (f *fixture) startWave() {
 		return err
 	}))
 	f.logEvent("%d shards have a replica in %s", preparedCount, targetRegion)
+	return sources, targets
+}
+
+func (f *fixture) pinAllShards(node devcluster.Node) {
+	f.Helper()
+	f.require(f.runOnShards(1024, func(shard int) error { return f.pinShard(node, shard, targetRegion, sourceRegion) }))
+}
+
+func (f *fixture) setChangeLimit(node devcluster.Node, limit int) {
+	f.Helper()
+	f.require(api.NewClient(node.AdminAddress).Patch(f.Context(), "/v1/settings", map[string]int{"max_concurrent_changes": limit}, nil))
+}
+
+// startSimultaneousSteps holds the moves back until all shards are pinned. It returns when a quarter of them are inside a step.
+func (f *fixture) startSimultaneousSteps() {
+	f.Helper()
+	sources, _ := f.prepareWave()
+	f.setChangeLimit(sources[0], 1)
 	f.startLoad()
-	f.require(f.runOnShards(1024, func(shard int) error { return f.pinShard(sources[0], shard, targetRegion, sourceRegion) }))
+	f.pinAllShards(sources[0])
+	f.setChangeLimit(sources[0], len(f.shardNames))
+	for peakCount := 0; ; time.Sleep(10 * time.Millisecond) {
+		stats, err := f.sumStats(sources)
+		f.require(err)
+		f.Logf("DEBUG %.2f %d %d %d", f.recorder.Now().Seconds(), stats.LeaderCount, stats.JointCount, stats.HandoffCount)
+		if peakCount = max(peakCount, stats.JointCount+stats.HandoffCount); peakCount >= len(f.shardNames) {
+			f.logEvent("%s leads %d shards; %d are joint and %d in a handoff", sourceRegion, stats.LeaderCount, stats.JointCount, stats.HandoffCount)
+			return
+		}
+		if stats.LeaderCount == 0 {
+			f.Fatalf("at most %d shards were inside a step at once", peakCount)
+		}
+	}
+}
+
+// startWave returns when both swaps and handoffs are under way.
+func (f *fixture) startWave() {
+	f.Helper()
+	sources, targets := f.prepareWave()
+	f.startLoad()
+	f.pinAllShards(sources[0])
 	f.require(f.retryUntilSuccess(func() error {
 		stats, err := f.sumStats(targets)
 		if err == nil && (stats.JointCount == 0 || stats.LeaderCount == 0) {
