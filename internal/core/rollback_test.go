@@ -301,3 +301,28 @@ func injectFault(c *testCluster) {
 		c.cutPower(drawNodes(0.25)...)
 	}
 }
+
+// The only voter that has seen the lost state joined the shard after the copy of the disk was made, so the disk does not list it.
+func TestRollbackThatOnlyNewVoterHasSeen(t *testing.T) {
+	c := startTrio(t, 6)
+	incoming := c.nodes[3]
+	c.partition(c.victim)
+	c.RunFor(3 * time.Second)
+	oldDisk := c.victim.engine.Clone()
+	id, _ := c.leader.Host.FindShard(trioShard)
+	for _, change := range []func() error{
+		func() error { return c.leader.Host.AddLearner(id, incoming.self) },
+		func() error { return c.leader.Host.SwapVoter(id, incoming.self.ID, c.third.self.ID) },
+		func() error { return c.leader.Host.TransferLeader(id, incoming.self.ID) },
+	} {
+		if !c.RunUntil(10*time.Second, func() bool { return change() == nil }) {
+			t.Fatalf("the leader refuses a change: %v", change())
+		}
+	}
+	c.RunFor(2 * time.Second)
+	c.UnblockAll()
+	c.partition(c.victim, incoming)
+	c.executeWithin(10*time.Second, incoming, trioShard, "new")
+	c.leader, c.third = incoming, c.leader
+	c.expectWriteSurvives(oldDisk)
+}

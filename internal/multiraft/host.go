@@ -61,7 +61,7 @@ type group struct {
 	// counted is what Host.totals includes of the group.
 	counted summary
 
-	isCleared, isDirty, isInBackground, isChanged, isDestroying bool
+	isCleared, isDirty, isInBackground, isChanged, isDestroying, isInCampaignQueue bool
 	// isFenced reports that the replica neither sends nor receives messages, for good.
 	isFenced bool
 }
@@ -80,6 +80,7 @@ type Host struct {
 	observers []shard.Observer
 
 	scheduler scheduler
+	campaigns campaignQueue
 	notifier  notifier
 	links     links
 	logWriter logWriter
@@ -101,6 +102,7 @@ func New(config Config) (*Host, error) {
 	}
 	h.notifier.timer = config.Loop.NewPriorityTimer(h.continuePeerPass)
 	h.scheduler.timer = config.Loop.NewTimer(h.processBackground)
+	h.campaigns.timer = config.Loop.NewTimer(h.permitCampaigns)
 	h.scheduler.flush = h.flush
 	h.links.byNode = make(map[cluster.NodeID]*link)
 	h.totals.ledCountByVoter = make(map[cluster.NodeID]int)

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"sunkv/internal/eventloop"
-	"sunkv/internal/mono"
 	"sunkv/internal/replica"
 	"sunkv/internal/shard"
 )
@@ -14,8 +13,6 @@ const (
 	// heartbeats and requests get through meanwhile.
 	backgroundBatchCount = 256
 	backgroundInterval   = 4 * time.Millisecond
-	// campaignInterval separates the elections that a node starts for shards without a waiting request.
-	campaignInterval = 80 * time.Microsecond
 )
 
 // scheduler decides when groups are processed.
@@ -27,8 +24,6 @@ type scheduler struct {
 	// flush is Host.flush, bound once.
 	flush            func()
 	isFlushScheduled bool
-	// The earliest free slots for elections of recently active and of idle shards.
-	nextActiveCampaign, nextIdleCampaign mono.Time
 }
 
 // markDirty processes g at the end of the current loop iteration.
@@ -81,20 +76,6 @@ func (h *Host) processBackground() {
 	}
 }
 
-// ReserveCampaign implements replica.Host.
-func (h *Host) ReserveCampaign(isActive bool) mono.Time {
-	s := &h.scheduler
-	slot := max(h.env.Now, s.nextActiveCampaign)
-	if isActive {
-		s.nextActiveCampaign = slot.Add(campaignInterval)
-		s.nextIdleCampaign = max(s.nextIdleCampaign, h.env.Now).Add(campaignInterval)
-		return slot
-	}
-	slot = max(slot, s.nextIdleCampaign)
-	s.nextIdleCampaign = slot.Add(campaignInterval)
-	return slot
-}
-
 // flush processes the dirty groups, and then starts their I/O and runs their callbacks.
 func (h *Host) flush() {
 	s := &h.scheduler
@@ -111,6 +92,9 @@ func (h *Host) flush() {
 		}
 		if g.CanDestroy(g.isFenced) && !g.isDestroying {
 			h.destroyGroup(g)
+		}
+		if g.NeedsCampaignPermit() {
+			h.queueCampaign(g)
 		}
 		h.totals.update(g)
 	}

@@ -31,6 +31,15 @@ const (
 	firstElectionDelay = 1500 * time.Millisecond
 )
 
+// campaignPermit is the host's consent to the next campaign of a shard without a waiting request.
+type campaignPermit uint8
+
+const (
+	permitNone campaignPermit = iota
+	permitRequested
+	permitGranted
+)
+
 // election is the state of a replica that does not lead.
 type election struct {
 	// leaderlessSince is when the replica lost its leader, or 0 while it has one.
@@ -39,11 +48,10 @@ type election struct {
 	electableSince mono.Time
 	termSince      mono.Time
 	campaignAt     mono.Time
-	// reservedAt is the host's slot for the next campaign, or 0.
-	reservedAt   mono.Time
-	lastCampaign mono.Time
-	lastInquiry  mono.Time
-	deferUntil   mono.Time
+	permit         campaignPermit
+	lastCampaign   mono.Time
+	lastInquiry    mono.Time
+	deferUntil     mono.Time
 	// successorUntil is how long the candidate of a handoff is reported as the leader.
 	successorUntil mono.Time
 	// isFirst marks the voter that starts a new shard's first election.
@@ -106,10 +114,9 @@ func (r *Replica) processElection() {
 	if leader := r.leader; leader != raft.None {
 		// Rules 19 and 20.
 		r.grantor.Revoke(env, func(holder lease.Peer) bool { return holder.Replica != leader })
-		if r.grantor.IsBoundTo(func(holder lease.Peer) bool { return holder.Replica == leader }) {
+		if !r.forgetUnboundLeader() {
 			return
 		}
-		r.forgetLeader()
 	}
 	if r.hasReached(r.election.leaderlessSince.Add(leaderlessTimeout)) {
 		r.dropAllGrants()
@@ -128,6 +135,16 @@ func (r *Replica) processElection() {
 	if r.isCampaignDue() {
 		r.campaign()
 	}
+}
+
+// forgetUnboundLeader implements rule 20 for a follower, and reports whether no grant binds it to its leader.
+func (r *Replica) forgetUnboundLeader() bool {
+	leader := r.leader
+	if r.grantor.IsBoundTo(func(holder lease.Peer) bool { return holder.Replica == leader }) {
+		return false
+	}
+	r.forgetLeader()
+	return true
 }
 
 func (r *Replica) forgetLeader() {
@@ -149,12 +166,8 @@ func (r *Replica) isCampaignDue() bool {
 	if r.io.isInstalling || r.io.pendingWriteCount > 0 || !r.hasReached(max(e.campaignAt, e.deferUntil, r.votingStart())) {
 		return false
 	}
-	if r.hasWaitingRequest() {
-		e.reservedAt = r.env.Now
-	} else if e.reservedAt == 0 {
-		e.reservedAt = r.env.Host.ReserveCampaign(r.IsActive())
-	}
-	if !r.hasReached(e.reservedAt) {
+	if e.permit != permitGranted && !r.hasWaitingRequest() {
+		e.permit = permitRequested
 		return false
 	}
 	// One voter whose queues are clear is reason enough: the other may be unable to receive.
@@ -162,6 +175,20 @@ func (r *Replica) isCampaignDue() bool {
 		return r.state.Config.FindReplica(peer.Replica).IsVoter() && !r.mustYield(peer.Node) &&
 			r.isRetryDue(peer.Node, e.lastCampaign, 0)
 	})
+}
+
+// NeedsCampaignPermit reports whether the replica waits for PermitCampaign.
+func (r *Replica) NeedsCampaignPermit() bool { return r.election.permit == permitRequested }
+
+// PermitCampaign reports whether the replica still needs a permit. If so, Process must run again.
+func (r *Replica) PermitCampaign() bool {
+	e := &r.election
+	if !r.NeedsCampaignPermit() || r.env.Now < max(e.campaignAt, e.deferUntil) {
+		e.permit = permitNone
+		return false
+	}
+	e.permit = permitGranted
+	return true
 }
 
 // isUnableToLead reports whether node is silent, or has had time to ask for a promise and has not (rule 16).
@@ -174,7 +201,7 @@ func (r *Replica) campaign() {
 	e, now := &r.election, r.env.Now
 	// After a long time without success, attempts slow down to about one a second.
 	backoff := min(max(now.Sub(e.electableSince)-tieBreakDuration, 0)/4, time.Second)
-	e.lastCampaign, e.reservedAt = now, 0
+	e.lastCampaign, e.permit = now, permitNone
 	e.campaignAt = now.Add(r.drawDuration(minCampaignInterval, maxCampaignInterval) + backoff)
 	if e.isFirst && r.role == raft.StateFollower && r.isSupportedByQuorum() {
 		// A new shard has no leader to disturb, so its first election skips the pre-vote.
@@ -202,6 +229,10 @@ func (r *Replica) stepVoteRequest(from lease.Peer, message *Message) {
 	r.ensurePeer(from)
 	if !message.IsTransfer {
 		r.requestContact(from.Replica)
+	}
+	if r.leader != raft.None && r.leadership == nil && !message.IsTransfer {
+		// In a mass failover a request can arrive before Process has seen the promise end, and Raft would ignore it.
+		r.forgetUnboundLeader()
 	}
 	r.stepCommitHint(message)
 	// Rule 5.

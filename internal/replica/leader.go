@@ -20,6 +20,9 @@ const (
 	grantPenalty = 5 * time.Second
 	// maxContactInterval bounds the backoff between heartbeats to a follower that is behind.
 	maxContactInterval = 2 * time.Second
+	// idleContactInterval replaces shorter intervals after an election, in a shard without a request for that long. In a
+	// mass failover, its heartbeats would compete with the remaining elections.
+	idleContactInterval = 1500 * time.Millisecond
 	// maxExtensionCount bounds the repeats of a leader's first append, each of which carries all its entries again.
 	maxExtensionCount = 3
 	// stepDownTimeout is how long a leader stays one without a lease.
@@ -290,6 +293,8 @@ func (r *Replica) processFollower(peer *peerState) {
 	interval := min(resendInterval<<(f.unansweredCount/2), maxContactInterval)
 	if f.needsContact && f.unansweredCount == 0 {
 		interval = 0
+	} else if r.lastIndex == r.leadership.firstIndex && r.env.Now.Sub(r.lastActive) > idleContactInterval {
+		interval = max(interval, idleContactInterval)
 	}
 	switch {
 	case !r.isRetryDue(peer.Node, f.lastSent, interval):
@@ -316,7 +321,11 @@ func (r *Replica) canOmit(message *raftpb.Message) bool {
 	if isPaused := peer.follower.resync.isPaused; isPaused || len(message.Entries) > 0 || l.isRepairing {
 		return isPaused
 	}
-	return peer.follower.acked > 0 && peer.follower.commit >= l.changeIndex && !r.isGrantee(peer.Peer) &&
+	changeIndex := l.changeIndex
+	if changeIndex == l.firstIndex {
+		changeIndex-- // That entry is empty.
+	}
+	return peer.follower.acked > 0 && peer.follower.commit >= changeIndex && !r.isGrantee(peer.Peer) &&
 		!r.grantor.IsBoundTo(func(holder lease.Peer) bool { return holder == peer.Peer })
 }
 

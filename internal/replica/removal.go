@@ -22,6 +22,10 @@ const (
 func (r *Replica) inquire() {
 	e := &r.election
 	waited := max(e.lastInquiry.Sub(e.leaderlessSince), 0)
+	if e.electableSince != 0 {
+		// A voter that campaigns learns of its removal from the replies. In a mass failover, inquiries would double the messages.
+		waited = max(waited, tieBreakDuration)
+	}
 	if !r.hasReached(max(e.lastInquiry, e.leaderlessSince).Add(min(max(waited, minInquiryInterval), maxInquiryInterval))) {
 		return
 	}

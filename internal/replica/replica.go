@@ -37,8 +37,6 @@ const (
 type Host interface {
 	// IsDelivered reports whether node has processed, or will never receive, what was sent to it up to sentAt.
 	IsDelivered(node cluster.NodeID, sentAt mono.Time) bool
-	// ReserveCampaign returns when the node has room for another election.
-	ReserveCampaign(isActive bool) mono.Time
 	// QueueResync calls Resync once the link to node has room, unless NotifyPeerChange comes first.
 	QueueResync(id shard.ID, node cluster.NodeID, priority ResyncPriority)
 }

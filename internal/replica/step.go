@@ -139,19 +139,17 @@ func decodeMessage(message *Message) *raftpb.Message {
 // sendRaft sends a message of the library, with what this protocol adds to it.
 func (r *Replica) sendRaft(raftMessage *raftpb.Message) {
 	peer := r.findPeer(raftMessage.GetTo())
-	if peer == nil {
+	kind := Kind(raftMessage.GetType())
+	if peer == nil || (kind == Kind_KIND_APPEND || kind == Kind_KIND_PRE_VOTE) && r.env.Liveness.SilentFor(peer.Node) > 0 {
 		return
 	}
 	message := &Message{
-		Kind: Kind(raftMessage.GetType()), Term: raftMessage.GetTerm(), Index: raftMessage.GetIndex(),
+		Kind: kind, Term: raftMessage.GetTerm(), Index: raftMessage.GetIndex(),
 		LogTerm: raftMessage.GetLogTerm(), Commit: raftMessage.GetCommit(),
 		Reject: raftMessage.GetReject(), RejectHint: raftMessage.GetRejectHint(),
 	}
 	switch message.Kind {
 	case Kind_KIND_APPEND:
-		if r.env.Liveness.SilentFor(peer.Node) > 0 {
-			return
-		}
 		if len(raftMessage.Entries) > 0 {
 			message.Entries = make([]*raftlog.Entry, len(raftMessage.Entries))
 			for offset, entry := range raftMessage.Entries {
