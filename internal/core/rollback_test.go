@@ -9,6 +9,7 @@ import (
 
 	"sunkv/internal/cluster"
 	"sunkv/internal/kv"
+	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 )
 
@@ -302,27 +303,50 @@ func injectFault(c *testCluster) {
 	}
 }
 
-// The only voter that has seen the lost state joined the shard after the copy of the disk was made, so the disk does not list it.
-func TestRollbackThatOnlyNewVoterHasSeen(t *testing.T) {
-	c := startTrio(t, 6)
-	incoming := c.nodes[3]
+// replaceThirdUnnoticed swaps a new voter in for the third, while the victim reaches only that new voter. It returns
+// a copy of the victim's disk, which does not list it.
+func (c trio) replaceThirdUnnoticed() (incoming *testNode, oldDisk *storage.MemoryEngine) {
+	incoming = c.nodes[3]
 	c.partition(c.victim)
+	c.SetBlocked(c.victim.self.ID, incoming.self.ID, false)
+	c.SetBlocked(incoming.self.ID, c.victim.self.ID, false)
 	c.RunFor(3 * time.Second)
-	oldDisk := c.victim.engine.Clone()
+	oldDisk = c.victim.engine.Clone()
+	c.changeShard(func(id shard.ID) error { return c.leader.Host.AddLearner(id, incoming.self) })
+	c.changeShard(func(id shard.ID) error { return c.leader.Host.SwapVoter(id, incoming.self.ID, c.third.self.ID) })
+	c.changeShard(func(id shard.ID) error { return c.leader.Host.RemoveLearner(id, c.third.self.ID) })
+	c.RunFor(time.Second)
+	return incoming, oldDisk
+}
+
+func (c trio) changeShard(change func(shard.ID) error) {
+	c.t.Helper()
 	id, _ := c.leader.Host.FindShard(trioShard)
-	for _, change := range []func() error{
-		func() error { return c.leader.Host.AddLearner(id, incoming.self) },
-		func() error { return c.leader.Host.SwapVoter(id, incoming.self.ID, c.third.self.ID) },
-		func() error { return c.leader.Host.TransferLeader(id, incoming.self.ID) },
-	} {
-		if !c.RunUntil(10*time.Second, func() bool { return change() == nil }) {
-			t.Fatalf("the leader refuses a change: %v", change())
-		}
+	if !c.RunUntil(10*time.Second, func() bool { return change(id) == nil }) {
+		c.t.Fatalf("the leader refuses a change: %v", change(id))
 	}
+}
+
+func TestRolledBackVoterIgnoresCandidateUntilNewVoterAnswers(t *testing.T) {
+	c := startTrio(t, 6)
+	incoming, oldDisk := c.replaceThirdUnnoticed()
+	c.changeShard(func(id shard.ID) error { return c.leader.Host.TransferLeader(id, incoming.self.ID) })
 	c.RunFor(2 * time.Second)
-	c.UnblockAll()
 	c.partition(c.victim, incoming)
 	c.executeWithin(10*time.Second, incoming, trioShard, "new")
 	c.leader, c.third = incoming, c.leader
+	c.expectWriteSurvives(oldDisk)
+}
+
+func TestRolledBackVoterIgnoresDeposedLeaderUntilNewVoterAnswers(t *testing.T) {
+	c := startTrio(t, 6)
+	incoming, oldDisk := c.replaceThirdUnnoticed()
+	deposed := c.leader
+	deposed.loop.Pause()
+	c.partition(c.victim, incoming)
+	c.partition(deposed)
+	c.executeWithin(10*time.Second, incoming, trioShard, "new")
+	c.After(0, deposed.loop.Resume)
+	c.leader, c.third = incoming, deposed
 	c.expectWriteSurvives(oldDisk)
 }

@@ -168,7 +168,7 @@ func (h *Host) dispatch(from cluster.NodeID, message *replica.Message) {
 	id := shard.ID(message.ShardId)
 	g := h.groups[id]
 	switch {
-	case message.To == 0:
+	case message.To == 0, !h.isClearedByVoters(message):
 	case message.Kind == replica.Kind_KIND_CREATE:
 		h.CreateShard(message.Config)
 	case g != nil && (!g.isCleared || g.isFenced):
@@ -184,6 +184,13 @@ func (h *Host) dispatch(from cluster.NodeID, message *replica.Message) {
 	default:
 		h.dispatchToAbsent(from, message)
 	}
+}
+
+// isClearedByVoters reports whether the voters that message names have checked this node's disk.
+func (h *Host) isClearedByVoters(message *replica.Message) bool {
+	return !slices.ContainsFunc(message.VoterNodes, func(node uint64) bool {
+		return !h.config.Guard.IsCleared([]cluster.NodeID{cluster.NodeID(node)})
+	})
 }
 
 func (h *Host) dispatchToAbsent(from cluster.NodeID, message *replica.Message) {

@@ -336,6 +336,9 @@ func (r *Replica) sendHeartbeat(peer *peerState) {
 func (r *Replica) sendToFollower(peer *peerState, message *Message) {
 	peer.follower.lastSent, peer.follower.needsContact = r.env.Now, false
 	message.ReplicationLag = message.Commit - min(r.replicatedIndex, message.Commit)
+	if r.leadership != nil && peer.follower.acked < r.leadership.changeIndex {
+		r.nameVoters(peer, message)
+	}
 	r.send(peer.Peer, message)
 }
 

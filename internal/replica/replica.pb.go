@@ -215,8 +215,11 @@ type Message struct {
 	IsCatchingUp   bool          `protobuf:"varint,18,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
 	Config         *shard.Config `protobuf:"bytes,19,opt,name=config,proto3" json:"config,omitempty"`
 	// A pre-vote and its refusal name the sender's last applied membership entry.
-	MemberIndex   uint64 `protobuf:"varint,20,opt,name=member_index,json=memberIndex,proto3" json:"member_index,omitempty"`
-	MemberTerm    uint64 `protobuf:"varint,21,opt,name=member_term,json=memberTerm,proto3" json:"member_term,omitempty"`
+	MemberIndex uint64 `protobuf:"varint,20,opt,name=member_index,json=memberIndex,proto3" json:"member_index,omitempty"`
+	MemberTerm  uint64 `protobuf:"varint,21,opt,name=member_term,json=memberTerm,proto3" json:"member_term,omitempty"`
+	// The nodes of the voters other than the sender, if the receiver's log may not name them. If the receiver has
+	// restarted, they must have checked its disk before it answers.
+	VoterNodes    []uint64 `protobuf:"fixed64,22,rep,packed,name=voter_nodes,json=voterNodes,proto3" json:"voter_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -398,6 +401,13 @@ func (x *Message) GetMemberTerm() uint64 {
 	return 0
 }
 
+func (x *Message) GetVoterNodes() []uint64 {
+	if x != nil {
+		return x.VoterNodes
+	}
+	return nil
+}
+
 // Batch holds the messages of many shards from one node to another.
 type Batch struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -539,7 +549,7 @@ const file_internal_replica_replica_proto_rawDesc = "" +
 	"\aCommand\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12(\n" +
 	"\x05write\x18\x02 \x01(\v2\x12.sunkv.shard.WriteR\x05write\x121\n" +
-	"\bsettings\x18\x03 \x01(\v2\x15.sunkv.shard.SettingsR\bsettings\"\x88\x05\n" +
+	"\bsettings\x18\x03 \x01(\v2\x15.sunkv.shard.SettingsR\bsettings\"\xa9\x05\n" +
 	"\aMessage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -566,7 +576,9 @@ const file_internal_replica_replica_proto_rawDesc = "" +
 	"\x06config\x18\x13 \x01(\v2\x13.sunkv.shard.ConfigR\x06config\x12!\n" +
 	"\fmember_index\x18\x14 \x01(\x04R\vmemberIndex\x12\x1f\n" +
 	"\vmember_term\x18\x15 \x01(\x04R\n" +
-	"memberTerm\"\xbf\x01\n" +
+	"memberTerm\x12\x1f\n" +
+	"\vvoter_nodes\x18\x16 \x03(\x06R\n" +
+	"voterNodes\"\xbf\x01\n" +
 	"\x05Batch\x122\n" +
 	"\bmessages\x18\x01 \x03(\v2\x16.sunkv.replica.MessageR\bmessages\x12)\n" +
 	"\x10durable_sequence\x18\x02 \x01(\x04R\x0fdurableSequence\x12\x1b\n" +

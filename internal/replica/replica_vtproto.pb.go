@@ -95,6 +95,11 @@ func (m *Message) CloneVT() *Message {
 			r.Config = proto.Clone(rhs).(*shard.Config)
 		}
 	}
+	if rhs := m.VoterNodes; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.VoterNodes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -268,6 +273,17 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.VoterNodes) > 0 {
+		for iNdEx := len(m.VoterNodes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.VoterNodes[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.VoterNodes)*8))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.MemberTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemberTerm))
@@ -694,6 +710,9 @@ func (m *Message) SizeVT() (n int) {
 	}
 	if m.MemberTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MemberTerm))
+	}
+	if len(m.VoterNodes) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.VoterNodes)*8)) + len(m.VoterNodes)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1369,6 +1388,58 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 22:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.VoterNodes = append(m.VoterNodes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.VoterNodes) == 0 {
+					m.VoterNodes = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.VoterNodes = append(m.VoterNodes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoterNodes", wireType)
 			}
 		default:
 			iNdEx = preIndex

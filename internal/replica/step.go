@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -175,10 +177,23 @@ func (r *Replica) sendRaft(raftMessage *raftpb.Message) {
 		// A first leader elected by voters without a state would be the only replica that can ever lead.
 		message.Config = r.state.Config
 	}
-	if message.Kind.IsFromLeader() {
+	switch {
+	case message.Kind.IsFromLeader():
 		r.sendToFollower(peer, message)
-	} else {
+	case message.Kind.IsVoteRequest():
+		r.nameVoters(peer, message)
+		fallthrough
+	default:
 		r.send(peer.Peer, message)
+	}
+}
+
+// nameVoters adds the third parties to message. A receiver on an old disk may have forgotten one, with which it formed a quorum.
+func (r *Replica) nameVoters(receiver *peerState, message *Message) {
+	for _, node := range r.ListVoterNodes() {
+		if node != receiver.Node && !slices.Contains(message.VoterNodes, uint64(node)) {
+			message.VoterNodes = append(message.VoterNodes, uint64(node))
+		}
 	}
 }
 
