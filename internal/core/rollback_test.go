@@ -350,3 +350,82 @@ func TestRolledBackVoterIgnoresDeposedLeaderUntilNewVoterAnswers(t *testing.T) {
 	c.leader, c.third = incoming, deposed
 	c.expectWriteSurvives(oldDisk)
 }
+
+// attestationDelay is how long a node is silent before its peers have attested what they saw of it.
+const attestationDelay = 2 * time.Second
+
+func TestRestartIsClearedByVoterThatFailedMeanwhile(t *testing.T) {
+	for _, regionCount := range []int{4, 5, 6} {
+		t.Run(fmt.Sprint(regionCount, " regions"), func(t *testing.T) {
+			c := startTrio(t, regionCount)
+			c.cutPower(c.victim)
+			c.RunFor(attestationDelay)
+			c.executeWithin(time.Second, c.leader, trioShard, "new")
+			c.cutPower(c.leader)
+			if regionCount > 4 {
+				// The attestation must survive a restart of all nodes that relay it.
+				c.RunFor(attestationDelay)
+				c.restart(c.nodes[2:]...)
+			}
+			c.start(c.victim)
+			c.expectValue(5*time.Second, c.third, trioShard, "new")
+		})
+	}
+}
+
+func TestRestartIsClearedByVoterBehindCutLink(t *testing.T) {
+	c := startTrio(t, 4)
+	c.SetBlocked(c.leader.self.ID, c.victim.self.ID, true)
+	c.restart(c.victim)
+	c.RunFor(attestationDelay)
+	c.cutPower(c.leader)
+	c.executeWithin(5*time.Second, c.third, trioShard, "new")
+}
+
+func TestAttestationExposesRollback(t *testing.T) {
+	c := startTrio(t, 6)
+	c.partition(c.leader, c.victim)
+	c.RunFor(3 * time.Second)
+	oldDisk := c.victim.engine.Clone()
+	c.executeWithin(5*time.Second, c.leader, trioShard, "new")
+	c.cutPower(c.victim)
+	c.UnblockAll()
+	c.partition(c.third)
+	c.RunFor(2 * attestationDelay)
+	c.expectWriteSurvives(oldDisk)
+}
+
+// leaveAttestationAtThird isolates the victim, and then the third voter, which keeps the leader's attestation about it.
+func (c trio) leaveAttestationAtThird() {
+	c.partition(c.victim)
+	c.RunFor(3 * time.Second)
+	c.partition(c.third)
+}
+
+func TestContactResumesOnlyAfterWitnessesHaveStoredRevocation(t *testing.T) {
+	c := startTrio(t, 6)
+	c.leaveAttestationAtThird()
+	oldDisk := c.victim.engine.Clone()
+	c.SetBlocked(c.leader.self.ID, c.victim.self.ID, false)
+	c.SetBlocked(c.victim.self.ID, c.leader.self.ID, false)
+	for range 4 {
+		if _, err := c.execute(c.leader, trioShard, "new"); err == nil {
+			c.expectWriteSurvives(oldDisk)
+			t.Fatal("a write committed that no witness of the victim has recorded")
+		}
+	}
+}
+
+func TestRevokedAttestationClearsNoRestart(t *testing.T) {
+	c := startTrio(t, 6)
+	c.leaveAttestationAtThird()
+	c.UnblockAll()
+	c.partition(c.third)
+	c.executeWithin(10*time.Second, c.leader, trioShard, "old")
+	c.partition(c.leader, c.victim)
+	c.RunFor(3 * time.Second)
+	oldDisk := c.victim.engine.Clone()
+	c.RunFor(time.Second)
+	c.executeWithin(5*time.Second, c.leader, trioShard, "new")
+	c.expectWriteSurvives(oldDisk)
+}

@@ -54,9 +54,9 @@ func (g *Guard) sendCheck(c *contact) {
 		case err != nil || reply.UnmarshalVT(payload) != nil:
 			g.handleFailedCheck(c, err)
 		case reply.Missing != nil:
-			g.Abandon(fmt.Errorf("the data directory is an old copy: node %x has seen write %d of boot %x, which it lacks",
-				c.node, reply.Missing.Sequence, reply.Missing.BootId))
+			g.abandonOldDisk(c.node, reply.Missing)
 		default:
+			c.hasCheckTimedOut = false
 			g.peerFenceSequence = max(g.peerFenceSequence, reply.FenceSequence)
 			c.recordedSequence = max(c.recordedSequence, request.Sequence)
 			g.advance()
@@ -64,11 +64,16 @@ func (g *Guard) sendCheck(c *contact) {
 	})
 }
 
+func (g *Guard) abandonOldDisk(observer cluster.NodeID, missing *Position) {
+	g.Abandon(fmt.Errorf("the data directory is an old copy: node %x has seen write %d of boot %x, which it lacks", observer, missing.Sequence, missing.BootId))
+}
+
 func (g *Guard) handleFailedCheck(c *contact, err error) {
 	c.nextCheck = g.config.Loop.Now().Add(checkSpacing)
 	if !errors.Is(err, peer.ErrTimeout) {
 		return
 	}
+	c.hasCheckTimedOut = true
 	g.config.Cluster.ProbeAddress(c.node)
 	if c.isAwaited && !c.hasWarned {
 		c.hasWarned = true
@@ -84,7 +89,7 @@ func (g *Guard) serveCheck(message peer.Message, reply func([]byte)) {
 		return
 	}
 	c := g.ensureContact(message.From)
-	if seen := (&Position{BootId: uint64(c.seenBoot), Sequence: c.seenSequence}); c.seenBoot != 0 && !containsPosition(request.Boots, seen) {
+	if seen := c.seenPosition(); c.seenBoot != 0 && !containsPosition(request.Boots, seen) {
 		reply(peer.Marshal(&CheckReply{Missing: seen}))
 		return
 	}

@@ -49,12 +49,18 @@ type contact struct {
 	recordedSequence uint64
 	// isAwaited reports that a replica waits for the peer's check, and isSkipped that the wait was given up.
 	isAwaited, isSkipped bool
-	hasWarned            bool
+	// hasCheckTimedOut reports that the peer has answered no check since one timed out.
+	hasCheckTimedOut, hasWarned bool
+	attestationState
 
 	pendingCheckCount    int
 	nextCheck            mono.Time
 	nextCheckPrompt      mono.Time
 	isDirty, isForgotten bool
+}
+
+func (c *contact) seenPosition() *Position {
+	return &Position{BootId: uint64(c.seenBoot), Sequence: c.seenSequence}
 }
 
 func (g *Guard) ensureContact(node cluster.NodeID) *contact {
@@ -69,7 +75,7 @@ func (g *Guard) ensureContact(node cluster.NodeID) *contact {
 
 // hasClearance reports whether the peer knows of no write that the disk lacks, provided that the witnesses do not.
 func (g *Guard) hasClearance(c *contact) bool {
-	return g.isFirstBoot || c.recordedSequence > 0 || c.wasClosedAtBoot || c.isSkipped || g.config.Cluster.IsRetired(c.node)
+	return g.isFirstBoot || c.recordedSequence > 0 || c.wasClosedAtBoot || c.isAttested || c.isSkipped || g.config.Cluster.IsRetired(c.node)
 }
 
 // closeSilentContacts lets the next boot skip the peers that are silent now. An isolated node closes nothing, because
@@ -104,6 +110,9 @@ func (g *Guard) resumeContact(c *contact) {
 	case c.phase == phaseDraining || c.phase == phaseClosed:
 		c.phase, c.phaseSequence = phaseResuming, g.markDirty(c)
 		g.afterDurable(c.phaseSequence, func() { g.advanceContact(c) })
+		if c.awaitsRevocation() {
+			g.sendBeacons(c.node)
+		}
 	}
 }
 
@@ -112,12 +121,12 @@ func (g *Guard) advanceContact(c *contact) {
 		return
 	}
 	if c.phase == phaseResuming {
-		if g.awaitWitnesses(g.witnesses.stored.Sets, c.phaseSequence, countRecordQuorum) {
-			c.phase, c.needsWitnesses = phaseOpen, false
+		if g.awaitWitnesses(g.witnesses.stored.Sets, c.phaseSequence, countRecordQuorum) && !c.awaitsRevocation() {
+			c.phase, c.needsWitnesses, c.attestedSequence = phaseOpen, false, 0
 			g.markDirty(c)
 		}
 	} else if g.config.Loop.Now().Sub(c.phaseStart) >= drainDuration {
 		c.phase, c.needsWitnesses = phaseClosed, true
-		g.markDirty(c)
+		g.attest(c, g.markDirty(c))
 	}
 }

@@ -147,8 +147,14 @@ type Contact struct {
 	IsClosed bool `protobuf:"varint,2,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
 	// Reports that contact was closed, and that the witnesses have not yet stored a later sequence.
 	NeedsWitnesses bool `protobuf:"varint,3,opt,name=needs_witnesses,json=needsWitnesses,proto3" json:"needs_witnesses,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The sequence of this node's attestation about the peer, or 0 if contact has resumed since.
+	AttestedSequence uint64 `protobuf:"varint,4,opt,name=attested_sequence,json=attestedSequence,proto3" json:"attested_sequence,omitempty"`
+	// The peer's attestations about this node are void up to this sequence.
+	RevokedSequence uint64 `protobuf:"varint,5,opt,name=revoked_sequence,json=revokedSequence,proto3" json:"revoked_sequence,omitempty"`
+	// The peer's attestations about other nodes, which this node relays.
+	Attestations  []*Attestation `protobuf:"bytes,6,rep,name=attestations,proto3" json:"attestations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Contact) Reset() {
@@ -202,6 +208,161 @@ func (x *Contact) GetNeedsWitnesses() bool {
 	return false
 }
 
+func (x *Contact) GetAttestedSequence() uint64 {
+	if x != nil {
+		return x.AttestedSequence
+	}
+	return 0
+}
+
+func (x *Contact) GetRevokedSequence() uint64 {
+	if x != nil {
+		return x.RevokedSequence
+	}
+	return 0
+}
+
+func (x *Contact) GetAttestations() []*Attestation {
+	if x != nil {
+		return x.Attestations
+	}
+	return nil
+}
+
+// Attestation states the highest position that the attester has seen of the subject, and that it accepts no shard
+// message from the subject until that has revoked the attestation.
+type Attestation struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Attester uint64                 `protobuf:"fixed64,1,opt,name=attester,proto3" json:"attester,omitempty"`
+	Subject  uint64                 `protobuf:"fixed64,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	// The attester's write that closed contact.
+	Sequence      uint64    `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Seen          *Position `protobuf:"bytes,4,opt,name=seen,proto3" json:"seen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Attestation) Reset() {
+	*x = Attestation{}
+	mi := &file_internal_diskguard_diskguard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Attestation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Attestation) ProtoMessage() {}
+
+func (x *Attestation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_diskguard_diskguard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Attestation.ProtoReflect.Descriptor instead.
+func (*Attestation) Descriptor() ([]byte, []int) {
+	return file_internal_diskguard_diskguard_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Attestation) GetAttester() uint64 {
+	if x != nil {
+		return x.Attester
+	}
+	return 0
+}
+
+func (x *Attestation) GetSubject() uint64 {
+	if x != nil {
+		return x.Subject
+	}
+	return 0
+}
+
+func (x *Attestation) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Attestation) GetSeen() *Position {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
+type Beacon struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender's durable sequence.
+	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The sender's own attestations, and those of other nodes about the receiver.
+	Attestations []*Attestation `protobuf:"bytes,2,rep,name=attestations,proto3" json:"attestations,omitempty"`
+	// The receiver's attestations about the sender are void up to this sequence, on every disk that can pass a check.
+	RevokedSequence uint64 `protobuf:"varint,3,opt,name=revoked_sequence,json=revokedSequence,proto3" json:"revoked_sequence,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Beacon) Reset() {
+	*x = Beacon{}
+	mi := &file_internal_diskguard_diskguard_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Beacon) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Beacon) ProtoMessage() {}
+
+func (x *Beacon) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_diskguard_diskguard_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Beacon.ProtoReflect.Descriptor instead.
+func (*Beacon) Descriptor() ([]byte, []int) {
+	return file_internal_diskguard_diskguard_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Beacon) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Beacon) GetAttestations() []*Attestation {
+	if x != nil {
+		return x.Attestations
+	}
+	return nil
+}
+
+func (x *Beacon) GetRevokedSequence() uint64 {
+	if x != nil {
+		return x.RevokedSequence
+	}
+	return 0
+}
+
 type WitnessSet struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nodes         []uint64               `protobuf:"fixed64,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
@@ -211,7 +372,7 @@ type WitnessSet struct {
 
 func (x *WitnessSet) Reset() {
 	*x = WitnessSet{}
-	mi := &file_internal_diskguard_diskguard_proto_msgTypes[3]
+	mi := &file_internal_diskguard_diskguard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -223,7 +384,7 @@ func (x *WitnessSet) String() string {
 func (*WitnessSet) ProtoMessage() {}
 
 func (x *WitnessSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_diskguard_diskguard_proto_msgTypes[3]
+	mi := &file_internal_diskguard_diskguard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -236,7 +397,7 @@ func (x *WitnessSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessSet.ProtoReflect.Descriptor instead.
 func (*WitnessSet) Descriptor() ([]byte, []int) {
-	return file_internal_diskguard_diskguard_proto_rawDescGZIP(), []int{3}
+	return file_internal_diskguard_diskguard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WitnessSet) GetNodes() []uint64 {
@@ -256,7 +417,7 @@ type Witnesses struct {
 
 func (x *Witnesses) Reset() {
 	*x = Witnesses{}
-	mi := &file_internal_diskguard_diskguard_proto_msgTypes[4]
+	mi := &file_internal_diskguard_diskguard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -268,7 +429,7 @@ func (x *Witnesses) String() string {
 func (*Witnesses) ProtoMessage() {}
 
 func (x *Witnesses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_diskguard_diskguard_proto_msgTypes[4]
+	mi := &file_internal_diskguard_diskguard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -281,7 +442,7 @@ func (x *Witnesses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witnesses.ProtoReflect.Descriptor instead.
 func (*Witnesses) Descriptor() ([]byte, []int) {
-	return file_internal_diskguard_diskguard_proto_rawDescGZIP(), []int{4}
+	return file_internal_diskguard_diskguard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Witnesses) GetSets() []*WitnessSet {
@@ -302,7 +463,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_internal_diskguard_diskguard_proto_msgTypes[5]
+	mi := &file_internal_diskguard_diskguard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -314,7 +475,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_diskguard_diskguard_proto_msgTypes[5]
+	mi := &file_internal_diskguard_diskguard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -327,7 +488,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_internal_diskguard_diskguard_proto_rawDescGZIP(), []int{5}
+	return file_internal_diskguard_diskguard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CheckRequest) GetBoots() []*Position {
@@ -356,7 +517,7 @@ type CheckReply struct {
 
 func (x *CheckReply) Reset() {
 	*x = CheckReply{}
-	mi := &file_internal_diskguard_diskguard_proto_msgTypes[6]
+	mi := &file_internal_diskguard_diskguard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +529,7 @@ func (x *CheckReply) String() string {
 func (*CheckReply) ProtoMessage() {}
 
 func (x *CheckReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_diskguard_diskguard_proto_msgTypes[6]
+	mi := &file_internal_diskguard_diskguard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +542,7 @@ func (x *CheckReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReply.ProtoReflect.Descriptor instead.
 func (*CheckReply) Descriptor() ([]byte, []int) {
-	return file_internal_diskguard_diskguard_proto_rawDescGZIP(), []int{6}
+	return file_internal_diskguard_diskguard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CheckReply) GetMissing() *Position {
@@ -409,11 +570,23 @@ const file_internal_diskguard_diskguard_proto_rawDesc = "" +
 	"\bIdentity\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12/\n" +
 	"\x05boots\x18\x02 \x03(\v2\x19.sunkv.diskguard.PositionR\x05boots\x12!\n" +
-	"\fis_abandoned\x18\x03 \x01(\bR\visAbandoned\"~\n" +
+	"\fis_abandoned\x18\x03 \x01(\bR\visAbandoned\"\x98\x02\n" +
 	"\aContact\x12-\n" +
 	"\x04seen\x18\x01 \x01(\v2\x19.sunkv.diskguard.PositionR\x04seen\x12\x1b\n" +
 	"\tis_closed\x18\x02 \x01(\bR\bisClosed\x12'\n" +
-	"\x0fneeds_witnesses\x18\x03 \x01(\bR\x0eneedsWitnesses\"\"\n" +
+	"\x0fneeds_witnesses\x18\x03 \x01(\bR\x0eneedsWitnesses\x12+\n" +
+	"\x11attested_sequence\x18\x04 \x01(\x04R\x10attestedSequence\x12)\n" +
+	"\x10revoked_sequence\x18\x05 \x01(\x04R\x0frevokedSequence\x12@\n" +
+	"\fattestations\x18\x06 \x03(\v2\x1c.sunkv.diskguard.AttestationR\fattestations\"\x8e\x01\n" +
+	"\vAttestation\x12\x1a\n" +
+	"\battester\x18\x01 \x01(\x06R\battester\x12\x18\n" +
+	"\asubject\x18\x02 \x01(\x06R\asubject\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12-\n" +
+	"\x04seen\x18\x04 \x01(\v2\x19.sunkv.diskguard.PositionR\x04seen\"\x91\x01\n" +
+	"\x06Beacon\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12@\n" +
+	"\fattestations\x18\x02 \x03(\v2\x1c.sunkv.diskguard.AttestationR\fattestations\x12)\n" +
+	"\x10revoked_sequence\x18\x03 \x01(\x04R\x0frevokedSequence\"\"\n" +
 	"\n" +
 	"WitnessSet\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\x06R\x05nodes\"<\n" +
@@ -439,27 +612,32 @@ func file_internal_diskguard_diskguard_proto_rawDescGZIP() []byte {
 	return file_internal_diskguard_diskguard_proto_rawDescData
 }
 
-var file_internal_diskguard_diskguard_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_diskguard_diskguard_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_diskguard_diskguard_proto_goTypes = []any{
 	(*Position)(nil),     // 0: sunkv.diskguard.Position
 	(*Identity)(nil),     // 1: sunkv.diskguard.Identity
 	(*Contact)(nil),      // 2: sunkv.diskguard.Contact
-	(*WitnessSet)(nil),   // 3: sunkv.diskguard.WitnessSet
-	(*Witnesses)(nil),    // 4: sunkv.diskguard.Witnesses
-	(*CheckRequest)(nil), // 5: sunkv.diskguard.CheckRequest
-	(*CheckReply)(nil),   // 6: sunkv.diskguard.CheckReply
+	(*Attestation)(nil),  // 3: sunkv.diskguard.Attestation
+	(*Beacon)(nil),       // 4: sunkv.diskguard.Beacon
+	(*WitnessSet)(nil),   // 5: sunkv.diskguard.WitnessSet
+	(*Witnesses)(nil),    // 6: sunkv.diskguard.Witnesses
+	(*CheckRequest)(nil), // 7: sunkv.diskguard.CheckRequest
+	(*CheckReply)(nil),   // 8: sunkv.diskguard.CheckReply
 }
 var file_internal_diskguard_diskguard_proto_depIdxs = []int32{
 	0, // 0: sunkv.diskguard.Identity.boots:type_name -> sunkv.diskguard.Position
 	0, // 1: sunkv.diskguard.Contact.seen:type_name -> sunkv.diskguard.Position
-	3, // 2: sunkv.diskguard.Witnesses.sets:type_name -> sunkv.diskguard.WitnessSet
-	0, // 3: sunkv.diskguard.CheckRequest.boots:type_name -> sunkv.diskguard.Position
-	0, // 4: sunkv.diskguard.CheckReply.missing:type_name -> sunkv.diskguard.Position
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3, // 2: sunkv.diskguard.Contact.attestations:type_name -> sunkv.diskguard.Attestation
+	0, // 3: sunkv.diskguard.Attestation.seen:type_name -> sunkv.diskguard.Position
+	3, // 4: sunkv.diskguard.Beacon.attestations:type_name -> sunkv.diskguard.Attestation
+	5, // 5: sunkv.diskguard.Witnesses.sets:type_name -> sunkv.diskguard.WitnessSet
+	0, // 6: sunkv.diskguard.CheckRequest.boots:type_name -> sunkv.diskguard.Position
+	0, // 7: sunkv.diskguard.CheckReply.missing:type_name -> sunkv.diskguard.Position
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_diskguard_diskguard_proto_init() }
@@ -473,7 +651,7 @@ func file_internal_diskguard_diskguard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_diskguard_diskguard_proto_rawDesc), len(file_internal_diskguard_diskguard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

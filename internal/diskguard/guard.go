@@ -3,7 +3,8 @@
 // Every synced write advances the node's write sequence, which its peers store. After a restart, a replica waits until
 // its other voters and a quorum of the node's witnesses have compared the disk with what they have seen. A silent
 // voter is skipped if the disk shows that contact with it was closed, because contact resumes only after a quorum of
-// witnesses has stored a later sequence. docs/membership.md has the argument.
+// witnesses has stored a later sequence. It is also skipped if it closed contact itself, and left an attestation of
+// what it had seen with its peers. docs/membership.md has the argument.
 package diskguard
 
 import (
@@ -22,12 +23,8 @@ import (
 	"sunkv/internal/storage"
 )
 
-const (
-	// tickInterval is the time between two beacons, and bounds how long a peer's sequence stays only in memory.
-	tickInterval = liveness.HeartbeatInterval
-	// maxQueuedBeaconBytes is the backlog to a peer from which beacons are left out.
-	maxQueuedBeaconBytes = 4 << 10
-)
+// tickInterval is the time between two beacons, and bounds how long a peer's sequence stays only in memory.
+const tickInterval = liveness.HeartbeatInterval
 
 const (
 	kindBeacon = peer.KindBaseDiskGuard + iota
@@ -40,6 +37,8 @@ var ErrAbandoned = errors.New("node must restart with a new node id")
 
 // Cluster is what a Guard needs to know of the other nodes. Its methods are called on the event loop.
 type Cluster interface {
+	// Node is cluster.Topology.Node.
+	Node(id cluster.NodeID) (cluster.Node, bool)
 	// ListWitnesses returns the nodes, in different regions, that should store this node's sequence.
 	ListWitnesses() []cluster.NodeID
 	// ListSilentNodes returns the nodes that this node or a majority of regions does not hear.
@@ -120,6 +119,7 @@ func (g *Guard) loadContacts() error {
 		c := g.ensureContact(cluster.NodeID(binary.BigEndian.Uint64(key[len(contactKeyPrefix):])))
 		c.seenBoot, c.seenSequence = cluster.BootID(stored.Seen.GetBootId()), stored.Seen.GetSequence()
 		c.wasClosedAtBoot, c.needsWitnesses = stored.IsClosed, stored.NeedsWitnesses
+		c.attestedSequence, c.revokedSequence, c.relayed = stored.AttestedSequence, stored.RevokedSequence, stored.Attestations
 		if stored.IsClosed {
 			c.phase = phaseClosed
 		} else if stored.NeedsWitnesses {
@@ -169,7 +169,7 @@ func (g *Guard) OnClearance(callback func()) { g.onClearance = callback }
 // HasStarted reports whether the witnesses, and every awaited voter that is not silent, have cleared this boot.
 func (g *Guard) HasStarted() bool {
 	return g.hasWitnessClearance && !g.identity.IsAbandoned && !slices.ContainsFunc(g.contactOrder, func(c *contact) bool {
-		return c.isAwaited && g.config.Liveness.SilentFor(c.node) == 0 && !slices.Contains(g.config.Cluster.ListSilentNodes(), c.node)
+		return c.isAwaited && !g.isSilent(c.node)
 	})
 }
 
@@ -217,7 +217,7 @@ func (g *Guard) tick() {
 	g.advance()
 	g.forgetRetiredContacts()
 	g.requestSync()
-	g.sendBeacons()
+	g.sendBeacons(g.config.Liveness.Peers()...)
 }
 
 // advance takes every step that a reply, a durable write or the passage of time has made possible.
@@ -238,6 +238,7 @@ func (g *Guard) advance() {
 			}
 		}
 		g.advanceContact(c)
+		g.advanceRevocation(c)
 	}
 	g.finishWitnessChange()
 	if mayClearMore && g.onClearance != nil {
@@ -260,21 +261,4 @@ func (g *Guard) forgetRetiredContacts() {
 		g.markDirty(c)
 		return true
 	})
-}
-
-// sendBeacons tells the peers the durable sequence, which advances with every tick, so that they can detect a
-// rollback even if no shard message was sent meanwhile.
-func (g *Guard) sendBeacons() {
-	beacon := binary.AppendUvarint(nil, g.writer.durable)
-	for _, node := range g.config.Liveness.Peers() {
-		if g.config.Network.QueuedBytes(node, peer.ClassLiveness) < maxQueuedBeaconBytes {
-			g.config.Network.Send(node, peer.ClassLiveness, kindBeacon, beacon)
-		}
-	}
-}
-
-func (g *Guard) receiveBeacon(message peer.Message) {
-	if sequence, length := binary.Uvarint(message.Payload); length > 0 {
-		g.observe(g.ensureContact(message.From), message.FromBoot, sequence)
-	}
 }

@@ -22,29 +22,34 @@ func countCheckQuorum(witnessCount int) int { return (witnessCount + 1) / 2 }
 // countRecordQuorum returns how many witnesses must store a sequence, so that every check quorum includes one of them.
 func countRecordQuorum(witnessCount int) int { return witnessCount/2 + 1 }
 
-// awaitWitnesses reports whether a quorum of each set has stored sequence, and otherwise asks those that have not. If
-// too many witnesses are gone for a quorum, all the others suffice.
+// awaitWitnesses reports whether a quorum of each set has stored sequence, and otherwise asks those that have not.
 func (g *Guard) awaitWitnesses(sets []*WitnessSet, sequence uint64, countQuorum func(int) int) bool {
 	isReached := true
 	for _, set := range sets {
-		var missing []*contact
-		recordedCount := 0
-		for _, node := range set.Nodes {
-			if c := g.ensureContact(cluster.NodeID(node)); c.recordedSequence >= sequence {
-				recordedCount++
-			} else if !g.isGone(c.node) {
-				missing = append(missing, c)
-			}
-		}
-		if recordedCount >= countQuorum(len(set.Nodes)) || len(missing) == 0 {
-			continue
-		}
-		isReached = false
+		missing, _ := g.listMissingWitnesses(set, sequence, countQuorum)
 		for _, c := range missing {
+			isReached = false
 			g.requestCheck(c)
 		}
 	}
 	return isReached
+}
+
+// listMissingWitnesses returns the witnesses that have not stored sequence and how many of them must, or none if a
+// quorum has. If too many witnesses are gone for a quorum, all the others suffice.
+func (g *Guard) listMissingWitnesses(set *WitnessSet, sequence uint64, countQuorum func(int) int) (missing []*contact, neededCount int) {
+	neededCount = countQuorum(len(set.Nodes))
+	for _, node := range set.Nodes {
+		if c := g.ensureContact(cluster.NodeID(node)); c.recordedSequence >= sequence {
+			neededCount--
+		} else if !g.isGone(c.node) {
+			missing = append(missing, c)
+		}
+	}
+	if neededCount <= 0 {
+		return nil, 0
+	}
+	return missing, min(neededCount, len(missing))
 }
 
 func (g *Guard) hasResponsiveWitnesses() bool {

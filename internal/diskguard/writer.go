@@ -63,7 +63,10 @@ func (g *Guard) takeChanges() []change {
 	var changes []change
 	for _, c := range g.writer.dirtyContacts {
 		c.isDirty = false
-		stored := &Contact{Seen: &Position{BootId: uint64(c.seenBoot), Sequence: c.seenSequence}, IsClosed: c.phase == phaseClosed, NeedsWitnesses: c.needsWitnesses}
+		stored := &Contact{
+			Seen: c.seenPosition(), IsClosed: c.phase == phaseClosed, NeedsWitnesses: c.needsWitnesses,
+			AttestedSequence: c.attestedSequence, RevokedSequence: c.revokedSequence, Attestations: c.relayed,
+		}
 		changes = append(changes, change{key: encodeContactKey(c.node), value: peer.Marshal(stored), isDeletion: c.isForgotten})
 	}
 	g.writer.dirtyContacts = g.writer.dirtyContacts[:0]

@@ -74,18 +74,7 @@ func (s *simulation) injectFaults() {
 	s.injectsFaults = true
 	s.runFor(s.plan.FaultPhase)
 	s.allowsRestarts = false
-	// The disk guard gives up availability for safety in two cases, until a silent node is due for repair. A restarted
-	// replica waits for its other voters. And with only three regions that are not declared lost, two nodes that have
-	// lost contact need the third region to resume it. The lasting fault therefore does not overlap such faults.
-	hasThreeRegions := s.plan.RegionCount == 3 || s.plan.RegionCount == 4 && s.plan.RepairAfterSeconds == quickRepairSeconds
-	if s.damagedHost != nil || s.plan.LastingFault != "" && (hasThreeRegions || s.plan.hasRestarts()) {
-		s.injectsFaults = false
-		s.endFaults(nil)
-		s.runFor(3 * time.Second)
-		s.waitUntil(settleTimeout, func() error { return errors.Join(s.checkNodesCleared(), s.checkDisksConfirmed()) })
-		s.injectsFaults, s.isRecovering = !hasThreeRegions, true
-		s.runFor(s.world.RandomDuration(3 * time.Second))
-	}
+	s.chooseOverlap()
 }
 
 // startLastingFault fails one link or one region, often that of the busiest shard's leader. It returns
@@ -121,25 +110,9 @@ func (s *simulation) checkRecovery() {
 		healthy = slices.DeleteFunc(slices.Clone(healthy), func(h *host) bool { return h == s.damagedHost })
 	}
 	s.tracef("PHASE recovery")
-	// A delayed heartbeat renews a promise, so the fault that delayed it lasts until it has arrived.
-	startedAt := max(s.world.Now(), s.world.LastDelayedArrival())
-	hasRecovered := make([]bool, s.plan.ShardCount)
-	for shardIndex := range hasRecovered {
-		s.writeUntilSuccess(pickRandom(s, healthy), uint32(shardIndex), &hasRecovered[shardIndex])
+	if s.awaitWrites(healthy) {
+		s.waitUntil(settleTimeout, func() error { return s.checkNoJointLeader(healthy) })
 	}
-	var slowest uint32
-	isRecovered := s.world.RunUntil(settleTimeout, func() bool {
-		for hasRecovered[slowest] && slices.Contains(hasRecovered, false) {
-			slowest++
-		}
-		return s.err != nil || hasRecovered[slowest]
-	})
-	if s.recoveryTime = max(s.world.Now()-startedAt, 0); !isRecovered {
-		s.failf("no recovery: shard %s accepted no write for %v", formatShardName(slowest), settleTimeout)
-	} else if s.recoveryTime > maxRecoveryTime {
-		s.failf("slow recovery: shard %s accepted a write only after %v", formatShardName(slowest), s.recoveryTime)
-	}
-	s.waitUntil(settleTimeout, func() error { return s.checkNoJointLeader(healthy) })
 	s.endFaults(nil)
 	s.isRecovering = false
 	for _, h := range s.hosts {

@@ -31,7 +31,7 @@ const reportedRecoveryTime = maxRecoveryTime * 9 / 10
 // expectedCoverage lists what any 200 seeds reach.
 var expectedCoverage = []string{
 	"success", "refusal", "unknown_outcome", "local_read", "change", "term", "voter_swap", "replica_removal", "bulk_byte",
-	"retried_attempt", "relayed_attempt", "old_disk_detection",
+	"retried_attempt", "relayed_attempt", "old_disk_detection", "restart_during_lasting_fault",
 }
 
 func TestSeeds(t *testing.T) {

@@ -1,0 +1,125 @@
+package simulator
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/shard"
+)
+
+const (
+	// attestationDelay is how long a node is down before its peers' attestations about it have been stored.
+	attestationDelay = 2500 * time.Millisecond
+	// maxGuardWait is how long a run follows a shard that waits for the disk guard. It exceeds the quick repair time.
+	maxGuardWait = 12 * time.Second
+)
+
+// chooseOverlap decides what the lasting fault may coincide with. The disk guard must wait for a silent node after some
+// coincidences (docs/membership.md). Half of the runs that could have one keep it, and then allow for the waits that
+// the guard reports. In the others no wait counts, also if a node has been down since well before the lasting fault.
+func (s *simulation) chooseOverlap() {
+	// Four regions become three when one is declared lost.
+	hasThreeRegions := s.plan.RegionCount == 3 || s.plan.RegionCount == 4 && s.plan.RepairAfterSeconds == quickRepairSeconds
+	if s.damagedHost == nil {
+		if s.plan.LastingFault == "" || !hasThreeRegions && !s.plan.hasRestarts() {
+			return
+		}
+		if s.allowsGuardWaits = s.drawChance(0.5); s.allowsGuardWaits {
+			s.isRecovering = true
+			return
+		}
+	}
+	s.injectsFaults = false
+	s.endFaults(nil)
+	s.runFor(3 * time.Second)
+	s.waitUntil(settleTimeout, func() error { return errors.Join(s.checkNodesCleared(), s.checkDisksConfirmed()) })
+	s.isRecovering = true
+	if !hasThreeRegions && s.damagedHost == nil && s.drawChance(0.5) {
+		s.coverage["restart_during_lasting_fault"]++
+		s.startFault(findFaultKind(faultCrash), []*host{pickRandom(s, s.hosts)})
+		s.runFor(attestationDelay)
+		return
+	}
+	s.injectsFaults = !hasThreeRegions
+	s.runFor(s.world.RandomDuration(3 * time.Second))
+}
+
+// recovery follows the first write to one shard.
+type recovery struct {
+	writer       *host
+	hasSucceeded bool
+	// startedAt is when the faults ended, or when the shard last waited for the disk guard.
+	startedAt time.Duration
+}
+
+// awaitWrites requires each shard to accept a write from one of healthy within maxRecoveryTime. It returns false if it
+// gave up on a shard that waits for the disk guard.
+func (s *simulation) awaitWrites(healthy []*host) bool {
+	const pollInterval = 20 * time.Millisecond
+	// A delayed heartbeat renews a promise, so the fault that delayed it lasts until it has arrived.
+	faultsEndedAt := max(s.world.Now(), s.world.LastDelayedArrival())
+	recoveries := make([]recovery, s.plan.ShardCount)
+	for index := range recoveries {
+		recoveries[index] = recovery{writer: pickRandom(s, healthy), startedAt: faultsEndedAt}
+		s.writeUntilSuccess(recoveries[index].writer, uint32(index), &recoveries[index].hasSucceeded)
+	}
+	for ; s.err == nil; s.runFor(pollInterval) {
+		pendingCount, waitingCount, now := 0, 0, s.world.Now()
+		for index := range recoveries {
+			r, name := &recoveries[index], formatShardName(uint32(index))
+			if r.hasSucceeded {
+				continue
+			}
+			if pendingCount++; s.allowsGuardWaits && s.waitsForGuard(name, r.writer, healthy) {
+				r.startedAt = max(r.startedAt, now)
+				waitingCount++
+			}
+			if s.recoveryTime = max(s.recoveryTime, now-r.startedAt); s.recoveryTime > maxRecoveryTime {
+				s.failf("slow recovery: shard %s accepted no write from %s for %v", name, r.writer, maxRecoveryTime)
+			}
+		}
+		if pendingCount == 0 {
+			return true
+		}
+		if pendingCount == waitingCount && now-faultsEndedAt > maxGuardWait {
+			s.coverage["lasting_guard_wait"]++
+			break
+		}
+	}
+	return false
+}
+
+// waitsForGuard reports whether a write to the shard depends on a disk guard that waits for a node with the lasting fault.
+func (s *simulation) waitsForGuard(name string, writer *host, healthy []*host) bool {
+	if !writer.process.isServing() {
+		return s.hasGuardWait(writer, nil, healthy)
+	}
+	var needsCatalog, waitsForCatalog = true, false
+	for _, h := range healthy {
+		for _, status := range h.process.listStatuses() {
+			if string(status.Config.Name) == name {
+				if s.hasWaitingVoter(status.Config, healthy) {
+					return true
+				}
+				// Only a shard that has had a leader is certain to be found without the catalog.
+				needsCatalog = needsCatalog && status.AppliedIndex <= 1
+			} else if isSystemShard(status.Config) {
+				waitsForCatalog = waitsForCatalog || s.hasWaitingVoter(status.Config, healthy)
+			}
+		}
+	}
+	return needsCatalog && waitsForCatalog
+}
+
+func (s *simulation) hasWaitingVoter(config *shard.Config, healthy []*host) bool {
+	voters := config.ListVoterNodes(0)
+	return slices.ContainsFunc(voters, func(voter cluster.NodeID) bool { return s.hasGuardWait(s.hostsByNode[voter], voters, healthy) })
+}
+
+func (s *simulation) hasGuardWait(h *host, voters []cluster.NodeID, healthy []*host) bool {
+	return slices.Contains(healthy, h) && slices.ContainsFunc(h.process.core.Guard.FindWait(voters).SilentNodes, func(node cluster.NodeID) bool {
+		return s.plan.LastingFault == faultLinkCut || !slices.Contains(healthy, s.hostsByNode[node])
+	})
+}
