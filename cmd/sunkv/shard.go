@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 	"slices"
 	"strings"
@@ -120,6 +121,7 @@ func waitForPin(ctx context.Context, client *api.Client, pin api.Pin, timeout ti
 	for {
 		shard, err := fetchShard(ctx, client, pin.Name)
 		switch {
+		case api.HasStatus(err, http.StatusServiceUnavailable) && time.Since(start) < timeout:
 		case err != nil:
 			return err
 		case shard.Pin == nil || shard.Pin.Leader != pin.Leader || !slices.Equal(shard.Pin.Readers, pin.Readers):

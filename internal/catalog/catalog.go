@@ -4,6 +4,7 @@ package catalog
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"sunkv/internal/cluster"
@@ -31,12 +32,16 @@ type Cluster interface {
 	SystemShards() []*shard.Config
 	// HasRoundTrips reports whether the round trips between the responsive regions have been measured.
 	HasRoundTrips() bool
+	// ListLostNodes returns the nodes that are lost, removed or superseded, sorted by id.
+	ListLostNodes() []cluster.Node
 }
 
 // Catalog looks up, creates and lists shards. The comment on Store applies to its methods too.
 type Catalog struct {
 	store   *Store
 	cluster Cluster
+	// findings holds the last audit of each record shard that this node leads, by its index in SystemShards.
+	findings map[int]*finding
 }
 
 // New returns a Catalog.
@@ -69,12 +74,28 @@ func (c *Catalog) CreateWith(name string, settings *shard.Settings, deadline mon
 	}
 	voters, err := chooseVoters(c.cluster, cluster.ComputeSlot(name), c.cluster.Self().Region, settings.AllowedRegions)
 	if err != nil {
-		loop.Defer(func() { done(nil, err) })
+		c.lookUpInstead(name, settings, err, deadline, done)
 		return
 	}
 	config := shard.NewConfig(shard.ID(loop.Rand().Uint64()|1), name, voters)
 	config.Settings = settings
 	c.putFirstConfig(recordShard, config, 1, deadline, done)
+}
+
+// lookUpInstead answers a creation that has no voters. refusal applies only if the shard does not exist.
+func (c *Catalog) lookUpInstead(name string, settings *shard.Settings, refusal error, deadline mono.Time, done func(*shard.Config, error)) {
+	c.Lookup(name, deadline, func(existing *shard.Config, err error) {
+		switch {
+		case err != nil:
+			regions := c.cluster.Regions()
+			live := slices.DeleteFunc(slices.Clone(regions), func(region string) bool { return c.cluster.RegionHealth(region) != cluster.Live })
+			done(nil, fmt.Errorf("node %s reaches %d of %d regions: %w", c.cluster.Self().Name, len(live), len(regions), err))
+		case existing == nil || existing.Id == settings.PredecessorId:
+			done(nil, refusal)
+		default:
+			done(existing, nil)
+		}
+	})
 }
 
 func (c *Catalog) putFirstConfig(recordShard string, config *shard.Config, version uint64, deadline mono.Time, done func(*shard.Config, error)) {

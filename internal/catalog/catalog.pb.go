@@ -228,8 +228,8 @@ func (x *Result) GetIndexes() []uint64 {
 	return nil
 }
 
-// StartRequest asks a first voter to start its replicas.
-type StartRequest struct {
+// ReplicaRequest asks a node to start its replicas of some shards, or whether it has them.
+type ReplicaRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Encoded first configurations.
 	Configs       [][]byte `protobuf:"bytes,1,rep,name=configs,proto3" json:"configs,omitempty"`
@@ -237,20 +237,20 @@ type StartRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *StartRequest) Reset() {
-	*x = StartRequest{}
+func (x *ReplicaRequest) Reset() {
+	*x = ReplicaRequest{}
 	mi := &file_internal_catalog_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *StartRequest) String() string {
+func (x *ReplicaRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*StartRequest) ProtoMessage() {}
+func (*ReplicaRequest) ProtoMessage() {}
 
-func (x *StartRequest) ProtoReflect() protoreflect.Message {
+func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_catalog_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -262,40 +262,40 @@ func (x *StartRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use StartRequest.ProtoReflect.Descriptor instead.
-func (*StartRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use ReplicaRequest.ProtoReflect.Descriptor instead.
+func (*ReplicaRequest) Descriptor() ([]byte, []int) {
 	return file_internal_catalog_catalog_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *StartRequest) GetConfigs() [][]byte {
+func (x *ReplicaRequest) GetConfigs() [][]byte {
 	if x != nil {
 		return x.Configs
 	}
 	return nil
 }
 
-type StartReply struct {
+type ReplicaReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// For each configuration, whether its replica had been started before.
-	WasStarted    []bool `protobuf:"varint,1,rep,packed,name=was_started,json=wasStarted,proto3" json:"was_started,omitempty"`
+	// For each configuration, whether the node had its replica before the request.
+	HadReplica    []bool `protobuf:"varint,1,rep,packed,name=had_replica,json=hadReplica,proto3" json:"had_replica,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *StartReply) Reset() {
-	*x = StartReply{}
+func (x *ReplicaReply) Reset() {
+	*x = ReplicaReply{}
 	mi := &file_internal_catalog_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *StartReply) String() string {
+func (x *ReplicaReply) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*StartReply) ProtoMessage() {}
+func (*ReplicaReply) ProtoMessage() {}
 
-func (x *StartReply) ProtoReflect() protoreflect.Message {
+func (x *ReplicaReply) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_catalog_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -307,14 +307,14 @@ func (x *StartReply) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use StartReply.ProtoReflect.Descriptor instead.
-func (*StartReply) Descriptor() ([]byte, []int) {
+// Deprecated: Use ReplicaReply.ProtoReflect.Descriptor instead.
+func (*ReplicaReply) Descriptor() ([]byte, []int) {
 	return file_internal_catalog_catalog_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *StartReply) GetWasStarted() []bool {
+func (x *ReplicaReply) GetHadReplica() []bool {
 	if x != nil {
-		return x.WasStarted
+		return x.HadReplica
 	}
 	return nil
 }
@@ -338,13 +338,12 @@ const file_internal_catalog_catalog_proto_rawDesc = "" +
 	"\x06Result\x12/\n" +
 	"\arecords\x18\x01 \x03(\v2\x15.sunkv.catalog.RecordR\arecords\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12\x18\n" +
-	"\aindexes\x18\x03 \x03(\x04R\aindexes\"(\n" +
-	"\fStartRequest\x12\x18\n" +
-	"\aconfigs\x18\x01 \x03(\fR\aconfigs\"-\n" +
-	"\n" +
-	"StartReply\x12\x1f\n" +
-	"\vwas_started\x18\x01 \x03(\bR\n" +
-	"wasStartedB\x18Z\x16sunkv/internal/catalogb\x06proto3"
+	"\aindexes\x18\x03 \x03(\x04R\aindexes\"*\n" +
+	"\x0eReplicaRequest\x12\x18\n" +
+	"\aconfigs\x18\x01 \x03(\fR\aconfigs\"/\n" +
+	"\fReplicaReply\x12\x1f\n" +
+	"\vhad_replica\x18\x01 \x03(\bR\n" +
+	"hadReplicaB\x18Z\x16sunkv/internal/catalogb\x06proto3"
 
 var (
 	file_internal_catalog_catalog_proto_rawDescOnce sync.Once
@@ -360,11 +359,11 @@ func file_internal_catalog_catalog_proto_rawDescGZIP() []byte {
 
 var file_internal_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_catalog_catalog_proto_goTypes = []any{
-	(*Record)(nil),       // 0: sunkv.catalog.Record
-	(*Request)(nil),      // 1: sunkv.catalog.Request
-	(*Result)(nil),       // 2: sunkv.catalog.Result
-	(*StartRequest)(nil), // 3: sunkv.catalog.StartRequest
-	(*StartReply)(nil),   // 4: sunkv.catalog.StartReply
+	(*Record)(nil),         // 0: sunkv.catalog.Record
+	(*Request)(nil),        // 1: sunkv.catalog.Request
+	(*Result)(nil),         // 2: sunkv.catalog.Result
+	(*ReplicaRequest)(nil), // 3: sunkv.catalog.ReplicaRequest
+	(*ReplicaReply)(nil),   // 4: sunkv.catalog.ReplicaReply
 }
 var file_internal_catalog_catalog_proto_depIdxs = []int32{
 	0, // 0: sunkv.catalog.Request.record:type_name -> sunkv.catalog.Record

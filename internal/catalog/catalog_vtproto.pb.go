@@ -100,11 +100,11 @@ func (m *Result) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *StartRequest) CloneVT() *StartRequest {
+func (m *ReplicaRequest) CloneVT() *ReplicaRequest {
 	if m == nil {
-		return (*StartRequest)(nil)
+		return (*ReplicaRequest)(nil)
 	}
-	r := new(StartRequest)
+	r := new(ReplicaRequest)
 	if rhs := m.Configs; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -121,19 +121,19 @@ func (m *StartRequest) CloneVT() *StartRequest {
 	return r
 }
 
-func (m *StartRequest) CloneMessageVT() proto.Message {
+func (m *ReplicaRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *StartReply) CloneVT() *StartReply {
+func (m *ReplicaReply) CloneVT() *ReplicaReply {
 	if m == nil {
-		return (*StartReply)(nil)
+		return (*ReplicaReply)(nil)
 	}
-	r := new(StartReply)
-	if rhs := m.WasStarted; rhs != nil {
+	r := new(ReplicaReply)
+	if rhs := m.HadReplica; rhs != nil {
 		tmpContainer := make([]bool, len(rhs))
 		copy(tmpContainer, rhs)
-		r.WasStarted = tmpContainer
+		r.HadReplica = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -142,7 +142,7 @@ func (m *StartReply) CloneVT() *StartReply {
 	return r
 }
 
-func (m *StartReply) CloneMessageVT() proto.Message {
+func (m *ReplicaReply) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -343,7 +343,7 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *StartRequest) MarshalVT() (dAtA []byte, err error) {
+func (m *ReplicaRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -356,12 +356,12 @@ func (m *StartRequest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *StartRequest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ReplicaRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *StartRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ReplicaRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -385,7 +385,7 @@ func (m *StartRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *StartReply) MarshalVT() (dAtA []byte, err error) {
+func (m *ReplicaReply) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -398,12 +398,12 @@ func (m *StartReply) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *StartReply) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ReplicaReply) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *StartReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ReplicaReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -415,16 +415,16 @@ func (m *StartReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.WasStarted) > 0 {
-		for iNdEx := len(m.WasStarted) - 1; iNdEx >= 0; iNdEx-- {
+	if len(m.HadReplica) > 0 {
+		for iNdEx := len(m.HadReplica) - 1; iNdEx >= 0; iNdEx-- {
 			i--
-			if m.WasStarted[iNdEx] {
+			if m.HadReplica[iNdEx] {
 				dAtA[i] = 1
 			} else {
 				dAtA[i] = 0
 			}
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WasStarted)))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HadReplica)))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -505,7 +505,7 @@ func (m *Result) SizeVT() (n int) {
 	return n
 }
 
-func (m *StartRequest) SizeVT() (n int) {
+func (m *ReplicaRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -521,14 +521,14 @@ func (m *StartRequest) SizeVT() (n int) {
 	return n
 }
 
-func (m *StartReply) SizeVT() (n int) {
+func (m *ReplicaReply) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if len(m.WasStarted) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.WasStarted))) + len(m.WasStarted)*1
+	if len(m.HadReplica) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.HadReplica))) + len(m.HadReplica)*1
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1032,7 +1032,7 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *StartRequest) UnmarshalVT(dAtA []byte) error {
+func (m *ReplicaRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1055,10 +1055,10 @@ func (m *StartRequest) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: StartRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: ReplicaRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: StartRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ReplicaRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -1115,7 +1115,7 @@ func (m *StartRequest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *StartReply) UnmarshalVT(dAtA []byte) error {
+func (m *ReplicaReply) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1138,10 +1138,10 @@ func (m *StartReply) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: StartReply: wiretype end group for non-group")
+			return fmt.Errorf("proto: ReplicaReply: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: StartReply: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ReplicaReply: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -1161,7 +1161,7 @@ func (m *StartReply) UnmarshalVT(dAtA []byte) error {
 						break
 					}
 				}
-				m.WasStarted = append(m.WasStarted, bool(v != 0))
+				m.HadReplica = append(m.HadReplica, bool(v != 0))
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -1190,8 +1190,8 @@ func (m *StartReply) UnmarshalVT(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen
-				if elementCount != 0 && len(m.WasStarted) == 0 {
-					m.WasStarted = make([]bool, 0, elementCount)
+				if elementCount != 0 && len(m.HadReplica) == 0 {
+					m.HadReplica = make([]bool, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v int
@@ -1209,10 +1209,10 @@ func (m *StartReply) UnmarshalVT(dAtA []byte) error {
 							break
 						}
 					}
-					m.WasStarted = append(m.WasStarted, bool(v != 0))
+					m.HadReplica = append(m.HadReplica, bool(v != 0))
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field WasStarted", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HadReplica", wireType)
 			}
 		default:
 			iNdEx = preIndex

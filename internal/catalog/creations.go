@@ -13,7 +13,11 @@ import (
 )
 
 const (
-	kindStart = peer.KindBaseCatalog
+	kindStart = peer.KindBaseCatalog + iota
+	kindFind
+)
+
+const (
 	// sweepInterval separates two looks at a queue of creations that was empty or could not be finished.
 	sweepInterval = 10 * time.Second
 	sweepTimeout  = 5 * time.Second
@@ -75,7 +79,7 @@ type Host interface {
 // record. A shard without replicas is never repaired, so it would be lost for good with two of its first voters.
 func (c *Catalog) FinishCreations(network peer.Network, host Host) {
 	f := &finisher{catalog: c, host: host}
-	f.start = peer.NewMethod(c.store.Loop, network, kindStart, f.serveStart)
+	f.start = peer.NewMethod(c.store.Loop, network, kindStart, serveSurvey(f.startReplica))
 	f.timer = c.store.Loop.NewTimer(func() { f.sweep(1, sweepInterval) })
 	f.timer.Reset(sweepInterval)
 }
@@ -87,29 +91,24 @@ type finisher struct {
 	timer   eventloop.Timer
 }
 
-func (f *finisher) serveStart(message peer.Message, reply func([]byte)) {
-	var request StartRequest
-	if request.UnmarshalVT(message.Payload) != nil {
-		return
-	}
-	answer := &StartReply{WasStarted: make([]bool, len(request.Configs))}
-	for position, encoded := range request.Configs {
-		if config, _ := decodeConfig(&Record{Value: encoded}, nil); len(config.GetMembers()) == shard.VoterCount {
-			// A replica that starts now is not durable yet, so only the next sweep counts it.
-			answer.WasStarted[position] = f.host.HasStarted(config.ShardID())
-			f.host.CreateShard(config)
-		}
-	}
-	reply(peer.Marshal(answer))
+// startReplica reports whether the replica had been started. One that starts now is not durable yet, so only the next
+// sweep counts it.
+func (f *finisher) startReplica(config *shard.Config) bool {
+	wasStarted := f.host.HasStarted(config.ShardID())
+	f.host.CreateShard(config)
+	return wasStarted
+}
+
+func isLeader(host shard.Host, config *shard.Config) bool {
+	status, _ := host.Status(config.ShardID())
+	return status.IsLeader
 }
 
 // sweep handles one page of each record shard from position on that this node leads, and then waits for delay.
 func (f *finisher) sweep(position int, delay time.Duration) {
 	systemShards, store := f.catalog.cluster.SystemShards(), f.catalog.store
-	for ; position < len(systemShards); position++ {
-		if status, _ := f.host.Status(systemShards[position].ShardID()); status.IsLeader {
-			break
-		}
+	for position < len(systemShards) && !isLeader(f.host, systemShards[position]) {
+		position++
 	}
 	if position >= len(systemShards) {
 		f.timer.Reset(delay)
@@ -136,48 +135,23 @@ func (f *finisher) sweep(position int, delay time.Duration) {
 // askVoters asks the first voters of records to start. done gets the number of leading records that need nothing more:
 // a majority of their voters has started, or is lost.
 func (f *finisher) askVoters(records []*Record, done func(finishedCount int)) {
-	var nodes []cluster.NodeID
-	positions := make(map[cluster.NodeID][]int)
-	startedCounts, lostCounts := make([]int, len(records)), make([]int, len(records))
+	var survey replicaSurvey
+	lostCounts := make([]int, len(records))
 	for position, record := range records {
 		config, _ := decodeConfig(record, nil)
 		lostCounts[position] = shard.VoterCount
 		for _, member := range config.GetMembers() {
-			if node := member.Node(); f.catalog.cluster.Health(node) != cluster.Lost {
-				if lostCounts[position]--; positions[node] == nil {
-					nodes = append(nodes, node)
-				}
-				positions[node] = append(positions[node], position)
+			if f.catalog.cluster.Health(member.Node()) != cluster.Lost {
+				lostCounts[position]--
+				survey.addQuestion(member.Node(), position)
 			}
 		}
 	}
-	pendingCount := len(nodes) + 1
-	finishCall := func() {
-		if pendingCount--; pendingCount > 0 {
-			return
-		}
+	survey.run(f.start, records, func(startedCounts []int, _ bool) {
 		count := 0
 		for count < len(records) && max(startedCounts[count], lostCounts[count]) > shard.VoterCount/2 {
 			count++
 		}
 		done(count)
-	}
-	for _, node := range nodes {
-		request := &StartRequest{}
-		for _, position := range positions[node] {
-			request.Configs = append(request.Configs, records[position].Value)
-		}
-		f.start.Call(node, peer.ClassBulk, peer.Marshal(request), sweepTimeout, func(payload []byte, _ error) {
-			var reply StartReply
-			if reply.UnmarshalVT(payload) == nil && len(reply.WasStarted) == len(positions[node]) {
-				for offset, position := range positions[node] {
-					if reply.WasStarted[offset] {
-						startedCounts[position]++
-					}
-				}
-			}
-			finishCall()
-		})
-	}
-	finishCall()
+	})
 }

@@ -50,6 +50,8 @@ func findNodeWarnings(node api.NodeStatus) (warnings []api.Warning) {
 		warn("node_lost", "is lost, so its replicas are rebuilt on other nodes")
 	case report == nil:
 		warn("node_unreachable", "does not answer")
+	case report.Stats.DiskCheckWait != "":
+		warn("disk_check_waiting", "%s", report.Stats.DiskCheckWait)
 	case report.NotReadyReason != "":
 		warn("node_not_ready", "is not ready: %s", report.NotReadyReason)
 	default:
@@ -58,6 +60,10 @@ func findNodeWarnings(node api.NodeStatus) (warnings []api.Warning) {
 		}
 		if report.Stats.DegradedCount > 0 {
 			warn("shards_degraded", "leads %d shards that have lost a voter: take no other node out of service until they are rebuilt", report.Stats.DegradedCount)
+		}
+		if stats := report.Stats; stats.MissingShardCount > 0 {
+			warn("shards_missing", "has catalog records of at least %d shards that have lost all voters, such as %q: see sunkv shard copies",
+				stats.MissingShardCount, stats.MissingShardName)
 		}
 		if math.Abs(report.ClockOffsetSeconds) > maxClockOffsetSeconds {
 			warn("clock_offset", "has a wall clock that is %+.0f s from cluster time", report.ClockOffsetSeconds)

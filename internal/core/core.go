@@ -26,6 +26,7 @@ import (
 	"sunkv/internal/placement"
 	"sunkv/internal/router"
 	"sunkv/internal/schedule"
+	"sunkv/internal/shard"
 	"sunkv/internal/staging"
 	"sunkv/internal/storage"
 )
@@ -109,6 +110,7 @@ func New(config Config) (*Core, error) {
 	c.Staging.Start(c.Host)
 	c.Membership.Start(c.Host)
 	c.Catalog.FinishCreations(config.Network, c.Host)
+	c.Catalog.StartAudits(config.Network, c.Host)
 	watchQueue(config.Loop, eventloop.QueueLog)
 	watchQueue(config.Loop, eventloop.QueueApply)
 	c.readinessTimer = config.Loop.NewTimer(c.updateReadiness)
@@ -171,7 +173,7 @@ func (c *Core) createDemand() (err error) {
 func (c *Core) createRouter() {
 	config := router.Config{
 		Loop: c.config.Loop, Network: c.config.Network, Host: c.Host, Topology: c.Topology, Liveness: c.Liveness,
-		BootID: c.config.BootID, SelectMachine: c.selectMachine,
+		BootID: c.config.BootID, SelectMachine: c.selectMachine, DescribeWait: c.describeWait,
 	}
 	if c.Demand != nil {
 		config.Demand = c.Demand
@@ -179,6 +181,13 @@ func (c *Core) createRouter() {
 	c.Router = router.New(config)
 	c.Router.SetCatalog(c.Catalog)
 	c.Executor, c.store.Executor = c.Router, c.Router
+}
+
+func (c *Core) describeWait(config *shard.Config) string {
+	if wait := c.Guard.DescribeWait(config.ListVoterNodes(0)); wait != "" {
+		return "node " + c.config.Self.Name + " " + wait
+	}
+	return ""
 }
 
 func (c *Core) createPlacement() {
@@ -268,6 +277,8 @@ func (c *Core) Stats(includeMoves bool) api.Stats {
 		DegradedCount: c.Host.CountLedVoters(c.isLost), HandoffCount: replicas.HandoffCount,
 		ExpiredPromiseCount: c.Liveness.ExpiredPromiseCount(),
 	}
+	stats.DiskCheckWait = c.Guard.DescribeWait(nil)
+	stats.MissingShardCount, stats.MissingShardName = c.Catalog.CountMissingShards()
 	if includeMoves && c.Placement != nil {
 		stats.Moves = c.Placement.ListMoves()
 	}

@@ -429,3 +429,40 @@ func TestRevokedAttestationClearsNoRestart(t *testing.T) {
 	c.executeWithin(5*time.Second, c.leader, trioShard, "new")
 	c.expectWriteSurvives(oldDisk)
 }
+
+func (c trio) expectWaitIsReported(waiting *testNode, expected string) {
+	c.t.Helper()
+	c.RunFor(5 * time.Second)
+	if wait := waiting.Stats(false).DiskCheckWait; !strings.Contains(wait, expected) {
+		c.t.Errorf("%s reports %q, expected %q", waiting.self.Name, wait, expected)
+	}
+	if _, err := c.execute(waiting, trioShard, "new"); err == nil || !strings.Contains(err.Error(), expected) {
+		c.t.Errorf("a write returned %v, expected %q", err, expected)
+	}
+}
+
+func TestWaitForVoterIsReported(t *testing.T) {
+	c := startTrio(t, 4)
+	c.cutPower(c.leader)
+	c.restart(c.victim)
+	c.expectWaitIsReported(c.victim, "has restarted, and cannot prove that its data directory is current without an answer from a0")
+	if _, err := c.execute(c.third, trioShard, "new"); err == nil || !strings.Contains(err.Error(), "node b0 has restarted") {
+		t.Errorf("a write at another node returned %v", err)
+	}
+	c.start(c.leader)
+	if c.RunFor(3 * time.Second); c.victim.Stats(false).DiskCheckWait != "" {
+		t.Error("the wait is reported after its end")
+	}
+}
+
+func TestWaitForWitnessIsReported(t *testing.T) {
+	c := startTrio(t, 3)
+	c.partition(c.victim)
+	c.RunFor(3 * time.Second)
+	c.cutPower(c.leader)
+	c.UnblockAll()
+	c.expectWaitIsReported(c.third, "without an answer from a0")
+	if wait := c.third.Stats(false).DiskCheckWait; !strings.HasPrefix(wait, "cannot resume contact with node b0") {
+		t.Errorf("c0 reports %q", wait)
+	}
+}

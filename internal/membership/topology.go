@@ -114,6 +114,16 @@ func (s *Service) SystemShards() []*shard.Config { return s.view.Load().systemSh
 // HasRoundTrips implements catalog.Cluster.
 func (s *Service) HasRoundTrips() bool { return s.view.Load().hasRoundTrips }
 
+// ListLostNodes implements catalog.Cluster.
+func (s *Service) ListLostNodes() (nodes []cluster.Node) {
+	for _, member := range s.view.Load().state.Members {
+		if !member.isWorking() {
+			nodes = append(nodes, member.toNode())
+		}
+	}
+	return nodes
+}
+
 // IsRetired reports whether a node id was removed or superseded. It is safe for concurrent use.
 func (s *Service) IsRetired(id cluster.NodeID) bool {
 	return s.view.Load().state.findMember(id).isRetired()

@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	// commandTimeout bounds all attempts of a command together.
-	commandTimeout     = 20 * time.Second
+	// pinTimeout and describeTimeout bound all attempts of a command together. The second covers a failover.
+	pinTimeout         = 20 * time.Second
+	describeTimeout    = 4500 * time.Millisecond
 	commandCallTimeout = 3 * time.Second
 	commandRetryDelay  = 50 * time.Millisecond
 )
@@ -33,7 +34,7 @@ var (
 
 // DescribeShard reports where a shard is and why. The error for a missing shard wraps demand.ErrNoShard.
 func (s *Service) DescribeShard(name string, done func(api.Shard, error)) {
-	s.runCommand(&Command{Shard: []byte(name)}, func(reply *CommandReply, err error) {
+	s.runCommand(&Command{Shard: []byte(name)}, describeTimeout, func(reply *CommandReply, err error) {
 		var description api.Shard
 		if err == nil {
 			err = json.Unmarshal(reply.Description, &description)
@@ -45,12 +46,12 @@ func (s *Service) DescribeShard(name string, done func(api.Shard, error)) {
 // SetPin overrides the planner for a shard, or ends the override if pin is nil. done runs once the pin is committed,
 // which is before the shard has moved.
 func (s *Service) SetPin(name string, pin *Pin, done func(error)) {
-	s.runCommand(&Command{Shard: []byte(name), Action: Command_ACTION_SET_PIN, Pin: pin}, func(_ *CommandReply, err error) { done(err) })
+	s.runCommand(&Command{Shard: []byte(name), Action: Command_ACTION_SET_PIN, Pin: pin}, pinTimeout, func(_ *CommandReply, err error) { done(err) })
 }
 
 // runCommand sends command to the shard's leader until it is complete.
-func (s *Service) runCommand(command *Command, done func(*CommandReply, error)) {
-	deadline := s.config.Loop.Now().Add(commandTimeout)
+func (s *Service) runCommand(command *Command, timeout time.Duration, done func(*CommandReply, error)) {
+	deadline := s.config.Loop.Now().Add(timeout)
 	var retryTimer eventloop.Timer
 	retryTimer = s.config.Loop.NewTimer(func() {
 		s.sendCommand(command, func(reply *CommandReply, err error) {
@@ -60,7 +61,7 @@ func (s *Service) runCommand(command *Command, done func(*CommandReply, error)) 
 			case errors.Is(err, demand.ErrNoShard):
 				done(nil, fmt.Errorf("%w: %q", err, command.Shard))
 			case s.config.Loop.Now() >= deadline:
-				done(nil, fmt.Errorf("shard %q did not complete the request within %v: %w", command.Shard, commandTimeout, err))
+				done(nil, fmt.Errorf("shard %q did not complete the request within %v: %w", command.Shard, timeout, err))
 			default:
 				retryTimer.Reset(commandRetryDelay)
 			}

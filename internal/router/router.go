@@ -55,6 +55,8 @@ type Config struct {
 	BootID   cluster.BootID
 	// SelectMachine returns the state machine of a shard name.
 	SelectMachine func(shardName string) kv.StateMachine
+	// DescribeWait, if set, returns why the local replica with this configuration waits for another node, or "".
+	DescribeWait func(*shard.Config) string
 	// Demand may be nil.
 	Demand DemandObserver
 }

@@ -40,6 +40,8 @@ type Route struct {
 	AppliedIndex    uint64   `protobuf:"varint,8,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// Whether the leader answers the heartbeats of the node that sent this route.
 	IsLeaderResponsive bool `protobuf:"varint,9,opt,name=is_leader_responsive,json=isLeaderResponsive,proto3" json:"is_leader_responsive,omitempty"`
+	// In the reply to a probe: why the replica waits for another node, if it does.
+	WaitCause string `protobuf:"bytes,10,opt,name=wait_cause,json=waitCause,proto3" json:"wait_cause,omitempty"`
 	// That of shard.Config.
 	Incarnation   uint64 `protobuf:"varint,15,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -137,6 +139,13 @@ func (x *Route) GetIsLeaderResponsive() bool {
 		return x.IsLeaderResponsive
 	}
 	return false
+}
+
+func (x *Route) GetWaitCause() string {
+	if x != nil {
+		return x.WaitCause
+	}
+	return ""
 }
 
 func (x *Route) GetIncarnation() uint64 {
@@ -481,7 +490,7 @@ var File_internal_router_router_proto protoreflect.FileDescriptor
 
 const file_internal_router_router_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/router/router.proto\x12\fsunkv.router\x1a\x1ainternal/shard/shard.proto\"\xc6\x02\n" +
+	"\x1cinternal/router/router.proto\x12\fsunkv.router\x1a\x1ainternal/shard/shard.proto\"\xe5\x02\n" +
 	"\x05Route\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12\x12\n" +
@@ -493,7 +502,10 @@ const file_internal_router_router_proto_rawDesc = "" +
 	"\areaders\x18\x06 \x03(\x06R\areaders\x12)\n" +
 	"\x10settings_version\x18\a \x01(\x04R\x0fsettingsVersion\x12#\n" +
 	"\rapplied_index\x18\b \x01(\x04R\fappliedIndex\x120\n" +
-	"\x14is_leader_responsive\x18\t \x01(\bR\x12isLeaderResponsive\x12 \n" +
+	"\x14is_leader_responsive\x18\t \x01(\bR\x12isLeaderResponsive\x12\x1d\n" +
+	"\n" +
+	"wait_cause\x18\n" +
+	" \x01(\tR\twaitCause\x12 \n" +
 	"\vincarnation\x18\x0f \x01(\x04R\vincarnation\"\x9b\x01\n" +
 	"\x04Read\x12\x1d\n" +
 	"\n" +

@@ -33,6 +33,7 @@ func (m *Route) CloneVT() *Route {
 	r.SettingsVersion = m.SettingsVersion
 	r.AppliedIndex = m.AppliedIndex
 	r.IsLeaderResponsive = m.IsLeaderResponsive
+	r.WaitCause = m.WaitCause
 	r.Incarnation = m.Incarnation
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -203,6 +204,13 @@ func (m *Route) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incarnation))
 		i--
 		dAtA[i] = 0x78
+	}
+	if len(m.WaitCause) > 0 {
+		i -= len(m.WaitCause)
+		copy(dAtA[i:], m.WaitCause)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WaitCause)))
+		i--
+		dAtA[i] = 0x52
 	}
 	if m.IsLeaderResponsive {
 		i--
@@ -608,6 +616,10 @@ func (m *Route) SizeVT() (n int) {
 	if m.IsLeaderResponsive {
 		n += 2
 	}
+	l = len(m.WaitCause)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Incarnation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Incarnation))
 	}
@@ -989,6 +1001,38 @@ func (m *Route) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLeaderResponsive = bool(v != 0)
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitCause", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WaitCause = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -24,6 +25,8 @@ const (
 	// roundsPerLookup is the number of failed rounds after which the catalog is asked even though replicas answer.
 	roundsPerLookup = 8
 )
+
+var errReplicaWaits = errors.New("the shard has no quorum")
 
 // search is the state of finding a shard's leader. It proceeds in rounds of parallel probes, each wider than the
 // last: the known members, then the slot's owners, then the first voters in the catalog, then random nodes.
@@ -129,6 +132,9 @@ func (r *Router) handleProbeReply(state *shardState, current *round, from cluste
 		return
 	}
 	current.hasReplica = true
+	if received.WaitCause != "" {
+		state.lastError = fmt.Errorf("%w: %s", errReplicaWaits, received.WaitCause)
+	}
 	if leader == 0 || received.Leader != route.Leader || received.Term != route.Term || current.startedAt < state.doubtedAt {
 		return
 	}
@@ -202,11 +208,15 @@ func (r *Router) handleCatalogReply(state *shardState, lastSequence uint64, conf
 	search.isCatalogPending, search.isAbsent = false, false
 	r.markDirty(state)
 	switch {
+	case err != nil && errors.Is(state.lastError, errReplicaWaits):
+		// The catalog probably waits for the same node.
 	case err != nil:
 		// The class of the catalog's error must not become that of a client's request.
 		state.lastError = fmt.Errorf("the catalog is unavailable: %s", err.Error())
 	case config != nil:
-		state.lastError = nil
+		if !errors.Is(state.lastError, errReplicaWaits) {
+			state.lastError = nil
+		}
 		r.adoptFirstConfig(state, config)
 	default:
 		search.isAbsent, search.failedRoundCount = state.route == nil, 0

@@ -166,6 +166,9 @@ func (s *server) encodeRoute(id shard.ID) []byte {
 	}
 	route := buildRoute(status)
 	route.IsLeaderResponsive = s.router.config.Liveness.IsResponsive(status.Leader)
+	if describeWait := s.router.config.DescribeWait; describeWait != nil && status.Leader == 0 {
+		route.WaitCause = describeWait(status.Config)
+	}
 	return peer.Marshal(route)
 }
 

@@ -14,6 +14,7 @@ const (
 // These patches remove a second guard, or serve several mutations.
 var (
 	acceptFollowersGrant   = patch{"lease/holder.go", " || !isLeader && !message.FromLeader", ""}
+	leaderNamesNoVoters    = patch{"replica/leader.go", "r.nameVoters(peer, message)", ""}
 	reuseEpoch             = patch{"liveness/promise.go", "m.lastEpoch++", ""}
 	voteAfterRestart       = patch{"replica/election.go", "now < r.votingStart() || ", ""}
 	voteWhileBound         = patch{"replica/election.go", "return holder.Replica != from.Replica", "return false"}
@@ -80,6 +81,22 @@ var mutations = []mutation{
 	{"log_sync", "TestPowerCutOfAllVotersKeepsAcknowledgedWrite", lostWrite + "|" + outage, []patch{{"multiraft/writers.go", "return batch.Commit(true)", "return batch.Commit(false)"}}},
 	{"disk_guard", "internal/core:TestRollbackWhileThirdVoterIsPartitioned", `read "old"`, []patch{
 		{"diskguard/check.go", "c.seenBoot != 0 && !containsPosition(request.Boots, seen)", "false"},
+	}},
+	{"disk_guard_candidates_voters", "internal/core:TestRolledBackVoterIgnoresCandidateUntilNewVoterAnswers", `read "old"`, []patch{
+		{"replica/step.go", "r.nameVoters(peer, message)", ""}, leaderNamesNoVoters,
+	}},
+	{"disk_guard_leaders_voters", "internal/core:TestRolledBackVoterIgnoresDeposedLeaderUntilNewVoterAnswers", `read "old"`, []patch{leaderNamesNoVoters}},
+	{"attestation_position", "internal/core:TestAttestationExposesRollback", `read "old"`, []patch{
+		{"diskguard/attestation.go", "!containsPosition(g.identity.Boots, attestation.Seen)", "false"},
+	}},
+	{"attestation_revocation", "internal/core:TestContactResumesOnlyAfterWitnessesHaveStoredRevocation", `read "old"`, []patch{
+		{"diskguard/contact.go", " && !c.awaitsRevocation()", ""},
+	}},
+	{"attestation_witnesses", "internal/core:TestContactResumesOnlyAfterWitnessesHaveStoredRevocation", `read "old"`, []patch{
+		{"diskguard/attestation.go", "g.awaitWitnesses(g.witnesses.stored.Sets, c.revocationSequence, countRecordQuorum)", "true"},
+	}},
+	{"attestation_void", "internal/core:TestRevokedAttestationClearsNoRestart", `read "old"`, []patch{
+		{"diskguard/attestation.go", "!c.isAttested && sequence > c.revokedSequence", "!c.isAttested"},
 	}},
 	{"session_sequence", "TestRepeatedAttemptsAcrossHandoffApplyOnce", "duplicated write", []patch{{"replica/apply.go", "if write.Sequence <= lastSequence {", "if false {"}}},
 	{"attempt_duplicate", "internal/router:TestRefusedWriteIsNotAppliedByDuplicate", `applied \["a"\]`, []patch{{"router/server.go", "received.Id <= s.lastWriteAttempts[boot]", "false"}}},

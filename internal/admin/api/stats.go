@@ -31,6 +31,12 @@ type Stats struct {
 	MaxLeaderlessMs int64 `json:"max_leaderless_ms"`
 	// ExpiredPromiseCount counts the liveness promises to peers that expired.
 	ExpiredPromiseCount uint64 `json:"expired_promise_count"`
+	// DiskCheckWait says which silent node the disk guard waits for, if that keeps replicas out of service.
+	DiskCheckWait string `json:"disk_check_wait,omitempty"`
+	// MissingShardCount is the number of shards without a voter on any working node, among the catalog records that
+	// this node leads, and MissingShardName one of them.
+	MissingShardCount int    `json:"missing_shard_count"`
+	MissingShardName  string `json:"missing_shard_name,omitempty"`
 	// Moves lists the shards that this node moved as their leader. It is filled only for ?moves=true.
 	Moves []ShardMoves `json:"moves,omitempty"`
 }
