@@ -18,7 +18,8 @@ const (
 	// maxConnectionCount bounds the requests in flight to one node, below a node's default limit on connections.
 	// Further requests fail with ErrNotSent.
 	maxConnectionCount = 9000
-	maxIdleCount       = 512
+	// redialInterval is how long the requests that need a new connection fail at once after a node has refused one.
+	redialInterval = 20 * time.Millisecond
 )
 
 // ErrNotSent classifies a request of which no byte left the client.
@@ -32,7 +33,7 @@ var descriptorBudget = sync.OnceValue(func() *semaphore.Weighted {
 })
 
 type connection struct {
-	net.Conn
+	*net.TCPConn
 	reader *bufio.Reader
 }
 
@@ -45,11 +46,13 @@ func dialNode(address string, deadline time.Time) (*connection, error) {
 		descriptorBudget().Release(1)
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
 	}
-	return &connection{socket, bufio.NewReader(socket)}, nil
+	return &connection{socket.(*net.TCPConn), bufio.NewReader(socket)}, nil
 }
 
-// close must be called exactly once.
+// close must be called exactly once. It resets the connection, because sockets in TIME_WAIT use up the local ports,
+// and each dial then spends milliseconds in the kernel.
 func (c *connection) close() {
+	_ = c.SetLinger(0) // It fails only if the socket is closed.
 	c.Close()
 	descriptorBudget().Release(1)
 }
@@ -70,9 +73,13 @@ type pool struct {
 	nodeIndex int
 
 	mutex sync.Mutex
-	// idle is a stack, so that the few connections that steady load needs stay in the processor's cache.
+	// idle is a stack, so that the few connections that steady load needs stay in the processor's cache. None is
+	// closed for being surplus: under overload, dialing again would take the processor from a node on this machine.
 	idle      []*connection
 	busyCount int
+	// refusal is the error of the dial that the node refused at refusedAt.
+	refusal   error
+	refusedAt time.Time
 }
 
 func (p *pool) exchange(call *Call, deadline time.Time) error {
@@ -103,6 +110,10 @@ func (p *pool) acquireConnection(deadline time.Time) (*connection, error) {
 		p.mutex.Unlock()
 		return nil, fmt.Errorf("%w: %d requests to %s are in flight", ErrNotSent, maxConnectionCount, p.address)
 	}
+	if len(p.idle) == 0 && time.Since(p.refusedAt) < redialInterval {
+		defer p.mutex.Unlock()
+		return nil, p.refusal
+	}
 	p.busyCount++
 	if last := len(p.idle) - 1; last >= 0 {
 		leased := p.idle[last]
@@ -111,9 +122,19 @@ func (p *pool) acquireConnection(deadline time.Time) (*connection, error) {
 		return leased, nil
 	}
 	p.mutex.Unlock()
+	return p.dial(deadline)
+}
+
+// dial opens the connection of a lease, or ends the lease.
+func (p *pool) dial(deadline time.Time) (*connection, error) {
 	leased, err := dialNode(p.address, deadline)
 	if err != nil {
 		p.releaseConnection(nil)
+	}
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.refusal, p.refusedAt = err, time.Now()
 	}
 	return leased, err
 }
@@ -121,13 +142,9 @@ func (p *pool) acquireConnection(deadline time.Time) (*connection, error) {
 // releaseConnection ends a lease. leased is nil if the connection failed.
 func (p *pool) releaseConnection(leased *connection) {
 	p.mutex.Lock()
-	p.busyCount--
-	if leased != nil && len(p.idle) < maxIdleCount {
-		p.idle, leased = append(p.idle, leased), nil
-	}
-	p.mutex.Unlock()
-	if leased != nil {
-		leased.close()
+	defer p.mutex.Unlock()
+	if p.busyCount--; leased != nil {
+		p.idle = append(p.idle, leased)
 	}
 }
 

@@ -101,6 +101,37 @@ func TestRequestDoesNotWaitBehindAnother(t *testing.T) {
 	}
 }
 
+func TestConnectionsOfABurstAreReused(t *testing.T) {
+	const burstCount = 600
+	server := startServer(t, func(string) string { return "+OK\r\n" })
+	nodePool := &pool{address: server.Addr().String()}
+	defer nodePool.closeIdle()
+	deadline := time.Now().Add(time.Minute)
+	if err := nodePool.openConnections(burstCount, deadline); err != nil {
+		t.Fatal(err)
+	}
+	server.Close()
+	if err := nodePool.openConnections(burstCount, deadline); err != nil {
+		t.Errorf("a second burst of %d requests needed a new connection: %v", burstCount, err)
+	}
+}
+
+func TestRefusedDialIsRepeatedOnlyAfterAnInterval(t *testing.T) {
+	server := startServer(t, func(string) string { return "" })
+	server.Close()
+	nodePool, start := &pool{address: server.Addr().String()}, time.Now()
+	refusals := map[error]bool{}
+	for range 1000 {
+		_, err := nodePool.acquireConnection(start.Add(time.Minute))
+		if refusals[err] = true; !errors.Is(err, ErrNotSent) {
+			t.Fatalf("error = %v, expected ErrNotSent", err)
+		}
+	}
+	if maxCount := int(time.Since(start)/redialInterval) + 1; len(refusals) > maxCount {
+		t.Errorf("%d dials were refused, expected at most %d", len(refusals), maxCount)
+	}
+}
+
 func TestErrorsTellWhetherRequestWasSent(t *testing.T) {
 	replies := map[string]string{"REFUSE": "*2\r\n+OK\r\n-UNAVAILABLE no leader\r\n", "GARBLE": "?\r\n", "DISCONNECT": ""}
 	server := startServer(t, func(name string) string { return replies[name] })
