@@ -41,10 +41,10 @@ func (q *resyncQueue) findNext() *[]shard.ID {
 	return nil
 }
 
-// finishRound sizes the next round. One that was not full says nothing about the capacity.
+// finishRound sizes the next round from what this one sent, since unused room says nothing about the capacity.
 func (q *resyncQueue) finishRound(delay time.Duration) {
 	factor := min(max(float64(targetResyncDelay)/float64(max(delay, 1)), 0.5), 1.5)
-	limitBytes := int(factor * float64(min(q.sentBytes, q.limitBytes)))
+	limitBytes := int(factor * float64(q.sentBytes))
 	q.sentBytes, q.limitBytes = 0, min(max(limitBytes, minResyncRoundBytes), maxResyncRoundBytes)
 }
 
@@ -74,7 +74,7 @@ func (h *Host) continueResync(l *link) {
 			break
 		}
 		if g := h.groups[(*list)[0]]; g != nil {
-			q.sentBytes, q.sentAt = q.sentBytes+g.Resync(l.node), h.env.Now
+			q.sentBytes, q.sentAt = q.sentBytes+g.Resync(l.node, q.limitBytes-q.sentBytes), h.env.Now
 			l.needsEcho = true
 			h.markPending(l)
 			h.markDirty(g)

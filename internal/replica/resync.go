@@ -1,8 +1,19 @@
 package replica
 
 import (
+	"cmp"
+
+	"go.etcd.io/raft/v3/raftpb"
+
 	"sunkv/internal/cluster"
 	"sunkv/internal/shard"
+)
+
+const (
+	// A turn may send minTurnBytes of missed entries whatever room its round has, and one append at most maxTurnBytes.
+	minTurnBytes, maxTurnBytes = 64 << 10, 4 << 20
+	// heartbeatBytes is about the size of a message without entries.
+	heartbeatBytes = 24
 )
 
 // ResyncPriority orders the followers that wait for their link after an interruption, lowest value first.
@@ -25,16 +36,22 @@ const (
 type resync struct {
 	// isPaused reports that the follower has missed entries, and gets no append until its turn.
 	isPaused bool
-	// hasAnswered reports a heartbeat response since the follower's node was last silent. No append is queued then.
+	// hasAnswered reports a response that follows every append sent so far.
 	hasAnswered bool
 	// isQueued reports that the host has the follower in its queue of priority.
 	isQueued bool
 	priority ResyncPriority
+	// sentIndex is the last entry that a turn has sent and the follower has not acknowledged, or 0.
+	sentIndex uint64
 }
 
-// pauseIfSilent stops the appends to a follower that is missing them.
+// pauseIfSilent stops the appends to a follower that is missing them, and notes when it is ready for a turn.
 func (r *Replica) pauseIfSilent(peer *peerState) {
-	if f := &peer.follower; f.acked == r.lastIndex {
+	f := &peer.follower
+	if f.resync.sentIndex != 0 && f.acked >= f.resync.sentIndex {
+		f.resync.hasAnswered, f.resync.sentIndex = true, 0
+	}
+	if f.acked == r.lastIndex {
 		f.resync.isPaused = false
 	} else if r.env.Liveness.SilentFor(peer.Node) > 0 {
 		f.resync.isPaused, f.resync.hasAnswered = true, false
@@ -62,26 +79,46 @@ func (r *Replica) rankResync(peer *peerState) ResyncPriority {
 	return resyncBackground
 }
 
-// Resync takes the queued step for the follower on node, and returns about how many bytes that sends.
-func (r *Replica) Resync(node cluster.NodeID) (byteCount int) {
+// Resync gives the follower on node its turn, which may send about roomBytes. It returns an estimate of what it sent.
+func (r *Replica) Resync(node cluster.NodeID, roomBytes int) (byteCount int) {
 	peer := r.findPeer(r.state.Config.FindNode(node).GetReplicaId())
 	if r.leadership == nil || r.isRemoved || peer == nil || !peer.follower.resync.isQueued {
 		return 0
 	}
-	state, output := &peer.follower.resync, r.ensureOutput()
-	firstSent := len(output.Messages)
-	if state.isQueued = false; state.isPaused && state.hasAnswered {
-		state.isPaused = false
-		// Raft takes the dropped appends for sent. This makes it continue after the last acknowledged entry.
-		r.raw.ReportUnreachable(peer.Replica)
-		r.stepRepair(&Message{Kind: Kind_KIND_HEARTBEAT_RESPONSE, From: peer.Replica, To: r.id, Term: r.term})
-	} else {
+	state := &peer.follower.resync
+	if state.isQueued = false; !state.isPaused || !state.hasAnswered {
 		r.contactFollower(peer)
+		return heartbeatBytes
 	}
-	for _, sent := range output.Messages[firstSent:] {
-		byteCount += sent.Message.SizeVT()
+	previous := cmp.Or(peer.follower.acked, r.leadership.firstIndex-1)
+	missedBytes, roomBytes := r.log.SizeBytesAfter(previous), max(roomBytes, minTurnBytes)
+	// If a first attempt was in vain, Raft must search for the entry at which the logs agree.
+	if isGuessWrong := peer.follower.acked == 0 && state.sentIndex != 0; missedBytes > roomBytes && !isGuessWrong {
+		return heartbeatBytes + r.sendMissedEntries(peer, previous, min(roomBytes, maxTurnBytes))
 	}
-	return byteCount
+	state.isPaused, state.sentIndex = false, 0
+	// Raft takes the dropped appends for sent. This makes it continue after the last acknowledged entry.
+	r.raw.ReportUnreachable(peer.Replica)
+	r.stepRepair(&Message{Kind: Kind_KIND_HEARTBEAT_RESPONSE, From: peer.Replica, To: r.id, Term: r.term})
+	return heartbeatBytes + missedBytes
+}
+
+// sendMissedEntries sends one append of the durable entries after previous, and leaves the follower paused. Raft would
+// send up to maxInflightBytes once the first append is acknowledged.
+func (r *Replica) sendMissedEntries(peer *peerState, previous uint64, maxBytes int) (byteCount int) {
+	previousTerm, termErr := r.log.Term(previous)
+	durableIndex, _ := r.log.LastIndex()
+	entries, err := r.log.Entries(previous+1, durableIndex+1, uint64(maxBytes))
+	if err = cmp.Or(termErr, err); err != nil {
+		panic(err)
+	}
+	r.sendRaft(&raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), To: new(peer.Replica), Term: new(r.term), Commit: new(r.commit),
+		Index: new(previous), LogTerm: new(previousTerm), Entries: entries,
+	})
+	state := &peer.follower.resync
+	state.hasAnswered, state.sentIndex = false, previous+uint64(len(entries))
+	return r.log.SizeBytesAfter(previous) - r.log.SizeBytesAfter(state.sentIndex)
 }
 
 // hasQuorumWithout reports whether the shard can commit, and its leader hold a lease, without excluded.
