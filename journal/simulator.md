@@ -74,7 +74,11 @@ The first runs required recovery within 5 s after any faults, and failed in 6 of
 
 A weaker resume would be unsafe. Let A and B resume without C, and commit. Roll A back, stop B and start C. A's disk says
 that B can be skipped, C knows nothing newer, and together they lose the write. So the promise of 5 s does not hold in
-these cases, and the simulator keeps its lasting fault apart from them. Its safety checks still cover them.
+these cases. At first the simulator kept its lasting fault apart from all restarts, which excluded far more than those.
+
+Now half of such runs keep the overlap, and a shard's clock stops only while the guard of one of its voters reports a wait for a node
+with the lasting fault. That trusts the guard's own account, so it cannot find a needless wait. The other half therefore allow for none,
+and include the overlap that [attestations](old-disks.md#which-waits-safety-requires) removed.
 
 ## Runs
 
