@@ -14,6 +14,8 @@ const (
 	maxResolveCount = 64
 	// rejectionDelay gives a new leader time to subscribe before it is searched for.
 	rejectionDelay = time.Second
+	// failoverDelay does the same for the successor of a leader that has failed.
+	failoverDelay = 5 * time.Second
 )
 
 // report sends changes, and whatever is still unsent, to the shard's leader.
@@ -86,8 +88,9 @@ func (s *Service) finishResolving(r *record, leader cluster.NodeID, err error) {
 func (s *Service) encodeReports(to cluster.NodeID, records []*record) ([]byte, []*record) {
 	isLive := s.config.Topology.Health(to) == cluster.Live || s.config.Topology.Health(to) == cluster.Draining
 	records = slices.DeleteFunc(records, func(r *record) bool {
-		if r.leader == to && !isLive {
+		if r.leader == to && !isLive && s.records[r.name] == r {
 			r.leader = 0
+			s.updates.Add(r, failoverDelay)
 		}
 		return r.leader != to || s.records[r.name] != r
 	})

@@ -123,7 +123,7 @@ func (s *Service) Reschedule() {
 		s.updates.Add(s.records[name], 0)
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.subscriptions)) {
-		s.requestReports(s.subscriptions[name])
+		s.RequestReports(s.subscriptions[name])
 	}
 }
 

@@ -116,6 +116,9 @@ func writeValues(engine storage.Engine, keys, values [][]byte, sync bool) error 
 func (s *Service) encodeModels(to cluster.NodeID, records []*record) ([]byte, []*record) {
 	isLive := s.config.Topology.Health(to) == cluster.Live
 	records = slices.DeleteFunc(records, func(r *record) bool {
+		if !isLive && s.records[r.name] == r {
+			s.updates.Add(r, storeDelay)
+		}
 		return !isLive || s.records[r.name] != r || s.findOwner(s.self.Region, r.name) != to
 	})
 	batch := &ModelBatch{}

@@ -59,7 +59,7 @@ func estimateReads(outlook *forecast.Outlook, live planner.Live, now time.Time) 
 func (s *Service) Subscribe(shardName string, onChange func()) *Subscription {
 	subscription := &Subscription{name: shardName, onChange: onChange}
 	s.subscriptions[shardName] = subscription
-	s.requestReports(subscription)
+	s.RequestReports(subscription)
 	return subscription
 }
 
@@ -77,8 +77,11 @@ func (s *Service) IsComplete(subscription *Subscription) bool {
 	})
 }
 
-// requestReports subscribes at each region's slot owner, unless it has already.
-func (s *Service) requestReports(subscription *Subscription) {
+// RequestReports subscribes at each region's slot owner, unless it has already. It ignores nil.
+func (s *Service) RequestReports(subscription *Subscription) {
+	if subscription == nil {
+		return
+	}
 	var owners []cluster.NodeID
 	for _, region := range s.config.Topology.Regions() {
 		if owner := s.findOwner(region, subscription.name); owner != 0 {
@@ -95,7 +98,7 @@ func (s *Service) requestReports(subscription *Subscription) {
 	}
 }
 
-// encodeSubscriptions leaves out a failed owner. Reschedule asks it again when it returns.
+// encodeSubscriptions leaves out a failed owner. RequestReports asks it again when it returns.
 func (s *Service) encodeSubscriptions(to cluster.NodeID, subscriptions []*Subscription) ([]byte, []*Subscription) {
 	isLive := s.config.Topology.Health(to) == cluster.Live
 	subscriptions = slices.DeleteFunc(subscriptions, func(subscription *Subscription) bool {

@@ -40,6 +40,7 @@ type clusterView struct {
 	clusterTime time.Time
 	readAt      mono.Time
 	version     uint64
+	review      review
 }
 
 // findRegion returns the index of a region, or planner.NoRegion.
@@ -55,20 +56,24 @@ func (v *clusterView) findRegions(names []string) (regions planner.RegionSet) {
 func (s *Service) pollCluster() {
 	s.view.timer.Reset(eventloop.AlignDelay(s.config.Loop, pollInterval))
 	hasNewPolicy, hasNewClock := s.pollSettings()
+	previousNodes, previousRegionHealth := s.view.nodes, s.view.regionHealth
 	hasNewMembers := s.pollMembers()
+	hasNewHealth := hasNewMembers && (!slices.Equal(previousRegionHealth, s.view.regionHealth) || s.concernsPlans(previousNodes))
 	version := s.config.ReadTopologyVersion()
 	hasNewOwners := version != s.view.version
 	s.view.version = version
 	hasNewRoundTrips := s.pollRoundTrips()
 	hasNewDrains := s.expireDrainNotices()
-	if hasNewMembers {
+	if hasNewHealth {
 		s.expediteStageRequests()
 	}
-	if hasNewClock || hasNewMembers || hasNewOwners {
+	if hasNewClock || hasNewOwners {
 		s.config.Demand.Reschedule()
 	}
-	if hasNewPolicy || hasNewClock || hasNewMembers || hasNewOwners || hasNewRoundTrips || hasNewDrains {
+	if hasNewPolicy || hasNewClock || hasNewOwners || hasNewDrains {
 		s.replanAll(hasNewPolicy || hasNewClock)
+	} else if hasNewHealth || hasNewRoundTrips {
+		s.requestReview()
 	}
 	s.expireStageRequesters(hasNewMembers)
 	// A resumed shard that had nothing left to do leaves its room unused.
@@ -128,6 +133,7 @@ func (s *Service) pollRoundTrips() (isChanged bool) {
 
 // readHealth is the topology's opinion of a node, and Suspect for a node that is shutting down.
 func (s *Service) readHealth(node cluster.NodeID) cluster.Health {
+	s.view.review.recordConsulted(node)
 	health := s.config.Topology.Health(node)
 	if health == cluster.Live && s.isShuttingDown(node) {
 		return cluster.Suspect
