@@ -129,8 +129,10 @@ func (b *indexedBatch) Commit(sync bool) error {
 		b.Discard()
 		return b.err
 	}
-	for _, key := range b.table.keys {
-		b.merged = b.table.latest[key].appendTo(b.merged)
+	for sequence := range b.table.writeCount {
+		if v := b.table.findVersionAt(sequence); v.isFinal() {
+			b.merged = v.appendTo(b.merged)
+		}
 	}
 	prefersBuffer := b.writeCount >= minBufferedPutCount
 	b.writeCount = len(b.table.keys)

@@ -19,6 +19,8 @@ type cacheStripe struct {
 	// version increases whenever a commit begins.
 	version     uint64
 	writerCount int
+	// soleWriter is the batch that is being committed, or nil if its commit has overlapped another.
+	soleWriter *pebble.Batch
 }
 
 // recordCache holds recently used records, and the absence of records. A key is in the cache only while no commit
@@ -59,38 +61,37 @@ func (c *recordCache) store(hash uint64, key, value []byte, found bool) {
 	}
 }
 
-// begin announces a commit. It returns the new version, or 0 if another commit of the stripe is in progress.
-func (s *cacheStripe) begin() (version uint64) {
+// begin announces the commit of one write of batch.
+func (s *cacheStripe) begin(batch *pebble.Batch) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.version++
-	if s.writerCount++; s.writerCount > 1 {
-		return 0
+	if s.writerCount++; s.writerCount == 1 {
+		s.soleWriter = batch
+	} else if s.soleWriter != batch {
+		s.soleWriter = nil
 	}
-	return s.version
 }
 
-// cacheWrite is a batch's last write of one key.
+// cacheWrite is a batch's write of one record.
 type cacheWrite struct {
 	key, value []byte
 	isPut      bool
 	hash       uint64
-	version    uint64
 }
 
 // commit runs commitBatch, during which the keys of batch are out of the cache. If keepValues is set, it then caches
-// their new values.
+// their new values, and batch must not write a key twice.
 func (c *recordCache) commit(batch *pebble.Batch, keepValues bool, commitBatch func() error) error {
-	writes, hasRangeDeletion, err := listCacheWrites(batch, keepValues)
+	writes, hasRangeDeletion, err := listCacheWrites(batch)
 	if err != nil {
 		return err
 	}
 	if hasRangeDeletion {
 		return c.commitUncached(commitBatch)
 	}
-	for index := range writes {
-		write := &writes[index]
-		write.version = c.findStripe(write.hash).begin()
+	for _, write := range writes {
+		c.findStripe(write.hash).begin(batch)
 		c.entries.delete(write.hash)
 	}
 	// Pebble takes the memory of a large batch, but does not modify it, so writes stays valid.
@@ -98,7 +99,7 @@ func (c *recordCache) commit(batch *pebble.Batch, keepValues bool, commitBatch f
 	for _, write := range writes {
 		stripe := c.findStripe(write.hash)
 		stripe.mutex.Lock()
-		if stripe.writerCount--; keepValues && err == nil && stripe.version == write.version {
+		if stripe.writerCount--; keepValues && err == nil && stripe.soleWriter == batch {
 			c.store(write.hash, write.key, write.value, write.isPut)
 		}
 		stripe.mutex.Unlock()
@@ -109,7 +110,7 @@ func (c *recordCache) commit(batch *pebble.Batch, keepValues bool, commitBatch f
 // commitUncached runs commitBatch with an empty cache. Ranges of records are deleted rarely.
 func (c *recordCache) commitUncached(commitBatch func() error) error {
 	for index := range c.stripes {
-		c.stripes[index].begin()
+		c.stripes[index].begin(nil)
 	}
 	c.entries.deleteAll()
 	err := commitBatch()
@@ -122,13 +123,8 @@ func (c *recordCache) commitUncached(commitBatch func() error) error {
 	return err
 }
 
-// listCacheWrites returns the batch's writes of records. If onlyLast is set, a later write of a key replaces an
-// earlier one.
-func listCacheWrites(batch *pebble.Batch, onlyLast bool) (writes []cacheWrite, hasRangeDeletion bool, err error) {
-	var positions map[uint64]int
-	if onlyLast {
-		positions = make(map[uint64]int, batch.Count())
-	}
+// listCacheWrites returns the batch's writes of records.
+func listCacheWrites(batch *pebble.Batch) (writes []cacheWrite, hasRangeDeletion bool, err error) {
 	for reader := batch.Reader(); ; {
 		kind, key, value, ok, err := reader.Next()
 		if !ok {
@@ -140,17 +136,8 @@ func listCacheWrites(batch *pebble.Batch, onlyLast bool) (writes []cacheWrite, h
 			}
 			continue
 		}
-		if !isCacheable(key) {
-			continue
+		if isCacheable(key) {
+			writes = append(writes, cacheWrite{key: key, value: value, isPut: kind == pebble.InternalKeyKindSet, hash: xxhash.Sum64(key)})
 		}
-		write := cacheWrite{key: key, value: value, isPut: kind == pebble.InternalKeyKindSet, hash: xxhash.Sum64(key)}
-		if position, found := positions[write.hash]; found && string(writes[position].key) == string(key) {
-			writes[position] = write
-			continue
-		}
-		if onlyLast {
-			positions[write.hash] = len(writes)
-		}
-		writes = append(writes, write)
 	}
 }

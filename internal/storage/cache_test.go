@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // TestCachedReadsAreLinearizable commits increasing versions of two keys by every kind of batch, while readers check
@@ -93,6 +95,23 @@ func TestCacheFollowsDeletions(t *testing.T) {
 			if _, found, _ := engine.Get(key, nil); found != isPresent || foundInBatch != isPresent {
 				t.Errorf("%s deletion: found %v in the batch and %v after it, expected %v", name, foundInBatch, found, isPresent)
 			}
+		}
+	}
+}
+
+func TestLargeBatchCachesAllItsRecords(t *testing.T) {
+	engine := openTestStore(t, t.TempDir(), nil)
+	defer engine.Close()
+	keys, batch := make([][]byte, cacheStripeCount), engine.NewIndexedBatch()
+	for index := range keys {
+		keys[index] = binary.BigEndian.AppendUint64([]byte{PrefixData}, uint64(index))
+		batch.Put(keys[index], nil)
+	}
+	check(t, batch.Commit(false))
+	check(t, engine.checkpoint())
+	for _, key := range keys {
+		if _, _, isHit := engine.base.cache.entries.get(xxhash.Sum64(key), key, nil); !isHit {
+			t.Fatalf("key %x is not cached", key)
 		}
 	}
 }

@@ -61,9 +61,9 @@ type sortableWrite struct {
 // listFinalWrites returns the last write of each key of a frozen table, in key order.
 func listFinalWrites(table *writeTable) []sortableWrite {
 	writes := make([]sortableWrite, 0, len(table.latest))
-	for _, latest := range table.latest {
-		if !latest.isCancelled() {
-			writes = append(writes, sortableWrite{latest, pebble.DefaultComparer.AbbreviatedKey(latest.key)})
+	for sequence := range table.writeCount {
+		if v := table.findVersionAt(sequence); v.isFinal() {
+			writes = append(writes, sortableWrite{v, pebble.DefaultComparer.AbbreviatedKey(v.key)})
 		}
 	}
 	slices.SortFunc(writes, func(a, b sortableWrite) int {

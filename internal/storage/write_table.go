@@ -9,16 +9,20 @@ import (
 const (
 	// versionOverheadBytes estimates the memory of a version and of its entry in writeTable.latest.
 	versionOverheadBytes = 128
-	maxVersionSlabLength = 256
+	slabLength           = 256
 )
 
-// version is a point write in a writeTable. It is never modified.
+// version is a point write in a writeTable. Only isReplaced ever changes.
 type version struct {
 	write
 	// sequence is the number of earlier writes in the table.
 	sequence int
 	// previous is the preceding write of the same key, or nil.
 	previous *version
+	// wasAbsent reports that the key was absent before the table's first write of it.
+	wasAbsent bool
+	// isReplaced reports that the table has a later write of the key.
+	isReplaced bool
 }
 
 // appendValue returns the results of Reader.Get.
@@ -26,16 +30,8 @@ func (v *version) appendValue(buffer []byte) ([]byte, bool, error) {
 	return append(buffer, v.value...), v.kind != kindDelete, nil
 }
 
-// isCancelled reports whether v deletes a key that was absent before the table's first write of it.
-func (v *version) isCancelled() bool {
-	if v.kind != kindDelete {
-		return false
-	}
-	for v.previous != nil {
-		v = v.previous
-	}
-	return v.kind == kindInsert
-}
+// isFinal reports whether a checkpoint must store v. No write may be added to its table any more.
+func (v *version) isFinal() bool { return !v.isReplaced && (v.kind != kindDelete || !v.wasAbsent) }
 
 // writeTable holds point writes with all their versions. It is a hash table, and sorts only the keys of the shards
 // that are scanned. It is safe for concurrent use.
@@ -43,8 +39,9 @@ type writeTable struct {
 	mutex  sync.RWMutex
 	latest map[string]*version
 	// keys lists the keys of latest in the order of their first writes.
-	keys       []string
-	slab       []version
+	keys []string
+	// slabs holds the versions in order. Their addresses never change.
+	slabs      []*[slabLength]version
 	writeCount int
 
 	order keyOrder
@@ -58,23 +55,28 @@ func newWriteTable(expectedKeyCount int) *writeTable {
 func (t *writeTable) reset() {
 	if t.writeCount > 0 {
 		clear(t.latest)
-		*t = writeTable{latest: t.latest, keys: t.keys[:0], slab: t.slab[:0]}
+		*t = writeTable{latest: t.latest, keys: t.keys[:0], slabs: t.slabs}
 	}
 }
 
 // addLocked adds w, whose memory must never change. The caller holds the mutex, unless the table is not shared.
 func (t *writeTable) addLocked(w write) {
-	if len(t.slab) == cap(t.slab) {
-		t.slab = make([]version, 0, min(t.writeCount+1, maxVersionSlabLength))
+	if t.writeCount == len(t.slabs)*slabLength {
+		t.slabs = append(t.slabs, new([slabLength]version))
 	}
-	key := unsafe.String(unsafe.SliceData(w.key), len(w.key))
-	previous := t.latest[key]
-	if previous == nil {
+	key, added := unsafe.String(unsafe.SliceData(w.key), len(w.key)), t.findVersionAt(t.writeCount)
+	*added = version{write: w, sequence: t.writeCount, previous: t.latest[key], wasAbsent: w.kind == kindInsert}
+	if previous := added.previous; previous != nil {
+		previous.isReplaced, added.wasAbsent = true, previous.wasAbsent
+	} else {
 		t.keys = append(t.keys, key)
 	}
-	t.slab = append(t.slab, version{write: w, sequence: t.writeCount, previous: previous})
-	t.latest[key] = &t.slab[len(t.slab)-1]
+	t.latest[key] = added
 	t.writeCount++
+}
+
+func (t *writeTable) findVersionAt(sequence int) *version {
+	return &t.slabs[sequence/slabLength][sequence%slabLength]
 }
 
 // addRecord adds the writes of a redo record atomically, and keeps its memory.
