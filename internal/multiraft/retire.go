@@ -4,7 +4,7 @@ import "sunkv/internal/shard"
 
 // isVisible reports whether the methods of shard.Host know the group.
 func (g *group) isVisible() bool {
-	return g.IsInitialized() && !g.isFenced && g.State().Config.Phase() != shard.Phase_PHASE_DROPPED
+	return g.IsInitialized() && !g.isFenced && g.Phase() != shard.Phase_PHASE_DROPPED
 }
 
 // Inspection describes a replica in any condition. Status.Config is nil if it is not initialized.

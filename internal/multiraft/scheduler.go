@@ -89,6 +89,7 @@ func (h *Host) flush() {
 		if output := g.Process(); output != nil {
 			h.perform(g, output)
 			callbacks = append(callbacks, output.Callbacks...)
+			h.env.Recycle(output)
 		}
 		if g.CanDestroy(g.isFenced) && !g.isDestroying {
 			h.destroyGroup(g)

@@ -13,6 +13,9 @@ import (
 	"sunkv/internal/storage"
 )
 
+// maxReusedSummaryCount bounds the unused capacity that a truncated log keeps.
+const maxReusedSummaryCount = 16
+
 type entrySummary struct {
 	term      uint64
 	sizeBytes int
@@ -88,7 +91,11 @@ func (l *Log) Truncate(index uint64) Write {
 	l.Evict(index)
 	l.sizeBytes -= sumSizes(removed)
 	l.startIndex, l.startTerm = index, removed[len(removed)-1].term
-	l.summaries = slices.Clone(l.summaries[len(removed):])
+	if cap(l.summaries) <= maxReusedSummaryCount {
+		l.summaries = slices.Delete(l.summaries, 0, len(removed))
+	} else {
+		l.summaries = slices.Clone(l.summaries[len(removed):])
+	}
 	write.Start = &Position{Index: l.startIndex, Term: l.startTerm}
 	return write
 }

@@ -2,6 +2,8 @@ package raftlog
 
 import (
 	"encoding/binary"
+	"slices"
+	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -25,21 +27,40 @@ type Write struct {
 	HardState *HardState
 }
 
+// encoder holds the buffers of a Write's keys and values.
+type encoder struct{ key, value []byte }
+
+var encoderPool = sync.Pool{New: func() any { return new(encoder) }}
+
+func (e *encoder) encodeKey(id shard.ID, index uint64) []byte {
+	e.key = appendEntryKey(e.key[:0], id, index)
+	return e.key
+}
+
+func (e *encoder) encodeEntry(entry *raftpb.Entry) []byte {
+	stored := EncodeEntry(entry)
+	sizeBytes := stored.SizeVT()
+	e.value = slices.Grow(e.value[:0], sizeBytes)[:sizeBytes]
+	_, _ = stored.MarshalToSizedBufferVT(e.value) // It has no failure case.
+	return e.value
+}
+
 // AddTo adds the write to batch.
 func (w *Write) AddTo(batch storage.Batch) {
-	var key [entryKeyBytes]byte
+	buffers := encoderPool.Get().(*encoder)
+	defer encoderPool.Put(buffers)
 	if w.DeleteTo > w.DeleteFrom+maxPointDeletionCount {
 		batch.DeleteRange(appendEntryKey(nil, w.Shard, w.DeleteFrom), appendEntryKey(nil, w.Shard, w.DeleteTo))
 	} else {
 		for index := w.DeleteFrom; index < w.DeleteTo; index++ {
-			batch.Delete(appendEntryKey(key[:0], w.Shard, index))
+			batch.Delete(buffers.encodeKey(w.Shard, index))
 		}
 	}
 	if w.Start != nil {
 		batch.Put(shard.EncodeReplicaKey(w.Shard, shard.SuffixLogStart), peer.Marshal(w.Start))
 	}
 	for _, entry := range w.Entries {
-		batch.Insert(appendEntryKey(key[:0], w.Shard, entry.GetIndex()), peer.Marshal(EncodeEntry(entry)))
+		batch.Insert(buffers.encodeKey(w.Shard, entry.GetIndex()), buffers.encodeEntry(entry))
 	}
 	if w.HardState != nil {
 		batch.Put(shard.EncodeReplicaKey(w.Shard, shard.SuffixHardState), peer.Marshal(w.HardState))
@@ -53,7 +74,12 @@ func EncodeEntry(entry *raftpb.Entry) *Entry {
 
 // Decode returns the Raft entry at index. It shares memory with e.
 func (e *Entry) Decode(index uint64) *raftpb.Entry {
-	entry := &raftpb.Entry{Term: &e.Term, Index: &index, Data: e.Data}
+	decoded := &struct {
+		entry       raftpb.Entry
+		term, index uint64
+	}{term: e.Term, index: index}
+	entry := &decoded.entry
+	entry.Term, entry.Index, entry.Data = &decoded.term, &decoded.index, e.Data
 	if e.IsMemberChange {
 		entry.Type = raftpb.EntryConfChangeV2.Enum()
 	}

@@ -184,6 +184,9 @@ func (r *Replica) startApply() {
 func (r *Replica) FinishApply(task *ApplyTask) {
 	oldConfig := r.state.Config
 	r.io.isApplying, r.state = false, task.state
+	if r.state.Config != oldConfig {
+		r.summarizeConfig()
+	}
 	if r.unapplied = r.unapplied[len(task.entries):]; len(r.unapplied) == 0 {
 		r.unapplied = nil
 	}
@@ -194,7 +197,7 @@ func (r *Replica) FinishApply(task *ApplyTask) {
 	if r.isRemoved {
 		return
 	}
-	if r.state.Config.Generation != oldConfig.Generation {
+	if r.state.Config != oldConfig && r.state.Config.Generation != oldConfig.Generation {
 		r.adoptMembers(oldConfig)
 	}
 	r.deliverResponses(task.responses)

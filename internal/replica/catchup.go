@@ -99,6 +99,7 @@ func (r *Replica) beginInstall(write *LogWrite) {
 	r.io.isInstalling = true
 	r.io.installCount++
 	r.abandonRequests(0)
+	r.summarizeConfig()
 	r.updatePeers()
 	r.releaseOlderTerms()
 }

@@ -77,7 +77,7 @@ func (r *Replica) buildView() View {
 		Stamp: r.state.Stamp, lease: r.findLease(), unapplied: r.unapplied, appliedIndex: r.state.Index,
 		visibleLimit: math.MaxUint64, installCount: r.io.installCount,
 	}
-	if r.state.Config.Phase() != shard.Phase_PHASE_SERVING {
+	if r.summary.phase != shard.Phase_PHASE_SERVING {
 		view.lease = nil
 	}
 	if r.leadership != nil && r.commit >= r.leadership.firstIndex {

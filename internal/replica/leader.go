@@ -101,7 +101,7 @@ func (r *Replica) extendFirstAppend() {
 
 func (r *Replica) isChanging() bool {
 	l := r.leadership
-	return l != nil && (l.handoff != nil || l.changeIndex > r.state.Index || r.state.Config.IsJoint())
+	return l != nil && (l.handoff != nil || l.changeIndex > r.state.Index || r.summary.isJoint)
 }
 
 func (r *Replica) canChange() bool { return r.leadership != nil && !r.isRemoved && !r.isChanging() }
@@ -110,7 +110,7 @@ func (r *Replica) processLeadership() {
 	l := r.leadership
 	if l.changeIndex <= r.state.Index {
 		l.proposedSettings = nil
-		if r.state.Config.IsJoint() {
+		if r.summary.isJoint {
 			r.leaveJoint()
 		}
 	}
@@ -120,7 +120,7 @@ func (r *Replica) processLeadership() {
 	r.stepWithheldAcks()
 	replicatedIndex := r.commit
 	for _, peer := range r.peers {
-		if r.state.Config.FindReplica(peer.Replica) != nil {
+		if peer.isMember {
 			r.processFollower(peer)
 			replicatedIndex = min(replicatedIndex, peer.follower.acked)
 		}
@@ -162,7 +162,7 @@ func (r *Replica) stepFromFollower(message *Message) {
 	r.recordAck(peer, message.Index)
 	message.Index = min(message.Index, r.computeAckLimit())
 	f.stepped = max(f.stepped, message.Index)
-	r.stepRaft(decodeMessage(message))
+	r.stepRaft(decodeMessageInto(&r.env.stepped, message))
 }
 
 // stepRepair steps a response after which even an empty append probes for lost entries.
@@ -230,12 +230,13 @@ func (r *Replica) Progress(node cluster.NodeID) shard.Progress {
 
 // isGrantee reports whether the leader wants peer to hold a lease.
 func (r *Replica) isGrantee(peer lease.Peer) bool {
-	l, settings := r.leadership, r.state.Config.Settings
+	l := r.leadership
 	if l.handoff != nil {
 		return peer.Replica == l.handoff.target
 	}
-	if l.proposedSettings != nil {
-		settings = l.proposedSettings
+	settings := l.proposedSettings
+	if settings == nil && r.summary.hasReaders {
+		settings = r.state.Config.Settings
 	}
 	return slices.Contains(settings.GetReaderNodes(), uint64(peer.Node)) && r.state.Config.FindReplica(peer.Replica).IsVoter()
 }
@@ -286,8 +287,8 @@ func (r *Replica) processFollower(peer *peerState) {
 		r.requestResync(peer)
 		return
 	}
-	hasGrant := r.holder.HasGrant(r.leaseEnvironment(), peer.Replica, r.term)
-	if f.acked == r.lastIndex && f.commit >= r.commit && hasGrant && !f.needsContact {
+	hasGrant := func() bool { return r.holder.HasGrant(r.leaseEnvironment(), peer.Replica, r.term) }
+	if f.acked == r.lastIndex && f.commit >= r.commit && hasGrant() && !f.needsContact {
 		return
 	}
 	interval := min(resendInterval<<(f.unansweredCount/2), maxContactInterval)
@@ -298,7 +299,7 @@ func (r *Replica) processFollower(peer *peerState) {
 	}
 	switch {
 	case !r.isRetryDue(peer.Node, f.lastSent, interval):
-	case f.resync.isPaused || !hasGrant:
+	case f.resync.isPaused || !hasGrant():
 		r.requestResync(peer)
 	case !r.mustYield(peer.Node):
 		r.contactFollower(peer)

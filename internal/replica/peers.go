@@ -22,6 +22,8 @@ const (
 
 type peerState struct {
 	lease.Peer
+	// isMember reports that the applied configuration contains the peer.
+	isMember bool
 	// follower is meaningful only while this replica leads.
 	follower follower
 }
@@ -35,6 +37,12 @@ func (r *Replica) findPeer(id uint64) *peerState {
 	return nil
 }
 
+// hasRemoved reports whether the applied configuration shows that a replica was removed.
+func (r *Replica) hasRemoved(id uint64) bool {
+	peer := r.findPeer(id)
+	return (peer == nil || !peer.isMember) && r.state.Config.HasRemoved(id)
+}
+
 // ensurePeer remembers where a replica is, and exchanges heartbeats with its node.
 func (r *Replica) ensurePeer(peer lease.Peer) *peerState {
 	state := r.findPeer(peer.Replica)
@@ -43,10 +51,10 @@ func (r *Replica) ensurePeer(peer lease.Peer) *peerState {
 	}
 	if len(r.peers) >= maxPeerCount {
 		r.removePeers(func(old *peerState) bool {
-			return r.state.Config.FindReplica(old.Replica) == nil && old.Replica != r.leader
+			return !old.isMember && old.Replica != r.leader
 		})
 	}
-	state = &peerState{Peer: peer}
+	state = &peerState{Peer: peer, isMember: r.state.Config.FindReplica(peer.Replica) != nil}
 	r.peers = append(r.peers, state)
 	r.env.Liveness.Watch(peer.Node)
 	return state

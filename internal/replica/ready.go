@@ -81,7 +81,8 @@ func (r *Replica) drainReady() {
 // submitLogWrite delivers the responses of write once it and all earlier writes are durable.
 func (r *Replica) submitLogWrite(write *LogWrite) {
 	if !write.isEmpty() || len(write.responses) > 0 && r.io.pendingWriteCount > 0 {
-		r.queueLogWrite(write)
+		// The copy keeps the many empty writes off the heap.
+		r.queueLogWrite(new(*write))
 	} else {
 		r.deliverResponses(write.responses)
 	}
@@ -95,9 +96,9 @@ func (r *Replica) routeRaftMessage(write *LogWrite, message *raftpb.Message) {
 				r.holder.RecordVote(response.GetTo())
 			}
 		}
-		write.responses = append(write.responses, message.Responses...)
+		write.responses = joinMessages(write.responses, message.Responses)
 	case raftpb.MsgStorageApply:
-		r.io.applyResponses = append(r.io.applyResponses, message.Responses...)
+		r.io.applyResponses = joinMessages(r.io.applyResponses, message.Responses)
 	case raftpb.MsgVote, raftpb.MsgApp:
 		// These wait for the sync. A candidate that won with an unsynced term could crash, and then lead the same term
 		// with another log. And a follower that has an entry must know a write sequence of the leader that covers it.
@@ -111,6 +112,14 @@ func (r *Replica) routeRaftMessage(write *LogWrite, message *raftpb.Message) {
 	default:
 		r.sendRaft(message)
 	}
+}
+
+// joinMessages appends second to first, and may take the memory of either.
+func joinMessages(first, second []*raftpb.Message) []*raftpb.Message {
+	if len(first) == 0 {
+		return second
+	}
+	return append(first, second...)
 }
 
 // recordEntries adds new log entries to write, and reports whether one of them changes the members.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"sunkv/internal/cluster"
 	"sunkv/internal/lease"
@@ -62,40 +63,14 @@ type Environment struct {
 	window           nodeWindow
 	// received holds the decoded entries of the append that is being stepped.
 	received []*entry
+	// stepped is the memory of the Raft message that is being stepped.
+	stepped      raftpb.Message
+	spareOutputs []*Output
 	// QueuedApplyBytes is the total SizeBytes of the ApplyTasks that wait to be run.
 	QueuedApplyBytes int
 	Results          ResultCache
 	// MaxLeaderless is the longest time that the winner of an election had known no leader while a quorum was responsive.
 	MaxLeaderless time.Duration
-}
-
-// Envelope is a message and its destination.
-type Envelope struct {
-	To      cluster.NodeID
-	Message *Message
-}
-
-// Output is the work that Process hands to the host.
-type Output struct {
-	Messages []Envelope
-	// LogWrites must be made durable in order, and each then passed to FinishLogWrite.
-	LogWrites []*LogWrite
-	// Apply must be run, and then passed to FinishApply.
-	Apply *ApplyTask
-	// Reads must be run, and each then passed to FinishRead.
-	Reads []*Read
-	// Callbacks report the outcomes of requests, and must be called in order.
-	Callbacks []func()
-	// CatchUp, if set, must be passed to the Copier, and its result to OfferState.
-	CatchUp *shard.CatchUpRequest
-	// CancelCatchUp ends the catch-up. It precedes CatchUp.
-	CancelCatchUp bool
-	// PlanMaintenance asks for a call of ProposeMaintenance.
-	PlanMaintenance bool
-	// IsChanged reports an event of shard.Observer.
-	IsChanged bool
-	// WakeAt is when Process must run again at the latest, or 0.
-	WakeAt mono.Time
 }
 
 // Replica is not safe for concurrent use, except for its Gate.
@@ -106,7 +81,8 @@ type Replica struct {
 	raw     *raft.RawNode
 	log     raftlog.Log
 	// state is the applied state. Its Config is nil until the replica is initialized.
-	state *shard.State
+	state   *shard.State
+	summary configSummary
 	// peers holds the other members, and replicas that sent a message but are not in the applied configuration.
 	peers []*peerState
 
@@ -147,6 +123,12 @@ type Replica struct {
 	// output is nil while there is none.
 	output *Output
 	wakeAt mono.Time
+}
+
+// configSummary holds what every event needs of the applied configuration, whose memory is rarely in the CPU's cache.
+type configSummary struct {
+	phase               shard.Phase
+	isJoint, hasReaders bool
 }
 
 // reportedStatus is what observers were last told.
@@ -194,6 +176,7 @@ func Load(env *Environment, id shard.ID, stored Stored) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.summarizeConfig()
 	r.updatePeers()
 	if contact := stored.HardState.ContactReplica; contact != 0 && !r.IsInitialized() {
 		r.ensurePeer(lease.Peer{Replica: contact, Node: cluster.NodeID(stored.HardState.ContactNode)})
@@ -225,6 +208,15 @@ func Create(env *Environment, config *shard.Config) (*Replica, error) {
 	return r, nil
 }
 
+// summarizeConfig must follow every change of the applied configuration.
+func (r *Replica) summarizeConfig() {
+	config := r.state.Config
+	r.summary = configSummary{phase: config.Phase(), isJoint: config.IsJoint(), hasReaders: len(config.GetSettings().GetReaderNodes()) > 0}
+	for _, peer := range r.peers {
+		peer.isMember = config.FindReplica(peer.Replica) != nil
+	}
+}
+
 // ID returns the replica id.
 func (r *Replica) ID() uint64 { return r.id }
 
@@ -233,6 +225,9 @@ func (r *Replica) IsInitialized() bool { return r.state.Config != nil }
 
 // State returns the applied state, which must not be modified.
 func (r *Replica) State() *shard.State { return r.state }
+
+// Phase returns the phase of the applied state.
+func (r *Replica) Phase() shard.Phase { return r.summary.phase }
 
 // Gate returns the part of the replica that other goroutines may use.
 func (r *Replica) Gate() *Gate { return &r.gate }
@@ -282,13 +277,6 @@ func (r *Replica) Process() *Output {
 	output := r.output
 	r.output = nil
 	return output
-}
-
-func (r *Replica) ensureOutput() *Output {
-	if r.output == nil {
-		r.output = &Output{}
-	}
-	return r.output
 }
 
 // hasReached reports whether deadline has come. If not, Process runs again then.

@@ -10,24 +10,51 @@ const (
 
 type writeID struct{ session, sequence uint64 }
 
-// ResultCache keeps the results of a node's latest applied writes, so that a new leader can answer a repeated one.
-type ResultCache struct {
-	current, previous map[writeID][]byte
-	currentBytes      int
+// resultGeneration is a list of results. Only a repeated write looks one up, so the list is indexed on demand.
+type resultGeneration struct {
+	ids []writeID
+	// ends holds the offset in data at which each result ends.
+	ends []int
+	data []byte
+	// positions indexes the first indexedCount results.
+	positions    map[writeID]int
+	indexedCount int
 }
 
+// ResultCache keeps the results of a node's latest applied writes, so that a new leader can answer a repeated one.
+type ResultCache struct{ current, previous resultGeneration }
+
 func (c *ResultCache) add(write *shard.Write, result []byte) {
-	if c.current == nil || len(c.current) >= maxCachedResultCount || c.currentBytes >= maxCachedResultBytes {
-		c.previous, c.current, c.currentBytes = c.current, make(map[writeID][]byte, len(c.current)), 0
+	g := &c.current
+	if len(g.ids) >= maxCachedResultCount || len(g.data) >= maxCachedResultBytes {
+		c.previous, c.current = c.current, resultGeneration{ids: c.previous.ids[:0], ends: c.previous.ends[:0], data: make([]byte, 0, len(g.data))}
 	}
-	c.current[writeID{write.Session, write.Sequence}] = result
-	c.currentBytes += cap(result)
+	g.data = append(g.data, result...)
+	g.ids, g.ends = append(g.ids, writeID{write.Session, write.Sequence}), append(g.ends, len(g.data))
 }
 
 func (c *ResultCache) find(write *shard.Write) (result []byte, found bool) {
 	id := writeID{write.Session, write.Sequence}
-	if result, found = c.current[id]; !found {
-		result, found = c.previous[id]
+	if result, found = c.current.find(id); !found {
+		result, found = c.previous.find(id)
 	}
 	return result, found
+}
+
+func (g *resultGeneration) find(id writeID) (result []byte, found bool) {
+	if g.positions == nil {
+		g.positions = make(map[writeID]int, len(g.ids))
+	}
+	for ; g.indexedCount < len(g.ids); g.indexedCount++ {
+		g.positions[g.ids[g.indexedCount]] = g.indexedCount
+	}
+	position, found := g.positions[id]
+	if !found {
+		return nil, false
+	}
+	start, end := 0, g.ends[position]
+	if position > 0 {
+		start = g.ends[position-1]
+	}
+	return g.data[start:end:end], true
 }

@@ -30,7 +30,7 @@ func (r *Replica) Step(node cluster.NodeID, message *Message) {
 	switch {
 	case r.isRemoved && message.Kind != Kind_KIND_RELEASE_ACK:
 	case message.From == r.id || message.From == raft.None || raft.IsLocalMsgTarget(message.From):
-	case message.Kind == Kind_KIND_GRANT && r.state.Config.HasRemoved(message.From):
+	case message.Kind == Kind_KIND_GRANT && r.hasRemoved(message.From):
 		// A removed replica sends no inquiry while a grant binds it to its leader, so the grant is released.
 		message.Kind = Kind_KIND_REVOKE
 		r.stepLease(from, message)
@@ -40,7 +40,7 @@ func (r *Replica) Step(node cluster.NodeID, message *Message) {
 		r.learnConfig(message.Config)
 	case message.Kind == Kind_KIND_INQUIRY:
 		r.answerInquiry(from)
-	case r.state.Config.HasRemoved(message.From):
+	case r.hasRemoved(message.From):
 		r.sendMembers(from)
 	case message.Term == 0:
 	case message.Kind.IsFromLeader():
@@ -79,7 +79,7 @@ func (r *Replica) stepFromLeader(from lease.Peer, message *Message) {
 			// To the leader this is a lost append, which it repeats after a heartbeat.
 			return
 		}
-		if !r.stepAppend(decodeMessage(message)) {
+		if !r.stepAppend(decodeMessageInto(&r.env.stepped, message)) {
 			return
 		}
 	}
@@ -121,7 +121,13 @@ func (r *Replica) stepLocal(from uint64, message *Message) {
 
 // decodeMessage returns a Raft message that points into message.
 func decodeMessage(message *Message) *raftpb.Message {
-	decoded := &raftpb.Message{
+	return decodeMessageInto(&raftpb.Message{}, message)
+}
+
+// decodeMessageInto overwrites decoded. Raft keeps the fields of an append, a heartbeat or an acknowledgement, but not
+// the message itself.
+func decodeMessageInto(decoded *raftpb.Message, message *Message) *raftpb.Message {
+	*decoded = raftpb.Message{
 		Type: (*raftpb.MessageType)(&message.Kind), From: &message.From, To: &message.To, Term: &message.Term,
 		Index: &message.Index, LogTerm: &message.LogTerm, Commit: &message.Commit,
 		Reject: &message.Reject, RejectHint: &message.RejectHint,

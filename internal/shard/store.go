@@ -59,7 +59,8 @@ func PutState(batch storage.Batch, state *State, includeConfig bool) {
 	id := state.Config.ShardID()
 	applied := state.CopyShallow()
 	applied.Config = nil
-	batch.Put(EncodeReplicaKey(id, SuffixApplied), peer.Marshal(applied))
+	encoded, _ := applied.MarshalVT() // It has no failure case. Unlike peer.Marshal, it leaves applied on the stack.
+	batch.Put(EncodeReplicaKey(id, SuffixApplied), encoded)
 	if includeConfig {
 		batch.Put(EncodeReplicaKey(id, SuffixConfig), peer.Marshal(state.Config))
 	}
