@@ -16,6 +16,9 @@ const (
 	// A log is truncated once this many entries, or all entries of a log of this size, are no longer needed.
 	truncationEntryCount = 16
 	truncationBytes      = 32 << 10
+	// appendTruncationEntryCount applies instead if the truncation can share the write of an append. Entries that are
+	// deleted that early usually never leave the store's write buffer.
+	appendTruncationEntryCount = 4
 )
 
 // storageProgress tracks the work that the replica has handed to its host.
@@ -207,17 +210,32 @@ func (r *Replica) truncateLog() {
 		return
 	}
 	index := min(r.replicatedIndex, applied)
-	isLarge := r.log.SizeBytes() >= truncationBytes
+	isLarge, queuedAppend := r.log.SizeBytes() >= truncationBytes, r.findQueuedAppend()
 	switch {
 	case applied-start > r.env.MaxLogEntryCount || r.log.SizeBytes() > r.env.MaxLogBytes:
 		index = max(index, start+(applied-start+3)/4)
-	case index >= start+truncationEntryCount:
+	case index >= start+truncationEntryCount, index >= start+appendTruncationEntryCount && queuedAppend != nil:
 	case isLarge && index == r.lastIndex:
 		r.announceTruncation()
 	default:
 		return
 	}
-	r.queueLogWrite(&LogWrite{Write: r.log.Truncate(index)})
+	if write := r.log.Truncate(index); queuedAppend != nil {
+		queuedAppend.DeleteFrom, queuedAppend.DeleteTo, queuedAppend.Start = write.DeleteFrom, write.DeleteTo, write.Start
+	} else {
+		r.queueLogWrite(&LogWrite{Write: write})
+	}
+}
+
+// findQueuedAppend returns the last write of the pending output if it adds entries and removes none, or else nil.
+func (r *Replica) findQueuedAppend() *LogWrite {
+	if r.output == nil || len(r.output.LogWrites) == 0 {
+		return nil
+	}
+	if write := r.output.LogWrites[len(r.output.LogWrites)-1]; len(write.Entries) > 0 && write.DeleteTo == 0 && write.Start == nil {
+		return write
+	}
+	return nil
 }
 
 // raftStorage adds the replica's state to its log.
