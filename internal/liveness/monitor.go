@@ -20,7 +20,7 @@ const (
 	PromiseDuration = 1500 * time.Millisecond
 	// HeartbeatInterval is the time between heartbeats to one peer.
 	HeartbeatInterval = 250 * time.Millisecond
-	// SilenceTimeout is how long a peer may be silent, or a log write pending, before this node stops renewing.
+	// SilenceTimeout is how long a peer may be silent, or a write to the disk pending, before this node stops renewing.
 	SilenceTimeout = 600 * time.Millisecond
 
 	// validDuration is how long a holder relies on a promise. The margin covers clock rates of 0.95 to 1.05.
@@ -247,7 +247,7 @@ func (m *Monitor) sendHeartbeat(state *peerState) {
 	heartbeat := &Heartbeat{
 		SendTime: int64(m.config.Loop.Now()),
 		// Rule 16: a node that cannot hear the peer, or cannot write or apply its log, lets the peer's promise lapse.
-		Renew:      state.isResponsive && !m.IsLogStalled() && !m.isApplyStalled(),
+		Renew:      state.isResponsive && !m.IsLogStalled() && !m.IsApplyStalled(),
 		WallTime:   m.config.Loop.WallTime().UnixMilli(),
 		IsWatching: state.watchCount > 0,
 	}

@@ -29,7 +29,7 @@ func TestLongApplyJobIsNotAStall(t *testing.T) {
 	world := virtual.NewWorld(virtual.Config{})
 	node := world.StartNode(cluster.Node{ID: 1})
 	monitor := liveness.NewMonitor(liveness.Config{Loop: node, Network: node, Logger: slog.New(slog.NewTextHandler(&log, nil))})
-	machine := &progressMachine{StateMachine: &slowMachine{world: world, writeDuration: liveness.ApplyTimeout / 2}, monitor: monitor}
+	machine := &progressMachine{StateMachine: &slowMachine{world: world, writeDuration: liveness.SilenceTimeout / 2}, monitor: monitor}
 	monitor.NoteApplyProgress()
 	for range 10 {
 		machine.Apply(nil, nil)
@@ -38,8 +38,8 @@ func TestLongApplyJobIsNotAStall(t *testing.T) {
 		t.Fatalf("a job that made progress counted as stalled: %s", &log)
 	}
 	monitor.NoteApplyProgress()
-	world.RunFor(liveness.ApplyTimeout)
+	world.RunFor(liveness.SilenceTimeout)
 	if monitor.NoteApplyDone(); log.Len() == 0 {
-		t.Fatalf("a job without progress for %v did not count as stalled", liveness.ApplyTimeout)
+		t.Fatalf("a job without progress for %v did not count as stalled", liveness.SilenceTimeout)
 	}
 }

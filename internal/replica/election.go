@@ -203,10 +203,13 @@ func (r *Replica) campaign() {
 	backoff := min(max(now.Sub(e.electableSince)-tieBreakDuration, 0)/4, time.Second)
 	e.lastCampaign, e.permit = now, permitNone
 	e.campaignAt = now.Add(r.drawDuration(minCampaignInterval, maxCampaignInterval) + backoff)
-	if e.isFirst && r.role == raft.StateFollower && r.isSupportedByQuorum() {
+	switch {
+	case r.env.Liveness.IsApplyStalled():
+		// It could not serve, and the term of a lost election would delay the other voters.
+	case e.isFirst && r.role == raft.StateFollower && r.isSupportedByQuorum():
 		// A new shard has no leader to disturb, so its first election skips the pre-vote.
 		r.stepLocal(r.peers[0].Replica, &Message{Kind: Kind_KIND_TIMEOUT_NOW})
-	} else {
+	default:
 		_ = r.raw.Campaign()
 		r.drainReady()
 	}

@@ -11,6 +11,7 @@ import (
 	"sunkv/internal/coretest"
 	"sunkv/internal/eventloop"
 	"sunkv/internal/history"
+	"sunkv/internal/kv"
 	"sunkv/internal/liveness"
 	"sunkv/internal/placement"
 	"sunkv/internal/replica"
@@ -151,12 +152,24 @@ func TestWritesResumeWhenLeaderAppliesNothing(t *testing.T) {
 	}
 }
 
-// Each job takes longer than a log write may, and the worker is never idle.
+// a is the first voter of a new shard, whose election would skip the pre-vote.
+func TestNodeThatAppliesNothingDoesNotCampaign(t *testing.T) {
+	f := startFixture(t, longLinks)
+	f.a.StallQueue(eventloop.QueueApply, stallDuration)
+	f.runWriter(f.d, recoveryTimeout+time.Second, recoveryTimeout)
+	f.a.Executor.Submit(f.NewRequest(f.a, "SET", "{new}key", "value"), func(kv.Response) {})
+	f.RunFor(recoveryTimeout)
+	id, _ := f.a.Host.FindShard("new")
+	status, _ := f.a.Host.Status(id)
+	f.require(status.Leader != 0 && status.Term == 2, "outage: the new shard has leader %d in term %d, expected one election", status.Leader, status.Term)
+}
+
+// Each job counts as stalled before it ends, and the worker is never idle.
 func TestLeaderThatAppliesSlowlyKeepsItsLease(t *testing.T) {
 	f := startFixture(t, longLinks)
 	term := f.readStatus(f.a).Term
 	for range 20 {
-		const jobDuration = liveness.ApplyTimeout * 9 / 10
+		const jobDuration = time.Second
 		f.a.StallQueue(eventloop.QueueApply, jobDuration)
 		f.proposePadding(f.a, f.id, 0, 1)
 		f.RunFor(jobDuration + 10*time.Millisecond)
