@@ -27,6 +27,11 @@ type Promise struct {
 // HasEnded reports whether the promise has expired, which ends its grants. Observers are told when this changes.
 func (p *Promise) HasEnded() bool { return p.hasEnded }
 
+// IsRenewed reports whether the peer has asked for renewal within SilenceTimeout.
+func (p *Promise) IsRenewed(now mono.Time) bool {
+	return p.until.Sub(now) > PromiseDuration-SilenceTimeout
+}
+
 // NextSequence returns a number for a new grant. It increases within the epoch.
 func (p *Promise) NextSequence() uint64 {
 	p.lastSequence++

@@ -74,7 +74,13 @@ func (r *Replica) processHandoff() {
 		return
 	}
 	// A node that has just started would ignore the transfer (rule 3), and writes would wait until it times out.
-	if promise := r.env.Liveness.FindPromise(target.Node); promise == nil || !r.hasReached(promise.Since.Add(liveness.PromiseDuration)) {
+	promise := r.env.Liveness.FindPromise(target.Node)
+	if promise == nil || !r.hasReached(promise.Since.Add(liveness.PromiseDuration)) {
+		return
+	}
+	// After a stall of its disk (rule 16), the target's lease could end right after the transfer.
+	if !promise.IsRenewed(r.env.Now) {
+		r.hasReached(r.env.Now.Add(liveness.HeartbeatInterval))
 		return
 	}
 	isBoundToOther := r.grantor.IsBoundTo(func(holder lease.Peer) bool { return holder.Replica != h.target })
