@@ -16,10 +16,14 @@ type bufferTables struct {
 }
 
 func (t *bufferTables) findLatest(key []byte) *version {
-	if found := t.active.findLatest(key); found != nil {
+	if *t == (bufferTables{}) {
+		return nil
+	}
+	hash := hashKey(key)
+	if found := t.active.findLatest(hash, key); found != nil {
 		return found
 	}
-	return t.frozen.findLatest(key)
+	return t.frozen.findLatest(hash, key)
 }
 
 // overlay returns a Reader of the tables' current writes on top of below.

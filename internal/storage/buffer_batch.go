@@ -17,10 +17,10 @@ const (
 type batchMemory struct {
 	encoded, merged []byte
 	// table indexes the writes of an indexedBatch.
-	table writeTable
+	table *writeTable
 }
 
-var batchMemoryPool = sync.Pool{New: func() any { return &batchMemory{table: writeTable{latest: map[string]*version{}}} }}
+var batchMemoryPool = sync.Pool{New: func() any { return &batchMemory{table: newWriteTable(0)} }}
 
 // bufferedBatch is the Batch of a bufferedEngine.
 type bufferedBatch struct {
@@ -99,11 +99,15 @@ type indexedBatch struct {
 	err error
 }
 
-func (b *indexedBatch) Put(key, value []byte) { b.table.addLocked(b.add(write{key, value, kindPut})) }
+func (b *indexedBatch) Put(key, value []byte) {
+	b.table.addLocked(hashKey(key), b.add(write{key, value, kindPut}))
+}
 
 func (b *indexedBatch) Insert(key, value []byte) { b.Put(key, value) }
 
-func (b *indexedBatch) Delete(key []byte) { b.table.addLocked(b.add(write{key, nil, kindDelete})) }
+func (b *indexedBatch) Delete(key []byte) {
+	b.table.addLocked(hashKey(key), b.add(write{key, nil, kindDelete}))
+}
 
 // DeleteRange deletes the keys that exist now, one by one.
 func (b *indexedBatch) DeleteRange(lower, upper []byte) {
@@ -114,7 +118,7 @@ func (b *indexedBatch) DeleteRange(lower, upper []byte) {
 }
 
 func (b *indexedBatch) Get(key, buffer []byte) ([]byte, bool, error) {
-	if found := b.table.latest[string(key)]; found != nil {
+	if _, found := b.table.findSlotLocked(hashKey(key), key); found != nil {
 		return found.appendValue(buffer)
 	}
 	return b.engine.Get(key, buffer)

@@ -60,7 +60,7 @@ type sortableWrite struct {
 
 // listFinalWrites returns the last write of each key of a frozen table, in key order.
 func listFinalWrites(table *writeTable) []sortableWrite {
-	writes := make([]sortableWrite, 0, len(table.latest))
+	writes := make([]sortableWrite, 0, len(table.keys))
 	for sequence := range table.writeCount {
 		if v := table.findVersionAt(sequence); v.isFinal() {
 			writes = append(writes, sortableWrite{v, pebble.DefaultComparer.AbbreviatedKey(v.key)})
@@ -107,7 +107,7 @@ func (e *bufferedEngine) replay() error {
 			// An interrupted checkpoint may have stored the key, so that a later deletion does not cancel it.
 			w.kind = kindPut
 		}
-		table.addLocked(w)
+		table.addLocked(hashKey(w.key), w)
 	}
 	var recordErr error
 	scanErr := e.base.Scan([]byte{PrefixRedo}, []byte{PrefixRedo + 1}, false, func(key, record []byte) bool {

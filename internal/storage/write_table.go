@@ -2,15 +2,24 @@ package storage
 
 import (
 	"bytes"
+	"hash/maphash"
+	"math/bits"
 	"sync"
 	"unsafe"
 )
 
 const (
-	// versionOverheadBytes estimates the memory of a version and of its entry in writeTable.latest.
+	// versionOverheadBytes estimates the memory of a version and of its slot.
 	versionOverheadBytes = 128
 	slabLength           = 256
+	minSlotCount         = 64
+	// preloadCount is the number of writes whose cache misses overlap.
+	preloadCount = 32
 )
+
+var keySeed = maphash.MakeSeed()
+
+func hashKey(key []byte) uint32 { return uint32(maphash.Bytes(keySeed, key)) }
 
 // version is a point write in a writeTable. Only isReplaced ever changes.
 type version struct {
@@ -33,67 +42,144 @@ func (v *version) appendValue(buffer []byte) ([]byte, bool, error) {
 // isFinal reports whether a checkpoint must store v. No write may be added to its table any more.
 func (v *version) isFinal() bool { return !v.isReplaced && (v.kind != kindDelete || !v.wasAbsent) }
 
-// writeTable holds point writes with all their versions. It is a hash table, and sorts only the keys of the shards
-// that are scanned. It is safe for concurrent use.
+// versionSlot refers to the last write of a key. It is empty if nextSequence is 0.
+type versionSlot struct {
+	hash uint32
+	// nextSequence is the sequence of that write plus 1.
+	nextSequence uint32
+}
+
+// writeTable holds point writes with all their versions. It is a hash table with linear probing, and sorts only the
+// keys of the shards that are scanned. It is safe for concurrent use. Unlike a map, it can preload its slots.
 type writeTable struct {
-	mutex  sync.RWMutex
-	latest map[string]*version
-	// keys lists the keys of latest in the order of their first writes.
+	mutex sync.RWMutex
+	// The length of slots is a power of two, and at most half of them are used.
+	slots []versionSlot
+	// keys lists the distinct keys in the order of their first writes.
 	keys []string
 	// slabs holds the versions in order. Their addresses never change.
 	slabs      []*[slabLength]version
 	writeCount int
+	// preloadSum keeps the compiler from removing the loads of preloadLocked.
+	preloadSum uint32
 
 	order keyOrder
 }
 
+func countSlots(keyCount int) int { return max(1<<bits.Len(uint(2*keyCount)), minSlotCount) }
+
 func newWriteTable(expectedKeyCount int) *writeTable {
-	return &writeTable{latest: make(map[string]*version, expectedKeyCount), keys: make([]string, 0, expectedKeyCount)}
+	return &writeTable{slots: make([]versionSlot, countSlots(expectedKeyCount)), keys: make([]string, 0, expectedKeyCount)}
 }
 
-// reset empties a table that nothing refers to any more.
+// reset empties a table that nothing refers to any more. The next use starts with the slots that the last one needed.
 func (t *writeTable) reset() {
 	if t.writeCount > 0 {
-		clear(t.latest)
-		*t = writeTable{latest: t.latest, keys: t.keys[:0], slabs: t.slabs}
+		*t = writeTable{slots: t.slots[:min(countSlots(len(t.keys)), len(t.slots))], keys: t.keys[:0], slabs: t.slabs}
+		clear(t.slots)
 	}
-}
-
-// addLocked adds w, whose memory must never change. The caller holds the mutex, unless the table is not shared.
-func (t *writeTable) addLocked(w write) {
-	if t.writeCount == len(t.slabs)*slabLength {
-		t.slabs = append(t.slabs, new([slabLength]version))
-	}
-	key, added := unsafe.String(unsafe.SliceData(w.key), len(w.key)), t.findVersionAt(t.writeCount)
-	*added = version{write: w, sequence: t.writeCount, previous: t.latest[key], wasAbsent: w.kind == kindInsert}
-	if previous := added.previous; previous != nil {
-		previous.isReplaced, added.wasAbsent = true, previous.wasAbsent
-	} else {
-		t.keys = append(t.keys, key)
-	}
-	t.latest[key] = added
-	t.writeCount++
 }
 
 func (t *writeTable) findVersionAt(sequence int) *version {
 	return &t.slabs[sequence/slabLength][sequence%slabLength]
 }
 
+// findSlotLocked returns the slot of key and its last write, or an empty slot and nil.
+func (t *writeTable) findSlotLocked(hash uint32, key []byte) (*versionSlot, *version) {
+	for index := int(hash); ; index++ {
+		slot := &t.slots[index&(len(t.slots)-1)]
+		if slot.nextSequence == 0 {
+			return slot, nil
+		}
+		if slot.hash == hash {
+			if latest := t.findVersionAt(int(slot.nextSequence - 1)); bytes.Equal(latest.key, key) {
+				return slot, latest
+			}
+		}
+	}
+}
+
+func (t *writeTable) growLocked() {
+	old := t.slots
+	t.slots = make([]versionSlot, 2*len(old))
+	for _, slot := range old {
+		if slot.nextSequence == 0 {
+			continue
+		}
+		index := int(slot.hash)
+		for t.slots[index&(len(t.slots)-1)].nextSequence != 0 {
+			index++
+		}
+		t.slots[index&(len(t.slots)-1)] = slot
+	}
+}
+
+// addLocked adds w, whose memory must never change. The caller holds the mutex, unless the table is not shared.
+func (t *writeTable) addLocked(hash uint32, w write) {
+	if 2*len(t.keys) >= len(t.slots) {
+		t.growLocked()
+	}
+	if t.writeCount == len(t.slabs)*slabLength {
+		t.slabs = append(t.slabs, new([slabLength]version))
+	}
+	slot, previous := t.findSlotLocked(hash, w.key)
+	added := t.findVersionAt(t.writeCount)
+	*added = version{write: w, sequence: t.writeCount, previous: previous, wasAbsent: w.kind == kindInsert}
+	if previous != nil {
+		previous.isReplaced, added.wasAbsent = true, previous.wasAbsent
+	} else {
+		t.keys = append(t.keys, unsafe.String(unsafe.SliceData(w.key), len(w.key)))
+	}
+	t.writeCount++
+	*slot = versionSlot{hash: hash, nextSequence: uint32(t.writeCount)}
+}
+
+// preloadLocked reads the slots, versions and keys that writes with hashes will most likely touch. The loads of each
+// loop are independent, so the CPU waits for their cache misses together.
+func (t *writeTable) preloadLocked(hashes []uint32) {
+	var slots [preloadCount]versionSlot
+	for index, hash := range hashes {
+		slots[index] = t.slots[int(hash)&(len(t.slots)-1)]
+	}
+	for index, hash := range hashes {
+		if slot := slots[index]; slot.hash == hash && slot.nextSequence != 0 {
+			if latest := t.findVersionAt(int(slot.nextSequence - 1)); len(latest.key) > 0 {
+				t.preloadSum += uint32(latest.key[0]) + uint32(latest.sequence)
+			}
+		}
+	}
+}
+
 // addRecord adds the writes of a redo record atomically, and keeps its memory.
 func (t *writeTable) addRecord(record []byte) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return decodeWrites(record, t.addLocked)
+	writes, hashes := make([]write, 0, preloadCount), make([]uint32, 0, preloadCount)
+	addDecoded := func() {
+		t.preloadLocked(hashes)
+		for index, w := range writes {
+			t.addLocked(hashes[index], w)
+		}
+		writes, hashes = writes[:0], hashes[:0]
+	}
+	err := decodeWrites(record, func(w write) {
+		if writes, hashes = append(writes, w), append(hashes, hashKey(w.key)); len(writes) == preloadCount {
+			addDecoded()
+		}
+	})
+	addDecoded()
+	return err
 }
 
 // findLatest returns the last write of key, or nil. A nil table is empty.
-func (t *writeTable) findLatest(key []byte) *version {
+func (t *writeTable) findLatest(hash uint32, key []byte) *version {
 	if t == nil {
 		return nil
 	}
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return t.latest[string(key)]
+	_, latest := t.findSlotLocked(hash, key)
+	return latest
 }
 
 // listKeys returns the keys in [lower, upper) in ascending order. The result must not be modified.
@@ -105,95 +191,4 @@ func (t *writeTable) listKeys(lower, upper []byte) []string {
 	keys := t.keys
 	t.mutex.RUnlock()
 	return t.order.selectRange(keys, string(lower), string(upper))
-}
-
-// overlay returns a Reader of the table's current writes on top of below. It does not see later writes.
-func (t *writeTable) overlay(below Reader) Reader {
-	if t == nil {
-		return below
-	}
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	return &tableReader{table: t, writeCount: t.writeCount, below: below}
-}
-
-// tableReader reads the first writeCount writes of a table on top of another Reader.
-type tableReader struct {
-	table      *writeTable
-	writeCount int
-	below      Reader
-}
-
-func (r *tableReader) findVersion(key []byte) *version {
-	found := r.table.findLatest(key)
-	for found != nil && found.sequence >= r.writeCount {
-		found = found.previous
-	}
-	return found
-}
-
-func (r *tableReader) Get(key, buffer []byte) ([]byte, bool, error) {
-	if found := r.findVersion(key); found != nil {
-		return found.appendValue(buffer)
-	}
-	return r.below.Get(key, buffer)
-}
-
-// Scan merges the table's keys with those below. It visits nothing before the Reader below has visited a key or
-// succeeded.
-func (r *tableReader) Scan(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) error {
-	keys := r.table.listKeys(lower, upper)
-	if len(keys) == 0 {
-		return r.below.Scan(lower, upper, reverse, visit)
-	}
-	merge := tableMerge{reader: r, keys: keys, reverse: reverse, visit: visit}
-	merge.advance()
-	err := r.below.Scan(lower, upper, reverse, merge.visitBelow)
-	for err == nil && merge.next != nil && !merge.isStopped {
-		merge.visitNext()
-	}
-	return err
-}
-
-// tableMerge is the state of one tableReader.Scan.
-type tableMerge struct {
-	reader *tableReader
-	// next is the table's next write in scan order, or nil. keys holds the keys that follow it.
-	next      *version
-	keys      []string
-	reverse   bool
-	visit     func(key, value []byte) bool
-	isStopped bool
-}
-
-func (m *tableMerge) advance() {
-	for m.next = nil; m.next == nil && len(m.keys) > 0; {
-		var key string
-		if last := len(m.keys) - 1; m.reverse {
-			key, m.keys = m.keys[last], m.keys[:last]
-		} else {
-			key, m.keys = m.keys[0], m.keys[1:]
-		}
-		m.next = m.reader.findVersion([]byte(key))
-	}
-}
-
-func (m *tableMerge) visitNext() {
-	m.isStopped = m.next.kind != kindDelete && !m.visit(m.next.key, m.next.value)
-	m.advance()
-}
-
-// visitBelow visits the table's writes that precede key, and then key unless the table replaces it.
-func (m *tableMerge) visitBelow(key, value []byte) bool {
-	for m.next != nil {
-		order := bytes.Compare(m.next.key, key)
-		if order > 0 && !m.reverse || order < 0 && m.reverse {
-			break
-		}
-		if m.visitNext(); m.isStopped || order == 0 {
-			return !m.isStopped
-		}
-	}
-	m.isStopped = !m.visit(key, value)
-	return !m.isStopped
 }
