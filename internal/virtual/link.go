@@ -9,17 +9,23 @@ import (
 
 const regionalRoundTrip = time.Millisecond
 
-// link is one direction of a region pair. All its messages share one first-in, first-out queue.
+// link is one direction of a region pair. Unless it has a shaper, all its messages share one first-in, first-out queue.
 type link struct {
 	delay     time.Duration
 	mbitS     float64
 	busyUntil time.Duration
+	shaper    *distributedShaper
 }
 
-// transmit queues byteCount bytes at now, and returns when they arrive.
-func (l *link) transmit(now time.Duration, byteCount int) time.Duration {
+// transmit queues byteCount bytes of sender at now, and returns when they arrive.
+func (l *link) transmit(sender cluster.NodeID, now time.Duration, byteCount int) time.Duration {
 	if l.mbitS == 0 {
 		return now + l.delay
+	}
+	if l.shaper != nil {
+		departure := l.shaper.enqueue(sender, now, byteCount, l.mbitS*1e6/8)
+		l.busyUntil = max(l.busyUntil, departure)
+		return departure + l.delay
 	}
 	l.busyUntil = max(l.busyUntil, now) + time.Duration(float64(byteCount)*8e3/l.mbitS)
 	return l.busyUntil + l.delay
@@ -31,6 +37,9 @@ func (w *World) ensureLink(from, to string) *link {
 		found = &link{delay: regionalRoundTrip / 2}
 		if from != to {
 			found = &link{delay: w.config.RoundTrip(from, to) / 2, mbitS: w.config.LinkMbitS}
+			if w.config.HasQueuePerSender {
+				found.shaper = &distributedShaper{}
+			}
 		}
 		w.links[[2]string{from, to}] = found
 	}
@@ -40,7 +49,7 @@ func (w *World) ensureLink(from, to string) *link {
 // SetLinkRate sets the capacity from one region to another. 0 is unlimited.
 func (w *World) SetLinkRate(from, to string, mbitS float64) { w.ensureLink(from, to).mbitS = mbitS }
 
-// LinkBacklog returns how long a message from one region to another would now wait in the link's queue.
+// LinkBacklog returns how long a message from one region to another would now wait in the link's longest queue.
 func (w *World) LinkBacklog(from, to string) time.Duration {
 	return max(w.ensureLink(from, to).busyUntil-w.now, 0)
 }

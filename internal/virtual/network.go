@@ -95,7 +95,7 @@ func (n *Node) Send(to cluster.NodeID, class peer.Class, kind peer.Kind, payload
 	if !world.blocked[[2]cluster.NodeID{n.Self.ID, to}] {
 		wireBytes := len(payload) + frameOverheadBytes
 		connection.traffic.sentBytes[class] += uint64(wireBytes)
-		connection.lastArrival = max(connection.lastArrival, connection.link.transmit(world.now, wireBytes))
+		connection.lastArrival = max(connection.lastArrival, connection.link.transmit(n.Self.ID, world.now, wireBytes))
 		acknowledgedAt = connection.lastArrival + connection.link.delay
 		if isPassed {
 			world.carry(packet, connection.lastArrival)

@@ -21,6 +21,9 @@ type Config struct {
 	RoundTrip func(from, to string) time.Duration
 	// LinkMbitS is the capacity of each direction of each region pair, or 0 for unlimited.
 	LinkMbitS float64
+	// HasQueuePerSender replaces each link's shared queue with one for each sending node, which drains at the node's fair
+	// share of the capacity. The shares follow the nodes' usage with a lag.
+	HasQueuePerSender bool
 	// MaxQueuedBytes is the QueuedBytes from which Send refuses messages. The default is 32 MiB.
 	MaxQueuedBytes int
 	// MaxWorkLatency bounds the random duration of a job on each queue. The default is 2 ms for eventloop.QueueLog and

@@ -55,6 +55,31 @@ func TestClassesShareOneLinkQueue(t *testing.T) {
 	}
 }
 
+func TestSenderQueuesGetLaggingFairShares(t *testing.T) {
+	const capacity = 1e6
+	var shaper distributedShaper
+	var now time.Duration
+	// send offers each node's share of the capacity for duration, and returns the delays of their last packets.
+	send := func(duration time.Duration, shares ...float64) (delays [2]time.Duration) {
+		for end := now + duration; now < end; now += time.Millisecond {
+			for index, share := range shares {
+				delays[index] = shaper.enqueue(cluster.NodeID(index+1), now, int(share*capacity/1000), capacity) - now
+			}
+		}
+		return delays
+	}
+	const maxIdleDelay = 2 * time.Millisecond
+	if delays := send(2*time.Second, 0.8, 0.1); max(delays[0], delays[1]) > maxIdleDelay {
+		t.Errorf("steady rates within the capacity have the delays %v", delays)
+	}
+	if delays := send(150*time.Millisecond, 0.1, 0.8); delays[0] > maxIdleDelay || delays[1] < 50*time.Millisecond {
+		t.Errorf("the delays are %v after the rates were exchanged, expected a queue at the second node only", delays)
+	}
+	if delays := send(2*time.Second, 0.1, 0.8); max(delays[0], delays[1]) > maxIdleDelay {
+		t.Errorf("the delays are still %v after 2s", delays)
+	}
+}
+
 func TestPauseDelaysMessagesAndPartitionLosesThem(t *testing.T) {
 	world, sender, receiver, received := startPair(Config{})
 	receiver.Pause()
