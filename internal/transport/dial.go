@@ -103,7 +103,7 @@ func (t *Transport) dialSocket(ctx context.Context, address string) (*dialedConn
 	if t.config.Proxy != nil {
 		firstHop = t.config.Proxy.Host
 	}
-	socket, err := (&net.Dialer{}).DialContext(ctx, "tcp", firstHop)
+	socket, err := (&net.Dialer{Control: selectCongestionControl}).DialContext(ctx, "tcp", firstHop)
 	if err != nil {
 		return nil, err
 	}
