@@ -19,6 +19,9 @@ const (
 	reallocationDelay = 5 * time.Millisecond
 	// maxCommonDelay bounds removeCommonDelay, so that congestion on all links at once is still found.
 	maxCommonDelay = 30 * time.Millisecond
+	// A node's rate falls linearly to minBackoffFactor as its delay approaches fullBackoffDelay above the link's mean.
+	fullBackoffDelay = 200 * time.Millisecond
+	minBackoffFactor = 0.1
 	// urgencyWeightShift makes each Urgency weigh 16 times the one below it.
 	urgencyWeightShift = 4
 )
@@ -90,6 +93,7 @@ func (a *allocator) allocate() {
 	for position, region := range regions {
 		isActive = isActive || totals[position].Urgency > 0
 		for index, rate := range divideBudget(a.updateBudget(region, totals[position], now), usages[position], nodeCount) {
+			rate *= computeBackoffFactor(usages[position][index], totals[position])
 			allocations[index].Shares = append(allocations[index].Shares, &Share{Region: region, Rate: float32(rate)})
 		}
 	}
@@ -105,13 +109,11 @@ func (a *allocator) allocate() {
 // collectUsages returns, for each region, the usage of each node, which may be nil, and their total.
 func (a *allocator) collectUsages(regions []string, nodes []cluster.NodeID) (usages [][]*Usage, totals []*Usage) {
 	for _, region := range regions {
-		regionUsages, total := make([]*Usage, len(nodes)), &Usage{}
+		regionUsages := make([]*Usage, len(nodes))
 		for index, node := range nodes {
-			if regionUsages[index] = a.reports[node].links[region]; regionUsages[index] != nil {
-				total.merge(regionUsages[index])
-			}
+			regionUsages[index] = a.reports[node].links[region]
 		}
-		usages, totals = append(usages, regionUsages), append(totals, total)
+		usages, totals = append(usages, regionUsages), append(totals, sumUsages(regionUsages))
 	}
 	return usages, totals
 }
@@ -166,6 +168,12 @@ func divideBudget(budget float64, usages []*Usage, nodeCount int) []float64 {
 		}
 	}
 	return rates
+}
+
+// computeBackoffFactor returns the part of its rate that a node keeps if its sources have longer queues than the others.
+func computeBackoffFactor(usage, total *Usage) float64 {
+	excessNs := float64(usage.GetSustainedDelayNs() - total.SustainedDelayNs)
+	return min(max(1-excessNs/float64(fullBackoffDelay), minBackoffFactor), 1)
 }
 
 func computeWeight(usage *Usage) float64 {

@@ -31,15 +31,17 @@ type Usage struct {
 	BulkRate float32                `protobuf:"fixed32,3,opt,name=bulk_rate,json=bulkRate,proto3" json:"bulk_rate,omitempty"`
 	// The rate of all traffic in the opposite direction.
 	SentRate float32 `protobuf:"fixed32,4,opt,name=sent_rate,json=sentRate,proto3" json:"sent_rate,omitempty"`
-	// The uncongested round trip, or 0 without a recent heartbeat, and the latest heartbeat's excess over it.
+	// The uncongested round trip, or 0 without a recent heartbeat, and the smallest excess over it of a peer's latest heartbeat.
 	RoundTripNs  int64 `protobuf:"varint,5,opt,name=round_trip_ns,json=roundTripNs,proto3" json:"round_trip_ns,omitempty"`
 	QueueDelayNs int64 `protobuf:"varint,6,opt,name=queue_delay_ns,json=queueDelayNs,proto3" json:"queue_delay_ns,omitempty"`
 	// The most urgent Urgency that waited for budget, or 0 if the node's rate sufficed.
 	Urgency uint32 `protobuf:"varint,7,opt,name=urgency,proto3" json:"urgency,omitempty"`
 	// The rate at which the node asked sources for bulk data.
 	RequestedRate float32 `protobuf:"fixed32,8,opt,name=requested_rate,json=requestedRate,proto3" json:"requested_rate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The largest excess that both of a peer's last two heartbeats had.
+	SustainedDelayNs int64 `protobuf:"varint,9,opt,name=sustained_delay_ns,json=sustainedDelayNs,proto3" json:"sustained_delay_ns,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Usage) Reset() {
@@ -124,6 +126,13 @@ func (x *Usage) GetUrgency() uint32 {
 func (x *Usage) GetRequestedRate() float32 {
 	if x != nil {
 		return x.RequestedRate
+	}
+	return 0
+}
+
+func (x *Usage) GetSustainedDelayNs() int64 {
+	if x != nil {
+		return x.SustainedDelayNs
 	}
 	return 0
 }
@@ -281,7 +290,7 @@ var File_internal_bandwidth_bandwidth_proto protoreflect.FileDescriptor
 
 const file_internal_bandwidth_bandwidth_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/bandwidth/bandwidth.proto\x12\x0fsunkv.bandwidth\"\x81\x02\n" +
+	"\"internal/bandwidth/bandwidth.proto\x12\x0fsunkv.bandwidth\"\xaf\x02\n" +
 	"\x05Usage\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1b\n" +
 	"\tlive_rate\x18\x02 \x01(\x02R\bliveRate\x12\x1b\n" +
@@ -290,7 +299,8 @@ const file_internal_bandwidth_bandwidth_proto_rawDesc = "" +
 	"\rround_trip_ns\x18\x05 \x01(\x03R\vroundTripNs\x12$\n" +
 	"\x0equeue_delay_ns\x18\x06 \x01(\x03R\fqueueDelayNs\x12\x18\n" +
 	"\aurgency\x18\a \x01(\rR\aurgency\x12%\n" +
-	"\x0erequested_rate\x18\b \x01(\x02R\rrequestedRate\"6\n" +
+	"\x0erequested_rate\x18\b \x01(\x02R\rrequestedRate\x12,\n" +
+	"\x12sustained_delay_ns\x18\t \x01(\x03R\x10sustainedDelayNs\"6\n" +
 	"\x06Report\x12,\n" +
 	"\x05links\x18\x01 \x03(\v2\x16.sunkv.bandwidth.UsageR\x05links\"3\n" +
 	"\x05Share\x12\x16\n" +

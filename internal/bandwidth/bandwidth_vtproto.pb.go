@@ -34,6 +34,7 @@ func (m *Usage) CloneVT() *Usage {
 	r.QueueDelayNs = m.QueueDelayNs
 	r.Urgency = m.Urgency
 	r.RequestedRate = m.RequestedRate
+	r.SustainedDelayNs = m.SustainedDelayNs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -139,6 +140,11 @@ func (m *Usage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SustainedDelayNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SustainedDelayNs))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.RequestedRate != 0 {
 		i -= 4
@@ -366,6 +372,9 @@ func (m *Usage) SizeVT() (n int) {
 	if m.RequestedRate != 0 {
 		n += 5
 	}
+	if m.SustainedDelayNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SustainedDelayNs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -584,6 +593,25 @@ func (m *Usage) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.RequestedRate = float32(math.Float32frombits(v))
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SustainedDelayNs", wireType)
+			}
+			m.SustainedDelayNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SustainedDelayNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -70,7 +70,7 @@ func New(config Config) *Budget {
 func (b *Budget) Link(region string) *Link {
 	link := b.links[region]
 	if link == nil {
-		link = &Link{budget: b, region: region, rate: b.computeFallbackRate(region)}
+		link = &Link{budget: b, region: region, rate: b.computeFallbackRate(region), flows: make(map[cluster.NodeID]*Flow)}
 		link.tokens, link.refillTime = link.burstBytes(), b.config.Loop.Now()
 		b.links[region], b.linkOrder = link, append(b.linkOrder, link)
 	}

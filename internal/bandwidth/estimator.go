@@ -15,7 +15,9 @@ const (
 	minCapacity     = 32e3
 	unlimitedRate   = 12.5e9
 	// spareShare is the part of the spare capacity that bulk traffic may use. The rest is headroom.
-	spareShare = 0.83
+	// A measured capacity excludes packet headers, for which a configured one must leave room, so it has measuredSpareShare.
+	spareShare         = 0.83
+	measuredSpareShare = 0.86
 	// liveSmoothing is the time constant of the average of live traffic.
 	liveSmoothing = 600 * time.Millisecond
 
@@ -30,11 +32,17 @@ const (
 	steadyRatio    = 1.08
 	// minOverload is by how much the offered rate must exceed a steady one to prove that the link is the limit.
 	minOverload = 1.1
+	// A severeOverload with a sustained delay of severeDelay needs only severeSteadyDuration, since the budget ends it sooner.
+	severeOverload       = 1.3
+	severeDelay          = 50 * time.Millisecond
+	severeSteadyDuration = 280 * time.Millisecond
 	// An overload of minRepeatedOverload sets the ceiling after minRepetitionCount congestions whose rates agree within
 	// repetitionTolerance.
 	minRepeatedOverload = 1.015
 	repetitionTolerance = 0.03
 	minRepetitionCount  = 3
+	// shortfallLifetime is how long a shortfall waits for a late heartbeat to confirm it.
+	shortfallLifetime = time.Second
 	// The budget tries to empty the link's queue in drainDuration plus three round trips. Faster overshoots.
 	drainDuration = 500 * time.Millisecond
 
@@ -61,8 +69,26 @@ type congestion struct {
 	// The delivered rate has stayed between lowRate and highRate since steadySince.
 	lowRate, highRate float64
 	steadySince       mono.Time
+	// steadyRate is the mean of the sampleCount samples after the one at steadySince, which may include the earlier rate.
+	steadyRate  float64
+	sampleCount int
 	// Each congestion lowers the estimate once and the ceiling once: later rates show the budget, and not the link.
 	hasLoweredCapacity, hasSetCeiling bool
+}
+
+// observeRate adds a sample of the delivered rate.
+func (c *congestion) observeRate(delivered float64, now mono.Time) {
+	c.lowRate, c.highRate = min(c.lowRate, delivered), max(c.highRate, delivered)
+	if c.highRate > steadyRatio*c.lowRate {
+		c.lowRate, c.highRate, c.steadyRate, c.steadySince, c.sampleCount = delivered, delivered, delivered, now, 0
+	} else {
+		c.sampleCount++
+		c.steadyRate += (delivered - c.steadyRate) / float64(c.sampleCount)
+	}
+}
+
+func computeDeliveredRate(usage *Usage) float64 {
+	return max(float64(usage.LiveRate+usage.BulkRate), minCapacity)
 }
 
 // estimator tracks the capacity of one link from its delivered rate and queueing delay.
@@ -82,6 +108,8 @@ type estimator struct {
 	repeatedRate    float64
 	// congestion is nil while the queue is empty.
 	congestion *congestion
+	// shortfall is set while the link delivers less than it was offered and no heartbeat has been late yet.
+	shortfall *congestion
 }
 
 func newEstimator(configured float64, now mono.Time) *estimator {
@@ -94,7 +122,7 @@ func (e *estimator) update(usage *Usage, now mono.Time) {
 	elapsed := min(now.Sub(e.updateTime), time.Second)
 	e.updateTime = now
 	smoothing := liveSmoothing
-	if e.congestion != nil {
+	if e.congestion != nil || e.shortfall != nil {
 		// A queue delivers live traffic late and then in a burst, which says little of its rate.
 		smoothing *= 4
 	}
@@ -105,24 +133,49 @@ func (e *estimator) update(usage *Usage, now mono.Time) {
 	} else {
 		delay, e.congestion = 0, nil
 		e.offeredRate = e.liveRate + min(e.budget, float64(usage.RequestedRate))
+		e.observeShortfall(usage, now)
 		e.growCapacity(usage, elapsed, now)
 	}
 	drainRate := e.capacity * delay.Seconds() / (drainDuration + 3*roundTrip).Seconds()
-	e.budget = max(spareShare*(e.capacity-e.liveRate)-drainRate, e.capacity*floorShares[usage.Urgency])
+	share := spareShare
+	if e.ceilingTime != 0 && e.capacity <= e.ceiling {
+		share = measuredSpareShare
+	}
+	e.budget = max(share*(e.capacity-e.liveRate)-drainRate, e.capacity*floorShares[usage.Urgency])
+}
+
+// observeShortfall starts to time a steady rate before a heartbeat reports the queue, which takes longest when the
+// queue grows fastest.
+func (e *estimator) observeShortfall(usage *Usage, now mono.Time) {
+	delivered := computeDeliveredRate(usage)
+	if s := e.shortfall; s == nil || now.Sub(s.startTime) > shortfallLifetime || s.offeredRate <= minOverload*delivered {
+		if e.shortfall = nil; e.offeredRate <= minOverload*delivered {
+			return
+		}
+		e.shortfall = &congestion{startTime: now, offeredRate: e.offeredRate, capacity: e.capacity}
+	}
+	e.shortfall.observeRate(delivered, now)
+}
+
+// beginCongestion continues the shortfall, if any, from when its rate became steady.
+func (e *estimator) beginCongestion(usage *Usage, now mono.Time) {
+	e.congestion, e.shortfall = cmp.Or(e.shortfall, &congestion{capacity: e.capacity}), nil
+	current := e.congestion
+	current.offeredRate = max(current.offeredRate, e.offeredRate, e.liveRate+min(e.budget, float64(usage.RequestedRate)))
+	current.observeRate(computeDeliveredRate(usage), now)
+	current.startTime = current.steadySince
 }
 
 // observeCongestion lowers the estimate to the delivered rate, which equals the capacity while the queue is not empty.
 // The delay may have another cause, such as a busy processor, so the ceiling falls only for a steady rate.
 func (e *estimator) observeCongestion(usage *Usage, now mono.Time) {
+	delivered := computeDeliveredRate(usage)
 	if e.congestion == nil {
-		offeredRate := max(e.offeredRate, e.liveRate+min(e.budget, float64(usage.RequestedRate)))
-		e.congestion = &congestion{startTime: now, offeredRate: offeredRate, capacity: e.capacity}
+		e.beginCongestion(usage, now)
+	} else {
+		e.congestion.observeRate(delivered, now)
 	}
-	current, delivered := e.congestion, max(float64(usage.LiveRate+usage.BulkRate), minCapacity)
-	current.lowRate, current.highRate = min(current.lowRate, delivered), max(current.highRate, delivered)
-	if current.highRate > steadyRatio*current.lowRate {
-		current.lowRate, current.highRate, current.steadySince = delivered, delivered, now
-	}
+	current := e.congestion
 	// Without waiting copies, or with a full queue in the opposite direction, the delay says nothing of this one.
 	if usage.Urgency == 0 || float64(usage.SentRate) > 0.95*current.capacity {
 		return
@@ -132,8 +185,11 @@ func (e *estimator) observeCongestion(usage *Usage, now mono.Time) {
 		e.countRepetition(delivered, now)
 	}
 	// A steady rate below the lowered estimate is the effect of that estimate.
-	steadyRate := (current.lowRate + current.highRate) / 2
-	if !current.hasSetCeiling && now.Sub(current.steadySince) >= steadyDuration && steadyRate*steadyRatio > e.capacity {
+	steadyRate, minDuration := current.steadyRate, steadyDuration
+	if current.hasLoweredCapacity && current.offeredRate > severeOverload*steadyRate && usage.SustainedDelayNs >= int64(severeDelay) {
+		minDuration = severeSteadyDuration
+	}
+	if !current.hasSetCeiling && now.Sub(current.steadySince) >= minDuration && steadyRate*steadyRatio > e.capacity {
 		current.hasSetCeiling = true
 		e.setCeiling(min(steadyRate, current.capacity), now)
 	}

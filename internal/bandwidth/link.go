@@ -14,9 +14,6 @@ const (
 	// windowMargin is added to the round trip, so that grants continue while earlier ones are being sent.
 	windowMargin   = 125 * time.Millisecond
 	maxWindowBytes = 32 << 20
-	// Another source starts once the bytes in flight take at most the round trip plus switchMargin, or minSwitchDuration.
-	switchMargin      = 2 * time.Millisecond
-	minSwitchDuration = 25 * time.Millisecond
 	// urgencyLifetime is how long a refused reservation counts as demand.
 	urgencyLifetime = 200 * time.Millisecond
 )
@@ -45,8 +42,9 @@ type Link struct {
 	tokens        float64
 	refillTime    mono.Time
 	inFlightBytes int
-	// source is the node that got the last reservation after SwitchSource.
-	source cluster.NodeID
+	flows         map[cluster.NodeID]*Flow
+	// activeFlows holds the Flows that have a share.
+	activeFlows []*Flow
 	// requestedBytes is the total that was reserved or charged, and not cancelled.
 	requestedBytes int64
 	// refusalTimes holds when a reservation of each Urgency was last cut short.
@@ -78,34 +76,24 @@ func (l *Link) setRate(rate float64) {
 	l.rate = rate
 }
 
-// SwitchSource makes source the sender of the next reservations, or returns when to ask again. Every source sends at
-// the full rate, so it must not start while the previous one has credit left.
-func (l *Link) SwitchSource(source cluster.NodeID, urgency Urgency) (retryAfter time.Duration) {
-	flightDuration := time.Duration(float64(l.inFlightBytes) / l.rate * float64(time.Second))
-	if excess := flightDuration - max(l.RoundTrip()+switchMargin, minSwitchDuration); source != l.source && excess > 0 {
-		l.refill()
-		l.recordRefusal(urgency)
-		return min(excess+time.Millisecond, burstDuration)
-	}
-	l.source = source
-	return 0
-}
-
-// Reserve grants up to maxBytes, which stay in flight until Complete or Cancel. If it grants nothing, retryAfter
-// says when to ask again. An urgent reservation can overdraw by one burst, so that it does not wait for others.
+// Reserve grants up to maxBytes, which stay in flight until Complete. If it grants nothing, retryAfter
+// says when to ask again. Each Urgency can overdraw by one burst more than the one below it. A small urgent
+// reservation thus waits for no other, and does not take the other nodes' shares by being refused.
 func (l *Link) Reserve(maxBytes int, urgency Urgency) (grantedBytes int, retryAfter time.Duration) {
 	l.refill()
 	burst := l.burstBytes()
 	window := min(max(l.rate*(l.RoundTrip()+windowMargin).Seconds(), 2*burst), maxWindowBytes)
-	available := min(l.tokens, window-float64(l.inFlightBytes))
-	if urgency > UrgencyBackground {
-		available += burst
+	// Each further source holds one more grant that it has not sent yet.
+	window += float64(max(len(l.activeFlows)-1, 0)) * burst / 2
+	if urgency == UrgencyRepair {
+		window += burst
 	}
+	available := min(l.tokens+burst*float64(urgency-UrgencyBackground), window-float64(l.inFlightBytes))
 	if available < float64(maxBytes) {
 		l.recordRefusal(urgency)
 	}
 	if missing := min(float64(maxBytes), burst/2, window/2) - available; missing > 0 {
-		return 0, min(time.Duration(missing/l.rate*float64(time.Second))+time.Millisecond, burstDuration)
+		return 0, min(computeDuration(missing, l.rate)+time.Millisecond, burstDuration)
 	}
 	grantedBytes = min(maxBytes, int(available))
 	l.tokens -= float64(grantedBytes)
@@ -117,8 +105,7 @@ func (l *Link) Reserve(maxBytes int, urgency Urgency) (grantedBytes int, retryAf
 // Complete records the arrival of reserved bytes.
 func (l *Link) Complete(byteCount int) { l.inFlightBytes -= byteCount }
 
-// Cancel returns reserved bytes that will not be sent.
-func (l *Link) Cancel(byteCount int) {
+func (l *Link) cancel(byteCount int) {
 	l.inFlightBytes -= byteCount
 	l.requestedBytes -= int64(byteCount)
 	l.tokens += float64(byteCount)

@@ -17,6 +17,8 @@ const (
 	baseWindow = time.Minute
 	// sampleLifetime is how long a heartbeat describes the link.
 	sampleLifetime = time.Second
+	// sustainedDelayMargin is how late one peer's heartbeats can be without a standing queue.
+	sustainedDelayMargin = 10 * time.Millisecond
 )
 
 type trafficSample struct {
@@ -26,9 +28,9 @@ type trafficSample struct {
 }
 
 type roundTripHistory struct {
-	node                            cluster.NodeID
-	latest, minimum, earlierMinimum time.Duration
-	latestTime, windowStart         mono.Time
+	node                                      cluster.NodeID
+	latest, previous, minimum, earlierMinimum time.Duration
+	latestTime, windowStart                   mono.Time
 }
 
 // meter measures this node's traffic and queueing delay on one link.
@@ -47,16 +49,19 @@ func (m *meter) observeRoundTrip(node cluster.NodeID, roundTrip time.Duration, n
 	if now.Sub(history.windowStart) > baseWindow {
 		history.earlierMinimum, history.minimum, history.windowStart = history.minimum, roundTrip, now
 	}
+	history.previous = history.latest
 	history.latest, history.latestTime, history.minimum = roundTrip, now, min(history.minimum, roundTrip)
 }
 
-// measureDelay fills in the smallest excess over all peers: they share the link's queue, but not their other delays.
+// measureDelay fills in the queueing delays. A queue that all peers share delays every latest heartbeat. A queue of
+// one sender takes two late heartbeats to detect, since one may be a busy processor.
 func (m *meter) measureDelay(usage *Usage, now mono.Time) {
 	m.peers = slices.DeleteFunc(m.peers, func(history *roundTripHistory) bool { return now.Sub(history.latestTime) > 2*baseWindow })
 	for _, history := range m.peers {
 		base := min(history.minimum, history.earlierMinimum)
 		if now.Sub(history.latestTime) < sampleLifetime {
 			usage.mergeDelay(cmp.Or(int64(base), 1), int64(history.latest-base))
+			usage.SustainedDelayNs = max(usage.SustainedDelayNs, int64(min(history.latest, history.previous)-base))
 		}
 	}
 }
@@ -90,12 +95,23 @@ func (u *Usage) mergeDelay(roundTripNs, queueDelayNs int64) {
 	}
 }
 
-// merge adds another node's view of the same link.
-func (u *Usage) merge(other *Usage) {
-	u.LiveRate += other.LiveRate
-	u.BulkRate += other.BulkRate
-	u.RequestedRate += other.RequestedRate
-	u.SentRate += other.SentRate
-	u.Urgency = max(u.Urgency, other.Urgency)
-	u.mergeDelay(other.RoundTripNs, other.QueueDelayNs)
+// sumUsages merges several nodes' views of one link, which may be nil. Its delay is that of a shared queue, or the mean
+// of the nodes' sustained delays beyond sustainedDelayMargin if that is longer.
+func sumUsages(usages []*Usage) *Usage {
+	total := &Usage{}
+	var measuredCount int64
+	for _, usage := range usages {
+		total.LiveRate += usage.GetLiveRate()
+		total.BulkRate += usage.GetBulkRate()
+		total.RequestedRate += usage.GetRequestedRate()
+		total.SentRate += usage.GetSentRate()
+		total.Urgency = max(total.Urgency, usage.GetUrgency())
+		if usage.GetRoundTripNs() > 0 {
+			total.mergeDelay(usage.RoundTripNs, usage.QueueDelayNs)
+			total.SustainedDelayNs, measuredCount = total.SustainedDelayNs+usage.SustainedDelayNs, measuredCount+1
+		}
+	}
+	total.SustainedDelayNs /= max(measuredCount, 1)
+	total.QueueDelayNs = max(total.QueueDelayNs, total.SustainedDelayNs-int64(sustainedDelayMargin))
+	return total
 }

@@ -138,3 +138,51 @@ func TestRepairBacklogUsesDistantLinks(t *testing.T) {
 		t.Errorf("27 MB took %v on three links of 1 MB/s", elapsed)
 	}
 }
+
+// A source sends whole fragments, so it can pass the expected length of a stream before the last credit is granted.
+func TestStreamContinuesWhenAFragmentPassesItsExpectedLength(t *testing.T) {
+	c := newTestCluster(t, clusterOptions{world: virtual.Config{LinkMbitS: 0.05}})
+	for sizeBytes := uint64(4000); sizeBytes < 9000; sizeBytes += 100 {
+		s := c.createShard(shard.ID(sizeBytes), 10, 1000, c.nodes[0])
+		request := s.buildRequest(PriorityForecast)
+		request.SizeBytes = sizeBytes
+		c.nodes[3].stage(request)
+		if elapsed := c.nodes[3].waitUntilReady(s); elapsed > 5*time.Second {
+			t.Errorf("10 kB with SizeBytes %d took %v at 4 kB/s, expected at most 5s", sizeBytes, elapsed)
+		}
+	}
+}
+
+// The first 24 copies are on one source, and the other 24 on another behind the same link.
+func TestOnlySimilarCopiesShareALink(t *testing.T) {
+	for name, test := range map[string]struct {
+		priority                      Priority
+		firstDeadline, secondDeadline time.Duration
+		secondReads                   float64
+		isShared                      bool
+	}{
+		"similar demand":          {priority: PriorityDemand, secondReads: 0.9, isShared: true},
+		"sparser demand":          {priority: PriorityDemand, secondReads: 0.3},
+		"distant deadlines":       {PriorityForecast, time.Hour, 2 * time.Hour, 0.1, true},
+		"close deadline":          {PriorityForecast, 8500 * time.Millisecond, time.Hour, 1, false},
+		"late before on time":     {PriorityForecast, 0, time.Hour, 1, false},
+		"late with similar reads": {PriorityForecast, 0, 0, 0.9, true},
+		"late with fewer reads":   {PriorityForecast, 0, 0, 0.3, false},
+	} {
+		c := newTestCluster(t, clusterOptions{nodesPerRegion: 2, regions: []string{"a", "b"}, world: virtual.Config{LinkMbitS: 8}})
+		target, readyCount, secondCount := c.nodes[2], 0, 0
+		target.service.OnReady(func(id shard.ID) { readyCount, secondCount = readyCount+1, secondCount+int(id-1)/24 })
+		for index := range 48 {
+			request := c.createShard(shard.ID(index+1), 100, 3000, c.nodes[index/24]).buildRequest(test.priority)
+			request.Deadline, request.ExpectedReads = target.loop.Now().Add(test.firstDeadline), 1
+			if index >= 24 {
+				request.Deadline, request.ExpectedReads = target.loop.Now().Add(test.secondDeadline), test.secondReads
+			}
+			target.stage(request)
+		}
+		c.waitUntil(time.Minute, "12 ready copies", func() bool { return readyCount >= 12 })
+		if test.isShared && secondCount < 5 || !test.isShared && secondCount > 0 {
+			t.Errorf("%s: %d of the first 12 copies came from the second source, expected a shared link: %v", name, secondCount, test.isShared)
+		}
+	}
+}

@@ -84,7 +84,7 @@ func (s *scheduler) planQueues(now mono.Time) {
 			continue
 		}
 		deadline := max(t.request.Deadline.Sub(now).Seconds(), duration+overdueGraceSeconds)
-		copies = append(copies, &plannedCopy{transfer: t, deadline: deadline, duration: duration, density: t.computeDensity()})
+		copies = append(copies, &plannedCopy{transfer: t, deadline: deadline, duration: duration, density: t.computeDensity(now)})
 	}
 	orderCopies(copies, s.backlog.EstimatedSeconds)
 	queue := s.queues[classForecast]

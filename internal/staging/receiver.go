@@ -30,6 +30,7 @@ type incomingStream struct {
 	transfer *transfer
 	source   cluster.NodeID
 	link     *bandwidth.Link
+	flow     *bandwidth.Flow
 	pass     *Pass
 	// chunk holds the fragments of the unfinished chunk.
 	chunk []byte
@@ -38,6 +39,15 @@ type incomingStream struct {
 	// expectedBytes is the current estimate of the stream's length, and initialBytes the first.
 	expectedBytes, initialBytes int
 	receiveTime, pullTime       mono.Time
+}
+
+// countNeededBytes returns the credit that the stream lacks. It is positive until the last credit, which carries the
+// slack, has been granted: a source sends whole fragments, so reservedBytes can pass expectedBytes before that.
+func (s *incomingStream) countNeededBytes() int {
+	if s.limit <= s.expectedBytes {
+		return max(s.expectedBytes-s.reservedBytes, 1)
+	}
+	return s.expectedBytes - s.reservedBytes
 }
 
 // receiver runs the incoming streams.
@@ -80,7 +90,7 @@ func (r *receiver) openStream(t *transfer, source cluster.NodeID, link *bandwidt
 	r.lastStreamID++
 	expectedBytes := r.estimateWireBytes(t)
 	t.stream = &incomingStream{
-		id: r.lastStreamID, transfer: t, source: source, link: link, pass: pass,
+		id: r.lastStreamID, transfer: t, source: source, link: link, flow: link.Flow(source), pass: pass,
 		expectedBytes: expectedBytes, initialBytes: expectedBytes, receiveTime: r.service.config.Loop.Now(),
 	}
 	r.streams[t.stream.id] = t.stream
@@ -104,8 +114,11 @@ func (r *receiver) grantCredit(stream *incomingStream, byteCount int) {
 
 func (r *receiver) sendPull(stream *incomingStream, isRetry bool) {
 	pull := &Pull{
-		StreamId: stream.id, Limit: uint64(stream.limit), Rate: uint64(stream.link.Rate()),
+		StreamId: stream.id, Limit: uint64(stream.limit), Rate: uint64(stream.flow.Rate()),
 		Rank: uint32(stream.transfer.position.class), IsRetry: isRetry,
+	}
+	if stream.transfer.position.class == classFinalPass {
+		pull.Rate = uint64(stream.link.Rate())
 	}
 	// A second request for the pass would make a source that has finished it send it again.
 	if stream.pullTime == 0 || isRetry && stream.receivedBytes == 0 {
@@ -124,7 +137,7 @@ func (r *receiver) closeStream(t *transfer, notifySource bool) {
 	t.stream = nil
 	delete(r.streams, stream.id)
 	r.linkCounts[stream.link]--
-	stream.link.Cancel(stream.reservedBytes - stream.receivedBytes)
+	stream.flow.Cancel(stream.reservedBytes - stream.receivedBytes)
 	r.service.config.Liveness.Unwatch(stream.source)
 	if notifySource {
 		r.service.config.Network.Send(stream.source, peer.ClassReplication, kindPull, peer.Marshal(&Pull{StreamId: stream.id}))
@@ -185,7 +198,7 @@ func (r *receiver) receiveFragment(message peer.Message) {
 func (r *receiver) countFragment(stream *incomingStream, dataBytes, payloadBytes int) {
 	service := r.service
 	reservedBytes := min(dataBytes, stream.reservedBytes-stream.receivedBytes)
-	stream.link.Complete(reservedBytes)
+	stream.flow.Complete(reservedBytes)
 	stream.link.Charge(payloadBytes - reservedBytes)
 	stream.receivedBytes += dataBytes
 	stream.reservedBytes = max(stream.reservedBytes, stream.receivedBytes)

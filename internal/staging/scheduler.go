@@ -58,8 +58,8 @@ type queuePosition struct {
 	// order is the key within class. The last planning round set finishTime, or left it 0.
 	order      float64
 	finishTime mono.Time
-	// expectedReads is the value of the Request when the transfer was queued.
-	expectedReads float64
+	// expectedReads and density are the value of the Request and the result of computeDensity when the transfer was queued.
+	expectedReads, density float64
 }
 
 // hasStaleOrder reports whether a repeated Request has changed the key. Planning renews the keys of forecast copies.
@@ -67,7 +67,7 @@ func (t *transfer) hasStaleOrder() bool {
 	return t.request != nil && t.request.ExpectedReads != t.position.expectedReads && t.position.class != classForecast
 }
 
-// scheduler gives each link's budget to the first queued transfer that can use it.
+// scheduler gives each link's budget to the first queued transfers that can use it.
 type scheduler struct {
 	service *Service
 	queues  [classCount]*btree.BTreeG[*transfer]
@@ -75,11 +75,15 @@ type scheduler struct {
 	isAwake bool
 	// repairLeads holds by how many bytes region repair is ahead of forecast copies on each link.
 	repairLeads map[*bandwidth.Link]int
-	// divertedBytes holds, while one link is filled, the size of the urgent transfers that wait for each other link.
-	divertedBytes map[*bandwidth.Link]uint64
+	// While one link is filled, requests holds the transfers that may get its next credit, in order, and assignedBytes
+	// the size of the transfers that wait to open a stream on each link.
+	requests      []creditRequest
+	assignedBytes map[*bandwidth.Link]uint64
+	// waitingFlows is the buffer of listWaitingFlows.
+	waitingFlows []*bandwidth.Flow
 	// searchTimes holds when each link next looks for a new stream among the transfers that nobody waits for.
 	searchTimes map[*bandwidth.Link]mono.Time
-	// offerCount counts the calls of offerBudget, which are most of the scheduler's work.
+	// offerCount counts the calls of buildCreditRequest, which are most of the scheduler's work.
 	offerCount int
 	// checkTime and planTime are when streams are next checked, and the queues next planned.
 	checkTime, planTime mono.Time
@@ -90,7 +94,7 @@ type scheduler struct {
 }
 
 func (s *scheduler) initialize(service *Service) {
-	s.service, s.repairLeads, s.divertedBytes = service, make(map[*bandwidth.Link]int), make(map[*bandwidth.Link]uint64)
+	s.service, s.repairLeads, s.assignedBytes = service, make(map[*bandwidth.Link]int), make(map[*bandwidth.Link]uint64)
 	s.searchTimes = make(map[*bandwidth.Link]mono.Time)
 	s.timer = service.config.Loop.NewTimer(s.runRound)
 	for index := range s.queues {
@@ -129,7 +133,7 @@ func (s *scheduler) update(t *transfer) {
 		s.wake()
 	}
 	if isQueued && !t.position.isQueued {
-		t.position = queuePosition{isQueued: true, class: t.findClass()}
+		t.position = queuePosition{isQueued: true, class: t.findClass(), density: t.computeDensity(s.service.config.Loop.Now())}
 		t.position.order = s.computeOrder(t)
 		if t.request != nil {
 			t.position.expectedReads = t.request.ExpectedReads
@@ -144,20 +148,21 @@ func (s *scheduler) update(t *transfer) {
 // computeOrder returns the first key of a transfer in its class: the deadline, the reads per byte, or the arrival.
 func (s *scheduler) computeOrder(t *transfer) float64 {
 	now := s.service.config.Loop.Now()
-	switch {
-	case t.position.class == classForecast:
+	switch t.position.class {
+	case classForecast:
 		return float64(max(t.request.Deadline, now))
-	case t.position.class == classFinalPass:
+	case classFinalPass:
 		return float64(now)
-	case t.request == nil || isSystemShard(t.request.Config.Name):
-		// A member already waits for these records, so they precede copies that have no learner yet.
-		return -1e30 / float64(now)
 	}
-	return -t.computeDensity()
+	return -t.position.density
 }
 
 // computeDensity returns the reads that a transfer makes local per byte that it lacks.
-func (t *transfer) computeDensity() float64 {
+func (t *transfer) computeDensity(now mono.Time) float64 {
+	if t.request == nil || isSystemShard(t.request.Config.Name) {
+		// A member already waits for these records, so they precede copies that have no learner yet, in order of arrival.
+		return 1e30 / float64(now)
+	}
 	return max(t.request.ExpectedReads, 1e-9) / float64(t.estimateRemainingBytes())
 }
 
@@ -207,7 +212,7 @@ func (s *scheduler) checkDisk() {
 // fillLink spends the link's available budget, and returns when to look again.
 func (s *scheduler) fillLink(link *bandwidth.Link) time.Duration {
 	classes := [classCount]class{classFinalPass, classRepair, classDemand, classRegionRepair, classForecast}
-	clear(s.divertedBytes)
+	clear(s.assignedBytes)
 	if s.repairLeads[link] > 0 {
 		classes[classRegionRepair], classes[classForecast] = classForecast, classRegionRepair
 	}
@@ -221,7 +226,7 @@ func (s *scheduler) fillLink(link *bandwidth.Link) time.Duration {
 		if !maySearch && streamCount == 0 {
 			continue
 		}
-		retryAfter, candidateCount := s.offerToClass(class, link, maySearch)
+		retryAfter, candidateCount := s.fillClass(class, link, maySearch)
 		if retryAfter > 0 {
 			return retryAfter
 		}
@@ -238,60 +243,17 @@ func (s *scheduler) fillLink(link *bandwidth.Link) time.Duration {
 	return checkInterval
 }
 
-// offerToClass offers the link's budget to the first transfers of a class: only to those with a stream, unless maySearch.
-func (s *scheduler) offerToClass(class class, link *bandwidth.Link, maySearch bool) (retryAfter time.Duration, candidateCount int) {
-	s.queues[class].Ascend(func(t *transfer) bool {
-		if candidateCount++; maySearch || t.stream != nil {
-			retryAfter = s.offerBudget(t, link)
-		}
-		return retryAfter == 0 && candidateCount < maxCandidateCount
-	})
-	return retryAfter, candidateCount
-}
-
-// offerBudget gives a transfer the credit that it can use on link. It returns 0 unless the budget is exhausted.
-func (s *scheduler) offerBudget(t *transfer, link *bandwidth.Link) (retryAfter time.Duration) {
-	s.offerCount++
-	receiver := &s.service.receiver
-	var source cluster.NodeID
-	var neededBytes int
-	if t.stream != nil && t.stream.link == link {
-		source, neededBytes = t.stream.source, t.stream.expectedBytes-t.stream.reservedBytes
-	} else if source = s.chooseSource(t, link); source != 0 && s.service.quota.admit(t) {
-		neededBytes = receiver.estimateWireBytes(t)
-	}
-	// A final pass is small and somebody waits for it, so it overlaps with the stream that it interrupts.
-	if neededBytes > 0 && t.position.class != classFinalPass {
-		if retryAfter := link.SwitchSource(source, classUrgencies[t.position.class]); retryAfter > 0 {
-			return retryAfter
-		}
-	}
-	for neededBytes > 0 {
-		grantedBytes, retryAfter := link.Reserve(neededBytes, classUrgencies[t.position.class])
-		if grantedBytes == 0 {
-			return retryAfter
-		}
-		if t.stream == nil {
-			receiver.openStream(t, source, link)
-		}
-		receiver.grantCredit(t.stream, grantedBytes)
-		neededBytes -= grantedBytes
-		// The lead never exceeds one grant, so that neither class saves up a share while the other is idle.
-		switch t.position.class {
-		case classRegionRepair:
-			s.repairLeads[link] = min(s.repairLeads[link], 0) + grantedBytes
-		case classForecast:
-			s.repairLeads[link] = max(s.repairLeads[link], 0) - grantedBytes
-		}
-	}
-	return 0
+// hasStreamRoom reports whether a transfer of class may open another stream on link.
+func (s *scheduler) hasStreamRoom(class class, link *bandwidth.Link) bool {
+	streamCount := s.service.receiver.linkCounts[link]
+	return streamCount < maxLinkStreamCount || class.isUrgent() && streamCount < 2*maxLinkStreamCount
 }
 
 // chooseSource returns the member behind link from which a transfer should open a stream now, or 0. A transfer that
 // nobody waits for takes any link with room, and an urgent one only the link on which it would finish first.
 func (s *scheduler) chooseSource(t *transfer, link *bandwidth.Link) (source cluster.NodeID) {
-	isUrgent, streamCount := t.position.class.isUrgent(), s.service.receiver.linkCounts[link]
-	if !t.canOpenStream() || streamCount >= 2*maxLinkStreamCount || !isUrgent && streamCount >= maxLinkStreamCount {
+	isUrgent := t.position.class.isUrgent()
+	if !t.canOpenStream() || !s.hasStreamRoom(t.position.class, link) {
 		return 0
 	}
 	var bestLink *bandwidth.Link
@@ -302,7 +264,7 @@ func (s *scheduler) chooseSource(t *transfer, link *bandwidth.Link) (source clus
 		}
 		candidate := s.service.budget.Link(member.Region)
 		// The link's open streams are taken to be as long as this one.
-		queuedBytes := s.divertedBytes[candidate] + t.estimateRemainingBytes()*uint64(1+s.service.receiver.linkCounts[candidate])
+		queuedBytes := s.assignedBytes[candidate] + t.estimateRemainingBytes()*uint64(1+s.service.receiver.linkCounts[candidate])
 		seconds := candidate.RoundTrip().Seconds() + float64(queuedBytes)/candidate.Rate()
 		if !member.IsVoter() {
 			// A learner may have no records yet.
@@ -312,8 +274,7 @@ func (s *scheduler) chooseSource(t *transfer, link *bandwidth.Link) (source clus
 			source, bestLink, bestSeconds = member.Node(), candidate, seconds
 		}
 	}
-	if bestLink != link {
-		s.divertedBytes[bestLink] += t.estimateRemainingBytes()
+	if s.assignedBytes[bestLink] += t.estimateRemainingBytes(); bestLink != link {
 		return 0
 	}
 	return source

@@ -4,37 +4,35 @@ import (
 	"slices"
 	"time"
 
-	"sunkv/internal/bandwidth"
 	"sunkv/internal/cluster"
-	"sunkv/internal/eventloop"
 	"sunkv/internal/peer"
 )
 
 const (
-	// A fragment holds about fragmentDuration of the sender's rate, which is how long it can delay other traffic.
+	// A fragment holds about fragmentDuration of the stream's rate, which is how long it can delay other traffic.
 	fragmentDuration = 3 * time.Millisecond
 	minFragmentBytes = 1200
 	maxFragmentBytes = 256 << 10
-	// sendRetryDelay follows a full send queue.
-	sendRetryDelay = 5 * time.Millisecond
 )
 
-// sender spaces the fragments of all streams to one node evenly, at the rate that the node asked for.
+// sender holds the streams to one node, and sends one of them at a time.
 type sender struct {
-	source *source
-	to     cluster.Node
+	source      *source
+	to          cluster.Node
+	multiplexer *multiplexer
 	// streams is in order of opening.
 	streams []*outgoingStream
-	// rate is in bytes per second.
-	rate  float64
-	pacer *bandwidth.Pacer
-	timer eventloop.Timer
+	// The node asked for these bytes per second: finalPassRate for final passes, and rate for the other streams.
+	rate, finalPassRate float64
+	// virtualTime is the position of the next fragment in the multiplexer's fair queue, in seconds.
+	virtualTime float64
 }
 
 func newSender(source *source, to cluster.Node) *sender {
-	s := &sender{source: source, to: to, pacer: bandwidth.NewPacer(source.config.Loop, source.config.Network, to.Region)}
-	s.timer = source.config.Loop.NewTimer(s.sendFragments)
-	return s
+	if source.multiplexers[to.Region] == nil {
+		source.multiplexers[to.Region] = newMultiplexer(source.config, to.Region)
+	}
+	return &sender{source: source, to: to, multiplexer: source.multiplexers[to.Region]}
 }
 
 // findStream returns the stream with id, or nil. s may be nil.
@@ -51,13 +49,13 @@ func (s *sender) findStream(id uint64) *outgoingStream {
 
 func (s *sender) addStream(stream *outgoingStream) {
 	if s.streams = append(s.streams, stream); len(s.streams) == 1 {
-		s.source.busySenderCounts[s.to.Region]++
+		s.multiplexer.senders = append(s.multiplexer.senders, s)
 	}
 }
 
 func (s *sender) removeStream(stream *outgoingStream) {
 	if s.streams = slices.DeleteFunc(s.streams, func(other *outgoingStream) bool { return other == stream }); len(s.streams) == 0 {
-		s.source.busySenderCounts[s.to.Region]--
+		s.multiplexer.senders = slices.DeleteFunc(s.multiplexer.senders, func(other *sender) bool { return other == s })
 	}
 }
 
@@ -71,30 +69,15 @@ func (s *sender) pickStream() (best *outgoingStream) {
 	return best
 }
 
-func (s *sender) sendFragments() {
-	s.pacer.Update(s.rate, max(s.source.busySenderCounts[s.to.Region], 1))
-	for stream := s.pickStream(); stream != nil; stream = s.pickStream() {
-		// A final pass is small and somebody waits for it, so its first fragment does not wait for the pacer.
-		if delay := s.pacer.Delay(); delay > 0 && (class(stream.rank) != classFinalPass || stream.sentOffset > 0) {
-			s.timer.Reset(delay)
-			return
-		}
-		if !s.sendFragment(stream) {
-			s.timer.Reset(sendRetryDelay)
-			return
-		}
-	}
-}
-
-func (s *sender) sendFragment(stream *outgoingStream) bool {
+// sendFragment returns the length of the data that it has sent, or 0 if the send queue is full.
+func (s *sender) sendFragment(stream *outgoingStream) int {
 	chunk := stream.chunks[0]
-	length := min(int(min(max(s.rate*fragmentDuration.Seconds(), minFragmentBytes), maxFragmentBytes)), len(chunk))
+	length := min(int(min(max(stream.rate()*fragmentDuration.Seconds(), minFragmentBytes), maxFragmentBytes)), len(chunk))
 	fragment := &Fragment{StreamId: stream.id, Offset: stream.sentOffset, Data: chunk[:length], EndsChunk: length == len(chunk)}
 	fragment.EndsStream = fragment.EndsChunk && stream.hasReadAll && len(stream.chunks) == 1
 	if !s.source.config.Network.Send(s.to.ID, peer.ClassBulk, kindFragment, peer.Marshal(fragment)) {
-		return false
+		return 0
 	}
-	s.pacer.RecordSend(length)
 	s.source.bufferedBytes -= length
 	stream.chunks[0], stream.activeTime = chunk[length:], s.source.config.Loop.Now()
 	stream.sentOffset += uint64(length)
@@ -104,5 +87,5 @@ func (s *sender) sendFragment(stream *outgoingStream) bool {
 		stream.chunks = slices.Delete(stream.chunks, 0, 1)
 		s.source.readAhead(stream)
 	}
-	return true
+	return length
 }

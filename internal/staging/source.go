@@ -33,12 +33,11 @@ const (
 
 // source serves passes over this node's replicas.
 type source struct {
-	config  Config
-	senders map[cluster.NodeID]*sender
-	// busySenderCounts holds, for each region, the number of senders with a stream.
-	busySenderCounts map[string]int
-	streamCount      int
-	bufferedBytes    int
+	config        Config
+	senders       map[cluster.NodeID]*sender
+	multiplexers  map[string]*multiplexer
+	streamCount   int
+	bufferedBytes int
 	// onServe reports that a pass over a shard is in progress.
 	onServe func(shard.ID)
 }
@@ -46,7 +45,7 @@ type source struct {
 func newSource(config Config, onServe func(shard.ID)) *source {
 	return &source{
 		config: config, onServe: onServe,
-		senders: make(map[cluster.NodeID]*sender), busySenderCounts: make(map[string]int),
+		senders: make(map[cluster.NodeID]*sender), multiplexers: make(map[string]*multiplexer),
 	}
 }
 
@@ -66,6 +65,24 @@ type outgoingStream struct {
 	sentOffset, readOffset, limit uint64
 	openTime, activeTime          mono.Time
 	timer                         eventloop.Timer
+}
+
+func (s *outgoingStream) isFinalPass() bool { return class(s.rank) == classFinalPass }
+
+// rate returns the bytes per second that the receiver last allowed for streams like s.
+func (s *outgoingStream) rate() float64 {
+	if s.isFinalPass() {
+		return s.sender.finalPassRate
+	}
+	return s.sender.rate
+}
+
+func (s *outgoingStream) setRate(rate float64) {
+	if s.isFinalPass() {
+		s.sender.finalPassRate = rate
+	} else {
+		s.sender.rate = rate
+	}
 }
 
 func (s *source) receivePull(message peer.Message) {
@@ -94,9 +111,9 @@ func (s *source) receivePull(message peer.Message) {
 		stream = s.openStream(target, &pull)
 	}
 	stream.limit, stream.rank, stream.activeTime = max(stream.limit, pull.Limit), pull.Rank, s.config.Loop.Now()
-	stream.sender.rate = float64(max(pull.Rate, 1))
+	stream.setRate(float64(max(pull.Rate, 1)))
 	s.readAhead(stream)
-	stream.sender.sendFragments()
+	stream.sender.multiplexer.sendFragments()
 }
 
 func (s *source) sendRefusal(to cluster.NodeID, refusal *Fragment) {
@@ -152,7 +169,7 @@ func (s *source) readAhead(stream *outgoingStream) {
 		stream.timer.Reset(pollInterval)
 		return
 	}
-	targetBytes := min(uint64(stream.sender.rate*chunkDuration.Seconds()), stream.limit-stream.readOffset, maxChunkTargetBytes)
+	targetBytes := min(uint64(stream.rate()*chunkDuration.Seconds()), stream.limit-stream.readOffset, maxChunkTargetBytes)
 	targetBytes = max(targetBytes, minChunkTargetBytes)
 	stream.isReading = true
 	s.bufferedBytes += int(targetBytes)
@@ -183,7 +200,7 @@ func (s *source) finishRead(stream *outgoingStream, result readResult) {
 		stream.readOffset += uint64(len(result.chunk))
 		s.bufferedBytes += len(result.chunk)
 		s.readAhead(stream)
-		stream.sender.sendFragments()
+		stream.sender.multiplexer.sendFragments()
 	}
 }
 

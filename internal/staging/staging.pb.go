@@ -386,7 +386,7 @@ type Pull struct {
 	Pass *Pass `protobuf:"bytes,2,opt,name=pass,proto3" json:"pass,omitempty"`
 	// The offset up to which the source may send, or 0 to close the stream.
 	Limit uint64 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	// The bytes per second at which the source may send all streams of this node.
+	// The bytes per second at which the source may send all of this node's final passes, or all its other streams.
 	Rate uint64 `protobuf:"varint,4,opt,name=rate,proto3" json:"rate,omitempty"`
 	// Streams of a lower rank are sent first.
 	Rank uint32 `protobuf:"varint,5,opt,name=rank,proto3" json:"rank,omitempty"`

@@ -37,6 +37,12 @@ type stormOptions struct {
 	isUrgent bool
 	// nodesPerRegion defaults to 3.
 	nodesPerRegion int
+	// copyCount is the length of each node's queue. It defaults to 12.
+	copyCount int
+	// hasOneWriter sends all live traffic but the measured writes, which are then small, from the first node.
+	hasOneWriter bool
+	// hasQueuePerSender is virtual.Config.HasQueuePerSender.
+	hasQueuePerSender bool
 }
 
 // storm runs round trips like those of writes from region a to region b, beside copies in the same direction.
@@ -44,6 +50,7 @@ type storm struct {
 	*testCluster
 	priority     Priority
 	mixesSources bool
+	copyCount    int
 	latencies    []time.Duration
 }
 
@@ -54,11 +61,14 @@ type stormResult struct {
 
 func startStorm(t *testing.T, options stormOptions) *storm {
 	s := &storm{testCluster: newTestCluster(t, clusterOptions{
-		world:   virtual.Config{Seed: *stormSeed, LinkMbitS: options.linkMbitS, RoundTrip: func(_, _ string) time.Duration { return options.roundTrip }},
+		world: virtual.Config{
+			Seed: *stormSeed, LinkMbitS: options.linkMbitS, HasQueuePerSender: options.hasQueuePerSender,
+			RoundTrip: func(_, _ string) time.Duration { return options.roundTrip },
+		},
 		regions: []string{"a", "b", "c"}, nodesPerRegion: cmp.Or(options.nodesPerRegion, 3),
 		hidesCapacity: options.hidesCapacity, service: Config{DisablePacing: options.disablePacing},
 	})}
-	s.mixesSources = options.mixesSources
+	s.mixesSources, s.copyCount = options.mixesSources, cmp.Or(options.copyCount, 12)
 	if s.priority = PriorityForecast; options.isUrgent {
 		s.priority = PriorityDemand
 	}
@@ -70,9 +80,15 @@ func startStorm(t *testing.T, options stormOptions) *storm {
 		from.Handle(kindEchoReply, func(message peer.Message) {
 			s.latencies = append(s.latencies, s.world.Now()-time.Duration(binary.LittleEndian.Uint64(message.Payload)))
 		})
+		payloadBytes := writeBytes
+		if options.hasOneWriter && index == 0 {
+			payloadBytes = writeBytes * s.options.nodesPerRegion * 3 / 5
+		} else if options.hasOneWriter {
+			payloadBytes = 8
+		}
 		var sendWrite func()
 		sendWrite = func() {
-			payload := make([]byte, writeBytes)
+			payload := make([]byte, payloadBytes)
 			binary.LittleEndian.PutUint64(payload, uint64(s.world.Now()))
 			from.Send(to.Self.ID, peer.ClassReplication, kindEcho, payload)
 			s.world.After(time.Duration(s.world.Rand().ExpFloat64()*float64(time.Second/writesPerSecond)), sendWrite)
@@ -86,7 +102,7 @@ func startStorm(t *testing.T, options stormOptions) *storm {
 func (s *storm) queueCopies() {
 	for index := range s.options.nodesPerRegion {
 		target, requests := s.nodes[s.options.nodesPerRegion+index], make(map[shard.ID]Request)
-		for range 12 {
+		for range s.copyCount {
 			id := shard.ID(100*index + len(requests) + 1)
 			source := s.nodes[index]
 			if s.mixesSources {
@@ -166,8 +182,16 @@ func TestStormLeavesLiveTrafficAlone(t *testing.T) {
 		{duration: time.Minute, linkMbitS: 9, roundTrip: 70 * time.Millisecond, mixesSources: true, isUrgent: true},
 		{duration: 30 * time.Second, linkMbitS: 7, roundTrip: 250 * time.Millisecond, mixesSources: true},
 		{duration: 15 * time.Second, linkMbitS: 40, roundTrip: 90 * time.Millisecond, mixesSources: true},
+		{duration: 3 * time.Minute, linkMbitS: 7, roundTrip: 60 * time.Millisecond, mixesSources: true},
+		{duration: 30 * time.Second, linkMbitS: 9, roundTrip: 70 * time.Millisecond, mixesSources: true, isUrgent: true, copyCount: 64, hasQueuePerSender: true},
+		{duration: 30 * time.Second, linkMbitS: 7, roundTrip: 250 * time.Millisecond, mixesSources: true, hasQueuePerSender: true},
+		{duration: 15 * time.Second, linkMbitS: 40, roundTrip: 90 * time.Millisecond, mixesSources: true, hasQueuePerSender: true},
+		{duration: 30 * time.Second, linkMbitS: 12, roundTrip: 100 * time.Millisecond, nodesPerRegion: 5, hasOneWriter: true, hasQueuePerSender: true},
 	} {
-		t.Run(fmt.Sprintf("%v Mbit, %v, hidden %v, mixed %v", options.linkMbitS, options.roundTrip, options.hidesCapacity, options.mixesSources), func(t *testing.T) {
+		name := fmt.Sprintf("%v Mbit, %v, hidden %v, mixed %v, sender queues %v",
+			options.linkMbitS, options.roundTrip, options.hidesCapacity, options.mixesSources, options.hasQueuePerSender)
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			for _, miss := range runStorm(t, options) {
 				t.Error("missed a target: ", miss)
 			}
@@ -178,6 +202,26 @@ func TestStormLeavesLiveTrafficAlone(t *testing.T) {
 func TestStormFailsWithoutPacing(t *testing.T) {
 	if misses := runStorm(t, stormOptions{duration: 30 * time.Second, linkMbitS: 7, roundTrip: 250 * time.Millisecond, disablePacing: true}); len(misses) < 4 {
 		t.Errorf("an unpaced storm missed only %q", misses)
+	}
+}
+
+// Every finished copy is followed by a final pass, whose urgency must not move the other nodes' shares to one source.
+func TestSmallFinalPassesLeaveTheSharesAlone(t *testing.T) {
+	s := startStorm(t, stormOptions{linkMbitS: 9, roundTrip: 70 * time.Millisecond, isUrgent: true})
+	source, target, neighbor := s.nodes[0], s.nodes[3], s.nodes[4]
+	moved := s.createShard(1000, 1, 100, source)
+	target.catchUp(moved)
+	s.queueCopies()
+	s.world.RunFor(3 * time.Second)
+	link := neighbor.service.budget.Link("a")
+	expectedRate := link.Rate()
+	for range 10 {
+		moved.appendEntry("key", []byte("value"))
+		moved.applyAll(source)
+		isDone := target.startCatchUp(moved, moved.lastIndex())
+		if s.world.RunUntil(510*time.Millisecond, func() bool { return link.Rate() < 0.8*expectedRate }) || !*isDone {
+			t.Fatalf("the neighbor's rate is %.0f, expected about %.0f; the final pass is done: %v", link.Rate(), expectedRate, *isDone)
+		}
 	}
 }
 
@@ -207,7 +251,13 @@ func TestStormSurvivesTheAllocator(t *testing.T) {
 
 // A busy machine delays heartbeats too, and must not pass for a slow link.
 func TestStormToleratesProcessPauses(t *testing.T) {
-	s := startStorm(t, stormOptions{linkMbitS: 7, roundTrip: 100 * time.Millisecond, nodesPerRegion: 1})
+	for _, nodesPerRegion := range []int{1, 2, 4} {
+		t.Run(fmt.Sprint(nodesPerRegion, " nodes"), func(t *testing.T) { checkStormUnderPauses(t, nodesPerRegion) })
+	}
+}
+
+func checkStormUnderPauses(t *testing.T, nodesPerRegion int) {
+	s := startStorm(t, stormOptions{linkMbitS: 7, roundTrip: 100 * time.Millisecond, nodesPerRegion: nodesPerRegion})
 	s.queueCopies()
 	isBusy := true
 	for _, node := range s.nodes {

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
 
 	"sunkv/internal/admin/api"
@@ -91,18 +92,21 @@ func generateValue(length int) []byte {
 // preload fills each shard from region with recordCount incompressible values.
 func (c testCluster) preload(region string, names []string, recordCount, valueBytes int) {
 	const batchBytes = 256 << 10
-	client := clustertest.NewRedisClient(c, c.findNode(region))
+	var clients []*redis.Client
+	for _, node := range c.listRegionNodes(region) {
+		clients = append(clients, clustertest.NewRedisClient(c, node))
+	}
 	var group errgroup.Group
 	group.SetLimit(64)
 	for first := 0; first < recordCount; first += batchBytes / valueBytes {
-		for _, name := range names {
+		for index, name := range names {
 			group.Go(func() (err error) {
 				var pairs []any
 				for number := first; number < min(first+batchBytes/valueBytes, recordCount); number++ {
 					pairs = append(pairs, fmt.Sprintf("{%s}%08d", name, number), generateValue(valueBytes))
 				}
 				for range 10 {
-					if err = client.MSet(c.Context(), pairs...).Err(); err == nil {
+					if err = clients[index%len(clients)].MSet(c.Context(), pairs...).Err(); err == nil {
 						break
 					}
 					time.Sleep(time.Second)
