@@ -120,18 +120,6 @@ func (s *simulation) checkRecovery() {
 	}
 }
 
-// writeUntilSuccess sends a write from h at short intervals, without waiting for the earlier ones.
-func (s *simulation) writeUntilSuccess(h *host, shardIndex uint32, hasSucceeded *bool) {
-	const interval = 500 * time.Millisecond
-	if *hasSucceeded {
-		return
-	}
-	if h.process.isServing() {
-		s.issueWrite(h.process, history.Key{Shard: shardIndex}, func(isSuccess bool) { *hasSucceeded = *hasSucceeded || isSuccess })
-	}
-	s.world.After(interval, func() { s.writeUntilSuccess(h, shardIndex, hasSucceeded) })
-}
-
 func (s *simulation) checkNoJointLeader(hosts []*host) error {
 	for _, h := range hosts {
 		for _, status := range h.process.listStatuses() {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sunkv/internal/cluster"
+	"sunkv/internal/history"
 	"sunkv/internal/shard"
 )
 
@@ -50,6 +51,8 @@ func (s *simulation) chooseOverlap() {
 type recovery struct {
 	writer       *host
 	hasSucceeded bool
+	// isAbandoned is set when awaitWrites has given up, so that a later success is not timed.
+	isAbandoned bool
 	// startedAt is when the faults ended, or when the shard last waited for the disk guard.
 	startedAt time.Duration
 }
@@ -63,7 +66,7 @@ func (s *simulation) awaitWrites(healthy []*host) bool {
 	recoveries := make([]recovery, s.plan.ShardCount)
 	for index := range recoveries {
 		recoveries[index] = recovery{writer: pickRandom(s, healthy), startedAt: faultsEndedAt}
-		s.writeUntilSuccess(recoveries[index].writer, uint32(index), &recoveries[index].hasSucceeded)
+		s.writeUntilSuccess(&recoveries[index], uint32(index))
 	}
 	for ; s.err == nil; s.runFor(pollInterval) {
 		pendingCount, waitingCount, now := 0, 0, s.world.Now()
@@ -76,9 +79,7 @@ func (s *simulation) awaitWrites(healthy []*host) bool {
 				r.startedAt = max(r.startedAt, now)
 				waitingCount++
 			}
-			if s.recoveryTime = max(s.recoveryTime, now-r.startedAt); s.recoveryTime > maxRecoveryTime {
-				s.failf("slow recovery: shard %s accepted no write from %s for %v", name, r.writer, maxRecoveryTime)
-			}
+			s.checkRecoveryTime(r, name)
 		}
 		if pendingCount == 0 {
 			return true
@@ -88,7 +89,33 @@ func (s *simulation) awaitWrites(healthy []*host) bool {
 			break
 		}
 	}
+	for index := range recoveries {
+		recoveries[index].isAbandoned = true
+	}
 	return false
+}
+
+// writeUntilSuccess sends a write at short intervals, without waiting for the earlier ones.
+func (s *simulation) writeUntilSuccess(r *recovery, shardIndex uint32) {
+	const interval = 500 * time.Millisecond
+	if r.hasSucceeded {
+		return
+	}
+	if r.writer.process.isServing() {
+		s.issueWrite(r.writer.process, history.Key{Shard: shardIndex}, func(isSuccess bool) {
+			if isSuccess && !r.hasSucceeded && !r.isAbandoned {
+				s.checkRecoveryTime(r, formatShardName(shardIndex))
+			}
+			r.hasSucceeded = r.hasSucceeded || isSuccess
+		})
+	}
+	s.world.After(interval, func() { s.writeUntilSuccess(r, shardIndex) })
+}
+
+func (s *simulation) checkRecoveryTime(r *recovery, shardName string) {
+	if s.recoveryTime = max(s.recoveryTime, s.world.Now()-r.startedAt); s.recoveryTime > maxRecoveryTime {
+		s.failf("slow recovery: shard %s accepted no write from %s for %v", shardName, r.writer, maxRecoveryTime)
+	}
 }
 
 // waitsForGuard reports whether a write to the shard depends on a disk guard that waits for a node with the lasting fault.
