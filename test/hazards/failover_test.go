@@ -169,7 +169,7 @@ func TestLeaderThatAppliesSlowlyKeepsItsLease(t *testing.T) {
 	f := startFixture(t, longLinks)
 	term := f.readStatus(f.a).Term
 	for range 20 {
-		const jobDuration = time.Second
+		const jobDuration = 1350 * time.Millisecond
 		f.a.StallQueue(eventloop.QueueApply, jobDuration)
 		f.proposePadding(f.a, f.id, 0, 1)
 		f.RunFor(jobDuration + 10*time.Millisecond)
