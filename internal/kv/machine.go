@@ -49,7 +49,8 @@ const (
 // Lease holders serve a read while writes to other keys are in flight. An entry must therefore change only what reads
 // of its declared Keys can observe; an advancing stamp alone must not change the answer of any read.
 type StateMachine interface {
-	// Apply executes a write. Its effects and its result depend only on txn and payload.
+	// Apply executes a write. Its effects and its result depend only on txn and payload. It must not modify payload,
+	// which shares the memory of a log entry that followers may still need.
 	Apply(txn Txn, payload []byte) (result []byte)
 	// Read executes a read and appends the result to buffer. now is the later of the node's cluster time and the
 	// shard's last stamp, in Unix milliseconds.

@@ -3,6 +3,7 @@ package kvtest
 
 import (
 	"bytes"
+	"fmt"
 
 	"github.com/google/btree"
 
@@ -48,9 +49,15 @@ func NewShard() *Shard {
 func (s *Shard) ShardID() uint64 { return s.ID }
 
 // Apply executes payload as the next log entry, stamped with now or the previous stamp, whichever is later.
+// It panics if machine modifies payload.
 func (s *Shard) Apply(machine kv.StateMachine, now int64, payload []byte) []byte {
 	s.index, s.stamp = s.index+1, max(s.stamp, now)
-	return machine.Apply(s, payload)
+	original := bytes.Clone(payload)
+	result := machine.Apply(s, payload)
+	if !bytes.Equal(payload, original) {
+		panic(fmt.Sprintf("Apply changed its payload from %q to %q", original, payload))
+	}
+	return result
 }
 
 // Maintain applies one entry of maintenance if that is due at now, and reports whether it did.
