@@ -29,6 +29,13 @@ The state machine is one rule: store a record if its version is higher than the 
 an empty record one version later, and the members and settings use the same rule. An alternative was to apply joins and removals inside the state machine. That
 avoids retries, but makes every replica's result depend on the slot algorithm of its binary.
 
+The 10 s of that queue apply only to a shard that nobody asks for. With the creator killed at 36 different moments and places, another region's write succeeded after 1.2 to 2.8 s
+(`TestRequestedShardServesWithinFiveSecondsOfItsCreatorsCrash`). The docs had listed this as an exception to the 5 s, and no change was needed.
+
+**Shards without any voter.** Only the catalog still knows of one, so only it can report it. Comparing the number of records with the number of leaders is cheap, but races with every handoff and names no shard.
+A continuous scan would cost an idle cluster traffic. A shard has voters in three regions, so the record shards' leaders scan only once nodes of three regions have been lost, and again after each further loss. They
+ask the slots' owners, and then all nodes about what is left. A shard counts when two scans in a row miss it, which excludes one that is being created. The scan was not measured on a large catalog.
+
 ## Measured (virtual time, six regions, 60 to 250 ms, three record shards)
 
 2,000 simultaneous first writes to 1,000 shards, most of them raced from two regions: the last finished after 1.19 s, and no replica belonged to a losing

@@ -25,7 +25,7 @@ The two timers of liveness now have a heap of their own. The next five runs took
 expired in the four whose count was read. The margin to 5 s is thin.
 
 What remains is processor time: elections start at 1.5 s, and the winner's loop is 90% busy for about 2.7 s, or 135 µs per shard.
-No function dominates its profile.
+No function dominates its profile. [mass-failover.md](mass-failover.md) continues from here.
 
 ## A pause of all nodes does not feed itself
 

@@ -9,6 +9,7 @@ import (
 	"sunkv/internal/admin/api"
 	"sunkv/internal/coretest"
 	"sunkv/internal/kv"
+	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 )
 
@@ -94,4 +95,22 @@ func TestDescriptionOfShardWithoutQuorumFailsWithinSixSeconds(t *testing.T) {
 	c.Node("tokyo").Placement.DescribeShard("s", func(_ api.Shard, err error) { describeErr = err })
 	c.WaitUntil("the description has failed", 6*time.Second, func() bool { return describeErr != nil })
 	t.Log(describeErr)
+}
+
+func TestCreationThatLostTwoFirstVotersIsReported(t *testing.T) {
+	c := coretest.Start(t, coretest.Options{EnablePlanner: true, Settings: `{"policy": "static"}`})
+	frankfurt := c.Node("frankfurt")
+	var first *shard.Config
+	frankfurt.Catalog.Create("s", frankfurt.Now().Add(time.Second), func(config *shard.Config, _ error) { first = config })
+	c.WaitUntil("the record is written", time.Second, func() bool { return first != nil })
+	for _, member := range first.Members[:2] {
+		node := c.Node(member.Region)
+		node.Engine = storage.NewMemoryEngine()
+		c.Restart(node)
+	}
+	survivor := c.Node(first.Members[2].Region)
+	c.RunFor(time.Minute)
+	if count := survivor.Stats(false).OverdueLeaderCount; count != 1 {
+		t.Errorf("the third voter reports %d shards without a leader, expected 1", count)
+	}
 }

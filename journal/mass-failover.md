@@ -1,0 +1,66 @@
+# Mass failover
+
+**Problem.** With 20,000 leaders on a killed node, the last shard had a new leader after 3.9 to 4.9 s, against a limit of 5. The floor is 1.5 s of promise and two round trips.
+The earlier verdict was processor time, with no function standing out ([fault-suite.md](fault-suite.md)).
+
+## What the time went into
+
+- **Pacing, not only the processor.** In virtual time, where work is free, it still took 3.7 s. Each campaign reserved a slot of 80 µs in advance, so one node's 20,000 slots took 1.6 s even if the other
+  voter had won the shard meanwhile, and a retry went to the end.
+- **The observer.** `/v1/stats` visited every replica on the event loop: 0.65 s of the loop's 3.75 s in one profile, which polled it more often than the test does. `/metrics` and `sunkv status` did the same.
+- **Work after the election**, found by counting messages per 200 ms. Each follower got a second append to announce the commit of an empty entry, and mostly a heartbeat too, because its answer was queued.
+- **A cliff at 3.5 s.** A replica without a leader for 2 s asks whether it was removed. In a slow run that added over 30,000 messages on one node, when it could least afford them.
+
+## Runs
+
+`TestFaultDuringWave/source_killed` on one virtual machine with 8 AMD EPYC cores. Each row includes the kept changes above it. Single runs differ by up to 0.6 s, so only the large steps mean anything.
+
+| Change | Last leader, s | Last of 50 sampled writes, s |
+| --- | --- | --- |
+| None, with the profiler on | 5.4 | 4.8 |
+| Running totals instead of visits, with the profiler on | 3.9 | 4.5 |
+| A queue of 64 campaigns per 2 ms instead of slots, and a voter forgets its leader when asked for a vote; with the profiler on | 4.2 | 4.2 |
+| The same without the profiler, like all rows below | 3.2 | 3.9 |
+| No announcement of the empty entry's commit, no pre-vote to a silent node | 3.3, 3.3 | 3.9, 3.8 |
+| Not kept: 24 per batch | 5.0, 4.9 | 3.1, 3.3 |
+| Inquiries wait 4 s at a voter that campaigns; shards that are not recently active wait 1.5 s with heartbeats | 3.2, 3.3 | 3.9, 4.1 |
+| Not kept: 44 per batch | 4.4, 4.2 | 3.8, 4.1 |
+| Those heartbeats wait in every shard without a request in the last 1.5 s | 3.1, 3.5 | 3.4, 4.0 |
+| 128 per batch | 2.9 | 3.2 |
+
+Then the commit before this work and the one after it, alternating. The second also has other changes of the same hour.
+
+| | Last leader, s | Last sampled write, s |
+| --- | --- | --- |
+| Before | 4.37, 3.85, 3.77 | 4.32, 3.57, 3.62 |
+| After | 2.96, 2.73, 2.98 | 4.00, 3.45, 3.37 |
+
+The batch size decides most. A busy loop starts one batch per iteration, so a small batch finishes each shard completely, applying and planning included, before it begins the next. A large one
+runs all votes first. Small batches keep the queues short and so favor the shards with requests: that is the trade. Those shards gained little, since their messages wait behind the others' at every hop.
+A priority for them in the receiver would be next.
+
+Wrong guess: that idle shards could be told by "no request in 10 s". The pins of the test make every shard active.
+
+## Shards inside a step
+
+In virtual time, `TestMassFailoverInsideSteps` drives the replicas directly, and asserts that two fifths of the shards are joint and two fifths in a handoff. With 20,000 shards, 8,480 and 9,287 were. Every shard had a
+leader with a lease after 3.2 s with the source killed, 2.1 s with the target killed, and 1.8 s with the link cut.
+
+On processes, `max_concurrent_changes` lifts the limit of 256. That does not put all shards into a step: a node starts only as many as its loop can, a joint configuration lasts two round trips, and the
+most seen at once was 8,384. `TestFaultInsideSteps` injects the fault at 2,000, which were all handoffs in every run. It found no new failure.
+
+## Open: a pause of all nodes has a long tail
+
+`TestAllNodesPause` with 10,000 shards on 9 Mbit/s, on the same machine:
+
+| Commit | Writes resume, s |
+| --- | --- |
+| b9fc500 | 3.0 |
+| Just before these changes | 10.7, 2.4 |
+| With the changes to elections | 2.5 |
+| With those to the disk guard too | 5.2, 2.4 |
+
+In the 10.7 s run, heartbeat round trips were 1 to 2 s on all links at once, several nodes reported slow log writes, and about 40 more promises expired, most after an unanswered revocation. That points to a saturated
+machine on which the second failover feeds itself, but it is not proven. The 5.2 s run had no further expiry, and its logs were not kept.
+
+Tried in virtual time, which does not reproduce it: followers wait 2 s for a former leader whose node is back. That removed 45% of the pre-vote bytes, but almost no election, so it was not kept.
