@@ -1,24 +1,19 @@
 package bandwidth
 
 import (
-	"maps"
+	"cmp"
 	"math"
-	"slices"
 	"time"
 
-	"sunkv/internal/cluster"
 	"sunkv/internal/eventloop"
 	"sunkv/internal/mono"
-	"sunkv/internal/peer"
 )
 
 const (
-	// reportLifetime is how long a node's report counts.
-	reportLifetime = 2 * idleInterval
-	// reallocationDelay coalesces the reports that announce new demand.
-	reallocationDelay = 5 * time.Millisecond
 	// maxCommonDelay bounds removeCommonDelay, so that congestion on all links at once is still found.
 	maxCommonDelay = 30 * time.Millisecond
+	// sustainedDelayMargin is how late one peer's heartbeats can be without a standing queue.
+	sustainedDelayMargin = 10 * time.Millisecond
 	// A node's rate falls linearly to minBackoffFactor as its delay approaches fullBackoffDelay above the link's mean.
 	fullBackoffDelay = 200 * time.Millisecond
 	minBackoffFactor = 0.1
@@ -26,51 +21,22 @@ const (
 	urgencyWeightShift = 4
 )
 
-type receivedReport struct {
-	links map[string]*Usage
-	time  mono.Time
-}
-
-// allocator divides the budget of each link into a region among that region's nodes. It runs on whichever node
-// receives reports, and stops when they do.
+// allocator estimates the budget of each link into a region. It runs at the root of the region's tree, and stops when
+// the node is no longer the root.
 type allocator struct {
 	config     Config
-	reports    map[cluster.NodeID]receivedReport
+	tree       *tree
 	estimators map[string]*estimator
 	timer      eventloop.Timer
 	// nextTime is when timer fires, or 0.
 	nextTime mono.Time
 }
 
-func newAllocator(config Config) *allocator {
-	a := &allocator{config: config, reports: make(map[cluster.NodeID]receivedReport), estimators: make(map[string]*estimator)}
+func newAllocator(config Config, tree *tree) *allocator {
+	a := &allocator{config: config, tree: tree, estimators: make(map[string]*estimator)}
 	a.timer = config.Loop.NewTimer(a.allocate)
-	config.Network.Handle(kindReport, a.receiveReport)
 	return a
 }
-
-func (a *allocator) receiveReport(message peer.Message) {
-	var report Report
-	if report.UnmarshalVT(message.Payload) != nil {
-		return
-	}
-	previous, isKnown := a.reports[message.From]
-	current := receivedReport{links: make(map[string]*Usage, len(report.Links)), time: a.config.Loop.Now()}
-	delay := idleInterval
-	for _, usage := range report.Links {
-		if !isValidRate(usage.LiveRate) || !isValidRate(usage.BulkRate) || !isValidRate(usage.RequestedRate) || Urgency(usage.Urgency) > UrgencyRepair {
-			return
-		}
-		current.links[usage.Region] = usage
-		if !isKnown || usage.Urgency > previous.links[usage.Region].GetUrgency() {
-			delay = reallocationDelay
-		}
-	}
-	a.reports[message.From] = current
-	a.schedule(delay)
-}
-
-func isValidRate(rate float32) bool { return rate >= 0 && rate <= 2*unlimitedRate }
 
 func (a *allocator) schedule(delay time.Duration) {
 	if at := a.config.Loop.Now().Add(delay); a.nextTime == 0 || at < a.nextTime {
@@ -80,42 +46,23 @@ func (a *allocator) schedule(delay time.Duration) {
 }
 
 func (a *allocator) allocate() {
-	a.nextTime = 0
-	now := a.config.Loop.Now()
-	maps.DeleteFunc(a.reports, func(_ cluster.NodeID, report receivedReport) bool { return now.Sub(report.time) > reportLifetime })
-	nodes := slices.Sorted(maps.Keys(a.reports))
-	allocations := make([]Allocation, len(nodes))
-	nodeCount := max(len(nodes), countRegionNodes(a.config.Topology))
-	isActive := false
-	regions := a.config.Topology.Regions()
-	usages, totals := a.collectUsages(regions, nodes)
+	if a.nextTime = 0; !a.tree.isRoot() {
+		return
+	}
+	totals, nodeCount := a.tree.sumReports(), countRegionNodes(a.config.Topology)
+	for _, total := range totals {
+		// If each sender has its own queue, only some heartbeats are late.
+		total.QueueDelayNs = max(total.QueueDelayNs, total.SustainedDelayNs-int64(sustainedDelayMargin))
+	}
 	removeCommonDelay(totals)
-	for position, region := range regions {
-		isActive = isActive || totals[position].Urgency > 0
-		for index, rate := range divideBudget(a.updateBudget(region, totals[position], now), usages[position], nodeCount) {
-			rate *= computeBackoffFactor(usages[position][index], totals[position])
-			allocations[index].Shares = append(allocations[index].Shares, &Share{Region: region, Rate: float32(rate)})
-		}
+	allocation := &Allocation{}
+	for _, total := range totals {
+		allocation.IsActive = allocation.IsActive || total.Urgency > 0
+		allocation.Shares = append(allocation.Shares, buildShare(a.updateBudget(total), total, nodeCount))
 	}
-	for index, node := range nodes {
-		allocations[index].IsActive = isActive
-		a.config.Network.Send(node, peer.ClassReplication, kindAllocation, peer.Marshal(&allocations[index]))
-	}
-	if isActive {
+	if a.tree.distribute(allocation); allocation.IsActive {
 		a.schedule(activeInterval)
 	}
-}
-
-// collectUsages returns, for each region, the usage of each node, which may be nil, and their total.
-func (a *allocator) collectUsages(regions []string, nodes []cluster.NodeID) (usages [][]*Usage, totals []*Usage) {
-	for _, region := range regions {
-		regionUsages := make([]*Usage, len(nodes))
-		for index, node := range nodes {
-			regionUsages[index] = a.reports[node].links[region]
-		}
-		usages, totals = append(usages, regionUsages), append(totals, sumUsages(regionUsages))
-	}
-	return usages, totals
 }
 
 // removeCommonDelay subtracts the delay that all links show, which comes from busy processors and not from a queue.
@@ -133,7 +80,8 @@ func removeCommonDelay(totals []*Usage) {
 	}
 }
 
-func (a *allocator) updateBudget(region string, total *Usage, now mono.Time) float64 {
+func (a *allocator) updateBudget(total *Usage) float64 {
+	region, now := total.Region, a.config.Loop.Now()
 	configured := findConfiguredCapacity(a.config.Topology, region)
 	link := a.estimators[region]
 	if link == nil || link.configured != configured {
@@ -147,35 +95,36 @@ func (a *allocator) updateBudget(region string, total *Usage, now mono.Time) flo
 	return link.budget
 }
 
-// divideBudget returns the rate of each node. The nodes that wait divide, by urgency, what the others leave unused.
-// Any other node keeps an equal share, so that it can start at once; it reports as soon as that share limits it.
-func divideBudget(budget float64, usages []*Usage, nodeCount int) []float64 {
-	unused, totalWeight := budget, 0.0
-	for _, usage := range usages {
-		if usage.GetUrgency() == 0 {
-			unused -= float64(usage.GetBulkRate())
-		} else {
-			totalWeight += computeWeight(usage)
-		}
+// buildShare returns the Share of a whole region. The nodes that wait divide what the others leave unused. Any other node
+// keeps an equal share, so that it can start at once; it reports as soon as that share limits it.
+func buildShare(budget float64, total *Usage, nodeCount int) *Share {
+	return &Share{
+		Region: total.Region, Rate: float32(max(budget-float64(total.UnweightedRate), budget/4)),
+		IdleRate: float32(budget / float64(nodeCount)), SustainedDelayNs: total.SustainedDelayNs,
 	}
-	unused = max(unused, budget/4)
-	rates := make([]float64, len(usages))
-	for index, usage := range usages {
-		if usage.GetUrgency() == 0 {
-			rates[index] = budget / float64(nodeCount)
-		} else {
-			rates[index] = unused * computeWeight(usage) / totalWeight
-		}
-	}
-	return rates
 }
 
-// computeBackoffFactor returns the part of its rate that a node keeps if its sources have longer queues than the others.
-func computeBackoffFactor(usage, total *Usage) float64 {
-	excessNs := float64(usage.GetSustainedDelayNs() - total.SustainedDelayNs)
-	return min(max(1-excessNs/float64(fullBackoffDelay), minBackoffFactor), 1)
+// divide returns the part of s for usage, which may be nil, out of totalWeight.
+func (s *Share) divide(usage *Usage, totalWeight uint32) *Share {
+	part := &Share{Region: s.Region, IdleRate: s.IdleRate, SustainedDelayNs: s.SustainedDelayNs}
+	if usage.GetWeight() > 0 {
+		part.Rate = s.Rate * float32(usage.Weight) / float32(totalWeight)
+	}
+	return part
 }
 
-func computeWeight(usage *Usage) float64 {
-	return float64(int(1) << (urgencyWeightShift * usage.Urgency))
+// computeNodeRate returns the rate of the one node that has s and usage. It is lower if that node's sources have longer
+// queues than the others.
+func (s *Share) computeNodeRate(usage *Usage) float64 {
+	excessNs := float64(usage.GetSustainedDelayNs() - s.SustainedDelayNs)
+	return float64(cmp.Or(s.Rate, s.IdleRate)) * min(max(1-excessNs/float64(fullBackoffDelay), minBackoffFactor), 1)
+}
+
+// setUrgency sets the urgency and the weight of one node whose rates are filled in.
+func (u *Usage) setUrgency(urgency Urgency) {
+	if u.Urgency = uint32(urgency); urgency == 0 {
+		u.UnweightedRate = u.BulkRate
+	} else {
+		u.Weight = 1 << (urgencyWeightShift * urgency)
+	}
 }

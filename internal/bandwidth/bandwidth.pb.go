@@ -23,7 +23,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Usage is one node's recent view of the link from a region.
+// Usage is the recent view of the link from a region that one node has, or the sum over a subtree.
 type Usage struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Region   string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
@@ -38,10 +38,15 @@ type Usage struct {
 	Urgency uint32 `protobuf:"varint,7,opt,name=urgency,proto3" json:"urgency,omitempty"`
 	// The rate at which the node asked sources for bulk data.
 	RequestedRate float32 `protobuf:"fixed32,8,opt,name=requested_rate,json=requestedRate,proto3" json:"requested_rate,omitempty"`
-	// The largest excess that both of a peer's last two heartbeats had.
-	SustainedDelayNs int64 `protobuf:"varint,9,opt,name=sustained_delay_ns,json=sustainedDelayNs,proto3" json:"sustained_delay_ns,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The largest excess that both of a peer's last two heartbeats had, as a mean over the measured_count nodes that
+	// have a recent heartbeat.
+	SustainedDelayNs int64  `protobuf:"varint,9,opt,name=sustained_delay_ns,json=sustainedDelayNs,proto3" json:"sustained_delay_ns,omitempty"`
+	MeasuredCount    uint32 `protobuf:"varint,10,opt,name=measured_count,json=measuredCount,proto3" json:"measured_count,omitempty"`
+	// The weight of the nodes that wait for budget, and the bulk_rate of the others.
+	Weight         uint32  `protobuf:"varint,11,opt,name=weight,proto3" json:"weight,omitempty"`
+	UnweightedRate float32 `protobuf:"fixed32,12,opt,name=unweighted_rate,json=unweightedRate,proto3" json:"unweighted_rate,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Usage) Reset() {
@@ -137,6 +142,27 @@ func (x *Usage) GetSustainedDelayNs() int64 {
 	return 0
 }
 
+func (x *Usage) GetMeasuredCount() uint32 {
+	if x != nil {
+		return x.MeasuredCount
+	}
+	return 0
+}
+
+func (x *Usage) GetWeight() uint32 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+func (x *Usage) GetUnweightedRate() float32 {
+	if x != nil {
+		return x.UnweightedRate
+	}
+	return 0
+}
+
 type Report struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Links         []*Usage               `protobuf:"bytes,1,rep,name=links,proto3" json:"links,omitempty"`
@@ -181,12 +207,17 @@ func (x *Report) GetLinks() []*Usage {
 	return nil
 }
 
+// Share is a subtree's part of the budget of the link from a region.
 type Share struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
-	Rate          float32                `protobuf:"fixed32,2,opt,name=rate,proto3" json:"rate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Region string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	// The nodes that wait for budget divide rate by weight. Each other node gets idle_rate.
+	Rate     float32 `protobuf:"fixed32,2,opt,name=rate,proto3" json:"rate,omitempty"`
+	IdleRate float32 `protobuf:"fixed32,3,opt,name=idle_rate,json=idleRate,proto3" json:"idle_rate,omitempty"`
+	// That of the whole region's Usage.
+	SustainedDelayNs int64 `protobuf:"varint,4,opt,name=sustained_delay_ns,json=sustainedDelayNs,proto3" json:"sustained_delay_ns,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Share) Reset() {
@@ -229,6 +260,20 @@ func (x *Share) GetRegion() string {
 func (x *Share) GetRate() float32 {
 	if x != nil {
 		return x.Rate
+	}
+	return 0
+}
+
+func (x *Share) GetIdleRate() float32 {
+	if x != nil {
+		return x.IdleRate
+	}
+	return 0
+}
+
+func (x *Share) GetSustainedDelayNs() int64 {
+	if x != nil {
+		return x.SustainedDelayNs
 	}
 	return 0
 }
@@ -290,7 +335,7 @@ var File_internal_bandwidth_bandwidth_proto protoreflect.FileDescriptor
 
 const file_internal_bandwidth_bandwidth_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/bandwidth/bandwidth.proto\x12\x0fsunkv.bandwidth\"\xaf\x02\n" +
+	"\"internal/bandwidth/bandwidth.proto\x12\x0fsunkv.bandwidth\"\x97\x03\n" +
 	"\x05Usage\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1b\n" +
 	"\tlive_rate\x18\x02 \x01(\x02R\bliveRate\x12\x1b\n" +
@@ -300,12 +345,18 @@ const file_internal_bandwidth_bandwidth_proto_rawDesc = "" +
 	"\x0equeue_delay_ns\x18\x06 \x01(\x03R\fqueueDelayNs\x12\x18\n" +
 	"\aurgency\x18\a \x01(\rR\aurgency\x12%\n" +
 	"\x0erequested_rate\x18\b \x01(\x02R\rrequestedRate\x12,\n" +
-	"\x12sustained_delay_ns\x18\t \x01(\x03R\x10sustainedDelayNs\"6\n" +
+	"\x12sustained_delay_ns\x18\t \x01(\x03R\x10sustainedDelayNs\x12%\n" +
+	"\x0emeasured_count\x18\n" +
+	" \x01(\rR\rmeasuredCount\x12\x16\n" +
+	"\x06weight\x18\v \x01(\rR\x06weight\x12'\n" +
+	"\x0funweighted_rate\x18\f \x01(\x02R\x0eunweightedRate\"6\n" +
 	"\x06Report\x12,\n" +
-	"\x05links\x18\x01 \x03(\v2\x16.sunkv.bandwidth.UsageR\x05links\"3\n" +
+	"\x05links\x18\x01 \x03(\v2\x16.sunkv.bandwidth.UsageR\x05links\"~\n" +
 	"\x05Share\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
-	"\x04rate\x18\x02 \x01(\x02R\x04rate\"Y\n" +
+	"\x04rate\x18\x02 \x01(\x02R\x04rate\x12\x1b\n" +
+	"\tidle_rate\x18\x03 \x01(\x02R\bidleRate\x12,\n" +
+	"\x12sustained_delay_ns\x18\x04 \x01(\x03R\x10sustainedDelayNs\"Y\n" +
 	"\n" +
 	"Allocation\x12.\n" +
 	"\x06shares\x18\x01 \x03(\v2\x16.sunkv.bandwidth.ShareR\x06shares\x12\x1b\n" +

@@ -35,6 +35,9 @@ func (m *Usage) CloneVT() *Usage {
 	r.Urgency = m.Urgency
 	r.RequestedRate = m.RequestedRate
 	r.SustainedDelayNs = m.SustainedDelayNs
+	r.MeasuredCount = m.MeasuredCount
+	r.Weight = m.Weight
+	r.UnweightedRate = m.UnweightedRate
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -76,6 +79,8 @@ func (m *Share) CloneVT() *Share {
 	r := new(Share)
 	r.Region = m.Region
 	r.Rate = m.Rate
+	r.IdleRate = m.IdleRate
+	r.SustainedDelayNs = m.SustainedDelayNs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -140,6 +145,22 @@ func (m *Usage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnweightedRate != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.UnweightedRate))))
+		i--
+		dAtA[i] = 0x65
+	}
+	if m.Weight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Weight))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.MeasuredCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MeasuredCount))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.SustainedDelayNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SustainedDelayNs))
@@ -270,6 +291,17 @@ func (m *Share) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SustainedDelayNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SustainedDelayNs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.IdleRate != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.IdleRate))))
+		i--
+		dAtA[i] = 0x1d
+	}
 	if m.Rate != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Rate))))
@@ -375,6 +407,15 @@ func (m *Usage) SizeVT() (n int) {
 	if m.SustainedDelayNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SustainedDelayNs))
 	}
+	if m.MeasuredCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MeasuredCount))
+	}
+	if m.Weight != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Weight))
+	}
+	if m.UnweightedRate != 0 {
+		n += 5
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -407,6 +448,12 @@ func (m *Share) SizeVT() (n int) {
 	}
 	if m.Rate != 0 {
 		n += 5
+	}
+	if m.IdleRate != 0 {
+		n += 5
+	}
+	if m.SustainedDelayNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SustainedDelayNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -612,6 +659,55 @@ func (m *Usage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeasuredCount", wireType)
+			}
+			m.MeasuredCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MeasuredCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Weight", wireType)
+			}
+			m.Weight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Weight |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnweightedRate", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.UnweightedRate = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -791,6 +887,36 @@ func (m *Share) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.Rate = float32(math.Float32frombits(v))
+		case 3:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdleRate", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.IdleRate = float32(math.Float32frombits(v))
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SustainedDelayNs", wireType)
+			}
+			m.SustainedDelayNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SustainedDelayNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,5 +1,5 @@
 // Package bandwidth budgets bulk traffic on each link into a region. Every node reports its traffic and heartbeat
-// delay to the region's allocator, which estimates each link's spare capacity and divides it. All state is soft.
+// delay through a tree to the region's allocator, which estimates each link's spare capacity and divides it. All state is soft.
 package bandwidth
 
 import (
@@ -21,13 +21,10 @@ const (
 	idleInterval   = time.Second
 	// allocationLifetime is how long a node uses its share without a renewal.
 	allocationLifetime = 3 * idleInterval
+	// reallocationDelay coalesces the reports that announce new demand.
+	reallocationDelay = 5 * time.Millisecond
 	// minRate keeps every node's copies moving, in bytes per second.
 	minRate = 4e3
-)
-
-const (
-	kindReport = peer.KindBaseBandwidth + iota
-	kindAllocation
 )
 
 // Config holds a Budget's dependencies.
@@ -46,6 +43,8 @@ type Config struct {
 // the event loop.
 type Budget struct {
 	config            Config
+	tree              *tree
+	allocator         *allocator
 	links             map[string]*Link
 	linkOrder         []*Link
 	timer             eventloop.Timer
@@ -58,8 +57,8 @@ type Budget struct {
 // New starts a Budget.
 func New(config Config) *Budget {
 	b := &Budget{config: config, links: make(map[string]*Link)}
-	newAllocator(config)
-	config.Network.Handle(kindAllocation, b.receiveAllocation)
+	b.tree = newTree(config, b.handleChildReport, b.applyAllocation)
+	b.allocator = newAllocator(config, b.tree)
 	config.Liveness.ObserveRoundTrips(b.observeRoundTrip)
 	b.timer = config.Loop.NewTimer(b.sendReport)
 	b.scheduleReport()
@@ -111,51 +110,56 @@ func (b *Budget) sendReport() {
 	b.isReportScheduled = false
 	now := b.config.Loop.Now()
 	isExpired := now.Sub(b.allocationTime) > allocationLifetime
-	interval := idleInterval
-	report := &Report{}
+	isActive := b.isActive && !isExpired
+	var usages []*Usage
 	for _, region := range b.config.Topology.Regions() {
-		link := b.Link(region)
-		usage := &Usage{Region: region, Urgency: uint32(link.findUrgency())}
+		link, usage := b.Link(region), &Usage{Region: region}
 		link.meter.measureTraffic(usage, b.config.Network, link.requestedBytes, now)
 		link.meter.measureDelay(usage, now)
-		report.Links = append(report.Links, usage)
+		usage.setUrgency(link.findUrgency())
+		usages, isActive = append(usages, usage), isActive || usage.Urgency > 0
 		if isExpired {
 			link.setRate(min(link.rate, b.computeFallbackRate(region)))
 		}
-		if usage.Urgency > 0 || b.isActive && !isExpired {
-			interval = activeInterval
-		}
 	}
-	b.config.Network.Send(b.findAllocator(), peer.ClassReplication, kindReport, peer.Marshal(report))
-	if interval == idleInterval {
-		interval = eventloop.AlignDelay(b.config.Loop, idleInterval)
+	hasNewDemand := b.tree.recordReport(b.config.Topology.Self().ID, usages)
+	if b.tree.isRoot() {
+		b.scheduleAllocation(hasNewDemand)
+	} else {
+		b.tree.reportToParent()
 	}
-	b.timer.Reset(interval)
+	if isActive {
+		b.timer.Reset(activeInterval)
+	} else {
+		b.timer.Reset(eventloop.AlignDelay(b.config.Loop, idleInterval))
+	}
 }
 
-// findAllocator returns the first live node of this region.
-func (b *Budget) findAllocator() cluster.NodeID {
-	self := b.config.Topology.Self()
-	for _, node := range b.config.Topology.Nodes() {
-		if node.Region == self.Region && b.config.Topology.Health(node.ID) == cluster.Live && b.config.Liveness.SilentFor(node.ID) == 0 {
-			return node.ID
-		}
+func (b *Budget) scheduleAllocation(hasNewDemand bool) {
+	if hasNewDemand {
+		b.allocator.schedule(reallocationDelay)
+	} else {
+		b.allocator.schedule(idleInterval)
 	}
-	return self.ID
 }
 
-func (b *Budget) receiveAllocation(message peer.Message) {
-	var allocation Allocation
-	if allocation.UnmarshalVT(message.Payload) != nil || b.config.DisablePacing || message.From != b.findAllocator() {
-		return
+func (b *Budget) handleChildReport(hasNewDemand bool) {
+	if b.tree.isRoot() {
+		b.scheduleAllocation(hasNewDemand)
+	} else if hasNewDemand {
+		b.scheduleReport()
 	}
+}
+
+// applyAllocation sets this node's rates. usages is its last report.
+func (b *Budget) applyAllocation(allocation *Allocation, usages map[string]*Usage) {
 	if allocation.IsActive && !b.isActive {
 		b.scheduleReport()
 	}
 	b.isActive, b.allocationTime = allocation.IsActive, b.config.Loop.Now()
 	for _, share := range allocation.Shares {
-		if link := b.links[share.Region]; link != nil && isValidRate(share.Rate) {
-			link.setRate(max(float64(share.Rate), minRate))
+		if link := b.links[share.Region]; link != nil {
+			link.setRate(max(share.computeNodeRate(usages[share.Region]), minRate))
 		}
 	}
 }

@@ -67,10 +67,47 @@ func TestForeignDelayLeavesTheCapacity(t *testing.T) {
 }
 
 func TestBudgetIsDividedByUrgency(t *testing.T) {
-	usages := []*Usage{{Urgency: uint32(UrgencyDemand)}, {Urgency: uint32(UrgencyBackground)}, {BulkRate: 30}, nil}
-	rates := divideBudget(200, usages, len(usages))
+	usages, total := []*Usage{{}, {}, {BulkRate: 30}, {}}, &Usage{}
+	for index, urgency := range []Urgency{UrgencyDemand, UrgencyBackground, 0, 0} {
+		usages[index].setUrgency(urgency)
+		total.merge(usages[index])
+	}
+	var rates []float64
+	for _, usage := range usages {
+		rates = append(rates, buildShare(200, total, len(usages)).divide(usage, total.Weight).computeNodeRate(usage))
+	}
 	if expected := []float64{160, 10, 50, 50}; !slices.EqualFunc(rates, expected, func(a, b float64) bool { return math.Abs(a-b) < 1e-6 }) {
 		t.Errorf("rates are %v, expected %v", rates, expected)
+	}
+}
+
+func TestOnlyANodeWithAboveAverageDelayBacksOff(t *testing.T) {
+	share := &Share{Rate: 100, SustainedDelayNs: int64(50 * time.Millisecond)}
+	for delay, expected := range map[time.Duration]float64{0: 100, 50 * time.Millisecond: 100, 150 * time.Millisecond: 50, time.Second: 10} {
+		if rate := share.computeNodeRate(&Usage{SustainedDelayNs: int64(delay)}); math.Abs(rate-expected) > 1e-6 {
+			t.Errorf("the rate is %v at a delay of %v, expected %v", rate, delay, expected)
+		}
+	}
+}
+
+// A queue that grows fast holds back the heartbeats that report it, and the budget then empties it within steadyDuration.
+func TestLateHeartbeatConfirmsAnEarlierShortfall(t *testing.T) {
+	e, now := newEstimator(1e6, 0), mono.Time(0)
+	update := func(count int, deliveredRate float32, delay time.Duration) {
+		for range count {
+			now = now.Add(activeInterval)
+			e.update(&Usage{
+				BulkRate: deliveredRate, RequestedRate: 8e5, Urgency: uint32(UrgencyBackground),
+				RoundTripNs: 70e6, QueueDelayNs: int64(delay), SustainedDelayNs: int64(delay),
+			}, now)
+		}
+	}
+	update(20, 8e5, 0)
+	if update(4, 5e5, 0); e.capacity != 1e6 {
+		t.Errorf("capacity is %.0f without a late heartbeat, expected 1000000", e.capacity)
+	}
+	if update(1, 5e5, 200*time.Millisecond); e.capacity != 5e5 || e.ceiling != 5e5 {
+		t.Errorf("capacity is %.0f and ceiling %.0f after the first late heartbeat, expected 500000", e.capacity, e.ceiling)
 	}
 }
 

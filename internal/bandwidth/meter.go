@@ -17,8 +17,6 @@ const (
 	baseWindow = time.Minute
 	// sampleLifetime is how long a heartbeat describes the link.
 	sampleLifetime = time.Second
-	// sustainedDelayMargin is how late one peer's heartbeats can be without a standing queue.
-	sustainedDelayMargin = 10 * time.Millisecond
 )
 
 type trafficSample struct {
@@ -61,6 +59,7 @@ func (m *meter) measureDelay(usage *Usage, now mono.Time) {
 		base := min(history.minimum, history.earlierMinimum)
 		if now.Sub(history.latestTime) < sampleLifetime {
 			usage.mergeDelay(cmp.Or(int64(base), 1), int64(history.latest-base))
+			usage.MeasuredCount = 1
 			usage.SustainedDelayNs = max(usage.SustainedDelayNs, int64(min(history.latest, history.previous)-base))
 		}
 	}
@@ -95,23 +94,17 @@ func (u *Usage) mergeDelay(roundTripNs, queueDelayNs int64) {
 	}
 }
 
-// sumUsages merges several nodes' views of one link, which may be nil. Its delay is that of a shared queue, or the mean
-// of the nodes' sustained delays beyond sustainedDelayMargin if that is longer.
-func sumUsages(usages []*Usage) *Usage {
-	total := &Usage{}
-	var measuredCount int64
-	for _, usage := range usages {
-		total.LiveRate += usage.GetLiveRate()
-		total.BulkRate += usage.GetBulkRate()
-		total.RequestedRate += usage.GetRequestedRate()
-		total.SentRate += usage.GetSentRate()
-		total.Urgency = max(total.Urgency, usage.GetUrgency())
-		if usage.GetRoundTripNs() > 0 {
-			total.mergeDelay(usage.RoundTripNs, usage.QueueDelayNs)
-			total.SustainedDelayNs, measuredCount = total.SustainedDelayNs+usage.SustainedDelayNs, measuredCount+1
-		}
+// merge adds other nodes' view of the same link.
+func (u *Usage) merge(other *Usage) {
+	u.LiveRate += other.LiveRate
+	u.BulkRate += other.BulkRate
+	u.RequestedRate += other.RequestedRate
+	u.SentRate += other.SentRate
+	u.UnweightedRate += other.UnweightedRate
+	u.Weight += other.Weight
+	u.Urgency = max(u.Urgency, other.Urgency)
+	u.mergeDelay(other.RoundTripNs, other.QueueDelayNs)
+	if u.MeasuredCount += other.MeasuredCount; u.MeasuredCount > 0 {
+		u.SustainedDelayNs += (other.SustainedDelayNs - u.SustainedDelayNs) * int64(other.MeasuredCount) / int64(u.MeasuredCount)
 	}
-	total.SustainedDelayNs /= max(measuredCount, 1)
-	total.QueueDelayNs = max(total.QueueDelayNs, total.SustainedDelayNs-int64(sustainedDelayMargin))
-	return total
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"flag"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -246,6 +247,44 @@ func TestStormSurvivesTheAllocator(t *testing.T) {
 	s.world.RunFor(3 * time.Second)
 	if result := s.measure(5*time.Second, 7); result.spareShare < 0.75 || result.p99 > 115*time.Millisecond {
 		t.Errorf("after the allocator crashed, the result is %+v", result)
+	}
+}
+
+func TestStormInALargeRegionSurvivesAnInnerNodeOfTheTree(t *testing.T) {
+	options := stormOptions{duration: 5 * time.Second, linkMbitS: 40, roundTrip: 100 * time.Millisecond, nodesPerRegion: 20, copyCount: 2}
+	for _, miss := range runStorm(t, options) {
+		t.Error("missed a target: ", miss)
+	}
+	s := startStorm(t, options)
+	s.queueCopies()
+	s.world.RunFor(2 * time.Second)
+	// The second node of region b relays for the last three.
+	s.nodes[21].loop.Crash()
+	s.nodes[1].loop.Crash()
+	s.world.RunFor(4 * time.Second)
+	rootRate, lastRate := s.nodes[20].service.budget.Link("a").Rate(), s.nodes[39].service.budget.Link("a").Rate()
+	if result := s.measure(2*time.Second, 40); result.spareShare < 0.75 || result.p99 > 115*time.Millisecond || math.Abs(lastRate/rootRate-1) > 0.05 {
+		t.Errorf("the result is %+v, and the first and the last node have the rates %.0f and %.0f", result, rootRate, lastRate)
+	}
+}
+
+func TestBudgetMessagesOfTheBusiestNodeDoNotGrowWithTheRegion(t *testing.T) {
+	countMessages := func(nodeCount int) int {
+		c := newTestCluster(t, clusterOptions{regions: []string{"a"}, nodesPerRegion: nodeCount})
+		counts := make([]int, nodeCount+1)
+		c.world.SetFilter(func(packet *virtual.Packet) bool {
+			if packet.Kind == peer.KindBaseBandwidth || packet.Kind == peer.KindBaseBandwidth+1 {
+				counts[packet.From]++
+				counts[packet.To]++
+			}
+			return true
+		})
+		c.world.RunFor(4 * time.Second)
+		return slices.Max(counts)
+	}
+	small, large := countMessages(16), countMessages(160)
+	if t.Logf("the busiest of 16 nodes has %d messages in 4s, and of 160 nodes %d", small, large); small == 0 || large > small*5/4 {
+		t.Error("expected at most a quarter more")
 	}
 }
 
