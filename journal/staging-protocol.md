@@ -21,6 +21,32 @@ costs a wait of at most 200 ms at a lagging source, and makes a pass exact if an
 There is then no special kind of final pass: every stream holds a snapshot, renews it after 30 s, and a pass that ends
 sooner is exact.
 
+## Stripes
+
+On one seed of `standard`, two thirds of the remote arrival reads belonged to one shard of 4.8 MB. Its unannounced users waited 7.6 s, of which about
+6 s were the copy, on one link while two were idle. A rough model of such spikes (20,000 draws) had 3.2% of seeds miss the headline with one link, and 1.1% with three.
+
+| option | outcome |
+| --- | --- |
+| A stored cursor for each range | Not built. It changes the stored format and every recovery path, for copies that take seconds. |
+| Relay one source's fragments through other regions | Not built. The first hop has no budget. |
+| Add the learner before the copy is ready | Not built. It saves about 0.3 s, whatever the size. |
+| Ranges by byte offset, held in memory and written in order through the one cursor | Chosen. |
+
+The receiver knows no keys, so it asks each source to skip a number of bytes. Sources differ by a few writes, so stripes overlap by 16 KiB, and the receiver trims
+them. A gap fails the cursor's usual check, and the copy goes on from one source. The only rule that changed is the one above: a first pass accepts an older chunk,
+and its base is the lowest index. A test fails if either the lowest or the highest index is not kept; the property test alone missed the latter.
+
+In virtual time, on links of 1 MB/s and 100 ms (`TestUrgentCopyUsesEveryLink`):
+
+| shard | one source | three | extra bytes |
+| --- | --- | --- | --- |
+| 0.8 MB | 1.08 s | 0.44 s | 4.0% |
+| 5 MB | 6.34 s | 2.27 s | 0.6% |
+| 20 MB, in three rounds | 24.7 s | 8.5 s | 0.4% |
+
+The property test passed 2,000 schedules that start with stripes. On fast links a round of 8 MiB is shorter than a round trip, so stripes are not used there.
+
 ## Skipping unchanged blocks: tried, wrong, removed
 
 A Pebble block property held the range of Raft indexes in each block, read from the values. It was committed with tests that

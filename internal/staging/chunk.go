@@ -74,17 +74,13 @@ func (c *Chunk) fillRecords(snapshot storage.Snapshot, targetBytes int) error {
 // putRecords writes the chunk's records under prefix, and returns the size of their live keys and values.
 func (c *Chunk) putRecords(batch storage.Batch, prefix byte) (userBytes uint64, err error) {
 	var engineKey []byte
-	for rest := c.Records; len(rest) > 0; {
-		key, keyLength := protowire.ConsumeBytes(rest)
-		if keyLength < 0 {
-			return 0, errChunkCorrupt
-		}
-		encoded, recordLength := protowire.ConsumeBytes(rest[keyLength:])
+	for records := c.Records; len(records) > 0; {
+		key, encoded, rest, ok := cutRecord(records)
 		record, err := storage.DecodeRecord(encoded)
-		if err != nil || record.Index > c.Index {
+		if !ok || err != nil || record.Index > c.Index {
 			return 0, errChunkCorrupt
 		}
-		rest = rest[keyLength+recordLength:]
+		records = rest
 		engineKey = storage.AppendShardKey(engineKey[:0], prefix, c.ShardId, key)
 		batch.Put(engineKey, encoded)
 		if !record.IsTombstone {
@@ -92,6 +88,32 @@ func (c *Chunk) putRecords(batch storage.Batch, prefix byte) (userBytes uint64, 
 		}
 	}
 	return userBytes, nil
+}
+
+// trimOverlap drops the records that a first pass already has, because a stripe starts before the previous one ends.
+func (c *Chunk) trimOverlap(cursor *Cursor) {
+	if cursor.BaseIndex > 0 || bytes.Compare(c.StartKey, cursor.NextKey) >= 0 {
+		return
+	}
+	if c.StartKey = cursor.NextKey; len(c.NextKey) > 0 && bytes.Compare(c.NextKey, c.StartKey) < 0 {
+		c.NextKey = c.StartKey
+	}
+	for key, _, rest, ok := cutRecord(c.Records); ok && bytes.Compare(key, c.StartKey) < 0; key, _, rest, ok = cutRecord(rest) {
+		c.Records = rest
+	}
+}
+
+// cutRecord splits the first key and encoded storage.Record off records.
+func cutRecord(records []byte) (key, encoded, rest []byte, ok bool) {
+	key, keyLength := protowire.ConsumeBytes(records)
+	if keyLength < 0 {
+		return nil, nil, nil, false
+	}
+	encoded, recordLength := protowire.ConsumeBytes(records[keyLength:])
+	if recordLength < 0 {
+		return nil, nil, nil, false
+	}
+	return key, encoded, records[keyLength+recordLength:], true
 }
 
 // decodeState returns the State that the chunk carries, or nil.
@@ -112,7 +134,8 @@ func (c *Cursor) checkContinues(id shard.ID, chunk *Chunk) error {
 	switch {
 	case chunk.ShardId != uint64(id) || chunk.BaseIndex != c.BaseIndex || !bytes.Equal(chunk.StartKey, c.NextKey):
 		return fmt.Errorf("chunk after index %d does not continue the pass after index %d", chunk.BaseIndex, c.BaseIndex)
-	case chunk.Index < c.HighIndex:
+	case c.BaseIndex > 0 && chunk.Index < c.HighIndex:
+		// A first pass writes each key once, so no record goes backward there.
 		return fmt.Errorf("chunk at index %d is older than the copy at index %d", chunk.Index, c.HighIndex)
 	case c.BaseIndex > 0 && chunk.Horizon > c.BaseIndex:
 		return fmt.Errorf("chunk lacks the tombstones from index %d to %d", c.BaseIndex, chunk.Horizon)
@@ -123,9 +146,10 @@ func (c *Cursor) checkContinues(id shard.ID, chunk *Chunk) error {
 // advance returns the cursor after chunk, whose live records have userBytes.
 func (c *Cursor) advance(chunk *Chunk, userBytes uint64) *Cursor {
 	next := c.CloneVT()
-	next.NextKey, next.HighIndex = chunk.NextKey, chunk.Index
-	next.IsLoading, next.IndexOffset = chunk.IsLoading, chunk.IndexOffset
-	if len(c.NextKey) == 0 {
+	if next.NextKey = chunk.NextKey; chunk.Index >= c.HighIndex {
+		next.HighIndex, next.IsLoading, next.IndexOffset = chunk.Index, chunk.IsLoading, chunk.IndexOffset
+	}
+	if len(c.NextKey) == 0 || chunk.Index < c.PassIndex {
 		next.PassIndex = chunk.Index
 	}
 	if c.BaseIndex == 0 {

@@ -36,7 +36,8 @@ type creditRequest struct {
 func (s *scheduler) fillClass(class class, link *bandwidth.Link, maySearch bool) (retryAfter time.Duration, candidateCount int) {
 	now := s.service.config.Loop.Now()
 	s.queues[class].Ascend(func(t *transfer) bool {
-		if request, ok := s.buildCreditRequest(t, link, maySearch); ok {
+		s.service.planStripes(t)
+		if request, ok := s.buildCreditRequest(t.findStripe(link), link, maySearch); ok {
 			for retryAfter == 0 && len(s.requests) > 0 && (len(s.requests) == maxLookaheadCount || !t.mayOvertake(s.requests[0].transfer, now)) {
 				retryAfter = s.grantNext(class, link)
 			}

@@ -80,15 +80,25 @@ func (m *copyModel) checkReplicas(*rapid.T) {
 	}
 }
 
-func TestCopyEqualsSourceAtReportedIndex(t *testing.T) {
+func TestCopyEqualsSourceAtReportedIndex(t *testing.T) { checkCopyModel(t, 6000) }
+
+// The shard is large enough for stripes, and starts with a request that makes them.
+func TestStripedCopyEqualsSourceAtReportedIndex(t *testing.T) { checkCopyModel(t, 15_000) }
+
+func checkCopyModel(t *testing.T, valueBytes int) {
 	rapid.Check(t, func(t *rapid.T) {
 		c := newTestCluster(t, clusterOptions{
 			world:   virtual.Config{Seed: rapid.Uint64().Draw(t, "seed"), LinkMbitS: 4},
 			service: Config{TombstoneLifetime: rapid.SampledFrom([]time.Duration{5 * time.Second, time.Hour}).Draw(t, "lifetime")},
 		})
-		m := &copyModel{cluster: c, shard: c.createShard(1, 30, 6000, c.nodes...)}
+		m := &copyModel{cluster: c, shard: c.createShard(1, 30, valueBytes, c.nodes...)}
 		c.nodes[3].retain(m.shard)
 		c.nodes[3].service.DeleteCopy(1)
+		if valueBytes*30 > 3*minStripeBytes {
+			m.write(t)
+			c.nodes[3].stage(m.shard.buildRequest(PriorityDemand))
+			m.run(t)
+		}
 		faultRate := rapid.SampledFrom([]float64{0, 0.01}).Draw(t, "faultRate")
 		c.world.SetMessageFaults(virtual.MessageFaults{LossRate: faultRate, DuplicateRate: 5 * faultRate, ReorderRate: faultRate, ReorderDelay: time.Second})
 		actions := []func(*rapid.T){m.apply, m.stage, m.stage, m.catchUp, m.catchUp, m.cancel, m.retain, m.crash, m.partition}

@@ -58,6 +58,8 @@ type receiver struct {
 	lastStreamID uint64
 	// unwrittenBytes counts the chunks that wait for the disk, and unsyncedBytes those written since the last sync.
 	unwrittenBytes, unsyncedBytes int
+	// stripedBytes is the sum of the stripes' limits.
+	stripedBytes uint64
 	// compression is the recent ratio of bytes on the wire to user data.
 	compression float64
 }
@@ -86,6 +88,9 @@ func (r *receiver) openStream(t *transfer, source cluster.NodeID, link *bandwidt
 	pass := &Pass{ShardId: uint64(t.id), BaseIndex: cursor.BaseIndex, StartKey: cursor.NextKey, MinIndex: cursor.HighIndex}
 	if t.catchUp != nil {
 		pass.MinIndex, pass.NeedsState = max(pass.MinIndex, t.catchUp.findMinIndex()), true
+	}
+	if part := t.stripe; part != nil {
+		pass.SkipBytes, pass.LimitBytes, part.isOpened = part.skipBytes, part.limitBytes, true
 	}
 	r.lastStreamID++
 	expectedBytes := r.estimateWireBytes(t)
@@ -153,9 +158,10 @@ func (r *receiver) failStream(t *transfer) {
 	}
 }
 
-// abandonPass ends the transfer's stream and drops its unwritten chunks.
+// abandonPass ends the transfer's stream and stripes, and drops its unwritten chunks.
 func (r *receiver) abandonPass(t *transfer) {
 	r.closeStream(t, true)
+	r.dropStripes(t, 0)
 	for _, chunk := range t.chunks {
 		r.unwrittenBytes -= len(chunk)
 	}
@@ -190,6 +196,9 @@ func (r *receiver) receiveFragment(message peer.Message) {
 		if fragment.EndsStream {
 			r.closeStream(t, false)
 		}
+		if t.stripe != nil {
+			t.stripe.isComplete = fragment.EndsStream
+		}
 	}
 	r.service.advance(t)
 }
@@ -217,6 +226,9 @@ func (r *receiver) checkStreams() {
 	now := r.service.config.Loop.Now()
 	for _, id := range slices.Sorted(maps.Keys(r.streams)) {
 		stream := r.streams[id]
+		if stream == nil {
+			continue // It ended with the failure of an earlier stripe.
+		}
 		silence, retryAfter := now.Sub(stream.receiveTime), 2*stream.link.RoundTrip()+retryMargin
 		switch {
 		case silence > incomingTimeout || silence > retryMargin && r.service.config.Liveness.SilentFor(stream.source) > 0:

@@ -256,6 +256,10 @@ func (s *scheduler) chooseSource(t *transfer, link *bandwidth.Link) (source clus
 	if !t.canOpenStream() || !s.hasStreamRoom(t.position.class, link) {
 		return 0
 	}
+	if t.stripe != nil {
+		s.assignedBytes[link] += t.estimateRemainingBytes()
+		return t.stripe.source
+	}
 	var bestLink *bandwidth.Link
 	var bestSeconds float64
 	for _, member := range t.findConfig().Members {

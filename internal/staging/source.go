@@ -210,6 +210,8 @@ type passReader struct {
 	target cluster.Node
 	// pass is advanced by each chunk.
 	pass *Pass
+	// readBytes counts the records of the chunks so far.
+	readBytes uint64
 	// state and horizon describe snapshot.
 	snapshot     storage.Snapshot
 	snapshotTime mono.Time
@@ -242,11 +244,18 @@ func (r *passReader) readChunk(targetBytes int, now mono.Time) (readResult, erro
 		Index: r.state.Index, Horizon: r.horizon, UserBytes: r.state.UserBytes,
 		IsLoading: r.state.Config.Phase() == shard.Phase_PHASE_LOADING, IndexOffset: r.state.TxnIndex() - r.state.Index,
 	}
+	if isFound, err := r.skipRecords(chunk); err != nil || !isFound {
+		return readResult{refusal: Refusal_REFUSAL_UNAVAILABLE}, err
+	}
+	if r.pass.LimitBytes > 0 {
+		targetBytes = int(min(uint64(targetBytes), r.pass.LimitBytes-r.readBytes))
+	}
 	if err := chunk.fillRecords(r.snapshot, targetBytes); err != nil {
 		return readResult{}, err
 	}
+	r.readBytes += uint64(len(chunk.Records))
 	r.pass.StartKey, r.pass.MinIndex = chunk.NextKey, chunk.Index
-	isLast := len(chunk.NextKey) == 0
+	isLast := len(chunk.NextKey) == 0 || r.pass.LimitBytes > 0 && r.readBytes >= r.pass.LimitBytes
 	if isLast {
 		r.closeSnapshot()
 		if r.pass.NeedsState {
@@ -254,6 +263,17 @@ func (r *passReader) readChunk(targetBytes int, now mono.Time) (readResult, erro
 		}
 	}
 	return readResult{chunk: encodeChunk(chunk), isLast: isLast}, nil
+}
+
+// skipRecords moves the start of a stripe's first chunk by Pass.SkipBytes. It returns false if no record is left.
+func (r *passReader) skipRecords(chunk *Chunk) (isFound bool, err error) {
+	if r.pass.SkipBytes == 0 {
+		return true, nil
+	}
+	skipped := chunk.CloneVT()
+	err = skipped.fillRecords(r.snapshot, int(min(r.pass.SkipBytes, maxStripedBytes)))
+	chunk.StartKey, r.pass.SkipBytes = skipped.NextKey, 0
+	return len(skipped.NextKey) > 0, err
 }
 
 // checkSnapshot decides from the snapshot alone whether it can serve the pass, so that no concurrent installation,

@@ -87,7 +87,7 @@ type Cursor struct {
 	BaseIndex uint64 `protobuf:"varint,2,opt,name=base_index,json=baseIndex,proto3" json:"base_index,omitempty"`
 	// Where the current pass continues, or empty between passes.
 	NextKey []byte `protobuf:"bytes,3,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
-	// The applied index of the first chunk of the current pass, and of the latest chunk. Sources never go backward.
+	// The lowest applied index of the current pass's chunks, and the highest of any. Only a first pass may go backward.
 	PassIndex uint64 `protobuf:"varint,4,opt,name=pass_index,json=passIndex,proto3" json:"pass_index,omitempty"`
 	HighIndex uint64 `protobuf:"varint,5,opt,name=high_index,json=highIndex,proto3" json:"high_index,omitempty"`
 	// Tombstones up to this index may be missing.
@@ -99,7 +99,7 @@ type Cursor struct {
 	OriginIndex uint64 `protobuf:"varint,9,opt,name=origin_index,json=originIndex,proto3" json:"origin_index,omitempty"`
 	// The replica's stored State already includes the spool.
 	IsInstalling bool `protobuf:"varint,10,opt,name=is_installing,json=isInstalling,proto3" json:"is_installing,omitempty"`
-	// Those of the latest Chunk.
+	// Those of the Chunk at high_index.
 	IsLoading     bool   `protobuf:"varint,14,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
 	IndexOffset   uint64 `protobuf:"varint,15,opt,name=index_offset,json=indexOffset,proto3" json:"index_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -307,8 +307,11 @@ type Pass struct {
 	BaseIndex uint64                 `protobuf:"varint,2,opt,name=base_index,json=baseIndex,proto3" json:"base_index,omitempty"`
 	StartKey  []byte                 `protobuf:"bytes,3,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
 	// The lowest acceptable applied index of the source.
-	MinIndex      uint64 `protobuf:"varint,4,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
-	NeedsState    bool   `protobuf:"varint,5,opt,name=needs_state,json=needsState,proto3" json:"needs_state,omitempty"`
+	MinIndex   uint64 `protobuf:"varint,4,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	NeedsState bool   `protobuf:"varint,5,opt,name=needs_state,json=needsState,proto3" json:"needs_state,omitempty"`
+	// A stripe starts this many bytes of encoded records after start_key, and ends after limit_bytes unless that is 0.
+	SkipBytes     uint64 `protobuf:"varint,6,opt,name=skip_bytes,json=skipBytes,proto3" json:"skip_bytes,omitempty"`
+	LimitBytes    uint64 `protobuf:"varint,7,opt,name=limit_bytes,json=limitBytes,proto3" json:"limit_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,6 +379,20 @@ func (x *Pass) GetNeedsState() bool {
 		return x.NeedsState
 	}
 	return false
+}
+
+func (x *Pass) GetSkipBytes() uint64 {
+	if x != nil {
+		return x.SkipBytes
+	}
+	return 0
+}
+
+func (x *Pass) GetLimitBytes() uint64 {
+	if x != nil {
+		return x.LimitBytes
+	}
+	return 0
 }
 
 // Pull opens, extends or closes a stream of encoded chunks. It is idempotent.
@@ -726,7 +743,7 @@ const file_internal_staging_staging_proto_rawDesc = "" +
 	"mark_index\x18\x03 \x01(\x04R\tmarkIndex\x12\x1d\n" +
 	"\n" +
 	"mark_count\x18\x04 \x01(\x04R\tmarkCount\x12\x1b\n" +
-	"\tmark_time\x18\x05 \x01(\x03R\bmarkTime\"\x9b\x01\n" +
+	"\tmark_time\x18\x05 \x01(\x03R\bmarkTime\"\xdb\x01\n" +
 	"\x04Pass\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -734,7 +751,11 @@ const file_internal_staging_staging_proto_rawDesc = "" +
 	"\tstart_key\x18\x03 \x01(\fR\bstartKey\x12\x1b\n" +
 	"\tmin_index\x18\x04 \x01(\x04R\bminIndex\x12\x1f\n" +
 	"\vneeds_state\x18\x05 \x01(\bR\n" +
-	"needsState\"\xa5\x01\n" +
+	"needsState\x12\x1d\n" +
+	"\n" +
+	"skip_bytes\x18\x06 \x01(\x04R\tskipBytes\x12\x1f\n" +
+	"\vlimit_bytes\x18\a \x01(\x04R\n" +
+	"limitBytes\"\xa5\x01\n" +
 	"\x04Pull\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\x06R\bstreamId\x12'\n" +
 	"\x04pass\x18\x02 \x01(\v2\x13.sunkv.staging.PassR\x04pass\x12\x14\n" +

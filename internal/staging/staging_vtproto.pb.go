@@ -86,6 +86,8 @@ func (m *Pass) CloneVT() *Pass {
 	r.BaseIndex = m.BaseIndex
 	r.MinIndex = m.MinIndex
 	r.NeedsState = m.NeedsState
+	r.SkipBytes = m.SkipBytes
+	r.LimitBytes = m.LimitBytes
 	if rhs := m.StartKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -388,6 +390,16 @@ func (m *Pass) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LimitBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LimitBytes))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.SkipBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkipBytes))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.NeedsState {
 		i--
@@ -776,6 +788,12 @@ func (m *Pass) SizeVT() (n int) {
 	}
 	if m.NeedsState {
 		n += 2
+	}
+	if m.SkipBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SkipBytes))
+	}
+	if m.LimitBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LimitBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1477,6 +1495,44 @@ func (m *Pass) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsState = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipBytes", wireType)
+			}
+			m.SkipBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkipBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LimitBytes", wireType)
+			}
+			m.LimitBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LimitBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

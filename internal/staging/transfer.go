@@ -50,6 +50,8 @@ type stageRequest struct {
 	copiedBytes uint64
 	// isAdmitted reports that the whole copy counts against the quota, so that passes may start.
 	isAdmitted bool
+	// avoidsStripes reports that a stripe has failed, or that a chunk was rejected.
+	avoidsStripes bool
 }
 
 type catchUp struct {
@@ -75,6 +77,9 @@ type transfer struct {
 	stream *incomingStream
 	// chunks holds received chunks that wait to be written to the current area.
 	chunks [][]byte
+	// stripes carry the next ranges of the pass in place of stream. stripe is set only in those transfers.
+	stripes []*transfer
+	stripe  *stripe
 	// passBytes is the user data of the current pass, and previousPassBytes of the one before.
 	passBytes, previousPassBytes uint64
 	// needsFullSpool reports that no source has the tombstones after the replica's own index.
@@ -128,7 +133,7 @@ func (t *transfer) needsPass() bool {
 
 // canOpenStream reports whether the cursor is settled, so that a pass can start from it.
 func (t *transfer) canOpenStream() bool {
-	return t.stream == nil && len(t.chunks) == 0 && !t.isBusy && !t.currentArea().needsDeletion
+	return t.stream == nil && len(t.stripes) == 0 && len(t.chunks) == 0 && !t.isBusy && !t.currentArea().needsDeletion
 }
 
 // findSourceIndex returns an applied index that the leader is known to have reached.
@@ -144,6 +149,9 @@ func (t *transfer) findSourceIndex() (index uint64) {
 
 // estimateRemainingBytes returns the user data that the current or the next pass still has to fetch.
 func (t *transfer) estimateRemainingBytes() uint64 {
+	if t.stripe != nil {
+		return t.stripe.limitBytes
+	}
 	cursor := t.currentArea().cursor
 	sizeBytes := cursor.GetSizeBytes()
 	if t.request != nil {

@@ -12,6 +12,10 @@ const syncIntervalBytes = 8 << 20
 
 // advance takes the next steps for a shard. It runs after every change of t.
 func (s *Service) advance(t *transfer) {
+	if t.stripe != nil {
+		t = t.stripe.parent
+	}
+	s.receiver.collectStripes(t)
 	if !t.needsPass() {
 		s.receiver.abandonPass(t)
 	} else if !t.isInstalling && !t.isRetaining {
@@ -102,6 +106,7 @@ func (w *chunkWrite) fill(batch storage.Batch) error {
 	if err != nil {
 		return err
 	}
+	chunk.trimOverlap(w.cursor)
 	if err := w.cursor.checkContinues(w.id, chunk); err != nil {
 		return err
 	}
@@ -138,6 +143,9 @@ func (s *Service) finishChunkWrite(t *transfer, area *area, write *chunkWrite) {
 		s.config.Logger.Warn("rejected a chunk, and will fetch it again", "shard", string(area.cursor.Name), "error", write.rejection)
 		s.receiver.failStream(t)
 		s.receiver.abandonPass(t)
+		if t.request != nil {
+			t.request.avoidsStripes = true
+		}
 		return
 	}
 	area.cursor, t.failures = write.next, sourceFailures{}
@@ -149,6 +157,8 @@ func (s *Service) finishChunkWrite(t *transfer, area *area, write *chunkWrite) {
 	if len(write.next.NextKey) > 0 {
 		return
 	}
+	// The overlap of a stripe can reach the last key, which leaves nothing for those after it.
+	s.receiver.abandonPass(t)
 	if t.catchUp != nil && area == t.currentArea() && t.catchUp.accepts(write.state) {
 		t.catchUp.state = write.state
 	}
