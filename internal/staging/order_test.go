@@ -141,15 +141,16 @@ func TestRepairBacklogUsesDistantLinks(t *testing.T) {
 
 // A source sends whole fragments, so it can pass the expected length of a stream before the last credit is granted.
 func TestStreamContinuesWhenAFragmentPassesItsExpectedLength(t *testing.T) {
-	c := newTestCluster(t, clusterOptions{world: virtual.Config{LinkMbitS: 0.05}})
-	for sizeBytes := uint64(4000); sizeBytes < 9000; sizeBytes += 100 {
-		s := c.createShard(shard.ID(sizeBytes), 10, 1000, c.nodes[0])
-		request := s.buildRequest(PriorityForecast)
-		request.SizeBytes = sizeBytes
-		c.nodes[3].stage(request)
-		if elapsed := c.nodes[3].waitUntilReady(s); elapsed > 5*time.Second {
-			t.Errorf("10 kB with SizeBytes %d took %v at 4 kB/s, expected at most 5s", sizeBytes, elapsed)
-		}
+	c := newTestCluster(t, clusterOptions{regions: []string{"a", "b"}, nodesPerRegion: 2, world: virtual.Config{LinkMbitS: 0.4}})
+	target, s := c.nodes[3], c.createShard(1, 10, 1000, c.nodes[0])
+	request := s.buildRequest(PriorityForecast)
+	// The first credit is 4 KiB, for which the source sends 4,800 bytes. An urgent copy delays the second credit.
+	request.SizeBytes = 4500
+	target.stage(request)
+	c.world.RunFor(5 * time.Millisecond)
+	target.stage(c.createShard(2, 20, 1000, c.nodes[1]).buildRequest(PriorityDemand))
+	if elapsed := target.waitUntilReady(s); elapsed > 2*time.Second {
+		t.Errorf("30 kB took %v at 40 kB/s, expected at most 2s", elapsed)
 	}
 }
 

@@ -217,12 +217,27 @@ func TestSmallFinalPassesLeaveTheSharesAlone(t *testing.T) {
 	link := neighbor.service.budget.Link("a")
 	expectedRate := link.Rate()
 	for range 10 {
-		moved.appendEntry("key", []byte("value"))
+		for range 8 {
+			moved.appendEntry("key", []byte("value"))
+		}
 		moved.applyAll(source)
 		isDone := target.startCatchUp(moved, moved.lastIndex())
 		if s.world.RunUntil(510*time.Millisecond, func() bool { return link.Rate() < 0.8*expectedRate }) || !*isDone {
 			t.Fatalf("the neighbor's rate is %.0f, expected about %.0f; the final pass is done: %v", link.Rate(), expectedRate, *isDone)
 		}
+	}
+}
+
+// Only the sender of the live traffic exceeds its fair share of the slower link, so the other heartbeats are on time.
+func TestStormFindsAQueueAtOneSender(t *testing.T) {
+	s := startStorm(t, stormOptions{linkMbitS: 12, roundTrip: 100 * time.Millisecond, nodesPerRegion: 5, hasOneWriter: true, hasQueuePerSender: true})
+	s.queueCopies()
+	s.world.RunFor(3 * time.Second)
+	s.world.SetLinkRate("a", "b", 9.5)
+	s.world.RunFor(15 * time.Second)
+	result := s.measure(15*time.Second, 9.5)
+	if t.Logf("the result is %+v", result); result.spareShare < 0.75 || result.p99 > 117*time.Millisecond {
+		t.Error("expected 75% of the spare capacity, and a p99 of at most 117ms")
 	}
 }
 
