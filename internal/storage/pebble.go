@@ -23,7 +23,7 @@ const (
 	DefaultCacheBytes = 512 << 20
 
 	// A memtable takes the inverse of memTableDivisor of Options.CacheBytes, within these limits.
-	minMemTableBytes, maxMemTableBytes = 4 << 20, 32 << 20
+	minMemTableBytes, maxMemTableBytes = 4 << 20, 64 << 20
 	memTableDivisor                    = 8
 	// checkpointDivisor is the inverse of the share of a memtable from which the write buffer starts a checkpoint.
 	checkpointDivisor = 2
@@ -99,7 +99,8 @@ func buildPebbleOptions(directory string, options Options) *pebble.Options {
 		CacheSize:                   options.CacheBytes - options.CacheBytes/recordCacheDivisor,
 		MemTableSize:                uint64(min(max(options.CacheBytes/memTableDivisor, minMemTableBytes), maxMemTableBytes)),
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       2,
+		// Level 0 is compacted from half as many sublevels. Each such compaction rewrites most of the next level.
+		L0CompactionThreshold: 6,
 		// A write stall expires leases, so this limit is far above the depth at which IsOverloaded slows copying.
 		L0StopWritesThreshold:      200,
 		LBaseMaxBytes:              256 << 20,
