@@ -86,6 +86,8 @@ type Host struct {
 	logWriter logWriter
 	applier   applier
 	totals    totals
+	proposals proposalBatcher
+	preloader replica.Preloader
 }
 
 var _ shard.Host = (*Host)(nil)
@@ -103,6 +105,7 @@ func New(config Config) (*Host, error) {
 	h.notifier.timer = config.Loop.NewPriorityTimer(h.continuePeerPass)
 	h.scheduler.timer = config.Loop.NewTimer(h.processBackground)
 	h.campaigns.timer = config.Loop.NewTimer(h.permitCampaigns)
+	h.proposals.timer = config.Loop.NewTimer(h.expireProposalHold)
 	h.scheduler.flush = h.flush
 	h.links.byNode = make(map[cluster.NodeID]*link)
 	h.totals.ledCountByVoter = make(map[cluster.NodeID]int)
@@ -126,6 +129,13 @@ func (h *Host) findGroup(id shard.ID) *group {
 		return g
 	}
 	return nil
+}
+
+// preloadShard adds the replica of id, if there is one, to the preloader.
+func (h *Host) preloadShard(id shard.ID) {
+	if g := h.groups[id]; g != nil {
+		h.preloader.Add(g.Replica)
+	}
 }
 
 func (h *Host) findName(name string) *group { return h.names.Load(name) }
@@ -161,13 +171,6 @@ func (h *Host) Progress(id shard.ID, node cluster.NodeID) shard.Progress {
 
 // Observe implements shard.Host.
 func (h *Host) Observe(observer shard.Observer) { h.observers = append(h.observers, observer) }
-
-// Propose implements shard.Host.
-func (h *Host) Propose(id shard.ID, write *shard.Write, done func(shard.Outcome, []byte)) {
-	if g := h.admitRequest(id, done); g != nil {
-		g.Propose(write, done)
-	}
-}
 
 // Read implements shard.Host.
 func (h *Host) Read(id shard.ID, request *kv.Request, done func(shard.Outcome, []byte)) {

@@ -7,6 +7,7 @@ import (
 	"sunkv/internal/mono"
 	"sunkv/internal/peer"
 	"sunkv/internal/replica"
+	"sunkv/internal/shard"
 )
 
 const (
@@ -128,6 +129,10 @@ func (h *Host) receiveBatch(message peer.Message) {
 		h.markPending(l)
 		h.scheduleFlush()
 	}
+	for _, shardMessage := range batch.Messages {
+		h.preloadShard(shard.ID(shardMessage.ShardId))
+	}
+	h.preloader.Run()
 	for _, shardMessage := range batch.Messages {
 		h.dispatch(message.From, shardMessage)
 	}

@@ -78,6 +78,7 @@ func (h *Host) processBackground() {
 
 // flush processes the dirty groups, and then starts their I/O and runs their callbacks.
 func (h *Host) flush() {
+	h.releaseProposals()
 	s := &h.scheduler
 	dirty := s.dirty
 	s.dirty, s.isFlushScheduled = nil, false

@@ -85,6 +85,10 @@ func (h *Host) finishLogJobs(jobs []logJob) {
 	h.readClock()
 	h.scheduleFlush()
 	for _, job := range jobs {
+		h.preloader.Add(job.group.Replica)
+	}
+	h.preloader.Run()
+	for _, job := range jobs {
 		if job.write == nil {
 			h.finishDestroy(job.group)
 			continue
@@ -133,6 +137,10 @@ func (h *Host) startApply() {
 		h.config.Liveness.NoteApplyDone()
 		h.readClock()
 		h.scheduleFlush()
+		for _, job := range jobs {
+			h.preloader.Add(job.group.Replica)
+		}
+		h.preloader.Run()
 		for _, job := range jobs {
 			job.group.FinishApply(job.task)
 			h.markDirty(job.group)
