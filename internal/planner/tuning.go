@@ -39,11 +39,11 @@ func DefaultTuning(policy Policy) Tuning {
 	tuning := Tuning{
 		ArrivalWeight:      10,
 		ArrivalRateFloor:   5,
-		WriteCostPerMs:     0.02,
+		WriteCostPerMs:     0.04,
 		LeaseCostPerHour:   0.3,
 		LeaseHysteresis:    1.5,
-		HandoffCost:        2,
-		SwapCost:           2.5,
+		HandoffCost:        3,
+		SwapCost:           5,
 		WastedBytesPerRead: 3000,
 		UsefulBytesPerRead: 200_000,
 		MinSpikeRequests:   3,
@@ -57,6 +57,7 @@ func DefaultTuning(policy Policy) Tuning {
 		// Without a forecast, any request may start a daily session, and what is given up must be fetched while users wait.
 		tuning.MinSpikeRequests, tuning.WastedBytesPerRead, tuning.SessionHours = 1, tuning.UsefulBytesPerRead, 8
 		tuning.HandoffCost, tuning.LeaseCostPerHour, tuning.KeepsRecentHolders = 16, 0.02, true
+		tuning.WriteCostPerMs, tuning.SwapCost = 0.02, 2.5
 	}
 	return tuning
 }
