@@ -65,8 +65,57 @@ The disk guard's four syncs a second are 6% of the profile, so I left them: they
 
 Moving the load beside the nodes took the median read from 4.4 to 0.8 ms, but a generator on the node's 2 cores makes an overload
 worse: it opens a connection for every waiting request. The second run failed 646,000 requests before its fault, and collapsed when the killed
-region returned. The planner started about 50,000 handoffs in those 40 s, against 63,000 in the whole first run, so pacing the return of leadership is
-the first thing to try. That is a guess. The remote share alone, 1.4% to 1.5%, is above the target, and overload may explain only a part of it.
+region returned. The planner started about 50,000 handoffs in those 40 s, against 63,000 in the whole first run, so I guessed that the return of leadership
+needed pacing. That was wrong: [region-return.md](region-return.md) has the causes. The remote share alone, 1.4% to 1.5%, is above the target, and overload may explain only a part of it.
 
 `bench report` refuses a run with a missing record. For the second run I patched a copy to skip the lost machine's record and the shards that it could have touched.
 The first run's preload was resumed with a patched copy too, after the starved write above.
+
+## Where the processor time goes
+
+These are reproductions, one run each, and not benchmarks: every node was scraped each second and four were profiled throughout.
+Taking the first 40,000 shards of `large` (seed 1) for 12 machines, or 20,000 for 6, keeps the shards, data, load and link rate per node.
+`/proc/stat` showed up to 0.6 cores of steal time on a 2-core machine for a minute at once.
+
+Frankfurt's peak is 3,100 to 3,600 requests/s per node. The node then took 0.8 to 1.1 cores, the load process 0.35 and the tunnel 0.2.
+I expected one large consumer, and found none:
+
+| Share of the node's samples, before any change | |
+| --- | --- |
+| Reads from storage; two thirds of that is Pebble lookups that missed the record cache | 21% |
+| The client connection's system calls | 13% |
+| Statistics that visited every replica, twice a second, half of it for my own scrapes (now counters) | 9% |
+| Planner | 7% |
+| Demand and forecast | 5% |
+| Log syncs; Raft; applying; compaction; garbage collection; scheduler | 3% to 7% each |
+
+A request costs 250 µs here and a benchmark's GET 22 µs. These machines are slower, the data is cold, and requests come one at a time, so each
+pays for its own wake-up. Without any client, the staging scheduler took 31% of the samples at the wave's target, up to 0.45 cores: each round visited 1,024 queued
+copies for every link that none of them could use. A search that finds nothing now pauses for 100 µs per visited copy. In virtual time that cut the
+visits from 3.7 million to 165,000 with the same 405 copies finished, and on the machines from 0.18 to 0.03 cores.
+
+| Machines | Replay | Slow arrival reads | Of those, local delay or generator lag | Errors | Idle cores at the peak |
+| --- | --- | --- | --- | --- | --- |
+| 12 of 2 cores, with all changes of mine but not the counters | until 16:30, frankfurt killed | 7.5% | 92% | 38,371 of 3.9 million | 0.4 to 0.6 |
+| 6 of 4 cores, later code | 00:00 to 10:00, no fault | 0.08% | 4 of 40 reads | 0 of 1.2 million | 2.0 |
+
+The rows differ in more than the cores, and the second lacks virginia's arrival and the unannounced event. But in frankfurt's arrival alone, 5 s
+periods had up to 37% slow reads on 2 cores. Three processes at 75% to 90% of two cores cannot keep 99% of reads under 10 ms, and
+removing the planner and the forecast entirely would free 0.1 cores. So `large` needs 4 cores, or its load on other machines.
+
+Tried and dropped: loading a restarting node's replicas from one scan instead of five lookups each. Alternating on six machines, the mean went from
+562 to 478 ms, with single starts between 220 and 910 ms. The start that matters, the first after a crash under load, took 2.9 and 3.8 s and is not profiled.
+Not built: sending the generator's requests in batches, which would add to every measured latency, and skipping the plan of a shard with demand in one region.
+
+## 250,000 replicas per node, again
+
+Three nodes with 250,000 shards on 6 otherwise idle cores, one run of the old and one of the new code. The old became idle within 20 s of the last creation, so
+the earlier failure needed the overloaded machine. In that time the catalog confirms its queue of creations, at 450 KB/s per node: the rate seen before.
+A 3 s pause of one node then cost 13 s (old) and 30 s (new, which spreads its planning) of elections, handoffs and plans, at 1 to 2 cores.
+
+In the new run, one promise expired at the benchmark's forced garbage collection, just before its measurement, and that then showed 1.4 cores per node and
+hundreds of leaderless replicas. The earlier measurement followed the same collection, and a statistics request that blocked the loop for every replica.
+That is the likely explanation, but one observation. **Why a collection of 1.3 GB can outlast a promise is open.**
+
+Three nodes that each got 0.1 to 0.4 cores of an overloaded machine stopped creating at 12,600 shards, with promises expiring again and again.
+I did not look further at that, nor at the catalog stall with 480 starved nodes.
