@@ -68,7 +68,7 @@ Frankfurt is killed at 13:55 for 20 s. The second run also has the other changes
 | Expired promises; 10 are the kill itself | 233 | 10 |
 | Failed requests in virginia | 165,000 | 1 |
 | Virginia's first node at the end, 60 s after the return | No leader, 100% slow reads | Normal |
-| Frankfurt refuses reads for | 15 s | 21 s |
+| Frankfurt refuses reads for | 15 s | 21 and 27 s, by node |
 | Longest time without a canary's write | not reported | 7.5 s for writers in frankfurt, from the start of its processes; 3.2 s elsewhere |
 | Violations | not checked | 0 in 3,018 shards |
 

@@ -109,9 +109,9 @@ Not built: sending the generator's requests in batches, which would add to every
 
 ## 250,000 replicas per node, again
 
-Three nodes with 250,000 shards on 6 otherwise idle cores, one run of the old and one of the new code. The old became idle within 20 s of the last creation, so
+Three nodes with 250,000 shards on 6 otherwise idle cores, one run of the old and one of the new code. Neither had a leaderless replica or an expired promise 20 s after the last creation, so
 the earlier failure needed the overloaded machine. In that time the catalog confirms its queue of creations, at 450 KB/s per node: the rate seen before.
-A 3 s pause of one node then cost 13 s (old) and 30 s (new, which spreads its planning) of elections, handoffs and plans, at 1 to 2 cores.
+A 3 s pause of one node then cost about 15 s (old) and 35 s (new) of elections, handoffs and plans, at 1 to 2 cores.
 
 In the new run, one promise expired at the benchmark's forced garbage collection, just before its measurement, and that then showed 1.4 cores per node and
 hundreds of leaderless replicas. The earlier measurement followed the same collection, and a statistics request that blocked the loop for every replica.
