@@ -41,6 +41,8 @@ These rows of `reactive` predate [its own weights](reactive.md). A compressed da
 
 ### What each part gains alone, on standard 1
 
+[ablations.md](ablations.md) has real runs.
+
 | without | slow arrival | slow | ready | multi-region write ratio | staged, day 2 |
 | --- | --- | --- | --- | --- | --- |
 | nothing | 0.178% | 0.013% | 98.75% | 1.286 | 0.74% |
@@ -59,7 +61,7 @@ changed nothing on `standard` (0.301% against 0.305% in an earlier version): the
 | `WriteCostPerMs` | slow arrival | slow | multi-region write ratio | swaps |
 | --- | --- | --- | --- | --- |
 | 0.01 | 0.194% | 0.009% | 1.365 | 6,311 |
-| 0.02 (chosen) | 0.204% | 0.014% | 1.324 | 7,778 |
+| 0.02 (chosen then; see [write-ratio.md](write-ratio.md)) | 0.204% | 0.014% | 1.324 | 7,778 |
 | 0.04 | 0.223% | 0.032% | 1.294 | 9,157 |
 | 0.02, with handoffs and swaps at cost 3 | 0.197% | 0.014% | 1.340 | 6,520 |
 

@@ -1,0 +1,65 @@
+# Where the write ratio goes
+
+## Problem
+
+`write_ratio` must be at most 1.15 on `standard`. Two fresh seeds gave 1.153 and 1.131. One millisecond of every write is 0.014.
+
+## Breakdown
+
+From `--diagnostics`, single-region shards were 6.4 and 4.8 ms over their floor. Charging that to every write gives 0.089 and 0.067, and leaves
+0.064 for placement in both runs, which is what the estimator predicts.
+
+I first blamed staging for the worse run, whose first day had 1.177 and its second 1.129. But 91% of all staged bytes had crossed before measurement began.
+Local reads and the load generator were late in the same minutes, while other work loaded the machine's remaining cores.
+
+### The flat part
+
+A run of `small` with uncommitted timers, on idle cores, where single-region writes were 4.6 ms over their floor. Means of day 1:
+
+| step | ms |
+| --- | --- |
+| The leader's log write, with its queue (the sync is 0.62) | 0.84 |
+| The append's trip beyond the link's delay: 0.48 for 430 bytes at 7.2 Mbit/s, 0.09 in the link's queue, 0.09 of emulator lateness, and sockets | 0.90 |
+| The follower's log write (the timer does not tell it from the leader's) | 0.84 |
+| The acknowledgement's trip beyond the delay | 0.47 |
+| Applying | 0.21 |
+| The rest between proposal and result | 0.2 |
+| Load generator, frontend and router, by subtraction | 1.2 |
+
+No step dominates. The two log writes are in series on purpose: a follower that has an entry must know a write sequence of the leader that covers it, or a
+leader's rolled-back disk could go unnoticed ([old-disks.md](old-disks.md)). Overlapping them would gain 0.012, and needs a second message per write
+to carry that sequence. I left it.
+
+### Placement
+
+The estimator, with each write classified by the scenario's rows, on `standard` seed 2:
+
+| cause | part of the ratio |
+| --- | --- |
+| Two regions are at work at once, and both read locally | 0.0425 |
+| One region is at work, and another leads | 0.0082 |
+| A read lease before its users come, after they leave, or without any | 0.0059 |
+| The nearest region has no voter | 0.0052 |
+| Pauses of handoffs | 0.0005 |
+
+The first row is the price of read leases: a real run [without them](ablations.md) was 0.043 lower. A write from a reader's region pays the trip to the leader, and
+then the leader's wait for that same reader. The reader could answer one round trip sooner if it knew that no other lease holder exists. That changes
+the lease protocol, and was not tried.
+
+## Weights
+
+Every setting that I found trades slow reads for write latency. Estimates on `standard`, seed 3:
+
+| `WriteCostPerMs`, `SwapCost`, `HandoffCost` | write ratio | slow arrival | slow |
+| --- | --- | --- | --- |
+| 0.02, 2.5, 2 (before) | 1.0698 | 0.174% | 0.015% |
+| 0.03, 2.5, 3 | 1.0658 | 0.185% | 0.025% |
+| 0.04, 4, 8 | 1.0674 | 0.186% | 0.036% |
+| **0.04, 5, 3 (chosen)** | 1.0637 | 0.204% | 0.036% |
+| 0.06, 7, 4 | 1.0587 | 0.230% | 0.076% |
+| 0.06, 6, 6, with `ArrivalWeight` 30 | 1.0655 | 0.217% | 0.072% |
+
+On seeds 1 and 2 the choice gains 0.006 and 0.005, and costs 0.027 and 0.019 points of the headline, which [stripes](staging-protocol.md#stripes) had given
+more margin. On five seeds of `wrong-forecast`, its slow reads are 0.62 to 0.91 times those of `reactive`, against a limit of 1.1. The choice was not compared in real runs.
+
+On a quarter of seed 1, halving `ArrivalWeight` gained 0.003, and nothing else over 0.002: cheaper handoffs, swaps or copies, less hysteresis, a shorter lead, or more weight on silence.
