@@ -17,7 +17,7 @@ const (
 	// spareShare is the part of the spare capacity that bulk traffic may use. The rest is headroom.
 	// A measured capacity excludes packet headers, for which a configured one must leave room, so it has measuredSpareShare.
 	spareShare         = 0.83
-	measuredSpareShare = 0.86
+	measuredSpareShare = 0.85
 	// liveSmoothing is the time constant of the average of live traffic.
 	liveSmoothing = 600 * time.Millisecond
 
@@ -32,10 +32,11 @@ const (
 	steadyRatio    = 1.08
 	// minOverload is by how much the offered rate must exceed a steady one to prove that the link is the limit.
 	minOverload = 1.1
-	// A severeOverload with a sustained delay of severeDelay needs only severeSteadyDuration, since the budget ends it sooner.
-	severeOverload       = 1.3
-	severeDelay          = 50 * time.Millisecond
-	severeSteadyDuration = 280 * time.Millisecond
+	// The budget ends a severeOverload before steadyDuration, and its rate is noisier. With a sustained delay of
+	// severeDelay, it suffices that the rate stays within severeRatio for confirmDuration.
+	severeOverload = 1.3
+	severeDelay    = 50 * time.Millisecond
+	severeRatio    = 1.25
 	// An overload of minRepeatedOverload sets the ceiling after minRepetitionCount congestions whose rates agree within
 	// repetitionTolerance.
 	minRepeatedOverload = 1.015
@@ -61,30 +62,40 @@ const (
 // shard is what ends the forwarding of its reads.
 var floorShares = [...]float64{0: 0.05, UrgencyBackground: 0.05, UrgencyDemand: 0.15, UrgencyRepair: 0.3}
 
+// rateInterval is the time since startTime, in which the delivered rate has stayed between low and high.
+type rateInterval struct {
+	startTime mono.Time
+	low, high float64
+	// mean is that of the sampleCount samples after the one at startTime, which may include the earlier rate.
+	mean        float64
+	sampleCount int
+}
+
+// observe adds a sample, and starts a new interval if high would exceed maxRatio times low.
+func (r *rateInterval) observe(rate, maxRatio float64, now mono.Time) {
+	if r.low, r.high = min(r.low, rate), max(r.high, rate); r.high > maxRatio*r.low {
+		*r = rateInterval{startTime: now, low: rate, high: rate, mean: rate}
+	} else {
+		r.sampleCount++
+		r.mean += (rate - r.mean) / float64(r.sampleCount)
+	}
+}
+
 // congestion is one period of queueing delay.
 type congestion struct {
 	startTime mono.Time
 	// offeredRate and capacity are the total rate that was asked of the link, and the estimate, at startTime.
 	offeredRate, capacity float64
-	// The delivered rate has stayed between lowRate and highRate since steadySince.
-	lowRate, highRate float64
-	steadySince       mono.Time
-	// steadyRate is the mean of the sampleCount samples after the one at steadySince, which may include the earlier rate.
-	steadyRate  float64
-	sampleCount int
+	// The delivered rate is within steadyRatio in steady, and within severeRatio in noisy.
+	steady, noisy rateInterval
 	// Each congestion lowers the estimate once and the ceiling once: later rates show the budget, and not the link.
 	hasLoweredCapacity, hasSetCeiling bool
 }
 
 // observeRate adds a sample of the delivered rate.
 func (c *congestion) observeRate(delivered float64, now mono.Time) {
-	c.lowRate, c.highRate = min(c.lowRate, delivered), max(c.highRate, delivered)
-	if c.highRate > steadyRatio*c.lowRate {
-		c.lowRate, c.highRate, c.steadyRate, c.steadySince, c.sampleCount = delivered, delivered, delivered, now, 0
-	} else {
-		c.sampleCount++
-		c.steadyRate += (delivered - c.steadyRate) / float64(c.sampleCount)
-	}
+	c.steady.observe(delivered, steadyRatio, now)
+	c.noisy.observe(delivered, severeRatio, now)
 }
 
 func computeDeliveredRate(usage *Usage) float64 {
@@ -163,7 +174,7 @@ func (e *estimator) beginCongestion(usage *Usage, now mono.Time) {
 	current := e.congestion
 	current.offeredRate = max(current.offeredRate, e.offeredRate, e.liveRate+min(e.budget, float64(usage.RequestedRate)))
 	current.observeRate(computeDeliveredRate(usage), now)
-	current.startTime = current.steadySince
+	current.startTime = current.steady.startTime
 }
 
 // observeCongestion lowers the estimate to the delivered rate, which equals the capacity while the queue is not empty.
@@ -184,14 +195,18 @@ func (e *estimator) observeCongestion(usage *Usage, now mono.Time) {
 		current.hasLoweredCapacity, e.capacity = true, min(e.capacity, delivered)
 		e.countRepetition(delivered, now)
 	}
-	// A steady rate below the lowered estimate is the effect of that estimate.
-	steadyRate, minDuration := current.steadyRate, steadyDuration
-	if current.hasLoweredCapacity && current.offeredRate > severeOverload*steadyRate && usage.SustainedDelayNs >= int64(severeDelay) {
-		minDuration = severeSteadyDuration
+	if !current.hasLoweredCapacity {
+		return
 	}
-	if !current.hasSetCeiling && now.Sub(current.steadySince) >= minDuration && steadyRate*steadyRatio > e.capacity {
-		current.hasSetCeiling = true
-		e.setCeiling(min(steadyRate, current.capacity), now)
+	isSevere := usage.SustainedDelayNs >= int64(severeDelay) && current.offeredRate > severeOverload*current.noisy.mean
+	// A rate below the lowered estimate is the effect of that estimate.
+	if rate := current.noisy.mean; isSevere && now.Sub(current.noisy.startTime) >= confirmDuration && rate*severeRatio > e.capacity {
+		// A link delivers no more than its capacity, so the highest mean is the best.
+		if !current.hasSetCeiling || rate > e.ceiling {
+			e.setCeiling(rate, now)
+		}
+	} else if rate := current.steady.mean; !current.hasSetCeiling && now.Sub(current.steady.startTime) >= steadyDuration && rate*steadyRatio > e.capacity {
+		e.setCeiling(rate, now)
 	}
 }
 
@@ -199,7 +214,7 @@ func (e *estimator) observeCongestion(usage *Usage, now mono.Time) {
 // delivers the same rate, which is less than it was offered.
 func (e *estimator) countRepetition(delivered float64, now mono.Time) {
 	switch {
-	case e.congestion.offeredRate < minRepeatedOverload*delivered || now.Sub(e.congestion.steadySince) < steadyDuration/3:
+	case e.congestion.offeredRate < minRepeatedOverload*delivered || now.Sub(e.congestion.steady.startTime) < steadyDuration/3:
 		e.repetitionCount = 0
 	case e.repetitionCount == 0 || math.Abs(delivered/e.repeatedRate-1) > repetitionTolerance:
 		e.repetitionCount, e.repeatedRate = 1, delivered
@@ -211,6 +226,7 @@ func (e *estimator) countRepetition(delivered float64, now mono.Time) {
 }
 
 func (e *estimator) setCeiling(steadyRate float64, now mono.Time) {
+	steadyRate, e.congestion.hasSetCeiling = min(steadyRate, e.congestion.capacity), true
 	isProbing := e.congestion.capacity > e.ceiling && (e.ceilingTime != 0 || e.configured == 0)
 	if e.congestion.offeredRate > minOverload*steadyRate || isProbing && steadyRate > 0.97*e.ceiling {
 		e.ceiling, e.ceilingTime = steadyRate, now

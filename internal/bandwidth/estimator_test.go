@@ -111,6 +111,20 @@ func TestLateHeartbeatConfirmsAnEarlierShortfall(t *testing.T) {
 	}
 }
 
+func TestNoisyRateOfASevereOverloadSetsTheCeiling(t *testing.T) {
+	e, now := newEstimator(1e6, 0), mono.Time(0)
+	for index, deliveredRate := range []float32{8e5, 8e5, 6.5e5, 4.6e5, 4.7e5, 4.6e5, 5.3e5, 5.2e5, 5.5e5, 4.8e5, 3.5e5} {
+		now = now.Add(activeInterval)
+		delay := int64(max(index-3, 0)) * 40e6
+		e.update(&Usage{
+			BulkRate: deliveredRate, RequestedRate: 8e5, Urgency: uint32(UrgencyBackground), RoundTripNs: 70e6, QueueDelayNs: delay, SustainedDelayNs: delay,
+		}, now)
+	}
+	if e.ceiling < 4.9e5 || e.ceiling > 5.2e5 {
+		t.Errorf("the ceiling is %.0f, expected about 500000", e.ceiling)
+	}
+}
+
 func TestEstimateGrowsForBudgetThatIsSpentAsLiveTraffic(t *testing.T) {
 	now := mono.Time(1)
 	e := newEstimator(0, now)
