@@ -116,7 +116,7 @@ func (r *latencyRun) check(err error) {
 
 func (r *latencyRun) startPreload(preloads *errgroup.Group, node devcluster.Node, shardCount int) *workload.Workload {
 	w, err := workload.New(workload.Config{
-		Address: node.ClientAddress, ShardCount: shardCount, KeysPerShard: keysPerLoadedNode / shardCount, ConnectionCount: 1500,
+		Address: node.ClientAddress, ShardCount: shardCount, KeysPerShard: keysPerLoadedNode / shardCount, ConnectionCount: 3000,
 		WriteShare: 0.05, PreloadKeysInFlight: 10_000, Seed: *loadSeed,
 	})
 	r.check(err)
@@ -195,6 +195,7 @@ func (r *latencyRun) reportLatency(result *workload.Result) {
 	} {
 		r.ReportMetric(100*float64(count)/float64(result.ReadCount), unit)
 	}
+	r.ReportMetric(result.ComputeWriteMillis(99), "write-p99-ms")
 	r.ReportMetric(float64(result.ErrorCount), "errors")
 }
 
@@ -225,8 +226,8 @@ func measureReadLatency(b *testing.B, cacheMiB int, evictsTables bool) {
 	r.reportBackgroundWork(samples)
 }
 
-// BenchmarkReadLatency measures one node's peak throughput, and then its read latency at 70% of that while it sends and
-// receives copies and compacts. The node has 150 MB of values, and cores of its own. Run it with -benchtime 1x.
+// BenchmarkReadLatency measures one node's peak throughput, and then its read latency at 70% of that while its shards are
+// staged to another region, and it receives as many bytes of copies and compacts. The node has 150 MB of values, and cores of its own. Run it with -benchtime 1x.
 func BenchmarkReadLatency(b *testing.B) {
 	b.Run("cached", func(b *testing.B) { measureReadLatency(b, 1024, false) })
 	b.Run("page_cache", func(b *testing.B) { measureReadLatency(b, 32, false) })
