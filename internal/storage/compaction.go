@@ -1,21 +1,54 @@
 package storage
 
-import "github.com/cockroachdb/pebble/v2"
+import (
+	"time"
 
-// compactionScheduler is Pebble's default scheduler without its ticker, which wakes an idle process ten times a
-// second. The ticker only notices that more compactions may run at once, and this one checks that after each flush.
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// maxCompactionCount is how many compactions Pebble allows at once when they lag furthest. They do not pause then.
+const maxCompactionCount = 3
+
+// compactionScheduler is Pebble's default scheduler, with a compactionPacer for each compaction. It lacks the ticker,
+// which wakes an idle process ten times a second only to notice that more compactions may run at once.
 type compactionScheduler struct {
 	*pebble.ConcurrencyLimitScheduler
+	store pacedStore
 }
 
-func newCompactionScheduler() compactionScheduler {
+// pacedStore paces the compactions that the scheduler starts.
+type pacedStore struct{ pebble.DBForCompaction }
+
+func (s pacedStore) Schedule(grant pebble.CompactionGrantHandle) bool {
+	return s.DBForCompaction.Schedule(s.newPacer(grant))
+}
+
+func (s pacedStore) newPacer(grant pebble.CompactionGrantHandle) *compactionPacer {
+	isUrgent := func() bool { return s.GetAllowedWithoutPermission() >= maxCompactionCount }
+	return &compactionPacer{CompactionGrantHandle: grant, isUrgent: isUrgent, readLoad: readProcessorLoad, sleep: time.Sleep}
+}
+
+func newCompactionScheduler() *compactionScheduler {
 	// Pebble exports no other constructor.
-	return compactionScheduler{pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()}
+	return &compactionScheduler{ConcurrencyLimitScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()}
+}
+
+func (s *compactionScheduler) Register(goroutineCount int, store pebble.DBForCompaction) {
+	s.store = pacedStore{store}
+	s.ConcurrencyLimitScheduler.Register(goroutineCount, s.store)
+}
+
+func (s *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	isGranted, grant := s.ConcurrencyLimitScheduler.TrySchedule()
+	if !isGranted {
+		return false, nil
+	}
+	return true, s.store.newPacer(grant)
 }
 
 // UpdateGetAllowedWithoutPermission takes a free slot and returns it, which offers all free slots to waiting
 // compactions. That needs a lock that the caller holds.
-func (s compactionScheduler) UpdateGetAllowedWithoutPermission() {
+func (s *compactionScheduler) UpdateGetAllowedWithoutPermission() {
 	go func() {
 		if isGranted, grant := s.TrySchedule(); isGranted {
 			grant.Done()
