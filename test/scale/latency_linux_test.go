@@ -26,11 +26,12 @@ var (
 	serverCoreCount = flag.Int("server-cores", 2, "cores of the node whose read latency is measured")
 	loadWindow      = flag.Duration("load", 20*time.Second, "length of the latency measurement")
 	linkMbitS       = flag.Float64("link-mbit-s", 100, "capacity of each link during the latency measurement")
+	loadShare       = flag.Float64("load-share", 0.7, "request rate of the latency measurement, as a share of the peak")
+	writeShare      = flag.Float64("write-share", 0.05, "share of the requests that are writes")
 	loadSeed        = flag.Uint64("seed", uint64(time.Now().Unix()), "seed of the key choices")
 )
 
 const (
-	loadShare  = 0.7
 	peakWindow = 5 * time.Second
 	// minOtherCoreCount is what the other nodes and the generator need together, to stay out of the measurement.
 	minOtherCoreCount = 10
@@ -117,7 +118,7 @@ func (r *latencyRun) check(err error) {
 func (r *latencyRun) startPreload(preloads *errgroup.Group, node devcluster.Node, shardCount int) *workload.Workload {
 	w, err := workload.New(workload.Config{
 		Address: node.ClientAddress, ShardCount: shardCount, KeysPerShard: keysPerLoadedNode / shardCount, ConnectionCount: 3000,
-		WriteShare: 0.05, PreloadKeysInFlight: 10_000, Seed: *loadSeed,
+		WriteShare: *writeShare, PreloadKeysInFlight: 10_000, Seed: *loadSeed,
 	})
 	r.check(err)
 	r.Cleanup(w.Close)
@@ -220,7 +221,7 @@ func measureReadLatency(b *testing.B, cacheMiB int, evictsTables bool) {
 		samples, err = r.sampleServer(start)
 		return err
 	})
-	result, err := r.served.Measure(b.Context(), start, *loadWindow, loadShare*peakRate)
+	result, err := r.served.Measure(b.Context(), start, *loadWindow, *loadShare*peakRate)
 	r.check(errors.Join(err, background.Wait()))
 	r.reportLatency(result)
 	r.reportBackgroundWork(samples)
