@@ -93,7 +93,7 @@ func checkFormatVersion(engine Engine) error {
 func buildPebbleOptions(directory string, options Options) *pebble.Options {
 	logger := &pebbleLogger{Logger: cmp.Or(options.Logger, slog.Default()).With("store", directory), onFatal: options.OnFatal}
 	result := &pebble.Options{
-		FS:                          options.FileSystem,
+		FS:                          cmp.Or(options.FileSystem, newDefaultFileSystem()),
 		Logger:                      logger,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		CacheSize:                   options.CacheBytes - options.CacheBytes/recordCacheDivisor,
@@ -105,7 +105,7 @@ func buildPebbleOptions(directory string, options Options) *pebble.Options {
 		L0StopWritesThreshold:      200,
 		LBaseMaxBytes:              256 << 20,
 		MaxOpenFiles:               4096,
-		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
+		CompactionConcurrencyRange: func() (int, int) { return 1, maxCompactionCount },
 		FlushDelayDeleteRange:      10 * time.Second,
 		EventListener: &pebble.EventListener{
 			BackgroundError: logger.handleBackgroundError,
