@@ -34,11 +34,16 @@ The limit is off by default, because it makes writes slower and refuses every st
 
 ## Measured
 
-`sunkv bench small --max-copies 3.15`, seed 1, one run on a busy machine, so only counts are given:
+`sunkv bench small --max-copies 3.15`, one run each on a busy machine, so only counts are given. No run had a violation or a measured error.
 
-| | `stored_copies` | Arrival reads that were remote | Staged on day 2 | Voter changes on day 2 | Errors |
-| --- | --- | --- | --- | --- | --- |
-| Limit 3.15 | 3.096 | 0.36% (232, of which 224 from regions without earlier demand) | 2.4% | 132 | 0 |
+| | `stored_copies` | Arrival reads that were remote | Staged on day 2 | Voter changes on day 2 |
+| --- | --- | --- | --- | --- |
+| Seed 1 | 3.096 | 0.36% (232, of which 224 from regions without earlier demand) | 2.4% | 132 |
+| Seed 2, at a load average of 110 to 200 | 3.094 | 6.2% | 2.1% | 183 |
+| Seed 2 until 18:00 of day 1, after that load had ended | 3.111 | 0.33% (99, of which 94) | | |
 
-[ablations.md](ablations.md) has the same seed without a limit, and docs/performance.md has `standard`. The peak stays a third below
+In the second run, staging slowed to a third of its rate while the nodes lacked CPU, and the first wave was late. An attempt at a load average
+of up to 375 failed in its preload.
+
+[ablations.md](ablations.md) has seed 1 without a limit, and docs/performance.md has `standard`. The peak stays a quarter to a third below
 the allowance, because the quotas of regions without demand for copies are unused, and idle copies get only 80% of each.
