@@ -6,8 +6,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// maxCompactionCount is how many compactions Pebble allows at once when they lag furthest. They do not pause then.
-const maxCompactionCount = 3
+// urgentSublevelCount is the depth of level 0 from which Pebble allows a second compaction, and compactions no longer
+// pause. It is below overloadSublevelCount, so that pauses do not slow staging.
+const urgentSublevelCount = 6
 
 // compactionScheduler is Pebble's default scheduler, with a compactionPacer for each compaction. It lacks the ticker,
 // which wakes an idle process ten times a second only to notice that more compactions may run at once.
@@ -24,7 +25,7 @@ func (s pacedStore) Schedule(grant pebble.CompactionGrantHandle) bool {
 }
 
 func (s pacedStore) newPacer(grant pebble.CompactionGrantHandle) *compactionPacer {
-	isUrgent := func() bool { return s.GetAllowedWithoutPermission() >= maxCompactionCount }
+	isUrgent := func() bool { return s.GetAllowedWithoutPermission() > 1 }
 	return &compactionPacer{CompactionGrantHandle: grant, isUrgent: isUrgent, readLoad: readProcessorLoad, sleep: time.Sleep}
 }
 

@@ -17,10 +17,10 @@ func TestCompactionPausesOnlyForBusyProcessors(t *testing.T) {
 		allowedCount      int32
 		expectedStepCount int
 	}{
-		"idle processor":      {processorLoad{hasIdleProcessor: true}, 1, 0},
-		"nobody polls":        {processorLoad{}, 1, 1},
-		"goroutines wait":     {processorLoad{hasWaitingGoroutine: true}, maxCompactionCount - 1, maxPauseStepCount},
-		"compactions lag far": {processorLoad{hasWaitingGoroutine: true}, maxCompactionCount, 0},
+		"idle processor":  {processorLoad{hasIdleProcessor: true}, 1, 0},
+		"nobody polls":    {processorLoad{}, 1, 1},
+		"goroutines wait": {processorLoad{hasWaitingGoroutine: true}, 1, maxPauseStepCount},
+		"compactions lag": {processorLoad{hasWaitingGoroutine: true}, 2, 0},
 	} {
 		scheduler, store, stepCount := newCompactionScheduler(), &backloggedStore{}, 0
 		store.allowedCount.Store(c.allowedCount)

@@ -105,7 +105,7 @@ func buildPebbleOptions(directory string, options Options) *pebble.Options {
 		L0StopWritesThreshold:      200,
 		LBaseMaxBytes:              256 << 20,
 		MaxOpenFiles:               4096,
-		CompactionConcurrencyRange: func() (int, int) { return 1, maxCompactionCount },
+		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		FlushDelayDeleteRange:      10 * time.Second,
 		EventListener: &pebble.EventListener{
 			BackgroundError: logger.handleBackgroundError,
@@ -117,6 +117,7 @@ func buildPebbleOptions(directory string, options Options) *pebble.Options {
 			},
 		},
 	}
+	result.Experimental.L0CompactionConcurrency = urgentSublevelCount
 	result.Experimental.CompactionScheduler = newCompactionScheduler()
 	result.TargetFileSizes[0] = 8 << 20
 	for level := range result.Levels {
