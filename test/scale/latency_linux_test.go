@@ -211,6 +211,9 @@ func measureReadLatency(b *testing.B, cacheMiB int, evictsTables bool) {
 	r.check(err)
 	peakRate := float64(peak.ReadCount+peak.WriteCount) / peakWindow.Seconds()
 	b.ReportMetric(peakRate, "peak-ops/s")
+	control, err := r.served.Measure(b.Context(), time.Now().Add(workload.WarmUp), peakWindow, *loadShare*peakRate)
+	r.check(err)
+	b.ReportMetric(control.ComputeReadMillis(99), "p99-ms-before-staging")
 
 	start := time.Now().Add(workload.WarmUp)
 	var samples []metrics
@@ -223,6 +226,7 @@ func measureReadLatency(b *testing.B, cacheMiB int, evictsTables bool) {
 	})
 	result, err := r.served.Measure(b.Context(), start, *loadWindow, *loadShare*peakRate)
 	r.check(errors.Join(err, background.Wait()))
+	b.Logf("peak %.0f/s; p99 %.1f ms before staging, and %.1f ms during it", peakRate, control.ComputeReadMillis(99), result.ComputeReadMillis(99))
 	r.reportLatency(result)
 	r.reportBackgroundWork(samples)
 }
@@ -231,6 +235,6 @@ func measureReadLatency(b *testing.B, cacheMiB int, evictsTables bool) {
 // staged to another region, and it receives as many bytes of copies and compacts. The node has 150 MB of values, and cores of its own. Run it with -benchtime 1x.
 func BenchmarkReadLatency(b *testing.B) {
 	b.Run("cached", func(b *testing.B) { measureReadLatency(b, 1024, false) })
-	b.Run("page_cache", func(b *testing.B) { measureReadLatency(b, 32, false) })
-	b.Run("disk", func(b *testing.B) { measureReadLatency(b, 32, true) })
+	b.Run("page_cache", func(b *testing.B) { measureReadLatency(b, 64, false) })
+	b.Run("disk", func(b *testing.B) { measureReadLatency(b, 64, true) })
 }
