@@ -76,10 +76,10 @@ func (l *Link) setRate(rate float64) {
 	l.rate = rate
 }
 
-// Reserve grants up to maxBytes, which stay in flight until Complete. If it grants nothing, retryAfter
-// says when to ask again. Each Urgency can overdraw by one burst more than the one below it. A small urgent
-// reservation thus waits for no other, and does not take the other nodes' shares by being refused.
-func (l *Link) Reserve(maxBytes int, urgency Urgency) (grantedBytes int, retryAfter time.Duration) {
+// Poll returns what Reserve would, and counts as demand like it, but reserves nothing. Each Urgency can overdraw by one
+// burst more than the one below it. A small urgent reservation thus waits for no other, and does not take the other
+// nodes' shares by being refused.
+func (l *Link) Poll(maxBytes int, urgency Urgency) (availableBytes int, retryAfter time.Duration) {
 	l.refill()
 	burst := l.burstBytes()
 	window := min(max(l.rate*(l.RoundTrip()+windowMargin).Seconds(), 2*burst), maxWindowBytes)
@@ -95,11 +95,16 @@ func (l *Link) Reserve(maxBytes int, urgency Urgency) (grantedBytes int, retryAf
 	if missing := min(float64(maxBytes), burst/2, window/2) - available; missing > 0 {
 		return 0, min(computeDuration(missing, l.rate)+time.Millisecond, burstDuration)
 	}
-	grantedBytes = min(maxBytes, int(available))
+	return min(maxBytes, int(available)), 0
+}
+
+// Reserve grants up to maxBytes, which stay in flight until Complete. If it grants nothing, retryAfter says when to ask again.
+func (l *Link) Reserve(maxBytes int, urgency Urgency) (grantedBytes int, retryAfter time.Duration) {
+	grantedBytes, retryAfter = l.Poll(maxBytes, urgency)
 	l.tokens -= float64(grantedBytes)
 	l.inFlightBytes += grantedBytes
 	l.requestedBytes += int64(grantedBytes)
-	return grantedBytes, 0
+	return grantedBytes, retryAfter
 }
 
 // Complete records the arrival of reserved bytes.

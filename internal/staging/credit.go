@@ -41,7 +41,10 @@ func (s *scheduler) fillClass(class class, link *bandwidth.Link, maySearch bool)
 			for retryAfter == 0 && len(s.requests) > 0 && (len(s.requests) == maxLookaheadCount || !t.mayOvertake(s.requests[0].transfer, now)) {
 				retryAfter = s.grantNext(class, link)
 			}
-			s.requests = append(s.requests, request)
+			if s.requests = append(s.requests, request); len(s.requests) == 1 && retryAfter == 0 {
+				// Most rounds find the budget exhausted, and then need not look ahead.
+				_, retryAfter = link.Poll(request.neededBytes, classUrgencies[class])
+			}
 		}
 		candidateCount++
 		return retryAfter == 0 && candidateCount < maxCandidateCount
