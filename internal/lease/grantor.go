@@ -13,12 +13,21 @@ type issuedGrant struct {
 	promise *liveness.Promise
 	message Message
 	isAcked bool
+	// isOverdue reports that an unanswered Revoke has declined the promise.
+	isOverdue bool
 	// revokedAt is when the first Revoke was sent, or 0.
 	revokedAt mono.Time
 	lastSent  mono.Time
 }
 
 func (g *issuedGrant) isBinding() bool { return !g.promise.HasEnded() }
+
+// stopWaiting withdraws the grant's reason to end the promise, on which the leases of all other shards rest too.
+func (g *issuedGrant) stopWaiting() {
+	if g.isOverdue {
+		g.promise.CancelDecline()
+	}
+}
 
 // Grantor records the grants that bind a replica. A grant binds it across terms, until the holder releases it or the
 // promise ends (rule 4).
@@ -36,6 +45,7 @@ func (g *Grantor) Grant(env Environment, holder Peer, promise *liveness.Promise,
 	} else if grant.message.Term == term && grant.message.FromLeader == fromLeader && grant.revokedAt == 0 {
 		return false
 	}
+	grant.stopWaiting()
 	*grant = issuedGrant{holder: holder, promise: promise, lastSent: env.Now(), message: Message{
 		Kind: KindGrant, Epoch: promise.Epoch, Sequence: promise.NextSequence(), Term: term, FromLeader: fromLeader, Index: index,
 	}}
@@ -63,6 +73,7 @@ func (g *Grantor) Receive(env Environment, from Peer, message Message) {
 		return
 	}
 	if grant != nil && message.Sequence >= grant.message.Sequence {
+		grant.stopWaiting()
 		g.grants = slices.DeleteFunc(g.grants, func(other issuedGrant) bool {
 			return other.holder.Replica == from.Replica && other.promise.Epoch == message.Epoch
 		})
@@ -78,7 +89,8 @@ func (g *Grantor) Resend(env Environment) {
 		grant := &g.grants[index]
 		switch {
 		case grant.revokedAt != 0:
-			if env.IsRevokeOverdue(grant.holder.Node, grant.revokedAt) {
+			if !grant.isOverdue && env.IsRevokeOverdue(grant.holder.Node, grant.revokedAt) {
+				grant.isOverdue = true
 				grant.promise.Decline()
 			}
 			if env.IsResendDue(grant.holder.Node, grant.lastSent) {

@@ -86,10 +86,12 @@ type Monitor struct {
 	// applyProgressAt is when the apply worker last got a job or applied a write, or 0 while it has no job.
 	applyProgressAt     atomic.Int64
 	expiredPromiseCount uint64
-	heartbeatTimer      eventloop.Timer
-	expiryTimer         eventloop.Timer
-	nextExpiry          mono.Time
-	roundTripHandlers   []func(cluster.NodeID, time.Duration)
+	// observedAt is when the monitor last checked for a pause.
+	observedAt        mono.Time
+	heartbeatTimer    eventloop.Timer
+	expiryTimer       eventloop.Timer
+	nextExpiry        mono.Time
+	roundTripHandlers []func(cluster.NodeID, time.Duration)
 }
 
 // NewMonitor starts a Monitor.
@@ -98,6 +100,7 @@ func NewMonitor(config Config) *Monitor {
 	// Epochs count up from a random origin, so that no boot repeats the epoch of another.
 	m := &Monitor{config: config, peers: make(map[cluster.NodeID]*peerState), lastEpoch: config.Loop.Rand().Uint64() >> 1}
 	m.clock.initialize(config.Loop)
+	m.observedAt = config.Loop.Now()
 	config.Network.Handle(kindHeartbeat, m.receiveHeartbeat)
 	config.Network.Handle(kindHeartbeatResponse, m.receiveResponse)
 	// In a mass failover, thousands of replicas' timers are due at once.
@@ -320,6 +323,7 @@ func (m *Monitor) scheduleExpiry(at mono.Time) {
 func (m *Monitor) checkExpiries() {
 	m.nextExpiry = 0
 	now := m.config.Loop.Now()
+	m.observePause(now)
 	for _, state := range slices.Clone(m.peerOrder) {
 		isChanged := m.expirePromises(state, now)
 		isChanged = m.expireSupports(state, now) || isChanged

@@ -18,9 +18,12 @@ type Promise struct {
 	// Since is when the epoch began. That boot of the peer is at least as old.
 	Since mono.Time
 
-	until        mono.Time
-	lastSequence uint64
-	isDeclining  bool
+	until mono.Time
+	// postponedUntil replaces an earlier until after a pause of this node.
+	postponedUntil mono.Time
+	lastSequence   uint64
+	// declineCount is the number of calls of Decline without a CancelDecline.
+	declineCount int
 	hasEnded     bool
 }
 
@@ -39,7 +42,10 @@ func (p *Promise) NextSequence() uint64 {
 }
 
 // Decline stops renewing the promise, so that it ends within PromiseDuration (rule 18).
-func (p *Promise) Decline() { p.isDeclining = true }
+func (p *Promise) Decline() { p.declineCount++ }
+
+// CancelDecline undoes one Decline. After the last, a promise that has not ended is renewed again.
+func (p *Promise) CancelDecline() { p.declineCount-- }
 
 // Support is one epoch of a peer's promise to this node.
 type Support struct {
@@ -99,7 +105,7 @@ func (m *Monitor) renewPromise(state *peerState, boot cluster.BootID, now mono.T
 		state.promises = append(state.promises, &Promise{Epoch: m.lastEpoch, Boot: boot, Since: now})
 	}
 	promise := state.promises[index]
-	if promise.isDeclining {
+	if promise.declineCount > 0 {
 		return 0, isChanged
 	}
 	promise.until = now.Add(PromiseDuration)
@@ -109,14 +115,16 @@ func (m *Monitor) renewPromise(state *peerState, boot cluster.BootID, now mono.T
 
 // expirePromises ends the promises that are due, and reports whether there were any.
 func (m *Monitor) expirePromises(state *peerState, now mono.Time) bool {
+	m.observePause(now)
 	promiseCount := len(state.promises)
 	state.promises = slices.DeleteFunc(state.promises, func(promise *Promise) bool {
-		if promise.hasEnded = now >= promise.until; !promise.hasEnded {
-			m.scheduleExpiry(promise.until)
+		end := max(promise.until, promise.postponedUntil)
+		if promise.hasEnded = now >= end; !promise.hasEnded {
+			m.scheduleExpiry(end)
 		} else if state.watchCount > 0 {
 			m.expiredPromiseCount++
 			m.config.Logger.Warn("the leases of a peer expired", "peer_id", uint64(state.id), "peer_region", m.config.FindRegion(state.id),
-				"is_responsive", state.isResponsive, "missed_revocation", promise.isDeclining, "round_trip", state.roundTrip)
+				"is_responsive", state.isResponsive, "missed_revocation", promise.declineCount > 0, "round_trip", state.roundTrip)
 		}
 		return promise.hasEnded
 	})

@@ -1,0 +1,58 @@
+package liveness
+
+import (
+	"testing"
+	"time"
+
+	"sunkv/internal/cluster"
+	"sunkv/internal/virtual"
+)
+
+func startMonitor(world *virtual.World, id, watched cluster.NodeID) (*virtual.Node, *Monitor) {
+	node := world.StartNode(cluster.Node{ID: id})
+	monitor := NewMonitor(Config{Loop: node, Network: node, Self: node.Self, BootID: node.Boot, FindRegion: func(cluster.NodeID) string { return "" }})
+	monitor.Watch(watched)
+	return node, monitor
+}
+
+func TestPromiseOutlastsPauseOfBothNodes(t *testing.T) {
+	world := virtual.NewWorld(virtual.Config{})
+	grantorNode, grantor := startMonitor(world, 1, 2)
+	holderNode, holder := startMonitor(world, 2, 1)
+	world.RunFor(time.Second)
+	promise := grantor.FindPromise(2)
+	support := holder.FindSupport(1, promise.Epoch)
+	for range 2 {
+		grantorNode.Pause()
+		holderNode.Pause()
+		world.RunFor(time.Minute)
+		if support.IsValid(holderNode.Now()) {
+			t.Fatal("the holder trusts the promise after a pause of a minute")
+		}
+		grantorNode.Resume()
+		world.RunFor(SilenceTimeout)
+		holderNode.Resume()
+		world.RunFor(2 * PromiseDuration)
+		if promise.HasEnded() || !support.IsValid(holderNode.Now()) {
+			t.Fatalf("promise has ended: %v, support is valid: %v; expected the same epoch to continue", promise.HasEnded(), support.IsValid(holderNode.Now()))
+		}
+	}
+}
+
+func TestRepeatedPausesDoNotKeepPromiseToCrashedNode(t *testing.T) {
+	world := virtual.NewWorld(virtual.Config{})
+	grantorNode, grantor := startMonitor(world, 1, 2)
+	holderNode, _ := startMonitor(world, 2, 1)
+	world.RunFor(time.Second)
+	promise := grantor.FindPromise(2)
+	holderNode.Crash()
+	for range 3 {
+		grantorNode.Pause()
+		world.RunFor(time.Second)
+		grantorNode.Resume()
+		world.RunFor(time.Millisecond)
+	}
+	if !promise.HasEnded() {
+		t.Error("the promise is in force 3 s after its holder crashed")
+	}
+}
