@@ -27,11 +27,12 @@ expired in the four whose count was read. The margin to 5 s is thin.
 What remains is processor time: elections start at 1.5 s, and the winner's loop is 90% busy for about 2.7 s, or 135 µs per shard.
 No function dominates its profile. [mass-failover.md](mass-failover.md) continues from here.
 
-## A pause of all nodes does not feed itself
+## A pause of all nodes seemed not to feed itself
 
 A benchmark on a starved machine once failed all requests for 25 s. The suspicion was a storm of elections that sustains itself on
 narrow links. With 10,000 shards, 9 Mbit/s and 6,000 requests a second, after 3 s of SIGSTOP to all 12 nodes, writes resumed in
 2.3, 3.6 and 4.0 s. That was after the fix above, and the original failure was not reproduced, so its cause is unproven.
+It was later reproduced and fixed: see [mass-failover.md](mass-failover.md).
 
 ## Mistakes in the tests
 

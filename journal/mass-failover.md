@@ -49,7 +49,7 @@ leader with a lease after 3.2 s with the source killed, 2.1 s with the target ki
 On processes, `max_concurrent_changes` lifts the limit of 256. That does not put all shards into a step: a node starts only as many as its loop can, a joint configuration lasts two round trips, and the
 most seen at once was 8,384. `TestFaultInsideSteps` injects the fault at 2,000, which were all handoffs in every run. It found no new failure.
 
-## Open: a pause of all nodes has a long tail
+## A pause of all nodes had a long tail
 
 `TestAllNodesPause` with 10,000 shards on 9 Mbit/s, on the same machine:
 
@@ -64,3 +64,31 @@ In the 10.7 s run, heartbeat round trips were 1 to 2 s on all links at once, sev
 machine on which the second failover feeds itself, but it is not proven. The 5.2 s run had no further expiry, and its logs were not kept.
 
 Tried in virtual time, which does not reproduce it: followers wait 2 s for a former leader whose node is back. That removed 45% of the pre-vote bytes, but almost no election, so it was not kept.
+
+### The cause, and two fixes
+
+The tail reproduces at will when the 8 cores are shared with other work, so that the test gets 3 to 5 of them: writes resumed after 12.5 s in one run, and after
+**95 s** with 728 expired promises in another. So it does feed itself, which [fault-suite.md](fault-suite.md) had denied on the strength of three quiet runs. The logs show two steps.
+
+1. Each node that resumes ends all its promises before it has read one heartbeat, although its peers are as alive as it is. Every shard then needs new grants, and many hold an election.
+2. That work, and the requests that queued during the pause, delay the revocation of some lease beyond its timeout. Rule 18 then ends the promise to the holder's node,
+   even if the release arrives a moment later. That is a failover of every other shard between the two nodes, which delays further revocations.
+
+| Option | Verdict |
+| --- | --- |
+| **A node postpones its promises by the length of its own pause** | Kept. A longer promise is always safe, since the holder's trust ends by its own clock. It applies once per renewal, so it delays a real failover by at most 1.5 s, and only one that needs the paused voter. |
+| Count a revocation's timeout from the end of a pause | Built, and removed: the late revocations were sent after the pause. |
+| A longer timeout for a queued revocation | Not built. It adds to the outage behind a reader that is really cut off, which has little room below 5 s. |
+| Revocations on the liveness connection | Not built. Thousands of them would delay heartbeats. |
+| **Renew again when the late release arrives** | Kept. It gives the release over a second more, and a release that never arrives costs the same as before. |
+
+| Version | Cores that the test got | Writes resume, s | Expired promises |
+| --- | --- | --- | --- |
+| Before | about 3.5; not measured | 12.5; 95 | 80; 728 |
+| Postponed promises, and the timeout that was removed | 3; 4; 7 | 5.8; 9.9; 2.5 | 17; 6; 6 |
+| Both fixes | 8; 8 | 1.7; 2.0 | 0; 0 |
+
+The rows had different shares of the machine, so their times do not compare. The expiries are the evidence: with the first fix alone, 6 of 6 in the quietest run followed a late release.
+The version with both fixes was not run on 3 cores.
+
+A pause no longer ends leases, so the test no longer covers their loss everywhere at once. `TestAllLinksFail` does, with the same load and limits: it cuts all regions off for 3 s.

@@ -49,8 +49,13 @@ func TestRegionIsKilledAndThenDestroyed(t *testing.T) {
 	f.checkHistory()
 }
 
-// TestAllNodesPause outlasts every lease, so all shards need new ones at the same time.
-func TestAllNodesPause(t *testing.T) {
+// TestAllNodesPause stops every node for longer than a promise, as a stall of the machines' hosts does.
+func TestAllNodesPause(t *testing.T) { runClusterWideFault(t, "pause") }
+
+// TestAllLinksFail ends every promise between regions, so that all shards need new leases at once.
+func TestAllLinksFail(t *testing.T) { runClusterWideFault(t, "partition") }
+
+func runClusterWideFault(t *testing.T, action string) {
 	if *shardCount == 0 {
 		t.Skip("needs -shard-count")
 	}
@@ -60,7 +65,7 @@ func TestAllNodesPause(t *testing.T) {
 	f.waitForWrites(*requestRate)
 	var resumes []func()
 	for _, region := range f.regions {
-		resumes = append(resumes, f.injectFault("pause", region, 0))
+		resumes = append(resumes, f.injectFault(action, region, 0))
 	}
 	time.Sleep(2 * liveness.PromiseDuration)
 	for _, resume := range resumes {
