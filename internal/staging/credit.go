@@ -14,7 +14,7 @@ const (
 	maxLookaheadCount = 32
 	// Transfers whose reads per byte are within maxDensityRatio may run at the same time.
 	maxDensityRatio = 2
-	// A link takes one more source for this many queued transfers. Each source makes the others' copies finish later,
+	// A link takes one source for this many queued transfers. Each source makes the others' copies finish later,
 	// which matters only in a short queue, and most where users wait.
 	transfersPerFlow       = 4
 	urgentTransfersPerFlow = 16
@@ -146,7 +146,7 @@ func (s *scheduler) listWaitingFlows(class class, link *bandwidth.Link) []*bandw
 	if class.isUrgent() {
 		divisor = urgentTransfersPerFlow
 	}
-	maxCount := min(1+s.queues[class].Len()/divisor, link.MaxFlowCount())
+	maxCount := min(max(s.queues[class].Len()/divisor, 1), link.MaxFlowCount())
 	for _, request := range s.requests {
 		if len(s.waitingFlows) < maxCount && !slices.Contains(s.waitingFlows, request.flow) {
 			s.waitingFlows = append(s.waitingFlows, request.flow)
