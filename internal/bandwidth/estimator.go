@@ -175,6 +175,9 @@ func (e *estimator) beginCongestion(usage *Usage, now mono.Time) {
 	current.offeredRate = max(current.offeredRate, e.offeredRate, e.liveRate+min(e.budget, float64(usage.RequestedRate)))
 	current.observeRate(computeDeliveredRate(usage), now)
 	current.startTime = current.steady.startTime
+	// Pauses of a process can make a shortfall look steady, so it counts toward the ceiling only with a sustained delay.
+	current.steady = rateInterval{}
+	current.steady.observe(computeDeliveredRate(usage), steadyRatio, now)
 }
 
 // observeCongestion lowers the estimate to the delivered rate, which equals the capacity while the queue is not empty.
