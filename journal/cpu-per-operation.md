@@ -10,8 +10,8 @@ run, so only runs of equal length are compared.
 ## Reads
 
 A profile of pipelined GETs had 68% in Pebble's `Get`, with all data in its block cache. So a cache of single records now
-sits in front of Pebble. It is `fastcache`, which keeps its values outside the garbage-collected heap. The hard part is
-ours: a key leaves the cache before its batch commits, and a fill that raced with a commit is discarded.
+sits in front of Pebble. It was `fastcache` at first, which keeps its values outside the garbage-collected heap. The hard
+part is ours: a key leaves the cache before its batch commits, and a fill that raced with a commit is discarded.
 
 | CPU µs per operation, 32 idle cores, alternating | `baseline` (3 runs) | with the cache (2 runs) |
 | --- | --- | --- |
@@ -20,9 +20,38 @@ ours: a key leaves the cache before its batch commits, and a fill that raced wit
 
 A third run of the new version ended with an error while etcd was being measured, and its message was not kept.
 
-Kvrocks needs 5.4 to 6.1 µs, so the pipelined target of half that is missed. What remains is 30% system calls, 23% the
-cache lookup (three cache misses), 5% clock readings and 9% finding the shard by name. Go's poller reads once more than
-Valkey's event loop does, to get `EAGAIN`. Not tried: an own `epoll` loop, and one lease check for a run of pipelined reads.
+Kvrocks needs 5.4 to 6.1 µs, so the pipelined target of half that was missed. The profile was 25% system calls, 24% the
+cache lookup, 10% finding the shard by name and 4% clock readings: mostly misses of the processor's cache.
+
+### Pipelined reads
+
+CPU µs per GET in a pipeline of 16, on 18 cores of a machine whose other 14 were overloaded. That makes every figure
+higher than above, Kvrocks's too. Each row is one run of 3 s, all within 70 s, and includes the kept rows above it.
+
+| Change | µs | Kept |
+| --- | --- | --- |
+| Kvrocks | 6.91 | |
+| before | 4.23 | |
+| An own table instead of `fastcache`: one index line and the entry, on huge pages, with no shared counters | 3.67 | yes |
+| A table with linear probing instead of a `sync.Map` of shard names | 3.64 | yes: 10% of the profile became 5%, and it is smaller |
+| Replies by raw system calls, and one clock reading per read instead of two | 2.88 | yes |
+| Allocating the shard's name instead of looking it up in a cache of names | 2.66 | no |
+| Prefetching the records of the next 16 commands, instead of the row above | 2.92 | no |
+
+That is 2.4 times Kvrocks's work per core. Three alternating runs of the final code, 45 minutes later, gave 4.58, 4.76 and
+6.14 µs before, and 3.44, 3.44 and 3.81 µs after. They have no figure for Kvrocks; at the earlier ratio it would be 2.2 times.
+
+- **Raw system calls** probably gained most of their row. A write to a socket takes long enough for the runtime's
+  monitor to hand the processor to another thread. Reads stay ordinary calls: they wake that monitor, without which a long
+  command would not be preempted. The two changes of the row were not measured apart, and a write buffer arrived with them.
+- **The allocation** is faster than the three cache misses that avoid it. I left it out: the gain rests on one run, and a
+  node that only reads would then collect garbage, which [hurts the slowest reads](read-latency.md).
+- **Prefetching** was my best guess, and gained nothing. It took the table's lookup from 10% of the profile to 1%, but
+  parsing and hashing each key twice, and the misses that it only moved, probably cost as much.
+- **One clock reading for a whole pipeline** would save under 2%, and was not built. It is also unsafe as it stands: a
+  write earlier in the pipeline can finish at another node after that reading, while this process is paused.
+- **The read that returns `EAGAIN`** is about 3%. Go's poller forgets a readiness event at the start of each call, so
+  waiting without reading first can hang. Avoiding it needs an own `epoll` loop.
 
 ## Writes
 

@@ -51,7 +51,7 @@ A profile of an idle node is wake-ups: 42% scheduler, 34% system calls, 11% even
 
 The first column misled me: processes on one machine share a clock, so their aligned heartbeats coincide, and there were only two peers.
 The two changes of the second row were not measured apart. I expected the collection every 2 minutes to cost 1% of a core; no gain
-shows above the noise. Not built: fewer goroutine hops per message (reader, loop, writer), and one packet for a heartbeat and a response.
+shows above the noise. [idle-cpu.md](idle-cpu.md) continues this.
 The disk guard's four syncs a second are 6% of the profile, so I left them: they bound an undetected rollback.
 
 ## Measurements that failed

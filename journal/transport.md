@@ -54,8 +54,7 @@ Short partitions are the worst case, because the sender has not noticed yet. The
 which would retransmit. A shorter timeout would reset healthy connections on a full link, where an acknowledgement can take
 three round trips. Not built: dialing a second connection on suspicion, and keeping whichever answers first.
 
-## Still open
+## Heartbeats
 
-An idle node with five peers used 2.8% and 3.4% of a core in two 10 s samples (load average 60), with about 110 loop
-wake-ups, 80 writes and 4 disk syncs a second. About 40 of the writes carry messages. The candidates are to send
-acknowledgements inside heartbeats, and to align all periodic timers. [scale.md](scale.md) has what became of them.
+Their class is the exception to two decisions above: the loop writes it, and its acknowledgements mostly travel with the
+heartbeats in the other direction. [idle-cpu.md](idle-cpu.md) says why.
