@@ -12,17 +12,20 @@ func (m *Monitor) NoteApplyProgress() { m.applyProgressAt.Store(int64(m.config.L
 // NoteApplyDone records that the apply worker has finished its job.
 func (m *Monitor) NoteApplyDone() {
 	if m.IsApplyStalled() {
-		m.config.Logger.Warn("applying a write was slow enough to endanger leases", "duration", m.measureApplyStall())
+		m.config.Logger.Warn("applying a write was slow enough to endanger leases", "duration", m.MeasureApplyStall(m.config.Loop.Now()))
 	}
 	m.applyProgressAt.Store(0)
 }
 
 // IsApplyStalled reports whether the apply worker has a job, and has made no progress for SilenceTimeout.
-func (m *Monitor) IsApplyStalled() bool { return m.measureApplyStall() >= SilenceTimeout }
+func (m *Monitor) IsApplyStalled() bool {
+	return m.MeasureApplyStall(m.config.Loop.Now()) >= SilenceTimeout
+}
 
-func (m *Monitor) measureApplyStall() time.Duration {
+// MeasureApplyStall returns how long the apply worker has had a job and made no progress.
+func (m *Monitor) MeasureApplyStall(now mono.Time) time.Duration {
 	if progressAt := m.applyProgressAt.Load(); progressAt != 0 {
-		return m.config.Loop.Now().Sub(mono.Time(progressAt))
+		return now.Sub(mono.Time(progressAt))
 	}
 	return 0
 }

@@ -158,6 +158,7 @@ func applyJobs(engine storage.Engine, monitor *liveness.Monitor, jobs []applyJob
 				batch.Discard()
 				return err
 			}
+			monitor.NoteApplyProgress()
 		}
 		if err := batch.Commit(false); err != nil {
 			return err

@@ -27,6 +27,9 @@ const (
 	maxExtensionCount = 3
 	// stepDownTimeout is how long a leader stays one without a lease.
 	stepDownTimeout = 2 * time.Second
+	// applyTimeout is the stall of the apply worker after which a leader steps down, shortly before its lease would end
+	// (rule 16). One that has not served in its term yet has less to lose, and uses firstApplyTimeout.
+	applyTimeout, firstApplyTimeout = 1400 * time.Millisecond, time.Second
 	// maxMaintenanceWait bounds a wait for a stamp, because cluster time can step.
 	maxMaintenanceWait = time.Minute
 	// maintenanceInterval separates the maintenance entries of one shard.
@@ -127,7 +130,9 @@ func (r *Replica) processLeadership() {
 	}
 	r.replicatedIndex = max(r.replicatedIndex, replicatedIndex)
 	r.scheduleMaintenance()
-	r.checkOwnLease()
+	if r.isUnableToApply() || r.isCutOff() {
+		r.stepDown()
+	}
 }
 
 func (r *Replica) stepFromFollower(message *Message) {
@@ -359,19 +364,33 @@ func (r *Replica) announceTruncation() {
 	}
 }
 
-// checkOwnLease makes a leader step down that cannot reach a quorum.
-func (r *Replica) checkOwnLease() {
+// isUnableToApply reports whether committed entries wait for a stalled apply worker. Stepping down then spares the
+// followers the wait for their promises to end.
+func (r *Replica) isUnableToApply() bool {
+	if r.state.Index >= r.commit {
+		return false
+	}
+	timeout := applyTimeout
+	if r.state.Index < r.leadership.firstIndex {
+		timeout = firstApplyTimeout
+	}
+	return r.hasReached(r.env.Now.Add(timeout - r.env.Liveness.MeasureApplyStall(r.env.Now)))
+}
+
+// isCutOff reports whether the leader has had no lease for stepDownTimeout, and cannot reach a quorum.
+func (r *Replica) isCutOff() bool {
 	l := r.leadership
 	if r.evaluateLease(); r.hasLease() {
 		l.leaselessSince = 0
-		return
+		return false
 	}
 	if l.leaselessSince == 0 {
 		l.leaselessSince = r.env.Now
 	}
-	if !r.hasReached(l.leaselessSince.Add(stepDownTimeout)) || r.hasResponsiveQuorum() {
-		return
-	}
+	return r.hasReached(l.leaselessSince.Add(stepDownTimeout)) && !r.hasResponsiveQuorum()
+}
+
+func (r *Replica) stepDown() {
 	// Two election timeouts without a response fail the library's quorum check.
 	for r.leadership != nil {
 		r.raw.Tick()

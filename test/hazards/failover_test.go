@@ -152,6 +152,22 @@ func TestWritesResumeWhenLeaderAppliesNothing(t *testing.T) {
 	}
 }
 
+func TestLeaderThatAppliesNothingStepsDownBeforeItsLeaseEnds(t *testing.T) {
+	f := startFixture(t, shortLinks)
+	f.a.StallQueue(eventloop.QueueApply, stallDuration)
+	f.proposePadding(f.a, f.id, 0, 1)
+	f.RunFor(liveness.PromiseDuration + 100*time.Millisecond)
+	f.require(!f.readStatus(f.a).IsLeader, "outage: the shard waits for the promises to the stalled leader")
+}
+
+func TestReaderThatAppliesNothingGivesUpItsLease(t *testing.T) {
+	f := startFixture(t, longLinks)
+	f.SetReaders(f.id, f.b)
+	f.b.StallQueue(eventloop.QueueApply, stallDuration)
+	f.runWriter(f.a, recoveryTimeout, recoveryTimeout)
+	f.require(!f.readStatus(f.b).HasLease, "outage: reads of written keys wait at a lease holder that applies nothing")
+}
+
 // a is the first voter of a new shard, whose election would skip the pre-vote.
 func TestNodeThatAppliesNothingDoesNotCampaign(t *testing.T) {
 	f := startFixture(t, longLinks)
@@ -162,6 +178,18 @@ func TestNodeThatAppliesNothingDoesNotCampaign(t *testing.T) {
 	id, _ := f.a.Host.FindShard("new")
 	status, _ := f.a.Host.Status(id)
 	f.require(status.Leader != 0 && status.Term == 2, "outage: the new shard has leader %d in term %d, expected one election", status.Leader, status.Term)
+}
+
+// b has nothing to apply before it is elected, so no node knows of its stall.
+func TestNewLeaderThatAppliesNothingStepsDown(t *testing.T) {
+	f := startFixture(t, longLinks)
+	f.RunFor(5 * time.Second)
+	f.b.StallQueue(eventloop.QueueApply, stallDuration)
+	f.mustStart(f.a.Host.TransferLeader(f.id, f.b.ID()))
+	f.waitForLeader(f.b)
+	isReplaced := f.RunUntil(5*liveness.PromiseDuration/3, func() bool { return f.readStatus(f.a).IsLeader || f.readStatus(f.c).IsLeader })
+	f.require(isReplaced, "outage: the shard waits for the promises to the stalled leader")
+	f.expectRecovery(f.d)
 }
 
 // Each job counts as stalled before it ends, and the worker is never idle.
