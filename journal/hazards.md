@@ -27,8 +27,7 @@ membership entry, but not who knew of its commit, and had no write in between. `
 
 ## Limits that remain
 
-- A leader whose apply queue stalls while its log works keeps its shards until the watchdog stops the node after 30 s. Rule 16 could watch that queue too, but a backlog
-  of applies under overload would then expire leases.
+- A leader whose apply queue stalled while its log worked kept its shards for 30 s. [Overload](overload.md#a-stalled-apply-worker) has the fix.
 - A voter whose pre-votes alone are lost, while its heartbeats pass, refuses a voter with a higher id for the 4 s of rule 22. Four first drafts of these tests timed out on that.
 
 ## Schedules

@@ -9,7 +9,7 @@ replacements, and plain `go test` checks that each still matches exactly once.
 rule 10, rule 11 (a) and both of rule 11 (c). Each mutant now has a scripted schedule, nearly all in `test/hazards`, and must fail with a named finding: for a safety rule of the lease, a stale
 read that the history checker reports. A build error, a panic or a missed precondition does not count. `-mutation-seed-count` still runs the seeds instead.
 
-All 50 mutants are caught: 31 of safety rules, 13 of liveness rules, and 6 of durability and exactly-once writes. A run of 49 took 109 s on 6 cores, mostly to compile.
+All 59 mutants are caught. Of the first 50, 31 are of safety rules, 13 of liveness rules, and 6 of durability and exactly-once writes. A run of 49 took 109 s on 6 cores, mostly to compile.
 
 Most counterexamples must fit an election into one promise, so their links have a round trip of 20 ms. They drop shard messages and keep heartbeats, because a holder that
 loses its leader releases everything after 750 ms (rule 20), which hides most removals.
