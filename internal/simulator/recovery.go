@@ -5,9 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"sunkv/internal/catalog"
 	"sunkv/internal/cluster"
 	"sunkv/internal/history"
 	"sunkv/internal/shard"
+	"sunkv/internal/storage"
 )
 
 const (
@@ -123,7 +125,7 @@ func (s *simulation) waitsForGuard(name string, writer *host, healthy []*host) b
 	if !writer.process.isServing() {
 		return s.hasGuardWait(writer, nil, healthy)
 	}
-	var needsCatalog, waitsForCatalog = true, false
+	var needsCatalog, waitsForCatalog, hasReplica, waitsForCreation = true, false, false, false
 	for _, h := range healthy {
 		for _, status := range h.process.listStatuses() {
 			if string(status.Config.Name) == name {
@@ -131,13 +133,26 @@ func (s *simulation) waitsForGuard(name string, writer *host, healthy []*host) b
 					return true
 				}
 				// Only a shard that has had a leader is certain to be found without the catalog.
-				needsCatalog = needsCatalog && status.AppliedIndex <= 1
+				needsCatalog, hasReplica = needsCatalog && status.AppliedIndex <= 1, true
 			} else if isSystemShard(status.Config) {
 				waitsForCatalog = waitsForCatalog || s.hasWaitingVoter(status.Config, healthy)
+				waitsForCreation = waitsForCreation || s.hasWaitingVoter(s.readFirstConfig(h, status.Config.ShardID(), name), healthy)
 			}
 		}
 	}
-	return needsCatalog && waitsForCatalog
+	// A first voter starts its replica only once it is cleared, so until then only the catalog names the voters.
+	return needsCatalog && waitsForCatalog || !hasReplica && waitsForCreation
+}
+
+// readFirstConfig returns the record of name in h's replica of a system shard. It has no members if there is none.
+func (s *simulation) readFirstConfig(h *host, systemShard shard.ID, name string) *shard.Config {
+	reader := storage.NewShardReader(h.disk, uint64(systemShard))
+	defer reader.Release()
+	encoded, _ := reader.Get([]byte(name))
+	record, config := &catalog.Record{}, &shard.Config{}
+	s.require(errors.Join(reader.Err(), record.UnmarshalVT(encoded)))
+	s.require(config.UnmarshalVT(record.Value))
+	return config
 }
 
 func (s *simulation) hasWaitingVoter(config *shard.Config, healthy []*host) bool {
