@@ -62,6 +62,10 @@ starts again after 200 ms, and that seed recovers in 0.63 s.
 - **A planner that keeps moving.** With a compressed clock, the predictive policy moves shards for demand that it expects,
   so the cluster is never silent. The last phase selects the static policy.
 - **Late timers.** The virtual loop did not reschedule a timer when its clock sped up.
+- **A new shard's waiting voters.** In seed 5202885, two first voters restarted as the third crashed, and waited for its check
+  before they created their replicas. The recovery check looked for voters only in replicas, so it saw no wait. It now reads
+  them from the catalog while no working node has a replica.
+- **A poll that hid 20 ms.** The recovery check passed a write that was accepted between its last poll and 5.02 s. It now times the reply.
 
 ## Limits of the disk guard
 
@@ -76,7 +80,7 @@ A weaker resume would be unsafe. Let A and B resume without C, and commit. Roll 
 that B can be skipped, C knows nothing newer, and together they lose the write. So the promise of 5 s does not hold in
 these cases. At first the simulator kept its lasting fault apart from all restarts, which excluded far more than those.
 
-Now half of such runs keep the overlap, and a shard's clock stops only while the guard of one of its voters reports a wait for a node
+Now half of such runs keep the overlap, and a shard's 5 s count from the last time that the guard of one of its voters reported a wait for a node
 with the lasting fault. That trusts the guard's own account, so it cannot find a needless wait. The other half therefore allow for none,
 and include the overlap that [attestations](old-disks.md#which-waits-safety-requires) removed.
 
