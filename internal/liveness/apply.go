@@ -22,8 +22,9 @@ func (m *Monitor) IsApplyStalled() bool {
 	return m.MeasureApplyStall(m.config.Loop.Now()) >= SilenceTimeout
 }
 
-// MeasureApplyStall returns how long the apply worker has had a job and made no progress.
+// MeasureApplyStall returns how long the apply worker has had a job and made no progress, while this node ran.
 func (m *Monitor) MeasureApplyStall(now mono.Time) time.Duration {
+	m.observePause(now)
 	if progressAt := m.applyProgressAt.Load(); progressAt != 0 {
 		return now.Sub(mono.Time(progressAt))
 	}

@@ -8,8 +8,12 @@ import "sunkv/internal/mono"
 func (m *Monitor) observePause(now mono.Time) {
 	// While the loop runs, the heartbeat timer keeps this interval below SilenceTimeout.
 	pause := now.Sub(m.observedAt)
-	if m.observedAt = now; pause < SilenceTimeout {
+	if m.observedAt = max(m.observedAt, now); pause < SilenceTimeout {
 		return
+	}
+	// The apply worker was paused too. If it has reported progress meanwhile, that value stays.
+	if progressAt := m.applyProgressAt.Load(); progressAt != 0 {
+		m.applyProgressAt.CompareAndSwap(progressAt, min(progressAt+int64(pause), int64(now)))
 	}
 	for _, state := range m.peerOrder {
 		for _, promise := range state.promises {

@@ -56,3 +56,20 @@ func TestRepeatedPausesDoNotKeepPromiseToCrashedNode(t *testing.T) {
 		t.Error("the promise is in force 3 s after its holder crashed")
 	}
 }
+
+func TestPauseIsNoApplyStall(t *testing.T) {
+	world := virtual.NewWorld(virtual.Config{})
+	node, monitor := startMonitor(world, 1, 2)
+	world.RunFor(time.Second)
+	monitor.NoteApplyProgress()
+	node.Pause()
+	world.RunFor(time.Minute)
+	if monitor.IsApplyStalled() {
+		t.Error("a pause of the process counts as a stall of its apply worker")
+	}
+	node.Resume()
+	world.RunFor(SilenceTimeout)
+	if !monitor.IsApplyStalled() {
+		t.Errorf("a job without progress for %v after the pause is no stall", SilenceTimeout)
+	}
+}
