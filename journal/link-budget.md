@@ -45,5 +45,5 @@ traffic more slowly during congestion, gives 79%.
 ## Not shown
 
 The figures above are from a budget of 88% and one source for each node. staging-storm.md has real processes, separate machines, and
-why the budget is now 83%. The floor of 30% for repair is a judgement: 15% left repair slow on links that forwarded reads filled, and
+why the budget is now 83%, and how a queue at one sender is found. The floor of 30% for repair is a judgement: 15% left repair slow on links that forwarded reads filled, and
 the effect of 30% on that scenario was not measured.

@@ -1,7 +1,8 @@
 # The staging storm on real processes
 
 **Problem.** The storm passed in virtual time, but had not run on an idle machine or on separate machines. docs/staging.md has the
-commands, the hardware and the final figures. It now passes with emulated links, and **fails on separate machines**.
+commands, the hardware and the final figures. It passes with emulated links. On separate machines it went from failing both
+phases to passing the full link, and **the halved link in one of two runs** with 3 cores. The sections are in order of time.
 
 ## The first tests were too easy
 
@@ -24,7 +25,7 @@ Write p99 in ms, in virtual time with random sources, seed 1, on the full and th
 The two parts of the third row were not measured separately. Dividing the rate among the sources was rejected by arithmetic: the
 receiver cannot tell bytes in flight from unsent ones, so each change of source would lose half a round trip.
 
-## What remains on the slowest link
+## The slowest link, with one source at a time
 
 A source pauses for its own bursts of live traffic, but a node without a stream has nothing to pause. On the halved link of 3.5 Mbit/s and 60 ms,
 where live traffic is 40%, p99 rises by these factors (the worse of two seeds; the limit is 1.15):
@@ -47,7 +48,7 @@ None meets the target there, so the tests run that link only with one source for
 The lower budget exposed a range of slight overloads in which the estimate oscillated: 1% to 7% at either budget. Counting repeated congestion from an overload
 of 1.5% instead of 3% leaves only about 1%. With random process pauses, 12 of 12 seeds still pass. The runs on real processes precede this last change.
 
-## Separate machines
+## Separate machines, first attempt
 
 Bulk used 80% to 83% of the spare capacity in both runs, but p99 rose from 97 to 171 ms and from 92 to 172 ms, and on the halved link from 101 to 313 and 193 ms.
 One promise expired. An earlier attempt ended before any copying, because a baseline overran the schedule of the caps. There is no third run, and none without pacing.
@@ -55,12 +56,86 @@ One promise expired. An earlier attempt ended before any copying, because a base
 With the cap removed and the same rate of copying, p99 was 105 against 92 ms, and 93 against 97. So the shaper causes most of the delay, and
 processors, disks and tunnels do not. That run passed, so the benchmark now fails if a link exceeds its cap.
 
-The likely cause, not verified: this shaper has a queue for each sending machine, and divides the cap among the busy ones. A source that serves three
-of five receivers exceeds its share while the link has room. The estimator takes the smallest delay over all peers, because it assumes one queue.
-That fits the first run, which logged no lower estimate while one peer's round trip was 300 ms. In the second, the estimate fell to 4.1 Mbit/s only about 5 s after the halving.
+We guessed that a source which serves three of five receivers exceeds its share of a shaper with a queue for each machine, and suspected
+the MTU of 60,000. Neither was the cause on these machines.
 
-Not built: a delay and a rate for each source, and streams from all of a region's nodes at once, each at a part of the rate. The
-second would also let every node pause for its live bursts. The virtual network first needs such a shaper, to reproduce this.
+## What the shaper does
+
+Four machines sent evenly paced packets of 1,200 bytes across a cap of 9 Mbit/s. Steady rates had no queue, however unequal (7, 0.1, 0.1 and 0.1 Mbit/s).
+Moving the load to another machine queued up to 130 ms there. The rates fit this model: each machine may send at its max-min fair share, given the
+others' usage, which it learns every 100 ms, late and smoothed. The cap includes IP headers. The queue held 180 kB at that rate.
+
+Over TCP the same steps were delayed by up to 2.2 s. The machines use BBR, which paces a connection at its earlier rate.
+
+`virtual.Config.HasQueuePerSender` is that model. To get real TCP, we also ran 18 nodes in network namespaces behind a throwaway router with the same model.
+It reproduced the failure at once: p99 192 against 92 ms, and one expired promise. Its figures below come from a shared, busy machine, one run each, and serve only as diagnosis.
+
+## The causes
+
+With equal regions, each receiver has **one** source per link, since slots line up. A log of the grants showed that only after several sources per link had been built.
+
+1. **Final passes moved the link.** Demand copies had already used the one overdraft, so a final pass of 512 bytes was refused. Its node then reported 16 times the
+   weight for 200 ms, and one source went from 1.5 to 5 Mbit/s. One shared queue never notices that. Each urgency now has its own overdraft.
+   In the namespaces, the shaper's waits of about 200 ms on the full link disappeared, and p99 fell from 157 to 124 ms; the rest was the busy machine (81 ms at real-time priority).
+2. **A queue at one sender was invisible**, because the estimator took the smallest delay. The node that forwards the live writes exceeds its share first, and that is where the promise expired.
+   Now two late heartbeats of any peer count. When a link of 12 Mbit/s falls to 9.5 in virtual time, p99 is 109 ms with this and 495 ms without.
+3. **A halved link was found late, and its rate not kept.** A fast-growing queue holds back its own heartbeats for up to 0.7 s, the budget then empties it within 580 ms, and real TCP's rate varies by 20%.
+   No ceiling was set, so the estimate grew into the queue again every few seconds (p99 167 ms). Now the time since the delivered rate fell counts, and a severe overload with a sustained delay may be noisy.
+   The ceiling came after 0.7 s on the machines. The fluid links of virtual time show no gain from this.
+   A first version let that time count for mild delays too, and set a false ceiling on 1 of 48 seeds with process pauses; now 0 of 200, like the old code.
+4. **BBR.** Peer connections ask for CUBIC. Without bulk, p99 in the namespaces went from 92 and 144 ms to 79 and 84, but other runs varied as much. Reno alone did not help the old code (172 against 95 ms).
+   Its gain alone is not established; the evidence is the measurement above.
+5. **Headers were counted twice.** A measured capacity is payload only, so 83% of it was 72% to 75% of the nominal spare capacity. It now gets 85%. At 87% and 86%, p99 was at the limit.
+
+A node whose sources are later than the mean also slows down by itself. That shows no gain in virtual time (109.1 against 109.6 ms), and was not measured alone on TCP.
+
+## Several sources on one link
+
+Regions of unequal size do change sources. Options: ramping a source's rate loses bandwidth at every change, and delaying each copy by a smoothing window slows urgent ones.
+Chosen: similar copies from up to 8 sources run at once, each at an equal part of the rate, and a source has one pacer for a whole region.
+The ratio of write p99 in virtual time, with random sources, over 30 s on the full and the halved link:
+
+| | 7 Mbit/s, 60 ms, one queue | 9 Mbit/s, 70 ms, a queue for each sender |
+| --- | --- | --- |
+| Before | 1.05, 1.11 | 1.29, 12.6 |
+| Everything else, but one source at a time | 1.04, 1.11 | 1.36, 2.49 |
+| Everything | 1.04, 1.07 | 1.05, 1.13 |
+
+The link of 3.5 Mbit/s with random sources is now a test (1.08, and 1.09 over 3 minutes). With five senders and their own queues at 4.5 Mbit/s, the ratio is 1.16 to 1.18, and no test claims it.
+Margins on halved links are thin: on seeds 1 to 6, three of the 78 cases missed, at about 1.16. One is an older case with one queue, 3 minutes at 3.5 Mbit/s:
+it now misses on 1 of 16 seeds (75 against 65 ms), and did on none before. The cause was not found.
+
+The price, for waves of up to 20 MB from random sources over three links of 9 Mbit/s (forecast copies, one seed; seconds until the last copy, and the mean over all):
+
+| Nodes per region, shard size | Before | After |
+| --- | --- | --- |
+| 2, 10 kB | 7.55, 3.52 | 7.59, 3.56 |
+| 2, 1 MB | 8.01, 5.10 | 8.13, 5.87 |
+| 5, 100 kB | 7.95, 3.90 | 8.17, 4.77 |
+| 5, 1 MB | 8.69, 5.66 | 8.70, 5.66 |
+
+Without a minimum queue length the last row took 10.0 s, and urgent copies finished 18% later on average, so they need 16 queued copies per source.
+This work also exposed an old stall of 8 s, when a whole fragment passed a stream's expected length before its last credit.
+
+## Separate machines, second attempt
+
+docs/staging.md has all four runs. They precede the last small changes: the false ceiling and the minimum queue length.
+The final code passed three of three runs in the namespaces (600 shards; halved: 89 to 90 against 79 ms, and 77% to 79% used).
+
+- With one core, the cores were up to 74% busy. Without live load, the tunnel and the machine's own services took 20% and the node 18%, a quarter of that in the search for other sources, which now runs only when the link has budget.
+- With three cores, one run failed from second 3 to 8 after the halving, although the ceiling came on time. It has no trace. In the namespaces, the same figures came from loss at the node that forwards
+  the live writes: its queue passed 640 ms, and afterward it and two neighbors sent several times the live rate, probably retried writes.
+- The passing run, which had that cheaper search and logged the estimator's state, shows a smaller gap and burst in live traffic, over after 2.5 s.
+- Without pacing, the halving came 3 s before the end of the first measurement, since pinning took longer.
+
+Not built: when a link falls short, stop the credit of the receiver whose own delivery fell most, without waiting for heartbeats. That would keep about 300 ms out of that queue.
+An MTU of 1,500 was tried only in the namespaces.
+
+## The allocator's load
+
+It exchanged a message with every node of its region. Silence from idle nodes would not help during a wave, when all report. Reports are now summed in a tree with 16 children per node.
+In virtual time the busiest node handles 120 budget messages in 4 s among 16 idle nodes, and 136 among 160; the old design needs 8 per node, or 1,272. A region of up to 17 nodes has no inner
+node. Each further level ages reports by up to 100 ms; the storm passes with 20 nodes. It was not measured on real processes.
 
 ## A wave that does not fit
 
