@@ -3,6 +3,7 @@ package frontend
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"sunkv/internal/command"
 	"sunkv/internal/kv"
@@ -44,5 +45,10 @@ func classifyFailure(cause error, isWrite bool) string {
 // newFailure counts a failed command and returns its reply.
 func (s *Server) newFailure(code string, cause error) error {
 	s.metrics.failures.WithLabelValues(code).Inc()
-	return command.Errorf("%s %v", code, cause)
+	message := cause.Error()
+	if code != codeUnknown {
+		// A read that needed a log entry fails with a write's error.
+		message = strings.Replace(message, kv.ErrOutcomeUnknown.Error(), "read has no result", 1)
+	}
+	return command.Errorf("%s %s", code, message)
 }

@@ -96,7 +96,7 @@ func TestFailureCodes(t *testing.T) {
 		"read at its deadline":      {[]string{"GET k"}, frontend.DefaultDeadline, kv.ErrUnavailable, []string{"-TRYAGAIN..."}},
 		"write refused early":       {[]string{"SET k v"}, time.Second, kv.ErrUnavailable, []string{"-UNAVAILABLE..."}},
 		"write of unknown outcome":  {[]string{"SET k v"}, frontend.DefaultDeadline, kv.ErrOutcomeUnknown, []string{"-UNKNOWN..."}},
-		"read that forced an entry": {[]string{"GET k"}, time.Second, kv.ErrOutcomeUnknown, []string{"-UNAVAILABLE..."}},
+		"read that forced an entry": {[]string{"GET k"}, time.Second, kv.ErrOutcomeUnknown, []string{"-UNAVAILABLE read has no result"}},
 		"first of a pipeline":       {[]string{"SET k v", "PING"}, frontend.DefaultDeadline, kv.ErrUnavailable, []string{"-UNAVAILABLE...", "+PONG"}},
 		"last of a pipeline":        {[]string{"PING", "SET k v"}, frontend.DefaultDeadline, kv.ErrUnavailable, []string{"+PONG", "-UNAVAILABLE..."}},
 	} {
