@@ -65,6 +65,9 @@ starts again after 200 ms, and that seed recovers in 0.63 s.
 - **A new shard's waiting voters.** In seed 5202885, two first voters restarted as the third crashed, and waited for its check
   before they created their replicas. The recovery check looked for voters only in replicas, so it saw no wait. It now reads
   them from the catalog while no working node has a replica.
+- **An incoming voter.** In seed 7085833, the only failure among about 86,000, all nodes restarted while a swap was logged and not committed, and its
+  incoming voter then received nothing. The guard rightly waited for that node: the others might have finished the swap with it before a rollback. But the
+  recovery check and the client's error both looked only at the applied voters, so neither saw the wait. Both now include logged configurations.
 - **A poll that hid 20 ms.** The recovery check passed a write that was accepted between its last poll and 5.02 s. It now times the reply.
 
 ## Limits of the disk guard

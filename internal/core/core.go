@@ -184,7 +184,8 @@ func (c *Core) createRouter() {
 }
 
 func (c *Core) describeWait(config *shard.Config) string {
-	if wait := c.Guard.DescribeWait(config.ListVoterNodes(0)); wait != "" {
+	voters := append(config.ListVoterNodes(0), c.Host.ListVoterNodes(config.ShardID())...)
+	if wait := c.Guard.DescribeWait(voters); wait != "" {
 		return "node " + c.config.Self.Name + " " + wait
 	}
 	return ""

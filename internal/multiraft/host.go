@@ -156,6 +156,15 @@ func (h *Host) Status(id shard.ID) (shard.Status, bool) {
 	return shard.Status{}, false
 }
 
+// ListVoterNodes returns the other voters' nodes in the applied and the logged configurations of the local replica.
+// After a restart, the replica waits for the check of each.
+func (h *Host) ListVoterNodes(id shard.ID) []cluster.NodeID {
+	if g := h.findGroup(id); g != nil {
+		return g.ListVoterNodes()
+	}
+	return nil
+}
+
 // ListShards implements shard.Host.
 func (h *Host) ListShards() []shard.ID {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(h.groups)), func(id shard.ID) bool { return !h.groups[id].isVisible() })

@@ -128,15 +128,17 @@ func (s *simulation) waitsForGuard(name string, writer *host, healthy []*host) b
 	var needsCatalog, waitsForCatalog, hasReplica, waitsForCreation = true, false, false, false
 	for _, h := range healthy {
 		for _, status := range h.process.listStatuses() {
+			// The guard also waits for the incoming voter of a change that is logged and not yet applied.
+			voters := append(status.Config.ListVoterNodes(0), h.process.core.Host.ListVoterNodes(status.Config.ShardID())...)
 			if string(status.Config.Name) == name {
-				if s.hasWaitingVoter(status.Config, healthy) {
+				if s.hasWaitingVoter(voters, healthy) {
 					return true
 				}
 				// Only a shard that has had a leader is certain to be found without the catalog.
 				needsCatalog, hasReplica = needsCatalog && status.AppliedIndex <= 1, true
 			} else if isSystemShard(status.Config) {
-				waitsForCatalog = waitsForCatalog || s.hasWaitingVoter(status.Config, healthy)
-				waitsForCreation = waitsForCreation || s.hasWaitingVoter(s.readFirstConfig(h, status.Config.ShardID(), name), healthy)
+				waitsForCatalog = waitsForCatalog || s.hasWaitingVoter(voters, healthy)
+				waitsForCreation = waitsForCreation || s.hasWaitingVoter(s.readFirstConfig(h, status.Config.ShardID(), name).ListVoterNodes(0), healthy)
 			}
 		}
 	}
@@ -155,8 +157,7 @@ func (s *simulation) readFirstConfig(h *host, systemShard shard.ID, name string)
 	return config
 }
 
-func (s *simulation) hasWaitingVoter(config *shard.Config, healthy []*host) bool {
-	voters := config.ListVoterNodes(0)
+func (s *simulation) hasWaitingVoter(voters []cluster.NodeID, healthy []*host) bool {
 	return slices.ContainsFunc(voters, func(voter cluster.NodeID) bool { return s.hasGuardWait(s.hostsByNode[voter], voters, healthy) })
 }
 
