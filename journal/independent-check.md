@@ -46,7 +46,7 @@ accepted an unacknowledged compare-and-set on a value that was never written. Ea
 | 2 | After a disk loss, `status` said healthy while a shard had two voters. An operator could not tell when the next disk may be replaced. | Fixed in 0650afe: `shards_degraded` |
 | 3 | All nodes were killed during a first write. The shard had a record and no replicas, so nothing repaired it. Two disk losses 100 s apart left the name unavailable for good (seed 5). | Fixed in 0650afe, except for a window of about 10 s |
 | 4 | After faults, a restore ran at 0.13 Mbit/s for minutes on idle links (seed 6). 800 KB took 2.5 s before a cap of 8 s, and 34 s and 32 s after it. | Changed in 77551b1. No run has stalled since. After a real cap the budget stays low for 2 minutes by design (47 s for the same restore). |
-| 5 | `shard show` on a shard without a quorum had not answered after 15 s. | Open |
+| 5 | `shard show` on a shard without a quorum had not answered after 15 s. | Fixed in 68055db: it fails after about 5 s |
 
 The window of finding 3: 240 first writes, SIGKILL of all nodes, and then a wipe of each node in turn, each once `status` was healthy. With the
 first wipe 5 s after the kill, 33 names became unavailable (in that run, three later wipes went ahead despite `shards_leaderless`). With 20 s, none did.
@@ -82,3 +82,9 @@ go test ./test/blackbox -run TestPromises -v -timeout 20m -seed 1 -duration 240s
 `go test ./test/blackbox -run TestPromises -v -timeout 20m -seed S -duration 240s -faults all -shards 4 -nodes-per-region 2 -destroy-region`
 passed with seeds 27, 28 and 29 at `fe2e93c` (172,000 to 186,000 operations each), and with seed 30 and 200 s after the one later
 product change, the frontend's permits. The gaps in the docs about `shards_degraded`, about drop and about this check are closed.
+
+## After the write buffer, attestations and admission control
+
+The same command passed with seeds 52 and 53 at `65945e8` (171,000 and 178,000 operations), each alone on an 8-core machine, and with seed 51 and 180 s just before.
+Seed 52 had write gaps of 9 to 10 s while two regions were cut off together for 8.4 s. Seed 51 had one of 5.3 s, while nodes of three regions were killed or cut off within 4 s; I did not trace it.
+On a busy machine, seeds 41 and 45 had no wrong answer and gaps of up to 7.1 s, and seeds 42 (every batch buffered) and 44 (race detector) found nothing.

@@ -68,6 +68,7 @@ starts again after 200 ms, and that seed recovers in 0.63 s.
 - **An incoming voter.** In seed 7085833, the only failure among about 86,000, all nodes restarted while a swap was logged and not committed, and its
   incoming voter then received nothing. The guard rightly waited for that node: the others might have finished the swap with it before a rollback. But the
   recovery check and the client's error both looked only at the applied voters, so neither saw the wait. Both now include logged configurations.
+  The check applies one replica's list to the guards of all its voters, which is slightly wider than the rule. A mutant that ignores attestations still fails 3 of 400 seeds.
 - **A poll that hid 20 ms.** The recovery check passed a write that was accepted between its last poll and 5.02 s. It now times the reply.
 
 ## Limits of the disk guard

@@ -99,6 +99,12 @@ and Pebble's `L0CompactionThreshold` of 2 means one sublevel, so every flush rew
 await their replies. So a hold begins only after a flush with 64 proposals, lasts at most 10 ms, and ends as soon as the held bytes
 reach those in replication. A node stays in this mode only from 6,400 writes a second.
 
+## A failure of the fault suite with every batch buffered
+
+`test/faults` failed once with every batch forced through the buffer, at a load average of 300, and its output was lost. Repeating that with 14 clusters on 4 shared
+cores failed too, and only by progress timeouts: no write for 5 minutes, and no reply from the admin API. Half of the clusters were then killed. Within a minute of getting 14 cores
+the others had ended, and the three tests that reached their history check had no violation in 198,000 operations. On a machine with cores to spare, the forced buffer passes.
+
 ## What remains
 
 The event loop is now 58%, apply 12%, and checkpoints, flushes and compaction 8%. A third of the loop is the Raft library, which
