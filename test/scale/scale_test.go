@@ -25,7 +25,7 @@ var (
 	regionCount    = flag.Int("region-count", 3, "number of regions; each adds a peer to every node")
 	nodesPerRegion = flag.Int("nodes-per-region", 1, "number of nodes in each region")
 	basePort       = flag.Int("port", 0, "first of 10 ports per node; 0 chooses free ones")
-	settleTime     = flag.Duration("settle", 45*time.Second, "time between the last request and the measurement")
+	settleTime     = flag.Duration("settle", 25*time.Second, "time without work on shards that precedes the measurement; demand is stored after 20 s")
 	idleWindow     = flag.Duration("idle", 125*time.Second, "length of the measurement; the runtime collects garbage every 2 minutes")
 	isDirect       = flag.Bool("direct", false, "connect the nodes without the network emulator")
 	skipsRestart   = flag.Bool("skip-restart", false, "do not measure a restart")
@@ -206,10 +206,12 @@ func BenchmarkIdleCluster(b *testing.B) {
 	b.ReportMetric(float64(*shardCount)/time.Since(start).Seconds(), "creations/s")
 	created := readMetrics(b, cluster, false)
 	reportSpread(b, "peers-after-creation", nodeCount, func(index int) float64 { return created[index]["sunkv_peers"] })
-	time.Sleep(*settleTime)
-	before := readMetrics(b, cluster, true)
+	waitUntilIdle(b, cluster)
+	before := readMetrics(b, cluster, false)
 	time.Sleep(*idleWindow)
 	after := readMetrics(b, cluster, false)
+	// A collection before the measurement would move the node's next one out of it.
+	collected := readMetrics(b, cluster, true)
 	reportRate := func(unit, name string, factor float64) {
 		reportSpread(b, unit, nodeCount, func(index int) float64 {
 			return factor * (after[index][name] - before[index][name]) / (after[index]["time"] - before[index]["time"])
@@ -223,8 +225,15 @@ func BenchmarkIdleCluster(b *testing.B) {
 	reportSpread(b, "replicas", nodeCount, func(index int) float64 { return after[index]["sunkv_replicas"] })
 	reportSpread(b, "heap-B/replica", nodeCount, func(index int) float64 {
 		const name = "go_memstats_heap_alloc_bytes"
-		return (before[index][name] - empty[index][name]) / max(after[index]["sunkv_replicas"], 1)
+		return (collected[index][name] - empty[index][name]) / max(after[index]["sunkv_replicas"], 1)
 	})
+	// Collections of an idle node are rarer than any window. These two give their share: one per live heap, or 128 MiB, allocated.
+	reportRate("allocated-B/s", "go_memstats_alloc_bytes_total", 1)
+	reportSpread(b, "cpu-s/collection", nodeCount, func(index int) float64 {
+		return collected[index]["process_cpu_seconds_total"] - after[index]["process_cpu_seconds_total"]
+	})
+	reportSpread(b, "expired-promises", nodeCount, func(index int) float64 { return collected[index]["sunkv_expired_promises_total"] })
+	reportSpread(b, "resident-MB", nodeCount, func(index int) float64 { return after[index]["process_resident_memory_bytes"] / 1e6 })
 	if !*skipsRestart {
 		measureRestart(b, cluster)
 	}
