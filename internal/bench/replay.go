@@ -2,13 +2,13 @@ package bench
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"sunkv/internal/history"
+	"sunkv/internal/precise"
 )
 
 // slowThreshold is the latency from which a read is slow.
@@ -63,29 +63,32 @@ type liveCounters struct {
 
 // replay sends every request at its scheduled time, whatever became of the earlier ones, and waits for all replies.
 func (g *generator) replay(ctx context.Context) error {
+	if g.share.slots != nil {
+		// One processor suffices for one node's share. With more, each request wakes a second thread.
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	}
 	defer g.inFlight.Wait()
 	g.startProbes(ctx)
+	senders := senderPool{send: g.sendRequest, running: &g.inFlight, requests: make(chan *request)}
+	defer close(senders.requests)
 	for index := range g.plan.requests {
 		scheduled := &g.plan.requests[index]
 		if err := sleepPrecisely(ctx, g.origin.Add(scheduled.scheduled)); err != nil {
 			return err
 		}
-		g.inFlight.Add(1)
-		go g.sendRequest(scheduled)
+		senders.startRequest(scheduled)
 	}
 	return sleepUntil(ctx, g.origin.Add(g.workload.ReplayDuration()))
 }
 
-// sleepPrecisely sleeps in the kernel. Go's timers wait in the network poller, which on Linux rounds up to a whole
-// millisecond: a tenth of slowThreshold.
+// sleepPrecisely is sleepUntil without the rounding of Go's timers, which on Linux is a tenth of slowThreshold.
 func sleepPrecisely(ctx context.Context, deadline time.Time) error {
 	for ctx.Err() == nil {
 		remaining := time.Until(deadline)
 		if remaining <= 0 {
 			return nil
 		}
-		timeout := unix.NsecToTimeval(int64(min(remaining, 50*time.Millisecond)))
-		_, _ = unix.Select(0, nil, nil, nil, &timeout) // After EINTR, the loop sleeps again.
+		precise.Sleep(min(remaining, 50*time.Millisecond))
 	}
 	return context.Cause(ctx)
 }
@@ -123,7 +126,6 @@ func (g *generator) valuePrefix() uint64 {
 }
 
 func (g *generator) sendRequest(scheduled *request) {
-	defer g.inFlight.Done()
 	region := int(g.plan.rows[scheduled.rowIndex].region)
 	operation := g.newOperation(scheduled.kind, g.plan.findKey(scheduled), region)
 	if scheduled.followUpRegion != noRegion {

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"sunkv/internal/precise"
+
 	"golang.org/x/sync/semaphore"
 )
 
@@ -117,7 +119,7 @@ func (p *pipe) waitForDue(ctx context.Context) (due net.Buffers, byteCount int64
 	p.mutex.Unlock()
 	sleepUntil(ctx, arrival.Add(-maxUninterruptibleSleep))
 	if remaining := time.Until(arrival); remaining > 0 && ctx.Err() == nil {
-		sleepPrecisely(remaining)
+		precise.Sleep(remaining)
 	}
 
 	p.mutex.Lock()

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"sunkv/internal/socket"
 )
 
 const (
@@ -33,7 +35,7 @@ var descriptorBudget = sync.OnceValue(func() *semaphore.Weighted {
 })
 
 type connection struct {
-	*net.TCPConn
+	net.Conn
 	reader *bufio.Reader
 }
 
@@ -41,24 +43,26 @@ func dialNode(address string, deadline time.Time) (*connection, error) {
 	if !descriptorBudget().TryAcquire(1) {
 		return nil, fmt.Errorf("%w: the load generator is at its limit of open files (ulimit -n)", ErrNotSent)
 	}
-	socket, err := (&net.Dialer{Deadline: deadline}).Dial("tcp", address)
+	dialed, err := (&net.Dialer{Deadline: deadline, KeepAlive: -1}).Dial("tcp", address)
 	if err != nil {
 		descriptorBudget().Release(1)
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
 	}
-	return &connection{socket.(*net.TCPConn), bufio.NewReader(socket)}, nil
+	// Closing then resets the connection. Sockets in TIME_WAIT would use up the local ports, and each dial would spend
+	// milliseconds in the kernel.
+	_ = dialed.(*net.TCPConn).SetLinger(0) // It fails only if the socket is closed.
+	wrapped := socket.NewWithRawReads(dialed)
+	return &connection{wrapped, bufio.NewReader(wrapped)}, nil
 }
 
-// close must be called exactly once. It resets the connection, because sockets in TIME_WAIT use up the local ports,
-// and each dial then spends milliseconds in the kernel.
+// close must be called exactly once.
 func (c *connection) close() {
-	_ = c.SetLinger(0) // It fails only if the socket is closed.
 	c.Close()
 	descriptorBudget().Release(1)
 }
 
 func (c *connection) exchange(call *Call, deadline time.Time) error {
-	if err := c.SetDeadline(deadline); err != nil {
+	if err := c.SetReadDeadline(deadline); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotSent, err)
 	}
 	if _, err := c.Write(call.request); err != nil {

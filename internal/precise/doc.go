@@ -1,0 +1,2 @@
+// Package precise sleeps with a resolution of microseconds, without blocking a thread.
+package precise
