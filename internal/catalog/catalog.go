@@ -12,11 +12,12 @@ import (
 	"sunkv/internal/mono"
 	"sunkv/internal/peer"
 	"sunkv/internal/shard"
+	"sunkv/internal/slotmap"
 )
 
 const (
-	// DefaultRecordShardCount is the number of shards over which a new cluster spreads the records.
-	DefaultRecordShardCount = 16
+	// MinRecordShardCount is the number of record shards of a new cluster, unless its largest region has more nodes.
+	MinRecordShardCount = 16
 	// MaxPageSize limits the records that one call of List returns.
 	MaxPageSize = 1000
 
@@ -180,7 +181,7 @@ func (c *Catalog) findRecordShard(name string, done func(*shard.Config, error)) 
 	}
 	if !cluster.IsSystemShard(name) {
 		recordShards := systemShards[1:]
-		return string(recordShards[kv.HashKey([]byte(name))%uint64(len(recordShards))].Name), true
+		return string(recordShards[slotmap.FindEqualRange(cluster.ComputeSlot(name), len(recordShards))].Name), true
 	}
 	config, err := c.FindSystemShard(name), error(nil)
 	if config == nil {

@@ -9,16 +9,24 @@ import (
 	"sunkv/internal/kv"
 	"sunkv/internal/mono"
 	"sunkv/internal/peer"
+	"sunkv/internal/slotmap"
 )
 
 // ClusterShardName names the system shard that holds the nodes and the settings.
 const ClusterShardName = cluster.SystemShardPrefix + "cluster"
 
-// ListSystemShardNames returns ClusterShardName, followed by the names of recordShardCount record shards.
+// ListSystemShardNames returns ClusterShardName, followed by the names of recordShardCount record shards. Each holds the
+// records of one range of slots, and has a name with a slot in that range. Its replicas are therefore on the nodes
+// that use those records.
 func ListSystemShardNames(recordShardCount int) []string {
-	names := []string{ClusterShardName}
-	for index := range recordShardCount {
-		names = append(names, cluster.SystemShardPrefix+"catalog-"+strconv.Itoa(index))
+	names := make([]string, 1+recordShardCount)
+	names[0] = ClusterShardName
+	for number, missingCount := 0, recordShardCount; missingCount > 0; number++ {
+		name := cluster.SystemShardPrefix + "catalog-" + strconv.Itoa(number)
+		if index := 1 + slotmap.FindEqualRange(cluster.ComputeSlot(name), recordShardCount); names[index] == "" {
+			names[index] = name
+			missingCount--
+		}
 	}
 	return names
 }

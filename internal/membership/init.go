@@ -202,8 +202,9 @@ func (s *Service) buildInitRecord(candidates []*Member, settings []byte) (*State
 			return nil, err
 		}
 	}
+	e.next.InitialRegions = countRegionNodes(e.next.Members)
 	// Version 0 has no system shards to validate.
-	first, err := newLayout(&State{Members: e.next.Members}, nil)
+	first, err := newLayout(&State{Members: e.next.Members, InitialRegions: e.next.InitialRegions}, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -216,7 +217,11 @@ func (s *Service) buildInitRecord(candidates []*Member, settings []byte) (*State
 	})
 	random := s.config.Loop.Rand()
 	e.next.ClusterId, e.next.Settings = random.Uint64()|1, settings
-	for index, name := range catalog.ListSystemShardNames(cmp.Or(s.config.RecordShardCount, catalog.DefaultRecordShardCount)) {
+	recordShardCount := catalog.MinRecordShardCount
+	for _, initial := range e.next.InitialRegions {
+		recordShardCount = max(recordShardCount, int(initial.NodeCount))
+	}
+	for index, name := range catalog.ListSystemShardNames(cmp.Or(s.config.RecordShardCount, recordShardCount)) {
 		voters := make([]cluster.Node, shard.VoterCount)
 		for voter := range voters {
 			voters[voter] = first.regions[regions[(index+voter)%shard.VoterCount]].findOwner(cluster.ComputeSlot(name)).toNode()
@@ -224,4 +229,15 @@ func (s *Service) buildInitRecord(candidates []*Member, settings []byte) (*State
 		e.next.SystemShards = append(e.next.SystemShards, peer.Marshal(shard.NewConfig(shard.ID(random.Uint64()|1), name, voters)))
 	}
 	return e.next, nil
+}
+
+func countRegionNodes(members []*Member) (regions []*InitialRegion) {
+	for _, member := range members {
+		index := slices.IndexFunc(regions, func(region *InitialRegion) bool { return region.Name == member.Region })
+		if index < 0 {
+			index, regions = len(regions), append(regions, &InitialRegion{Name: member.Region})
+		}
+		regions[index].NodeCount++
+	}
+	return regions
 }

@@ -26,6 +26,8 @@ type layout struct {
 type region struct {
 	// byPosition has nil for a vacant position.
 	byPosition []*Member
+	// initialCount is that of slotmap.Compute.
+	initialCount int
 	// working is sorted by position.
 	working       []*Member
 	slots         slotmap.Map
@@ -82,6 +84,11 @@ func (l *layout) decodeState() error {
 			return fmt.Errorf("node %q has position %d", member.Name, member.Position)
 		}
 	}
+	for _, initial := range l.state.InitialRegions {
+		if initial.NodeCount == 0 || initial.NodeCount > slotmap.MaxPositionCount {
+			return fmt.Errorf("region %q began with %d nodes", initial.Name, initial.NodeCount)
+		}
+	}
 	for _, encoded := range l.state.SystemShards {
 		config := &shard.Config{}
 		if err := config.UnmarshalVT(encoded); err != nil {
@@ -98,7 +105,7 @@ func (l *layout) decodeState() error {
 func (l *layout) addMember(member *Member) {
 	r := l.regions[member.Region]
 	if r == nil {
-		r = &region{}
+		r = &region{initialCount: l.state.findInitialCount(member.Region)}
 		l.regions[member.Region] = r
 		l.regionNames = append(l.regionNames, member.Region)
 	}
@@ -113,7 +120,8 @@ func (l *layout) addMember(member *Member) {
 }
 
 func (r *region) hasSameOwners(other *region) bool {
-	return slices.EqualFunc(r.byPosition, other.byPosition, func(a, b *Member) bool { return isActive(a) == isActive(b) })
+	return r.initialCount == other.initialCount &&
+		slices.EqualFunc(r.byPosition, other.byPosition, func(a, b *Member) bool { return isActive(a) == isActive(b) })
 }
 
 func (r *region) computeSlots(mayOwn func(*Member) bool) slotmap.Map {
@@ -121,7 +129,7 @@ func (r *region) computeSlots(mayOwn func(*Member) bool) slotmap.Map {
 	for position, member := range r.byPosition {
 		isEligible[position] = mayOwn(member)
 	}
-	return slotmap.Compute(isEligible)
+	return slotmap.Compute(r.initialCount, isEligible)
 }
 
 // findOwner returns the owner of slot, or nil. r may be nil.
@@ -132,13 +140,18 @@ func (r *region) findOwner(slot uint16) *Member {
 	return r.byPosition[r.slots.Find(slot)]
 }
 
-// findCounterpart returns the working node that has position, or else a substitute, or nil if there is none.
-func (r *region) findCounterpart(position uint32) *Member {
+// findCounterpart returns the working node that corresponds to homePosition of the region home, or else a substitute,
+// or nil if there is none. An initial position corresponds to the one that owns the middle of its slots.
+func (r *region) findCounterpart(home *region, homePosition uint32) *Member {
+	position := int(homePosition) - home.initialCount + r.initialCount
+	if int(homePosition) < home.initialCount {
+		position = (2*int(homePosition) + 1) * r.initialCount / (2 * home.initialCount)
+	}
 	switch {
-	case int(position) < len(r.byPosition) && r.byPosition[position].isWorking():
+	case position < len(r.byPosition) && r.byPosition[position].isWorking():
 		return r.byPosition[position]
 	case len(r.working) > 0:
-		return r.working[int(position)%len(r.working)]
+		return r.working[position%len(r.working)]
 	}
 	return nil
 }
@@ -156,7 +169,7 @@ func (l *layout) listWitnesses(self *Member) []cluster.NodeID {
 func (l *layout) listCounterparts(self *Member) []cluster.NodeID {
 	var counterparts []cluster.NodeID
 	for _, name := range l.regionNames {
-		if counterpart := l.regions[name].findCounterpart(self.Position); name != self.Region && counterpart != nil {
+		if counterpart := l.regions[name].findCounterpart(l.regions[self.Region], self.Position); name != self.Region && counterpart != nil {
 			counterparts = append(counterparts, counterpart.nodeID())
 		}
 	}
@@ -190,7 +203,7 @@ func (l *layout) listNeighbors(self *Member) []cluster.NodeID {
 	neighbors := append(l.listCounterparts(self), l.listRingNeighbors(self)...)
 	home := l.regions[self.Region]
 	for _, member := range l.state.Members {
-		if member.isWorking() && member.Region != self.Region && home.findCounterpart(member.Position) == self {
+		if member.isWorking() && member.Region != self.Region && home.findCounterpart(l.regions[member.Region], member.Position) == self {
 			neighbors = append(neighbors, member.nodeID())
 		}
 	}

@@ -263,10 +263,12 @@ type State struct {
 	Settings []byte `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
 	// The encoded first shard.Config of each system shard.
 	SystemShards [][]byte `protobuf:"bytes,5,rep,name=system_shards,json=systemShards,proto3" json:"system_shards,omitempty"`
-	// If not 0, this is a difference: it omits the system shards, and the members that are unchanged since this version.
-	BaseVersion   uint64 `protobuf:"varint,6,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If not 0, this is a difference: it omits system_shards, initial_regions, and the members that are unchanged since
+	// this version.
+	BaseVersion    uint64           `protobuf:"varint,6,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	InitialRegions []*InitialRegion `protobuf:"bytes,7,rep,name=initial_regions,json=initialRegions,proto3" json:"initial_regions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -341,6 +343,66 @@ func (x *State) GetBaseVersion() uint64 {
 	return 0
 }
 
+func (x *State) GetInitialRegions() []*InitialRegion {
+	if x != nil {
+		return x.InitialRegions
+	}
+	return nil
+}
+
+// InitialRegion is a region of the init record.
+type InitialRegion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	NodeCount     uint32                 `protobuf:"varint,2,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InitialRegion) Reset() {
+	*x = InitialRegion{}
+	mi := &file_internal_membership_membership_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InitialRegion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InitialRegion) ProtoMessage() {}
+
+func (x *InitialRegion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_membership_membership_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InitialRegion.ProtoReflect.Descriptor instead.
+func (*InitialRegion) Descriptor() ([]byte, []int) {
+	return file_internal_membership_membership_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *InitialRegion) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *InitialRegion) GetNodeCount() uint32 {
+	if x != nil {
+		return x.NodeCount
+	}
+	return 0
+}
+
 type RoundTrip struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
@@ -351,7 +413,7 @@ type RoundTrip struct {
 
 func (x *RoundTrip) Reset() {
 	*x = RoundTrip{}
-	mi := &file_internal_membership_membership_proto_msgTypes[3]
+	mi := &file_internal_membership_membership_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +425,7 @@ func (x *RoundTrip) String() string {
 func (*RoundTrip) ProtoMessage() {}
 
 func (x *RoundTrip) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_membership_membership_proto_msgTypes[3]
+	mi := &file_internal_membership_membership_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +438,7 @@ func (x *RoundTrip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundTrip.ProtoReflect.Descriptor instead.
 func (*RoundTrip) Descriptor() ([]byte, []int) {
-	return file_internal_membership_membership_proto_rawDescGZIP(), []int{3}
+	return file_internal_membership_membership_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RoundTrip) GetRegion() string {
@@ -407,7 +469,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_membership_membership_proto_msgTypes[4]
+	mi := &file_internal_membership_membership_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +481,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_membership_membership_proto_msgTypes[4]
+	mi := &file_internal_membership_membership_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +494,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_membership_membership_proto_rawDescGZIP(), []int{4}
+	return file_internal_membership_membership_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Report) GetNode() uint64 {
@@ -478,7 +540,7 @@ type Gossip struct {
 
 func (x *Gossip) Reset() {
 	*x = Gossip{}
-	mi := &file_internal_membership_membership_proto_msgTypes[5]
+	mi := &file_internal_membership_membership_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +552,7 @@ func (x *Gossip) String() string {
 func (*Gossip) ProtoMessage() {}
 
 func (x *Gossip) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_membership_membership_proto_msgTypes[5]
+	mi := &file_internal_membership_membership_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +565,7 @@ func (x *Gossip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gossip.ProtoReflect.Descriptor instead.
 func (*Gossip) Descriptor() ([]byte, []int) {
-	return file_internal_membership_membership_proto_rawDescGZIP(), []int{5}
+	return file_internal_membership_membership_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Gossip) GetVersion() uint64 {
@@ -545,7 +607,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_membership_membership_proto_msgTypes[6]
+	mi := &file_internal_membership_membership_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +619,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_membership_membership_proto_msgTypes[6]
+	mi := &file_internal_membership_membership_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +632,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_membership_membership_proto_rawDescGZIP(), []int{6}
+	return file_internal_membership_membership_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *JoinRequest) GetNode() *Member {
@@ -590,15 +652,17 @@ func (x *JoinRequest) GetVersion() uint64 {
 type JoinReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set once the cluster is initialized.
-	State         *State `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
-	Refusal       string `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	State   *State `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	Refusal string `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// Before the cluster is initialized: how long the node waits before it asks again.
+	RetryAfterMs  uint32 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JoinReply) Reset() {
 	*x = JoinReply{}
-	mi := &file_internal_membership_membership_proto_msgTypes[7]
+	mi := &file_internal_membership_membership_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +674,7 @@ func (x *JoinReply) String() string {
 func (*JoinReply) ProtoMessage() {}
 
 func (x *JoinReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_membership_membership_proto_msgTypes[7]
+	mi := &file_internal_membership_membership_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +687,7 @@ func (x *JoinReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinReply.ProtoReflect.Descriptor instead.
 func (*JoinReply) Descriptor() ([]byte, []int) {
-	return file_internal_membership_membership_proto_rawDescGZIP(), []int{7}
+	return file_internal_membership_membership_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *JoinReply) GetState() *State {
@@ -640,6 +704,13 @@ func (x *JoinReply) GetRefusal() string {
 	return ""
 }
 
+func (x *JoinReply) GetRetryAfterMs() uint32 {
+	if x != nil {
+		return x.RetryAfterMs
+	}
+	return 0
+}
+
 // Acceptor is a node's durable part in the agreement on the init record.
 type Acceptor struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -652,7 +723,7 @@ type Acceptor struct {
 
 func (x *Acceptor) Reset() {
 	*x = Acceptor{}
-	mi := &file_internal_membership_membership_proto_msgTypes[8]
+	mi := &file_internal_membership_membership_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +735,7 @@ func (x *Acceptor) String() string {
 func (*Acceptor) ProtoMessage() {}
 
 func (x *Acceptor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_membership_membership_proto_msgTypes[8]
+	mi := &file_internal_membership_membership_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +748,7 @@ func (x *Acceptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acceptor.ProtoReflect.Descriptor instead.
 func (*Acceptor) Descriptor() ([]byte, []int) {
-	return file_internal_membership_membership_proto_rawDescGZIP(), []int{8}
+	return file_internal_membership_membership_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Acceptor) GetPromisedBallot() uint64 {
@@ -712,7 +783,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_internal_membership_membership_proto_msgTypes[9]
+	mi := &file_internal_membership_membership_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +795,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_membership_membership_proto_msgTypes[9]
+	mi := &file_internal_membership_membership_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +808,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_membership_membership_proto_rawDescGZIP(), []int{9}
+	return file_internal_membership_membership_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *InitRequest) GetBallot() uint64 {
@@ -768,7 +839,7 @@ type InitReply struct {
 
 func (x *InitReply) Reset() {
 	*x = InitReply{}
-	mi := &file_internal_membership_membership_proto_msgTypes[10]
+	mi := &file_internal_membership_membership_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +851,7 @@ func (x *InitReply) String() string {
 func (*InitReply) ProtoMessage() {}
 
 func (x *InitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_membership_membership_proto_msgTypes[10]
+	mi := &file_internal_membership_membership_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +864,7 @@ func (x *InitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitReply.ProtoReflect.Descriptor instead.
 func (*InitReply) Descriptor() ([]byte, []int) {
-	return file_internal_membership_membership_proto_rawDescGZIP(), []int{10}
+	return file_internal_membership_membership_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *InitReply) GetAcceptor() *Acceptor {
@@ -843,7 +914,7 @@ const file_internal_membership_membership_proto_rawDesc = "" +
 	"\x06status\x18\b \x01(\x0e2\x18.sunkv.membership.StatusR\x06status\x12?\n" +
 	"\rearlier_slots\x18\t \x03(\v2\x1a.sunkv.membership.SlotSpanR\fearlierSlots\x12\x18\n" +
 	"\aversion\x18\n" +
-	" \x01(\x04R\aversion\"\xd8\x01\n" +
+	" \x01(\x04R\aversion\"\xa2\x02\n" +
 	"\x05State\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -851,7 +922,12 @@ const file_internal_membership_membership_proto_rawDesc = "" +
 	"\amembers\x18\x03 \x03(\v2\x18.sunkv.membership.MemberR\amembers\x12\x1a\n" +
 	"\bsettings\x18\x04 \x01(\fR\bsettings\x12#\n" +
 	"\rsystem_shards\x18\x05 \x03(\fR\fsystemShards\x12!\n" +
-	"\fbase_version\x18\x06 \x01(\x04R\vbaseVersion\"G\n" +
+	"\fbase_version\x18\x06 \x01(\x04R\vbaseVersion\x12H\n" +
+	"\x0finitial_regions\x18\a \x03(\v2\x1f.sunkv.membership.InitialRegionR\x0einitialRegions\"B\n" +
+	"\rInitialRegion\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"node_count\x18\x02 \x01(\rR\tnodeCount\"G\n" +
 	"\tRoundTrip\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\"\n" +
 	"\fmicroseconds\x18\x02 \x01(\rR\fmicroseconds\"\x99\x01\n" +
@@ -868,10 +944,11 @@ const file_internal_membership_membership_proto_rawDesc = "" +
 	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\"U\n" +
 	"\vJoinRequest\x12,\n" +
 	"\x04node\x18\x01 \x01(\v2\x18.sunkv.membership.MemberR\x04node\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"T\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"z\n" +
 	"\tJoinReply\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.sunkv.membership.StateR\x05state\x12\x18\n" +
-	"\arefusal\x18\x02 \x01(\tR\arefusal\"\x91\x01\n" +
+	"\arefusal\x18\x02 \x01(\tR\arefusal\x12$\n" +
+	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"\x91\x01\n" +
 	"\bAcceptor\x12'\n" +
 	"\x0fpromised_ballot\x18\x01 \x01(\x04R\x0epromisedBallot\x12'\n" +
 	"\x0faccepted_ballot\x18\x02 \x01(\x04R\x0eacceptedBallot\x123\n" +
@@ -906,40 +983,42 @@ func file_internal_membership_membership_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_membership_membership_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_membership_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_membership_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_membership_membership_proto_goTypes = []any{
-	(Status)(0),         // 0: sunkv.membership.Status
-	(*SlotSpan)(nil),    // 1: sunkv.membership.SlotSpan
-	(*Member)(nil),      // 2: sunkv.membership.Member
-	(*State)(nil),       // 3: sunkv.membership.State
-	(*RoundTrip)(nil),   // 4: sunkv.membership.RoundTrip
-	(*Report)(nil),      // 5: sunkv.membership.Report
-	(*Gossip)(nil),      // 6: sunkv.membership.Gossip
-	(*JoinRequest)(nil), // 7: sunkv.membership.JoinRequest
-	(*JoinReply)(nil),   // 8: sunkv.membership.JoinReply
-	(*Acceptor)(nil),    // 9: sunkv.membership.Acceptor
-	(*InitRequest)(nil), // 10: sunkv.membership.InitRequest
-	(*InitReply)(nil),   // 11: sunkv.membership.InitReply
+	(Status)(0),           // 0: sunkv.membership.Status
+	(*SlotSpan)(nil),      // 1: sunkv.membership.SlotSpan
+	(*Member)(nil),        // 2: sunkv.membership.Member
+	(*State)(nil),         // 3: sunkv.membership.State
+	(*InitialRegion)(nil), // 4: sunkv.membership.InitialRegion
+	(*RoundTrip)(nil),     // 5: sunkv.membership.RoundTrip
+	(*Report)(nil),        // 6: sunkv.membership.Report
+	(*Gossip)(nil),        // 7: sunkv.membership.Gossip
+	(*JoinRequest)(nil),   // 8: sunkv.membership.JoinRequest
+	(*JoinReply)(nil),     // 9: sunkv.membership.JoinReply
+	(*Acceptor)(nil),      // 10: sunkv.membership.Acceptor
+	(*InitRequest)(nil),   // 11: sunkv.membership.InitRequest
+	(*InitReply)(nil),     // 12: sunkv.membership.InitReply
 }
 var file_internal_membership_membership_proto_depIdxs = []int32{
 	0,  // 0: sunkv.membership.Member.status:type_name -> sunkv.membership.Status
 	1,  // 1: sunkv.membership.Member.earlier_slots:type_name -> sunkv.membership.SlotSpan
 	2,  // 2: sunkv.membership.State.members:type_name -> sunkv.membership.Member
-	4,  // 3: sunkv.membership.Report.round_trips:type_name -> sunkv.membership.RoundTrip
-	3,  // 4: sunkv.membership.Gossip.state:type_name -> sunkv.membership.State
-	5,  // 5: sunkv.membership.Gossip.reports:type_name -> sunkv.membership.Report
-	2,  // 6: sunkv.membership.JoinRequest.node:type_name -> sunkv.membership.Member
-	3,  // 7: sunkv.membership.JoinReply.state:type_name -> sunkv.membership.State
-	3,  // 8: sunkv.membership.Acceptor.accepted:type_name -> sunkv.membership.State
-	3,  // 9: sunkv.membership.InitRequest.proposal:type_name -> sunkv.membership.State
-	9,  // 10: sunkv.membership.InitReply.acceptor:type_name -> sunkv.membership.Acceptor
-	3,  // 11: sunkv.membership.InitReply.committed:type_name -> sunkv.membership.State
-	2,  // 12: sunkv.membership.InitReply.candidates:type_name -> sunkv.membership.Member
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	4,  // 3: sunkv.membership.State.initial_regions:type_name -> sunkv.membership.InitialRegion
+	5,  // 4: sunkv.membership.Report.round_trips:type_name -> sunkv.membership.RoundTrip
+	3,  // 5: sunkv.membership.Gossip.state:type_name -> sunkv.membership.State
+	6,  // 6: sunkv.membership.Gossip.reports:type_name -> sunkv.membership.Report
+	2,  // 7: sunkv.membership.JoinRequest.node:type_name -> sunkv.membership.Member
+	3,  // 8: sunkv.membership.JoinReply.state:type_name -> sunkv.membership.State
+	3,  // 9: sunkv.membership.Acceptor.accepted:type_name -> sunkv.membership.State
+	3,  // 10: sunkv.membership.InitRequest.proposal:type_name -> sunkv.membership.State
+	10, // 11: sunkv.membership.InitReply.acceptor:type_name -> sunkv.membership.Acceptor
+	3,  // 12: sunkv.membership.InitReply.committed:type_name -> sunkv.membership.State
+	2,  // 13: sunkv.membership.InitReply.candidates:type_name -> sunkv.membership.Member
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_membership_membership_proto_init() }
@@ -953,7 +1032,7 @@ func file_internal_membership_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_membership_membership_proto_rawDesc), len(file_internal_membership_membership_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -64,7 +64,7 @@ func (s *Service) measureRoundTrips() []*RoundTrip {
 	}
 	var row []*RoundTrip
 	for _, name := range v.regionNames {
-		window, counterpart := s.roundTrips.samples[name], v.regions[name].findCounterpart(s.self.GetPosition())
+		window, counterpart := s.roundTrips.samples[name], v.regions[name].findCounterpart(home, s.self.GetPosition())
 		switch {
 		case name == s.config.Self.Region:
 			row = append(row, &RoundTrip{Region: name})

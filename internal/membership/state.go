@@ -60,7 +60,23 @@ func (s *State) putMember(member *Member) {
 
 // copyShallow returns a State that shares the members of s, but not the list of them.
 func (s *State) copyShallow() *State {
-	return &State{ClusterId: s.ClusterId, Version: s.Version, Members: slices.Clone(s.Members), Settings: s.Settings, SystemShards: s.SystemShards}
+	return &State{
+		ClusterId: s.ClusterId, Version: s.Version, Members: slices.Clone(s.Members), Settings: s.Settings,
+		SystemShards: s.SystemShards, InitialRegions: s.InitialRegions,
+	}
+}
+
+// findInitialCount returns the number of nodes that region had in the init record. A region that was added later gets
+// the smallest of those numbers, so that its slot map equals that region's when their sizes do.
+func (s *State) findInitialCount(region string) int {
+	smallestCount := uint32(0)
+	for _, initial := range s.InitialRegions {
+		if initial.Name == region {
+			return int(initial.NodeCount)
+		}
+		smallestCount = min(cmp.Or(smallestCount, initial.NodeCount), initial.NodeCount)
+	}
+	return max(int(smallestCount), 1)
 }
 
 // subtract returns what a node with baseVersion lacks, or nil if it lacks nothing.

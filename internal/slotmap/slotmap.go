@@ -1,7 +1,7 @@
 // Package slotmap assigns a region's hash slots to its nodes. Each node has a position, a small integer that is unique
-// in its region, and the map is a pure function of the positions. Regions with the same positions therefore have the
-// same map, and a node that joins or leaves moves only its own slots. Every node computes the map by itself, so
-// changing this function changes the cluster's format.
+// in its region, and the map is a pure function of the positions and of their initial count. Each initial position
+// owns one range, which overlaps few ranges of a region of any size. A node that joins or leaves moves only its own
+// slots. Every node computes the map by itself, so changing this function changes the cluster's format.
 package slotmap
 
 import (
@@ -42,8 +42,10 @@ func (m Map) Find(slot uint16) int {
 	return -1
 }
 
-// Compute returns the map of a region in which position p may own slots if isEligible[p].
-func Compute(isEligible []bool) Map {
+// Compute returns the map of a region that began with initialCount positions, at least 1, and in which position p may
+// own slots if isEligible[p].
+func Compute(initialCount int, isEligible []bool) Map {
+	isEligible = slices.Concat(isEligible, make([]bool, max(initialCount-len(isEligible), 0)))
 	var eligible []int
 	for position, ok := range isEligible {
 		if ok {
@@ -54,7 +56,7 @@ func Compute(isEligible []bool) Map {
 		return nil
 	}
 	var ranges Map
-	for position, owned := range divideSlots(len(isEligible)) {
+	for position, owned := range divideSlots(initialCount, len(isEligible)) {
 		if isEligible[position] {
 			ranges = append(ranges, owned.ranges...)
 			continue
@@ -94,11 +96,26 @@ func (s *share) take(slotCount, position int) []Range {
 	return taken
 }
 
-// divideSlots adds positions one at a time. Each levels its share with the fanOut largest ones.
-func divideSlots(positionCount int) []*share {
-	shares := []*share{{ranges: []Range{{Last: cluster.SlotCount - 1}}, slotCount: cluster.SlotCount}}
+// FindEqualRange returns the index of the range that contains slot, among rangeCount consecutive ranges of equal size.
+func FindEqualRange(slot uint16, rangeCount int) int {
+	return int(slot) * rangeCount / cluster.SlotCount
+}
+
+// computeFirstSlot returns the lowest slot for which FindEqualRange returns index.
+func computeFirstSlot(index, rangeCount int) int {
+	return (index*cluster.SlotCount + rangeCount - 1) / rangeCount
+}
+
+// divideSlots starts from initialCount equal ranges. Each further position levels its share with the fanOut largest ones.
+func divideSlots(initialCount, positionCount int) []*share {
+	shares := make([]*share, initialCount)
+	for position := range shares {
+		first, end := computeFirstSlot(position, initialCount), computeFirstSlot(position+1, initialCount)
+		shares[position] = &share{ranges: []Range{{First: uint16(first), Last: uint16(end - 1), Position: position}}, slotCount: end - first}
+	}
 	largestFirst := slices.Clone(shares)
-	for position := 1; position < positionCount; position++ {
+	for position := initialCount; position < positionCount; position++ {
+		slices.SortStableFunc(largestFirst, func(a, b *share) int { return cmp.Compare(b.slotCount, a.slotCount) })
 		donors := largestFirst[:min(fanOut, position)]
 		total := 0
 		for _, donor := range donors {
@@ -111,7 +128,6 @@ func divideSlots(positionCount int) []*share {
 			added.slotCount += count
 		}
 		shares, largestFirst = append(shares, added), append(largestFirst, added)
-		slices.SortStableFunc(largestFirst, func(a, b *share) int { return cmp.Compare(b.slotCount, a.slotCount) })
 	}
 	return shares
 }

@@ -9,7 +9,9 @@ import (
 	"sunkv/internal/cluster"
 )
 
-func computeFull(positionCount int) Map { return Compute(slices.Repeat([]bool{true}, positionCount)) }
+func computeFull(initialCount, positionCount int) Map {
+	return Compute(initialCount, slices.Repeat([]bool{true}, positionCount))
+}
 
 // listOwners also checks that the ranges cover every slot once.
 func listOwners(t rapid.TB, m Map) []int {
@@ -27,9 +29,15 @@ func listOwners(t rapid.TB, m Map) []int {
 }
 
 func TestAddedPositionTakesOnlyItsShare(t *testing.T) {
-	previous := listOwners(t, computeFull(1))
-	for count := 2; count <= 200; count++ {
-		owners, slotCounts := listOwners(t, computeFull(count)), make([]int, count)
+	for _, initialCount := range []int{1, 3, 10, 65, 160} {
+		checkGrowth(t, initialCount)
+	}
+}
+
+func checkGrowth(t *testing.T, initialCount int) {
+	previous := listOwners(t, computeFull(initialCount, initialCount))
+	for count := initialCount + 1; count <= 200; count++ {
+		owners, slotCounts := listOwners(t, computeFull(initialCount, count)), make([]int, count)
 		for slot, owner := range owners {
 			if slotCounts[owner]++; owner != previous[slot] && owner != count-1 {
 				t.Fatalf("adding position %d moved slot %d from %d to %d", count-1, slot, previous[slot], owner)
@@ -40,22 +48,23 @@ func TestAddedPositionTakesOnlyItsShare(t *testing.T) {
 		}
 		previous = owners
 	}
-	listOwners(t, computeFull(MaxPositionCount))
+	listOwners(t, computeFull(initialCount, MaxPositionCount))
 }
 
 func TestIneligiblePositionGivesUpOnlyItsSlots(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		isEligible := rapid.SliceOfN(rapid.Bool(), 2, 60).Draw(t, "isEligible")
 		leaving := rapid.IntRange(0, len(isEligible)-1).Draw(t, "leaving")
+		initialCount := rapid.IntRange(1, 70).Draw(t, "initialCount")
 		isEligible[leaving] = true
-		before := listOwners(t, Compute(isEligible))
+		before := listOwners(t, Compute(initialCount, isEligible))
 		if isEligible[leaving] = false; !slices.Contains(isEligible, true) {
-			if m := Compute(isEligible); m.Find(0) != -1 {
+			if m := Compute(initialCount, isEligible); m.Find(0) != -1 {
 				t.Fatalf("a region without eligible positions has the map %v", m)
 			}
 			return
 		}
-		for slot, owner := range listOwners(t, Compute(isEligible)) {
+		for slot, owner := range listOwners(t, Compute(initialCount, isEligible)) {
 			if !isEligible[owner] || owner != before[slot] && before[slot] != leaving {
 				t.Fatalf("slot %d went from %d to %d", slot, before[slot], owner)
 			}
@@ -63,10 +72,20 @@ func TestIneligiblePositionGivesUpOnlyItsSlots(t *testing.T) {
 	})
 }
 
+func TestInitialPositionsOwnEqualRanges(t *testing.T) {
+	for _, count := range []int{1, 7, 160, MaxPositionCount} {
+		for slot, owner := range listOwners(t, computeFull(count, count)) {
+			if expected := FindEqualRange(uint16(slot), count); owner != expected {
+				t.Fatalf("slot %d belongs to position %d of %d, expected %d", slot, owner, count, expected)
+			}
+		}
+	}
+}
+
 // Every node computes the map by itself, so versions of the program must agree on it.
 func TestMapIsStable(t *testing.T) {
 	expected := Map{{0, 0xfff, 0}, {0x1000, 0x1aaa, 3}, {0x1aab, 0x2555, 0}, {0x2556, 0x2aaa, 3}, {0x2aab, 0x2fff, 0}, {0x3000, 0x3fff, 3}}
-	if m := Compute([]bool{true, false, false, true}); !slices.Equal(m, expected) {
+	if m := Compute(1, []bool{true, false, false, true}); !slices.Equal(m, expected) {
 		t.Errorf("the map is %#v", m)
 	}
 }

@@ -44,10 +44,9 @@ func (f *faultInjector) checkRepair() error {
 
 // listLongLivedShards omits the shards of raceToCreateShard, whose repair must not depend on a query.
 func (f *faultInjector) listLongLivedShards() []string {
-	const catalogShardCount = 16
 	names := []string{"}cluster"}
-	for index := range catalogShardCount {
-		names = append(names, fmt.Sprint("}catalog-", index))
+	for _, number := range []int{0, 1, 2, 3, 10, 11, 12, 13, 20, 21, 22, 23, 40, 41, 42, 43} {
+		names = append(names, fmt.Sprint("}catalog-", number))
 	}
 	for index := range idleShardCount {
 		names = append(names, fmt.Sprint("idle", index))

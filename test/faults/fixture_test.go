@@ -19,6 +19,7 @@ import (
 
 	"sunkv/internal/admin/api"
 	"sunkv/internal/bench"
+	"sunkv/internal/catalog"
 	"sunkv/internal/clustertest"
 	"sunkv/internal/devcluster"
 	"sunkv/internal/history"
@@ -206,10 +207,7 @@ func (f *fixture) sumStats(nodes []devcluster.Node) (sum api.Stats, err error) {
 
 // waitForVoters waits until every shard, the catalog included, has three voters on the given nodes.
 func (f *fixture) waitForVoters(nodes []devcluster.Node) error {
-	names := append(slices.Clone(f.shardNames), "}cluster")
-	for index := range 16 {
-		names = append(names, fmt.Sprint("}catalog-", index))
-	}
+	names := slices.Concat(f.shardNames, catalog.ListSystemShardNames(catalog.MinRecordShardCount))
 	isMissing := func(name string) bool {
 		return !slices.ContainsFunc(nodes, func(node devcluster.Node) bool { return node.Name == name })
 	}
