@@ -15,9 +15,11 @@ const (
 	// The time between attempts to join grows from tickInterval to maxJoinInterval.
 	maxJoinInterval = time.Second
 	joinTimeout     = 3 * time.Second
-	// candidateLifetime is how long a node counts for the init record after it last asked to join.
-	candidateLifetime = 5 * time.Second
-	maxCandidateCount = 8 * slotmap.MaxPositionCount
+	// joinIntervalPerCandidate lengthens that time before init, so that a join address gets at most 100 requests a second.
+	joinIntervalPerCandidate = 10 * time.Millisecond
+	// A node counts for the init record until it has missed maxMissedAttemptCount attempts.
+	maxMissedAttemptCount = 5
+	maxCandidateCount     = 8 * slotmap.MaxPositionCount
 	// rememberedAddressCount is how many stored members a node asks in one attempt, besides its join addresses.
 	rememberedAddressCount = 3
 )
@@ -39,7 +41,7 @@ type join struct {
 
 type candidate struct {
 	member    *Member
-	lastHeard mono.Time
+	expiresAt mono.Time
 }
 
 func (s *Service) initializeJoin() {
@@ -112,6 +114,7 @@ func (s *Service) receiveJoinReply(reply *JoinReply) {
 		s.config.Logger.Error("the cluster refuses this node", "cause", reply.Refusal)
 	}
 	s.join.refusal = reply.Refusal
+	s.join.nextAttempt = max(s.join.nextAttempt, s.config.Loop.Now().Add(time.Duration(reply.RetryAfterMs)*time.Millisecond))
 	s.adopt(reply.State)
 }
 
@@ -124,7 +127,7 @@ func (s *Service) serveJoin(message peer.Message, reply func([]byte)) {
 		if errors.Is(err, ErrInvalid) {
 			reply(peer.Marshal(&JoinReply{Refusal: err.Error()}))
 		} else {
-			reply(peer.Marshal(&JoinReply{State: s.layout.state.subtract(request.Version)}))
+			reply(peer.Marshal(&JoinReply{State: s.layout.state.subtract(request.Version), RetryAfterMs: uint32(s.computeRetryDelay().Milliseconds())}))
 		}
 	}
 	node := request.Node.toNode()
@@ -150,16 +153,25 @@ func (s *Service) isAlive(node cluster.NodeID) bool {
 	return member == nil || member.isWorking() && !s.view.Load().suspects[node]
 }
 
+// computeRetryDelay returns how long a node that has asked this one to join should wait before its next attempt.
+func (s *Service) computeRetryDelay() time.Duration {
+	if s.layout.state.Version > 0 {
+		return 0
+	}
+	return time.Duration(len(s.join.candidates)) * joinIntervalPerCandidate
+}
+
 func (s *Service) addCandidate(node cluster.Node) error {
 	if err := validateNode(node); err != nil {
 		return err
 	}
 	now := s.config.Loop.Now()
 	s.join.candidates = slices.DeleteFunc(s.join.candidates, func(c *candidate) bool {
-		return c.member.PeerAddress == node.PeerAddress || now.Sub(c.lastHeard) >= candidateLifetime
+		return c.member.PeerAddress == node.PeerAddress || now >= c.expiresAt
 	})
 	if len(s.join.candidates) < maxCandidateCount {
-		s.join.candidates = append(s.join.candidates, &candidate{member: newMember(node), lastHeard: now})
+		lifetime := maxMissedAttemptCount * max(maxJoinInterval, s.computeRetryDelay())
+		s.join.candidates = append(s.join.candidates, &candidate{member: newMember(node), expiresAt: now.Add(lifetime)})
 	}
 	return nil
 }
@@ -167,7 +179,7 @@ func (s *Service) addCandidate(node cluster.Node) error {
 func (s *Service) listCandidates() []*Member {
 	members := []*Member{newMember(s.config.Self)}
 	for _, c := range s.join.candidates {
-		if s.config.Loop.Now().Sub(c.lastHeard) < candidateLifetime {
+		if s.config.Loop.Now() < c.expiresAt {
 			members = append(members, c.member)
 		}
 	}
