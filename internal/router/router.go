@@ -103,6 +103,7 @@ type Router struct {
 	windows      map[string]*readWindow
 	// relays maps a node that does not answer this one to a node that it does answer.
 	relays map[cluster.NodeID]cluster.NodeID
+	sample nodeSample
 }
 
 var _ kv.Executor = (*Router)(nil)

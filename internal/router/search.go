@@ -22,6 +22,8 @@ const (
 	sampledNodeCount = 16
 	// roundsPerSample limits how often that happens, because each such node costs a connection.
 	roundsPerSample = 8
+	// sampleLifetime is how long all shards use the same random nodes.
+	sampleLifetime = time.Second
 	// roundsPerLookup is the number of failed rounds after which the catalog is asked even though replicas answer.
 	roundsPerLookup = 8
 )
@@ -36,6 +38,8 @@ type search struct {
 	// confirmedAt is the start of the last round that confirmed the leader.
 	confirmedAt      mono.Time
 	failedRoundCount int
+	// hasReplica is that of the last failed round.
+	hasReplica bool
 	// firstConfig is the catalog's record, from a lookup until a leader is found.
 	firstConfig      *shard.Config
 	isCatalogPending bool
@@ -82,14 +86,30 @@ func (r *Router) listCandidates(state *shardState, isWide bool) []cluster.NodeID
 			nodes = append(append(nodes, topology.SlotOwner(region, slot)), topology.EarlierOwners(region, slot)...)
 		}
 	}
-	if members := topology.Nodes(); state.route != nil && state.search.failedRoundCount%roundsPerSample == 2 && len(members) > 0 {
-		first := r.loop.Rand().IntN(len(members))
-		for index := range min(sampledNodeCount, len(members)) {
-			nodes = append(nodes, members[(first+index)%len(members)].ID)
-		}
+	// Replicas that answer without a leader are usually about to elect one.
+	mayBeElecting := state.search.hasReplica && state.search.failedRoundCount < roundsPerSample
+	if state.route != nil && state.search.failedRoundCount%roundsPerSample == 2 && !mayBeElecting {
+		nodes = append(nodes, r.sampleNodes()...)
 	}
 	slices.Sort(nodes)
 	return slices.DeleteFunc(slices.Compact(nodes), func(node cluster.NodeID) bool { return node == 0 || r.isKnownSilent(node) })
+}
+
+// nodeSample is a run of sampledNodeCount entries of Topology.Nodes.
+type nodeSample struct {
+	firstIndex int
+	expiresAt  mono.Time
+}
+
+func (r *Router) sampleNodes() (nodes []cluster.NodeID) {
+	members := r.config.Topology.Nodes()
+	if now := r.loop.Now(); now >= r.sample.expiresAt && len(members) > 0 {
+		r.sample = nodeSample{firstIndex: r.loop.Rand().IntN(len(members)), expiresAt: now.Add(sampleLifetime)}
+	}
+	for index := range min(sampledNodeCount, len(members)) {
+		nodes = append(nodes, members[(r.sample.firstIndex+index)%len(members)].ID)
+	}
+	return nodes
 }
 
 func (r *Router) startRound(state *shardState) {
@@ -166,6 +186,7 @@ func (r *Router) finishRound(state *shardState, finished *round) {
 		return
 	}
 	search.failedRoundCount++
+	search.hasReplica = finished.hasReplica
 	// A group that never had a leader may lack replicas, if its creator crashed.
 	mayBeUnstarted := state.route.GetGeneration() == 1 && state.route.Leader == 0 && search.firstConfig == nil
 	// A replica that has missed the drop of its shard still answers, and never names a leader.
