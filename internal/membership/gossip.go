@@ -16,6 +16,11 @@ const (
 	gossipTimeout    = 1500 * time.Millisecond
 	// idleGossipInterval is the time between exchanges that carry nothing but versions.
 	idleGossipInterval = 10 * time.Second
+	// A neighbor gets reports in reportBurstCount exchanges in a row, and then once per tickInterval. In a large cluster
+	// under load, some report is always changing.
+	reportBurstCount = 8
+	// maxRelayCount bounds the nodes of a region that send other nodes' reports to other regions.
+	maxRelayCount = 10
 )
 
 // gossip floods new versions of the State and new reports over the neighbor graph. An exchange is repeated until it is
@@ -48,6 +53,8 @@ type neighbor struct {
 	acknowledgedChange uint64
 	isCalling          bool
 	lastExchange       mono.Time
+	// reportExchangeCount counts the exchanges with reports, less one per tickInterval.
+	reportExchangeCount int
 }
 
 func (s *Service) initializeGossip() {
@@ -92,11 +99,19 @@ func (s *Service) scheduleGossip() {
 	}
 }
 
+func (s *Service) tickGossip() {
+	for _, n := range s.gossip.neighbors {
+		n.reportExchangeCount = max(n.reportExchangeCount-1, 0)
+	}
+	s.spreadGossip()
+}
+
 func (s *Service) spreadGossip() {
 	s.gossip.isScheduled = false
 	now := s.config.Loop.Now()
 	for _, n := range s.gossip.neighbors {
-		isDue := n.boot == 0 || n.version != s.layout.state.Version || n.acknowledgedChange < s.gossip.lastChange || now.Sub(n.lastExchange) >= idleGossipInterval
+		areReportsDue := n.acknowledgedChange < s.gossip.lastChange && n.reportExchangeCount < reportBurstCount
+		isDue := n.boot == 0 || n.version != s.layout.state.Version || areReportsDue || now.Sub(n.lastExchange) >= idleGossipInterval
 		if isDue && !n.isCalling {
 			s.exchangeGossip(n)
 		}
@@ -113,6 +128,9 @@ func (s *Service) exchangeGossip(n *neighbor) {
 			n.acknowledgedChange = change
 			return
 		}
+	}
+	if len(request.Reports) > 0 {
+		n.reportExchangeCount = min(n.reportExchangeCount+1, reportBurstCount)
 	}
 	n.isCalling = true
 	s.gossip.method.Call(n.id, peer.ClassReplication, peer.Marshal(request), gossipTimeout, func(payload []byte, err error) {
@@ -132,10 +150,13 @@ func (s *Service) exchangeGossip(n *neighbor) {
 	})
 }
 
+// listReportsFor returns the reports that n lacks. Each node sends its own to every region, so few need to relay others.
 func (s *Service) listReportsFor(n *neighbor) []*Report {
+	sendsAll := s.layout.state.findMember(n.id).GetRegion() == s.config.Self.Region || s.layout.isRelay(s.self)
 	var reports []*Report
 	for _, stored := range s.gossip.reportOrder {
-		if stored.change > n.acknowledgedChange && (stored.source != n.id || stored.sourceBoot != n.boot) {
+		isNew := stored.change > n.acknowledgedChange && (stored.source != n.id || stored.sourceBoot != n.boot)
+		if isNew && (sendsAll || stored.Node == uint64(s.config.Self.ID)) {
 			reports = append(reports, stored.Report)
 		}
 	}

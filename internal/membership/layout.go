@@ -176,11 +176,22 @@ func (l *layout) listCounterparts(self *Member) []cluster.NodeID {
 	return counterparts
 }
 
+// findRank returns the number of working nodes with a lower position than self.
+func (r *region) findRank(self *Member) int {
+	rank, _ := slices.BinarySearchFunc(r.working, self.Position, func(member *Member, position uint32) int { return cmp.Compare(member.Position, position) })
+	return rank
+}
+
+// isRelay reports whether self is one of up to maxRelayCount evenly spaced working nodes of its region.
+func (l *layout) isRelay(self *Member) bool {
+	home := l.regions[self.GetRegion()]
+	return self.isWorking() && home.findRank(self)%((len(home.working)+maxRelayCount-1)/maxRelayCount) == 0
+}
+
 // listRingNeighbors returns up to six nodes of the region of self: in a ring of n, those at distances of 1, n^(1/3)
 // and n^(2/3) in both directions.
 func (l *layout) listRingNeighbors(self *Member) []cluster.NodeID {
-	ring := l.regions[self.Region].working
-	rank, _ := slices.BinarySearchFunc(ring, self.Position, func(member *Member, position uint32) int { return cmp.Compare(member.Position, position) })
+	ring, rank := l.regions[self.Region].working, l.regions[self.Region].findRank(self)
 	step := int(math.Round(math.Cbrt(float64(len(ring)))))
 	var neighbors []cluster.NodeID
 	for _, distance := range []int{1, -1, step, -step, step * step, -step * step} {

@@ -157,7 +157,7 @@ func (s *Service) tick() {
 	s.tickTimer.Reset(eventloop.AlignDelay(s.config.Loop, tickInterval))
 	s.tryJoin()
 	s.observeNeighbors()
-	s.spreadGossip()
+	s.tickGossip()
 	s.maintain()
 }
 
