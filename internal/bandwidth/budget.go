@@ -129,6 +129,7 @@ func (b *Budget) sendReport() {
 		b.tree.reportToParent()
 	}
 	if isActive {
+		b.config.Liveness.NoteActivity()
 		b.timer.Reset(activeInterval)
 	} else {
 		b.timer.Reset(eventloop.AlignDelay(b.config.Loop, idleInterval))

@@ -104,6 +104,7 @@ func New(config Config) (*Guard, error) {
 	config.Network.Handle(kindBeacon, g.receiveBeacon)
 	config.Network.Handle(kindCheckPrompt, g.receiveCheckPrompt)
 	config.Liveness.Observe(g)
+	config.Liveness.OnReply(func(node cluster.NodeID) { g.sendBeacons(node) })
 	g.tickTimer = config.Loop.NewTimer(g.tick)
 	g.tickTimer.Reset(0)
 	return g, nil
@@ -217,7 +218,7 @@ func (g *Guard) tick() {
 	g.advance()
 	g.forgetRetiredContacts()
 	g.requestSync()
-	g.sendBeacons(g.config.Liveness.Peers()...)
+	g.sendBeacons(slices.DeleteFunc(g.config.Liveness.Peers(), g.config.Liveness.IsReplying)...)
 }
 
 // advance takes every step that a reply, a durable write or the passage of time has made possible.

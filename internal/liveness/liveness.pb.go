@@ -21,6 +21,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Role is a heartbeat's part in the pairing of two idle nodes. See pairing.go.
+type Role int32
+
+const (
+	Role_ROLE_UNPAIRED Role = 0
+	// Asks the receiver to send its own heartbeat with the response.
+	Role_ROLE_INVITATION Role = 1
+	// Allows the receiver to hold the response until its next heartbeat.
+	Role_ROLE_REPLY Role = 2
+)
+
+// Enum value maps for Role.
+var (
+	Role_name = map[int32]string{
+		0: "ROLE_UNPAIRED",
+		1: "ROLE_INVITATION",
+		2: "ROLE_REPLY",
+	}
+	Role_value = map[string]int32{
+		"ROLE_UNPAIRED":   0,
+		"ROLE_INVITATION": 1,
+		"ROLE_REPLY":      2,
+	}
+)
+
+func (x Role) Enum() *Role {
+	p := new(Role)
+	*p = x
+	return p
+}
+
+func (x Role) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Role) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_liveness_liveness_proto_enumTypes[0].Descriptor()
+}
+
+func (Role) Type() protoreflect.EnumType {
+	return &file_internal_liveness_liveness_proto_enumTypes[0]
+}
+
+func (x Role) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Role.Descriptor instead.
+func (Role) EnumDescriptor() ([]byte, []int) {
+	return file_internal_liveness_liveness_proto_rawDescGZIP(), []int{0}
+}
+
 type Heartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender's monotonic time.
@@ -31,6 +83,7 @@ type Heartbeat struct {
 	WallTime int64 `protobuf:"varint,3,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// Reports that the sender needs the receiver as a peer, and does not merely reciprocate.
 	IsWatching    bool `protobuf:"varint,4,opt,name=is_watching,json=isWatching,proto3" json:"is_watching,omitempty"`
+	Role          Role `protobuf:"varint,5,opt,name=role,proto3,enum=sunkv.liveness.Role" json:"role,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,15 +146,24 @@ func (x *Heartbeat) GetIsWatching() bool {
 	return false
 }
 
+func (x *Heartbeat) GetRole() Role {
+	if x != nil {
+		return x.Role
+	}
+	return Role_ROLE_UNPAIRED
+}
+
 type HeartbeatResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The boot that sent the heartbeat, and its send_time.
 	BootId   uint64 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	SendTime int64  `protobuf:"varint,2,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
 	// The epoch of the promise, or 0 if there is none.
-	Epoch         uint64 `protobuf:"fixed64,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Epoch uint64 `protobuf:"fixed64,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// How long the sender held this response. It corrects the round trip time, and plays no part in leases.
+	HeldNanoseconds int64 `protobuf:"varint,4,opt,name=held_nanoseconds,json=heldNanoseconds,proto3" json:"held_nanoseconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -155,21 +217,35 @@ func (x *HeartbeatResponse) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *HeartbeatResponse) GetHeldNanoseconds() int64 {
+	if x != nil {
+		return x.HeldNanoseconds
+	}
+	return 0
+}
+
 var File_internal_liveness_liveness_proto protoreflect.FileDescriptor
 
 const file_internal_liveness_liveness_proto_rawDesc = "" +
 	"\n" +
-	" internal/liveness/liveness.proto\x12\x0esunkv.liveness\"|\n" +
+	" internal/liveness/liveness.proto\x12\x0esunkv.liveness\"\xa6\x01\n" +
 	"\tHeartbeat\x12\x1b\n" +
 	"\tsend_time\x18\x01 \x01(\x03R\bsendTime\x12\x14\n" +
 	"\x05renew\x18\x02 \x01(\bR\x05renew\x12\x1b\n" +
 	"\twall_time\x18\x03 \x01(\x03R\bwallTime\x12\x1f\n" +
 	"\vis_watching\x18\x04 \x01(\bR\n" +
-	"isWatching\"_\n" +
+	"isWatching\x12(\n" +
+	"\x04role\x18\x05 \x01(\x0e2\x14.sunkv.liveness.RoleR\x04role\"\x8a\x01\n" +
 	"\x11HeartbeatResponse\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x06R\x05epochB\x19Z\x17sunkv/internal/livenessb\x06proto3"
+	"\x05epoch\x18\x03 \x01(\x06R\x05epoch\x12)\n" +
+	"\x10held_nanoseconds\x18\x04 \x01(\x03R\x0fheldNanoseconds*>\n" +
+	"\x04Role\x12\x11\n" +
+	"\rROLE_UNPAIRED\x10\x00\x12\x13\n" +
+	"\x0fROLE_INVITATION\x10\x01\x12\x0e\n" +
+	"\n" +
+	"ROLE_REPLY\x10\x02B\x19Z\x17sunkv/internal/livenessb\x06proto3"
 
 var (
 	file_internal_liveness_liveness_proto_rawDescOnce sync.Once
@@ -183,17 +259,20 @@ func file_internal_liveness_liveness_proto_rawDescGZIP() []byte {
 	return file_internal_liveness_liveness_proto_rawDescData
 }
 
+var file_internal_liveness_liveness_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_liveness_liveness_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_liveness_liveness_proto_goTypes = []any{
-	(*Heartbeat)(nil),         // 0: sunkv.liveness.Heartbeat
-	(*HeartbeatResponse)(nil), // 1: sunkv.liveness.HeartbeatResponse
+	(Role)(0),                 // 0: sunkv.liveness.Role
+	(*Heartbeat)(nil),         // 1: sunkv.liveness.Heartbeat
+	(*HeartbeatResponse)(nil), // 2: sunkv.liveness.HeartbeatResponse
 }
 var file_internal_liveness_liveness_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	0, // 0: sunkv.liveness.Heartbeat.role:type_name -> sunkv.liveness.Role
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_liveness_liveness_proto_init() }
@@ -206,13 +285,14 @@ func file_internal_liveness_liveness_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_liveness_liveness_proto_rawDesc), len(file_internal_liveness_liveness_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_liveness_liveness_proto_goTypes,
 		DependencyIndexes: file_internal_liveness_liveness_proto_depIdxs,
+		EnumInfos:         file_internal_liveness_liveness_proto_enumTypes,
 		MessageInfos:      file_internal_liveness_liveness_proto_msgTypes,
 	}.Build()
 	File_internal_liveness_liveness_proto = out.File

@@ -69,6 +69,12 @@ type peerState struct {
 	promises []*Promise
 	// supports holds the peer's promises to this node, oldest first.
 	supports []*Support
+	pairing
+}
+
+// isNeeded reports whether either node watches the other, or did so recently.
+func (s *peerState) isNeeded(now mono.Time) bool {
+	return s.watchCount > 0 || now.Sub(s.lastNeeded) < unwatchedLifetime
 }
 
 // Monitor tracks a node's peers. Except for ClusterTime and NoteApplyProgress, its methods must be called on the event loop.
@@ -92,6 +98,9 @@ type Monitor struct {
 	expiryTimer       eventloop.Timer
 	nextExpiry        mono.Time
 	roundTripHandlers []func(cluster.NodeID, time.Duration)
+	replyHandler      func(cluster.NodeID)
+	// idleAt is when this node starts to pair its heartbeats.
+	idleAt mono.Time
 }
 
 // NewMonitor starts a Monitor.
@@ -101,6 +110,7 @@ func NewMonitor(config Config) *Monitor {
 	m := &Monitor{config: config, peers: make(map[cluster.NodeID]*peerState), lastEpoch: config.Loop.Rand().Uint64() >> 1}
 	m.clock.initialize(config.Loop)
 	m.observedAt = config.Loop.Now()
+	m.NoteActivity()
 	config.Network.Handle(kindHeartbeat, m.receiveHeartbeat)
 	config.Network.Handle(kindHeartbeatResponse, m.receiveResponse)
 	// In a mass failover, thousands of replicas' timers are due at once.
@@ -191,6 +201,7 @@ func (m *Monitor) SetLogPendingSince(since mono.Time) {
 		m.config.Logger.Warn("a log write was slow enough to endanger leases", "duration", m.config.Loop.Now().Sub(m.logPendingSince))
 	}
 	m.logPendingSince = since
+	m.NoteActivity()
 }
 
 // SetGuardPendingSince is SetLogPendingSince for the disk guard's own writes. While one is stalled, the guard can
@@ -215,7 +226,7 @@ func (m *Monitor) ensurePeer(node cluster.NodeID) *peerState {
 		state = &peerState{id: node, firstContact: now, lastNeeded: now}
 		m.peers[node] = state
 		m.peerOrder = append(m.peerOrder, state)
-		m.config.Loop.Defer(func() { m.sendHeartbeat(state) })
+		m.config.Loop.Defer(func() { m.sendHeartbeat(state, Role_ROLE_UNPAIRED) })
 	}
 	return state
 }
@@ -232,29 +243,30 @@ func (m *Monitor) sendHeartbeats() {
 	m.checkExpiries()
 	now := m.config.Loop.Now()
 	m.peerOrder = slices.DeleteFunc(m.peerOrder, func(state *peerState) bool {
-		if state.watchCount > 0 || len(state.promises) > 0 || now.Sub(state.lastNeeded) < unwatchedLifetime {
+		if state.isNeeded(now) || len(state.promises) > 0 {
 			return false
 		}
 		delete(m.peers, state.id)
 		return true
 	})
 	for _, state := range m.peerOrder {
-		if state.watchCount > 0 || now.Sub(state.lastNeeded) < unwatchedLifetime {
-			m.sendHeartbeat(state)
-		}
+		m.sendRound(state, now)
 	}
 	m.clock.update(m.config.Self.Region, now, m.config.Loop.WallTime())
 }
 
-func (m *Monitor) sendHeartbeat(state *peerState) {
+// sendHeartbeat returns the send time.
+func (m *Monitor) sendHeartbeat(state *peerState, role Role) mono.Time {
 	heartbeat := &Heartbeat{
 		SendTime: int64(m.config.Loop.Now()),
 		// Rule 16: a node that cannot hear the peer, or cannot write or apply its log, lets the peer's promise lapse.
 		Renew:      state.isResponsive && !m.IsLogStalled() && !m.IsApplyStalled(),
 		WallTime:   m.config.Loop.WallTime().UnixMilli(),
 		IsWatching: state.watchCount > 0,
+		Role:       role,
 	}
 	m.config.Network.Send(state.id, peer.ClassLiveness, kindHeartbeat, peer.Marshal(heartbeat))
+	return mono.Time(heartbeat.SendTime)
 }
 
 func (m *Monitor) receiveHeartbeat(message peer.Message) {
@@ -272,7 +284,8 @@ func (m *Monitor) receiveHeartbeat(message peer.Message) {
 	if heartbeat.Renew {
 		response.Epoch, isChanged = m.renewPromise(state, message.FromBoot, now)
 	}
-	m.config.Network.Send(message.From, peer.ClassLiveness, kindHeartbeatResponse, peer.Marshal(response))
+	m.respond(state, heartbeat.Role, response, response.Epoch != 0 && !isChanged, now)
+	m.sendReply(state, heartbeat.Role, now)
 	if state.isResponsive {
 		m.clock.observe(m.config.FindRegion(message.From), now, time.UnixMilli(heartbeat.WallTime).Add(state.baseRoundTrip/2))
 		if !m.IsClusterTimeAgreed() {
@@ -293,7 +306,10 @@ func (m *Monitor) receiveResponse(message peer.Message) {
 		return
 	}
 	sendTime := mono.Time(response.SendTime)
-	state.lastResponse, state.roundTrip = now, now.Sub(sendTime)
+	state.lastResponse, state.answeredAt, state.roundTrip = now, sendTime, now.Sub(sendTime)
+	if held := time.Duration(response.HeldNanoseconds); held > 0 { // The peer's clock may be faster than this node's.
+		state.roundTrip = max(state.roundTrip-held, time.Microsecond)
+	}
 	if state.baseRoundTrip == 0 {
 		state.baseRoundTrip = min(state.roundTrip, SilenceTimeout)
 	}
@@ -302,7 +318,7 @@ func (m *Monitor) receiveResponse(message peer.Message) {
 	isChanged := response.Epoch != 0 && m.extendSupport(state, response.Epoch, sendTime, now)
 	if !state.isResponsive {
 		state.isResponsive, isChanged = true, true
-		m.sendHeartbeat(state)
+		m.sendHeartbeat(state, Role_ROLE_UNPAIRED)
 	}
 	for _, handler := range m.roundTripHandlers {
 		handler(message.From, state.roundTrip)

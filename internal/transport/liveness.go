@@ -46,15 +46,13 @@ func (t *Transport) startRefresh(added *remote) {
 	timer.Reset(eventloop.AlignDelay(t.config.Loop, refreshInterval))
 }
 
-// refreshLiveness acknowledges each peer's bytes, if possible in the packet of its heartbeat.
+// refreshLiveness acknowledges each peer's bytes, unless the packets of this node's heartbeats do so.
 func (t *Transport) refreshLiveness() {
 	for _, target := range t.refreshed {
 		s, r := target.senders[peer.ClassLiveness], target.receivers[peer.ClassLiveness]
 		if r != nil {
 			r.reverse.Store(s)
-			if s != nil && s.canCarryAck() {
-				s.enqueue(kindAck, r.takeCarriedAck())
-			} else {
+			if s == nil || !s.canCarryAck() || r.measureAckAge() >= livenessAckDelay {
 				r.flushAck()
 			}
 		}
@@ -64,10 +62,23 @@ func (t *Transport) refreshLiveness() {
 	}
 }
 
+// carryAck adds a kindAck to the pending frames, about once per refreshInterval.
+func (s *sender) carryAck() {
+	if r := s.remote.receivers[peer.ClassLiveness]; r != nil && r.measureAckAge() >= refreshInterval/2 && s.canCarryAck() {
+		s.enqueue(kindAck, r.takeCarriedAck())
+	}
+}
+
+func (r *receiver) measureAckAge() time.Duration {
+	r.ackMutex.Lock()
+	defer r.ackMutex.Unlock()
+	return time.Since(r.lastAckTime)
+}
+
 func (s *sender) canCarryAck() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.connection != nil && len(s.pending) > 0 && time.Since(s.lastProgressTime) < maxCarrierSilence
+	return s.connection != nil && time.Since(s.lastProgressTime) < maxCarrierSilence
 }
 
 // takeCarriedAck returns the payload of a kindAck.

@@ -17,7 +17,7 @@ import (
 
 const (
 	// Received bytes are acknowledged after ackDelay, or at once from ackThresholdBytes. Nothing paces itself by the
-	// queue of heartbeats, so theirs wait for the next refresh. If the loop is late, a read acknowledges them once the
+	// queue of heartbeats, so theirs wait for the next heartbeat. If the loop is late, a read acknowledges them once the
 	// last acknowledgement is livenessAckDelay old.
 	ackDelay          = 50 * time.Millisecond
 	livenessAckDelay  = 300 * time.Millisecond

@@ -155,15 +155,18 @@ func (t *Transport) Send(to cluster.NodeID, class peer.Class, kind peer.Kind, pa
 }
 
 func (t *Transport) flushSenders() {
+	for _, sender := range t.unflushed {
+		sender.isUnflushed = false
+		if sender.class == peer.ClassLiveness {
+			sender.carryAck()
+		}
+		sender.flush()
+	}
+	t.unflushed = t.unflushed[:0]
 	if t.isRefreshDue {
 		t.isRefreshDue = false
 		t.refreshLiveness()
 	}
-	for _, sender := range t.unflushed {
-		sender.isUnflushed = false
-		sender.flush()
-	}
-	t.unflushed = t.unflushed[:0]
 }
 
 func (t *Transport) sendToSelf(class peer.Class, kind peer.Kind, payload []byte) bool {
