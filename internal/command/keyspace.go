@@ -13,6 +13,11 @@ func (e *execution) putRecord(key, value []byte) {
 	e.txn.Put(key, value)
 }
 
+func (e *execution) insertRecord(key, value []byte) {
+	e.accessedBytes += len(key) + len(value)
+	e.txn.Insert(key, value)
+}
+
 // scanRecords is kv.Reader.Scan with accounting.
 func (e *execution) scanRecords(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) {
 	e.reader.Scan(lower, upper, reverse, func(key, value []byte) bool {

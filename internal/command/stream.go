@@ -125,7 +125,8 @@ func (e *execution) addEntry(s *stream, id streamID, fields [][]byte) {
 	s.entryCount, s.last = s.entryCount+1, id
 	e.keyScratch = appendEntryKey(e.keyScratch[:0], s.id, id)
 	e.recordScratch = appendChunks(e.recordScratch[:0], fields)
-	e.putRecord(e.keyScratch, e.recordScratch)
+	// The record is absent, because id is above every earlier id of the collection.
+	e.insertRecord(e.keyScratch, e.recordScratch)
 }
 
 // deleteEntry reports whether the entry existed.

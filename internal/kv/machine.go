@@ -19,6 +19,8 @@ type Reader interface {
 type Txn interface {
 	Reader
 	Put(key, value []byte)
+	// Insert is Put for a key that is absent. It saves a lookup.
+	Insert(key, value []byte)
 	Delete(key []byte)
 	// Index returns the log index of the entry. It increases with every entry of the shard.
 	Index() uint64

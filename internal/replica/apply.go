@@ -24,6 +24,10 @@ const (
 	// A node delays appends from delayQueuedApplyBytes, and takes none from maxQueuedApplyBytes. Its own writes wait
 	// behind that queue.
 	delayQueuedApplyBytes, maxQueuedApplyBytes = 8 << 20, 24 << 20
+
+	// A task may scan a shard of up to maxKeyScanFactor times its own size, in which a deletion counts as tombstoneBytes.
+	maxKeyScanFactor = 8
+	tombstoneBytes   = 64
 )
 
 type entryResult struct {
@@ -68,6 +72,9 @@ func (t *ApplyTask) Run(batch storage.IndexedBatch, machine kv.StateMachine) err
 	t.state.Sessions = slices.Clone(t.state.Sessions)
 	update := &txn{ShardWriter: storage.NewShardWriter(batch, oldConfig.Id), state: t.state}
 	defer update.Release()
+	if t.state.UserBytes+t.state.DeletionCount*tombstoneBytes <= maxKeyScanFactor*uint64(t.SizeBytes()) {
+		update.AllowKeyScan()
+	}
 	t.results = make([]entryResult, len(t.entries))
 	for position, entry := range t.entries {
 		t.state.Index, t.state.Term, t.state.Stamp = entry.index, entry.term, max(t.state.Stamp, entry.command.Stamp)

@@ -24,6 +24,7 @@ type cachedSize struct {
 type ShardWriter struct {
 	records       ShardReader
 	batch         IndexedBatch
+	filter        keyFilter
 	index         uint64
 	encoded       []byte
 	sizes         [sizeCacheLength]cachedSize
@@ -37,6 +38,12 @@ func NewShardWriter(batch IndexedBatch, shardID uint64) *ShardWriter {
 	writer := shardWriterPool.Get().(*ShardWriter)
 	writer.batch, writer.records.reader, writer.records.shardID = batch, batch, shardID
 	return writer
+}
+
+// AllowKeyScan lets w scan the whole shard once, instead of looking up many absent keys.
+func (w *ShardWriter) AllowKeyScan() {
+	w.filter = keyFilter{Reader: w.batch, shardID: w.records.shardID}
+	w.records.reader = &w.filter
 }
 
 // Release returns w and its buffers to a pool. The batch stays open.
@@ -94,6 +101,14 @@ func (w *ShardWriter) Put(key, value []byte) {
 	w.putRecord(cached.engineKey, Record{Index: w.index, Value: value})
 }
 
+// Insert implements kv.Txn.
+func (w *ShardWriter) Insert(key, value []byte) {
+	if engineKey := w.records.encodeKey(key); w.findSize(engineKey) == nil {
+		w.rememberSize(engineKey, nil, false)
+	}
+	w.Put(key, value)
+}
+
 // Delete implements kv.Txn. It leaves a tombstone only if the record exists.
 func (w *ShardWriter) Delete(key []byte) {
 	cached := w.loadSize(key)
@@ -109,6 +124,7 @@ func (w *ShardWriter) Delete(key []byte) {
 func (w *ShardWriter) putRecord(engineKey []byte, record Record) {
 	w.encoded = record.Append(w.encoded[:0])
 	w.batch.Put(engineKey, w.encoded)
+	w.filter.addKey(engineKey)
 }
 
 func (w *ShardWriter) loadSize(key []byte) *cachedSize {

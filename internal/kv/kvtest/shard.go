@@ -121,6 +121,14 @@ func (s *Shard) Put(key, value []byte) {
 	s.write(record{key: bytes.Clone(key), value: bytes.Clone(value)})
 }
 
+// Insert implements kv.Txn. It panics if key exists.
+func (s *Shard) Insert(key, value []byte) {
+	if stored, found := s.records.Get(record{key: key}); found && !stored.isTombstone {
+		panic(fmt.Sprintf("inserted key %q exists", key))
+	}
+	s.Put(key, value)
+}
+
 // Delete implements kv.Txn.
 func (s *Shard) Delete(key []byte) { s.write(record{key: bytes.Clone(key), isTombstone: true}) }
 
