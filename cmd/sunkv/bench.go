@@ -40,8 +40,11 @@ func (f *benchFlags) addDiagnosticsFlag(command *cobra.Command) {
 		"write every slow read and error, and each shard's write latency, as CSV files to this `directory`")
 }
 
-func (f *benchFlags) addReportFlags(command *cobra.Command) {
+func (f *benchFlags) addJSONFlag(command *cobra.Command) {
 	command.Flags().StringVar(&f.jsonPath, "json", "", "write the report to this `file`")
+}
+
+func (f *benchFlags) addCheckFlag(command *cobra.Command) {
 	command.Flags().IntVar(&f.options.CheckedShardCount, "check-shards", 0,
 		"check the history of only this `count` of shards, multi-region ones first (default all)")
 }
@@ -130,7 +133,8 @@ The subcommands divide such a run among machines. The exit status is 1 unless al
 	flags.addPolicyFlag(command)
 	flags.addManualFaultsFlag(command)
 	flags.addDiagnosticsFlag(command)
-	flags.addReportFlags(command)
+	flags.addJSONFlag(command)
+	flags.addCheckFlag(command)
 	local := addLocalClusterFlags(command)
 	command.Flags().Float64Var(&flags.options.MaxCopies, "max-copies", 0, maxCopiesUsage)
 	command.Flags().StringArrayVar(&local.NodeFlags, "node-flag", nil, "add this `flag` to every node's command line; repeatable")
@@ -153,6 +157,6 @@ The subcommands divide such a run among machines. The exit status is 1 unless al
 		}
 		return errors.Join(flags.writeReport(command, report), err)
 	}
-	command.AddCommand(newBenchPrepareCommand(), newBenchCoordinateCommand(), newBenchLoadCommand(), newBenchReportCommand())
+	command.AddCommand(newBenchPackCommand(), newBenchPrepareCommand(), newBenchCoordinateCommand(), newBenchLoadCommand(), newBenchReportCommand())
 	return command
 }

@@ -30,42 +30,66 @@ func (f *benchFlags) bindRole(command *cobra.Command, requiredFlags []string, ro
 	return command
 }
 
+func newBenchPackCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "pack SCENARIO_DIRECTORY OUTPUT_DIRECTORY",
+		Short:   "Before a run on many machines: index a scenario by slot, so that each machine reads only its share",
+		Example: "  sunkv bench pack scenarios/large packed",
+		Args:    cobra.ExactArgs(2),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			workload, err := bench.LoadWorkload(arguments[0])
+			if err != nil {
+				return err
+			}
+			return bench.Pack(workload, arguments[1])
+		},
+	}
+}
+
 func newBenchPrepareCommand() *cobra.Command {
 	flags := &benchFlags{}
 	command := &cobra.Command{
 		Use:     "prepare SCENARIO_DIRECTORY",
 		Short:   "Step 1 on many machines: preload a running cluster and import the history",
-		Example: "  sunkv bench prepare scenarios/large --cluster cluster.json",
+		Example: "  sunkv bench prepare packed --cluster cluster.json --node tokyo-1",
 		Args:    cobra.ExactArgs(1),
 	}
-	return flags.bindRole(command, nil, func(command *cobra.Command, workload *bench.Workload, target *bench.Target, _ []string) error {
-		return bench.Prepare(command.Context(), workload, target, flags.options.Progress)
+	nodeName := command.Flags().String("node", "", "prepare only the slots of the node with this `name`; run one such process for each node")
+	command.Flags().BoolVar(&flags.options.ResumesPreload, "resume", false, "complete the shards of an interrupted attempt, instead of refusing them")
+	return flags.bindRole(command, nil, func(command *cobra.Command, workload *bench.Workload, target *bench.Target, _ []string) (err error) {
+		var share bench.Share
+		if command.Flags().Changed("node") {
+			if share, err = bench.FindNodeShare(command.Context(), target, *nodeName); err != nil {
+				return err
+			}
+		}
+		return bench.Prepare(command.Context(), workload, target, share, flags.options)
 	})
 }
 
 func newBenchCoordinateCommand() *cobra.Command {
 	flags := &benchFlags{}
 	command := &cobra.Command{
-		Use:     "coordinate SCENARIO_DIRECTORY",
-		Short:   "Step 2 on many machines: start the replay, serve its clock and sample the nodes",
-		Example: "  sunkv bench coordinate scenarios/large --cluster cluster.json --clock-address 10.0.0.9:7900 --record coordinator.record",
-		Args:    cobra.ExactArgs(1),
+		Use:     "coordinate SCENARIO_DIRECTORY RECORD_DIRECTORY",
+		Short:   "Step 2 on many machines: start the replay, sample the nodes and collect the records",
+		Example: "  sunkv bench coordinate packed records --cluster cluster.json --listen :7900 --check-shards 20000",
+		Args:    cobra.ExactArgs(2),
 	}
 	flags.addPolicyFlag(command)
 	flags.addManualFaultsFlag(command)
-	clockAddress := command.Flags().String("clock-address", "", "`address` on which to tell load processes the replay's time")
-	recordPath := command.Flags().String("record", "", "write the samples to this `file`")
-	startDelay := command.Flags().Duration("start-delay", 30*time.Second, "time until the replay starts, in which all load processes must get ready")
-	return flags.bindRole(command, []string{"clock-address", "record"}, func(command *cobra.Command, workload *bench.Workload, target *bench.Target, _ []string) error {
+	flags.addCheckFlag(command)
+	address := command.Flags().String("listen", "", "`address` for the load processes, on a private network")
+	startDelay := command.Flags().Duration("start-delay", 15*time.Second, "time until the replay starts, in which all nodes and load processes must learn of it")
+	return flags.bindRole(command, []string{"listen"}, func(command *cobra.Command, workload *bench.Workload, target *bench.Target, arguments []string) error {
 		if *startDelay < time.Second {
 			return fmt.Errorf("--start-delay is %v: expected 1s or more", *startDelay)
 		}
-		listener, err := net.Listen("tcp", *clockAddress)
+		listener, err := net.Listen("tcp", *address)
 		if err != nil {
-			return fmt.Errorf("--clock-address: %w", err)
+			return fmt.Errorf("--listen: %w", err)
 		}
 		defer listener.Close()
-		return bench.Coordinate(command.Context(), workload, target, listener, *startDelay, *recordPath, flags.options)
+		return bench.Coordinate(command.Context(), workload, target, listener, *startDelay, arguments[0], flags.options)
 	})
 }
 
@@ -73,13 +97,13 @@ func newBenchLoadCommand() *cobra.Command {
 	flags := &benchFlags{}
 	command := &cobra.Command{
 		Use:     "load SCENARIO_DIRECTORY",
-		Short:   "Step 2 on many machines: replay a share of the demand and record it",
-		Example: "  sunkv bench load scenarios/large --cluster cluster.json --clock-address 10.0.0.9:7900 --region tokyo --part 1 --parts 2 --record tokyo-1.record",
+		Short:   "Step 2 on many machines: wait for the coordinator, replay a share of the demand and upload its record",
+		Example: "  sunkv bench load packed --cluster cluster.json --coordinator 10.0.0.9:7900 --node tokyo-1 --record tokyo-1.record",
 		Args:    cobra.ExactArgs(1),
 	}
 	flags.addDiagnosticsFlag(command)
-	clockAddress := command.Flags().String("clock-address", "", "`address` of the coordinator's clock")
-	recordPath := command.Flags().String("record", "", "write the history and the metrics to this `file`")
+	coordinatorAddress := command.Flags().String("coordinator", "", "`address` on which the coordinator listens")
+	recordPath := command.Flags().String("record", "", "keep the history and the metrics in this `file`")
 	region := command.Flags().String("region", "", "replay only the demand of this `region` (default all)")
 	part := command.Flags().Int("part", 1, "`number` of this process among those of the region, from 1")
 	partCount := command.Flags().Int("parts", 1, "`count` of load processes in the region")
@@ -87,28 +111,28 @@ func newBenchLoadCommand() *cobra.Command {
 	for _, name := range []string{"region", "part", "parts"} {
 		command.MarkFlagsMutuallyExclusive("node", name)
 	}
-	return flags.bindRole(command, []string{"clock-address", "record"}, func(command *cobra.Command, workload *bench.Workload, target *bench.Target, _ []string) (err error) {
+	return flags.bindRole(command, []string{"coordinator", "record"}, func(command *cobra.Command, workload *bench.Workload, target *bench.Target, _ []string) (err error) {
 		share := bench.Share{Region: *region, PartIndex: *part - 1, PartCount: *partCount}
-		if *nodeName != "" {
-			if share, err = bench.FindNodeShare(target, *nodeName); err != nil {
+		if command.Flags().Changed("node") {
+			if share, err = bench.FindNodeShare(command.Context(), target, *nodeName); err != nil {
 				return err
 			}
 		}
-		return bench.GenerateLoad(command.Context(), workload, target, share, *clockAddress, *recordPath, flags.options)
+		return bench.GenerateLoad(command.Context(), workload, target, share, *coordinatorAddress, *recordPath, flags.options)
 	})
 }
 
 func newBenchReportCommand() *cobra.Command {
 	flags := &benchFlags{}
 	command := &cobra.Command{
-		Use:     "report SCENARIO_DIRECTORY RECORD...",
+		Use:     "report SCENARIO_DIRECTORY RECORD_DIRECTORY",
 		Short:   "Step 3 on many machines: merge the records, read the final values and check the history",
-		Example: "  sunkv bench report scenarios/large *.record --cluster cluster.json --check-shards 20000 --json large.json",
-		Args:    cobra.MinimumNArgs(2),
+		Example: "  sunkv bench report packed records --cluster cluster.json --json large.json",
+		Args:    cobra.ExactArgs(2),
 	}
-	flags.addReportFlags(command)
-	return flags.bindRole(command, nil, func(command *cobra.Command, workload *bench.Workload, target *bench.Target, recordPaths []string) error {
-		report, err := bench.MergeRecords(command.Context(), workload, target, recordPaths, flags.options)
+	flags.addJSONFlag(command)
+	return flags.bindRole(command, nil, func(command *cobra.Command, workload *bench.Workload, target *bench.Target, arguments []string) error {
+		report, err := bench.MergeRecords(command.Context(), workload, target, arguments[0], flags.options)
 		if err != nil {
 			return err
 		}

@@ -31,18 +31,16 @@ func connectClient(workload *Workload, target *Target) (*client, error) {
 	}
 	c := &client{workload: workload, nodes: nodes}
 	for _, regionNodes := range nodes {
-		var addresses []string
-		for _, node := range regionNodes {
-			addresses = append(addresses, node.ClientAddress)
-		}
-		c.regions = append(c.regions, respclient.Connect(addresses))
+		c.regions = append(c.regions, respclient.Connect(listClientAddresses(regionNodes)))
 	}
 	return c, nil
 }
 
 func (c *client) close() {
 	for _, region := range c.regions {
-		region.Close()
+		if region != nil {
+			region.Close()
+		}
 	}
 }
 

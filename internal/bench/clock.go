@@ -3,17 +3,14 @@ package bench
 import (
 	"context"
 	"fmt"
-	"net"
-	"net/http"
 	"time"
 
 	"sunkv/internal/admin/api"
 )
 
 const (
-	clockPath       = "/clock"
-	clockProbeCount = 16
-	// clockDriftRate bounds the drift of a load machine's monotonic clock while it cannot reach the coordinator.
+	clockProbeCount = 4
+	// clockDriftRate bounds the drift of a load machine's monotonic clock between two measurements.
 	clockDriftRate = 100e-6
 )
 
@@ -21,59 +18,88 @@ const (
 type clockReading struct {
 	RunID int64 `json:"run_id,string"`
 	// Offset is the time since replay_start on the coordinator's monotonic clock. It is negative before.
-	Offset time.Duration `json:"offset_ns"`
-}
-
-// serveClock answers clock requests on listener until the returned function is called.
-func serveClock(listener net.Listener, runID int64, origin time.Time) (stop func()) {
-	mux := http.NewServeMux()
-	mux.HandleFunc("GET "+clockPath, func(writer http.ResponseWriter, _ *http.Request) {
-		fmt.Fprintf(writer, `{"run_id":"%d","offset_ns":%d}`, runID, time.Since(origin))
-	})
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: adminTimeout, IdleTimeout: time.Minute}
-	go func() { _ = server.Serve(listener) }() // It returns ErrServerClosed.
-	return func() { server.Close() }
+	Offset            time.Duration `json:"offset_ns"`
+	CheckedShardCount int           `json:"checked_shard_count"`
 }
 
 // clockEstimate locates replay_start on the local clock.
 type clockEstimate struct {
-	runID  int64
-	origin time.Time
+	clockReading
+	origin, measuredAt time.Time
 	// uncertainty is half the round trip of the reading: the coordinator read its clock at some time within it.
 	uncertainty time.Duration
 }
 
+func computeMaxDrift(elapsed time.Duration) time.Duration {
+	return time.Duration(clockDriftRate * float64(elapsed))
+}
+
 // measureClock returns the estimate from the fastest of several readings.
-func measureClock(ctx context.Context, address string) (clockEstimate, error) {
+func measureClock(ctx context.Context, coordinator *api.Client) (clockEstimate, error) {
 	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 	defer cancel()
 	best := clockEstimate{uncertainty: endOfTime}
 	for range clockProbeCount {
 		var reading clockReading
 		sent := time.Now()
-		if err := api.NewClient(address).Get(ctx, clockPath, &reading); err != nil {
+		if err := coordinator.Get(ctx, clockPath, &reading); err != nil {
 			return best, fmt.Errorf("read the coordinator's clock: %w", err)
 		}
 		if halfTrip := time.Since(sent)/2 + 1; halfTrip < best.uncertainty {
-			best = clockEstimate{reading.RunID, sent.Add(halfTrip - reading.Offset), halfTrip}
+			best = clockEstimate{reading, sent.Add(halfTrip - reading.Offset), sent, halfTrip}
 		}
 	}
 	return best, nil
 }
 
-// trackClock repeats the measurement until the returned function is called. That function returns a bound on the
-// error of initial at any time in between.
-func trackClock(ctx context.Context, address string, initial clockEstimate) (stop func() time.Duration) {
-	measuredError, lastMeasured := initial.uncertainty, time.Now()
-	var longestGap time.Duration
-	stopTicker := startTicker(func() {
-		if current, err := measureClock(ctx, address); err == nil && current.runID == initial.runID {
-			measuredError = max(measuredError, current.origin.Sub(initial.origin).Abs()+current.uncertainty)
-			longestGap, lastMeasured = max(longestGap, time.Since(lastMeasured)), time.Now()
+// awaitClock waits for the coordinator without a timeout, and returns the best of the estimates until shortly before
+// the replay. The first ones are poor, because all load processes ask at once.
+func awaitClock(ctx context.Context, coordinator *api.Client) (clockEstimate, error) {
+	best, err := measureClock(ctx, coordinator)
+	for ; err != nil; best, err = measureClock(ctx, coordinator) {
+		if err := sleepUntil(ctx, time.Now().Add(time.Second)); err != nil {
+			return best, err
 		}
-	})
-	return func() time.Duration {
-		stopTicker()
-		return measuredError + time.Duration(clockDriftRate*float64(max(longestGap/2, time.Since(lastMeasured))))
 	}
+	refinementCtx, cancel := context.WithDeadline(ctx, best.origin.Add(-best.uncertainty-time.Second))
+	defer cancel()
+	for sleepUntil(refinementCtx, time.Now().Add(2*time.Second)) == nil {
+		current, err := measureClock(refinementCtx, coordinator)
+		if err == nil && current.uncertainty < best.uncertainty+computeMaxDrift(current.measuredAt.Sub(best.measuredAt)) {
+			best = current
+		}
+	}
+	return best, context.Cause(ctx)
+}
+
+// clockTracker bounds the error of an estimate at any time since it was made.
+type clockTracker struct {
+	initial clockEstimate
+	// bound holds at boundAt, and maxBound at all times until then.
+	bound, maxBound time.Duration
+	boundAt         time.Time
+}
+
+func newClockTracker(initial clockEstimate) *clockTracker {
+	return &clockTracker{initial, initial.uncertainty, initial.uncertainty, initial.measuredAt}
+}
+
+// addMeasurement keeps the previous bound, plus the drift since, if a slow measurement neither improves nor
+// contradicts it. One stall of the machine would otherwise widen every operation of the run, and hide violations.
+func (t *clockTracker) addMeasurement(current clockEstimate) {
+	if current.RunID != t.initial.RunID {
+		return
+	}
+	difference := current.origin.Sub(t.initial.origin).Abs()
+	t.advance(current.measuredAt)
+	if measured := difference + current.uncertainty; measured < t.bound || difference-current.uncertainty > t.bound {
+		t.bound, t.maxBound = measured, max(t.maxBound, measured)
+	}
+}
+
+// advance returns the bound for all times until now.
+func (t *clockTracker) advance(now time.Time) time.Duration {
+	t.bound, t.boundAt = t.bound+computeMaxDrift(now.Sub(t.boundAt)), now
+	t.maxBound = max(t.maxBound, t.bound)
+	return t.maxBound
 }

@@ -1,10 +1,8 @@
 package bench
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
 	"time"
@@ -13,15 +11,9 @@ import (
 
 	"sunkv/internal/admin/api"
 	"sunkv/internal/cluster"
-	"sunkv/internal/demandcsv"
 )
 
-const (
-	// preloadPolicy leaves every shard where it was created, so that nothing is copied before replay_start.
-	preloadPolicy   = "static"
-	importChunkRows = 100_000
-	adminTimeout    = 10 * time.Second
-)
+const adminTimeout = 10 * time.Second
 
 // Policies are the placement policies that a run can select. The first is the default.
 var Policies = []string{"predictive", "reactive", "static", "static-readers"}
@@ -34,92 +26,17 @@ func ValidatePolicy(policy string) error {
 	return nil
 }
 
-// Prepare brings a cluster to the state of replay_start: it preloads the shards, pins the canaries, and imports the
-// history and the hints. The scenario's clock stands still meanwhile, so none of this counts as demand.
-func Prepare(ctx context.Context, w *Workload, target *Target, progress *Progress) error {
-	c, err := connectClient(w, target)
-	if err != nil {
-		return err
-	}
-	defer c.close()
-	stoppedClock := w.newScenarioClock(time.Now().AddDate(10, 0, 0))
-	if err := target.patchSettings(ctx, map[string]any{"policy": preloadPolicy, "scenario_clock": stoppedClock}); err != nil {
-		return err
-	}
-	if err := preloadShards(ctx, c, target.estimateCoreCount(), progress); err != nil {
-		return err
-	}
-	err = runTasks(ctx, progress, "pinning canaries", w.listCanaries(), len(w.listCanaries()), func(ctx context.Context, canary shardLayout) error {
-		return target.callAdmin(ctx, "pin shard "+canary.name, func(ctx context.Context, admin *api.Client) error {
-			return admin.Post(ctx, "/v1/shard/pin", api.Pin{Name: canary.name, Leader: w.Regions[canary.homeRegion]}, nil)
-		})
-	})
-	if err != nil {
-		return err
-	}
-	if err := importHistory(ctx, w, target, progress); err != nil {
-		return err
-	}
-	if len(w.Hints) == 0 {
-		return nil
-	}
-	return target.uploadCSV(ctx, "/v1/hints", func(output io.Writer) error { return demandcsv.WriteHints(output, slices.Values(w.Hints)) })
-}
-
 func (w *Workload) newScenarioClock(origin time.Time) cluster.ScenarioClock {
 	return cluster.ScenarioClock{RealOrigin: origin, ScenarioOrigin: w.ReplayStart, DaySeconds: w.DaySeconds}
 }
 
-// importHistory uploads the rows before replay_start, and no later one.
-func importHistory(ctx context.Context, w *Workload, target *Target, progress *Progress) error {
-	var chunk []demandcsv.Row
-	importedCount := 0
-	uploadChunk := func() error {
-		err := target.uploadCSV(ctx, "/v1/demand", func(output io.Writer) error { return demandcsv.WriteRows(output, slices.Values(chunk)) })
-		importedCount, chunk = importedCount+len(chunk), chunk[:0]
-		if err == nil {
-			progress.Printf("importing history: %d rows", importedCount)
-		}
-		return err
-	}
-	for row, err := range w.ReadDemand() {
-		if err != nil {
-			return err
-		}
-		if !row.Start.Before(w.ReplayStart) {
-			break
-		}
-		if chunk = append(chunk, row); len(chunk) == importChunkRows {
-			if err := uploadChunk(); err != nil {
-				return err
-			}
-		}
-	}
-	if len(chunk) == 0 {
-		return nil
-	}
-	return uploadChunk()
-}
-
-// uploadCSV does not retry, because a repeated import could count demand twice.
-func (t *Target) uploadCSV(ctx context.Context, path string, write func(io.Writer) error) error {
-	var body bytes.Buffer
-	err := write(&body)
-	if err == nil {
-		err = t.newAdminClient(0).Upload(ctx, http.MethodPost, path, "text/csv", &body, nil)
-	}
-	if err != nil {
-		return fmt.Errorf("POST %s: %w", path, err)
-	}
-	return nil
+func isRetryableAdminError(err error) bool {
+	return !api.HasStatus(err, http.StatusBadRequest) && !api.HasStatus(err, http.StatusNotFound)
 }
 
 // callAdmin retries an idempotent call, at one node after another, unless it is refused as invalid.
 func (t *Target) callAdmin(ctx context.Context, description string, call func(context.Context, *api.Client) error) error {
-	canRetry := func(err error) bool {
-		return !api.HasStatus(err, http.StatusBadRequest) && !api.HasStatus(err, http.StatusNotFound)
-	}
-	err := retryRequest(ctx, canRetry, func(attempt int) error {
+	err := retryRequest(ctx, isRetryableAdminError, func(attempt int) error {
 		ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 		defer cancel()
 		return call(ctx, t.newAdminClient(attempt))
@@ -148,6 +65,10 @@ func startCoordinator(ctx context.Context, w *Workload, target *Target, policy s
 	if err := c.observeInitialVoters(ctx); err != nil {
 		return nil, err
 	}
+	// This sample also stands in for the baseline of a node that is silent at replay_start.
+	c.takeBaseline(ctx)
+	initial := c.sumLeadership(0)
+	progress.Printf("%d of %d nodes answer, and lead %d of %d shards", initial.NodeCount, len(target.Nodes), initial.LeaderCount, w.shardCount+len(w.listCanaries()))
 	if target.local != nil {
 		target.local.SetLinkMbitS(w.LinkMbitS)
 	}
@@ -160,6 +81,11 @@ func startCoordinator(ctx context.Context, w *Workload, target *Target, policy s
 		return nil, fmt.Errorf("the scenario's clock was set %v after its start: the start delay of %v is too short", lateness, startDelay)
 	}
 	progress.Printf("replaying %v under policy %s from %s", w.ReplayDuration().Round(time.Second), policy, c.origin.Format(time.RFC3339))
+	if target.sendFault == nil {
+		for _, fault := range w.Faults {
+			progress.Printf("inject %s %s at Unix time %.3f", fault.Action, fault.Target, float64(c.origin.Add(w.ToRealOffset(fault.Time)).UnixMilli())/1000)
+		}
+	}
 	return c, nil
 }
 
@@ -169,9 +95,7 @@ func (c *coordinator) run(ctx context.Context) error {
 	if err := sleepUntil(ctx, c.origin); err != nil {
 		return err
 	}
-	if err := c.takeBaseline(ctx); err != nil {
-		return err
-	}
+	c.takeBaseline(ctx)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return c.target.patchSettings(ctx, map[string]any{"policy": c.record.Policy}) })
 	group.Go(func() error { return c.sampleUntilEnd(ctx) })

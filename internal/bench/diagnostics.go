@@ -11,8 +11,11 @@ import (
 	"time"
 )
 
-// writeDiagnostics writes slow-requests.csv and shard-writes.csv to directory.
+// writeDiagnostics writes slow-requests.csv and shard-writes.csv to directory, unless that is empty.
 func (g *generator) writeDiagnostics(directory string) error {
+	if directory == "" {
+		return nil
+	}
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return err
 	}

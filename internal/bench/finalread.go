@@ -18,11 +18,13 @@ type finalReader struct {
 	writeCounts []map[uint32]int
 	// isMultiRegion shards are the ones that move, so all of their preloaded data is read too.
 	isMultiRegion []bool
+	// failureCounts holds for each shard the failed attempts so far, which select the region that is asked next.
+	failureCounts []int
 }
 
 // readFinalValues returns a log of final reads for shards. Its times follow those of all logs, which have ended.
 func readFinalValues(ctx context.Context, c *client, logs []*history.Log, shards []uint32, isMultiRegion []bool, progress *Progress) (*history.Log, error) {
-	reader := finalReader{recorder{client: c, log: &history.Log{}}, make([]map[uint32]int, len(c.workload.shards)), isMultiRegion}
+	reader := finalReader{recorder{client: c, log: &history.Log{}}, make([]map[uint32]int, len(c.workload.shards)), isMultiRegion, make([]int, len(c.workload.shards))}
 	var end time.Duration
 	for _, log := range logs {
 		for operation := range log.All() {
@@ -36,7 +38,7 @@ func readFinalValues(ctx context.Context, c *client, logs []*history.Log, shards
 		}
 	}
 	reader.origin = time.Now().Add(-end - time.Millisecond)
-	return reader.log, runTasks(ctx, progress, "final reads of shards", shards, 256, reader.readShard)
+	return reader.log, runTasks(ctx, progress, "final reads of shards", shards, min(max(256, 16*len(slices.Concat(c.nodes...))), 2048), reader.readShard)
 }
 
 func (r *finalReader) readShard(ctx context.Context, shard uint32) error {
@@ -76,9 +78,13 @@ func (r *finalReader) findPageLength(shard uint32) int {
 // sendRead tries the home region first and then each other one, since a fault may outlast the replay.
 func (r *finalReader) sendRead(ctx context.Context, operation *history.Operation, codec *codec) error {
 	layout := &r.workload.shards[operation.Key.Shard]
-	err := retryRequest(ctx, isRetryable, func(attempt int) error {
-		operation.Region = uint8((layout.homeRegion + attempt) % len(r.regions))
+	failureCount := &r.failureCounts[operation.Key.Shard]
+	err := retryRequest(ctx, isRetryable, func(int) error {
+		operation.Region = uint8((layout.homeRegion + *failureCount) % len(r.regions))
 		_, err := r.regions[operation.Region].Do(layout.slot, &codec.Call)
+		if err != nil {
+			*failureCount++
+		}
 		return err
 	})
 	operation.Return = time.Since(r.origin)

@@ -99,7 +99,7 @@ func TestZipfTableDrawsPowerLaw(t *testing.T) {
 
 // computeReport reports on a replay in which each request has the given result.
 func computeReport(t *testing.T, w *Workload, result func(kind history.Kind, region string) (time.Duration, error)) *Report {
-	g := &generator{recorder: recorder{client: &client{workload: w}}, plan: mustBuildPlan(t, w, Share{})}
+	g := newGenerator(&client{workload: w}, Share{}, mustBuildPlan(t, w, Share{}))
 	for index := range g.plan.requests {
 		sent := &g.plan.requests[index]
 		latency, err := result(sent.kind, w.Regions[g.plan.rows[sent.rowIndex].region])
@@ -229,21 +229,21 @@ func TestDecodeValueRejectsForeignBytes(t *testing.T) {
 	}
 }
 
-func TestRecordSetRequiresEachShareOnce(t *testing.T) {
+func TestRecordSetFindsMissingAndRepeatedShares(t *testing.T) {
 	w := loadTestWorkload(t, 240, "", "")
 	others := []Share{{Region: "middle"}, {Region: "west"}}
 	for expected, shares := range map[string][]Share{
-		"":                     {{Region: "east", PartIndex: 1, PartCount: 2}, {Region: "east", PartIndex: 0, PartCount: 2}},
-		"for 1 of its 2 parts": {{Region: "east", PartIndex: 1, PartCount: 2}},
-		"for 0 of its 1 parts": {},
-		"overlaps":             {{Region: "east", PartIndex: 0, PartCount: 1}, {Region: "east", PartIndex: 1, PartCount: 2}},
+		"[] <nil>":              {{Region: "east", PartIndex: 1, PartCount: 2}, {Region: "east", PartIndex: 0, PartCount: 2}},
+		"[{east 0 2 []}] <nil>": {{Region: "east", PartIndex: 1, PartCount: 2}},
+		"[{east 0 1 []}] <nil>": {},
+		"overlaps":              {{Region: "east", PartIndex: 0, PartCount: 1}, {Region: "east", PartIndex: 1, PartCount: 2}},
 	} {
 		records := recordSet{workload: w, observed: &clusterRecord{}}
 		for _, share := range slices.Concat(shares, others) {
 			records.loads = append(records.loads, &loadRecord{Share: share})
 		}
-		if err := records.validate(); (err == nil) != (expected == "") || err != nil && !strings.Contains(err.Error(), expected) {
-			t.Errorf("shares %v: expected an error with %q, got %v", shares, expected, err)
+		if result := fmt.Sprint(records.findMissingShares()); !strings.Contains(result, expected) {
+			t.Errorf("shares %v: expected %q, got %s", shares, expected, result)
 		}
 	}
 }

@@ -2,10 +2,11 @@ package bench
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"maps"
 	"net/url"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,14 +18,16 @@ import (
 // nodes, so it can count a shard that changes leader twice or not at all.
 const userBytesWindow = 15
 
+// baselineTimeout is how long a silent node delays the start of the policy.
+const baselineTimeout = 5 * time.Second
+
 // clusterPeriod holds what the nodes and the emulator reported for the warm-up or for one day.
 type clusterPeriod struct {
 	HasWANBytes                                bool
 	WANBytes, StagedBytes, ExpiredPromiseCount uint64
 	StoredCopies                               float64
-	// MaxLeaderlessMs is the nodes' maximum since their start, so it includes earlier periods.
-	MaxLeaderlessMs int64
-	Moves           map[string]api.ShardMoves
+	MaxLeaderlessMs                            int64
+	Moves                                      map[string]api.ShardMoves
 }
 
 // clusterRecord is the coordinator's result.
@@ -38,6 +41,10 @@ type clusterRecord struct {
 	FaultDelays []time.Duration
 	// CanaryVoters holds at least one observation for each canary.
 	CanaryVoters [][]voterObservation
+	// BeforeOutages is a copy of Periods at the last sample before the first outage.
+	BeforeOutages []clusterPeriod
+	// Leadership has an element for each sample.
+	Leadership []leadershipSample
 }
 
 // monitor samples the nodes' counters, which restart from 0 with each process, and attributes their growth to periods.
@@ -48,78 +55,124 @@ type monitor struct {
 	record   clusterRecord
 
 	// lastStats holds each node's latest reply.
-	lastStats    []api.Stats
+	lastStats []api.Stats
+	// isSilent tells for each node whether it missed the latest sample.
+	isSilent []bool
+	// elections describes the elections that the nodes reported in the latest sample.
+	elections    electionSummary
 	lastWANBytes uint64
 	// leaderBytes holds the sum of LeaderBytes in each sample that all nodes answered.
-	leaderBytes                   []uint64
-	liveHandoffs, liveStagedBytes atomic.Int64
+	leaderBytes                                                         []uint64
+	liveHandoffs, liveStagedBytes, liveExpiredPromises, liveSilentNodes atomic.Int64
 }
 
 func newMonitor(w *Workload, target *Target, policy string) monitor {
-	return monitor{workload: w, target: target, lastStats: make([]api.Stats, len(target.Nodes)), record: clusterRecord{
+	return monitor{workload: w, target: target, lastStats: make([]api.Stats, len(target.Nodes)), isSilent: make([]bool, len(target.Nodes)), record: clusterRecord{
 		Policy: policy, Nodes: target.Nodes, FaultDelays: make([]time.Duration, len(w.Faults)),
 		Periods: make([]clusterPeriod, w.newDayClock().count+1), CanaryVoters: make([][]voterObservation, len(w.listCanaries())),
 	}}
 }
 
 func (m *monitor) describeProgress() string {
-	return fmt.Sprintf("  handoffs %d  staged %s", m.liveHandoffs.Load(), formatMegabytes(uint64(m.liveStagedBytes.Load())))
+	text := fmt.Sprintf("  handoffs %d  staged %s", m.liveHandoffs.Load(), formatMegabytes(uint64(m.liveStagedBytes.Load())))
+	if expiredCount, silentCount := m.liveExpiredPromises.Load(), m.liveSilentNodes.Load(); expiredCount+silentCount > 0 {
+		text += fmt.Sprintf("  expired promises %d  silent nodes %d", expiredCount, silentCount)
+	}
+	return text
 }
 
-// takeBaseline discards everything that was counted before replay_start.
-func (m *monitor) takeBaseline(ctx context.Context) error {
-	if err := m.takeSample(ctx, &clusterPeriod{}, adminTimeout); err != nil {
-		return fmt.Errorf("read the nodes' statistics at replay_start: %w", err)
-	}
+// takeBaseline discards everything that was counted so far.
+func (m *monitor) takeBaseline(ctx context.Context) {
+	m.takeSample(ctx, &clusterPeriod{}, baselineTimeout, true)
 	m.liveHandoffs.Store(0)
 	m.liveStagedBytes.Store(0)
-	return nil
+	m.liveExpiredPromises.Store(0)
 }
 
-// sampleUntilEnd samples about every second, less often in a large cluster, and at the end of each period.
+// sampleUntilEnd samples about every second, less often in a large cluster. It also samples at the end of each period,
+// before the first outage, and every second of a failover.
 func (m *monitor) sampleUntilEnd(ctx context.Context) error {
-	days := m.workload.newDayClock()
-	interval := time.Second * time.Duration(min(1+len(m.target.Nodes)/24, 10))
+	w := m.workload
+	days, outages := w.newDayClock(), w.listOutages(nil)
+	stride := min(1+len(m.target.Nodes)/24, 10)
+	findNext := func(offset time.Duration) time.Duration {
+		return min(offset+time.Duration(stride)*time.Second, outages.findNextSampleTime(offset))
+	}
 	var offset time.Duration
 	for index := range m.record.Periods {
-		periodEnd := min(days.origin+time.Duration(index)*days.length, m.workload.ReplayDuration())
+		periodEnd := min(days.origin+time.Duration(index)*days.length, w.ReplayDuration())
 		for offset < periodEnd {
-			offset = min(offset+interval, periodEnd)
+			offset = min(findNext(offset), periodEnd)
 			if err := sleepUntil(ctx, m.origin.Add(offset)); err != nil {
 				return err
 			}
-			var observer sync.WaitGroup
-			if len(m.workload.Faults) > 0 {
-				observer.Go(func() { m.observeVoters(ctx, offset, interval*9/10) })
+			timeout := max(findNext(offset)-offset, time.Second) * 9 / 10
+			if offset == w.ReplayDuration() {
+				timeout = time.Duration(stride) * time.Second
 			}
-			_ = m.takeSample(ctx, &m.record.Periods[index], interval*9/10) // A later sample catches up with a silent node.
+			var observer sync.WaitGroup
+			if len(w.Faults) > 0 {
+				observer.Go(func() { m.observeVoters(ctx, offset, timeout) })
+			}
+			// A node lists every shard that it ever moved, which takes it milliseconds and delays its requests.
+			isBoundary := offset == periodEnd || offset == outages.findQuietEnd()
+			needsMoves := stride == 1 || isBoundary || len(m.record.Leadership)%stride == 0 && timeout > time.Second
+			m.takeSample(ctx, &m.record.Periods[index], timeout, needsMoves)
+			m.record.Leadership = append(m.record.Leadership, m.sumLeadership(offset))
 			observer.Wait()
+			if offset == outages.findQuietEnd() {
+				m.copyPeriodsBeforeOutages()
+			}
 		}
 	}
 	return nil
 }
 
-func (m *monitor) takeSample(ctx context.Context, period *clusterPeriod, timeout time.Duration) error {
+func (m *monitor) copyPeriodsBeforeOutages() {
+	for _, period := range m.record.Periods {
+		period.Moves = maps.Clone(period.Moves)
+		m.record.BeforeOutages = append(m.record.BeforeOutages, period)
+	}
+}
+
+// sumLeadership describes the latest sample.
+func (m *monitor) sumLeadership(offset time.Duration) leadershipSample {
+	sum := leadershipSample{Offset: offset, Elections: m.elections}
+	for index, stats := range m.lastStats {
+		if !m.isSilent[index] {
+			sum.NodeCount++
+			sum.LeaderCount += stats.LeaderCount
+			sum.OverdueVoterCount += stats.OverdueLeaderCount
+		}
+	}
+	return sum
+}
+
+// takeSample skips the nodes that do not answer within timeout. A later sample catches up with them.
+func (m *monitor) takeSample(ctx context.Context, period *clusterPeriod, timeout time.Duration, needsMoves bool) {
 	if m.target.local != nil {
 		wanBytes := m.target.local.WANBytes()
 		period.HasWANBytes, period.WANBytes, m.lastWANBytes = true, period.WANBytes+wanBytes-m.lastWANBytes, wanBytes
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	stats, errs := make([]api.Stats, len(m.lastStats)), make([]error, len(m.lastStats))
+	stats, path := make([]api.Stats, len(m.lastStats)), "/v1/stats?moves="+strconv.FormatBool(needsMoves)
 	var requests sync.WaitGroup
 	for index := range stats {
-		requests.Go(func() { errs[index] = m.target.newAdminClient(index).Get(ctx, "/v1/stats?moves=true", &stats[index]) })
+		requests.Go(func() { m.isSilent[index] = m.target.newAdminClient(index).Get(ctx, path, &stats[index]) != nil })
 	}
 	requests.Wait()
+	m.elections = electionSummary{}
+	var silentCount int64
 	for index := range stats {
-		if errs[index] == nil {
+		if m.isSilent[index] {
+			silentCount++
+		} else {
 			m.addStats(period, index, stats[index])
 		}
 	}
-	err := errors.Join(errs...)
-	m.updateStoredCopies(period, err == nil)
-	return err
+	m.liveSilentNodes.Store(silentCount)
+	m.updateStoredCopies(period, silentCount == 0 || len(m.leaderBytes) == 0)
 }
 
 func (m *monitor) addStats(period *clusterPeriod, nodeIndex int, current api.Stats) {
@@ -131,7 +184,14 @@ func (m *monitor) addStats(period *clusterPeriod, nodeIndex int, current api.Sta
 	period.StagedBytes += current.StagedBytes - previous.StagedBytes
 	m.liveStagedBytes.Add(int64(current.StagedBytes - previous.StagedBytes))
 	period.ExpiredPromiseCount += current.ExpiredPromiseCount - previous.ExpiredPromiseCount
-	period.MaxLeaderlessMs = max(period.MaxLeaderlessMs, current.MaxLeaderlessMs)
+	m.liveExpiredPromises.Add(int64(current.ExpiredPromiseCount - previous.ExpiredPromiseCount))
+	elections := summarizeElections(&previous, &current)
+	m.elections.merge(elections)
+	period.MaxLeaderlessMs = max(period.MaxLeaderlessMs, elections.MaxLeaderlessMs)
+	if current.Moves == nil {
+		m.lastStats[nodeIndex].Moves = previous.Moves
+		return
+	}
 	previousMoves := make(map[string]api.ShardMoves, len(previous.Moves))
 	for _, moves := range previous.Moves {
 		previousMoves[moves.Shard] = moves

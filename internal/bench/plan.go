@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"sunkv/internal/arrival"
-	"sunkv/internal/bench/respclient"
-	"sunkv/internal/cluster"
 	"sunkv/internal/history"
 )
 
@@ -20,67 +18,9 @@ const (
 	// followUpInterval is the mean number of writes per session probe, while another region also has demand.
 	followUpInterval = 2
 	noRegion         = -1
-	maxPartCount     = 1 << 16
 	// maxPlannedRequests bounds the memory of one load generator to about 20 GB.
 	maxPlannedRequests = 200_000_000
 )
-
-// Share selects the demand that one load generator replays. The zero value selects all of it.
-type Share struct {
-	// Region is the only region whose demand is selected, or empty for all regions.
-	Region string
-	// PartIndex selects one of PartCount disjoint sets of shards. A PartCount of 0 means 1.
-	PartIndex, PartCount int
-	// slots, if set, selects the part's shards by their slot instead of by their index.
-	slots *[cluster.SlotCount]bool
-}
-
-// FindNodeShare returns the demand that the named node serves now. A load process beside each node then needs no
-// network within a region.
-func FindNodeShare(target *Target, name string) (Share, error) {
-	index := slices.IndexFunc(target.Nodes, func(node Node) bool { return node.Name == name })
-	if index < 0 {
-		return Share{}, fmt.Errorf("node %q is not in the cluster's file", name)
-	}
-	own := target.Nodes[index]
-	share := Share{Region: own.Region, slots: new([cluster.SlotCount]bool)}
-	for _, node := range target.Nodes {
-		if node.Name == name {
-			share.PartIndex = share.PartCount
-		}
-		if node.Region == own.Region {
-			share.PartCount++
-		}
-	}
-	region := respclient.Connect([]string{own.ClientAddress})
-	defer region.Close()
-	for slot := range share.slots {
-		share.slots[slot] = region.FindAddress(uint16(slot)) == own.ClientAddress
-	}
-	if !slices.Contains(share.slots[:], true) || share.PartCount > 1 && !slices.Contains(share.slots[:], false) {
-		return Share{}, fmt.Errorf("CLUSTER SLOTS at %s gives node %s no slot or all slots: expected a healthy region of %d nodes", own.ClientAddress, name, share.PartCount)
-	}
-	return share, nil
-}
-
-func (s Share) validate(regions []string) error {
-	if s.Region != "" && !slices.Contains(regions, s.Region) {
-		return fmt.Errorf("region %q is not one of the scenario's regions %v", s.Region, regions)
-	}
-	if s.PartIndex < 0 || s.PartIndex >= max(s.PartCount, 1) || s.PartCount < 0 || s.PartCount > maxPartCount {
-		return fmt.Errorf("part %d of %d: expected a part from 1 to a count of at most %d", s.PartIndex+1, s.PartCount, maxPartCount)
-	}
-	return nil
-}
-
-func (s Share) includesRegion(region string) bool { return s.Region == "" || s.Region == region }
-
-func (s Share) includesShard(shard int, slot uint16) bool {
-	if s.slots != nil {
-		return s.slots[slot]
-	}
-	return shard%max(s.PartCount, 1) == s.PartIndex
-}
 
 // demandRow is a replayed row of demand.csv. Its times are real offsets from replay_start.
 type demandRow struct {
@@ -88,7 +28,7 @@ type demandRow struct {
 	readCount, writeCount int64
 	// arrivalStart and arrivalEnd delimit the arrival reads of the latest arrival of this shard in this region.
 	arrivalStart, arrivalEnd time.Duration
-	shard                    uint32
+	shard, replayNumber      uint32
 	region                   uint8
 	isFirstArrival           bool
 }
@@ -105,6 +45,8 @@ type request struct {
 	kind        history.Kind
 	// followUpRegion is the region in which the same session reads the key after this write, or noRegion.
 	followUpRegion int8
+	// isFirstRead marks the first read of an arrival.
+	isFirstRead bool
 }
 
 func (r *request) lag() time.Duration     { return time.Duration(r.lagMicros) * time.Microsecond }
@@ -112,7 +54,7 @@ func (r *request) latency() time.Duration { return time.Duration(r.latencyMicros
 
 // plan is the schedule of one share.
 type plan struct {
-	// rows holds the replayed rows of all shares.
+	// rows holds the replayed rows of the workload's shards, from all regions.
 	rows []demandRow
 	// requests is sorted by scheduled time.
 	requests []request
@@ -138,7 +80,7 @@ func buildPlan(w *Workload, share Share) (*plan, error) {
 	var requestCount int64
 	for index, row := range p.rows {
 		generator.rowsByShard[row.shard] = append(generator.rowsByShard[row.shard], uint32(index))
-		if share.includesRegion(w.Regions[row.region]) && share.includesShard(int(row.shard), w.shards[row.shard].slot) {
+		if share.includes(w.Regions[row.region], &w.shards[row.shard]) {
 			ownRows = append(ownRows, uint32(index))
 			requestCount += min(row.readCount, maxPlannedRequests+1) + min(row.writeCount, maxPlannedRequests+1)
 		}
@@ -151,7 +93,28 @@ func buildPlan(w *Workload, share Share) (*plan, error) {
 		generator.scheduleRow(rowIndex)
 	}
 	slices.SortFunc(p.requests, func(a, b request) int { return cmp.Compare(a.scheduled, b.scheduled) })
+	p.markFirstReads()
 	return p, nil
+}
+
+func (p *plan) isArrivalRead(scheduled *request) bool {
+	return !scheduled.kind.IsWrite() && scheduled.scheduled < p.rows[scheduled.rowIndex].arrivalEnd
+}
+
+func (p *plan) markFirstReads() {
+	type arrivalID struct {
+		shard  uint32
+		region uint8
+		start  time.Duration
+	}
+	hasRead := map[arrivalID]bool{}
+	for index := range p.requests {
+		if scheduled := &p.requests[index]; p.isArrivalRead(scheduled) {
+			row := &p.rows[scheduled.rowIndex]
+			id := arrivalID{row.shard, row.region, row.arrivalStart}
+			scheduled.isFirstRead, hasRead[id] = !hasRead[id], true
+		}
+	}
 }
 
 // readRows returns a plan without requests.
@@ -159,27 +122,23 @@ func readRows(w *Workload) (*plan, error) {
 	p := &plan{isMultiRegion: make([]bool, len(w.Shards))}
 	detectors := make([]arrival.Detector, len(w.Shards))
 	measuredRegions := make([]string, len(w.Shards))
-	for row, err := range w.ReadDemand() {
-		if err != nil {
-			return nil, err
-		}
-		shard, _ := w.ShardIndex(row.Shard)
-		region := slices.Index(w.Regions, row.Region)
+	return p, w.visitDemand(nil, func(row *indexedRow) error {
+		shard, region := row.shard, row.region
 		latest, _ := detectors[shard].ObserveRow(region, row.Start, row.End())
-		if row.Start.Before(w.ReplayStart) || !row.Start.Before(w.ReplayEnd) || row.Reads+row.Writes == 0 {
-			continue
+		if !w.isReplayed(&row.Row) {
+			return nil
 		}
 		p.rows = append(p.rows, demandRow{
 			start: w.ToRealOffset(row.Start), end: w.ToRealOffset(row.End()), readCount: row.Reads, writeCount: row.Writes,
 			arrivalStart: w.ToRealOffset(latest.Start), arrivalEnd: w.ToRealOffset(latest.Start.Add(arrival.Window)),
-			isFirstArrival: latest.IsFirst, shard: uint32(shard), region: uint8(region),
+			isFirstArrival: latest.IsFirst, shard: uint32(shard), replayNumber: row.replayNumber, region: uint8(region),
 		})
 		if row.End().After(w.MeasureStart) {
 			measuredRegions[shard] = cmp.Or(measuredRegions[shard], w.Regions[region])
 			p.isMultiRegion[shard] = p.isMultiRegion[shard] || measuredRegions[shard] != row.Region
 		}
-	}
-	return p, nil
+		return nil
+	})
 }
 
 type requestGenerator struct {
@@ -191,7 +150,7 @@ type requestGenerator struct {
 
 func (g *requestGenerator) scheduleRow(rowIndex uint32) {
 	w, row := g.workload, &g.plan.rows[rowIndex]
-	random := rand.New(rand.NewPCG(uint64(w.Seed), uint64(rowIndex)))
+	random := rand.New(rand.NewPCG(uint64(w.Seed), uint64(row.replayNumber)))
 	replayDuration := w.ReplayDuration()
 	for number := range row.readCount + row.writeCount {
 		next := request{rowIndex: rowIndex, followUpRegion: noRegion}

@@ -57,11 +57,17 @@ func (r *Report) Print(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 3, ' ', 0)
 	fmt.Fprintf(table, "\nScenario %s, seed %d, %s of data, policy %s\n\n", r.Scenario, r.Seed, formatMegabytes(uint64(r.DataBytes)), r.Policy)
 	header, rows := "metric\ttotal", r.formatRows()
-	for day := 0; day < len(r.Days) && len(r.Days) > 1; day++ {
-		header += fmt.Sprintf("\tday %d", day+1)
-		for index, row := range r.Days[day].formatRows() {
+	addColumn := func(title string, metrics *Metrics) {
+		header += "\t" + title
+		for index, row := range metrics.formatRows() {
 			rows[index][1] += "\t" + row[1]
 		}
+	}
+	for day := 0; day < len(r.Days) && len(r.Days) > 1; day++ {
+		addColumn(fmt.Sprintf("day %d", day+1), &r.Days[day])
+	}
+	if r.BeforeOutages != nil {
+		addColumn("before outages", r.BeforeOutages)
 	}
 	fmt.Fprintln(table, header)
 	for _, row := range rows {
@@ -79,10 +85,37 @@ func (r *Report) Print(output io.Writer) error {
 	for _, span := range r.UnavailableSpans[:min(len(r.UnavailableSpans), maxPrintedRows)] {
 		fmt.Fprintf(table, "%s\t%s\t%.1f s\t%d\n", span.Shard, span.WriterRegion, span.StartSeconds, span.DurationMs)
 	}
+	r.printFailovers(table)
 	r.printErrors(table)
+	r.printMissingLoad(table)
 	r.printLagWarning(table)
 	r.printCheck(table)
 	return table.Flush()
+}
+
+func (r *Report) printFailovers(table io.Writer) {
+	if len(r.Failovers) > 0 {
+		fmt.Fprintln(table, "\noutage of\treplay time\telections\tmax_leaderless_ms\tled at the end\tother requests\tfailed\tlast_failure_ms\tmax_latency_ms")
+	}
+	for _, failover := range r.Failovers {
+		fmt.Fprintf(table, "%s\t%.1f s\t%d\t%d\t%d of %d\t%d\t%d\t%d\t%d\n", failover.Target, failover.StartSeconds, failover.ElectionCount,
+			failover.MaxLeaderlessMs, failover.Seconds[len(failover.Seconds)-1].LeaderCount, r.Check.ShardCount,
+			failover.RequestCount, failover.ErrorCount, failover.LastFailureMs, failover.MaxLatencyMs)
+	}
+}
+
+func (r *Report) printMissingLoad(output io.Writer) {
+	if len(r.MissingShares) > 0 {
+		fmt.Fprintf(output, "\n%d load processes left no record: %s. No metric has their requests, and the check left out %d shards that they may have written.\n",
+			len(r.MissingShares), strings.Join(r.MissingShares, ", "), r.Check.ExcludedShardCount)
+	}
+	var lateCount, skippedCount int64
+	for _, share := range r.Shares {
+		lateCount, skippedCount = lateCount+min(share.SkippedRequestCount, 1), skippedCount+share.SkippedRequestCount
+	}
+	if lateCount > 0 {
+		fmt.Fprintf(output, "\n%d load processes started late, and did not send %d requests.\n", lateCount, skippedCount)
+	}
 }
 
 func (r *Report) printErrors(table io.Writer) {

@@ -32,6 +32,21 @@ func (w *Workload) listCanaryWriters() []canaryWriter {
 	return writers
 }
 
+func (w *Workload) findSessionCanary(region int) int {
+	return slices.IndexFunc(w.listCanaries(), func(canary shardLayout) bool { return canary.homeRegion == region })
+}
+
+// listWrittenCanaries returns the canaries to which the probes of region write.
+func (w *Workload) listWrittenCanaries(region int) []int {
+	canaries := []int{w.findSessionCanary(region)}
+	for _, writer := range w.listCanaryWriters() {
+		if writer.Region == region {
+			canaries = append(canaries, writer.Canary)
+		}
+	}
+	return canaries
+}
+
 // startProbes starts the canary writers and the session probes of the share's regions, if it is their first part.
 func (g *generator) startProbes(ctx context.Context) {
 	if g.share.PartIndex != 0 {
@@ -47,8 +62,7 @@ func (g *generator) startProbes(ctx context.Context) {
 	}
 	for region, name := range w.Regions {
 		if g.share.includesRegion(name) {
-			index := slices.IndexFunc(w.listCanaries(), func(canary shardLayout) bool { return canary.homeRegion == region })
-			g.inFlight.Go(func() { g.runSession(ctx, uint32(len(w.Shards)+index), region) })
+			g.inFlight.Go(func() { g.runSession(ctx, uint32(len(w.Shards)+w.findSessionCanary(region)), region) })
 		}
 	}
 }

@@ -79,8 +79,48 @@ func runTaskQueues[T any](ctx context.Context, progress *Progress, title string,
 	return context.Cause(ctx)
 }
 
+// liveCounters feed the progress lines.
+type liveCounters struct {
+	mutex            sync.Mutex
+	progress         loadProgress
+	requestsByRegion [maxRegionCount]atomic.Int64
+}
+
+func (l *liveCounters) addSample(current sample) {
+	l.requestsByRegion[current.row.region].Add(1)
+	counts, total := current.count(), &l.progress.WarmUp
+	if current.isMeasured {
+		total = &l.progress.Measured
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	total.merge(&counts)
+}
+
+func (l *liveCounters) copyProgress() loadProgress {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.progress
+}
+
+// describeRequests describes the counts of one progressInterval.
+func (c *counters) describeRequests() string {
+	text := fmt.Sprintf("%6.0f requests/s  slow reads %6.2f%%  errors %d", float64(c[requestCounter]+c[faultedCounter])/progressInterval.Seconds(),
+		100*divide(c[slowReadCounter], c[readCounter]), c[errorCounter])
+	if c[faultedCounter] > 0 {
+		text += fmt.Sprintf("  faulted %d", c[faultedCounter])
+	}
+	return text
+}
+
+func (c *counters) describeHeadline() string {
+	return fmt.Sprintf("slow arrival reads %s of %d  ready %s  errors %d", formatPercent(divide(c[slowArrivalReadCounter], c[arrivalReadCounter])),
+		c[arrivalReadCounter], formatPercent(divide(c[readyArrivalCounter], c[arrivalCounter])), c[errorCounter])
+}
+
 // reportReplay prints the load of the last interval until the returned function is called.
 func (g *generator) reportReplay(progress *Progress, describeCluster func() string) (stop func()) {
+	var recent, previousTotal counters
 	return startTicker(func() {
 		offset := time.Since(g.origin)
 		if offset < 0 {
@@ -96,9 +136,11 @@ func (g *generator) reportReplay(progress *Progress, describeCluster func() stri
 		if offset < g.workload.ToRealOffset(g.workload.MeasureStart) {
 			phase = "warm-up"
 		}
-		progress.Printf("%7s  %s UTC  %6.0f requests/s, most from %-10s slow reads %6.2f%%  errors %d%s",
-			phase, g.workload.toScenarioTime(offset).UTC().Format("Mon 15:04"),
-			float64(g.live.requestCount.Swap(0))/min(offset, progressInterval).Seconds(), busiestRegion,
-			100*divide(g.live.slowReadCount.Swap(0), g.live.readCount.Swap(0)), g.live.errorCount.Swap(0), describeCluster())
+		current := g.live.copyProgress()
+		total := current.WarmUp
+		total.merge(&current.Measured)
+		recent, previousTotal = total.subtract(&previousTotal), total
+		progress.Printf("%7s  %s UTC  most from %-10s %s%s",
+			phase, g.workload.toScenarioTime(offset).UTC().Format("Mon 15:04"), busiestRegion, recent.describeRequests(), describeCluster())
 	})
 }

@@ -5,13 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/klauspost/compress/zstd"
 )
 
 const (
-	recordVersion   = 1
+	recordVersion   = 2
 	coordinatorRole = "coordinator"
 	loadRole        = "load"
 )
@@ -26,10 +27,18 @@ type recordHeader struct {
 func (w *Workload) computeFingerprint() uint64 {
 	digest := xxhash.New()
 	fmt.Fprintln(digest, w.Name, w.Seed, w.Regions, w.DaySeconds, w.ReplayStart.Unix(), w.MeasureStart.Unix(), w.ReplayEnd.Unix())
-	for _, shard := range w.shards {
-		fmt.Fprintln(digest, shard)
-	}
+	fmt.Fprintln(digest, w.shardCount, w.dataBytes, w.ValueBytes, len(w.listCanaries()), w.Faults)
 	return digest.Sum64()
+}
+
+func listRecords(directory string) (paths []string, err error) {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) == recordExtension {
+			paths = append(paths, filepath.Join(directory, entry.Name()))
+		}
+	}
+	return paths, err
 }
 
 // writeRecord creates the file before it calls produce, so that a bad path fails before a long replay and not after.

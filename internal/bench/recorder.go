@@ -26,7 +26,7 @@ func NewRecorder(nodes []Node, regions, shardNames []string, valueBytes int) (*R
 	workload := &Workload{Scenario: &scenario.Scenario{}}
 	workload.Regions = regions
 	for index, name := range shardNames {
-		workload.addShard(name, index%len(regions), max(valueBytes, minValueBytes), 0, 0)
+		workload.addShard(name, uint32(index), index%len(regions), max(valueBytes, minValueBytes), 0, 0)
 	}
 	connected, err := connectClient(workload, &Target{Nodes: nodes})
 	if err != nil {

@@ -20,6 +20,8 @@ type recorder struct {
 	// origin is when the replay starts. It has a monotonic reading.
 	origin time.Time
 	log    *history.Log
+	// isRecorded tells for each shard whether its operations enter log, or is nil if all do.
+	isRecorded []bool
 }
 
 // performOperation sends operation once from its region, completes it and records it.
@@ -34,7 +36,7 @@ func (r *recorder) performOperation(operation *history.Operation) (nodeIndex int
 		err = codec.decodeReply(operation)
 	}
 	operation.Outcome = classifyError(err)
-	r.log.Add(*operation)
+	r.recordOperation(operation)
 	operation.Entries = nil
 	return nodeIndex, err
 }
@@ -44,8 +46,9 @@ type generator struct {
 	recorder
 	share Share
 	plan  *plan
-	// faultDelays is the coordinator's FaultDelays, or nil if the coordinator is another process.
-	faultDelays []time.Duration
+	// outages follow the schedule, unless the coordinator is in this process and has finished.
+	outages      outageList
+	measureStart time.Duration
 
 	inFlight                 sync.WaitGroup
 	writeCount, sessionCount atomic.Uint64
@@ -55,15 +58,9 @@ type generator struct {
 	canarySuccesses          map[canaryWriter][]time.Duration
 }
 
-// liveCounters feed the progress lines. They include warm-up and faulted requests.
-type liveCounters struct {
-	requestCount, readCount, slowReadCount, errorCount atomic.Int64
-	requestsByRegion                                   [maxRegionCount]atomic.Int64
-}
-
 // replay sends every request at its scheduled time, whatever became of the earlier ones, and waits for all replies.
 func (g *generator) replay(ctx context.Context) error {
-	if g.share.slots != nil {
+	if g.share.Slots != nil {
 		// One processor suffices for one node's share. With more, each request wakes a second thread.
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	}
@@ -135,18 +132,10 @@ func (g *generator) sendRequest(scheduled *request) {
 	scheduled.nodeIndex = int16(nodeIndex)
 	scheduled.lagMicros = uint32((operation.Call - scheduled.scheduled).Microseconds())
 	scheduled.latencyMicros = uint32((operation.Return - scheduled.scheduled).Microseconds())
-	g.live.requestCount.Add(1)
-	g.live.requestsByRegion[region].Add(1)
 	if err != nil {
 		scheduled.errorNumber = g.errors.internError(err)
-		g.live.errorCount.Add(1)
 	}
-	if !scheduled.kind.IsWrite() {
-		g.live.readCount.Add(1)
-		if scheduled.isSlow() {
-			g.live.slowReadCount.Add(1)
-		}
-	}
+	g.live.addSample(g.newSample(scheduled))
 	if operation.Session != 0 && err == nil {
 		g.readInSession(&operation, int(scheduled.followUpRegion))
 	}

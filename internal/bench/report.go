@@ -95,8 +95,10 @@ type UnavailableSpan struct {
 type CheckSummary struct {
 	ShardCount        int `json:"shard_count"`
 	CheckedShardCount int `json:"checked_shard_count"`
-	OperationCount    int `json:"operation_count"`
-	KeyCount          int `json:"key_count"`
+	// ExcludedShardCount counts the recorded shards that were not checked, because a missing share may have written to them.
+	ExcludedShardCount int `json:"excluded_shard_count"`
+	OperationCount     int `json:"operation_count"`
+	KeyCount           int `json:"key_count"`
 	// UncheckedKeyCount counts keys on which the check reached no verdict. Any value but 0 fails the run.
 	UncheckedKeyCount int `json:"unchecked_key_count"`
 	// FinalReadError is why the final reads are incomplete, if they are. It fails the run.
@@ -119,6 +121,21 @@ type Report struct {
 	// UnavailableSpans is sorted by duration, longest first.
 	UnavailableSpans []UnavailableSpan `json:"unavailable_spans"`
 	Series           []SeriesPoint     `json:"series"`
+	// BeforeOutages covers the measured requests that had their reply or their timeout before the first outage.
+	BeforeOutages *Metrics   `json:"before_outages,omitempty"`
+	Failovers     []Failover `json:"failovers,omitempty"`
+	// Shares describes each load process. No metric includes MissingShares, which left no record.
+	Shares        []ShareSummary `json:"shares"`
+	MissingShares []string       `json:"missing_shares,omitempty"`
+}
+
+// ShareSummary counts the measured requests of one load process.
+type ShareSummary struct {
+	Name string `json:"name"`
+	ReadCounts
+	ErrorCount int64 `json:"error_count"`
+	// SkippedRequestCount counts the requests that were due before a late process started, in the warm-up too.
+	SkippedRequestCount int64 `json:"skipped_request_count"`
 }
 
 // Err returns nil only if the check was complete and found no violation.
@@ -129,6 +146,9 @@ func (r *Report) Err() error {
 	}
 	if r.Check.UncheckedKeyCount > 0 {
 		problems = append(problems, fmt.Errorf("%d keys could not be checked", r.Check.UncheckedKeyCount))
+	}
+	if len(r.MissingShares) > 0 {
+		problems = append(problems, fmt.Errorf("the records of %d load processes are missing", len(r.MissingShares)))
 	}
 	if r.Check.FinalReadError != "" {
 		problems = append(problems, errors.New(r.Check.FinalReadError))
@@ -194,13 +214,14 @@ func (p *clusterPeriod) addTo(metrics *Metrics) {
 
 // buildReport computes everything but the results of the history check.
 func buildReport(w *Workload, observed *clusterRecord, loads []*loadRecord) *Report {
-	merged := newTally(w)
+	merged, report := newTally(w), &Report{Scenario: w.Name, Seed: w.Seed, Policy: observed.Policy, DataBytes: w.dataBytes}
 	for _, load := range loads {
 		merged.merge(load.Tally)
-	}
-	report := &Report{Scenario: w.Name, Seed: w.Seed, Policy: observed.Policy}
-	for _, shard := range w.Shards {
-		report.DataBytes += shard.SizeBytes
+		var counts counters
+		for _, day := range load.Tally.Days {
+			counts.merge(&day.Counters)
+		}
+		report.Shares = append(report.Shares, ShareSummary{load.Share.formatName(), counts.selectReadCounts(), counts[errorCounter], load.SkippedRequestCount})
 	}
 	var total dayTally
 	for day := range merged.Days {
@@ -212,6 +233,10 @@ func buildReport(w *Workload, observed *clusterRecord, loads []*loadRecord) *Rep
 		report.Days = append(report.Days, computeMetrics(&merged.Days[day], periods))
 	}
 	report.Metrics = computeMetrics(&total, observed.Periods)
+	if len(w.listOutages(nil)) > 0 {
+		report.BeforeOutages = new(computeMetrics(&merged.BeforeOutages, observed.BeforeOutages))
+		report.Failovers = listFailovers(w, observed, merged.Seconds)
+	}
 	report.addBreakdowns(w, merged)
 	report.addUnavailability(w, observed, loads)
 	return report
@@ -244,12 +269,18 @@ func (r *Report) addUnavailability(w *Workload, observed *clusterRecord, loads [
 			successes = append(successes, load.CanarySuccesses[writer]...)
 		}
 		region := w.Regions[writer.Region]
-		regionNodes := slices.DeleteFunc(slices.Clone(observed.Nodes), func(node Node) bool { return node.Region != region })
+		if !slices.ContainsFunc(loads, func(load *loadRecord) bool { return load.Share.PartIndex == 0 && load.Share.includesRegion(region) }) {
+			continue // The writer's share is missing.
+		}
+		regionNodes := (&Target{Nodes: observed.Nodes}).listRegionNodes(region)
 		health := canaryHealth{outages, observed.CanaryVoters[writer.Canary], regionNodes}
 		health.findUnavailableSpans(successes, days.origin, w.ReplayDuration(), func(from, to time.Duration) {
 			day := &r.Days[days.findPeriod(from)]
 			day.MaxUnavailableMs = max(day.MaxUnavailableMs, (to - from).Milliseconds())
 			r.MaxUnavailableMs = max(r.MaxUnavailableMs, day.MaxUnavailableMs)
+			if r.BeforeOutages != nil {
+				r.BeforeOutages.MaxUnavailableMs = max(r.BeforeOutages.MaxUnavailableMs, (min(to, outages.findQuietEnd()) - from).Milliseconds())
+			}
 			if to-from >= 3*canaryInterval {
 				spans = append(spans, UnavailableSpan{w.listCanaries()[writer.Canary].name, region, from.Seconds(), (to - from).Milliseconds()})
 			}
@@ -263,6 +294,9 @@ func (r *Report) addCheckResult(w *Workload, result history.Result) {
 	r.ViolationCount = len(result.Violations)
 	for _, violation := range result.Violations {
 		r.Days[w.newDayClock().findPeriod(violation.Time)].ViolationCount++
+		if r.BeforeOutages != nil && violation.Time < w.listOutages(nil).findQuietEnd() {
+			r.BeforeOutages.ViolationCount++
+		}
 	}
 	r.Check.OperationCount, r.Check.KeyCount, r.Check.UncheckedKeyCount = result.OperationCount, result.KeyCount, len(result.Unchecked)
 	findings := slices.Concat(result.Violations, result.Unchecked)

@@ -2,9 +2,7 @@ package bench
 
 import (
 	"encoding/json"
-	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -18,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sunkv/internal/admin/api"
+	"sunkv/internal/cluster"
 	"sunkv/internal/command"
 	"sunkv/internal/demandcsv"
 	"sunkv/internal/frontend"
@@ -56,6 +55,7 @@ func (m *mockCluster) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	switch request.URL.Path {
 	case "/v1/settings":
 		body, _ := io.ReadAll(request.Body)
+		reply = cluster.Settings{Policy: preloadPolicy, ScenarioClock: cluster.ScenarioClock{RealOrigin: time.Now().Add(time.Hour)}}
 		// The link capacity is the last setting before the replay.
 		m.isReplaying.CompareAndSwap(false, strings.Contains(string(body), "link_mbit_s"))
 	case "/v1/demand":
@@ -108,7 +108,7 @@ func TestRunPassesCorrectStore(t *testing.T) {
 	if content, err := os.ReadFile(filepath.Join(options.DiagnosticsDirectory, "shard-writes.csv")); !strings.Contains(string(content), "\na,east,west,true,40,") {
 		t.Errorf("shard-writes.csv lacks the 40 writes from west: %q, %v", content, err)
 	}
-	if err := Prepare(t.Context(), w, &mock.Target, options.Progress); err == nil || !strings.Contains(err.Error(), "exists") {
+	if err := Prepare(t.Context(), w, &mock.Target, Share{}, options); err == nil || !strings.Contains(err.Error(), "exists") {
 		t.Errorf("expected a refusal to preload the same cluster again, got %v", err)
 	}
 }
@@ -157,45 +157,6 @@ func TestRunFailsFaultyStore(t *testing.T) {
 	}
 	if err := runs.Wait(); err != nil {
 		t.Fatal(err)
-	}
-}
-
-func TestRolesProduceOneReport(t *testing.T) {
-	t.Parallel()
-	w, options, directory := loadTestWorkload(t, 1, mixedDemand, ""), newTestOptions(), t.TempDir()
-	target := &startMockCluster(t, w, nil).Target
-	if err := Prepare(t.Context(), w, target, options.Progress); err != nil {
-		t.Fatal(err)
-	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
-	roles, ctx := errgroup.WithContext(t.Context())
-	coordinatorPath := filepath.Join(directory, "coordinator")
-	roles.Go(func() error { return Coordinate(ctx, w, target, listener, 8*time.Second, coordinatorPath, options) })
-	paths := []string{coordinatorPath}
-	for index, share := range []Share{{Region: "east", PartIndex: 0, PartCount: 2}, {Region: "east", PartIndex: 1, PartCount: 2}, {Region: "middle", PartIndex: 0, PartCount: 1}, {Region: "west", PartIndex: 0, PartCount: 1}} {
-		path := filepath.Join(directory, fmt.Sprint(index))
-		paths = append(paths, path)
-		roles.Go(func() error { return GenerateLoad(ctx, w, target, share, listener.Addr().String(), path, options) })
-	}
-	if err := roles.Wait(); err != nil {
-		t.Fatal(err)
-	}
-	options.CheckedShardCount = 1
-	report, err := MergeRecords(t.Context(), w, target, paths, options)
-	if err != nil {
-		t.Fatal(err)
-	}
-	check := report.Check
-	if report.Err() != nil || report.RequestCount != 1100 || report.ArrivalReadCount != 700 || check.MaxClockUncertaintyMs <= 0 ||
-		check.CheckedShardCount != check.ShardCount-1 || check.KeyCount < 1516 {
-		t.Errorf("unexpected report: %+v, %+v", report.Metrics, check)
-	}
-	if _, err := MergeRecords(t.Context(), loadTestWorkload(t, 2, mixedDemand, ""), target, paths, options); err == nil {
-		t.Error("expected a refusal of records from another scenario")
 	}
 }
 

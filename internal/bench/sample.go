@@ -16,37 +16,29 @@ import (
 // earlyArrivalWindow separates a lease that came slightly late from one that did not come in time at all.
 const earlyArrivalWindow = 10 * time.Minute
 
-type arrivalID struct {
-	shard  uint32
-	region uint8
-	start  time.Duration
+// newSample describes a request that has returned, without its error's text and its cause.
+func (g *generator) newSample(sent *request) sample {
+	w, row := g.workload, &g.plan.rows[sent.rowIndex]
+	node := Node{Region: w.Regions[row.region]}
+	if sent.nodeIndex >= 0 {
+		node = g.nodes[row.region][sent.nodeIndex]
+	}
+	return sample{
+		request: sent, row: row, key: g.plan.findKey(sent), floor: w.nearestRoundTrips[row.region],
+		isMeasured: sent.scheduled >= g.measureStart, isFaulted: g.outages.isFaulted(node, sent.scheduled, sent.scheduled+sent.latency()),
+		isMultiRegion: g.plan.isMultiRegion[row.shard], isArrivalRead: g.plan.isArrivalRead(sent),
+	}
 }
 
 // listSamples yields the replayed requests in scheduled order. The sample is reused between iterations.
 func (g *generator) listSamples() iter.Seq[*sample] {
 	return func(yield func(*sample) bool) {
-		w, outages, writes := g.workload, g.workload.listOutages(g.faultDelays), g.plan.indexWrites()
-		measureStart := w.ToRealOffset(w.MeasureStart)
-		arrivalHasRead := map[arrivalID]bool{}
+		w, writes := g.workload, g.plan.indexWrites()
 		var current sample
 		for index := range g.plan.requests {
 			sent := &g.plan.requests[index]
-			row := &g.plan.rows[sent.rowIndex]
-			node := Node{Region: w.Regions[row.region]}
-			if sent.nodeIndex >= 0 {
-				node = g.nodes[row.region][sent.nodeIndex]
-			}
-			current = sample{
-				request: sent, row: row, key: g.plan.findKey(sent), floor: w.nearestRoundTrips[row.region],
-				errorText: g.errors.findText(sent.errorNumber), isMeasured: sent.scheduled >= measureStart,
-				isFaulted:     outages.isFaulted(node, sent.scheduled, sent.scheduled+sent.latency()),
-				isMultiRegion: g.plan.isMultiRegion[row.shard],
-				isArrivalRead: !sent.kind.IsWrite() && sent.scheduled < row.arrivalEnd,
-			}
-			if current.isArrivalRead {
-				id := arrivalID{row.shard, row.region, row.arrivalStart}
-				current.isFirstRead, arrivalHasRead[id] = !arrivalHasRead[id], true
-			}
+			current = g.newSample(sent)
+			current.errorText = g.errors.findText(sent.errorNumber)
 			if !sent.kind.IsWrite() && sent.isSlow() {
 				current.hasWriteRace = overlapsWrite(writes[current.key], sent)
 				current.cause = current.classifySlowRead(w)

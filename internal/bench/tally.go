@@ -37,6 +37,13 @@ func (c *counters) merge(other *counters) {
 	}
 }
 
+func (c *counters) subtract(other *counters) (difference counters) {
+	for index, value := range other {
+		difference[index] = c[index] - value
+	}
+	return difference
+}
+
 // The indexes of dayTally.Histograms.
 const (
 	readHistogram = iota
@@ -51,6 +58,22 @@ const maxHistogramValue = time.Hour
 // newHistogram returns a histogram of microseconds with three significant digits.
 func newHistogram() *hdrhistogram.Histogram {
 	return hdrhistogram.New(1, maxHistogramValue.Microseconds(), 3)
+}
+
+type histogramSet [histogramCount]*hdrhistogram.Histogram
+
+func newHistogramSet() *histogramSet {
+	var set histogramSet
+	for index := range set {
+		set[index] = newHistogram()
+	}
+	return &set
+}
+
+func (s *histogramSet) exportTo(day *dayTally) {
+	for index, histogram := range s {
+		day.Histograms[index] = histogram.Export()
+	}
 }
 
 type dayTally struct {
@@ -73,6 +96,10 @@ func (d *dayTally) merge(other *dayTally) {
 // tally sums up the requests of one or more shares.
 type tally struct {
 	Days []dayTally
+	// BeforeOutages has no requests if the scenario has no outage.
+	BeforeOutages dayTally
+	// Seconds holds each second of each failover.
+	Seconds map[failoverSecondID]*RequestSummary
 	// Series covers the warm-up too.
 	Series []counters
 	// SlowReadCauses has the slow read counters of each cause, and Errors the error and faulted counters of each text.
@@ -82,29 +109,33 @@ type tally struct {
 func newTally(w *Workload) *tally {
 	return &tally{
 		Days: make([]dayTally, w.newDayClock().count), Series: make([]counters, w.newPeriodClock(w.ReplayStart, seriesStep).count),
-		SlowReadCauses: map[string]*counters{}, Errors: map[string]*counters{},
+		SlowReadCauses: map[string]*counters{}, Errors: map[string]*counters{}, Seconds: map[failoverSecondID]*RequestSummary{},
 	}
 }
 
-func findCounters(table map[string]*counters, name string) *counters {
-	if table[name] == nil {
-		table[name] = new(counters)
+func findOrAdd[K comparable, V any](table map[K]*V, key K) *V {
+	if table[key] == nil {
+		table[key] = new(V)
 	}
-	return table[name]
+	return table[key]
 }
 
 func (t *tally) merge(other *tally) {
 	for index := range t.Days {
 		t.Days[index].merge(&other.Days[index])
 	}
+	t.BeforeOutages.merge(&other.BeforeOutages)
+	for id, summary := range other.Seconds {
+		findOrAdd(t.Seconds, id).merge(summary)
+	}
 	for index := range t.Series {
 		t.Series[index].merge(&other.Series[index])
 	}
 	for cause, counts := range other.SlowReadCauses {
-		findCounters(t.SlowReadCauses, cause).merge(counts)
+		findOrAdd(t.SlowReadCauses, cause).merge(counts)
 	}
 	for text, counts := range other.Errors {
-		findCounters(t.Errors, text).merge(counts)
+		findOrAdd(t.Errors, text).merge(counts)
 	}
 }
 
@@ -114,10 +145,10 @@ type sample struct {
 	row *demandRow
 	key history.Key
 	// floor is the round trip from the request's region to the nearest other.
-	floor                                    time.Duration
-	errorText, cause                         string
-	isMeasured, isFaulted, isMultiRegion     bool
-	isArrivalRead, isFirstRead, hasWriteRace bool
+	floor                                time.Duration
+	errorText, cause                     string
+	isMeasured, isFaulted, isMultiRegion bool
+	isArrivalRead, hasWriteRace          bool
 }
 
 // countedLatency keeps a request that fails quickly from improving a metric.
@@ -164,40 +195,42 @@ func (s *sample) count() (counts counters) {
 func (g *generator) tallySamples() *tally {
 	w := g.workload
 	result, days, steps := newTally(w), w.newDayClock(), w.newPeriodClock(w.ReplayStart, seriesStep)
-	histograms := make([][histogramCount]*hdrhistogram.Histogram, days.count)
+	histograms, quietHistograms, quietEnd := make([]*histogramSet, days.count), newHistogramSet(), g.outages.findQuietEnd()
 	for day := range histograms {
-		for index := range histogramCount {
-			histograms[day][index] = newHistogram()
-		}
+		histograms[day] = newHistogramSet()
 	}
 	for current := range g.listSamples() {
 		counts := current.count()
 		result.Series[steps.findPeriod(current.scheduled)].merge(&counts)
+		result.addFailoverSample(g.outages, current)
 		if !current.isMeasured {
 			continue
 		}
 		day := days.findPeriod(current.scheduled)
 		result.Days[day].Counters.merge(&counts)
 		if current.errorText != "" {
-			findCounters(result.Errors, maskNumbers(current.errorText)).merge(&counts)
+			findOrAdd(result.Errors, maskNumbers(current.errorText)).merge(&counts)
 		}
 		if current.isFaulted {
 			continue
 		}
 		if current.cause != "" {
-			findCounters(result.SlowReadCauses, current.cause).merge(&counts)
+			findOrAdd(result.SlowReadCauses, current.cause).merge(&counts)
 		}
-		current.recordLatency(&histograms[day])
+		current.recordLatency(histograms[day])
+		if current.scheduled < quietEnd {
+			result.BeforeOutages.Counters.merge(&counts)
+			current.recordLatency(quietHistograms)
+		}
 	}
 	for day := range histograms {
-		for index, histogram := range histograms[day] {
-			result.Days[day].Histograms[index] = histogram.Export()
-		}
+		histograms[day].exportTo(&result.Days[day])
 	}
+	quietHistograms.exportTo(&result.BeforeOutages)
 	return result
 }
 
-func (s *sample) recordLatency(histograms *[histogramCount]*hdrhistogram.Histogram) {
+func (s *sample) recordLatency(histograms *histogramSet) {
 	record := func(index int, value time.Duration) {
 		_ = histograms[index].RecordValue(min(value, maxHistogramValue).Microseconds()) // It fails only beyond that maximum.
 	}

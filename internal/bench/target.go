@@ -75,6 +75,17 @@ func (t *Target) groupByRegion(regions []string) ([][]Node, error) {
 	return groups, nil
 }
 
+func (t *Target) listRegionNodes(region string) []Node {
+	return slices.DeleteFunc(slices.Clone(t.Nodes), func(node Node) bool { return node.Region != region })
+}
+
+func listClientAddresses(nodes []Node) (addresses []string) {
+	for _, node := range nodes {
+		addresses = append(addresses, node.ClientAddress)
+	}
+	return addresses
+}
+
 // estimateCoreCount sizes the preload's concurrency.
 func (t *Target) estimateCoreCount() int {
 	if t.local != nil {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"sunkv/internal/cluster"
+	"sunkv/internal/demandcsv"
 	"sunkv/internal/history"
 	"sunkv/internal/scenario"
 )
@@ -37,21 +38,38 @@ type Workload struct {
 	*scenario.Scenario
 	// shards holds the scenario's shards, then the canaries.
 	shards []shardLayout
+	// shardCount and dataBytes describe the whole scenario.
+	shardCount int
+	dataBytes  int64
+	// pack is set for a packed scenario. Its workload has only the shards of packedSlots, and their checkRanks.
+	pack        *packReader
+	packedSlots slotSet
+	checkRanks  []uint32
 	// nearestRoundTrips holds each region's round trip to the nearest other region.
 	nearestRoundTrips []time.Duration
 }
 
 type shardLayout struct {
-	name                    string
+	name string
+	// number is the shard's index in a workload with all shards. Values and records depend on it.
+	number                  uint32
 	slot                    uint16
 	homeRegion              int
 	valueBytes              int
 	stringCount, entryCount int
 }
 
-// LoadWorkload reads the scenario in directory.
+// LoadWorkload reads the scenario in directory. Of a packed one, each role reads the shards that it needs later.
 func LoadWorkload(directory string) (*Workload, error) {
-	loaded, err := scenario.Load(directory)
+	pack, err := openPack(directory)
+	if err != nil {
+		return nil, err
+	}
+	load := scenario.Load
+	if pack != nil {
+		load = scenario.LoadWithoutShards
+	}
+	loaded, err := load(directory)
 	if err != nil {
 		return nil, err
 	}
@@ -61,10 +79,16 @@ func LoadWorkload(directory string) (*Workload, error) {
 	if len(loaded.Regions) > maxRegionCount {
 		return nil, fmt.Errorf("regions has %d names: expected at most %d", len(loaded.Regions), maxRegionCount)
 	}
-	w := &Workload{Scenario: loaded}
-	for _, shard := range loaded.Shards {
-		valueCount := max(int(shard.SizeBytes/int64(loaded.ValueBytes)), 1)
-		w.addShard(shard.Name, slices.Index(w.Regions, shard.HomeRegion), loaded.ValueBytes, valueCount-valueCount/2, valueCount/2)
+	w := &Workload{Scenario: loaded, shardCount: len(loaded.Shards), pack: pack}
+	if pack != nil {
+		if !slices.Equal(pack.Regions, w.Regions) || !pack.ReplayStart.Equal(w.ReplayStart) {
+			return nil, fmt.Errorf("regions or replay_start of %s changed after it was packed: pack it again", directory)
+		}
+		w.shardCount, w.dataBytes, w.packedSlots = pack.ShardCount, pack.DataBytes, newEmptySlotSet()
+	}
+	for number, shard := range loaded.Shards {
+		w.addScenarioShard(shard, uint32(number))
+		w.dataBytes += shard.SizeBytes
 	}
 	for region, regionName := range w.Regions {
 		w.nearestRoundTrips = append(w.nearestRoundTrips, w.RoundTrip(regionName, w.Regions[w.sortByDistance(region)[0]]))
@@ -73,7 +97,7 @@ func LoadWorkload(directory string) (*Workload, error) {
 			if _, exists := w.ShardIndex(name); exists {
 				return nil, fmt.Errorf("the shard name %q is reserved for a canary", name)
 			}
-			w.addShard(name, region, minValueBytes, 2, 0)
+			w.addShard(name, uint32(w.shardCount+len(w.listCanaries())), region, minValueBytes, 2, 0)
 		}
 	}
 	return w, nil
@@ -84,13 +108,54 @@ func LoadWorkload(directory string) (*Workload, error) {
 func (w *Workload) ReduceCanaries() {
 	var kept []shardLayout
 	for canaries := range slices.Chunk(w.listCanaries(), canariesPerRegion) {
+		canaries[0].number = uint32(w.shardCount + len(kept))
 		kept = append(kept, canaries[0])
 	}
 	w.shards = append(w.shards[:len(w.Shards)], kept...)
 }
 
-func (w *Workload) addShard(name string, homeRegion, valueBytes, stringCount, entryCount int) {
-	w.shards = append(w.shards, shardLayout{name, cluster.ComputeSlot(name), homeRegion, valueBytes, stringCount, entryCount})
+func (w *Workload) addShard(name string, number uint32, homeRegion, valueBytes, stringCount, entryCount int) {
+	w.shards = append(w.shards, shardLayout{name, number, cluster.ComputeSlot(name), homeRegion, valueBytes, stringCount, entryCount})
+}
+
+func (w *Workload) addScenarioShard(shard scenario.Shard, number uint32) {
+	valueCount := max(int(shard.SizeBytes/int64(w.ValueBytes)), 1)
+	w.addShard(shard.Name, number, slices.Index(w.Regions, shard.HomeRegion), w.ValueBytes, valueCount-valueCount/2, valueCount/2)
+}
+
+// indexedRow is a row of demand with the indexes of its shard and its region.
+type indexedRow struct {
+	demandcsv.Row
+	shard, region int
+	// replayNumber counts the replayed rows of all shards before this one. It seeds the row's requests.
+	replayNumber uint32
+}
+
+func (w *Workload) isReplayed(row *demandcsv.Row) bool {
+	return !row.Start.Before(w.ReplayStart) && row.Start.Before(w.ReplayEnd) && row.Reads+row.Writes > 0
+}
+
+// visitDemand calls visit with the rows of at least the workload's shards in slots, each shard's in order of their
+// start. It reuses the row, and stops at the first error.
+func (w *Workload) visitDemand(slots slotSet, visit func(*indexedRow) error) error {
+	if w.pack != nil {
+		return w.visitPackedDemand(slots, visit)
+	}
+	var indexed indexedRow
+	for row, err := range w.ReadDemand() {
+		if err != nil {
+			return err
+		}
+		indexed.Row, indexed.region = row, slices.Index(w.Regions, row.Region)
+		indexed.shard, _ = w.ShardIndex(row.Shard)
+		if err := visit(&indexed); err != nil {
+			return err
+		}
+		if w.isReplayed(&row) {
+			indexed.replayNumber++
+		}
+	}
+	return nil
 }
 
 func (w *Workload) listCanaries() []shardLayout { return w.shards[len(w.Shards):] }
@@ -161,7 +226,7 @@ func (w *Workload) appendValue(buffer []byte, key history.Key, number uint64) []
 	end := len(buffer) + w.shards[key.Shard].valueBytes
 	buffer = binary.BigEndian.AppendUint64(buffer, number)
 	var random rand.PCG
-	random.Seed(uint64(key.Shard)<<32|uint64(key.Index), number)
+	random.Seed(uint64(w.shards[key.Shard].number)<<32|uint64(key.Index), number)
 	for len(buffer) < end {
 		buffer = binary.LittleEndian.AppendUint64(buffer, random.Uint64())
 	}

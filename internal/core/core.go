@@ -276,7 +276,7 @@ func (c *Core) Stats(includeMoves bool) api.Stats {
 		ReplicaCount: replicas.ReplicaCount, LeaderCount: replicas.LeaderCount, ReadLeaseCount: replicas.ReadLeaseCount, JointCount: replicas.JointCount,
 		LeaderlessCount: replicas.LeaderlessCount, OverdueLeaderCount: replicas.OverdueLeaderCount, MaxLeaderlessMs: replicas.MaxLeaderless.Milliseconds(),
 		DegradedCount: c.Host.CountLedVoters(c.isLost), HandoffCount: replicas.HandoffCount,
-		ExpiredPromiseCount: c.Liveness.ExpiredPromiseCount(),
+		ExpiredPromiseCount: c.Liveness.ExpiredPromiseCount(), ElectionCounts: c.Host.CountElections(),
 	}
 	stats.DiskCheckWait = c.Guard.DescribeWait(nil)
 	stats.MissingShardCount, stats.MissingShardName = c.Catalog.CountMissingShards()

@@ -155,9 +155,7 @@ func TestLogSurvivesEncoding(t *testing.T) {
 		operation := markSession(newReadTail(1, 2, newEntry(uint64(index%7), 3)))
 		operation.Key = Key{Shard: index % 2, Index: index}
 		original.Add(operation)
-		if operation.Key.Shard == 0 {
-			expected = append(expected, operation)
-		}
+		expected = append(expected, operation)
 	}
 	if len(original.replies) != 7 {
 		t.Errorf("the log stores %d replies, expected the 7 distinct ones", len(original.replies))
@@ -166,11 +164,10 @@ func TestLogSurvivesEncoding(t *testing.T) {
 	if err := original.Encode(gob.NewEncoder(&buffer)); err != nil {
 		t.Fatal(err)
 	}
-	keep := func(key Key) bool { return key.Shard == 0 }
-	if _, err := DecodeLog(gob.NewDecoder(bytes.NewReader(buffer.Bytes()[:buffer.Len()-1])), keep); err == nil {
+	if _, err := DecodeLog(gob.NewDecoder(bytes.NewReader(buffer.Bytes()[:buffer.Len()-1]))); err == nil {
 		t.Error("expected an error for a truncated log")
 	}
-	decoded, err := DecodeLog(gob.NewDecoder(&buffer), keep)
+	decoded, err := DecodeLog(gob.NewDecoder(&buffer))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -126,8 +126,8 @@ func (l *Log) Encode(encoder *gob.Encoder) error {
 	return nil
 }
 
-// DecodeLog reads what Encode wrote, and keeps the operations on the keys for which keep returns true.
-func DecodeLog(decoder *gob.Decoder, keep func(Key) bool) (*Log, error) {
+// DecodeLog reads what Encode wrote.
+func DecodeLog(decoder *gob.Decoder) (*Log, error) {
 	var header logHeader
 	if err := decoder.Decode(&header); err != nil {
 		return nil, fmt.Errorf("decode log header: %w", err)
@@ -140,9 +140,7 @@ func DecodeLog(decoder *gob.Decoder, keep func(Key) bool) (*Log, error) {
 		}
 		decodedCount += len(batch)
 		for _, operation := range batch {
-			if keep(operation.Key) {
-				log.Add(operation)
-			}
+			log.Add(operation)
 		}
 	}
 	return log, nil

@@ -1,11 +1,14 @@
 package multiraft
 
 import (
+	"maps"
 	"time"
 
 	"sunkv/internal/cluster"
 	"sunkv/internal/shard"
 )
+
+const electionBucketWidth = 100 * time.Millisecond
 
 // Stats summarizes the replicas of user shards.
 type Stats struct {
@@ -29,6 +32,7 @@ type totals struct {
 	stats Stats
 	// ledCountByVoter counts the led shards, system shards included, that have a voter on each node.
 	ledCountByVoter map[cluster.NodeID]int
+	electionCounts  map[int64]int
 }
 
 func (g *group) summarize() summary {
@@ -54,10 +58,20 @@ func (t *totals) update(g *group) {
 		t.addCounts(previous, -1)
 		t.addCounts(next, 1)
 	}
+	if next.isLeader && !previous.isLeader {
+		t.addElection(g.ElectionDuration())
+	}
 	if previous.config != next.config || previous.isLeader != next.isLeader {
 		t.addVoters(previous, -1)
 		t.addVoters(next, 1)
 	}
+}
+
+func (t *totals) addElection(duration time.Duration) {
+	if t.electionCounts == nil {
+		t.electionCounts = map[int64]int{}
+	}
+	t.electionCounts[(duration.Truncate(electionBucketWidth)+electionBucketWidth).Milliseconds()]++
 }
 
 func (t *totals) addCounts(added summary, sign int) {
@@ -99,6 +113,10 @@ func (h *Host) Stats() Stats {
 	stats.MaxLeaderless = h.env.MaxLeaderless
 	return stats
 }
+
+// CountElections returns a histogram of the ElectionDuration of each election won here, handoffs and system shards
+// included. A key is a bucket's upper bound in milliseconds.
+func (h *Host) CountElections() map[int64]int { return maps.Clone(h.totals.electionCounts) }
 
 // CountLedVoters returns how many voters of the shards that this node leads, system shards included, are on a node that matches.
 func (h *Host) CountLedVoters(matches func(cluster.NodeID) bool) (count int) {

@@ -34,6 +34,7 @@ func (b *boot) newAdminServer() *admin.Server {
 	server.Handle("GET /v1/status", func(request *http.Request) (any, error) { return e.collectStatus(request.Context()) })
 	server.Handle("GET /v1/overview", e.getOverview)
 	server.Handle("GET /v1/nodes", e.listNodes)
+	server.Handle("GET /v1/slots", e.listSlots)
 	server.Handle("GET /v1/settings", e.getSettings)
 	server.Handle("PATCH /v1/settings", e.patchSettings)
 	server.Handle("POST /v1/init", e.initializeCluster)
@@ -99,6 +100,19 @@ func (e endpoints) getOverview(request *http.Request) (any, error) {
 func (e endpoints) listNodes(request *http.Request) (any, error) {
 	status, err := e.collectStatus(request.Context())
 	return api.NodeList{Nodes: status.Nodes}, err
+}
+
+func (e endpoints) listSlots(request *http.Request) (any, error) {
+	if _, err := e.checkReadiness(request); err != nil {
+		return nil, err
+	}
+	var owned api.SlotList
+	for slot := range uint16(cluster.SlotCount) {
+		if e.core.Topology.SlotOwner(e.self.Region, slot) == e.self.ID {
+			owned.Slots = append(owned.Slots, slot)
+		}
+	}
+	return owned, nil
 }
 
 func (e endpoints) getSettings(*http.Request) (any, error) {

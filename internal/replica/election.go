@@ -58,6 +58,8 @@ type election struct {
 	isFirst bool
 	// yieldsToFirst marks the other voters of a new shard, while they leave the election to that one.
 	yieldsToFirst bool
+	// wonAfter is set while the replica leads: the time from electableSince to its victory.
+	wonAfter time.Duration
 }
 
 // votingStart returns when the promises of this node's previous boot have certainly expired (rule 3).
@@ -67,6 +69,9 @@ func (r *Replica) votingStart() mono.Time { return r.env.StartedAt.Add(liveness.
 func (r *Replica) IsLeaderOverdue() bool {
 	return r.election.leaderlessSince != 0 && r.env.Now.Sub(r.election.leaderlessSince) >= leaderlessTimeout
 }
+
+// ElectionDuration returns how long a leader had known no leader, while a quorum was responsive, before it won.
+func (r *Replica) ElectionDuration() time.Duration { return r.election.wonAfter }
 
 func (r *Replica) prepareFirstElection() {
 	r.lastActive = r.env.Now
@@ -84,10 +89,12 @@ func (r *Replica) recordElectionState(oldTerm, oldLeader uint64) {
 	e, now := &r.election, r.env.Now
 	if r.leader != raft.None {
 		// Only the winner can tell. Another voter may just have been unable to hear a working leader.
+		var wonAfter time.Duration
 		if r.leader == r.id && e.electableSince != 0 {
-			r.env.MaxLeaderless = max(r.env.MaxLeaderless, now.Sub(e.electableSince))
+			wonAfter = now.Sub(e.electableSince)
+			r.env.MaxLeaderless = max(r.env.MaxLeaderless, wonAfter)
 		}
-		*e = election{}
+		*e = election{wonAfter: wonAfter}
 		return
 	}
 	if oldLeader != raft.None {

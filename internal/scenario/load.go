@@ -44,12 +44,24 @@ type Scenario struct {
 
 // Load reads and validates everything in directory but the demand.
 func Load(directory string) (*Scenario, error) {
-	s := &Scenario{Directory: directory, shardIndexes: map[string]int{}}
-	if err := s.loadConfig(); err != nil {
+	s, err := LoadWithoutShards(directory)
+	if err != nil {
 		return nil, err
 	}
-	var err error
 	if s.Shards, err = csvtable.Collect(readTable(directory, "shards", s.readShards)); err != nil {
+		return nil, err
+	}
+	if _, err = findTable(directory, "demand"); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// LoadWithoutShards reads and validates the configuration, the hints and the faults in directory.
+func LoadWithoutShards(directory string) (*Scenario, error) {
+	s := &Scenario{Directory: directory, shardIndexes: map[string]int{}}
+	err := s.loadConfig()
+	if err != nil {
 		return nil, err
 	}
 	if s.Hints, err = csvtable.Collect(readTable(directory, "hints", s.readHints)); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -59,9 +71,6 @@ func Load(directory string) (*Scenario, error) {
 		return nil, err
 	}
 	slices.SortStableFunc(s.Faults, func(a, b Fault) int { return a.Time.Compare(b.Time) })
-	if _, err = findTable(directory, "demand"); err != nil {
-		return nil, err
-	}
 	return s, nil
 }
 

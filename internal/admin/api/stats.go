@@ -29,6 +29,8 @@ type Stats struct {
 	// MaxLeaderlessMs is the longest time that a voter here knew no leader, while a quorum of its shard was
 	// responsive, before it won the election.
 	MaxLeaderlessMs int64 `json:"max_leaderless_ms"`
+	// ElectionCounts is a histogram of that time over the elections won here. A key is a bucket's upper bound in ms.
+	ElectionCounts map[int64]int `json:"election_counts,omitempty"`
 	// ExpiredPromiseCount counts the liveness promises to peers that expired.
 	ExpiredPromiseCount uint64 `json:"expired_promise_count"`
 	// DiskCheckWait says which silent node the disk guard waits for, if that keeps replicas out of service.
@@ -46,4 +48,10 @@ type ShardMoves struct {
 	Shard            string `json:"shard"`
 	HandoffCount     int    `json:"handoff_count"`
 	VoterChangeCount int    `json:"voter_change_count"`
+}
+
+// SlotList is the reply to GET /v1/slots: the slots that the node owns. Unlike CLUSTER SLOTS, it leaves out those that
+// the node serves for a suspect one.
+type SlotList struct {
+	Slots []uint16 `json:"slots"`
 }

@@ -21,9 +21,17 @@ const (
 	// RequestTimeout is how long a request waits for its reply. It is twice a node's default deadline.
 	RequestTimeout = 5 * time.Second
 
-	refreshInterval    = time.Second
-	minRefreshInterval = 50 * time.Millisecond
+	refreshTimeout = time.Second
 )
+
+// Refresh tells a Region when and where to fetch the slot map.
+type Refresh struct {
+	// Interval applies while all requests succeed. MinInterval applies after a failure, and until the first map arrives.
+	Interval, MinInterval time.Duration
+	// SourceIndex is the node that is asked first. The next one is asked if it does not answer, or if Rotates is set.
+	SourceIndex int
+	Rotates     bool
+}
 
 type slotRange struct {
 	first, last int64
@@ -46,15 +54,20 @@ type Region struct {
 // Connect returns a client for the nodes with the given client addresses. Until one of them answers CLUSTER SLOTS,
 // it sends all requests to the first. It refreshes the slot map every second and after failures, until Close.
 func Connect(addresses []string) *Region {
+	return ConnectWith(addresses, Refresh{Interval: time.Second, MinInterval: 50 * time.Millisecond, Rotates: true})
+}
+
+// ConnectWith is Connect with another schedule for the slot map.
+func ConnectWith(addresses []string, refresh Refresh) *Region {
 	r := &Region{addresses: addresses, pools: map[string]*pool{}, refreshSignal: make(chan struct{}, 1)}
 	for _, address := range addresses {
 		r.seedPools = append(r.seedPools, r.findPool(address))
 	}
-	r.ranges.Store(&[]slotRange{{0, cluster.SlotCount - 1, r.seedPools[0]}})
-	r.refreshSlots(r.seedPools[0])
+	r.ranges.Store(&[]slotRange{{0, cluster.SlotCount - 1, r.seedPools[refresh.SourceIndex]}})
+	hasMap := r.refreshSlots(r.seedPools[refresh.SourceIndex])
 	ctx, stop := context.WithCancel(context.Background())
 	r.stop = stop
-	r.refresher.Go(func() { r.refreshUntilDone(ctx) })
+	r.refresher.Go(func() { r.refreshUntilDone(ctx, refresh, hasMap) })
 	return r
 }
 
@@ -67,12 +80,11 @@ func (r *Region) Close() {
 	}
 }
 
-// OpenConnections opens count connections to each node, so that a burst of requests does not wait for handshakes.
-func (r *Region) OpenConnections(count int) error {
-	for _, nodePool := range r.seedPools {
-		if err := nodePool.openConnections(count, time.Now().Add(4*RequestTimeout)); err != nil {
-			return fmt.Errorf("open %d connections to %s: %w", count, nodePool.address, err)
-		}
+// OpenConnections opens count connections to one of the addresses given to Connect, so that a burst of requests does
+// not wait for handshakes.
+func (r *Region) OpenConnections(address string, count int) error {
+	if err := r.seedPools[slices.Index(r.addresses, address)].openConnections(count, time.Now().Add(4*RequestTimeout)); err != nil {
+		return fmt.Errorf("open %d connections to %s: %w", count, address, err)
 	}
 	return nil
 }
@@ -105,23 +117,33 @@ func (r *Region) findPool(address string) *pool {
 	return r.pools[address]
 }
 
-func (r *Region) refreshUntilDone(ctx context.Context) {
-	for index := 1; ; index++ {
+func (r *Region) refreshUntilDone(ctx context.Context, refresh Refresh, hasMap bool) {
+	for index, hasAnswered := refresh.SourceIndex, hasMap; ; {
+		interval := refresh.Interval
+		if !hasMap {
+			interval = refresh.MinInterval
+		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-r.refreshSignal:
-			time.Sleep(minRefreshInterval)
-		case <-time.After(refreshInterval):
+			time.Sleep(refresh.MinInterval)
+		case <-time.After(interval):
 		}
-		r.refreshSlots(r.seedPools[index%len(r.seedPools)])
+		if refresh.Rotates || !hasAnswered {
+			index = (index + 1) % len(r.seedPools)
+		} else {
+			index = refresh.SourceIndex
+		}
+		hasAnswered = r.refreshSlots(r.seedPools[index])
+		hasMap = hasMap || hasAnswered
 	}
 }
 
-// refreshSlots keeps the current map if the node does not answer. It uses a new connection, because a node redirects
-// with MOVED only on connections that fetched the map, and forwards on all others.
-func (r *Region) refreshSlots(source *pool) {
-	deadline := time.Now().Add(refreshInterval)
+// refreshSlots keeps the current map and returns false if the node does not answer. It uses a new connection, because a
+// node redirects with MOVED only on connections that fetched the map, and forwards on all others.
+func (r *Region) refreshSlots(source *pool) bool {
+	deadline := time.Now().Add(refreshTimeout)
 	var call Call
 	call.AddCommand("CLUSTER", 1)
 	call.AddStrings("SLOTS")
@@ -133,11 +155,14 @@ func (r *Region) refreshSlots(source *pool) {
 	if errors.Is(err, syscall.ECONNREFUSED) {
 		source.handleFailure(err)
 	}
-	if err == nil {
-		if ranges, ok := r.parseSlots(call.Tokens); ok {
-			r.ranges.Store(&ranges)
-		}
+	if err != nil {
+		return false
 	}
+	ranges, ok := r.parseSlots(call.Tokens)
+	if ok {
+		r.ranges.Store(&ranges)
+	}
+	return ok
 }
 
 // parseSlots returns false unless the reply to CLUSTER SLOTS assigns every slot once.

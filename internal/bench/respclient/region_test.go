@@ -85,7 +85,7 @@ func TestRequestDoesNotWaitBehindAnother(t *testing.T) {
 	})
 	region := Connect([]string{server.Addr().String()})
 	defer region.Close()
-	if err := region.OpenConnections(1); err != nil {
+	if err := region.OpenConnections(server.Addr().String(), 1); err != nil {
 		t.Fatal(err)
 	}
 	writeResult := make(chan error)
