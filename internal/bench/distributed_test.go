@@ -166,8 +166,8 @@ func TestResumedPreloadWritesEachValueOnce(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer c.close()
-	// These writes cover two of the four batches of shard a, under tokens that the next attempt does not repeat.
-	interrupted := preloader{client: c, creationToken: "first", windows: []*window{newWindow(1)}, wasCreatedBefore: []bool{false}}
+	// These writes cover two of the four batches of shard a.
+	interrupted := preloader{client: c, windows: []*window{newWindow(1)}, wasCreatedBefore: []bool{false}}
 	if err := errors.Join(interrupted.createShard(t.Context(), 0), interrupted.writeBatch(t.Context(), 0, 0, 2*maxBatchValueCount+1)); err != nil {
 		t.Fatal(err)
 	}

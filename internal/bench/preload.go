@@ -3,12 +3,12 @@ package bench
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"sunkv/internal/history"
@@ -19,16 +19,17 @@ const (
 	maxBatchValueCount = 800
 	// maxPreloadWorkerCount keeps the preload's connections within the usual limit of open files.
 	maxPreloadWorkerCount = 8192
-	// retryTimeout is how long a preload batch or a final read is retried. It is well below the retention of tokens.
+	// usedEntryIDText is in the reply to an XADD whose id the stream already has.
+	usedEntryIDText = "equal or smaller than the target stream top item"
+	// retryTimeout is how long a preload batch or a final read is retried.
 	retryTimeout = 2 * time.Minute
 )
 
-// preloader writes every shard's initial values from its home region.
+// preloader writes every shard's initial values from its home region. A repeated request changes nothing, because strings
+// are written with NX and entries with explicit ids. The expiry of ONCE tokens would wake every shard during the replay.
 type preloader struct {
 	*client
-	// creationToken differs from that of an earlier attempt, so that a shard which that attempt created is recognized.
-	creationToken string
-	isResuming    bool
+	isResuming bool
 	// windows holds, for each shard, the limit of the node that receives its writes.
 	windows []*window
 	// wasCreatedBefore tells for each shard whether an earlier attempt may have written some of its batches.
@@ -40,7 +41,7 @@ type preloader struct {
 // node: under shared ones, all requests would end up waiting at the slowest node, and overload it.
 func preloadShards(ctx context.Context, c *client, share Share, parallelism int, options Options) error {
 	shardCount := len(c.workload.shards)
-	p := preloader{c, rand.Text(), options.ResumesPreload, make([]*window, shardCount), make([]bool, shardCount)}
+	p := preloader{c, options.ResumesPreload, make([]*window, shardCount), make([]bool, shardCount)}
 	queues := p.groupShardsByNode(share)
 	if len(queues) == 0 {
 		return nil
@@ -81,18 +82,16 @@ func (p *preloader) groupShardsByNode(share Share) [][]uint32 {
 
 func (p *preloader) createShard(ctx context.Context, shard uint32) error {
 	defer p.windows[shard].release(1, p.windows[shard].acquire(1))
-	codec := p.beginBatch(shard, p.creationToken)
+	codec := acquireCodec(p.workload)
 	defer codecPool.Put(codec)
 	key := history.Key{Shard: shard, Index: streamCount}
-	codec.AddCommand("SET", 3)
-	codec.addKey(key)
-	codec.addValue(key, 1)
-	codec.AddStrings("NX")
-	if err := p.commitBatch(ctx, shard, codec); err != nil {
+	addInitialString(codec, key)
+	isRepeated, err := p.sendCall(ctx, shard, codec)
+	if err != nil {
 		return err
 	}
-	p.wasCreatedBefore[shard] = string(codec.Tokens[len(codec.Tokens)-1].Text) != "OK"
-	if p.wasCreatedBefore[shard] && !p.isResuming {
+	p.wasCreatedBefore[shard] = string(codec.Tokens[0].Text) != "OK"
+	if p.wasCreatedBefore[shard] && !p.isResuming && !isRepeated {
 		return fmt.Errorf("key %s exists: a scenario needs a cluster without its shards, unless `bench prepare --resume` completes them", p.workload.formatKey(key))
 	}
 	return nil
@@ -111,7 +110,7 @@ func (p *preloader) fillShard(ctx context.Context, shard uint32) error {
 	return nil
 }
 
-// writeBatch writes the shard's values from first up to end. Strings come first, then entries in turn per stream.
+// writeBatch writes the shard's values from first up to end, atomically.
 func (p *preloader) writeBatch(ctx context.Context, shard uint32, first, end int) error {
 	layout := &p.workload.shards[shard]
 	batchBytes := (end - first) * layout.valueBytes
@@ -121,62 +120,73 @@ func (p *preloader) writeBatch(ctx context.Context, shard uint32, first, end int
 			return err
 		}
 	}
-	// All attempts use the same token, in case the batch of an interrupted one is still in flight.
-	codec := p.beginBatch(shard, "preload-"+strconv.Itoa(first))
+	codec := acquireCodec(p.workload)
 	defer codecPool.Put(codec)
-	if stringsEnd := min(end, layout.stringCount); first < stringsEnd {
-		codec.AddCommand("MSET", 2*(stringsEnd-first))
-		for ; first < stringsEnd; first++ {
-			key := history.Key{Shard: shard, Index: uint32(streamCount + first)}
-			codec.addKey(key)
-			codec.addValue(key, 1)
+	codec.AddCommand("MULTI", 0)
+	for position := first; position < end; position++ {
+		if key, number := p.locateValue(shard, position); key.Index < streamCount {
+			addInitialEntry(codec, key, number)
+		} else {
+			addInitialString(codec, key)
 		}
 	}
-	for ; first < end; first++ {
-		entryIndex := first - layout.stringCount
-		codec.addAppend(history.Key{Shard: shard, Index: uint32(entryIndex % streamCount)}, uint64(entryIndex/streamCount+1))
+	codec.AddCommand("EXEC", 0)
+	isRepeated, err := p.sendCall(ctx, shard, codec)
+	if err != nil && (isRepeated || p.isResuming) && strings.Contains(err.Error(), usedEntryIDText) {
+		err = nil
 	}
-	return p.commitBatch(ctx, shard, codec)
+	return err
 }
 
-// hasValue reports whether the shard has the value at position, in the order of writeBatch.
+// locateValue returns the key and the number of a shard's value. Strings come first, then entries in turn per stream.
+func (p *preloader) locateValue(shard uint32, position int) (history.Key, uint64) {
+	if entryIndex := position - p.workload.shards[shard].stringCount; entryIndex >= 0 {
+		return history.Key{Shard: shard, Index: uint32(entryIndex % streamCount)}, uint64(entryIndex/streamCount + 1)
+	}
+	return history.Key{Shard: shard, Index: uint32(streamCount + position)}, 1
+}
+
+func addInitialString(codec *codec, key history.Key) {
+	codec.AddCommand("SET", 3)
+	codec.addKey(key)
+	codec.addValue(key, 1)
+	codec.AddStrings("NX")
+}
+
+func addInitialEntry(codec *codec, key history.Key, number uint64) {
+	codec.AddCommand("XADD", 4)
+	codec.addKey(key)
+	codec.AddStrings(strconv.FormatUint(number, 10), streamField)
+	codec.addValue(key, number)
+}
+
+// hasValue reports whether the shard has the value at position.
 func (p *preloader) hasValue(ctx context.Context, shard uint32, position int) (bool, error) {
 	codec := acquireCodec(p.workload)
 	defer codecPool.Put(codec)
-	commandName, keyIndex, minReply := "EXISTS", streamCount+position, 1
-	if entryIndex := position - p.workload.shards[shard].stringCount; entryIndex >= 0 {
-		commandName, keyIndex, minReply = "XLEN", entryIndex%streamCount, entryIndex/streamCount+1
+	key, number := p.locateValue(shard, position)
+	if key.Index < streamCount {
+		codec.AddCommand("XLEN", 1)
+	} else {
+		codec.AddCommand("EXISTS", 1)
 	}
-	codec.AddCommand(commandName, 1)
-	codec.addKey(history.Key{Shard: shard, Index: uint32(keyIndex)})
-	err := p.sendCall(ctx, shard, codec)
-	return err == nil && codec.Tokens[0].Number >= int64(minReply), err
+	codec.addKey(key)
+	_, err := p.sendCall(ctx, shard, codec)
+	return err == nil && codec.Tokens[0].Number >= int64(number), err
 }
 
-func (p *preloader) beginBatch(shard uint32, token string) *codec {
-	codec := acquireCodec(p.workload)
-	codec.AddCommand("MULTI", 0)
-	codec.AddCommand("ONCE", 2)
-	codec.addKey(history.Key{Shard: shard, Index: streamCount})
-	codec.AddStrings(token)
-	return codec
-}
-
-func (p *preloader) commitBatch(ctx context.Context, shard uint32, codec *codec) error {
-	codec.AddCommand("EXEC", 0)
-	return p.sendCall(ctx, shard, codec)
-}
-
-func (p *preloader) sendCall(ctx context.Context, shard uint32, codec *codec) error {
+// sendCall retries until the call succeeds. isRepeated reports that an earlier attempt may have been applied.
+func (p *preloader) sendCall(ctx context.Context, shard uint32, codec *codec) (isRepeated bool, err error) {
 	layout := &p.workload.shards[shard]
-	err := retryRequest(ctx, isRetryable, func(int) error {
+	err = retryRequest(ctx, isRetryable, func(int) error {
 		_, err := p.regions[layout.homeRegion].Do(layout.slot, &codec.Call)
+		isRepeated = isRepeated || classifyError(err) == history.Unknown
 		return err
 	})
 	if err != nil {
-		return fmt.Errorf("preload shard %s: %w", layout.name, err)
+		err = fmt.Errorf("preload shard %s: %w", layout.name, err)
 	}
-	return nil
+	return isRepeated, err
 }
 
 // retryRequest calls send with exponential backoff until it succeeds, canRetry rejects its error, or retryTimeout passes.

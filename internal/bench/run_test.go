@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -157,6 +158,24 @@ func TestRunFailsFaultyStore(t *testing.T) {
 	}
 	if err := runs.Wait(); err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestPreloadRepeatsWritesWithUnknownOutcome(t *testing.T) {
+	t.Parallel()
+	w := loadTestWorkload(t, 1, mixedDemand, "")
+	var seenPayloads sync.Map
+	mock := startMockCluster(t, w, func(primary, _ kv.Executor, request *kv.Request, done func(kv.Response)) {
+		_, isRepeated := seenPayloads.LoadOrStore(string(request.Payload), true)
+		if request.Write && !isRepeated {
+			primary.Submit(request, func(kv.Response) { done(kv.Response{Err: kv.ErrOutcomeUnknown}) })
+		} else {
+			primary.Submit(request, done)
+		}
+	})
+	mock.isReplaying.Store(true)
+	if report, err := Run(t.Context(), w, &mock.Target, newTestOptions()); err != nil || report.Err() != nil || report.Check.KeyCount < 1516 {
+		t.Errorf("expected a run without findings, got error %v and report %+v", err, report)
 	}
 }
 
