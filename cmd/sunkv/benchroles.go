@@ -54,12 +54,12 @@ func newBenchPrepareCommand() *cobra.Command {
 		Example: "  sunkv bench prepare packed --cluster cluster.json --node tokyo-1",
 		Args:    cobra.ExactArgs(1),
 	}
-	nodeName := command.Flags().String("node", "", "prepare only the slots of the node with this `name`; run one such process for each node")
+	nodeNames := command.Flags().StringSlice("node", nil, "prepare only the slots of the nodes with these `names`, which are on this machine")
 	command.Flags().BoolVar(&flags.options.ResumesPreload, "resume", false, "complete the shards of an interrupted attempt, instead of refusing them")
 	return flags.bindRole(command, nil, func(command *cobra.Command, workload *bench.Workload, target *bench.Target, _ []string) (err error) {
 		var share bench.Share
 		if command.Flags().Changed("node") {
-			if share, err = bench.FindNodeShare(command.Context(), target, *nodeName); err != nil {
+			if share, err = bench.FindNodeShare(command.Context(), target, *nodeNames); err != nil {
 				return err
 			}
 		}
@@ -107,14 +107,14 @@ func newBenchLoadCommand() *cobra.Command {
 	region := command.Flags().String("region", "", "replay only the demand of this `region` (default all)")
 	part := command.Flags().Int("part", 1, "`number` of this process among those of the region, from 1")
 	partCount := command.Flags().Int("parts", 1, "`count` of load processes in the region")
-	nodeName := command.Flags().String("node", "", "replay only the demand that the node with this `name` serves; run one such process for each node")
+	nodeNames := command.Flags().StringSlice("node", nil, "replay only the demand of the nodes with these `names`, which are on this machine")
 	for _, name := range []string{"region", "part", "parts"} {
 		command.MarkFlagsMutuallyExclusive("node", name)
 	}
 	return flags.bindRole(command, []string{"coordinator", "record"}, func(command *cobra.Command, workload *bench.Workload, target *bench.Target, _ []string) (err error) {
 		share := bench.Share{Region: *region, PartIndex: *part - 1, PartCount: *partCount}
 		if command.Flags().Changed("node") {
-			if share, err = bench.FindNodeShare(command.Context(), target, *nodeName); err != nil {
+			if share, err = bench.FindNodeShare(command.Context(), target, *nodeNames); err != nil {
 				return err
 			}
 		}

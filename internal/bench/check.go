@@ -90,6 +90,8 @@ func (r *Report) checkHistory(ctx context.Context, c *client, logs []*history.Lo
 	for _, log := range logs {
 		r.Check.MaxClockUncertaintyMs = max(r.Check.MaxClockUncertaintyMs, toMillis(log.Uncertainty))
 	}
+	// Neighbors in the scenario share a home region, which would get all the reads in flight.
+	rand.Shuffle(len(shards), func(a, b int) { shards[a], shards[b] = shards[b], shards[a] })
 	finalLog, err := readFinalValues(ctx, c, logs, shards, isMultiRegion, progress)
 	if ctx.Err() != nil {
 		return context.Cause(ctx)

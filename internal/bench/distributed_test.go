@@ -34,7 +34,7 @@ func listNodeShares(w *Workload) (shares []Share) {
 		for index := range 2 {
 			slots := slices.Repeat(slotSet{index == 0}, cluster.SlotCount)
 			slots[cluster.ComputeSlot("b")] = index == 1
-			shares = append(shares, Share{region, index, 2, slots})
+			shares = append(shares, Share{Region: region, PartIndex: index, PartCount: 2, Slots: slots})
 		}
 	}
 	return shares

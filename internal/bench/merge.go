@@ -121,10 +121,12 @@ func (s *recordSet) findMissingShares() (missing []Share, err error) {
 			if !load.Share.includesRegion(region) {
 				continue
 			}
-			if parts[load.Share.PartIndex] || len(parts) > 0 && load.Share.countParts() != partCount {
-				return nil, fmt.Errorf("part %d of %d overlaps another record of region %s", load.Share.PartIndex+1, load.Share.countParts(), region)
+			for _, part := range load.Share.listParts() {
+				if parts[part] || len(parts) > 0 && load.Share.countParts() != partCount {
+					return nil, fmt.Errorf("part %d of %d overlaps another record of region %s", part+1, load.Share.countParts(), region)
+				}
+				partCount, parts[part] = load.Share.countParts(), true
 			}
-			partCount, parts[load.Share.PartIndex] = load.Share.countParts(), true
 		}
 		for index := range partCount {
 			if !parts[index] {

@@ -233,10 +233,11 @@ func TestRecordSetFindsMissingAndRepeatedShares(t *testing.T) {
 	w := loadTestWorkload(t, 240, "", "")
 	others := []Share{{Region: "middle"}, {Region: "west"}}
 	for expected, shares := range map[string][]Share{
-		"[] <nil>":              {{Region: "east", PartIndex: 1, PartCount: 2}, {Region: "east", PartIndex: 0, PartCount: 2}},
-		"[{east 0 2 []}] <nil>": {{Region: "east", PartIndex: 1, PartCount: 2}},
-		"[{east 0 1 []}] <nil>": {},
-		"overlaps":              {{Region: "east", PartIndex: 0, PartCount: 1}, {Region: "east", PartIndex: 1, PartCount: 2}},
+		"[] <nil>":                 {{Region: "east", PartIndex: 1, PartCount: 2}, {Region: "east", PartIndex: 0, PartCount: 2}},
+		"[{east 0 2 [] []}] <nil>": {{Region: "east", PartIndex: 1, PartCount: 2}},
+		"[{east 0 1 [] []}] <nil>": {},
+		"[{east 1 3 [] []}] <nil>": {{Region: "east", PartCount: 3, FurtherParts: []int{2}}},
+		"overlaps":                 {{Region: "east", PartIndex: 0, PartCount: 1}, {Region: "east", PartIndex: 1, PartCount: 2}},
 	} {
 		records := recordSet{workload: w, observed: &clusterRecord{}}
 		for _, share := range slices.Concat(shares, others) {

@@ -106,7 +106,7 @@ func (r *Report) printFailovers(table io.Writer) {
 
 func (r *Report) printMissingLoad(output io.Writer) {
 	if len(r.MissingShares) > 0 {
-		fmt.Fprintf(output, "\n%d load processes left no record: %s. No metric has their requests, and the check left out %d shards that they may have written.\n",
+		fmt.Fprintf(output, "\n%d shares have no record: %s. No metric has their requests, and the check left out %d shards that they may have written.\n",
 			len(r.MissingShares), strings.Join(r.MissingShares, ", "), r.Check.ExcludedShardCount)
 	}
 	var lateCount, skippedCount int64

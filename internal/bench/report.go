@@ -148,7 +148,7 @@ func (r *Report) Err() error {
 		problems = append(problems, fmt.Errorf("%d keys could not be checked", r.Check.UncheckedKeyCount))
 	}
 	if len(r.MissingShares) > 0 {
-		problems = append(problems, fmt.Errorf("the records of %d load processes are missing", len(r.MissingShares)))
+		problems = append(problems, fmt.Errorf("the records of %d shares are missing", len(r.MissingShares)))
 	}
 	if r.Check.FinalReadError != "" {
 		problems = append(problems, errors.New(r.Check.FinalReadError))

@@ -25,42 +25,67 @@ type Share struct {
 	Region string
 	// PartIndex selects one of PartCount disjoint sets of shards. A PartCount of 0 means 1.
 	PartIndex, PartCount int
-	// Slots, if set, selects the shards by slot instead of by number. They belong to node PartIndex of the region.
-	Slots slotSet
+	// Slots, if set, selects the shards by slot instead of by number. Each node of the region is then a part, and the
+	// slots belong to the nodes PartIndex and FurtherParts.
+	Slots        slotSet
+	FurtherParts []int
 }
 
-// FindNodeShare returns the share of the named node's slots. A process beside each node then needs no network within
-// a region.
-func FindNodeShare(ctx context.Context, target *Target, name string) (Share, error) {
-	index := slices.IndexFunc(target.Nodes, func(node Node) bool { return node.Name == name })
-	if index < 0 {
-		return Share{}, fmt.Errorf("node %q is not in the cluster's file", name)
+// FindNodeShare returns the share of the slots of the named nodes, which are in one region. A process on each of the
+// cluster's machines then needs no network within a region.
+func FindNodeShare(ctx context.Context, target *Target, names []string) (Share, error) {
+	share := Share{Slots: newEmptySlotSet()}
+	if index := slices.IndexFunc(target.Nodes, func(node Node) bool { return slices.Contains(names, node.Name) }); index >= 0 {
+		share.Region = target.Nodes[index].Region
 	}
-	share := Share{Region: target.Nodes[index].Region, Slots: newEmptySlotSet()}
 	regionNodes := target.listRegionNodes(share.Region)
-	share.PartIndex, share.PartCount = slices.Index(regionNodes, target.Nodes[index]), len(regionNodes)
-	var owned api.SlotList
-	err := target.selectShareNodes(share).callAdmin(ctx, "list the slots of node "+name, func(ctx context.Context, admin *api.Client) error {
-		return admin.Get(ctx, "/v1/slots", &owned)
-	})
-	if err != nil {
-		return Share{}, err
+	var parts []int
+	for index, node := range regionNodes {
+		if slices.Contains(names, node.Name) {
+			parts = append(parts, index)
+		}
 	}
-	if len(owned.Slots) == 0 || share.PartCount > 1 && len(owned.Slots) == cluster.SlotCount {
-		return Share{}, fmt.Errorf("node %s owns %d slots: expected its share in a region of %d nodes", name, len(owned.Slots), share.PartCount)
+	if len(parts) == 0 || len(parts) != len(names) {
+		return Share{}, fmt.Errorf("the nodes are %q: expected distinct nodes of one region of the cluster's file", names)
 	}
-	for _, slot := range owned.Slots {
-		share.Slots[slot%cluster.SlotCount] = true
+	share.PartIndex, share.FurtherParts, share.PartCount = parts[0], parts[1:], len(regionNodes)
+	for _, index := range parts {
+		if err := share.addNodeSlots(ctx, regionNodes[index]); err != nil {
+			return Share{}, err
+		}
 	}
 	return share, nil
 }
 
-// selectShareNodes returns a target of only the share's own node, if it has one.
+func (s Share) addNodeSlots(ctx context.Context, node Node) error {
+	var owned api.SlotList
+	err := (&Target{Nodes: []Node{node}}).callAdmin(ctx, "list the slots of node "+node.Name, func(ctx context.Context, admin *api.Client) error {
+		return admin.Get(ctx, "/v1/slots", &owned)
+	})
+	if err != nil {
+		return err
+	}
+	if len(owned.Slots) == 0 || s.PartCount > 1 && len(owned.Slots) == cluster.SlotCount {
+		return fmt.Errorf("node %s owns %d slots: expected its share in a region of %d nodes", node.Name, len(owned.Slots), s.PartCount)
+	}
+	for _, slot := range owned.Slots {
+		s.Slots[slot%cluster.SlotCount] = true
+	}
+	return nil
+}
+
+func (s Share) listParts() []int { return append([]int{s.PartIndex}, s.FurtherParts...) }
+
+// selectShareNodes returns a target of only the share's own nodes, if it has any.
 func (t *Target) selectShareNodes(share Share) *Target {
 	if share.Slots == nil {
 		return t
 	}
-	return &Target{Nodes: t.listRegionNodes(share.Region)[share.PartIndex:][:1]}
+	selected, regionNodes := &Target{}, t.listRegionNodes(share.Region)
+	for _, index := range share.listParts() {
+		selected.Nodes = append(selected.Nodes, regionNodes[index])
+	}
+	return selected
 }
 
 func (s Share) validate(regions []string) error {
