@@ -42,6 +42,9 @@ func (s *electionSummary) merge(other electionSummary) {
 // summarizeElections compares two replies of one process. The maximum is exact if it is the process's highest so far,
 // and otherwise rounded up to the bound of its bucket.
 func summarizeElections(previous, current *api.Stats) (summary electionSummary) {
+	if current.MaxLeaderlessMs > previous.MaxLeaderlessMs {
+		summary.MaxLeaderlessMs = current.MaxLeaderlessMs
+	}
 	for boundMs, count := range current.ElectionCounts {
 		if added := count - previous.ElectionCounts[boundMs]; added > 0 {
 			summary.merge(electionSummary{added, min(boundMs, current.MaxLeaderlessMs)})
@@ -53,8 +56,10 @@ func summarizeElections(previous, current *api.Stats) (summary electionSummary) 
 // Leadership sums up the nodes that answered one sample. They answer at slightly different times, so a shard that is
 // handed off can count twice or not at all.
 type Leadership struct {
-	NodeCount   int `json:"node_count"`
-	LeaderCount int `json:"leader_count"`
+	// SampleEndSeconds is the real time since replay_start by which all of them had answered or timed out.
+	SampleEndSeconds float64 `json:"sample_end_seconds"`
+	NodeCount        int     `json:"node_count"`
+	LeaderCount      int     `json:"leader_count"`
 	// OverdueVoterCount counts the voters that have known no leader for longer than a handoff takes.
 	OverdueVoterCount int `json:"overdue_voter_count"`
 }

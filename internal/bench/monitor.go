@@ -138,6 +138,7 @@ func (m *monitor) copyPeriodsBeforeOutages() {
 // sumLeadership describes the latest sample.
 func (m *monitor) sumLeadership(offset time.Duration) leadershipSample {
 	sum := leadershipSample{Offset: offset, Elections: m.elections}
+	sum.SampleEndSeconds = time.Since(m.origin).Seconds()
 	for index, stats := range m.lastStats {
 		if !m.isSilent[index] {
 			sum.NodeCount++
