@@ -44,22 +44,24 @@ func newTree(config Config, onChildReport func(bool), onAllocation func(*Allocat
 }
 
 // findParent returns the node that this one reports to, which is itself at the root. A parent precedes its children in
-// the Topology, so nodes that disagree on who is live form no cycle.
+// the Topology, so nodes that disagree on who is live form no cycle. A silent node's children move to the next live
+// node, and no other node changes its parent: one that does is counted twice for reportLifetime.
 func (t *tree) findParent() cluster.NodeID {
 	self := t.config.Topology.Self()
-	var predecessors []cluster.NodeID
-	for _, node := range t.config.Topology.Nodes() {
-		if node.ID == self.ID {
+	predecessors := cluster.ListRegionNodes(t.config.Topology, self.Region)
+	for index := range predecessors {
+		if predecessors[index].ID == self.ID {
+			predecessors = predecessors[:index]
 			break
 		}
-		if node.Region == self.Region && t.config.Topology.Health(node.ID) == cluster.Live && t.config.Liveness.SilentFor(node.ID) == 0 {
-			predecessors = append(predecessors, node.ID)
+	}
+	for offset := range predecessors {
+		node := predecessors[((len(predecessors)-1)/maxChildCount+offset)%len(predecessors)].ID
+		if t.config.Topology.Health(node) == cluster.Live && t.config.Liveness.SilentFor(node) == 0 {
+			return node
 		}
 	}
-	if len(predecessors) == 0 {
-		return self.ID
-	}
-	return predecessors[(len(predecessors)-1)/maxChildCount]
+	return self.ID
 }
 
 func (t *tree) isRoot() bool { return t.findParent() == t.config.Topology.Self().ID }

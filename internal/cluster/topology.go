@@ -1,7 +1,10 @@
 // Package cluster defines the identities of nodes and the view of the cluster that every service shares.
 package cluster
 
-import "time"
+import (
+	"sort"
+	"time"
+)
 
 // NodeID identifies a node together with its disk. It is random, never 0 and never reused.
 type NodeID uint64
@@ -60,4 +63,11 @@ type Topology interface {
 	// RoundTrip returns the smallest recently measured round trip between two regions.
 	RoundTrip(from, to string) time.Duration
 	Settings() Settings
+}
+
+// ListRegionNodes returns the entries of topology.Nodes that are in region.
+func ListRegionNodes(topology Topology, region string) []Node {
+	nodes := topology.Nodes()
+	nodes = nodes[sort.Search(len(nodes), func(index int) bool { return nodes[index].Region >= region }):]
+	return nodes[:sort.Search(len(nodes), func(index int) bool { return nodes[index].Region > region })]
 }

@@ -104,12 +104,7 @@ func (r *Router) computeMaxWindowBytes(region string) int {
 // computeInitialWindowBytes returns this node's share of the link to region. All nodes of a region that has lost its
 // leases start to forward at once.
 func (r *Router) computeInitialWindowBytes(region string) int {
-	topology, nodeCount := r.config.Topology, 0
-	for _, node := range topology.Nodes() {
-		if node.Region == topology.Self().Region {
-			nodeCount++
-		}
-	}
+	nodeCount := len(cluster.ListRegionNodes(r.config.Topology, r.config.Topology.Self().Region))
 	return max(r.computeMaxWindowBytes(region)/max(nodeCount, 1), minWindowBytes)
 }
 
