@@ -113,10 +113,10 @@ func (s *Share) divide(usage *Usage, totalWeight uint32) *Share {
 	return part
 }
 
-// computeNodeRate returns the rate of the one node that has s and usage. It is lower if that node's sources have longer
+// computeNodeRate returns the rate of the one node that has s and sustainedDelayNs. It is lower if that node's sources have longer
 // queues than the others.
-func (s *Share) computeNodeRate(usage *Usage) float64 {
-	excessNs := float64(usage.GetSustainedDelayNs() - s.SustainedDelayNs)
+func (s *Share) computeNodeRate(sustainedDelayNs int64) float64 {
+	excessNs := float64(sustainedDelayNs - s.SustainedDelayNs)
 	return float64(cmp.Or(s.Rate, s.IdleRate)) * min(max(1-excessNs/float64(fullBackoffDelay), minBackoffFactor), 1)
 }
 

@@ -19,6 +19,12 @@ const (
 	// Nodes report at activeInterval while any node of the region waits for budget, and otherwise at idleInterval.
 	activeInterval = 100 * time.Millisecond
 	idleInterval   = time.Second
+	// From largeRegionNodeCount on, active nodes report only with their heartbeats. The sum of their reports still
+	// changes more often than activeInterval.
+	largeRegionNodeCount = 8
+	// maxDelayStep is how far above its region's last mean the sustained delay of a node of such a region counts.
+	// A queue of the link raises all delays, and an overloaded process only those of its peers.
+	maxDelayStep = 50 * time.Millisecond
 	// allocationLifetime is how long a node uses its share without a renewal.
 	allocationLifetime = 3 * idleInterval
 	// reallocationDelay coalesces the reports that announce new demand.
@@ -111,11 +117,15 @@ func (b *Budget) sendReport() {
 	now := b.config.Loop.Now()
 	isExpired := now.Sub(b.allocationTime) > allocationLifetime
 	isActive := b.isActive && !isExpired
+	isLarge := len(cluster.ListRegionNodes(b.config.Topology, b.config.Topology.Self().Region)) >= largeRegionNodeCount
 	var usages []*Usage
 	for _, region := range b.config.Topology.Regions() {
 		link, usage := b.Link(region), &Usage{Region: region}
 		link.meter.measureTraffic(usage, b.config.Network, link.requestedBytes, now)
 		link.meter.measureDelay(usage, now)
+		if link.sustainedDelayNs = usage.SustainedDelayNs; isLarge {
+			usage.SustainedDelayNs = min(usage.SustainedDelayNs, link.meanDelayNs+int64(maxDelayStep))
+		}
 		usage.setUrgency(link.findUrgency())
 		usages, isActive = append(usages, usage), isActive || usage.Urgency > 0
 		if isExpired {
@@ -130,9 +140,14 @@ func (b *Budget) sendReport() {
 	}
 	if isActive {
 		b.config.Liveness.NoteActivity()
-		b.timer.Reset(activeInterval)
-	} else {
+	}
+	switch {
+	case !isActive:
 		b.timer.Reset(eventloop.AlignDelay(b.config.Loop, idleInterval))
+	case isLarge:
+		b.timer.Reset(eventloop.AlignDelay(b.config.Loop, liveness.HeartbeatInterval))
+	default:
+		b.timer.Reset(activeInterval)
 	}
 }
 
@@ -152,15 +167,16 @@ func (b *Budget) handleChildReport(hasNewDemand bool) {
 	}
 }
 
-// applyAllocation sets this node's rates. usages is its last report.
-func (b *Budget) applyAllocation(allocation *Allocation, usages map[string]*Usage) {
+// applyAllocation sets this node's rates.
+func (b *Budget) applyAllocation(allocation *Allocation) {
 	if allocation.IsActive && !b.isActive {
 		b.scheduleReport()
 	}
 	b.isActive, b.allocationTime = allocation.IsActive, b.config.Loop.Now()
 	for _, share := range allocation.Shares {
 		if link := b.links[share.Region]; link != nil {
-			link.setRate(max(share.computeNodeRate(usages[share.Region]), minRate))
+			link.meanDelayNs = share.SustainedDelayNs
+			link.setRate(max(share.computeNodeRate(link.sustainedDelayNs), minRate))
 		}
 	}
 }

@@ -74,7 +74,7 @@ func TestBudgetIsDividedByUrgency(t *testing.T) {
 	}
 	var rates []float64
 	for _, usage := range usages {
-		rates = append(rates, buildShare(200, total, len(usages)).divide(usage, total.Weight).computeNodeRate(usage))
+		rates = append(rates, buildShare(200, total, len(usages)).divide(usage, total.Weight).computeNodeRate(usage.GetSustainedDelayNs()))
 	}
 	if expected := []float64{160, 10, 50, 50}; !slices.EqualFunc(rates, expected, func(a, b float64) bool { return math.Abs(a-b) < 1e-6 }) {
 		t.Errorf("rates are %v, expected %v", rates, expected)
@@ -84,7 +84,7 @@ func TestBudgetIsDividedByUrgency(t *testing.T) {
 func TestOnlyANodeWithAboveAverageDelayBacksOff(t *testing.T) {
 	share := &Share{Rate: 100, SustainedDelayNs: int64(50 * time.Millisecond)}
 	for delay, expected := range map[time.Duration]float64{0: 100, 50 * time.Millisecond: 100, 150 * time.Millisecond: 50, time.Second: 10} {
-		if rate := share.computeNodeRate(&Usage{SustainedDelayNs: int64(delay)}); math.Abs(rate-expected) > 1e-6 {
+		if rate := share.computeNodeRate(int64(delay)); math.Abs(rate-expected) > 1e-6 {
 			t.Errorf("the rate is %v at a delay of %v, expected %v", rate, delay, expected)
 		}
 	}

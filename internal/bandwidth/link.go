@@ -11,6 +11,11 @@ const (
 	// burstDuration is how much of its rate a Link grants at once.
 	burstDuration = 50 * time.Millisecond
 	minBurstBytes = 4 << 10
+	// A bulk message may occupy a whole link for messageLinkDuration, and a node's share of it for messageShareDuration.
+	// A larger one would need a window that fills the queue of a link that has become slower.
+	messageLinkDuration  = 300 * time.Microsecond
+	messageShareDuration = 70 * time.Millisecond
+	maxMessageBytes      = 8 << 10
 	// windowMargin is added to the round trip, so that grants continue while earlier ones are being sent.
 	windowMargin   = 125 * time.Millisecond
 	maxWindowBytes = 32 << 20
@@ -36,6 +41,8 @@ type Link struct {
 	budget *Budget
 	region string
 	meter  meter
+	// sustainedDelayNs is this node's last measurement, and meanDelayNs that of its region.
+	sustainedDelayNs, meanDelayNs int64
 	// rate is in bytes per second.
 	rate float64
 	// tokens may be negative after an urgent reservation or a Charge.
@@ -63,7 +70,15 @@ func (l *Link) RoundTrip() time.Duration {
 	return topology.RoundTrip(topology.Self().Region, l.region)
 }
 
-func (l *Link) burstBytes() float64 { return max(l.rate*burstDuration.Seconds(), minBurstBytes) }
+// ComputeMessageBytes returns a size of bulk messages that hardly delays other traffic, for one of many senders on a link.
+// rate is that sender's, in bytes per second. The result is 0 if the link's capacity is unknown.
+func ComputeMessageBytes(topology cluster.Topology, rate float64) float64 {
+	return min(topology.Settings().LinkMbitS*1e6/8*messageLinkDuration.Seconds(), rate*messageShareDuration.Seconds(), maxMessageBytes)
+}
+
+func (l *Link) burstBytes() float64 {
+	return max(l.rate*burstDuration.Seconds(), minBurstBytes, 2*ComputeMessageBytes(l.budget.config.Topology, l.rate))
+}
 
 func (l *Link) refill() {
 	now := l.budget.config.Loop.Now()
@@ -93,7 +108,7 @@ func (l *Link) Poll(maxBytes int, urgency Urgency) (availableBytes int, retryAft
 		l.recordRefusal(urgency)
 	}
 	if missing := min(float64(maxBytes), burst/2, window/2) - available; missing > 0 {
-		return 0, min(computeDuration(missing, l.rate)+time.Millisecond, burstDuration)
+		return 0, min(computeDuration(missing, l.rate), messageShareDuration) + time.Millisecond
 	}
 	return min(maxBytes, int(available)), 0
 }

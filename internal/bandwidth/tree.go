@@ -24,6 +24,8 @@ const (
 type receivedReport struct {
 	links map[string]*Usage
 	time  mono.Time
+	// isAnswered reports that an allocation was sent since. The root of a large region sends one per report.
+	isAnswered bool
 }
 
 // tree is a node's position in the tree of its region's live nodes. Reports are summed toward the root, and allocations
@@ -33,10 +35,10 @@ type tree struct {
 	// reports holds this node's own report and those of its children's subtrees.
 	reports       map[cluster.NodeID]receivedReport
 	onChildReport func(hasNewDemand bool)
-	onAllocation  func(allocation *Allocation, usages map[string]*Usage)
+	onAllocation  func(*Allocation)
 }
 
-func newTree(config Config, onChildReport func(bool), onAllocation func(*Allocation, map[string]*Usage)) *tree {
+func newTree(config Config, onChildReport func(bool), onAllocation func(*Allocation)) *tree {
 	t := &tree{config: config, reports: make(map[cluster.NodeID]receivedReport), onChildReport: onChildReport, onAllocation: onAllocation}
 	config.Network.Handle(kindReport, t.receiveReport)
 	config.Network.Handle(kindAllocation, t.receiveAllocation)
@@ -144,8 +146,10 @@ func (t *tree) distribute(allocation *Allocation) {
 	}
 	for index, node := range nodes {
 		if parts[index].IsActive = allocation.IsActive; node == t.config.Topology.Self().ID {
-			t.onAllocation(&parts[index], t.reports[node].links)
-		} else {
+			t.onAllocation(&parts[index])
+		} else if report := t.reports[node]; !report.isAnswered || len(nodes) < largeRegionNodeCount || !t.isRoot() {
+			report.isAnswered = true
+			t.reports[node] = report
 			t.config.Network.Send(node, peer.ClassReplication, kindAllocation, peer.Marshal(&parts[index]))
 		}
 	}

@@ -29,6 +29,8 @@ type clusterOptions struct {
 	service        Config
 	// hidesCapacity leaves the link capacity out of the settings.
 	hidesCapacity bool
+	// watchesOnlyCounterparts gives a node one peer in each other region, instead of all nodes.
+	watchesOnlyCounterparts bool
 }
 
 // testCluster runs Services around replicas that follow scripted logs.
@@ -37,6 +39,7 @@ type testCluster struct {
 	options  clusterOptions
 	world    *virtual.World
 	nodes    []*testNode
+	members  []cluster.Node
 	settings cluster.Settings
 	random   *rand.ChaCha8
 }
@@ -57,6 +60,7 @@ func newTestCluster(t reporter, options clusterOptions) *testCluster {
 		for index := range cmp.Or(options.nodesPerRegion, 1) {
 			self := cluster.Node{ID: cluster.NodeID(len(c.nodes) + 1), Name: fmt.Sprint(region, index), Region: region}
 			self.PeerAddress = self.Name
+			c.members = append(c.members, self)
 			c.nodes = append(c.nodes, &testNode{cluster: c, self: self, engine: storage.NewMemoryEngine()})
 		}
 	}
@@ -109,12 +113,7 @@ func (n *testNode) Node(id cluster.NodeID) (cluster.Node, bool) {
 	return n.cluster.nodes[id-1].self, true
 }
 
-func (n *testNode) Nodes() (nodes []cluster.Node) {
-	for _, node := range n.cluster.nodes {
-		nodes = append(nodes, node.self)
-	}
-	return nodes
-}
+func (n *testNode) Nodes() []cluster.Node { return n.cluster.members }
 
 func (n *testNode) RoundTrip(from, to string) time.Duration {
 	if from == to {
@@ -135,7 +134,9 @@ func (n *testNode) start() {
 		FindRegion: func(id cluster.NodeID) string { return n.cluster.nodes[id-1].self.Region },
 	})
 	for _, other := range n.cluster.nodes {
-		n.monitor.Watch(other.self.ID)
+		if options := n.cluster.options; !options.watchesOnlyCounterparts || (int(other.self.ID)-int(n.self.ID))%options.nodesPerRegion == 0 {
+			n.monitor.Watch(other.self.ID)
+		}
 	}
 	config := n.cluster.options.service
 	config.Loop, config.Network, config.Engine, config.Topology, config.Liveness = n.loop, n.loop, n.engine, n, n.monitor

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"sunkv/internal/bandwidth"
 	"sunkv/internal/cluster"
 	"sunkv/internal/peer"
 )
@@ -72,7 +73,8 @@ func (s *sender) pickStream() (best *outgoingStream) {
 // sendFragment returns the length of the data that it has sent, or 0 if the send queue is full.
 func (s *sender) sendFragment(stream *outgoingStream) int {
 	chunk := stream.chunks[0]
-	length := min(int(min(max(stream.rate()*fragmentDuration.Seconds(), minFragmentBytes), maxFragmentBytes)), len(chunk))
+	targetBytes := max(stream.rate()*fragmentDuration.Seconds(), minFragmentBytes, bandwidth.ComputeMessageBytes(s.source.config.Topology, stream.rate()))
+	length := min(int(min(targetBytes, maxFragmentBytes)), len(chunk))
 	fragment := &Fragment{StreamId: stream.id, Offset: stream.sentOffset, Data: chunk[:length], EndsChunk: length == len(chunk)}
 	fragment.EndsStream = fragment.EndsChunk && stream.hasReadAll && len(stream.chunks) == 1
 	if !s.source.config.Network.Send(s.to.ID, peer.ClassBulk, kindFragment, peer.Marshal(fragment)) {

@@ -15,7 +15,10 @@ import (
 	"sunkv/internal/virtual"
 )
 
-var stormSeed = flag.Uint64("storm.seed", 1, "seed of the storm tests")
+var (
+	stormSeed      = flag.Uint64("storm.seed", 1, "seed of the storm tests")
+	stormNodeCount = flag.Int("storm.nodes", 40, "nodes per region in the tests of large regions")
+)
 
 const (
 	kindEcho = peer.KindBaseAdmin + iota
@@ -40,10 +43,14 @@ type stormOptions struct {
 	nodesPerRegion int
 	// copyCount is the length of each node's queue. It defaults to 12.
 	copyCount int
+	// valueBytes is the size of each of a shard's 100 values. It defaults to 400 per Mbit/s of the link.
+	valueBytes int
 	// hasOneWriter sends all live traffic but the measured writes, which are then small, from the first node.
 	hasOneWriter bool
 	// hasQueuePerSender is virtual.Config.HasQueuePerSender.
 	hasQueuePerSender bool
+	// watchesOnlyCounterparts is that of clusterOptions.
+	watchesOnlyCounterparts bool
 }
 
 // storm runs round trips like those of writes from region a to region b, beside copies in the same direction.
@@ -52,6 +59,7 @@ type storm struct {
 	priority     Priority
 	mixesSources bool
 	copyCount    int
+	valueBytes   int
 	latencies    []time.Duration
 }
 
@@ -68,8 +76,10 @@ func startStorm(t *testing.T, options stormOptions) *storm {
 		},
 		regions: []string{"a", "b", "c"}, nodesPerRegion: cmp.Or(options.nodesPerRegion, 3),
 		hidesCapacity: options.hidesCapacity, service: Config{DisablePacing: options.disablePacing},
+		watchesOnlyCounterparts: options.watchesOnlyCounterparts,
 	})}
 	s.mixesSources, s.copyCount = options.mixesSources, cmp.Or(options.copyCount, 12)
+	s.valueBytes = cmp.Or(options.valueBytes, int(options.linkMbitS*400))
 	if s.priority = PriorityForecast; options.isUrgent {
 		s.priority = PriorityDemand
 	}
@@ -109,7 +119,7 @@ func (s *storm) queueCopies() {
 			if s.mixesSources {
 				source = s.nodes[s.world.Rand().IntN(s.options.nodesPerRegion)]
 			}
-			requests[id] = s.createShard(id, 100, int(s.options.world.LinkMbitS*400), source).buildRequest(s.priority)
+			requests[id] = s.createShard(id, 100, s.valueBytes, source).buildRequest(s.priority)
 			target.stage(requests[id])
 		}
 		target.service.OnReady(func(id shard.ID) {
