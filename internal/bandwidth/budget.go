@@ -71,6 +71,9 @@ func New(config Config) *Budget {
 	return b
 }
 
+// MessageCount returns the number of reports and allocations that this node has received.
+func (b *Budget) MessageCount() uint64 { return b.tree.messageCount }
+
 // Link returns the link from region, which may be this node's own.
 func (b *Budget) Link(region string) *Link {
 	link := b.links[region]

@@ -34,6 +34,7 @@ type tree struct {
 	config Config
 	// reports holds this node's own report and those of its children's subtrees.
 	reports       map[cluster.NodeID]receivedReport
+	messageCount  uint64
 	onChildReport func(hasNewDemand bool)
 	onAllocation  func(*Allocation)
 }
@@ -69,6 +70,7 @@ func (t *tree) findParent() cluster.NodeID {
 func (t *tree) isRoot() bool { return t.findParent() == t.config.Topology.Self().ID }
 
 func (t *tree) receiveReport(message peer.Message) {
+	t.messageCount++
 	var report Report
 	if report.UnmarshalVT(message.Payload) == nil && !slices.ContainsFunc(report.Links, (*Usage).isInvalid) {
 		t.onChildReport(t.recordReport(message.From, report.Links))
@@ -127,6 +129,7 @@ func (t *tree) reportToParent() {
 }
 
 func (t *tree) receiveAllocation(message peer.Message) {
+	t.messageCount++
 	var allocation Allocation
 	if allocation.UnmarshalVT(message.Payload) == nil && message.From == t.findParent() && !slices.ContainsFunc(allocation.Shares, (*Share).isInvalid) {
 		t.distribute(&allocation)

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"sync/atomic"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/peer"
@@ -9,13 +10,17 @@ import (
 
 // Machine is the state machine of the system shards: a map of versioned records. A malformed payload changes nothing
 // and yields a Result without records.
-type Machine struct{}
+type Machine struct{ operationCount atomic.Uint64 }
 
-var _ kv.StateMachine = Machine{}
+var _ kv.StateMachine = (*Machine)(nil)
+
+// OperationCount returns the number of calls of Apply and Read.
+func (m *Machine) OperationCount() uint64 { return m.operationCount.Load() }
 
 // Apply stores the request's record unless the stored version is at least as high, and returns the stored record. A
 // writer that proposes a committed version plus one thus performs a compare-and-set.
-func (Machine) Apply(txn kv.Txn, payload []byte) []byte {
+func (m *Machine) Apply(txn kv.Txn, payload []byte) []byte {
+	m.operationCount.Add(1)
 	var request Request
 	if request.UnmarshalVT(payload) != nil {
 		return nil
@@ -36,7 +41,8 @@ func (Machine) Apply(txn kv.Txn, payload []byte) []byte {
 }
 
 // Read returns one record, or a page of records.
-func (Machine) Read(reader kv.Reader, _ int64, payload, buffer []byte) ([]byte, kv.ReadStatus) {
+func (m *Machine) Read(reader kv.Reader, _ int64, payload, buffer []byte) ([]byte, kv.ReadStatus) {
+	m.operationCount.Add(1)
 	var request Request
 	if request.UnmarshalVT(payload) != nil {
 		return buffer, kv.ReadDone
@@ -63,7 +69,7 @@ func (Machine) Read(reader kv.Reader, _ int64, payload, buffer []byte) ([]byte, 
 }
 
 // PlanMaintenance is never called, because Apply sets no maintenance stamp.
-func (Machine) PlanMaintenance(kv.Reader, int64) ([]byte, kv.Keys) { return nil, kv.Keys{} }
+func (*Machine) PlanMaintenance(kv.Reader, int64) ([]byte, kv.Keys) { return nil, kv.Keys{} }
 
 func readRecord(reader kv.Reader, key []byte) *Record {
 	value, _ := reader.Get(key)

@@ -80,6 +80,8 @@ type Core struct {
 	Router     *router.Router
 	Staging    *staging.Service
 	Lifecycle  *lifecycle.Service
+	// CatalogMachine is the state machine of this node's replicas of system shards.
+	CatalogMachine catalog.Machine
 	// Demand and Placement are nil if Config.DisablePlanner is set.
 	Demand    *demand.Service
 	Placement *placement.Service
@@ -231,7 +233,7 @@ func (c *Core) resolveLeader(shardName string, done func(cluster.NodeID, error))
 
 func (c *Core) selectMachine(shardName string) kv.StateMachine {
 	if cluster.IsSystemShard(shardName) {
-		return catalog.Machine{}
+		return &c.CatalogMachine
 	}
 	return c.config.Machine
 }

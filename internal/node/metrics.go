@@ -90,6 +90,8 @@ func (c nodeCollector) sampleShards(s *samples) {
 
 func (c nodeCollector) sampleRequests(s *samples) {
 	s.add(gauge, "peers", "Nodes with which heartbeats are exchanged.", float64(len(c.core.Liveness.Peers())))
+	s.add(counter, "catalog_operations_total", "Reads and writes that this node's catalog replicas executed.", float64(c.core.CatalogMachine.OperationCount()))
+	s.add(counter, "link_budget_messages_total", "Received reports and allocations of the link budget.", float64(c.core.Staging.BudgetMessageCount()))
 	stats := c.core.Router.Stats()
 	for requestType, count := range map[string]uint64{"read": stats.ForwardedReadCount, "write": stats.ForwardedWriteCount} {
 		s.add(counter, "forwarded_requests_total", "Requests sent to another node.", float64(count), "type", requestType)

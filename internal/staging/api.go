@@ -109,3 +109,6 @@ type Stats struct {
 	EvictionCount uint64
 	RestartCount  uint64
 }
+
+// BudgetMessageCount is bandwidth.Budget.MessageCount.
+func (s *Service) BudgetMessageCount() uint64 { return s.budget.MessageCount() }

@@ -16,8 +16,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sunkv/internal/admin/api"
+	"sunkv/internal/cluster"
 	"sunkv/internal/clustertest"
 	"sunkv/internal/devcluster"
+	"sunkv/internal/slotmap"
 )
 
 var (
@@ -104,28 +106,45 @@ func reportSpread(b *testing.B, unit string, nodeCount int, readValue func(index
 
 func formatKey(index int) string { return fmt.Sprintf("{s%d}key", index) }
 
-func createShards(b *testing.B, cluster *devcluster.Cluster) {
-	nodes := cluster.Nodes()
-	var group errgroup.Group
-	workerCount := creatorCount * *regionCount
-	for worker := range workerCount {
-		client := clustertest.NewRedisClient(b, nodes[worker*len(nodes)/workerCount])
-		group.Go(func() (err error) {
-			for first := worker * creationBatchCount; first < *shardCount && err == nil; first += workerCount * creationBatchCount {
-				for range 20 {
-					_, err = client.Pipelined(b.Context(), func(pipeline redis.Pipeliner) error {
-						for index := first; index < min(first+creationBatchCount, *shardCount); index++ {
-							pipeline.Set(b.Context(), formatKey(index), index, 0)
-						}
-						return nil
-					})
-					if err == nil {
-						break
-					}
-				}
+// assignShards returns the indexes of the shards that each node creates: regions take turns, and use the slot's owner.
+func assignShards() [][]int {
+	regionCount, nodesPerRegion := *regionCount, *nodesPerRegion
+	indexes := make([][]int, regionCount*nodesPerRegion)
+	for index := range *shardCount {
+		owner := index%regionCount*nodesPerRegion + slotmap.FindEqualRange(cluster.ComputeSlot(fmt.Sprint("s", index)), nodesPerRegion)
+		indexes[owner] = append(indexes[owner], index)
+	}
+	return indexes
+}
+
+func createBatch(ctx context.Context, client *redis.Client, indexes []int) (err error) {
+	for range 20 {
+		_, err = client.Pipelined(ctx, func(pipeline redis.Pipeliner) error {
+			for _, index := range indexes {
+				pipeline.Set(ctx, formatKey(index), index, 0)
 			}
-			return err
+			return nil
 		})
+		if err == nil {
+			break
+		}
+	}
+	return err
+}
+
+func createShards(b *testing.B, cluster *devcluster.Cluster) {
+	var clients []*redis.Client
+	for _, node := range cluster.Nodes() {
+		clients = append(clients, clustertest.NewRedisClient(b, node))
+	}
+	var group errgroup.Group
+	group.SetLimit(creatorCount * *regionCount)
+	for remaining, remainingCount := assignShards(), *shardCount; remainingCount > 0; {
+		for owner, indexes := range remaining {
+			batch := indexes[:min(len(indexes), creationBatchCount)]
+			remaining[owner], remainingCount = indexes[len(batch):], remainingCount-len(batch)
+			group.Go(func() error { return createBatch(b.Context(), clients[owner], batch) })
+		}
 	}
 	if err := group.Wait(); err != nil {
 		b.Fatal(err)
@@ -196,16 +215,23 @@ func buildRegions() (regions []string, rttMillis [][]float64) {
 // BenchmarkIdleCluster reports means and maximums per node. Run it with -benchtime 1x.
 func BenchmarkIdleCluster(b *testing.B) {
 	regions, rttMillis := buildRegions()
+	clustertest.BuildBinary(b)
+	launchTime := time.Now()
 	cluster := clustertest.StartCluster(b, devcluster.Options{
 		Regions: regions, RTTMillis: rttMillis, NodesPerRegion: *nodesPerRegion, BasePort: *basePort,
 		DisableEmulator: *isDirect, NodeFlags: []string{"--cache-mib", *cacheMiB},
 	})
+	b.ReportMetric(time.Since(launchTime).Seconds(), "s-until-ready")
 	nodeCount := len(cluster.Nodes())
 	empty, start := readMetrics(b, cluster, true), time.Now()
 	createShards(b, cluster)
 	b.ReportMetric(float64(*shardCount)/time.Since(start).Seconds(), "creations/s")
 	created := readMetrics(b, cluster, false)
 	reportSpread(b, "peers-after-creation", nodeCount, func(index int) float64 { return created[index]["sunkv_peers"] })
+	reportSpread(b, "catalog-ops-in-creation", nodeCount, func(index int) float64 {
+		return created[index]["sunkv_catalog_operations_total"] - empty[index]["sunkv_catalog_operations_total"]
+	})
+	reportSpread(b, "open-files", nodeCount, func(index int) float64 { return created[index]["process_open_fds"] })
 	waitUntilIdle(b, cluster)
 	before := readMetrics(b, cluster, false)
 	time.Sleep(*idleWindow)
@@ -219,6 +245,8 @@ func BenchmarkIdleCluster(b *testing.B) {
 	}
 	reportRate("idle-%core", "process_cpu_seconds_total", 100)
 	reportRate("heartbeat-B/s", "sunkv_peer_sent_bytes_total/liveness", 1)
+	reportRate("catalog-ops/s", "sunkv_catalog_operations_total", 1)
+	reportRate("allocator-messages/s", "sunkv_link_budget_messages_total", 1)
 	// The catalog, gossip and the allocator of the link budget use this class.
 	reportRate("replication-B/s", "sunkv_peer_sent_bytes_total/replication", 1)
 	reportSpread(b, "peers", nodeCount, func(index int) float64 { return after[index]["sunkv_peers"] })
