@@ -68,13 +68,14 @@ type testCluster struct {
 	*virtual.World
 	t     *testing.T
 	nodes []*testNode
-	// machine and hasPlanner apply to the nodes that start from now on.
-	machine    kv.StateMachine
-	hasPlanner bool
+	// The remaining fields apply to the nodes that start from now on.
+	machine           kv.StateMachine
+	hasPlanner        bool
+	catalogShardCount int
 }
 
 func newTestCluster(t *testing.T, seed uint64) *testCluster {
-	c := &testCluster{t: t, machine: registerMachine{}}
+	c := &testCluster{t: t, machine: registerMachine{}, catalogShardCount: 3}
 	c.World = virtual.NewWorld(virtual.Config{Seed: seed, RoundTrip: computeRoundTrip, RequireAddNode: true, OnFail: c.handleFailure})
 	return c
 }
@@ -117,7 +118,7 @@ func (c *testCluster) start(node *testNode) {
 		node.loop.Boot = boot
 		node.Core, err = New(Config{
 			Loop: node.loop, Network: node.loop, Engine: node.engine, BootID: node.loop.Boot, Self: node.self, JoinAddresses: node.joinAddresses,
-			Machine: c.machine, DisablePlanner: !c.hasPlanner, CatalogShardCount: 3, Logger: slog.New(slog.DiscardHandler),
+			Machine: c.machine, DisablePlanner: !c.hasPlanner, CatalogShardCount: c.catalogShardCount, Logger: slog.New(slog.DiscardHandler),
 		})
 	}
 	if err != nil {
