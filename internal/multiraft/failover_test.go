@@ -140,6 +140,13 @@ func (m *mover) expectRecovery(t *testing.T) {
 func expectCurrentStats(t *testing.T, node *coretest.Node) {
 	t.Helper()
 	stats := node.Host.Stats()
+	electionCount, highestBoundMs := 0, int64(100)
+	for boundMs, count := range node.Host.CountElections() {
+		electionCount, highestBoundMs = electionCount+count, max(highestBoundMs, boundMs)
+	}
+	if electionCount < stats.LeaderCount || highestBoundMs != stats.MaxLeaderless.Milliseconds()/100*100+100 {
+		t.Errorf("the histogram has %d elections below %d ms, expected at least %d up to %v", electionCount, highestBoundMs, stats.LeaderCount, stats.MaxLeaderless)
+	}
 	expected := multiraft.Stats{MaxLeaderless: stats.MaxLeaderless, OverdueLeaderCount: stats.OverdueLeaderCount}
 	for _, id := range node.Host.ListShards() {
 		status, _ := node.Host.Status(id)
