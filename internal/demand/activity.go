@@ -100,6 +100,9 @@ func (t *Tracker) averageReads(now time.Time) float64 {
 
 func (a *activity) rankRecord(r *record, now time.Time) {
 	if !slices.Contains(a.busiest, r) {
+		if count := len(a.busiest); count == api.MaxListedShardCount && r.averageReads(now) <= a.busiest[count-1].averageReads(now) {
+			return
+		}
 		a.busiest = append(a.busiest, r)
 	}
 	slices.SortStableFunc(a.busiest, func(x, y *record) int { return cmp.Compare(y.averageReads(now), x.averageReads(now)) })

@@ -84,7 +84,7 @@ func (f *fixture) startNode(id cluster.NodeID) {
 
 func (f *fixture) subscribe(id cluster.NodeID) *Subscription {
 	f.leader = id
-	subscription := f.services[id].Subscribe("acme", func() {})
+	subscription := f.services[id].Subscribe("acme", func(bool) {})
 	f.waitUntil("every region has answered", time.Minute, func() bool { return f.services[id].IsComplete(subscription) })
 	return subscription
 }

@@ -22,7 +22,7 @@ func ComputeReportDelay(speed float64) time.Duration {
 // Subscription is the leader's view of the demand for one shard.
 type Subscription struct {
 	name     string
-	onChange func()
+	onChange func(isLocalReport bool)
 	// regions holds only the regions that have reported demand.
 	regions []planner.Region
 	// owners lists the nodes at which the subscription was requested, and unanswered those that have not replied.
@@ -56,7 +56,8 @@ func estimateReads(outlook *forecast.Outlook, live planner.Live, now time.Time) 
 }
 
 // Subscribe starts to collect the demand for a shard that this node leads. onChange must not call the Service.
-func (s *Service) Subscribe(shardName string, onChange func()) *Subscription {
+// isLocalReport is true if only the demand in this node's region has changed.
+func (s *Service) Subscribe(shardName string, onChange func(isLocalReport bool)) *Subscription {
 	subscription := &Subscription{name: shardName, onChange: onChange}
 	s.subscriptions[shardName] = subscription
 	s.RequestReports(subscription)
@@ -116,7 +117,7 @@ func (s *Service) receiveSubscriptionReply(from cluster.NodeID, subscriptions []
 	for _, subscription := range subscriptions {
 		subscription.unanswered = slices.DeleteFunc(subscription.unanswered, func(owner cluster.NodeID) bool { return owner == from })
 		if s.subscriptions[subscription.name] == subscription && s.IsComplete(subscription) {
-			subscription.onChange()
+			subscription.onChange(false)
 		}
 	}
 }
@@ -162,7 +163,7 @@ func (s *Service) applyReport(subscription *Subscription, regionName string, rep
 		}
 	}
 	if s.IsComplete(subscription) {
-		subscription.onChange()
+		subscription.onChange(regionName == s.self.Region)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -60,6 +61,9 @@ func (o *Outlook) End() time.Time { return o.Start().Add(StepCount * Step) }
 // IsEmpty reports whether no demand is predicted at all.
 func (o *Outlook) IsEmpty() bool { return o.levels == [StepCount]uint8{} }
 
+// MaxPresence returns the highest presence of any step.
+func (o *Outlook) MaxPresence() float64 { return probabilityByLevel[slices.Max(o.levels[:])] }
+
 // AtStep returns the forecast for the middle of a step, and zero for an index outside 0 to StepCount-1.
 func (o *Outlook) AtStep(index int) Point {
 	if index < 0 || index >= StepCount {
@@ -69,13 +73,23 @@ func (o *Outlook) AtStep(index int) Point {
 }
 
 // At interpolates between steps. It returns zero outside Start to End.
-func (o *Outlook) At(instant time.Time) Point {
-	position := float64(instant.Unix())/Step.Seconds() - float64(o.firstStep)
+func (o *Outlook) At(instant time.Time) Point { return o.AtPosition(o.ComputePosition(instant)) }
+
+// ComputePosition returns the steps from Start to instant.
+func (o *Outlook) ComputePosition(instant time.Time) float64 {
+	return float64(instant.Unix()-int64(o.firstStep)*int64(Step/time.Second)) / Step.Seconds()
+}
+
+// AtPosition is At for a number of steps from Start.
+func (o *Outlook) AtPosition(position float64) Point {
 	if position < 0 || position >= StepCount {
 		return Point{}
 	}
-	before, fraction := math.Modf(max(position-0.5, 0))
-	low, high := probabilityByLevel[o.levels[int(before)]], probabilityByLevel[o.levels[min(int(before)+1, StepCount-1)]]
+	before, fraction := int(position-0.5), 0.0
+	if position > 0.5 {
+		fraction = position - 0.5 - float64(before)
+	}
+	low, high := probabilityByLevel[o.levels[before]], probabilityByLevel[o.levels[min(before+1, StepCount-1)]]
 	return o.createPoint(int(position), low+(high-low)*fraction)
 }
 

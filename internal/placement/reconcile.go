@@ -48,6 +48,7 @@ func (s *Service) reconcile(id shard.ID) {
 	if current == nil {
 		return
 	}
+	led.ignoresLocalDemand = current.plan.IgnoresLeaderDemand && len(current.replacements) == 0
 	s.updateStages(current)
 	s.purgeForbiddenCopies(current)
 	if !current.plan.WakeAt.IsZero() {

@@ -70,6 +70,8 @@ type ledShard struct {
 	term uint64
 	// subscription is nil for a system shard, and while the policy ignores demand.
 	subscription *demand.Subscription
+	// ignoresLocalDemand reports that neither the last plan nor the order of a repair depends on this region's demand.
+	ignoresLocalDemand bool
 	// state is the stored State of settingsVersion, plus the moves and copies that have not been stored yet.
 	state           *State
 	settingsVersion uint64
@@ -189,7 +191,11 @@ func (s *Service) updateSubscription(led *ledShard) {
 		s.config.Demand.Unsubscribe(led.subscription)
 		led.subscription = nil
 	} else if led.subscription == nil {
-		led.subscription = s.config.Demand.Subscribe(led.name, func() { s.schedule.Add(led.id, 0) })
+		led.subscription = s.config.Demand.Subscribe(led.name, func(isLocalReport bool) {
+			if !isLocalReport || !led.ignoresLocalDemand {
+				s.schedule.Add(led.id, 0)
+			}
+		})
 	}
 }
 

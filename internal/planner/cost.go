@@ -42,20 +42,33 @@ func (p *Planner) computeAdditionCost(region int, recurrence float64) float64 {
 		byteCount*(wastedShare/p.tuning.WastedBytesPerRead+1/p.tuning.UsefulBytesPerRead)
 }
 
-// selectCandidates projects every region's demand, and keeps the regions in which a lease could repay its cost.
-func (p *Planner) selectCandidates() {
+// listDemandRegions returns the available regions with demand, except those that isWorthAdding is certain to refuse.
+func (p *Planner) listDemandRegions() (regions RegionSet) {
+	for region := range p.input.Available.All() {
+		outlook, live := p.selectDemand(region)
+		if outlook == nil && live.RequestCount == 0 {
+			continue
+		}
+		if (p.input.Voters | p.input.Copies).Has(region) || float64(live.RequestCount) >= p.tuning.MinSpikeRequests ||
+			outlook != nil && outlook.MaxPresence() >= RegularPresence {
+			regions = regions.With(region)
+		}
+	}
+	return regions
+}
+
+// selectCandidates projects the demand of demandRegions, and keeps those in which a lease could repay its cost.
+func (p *Planner) selectCandidates(demandRegions RegionSet) {
 	if len(p.curves) < len(p.input.Regions) {
 		p.curves = make([]demandCurve, len(p.input.Regions))
 	}
-	p.candidates = 0
+	p.candidates = demandRegions
 	var busiestRate float64
-	for region := range p.input.Available.All() {
-		if outlook, live := p.selectDemand(region); outlook != nil || live.RequestCount > 0 {
-			p.projectDemand(region, outlook, live)
-			p.candidates = p.candidates.With(region)
-			if curve := &p.curves[region]; curve.peakPresence >= RegularPresence {
-				busiestRate = max(busiestRate, curve.usualRate)
-			}
+	for region := range demandRegions.All() {
+		outlook, live := p.selectDemand(region)
+		p.projectDemand(region, outlook, live)
+		if curve := &p.curves[region]; curve.peakPresence >= RegularPresence {
+			busiestRate = max(busiestRate, curve.usualRate)
 		}
 	}
 	for region := range (p.candidates &^ p.input.Voters).All() {

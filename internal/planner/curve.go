@@ -43,9 +43,13 @@ var stepOffsets = func() (offsets [stepCount + 1]time.Duration) {
 	return offsets
 }()
 
-func computeStepHours(step int) float64 {
-	return float64(stepOffsets[step+1]-stepOffsets[step]) * (1 / float64(time.Hour))
-}
+// stepHours and stepEndHours hold the length and the end of each step.
+var stepHours, stepEndHours = func() (lengths, ends [stepCount]float64) {
+	for step := range stepCount {
+		lengths[step], ends[step] = (stepOffsets[step+1] - stepOffsets[step]).Hours(), stepOffsets[step+1].Hours()
+	}
+	return lengths, ends
+}()
 
 // findStep returns the last step that starts at or before offset.
 func findStep(offset time.Duration) int {
@@ -71,7 +75,7 @@ type demandCurve struct {
 func (c *demandCurve) findArrivalStep(firstStep int) int {
 	var value float64
 	for step := firstStep; step < stepCount; step++ {
-		if value += c.leaseValue[step] * computeStepHours(step); value > earlyValueShare*c.totalValue {
+		if value += c.leaseValue[step] * stepHours[step]; value > earlyValueShare*c.totalValue {
 			return step
 		}
 	}
@@ -185,13 +189,17 @@ func (p *Planner) projectDemand(region int, outlook *forecast.Outlook, live Live
 	if live.RequestCount > 0 {
 		sessionEnd = min(minSessionForecast+2*live.LastRequest.Sub(live.Start), maxSessionForecast)
 	}
+	if outlook == nil {
+		outlook = &forecast.Outlook{}
+	}
+	nowPosition := outlook.ComputePosition(p.input.Now)
 	for step := range stepCount {
-		hours, end := computeStepHours(step), stepOffsets[step+1]
-		point := readForecast(outlook, p.input.Now.Add(end))
+		hours, end := stepHours[step], stepOffsets[step+1]
+		point := outlook.AtPosition(max(nowPosition+stepEndHours[step]*float64(time.Hour/forecast.Step), 0))
 		before := filter
 		filter.advance(point.Presence, hours, p.tuning.SessionHours)
 		present, arriving := (before.present+filter.present)/2, (before.arriving+filter.arriving)/2
-		reads, writes := blendRates(point, &live, end.Hours())
+		reads, writes := blendRates(point, &live, stepEndHours[step])
 		curve.leaseValue[step] = present*reads + arriving*p.tuning.ArrivalWeight*(reads+min(p.tuning.ArrivalRateFloor, 20*reads))
 		curve.writesPerHour[step] = present * writes
 		curve.totalValue += curve.leaseValue[step] * hours

@@ -38,7 +38,11 @@ type leaderOption struct {
 // planFromDemand finds the cheapest sequence of lease holders over the next day, and returns its first step.
 func (p *Planner) planFromDemand() Plan {
 	input := p.input
-	p.selectCandidates()
+	demandRegions := p.listDemandRegions()
+	if demandRegions.Without(input.Leader) == 0 && p.hasBestVotersForLeader() {
+		return Plan{Leader: input.Leader, IgnoresLeaderDemand: true}
+	}
+	p.selectCandidates(demandRegions)
 	leaders := p.candidates
 	if input.Available.Has(input.Leader) {
 		leaders = leaders.With(input.Leader)
@@ -66,6 +70,13 @@ func (p *Planner) planFromDemand() Plan {
 	}
 	plan.WakeAt = p.computeWakeTime(&plan)
 	return plan
+}
+
+// hasBestVotersForLeader reports whether no demand in the leader's region alone could justify a swap.
+func (p *Planner) hasBestVotersForLeader() bool {
+	input := p.input
+	return input.Voters&^(input.Available&input.Eligible) == 0 && !p.hasFewSwapsLeft() &&
+		input.Voters.Has(p.findNearest(input.Leader, input.Eligible))
 }
 
 // computeWakeTime polls while silence could end a lease, and otherwise sleeps until shortly before the next move.
@@ -126,7 +137,7 @@ func (p *Planner) relaxOptions(step int) {
 		}
 	}
 	for index := range p.options {
-		p.options[index].costToEnd = costs[index] + p.chooseReaders(&p.options[index], step)*computeStepHours(step)
+		p.options[index].costToEnd = costs[index] + p.chooseReaders(&p.options[index], step)*stepHours[step]
 	}
 }
 
@@ -193,7 +204,7 @@ func (p *Planner) chooseReaders(option *leaderOption, step int) float64 {
 	bestCost, bestReaders := waitCostPerMs*option.quorumMs, RegionSet(0)
 	for first := range count {
 		for second := first; second < count; second++ {
-			cost := waitCostPerMs*math.Max(roundTrips[regions[first]], roundTrips[regions[second]]) - values[first]
+			cost := waitCostPerMs*max(roundTrips[regions[first]], roundTrips[regions[second]]) - values[first]
 			if second != first {
 				cost -= values[second]
 			}

@@ -190,6 +190,8 @@ type Plan struct {
 	NextMove Move
 	// WakeAt is when to plan again even if the input is unchanged, or the zero value for never.
 	WakeAt time.Time
+	// IgnoresLeaderDemand reports that the plan is the same for any demand in the leader's region.
+	IgnoresLeaderDemand bool
 }
 
 // Planner computes plans. It holds only its tuning and scratch memory, and is not safe for concurrent use.

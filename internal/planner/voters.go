@@ -87,7 +87,7 @@ func (p *Planner) requireQuorumPartners() {
 		for ; end < stepCount && p.path[end].leader == leader; end++ {
 			if p.path[end].readers == 0 {
 				for region := range p.candidates.All() {
-					writeCount += p.curves[region].writesPerHour[end] * computeStepHours(end)
+					writeCount += p.curves[region].writesPerHour[end] * stepHours[end]
 				}
 			}
 			writes[end] = writeCount
