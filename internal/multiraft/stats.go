@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"sunkv/internal/cluster"
@@ -24,7 +25,7 @@ type summary struct {
 	config    *shard.Config
 	userBytes uint64
 
-	isLeader, hasLease, isHandingOff, isLeaderless, isOverdue bool
+	isLeader, hasLease, isHandingOff, isLeaderless, isOverdue, hasDeletions bool
 }
 
 // totals is kept up to date as groups are processed. Visiting them all would occupy the loop for 1 µs each.
@@ -32,6 +33,7 @@ type totals struct {
 	stats Stats
 	// ledCountByVoter counts the led shards, system shards included, that have a voter on each node.
 	ledCountByVoter map[cluster.NodeID]int
+	withDeletions   map[shard.ID]struct{}
 	electionCounts  map[int64]int
 }
 
@@ -44,6 +46,7 @@ func (g *group) summarize() summary {
 	return summary{
 		config: status.Config, userBytes: status.UserBytes, isLeader: status.IsLeader, hasLease: status.HasLease,
 		isHandingOff: status.IsLeader && g.IsHandingOff(), isLeaderless: isLeaderless, isOverdue: isLeaderless && g.IsLeaderOverdue(),
+		hasDeletions: status.DeletionCount > 0,
 	}
 }
 
@@ -54,6 +57,14 @@ func (t *totals) update(g *group) {
 		return
 	}
 	g.counted = next
+	if next.hasDeletions && !previous.hasDeletions {
+		if t.withDeletions == nil {
+			t.withDeletions = make(map[shard.ID]struct{})
+		}
+		t.withDeletions[next.config.ShardID()] = struct{}{}
+	} else if previous.hasDeletions && !next.hasDeletions {
+		delete(t.withDeletions, previous.config.ShardID())
+	}
 	if !cluster.IsSystemShard(g.name) {
 		t.addCounts(previous, -1)
 		t.addCounts(next, 1)
@@ -117,6 +128,14 @@ func (h *Host) Stats() Stats {
 // CountElections returns a histogram of the ElectionDuration of each election won here, handoffs and system shards
 // included. A key is a bucket's upper bound in milliseconds.
 func (h *Host) CountElections() map[int64]int { return maps.Clone(h.totals.electionCounts) }
+
+// ReplicaBytes implements shard.Host.
+func (h *Host) ReplicaBytes() uint64 { return h.totals.stats.ReplicaBytes }
+
+// ListShardsWithDeletions implements shard.Host.
+func (h *Host) ListShardsWithDeletions() []shard.ID {
+	return slices.Sorted(maps.Keys(h.totals.withDeletions))
+}
 
 // CountLedVoters returns how many voters of the shards that this node leads, system shards included, are on a node that matches.
 func (h *Host) CountLedVoters(matches func(cluster.NodeID) bool) (count int) {

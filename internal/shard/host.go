@@ -77,6 +77,10 @@ type Host interface {
 	Status(id ID) (Status, bool)
 	// ListShards returns the ids of all initialized replicas, sorted.
 	ListShards() []ID
+	// ListShardsWithDeletions returns those of them whose Status.DeletionCount is positive, without visiting the others.
+	ListShardsWithDeletions() []ID
+	// ReplicaBytes returns the user data in the replicas of user shards, without visiting them.
+	ReplicaBytes() uint64
 	Progress(id ID, node cluster.NodeID) Progress
 	Observe(observer Observer)
 

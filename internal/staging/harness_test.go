@@ -105,7 +105,15 @@ func (n *testNode) Self() cluster.Node                   { return n.self }
 func (n *testNode) Regions() []string                    { return n.cluster.options.regions }
 func (n *testNode) Settings() cluster.Settings           { return n.cluster.settings }
 func (n *testNode) Health(cluster.NodeID) cluster.Health { return cluster.Live }
-func (n *testNode) ListShards() []shard.ID               { return slices.Sorted(maps.Keys(n.replicas)) }
+
+func (n *testNode) ListShardsWithDeletions() []shard.ID { return slices.Sorted(maps.Keys(n.replicas)) }
+
+func (n *testNode) ReplicaBytes() (byteCount uint64) {
+	for _, state := range n.replicas {
+		byteCount += state.UserBytes
+	}
+	return byteCount
+}
 
 func (n *testNode) Observe(observer shard.Observer) { n.observer = observer }
 
@@ -145,7 +153,7 @@ func (n *testNode) start() {
 	n.service, err = New(config)
 	n.cluster.check(err)
 	n.service.Start(n)
-	earlier := n.ListShards()
+	earlier := slices.Sorted(maps.Keys(n.replicas))
 	n.replicas = make(map[shard.ID]*shard.State)
 	for _, id := range earlier {
 		state, err := shard.LoadState(n.engine, id)

@@ -113,7 +113,7 @@ func (q *quota) enforce(transfers []*transfer) {
 	}
 	s := q.service
 	learnerBytes := q.sumLearnerBytes()
-	q.limitBytes = (s.config.Topology.Settings().MaxCopies/shard.VoterCount - 1) * max(s.readReplicaBytes()-learnerBytes, 0)
+	q.limitBytes = (s.config.Topology.Settings().MaxCopies/shard.VoterCount - 1) * max(float64(s.host.ReplicaBytes())-learnerBytes, 0)
 	q.freeBytes = q.limitBytes - learnerBytes
 	var idle []*transfer
 	var idleBytes float64

@@ -64,7 +64,6 @@ func TestQuotaCountsLearners(t *testing.T) {
 	target.requireCopies("[1 2 3]")
 	demoted := c.createShard(9, 250, 91, sources[0], target)
 	demoted.config.FindNode(target.self.ID).Role = shard.Role_ROLE_LEARNER
-	target.service.sumReplicaBytes()
 	target.observer.OnShardChange(demoted.id())
 	c.world.RunFor(2 * maintenanceInterval)
 	target.requireCopies("[2 3]")

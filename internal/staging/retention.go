@@ -78,12 +78,10 @@ func (s *Service) evictCopies(transfers []*transfer) {
 			candidates = append(candidates, t)
 		}
 	}
-	share := s.config.Topology.Settings().RetainedShare
-	if len(candidates) == 0 || s.isEvictionSuspended() || excessBytes <= share*s.readReplicaBytes() {
+	excessBytes -= s.config.Topology.Settings().RetainedShare * float64(s.host.ReplicaBytes())
+	if excessBytes <= 0 || s.isEvictionSuspended() {
 		return
 	}
-	s.sumReplicaBytes()
-	excessBytes -= share * s.readReplicaBytes()
 	s.sortByUsefulness(candidates)
 	for _, t := range candidates {
 		if excessBytes <= 0 {
@@ -118,20 +116,4 @@ func (s *Service) sortByUsefulness(transfers []*transfer) {
 	slices.SortStableFunc(transfers, func(a, b *transfer) int {
 		return cmp.Or(cmp.Compare(densities[a], densities[b]), cmp.Compare(a.copy.cursor.GetUpdateTime(), b.copy.cursor.GetUpdateTime()))
 	})
-}
-
-// readReplicaBytes returns the user data in all replicas. Summing it visits each, so the sum is up to listInterval old.
-func (s *Service) readReplicaBytes() float64 {
-	if s.replicaBytesTime == 0 || s.config.Loop.Now().Sub(s.replicaBytesTime) >= listInterval {
-		s.sumReplicaBytes()
-	}
-	return float64(s.replicaBytes)
-}
-
-func (s *Service) sumReplicaBytes() {
-	s.replicaBytes, s.replicaBytesTime = 0, s.config.Loop.Now()
-	for _, id := range s.host.ListShards() {
-		status, _ := s.host.Status(id)
-		s.replicaBytes += status.UserBytes
-	}
 }

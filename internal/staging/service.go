@@ -59,11 +59,8 @@ type Service struct {
 
 	onReady, onRefusal func(shard.ID)
 	computeUsefulness  func(Copy) float64
-	// replicaBytes was the user data in all replicas at replicaBytesTime.
-	replicaBytes     uint64
-	replicaBytesTime mono.Time
-	stats            Stats
-	maintenanceTimer eventloop.Timer
+	stats              Stats
+	maintenanceTimer   eventloop.Timer
 }
 
 var _ shard.Copier = (*Service)(nil)

@@ -52,7 +52,7 @@ func (s *sweeper) recordPass(id shard.ID) { s.passTimes[id] = s.service.config.L
 func (s *sweeper) checkShards() {
 	now := s.service.config.Loop.Now()
 	if len(s.unchecked) == 0 && now.Sub(s.listTime) >= listInterval {
-		s.unchecked, s.listTime = s.service.host.ListShards(), now
+		s.unchecked, s.listTime = s.service.host.ListShardsWithDeletions(), now
 		maps.DeleteFunc(s.passTimes, func(_ shard.ID, passTime mono.Time) bool { return now.Sub(passTime) > passProtection })
 	}
 	for remaining := checkCount; remaining > 0 && len(s.unchecked) > 0 && !s.isRunning; remaining-- {
