@@ -11,15 +11,16 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"sunkv/internal/cluster"
+	"sunkv/internal/eventloop"
 	"sunkv/internal/peer"
+	"sunkv/internal/schedule"
 )
 
 const (
 	stripeCount = 64
 	// maxShardsPerStripe bounds the counts that await the event loop.
 	maxShardsPerStripe = 4096
-	// Requests are collected for this long. Those that left the region wait less, because they may trigger a move.
-	localCollectDelay     = 100 * time.Millisecond
+	// Requests are collected every schedule.Resolution. Those that left the region wait less, because they may trigger a move.
 	forwardedCollectDelay = 10 * time.Millisecond
 )
 
@@ -51,7 +52,21 @@ func (s *Service) ObserveRequest(shardName string, isWrite, isLocal bool) {
 			s.config.Loop.Post(func() { s.forwardedTimer.Reset(forwardedCollectDelay) })
 		}
 	} else if !s.counter.hasLocal.Load() && s.counter.hasLocal.CompareAndSwap(false, true) {
-		s.config.Loop.Post(func() { s.localTimer.Reset(localCollectDelay) })
+		s.config.Loop.Post(s.scheduleCollection)
+	}
+}
+
+func (s *Service) scheduleCollection() {
+	s.localTimer.Reset(eventloop.AlignDelay(s.config.Loop, schedule.Resolution))
+}
+
+// collectPeriodically repeats itself while requests arrive, so that none of them has to wake the loop.
+func (s *Service) collectPeriodically() {
+	previous := s.activity.totals
+	s.counter.hasLocal.Store(false)
+	if s.collectCounts(); s.activity.totals != previous {
+		s.counter.hasLocal.Store(true)
+		s.scheduleCollection()
 	}
 }
 

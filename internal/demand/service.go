@@ -97,7 +97,7 @@ func New(config Config) (*Service, error) {
 		records: make(map[string]*record), subscriptions: make(map[string]*Subscription),
 	}
 	loop, network := config.Loop, config.Network
-	s.localTimer = loop.NewTimer(func() { s.counter.hasLocal.Store(false); s.collectCounts() })
+	s.localTimer = loop.NewTimer(s.collectPeriodically)
 	s.forwardedTimer = loop.NewTimer(func() { s.counter.hasForwarded.Store(false); s.collectCounts() })
 	s.store.timer = loop.NewTimer(func() { s.storeModels(nil) })
 	s.updates = schedule.New(loop, func(r *record) { s.updateRecord(r, config.Clock.Now()) })
@@ -182,8 +182,7 @@ func (s *Service) recordRequests(name string, now time.Time, reads, writes uint3
 	if reads == 0 && writes == 0 {
 		return
 	}
-	if r := s.ensureRecord(name); r != nil {
-		r.Observe(now, int(reads), int(writes))
+	if r := s.ensureRecord(name); r != nil && r.Observe(now, int(reads), int(writes)) {
 		s.updateRecord(r, now)
 	}
 }

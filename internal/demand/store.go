@@ -14,7 +14,7 @@ import (
 const (
 	// storeDelay is how long a changed model waits to be stored. A crash loses that much demand.
 	storeDelay        = 20 * time.Second
-	maxModelsPerBatch = 1024
+	maxModelsPerBatch = 256
 	// The second byte of a key under storage.PrefixForecast. These values are part of the stored format.
 	keyModel  = 'm'
 	keyRegion = 'r'

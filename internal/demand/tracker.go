@@ -20,7 +20,10 @@ const (
 	ratePrior = 4 * time.Minute
 	// livePredictionInterval is the shortest time between two predictions that live demand causes.
 	livePredictionInterval = 2 * time.Hour
-	minSampleDuration      = time.Minute
+	// Requests at a time with at least expectedPresence confirm the outlook, which then stands until minSilence after them.
+	expectedPresence  = 0.5
+	minSilence        = 30 * time.Minute
+	minSampleDuration = time.Minute
 )
 
 // Tracker turns the requests for one shard in one region into the forecast and the live session that its leader
@@ -36,6 +39,8 @@ type Tracker struct {
 
 	sessionStart, lastRequest time.Time
 	requestCount              int
+	// isUnexpected reports that the latest session was not forecast, so that its habit may be changing.
+	isUnexpected bool
 	// decayedReads and decayedWrites weigh each request by its age at lastRequest.
 	decayedReads, decayedWrites float64
 
@@ -45,24 +50,30 @@ type Tracker struct {
 	reportedCount int
 }
 
-// Observe records requests. Call Update afterwards.
-func (t *Tracker) Observe(now time.Time, reads, writes int) {
+// Observe records requests. If needsUpdate is false, Update can wait until NextUpdate, which has not changed.
+func (t *Tracker) Observe(now time.Time, reads, writes int) (needsUpdate bool) {
 	silence := now.Sub(t.lastRequest)
 	if t.requestCount == 0 || silence.Abs() > planner.SessionGap {
 		t.sessionStart, t.requestCount, t.reportedCount, t.decayedReads, t.decayedWrites = now, 0, 0, 0, 0
+		t.isUnexpected = max(t.outlook.At(now).Presence, t.outlook.At(now.Add(time.Hour)).Presence) < expectedPresence
 	}
 	decay := math.Exp(-max(silence, 0).Hours() / rateWindow.Hours())
 	t.decayedReads, t.decayedWrites = t.decayedReads*decay+float64(reads), t.decayedWrites*decay+float64(writes)
 	t.lastRequest, t.requestCount = now, min(t.requestCount+reads+writes, math.MaxInt32)
 	if !t.hasUnreportedRequests() {
-		t.unreported.Start = now
+		t.unreported.Start, needsUpdate = now, true
 	}
 	t.unreported.Duration = min(max(now.Sub(t.unreported.Start), minSampleDuration), forecast.Step)
 	t.unreported.Reads += float64(reads)
 	t.unreported.Writes += float64(writes)
+	return needsUpdate || t.hasGrown()
 }
 
 func (t *Tracker) hasUnreportedRequests() bool { return t.unreported.Reads+t.unreported.Writes > 0 }
+
+func (t *Tracker) hasGrown() bool {
+	return float64(t.requestCount) >= float64(t.reportedCount)*reportGrowth
+}
 
 // Changes names what the leader must be told.
 type Changes struct {
@@ -72,11 +83,13 @@ type Changes struct {
 // Update does the work that is due at now. Call it again at NextUpdate.
 func (t *Tracker) Update(region *forecast.Region, now time.Time) Changes {
 	var changes Changes
-	hasGrown := float64(t.requestCount) >= float64(t.reportedCount)*reportGrowth
-	if t.hasUnreportedRequests() && (hasGrown || now.Sub(t.reportedAt).Abs() >= reportInterval) {
+	if t.hasUnreportedRequests() && (t.hasGrown() || now.Sub(t.reportedAt).Abs() >= reportInterval) {
 		t.Model.ObserveLive(region, t.unreported)
 		t.unreported, t.reportedAt, t.reportedCount = forecast.Sample{}, now, t.requestCount
 		changes.HasLive = true
+		if silentAt := now.Add(minSilence); t.refreshAt.Before(silentAt) && !t.isInvalid && !t.isUnexpected && t.outlook.At(now).Presence >= expectedPresence {
+			t.refreshAt = silentAt
+		}
 		if due := t.predictedAt.Add(livePredictionInterval); due.Before(t.refreshAt) {
 			t.refreshAt = due
 		}
@@ -85,6 +98,10 @@ func (t *Tracker) Update(region *forecast.Region, now time.Time) Changes {
 		var outlook forecast.Outlook
 		outlook, t.refreshAt = t.Model.Predict(region, now)
 		t.predictedAt = now
+		if lastDemand := t.Model.LastDemand(); !t.isUnexpected {
+			// Every model is due at the start of a step. The offset spreads a node's predictions over that step.
+			t.refreshAt = t.refreshAt.Add(lastDemand.Sub(lastDemand.Truncate(forecast.Step)))
+		}
 		isDifferent := outlook != t.outlook && (!outlook.IsEmpty() || !t.outlook.IsEmpty())
 		if t.isInvalid && isDifferent || outlook.Supersedes(&t.outlook) {
 			t.outlook, changes.HasOutlook = outlook, true

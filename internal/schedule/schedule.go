@@ -12,9 +12,12 @@ import (
 )
 
 const (
+	// Resolution divides the times of all delays of at least twice its length, so that their keys share a wake-up, and the
+	// messages that they cause share a packet. It divides the intervals of a node's periodic timers too.
+	Resolution = 125 * time.Millisecond
 	// maxKeysPerTurn and turnPause keep a burst of due keys from delaying the loop's other events.
-	maxKeysPerTurn = 32
-	turnPause      = 500 * time.Microsecond
+	maxKeysPerTurn = 16
+	turnPause      = time.Microsecond
 	treeDegree     = 16
 )
 
@@ -44,10 +47,13 @@ func New[Key comparable](loop eventloop.Loop, run func(Key)) *Schedule[Key] {
 	return s
 }
 
-// Add makes key due after delay, unless it is already due earlier.
+// Add makes key due after delay, or up to Resolution later, unless it is already due earlier.
 func (s *Schedule[Key]) Add(key Key, delay time.Duration) {
 	delay = max(delay, 0)
 	at := s.loop.Now().Add(delay)
+	if excess := time.Duration(at) % Resolution; delay >= 2*Resolution && excess > 0 {
+		at, delay = at.Add(Resolution-excess), delay+Resolution-excess
+	}
 	if existing, ok := s.entries[key]; ok && existing.at <= at {
 		return
 	}
