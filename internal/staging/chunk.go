@@ -10,7 +10,6 @@ import (
 	"github.com/klauspost/compress/s2"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"sunkv/internal/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 )
@@ -28,21 +27,27 @@ var errChunkCorrupt = errors.New("chunk is corrupt")
 
 // encodeChunk compresses chunk and appends a checksum of the uncompressed bytes.
 func encodeChunk(chunk *Chunk) []byte {
-	data := peer.Marshal(chunk)
+	byteCount := chunk.SizeVT()
+	data := takeBuffer(byteCount)[:byteCount]
+	defer releaseBuffer(data)
+	_, _ = chunk.MarshalToSizedBufferVT(data) // It cannot fail.
 	encoded := s2.Encode(make([]byte, s2.MaxEncodedLen(len(data))+checksumBytes), data)
 	return binary.LittleEndian.AppendUint64(encoded, xxhash.Sum64(data))
 }
 
+// decodeChunk returns a chunk whose Records the caller may pass to releaseBuffer.
 func decodeChunk(encoded []byte) (*Chunk, error) {
 	if len(encoded) < checksumBytes {
 		return nil, errChunkCorrupt
 	}
 	compressed, checksum := encoded[:len(encoded)-checksumBytes], encoded[len(encoded)-checksumBytes:]
-	if length, err := s2.DecodedLen(compressed); err != nil || length > maxChunkBytes {
+	length, err := s2.DecodedLen(compressed)
+	if err != nil || length > maxChunkBytes {
 		return nil, errChunkCorrupt
 	}
-	data, err := s2.Decode(nil, compressed)
-	chunk := &Chunk{}
+	data, err := s2.Decode(takeBuffer(length), compressed)
+	defer releaseBuffer(data)
+	chunk := &Chunk{Records: takeBuffer(length)}
 	if err != nil || xxhash.Sum64(data) != binary.LittleEndian.Uint64(checksum) || chunk.UnmarshalVT(data) != nil {
 		return nil, errChunkCorrupt
 	}

@@ -62,6 +62,8 @@ type receiver struct {
 	stripedBytes uint64
 	// compression is the recent ratio of bytes on the wire to user data.
 	compression float64
+	// fragmentBuffer is empty, and holds the data of each fragment while it is handled.
+	fragmentBuffer []byte
 }
 
 func (r *receiver) initialize(service *Service) {
@@ -169,10 +171,11 @@ func (r *receiver) abandonPass(t *transfer) {
 }
 
 func (r *receiver) receiveFragment(message peer.Message) {
-	var fragment Fragment
+	fragment := Fragment{Data: r.fragmentBuffer}
 	if fragment.UnmarshalVT(message.Payload) != nil {
 		return
 	}
+	r.fragmentBuffer = fragment.Data[:0]
 	stream := r.streams[fragment.StreamId]
 	if stream == nil || stream.source != message.From {
 		return
@@ -187,7 +190,7 @@ func (r *receiver) receiveFragment(message peer.Message) {
 		r.closeStream(t, true)
 	default:
 		r.countFragment(stream, len(fragment.Data), len(message.Payload))
-		stream.chunk = append(stream.chunk, fragment.Data...)
+		stream.chunk = appendPooled(stream.chunk, fragment.Data)
 		if !fragment.EndsChunk {
 			return
 		}

@@ -250,6 +250,8 @@ func (r *passReader) readChunk(targetBytes int, now mono.Time) (readResult, erro
 	if r.pass.LimitBytes > 0 {
 		targetBytes = int(min(uint64(targetBytes), r.pass.LimitBytes-r.readBytes))
 	}
+	chunk.Records = takeBuffer(targetBytes + minChunkTargetBytes) // The last record ends beyond targetBytes.
+	defer releaseBuffer(chunk.Records)
 	if err := chunk.fillRecords(r.snapshot, targetBytes); err != nil {
 		return readResult{}, err
 	}

@@ -106,6 +106,7 @@ func (w *chunkWrite) fill(batch storage.Batch) error {
 	if err != nil {
 		return err
 	}
+	defer releaseBuffer(chunk.Records)
 	chunk.trimOverlap(w.cursor)
 	if err := w.cursor.checkContinues(w.id, chunk); err != nil {
 		return err
@@ -135,6 +136,7 @@ func (s *Service) startChunkWrite(t *transfer) {
 		if area.cursor == write.cursor {
 			s.finishChunkWrite(t, area, write)
 		}
+		releaseBuffer(write.encoded)
 	})
 }
 

@@ -137,6 +137,9 @@ func listCacheWrites(batch *pebble.Batch) (writes []cacheWrite, hasRangeDeletion
 			continue
 		}
 		if isCacheable(key) {
+			if writes == nil {
+				writes = make([]cacheWrite, 0, batch.Count())
+			}
 			writes = append(writes, cacheWrite{key: key, value: value, isPut: kind == pebble.InternalKeyKindSet, hash: xxhash.Sum64(key)})
 		}
 	}

@@ -1,0 +1,41 @@
+package staging
+
+import (
+	"math/bits"
+	"sync"
+)
+
+// maxPooledBytesLog2 lets the pools hold every chunk of ordinary records.
+const maxPooledBytesLog2 = 21
+
+// bufferPools[n] holds buffers with a capacity of at least 1<<n. Without them, the garbage of received chunks starts a
+// collection every second, and each delays reads.
+var bufferPools [maxPooledBytesLog2 + 1]sync.Pool
+
+// takeBuffer returns an empty buffer with room for byteCount bytes.
+func takeBuffer(byteCount int) []byte {
+	class := bits.Len(uint(max(byteCount, 1) - 1))
+	if class >= len(bufferPools) {
+		return make([]byte, 0, byteCount)
+	}
+	if pooled, ok := bufferPools[class].Get().(*[]byte); ok {
+		return (*pooled)[:0]
+	}
+	return make([]byte, 0, 1<<class)
+}
+
+// releaseBuffer recycles buffer, to which no other reference may remain.
+func releaseBuffer(buffer []byte) {
+	if class := bits.Len(uint(cap(buffer))) - 1; class >= 0 && class < len(bufferPools) {
+		bufferPools[class].Put(&buffer)
+	}
+}
+
+// appendPooled is append, and releases buffer if it lacks the capacity.
+func appendPooled(buffer, data []byte) []byte {
+	if byteCount := len(buffer) + len(data); byteCount > cap(buffer) && byteCount <= 1<<maxPooledBytesLog2 {
+		defer releaseBuffer(buffer)
+		buffer = append(takeBuffer(byteCount), buffer...)
+	}
+	return append(buffer, data...)
+}
