@@ -22,10 +22,11 @@ func (l *Loop) tryRun(callback func()) bool {
 		return false
 	}
 	start := l.Now()
+	l.pacer.StartSlice()
 	callback()
 	l.runDeferred()
 	now := l.Now()
-	l.busyNanos.Add(int64(now.Sub(start)))
+	l.addBusyTime(now.Sub(start))
 	if len(l.deferred) > 0 || l.findDeadline(now) < l.alarmAt {
 		l.signal()
 	}

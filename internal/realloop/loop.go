@@ -11,6 +11,7 @@ import (
 
 	"sunkv/internal/eventloop"
 	"sunkv/internal/mono"
+	"sunkv/internal/yield"
 )
 
 const (
@@ -23,6 +24,10 @@ const (
 	// before the network goroutines have posted a reply that arrived in time.
 	stallThreshold = 100 * time.Millisecond
 	stallGrace     = 10 * time.Millisecond
+	// loopShare is the share of all processors that the loop keeps while it yields to connections.
+	loopShare = 0.25
+	// maxPausedTime bounds the pauses of one iteration, which delay heartbeats.
+	maxPausedTime = 40 * time.Millisecond
 )
 
 // Loop runs iterations of posted callbacks, then due timers, then deferred callbacks.
@@ -52,6 +57,8 @@ type Loop struct {
 	alarm           *time.Timer
 	alarmAt         mono.Time
 	timersHeldUntil mono.Time
+	pacer           yield.Pacer
+	pausedTime      time.Duration
 }
 
 var _ eventloop.Loop = (*Loop)(nil)
@@ -60,7 +67,7 @@ var _ eventloop.Loop = (*Loop)(nil)
 func New(clock mono.Clock) *Loop {
 	var seed [32]byte
 	cryptorand.Read(seed[:])
-	l := &Loop{Clock: clock, random: rand.New(rand.NewChaCha8(seed)), wake: make(chan struct{}, 1)}
+	l := &Loop{Clock: clock, random: rand.New(rand.NewChaCha8(seed)), wake: make(chan struct{}, 1), pacer: yield.Pacer{MinShare: loopShare}}
 	l.alarm = time.AfterFunc(time.Hour, func() {
 		l.hasAlarmFired.Store(true)
 		l.signal()
@@ -84,7 +91,7 @@ func (l *Loop) Run(ctx context.Context) error {
 		}
 		l.runDeferred()
 		finishedAt := l.Now()
-		l.busyNanos.Add(int64(finishedAt.Sub(now)))
+		l.addBusyTime(finishedAt.Sub(now))
 		wereTimersHeld := now < l.timersHeldUntil
 		expectedAt := now
 		if now = finishedAt; l.waitForEvent(now) {
@@ -120,10 +127,24 @@ func (l *Loop) runBatch(batch []func()) {
 		if l.isStopped.Load() {
 			break
 		}
-		callback()
+		l.runCallback(callback)
 	}
 	clear(batch)
 	l.spare = batch[:0]
+}
+
+// runCallback first lets reads overtake a long iteration.
+func (l *Loop) runCallback(callback func()) {
+	if l.pausedTime < maxPausedTime {
+		l.pausedTime += l.pacer.Yield()
+	}
+	callback()
+}
+
+// addBusyTime counts elapsed, less the pauses within it.
+func (l *Loop) addBusyTime(elapsed time.Duration) {
+	l.busyNanos.Add(int64(max(elapsed-l.pausedTime, 0)))
+	l.pausedTime = 0
 }
 
 // findDeadline returns when the first timer can run.
@@ -158,6 +179,7 @@ func (l *Loop) waitForEvent(now mono.Time) bool {
 	l.ownership.Unlock()
 	<-l.wake
 	l.ownership.Lock()
+	l.pacer.StartSlice()
 	return true
 }
 

@@ -49,7 +49,7 @@ func (l *Loop) runTimers(timers *timerHeap, now mono.Time) {
 		if len(*timers) == 0 || (*timers)[0].deadline > now || l.isStopped.Load() {
 			return
 		}
-		heap.Pop(timers).(*timer).callback()
+		l.runCallback(heap.Pop(timers).(*timer).callback)
 	}
 }
 

@@ -5,10 +5,15 @@ import (
 	"sync"
 
 	"sunkv/internal/eventloop"
+	"sunkv/internal/yield"
 )
 
-// minReadWorkerCount keeps several disk reads in flight on a small machine.
-const minReadWorkerCount = 8
+const (
+	// minReadWorkerCount keeps several disk reads in flight on a small machine.
+	minReadWorkerCount = 8
+	// bulkShare is the share of all processors that a worker of QueueBulk or QueueScan keeps while it yields to connections.
+	bulkShare = 0.03
+)
 
 // StorageError is the failure of a submitted job.
 type StorageError struct{ Err error }
@@ -46,21 +51,26 @@ func (l *Loop) startWorkers() {
 		queue.isNotEmpty.L = &queue.mutex
 		l.queues[index] = queue
 		for range countWorkers(index) {
-			l.workers.Go(func() { l.runWorker(queue) })
+			l.workers.Go(func() { l.runWorker(queue, index == eventloop.QueueBulk || index == eventloop.QueueScan) })
 		}
 	}
 }
 
-func (l *Loop) runWorker(queue *workQueue) {
+func (l *Loop) runWorker(queue *workQueue, isBackground bool) {
+	pacer := yield.Pacer{MinShare: bulkShare}
 	for {
 		next, isOpen := queue.take()
 		if !isOpen || l.isStopped.Load() {
 			return
 		}
+		pacer.StartSlice()
 		if err := next.work(); err != nil {
 			l.Fail(&StorageError{Err: err})
 		} else if next.done != nil {
 			l.Post(next.done)
+		}
+		if isBackground {
+			pacer.Yield()
 		}
 	}
 }

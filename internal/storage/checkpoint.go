@@ -5,18 +5,19 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
-	"runtime"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"sunkv/internal/yield"
 )
 
 const (
 	// maxBufferAge is how long a write stays buffered at most. It frees the memory of a node that has gone idle.
 	maxBufferAge = 2 * time.Second
-	// checkpointBatchBytes bounds the time for which a checkpoint delays other commits.
-	checkpointBatchBytes = 256 << 10
+	// checkpointBatchBytes bounds the time for which a checkpoint delays other commits and reads.
+	checkpointBatchBytes = 64 << 10
 )
 
 // checkpoint returns when all writes that were buffered before the call are stored under their own keys.
@@ -76,8 +77,9 @@ func listFinalWrites(table *writeTable) []sortableWrite {
 }
 
 func (e *bufferedEngine) storeWrites(table *writeTable) error {
-	writes := listFinalWrites(table)
+	writes, pacer := listFinalWrites(table), yield.Pacer{MinShare: checkpointShare}
 	for len(writes) > 0 {
+		pacer.Yield()
 		batch := e.base.newBatch(true)
 		for ; len(writes) > 0 && batch.SizeBytes() < checkpointBatchBytes; writes = writes[1:] {
 			writes[0].addTo(batch)
@@ -85,7 +87,6 @@ func (e *bufferedEngine) storeWrites(table *writeTable) error {
 		if err := batch.Commit(false); err != nil {
 			return err
 		}
-		runtime.Gosched()
 	}
 	return nil
 }

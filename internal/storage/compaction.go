@@ -1,13 +1,11 @@
 package storage
 
 import (
-	"time"
-
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// urgentSublevelCount is the depth of level 0 from which Pebble allows a second compaction, and compactions no longer
-// pause. It is below overloadSublevelCount, so that pauses do not slow staging.
+// urgentSublevelCount is the depth of level 0 from which Pebble allows a second compaction, and compactions pause
+// less. It is below overloadSublevelCount, so that pauses do not slow staging.
 const urgentSublevelCount = 6
 
 // compactionScheduler is Pebble's default scheduler, with a compactionPacer for each compaction. It lacks the ticker,
@@ -26,7 +24,7 @@ func (s pacedStore) Schedule(grant pebble.CompactionGrantHandle) bool {
 
 func (s pacedStore) newPacer(grant pebble.CompactionGrantHandle) *compactionPacer {
 	isUrgent := func() bool { return s.GetAllowedWithoutPermission() > 1 }
-	return &compactionPacer{CompactionGrantHandle: grant, isUrgent: isUrgent, readLoad: readProcessorLoad, sleep: time.Sleep}
+	return &compactionPacer{CompactionGrantHandle: grant, isUrgent: isUrgent}
 }
 
 func newCompactionScheduler() *compactionScheduler {

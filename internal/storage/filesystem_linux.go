@@ -1,12 +1,13 @@
-//go:build !race
+//go:build (amd64 || arm64) && !race
 
 package storage
 
 import (
 	"syscall"
-	_ "unsafe" // for go:linkname
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 )
 
 // The runtime keeps these two functions for other packages: see go.dev/issue/67401.
@@ -17,21 +18,22 @@ func enterBlockingSyscall()
 //go:linkname exitSyscall runtime.exitsyscall
 func exitSyscall()
 
-// syncDescriptor gives up its processor before it blocks. An ordinary system call keeps it until the runtime's monitor
+// callBlocking makes a system call without a processor. An ordinary one keeps its processor until the runtime's monitor
 // notices, up to 20 ms later, so the syncs of the log would keep most of a core from all other goroutines.
 //
 //go:nosplit
-func syncDescriptor(descriptor uintptr) syscall.Errno {
+//go:uintptrescapes
+func callBlocking(trap, argument1, argument2, argument3, argument4 uintptr) (int, syscall.Errno) {
 	enterBlockingSyscall()
-	_, _, errno := syscall.RawSyscall6(syscall.SYS_FDATASYNC, descriptor, 0, 0, 0, 0, 0)
+	result, _, errno := syscall.RawSyscall6(trap, argument1, argument2, argument3, argument4, 0, 0)
 	exitSyscall()
-	return errno
+	return int(result), errno
 }
 
-// yieldingFS is the operating system's file system, with SyncData through syncDescriptor.
+// yieldingFS is the operating system's file system, with syncs, deletions and reads from the disk through callBlocking.
 type yieldingFS struct{ vfs.FS }
 
-func newDefaultFileSystem() vfs.FS { return yieldingFS{vfs.Default} }
+func newDefaultFileSystem() vfs.FS { return bufferingFS{yieldingFS{vfs.Default}} }
 
 func (fs yieldingFS) Unwrap() vfs.FS { return fs.FS }
 
@@ -41,6 +43,16 @@ func (fs yieldingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 
 func (fs yieldingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return wrapFile(fs.FS.ReuseForWrite(oldName, newName, category))
+}
+
+func (fs yieldingFS) Remove(name string) error {
+	if path, err := syscall.BytePtrFromString(name); err == nil {
+		directory := unix.AT_FDCWD
+		if _, errno := callBlocking(syscall.SYS_UNLINKAT, uintptr(directory), uintptr(unsafe.Pointer(path)), 0, 0); errno == 0 {
+			return nil
+		}
+	}
+	return fs.FS.Remove(name) // It removes directories, and reports errors.
 }
 
 type yieldingFile struct{ vfs.File }
@@ -53,7 +65,7 @@ func wrapFile(file vfs.File, err error) (vfs.File, error) {
 }
 
 func (f yieldingFile) SyncData() error {
-	if errno := syncDescriptor(f.Fd()); errno != 0 {
+	if _, errno := callBlocking(syscall.SYS_FDATASYNC, f.Fd(), 0, 0, 0); errno != 0 {
 		return errno
 	}
 	return nil

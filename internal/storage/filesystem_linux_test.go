@@ -1,43 +1,63 @@
-//go:build !race
-
 package storage
 
 import (
+	"bytes"
+	"crypto/rand"
 	"errors"
+	"io"
+	"os"
 	"path/filepath"
-	"runtime"
-	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 )
 
-func TestSyncDataReachesTheKernel(t *testing.T) {
-	// The device accepts writes, and only a sync fails.
-	device, err := wrapFile(vfs.Default.OpenReadWrite("/dev/null", vfs.WriteCategoryUnspecified))
+func TestBufferedBytesReachTheFileBeforeASyncOrClose(t *testing.T) {
+	for name, finish := range map[string]func(vfs.File) error{"Sync": vfs.File.Sync, "SyncData": vfs.File.SyncData, "Close": vfs.File.Close} {
+		memory := vfs.NewCrashableMem()
+		file, _ := bufferingFS{memory}.Create(name, logCategory)
+		directory, _ := memory.OpenDir("")
+		_, err := file.Write([]byte(name))
+		if err = errors.Join(err, directory.Sync(), finish(file)); err != nil {
+			t.Fatal(err)
+		}
+		if name != "Close" {
+			memory = memory.CrashClone(vfs.CrashCloneCfg{})
+		}
+		if info, err := memory.Stat(name); err != nil || info.Size() != int64(len(name)) {
+			t.Errorf("the file lacks its %d bytes after %s (error: %v)", len(name), name, err)
+		}
+	}
+}
+
+func TestDefaultFileSystemReadsAndRemovesWhatItWrote(t *testing.T) {
+	fs, path := newDefaultFileSystem(), filepath.Join(t.TempDir(), "table")
+	expected := make([]byte, fileBufferBytes+1000)
+	rand.Read(expected)
+	file, err := fs.Create(path, flushCategory)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer device.Close()
-	if err := device.SyncData(); !errors.Is(err, syscall.EINVAL) {
-		t.Errorf("SyncData of /dev/null returned %v, expected EINVAL", err)
+	_, err = file.Write(bytes.Clone(expected))
+	if err = errors.Join(err, file.SyncData(), file.Close()); err != nil {
+		t.Fatal(err)
 	}
-
-	file, err := newDefaultFileSystem().Create(filepath.Join(t.TempDir(), "log"), vfs.WriteCategoryUnspecified)
-	if _, isYielding := file.(yieldingFile); err != nil || !isYielding {
-		t.Fatalf("Create returned a %T and error %v", file, err)
+	if file, err = fs.Open(path, vfs.RandomReadsOption); err != nil {
+		t.Fatal(err)
 	}
 	defer file.Close()
-	// Collections scan the stacks of goroutines that are in the system call.
-	var group errgroup.Group
-	for step := range 400 {
-		group.Go(file.SyncData)
-		if step%20 == 0 {
-			runtime.GC()
+	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+	// The reads are uncached, cached, partly cached, and cut short by the end of the file.
+	for _, offset := range []int{100, 100, 5000, len(expected) - 10} {
+		buffer := make([]byte, 8000)
+		byteCount, err := file.ReadAt(buffer, int64(offset))
+		end := min(offset+len(buffer), len(expected))
+		if !bytes.Equal(buffer[:byteCount], expected[offset:end]) || (err != nil) != (end == len(expected)) || err != nil && !errors.Is(err, io.EOF) {
+			t.Errorf("ReadAt(%d) returned %d bytes and error %v, expected the bytes up to %d", offset, byteCount, err, end)
 		}
 	}
-	if err := group.Wait(); err != nil {
-		t.Error(err)
+	if first, second := fs.Remove(path), fs.Remove(path); first != nil || !errors.Is(second, os.ErrNotExist) {
+		t.Errorf("two removals returned %v and %v, expected nil and ErrNotExist", first, second)
 	}
 }

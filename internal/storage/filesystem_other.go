@@ -1,7 +1,7 @@
-//go:build !linux || race
+//go:build !linux || !(amd64 || arm64) || race
 
 package storage
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 
-func newDefaultFileSystem() vfs.FS { return vfs.Default }
+func newDefaultFileSystem() vfs.FS { return bufferingFS{vfs.Default} }
