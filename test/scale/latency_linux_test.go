@@ -34,7 +34,7 @@ var (
 const (
 	peakWindow = 5 * time.Second
 	// minOtherCoreCount is what the other nodes and the generator need together, to stay out of the measurement.
-	minOtherCoreCount = 10
+	minOtherCoreCount = 6
 	// minStagingShare is the share of the seconds in which the node must receive copies.
 	minStagingShare   = 0.9
 	evictionInterval  = 250 * time.Millisecond
@@ -152,9 +152,9 @@ func (r *latencyRun) evictTables(ctx context.Context) {
 	}
 }
 
-// sampleServer returns the server's metrics at each second of the load window.
-func (r *latencyRun) sampleServer(start time.Time) (samples []metrics, err error) {
-	for elapsed := time.Duration(0); elapsed <= *loadWindow && err == nil; elapsed += time.Second {
+// sampleServer returns the server's metrics at each second of window.
+func (r *latencyRun) sampleServer(start time.Time, window time.Duration) (samples []metrics, err error) {
+	for elapsed := time.Duration(0); elapsed <= window && err == nil; elapsed += time.Second {
 		time.Sleep(time.Until(start.Add(elapsed)))
 		var sample metrics
 		sample, err = readNodeMetrics(r.Context(), r.cluster.NewAdminClient(r.server), false)
@@ -163,27 +163,32 @@ func (r *latencyRun) sampleServer(start time.Time) (samples []metrics, err error
 	return samples, err
 }
 
+func computeSampledRate(samples []metrics, name string) float64 {
+	first, last := samples[0], samples[len(samples)-1]
+	return (last[name] - first[name]) / (last["time"] - first["time"])
+}
+
+func computeCPUPercent(samples []metrics) float64 {
+	return 100 * computeSampledRate(samples, "process_cpu_seconds_total") / float64(*serverCoreCount)
+}
+
 // reportBackgroundWork fails the benchmark unless the server staged and compacted during the measurement.
 func (r *latencyRun) reportBackgroundWork(samples []metrics) {
 	const stagedBytes, compactedBytes = "sunkv_staged_bytes_total", "sunkv_storage_compacted_bytes_total"
-	computeRate := func(name string) float64 {
-		first, last := samples[0], samples[len(samples)-1]
-		return (last[name] - first[name]) / (last["time"] - first["time"])
-	}
 	stagingSecondCount := 0
 	for index, sample := range samples[1:] {
 		if sample[stagedBytes] > samples[index][stagedBytes] {
 			stagingSecondCount++
 		}
 	}
-	r.ReportMetric(computeRate(stagedBytes)/1e6, "staged-in-MB/s")
-	r.ReportMetric(computeRate("sunkv_peer_sent_bytes_total/bulk")/1e6, "staged-out-MB/s")
-	r.ReportMetric(computeRate(compactedBytes)/1e6, "compacted-MB/s")
-	r.ReportMetric(100*computeRate("process_cpu_seconds_total")/float64(*serverCoreCount), "%server-CPU")
-	r.ReportMetric(computeRate("sunkv_expired_promises_total")*loadWindow.Seconds(), "expired-promises")
-	if float64(stagingSecondCount) < minStagingShare*loadWindow.Seconds() || computeRate(compactedBytes) == 0 {
+	r.ReportMetric(computeSampledRate(samples, stagedBytes)/1e6, "staged-in-MB/s")
+	r.ReportMetric(computeSampledRate(samples, "sunkv_peer_sent_bytes_total/bulk")/1e6, "staged-out-MB/s")
+	r.ReportMetric(computeSampledRate(samples, compactedBytes)/1e6, "compacted-MB/s")
+	r.ReportMetric(computeCPUPercent(samples), "%server-CPU")
+	r.ReportMetric(computeSampledRate(samples, "sunkv_expired_promises_total")*loadWindow.Seconds(), "expired-promises")
+	if float64(stagingSecondCount) < minStagingShare*loadWindow.Seconds() || computeSampledRate(samples, compactedBytes) == 0 {
 		r.Errorf("the server received copies in %d s of %v, and compacted %.0f B/s",
-			stagingSecondCount, *loadWindow, computeRate(compactedBytes))
+			stagingSecondCount, *loadWindow, computeSampledRate(samples, compactedBytes))
 	}
 }
 
@@ -200,6 +205,23 @@ func (r *latencyRun) reportLatency(result *workload.Result) {
 	r.ReportMetric(float64(result.ErrorCount), "errors")
 }
 
+// measurePeak returns the requests per second of a closed loop. The server's CPU shows whether it was the limit.
+func (r *latencyRun) measurePeak() float64 {
+	start := time.Now().Add(workload.WarmUp)
+	var peak *workload.Result
+	var load errgroup.Group
+	load.Go(func() (err error) {
+		peak, err = r.served.Measure(r.Context(), start, peakWindow, 0)
+		return err
+	})
+	samples, err := r.sampleServer(start, peakWindow)
+	r.check(errors.Join(err, load.Wait()))
+	peakRate := float64(peak.ReadCount+peak.WriteCount) / peakWindow.Seconds()
+	r.ReportMetric(peakRate, "peak-ops/s")
+	r.ReportMetric(computeCPUPercent(samples), "%server-CPU-at-peak")
+	return peakRate
+}
+
 func measureReadLatency(b *testing.B, cacheMiB int, evictsTables bool) {
 	r := startLatencyRun(b, cacheMiB)
 	if evictsTables {
@@ -207,10 +229,7 @@ func measureReadLatency(b *testing.B, cacheMiB int, evictsTables bool) {
 		evictor.Go(func() { r.evictTables(b.Context()) })
 		b.Cleanup(evictor.Wait)
 	}
-	peak, err := r.served.Measure(b.Context(), time.Now().Add(workload.WarmUp), peakWindow, 0)
-	r.check(err)
-	peakRate := float64(peak.ReadCount+peak.WriteCount) / peakWindow.Seconds()
-	b.ReportMetric(peakRate, "peak-ops/s")
+	peakRate := r.measurePeak()
 	control, err := r.served.Measure(b.Context(), time.Now().Add(workload.WarmUp), peakWindow, *loadShare*peakRate)
 	r.check(err)
 	b.ReportMetric(control.ComputeReadMillis(99), "p99-ms-before-staging")
@@ -221,7 +240,7 @@ func measureReadLatency(b *testing.B, cacheMiB int, evictsTables bool) {
 	background.Go(func() error { return r.stageShards(r.served, servedRegion, remoteRegion, start.Add(*loadWindow)) })
 	background.Go(func() error { return r.stageShards(r.remote, remoteRegion, servedRegion, start.Add(*loadWindow)) })
 	background.Go(func() (err error) {
-		samples, err = r.sampleServer(start)
+		samples, err = r.sampleServer(start, *loadWindow)
 		return err
 	})
 	result, err := r.served.Measure(b.Context(), start, *loadWindow, *loadShare*peakRate)
