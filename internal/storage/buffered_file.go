@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,7 +24,13 @@ const (
 var fileBufferPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, fileBufferBytes) }}
 
 // bufferingFS creates logs and the outputs of flushes and compactions as bufferedFiles.
-type bufferingFS struct{ vfs.FS }
+type bufferingFS struct {
+	vfs.FS
+	// fullMemTableCount counts the memtables that the current flush writes, or that wait for it.
+	fullMemTableCount *atomic.Int32
+}
+
+func newBufferingFS(base vfs.FS) bufferingFS { return bufferingFS{base, new(atomic.Int32)} }
 
 func (fs bufferingFS) Unwrap() vfs.FS { return fs.FS }
 
@@ -32,7 +39,7 @@ func (fs bufferingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 	if err != nil {
 		return nil, err
 	}
-	return bufferFile(file, category), nil
+	return fs.bufferFile(file, category), nil
 }
 
 func (fs bufferingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -40,17 +47,22 @@ func (fs bufferingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWr
 	if err != nil {
 		return nil, err
 	}
-	return bufferFile(file, category), nil
+	return fs.bufferFile(file, category), nil
 }
 
-func bufferFile(file vfs.File, category vfs.DiskWriteCategory) vfs.File {
+func (fs bufferingFS) bufferFile(file vfs.File, category vfs.DiskWriteCategory) vfs.File {
 	if category != logCategory && category != flushCategory && category != compactionCategory {
 		return file
 	}
 	buffered := &bufferedFile{File: file, buffer: fileBufferPool.Get().(*bufio.Writer)}
 	buffered.buffer.Reset(file)
 	if category == flushCategory {
-		buffered.pacer = &yield.Pacer{MinShare: flushShare}
+		pacer := yield.Pacer{MinShare: flushShare}
+		buffered.yield = func() {
+			if fs.fullMemTableCount.Load() <= 1 { // A flush that lags would stall all writes.
+				pacer.Yield()
+			}
+		}
 	}
 	return buffered
 }
@@ -59,13 +71,13 @@ func bufferFile(file vfs.File, category vfs.DiskWriteCategory) vfs.File {
 type bufferedFile struct {
 	vfs.File
 	buffer *bufio.Writer
-	// pacer is set for a flush, for which Pebble has no other hook.
-	pacer *yield.Pacer
+	// yield is set for a flush, for which Pebble has no other hook.
+	yield func()
 }
 
 func (f *bufferedFile) Write(data []byte) (int, error) {
-	if f.pacer != nil {
-		f.pacer.Yield()
+	if f.yield != nil {
+		f.yield()
 	}
 	return f.buffer.Write(data)
 }

@@ -3,6 +3,7 @@
 package storage
 
 import (
+	"errors"
 	"syscall"
 	"unsafe"
 
@@ -33,7 +34,7 @@ func callBlocking(trap, argument1, argument2, argument3, argument4 uintptr) (int
 // yieldingFS is the operating system's file system, with syncs, deletions and reads from the disk through callBlocking.
 type yieldingFS struct{ vfs.FS }
 
-func newDefaultFileSystem() vfs.FS { return bufferingFS{yieldingFS{vfs.Default}} }
+func newDefaultFileSystem() vfs.FS { return yieldingFS{vfs.Default} }
 
 func (fs yieldingFS) Unwrap() vfs.FS { return fs.FS }
 
@@ -44,6 +45,8 @@ func (fs yieldingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 func (fs yieldingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return wrapFile(fs.FS.ReuseForWrite(oldName, newName, category))
 }
+
+func (fs yieldingFS) OpenDir(name string) (vfs.File, error) { return wrapFile(fs.FS.OpenDir(name)) }
 
 func (fs yieldingFS) Remove(name string) error {
 	if path, err := syscall.BytePtrFromString(name); err == nil {
@@ -64,9 +67,25 @@ func wrapFile(file vfs.File, err error) (vfs.File, error) {
 	return yieldingFile{file}, nil
 }
 
-func (f yieldingFile) SyncData() error {
-	if _, errno := callBlocking(syscall.SYS_FDATASYNC, f.Fd(), 0, 0, 0); errno != 0 {
-		return errno
+func (f yieldingFile) callBlocking(trap, argument2, argument3, argument4 uintptr) error {
+	for {
+		if _, errno := callBlocking(trap, f.Fd(), argument2, argument3, argument4); errno == 0 {
+			return nil
+		} else if errno != syscall.EINTR {
+			return errno
+		}
 	}
-	return nil
+}
+
+func (f yieldingFile) Sync() error { return f.callBlocking(syscall.SYS_FSYNC, 0, 0, 0) }
+
+func (f yieldingFile) SyncData() error { return f.callBlocking(syscall.SYS_FDATASYNC, 0, 0, 0) }
+
+// SyncTo starts the writeback of the first length bytes, after the previous one has ended.
+func (f yieldingFile) SyncTo(length int64) (isFullSync bool, err error) {
+	err = f.callBlocking(syscall.SYS_SYNC_FILE_RANGE, 0, uintptr(length), unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE)
+	if errors.Is(err, errors.ErrUnsupported) {
+		return f.File.SyncTo(length)
+	}
+	return false, err
 }

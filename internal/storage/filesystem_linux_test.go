@@ -16,7 +16,7 @@ import (
 func TestBufferedBytesReachTheFileBeforeASyncOrClose(t *testing.T) {
 	for name, finish := range map[string]func(vfs.File) error{"Sync": vfs.File.Sync, "SyncData": vfs.File.SyncData, "Close": vfs.File.Close} {
 		memory := vfs.NewCrashableMem()
-		file, _ := bufferingFS{memory}.Create(name, logCategory)
+		file, _ := newBufferingFS(memory).Create(name, logCategory)
 		directory, _ := memory.OpenDir("")
 		_, err := file.Write([]byte(name))
 		if err = errors.Join(err, directory.Sync(), finish(file)); err != nil {
@@ -32,7 +32,7 @@ func TestBufferedBytesReachTheFileBeforeASyncOrClose(t *testing.T) {
 }
 
 func TestDefaultFileSystemReadsAndRemovesWhatItWrote(t *testing.T) {
-	fs, path := newDefaultFileSystem(), filepath.Join(t.TempDir(), "table")
+	fs, path := newBufferingFS(newDefaultFileSystem()), filepath.Join(t.TempDir(), "table")
 	expected := make([]byte, fileBufferBytes+1000)
 	rand.Read(expected)
 	file, err := fs.Create(path, flushCategory)
@@ -40,7 +40,8 @@ func TestDefaultFileSystemReadsAndRemovesWhatItWrote(t *testing.T) {
 		t.Fatal(err)
 	}
 	_, err = file.Write(bytes.Clone(expected))
-	if err = errors.Join(err, file.SyncData(), file.Close()); err != nil {
+	_, rangeErr := file.SyncTo(4096)
+	if err = errors.Join(err, rangeErr, file.Sync(), file.SyncData(), file.Close()); err != nil {
 		t.Fatal(err)
 	}
 	if file, err = fs.Open(path, vfs.RandomReadsOption); err != nil {

@@ -4,4 +4,4 @@ package storage
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 
-func newDefaultFileSystem() vfs.FS { return bufferingFS{vfs.Default} }
+func newDefaultFileSystem() vfs.FS { return vfs.Default }

@@ -52,7 +52,13 @@ type Options struct {
 func OpenPebble(directory string, options Options) (Engine, error) {
 	options.CacheBytes = cmp.Or(options.CacheBytes, DefaultCacheBytes)
 	engine, pebbleOptions := &pebbleEngine{}, buildPebbleOptions(directory, options)
-	pebbleOptions.EventListener.WALCreated = func(pebble.WALCreateInfo) { engine.markers.isDue.Store(true) }
+	fs := newBufferingFS(pebbleOptions.FS)
+	pebbleOptions.FS = fs
+	pebbleOptions.EventListener.FlushBegin = func(info pebble.FlushInfo) { fs.fullMemTableCount.Store(int32(info.Input)) }
+	pebbleOptions.EventListener.WALCreated = func(pebble.WALCreateInfo) {
+		engine.markers.isDue.Store(true)
+		fs.fullMemTableCount.Add(1)
+	}
 	db, err := pebble.Open(directory, pebbleOptions)
 	if err != nil {
 		return nil, fmt.Errorf("open store %q: %w", directory, classifyError(err))
