@@ -35,7 +35,7 @@ type creditRequest struct {
 // little, which keeps each source's rate steady: see journal/staging-storm.md.
 func (s *scheduler) fillClass(class class, link *bandwidth.Link, maySearch bool) (retryAfter time.Duration, candidateCount int) {
 	now := s.service.config.Loop.Now()
-	s.queues[class].Ascend(func(t *transfer) bool {
+	s.queues[class].ensureRegion(link.Region()).Ascend(func(t *transfer) bool {
 		s.service.planStripes(t)
 		if request, ok := s.buildCreditRequest(t.findStripe(link), link, maySearch); ok {
 			for retryAfter == 0 && len(s.requests) > 0 && (len(s.requests) == maxLookaheadCount || !t.mayOvertake(s.requests[0].transfer, now)) {
@@ -146,7 +146,7 @@ func (s *scheduler) listWaitingFlows(class class, link *bandwidth.Link) []*bandw
 	if class.isUrgent() {
 		divisor = urgentTransfersPerFlow
 	}
-	maxCount := min(max(s.queues[class].Len()/divisor, 1), link.MaxFlowCount())
+	maxCount := min(max(s.queues[class].all.Len()/divisor, 1), link.MaxFlowCount())
 	for _, request := range s.requests {
 		if len(s.waitingFlows) < maxCount && !slices.Contains(s.waitingFlows, request.flow) {
 			s.waitingFlows = append(s.waitingFlows, request.flow)

@@ -13,7 +13,7 @@ import (
 const (
 	// The queues are planned every minPlanInterval, or less often if they are long.
 	minPlanInterval         = 250 * time.Millisecond
-	planIntervalPerTransfer = 100 * time.Microsecond
+	planIntervalPerTransfer = 500 * time.Microsecond
 	// overdueGraceSeconds is the deadline with which an overdue copy competes, beyond its own duration.
 	overdueGraceSeconds = 1
 	// maxEstimateSeconds keeps estimates within a time.Duration.
@@ -66,7 +66,7 @@ func orderCopies(copies []*plannedCopy, startSeconds float64) {
 func (s *scheduler) planQueues(now mono.Time) {
 	var transfers []*transfer
 	for _, queue := range s.queues {
-		queue.Ascend(func(t *transfer) bool {
+		queue.all.Ascend(func(t *transfer) bool {
 			transfers = append(transfers, t)
 			return true
 		})
@@ -88,14 +88,14 @@ func (s *scheduler) planQueues(now mono.Time) {
 	}
 	orderCopies(copies, s.backlog.EstimatedSeconds)
 	queue := s.queues[classForecast]
-	queue.Clear(true)
+	queue.clear()
 	for _, planned := range copies {
 		t := planned.transfer
 		s.appendToBacklog(t, planned.duration, now)
 		s.countDueCopy(t, max(t.request.Deadline.Sub(now), 0), t.position.finishTime > t.request.Deadline && !t.request.isReady)
 		// A new request is ordered by its deadline, so it goes before the copies that would finish after that.
 		t.position.order = float64(t.position.finishTime)
-		queue.ReplaceOrInsert(t)
+		queue.insert(t)
 	}
 }
 

@@ -1,11 +1,8 @@
 package staging
 
 import (
-	"cmp"
 	"slices"
 	"time"
-
-	"github.com/google/btree"
 
 	"sunkv/internal/bandwidth"
 	"sunkv/internal/cluster"
@@ -70,7 +67,7 @@ func (t *transfer) hasStaleOrder() bool {
 // scheduler gives each link's budget to the first queued transfers that can use it.
 type scheduler struct {
 	service *Service
-	queues  [classCount]*btree.BTreeG[*transfer]
+	queues  [classCount]*transferQueue
 	timer   eventloop.Timer
 	isAwake bool
 	// repairLeads holds by how many bytes region repair is ahead of forecast copies on each link.
@@ -98,9 +95,7 @@ func (s *scheduler) initialize(service *Service) {
 	s.searchTimes = make(map[*bandwidth.Link]mono.Time)
 	s.timer = service.config.Loop.NewTimer(s.runRound)
 	for index := range s.queues {
-		s.queues[index] = btree.NewG(16, func(a, b *transfer) bool {
-			return cmp.Or(cmp.Compare(a.position.order, b.position.order), cmp.Compare(a.id, b.id)) < 0
-		})
+		s.queues[index] = newTransferQueue()
 	}
 }
 
@@ -128,7 +123,7 @@ func (t *transfer) findClass() class {
 func (s *scheduler) update(t *transfer) {
 	isQueued := t.needsPass() && !t.isInstalling && !t.isRetaining && t.currentArea().cursor != nil
 	if t.position.isQueued && (!isQueued || t.position.class != t.findClass() || t.hasStaleOrder()) {
-		s.queues[t.position.class].Delete(t)
+		s.queues[t.position.class].remove(t)
 		t.position.isQueued = false
 		s.wake()
 	}
@@ -138,7 +133,10 @@ func (s *scheduler) update(t *transfer) {
 		if t.request != nil {
 			t.position.expectedReads = t.request.ExpectedReads
 		}
-		s.queues[t.position.class].ReplaceOrInsert(t)
+		s.queues[t.position.class].insert(t)
+	}
+	if isQueued {
+		s.queues[t.position.class].indexSources(t)
 	}
 	if isQueued && t.canOpenStream() {
 		s.wake()
@@ -177,7 +175,7 @@ func (s *scheduler) runRound() {
 	service, now := s.service, s.service.config.Loop.Now()
 	s.isAwake = true
 	defer func() { s.isAwake = false }()
-	if !slices.ContainsFunc(s.queues[:], func(queue *btree.BTreeG[*transfer]) bool { return queue.Len() > 0 }) {
+	if !slices.ContainsFunc(s.queues[:], func(queue *transferQueue) bool { return queue.all.Len() > 0 }) {
 		s.backlog, s.dueCopies, s.planTime = Backlog{}, [dueHourCount]DueCopies{}, 0
 		s.timer.Stop()
 		return

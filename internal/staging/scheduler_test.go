@@ -7,7 +7,7 @@ import (
 	"sunkv/internal/shard"
 )
 
-func TestLongQueueIsRarelySearchedForUnusableLinks(t *testing.T) {
+func TestLongQueueIsNotSearchedForUnusableLinks(t *testing.T) {
 	const queuedCount, duration = 2 * maxCandidateCount, 5 * time.Second
 	c, sources, target := startSlowCluster(t, Config{})
 	readyCount := 0
@@ -16,9 +16,9 @@ func TestLongQueueIsRarelySearchedForUnusableLinks(t *testing.T) {
 		target.stage(c.createShard(shard.ID(index+1), 1, 10_000, sources[0]).buildRequest(PriorityForecast))
 	}
 	c.world.RunFor(duration)
-	offerCount, linkCount := target.service.scheduler.offerCount, len(target.service.budget.ListLinks())
+	offerCount := target.service.scheduler.offerCount
 	t.Logf("%d offers for %d copies", offerCount, readyCount)
-	if maxOfferCount := 2 * linkCount * int(duration/searchPausePerCandidate); offerCount > maxOfferCount || readyCount < 300 {
+	if maxOfferCount := maxLinkStreamCount * readyCount; offerCount > maxOfferCount || readyCount < 300 {
 		t.Errorf("%d offers finished %d copies, expected at most %d offers and at least 300 copies", offerCount, readyCount, maxOfferCount)
 	}
 }

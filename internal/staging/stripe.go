@@ -36,7 +36,7 @@ type stripe struct {
 // canStripe reports whether somebody waits for a first pass of t that has no stream.
 func (s *Service) canStripe(t *transfer) bool {
 	return t.position.class.isUrgent() && t.catchUp == nil && t.canOpenStream() && t.copy.cursor.BaseIndex == 0 &&
-		!t.request.avoidsStripes && s.scheduler.queues[t.position.class].Len() < maxStripedQueueLength
+		!t.request.avoidsStripes && s.scheduler.queues[t.position.class].all.Len() < maxStripedQueueLength
 }
 
 // planStripes divides the next bytes of t among its voters' links, if that ends sooner than one source would.

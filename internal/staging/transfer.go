@@ -86,6 +86,8 @@ type transfer struct {
 	needsFullSpool bool
 	failures       sourceFailures
 	position       queuePosition
+	// sourceRegions lists every region that has had a member. It never shrinks, since a stream can outlast its member.
+	sourceRegions []string
 }
 
 func isSystemShard(name []byte) bool { return cluster.IsSystemShard(string(name)) }
