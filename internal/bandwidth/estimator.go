@@ -114,7 +114,7 @@ type estimator struct {
 	offeredRate float64
 	budget      float64
 	updateTime  mono.Time
-	// The last repetitionCount congestions all delivered about repeatedRate.
+	// The last repetitionCount congestions all delivered about their mean, repeatedRate.
 	repetitionCount int
 	repeatedRate    float64
 	// congestion is nil while the queue is empty.
@@ -222,7 +222,9 @@ func (e *estimator) countRepetition(delivered float64, now mono.Time) {
 	case e.repetitionCount == 0 || math.Abs(delivered/e.repeatedRate-1) > repetitionTolerance:
 		e.repetitionCount, e.repeatedRate = 1, delivered
 	default:
-		if e.repetitionCount++; e.repetitionCount >= minRepetitionCount {
+		e.repetitionCount++
+		e.repeatedRate += (delivered - e.repeatedRate) / float64(e.repetitionCount)
+		if e.repetitionCount >= minRepetitionCount {
 			e.ceiling, e.ceilingTime, e.congestion.hasSetCeiling = e.capacity, now, true
 		}
 	}
