@@ -59,7 +59,9 @@ func (e *execution) runOnce(checks, commands [][]byte) {
 	start := len(e.reply)
 	e.runConditionally(checks, commands)
 	e.putRecord(tokenKey, append(record, e.reply[start:]...))
-	e.addTimer(roundUp(e.now+TokenRetention.Milliseconds(), tokenTimerMilliseconds), timerToken, token, nil)
+	// Shard ids are random, so the offset spreads the shards' maintenance over the interval.
+	offset := int64(e.reader.ShardID() % uint64(tokenTimerMilliseconds))
+	e.addTimer(roundUp(e.now+TokenRetention.Milliseconds()-offset, tokenTimerMilliseconds)+offset, timerToken, token, nil)
 }
 
 // computeFingerprint leaves out the checks of WATCH, because clients lose them when they resend a block.

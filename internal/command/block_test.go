@@ -148,3 +148,17 @@ func TestWatchDoesNotCarryOverToANewShardOfTheSameName(t *testing.T) {
 	successor.expect("SET k new", "+OK")
 	successor.expectExec(block, "SET k overwritten", "*nil")
 }
+
+func TestShardsForgetTokensAtDifferentTimes(t *testing.T) {
+	dueStamps := make(map[int64]bool)
+	for _, shardID := range []uint64{1, 20_001, 1<<64 - 1} {
+		h := newHarness(t)
+		h.shard.ID = shardID
+		h.expect("ONCE k token; INCR k", "[+OK :1]")
+		due := h.shard.MaintenanceDue()
+		if excess := due - h.now - TokenRetention.Milliseconds(); excess < 0 || excess > tokenTimerMilliseconds || dueStamps[due] {
+			t.Errorf("shard %d forgets its token %d ms after the retention, expected a time of its own within a minute", shardID, excess)
+		}
+		dueStamps[due] = true
+	}
+}

@@ -102,8 +102,8 @@ func (e *execution) runPayload(payload []byte) {
 	case payloadBatch:
 		e.runBatch(body)
 	case payloadMaintenance:
-		if e.requireTxn() {
-			e.runMaintenance(body)
+		if e.requireTxn() && e.runMaintenance(body) {
+			e.replyOK()
 		}
 	default:
 		e.replyError(errMalformedPayload)

@@ -109,7 +109,8 @@ func (Machine) PlanMaintenance(reader kv.Reader, now int64) ([]byte, kv.Keys) {
 }
 
 // runMaintenance runs due timers in order. It stops at an expiry that the plan did not declare.
-func (e *execution) runMaintenance(body []byte) {
+// isExhausted reports that it reached the bound on one entry's work.
+func (e *execution) runMaintenance(body []byte) (isExhausted bool) {
 	declared := make(map[uint64]bool, len(body)/8)
 	for ; len(body) >= 8; body = body[8:] {
 		declared[binary.BigEndian.Uint64(body)] = true
@@ -118,10 +119,9 @@ func (e *execution) runMaintenance(body []byte) {
 	e.txn.SetMaintenanceDue(0)
 	garbageAllowance := maintenanceGarbageCount
 	for index, next := range timers {
-		exhausted := index == maintenanceTimerCount || garbageAllowance == 0 || e.accessedBytes > maintenanceBytes
-		if next.due() > e.now || exhausted || next.kind() == timerExpiry && !declared[kv.HashKey(next.name())] {
+		if next.due() > e.now || isExhausted || next.kind() == timerExpiry && !declared[kv.HashKey(next.name())] {
 			e.suspendMaintenance(next)
-			return
+			return isExhausted
 		}
 		e.txn.Delete(next.key)
 		switch next.kind() {
@@ -132,8 +132,10 @@ func (e *execution) runMaintenance(body []byte) {
 		case timerGarbage:
 			garbageAllowance -= e.collectGarbage(next.name(), next.value, garbageAllowance)
 		}
+		isExhausted = index+1 == maintenanceTimerCount || garbageAllowance == 0 || e.accessedBytes > maintenanceBytes
 	}
 	e.putRecord([]byte{prefixTimerCursor}, encodeTimerKey(e.now+1, 0, nil))
+	return isExhausted
 }
 
 // suspendMaintenance records that next is the first timer that has not run.

@@ -58,6 +58,6 @@ type StateMachine interface {
 	// shard's last stamp, in Unix milliseconds.
 	Read(reader Reader, now int64, payload, buffer []byte) (result []byte, status ReadStatus)
 	// PlanMaintenance returns a write of bounded cost that does work due at now, such as expiry. Applying it must
-	// update the maintenance stamp.
+	// update the maintenance stamp, and returns an empty result unless it reached its bound.
 	PlanMaintenance(reader Reader, now int64) (payload []byte, keys Keys)
 }

@@ -64,6 +64,8 @@ type group struct {
 	isCleared, isDirty, isInBackground, isChanged, isDestroying, isInCampaignQueue bool
 	// isFenced reports that the replica neither sends nor receives messages, for good.
 	isFenced bool
+	// hasMaintenanceBacklog reports that the last maintenance entry reached the bound on its work.
+	hasMaintenanceBacklog bool
 }
 
 // Host implements shard.Host.
@@ -79,15 +81,16 @@ type Host struct {
 	uncleared []*group
 	observers []shard.Observer
 
-	scheduler scheduler
-	campaigns campaignQueue
-	notifier  notifier
-	links     links
-	logWriter logWriter
-	applier   applier
-	totals    totals
-	proposals proposalBatcher
-	preloader replica.Preloader
+	scheduler   scheduler
+	campaigns   campaignQueue
+	notifier    notifier
+	links       links
+	logWriter   logWriter
+	applier     applier
+	totals      totals
+	proposals   proposalBatcher
+	maintenance maintenanceQueue
+	preloader   replica.Preloader
 }
 
 var _ shard.Host = (*Host)(nil)
@@ -106,6 +109,7 @@ func New(config Config) (*Host, error) {
 	h.scheduler.timer = config.Loop.NewTimer(h.processBackground)
 	h.campaigns.timer = config.Loop.NewTimer(h.permitCampaigns)
 	h.proposals.timer = config.Loop.NewTimer(h.expireProposalHold)
+	h.maintenance.timer = config.Loop.NewTimer(h.startQueuedMaintenance)
 	h.scheduler.flush = h.flush
 	h.links.byNode = make(map[cluster.NodeID]*link)
 	h.totals.ledCountByVoter = make(map[cluster.NodeID]int)

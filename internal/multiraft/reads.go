@@ -5,7 +5,6 @@ import (
 	"sunkv/internal/kv"
 	"sunkv/internal/mono"
 	"sunkv/internal/replica"
-	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 )
 
@@ -75,23 +74,6 @@ func (h *Host) startReads(g *group, reads []*replica.Read) {
 		for _, read := range reads {
 			g.FinishRead(read)
 		}
-		h.markDirty(g)
-	})
-}
-
-func (h *Host) planMaintenance(g *group) {
-	stamp, write := g.State().Stamp, &shard.Write{}
-	h.config.Loop.Submit(eventloop.QueueRead, func() error {
-		snapshot := h.config.Engine.NewSnapshot()
-		defer snapshot.Close()
-		reader := storage.NewShardReader(snapshot, uint64(g.id))
-		defer reader.Release()
-		payload, keys := g.machine.PlanMaintenance(reader, h.computeStamp(h.config.Loop.Now(), stamp))
-		write.Payload, write.KeyHashes, write.AllKeys = append([]byte(nil), payload...), keys.Hashes, keys.All
-		return reader.Err()
-	}, func() {
-		h.readClock()
-		g.ProposeMaintenance(write, func() { h.markDirty(g) })
 		h.markDirty(g)
 	})
 }

@@ -143,7 +143,7 @@ func (h *Host) perform(g *group, output *replica.Output) {
 		h.startReads(g, output.Reads)
 	}
 	if output.PlanMaintenance {
-		h.planMaintenance(g)
+		h.queueMaintenance(g)
 	}
 	if output.IsChanged && g.IsInitialized() {
 		h.markChanged(g)

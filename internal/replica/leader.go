@@ -411,16 +411,16 @@ func (r *Replica) scheduleMaintenance() {
 }
 
 // ProposeMaintenance answers Output.PlanMaintenance. After done, Process must run again.
-func (r *Replica) ProposeMaintenance(write *shard.Write, done func()) {
+func (r *Replica) ProposeMaintenance(write *shard.Write, done func(result []byte)) {
 	l := r.leadership
 	if l == nil {
 		return
 	}
-	r.Propose(write, func(outcome shard.Outcome, _ []byte) {
+	r.Propose(write, func(outcome shard.Outcome, result []byte) {
 		l.isMaintaining, l.lastMaintenance = false, r.env.Now
 		if outcome != shard.OutcomeDone {
 			l.lastMaintenance = r.env.Now.Add(time.Second)
 		}
-		done()
+		done(result)
 	})
 }
