@@ -1,11 +1,11 @@
 package realloop
 
-// Dispatch is Post, except that the calling goroutine runs callback and its deferred callbacks if the loop is waiting.
+// Dispatch posts a priority event, but the calling goroutine runs it and its deferred callbacks if the loop is waiting.
 // That saves the wake-up of a second thread, which costs more than a small message does. The caller must hold no lock
 // that a callback can take.
 func (l *Loop) Dispatch(callback func()) {
 	if !l.tryRun(callback) {
-		l.Post(callback)
+		l.postPriority(callback)
 	}
 }
 
@@ -23,6 +23,7 @@ func (l *Loop) tryRun(callback func()) bool {
 	}
 	start := l.Now()
 	l.pacer.StartSlice()
+	l.priority.checkedAt = start
 	callback()
 	l.runDeferred()
 	now := l.Now()

@@ -46,8 +46,10 @@ func TestDispatchedCallbacksAreOrderedAndExclusive(t *testing.T) {
 						finished <- struct{}{}
 					}
 				}
-				if sequence%7 == 0 {
+				if caller == 0 {
 					loop.Post(callback)
+				} else if sequence%7 == 0 {
+					loop.postPriority(callback)
 				} else {
 					loop.Dispatch(callback)
 				}

@@ -48,6 +48,8 @@ type Loop struct {
 	isWaiting bool
 	err       error
 
+	priority priorityQueue
+
 	// ownership guards the remaining fields, and whatever callbacks use. Run releases it only while it waits.
 	ownership              sync.Mutex
 	spare                  []func() // the buffer that replaces posted or deferred while their callbacks run
@@ -72,6 +74,7 @@ func New(clock mono.Clock) *Loop {
 		l.hasAlarmFired.Store(true)
 		l.signal()
 	})
+	l.priority.run = l.runPriorityPosted
 	l.startWorkers()
 	return l
 }
@@ -83,6 +86,7 @@ func (l *Loop) Run(ctx context.Context) error {
 	defer l.ownership.Unlock()
 	now := l.Now()
 	for !l.isStopped.Load() {
+		l.priority.checkedAt = now
 		// Only timers due before the posted callbacks were collected run, so none overtakes an earlier message.
 		l.runPosted()
 		if now >= l.timersHeldUntil {
@@ -123,6 +127,11 @@ func (l *Loop) runDeferred() {
 }
 
 func (l *Loop) runBatch(batch []func()) {
+	l.runCallbacks(batch)
+	l.spare = batch[:0]
+}
+
+func (l *Loop) runCallbacks(batch []func()) {
 	for _, callback := range batch {
 		if l.isStopped.Load() {
 			break
@@ -130,15 +139,15 @@ func (l *Loop) runBatch(batch []func()) {
 		l.runCallback(callback)
 	}
 	clear(batch)
-	l.spare = batch[:0]
 }
 
-// runCallback first lets reads overtake a long iteration.
+// runCallback also lets reads and priority events overtake a long iteration.
 func (l *Loop) runCallback(callback func()) {
 	if l.pausedTime < maxPausedTime {
 		l.pausedTime += l.pacer.Yield()
 	}
 	callback()
+	l.RunPriorityEvents()
 }
 
 // addBusyTime counts elapsed, less the pauses within it.

@@ -32,6 +32,8 @@ type workQueue struct {
 	isNotEmpty sync.Cond
 	jobs       []job
 	isClosed   bool
+	// post passes the done callback of a job to the loop.
+	post func(done func())
 }
 
 func countWorkers(queue eventloop.Queue) int {
@@ -47,7 +49,10 @@ func countWorkers(queue eventloop.Queue) int {
 
 func (l *Loop) startWorkers() {
 	for index := range eventloop.QueueCount {
-		queue := &workQueue{}
+		queue := &workQueue{post: l.Post}
+		if index == eventloop.QueueLog || index == eventloop.QueueApply { // A completion that waits for the loop would count as a stall.
+			queue.post = l.postPriority
+		}
 		queue.isNotEmpty.L = &queue.mutex
 		l.queues[index] = queue
 		for range countWorkers(index) {
@@ -67,7 +72,7 @@ func (l *Loop) runWorker(queue *workQueue, isBackground bool) {
 		if err := next.work(); err != nil {
 			l.Fail(&StorageError{Err: err})
 		} else if next.done != nil {
-			l.Post(next.done)
+			queue.post(next.done)
 		}
 		if isBackground {
 			pacer.Yield()

@@ -25,8 +25,12 @@ const (
 	maxCarrierSilence = 400 * time.Millisecond
 )
 
-// dispatcher is a loop that can run a callback on the calling goroutine.
-type dispatcher interface{ Dispatch(callback func()) }
+// priorityLoop is a loop on which liveness messages overtake other events. realloop.Loop describes the methods.
+type priorityLoop interface {
+	Dispatch(callback func())
+	RunPriorityEvents()
+	SetPriorityFlush(flush func())
+}
 
 // startRefresh includes added in the refresh from now on.
 func (t *Transport) startRefresh(added *remote) {
@@ -36,6 +40,9 @@ func (t *Transport) startRefresh(added *remote) {
 	added.isRefreshed = true
 	if t.refreshed = append(t.refreshed, added); len(t.refreshed) > 1 {
 		return
+	}
+	if loop, ok := t.config.Loop.(priorityLoop); ok {
+		loop.SetPriorityFlush(t.flush)
 	}
 	var timer eventloop.Timer
 	timer = t.config.Loop.NewPriorityTimer(func() {

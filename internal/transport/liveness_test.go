@@ -112,3 +112,19 @@ func TestLivenessConnectionIsReplacedAfterSilentPartition(t *testing.T) {
 		t.Fatalf("received %q after the partition", first.Payload)
 	}
 }
+
+func TestLivenessMessageIsAnsweredDuringLongIteration(t *testing.T) {
+	a, b := startPair(t, Config{})
+	a.sendLiveness(b, "connect")
+	testwait.Receive(t, b.received)
+	b.runOnLoop(func() {
+		b.Handle(testKind, func(message peer.Message) { b.Send(message.From, peer.ClassLiveness, testKind, message.Payload) })
+		a.sendLiveness(b, "heartbeat")
+		for start := time.Now(); len(a.received) == 0 && time.Since(start) < 30*time.Second; time.Sleep(time.Millisecond) {
+			b.loop.RunPriorityEvents()
+		}
+		if len(a.received) == 0 {
+			t.Error("no answer arrived before the iteration ended")
+		}
+	})
+}

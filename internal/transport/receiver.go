@@ -78,14 +78,14 @@ func (t *Transport) serveInbound(accepted net.Conn) {
 	}
 	if r.dialer.Class == peer.ClassLiveness {
 		plain.Conn = socket.NewWithRawReads(accepted)
-		if loop, ok := t.config.Loop.(dispatcher); ok {
+		if loop, ok := t.config.Loop.(priorityLoop); ok {
 			r.post = loop.Dispatch
 		}
 	}
 	r.ackTimer = time.AfterFunc(time.Hour, r.flushAck)
 	defer r.ackTimer.Stop()
-	t.config.Loop.Post(r.register)
-	defer t.config.Loop.Post(r.unregister)
+	r.post(r.register)
+	defer r.post(r.unregister)
 	r.recordReceived(helloBytes)
 	if err := r.readFrames(ctx); errors.Is(err, errCorruptFrame) {
 		t.warn("closed a peer connection", err, "peer", r.dialer.Node.Name)
@@ -180,7 +180,11 @@ func (r *receiver) waitForLoop(ctx context.Context) error {
 // deliver runs on the loop.
 func (r *receiver) deliver(frames []frame) {
 	<-r.postedReads
-	for _, received := range frames {
+	loop, hasPriorities := r.transport.config.Loop.(priorityLoop)
+	for index, received := range frames {
+		if index > 0 && hasPriorities && r.dialer.Class != peer.ClassLiveness {
+			loop.RunPriorityEvents()
+		}
 		if r.transport.checkCluster(&r.dialer) != nil {
 			r.close()
 			return
