@@ -187,6 +187,9 @@ func (s *Service) publishView() {
 		return
 	}
 	next.servingRanges = s.computeServingRanges(next.suspects)
+	if previous != nil {
+		next.sequence = previous.sequence + 1
+	}
 	s.view.Store(next)
 }
 

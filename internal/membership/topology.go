@@ -18,6 +18,7 @@ type view struct {
 	servingRanges []cluster.SlotRange
 	roundTrips    map[regionPair]time.Duration
 	hasRoundTrips bool
+	sequence      uint64
 }
 
 type regionPair struct{ from, to string }
@@ -107,6 +108,9 @@ func (s *Service) ClusterID() uint64 { return s.view.Load().state.ClusterId }
 
 // Version increases with every change of the members, the slot map or the settings. It is safe for concurrent use.
 func (s *Service) Version() uint64 { return s.view.Load().state.Version }
+
+// ViewSequence increases whenever a method of cluster.Topology may have another result. It is safe for concurrent use.
+func (s *Service) ViewSequence() uint64 { return s.view.Load().sequence }
 
 // SystemShards implements catalog.Cluster.
 func (s *Service) SystemShards() []*shard.Config { return s.view.Load().systemShards }

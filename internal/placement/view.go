@@ -41,6 +41,8 @@ type clusterView struct {
 	readAt      mono.Time
 	version     uint64
 	review      review
+	// nextSequence is the lowest ViewSequence whose members have not been polled.
+	nextSequence uint64
 }
 
 // findRegion returns the index of a region, or planner.NoRegion.
@@ -93,6 +95,13 @@ func (s *Service) pollSettings() (hasNewPolicy, hasNewClock bool) {
 
 func (s *Service) pollMembers() bool {
 	topology, view := s.config.Topology, &s.view
+	// Visiting every member four times a second would make the cost of an idle node grow with the cluster.
+	if sequenced, ok := topology.(interface{ ViewSequence() uint64 }); ok {
+		if sequenced.ViewSequence() < view.nextSequence {
+			return false
+		}
+		view.nextSequence = sequenced.ViewSequence() + 1
+	}
 	regions := topology.Regions()
 	regions = regions[:min(len(regions), planner.MaxRegionCount)]
 	regionHealth := make([]cluster.Health, len(regions))
