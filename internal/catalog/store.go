@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 
@@ -79,8 +80,10 @@ func (s *Store) submit(shardName string, request *Request, deadline mono.Time, d
 		if err == nil {
 			err = result.UnmarshalVT(response.Result)
 		}
+		if errors.Is(err, kv.ErrOutcomeUnknown) { // That says nothing about the caller's own request.
+			err = errors.New("a write of its record was not confirmed")
+		}
 		if err != nil {
-			// The cause is not wrapped: an unknown outcome here says nothing about the caller's own request.
 			err = fmt.Errorf("%w: catalog shard %q: %s", kv.ErrUnavailable, shardName, err.Error())
 		}
 		s.Loop.Defer(func() { done(result, err) })

@@ -3,7 +3,6 @@ package frontend
 import (
 	"errors"
 	"fmt"
-	"strings"
 
 	"sunkv/internal/command"
 	"sunkv/internal/kv"
@@ -45,10 +44,5 @@ func classifyFailure(cause error, isWrite bool) string {
 // newFailure counts a failed command and returns its reply.
 func (s *Server) newFailure(code string, cause error) error {
 	s.metrics.failures.WithLabelValues(code).Inc()
-	message := cause.Error()
-	if code != codeUnknown {
-		// A read that needed a log entry fails with a write's error.
-		message = strings.Replace(message, kv.ErrOutcomeUnknown.Error(), "read has no result", 1)
-	}
-	return command.Errorf("%s %s", code, message)
+	return command.Errorf("%s %v", code, cause)
 }

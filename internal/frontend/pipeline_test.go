@@ -92,13 +92,13 @@ func TestFailureCodes(t *testing.T) {
 		cause    error
 		expected []string
 	}{
-		"write at its deadline":     {[]string{"SET k v"}, frontend.DefaultDeadline, kv.ErrUnavailable, []string{"-TRYAGAIN..."}},
-		"read at its deadline":      {[]string{"GET k"}, frontend.DefaultDeadline, kv.ErrUnavailable, []string{"-TRYAGAIN..."}},
-		"write refused early":       {[]string{"SET k v"}, time.Second, kv.ErrUnavailable, []string{"-UNAVAILABLE..."}},
-		"write of unknown outcome":  {[]string{"SET k v"}, frontend.DefaultDeadline, kv.ErrOutcomeUnknown, []string{"-UNKNOWN..."}},
-		"read that forced an entry": {[]string{"GET k"}, time.Second, kv.ErrOutcomeUnknown, []string{"-UNAVAILABLE read has no result"}},
-		"first of a pipeline":       {[]string{"SET k v", "PING"}, frontend.DefaultDeadline, kv.ErrUnavailable, []string{"-UNAVAILABLE...", "+PONG"}},
-		"last of a pipeline":        {[]string{"PING", "SET k v"}, frontend.DefaultDeadline, kv.ErrUnavailable, []string{"+PONG", "-UNAVAILABLE..."}},
+		"write at its deadline":    {[]string{"SET k v"}, frontend.DefaultDeadline, kv.ErrUnavailable, []string{"-TRYAGAIN..."}},
+		"read at its deadline":     {[]string{"GET k"}, frontend.DefaultDeadline, kv.ErrUnavailable, []string{"-TRYAGAIN..."}},
+		"write refused early":      {[]string{"SET k v"}, time.Second, kv.ErrUnavailable, []string{"-UNAVAILABLE..."}},
+		"write of unknown outcome": {[]string{"SET k v"}, frontend.DefaultDeadline, kv.ErrOutcomeUnknown, []string{"-UNKNOWN..."}},
+		"read is never unknown":    {[]string{"GET k"}, time.Second, kv.ErrOutcomeUnknown, []string{"-UNAVAILABLE..."}},
+		"first of a pipeline":      {[]string{"SET k v", "PING"}, frontend.DefaultDeadline, kv.ErrUnavailable, []string{"-UNAVAILABLE...", "+PONG"}},
+		"last of a pipeline":       {[]string{"PING", "SET k v"}, frontend.DefaultDeadline, kv.ErrUnavailable, []string{"+PONG", "-UNAVAILABLE..."}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)

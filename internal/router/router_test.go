@@ -150,6 +150,22 @@ func TestReadThatNeedsWriteIsProposed(t *testing.T) {
 	f.requireApplied(group, "expired")
 }
 
+func TestProposedReadFailsAsRead(t *testing.T) {
+	f, group := newWarmFixture(t, 0)
+	replyCount := 0
+	f.world.SetFilter(func(packet *virtual.Packet) bool {
+		if packet.Kind == kindReply {
+			replyCount++
+		}
+		return packet.Kind != kindReply || replyCount == 1
+	})
+	read := f.submit(5, &kv.Request{Shard: "s", Payload: []byte("expired")})
+	if f.waitForCalls(read); !errors.Is(read.Err, kv.ErrUnavailable) || errors.Is(read.Err, kv.ErrOutcomeUnknown) {
+		t.Fatalf("error = %v, expected only ErrUnavailable", read.Err)
+	}
+	f.requireApplied(group, "expired")
+}
+
 func TestReadOfMissingShardNeedsLaterLookup(t *testing.T) {
 	f := newFixture(t, 0)
 	first := f.submitRead(5, "s")
