@@ -138,7 +138,7 @@ func (h *Host) findGroup(id shard.ID) *group {
 // preloadShard adds the replica of id, if there is one, to the preloader.
 func (h *Host) preloadShard(id shard.ID) {
 	if g := h.groups[id]; g != nil {
-		h.preloader.Add(g.Replica)
+		h.preloader.Add(g.Replica, true)
 	}
 }
 

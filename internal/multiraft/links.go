@@ -35,6 +35,9 @@ type links struct {
 	byNode map[cluster.NodeID]*link
 	// pending holds the links that send a batch in the current flush.
 	pending []*link
+	// encoded and received are reused for each batch.
+	encoded  []byte
+	received []*replica.Message
 }
 
 func (h *Host) ensureLink(node cluster.NodeID) *link {
@@ -85,12 +88,15 @@ func (h *Host) sendBatches() {
 		for remaining, isFirst := l.messages, true; isFirst || len(remaining) > 0; isFirst = false {
 			count := countFitting(remaining)
 			batch.Messages, remaining = remaining[:count], remaining[count:]
-			h.config.Network.Send(l.node, peer.ClassReplication, kindBatch, peer.Marshal(&batch))
+			h.links.encoded = peer.AppendMarshal(h.links.encoded[:0], &batch)
+			h.config.Network.Send(l.node, peer.ClassReplication, kindBatch, h.links.encoded)
 		}
-		clear(l.messages)
-		l.messages, l.needsEcho, l.isPending = l.messages[:0], false, false
+		l.messages, l.needsEcho, l.isPending = h.env.RecycleMessages(l.messages), false, false
 	}
 	h.links.pending = h.links.pending[:0]
+	if cap(h.links.encoded) > maxBatchBytes {
+		h.links.encoded = nil
+	}
 }
 
 // countFitting returns how many of messages go into one batch.
@@ -110,8 +116,9 @@ func countFitting(messages []*replica.Message) int {
 }
 
 func (h *Host) receiveBatch(message peer.Message) {
-	var batch replica.Batch
-	if err := batch.UnmarshalVT(message.Payload); err != nil {
+	batch := replica.Batch{Messages: h.links.received}
+	defer func() { h.links.received = h.env.RecycleMessages(batch.Messages) }()
+	if err := h.env.DecodeBatch(&batch, message.Payload); err != nil {
 		h.config.Logger.Warn("dropped an unreadable batch of shard messages", "node", message.From, "error", err)
 		return
 	}

@@ -21,6 +21,9 @@ type scheduler struct {
 	changed    []*group
 	background []*group
 	timer      eventloop.Timer
+	// spareDirty and spareCallbacks are empty lists for reuse.
+	spareDirty     []*group
+	spareCallbacks []replica.Callback
 	// flush is Host.flush, bound once.
 	flush            func()
 	isFlushScheduled bool
@@ -81,10 +84,10 @@ func (h *Host) flush() {
 	h.releaseProposals()
 	s := &h.scheduler
 	dirty := s.dirty
-	s.dirty, s.isFlushScheduled = nil, false
+	s.dirty, s.isFlushScheduled = s.spareDirty, false
 	// A lease check must use a time after the arrival of every read that it admits.
 	h.readClock()
-	var callbacks []func()
+	callbacks := s.spareCallbacks
 	for _, g := range dirty {
 		g.isDirty = false
 		if output := g.Process(); output != nil {
@@ -104,8 +107,9 @@ func (h *Host) flush() {
 	h.startApply()
 	h.sendBatches()
 	for _, callback := range callbacks {
-		callback()
+		callback.Call()
 	}
+	s.spareDirty, s.spareCallbacks = emptyList(dirty), emptyList(callbacks)
 	changed := s.changed
 	s.changed = nil
 	for _, g := range changed {
@@ -114,6 +118,16 @@ func (h *Host) flush() {
 			observer.OnShardChange(g.id)
 		}
 	}
+}
+
+// emptyList returns the memory of list for reuse, unless a burst has made it large.
+func emptyList[T any](list []T) []T {
+	const maxReusedLength = 4096
+	if cap(list) > maxReusedLength {
+		return nil
+	}
+	clear(list)
+	return list[:0]
 }
 
 func (h *Host) perform(g *group, output *replica.Output) {

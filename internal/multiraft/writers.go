@@ -23,11 +23,25 @@ type logJob struct {
 	extraWrites []func(storage.Batch)
 }
 
-// logWriter syncs one batch at a time. What is queued meanwhile forms the next batch.
-type logWriter struct {
-	queued []logJob
-	isBusy bool
+// jobQueue runs one batch of jobs at a time. What is queued meanwhile forms the next batch.
+type jobQueue[Job any] struct {
+	queued, spare []Job
+	isBusy        bool
 }
+
+// beginBatch removes the first count jobs.
+func (q *jobQueue[Job]) beginBatch(count int) []Job {
+	jobs := q.queued
+	q.queued, q.isBusy = append(q.spare, jobs[count:]...), true
+	clear(jobs[count:])
+	return jobs[:count]
+}
+
+// endBatch takes back the result of beginBatch.
+func (q *jobQueue[Job]) endBatch(jobs []Job) { q.spare, q.isBusy = emptyList(jobs), false }
+
+// logWriter syncs the writes of many groups in one batch.
+type logWriter struct{ jobQueue[logJob] }
 
 func (h *Host) queueLogWrite(g *group, write *replica.LogWrite) {
 	job := logJob{group: g, write: write}
@@ -47,9 +61,7 @@ func (w *logWriter) takeBatch() []logJob {
 			}
 		}
 	}
-	jobs := w.queued[:count]
-	w.queued = append([]logJob(nil), w.queued[count:]...)
-	return jobs
+	return w.beginBatch(count)
 }
 
 func (h *Host) startLogWrite() {
@@ -58,7 +70,6 @@ func (h *Host) startLogWrite() {
 		return
 	}
 	jobs := w.takeBatch()
-	w.isBusy = true
 	h.config.Liveness.SetLogPendingSince(h.env.Now)
 	writeSequence, onDurable := h.config.Guard.PrepareSync()
 	h.config.Loop.Submit(eventloop.QueueLog, func() error {
@@ -74,10 +85,10 @@ func (h *Host) startLogWrite() {
 		writeSequence(batch)
 		return batch.Commit(true)
 	}, func() {
-		w.isBusy = false
 		h.config.Liveness.SetLogPendingSince(0)
 		onDurable()
 		h.finishLogJobs(jobs)
+		w.endBatch(jobs)
 	})
 }
 
@@ -85,7 +96,7 @@ func (h *Host) finishLogJobs(jobs []logJob) {
 	h.readClock()
 	h.scheduleFlush()
 	for _, job := range jobs {
-		h.preloader.Add(job.group.Replica)
+		h.preloader.Add(job.group.Replica, false)
 	}
 	h.preloader.Run()
 	for _, job := range jobs {
@@ -93,9 +104,10 @@ func (h *Host) finishLogJobs(jobs []logJob) {
 			h.finishDestroy(job.group)
 			continue
 		}
+		isInstall := job.write.IsInstall
 		job.group.FinishLogWrite(job.write)
 		h.markDirty(job.group)
-		if job.write.IsInstall {
+		if isInstall {
 			h.finishInstall(job.group)
 		}
 	}
@@ -108,10 +120,7 @@ type applyJob struct {
 }
 
 // applier applies the committed entries of many groups in one batch. It needs no sync: the log is durable.
-type applier struct {
-	queued []applyJob
-	isBusy bool
-}
+type applier struct{ jobQueue[applyJob] }
 
 func (h *Host) queueApply(g *group, task *replica.ApplyTask) {
 	job := applyJob{group: g, task: task, sizeBytes: task.SizeBytes()}
@@ -128,23 +137,22 @@ func (h *Host) startApply() {
 	for ; count < len(a.queued) && sizeBytes < maxApplyJobBytes; count++ {
 		sizeBytes += a.queued[count].sizeBytes
 	}
-	jobs := a.queued[:count]
-	a.queued, a.isBusy = append([]applyJob(nil), a.queued[count:]...), true
+	jobs := a.beginBatch(count)
 	h.env.QueuedApplyBytes -= sizeBytes
 	h.config.Liveness.NoteApplyProgress()
 	h.config.Loop.Submit(eventloop.QueueApply, func() error { return applyJobs(h.config.Engine, h.config.Liveness, jobs) }, func() {
-		a.isBusy = false
 		h.config.Liveness.NoteApplyDone()
 		h.readClock()
 		h.scheduleFlush()
 		for _, job := range jobs {
-			h.preloader.Add(job.group.Replica)
+			h.preloader.Add(job.group.Replica, false)
 		}
 		h.preloader.Run()
 		for _, job := range jobs {
 			job.group.FinishApply(job.task)
 			h.markDirty(job.group)
 		}
+		a.endBatch(jobs)
 	})
 }
 

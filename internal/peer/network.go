@@ -55,7 +55,7 @@ type Message struct {
 type Network interface {
 	// Handle registers the handler of kind. A handler must tolerate any payload.
 	Handle(kind Kind, handler func(Message))
-	// Send queues payload, which nobody may modify afterwards. Messages of one loop iteration are written together.
+	// Send queues a copy of payload. Messages of one loop iteration are written together.
 	// A message to this node itself is delivered later, like any other. If Send returns false, the queue is full or
 	// the node is unknown, and the message will never be delivered.
 	Send(to cluster.NodeID, class Class, kind Kind, payload []byte) bool

@@ -2,7 +2,6 @@ package raftlog
 
 import (
 	"encoding/binary"
-	"slices"
 	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -28,7 +27,10 @@ type Write struct {
 }
 
 // encoder holds the buffers of a Write's keys and values.
-type encoder struct{ key, value []byte }
+type encoder struct {
+	key, value []byte
+	entry      Entry
+}
 
 var encoderPool = sync.Pool{New: func() any { return new(encoder) }}
 
@@ -38,10 +40,8 @@ func (e *encoder) encodeKey(id shard.ID, index uint64) []byte {
 }
 
 func (e *encoder) encodeEntry(entry *raftpb.Entry) []byte {
-	stored := EncodeEntry(entry)
-	sizeBytes := stored.SizeVT()
-	e.value = slices.Grow(e.value[:0], sizeBytes)[:sizeBytes]
-	_, _ = stored.MarshalToSizedBufferVT(e.value) // It has no failure case.
+	e.value = peer.AppendMarshal(e.value[:0], e.entry.Encode(entry))
+	e.entry.Data = nil
 	return e.value
 }
 
@@ -67,9 +67,10 @@ func (w *Write) AddTo(batch storage.Batch) {
 	}
 }
 
-// EncodeEntry returns the stored and transmitted form of entry.
-func EncodeEntry(entry *raftpb.Entry) *Entry {
-	return &Entry{Term: entry.GetTerm(), IsMemberChange: entry.GetType() == raftpb.EntryConfChangeV2, Data: entry.Data}
+// Encode sets e to the stored and transmitted form of entry, and returns e.
+func (e *Entry) Encode(entry *raftpb.Entry) *Entry {
+	e.Term, e.IsMemberChange, e.Data = entry.GetTerm(), entry.GetType() == raftpb.EntryConfChangeV2, entry.Data
+	return e
 }
 
 // Decode returns the Raft entry at index. It shares memory with e.

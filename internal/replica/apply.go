@@ -40,19 +40,14 @@ type entryResult struct {
 // ApplyTask applies committed entries. Its result is the same on every replica.
 type ApplyTask struct {
 	entries   []*entry
-	responses []*raftpb.Message
+	sizeBytes int
 	// state is the applied state before Run, and a new one after it.
 	state   *shard.State
 	results []entryResult
 }
 
 // SizeBytes estimates the memory and the work of the task.
-func (t *ApplyTask) SizeBytes() (sizeBytes int) {
-	for _, entry := range t.entries {
-		sizeBytes += len(entry.command.GetWrite().GetPayload()) + entryOverheadBytes
-	}
-	return sizeBytes
-}
+func (t *ApplyTask) SizeBytes() int { return t.sizeBytes }
 
 // txn implements kv.Txn.
 type txn struct {
@@ -72,10 +67,10 @@ func (t *ApplyTask) Run(batch storage.IndexedBatch, machine kv.StateMachine) err
 	t.state.Sessions = slices.Clone(t.state.Sessions)
 	update := &txn{ShardWriter: storage.NewShardWriter(batch, oldConfig.Id), state: t.state}
 	defer update.Release()
-	if t.state.UserBytes+t.state.DeletionCount*tombstoneBytes <= maxKeyScanFactor*uint64(t.SizeBytes()) {
+	if t.state.UserBytes+t.state.DeletionCount*tombstoneBytes <= maxKeyScanFactor*uint64(t.sizeBytes) {
 		update.AllowKeyScan()
 	}
-	t.results = make([]entryResult, len(t.entries))
+	t.results = append(t.results, make([]entryResult, len(t.entries))...)
 	for position, entry := range t.entries {
 		t.state.Index, t.state.Term, t.state.Stamp = entry.index, entry.term, max(t.state.Stamp, entry.command.Stamp)
 		result := &t.results[position]
@@ -176,18 +171,42 @@ func (r *Replica) admitAppend(message *Message) bool {
 	return !r.hasDroppedAppend
 }
 
-func (r *Replica) startApply() {
-	responses := r.io.applyResponses
-	if len(responses) == 0 || r.io.isApplying || r.io.isInstalling {
-		return
+// recordApplicable notes the committed entries of a MsgStorageApply. The library needs the applied index only to find
+// pending membership entries, so it is told at once that the entries before those are applied.
+func (r *Replica) recordApplicable(message *raftpb.Message) {
+	r.io.applicableIndex = message.Entries[len(message.Entries)-1].GetIndex()
+	if len(r.io.applyResponses) > 0 || containsMemberChange(message.Entries) {
+		r.io.applyResponses = append(r.io.applyResponses, message.Responses...)
+	} else {
+		r.deliverResponses(message.Responses)
 	}
-	lastEntries := responses[len(responses)-1].Entries
-	entryCount := lastEntries[len(lastEntries)-1].GetIndex() - r.state.Index
-	r.io.isApplying, r.io.applyResponses = true, nil
-	r.ensureOutput().Apply = &ApplyTask{entries: r.unapplied[:entryCount], responses: responses, state: r.state}
 }
 
-// FinishApply reports that the batch of task is committed.
+// deliverApplyResponses tells the library of the applied entries that recordApplicable has not reported.
+func (r *Replica) deliverApplyResponses() {
+	for len(r.io.applyResponses) > 0 {
+		if entries := r.io.applyResponses[0].Entries; entries[len(entries)-1].GetIndex() > r.state.Index {
+			return
+		}
+		r.deliverResponses(r.io.applyResponses[:1])
+		r.io.applyResponses = r.io.applyResponses[1:]
+	}
+	r.io.applyResponses = nil
+}
+
+func (r *Replica) startApply() {
+	if r.io.isApplying || r.io.isInstalling || r.io.applicableIndex <= r.state.Index {
+		return
+	}
+	task, count := r.env.spareTasks.take(), 0
+	for ; count < int(r.io.applicableIndex-r.state.Index) && task.sizeBytes < maxApplyingBytes; count++ {
+		task.sizeBytes += len(r.unapplied[count].write.Payload) + entryOverheadBytes
+	}
+	task.entries, task.state = r.unapplied[:count], r.state
+	r.io.isApplying, r.ensureOutput().Apply = true, task
+}
+
+// FinishApply reports that the batch of task is committed, and takes the memory of task back.
 func (r *Replica) FinishApply(task *ApplyTask) {
 	oldConfig := r.state.Config
 	r.io.isApplying, r.state = false, task.state
@@ -201,21 +220,25 @@ func (r *Replica) FinishApply(task *ApplyTask) {
 	for position, entry := range task.entries {
 		r.finishEntry(entry, task.results[position])
 	}
+	*task = ApplyTask{results: recycleList(task.results)}
+	r.env.spareTasks.put(task)
 	if r.isRemoved {
 		return
 	}
 	if r.state.Config != oldConfig && r.state.Config.Generation != oldConfig.Generation {
 		r.adoptMembers(oldConfig)
 	}
-	r.deliverResponses(task.responses)
-	r.drainReady()
+	if len(r.io.applyResponses) > 0 {
+		r.deliverApplyResponses()
+		r.drainReady()
+	}
 }
 
 func (r *Replica) finishEntry(entry *entry, result entryResult) {
 	if entry.members != nil {
 		r.releaseOlderTerms()
 		if result.isAccepted {
-			r.raw.ApplyConfChange(entry.change)
+			r.accessRaft().ApplyConfChange(entry.change)
 		}
 	}
 	if write := entry.command.Write; write != nil && write.Session != 0 {

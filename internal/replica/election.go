@@ -160,7 +160,7 @@ func (r *Replica) forgetLeader() {
 	if peer := r.findPeer(r.leader); peer != nil {
 		silence = min(r.env.Liveness.SilentFor(peer.Node), liveness.PromiseDuration)
 	}
-	_ = r.raw.ForgetLeader()
+	_ = r.accessRaft().ForgetLeader()
 	r.drainReady()
 	r.election.electableSince = r.env.Now.Add(-silence)
 }
@@ -217,7 +217,7 @@ func (r *Replica) campaign() {
 		// A new shard has no leader to disturb, so its first election skips the pre-vote.
 		r.stepLocal(r.peers[0].Replica, &Message{Kind: Kind_KIND_TIMEOUT_NOW})
 	default:
-		_ = r.raw.Campaign()
+		_ = r.accessRaft().Campaign()
 		r.drainReady()
 	}
 	r.hasReached(e.campaignAt)

@@ -1,12 +1,10 @@
 package replica
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"sunkv/internal/kv"
@@ -28,36 +26,16 @@ type entry struct {
 // The field numbers of Command.write and of Write.payload.
 const writeField, payloadField = 2, 7
 
-// splitField cuts a length-delimited field out of an encoded message. Unless the field occurs exactly once, before is
-// all of message and value is nil.
-func splitField(message []byte, field protowire.Number) (before, value, after []byte) {
-	for rest := message; len(rest) > 0; {
-		number, wireType, length := protowire.ConsumeField(rest)
-		if length < 0 || number == field && (value != nil || wireType != protowire.BytesType) {
-			return message, nil, nil
-		}
-		if number == field {
-			_, _, tagLength := protowire.ConsumeTag(rest)
-			value, _ = protowire.ConsumeBytes(rest[tagLength:])
-			before, after = message[:len(message)-len(rest)], rest[length:]
-		}
-		rest = rest[length:]
-	}
-	if value == nil {
-		return message, nil, nil
-	}
-	return before, slices.Clip(value), after
-}
-
 // decodeCommand equals Command.UnmarshalVT, except that the payload shares the memory of data.
 func (e *entry) decodeCommand(data []byte) error {
-	before, write, after := splitField(data, writeField)
-	if err := cmp.Or(e.command.UnmarshalVT(before), e.command.UnmarshalVT(after)); err != nil || write == nil {
-		return err
-	}
-	e.command.Write, e.write.KeyHashes = &e.write, e.keyHashes[:0]
-	before, e.write.Payload, after = splitField(write, payloadField)
-	return cmp.Or(e.write.UnmarshalVT(before), e.write.UnmarshalVT(after))
+	e.write.KeyHashes = e.keyHashes[:0]
+	return unmarshalExcept(data, &e.command, writeField, func(write []byte) error {
+		e.command.Write = &e.write
+		return unmarshalExcept(write, &e.write, payloadField, func(payload []byte) error {
+			e.write.Payload = payload
+			return nil
+		})
+	})
 }
 
 func decodeEntry(raftEntry *raftpb.Entry) (*entry, error) {

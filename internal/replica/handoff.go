@@ -60,7 +60,7 @@ func (r *Replica) processHandoff() {
 	target := r.findPeer(h.target)
 	if r.hasReached(h.deadline) || !r.env.Liveness.IsResponsive(target.Node) {
 		r.leadership.handoff = nil
-		r.raw.TransferLeader(r.id)
+		r.accessRaft().TransferLeader(r.id)
 		r.drainReady()
 		r.proposeQueued()
 		return
@@ -89,7 +89,7 @@ func (r *Replica) processHandoff() {
 	}
 	h.isTransferring, h.deadline = true, r.env.Now.Add(transferTimeout)
 	r.hasReached(h.deadline)
-	r.raw.TransferLeader(h.target)
+	r.accessRaft().TransferLeader(h.target)
 	r.drainReady()
 	if target.follower.stepped < r.lastIndex {
 		// Raft would wait a round trip for the last acknowledgement. This follows the last entry instead, and the

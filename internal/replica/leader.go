@@ -154,7 +154,7 @@ func (r *Replica) stepFromFollower(message *Message) {
 	if message.Kind == Kind_KIND_HEARTBEAT_RESPONSE || message.Reject {
 		if message.Kind == Kind_KIND_HEARTBEAT_RESPONSE && !message.IsCatchingUp {
 			// If Raft waits for a snapshot, the request or the acknowledgement was lost.
-			r.raw.ReportSnapshot(peer.Replica, raft.SnapshotFailure)
+			r.accessRaft().ReportSnapshot(peer.Replica, raft.SnapshotFailure)
 		}
 		if !f.resync.isPaused {
 			r.stepRepair(message)
@@ -166,8 +166,10 @@ func (r *Replica) stepFromFollower(message *Message) {
 	}
 	r.recordAck(peer, message.Index)
 	message.Index = min(message.Index, r.computeAckLimit())
-	f.stepped = max(f.stepped, message.Index)
-	r.stepRaft(decodeMessageInto(&r.env.stepped, message))
+	isDeferred := r.deferAck(peer, message.Index)
+	if f.stepped = max(f.stepped, message.Index); !isDeferred {
+		r.stepRaft(decodeMessageInto(&r.env.stepped, message))
+	}
 }
 
 // stepRepair steps a response after which even an empty append probes for lost entries.
@@ -327,16 +329,24 @@ func (r *Replica) canOmit(message *raftpb.Message) bool {
 	if isPaused := peer.follower.resync.isPaused; isPaused || len(message.Entries) > 0 || l.isRepairing {
 		return isPaused
 	}
+	return !r.needsCommitIndex(peer)
+}
+
+// needsCommitIndex reports whether peer must learn of each commit at once.
+func (r *Replica) needsCommitIndex(peer *peerState) bool {
+	l := r.leadership
 	changeIndex := l.changeIndex
 	if changeIndex == l.firstIndex {
 		changeIndex-- // That entry is empty.
 	}
-	return peer.follower.acked > 0 && peer.follower.commit >= changeIndex && !r.isGrantee(peer.Peer) &&
-		!r.grantor.IsBoundTo(func(holder lease.Peer) bool { return holder == peer.Peer })
+	return peer.follower.acked == 0 || peer.follower.commit < changeIndex || r.isGrantee(peer.Peer) ||
+		r.grantor.IsBoundTo(func(holder lease.Peer) bool { return holder == peer.Peer })
 }
 
 func (r *Replica) sendHeartbeat(peer *peerState) {
-	r.sendToFollower(peer, &Message{Kind: Kind_KIND_HEARTBEAT, Term: r.term, Commit: min(peer.follower.acked, r.commit)})
+	message := r.env.spareMessages.take()
+	message.Kind, message.Term, message.Commit = Kind_KIND_HEARTBEAT, r.term, min(peer.follower.acked, r.commit)
+	r.sendToFollower(peer, message)
 }
 
 func (r *Replica) sendToFollower(peer *peerState, message *Message) {
@@ -393,7 +403,7 @@ func (r *Replica) isCutOff() bool {
 func (r *Replica) stepDown() {
 	// Two election timeouts without a response fail the library's quorum check.
 	for r.leadership != nil {
-		r.raw.Tick()
+		r.accessRaft().Tick()
 		r.drainReady()
 	}
 }

@@ -145,7 +145,7 @@ func (r *Replica) UpdateSettings(settings *shard.Settings) error {
 	}
 	settings = settings.CloneVT()
 	settings.Version++
-	if err := r.raw.Propose(peer.Marshal(&Command{Settings: settings})); err != nil {
+	if err := r.accessRaft().Propose(peer.Marshal(&Command{Settings: settings})); err != nil {
 		return err
 	}
 	r.drainReady()
@@ -171,7 +171,7 @@ func (r *Replica) proposeMembers(next *shard.Config, changes ...*raftpb.ConfChan
 	if len(changes) > 1 {
 		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
 	}
-	if err := r.raw.ProposeConfChange(change); err != nil {
+	if err := r.accessRaft().ProposeConfChange(change); err != nil {
 		return err
 	}
 	r.drainReady()

@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// maxSpareOutputCount and maxSpareListLength bound the memory that is kept for reuse.
-	maxSpareOutputCount = 1024
-	maxSpareListLength  = 64
+	// maxSpareCount and maxSpareListLength bound the memory that is kept for reuse.
+	maxSpareCount      = 1024
+	maxSpareListLength = 64
 )
 
 // Envelope is a message and its destination.
@@ -17,6 +17,16 @@ type Envelope struct {
 	To      cluster.NodeID
 	Message *Message
 }
+
+// Callback is the outcome of a request.
+type Callback struct {
+	done    func(shard.Outcome, []byte)
+	outcome shard.Outcome
+	result  []byte
+}
+
+// Call reports the outcome.
+func (c *Callback) Call() { c.done(c.outcome, c.result) }
 
 // Output is the work that Process hands to the host.
 type Output struct {
@@ -28,7 +38,7 @@ type Output struct {
 	// Reads must be run, and each then passed to FinishRead.
 	Reads []*Read
 	// Callbacks report the outcomes of requests, and must be called in order.
-	Callbacks []func()
+	Callbacks []Callback
 	// CatchUp, if set, must be passed to the Copier, and its result to OfferState.
 	CatchUp *shard.CatchUpRequest
 	// CancelCatchUp ends the catch-up. It precedes CatchUp.
@@ -42,22 +52,34 @@ type Output struct {
 }
 
 func (r *Replica) ensureOutput() *Output {
-	if r.output != nil {
-		return r.output
-	}
-	if spares := r.env.spareOutputs; len(spares) > 0 {
-		r.output, r.env.spareOutputs = spares[len(spares)-1], spares[:len(spares)-1]
-	} else {
-		r.output = &Output{}
+	if r.output == nil {
+		r.output = r.env.spareOutputs.take()
 	}
 	return r.output
 }
 
 // Recycle takes back an output that the host has performed. Of its lists, only Reads stays valid.
 func (e *Environment) Recycle(output *Output) {
-	if len(e.spareOutputs) < maxSpareOutputCount {
-		*output = Output{Messages: recycleList(output.Messages), LogWrites: recycleList(output.LogWrites), Callbacks: recycleList(output.Callbacks)}
-		e.spareOutputs = append(e.spareOutputs, output)
+	*output = Output{Messages: recycleList(output.Messages), LogWrites: recycleList(output.LogWrites), Callbacks: recycleList(output.Callbacks)}
+	e.spareOutputs.put(output)
+}
+
+// freeList holds emptied values for reuse.
+type freeList[T any] []*T
+
+func (l *freeList[T]) take() *T {
+	if len(*l) == 0 {
+		return new(T)
+	}
+	lastIndex := len(*l) - 1
+	value := (*l)[lastIndex]
+	(*l)[lastIndex], *l = nil, (*l)[:lastIndex]
+	return value
+}
+
+func (l *freeList[T]) put(value *T) {
+	if len(*l) < maxSpareCount {
+		*l = append(*l, value)
 	}
 }
 

@@ -6,13 +6,18 @@ const minPreloadCount = 8
 // Preloader brings the memory of many replicas into the CPU's cache before an event reaches each in turn. Handling an
 // event waits for one cache miss after another, while the loads of these short loops overlap. It changes no replica.
 type Preloader struct {
-	replicas []*Replica
+	// raftUsers are those of replicas whose event calls the Raft library.
+	replicas, raftUsers []*Replica
 	// sum keeps the compiler from removing the loads.
 	sum uint64
 }
 
-// Add queues r for the next Run.
-func (p *Preloader) Add(r *Replica) { p.replicas = append(p.replicas, r) }
+// Add queues r for the next Run. usesRaft includes the state of the Raft library.
+func (p *Preloader) Add(r *Replica, usesRaft bool) {
+	if p.replicas = append(p.replicas, r); usesRaft {
+		p.raftUsers = append(p.raftUsers, r)
+	}
+}
 
 // Run preloads the queued replicas, one level of pointers at a time.
 func (p *Preloader) Run() {
@@ -23,14 +28,15 @@ func (p *Preloader) Run() {
 		for _, r := range p.replicas {
 			p.sum += r.loadReferences()
 		}
-		for _, r := range p.replicas {
+		for _, r := range p.raftUsers {
 			if r.raw.HasReady() {
 				p.sum++
 			}
 		}
 	}
 	clear(p.replicas)
-	p.replicas = p.replicas[:0]
+	clear(p.raftUsers)
+	p.replicas, p.raftUsers = p.replicas[:0], p.raftUsers[:0]
 }
 
 // loadFields reads about one field of each cache line of r.

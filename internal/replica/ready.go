@@ -25,7 +25,9 @@ const (
 type storageProgress struct {
 	pendingWriteCount      int
 	storedTerm, storedVote uint64
-	// applyResponses holds the library's messages for the committed entries that are not applied yet.
+	// applicableIndex is the last entry that is both committed and durable.
+	applicableIndex uint64
+	// applyResponses holds the library's messages for committed entries, from the first unapplied membership entry on.
 	applyResponses []*raftpb.Message
 	isApplying     bool
 	// isInstalling is set from when Raft accepts a snapshot until its records are in place.
@@ -43,6 +45,8 @@ type LogWrite struct {
 	// FinishInstall on the Copier and then on the replica.
 	IsInstall bool
 
+	// firstIndex is the index of the first of Entries, or 0.
+	firstIndex uint64
 	// responses are delivered once the write is durable.
 	responses []*raftpb.Message
 }
@@ -85,7 +89,9 @@ func (r *Replica) drainReady() {
 func (r *Replica) submitLogWrite(write *LogWrite) {
 	if !write.isEmpty() || len(write.responses) > 0 && r.io.pendingWriteCount > 0 {
 		// The copy keeps the many empty writes off the heap.
-		r.queueLogWrite(new(*write))
+		queued := r.env.spareLogWrites.take()
+		*queued = *write
+		r.queueLogWrite(queued)
 	} else {
 		r.deliverResponses(write.responses)
 	}
@@ -101,7 +107,7 @@ func (r *Replica) routeRaftMessage(write *LogWrite, message *raftpb.Message) {
 		}
 		write.responses = joinMessages(write.responses, message.Responses)
 	case raftpb.MsgStorageApply:
-		r.io.applyResponses = joinMessages(r.io.applyResponses, message.Responses)
+		r.recordApplicable(message)
 	case raftpb.MsgVote, raftpb.MsgApp:
 		// These wait for the sync. A candidate that won with an unsynced term could crash, and then lead the same term
 		// with another log. And a follower that has an entry must know a write sequence of the leader that covers it.
@@ -141,7 +147,11 @@ func (r *Replica) recordEntries(write *LogWrite, entries []*raftpb.Entry) (hasMe
 	if err := r.appendUnapplied(entries); err != nil {
 		panic(err)
 	}
-	write.Entries, r.lastIndex, r.lastTerm = entries, last.GetIndex(), last.GetTerm()
+	write.Entries, write.firstIndex, r.lastIndex, r.lastTerm = entries, first, last.GetIndex(), last.GetTerm()
+	return containsMemberChange(entries)
+}
+
+func containsMemberChange(entries []*raftpb.Entry) bool {
 	return slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChangeV2 })
 }
 
@@ -180,23 +190,25 @@ func (r *Replica) queueLogWrite(write *LogWrite) {
 	output.LogWrites = append(output.LogWrites, write)
 }
 
-// FinishLogWrite reports that write is durable.
+// FinishLogWrite reports that write is durable, and takes its memory back.
 func (r *Replica) FinishLogWrite(write *LogWrite) {
 	r.io.pendingWriteCount--
 	if write.IsInstall {
 		r.log = raftlog.NewLog(r.env.Reader, r.shardID, write.State.Index, write.State.Term)
 	}
 	r.log.Append(write.Entries)
-	if !r.isRemoved {
+	if !r.isRemoved && !r.deferResponses(write) {
 		r.deliverResponses(write.responses)
 		r.drainReady()
 	}
+	*write = LogWrite{}
+	r.env.spareLogWrites.put(write)
 }
 
 func (r *Replica) deliverResponses(responses []*raftpb.Message) {
 	for _, response := range responses {
 		if response.GetTo() == r.id {
-			_ = r.raw.Step(response)
+			_ = r.accessRaft().Step(response)
 		} else {
 			r.sendRaft(response)
 		}

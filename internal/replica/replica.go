@@ -64,8 +64,17 @@ type Environment struct {
 	// received holds the decoded entries of the append that is being stepped.
 	received []*entry
 	// stepped is the memory of the Raft message that is being stepped.
-	stepped      raftpb.Message
-	spareOutputs []*Output
+	stepped raftpb.Message
+	// deferredAck and steppedAck are the memory of an acknowledgement that is stepped just before it.
+	deferredAck    Message
+	steppedAck     raftpb.Message
+	proposed       proposalBuffer
+	spareOutputs   freeList[Output]
+	spareMessages  freeList[Message]
+	spareEntries   freeList[raftlog.Entry]
+	spareLogWrites freeList[LogWrite]
+	spareTasks     freeList[ApplyTask]
+	spareRequests  freeList[requests]
 	// QueuedApplyBytes is the total SizeBytes of the ApplyTasks that wait to be run.
 	QueuedApplyBytes int
 	Results          ResultCache
@@ -78,8 +87,10 @@ type Replica struct {
 	env     *Environment
 	shardID shard.ID
 	id      uint64
-	raw     *raft.RawNode
-	log     raftlog.Log
+	// raw takes input only through accessRaft.
+	raw      *raft.RawNode
+	deferred deferredInput
+	log      raftlog.Log
 	// state is the applied state. Its Config is nil until the replica is initialized.
 	state   *shard.State
 	summary configSummary
@@ -129,6 +140,8 @@ type Replica struct {
 type configSummary struct {
 	phase               shard.Phase
 	isJoint, hasReaders bool
+	// isSoleVoter reports that this replica is a quorum by itself.
+	isSoleVoter bool
 }
 
 // reportedStatus is what observers were last told.
@@ -212,6 +225,7 @@ func Create(env *Environment, config *shard.Config) (*Replica, error) {
 func (r *Replica) summarizeConfig() {
 	config := r.state.Config
 	r.summary = configSummary{phase: config.Phase(), isJoint: config.IsJoint(), hasReaders: len(config.GetSettings().GetReaderNodes()) > 0}
+	r.summary.isSoleVoter = config.HasQuorum(func(member *shard.Member) bool { return member.ReplicaId == r.id })
 	for _, peer := range r.peers {
 		peer.isMember = config.FindReplica(peer.Replica) != nil
 	}

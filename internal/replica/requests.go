@@ -46,7 +46,7 @@ type requests struct {
 
 func (r *Replica) ensureRequests() *requests {
 	if r.requests == nil {
-		r.requests = &requests{}
+		r.requests = r.env.spareRequests.take()
 	}
 	r.lastActive = r.env.Now
 	return r.requests
@@ -65,7 +65,7 @@ func (r *Replica) hasWaitingRequest() bool {
 
 func (r *Replica) reply(done func(shard.Outcome, []byte), outcome shard.Outcome, result []byte) {
 	output := r.ensureOutput()
-	output.Callbacks = append(output.Callbacks, func() { done(outcome, result) })
+	output.Callbacks = append(output.Callbacks, Callback{done, outcome, result})
 }
 
 // canQueueWrites reports whether the replica leads, or is about to.
@@ -107,24 +107,52 @@ func (r *Replica) proposeQueued() {
 	if count == 0 {
 		return
 	}
-	command := &Command{Stamp: r.env.Liveness.ClusterTime().UnixMilli()}
-	entries := make([]*raftpb.Entry, count)
 	for position := range count {
-		command.Write = q.queued[position].write
-		entries[position] = &raftpb.Entry{Data: peer.Marshal(command)}
 		q.queued[position].index = r.lastIndex + 1 + uint64(position)
 		// The entry counts against the window for a full timeout, however long it has waited.
 		q.queued[position].deadline = r.env.Now.Add(proposalTimeout)
 	}
-	if r.raw.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &r.id, Entries: entries}) != nil {
+	if r.stepProposals(q.queued[:count]) != nil {
 		r.finishProposals(&q.queued, len(q.queued), shard.OutcomeRedirect)
 		return
 	}
 	q.proposed = append(q.proposed, q.queued[:count]...)
-	clear(q.queued[:count])
-	q.queued = q.queued[count:]
+	q.queued = dropProposals(q.queued, count)
 	r.drainReady()
 	r.extendFirstAppend()
+}
+
+// proposalBuffer is the memory of a MsgProp. Raft copies the entries that it appends.
+type proposalBuffer struct {
+	entries []*raftpb.Entry
+	data    []byte
+}
+
+func (r *Replica) stepProposals(proposals []proposal) error {
+	buffer, command := &r.env.proposed, &Command{Stamp: r.env.Liveness.ClusterTimeAt(r.env.Now).UnixMilli()}
+	for position, p := range proposals {
+		if position == len(buffer.entries) {
+			buffer.entries = append(buffer.entries, &raftpb.Entry{})
+		}
+		start := len(buffer.data)
+		command.Write = p.write
+		buffer.data = peer.AppendMarshal(buffer.data, command)
+		buffer.entries[position].Data = buffer.data[start:]
+	}
+	r.env.stepped = raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &r.id, Entries: buffer.entries[:len(proposals)]}
+	err := r.accessRaft().Step(&r.env.stepped)
+	if buffer.data = buffer.data[:0]; cap(buffer.data) > maxMessageBytes {
+		*buffer = proposalBuffer{}
+	}
+	return err
+}
+
+// dropProposals removes the first count proposals, and keeps the capacity if none remain.
+func dropProposals(list []proposal, count int) []proposal {
+	if clear(list[:count]); count == len(list) {
+		return list[:0]
+	}
+	return list[count:]
 }
 
 func (r *Replica) finishProposal(p proposal, outcome shard.Outcome, result []byte) {
@@ -141,7 +169,7 @@ func (r *Replica) finishProposals(list *[]proposal, count int, outcome shard.Out
 	for _, p := range (*list)[:count] {
 		r.finishProposal(p, outcome, nil)
 	}
-	*list = (*list)[count:]
+	*list = dropProposals(*list, count)
 }
 
 // finishRequests reports that entry was applied. A proposal at its index is that entry, since abandonRequests ends
@@ -153,7 +181,7 @@ func (r *Replica) finishRequests(entry *entry, result entryResult) {
 	}
 	if len(q.proposed) > 0 && q.proposed[0].index == entry.index {
 		r.finishProposal(q.proposed[0], result.outcome, result.result)
-		q.proposed[0], q.proposed = proposal{}, q.proposed[1:]
+		q.proposed = dropProposals(q.proposed, 1)
 	}
 	for _, read := range q.reads {
 		read.isStale = read.isStale || read.Request.BlockFor > 0 && entry.overlaps(read.Request.Keys)
@@ -191,6 +219,8 @@ func (r *Replica) processRequests() {
 	r.expireProposals(&q.proposed, shard.OutcomeUnknown)
 	r.processReads()
 	if len(q.queued)+len(q.proposed)+len(q.reads) == 0 && !r.hasWaitingRequest() {
+		*q = requests{queued: recycleList(q.queued), proposed: recycleList(q.proposed)}
+		r.env.spareRequests.put(q)
 		r.requests = nil
 	}
 }

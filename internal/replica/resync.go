@@ -98,7 +98,7 @@ func (r *Replica) Resync(node cluster.NodeID, roomBytes int) (byteCount int) {
 	}
 	state.isPaused, state.sentIndex = false, 0
 	// Raft takes the dropped appends for sent. This makes it continue after the last acknowledged entry.
-	r.raw.ReportUnreachable(peer.Replica)
+	r.accessRaft().ReportUnreachable(peer.Replica)
 	r.stepRepair(&Message{Kind: Kind_KIND_HEARTBEAT_RESPONSE, From: peer.Replica, To: r.id, Term: r.term})
 	return heartbeatBytes + missedBytes
 }

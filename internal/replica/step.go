@@ -8,7 +8,6 @@ import (
 
 	"sunkv/internal/cluster"
 	"sunkv/internal/lease"
-	"sunkv/internal/raftlog"
 )
 
 // transferContext marks the vote request of a leader transfer in the Raft library.
@@ -24,7 +23,7 @@ func (k Kind) IsVoteRequest() bool { return k == Kind_KIND_VOTE || k == Kind_KIN
 
 func (k Kind) isLease() bool { return k >= Kind_KIND_GRANT && k <= Kind_KIND_RELEASE_ACK }
 
-// Step handles a message from a replica on node. The replica keeps message.
+// Step handles a message from a replica on node. The replica keeps message only if it is a vote request.
 func (r *Replica) Step(node cluster.NodeID, message *Message) {
 	from := lease.Peer{Replica: message.From, Node: node}
 	switch {
@@ -109,7 +108,7 @@ func (r *Replica) stepAppend(message *raftpb.Message) bool {
 
 // stepRaft steps message. The library's errors only say that a message is of no use.
 func (r *Replica) stepRaft(message *raftpb.Message) {
-	_ = r.raw.Step(message)
+	_ = r.accessRaft().Step(message)
 	r.drainReady()
 }
 
@@ -124,11 +123,10 @@ func decodeMessage(message *Message) *raftpb.Message {
 	return decodeMessageInto(&raftpb.Message{}, message)
 }
 
-// decodeMessageInto overwrites decoded. Raft keeps the fields of an append, a heartbeat or an acknowledgement, but not
-// the message itself.
+// decodeMessageInto overwrites decoded. Of a message other than a vote request, Raft keeps only From and the entries.
 func decodeMessageInto(decoded *raftpb.Message, message *Message) *raftpb.Message {
 	*decoded = raftpb.Message{
-		Type: (*raftpb.MessageType)(&message.Kind), From: &message.From, To: &message.To, Term: &message.Term,
+		Type: (*raftpb.MessageType)(&message.Kind), From: new(message.From), To: &message.To, Term: &message.Term,
 		Index: &message.Index, LogTerm: &message.LogTerm, Commit: &message.Commit,
 		Reject: &message.Reject, RejectHint: &message.RejectHint,
 	}
@@ -151,18 +149,16 @@ func (r *Replica) sendRaft(raftMessage *raftpb.Message) {
 	if peer == nil || (kind == Kind_KIND_APPEND || kind == Kind_KIND_PRE_VOTE) && r.env.Liveness.SilentFor(peer.Node) > 0 {
 		return
 	}
-	message := &Message{
-		Kind: kind, Term: raftMessage.GetTerm(), Index: raftMessage.GetIndex(),
+	message := r.env.spareMessages.take()
+	*message = Message{
+		Entries: message.Entries, Kind: kind, Term: raftMessage.GetTerm(), Index: raftMessage.GetIndex(),
 		LogTerm: raftMessage.GetLogTerm(), Commit: raftMessage.GetCommit(),
 		Reject: raftMessage.GetReject(), RejectHint: raftMessage.GetRejectHint(),
 	}
 	switch message.Kind {
 	case Kind_KIND_APPEND:
-		if len(raftMessage.Entries) > 0 {
-			message.Entries = make([]*raftlog.Entry, len(raftMessage.Entries))
-			for offset, entry := range raftMessage.Entries {
-				message.Entries[offset] = raftlog.EncodeEntry(entry)
-			}
+		for _, entry := range raftMessage.Entries {
+			message.Entries = append(message.Entries, r.env.spareEntries.take().Encode(entry))
 		}
 	case Kind_KIND_SNAPSHOT:
 		r.sendSnapshotRequest(peer, message.Term)

@@ -3,6 +3,7 @@ package virtual
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -89,7 +90,7 @@ func (n *Node) Send(to cluster.NodeID, class peer.Class, kind peer.Kind, payload
 		return false
 	}
 	world.fingerprint = (world.fingerprint^xxhash.Sum64(payload)^uint64(world.now)^uint64(to))*0x9e3779b97f4a7c15 + uint64(kind)
-	packet := &Packet{From: n.Self.ID, To: to, Class: class, Kind: kind, Payload: payload, sender: n}
+	packet := &Packet{From: n.Self.ID, To: to, Class: class, Kind: kind, Payload: slices.Clone(payload), sender: n}
 	isPassed := world.filter == nil || world.filter(packet)
 	acknowledgedAt := world.now + connectionTimeout
 	if !world.blocked[[2]cluster.NodeID{n.Self.ID, to}] {

@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// deferredInput is what the Raft library has not been told yet. Its state is rarely in the CPU's cache, so an input
+// that can cause no output waits for the next call. The library still gets all inputs in their order.
+type deferredInput struct {
+	// responses are those of durable writes to this replica itself.
+	responses []*raftpb.Message
+	// ackIndex is the acknowledgement of the follower ackFrom, or 0. It follows responses.
+	ackFrom, ackIndex uint64
+}
+
+// accessRaft returns the RawNode, after it has received the deferred input. drainReady must follow.
+func (r *Replica) accessRaft() *raft.RawNode {
+	input := r.deferred
+	r.deferred = deferredInput{}
+	for _, response := range input.responses {
+		_ = r.raw.Step(response)
+	}
+	if input.ackIndex != 0 {
+		ack := &r.env.deferredAck
+		ack.Kind, ack.From, ack.To, ack.Term, ack.Index = Kind_KIND_APPEND_RESPONSE, input.ackFrom, r.id, r.term, input.ackIndex
+		_ = r.raw.Step(decodeMessageInto(&r.env.steppedAck, ack))
+	}
+	return r.raw
+}
+
+// deferResponses sends the responses of a durable write to the peers and defers the others, if these can neither
+// commit an entry nor make a committed one applicable. It reports whether it did.
+func (r *Replica) deferResponses(write *LogWrite) bool {
+	// No follower has the entries yet, because a leader's appends wait for its own sync.
+	isUncommitted := write.firstIndex > r.commit && !r.summary.isSoleVoter
+	if !isUncommitted || write.HardState != nil || r.deferred.ackIndex != 0 {
+		return false
+	}
+	local := write.responses[:0]
+	for _, response := range write.responses {
+		if response.GetTo() == r.id {
+			local = append(local, response)
+		} else {
+			r.sendRaft(response)
+		}
+	}
+	r.deferred.responses = joinMessages(r.deferred.responses, local)
+	return true
+}
+
+// deferAck defers an acknowledgement of the whole log that arrives after its commit, and reports whether it did.
+func (r *Replica) deferAck(peer *peerState, index uint64) bool {
+	if index != r.lastIndex || index != r.commit || peer.follower.stepped == 0 || r.deferred.ackIndex != 0 ||
+		r.leadership.handoff != nil || r.needsCommitIndex(peer) {
+		return false
+	}
+	r.deferred.ackFrom, r.deferred.ackIndex = peer.Replica, index
+	return true
+}
