@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"sunkv/internal/cluster"
+	"sunkv/internal/cpucache"
 	"sunkv/internal/eventloop"
 	"sunkv/internal/kv"
 	"sunkv/internal/liveness"
@@ -90,7 +91,7 @@ type Host struct {
 	totals      totals
 	proposals   proposalBatcher
 	maintenance maintenanceQueue
-	preloader   replica.Preloader
+	loader      cpucache.Loader
 }
 
 var _ shard.Host = (*Host)(nil)
@@ -133,13 +134,6 @@ func (h *Host) findGroup(id shard.ID) *group {
 		return g
 	}
 	return nil
-}
-
-// preloadShard adds the replica of id, if there is one, to the preloader.
-func (h *Host) preloadShard(id shard.ID) {
-	if g := h.groups[id]; g != nil {
-		h.preloader.Add(g.Replica, true)
-	}
 }
 
 func (h *Host) findName(name string) *group { return h.names.Load(name) }

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"slices"
 	"time"
 
 	"sunkv/internal/cluster"
@@ -14,6 +15,8 @@ const (
 	kindBatch = peer.KindBaseMultiraft
 	// maxBatchBytes is the size from which a batch is split.
 	maxBatchBytes = 1 << 20
+	// maxKeptBatchBytes bounds the buffer that a link keeps.
+	maxKeptBatchBytes = 256 << 10
 	// probeInterval separates the requests for an echo.
 	probeInterval = 100 * time.Millisecond
 )
@@ -21,8 +24,10 @@ const (
 // link is the exchange of batches with one node. Each batch echoes the send time of the last one received, which
 // tells whether an unanswered message is lost or still queued.
 type link struct {
-	node     cluster.NodeID
-	messages []*replica.Message
+	node cluster.NodeID
+	// fullBatches and then lastBatch hold the encoded messages of the current flush.
+	fullBatches [][]byte
+	lastBatch   []byte
 	// echoedTime is this node's latest send time that the peer has echoed. peerTime is the converse.
 	echoedTime, peerTime uint64
 	lastProbe            mono.Time
@@ -35,9 +40,8 @@ type links struct {
 	byNode map[cluster.NodeID]*link
 	// pending holds the links that send a batch in the current flush.
 	pending []*link
-	// encoded and received are reused for each batch.
-	encoded  []byte
-	received []*replica.Message
+	// received is reused for the messages of each batch.
+	received [][]byte
 }
 
 func (h *Host) ensureLink(node cluster.NodeID) *link {
@@ -56,9 +60,14 @@ func (h *Host) markPending(l *link) {
 	}
 }
 
+// queueMessage encodes and recycles message.
 func (h *Host) queueMessage(to cluster.NodeID, message *replica.Message) {
 	l := h.ensureLink(to)
-	l.messages = append(l.messages, message)
+	if len(l.lastBatch) >= maxBatchBytes {
+		l.fullBatches, l.lastBatch = append(l.fullBatches, l.lastBatch), nil
+	}
+	l.lastBatch = message.AppendToBatch(l.lastBatch)
+	h.env.RecycleMessage(message)
 	h.markPending(l)
 }
 
@@ -82,43 +91,26 @@ func (h *Host) IsDelivered(node cluster.NodeID, sentAt mono.Time) bool {
 
 func (h *Host) sendBatches() {
 	for _, l := range h.links.pending {
-		batch := replica.Batch{
+		header := &replica.Batch{
 			DurableSequence: h.config.Guard.DurableSequence(), SendTime: h.encodeTime(h.env.Now), EchoTime: l.peerTime, NeedsEcho: l.needsEcho,
 		}
-		for remaining, isFirst := l.messages, true; isFirst || len(remaining) > 0; isFirst = false {
-			count := countFitting(remaining)
-			batch.Messages, remaining = remaining[:count], remaining[count:]
-			h.links.encoded = peer.AppendMarshal(h.links.encoded[:0], &batch)
-			h.config.Network.Send(l.node, peer.ClassReplication, kindBatch, h.links.encoded)
+		for _, batch := range append(l.fullBatches, l.lastBatch) {
+			l.lastBatch = peer.AppendMarshal(batch, header)
+			h.config.Network.Send(l.node, peer.ClassReplication, kindBatch, l.lastBatch)
 		}
-		l.messages, l.needsEcho, l.isPending = h.env.RecycleMessages(l.messages), false, false
+		if cap(l.lastBatch) > maxKeptBatchBytes {
+			l.lastBatch = nil
+		}
+		l.fullBatches, l.lastBatch, l.needsEcho, l.isPending = nil, l.lastBatch[:0], false, false
 	}
 	h.links.pending = h.links.pending[:0]
-	if cap(h.links.encoded) > maxBatchBytes {
-		h.links.encoded = nil
-	}
-}
-
-// countFitting returns how many of messages go into one batch.
-func countFitting(messages []*replica.Message) int {
-	const messageOverheadBytes = 64
-	sizeBytes := 0
-	for index, message := range messages {
-		if sizeBytes >= maxBatchBytes {
-			return index
-		}
-		sizeBytes += messageOverheadBytes
-		for _, entry := range message.Entries {
-			sizeBytes += len(entry.Data)
-		}
-	}
-	return len(messages)
 }
 
 func (h *Host) receiveBatch(message peer.Message) {
-	batch := replica.Batch{Messages: h.links.received}
-	defer func() { h.links.received = h.env.RecycleMessages(batch.Messages) }()
-	if err := h.env.DecodeBatch(&batch, message.Payload); err != nil {
+	var batch replica.Batch
+	messages, err := replica.SplitBatch(&batch, message.Payload, h.links.received)
+	defer func() { h.links.received = emptyList(messages) }()
+	if err != nil {
 		h.config.Logger.Warn("dropped an unreadable batch of shard messages", "node", message.From, "error", err)
 		return
 	}
@@ -136,12 +128,25 @@ func (h *Host) receiveBatch(message peer.Message) {
 		h.markPending(l)
 		h.scheduleFlush()
 	}
-	for _, shardMessage := range batch.Messages {
-		h.preloadShard(shard.ID(shardMessage.ShardId))
-	}
-	h.preloader.Run()
-	for _, shardMessage := range batch.Messages {
-		h.dispatch(message.From, shardMessage)
+	for chunk := range slices.Chunk(messages, chunkLength) {
+		if err := h.dispatchChunk(message.From, chunk); err != nil {
+			h.config.Logger.Warn("dropped the unreadable rest of a batch of shard messages", "node", message.From, "error", err)
+			break
+		}
 	}
 	h.observeResyncEcho(l)
+}
+
+func (h *Host) dispatchChunk(from cluster.NodeID, encoded [][]byte) error {
+	messages := make([]*replica.Message, 0, chunkLength)
+	for _, data := range encoded {
+		message, err := h.env.DecodeMessage(data)
+		if err != nil {
+			return err
+		}
+		messages = append(messages, message)
+	}
+	handleInChunks(h, messages, func(message *replica.Message) { h.preloadShard(shard.ID(message.ShardId)) },
+		func(message *replica.Message) { h.dispatch(from, message) })
+	return nil
 }

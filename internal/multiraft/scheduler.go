@@ -21,9 +21,10 @@ type scheduler struct {
 	changed    []*group
 	background []*group
 	timer      eventloop.Timer
-	// spareDirty and spareCallbacks are empty lists for reuse.
-	spareDirty     []*group
-	spareCallbacks []replica.Callback
+	// spareDirty is an empty list for reuse.
+	spareDirty []*group
+	// callbacks run at the end of the flush.
+	callbacks []replica.Callback
 	// flush is Host.flush, bound once.
 	flush            func()
 	isFlushScheduled bool
@@ -79,20 +80,18 @@ func (h *Host) processBackground() {
 	}
 }
 
-// flush processes the dirty groups, and then starts their I/O and runs their callbacks.
-func (h *Host) flush() {
-	h.releaseProposals()
+// processDirty queues the work of the dirty groups for the flush, which markDirty has scheduled.
+func (h *Host) processDirty() {
 	s := &h.scheduler
 	dirty := s.dirty
-	s.dirty, s.isFlushScheduled = s.spareDirty, false
+	s.dirty = s.spareDirty
 	// A lease check must use a time after the arrival of every read that it admits.
 	h.readClock()
-	callbacks := s.spareCallbacks
 	for _, g := range dirty {
 		g.isDirty = false
 		if output := g.Process(); output != nil {
 			h.perform(g, output)
-			callbacks = append(callbacks, output.Callbacks...)
+			s.callbacks = append(s.callbacks, output.Callbacks...)
 			h.env.Recycle(output)
 		}
 		if g.CanDestroy(g.isFenced) && !g.isDestroying {
@@ -103,13 +102,22 @@ func (h *Host) flush() {
 		}
 		h.totals.update(g)
 	}
+	s.spareDirty = emptyList(dirty)
+}
+
+// flush processes the dirty groups, and then starts their I/O and runs their callbacks.
+func (h *Host) flush() {
+	h.releaseProposals()
+	s := &h.scheduler
+	s.isFlushScheduled = false
+	h.processDirty()
 	h.startLogWrite()
 	h.startApply()
 	h.sendBatches()
-	for _, callback := range callbacks {
+	for _, callback := range s.callbacks {
 		callback.Call()
 	}
-	s.spareDirty, s.spareCallbacks = emptyList(dirty), emptyList(callbacks)
+	s.callbacks = emptyList(s.callbacks)
 	changed := s.changed
 	s.changed = nil
 	for _, g := range changed {

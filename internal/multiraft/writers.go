@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"sunkv/internal/cpucache"
 	"sunkv/internal/eventloop"
 	"sunkv/internal/liveness"
 	"sunkv/internal/replica"
@@ -23,10 +24,14 @@ type logJob struct {
 	extraWrites []func(storage.Batch)
 }
 
+func (j logJob) preload(loader *cpucache.Loader) { replica.LogWritePlan.Queue(loader, j.write) }
+
 // jobQueue runs one batch of jobs at a time. What is queued meanwhile forms the next batch.
-type jobQueue[Job any] struct {
+type jobQueue[Job interface{ preload(*cpucache.Loader) }] struct {
 	queued, spare []Job
 	isBusy        bool
+	// loader belongs to the worker.
+	loader cpucache.Loader
 }
 
 // beginBatch removes the first count jobs.
@@ -35,6 +40,16 @@ func (q *jobQueue[Job]) beginBatch(count int) []Job {
 	q.queued, q.isBusy = append(q.spare, jobs[count:]...), true
 	clear(jobs[count:])
 	return jobs[:count]
+}
+
+// preloadChunk runs on the worker. It loads the memory of the chunk of jobs that starts at position, if one does.
+func (q *jobQueue[Job]) preloadChunk(jobs []Job, position int) {
+	if position%chunkLength == 0 {
+		for _, job := range jobs[position:min(position+chunkLength, len(jobs))] {
+			job.preload(&q.loader)
+		}
+		q.loader.Run()
+	}
 }
 
 // endBatch takes back the result of beginBatch.
@@ -74,7 +89,8 @@ func (h *Host) startLogWrite() {
 	writeSequence, onDurable := h.config.Guard.PrepareSync()
 	h.config.Loop.Submit(eventloop.QueueLog, func() error {
 		batch := h.config.Engine.NewBatch()
-		for _, job := range jobs {
+		for position, job := range jobs {
+			w.preloadChunk(jobs, position)
 			if job.write != nil {
 				job.write.AddTo(batch)
 			}
@@ -95,21 +111,22 @@ func (h *Host) startLogWrite() {
 func (h *Host) finishLogJobs(jobs []logJob) {
 	h.readClock()
 	h.scheduleFlush()
-	for _, job := range jobs {
-		h.preloader.Add(job.group.Replica, false)
+	handleInChunks(h, jobs, func(job logJob) {
+		h.preloadGroup(job.group, replica.FinishPlan)
+		replica.ResponsePlan.Queue(&h.loader, job.write)
+	}, h.finishLogJob)
+}
+
+func (h *Host) finishLogJob(job logJob) {
+	if job.write == nil {
+		h.finishDestroy(job.group)
+		return
 	}
-	h.preloader.Run()
-	for _, job := range jobs {
-		if job.write == nil {
-			h.finishDestroy(job.group)
-			continue
-		}
-		isInstall := job.write.IsInstall
-		job.group.FinishLogWrite(job.write)
-		h.markDirty(job.group)
-		if isInstall {
-			h.finishInstall(job.group)
-		}
+	isInstall := job.write.IsInstall
+	job.group.FinishLogWrite(job.write)
+	h.markDirty(job.group)
+	if isInstall {
+		h.finishInstall(job.group)
 	}
 }
 
@@ -118,6 +135,8 @@ type applyJob struct {
 	task      *replica.ApplyTask
 	sizeBytes int
 }
+
+func (j applyJob) preload(loader *cpucache.Loader) { replica.ApplyPlan.Queue(loader, j.task) }
 
 // applier applies the committed entries of many groups in one batch. It needs no sync: the log is durable.
 type applier struct{ jobQueue[applyJob] }
@@ -140,29 +159,29 @@ func (h *Host) startApply() {
 	jobs := a.beginBatch(count)
 	h.env.QueuedApplyBytes -= sizeBytes
 	h.config.Liveness.NoteApplyProgress()
-	h.config.Loop.Submit(eventloop.QueueApply, func() error { return applyJobs(h.config.Engine, h.config.Liveness, jobs) }, func() {
+	h.config.Loop.Submit(eventloop.QueueApply, func() error { return a.applyJobs(h.config.Engine, h.config.Liveness, jobs) }, func() {
 		h.config.Liveness.NoteApplyDone()
 		h.readClock()
 		h.scheduleFlush()
-		for _, job := range jobs {
-			h.preloader.Add(job.group.Replica, false)
-		}
-		h.preloader.Run()
-		for _, job := range jobs {
+		handleInChunks(h, jobs, func(job applyJob) {
+			h.preloadGroup(job.group, replica.FinishPlan)
+			replica.ResultPlan.Queue(&h.loader, job.task)
+		}, func(job applyJob) {
 			job.group.FinishApply(job.task)
 			h.markDirty(job.group)
-		}
+		})
 		a.endBatch(jobs)
 	})
 }
 
-func applyJobs(engine storage.Engine, monitor *liveness.Monitor, jobs []applyJob) error {
+func (a *applier) applyJobs(engine storage.Engine, monitor *liveness.Monitor, jobs []applyJob) error {
 	machine := &progressMachine{monitor: monitor}
-	for len(jobs) > 0 {
+	for position := 0; position < len(jobs); {
 		batch := engine.NewIndexedBatch()
-		for ; len(jobs) > 0 && batch.SizeBytes() < maxApplyBatchBytes; jobs = jobs[1:] {
-			machine.StateMachine = jobs[0].group.machine
-			if err := jobs[0].task.Run(batch, machine); err != nil {
+		for ; position < len(jobs) && batch.SizeBytes() < maxApplyBatchBytes; position++ {
+			a.preloadChunk(jobs, position)
+			machine.StateMachine = jobs[position].group.machine
+			if err := jobs[position].task.Run(batch, machine); err != nil {
 				batch.Discard()
 				return err
 			}

@@ -1,63 +1,21 @@
 package replica
 
-// minPreloadCount is the number of replicas from which preloading pays.
-const minPreloadCount = 8
+import "sunkv/internal/cpucache"
 
-// Preloader brings the memory of many replicas into the CPU's cache before an event reaches each in turn. Handling an
-// event waits for one cache miss after another, while the loads of these short loops overlap. It changes no replica.
-type Preloader struct {
-	// raftUsers are those of replicas whose event calls the Raft library.
-	replicas, raftUsers []*Replica
-	// sum keeps the compiler from removing the loads.
-	sum uint64
-}
+// These plans name the memory that the events of a busy shard use.
+var (
+	// StepPlan precedes Step and Propose, and FinishPlan precedes FinishLogWrite and FinishApply. Both cover Process.
+	StepPlan   = newReplicaPlan("raw.*.*", "deferred.responses.*", "unapplied.index", "log.cache.Index")
+	FinishPlan = newReplicaPlan()
+	// LogWritePlan precedes AddTo, and ResponsePlan precedes FinishLogWrite.
+	LogWritePlan = cpucache.NewPlan[LogWrite]("Write.Entries.Index", "Write.Entries.Data")
+	ResponsePlan = cpucache.NewPlan[LogWrite]("Write.Entries.Index", "responses.*", "responses.Entries.Data")
+	// ApplyPlan precedes ApplyTask.Run, and ResultPlan precedes FinishApply.
+	ApplyPlan  = cpucache.NewPlan[ApplyTask]("entries.write.Payload", "state.Sessions", "state.Config.Settings")
+	ResultPlan = cpucache.NewPlan[ApplyTask]("entries", "state", "results.result")
+)
 
-// Add queues r for the next Run. usesRaft includes the state of the Raft library.
-func (p *Preloader) Add(r *Replica, usesRaft bool) {
-	if p.replicas = append(p.replicas, r); usesRaft {
-		p.raftUsers = append(p.raftUsers, r)
-	}
-}
-
-// Run preloads the queued replicas, one level of pointers at a time.
-func (p *Preloader) Run() {
-	if len(p.replicas) >= minPreloadCount {
-		for _, r := range p.replicas {
-			p.sum += r.loadFields()
-		}
-		for _, r := range p.replicas {
-			p.sum += r.loadReferences()
-		}
-		for _, r := range p.raftUsers {
-			if r.raw.HasReady() {
-				p.sum++
-			}
-		}
-	}
-	clear(p.replicas)
-	clear(p.raftUsers)
-	p.replicas, p.raftUsers = p.replicas[:0], p.raftUsers[:0]
-}
-
-// loadFields reads about one field of each cache line of r.
-func (r *Replica) loadFields() uint64 {
-	return r.id + r.log.StartIndex() + uint64(len(r.peers)) + r.commit + uint64(len(r.unapplied)) + r.io.installCount +
-		r.holder.Version() + r.evaluatedVersion + r.gate.view.appliedIndex + uint64(r.election.termSince) + r.replicatedIndex +
-		uint64(r.wakeAt)
-}
-
-// loadReferences reads the objects that most events reach from r.
-func (r *Replica) loadReferences() uint64 {
-	term, _ := r.log.Term(r.log.StartIndex() + 1)
-	sum := term + r.state.Index + uint64(len(r.state.Sessions))
-	for _, peer := range r.peers {
-		sum += peer.Replica + uint64(peer.follower.lastSent)
-	}
-	if r.leadership != nil {
-		sum += r.leadership.firstIndex
-	}
-	if r.requests != nil {
-		sum += uint64(r.requests.writeBytes)
-	}
-	return sum
+func newReplicaPlan(paths ...string) *cpucache.Plan[Replica] {
+	return cpucache.NewPlan[Replica](append(paths,
+		"state", "peers", "log.summaries", "grantor.*", "holder.*", "evaluation.Lease", "leadership", "requests.proposed")...)
 }

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"sunkv/internal/peer"
 	"sunkv/internal/raftlog"
 )
 
@@ -39,37 +40,44 @@ func unmarshalExcept(data []byte, message unmarshaler, field protowire.Number, v
 	return message.UnmarshalVT(data)
 }
 
-// DecodeBatch equals Batch.UnmarshalVT, except that the entries share the memory of data. The caller may pass the
-// messages to RecycleMessages once they are stepped.
-func (e *Environment) DecodeBatch(batch *Batch, data []byte) error {
-	return unmarshalExcept(data, batch, messagesField, func(data []byte) error {
-		message := e.spareMessages.take()
-		batch.Messages = append(batch.Messages, message)
-		return unmarshalExcept(data, message, entriesField, func(data []byte) error {
-			entry := e.spareEntries.take()
-			message.Entries = append(message.Entries, entry)
-			return unmarshalExcept(data, entry, dataField, func(data []byte) error {
-				entry.Data = data
-				return nil
-			})
+// SplitBatch decodes the fields of batch other than its messages, whose encodings it appends to messages.
+func SplitBatch(batch *Batch, data []byte, messages [][]byte) ([][]byte, error) {
+	err := unmarshalExcept(data, batch, messagesField, func(message []byte) error {
+		messages = append(messages, message)
+		return nil
+	})
+	return messages, err
+}
+
+// AppendToBatch appends the encoding of a Batch that holds only m. Concatenated, such encodings form one Batch.
+func (m *Message) AppendToBatch(batch []byte) []byte {
+	batch = protowire.AppendTag(batch, messagesField, protowire.BytesType)
+	return peer.AppendMarshal(protowire.AppendVarint(batch, uint64(m.SizeVT())), m)
+}
+
+// DecodeMessage equals Message.UnmarshalVT, except that the entries share the memory of data.
+func (e *Environment) DecodeMessage(data []byte) (*Message, error) {
+	message := e.spareMessages.take()
+	return message, unmarshalExcept(data, message, entriesField, func(data []byte) error {
+		entry := e.spareEntries.take()
+		message.Entries = append(message.Entries, entry)
+		return unmarshalExcept(data, entry, dataField, func(data []byte) error {
+			entry.Data = data
+			return nil
 		})
 	})
 }
 
-// RecycleMessages takes back messages that were encoded or stepped, and returns the emptied list.
-func (e *Environment) RecycleMessages(messages []*Message) []*Message {
-	for _, message := range messages {
-		// Raft's answer to a vote request points into the request.
-		if message.Kind.IsVoteRequest() {
-			continue
-		}
-		for _, entry := range message.Entries {
-			*entry = raftlog.Entry{}
-			e.spareEntries.put(entry)
-		}
-		*message = Message{Entries: recycleList(message.Entries)}
-		e.spareMessages.put(message)
+// RecycleMessage takes back a message that was encoded or stepped.
+func (e *Environment) RecycleMessage(message *Message) {
+	// Raft's answer to a vote request points into the request.
+	if message.Kind.IsVoteRequest() {
+		return
 	}
-	clear(messages)
-	return messages[:0]
+	for _, entry := range message.Entries {
+		*entry = raftlog.Entry{}
+		e.spareEntries.put(entry)
+	}
+	*message = Message{Entries: recycleList(message.Entries)}
+	e.spareMessages.put(message)
 }
