@@ -109,7 +109,7 @@ func New(config Config) (*Host, error) {
 	h.notifier.timer = config.Loop.NewPriorityTimer(h.continuePeerPass)
 	h.scheduler.timer = config.Loop.NewTimer(h.processBackground)
 	h.campaigns.timer = config.Loop.NewTimer(h.permitCampaigns)
-	h.proposals.timer = config.Loop.NewTimer(h.expireProposalHold)
+	h.proposals.timer = config.Loop.NewTimer(h.scheduleFlush)
 	h.maintenance.timer = config.Loop.NewTimer(h.startQueuedMaintenance)
 	h.scheduler.flush = h.flush
 	h.links.byNode = make(map[cluster.NodeID]*link)

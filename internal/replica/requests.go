@@ -73,6 +73,9 @@ func (r *Replica) canQueueWrites() bool {
 	return !r.isRemoved && (r.leadership != nil || r.role == raft.StateCandidate || r.election.isFirst)
 }
 
+// HasQueuedWrites reports whether a proposed write is not in the log yet.
+func (r *Replica) HasQueuedWrites() bool { return r.requests != nil && len(r.requests.queued) > 0 }
+
 // Propose implements shard.Host.Propose.
 func (r *Replica) Propose(write *shard.Write, done func(shard.Outcome, []byte)) {
 	// A leader that is cut off refuses, because the outcome of an entry in its log would be unknown.
