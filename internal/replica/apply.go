@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"sunkv/internal/kv"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
@@ -171,35 +169,23 @@ func (r *Replica) admitAppend(message *Message) bool {
 	return !r.hasDroppedAppend
 }
 
-// recordApplicable notes the committed entries of a MsgStorageApply. The library needs the applied index only to find
-// pending membership entries, so it is told at once that the entries before those are applied.
-func (r *Replica) recordApplicable(message *raftpb.Message) {
-	r.io.applicableIndex = message.Entries[len(message.Entries)-1].GetIndex()
-	if len(r.io.applyResponses) > 0 || containsMemberChange(message.Entries) {
-		r.io.applyResponses = append(r.io.applyResponses, message.Responses...)
-	} else {
-		r.deliverResponses(message.Responses)
+// countApplicable returns the number of unapplied entries that are both committed and durable.
+func (r *Replica) countApplicable() int {
+	durableIndex, _ := r.log.LastIndex()
+	if r.io.isInstalling || r.io.replacingWriteCount > 0 {
+		// The durable entries may be others than the committed ones.
+		return 0
 	}
-}
-
-// deliverApplyResponses tells the library of the applied entries that recordApplicable has not reported.
-func (r *Replica) deliverApplyResponses() {
-	for len(r.io.applyResponses) > 0 {
-		if entries := r.io.applyResponses[0].Entries; entries[len(entries)-1].GetIndex() > r.state.Index {
-			return
-		}
-		r.deliverResponses(r.io.applyResponses[:1])
-		r.io.applyResponses = r.io.applyResponses[1:]
-	}
-	r.io.applyResponses = nil
+	return int(min(r.commit, durableIndex) - r.state.Index)
 }
 
 func (r *Replica) startApply() {
-	if r.io.isApplying || r.io.isInstalling || r.io.applicableIndex <= r.state.Index {
+	applicableCount := r.countApplicable()
+	if r.io.isApplying || applicableCount == 0 {
 		return
 	}
 	task, count := r.env.spareTasks.take(), 0
-	for ; count < int(r.io.applicableIndex-r.state.Index) && task.sizeBytes < maxApplyingBytes; count++ {
+	for ; count < applicableCount && task.sizeBytes < maxApplyingBytes; count++ {
 		task.sizeBytes += len(r.unapplied[count].write.Payload) + entryOverheadBytes
 	}
 	task.entries, task.state = r.unapplied[:count], r.state
@@ -209,7 +195,7 @@ func (r *Replica) startApply() {
 // FinishApply reports that the batch of task is committed, and takes the memory of task back.
 func (r *Replica) FinishApply(task *ApplyTask) {
 	oldConfig := r.state.Config
-	r.io.isApplying, r.state = false, task.state
+	r.io.isApplying, r.state, r.deferred.appliedIndex = false, task.state, task.state.Index
 	if r.state.Config != oldConfig {
 		r.summarizeConfig()
 	}
@@ -227,9 +213,6 @@ func (r *Replica) FinishApply(task *ApplyTask) {
 	}
 	if r.state.Config != oldConfig && r.state.Config.Generation != oldConfig.Generation {
 		r.adoptMembers(oldConfig)
-	}
-	if len(r.io.applyResponses) > 0 {
-		r.deliverApplyResponses()
 		r.drainReady()
 	}
 }

@@ -78,7 +78,7 @@ func (r *Replica) processCatchUp() {
 	if r.learnConfig(offer.Config); r.isRemoved {
 		return
 	}
-	isBusy := r.io.pendingWriteCount > 0 || r.io.isApplying || r.io.applicableIndex > r.state.Index
+	isBusy := r.io.pendingWriteCount > 0 || r.io.isApplying || r.countApplicable() > 0
 	if isBusy || r.role != raft.StateFollower || r.leader == raft.None || offer.Term > r.term {
 		return
 	}

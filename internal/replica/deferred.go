@@ -12,9 +12,28 @@ type deferredInput struct {
 	responses []*raftpb.Message
 	// ackIndex is the acknowledgement of the follower ackFrom, or 0. It follows responses.
 	ackFrom, ackIndex uint64
+	// appliedIndex is 0 unless entries were applied.
+	appliedIndex uint64
 }
 
-// accessRaft returns the RawNode, after it has received the deferred input. drainReady must follow.
+// deferredMessages is the memory in which deferred input is stepped.
+type deferredMessages struct {
+	message Message
+	decoded raftpb.Message
+	applied raftpb.Entry
+	entries [1]*raftpb.Entry
+}
+
+func (m *deferredMessages) build(messageType raftpb.MessageType, from, term, index uint64) *raftpb.Message {
+	m.message.Kind, m.message.From, m.message.Term, m.message.Index = Kind(messageType), from, term, index
+	m.decoded = raftpb.Message{Type: (*raftpb.MessageType)(&m.message.Kind), From: &m.message.From, Term: &m.message.Term, Index: &m.message.Index}
+	if messageType == raftpb.MsgStorageApplyResp {
+		m.applied.Index, m.entries[0], m.decoded.Entries = &m.message.Index, &m.applied, m.entries[:]
+	}
+	return &m.decoded
+}
+
+// accessRaft returns the RawNode, after it has received the deferred input.
 func (r *Replica) accessRaft() *raft.RawNode {
 	input := r.deferred
 	r.deferred = deferredInput{}
@@ -22,9 +41,10 @@ func (r *Replica) accessRaft() *raft.RawNode {
 		_ = r.raw.Step(response)
 	}
 	if input.ackIndex != 0 {
-		ack := &r.env.deferredAck
-		ack.Kind, ack.From, ack.To, ack.Term, ack.Index = Kind_KIND_APPEND_RESPONSE, input.ackFrom, r.id, r.term, input.ackIndex
-		_ = r.raw.Step(decodeMessageInto(&r.env.steppedAck, ack))
+		_ = r.raw.Step(r.env.deferredMessages.build(raftpb.MsgAppResp, input.ackFrom, r.term, input.ackIndex))
+	}
+	if input.appliedIndex != 0 {
+		_ = r.raw.Step(r.env.deferredMessages.build(raftpb.MsgStorageApplyResp, raft.LocalApplyThread, 0, input.appliedIndex))
 	}
 	return r.raw
 }

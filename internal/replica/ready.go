@@ -25,11 +25,9 @@ const (
 type storageProgress struct {
 	pendingWriteCount      int
 	storedTerm, storedVote uint64
-	// applicableIndex is the last entry that is both committed and durable.
-	applicableIndex uint64
-	// applyResponses holds the library's messages for committed entries, from the first unapplied membership entry on.
-	applyResponses []*raftpb.Message
-	isApplying     bool
+	// replacingWriteCount is the number of pending writes that replace entries.
+	replacingWriteCount int
+	isApplying          bool
 	// isInstalling is set from when Raft accepts a snapshot until its records are in place.
 	isInstalling bool
 	// installCount increases whenever the records change other than by applying entries.
@@ -46,7 +44,8 @@ type LogWrite struct {
 	IsInstall bool
 
 	// firstIndex is the index of the first of Entries, or 0.
-	firstIndex uint64
+	firstIndex  uint64
+	isReplacing bool
 	// responses are delivered once the write is durable.
 	responses []*raftpb.Message
 }
@@ -65,8 +64,8 @@ func (w *LogWrite) isEmpty() bool {
 
 // drainReady takes all output of the RawNode and updates the replica's mirror of it.
 func (r *Replica) drainReady() {
-	for r.raw.HasReady() {
-		ready := r.raw.Ready()
+	for raw := r.accessRaft(); raw.HasReady(); {
+		ready := raw.Ready()
 		write := &LogWrite{Write: raftlog.Write{Shard: r.shardID}}
 		if !raft.IsEmptySnap(ready.Snapshot) {
 			r.beginInstall(write)
@@ -107,7 +106,7 @@ func (r *Replica) routeRaftMessage(write *LogWrite, message *raftpb.Message) {
 		}
 		write.responses = joinMessages(write.responses, message.Responses)
 	case raftpb.MsgStorageApply:
-		r.recordApplicable(message)
+		// The replica has these entries already. accessRaft reports when they are applied.
 	case raftpb.MsgVote, raftpb.MsgApp:
 		// These wait for the sync. A candidate that won with an unsynced term could crash, and then lead the same term
 		// with another log. And a follower that has an entry must know a write sequence of the leader that covers it.
@@ -138,7 +137,8 @@ func (r *Replica) recordEntries(write *LogWrite, entries []*raftpb.Entry) (hasMe
 	}
 	first, last := entries[0].GetIndex(), entries[len(entries)-1]
 	if first <= r.lastIndex {
-		write.DeleteFrom, write.DeleteTo = first, r.lastIndex+1
+		write.DeleteFrom, write.DeleteTo, write.isReplacing = first, r.lastIndex+1, true
+		r.io.replacingWriteCount++
 		// The Gate may still be reading the replaced elements.
 		r.unapplied = slices.Clip(r.unapplied[:first-r.state.Index-1])
 		r.needsEvaluation = true
@@ -193,6 +193,9 @@ func (r *Replica) queueLogWrite(write *LogWrite) {
 // FinishLogWrite reports that write is durable, and takes its memory back.
 func (r *Replica) FinishLogWrite(write *LogWrite) {
 	r.io.pendingWriteCount--
+	if write.isReplacing {
+		r.io.replacingWriteCount--
+	}
 	if write.IsInstall {
 		r.log = raftlog.NewLog(r.env.Reader, r.shardID, write.State.Index, write.State.Term)
 	}

@@ -64,17 +64,15 @@ type Environment struct {
 	// received holds the decoded entries of the append that is being stepped.
 	received []*entry
 	// stepped is the memory of the Raft message that is being stepped.
-	stepped raftpb.Message
-	// deferredAck and steppedAck are the memory of an acknowledgement that is stepped just before it.
-	deferredAck    Message
-	steppedAck     raftpb.Message
-	proposed       proposalBuffer
-	spareOutputs   freeList[Output]
-	spareMessages  freeList[Message]
-	spareEntries   freeList[raftlog.Entry]
-	spareLogWrites freeList[LogWrite]
-	spareTasks     freeList[ApplyTask]
-	spareRequests  freeList[requests]
+	stepped          raftpb.Message
+	deferredMessages deferredMessages
+	proposed         proposalBuffer
+	spareOutputs     freeList[Output]
+	spareMessages    freeList[Message]
+	spareEntries     freeList[raftlog.Entry]
+	spareLogWrites   freeList[LogWrite]
+	spareTasks       freeList[ApplyTask]
+	spareRequests    freeList[requests]
 	// QueuedApplyBytes is the total SizeBytes of the ApplyTasks that wait to be run.
 	QueuedApplyBytes int
 	Results          ResultCache
@@ -183,8 +181,9 @@ func Load(env *Environment, id shard.ID, stored Stored) (*Replica, error) {
 		// Replicas are not ticked, except to make a leader step down.
 		HeartbeatTick: 1, ElectionTick: 2,
 		PreVote: true, CheckQuorum: true, StepDownOnRemoval: true, AsyncStorageWrites: true, DisableProposalForwarding: true,
-		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: maxApplyingBytes,
-		MaxInflightMsgs: maxInflightCount, MaxInflightBytes: maxInflightBytes,
+		// The replica finds the committed entries itself, so the library should hand over as few as it can.
+		MaxCommittedSizePerReady: 1,
+		MaxSizePerMsg:            maxMessageBytes, MaxInflightMsgs: maxInflightCount, MaxInflightBytes: maxInflightBytes,
 	})
 	if err != nil {
 		return nil, err
