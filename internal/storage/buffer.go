@@ -37,7 +37,7 @@ func (t *bufferTables) overlay(below Reader) Reader { return t.active.overlay(t.
 // batch never writes a buffered key, so neither a checkpoint nor a replay can undo it.
 type bufferedEngine struct {
 	base *pebbleEngine
-	// checkpointBytes is the size of the active table from which a checkpoint starts.
+	// checkpointBytes is the size of the active table from which a checkpoint starts, and that of a memtable.
 	checkpointBytes int
 
 	tables atomic.Pointer[bufferTables]
@@ -49,11 +49,13 @@ type bufferedEngine struct {
 	commitMutex sync.Mutex
 	// The redo records in [firstNumber, nextNumber) belong to the active table.
 	firstNumber, nextNumber uint64
-	activeBytes             int
+	// redoBytes is the size of those records, and activeBytes the larger of what the table takes in memory and in a memtable.
+	redoBytes, activeBytes int
 	// lastKeyCount is the size of the table that was frozen last.
 	lastKeyCount    int
 	checkpointTimer *time.Timer
 	// err is the failure of a checkpoint, or the reason why none may start. Every later buffered commit returns it.
+	// It changes only under both mutexes.
 	err error
 
 	// checkpointMutex is held during a checkpoint, and taken before commitMutex.
@@ -65,8 +67,7 @@ func newBufferedEngine(base *pebbleEngine, checkpointBytes int) *bufferedEngine 
 	e := &bufferedEngine{base: base, checkpointBytes: checkpointBytes}
 	e.tables.Store(&bufferTables{})
 	e.pins.counts = make(map[*writeTable]int)
-	// The next commit reports a failure.
-	e.checkpointTimer = time.AfterFunc(time.Hour, func() { _ = e.checkpoint() })
+	e.checkpointTimer = time.AfterFunc(time.Hour, e.checkpointAndFlush)
 	e.checkpointTimer.Stop()
 	return e
 }
@@ -156,10 +157,16 @@ func (e *bufferedEngine) appendRecord(record []byte, writeCount int) (isFull boo
 		tables = &bufferTables{active: newWriteTable(e.lastKeyCount), frozen: tables.frozen}
 		e.tables.Store(tables)
 		e.checkpointTimer.Reset(maxBufferAge)
+		e.redoBytes = 0
 	}
+	err = tables.active.addRecord(record)
+	e.redoBytes += len(record)
+	// An eighth of the memtable is left for what is committed during the checkpoint.
+	memTableBytes := e.redoBytes + tables.active.latestBytes + e.checkpointBytes/8
 	wasDue := e.activeBytes >= e.checkpointBytes
-	if e.activeBytes += len(record) + writeCount*versionOverheadBytes; !wasDue && e.activeBytes >= e.checkpointBytes {
+	e.activeBytes = max(e.activeBytes, memTableBytes, e.redoBytes+tables.active.writeCount*versionOverheadBytes)
+	if !wasDue && e.activeBytes >= e.checkpointBytes {
 		e.checkpointTimer.Reset(0)
 	}
-	return e.activeBytes >= 2*e.checkpointBytes, tables.active.addRecord(record)
+	return e.activeBytes >= 2*e.checkpointBytes, err
 }

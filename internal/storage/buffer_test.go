@@ -1,6 +1,7 @@
 package storage
 
 import (
+	cryptorand "crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -15,6 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"sunkv/internal/testwait"
 )
 
 // contents is the expected state of an engine.
@@ -219,6 +222,28 @@ func TestShortLivedKeysNeverReachPebble(t *testing.T) {
 	check(t, err)
 	if statistics.Accumulated != (pebble.KeyStatistics{}) {
 		t.Errorf("Pebble holds %+v, expected no values and no tombstones", statistics.Accumulated)
+	}
+}
+
+func TestRedoRecordsOfAFullBufferReachNoTable(t *testing.T) {
+	engine := openTestStore(t, "store", vfs.NewMem())
+	defer engine.Close()
+	engine.checkpointBytes = 128 << 10
+	value := make([]byte, 1<<10)
+	engine.checkpointMutex.Lock()
+	for engine.activeBytes < engine.checkpointBytes {
+		batch := engine.NewIndexedBatch()
+		for range minBufferedPutCount {
+			cryptorand.Read(value)
+			batch.Put([]byte{PrefixData}, value)
+		}
+		check(t, batch.Commit(false))
+	}
+	engine.checkpointMutex.Unlock()
+	readFlushedBytes := func() uint64 { return engine.base.db.Metrics().Levels[0].TableBytesFlushed }
+	testwait.Until(t, "the memtable is flushed", func() bool { return readFlushedBytes() > 0 })
+	if flushedBytes := readFlushedBytes(); flushedBytes > 8<<10 {
+		t.Errorf("flushed %d bytes, expected little more than one value of %d", flushedBytes, len(value))
 	}
 }
 

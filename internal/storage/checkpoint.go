@@ -39,6 +39,23 @@ func (e *bufferedEngine) checkpoint() error {
 	return err
 }
 
+// checkpointAndFlush ends a memtable full of redo records right after their checkpoint. They are
+// deleted then, whereas a later flush would write those of the next checkpoint to a table.
+func (e *bufferedEngine) checkpointAndFlush() {
+	e.commitMutex.Lock()
+	isLarge := e.activeBytes >= e.checkpointBytes*3/4
+	e.commitMutex.Unlock()
+	// The next commit reports a failure.
+	if e.checkpoint() != nil || !isLarge {
+		return
+	}
+	e.checkpointMutex.Lock()
+	defer e.checkpointMutex.Unlock()
+	if e.err == nil {
+		_, _ = e.base.db.AsyncFlush()
+	}
+}
+
 // freezeTable ends the writes to the active table, and returns it with the range of its redo records.
 func (e *bufferedEngine) freezeTable() (table *writeTable, firstNumber, nextNumber uint64, err error) {
 	e.commitMutex.Lock()
@@ -56,20 +73,20 @@ func (e *bufferedEngine) freezeTable() (table *writeTable, firstNumber, nextNumb
 // sortableWrite lets most comparisons do without the memory of the key.
 type sortableWrite struct {
 	*version
-	keyStart uint64
+	keyStart [2]uint64
 }
 
 // listFinalWrites returns the last write of each key of a frozen table, in key order.
 func listFinalWrites(table *writeTable) []sortableWrite {
-	writes := make([]sortableWrite, 0, len(table.keys))
+	writes, abbreviate := make([]sortableWrite, 0, len(table.keys)), pebble.DefaultComparer.AbbreviatedKey
 	for sequence := range table.writeCount {
 		if v := table.findVersionAt(sequence); v.isFinal() {
-			writes = append(writes, sortableWrite{v, pebble.DefaultComparer.AbbreviatedKey(v.key)})
+			writes = append(writes, sortableWrite{v, [2]uint64{abbreviate(v.key), abbreviate(v.key[min(len(v.key), 8):])}})
 		}
 	}
 	slices.SortFunc(writes, func(a, b sortableWrite) int {
 		if a.keyStart != b.keyStart {
-			return cmp.Compare(a.keyStart, b.keyStart)
+			return slices.Compare(a.keyStart[:], b.keyStart[:])
 		}
 		return bytes.Compare(a.key, b.key)
 	})

@@ -25,8 +25,6 @@ const (
 	// A memtable takes the inverse of memTableDivisor of Options.CacheBytes, within these limits.
 	minMemTableBytes, maxMemTableBytes = 4 << 20, 64 << 20
 	memTableDivisor                    = 8
-	// checkpointDivisor is the inverse of the share of a memtable from which the write buffer starts a checkpoint.
-	checkpointDivisor = 2
 	// recordCacheDivisor is the inverse of the share of Options.CacheBytes that holds single records.
 	recordCacheDivisor = 4
 	// overloadSublevelCount is the depth of level 0 from which compaction counts as lagging.
@@ -67,7 +65,7 @@ func OpenPebble(directory string, options Options) (Engine, error) {
 	if engine.cache.entries, err = newCacheTable(options.CacheBytes / recordCacheDivisor); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
-	buffered := newBufferedEngine(engine, int(pebbleOptions.MemTableSize/checkpointDivisor))
+	buffered := newBufferedEngine(engine, int(pebbleOptions.MemTableSize))
 	if err = engine.markers.load(engine); err == nil {
 		err = checkFormatVersion(buffered)
 	}

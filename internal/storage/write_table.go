@@ -42,6 +42,15 @@ func (v *version) appendValue(buffer []byte) ([]byte, bool, error) {
 // isFinal reports whether a checkpoint must store v. No write may be added to its table any more.
 func (v *version) isFinal() bool { return !v.isReplaced && (v.kind != kindDelete || !v.wasAbsent) }
 
+// estimateStoredBytes returns what a checkpoint adds to a memtable if v is the last write of its key.
+func (v *version) estimateStoredBytes() int {
+	const nodeBytes = 48
+	if v.kind == kindDelete && v.wasAbsent {
+		return 0
+	}
+	return len(v.key) + len(v.value) + nodeBytes
+}
+
 // versionSlot refers to the last write of a key. It is empty if nextSequence is 0.
 type versionSlot struct {
 	hash uint32
@@ -60,6 +69,8 @@ type writeTable struct {
 	// slabs holds the versions in order. Their addresses never change.
 	slabs      []*[slabLength]version
 	writeCount int
+	// latestBytes estimates what the last writes of all keys would take in a memtable.
+	latestBytes int
 	// preloadSum keeps the compiler from removing the loads of preloadLocked.
 	preloadSum uint32
 
@@ -127,10 +138,12 @@ func (t *writeTable) addLocked(hash uint32, w write) {
 	*added = version{write: w, sequence: t.writeCount, previous: previous, wasAbsent: w.kind == kindInsert}
 	if previous != nil {
 		previous.isReplaced, added.wasAbsent = true, previous.wasAbsent
+		t.latestBytes -= previous.estimateStoredBytes()
 	} else {
 		t.keys = append(t.keys, unsafe.String(unsafe.SliceData(w.key), len(w.key)))
 	}
 	t.writeCount++
+	t.latestBytes += added.estimateStoredBytes()
 	*slot = versionSlot{hash: hash, nextSequence: uint32(t.writeCount)}
 }
 
