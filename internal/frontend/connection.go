@@ -192,7 +192,7 @@ func recycleBuffer(buffer []byte) []byte {
 
 func (c *connection) close() {
 	c.flush()
-	c.pipeline.close()
+	c.pipeline.waitUntilIdle()
 	c.reader.Close()
 	c.resetTransaction()
 	c.socket.waitUntilSent()

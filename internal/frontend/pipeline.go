@@ -34,8 +34,8 @@ type operation struct {
 }
 
 // pipeline holds a connection's unanswered requests. It runs those of different shards independently, and writes their
-// replies in the order of the commands. The connection's goroutine calls its methods, and a second goroutine, started
-// with the first request, handles responses.
+// replies in the order of the commands. The connection's goroutine calls its methods, and a second goroutine exists
+// while there are responses to handle. A permanent one would double the stacks that each garbage collection scans.
 type pipeline struct {
 	server *Server
 	// output never blocks.
@@ -59,9 +59,9 @@ type pipeline struct {
 
 	// completionMutex is separate from mutex because the executor can complete a request within Submit.
 	completionMutex sync.Mutex
-	completions     []completion
-	// wake holds a signal while completions may be non-empty. It is nil before the first request.
-	wake chan struct{}
+	// spareCompletions is the buffer that replaces completions while they are handled.
+	completions, spareCompletions []completion
+	isHandlingCompletions         bool
 }
 
 // completion is the response to a submitted request, which answers one or more operations of queue.
@@ -104,9 +104,8 @@ func (p *pipeline) enqueue(precedingReplies []byte, request kv.Request, reserved
 	if !p.server.memory.admits(len(request.Payload)) {
 		return errNoMemory
 	}
-	if p.wake == nil {
-		p.wake, p.queues = make(chan struct{}, 1), make(map[string]*shardQueue)
-		go p.handleCompletions()
+	if p.queues == nil {
+		p.queues = make(map[string]*shardQueue)
 	}
 	added := &operation{precedingReplies: bytes.Clone(precedingReplies), request: request, reservation: reserved, allowsTryAgain: allowsTryAgain}
 	p.hasLaterInput.Store(!allowsTryAgain)
@@ -178,33 +177,28 @@ func (p *pipeline) waitWhile(condition func() bool) {
 	}
 }
 
-func (p *pipeline) close() {
-	p.waitUntilIdle()
-	p.completionMutex.Lock()
-	defer p.completionMutex.Unlock()
-	if p.wake != nil {
-		close(p.wake)
-	}
-}
-
 // complete can run on the store's event loop.
 func (p *pipeline) complete(completed completion) {
 	p.completionMutex.Lock()
 	defer p.completionMutex.Unlock()
 	p.completions = append(p.completions, completed)
-	select {
-	case p.wake <- struct{}{}:
-	default:
+	if !p.isHandlingCompletions {
+		p.isHandlingCompletions = true
+		go p.handleCompletions()
 	}
 }
 
-func (p *pipeline) handleCompletions() {
-	var batch []completion
-	for range p.wake {
-		p.completionMutex.Lock()
-		batch, p.completions = p.completions, batch[:0]
-		p.completionMutex.Unlock()
+// takeCompletions returns a batch that is valid until the next call. After an empty one, the caller must exit.
+func (p *pipeline) takeCompletions() []completion {
+	p.completionMutex.Lock()
+	defer p.completionMutex.Unlock()
+	p.completions, p.spareCompletions = p.spareCompletions[:0], p.completions
+	p.isHandlingCompletions = len(p.spareCompletions) > 0
+	return p.spareCompletions
+}
 
+func (p *pipeline) handleCompletions() {
+	for batch := p.takeCompletions(); len(batch) > 0; batch = p.takeCompletions() {
 		p.mutex.Lock()
 		for index := range batch {
 			p.applyCompletion(&batch[index])
