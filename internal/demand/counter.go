@@ -3,7 +3,6 @@ package demand
 import (
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +19,8 @@ const (
 	stripeCount = 64
 	// maxShardsPerStripe bounds the counts that await the event loop.
 	maxShardsPerStripe = 4096
+	// maxReusedShardCount bounds the memory that a stripe keeps.
+	maxReusedShardCount = 256
 	// Requests are collected every schedule.Resolution. Those that left the region wait less, because they may trigger a move.
 	forwardedCollectDelay = 10 * time.Millisecond
 )
@@ -29,19 +30,21 @@ type requestCounts struct{ reads, forwardedReads, writes uint32 }
 // counterStripe is padded to a cache line.
 type counterStripe struct {
 	mutex  sync.Mutex
-	counts map[string]*requestCounts
+	counts map[string]requestCounts
 	_      [48]byte
 }
 
 // counter collects requests from all goroutines until the event loop takes them.
 type counter struct {
 	stripes [stripeCount]counterStripe
+	// taken belongs to the event loop.
+	taken map[string]requestCounts
 	// hasLocal and hasForwarded report that a collection is scheduled with the respective delay.
 	hasLocal, hasForwarded atomic.Bool
 }
 
 // ObserveRequest counts one client request at this node. isLocal is false if it had to be forwarded. It is
-// safe for concurrent use, and does not retain shardName.
+// safe for concurrent use.
 func (s *Service) ObserveRequest(shardName string, isWrite, isLocal bool) {
 	if cluster.IsSystemShard(shardName) {
 		return
@@ -73,29 +76,38 @@ func (s *Service) collectPeriodically() {
 func (c *counterStripe) add(shardName string, isWrite, isLocal bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	counts := c.counts[shardName]
-	if counts == nil {
-		if c.counts == nil {
-			c.counts = make(map[string]*requestCounts)
-		} else if len(c.counts) >= maxShardsPerStripe {
-			return
-		}
-		counts = &requestCounts{}
-		c.counts[strings.Clone(shardName)] = counts
+	counts, isKnown := c.counts[shardName]
+	if c.counts == nil {
+		c.counts = make(map[string]requestCounts)
+	} else if !isKnown && len(c.counts) >= maxShardsPerStripe {
+		return
 	}
 	if isWrite {
 		counts.writes++
 	} else if counts.reads++; !isLocal {
 		counts.forwardedReads++
 	}
+	c.counts[shardName] = counts
 }
 
-func (c *counterStripe) take() map[string]*requestCounts {
+// take returns the counts so far, and continues with empty, which may be nil.
+func (c *counterStripe) take(empty map[string]requestCounts) map[string]requestCounts {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	counts := c.counts
-	c.counts = nil
+	c.counts = empty
 	return counts
+}
+
+// takeStripe returns the counts of one stripe, which are valid until the next call. Their map is then reused, because a
+// read that allocates can be made to assist the garbage collector.
+func (c *counter) takeStripe(index int) map[string]requestCounts {
+	if len(c.taken) > maxReusedShardCount {
+		c.taken = nil
+	}
+	clear(c.taken)
+	c.taken = c.stripes[index].take(c.taken)
+	return c.taken
 }
 
 // collectCounts records the counts of this node's slots, and passes the others to their owners. While a scenario's
@@ -105,13 +117,13 @@ func (s *Service) collectCounts() {
 	s.advanceActivity(now)
 	batches := make(map[cluster.NodeID]*CountBatch)
 	for index := range s.counter.stripes {
-		counts := s.counter.stripes[index].take()
-		if !isRunning || counts == nil {
+		counts := s.counter.takeStripe(index)
+		if !isRunning || len(counts) == 0 {
 			continue
 		}
 		for _, name := range slices.Sorted(maps.Keys(counts)) {
 			count, owner := counts[name], s.findOwner(s.self.Region, name)
-			s.countRequests(count)
+			s.countRequests(&count)
 			if owner == s.self.ID {
 				s.recordRequests(name, now, count.reads, count.writes)
 				continue

@@ -40,7 +40,7 @@ type Catalog interface {
 
 // DemandObserver counts the requests of this node's clients. It is not told of system shards.
 type DemandObserver interface {
-	// ObserveRequest is called once per request, on any goroutine. shardName is valid only during the call. isLocal
+	// ObserveRequest is called once per request, on any goroutine. isLocal
 	// reports that this node could serve the request without forwarding it.
 	ObserveRequest(shardName string, isWrite, isLocal bool)
 }
