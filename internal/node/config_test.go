@@ -42,7 +42,7 @@ func TestValidate(t *testing.T) {
 
 func TestGCPercentFollowsLiveHeap(t *testing.T) {
 	t.Setenv("GOGC", "")
-	TuneGarbageCollector()
+	TuneGarbageCollector(0)
 	collectAndReadPercent := func() uint64 {
 		runtime.GC()
 		samples := []metrics.Sample{{Name: "/gc/gogc:percent"}}

@@ -13,6 +13,9 @@ const (
 	// minHeapGrowthBytes is the allocation between two garbage collections of a small heap. With the default of
 	// GOGC=100, a node with little state would collect many times a second, and each cycle delays some requests.
 	minHeapGrowthBytes = 128 << 20
+	// targetCollectionInterval is the time between collections below which the heap may grow by more. On a busy node,
+	// one collection delays the reads of about 200 ms.
+	targetCollectionInterval = 30 * time.Second
 	// runtimeMinHeapBytes is the heap size that the runtime assumes when the live heap is smaller.
 	runtimeMinHeapBytes = 4 << 20
 	// idleCollectorDelay is below the 2 minutes after which the runtime collects although nothing was allocated.
@@ -25,13 +28,17 @@ type collectorTuner struct {
 	// configuredLimit is GOMEMLIMIT.
 	configuredLimit int64
 	idleTimer       *time.Timer
+	// growthBytes is the least allocation from the collection at collectedAt to the next.
+	growthBytes, maxGrowthBytes int64
+	collectedAt                 time.Time
 }
 
 // TuneGarbageCollector lets the heap of this process grow by its live size between collections, but at least by
-// 128 MiB, however long that takes. It does nothing if GOGC is set.
-func TuneGarbageCollector() {
+// 128 MiB, however long that takes. While collections are frequent, that minimum rises up to maxGrowthBytes. It does
+// nothing if GOGC is set.
+func TuneGarbageCollector(maxGrowthBytes int64) {
 	if os.Getenv("GOGC") == "" {
-		tuner := &collectorTuner{configuredLimit: debug.SetMemoryLimit(-1)}
+		tuner := &collectorTuner{configuredLimit: debug.SetMemoryLimit(-1), maxGrowthBytes: maxGrowthBytes}
 		tuner.idleTimer = time.AfterFunc(idleCollectorDelay, tuner.stopPeriodicCollections)
 		tuner.adjustPercent()
 	}
@@ -53,11 +60,17 @@ func sumRuntimeMetrics(names ...string) (sum int64) {
 func (t *collectorTuner) adjustPercent() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.adjustGrowth(time.Now())
 	rootBytes := sumRuntimeMetrics("/gc/heap/live:bytes", "/gc/scan/stack:bytes", "/gc/scan/globals:bytes")
-	debug.SetGCPercent(int(max(100, 100*minHeapGrowthBytes/max(rootBytes, runtimeMinHeapBytes))))
+	debug.SetGCPercent(int(max(100, 100*t.growthBytes/max(rootBytes, runtimeMinHeapBytes))))
 	debug.SetMemoryLimit(t.configuredLimit)
 	t.idleTimer.Reset(idleCollectorDelay)
 	runtime.AddCleanup(new(*byte), (*collectorTuner).adjustPercent, t)
+}
+
+func (t *collectorTuner) adjustGrowth(now time.Time) {
+	neededBytes := float64(t.growthBytes) * float64(targetCollectionInterval) / float64(max(now.Sub(t.collectedAt), 1))
+	t.growthBytes, t.collectedAt = max(int64(min(neededBytes, float64(t.maxGrowthBytes))), minHeapGrowthBytes), now
 }
 
 // stopPeriodicCollections replaces the percentage by a memory limit with the same goal. Only without a percentage does

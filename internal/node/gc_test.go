@@ -26,3 +26,16 @@ func TestCollectionsResumeAfterIdleTime(t *testing.T) {
 		t.Errorf("the percentage is %d, expected 100 or more", percent)
 	}
 }
+
+func TestHeapGrowthFollowsTheAllocationRate(t *testing.T) {
+	tuner, now := &collectorTuner{maxGrowthBytes: 512 << 20}, time.Now()
+	for _, step := range []struct {
+		interval    time.Duration
+		expectedMiB int64
+	}{{0, 128}, {15 * time.Second, 256}, {0, 512}, {time.Minute, 256}, {time.Hour, 128}} {
+		now = now.Add(step.interval)
+		if tuner.adjustGrowth(now); tuner.growthBytes>>20 != step.expectedMiB {
+			t.Errorf("growth after %v = %d MiB, expected %d", step.interval, tuner.growthBytes>>20, step.expectedMiB)
+		}
+	}
+}

@@ -186,6 +186,8 @@ func (r *latencyRun) reportBackgroundWork(samples []metrics) {
 	r.ReportMetric(computeSampledRate(samples, compactedBytes)/1e6, "compacted-MB/s")
 	r.ReportMetric(computeCPUPercent(samples), "%server-CPU")
 	r.ReportMetric(computeSampledRate(samples, "sunkv_expired_promises_total")*loadWindow.Seconds(), "expired-promises")
+	r.ReportMetric(computeSampledRate(samples, "go_gc_duration_seconds_count")*loadWindow.Seconds(), "collections")
+	r.ReportMetric(computeSampledRate(samples, "go_memstats_alloc_bytes_total")/1e6, "allocated-MB/s")
 	if float64(stagingSecondCount) < minStagingShare*loadWindow.Seconds() || computeSampledRate(samples, compactedBytes) == 0 {
 		r.Errorf("the server received copies in %d s of %v, and compacted %.0f B/s",
 			stagingSecondCount, *loadWindow, computeSampledRate(samples, compactedBytes))
