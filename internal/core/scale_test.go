@@ -144,3 +144,33 @@ func TestLoadPerNodeInRegionsOfUnequalSize(t *testing.T) {
 	c.RunFor(5 * time.Second)
 	checkPhase("after the failure")
 }
+
+// Every node is paused most of the time, as on an overloaded machine, so every report changes all the time.
+func TestOverloadOfAllNodesCausesLittleGossip(t *testing.T) {
+	const duration = 10 * time.Second
+	c := startCluster(t, 6, 20)
+	for _, node := range c.nodes {
+		var pause func()
+		pause = func() {
+			node.loop.Pause()
+			c.After(c.RandomDuration(1500*time.Millisecond), func() {
+				node.loop.Resume()
+				c.After(c.RandomDuration(500*time.Millisecond), pause)
+			})
+		}
+		pause()
+	}
+	c.RunFor(duration)
+	byteCount := 0
+	c.SetFilter(func(packet *virtual.Packet) bool {
+		if packet.Kind == peer.KindBaseMembership {
+			byteCount += len(packet.Payload)
+		}
+		return true
+	})
+	c.RunFor(duration)
+	rate := float64(byteCount) / float64(len(c.nodes)) / duration.Seconds()
+	if t.Logf("each node gossips %.0f B/s", rate); rate > 10_000 {
+		t.Error("expected at most 10000 B/s")
+	}
+}

@@ -202,7 +202,13 @@ func (s *Service) receiveReport(received *storedReport) {
 	}
 }
 
-func compareContent(a, b *Report) int { return slices.Compare(peer.Marshal(a), peer.Marshal(b)) }
+// compareContent orders two reports with the same node and sequence.
+func compareContent(a, b *Report) int {
+	if len(a.RoundTrips)+len(b.RoundTrips) == 0 && slices.Equal(a.SilentNodes, b.SilentNodes) {
+		return 0
+	}
+	return slices.Compare(peer.Marshal(a), peer.Marshal(b))
+}
 
 // findReport returns the latest report of node, which is empty if it has made none.
 func (s *Service) findReport(node cluster.NodeID) *Report {

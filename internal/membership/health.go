@@ -10,13 +10,25 @@ import (
 	"sunkv/internal/mono"
 )
 
-// viewBatchDelay collects the reports that arrive together into one view.
-const viewBatchDelay = 10 * time.Millisecond
+const (
+	// viewBatchDelay collects the reports that arrive together into one view.
+	viewBatchDelay = 10 * time.Millisecond
+	// A view visits all members, so the time between two views grows by viewIntervalPerNode.
+	viewIntervalPerNode = 250 * time.Microsecond
+	// Every node handles every report. A node may make ownReportBurstCount in a row, and then one per
+	// reportIntervalPerNode times the members. Beyond that, it reports a neighbor only after dampedSilence.
+	ownReportBurstCount   = 4
+	reportIntervalPerNode = 20 * time.Millisecond
+	dampedSilence         = 4 * time.Second
+)
 
 // health derives which nodes are silent, from this node's own heartbeats and from the reports of all nodes.
 type health struct {
-	timer       eventloop.Timer
-	isScheduled bool
+	timer        eventloop.Timer
+	isScheduled  bool
+	nextViewTime mono.Time
+	// burstRefillTime is when this node has its whole burst of reports again.
+	burstRefillTime mono.Time
 	// silentPeers is what the Monitor said when the view was last scheduled.
 	silentPeers []cluster.NodeID
 	// silentSince holds the nodes that are lost or that a majority of regions reports silent, and since when.
@@ -29,6 +41,7 @@ type health struct {
 func (s *Service) initializeHealth() {
 	s.health.timer = s.config.Loop.NewTimer(func() {
 		s.health.isScheduled = false
+		s.health.nextViewTime = s.config.Loop.Now().Add(time.Duration(len(s.layout.nodes)) * viewIntervalPerNode)
 		s.observeNeighbors()
 		s.publishView()
 	})
@@ -77,7 +90,7 @@ func (s *Service) measureSilence(node cluster.NodeID) time.Duration {
 func (s *Service) scheduleView() {
 	if !s.health.isScheduled {
 		s.health.isScheduled = true
-		s.health.timer.Reset(viewBatchDelay)
+		s.health.timer.Reset(max(viewBatchDelay, s.health.nextViewTime.Sub(s.config.Loop.Now())))
 	}
 }
 
@@ -91,12 +104,16 @@ func (s *Service) observeNeighbors() {
 	}
 	previous := s.findReport(s.config.Self.ID)
 	report := &Report{Node: previous.Node, Sequence: previous.Sequence + 1, RoundTrips: s.measureRoundTrips()}
+	now, interval := s.config.Loop.Now(), time.Duration(len(s.layout.nodes))*reportIntervalPerNode
+	isDamped := s.health.burstRefillTime.Sub(now) > (ownReportBurstCount-1)*interval
 	for _, n := range s.gossip.neighbors {
-		if monitor.SilentFor(n.id) > 0 {
+		silence := monitor.SilentFor(n.id)
+		if silence >= dampedSilence || silence > 0 && (!isDamped || slices.Contains(previous.SilentNodes, uint64(n.id))) {
 			report.SilentNodes = append(report.SilentNodes, uint64(n.id))
 		}
 	}
 	if !slices.Equal(report.SilentNodes, previous.SilentNodes) || !areSimilar(report.RoundTrips, previous.RoundTrips) {
+		s.health.burstRefillTime = min(max(s.health.burstRefillTime, now).Add(interval), now.Add(2*ownReportBurstCount*interval))
 		s.storeReport(&storedReport{Report: report})
 	}
 }
