@@ -72,7 +72,7 @@ func (s *scheduler) planQueues(now mono.Time) {
 		})
 	}
 	s.planTime = now.Add(max(minPlanInterval, time.Duration(len(transfers))*planIntervalPerTransfer))
-	s.backlog = Backlog{ShardCount: len(transfers), BytesPerSecond: s.estimateRate(transfers)}
+	s.backlog = Backlog{ShardCount: len(transfers), BytesPerSecond: s.estimateRate(s.sampleTransfers())}
 	s.dueCopies = [dueHourCount]DueCopies{}
 	var copies []*plannedCopy
 	for _, t := range transfers {
@@ -87,16 +87,31 @@ func (s *scheduler) planQueues(now mono.Time) {
 		copies = append(copies, &plannedCopy{transfer: t, deadline: deadline, duration: duration, density: t.computeDensity(now)})
 	}
 	orderCopies(copies, s.backlog.EstimatedSeconds)
-	queue := s.queues[classForecast]
-	queue.clear()
-	for _, planned := range copies {
+	ordered := make([]*transfer, len(copies))
+	for index, planned := range copies {
 		t := planned.transfer
+		ordered[index] = t
 		s.appendToBacklog(t, planned.duration, now)
 		s.countDueCopy(t, max(t.request.Deadline.Sub(now), 0), t.position.finishTime > t.request.Deadline && !t.request.isReady)
-		// A new request is ordered by its deadline, so it goes before the copies that would finish after that.
-		t.position.order = float64(t.position.finishTime)
-		queue.insert(t)
 	}
+	// A new request is ordered by its deadline, so it goes before the copies that would finish after that.
+	s.queues[classForecast].reorder(ordered, func(t *transfer) float64 { return float64(t.position.finishTime) })
+}
+
+// sampleTransfers returns the first maxLookaheadCount transfers of each class on each link, without duplicates.
+func (s *scheduler) sampleTransfers() (transfers []*transfer) {
+	for _, link := range s.service.budget.ListLinks() {
+		for _, queue := range s.queues {
+			count := 0
+			queue.ensureRegion(link.Region()).Ascend(func(t *transfer) bool {
+				if count++; !slices.Contains(transfers, t) {
+					transfers = append(transfers, t)
+				}
+				return count < maxLookaheadCount
+			})
+		}
+	}
+	return transfers
 }
 
 func (s *scheduler) appendToBacklog(t *transfer, durationSeconds float64, now mono.Time) {

@@ -18,10 +18,12 @@ func newTransferQueue() *transferQueue {
 	return &transferQueue{all: newTransferTree(), byRegion: make(map[string]*btree.BTreeG[*transfer])}
 }
 
+func compareTransfers(a, b *transfer) int {
+	return cmp.Or(cmp.Compare(a.position.order, b.position.order), cmp.Compare(a.id, b.id))
+}
+
 func newTransferTree() *btree.BTreeG[*transfer] {
-	return btree.NewG(16, func(a, b *transfer) bool {
-		return cmp.Or(cmp.Compare(a.position.order, b.position.order), cmp.Compare(a.id, b.id)) < 0
-	})
+	return btree.NewG(16, func(a, b *transfer) bool { return compareTransfers(a, b) < 0 })
 }
 
 func (q *transferQueue) ensureRegion(region string) *btree.BTreeG[*transfer] {
@@ -55,9 +57,21 @@ func (q *transferQueue) remove(t *transfer) {
 	}
 }
 
-func (q *transferQueue) clear() {
+// reorder gives new keys to transfers, which must be all of the queue. If they are in its order by both the old and the
+// new keys, as is usual, the trees remain valid.
+func (q *transferQueue) reorder(transfers []*transfer, computeOrder func(*transfer) float64) {
+	wasSorted := slices.IsSortedFunc(transfers, compareTransfers)
+	for _, t := range transfers {
+		t.position.order = computeOrder(t)
+	}
+	if wasSorted && slices.IsSortedFunc(transfers, compareTransfers) {
+		return
+	}
 	q.all.Clear(true)
 	for _, tree := range q.byRegion {
 		tree.Clear(true)
+	}
+	for _, t := range transfers {
+		q.insert(t)
 	}
 }
