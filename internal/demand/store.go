@@ -7,6 +7,7 @@ import (
 
 	"sunkv/internal/cluster"
 	"sunkv/internal/eventloop"
+	"sunkv/internal/forecast"
 	"sunkv/internal/peer"
 	"sunkv/internal/storage"
 )
@@ -70,15 +71,12 @@ func (s *Service) storeModels(done func()) {
 		return
 	}
 	count := min(len(s.store.dirty), maxModelsPerBatch)
-	keys, values := [][]byte{{storage.PrefixForecast, keyRegion}}, make([][]byte, 1, count+1)
-	values[0], _ = s.region.MarshalBinary() // Encoding forecast state cannot fail.
-	for _, r := range s.store.dirty[:count] {
-		r.isDirty = false
-		var value []byte
+	write := &modelWrite{region: s.region, models: make([]storedModel, count)}
+	for index, r := range s.store.dirty[:count] {
+		r.isDirty, write.models[index].name = false, r.name
 		if current := s.records[r.name]; current != nil {
-			value, _ = current.Model.MarshalBinary()
+			write.models[index].model, write.models[index].exists = current.Model, true
 		}
-		keys, values = append(keys, encodeModelKey(r.name)), append(values, value)
 	}
 	s.store.dirty = s.store.dirty[count:]
 	var waiters []func()
@@ -87,7 +85,7 @@ func (s *Service) storeModels(done func()) {
 		waiters, s.store.waiters = s.store.waiters, nil
 	}
 	s.store.isWriting = true
-	s.config.Loop.Submit(eventloop.QueueBulk, func() error { return writeValues(s.config.Engine, keys, values, len(waiters) > 0) }, func() {
+	s.config.Loop.Submit(eventloop.QueueBulk, func() error { return write.commit(s.config.Engine, len(waiters) > 0) }, func() {
 		s.store.isWriting = false
 		for _, waiter := range waiters {
 			waiter()
@@ -100,14 +98,28 @@ func (s *Service) storeModels(done func()) {
 	})
 }
 
-// writeValues deletes the keys whose value is nil.
-func writeValues(engine storage.Engine, keys, values [][]byte, sync bool) error {
+// modelWrite holds copies of the state to store, so that a worker can encode them.
+type modelWrite struct {
+	region forecast.Region
+	models []storedModel
+}
+
+type storedModel struct {
+	name   string
+	model  forecast.Model
+	exists bool
+}
+
+func (w *modelWrite) commit(engine storage.Engine, sync bool) error {
 	batch := engine.NewBatch()
-	for index, key := range keys {
-		if values[index] == nil {
-			batch.Delete(key)
+	value, _ := w.region.MarshalBinary() // Encoding forecast state cannot fail.
+	batch.Put([]byte{storage.PrefixForecast, keyRegion}, value)
+	for index := range w.models {
+		if stored := &w.models[index]; stored.exists {
+			value, _ = stored.model.MarshalBinary()
+			batch.Put(encodeModelKey(stored.name), value)
 		} else {
-			batch.Put(key, values[index])
+			batch.Delete(encodeModelKey(stored.name))
 		}
 	}
 	return batch.Commit(sync)
