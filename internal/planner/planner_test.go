@@ -87,6 +87,23 @@ func TestShardOfOneRegionNeedsNoTimer(t *testing.T) {
 	}
 }
 
+func TestOnlyAShardWithItsBestVotersIgnoresLeaderDemand(t *testing.T) {
+	input := newInput(3)
+	addTeam(input, tokyo, 0, 8, 1000)
+	addSession(input, frankfurt, 0, 1)
+	if plan := computePlan(input); !plan.IgnoresLeaderDemand || plan.Voters != input.Voters {
+		t.Errorf("one request from a region without a copy changed the plan: %+v", plan)
+	}
+	input.Voters = setOf(tokyo, virginia, oregon)
+	if plan := computePlan(input); plan.IgnoresLeaderDemand || !plan.Voters.Has(singapore) {
+		t.Errorf("expected the nearest region to become a voter: %+v", plan)
+	}
+	input.Voters = setOf(tokyo, singapore, frankfurt)
+	if plan := computePlan(input); plan.IgnoresLeaderDemand {
+		t.Errorf("a voter's demand must be weighed against the leader's: %+v", plan)
+	}
+}
+
 func TestWaveIsPreparedHoursAhead(t *testing.T) {
 	input := newInput(5)
 	addTeam(input, tokyo, 0, 7, 100)

@@ -29,6 +29,23 @@ func TestKeysRunOnceAtTheirEarliestTime(t *testing.T) {
 	}
 }
 
+func TestLongDelaysShareWakeUps(t *testing.T) {
+	world := virtual.NewWorld(virtual.Config{})
+	start, runTimes := world.Now(), map[time.Duration]bool{}
+	s := New(world.StartNode(cluster.Node{ID: 1, Region: "a"}), func(delay time.Duration) {
+		runTimes[world.Now()] = true
+		if lateness := world.Now() - start - delay; lateness < 0 || lateness > Resolution {
+			t.Errorf("the key with the delay %v ran %v late: expected 0 to %v", delay, lateness, Resolution)
+		}
+	})
+	for delay := 8 * Resolution; delay < 16*Resolution; delay += Resolution / 10 {
+		s.Add(delay, delay)
+	}
+	if world.RunFor(time.Minute); s.Len() != 0 || len(runTimes) > 9 {
+		t.Fatalf("%d wake-ups left %d keys: expected at most 9 and none", len(runTimes), s.Len())
+	}
+}
+
 func TestBurstYieldsToOtherEvents(t *testing.T) {
 	world := virtual.NewWorld(virtual.Config{})
 	runCount := 0
