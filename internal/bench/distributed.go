@@ -111,12 +111,16 @@ func (l *remoteLoad) uploadRecord(ctx context.Context, path string) error {
 	})
 }
 
+func (p *plan) countRequestsBefore(offset time.Duration) int {
+	return sort.Search(len(p.requests), func(index int) bool { return p.requests[index].scheduled >= offset })
+}
+
 func (l *remoteLoad) replayAndRecord(ctx context.Context, path string, options Options) error {
 	l.origin = l.clock.origin
 	l.limitHistory(l.clock.CheckedShardCount)
 	// A late process that sent its backlog at once would overload its node.
 	offset := time.Since(l.origin)
-	skippedCount := sort.Search(len(l.plan.requests), func(index int) bool { return l.plan.requests[index].scheduled >= offset })
+	skippedCount, warmUpCount := l.plan.countRequestsBefore(offset), l.plan.countRequestsBefore(l.measureStart)
 	l.plan.requests = l.plan.requests[skippedCount:]
 	options.Progress.Printf("joined at replay time %v and skipped %d requests; the clock offset is known to %v", offset.Round(time.Second), skippedCount, l.clock.uncertainty)
 	tracker := newClockTracker(l.clock)
@@ -134,7 +138,7 @@ func (l *remoteLoad) replayAndRecord(ctx context.Context, path string, options O
 	}
 	l.log.Uncertainty = tracker.advance(time.Now())
 	record := l.finishRecord(l.clock.RunID)
-	record.SkippedRequestCount = int64(skippedCount)
+	record.SkippedRequestCount = int64(max(skippedCount-warmUpCount, 0))
 	if err := l.writeDiagnostics(options.DiagnosticsDirectory); err != nil {
 		options.Progress.Printf("the diagnostics are incomplete: %v", err)
 	}

@@ -157,6 +157,39 @@ func TestMissingRecordExcludesOnlyTheShardsThatItWrote(t *testing.T) {
 	}
 }
 
+func TestRecordSetCountsMisassignedSlots(t *testing.T) {
+	records := recordSet{workload: loadTestWorkload(t, 1, "", "")}
+	for _, share := range listNodeShares(records.workload) {
+		records.loads = append(records.loads, &loadRecord{Share: share})
+	}
+	slots := records.loads[0].Share.Slots
+	slots[cluster.ComputeSlot("a")], slots[cluster.ComputeSlot("b")] = false, true
+	if report := (Report{MisassignedSlotCount: records.countMisassignedSlots(nil)}); report.MisassignedSlotCount != 2 || report.Err() == nil {
+		t.Errorf("counted %d slots with error %v, expected an error for one omitted and one repeated slot", report.MisassignedSlotCount, report.Err())
+	}
+}
+
+func TestLateLoadSkipsRequestsAndFailsTheRun(t *testing.T) {
+	t.Parallel()
+	w, path := loadTestWorkload(t, 1, mixedDemand, ""), filepath.Join(t.TempDir(), "record")
+	server := &collector{origin: time.Now().Add(-time.Minute), directory: t.TempDir()}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer server.serve(listener)()
+	records := recordSet{workload: w}
+	err = GenerateLoad(t.Context(), w, &startMockCluster(t, w, nil).Target, Share{}, listener.Addr().String(), path, newTestOptions())
+	if err := errors.Join(err, readRecord(path, w, records.decodeRecord)); err != nil {
+		t.Fatal(err)
+	}
+	observed := newMonitor(w, &Target{}, "static").record
+	observed.CanaryVoters = slices.Repeat([][]voterObservation{{{}}}, len(w.listCanaries()))
+	if report := buildReport(w, &observed, records.loads); report.Shares[0].SkippedRequestCount != 1100 || report.RequestCount != 0 || report.Err() == nil {
+		t.Errorf("expected an error for 1100 skipped requests, got %+v and %v", report.Shares, report.Err())
+	}
+}
+
 func TestResumedPreloadWritesEachValueOnce(t *testing.T) {
 	t.Parallel()
 	w, options := loadTestWorkload(t, 1, mixedDemand, ""), newTestOptions()

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 
+	"sunkv/internal/cluster"
 	"sunkv/internal/history"
 )
 
@@ -81,6 +82,7 @@ func (s *recordSet) buildCheckedReport(ctx context.Context, c *client, progress 
 	for _, share := range missing {
 		report.MissingShares = append(report.MissingShares, share.formatName())
 	}
+	report.MisassignedSlotCount = s.countMisassignedSlots(missing)
 	isChecked, isMultiRegion := make([]bool, len(w.shards)), make([]bool, len(w.shards))
 	for _, load := range s.loads {
 		for _, shard := range load.RecordedShards {
@@ -135,6 +137,26 @@ func (s *recordSet) findMissingShares() (missing []Share, err error) {
 		}
 	}
 	return missing, nil
+}
+
+// countMisassignedSlots finds the effect of a slot map that changed while the load processes were starting.
+func (s *recordSet) countMisassignedSlots(missing []Share) (slotCount int) {
+	for _, region := range s.workload.Regions {
+		loads := slices.DeleteFunc(slices.Clone(s.loads), func(load *loadRecord) bool { return load.Share.Region != region || load.Share.Slots == nil })
+		isComplete := len(loads) > 0 && !slices.ContainsFunc(missing, func(share Share) bool { return share.Region == region })
+		for slot := range cluster.SlotCount {
+			loadCount := 0
+			for _, load := range loads {
+				if load.Share.Slots[slot] {
+					loadCount++
+				}
+			}
+			if loadCount > 1 || loadCount == 0 && isComplete {
+				slotCount++
+			}
+		}
+	}
+	return slotCount
 }
 
 // visitUnrecordedWrites calls visit for each shard that a missing share may have written. Those values would look

@@ -127,6 +127,8 @@ type Report struct {
 	// Shares describes each load process. No metric includes MissingShares, which left no record.
 	Shares        []ShareSummary `json:"shares"`
 	MissingShares []string       `json:"missing_shares,omitempty"`
+	// MisassignedSlotCount counts the slots that several load processes of a region replayed, or none although no share is missing.
+	MisassignedSlotCount int `json:"misassigned_slot_count,omitempty"`
 }
 
 // ShareSummary counts the measured requests of one load process.
@@ -134,11 +136,11 @@ type ShareSummary struct {
 	Name string `json:"name"`
 	ReadCounts
 	ErrorCount int64 `json:"error_count"`
-	// SkippedRequestCount counts the requests that were due before a late process started, in the warm-up too.
+	// SkippedRequestCount counts those that were due before a late process started.
 	SkippedRequestCount int64 `json:"skipped_request_count"`
 }
 
-// Err returns nil only if the check was complete and found no violation.
+// Err returns nil only if the load and the check were complete, and the check found no violation.
 func (r *Report) Err() error {
 	var problems []error
 	if r.ViolationCount > 0 {
@@ -149,6 +151,12 @@ func (r *Report) Err() error {
 	}
 	if len(r.MissingShares) > 0 {
 		problems = append(problems, fmt.Errorf("the records of %d shares are missing", len(r.MissingShares)))
+	}
+	if r.MisassignedSlotCount > 0 {
+		problems = append(problems, fmt.Errorf("%d slots were not replayed by exactly one load process of a region", r.MisassignedSlotCount))
+	}
+	if slices.ContainsFunc(r.Shares, func(share ShareSummary) bool { return share.SkippedRequestCount > 0 }) {
+		problems = append(problems, errors.New("a late load process skipped measured requests"))
 	}
 	if r.Check.FinalReadError != "" {
 		problems = append(problems, errors.New(r.Check.FinalReadError))

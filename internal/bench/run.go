@@ -45,7 +45,7 @@ type loadRecord struct {
 	Tally           *tally
 	CanarySuccesses map[canaryWriter][]time.Duration
 	RecordedShards  []recordedShard
-	// SkippedRequestCount counts the requests that were due before the generator reached the coordinator.
+	// SkippedRequestCount counts the measured requests that were due before the generator reached the coordinator.
 	SkippedRequestCount int64
 }
 
