@@ -64,7 +64,7 @@ func (f *faultInjector) checkVoters(n *node, name, destroyedRegion string) error
 	}
 	err := f.queryAdmin(n, &shard, "shard", "show", name)
 	switch {
-	case err != nil && strings.Contains(err.Error(), "shard does not exist"):
+	case err != nil && strings.Contains(err.Error(), "shard does not exist") && !strings.HasPrefix(name, "}"):
 		return nil
 	case err != nil:
 		return err
