@@ -4,12 +4,13 @@ package realloop
 // That saves the wake-up of a second thread, which costs more than a small message does. The caller must hold no lock
 // that a callback can take.
 func (l *Loop) Dispatch(callback func()) {
-	if !l.tryRun(callback) {
+	if !l.TryRun(callback) {
 		l.postPriority(callback)
 	}
 }
 
-func (l *Loop) tryRun(callback func()) bool {
+// TryRun is Dispatch, except that it drops callback and returns false unless the loop is waiting.
+func (l *Loop) TryRun(callback func()) bool {
 	if !l.ownership.TryLock() {
 		return false
 	}

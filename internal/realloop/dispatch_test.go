@@ -20,7 +20,7 @@ func startTestLoop(t *testing.T) *Loop {
 func TestWaitingLoopRunsCallbackOnTheCaller(t *testing.T) {
 	loop, fired, hasDeferredRun := startTestLoop(t), make(chan struct{}, 1), false
 	testwait.Until(t, "the loop waits", func() bool {
-		return loop.tryRun(func() {
+		return loop.TryRun(func() {
 			loop.Defer(func() { hasDeferredRun = true })
 			loop.NewTimer(func() { fired <- struct{}{} }).Reset(time.Millisecond)
 		})

@@ -13,7 +13,6 @@ import (
 	"net/url"
 	"time"
 
-	"sunkv/internal/peer"
 	"sunkv/internal/socket"
 )
 
@@ -44,11 +43,11 @@ func (c *dialedConnection) abort() {
 	c.socket.Close()
 }
 
-// dial connects to a peer address, through the proxy and with TLS if they are configured. Writes to a connection of the
-// liveness class never block.
-func (t *Transport) dial(address string, class peer.Class) (*dialedConnection, error) {
+// dial connects to a peer address, through the proxy and with TLS if they are configured. Writes to the connection
+// never block.
+func (t *Transport) dial(address string) (*dialedConnection, error) {
 	connection, err := t.dialHedged(address)
-	if err == nil && class == peer.ClassLiveness {
+	if err == nil {
 		connection.Conn = socket.NewWithRawReads(connection.socket)
 	}
 	if err != nil || t.config.ClientTLS == nil {
@@ -140,7 +139,7 @@ func (t *Transport) requestTunnel(socket net.Conn, address string) error {
 
 // askIdentity exchanges hellos with the process at address.
 func (t *Transport) askIdentity(address string) (hello, error) {
-	connection, err := t.dial(address, peer.ClassReplication)
+	connection, err := t.dial(address)
 	if err != nil {
 		return hello{}, err
 	}

@@ -28,6 +28,7 @@ const (
 // priorityLoop is a loop on which liveness messages overtake other events. realloop.Loop describes the methods.
 type priorityLoop interface {
 	Dispatch(callback func())
+	TryRun(callback func()) bool
 	RunPriorityEvents()
 	SetPriorityFlush(flush func())
 }

@@ -19,7 +19,7 @@ const (
 	// Received bytes are acknowledged after ackDelay, or at once from ackThresholdBytes. Nothing paces itself by the
 	// queue of heartbeats, so theirs wait for the next heartbeat. If the loop is late, a read acknowledges them once the
 	// last acknowledgement is livenessAckDelay old.
-	ackDelay          = 50 * time.Millisecond
+	ackDelay          = 200 * time.Millisecond
 	livenessAckDelay  = 300 * time.Millisecond
 	ackThresholdBytes = 128 << 10
 	// keepaliveInterval separates the empty acknowledgements of a receiver that waits for the loop.
@@ -53,14 +53,11 @@ type receiver struct {
 	lastAckTime     time.Time
 }
 
-// replaceableConn lets the connection below TLS be wrapped once the hello has named its class.
-type replaceableConn struct{ net.Conn }
-
 func (t *Transport) serveInbound(accepted net.Conn) {
 	ctx, cancel := context.WithCancel(t.lifetime)
 	defer cancel()
 	context.AfterFunc(ctx, func() { accepted.Close() })
-	plain := &replaceableConn{accepted}
+	plain := socket.NewWithRawReads(accepted)
 	r := &receiver{transport: t, connection: plain, close: cancel, post: t.config.Loop.Post, postedReads: make(chan struct{}, maxPostedReads)}
 	if t.config.ServerTLS != nil {
 		r.connection = tls.Server(plain, t.config.ServerTLS)
@@ -76,11 +73,8 @@ func (t *Transport) serveInbound(accepted net.Conn) {
 		t.config.Loop.Post(func() { t.recordNode(r.dialer.Node) })
 		return
 	}
-	if r.dialer.Class == peer.ClassLiveness {
-		plain.Conn = socket.NewWithRawReads(accepted)
-		if loop, ok := t.config.Loop.(priorityLoop); ok {
-			r.post = loop.Dispatch
-		}
+	if loop, ok := t.config.Loop.(priorityLoop); ok && r.dialer.Class == peer.ClassLiveness {
+		r.post = loop.Dispatch
 	}
 	r.ackTimer = time.AfterFunc(time.Hour, r.flushAck)
 	defer r.ackTimer.Stop()
@@ -136,6 +130,7 @@ func (r *receiver) unregister() {
 // readFrames posts the frames of each read to the loop as one callback.
 func (r *receiver) readFrames(ctx context.Context) error {
 	var decoder frameDecoder
+	loop, _ := r.transport.config.Loop.(priorityLoop)
 	buffer := make([]byte, initialReadBytes)
 	for {
 		byteCount, err := r.connection.Read(buffer)
@@ -151,7 +146,11 @@ func (r *receiver) readFrames(ctx context.Context) error {
 			if err := r.waitForLoop(ctx); err != nil {
 				return err
 			}
-			r.post(func() { r.deliver(frames) })
+			deliver := func() { r.deliver(frames) }
+			// A full buffer means that more bytes wait, which this goroutine can decode while the loop works.
+			if isSmall := byteCount < min(len(buffer), maxDirectBytes); !isSmall || loop == nil || !loop.TryRun(deliver) {
+				r.post(deliver)
+			}
 		}
 		if byteCount == len(buffer) && len(buffer) < maxReadBytes {
 			buffer = make([]byte, 4*len(buffer))

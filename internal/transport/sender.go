@@ -19,7 +19,9 @@ const (
 	// A connection is dead when bytes are outstanding and no acknowledgement arrives for this plus two round trips.
 	baseAckTimeout = time.Second
 	// ackGrace is a last read after a timeout. If this process was stopped, acknowledgements wait in the socket.
-	ackGrace           = 20 * time.Millisecond
+	ackGrace = 20 * time.Millisecond
+	// maxDirectBytes is the size up to which a write or a read costs less than waking another goroutine for it.
+	maxDirectBytes     = 16 << 10
 	maxKeptBufferBytes = 256 << 10
 	ackBufferBytes     = 256
 )
@@ -40,8 +42,8 @@ type sender struct {
 	// pending holds the bytes that no write has taken, and unackedBytes counts those taken but not acknowledged.
 	pending      []byte
 	unackedBytes int
-	// isRunning is set while the goroutine of run exists.
-	isRunning bool
+	// isRunning is set while the goroutine of run exists, and isWriting while writePending has a batch.
+	isRunning, isWriting bool
 	// connection is set from the hello until the failure.
 	connection *dialedConnection
 	// deadline is when the connection counts as dead or, with no unacknowledged bytes, as idle.
@@ -85,7 +87,7 @@ func (s *sender) flush() {
 	case !s.isRunning:
 		s.isRunning = true
 		s.transport.goroutines.Go(s.run)
-	case s.class == peer.ClassLiveness && s.connection != nil:
+	case s.connection != nil && (s.class == peer.ClassLiveness || !s.isWriting && len(s.pending) <= maxDirectBytes):
 		s.writeDirectly()
 	default:
 		select {
@@ -95,7 +97,7 @@ func (s *sender) flush() {
 	}
 }
 
-// writeDirectly writes pending to a connection that never blocks. A failure closes it, which ends readAcks.
+// writeDirectly writes pending without blocking. A failure closes the connection, which ends readAcks.
 func (s *sender) writeDirectly() {
 	s.recordTaken(len(s.pending))
 	writtenBytes, _ := s.connection.Write(s.pending)
@@ -141,7 +143,7 @@ func (s *sender) refreshDeadline() {
 func (s *sender) run() {
 	for isRunning := true; isRunning; {
 		start, node := time.Now(), s.remote.node.Load()
-		connection, err := s.transport.dial(node.PeerAddress, s.class)
+		connection, err := s.transport.dial(node.PeerAddress)
 		if err == nil {
 			err = s.transmit(connection)
 		} else {
@@ -208,7 +210,7 @@ func (s *sender) writePending(ctx context.Context, connection *dialedConnection)
 			return
 		}
 		batch, s.pending = s.pending, batch[:0]
-		if len(batch) > 0 {
+		if s.isWriting = len(batch) > 0; s.isWriting {
 			s.recordTaken(len(batch))
 		}
 		s.mutex.Unlock()

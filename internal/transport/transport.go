@@ -188,7 +188,7 @@ func (t *Transport) dispatch(kind peer.Kind, message peer.Message) {
 	}
 }
 
-// QueuedBytes implements peer.Network. It includes framing, and lags receipt by up to 50 ms plus the one-way delay.
+// QueuedBytes implements peer.Network. It includes framing, and lags receipt by up to 200 ms plus the one-way delay.
 func (t *Transport) QueuedBytes(to cluster.NodeID, class peer.Class) int {
 	if to == t.config.Self.ID {
 		return t.selfQueuedBytes[class]
