@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -38,6 +40,8 @@ const (
 	// creationBatchCount shards are created in one pipeline, by each of creatorCount clients per region.
 	creationBatchCount = 250
 	creatorCount       = 8
+	creationTimeout    = 3 * time.Minute
+	creationRetryDelay = 200 * time.Millisecond
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
@@ -117,17 +121,17 @@ func assignShards() [][]int {
 	return indexes
 }
 
+// createBatch repeats only the writes that failed, so that an overloaded cluster makes progress.
 func createBatch(ctx context.Context, client *redis.Client, indexes []int) (err error) {
-	for range 20 {
-		_, err = client.Pipelined(ctx, func(pipeline redis.Pipeliner) error {
-			for _, index := range indexes {
-				pipeline.Set(ctx, formatKey(index), index, 0)
-			}
-			return nil
-		})
-		if err == nil {
-			break
+	for start := time.Now(); len(indexes) > 0 && time.Since(start) < creationTimeout; {
+		pipeline, commands := client.Pipeline(), make(map[int]*redis.StatusCmd)
+		for _, index := range indexes {
+			commands[index] = pipeline.Set(ctx, formatKey(index), index, 0)
 		}
+		if _, err = pipeline.Exec(ctx); err != nil {
+			time.Sleep(creationRetryDelay)
+		}
+		indexes = slices.DeleteFunc(indexes, func(index int) bool { return commands[index].Val() == "OK" })
 	}
 	return err
 }
@@ -138,7 +142,7 @@ func createShards(b *testing.B, cluster *devcluster.Cluster) {
 		clients = append(clients, clustertest.NewRedisClient(b, node))
 	}
 	var group errgroup.Group
-	group.SetLimit(creatorCount * *regionCount)
+	group.SetLimit(min(creatorCount**regionCount, 2*runtime.NumCPU()))
 	for remaining, remainingCount := assignShards(), *shardCount; remainingCount > 0; {
 		for owner, indexes := range remaining {
 			batch := indexes[:min(len(indexes), creationBatchCount)]
