@@ -1,4 +1,4 @@
-package core
+package core_test
 
 import (
 	"errors"
@@ -9,6 +9,7 @@ import (
 
 	"sunkv/internal/catalog"
 	"sunkv/internal/cluster"
+	"sunkv/internal/coretest"
 	"sunkv/internal/kv"
 	"sunkv/internal/membership"
 	"sunkv/internal/mono"
@@ -16,13 +17,13 @@ import (
 	"sunkv/internal/storage"
 )
 
-func (n *testNode) computeDeadline() mono.Time { return n.loop.Now().Add(requestTimeout) }
+func computeDeadline(node *coretest.Node) mono.Time { return node.Now().Add(coretest.RequestTimeout) }
 
 // callCatalog runs Lookup or Create.
-func (c *testCluster) callCatalog(node *testNode, method func(string, mono.Time, func(*shard.Config, error)), name string) (config *shard.Config) {
+func (c *testCluster) callCatalog(node *coretest.Node, method func(string, mono.Time, func(*shard.Config, error)), name string) (config *shard.Config) {
 	c.t.Helper()
 	c.expectSuccess(func(done func(error)) {
-		method(name, node.computeDeadline(), func(result *shard.Config, err error) {
+		method(name, computeDeadline(node), func(result *shard.Config, err error) {
 			config = result
 			done(err)
 		})
@@ -39,14 +40,14 @@ func joinRegions(config *shard.Config) (regions string) {
 
 func TestCreateChoosesNearestLiveOwners(t *testing.T) {
 	c := startCluster(t, 6, 2)
-	node := c.findNode("f1")
+	node := c.Node("f1")
 	config := c.callCatalog(node, node.Catalog.Create, "first")
 	for _, member := range config.Members {
 		if member.Node() != node.Topology.SlotOwner(member.Region, cluster.ComputeSlot("first")) {
 			t.Errorf("the voter in %s does not own the slot", member.Region)
 		}
 	}
-	c.cutPower(c.listRegion("e")...)
+	c.CutPower(c.listRegion("e")...)
 	c.RunFor(2 * time.Second)
 	if first, second := joinRegions(config), joinRegions(c.callCatalog(node, node.Catalog.Create, "second")); first != "fed" || second != "fdc" {
 		t.Errorf("voters are in %s, and in %s without region e", first, second)
@@ -55,9 +56,9 @@ func TestCreateChoosesNearestLiveOwners(t *testing.T) {
 
 func TestShardIsCreatedInThreeRegionsWhileOneIsDown(t *testing.T) {
 	c := startCluster(t, 3, 1)
-	c.cutPower(c.nodes[0])
+	c.CutPower(c.Nodes[0])
 	c.RunFor(4 * time.Second)
-	c.executeWithin(requestTimeout, c.nodes[2], "s", "value")
+	c.executeWithin(coretest.RequestTimeout, c.Nodes[2], "s", "value")
 	if regions := joinRegions(c.findConfig("s")); regions != "cba" {
 		t.Errorf("voters are in %s", regions)
 	}
@@ -68,23 +69,23 @@ func TestConcurrentCreationsAgreeAndAreListed(t *testing.T) {
 	c := startCluster(t, 6, 1)
 	start, pendingCount := c.Now(), 0
 	for index := range shardCount {
-		for _, node := range []*testNode{c.nodes[index%6], c.nodes[index/6%6]} {
+		for _, node := range []*coretest.Node{c.Nodes[index%6], c.Nodes[index/6%6]} {
 			pendingCount++
-			node.submit(fmt.Sprint("s", index), "value", func(response kv.Response) {
+			submitRequest(node, fmt.Sprint("s", index), "value", func(response kv.Response) {
 				if pendingCount--; response.Err != nil {
-					t.Fatalf("first write to shard %d at %s: %v", index, node.self.Name, response.Err)
+					t.Fatalf("first write to shard %d at %s: %v", index, node.Self.Name, response.Err)
 				}
 			})
 		}
 	}
-	if !c.RunUntil(2*requestTimeout, func() bool { return pendingCount == 0 }) {
+	if !c.RunUntil(2*coretest.RequestTimeout, func() bool { return pendingCount == 0 }) {
 		t.Fatalf("%d writes have no result", pendingCount)
 	}
 	t.Logf("the last first write took %v", c.Now()-start)
-	listed, node := make(map[string]shard.ID), c.nodes[5]
+	listed, node := make(map[string]shard.ID), c.Nodes[5]
 	for cursor := (&catalog.Cursor{}); cursor != nil; {
 		c.expectSuccess(func(done func(error)) {
-			node.Catalog.List(*cursor, 128, node.computeDeadline(), func(page []*shard.Config, next *catalog.Cursor, err error) {
+			node.Catalog.List(*cursor, 128, computeDeadline(node), func(page []*shard.Config, next *catalog.Cursor, err error) {
 				for _, config := range page {
 					if listed[string(config.Name)] != 0 || len(page) > 128 {
 						t.Errorf("shard %s is listed twice, or in a page of %d", config.Name, len(page))
@@ -97,7 +98,7 @@ func TestConcurrentCreationsAgreeAndAreListed(t *testing.T) {
 		})
 	}
 	replicaCount := 0
-	for _, node := range c.nodes {
+	for _, node := range c.Nodes {
 		for name, expected := range listed {
 			if id, ok := node.Host.FindShard(name); ok && id == expected {
 				replicaCount++
@@ -112,9 +113,9 @@ func TestConcurrentCreationsAgreeAndAreListed(t *testing.T) {
 
 func TestDroppedNameGetsNewID(t *testing.T) {
 	c := startCluster(t, 3, 1)
-	node := c.nodes[1]
+	node := c.Nodes[1]
 	drop := func(id shard.ID) *shard.Config {
-		c.expectSuccess(func(done func(error)) { node.Catalog.Drop("s", id, node.computeDeadline(), done) })
+		c.expectSuccess(func(done func(error)) { node.Catalog.Drop("s", id, computeDeadline(node), done) })
 		return c.callCatalog(node, node.Catalog.Lookup, "s")
 	}
 	first := c.callCatalog(node, node.Catalog.Create, "s")
@@ -129,13 +130,13 @@ func TestDroppedNameGetsNewID(t *testing.T) {
 
 func TestShardsServeAndNodesRestartWithoutCatalog(t *testing.T) {
 	c := startCluster(t, 6, 1)
-	home := c.findNode("f0")
-	c.executeWithin(requestTimeout, home, "s", "first")
-	c.cutPower(c.findNode("a0"), c.findNode("b0"))
+	home := c.Node("f0")
+	c.executeWithin(coretest.RequestTimeout, home, "s", "first")
+	c.CutPower(c.Node("a0"), c.Node("b0"))
 	c.RunFor(3 * time.Second)
-	c.restart(c.findNode("c0"), home)
-	c.waitForAll("is ready", 3*time.Second, (*testNode).IsReady)
-	c.executeWithin(5*time.Second, c.findNode("c0"), "s", "second")
+	c.Restart(c.Node("c0"), home)
+	c.waitForAll("is ready", 3*time.Second, (*coretest.Node).IsReady)
+	c.executeWithin(5*time.Second, c.Node("c0"), "s", "second")
 	c.expectValue(time.Second, home, "s", "second")
 	if _, err := c.execute(home, "other", "value"); !errors.Is(err, kv.ErrUnavailable) {
 		t.Errorf("creating a shard returned %v, expected ErrUnavailable", err)
@@ -154,7 +155,7 @@ func startLoadedCluster(t *testing.T, regionCount, nodesPerRegion int) *testClus
 	c.initialize(regionCount, nodesPerRegion)
 	for index := range repairedShardCount {
 		name := fmt.Sprint("s", index)
-		c.executeWithin(requestTimeout, c.nodes[index%len(c.nodes)], name, name)
+		c.executeWithin(coretest.RequestTimeout, c.Nodes[index%len(c.Nodes)], name, name)
 	}
 	return c
 }
@@ -162,7 +163,7 @@ func startLoadedCluster(t *testing.T, regionCount, nodesPerRegion int) *testClus
 // waitForRepair waits until each shard, the catalog's too, has exactly three members, all on live slot owners.
 func (c *testCluster) waitForRepair(timeout time.Duration) {
 	c.t.Helper()
-	observer := c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool { return node.loop.IsRunning() })]
+	observer := c.Nodes[slices.IndexFunc(c.Nodes, func(node *coretest.Node) bool { return node.IsRunning() })]
 	names := catalog.ListSystemShardNames(len(observer.Membership.SystemShards()) - 1)
 	for index := range repairedShardCount {
 		names = append(names, fmt.Sprint("s", index))
@@ -187,27 +188,27 @@ func (c *testCluster) waitForRepair(timeout time.Duration) {
 
 func TestReplicasFollowJoinAndRemove(t *testing.T) {
 	c := startLoadedCluster(t, 3, 1)
-	added, removed := c.addNode("a1", "b0"), c.findNode("a0")
-	c.waitForHealth(added.self.ID, cluster.Live, 5*time.Second)
+	added, removed := c.addNode("a1", "b0"), c.Node("a0")
+	c.waitForHealth(added.Self.ID, cluster.Live, 5*time.Second)
 	c.waitForRepair(2 * time.Minute)
 	c.expectSuccess(func(done func(error)) { added.RemoveNode("a0", done) })
-	c.waitForHealth(removed.self.ID, cluster.Draining, time.Second)
-	c.waitForAll("has removed a0", 2*time.Minute, func(node *testNode) bool { return len(node.Topology.Nodes()) == 3 })
+	c.waitForHealth(removed.Self.ID, cluster.Draining, time.Second)
+	c.waitForAll("has removed a0", 2*time.Minute, func(node *coretest.Node) bool { return len(node.Topology.Nodes()) == 3 })
 	if ids := removed.Host.ListShards(); len(ids) > 0 {
 		t.Errorf("the node was removed with %d replicas", len(ids))
 	}
-	if c.RunFor(3 * time.Second); !errors.Is(removed.failure, membership.ErrRemoved) {
-		t.Errorf("the removed node ended with %v", removed.failure)
+	if c.RunFor(3 * time.Second); !errors.Is(removed.Failure, membership.ErrRemoved) {
+		t.Errorf("the removed node ended with %v", removed.Failure)
 	}
 	c.waitForRepair(time.Second)
 }
 
 func TestEveryDiskIsReplacedInTurn(t *testing.T) {
 	c := startLoadedCluster(t, 3, 1)
-	for index, node := range c.nodes {
-		oldID, disk := node.self.ID, storage.NewMemoryEngine()
+	for index, node := range c.Nodes {
+		oldID, disk := node.Self.ID, storage.NewMemoryEngine()
 		if index%2 == 1 {
-			disk = node.engine.Clone()
+			disk = node.Engine.Clone()
 			c.RunFor(time.Second)
 		}
 		c.restartOn(node, disk)
@@ -219,12 +220,12 @@ func TestEveryDiskIsReplacedInTurn(t *testing.T) {
 func TestDestroyedRegionsAreRebuiltInTurn(t *testing.T) {
 	c := startLoadedCluster(t, 6, 2)
 	for _, region := range []string{"a", "b", "c"} {
-		c.cutPower(c.listRegion(region)...)
+		c.CutPower(c.listRegion(region)...)
 		c.RunFor(30 * time.Second)
 		c.waitForRepair(time.Minute)
 	}
 	// The witnesses have changed three times, and only the new ones can clear this restart.
-	c.restart(c.findNode("f0"))
-	c.waitForAll("is ready", 2*time.Second, (*testNode).IsReady)
-	c.executeWithin(5*time.Second, c.findNode("f0"), "another", "value")
+	c.Restart(c.Node("f0"))
+	c.waitForAll("is ready", 2*time.Second, (*coretest.Node).IsReady)
+	c.executeWithin(5*time.Second, c.Node("f0"), "another", "value")
 }

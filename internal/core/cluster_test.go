@@ -1,16 +1,16 @@
-package core
+package core_test
 
 import (
-	"errors"
 	"flag"
 	"fmt"
-	"log/slog"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"sunkv/internal/cluster"
+	"sunkv/internal/core"
+	"sunkv/internal/coretest"
 	"sunkv/internal/kv"
 	"sunkv/internal/membership"
 	"sunkv/internal/shard"
@@ -53,21 +53,10 @@ func (m appendMachine) Apply(txn kv.Txn, payload []byte) []byte {
 	return m.registerMachine.Apply(txn, slices.Concat(stored, payload))
 }
 
-// testNode is one machine: its disk, and its current boot.
-type testNode struct {
-	*Core
-	self          cluster.Node
-	joinAddresses []string
-	engine        *storage.MemoryEngine
-	loop          *virtual.Node
-	failure       error
-}
-
-// testCluster runs whole cores in virtual time.
+// testCluster has regions on a line, and shards that hold one value.
 type testCluster struct {
-	*virtual.World
-	t     *testing.T
-	nodes []*testNode
+	*coretest.Cluster
+	t *testing.T
 	// The remaining fields apply to the nodes that start from now on.
 	machine           kv.StateMachine
 	hasPlanner        bool
@@ -76,7 +65,12 @@ type testCluster struct {
 
 func newTestCluster(t *testing.T, seed uint64) *testCluster {
 	c := &testCluster{t: t, machine: registerMachine{}, catalogShardCount: 3}
-	c.World = virtual.NewWorld(virtual.Config{Seed: seed, RoundTrip: computeRoundTrip, RequireAddNode: true, OnFail: c.handleFailure})
+	c.Cluster = coretest.New(t, virtual.Config{Seed: seed, RoundTrip: computeRoundTrip, RequireAddNode: true}, coretest.Options{
+		ExpectedFailure: membership.ErrRemoved,
+		Configure: func(config *core.Config) {
+			config.Machine, config.DisablePlanner, config.CatalogShardCount = c.machine, !c.hasPlanner, c.catalogShardCount
+		},
+	})
 	return c
 }
 
@@ -95,114 +89,66 @@ func (c *testCluster) initialize(regionCount, nodesPerRegion int) {
 		}
 	}
 	c.RunFor(time.Second)
-	c.expectSuccess(func(done func(error)) { c.nodes[0].Init([]byte(testSettings), done) })
-	c.waitForAll("is ready", 10*time.Second, (*testNode).IsReady)
+	c.expectSuccess(func(done func(error)) { c.Nodes[0].Init([]byte(testSettings), done) })
+	c.waitForAll("is ready", 10*time.Second, (*coretest.Node).IsReady)
 	c.RunFor(2 * time.Second)
 }
 
 // addNode starts a node whose peer address is its name, and whose region is the first letter of that.
-func (c *testCluster) addNode(name string, joinAddresses ...string) *testNode {
-	node := &testNode{self: cluster.Node{Name: name, Region: name[:1], PeerAddress: name}, joinAddresses: joinAddresses, engine: storage.NewMemoryEngine()}
-	c.nodes = append(c.nodes, node)
-	c.start(node)
+func (c *testCluster) addNode(name string, joinAddresses ...string) *coretest.Node {
+	node := c.AddNode(name, name[:1], joinAddresses...)
+	c.Boot(node)
 	return node
 }
 
-func (c *testCluster) start(node *testNode) {
-	c.t.Helper()
-	boot := cluster.BootID(c.Rand().Uint64() | 1)
-	id, err := StartBoot(node.engine, boot, c.Rand())
-	if err == nil {
-		node.self.ID, node.failure = id, nil
-		node.loop = c.StartNode(node.self)
-		node.loop.Boot = boot
-		node.Core, err = New(Config{
-			Loop: node.loop, Network: node.loop, Engine: node.engine, BootID: node.loop.Boot, Self: node.self, JoinAddresses: node.joinAddresses,
-			Machine: c.machine, DisablePlanner: !c.hasPlanner, CatalogShardCount: c.catalogShardCount, Logger: slog.New(slog.DiscardHandler),
-		})
-	}
-	if err != nil {
-		c.t.Fatalf("start %s: %v", node.self.Name, err)
-	}
-}
-
-func (c *testCluster) handleFailure(loop *virtual.Node, err error) {
-	node := c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool { return node.loop == loop })]
-	node.failure = err
-	if errors.Is(err, ErrRestart) {
-		c.After(0, func() { c.start(node) })
-	} else if !errors.Is(err, membership.ErrRemoved) {
-		c.t.Errorf("%s failed: %v", node.self.Name, err)
-	}
-}
-
-// cutPower stops nodes, which lose their unsynced writes.
-func (c *testCluster) cutPower(nodes ...*testNode) {
-	for _, node := range nodes {
-		node.loop.Crash()
-		node.engine = node.engine.CrashClone(0)
-	}
-}
-
-func (c *testCluster) restart(nodes ...*testNode) {
-	c.cutPower(nodes...)
-	for _, node := range nodes {
-		c.start(node)
-	}
-}
-
 // restartOn replaces the disk of node.
-func (c *testCluster) restartOn(node *testNode, engine *storage.MemoryEngine) {
-	node.loop.Crash()
-	node.engine = engine
-	c.start(node)
+func (c *testCluster) restartOn(node *coretest.Node, engine *storage.MemoryEngine) {
+	node.Crash()
+	node.Engine = engine
+	c.Boot(node)
 }
 
 // partition blocks all messages between the nodes of side and the others.
-func (c *testCluster) partition(side ...*testNode) {
+func (c *testCluster) partition(side ...*coretest.Node) {
 	for _, inside := range side {
-		for _, outside := range c.nodes {
+		for _, outside := range c.Nodes {
 			if !slices.Contains(side, outside) {
-				c.SetBlocked(inside.self.ID, outside.self.ID, true)
-				c.SetBlocked(outside.self.ID, inside.self.ID, true)
+				c.SetBlocked(inside.Self.ID, outside.Self.ID, true)
+				c.SetBlocked(outside.Self.ID, inside.Self.ID, true)
 			}
 		}
 	}
 }
 
-func (c *testCluster) findNode(name string) *testNode {
-	return c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool { return node.self.Name == name })]
-}
-
-func (c *testCluster) listIDs(nodes ...*testNode) []cluster.NodeID {
+func (c *testCluster) listIDs(nodes ...*coretest.Node) []cluster.NodeID {
 	ids := make([]cluster.NodeID, len(nodes))
 	for index, node := range nodes {
-		ids[index] = node.self.ID
+		ids[index] = node.Self.ID
 	}
 	return ids
 }
 
-func (c *testCluster) listRegion(region string) []*testNode {
-	return slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return !strings.HasPrefix(node.self.Name, region) })
+func (c *testCluster) listRegion(region string) []*coretest.Node {
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(node *coretest.Node) bool { return !strings.HasPrefix(node.Self.Name, region) })
 }
 
 // waitForAll runs until condition holds at every running node, and returns how long that took.
-func (c *testCluster) waitForAll(description string, timeout time.Duration, condition func(*testNode) bool) time.Duration {
+func (c *testCluster) waitForAll(description string, timeout time.Duration, condition func(*coretest.Node) bool) time.Duration {
 	c.t.Helper()
 	for start := c.Now(); ; c.RunFor(10 * time.Millisecond) {
-		index := slices.IndexFunc(c.nodes, func(node *testNode) bool { return node.loop.IsRunning() && !condition(node) })
+		index := slices.IndexFunc(c.Nodes, func(node *coretest.Node) bool { return node.IsRunning() && !condition(node) })
 		if index < 0 {
 			return c.Now() - start
 		}
 		if c.Now()-start >= timeout {
-			c.t.Fatalf("after %v, %q is false at %s (unready cause %q)", timeout, description, c.nodes[index].self.Name, c.nodes[index].UnreadyCause())
+			c.t.Fatalf("after %v, %q is false at %s (unready cause %q)", timeout, description, c.Nodes[index].Self.Name, c.Nodes[index].UnreadyCause())
 		}
 	}
 }
 
 func (c *testCluster) waitForHealth(node cluster.NodeID, expected cluster.Health, timeout time.Duration) time.Duration {
 	c.t.Helper()
-	return c.waitForAll(fmt.Sprintf("health of %x is %d", node, expected), timeout, func(observer *testNode) bool {
+	return c.waitForAll(fmt.Sprintf("health of %x is %d", node, expected), timeout, func(observer *coretest.Node) bool {
 		return observer.Topology.Health(node) == expected
 	})
 }
@@ -225,37 +171,35 @@ func (c *testCluster) expectSuccess(operation func(done func(error))) {
 	}
 }
 
-func (c *testCluster) updateSettings(node *testNode, patch string) error {
+func (c *testCluster) updateSettings(node *coretest.Node, patch string) error {
 	return c.await(func(done func(error)) {
 		node.UpdateSettings([]byte(patch), func(_ cluster.Settings, err error) { done(err) })
 	})
 }
 
-const requestTimeout = 2500 * time.Millisecond
-
-// submit writes value, or reads if it is empty.
-func (n *testNode) submit(shardName, value string, done func(kv.Response)) {
-	n.Executor.Submit(&kv.Request{
-		Shard: shardName, Write: value != "", Keys: kv.Keys{All: true}, Payload: []byte(value), Deadline: n.loop.Now().Add(requestTimeout),
+// submitRequest writes value, or reads if it is empty.
+func submitRequest(node *coretest.Node, shardName, value string, done func(kv.Response)) {
+	node.Executor.Submit(&kv.Request{
+		Shard: shardName, Write: value != "", Keys: kv.Keys{All: true}, Payload: []byte(value), Deadline: node.Now().Add(coretest.RequestTimeout),
 	}, done)
 }
 
-func (c *testCluster) execute(node *testNode, shardName, value string) (string, error) {
+func (c *testCluster) execute(node *coretest.Node, shardName, value string) (string, error) {
 	c.t.Helper()
 	var response *kv.Response
-	loop := node.loop
-	node.submit(shardName, value, func(received kv.Response) { response = &received })
-	if !c.RunUntil(2*requestTimeout, func() bool { return response != nil || loop.IsStopped() }) {
-		c.t.Fatalf("a request to shard %q at %s outlived its deadline", shardName, node.self.Name)
+	loop := node.Node
+	submitRequest(node, shardName, value, func(received kv.Response) { response = &received })
+	if !c.RunUntil(2*coretest.RequestTimeout, func() bool { return response != nil || loop.IsStopped() }) {
+		c.t.Fatalf("a request to shard %q at %s outlived its deadline", shardName, node.Self.Name)
 	}
 	if response == nil {
-		return "", fmt.Errorf("%s stopped", node.self.Name)
+		return "", fmt.Errorf("%s stopped", node.Self.Name)
 	}
 	return string(response.Result), response.Err
 }
 
 // executeWithin retries a request until it succeeds.
-func (c *testCluster) executeWithin(timeout time.Duration, node *testNode, shardName, value string) string {
+func (c *testCluster) executeWithin(timeout time.Duration, node *coretest.Node, shardName, value string) string {
 	c.t.Helper()
 	for start := c.Now(); ; c.RunFor(50 * time.Millisecond) {
 		result, err := c.execute(node, shardName, value)
@@ -263,22 +207,22 @@ func (c *testCluster) executeWithin(timeout time.Duration, node *testNode, shard
 			return result
 		}
 		if c.Now()-start > timeout {
-			c.t.Fatalf("request with value %q to shard %q at %s took %v, over %v: %v", value, shardName, node.self.Name, c.Now()-start, timeout, err)
+			c.t.Fatalf("request with value %q to shard %q at %s took %v, over %v: %v", value, shardName, node.Self.Name, c.Now()-start, timeout, err)
 		}
 	}
 }
 
-func (c *testCluster) expectValue(timeout time.Duration, node *testNode, shardName, expected string) {
+func (c *testCluster) expectValue(timeout time.Duration, node *coretest.Node, shardName, expected string) {
 	c.t.Helper()
 	if value := c.executeWithin(timeout, node, shardName, ""); value != expected {
-		c.t.Fatalf("%s read %q from shard %q, expected %q", node.self.Name, value, shardName, expected)
+		c.t.Fatalf("%s read %q from shard %q, expected %q", node.Self.Name, value, shardName, expected)
 	}
 }
 
 // findConfig returns the configuration at the shard's leader, or nil.
 func (c *testCluster) findConfig(shardName string) *shard.Config {
-	for _, node := range c.nodes {
-		if id, ok := node.Host.FindShard(shardName); ok && node.loop.IsRunning() {
+	for _, node := range c.Nodes {
+		if id, ok := node.Host.FindShard(shardName); ok && node.IsRunning() {
 			if status, _ := node.Host.Status(id); status.IsLeader {
 				return status.Config
 			}

@@ -1,4 +1,4 @@
-package core
+package core_test
 
 import (
 	"errors"
@@ -8,26 +8,27 @@ import (
 	"time"
 
 	"sunkv/internal/cluster"
+	"sunkv/internal/coretest"
 	"sunkv/internal/membership"
 	"sunkv/internal/virtual"
 )
 
 func TestInitFormsAlignedCluster(t *testing.T) {
 	c := startCluster(t, 6, 3)
-	for _, node := range c.nodes {
+	for _, node := range c.Nodes {
 		topology := node.Topology
-		if len(topology.Nodes()) != len(c.nodes) || !slices.Equal(topology.Regions(), regionNames) || topology.Settings().Policy != "static" {
-			t.Fatalf("%s sees %d nodes in %q with %+v", node.self.Name, len(topology.Nodes()), topology.Regions(), topology.Settings())
+		if len(topology.Nodes()) != len(c.Nodes) || !slices.Equal(topology.Regions(), regionNames) || topology.Settings().Policy != "static" {
+			t.Fatalf("%s sees %d nodes in %q with %+v", node.Self.Name, len(topology.Nodes()), topology.Regions(), topology.Settings())
 		}
 		for _, from := range regionNames {
 			for _, to := range regionNames {
 				if measured := topology.RoundTrip(from, to); from != to && (measured-computeRoundTrip(from, to)).Abs() > time.Millisecond {
-					t.Errorf("%s has %v from %s to %s, expected %v", node.self.Name, measured, from, to, computeRoundTrip(from, to))
+					t.Errorf("%s has %v from %s to %s, expected %v", node.Self.Name, measured, from, to, computeRoundTrip(from, to))
 				}
 			}
 		}
 	}
-	topology := c.nodes[0].Topology
+	topology := c.Nodes[0].Topology
 	for slot := range uint16(cluster.SlotCount) {
 		first, _ := topology.Node(topology.SlotOwner("a", slot))
 		last, _ := topology.Node(topology.SlotOwner("f", slot))
@@ -35,10 +36,10 @@ func TestInitFormsAlignedCluster(t *testing.T) {
 			t.Fatalf("slot %d belongs to %s and to %s", slot, first.Name, last.Name)
 		}
 	}
-	clusterID := c.nodes[0].Membership.ClusterID()
-	c.expectSuccess(func(done func(error)) { c.findNode("e1").Init([]byte(`{"policy": "reactive"}`), done) })
+	clusterID := c.Nodes[0].Membership.ClusterID()
+	c.expectSuccess(func(done func(error)) { c.Node("e1").Init([]byte(`{"policy": "reactive"}`), done) })
 	c.RunFor(2 * time.Second)
-	if node := c.findNode("e1"); node.Membership.ClusterID() != clusterID || node.Topology.Settings().Policy != "static" {
+	if node := c.Node("e1"); node.Membership.ClusterID() != clusterID || node.Topology.Settings().Policy != "static" {
 		t.Error("a second init changed the cluster")
 	}
 }
@@ -59,13 +60,13 @@ func TestInitNamesWhatIsMissing(t *testing.T) {
 	c.addNode("c0", "b0")
 	expectError(`{"policy": "fast"}`, `"fast"`)
 	duplicate := c.addNode("c1", "a0")
-	duplicate.self.Name = "c0"
-	c.restart(duplicate)
+	duplicate.Description.Name = "c0"
+	c.Restart(duplicate)
 	expectError("", `the name "c0" belongs to`)
-	c.cutPower(duplicate)
+	c.CutPower(duplicate)
 	c.RunFor(10 * time.Second)
 	c.expectSuccess(func(done func(error)) { first.Init(nil, done) })
-	c.waitForAll("is ready", 5*time.Second, (*testNode).IsReady)
+	c.waitForAll("is ready", 5*time.Second, (*coretest.Node).IsReady)
 }
 
 // Each half of the nodes could form a cluster by itself, and the halves share only one join address.
@@ -82,15 +83,15 @@ func TestConcurrentInitsFormOneCluster(t *testing.T) {
 		c.RunFor(time.Second)
 		c.SetMessageFaults(virtual.MessageFaults{LossRate: 0.1, DuplicateRate: 0.1, ReorderRate: 0.2, ReorderDelay: 500 * time.Millisecond})
 		for _, name := range []string{"a0", "f0", "c0"} {
-			c.After(c.RandomDuration(300*time.Millisecond), func() { c.findNode(name).Init(nil, func(error) {}) })
+			c.After(c.RandomDuration(300*time.Millisecond), func() { c.Node(name).Init(nil, func(error) {}) })
 		}
 		c.RunFor(c.RandomDuration(1500*time.Millisecond) + 300*time.Millisecond)
-		c.restart(c.nodes[c.Rand().IntN(len(c.nodes))])
+		c.Restart(c.Nodes[c.Rand().IntN(len(c.Nodes))])
 		c.SetMessageFaults(virtual.MessageFaults{})
-		c.expectSuccess(func(done func(error)) { c.findNode("e0").Init(nil, done) })
-		clusterID := c.findNode("e0").Membership.ClusterID()
-		c.waitForAll("is in the one cluster", 15*time.Second, func(node *testNode) bool {
-			return node.IsReady() && node.Membership.ClusterID() == clusterID && len(node.Topology.Nodes()) == len(c.nodes)
+		c.expectSuccess(func(done func(error)) { c.Node("e0").Init(nil, done) })
+		clusterID := c.Node("e0").Membership.ClusterID()
+		c.waitForAll("is in the one cluster", 15*time.Second, func(node *coretest.Node) bool {
+			return node.IsReady() && node.Membership.ClusterID() == clusterID && len(node.Topology.Nodes()) == len(c.Nodes)
 		})
 	}
 }
@@ -101,7 +102,7 @@ func TestSecondInitFinishesFirst(t *testing.T) {
 		c.addNode(name, "c0")
 	}
 	c.RunFor(time.Second)
-	first, second := c.findNode("a0"), c.findNode("e0")
+	first, second := c.Node("a0"), c.Node("e0")
 	c.expectSuccess(func(done func(error)) { first.Init(nil, done) })
 	// Only the first proposer knows that its record was chosen.
 	c.partition(first)
@@ -114,21 +115,21 @@ func TestSecondInitFinishesFirst(t *testing.T) {
 func TestSettingsSpreadAndSurviveRestart(t *testing.T) {
 	c := startCluster(t, 6, 4)
 	for _, patch := range []string{`{"policy": "x"}`, `{"link_mbit": 1}`, `{"repair_after_seconds": -1}`, `[`} {
-		if err := c.updateSettings(c.nodes[0], patch); !errors.Is(err, membership.ErrInvalid) {
+		if err := c.updateSettings(c.Nodes[0], patch); !errors.Is(err, membership.ErrInvalid) {
 			t.Errorf("patch %s returned %v, expected ErrInvalid", patch, err)
 		}
 	}
 	// Two nodes change different fields at once, so one compare-and-set must be repeated.
-	c.findNode("a1").UpdateSettings([]byte(`{"link_mbit_s": 40}`), func(cluster.Settings, error) {})
-	if err := c.updateSettings(c.findNode("f3"), `{"policy": "reactive"}`); err != nil {
+	c.Node("a1").UpdateSettings([]byte(`{"link_mbit_s": 40}`), func(cluster.Settings, error) {})
+	if err := c.updateSettings(c.Node("f3"), `{"policy": "reactive"}`); err != nil {
 		t.Fatal(err)
 	}
-	hasBoth := func(node *testNode) bool {
+	hasBoth := func(node *coretest.Node) bool {
 		settings := node.Topology.Settings()
 		return settings.LinkMbitS == 40 && settings.Policy == "reactive" && settings.RepairAfterSeconds == 10
 	}
 	c.waitForAll("has both changes", time.Second, hasBoth)
 	c.RunFor(100 * time.Millisecond)
-	c.restart(c.nodes...)
+	c.Restart(c.Nodes...)
 	c.waitForAll("has both changes on its disk", 0, hasBoth)
 }

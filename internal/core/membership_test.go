@@ -1,4 +1,4 @@
-package core
+package core_test
 
 import (
 	"errors"
@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"sunkv/internal/cluster"
+	"sunkv/internal/coretest"
 	"sunkv/internal/membership"
 	"sunkv/internal/peer"
 	"sunkv/internal/storage"
@@ -22,21 +23,21 @@ func listOwners(topology cluster.Topology, region string) []cluster.NodeID {
 	return owners
 }
 
-func isServing(observer, node *testNode) bool {
-	return slices.ContainsFunc(observer.Topology.ServingRanges(), func(r cluster.SlotRange) bool { return r.Node.ID == node.self.ID })
+func isServing(observer, node *coretest.Node) bool {
+	return slices.ContainsFunc(observer.Topology.ServingRanges(), func(r cluster.SlotRange) bool { return r.Node.ID == node.Self.ID })
 }
 
 func TestJoinMovesSlotsOnlyToNewNode(t *testing.T) {
 	c := startCluster(t, 4, 2)
-	topology := c.nodes[0].Topology
+	topology := c.Nodes[0].Topology
 	before := listOwners(topology, "d")
 	added := c.addNode("d2", "c0")
-	c.waitForHealth(added.self.ID, cluster.Live, 3*time.Second)
-	c.waitForAll("is ready", 3*time.Second, (*testNode).IsReady)
+	c.waitForHealth(added.Self.ID, cluster.Live, 3*time.Second)
+	c.waitForAll("is ready", 3*time.Second, (*coretest.Node).IsReady)
 	var movedSlots []uint16
 	for slot, owner := range listOwners(topology, "d") {
 		earlierOwners := topology.EarlierOwners("d", uint16(slot))
-		if owner == added.self.ID && slices.Equal(earlierOwners, before[slot:slot+1]) {
+		if owner == added.Self.ID && slices.Equal(earlierOwners, before[slot:slot+1]) {
 			movedSlots = append(movedSlots, uint16(slot))
 		} else if owner != before[slot] || len(earlierOwners) > 0 {
 			t.Fatalf("slot %d went from %x to %x, with earlier owners %x", slot, before[slot], owner, earlierOwners)
@@ -45,7 +46,7 @@ func TestJoinMovesSlotsOnlyToNewNode(t *testing.T) {
 	if difference := len(movedSlots) - cluster.SlotCount/3; difference < -2 || difference > 2 {
 		t.Errorf("%d slots moved to the third node", len(movedSlots))
 	}
-	c.waitForAll("forgets the earlier owners, which hold no replica", 10*time.Second, func(node *testNode) bool {
+	c.waitForAll("forgets the earlier owners, which hold no replica", 10*time.Second, func(node *coretest.Node) bool {
 		return len(node.Topology.EarlierOwners("d", movedSlots[0])) == 0
 	})
 }
@@ -57,53 +58,53 @@ func TestManyNodesJoinAtOnce(t *testing.T) {
 			c.addNode(fmt.Sprint(region, index), "a0", "b0", "c0")
 		}
 	}
-	c.waitForAll("is ready and knows all nodes", 10*time.Second, func(node *testNode) bool {
-		return node.IsReady() && len(node.Topology.Nodes()) == len(c.nodes)
+	c.waitForAll("is ready and knows all nodes", 10*time.Second, func(node *coretest.Node) bool {
+		return node.IsReady() && len(node.Topology.Nodes()) == len(c.Nodes)
 	})
 }
 
 func TestSilentNodeIsSubstitutedThenLostThenRestored(t *testing.T) {
 	c := startCluster(t, 6, 10)
-	node, topology := c.findNode("e4"), c.nodes[0].Topology
+	node, topology := c.Node("e4"), c.Nodes[0].Topology
 	before := listOwners(topology, "e")
-	c.cutPower(node)
-	c.waitForHealth(node.self.ID, cluster.Suspect, 1500*time.Millisecond)
-	c.waitForAll("serves its slots elsewhere", 0, func(observer *testNode) bool { return !isServing(observer, node) })
+	c.CutPower(node)
+	c.waitForHealth(node.Self.ID, cluster.Suspect, 1500*time.Millisecond)
+	c.waitForAll("serves its slots elsewhere", 0, func(observer *coretest.Node) bool { return !isServing(observer, node) })
 	if !slices.Equal(listOwners(topology, "e"), before) || topology.RegionHealth("e") != cluster.Live {
 		t.Fatal("a suspect node changed the slot map or the region's health")
 	}
-	if elapsed := c.waitForHealth(node.self.ID, cluster.Lost, 12*time.Second); elapsed < 9*time.Second {
+	if elapsed := c.waitForHealth(node.Self.ID, cluster.Lost, 12*time.Second); elapsed < 9*time.Second {
 		t.Fatalf("the node was lost after %v", elapsed)
 	}
 	for slot, owner := range listOwners(topology, "e") {
-		if wasOnNode := before[slot] == node.self.ID; wasOnNode == (owner == before[slot]) {
+		if wasOnNode := before[slot] == node.Self.ID; wasOnNode == (owner == before[slot]) {
 			t.Fatalf("slot %d went from %x to %x", slot, before[slot], owner)
 		}
 	}
-	c.start(node)
-	c.waitForHealth(node.self.ID, cluster.Live, 5*time.Second)
-	if !slices.Equal(listOwners(topology, "e"), before) || !isServing(c.findNode("e0"), node) {
+	c.Boot(node)
+	c.waitForHealth(node.Self.ID, cluster.Live, 5*time.Second)
+	if !slices.Equal(listOwners(topology, "e"), before) || !isServing(c.Node("e0"), node) {
 		t.Fatal("the node did not get its slots back")
 	}
 }
 
 func TestRegionIsLostOnlyAfterRegionRepairTime(t *testing.T) {
 	c := startCluster(t, 6, 3)
-	hasHealth := func(expected cluster.Health) func(*testNode) bool {
-		return func(node *testNode) bool { return node.Topology.RegionHealth("a") == expected }
+	hasHealth := func(expected cluster.Health) func(*coretest.Node) bool {
+		return func(node *coretest.Node) bool { return node.Topology.RegionHealth("a") == expected }
 	}
-	c.cutPower(c.listRegion("a")...)
+	c.CutPower(c.listRegion("a")...)
 	c.waitForAll("suspects the region", 1500*time.Millisecond, hasHealth(cluster.Suspect))
-	if elapsed := c.waitForHealth(c.nodes[1].self.ID, cluster.Lost, 33*time.Second); elapsed < 29*time.Second {
+	if elapsed := c.waitForHealth(c.Nodes[1].Self.ID, cluster.Lost, 33*time.Second); elapsed < 29*time.Second {
 		t.Fatalf("a node of the region was lost after %v", elapsed)
 	}
 	c.waitForAll("has lost the region", 2*time.Second, hasHealth(cluster.Lost))
-	if owner := c.findNode("f0").Topology.SlotOwner("a", 0); owner != 0 {
+	if owner := c.Node("f0").Topology.SlotOwner("a", 0); owner != 0 {
 		t.Errorf("slot 0 of a lost region belongs to %x", owner)
 	}
-	c.restart(c.listRegion("a")...)
+	c.Restart(c.listRegion("a")...)
 	for _, node := range c.listRegion("a") {
-		c.waitForHealth(node.self.ID, cluster.Live, 8*time.Second)
+		c.waitForHealth(node.Self.ID, cluster.Live, 8*time.Second)
 	}
 	c.waitForAll("has the region back", 0, hasHealth(cluster.Live))
 }
@@ -112,86 +113,86 @@ func TestMinorityCannotDeclareNodesLost(t *testing.T) {
 	c := startCluster(t, 6, 1)
 	// a0 leads the cluster shard and keeps its quorum, but it and one other region do not hear f0.
 	for _, name := range []string{"a0", "b0"} {
-		c.SetBlocked(c.findNode("f0").self.ID, c.findNode(name).self.ID, true)
+		c.SetBlocked(c.Node("f0").Self.ID, c.Node(name).Self.ID, true)
 	}
 	c.RunFor(45 * time.Second)
-	c.waitForAll("has made no change", 0, func(node *testNode) bool { return node.Membership.Version() == 2 })
+	c.waitForAll("has made no change", 0, func(node *coretest.Node) bool { return node.Membership.Version() == 2 })
 
 	c.UnblockAll()
-	c.partition(c.nodes[0])
+	c.partition(c.Nodes[0])
 	c.RunFor(45 * time.Second)
 	c.UnblockAll()
-	for _, node := range c.nodes {
-		c.waitForHealth(node.self.ID, cluster.Live, 5*time.Second)
+	for _, node := range c.Nodes {
+		c.waitForHealth(node.Self.ID, cluster.Live, 5*time.Second)
 	}
-	for _, node := range c.nodes[1:] {
+	for _, node := range c.Nodes[1:] {
 		if version := node.Membership.Version(); version != 4 {
-			t.Errorf("%s has version %d, expected only the loss and the return of a0 after version 2", node.self.Name, version)
+			t.Errorf("%s has version %d, expected only the loss and the return of a0 after version 2", node.Self.Name, version)
 		}
 	}
 }
 
 func TestEmptyDiskSupersedesOldID(t *testing.T) {
 	c := startCluster(t, 4, 2)
-	node := c.findNode("d0")
-	oldID, oldDisk, before := node.self.ID, node.engine, listOwners(node.Topology, "d")
+	node := c.Node("d0")
+	oldID, oldDisk, before := node.Self.ID, node.Engine, listOwners(node.Topology, "d")
 	c.restartOn(node, storage.NewMemoryEngine())
 	c.waitForHealth(oldID, cluster.Lost, 3*time.Second)
-	c.waitForHealth(node.self.ID, cluster.Live, time.Second)
-	for slot, owner := range listOwners(c.nodes[0].Topology, "d") {
-		if (before[slot] == oldID) != (owner == node.self.ID) {
+	c.waitForHealth(node.Self.ID, cluster.Live, time.Second)
+	for slot, owner := range listOwners(c.Nodes[0].Topology, "d") {
+		if (before[slot] == oldID) != (owner == node.Self.ID) {
 			t.Fatalf("slot %d went from %x to %x", slot, before[slot], owner)
 		}
 	}
 
-	secondID := node.self.ID
+	secondID := node.Self.ID
 	c.restartOn(node, oldDisk)
 	c.waitForHealth(secondID, cluster.Lost, 10*time.Second)
-	if node.self.ID == oldID {
+	if node.Self.ID == oldID {
 		t.Fatal("a superseded id returned")
 	}
-	c.waitForAll("is ready", 3*time.Second, func(node *testNode) bool { return node.IsReady() && len(node.Topology.Nodes()) == len(c.nodes) })
+	c.waitForAll("is ready", 3*time.Second, func(node *coretest.Node) bool { return node.IsReady() && len(node.Topology.Nodes()) == len(c.Nodes) })
 }
 
 func TestDuplicateNameDoesNotSupersedeRunningNode(t *testing.T) {
 	c := startCluster(t, 4, 1)
-	original, duplicate := c.findNode("d0"), c.addNode("d1", "a0")
-	duplicate.self.Name = "d0"
-	c.restart(duplicate)
+	original, duplicate := c.Node("d0"), c.addNode("d1", "a0")
+	duplicate.Description.Name = "d0"
+	c.Restart(duplicate)
 	c.RunFor(5 * time.Second)
-	if cause := duplicate.UnreadyCause(); !strings.Contains(cause, `the name "d0" belongs to the node at d0`) || c.nodes[0].Membership.Version() != 2 {
-		t.Fatalf("the duplicate waits for %q, and the version is %d", cause, c.nodes[0].Membership.Version())
+	if cause := duplicate.UnreadyCause(); !strings.Contains(cause, `the name "d0" belongs to the node at d0`) || c.Nodes[0].Membership.Version() != 2 {
+		t.Fatalf("the duplicate waits for %q, and the version is %d", cause, c.Nodes[0].Membership.Version())
 	}
-	c.cutPower(original)
-	c.waitForHealth(original.self.ID, cluster.Lost, 5*time.Second)
-	c.start(original)
+	c.CutPower(original)
+	c.waitForHealth(original.Self.ID, cluster.Lost, 5*time.Second)
+	c.Boot(original)
 	c.RunFor(10 * time.Second)
-	if !errors.Is(original.failure, membership.ErrRemoved) || !duplicate.IsReady() {
-		t.Fatalf("the superseded node ended with %v, and its successor waits for %q", original.failure, duplicate.UnreadyCause())
+	if !errors.Is(original.Failure, membership.ErrRemoved) || !duplicate.IsReady() {
+		t.Fatalf("the superseded node ended with %v, and its successor waits for %q", original.Failure, duplicate.UnreadyCause())
 	}
 }
 
 func TestAllNodesRestartAtOtherAddresses(t *testing.T) {
 	c := startCluster(t, 3, 2)
-	c.cutPower(c.nodes...)
+	c.CutPower(c.Nodes...)
 	var addresses []string
-	for _, node := range c.nodes {
-		node.self.PeerAddress += ":2"
-		addresses = append(addresses, node.self.PeerAddress)
+	for _, node := range c.Nodes {
+		node.Description.PeerAddress += ":2"
+		addresses = append(addresses, node.Description.PeerAddress)
 	}
-	for _, node := range c.nodes {
-		node.joinAddresses = addresses
-		c.start(node)
+	for _, node := range c.Nodes {
+		node.JoinAddresses = addresses
+		c.Boot(node)
 	}
-	c.waitForAll("lists the new addresses", 15*time.Second, func(observer *testNode) bool {
-		return observer.IsReady() && slices.EqualFunc(observer.Topology.Nodes(), c.nodes, func(listed cluster.Node, node *testNode) bool { return listed == node.self })
+	c.waitForAll("lists the new addresses", 15*time.Second, func(observer *coretest.Node) bool {
+		return observer.IsReady() && slices.EqualFunc(observer.Topology.Nodes(), c.Nodes, func(listed cluster.Node, node *coretest.Node) bool { return listed == node.Self })
 	})
 }
 
 func TestRemoveNodeRefusals(t *testing.T) {
 	c := startCluster(t, 3, 1)
 	for name, expected := range map[string]string{"x9": `no node is named "x9"`, "c0": "would leave 2 regions"} {
-		err := c.await(func(done func(error)) { c.nodes[0].RemoveNode(name, done) })
+		err := c.await(func(done func(error)) { c.Nodes[0].RemoveNode(name, done) })
 		if !errors.Is(err, membership.ErrInvalid) || !strings.Contains(err.Error(), expected) {
 			t.Errorf("removing %s returned %v, expected %q", name, err, expected)
 		}
@@ -201,10 +202,10 @@ func TestRemoveNodeRefusals(t *testing.T) {
 // measureIdleLoad returns the largest number of peers of a node, and the mean bytes per second that a node sends.
 func measureIdleLoad(c *testCluster) (maxPeerCount int, bytesPerSecond float64) {
 	sumBytes := func() (total uint64) {
-		for _, node := range c.nodes {
+		for _, node := range c.Nodes {
 			for _, region := range regionNames {
 				for class := range peer.ClassCount {
-					sentBytes, _ := node.loop.Traffic(region, class)
+					sentBytes, _ := node.Traffic(region, class)
 					total += sentBytes
 				}
 			}
@@ -214,10 +215,10 @@ func measureIdleLoad(c *testCluster) (maxPeerCount int, bytesPerSecond float64) 
 	const duration = 4 * time.Second
 	before := sumBytes()
 	c.RunFor(duration)
-	for _, node := range c.nodes {
+	for _, node := range c.Nodes {
 		maxPeerCount = max(maxPeerCount, len(node.Liveness.Peers()))
 	}
-	return maxPeerCount, float64(sumBytes()-before) / duration.Seconds() / float64(len(c.nodes))
+	return maxPeerCount, float64(sumBytes()-before) / duration.Seconds() / float64(len(c.Nodes))
 }
 
 func TestLoadPerNodeIsFlatInClusterSize(t *testing.T) {
@@ -229,15 +230,15 @@ func TestLoadPerNodeIsFlatInClusterSize(t *testing.T) {
 		c := startCluster(t, 6, nodesPerRegion)
 		peerCount, bytesPerSecond := measureIdleLoad(c)
 		rates = append(rates, bytesPerSecond)
-		if err := c.updateSettings(c.findNode("f7"), `{"link_mbit_s": 7}`); err != nil {
+		if err := c.updateSettings(c.Node("f7"), `{"link_mbit_s": 7}`); err != nil {
 			t.Fatal(err)
 		}
-		settingsDelay := c.waitForAll("has the setting", time.Second, func(node *testNode) bool { return node.Topology.Settings().LinkMbitS == 7 })
-		c.cutPower(c.listRegion("d")...)
-		regionDelay := c.waitForAll("suspects the region", 2*time.Second, func(node *testNode) bool { return node.Topology.RegionHealth("d") == cluster.Suspect })
-		t.Logf("%d nodes: at most %d peers, %.0f B/s; a setting spreads in %v, a region failure in %v", len(c.nodes), peerCount, bytesPerSecond, settingsDelay, regionDelay)
+		settingsDelay := c.waitForAll("has the setting", time.Second, func(node *coretest.Node) bool { return node.Topology.Settings().LinkMbitS == 7 })
+		c.CutPower(c.listRegion("d")...)
+		regionDelay := c.waitForAll("suspects the region", 2*time.Second, func(node *coretest.Node) bool { return node.Topology.RegionHealth("d") == cluster.Suspect })
+		t.Logf("%d nodes: at most %d peers, %.0f B/s; a setting spreads in %v, a region failure in %v", len(c.Nodes), peerCount, bytesPerSecond, settingsDelay, regionDelay)
 		if peerCount > 20 {
-			t.Errorf("one of %d nodes has %d peers", len(c.nodes), peerCount)
+			t.Errorf("one of %d nodes has %d peers", len(c.Nodes), peerCount)
 		}
 	}
 	if rates[1] > 1.25*rates[0] {
@@ -248,11 +249,11 @@ func TestLoadPerNodeIsFlatInClusterSize(t *testing.T) {
 // Every node creates a shard through the catalog, and forwards a write to one shard that they all use.
 func TestForwardingAddsNoPeers(t *testing.T) {
 	c := startCluster(t, 6, 10)
-	for index, node := range c.nodes {
-		c.executeWithin(requestTimeout, node, fmt.Sprint("s", index), "own")
-		c.executeWithin(requestTimeout, node, "common", "shared")
+	for index, node := range c.Nodes {
+		c.executeWithin(coretest.RequestTimeout, node, fmt.Sprint("s", index), "own")
+		c.executeWithin(coretest.RequestTimeout, node, "common", "shared")
 	}
 	if peerCount, _ := measureIdleLoad(c); peerCount > 20 {
-		t.Errorf("one of %d nodes has %d peers", len(c.nodes), peerCount)
+		t.Errorf("one of %d nodes has %d peers", len(c.Nodes), peerCount)
 	}
 }

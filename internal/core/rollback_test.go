@@ -1,4 +1,4 @@
-package core
+package core_test
 
 import (
 	"fmt"
@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"sunkv/internal/cluster"
+	"sunkv/internal/coretest"
 	"sunkv/internal/kv"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
@@ -16,19 +17,19 @@ import (
 // trio is a cluster with one shard, whose first leader is on a0 and whose other voters are on b0 and c0.
 type trio struct {
 	*testCluster
-	leader, victim, third *testNode
+	leader, victim, third *coretest.Node
 }
 
 const trioShard = "s"
 
 func startTrio(t *testing.T, regionCount int) trio {
 	c := startCluster(t, regionCount, 1)
-	if err := c.updateSettings(c.nodes[0], `{"repair_after_seconds": 60, "region_repair_after_seconds": 600}`); err != nil {
+	if err := c.updateSettings(c.Nodes[0], `{"repair_after_seconds": 60, "region_repair_after_seconds": 600}`); err != nil {
 		t.Fatal(err)
 	}
-	c.executeWithin(requestTimeout, c.nodes[0], trioShard, "old")
+	c.executeWithin(coretest.RequestTimeout, c.Nodes[0], trioShard, "old")
 	c.RunFor(time.Second)
-	return trio{testCluster: c, leader: c.nodes[0], victim: c.nodes[1], third: c.nodes[2]}
+	return trio{testCluster: c, leader: c.Nodes[0], victim: c.Nodes[1], third: c.Nodes[2]}
 }
 
 func runTrios(t *testing.T, run func(*testing.T, trio)) {
@@ -41,8 +42,8 @@ func runTrios(t *testing.T, run func(*testing.T, trio)) {
 // down. The victim and the third voter are a quorum, and must not use it.
 func (c trio) expectWriteSurvives(oldDisk *storage.MemoryEngine) {
 	c.t.Helper()
-	oldID := c.victim.self.ID
-	c.cutPower(c.leader)
+	oldID := c.victim.Self.ID
+	c.CutPower(c.leader)
 	c.restartOn(c.victim, oldDisk)
 	c.UnblockAll()
 	for start := c.Now(); c.Now()-start < 20*time.Second; c.RunFor(100 * time.Millisecond) {
@@ -50,9 +51,9 @@ func (c trio) expectWriteSurvives(oldDisk *storage.MemoryEngine) {
 			c.t.Fatalf("read %q while the last write was only on a node that is down", value)
 		}
 	}
-	c.start(c.leader)
+	c.Boot(c.leader)
 	c.expectValue(15*time.Second, c.third, trioShard, "new")
-	if c.victim.self.ID == oldID {
+	if c.victim.Self.ID == oldID {
 		c.t.Fatal("the victim kept its node id")
 	}
 }
@@ -61,7 +62,7 @@ func TestRollbackWhileThirdVoterIsPartitioned(t *testing.T) {
 	runTrios(t, func(_ *testing.T, c trio) {
 		c.partition(c.third)
 		c.RunFor(3 * time.Second)
-		oldDisk := c.victim.engine.Clone()
+		oldDisk := c.victim.Engine.Clone()
 		c.RunFor(time.Second)
 		c.executeWithin(5*time.Second, c.leader, trioShard, "new")
 		c.expectWriteSurvives(oldDisk)
@@ -72,7 +73,7 @@ func TestRollbackThatOnlyLeaderHasSeen(t *testing.T) {
 	runTrios(t, func(_ *testing.T, c trio) {
 		c.partition(c.leader, c.victim)
 		c.RunFor(3 * time.Second)
-		oldDisk := c.victim.engine.Clone()
+		oldDisk := c.victim.Engine.Clone()
 		c.RunFor(time.Second)
 		c.executeWithin(5*time.Second, c.leader, trioShard, "new")
 		c.expectWriteSurvives(oldDisk)
@@ -85,7 +86,7 @@ func TestRollbackToDiskOnWhichContactIsClosed(t *testing.T) {
 		c.partition(c.leader)
 		c.RunFor(5 * time.Second)
 		c.partition(c.victim)
-		oldDisk := c.victim.engine.Clone()
+		oldDisk := c.victim.Engine.Clone()
 		c.UnblockAll()
 		c.partition(c.leader, c.victim)
 		// No witness can store a later sequence, so contact must not resume.
@@ -108,7 +109,7 @@ func TestRollbackThatOnlyWitnessesHaveSeen(t *testing.T) {
 	c.partition(c.leader)
 	c.RunFor(4 * time.Second)
 	c.partition(c.third)
-	oldDisk, oldID := c.victim.engine.Clone(), c.victim.self.ID
+	oldDisk, oldID := c.victim.Engine.Clone(), c.victim.Self.ID
 	c.UnblockAll()
 	c.partition(c.third)
 	c.executeWithin(5*time.Second, c.leader, trioShard, "new")
@@ -127,9 +128,9 @@ func TestRollbackThatOnlyWitnessesHaveSeen(t *testing.T) {
 
 func TestRollbackToDiskOfEarlierBoot(t *testing.T) {
 	runTrios(t, func(_ *testing.T, c trio) {
-		c.cutPower(c.victim)
-		oldDisk := c.victim.engine.Clone()
-		c.start(c.victim)
+		c.CutPower(c.victim)
+		oldDisk := c.victim.Engine.Clone()
+		c.Boot(c.victim)
 		c.RunFor(3 * time.Second)
 		c.partition(c.third)
 		c.executeWithin(10*time.Second, c.leader, trioShard, "new")
@@ -139,11 +140,11 @@ func TestRollbackToDiskOfEarlierBoot(t *testing.T) {
 
 func TestRestartIsClearedWhileRegionIsDown(t *testing.T) {
 	runTrios(t, func(t *testing.T, c trio) {
-		id := c.victim.self.ID
-		c.cutPower(c.leader)
+		id := c.victim.Self.ID
+		c.CutPower(c.leader)
 		c.RunFor(2 * time.Second)
 		for range 3 {
-			c.restart(c.victim)
+			c.Restart(c.victim)
 			start := c.Now()
 			if !c.RunUntil(time.Second, func() bool { return c.victim.Guard.IsCleared(c.listIDs(c.leader, c.third)) }) {
 				t.Fatalf("not cleared after 1 s; it waits for %x", c.victim.Guard.ListAwaitedNodes())
@@ -151,11 +152,11 @@ func TestRestartIsClearedWhileRegionIsDown(t *testing.T) {
 			t.Logf("cleared after %v", c.Now()-start)
 		}
 		c.executeWithin(5*time.Second, c.third, trioShard, "new")
-		c.start(c.leader)
+		c.Boot(c.leader)
 		c.RunFor(3 * time.Second)
-		c.cutPower(c.third)
+		c.CutPower(c.third)
 		c.expectValue(5*time.Second, c.leader, trioShard, "new")
-		if c.victim.self.ID != id {
+		if c.victim.Self.ID != id {
 			t.Fatal("a normal restart changed the node id")
 		}
 	})
@@ -163,12 +164,12 @@ func TestRestartIsClearedWhileRegionIsDown(t *testing.T) {
 
 func TestAllNodesRestartAfterPowerLoss(t *testing.T) {
 	runTrios(t, func(t *testing.T, c trio) {
-		ids := c.listIDs(c.nodes...)
+		ids := c.listIDs(c.Nodes...)
 		c.executeWithin(time.Second, c.leader, trioShard, "new")
-		c.restart(c.nodes...)
-		t.Logf("ready after %v", c.waitForAll("is ready", 2*time.Second, (*testNode).IsReady))
+		c.Restart(c.Nodes...)
+		t.Logf("ready after %v", c.waitForAll("is ready", 2*time.Second, (*coretest.Node).IsReady))
 		c.expectValue(5*time.Second, c.third, trioShard, "new")
-		if !slices.Equal(ids, c.listIDs(c.nodes...)) {
+		if !slices.Equal(ids, c.listIDs(c.Nodes...)) {
 			t.Fatal("a power loss changed a node id")
 		}
 	})
@@ -177,8 +178,8 @@ func TestAllNodesRestartAfterPowerLoss(t *testing.T) {
 // The restarted node cannot tell this from a rollback that only the missing voter has seen.
 func TestVoterThatFailedAtSameTimeIsSkippedAfterRepairTime(t *testing.T) {
 	runTrios(t, func(t *testing.T, c trio) {
-		c.cutPower(c.leader)
-		c.restart(c.victim)
+		c.CutPower(c.leader)
+		c.Restart(c.victim)
 		c.RunFor(55 * time.Second)
 		if c.victim.Guard.IsCleared(c.listIDs(c.leader, c.third)) {
 			t.Fatal("a silent voter was skipped before the repair time")
@@ -196,19 +197,19 @@ type appender struct {
 }
 
 func (a *appender) step() {
-	node := a.nodes[a.Rand().IntN(len(a.nodes))]
-	if !node.loop.IsRunning() {
+	node := a.Nodes[a.Rand().IntN(len(a.Nodes))]
+	if !node.IsRunning() {
 		return
 	}
 	expected := a.acknowledged
-	node.submit(a.name, "", func(response kv.Response) {
+	submitRequest(node, a.name, "", func(response kv.Response) {
 		if response.Err == nil {
 			a.checkValue(string(response.Result), expected)
 		}
 	})
 	a.writeCount++
 	entry := fmt.Sprintf("[%d]", a.writeCount)
-	node.submit(a.name, entry, func(response kv.Response) {
+	submitRequest(node, a.name, entry, func(response kv.Response) {
 		if response.Err == nil {
 			a.acknowledged = append(a.acknowledged, entry)
 		}
@@ -229,7 +230,7 @@ func TestRandomFaultsAroundRollback(t *testing.T) {
 			c := newTestCluster(t, seed)
 			c.machine = appendMachine{}
 			c.initialize(3+c.Rand().IntN(4), 1+c.Rand().IntN(2))
-			if err := c.updateSettings(c.nodes[0], `{"repair_after_seconds": 90, "region_repair_after_seconds": 600}`); err != nil {
+			if err := c.updateSettings(c.Nodes[0], `{"repair_after_seconds": 90, "region_repair_after_seconds": 600}`); err != nil {
 				t.Fatal(err)
 			}
 			runRandomRollback(c)
@@ -241,7 +242,7 @@ func runRandomRollback(c *testCluster) {
 	var appenders []*appender
 	for index := range 4 {
 		appenders = append(appenders, &appender{testCluster: c, name: fmt.Sprint("s", index)})
-		c.executeWithin(requestTimeout, c.nodes[index%len(c.nodes)], appenders[index].name, "0")
+		c.executeWithin(coretest.RequestTimeout, c.Nodes[index%len(c.Nodes)], appenders[index].name, "0")
 	}
 	run := func(duration time.Duration) {
 		for end := c.Now() + duration; c.Now() < end; c.RunFor(40 * time.Millisecond) {
@@ -254,12 +255,12 @@ func runRandomRollback(c *testCluster) {
 			run(time.Second + c.RandomDuration(3*time.Second))
 		}
 	}
-	ids, victim := c.listIDs(c.nodes...), c.nodes[c.Rand().IntN(3)]
+	ids, victim := c.listIDs(c.Nodes...), c.Nodes[c.Rand().IntN(3)]
 	runWithFaults(3)
-	oldDisk := victim.engine.CrashClone(0)
+	oldDisk := victim.Engine.CrashClone(0)
 	runWithFaults(c.Rand().IntN(3))
 	// The last writes reach only the victim and one other node, and the next faults start without that node.
-	partner := c.nodes[(slices.Index(c.nodes, victim)+1+c.Rand().IntN(2))%len(c.nodes)]
+	partner := c.Nodes[(slices.Index(c.Nodes, victim)+1+c.Rand().IntN(2))%len(c.Nodes)]
 	repairFaults(c)
 	c.partition(victim, partner)
 	run(time.Second + c.RandomDuration(5*time.Second))
@@ -271,20 +272,20 @@ func runRandomRollback(c *testCluster) {
 	repairFaults(c)
 	for _, a := range appenders {
 		expected := a.acknowledged
-		a.checkValue(c.executeWithin(100*time.Second, c.nodes[0], a.name, ""), expected)
+		a.checkValue(c.executeWithin(100*time.Second, c.Nodes[0], a.name, ""), expected)
 	}
-	for index, node := range c.nodes {
-		if node != victim && node.self.ID != ids[index] {
-			c.t.Errorf("%s changed its node id without a rollback", node.self.Name)
+	for index, node := range c.Nodes {
+		if node != victim && node.Self.ID != ids[index] {
+			c.t.Errorf("%s changed its node id without a rollback", node.Self.Name)
 		}
 	}
 }
 
 func repairFaults(c *testCluster) {
 	c.UnblockAll()
-	for _, node := range c.nodes {
-		if node.loop.IsStopped() && node.failure == nil {
-			c.start(node)
+	for _, node := range c.Nodes {
+		if node.IsStopped() && node.Failure == nil {
+			c.Boot(node)
 		}
 	}
 }
@@ -292,29 +293,29 @@ func repairFaults(c *testCluster) {
 // injectFault replaces the faults in force by a random partition, a random power loss, both or neither.
 func injectFault(c *testCluster) {
 	repairFaults(c)
-	drawNodes := func(share float64) []*testNode {
-		return slices.DeleteFunc(slices.Clone(c.nodes), func(*testNode) bool { return c.Rand().Float64() > share })
+	drawNodes := func(share float64) []*coretest.Node {
+		return slices.DeleteFunc(slices.Clone(c.Nodes), func(*coretest.Node) bool { return c.Rand().Float64() > share })
 	}
 	if c.Rand().IntN(3) > 0 {
 		c.partition(drawNodes(0.35)...)
 	}
 	if c.Rand().IntN(2) > 0 {
-		c.cutPower(drawNodes(0.25)...)
+		c.CutPower(drawNodes(0.25)...)
 	}
 }
 
 // replaceThirdUnnoticed swaps a new voter in for the third, while the victim reaches only that new voter. It returns
 // a copy of the victim's disk, which does not list it.
-func (c trio) replaceThirdUnnoticed() (incoming *testNode, oldDisk *storage.MemoryEngine) {
-	incoming = c.nodes[3]
+func (c trio) replaceThirdUnnoticed() (incoming *coretest.Node, oldDisk *storage.MemoryEngine) {
+	incoming = c.Nodes[3]
 	c.partition(c.victim)
-	c.SetBlocked(c.victim.self.ID, incoming.self.ID, false)
-	c.SetBlocked(incoming.self.ID, c.victim.self.ID, false)
+	c.SetBlocked(c.victim.Self.ID, incoming.Self.ID, false)
+	c.SetBlocked(incoming.Self.ID, c.victim.Self.ID, false)
 	c.RunFor(3 * time.Second)
-	oldDisk = c.victim.engine.Clone()
-	c.changeShard(func(id shard.ID) error { return c.leader.Host.AddLearner(id, incoming.self) })
-	c.changeShard(func(id shard.ID) error { return c.leader.Host.SwapVoter(id, incoming.self.ID, c.third.self.ID) })
-	c.changeShard(func(id shard.ID) error { return c.leader.Host.RemoveLearner(id, c.third.self.ID) })
+	oldDisk = c.victim.Engine.Clone()
+	c.changeShard(func(id shard.ID) error { return c.leader.Host.AddLearner(id, incoming.Self) })
+	c.changeShard(func(id shard.ID) error { return c.leader.Host.SwapVoter(id, incoming.Self.ID, c.third.Self.ID) })
+	c.changeShard(func(id shard.ID) error { return c.leader.Host.RemoveLearner(id, c.third.Self.ID) })
 	c.RunFor(time.Second)
 	return incoming, oldDisk
 }
@@ -330,7 +331,7 @@ func (c trio) changeShard(change func(shard.ID) error) {
 func TestRolledBackVoterIgnoresCandidateUntilNewVoterAnswers(t *testing.T) {
 	c := startTrio(t, 6)
 	incoming, oldDisk := c.replaceThirdUnnoticed()
-	c.changeShard(func(id shard.ID) error { return c.leader.Host.TransferLeader(id, incoming.self.ID) })
+	c.changeShard(func(id shard.ID) error { return c.leader.Host.TransferLeader(id, incoming.Self.ID) })
 	c.RunFor(2 * time.Second)
 	c.partition(c.victim, incoming)
 	c.executeWithin(10*time.Second, incoming, trioShard, "new")
@@ -342,11 +343,11 @@ func TestRolledBackVoterIgnoresDeposedLeaderUntilNewVoterAnswers(t *testing.T) {
 	c := startTrio(t, 6)
 	incoming, oldDisk := c.replaceThirdUnnoticed()
 	deposed := c.leader
-	deposed.loop.Pause()
+	deposed.Pause()
 	c.partition(c.victim, incoming)
 	c.partition(deposed)
 	c.executeWithin(10*time.Second, incoming, trioShard, "new")
-	c.After(0, deposed.loop.Resume)
+	c.After(0, deposed.Resume)
 	c.leader, c.third = incoming, deposed
 	c.expectWriteSurvives(oldDisk)
 }
@@ -358,16 +359,16 @@ func TestRestartIsClearedByVoterThatFailedMeanwhile(t *testing.T) {
 	for _, regionCount := range []int{4, 5, 6} {
 		t.Run(fmt.Sprint(regionCount, " regions"), func(t *testing.T) {
 			c := startTrio(t, regionCount)
-			c.cutPower(c.victim)
+			c.CutPower(c.victim)
 			c.RunFor(attestationDelay)
 			c.executeWithin(time.Second, c.leader, trioShard, "new")
-			c.cutPower(c.leader)
+			c.CutPower(c.leader)
 			if regionCount > 4 {
 				// The attestation must survive a restart of all nodes that relay it.
 				c.RunFor(attestationDelay)
-				c.restart(c.nodes[2:]...)
+				c.Restart(c.Nodes[2:]...)
 			}
-			c.start(c.victim)
+			c.Boot(c.victim)
 			c.expectValue(5*time.Second, c.third, trioShard, "new")
 		})
 	}
@@ -375,10 +376,10 @@ func TestRestartIsClearedByVoterThatFailedMeanwhile(t *testing.T) {
 
 func TestRestartIsClearedByVoterBehindCutLink(t *testing.T) {
 	c := startTrio(t, 4)
-	c.SetBlocked(c.leader.self.ID, c.victim.self.ID, true)
-	c.restart(c.victim)
+	c.SetBlocked(c.leader.Self.ID, c.victim.Self.ID, true)
+	c.Restart(c.victim)
 	c.RunFor(attestationDelay)
-	c.cutPower(c.leader)
+	c.CutPower(c.leader)
 	c.executeWithin(5*time.Second, c.third, trioShard, "new")
 }
 
@@ -386,9 +387,9 @@ func TestAttestationExposesRollback(t *testing.T) {
 	c := startTrio(t, 6)
 	c.partition(c.leader, c.victim)
 	c.RunFor(3 * time.Second)
-	oldDisk := c.victim.engine.Clone()
+	oldDisk := c.victim.Engine.Clone()
 	c.executeWithin(5*time.Second, c.leader, trioShard, "new")
-	c.cutPower(c.victim)
+	c.CutPower(c.victim)
 	c.UnblockAll()
 	c.partition(c.third)
 	c.RunFor(2 * attestationDelay)
@@ -405,9 +406,9 @@ func (c trio) leaveAttestationAtThird() {
 func TestContactResumesOnlyAfterWitnessesHaveStoredRevocation(t *testing.T) {
 	c := startTrio(t, 6)
 	c.leaveAttestationAtThird()
-	oldDisk := c.victim.engine.Clone()
-	c.SetBlocked(c.leader.self.ID, c.victim.self.ID, false)
-	c.SetBlocked(c.victim.self.ID, c.leader.self.ID, false)
+	oldDisk := c.victim.Engine.Clone()
+	c.SetBlocked(c.leader.Self.ID, c.victim.Self.ID, false)
+	c.SetBlocked(c.victim.Self.ID, c.leader.Self.ID, false)
 	for range 4 {
 		if _, err := c.execute(c.leader, trioShard, "new"); err == nil {
 			c.expectWriteSurvives(oldDisk)
@@ -424,17 +425,17 @@ func TestRevokedAttestationClearsNoRestart(t *testing.T) {
 	c.executeWithin(10*time.Second, c.leader, trioShard, "old")
 	c.partition(c.leader, c.victim)
 	c.RunFor(3 * time.Second)
-	oldDisk := c.victim.engine.Clone()
+	oldDisk := c.victim.Engine.Clone()
 	c.RunFor(time.Second)
 	c.executeWithin(5*time.Second, c.leader, trioShard, "new")
 	c.expectWriteSurvives(oldDisk)
 }
 
-func (c trio) expectWaitIsReported(waiting *testNode, expected string) {
+func (c trio) expectWaitIsReported(waiting *coretest.Node, expected string) {
 	c.t.Helper()
 	c.RunFor(5 * time.Second)
 	if wait := waiting.Stats(false).DiskCheckWait; !strings.Contains(wait, expected) {
-		c.t.Errorf("%s reports %q, expected %q", waiting.self.Name, wait, expected)
+		c.t.Errorf("%s reports %q, expected %q", waiting.Self.Name, wait, expected)
 	}
 	if _, err := c.execute(waiting, trioShard, "new"); err == nil || !strings.Contains(err.Error(), expected) {
 		c.t.Errorf("a write returned %v, expected %q", err, expected)
@@ -443,13 +444,13 @@ func (c trio) expectWaitIsReported(waiting *testNode, expected string) {
 
 func TestWaitForVoterIsReported(t *testing.T) {
 	c := startTrio(t, 4)
-	c.cutPower(c.leader)
-	c.restart(c.victim)
+	c.CutPower(c.leader)
+	c.Restart(c.victim)
 	c.expectWaitIsReported(c.victim, "has restarted, and cannot prove that its data directory is current without an answer from a0")
 	if _, err := c.execute(c.third, trioShard, "new"); err == nil || !strings.Contains(err.Error(), "node b0 has restarted") {
 		t.Errorf("a write at another node returned %v", err)
 	}
-	c.start(c.leader)
+	c.Boot(c.leader)
 	if c.RunFor(3 * time.Second); c.victim.Stats(false).DiskCheckWait != "" {
 		t.Error("the wait is reported after its end")
 	}
@@ -459,7 +460,7 @@ func TestWaitForWitnessIsReported(t *testing.T) {
 	c := startTrio(t, 3)
 	c.partition(c.victim)
 	c.RunFor(3 * time.Second)
-	c.cutPower(c.leader)
+	c.CutPower(c.leader)
 	c.UnblockAll()
 	c.expectWaitIsReported(c.third, "without an answer from a0")
 	if wait := c.third.Stats(false).DiskCheckWait; !strings.HasPrefix(wait, "cannot resume contact with node b0") {

@@ -1,4 +1,4 @@
-package core
+package core_test
 
 import (
 	"flag"
@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"sunkv/internal/cluster"
+	"sunkv/internal/coretest"
 	"sunkv/internal/kv"
 	"sunkv/internal/peer"
 	"sunkv/internal/virtual"
@@ -54,10 +55,10 @@ func (counter *trafficCounter) reportPhase(name string) (maxContactCount, maxPee
 			maxContactCount = max(maxContactCount, contactCounts[node])
 		}
 	}
-	for _, node := range c.nodes {
+	for _, node := range c.Nodes {
 		peerCount, maxPeerCount = peerCount+node.Liveness.PeerCount(), max(maxPeerCount, node.Liveness.PeerCount())
 	}
-	seconds, nodeCount, rates := (c.Now() - counter.startTime).Seconds(), float64(len(c.nodes)), make(map[peer.Kind]int)
+	seconds, nodeCount, rates := (c.Now() - counter.startTime).Seconds(), float64(len(c.Nodes)), make(map[peer.Kind]int)
 	for kind, count := range counter.serviceCounts {
 		rates[kind] = int(float64(count) / nodeCount / seconds)
 	}
@@ -74,10 +75,10 @@ func (counter *trafficCounter) reportPhase(name string) (maxContactCount, maxPee
 // writeAll writes each shard at its slot's owner in the region that findRegion returns, and repeats failed writes.
 func (c *testCluster) writeAll(timeout time.Duration, shardCount int, findRegion func(index int) string) {
 	c.t.Helper()
-	pendingCount, ids := shardCount, c.listIDs(c.nodes...)
-	var write func(node *testNode, name string)
-	write = func(node *testNode, name string) {
-		node.submit(name, "value", func(response kv.Response) {
+	pendingCount, ids := shardCount, c.listIDs(c.Nodes...)
+	var write func(node *coretest.Node, name string)
+	write = func(node *coretest.Node, name string) {
+		submitRequest(node, name, "value", func(response kv.Response) {
 			if response.Err == nil {
 				pendingCount--
 			} else {
@@ -87,7 +88,7 @@ func (c *testCluster) writeAll(timeout time.Duration, shardCount int, findRegion
 	}
 	for index := range shardCount {
 		name := fmt.Sprint("s", index)
-		write(c.nodes[slices.Index(ids, c.nodes[0].Topology.SlotOwner(findRegion(index), cluster.ComputeSlot(name)))], name)
+		write(c.Nodes[slices.Index(ids, c.Nodes[0].Topology.SlotOwner(findRegion(index), cluster.ComputeSlot(name)))], name)
 	}
 	if !c.RunUntil(timeout, func() bool { return pendingCount == 0 }) {
 		c.t.Fatalf("%d of %d writes are pending after %v", pendingCount, shardCount, timeout)
@@ -106,8 +107,8 @@ func TestLoadPerNodeInRegionsOfUnequalSize(t *testing.T) {
 	}
 	c.RunFor(20 * time.Second)
 	counter.reportPhase("before init")
-	c.expectSuccess(func(done func(error)) { c.findNode("d0").Init(nil, done) })
-	c.waitForAll("is ready", 10*time.Second, (*testNode).IsReady)
+	c.expectSuccess(func(done func(error)) { c.Node("d0").Init(nil, done) })
+	c.waitForAll("is ready", 10*time.Second, (*coretest.Node).IsReady)
 	counter.reportPhase("init")
 	c.RunFor(5 * time.Second)
 	counter.reportPhase("after init")
@@ -116,16 +117,16 @@ func TestLoadPerNodeInRegionsOfUnequalSize(t *testing.T) {
 			t.Errorf("%s: nodes have up to %d contacts and %d peers, expected at most %d and %d", name, contactCount, peerCount, contactLimit, peerLimit)
 		}
 	}
-	shardCount := len(c.nodes) * *shardsPerNode
-	findHome := func(index int) string { return c.nodes[index%len(c.nodes)].self.Region }
-	c.writeAll(requestTimeout, shardCount, findHome)
+	shardCount := len(c.Nodes) * *shardsPerNode
+	findHome := func(index int) string { return c.Nodes[index%len(c.Nodes)].Self.Region }
+	c.writeAll(coretest.RequestTimeout, shardCount, findHome)
 	checkPhase("creation")
 	c.RunFor(10 * time.Second)
 	checkPhase("confirmation")
 	c.RunFor(5 * time.Second)
 	checkPhase("idle")
 	for range 25 {
-		node := c.nodes[c.Rand().IntN(len(c.nodes))].loop
+		node := c.Nodes[c.Rand().IntN(len(c.Nodes))].Node
 		node.Pause()
 		c.After(time.Second, node.Resume)
 		c.RunFor(200 * time.Millisecond)
@@ -133,7 +134,7 @@ func TestLoadPerNodeInRegionsOfUnequalSize(t *testing.T) {
 	checkPhase("five pauses a second")
 	c.RunFor(3 * time.Second)
 	checkPhase("after the pauses")
-	c.cutPower(c.listRegion("d")...)
+	c.CutPower(c.listRegion("d")...)
 	c.writeAll(5*time.Second, shardCount, func(index int) string {
 		if home := findHome(index); home != "d" {
 			return home
@@ -149,12 +150,12 @@ func TestLoadPerNodeInRegionsOfUnequalSize(t *testing.T) {
 func TestOverloadOfAllNodesCausesLittleGossip(t *testing.T) {
 	const duration = 10 * time.Second
 	c := startCluster(t, 6, 20)
-	for _, node := range c.nodes {
+	for _, node := range c.Nodes {
 		var pause func()
 		pause = func() {
-			node.loop.Pause()
+			node.Pause()
 			c.After(c.RandomDuration(1500*time.Millisecond), func() {
-				node.loop.Resume()
+				node.Resume()
 				c.After(c.RandomDuration(500*time.Millisecond), pause)
 			})
 		}
@@ -169,7 +170,7 @@ func TestOverloadOfAllNodesCausesLittleGossip(t *testing.T) {
 		return true
 	})
 	c.RunFor(duration)
-	rate := float64(byteCount) / float64(len(c.nodes)) / duration.Seconds()
+	rate := float64(byteCount) / float64(len(c.Nodes)) / duration.Seconds()
 	if t.Logf("each node gossips %.0f B/s", rate); rate > 10_000 {
 		t.Error("expected at most 10000 B/s")
 	}

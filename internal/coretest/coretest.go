@@ -45,14 +45,17 @@ type Node struct {
 	*virtual.Node
 	*core.Core
 	Engine *storage.MemoryEngine
-
-	description cluster.Node
+	// Description and JoinAddresses apply to the next boot.
+	Description   cluster.Node
+	JoinAddresses []string
+	// Failure is the error that stopped the current boot, if any.
+	Failure error
 }
 
 // ID returns the node id of the current boot.
 func (n *Node) ID() cluster.NodeID { return n.Self.ID }
 
-// Cluster is an initialized cluster.
+// Cluster is a set of machines in one World.
 type Cluster struct {
 	*virtual.World
 	Nodes []*Node
@@ -61,19 +64,34 @@ type Cluster struct {
 	options Options
 }
 
-// Start returns a cluster whose nodes are all ready.
+// New returns a cluster without nodes. It uses world instead of the options that describe the network.
+func New(t testing.TB, world virtual.Config, options Options) *Cluster {
+	c := &Cluster{t: t, options: options}
+	world.OnFail = c.handleFailure
+	c.World = virtual.NewWorld(world)
+	return c
+}
+
+// AddNode adds a machine with an empty disk, whose peer address is its name. Boot starts it.
+func (c *Cluster) AddNode(name, region string, joinAddresses ...string) *Node {
+	node := &Node{Engine: storage.NewMemoryEngine(), Description: cluster.Node{Name: name, Region: region, PeerAddress: name}, JoinAddresses: joinAddresses}
+	c.Nodes = append(c.Nodes, node)
+	return node
+}
+
+// Start returns an initialized cluster whose nodes are all ready.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	c := &Cluster{t: t, options: options}
-	c.World = virtual.NewWorld(virtual.Config{Seed: options.Seed, LinkMbitS: options.LinkMbitS, RoundTrip: options.findRoundTrip, OnFail: c.handleFailure})
+	c := New(t, virtual.Config{Seed: options.Seed, LinkMbitS: options.LinkMbitS, RoundTrip: options.findRoundTrip}, options)
+	var addresses []string
 	for _, region := range devcluster.DefaultRegions {
 		for number := 1; number <= cmp.Or(options.NodesPerRegion, 1); number++ {
-			name := fmt.Sprintf("%s-%d", region, number)
-			c.Nodes = append(c.Nodes, &Node{Engine: storage.NewMemoryEngine(), description: cluster.Node{Name: name, Region: region, PeerAddress: name}})
+			addresses = append(addresses, c.AddNode(fmt.Sprintf("%s-%d", region, number), region).Description.PeerAddress)
 		}
 	}
 	for _, node := range c.Nodes {
-		c.boot(node)
+		node.JoinAddresses = slices.Clone(addresses)
+		c.Boot(node)
 	}
 	c.Nodes[0].Init([]byte(cmp.Or(options.Settings, "{}")), func(err error) {
 		if err != nil {
@@ -95,21 +113,19 @@ func (o Options) findRoundTrip(from, to string) time.Duration {
 	return time.Duration(devcluster.DefaultRTTMillis[slices.Index(regions, from)][slices.Index(regions, to)]) * time.Millisecond
 }
 
-func (c *Cluster) boot(node *Node) {
+// Boot starts node on its Engine.
+func (c *Cluster) Boot(node *Node) {
 	bootID := cluster.BootID(c.Rand().Uint64() | 1)
-	self := node.description
+	self := node.Description
 	var err error
 	if self.ID, err = core.StartBoot(node.Engine, bootID, c.Rand()); err != nil {
 		c.t.Fatalf("start a boot of %s: %v", self.Name, err)
 	}
 	node.Node = c.StartNode(self)
-	node.Boot = bootID
+	node.Boot, node.Failure = bootID, nil
 	config := core.Config{
-		Loop: node.Node, Network: node.Node, Engine: node.Engine, BootID: bootID, Self: self,
+		Loop: node.Node, Network: node.Node, Engine: node.Engine, BootID: bootID, Self: self, JoinAddresses: node.JoinAddresses,
 		DisablePlanner: !c.options.EnablePlanner, CatalogShardCount: 2, Logger: slog.New(slog.DiscardHandler),
-	}
-	for _, other := range c.Nodes {
-		config.JoinAddresses = append(config.JoinAddresses, other.description.PeerAddress)
 	}
 	if c.options.Configure != nil {
 		c.options.Configure(&config)
@@ -120,25 +136,35 @@ func (c *Cluster) boot(node *Node) {
 }
 
 func (c *Cluster) handleFailure(failed *virtual.Node, err error) {
-	if errors.Is(err, c.options.ExpectedFailure) {
+	node := c.Nodes[slices.IndexFunc(c.Nodes, func(node *Node) bool { return node.Node == failed })]
+	if node.Failure = err; errors.Is(err, c.options.ExpectedFailure) {
 		return
 	}
 	if !errors.Is(err, core.ErrRestart) {
 		c.t.Fatalf("node %s failed: %v", failed.Self.Name, err)
 	}
-	c.After(0, func() { c.boot(c.Node(failed.Self.Name)) })
+	c.After(0, func() { c.Boot(node) })
 }
 
 // Node returns the node with name, or the first node of the region with that name.
 func (c *Cluster) Node(name string) *Node {
-	return c.Nodes[slices.IndexFunc(c.Nodes, func(node *Node) bool { return node.description.Name == name || node.description.Region == name })]
+	return c.Nodes[slices.IndexFunc(c.Nodes, func(node *Node) bool { return node.Description.Name == name || node.Description.Region == name })]
 }
 
-// Restart crashes node, if it runs, and starts it again without its unsynced writes.
-func (c *Cluster) Restart(node *Node) {
-	node.Crash()
-	node.Engine = node.Engine.CrashClone(0)
-	c.boot(node)
+// CutPower stops nodes, which lose their unsynced writes.
+func (c *Cluster) CutPower(nodes ...*Node) {
+	for _, node := range nodes {
+		node.Crash()
+		node.Engine = node.Engine.CrashClone(0)
+	}
+}
+
+// Restart crashes nodes, if they run, and starts them again without their unsynced writes.
+func (c *Cluster) Restart(nodes ...*Node) {
+	c.CutPower(nodes...)
+	for _, node := range nodes {
+		c.Boot(node)
+	}
 }
 
 // WaitUntil fails the test if condition does not hold within timeout.

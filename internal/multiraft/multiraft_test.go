@@ -121,7 +121,7 @@ func TestWritesResumeAfterFault(t *testing.T) {
 	}
 	faults := map[string]func(*coretest.Cluster, *coretest.Node){
 		"crash":          func(_ *coretest.Cluster, node *coretest.Node) { node.Crash() },
-		"restart":        (*coretest.Cluster).Restart,
+		"restart":        func(c *coretest.Cluster, node *coretest.Node) { c.Restart(node) },
 		"pause":          func(_ *coretest.Cluster, node *coretest.Node) { node.Pause() },
 		"isolate":        func(c *coretest.Cluster, node *coretest.Node) { c.Isolate(node.ID()) },
 		"cannot send":    blockOneWay(true),
