@@ -45,6 +45,8 @@ type Loop interface {
 	// Defer runs callback after the events that are ready now, and before the loop waits. Services use it to batch.
 	// Deferred callbacks run in order.
 	Defer(callback func())
+	// Yield may pause a long callback, so that clients' reads get its processor. No other callback runs meanwhile.
+	Yield()
 	// NewTimer returns a stopped timer.
 	NewTimer(callback func()) Timer
 	// NewPriorityTimer returns a stopped timer that does not wait behind a backlog of other due timers. A node has

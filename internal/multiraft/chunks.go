@@ -17,6 +17,7 @@ var groupPlan = cpucache.NewPlan[group]()
 // processes the groups of a full chunk ahead of the flush, while their memory is still in the CPU's cache.
 func handleInChunks[Event any](h *Host, events []Event, preload, handle func(Event)) {
 	for chunk := range slices.Chunk(events, chunkLength) {
+		h.config.Loop.Yield()
 		for _, event := range chunk {
 			preload(event)
 		}

@@ -25,9 +25,9 @@ const (
 	stallThreshold = 100 * time.Millisecond
 	stallGrace     = 10 * time.Millisecond
 	// loopShare is the share of all processors that the loop keeps while it yields to connections.
-	loopShare = 0.25
+	loopShare = 0.1
 	// maxPausedTime bounds the pauses of one iteration, which delay heartbeats.
-	maxPausedTime = 40 * time.Millisecond
+	maxPausedTime = 100 * time.Millisecond
 )
 
 // Loop runs iterations of posted callbacks, then due timers, then deferred callbacks.
@@ -143,11 +143,16 @@ func (l *Loop) runCallbacks(batch []func()) {
 
 // runCallback also lets reads and priority events overtake a long iteration.
 func (l *Loop) runCallback(callback func()) {
+	l.Yield()
+	callback()
+	l.RunPriorityEvents()
+}
+
+// Yield implements eventloop.Loop.
+func (l *Loop) Yield() {
 	if l.pausedTime < maxPausedTime {
 		l.pausedTime += l.pacer.Yield()
 	}
-	callback()
-	l.RunPriorityEvents()
 }
 
 // addBusyTime counts elapsed, less the pauses within it.

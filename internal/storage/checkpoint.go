@@ -18,6 +18,8 @@ const (
 	maxBufferAge = 2 * time.Second
 	// checkpointBatchBytes bounds the time for which a checkpoint delays other commits and reads.
 	checkpointBatchBytes = 64 << 10
+	// stepsPerYield keeps the reading of the clock a small part of sorting.
+	stepsPerYield = 512
 )
 
 // checkpoint returns when all writes that were buffered before the call are stored under their own keys.
@@ -77,14 +79,22 @@ type sortableWrite struct {
 }
 
 // listFinalWrites returns the last write of each key of a frozen table, in key order.
-func listFinalWrites(table *writeTable) []sortableWrite {
+func listFinalWrites(table *writeTable, pacer *yield.Pacer) []sortableWrite {
 	writes, abbreviate := make([]sortableWrite, 0, len(table.keys)), pebble.DefaultComparer.AbbreviatedKey
+	stepCount := 0
+	countStep := func() {
+		if stepCount++; stepCount%stepsPerYield == 0 {
+			pacer.Yield()
+		}
+	}
 	for sequence := range table.writeCount {
+		countStep()
 		if v := table.findVersionAt(sequence); v.isFinal() {
 			writes = append(writes, sortableWrite{v, [2]uint64{abbreviate(v.key), abbreviate(v.key[min(len(v.key), 8):])}})
 		}
 	}
 	slices.SortFunc(writes, func(a, b sortableWrite) int {
+		countStep()
 		if a.keyStart != b.keyStart {
 			return slices.Compare(a.keyStart[:], b.keyStart[:])
 		}
@@ -94,7 +104,9 @@ func listFinalWrites(table *writeTable) []sortableWrite {
 }
 
 func (e *bufferedEngine) storeWrites(table *writeTable) error {
-	writes, pacer := listFinalWrites(table), yield.Pacer{MinShare: checkpointShare}
+	pacer := &yield.Pacer{MinShare: checkpointShare}
+	pacer.StartSlice()
+	writes := listFinalWrites(table, pacer)
 	for len(writes) > 0 {
 		pacer.Yield()
 		batch := e.base.newBatch(true)

@@ -129,6 +129,9 @@ func (n *Node) Defer(callback func()) {
 	n.deferred = append(n.deferred, callback)
 }
 
+// Yield implements eventloop.Loop. A simulated callback takes no time.
+func (n *Node) Yield() {}
+
 func (n *Node) drainDeferred() {
 	for index := 0; index < len(n.deferred) && !n.isStopped; index++ {
 		n.deferred[index]()
