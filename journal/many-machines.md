@@ -48,10 +48,16 @@ Filling shards in the order of their storage keys might save compactions, but sh
 Raft round; on 12 one-core machines creation took 21 s and filling 165 s, so I left it. The limit on requests in flight now follows their latency, since a fixed
 one of 128 per node is 120,000 concurrent creations on 960 nodes. That is a precaution, and its gain is not measured.
 
+With 24 nodes on six machines, those with few shards started to fill them first. The slowest machine's creations then fell from 600 to 15 a second,
+and it needed 92 s to create and 22 s to fill. `prepare --step` lets all machines finish creating first.
+
 ## Clock uncertainty
 
 The old bound was the worst of all measurements. One stall of a loaded machine would have widened all its operations by that stall, and hidden stale
-reads. A slow measurement that agrees with the previous bound plus drift now leaves that bound in force.
+reads. A slow measurement that agrees with the previous bound plus drift is now ignored.
+
+On six virtual machines the bound still grew from about 1 ms to 25 ms in 10 minutes. I take that for a drift of 40 ppm, which the bound measured
+but did not correct. Each process now converts its times by interpolating between its measurements.
 
 ## Missing records
 
@@ -68,3 +74,6 @@ slots had replayed writes are left out, with the canaries if it ran their writer
 The winner of an election counts from the old leader's silence, but at most one promise's duration of that, so a loop that notices late undercounts.
 The coordinator therefore also sums the leaders of all nodes in each second of a failover. With 14 local nodes and 3,018 mostly idle shards, killing a region
 left 2,348 leaders after 1 s and 3,018 after 2 s. The nodes reported the same 670 elections, the longest after 1,750 ms. So idle shards are covered.
+
+On 24 nodes with capped links the two disagreed: the nodes reported at most 3,200 ms, but 327 of 50,018 shards had no leader after 5 s, and none after 6 s.
+A voter restarts its count whenever its quorum is unresponsive, which is the likely cause. The report therefore also has `last_election_ms`, on the coordinator's clock.

@@ -55,8 +55,12 @@ func newBenchPrepareCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	nodeNames := command.Flags().StringSlice("node", nil, "prepare only the slots of the nodes with these `names`, which are on this machine")
+	command.Flags().StringVar(&flags.options.PrepareStep, "step", "", "run only this `step`: create, or fill once all machines have created their shards (default both)")
 	command.Flags().BoolVar(&flags.options.ResumesPreload, "resume", false, "complete the shards of an interrupted attempt, instead of refusing them")
 	return flags.bindRole(command, nil, func(command *cobra.Command, workload *bench.Workload, target *bench.Target, _ []string) (err error) {
+		if step := flags.options.PrepareStep; step != "" && step != bench.CreateStep && step != bench.FillStep {
+			return fmt.Errorf("--step is %q: expected %s or %s", step, bench.CreateStep, bench.FillStep)
+		}
 		var share bench.Share
 		if command.Flags().Changed("node") {
 			if share, err = bench.FindNodeShare(command.Context(), target, *nodeNames); err != nil {

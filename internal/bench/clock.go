@@ -3,9 +3,11 @@ package bench
 import (
 	"context"
 	"fmt"
+	"sort"
 	"time"
 
 	"sunkv/internal/admin/api"
+	"sunkv/internal/history"
 )
 
 const (
@@ -72,34 +74,55 @@ func awaitClock(ctx context.Context, coordinator *api.Client) (clockEstimate, er
 	return best, context.Cause(ctx)
 }
 
-// clockTracker bounds the error of an estimate at any time since it was made.
+// clockTracker follows the drift of the local clock against the coordinator's.
 type clockTracker struct {
-	initial clockEstimate
-	// bound holds at boundAt, and maxBound at all times until then.
-	bound, maxBound time.Duration
-	boundAt         time.Time
+	// estimates is sorted by time. The times of a log count from the origin of the first.
+	estimates []clockEstimate
+	// uncertainty bounds the error of interpolating between any two consecutive estimates.
+	uncertainty time.Duration
 }
 
 func newClockTracker(initial clockEstimate) *clockTracker {
-	return &clockTracker{initial, initial.uncertainty, initial.uncertainty, initial.measuredAt}
+	return &clockTracker{estimates: []clockEstimate{initial}}
 }
 
-// addMeasurement keeps the previous bound, plus the drift since, if a slow measurement neither improves nor
-// contradicts it. One stall of the machine would otherwise widen every operation of the run, and hide violations.
+// addMeasurement ignores a slow measurement that neither improves nor contradicts the previous one. One stall of the
+// machine would otherwise widen every operation of the run, and hide violations.
 func (t *clockTracker) addMeasurement(current clockEstimate) {
-	if current.RunID != t.initial.RunID {
+	previous := t.estimates[len(t.estimates)-1]
+	if current.RunID != previous.RunID {
 		return
 	}
-	difference := current.origin.Sub(t.initial.origin).Abs()
-	t.advance(current.measuredAt)
-	if measured := difference + current.uncertainty; measured < t.bound || difference-current.uncertainty > t.bound {
-		t.bound, t.maxBound = measured, max(t.maxBound, measured)
+	maxDrift, change := computeMaxDrift(current.measuredAt.Sub(previous.measuredAt)), current.origin.Sub(previous.origin).Abs()
+	uncertainty := max(previous.uncertainty, current.uncertainty) + maxDrift/2
+	if change > previous.uncertainty+current.uncertainty+maxDrift {
+		uncertainty += change // A clock stepped at an unknown time in between.
+	} else if current.uncertainty >= previous.uncertainty+maxDrift {
+		return
 	}
+	t.estimates, t.uncertainty = append(t.estimates, current), max(t.uncertainty, uncertainty)
 }
 
-// advance returns the bound for all times until now.
-func (t *clockTracker) advance(now time.Time) time.Duration {
-	t.bound, t.boundAt = t.bound+computeMaxDrift(now.Sub(t.boundAt)), now
-	t.maxBound = max(t.maxBound, t.bound)
-	return t.maxBound
+// toCoordinatorOffset interpolates linearly, which keeps the order of a session's operations.
+func (t *clockTracker) toCoordinatorOffset(offset time.Duration) time.Duration {
+	instant := t.estimates[0].origin.Add(offset)
+	index := sort.Search(len(t.estimates), func(index int) bool { return t.estimates[index].measuredAt.After(instant) })
+	previous := &t.estimates[max(index-1, 0)]
+	if index == 0 || index == len(t.estimates) {
+		return instant.Sub(previous.origin)
+	}
+	next := &t.estimates[index]
+	fraction := float64(instant.Sub(previous.measuredAt)) / float64(next.measuredAt.Sub(previous.measuredAt))
+	return instant.Sub(previous.origin) - time.Duration(fraction*float64(next.origin.Sub(previous.origin)))
+}
+
+// correctLog returns a copy of log, which ended before end, with its times on the coordinator's clock.
+func (t *clockTracker) correctLog(log *history.Log, end time.Time) *history.Log {
+	last := t.estimates[len(t.estimates)-1]
+	corrected := &history.Log{Uncertainty: max(t.uncertainty, last.uncertainty+computeMaxDrift(end.Sub(last.measuredAt)))}
+	for operation := range log.All() {
+		operation.Call, operation.Return = t.toCoordinatorOffset(operation.Call), t.toCoordinatorOffset(operation.Return)
+		corrected.Add(operation)
+	}
+	return corrected
 }

@@ -136,7 +136,7 @@ func (l *remoteLoad) replayAndRecord(ctx context.Context, path string, options O
 	if err != nil {
 		return err
 	}
-	l.log.Uncertainty = tracker.advance(time.Now())
+	l.log = tracker.correctLog(l.log, time.Now())
 	record := l.finishRecord(l.clock.RunID)
 	record.SkippedRequestCount = int64(max(skippedCount-warmUpCount, 0))
 	if err := l.writeDiagnostics(options.DiagnosticsDirectory); err != nil {

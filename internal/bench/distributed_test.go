@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sunkv/internal/cluster"
+	"sunkv/internal/history"
 )
 
 func packTestWorkload(t *testing.T, w *Workload) *Workload {
@@ -131,9 +132,11 @@ func TestMissingRecordExcludesOnlyTheShardsThatItWrote(t *testing.T) {
 	w, options := packTestWorkload(t, loadTestWorkload(t, 1, mixedDemand+"2027-02-02T02:00:00Z,60,b,west,50,0\n", "")), newTestOptions()
 	mock := startMockCluster(t, w, nil)
 	mock.Nodes = slices.Repeat(mock.Nodes, 2)
-	for _, share := range listNodeShares(w) {
-		if err := Prepare(t.Context(), w, &mock.Target, share, options); err != nil {
-			t.Fatal(err)
+	for _, options.PrepareStep = range []string{CreateStep, FillStep} {
+		for _, share := range listNodeShares(w) {
+			if err := Prepare(t.Context(), w, &mock.Target, share, options); err != nil {
+				t.Fatal(err)
+			}
 		}
 	}
 	directory := runRoles(t, w, &mock.Target, listNodeShares(w), options)
@@ -201,7 +204,7 @@ func TestResumedPreloadWritesEachValueOnce(t *testing.T) {
 	defer c.close()
 	// These writes cover two of the four batches of shard a.
 	interrupted := preloader{client: c, windows: []*window{newWindow(1)}, wasCreatedBefore: []bool{false}}
-	if err := errors.Join(interrupted.createShard(t.Context(), 0), interrupted.writeBatch(t.Context(), 0, 0, 2*maxBatchValueCount+1)); err != nil {
+	if err := errors.Join(interrupted.createShard(t.Context(), 0), interrupted.writeBatch(t.Context(), 0, 0, 2*maxBatchValueCount)); err != nil {
 		t.Fatal(err)
 	}
 	options.ResumesPreload = true
@@ -210,14 +213,37 @@ func TestResumedPreloadWritesEachValueOnce(t *testing.T) {
 	}
 }
 
-func TestClockTrackerIgnoresOnlyConsistentSlowMeasurements(t *testing.T) {
-	origin := time.Now()
-	tracker := newClockTracker(clockEstimate{origin: origin, measuredAt: origin, uncertainty: time.Millisecond})
-	for index, step := range []struct{ shift, uncertainty, expected time.Duration }{{100, 200, 2}, {0, 1, 3}, {0, 500, 3}, {50, 10, 60}, {0, 1, 61}} {
-		now := origin.Add(time.Duration(index+1) * 10 * time.Second) // The clock drifts by up to 1 ms per step.
-		tracker.addMeasurement(clockEstimate{origin: origin.Add(step.shift * time.Millisecond), measuredAt: now, uncertainty: step.uncertainty * time.Millisecond})
-		if bound := tracker.advance(now); bound != step.expected*time.Millisecond {
-			t.Errorf("step %d: the bound is %v, expected %d ms", index, bound, step.expected)
+func TestClockTrackerCorrectsDriftWithinItsUncertainty(t *testing.T) {
+	const ms = time.Millisecond
+	for name, testCase := range map[string]struct {
+		findShift      func(offset time.Duration) time.Duration
+		maxUncertainty time.Duration
+	}{
+		"steady drift": {func(offset time.Duration) time.Duration { return offset / 12_000 }, 2 * ms},
+		"reversed drift": {func(offset time.Duration) time.Duration {
+			return (512*time.Second - (offset - 512*time.Second).Abs()) / 12_000
+		}, 2 * ms},
+		"step": {func(offset time.Duration) time.Duration { return offset / (602 * time.Second) * 80 * ms }, 700 * ms}, // A slow measurement reveals it.
+	} {
+		origin, log := time.Now(), &history.Log{}
+		tracker := newClockTracker(clockEstimate{origin: origin, measuredAt: origin, uncertainty: ms})
+		for second := range time.Duration(1000) {
+			offset := second * time.Second
+			log.Add(history.Operation{Call: offset, Return: offset, Value: uint64(offset)})
+			// Each measurement is wrong by its whole uncertainty, and every other one is slow.
+			if uncertainty := ms + second%2*300*ms; second%5 == 0 {
+				tracker.addMeasurement(clockEstimate{origin: origin.Add(testCase.findShift(offset) + uncertainty), measuredAt: origin.Add(offset), uncertainty: uncertainty})
+			}
+		}
+		corrected := tracker.correctLog(log, origin.Add(1000*time.Second))
+		if corrected.Uncertainty > testCase.maxUncertainty || corrected.Len() != log.Len() {
+			t.Errorf("%s: %d operations have an uncertainty of %v, expected at most %v", name, corrected.Len(), corrected.Uncertainty, testCase.maxUncertainty)
+		}
+		for operation := range corrected.All() {
+			expected := time.Duration(operation.Value) - testCase.findShift(time.Duration(operation.Value))
+			if (operation.Call-expected).Abs() > corrected.Uncertainty || operation.Return != operation.Call {
+				t.Fatalf("%s: %v is further than %v from %v", name, &operation, corrected.Uncertainty, expected)
+			}
 		}
 	}
 }

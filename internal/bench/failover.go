@@ -10,6 +10,9 @@ import (
 // failoverDuration is how long after the start of an outage the report describes each second.
 const failoverDuration = 30 * time.Second
 
+// maxHandoffMs is the time without a leader after which the nodes count a voter as overdue.
+const maxHandoffMs = 750
+
 // RequestSummary describes the requests that were scheduled in a part of a failover. Only FaultedErrorCount includes
 // faulted ones.
 type RequestSummary struct {
@@ -84,7 +87,10 @@ type Failover struct {
 	StartSeconds float64 `json:"start_seconds"`
 	RequestSummary
 	electionSummary
-	Seconds []FailoverSecond `json:"seconds"`
+	// LastElectionMs is the time from the start until the end of the last sample with an election that took longer than
+	// a handoff. Unlike MaxLeaderlessMs, it includes the time in which voters did not notice the outage or hear each other.
+	LastElectionMs int64            `json:"last_election_ms"`
+	Seconds        []FailoverSecond `json:"seconds"`
 }
 
 type failoverSecondID struct {
@@ -153,6 +159,9 @@ func listFailovers(w *Workload, observed *clusterRecord, requests map[failoverSe
 				failover.Seconds[second].Leadership = sampled.Leadership
 				failover.Seconds[second].electionSummary.merge(sampled.Elections)
 				failover.electionSummary.merge(sampled.Elections)
+				if sampled.Elections.MaxLeaderlessMs > maxHandoffMs {
+					failover.LastElectionMs = int64(1000 * (sampled.SampleEndSeconds - failover.StartSeconds))
+				}
 			}
 		}
 		failovers = append(failovers, failover)

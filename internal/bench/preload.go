@@ -41,15 +41,18 @@ type preloader struct {
 // node: under shared ones, all requests would end up waiting at the slowest node, and overload it.
 func preloadShards(ctx context.Context, c *client, share Share, parallelism int, options Options) error {
 	shardCount := len(c.workload.shards)
-	p := preloader{c, options.ResumesPreload, make([]*window, shardCount), make([]bool, shardCount)}
+	p := preloader{c, options.ResumesPreload, make([]*window, shardCount), slices.Repeat([]bool{options.ResumesPreload}, shardCount)}
 	queues := p.groupShardsByNode(share)
 	if len(queues) == 0 {
 		return nil
 	}
 	workerCount := max(min(64*parallelism, maxPreloadWorkerCount)/len(queues), 1)
-	p.assignWindows(queues, workerCount)
-	if err := runTaskQueues(ctx, options.Progress, "creating shards", queues, workerCount, p.createShard); err != nil {
-		return err
+	if options.PrepareStep != FillStep {
+		p.assignWindows(queues, workerCount)
+		err := runTaskQueues(ctx, options.Progress, "creating shards", queues, workerCount, p.createShard)
+		if err != nil || options.PrepareStep == CreateStep {
+			return err
+		}
 	}
 	for _, queue := range queues {
 		slices.SortStableFunc(queue, func(a, b uint32) int {
@@ -102,7 +105,7 @@ func (p *preloader) fillShard(ctx context.Context, shard uint32) error {
 	layout := &p.workload.shards[shard]
 	batchLength := min(max(maxBatchBytes/layout.valueBytes, 1), maxBatchValueCount)
 	valueCount := layout.stringCount + layout.entryCount
-	for first := 1; first < valueCount; first += batchLength {
+	for first := 0; first < valueCount; first += batchLength {
 		if err := p.writeBatch(ctx, shard, first, min(first+batchLength, valueCount)); err != nil {
 			return err
 		}

@@ -21,6 +21,14 @@ const (
 	importChunkRows = 50_000
 )
 
+// The steps of Prepare. Shares that fill their shards slow down the creations of the others, so on many machines all
+// shares finish the first step before any starts the second.
+const (
+	CreateStep = "create"
+	// FillStep is everything after the creation. It also creates any shard that is still missing.
+	FillStep = "fill"
+)
+
 // Prepare brings a share of a cluster to the state of replay_start: it preloads the shards, pins the canaries, and
 // imports the history and the hints. The scenario's clock stands still meanwhile, so none of this counts as demand.
 // The share is everything, or comes from FindNodeShare.
@@ -40,6 +48,10 @@ func Prepare(ctx context.Context, w *Workload, target *Target, share Share, opti
 	}
 	if err := preloadShards(ctx, c, share, target.estimateCoreCount(), options); err != nil {
 		return err
+	}
+	if options.PrepareStep == CreateStep {
+		options.Progress.Printf("created")
+		return nil
 	}
 	canaries := slices.DeleteFunc(slices.Clone(w.listCanaries()), func(canary shardLayout) bool { return !share.includes(w.Regions[canary.homeRegion], &canary) })
 	err = runTasks(ctx, options.Progress, "pinning canaries", canaries, len(canaries), func(ctx context.Context, canary shardLayout) error {

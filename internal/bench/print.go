@@ -95,11 +95,12 @@ func (r *Report) Print(output io.Writer) error {
 
 func (r *Report) printFailovers(table io.Writer) {
 	if len(r.Failovers) > 0 {
-		fmt.Fprintln(table, "\noutage of\treplay time\telections\tmax_leaderless_ms\tled at the end\tother requests\tfailed\tlast_failure_ms\tmax_latency_ms")
+		fmt.Fprintln(table, "\noutage of\treplay time\telections\tmax_leaderless_ms\tlast_election_ms\tled at the end\toverdue voters\tother requests\tfailed\tlast_failure_ms\tmax_latency_ms")
 	}
 	for _, failover := range r.Failovers {
-		fmt.Fprintf(table, "%s\t%.1f s\t%d\t%d\t%d of %d\t%d\t%d\t%d\t%d\n", failover.Target, failover.StartSeconds, failover.ElectionCount,
-			failover.MaxLeaderlessMs, failover.Seconds[len(failover.Seconds)-1].LeaderCount, r.Check.ShardCount,
+		last := failover.Seconds[len(failover.Seconds)-1]
+		fmt.Fprintf(table, "%s\t%.1f s\t%d\t%d\t%d\t%d of %d\t%d\t%d\t%d\t%d\t%d\n", failover.Target, failover.StartSeconds, failover.ElectionCount,
+			failover.MaxLeaderlessMs, failover.LastElectionMs, last.LeaderCount, r.Check.ShardCount, last.OverdueVoterCount,
 			failover.RequestCount, failover.ErrorCount, failover.LastFailureMs, failover.MaxLatencyMs)
 	}
 }

@@ -35,7 +35,9 @@ type Options struct {
 	CheckedShardCount int
 	// ResumesPreload makes Prepare complete the shards that exist, instead of refusing them.
 	ResumesPreload bool
-	Progress       *Progress
+	// PrepareStep limits Prepare to CreateStep or FillStep. If it is empty, Prepare runs both.
+	PrepareStep string
+	Progress    *Progress
 }
 
 // loadRecord is a load generator's result, without its history.
