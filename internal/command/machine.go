@@ -103,7 +103,7 @@ func (e *execution) runPayload(payload []byte) {
 		e.runBatch(body)
 	case payloadMaintenance:
 		if e.requireTxn() && e.runMaintenance(body) {
-			e.replyOK()
+			e.reply = resp.AppendOK(e.reply)
 		}
 	default:
 		e.replyError(errMalformedPayload)
