@@ -156,7 +156,8 @@ func (c *Core) createHost() (err error) {
 			Loop:          config.Loop, Network: config.Network, Engine: config.Engine, Liveness: c.Liveness, Self: config.Self,
 			Copier: c.Staging, Guard: c.Guard, SelectMachine: c.selectMachine, Logger: config.Logger,
 			MaxLogEntryCount: config.MaxLogEntryCount, MaxLogBytes: config.MaxLogBytes,
-			HasMissedFence: func() bool { return c.Lifecycle.HasMissedFence() },
+			CountRegionNodes: func() int { return len(cluster.ListRegionNodes(c.Topology, config.Self.Region)) },
+			HasMissedFence:   func() bool { return c.Lifecycle.HasMissedFence() },
 		})
 	}
 	return err

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"math"
 	"time"
 
 	"sunkv/internal/eventloop"
@@ -12,6 +13,11 @@ import (
 const (
 	campaignBatchCount = 128
 	campaignInterval   = 2 * time.Millisecond
+	// campaignLinkBytes is what each of those elections takes of the node's share of a link. An election sends about
+	// half as much each way, which leaves the rest to requests and heartbeats.
+	campaignLinkBytes = 192
+	// minCampaignsPerSecond bounds the effect of a link_mbit_s that is far too low.
+	minCampaignsPerSecond = 100
 )
 
 // campaignQueue holds the groups that wait for a permit to campaign, in order of arrival.
@@ -38,12 +44,24 @@ func (h *Host) queueCampaign(g *group) {
 	}
 }
 
+// computeCampaignPace returns the size of a batch and the time to the next one.
+func (h *Host) computeCampaignPace() (batchCount int, interval time.Duration) {
+	bytesPerSecond := h.config.ReadLinkMbitS() * 1e6 / 8 / float64(max(h.config.CountRegionNodes(), 1))
+	if bytesPerSecond <= 0 {
+		return campaignBatchCount, campaignInterval
+	}
+	campaignsPerSecond := max(bytesPerSecond/campaignLinkBytes, minCampaignsPerSecond)
+	count := min(math.Ceil(campaignsPerSecond*campaignInterval.Seconds()), campaignBatchCount)
+	return int(count), max(time.Duration(count/campaignsPerSecond*float64(time.Second)), campaignInterval)
+}
+
 // permitCampaigns starts one batch. A group that has found a leader meanwhile does not count against it.
 func (h *Host) permitCampaigns() {
 	h.readClock()
 	q, permittedCount := &h.campaigns, 0
+	batchCount, interval := h.computeCampaignPace()
 	for _, groups := range []*[]*group{&q.active, &q.idle} {
-		for len(*groups) > 0 && permittedCount < campaignBatchCount {
+		for len(*groups) > 0 && permittedCount < batchCount {
 			g := (*groups)[0]
 			*groups, g.isInCampaignQueue = (*groups)[1:], false
 			if g.PermitCampaign() {
@@ -55,7 +73,7 @@ func (h *Host) permitCampaigns() {
 			*groups = nil
 		}
 	}
-	if q.nextBatchAt = h.env.Now.Add(campaignInterval); !q.isEmpty() {
-		q.timer.Reset(campaignInterval)
+	if q.nextBatchAt = h.env.Now.Add(interval); !q.isEmpty() {
+		q.timer.Reset(interval)
 	}
 }

@@ -38,7 +38,9 @@ type Config struct {
 	SelectMachine func(shardName string) kv.StateMachine
 	// ReadLinkMbitS returns the capacity of the links between regions, or 0 if it is unknown.
 	ReadLinkMbitS func() float64
-	Logger        *slog.Logger
+	// CountRegionNodes returns the number of nodes that share the links of this node's region.
+	CountRegionNodes func() int
+	Logger           *slog.Logger
 	// HasMissedFence, if set, reports that some shard may have been replaced while this node was down. Replicas of user
 	// shards stay out of service meanwhile. Call CheckClearance when it has become false.
 	HasMissedFence func() bool

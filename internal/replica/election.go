@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -38,6 +39,8 @@ const (
 	permitNone campaignPermit = iota
 	permitRequested
 	permitGranted
+	// permitReturned means that congestion kept the replica from using its permit. It asks again when that has ended.
+	permitReturned
 )
 
 // election is the state of a replica that does not lead.
@@ -49,9 +52,11 @@ type election struct {
 	termSince      mono.Time
 	campaignAt     mono.Time
 	permit         campaignPermit
-	lastCampaign   mono.Time
-	lastInquiry    mono.Time
-	deferUntil     mono.Time
+	// firstPermitAt is when the replica could first campaign. Permits are paced, so that can be long after leaderlessSince.
+	firstPermitAt mono.Time
+	lastCampaign  mono.Time
+	lastInquiry   mono.Time
+	deferUntil    mono.Time
 	// successorUntil is how long the candidate of a handoff is reported as the leader.
 	successorUntil mono.Time
 	// isFirst marks the voter that starts a new shard's first election.
@@ -60,6 +65,11 @@ type election struct {
 	yieldsToFirst bool
 	// wonAfter is set while the replica leads: the time from electableSince to its victory.
 	wonAfter time.Duration
+}
+
+// isInTieBreak reports whether rule 22 applies. The wait for the first permit does not count against its period.
+func (e *election) isInTieBreak(now mono.Time) bool {
+	return e.firstPermitAt == 0 && e.permit == permitRequested || now.Sub(max(e.leaderlessSince, e.termSince, e.firstPermitAt)) < tieBreakDuration
 }
 
 // votingStart returns when the promises of this node's previous boot have certainly expired (rule 3).
@@ -131,9 +141,9 @@ func (r *Replica) processElection() {
 	if r.election.successorUntil != 0 {
 		r.hasReached(r.election.successorUntil)
 	}
-	r.inquire()
 	if !r.isVoter() || !r.hasResponsiveQuorum() {
 		r.election.electableSince = 0
+		r.inquire()
 		return
 	}
 	if r.election.electableSince == 0 {
@@ -141,6 +151,9 @@ func (r *Replica) processElection() {
 	}
 	if r.isCampaignDue() {
 		r.campaign()
+	}
+	if r.election.permit == permitNone {
+		r.inquire()
 	}
 }
 
@@ -173,14 +186,22 @@ func (r *Replica) isCampaignDue() bool {
 	if r.io.isInstalling || r.io.pendingWriteCount > 0 || !r.hasReached(max(e.campaignAt, e.deferUntil, r.votingStart())) {
 		return false
 	}
-	if e.permit != permitGranted && !r.hasWaitingRequest() {
+	// One voter whose queues are clear is reason enough: the other may be unable to receive.
+	switch {
+	case r.hasWaitingRequest():
+	case !r.hasResponsiveVoter(func(node cluster.NodeID) bool { return !r.mustYield(node) }):
+		e.permit = permitReturned
+		return false
+	case e.permit != permitGranted:
 		e.permit = permitRequested
 		return false
 	}
-	// One voter whose queues are clear is reason enough: the other may be unable to receive.
+	return r.hasResponsiveVoter(func(node cluster.NodeID) bool { return r.isRetryDue(node, e.lastCampaign, 0) })
+}
+
+func (r *Replica) hasResponsiveVoter(matches func(cluster.NodeID) bool) bool {
 	return slices.ContainsFunc(r.peers, func(peer *peerState) bool {
-		return r.state.Config.FindReplica(peer.Replica).IsVoter() && !r.mustYield(peer.Node) &&
-			r.isRetryDue(peer.Node, e.lastCampaign, 0)
+		return r.state.Config.FindReplica(peer.Replica).IsVoter() && r.env.Liveness.IsResponsive(peer.Node) && matches(peer.Node)
 	})
 }
 
@@ -190,6 +211,7 @@ func (r *Replica) NeedsCampaignPermit() bool { return r.election.permit == permi
 // PermitCampaign reports whether the replica still needs a permit. If so, Process must run again.
 func (r *Replica) PermitCampaign() bool {
 	e := &r.election
+	e.firstPermitAt = cmp.Or(e.firstPermitAt, r.env.Now)
 	if !r.NeedsCampaignPermit() || r.env.Now < max(e.campaignAt, e.deferUntil) {
 		e.permit = permitNone
 		return false
@@ -206,9 +228,9 @@ func (r *Replica) isUnableToLead(node cluster.NodeID) bool {
 
 func (r *Replica) campaign() {
 	e, now := &r.election, r.env.Now
+	e.firstPermitAt, e.lastCampaign, e.permit = cmp.Or(e.firstPermitAt, now), now, permitNone
 	// After a long time without success, attempts slow down to about one a second.
-	backoff := min(max(now.Sub(e.electableSince)-tieBreakDuration, 0)/4, time.Second)
-	e.lastCampaign, e.permit = now, permitNone
+	backoff := min(max(now.Sub(max(e.electableSince, e.firstPermitAt))-tieBreakDuration, 0)/4, time.Second)
 	e.campaignAt = now.Add(r.drawDuration(minCampaignInterval, maxCampaignInterval) + backoff)
 	switch {
 	case r.env.Liveness.IsApplyStalled():
@@ -250,7 +272,7 @@ func (r *Replica) stepVoteRequest(from lease.Peer, message *Message) {
 		return
 	}
 	// Rule 22.
-	if r.leader == raft.None && now.Sub(max(e.leaderlessSince, e.termSince)) < tieBreakDuration && message.Term > r.term {
+	if r.leader == raft.None && e.isInTieBreak(now) && message.Term > r.term {
 		isEqual := message.LogTerm == r.lastTerm && message.Index == r.lastIndex
 		if isEqual && r.role == raft.StatePreCandidate && message.Kind == Kind_KIND_PRE_VOTE && from.Replica > r.id {
 			return

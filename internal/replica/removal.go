@@ -26,7 +26,7 @@ func (r *Replica) inquire() {
 		// A voter that campaigns learns of its removal from the replies. In a mass failover, inquiries would double the messages.
 		waited = max(waited, tieBreakDuration)
 	}
-	if !r.hasReached(max(e.lastInquiry, e.leaderlessSince).Add(min(max(waited, minInquiryInterval), maxInquiryInterval))) {
+	if !r.hasReached(max(e.lastInquiry, e.leaderlessSince, e.firstPermitAt).Add(min(max(waited, minInquiryInterval), maxInquiryInterval))) {
 		return
 	}
 	e.lastInquiry = r.env.Now

@@ -73,7 +73,7 @@ var mutations = []mutation{
 	{"20_release", "TestDemotedLeaderGetsSuccessor", outage, []patch{{"replica/lease.go", "func (r *Replica) dropAllGrants() {", "func (r *Replica) dropAllGrants() { return"}}},
 	{"21_delay", "TestDeposedLeaderDoesNotCampaignAgainstItsSuccessor", needlessWork, []patch{{"replica/election.go", "r.drawDuration(minElectionTimeout, maxElectionTimeout)", "0"}}},
 	{"22_tie_break", "TestLeaderCrashCausesOneElection", needlessWork, []patch{
-		{"replica/election.go", "< tieBreakDuration && ", "< 0 && "}, {"replica/election.go", "return rankDelay", "return 0"},
+		{"replica/election.go", "e.isInTieBreak(now)", "false"}, {"replica/election.go", "return rankDelay", "return 0"},
 	}},
 	{"23_commit_hint", "TestVoterLearnsOfCommittedSwapFromRefusal", outage, []patch{{"replica/election.go", "hintIndex > r.commit", "false"}}},
 	{"23_hint_in_request", "TestLeaderIsElectedWhereverMembersStopInSwap", outage, []patch{{"replica/step.go", "message.Kind == Kind_KIND_PRE_VOTE || message.Reject", "message.Reject"}}},
