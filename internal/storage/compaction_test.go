@@ -1,10 +1,12 @@
 package storage
 
 import (
+	"errors"
 	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"sunkv/internal/testwait"
 )
@@ -31,5 +33,27 @@ func TestFlushStartsTheCompactionsThatBecameAllowed(t *testing.T) {
 		store.allowedCount.Store(allowedCount)
 		scheduler.UpdateGetAllowedWithoutPermission()
 		testwait.Until(t, "the allowed compactions run", func() bool { return store.runningCount.Load() == allowedCount })
+	}
+}
+
+// Each table overlaps only its neighbors, so it adds a sublevel but no depth, and Pebble compacts nothing.
+func TestSublevelsThatNoCompactionRemovesAreNoOverload(t *testing.T) {
+	engine, err := OpenPebble("store", Options{FileSystem: vfs.NewMem()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer engine.Close()
+	db := engine.(*bufferedEngine).base.db
+	for index := range byte(2 * overloadSublevelCount) {
+		first, last := []byte{0xff, index}, []byte{0xff, index + 1}
+		if err := errors.Join(db.Set(first, nil, nil), db.Set(last, nil, nil), db.Flush()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if count := db.Metrics().Levels[0].Sublevels; count < overloadSublevelCount {
+		t.Fatalf("level 0 has %d sublevels: expected at least %d", count, overloadSublevelCount)
+	}
+	if IsOverloaded(engine) {
+		t.Error("an idle store counts as overloaded")
 	}
 }

@@ -219,7 +219,13 @@ type pebbleEngine struct {
 // IsOverloaded reports whether the engine's compactions lag, so that writes which can wait should. It can block briefly.
 func IsOverloaded(engine Engine) bool {
 	store, ok := engine.(*bufferedEngine)
-	return ok && store.base.db.Metrics().Levels[0].Sublevels >= overloadSublevelCount
+	if !ok {
+		return false
+	}
+	// Pebble compacts by the overlap at any one key, which can be far below the number of sublevels. If it runs no
+	// compaction, waiting changes nothing.
+	metrics := store.base.db.Metrics()
+	return metrics.Levels[0].Sublevels >= overloadSublevelCount && metrics.Compact.NumInProgress > 0
 }
 
 func (e *pebbleEngine) Get(key, buffer []byte) ([]byte, bool, error) {
