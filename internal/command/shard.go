@@ -43,12 +43,16 @@ func FindShardName(key []byte) string {
 // shardNames is a direct-mapped cache of valid names, so that a request for a recent shard allocates no string.
 var shardNames [1 << 16]atomic.Pointer[string]
 
+func findNameSlot(tag []byte) *atomic.Pointer[string] {
+	return &shardNames[xxhash.Sum64(tag)%uint64(len(shardNames))]
+}
+
 // internShardName validates a hash tag and returns it as a string. A nil tag is DefaultShard.
 func internShardName(tag []byte) (string, error) {
 	if tag == nil {
 		return DefaultShard, nil
 	}
-	entry := &shardNames[xxhash.Sum64(tag)%uint64(len(shardNames))]
+	entry := findNameSlot(tag)
 	if cached := entry.Load(); cached != nil && *cached == string(tag) {
 		return *cached, nil
 	}

@@ -32,6 +32,13 @@ func (p *Plan[T]) Queue(loader *Loader, root *T) {
 	}
 }
 
+var bytesReference reference
+
+// QueueBytes adds the start of data to the next Run.
+func (l *Loader) QueueBytes(data []byte) {
+	l.regions = append(l.regions, region{unsafe.Pointer(unsafe.SliceData(data)), uintptr(min(len(data), maxSliceBytes)), &bytesReference})
+}
+
 // Run loads the queued roots and what their plans reach.
 func (l *Loader) Run() {
 	if len(l.regions) >= minRootCount {
@@ -72,7 +79,8 @@ func (r *reference) appendRegions(regions []region, parent region) []region {
 		field := unsafe.Add(parent.start, offset)
 		target := region{*(*unsafe.Pointer)(field), r.elementBytes, r}
 		if r.isSlice {
-			if target.sizeBytes *= uintptr(len(*(*[]struct{})(field))); target.sizeBytes > maxSliceBytes {
+			// The header of a slice starts like that of a string.
+			if target.sizeBytes *= uintptr(len(*(*string)(field))); target.sizeBytes > maxSliceBytes {
 				target.sizeBytes = maxSliceBytes - maxSliceBytes%r.elementBytes
 			}
 		}

@@ -8,7 +8,7 @@ import (
 	"strings"
 )
 
-// reference is a pointer or a slice at offset within an object, and the references within its elements.
+// reference is a pointer, a slice or a string at offset within an object, and the references within its elements.
 type reference struct {
 	offset, elementBytes uintptr
 	isSlice              bool
@@ -34,6 +34,8 @@ func (r *reference) addPath(valueType reflect.Type, offset uintptr, names []stri
 	switch kind := valueType.Kind(); {
 	case kind == reflect.Pointer || kind == reflect.Slice:
 		r.ensureChild(valueType, offset).addPath(valueType.Elem(), 0, names)
+	case kind == reflect.String:
+		r.ensureChild(reflect.TypeFor[[]byte](), offset)
 	case len(names) == 0:
 	case names[0] != "*":
 		field, found := valueType.FieldByName(names[0])

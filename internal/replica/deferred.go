@@ -6,7 +6,7 @@ import (
 )
 
 // deferredInput is what the Raft library has not been told yet. Its state is rarely in the CPU's cache, so an input
-// that can cause no output waits for the next call. The library still gets all inputs in their order.
+// that can cause no output waits for the next call. It precedes that call, so the library behaves as without the delay.
 type deferredInput struct {
 	// responses are those of durable writes to this replica itself.
 	responses []*raftpb.Message

@@ -6,6 +6,7 @@ import (
 
 	"sunkv/internal/kv"
 	"sunkv/internal/lease"
+	"sunkv/internal/liveness"
 	"sunkv/internal/mono"
 	"sunkv/internal/shard"
 )
@@ -15,7 +16,9 @@ type View struct {
 	// Stamp is the stamp of the last applied entry.
 	Stamp int64
 
-	lease        lease.Lease
+	lease lease.Lease
+	// soleSupport is nil, or makes lease valid by itself. It saves a read two cache misses.
+	soleSupport  *liveness.Support
 	unapplied    []*entry
 	appliedIndex uint64
 	// visibleLimit is the highest index that any replica may have applied.
@@ -41,7 +44,7 @@ func (g *Gate) View() View {
 func (g *Gate) Admit(clock mono.Clock, keys kv.Keys) (view View, now mono.Time, isAdmitted bool) {
 	view = g.View()
 	now = clock.Now()
-	return view, now, view.findWaitIndex(keys) == 0 && view.lease.IsValid(now)
+	return view, now, view.findWaitIndex(keys) == 0 && (view.soleSupport != nil && view.soleSupport.IsValid(now) || view.lease.IsValid(now))
 }
 
 // findWaitIndex implements rule 12. It returns 0 if a read of keys need not wait.
@@ -79,6 +82,9 @@ func (r *Replica) buildView() View {
 	}
 	if r.summary.phase != shard.Phase_PHASE_SERVING {
 		view.lease = nil
+	}
+	if len(view.lease) > 0 && len(view.lease[0]) == 1 {
+		view.soleSupport = view.lease[0][0]
 	}
 	if r.leadership != nil && r.commit >= r.leadership.firstIndex {
 		view.visibleLimit = r.commit

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"sunkv/internal/cluster"
+	"sunkv/internal/cpucache"
 	"sunkv/internal/eventloop"
 	"sunkv/internal/kv"
 	"sunkv/internal/liveness"
@@ -75,7 +76,7 @@ type Stats struct {
 	PendingCount int
 }
 
-// Router is a node's kv.Executor. Except for TryRead and Submit, its methods must be called on the event loop.
+// Router is a node's kv.Executor. Except for TryRead, PreloadReads and Submit, its methods must be called on the event loop.
 type Router struct {
 	config  Config
 	loop    eventloop.Loop
@@ -144,6 +145,13 @@ func (r *Router) TryRead(request *kv.Request, buffer []byte) (result []byte, ok 
 		r.config.Demand.ObserveRequest(request.Shard, false, true)
 	}
 	return result, ok
+}
+
+// PreloadReads implements kv.ReadPreloader.
+func (r *Router) PreloadReads(loader *cpucache.Loader, hints []kv.ReadHint) {
+	if host, ok := r.config.Host.(kv.ReadPreloader); ok {
+		host.PreloadReads(loader, hints)
+	}
 }
 
 // Submit implements kv.Executor.

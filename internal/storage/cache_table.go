@@ -40,8 +40,10 @@ type partition struct {
 // cacheTable is a concurrent hash table of bounded size, outside the garbage-collected heap. It evicts the oldest
 // entries first. A lookup touches one cache line of the index, and then the entry.
 type cacheTable struct {
-	mapping []byte
-	rings   []byte
+	// mappingMutex keeps mapping valid for those who hold no lock of a partition.
+	mappingMutex sync.RWMutex
+	mapping      []byte
+	rings        []byte
 	// ringBytes is the size of each partition's ring.
 	ringBytes  uint64
 	partitions [partitionCount]partition
@@ -183,6 +185,8 @@ func (t *cacheTable) deleteAll() { t.updatePartitions(func(p *partition) { p.tai
 
 // close releases the memory. Later lookups miss.
 func (t *cacheTable) close() error {
+	t.mappingMutex.Lock()
+	defer t.mappingMutex.Unlock()
 	t.updatePartitions(func(p *partition) { p.sets = nil })
 	mapping := t.mapping
 	t.mapping = nil
