@@ -30,15 +30,15 @@ type requestCounts struct{ reads, forwardedReads, writes uint32 }
 // counterStripe is padded to a cache line.
 type counterStripe struct {
 	mutex  sync.Mutex
-	counts map[string]requestCounts
-	_      [48]byte
+	counts countTable
+	_      [24]byte
 }
 
 // counter collects requests from all goroutines until the event loop takes them.
 type counter struct {
 	stripes [stripeCount]counterStripe
 	// taken belongs to the event loop.
-	taken map[string]requestCounts
+	taken countTable
 	// hasLocal and hasForwarded report that a collection is scheduled with the respective delay.
 	hasLocal, hasForwarded atomic.Bool
 }
@@ -49,7 +49,8 @@ func (s *Service) ObserveRequest(shardName string, isWrite, isLocal bool) {
 	if cluster.IsSystemShard(shardName) {
 		return
 	}
-	s.counter.stripes[xxhash.Sum64String(shardName)%stripeCount].add(shardName, isWrite, isLocal)
+	hash := xxhash.Sum64String(shardName)
+	s.counter.stripes[hash%stripeCount].add(hash/stripeCount, shardName, isWrite, isLocal)
 	if !isLocal && !isWrite {
 		if !s.counter.hasForwarded.Load() && s.counter.hasForwarded.CompareAndSwap(false, true) {
 			s.config.Loop.Post(func() { s.forwardedTimer.Reset(forwardedCollectDelay) })
@@ -73,13 +74,11 @@ func (s *Service) collectPeriodically() {
 	}
 }
 
-func (c *counterStripe) add(shardName string, isWrite, isLocal bool) {
+func (c *counterStripe) add(hash uint64, shardName string, isWrite, isLocal bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	counts, isKnown := c.counts[shardName]
-	if c.counts == nil {
-		c.counts = make(map[string]requestCounts)
-	} else if !isKnown && len(c.counts) >= maxShardsPerStripe {
+	counts := c.counts.ensureCounts(hash, shardName)
+	if counts == nil {
 		return
 	}
 	if isWrite {
@@ -87,11 +86,10 @@ func (c *counterStripe) add(shardName string, isWrite, isLocal bool) {
 	} else if counts.reads++; !isLocal {
 		counts.forwardedReads++
 	}
-	c.counts[shardName] = counts
 }
 
-// take returns the counts so far, and continues with empty, which may be nil.
-func (c *counterStripe) take(empty map[string]requestCounts) map[string]requestCounts {
+// take returns the counts so far, and continues with empty.
+func (c *counterStripe) take(empty countTable) countTable {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	counts := c.counts
@@ -99,15 +97,12 @@ func (c *counterStripe) take(empty map[string]requestCounts) map[string]requestC
 	return counts
 }
 
-// takeStripe returns the counts of one stripe, which are valid until the next call. Their map is then reused, because a
+// takeStripe returns the counts of one stripe, which are valid until the next call. Their table is then reused, because a
 // read that allocates can be made to assist the garbage collector.
-func (c *counter) takeStripe(index int) map[string]requestCounts {
-	if len(c.taken) > maxReusedShardCount {
-		c.taken = nil
-	}
-	clear(c.taken)
+func (c *counter) takeStripe(index int) []countSlot {
+	c.taken.reset()
 	c.taken = c.stripes[index].take(c.taken)
-	return c.taken
+	return c.taken.sortSlots()
 }
 
 // collectCounts records the counts of this node's slots, and passes the others to their owners. While a scenario's
@@ -121,9 +116,9 @@ func (s *Service) collectCounts() {
 		if !isRunning || len(counts) == 0 {
 			continue
 		}
-		for _, name := range slices.Sorted(maps.Keys(counts)) {
-			count, owner := counts[name], s.findOwner(s.self.Region, name)
-			s.countRequests(&count)
+		for _, count := range counts {
+			name, owner := count.name, s.findOwner(s.self.Region, count.name)
+			s.countRequests(&count.requestCounts)
 			if owner == s.self.ID {
 				s.recordRequests(name, now, count.reads, count.writes)
 				continue
