@@ -1,0 +1,25 @@
+package multiraft_test
+
+import (
+	"testing"
+	"time"
+
+	"sunkv/internal/command"
+	"sunkv/internal/coretest"
+	"sunkv/internal/cpucache"
+	"sunkv/internal/kv"
+	"sunkv/internal/storage"
+)
+
+func TestReadHintsNameTheRecordsOfTheirKeys(t *testing.T) {
+	c := coretest.Start(t, coretest.Options{})
+	tokyo := c.Node("tokyo")
+	id := c.CreateShard(tokyo, "s")
+	c.RunFor(time.Second)
+	var loader cpucache.Loader
+	hints := command.BuildReadHints(&loader, nil, [][]byte{[]byte("{s}seed"), []byte("{absent}key"), []byte("untagged"), nil})
+	tokyo.Executor.(kv.ReadPreloader).PreloadReads(&loader, hints)
+	if _, found := storage.NewShardReader(tokyo.Engine, uint64(id)).Get(hints[0].Key); hints[0].Shard != "s" || !found {
+		t.Errorf("the hint %q names no record of shard s", hints[0])
+	}
+}
