@@ -66,14 +66,12 @@ func (g *generator) replay(ctx context.Context) error {
 	}
 	defer g.inFlight.Wait()
 	g.startProbes(ctx)
-	senders := senderPool{send: g.sendRequest, running: &g.inFlight, requests: make(chan *request)}
-	defer close(senders.requests)
 	for index := range g.plan.requests {
 		scheduled := &g.plan.requests[index]
 		if err := sleepPrecisely(ctx, g.origin.Add(scheduled.scheduled)); err != nil {
 			return err
 		}
-		senders.startRequest(scheduled)
+		g.inFlight.Go(func() { g.sendRequest(scheduled) })
 	}
 	return sleepUntil(ctx, g.origin.Add(g.workload.ReplayDuration()))
 }
