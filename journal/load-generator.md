@@ -23,6 +23,26 @@ for the tail, which was the wait for a core. Spinning was not tried: it takes on
 So the generator reports its own lag, and names it as the cause when a read was fast once sent. That mattered at once. The first run
 of `small` had 3.7% slow arrival reads, of which 87% were lag or local delay on the busy machine. Only 0.43% of arrival reads were remote.
 
+## Wake-ups
+
+Beside a node, the generator's processor time is taken from the node. `select` blocks a thread, so each request woke the runtime's monitor
+thread and a second processor. Each row below adds one change. The generator sent reads for 4 s to a stub server on loopback, on 4 shared cores
+of a virtual machine. The figures are three alternating runs from `getrusage`, with a throwaway test.
+
+| | µs per request at 1,000/s | at 3,500/s | Context switches per request, 1,000/s and 3,500/s | Median lag at 3,500/s |
+| --- | --- | --- | --- | --- |
+| `select` | 298, 325, 371 | 183, 181, 185 | 6.2, 3.9 | 172 µs |
+| A timerfd in Go's poller, and one processor for a node's share | 226, 227, 242 | 129, 136, 132 | 3.9, 2.4 | 79 µs |
+| **Socket calls that do not tell the scheduler** | 152, 132, 156 | 82, 79, 87 | 1.5, 1.1 | 76 µs |
+| Reused goroutines | 130, 119, 165 | 78, 81, 90 | 1.4, 1.0 | 84 µs |
+
+The two changes of the second row were not timed apart. The lag's p99 was between 0.2 and 4.4 ms, without a pattern.
+Stack growth was 12% of a profile, but reusing goroutines gained nothing above the noise, so it was removed. The largest remaining part is
+the `write` call, which on loopback includes delivery and the server's wake-up.
+
+Not built: sending once per millisecond, which would add to every latency and hand the node batches that real clients do not send.
+A stalled node still costs a new connection per waiting request; each now saves the system calls for keep-alive, and is kept for the next stall.
+
 ## Client
 
 go-redis was not measured. The checker must know whether a failed write left the client, and the generator must control retries,
