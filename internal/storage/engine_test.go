@@ -193,14 +193,16 @@ func TestEmptySyncedBatchSyncsEarlierOnes(t *testing.T) {
 	}
 }
 
-func TestNewerFormatIsRefused(t *testing.T) {
-	fileSystem := vfs.NewMem()
-	engine := openTestStore(t, "store", fileSystem)
-	put(t, engine, string(formatVersionKey), "2", true)
-	engine.NewSnapshot()
-	check(t, engine.Close())
-	if _, err := OpenPebble("store", Options{FileSystem: fileSystem}); err == nil || !strings.Contains(err.Error(), `format version is "2"`) {
-		t.Errorf("OpenPebble returned %v", err)
+func TestOtherFormatIsRefused(t *testing.T) {
+	for _, version := range []string{fmt.Sprint(FormatVersion - 1), fmt.Sprint(FormatVersion + 1)} {
+		fileSystem := vfs.NewMem()
+		engine := openTestStore(t, "store", fileSystem)
+		put(t, engine, string(formatVersionKey), version, true)
+		engine.NewSnapshot()
+		check(t, engine.Close())
+		if _, err := OpenPebble("store", Options{FileSystem: fileSystem}); err == nil || !strings.Contains(err.Error(), fmt.Sprintf("format version is %q", version)) {
+			t.Errorf("OpenPebble returned %v for version %s", err, version)
+		}
 	}
 }
 

@@ -18,7 +18,7 @@ import (
 
 const (
 	// FormatVersion is the version of the stored format that this program reads and writes.
-	FormatVersion = 1
+	FormatVersion = 2
 	// DefaultCacheBytes is the default of Options.CacheBytes.
 	DefaultCacheBytes = 512 << 20
 
@@ -89,7 +89,8 @@ func checkFormatVersion(engine Engine) error {
 		batch.Put(formatVersionKey, []byte(expected))
 		return batch.Commit(true)
 	case string(stored) != expected:
-		return fmt.Errorf("its format version is %q and this program supports version %s: run the newer sunkv that wrote it", stored, expected)
+		return fmt.Errorf("its format version is %q and this program supports only version %s: "+
+			"run the sunkv that wrote it, and move the data with a backup", stored, expected)
 	}
 	return nil
 }

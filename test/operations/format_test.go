@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	storedClusterPath = "testdata/cluster-v1.zip"
+	storedClusterPath = "testdata/cluster-v2.zip"
 	storedBackupPath  = "testdata/v1.backup"
 )
 
