@@ -92,3 +92,37 @@ The rows had different shares of the machine, so their times do not compare. The
 The version with both fixes was not run on 3 cores.
 
 A pause no longer ends leases, so the test no longer covers their loss everywhere at once. `TestAllLinksFail` does, with the same load and limits: it cuts all regions off for 3 s.
+
+## On capped links
+
+**Problem.** On 24 nodes with 3,350 leaders and 1.22 Mbit/s per node, a region was killed, and requested shards were unavailable for up to 6.4 s. Nodes started 64,000 elections a second whatever the link
+carried. In virtual time the same density can collapse: the queue outlasts the election timeout, so elections start again. Yielding to congestion comes a heartbeat too late, and spares active shards.
+The requests were not at fault: a router's probe marks the shard as waiting on every voter that it reaches.
+
+| Option | Verdict |
+| --- | --- |
+| Rounds sized by their delay, as for [a region's return](region-return.md) | Not built. Growing by half per round trip from a size that the slowest link carries, I estimate 2 s more for 20,000 elections on a fast link. |
+| **One election per 192 bytes of the node's share of `link_mbit_s`** | Kept. It has no ramp, and leaves the pace unchanged from 100 Mbit/s per node. Active shards are paced too, and only a waiting request bypasses it. I tried no other value. |
+
+A replica can now wait many seconds for its permit, but three periods of about 4 s counted from the loss of the leader: the tie-break, the backoff and the delay of inquiries. They now count from the first permit.
+My first version left the backoff alone and did not restart the tie-break for a shard that a request had woken: with 6,500 leaders on 1.22 Mbit/s, a write sent 9 s after the kill still failed.
+A replica that yields to congestion now returns its permit, so that unused permits cannot add up to a burst. I did not measure that change or the later inquiries alone.
+
+In virtual time, one seed, with 1 node per region unless a row says otherwise. Every surviving node writes to a random shard every 500 ms for 20 s, with a deadline of 2.5 s. Leaders are counted once a second until 14 s.
+
+| Leaders and Mbit/s per node | All led, before | After | Last failed write was sent at, before | After |
+| --- | --- | --- | --- | --- |
+| 6,500 and 32 | 2 s | 3 s | none | none |
+| 6,500 and 4 | 3 s | 5 s | 1 s | 0 s |
+| The same, 4 nodes | 3 s | 5 s | 0.5 s | 0 s |
+| 13,000 and 4 | 10 s | 7 s | 6.5 s | none |
+| 3,350 and 1.22 | 3 leaders at 14 s | 8 s | the end | 0 s |
+| The same, 2 nodes | 9 s | 8 s | 6 s | 0 s |
+| 6,500 and 1.22 | none at 14 s | 13 s | the end | 0 s |
+| 2,000 and 0.6 | none at 14 s | 10 s | the end | 0 s |
+| 4,000 and 0.6 | none at 14 s | 3,090 at 14 s | the end | 17 s |
+
+Where the link could absorb the burst, idle shards now wait longer. `TestRegionFailsAtPeak` is the row with 2,000 leaders, with retries: the slowest write takes 2.5 to 3.1 s over 4 seeds.
+With 3,350 leaders, 1.22 Mbit/s and 4 nodes per region it takes 2.9 to 3.0 s over 3 seeds. The last row is beyond the limit: 3.3, 3.6 and 6.0 s.
+
+Still open: if `link_mbit_s` is absent or far too high, elections are paced as before.
