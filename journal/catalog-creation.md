@@ -48,3 +48,19 @@ quorum. A majority of the join addresses would tolerate a missing node, but two 
 
 The randomized test of concurrent inits (30 seeds, with loss and a restart) still passed when the proposer ignored earlier accepted records, because gossip
 spreads the first record within one round trip. `TestSecondInitFinishesFirst` isolates the first proposer at the right moment, and fails on that mutation.
+
+## Record shards by slot
+
+Records were spread over 16 shards by a hash of the name. So every node connected to every leader, and each leader's confirmations went to every node.
+
+| Virtual time, 655 nodes, 100 creations each | Nodes that the busiest one exchanges messages with | Its messages per second | Confirmations |
+| --- | --- | --- | --- |
+| 16 shards, by hash | 654 | 22,084 | still running after 10 s |
+| 160 shards, by slot range, with [ranges in the map](slot-map.md#regions-of-unequal-size) | 35 | 6,851 | done within 10 s |
+
+More shards by hash would have spread the work, and kept the connections. A record shard must be placed by the slots that it covers. A special case in the slot function would
+reach `CLUSTER KEYSLOT`, so `init` searches for names that hash into each range instead. The number of record shards still does not grow after `init`.
+
+I missed that this changes the stored format: an older directory opened, and its records were not found. `TestStoredFormats` caught it, and the format's version is now 2.
+
+Not built: skipping the probes that precede a creation. They are 10 of its about 16 routing messages, but existing shards need them while the catalog is down.

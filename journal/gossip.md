@@ -28,4 +28,25 @@ In the first version, each new node read the catalog once before it became ready
 became a peer of the whole cluster for 30 s. Now that leader writes version 2 when it is elected, and gossip tells the others that the catalog works.
 
 The same effect remains for the leaders of the record shards: each is a peer of every node that has created a shard, or read a missing one, in the last 30 s.
-That was not measured at scale.
+[catalog-creation.md](catalog-creation.md#record-shards-by-slot) has how that ended.
+
+## Nodes that keep falling silent
+
+The table above is for an idle cluster and one failure. Under load some node is always late, and each change of a report goes to every node over every edge.
+
+| Virtual time, 655 nodes, five pauses of 1 s a second | Gossip messages per node and second, sent and received | All bytes sent per node |
+| --- | --- | --- |
+| An exchange every 10 ms | 1,264 | 39 KB/s |
+| 8 exchanges in a row, then 4 a second; and 10 relays per region (not measured apart) | 139 | 16 KB/s |
+
+A longer batch delay was rejected by arithmetic: it slows a region's failure at every hop, while a burst leaves that fast.
+
+**That was not enough.** 960 processes on a shared machine, which got 1.7% of a core each, were not ready after 100 s. Round trips were 3 to 5 s, one sampled node
+suspected 700 others and had sent 3.4 MB within its region, and over half of its allocations were reports and views. The exchanges were bounded, but not the reports in them.
+Now a node that has reported often reports only long silences. Delaying every report was the alternative, but a late retraction sends clients to a substitute. Views are also spaced
+by the cluster's size. With all of 120 nodes paused most of the time, gossip fell from 25.5 to 5.4 KB/s per node (`TestOverloadOfAllNodesCausesLittleGossip`).
+The price of all these limits: 600 nodes suspect a failed region after 1.07 s instead of 0.57 s. Failover uses a node's own heartbeats, and did not change.
+
+## Before init
+
+Each waiting node opened a connection to every join address up to four times a second: 2,080 messages a second at a join address with 655 nodes. The reply now names a delay, which leaves 240.

@@ -47,3 +47,19 @@ traffic more slowly during congestion, gives 79%.
 The figures above are from a budget of 88% and one source for each node. staging-storm.md has real processes, separate machines, and
 why the budget is now 83%, and how a queue at one sender is found. The floor of 30% for repair is a judgement: 15% left repair slow on links that forwarded reads filled, and
 the effect of 30% on that scenario was not measured.
+
+## 160 nodes on one link
+
+Virtual time, 196 Mbit/s and 160 ms, one seed: `go test ./internal/staging -run 'LargeRegion(Leaves|Tolerates)' -v -storm.nodes 160`. I expected the tree to share badly, and it did not.
+But sizes followed a node's share, about 100 KB/s, so the packets were small. And the mean delay took a few overloaded senders for a queue. Each row includes the kept ones above it.
+
+| | Fragments, pulls and budget messages per node and second | Spare capacity used: all well; a fifth of the senders 400 ms late | Write p99: full link; 3 to 8 s after it halves |
+| --- | --- | --- | --- |
+| Before | 86, 35, 24 | 84%; 52% | 161; 161 ms |
+| Reports with the heartbeats, one allocation per report, delays counted up to 50 ms above the mean | 86, 35, 12 | 84%; 69% | 161; 161 ms |
+| Not kept: fragments of 7 KB, and bursts of four | 15, 7, 12 | 83%; 68% | 166; 852 ms |
+| Fragments of 7 KB but at most 70 ms of the share, and bursts of two | 15, 11, 12 | 83%; 68% | 165; 163 ms |
+
+The third row's smallest window was 58 KB, and 160 of those hold 770 ms of the halved link.
+
+A node's parent used to follow from its rank among the live nodes, so one silent node near the root changed almost every parent. It now follows from the rank among all nodes. That was found by reading, and not measured.

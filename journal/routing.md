@@ -74,3 +74,9 @@ The times include the fake replica and the virtual network.
 
 There is one timer per shard and none per request, one `Post` per batch of submissions, and a route in a reply only when it
 has changed. Batching attempts into one message would save about 20 B each, and was not built.
+
+## Random nodes during a failover
+
+An election takes three rounds of probes, and the third asked 16 random nodes, drawn for each shard. When a region of 160 among 655 nodes failed in virtual time, a node
+exchanged messages with 151 others on average, and up to 497. Now the first eight rounds ask no random node while replicas answer, and a node draws one sample a second: 15 and 36.
+The two parts were not measured apart. All 65,500 writes succeeded after 2.0 s either way.

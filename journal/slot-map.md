@@ -26,3 +26,18 @@ nodes per region, which is a likely size. The unbounded variant was expected to 
 than one slot and the rounding adds up.
 
 Since the map is computed, the cluster state is only a list of members, and gossip sends only the members that changed.
+
+## Regions of unequal size
+
+The fourth column is per pair of regions, and I had not added it up. With regions of 105, 65, 95, 160, 150 and 80 nodes and 65,500 shards, in virtual time
+(`TestLoadPerNodeInRegionsOfUnequalSize`):
+
+| Map | Peers, mean | Most | Idle messages per second at the busiest node |
+| --- | --- | --- | --- |
+| Grown from one position | 26.4 | 67 | 1,637 |
+| **Equal ranges for the nodes of `init`, grown from there** | 14.1 | 20 | 504 |
+
+The second row includes counterparts by slot instead of by position, and record shards by slot. Contiguous ranges had been rejected because a join moves half of the slots, but at `init`
+there is nothing to move. The state gains one number per region. A fan-out of 1 or 2 needs none, but leaves some nodes with up to twice the load of others; it was not built.
+
+The price: regions that began with different sizes never have the same map, even when they grow to the same size. A node that joins one region alone still gets up to 12 peers in each other one.

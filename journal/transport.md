@@ -17,7 +17,7 @@ All figures are from a shared 32-vCPU KVM guest (AMD EPYC), Go 1.26, on loopback
   is that a reply cannot carry the acknowledgement.
 - **Frames follow the hello at once,** and the acceptor checks the expected node id before it delivers any. That saves a
   round trip on each lazy dial. It also keeps a one-way partition one-way in the emulator, which is the harder case for leases.
-- **Acknowledgements are byte counts,** sent after 50 ms (300 ms for heartbeats) or 128 KiB. They give `QueuedBytes`,
+- **Acknowledgements are byte counts,** sent after 200 ms (300 ms for heartbeats) or 128 KiB. They give `QueuedBytes`,
   and they detect a dead connection: no acknowledgement for 1 s plus two round trips. `TCP_USER_TIMEOUT` would do the second
   job without traffic, but it is Linux only and does not see through a proxy. A receiver whose loop is busy sends empty
   acknowledgements, so overload does not look like a dead connection and cause resends.
@@ -58,3 +58,19 @@ three round trips. Not built: dialing a second connection on suspicion, and keep
 
 Their class is the exception to two decisions above: the loop writes it, and its acknowledgements mostly travel with the
 heartbeats in the other direction. [idle-cpu.md](idle-cpu.md) says why.
+
+## Small messages of the other classes
+
+The wrong guess above holds for a stream of large batches. A node of a large cluster sends few, small ones, and pays for wake-ups. Six nodes with delays, each with 2 processors and 20
+writes a second, on a busy machine; per node and second, two to four runs of 10 s:
+
+| | Context switches | Of those, the runtime's monitor thread | CPU |
+| --- | --- | --- | --- |
+| Before | 2,200 to 2,350 | 1,150 to 1,280 | 14.7% to 18.8% |
+| Up to 16 KiB written by the loop and delivered by the reader, raw system calls, acknowledgements after 200 ms | 1,610 to 1,710 | 730 to 850 | 12.6% to 15.0% |
+
+In each adjacent pair of runs CPU time fell by 14% to 22%. The later acknowledgements alone save 7% of the switches and of the writes (three pairs, 6 processors). They also let a connection
+fail after a stall of 0.8 s instead of 0.95 s. The other parts were not measured apart. Pipelined SETs, with the generator on the servers' six cores, alternating, took 130, 136 and 153 µs of CPU before, and 109, 107 and 122 after.
+
+The monitor thread polls every 20 µs plus the kernel's timer slack. A slack of 1 ms for the process (`/proc/self/timerslack_ns`) gave 1,130 switches and 11.4%, against 1,650 and 14.6%, in one pair of runs.
+A node does not set it: an unprivileged process can do that for the monitor thread only before `exec`, it delays every timer, and its effect on latency was not measured.
