@@ -14,8 +14,8 @@ const (
 	// GOGC=100, a node with little state would collect many times a second, and each cycle delays some requests.
 	minHeapGrowthBytes = 128 << 20
 	// targetCollectionInterval is the time between collections below which the heap may grow by more. On a busy node,
-	// one collection delays the reads of about 200 ms.
-	targetCollectionInterval = 30 * time.Second
+	// one collection delays all reads for 200 ms or more.
+	targetCollectionInterval = 2 * time.Minute
 	// runtimeMinHeapBytes is the heap size that the runtime assumes when the live heap is smaller.
 	runtimeMinHeapBytes = 4 << 20
 	// idleCollectorDelay is below the 2 minutes after which the runtime collects although nothing was allocated.

@@ -32,7 +32,7 @@ func TestHeapGrowthFollowsTheAllocationRate(t *testing.T) {
 	for _, step := range []struct {
 		interval    time.Duration
 		expectedMiB int64
-	}{{0, 128}, {15 * time.Second, 256}, {0, 512}, {time.Minute, 256}, {time.Hour, 128}} {
+	}{{0, 128}, {targetCollectionInterval / 2, 256}, {0, 512}, {2 * targetCollectionInterval, 256}, {time.Hour, 128}} {
 		now = now.Add(step.interval)
 		if tuner.adjustGrowth(now); tuner.growthBytes>>20 != step.expectedMiB {
 			t.Errorf("growth after %v = %d MiB, expected %d", step.interval, tuner.growthBytes>>20, step.expectedMiB)
