@@ -24,7 +24,7 @@ import (
 
 var (
 	serverCoreCount = flag.Int("server-cores", 2, "cores of the node whose read latency is measured")
-	loadWindow      = flag.Duration("load", 20*time.Second, "length of the latency measurement")
+	loadWindow      = flag.Duration("load", 30*time.Second, "length of the latency measurement")
 	linkMbitS       = flag.Float64("link-mbit-s", 100, "capacity of each link during the latency measurement")
 	loadShare       = flag.Float64("load-share", 0.7, "request rate of the latency measurement, as a share of the peak")
 	writeShare      = flag.Float64("write-share", 0.05, "share of the requests that are writes")
@@ -36,13 +36,13 @@ const (
 	// minOtherCoreCount is what the other nodes and the generator need together, to stay out of the measurement.
 	minOtherCoreCount = 6
 	// minStagingShare is the share of the seconds in which the node must receive copies.
-	minStagingShare   = 0.9
-	evictionInterval  = 250 * time.Millisecond
-	servedRegion      = "tokyo"
-	remoteRegion      = "frankfurt"
-	servedShardCount  = 1000
-	remoteShardCount  = 200
-	keysPerLoadedNode = 500_000
+	minStagingShare                      = 0.9
+	evictionInterval                     = 250 * time.Millisecond
+	servedRegion                         = "tokyo"
+	remoteRegion                         = "frankfurt"
+	servedShardCount, keysPerServedShard = 1000, 500
+	// The remote shards fill enough of the server's largest memtables to start a compaction.
+	remoteShardCount, keysPerRemoteShard = 750, 1200
 )
 
 // divideCores returns disjoint lists for taskset.
@@ -98,9 +98,9 @@ func startLatencyRun(b *testing.B, cacheMiB int) *latencyRun {
 	for _, node := range r.cluster.Nodes() {
 		switch node.Region {
 		case servedRegion:
-			r.server, r.dataDirectory, r.served = node, filepath.Join(directory, node.Name), r.startPreload(&preloads, node, servedShardCount)
+			r.server, r.dataDirectory, r.served = node, filepath.Join(directory, node.Name), r.startPreload(&preloads, node, servedShardCount, keysPerServedShard)
 		case remoteRegion:
-			r.remote = r.startPreload(&preloads, node, remoteShardCount)
+			r.remote = r.startPreload(&preloads, node, remoteShardCount, keysPerRemoteShard)
 		}
 	}
 	r.check(preloads.Wait())
@@ -115,9 +115,9 @@ func (r *latencyRun) check(err error) {
 	}
 }
 
-func (r *latencyRun) startPreload(preloads *errgroup.Group, node devcluster.Node, shardCount int) *workload.Workload {
+func (r *latencyRun) startPreload(preloads *errgroup.Group, node devcluster.Node, shardCount, keysPerShard int) *workload.Workload {
 	w, err := workload.New(workload.Config{
-		Address: node.ClientAddress, ShardCount: shardCount, KeysPerShard: keysPerLoadedNode / shardCount, ConnectionCount: 3000,
+		Address: node.ClientAddress, ShardCount: shardCount, KeysPerShard: keysPerShard, ConnectionCount: 3000,
 		WriteShare: *writeShare, PreloadKeysInFlight: 10_000, Seed: *loadSeed,
 	})
 	r.check(err)
@@ -253,7 +253,7 @@ func measureReadLatency(b *testing.B, cacheMiB int, evictsTables bool) {
 }
 
 // BenchmarkReadLatency measures one node's peak throughput, and then its read latency at 70% of that while its shards are
-// staged to another region, and it receives as many bytes of copies and compacts. The node has 150 MB of values, and cores of its own. Run it with -benchtime 1x.
+// staged to another region, and it receives up to 270 MB of copies and compacts. The node has 150 MB of values, and cores of its own. Run it with -benchtime 1x.
 func BenchmarkReadLatency(b *testing.B) {
 	b.Run("cached", func(b *testing.B) { measureReadLatency(b, 1024, false) })
 	b.Run("page_cache", func(b *testing.B) { measureReadLatency(b, 64, false) })
