@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -16,16 +17,17 @@ const messagesField, entriesField, dataField = 1, 9, 3
 type unmarshaler interface{ UnmarshalVT([]byte) error }
 
 // unmarshalExcept passes each value of one length-delimited field of data to visit, and the other fields to message.
+// From a malformed field on, message gets all of them.
 func unmarshalExcept(data []byte, message unmarshaler, field protowire.Number, visit func(value []byte) error) error {
 	for offset := 0; offset < len(data); {
 		number, wireType, tagLength := protowire.ConsumeTag(data[offset:])
 		if tagLength < 0 {
-			return protowire.ParseError(tagLength)
+			break
 		}
 		rest := data[offset+tagLength:]
 		length := protowire.ConsumeFieldValue(number, wireType, rest)
 		if length < 0 {
-			return protowire.ParseError(length)
+			break
 		}
 		if number != field || wireType != protowire.BytesType {
 			offset += tagLength + length
@@ -46,6 +48,9 @@ func SplitBatch(batch *Batch, data []byte, messages [][]byte) ([][]byte, error) 
 		messages = append(messages, message)
 		return nil
 	})
+	if err == nil && len(batch.Messages) > 0 {
+		err = errors.New("a malformed field precedes a message")
+	}
 	return messages, err
 }
 
