@@ -47,6 +47,8 @@ type Loop interface {
 	Defer(callback func())
 	// Yield may pause a long callback, so that clients' reads get its processor. No other callback runs meanwhile.
 	Yield()
+	// SuspendYielding keeps the loop from pausing for duration, because its work is more urgent than reads.
+	SuspendYielding(duration time.Duration)
 	// NewTimer returns a stopped timer.
 	NewTimer(callback func()) Timer
 	// NewPriorityTimer returns a stopped timer that does not wait behind a backlog of other due timers. A node has

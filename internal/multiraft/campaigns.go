@@ -18,6 +18,9 @@ const (
 	campaignLinkBytes = 192
 	// minCampaignsPerSecond bounds the effect of a link_mbit_s that is far too low.
 	minCampaignsPerSecond = 100
+	// From massElectionCount campaigns and votes within massElectionWindow, the loop does not yield to reads. Those
+	// could otherwise leave it a tenth of the processors while shards have no leader.
+	massElectionCount, massElectionWindow = 256, 2 * time.Second
 )
 
 // campaignQueue holds the groups that wait for a permit to campaign, in order of arrival.
@@ -25,6 +28,9 @@ type campaignQueue struct {
 	active, idle []*group
 	timer        eventloop.Timer
 	nextBatchAt  mono.Time
+	// electionCount is the number of campaigns and votes in the window that ends at windowEnd.
+	electionCount int
+	windowEnd     mono.Time
 }
 
 func (q *campaignQueue) isEmpty() bool { return len(q.active) == 0 && len(q.idle) == 0 }
@@ -41,6 +47,16 @@ func (h *Host) queueCampaign(g *group) {
 		q.active = append(q.active, g)
 	} else {
 		q.idle = append(q.idle, g)
+	}
+}
+
+func (h *Host) countElection() {
+	q := &h.campaigns
+	if h.env.Now >= q.windowEnd {
+		q.electionCount, q.windowEnd = 0, h.env.Now.Add(massElectionWindow)
+	}
+	if q.electionCount++; q.electionCount >= massElectionCount {
+		h.config.Loop.SuspendYielding(massElectionWindow)
 	}
 }
 
@@ -66,6 +82,7 @@ func (h *Host) permitCampaigns() {
 			*groups, g.isInCampaignQueue = (*groups)[1:], false
 			if g.PermitCampaign() {
 				permittedCount++
+				h.countElection()
 				h.markDirty(g)
 			}
 		}

@@ -162,6 +162,9 @@ func (h *Host) startGroup(id shard.ID, created *replica.Replica, err error) *gro
 // dispatch hands a message to its replica. It creates one that a leader or a candidate expects, and answers for one
 // that was removed.
 func (h *Host) dispatch(from cluster.NodeID, message *replica.Message) {
+	if message.Kind.IsVoteRequest() {
+		h.countElection()
+	}
 	if message.Kind.IsVoteRequest() && message.Config != nil {
 		h.CreateShard(message.Config)
 	}

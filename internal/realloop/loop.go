@@ -60,6 +60,7 @@ type Loop struct {
 	alarmAt         mono.Time
 	timersHeldUntil mono.Time
 	pacer           yield.Pacer
+	yieldsFrom      mono.Time
 	pausedTime      time.Duration
 }
 
@@ -150,10 +151,13 @@ func (l *Loop) runCallback(callback func()) {
 
 // Yield implements eventloop.Loop.
 func (l *Loop) Yield() {
-	if l.pausedTime < maxPausedTime {
+	if l.pacer.IsSliceOver() && l.pausedTime < maxPausedTime && l.Now() >= l.yieldsFrom {
 		l.pausedTime += l.pacer.Yield()
 	}
 }
+
+// SuspendYielding implements eventloop.Loop.
+func (l *Loop) SuspendYielding(duration time.Duration) { l.yieldsFrom = l.Now().Add(duration) }
 
 // addBusyTime counts elapsed, less the pauses within it.
 func (l *Loop) addBusyTime(elapsed time.Duration) {

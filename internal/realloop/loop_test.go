@@ -2,6 +2,7 @@ package realloop
 
 import (
 	"errors"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,6 +24,23 @@ func runAndCompare[T comparable](t *testing.T, loop *Loop, actual *[]T, expected
 	if err := loop.Run(t.Context()); err != nil || !slices.Equal(*actual, expected) {
 		t.Fatalf("Run() = %v with events %v, expected %v", err, *actual, expected)
 	}
+}
+
+func TestLongCallbackPausesUnlessYieldingIsSuspended(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	loop := newTestLoop(t, mono.NewSystemClock())
+	var hasPaused []bool
+	loop.Post(func() {
+		for _, duration := range []time.Duration{time.Hour, 0} {
+			loop.SuspendYielding(duration)
+			time.Sleep(20 * time.Millisecond) // It exceeds every slice.
+			loop.pausedTime = 0
+			loop.Yield()
+			hasPaused = append(hasPaused, loop.pausedTime > 0)
+		}
+		loop.Fail(nil)
+	})
+	runAndCompare(t, loop, &hasPaused, false, true)
 }
 
 func TestIterationOrder(t *testing.T) {

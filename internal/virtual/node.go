@@ -132,6 +132,9 @@ func (n *Node) Defer(callback func()) {
 // Yield implements eventloop.Loop. A simulated callback takes no time.
 func (n *Node) Yield() {}
 
+// SuspendYielding implements eventloop.Loop.
+func (n *Node) SuspendYielding(time.Duration) {}
+
 func (n *Node) drainDeferred() {
 	for index := 0; index < len(n.deferred) && !n.isStopped; index++ {
 		n.deferred[index]()
