@@ -50,3 +50,15 @@ The price of all these limits: 600 nodes suspect a failed region after 1.07 s in
 ## Before init
 
 Each waiting node opened a connection to every join address up to four times a second: 2,080 messages a second at a join address with 655 nodes. The reply now names a delay, which leaves 240.
+
+## 960 processes, again
+
+`BenchmarkIdleCluster` with 100 shards per node, one run each, on 32 otherwise idle cores with `GOMAXPROCS=1`, `GOGC=100`, data in memory and no delays. Cells are the mean and the busiest node.
+The failed run had 2 processors per process, the default collector and a busy machine, so this does not show how much the damping contributed.
+
+| Nodes | Ready after | Peers | Heartbeats, B/s | Catalog operations during creation | Link budget messages received per second |
+| --- | --- | --- | --- | --- | --- |
+| 96 | 2.7 s | 11, 11 | 3,777, 3,865 | 267, 613 | 1.6, 14.9 |
+| 960 | 9.1 s | 11, 11 | 3,793, 3,936 | 300, 630 | 1.8, 17.1 |
+
+One figure is not flat: the most open files of a node went from 236 to 1,966. That fits two connections from each node to a join address, which close after 5 idle minutes.
