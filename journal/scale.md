@@ -115,7 +115,7 @@ A 3 s pause of one node then cost about 15 s (old) and 35 s (new) of elections, 
 
 In the new run, one promise expired at the benchmark's forced garbage collection, just before its measurement, and that then showed 1.4 cores per node and
 hundreds of leaderless replicas. The earlier measurement followed the same collection, and a statistics request that blocked the loop for every replica.
-That is the likely explanation, but one observation. **Why a collection of 1.3 GB can outlast a promise is open.**
+That is the likely explanation, but one observation. [heartbeat-priority.md](heartbeat-priority.md) has the cause and its fix.
 
 Three nodes that each got 0.1 to 0.4 cores of an overloaded machine stopped creating at 12,600 shards, with promises expiring again and again.
 I did not look further at that, nor at the catalog stall with 480 starved nodes.
