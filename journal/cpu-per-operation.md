@@ -53,6 +53,29 @@ That is 2.4 times Kvrocks's work per core. Three alternating runs of the final c
 - **The read that returns `EAGAIN`** is about 3%. Go's poller forgets a readiness event at the start of each call, so
   waiting without reading first can hang. Avoiding it needs an own `epoll` loop.
 
+### Preloading the whole pipeline
+
+The prefetching above covered only the record. But 30% of the profile was the misses before it: the interned name, the table of
+names, the group, its gate, its lease and the demand counter. Now the connection peeks at up to 32 buffered commands, and each layer
+loads one level of pointers for all of them. The gate holds the one support that usually proves the lease (33a5c76). The demand counter is a flat table (42d02b3).
+
+CPU µs per GET, on 8 cores of a shared machine:
+
+| Servers, load generator | Method | before | 33a5c76 | 42d02b3 | Kvrocks |
+| --- | --- | --- | --- | --- | --- |
+| 1 core each, 5 cores | 3 alternating runs of 3 s | 2.59, 3.73, 3.14 | 2.61, 3.20, 3.14 | 2.55, 3.05, 2.43 | 8.58, 4.28, 8.13 |
+| the same | turns of 0.9 s | 4.06 | 3.37 | | 11.8 |
+| the same | median of 9 alternating runs of 0.7 s | 3.03 | | 3.07 | 9.99 |
+| 2 cores each, 2 cores | turns of 0.9 s | 5.23 | 5.23 | | 10.0 |
+| the same | median of 9 alternating runs of 0.7 s | 5.00 | | 4.66 | 8.96 |
+| the same | 2 alternating runs of 4 s | 5.10, 5.04 | | | 6.73, 7.60 |
+
+**The gain is about 8% on average, and within the noise of any one series.** I expected 25%: loading takes 23% of the profile itself.
+The share of system calls, whose work is unchanged, rose from 26.6% to 29.6%, which agrees with 10%.
+
+Kvrocks had two cores in every row. **A load generator on 2 cores does not saturate three servers of sunkv,** which then pay for
+sleeping and waking, and reach 1.3 to 1.9 times Kvrocks. Saturated on one core each, they reached about 3 times, except in one run at 1.4.
+
 ## Writes
 
 See write-cost.md.

@@ -59,7 +59,7 @@ ran at once, and so did three more seeds of kills, pauses, rollbacks and wipes a
 
 Not measured: on a slow disk, the next sync of the log waits for a checkpoint's bytes, up to 2 s worth of records, all at once.
 
-## Result
+## Result of the write buffer
 
 `peers -works SET-16 -duration 5s`, alternating, on a 32-vCPU KVM guest whose other cores were busy. CPU µs per SET:
 
@@ -73,7 +73,7 @@ Not measured: on a slow disk, the next sync of the log waits for a checkpoint's 
 contention for memory hurts sunkv more than etcd. docs/performance.md has the current comparison. A run of 5 s includes few
 compactions, and afdae20 also defers them while all cores are busy.
 
-## Each change
+## Each change beside the write buffer
 
 **These are indications, not measurements.** Other work shared the processor's last-level cache, and one binary varied by 30% between
 runs. A pair is two clusters that ran at once on the same six cores, so that both met the same noise. A share is from a profile.
@@ -105,8 +105,55 @@ reach those in replication. A node stays in this mode only from 6,400 writes a s
 cores failed too, and only by progress timeouts: no write for 5 minutes, and no reply from the admin API. Half of the clusters were then killed. Within a minute of getting 14 cores
 the others had ended, and the three tests that reached their history check had no violation in 198,000 operations. On a machine with cores to spare, the forced buffer passes.
 
+## Fewer rounds, and fewer cache misses in each
+
+The event loop was now half of the profile, apply 12%, and checkpoints, flushes and compaction 13% with their file writes. A SET
+allocated about 160 objects and 18 KB. These virtual machines get little from the last-level cache: a chain of pointers through
+4 MB took 140 to 220 ns a step, also on an idle one. They have no hardware counters.
+
+**Measuring.** One binary varied by 25% between runs. So several clusters ran on the same six cores, and their load generators took
+turns of under a second. Four clusters of one binary then gave 134 to 142 µs. A difference under 5% is not resolved.
+
+| Change | µs per SET in turns, before and after | Kept |
+| --- | --- | --- |
+| The Raft library gets an input that can cause no output with its next call: 4 calls a round instead of 11. Messages are reused, and received entries share their frame (e97419a) | 153 to 150, 142 to 140, 134 to 131: not resolved. A third less allocation | yes: the next row needs it |
+| Events are handled 16 at a time, from decoding to encoding, after `cpucache` has loaded their memory (735f254) | with the row above, 128 to 126 and 135 to 126 | yes |
+| That loading alone | 125 to 126, and with the longer hold 112 to 107 | yes |
+| A saturated leader holds proposals until all its clients have written (0a2acd8) | 126 to 103 with a fixed 40 ms. The adaptive form: 107 against 108 | yes |
+| The replica finds committed entries without the library's messages, and reuses received ones (04a1118) | 128 to 115 | yes |
+| One checkpoint per memtable, followed by a flush (330a13c) | 115 to 112. Share of checkpoints, flushes and compaction: 14.3% to 9.5% | yes |
+| A hold of 40 ms that still ends when nothing is in replication | 130 to 129, and 143 if only that ends it | no |
+| `MADV_HUGEPAGE` on the heap | 130 to 139, 140 to 141, 126 to 124, 103 to 107 | no |
+| `GOMAXPROCS=1`; one core; the loop pinned to a core | 140 to 144, 141 and 136 | no |
+
+`peers -works SET-16 -duration 15s`, in the order of the columns, on 8 cores of a busy 32-vCPU guest:
+
+| | after (8163015) | etcd 3.7 | before (45772de) | after | etcd 3.7 |
+| --- | --- | --- | --- | --- | --- |
+| CPU µs per SET | 95.4 | 224.7 | 145.3 | 95.9 | 225.5 |
+| SETs a second | 39,600 | 18,800 | 29,300 | 40,100 | 19,400 |
+
+**That is 2.35 times etcd's work per core, from 1.55.** The commits between those two include other work. docs/performance.md has the current comparison.
+
+- **I expected fewer allocations and calls to gain 10%.** The misses only moved: a deferred message and an object from a free list are as
+  cold as new memory, unless they are reused within microseconds. Hence the chunks.
+- **Overlapped misses still cost an estimated 30 ns each.** Loading takes 15% of the profile, and saves little more.
+- **A longer hold first gained nothing.** Clients that await their replies formed two groups of 256 that took turns, whatever
+  the timeout. Waiting for the next writes of the group that was just answered merges them: by calculation 0.40 rounds per write instead of 0.53.
+  The limit is 12 times the time that the last batch took to propose, so it grows only while proposing takes over a twelfth of the loop.
+  The price is up to 50 ms for each write at such a node.
+- **Applying now depends on a rule of ours:** an entry must be durable, and no pending write may replace it. The simulator passed
+  without the second condition, so `TestCommittedEntryIsAppliedOnlyOnceItIsDurable` checks both.
+- **The simulator's batches are small, and take no time.** It also passed 300 seeds with chunks of 2. The longer hold has only a unit test.
+
+## Bulk loads
+
+In `sunkv bench prepare` of 12,518 shards on six nodes, 20.5% of the CPU time was Pebble's `Get`, for keys that are almost all new.
+A new stream entry now needs no lookup, and a write of at least an eighth of its shard scans the shard's keys after 8 misses (45772de).
+`Get` is now 3.9%, and those scans 2.3%. The two changes were not measured apart. The nodes' CPU time fell from 378 to 246 s, in one run
+each; the second had a lighter preload, the other changes above and a quieter machine.
+
 ## What remains
 
-The event loop is now 58%, apply 12%, and checkpoints, flushes and compaction 8%. A third of the loop is the Raft library, which
-allocates about ten messages per round and has no call that handles several groups. Removing that takes a fork, or a
-path of our own for appends in a stable term. Smaller, and not tried: the payload is still copied at each network hop, and sent messages are not reused.
+- The Raft library, about 15%. Followers could append without it in a stable term, for an estimated 9%, but its checks would then be written twice.
+- In a bulk load, compaction, flushes and their file writes take 30%. A fifth of that is compression of incompressible values.
