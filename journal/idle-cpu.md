@@ -85,6 +85,8 @@ In the first row, the new binary has other changes too, and the cores were busie
 **The mean meets the target, with little margin, and single nodes exceed it.** In a sample of 20 s, the node with 58,000
 replicas was within the others' range of 1.66 to 1.90. An idle node allocates 56 KB/s, so with 50,000 replicas it collects about every 80 minutes, for 0.6 s: 0.01% of a core.
 
+With 2 peers and 50,000 replicas, one run of 15 s gave 1.0%, 5.7 KB per replica, and service 6.9 s after a restart.
+
 Placement also visited every member four times a second. It now does so only after a change. That matters with hundreds of nodes, and was not measured.
 
 ## Tried and dropped
