@@ -146,6 +146,16 @@ turns of under a second. Four clusters of one binary then gave 134 to 142 µs. A
   without the second condition, so `TestCommittedEntryIsAppliedOnlyOnceItIsDurable` checks both.
 - **The simulator's batches are small, and take no time.** It also passed 300 seeds with chunks of 2. The longer hold has only a unit test.
 
+One batch instead of two overlaps less, which could cost throughput when a single node leads all busy shards. SETs a second in that
+case, as medians of alternating runs of 1 s:
+
+| Connections × pipeline | Runs | before (45772de) | after (4c234cb) |
+| --- | --- | --- | --- |
+| 4 × 1 | 3 | 1,225 | 1,214 |
+| 1 × 500 | 3, then 6 | 19,500, 15,500 | 17,500, 17,500 |
+| 32 × 16 | 6 | 16,100 | 20,200 |
+| 96 × 16 | 6 | 25,500 | 34,400 |
+
 ## Bulk loads
 
 In `sunkv bench prepare` of 12,518 shards on six nodes, 20.5% of the CPU time was Pebble's `Get`, for keys that are almost all new.
