@@ -13,13 +13,13 @@ const chunkLength = 16
 
 var groupPlan = cpucache.NewPlan[group]()
 
-// handleInChunks calls handle for each event, after it has loaded the memory that preload queues for its chunk. It
+// handleInChunks calls handle for each event, after it has loaded the memory that prefetch queues for its chunk. It
 // processes the groups of a full chunk ahead of the flush, while their memory is still in the CPU's cache.
-func handleInChunks[Event any](h *Host, events []Event, preload, handle func(Event)) {
+func handleInChunks[Event any](h *Host, events []Event, prefetch, handle func(Event)) {
 	for chunk := range slices.Chunk(events, chunkLength) {
 		h.config.Loop.Yield()
 		for _, event := range chunk {
-			preload(event)
+			prefetch(event)
 		}
 		h.loader.Run()
 		for _, event := range chunk {
@@ -31,13 +31,13 @@ func handleInChunks[Event any](h *Host, events []Event, preload, handle func(Eve
 	}
 }
 
-func (h *Host) preloadGroup(g *group, plan *cpucache.Plan[replica.Replica]) {
+func (h *Host) prefetchGroup(g *group, plan *cpucache.Plan[replica.Replica]) {
 	groupPlan.Queue(&h.loader, g)
 	plan.Queue(&h.loader, g.Replica)
 }
 
-func (h *Host) preloadShard(id shard.ID) {
+func (h *Host) prefetchShard(id shard.ID) {
 	if g := h.groups[id]; g != nil {
-		h.preloadGroup(g, replica.StepPlan)
+		h.prefetchGroup(g, replica.StepPlan)
 	}
 }

@@ -146,7 +146,7 @@ func (h *Host) dispatchChunk(from cluster.NodeID, encoded [][]byte) error {
 		}
 		messages = append(messages, message)
 	}
-	handleInChunks(h, messages, func(message *replica.Message) { h.preloadShard(shard.ID(message.ShardId)) },
+	handleInChunks(h, messages, func(message *replica.Message) { h.prefetchShard(shard.ID(message.ShardId)) },
 		func(message *replica.Message) {
 			h.dispatch(from, message)
 			h.env.RecycleMessage(message)

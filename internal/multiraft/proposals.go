@@ -83,7 +83,7 @@ func (h *Host) proposeHeld() {
 		}
 	}
 	handleInChunks(h, b.runs, func(run []heldProposal) {
-		h.preloadShard(run[0].id)
+		h.prefetchShard(run[0].id)
 		for _, proposal := range run {
 			writePlan.Queue(&h.loader, proposal.write)
 		}

@@ -24,10 +24,10 @@ type logJob struct {
 	extraWrites []func(storage.Batch)
 }
 
-func (j logJob) preload(loader *cpucache.Loader) { replica.LogWritePlan.Queue(loader, j.write) }
+func (j logJob) prefetch(loader *cpucache.Loader) { replica.LogWritePlan.Queue(loader, j.write) }
 
 // jobQueue runs one batch of jobs at a time. What is queued meanwhile forms the next batch.
-type jobQueue[Job interface{ preload(*cpucache.Loader) }] struct {
+type jobQueue[Job interface{ prefetch(*cpucache.Loader) }] struct {
 	queued, spare []Job
 	isBusy        bool
 	// loader belongs to the worker.
@@ -42,11 +42,11 @@ func (q *jobQueue[Job]) beginBatch(count int) []Job {
 	return jobs[:count]
 }
 
-// preloadChunk runs on the worker. It loads the memory of the chunk of jobs that starts at position, if one does.
-func (q *jobQueue[Job]) preloadChunk(jobs []Job, position int) {
+// prefetchChunk runs on the worker. It loads the memory of the chunk of jobs that starts at position, if one does.
+func (q *jobQueue[Job]) prefetchChunk(jobs []Job, position int) {
 	if position%chunkLength == 0 {
 		for _, job := range jobs[position:min(position+chunkLength, len(jobs))] {
-			job.preload(&q.loader)
+			job.prefetch(&q.loader)
 		}
 		q.loader.Run()
 	}
@@ -90,7 +90,7 @@ func (h *Host) startLogWrite() {
 	h.config.Loop.Submit(eventloop.QueueLog, func() error {
 		batch := h.config.Engine.NewBatch()
 		for position, job := range jobs {
-			w.preloadChunk(jobs, position)
+			w.prefetchChunk(jobs, position)
 			if job.write != nil {
 				job.write.AddTo(batch)
 			}
@@ -112,7 +112,7 @@ func (h *Host) finishLogJobs(jobs []logJob) {
 	h.readClock()
 	h.scheduleFlush()
 	handleInChunks(h, jobs, func(job logJob) {
-		h.preloadGroup(job.group, replica.FinishPlan)
+		h.prefetchGroup(job.group, replica.FinishPlan)
 		replica.ResponsePlan.Queue(&h.loader, job.write)
 	}, h.finishLogJob)
 }
@@ -136,7 +136,7 @@ type applyJob struct {
 	sizeBytes int
 }
 
-func (j applyJob) preload(loader *cpucache.Loader) { replica.ApplyPlan.Queue(loader, j.task) }
+func (j applyJob) prefetch(loader *cpucache.Loader) { replica.ApplyPlan.Queue(loader, j.task) }
 
 // applier applies the committed entries of many groups in one batch. It needs no sync: the log is durable.
 type applier struct{ jobQueue[applyJob] }
@@ -164,7 +164,7 @@ func (h *Host) startApply() {
 		h.readClock()
 		h.scheduleFlush()
 		handleInChunks(h, jobs, func(job applyJob) {
-			h.preloadGroup(job.group, replica.FinishPlan)
+			h.prefetchGroup(job.group, replica.FinishPlan)
 			replica.ResultPlan.Queue(&h.loader, job.task)
 		}, func(job applyJob) {
 			job.group.FinishApply(job.task)
@@ -179,7 +179,7 @@ func (a *applier) applyJobs(engine storage.Engine, monitor *liveness.Monitor, jo
 	for position := 0; position < len(jobs); {
 		batch := engine.NewIndexedBatch()
 		for ; position < len(jobs) && batch.SizeBytes() < maxApplyBatchBytes; position++ {
-			a.preloadChunk(jobs, position)
+			a.prefetchChunk(jobs, position)
 			machine.StateMachine = jobs[position].group.machine
 			if err := jobs[position].task.Run(batch, machine); err != nil {
 				batch.Discard()

@@ -76,7 +76,7 @@ type Stats struct {
 	PendingCount int
 }
 
-// Router is a node's kv.Executor. Except for TryRead, PreloadReads and Submit, its methods must be called on the event loop.
+// Router is a node's kv.Executor. Except for TryRead, PrefetchReads and Submit, its methods must be called on the event loop.
 type Router struct {
 	config  Config
 	loop    eventloop.Loop
@@ -147,10 +147,10 @@ func (r *Router) TryRead(request *kv.Request, buffer []byte) (result []byte, ok 
 	return result, ok
 }
 
-// PreloadReads implements kv.ReadPreloader.
-func (r *Router) PreloadReads(loader *cpucache.Loader, hints []kv.ReadHint) {
-	if host, ok := r.config.Host.(kv.ReadPreloader); ok {
-		host.PreloadReads(loader, hints)
+// PrefetchReads implements kv.ReadPrefetcher.
+func (r *Router) PrefetchReads(loader *cpucache.Loader, hints []kv.ReadHint) {
+	if host, ok := r.config.Host.(kv.ReadPrefetcher); ok {
+		host.PrefetchReads(loader, hints)
 	}
 }
 

@@ -13,8 +13,8 @@ const (
 	versionOverheadBytes = 128
 	slabLength           = 256
 	minSlotCount         = 64
-	// preloadCount is the number of writes whose cache misses overlap.
-	preloadCount = 32
+	// prefetchCount is the number of writes whose cache misses overlap.
+	prefetchCount = 32
 )
 
 var keySeed = maphash.MakeSeed()
@@ -59,7 +59,7 @@ type versionSlot struct {
 }
 
 // writeTable holds point writes with all their versions. It is a hash table with linear probing, and sorts only the
-// keys of the shards that are scanned. It is safe for concurrent use. Unlike a map, it can preload its slots.
+// keys of the shards that are scanned. It is safe for concurrent use. Unlike a map, it can prefetch its slots.
 type writeTable struct {
 	mutex sync.RWMutex
 	// The length of slots is a power of two, and at most half of them are used.
@@ -71,8 +71,8 @@ type writeTable struct {
 	writeCount int
 	// latestBytes estimates what the last writes of all keys would take in a memtable.
 	latestBytes int
-	// preloadSum keeps the compiler from removing the loads of preloadLocked.
-	preloadSum uint32
+	// prefetchSum keeps the compiler from removing the loads of prefetchLocked.
+	prefetchSum uint32
 
 	order keyOrder
 }
@@ -147,17 +147,17 @@ func (t *writeTable) addLocked(hash uint32, w write) {
 	*slot = versionSlot{hash: hash, nextSequence: uint32(t.writeCount)}
 }
 
-// preloadLocked reads the slots, versions and keys that writes with hashes will most likely touch. The loads of each
+// prefetchLocked reads the slots, versions and keys that writes with hashes will most likely touch. The loads of each
 // loop are independent, so the CPU waits for their cache misses together.
-func (t *writeTable) preloadLocked(hashes []uint32) {
-	var slots [preloadCount]versionSlot
+func (t *writeTable) prefetchLocked(hashes []uint32) {
+	var slots [prefetchCount]versionSlot
 	for index, hash := range hashes {
 		slots[index] = t.slots[int(hash)&(len(t.slots)-1)]
 	}
 	for index, hash := range hashes {
 		if slot := slots[index]; slot.hash == hash && slot.nextSequence != 0 {
 			if latest := t.findVersionAt(int(slot.nextSequence - 1)); len(latest.key) > 0 {
-				t.preloadSum += uint32(latest.key[0]) + uint32(latest.sequence)
+				t.prefetchSum += uint32(latest.key[0]) + uint32(latest.sequence)
 			}
 		}
 	}
@@ -167,16 +167,16 @@ func (t *writeTable) preloadLocked(hashes []uint32) {
 func (t *writeTable) addRecord(record []byte) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	writes, hashes := make([]write, 0, preloadCount), make([]uint32, 0, preloadCount)
+	writes, hashes := make([]write, 0, prefetchCount), make([]uint32, 0, prefetchCount)
 	addDecoded := func() {
-		t.preloadLocked(hashes)
+		t.prefetchLocked(hashes)
 		for index, w := range writes {
 			t.addLocked(hashes[index], w)
 		}
 		writes, hashes = writes[:0], hashes[:0]
 	}
 	err := decodeWrites(record, func(w write) {
-		if writes, hashes = append(writes, w), append(hashes, hashKey(w.key)); len(writes) == preloadCount {
+		if writes, hashes = append(writes, w), append(hashes, hashKey(w.key)); len(writes) == prefetchCount {
 			addDecoded()
 		}
 	})

@@ -9,24 +9,24 @@ import (
 	"sunkv/internal/kv"
 )
 
-// minPreloadedReadCount is the number of pipelined reads from which preloading pays.
-const minPreloadedReadCount = 4
+// minPrefetchedReadCount is the number of pipelined reads from which prefetching pays.
+const minPrefetchedReadCount = 4
 
-// preloadMemory is shared by the connections, so that it stays in the CPU's cache.
-type preloadMemory struct {
+// prefetchMemory is shared by the connections, so that it stays in the CPU's cache.
+type prefetchMemory struct {
 	loader cpucache.Loader
 	hints  []kv.ReadHint
 }
 
-var preloadMemoryPool = sync.Pool{New: func() any { return new(preloadMemory) }}
+var prefetchMemoryPool = sync.Pool{New: func() any { return new(prefetchMemory) }}
 
 func isReadOfFirstArgument(name []byte) bool {
 	spec := command.FindSpec(name)
 	return spec != nil && !spec.Write && spec.FirstKey == 1
 }
 
-// preloadReads lets the cache misses of the current command and of the buffered ones overlap.
-func (c *connection) preloadReads(words [][]byte) {
+// prefetchReads lets the cache misses of the current command and of the buffered ones overlap.
+func (c *connection) prefetchReads(words [][]byte) {
 	if c.peekedCount > 0 {
 		c.peekedCount--
 		return
@@ -43,10 +43,10 @@ func (c *connection) preloadReads(words [][]byte) {
 			break
 		}
 	}
-	if preloader, ok := c.server.config.Executor.(kv.ReadPreloader); ok && len(keys) >= minPreloadedReadCount {
-		memory := preloadMemoryPool.Get().(*preloadMemory)
+	if prefetcher, ok := c.server.config.Executor.(kv.ReadPrefetcher); ok && len(keys) >= minPrefetchedReadCount {
+		memory := prefetchMemoryPool.Get().(*prefetchMemory)
 		memory.hints = command.BuildReadHints(&memory.loader, memory.hints, keys)
-		preloader.PreloadReads(&memory.loader, memory.hints)
-		preloadMemoryPool.Put(memory)
+		prefetcher.PrefetchReads(&memory.loader, memory.hints)
+		prefetchMemoryPool.Put(memory)
 	}
 }

@@ -13,8 +13,8 @@ var (
 	gatePlan       = cpucache.NewPlan[replica.Gate]()
 )
 
-// PreloadReads implements kv.ReadPreloader.
-func (h *Host) PreloadReads(loader *cpucache.Loader, hints []kv.ReadHint) {
+// PrefetchReads implements kv.ReadPrefetcher.
+func (h *Host) PrefetchReads(loader *cpucache.Loader, hints []kv.ReadHint) {
 	var hashes [kv.MaxReadHintCount]uint64
 	slots := h.names.loadSlots()
 	for index, hint := range hints {
@@ -35,5 +35,5 @@ func (h *Host) PreloadReads(loader *cpucache.Loader, hints []kv.ReadHint) {
 			records = append(records, storage.RecordKey{ShardID: uint64(g.id), Key: hint.Key})
 		}
 	}
-	storage.PreloadRecords(h.config.Engine, loader, records)
+	storage.PrefetchRecords(h.config.Engine, loader, records)
 }

@@ -16,23 +16,23 @@ type RecordKey struct {
 	Key     []byte
 }
 
-// PreloadRecords runs loader, and with it loads those of records that are in the record cache.
-func PreloadRecords(engine Engine, loader *cpucache.Loader, records []RecordKey) {
+// PrefetchRecords runs loader, and with it loads those of records that are in the record cache.
+func PrefetchRecords(engine Engine, loader *cpucache.Loader, records []RecordKey) {
 	store, ok := engine.(*bufferedEngine)
 	if !ok {
 		loader.Run()
 		return
 	}
-	hashes, key := make([]uint64, 0, preloadCount), make([]byte, 0, 128)
+	hashes, key := make([]uint64, 0, prefetchCount), make([]byte, 0, 128)
 	for _, record := range records {
 		key = AppendShardKey(key[:0], PrefixData, record.ShardID, record.Key)
 		hashes = append(hashes, xxhash.Sum64(key))
 	}
-	store.base.cache.entries.preload(loader, hashes)
+	store.base.cache.entries.prefetch(loader, hashes)
 }
 
-// preload reads without the partitions' locks. A concurrent change only makes it load other bytes of the table.
-func (t *cacheTable) preload(loader *cpucache.Loader, hashes []uint64) {
+// prefetch reads without the partitions' locks. A concurrent change only makes it load other bytes of the table.
+func (t *cacheTable) prefetch(loader *cpucache.Loader, hashes []uint64) {
 	t.mappingMutex.RLock()
 	defer t.mappingMutex.RUnlock()
 	if t.mapping == nil {
@@ -42,7 +42,7 @@ func (t *cacheTable) preload(loader *cpucache.Loader, hashes []uint64) {
 		slotSetPlan.Queue(loader, t.partitions[hash%partitionCount].findSet(hash))
 	}
 	loader.Run()
-	entries := make([][]byte, 0, preloadCount)
+	entries := make([][]byte, 0, prefetchCount)
 	for _, hash := range hashes {
 		for _, slot := range t.partitions[hash%partitionCount].findSet(hash) {
 			if hasTag(slot, hash) {

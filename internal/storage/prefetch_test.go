@@ -10,10 +10,10 @@ import (
 )
 
 // Stale slots point into the middle of later entries, whose bytes then read as the largest lengths.
-func TestPreloadToleratesEvictionAndClose(t *testing.T) {
+func TestPrefetchToleratesEvictionAndClose(t *testing.T) {
 	table, err := newCacheTable(0)
 	check(t, err)
-	hashes, value := make([]uint64, preloadCount), bytes.Repeat([]byte{0xff}, maxCachedValueBytes)
+	hashes, value := make([]uint64, prefetchCount), bytes.Repeat([]byte{0xff}, maxCachedValueBytes)
 	for index := range hashes {
 		hashes[index] = rand.Uint64() * partitionCount
 	}
@@ -22,7 +22,7 @@ func TestPreloadToleratesEvictionAndClose(t *testing.T) {
 	group.Go(func() {
 		var loader cpucache.Loader
 		for range 5000 {
-			table.preload(&loader, hashes)
+			table.prefetch(&loader, hashes)
 		}
 	})
 	for index := range 5000 {
@@ -33,5 +33,5 @@ func TestPreloadToleratesEvictionAndClose(t *testing.T) {
 		}
 	}
 	check(t, table.close())
-	table.preload(&cpucache.Loader{}, hashes)
+	table.prefetch(&cpucache.Loader{}, hashes)
 }
