@@ -1,5 +1,5 @@
 // Command throughput loads one node of a running cluster with reads and writes of shards in that node's slots, and
-// checks every answer. Run one beside each node to measure a cluster; see docs/scale.md.
+// checks every answer. Run one beside each node to measure a cluster; see docs/performance.md.
 package main
 
 import (

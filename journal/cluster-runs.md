@@ -1,0 +1,54 @@
+# Choosing machines for `large` and `full`
+
+**Problem.** `full` asks for 960 nodes on 960 machines. The machine time that remained allowed one attempt with about 960 cores
+for half an hour, and starting 960 machines alone was expected to take a third of that. `large` had missed its target by a factor
+of 18 ([scale.md](scale.md)). docs/performance.md has the results. Every figure here is from one run.
+
+## Rehearsals
+
+A slice keeps each core's shards, data, load and link rate, and costs a fortieth or an eightieth.
+
+| Slice of `full` | Machines | Commit | Slow reads | Slow arrival reads |
+| --- | --- | --- | --- | --- |
+| 25,000 shards, 12 nodes, links not capped | 12 of 1 core | d1a8b3c | 6.3% | not computed |
+| 25,000 shards, 6 nodes, at the same time | 6 of 2 cores | d1a8b3c | 0.35% | 0.56% |
+| 50,000 shards, 24 nodes, until 10:20 | 6 of 4 cores | a4b8ce0 | 0.09% | 0.11% |
+
+I had planned 650 one-core machines. The first two rows ended that: with the same cores, a node, its load and the network tunnel
+on one core made 18 times as many reads slow. One core was not tried again after the changes of [read-latency.md](read-latency.md)
+and [load-generator.md](load-generator.md). The third row lacks the unannounced event, which took `large` from 0.10% to 0.36%.
+The first two rows also kept their data on a loop device, and later runs did not.
+
+The rehearsals found three faults that no test had:
+
+- Every shard's maintenance fell due in the same millisecond ([maintenance-stall.md](maintenance-stall.md)).
+- On capped links, idle shards' elections kept requested shards waiting for 6.4 s ([mass-failover.md](mass-failover.md)).
+- Once some machines began to fill their shards, creation on the others fell from 600 to 15 shards a second. The preload now has two steps.
+  That avoids the problem for the benchmark. In the product, creation can still starve behind a flood of writes.
+
+## `large`
+
+I had concluded that it needs 4 cores. After the work on CPU time, 3 were enough: at frankfurt's peak, four sampled machines spent
+0.8 to 0.9 cores on the node, 0.25 on the load and 0.25 on the tunnel. The fall from 18% to 0.30% has several causes that were not
+measured apart: a third core, a larger cache, a cheaper load generator, background work that yields to reads, and no maintenance stall.
+
+## `full`
+
+| Option | Verdict |
+| --- | --- |
+| 960 machines of 1 core | About 37 minutes with the start, which was more than remained. The rehearsal predicted a miss. |
+| 240 of 4 cores, 4 nodes each | Rehearsed, the cheapest, and probably the best result. The furthest from 1,000 machines. |
+| 480 of 2 cores, 2 nodes each | Chosen, as the most machines that seemed able to pass. This layout was not rehearsed. |
+
+I expected under 1%, and got 1.96%. The median machine had 0.50%, as in the rehearsal, but a slice of six machines says nothing about
+the worst of 480: five had 22% of all slow arrival reads, and one had 58% of its own slow. Early in the day, the two worst machines
+of tokyo, with 23% and 48% slow reads, had lost 226 and 477 s to steal time. I did not collect the other machines' logs, so steal time is the
+likely cause and not a proven one. The 41 errors before the failure came in two bursts, at 315 and 571 s, and are not diagnosed.
+
+**A mistake in the procedure.** The region's kill and the change of `link_mbit_s` were scheduled in advance. Raising the real caps and
+releasing the machines were left as manual steps, and both were missed. So the nodes paced 451,000 elections for 10,000 Mbit/s on links
+of 196, and the machines then stood idle for 12 minutes. Schedule every step of such a run, its end included, as early as possible.
+
+The elections were over between 4.06 and 5.08 s. The samples are too coarse to say on which side of 5 s: nodes should report the time
+of their last election. Twelve minutes later, 292 shards had no leader in one sample. The scenario's clock was still running, so
+these were probably handoffs of the next wave; that was not checked.
