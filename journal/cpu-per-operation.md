@@ -79,3 +79,8 @@ sleeping and waking, and reach 1.3 to 1.9 times Kvrocks. Saturated on one core e
 ## Writes
 
 See write-cost.md.
+
+## On an idle machine
+
+Three alternating runs at 1aae78d gave 2.95, 2.84 and 2.98 µs per pipelined GET, and Kvrocks 4.54, 6.06 and 5.90: 1.54, 2.13 and 1.98 times.
+So the 2.4 and 3 times above came from a busy machine, on which Kvrocks slowed more. SET took 57.1, 54.8 and 53.2 µs, and etcd 127, 131 and 132.

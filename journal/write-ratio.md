@@ -63,3 +63,10 @@ On seeds 1 and 2 the choice gains 0.006 and 0.005, and costs 0.027 and 0.019 poi
 more margin. On five seeds of `wrong-forecast`, its slow reads are 0.62 to 0.91 times those of `reactive`, against a limit of 1.1. The choice was not compared in real runs.
 
 On a quarter of seed 1, halving `ArrivalWeight` gained 0.003, and nothing else over 0.002: cheaper handoffs, swaps or copies, less hysteresis, a shorter lead, or more weight on silence.
+
+## A miss after the work on CPU time
+
+`standard`, seed 205, gave 1.167 at 9eecd91, against a target of 1.15 and 1.131 on seed 204 before. I ran 2,000,000 shards on the
+machine's other 12 cores during day 1, which gave 1.191, with a median write of 76.3 ms and a median read of 0.9 ms. Day 2 had
+lighter neighbors, and gave 1.143, 70.8 ms and 0.6 ms. That points to the machine, and `large` gave 1.141 on machines of its own. But
+the loop's pauses for reads and the longer hold of proposals are new, so a regression is not excluded. It needs a run on an idle machine.
