@@ -88,3 +88,9 @@ product change, the frontend's permits. The gaps in the docs about `shards_degra
 The same command passed with seeds 52 and 53 at `65945e8` (171,000 and 178,000 operations), each alone on an 8-core machine, and with seed 51 and 180 s just before.
 Seed 52 had write gaps of 9 to 10 s while two regions were cut off together for 8.4 s. Seed 51 had one of 5.3 s, while nodes of three regions were killed or cut off within 4 s; I did not trace it.
 On a busy machine, seeds 41 and 45 had no wrong answer and gaps of up to 7.1 s, and seeds 42 (every batch buffered) and 44 (race detector) found nothing.
+
+## After the work on speed and scale
+
+Seeds 54 and 55 passed at 22d1d5b, with 351,666 operations and no wrong answer or timing violation. Seed 55 had two long gaps in its
+writes, each ending within 1.4 s of its faults: 9.1 and 10.2 s on two shards under four overlapping faults and a destroyed region, and 7.6 to 8.0 s
+on all four, probably because every node was killed while one region was isolated and another destroyed.

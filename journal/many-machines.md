@@ -77,3 +77,8 @@ left 2,348 leaders after 1 s and 3,018 after 2 s. The nodes reported the same 67
 
 On 24 nodes with capped links the two disagreed: the nodes reported at most 3,200 ms, but 327 of 50,018 shards had no leader after 5 s, and none after 6 s.
 A voter restarts its count whenever its quorum is unresponsive, which is the likely cause. The report therefore also has `last_election_ms`, on the coordinator's clock.
+
+## A starved run of `faults`
+
+A trial of the failover report ran seed 209 with 12 nodes on 4 cores, partly while 960 other processes ran. It had no violation, but
+211,222 errors and a canary gap of 55 s. On 8 cores at 22d1d5b, the same seed gave a `max_unavailable_ms` of 2,677.

@@ -104,3 +104,5 @@ A flush that always paused stalled writes during a preload on one core. It now s
    ran two of its threads. The host delayed 5% of a sleeping thread's time by 2 to 8 ms.
 4. **The first use of a huge page** of the record cache takes 10 ms here, until the cache is full.
 5. **With a small cache,** connections take 65% instead of 54% during staging, probably because level 0 is deeper.
+
+One profiled run of `page_cache` on 2 cores, which the table omits, failed the benchmark's guard: copies arrived in only 24 s of 30.
