@@ -16,7 +16,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"sunkv/internal/command"
+	"sunkv/internal/redis/command"
 )
 
 // Defaults of Options.

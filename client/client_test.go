@@ -11,16 +11,16 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"sunkv/client"
-	"sunkv/internal/command"
-	"sunkv/internal/frontend"
 	"sunkv/internal/kv"
 	"sunkv/internal/kv/kvtest"
-	"sunkv/internal/testwait"
+	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/server"
+	"sunkv/internal/testing/testwait"
 )
 
 // startRegions returns a client of two regions with one node each.
 func startRegions(t *testing.T, options client.Options) (c *client.Client, near, far *faultyNode) {
-	store, config := kvtest.NewExecutor(command.Machine{}), frontend.Config{Password: "secret", Deadline: time.Minute}
+	store, config := kvtest.NewExecutor(command.Machine{}), server.Config{Password: "secret", Deadline: time.Minute}
 	near, far = startFaultyNode(t, store, config), startFaultyNode(t, store, config)
 	options.Regions, options.Password = [][]string{{near.address}, {far.address}}, "secret"
 	if options.AttemptTimeout == 0 {

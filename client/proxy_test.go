@@ -7,16 +7,16 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"sunkv/internal/cluster"
-	"sunkv/internal/frontend"
-	"sunkv/internal/frontend/frontendtest"
 	"sunkv/internal/kv"
+	"sunkv/internal/redis/server"
+	"sunkv/internal/redis/server/servertest"
+	"sunkv/internal/topology"
 )
 
 // faultyNode is a frontend behind a proxy. Several of them share one store, as the regions of a cluster do.
 type faultyNode struct {
 	kv.Executor
-	server  *frontendtest.Server
+	server  *servertest.Server
 	address string
 
 	// lostReplyCount is how many of the next replies to EXEC are replaced by a disconnect.
@@ -28,17 +28,17 @@ type faultyNode struct {
 	requestCount atomic.Int32
 }
 
-func startFaultyNode(t *testing.T, store kv.Executor, config frontend.Config) *faultyNode {
+func startFaultyNode(t *testing.T, store kv.Executor, config server.Config) *faultyNode {
 	n := &faultyNode{Executor: store}
 	config.Executor = n
-	n.server = frontendtest.StartServer(t, config)
+	n.server = servertest.StartServer(t, config)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { listener.Close() })
 	n.address = listener.Addr().String()
-	n.server.AssignAllSlots(cluster.Node{ID: n.server.Self().ID, ClientAddress: n.address})
+	n.server.AssignAllSlots(topology.Node{ID: n.server.Self().ID, ClientAddress: n.address})
 	go func() {
 		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
 			go n.relay(accepted)

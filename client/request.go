@@ -10,7 +10,7 @@ import (
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
 
-	"sunkv/internal/command"
+	"sunkv/internal/redis/command"
 )
 
 const (

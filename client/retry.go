@@ -9,7 +9,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"sunkv/internal/cluster"
+	"sunkv/internal/topology"
 )
 
 const (
@@ -23,7 +23,7 @@ func (c *Client) runWithRetries(ctx context.Context, r *request) {
 	if r.isWrite {
 		token = chooseToken(ctx)
 	}
-	route := c.nodes.newRoute(cluster.ComputeSlot(r.shardName()))
+	route := c.nodes.newRoute(topology.ComputeSlot(r.shardName()))
 	var retryEnd time.Time
 	var cause error
 	mayHaveApplied := false

@@ -11,7 +11,7 @@ import (
 	"math"
 	"os"
 
-	"sunkv/internal/bench"
+	"sunkv/internal/tools/bench"
 )
 
 const (

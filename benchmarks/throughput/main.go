@@ -9,7 +9,7 @@ import (
 	"os"
 	"time"
 
-	"sunkv/benchmarks/workload"
+	"sunkv/internal/tools/loadgen"
 )
 
 var (
@@ -19,7 +19,7 @@ var (
 )
 
 func main() {
-	var config workload.Config
+	var config loadgen.Config
 	flag.StringVar(&config.Address, "address", "", "client `address` of the node, as CLUSTER SLOTS names it")
 	flag.IntVar(&config.ShardCount, "shard-count", 1000, "number of shards in the node's slots")
 	flag.IntVar(&config.KeysPerShard, "keys-per-shard", 100, "number of keys in each shard")
@@ -34,12 +34,12 @@ func main() {
 	}
 }
 
-func run(ctx context.Context, config workload.Config) error {
+func run(ctx context.Context, config loadgen.Config) error {
 	if config.Address == "" || min(config.ShardCount, config.KeysPerShard, config.ConnectionCount) < 1 {
 		return fmt.Errorf("-address is %q, -shard-count %d, -keys-per-shard %d and -connection-count %d: expected an address and positive counts",
 			config.Address, config.ShardCount, config.KeysPerShard, config.ConnectionCount)
 	}
-	w, err := workload.New(config)
+	w, err := loadgen.New(config)
 	if err != nil {
 		return err
 	}
@@ -47,7 +47,7 @@ func run(ctx context.Context, config workload.Config) error {
 	if err := w.Preload(ctx); err != nil || *duration == 0 {
 		return err
 	}
-	start := time.Now().Add(workload.WarmUp)
+	start := time.Now().Add(loadgen.WarmUp)
 	if *startTime != 0 {
 		if late := start.Sub(time.Unix(*startTime, 0)); late > 0 {
 			return fmt.Errorf("the preload ended %v too late for -start-time %d", late, *startTime)

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sunkv/internal/admin/api"
-	"sunkv/internal/certs"
+	"sunkv/internal/adminapi"
+	"sunkv/internal/platform/certs"
 )
 
 // adminFlags holds the flags that select and authenticate to a node's admin API.
@@ -21,20 +21,20 @@ type adminFlags struct {
 // addAdminFlags adds --admin and --certs-dir to command and its subcommands.
 func addAdminFlags(command *cobra.Command) *adminFlags {
 	flags := &adminFlags{}
-	command.PersistentFlags().StringVar(&flags.address, "admin", api.DefaultAddress, "admin `address` of any node")
+	command.PersistentFlags().StringVar(&flags.address, "admin", adminapi.DefaultAddress, "admin `address` of any node")
 	command.PersistentFlags().StringVar(&flags.certsDirectory, "certs-dir", "", "for a secured cluster, the admin `directory` that sunkv certs wrote")
 	return flags
 }
 
-func (f *adminFlags) newClient() (*api.Client, error) {
+func (f *adminFlags) newClient() (*adminapi.Client, error) {
 	if f.certsDirectory == "" {
-		return api.NewClient(f.address), nil
+		return adminapi.NewClient(f.address), nil
 	}
 	caller, err := certs.LoadAdmin(f.certsDirectory)
 	if err != nil {
 		return nil, fmt.Errorf("--certs-dir: %w", err)
 	}
-	return api.NewTLSClient(f.address, caller.TLS, caller.Password), nil
+	return adminapi.NewTLSClient(f.address, caller.TLS, caller.Password), nil
 }
 
 // outputFlags holds the flag that selects the output format.

@@ -20,8 +20,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"sunkv/internal/admin/api"
-	"sunkv/internal/backup"
+	"sunkv/internal/adminapi"
+	"sunkv/internal/control/backupfile"
 )
 
 func init() { commandConstructors = append(commandConstructors, newBackupCommand) }
@@ -38,7 +38,7 @@ type backupSummary struct {
 
 // backupJob downloads shards into one file.
 type backupJob struct {
-	client    *api.Client
+	client    *adminapi.Client
 	isSalvage bool
 	// isListed reports that the names come from a listing, and not from the user.
 	isListed bool
@@ -47,7 +47,7 @@ type backupJob struct {
 
 	// mutex guards writer and summary.
 	mutex   sync.Mutex
-	writer  *backup.Writer
+	writer  *backupfile.Writer
 	summary backupSummary
 }
 
@@ -65,12 +65,12 @@ was acknowledged before the command began. Transfers between regions share the l
 	shardNames := command.Flags().StringArray("shard", nil, "`name` of a shard to save; repeatable (default: all)")
 	overwrites := command.Flags().Bool("overwrite", false, "replace FILE if it exists")
 	command.Flags().BoolVar(&job.isSalvage, "salvage", false, "read the newest copy that answers, without a quorum; it may lack acknowledged writes")
-	command.RunE = admin.runWithClient(func(command *cobra.Command, client *api.Client, args []string) error {
+	command.RunE = admin.runWithClient(func(command *cobra.Command, client *adminapi.Client, args []string) error {
 		job.client, job.isListed, job.summary = client, len(*shardNames) == 0, backupSummary{File: args[0], SkippedShards: map[string]string{}}
 		if err := checkBackupPath(args[0], *overwrites); err != nil {
 			return err
 		}
-		if err := backup.WriteFile(args[0], func(writer *backup.Writer) error { return job.run(command, writer, *shardNames) }); err != nil {
+		if err := backupfile.WriteFile(args[0], func(writer *backupfile.Writer) error { return job.run(command, writer, *shardNames) }); err != nil {
 			return fmt.Errorf("%s was not written: %w", args[0], err)
 		}
 		return output.printResult(command, job.summary, func(writer io.Writer) {
@@ -101,11 +101,11 @@ func (j *backupJob) listNames(ctx context.Context) (names []string, err error) {
 		err = j.client.Get(ctx, "/v1/shards/held", &names)
 		return names, err
 	}
-	err = visitShards(ctx, j.client, func(shard api.ListedShard) error { names = append(names, shard.Name); return nil })
+	err = visitShards(ctx, j.client, func(shard adminapi.ListedShard) error { names = append(names, shard.Name); return nil })
 	return names, err
 }
 
-func (j *backupJob) run(command *cobra.Command, writer *backup.Writer, names []string) (err error) {
+func (j *backupJob) run(command *cobra.Command, writer *backupfile.Writer, names []string) (err error) {
 	if j.writer = writer; j.isListed {
 		if names, err = j.listNames(command.Context()); err != nil {
 			return err
@@ -127,7 +127,7 @@ func (j *backupJob) run(command *cobra.Command, writer *backup.Writer, names []s
 func (j *backupJob) saveOrSkip(ctx context.Context, name string) error {
 	defer j.counter.shardCount.Add(1)
 	err := retryTemporary(ctx, func() error { return j.saveShard(ctx, name) })
-	if j.isListed && (api.HasStatus(err, http.StatusNotFound) || api.HasStatus(err, http.StatusConflict)) {
+	if j.isListed && (adminapi.HasStatus(err, http.StatusNotFound) || adminapi.HasStatus(err, http.StatusConflict)) {
 		j.mutex.Lock()
 		defer j.mutex.Unlock()
 		j.summary.SkippedShards[name] = err.Error()
@@ -156,7 +156,7 @@ func (j *backupJob) saveShard(ctx context.Context, name string) error {
 	if err := os.Remove(spool.Name()); err != nil {
 		return err
 	}
-	sections, err := backup.Verify(io.TeeReader(j.counter.count(body), spool))
+	sections, err := backupfile.Verify(io.TeeReader(j.counter.count(body), spool))
 	if err != nil || len(sections) != 1 {
 		return cmp.Or(err, fmt.Errorf("the node sent %d shards, expected 1", len(sections)))
 	}

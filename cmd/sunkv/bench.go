@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sunkv/internal/bench"
+	"sunkv/internal/tools/bench"
 )
 
 func init() { commandConstructors = append(commandConstructors, newBenchCommand) }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sunkv/internal/bench"
+	"sunkv/internal/tools/bench"
 )
 
 // benchRole is the body of a subcommand of `bench`. arguments follow the scenario directory.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sunkv/internal/certs"
+	"sunkv/internal/platform/certs"
 )
 
 const maxCertificateDays = 3650

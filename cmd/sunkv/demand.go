@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sunkv/internal/admin/api"
-	"sunkv/internal/demandcsv"
+	"sunkv/internal/adminapi"
+	"sunkv/internal/placement/demandcsv"
 )
 
 func init() { commandConstructors = append(commandConstructors, newDemandCommand, newHintCommand) }
@@ -100,7 +100,7 @@ func (i importer) upload(command *cobra.Command, body io.Reader) error {
 	if err != nil {
 		return err
 	}
-	var result api.Imported
+	var result adminapi.Imported
 	finished := make(chan error, 1)
 	go func() {
 		finished <- client.Upload(command.Context(), http.MethodPost, i.path, "text/csv", body, &result)

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sunkv/internal/bench"
-	"sunkv/internal/scenario"
+	"sunkv/internal/tools/bench"
+	"sunkv/internal/tools/scenario"
 )
 
 func init() { commandConstructors = append(commandConstructors, newDemoCommand) }

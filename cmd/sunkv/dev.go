@@ -11,7 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sunkv/internal/devcluster"
+	"sunkv/internal/tools/devcluster"
+	"sunkv/internal/tools/netemu"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 func init() { commandConstructors = append(commandConstructors, newDevCommand) }
 
 func newDevCommand() *cobra.Command {
-	options := devcluster.Options{Regions: devcluster.DefaultRegions, RTTMillis: devcluster.DefaultRTTMillis}
+	options := devcluster.Options{Regions: netemu.DefaultRegions, RTTMillis: netemu.DefaultRTTMillis}
 	var hasNoLatency, hasNoPacing bool
 	command := &cobra.Command{
 		Use:   "dev",

@@ -11,7 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"sunkv/internal/admin/api"
+	"sunkv/internal/adminapi"
 )
 
 // addConfirmation adds --yes to command. Unless that is set, the result makes the user type a shard's name.
@@ -51,7 +51,7 @@ Afterwards the name reads as empty, and the next write to it creates a new shard
 	}
 	confirm := addConfirmation(command)
 	isForced := command.Flags().Bool("force", false, "drop it even if it has lost its quorum; its silent nodes must be stopped")
-	command.RunE = admin.runWithClient(func(command *cobra.Command, client *api.Client, args []string) error {
+	command.RunE = admin.runWithClient(func(command *cobra.Command, client *adminapi.Client, args []string) error {
 		copies, err := fetchCopies(command.Context(), client, args[0])
 		if err != nil {
 			return err
@@ -61,7 +61,7 @@ Afterwards the name reads as empty, and the next write to it creates a new shard
 		if err := confirm(copies.Name); err != nil {
 			return err
 		}
-		if err := client.Post(command.Context(), "/v1/shard/drop", api.Drop{Name: copies.Name, ID: copies.ID, IsForced: *isForced}, &copies); err != nil {
+		if err := client.Post(command.Context(), "/v1/shard/drop", adminapi.Drop{Name: copies.Name, ID: copies.ID, IsForced: *isForced}, &copies); err != nil {
 			return err
 		}
 		return output.printResult(command, copies, func(writer io.Writer) {
@@ -84,8 +84,8 @@ Acknowledged writes can be lost: the command first says which, and asks. Run it 
 	confirm := addConfirmation(command)
 	isDryRun := command.Flags().Bool("dry-run", false, "only show the plan")
 	regions := command.Flags().StringSlice("regions", nil, "allowed `regions` that replace the shard's own")
-	command.RunE = admin.runWithClient(func(command *cobra.Command, client *api.Client, args []string) error {
-		var plan api.RecoveryPlan
+	command.RunE = admin.runWithClient(func(command *cobra.Command, client *adminapi.Client, args []string) error {
+		var plan adminapi.RecoveryPlan
 		if err := client.Get(command.Context(), "/v1/shard/recovery?name="+url.QueryEscape(args[0]), &plan); err != nil {
 			return err
 		}
@@ -107,18 +107,18 @@ Acknowledged writes can be lost: the command first says which, and asks. Run it 
 	return command
 }
 
-func runRecovery(command *cobra.Command, client *api.Client, plan api.RecoveryPlan, regions []string) (result api.Restored, err error) {
+func runRecovery(command *cobra.Command, client *adminapi.Client, plan adminapi.RecoveryPlan, regions []string) (result adminapi.Restored, err error) {
 	ctx, stop := startProgress(command, func(ctx context.Context) string {
 		// The new shard may not exist yet, and then has no size.
 		shard, _ := fetchShard(ctx, client, plan.Name)
 		return fmt.Sprintf("Recovering: %s of %s", humanize.Bytes(shard.SizeBytes), humanize.Bytes(plan.Source.SizeBytes))
 	})
 	defer stop()
-	err = client.Post(ctx, "/v1/shard/recover", api.Recover{Name: plan.Name, ID: plan.ID, SourceNode: plan.Source.Node, Regions: regions}, &result)
+	err = client.Post(ctx, "/v1/shard/recover", adminapi.Recover{Name: plan.Name, ID: plan.ID, SourceNode: plan.Source.Node, Regions: regions}, &result)
 	return result, err
 }
 
-func printRecoveryPlan(output io.Writer, plan api.RecoveryPlan) {
+func printRecoveryPlan(output io.Writer, plan adminapi.RecoveryPlan) {
 	fmt.Fprintf(output, "Shard %q (id %s) has no quorum. What remains of it:\n", plan.Name, plan.ID)
 	printCopies(output, plan.Copies)
 	source := plan.Source

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sunkv/internal/estimate"
-	"sunkv/internal/planner"
-	"sunkv/internal/scenario"
+	"sunkv/internal/placement/planner"
+	"sunkv/internal/tools/estimate"
+	"sunkv/internal/tools/scenario"
 )
 
 func init() { commandConstructors = append(commandConstructors, newEstimateCommand) }

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sunkv/internal/backtest"
-	"sunkv/internal/csvtable"
-	"sunkv/internal/demandcsv"
+	"sunkv/internal/placement/demandcsv"
+	"sunkv/internal/platform/csvtable"
+	"sunkv/internal/tools/backtest"
 )
 
 func init() { commandConstructors = append(commandConstructors, newForecastCommand) }

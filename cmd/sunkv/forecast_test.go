@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"sunkv/internal/backtest"
+	"sunkv/internal/tools/backtest"
 )
 
 func TestBacktestOfGeneratedScenario(t *testing.T) {

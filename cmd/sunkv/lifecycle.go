@@ -13,11 +13,11 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"sunkv/internal/admin/api"
+	"sunkv/internal/adminapi"
 )
 
 // runWithClient returns a cobra.Command.RunE that calls run with a client of the admin API.
-func (f *adminFlags) runWithClient(run func(command *cobra.Command, client *api.Client, args []string) error) func(*cobra.Command, []string) error {
+func (f *adminFlags) runWithClient(run func(command *cobra.Command, client *adminapi.Client, args []string) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, args []string) error {
 		client, err := f.newClient()
 		if err != nil {
@@ -28,9 +28,9 @@ func (f *adminFlags) runWithClient(run func(command *cobra.Command, client *api.
 }
 
 // visitShards calls visit for each shard that exists throughout the listing, in no particular order.
-func visitShards(ctx context.Context, client *api.Client, visit func(api.ListedShard) error) error {
+func visitShards(ctx context.Context, client *adminapi.Client, visit func(adminapi.ListedShard) error) error {
 	for cursor := ""; ; {
-		var page api.ShardPage
+		var page adminapi.ShardPage
 		if err := retryTemporary(ctx, func() error { return client.Get(ctx, "/v1/shards?cursor="+url.QueryEscape(cursor), &page) }); err != nil {
 			return fmt.Errorf("list the shards: %w", err)
 		}
@@ -51,8 +51,8 @@ func newShardListCommand(admin *adminFlags, output *outputFlags) *cobra.Command 
 		Short:   "List the id and the name of every shard, one a line, in no particular order",
 		Example: "  sunkv shard list --json",
 		Args:    cobra.NoArgs,
-		RunE: admin.runWithClient(func(command *cobra.Command, client *api.Client, _ []string) error {
-			return visitShards(command.Context(), client, func(shard api.ListedShard) error {
+		RunE: admin.runWithClient(func(command *cobra.Command, client *adminapi.Client, _ []string) error {
+			return visitShards(command.Context(), client, func(shard adminapi.ListedShard) error {
 				if output.isJSON {
 					return json.NewEncoder(command.OutOrStdout()).Encode(shard)
 				}
@@ -63,7 +63,7 @@ func newShardListCommand(admin *adminFlags, output *outputFlags) *cobra.Command 
 	}
 }
 
-func fetchCopies(ctx context.Context, client *api.Client, name string) (copies api.Copies, err error) {
+func fetchCopies(ctx context.Context, client *adminapi.Client, name string) (copies adminapi.Copies, err error) {
 	err = client.Get(ctx, "/v1/shard/copies?name="+url.QueryEscape(name), &copies)
 	return copies, err
 }
@@ -74,7 +74,7 @@ func newShardCopiesCommand(admin *adminFlags, output *outputFlags) *cobra.Comman
 		Short:   "Ask every node what it holds of a shard, with or without a quorum",
 		Example: "  sunkv shard copies acme",
 		Args:    cobra.ExactArgs(1),
-		RunE: admin.runWithClient(func(command *cobra.Command, client *api.Client, args []string) error {
+		RunE: admin.runWithClient(func(command *cobra.Command, client *adminapi.Client, args []string) error {
 			copies, err := fetchCopies(command.Context(), client, args[0])
 			if err != nil {
 				return err
@@ -84,14 +84,14 @@ func newShardCopiesCommand(admin *adminFlags, output *outputFlags) *cobra.Comman
 	}
 }
 
-func formatChangeTime(held api.Copy) string {
+func formatChangeTime(held adminapi.Copy) string {
 	if held.ChangedAt.IsZero() {
 		return "never"
 	}
 	return held.ChangedAt.Format(time.RFC3339)
 }
 
-func printCopies(output io.Writer, copies api.Copies) {
+func printCopies(output io.Writer, copies adminapi.Copies) {
 	table := newTable(output)
 	fmt.Fprintln(table, "NODE\tREGION\tKIND\tINDEX\tCHANGED\tDATA")
 	for _, held := range copies.Copies {
@@ -116,8 +116,8 @@ func newShardCreateCommand(admin *adminFlags, output *outputFlags) *cobra.Comman
 		Short:   "Create an empty shard whose data is never placed outside given regions",
 		Example: "  sunkv shard create acme --regions tokyo,singapore,mumbai",
 		Args:    cobra.ExactArgs(1),
-		RunE: admin.runWithClient(func(command *cobra.Command, client *api.Client, args []string) error {
-			if err := client.Post(command.Context(), "/v1/shard/create", api.Residency{Name: args[0], Regions: regions}, nil); err != nil {
+		RunE: admin.runWithClient(func(command *cobra.Command, client *adminapi.Client, args []string) error {
+			if err := client.Post(command.Context(), "/v1/shard/create", adminapi.Residency{Name: args[0], Regions: regions}, nil); err != nil {
 				return err
 			}
 			return showShard(command, client, output, args[0])
@@ -140,11 +140,11 @@ deleted, also on a node that is down now. That continues if this command is inte
 	allowsAny := command.Flags().Bool("any", false, "remove the restriction")
 	shouldWait := command.Flags().Bool("wait", false, "return once no node that answers holds data outside the regions")
 	command.MarkFlagsMutuallyExclusive("regions", "any")
-	command.RunE = admin.runWithClient(func(command *cobra.Command, client *api.Client, args []string) error {
+	command.RunE = admin.runWithClient(func(command *cobra.Command, client *adminapi.Client, args []string) error {
 		if len(*regions) == 0 && !*allowsAny {
 			return fmt.Errorf("--regions names no region: expected at least three, or --any")
 		}
-		request := api.Residency{Name: args[0], Regions: *regions}
+		request := adminapi.Residency{Name: args[0], Regions: *regions}
 		if err := client.Post(command.Context(), "/v1/shard/restrict", request, nil); err != nil {
 			return err
 		}
@@ -158,8 +158,8 @@ deleted, also on a node that is down now. That continues if this command is inte
 	return command
 }
 
-func waitForResidency(ctx context.Context, output io.Writer, client *api.Client, request api.Residency) error {
-	var copies api.Copies
+func waitForResidency(ctx context.Context, output io.Writer, client *adminapi.Client, request adminapi.Residency) error {
+	var copies adminapi.Copies
 	err := pollWithProgress(ctx, output, func() (progress string, err error) {
 		if err := retryTemporary(ctx, func() (err error) { copies, err = fetchCopies(ctx, client, request.Name); return err }); err != nil {
 			return "", err

@@ -12,7 +12,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"sunkv/internal/admin/api"
+	"sunkv/internal/adminapi"
 )
 
 const progressPollInterval = 500 * time.Millisecond
@@ -44,7 +44,7 @@ func pollWithProgress(ctx context.Context, output io.Writer, check func() (progr
 func retryWhileUnavailable(ctx context.Context, output io.Writer, request func() error) error {
 	return pollWithProgress(ctx, output, func() (string, error) {
 		err := request()
-		if api.HasStatus(err, http.StatusServiceUnavailable) || errors.Is(err, syscall.ECONNREFUSED) {
+		if adminapi.HasStatus(err, http.StatusServiceUnavailable) || errors.Is(err, syscall.ECONNREFUSED) {
 			return err.Error(), nil
 		}
 		return "", err
@@ -88,7 +88,7 @@ func newNodeListCommand() *cobra.Command {
 	return newQueryCommand(&cobra.Command{Use: "list", Short: "List the cluster's nodes", Example: "  sunkv node list --json"}, "/v1/nodes", printNodes)
 }
 
-func printNodes(output io.Writer, list *api.NodeList) {
+func printNodes(output io.Writer, list *adminapi.NodeList) {
 	table := newTable(output)
 	defer table.Flush()
 	fmt.Fprintln(table, "NAME\tREGION\tHEALTH\tCLIENT ADDRESS\tADMIN ADDRESS\tLEADERS\tREPLICAS\tDATA\tVERSION")
@@ -118,7 +118,7 @@ The removal continues if this command is interrupted.`,
 			return err
 		}
 		ctx, name := command.Context(), arguments[0]
-		if err := client.Post(ctx, "/v1/node/remove", api.RemoveNode{Name: name}, nil); err != nil || *skipsWait {
+		if err := client.Post(ctx, "/v1/node/remove", adminapi.RemoveNode{Name: name}, nil); err != nil || *skipsWait {
 			return err
 		}
 		if err := waitForRemoval(ctx, command.ErrOrStderr(), admin, name); err != nil {
@@ -137,7 +137,7 @@ func waitForRemoval(ctx context.Context, output io.Writer, admin *adminFlags, na
 		if err != nil {
 			return "", err
 		}
-		var status api.Status
+		var status adminapi.Status
 		if err := client.Get(ctx, "/v1/status", &status); err != nil {
 			return "", err
 		}

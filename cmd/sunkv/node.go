@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sunkv/internal/admin/api"
-	"sunkv/internal/frontend"
-	"sunkv/internal/mono"
+	"sunkv/internal/adminapi"
 	"sunkv/internal/node"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/redis/server"
 	"sunkv/internal/storage"
 )
 
@@ -55,15 +55,15 @@ On SIGINT or SIGTERM it hands off its leases, answers the commands in progress a
 	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "peer `addresses` of some other nodes, separated by commas")
 	flags.StringVar(&config.Name, "name", "", "`name` of this node, unique in the cluster (default: REGION-"+hostName+")")
 	flags.StringVar(&config.ClientAddress, "client-address", "127.0.0.1:7000", "listen `address` for Redis clients")
-	flags.StringVar(&config.AdminAddress, "admin-address", api.DefaultAddress, "listen `address` for the admin API and metrics")
+	flags.StringVar(&config.AdminAddress, "admin-address", adminapi.DefaultAddress, "listen `address` for the admin API and metrics")
 	flags.StringVar(&config.PeerAddress, "peer-address", "127.0.0.1:7002", "listen `address` for other nodes")
 	flags.StringVar(&config.AdvertiseHost, "advertise-host", "", "`host` under which nodes and clients reach this node (default: that of each listen address)")
 	flags.StringVar(&config.CertsDirectory, "certs-dir", "", "the node `directory` that sunkv certs wrote; requires TLS and authentication on every port")
 	flags.BoolVar(&config.IsInsecure, "insecure", false, "allow listening beyond loopback without TLS and authentication")
 	flags.StringVar(&config.PeerProxy, "peer-proxy", "", "`URL` of an HTTP CONNECT proxy for connections to other nodes")
 	flags.IntVar(&config.CacheMiB, "cache-mib", storage.DefaultCacheBytes>>20, "size of the storage cache")
-	flags.IntVar(&config.MaxConnections, "max-connections", frontend.DefaultMaxConnections, "limit of client connections")
-	flags.DurationVar(&config.CommandDeadline, "command-deadline", frontend.DefaultDeadline, "time after which a client's command fails; keep it below the clients' timeouts")
+	flags.IntVar(&config.MaxConnections, "max-connections", server.DefaultMaxConnections, "limit of client connections")
+	flags.DurationVar(&config.CommandDeadline, "command-deadline", server.DefaultDeadline, "time after which a client's command fails; keep it below the clients' timeouts")
 	flags.BoolVar(&config.DisablePacing, "no-pacing", false, "copy shards without the link budget; for experiments, because it delays live traffic")
 	flags.StringVar(&logFormat, "log-format", "text", "text or json")
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")

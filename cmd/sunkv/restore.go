@@ -16,8 +16,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"sunkv/internal/admin/api"
-	"sunkv/internal/backup"
+	"sunkv/internal/adminapi"
+	"sunkv/internal/control/backupfile"
 )
 
 func init() { commandConstructors = append(commandConstructors, newRestoreCommand) }
@@ -36,7 +36,7 @@ type restoreSummary struct {
 
 // restoreJob uploads the sections of one file.
 type restoreJob struct {
-	client *api.Client
+	client *adminapi.Client
 	file   *os.File
 	// path is the admin API's, with its parameters.
 	path     string
@@ -61,7 +61,7 @@ never overwritten. If the command is interrupted, run it again.`,
 	shardNames := command.Flags().StringArray("shard", nil, "`name` of a shard to restore; repeatable (default: all)")
 	regions := command.Flags().StringSlice("regions", nil, "allowed `regions` that replace those of each restored shard; '' allows any")
 	onlyChecks := command.Flags().Bool("check", false, "only verify the file, which needs no cluster")
-	command.RunE = admin.runWithClient(func(command *cobra.Command, client *api.Client, args []string) (err error) {
+	command.RunE = admin.runWithClient(func(command *cobra.Command, client *adminapi.Client, args []string) (err error) {
 		if job.client = client; command.Flags().Changed("regions") {
 			job.path += "?regions=" + url.QueryEscape(strings.Join(*regions, ","))
 		}
@@ -97,21 +97,21 @@ func printRestoreSummary(output io.Writer, summary restoreSummary, onlyChecks bo
 }
 
 // selectSections verifies the whole file, and returns the sections with these names, or all if there are none.
-func (j *restoreJob) selectSections(command *cobra.Command, names []string) ([]backup.Section, error) {
+func (j *restoreJob) selectSections(command *cobra.Command, names []string) ([]backupfile.Section, error) {
 	var counter transferCounter
 	ctx, stop := startProgress(command, func(context.Context) string { return "Checking: " + humanize.Bytes(counter.byteCount.Load()) })
 	defer stop()
 	// Closing the file ends the check when the user interrupts it.
 	defer context.AfterFunc(ctx, func() { j.file.Close() })()
-	sections, err := backup.Verify(counter.count(j.file))
+	sections, err := backupfile.Verify(counter.count(j.file))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", j.file.Name(), cmp.Or(ctx.Err(), err))
 	}
-	sections = slices.DeleteFunc(sections, func(section backup.Section) bool {
+	sections = slices.DeleteFunc(sections, func(section backupfile.Section) bool {
 		return len(names) > 0 && !slices.Contains(names, string(section.Header.Name))
 	})
 	for _, name := range names {
-		if !slices.ContainsFunc(sections, func(section backup.Section) bool { return string(section.Header.Name) == name }) {
+		if !slices.ContainsFunc(sections, func(section backupfile.Section) bool { return string(section.Header.Name) == name }) {
 			return nil, fmt.Errorf("%s holds no shard %q", j.file.Name(), name)
 		}
 	}
@@ -122,7 +122,7 @@ func (j *restoreJob) selectSections(command *cobra.Command, names []string) ([]b
 	return sections, nil
 }
 
-func (j *restoreJob) run(command *cobra.Command, sections []backup.Section) error {
+func (j *restoreJob) run(command *cobra.Command, sections []backupfile.Section) error {
 	ctx, stop := startProgress(command, j.counter.describe("Restoring", len(sections)))
 	defer stop()
 	group, groupCtx, err := j.newGroup(ctx)
@@ -138,16 +138,16 @@ func (j *restoreJob) run(command *cobra.Command, sections []backup.Section) erro
 	return nil
 }
 
-func (j *restoreJob) restoreShard(ctx context.Context, section backup.Section) error {
+func (j *restoreJob) restoreShard(ctx context.Context, section backupfile.Section) error {
 	defer j.counter.shardCount.Add(1)
-	var result api.Restored
+	var result adminapi.Restored
 	err := retryTemporary(ctx, func() error {
 		return j.client.Upload(ctx, http.MethodPost, j.path, "application/octet-stream", j.counter.count(section.Open(j.file)), &result)
 	})
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	switch {
-	case api.HasStatus(err, http.StatusConflict), api.HasStatus(err, http.StatusBadRequest):
+	case adminapi.HasStatus(err, http.StatusConflict), adminapi.HasStatus(err, http.StatusBadRequest):
 		j.summary.Refusals = append(j.summary.Refusals, err.Error())
 	case err != nil:
 		return fmt.Errorf("shard %q: %w", section.Header.Name, err)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sunkv/internal/scenario"
+	"sunkv/internal/tools/scenario"
 )
 
 func init() { commandConstructors = append(commandConstructors, newScenarioCommand) }

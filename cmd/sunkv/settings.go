@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sunkv/internal/cluster"
+	"sunkv/internal/topology"
 )
 
 func init() { commandConstructors = append(commandConstructors, newSettingsCommand) }
@@ -59,7 +59,7 @@ func newSettingsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		var settings cluster.Settings
+		var settings topology.Settings
 		if patch := buildPatch(); len(patch) > 0 {
 			err = client.Patch(command.Context(), "/v1/settings", patch, &settings)
 		} else {

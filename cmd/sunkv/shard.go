@@ -14,7 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sunkv/internal/admin/api"
+	"sunkv/internal/adminapi"
 )
 
 const pinPollInterval = 100 * time.Millisecond
@@ -47,7 +47,7 @@ func newShardShowCommand(admin *adminFlags, output *outputFlags) *cobra.Command 
 }
 
 func newShardPinCommand(admin *adminFlags, output *outputFlags) *cobra.Command {
-	var pin api.Pin
+	var pin adminapi.Pin
 	var shouldWait bool
 	var timeout time.Duration
 	command := &cobra.Command{
@@ -93,7 +93,7 @@ func newShardUnpinCommand(admin *adminFlags, output *outputFlags) *cobra.Command
 			if err != nil {
 				return err
 			}
-			if err := client.Post(command.Context(), "/v1/shard/unpin", api.Pin{Name: args[0]}, nil); err != nil {
+			if err := client.Post(command.Context(), "/v1/shard/unpin", adminapi.Pin{Name: args[0]}, nil); err != nil {
 				return err
 			}
 			return showShard(command, client, output, args[0])
@@ -101,12 +101,12 @@ func newShardUnpinCommand(admin *adminFlags, output *outputFlags) *cobra.Command
 	}
 }
 
-func fetchShard(ctx context.Context, client *api.Client, name string) (shard api.Shard, err error) {
+func fetchShard(ctx context.Context, client *adminapi.Client, name string) (shard adminapi.Shard, err error) {
 	err = client.Get(ctx, "/v1/shard?name="+url.QueryEscape(name), &shard)
 	return shard, err
 }
 
-func showShard(command *cobra.Command, client *api.Client, output *outputFlags, name string) error {
+func showShard(command *cobra.Command, client *adminapi.Client, output *outputFlags, name string) error {
 	shard, err := fetchShard(command.Context(), client, name)
 	if err != nil {
 		return err
@@ -115,13 +115,13 @@ func showShard(command *cobra.Command, client *api.Client, output *outputFlags, 
 }
 
 // waitForPin reports to progress every few seconds.
-func waitForPin(ctx context.Context, client *api.Client, pin api.Pin, timeout time.Duration, progress io.Writer) error {
+func waitForPin(ctx context.Context, client *adminapi.Client, pin adminapi.Pin, timeout time.Duration, progress io.Writer) error {
 	const progressInterval = 5 * time.Second
 	start, reportedAt := time.Now(), time.Now()
 	for {
 		shard, err := fetchShard(ctx, client, pin.Name)
 		switch {
-		case api.HasStatus(err, http.StatusServiceUnavailable) && time.Since(start) < timeout:
+		case adminapi.HasStatus(err, http.StatusServiceUnavailable) && time.Since(start) < timeout:
 		case err != nil:
 			return err
 		case shard.Pin == nil || shard.Pin.Leader != pin.Leader || !slices.Equal(shard.Pin.Readers, pin.Readers):
@@ -149,7 +149,7 @@ func formatRegions(regions []string) string {
 	return strings.Join(regions, ", ")
 }
 
-func printShard(output io.Writer, shard api.Shard) {
+func printShard(output io.Writer, shard adminapi.Shard) {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	defer table.Flush()
 	fmt.Fprintf(table, "name\t%q\nsize_bytes\t%d\nhome_region\t%s\nleader_region\t%s\n", shard.Name, shard.SizeBytes, shard.HomeRegion, shard.LeaderRegion)
@@ -178,7 +178,7 @@ func printShard(output io.Writer, shard api.Shard) {
 	}
 }
 
-func formatForecast(region api.RegionForecast) string {
+func formatForecast(region adminapi.RegionForecast) string {
 	levels := []rune("·▁▂▃▄▅▆▇█")
 	var text strings.Builder
 	var reads float64

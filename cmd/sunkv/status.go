@@ -8,8 +8,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"sunkv/internal/admin/api"
-	"sunkv/internal/clusterstatus"
+	"sunkv/internal/adminapi"
+	"sunkv/internal/node/status"
 )
 
 func init() { commandConstructors = append(commandConstructors, newStatusCommand) }
@@ -39,31 +39,31 @@ func newQueryCommand[Reply any](command *cobra.Command, path string, printText f
 	return command
 }
 
-func printStatus(output io.Writer, status *api.Status) {
+func printStatus(output io.Writer, summary *adminapi.Status) {
 	health := "healthy"
-	if !status.IsHealthy {
+	if !summary.IsHealthy {
 		health = "degraded"
 	}
-	fmt.Fprintf(output, "The cluster is %s, as seen from %s. Policy: %s.\n", health, status.Node, status.Settings.Policy)
-	for _, warning := range status.Warnings {
+	fmt.Fprintf(output, "The cluster is %s, as seen from %s. Policy: %s.\n", health, summary.Node, summary.Settings.Policy)
+	for _, warning := range summary.Warnings {
 		fmt.Fprintf(output, "  %s: %s\n", warning.Code, warning.Message)
 	}
 	fmt.Fprintln(output)
-	printRegions(output, status.Nodes)
+	printRegions(output, summary.Nodes)
 	fmt.Fprintln(output)
-	printLinks(output, status)
+	printLinks(output, summary)
 	fmt.Fprintln(output)
-	printBacklog(output, status.Staging)
+	printBacklog(output, summary.Staging)
 }
 
 // printRegions expects nodes to be sorted by region.
-func printRegions(output io.Writer, nodes []api.NodeStatus) {
+func printRegions(output io.Writer, nodes []adminapi.NodeStatus) {
 	table := newTable(output)
 	defer table.Flush()
 	fmt.Fprintln(table, "REGION\tNODES UP\tLEADERS\tREPLICAS\tREPLICA DATA\tRETAINED DATA")
 	for len(nodes) > 0 {
 		region, nodeCount, answerCount := nodes[0].Region, 0, 0
-		var sum api.Stats
+		var sum adminapi.Stats
 		for ; len(nodes) > 0 && nodes[0].Region == region; nodes = nodes[1:] {
 			nodeCount++
 			if report := nodes[0].Report; report != nil {
@@ -80,27 +80,27 @@ func printRegions(output io.Writer, nodes []api.NodeStatus) {
 }
 
 // printLinks prints one row per region pair, with the rates of both directions.
-func printLinks(output io.Writer, status *api.Status) {
+func printLinks(output io.Writer, summary *adminapi.Status) {
 	table := newTable(output)
 	defer table.Flush()
-	rates := map[[2]string]api.ClassRates{}
-	for _, link := range status.Links {
+	rates := map[[2]string]adminapi.ClassRates{}
+	for _, link := range summary.Links {
 		rates[[2]string{link.From, link.To}] = link.MbitS
 	}
 	fmt.Fprintln(table, "LINK (Mbit/s each way)\tROUND TRIP\tLIVENESS\tREPLICATION\tREAD\tBULK")
-	for _, link := range status.Links {
+	for _, link := range summary.Links {
 		if link.From > link.To {
 			continue
 		}
 		fmt.Fprintf(table, "%s/%s\t%.0f ms", link.From, link.To, link.RoundTripMs)
-		for _, class := range clusterstatus.ClassNames {
+		for _, class := range status.ClassNames {
 			fmt.Fprintf(table, "\t%.2f/%.2f", link.MbitS[class], rates[[2]string{link.To, link.From}][class])
 		}
 		fmt.Fprintln(table)
 	}
 }
 
-func printBacklog(output io.Writer, backlog api.Backlog) {
+func printBacklog(output io.Writer, backlog adminapi.Backlog) {
 	if backlog.ShardCount == 0 {
 		fmt.Fprintln(output, "Staging: no copy is in progress.")
 		return

@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"sunkv/internal/admin/api"
-	"sunkv/internal/backup"
+	"sunkv/internal/adminapi"
+	"sunkv/internal/control/backupfile"
 )
 
 const (
@@ -29,7 +29,7 @@ const (
 func retryTemporary(ctx context.Context, request func() error) error {
 	for attempt := 1; ; attempt++ {
 		err := request()
-		if isTemporary := api.HasStatus(err, http.StatusServiceUnavailable) || errors.Is(err, backup.ErrAborted); !isTemporary || attempt == maxAttemptCount {
+		if isTemporary := adminapi.HasStatus(err, http.StatusServiceUnavailable) || errors.Is(err, backupfile.ErrAborted); !isTemporary || attempt == maxAttemptCount {
 			return err
 		}
 		select {

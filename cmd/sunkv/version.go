@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"sunkv/internal/node"
+	"sunkv/internal/platform/transport"
 	"sunkv/internal/storage"
-	"sunkv/internal/transport"
 )
 
 func init() { commandConstructors = append(commandConstructors, newVersionCommand) }

@@ -24,12 +24,12 @@ type Txn interface {
 	Delete(key []byte)
 	// Index returns the log index of the entry. It increases with every entry of the shard.
 	Index() uint64
-	// Stamp returns the entry's cluster time in Unix milliseconds. It never decreases within a shard.
-	Stamp() int64
-	// MaintenanceDue returns the stamp from which the leader calls PlanMaintenance, or 0 for never.
+	// TimestampMs returns the entry's cluster time in Unix milliseconds. It never decreases within a shard.
+	TimestampMs() int64
+	// MaintenanceDue returns the timestamp from which the leader calls PlanMaintenance, or 0 for never.
 	MaintenanceDue() int64
-	// SetMaintenanceDue replaces that stamp.
-	SetMaintenanceDue(stamp int64)
+	// SetMaintenanceDue replaces that timestamp.
+	SetMaintenanceDue(timestampMs int64)
 }
 
 // ReadStatus tells the store what to do with the result of StateMachine.Read.
@@ -49,15 +49,15 @@ const (
 // panic on any payload.
 //
 // Lease holders serve a read while writes to other keys are in flight. An entry must therefore change only what reads
-// of its declared Keys can observe; an advancing stamp alone must not change the answer of any read.
+// of its declared Keys can observe; an advancing timestamp alone must not change the answer of any read.
 type StateMachine interface {
 	// Apply executes a write. Its effects and its result depend only on txn and payload. It must not modify payload,
 	// which shares the memory of a log entry that followers may still need.
 	Apply(txn Txn, payload []byte) (result []byte)
 	// Read executes a read and appends the result to buffer. now is the later of the node's cluster time and the
-	// shard's last stamp, in Unix milliseconds.
+	// shard's last timestamp, in Unix milliseconds.
 	Read(reader Reader, now int64, payload, buffer []byte) (result []byte, status ReadStatus)
 	// PlanMaintenance returns a write of bounded cost that does work due at now, such as expiry. Applying it must
-	// update the maintenance stamp, and returns an empty result unless it reached its bound.
+	// update the maintenance timestamp, and returns an empty result unless it reached its bound.
 	PlanMaintenance(reader Reader, now int64) (payload []byte, keys Keys)
 }

@@ -1,6 +1,6 @@
 package kv
 
-import "sunkv/internal/cpucache"
+import "sunkv/internal/platform/cpucache"
 
 // ReadHint names a record that is about to be read.
 type ReadHint struct {

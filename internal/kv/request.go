@@ -6,7 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"sunkv/internal/mono"
+	"sunkv/internal/platform/mono"
 )
 
 // MaxPayloadBytes limits a request's payload, and MaxResultBytes its result.
@@ -14,6 +14,9 @@ const (
 	MaxPayloadBytes = 4 << 20
 	MaxResultBytes  = 16 << 20
 )
+
+// MaxShardNameBytes limits a shard's name, which is the hash tag of its keys.
+const MaxShardNameBytes = 128
 
 // Keys declares which user keys a request reads or changes. A read waits only for in-flight writes that overlap it.
 type Keys struct {

@@ -10,10 +10,10 @@ import (
 	"strconv"
 	"time"
 
-	"sunkv/internal/admin"
-	"sunkv/internal/admin/api"
-	"sunkv/internal/cluster"
-	"sunkv/internal/membership"
+	"sunkv/internal/adminapi"
+	"sunkv/internal/control/membership"
+	"sunkv/internal/node/admin"
+	"sunkv/internal/topology"
 )
 
 // healthTimeout is how long the event loop of a healthy node may take to run a callback.
@@ -54,14 +54,14 @@ func (e endpoints) checkHealth(request *http.Request) (any, error) {
 	ctx, cancel := context.WithTimeout(request.Context(), healthTimeout)
 	defer cancel()
 	if _, err := admin.Call(ctx, e.server, func() bool { return true }); err != nil {
-		return nil, api.Errorf(http.StatusServiceUnavailable, "the event loop has not responded for %v", healthTimeout)
+		return nil, adminapi.Errorf(http.StatusServiceUnavailable, "the event loop has not responded for %v", healthTimeout)
 	}
 	return nil, nil
 }
 
 func (e endpoints) checkReadiness(*http.Request) (any, error) {
 	if cause := e.findUnreadyCause(); cause != "" {
-		return nil, api.Errorf(http.StatusServiceUnavailable, "%s", cause)
+		return nil, adminapi.Errorf(http.StatusServiceUnavailable, "%s", cause)
 	}
 	return nil, nil
 }
@@ -69,22 +69,22 @@ func (e endpoints) checkReadiness(*http.Request) (any, error) {
 // requireMembership fails while this node knows no cluster.
 func (e endpoints) requireMembership() error {
 	if e.core.Membership.ClusterID() == 0 {
-		return api.Errorf(http.StatusServiceUnavailable, "node %s is not in a cluster: %s", e.self.Name, e.core.UnreadyCause())
+		return adminapi.Errorf(http.StatusServiceUnavailable, "node %s is not in a cluster: %s", e.self.Name, e.core.UnreadyCause())
 	}
 	return nil
 }
 
 func (e endpoints) getStats(request *http.Request) (any, error) {
 	includeMoves := request.URL.Query().Get("moves") == "true"
-	return admin.Call(request.Context(), e.server, func() api.Stats { return e.core.Stats(includeMoves) })
+	return admin.Call(request.Context(), e.server, func() adminapi.Stats { return e.core.Stats(includeMoves) })
 }
 
-func (e endpoints) collectStatus(ctx context.Context) (api.Status, error) {
+func (e endpoints) collectStatus(ctx context.Context) (adminapi.Status, error) {
 	if err := e.requireMembership(); err != nil {
-		return api.Status{}, err
+		return adminapi.Status{}, err
 	}
-	return admin.Await(ctx, e.server, func(done func(api.Status, error)) {
-		e.status.Collect(func(status api.Status) { done(status, nil) })
+	return admin.Await(ctx, e.server, func(done func(adminapi.Status, error)) {
+		e.status.Collect(func(status adminapi.Status) { done(status, nil) })
 	})
 }
 
@@ -92,22 +92,22 @@ func (e endpoints) getOverview(request *http.Request) (any, error) {
 	if err := e.requireMembership(); err != nil {
 		return nil, err
 	}
-	return admin.Await(request.Context(), e.server, func(done func(api.Overview, error)) {
-		e.status.CollectOverview(func(overview api.Overview) { done(overview, nil) })
+	return admin.Await(request.Context(), e.server, func(done func(adminapi.Overview, error)) {
+		e.status.CollectOverview(func(overview adminapi.Overview) { done(overview, nil) })
 	})
 }
 
 func (e endpoints) listNodes(request *http.Request) (any, error) {
 	status, err := e.collectStatus(request.Context())
-	return api.NodeList{Nodes: status.Nodes}, err
+	return adminapi.NodeList{Nodes: status.Nodes}, err
 }
 
 func (e endpoints) listSlots(request *http.Request) (any, error) {
 	if _, err := e.checkReadiness(request); err != nil {
 		return nil, err
 	}
-	var owned api.SlotList
-	for slot := range uint16(cluster.SlotCount) {
+	var owned adminapi.SlotList
+	for slot := range uint16(topology.SlotCount) {
 		if e.core.Topology.SlotOwner(e.self.Region, slot) == e.self.ID {
 			owned.Slots = append(owned.Slots, slot)
 		}
@@ -124,8 +124,8 @@ func (e endpoints) patchSettings(request *http.Request) (any, error) {
 	if err := admin.DecodeJSON(request, &patch); err != nil {
 		return nil, err
 	}
-	return admin.Await(request.Context(), e.server, func(done func(cluster.Settings, error)) {
-		e.core.UpdateSettings(patch, func(settings cluster.Settings, err error) { done(settings, classifyMembershipError(err)) })
+	return admin.Await(request.Context(), e.server, func(done func(topology.Settings, error)) {
+		e.core.UpdateSettings(patch, func(settings topology.Settings, err error) { done(settings, classifyMembershipError(err)) })
 	})
 }
 
@@ -138,7 +138,7 @@ func (e endpoints) initializeCluster(request *http.Request) (any, error) {
 	nodeCountText := request.URL.Query().Get("nodes")
 	expectedNodeCount, err := strconv.Atoi(nodeCountText)
 	if err != nil && nodeCountText != "" {
-		return nil, api.Errorf(http.StatusBadRequest, "nodes is %q: expected an integer", nodeCountText)
+		return nil, adminapi.Errorf(http.StatusBadRequest, "nodes is %q: expected an integer", nodeCountText)
 	}
 	return nil, e.changeMembership(request.Context(), func(done func(error)) {
 		if count := e.core.Membership.CandidateCount(); e.core.Membership.ClusterID() == 0 && count < expectedNodeCount {
@@ -150,7 +150,7 @@ func (e endpoints) initializeCluster(request *http.Request) (any, error) {
 }
 
 func (e endpoints) removeNode(request *http.Request) (any, error) {
-	var body api.RemoveNode
+	var body adminapi.RemoveNode
 	if err := admin.DecodeJSON(request, &body); err != nil {
 		return nil, err
 	}
@@ -170,8 +170,8 @@ func classifyMembershipError(err error) error {
 	case err == nil:
 		return nil
 	case errors.Is(err, membership.ErrInvalid):
-		return api.Errorf(http.StatusBadRequest, "%v", err)
+		return adminapi.Errorf(http.StatusBadRequest, "%v", err)
 	default:
-		return api.Errorf(http.StatusServiceUnavailable, "%v", err)
+		return adminapi.Errorf(http.StatusServiceUnavailable, "%v", err)
 	}
 }

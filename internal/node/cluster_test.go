@@ -16,14 +16,14 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"sunkv/internal/admin/api"
-	"sunkv/internal/certs"
-	"sunkv/internal/clustertest"
-	"sunkv/internal/devcluster"
-	"sunkv/internal/testwait"
+	"sunkv/internal/adminapi"
+	"sunkv/internal/platform/certs"
+	"sunkv/internal/testing/processcluster"
+	"sunkv/internal/testing/testwait"
+	"sunkv/internal/tools/devcluster"
 )
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+func TestMain(m *testing.M) { processcluster.Main(m) }
 
 func setUntilAcknowledged(t *testing.T, client *redis.Client, key, value string) {
 	t.Helper()
@@ -47,21 +47,21 @@ func expectValue(t *testing.T, client *redis.Client, key, expected string) {
 
 func TestDataSurvivesKillOfAllNodesAndChangeOfPorts(t *testing.T) {
 	t.Parallel()
-	options := devcluster.Options{Directory: t.TempDir(), Regions: clustertest.ThreeRegions}
-	cluster := clustertest.StartCluster(t, options)
-	setUntilAcknowledged(t, clustertest.NewRedisClient(t, cluster.Nodes()[0]), "{acme}key", "value")
+	options := devcluster.Options{Directory: t.TempDir(), Regions: processcluster.ThreeRegions}
+	cluster := processcluster.StartCluster(t, options)
+	setUntilAcknowledged(t, processcluster.NewRedisClient(t, cluster.Nodes()[0]), "{acme}key", "value")
 	cluster.KillAll()
 	if err := cluster.RestartAll(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	expectValue(t, clustertest.NewRedisClient(t, cluster.Nodes()[1]), "{acme}key", "value")
+	expectValue(t, processcluster.NewRedisClient(t, cluster.Nodes()[1]), "{acme}key", "value")
 
 	cluster.Stop()
 	occupyAddress(t, cluster.Nodes()[0].ClientAddress)
-	moved := clustertest.StartCluster(t, options)
-	expectValue(t, clustertest.NewRedisClient(t, moved.Nodes()[2]), "{acme}key", "value")
+	moved := processcluster.StartCluster(t, options)
+	expectValue(t, processcluster.NewRedisClient(t, moved.Nodes()[2]), "{acme}key", "value")
 	testwait.Until(t, "the members have their new addresses", func() bool {
-		var list api.NodeList
+		var list adminapi.NodeList
 		err := moved.NewAdminClient(moved.Nodes()[1]).Get(t.Context(), "/v1/nodes", &list)
 		return err == nil && len(list.Nodes) == 3 && list.Nodes[1].ClientAddress == moved.Nodes()[0].ClientAddress
 	})
@@ -70,13 +70,13 @@ func TestDataSurvivesKillOfAllNodesAndChangeOfPorts(t *testing.T) {
 func TestRollingRestartCausesNoClientError(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	cluster := clustertest.StartCluster(t, devcluster.Options{Directory: directory, Regions: clustertest.ThreeRegions})
+	cluster := processcluster.StartCluster(t, devcluster.Options{Directory: directory, Regions: processcluster.ThreeRegions})
 	nodes := cluster.Nodes()
 	for _, node := range nodes { // Each node creates, and so leads, one shard.
-		setUntilAcknowledged(t, clustertest.NewRedisClient(t, node), "{"+node.Region+"}created", "yes")
+		setUntilAcknowledged(t, processcluster.NewRedisClient(t, node), "{"+node.Region+"}created", "yes")
 	}
 	for index, restarted := range nodes {
-		client := clustertest.NewRedisClient(t, nodes[(index+1)%len(nodes)])
+		client := processcluster.NewRedisClient(t, nodes[(index+1)%len(nodes)])
 		var isDone atomic.Bool
 		var writers sync.WaitGroup
 		for _, home := range nodes {
@@ -110,10 +110,10 @@ func incrementUntilDone(t *testing.T, client *redis.Client, key string, isDone *
 func TestSecuredCluster(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	if _, err := clustertest.RunCommand(t, "certs", directory); err != nil {
+	if _, err := processcluster.RunCommand(t, "certs", directory); err != nil {
 		t.Fatal(err)
 	}
-	cluster := clustertest.StartCluster(t, devcluster.Options{Directory: directory, Regions: clustertest.ThreeRegions, CertsDirectory: directory})
+	cluster := processcluster.StartCluster(t, devcluster.Options{Directory: directory, Regions: processcluster.ThreeRegions, CertsDirectory: directory})
 	nodes := cluster.Nodes()
 	caller, err := certs.LoadClient(filepath.Join(directory, certs.ClientDirectory))
 	if err != nil {
@@ -127,21 +127,21 @@ func TestSecuredCluster(t *testing.T) {
 	setUntilAcknowledged(t, connect(nodes[0], caller.Password), "{acme}key", "value")
 	expectValue(t, connect(nodes[1], caller.Password), "{acme}key", "value")
 	for name, client := range map[string]*redis.Client{
-		"no TLS": clustertest.NewRedisClient(t, nodes[0]), "no password": connect(nodes[0], ""), "a wrong password": connect(nodes[0], "wrong"),
+		"no TLS": processcluster.NewRedisClient(t, nodes[0]), "no password": connect(nodes[0], ""), "a wrong password": connect(nodes[0], "wrong"),
 	} {
 		if client.Get(t.Context(), "{acme}key").Err() == nil {
 			t.Errorf("a client with %s read a value", name)
 		}
 	}
-	if _, err := clustertest.RunCommand(t, "status", "--admin", nodes[0].AdminAddress); err == nil || !strings.Contains(err.Error(), "--certs-dir") {
+	if _, err := processcluster.RunCommand(t, "status", "--admin", nodes[0].AdminAddress); err == nil || !strings.Contains(err.Error(), "--certs-dir") {
 		t.Errorf("status without credentials gave %v", err)
 	}
-	output, err := clustertest.RunCommand(t, "node", "list", "--admin", nodes[0].AdminAddress, "--certs-dir", filepath.Join(directory, certs.AdminDirectory))
+	output, err := processcluster.RunCommand(t, "node", "list", "--admin", nodes[0].AdminAddress, "--certs-dir", filepath.Join(directory, certs.AdminDirectory))
 	if err != nil || !strings.Contains(output, "virginia-1") {
 		t.Errorf("node list with credentials gave %q, %v", output, err)
 	}
 
-	var list api.NodeList
+	var list adminapi.NodeList
 	if err := cluster.NewAdminClient(nodes[0]).Get(t.Context(), "/v1/nodes", &list); err != nil {
 		t.Fatal(err)
 	}
@@ -157,18 +157,18 @@ func TestSecuredCluster(t *testing.T) {
 
 func TestStatusSettingsAndMetrics(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.StartCluster(t, devcluster.Options{Regions: clustertest.ThreeRegions, Policy: "static"})
+	cluster := processcluster.StartCluster(t, devcluster.Options{Regions: processcluster.ThreeRegions, Policy: "static"})
 	first, last := cluster.Nodes()[0], cluster.Nodes()[2]
-	setUntilAcknowledged(t, clustertest.NewRedisClient(t, first), "{secret-name}key", "value")
-	if _, err := clustertest.RunCommand(t, "settings", "--admin", first.AdminAddress, "--link-mbit-s", "40"); err != nil {
+	setUntilAcknowledged(t, processcluster.NewRedisClient(t, first), "{secret-name}key", "value")
+	if _, err := processcluster.RunCommand(t, "settings", "--admin", first.AdminAddress, "--link-mbit-s", "40"); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := clustertest.RunCommand(t, "settings", "--admin", first.AdminAddress, "--policy", "random"); err == nil || !strings.Contains(err.Error(), "random") {
+	if _, err := processcluster.RunCommand(t, "settings", "--admin", first.AdminAddress, "--policy", "random"); err == nil || !strings.Contains(err.Error(), "random") {
 		t.Errorf("an unknown policy gave %v", err)
 	}
 	testwait.Until(t, "another node reports the setting, the shard and the traffic", func() bool {
-		var status api.Status
-		output, err := clustertest.RunCommand(t, "status", "--admin", last.AdminAddress, "--json")
+		var status adminapi.Status
+		output, err := processcluster.RunCommand(t, "status", "--admin", last.AdminAddress, "--json")
 		return err == nil && json.Unmarshal([]byte(output), &status) == nil && status.IsHealthy &&
 			status.Settings.LinkMbitS == 40 && status.Settings.Policy == "static" && status.Settings.RepairAfterSeconds == 30 &&
 			len(status.Links) == 6 && status.Links[0].MbitS["liveness"] > 0 && status.Nodes[0].Report.Stats.ReplicaCount == 1

@@ -11,9 +11,9 @@ import (
 	"strconv"
 	"time"
 
-	"sunkv/internal/admin"
-	"sunkv/internal/cluster"
-	"sunkv/internal/mono"
+	"sunkv/internal/node/admin"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/topology"
 )
 
 // Config holds the flags of `sunkv node`, which its errors name.
@@ -119,7 +119,7 @@ func (c *Config) checkListenAddress(flag, address string) error {
 type listeners struct{ client, admin, peer net.Listener }
 
 // openListeners returns the listeners, and the node's description without its id.
-func (c *Config) openListeners() (opened listeners, self cluster.Node, err error) {
+func (c *Config) openListeners() (opened listeners, self topology.Node, err error) {
 	listen := func(flag, address string) (listener net.Listener, advertised string) {
 		listener, listenErr := net.Listen("tcp", address)
 		if listenErr != nil {
@@ -132,7 +132,7 @@ func (c *Config) openListeners() (opened listeners, self cluster.Node, err error
 		}
 		return listener, net.JoinHostPort(host, strconv.Itoa(listener.Addr().(*net.TCPAddr).Port))
 	}
-	self = cluster.Node{Name: c.Name, Region: c.Region}
+	self = topology.Node{Name: c.Name, Region: c.Region}
 	opened.client, self.ClientAddress = listen("--client-address", c.ClientAddress)
 	opened.admin, self.AdminAddress = listen("--admin-address", c.AdminAddress)
 	opened.peer, self.PeerAddress = listen("--peer-address", c.PeerAddress)

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"sunkv/internal/testwait"
+	"sunkv/internal/testing/testwait"
 )
 
 func TestCollectionsResumeAfterIdleTime(t *testing.T) {

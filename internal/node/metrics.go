@@ -9,11 +9,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sys/unix"
 
-	"sunkv/internal/admin"
-	"sunkv/internal/cluster"
-	"sunkv/internal/clusterstatus"
-	"sunkv/internal/peer"
+	"sunkv/internal/node/admin"
+	"sunkv/internal/node/status"
+	"sunkv/internal/platform/peer"
 	"sunkv/internal/storage"
+	"sunkv/internal/topology"
 )
 
 const (
@@ -117,20 +117,20 @@ func (c nodeCollector) sampleProcess(s *samples) {
 }
 
 func (c nodeCollector) sampleCluster(s *samples) {
-	topology := c.core.Topology
-	memberCounts := map[cluster.Health]float64{}
-	for _, member := range topology.Nodes() {
-		memberCounts[topology.Health(member.ID)]++
+	clusterView := c.core.Topology
+	memberCounts := map[topology.Health]float64{}
+	for _, member := range clusterView.Nodes() {
+		memberCounts[clusterView.Health(member.ID)]++
 	}
-	for health, name := range clusterstatus.HealthNames {
+	for health, name := range status.HealthNames {
 		s.add(gauge, "members", "Members by their health, as this node sees it.", memberCounts[health], "health", name)
 	}
-	for _, region := range topology.Regions() {
-		s.add(gauge, "region_live", "Whether most nodes of a region answer.", convertBool(topology.RegionHealth(region) == cluster.Live), "region", region)
-		s.add(gauge, "round_trip_seconds", "Smallest recent round trip to a region.", topology.RoundTrip(c.self.Region, region).Seconds(), "region", region)
+	for _, region := range clusterView.Regions() {
+		s.add(gauge, "region_live", "Whether most nodes of a region answer.", convertBool(clusterView.RegionHealth(region) == topology.Live), "region", region)
+		s.add(gauge, "round_trip_seconds", "Smallest recent round trip to a region.", clusterView.RoundTrip(c.self.Region, region).Seconds(), "region", region)
 		for class := range peer.ClassCount {
 			sentBytes, receivedBytes := c.transport.Traffic(region, class)
-			labels := []string{"region", region, "class", clusterstatus.ClassNames[class]}
+			labels := []string{"region", region, "class", status.ClassNames[class]}
 			s.add(counter, "peer_sent_bytes_total", "Bytes sent to the nodes of a region.", float64(sentBytes), labels...)
 			s.add(counter, "peer_received_bytes_total", "Bytes received from the nodes of a region.", float64(receivedBytes), labels...)
 		}

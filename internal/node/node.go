@@ -15,18 +15,18 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"sunkv/internal/admin/api"
-	"sunkv/internal/certs"
-	"sunkv/internal/cluster"
-	"sunkv/internal/clusterstatus"
-	"sunkv/internal/core"
-	"sunkv/internal/frontend"
-	"sunkv/internal/membership"
-	"sunkv/internal/mono"
-	"sunkv/internal/placement"
-	"sunkv/internal/realloop"
+	"sunkv/internal/adminapi"
+	"sunkv/internal/control/membership"
+	"sunkv/internal/node/services"
+	"sunkv/internal/node/status"
+	"sunkv/internal/placement/controller"
+	"sunkv/internal/platform/certs"
+	"sunkv/internal/platform/eventloop/systemloop"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/platform/transport"
+	"sunkv/internal/redis/server"
 	"sunkv/internal/storage"
-	"sunkv/internal/transport"
+	"sunkv/internal/topology"
 )
 
 const (
@@ -62,7 +62,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		if errors.Is(err, errDiskStalled) {
 			return err
 		}
-		if !errors.Is(err, core.ErrRestart) {
+		if !errors.Is(err, services.ErrRestart) {
 			return errors.Join(explainExit(&config, err), engine.Close())
 		}
 		config.Logger.Warn("restarting under a new node id", "cause", err)
@@ -84,7 +84,7 @@ func explainExit(config *Config, err error) error {
 	if errors.Is(err, storage.ErrCorruptStore) {
 		return fmt.Errorf("%w; %s", err, storage.RebuildAdvice)
 	}
-	if _, isStorageError := errors.AsType[*realloop.StorageError](err); isStorageError || errors.Is(err, syscall.ENOSPC) {
+	if _, isStorageError := errors.AsType[*systemloop.StorageError](err); isStorageError || errors.Is(err, syscall.ENOSPC) {
 		return fmt.Errorf("%w; check that %s is writable and has free space, or %s", err, config.DataDirectory, storage.RebuildAdvice)
 	}
 	if errors.Is(err, membership.ErrRemoved) {
@@ -100,13 +100,13 @@ type boot struct {
 	credentials *certs.Node // nil without TLS
 	engine      storage.Engine
 
-	self      cluster.Node
-	bootID    cluster.BootID
-	loop      *realloop.Loop
+	self      topology.Node
+	bootID    topology.BootID
+	loop      *systemloop.Loop
 	transport *transport.Transport
-	core      *core.Core
-	status    *clusterstatus.Service
-	frontend  *frontend.Server
+	core      *services.Services
+	status    *status.Service
+	frontend  *server.Server
 	registry  *prometheus.Registry
 	// rejoinTime is when peers can hand shards to this node again after a restart. It is 0 on a first boot.
 	rejoinTime mono.Time
@@ -120,7 +120,7 @@ func (b *boot) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	b.self, b.loop = self, realloop.New(b.config.Clock)
+	b.self, b.loop = self, systemloop.New(b.config.Clock)
 	defer func() { err = errors.Join(err, b.stopServices()) }()
 	if err := b.createServices(); err != nil {
 		return err
@@ -149,13 +149,13 @@ func (b *boot) run(ctx context.Context) (err error) {
 
 func (b *boot) createServices() (err error) {
 	config := b.config
-	b.bootID = cluster.BootID(max(1, b.loop.Rand().Uint64()))
-	if b.self.ID, err = core.StartBoot(b.engine, b.bootID, b.loop.Rand()); err != nil {
-		return &realloop.StorageError{Err: err}
+	b.bootID = topology.BootID(max(1, b.loop.Rand().Uint64()))
+	if b.self.ID, err = services.StartBoot(b.engine, b.bootID, b.loop.Rand()); err != nil {
+		return &systemloop.StorageError{Err: err}
 	}
 	b.registry = prometheus.NewRegistry()
 	transportConfig := transport.Config{Loop: b.loop, Self: b.self, BootID: b.bootID, Logger: config.Logger}
-	frontendConfig := frontend.Config{
+	frontendConfig := server.Config{
 		Clock: config.Clock, Deadline: config.CommandDeadline, MaxConnections: config.MaxConnections,
 		Version: Version(), Logger: config.Logger, Registerer: b.registry,
 	}
@@ -167,7 +167,7 @@ func (b *boot) createServices() (err error) {
 		frontendConfig.TLS, frontendConfig.Password = b.credentials.Server, b.credentials.ClientPassword
 	}
 	b.transport = transport.New(transportConfig)
-	b.core, err = core.New(core.Config{
+	b.core, err = services.New(services.Config{
 		Loop: b.loop, Network: b.transport, Engine: b.engine, BootID: b.bootID, Self: b.self,
 		JoinAddresses: config.JoinAddresses, DisablePacing: config.DisablePacing, Logger: config.Logger,
 	})
@@ -175,14 +175,14 @@ func (b *boot) createServices() (err error) {
 		return err
 	}
 	if b.core.Membership.ClusterID() != 0 {
-		b.rejoinTime = b.loop.Now().Add(placement.RejoinDelay)
+		b.rejoinTime = b.loop.Now().Add(controller.RejoinDelay)
 	}
-	b.status = clusterstatus.New(clusterstatus.Config{
+	b.status = status.New(status.Config{
 		Loop: b.loop, Network: b.transport, Topology: b.core.Topology, ClusterTime: b.core.Liveness.ClusterTime, BuildReport: b.buildReport,
 		BuildActivity: b.buildActivity, ReadRequestTotals: b.core.Demand.RequestTotals,
 	})
 	frontendConfig.Executor, frontendConfig.Topology = b.core.Executor, b.core.Topology
-	b.frontend = frontend.NewServer(frontendConfig)
+	b.frontend = server.NewServer(frontendConfig)
 	return nil
 }
 
@@ -216,7 +216,7 @@ func (b *boot) drainOnSignal(signal, lifetime context.Context) {
 	if b.core.IsReady() {
 		b.config.Logger.Info("handing off leases")
 		// The timeout matters only if the loop is blocked.
-		handoffs, finishHandoffs := context.WithTimeout(lifetime, placement.DrainTimeout+forwardingGrace)
+		handoffs, finishHandoffs := context.WithTimeout(lifetime, controller.DrainTimeout+forwardingGrace)
 		defer finishHandoffs()
 		b.loop.Post(func() {
 			b.core.Placement.Drain(func() {
@@ -266,17 +266,17 @@ func (b *boot) findUnreadyCause() string {
 	return cause
 }
 
-func (b *boot) buildReport() api.NodeReport {
-	return api.NodeReport{
-		Version: Version(), NotReadyReason: b.findUnreadyCause(), Stats: b.core.Stats(false), Staging: api.Backlog(b.core.Staging.Backlog()),
+func (b *boot) buildReport() adminapi.NodeReport {
+	return adminapi.NodeReport{
+		Version: Version(), NotReadyReason: b.findUnreadyCause(), Stats: b.core.Stats(false), Staging: adminapi.Backlog(b.core.Staging.Backlog()),
 	}
 }
 
-func (b *boot) buildActivity() api.Activity {
-	activity := api.Activity{Demand: b.core.Demand.BuildSeries(), BusiestShards: b.core.Demand.ListBusiestShards()}
+func (b *boot) buildActivity() adminapi.Activity {
+	activity := adminapi.Activity{Demand: b.core.Demand.BuildSeries(), BusiestShards: b.core.Demand.ListBusiestShards()}
 	activity.RecentHandoffs, activity.HandoffCounts = b.core.Placement.SummarizeHandoffs()
 	for _, due := range b.core.Staging.ListDueCopies() {
-		activity.DueCopies = append(activity.DueCopies, api.DueCopies(due))
+		activity.DueCopies = append(activity.DueCopies, adminapi.DueCopies(due))
 	}
 	return activity
 }

@@ -9,10 +9,10 @@ import (
 	"strings"
 	"testing"
 
-	"sunkv/internal/admin/api"
-	"sunkv/internal/clustertest"
-	"sunkv/internal/devcluster"
-	"sunkv/internal/testwait"
+	"sunkv/internal/adminapi"
+	"sunkv/internal/testing/processcluster"
+	"sunkv/internal/testing/testwait"
+	"sunkv/internal/tools/devcluster"
 )
 
 // standaloneNode is a process of `sunkv node` on free ports. Its addresses come from its first log record.
@@ -42,7 +42,7 @@ func startNodeWithFileSizeLimit(t *testing.T, blockLimit, name string, joinAddre
 	defer logFile.Close()
 	region, _, _ := strings.Cut(name, "-")
 	command := exec.CommandContext(t.Context(), "sh", "-c", `ulimit -f "$0" && exec "$@"`, blockLimit,
-		clustertest.BuildBinary(t), "node", "--name", name, "--region", region,
+		processcluster.BuildBinary(t), "node", "--name", name, "--region", region,
 		"--data-dir", node.dataDirectory, "--join", strings.Join(joinAddresses, ","), "--log-format", "json",
 		"--client-address", "127.0.0.1:0", "--admin-address", "127.0.0.1:0", "--peer-address", "127.0.0.1:0")
 	command.Stderr = logFile
@@ -69,7 +69,7 @@ func startNodeWithFileSizeLimit(t *testing.T, blockLimit, name string, joinAddre
 }
 
 func (n *standaloneNode) isReady(t *testing.T) bool {
-	return api.NewClient(n.AdminAddress).Get(t.Context(), "/readyz", nil) == nil
+	return adminapi.NewClient(n.AdminAddress).Get(t.Context(), "/readyz", nil) == nil
 }
 
 func occupyAddress(t *testing.T, address string) {
@@ -80,7 +80,7 @@ func occupyAddress(t *testing.T, address string) {
 
 func expectFailure(t *testing.T, expectedError string, arguments ...string) {
 	t.Helper()
-	if _, err := clustertest.RunCommand(t, arguments...); err == nil || !strings.Contains(err.Error(), expectedError) {
+	if _, err := processcluster.RunCommand(t, arguments...); err == nil || !strings.Contains(err.Error(), expectedError) {
 		t.Errorf("error is %v, expected one with %q", err, expectedError)
 	}
 }
@@ -95,24 +95,24 @@ func TestInitJoinAndRemove(t *testing.T) {
 		t.Error("a node is ready before init")
 	}
 	for range 2 {
-		if _, err := clustertest.RunCommand(t, "init", "--admin", virginia.AdminAddress); err != nil {
+		if _, err := processcluster.RunCommand(t, "init", "--admin", virginia.AdminAddress); err != nil {
 			t.Fatal(err)
 		}
 	}
-	setUntilAcknowledged(t, clustertest.NewRedisClient(t, devcluster.Node{ClientAddress: tokyo.ClientAddress}), "{acme}key", "value")
+	setUntilAcknowledged(t, processcluster.NewRedisClient(t, devcluster.Node{ClientAddress: tokyo.ClientAddress}), "{acme}key", "value")
 	expectFailure(t, "another process", "node", "--region", "tokyo", "--data-dir", tokyo.dataDirectory,
 		"--client-address", "127.0.0.1:0", "--admin-address", "127.0.0.1:0", "--peer-address", "127.0.0.1:0")
 
 	replacement := startStandaloneNode(t, "tokyo-2", virginia.PeerAddress)
 	testwait.Until(t, "the new node is ready", func() bool { return replacement.isReady(t) })
 	expectFailure(t, "oslo-1", "node", "remove", "oslo-1", "--admin", virginia.AdminAddress)
-	if _, err := clustertest.RunCommand(t, "node", "remove", "tokyo-1", "--admin", virginia.AdminAddress); err != nil {
+	if _, err := processcluster.RunCommand(t, "node", "remove", "tokyo-1", "--admin", virginia.AdminAddress); err != nil {
 		t.Fatal(err)
 	}
 	if err := testwait.Receive(t, tokyo.exitErrors); err != nil {
 		t.Errorf("the removed node exited with %v", err)
 	}
-	expectValue(t, clustertest.NewRedisClient(t, devcluster.Node{ClientAddress: replacement.ClientAddress}), "{acme}key", "value")
+	expectValue(t, processcluster.NewRedisClient(t, devcluster.Node{ClientAddress: replacement.ClientAddress}), "{acme}key", "value")
 }
 
 func TestNodeThatCannotWriteExitsAndOthersServe(t *testing.T) {
@@ -120,10 +120,10 @@ func TestNodeThatCannotWriteExitsAndOthersServe(t *testing.T) {
 	tokyo := startStandaloneNode(t, "tokyo-1")
 	startStandaloneNode(t, "frankfurt-1", tokyo.PeerAddress)
 	virginia := startNodeWithFileSizeLimit(t, "2048", "virginia-1", tokyo.PeerAddress)
-	if _, err := clustertest.RunCommand(t, "init", "--nodes", "3", "--admin", tokyo.AdminAddress); err != nil {
+	if _, err := processcluster.RunCommand(t, "init", "--nodes", "3", "--admin", tokyo.AdminAddress); err != nil {
 		t.Fatal(err)
 	}
-	client, value := clustertest.NewRedisClient(t, devcluster.Node{ClientAddress: tokyo.ClientAddress}), strings.Repeat("x", 200_000)
+	client, value := processcluster.NewRedisClient(t, devcluster.Node{ClientAddress: tokyo.ClientAddress}), strings.Repeat("x", 200_000)
 	testwait.Until(t, "virginia-1 has exited", func() bool {
 		setUntilAcknowledged(t, client, "{acme}key", value)
 		return len(virginia.exitErrors) > 0

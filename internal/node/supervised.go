@@ -4,7 +4,7 @@ import (
 	"encoding/json"
 	"io"
 
-	"sunkv/internal/mono"
+	"sunkv/internal/platform/mono"
 )
 
 // NewSupervisedClock returns a clock that applies each JSON mono.ClockFault read from supervisor. It waits for the

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
-	"sunkv/internal/mono"
-	"sunkv/internal/peer"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 )
 
@@ -133,7 +133,7 @@ func (r *Router) receiveReply(message peer.Message) {
 		r.mergeRoute(state, reply.Route)
 	}
 	if leader := state.route.leaderNode(); outcome == shard.OutcomeRedirect && sent.target == leader && reply.Route.leaderNode() != leader {
-		r.doubtLeader(state)
+		r.markLeaderSuspect(state)
 		if reply.Route == nil && sent.nextHop == r.relays[leader] {
 			delete(r.relays, leader)
 		}

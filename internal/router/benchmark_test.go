@@ -3,15 +3,15 @@ package router
 import (
 	"testing"
 
-	"sunkv/internal/cluster"
 	"sunkv/internal/kv"
-	"sunkv/internal/peer"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/topology"
 )
 
 // BenchmarkWrite measures both routers of a 300-byte write, together with the fake replica and the virtual network.
 func BenchmarkWrite(b *testing.B) {
 	const pipelineLength = 64
-	for name, id := range map[string]cluster.NodeID{"local": 1, "forwarded": 2} {
+	for name, id := range map[string]topology.NodeID{"local": 1, "forwarded": 2} {
 		b.Run(name, func(b *testing.B) {
 			f := newFixture(b, 0)
 			group := f.addShard("s")

@@ -3,7 +3,7 @@ package router
 import (
 	"time"
 
-	"sunkv/internal/mono"
+	"sunkv/internal/platform/mono"
 )
 
 const (

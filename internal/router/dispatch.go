@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
-	"sunkv/internal/mono"
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/shard"
 )
 
@@ -179,7 +179,7 @@ func (r *Router) abandonAttempt(op *operation) {
 	r.startHeartbeats(op.current.target)
 	r.startHeartbeats(op.current.nextHop)
 	if op.current.target == state.route.leaderNode() {
-		r.doubtLeader(state)
+		r.markLeaderSuspect(state)
 	}
 	if op.isWrite {
 		state.rewindWrites(state.findWrite(op))

@@ -5,12 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"sunkv/internal/cluster"
 	"sunkv/internal/kv"
-	"sunkv/internal/liveness"
-	"sunkv/internal/mono"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/replication/liveness"
 	"sunkv/internal/shard"
-	"sunkv/internal/virtual"
+	"sunkv/internal/testing/virtualtime"
+	"sunkv/internal/topology"
 )
 
 const (
@@ -24,14 +24,14 @@ func computeRoundTrip(from, to string) time.Duration {
 	return time.Duration(max(from[0], to[0])-min(from[0], to[0])) * regionSpacing
 }
 
-func describeNode(id cluster.NodeID) cluster.Node {
-	return cluster.Node{ID: id, Region: string(rune('a' + id - 1))}
+func describeNode(id topology.NodeID) topology.Node {
+	return topology.Node{ID: id, Region: string(rune('a' + id - 1))}
 }
 
 // fakeGroup stands for all replicas of a shard. It commits at once, and follows the session rules of shard.Write.
 type fakeGroup struct {
 	config    *shard.Config
-	leader    cluster.NodeID
+	leader    topology.NodeID
 	term      uint64
 	isStarted bool
 	sessions  map[uint64]uint64
@@ -39,18 +39,18 @@ type fakeGroup struct {
 	// forcedOutcomes replaces the handling of the next proposals.
 	forcedOutcomes []shard.Outcome
 	evictedIndex   uint64
-	readNodes      []cluster.NodeID
+	readNodes      []topology.NodeID
 	resultBytes    int
 }
 
 type fixture struct {
 	t           testing.TB
-	world       *virtual.World
-	nodes       map[cluster.NodeID]*virtual.Node
-	routers     map[cluster.NodeID]*Router
+	world       *virtualtime.World
+	nodes       map[topology.NodeID]*virtualtime.Node
+	routers     map[topology.NodeID]*Router
 	groups      map[string]*fakeGroup
-	settings    cluster.Settings
-	members     []cluster.Node
+	settings    topology.Settings
+	members     []topology.Node
 	lookupCount int
 	demand      []demandRecord
 }
@@ -62,17 +62,17 @@ type demandRecord struct {
 
 func newFixture(t testing.TB, linkMbitS float64) *fixture {
 	f := &fixture{
-		t: t, world: virtual.NewWorld(virtual.Config{RoundTrip: computeRoundTrip, LinkMbitS: linkMbitS}),
-		nodes: make(map[cluster.NodeID]*virtual.Node), routers: make(map[cluster.NodeID]*Router), groups: make(map[string]*fakeGroup),
+		t: t, world: virtualtime.NewWorld(virtualtime.Config{RoundTrip: computeRoundTrip, LinkMbitS: linkMbitS}),
+		nodes: make(map[topology.NodeID]*virtualtime.Node), routers: make(map[topology.NodeID]*Router), groups: make(map[string]*fakeGroup),
 	}
-	for id := cluster.NodeID(1); id <= nodeCount; id++ {
+	for id := topology.NodeID(1); id <= nodeCount; id++ {
 		node := f.world.StartNode(describeNode(id))
 		services := &fakeServices{fixture: f, node: node}
 		monitor := liveness.NewMonitor(liveness.Config{
 			Loop: node, Network: node, Self: node.Self, BootID: node.Boot,
-			FindRegion: func(id cluster.NodeID) string { return describeNode(id).Region },
+			FindRegion: func(id topology.NodeID) string { return describeNode(id).Region },
 		})
-		for peerID := cluster.NodeID(1); peerID <= nodeCount; peerID++ {
+		for peerID := topology.NodeID(1); peerID <= nodeCount; peerID++ {
 			monitor.Watch(peerID)
 		}
 		f.nodes[id], f.routers[id] = node, New(Config{
@@ -96,8 +96,8 @@ func (f *fixture) addShard(name string) *fakeGroup {
 	return group
 }
 
-func (f *fixture) recordShard(name string, voters ...cluster.NodeID) *fakeGroup {
-	var nodes []cluster.Node
+func (f *fixture) recordShard(name string, voters ...topology.NodeID) *fakeGroup {
+	var nodes []topology.Node
 	for _, id := range voters {
 		nodes = append(nodes, describeNode(id))
 	}
@@ -107,7 +107,7 @@ func (f *fixture) recordShard(name string, voters ...cluster.NodeID) *fakeGroup 
 	return f.groups[name]
 }
 
-func (f *fixture) electLeader(group *fakeGroup, leader cluster.NodeID) {
+func (f *fixture) electLeader(group *fakeGroup, leader topology.NodeID) {
 	group.leader = leader
 	group.term++
 	f.notifyMembers(group)
@@ -125,7 +125,7 @@ type call struct {
 	latency time.Duration
 }
 
-func (f *fixture) submit(id cluster.NodeID, request *kv.Request) *call {
+func (f *fixture) submit(id topology.NodeID, request *kv.Request) *call {
 	submitted, startedAt := &call{}, f.world.Now()
 	request.Deadline = f.nodes[id].Now().Add(clientDeadline)
 	f.routers[id].Submit(request, func(response kv.Response) {
@@ -137,14 +137,14 @@ func (f *fixture) submit(id cluster.NodeID, request *kv.Request) *call {
 	return submitted
 }
 
-func (f *fixture) submitWrites(id cluster.NodeID, name string, payloads ...string) (calls []*call) {
+func (f *fixture) submitWrites(id topology.NodeID, name string, payloads ...string) (calls []*call) {
 	for _, payload := range payloads {
 		calls = append(calls, f.submit(id, &kv.Request{Shard: name, Write: true, Payload: []byte(payload)}))
 	}
 	return calls
 }
 
-func (f *fixture) submitRead(id cluster.NodeID, name string) *call {
+func (f *fixture) submitRead(id topology.NodeID, name string) *call {
 	return f.submit(id, &kv.Request{Shard: name, Payload: []byte("read")})
 }
 
@@ -183,23 +183,23 @@ func (missingKeyMachine) Read(kv.Reader, int64, []byte, []byte) ([]byte, kv.Read
 // fakeServices is the shard.Host, the cluster.Topology and the Catalog of one node.
 type fakeServices struct {
 	shard.Host
-	cluster.Topology
+	topology.Topology
 	fixture *fixture
-	node    *virtual.Node
+	node    *virtualtime.Node
 }
 
-func (s *fakeServices) Self() cluster.Node                            { return s.node.Self }
-func (s *fakeServices) Node(id cluster.NodeID) (cluster.Node, bool)   { return describeNode(id), true }
-func (s *fakeServices) Nodes() []cluster.Node                         { return s.fixture.members }
-func (s *fakeServices) Regions() []string                             { return []string{"a", "b", "c", "d", "e"} }
-func (s *fakeServices) EarlierOwners(string, uint16) []cluster.NodeID { return nil }
-func (s *fakeServices) RoundTrip(from, to string) time.Duration       { return computeRoundTrip(from, to) }
-func (s *fakeServices) Settings() cluster.Settings                    { return s.fixture.settings }
-func (s *fakeServices) Health(cluster.NodeID) cluster.Health          { return cluster.Live }
-func (s *fakeServices) Observe(shard.Observer)                        {}
-func (s *fakeServices) FindSystemShard(string) *shard.Config          { return nil }
-func (s *fakeServices) SlotOwner(region string, _ uint16) cluster.NodeID {
-	return cluster.NodeID(region[0]-'a') + 1
+func (s *fakeServices) Self() topology.Node                            { return s.node.Self }
+func (s *fakeServices) Node(id topology.NodeID) (topology.Node, bool)  { return describeNode(id), true }
+func (s *fakeServices) Nodes() []topology.Node                         { return s.fixture.members }
+func (s *fakeServices) Regions() []string                              { return []string{"a", "b", "c", "d", "e"} }
+func (s *fakeServices) EarlierOwners(string, uint16) []topology.NodeID { return nil }
+func (s *fakeServices) RoundTrip(from, to string) time.Duration        { return computeRoundTrip(from, to) }
+func (s *fakeServices) Settings() topology.Settings                    { return s.fixture.settings }
+func (s *fakeServices) Health(topology.NodeID) topology.Health         { return topology.Live }
+func (s *fakeServices) Observe(shard.Observer)                         {}
+func (s *fakeServices) FindSystemShard(string) *shard.Config           { return nil }
+func (s *fakeServices) SlotOwner(region string, _ uint16) topology.NodeID {
+	return topology.NodeID(region[0]-'a') + 1
 }
 
 func (s *fakeServices) Lookup(name string, _ mono.Time, done func(*shard.Config, error)) {

@@ -4,8 +4,8 @@ import (
 	"sync"
 	"time"
 
-	"sunkv/internal/cluster"
-	"sunkv/internal/mono"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/topology"
 )
 
 // maxInboxDelay is how long the inbox may have a backlog before it is limited to backlogLimit.
@@ -37,7 +37,7 @@ func (b *inbox) push(op *operation) (isAdmitted, isFirst bool) {
 	if b.isOverloaded {
 		limit = backlogLimit
 	}
-	if !b.usage.isBelow(limit) && !cluster.IsSystemShard(op.request.Shard) {
+	if !b.usage.isBelow(limit) && !topology.IsSystemShard(op.request.Shard) {
 		return false, false
 	}
 	b.operations = append(b.operations, op)

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"sunkv/internal/kv"
-	"sunkv/internal/mono"
+	"sunkv/internal/platform/mono"
 )
 
 func TestInboxAdmitsABurstInPartsAndRefusesALastingBacklog(t *testing.T) {

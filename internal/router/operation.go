@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
-	"sunkv/internal/mono"
+	"sunkv/internal/platform/mono"
 )
 
 // usage measures a set of operations.

@@ -7,10 +7,10 @@ import (
 	"strings"
 	"time"
 
-	"sunkv/internal/cluster"
-	"sunkv/internal/eventloop"
-	"sunkv/internal/mono"
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/shard"
+	"sunkv/internal/topology"
 )
 
 // maxCachedShardCount bounds the shards that are remembered while they have no operations.
@@ -80,7 +80,7 @@ func (r *Router) ensureShard(name string) *shardState {
 			delete(r.shards, oldest.name)
 		}
 	}
-	state := &shardState{name: strings.Clone(name), isSystem: cluster.IsSystemShard(name)}
+	state := &shardState{name: strings.Clone(name), isSystem: topology.IsSystemShard(name)}
 	state.timer = r.loop.NewTimer(func() { r.checkOperations(state) })
 	state.element = r.recency.PushBack(state)
 	r.shards[state.name] = state
@@ -108,7 +108,7 @@ func (r *Router) findLocalStatus(state *shardState) (shard.Status, bool) {
 	return r.config.Host.Status(id)
 }
 
-func (x *Route) leaderNode() cluster.NodeID { return cluster.NodeID(x.GetLeader()) }
+func (x *Route) leaderNode() topology.NodeID { return topology.NodeID(x.GetLeader()) }
 
 // computeVersion returns a number that grows with every change of the leader, the members or the readers.
 func (x *Route) computeVersion() uint64 { return x.Term + x.Generation + x.SettingsVersion }
@@ -196,9 +196,9 @@ func (r *Router) mergeRoute(state *shardState, received *Route) {
 	r.markDirty(state)
 }
 
-// doubtLeader stops attempts at the known leader until it answers a probe. A probe follows this node's earlier writes
+// markLeaderSuspect stops attempts at the known leader until it answers a probe. A probe follows this node's earlier writes
 // through the same queue, so a write is never sent again while it is still queued.
-func (r *Router) doubtLeader(state *shardState) {
+func (r *Router) markLeaderSuspect(state *shardState) {
 	if state.doubtedAt == 0 {
 		state.doubtedAt = r.loop.Now()
 	}
@@ -207,9 +207,9 @@ func (r *Router) doubtLeader(state *shardState) {
 
 // path is the way to a node that executes attempts. Its zero value means that there is none.
 type path struct {
-	target cluster.NodeID
+	target topology.NodeID
 	// nextHop is target, or a relay.
-	nextHop cluster.NodeID
+	nextHop topology.NodeID
 }
 
 // findLeaderPath returns the way to the leader, if one is known and believed to work.
@@ -238,7 +238,7 @@ func (r *Router) findReaderPath(state *shardState, local shard.Status, leader pa
 	}
 	nearest := leader
 	for _, reader := range state.route.GetReaders() {
-		node := cluster.NodeID(reader)
+		node := topology.NodeID(reader)
 		if node == r.self || node == state.route.leaderNode() || r.isSilent(node) {
 			continue
 		}

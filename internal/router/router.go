@@ -8,14 +8,14 @@ import (
 	"fmt"
 	"time"
 
-	"sunkv/internal/cluster"
-	"sunkv/internal/cpucache"
-	"sunkv/internal/eventloop"
 	"sunkv/internal/kv"
-	"sunkv/internal/liveness"
-	"sunkv/internal/mono"
-	"sunkv/internal/peer"
+	"sunkv/internal/platform/cpucache"
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/liveness"
 	"sunkv/internal/shard"
+	"sunkv/internal/topology"
 )
 
 const (
@@ -51,9 +51,9 @@ type Config struct {
 	Loop     eventloop.Loop
 	Network  peer.Network
 	Host     shard.Host
-	Topology cluster.Topology
+	Topology topology.Topology
 	Liveness *liveness.Monitor
-	BootID   cluster.BootID
+	BootID   topology.BootID
 	// SelectMachine returns the state machine of a shard name.
 	SelectMachine func(shardName string) kv.StateMachine
 	// DescribeWait, if set, returns why the local replica with this configuration waits for another node, or "".
@@ -80,7 +80,7 @@ type Stats struct {
 type Router struct {
 	config  Config
 	loop    eventloop.Loop
-	self    cluster.NodeID
+	self    topology.NodeID
 	catalog Catalog
 	probes  *peer.Method
 	server  *server
@@ -103,7 +103,7 @@ type Router struct {
 	dirtyShards  []*shardState
 	windows      map[string]*readWindow
 	// relays maps a node that does not answer this one to a node that it does answer.
-	relays map[cluster.NodeID]cluster.NodeID
+	relays map[topology.NodeID]topology.NodeID
 	sample nodeSample
 }
 
@@ -116,7 +116,7 @@ func New(config Config) *Router {
 		// A random origin keeps a reply to an earlier boot from matching an attempt of this one.
 		lastAttemptID: config.Loop.Rand().Uint64() >> 1,
 		attempts:      make(map[uint64]*attempt), shards: make(map[string]*shardState), windows: make(map[string]*readWindow),
-		relays: make(map[cluster.NodeID]cluster.NodeID),
+		relays: make(map[topology.NodeID]topology.NodeID),
 	}
 	r.server = newServer(r)
 	r.probes = peer.NewMethod(config.Loop, config.Network, kindProbe, r.server.receiveProbe)
@@ -141,7 +141,7 @@ func (r *Router) Stats() Stats {
 // TryRead implements kv.Executor.
 func (r *Router) TryRead(request *kv.Request, buffer []byte) (result []byte, ok bool) {
 	result, ok = r.config.Host.TryRead(request, buffer)
-	if ok && r.config.Demand != nil && !cluster.IsSystemShard(request.Shard) {
+	if ok && r.config.Demand != nil && !topology.IsSystemShard(request.Shard) {
 		r.config.Demand.ObserveRequest(request.Shard, false, true)
 	}
 	return result, ok
@@ -188,8 +188,8 @@ func (r *Router) drainInbox() {
 // Location says where a shard was last known to be.
 type Location struct {
 	ID      shard.ID
-	Leader  cluster.NodeID
-	Members []cluster.NodeID
+	Leader  topology.NodeID
+	Members []topology.NodeID
 }
 
 // Resolve finds the leader of the shard with this name, and never creates one. With forceRefresh, it asks the replicas
@@ -211,7 +211,7 @@ func (r *Router) Resolve(name string, forceRefresh bool, done func(Location, err
 				}
 				location := Location{ID: shard.ID(state.route.ShardId), Leader: state.route.leaderNode()}
 				for _, member := range state.route.Members {
-					location.Members = append(location.Members, cluster.NodeID(member))
+					location.Members = append(location.Members, topology.NodeID(member))
 				}
 				done(location, nil)
 			},
@@ -232,7 +232,7 @@ func (r *Router) OnShardChange(id shard.ID) {
 }
 
 // OnPeerChange implements liveness.Observer.
-func (r *Router) OnPeerChange(node cluster.NodeID) {
+func (r *Router) OnPeerChange(node topology.NodeID) {
 	if r.config.Liveness.IsResponsive(node) {
 		delete(r.relays, node)
 	}
@@ -245,7 +245,7 @@ func (r *Router) OnPeerChange(node cluster.NodeID) {
 // isSilent reports whether node has stopped answering heartbeats. Forwarding alone starts no heartbeats, or the leader
 // of a catalog shard would exchange them with every node. They start when a node is reported silent or a message to it
 // times out, and continue while it is unreachable.
-func (r *Router) isSilent(node cluster.NodeID) bool {
+func (r *Router) isSilent(node topology.NodeID) bool {
 	isSilent := r.isKnownSilent(node)
 	if isSilent {
 		r.startHeartbeats(node)
@@ -254,16 +254,16 @@ func (r *Router) isSilent(node cluster.NodeID) bool {
 }
 
 // isKnownSilent is isSilent without starting heartbeats.
-func (r *Router) isKnownSilent(node cluster.NodeID) bool {
+func (r *Router) isKnownSilent(node topology.NodeID) bool {
 	if r.config.Liveness.IsResponsive(node) {
 		return false
 	}
 	health := r.config.Topology.Health(node)
-	return r.config.Liveness.SilentFor(node) > 0 || health == cluster.Suspect || health == cluster.Lost
+	return r.config.Liveness.SilentFor(node) > 0 || health == topology.Suspect || health == topology.Lost
 }
 
 // startHeartbeats needs no cleanup, because a Monitor drops a peer some time after its last Unwatch.
-func (r *Router) startHeartbeats(node cluster.NodeID) {
+func (r *Router) startHeartbeats(node topology.NodeID) {
 	// In an overload every message times out, and each new peer would add to the load.
 	const maxPeerCount = 24
 	monitor := r.config.Liveness
@@ -274,7 +274,7 @@ func (r *Router) startHeartbeats(node cluster.NodeID) {
 }
 
 // estimateRoundTrip returns the round trip to node, including the link's queue, for timeouts and for choosing a reader.
-func (r *Router) estimateRoundTrip(node cluster.NodeID) time.Duration {
+func (r *Router) estimateRoundTrip(node topology.NodeID) time.Duration {
 	const unknownRoundTrip, maxRoundTrip = 300 * time.Millisecond, time.Second
 	if node == r.self {
 		return 0
@@ -282,9 +282,9 @@ func (r *Router) estimateRoundTrip(node cluster.NodeID) time.Duration {
 	if measured := r.config.Liveness.RoundTrip(node); measured > 0 {
 		return min(measured, maxRoundTrip)
 	}
-	topology := r.config.Topology
-	if member, isKnown := topology.Node(node); isKnown {
-		if regional := topology.RoundTrip(topology.Self().Region, member.Region); regional > 0 {
+	clusterView := r.config.Topology
+	if member, isKnown := clusterView.Node(node); isKnown {
+		if regional := clusterView.RoundTrip(clusterView.Self().Region, member.Region); regional > 0 {
 			return regional
 		}
 	}

@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"sunkv/internal/cluster"
 	"sunkv/internal/kv"
-	"sunkv/internal/peer"
+	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
-	"sunkv/internal/virtual"
+	"sunkv/internal/testing/virtualtime"
+	"sunkv/internal/topology"
 )
 
 // newWarmFixture returns the shard "s", whose route node 5 has cached. Its leader, node 1, is 200 ms away.
@@ -25,9 +25,9 @@ func newWarmFixture(t *testing.T, linkMbitS float64) (*fixture, *fakeGroup) {
 }
 
 // withholdFirst withholds the next message of kind, and stores it in the returned packet.
-func (f *fixture) withholdFirst(kind peer.Kind) *virtual.Packet {
-	withheld := &virtual.Packet{}
-	f.world.SetFilter(func(packet *virtual.Packet) bool {
+func (f *fixture) withholdFirst(kind peer.Kind) *virtualtime.Packet {
+	withheld := &virtualtime.Packet{}
+	f.world.SetFilter(func(packet *virtualtime.Packet) bool {
 		if packet.Kind != kind || withheld.From != 0 {
 			return true
 		}
@@ -85,8 +85,8 @@ func TestQueuedWriteIsNotSentAgain(t *testing.T) {
 func TestRefusedWriteIsNotAppliedByDuplicate(t *testing.T) {
 	f, group := newWarmFixture(t, 0)
 	group.forcedOutcomes = slices.Repeat([]shard.Outcome{shard.OutcomeOverloaded}, 100)
-	var attempts []*virtual.Packet
-	f.world.SetFilter(func(packet *virtual.Packet) bool {
+	var attempts []*virtualtime.Packet
+	f.world.SetFilter(func(packet *virtualtime.Packet) bool {
 		if packet.Kind == kindAttempt {
 			attempts = append(attempts, packet)
 		}
@@ -139,7 +139,7 @@ func TestReadGoesToNearestResponsiveHolder(t *testing.T) {
 	}
 	f.nodes[3].Pause()
 	f.requireSuccess(f.submitRead(5, "s"))
-	if expected := []cluster.NodeID{1, 3, 1}; !slices.Equal(group.readNodes, expected) {
+	if expected := []topology.NodeID{1, 3, 1}; !slices.Equal(group.readNodes, expected) {
 		t.Fatalf("reads ran on the nodes %v, expected %v", group.readNodes, expected)
 	}
 }
@@ -153,7 +153,7 @@ func TestReadThatNeedsWriteIsProposed(t *testing.T) {
 func TestProposedReadFailsAsRead(t *testing.T) {
 	f, group := newWarmFixture(t, 0)
 	replyCount := 0
-	f.world.SetFilter(func(packet *virtual.Packet) bool {
+	f.world.SetFilter(func(packet *virtualtime.Packet) bool {
 		if packet.Kind == kindReply {
 			replyCount++
 		}
@@ -189,7 +189,7 @@ func TestBlockingReadOfMissingShardWaits(t *testing.T) {
 func TestWriteStartsMissingOrUnstartedShard(t *testing.T) {
 	f := newFixture(t, 0)
 	f.recordShard("recorded", 1, 2, 3)
-	for name, expectedLeader := range map[string]cluster.NodeID{"missing": 4, "recorded": 1} {
+	for name, expectedLeader := range map[string]topology.NodeID{"missing": 4, "recorded": 1} {
 		f.requireSuccess(f.submitWrites(4, name, "a", "b")...)
 		if f.requireApplied(f.groups[name], "a", "b"); f.groups[name].leader != expectedLeader {
 			t.Fatalf("node %d leads shard %q, expected node %d", f.groups[name].leader, name, expectedLeader)
@@ -231,7 +231,7 @@ func TestDemandSeesEachClientRequestOnce(t *testing.T) {
 	f.routers[5].TryRead(&kv.Request{Shard: "s"}, nil)
 	f.requireSuccess(f.submitRead(5, "s"))
 	f.requireSuccess(f.submitWrites(1, "s", "a")...)
-	f.waitForCalls(f.submitRead(1, cluster.SystemShardPrefix+"catalog"))
+	f.waitForCalls(f.submitRead(1, topology.SystemShardPrefix+"catalog"))
 	if expected := []demandRecord{{"s", false, true}, {"s", false, false}, {"s", true, true}}; !slices.Equal(f.demand, expected) {
 		t.Fatalf("demand = %v, expected %v", f.demand, expected)
 	}
@@ -294,7 +294,7 @@ func TestIdleReadWindowIsTheNodesShareOfTheLink(t *testing.T) {
 	const linkMbitS, regionNodeCount, resultBytes = 80, 10, 2000
 	f, group := newWarmFixture(t, linkMbitS)
 	f.settings.LinkMbitS, group.resultBytes = linkMbitS, resultBytes
-	f.members = slices.Repeat([]cluster.Node{describeNode(5)}, regionNodeCount)
+	f.members = slices.Repeat([]topology.Node{describeNode(5)}, regionNodeCount)
 	f.world.RunFor(10 * time.Second)
 	var countsPerRoundTrip []int
 	for range 20 {

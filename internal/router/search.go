@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"sunkv/internal/cluster"
-	"sunkv/internal/mono"
-	"sunkv/internal/peer"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
+	"sunkv/internal/topology"
 )
 
 const (
@@ -71,19 +71,19 @@ func (r *Router) continueSearch(state *shardState) {
 }
 
 // listCandidates returns the nodes that a round asks.
-func (r *Router) listCandidates(state *shardState, isWide bool) []cluster.NodeID {
-	topology := r.config.Topology
-	nodes := []cluster.NodeID{state.route.leaderNode()}
+func (r *Router) listCandidates(state *shardState, isWide bool) []topology.NodeID {
+	clusterView := r.config.Topology
+	nodes := []topology.NodeID{state.route.leaderNode()}
 	for _, member := range state.route.GetMembers() {
-		nodes = append(nodes, cluster.NodeID(member))
+		nodes = append(nodes, topology.NodeID(member))
 	}
 	for _, member := range state.search.firstConfig.GetMembers() {
 		nodes = append(nodes, member.Node())
 	}
 	if isWide {
-		slot := cluster.ComputeSlot(state.name)
-		for _, region := range topology.Regions() {
-			nodes = append(append(nodes, topology.SlotOwner(region, slot)), topology.EarlierOwners(region, slot)...)
+		slot := topology.ComputeSlot(state.name)
+		for _, region := range clusterView.Regions() {
+			nodes = append(append(nodes, clusterView.SlotOwner(region, slot)), clusterView.EarlierOwners(region, slot)...)
 		}
 	}
 	// Replicas that answer without a leader are usually about to elect one.
@@ -92,7 +92,7 @@ func (r *Router) listCandidates(state *shardState, isWide bool) []cluster.NodeID
 		nodes = append(nodes, r.sampleNodes()...)
 	}
 	slices.Sort(nodes)
-	return slices.DeleteFunc(slices.Compact(nodes), func(node cluster.NodeID) bool { return node == 0 || r.isKnownSilent(node) })
+	return slices.DeleteFunc(slices.Compact(nodes), func(node topology.NodeID) bool { return node == 0 || r.isKnownSilent(node) })
 }
 
 // nodeSample is a run of sampledNodeCount entries of Topology.Nodes.
@@ -101,7 +101,7 @@ type nodeSample struct {
 	expiresAt  mono.Time
 }
 
-func (r *Router) sampleNodes() (nodes []cluster.NodeID) {
+func (r *Router) sampleNodes() (nodes []topology.NodeID) {
 	members := r.config.Topology.Nodes()
 	if now := r.loop.Now(); now >= r.sample.expiresAt && len(members) > 0 {
 		r.sample = nodeSample{firstIndex: r.loop.Rand().IntN(len(members)), expiresAt: now.Add(sampleLifetime)}
@@ -133,7 +133,7 @@ func (r *Router) startRound(state *shardState) {
 			}
 			if err == nil && node == state.route.leaderNode() && route.ShardId != state.route.ShardId {
 				// The leader has no replica any more. A call of Resolve makes no attempt that would reveal that.
-				r.doubtLeader(state)
+				r.markLeaderSuspect(state)
 			}
 			if current.pendingCount--; current.pendingCount == 0 {
 				r.finishRound(state, current)
@@ -145,7 +145,7 @@ func (r *Router) startRound(state *shardState) {
 	}
 }
 
-func (r *Router) handleProbeReply(state *shardState, current *round, from cluster.NodeID, received *Route) {
+func (r *Router) handleProbeReply(state *shardState, current *round, from topology.NodeID, received *Route) {
 	r.mergeRoute(state, received)
 	route, leader := state.route, state.route.leaderNode()
 	if received.ShardId != route.ShardId {

@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"sunkv/internal/cluster"
-	"sunkv/internal/eventloop"
 	"sunkv/internal/kv"
-	"sunkv/internal/peer"
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
+	"sunkv/internal/topology"
 )
 
 const (
@@ -30,7 +30,7 @@ type server struct {
 	host   shard.Host
 	// lastWriteAttempts holds the highest id of a write attempt from each boot. Entries are never removed, because a
 	// duplicate can arrive after its sender has reported the refusal and stopped.
-	lastWriteAttempts map[cluster.BootID]uint64
+	lastWriteAttempts map[topology.BootID]uint64
 	delayedProbes     map[shard.ID][]*delayedProbe
 	delayedProbeCount int
 }
@@ -38,13 +38,13 @@ type server struct {
 func newServer(router *Router) *server {
 	return &server{
 		router: router, host: router.config.Host,
-		lastWriteAttempts: make(map[cluster.BootID]uint64), delayedProbes: make(map[shard.ID][]*delayedProbe),
+		lastWriteAttempts: make(map[topology.BootID]uint64), delayedProbes: make(map[shard.ID][]*delayedProbe),
 	}
 }
 
 // replyAddress is what the reply to an attempt needs of it.
 type replyAddress struct {
-	to           cluster.NodeID
+	to           topology.NodeID
 	class        peer.Class
 	id           uint64
 	relayTo      uint64
@@ -59,7 +59,7 @@ func (s *server) receiveAttempt(message peer.Message) {
 	}
 	boot := message.FromBoot
 	if received.OriginNode != 0 {
-		boot = cluster.BootID(received.OriginBoot)
+		boot = topology.BootID(received.OriginBoot)
 	}
 	if received.Write != nil {
 		// A refusal is final only if no duplicate of the attempt runs later. An overtaken attempt counts as lost.
@@ -121,13 +121,13 @@ func (s *server) sendReply(address replyAddress, outcome shard.Outcome, result [
 
 // relayAttempt returns false if the attempt did not leave this node.
 func (s *server) relayAttempt(received *Attempt, message peer.Message) bool {
-	target := cluster.NodeID(received.RelayTo)
+	target := topology.NodeID(received.RelayTo)
 	received.RelayTo, received.OriginNode, received.OriginBoot = 0, uint64(message.From), uint64(message.FromBoot)
 	return s.router.config.Liveness.IsResponsive(target) && s.router.config.Network.Send(target, message.Class, kindAttempt, peer.Marshal(received))
 }
 
 func (s *server) relayReply(reply *Reply, class peer.Class) {
-	origin := cluster.NodeID(reply.RelayTo)
+	origin := topology.NodeID(reply.RelayTo)
 	reply.RelayTo = 0
 	s.router.config.Network.Send(origin, class, kindReply, peer.Marshal(reply))
 }

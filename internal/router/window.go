@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"time"
 
-	"sunkv/internal/cluster"
 	"sunkv/internal/kv"
-	"sunkv/internal/mono"
-	"sunkv/internal/peer"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/topology"
 )
 
 const (
@@ -92,24 +92,24 @@ func (w *readWindow) estimateBytes(op *operation) int {
 func (r *Router) computeMaxWindowBytes(region string) int {
 	// Below minRoundTrip, the time that a read spends in the two nodes dominates.
 	const minRoundTrip = 20 * time.Millisecond
-	topology := r.config.Topology
-	mbitS := topology.Settings().LinkMbitS
+	clusterView := r.config.Topology
+	mbitS := clusterView.Settings().LinkMbitS
 	if mbitS <= 0 {
 		return maxWindowBytes
 	}
-	roundTrip := max(topology.RoundTrip(topology.Self().Region, region), minRoundTrip)
+	roundTrip := max(clusterView.RoundTrip(clusterView.Self().Region, region), minRoundTrip)
 	return int(min(max(readLinkShare*mbitS*1e6/8*roundTrip.Seconds(), minWindowBytes), maxWindowBytes))
 }
 
 // computeInitialWindowBytes returns this node's share of the link to region. All nodes of a region that has lost its
 // leases start to forward at once.
 func (r *Router) computeInitialWindowBytes(region string) int {
-	nodeCount := len(cluster.ListRegionNodes(r.config.Topology, r.config.Topology.Self().Region))
+	nodeCount := len(topology.ListRegionNodes(r.config.Topology, r.config.Topology.Self().Region))
 	return max(r.computeMaxWindowBytes(region)/max(nodeCount, 1), minWindowBytes)
 }
 
 // isLinkFull reports whether so much of class is queued for a node of another region that more would only wait.
-func (r *Router) isLinkFull(node cluster.NodeID, class peer.Class, isQuiet bool) bool {
+func (r *Router) isLinkFull(node topology.NodeID, class peer.Class, isQuiet bool) bool {
 	// Beyond maxQueuedBytes, encoding a backlog would occupy the loop for longer than a heartbeat interval.
 	const minQueuedBytes, maxQueuedBytes = 256 << 10, 12 << 20
 	queuedBytes := r.config.Network.QueuedBytes(node, class)
@@ -119,13 +119,13 @@ func (r *Router) isLinkFull(node cluster.NodeID, class peer.Class, isQuiet bool)
 	if queuedBytes < minQueuedBytes {
 		return false
 	}
-	topology := r.config.Topology
-	member, _ := topology.Node(node)
-	return member.Region != topology.Self().Region && queuedBytes > min(2*r.computeMaxWindowBytes(member.Region), maxQueuedBytes)
+	clusterView := r.config.Topology
+	member, _ := clusterView.Node(node)
+	return member.Region != clusterView.Self().Region && queuedBytes > min(2*r.computeMaxWindowBytes(member.Region), maxQueuedBytes)
 }
 
 // findWindow returns the window of the link to node, or nil if no link between regions is involved.
-func (r *Router) findWindow(node cluster.NodeID) *readWindow {
+func (r *Router) findWindow(node topology.NodeID) *readWindow {
 	member, isKnown := r.config.Topology.Node(node)
 	if !isKnown || member.Region == r.config.Topology.Self().Region {
 		return nil
@@ -139,7 +139,7 @@ func (r *Router) findWindow(node cluster.NodeID) *readWindow {
 }
 
 // estimateReadTime returns how long a read at node would take, including its wait for the window.
-func (r *Router) estimateReadTime(node cluster.NodeID) time.Duration {
+func (r *Router) estimateReadTime(node topology.NodeID) time.Duration {
 	roundTrip := r.estimateRoundTrip(node)
 	if window := r.findWindow(node); window != nil {
 		return roundTrip + roundTrip*time.Duration(window.countWaiting()*window.replyBytes)/time.Duration(window.limitBytes)
@@ -149,15 +149,15 @@ func (r *Router) estimateReadTime(node cluster.NodeID) time.Duration {
 
 // observeRoundTrip shrinks a window while its link has a queue, and restores it afterwards. That covers a capacity
 // that is unknown or wrong, and the other nodes that share the link.
-func (r *Router) observeRoundTrip(node cluster.NodeID, roundTrip time.Duration) {
+func (r *Router) observeRoundTrip(node topology.NodeID, roundTrip time.Duration) {
 	window := r.findWindow(node)
 	if window == nil {
 		return
 	}
-	topology := r.config.Topology
-	member, _ := topology.Node(node)
+	clusterView := r.config.Topology
+	member, _ := clusterView.Node(node)
 	limitBytes := window.limitBytes * 5 / 4
-	if roundTrip > topology.RoundTrip(topology.Self().Region, member.Region)+congestionDelay {
+	if roundTrip > clusterView.RoundTrip(clusterView.Self().Region, member.Region)+congestionDelay {
 		// A window that is nearly unused did not cause the queue.
 		if window.inFlightBytes < minWindowBytes {
 			return

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"sunkv/internal/cluster"
+	"sunkv/internal/topology"
 )
 
 // ID identifies a shard. A shard that is created again under the same name has another ID.
@@ -19,7 +19,7 @@ func (id ID) FormatHex() string { return fmt.Sprintf("%016x", uint64(id)) }
 const VoterCount = 3
 
 // NewConfig returns the first configuration of a shard. The first of voters campaigns first.
-func NewConfig(id ID, name string, voters []cluster.Node) *Config {
+func NewConfig(id ID, name string, voters []topology.Node) *Config {
 	config := &Config{Id: uint64(id), Name: []byte(name), Generation: 1, NextReplicaId: 1, Settings: &Settings{}}
 	for _, node := range voters {
 		config.Members = append(config.Members, &Member{ReplicaId: config.NextReplicaId, NodeId: uint64(node.ID), Region: node.Region})
@@ -35,7 +35,7 @@ func (c *Config) ShardID() ID { return ID(c.GetId()) }
 func (c *Config) Phase() Phase { return c.GetSettings().GetPhase() }
 
 // FindNode returns the member on node, or nil.
-func (c *Config) FindNode(node cluster.NodeID) *Member {
+func (c *Config) FindNode(node topology.NodeID) *Member {
 	return c.findMember(func(member *Member) bool { return member.Node() == node })
 }
 
@@ -52,8 +52,8 @@ func (c *Config) findMember(matches func(*Member) bool) *Member {
 }
 
 // ListVoterNodes returns the nodes of the voters of both halves, except excluded.
-func (c *Config) ListVoterNodes(excluded cluster.NodeID) []cluster.NodeID {
-	var nodes []cluster.NodeID
+func (c *Config) ListVoterNodes(excluded topology.NodeID) []topology.NodeID {
+	var nodes []topology.NodeID
 	for _, member := range c.GetMembers() {
 		if member.IsVoter() && member.Node() != excluded {
 			nodes = append(nodes, member.Node())
@@ -73,7 +73,7 @@ func (c *Config) IsJoint() bool {
 }
 
 // IsReader reports whether the settings give node a read lease.
-func (c *Config) IsReader(node cluster.NodeID) bool {
+func (c *Config) IsReader(node topology.NodeID) bool {
 	return slices.Contains(c.GetSettings().GetReaderNodes(), uint64(node))
 }
 
@@ -105,7 +105,7 @@ func (c *Config) HasQuorum(includes func(*Member) bool) bool {
 }
 
 // Node returns the member's node, or 0 for a nil member.
-func (m *Member) Node() cluster.NodeID { return cluster.NodeID(m.GetNodeId()) }
+func (m *Member) Node() topology.NodeID { return topology.NodeID(m.GetNodeId()) }
 
 // IsVoter reports whether the member exists and votes in either half of the configuration.
 func (m *Member) IsVoter() bool { return m != nil && m.Role != Role_ROLE_LEARNER }

@@ -1,15 +1,15 @@
 package shard
 
 import (
-	"sunkv/internal/cluster"
 	"sunkv/internal/storage"
+	"sunkv/internal/topology"
 )
 
 // CatchUpRequest asks for the state of a shard at a committed index, for a replica that the log cannot reach.
 type CatchUpRequest struct {
 	// Config is the leader's configuration. Its other members are the possible sources.
 	Config *Config
-	Leader cluster.NodeID
+	Leader topology.NodeID
 	// MinIndex is the lowest acceptable State.Index.
 	MinIndex uint64
 	// IsInitialized reports that the replica has records of its own. They stay untouched and in use, and the changes

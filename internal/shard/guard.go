@@ -1,8 +1,8 @@
 package shard
 
 import (
-	"sunkv/internal/cluster"
 	"sunkv/internal/storage"
+	"sunkv/internal/topology"
 )
 
 // DiskGuard keeps a node that restarted on an old copy of its disk out of its shards. Methods are called on the event
@@ -14,11 +14,11 @@ type DiskGuard interface {
 	// DurableSequence returns the write sequence that outgoing batches of shard messages carry.
 	DurableSequence() uint64
 	// ObserveSequence records the sequence of an incoming batch. If it returns false, the batch is dropped.
-	ObserveSequence(from cluster.NodeID, boot cluster.BootID, sequence uint64) bool
-	// IsCleared reports whether a replica that was loaded from disk may take part in its shard, whose other voters are
+	ObserveSequence(from topology.NodeID, boot topology.BootID, sequence uint64) bool
+	// IsDiskVerified reports whether a replica that was loaded from disk may take part in its shard, whose other voters are
 	// on these nodes. Before it creates a replica, the Host asks with the nodes that it knows of that shard. A true
 	// answer is final for a boot.
-	IsCleared(voters []cluster.NodeID) bool
-	// OnClearance sets a callback that runs whenever IsCleared may have become true for more replicas.
+	IsDiskVerified(voters []topology.NodeID) bool
+	// OnClearance sets a callback that runs whenever IsDiskVerified may have become true for more replicas.
 	OnClearance(callback func())
 }

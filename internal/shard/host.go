@@ -3,8 +3,8 @@ package shard
 import (
 	"errors"
 
-	"sunkv/internal/cluster"
 	"sunkv/internal/kv"
+	"sunkv/internal/topology"
 )
 
 // Status is what a local replica knows of its shard.
@@ -16,11 +16,21 @@ type Status struct {
 	UserBytes     uint64
 	DeletionCount uint64
 	// Leader is 0 while no leader is known.
-	Leader   cluster.NodeID
+	Leader   topology.NodeID
 	IsLeader bool
 	HasLease bool
 	// IsChanging reports, at the leader, that a handoff, a membership change or a settings update is under way.
 	IsChanging bool
+}
+
+// Inspection describes a replica in any condition. Status.Config is nil if it is not initialized.
+type Inspection struct {
+	Status
+	// LastIndex and LastTerm identify the last log entry.
+	LastIndex, LastTerm uint64
+	// TimestampMs is that of the last applied entry.
+	TimestampMs int64
+	IsFenced    bool
 }
 
 // Progress is what the leader knows of another member.
@@ -81,7 +91,7 @@ type Host interface {
 	ListShardsWithDeletions() []ID
 	// ReplicaBytes returns the user data in the replicas of user shards, without visiting them.
 	ReplicaBytes() uint64
-	Progress(id ID, node cluster.NodeID) Progress
+	Progress(id ID, node topology.NodeID) Progress
 	Observe(observer Observer)
 
 	// CreateShard starts this node's replica of a first configuration, and tells the other members. Only a
@@ -104,11 +114,11 @@ type Host interface {
 	// UpdateSettings replaces the settings, provided that settings.Version is the current version.
 	UpdateSettings(id ID, settings *Settings) error
 	// AddLearner adds a member on node. It fetches what it lacks through its Copier, so stage a copy first.
-	AddLearner(id ID, node cluster.Node) error
-	RemoveLearner(id ID, node cluster.NodeID) error
+	AddLearner(id ID, node topology.Node) error
+	RemoveLearner(id ID, node topology.NodeID) error
 	// SwapVoter makes the caught-up learner on incoming a voter, and the voter on outgoing, which is not the leader, a
 	// learner. Any leader finishes the joint configuration by itself.
-	SwapVoter(id ID, incoming, outgoing cluster.NodeID) error
+	SwapVoter(id ID, incoming, outgoing topology.NodeID) error
 	// TransferLeader hands the shard to the voter on node. This node keeps a read lease throughout if it is a reader.
-	TransferLeader(id ID, node cluster.NodeID) error
+	TransferLeader(id ID, node topology.NodeID) error
 }

@@ -425,7 +425,7 @@ type Origin struct {
 	// The kv.Txn index of that state. The new shard's indexes continue from it.
 	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	Stamp         int64  `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	TimestampMs   int64  `protobuf:"varint,4,opt,name=timestamp_ms,json=timestampMs,proto3" json:"timestamp_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,9 +481,9 @@ func (x *Origin) GetTerm() uint64 {
 	return 0
 }
 
-func (x *Origin) GetStamp() int64 {
+func (x *Origin) GetTimestampMs() int64 {
 	if x != nil {
-		return x.Stamp
+		return x.TimestampMs
 	}
 	return 0
 }
@@ -494,7 +494,7 @@ type Session struct {
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	Stamp         int64                  `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	TimestampMs   int64                  `protobuf:"varint,4,opt,name=timestamp_ms,json=timestampMs,proto3" json:"timestamp_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -550,9 +550,9 @@ func (x *Session) GetIndex() uint64 {
 	return 0
 }
 
-func (x *Session) GetStamp() int64 {
+func (x *Session) GetTimestampMs() int64 {
 	if x != nil {
-		return x.Stamp
+		return x.TimestampMs
 	}
 	return 0
 }
@@ -562,7 +562,7 @@ type State struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Index          uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Term           uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Stamp          int64                  `protobuf:"varint,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	TimestampMs    int64                  `protobuf:"varint,3,opt,name=timestamp_ms,json=timestampMs,proto3" json:"timestamp_ms,omitempty"`
 	MaintenanceDue int64                  `protobuf:"varint,4,opt,name=maintenance_due,json=maintenanceDue,proto3" json:"maintenance_due,omitempty"`
 	// The size of all keys and values, without tombstones.
 	UserBytes uint64 `protobuf:"varint,5,opt,name=user_bytes,json=userBytes,proto3" json:"user_bytes,omitempty"`
@@ -620,9 +620,9 @@ func (x *State) GetTerm() uint64 {
 	return 0
 }
 
-func (x *State) GetStamp() int64 {
+func (x *State) GetTimestampMs() int64 {
 	if x != nil {
-		return x.Stamp
+		return x.TimestampMs
 	}
 	return 0
 }
@@ -809,21 +809,21 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\x05phase\x18\x05 \x01(\x0e2\x12.sunkv.shard.PhaseR\x05phase\x12+\n" +
 	"\x06origin\x18\x06 \x01(\v2\x13.sunkv.shard.OriginR\x06origin\x12%\n" +
 	"\x0epredecessor_id\x18\a \x01(\x06R\rpredecessorId\x126\n" +
-	"\x17has_unannounced_regions\x18\b \x01(\bR\x15hasUnannouncedRegions\"c\n" +
+	"\x17has_unannounced_regions\x18\b \x01(\bR\x15hasUnannouncedRegions\"p\n" +
 	"\x06Origin\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\"a\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12!\n" +
+	"\ftimestamp_ms\x18\x04 \x01(\x03R\vtimestampMs\"n\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\"\xba\x02\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12!\n" +
+	"\ftimestamp_ms\x18\x04 \x01(\x03R\vtimestampMs\"\xc7\x02\n" +
 	"\x05State\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05stamp\x18\x03 \x01(\x03R\x05stamp\x12'\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
+	"\ftimestamp_ms\x18\x03 \x01(\x03R\vtimestampMs\x12'\n" +
 	"\x0fmaintenance_due\x18\x04 \x01(\x03R\x0emaintenanceDue\x12\x1d\n" +
 	"\n" +
 	"user_bytes\x18\x05 \x01(\x04R\tuserBytes\x12%\n" +

@@ -119,7 +119,7 @@ func (m *Origin) CloneVT() *Origin {
 	r.ShardId = m.ShardId
 	r.Index = m.Index
 	r.Term = m.Term
-	r.Stamp = m.Stamp
+	r.TimestampMs = m.TimestampMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -139,7 +139,7 @@ func (m *Session) CloneVT() *Session {
 	r.Id = m.Id
 	r.Sequence = m.Sequence
 	r.Index = m.Index
-	r.Stamp = m.Stamp
+	r.TimestampMs = m.TimestampMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -158,7 +158,7 @@ func (m *State) CloneVT() *State {
 	r := new(State)
 	r.Index = m.Index
 	r.Term = m.Term
-	r.Stamp = m.Stamp
+	r.TimestampMs = m.TimestampMs
 	r.MaintenanceDue = m.MaintenanceDue
 	r.UserBytes = m.UserBytes
 	r.DeletionCount = m.DeletionCount
@@ -487,8 +487,8 @@ func (m *Origin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Stamp != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stamp))
+	if m.TimestampMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimestampMs))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -541,8 +541,8 @@ func (m *Session) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Stamp != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stamp))
+	if m.TimestampMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimestampMs))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -637,8 +637,8 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.Stamp != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stamp))
+	if m.TimestampMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimestampMs))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -864,8 +864,8 @@ func (m *Origin) SizeVT() (n int) {
 	if m.Term != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
 	}
-	if m.Stamp != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Stamp))
+	if m.TimestampMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimestampMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -886,8 +886,8 @@ func (m *Session) SizeVT() (n int) {
 	if m.Index != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
 	}
-	if m.Stamp != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Stamp))
+	if m.TimestampMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimestampMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -905,8 +905,8 @@ func (m *State) SizeVT() (n int) {
 	if m.Term != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
 	}
-	if m.Stamp != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Stamp))
+	if m.TimestampMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimestampMs))
 	}
 	if m.MaintenanceDue != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaintenanceDue))
@@ -1712,9 +1712,9 @@ func (m *Origin) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TimestampMs", wireType)
 			}
-			m.Stamp = 0
+			m.TimestampMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1724,7 +1724,7 @@ func (m *Origin) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Stamp |= int64(b&0x7F) << shift
+				m.TimestampMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1830,9 +1830,9 @@ func (m *Session) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TimestampMs", wireType)
 			}
-			m.Stamp = 0
+			m.TimestampMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1842,7 +1842,7 @@ func (m *Session) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Stamp |= int64(b&0x7F) << shift
+				m.TimestampMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1938,9 +1938,9 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TimestampMs", wireType)
 			}
-			m.Stamp = 0
+			m.TimestampMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1950,7 +1950,7 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Stamp |= int64(b&0x7F) << shift
+				m.TimestampMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"sunkv/internal/peer"
+	"sunkv/internal/platform/peer"
 	"sunkv/internal/storage"
 )
 
@@ -69,7 +69,7 @@ func PutState(batch storage.Batch, state *State, includeConfig bool) {
 // CopyShallow returns a State that shares the Config and the Sessions of s.
 func (s *State) CopyShallow() *State {
 	return &State{
-		Index: s.Index, Term: s.Term, Stamp: s.Stamp, MaintenanceDue: s.MaintenanceDue, UserBytes: s.UserBytes,
+		Index: s.Index, Term: s.Term, TimestampMs: s.TimestampMs, MaintenanceDue: s.MaintenanceDue, UserBytes: s.UserBytes,
 		DeletionCount: s.DeletionCount, Sessions: s.Sessions, EvictedIndex: s.EvictedIndex, Config: s.Config,
 	}
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"sunkv/internal/testwait"
+	"sunkv/internal/testing/testwait"
 )
 
 // contents is the expected state of an engine.

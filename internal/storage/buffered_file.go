@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"sunkv/internal/yield"
+	"sunkv/internal/platform/yield"
 )
 
 const (

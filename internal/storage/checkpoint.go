@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"sunkv/internal/yield"
+	"sunkv/internal/platform/yield"
 )
 
 const (

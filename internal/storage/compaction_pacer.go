@@ -3,7 +3,7 @@ package storage
 import (
 	"github.com/cockroachdb/pebble/v2"
 
-	"sunkv/internal/yield"
+	"sunkv/internal/platform/yield"
 )
 
 // These are the shares of all processors that background work keeps while requests could use them all.

@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"sunkv/internal/testwait"
+	"sunkv/internal/testing/testwait"
 )
 
 // backloggedStore always has a compaction waiting, and never finishes one.

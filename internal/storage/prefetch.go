@@ -5,7 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"sunkv/internal/cpucache"
+	"sunkv/internal/platform/cpucache"
 )
 
 var slotSetPlan = cpucache.NewPlan[slotSet]()

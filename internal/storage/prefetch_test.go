@@ -6,7 +6,7 @@ import (
 	"sync"
 	"testing"
 
-	"sunkv/internal/cpucache"
+	"sunkv/internal/platform/cpucache"
 )
 
 // Stale slots point into the middle of later entries, whose bytes then read as the largest lengths.

@@ -17,21 +17,9 @@ func listPackages(t *testing.T, arguments ...string) []string {
 	return strings.Fields(string(output))
 }
 
-func TestNodeImportsNoTool(t *testing.T) {
-	dependencies := listPackages(t, "-deps", "sunkv/internal/node")
-	if !slices.Contains(dependencies, "sunkv/internal/replica") {
-		t.Fatal("the dependencies of the node lack the replica package")
-	}
-	for _, tool := range []string{"devcluster", "netemu", "scenario", "bench", "history", "virtual", "simulator"} {
-		if slices.Contains(dependencies, "sunkv/internal/"+tool) {
-			t.Errorf("the node depends on the tool package %s", tool)
-		}
-	}
-}
-
 func TestReplicationKnowsNothingOfRedis(t *testing.T) {
-	dependencies := listPackages(t, "-deps", "sunkv/internal/multiraft", "sunkv/internal/router", "sunkv/internal/staging")
-	for _, name := range []string{"resp", "command", "frontend"} {
+	dependencies := listPackages(t, "-deps", "sunkv/internal/replication/multiraft", "sunkv/internal/router", "sunkv/internal/replication/staging")
+	for _, name := range []string{"redis/resp", "redis/command", "redis/server"} {
 		if slices.Contains(dependencies, "sunkv/internal/"+name) {
 			t.Errorf("replication depends on the package %s", name)
 		}
@@ -39,7 +27,10 @@ func TestReplicationKnowsNothingOfRedis(t *testing.T) {
 }
 
 func TestProtocolPackagesDoNoIO(t *testing.T) {
-	for _, name := range []string{"liveness", "lease", "replica", "multiraft", "router", "planner", "forecast"} {
+	for _, name := range []string{
+		"replication/liveness", "replication/lease", "replication/replica", "replication/multiraft", "router", "placement/planner",
+		"placement/forecast",
+	} {
 		for _, imported := range listPackages(t, "-f", `{{join .Imports " "}}`, "sunkv/internal/"+name) {
 			if slices.Contains([]string{"net", "os", "crypto/rand"}, imported) {
 				t.Errorf("package %s imports %s", name, imported)

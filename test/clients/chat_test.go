@@ -16,10 +16,10 @@ import (
 	"testing"
 	"time"
 
-	"sunkv/internal/certs"
-	"sunkv/internal/clustertest"
-	"sunkv/internal/devcluster"
-	"sunkv/internal/testwait"
+	"sunkv/internal/platform/certs"
+	"sunkv/internal/testing/processcluster"
+	"sunkv/internal/testing/testwait"
+	"sunkv/internal/tools/devcluster"
 )
 
 // chatBackend is the URL of a workspace at one process of the example.
@@ -144,7 +144,7 @@ func TestChatOnASecuredClusterAcrossAHandoffAndARegionFailure(t *testing.T) {
 	if err := certs.Generate(certsDirectory, []string{"127.0.0.1"}, 24*time.Hour); err != nil {
 		t.Fatal(err)
 	}
-	cluster := clustertest.StartCluster(t, devcluster.Options{Regions: clustertest.ThreeRegions, CertsDirectory: certsDirectory})
+	cluster := processcluster.StartCluster(t, devcluster.Options{Regions: processcluster.ThreeRegions, CertsDirectory: certsDirectory})
 	if output, err := exec.Command("go", "build", "-o", binary, "sunkv/examples/chat").CombinedOutput(); err != nil {
 		t.Fatalf("go build: %v\n%s", err, output)
 	}

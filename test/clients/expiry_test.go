@@ -7,14 +7,14 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"sunkv/internal/clustertest"
-	"sunkv/internal/devcluster"
-	"sunkv/internal/testwait"
+	"sunkv/internal/testing/processcluster"
+	"sunkv/internal/testing/testwait"
+	"sunkv/internal/tools/devcluster"
 )
 
 func TestExpiryWithAWrongClockInOneRegion(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.StartCluster(t, devcluster.Options{Regions: clustertest.ThreeRegions})
+	cluster := processcluster.StartCluster(t, devcluster.Options{Regions: processcluster.ThreeRegions})
 	ctx, tokyo, frankfurt := t.Context(), newSunkvClient(t, cluster, "tokyo"), newSunkvClient(t, cluster, "frankfurt")
 	if err := errors.Join(
 		tokyo.Set(ctx, "{acme}session", "open", time.Hour).Err(),

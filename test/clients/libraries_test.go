@@ -14,8 +14,8 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"sunkv/internal/clustertest"
-	"sunkv/internal/devcluster"
+	"sunkv/internal/testing/processcluster"
+	"sunkv/internal/tools/devcluster"
 )
 
 // session is one client's use of one shard: it writes in tokyo and reads in frankfurt.
@@ -35,7 +35,7 @@ func (s *session) handOff(t *testing.T) {
 
 func TestClientsAcrossAHandoff(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.StartCluster(t, devcluster.Options{Regions: clustertest.ThreeRegions, NodesPerRegion: 2})
+	cluster := processcluster.StartCluster(t, devcluster.Options{Regions: processcluster.ThreeRegions, NodesPerRegion: 2})
 	for name, run := range map[string]func(*testing.T, *session){
 		"go-redis":         runGoRedis,
 		"ioredis":          runIoredis,
@@ -100,12 +100,12 @@ func runGoRedis(t *testing.T, s *session) {
 }
 
 func runIoredis(t *testing.T, s *session) {
-	clustertest.RequireProgram(t, "node", "--eval", "require('ioredis')")
+	processcluster.RequireProgram(t, "node", "--eval", "require('ioredis')")
 	s.runScript(t, "node", "testdata/check_ioredis.js")
 }
 
 func runRedisPy(t *testing.T, s *session) {
-	clustertest.RequireProgram(t, "python3", "-c", "import redis")
+	processcluster.RequireProgram(t, "python3", "-c", "import redis")
 	s.runScript(t, "python3", "testdata/check_redis_py.py")
 }
 
@@ -145,7 +145,7 @@ func (s *session) runValkeyTool(ctx context.Context, name, clusterFlag, address 
 }
 
 func runValkeyCLI(t *testing.T, s *session) {
-	clustertest.RequireProgram(t, "valkey-cli", "--version")
+	processcluster.RequireProgram(t, "valkey-cli", "--version")
 	key := s.formatKey("count")
 	countOnce := func(ctx context.Context, number int) error {
 		written, writeErr := s.runValkeyTool(ctx, "valkey-cli", "-c", s.writerAddress, "INCR", key)
@@ -167,7 +167,7 @@ func runValkeyCLI(t *testing.T, s *session) {
 }
 
 func runValkeyBenchmark(t *testing.T, s *session) {
-	clustertest.RequireProgram(t, "valkey-benchmark", "--version")
+	processcluster.RequireProgram(t, "valkey-benchmark", "--version")
 	const requestCount = 48
 	runBenchmark := func(ctx context.Context, address string, arguments ...string) error {
 		flags := []string{"-q", "-c", "2", "-P", "4", "-n", strconv.Itoa(requestCount)}

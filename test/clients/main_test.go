@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"sunkv/client"
-	"sunkv/internal/clustertest"
-	"sunkv/internal/devcluster"
+	"sunkv/internal/testing/processcluster"
+	"sunkv/internal/tools/devcluster"
 )
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+func TestMain(m *testing.M) { processcluster.Main(m) }
 
 // listAddresses returns the client addresses of a region's nodes.
 func listAddresses(cluster *devcluster.Cluster, region string) (addresses []string) {
@@ -53,7 +53,7 @@ func newSunkvClient(t *testing.T, cluster *devcluster.Cluster, home string) *cli
 func pinShard(t *testing.T, cluster *devcluster.Cluster, shard, leader, reader string, flags ...string) {
 	t.Helper()
 	arguments := []string{"shard", "pin", shard, "--leader", leader, "--readers", reader, "--wait", "--timeout", "1m", "--admin", cluster.Nodes()[0].AdminAddress}
-	if _, err := clustertest.RunCommand(t, append(arguments, flags...)...); err != nil {
+	if _, err := processcluster.RunCommand(t, append(arguments, flags...)...); err != nil {
 		t.Fatal(err)
 	}
 }

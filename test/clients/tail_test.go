@@ -12,9 +12,9 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"sunkv/internal/clustertest"
-	"sunkv/internal/devcluster"
-	"sunkv/internal/testwait"
+	"sunkv/internal/testing/processcluster"
+	"sunkv/internal/testing/testwait"
+	"sunkv/internal/tools/devcluster"
 )
 
 const tailKey = "{acme}events"
@@ -57,12 +57,12 @@ func checkEntries(entries iter.Seq2[redis.XMessage, error], receivedCount *atomi
 // without a replica.
 func TestBlockedReadsAcrossAHandoffAndARegionFailure(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.StartCluster(t, devcluster.Options{})
+	cluster := processcluster.StartCluster(t, devcluster.Options{})
 	var readers sync.WaitGroup
 	receivedCounts := make([]atomic.Int64, len(cluster.Nodes()))
 	t.Cleanup(readers.Wait)
 	for index, node := range cluster.Nodes() {
-		entries := tailNode(t.Context(), clustertest.NewRedisClient(t, node))
+		entries := tailNode(t.Context(), processcluster.NewRedisClient(t, node))
 		if node.Region == "frankfurt" {
 			entries = newSunkvClient(t, cluster, node.Region).TailStream(t.Context(), tailKey, "0")
 		}

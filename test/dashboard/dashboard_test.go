@@ -16,25 +16,25 @@ import (
 	"testing"
 	"time"
 
-	"sunkv/internal/certs"
-	"sunkv/internal/clustertest"
-	"sunkv/internal/devcluster"
-	"sunkv/internal/testwait"
+	"sunkv/internal/platform/certs"
+	"sunkv/internal/testing/processcluster"
+	"sunkv/internal/testing/testwait"
+	"sunkv/internal/tools/devcluster"
 )
 
 var screenshotDirectory = flag.String("screenshots", "", "absolute path of a `directory` for a screenshot of each checked state")
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+func TestMain(m *testing.M) { processcluster.Main(m) }
 
 func requireBrowser(t *testing.T) {
-	clustertest.RequireProgram(t, "chromium", "--version")
-	clustertest.RequireProgram(t, "node", "-e", "require('playwright-core')")
+	processcluster.RequireProgram(t, "chromium", "--version")
+	processcluster.RequireProgram(t, "node", "-e", "require('playwright-core')")
 }
 
 // runBrowserScript passes the cluster's addresses and the given parameters to a scenario of testdata/check_dashboard.js.
 func runBrowserScript(t *testing.T, scenario string, cluster *devcluster.Cluster, parameters map[string]any) {
 	parameters["browserPath"], _ = exec.LookPath("chromium")
-	parameters["binary"], parameters["nodes"], parameters["screenshotDirectory"] = clustertest.BuildBinary(t), cluster.Nodes(), *screenshotDirectory
+	parameters["binary"], parameters["nodes"], parameters["screenshotDirectory"] = processcluster.BuildBinary(t), cluster.Nodes(), *screenshotDirectory
 	encoded, _ := json.Marshal(parameters)
 	if output, err := exec.CommandContext(t.Context(), "node", "testdata/check_dashboard.js", scenario, string(encoded)).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
@@ -48,7 +48,7 @@ func TestDashboardOfASecuredCluster(t *testing.T) {
 	if err := certs.Generate(certsDirectory, nil, 24*time.Hour); err != nil {
 		t.Fatal(err)
 	}
-	cluster := clustertest.StartCluster(t, devcluster.Options{Regions: clustertest.ThreeRegions, Directory: directory, CertsDirectory: certsDirectory})
+	cluster := processcluster.StartCluster(t, devcluster.Options{Regions: processcluster.ThreeRegions, Directory: directory, CertsDirectory: certsDirectory})
 	runBrowserScript(t, "secured", cluster, map[string]any{"directory": directory, "adminDirectory": filepath.Join(certsDirectory, "admin")})
 }
 
@@ -57,11 +57,11 @@ func TestDashboardOfASecuredCluster(t *testing.T) {
 func TestWaveThatCannotFitIsAnnouncedHoursAhead(t *testing.T) {
 	t.Parallel()
 	const shardCount, shardBytes, minLateCount = 24, 400_000, 10
-	cluster := clustertest.StartCluster(t, devcluster.Options{
+	cluster := processcluster.StartCluster(t, devcluster.Options{
 		Regions: []string{"a", "b", "c", "d"}, RTTMillis: [][]float64{{0, 0, 0, 200}, {0, 0, 0, 200}, {0, 0, 0, 200}, {200, 200, 200, 0}},
 	})
 	node := cluster.Nodes()[0]
-	admin, client := cluster.NewAdminClient(node), clustertest.NewRedisClient(t, node)
+	admin, client := cluster.NewAdminClient(node), processcluster.NewRedisClient(t, node)
 	origin := time.Date(2030, time.January, 8, 0, 0, 0, 0, time.UTC)
 	history := "start,minutes,shard,region,reads,writes\n"
 	for index := range shardCount {
@@ -89,7 +89,7 @@ func TestWaveThatCannotFitIsAnnouncedHoursAhead(t *testing.T) {
 	defer func() { t.Log(output) }()
 	warning := regexp.MustCompile(`staging_late: (\d+) of 24 shard copies .* deadline is in [2-4] h`)
 	testwait.Until(t, "status warns of the late copies", func() bool {
-		output, _ = clustertest.RunCommand(t, "status", "--admin", node.AdminAddress)
+		output, _ = processcluster.RunCommand(t, "status", "--admin", node.AdminAddress)
 		var lateCount int
 		if match := warning.FindStringSubmatch(output); match != nil {
 			lateCount, _ = strconv.Atoi(match[1])

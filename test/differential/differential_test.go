@@ -14,15 +14,15 @@ import (
 	"testing"
 	"time"
 
-	"sunkv/internal/clustertest"
-	"sunkv/internal/command"
-	"sunkv/internal/devcluster"
-	"sunkv/internal/frontend"
-	"sunkv/internal/frontend/frontendtest"
 	"sunkv/internal/kv"
-	"sunkv/internal/resp"
-	"sunkv/internal/resp/resptest"
-	"sunkv/internal/testwait"
+	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/resp"
+	"sunkv/internal/redis/resp/resptest"
+	"sunkv/internal/redis/server"
+	"sunkv/internal/redis/server/servertest"
+	"sunkv/internal/testing/processcluster"
+	"sunkv/internal/testing/testwait"
+	"sunkv/internal/tools/devcluster"
 )
 
 var (
@@ -209,14 +209,14 @@ func (c *comparison) runSteps(stepCount int) {
 	}
 }
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+func TestMain(m *testing.M) { processcluster.Main(m) }
 
 func TestRepliesMatchValkeyInMemory(t *testing.T) {
 	t.Parallel()
 	valkeyPath, successCounts := startValkey(t), make(map[string]int)
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			address := frontendtest.StartServer(t, frontend.Config{Deadline: time.Minute}).Address
+			address := servertest.StartServer(t, server.Config{Deadline: time.Minute}).Address
 			newComparison(t, seed, valkeyPath, [2]string{address, address}, successCounts).runSteps(stepsPerSeed)
 		})
 	}
@@ -231,12 +231,12 @@ func TestRepliesMatchValkeyInMemory(t *testing.T) {
 func TestRepliesMatchValkeyOnACluster(t *testing.T) {
 	t.Parallel()
 	valkeyPath := startValkey(t)
-	nodes := clustertest.StartCluster(t, devcluster.Options{Regions: clustertest.ThreeRegions}).Nodes()
+	nodes := processcluster.StartCluster(t, devcluster.Options{Regions: processcluster.ThreeRegions}).Nodes()
 	c := newComparison(t, *firstSeed, valkeyPath, [2]string{nodes[0].ClientAddress, nodes[1].ClientAddress}, make(map[string]int))
 	for index, leader := range nodes {
 		c.runSteps(stepsPerSeed / 10)
 		reader := nodes[(index+1)%len(nodes)]
-		if _, err := clustertest.RunCommand(t, "shard", "pin", "t", "--leader", leader.Region, "--readers", reader.Region, "--wait", "--admin", leader.AdminAddress); err != nil {
+		if _, err := processcluster.RunCommand(t, "shard", "pin", "t", "--leader", leader.Region, "--readers", reader.Region, "--wait", "--admin", leader.AdminAddress); err != nil {
 			t.Fatal(err)
 		}
 	}

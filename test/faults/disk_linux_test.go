@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"sunkv/internal/clustertest"
-	"sunkv/internal/devcluster"
+	"sunkv/internal/testing/processcluster"
+	"sunkv/internal/tools/devcluster"
 )
 
 // The victim is the first node.
@@ -25,7 +25,7 @@ var canMount = flag.Bool("mount", false, "run the tests that mount a loop device
 // startDiskFixture has four regions, so that a restarted node never needs the one that is out of service.
 func startDiskFixture(t *testing.T, directory string) *fixture {
 	t.Helper()
-	f := startFixture(t, devcluster.Options{Directory: directory, Regions: append([]string{victimRegion, "oregon"}, clustertest.ThreeRegions[1:]...)}, chooseShardCount(16))
+	f := startFixture(t, devcluster.Options{Directory: directory, Regions: append([]string{victimRegion, "oregon"}, processcluster.ThreeRegions[1:]...)}, chooseShardCount(16))
 	f.startActivity()
 	f.waitForWrites(*requestRate / 4)
 	return f

@@ -17,12 +17,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"sunkv/internal/admin/api"
-	"sunkv/internal/bench"
-	"sunkv/internal/catalog"
-	"sunkv/internal/clustertest"
-	"sunkv/internal/devcluster"
-	"sunkv/internal/history"
+	"sunkv/internal/adminapi"
+	"sunkv/internal/control/catalog"
+	"sunkv/internal/testing/processcluster"
+	"sunkv/internal/tools/bench"
+	"sunkv/internal/tools/devcluster"
+	"sunkv/internal/tools/history"
 )
 
 const (
@@ -59,7 +59,7 @@ func startFixture(t *testing.T, options devcluster.Options, shardCount int) *fix
 	if options.Directory == "" {
 		options.Directory = t.TempDir()
 	}
-	cluster := clustertest.StartCluster(t, options)
+	cluster := processcluster.StartCluster(t, options)
 	f := connectFixture(t, cluster.Nodes(), shardCount)
 	f.cluster, f.directory = cluster, options.Directory
 	t.Cleanup(f.saveLogs)
@@ -182,12 +182,12 @@ func (f *fixture) listNodesOutside(name string) []devcluster.Node {
 func (f *fixture) callAdmin(node devcluster.Node, path string, reply any) error {
 	ctx, cancel := context.WithTimeout(context.Background(), adminTimeout)
 	defer cancel()
-	return api.NewClient(node.AdminAddress).Get(ctx, path, reply)
+	return adminapi.NewClient(node.AdminAddress).Get(ctx, path, reply)
 }
 
 // sumStats adds the counts of nodes, and takes the maximum of MaxLeaderlessMs.
-func (f *fixture) sumStats(nodes []devcluster.Node) (sum api.Stats, err error) {
-	replies := make([]api.Stats, len(nodes))
+func (f *fixture) sumStats(nodes []devcluster.Node) (sum adminapi.Stats, err error) {
+	replies := make([]adminapi.Stats, len(nodes))
 	var group errgroup.Group
 	for index, node := range nodes {
 		group.Go(func() error { return f.callAdmin(node, "/v1/stats", &replies[index]) })
@@ -212,7 +212,7 @@ func (f *fixture) waitForVoters(nodes []devcluster.Node) error {
 		return !slices.ContainsFunc(nodes, func(node devcluster.Node) bool { return node.Name == name })
 	}
 	return f.runForIndexes(len(names), 64, func(index int) error {
-		var shard api.Shard
+		var shard adminapi.Shard
 		if err := f.callAdmin(nodes[rand.IntN(len(nodes))], "/v1/shard?name="+url.QueryEscape(names[index]), &shard); err != nil {
 			return err
 		}

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"sunkv/internal/bench"
-	"sunkv/internal/bench/respclient"
-	"sunkv/internal/history"
+	"sunkv/internal/tools/bench"
+	"sunkv/internal/tools/history"
+	"sunkv/internal/tools/respclient"
 )
 
 const (

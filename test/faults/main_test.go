@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"sunkv/internal/clustertest"
+	"sunkv/internal/testing/processcluster"
 )
 
 // maxOutage is the promised bound on the time that a shard with a quorum accepts no write.
@@ -25,7 +25,7 @@ var (
 	logDirectory   = flag.String("log-directory", "", "`directory` that receives the nodes' logs")
 )
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+func TestMain(m *testing.M) { processcluster.Main(m) }
 
 func chooseShardCount(defaultCount int) int { return cmp.Or(*shardCount, defaultCount) }
 

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"sunkv/internal/admin/api"
-	"sunkv/internal/devcluster"
+	"sunkv/internal/adminapi"
+	"sunkv/internal/tools/devcluster"
 )
 
 // swapShare is the share of pins that bring in a new region, which needs a voter swap.
@@ -20,7 +20,7 @@ var pinInterval = flag.Duration("pin-interval", 3*time.Second, "mean time betwee
 func (f *fixture) pinShard(node devcluster.Node, shard int, leader string, readers ...string) error {
 	ctx, cancel := context.WithTimeout(f.activity, adminTimeout)
 	defer cancel()
-	return api.NewClient(node.AdminAddress).Post(ctx, "/v1/shard/pin", api.Pin{Name: f.shardNames[shard], Leader: leader, Readers: readers}, nil)
+	return adminapi.NewClient(node.AdminAddress).Post(ctx, "/v1/shard/pin", adminapi.Pin{Name: f.shardNames[shard], Leader: leader, Readers: readers}, nil)
 }
 
 // startMoves keeps handing every shard from one region to another, and counts the completed moves.
@@ -32,7 +32,7 @@ func (f *fixture) startMoves() {
 	for _, node := range f.nodes {
 		f.workers.Go(func() {
 			for f.sleep(time.Second) {
-				var stats api.Stats
+				var stats adminapi.Stats
 				if f.callAdmin(node, "/v1/stats?moves=true", &stats) == nil {
 					f.moves.update(stats)
 				}
@@ -56,14 +56,14 @@ func (f *fixture) moveShard(shard int, random *rand.Rand) {
 // moveCounts holds the last sample of each run of each node. It is safe for concurrent use.
 type moveCounts struct {
 	mutex  sync.Mutex
-	byBoot map[uint64][]api.ShardMoves
+	byBoot map[uint64][]adminapi.ShardMoves
 }
 
-func (c *moveCounts) update(stats api.Stats) {
+func (c *moveCounts) update(stats adminapi.Stats) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.byBoot == nil {
-		c.byBoot = map[uint64][]api.ShardMoves{}
+		c.byBoot = map[uint64][]adminapi.ShardMoves{}
 	}
 	c.byBoot[stats.BootID] = stats.Moves
 }

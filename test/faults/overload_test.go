@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"sunkv/internal/bench/respclient"
-	"sunkv/internal/cluster"
-	"sunkv/internal/devcluster"
+	"sunkv/internal/tools/devcluster"
+	"sunkv/internal/tools/respclient"
+	"sunkv/internal/topology"
 )
 
 const (
@@ -164,7 +164,7 @@ func encodePipeline(shard, length int, name string, arguments ...string) *encode
 		call.AddStrings("{" + shardName + "}key")
 		call.AddStrings(arguments...)
 	}
-	return &encodedPipeline{slot: cluster.ComputeSlot(shardName), call: call}
+	return &encodedPipeline{slot: topology.ComputeSlot(shardName), call: call}
 }
 
 func (f *fixture) readResidentMiB(node devcluster.Node) float64 {

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"sunkv/internal/coretest"
 	"sunkv/internal/kv"
+	"sunkv/internal/testing/virtualcluster"
 )
 
 // TestRegionFailsAtPeak kills a busy region in virtual time, on links that need several seconds for its elections.
@@ -14,14 +14,14 @@ import (
 func TestRegionFailsAtPeak(t *testing.T) {
 	const nodeLinkMbitS, nodeWriteRate, requestInterval, requestDuration = 0.6, 20, 500 * time.Millisecond, 15 * time.Second
 	nodeCount := cmp.Or(*nodesPerRegion, 1)
-	c := coretest.Start(t, coretest.Options{Seed: *seed, NodesPerRegion: nodeCount, EnablePlanner: true})
+	c := virtualcluster.Start(t, virtualcluster.Options{Seed: *seed, NodesPerRegion: nodeCount, EnablePlanner: true})
 	load := createPeakLoad(t, c, returningRegion, nodeCount*2000)
 	c.RunFor(3 * time.Second)
 	capLinks(t, c, float64(nodeCount)*nodeLinkMbitS)
 	load.startRequests(nodeCount*nodeWriteRate, load.sendWrite)
 	c.RunFor(12 * time.Second)
 
-	var survivors []*coretest.Node
+	var survivors []*virtualcluster.Node
 	for _, node := range c.Nodes {
 		if node.Self.Region == returningRegion {
 			node.Crash()
@@ -51,7 +51,7 @@ func TestRegionFailsAtPeak(t *testing.T) {
 	expectAtMost(t, "shards without a leader at the end", leaderlessCount, 0)
 }
 
-func writeUntilSuccess(c *coretest.Cluster, node *coretest.Node, shardName string, done func()) {
+func writeUntilSuccess(c *virtualcluster.Cluster, node *virtualcluster.Node, shardName string, done func()) {
 	node.Executor.Submit(c.NewRequest(node, "SET", "{"+shardName+"}canary", "1"), func(response kv.Response) {
 		if response.Err == nil {
 			done()

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"sunkv/internal/devcluster"
+	"sunkv/internal/tools/devcluster"
 )
 
 var (

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"sunkv/internal/admin/api"
-	"sunkv/internal/bench"
-	"sunkv/internal/devcluster"
-	"sunkv/internal/liveness"
+	"sunkv/internal/adminapi"
+	"sunkv/internal/replication/liveness"
+	"sunkv/internal/tools/bench"
+	"sunkv/internal/tools/devcluster"
 )
 
 var clusterFile = flag.String("cluster", "", "cluster.json of the running cluster for TestExternalFaults")
@@ -19,7 +19,7 @@ func (f *fixture) setRepairDelay(delay time.Duration) {
 	f.Helper()
 	settings := map[string]float64{"repair_after_seconds": delay.Seconds(), "region_repair_after_seconds": delay.Seconds()}
 	f.require(f.retryUntilSuccess(func() error {
-		return api.NewClient(f.nodes[0].AdminAddress).Patch(f.Context(), "/v1/settings", settings, nil)
+		return adminapi.NewClient(f.nodes[0].AdminAddress).Patch(f.Context(), "/v1/settings", settings, nil)
 	}))
 }
 

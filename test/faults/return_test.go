@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"sunkv/internal/cluster"
-	"sunkv/internal/coretest"
 	"sunkv/internal/kv"
-	"sunkv/internal/liveness"
+	"sunkv/internal/replication/liveness"
+	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/topology"
 )
 
 // The density of a node at the peak of the scenario with 200,000 shards on 60 nodes.
@@ -32,13 +32,13 @@ const (
 // peakShard has one key, whose value starts with its version.
 type peakShard struct {
 	name                        string
-	node                        *coretest.Node
+	node                        *virtualcluster.Node
 	sentVersion, durableVersion int
 }
 
 // peakLoad sends open-loop requests of one region to its shards, a few of which get most of them.
 type peakLoad struct {
-	*coretest.Cluster
+	*virtualcluster.Cluster
 	t                 *testing.T
 	shards            []*peakShard
 	cumulativeWeights []float64
@@ -46,11 +46,11 @@ type peakLoad struct {
 	pendingCount, readCount, localReadCount, failedWriteCount int
 }
 
-func createPeakLoad(t *testing.T, c *coretest.Cluster, region string, shardCount int) *peakLoad {
+func createPeakLoad(t *testing.T, c *virtualcluster.Cluster, region string, shardCount int) *peakLoad {
 	load, totalWeight := &peakLoad{Cluster: c, t: t}, 0.0
 	for index := range shardCount {
 		name := fmt.Sprintf("%s%d", region, index)
-		owner, _ := c.Nodes[0].Topology.Node(c.Nodes[0].Topology.SlotOwner(region, cluster.ComputeSlot(name)))
+		owner, _ := c.Nodes[0].Topology.Node(c.Nodes[0].Topology.SlotOwner(region, topology.ComputeSlot(name)))
 		totalWeight += math.Exp(1.4 * c.Rand().NormFloat64())
 		load.shards = append(load.shards, &peakShard{name: name, node: c.Node(owner.Name)})
 		load.cumulativeWeights = append(load.cumulativeWeights, totalWeight)
@@ -106,7 +106,7 @@ func (l *peakLoad) startRequests(rate int, send func(*peakShard)) {
 // several seconds, while its clients forward more reads than the link carries.
 func TestRegionReturnsAtPeak(t *testing.T) {
 	nodeCount := cmp.Or(*nodesPerRegion, 1)
-	c := coretest.Start(t, coretest.Options{Seed: *seed, NodesPerRegion: nodeCount, EnablePlanner: true})
+	c := virtualcluster.Start(t, virtualcluster.Options{Seed: *seed, NodesPerRegion: nodeCount, EnablePlanner: true})
 	returning := createPeakLoad(t, c, returningRegion, nodeCount*peakShardCount)
 	neighbor := createPeakLoad(t, c, neighborRegion, nodeCount*peakShardCount)
 	c.RunFor(3 * time.Second)
@@ -116,7 +116,7 @@ func TestRegionReturnsAtPeak(t *testing.T) {
 	neighbor.startRequests(nodeCount*peakWriteRate, neighbor.sendWrite)
 	c.RunFor(3 * time.Second)
 
-	failed := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *coretest.Node) bool { return node.Self.Region != returningRegion })
+	failed := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *virtualcluster.Node) bool { return node.Self.Region != returningRegion })
 	for _, node := range failed {
 		node.Crash()
 	}
@@ -150,7 +150,7 @@ func TestRegionReturnsAtPeak(t *testing.T) {
 }
 
 // capLinks limits every link to mbitS, tells the cluster, and compresses its day to 720 s.
-func capLinks(t *testing.T, c *coretest.Cluster, mbitS float64) {
+func capLinks(t *testing.T, c *virtualcluster.Cluster, mbitS float64) {
 	first := c.Nodes[0]
 	for _, from := range first.Topology.Regions() {
 		for _, to := range first.Topology.Regions() {
@@ -161,14 +161,14 @@ func capLinks(t *testing.T, c *coretest.Cluster, mbitS float64) {
 	}
 	now := first.Liveness.ClusterTime().Format(time.RFC3339Nano)
 	patch := fmt.Appendf(nil, `{"link_mbit_s": %v, "scenario_clock": {"real_origin": %q, "scenario_origin": %q, "day_seconds": 720}}`, mbitS, now, now)
-	first.UpdateSettings(patch, func(_ cluster.Settings, err error) {
+	first.UpdateSettings(patch, func(_ topology.Settings, err error) {
 		if err != nil {
 			t.Errorf("update the settings: %v", err)
 		}
 	})
 }
 
-func countExpiredPromises(c *coretest.Cluster) (count uint64) {
+func countExpiredPromises(c *virtualcluster.Cluster) (count uint64) {
 	for _, node := range c.Nodes {
 		count += node.Liveness.ExpiredPromiseCount()
 	}

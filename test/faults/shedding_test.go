@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"sunkv/internal/devcluster"
-	"sunkv/internal/resp"
-	"sunkv/internal/resp/resptest"
+	"sunkv/internal/redis/resp"
+	"sunkv/internal/redis/resp/resptest"
+	"sunkv/internal/tools/devcluster"
 )
 
 // floodStreamKey is the stream to which every connection of TestShedWritesAreNeverApplied appends.

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"sunkv/internal/admin/api"
-	"sunkv/internal/devcluster"
+	"sunkv/internal/adminapi"
+	"sunkv/internal/tools/devcluster"
 )
 
 const sourceRegion, targetRegion = "tokyo", "frankfurt"
@@ -22,7 +22,7 @@ func TestFaultInsideSteps(t *testing.T) { runWaveFaults(t, (*fixture).startSimul
 
 func runWaveFaults(t *testing.T, startMoves func(*fixture)) {
 	if *shardCount == 0 {
-		t.Skip("needs -shard-count; internal/multiraft has a short version in virtual time")
+		t.Skip("needs -shard-count; internal/replication/multiraft has a short version in virtual time")
 	}
 	for name, fault := range map[string]devcluster.Fault{
 		"source killed": {Action: "kill", Target: sourceRegion},
@@ -79,11 +79,11 @@ func (f *fixture) pinAllShards(node devcluster.Node) {
 
 func (f *fixture) setChangeLimit(node devcluster.Node, limit int) {
 	f.Helper()
-	f.require(api.NewClient(node.AdminAddress).Patch(f.Context(), "/v1/settings", map[string]int{"max_concurrent_changes": limit}, nil))
+	f.require(adminapi.NewClient(node.AdminAddress).Patch(f.Context(), "/v1/settings", map[string]int{"max_concurrent_changes": limit}, nil))
 }
 
 // startSimultaneousSteps holds the moves back until all shards are pinned. It returns when a tenth of them are inside a
-// step. A node cannot start steps much faster than it finishes them; internal/multiraft has a test with nearly all.
+// step. A node cannot start steps much faster than it finishes them; internal/replication/multiraft has a test with nearly all.
 func (f *fixture) startSimultaneousSteps() {
 	f.Helper()
 	sources, _ := f.prepareWave()
@@ -126,7 +126,7 @@ func (f *fixture) measureLeaderOutage(nodes []devcluster.Node) time.Duration {
 	f.Helper()
 	start := time.Now()
 	time.Sleep(2 * time.Second) // A leader that is cut off counts until it steps down.
-	var stats api.Stats
+	var stats adminapi.Stats
 	f.require(f.retryUntilSuccess(func() (err error) {
 		if stats, err = f.sumStats(nodes); err == nil && stats.LeaderCount < len(f.shardNames) {
 			return fmt.Errorf("%d of %d shards have a leader", stats.LeaderCount, len(f.shardNames))

@@ -31,7 +31,7 @@ type patch struct {
 // mutation removes one rule, and any other guard that would hide the removal.
 type mutation struct {
 	name string
-	// test passes on the product and fails on the mutant. It is in test/hazards, unless it starts with "PACKAGE:".
+	// test passes on the product and fails on the mutant. It is in test/protocol, unless it starts with "PACKAGE:".
 	test string
 	// failure is a regular expression that the output of the failed test must match.
 	failure string
@@ -89,12 +89,12 @@ func TestMutations(t *testing.T) {
 				t.Parallel()
 				directory, test, hasDirectory := strings.Cut(m.test, ":")
 				if !hasDirectory {
-					directory, test = "test/hazards", m.test
+					directory, test = "test/protocol", m.test
 				}
 				expectFailure(t, overlayPath, m.failure, "./"+directory, "-run=^"+test+"$")
 			}
 			if *seedCount > 0 && m.failure != outage && m.failure != needlessWork {
-				expectFailure(t, overlayPath, simulatorViolation, "./internal/simulator", "-run=TestSeeds", "-max-failures=1",
+				expectFailure(t, overlayPath, simulatorViolation, "./internal/testing/simulator", "-run=TestSeeds", "-max-failures=1",
 					"-failure-pattern="+simulatorViolation, fmt.Sprint("-first-seed=", *firstSeed), fmt.Sprint("-seed-count=", *seedCount))
 			}
 		})

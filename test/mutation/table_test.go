@@ -2,7 +2,7 @@ package mutation
 
 // The failures that a mutant must cause.
 const (
-	// staleRead is the finding of internal/history for a read that lacks a write which had been observed before.
+	// staleRead is the finding of internal/tools/history for a read that lacks a write which had been observed before.
 	staleRead    = "not linearizable: .*XREVRANGE"
 	lostWrite    = "lost write|not linearizable"
 	outage       = "outage: "
@@ -13,13 +13,13 @@ const (
 
 // These patches remove a second guard, or serve several mutations.
 var (
-	acceptFollowersGrant   = patch{"lease/holder.go", " || !isLeader && !message.FromLeader", ""}
-	leaderNamesNoVoters    = patch{"replica/leader.go", "r.nameVoters(peer, message)", ""}
-	reuseEpoch             = patch{"liveness/promise.go", "m.lastEpoch++", ""}
-	voteAfterRestart       = patch{"replica/election.go", "now < r.votingStart() || ", ""}
-	voteWhileBound         = patch{"replica/election.go", "return holder.Replica != from.Replica", "return false"}
+	acceptFollowersGrant   = patch{"replication/lease/holder.go", " || !isLeader && !message.FromLeader", ""}
+	leaderNamesNoVoters    = patch{"replication/replica/leader.go", "r.nameVoters(peer, message)", ""}
+	reuseEpoch             = patch{"replication/liveness/node_lease.go", "m.lastEpoch++", ""}
+	voteAfterRestart       = patch{"replication/replica/election.go", "now < r.votingStart() || ", ""}
+	voteWhileBound         = patch{"replication/replica/election.go", "return holder.Replica != from.Replica", "return false"}
 	ignoreGrantsAsFollower = patch{
-		"lease/grantor.go", "limit = min(limit, findAcked(grant.holder.Replica))", "if grant.message.FromLeader { limit = min(limit, findAcked(grant.holder.Replica)) }",
+		"replication/lease/grantor.go", "limit = min(limit, findAcked(grant.holder.Replica))", "if grant.message.FromLeader { limit = min(limit, findAcked(grant.holder.Replica)) }",
 	}
 )
 
@@ -27,80 +27,80 @@ var (
 var mutations = []mutation{
 	{"1_new_epoch", "TestResumedHeartbeatsDoNotReviveReadersLease", staleRead, []patch{reuseEpoch}},
 	{"1_new_epoch_at_leader", "TestResumedHeartbeatsDoNotReviveLeadersLease", staleRead, []patch{reuseEpoch}},
-	{"1_per_boot", "TestGrantToEarlierBootIsUnusable", staleRead, []patch{{"liveness/promise.go", "return promise.Boot == boot", "return true"}}},
-	{"2_send_time", "TestDelayedHeartbeatResponseDoesNotExtendLease", staleRead, []patch{{"liveness/promise.go", "sendTime.Add(validDuration)", "now.Add(validDuration)"}}},
-	{"2_margin", "TestLeaseExpiresFirstAtExtremeClockRates", staleRead, []patch{{"liveness/monitor.go", "PromiseDuration * 9 / 10", "PromiseDuration"}}},
+	{"1_per_boot", "TestGrantToEarlierBootIsUnusable", staleRead, []patch{{"replication/liveness/node_lease.go", "return promise.Boot == boot", "return true"}}},
+	{"2_send_time", "TestDelayedHeartbeatResponseDoesNotExtendLease", staleRead, []patch{{"replication/liveness/node_lease.go", "sendTime.Add(validDuration)", "now.Add(validDuration)"}}},
+	{"2_margin", "TestLeaseExpiresFirstAtExtremeClockRates", staleRead, []patch{{"replication/liveness/monitor.go", "PromiseDuration * 9 / 10", "PromiseDuration"}}},
 	{"3_vote_against_reader", "TestRestartedLeaderDoesNotVoteAgainstItsReader", staleRead, []patch{voteAfterRestart}},
 	{"3_vote_against_leader", "TestRestartedFollowerDoesNotVoteAgainstItsLeader", staleRead, []patch{voteAfterRestart}},
-	{"3_campaign", "TestRestartedFollowerDoesNotCampaignAgainstItsLeader", staleRead, []patch{{"replica/election.go", "e.deferUntil, r.votingStart())", "e.deferUntil)"}}},
-	{"3_timeout_now", "TestRestartedFollowerIgnoresDelayedTransfer", staleRead, []patch{{"replica/step.go", "r.env.Now >= r.votingStart() && ", ""}}},
-	{"4_last_index", "TestNewLeadersGrantCoversInheritedEntries", staleRead, []patch{{"replica/leader.go", "r.term, true, r.lastIndex)", "r.term, true, r.commit)"}}},
-	{"4_release_sequence", "TestDuplicateReleaseDoesNotEndLaterGrant", staleRead, []patch{{"lease/grantor.go", " && message.Sequence >= grant.message.Sequence", ""}}},
+	{"3_campaign", "TestRestartedFollowerDoesNotCampaignAgainstItsLeader", staleRead, []patch{{"replication/replica/election.go", "e.deferUntil, r.votingStart())", "e.deferUntil)"}}},
+	{"3_timeout_now", "TestRestartedFollowerIgnoresDelayedTransfer", staleRead, []patch{{"replication/replica/step.go", "r.env.Now >= r.votingStart() && ", ""}}},
+	{"4_last_index", "TestNewLeadersGrantCoversInheritedEntries", staleRead, []patch{{"replication/replica/leader.go", "r.term, true, r.lastIndex)", "r.term, true, r.commit)"}}},
+	{"4_release_sequence", "TestDuplicateReleaseDoesNotEndLaterGrant", staleRead, []patch{{"replication/lease/grantor.go", " && message.Sequence >= grant.message.Sequence", ""}}},
 	{"5_vote_restriction", "TestLeaderDoesNotVoteAgainstItsReader", staleRead, []patch{voteWhileBound}},
 	{"5_delayed_transfer", "TestDelayedTransferDoesNotElectDuringLease", staleRead, []patch{voteWhileBound, ignoreGrantsAsFollower}},
-	{"6_commit_restriction", "TestLeaderDoesNotCommitWithoutItsReader", staleRead, []patch{{"lease/grantor.go", "limit = min(limit, findAcked(grant.holder.Replica))", "_ = grant"}}},
+	{"6_commit_restriction", "TestLeaderDoesNotCommitWithoutItsReader", staleRead, []patch{{"replication/lease/grantor.go", "limit = min(limit, findAcked(grant.holder.Replica))", "_ = grant"}}},
 	{"6_later_terms", "TestSuccessorDoesNotCommitWithoutItsPredecessor", staleRead, []patch{ignoreGrantsAsFollower}},
-	{"7_term", "TestGrantOfEarlierTermIsRefused", staleRead, []patch{{"lease/holder.go", "message.Term != term || ", ""}}},
-	{"7_released", "TestDuplicateGrantIsRefusedAfterRelease", staleRead, []patch{{"lease/holder.go", "record != nil && message.Sequence <= record.sequence", "record != nil && false"}}},
-	{"9_holder_vote", "TestReadersVoteEndsItsLease", staleRead, []patch{{"replica/ready.go", "r.holder.RecordVote(response.GetTo())", ""}}},
+	{"7_term", "TestGrantOfEarlierTermIsRefused", staleRead, []patch{{"replication/lease/holder.go", "message.Term != term || ", ""}}},
+	{"7_released", "TestDuplicateGrantIsRefusedAfterRelease", staleRead, []patch{{"replication/lease/holder.go", "record != nil && message.Sequence <= record.sequence", "record != nil && false"}}},
+	{"9_holder_vote", "TestReadersVoteEndsItsLease", staleRead, []patch{{"replication/replica/ready.go", "r.holder.RecordVote(response.GetTo())", ""}}},
 	{"9_only_if_no_grantor", "TestVoteRequiresCandidatesGrantForGood", staleRead, []patch{{
-		"lease/holder.go", "!slices.Contains(set.required, candidate)",
+		"replication/lease/holder.go", "!slices.Contains(set.required, candidate)",
 		"!slices.ContainsFunc(set.grants, func(held heldGrant) bool { return held.grantor.Replica == candidate })",
 	}}},
-	{"10_member_change", "TestMemberChangeEndsGrantsOfEarlierTerms", staleRead, []patch{{"replica/apply.go", "r.releaseOlderTerms()", "r.needsEvaluation = true"}}},
-	{"10_snapshot", "TestSnapshotEndsGrantsOfEarlierTerms", staleRead, []patch{{"replica/catchup.go", "r.releaseOlderTerms()", "r.needsEvaluation = true"}}},
-	{"11_applied_index", "TestNewLeadersGrantCoversInheritedEntries", staleRead, []patch{{"lease/evaluate.go", "grant.message.Index > appliedIndex", "false"}}},
-	{"11a_leader_grant", "TestFollowersGrantGivesNoLease", staleRead, []patch{{"lease/evaluate.go", "if !includesLeader {", "if !includesLeader && false {"}, acceptFollowersGrant}},
-	{"11a_leader_id", "TestFollowersGrantGivesNoLease", staleRead, []patch{{"replica/lease.go", "FromLeader: wire.FromLeader", "FromLeader: from.Replica == r.leader"}}},
+	{"10_member_change", "TestMemberChangeEndsGrantsOfEarlierTerms", staleRead, []patch{{"replication/replica/apply.go", "r.releaseOlderTerms()", "r.needsEvaluation = true"}}},
+	{"10_snapshot", "TestSnapshotEndsGrantsOfEarlierTerms", staleRead, []patch{{"replication/replica/catchup.go", "r.releaseOlderTerms()", "r.needsEvaluation = true"}}},
+	{"11_applied_index", "TestNewLeadersGrantCoversInheritedEntries", staleRead, []patch{{"replication/lease/evaluate.go", "grant.message.Index > appliedIndex", "false"}}},
+	{"11a_leader_grant", "TestFollowersGrantGivesNoLease", staleRead, []patch{{"replication/lease/evaluate.go", "if !includesLeader {", "if !includesLeader && false {"}, acceptFollowersGrant}},
+	{"11a_leader_id", "TestFollowersGrantGivesNoLease", staleRead, []patch{{"replication/replica/lease.go", "FromLeader: wire.FromLeader", "FromLeader: from.Replica == r.leader"}}},
 	{"11c_outgoing_half", "TestLeaseNeedsBothHalvesOfJointConfiguration", staleRead, []patch{{"shard/config.go", "return newMargin > 0 && oldMargin > 0", "return newMargin > 0"}}},
-	{"11c_logged_members", "TestLeaseNeedsQuorumOfLoggedConfigurations", staleRead, []patch{{"replica/lease.go", "if entry.members != nil {", "if entry.members != nil && false {"}}},
-	{"11d_snapshot", "TestReaderServesNothingWhileInstallingSnapshot", staleRead, []patch{{"replica/lease.go", "r.io.isInstalling || ", ""}}},
-	{"12_wait_at_reader", "TestReaderWaitsForAcknowledgedEntry", staleRead, []patch{{"replica/gate.go", "if v.visibleLimit <= v.appliedIndex {", "if true {"}}},
-	{"12_wait_on_loop", "TestReaderWaitsForAcknowledgedEntry", staleRead, []patch{{"replica/reads.go", " && r.state.Index >= read.waitIndex", ""}}},
-	{"12_wait_at_leader", "TestLeaderWaitsForEntryThatReaderHasApplied", staleRead, []patch{{"replica/gate.go", "view.visibleLimit = r.commit", "view.visibleLimit = 0"}}},
-	{"12_own_term", "TestNewLeaderWaitsForCommitInItsTerm", staleRead, []patch{{"replica/gate.go", " && r.commit >= r.leadership.firstIndex", ""}}},
+	{"11c_logged_members", "TestLeaseNeedsQuorumOfLoggedConfigurations", staleRead, []patch{{"replication/replica/lease.go", "if entry.members != nil {", "if entry.members != nil && false {"}}},
+	{"11d_snapshot", "TestReaderServesNothingWhileInstallingSnapshot", staleRead, []patch{{"replication/replica/lease.go", "r.io.isInstalling || ", ""}}},
+	{"12_wait_at_reader", "TestReaderWaitsForAcknowledgedEntry", staleRead, []patch{{"replication/replica/read_state.go", "if v.visibleLimit <= v.appliedIndex {", "if true {"}}},
+	{"12_wait_on_loop", "TestReaderWaitsForAcknowledgedEntry", staleRead, []patch{{"replication/replica/reads.go", " && r.state.Index >= read.waitIndex", ""}}},
+	{"12_wait_at_leader", "TestLeaderWaitsForEntryThatReaderHasApplied", staleRead, []patch{{"replication/replica/read_state.go", "view.visibleLimit = r.commit", "view.visibleLimit = 0"}}},
+	{"12_own_term", "TestNewLeaderWaitsForCommitInItsTerm", staleRead, []patch{{"replication/replica/read_state.go", " && r.commit >= r.leadership.firstIndex", ""}}},
 
-	{"6_at_least_commit", "TestHandoffCausesNoSnapshot", needlessWork, []patch{{"replica/leader.go", "max(r.commit, r.grantor.ComputeCommitLimit", "max(0, r.grantor.ComputeCommitLimit"}}},
-	{"15_resend_release", "TestDemotedLeaderRepeatsLostRelease", outage, []patch{{"replica/lease.go", "r.holder.Resend(env)", ""}}},
-	{"16_response", "TestWritesResumeWhenLeaderCannotReceive", outage, []patch{{"liveness/monitor.go", "state.isResponsive && !m.IsLogStalled()", "!m.IsLogStalled()"}}},
-	{"16_apply", "TestReaderThatAppliesNothingGivesUpItsLease", outage, []patch{{"liveness/monitor.go", " && !m.IsApplyStalled()", ""}}},
-	{"16_campaign", "TestNodeThatAppliesNothingDoesNotCampaign", outage, []patch{{"replica/election.go", "case r.env.Liveness.IsApplyStalled():", "case false:"}}},
-	{"16_step_down", "TestNewLeaderThatAppliesNothingStepsDown", outage, []patch{{"replica/leader.go", "r.isUnableToApply() || ", ""}}},
-	{"16_log_write", "TestWritesResumeWhenLeadersDiskStalls", outage, []patch{{"liveness/monitor.go", " && !m.IsLogStalled()", ""}}},
-	{"18_revoke", "TestWritesResumeWhenReaderGetsNoShardMessages", outage, []patch{{"replica/leader.go", "peer.follower.awaitedIndex == 0 || ", "true || "}}},
-	{"18_decline", "TestWritesResumeWhenReaderGetsNoShardMessages", outage, []patch{{"lease/grantor.go", "grant.promise.Decline()", ""}}},
-	{"20_forget_leader", "TestLeaderCrashCausesOneElection", outage, []patch{{"replica/election.go", "holder.Replica == leader })", "holder.Replica == leader }) || true"}}},
-	{"20_release", "TestDemotedLeaderGetsSuccessor", outage, []patch{{"replica/lease.go", "func (r *Replica) dropAllGrants() {", "func (r *Replica) dropAllGrants() { return"}}},
-	{"21_delay", "TestDeposedLeaderDoesNotCampaignAgainstItsSuccessor", needlessWork, []patch{{"replica/election.go", "r.drawDuration(minElectionTimeout, maxElectionTimeout)", "0"}}},
+	{"6_at_least_commit", "TestHandoffCausesNoSnapshot", needlessWork, []patch{{"replication/replica/leader.go", "max(r.commit, r.grantor.ComputeCommitLimit", "max(0, r.grantor.ComputeCommitLimit"}}},
+	{"15_resend_release", "TestDemotedLeaderRepeatsLostRelease", outage, []patch{{"replication/replica/lease.go", "r.holder.Resend(env)", ""}}},
+	{"16_response", "TestWritesResumeWhenLeaderCannotReceive", outage, []patch{{"replication/liveness/monitor.go", "state.isResponsive && !m.IsLogStalled()", "!m.IsLogStalled()"}}},
+	{"16_apply", "TestReaderThatAppliesNothingGivesUpItsLease", outage, []patch{{"replication/liveness/monitor.go", " && !m.IsApplyStalled()", ""}}},
+	{"16_campaign", "TestNodeThatAppliesNothingDoesNotCampaign", outage, []patch{{"replication/replica/election.go", "case r.env.Liveness.IsApplyStalled():", "case false:"}}},
+	{"16_step_down", "TestNewLeaderThatAppliesNothingStepsDown", outage, []patch{{"replication/replica/leader.go", "r.isUnableToApply() || ", ""}}},
+	{"16_log_write", "TestWritesResumeWhenLeadersDiskStalls", outage, []patch{{"replication/liveness/monitor.go", " && !m.IsLogStalled()", ""}}},
+	{"18_revoke", "TestWritesResumeWhenReaderGetsNoShardMessages", outage, []patch{{"replication/replica/leader.go", "peer.follower.awaitedIndex == 0 || ", "true || "}}},
+	{"18_decline", "TestWritesResumeWhenReaderGetsNoShardMessages", outage, []patch{{"replication/lease/grantor.go", "grant.promise.Decline()", ""}}},
+	{"20_forget_leader", "TestLeaderCrashCausesOneElection", outage, []patch{{"replication/replica/election.go", "holder.Replica == leader })", "holder.Replica == leader }) || true"}}},
+	{"20_release", "TestDemotedLeaderGetsSuccessor", outage, []patch{{"replication/replica/lease.go", "func (r *Replica) dropAllGrants() {", "func (r *Replica) dropAllGrants() { return"}}},
+	{"21_delay", "TestDeposedLeaderDoesNotCampaignAgainstItsSuccessor", needlessWork, []patch{{"replication/replica/election.go", "r.drawDuration(minElectionTimeout, maxElectionTimeout)", "0"}}},
 	{"22_tie_break", "TestLeaderCrashCausesOneElection", needlessWork, []patch{
-		{"replica/election.go", "e.isInTieBreak(now)", "false"}, {"replica/election.go", "return rankDelay", "return 0"},
+		{"replication/replica/election.go", "e.isInTieBreak(now)", "false"}, {"replication/replica/election.go", "return rankDelay", "return 0"},
 	}},
-	{"23_commit_hint", "TestVoterLearnsOfCommittedSwapFromRefusal", outage, []patch{{"replica/election.go", "hintIndex > r.commit", "false"}}},
-	{"23_hint_in_request", "TestLeaderIsElectedWhereverMembersStopInSwap", outage, []patch{{"replica/step.go", "message.Kind == Kind_KIND_PRE_VOTE || message.Reject", "message.Reject"}}},
-	{"25_wait_for_target", "TestHandoffWaitsUntilTargetHoldsLease", outage, []patch{{"replica/handoff.go", "target.follower.applied < ", "false && 0 < "}}},
+	{"23_commit_hint", "TestVoterLearnsOfCommittedSwapFromRefusal", outage, []patch{{"replication/replica/election.go", "hintIndex > r.commit", "false"}}},
+	{"23_hint_in_request", "TestLeaderIsElectedWhereverMembersStopInSwap", outage, []patch{{"replication/replica/step.go", "message.Kind == Kind_KIND_PRE_VOTE || message.Reject", "message.Reject"}}},
+	{"25_wait_for_target", "TestHandoffWaitsUntilTargetHoldsLease", outage, []patch{{"replication/replica/handoff.go", "target.follower.applied < ", "false && 0 < "}}},
 
-	{"stored_commit_index", "TestRestartedVoterIsNotElectedTwoConfigurationsBack", lostWrite, []patch{{"replica/ready.go", "|| hasMemberChange", "|| hasMemberChange && false"}}},
-	{"log_sync", "TestPowerCutOfAllVotersKeepsAcknowledgedWrite", lostWrite + "|" + outage, []patch{{"multiraft/writers.go", "return batch.Commit(true)", "return batch.Commit(false)"}}},
-	{"disk_guard", "internal/core:TestRollbackWhileThirdVoterIsPartitioned", `read "old"`, []patch{
-		{"diskguard/check.go", "c.seenBoot != 0 && !containsPosition(request.Boots, seen)", "false"},
+	{"stored_commit_index", "TestRestartedVoterIsNotElectedTwoConfigurationsBack", lostWrite, []patch{{"replication/replica/ready.go", "|| hasMemberChange", "|| hasMemberChange && false"}}},
+	{"log_sync", "TestPowerCutOfAllVotersKeepsAcknowledgedWrite", lostWrite + "|" + outage, []patch{{"replication/multiraft/writers.go", "return batch.Commit(true)", "return batch.Commit(false)"}}},
+	{"disk_guard", "internal/node/services:TestRollbackWhileThirdVoterIsPartitioned", `read "old"`, []patch{
+		{"replication/rollback/check.go", "c.seenBoot != 0 && !containsPosition(request.Boots, seen)", "false"},
 	}},
-	{"disk_guard_candidates_voters", "internal/core:TestRolledBackVoterIgnoresCandidateUntilNewVoterAnswers", `read "old"`, []patch{
-		{"replica/step.go", "r.nameVoters(peer, message)", ""}, leaderNamesNoVoters,
+	{"disk_guard_candidates_voters", "internal/node/services:TestRolledBackVoterIgnoresCandidateUntilNewVoterAnswers", `read "old"`, []patch{
+		{"replication/replica/step.go", "r.nameVoters(peer, message)", ""}, leaderNamesNoVoters,
 	}},
-	{"disk_guard_leaders_voters", "internal/core:TestRolledBackVoterIgnoresDeposedLeaderUntilNewVoterAnswers", `read "old"`, []patch{leaderNamesNoVoters}},
-	{"attestation_position", "internal/core:TestAttestationExposesRollback", `read "old"`, []patch{
-		{"diskguard/attestation.go", "!containsPosition(g.identity.Boots, attestation.Seen)", "false"},
+	{"disk_guard_leaders_voters", "internal/node/services:TestRolledBackVoterIgnoresDeposedLeaderUntilNewVoterAnswers", `read "old"`, []patch{leaderNamesNoVoters}},
+	{"attestation_position", "internal/node/services:TestAttestationExposesRollback", `read "old"`, []patch{
+		{"replication/rollback/attestation.go", "!containsPosition(g.identity.Boots, attestation.Seen)", "false"},
 	}},
-	{"attestation_revocation", "internal/core:TestContactResumesOnlyAfterWitnessesHaveStoredRevocation", `read "old"`, []patch{
-		{"diskguard/contact.go", " && !c.awaitsRevocation()", ""},
+	{"attestation_revocation", "internal/node/services:TestContactResumesOnlyAfterWitnessesHaveStoredRevocation", `read "old"`, []patch{
+		{"replication/rollback/contact.go", " && !c.awaitsRevocation()", ""},
 	}},
-	{"attestation_witnesses", "internal/core:TestContactResumesOnlyAfterWitnessesHaveStoredRevocation", `read "old"`, []patch{
-		{"diskguard/attestation.go", "g.awaitWitnesses(g.witnesses.stored.Sets, c.revocationSequence, countRecordQuorum)", "true"},
+	{"attestation_witnesses", "internal/node/services:TestContactResumesOnlyAfterWitnessesHaveStoredRevocation", `read "old"`, []patch{
+		{"replication/rollback/attestation.go", "g.awaitWitnesses(g.witnesses.stored.Sets, c.revocationSequence, countRecordQuorum)", "true"},
 	}},
-	{"attestation_void", "internal/core:TestRevokedAttestationClearsNoRestart", `read "old"`, []patch{
-		{"diskguard/attestation.go", "!c.isAttested && sequence > c.revokedSequence", "!c.isAttested"},
+	{"attestation_void", "internal/node/services:TestRevokedAttestationClearsNoRestart", `read "old"`, []patch{
+		{"replication/rollback/attestation.go", "!c.isAttested && sequence > c.revokedSequence", "!c.isAttested"},
 	}},
-	{"session_sequence", "TestRepeatedAttemptsAcrossHandoffApplyOnce", "duplicated write", []patch{{"replica/apply.go", "if write.Sequence <= lastSequence {", "if false {"}}},
+	{"session_sequence", "TestRepeatedAttemptsAcrossHandoffApplyOnce", "duplicated write", []patch{{"replication/replica/apply.go", "if write.Sequence <= lastSequence {", "if false {"}}},
 	{"attempt_duplicate", "internal/router:TestRefusedWriteIsNotAppliedByDuplicate", `applied \["a"\]`, []patch{{"router/server.go", "received.Id <= s.lastWriteAttempts[boot]", "false"}}},
 	{"attempt_unanswered", "TestWriteOfDeposedLeaderIsNeverReportedRefused", "refused write applied", []patch{
 		{"router/operation.go", "op.isUncertain || len(op.unanswered) > 0", "op.isUncertain"},

@@ -7,17 +7,17 @@ import (
 	"strings"
 	"testing"
 
-	"sunkv/internal/admin/api"
-	"sunkv/internal/clustertest"
-	"sunkv/internal/devcluster"
-	"sunkv/internal/testwait"
+	"sunkv/internal/adminapi"
+	"sunkv/internal/testing/processcluster"
+	"sunkv/internal/testing/testwait"
+	"sunkv/internal/tools/devcluster"
 )
 
 func TestBackupAndRestoreIntoANewCluster(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	path, damagedPath := filepath.Join(directory, "all.backup"), filepath.Join(directory, "damaged.backup")
-	source := startFixture(t, devcluster.Options{Regions: clustertest.ThreeRegions})
+	source := startFixture(t, devcluster.Options{Regions: processcluster.ThreeRegions})
 	source.writeSample()
 	largestValue := strings.Repeat("x", 1<<20)
 	source.runRedis("SET", "{acme}largest", largestValue)
@@ -30,7 +30,7 @@ func TestBackupAndRestoreIntoANewCluster(t *testing.T) {
 	source.expectFailure("3 of 3 shards were not restored", "restore", path)
 	source.Stop()
 
-	f := startFixture(t, devcluster.Options{Regions: clustertest.ThreeRegions})
+	f := startFixture(t, devcluster.Options{Regions: processcluster.ThreeRegions})
 	content, err := os.ReadFile(path)
 	if err == nil {
 		err = os.WriteFile(damagedPath, content[:len(content)-1], 0o600)
@@ -54,7 +54,7 @@ func TestBackupAndRestoreIntoANewCluster(t *testing.T) {
 func TestSalvageFromTheLastRegion(t *testing.T) {
 	t.Parallel()
 	path := filepath.Join(t.TempDir(), "salvage.backup")
-	source := startFixture(t, devcluster.Options{Regions: clustertest.ThreeRegions})
+	source := startFixture(t, devcluster.Options{Regions: processcluster.ThreeRegions})
 	source.writeSample()
 	source.killRegion("frankfurt")
 	source.runRedis("SET", "{acme}last", "value")
@@ -71,7 +71,7 @@ func TestSalvageFromTheLastRegion(t *testing.T) {
 
 // listHolders returns the regions that report data of a shard, once all nodes answer.
 func (f *fixture) listHolders(name string) (regions []string) {
-	var copies api.Copies
+	var copies adminapi.Copies
 	testwait.Until(f.t, "all nodes answer", func() bool {
 		f.decodeOutput(&copies, "shard", "copies", name)
 		return len(copies.SilentNodes) == 0
@@ -87,7 +87,7 @@ func (f *fixture) waitForReplicaCount(count int) {
 	testwait.Until(f.t, "all other replicas and copies are deleted", func() bool {
 		remainingCount := count
 		for _, node := range f.Nodes() {
-			var stats api.Stats
+			var stats adminapi.Stats
 			if err := f.NewAdminClient(node).Get(f.t.Context(), "/v1/stats", &stats); err != nil || stats.RetainedBytes > 0 {
 				return false
 			}
@@ -122,9 +122,9 @@ func TestRestrictDropAndRecover(t *testing.T) {
 	f.runRedis("SET", "{acme}key", "new")
 	f.expectFailure("needs no recovery", "shard", "recover", "acme", "--yes")
 	testwait.Until(t, "every replica has the write", func() bool {
-		var copies api.Copies
+		var copies adminapi.Copies
 		f.decodeOutput(&copies, "shard", "copies", "acme")
-		return len(copies.Copies) == 3 && !slices.ContainsFunc(copies.Copies, func(held api.Copy) bool { return held.SizeBytes == 0 })
+		return len(copies.Copies) == 3 && !slices.ContainsFunc(copies.Copies, func(held adminapi.Copy) bool { return held.SizeBytes == 0 })
 	})
 	restarts := []func(){f.killRegion("d"), f.killRegion("e")}
 	testwait.Until(t, "the last lease has expired", func() bool {
@@ -139,6 +139,6 @@ func TestRestrictDropAndRecover(t *testing.T) {
 		restart()
 	}
 	f.waitForReplicaCount(3)
-	f.client = clustertest.NewRedisClient(t, f.Nodes()[4])
+	f.client = processcluster.NewRedisClient(t, f.Nodes()[4])
 	f.expectReply("new", "GET", "{acme}key")
 }

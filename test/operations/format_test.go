@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"sunkv/internal/clustertest"
-	"sunkv/internal/devcluster"
+	"sunkv/internal/testing/processcluster"
+	"sunkv/internal/tools/devcluster"
 )
 
 const (
@@ -73,7 +73,7 @@ func TestStoredFormats(t *testing.T) {
 		f.expectReply("3", "XLEN", "{acme}stream")
 	})
 	t.Run("backup", func(t *testing.T) {
-		f := startFixture(t, devcluster.Options{Regions: clustertest.ThreeRegions})
+		f := startFixture(t, devcluster.Options{Regions: processcluster.ThreeRegions})
 		f.expectOutput("Restored 3 of 3", "restore", storedBackupPath)
 		f.checkSample()
 	})

@@ -10,12 +10,12 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"sunkv/internal/clustertest"
-	"sunkv/internal/devcluster"
-	"sunkv/internal/testwait"
+	"sunkv/internal/testing/processcluster"
+	"sunkv/internal/testing/testwait"
+	"sunkv/internal/tools/devcluster"
 )
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+func TestMain(m *testing.M) { processcluster.Main(m) }
 
 // fixture is a cluster without delays, which the test reaches through its first node.
 type fixture struct {
@@ -26,13 +26,13 @@ type fixture struct {
 
 func startFixture(t *testing.T, options devcluster.Options) *fixture {
 	t.Helper()
-	cluster := clustertest.StartCluster(t, options)
-	return &fixture{Cluster: cluster, t: t, client: clustertest.NewRedisClient(t, cluster.Nodes()[0])}
+	cluster := processcluster.StartCluster(t, options)
+	return &fixture{Cluster: cluster, t: t, client: processcluster.NewRedisClient(t, cluster.Nodes()[0])}
 }
 
 func (f *fixture) runCommand(arguments ...string) (string, error) {
 	f.t.Helper()
-	return clustertest.RunCommand(f.t, append(arguments, "--admin", f.Nodes()[0].AdminAddress)...)
+	return processcluster.RunCommand(f.t, append(arguments, "--admin", f.Nodes()[0].AdminAddress)...)
 }
 
 // expectOutput runs a command that must succeed and print text.

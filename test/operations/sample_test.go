@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"sunkv/internal/admin/api"
+	"sunkv/internal/adminapi"
 )
 
 // The committed files in testdata hold this sample. Do not change it while their format is supported.
@@ -50,7 +50,7 @@ func (f *fixture) checkSample() {
 	f.expectReply(sampleLongText, "HGET", "{acme}large", "field")
 	f.expectReply("[[1-1 [text first]] ["+sampleStreamID+" [text second]]]", "XRANGE", "{acme}stream", "-", "+")
 	f.expectReply("7258118400000-6", "XADD", "{acme}stream", "*", "text", "third")
-	var shard api.Shard
+	var shard adminapi.Shard
 	if f.decodeOutput(&shard, "shard", "show", "resident"); !slices.Equal(shard.AllowedRegions, sampleRegions) {
 		f.t.Fatalf("allowed regions = %q, expected %q", shard.AllowedRegions, sampleRegions)
 	}

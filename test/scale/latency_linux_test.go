@@ -16,10 +16,10 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"sunkv/benchmarks/workload"
-	"sunkv/internal/admin/api"
-	"sunkv/internal/clustertest"
-	"sunkv/internal/devcluster"
+	"sunkv/internal/adminapi"
+	"sunkv/internal/testing/processcluster"
+	"sunkv/internal/tools/devcluster"
+	"sunkv/internal/tools/loadgen"
 )
 
 var (
@@ -78,13 +78,13 @@ type latencyRun struct {
 	cluster        *devcluster.Cluster
 	server         devcluster.Node
 	dataDirectory  string
-	served, remote *workload.Workload
+	served, remote *loadgen.Workload
 }
 
 func startLatencyRun(b *testing.B, cacheMiB int) *latencyRun {
 	serverCores, nodeCores, generatorCores := divideCores(b)
 	r, directory := &latencyRun{B: b}, b.TempDir()
-	r.cluster = clustertest.StartCluster(b, devcluster.Options{
+	r.cluster = processcluster.StartCluster(b, devcluster.Options{
 		Directory: directory, BasePort: *basePort, NodeFlags: []string{"--cache-mib", strconv.Itoa(cacheMiB)},
 		BuildCommandPrefix: func(node devcluster.Node) []string {
 			if node.Region == servedRegion {
@@ -115,8 +115,8 @@ func (r *latencyRun) check(err error) {
 	}
 }
 
-func (r *latencyRun) startPreload(preloads *errgroup.Group, node devcluster.Node, shardCount, keysPerShard int) *workload.Workload {
-	w, err := workload.New(workload.Config{
+func (r *latencyRun) startPreload(preloads *errgroup.Group, node devcluster.Node, shardCount, keysPerShard int) *loadgen.Workload {
+	w, err := loadgen.New(loadgen.Config{
 		Address: node.ClientAddress, ShardCount: shardCount, KeysPerShard: keysPerShard, ConnectionCount: 3000,
 		WriteShare: *writeShare, PreloadKeysInFlight: 10_000, Seed: *loadSeed,
 	})
@@ -127,12 +127,12 @@ func (r *latencyRun) startPreload(preloads *errgroup.Group, node devcluster.Node
 }
 
 // stageShards gives every shard a reader in another region, which has no copy of it. It spreads them evenly until end.
-func (r *latencyRun) stageShards(w *workload.Workload, leader, reader string, end time.Time) error {
+func (r *latencyRun) stageShards(w *loadgen.Workload, leader, reader string, end time.Time) error {
 	var group errgroup.Group
 	admin, names := r.cluster.NewAdminClient(r.server), w.ListShards()
 	for index, name := range names {
 		group.Go(func() error {
-			return admin.Post(r.Context(), "/v1/shard/pin", api.Pin{Name: name, Leader: leader, Readers: []string{reader}}, nil)
+			return admin.Post(r.Context(), "/v1/shard/pin", adminapi.Pin{Name: name, Leader: leader, Readers: []string{reader}}, nil)
 		})
 		time.Sleep(time.Until(end) / time.Duration(len(names)-index))
 	}
@@ -194,7 +194,7 @@ func (r *latencyRun) reportBackgroundWork(samples []metrics) {
 	}
 }
 
-func (r *latencyRun) reportLatency(result *workload.Result) {
+func (r *latencyRun) reportLatency(result *loadgen.Result) {
 	for unit, percentile := range map[string]float64{"p50-ms": 50, "p99-ms": 99, "p99.9-ms": 99.9} {
 		r.ReportMetric(result.ComputeReadMillis(percentile), unit)
 	}
@@ -209,8 +209,8 @@ func (r *latencyRun) reportLatency(result *workload.Result) {
 
 // measurePeak returns the requests per second of a closed loop. The server's CPU shows whether it was the limit.
 func (r *latencyRun) measurePeak() float64 {
-	start := time.Now().Add(workload.WarmUp)
-	var peak *workload.Result
+	start := time.Now().Add(loadgen.WarmUp)
+	var peak *loadgen.Result
 	var load errgroup.Group
 	load.Go(func() (err error) {
 		peak, err = r.served.Measure(r.Context(), start, peakWindow, 0)
@@ -232,11 +232,11 @@ func measureReadLatency(b *testing.B, cacheMiB int, evictsTables bool) {
 		b.Cleanup(evictor.Wait)
 	}
 	peakRate := r.measurePeak()
-	control, err := r.served.Measure(b.Context(), time.Now().Add(workload.WarmUp), peakWindow, *loadShare*peakRate)
+	control, err := r.served.Measure(b.Context(), time.Now().Add(loadgen.WarmUp), peakWindow, *loadShare*peakRate)
 	r.check(err)
 	b.ReportMetric(control.ComputeReadMillis(99), "p99-ms-before-staging")
 
-	start := time.Now().Add(workload.WarmUp)
+	start := time.Now().Add(loadgen.WarmUp)
 	var samples []metrics
 	var background errgroup.Group
 	background.Go(func() error { return r.stageShards(r.served, servedRegion, remoteRegion, start.Add(*loadWindow)) })

@@ -17,11 +17,11 @@ import (
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
 
-	"sunkv/internal/admin/api"
-	"sunkv/internal/cluster"
-	"sunkv/internal/clustertest"
-	"sunkv/internal/devcluster"
-	"sunkv/internal/slotmap"
+	"sunkv/internal/adminapi"
+	"sunkv/internal/testing/processcluster"
+	"sunkv/internal/tools/devcluster"
+	"sunkv/internal/tools/netemu"
+	"sunkv/internal/topology"
 )
 
 var (
@@ -44,13 +44,13 @@ const (
 	creationRetryDelay = 200 * time.Millisecond
 )
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+func TestMain(m *testing.M) { processcluster.Main(m) }
 
 // metrics holds the Prometheus series of one node. A name without labels stands for the sum of its series, and
 // NAME/VALUE for the sum of those whose first label has that value.
 type metrics map[string]float64
 
-func readNodeMetrics(ctx context.Context, admin *api.Client, collectGarbage bool) (metrics, error) {
+func readNodeMetrics(ctx context.Context, admin *adminapi.Client, collectGarbage bool) (metrics, error) {
 	paths := []string{"/metrics"}
 	if collectGarbage {
 		paths = []string{"/debug/pprof/heap?gc=1", "/metrics"}
@@ -115,7 +115,7 @@ func assignShards() [][]int {
 	regionCount, nodesPerRegion := *regionCount, *nodesPerRegion
 	indexes := make([][]int, regionCount*nodesPerRegion)
 	for index := range *shardCount {
-		owner := index%regionCount*nodesPerRegion + slotmap.FindEqualRange(cluster.ComputeSlot(fmt.Sprint("s", index)), nodesPerRegion)
+		owner := index%regionCount*nodesPerRegion + topology.FindEqualRange(topology.ComputeSlot(fmt.Sprint("s", index)), nodesPerRegion)
 		indexes[owner] = append(indexes[owner], index)
 	}
 	return indexes
@@ -139,7 +139,7 @@ func createBatch(ctx context.Context, client *redis.Client, indexes []int) (err 
 func createShards(b *testing.B, cluster *devcluster.Cluster) {
 	var clients []*redis.Client
 	for _, node := range cluster.Nodes() {
-		clients = append(clients, clustertest.NewRedisClient(b, node))
+		clients = append(clients, processcluster.NewRedisClient(b, node))
 	}
 	var group errgroup.Group
 	group.SetLimit(min(creatorCount**regionCount, 2*runtime.NumCPU()))
@@ -157,7 +157,7 @@ func createShards(b *testing.B, cluster *devcluster.Cluster) {
 
 func countLeaders(b *testing.B, cluster *devcluster.Cluster) (leaderCount int) {
 	for _, node := range cluster.Nodes() {
-		var stats api.Stats
+		var stats adminapi.Stats
 		if err := cluster.NewAdminClient(node).Get(b.Context(), "/v1/stats", &stats); err != nil {
 			b.Fatal(err)
 		}
@@ -173,7 +173,7 @@ func measureRestart(b *testing.B, cluster *devcluster.Cluster) {
 	if err := cluster.RestartAll(b.Context()); err != nil {
 		b.Fatal(err)
 	}
-	client := clustertest.NewRedisClient(b, cluster.Nodes()[0])
+	client := processcluster.NewRedisClient(b, cluster.Nodes()[0])
 	var group errgroup.Group
 	for index := 0; index < *shardCount; index += max(*shardCount/50, 1) {
 		group.Go(func() error {
@@ -208,8 +208,8 @@ func buildRegions() (regions []string, rttMillis [][]float64) {
 		for to := range row {
 			row[to] = float64(min(max(from-to, to-from), 1) * (20 + (37*(from+to)+11*from*to)%231))
 		}
-		if *regionCount <= len(devcluster.DefaultRegions) {
-			name, row = devcluster.DefaultRegions[from], devcluster.DefaultRTTMillis[from][:*regionCount]
+		if *regionCount <= len(netemu.DefaultRegions) {
+			name, row = netemu.DefaultRegions[from], netemu.DefaultRTTMillis[from][:*regionCount]
 		}
 		regions, rttMillis = append(regions, name), append(rttMillis, row)
 	}
@@ -219,9 +219,9 @@ func buildRegions() (regions []string, rttMillis [][]float64) {
 // BenchmarkIdleCluster reports means and maximums per node. Run it with -benchtime 1x.
 func BenchmarkIdleCluster(b *testing.B) {
 	regions, rttMillis := buildRegions()
-	clustertest.BuildBinary(b)
+	processcluster.BuildBinary(b)
 	launchTime := time.Now()
-	cluster := clustertest.StartCluster(b, devcluster.Options{
+	cluster := processcluster.StartCluster(b, devcluster.Options{
 		Regions: regions, RTTMillis: rttMillis, NodesPerRegion: *nodesPerRegion, BasePort: *basePort,
 		DisableEmulator: *isDirect, NodeFlags: []string{"--cache-mib", *cacheMiB},
 	})

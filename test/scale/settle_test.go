@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"sunkv/internal/devcluster"
+	"sunkv/internal/tools/devcluster"
 )
 
 const (

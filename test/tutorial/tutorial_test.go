@@ -14,14 +14,14 @@ import (
 	"testing"
 	"time"
 
-	"sunkv/internal/clustertest"
-	"sunkv/internal/devcluster"
+	"sunkv/internal/testing/processcluster"
+	"sunkv/internal/tools/devcluster"
 )
 
 // hangTimeout only turns a hang into a failure.
 const hangTimeout = 5 * time.Minute
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+func TestMain(m *testing.M) { processcluster.Main(m) }
 
 // readScript returns the page's shell blocks from the secured cluster on, with free ports.
 func readScript(t *testing.T) (script string) {
@@ -44,8 +44,8 @@ func readScript(t *testing.T) (script string) {
 }
 
 func TestSecuredClusterChatBackupAndRestore(t *testing.T) {
-	clustertest.RequireProgram(t, "curl", "--version")
-	binaryDirectory := filepath.Dir(clustertest.BuildBinary(t))
+	processcluster.RequireProgram(t, "curl", "--version")
+	binaryDirectory := filepath.Dir(processcluster.BuildBinary(t))
 	if output, err := exec.Command("go", "build", "-o", binaryDirectory, "sunkv/examples/chat").CombinedOutput(); err != nil {
 		t.Fatalf("go build: %v\n%s", err, output)
 	}

@@ -36,7 +36,7 @@ func (e *Executor) openShard(name string) *Shard {
 
 func (e *Executor) read(request *kv.Request, buffer []byte) ([]byte, kv.ReadStatus) {
 	shard := e.openShard(request.Shard)
-	return e.machine.Read(shard, max(time.Now().UnixMilli(), shard.Stamp()), request.Payload, buffer)
+	return e.machine.Read(shard, max(time.Now().UnixMilli(), shard.TimestampMs()), request.Payload, buffer)
 }
 
 // TryRead implements kv.Executor.

@@ -33,7 +33,7 @@ type Shard struct {
 
 	records        *btree.BTreeG[record]
 	index          uint64
-	stamp          int64
+	timestampMs    int64
 	maintenanceDue int64
 	isScanning     bool
 }
@@ -48,10 +48,10 @@ func NewShard() *Shard {
 // ShardID implements kv.Reader.
 func (s *Shard) ShardID() uint64 { return s.ID }
 
-// Apply executes payload as the next log entry, stamped with now or the previous stamp, whichever is later.
+// Apply executes payload as the next log entry, stamped with now or the previous timestamp, whichever is later.
 // It panics if machine modifies payload.
 func (s *Shard) Apply(machine kv.StateMachine, now int64, payload []byte) []byte {
-	s.index, s.stamp = s.index+1, max(s.stamp, now)
+	s.index, s.timestampMs = s.index+1, max(s.timestampMs, now)
 	original := bytes.Clone(payload)
 	result := machine.Apply(s, payload)
 	if !bytes.Equal(payload, original) {
@@ -135,11 +135,11 @@ func (s *Shard) Delete(key []byte) { s.write(record{key: bytes.Clone(key), isTom
 // Index implements kv.Txn.
 func (s *Shard) Index() uint64 { return s.index }
 
-// Stamp implements kv.Txn.
-func (s *Shard) Stamp() int64 { return s.stamp }
+// TimestampMs implements kv.Txn.
+func (s *Shard) TimestampMs() int64 { return s.timestampMs }
 
 // MaintenanceDue implements kv.Txn.
 func (s *Shard) MaintenanceDue() int64 { return s.maintenanceDue }
 
 // SetMaintenanceDue implements kv.Txn.
-func (s *Shard) SetMaintenanceDue(stamp int64) { s.maintenanceDue = stamp }
+func (s *Shard) SetMaintenanceDue(timestampMs int64) { s.maintenanceDue = timestampMs }

@@ -1,0 +1,85 @@
+package adminapi
+
+import "time"
+
+// Residency is the body of POST /v1/shard/create and POST /v1/shard/restrict.
+type Residency struct {
+	Name string `json:"name"`
+	// Regions holds at least three regions, or none to allow all.
+	Regions []string `json:"regions"`
+}
+
+// ShardPage is the reply to GET /v1/shards?cursor=CURSOR. A page can be empty without being the last.
+type ShardPage struct {
+	Shards []ListedShard `json:"shards"`
+	// NextCursor is empty after the last page.
+	NextCursor string `json:"next_cursor"`
+}
+
+// ListedShard is an entry of a ShardPage.
+type ListedShard struct {
+	Name string `json:"name"`
+	ID   string `json:"id"`
+}
+
+// The values of Copy.Kind.
+const (
+	CopyKindReplica  = "replica"
+	CopyKindRetained = "retained"
+	// CopyKindIncomplete is being staged or deleted, and is not the state of the shard at any one index.
+	CopyKindIncomplete = "incomplete"
+)
+
+// Copy is what one node holds of a shard.
+type Copy struct {
+	Node   string `json:"node"`
+	Region string `json:"region"`
+	Kind   string `json:"kind"`
+	// Index is that of the last log entry in the copy, and ChangedAt the cluster time of its last applied change.
+	Index     uint64    `json:"index"`
+	ChangedAt time.Time `json:"changed_at,omitzero"`
+	SizeBytes uint64    `json:"size_bytes"`
+}
+
+// Copies is the reply to GET /v1/shard/copies?name=NAME and to POST /v1/shard/drop.
+type Copies struct {
+	Name   string `json:"name"`
+	ID     string `json:"id"`
+	Copies []Copy `json:"copies"`
+	// SilentNodes did not answer, and may hold a copy.
+	SilentNodes []string `json:"silent_nodes"`
+}
+
+// Drop is the body of POST /v1/shard/drop.
+type Drop struct {
+	Name string `json:"name"`
+	// ID, if set, must be the shard's, so that a repeated request cannot drop a new shard of the same name.
+	ID string `json:"id"`
+	// IsForced also drops a shard without a quorum.
+	IsForced bool `json:"force"`
+}
+
+// RecoveryPlan is the reply to GET /v1/shard/recovery?name=NAME.
+type RecoveryPlan struct {
+	Copies
+	// Source is the newest copy.
+	Source Copy `json:"source"`
+}
+
+// Recover is the body of POST /v1/shard/recover. ID and SourceNode confirm a RecoveryPlan.
+type Recover struct {
+	Name       string `json:"name"`
+	ID         string `json:"id"`
+	SourceNode string `json:"source_node"`
+	// Regions replaces the allowed regions unless it is null.
+	Regions []string `json:"regions"`
+}
+
+// Restored is the reply to POST /v1/restore and POST /v1/shard/recover.
+type Restored struct {
+	Name      string `json:"name"`
+	ID        string `json:"id"`
+	SizeBytes uint64 `json:"size_bytes"`
+	// WasComplete reports that an earlier run had restored the shard, and that nothing was changed.
+	WasComplete bool `json:"was_complete"`
+}

@@ -1,0 +1,57 @@
+// Package adminapi holds the JSON types of the admin HTTP API and a client for it.
+package adminapi
+
+// Stats is the reply to GET /v1/stats: one node's counters since its process started. System shards are left out.
+type Stats struct {
+	Node   string `json:"node"`
+	BootID uint64 `json:"boot_id,string"`
+	// StagedBytes counts the bytes of bulk copying that this node received from other regions.
+	StagedBytes uint64 `json:"staged_bytes"`
+	// ReplicaBytes, LeaderBytes and RetainedBytes are the user data in all replicas, in the replicas that lead, and
+	// in retained or partly staged copies.
+	ReplicaBytes  uint64 `json:"replica_bytes"`
+	LeaderBytes   uint64 `json:"leader_bytes"`
+	RetainedBytes uint64 `json:"retained_bytes"`
+	ReplicaCount  int    `json:"replica_count"`
+	LeaderCount   int    `json:"leader_count"`
+	// ReadLeaseCount is the number of replicas that serve reads without leading.
+	ReadLeaseCount int `json:"read_lease_count"`
+	// JointCount is the number of replicas in a joint configuration.
+	JointCount int `json:"joint_count"`
+	// HandoffCount is the number of leaders that are handing off their shard.
+	HandoffCount int `json:"handoff_count"`
+	// LeaderlessCount is the number of voters that know no leader.
+	LeaderlessCount int `json:"leaderless_count"`
+	// DegradedCount is the number of shards led here that have a voter on a lost node. System shards count too.
+	DegradedCount int `json:"degraded_count"`
+	// OverdueLeaderCount is the number of voters that have known no leader for longer than a handoff takes.
+	OverdueLeaderCount int `json:"overdue_leader_count"`
+	// MaxLeaderlessMs is the longest time that a voter here knew no leader, while a quorum of its shard was
+	// responsive, before it won the election.
+	MaxLeaderlessMs int64 `json:"max_leaderless_ms"`
+	// ElectionCounts is a histogram of that time over the elections won here. A key is a bucket's upper bound in ms.
+	ElectionCounts map[int64]int `json:"election_counts,omitempty"`
+	// ExpiredPromiseCount counts the liveness promises to peers that expired.
+	ExpiredPromiseCount uint64 `json:"expired_promise_count"`
+	// DiskCheckWait says which silent node the disk guard waits for, if that keeps replicas out of service.
+	DiskCheckWait string `json:"disk_check_wait,omitempty"`
+	// MissingShardCount is the number of shards without a voter on any working node, among the catalog records that
+	// this node leads, and MissingShardName one of them.
+	MissingShardCount int    `json:"missing_shard_count"`
+	MissingShardName  string `json:"missing_shard_name,omitempty"`
+	// Moves lists the shards that this node moved as their leader. It is filled only for ?moves=true.
+	Moves []ShardMoves `json:"moves,omitempty"`
+}
+
+// ShardMoves counts one shard's completed, planned leader transfers and voter swaps.
+type ShardMoves struct {
+	Shard            string `json:"shard"`
+	HandoffCount     int    `json:"handoff_count"`
+	VoterChangeCount int    `json:"voter_change_count"`
+}
+
+// SlotList is the reply to GET /v1/slots: the slots that the node owns. Unlike CLUSTER SLOTS, it leaves out those that
+// the node serves for a suspect one.
+type SlotList struct {
+	Slots []uint16 `json:"slots"`
+}

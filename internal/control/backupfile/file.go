@@ -1,0 +1,31 @@
+package backupfile
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+)
+
+// WriteFile replaces the file at path, atomically and durably, by the sections that fill writes. Only its owner can
+// read it. After a crash, a file that ends in ".partial" may remain beside it.
+func WriteFile(path string, fill func(*Writer) error) error {
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.partial")
+	if err != nil {
+		return err
+	}
+	writer := NewWriter(file)
+	if err = fill(writer); err == nil {
+		err = errors.Join(writer.WriteTrailer(), file.Sync())
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

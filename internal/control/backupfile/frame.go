@@ -1,0 +1,54 @@
+// Package backupfile reads and writes backup files. A file is one section per shard, and then a trailer. Each of them
+// starts with the magic string and the format version, and continues with frames:
+//
+//	type (1 byte) | payload length (4) | payload | CRC-32C (4)
+//
+// Integers are big-endian. A checksum covers all earlier bytes of its section except other checksums, so it also
+// reveals a frame that was lost, repeated or moved.
+package backupfile
+
+import (
+	"errors"
+	"hash/crc32"
+)
+
+// FormatVersion is the version that this program writes, and the highest that it reads.
+const FormatVersion = 1
+
+const (
+	magic            = "sunkv-backup"
+	frameHeaderBytes = 5
+	checksumBytes    = 4
+	// MaxChunkBytes limits a frame's payload, compressed or not.
+	MaxChunkBytes = 16 << 20
+)
+
+// The frame types. These values are part of the format.
+const (
+	// frameHeader starts a section, and holds a Header.
+	frameHeader = 'H'
+	// frameRecords holds records in the format of shard.AppendRecord, compressed as one S2 block.
+	frameRecords = 'R'
+	// frameEnd ends a section.
+	frameEnd = 'E'
+	// frameTrailer ends the file, and holds the number of sections as 8 bytes.
+	frameTrailer = 'T'
+	// frameFailure holds the reason why a node could not complete a stream. No file contains it.
+	frameFailure = 'F'
+)
+
+var (
+	// ErrDamaged classifies input that is not a complete backup of a known version.
+	ErrDamaged = errors.New("not a valid backup")
+	// ErrAborted classifies a stream that its writer could not complete.
+	ErrAborted = errors.New("the node aborted the backup")
+
+	checksumTable = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// Source yields the records of one shard.
+type Source interface {
+	Header() *Header
+	// ReadRecords returns some records in the format of shard.AppendRecord, possibly none, or io.EOF after the last.
+	ReadRecords() ([]byte, error)
+}

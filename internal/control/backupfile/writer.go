@@ -1,0 +1,74 @@
+package backupfile
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+
+	"github.com/klauspost/compress/s2"
+
+	"sunkv/internal/platform/peer"
+)
+
+// Writer writes a backup.
+type Writer struct {
+	output     io.Writer
+	checksum   uint32
+	shardCount uint64
+	// pending precedes the next frame.
+	pending []byte
+}
+
+// NewWriter returns a Writer without sections.
+func NewWriter(output io.Writer) *Writer { return &Writer{output: output} }
+
+func (w *Writer) startSection() {
+	w.checksum, w.pending = 0, binary.BigEndian.AppendUint32([]byte(magic), FormatVersion)
+}
+
+func (w *Writer) writeFrame(frameType byte, payload []byte) error {
+	frame := append(binary.BigEndian.AppendUint32(append(w.pending, frameType), uint32(len(payload))), payload...)
+	w.checksum, w.pending = crc32.Update(w.checksum, checksumTable, frame), frame[:0]
+	_, err := w.output.Write(binary.BigEndian.AppendUint32(frame, w.checksum))
+	return err
+}
+
+// WriteShard writes all of source as one section. After an error, only WriteFailure may be called.
+func (w *Writer) WriteShard(source Source) error {
+	w.startSection()
+	if err := w.writeFrame(frameHeader, peer.Marshal(source.Header())); err != nil {
+		return err
+	}
+	for {
+		records, err := source.ReadRecords()
+		if errors.Is(err, io.EOF) {
+			w.shardCount++
+			return w.writeFrame(frameEnd, nil)
+		}
+		if err == nil && len(records) > 0 {
+			err = w.writeFrame(frameRecords, s2.Encode(nil, records))
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// CopySection appends a section that Verify has found in another file.
+func (w *Writer) CopySection(file io.ReaderAt, section Section) error {
+	w.shardCount++
+	_, err := io.Copy(w.output, section.Open(file))
+	return err
+}
+
+// WriteFailure tells the reader why WriteShard failed.
+func (w *Writer) WriteFailure(cause error) error {
+	return w.writeFrame(frameFailure, []byte(cause.Error()))
+}
+
+// WriteTrailer completes the backup.
+func (w *Writer) WriteTrailer() error {
+	w.startSection()
+	return w.writeFrame(frameTrailer, binary.BigEndian.AppendUint64(nil, w.shardCount))
+}

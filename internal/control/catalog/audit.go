@@ -1,0 +1,147 @@
+package catalog
+
+import (
+	"slices"
+
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+// maxSuspectCount bounds the shards without a voter that one audit remembers.
+const maxSuspectCount = 1024
+
+// finding is the result of one audit of a record shard.
+type finding struct {
+	// lostNodes is Cluster.ListLostNodes as of the start of the audit.
+	lostNodes []topology.Node
+	// suspects names the shards without a voter. missing names those that the previous audit suspected too, which
+	// leaves out a shard that is being created or dropped.
+	suspects, missing []string
+	// isIncomplete reports that a node which may have a voter did not answer.
+	isIncomplete bool
+}
+
+// auditor finds the shards that have lost all their voters, of which no replica is left to report them.
+type auditor struct {
+	catalog *Catalog
+	host    shard.Host
+	find    *peer.Method
+	timer   eventloop.Timer
+	// position is the index of the record shard in SystemShards, and startKey the next page of its audit.
+	position int
+	startKey string
+	// current is nil between two audits.
+	current *finding
+}
+
+// StartAudits makes the leader of each record shard look for the voters of its records whenever a node is lost, once
+// nodes of three regions have been.
+func (c *Catalog) StartAudits(network peer.Network, host shard.Host) {
+	a := &auditor{catalog: c, host: host}
+	c.findings = make(map[int]*finding)
+	a.find = peer.NewMethod(c.store.Loop, network, kindFind, serveSurvey(func(config *shard.Config) bool {
+		status, _ := host.Status(config.ShardID())
+		return status.Config.FindNode(c.cluster.Self().ID).IsVoter()
+	}))
+	a.timer = c.store.Loop.NewTimer(a.continueAudit)
+	a.timer.Reset(eventloop.AlignDelay(c.store.Loop, sweepInterval))
+}
+
+// CountMissingShards returns a lower bound of the shards without a voter among the records that this node leads, and the name of one.
+func (c *Catalog) CountMissingShards() (count int, name string) {
+	for _, found := range c.findings {
+		if count += len(found.missing); len(found.missing) > 0 {
+			name = max(name, found.missing[0])
+		}
+	}
+	return count, name
+}
+
+func (a *auditor) continueAudit() {
+	c := a.catalog
+	if a.current == nil && !a.beginNextAudit() {
+		a.position = 0
+		a.timer.Reset(eventloop.AlignDelay(c.store.Loop, sweepInterval))
+		return
+	}
+	request := &Request{Key: []byte(a.startKey), Limit: sweepPageSize}
+	c.store.submit(string(c.cluster.SystemShards()[a.position].Name), request, c.store.Loop.Now().Add(sweepTimeout), func(page *Result, err error) {
+		a.auditPage(page.Records, func() {
+			if a.startKey = string(page.NextKey); a.startKey == "" {
+				a.current.isIncomplete = a.current.isIncomplete || err != nil
+				c.findings[a.position], a.current = a.current, nil
+			}
+			a.timer.Reset(pageInterval)
+		})
+	})
+}
+
+// beginNextAudit advances to the next record shard that needs an audit, and reports whether there is one.
+func (a *auditor) beginNextAudit() bool {
+	c := a.catalog
+	systemShards, lostNodes, regions := c.cluster.SystemShards(), c.cluster.ListLostNodes(), make(map[string]bool)
+	for _, node := range lostNodes {
+		regions[node.Region] = true
+	}
+	for a.position++; a.position < len(systemShards); a.position++ {
+		previous := c.findings[a.position]
+		if len(regions) < shard.VoterCount || !isLeader(a.host, systemShards[a.position]) {
+			delete(c.findings, a.position)
+		} else if previous == nil || previous.isIncomplete || len(previous.suspects) > 0 || !slices.Equal(previous.lostNodes, lostNodes) {
+			a.current = &finding{lostNodes: lostNodes}
+			return true
+		}
+	}
+	return false
+}
+
+// auditPage asks the owners of each record's slot, and all working nodes about the records that those do not know.
+func (a *auditor) auditPage(records []*Record, done func()) {
+	clusterView := a.catalog.cluster
+	var owners replicaSurvey
+	names := make([]string, len(records))
+	for position, record := range records {
+		if config, _ := decodeConfig(record, nil); config != nil {
+			names[position] = string(config.Name)
+			for _, region := range clusterView.Regions() {
+				if owner := clusterView.SlotOwner(region, topology.ComputeSlot(names[position])); clusterView.Health(owner) == topology.Live {
+					owners.addQuestion(owner, position)
+				}
+			}
+		}
+	}
+	owners.run(a.find, records, func(voterCounts []int, _ bool) {
+		var everyone replicaSurvey
+		for position, count := range voterCounts {
+			if count > 0 || names[position] == "" || len(a.current.suspects) >= maxSuspectCount {
+				names[position] = ""
+				continue
+			}
+			for _, node := range clusterView.Nodes() {
+				if clusterView.Health(node.ID) != topology.Lost {
+					everyone.addQuestion(node.ID, position)
+				}
+			}
+		}
+		everyone.run(a.find, records, func(voterCounts []int, isComplete bool) {
+			a.recordSuspects(names, voterCounts, isComplete)
+			done()
+		})
+	})
+}
+
+// recordSuspects handles the answers of all nodes about the names that are not empty.
+func (a *auditor) recordSuspects(names []string, voterCounts []int, isComplete bool) {
+	current, previous := a.current, a.catalog.findings[a.position]
+	current.isIncomplete = current.isIncomplete || !isComplete
+	for position, name := range names {
+		if name == "" || voterCounts[position] > 0 || !isComplete {
+			continue
+		}
+		if current.suspects = append(current.suspects, name); previous != nil && slices.Contains(previous.suspects, name) {
+			current.missing = append(current.missing, name)
+		}
+	}
+}

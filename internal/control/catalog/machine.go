@@ -1,0 +1,86 @@
+package catalog
+
+import (
+	"bytes"
+	"sync/atomic"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/platform/peer"
+)
+
+// Machine is the state machine of the system shards: a map of versioned records. A malformed payload changes nothing
+// and yields a Result without records.
+type Machine struct{ operationCount atomic.Uint64 }
+
+var _ kv.StateMachine = (*Machine)(nil)
+
+// OperationCount returns the number of calls of Apply and Read.
+func (m *Machine) OperationCount() uint64 { return m.operationCount.Load() }
+
+// Apply stores the request's record unless the stored version is at least as high, and returns the stored record. A
+// writer that proposes a committed version plus one thus performs a compare-and-set.
+func (m *Machine) Apply(txn kv.Txn, payload []byte) []byte {
+	m.operationCount.Add(1)
+	var request Request
+	if request.UnmarshalVT(payload) != nil {
+		return nil
+	}
+	if request.Record == nil {
+		dequeueCreations(txn, request.ConfirmedIndex)
+		return nil
+	}
+	record := readRecord(txn, request.Key)
+	if record.Version < request.Record.Version {
+		record = request.Record
+		txn.Put(request.Key, peer.Marshal(record))
+		if request.IsCreation {
+			txn.Put(encodeCreationKey(txn.Index()), request.Key)
+		}
+	}
+	return peer.Marshal(&Result{Records: []*Record{record}})
+}
+
+// Read returns one record, or a page of records.
+func (m *Machine) Read(reader kv.Reader, _ int64, payload, buffer []byte) ([]byte, kv.ReadStatus) {
+	m.operationCount.Add(1)
+	var request Request
+	if request.UnmarshalVT(payload) != nil {
+		return buffer, kv.ReadDone
+	}
+	if request.ListsCreations {
+		return append(buffer, peer.Marshal(listCreations(reader))...), kv.ReadDone
+	}
+	if request.Limit == 0 {
+		return append(buffer, peer.Marshal(&Result{Records: []*Record{readRecord(reader, request.Key)}})...), kv.ReadDone
+	}
+	result := &Result{}
+	reader.Scan(request.Key, nil, false, func(key, value []byte) bool {
+		if bytes.HasPrefix(key, confirmedIndexKey) {
+			return true
+		}
+		if len(result.Records) == int(min(request.Limit, MaxPageSize)) {
+			result.NextKey = bytes.Clone(key)
+			return false
+		}
+		result.Records = append(result.Records, decodeRecord(value))
+		return true
+	})
+	return append(buffer, peer.Marshal(result)...), kv.ReadDone
+}
+
+// PlanMaintenance is never called, because Apply sets no maintenance timestamp.
+func (*Machine) PlanMaintenance(kv.Reader, int64) ([]byte, kv.Keys) { return nil, kv.Keys{} }
+
+func readRecord(reader kv.Reader, key []byte) *Record {
+	value, _ := reader.Get(key)
+	return decodeRecord(value)
+}
+
+// decodeRecord decodes what Apply encoded. The engine verifies checksums, so a failure is a programming error.
+func decodeRecord(value []byte) *Record {
+	record := &Record{}
+	if err := record.UnmarshalVT(value); err != nil {
+		panic(err)
+	}
+	return record
+}

@@ -1,0 +1,90 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/topology"
+)
+
+// ClusterShardName names the system shard that holds the nodes and the settings.
+const ClusterShardName = topology.SystemShardPrefix + "cluster"
+
+// ListSystemShardNames returns ClusterShardName, followed by the names of recordShardCount record shards. Each holds the
+// records of one range of slots, and has a name with a slot in that range. Its replicas are therefore on the nodes
+// that use those records.
+func ListSystemShardNames(recordShardCount int) []string {
+	names := make([]string, 1+recordShardCount)
+	names[0] = ClusterShardName
+	for number, missingCount := 0, recordShardCount; missingCount > 0; number++ {
+		name := topology.SystemShardPrefix + "catalog-" + strconv.Itoa(number)
+		if index := 1 + topology.FindEqualRange(topology.ComputeSlot(name), recordShardCount); names[index] == "" {
+			names[index] = name
+			missingCount--
+		}
+	}
+	return names
+}
+
+// Store reads and writes the records of system shards. Its methods must be called on the event loop. A done callback
+// runs once, by the deadline and never within the call. Every request is idempotent, so any error is retryable.
+type Store struct {
+	Loop eventloop.Loop
+	// Executor must be set before the loop runs.
+	Executor kv.Executor
+}
+
+// Get reads a record linearizably.
+func (s *Store) Get(shardName, key string, deadline mono.Time, done func(*Record, error)) {
+	s.submit(shardName, &Request{Key: []byte(key)}, deadline, expectOneRecord(done))
+}
+
+// Put stores record, whose version must be a committed version of key plus one. done receives the record that is
+// stored afterwards, which is another writer's if that one came first.
+func (s *Store) Put(shardName, key string, record *Record, deadline mono.Time, done func(*Record, error)) {
+	s.submit(shardName, &Request{Key: []byte(key), Record: record}, deadline, expectOneRecord(done))
+}
+
+// List reads up to MaxPageSize records from startKey on, linearizably.
+func (s *Store) List(shardName, startKey string, deadline mono.Time, done func(*Result, error)) {
+	s.submit(shardName, &Request{Key: []byte(startKey), Limit: MaxPageSize}, deadline, done)
+}
+
+func expectOneRecord(done func(*Record, error)) func(*Result, error) {
+	return func(result *Result, err error) {
+		switch {
+		case err != nil:
+			done(nil, err)
+		case len(result.Records) != 1:
+			done(nil, fmt.Errorf("catalog returned %d records for one key", len(result.Records)))
+		default:
+			done(result.Records[0], nil)
+		}
+	}
+}
+
+func (s *Store) submit(shardName string, request *Request, deadline mono.Time, done func(*Result, error)) {
+	keys := kv.Keys{All: true}
+	if request.Limit == 0 && !request.ListsCreations {
+		keys = kv.Keys{Hashes: []uint64{kv.HashKey(request.Key)}}
+	}
+	submitted := &kv.Request{Shard: shardName, Write: request.Record != nil || request.ConfirmedIndex != 0, Keys: keys, Payload: peer.Marshal(request), Deadline: deadline}
+	s.Executor.Submit(submitted, func(response kv.Response) {
+		result, err := &Result{}, response.Err
+		if err == nil {
+			err = result.UnmarshalVT(response.Result)
+		}
+		if errors.Is(err, kv.ErrOutcomeUnknown) { // That says nothing about the caller's own request.
+			err = errors.New("a write of its record was not confirmed")
+		}
+		if err != nil {
+			err = fmt.Errorf("%w: catalog shard %q: %s", kv.ErrUnavailable, shardName, err.Error())
+		}
+		s.Loop.Defer(func() { done(result, err) })
+	})
+}

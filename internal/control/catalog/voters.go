@@ -1,0 +1,53 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+// chooseVoters returns one node in each of the three live regions nearest to homeRegion, nearest first. If only two
+// regions are live, the third voter is a failed node.
+func chooseVoters(clusterView topology.Topology, slot uint16, homeRegion string, allowedRegions []string) ([]topology.Node, error) {
+	regions := slices.DeleteFunc(slices.Clone(clusterView.Regions()), func(region string) bool {
+		return len(allowedRegions) > 0 && !slices.Contains(allowedRegions, region)
+	})
+	slices.SortStableFunc(regions, func(a, b string) int {
+		return cmp.Compare(clusterView.RoundTrip(homeRegion, a), clusterView.RoundTrip(homeRegion, b))
+	})
+	if index := slices.Index(regions, homeRegion); index > 0 {
+		regions = slices.Insert(slices.Delete(regions, index, index+1), 0, homeRegion)
+	}
+	var live, failed []topology.Node
+	for _, region := range regions {
+		if node := chooseNode(clusterView, region, slot); clusterView.Health(node.ID) == topology.Live {
+			live = append(live, node)
+		} else if node.ID != 0 {
+			failed = append(failed, node)
+		}
+		if len(live) == shard.VoterCount {
+			break
+		}
+	}
+	if voters := append(live, failed...); 2*len(live) > shard.VoterCount && len(voters) >= shard.VoterCount {
+		return voters[:shard.VoterCount], nil
+	}
+	return nil, fmt.Errorf("%w: a new shard needs two live regions out of three, but %d of %d are live", kv.ErrUnavailable, len(live), len(regions))
+}
+
+// chooseNode returns the owner of slot in region, even if it has failed, because other nodes look for replicas there.
+func chooseNode(clusterView topology.Topology, region string, slot uint16) topology.Node {
+	if owner, ok := clusterView.Node(clusterView.SlotOwner(region, slot)); ok {
+		return owner
+	}
+	for _, node := range clusterView.Nodes() {
+		if node.Region == region {
+			return node
+		}
+	}
+	return topology.Node{}
+}

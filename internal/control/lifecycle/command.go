@@ -1,0 +1,165 @@
+package lifecycle
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/router"
+	"sunkv/internal/shard"
+)
+
+const (
+	// commandTimeout bounds all attempts of a command together.
+	commandTimeout     = 20 * time.Second
+	commandCallTimeout = 5 * time.Second
+)
+
+var (
+	errLeaderBusy = errors.New("its leader is changing or busy")
+	errStaleRoute = errors.New("the cached route leads to another shard of its name")
+)
+
+// runCommand sends command to the leader of the shard with this name until it is complete.
+func (s *Service) runCommand(name string, command *Command, done func(*CommandReply, error)) {
+	deadline := s.config.Loop.Now().Add(commandTimeout)
+	var attempt func(isRetry bool)
+	attempt = func(isRetry bool) {
+		s.sendCommand(name, command, isRetry, func(reply *CommandReply, err error) {
+			switch {
+			case err == nil || isPermanent(err):
+				done(reply, err)
+			case s.config.Loop.Now() >= deadline:
+				done(nil, fmt.Errorf("shard %q did not complete the request within %v: %w", name, commandTimeout, err))
+			default:
+				s.runAfter(retryDelay, func() { attempt(true) })
+			}
+		})
+	}
+	attempt(false)
+}
+
+// sendCommand makes one attempt. If command has no shard id, it applies to whichever shard has the name.
+func (s *Service) sendCommand(name string, command *Command, isRetry bool, done func(*CommandReply, error)) {
+	s.config.Router.Resolve(name, isRetry, func(location router.Location, err error) {
+		if err != nil {
+			done(nil, fmt.Errorf("shard %q: %w", name, err))
+			return
+		}
+		sent := command
+		if command.ShardId == 0 {
+			sent = command.CloneVT()
+			sent.ShardId = uint64(location.ID)
+		} else if command.ShardId != uint64(location.ID) {
+			if err = errStaleRoute; isRetry {
+				err = newError(ErrConflict, "shard %q was dropped or replaced meanwhile", name)
+			}
+			done(nil, err)
+			return
+		}
+		class := peer.ClassReplication
+		if command.Action == Command_ACTION_LOAD {
+			class = peer.ClassBulk
+		}
+		s.commands.Call(location.Leader, class, peer.Marshal(sent), commandCallTimeout, decodeReply(func(reply *CommandReply, err error) {
+			if reply.NeedsRetry {
+				err = errLeaderBusy
+			} else if reply.Error != "" {
+				err = newError(ErrConflict, "%s", reply.Error)
+			}
+			done(reply, err)
+		}))
+	})
+}
+
+func (s *Service) serveCommand(message peer.Message, send func([]byte)) {
+	var command Command
+	if command.UnmarshalVT(message.Payload) != nil {
+		return
+	}
+	id := shard.ID(command.ShardId)
+	reply := func(err error) { send(peer.Marshal(s.buildReply(id, err))) }
+	status, _ := s.config.Host.Status(id)
+	switch {
+	case !status.IsLeader || !status.HasLease:
+		reply(shard.ErrBusy)
+	case command.Action == Command_ACTION_BARRIER:
+		s.runBarrier(id, reply)
+	case command.Action == Command_ACTION_LOAD:
+		s.proposeLoad(status.Config, command.Records, reply)
+	case status.IsChanging:
+		reply(shard.ErrBusy)
+	case command.Action == Command_ACTION_SET_PHASE:
+		reply(s.setPhase(status.Config, command.Phase))
+	case command.Action == Command_ACTION_SET_REGIONS:
+		reply(s.setRegions(status.Config, command.AllowedRegions))
+	}
+}
+
+func (s *Service) buildReply(id shard.ID, err error) *CommandReply {
+	status, exists := s.config.Host.Status(id)
+	switch {
+	case !exists || errors.Is(err, shard.ErrBusy):
+		return &CommandReply{NeedsRetry: true}
+	case err != nil:
+		return &CommandReply{Error: err.Error()}
+	}
+	return &CommandReply{Config: status.Config, AppliedIndex: status.AppliedIndex, Leader: uint64(s.config.Topology.Self().ID)}
+}
+
+// convertOutcome returns nil if a request was served, or refused only because the shard is loading.
+func convertOutcome(outcome shard.Outcome) error {
+	if outcome == shard.OutcomeDone || outcome == shard.OutcomeLoading {
+		return nil
+	}
+	return shard.ErrBusy
+}
+
+// runBarrier runs an empty read of all keys, which waits for every write that may have been acknowledged.
+func (s *Service) runBarrier(id shard.ID, done func(error)) {
+	request := &kv.Request{Keys: kv.Keys{All: true}, Deadline: s.config.Loop.Now().Add(commandCallTimeout)}
+	s.config.Host.Read(id, request, func(outcome shard.Outcome, _ []byte) { done(convertOutcome(outcome)) })
+}
+
+// proposeLoad needs no session: a shard loads one Origin, so storing a record again changes nothing.
+func (s *Service) proposeLoad(config *shard.Config, records []byte, done func(error)) {
+	if err := shard.VisitRecords(records, func(_, _ []byte) {}); err != nil || config.Phase() != shard.Phase_PHASE_LOADING {
+		// A concurrent restore of the same Origin may have completed the shard.
+		done(err)
+		return
+	}
+	write := &shard.Write{IsLoad: true, Payload: records}
+	s.config.Host.Propose(config.ShardID(), write, func(outcome shard.Outcome, _ []byte) { done(convertOutcome(outcome)) })
+}
+
+// updateSettings proposes a change, and returns shard.ErrBusy so that the sender asks again for its result.
+func (s *Service) updateSettings(config *shard.Config, change func(*shard.Settings)) error {
+	settings := cmp.Or(config.Settings.CloneVT(), &shard.Settings{})
+	change(settings)
+	return cmp.Or(s.config.Host.UpdateSettings(config.ShardID(), settings), shard.ErrBusy)
+}
+
+func (s *Service) setPhase(config *shard.Config, phase shard.Phase) error {
+	if config.Phase() == phase {
+		return nil
+	}
+	return s.updateSettings(config, func(settings *shard.Settings) { settings.Phase = phase })
+}
+
+func (s *Service) setRegions(config *shard.Config, regions []string) error {
+	if slices.Equal(config.GetSettings().GetAllowedRegions(), regions) {
+		return nil
+	}
+	for _, region := range s.config.ListPinnedRegions(config) {
+		if len(regions) > 0 && !slices.Contains(regions, region) {
+			return fmt.Errorf("shard %q is pinned to %q, which is not among the regions %q: unpin it first", config.Name, region, regions)
+		}
+	}
+	return s.updateSettings(config, func(settings *shard.Settings) {
+		settings.AllowedRegions, settings.HasUnannouncedRegions = regions, true
+	})
+}

@@ -1,0 +1,106 @@
+package lifecycle
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/shard"
+)
+
+// Drop deletes a shard. It returns once every node that answers has deleted its data, and reports the others.
+//
+// The drop is an entry of the shard's log that overlaps every key, so each lease holder has it before it commits, and
+// serves nothing afterwards. The replicas then free the name and tell all nodes: see finishChange.
+func (o *Operator) Drop(request adminapi.Drop) (adminapi.Copies, error) {
+	config, err := o.requireShard(request.Name)
+	if err != nil {
+		return adminapi.Copies{}, err
+	}
+	if request.ID != "" && request.ID != config.ShardID().FormatHex() {
+		return adminapi.Copies{}, newError(ErrConflict, "shard %q has the id %s, expected %.32q", request.Name, config.ShardID().FormatHex(), request.ID)
+	}
+	if request.IsForced {
+		err = o.dropWithoutQuorum(config)
+	} else {
+		err = o.commitDrop(config)
+	}
+	if err != nil {
+		return adminapi.Copies{}, err
+	}
+	result, err := o.waitForNodes(config.ShardID(), "deleted its data", func(replicaInfo *ReplicaInfo) bool { return replicaInfo.IsRetired && !replicaInfo.HasData })
+	if err != nil {
+		err = fmt.Errorf("shard %q is dropped, and its deletion continues: %w", request.Name, err)
+	}
+	return result.describe(config), err
+}
+
+// commitDrop takes the catalog's record as the proof of completion, because a dropped shard answers nothing.
+func (o *Operator) commitDrop(config *shard.Config) error {
+	name := string(config.Name)
+	command := &Command{ShardId: config.Id, Action: Command_ACTION_SET_PHASE, Phase: shard.Phase_PHASE_DROPPED}
+	return o.poll(commandTimeout, func() (string, error) {
+		_, commandErr := await(o, func(done func(*CommandReply, error)) { o.service.sendCommand(name, command, true, done) })
+		current, err := o.lookUp(name)
+		if err == nil && current.GetId() != config.Id {
+			return "", nil
+		}
+		return fmt.Sprintf("the drop of shard %q is not complete, and may still take effect; if the shard has lost its quorum for good, use --force: %v",
+			name, cmp.Or(err, commandErr)), nil
+	})
+}
+
+// dropWithoutQuorum retires the shard at every node before it frees the name. The shard's log is not involved.
+func (o *Operator) dropWithoutQuorum(config *shard.Config) error {
+	result, err := o.collectInventory(&Query{ShardId: config.Id})
+	if err != nil {
+		return err
+	}
+	if result.hasQuorum(config) {
+		return o.commitDrop(config)
+	}
+	s, notice := o.service, newDropNotice(config)
+	notice.IsForced = true
+	if err := o.retireShard(notice); err != nil {
+		return err
+	}
+	return o.runStep(func(done func(error)) { runSteps(append(s.listPredecessorSteps(config), s.newEraseStep(config)), done) })
+}
+
+// retireShard commits notice, and returns once every node that answers has stored it. Those nodes must span a majority
+// of the regions, because a restarted node asks such a majority before its replicas take part.
+func (o *Operator) retireShard(notice *Notice) error {
+	if err := o.runStep(o.service.newNoticeStep(notice)); err != nil {
+		return err
+	}
+	result, err := o.waitForNodes(shard.ID(notice.ShardId), "fenced the shard", (*ReplicaInfo).GetIsRetired)
+	return cmp.Or(err, o.requireMajority(result))
+}
+
+func (o *Operator) requireMajority(result inventory) error {
+	var regions []string
+	for _, replicaInfo := range result.replicaInfos {
+		if !slices.Contains(regions, replicaInfo.node.Region) {
+			regions = append(regions, replicaInfo.node.Region)
+		}
+	}
+	if regionCount := len(o.service.config.Topology.Regions()); 2*len(regions) <= regionCount {
+		return fmt.Errorf("only %d of %d regions answer, and fencing a shard needs a majority: remove the nodes that are gone for good", len(regions), regionCount)
+	}
+	return nil
+}
+
+// waitForNodes returns the first inventory in which every node that answers satisfies isDone.
+func (o *Operator) waitForNodes(id shard.ID, goal string, isDone func(*ReplicaInfo) bool) (result inventory, err error) {
+	err = o.poll(commandTimeout, func() (reason string, err error) {
+		result, err = o.collectInventory(&Query{ShardId: uint64(id)})
+		for _, replicaInfo := range result.replicaInfos {
+			if !isDone(replicaInfo.ReplicaInfo) {
+				reason = fmt.Sprintf("node %s has not %s", replicaInfo.node.Name, goal)
+			}
+		}
+		return reason, err
+	})
+	return result, err
+}

@@ -1,0 +1,185 @@
+package lifecycle
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+
+	"sunkv/internal/control/backupfile"
+	"sunkv/internal/kv"
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/replica"
+	"sunkv/internal/replication/staging"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+)
+
+const (
+	// exportTimeout ends an export without pulls, whose snapshot keeps deleted data on disk.
+	exportTimeout  = 2 * time.Minute
+	maxExportCount = 256
+	// maxScanCount bounds the records and tombstones that one chunk visits.
+	maxScanCount = 64 << 10
+)
+
+// export serves one state of a shard to another node, a chunk at a time.
+type export struct {
+	id    uint64
+	timer eventloop.Timer
+	// reader belongs to the worker while queued is not empty.
+	reader *exportReader
+	queued []queuedPull
+}
+
+type queuedPull struct {
+	pull  *Pull
+	reply func([]byte)
+}
+
+func (s *Service) servePull(message peer.Message, reply func([]byte)) {
+	pull := &Pull{}
+	if pull.UnmarshalVT(message.Payload) != nil {
+		return
+	}
+	e := s.exports[pull.ExportId]
+	if e == nil && pull.ShardId != 0 && len(s.exports) < maxExportCount {
+		e = &export{id: pull.ExportId, reader: &exportReader{engine: s.config.Engine, machine: s.config.Machine, id: shard.ID(pull.ShardId)}}
+		e.timer, s.exports[e.id] = s.config.Loop.NewTimer(func() { s.queuePull(e, &Pull{}, func([]byte) {}) }), e
+	}
+	if e == nil {
+		reply(peer.Marshal(&Chunk{Error: "it has restarted, has timed the export out, or serves too many exports"}))
+	} else if len(e.queued) <= 2*maxWindowCount {
+		s.queuePull(e, pull, reply)
+	}
+}
+
+func (s *Service) queuePull(e *export, pull *Pull, reply func([]byte)) {
+	if e.timer.Reset(exportTimeout); pull.TargetBytes == 0 {
+		e.timer.Stop()
+		delete(s.exports, e.id)
+	}
+	if e.queued = append(e.queued, queuedPull{pull: pull, reply: reply}); len(e.queued) == 1 {
+		s.runFirstPull(e)
+	}
+}
+
+func (s *Service) runFirstPull(e *export) {
+	first := e.queued[0]
+	var encoded []byte
+	s.config.Loop.Submit(eventloop.QueueScan, func() error {
+		chunk, err := e.reader.readChunk(first.pull)
+		encoded = peer.Marshal(chunk)
+		return err
+	}, func() {
+		first.reply(encoded)
+		if e.queued = e.queued[1:]; len(e.queued) > 0 {
+			s.runFirstPull(e)
+		}
+	})
+}
+
+// exportReader reads the chunks of an export, on a worker.
+type exportReader struct {
+	engine  storage.Engine
+	machine kv.StateMachine
+	id      shard.ID
+
+	snapshot storage.Snapshot
+	// header is nil unless snapshot can be exported.
+	header *backupfile.Header
+	// replayed, if set, holds the effects of the log after baseIndex. It reads the engine and not snapshot.
+	replayed  storage.IndexedBatch
+	baseIndex uint64
+
+	nextKey    []byte
+	hasReadAll bool
+}
+
+// readChunk returns only storage failures as an error, and any other in the Chunk.
+func (r *exportReader) readChunk(pull *Pull) (*Chunk, error) {
+	if pull.TargetBytes == 0 {
+		r.close()
+		return &Chunk{}, nil
+	}
+	if r.snapshot == nil {
+		if err := r.open(pull); err != nil {
+			return &Chunk{}, err
+		}
+	}
+	if r.header == nil {
+		return &Chunk{Error: fmt.Sprintf("it holds no complete state of the shard from index %d on", pull.MinIndex)}, nil
+	}
+	if pull.SeekKey != nil {
+		r.nextKey, r.hasReadAll = pull.SeekKey, false
+	}
+	if r.hasReadAll {
+		return &Chunk{}, nil
+	}
+	chunk, err := r.scanChunk(int(min(pull.TargetBytes, maxChunkBytes)))
+	if pull.ShardId != 0 {
+		chunk.Header = r.header
+	}
+	if err != nil || r.replayed == nil {
+		return chunk, err
+	}
+	current, err := shard.LoadState(r.engine, r.id)
+	if current.GetIndex() != r.baseIndex {
+		return &Chunk{Error: "its replica has changed during the export"}, err
+	}
+	return chunk, err
+}
+
+func (r *exportReader) open(pull *Pull) error {
+	r.snapshot = r.engine.NewSnapshot()
+	state, err := staging.LoadExactState(r.snapshot, r.id)
+	if state == nil || state.Index < pull.MinIndex {
+		return err
+	}
+	if pull.IsSalvage && len(state.Config.Members) > 0 {
+		r.replayed, r.baseIndex = r.engine.NewIndexedBatch(), state.Index
+		if state, err = replica.ReplayLog(r.snapshot, state, r.replayed, r.machine); err != nil {
+			return err
+		}
+	}
+	if state.Config.Phase() == shard.Phase_PHASE_SERVING {
+		r.header = &backupfile.Header{
+			Name: state.Config.GetName(), SizeBytes: state.UserBytes, AllowedRegions: state.Config.GetSettings().GetAllowedRegions(),
+			Origin: &shard.Origin{ShardId: uint64(r.id), Index: state.TxnIndex(), Term: state.Term, TimestampMs: state.TimestampMs},
+		}
+	}
+	return nil
+}
+
+func (r *exportReader) scanChunk(targetBytes int) (*Chunk, error) {
+	var source storage.Reader = r.snapshot
+	if r.replayed != nil {
+		source = r.replayed
+	}
+	chunk := &Chunk{StartKey: r.nextKey}
+	var records []byte
+	scanCount := 0
+	err := storage.ScanRecords(source, uint64(r.id), r.nextKey, func(key []byte, record storage.Record) bool {
+		if scanCount++; len(records) >= targetBytes || scanCount > maxScanCount {
+			chunk.NextKey = bytes.Clone(key)
+			return false
+		}
+		if !record.IsTombstone {
+			records = shard.AppendRecord(records, key, record.Value)
+		}
+		return true
+	})
+	chunk.Records, r.nextKey, r.hasReadAll = s2.Encode(nil, records), chunk.NextKey, len(chunk.NextKey) == 0
+	return chunk, err
+}
+
+func (r *exportReader) close() {
+	if r.snapshot != nil {
+		r.snapshot.Close()
+	}
+	if r.replayed != nil {
+		r.replayed.Discard()
+	}
+}

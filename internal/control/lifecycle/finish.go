@@ -1,0 +1,143 @@
+package lifecycle
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"sunkv/internal/control/catalog"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/shard"
+)
+
+const (
+	// followerDelay is how long the followers of a dropped shard leave the remaining steps to its leader.
+	followerDelay = 5 * time.Second
+	// recheckDelay follows an attempt to finish a change.
+	recheckDelay = time.Second
+)
+
+// encodeRegionsKey returns the key in catalog.ClusterShardName of the Notice with a shard's current allowed regions.
+// It is part of the stored format.
+func encodeRegionsKey(id shard.ID) string {
+	return string(binary.BigEndian.AppendUint64([]byte("regions/"), uint64(id)))
+}
+
+// step is an idempotent action that calls done once.
+type step func(done func(error))
+
+func runSteps(steps []step, done func(error)) {
+	if len(steps) == 0 {
+		done(nil)
+		return
+	}
+	steps[0](func(err error) {
+		if err != nil {
+			done(err)
+		} else {
+			runSteps(steps[1:], done)
+		}
+	})
+}
+
+// findUnfinished returns the configuration of id if this node should complete a change that the shard has committed.
+// The shard's own replicas do that, so it does not depend on the operator's connection or node.
+func (s *Service) findUnfinished(id shard.ID) (config *shard.Config, isLeader bool) {
+	replica, _ := s.config.Host.Inspect(id)
+	settings := replica.Config.GetSettings()
+	isUnannounced := settings.GetHasUnannouncedRegions() || settings.GetPredecessorId() != 0 && settings.Phase == shard.Phase_PHASE_SERVING
+	if replica.IsFenced || settings.GetPhase() != shard.Phase_PHASE_DROPPED && (!isUnannounced || !replica.IsLeader) {
+		return nil, false
+	}
+	return replica.Config, replica.IsLeader
+}
+
+// OnShardChange implements shard.Observer.
+func (s *Service) OnShardChange(id shard.ID) {
+	if config, isLeader := s.findUnfinished(id); isLeader {
+		s.unfinished.Add(id, 0)
+	} else if config != nil {
+		s.unfinished.Add(id, followerDelay)
+	}
+}
+
+func (s *Service) finishChange(id shard.ID) {
+	config, _ := s.findUnfinished(id)
+	if config == nil || s.isFinishing[id] {
+		return
+	}
+	steps := s.listAnnouncementSteps(config)
+	if config.Phase() == shard.Phase_PHASE_DROPPED {
+		// The notice deletes this replica, so it comes last.
+		steps = append(s.listPredecessorSteps(config), s.newEraseStep(config), s.newNoticeStep(newDropNotice(config)))
+	}
+	s.isFinishing[id] = true
+	runSteps(steps, func(error) {
+		s.runAfter(recheckDelay, func() {
+			delete(s.isFinishing, id)
+			s.OnShardChange(id)
+		})
+	})
+}
+
+func newDropNotice(config *shard.Config) *Notice {
+	return &Notice{ShardId: config.Id, Retires: true, Purges: true, DroppedName: config.Name}
+}
+
+func (s *Service) newNoticeStep(notice *Notice) step {
+	return func(done func(error)) { s.appendNotice(notice, done) }
+}
+
+func (s *Service) newEraseStep(config *shard.Config) step {
+	return func(done func(error)) {
+		s.config.Catalog.Drop(string(config.Name), config.ShardID(), s.computeCatalogDeadline(), done)
+	}
+}
+
+func (s *Service) listPredecessorSteps(config *shard.Config) []step {
+	if id := config.GetSettings().GetPredecessorId(); id != 0 {
+		return []step{s.newNoticeStep(&Notice{ShardId: id, Retires: true, Purges: true})}
+	}
+	return nil
+}
+
+// listAnnouncementSteps returns the steps that tell all nodes of the settings in config, and then record that.
+func (s *Service) listAnnouncementSteps(config *shard.Config) (steps []step) {
+	id, announced := config.ShardID(), config.Settings
+	isServing := announced.Phase == shard.Phase_PHASE_SERVING
+	if isServing {
+		steps = s.listPredecessorSteps(config)
+	}
+	if announced.HasUnannouncedRegions {
+		notice := &Notice{ShardId: config.Id, AllowedRegions: announced.AllowedRegions, SettingsVersion: announced.Version}
+		steps = append(steps, s.newNoticeStep(notice), func(done func(error)) {
+			record := &catalog.Record{Version: announced.Version, Value: peer.Marshal(notice)}
+			s.config.Store.Put(catalog.ClusterShardName, encodeRegionsKey(id), record, s.computeCatalogDeadline(), func(_ *catalog.Record, err error) { done(err) })
+		})
+	}
+	return append(steps, s.newClearStep(id, announced))
+}
+
+// newClearStep returns the step that removes from the settings the work that announced called for.
+func (s *Service) newClearStep(id shard.ID, announced *shard.Settings) step {
+	return func(done func(error)) {
+		status, _ := s.config.Host.Status(id)
+		if !status.IsLeader {
+			done(shard.ErrBusy)
+			return
+		}
+		settings := status.Config.Settings.CloneVT()
+		if announced.Phase == shard.Phase_PHASE_SERVING {
+			settings.PredecessorId = 0
+		}
+		if announced.HasUnannouncedRegions && slices.Equal(settings.AllowedRegions, announced.AllowedRegions) {
+			settings.HasUnannouncedRegions = false
+		}
+		if err := s.config.Host.UpdateSettings(id, settings); errors.Is(err, shard.ErrBusy) {
+			s.runAfter(retryDelay, func() { s.newClearStep(id, announced)(done) })
+		} else {
+			done(err)
+		}
+	}
+}

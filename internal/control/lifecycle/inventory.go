@@ -1,0 +1,124 @@
+package lifecycle
+
+import (
+	"slices"
+	"time"
+
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/staging"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+const (
+	queryTimeout = 2 * time.Second
+	// maxQueryCount bounds the unanswered queries of one inventory.
+	maxQueryCount = 256
+)
+
+// nodeReplicaInfo is one node's answer to a Query.
+type nodeReplicaInfo struct {
+	*ReplicaInfo
+	node topology.Node
+}
+
+// inventory is what all nodes hold of a shard, in the order of Topology.Nodes.
+type inventory struct {
+	replicaInfos []nodeReplicaInfo
+	silentNodes  []topology.Node
+}
+
+func (v inventory) findReplicaInfo(node topology.NodeID) *ReplicaInfo {
+	if index := slices.IndexFunc(v.replicaInfos, func(replicaInfo nodeReplicaInfo) bool { return replicaInfo.node.ID == node }); index >= 0 {
+		return v.replicaInfos[index].ReplicaInfo
+	}
+	return nil
+}
+
+// collectInventory sends query to every member, and tells each of the notices that this node has stored.
+func (s *Service) collectInventory(query *Query, done func(inventory, error)) {
+	nodes, payload := s.config.Topology.Nodes(), peer.Marshal(query)
+	replicaInfos := make([]*ReplicaInfo, len(nodes))
+	nextIndex, pendingCount := 0, 0
+	var sendQueries func()
+	sendQueries = func() {
+		for ; nextIndex < len(nodes) && pendingCount < maxQueryCount; nextIndex++ {
+			index := nextIndex
+			pendingCount++
+			s.sendPosition(nodes[index].ID)
+			s.queries.Call(nodes[index].ID, peer.ClassReplication, payload, queryTimeout, decodeReply(func(replicaInfo *ReplicaInfo, err error) {
+				if pendingCount--; err == nil {
+					replicaInfos[index] = replicaInfo
+				}
+				sendQueries()
+			}))
+		}
+		if pendingCount == 0 {
+			done(buildInventory(nodes, replicaInfos), nil)
+		}
+	}
+	sendQueries()
+}
+
+func buildInventory(nodes []topology.Node, replicaInfos []*ReplicaInfo) (result inventory) {
+	for index, node := range nodes {
+		if replicaInfos[index] == nil {
+			result.silentNodes = append(result.silentNodes, node)
+		} else {
+			result.replicaInfos = append(result.replicaInfos, nodeReplicaInfo{ReplicaInfo: replicaInfos[index], node: node})
+		}
+	}
+	return result
+}
+
+// findLocalShard returns the id of this node's replica of name, or else of its copy with the highest index, or 0.
+func (s *Service) findLocalShard(name string) shard.ID {
+	id, hasReplica := s.config.Host.FindShard(name)
+	if hasReplica {
+		return id
+	}
+	var baseIndex uint64
+	for _, copied := range s.config.Staging.ListCopies() {
+		if copied.Name == name && copied.BaseIndex > baseIndex {
+			id, baseIndex = copied.ID, copied.BaseIndex
+		}
+	}
+	return id
+}
+
+func (s *Service) serveQuery(message peer.Message, reply func([]byte)) {
+	var query Query
+	if query.UnmarshalVT(message.Payload) != nil {
+		return
+	}
+	id := shard.ID(query.ShardId)
+	if id == 0 {
+		id = s.findLocalShard(string(query.Name))
+	}
+	replica, hasReplica := s.config.Host.Inspect(id)
+	replicaInfo := &ReplicaInfo{
+		ShardId: uint64(id), HasData: hasReplica || s.config.Staging.HasRecords(id) || s.deletions[id].GetPurges(),
+		Config: replica.Config, HasLease: replica.HasLease && !replica.IsFenced,
+	}
+	// The mark is visible on disk before it is durable, and before the replica is fenced.
+	isStoring := s.notices.isStoring
+	var state *shard.State
+	s.config.Loop.Submit(eventloop.QueueRead, func() (err error) {
+		snapshot := s.config.Engine.NewSnapshot()
+		defer snapshot.Close()
+		if replicaInfo.IsRetired, err = shard.IsRetired(snapshot, id); err == nil {
+			state, err = staging.LoadExactState(snapshot, id)
+		}
+		return err
+	}, func() {
+		replicaInfo.IsRetired = replicaInfo.IsRetired && !isStoring && !s.notices.isStoring
+		replicaInfo.Index, replicaInfo.TimestampMs, replicaInfo.SizeBytes = state.GetIndex(), state.GetTimestampMs(), state.GetUserBytes()
+		if state.GetConfig().Phase() != shard.Phase_PHASE_SERVING {
+			replicaInfo.Index = 0
+		} else if state != nil && replica.Config != nil {
+			replicaInfo.Index, replicaInfo.Term = max(replica.LastIndex, state.Index), replica.LastTerm
+		}
+		reply(peer.Marshal(replicaInfo))
+	})
+}

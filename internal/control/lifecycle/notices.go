@@ -1,0 +1,172 @@
+package lifecycle
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"sunkv/internal/control/catalog"
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+	"sunkv/internal/topology"
+)
+
+// These keys are part of the stored format.
+const (
+	// noticeKeyPrefix sorts after every other key of catalog.ClusterShardName, so that a listing ends with the notices.
+	noticeKeyPrefix = "~notice/"
+	positionKey     = string(storage.PrefixNode) + "lifecycle/position"
+)
+
+// gossipInterval is the time between two reports of this node's position to one of its peers.
+const gossipInterval = time.Second
+
+// noticeLog is this node's view of the notices. A node reads the catalog only after a peer has reported a higher
+// position, so an idle cluster does not poll it.
+type noticeLog struct {
+	// stored is durable, and knownSequence is the last notice that is known to exist.
+	stored        *Position
+	knownSequence uint64
+	// isFetching is set from the read of a page until it is durable, and isStoring while it is being written.
+	isFetching, isStoring bool
+	gossipCount           int
+	gossipTimer           eventloop.Timer
+}
+
+func encodeNoticeKey(sequence uint64) string {
+	return string(binary.BigEndian.AppendUint64([]byte(noticeKeyPrefix), sequence))
+}
+
+func (s *Service) startNoticeLog() error {
+	log := &s.notices
+	log.stored = &Position{}
+	if err := storage.LoadMessage(s.config.Engine, positionKey, log.stored); err != nil {
+		return err
+	}
+	s.config.Guard.SetFenceSequence(log.stored.FenceSequence)
+	s.config.Network.Handle(kindPosition, s.receivePosition)
+	log.knownSequence, log.gossipTimer = log.stored.Sequence, s.config.Loop.NewTimer(s.gossipPosition)
+	log.gossipTimer.Reset(eventloop.AlignDelay(s.config.Loop, gossipInterval))
+	return nil
+}
+
+// HasMissedFence implements multiraft.Config.HasMissedFence.
+func (s *Service) HasMissedFence() bool {
+	sequence := s.config.Guard.PeerFenceSequence()
+	s.learnSequence(sequence)
+	return sequence > s.notices.stored.Sequence
+}
+
+func (s *Service) gossipPosition() {
+	log := &s.notices
+	log.gossipTimer.Reset(eventloop.AlignDelay(s.config.Loop, gossipInterval))
+	if peers := s.config.Liveness.Peers(); len(peers) > 0 {
+		log.gossipCount++
+		s.sendPosition(peers[log.gossipCount%len(peers)])
+	}
+	s.fetchNotices()
+}
+
+func (s *Service) sendPosition(to topology.NodeID) {
+	s.config.Network.Send(to, peer.ClassLiveness, kindPosition, peer.Marshal(&Position{Sequence: s.notices.stored.Sequence}))
+}
+
+func (s *Service) receivePosition(message peer.Message) {
+	var position Position
+	if position.UnmarshalVT(message.Payload) != nil {
+		return
+	}
+	if position.Sequence < s.notices.stored.Sequence {
+		s.sendPosition(message.From)
+	}
+	s.learnSequence(position.Sequence)
+}
+
+func (s *Service) learnSequence(sequence uint64) {
+	if sequence > s.notices.knownSequence {
+		s.notices.knownSequence = sequence
+		s.fetchNotices()
+	}
+}
+
+// appendNotice commits notice after the last one. After an error it may be committed all the same, and may be repeated.
+func (s *Service) appendNotice(notice *Notice, done func(error)) {
+	sequence, record := s.notices.knownSequence+1, &catalog.Record{Version: 1, Value: peer.Marshal(notice)}
+	s.config.Store.Put(catalog.ClusterShardName, encodeNoticeKey(sequence), record, s.computeCatalogDeadline(), func(stored *catalog.Record, err error) {
+		if err == nil {
+			s.learnSequence(sequence)
+		}
+		if err != nil || bytes.Equal(stored.Value, record.Value) {
+			done(err)
+		} else {
+			s.appendNotice(notice, done)
+		}
+	})
+}
+
+// fetchNotices reads the next page if this node is behind. gossipPosition repeats it after a failure.
+func (s *Service) fetchNotices() {
+	log := &s.notices
+	if log.isFetching || log.knownSequence <= log.stored.Sequence {
+		return
+	}
+	log.isFetching = true
+	s.config.Store.List(catalog.ClusterShardName, encodeNoticeKey(log.stored.Sequence+1), s.computeCatalogDeadline(), func(page *catalog.Result, err error) {
+		if err != nil || len(page.Records) == 0 {
+			log.isFetching = false
+			return
+		}
+		notices := make([]*Notice, len(page.Records))
+		for index, record := range page.Records {
+			notices[index] = &Notice{}
+			if err := notices[index].UnmarshalVT(record.Value); err != nil {
+				s.config.Loop.Fail(fmt.Errorf("lifecycle notice %d is corrupt: %w", log.stored.Sequence+1+uint64(index), err))
+				return
+			}
+		}
+		s.storeNotices(notices)
+	})
+}
+
+// storeNotices makes the effects of the next notices durable together with the new position, and then acts on them.
+func (s *Service) storeNotices(notices []*Notice) {
+	log, batch := &s.notices, s.config.Engine.NewBatch()
+	position := log.stored.CloneVT()
+	log.isStoring = true
+	for _, notice := range notices {
+		if position.Sequence++; notice.IsForced {
+			position.FenceSequence = position.Sequence
+		}
+		if notice.Retires {
+			batch.Put(shard.EncodeReplicaKey(shard.ID(notice.ShardId), shard.SuffixRetired), nil)
+		}
+		s.recordDeletion(batch, notice)
+	}
+	batch.Put([]byte(positionKey), peer.Marshal(position))
+	s.config.Loop.Submit(eventloop.QueueBulk, func() error { return batch.Commit(true) }, func() {
+		log.stored, log.knownSequence = position, max(log.knownSequence, position.Sequence)
+		log.isFetching, log.isStoring = false, false
+		s.config.Guard.SetFenceSequence(position.FenceSequence)
+		for _, notice := range notices {
+			s.applyNotice(notice)
+		}
+		s.deletionTimer.Reset(0)
+		s.config.Host.RecheckDiskVerification()
+		for _, node := range s.config.Liveness.Peers() {
+			s.sendPosition(node)
+		}
+		s.fetchNotices()
+	})
+}
+
+func (s *Service) applyNotice(notice *Notice) {
+	if notice.Retires {
+		s.config.Host.Fence(shard.ID(notice.ShardId))
+	}
+	if len(notice.DroppedName) > 0 {
+		s.config.ForgetDemand(string(notice.DroppedName))
+	}
+}

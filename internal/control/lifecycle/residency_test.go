@@ -1,0 +1,96 @@
+package lifecycle_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/placement/controller"
+	"sunkv/internal/shard"
+	"sunkv/internal/testing/virtualcluster"
+)
+
+var (
+	asianRegions   = []string{"mumbai", "singapore", "tokyo"}
+	westernRegions = []string{"frankfurt", "oregon", "virginia"}
+)
+
+// runWithin advances time by duration, and fails if a region outside allowed holds data of id meanwhile.
+func (f *fixture) runWithin(duration time.Duration, id shard.ID, allowed []string, act func()) {
+	f.t.Helper()
+	for range duration / time.Second {
+		act()
+		f.RunFor(time.Second)
+		if holders := f.listHolders(id); slices.ContainsFunc(holders, func(region string) bool { return !slices.Contains(allowed, region) }) {
+			f.t.Fatalf("regions with data = %q, expected only %q", holders, allowed)
+		}
+	}
+}
+
+func TestBadResidencyIsRefused(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{EnablePlanner: true})
+	operator := f.newOperator("tokyo")
+	f.requireError(operator.Create(adminapi.Residency{Name: "s", Regions: []string{"tokyo", "mumbai", "tokyo"}}), lifecycle.ErrInvalid, "at least 3")
+	f.requireError(operator.Create(adminapi.Residency{Name: "s", Regions: []string{"tokyo", "mumbai", "paris"}}), lifecycle.ErrInvalid, `"paris"`)
+	f.requireError(operator.Restrict(adminapi.Residency{Name: "}cluster", Regions: asianRegions}), lifecycle.ErrInvalid, "shard name")
+	f.requireError(operator.Restrict(adminapi.Residency{Name: "s", Regions: asianRegions}), lifecycle.ErrNotFound, `"s"`)
+	f.CreateShard(f.Node("tokyo"), "s")
+	f.requireError(operator.Create(adminapi.Residency{Name: "s", Regions: asianRegions}), lifecycle.ErrConflict, "exists")
+	f.Node("tokyo").Placement.SetPin("s", &controller.Pin{LeaderRegion: "tokyo"}, f.requireSuccess)
+	f.RunFor(3 * time.Second)
+	f.requireError(operator.Restrict(adminapi.Residency{Name: "s", Regions: westernRegions}), lifecycle.ErrConflict, "unpin it first")
+}
+
+func TestDemandAndRepairStayWithinTheRegionsOfCreation(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{EnablePlanner: true, Settings: `{"repair_after_seconds": 5, "region_repair_after_seconds": 10}`})
+	f.requireSuccess(f.newOperator("virginia").Create(adminapi.Residency{Name: "s", Regions: asianRegions}))
+	id := f.findShard("tokyo", "s")
+	useFromVirginia := func() {
+		for range 5 {
+			f.runUntilServed("virginia", "GET", "{s}key")
+		}
+		f.runUntilServed("virginia", "INCR", "{s}count")
+	}
+	f.runWithin(20*time.Second, id, asianRegions, useFromVirginia)
+	f.Node("mumbai").Crash()
+	f.runWithin(40*time.Second, id, asianRegions, func() {})
+	f.requireSuccess(f.newOperator("virginia").Restrict(adminapi.Residency{Name: "s", Regions: append([]string{"oregon"}, asianRegions...)}))
+	f.waitForHolders(id, "mumbai", "oregon", "singapore", "tokyo")
+}
+
+func TestRestrictionMovesEveryVoterUnderEachPolicy(t *testing.T) {
+	for _, policy := range []string{"predictive", "reactive", "static", "static-readers"} {
+		t.Run(policy, func(t *testing.T) {
+			f := newFixture(t, virtualcluster.Options{EnablePlanner: true, Settings: `{"retained_share": 100, "policy": "` + policy + `"}`})
+			id := f.CreateShard(f.Node("singapore"), "s")
+			f.waitForHolders(id, asianRegions...)
+			f.requireSuccess(f.newOperator("tokyo").Restrict(adminapi.Residency{Name: "s", Regions: westernRegions}))
+			f.waitForHolders(id, westernRegions...)
+			f.expectReply("singapore", formatBulk("seed"), "GET", "{s}seed")
+			var description adminapi.Shard
+			f.Node("tokyo").Placement.DescribeShard("s", func(result adminapi.Shard, err error) { description = result })
+			if f.RunFor(5 * time.Second); !slices.Equal(description.AllowedRegions, westernRegions) || !slices.Equal(description.VoterRegions, westernRegions) {
+				t.Fatalf("description = %+v, expected %q as allowed regions and voters", description, westernRegions)
+			}
+		})
+	}
+}
+
+// The voter in frankfurt returns with settings that still allow its region, and would keep a retained copy.
+func TestRestrictionReachesNodesThatWereDown(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{Settings: `{"retained_share": 100}`})
+	id := f.createSpreadShard("s")
+	absent := []*virtualcluster.Node{f.Node("frankfurt"), f.Node("oregon")}
+	for _, node := range absent {
+		node.Crash()
+	}
+	f.RunFor(5 * time.Second)
+	f.requireSuccess(f.newOperator("tokyo").Restrict(adminapi.Residency{Name: "s", Regions: asianRegions}))
+	f.ReplaceVoter(id, f.Node("frankfurt"), f.Node("mumbai"))
+	for _, node := range absent {
+		f.Restart(node)
+	}
+	f.waitForHolders(id, asianRegions...)
+}

@@ -1,0 +1,148 @@
+// Package lifecycle creates, restricts, backs up, restores, recovers and drops shards. A Service runs on each node's
+// event loop, and an Operator drives one operation through the Services. docs/lifecycle.md describes the protocols.
+package lifecycle
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"sunkv/internal/control/catalog"
+	"sunkv/internal/kv"
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/liveness"
+	"sunkv/internal/replication/rollback"
+	"sunkv/internal/replication/staging"
+	"sunkv/internal/router"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+	"sunkv/internal/topology"
+)
+
+const (
+	kindPosition = peer.KindBaseLifecycle + iota
+	kindCommand
+	kindQuery
+	kindPull
+	kindPermit
+	kindShardList
+)
+
+const (
+	catalogTimeout = 3 * time.Second
+	retryDelay     = 100 * time.Millisecond
+)
+
+// An error of none of these classes is temporary.
+var (
+	// ErrInvalid classifies a request with a bad argument.
+	ErrInvalid = errors.New("invalid request")
+	// ErrNotFound classifies a request for a shard that does not exist.
+	ErrNotFound = router.ErrShardNotFound
+	// ErrConflict classifies a request that the shard's condition forbids.
+	ErrConflict = errors.New("refused")
+)
+
+// Host adds the inspection and the removal of replicas to shard.Host.
+type Host interface {
+	shard.Host
+	// Inspect is Status, but includes replicas that are uninitialized, dropped or fenced.
+	Inspect(id shard.ID) (shard.Inspection, bool)
+	// Fence takes a replica out of service and keeps its data.
+	Fence(id shard.ID)
+	// Purge fences a replica and deletes it.
+	Purge(id shard.ID)
+	// RecheckDiskVerification resumes the replicas whose disk has been verified since the last call.
+	RecheckDiskVerification()
+}
+
+// Config holds a Service's dependencies.
+type Config struct {
+	Loop     eventloop.Loop
+	Network  peer.Network
+	Engine   storage.Engine
+	Topology topology.Topology
+	Liveness *liveness.Monitor
+	Guard    *rollback.Detector
+	Store    *catalog.Store
+	Catalog  *catalog.Catalog
+	Host     Host
+	Router   *router.Router
+	Staging  *staging.Service
+	// Machine is the state machine of clients' shards.
+	Machine kv.StateMachine
+	// ListPinnedRegions returns the regions that a shard's pin requires.
+	ListPinnedRegions func(*shard.Config) []string
+	// ForgetDemand deletes this node's forecast of a shard.
+	ForgetDemand func(shardName string)
+}
+
+// Service is a node's part in all lifecycle operations. Its methods must be called on the event loop.
+type Service struct {
+	config Config
+
+	notices noticeLog
+	// deletions holds the notices for which this node may still have data to delete.
+	deletions     map[shard.ID]*Notice
+	deletionTimer eventloop.Timer
+	// unfinished schedules the shards whose log holds a change that is not announced yet.
+	unfinished  *eventloop.KeyedTimer[shard.ID]
+	isFinishing map[shard.ID]bool
+	exports     map[uint64]*export
+	pacers      map[string]*pacer
+
+	commands, queries, shardLists, pulls, permits *peer.Method
+}
+
+// New loads the stored notices and starts the Service.
+func New(config Config) (*Service, error) {
+	s := &Service{
+		config: config, deletions: make(map[shard.ID]*Notice), isFinishing: make(map[shard.ID]bool),
+		exports: make(map[uint64]*export), pacers: make(map[string]*pacer),
+	}
+	loop, network := config.Loop, config.Network
+	s.commands = peer.NewMethod(loop, network, kindCommand, s.serveCommand)
+	s.queries = peer.NewMethod(loop, network, kindQuery, s.serveQuery)
+	s.shardLists = peer.NewMethod(loop, network, kindShardList, s.serveShardList)
+	s.pulls = peer.NewMethod(loop, network, kindPull, s.servePull)
+	s.permits = peer.NewMethod(loop, network, kindPermit, s.servePermit)
+	s.unfinished = eventloop.NewKeyedTimer(loop, s.finishChange)
+	config.Host.Observe(s)
+	if err := s.loadDeletions(); err != nil {
+		return nil, err
+	}
+	return s, s.startNoticeLog()
+}
+
+func (s *Service) computeCatalogDeadline() mono.Time { return s.config.Loop.Now().Add(catalogTimeout) }
+
+func (s *Service) runAfter(delay time.Duration, callback func()) {
+	s.config.Loop.NewTimer(callback).Reset(delay)
+}
+
+// unmarshaler is a pointer to a generated protobuf message.
+type unmarshaler[T any] interface {
+	*T
+	UnmarshalVT([]byte) error
+}
+
+// decodeReply adapts done to peer.Method.Call. The reply is never nil.
+func decodeReply[T any, P unmarshaler[T]](done func(P, error)) func([]byte, error) {
+	return func(payload []byte, err error) {
+		reply := P(new(T))
+		if err == nil {
+			err = reply.UnmarshalVT(payload)
+		}
+		done(reply, err)
+	}
+}
+
+func newError(class error, format string, arguments ...any) error {
+	return fmt.Errorf("%w: %s", class, fmt.Sprintf(format, arguments...))
+}
+
+func isPermanent(err error) bool {
+	return errors.Is(err, ErrInvalid) || errors.Is(err, ErrNotFound) || errors.Is(err, ErrConflict)
+}

@@ -1,0 +1,117 @@
+package lifecycle
+
+import (
+	"cmp"
+	"errors"
+	"io"
+
+	"sunkv/internal/control/backupfile"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+// uploadRecords commits all records of source to the loading shard that leader describes.
+func (o *Operator) uploadRecords(leader *CommandReply, source backupfile.Source) error {
+	p := &pusher{service: o.service, leader: leader, chunkBytes: minChunkBytes}
+	var chunk []byte
+	chunkBytes := minChunkBytes
+	flush := func() (err error) {
+		full := chunk
+		chunk = nil
+		chunkBytes, err = await(o, func(done func(int, error)) { p.push(full, done) })
+		return err
+	}
+	for {
+		records, err := source.ReadRecords()
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		decodeErr := shard.VisitRecords(records, func(key, value []byte) {
+			if err == nil && len(chunk) >= chunkBytes {
+				err = flush()
+			}
+			chunk = shard.AppendRecord(chunk, key, value)
+		})
+		if err := cmp.Or(err, decodeErr); err != nil {
+			return err
+		}
+	}
+	if err := flush(); err != nil {
+		return err
+	}
+	_, err := await(o, func(done func(int, error)) {
+		p.isComplete, p.producer = true, done
+		p.resumeProducer()
+	})
+	return err
+}
+
+// pusher keeps a window of loads in flight, on the event loop. They may apply in any order.
+type pusher struct {
+	service *Service
+	// leader is the latest reply of the shard's leader.
+	leader                       *CommandReply
+	chunkBytes                   int
+	pendingCount, completedCount int
+	pendingBytes                 int
+	err                          error
+	// producer, if set, waits for room in the window, or for an empty window if isComplete. It receives chunkBytes.
+	producer   func(int, error)
+	isComplete bool
+}
+
+func (p *pusher) push(records []byte, done func(chunkBytes int, err error)) {
+	p.pendingCount, p.pendingBytes, p.producer = p.pendingCount+1, p.pendingBytes+len(records), done
+	config := p.leader.Config
+	p.acquirePermits(len(records), func() {
+		command := &Command{ShardId: config.Id, Action: Command_ACTION_LOAD, Records: records}
+		p.service.runCommand(string(config.Name), command, func(reply *CommandReply, err error) {
+			p.pendingCount, p.pendingBytes, p.err = p.pendingCount-1, p.pendingBytes-len(records), cmp.Or(p.err, err)
+			if p.completedCount++; err == nil {
+				p.leader = reply
+			}
+			p.resumeProducer()
+		})
+	})
+	p.resumeProducer()
+}
+
+func (p *pusher) resumeProducer() {
+	hasCapacity := !p.isComplete && p.pendingCount < computeWindowCount(p.completedCount, p.chunkBytes) && p.pendingBytes < maxWindowBytes
+	if producer := p.producer; producer != nil && (hasCapacity || p.pendingCount == 0 || p.err != nil) {
+		p.producer = nil
+		producer(p.chunkBytes, p.err)
+	}
+}
+
+// acquirePermits waits for the budget of each link that a load crosses: to the leader, and from there to each member.
+// Raft itself is not paced. A member that does not answer is skipped, and later catches up through staging.
+func (p *pusher) acquirePermits(byteCount int, done func()) {
+	s, config := p.service, p.leader.Config
+	leader := config.FindNode(topology.NodeID(p.leader.Leader))
+	pendingCount, chunkBytes := 1, uint64(maxChunkBytes)
+	finish := func() {
+		if pendingCount--; pendingCount == 0 {
+			p.chunkBytes = int(max(chunkBytes, minChunkBytes))
+			done()
+		}
+	}
+	for _, member := range config.Members {
+		permit := &Permit{Region: leader.GetRegion(), ByteCount: uint64(byteCount)}
+		if member == leader {
+			permit.Region = s.config.Topology.Self().Region
+		}
+		if permit.Region == member.Region || s.config.Topology.Health(member.Node()) != topology.Live {
+			continue
+		}
+		pendingCount++
+		s.permits.Call(member.Node(), peer.ClassReplication, peer.Marshal(permit), permitTimeout, decodeReply(func(reply *Permit, err error) {
+			if err == nil {
+				chunkBytes = min(chunkBytes, reply.ByteCount)
+			}
+			finish()
+		}))
+	}
+	finish()
+}

@@ -1,0 +1,234 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/topology"
+)
+
+const (
+	// gossipBatchDelay collects the changes that arrive together into one exchange.
+	gossipBatchDelay = 10 * time.Millisecond
+	gossipTimeout    = 1500 * time.Millisecond
+	// idleGossipInterval is the time between exchanges that carry nothing but versions.
+	idleGossipInterval = 10 * time.Second
+	// A neighbor gets reports in reportBurstCount exchanges in a row, and then once per tickInterval. In a large cluster
+	// under load, some report is always changing.
+	reportBurstCount = 8
+	// maxRelayCount bounds the nodes of a region that send other nodes' reports to other regions.
+	maxRelayCount = 10
+)
+
+// gossip floods new versions of the State and new reports over the neighbor graph. An exchange is repeated until it is
+// answered, so nothing needs to be sent again while nothing changes.
+type gossip struct {
+	method      *peer.Method
+	timer       eventloop.Timer
+	isScheduled bool
+	neighbors   []*neighbor
+	reports     map[topology.NodeID]*storedReport
+	reportOrder []*storedReport
+	// lastChange counts the reports that this node has stored.
+	lastChange uint64
+}
+
+type storedReport struct {
+	*Report
+	// change is the value of lastChange that storing the report produced, and source is the node that sent it.
+	change     uint64
+	source     topology.NodeID
+	sourceBoot uint64
+}
+
+type neighbor struct {
+	id   topology.NodeID
+	boot uint64
+	// version is the State that the neighbor is known to have, if boot is set.
+	version uint64
+	// acknowledgedChange is the change up to which the neighbor has all reports.
+	acknowledgedChange uint64
+	isCalling          bool
+	lastExchange       mono.Time
+	// reportExchangeCount counts the exchanges with reports, less one per tickInterval.
+	reportExchangeCount int
+}
+
+func (s *Service) initializeGossip() {
+	s.gossip = gossip{
+		method:  peer.NewMethod(s.config.Loop, s.config.Network, kindGossip, s.serveGossip),
+		timer:   s.config.Loop.NewTimer(s.spreadGossip),
+		reports: make(map[topology.NodeID]*storedReport),
+	}
+}
+
+func (s *Service) findNeighbor(id topology.NodeID) *neighbor {
+	if index := slices.IndexFunc(s.gossip.neighbors, func(n *neighbor) bool { return n.id == id }); index >= 0 {
+		return s.gossip.neighbors[index]
+	}
+	return nil
+}
+
+// setNeighbors leaves the neighbors of a retired node unchanged, so that it can tell them.
+func (s *Service) setNeighbors(ids []topology.NodeID) {
+	if s.self.isRetired() {
+		return
+	}
+	neighbors := make([]*neighbor, len(ids))
+	for index, id := range ids {
+		if neighbors[index] = s.findNeighbor(id); neighbors[index] == nil {
+			neighbors[index] = &neighbor{id: id}
+			s.config.Liveness.Watch(id)
+		}
+	}
+	for _, previous := range s.gossip.neighbors {
+		if !slices.Contains(ids, previous.id) {
+			s.config.Liveness.Unwatch(previous.id)
+		}
+	}
+	s.gossip.neighbors = neighbors
+}
+
+func (s *Service) scheduleGossip() {
+	if !s.gossip.isScheduled {
+		s.gossip.isScheduled = true
+		s.gossip.timer.Reset(gossipBatchDelay)
+	}
+}
+
+func (s *Service) tickGossip() {
+	for _, n := range s.gossip.neighbors {
+		n.reportExchangeCount = max(n.reportExchangeCount-1, 0)
+	}
+	s.spreadGossip()
+}
+
+func (s *Service) spreadGossip() {
+	s.gossip.isScheduled = false
+	now := s.config.Loop.Now()
+	for _, n := range s.gossip.neighbors {
+		areReportsDue := n.acknowledgedChange < s.gossip.lastChange && n.reportExchangeCount < reportBurstCount
+		isDue := n.boot == 0 || n.version != s.layout.state.Version || areReportsDue || now.Sub(n.lastExchange) >= idleGossipInterval
+		if isDue && !n.isCalling {
+			s.exchangeGossip(n)
+		}
+	}
+}
+
+// exchangeGossip sends a silent neighbor only the version. One that does not know of this node yet is silent too.
+func (s *Service) exchangeGossip(n *neighbor) {
+	request := &Gossip{Version: s.layout.state.Version, BootId: uint64(s.config.BootID)}
+	change, boot := n.acknowledgedChange, n.boot
+	if boot != 0 && s.config.Liveness.SilentFor(n.id) == 0 {
+		request.State, request.Reports, change = s.layout.state.subtract(n.version), s.listReportsFor(n), s.gossip.lastChange
+		if len(request.Reports) == 0 && n.version == request.Version && s.config.Loop.Now().Sub(n.lastExchange) < idleGossipInterval {
+			n.acknowledgedChange = change
+			return
+		}
+	}
+	if len(request.Reports) > 0 {
+		n.reportExchangeCount = min(n.reportExchangeCount+1, reportBurstCount)
+	}
+	n.isCalling = true
+	s.gossip.method.Call(n.id, peer.ClassReplication, peer.Marshal(request), gossipTimeout, func(payload []byte, err error) {
+		n.isCalling = false
+		var reply Gossip
+		if err != nil || reply.UnmarshalVT(payload) != nil {
+			return
+		}
+		n.lastExchange = s.config.Loop.Now()
+		if reply.BootId == boot && n.boot == boot {
+			n.acknowledgedChange = change
+		}
+		s.receiveGossip(n.id, &reply)
+		if s.config.Liveness.SilentFor(n.id) == 0 && (reply.Version >= request.Version || request.State == nil) {
+			s.scheduleGossip()
+		}
+	})
+}
+
+// listReportsFor returns the reports that n lacks. Each node sends its own to every region, so few need to relay others.
+func (s *Service) listReportsFor(n *neighbor) []*Report {
+	sendsAll := s.layout.state.findMember(n.id).GetRegion() == s.config.Self.Region || s.layout.isRelay(s.self)
+	var reports []*Report
+	for _, stored := range s.gossip.reportOrder {
+		isNew := stored.change > n.acknowledgedChange && (stored.source != n.id || stored.sourceBoot != n.boot)
+		if isNew && (sendsAll || stored.Node == uint64(s.config.Self.ID)) {
+			reports = append(reports, stored.Report)
+		}
+	}
+	return reports
+}
+
+func (s *Service) serveGossip(message peer.Message, reply func([]byte)) {
+	var request Gossip
+	if request.UnmarshalVT(message.Payload) != nil {
+		return
+	}
+	s.receiveGossip(message.From, &request)
+	state := s.layout.state
+	reply(peer.Marshal(&Gossip{Version: state.Version, State: state.subtract(request.Version), BootId: uint64(s.config.BootID)}))
+}
+
+func (s *Service) receiveGossip(from topology.NodeID, received *Gossip) {
+	// A node without a cluster takes only a State that lists it: another cluster may remember this address.
+	if state := received.State; state != nil && (s.layout.state.Version > 0 || state.findMember(s.config.Self.ID) != nil) {
+		s.adopt(state)
+	}
+	if n := s.findNeighbor(from); n != nil {
+		if n.boot != received.BootId {
+			n.boot, n.version, n.acknowledgedChange = received.BootId, 0, 0
+			s.scheduleGossip()
+		}
+		n.version = max(n.version, received.Version)
+	}
+	for _, report := range received.Reports {
+		s.receiveReport(&storedReport{Report: report, source: from, sourceBoot: received.BootId})
+	}
+}
+
+func (s *Service) receiveReport(received *storedReport) {
+	known := s.findReport(topology.NodeID(received.Node))
+	if received.Node != uint64(s.config.Self.ID) {
+		// Two boots of a node can use one sequence. Ordering by content lets the later boot learn of the conflict.
+		if received.Sequence > known.Sequence || received.Sequence == known.Sequence && compareContent(received.Report, known) > 0 {
+			s.storeReport(received)
+		}
+	} else if received.Sequence > known.Sequence || received.Sequence == known.Sequence && compareContent(received.Report, known) != 0 {
+		s.storeReport(&storedReport{Report: &Report{Node: known.Node, Sequence: received.Sequence + 1, SilentNodes: known.SilentNodes, RoundTrips: known.RoundTrips}})
+	}
+}
+
+// compareContent orders two reports with the same node and sequence.
+func compareContent(a, b *Report) int {
+	if len(a.RoundTrips)+len(b.RoundTrips) == 0 && slices.Equal(a.SilentNodes, b.SilentNodes) {
+		return 0
+	}
+	return slices.Compare(peer.Marshal(a), peer.Marshal(b))
+}
+
+// findReport returns the latest report of node, which is empty if it has made none.
+func (s *Service) findReport(node topology.NodeID) *Report {
+	if stored := s.gossip.reports[node]; stored != nil {
+		return stored.Report
+	}
+	return &Report{Node: uint64(node)}
+}
+
+func (s *Service) storeReport(report *storedReport) {
+	g := &s.gossip
+	g.lastChange++
+	report.change = g.lastChange
+	if stored := g.reports[topology.NodeID(report.Node)]; stored != nil {
+		*stored = *report
+	} else {
+		g.reports[topology.NodeID(report.Node)] = report
+		g.reportOrder = append(g.reportOrder, report)
+	}
+	s.recordRoundTrips(report.Report)
+	s.scheduleGossip()
+	s.scheduleView()
+}

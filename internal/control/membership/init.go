@@ -1,0 +1,243 @@
+package membership
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"sunkv/internal/control/catalog"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+const (
+	initCallTimeout = 3 * time.Second
+	// maxInitAttemptCount limits the ballots of one call, and initBackoff bounds the random delay between two of them.
+	maxInitAttemptCount = 8
+	initBackoff         = time.Second
+	// ballotRoundShift leaves the low bits of a ballot to a random number that distinguishes the proposers.
+	ballotRoundShift = 44
+)
+
+var errPreempted = errors.New("another node is initializing the cluster")
+
+// initializer agrees on the init record by single-decree Paxos. A proposer's quorum is itself and every node that it
+// can reach by following join addresses, so two proposers whose join addresses lead to a common node choose one record.
+type initializer struct {
+	method *peer.Method
+	// acceptor is replaced, never modified.
+	acceptor      *Acceptor
+	highestBallot uint64
+}
+
+// ballot is one attempt of a proposer.
+type ballot struct {
+	number    uint64
+	settings  []byte
+	acceptors []topology.NodeID
+	addresses map[string]bool
+	// prior is the reply with the highest accepted ballot.
+	prior        *Acceptor
+	candidates   []*Member
+	pendingCount int
+	err          error
+	done         func(error)
+}
+
+// Init forms a cluster from the nodes that wait to join, with the default settings changed by the JSON object patch.
+// It succeeds without any change if the cluster is initialized already.
+func (s *Service) Init(patch []byte, done func(error)) {
+	settings, err := patchSettings(DefaultSettings(), patch)
+	s.config.Loop.Defer(func() {
+		if err != nil {
+			done(err)
+		} else {
+			s.attemptInit(settings, maxInitAttemptCount, done)
+		}
+	})
+}
+
+func (s *Service) attemptInit(settings []byte, attemptsLeft int, done func(error)) {
+	if s.layout.state.Version > 0 {
+		done(nil)
+		return
+	}
+	random := s.config.Loop.Rand()
+	round := max(s.initializer.highestBallot, s.initializer.acceptor.PromisedBallot)>>ballotRoundShift + 1
+	b := &ballot{number: round<<ballotRoundShift | random.Uint64N(1<<ballotRoundShift), settings: settings, addresses: make(map[string]bool)}
+	b.done = func(err error) {
+		switch {
+		case s.layout.state.Version > 0:
+			done(nil)
+		case errors.Is(err, errPreempted) && attemptsLeft > 1:
+			s.config.Loop.NewTimer(func() { s.attemptInit(settings, attemptsLeft-1, done) }).Reset(time.Duration(random.Int64N(int64(initBackoff))))
+		default:
+			done(err)
+		}
+	}
+	s.initializer.highestBallot = b.number
+	s.prepareAt(b, s.config.Self)
+}
+
+// prepareAt asks a node for a promise, and then the nodes at its join addresses.
+func (s *Service) prepareAt(b *ballot, node topology.Node) {
+	if slices.Contains(b.acceptors, node.ID) {
+		return
+	}
+	b.acceptors = append(b.acceptors, node.ID)
+	b.addresses[node.PeerAddress] = true
+	sent := s.config.Loop.Now()
+	s.callAcceptor(b, node.ID, nil, s.propose, func(reply *InitReply) {
+		s.recordJoinRoundTrip(node.Region, sent)
+		if reply.Acceptor.AcceptedBallot > b.prior.GetAcceptedBallot() {
+			b.prior = reply.Acceptor
+		}
+		b.candidates = append(b.candidates, reply.Candidates...)
+		for _, address := range reply.JoinAddresses {
+			s.prepareAtAddress(b, address)
+		}
+	})
+}
+
+func (s *Service) prepareAtAddress(b *ballot, address string) {
+	if b.addresses[address] {
+		return
+	}
+	b.addresses[address] = true
+	b.pendingCount++
+	s.config.Network.Discover(address, func(node topology.Node, _ uint64, err error) {
+		if err != nil {
+			err = fmt.Errorf("every join address must answer, but %s does not: %w", address, err)
+		} else {
+			s.prepareAt(b, node)
+		}
+		b.finishCall(err, s.propose)
+	})
+}
+
+// finishCall counts a finished call. After the last one it ends the ballot on an error, or starts the next phase.
+func (b *ballot) finishCall(err error, nextPhase func(*ballot)) {
+	b.err = cmp.Or(b.err, err)
+	if b.pendingCount--; b.pendingCount == 0 && b.err != nil {
+		b.done(b.err)
+	} else if b.pendingCount == 0 {
+		nextPhase(b)
+	}
+}
+
+func (s *Service) callAcceptor(b *ballot, node topology.NodeID, proposal *State, nextPhase func(*ballot), onAgreement func(*InitReply)) {
+	b.pendingCount++
+	request := peer.Marshal(&InitRequest{Ballot: b.number, Proposal: proposal})
+	s.initializer.method.Call(node, peer.ClassReplication, request, initCallTimeout, func(payload []byte, err error) {
+		var reply InitReply
+		if err == nil {
+			err = reply.UnmarshalVT(payload)
+		}
+		switch {
+		case err != nil:
+			err = fmt.Errorf("node %x at a join address: %w", node, err)
+		case reply.Committed != nil:
+			s.adopt(reply.Committed)
+			err = errPreempted
+		case reply.Acceptor.GetPromisedBallot() != b.number:
+			s.initializer.highestBallot = max(s.initializer.highestBallot, reply.Acceptor.GetPromisedBallot())
+			err = errPreempted
+		default:
+			onAgreement(&reply)
+		}
+		b.finishCall(err, nextPhase)
+	})
+}
+
+func (s *Service) propose(b *ballot) {
+	proposal := b.prior.GetAccepted()
+	if proposal == nil {
+		var err error
+		if proposal, err = s.buildInitRecord(b.candidates, b.settings); err != nil {
+			b.done(err)
+			return
+		}
+	}
+	for _, node := range b.acceptors {
+		s.callAcceptor(b, node, proposal, func(b *ballot) {
+			s.adopt(proposal)
+			b.done(errors.New("the agreed init record is corrupt"))
+		}, func(*InitReply) {})
+	}
+}
+
+func (s *Service) serveInit(message peer.Message, reply func([]byte)) {
+	var request InitRequest
+	if request.UnmarshalVT(message.Payload) != nil {
+		return
+	}
+	if s.layout.state.Version > 0 {
+		reply(peer.Marshal(&InitReply{Committed: s.layout.state}))
+		return
+	}
+	acceptor := s.initializer.acceptor
+	if request.Ballot >= acceptor.PromisedBallot {
+		acceptor = &Acceptor{PromisedBallot: request.Ballot, AcceptedBallot: acceptor.AcceptedBallot, Accepted: acceptor.Accepted}
+		if request.Proposal != nil {
+			acceptor.AcceptedBallot, acceptor.Accepted = request.Ballot, request.Proposal
+		}
+		s.initializer.acceptor = acceptor
+	}
+	s.storeMessage(acceptorKey, acceptor, func() {
+		reply(peer.Marshal(&InitReply{Acceptor: acceptor, JoinAddresses: s.config.JoinAddresses, Candidates: s.listCandidates()}))
+	})
+}
+
+// buildInitRecord puts the system shards in this node's region and the two nearest ones.
+func (s *Service) buildInitRecord(candidates []*Member, settings []byte) (*State, error) {
+	slices.SortStableFunc(candidates, func(a, b *Member) int {
+		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+	})
+	e := newEditor(s.layout)
+	for _, member := range slices.CompactFunc(candidates, func(a, b *Member) bool { return a.Id == b.Id }) {
+		if err := e.admitNode(member.toNode(), s.isAlive); err != nil {
+			return nil, err
+		}
+	}
+	e.next.InitialRegions = countRegionNodes(e.next.Members)
+	// Version 0 has no system shards to validate.
+	first, err := newLayout(&State{Members: e.next.Members, InitialRegions: e.next.InitialRegions}, nil)
+	if err != nil {
+		return nil, err
+	}
+	regions := slices.Clone(first.regionNames)
+	if len(regions) < shard.VoterCount {
+		return nil, fmt.Errorf("a cluster needs %d regions, but only nodes of %q have asked to join", shard.VoterCount, regions)
+	}
+	slices.SortStableFunc(regions, func(a, b string) int {
+		return cmp.Compare(cmp.Or(s.join.roundTrips[a], unknownRoundTrip), cmp.Or(s.join.roundTrips[b], unknownRoundTrip))
+	})
+	random := s.config.Loop.Rand()
+	e.next.ClusterId, e.next.Settings = random.Uint64()|1, settings
+	recordShardCount := catalog.MinRecordShardCount
+	for _, initial := range e.next.InitialRegions {
+		recordShardCount = max(recordShardCount, int(initial.NodeCount))
+	}
+	for index, name := range catalog.ListSystemShardNames(cmp.Or(s.config.RecordShardCount, recordShardCount)) {
+		voters := make([]topology.Node, shard.VoterCount)
+		for voter := range voters {
+			voters[voter] = first.regions[regions[(index+voter)%shard.VoterCount]].findOwner(topology.ComputeSlot(name)).toNode()
+		}
+		e.next.SystemShards = append(e.next.SystemShards, peer.Marshal(shard.NewConfig(shard.ID(random.Uint64()|1), name, voters)))
+	}
+	return e.next, nil
+}
+
+func countRegionNodes(members []*Member) (regions []*InitialRegion) {
+	for _, member := range members {
+		index := slices.IndexFunc(regions, func(region *InitialRegion) bool { return region.Name == member.Region })
+		if index < 0 {
+			index, regions = len(regions), append(regions, &InitialRegion{Name: member.Region})
+		}
+		regions[index].NodeCount++
+	}
+	return regions
+}

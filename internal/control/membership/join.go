@@ -1,0 +1,186 @@
+package membership
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/topology"
+)
+
+const (
+	// The time between attempts to join grows from tickInterval to maxJoinInterval.
+	maxJoinInterval = time.Second
+	joinTimeout     = 3 * time.Second
+	// joinIntervalPerCandidate lengthens that time before init, so that a join address gets at most 100 requests a second.
+	joinIntervalPerCandidate = 10 * time.Millisecond
+	// A node counts for the init record until it has missed maxMissedAttemptCount attempts.
+	maxMissedAttemptCount = 5
+	maxCandidateCount     = 8 * topology.MaxPositionCount
+	// rememberedAddressCount is how many stored members a node asks in one attempt, besides its join addresses.
+	rememberedAddressCount = 3
+)
+
+// join is the state of both sides: a node that asks to join, and a node that is asked before the cluster exists.
+type join struct {
+	method       *peer.Method
+	attemptCount int
+	nextAttempt  mono.Time
+	// askedAddresses holds the addresses with a request outstanding.
+	askedAddresses map[string]bool
+	// isAdmissionPending keeps several members from admitting this node at once, which would make them conflict.
+	isAdmissionPending bool
+	refusal            string
+	candidates         []*candidate
+	// roundTrips is the smallest round trip of a request to each region.
+	roundTrips map[string]time.Duration
+}
+
+type candidate struct {
+	member    *Member
+	expiresAt mono.Time
+}
+
+func (s *Service) initializeJoin() {
+	s.join = join{
+		method:         peer.NewMethod(s.config.Loop, s.config.Network, kindJoin, s.serveJoin),
+		askedAddresses: make(map[string]bool),
+		roundTrips:     make(map[string]time.Duration),
+	}
+}
+
+// CandidateCount returns the number of nodes, including this one, that wait here for the cluster to be initialized.
+func (s *Service) CandidateCount() int { return len(s.listCandidates()) }
+
+// tryJoin asks other nodes to admit this one, until the State lists it with its current name and addresses.
+func (s *Service) tryJoin() {
+	j, now := &s.join, s.config.Loop.Now()
+	if now < j.nextAttempt || s.self.isRetired() || s.self.toNode() == s.config.Self && !s.isCutOff() {
+		return
+	}
+	j.attemptCount++
+	j.nextAttempt = now.Add(min(time.Duration(j.attemptCount)*tickInterval/8, maxJoinInterval))
+	addresses := slices.Clone(s.config.JoinAddresses)
+	for count := 0; count < rememberedAddressCount && len(s.layout.nodes) > 0; count++ {
+		addresses = append(addresses, s.layout.nodes[s.config.Loop.Rand().IntN(len(s.layout.nodes))].PeerAddress)
+	}
+	for _, address := range addresses {
+		if !j.askedAddresses[address] && address != s.config.Self.PeerAddress {
+			j.askedAddresses[address] = true
+			s.askToJoin(address, func() { delete(j.askedAddresses, address) })
+		}
+	}
+}
+
+// isCutOff reports whether every neighbor is silent. They may all have been replaced while this node was down.
+func (s *Service) isCutOff() bool {
+	return !slices.ContainsFunc(s.gossip.neighbors, func(n *neighbor) bool { return s.config.Liveness.SilentFor(n.id) == 0 })
+}
+
+func (s *Service) askToJoin(address string, done func()) {
+	j := &s.join
+	s.config.Network.Discover(address, func(node topology.Node, clusterID uint64, err error) {
+		ownClusterID, isAdmission := s.layout.state.ClusterId, clusterID != 0
+		if err != nil || node.ID == s.config.Self.ID || ownClusterID != 0 && clusterID != ownClusterID || isAdmission && j.isAdmissionPending {
+			s.config.Logger.Debug("not joining through an address", "address", address, "cluster_id", clusterID, "error", err)
+			done()
+			return
+		}
+		j.isAdmissionPending = j.isAdmissionPending || isAdmission
+		request, sent := &JoinRequest{Node: newMember(s.config.Self), Version: s.layout.state.Version}, s.config.Loop.Now()
+		j.method.Call(node.ID, peer.ClassReplication, peer.Marshal(request), joinTimeout, func(payload []byte, err error) {
+			j.isAdmissionPending = j.isAdmissionPending && !isAdmission
+			done()
+			var reply JoinReply
+			if err == nil && reply.UnmarshalVT(payload) == nil {
+				s.recordJoinRoundTrip(node.Region, sent)
+				s.receiveJoinReply(&reply)
+			}
+		})
+	})
+}
+
+func (s *Service) recordJoinRoundTrip(region string, sent mono.Time) {
+	if known, ok := s.join.roundTrips[region]; !ok || s.config.Loop.Now().Sub(sent) < known {
+		s.join.roundTrips[region] = s.config.Loop.Now().Sub(sent)
+	}
+}
+
+func (s *Service) receiveJoinReply(reply *JoinReply) {
+	if reply.Refusal != "" && reply.Refusal != s.join.refusal {
+		s.config.Logger.Error("the cluster refuses this node", "cause", reply.Refusal)
+	}
+	s.join.refusal = reply.Refusal
+	s.join.nextAttempt = max(s.join.nextAttempt, s.config.Loop.Now().Add(time.Duration(reply.RetryAfterMs)*time.Millisecond))
+	s.adopt(reply.State)
+}
+
+func (s *Service) serveJoin(message peer.Message, reply func([]byte)) {
+	var request JoinRequest
+	if request.UnmarshalVT(message.Payload) != nil || request.Node.nodeID() != message.From {
+		return
+	}
+	answer := func(err error) {
+		if errors.Is(err, ErrInvalid) {
+			reply(peer.Marshal(&JoinReply{Refusal: err.Error()}))
+		} else {
+			reply(peer.Marshal(&JoinReply{State: s.layout.state.subtract(request.Version), RetryAfterMs: uint32(s.computeRetryDelay().Milliseconds())}))
+		}
+	}
+	node := request.Node.toNode()
+	known := s.layout.state.findMember(node.ID)
+	switch {
+	case known.isRetired() || known.toNode() == node:
+		answer(nil)
+	case s.layout.state.Version == 0:
+		answer(s.addCandidate(node))
+	default:
+		edit := func(e *editor) error { return e.admitNode(node, s.isAlive) }
+		// The trial keeps a node that is refused on every attempt from writing to the catalog each time.
+		if err := edit(newEditor(s.layout)); err != nil {
+			answer(err)
+		} else {
+			s.submitUpdate(edit, answer)
+		}
+	}
+}
+
+func (s *Service) isAlive(node topology.NodeID) bool {
+	member := s.layout.state.findMember(node)
+	return member == nil || member.isWorking() && !s.view.Load().suspects[node]
+}
+
+// computeRetryDelay returns how long a node that has asked this one to join should wait before its next attempt.
+func (s *Service) computeRetryDelay() time.Duration {
+	if s.layout.state.Version > 0 {
+		return 0
+	}
+	return time.Duration(len(s.join.candidates)) * joinIntervalPerCandidate
+}
+
+func (s *Service) addCandidate(node topology.Node) error {
+	if err := validateNode(node); err != nil {
+		return err
+	}
+	now := s.config.Loop.Now()
+	s.join.candidates = slices.DeleteFunc(s.join.candidates, func(c *candidate) bool {
+		return c.member.PeerAddress == node.PeerAddress || now >= c.expiresAt
+	})
+	if len(s.join.candidates) < maxCandidateCount {
+		lifetime := maxMissedAttemptCount * max(maxJoinInterval, s.computeRetryDelay())
+		s.join.candidates = append(s.join.candidates, &candidate{member: newMember(node), expiresAt: now.Add(lifetime)})
+	}
+	return nil
+}
+
+func (s *Service) listCandidates() []*Member {
+	members := []*Member{newMember(s.config.Self)}
+	for _, c := range s.join.candidates {
+		if s.config.Loop.Now() < c.expiresAt {
+			members = append(members, c.member)
+		}
+	}
+	return members
+}

@@ -1,0 +1,60 @@
+package membership
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+// maxSettingSeconds keeps every setting within the range of a time.Duration.
+const maxSettingSeconds = 365 * 24 * 3600
+
+var policies = []string{"predictive", "reactive", "static", "static-readers"}
+
+// DefaultSettings returns the settings of a new cluster.
+func DefaultSettings() topology.Settings {
+	return topology.Settings{Policy: "predictive", RetainedShare: 0.5, MaxConcurrentChanges: 256, RepairAfterSeconds: 300, RegionRepairAfterSeconds: 3600}
+}
+
+// patchSettings returns the JSON of settings after it has taken the fields that the JSON object patch contains.
+func patchSettings(settings topology.Settings, patch []byte) ([]byte, error) {
+	if len(bytes.TrimSpace(patch)) > 0 {
+		decoder := json.NewDecoder(bytes.NewReader(patch))
+		decoder.DisallowUnknownFields()
+		if err := decoder.Decode(&settings); err != nil {
+			return nil, fmt.Errorf("%w: settings: %w", ErrInvalid, err)
+		}
+	}
+	if !slices.Contains(policies, settings.Policy) {
+		return nil, fmt.Errorf("%w: policy is %q, but must be one of %q", ErrInvalid, settings.Policy, policies)
+	}
+	if settings.MaxCopies != 0 && settings.MaxCopies < shard.VoterCount {
+		return nil, fmt.Errorf("%w: max_copies is %v, but must be 0 for no limit, or at least %d", ErrInvalid, settings.MaxCopies, shard.VoterCount)
+	}
+	for _, field := range []struct {
+		name                    string
+		value, minimum, maximum float64
+	}{
+		{"link_mbit_s", settings.LinkMbitS, 0, 1e9},
+		{"retained_share", settings.RetainedShare, 0, 1e6},
+		{"max_copies", settings.MaxCopies, 0, 1e6},
+		{"max_concurrent_changes", float64(settings.MaxConcurrentChanges), 1, 1e6},
+		{"repair_after_seconds", settings.RepairAfterSeconds, 1, maxSettingSeconds},
+		{"region_repair_after_seconds", settings.RegionRepairAfterSeconds, 1, maxSettingSeconds},
+		{"scenario_clock.day_seconds", settings.ScenarioClock.DaySeconds, 0, maxSettingSeconds},
+	} {
+		if field.value < field.minimum || field.value > field.maximum {
+			return nil, fmt.Errorf("%w: %s is %v, but must be from %.0f to %.0f", ErrInvalid, field.name, field.value, field.minimum, field.maximum)
+		}
+	}
+	return json.Marshal(settings)
+}
+
+func convertSeconds(seconds float64) time.Duration {
+	return time.Duration(seconds * float64(time.Second))
+}

@@ -1,0 +1,136 @@
+package membership
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"sunkv/internal/control/catalog"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/topology"
+)
+
+const (
+	// updateTimeout is how long an update is retried while the catalog is unavailable.
+	updateTimeout = 10 * time.Second
+	// catalogTimeout limits one request to the catalog.
+	catalogTimeout = 2500 * time.Millisecond
+	// updateRetryDelay follows a request that failed.
+	updateRetryDelay = 200 * time.Millisecond
+	maxUpdateCount   = 4096
+	// stateRecordKey is the key of the State in the cluster shard.
+	stateRecordKey = "state"
+)
+
+// updates holds the edits that wait for the catalog. All of them go into one compare-and-set, and are made again on
+// top of the winning version if that fails, so an edit must be idempotent.
+type updates struct {
+	queue     []*update
+	isWriting bool
+}
+
+type update struct {
+	edit     func(*editor) error
+	deadline mono.Time
+	done     func(error)
+}
+
+// UpdateSettings sets the fields that the JSON object patch contains, and yields the resulting settings.
+func (s *Service) UpdateSettings(patch []byte, done func(topology.Settings, error)) {
+	if _, err := patchSettings(s.layout.settings, patch); err != nil {
+		s.config.Loop.Defer(func() { done(topology.Settings{}, err) })
+		return
+	}
+	s.submitUpdate(func(e *editor) error {
+		settings := DefaultSettings()
+		if err := json.Unmarshal(e.next.Settings, &settings); err != nil {
+			return err
+		}
+		encoded, err := patchSettings(settings, patch)
+		if err == nil {
+			e.next.Settings = encoded
+		}
+		return err
+	}, func(err error) { done(s.layout.settings, err) })
+}
+
+// RemoveNode makes the node with this name Draining. It leaves Nodes once it holds no replica, or once it is due for
+// repair. A node that is Lost leaves at once.
+func (s *Service) RemoveNode(name string, done func(error)) {
+	s.submitUpdate(func(e *editor) error { return e.removeNode(name) }, done)
+}
+
+func (s *Service) submitUpdate(edit func(*editor) error, done func(error)) {
+	switch u := &s.updates; {
+	case s.self == nil:
+		s.config.Loop.Defer(func() { done(errNotJoined) })
+	case len(u.queue) >= maxUpdateCount:
+		s.config.Loop.Defer(func() { done(fmt.Errorf("%d changes are already waiting for the catalog", len(u.queue))) })
+	default:
+		u.queue = append(u.queue, &update{edit: edit, deadline: s.config.Loop.Now().Add(updateTimeout), done: done})
+		if !u.isWriting {
+			u.isWriting = true
+			s.config.Loop.Defer(s.writeUpdates)
+		}
+	}
+}
+
+// writeUpdates writes even if every edit was refused: only that shows that the refusals rest on the latest version.
+func (s *Service) writeUpdates() {
+	batch := s.updates.queue
+	s.updates.queue = nil
+	if s.updates.isWriting = len(batch) > 0; !s.updates.isWriting {
+		return
+	}
+	e := newEditor(s.layout)
+	refusals := make([]error, len(batch))
+	for index, u := range batch {
+		refusals[index] = u.edit(e)
+	}
+	next, err := e.finish()
+	if err != nil {
+		s.retryUpdates(batch, err, updateRetryDelay)
+		return
+	}
+	record := &catalog.Record{Version: next.Version, Value: peer.Marshal(next)}
+	s.config.Store.Put(catalog.ClusterShardName, stateRecordKey, record, s.config.Loop.Now().Add(catalogTimeout), func(stored *catalog.Record, err error) {
+		if err = s.adoptRecord(stored, err); err != nil {
+			s.retryUpdates(batch, err, updateRetryDelay)
+		} else if !bytes.Equal(stored.Value, record.Value) {
+			s.retryUpdates(batch, errors.New("other nodes keep changing the cluster state"), 0)
+		} else {
+			for index, u := range batch {
+				u.done(refusals[index])
+			}
+			s.writeUpdates()
+		}
+	})
+}
+
+func (s *Service) retryUpdates(batch []*update, cause error, delay time.Duration) {
+	var remaining []*update
+	for _, u := range batch {
+		if s.config.Loop.Now() < u.deadline {
+			remaining = append(remaining, u)
+		} else {
+			u.done(fmt.Errorf("the change was not confirmed within %v, and may still take effect: %s", updateTimeout, cause.Error()))
+		}
+	}
+	s.updates.queue = append(remaining, s.updates.queue...)
+	s.config.Loop.NewTimer(s.writeUpdates).Reset(delay)
+}
+
+// adoptRecord takes the result of a request for the State.
+func (s *Service) adoptRecord(record *catalog.Record, err error) error {
+	state := &State{}
+	if err == nil && record.Version > s.layout.state.Version {
+		err = state.UnmarshalVT(record.Value)
+	}
+	if err == nil {
+		s.adopt(state)
+	}
+	return err
+}

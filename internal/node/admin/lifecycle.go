@@ -1,0 +1,181 @@
+package admin
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/control/backupfile"
+	"sunkv/internal/control/catalog"
+	"sunkv/internal/control/lifecycle"
+)
+
+// maxTransferCount bounds a node's concurrent backups, restores and recoveries, each of which buffers up to 8 MiB.
+const maxTransferCount = 64
+
+// requestRunner implements lifecycle.Runner for one request.
+type requestRunner struct {
+	Poster
+	ctx context.Context
+}
+
+func (r requestRunner) Wait(ready <-chan struct{}) error {
+	select {
+	case <-ready:
+		return nil
+	case <-r.ctx.Done():
+		return r.ctx.Err()
+	}
+}
+
+type lifecycleEndpoints struct {
+	server  *Server
+	service *lifecycle.Service
+	// transfers holds one element for each running transfer.
+	transfers chan struct{}
+}
+
+// AddLifecycleEndpoints adds the endpoints that list, create, restrict, drop, recover, back up and restore shards.
+func AddLifecycleEndpoints(server *Server, service *lifecycle.Service) {
+	e := lifecycleEndpoints{server: server, service: service, transfers: make(chan struct{}, maxTransferCount)}
+	e.handle("GET /v1/shards", listShards)
+	e.handle("GET /v1/shards/held", func(operator *lifecycle.Operator, _ *http.Request) (any, error) { return operator.ListHeldNames() })
+	e.handle("GET /v1/shard/copies", func(operator *lifecycle.Operator, request *http.Request) (any, error) {
+		return operator.ListCopies(request.URL.Query().Get("name"))
+	})
+	e.handle("GET /v1/shard/recovery", func(operator *lifecycle.Operator, request *http.Request) (any, error) {
+		return operator.PlanRecovery(request.URL.Query().Get("name"))
+	})
+	e.handle("POST /v1/shard/create", decodeBody(func(operator *lifecycle.Operator, body adminapi.Residency) (any, error) {
+		return nil, operator.Create(body)
+	}))
+	e.handle("POST /v1/shard/restrict", decodeBody(func(operator *lifecycle.Operator, body adminapi.Residency) (any, error) {
+		return nil, operator.Restrict(body)
+	}))
+	e.handle("POST /v1/shard/drop", decodeBody((*lifecycle.Operator).Drop))
+	e.handle("POST /v1/shard/recover", e.limitTransfers(decodeBody((*lifecycle.Operator).Recover)))
+	e.handle("POST /v1/restore", e.limitTransfers(restoreShard))
+	server.HandleHTTP("GET /v1/backup", http.HandlerFunc(e.streamBackup))
+}
+
+type operation func(*lifecycle.Operator, *http.Request) (any, error)
+
+func (e lifecycleEndpoints) run(run operation, request *http.Request) (any, error) {
+	reply, err := run(e.service.NewOperator(requestRunner{Poster: e.server.loop, ctx: request.Context()}), request)
+	return reply, convertLifecycleError(err)
+}
+
+func (e lifecycleEndpoints) handle(pattern string, run operation) {
+	e.server.Handle(pattern, func(request *http.Request) (any, error) { return e.run(run, request) })
+}
+
+func decodeBody[Body, Reply any](run func(*lifecycle.Operator, Body) (Reply, error)) operation {
+	return func(operator *lifecycle.Operator, request *http.Request) (any, error) {
+		var body Body
+		if err := DecodeJSON(request, &body); err != nil {
+			return nil, err
+		}
+		return run(operator, body)
+	}
+}
+
+func (e lifecycleEndpoints) limitTransfers(run operation) operation {
+	return func(operator *lifecycle.Operator, request *http.Request) (any, error) {
+		select {
+		case e.transfers <- struct{}{}:
+			defer func() { <-e.transfers }()
+			return run(operator, request)
+		default:
+			return nil, adminapi.Errorf(http.StatusServiceUnavailable, "this node runs its limit of %d backups and restores", maxTransferCount)
+		}
+	}
+}
+
+func convertLifecycleError(err error) error {
+	statusCode := http.StatusServiceUnavailable
+	switch _, hasStatus := errors.AsType[*adminapi.Error](err); {
+	case err == nil || hasStatus:
+		return err
+	case errors.Is(err, lifecycle.ErrInvalid), errors.Is(err, backupfile.ErrDamaged), errors.Is(err, backupfile.ErrAborted):
+		statusCode = http.StatusBadRequest
+	case errors.Is(err, lifecycle.ErrNotFound):
+		statusCode = http.StatusNotFound
+	case errors.Is(err, lifecycle.ErrConflict):
+		statusCode = http.StatusConflict
+	}
+	return adminapi.Errorf(statusCode, "%v", err)
+}
+
+func listShards(operator *lifecycle.Operator, request *http.Request) (any, error) {
+	var cursor catalog.Cursor
+	if text := request.URL.Query().Get("cursor"); text != "" {
+		if encoded, err := base64.RawURLEncoding.DecodeString(text); err != nil || json.Unmarshal(encoded, &cursor) != nil {
+			return nil, adminapi.Errorf(http.StatusBadRequest, "cursor is %.200q: expected the next_cursor of a page", text)
+		}
+	}
+	configs, next, err := operator.List(cursor)
+	if err != nil {
+		return nil, err
+	}
+	page := adminapi.ShardPage{Shards: []adminapi.ListedShard{}}
+	for _, config := range configs {
+		page.Shards = append(page.Shards, adminapi.ListedShard{Name: string(config.Name), ID: config.ShardID().FormatHex()})
+	}
+	if next == nil {
+		return page, nil
+	}
+	encoded, err := json.Marshal(next)
+	page.NextCursor = base64.RawURLEncoding.EncodeToString(encoded)
+	return page, err
+}
+
+// restoreShard restores the first shard of the backup in the body. The parameter regions, if present, replaces its
+// allowed regions.
+func restoreShard(operator *lifecycle.Operator, request *http.Request) (any, error) {
+	var regions []string
+	if query := request.URL.Query(); query.Has("regions") {
+		regions = append([]string{}, strings.FieldsFunc(query.Get("regions"), func(letter rune) bool { return letter == ',' })...)
+	}
+	reader := backupfile.NewReader(request.Body)
+	if err := reader.StartShard(); errors.Is(err, io.EOF) {
+		return nil, adminapi.Errorf(http.StatusBadRequest, "the backup holds no shard")
+	} else if err != nil {
+		return nil, err
+	}
+	return operator.Restore(reader, regions)
+}
+
+// streamBackup replies with a backup of one shard. A failure after the status line is reported within the stream.
+func (e lifecycleEndpoints) streamBackup(writer http.ResponseWriter, request *http.Request) {
+	_, err := e.run(e.limitTransfers(func(operator *lifecycle.Operator, request *http.Request) (any, error) {
+		open := operator.Backup
+		if request.URL.Query().Get("salvage") == "true" {
+			open = operator.Salvage
+		}
+		download, err := open(request.URL.Query().Get("name"))
+		if err == nil {
+			defer download.Close()
+			writer.Header().Set("Content-Type", "application/octet-stream")
+			writeBackup(writer, download)
+		}
+		return nil, err
+	}), request)
+	if err != nil {
+		e.server.WriteError(writer, request, err)
+	}
+}
+
+// writeBackup ignores a failure of output, which means that the client has disconnected.
+func writeBackup(output io.Writer, source backupfile.Source) {
+	stream := backupfile.NewWriter(output)
+	if err := stream.WriteShard(source); err != nil {
+		_ = stream.WriteFailure(err)
+	} else {
+		_ = stream.WriteTrailer()
+	}
+}

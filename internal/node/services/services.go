@@ -1,0 +1,291 @@
+// Package services wires the event loop services of one node. The real node and the simulator both run it.
+package services
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/control/catalog"
+	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/control/membership"
+	"sunkv/internal/kv"
+	"sunkv/internal/placement/controller"
+	"sunkv/internal/placement/demand"
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/redis/command"
+	"sunkv/internal/replication/liveness"
+	"sunkv/internal/replication/multiraft"
+	"sunkv/internal/replication/rollback"
+	"sunkv/internal/replication/staging"
+	"sunkv/internal/router"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+	"sunkv/internal/topology"
+)
+
+const readinessInterval = 50 * time.Millisecond
+
+// ErrRestart is the class of a Loop.Fail after which the caller starts the node again on the same engine, with a new
+// boot id. StartBoot then returns a new node id.
+var ErrRestart = rollback.ErrAbandoned
+
+// StartBoot durably records a boot and returns the node's id. Call it before creating the network and before New.
+func StartBoot(engine storage.Engine, boot topology.BootID, random *rand.Rand) (topology.NodeID, error) {
+	return rollback.StartBoot(engine, boot, random)
+}
+
+// Config holds a Services's environment and options.
+type Config struct {
+	Loop    eventloop.Loop
+	Network peer.Network
+	Engine  storage.Engine
+	// BootID was passed to StartBoot, which returned Self.ID.
+	BootID topology.BootID
+	Self   topology.Node
+	// JoinAddresses are peer addresses of other nodes. They may include this node's own.
+	JoinAddresses []string
+	// Machine is the state machine of clients' shards. The default is command.Machine.
+	Machine kv.StateMachine
+	// DisablePlanner leaves out demand and placement, for a simulator that requests the moves itself.
+	DisablePlanner bool
+	// DisablePacing is staging.Config.DisablePacing.
+	DisablePacing bool
+	// CatalogShardCount is membership.Config.RecordShardCount.
+	CatalogShardCount int
+	// MaxLogEntryCount and MaxLogBytes are those of multiraft.Config.
+	MaxLogEntryCount uint64
+	MaxLogBytes      int
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+}
+
+// Services is the services of one node. Its methods must be called on the event loop unless their comments say otherwise,
+// and a done callback runs there.
+type Services struct {
+	Executor   kv.Executor
+	Topology   topology.Topology
+	Liveness   *liveness.Monitor
+	Membership *membership.Service
+	Guard      *rollback.Detector
+	Catalog    *catalog.Catalog
+	Host       *multiraft.Host
+	Router     *router.Router
+	Staging    *staging.Service
+	Lifecycle  *lifecycle.Service
+	// CatalogMachine is the state machine of this node's replicas of system shards.
+	CatalogMachine catalog.Machine
+	// Demand and Placement are nil if Config.DisablePlanner is set.
+	Demand    *demand.Service
+	Placement *controller.Service
+
+	config         Config
+	store          *catalog.Store
+	unreadyCause   atomic.Pointer[string]
+	readinessTimer eventloop.Timer
+}
+
+// New loads and starts every service. Call it before the loop runs.
+func New(config Config) (*Services, error) {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.Machine == nil {
+		config.Machine = command.Machine{}
+	}
+	s := &Services{config: config, store: &catalog.Store{Loop: config.Loop}}
+	for _, create := range []func() error{s.createMembership, s.createHost, s.createDemand} {
+		if err := create(); err != nil {
+			return nil, err
+		}
+	}
+	s.createRouter()
+	s.createPlacement()
+	if err := s.createLifecycle(); err != nil {
+		return nil, err
+	}
+	s.Staging.Start(s.Host)
+	s.Membership.Start(s.Host)
+	s.Catalog.FinishCreations(config.Network, s.Host)
+	s.Catalog.StartAudits(config.Network, s.Host)
+	watchQueue(config.Loop, eventloop.QueueLog)
+	watchQueue(config.Loop, eventloop.QueueApply)
+	s.readinessTimer = config.Loop.NewTimer(s.updateReadiness)
+	s.updateReadiness()
+	return s, nil
+}
+
+func (s *Services) createMembership() (err error) {
+	config := s.config
+	s.Liveness = liveness.NewMonitor(liveness.Config{
+		Loop: config.Loop, Network: config.Network, Self: config.Self, BootID: config.BootID, Logger: config.Logger,
+		FindRegion: func(id topology.NodeID) string {
+			node, _ := s.Topology.Node(id)
+			return node.Region
+		},
+	})
+	s.Membership, err = membership.New(membership.Config{
+		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Liveness: s.Liveness, Store: s.store,
+		Self: config.Self, BootID: config.BootID, JoinAddresses: config.JoinAddresses, RecordShardCount: config.CatalogShardCount,
+		Abandon: func(cause error) { s.Guard.Abandon(cause) }, Logger: config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	s.Topology, s.Catalog = s.Membership, catalog.New(s.store, s.Membership)
+	s.Guard, err = rollback.New(rollback.Config{
+		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Liveness: s.Liveness, Cluster: s.Membership, Logger: config.Logger,
+	})
+	return err
+}
+
+func (s *Services) createHost() (err error) {
+	config := s.config
+	s.Staging, err = staging.New(staging.Config{
+		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Topology: s.Topology, Liveness: s.Liveness,
+		Logger: config.Logger, DisablePacing: config.DisablePacing,
+	})
+	if err == nil {
+		s.Host, err = multiraft.New(multiraft.Config{
+			ReadLinkMbitS: func() float64 { return s.Topology.Settings().LinkMbitS },
+			Loop:          config.Loop, Network: config.Network, Engine: config.Engine, Liveness: s.Liveness, Self: config.Self,
+			Copier: s.Staging, Guard: s.Guard, SelectMachine: s.selectMachine, Logger: config.Logger,
+			MaxLogEntryCount: config.MaxLogEntryCount, MaxLogBytes: config.MaxLogBytes,
+			CountRegionNodes: func() int { return len(topology.ListRegionNodes(s.Topology, config.Self.Region)) },
+			HasMissedFence:   func() bool { return s.Lifecycle.HasMissedFence() },
+		})
+	}
+	return err
+}
+
+func (s *Services) createDemand() (err error) {
+	if config := s.config; !config.DisablePlanner {
+		s.Demand, err = demand.New(demand.Config{
+			Loop: config.Loop, Network: config.Network, Engine: config.Engine, Topology: s.Topology, Clock: s.ScenarioClock(),
+			ResolveLeader: s.resolveLeader,
+		})
+	}
+	return err
+}
+
+func (s *Services) createRouter() {
+	config := router.Config{
+		Loop: s.config.Loop, Network: s.config.Network, Host: s.Host, Topology: s.Topology, Liveness: s.Liveness,
+		BootID: s.config.BootID, SelectMachine: s.selectMachine, DescribeWait: s.describeWait,
+	}
+	if s.Demand != nil {
+		config.Demand = s.Demand
+	}
+	s.Router = router.New(config)
+	s.Router.SetCatalog(s.Catalog)
+	s.Executor, s.store.Executor = s.Router, s.Router
+}
+
+func (s *Services) describeWait(config *shard.Config) string {
+	voters := append(config.ListVoterNodes(0), s.Host.ListVoterNodes(config.ShardID())...)
+	if wait := s.Guard.DescribeWait(voters); wait != "" {
+		return "node " + s.config.Self.Name + " " + wait
+	}
+	return ""
+}
+
+func (s *Services) createPlacement() {
+	if config := s.config; !config.DisablePlanner {
+		s.Placement = controller.New(controller.Config{
+			Loop: config.Loop, Network: config.Network, Topology: s.Topology, Clock: s.ScenarioClock(), Host: s.Host, Stager: s.Staging,
+			Demand: s.Demand, ListPeers: s.Liveness.Peers, ReadTopologyVersion: s.Membership.Version,
+			ResolveLeader: s.resolveLeader, Logger: config.Logger,
+		})
+	}
+}
+
+func (s *Services) createLifecycle() (err error) {
+	config := s.config
+	forgetDemand := func(string) {}
+	if s.Demand != nil {
+		forgetDemand = s.Demand.Forget
+	}
+	s.Lifecycle, err = lifecycle.New(lifecycle.Config{
+		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Topology: s.Topology, Liveness: s.Liveness, Guard: s.Guard,
+		Store: s.store, Catalog: s.Catalog, Host: s.Host, Router: s.Router, Staging: s.Staging, Machine: config.Machine,
+		ListPinnedRegions: controller.ListPinnedRegions, ForgetDemand: forgetDemand,
+	})
+	return err
+}
+
+// ScenarioClock returns the clock of forecast and placement. It is safe for concurrent use.
+func (s *Services) ScenarioClock() topology.Clock {
+	return topology.Clock{Topology: s.Topology, ClusterTime: s.Liveness.ClusterTime}
+}
+
+func (s *Services) resolveLeader(shardName string, done func(topology.NodeID, error)) {
+	s.Router.Resolve(shardName, true, func(location router.Location, err error) {
+		if errors.Is(err, router.ErrShardNotFound) {
+			err = demand.ErrNoShard
+		}
+		done(location.Leader, err)
+	})
+}
+
+func (s *Services) selectMachine(shardName string) kv.StateMachine {
+	if topology.IsSystemShard(shardName) {
+		return &s.CatalogMachine
+	}
+	return s.config.Machine
+}
+
+// Init is membership.Service.Init.
+func (s *Services) Init(settingsPatch []byte, done func(error)) {
+	s.Membership.Init(settingsPatch, done)
+}
+
+// UpdateSettings is membership.Service.UpdateSettings.
+func (s *Services) UpdateSettings(patch []byte, done func(topology.Settings, error)) {
+	s.Membership.UpdateSettings(patch, done)
+}
+
+// RemoveNode is membership.Service.RemoveNode.
+func (s *Services) RemoveNode(name string, done func(error)) { s.Membership.RemoveNode(name, done) }
+
+// IsReady reports whether the node has finished starting and can serve clients. It is safe for concurrent use.
+func (s *Services) IsReady() bool { return s.UnreadyCause() == "" }
+
+// UnreadyCause returns what the node waits for, or "" once it is ready. It is safe for concurrent use.
+func (s *Services) UnreadyCause() string { return *s.unreadyCause.Load() }
+
+func (s *Services) updateReadiness() {
+	cause := s.Membership.FindUnreadyCause()
+	if cause == "" && !s.Guard.HasStarted() {
+		cause = fmt.Sprintf("waiting for other regions to confirm that the data directory of node %q is current", s.config.Self.Name)
+	}
+	s.unreadyCause.Store(&cause)
+	if cause != "" {
+		s.readinessTimer.Reset(readinessInterval)
+	}
+}
+
+func (s *Services) isLost(node topology.NodeID) bool { return s.Topology.Health(node) == topology.Lost }
+
+// Stats returns the node's counters, with Moves only if includeMoves is set.
+func (s *Services) Stats(includeMoves bool) adminapi.Stats {
+	replicas, copies := s.Host.Stats(), s.Staging.Stats()
+	stats := adminapi.Stats{
+		Node: s.config.Self.Name, BootID: uint64(s.config.BootID),
+		StagedBytes: copies.StagedBytes, RetainedBytes: copies.RetainedBytes,
+		ReplicaBytes: replicas.ReplicaBytes, LeaderBytes: replicas.LeaderBytes,
+		ReplicaCount: replicas.ReplicaCount, LeaderCount: replicas.LeaderCount, ReadLeaseCount: replicas.ReadLeaseCount, JointCount: replicas.JointCount,
+		LeaderlessCount: replicas.LeaderlessCount, OverdueLeaderCount: replicas.OverdueLeaderCount, MaxLeaderlessMs: replicas.MaxLeaderless.Milliseconds(),
+		DegradedCount: s.Host.CountLedVoters(s.isLost), HandoffCount: replicas.HandoffCount,
+		ExpiredPromiseCount: s.Liveness.ExpiredPromiseCount(), ElectionCounts: s.Host.CountElections(),
+	}
+	stats.DiskCheckWait = s.Guard.DescribeWait(nil)
+	stats.MissingShardCount, stats.MissingShardName = s.Catalog.CountMissingShards()
+	if includeMoves && s.Placement != nil {
+		stats.Moves = s.Placement.ListMoves()
+	}
+	return stats
+}

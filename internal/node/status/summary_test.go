@@ -1,0 +1,49 @@
+package status
+
+import (
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/topology"
+)
+
+type twoRegionTopology struct{ topology.Topology }
+
+func (twoRegionTopology) Self() topology.Node                 { return topology.Node{Name: "a-1"} }
+func (twoRegionTopology) Settings() topology.Settings         { return topology.Settings{} }
+func (twoRegionTopology) Regions() []string                   { return []string{"a", "b"} }
+func (twoRegionTopology) RoundTrip(_, _ string) time.Duration { return 70 * time.Millisecond }
+
+func TestSummarize(t *testing.T) {
+	newNode := func(name, health string, report *adminapi.NodeReport) adminapi.NodeStatus {
+		return adminapi.NodeStatus{Node: topology.Node{Name: name, Region: name[:1]}, Health: health, Report: report}
+	}
+	bulkToB := map[string]adminapi.ClassRates{"b": {"bulk": 2}}
+	leaderless := adminapi.Stats{LeaderlessCount: 1, OverdueLeaderCount: 1}
+	status := summarize(twoRegionTopology{}, time.Time{}, []adminapi.NodeStatus{
+		newNode("a-1", "live", &adminapi.NodeReport{SentMbitS: bulkToB, Staging: adminapi.Backlog{ShardCount: 3, LateShardCount: 1, EstimatedSeconds: 9}}),
+		newNode("a-2", "live", &adminapi.NodeReport{SentMbitS: bulkToB, Staging: adminapi.Backlog{ShardCount: 4, EstimatedSeconds: 5}}),
+		newNode("b-1", "lost", nil),
+		newNode("b-2", "suspect", nil),
+		newNode("b-3", "live", &adminapi.NodeReport{NotReadyReason: "joining", Stats: leaderless}),
+		newNode("b-5", "live", &adminapi.NodeReport{Stats: adminapi.Stats{LeaderlessCount: 1}}),
+		newNode("b-4", "live", &adminapi.NodeReport{ClockOffsetSeconds: -60, Stats: leaderless}),
+		newNode("b-6", "live", &adminapi.NodeReport{Stats: adminapi.Stats{OverdueLeaderCount: 1, DiskCheckWait: "waits"}}),
+		newNode("b-7", "live", &adminapi.NodeReport{Stats: adminapi.Stats{MissingShardCount: 1}}),
+	})
+	var codes []string
+	for _, warning := range status.Warnings {
+		codes = append(codes, warning.Code)
+	}
+	actual := []any{status.IsHealthy, codes, status.Staging, status.Links[0].MbitS["bulk"], status.Links[1].MbitS["bulk"], status.Links[0].RoundTripMs}
+	expected := []any{
+		false, []string{"node_lost", "node_unreachable", "node_not_ready", "shards_leaderless", "clock_offset", "disk_check_waiting", "shards_missing", "staging_late"},
+		adminapi.Backlog{ShardCount: 7, LateShardCount: 1, EstimatedSeconds: 9}, 4.0, 0.0, 70.0,
+	}
+	if difference := cmp.Diff(expected, actual); difference != "" {
+		t.Error(difference)
+	}
+}

@@ -1,0 +1,133 @@
+package controller
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/placement/forecast"
+	"sunkv/internal/placement/planner"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+const (
+	findCopyTimeout = time.Second
+	// describedHourCount is the length of a forecast in a description.
+	describedHourCount = 24
+)
+
+// describeShard calls done once the regions without a member have said whether they retain a copy.
+func (s *Service) describeShard(current *reconcileState, done func(adminapi.Shard)) {
+	description := s.describePlacement(current)
+	pendingCount := 1
+	finish := func() {
+		if pendingCount--; pendingCount == 0 {
+			slices.Sort(description.RetainedRegions)
+			done(description)
+		}
+	}
+	request := binary.LittleEndian.AppendUint64(nil, uint64(current.led.id))
+	for _, region := range s.view.regions {
+		owner := s.config.Topology.SlotOwner(region, current.led.slot)
+		if owner == 0 || current.status.Config.FindNode(owner) != nil || s.config.Topology.Health(owner) != topology.Live {
+			continue
+		}
+		pendingCount++
+		s.findCopyMethod.Call(owner, peer.ClassReplication, request, findCopyTimeout, func(reply []byte, err error) {
+			if err == nil && len(reply) > 0 {
+				description.RetainedRegions = append(description.RetainedRegions, region)
+			}
+			finish()
+		})
+	}
+	finish()
+}
+
+// serveFindCopy replies with one byte if this node has a copy of the shard, and otherwise with none.
+func (s *Service) serveFindCopy(request peer.Message, reply func([]byte)) {
+	if len(request.Payload) == 8 {
+		if _, ok := s.config.Stager.FindCopy(shard.ID(binary.LittleEndian.Uint64(request.Payload))); ok {
+			reply([]byte{1})
+			return
+		}
+	}
+	reply(nil)
+}
+
+func (s *Service) describePlacement(current *reconcileState) adminapi.Shard {
+	input, plan, led := &current.input, &current.plan, current.led
+	description := adminapi.Shard{
+		Name: led.name, SizeBytes: current.status.UserBytes, LeaderRegion: s.self.Region, HomeRegion: led.state.HomeRegion,
+		ReaderRegions: []string{}, VoterRegions: []string{}, LearnerRegions: []string{}, RetainedRegions: []string{},
+		VoterNodes: []string{}, LostVoterNodes: []string{}, Forecast: describeForecasts(input),
+		Reason: planner.Explain(input, plan), HandoffCount: input.HandoffCount, VoterChangeCount: input.SwapCount,
+	}
+	s.describeConfig(current, &description)
+	for _, added := range current.replacements {
+		if outgoing := current.status.Config.FindNode(added.outgoing); outgoing != nil {
+			node, _ := s.config.Topology.Node(added.node)
+			description.Reason += fmt.Sprintf("; the voter in %s is being rebuilt on node %s", outgoing.Region, node.Name)
+		}
+	}
+	if pin := led.state.Pin; pin != nil {
+		description.Pin = &adminapi.Pin{Name: led.name, Leader: pin.LeaderRegion, Readers: pin.ReaderRegions}
+	}
+	move := plan.NextMove
+	if plan.Leader != input.Leader || plan.Readers != input.Readers {
+		move = planner.Move{At: input.Now, Leader: plan.Leader, Readers: plan.Readers}
+	}
+	if !move.At.IsZero() {
+		description.NextMove = &adminapi.Move{
+			At: move.At.UTC().Truncate(time.Minute), LeaderRegion: s.view.regions[move.Leader], ReaderRegions: input.ListNames(move.Readers),
+		}
+	}
+	description.IsSettled = !current.status.IsChanging && plan.Leader == input.Leader && len(current.replacements) == 0 &&
+		len(description.LearnerRegions) == 0 && slices.Equal(description.ReaderRegions, input.ListNames(plan.Readers))
+	return description
+}
+
+func (s *Service) describeConfig(current *reconcileState, description *adminapi.Shard) {
+	config := current.status.Config
+	description.ID, description.IsLoading = config.ShardID().FormatHex(), config.Phase() == shard.Phase_PHASE_LOADING
+	description.AllowedRegions = append([]string{}, config.GetSettings().GetAllowedRegions()...)
+	for _, member := range config.Members {
+		if !member.IsVoter() {
+			description.LearnerRegions = append(description.LearnerRegions, member.Region)
+			continue
+		}
+		node, _ := s.config.Topology.Node(member.Node())
+		description.VoterRegions, description.VoterNodes = append(description.VoterRegions, member.Region), append(description.VoterNodes, node.Name)
+		if s.config.Topology.Health(member.Node()) == topology.Lost {
+			description.LostVoterNodes = append(description.LostVoterNodes, node.Name)
+		}
+		if member.Node() != s.self.ID && config.IsReader(member.Node()) && s.config.Host.Progress(current.led.id, member.Node()).HasGrant {
+			description.ReaderRegions = append(description.ReaderRegions, member.Region)
+		}
+	}
+	for _, names := range [][]string{description.ReaderRegions, description.VoterRegions, description.LearnerRegions, description.VoterNodes} {
+		slices.Sort(names)
+	}
+}
+
+func describeForecasts(input *planner.Input) []adminapi.RegionForecast {
+	forecasts := []adminapi.RegionForecast{}
+	for _, region := range input.Regions {
+		described := adminapi.RegionForecast{Region: region.Name, Start: input.Now.UTC().Truncate(forecast.Step)}
+		if input.Now.Sub(region.Live.LastRequest) < planner.SessionGap {
+			described.LastRequest = region.Live.LastRequest.UTC().Truncate(time.Second)
+			described.LiveReadsPerHour, described.LiveWritesPerHour = region.Live.ReadsPerHour, region.Live.WritesPerHour
+		} else if region.Prediction == nil {
+			continue
+		}
+		for hour := 0; hour < describedHourCount && region.Prediction != nil; hour++ {
+			point := region.Prediction.At(described.Start.Add(time.Duration(hour)*time.Hour + time.Hour/2))
+			described.Presence, described.ReadsPerHour = append(described.Presence, point.Presence), append(described.ReadsPerHour, point.ReadsPerHour)
+		}
+		forecasts = append(forecasts, described)
+	}
+	return forecasts
+}

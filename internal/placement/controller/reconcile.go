@@ -1,0 +1,159 @@
+package controller
+
+import (
+	"errors"
+	"time"
+
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+const (
+	// busyRetryDelay follows a step that the Host refused for now.
+	busyRetryDelay = 100 * time.Millisecond
+	// pendingCheckInterval bounds the time between checks of a shard that has not reached its plan.
+	pendingCheckInterval = 2 * time.Second
+	// A step that failed is repeated after a delay that doubles from minRepeatDelay to maxRepeatDelay.
+	minRepeatDelay = 500 * time.Millisecond
+	maxRepeatDelay = 30 * time.Second
+
+	// Steps with slack start only while fewer than maxSlackChangeCount changes run, which spreads a wave over the time
+	// that it has.
+	maxSlackChangeCount = 32
+)
+
+// changeLimiter bounds a node's concurrent changes.
+type changeLimiter struct {
+	// maxChangeCount follows cluster.Settings.MaxConcurrentChanges.
+	changeCount, maxChangeCount int
+	// urgent and withSlack hold the waiting shards in order of arrival.
+	urgent, withSlack []*ledShard
+}
+
+// reconcile plans a shard, starts its next step if it has one, and schedules its next check.
+func (s *Service) reconcile(id shard.ID) {
+	led := s.shards[id]
+	status, ok := s.config.Host.Status(id)
+	if led == nil || !ok || !status.IsLeader || status.Term != led.term {
+		return
+	}
+	s.updateSubscription(led)
+	if status.IsChanging || status.Config.IsJoint() {
+		s.schedule.Add(id, pendingCheckInterval)
+		return
+	}
+	s.finishStep(led, status.Config)
+	current := s.planShard(led, status)
+	if current == nil {
+		return
+	}
+	led.ignoresLocalDemand = current.plan.IgnoresLeaderDemand && len(current.replacements) == 0
+	s.updateStages(current)
+	s.purgeForbiddenCopies(current)
+	if !current.plan.WakeAt.IsZero() {
+		s.schedule.Add(id, s.computeRealDelay(current.plan.WakeAt))
+	}
+	if next := s.chooseStep(current); next.kind != stepNone {
+		s.tryStep(current, next)
+	} else if len(led.learnerSince) > 0 || current.plan.Leader != current.input.Leader {
+		s.schedule.Add(id, pendingCheckInterval)
+	} else {
+		led.lastStep, led.repeatCount = step{}, 0
+	}
+}
+
+// finishStep accounts for the end of the shard's last change.
+func (s *Service) finishStep(led *ledShard, config *shard.Config) {
+	if led.isChanging && led.lastStep.kind == stepSwap && config.FindNode(led.lastStep.node).IsVoter() {
+		s.findMoves(led).VoterChangeCount++
+	}
+	if led.isChanging {
+		led.notBefore = s.config.Loop.Now().Add(min(minRepeatDelay<<min(led.repeatCount, 8), maxRepeatDelay))
+	}
+	s.releaseLimit(led)
+	var learnerSince map[topology.NodeID]mono.Time
+	for _, member := range config.Members {
+		if member.IsVoter() {
+			continue
+		}
+		if learnerSince == nil {
+			learnerSince = make(map[topology.NodeID]mono.Time)
+		}
+		if learnerSince[member.Node()] = led.learnerSince[member.Node()]; learnerSince[member.Node()] == 0 {
+			learnerSince[member.Node()] = s.config.Loop.Now()
+		}
+	}
+	led.learnerSince = learnerSince
+}
+
+func (s *Service) tryStep(current *reconcileState, next step) {
+	led := current.led
+	isRepeat := next == led.lastStep
+	if remaining := led.notBefore.Sub(s.config.Loop.Now()); isRepeat && remaining > 0 {
+		s.schedule.Add(led.id, remaining)
+		return
+	}
+	if !s.admitChange(led, next.hasSlack) {
+		return
+	}
+	if err := s.startStep(current, next); err != nil {
+		delay := busyRetryDelay
+		if !errors.Is(err, shard.ErrBusy) {
+			s.config.Logger.Warn("placement step was refused", "shard", led.name, "step", next.kind, "error", err)
+			delay = maxRepeatDelay
+		}
+		s.schedule.Add(led.id, delay)
+		return
+	}
+	if led.lastStep, led.isChanging = next, true; isRepeat {
+		led.repeatCount++
+	} else {
+		led.repeatCount = 0
+	}
+	s.limiter.changeCount++
+	s.schedule.Add(led.id, pendingCheckInterval)
+}
+
+// admitChange reports whether the node has room for another change. If not, the shard is checked again once it has.
+func (s *Service) admitChange(led *ledShard, hasSlack bool) bool {
+	limit, queue := s.limiter.maxChangeCount, &s.limiter.urgent
+	if hasSlack {
+		limit, queue = min(limit, maxSlackChangeCount), &s.limiter.withSlack
+	}
+	if s.limiter.changeCount < limit {
+		return true
+	}
+	if !led.isWaiting {
+		led.isWaiting = true
+		*queue = append(*queue, led)
+	}
+	// The step may have become urgent by then.
+	s.schedule.Add(led.id, urgentSlack/2)
+	return false
+}
+
+func (s *Service) releaseLimit(led *ledShard) {
+	if led.isChanging {
+		led.isChanging = false
+		s.limiter.changeCount--
+		s.resumeWaitingShards(1)
+	}
+}
+
+// resumeWaitingShards checks up to count waiting shards for which there is room.
+func (s *Service) resumeWaitingShards(count int) {
+	limiter := &s.limiter
+	for resumedCount := range count {
+		queue, limit := &limiter.urgent, limiter.maxChangeCount
+		if len(limiter.urgent) == 0 {
+			queue, limit = &limiter.withSlack, min(limit, maxSlackChangeCount)
+		}
+		if len(*queue) == 0 || limiter.changeCount+resumedCount >= limit {
+			return
+		}
+		led := (*queue)[0]
+		*queue, led.isWaiting = (*queue)[1:], false
+		s.schedule.Add(led.id, 0)
+	}
+}

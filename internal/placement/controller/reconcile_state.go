@@ -1,0 +1,200 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"sunkv/internal/placement/planner"
+	"sunkv/internal/replication/staging"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+// regionMembers is a shard's presence in one region.
+type regionMembers struct {
+	voter *shard.Member
+	// target is the node on which the region's voter belongs, or 0 if there is none.
+	target topology.NodeID
+	// isTargetLive reports that target can receive a replica now.
+	isTargetLive bool
+}
+
+// replacement is a voter to add.
+type replacement struct {
+	node topology.NodeID
+	// outgoing is the voter of the same region that it replaces. If it is 0, the plan's removals apply.
+	outgoing      topology.NodeID
+	priority      staging.Priority
+	deadline      time.Time
+	expectedReads float64
+	// isStandby and isPinned are those of staging.Request.
+	isStandby, isPinned bool
+}
+
+// reconcileState is a shard's current placement together with its plan.
+type reconcileState struct {
+	led    *ledShard
+	status shard.Status
+	// regions is indexed like clusterView.regions.
+	regions      []regionMembers
+	input        planner.Input
+	plan         planner.Plan
+	replacements []replacement
+}
+
+// planShard returns nil while a voter's region is not in the topology. The configuration must not be joint.
+func (s *Service) planShard(led *ledShard, status shard.Status) *reconcileState {
+	now, tuning := s.config.Clock.Now(), planner.DefaultTuning(s.view.policy)
+	s.recordMoves(led, status.Config, now)
+	current := &reconcileState{led: led, status: status, regions: make([]regionMembers, len(s.view.regions))}
+	current.input = planner.Input{
+		Now: now, Speed: s.config.Clock.Speed(), Policy: s.view.policy, RoundTripMs: s.view.roundTripMs,
+		Leader: s.view.findRegion(s.self.Region), Home: s.view.findRegion(led.state.HomeRegion),
+		Copies: s.view.findRegions(led.state.CopyRegions), CopyBudget: s.findCopyBudget(led.state, now), SizeBytes: status.UserBytes,
+		HandoffCount: len(led.state.HandoffMinutes), SwapCount: len(led.state.SwapMinutes),
+		IsHeld: led.isSystem() || led.subscription != nil && !s.config.Demand.IsComplete(led.subscription),
+	}
+	if current.input.Leader == planner.NoRegion {
+		return nil
+	}
+	if minutes := led.state.HandoffMinutes; len(minutes) > 0 {
+		current.input.LastHandoff = time.Unix(int64(minutes[len(minutes)-1])*60, 0)
+	}
+	if pin := led.state.Pin; pin != nil {
+		current.input.Pin = &planner.Pin{Leader: s.view.findRegion(pin.LeaderRegion), Readers: s.view.findRegions(pin.ReaderRegions)}
+	}
+	s.describeMembers(current)
+	s.describeRegions(current)
+	if tuning.KeepsRecentHolders {
+		s.describeRecentHolders(current)
+	}
+	s.planner.SetTuning(tuning)
+	current.plan = s.planner.ComputePlan(&current.input)
+	s.listReplacements(current)
+	return current
+}
+
+// describeMembers fills in the voters, readers and learners. A voter in a region that has left the cluster is omitted,
+// so that the plan adds another.
+func (s *Service) describeMembers(current *reconcileState) {
+	config, input := current.status.Config, &current.input
+	for _, member := range config.Members {
+		region := s.view.findRegion(member.Region)
+		switch {
+		case region == planner.NoRegion:
+		case !member.IsVoter():
+			input.Copies = input.Copies.With(region)
+		default:
+			current.regions[region].voter, input.Voters = member, input.Voters.With(region)
+			if config.IsReader(member.Node()) && region != input.Leader {
+				input.Readers = input.Readers.With(region)
+			}
+		}
+	}
+}
+
+// describeRecentHolders adds the current lease holders to the shard's state, and fills in those of the last day.
+func (s *Service) describeRecentHolders(current *reconcileState) {
+	state, input := current.led.state, &current.input
+	holders, minute := input.Readers.With(input.Leader), uint32(input.Now.Unix()/60)
+	state.RecentHolders = slices.DeleteFunc(state.RecentHolders, func(holder *RecentHolder) bool {
+		return holders.Has(s.view.findRegion(holder.Region)) || isOutsideWindow(holder.Minute, minute, planner.MoveWindow)
+	})
+	for region := range holders.All() {
+		state.RecentHolders = append(state.RecentHolders, &RecentHolder{Region: s.view.regions[region], Minute: minute})
+	}
+	for _, holder := range state.RecentHolders {
+		input.RecentHolders = input.RecentHolders.With(s.view.findRegion(holder.Region))
+	}
+}
+
+func (s *Service) describeRegions(current *reconcileState) {
+	config, input := current.status.Config, &current.input
+	input.Regions = make([]planner.Region, len(s.view.regions))
+	for region, name := range s.view.regions {
+		input.Regions[region] = current.led.subscription.FindRegion(name)
+		members, regionHealth := &current.regions[region], s.view.regionHealth[region]
+		if !config.AllowsRegion(name) || regionHealth == topology.Lost {
+			continue
+		}
+		if members.target = s.findTarget(name, current.led.slot, members.voter); members.target == 0 {
+			continue
+		}
+		input.Eligible = input.Eligible.With(region)
+		members.isTargetLive = regionHealth == topology.Live && s.readHealth(members.target) == topology.Live
+		isAvailable := members.isTargetLive
+		if voter := members.voter.Node(); voter != 0 {
+			// A voter gives up its lease once the learner that replaces it exists.
+			isLeaving := voter != members.target && config.FindNode(members.target) != nil
+			isAvailable = regionHealth == topology.Live && s.readHealth(voter) == topology.Live && !isLeaving
+		}
+		if isAvailable {
+			input.Available = input.Available.With(region)
+		}
+	}
+}
+
+// listReplacements lists the voters to add: first those that replace a voter of their own region, then the plan's.
+func (s *Service) listReplacements(current *reconcileState) {
+	var hasFailedVoter bool
+	for region := range current.input.Voters.All() {
+		health := s.readHealth(current.regions[region].voter.Node())
+		hasFailedVoter = hasFailedVoter || health == topology.Suspect || health == topology.Lost
+	}
+	for region := range (current.plan.Voters & current.input.Voters).All() {
+		members := current.regions[region]
+		voter := members.voter.Node()
+		if voter == members.target || !members.isTargetLive {
+			continue
+		}
+		added := replacement{node: members.target, outgoing: voter, priority: staging.PriorityRegionRepair, deadline: current.input.Now}
+		if s.config.Topology.Health(voter) == topology.Lost {
+			added.priority = staging.PriorityRepair
+		} else if hasFailedVoter {
+			continue
+		}
+		added.expectedReads = s.estimateVoterValue(current, region)
+		current.replacements = append(current.replacements, added)
+	}
+	for _, addition := range current.plan.Additions {
+		current.replacements = append(current.replacements, s.convertRequirement(current, addition))
+	}
+}
+
+// estimateVoterValue orders repairs and quorum partners: first the shards whose users are in the region of the new voter, because their
+// reads cross a link until then, and otherwise the busiest.
+func (s *Service) estimateVoterValue(current *reconcileState, target int) (reads float64) {
+	const otherRegionWeight = 0.02
+	for region, name := range s.view.regions {
+		weight := otherRegionWeight
+		if region == target {
+			weight = 1
+		}
+		reads += weight * current.led.subscription.EstimateReads(name, current.input.Now)
+	}
+	return reads
+}
+
+func (s *Service) convertRequirement(current *reconcileState, required planner.Requirement) replacement {
+	added := replacement{
+		node: current.regions[required.Region].target, priority: staging.PriorityForecast,
+		deadline: required.Deadline, expectedReads: required.ExpectedReads, isPinned: current.input.Pin != nil,
+	}
+	switch required.Urgency {
+	case planner.UrgencyPresent:
+		added.priority = staging.PriorityDemand
+	case planner.UrgencyRepair:
+		added.priority, added.expectedReads = staging.PriorityRegionRepair, s.estimateVoterValue(current, required.Region)
+		for region := range current.input.Voters.All() {
+			if s.view.regionHealth[region] != topology.Lost && s.config.Topology.Health(current.regions[region].voter.Node()) == topology.Lost {
+				added.priority = staging.PriorityRepair
+			}
+		}
+	case planner.UrgencyForecast:
+		if added.expectedReads == 0 {
+			// A quorum partner saves write latency, in proportion to the shard's demand.
+			added.expectedReads = s.estimateVoterValue(current, required.Region)
+		}
+	}
+	return added
+}

@@ -1,0 +1,232 @@
+// Package controller moves the shards that a node leads toward their plans, one safe step at a time.
+//
+// Each step is derived from the shard's replicated configuration and from the current plan alone, so any new leader
+// finishes or undoes what its predecessor began. The Host checks every step, so a wrong plan costs only speed.
+package controller
+
+import (
+	"cmp"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/placement/demand"
+	"sunkv/internal/placement/planner"
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/staging"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+// Package demand uses the kinds below peer.KindBasePlacement+8.
+const (
+	kindStage = peer.KindBasePlacement + 8 + iota
+	kindReady
+	kindCommand
+	kindFindCopy
+	kindDrain
+)
+
+// Stager is the part of staging.Service that placement uses.
+type Stager interface {
+	Stage(staging.Request) (staging.Progress, error)
+	OnReady(func(shard.ID))
+	OnRefusal(func(shard.ID))
+	CancelStage(shard.ID)
+	DeleteCopy(shard.ID)
+	FindCopy(shard.ID) (staging.Copy, bool)
+	SetUsefulness(func(staging.Copy) float64)
+}
+
+// Config holds a Service's dependencies.
+type Config struct {
+	Loop     eventloop.Loop
+	Network  peer.Network
+	Topology topology.Topology
+	Clock    topology.Clock
+	Host     shard.Host
+	Stager   Stager
+	Demand   *demand.Service
+	// ReadTopologyVersion returns a number that changes whenever the slot map does.
+	ReadTopologyVersion func() uint64
+	// ListPeers returns the nodes that share a shard with this one.
+	ListPeers     func() []topology.NodeID
+	ResolveLeader demand.LeaderResolver
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+}
+
+// ledShard is a shard that this node leads.
+type ledShard struct {
+	id   shard.ID
+	name string
+	slot uint16
+	term uint64
+	// subscription is nil for a system shard, and while the policy ignores demand.
+	subscription *demand.Subscription
+	// ignoresLocalDemand reports that neither the last plan nor the order of a repair depends on this region's demand.
+	ignoresLocalDemand bool
+	// state is the stored State of settingsVersion, plus the moves and copies that have not been stored yet.
+	state           *State
+	settingsVersion uint64
+	stages          []*stage
+	// learnerSince is when each current learner was first seen.
+	learnerSince map[topology.NodeID]mono.Time
+	// purgedRegions lists the forbidden regions that were told to delete their copy.
+	purgedRegions []string
+
+	// lastStep is the last step that the Host accepted, and repeatCount how often it was started again in a row.
+	lastStep    step
+	repeatCount int
+	// notBefore delays the repetition of a step that failed.
+	notBefore mono.Time
+	// isChanging reports that the shard counts against the node's limit, and isWaiting that it waits for it.
+	isChanging, isWaiting bool
+}
+
+func (l *ledShard) isSystem() bool { return topology.IsSystemShard(l.name) }
+
+// Service is a node's planner and reconciler. Its methods must be called on the event loop.
+type Service struct {
+	config  Config
+	self    topology.Node
+	planner *planner.Planner
+	view    clusterView
+
+	shards   map[shard.ID]*ledShard
+	schedule *eventloop.KeyedTimer[shard.ID]
+	limiter  changeLimiter
+	moves    map[string]*adminapi.ShardMoves
+	handoffs handoffLog
+
+	stageRequests *peer.Outbox[*stage]
+	readyNotices  *peer.Outbox[stageOutcome]
+	// stageRequesters holds the leader that waits for each copy that is being staged to this node.
+	stageRequesters     map[shard.ID]stageRequester
+	requestersExpiredAt mono.Time
+	copyValues          map[shard.ID]copyValue
+
+	commandMethod, findCopyMethod *peer.Method
+	drain                         drainState
+}
+
+// New returns a Service, which starts to work when the loop runs.
+func New(config Config) *Service {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	s := &Service{
+		config: config, self: config.Topology.Self(), planner: planner.New(planner.DefaultTuning(planner.Predictive)),
+		shards: make(map[shard.ID]*ledShard), moves: make(map[string]*adminapi.ShardMoves),
+		stageRequesters: make(map[shard.ID]stageRequester), copyValues: make(map[shard.ID]copyValue),
+	}
+	loop, network := config.Loop, config.Network
+	s.schedule = eventloop.NewKeyedTimer(loop, s.reconcile)
+	s.stageRequests = peer.NewOutbox(peer.OutboxConfig[*stage]{
+		Loop: loop, Network: network, Kind: kindStage, Encode: s.encodeStageRequests, Serve: s.serveStageRequests,
+		OnReply: func(from topology.NodeID, _ []*stage, reply []byte) { s.serveReadyNotices(from, reply) },
+	})
+	s.readyNotices = peer.NewOutbox(peer.OutboxConfig[stageOutcome]{
+		Loop: loop, Network: network, Kind: kindReady, Encode: s.encodeReadyNotices, Serve: s.serveReadyNotices,
+	})
+	s.commandMethod = peer.NewMethod(loop, network, kindCommand, s.serveCommand)
+	s.findCopyMethod = peer.NewMethod(loop, network, kindFindCopy, s.serveFindCopy)
+	network.Handle(kindDrain, s.receiveDrainNotice)
+	config.Stager.OnReady(func(id shard.ID) { s.announceOutcome(stageOutcome{id: id}) })
+	config.Stager.OnRefusal(func(id shard.ID) { s.announceOutcome(stageOutcome{id: id, isRefused: true}) })
+	config.Stager.SetUsefulness(s.computeUsefulness)
+	config.Host.Observe(s)
+	s.view.timer = loop.NewTimer(s.pollCluster)
+	s.view.timer.Reset(0)
+	return s
+}
+
+// OnShardChange implements shard.Observer.
+func (s *Service) OnShardChange(id shard.ID) {
+	status, ok := s.config.Host.Status(id)
+	led := s.shards[id]
+	if led != nil && (!ok || !status.IsLeader || status.Term != led.term) {
+		if led.lastStep.kind == stepTransfer && ok && status.Leader == 0 {
+			// Whether the handoff succeeded is known once there is a leader again.
+			s.releaseLimit(led)
+			s.config.Demand.Unsubscribe(led.subscription)
+			return
+		}
+		s.forgetShard(led, status.Leader)
+		led = nil
+	}
+	if !ok || !status.IsLeader {
+		return
+	}
+	if led == nil {
+		name := string(status.Config.Name)
+		led = &ledShard{id: id, name: name, slot: topology.ComputeSlot(name), term: status.Term}
+		s.shards[id] = led
+	}
+	s.schedule.Add(id, 0)
+}
+
+func (s *Service) forgetShard(led *ledShard, successor topology.NodeID) {
+	if led.lastStep.kind == stepTransfer && successor == led.lastStep.node {
+		s.findMoves(led).HandoffCount++
+		s.logHandoff(led, successor)
+	}
+	s.releaseLimit(led)
+	s.config.Demand.Unsubscribe(led.subscription)
+	for _, request := range led.stages {
+		s.cancelStage(request)
+	}
+	s.schedule.Remove(led.id)
+	delete(s.shards, led.id)
+}
+
+// updateSubscription subscribes to the shard's demand if the policy uses any.
+func (s *Service) updateSubscription(led *ledShard) {
+	policy := s.view.policy
+	if isNeeded := !led.isSystem() && (policy.UsesForecast() || policy.UsesLiveDemand()); !isNeeded {
+		s.config.Demand.Unsubscribe(led.subscription)
+		led.subscription = nil
+	} else if led.subscription == nil {
+		led.subscription = s.config.Demand.Subscribe(led.name, func(isLocalReport bool) {
+			if !isLocalReport || !led.ignoresLocalDemand {
+				s.schedule.Add(led.id, 0)
+			}
+		})
+	}
+}
+
+// replanAll plans every shard again. With resubscribe, it also fetches their demand again.
+func (s *Service) replanAll(resubscribe bool) {
+	for _, id := range slices.Sorted(maps.Keys(s.shards)) {
+		if led := s.shards[id]; resubscribe {
+			s.config.Demand.Unsubscribe(led.subscription)
+			led.subscription = nil
+		}
+		s.schedule.Add(id, 0)
+	}
+}
+
+func (s *Service) findMoves(led *ledShard) *adminapi.ShardMoves {
+	if led.isSystem() {
+		return &adminapi.ShardMoves{}
+	}
+	if s.moves[led.name] == nil {
+		s.moves[led.name] = &adminapi.ShardMoves{Shard: led.name}
+	}
+	return s.moves[led.name]
+}
+
+// ListMoves returns the handoffs and voter swaps that this node has completed since it started, sorted by shard.
+func (s *Service) ListMoves() []adminapi.ShardMoves {
+	moves := make([]adminapi.ShardMoves, 0, len(s.moves))
+	for _, name := range slices.Sorted(maps.Keys(s.moves)) {
+		moves = append(moves, *s.moves[name])
+	}
+	return moves
+}
+
+func (s *Service) computeRealDelay(instant time.Time) time.Duration {
+	return s.config.Clock.ComputeRealDelay(instant)
+}

@@ -1,0 +1,140 @@
+package demand
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/topology"
+)
+
+const (
+	// maxResolveCount bounds the concurrent calls of ResolveLeader.
+	maxResolveCount = 64
+	// rejectionDelay gives a new leader time to subscribe before it is searched for.
+	rejectionDelay = time.Second
+	// failoverDelay does the same for the successor of a leader that has failed.
+	failoverDelay = 5 * time.Second
+)
+
+// report sends changes, and whatever is still unsent, to the shard's leader.
+func (s *Service) report(r *record, changes Changes) {
+	r.unsent = Changes{HasLive: r.unsent.HasLive || changes.HasLive, HasPrediction: r.unsent.HasPrediction || changes.HasPrediction}
+	if r.unsent == (Changes{}) {
+		return
+	}
+	if subscription := s.subscriptions[r.name]; subscription != nil {
+		r.leader, r.isProvisional = s.self.ID, false
+		s.applyReport(subscription, s.self.Region, s.takeReport(r))
+	} else if r.leader != 0 && r.leader != s.self.ID {
+		s.reports.Add(r.leader, r)
+	} else if !r.isResolving {
+		r.isResolving = true
+		s.unresolved = append(s.unresolved, r)
+		s.resolveLeaders()
+	}
+}
+
+// takeReport returns the record's unsent changes.
+func (s *Service) takeReport(r *record) *Report {
+	report, now := &Report{Shard: []byte(r.name)}, s.config.Clock.Now()
+	if r.unsent.HasPrediction {
+		report.Prediction, _ = r.Prediction().MarshalBinary() // Encoding a prediction cannot fail.
+	}
+	if live := r.Live(now); live.RequestCount > 0 {
+		report.Live = &LiveReport{
+			StartAge: computeAge(now, live.Start), LastRequestAge: computeAge(now, live.LastRequest),
+			RequestCount: uint32(live.RequestCount), ReadsPerHour: float32(live.ReadsPerHour), WritesPerHour: float32(live.WritesPerHour),
+		}
+	}
+	r.unsent = Changes{}
+	return report
+}
+
+func computeAge(now, instant time.Time) uint32 {
+	return uint32(min(max(now.Sub(instant), 0), 365*24*time.Hour) / time.Second)
+}
+
+func (s *Service) resolveLeaders() {
+	for s.resolveCount < maxResolveCount && len(s.unresolved) > 0 {
+		r := s.unresolved[0]
+		s.unresolved = s.unresolved[1:]
+		s.resolveCount++
+		s.config.ResolveLeader(r.name, func(leader topology.NodeID, err error) {
+			s.config.Loop.Defer(func() { s.finishResolving(r, leader, err) })
+		})
+	}
+}
+
+// finishResolving leaves a report that has no receiver unsent. The next leader's subscription fetches it.
+func (s *Service) finishResolving(r *record, leader topology.NodeID, err error) {
+	s.resolveCount--
+	r.isResolving = false
+	switch {
+	case errors.Is(err, ErrNoShard) && r.isProvisional:
+		s.deleteRecord(r)
+	case err == nil && leader != s.self.ID && leader != 0:
+		if r.leader == 0 || r.leader == s.self.ID {
+			r.leader = leader
+		}
+		r.isProvisional = false
+		s.report(r, Changes{})
+	}
+	s.resolveLeaders()
+}
+
+// encodeReports keeps a record's prediction unsent until the leader has acknowledged it.
+func (s *Service) encodeReports(to topology.NodeID, records []*record) ([]byte, []*record) {
+	isLive := s.config.Topology.Health(to) == topology.Live || s.config.Topology.Health(to) == topology.Draining
+	records = slices.DeleteFunc(records, func(r *record) bool {
+		if r.leader == to && !isLive && s.records[r.name] == r {
+			r.leader = 0
+			s.updates.Add(r, failoverDelay)
+		}
+		return r.leader != to || s.records[r.name] != r
+	})
+	batch := &ReportBatch{}
+	for _, r := range records {
+		r.unsent.HasPrediction = r.unsent.HasPrediction || r.isPredictionUnacknowledged
+		r.isPredictionUnacknowledged = r.unsent.HasPrediction
+		batch.Reports = append(batch.Reports, s.takeReport(r))
+	}
+	return peer.Marshal(batch), records
+}
+
+func (s *Service) receiveReportReply(to topology.NodeID, records []*record, payload []byte) {
+	var reply ReportReply
+	if reply.UnmarshalVT(payload) != nil {
+		return
+	}
+	for index, r := range records {
+		if !slices.Contains(reply.RejectedIndexes, uint32(index)) {
+			r.isPredictionUnacknowledged = false
+		} else if r.leader == to && s.records[r.name] == r {
+			r.leader, r.unsent.HasLive = 0, true
+			s.updates.Add(r, rejectionDelay)
+		}
+	}
+}
+
+// serveSubscriptions makes the sender the receiver of the shards' reports, and replies with their current state.
+func (s *Service) serveSubscriptions(from topology.NodeID, payload []byte) []byte {
+	var batch SubscriptionBatch
+	if batch.UnmarshalVT(payload) != nil {
+		return nil
+	}
+	reply, now := &ReportBatch{}, s.config.Clock.Now()
+	for _, name := range batch.Shards {
+		if r := s.records[string(name)]; r != nil {
+			if s.advanceRecord(r, now).HasLive {
+				s.markDirty(r)
+			}
+			r.leader, r.isProvisional, r.unsent.HasPrediction = from, false, !r.Prediction().IsEmpty()
+			if report := s.takeReport(r); report.Prediction != nil || report.Live != nil {
+				reply.Reports = append(reply.Reports, report)
+			}
+		}
+	}
+	return peer.Marshal(reply)
+}

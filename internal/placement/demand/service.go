@@ -1,0 +1,205 @@
+// Package demand brings each region's demand for a shard to that shard's leader.
+//
+// The owner of a shard's slot in a region counts the region's requests, keeps the forecast model, and reports changes
+// to the leader. A new leader subscribes at every region's owner, which replies with what it has. Nothing here affects
+// correctness: a lost count, report or model costs only speed.
+package demand
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"sunkv/internal/placement/forecast"
+	"sunkv/internal/placement/planner"
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/storage"
+	"sunkv/internal/topology"
+)
+
+// Package placement uses the kinds from peer.KindBasePlacement+8 on.
+const (
+	kindCounts = peer.KindBasePlacement + iota
+	kindReports
+	kindSubscriptions
+	kindImport
+	kindModels
+)
+
+// maxRecordCount bounds the shards whose demand one node tracks.
+const maxRecordCount = 1 << 20
+
+// ErrNoShard is the error of a LeaderResolver for a shard that does not exist.
+var ErrNoShard = errors.New("shard does not exist")
+
+// LeaderResolver finds the leader of a shard. done runs once, on the event loop, and possibly within the call.
+type LeaderResolver func(shardName string, done func(leader topology.NodeID, err error))
+
+// Config holds a Service's dependencies.
+type Config struct {
+	Loop          eventloop.Loop
+	Network       peer.Network
+	Engine        storage.Engine
+	Topology      topology.Topology
+	Clock         topology.Clock
+	ResolveLeader LeaderResolver
+}
+
+// record is the demand for one shard in this node's region.
+type record struct {
+	Tracker
+	name string
+	// leader is 0 while it is unknown.
+	leader topology.NodeID
+	// unsent is what leader has not been told.
+	unsent Changes
+	// isResolving reports that the record waits for ResolveLeader, and isDirty that its model waits to be stored.
+	isResolving, isDirty bool
+	// isPredictionUnacknowledged makes the next report repeat the prediction.
+	isPredictionUnacknowledged bool
+	// isProvisional marks a record that only requests have created, for a shard that may not exist.
+	isProvisional bool
+}
+
+// Service is a node's demand service. Except for ObserveRequest, its methods must be called on the event loop.
+type Service struct {
+	config Config
+	self   topology.Node
+
+	counter                    counter
+	localTimer, forwardedTimer eventloop.Timer
+
+	region  forecast.Region
+	records map[string]*record
+	updates *eventloop.KeyedTimer[*record]
+	store   modelStore
+
+	activity activity
+
+	reports      *peer.Outbox[*record]
+	unresolved   []*record
+	resolveCount int
+	models       *peer.Outbox[*record]
+	importMethod *peer.Method
+
+	subscriptions       map[string]*Subscription
+	subscriptionBatches *peer.Outbox[*Subscription]
+}
+
+// New loads the stored models. It uses only Self of the Topology until the loop runs.
+func New(config Config) (*Service, error) {
+	s := &Service{
+		config: config, self: config.Topology.Self(),
+		records: make(map[string]*record), subscriptions: make(map[string]*Subscription),
+	}
+	loop, network := config.Loop, config.Network
+	s.localTimer = loop.NewTimer(s.collectPeriodically)
+	s.forwardedTimer = loop.NewTimer(func() { s.counter.hasForwarded.Store(false); s.collectCounts() })
+	s.store.timer = loop.NewTimer(func() { s.storeModels(nil) })
+	s.updates = eventloop.NewKeyedTimer(loop, func(r *record) { s.updateRecord(r, config.Clock.Now()) })
+	network.Handle(kindCounts, s.receiveCounts)
+	s.reports = peer.NewOutbox(peer.OutboxConfig[*record]{
+		Loop: loop, Network: network, Kind: kindReports, Encode: s.encodeReports, Serve: s.serveReports, OnReply: s.receiveReportReply,
+	})
+	s.subscriptionBatches = peer.NewOutbox(peer.OutboxConfig[*Subscription]{
+		Loop: loop, Network: network, Kind: kindSubscriptions,
+		Encode: s.encodeSubscriptions, Serve: s.serveSubscriptions, OnReply: s.receiveSubscriptionReply,
+	})
+	s.models = peer.NewOutbox(peer.OutboxConfig[*record]{
+		Loop: loop, Network: network, Kind: kindModels, Encode: s.encodeModels, Serve: s.serveModels, OnReply: s.receiveModelReply,
+	})
+	s.importMethod = peer.NewMethod(loop, network, kindImport, s.serveImport)
+	return s, s.loadModels()
+}
+
+// Reschedule reviews every record and subscription. Call it after the scenario's clock or the slot map has changed,
+// and once at the start.
+func (s *Service) Reschedule() {
+	for _, name := range slices.Sorted(maps.Keys(s.records)) {
+		s.updates.Add(s.records[name], 0)
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.subscriptions)) {
+		s.RequestReports(s.subscriptions[name])
+	}
+}
+
+// EstimateReads returns the reads of a shard that this region is expected to send within the forecast's horizon.
+func (s *Service) EstimateReads(shardName string) float64 {
+	if r := s.records[shardName]; r != nil {
+		now := s.config.Clock.Now()
+		return estimateReads(r.Prediction(), r.Live(now), now)
+	}
+	return 0
+}
+
+// Forget deletes this node's forecast model of a shard, with its hints.
+func (s *Service) Forget(shardName string) {
+	if r := s.records[shardName]; r != nil {
+		s.deleteRecord(r)
+		s.storeModels(nil)
+	}
+}
+
+func sumReads(prediction *forecast.Prediction) (reads float64) {
+	for step := range forecast.StepCount {
+		reads += prediction.AtStep(step).ReadsPerHour * forecast.Step.Hours()
+	}
+	return reads
+}
+
+func (s *Service) findOwner(region, shardName string) topology.NodeID {
+	return s.config.Topology.SlotOwner(region, topology.ComputeSlot(shardName))
+}
+
+func (s *Service) readPolicy() planner.Policy {
+	return planner.Policy(s.config.Topology.Settings().Policy)
+}
+
+// ensureRecord returns nil if the node tracks maxRecordCount other shards.
+func (s *Service) ensureRecord(name string) *record {
+	r := s.records[name]
+	if r == nil && len(s.records) < maxRecordCount {
+		r = &record{name: name, isProvisional: true}
+		s.records[name] = r
+	}
+	return r
+}
+
+func (s *Service) deleteRecord(r *record) {
+	if s.records[r.name] == r {
+		delete(s.records, r.name)
+		s.updates.Remove(r)
+		s.activity.removeRecord(r)
+		s.markDirty(r)
+	}
+}
+
+func (s *Service) recordRequests(name string, now time.Time, reads, writes uint32) {
+	if reads == 0 && writes == 0 {
+		return
+	}
+	if r := s.ensureRecord(name); r != nil && r.Observe(now, int(reads), int(writes)) {
+		s.updateRecord(r, now)
+	}
+}
+
+// updateRecord does the record's due work, reports the result, and schedules the next update.
+func (s *Service) updateRecord(r *record, now time.Time) {
+	changes := s.advanceRecord(r, now)
+	if changes.HasLive {
+		s.markDirty(r)
+	}
+	if r.Model.IsExpired(now) && r.Prediction().IsEmpty() && r.Live(now).RequestCount == 0 {
+		s.deleteRecord(r)
+		return
+	}
+	s.updates.Add(r, s.config.Clock.ComputeRealDelay(r.NextUpdate()))
+	if owner := s.findOwner(s.self.Region, r.name); owner != s.self.ID && owner != 0 {
+		s.models.Add(owner, r)
+		return
+	}
+	policy := s.readPolicy()
+	s.report(r, Changes{HasLive: changes.HasLive && policy.UsesLiveDemand(), HasPrediction: changes.HasPrediction && policy.UsesForecast()})
+}

@@ -1,0 +1,193 @@
+package demand
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"sunkv/internal/placement/forecast"
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/storage"
+	"sunkv/internal/topology"
+)
+
+const (
+	// storeDelay is how long a changed model waits to be stored. A crash loses that much demand.
+	storeDelay        = 20 * time.Second
+	maxModelsPerBatch = 256
+	// The second byte of a key under storage.PrefixForecast. These values are part of the stored format.
+	keyModel  = 'm'
+	keyRegion = 'r'
+)
+
+// modelStore tracks the models that differ from their stored form.
+type modelStore struct {
+	timer     eventloop.Timer
+	dirty     []*record
+	isWriting bool
+	// waiters are called once dirty has been written and synced.
+	waiters []func()
+}
+
+func encodeModelKey(name string) []byte {
+	return append([]byte{storage.PrefixForecast, keyModel}, name...)
+}
+
+// loadModels skips a model that it cannot decode, such as one of another format version: it is learned again.
+func (s *Service) loadModels() error {
+	err := s.config.Engine.Scan([]byte{storage.PrefixForecast}, []byte{storage.PrefixForecast + 1}, false, func(key, value []byte) bool {
+		if len(key) == 2 && key[1] == keyRegion {
+			_ = s.region.UnmarshalBinary(value)
+		} else if len(key) >= 2 && key[1] == keyModel {
+			if r := (&record{name: string(key[2:])}); r.Model.UnmarshalBinary(value) == nil {
+				s.records[r.name] = r
+			}
+		}
+		return true
+	})
+	if err != nil {
+		return fmt.Errorf("load the forecast models: %w", err)
+	}
+	return nil
+}
+
+func (s *Service) markDirty(r *record) {
+	if r.isDirty {
+		return
+	}
+	r.isDirty = true
+	if s.store.dirty = append(s.store.dirty, r); len(s.store.dirty) == 1 {
+		s.store.timer.Reset(storeDelay)
+	}
+}
+
+// storeModels writes every changed model in bounded batches. If done is not nil, it runs once they are durable.
+func (s *Service) storeModels(done func()) {
+	if done != nil {
+		s.store.waiters = append(s.store.waiters, done)
+	}
+	if s.store.isWriting {
+		return
+	}
+	count := min(len(s.store.dirty), maxModelsPerBatch)
+	write := &modelWrite{region: s.region, models: make([]storedModel, count)}
+	for index, r := range s.store.dirty[:count] {
+		r.isDirty, write.models[index].name = false, r.name
+		if current := s.records[r.name]; current != nil {
+			write.models[index].model, write.models[index].exists = current.Model, true
+		}
+	}
+	s.store.dirty = s.store.dirty[count:]
+	var waiters []func()
+	isLast := len(s.store.dirty) == 0
+	if isLast {
+		waiters, s.store.waiters = s.store.waiters, nil
+	}
+	s.store.isWriting = true
+	s.config.Loop.Submit(eventloop.QueueBulk, func() error { return write.commit(s.config.Engine, len(waiters) > 0) }, func() {
+		s.store.isWriting = false
+		for _, waiter := range waiters {
+			waiter()
+		}
+		if !isLast || len(s.store.waiters) > 0 {
+			s.storeModels(nil)
+		} else if len(s.store.dirty) > 0 {
+			s.store.timer.Reset(storeDelay)
+		}
+	})
+}
+
+// modelWrite holds copies of the state to store, so that a worker can encode them.
+type modelWrite struct {
+	region forecast.Region
+	models []storedModel
+}
+
+type storedModel struct {
+	name   string
+	model  forecast.Model
+	exists bool
+}
+
+func (w *modelWrite) commit(engine storage.Engine, sync bool) error {
+	batch := engine.NewBatch()
+	value, _ := w.region.MarshalBinary() // Encoding forecast state cannot fail.
+	batch.Put([]byte{storage.PrefixForecast, keyRegion}, value)
+	for index := range w.models {
+		if stored := &w.models[index]; stored.exists {
+			value, _ = stored.model.MarshalBinary()
+			batch.Put(encodeModelKey(stored.name), value)
+		} else {
+			batch.Delete(encodeModelKey(stored.name))
+		}
+	}
+	return batch.Commit(sync)
+}
+
+func (s *Service) encodeModels(to topology.NodeID, records []*record) ([]byte, []*record) {
+	isLive := s.config.Topology.Health(to) == topology.Live
+	records = slices.DeleteFunc(records, func(r *record) bool {
+		if !isLive && s.records[r.name] == r {
+			s.updates.Add(r, storeDelay)
+		}
+		return !isLive || s.records[r.name] != r || s.findOwner(s.self.Region, r.name) != to
+	})
+	batch := &ModelBatch{}
+	for _, r := range records {
+		state, _ := r.Model.MarshalBinary() // Encoding forecast state cannot fail.
+		batch.Models = append(batch.Models, &ModelBatch_Model{Shard: []byte(r.name), State: state})
+	}
+	return peer.Marshal(batch), records
+}
+
+// serveModels adopts the models of slots that this node has taken over. It keeps a model of its own that predicts more,
+// because the sender may have counted only a few stray requests.
+func (s *Service) serveModels(_ topology.NodeID, payload []byte) []byte {
+	var batch ModelBatch
+	if batch.UnmarshalVT(payload) != nil {
+		return nil
+	}
+	reply, now := &ReportReply{}, s.config.Clock.Now()
+	for index, model := range batch.Models {
+		var received Tracker
+		name := string(model.Shard)
+		if s.findOwner(s.self.Region, name) != s.self.ID {
+			reply.RejectedIndexes = append(reply.RejectedIndexes, uint32(index))
+			continue
+		}
+		if received.Model.UnmarshalBinary(model.State) != nil {
+			continue
+		}
+		received.Update(&s.region, now)
+		if r := s.ensureRecord(name); r != nil && sumReads(received.Prediction()) >= sumReads(r.Prediction()) {
+			r.Model = received.Model
+			s.finishModelChange(r, 0)
+		}
+	}
+	return peer.Marshal(reply)
+}
+
+func (s *Service) receiveModelReply(to topology.NodeID, records []*record, payload []byte) {
+	var reply ReportReply
+	if reply.UnmarshalVT(payload) != nil {
+		return
+	}
+	for index, r := range records {
+		if slices.Contains(reply.RejectedIndexes, uint32(index)) {
+			if s.records[r.name] == r {
+				s.updates.Add(r, storeDelay)
+			}
+		} else if s.findOwner(s.self.Region, r.name) == to {
+			s.deleteRecord(r)
+		}
+	}
+}
+
+// finishModelChange stores a model that was changed from outside, and predicts from it after delay.
+func (s *Service) finishModelChange(r *record, delay time.Duration) {
+	r.isProvisional = false
+	r.InvalidatePrediction()
+	s.markDirty(r)
+	s.updates.Add(r, delay)
+}

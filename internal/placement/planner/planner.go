@@ -1,0 +1,252 @@
+// Package planner decides in which regions a shard's leader, read leases, voters and copies belong. Planning is a pure
+// function of an Input. Regions are identified by their index in Input.Regions, and all times are on the scenario's
+// clock.
+package planner
+
+import (
+	"iter"
+	"math/bits"
+	"time"
+
+	"sunkv/internal/placement/forecast"
+	"sunkv/internal/shard"
+)
+
+// Policy selects what drives placement.
+type Policy string
+
+// The policies. Any other value is treated as Predictive.
+const (
+	// Predictive follows the forecast and live demand.
+	Predictive Policy = "predictive"
+	// Reactive follows live demand only.
+	Reactive Policy = "reactive"
+	// Static keeps the leader in the home region.
+	Static Policy = "static"
+	// StaticReaders is Static with a permanent read lease in each region that has regular demand.
+	StaticReaders Policy = "static-readers"
+)
+
+// Policies lists every Policy.
+var Policies = []Policy{Predictive, Reactive, Static, StaticReaders}
+
+// UsesForecast reports whether plans depend on Region.Prediction.
+func (p Policy) UsesForecast() bool { return p != Static && p != Reactive }
+
+// UsesLiveDemand reports whether plans depend on Region.Live.
+func (p Policy) UsesLiveDemand() bool { return p != Static && p != StaticReaders }
+
+const (
+	// MaxRegionCount is the capacity of a RegionSet.
+	MaxRegionCount = 64
+	// NoRegion is the index of no region.
+	NoRegion = -1
+	// MoveWindow is the period over which moves are counted against the limits.
+	MoveWindow = 24 * time.Hour
+	// MaxHandoffCount and MaxSwapCount limit the moves that demand causes for one shard in any MoveWindow.
+	MaxHandoffCount = 8
+	MaxSwapCount    = 12
+)
+
+// RegionSet is a set of region indexes.
+type RegionSet uint64
+
+// Has reports whether region is a member. NoRegion never is.
+func (s RegionSet) Has(region int) bool { return region >= 0 && s>>region&1 != 0 }
+
+// With returns the set with region added, unless that is NoRegion.
+func (s RegionSet) With(region int) RegionSet {
+	if region < 0 {
+		return s
+	}
+	return s | 1<<region
+}
+
+// Without returns the set with region removed.
+func (s RegionSet) Without(region int) RegionSet { return s &^ RegionSet(0).With(region) }
+
+// Len returns the number of members.
+func (s RegionSet) Len() int { return bits.OnesCount64(uint64(s)) }
+
+// All yields the members in ascending order.
+func (s RegionSet) All() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for rest := uint64(s); rest != 0; rest &= rest - 1 {
+			if !yield(bits.TrailingZeros64(rest)) {
+				return
+			}
+		}
+	}
+}
+
+// Live summarizes a region's current session: its requests since the last long silence. The zero value is no session.
+type Live struct {
+	Start, LastRequest time.Time
+	// No request followed LastRequest until ReportedAt. From SilenceKnownAt on, the absence of a newer report proves
+	// that none has followed since.
+	ReportedAt, SilenceKnownAt  time.Time
+	RequestCount                int
+	ReadsPerHour, WritesPerHour float64
+}
+
+// Region is the demand for a shard in one region.
+type Region struct {
+	Name string
+	// Prediction is nil if the region has no forecast.
+	Prediction *forecast.Prediction
+	Live       Live
+}
+
+// Pin overrides the policy.
+type Pin struct {
+	Leader  int
+	Readers RegionSet
+}
+
+// CopyBudget says whether the copies of a shard beyond its voters are kept.
+type CopyBudget uint8
+
+const (
+	// CopiesUnlimited takes every copy to be kept.
+	CopiesUnlimited CopyBudget = iota
+	// CopiesLimited lists the existing copies in Plan.Copies too, so that their nodes learn what they save.
+	CopiesLimited
+	// CopiesRefused is CopiesLimited after a copy did not fit. Regions with users then stay voters, at the cost of a
+	// more distant quorum.
+	CopiesRefused
+)
+
+// Input is everything that a plan depends on.
+type Input struct {
+	Now time.Time
+	// Speed is the scenario time that passes in one unit of real time. Protocol steps take real time.
+	Speed   float64
+	Policy  Policy
+	Regions []Region
+	// RoundTripMs holds the round trip of each pair of regions.
+	RoundTripMs [][]float64
+	// Eligible regions may keep a voter. Available ones can also take a lease or a new voter at the moment.
+	Eligible, Available RegionSet
+
+	Leader          int
+	Readers, Voters RegionSet
+	// RecentHolders are the regions that held a lease within MoveWindow.
+	RecentHolders RegionSet
+	// Copies are the regions with a learner, or a retained or staged copy.
+	Copies     RegionSet
+	CopyBudget CopyBudget
+	SizeBytes  uint64
+	Home       int
+	Pin        *Pin
+	// IsHeld keeps the current placement, except for repair. A Pin overrides it.
+	IsHeld bool
+	// HandoffCount and SwapCount are the moves within the last MoveWindow.
+	HandoffCount, SwapCount int
+	// LastHandoff is when the leader took over, or the zero value if that was long ago.
+	LastHandoff time.Time
+}
+
+// Urgency orders the copies that compete for a link, most urgent first.
+type Urgency uint8
+
+const (
+	// UrgencyRepair restores a shard's redundancy.
+	UrgencyRepair Urgency = iota
+	// UrgencyPresent serves demand that has already arrived, or a pin.
+	UrgencyPresent
+	// UrgencyForecast serves demand that is expected at the deadline.
+	UrgencyForecast
+)
+
+// Requirement states that a region must have a voter by Deadline.
+type Requirement struct {
+	Region   int
+	Deadline time.Time
+	Urgency  Urgency
+	// ExpectedReads estimates the reads that the voter will make local.
+	ExpectedReads float64
+}
+
+// Move is a planned change of the lease holders.
+type Move struct {
+	At      time.Time
+	Leader  int
+	Readers RegionSet
+}
+
+// Plan is the desired placement. Leader and Readers are always current voters.
+type Plan struct {
+	Leader  int
+	Readers RegionSet
+	// Voters is the desired configuration. Additions lists those of them that are not voters yet, and Removals the
+	// voters that they replace, both in the order in which to swap.
+	Voters    RegionSet
+	Additions []Requirement
+	Removals  []int
+	// Copies lists the regions that become voters later and should receive a copy now.
+	Copies []Requirement
+	// NextMove is the zero value if no change is expected within a day.
+	NextMove Move
+	// WakeAt is when to plan again even if the input is unchanged, or the zero value for never.
+	WakeAt time.Time
+	// IgnoresLeaderDemand reports that the plan is the same for any demand in the leader's region.
+	IgnoresLeaderDemand bool
+}
+
+// Planner computes plans. It holds only its tuning and scratch memory, and is not safe for concurrent use.
+type Planner struct {
+	tuning Tuning
+	input  *Input
+	// candidates are the regions whose demand may earn a lease. curves is indexed by region, and valid for them.
+	candidates RegionSet
+	curves     []demandCurve
+	path       [stepCount]leaseChoice
+	options    []leaderOption
+	// requirements is sorted by priority once it is complete.
+	requirements []requirement
+}
+
+// New returns a Planner.
+func New(tuning Tuning) *Planner { return &Planner{tuning: tuning} }
+
+// SetTuning replaces the weights.
+func (p *Planner) SetTuning(tuning Tuning) { p.tuning = tuning }
+
+// ComputePlan returns the desired placement for input.
+func (p *Planner) ComputePlan(input *Input) Plan {
+	p.input, p.requirements = input, p.requirements[:0]
+	var plan Plan
+	swapAllowance := shard.VoterCount
+	switch {
+	case input.Pin != nil:
+		plan = p.planFixed(input.Pin.Leader, input.Pin.Readers)
+		p.requireNearestVoter(input.Pin.Leader)
+	case input.IsHeld:
+		plan = p.planFixed(input.Leader, input.Readers)
+	case input.Policy == Static:
+		plan = p.planFixed(input.Home, 0)
+	case input.Policy == StaticReaders:
+		plan = p.planFixed(input.Home, p.findRegularRegions())
+	default:
+		plan, swapAllowance = p.planFromDemand(), MaxSwapCount-input.SwapCount
+	}
+	p.chooseVoters(&plan, swapAllowance)
+	p.vacateLeader(&plan)
+	return plan
+}
+
+// toScenarioDuration converts the real duration of a protocol step.
+func (p *Planner) toScenarioDuration(realDuration time.Duration) time.Duration {
+	return time.Duration(float64(realDuration) * p.input.Speed)
+}
+
+// findNearest returns the member of regions, other than origin, with the smallest round trip from origin.
+func (p *Planner) findNearest(origin int, regions RegionSet) int {
+	nearest, roundTrips := NoRegion, p.input.RoundTripMs[origin]
+	for region := range regions.Without(origin).All() {
+		if nearest == NoRegion || roundTrips[region] < roundTrips[nearest] {
+			nearest = region
+		}
+	}
+	return nearest
+}

@@ -1,0 +1,64 @@
+// Package eventloop defines the single-threaded environment of a node's protocol services. A service has no
+// goroutines, reads no clock and draws no random number except through its Loop, and lets no map iteration order
+// affect its behavior, so that the simulator reproduces a run from a seed.
+package eventloop
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"sunkv/internal/platform/mono"
+)
+
+// Queue selects the worker that runs blocking work outside the loop.
+type Queue uint8
+
+const (
+	// QueueLog runs synced writes, one at a time and in order.
+	QueueLog Queue = iota
+	// QueueApply runs writes to replicas' records, one at a time and in order.
+	QueueApply
+	// QueueBulk runs writes of copying and cleanup, one at a time and in order.
+	QueueBulk
+	// QueueRead runs short reads, concurrently and in any order.
+	QueueRead
+	// QueueScan runs long reads and computations, concurrently and in any order.
+	QueueScan
+	// QueueCount is the number of queues.
+	QueueCount
+)
+
+// Timer calls a function on the loop. Its methods must be called on the loop.
+type Timer interface {
+	// Reset schedules the call after delay, replacing any pending one.
+	Reset(delay time.Duration)
+	// Stop cancels the pending call, if any.
+	Stop()
+}
+
+// Loop runs callbacks one at a time. Only Post and the Clock methods may be called from other goroutines. Services are
+// constructed before the loop runs, and may call every method then.
+type Loop interface {
+	mono.Clock
+	// Post runs callback on the loop. Callbacks posted by one goroutine run in order.
+	Post(callback func())
+	// Defer runs callback after the events that are ready now, and before the loop waits. Services use it to batch.
+	// Deferred callbacks run in order.
+	Defer(callback func())
+	// Yield may pause a long callback, so that clients' reads get its processor. No other callback runs meanwhile.
+	Yield()
+	// SuspendYielding keeps the loop from pausing for duration, because its work is more urgent than reads.
+	SuspendYielding(duration time.Duration)
+	// NewTimer returns a stopped timer.
+	NewTimer(callback func()) Timer
+	// NewPriorityTimer returns a stopped timer that does not wait behind a backlog of other due timers. A node has
+	// only a few of them.
+	NewPriorityTimer(callback func()) Timer
+	// Submit runs work on queue, and then done, if not nil, on the loop. work must not touch state that the loop
+	// uses meanwhile. An error from work is a storage failure: the loop stops the node, and done never runs.
+	// Callers bound the number of their outstanding jobs.
+	Submit(queue Queue, work func() error, done func())
+	// Fail stops the node with err. No callback runs after the current one.
+	Fail(err error)
+	Rand() *rand.Rand
+}

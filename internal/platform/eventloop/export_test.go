@@ -1,0 +1,3 @@
+package eventloop
+
+const MaxKeysPerTurn = maxKeysPerTurn

@@ -1,0 +1,74 @@
+// Package peer defines messaging between nodes.
+package peer
+
+import "sunkv/internal/topology"
+
+// Class is a traffic class. Each has its own connection and its own bounded queue per peer.
+type Class uint8
+
+// The classes, in priority order.
+const (
+	// ClassLiveness carries heartbeats and nothing large.
+	ClassLiveness Class = iota
+	// ClassReplication carries Raft, leases, forwarded writes and small control messages.
+	ClassReplication
+	// ClassRead carries forwarded reads and their results.
+	ClassRead
+	// ClassBulk carries copies and imports.
+	ClassBulk
+	// ClassCount is the number of classes.
+	ClassCount
+)
+
+// Kind selects the handler of a message. Kinds are part of the peer format: never renumber one.
+type Kind uint8
+
+// Each service numbers its kinds upward from its base, and has 16 of them.
+const (
+	KindBaseLiveness Kind = 16 * iota
+	KindBaseMultiraft
+	KindBaseRouter
+	KindBaseMembership
+	KindBaseStaging
+	KindBaseBandwidth
+	KindBasePlacement
+	KindBaseDiskGuard
+	KindBaseAdmin
+	KindBaseLifecycle
+	KindBaseCatalog
+)
+
+// MaxPayloadBytes limits one message.
+const MaxPayloadBytes = 20 << 20
+
+// Message is a received message. The handler owns Payload.
+type Message struct {
+	From     topology.NodeID
+	FromBoot topology.BootID
+	Class    Class
+	Payload  []byte
+}
+
+// Network sends messages between nodes of one cluster. All methods are called, and all callbacks run, on the event
+// loop. A message can be lost, delayed for any time, reordered or duplicated, but is never corrupted, and a duplicate
+// never reaches a later boot of the receiver. Between two connection failures, a class delivers in order.
+type Network interface {
+	// Handle registers the handler of kind. A handler must tolerate any payload.
+	Handle(kind Kind, handler func(Message))
+	// Send queues a copy of payload. Messages of one loop iteration are written together.
+	// A message to this node itself is delivered later, like any other. If Send returns false, the queue is full or
+	// the node is unknown, and the message will never be delivered.
+	Send(to topology.NodeID, class Class, kind Kind, payload []byte) bool
+	// QueuedBytes returns the bytes that were sent to a node in class and that it is not yet known to have received.
+	// It falls to 0 when a connection fails.
+	QueuedBytes(to topology.NodeID, class Class) int
+	// Traffic returns the total bytes on the wire to and from the nodes of region in class.
+	Traffic(region string, class Class) (sentBytes, receivedBytes uint64)
+	// AddNode records or updates a node's address. Nodes that connect to this one are recorded too.
+	AddNode(node topology.Node)
+	// Discover asks the process at a peer address who it is, and records the answer. clusterID is 0 if that node has
+	// not joined a cluster yet.
+	Discover(address string, done func(node topology.Node, clusterID uint64, err error))
+	// SetClusterID makes the network reject nodes whose cluster id is neither 0 nor clusterID.
+	SetClusterID(clusterID uint64)
+}

@@ -1,0 +1,97 @@
+package transport
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/topology"
+)
+
+const (
+	// ProtocolVersion is the version of the peer format. Nodes with different versions do not connect.
+	ProtocolVersion = 3
+	helloMagic      = "sunkv"
+	// A hello is helloMagic, one byte of version, two bytes of length, and that many bytes of JSON.
+	helloHeaderBytes = len(helloMagic) + 3
+)
+
+// errRejected marks a handshake that will fail again until a node's identity or configuration changes.
+var errRejected = errors.New("handshake rejected")
+
+// hello is the first message in each direction. The dialer's frames follow its hello without waiting for the answer,
+// and the acceptor delivers them only if it accepts.
+type hello struct {
+	Node      topology.Node   `json:"node"`
+	BootID    topology.BootID `json:"boot,string"`
+	ClusterID uint64          `json:"cluster,string"`
+	// To is the node that the dialer expects, or 0 if it only asks who listens.
+	To    topology.NodeID `json:"to,string,omitempty"`
+	Class peer.Class      `json:"class,omitempty"`
+	// ConnectionID tells the dialer's successive connections apart.
+	ConnectionID uint32 `json:"connection,omitempty"`
+	// Rejection is the acceptor's reason to refuse the connection.
+	Rejection string `json:"rejection,omitempty"`
+}
+
+func (t *Transport) newHello() hello {
+	return hello{Node: t.config.Self, BootID: t.config.BootID, ClusterID: t.clusterID.Load()}
+}
+
+func (h hello) encode() []byte {
+	body, _ := json.Marshal(h) // Strings and integers cannot fail to encode.
+	return append(binary.LittleEndian.AppendUint16(append([]byte(helloMagic), ProtocolVersion), uint16(len(body))), body...)
+}
+
+// readHello reads exactly the bytes of one hello.
+func readHello(reader io.Reader) (received hello, byteCount int, err error) {
+	var header [helloHeaderBytes]byte
+	if _, err := io.ReadFull(reader, header[:]); err != nil {
+		return hello{}, 0, err
+	}
+	if string(header[:len(helloMagic)]) != helloMagic {
+		return hello{}, 0, fmt.Errorf("%w: received %q: expected a sunkv peer with the same TLS setting", errRejected, header[:])
+	}
+	if version := header[len(helloMagic)]; version != ProtocolVersion {
+		return hello{}, 0, fmt.Errorf("%w: peer protocol version is %d: expected %d", errRejected, version, ProtocolVersion)
+	}
+	body := make([]byte, binary.LittleEndian.Uint16(header[len(helloMagic)+1:]))
+	if _, err := io.ReadFull(reader, body); err != nil {
+		return hello{}, 0, err
+	}
+	if err := json.Unmarshal(body, &received); err != nil {
+		return hello{}, 0, fmt.Errorf("%w: %w", errRejected, err)
+	}
+	if received.Node.ID == 0 || received.BootID == 0 || received.Class >= peer.ClassCount {
+		return hello{}, 0, fmt.Errorf("%w: invalid node id %d, boot id %d or class %d", errRejected, received.Node.ID, received.BootID, received.Class)
+	}
+	return received, helloHeaderBytes + len(body), nil
+}
+
+// checkCluster fails if this node and the sender of remote belong to different clusters.
+func (t *Transport) checkCluster(remote *hello) error {
+	if local := t.clusterID.Load(); local != 0 && remote.ClusterID != 0 && remote.ClusterID != local {
+		return fmt.Errorf("%w: node %q belongs to cluster %x, and node %q to cluster %x",
+			errRejected, remote.Node.Name, remote.ClusterID, t.config.Self.Name, local)
+	}
+	return nil
+}
+
+// checkDialer decides whether to accept a connection.
+func (t *Transport) checkDialer(dialer *hello) error {
+	if self := t.config.Self; dialer.To != 0 && dialer.To != self.ID {
+		return fmt.Errorf("node %q has id %d, not %d", self.Name, self.ID, dialer.To)
+	}
+	return t.checkCluster(dialer)
+}
+
+// checkAcceptor checks the answer to this node's hello.
+func (t *Transport) checkAcceptor(acceptor *hello) error {
+	if err := t.checkCluster(acceptor); err != nil || acceptor.Rejection == "" {
+		return err
+	}
+	return fmt.Errorf("%w: %s", errRejected, acceptor.Rejection)
+}

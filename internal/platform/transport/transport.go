@@ -1,0 +1,258 @@
+// Package transport implements peer.Network over TCP.
+//
+// A node dials one connection per peer and class when it first sends there. Frames flow from the dialer to the
+// acceptor, and counts of received bytes flow back; for the liveness class, they mostly accompany the acceptor's own
+// heartbeats. A connection whose bytes stay unacknowledged is replaced, and its messages are dropped: the protocols
+// above resend what they still need.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/url"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/topology"
+)
+
+const defaultIdleTimeout = 5 * time.Minute
+
+// maxQueuedBytes is, per peer and class, the value of QueuedBytes from which Send refuses messages.
+var maxQueuedBytes = [peer.ClassCount]int{
+	peer.ClassLiveness: 256 << 10, peer.ClassReplication: 64 << 20, peer.ClassRead: 32 << 20, peer.ClassBulk: 64 << 20,
+}
+
+// Config configures a Transport.
+type Config struct {
+	Loop   eventloop.Loop
+	Self   topology.Node
+	BootID topology.BootID
+	Logger *slog.Logger
+	// ServerTLS and ClientTLS secure accepted and dialed connections. Both are nil without TLS.
+	ServerTLS, ClientTLS *tls.Config
+	// Proxy, if set, is an HTTP CONNECT proxy for all dialed connections.
+	Proxy *url.URL
+	// IdleTimeout is how long an unused connection stays open. 0 means 5 minutes.
+	IdleTimeout time.Duration
+}
+
+// Transport connects a node to its peers.
+type Transport struct {
+	config     Config
+	clusterID  atomic.Uint64
+	lifetime   context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	warnings   rate.Sometimes
+	// traffic maps a region's name to its *regionTraffic.
+	traffic sync.Map
+
+	// The remaining fields belong to the loop.
+	handlers        [256]func(peer.Message)
+	remotes         map[topology.NodeID]*remote
+	unflushed       []*sender
+	flush           func() // flushSenders, bound once so that Send does not allocate
+	selfQueuedBytes [peer.ClassCount]int
+	refreshed       []*remote
+	isRefreshDue    bool
+}
+
+var _ peer.Network = (*Transport)(nil)
+
+type byteCounters struct{ sent, received atomic.Uint64 }
+
+type regionTraffic [peer.ClassCount]byteCounters
+
+// remote is a known peer. Only node may be used outside the loop.
+type remote struct {
+	node      atomic.Pointer[topology.Node]
+	senders   [peer.ClassCount]*sender
+	receivers [peer.ClassCount]*receiver
+	// isRefreshed reports that Transport.refreshed holds this peer.
+	isRefreshed bool
+}
+
+// New returns a transport that can send. The caller must call Close.
+func New(config Config) *Transport {
+	if config.IdleTimeout == 0 {
+		config.IdleTimeout = defaultIdleTimeout
+	}
+	t := &Transport{config: config, remotes: map[topology.NodeID]*remote{}, warnings: rate.Sometimes{First: 5, Interval: 10 * time.Second}}
+	t.lifetime, t.cancel = context.WithCancel(context.Background())
+	t.flush = t.flushSenders
+	return t
+}
+
+// Listen accepts peers on listener in the background. Close closes listener.
+func (t *Transport) Listen(listener net.Listener) {
+	t.goroutines.Go(func() {
+		<-t.lifetime.Done()
+		listener.Close()
+	})
+	t.goroutines.Go(func() {
+		for t.lifetime.Err() == nil {
+			connection, err := listener.Accept()
+			if err != nil {
+				t.warn("cannot accept a peer connection", err)
+				t.sleep(minRedialInterval)
+				continue
+			}
+			t.goroutines.Go(func() { t.serveInbound(connection) })
+		}
+	})
+}
+
+// Close closes all connections and waits for their goroutines. The loop must have stopped.
+func (t *Transport) Close() {
+	t.cancel()
+	t.goroutines.Wait()
+}
+
+// Handle implements peer.Network.
+func (t *Transport) Handle(kind peer.Kind, handler func(peer.Message)) { t.handlers[kind] = handler }
+
+// SetClusterID implements peer.Network. It also ends open connections with other clusters.
+func (t *Transport) SetClusterID(clusterID uint64) { t.clusterID.Store(clusterID) }
+
+// Send implements peer.Network. It also refuses a payload above peer.MaxPayloadBytes.
+func (t *Transport) Send(to topology.NodeID, class peer.Class, kind peer.Kind, payload []byte) bool {
+	if len(payload) > peer.MaxPayloadBytes {
+		return false
+	}
+	if to == t.config.Self.ID {
+		return t.sendToSelf(class, kind, payload)
+	}
+	target := t.remotes[to]
+	if target == nil {
+		return false
+	}
+	if target.senders[class] == nil {
+		target.senders[class] = newSender(t, target, class)
+		if class == peer.ClassLiveness {
+			t.startRefresh(target)
+		}
+	}
+	sender := target.senders[class]
+	if !sender.enqueue(kind, payload) {
+		return false
+	}
+	if !sender.isUnflushed {
+		sender.isUnflushed = true
+		if t.unflushed = append(t.unflushed, sender); len(t.unflushed) == 1 {
+			t.config.Loop.Defer(t.flush)
+		}
+	}
+	return true
+}
+
+func (t *Transport) flushSenders() {
+	for _, sender := range t.unflushed {
+		sender.isUnflushed = false
+		if sender.class == peer.ClassLiveness {
+			sender.carryAck()
+		}
+		sender.flush()
+	}
+	t.unflushed = t.unflushed[:0]
+	if t.isRefreshDue {
+		t.isRefreshDue = false
+		t.refreshLiveness()
+	}
+}
+
+func (t *Transport) sendToSelf(class peer.Class, kind peer.Kind, payload []byte) bool {
+	if t.selfQueuedBytes[class] >= maxQueuedBytes[class] {
+		return false
+	}
+	message := peer.Message{From: t.config.Self.ID, FromBoot: t.config.BootID, Class: class, Payload: slices.Clone(payload)}
+	t.selfQueuedBytes[class] += 1 + len(message.Payload)
+	t.config.Loop.Post(func() {
+		t.selfQueuedBytes[class] -= 1 + len(message.Payload)
+		t.dispatch(kind, message)
+	})
+	return true
+}
+
+func (t *Transport) dispatch(kind peer.Kind, message peer.Message) {
+	if handler := t.handlers[kind]; handler != nil {
+		handler(message)
+	}
+}
+
+// QueuedBytes implements peer.Network. It includes framing, and lags receipt by up to 200 ms plus the one-way delay.
+func (t *Transport) QueuedBytes(to topology.NodeID, class peer.Class) int {
+	if to == t.config.Self.ID {
+		return t.selfQueuedBytes[class]
+	}
+	if target := t.remotes[to]; target != nil && target.senders[class] != nil {
+		return target.senders[class].countQueuedBytes()
+	}
+	return 0
+}
+
+// Traffic implements peer.Network, and is safe for concurrent use. It omits TCP and TLS overhead.
+func (t *Transport) Traffic(region string, class peer.Class) (sentBytes, receivedBytes uint64) {
+	counters := t.findCounters(region, class)
+	return counters.sent.Load(), counters.received.Load()
+}
+
+func (t *Transport) findCounters(region string, class peer.Class) *byteCounters {
+	traffic, exists := t.traffic.Load(region)
+	if !exists {
+		traffic, _ = t.traffic.LoadOrStore(region, &regionTraffic{})
+	}
+	return &traffic.(*regionTraffic)[class]
+}
+
+// AddNode implements peer.Network. While a node is connected to this one, the address that it stated itself is kept.
+func (t *Transport) AddNode(node topology.Node) {
+	if known := t.remotes[node.ID]; known == nil || known.receivers == [peer.ClassCount]*receiver{} {
+		t.recordNode(node)
+	}
+}
+
+func (t *Transport) recordNode(node topology.Node) *remote {
+	known := t.remotes[node.ID]
+	if known == nil {
+		known = &remote{}
+		t.remotes[node.ID] = known
+	}
+	known.node.Store(&node)
+	return known
+}
+
+// Discover implements peer.Network. A node of another cluster gives an error, and is not recorded.
+func (t *Transport) Discover(address string, done func(node topology.Node, clusterID uint64, err error)) {
+	t.goroutines.Go(func() {
+		answer, err := t.askIdentity(address)
+		t.config.Loop.Post(func() {
+			if err == nil {
+				t.recordNode(answer.Node)
+			}
+			done(answer.Node, answer.ClusterID, err)
+		})
+	})
+}
+
+// warn logs a connection problem, at a limited rate.
+func (t *Transport) warn(message string, err error, attributes ...any) {
+	if t.lifetime.Err() == nil {
+		t.warnings.Do(func() { t.config.Logger.Warn(message, append(attributes, "error", err)...) })
+	}
+}
+
+func (t *Transport) sleep(duration time.Duration) {
+	select {
+	case <-time.After(duration):
+	case <-t.lifetime.Done():
+	}
+}

@@ -1,0 +1,199 @@
+package command
+
+import (
+	"bytes"
+	"encoding/binary"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"sunkv/internal/redis/resp"
+)
+
+const (
+	// tokenTimerMilliseconds rounds tokens' expiry up, so that a shard spends one log entry a minute on it.
+	tokenTimerMilliseconds = int64(time.Minute / time.Millisecond)
+	fingerprintBytes       = 8
+)
+
+func encodeTokenKey(token []byte) []byte { return append([]byte{prefixToken}, token...) }
+
+// runBlock executes a MULTI block. The order is: ONCE, the checks of WATCH, every REQUIRE, and then the commands.
+func (e *execution) runBlock(body []byte) {
+	chunks, ok := splitChunks(nil, body)
+	checkCount := 0
+	for index, chunk := range chunks {
+		_, isValid := e.decodeCommand(chunk)
+		ok = ok && isValid
+		if ok && chunk[0] == opcodeCheckVersion && index == checkCount {
+			checkCount++
+		}
+	}
+	if !ok {
+		e.replyError(errMalformedPayload)
+		return
+	}
+	checks, commands := chunks[:checkCount], chunks[checkCount:]
+	if len(commands) == 0 || commands[0][0] != opcodeOnce {
+		e.runConditionally(checks, commands)
+	} else if e.requireTxn() {
+		e.runOnce(checks, commands)
+	}
+}
+
+// runOnce returns the stored reply of the block's token, or runs the block and stores its reply. It also stores a
+// failed condition: otherwise a delayed duplicate could succeed after the client was told that the block failed.
+func (e *execution) runOnce(checks, commands [][]byte) {
+	arguments, _ := e.decodeCommand(commands[0])
+	token := arguments[1]
+	tokenKey := encodeTokenKey(token)
+	record := e.computeFingerprint(commands)
+	if stored, found := e.getRecord(tokenKey); found {
+		if storedReply, matches := bytes.CutPrefix(stored, record); matches {
+			e.reply = append(e.reply, storedReply...)
+		} else {
+			e.replyError(Errorf("EXECABORT ONCE token %q was used with different commands or another protocol version", token))
+		}
+		return
+	}
+	start := len(e.reply)
+	e.runConditionally(checks, commands)
+	e.putRecord(tokenKey, append(record, e.reply[start:]...))
+	// Shard ids are random, so the offset spreads the shards' maintenance over the interval.
+	offset := int64(e.reader.ShardID() % uint64(tokenTimerMilliseconds))
+	e.addTimer(roundUp(e.now+TokenRetention.Milliseconds()-offset, tokenTimerMilliseconds)+offset, timerToken, token, nil)
+}
+
+// computeFingerprint leaves out the checks of WATCH, because clients lose them when they resend a block.
+func (e *execution) computeFingerprint(commands [][]byte) []byte {
+	fingerprint := uint64(e.protocol)
+	for _, encoded := range commands {
+		var pair [2 * fingerprintBytes]byte
+		binary.BigEndian.PutUint64(pair[:], fingerprint)
+		binary.BigEndian.PutUint64(pair[fingerprintBytes:], xxhash.Sum64(encoded))
+		fingerprint = xxhash.Sum64(pair[:])
+	}
+	return binary.BigEndian.AppendUint64(nil, fingerprint)
+}
+
+func (e *execution) runConditionally(checks, commands [][]byte) {
+	for _, encoded := range checks {
+		arguments, _ := e.decodeCommand(encoded)
+		if e.accessedBytes > maxAccessedBytes {
+			e.replyError(errTooMuchAccess)
+			return
+		}
+		if version, _ := binary.Uvarint(arguments[1]); e.qualifyVersion(e.loadObject(arguments[0]).version) != version {
+			e.reply = e.protocol.AppendNullArray(e.reply)
+			return
+		}
+	}
+	for _, encoded := range commands {
+		if encoded[0] != opcodeRequire {
+			continue
+		}
+		arguments, _ := e.decodeCommand(encoded)
+		if err := e.checkRequirement(arguments); err != nil {
+			e.replyError(Errorf("EXECABORT REQUIRE failed for key %.128q: %v", arguments[0], err))
+			return
+		}
+	}
+	e.reply = resp.AppendArray(e.reply, len(commands))
+	for _, encoded := range commands {
+		e.runCommand(encoded)
+	}
+}
+
+// requirement is the condition of REQUIRE key [FIELD field] EQ value | ABSENT.
+type requirement struct {
+	hasField, expectsValue bool
+	field, value           []byte
+}
+
+func parseRequirement(arguments [][]byte) (parsed requirement, err error) {
+	rest := arguments[1:]
+	if len(rest) > 2 && IsKeyword(rest[0], "field") {
+		parsed.hasField, parsed.field, rest = true, rest[1], rest[2:]
+	}
+	switch {
+	case len(rest) == 2 && IsKeyword(rest[0], "eq"):
+		parsed.expectsValue, parsed.value = true, rest[1]
+	case len(rest) != 1 || !IsKeyword(rest[0], "absent"):
+		err = Error("ERR syntax error, expected REQUIRE key [FIELD field] EQ value | ABSENT")
+	}
+	return parsed, err
+}
+
+func (e *execution) checkRequirement(arguments [][]byte) error {
+	condition, err := parseRequirement(arguments)
+	if err != nil {
+		return err
+	}
+	if e.accessedBytes > maxAccessedBytes {
+		return errTooMuchAccess
+	}
+	var value []byte
+	var found bool
+	subject := "the key"
+	if condition.hasField {
+		h, err := e.loadHash(arguments[0])
+		if err != nil {
+			return Error("the key is not a hash")
+		}
+		value, found = h.getField(condition.field)
+		subject = "the field"
+	} else {
+		current := e.loadObject(arguments[0])
+		if value, found = current.body, current.exists(); found && condition.expectsValue && current.kind != typeString {
+			return Error("the key is not a string")
+		}
+	}
+	switch {
+	case found && !condition.expectsValue:
+		return Errorf("%s exists", subject)
+	case !found && condition.expectsValue:
+		return Errorf("%s does not exist", subject)
+	case found && !bytes.Equal(value, condition.value):
+		return Errorf("%s has the value %.64q, expected %.64q", subject, value, condition.value)
+	}
+	return nil
+}
+
+// runCondition is the reply of ONCE and REQUIRE, which runBlock has evaluated.
+func runCondition(e *execution, _ [][]byte) error { return e.replyOK() }
+
+// runLiteral replies with a reply that the frontend computed.
+func runLiteral(e *execution, arguments [][]byte) error {
+	if len(e.reply)+len(arguments[0]) > e.replyLimit {
+		return errReplyTooLarge
+	}
+	e.reply = append(e.reply, arguments[0]...)
+	return nil
+}
+
+// qualifyVersion adds the random shard id to a key's version. Versions repeat in a shard that was dropped and created
+// again, or restored, and a WATCH must not carry over to it.
+func (e *execution) qualifyVersion(version uint64) uint64 { return version + e.reader.ShardID() }
+
+// runWatch returns the version of each key to Transaction.AddWatches. A missing key gets a record that only holds a
+// version, so that EXEC also notices a key that was created and deleted again.
+func runWatch(e *execution, keys [][]byte) error {
+	e.reply = append(e.reply, internalResultMarker)
+	retention := WatchRetention.Milliseconds()
+	for _, key := range keys {
+		if e.accessedBytes > maxAccessedBytes {
+			return errTooMuchAccess
+		}
+		current := e.loadObject(key)
+		if !current.exists() && current.expiry < e.now+retention && e.requireTxn() {
+			placeholder := object{key: key, version: current.version, expiry: e.now + 2*retention}
+			if placeholder.version == 0 {
+				placeholder.version = e.txn.Index()
+			}
+			e.writeObject(&current, &placeholder)
+			current = placeholder
+		}
+		e.reply = binary.AppendUvarint(e.reply, e.qualifyVersion(current.version))
+	}
+	return nil
+}

@@ -1,0 +1,187 @@
+package command
+
+import (
+	"bytes"
+	"math"
+
+	"sunkv/internal/redis/resp"
+)
+
+func runDel(e *execution, keys [][]byte) error {
+	var deletedCount int64
+	for _, key := range keys {
+		if current := e.loadObject(key); current.exists() {
+			e.deleteObject(&current)
+			deletedCount++
+		}
+	}
+	return e.replyInteger(deletedCount)
+}
+
+func runExists(e *execution, keys [][]byte) error {
+	var existingCount int64
+	for _, key := range keys {
+		if e.accessedBytes > maxAccessedBytes {
+			return errTooMuchAccess
+		}
+		if current := e.loadObject(key); current.exists() {
+			existingCount++
+		}
+	}
+	return e.replyInteger(existingCount)
+}
+
+func runType(e *execution, arguments [][]byte) error {
+	e.reply = resp.AppendSimple(e.reply, e.loadObject(arguments[0]).kind.String())
+	return nil
+}
+
+// renameKey reports whether it moved the key from to the key to.
+func (e *execution) renameKey(from, to []byte, overwrite bool) (bool, error) {
+	source := e.loadObject(from)
+	if !source.exists() {
+		return false, Error("ERR no such key")
+	}
+	target := e.loadObject(to)
+	if bytes.Equal(from, to) || target.exists() && !overwrite {
+		return false, nil
+	}
+	e.discardElements(&target)
+	e.storeObject(&target, source.kind, source.body, source.expiry)
+	e.unlinkObject(&source)
+	return true, nil
+}
+
+func runRename(e *execution, arguments [][]byte) error {
+	if _, err := e.renameKey(arguments[0], arguments[1], true); err != nil {
+		return err
+	}
+	return e.replyOK()
+}
+
+func runRenameNX(e *execution, arguments [][]byte) error {
+	renamed, err := e.renameKey(arguments[0], arguments[1], false)
+	if err != nil {
+		return err
+	}
+	return e.replyBoolean(renamed)
+}
+
+// expiryUnit is how a command expresses an expiry.
+type expiryUnit struct {
+	milliseconds int64
+	absolute     bool
+}
+
+// expiryUnits is indexed by the options of SET.
+var expiryUnits = map[string]expiryUnit{
+	"ex":   {milliseconds: 1000},
+	"px":   {milliseconds: 1},
+	"exat": {milliseconds: 1000, absolute: true},
+	"pxat": {milliseconds: 1, absolute: true},
+}
+
+func (e *execution) newExpiryError() error {
+	return Errorf("ERR invalid expire time in '%s' command", e.spec.Name)
+}
+
+// computeExpiry converts amount to a timestamp, which can be negative.
+func (e *execution) computeExpiry(amount int64, unit expiryUnit) (int64, error) {
+	if amount > math.MaxInt64/unit.milliseconds || amount < math.MinInt64/unit.milliseconds {
+		return 0, e.newExpiryError()
+	}
+	if unit.absolute {
+		return amount * unit.milliseconds, nil
+	}
+	expiry, err := addIntegers(e.now, amount*unit.milliseconds)
+	if err != nil {
+		return 0, e.newExpiryError()
+	}
+	return expiry, nil
+}
+
+type expireConditions struct{ nx, xx, gt, lt bool }
+
+func parseExpireConditions(arguments [][]byte) (conditions expireConditions, err error) {
+	for _, argument := range arguments {
+		switch {
+		case IsKeyword(argument, "nx"):
+			conditions.nx = true
+		case IsKeyword(argument, "xx"):
+			conditions.xx = true
+		case IsKeyword(argument, "gt"):
+			conditions.gt = true
+		case IsKeyword(argument, "lt"):
+			conditions.lt = true
+		default:
+			return conditions, Errorf("ERR Unsupported option %.64s", argument)
+		}
+	}
+	if conditions.nx && (conditions.xx || conditions.gt || conditions.lt) {
+		return conditions, Error("ERR NX and XX, GT or LT options at the same time are not compatible")
+	}
+	if conditions.gt && conditions.lt {
+		return conditions, Error("ERR GT and LT options at the same time are not compatible")
+	}
+	return conditions, nil
+}
+
+func (c expireConditions) allowChange(current, next int64) bool {
+	if current == 0 {
+		return !c.xx && !c.gt
+	}
+	return !c.nx && (!c.gt || next > current) && (!c.lt || next < current)
+}
+
+// newExpireHandler returns the variant of EXPIRE whose unit is that of the given option of SET.
+func newExpireHandler(option string) handler {
+	unit := expiryUnits[option]
+	return func(e *execution, arguments [][]byte) error {
+		conditions, err := parseExpireConditions(arguments[2:])
+		if err != nil {
+			return err
+		}
+		amount, err := parseInteger(arguments[1])
+		if err != nil {
+			return err
+		}
+		expiry, err := e.computeExpiry(amount, unit)
+		if err != nil {
+			return err
+		}
+		current := e.loadObject(arguments[0])
+		allowed := current.exists() && conditions.allowChange(current.expiry, expiry)
+		if allowed {
+			e.updateExpiry(&current, expiry)
+		}
+		return e.replyBoolean(allowed)
+	}
+}
+
+// newTTLHandler returns the variant of TTL whose unit is that of the given option of SET.
+func newTTLHandler(option string) handler {
+	unit := expiryUnits[option]
+	return func(e *execution, arguments [][]byte) error {
+		current := e.loadObject(arguments[0])
+		if !current.exists() {
+			return e.replyInteger(-2)
+		}
+		if current.expiry == 0 {
+			return e.replyInteger(-1)
+		}
+		milliseconds := current.expiry
+		if !unit.absolute {
+			milliseconds -= e.now
+		}
+		return e.replyInteger(addSaturating(milliseconds, unit.milliseconds/2) / unit.milliseconds)
+	}
+}
+
+func runPersist(e *execution, arguments [][]byte) error {
+	current := e.loadObject(arguments[0])
+	hasExpiry := current.liveExpiry() != 0
+	if hasExpiry {
+		e.storeObject(&current, current.kind, current.body, 0)
+	}
+	return e.replyBoolean(hasExpiry)
+}

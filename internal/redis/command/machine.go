@@ -1,0 +1,222 @@
+// Package command implements Redis commands as a deterministic state machine over a shard's records, and encodes
+// clients' commands as requests for it.
+package command
+
+import (
+	"encoding/binary"
+	"sync"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/redis/resp"
+)
+
+const (
+	// retainedScratchBytes and retainedArgumentCount limit what a pooled execution keeps.
+	retainedScratchBytes  = 64 << 10
+	retainedArgumentCount = 256
+	// batchResultBytes is the result size from which a batch leaves its remaining payloads unanswered.
+	batchResultBytes = 1 << 20
+)
+
+// Machine is the kv.StateMachine of clients' shards. Its results are RESP replies.
+type Machine struct{}
+
+var _ kv.StateMachine = Machine{}
+
+// Apply implements kv.StateMachine.
+func (Machine) Apply(txn kv.Txn, payload []byte) []byte {
+	e := acquireExecution(txn, txn.TimestampMs(), nil)
+	defer e.release()
+	e.txn = txn
+	e.runPayload(payload)
+	return e.reply
+}
+
+// Read implements kv.StateMachine.
+func (Machine) Read(reader kv.Reader, now int64, payload, buffer []byte) ([]byte, kv.ReadStatus) {
+	e := acquireExecution(reader, now, buffer)
+	defer e.release()
+	e.runPayload(payload)
+	if e.status == kv.ReadNeedsWrite {
+		return buffer, e.status
+	}
+	return e.reply, e.status
+}
+
+// execution is the state of one call of the state machine.
+type execution struct {
+	reader kv.Reader
+	// txn is nil in a read.
+	txn kv.Txn
+	// now is the cluster time in Unix milliseconds.
+	now      int64
+	status   kv.ReadStatus
+	protocol resp.Protocol
+	inBlock  bool
+	// spec is the running command.
+	spec *Spec
+
+	reply []byte
+	// replyLimit is the largest length of reply.
+	replyLimit    int
+	accessedBytes int
+
+	// Scratch space that outlives the call, so that a read allocates nothing.
+	arguments                 [][]byte
+	keyScratch, recordScratch []byte
+	lowerBound, upperBound    []byte
+}
+
+var executionPool = sync.Pool{New: func() any { return new(execution) }}
+
+func acquireExecution(reader kv.Reader, now int64, buffer []byte) *execution {
+	e := executionPool.Get().(*execution)
+	e.reader, e.now, e.reply = reader, now, buffer
+	e.status, e.accessedBytes = kv.ReadDone, 0
+	return e
+}
+
+func (e *execution) release() {
+	if cap(e.recordScratch) > retainedScratchBytes || cap(e.arguments) > retainedArgumentCount {
+		e.recordScratch, e.arguments = nil, nil
+	}
+	clear(e.arguments)
+	e.reader, e.txn, e.reply = nil, nil, nil
+	executionPool.Put(e)
+}
+
+func (e *execution) runPayload(payload []byte) {
+	if len(payload) == 0 {
+		e.replyError(errMalformedPayload)
+		return
+	}
+	header, body := payload[0], payload[1:]
+	e.protocol = decodeProtocol(header)
+	e.replyLimit = len(e.reply) + MaxReplyBytes
+	e.inBlock = header&payloadKindMask == payloadBlock
+	switch header & payloadKindMask {
+	case payloadSingle:
+		e.runCommand(body)
+	case payloadBlock:
+		e.runBlock(body)
+	case payloadBatch:
+		e.runBatch(body)
+	case payloadMaintenance:
+		if e.requireTxn() && e.runMaintenance(body) {
+			e.reply = resp.AppendOK(e.reply)
+		}
+	default:
+		e.replyError(errMalformedPayload)
+	}
+}
+
+func decodeProtocol(header byte) resp.Protocol {
+	if header&payloadRESP3 != 0 {
+		return resp.RESP3
+	}
+	return resp.RESP2
+}
+
+func encodeHeader(kind byte, protocol resp.Protocol) byte {
+	if protocol == resp.RESP3 {
+		return kind | payloadRESP3
+	}
+	return kind
+}
+
+// runBatch answers at least the first payload of a batch.
+func (e *execution) runBatch(body []byte) {
+	limit := len(e.reply) + batchResultBytes
+	for input := (decoder{data: body}); input.hasMore() && len(e.reply) < limit; {
+		payload := input.readChunk()
+		if len(payload) > 0 && payload[0]&payloadKindMask == payloadBatch {
+			payload = nil
+		}
+		e.reply = append(e.reply, 0, 0, 0, 0)
+		start := len(e.reply)
+		e.runPayload(payload)
+		binary.BigEndian.PutUint32(e.reply[start-4:], uint32(len(e.reply)-start))
+		if e.accessedBytes > batchResultBytes {
+			return
+		}
+	}
+}
+
+// decodeCommand sets e.spec and returns the arguments, without the command's name.
+func (e *execution) decodeCommand(encoded []byte) (arguments [][]byte, ok bool) {
+	if len(encoded) == 0 {
+		return nil, false
+	}
+	clear(e.arguments)
+	e.spec = specsByOpcode[encoded[0]]
+	e.arguments, ok = splitChunks(e.arguments[:0], encoded[1:])
+	return e.arguments, ok && e.spec != nil && e.spec.AcceptsCount(len(e.arguments)+1)
+}
+
+// runCommand appends exactly one reply. A handler that returns an error has changed nothing that clients can read.
+func (e *execution) runCommand(encoded []byte) {
+	start := len(e.reply)
+	arguments, ok := e.decodeCommand(encoded)
+	var err error
+	switch {
+	case !ok:
+		err = errMalformedPayload
+	case e.accessedBytes > maxAccessedBytes:
+		err = errTooMuchAccess
+	case !e.spec.Write || e.requireTxn():
+		err = e.spec.run(e, arguments)
+	}
+	if err != nil {
+		e.reply = e.reply[:start]
+		e.replyError(err)
+	}
+}
+
+// requireTxn reports whether e can write. If it cannot, the store repeats the request as a write.
+func (e *execution) requireTxn() bool {
+	if e.txn == nil {
+		e.status = kv.ReadNeedsWrite
+	}
+	return e.txn != nil
+}
+
+func (e *execution) replyError(err error) { e.reply = resp.AppendError(e.reply, err.Error()) }
+
+// The reply methods return an error so that a handler can end with them. Only those that append data can fail.
+
+func (e *execution) replyOK() error {
+	e.reply = resp.AppendOK(e.reply)
+	return nil
+}
+
+func (e *execution) replyInteger(value int64) error {
+	e.reply = resp.AppendInteger(e.reply, value)
+	return nil
+}
+
+func (e *execution) replyBoolean(value bool) error {
+	if value {
+		return e.replyInteger(1)
+	}
+	return e.replyInteger(0)
+}
+
+func (e *execution) replyBulk(value []byte) error {
+	if len(e.reply)+len(value) > e.replyLimit {
+		return errReplyTooLarge
+	}
+	e.reply = resp.AppendBulk(e.reply, value)
+	return nil
+}
+
+func (e *execution) replyNull() error {
+	e.reply = e.protocol.AppendNull(e.reply)
+	return nil
+}
+
+func (e *execution) replyOptional(value []byte, found bool) error {
+	if !found {
+		return e.replyNull()
+	}
+	return e.replyBulk(value)
+}

@@ -1,0 +1,170 @@
+package command
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"sunkv/internal/kv"
+)
+
+// Timers order a shard's future work by timestamp. A new timer is always due after the current timestamp, and so sorts after
+// every timer that has run. Maintenance can therefore keep a cursor and never scans the deleted timers before it.
+const (
+	// timerExpiry is named by the key that expires.
+	timerExpiry = 'x'
+	// timerToken is named by the token to forget.
+	timerToken = 'o'
+	// timerGarbage is named by the lower bound of records to delete, and holds the upper bound.
+	timerGarbage = 'g'
+
+	timerHeaderBytes = 1 + 8 + 1
+)
+
+const (
+	// maintenanceTimerCount and maintenanceGarbageCount bound the work of one log entry.
+	maintenanceTimerCount   = 512
+	maintenanceGarbageCount = 1024
+	// maintenanceBytes bounds the record bytes that one log entry reads.
+	maintenanceBytes = 4 << 20
+	// maintenanceIntervalMilliseconds rounds the maintenance timestamp up, so that one entry serves many timers.
+	maintenanceIntervalMilliseconds = 250
+)
+
+type timer struct {
+	key, value []byte
+}
+
+func (t timer) due() int64   { return int64(binary.BigEndian.Uint64(t.key[1:])) }
+func (t timer) kind() byte   { return t.key[timerHeaderBytes-1] }
+func (t timer) name() []byte { return t.key[timerHeaderBytes:] }
+
+func encodeTimerKey(due int64, kind byte, name []byte) []byte {
+	key := append(make([]byte, 0, timerHeaderBytes+len(name)), prefixTimer)
+	return append(append(binary.BigEndian.AppendUint64(key, uint64(due)), kind), name...)
+}
+
+func roundUp(timestampMs, interval int64) int64 {
+	return addSaturating(timestampMs, interval-1) / interval * interval
+}
+
+func (e *execution) addTimer(due int64, kind byte, name, value []byte) {
+	e.putRecord(encodeTimerKey(due, kind, name), value)
+	e.requestMaintenance(roundUp(due, maintenanceIntervalMilliseconds))
+}
+
+// requestMaintenance lowers the maintenance timestamp to due.
+func (e *execution) requestMaintenance(due int64) {
+	if current := e.txn.MaintenanceDue(); current == 0 || due < current {
+		e.txn.SetMaintenanceDue(due)
+	}
+}
+
+func (e *execution) moveExpiryTimer(key []byte, from, to int64) {
+	if from == to {
+		return
+	}
+	if from != 0 {
+		e.txn.Delete(encodeTimerKey(from, timerExpiry, key))
+	}
+	if to != 0 {
+		e.addTimer(to, timerExpiry, key, nil)
+	}
+}
+
+// scheduleGarbage makes maintenance delete the records in [lower, upper), which no command may reach any more.
+func (e *execution) scheduleGarbage(lower, upper []byte) {
+	e.addTimer(e.now+1, timerGarbage, lower, upper)
+}
+
+// loadTimers returns up to maintenanceTimerCount timers that are due at now, and the timer after them if there is one.
+func loadTimers(reader kv.Reader, now int64) []timer {
+	cursor, found := reader.Get([]byte{prefixTimerCursor})
+	if !found {
+		cursor = []byte{prefixTimer}
+	}
+	var timers []timer
+	reader.Scan(cursor, []byte{prefixTimer + 1}, false, func(key, value []byte) bool {
+		if len(key) < timerHeaderBytes {
+			return true
+		}
+		next := timer{key: bytes.Clone(key), value: bytes.Clone(value)}
+		timers = append(timers, next)
+		return next.due() <= now && len(timers) <= maintenanceTimerCount
+	})
+	return timers
+}
+
+// PlanMaintenance implements kv.StateMachine. The payload names the keys that the entry may expire.
+func (Machine) PlanMaintenance(reader kv.Reader, now int64) ([]byte, kv.Keys) {
+	payload := []byte{payloadMaintenance}
+	var keys kv.Keys
+	for _, next := range loadTimers(reader, now) {
+		if next.kind() == timerExpiry && next.due() <= now {
+			hash := kv.HashKey(next.name())
+			keys.Hashes = append(keys.Hashes, hash)
+			payload = binary.BigEndian.AppendUint64(payload, hash)
+		}
+	}
+	return payload, keys
+}
+
+// runMaintenance runs due timers in order. It stops at an expiry that the plan did not declare.
+// isExhausted reports that it reached the bound on one entry's work.
+func (e *execution) runMaintenance(body []byte) (isExhausted bool) {
+	declared := make(map[uint64]bool, len(body)/8)
+	for ; len(body) >= 8; body = body[8:] {
+		declared[binary.BigEndian.Uint64(body)] = true
+	}
+	timers := loadTimers(e.reader, e.now)
+	e.txn.SetMaintenanceDue(0)
+	garbageAllowance := maintenanceGarbageCount
+	for index, next := range timers {
+		if next.due() > e.now || isExhausted || next.kind() == timerExpiry && !declared[kv.HashKey(next.name())] {
+			e.suspendMaintenance(next)
+			return isExhausted
+		}
+		e.txn.Delete(next.key)
+		switch next.kind() {
+		case timerExpiry:
+			e.loadObject(next.name())
+		case timerToken:
+			e.txn.Delete(encodeTokenKey(next.name()))
+		case timerGarbage:
+			garbageAllowance -= e.collectGarbage(next.name(), next.value, garbageAllowance)
+		}
+		isExhausted = index+1 == maintenanceTimerCount || garbageAllowance == 0 || e.accessedBytes > maintenanceBytes
+	}
+	e.putRecord([]byte{prefixTimerCursor}, encodeTimerKey(e.now+1, 0, nil))
+	return isExhausted
+}
+
+// suspendMaintenance records that next is the first timer that has not run.
+func (e *execution) suspendMaintenance(next timer) {
+	cursor, due := next.key, next.due()
+	if due > e.now {
+		cursor, due = encodeTimerKey(e.now+1, 0, nil), roundUp(due, maintenanceIntervalMilliseconds)
+	}
+	e.putRecord([]byte{prefixTimerCursor}, cursor)
+	e.requestMaintenance(due)
+}
+
+// collectGarbage deletes up to limit records of [lower, upper), and queues the rest behind the timers that are due.
+func (e *execution) collectGarbage(lower, upper []byte, limit int) (deletedCount int) {
+	var keys [][]byte
+	var resumeAt []byte
+	e.scanRecords(lower, upper, false, func(key, _ []byte) bool {
+		if len(keys) == limit || len(keys) > 0 && e.accessedBytes > maintenanceBytes {
+			resumeAt = bytes.Clone(key)
+			return false
+		}
+		keys = append(keys, bytes.Clone(key))
+		return true
+	})
+	for _, key := range keys {
+		e.txn.Delete(key)
+	}
+	if resumeAt != nil {
+		e.scheduleGarbage(resumeAt, upper)
+	}
+	return len(keys)
+}

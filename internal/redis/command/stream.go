@@ -1,0 +1,168 @@
+package command
+
+import (
+	"encoding/binary"
+
+	"sunkv/internal/redis/resp"
+)
+
+// maxDirectTrimCount is the most entries that a trim deletes itself. It leaves more to maintenance.
+const maxDirectTrimCount = 256
+
+// stream is a loaded stream. Modifications take effect with saveStream.
+type stream struct {
+	object object
+	// id is the collection id, or 0 for a missing key.
+	id         uint64
+	entryCount int64
+	// first is the id of the oldest entry while entryCount is not 0. Records below it are deleted or await deletion,
+	// so no scan may start below it.
+	first streamID
+	// last is the highest id ever added.
+	last streamID
+}
+
+func decodeStream(current object) stream {
+	if !current.exists() {
+		return stream{object: current}
+	}
+	input := decoder{data: current.body}
+	return stream{
+		object:     current,
+		id:         input.readUvarint(),
+		entryCount: int64(input.readUvarint()),
+		first:      streamID{input.readUvarint(), input.readUvarint()},
+		last:       streamID{input.readUvarint(), input.readUvarint()},
+	}
+}
+
+// loadStream returns an empty stream for a missing key.
+func (e *execution) loadStream(key []byte) (stream, error) {
+	current, err := e.loadTyped(key, typeStream)
+	if err != nil {
+		return stream{}, err
+	}
+	return decodeStream(current), nil
+}
+
+func (e *execution) saveStream(s *stream) {
+	fields := [...]uint64{s.id, uint64(s.entryCount), s.first.milliseconds, s.first.sequence, s.last.milliseconds, s.last.sequence}
+	body := make([]byte, 0, 32)
+	for _, field := range fields {
+		body = binary.AppendUvarint(body, field)
+	}
+	e.storeObject(&s.object, typeStream, body, s.object.liveExpiry())
+}
+
+// scanEntries visits the entries from first to last inclusive, until visit returns false.
+func (e *execution) scanEntries(s *stream, first, last streamID, reverse bool, visit func(id streamID, fields []byte) bool) {
+	if first.isBefore(s.first) {
+		first = s.first
+	}
+	if s.last.isBefore(last) {
+		last = s.last
+	}
+	if s.entryCount == 0 || last.isBefore(first) {
+		return
+	}
+	e.lowerBound = appendEntryKey(e.lowerBound[:0], s.id, first)
+	e.upperBound = appendKeyAfterEntry(e.upperBound[:0], s.id, last)
+	e.scanRecords(e.lowerBound, e.upperBound, reverse, func(key, value []byte) bool {
+		return visit(decodeEntryKey(key), value)
+	})
+}
+
+// findEntry returns the id of the entry that is skipCount entries from the oldest, or from the newest if reverse is set.
+func (e *execution) findEntry(s *stream, skipCount int64, reverse bool) (found streamID) {
+	e.scanEntries(s, s.first, s.last, reverse, func(id streamID, _ []byte) bool {
+		found = id
+		skipCount--
+		return skipCount >= 0
+	})
+	return found
+}
+
+// replyEntries replies with an array of at most limit entries, and returns their number.
+func (e *execution) replyEntries(s *stream, first, last streamID, reverse bool, limit int64) (entryCount int, err error) {
+	start := len(e.reply)
+	e.scanEntries(s, first, last, reverse, func(id streamID, fields []byte) bool {
+		entryCount++
+		err = e.replyEntry(id, fields)
+		return err == nil && int64(entryCount) < limit
+	})
+	e.reply = resp.InsertArray(e.reply, start, entryCount)
+	return entryCount, err
+}
+
+func (e *execution) replyStreamID(id streamID) {
+	var text [maxStreamIDTextBytes]byte
+	e.reply = resp.AppendBulk(e.reply, id.appendText(text[:0]))
+}
+
+func (e *execution) replyEntry(id streamID, fields []byte) error {
+	e.reply = resp.AppendArray(e.reply, 2)
+	e.replyStreamID(id)
+	chunkCount := 0
+	for input := (decoder{data: fields}); input.hasMore(); input.readChunk() {
+		chunkCount++
+	}
+	e.reply = resp.AppendArray(e.reply, chunkCount)
+	for input := (decoder{data: fields}); input.hasMore(); {
+		if err := e.replyBulk(input.readChunk()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *execution) addEntry(s *stream, id streamID, fields [][]byte) {
+	if s.id == 0 {
+		s.id = e.allocateCollectionID()
+	}
+	if s.entryCount == 0 {
+		s.first = id
+	}
+	s.entryCount, s.last = s.entryCount+1, id
+	e.keyScratch = appendEntryKey(e.keyScratch[:0], s.id, id)
+	e.recordScratch = appendChunks(e.recordScratch[:0], fields)
+	// The record is absent, because id is above every earlier id of the collection.
+	e.insertRecord(e.keyScratch, e.recordScratch)
+}
+
+// deleteEntry reports whether the entry existed.
+func (e *execution) deleteEntry(s *stream, id streamID) bool {
+	if s.entryCount == 0 || id.isBefore(s.first) {
+		return false
+	}
+	e.keyScratch = appendEntryKey(e.keyScratch[:0], s.id, id)
+	if _, found := e.getRecord(e.keyScratch); !found {
+		return false
+	}
+	e.txn.Delete(e.keyScratch)
+	if s.entryCount--; s.entryCount > 0 && id == s.first {
+		s.first = e.findEntry(s, 0, false)
+	}
+	return true
+}
+
+// deleteOldestEntries deletes count entries. It scans the deleted entries or the kept ones, whichever are fewer.
+func (e *execution) deleteOldestEntries(s *stream, count int64) {
+	keptCount := s.entryCount - count
+	lower, upper := appendEntryKey(nil, s.id, s.first), appendKeyAfterEntry(nil, s.id, s.last)
+	if keptCount > 0 {
+		if count < keptCount {
+			s.first = e.findEntry(s, count, false)
+		} else {
+			s.first = e.findEntry(s, keptCount-1, true)
+		}
+		upper = appendEntryKey(nil, s.id, s.first)
+	} else {
+		s.first = s.last
+	}
+	s.entryCount = keptCount
+	if count <= maxDirectTrimCount {
+		e.collectGarbage(lower, upper, maxDirectTrimCount)
+	} else {
+		e.scheduleGarbage(lower, upper)
+	}
+}

@@ -1,0 +1,104 @@
+package command
+
+import (
+	"encoding/binary"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/redis/resp"
+)
+
+// Transaction collects the watched keys and then the commands of a MULTI block. Its zero value is empty. After a
+// method returns an error, the transaction must not be executed.
+type Transaction struct {
+	request                  kv.Request
+	watchCount, commandCount int
+}
+
+// Size returns the number of bytes collected.
+func (t *Transaction) Size() int { return len(t.request.Payload) }
+
+// AddWatches makes the block conditional on the result of WATCH for keys.
+func (t *Transaction) AddWatches(keys [][]byte, result []byte) error {
+	if len(result) == 0 || result[0] != internalResultMarker {
+		return errTooMuchAccess
+	}
+	versions := decoder{data: result[1:]}
+	for _, key := range keys {
+		if err := declareKey(&t.request, key); err != nil {
+			return err
+		}
+		if err := t.appendCommand(opcodeCheckVersion, key, binary.AppendUvarint(nil, versions.readUvarint())); err != nil {
+			return err
+		}
+		t.watchCount++
+	}
+	return nil
+}
+
+// AddCommand queues a command. words starts with its name.
+func (t *Transaction) AddCommand(spec *Spec, words [][]byte) error {
+	if err := spec.declare(&t.request, words); err != nil {
+		return err
+	}
+	var err error
+	switch spec.opcode {
+	case opcodeWatch:
+		err = NewNotInBlockError(spec.Name)
+	case opcodeRequire:
+		_, err = parseRequirement(words[1:])
+	case opcodeOnce:
+		err = t.checkOnce(words[2])
+	}
+	if err != nil {
+		return err
+	}
+	t.commandCount++
+	return t.appendCommand(spec.opcode, words[1:]...)
+}
+
+// NewNotInBlockError returns the reply to a command that cannot be queued.
+func NewNotInBlockError(name string) error {
+	return Errorf("ERR Command '%s' not allowed inside a transaction", name)
+}
+
+func (t *Transaction) checkOnce(token []byte) error {
+	if t.commandCount > 0 {
+		return Error("ERR ONCE must be the first command after MULTI")
+	}
+	if len(token) == 0 {
+		return Error("ERR ONCE token is empty")
+	}
+	return checkLength("ONCE token", len(token), MaxTokenBytes)
+}
+
+// AddReply queues a command that touches no key, by its encoded reply.
+func (t *Transaction) AddReply(reply []byte) error {
+	t.commandCount++
+	return t.appendCommand(opcodeLiteral, reply)
+}
+
+func (t *Transaction) appendCommand(opcode byte, arguments ...[]byte) error {
+	if t.watchCount+t.commandCount > MaxBlockCommands {
+		return Errorf("ERR block exceeds the limit of %d commands and watched keys", MaxBlockCommands)
+	}
+	t.reserveHeader()
+	length := 1 + countChunkBytes(arguments)
+	if err := checkLength("block", t.Size()+binary.MaxVarintLen32+length, MaxRequestBytes); err != nil {
+		return err
+	}
+	t.request.Payload = appendChunks(append(binary.AppendUvarint(t.request.Payload, uint64(length)), opcode), arguments)
+	return nil
+}
+
+func (t *Transaction) reserveHeader() {
+	if len(t.request.Payload) == 0 {
+		t.request.Payload = append(t.request.Payload, 0)
+	}
+}
+
+// Finish returns the block's request. If its Shard is empty, the block has no key, and Machine.Read needs no reader.
+func (t *Transaction) Finish(protocol resp.Protocol) kv.Request {
+	t.reserveHeader()
+	t.request.Payload[0] = encodeHeader(payloadBlock, protocol)
+	return t.request
+}

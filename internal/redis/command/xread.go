@@ -1,0 +1,154 @@
+package command
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/redis/resp"
+)
+
+// BlockForever is the block timeout of XREAD BLOCK 0. It is long enough never to pass, and short enough to add to a time.
+const BlockForever = 100 * 365 * 24 * time.Hour
+
+type xreadOptions struct {
+	limit int64
+	// blockTimeout is 0 without BLOCK.
+	blockTimeout time.Duration
+	keys, ids    [][]byte
+}
+
+func parseXRead(arguments [][]byte) (options xreadOptions, err error) {
+	options.limit = math.MaxInt64
+	for ; len(arguments) > 1 && err == nil; arguments = arguments[2:] {
+		switch name := arguments[0]; {
+		case IsKeyword(name, "block"):
+			options.blockTimeout, err = parseBlockTimeout(arguments[1])
+		case IsKeyword(name, "count"):
+			if options.limit, err = parseInteger(arguments[1]); options.limit <= 0 {
+				options.limit = math.MaxInt64
+			}
+		case IsKeyword(name, "streams"):
+			operands := arguments[1:]
+			if len(operands)%2 != 0 {
+				return options, Error("ERR Unbalanced 'xread' list of streams: for each stream key an ID or '$' must be specified.")
+			}
+			options.keys, options.ids = operands[:len(operands)/2], operands[len(operands)/2:]
+			return options, nil
+		default:
+			err = ErrSyntax
+		}
+	}
+	if err == nil {
+		err = ErrSyntax
+	}
+	return options, err
+}
+
+func parseBlockTimeout(text []byte) (time.Duration, error) {
+	milliseconds, err := parseInteger(text)
+	switch {
+	case err != nil:
+		return 0, Error("ERR timeout is not an integer or out of range")
+	case milliseconds < 0:
+		return 0, Error("ERR timeout is negative")
+	case milliseconds == 0 || milliseconds > BlockForever.Milliseconds():
+		return BlockForever, nil
+	}
+	return time.Duration(milliseconds) * time.Millisecond, nil
+}
+
+// resolveReadID returns the id after which XREAD returns entries: "$" is the last id, and "+" precedes it. As in
+// Valkey, "+" finds nothing if the entry with the last id was deleted.
+func resolveReadID(s *stream, text []byte) (streamID, error) {
+	switch string(text) {
+	case "$":
+		return s.last, nil
+	case "+":
+		if s.entryCount == 0 {
+			return s.last, nil
+		}
+		return s.last.decrement(), nil
+	case ">":
+		return streamID{}, Error("ERR The > ID can be specified only when calling XREADGROUP using the GROUP <group> <consumer> option.")
+	}
+	return parseStreamID(text, 0)
+}
+
+func runXRead(e *execution, arguments [][]byte) error {
+	options, err := parseXRead(arguments)
+	if err != nil {
+		return err
+	}
+	start, streamCount := len(e.reply), 0
+	positions := make([]streamID, len(options.keys))
+	for index, key := range options.keys {
+		s, err := e.loadStream(key)
+		if err != nil {
+			return err
+		}
+		if positions[index], err = resolveReadID(&s, options.ids[index]); err != nil {
+			return err
+		}
+		hasEntries, err := e.replyEntriesAfter(&s, positions[index], options.limit)
+		if err != nil {
+			return err
+		}
+		if hasEntries {
+			streamCount++
+		}
+	}
+	switch {
+	case streamCount > 0 && e.protocol == resp.RESP3:
+		e.reply = slices.Insert(e.reply, start, e.protocol.AppendMap(nil, streamCount)...)
+	case streamCount > 0:
+		e.reply = resp.InsertArray(e.reply, start, streamCount)
+	case options.blockTimeout == 0 || e.inBlock:
+		e.reply = e.protocol.AppendNullArray(e.reply)
+	default:
+		e.replyBlocked(positions)
+	}
+	return nil
+}
+
+// replyEntriesAfter appends one stream's part of the reply to XREAD, or nothing if it has no entry after position.
+func (e *execution) replyEntriesAfter(s *stream, position streamID, limit int64) (hasEntries bool, err error) {
+	if !position.isBefore(s.last) {
+		return false, nil
+	}
+	start := len(e.reply)
+	if e.protocol == resp.RESP2 {
+		e.reply = resp.AppendArray(e.reply, 2)
+	}
+	e.reply = resp.AppendBulk(e.reply, s.object.key)
+	entryCount, err := e.replyEntries(s, position.increment(), s.last, false, limit)
+	if entryCount == 0 {
+		e.reply = e.reply[:start]
+	}
+	return entryCount > 0, err
+}
+
+// replyBlocked returns the resolved ids to ResumeBlockedRead.
+func (e *execution) replyBlocked(positions []streamID) {
+	e.reply = append(e.reply, internalResultMarker)
+	for _, position := range positions {
+		e.reply = appendChunk(e.reply, position.appendText(nil))
+	}
+	if e.status == kv.ReadDone {
+		e.status = kv.ReadEmpty
+	}
+}
+
+// ResumeBlockedRead interprets the result of XREAD BLOCK. If it found no entry, blocked is set, and nextPayload repeats
+// the read with "$" and "+" replaced by ids. Repeating that payload on any replica neither skips nor repeats an entry.
+func ResumeBlockedRead(payload, result []byte) (nextPayload []byte, blocked bool) {
+	if len(result) == 0 || result[0] != internalResultMarker {
+		return nil, false
+	}
+	const headerBytes = 2
+	arguments, _ := splitChunks(nil, payload[headerBytes:])
+	ids, _ := splitChunks(nil, result[1:])
+	nextPayload = appendChunks(slices.Clone(payload[:headerBytes]), arguments[:len(arguments)-len(ids)])
+	return appendChunks(nextPayload, ids), true
+}

@@ -1,0 +1,100 @@
+package server
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/testing/testwait"
+)
+
+const testWriteBytes = 64 << 10
+
+// steppingClock advances by 1 ns with every reading.
+type steppingClock struct {
+	mono.Clock
+	now mono.Time
+}
+
+func (c *steppingClock) Now() mono.Time {
+	c.now++
+	return c.now
+}
+
+// fillShard reserves writes for shard until one would have to wait.
+func fillShard(a *admission, shard string) (reservations []reservation) {
+	for {
+		reserved, ok := a.tryReserve(shard, testWriteBytes)
+		if !ok {
+			return reservations
+		}
+		reservations = append(reservations, reserved)
+	}
+}
+
+func releaseAll(a *admission, reservations []reservation, response kv.Response) {
+	for _, reserved := range reservations {
+		a.release(reserved, response)
+	}
+}
+
+func TestAdmissionLeavesRoomForEveryShard(t *testing.T) {
+	a := newAdmission(&steppingClock{})
+	if hotBytes := len(fillShard(a, "hot")) * testWriteBytes; hotBytes != initialAdmissionBytes/2 {
+		t.Errorf("one shard reserved %d bytes, expected half of %d", hotBytes, initialAdmissionBytes)
+	}
+	for index := range 100 {
+		if writeCount := len(fillShard(a, fmt.Sprint(index))); writeCount == 0 || index > 10 && writeCount > 1 {
+			t.Fatalf("shard %d reserved %d writes with %d bytes in flight", index, writeCount, a.usedBytes)
+		}
+	}
+}
+
+func TestAdmissionLimitFollowsCongestion(t *testing.T) {
+	clock := &steppingClock{}
+	a := newAdmission(clock)
+	expectLimit := func(event string, expected int) {
+		t.Helper()
+		if limitBytes := a.readLimitBytes(); limitBytes != expected || a.usedBytes != 0 || len(a.shards) != 0 {
+			t.Fatalf("after %s the limit is %d and %d bytes are in flight, expected %d and 0", event, limitBytes, a.usedBytes, expected)
+		}
+	}
+	releaseAll(a, fillShard(a, "s"), kv.Response{Err: kv.ErrUnavailable})
+	expectLimit("failures without congestion", initialAdmissionBytes)
+	single, _ := a.tryReserve("s", testWriteBytes)
+	a.release(single, kv.Response{})
+	expectLimit("a success far below the limit", initialAdmissionBytes)
+	releaseAll(a, fillShard(a, "s"), kv.Response{IsCongested: true})
+	expectLimit("one round of congestion", initialAdmissionBytes/2)
+	for range 10 {
+		releaseAll(a, fillShard(a, "s"), kv.Response{IsCongested: true})
+	}
+	expectLimit("lasting congestion", minAdmissionBytes)
+	for range 300 {
+		releaseAll(a, fillShard(a, "s"), kv.Response{})
+	}
+	expectLimit("lasting success", maxAdmissionBytes)
+	clock.now = clock.now.Add(admissionResetDelay)
+	releaseAll(a, fillShard(a, "s"), kv.Response{Err: kv.ErrUnavailable})
+	expectLimit("an idle period", initialAdmissionBytes)
+}
+
+func TestAdmissionWakesAWaiterAndForgetsOneThatTimedOut(t *testing.T) {
+	a := newAdmission(&steppingClock{})
+	reservations := fillShard(a, "s")
+	if _, ok := a.reserve("s", testWriteBytes, time.Millisecond); ok {
+		t.Fatal("a full shard got a reservation")
+	}
+	granted := make(chan reservation)
+	go func() {
+		reserved, _ := a.reserve("s", testWriteBytes, time.Hour)
+		granted <- reserved
+	}()
+	testwait.Until(t, "the write waits", func() bool { return a.countWaiters() == 1 })
+	releaseAll(a, reservations, kv.Response{})
+	if a.release(testwait.Receive(t, granted), kv.Response{}); a.usedBytes != 0 || len(a.shards) != 0 {
+		t.Errorf("%d bytes of %d shards are still reserved", a.usedBytes, len(a.shards))
+	}
+}

@@ -1,0 +1,81 @@
+package server
+
+import (
+	"time"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/platform/mono"
+)
+
+const (
+	// largeInputBytes is the unanswered input from which a connection needs a permit, and admission for its writes.
+	largeInputBytes = 8 << 10
+	// maxInputBacklogBytes is about what the socket buffers of both ends hold. Later input was not sent yet when the
+	// backlog began, so a client that streams commands is slowed down and not refused.
+	maxInputBacklogBytes = 4 << 20
+)
+
+// inputBacklog describes the input that a connection has read since its socket was last empty.
+type inputBacklog struct {
+	// delay is how long the connection has waited for permits and admission. It counts against the deadline of every
+	// command of the backlog, also of those that were still in the socket.
+	delay     time.Duration
+	delayedAt mono.Time
+	byteCount int
+	// isRefused is set once a write has timed out, and makes the later ones fail unless they need no wait.
+	isRefused bool
+	// isDrained is set if the last read did not fill its buffer.
+	isDrained bool
+}
+
+// noteRead records a read that returned byteCount bytes into a buffer of capacity bytes.
+func (c *connection) noteRead(byteCount, capacity int) {
+	b, now := &c.backlog, c.server.config.Clock.Now()
+	if b.byteCount += byteCount; b.byteCount > maxInputBacklogBytes || now.Sub(b.delayedAt) > c.server.config.Deadline {
+		*b = inputBacklog{}
+	}
+	b.isDrained = byteCount < capacity
+	c.receiptTime, c.startsBatch = now.Add(-b.delay), true
+}
+
+// computeMaxAdmissionDelay leaves an admitted write the larger part of its deadline. It also limits a client that
+// repeats a refused pipeline at once to one attempt in that time.
+func (s *Server) computeMaxAdmissionDelay() time.Duration { return s.config.Deadline * 2 / 5 }
+
+// admitRequest waits until the connection may queue request. It can flush, which resets c.request.Payload.
+func (c *connection) admitRequest(request *kv.Request) (reserved reservation, err error) {
+	inputBytes := len(request.Payload) + c.reader.Buffered()
+	pendingBytes := int(c.pipeline.pendingCount.Load()) * operationOverheadBytes
+	if request.Write && (inputBytes+pendingBytes >= largeInputBytes || c.backlog.isRefused) {
+		reserved, err = c.admitWrite(request.Shard, len(request.Payload)+admissionOverheadBytes)
+	}
+	if inputBytes >= largeInputBytes && !c.pipeline.permit.isHeld {
+		c.acquirePermit()
+	}
+	return reserved, err
+}
+
+func (c *connection) acquirePermit() {
+	defer c.addBacklogDelay(c.server.config.Clock.Now())
+	c.pipeline.permit.acquire()
+}
+
+func (c *connection) addBacklogDelay(since mono.Time) {
+	b, now := &c.backlog, c.server.config.Clock.Now()
+	b.delay, b.delayedAt = min(b.delay+now.Sub(since), c.server.computeMaxAdmissionDelay()), now
+}
+
+func (c *connection) admitWrite(shard string, byteCount int) (reservation, error) {
+	reserved, ok := c.server.admission.tryReserve(shard, byteCount)
+	if timeout := c.server.computeMaxAdmissionDelay() - c.backlog.delay; !ok && !c.backlog.isRefused && timeout > 0 {
+		c.flush() // The connection's queued writes hold reservations.
+		start := c.server.config.Clock.Now()
+		reserved, ok = c.server.admission.reserve(shard, byteCount, timeout)
+		c.addBacklogDelay(start)
+	}
+	if !ok {
+		c.backlog.isRefused = true
+		return reservation{}, c.server.refuseExcessWrite()
+	}
+	return reserved, nil
+}

@@ -1,0 +1,86 @@
+package server_test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"testing"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/kv/kvtest"
+	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/resp"
+	"sunkv/internal/redis/server"
+	"sunkv/internal/redis/server/servertest"
+)
+
+// constantStore returns one record for every key, so that only the frontend and the command layer are measured.
+type constantStore struct {
+	kv.Executor
+	kv.Reader
+	record []byte
+}
+
+func (s *constantStore) Get([]byte) ([]byte, bool) { return s.record, true }
+
+func (s *constantStore) TryRead(request *kv.Request, buffer []byte) ([]byte, bool) {
+	result, _ := command.Machine{}.Read(s, 0, request.Payload, buffer)
+	return result, true
+}
+
+// prepareGets returns a function that sends a pipeline of GETs for different shards, and checks the replies.
+func prepareGets(t testing.TB, depth int) func() {
+	value := strings.Repeat("v", 300)
+	var request kv.Request
+	if err := command.FindSpec([]byte("SET")).Encode(&request, resp.RESP2, bytes.Fields([]byte("SET k "+value))); err != nil {
+		t.Fatal(err)
+	}
+	store, shard := new(constantStore), kvtest.NewShard()
+	shard.Apply(command.Machine{}, 1, request.Payload)
+	shard.Scan(nil, nil, false, func(_, record []byte) bool {
+		store.record = bytes.Clone(record)
+		return false
+	})
+	connection, err := net.Dial("tcp", servertest.StartServer(t, server.Config{Executor: store}).Address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { connection.Close() })
+	var pipeline, expected []byte
+	for index := range depth {
+		pipeline, expected = resp.AppendStrings(pipeline, "GET", fmt.Sprintf("{workspace%d}doc:1", index)), resp.AppendBulk(expected, value)
+	}
+	received := make([]byte, len(expected))
+	return func() {
+		_, _ = connection.Write(pipeline)
+		if _, err := io.ReadFull(connection, received); err != nil || !bytes.Equal(received, expected) {
+			t.Fatalf("received %.80q and error %v", received, err)
+		}
+	}
+}
+
+func TestLocalGetAllocatesNothing(t *testing.T) {
+	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		t.Skip("the race detector makes sync.Pool drop items")
+	}
+	if count := testing.AllocsPerRun(500, prepareGets(t, 16)); count != 0 {
+		t.Errorf("a pipeline of 16 GETs makes %v allocations", count)
+	}
+}
+
+// BenchmarkGet reports the time per pipeline, with the client's share. The difference between depths is the cost of a GET.
+func BenchmarkGet(b *testing.B) {
+	for _, depth := range []int{1, 16, 96} {
+		b.Run(fmt.Sprint("depth ", depth), func(b *testing.B) {
+			runPipeline := prepareGets(b, depth)
+			b.ReportAllocs()
+			for b.Loop() {
+				runPipeline()
+			}
+		})
+	}
+}

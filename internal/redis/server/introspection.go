@@ -1,0 +1,138 @@
+package server
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/resp"
+)
+
+func (c *connection) runInfo(requested [][]byte) error {
+	server, self := c.server, c.server.config.Topology.Self()
+	sections := []struct{ name, fields string }{
+		{"Server", fmt.Sprintf("redis_version:%s\nserver_name:sunkv\nsunkv_version:%s\nredis_mode:cluster\nnode_name:%s\nregion:%s\nuptime_in_seconds:%.0f\n",
+			compatibleVersion, server.config.Version, self.Name, self.Region, server.config.Clock.Now().Sub(server.startTime).Seconds())},
+		{"Clients", fmt.Sprintf("connected_clients:%d\nmaxclients:%d\nbuffered_bytes:%d\n",
+			server.ConnectionCount(), server.config.MaxConnections, server.BufferedBytes())},
+		{"Persistence", "loading:0\n"},
+		{"Replication", "role:master\n"},
+		{"Cluster", "cluster_enabled:1\n"},
+	}
+	isRequested := func(names ...string) bool {
+		return slices.ContainsFunc(requested, func(name []byte) bool { return slices.Contains(names, strings.ToLower(string(name))) })
+	}
+	var texts []string
+	for _, section := range sections {
+		if len(requested) == 0 || isRequested(strings.ToLower(section.name), "all", "default", "everything") {
+			texts = append(texts, "# "+section.name+"\n"+section.fields)
+		}
+	}
+	return c.replyLines(strings.Join(texts, "\n"))
+}
+
+// replyLines replies with text, its lines ended by CRLF.
+func (c *connection) replyLines(text string) error {
+	c.replies = resp.AppendBulk(c.replies, strings.ReplaceAll(text, "\n", "\r\n"))
+	return nil
+}
+
+func listAllSpecs() []*command.Spec {
+	specs := slices.Clone(command.ListSpecs())
+	for _, local := range localCommands {
+		specs = append(specs, &local.Spec)
+	}
+	return specs
+}
+
+func findAnySpec(name []byte) *command.Spec {
+	if local := command.FindByName(localCommandsByName, name); local != nil {
+		return &local.Spec
+	}
+	return command.FindSpec(name)
+}
+
+func (c *connection) runCommand(arguments [][]byte) error {
+	specs := listAllSpecs()
+	switch {
+	case len(arguments) == 0 || isSubcommand(arguments, "info", 0):
+		c.replySpecs(specs)
+	case command.IsKeyword(arguments[0], "info") && len(arguments) <= 1+len(specs):
+		specs = specs[:0]
+		for _, name := range arguments[1:] {
+			specs = append(specs, findAnySpec(name))
+		}
+		c.replySpecs(specs)
+	case isSubcommand(arguments, "count", 0):
+		c.replies = resp.AppendInteger(c.replies, int64(len(specs)))
+	case isSubcommand(arguments, "list", 0):
+		c.replies = resp.AppendArray(c.replies, len(specs))
+		for _, spec := range specs {
+			c.replies = resp.AppendBulk(c.replies, spec.Name)
+		}
+	case command.IsKeyword(arguments[0], "getkeys") && len(arguments) > 1:
+		return c.replyKeys(arguments[1:])
+	default:
+		return newSubcommandError("command", arguments)
+	}
+	return nil
+}
+
+// replySpecs uses the format of Redis 7, with empty lists of categories, tips, key specifications and subcommands.
+func (c *connection) replySpecs(specs []*command.Spec) {
+	reply := resp.AppendArray(c.replies, len(specs))
+	for _, spec := range specs {
+		if spec == nil {
+			reply = c.protocol.AppendNull(reply)
+			continue
+		}
+		reply = resp.AppendInteger(resp.AppendBulk(resp.AppendArray(reply, 10), spec.Name), int64(spec.Arity))
+		flags := listFlags(spec)
+		reply = resp.AppendArray(reply, len(flags))
+		for _, flag := range flags {
+			reply = resp.AppendSimple(reply, flag)
+		}
+		for _, index := range []int{spec.FirstKey, spec.LastKey, spec.KeyStep} {
+			reply = resp.AppendInteger(reply, int64(index))
+		}
+		for range 4 {
+			reply = resp.AppendArray(reply, 0)
+		}
+	}
+	c.replies = reply
+}
+
+func listFlags(spec *command.Spec) []string {
+	switch {
+	case localCommandsByName[spec.Name] != nil:
+		return []string{"fast"}
+	case spec.Write:
+		return []string{"write"}
+	case spec.Name == "xread":
+		return []string{"readonly", "blocking", "movablekeys"}
+	}
+	return []string{"readonly"}
+}
+
+func (c *connection) replyKeys(words [][]byte) error {
+	spec := findAnySpec(words[0])
+	if spec == nil {
+		return command.Error("ERR Invalid command specified")
+	}
+	if !spec.AcceptsCount(len(words)) {
+		return command.Error("ERR Invalid number of arguments specified for command")
+	}
+	keys, step, err := spec.FindKeys(words)
+	if err != nil {
+		return command.Error("ERR Invalid arguments specified for command")
+	}
+	if len(keys) == 0 {
+		return command.Error("ERR The command has no key arguments")
+	}
+	c.replies = resp.AppendArray(c.replies, (len(keys)+step-1)/step)
+	for index := 0; index < len(keys); index += step {
+		c.replies = resp.AppendBulk(c.replies, keys[index])
+	}
+	return nil
+}

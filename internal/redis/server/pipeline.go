@@ -1,0 +1,277 @@
+package server
+
+import (
+	"bytes"
+	"io"
+	"sync"
+	"sync/atomic"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/redis/resp"
+)
+
+const (
+	// maxPendingOperations and maxPendingBytes are the limits at which a connection stops reading commands.
+	maxPendingOperations = 4096
+	maxPendingBytes      = 16 << 20
+	// operationOverheadBytes approximates the memory of an operation beside its payload and replies.
+	operationOverheadBytes = 512
+)
+
+// operation is a request in a pipeline, or only replies that must wait for earlier ones.
+type operation struct {
+	// precedingReplies are sent before reply.
+	precedingReplies []byte
+	request          kv.Request
+	// allowsTryAgain is set if the connection had no other unanswered command at the receipt of this one.
+	allowsTryAgain bool
+	reservation    reservation
+
+	isDone bool
+	reply  []byte
+	// chargedBytes is what the operation counts against the memory limits.
+	chargedBytes int
+}
+
+// pipeline holds a connection's unanswered requests. It runs those of different shards independently, and writes their
+// replies in the order of the commands. The connection's goroutine calls its methods, and a second goroutine exists
+// while there are responses to handle. A permanent one would double the stacks that each garbage collection scans.
+type pipeline struct {
+	server *Server
+	// output never blocks.
+	output io.Writer
+	// permit belongs to the connection's goroutine.
+	permit permit
+	// pendingCount is len(pending), stored after replies are written. While it is 0, only the connection's goroutine
+	// uses the pipeline.
+	pendingCount atomic.Int32
+	// hasLaterInput is set when input arrives after the newest request.
+	hasLaterInput atomic.Bool
+
+	mutex        sync.Mutex
+	progress     sync.Cond
+	pending      []*operation
+	pendingBytes int
+	queues       map[string]*shardQueue
+	// changedQueues may have requests to submit.
+	changedQueues []*shardQueue
+	replyBuffer   []byte
+
+	// completionMutex is separate from mutex because the executor can complete a request within Submit.
+	completionMutex sync.Mutex
+	// spareCompletions is the buffer that replaces completions while they are handled.
+	completions, spareCompletions []completion
+	isHandlingCompletions         bool
+}
+
+// completion is the response to a submitted request, which answers one or more operations of queue.
+type completion struct {
+	queue      *shardQueue
+	operations []*operation
+	asWrite    bool
+	response   kv.Response
+}
+
+func newPipeline(server *Server, output io.Writer) *pipeline {
+	p := &pipeline{server: server, output: output, permit: permit{permits: server.permits}}
+	p.progress.L = &p.mutex
+	return p
+}
+
+func (p *pipeline) isIdle() bool { return p.pendingCount.Load() == 0 }
+
+func (p *pipeline) noteInput() {
+	if !p.isIdle() {
+		p.hasLaterInput.Store(true)
+	}
+}
+
+// hasRequestFor reports whether an earlier command for shard has no result yet.
+func (p *pipeline) hasRequestFor(shard string) bool {
+	if p.isIdle() {
+		return false
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.queues[shard] != nil
+}
+
+// enqueue adds a copy of precedingReplies and a request, which the next flush submits. On an error it adds neither.
+func (p *pipeline) enqueue(precedingReplies []byte, request kv.Request, reserved reservation, allowsTryAgain bool) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.waitForRoom()
+	if !p.server.memory.admits(len(request.Payload)) {
+		return errNoMemory
+	}
+	if p.queues == nil {
+		p.queues = make(map[string]*shardQueue)
+	}
+	added := &operation{precedingReplies: bytes.Clone(precedingReplies), request: request, reservation: reserved, allowsTryAgain: allowsTryAgain}
+	p.hasLaterInput.Store(!allowsTryAgain)
+	p.addOperation(added)
+	queue := p.queues[request.Shard]
+	if queue == nil {
+		queue = &shardQueue{shard: request.Shard}
+		p.queues[request.Shard] = queue
+	}
+	queue.addOperation(added)
+	p.markChanged(queue)
+	return nil
+}
+
+func (p *pipeline) addOperation(added *operation) {
+	p.charge(added, operationOverheadBytes+len(added.precedingReplies)+len(added.request.Payload))
+	p.pending = append(p.pending, added)
+	p.pendingCount.Store(int32(len(p.pending)))
+}
+
+func (p *pipeline) charge(charged *operation, byteCount int) {
+	charged.chargedBytes += byteCount
+	p.pendingBytes += byteCount
+	p.server.memory.add(byteCount)
+}
+
+// flush submits queued requests, and sends replies after those of every request.
+func (p *pipeline) flush(replies []byte) error {
+	defer p.permit.release()
+	if !p.isIdle() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.advance()
+		p.waitForRoom()
+		if len(p.pending) > 0 && len(replies) > 0 {
+			p.addOperation(&operation{precedingReplies: bytes.Clone(replies), isDone: true})
+			return nil
+		}
+	}
+	if len(replies) == 0 {
+		return nil
+	}
+	_, err := p.output.Write(replies)
+	return err
+}
+
+// waitForRoom waits until the pipeline is within its limits. While the memory budget is exhausted, it must be empty.
+func (p *pipeline) waitForRoom() {
+	p.waitWhile(func() bool {
+		return len(p.pending) >= maxPendingOperations || p.pendingBytes >= maxPendingBytes || p.server.memory.isExhausted()
+	})
+}
+
+// waitUntilIdle returns once every request is answered.
+func (p *pipeline) waitUntilIdle() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.waitWhile(func() bool { return true })
+}
+
+// waitWhile waits while condition holds and there are pending operations. The caller holds p.mutex.
+func (p *pipeline) waitWhile(condition func() bool) {
+	if condition() {
+		p.advance()
+	}
+	for len(p.pending) > 0 && condition() {
+		p.permit.release()
+		p.progress.Wait()
+	}
+}
+
+// complete can run on the store's event loop.
+func (p *pipeline) complete(completed completion) {
+	p.completionMutex.Lock()
+	defer p.completionMutex.Unlock()
+	p.completions = append(p.completions, completed)
+	if !p.isHandlingCompletions {
+		p.isHandlingCompletions = true
+		go p.handleCompletions()
+	}
+}
+
+// takeCompletions returns a batch that is valid until the next call. After an empty one, the caller must exit.
+func (p *pipeline) takeCompletions() []completion {
+	p.completionMutex.Lock()
+	defer p.completionMutex.Unlock()
+	p.completions, p.spareCompletions = p.spareCompletions[:0], p.completions
+	p.isHandlingCompletions = len(p.spareCompletions) > 0
+	return p.spareCompletions
+}
+
+func (p *pipeline) handleCompletions() {
+	for batch := p.takeCompletions(); len(batch) > 0; batch = p.takeCompletions() {
+		p.mutex.Lock()
+		for index := range batch {
+			p.applyCompletion(&batch[index])
+		}
+		p.advance()
+		p.mutex.Unlock()
+		clear(batch)
+	}
+}
+
+// advance submits every request that may run, and writes the replies that are next in order.
+func (p *pipeline) advance() {
+	for _, queue := range p.changedQueues {
+		queue.isChanged = false
+		p.submitReady(queue)
+	}
+	clear(p.changedQueues)
+	p.changedQueues = p.changedQueues[:0]
+
+	doneCount := 0
+	for ; doneCount < len(p.pending) && p.pending[doneCount].isDone; doneCount++ {
+		done := p.pending[doneCount]
+		p.replyBuffer = append(append(p.replyBuffer, done.precedingReplies...), done.reply...)
+		p.charge(done, -done.chargedBytes)
+	}
+	if doneCount == 0 {
+		return
+	}
+	// The connection's goroutine notices a broken connection by itself.
+	_, _ = p.output.Write(p.replyBuffer)
+	p.replyBuffer = recycleBuffer(p.replyBuffer)
+	p.pending = dropFirst(p.pending, doneCount)
+	p.pendingCount.Store(int32(len(p.pending)))
+	p.progress.Broadcast()
+}
+
+// dropFirst removes count elements from the front of operations, and keeps the capacity if none remain.
+func dropFirst(operations []*operation, count int) []*operation {
+	clear(operations[:count])
+	if count == len(operations) {
+		return operations[:0]
+	}
+	return operations[count:]
+}
+
+// finish records the reply of an operation.
+func (p *pipeline) finish(finished *operation, reply []byte) {
+	if !p.server.memory.admits(len(reply)) {
+		if finished.request.Write {
+			p.fail(finished, errReplyDropped)
+		} else {
+			p.fail(finished, errNoMemory)
+		}
+		return
+	}
+	finished.isDone, finished.reply = true, reply
+	p.charge(finished, len(reply))
+	histogram := p.server.metrics.readSeconds
+	if finished.request.Write {
+		histogram = p.server.metrics.writeSeconds
+	}
+	histogram.Observe((p.server.config.Deadline - finished.request.Deadline.Sub(p.server.config.Clock.Now())).Seconds())
+}
+
+func (p *pipeline) fail(failed *operation, cause error) {
+	code := classifyFailure(cause, failed.request.Write)
+	if code == codeUnavailable && failed.allowsTryAgain && !p.hasLaterInput.Load() && p.isAtDeadline(failed) {
+		code = codeTryAgain
+	}
+	p.finish(failed, resp.AppendError(nil, p.server.newFailure(code, cause).Error()))
+}
+
+// isAtDeadline allows for an executor that gives up slightly early in order to answer by the deadline.
+func (p *pipeline) isAtDeadline(checked *operation) bool {
+	return checked.request.Deadline.Sub(p.server.config.Clock.Now()) <= p.server.config.Deadline/10
+}

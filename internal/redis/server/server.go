@@ -1,0 +1,191 @@
+// Package server serves clients' connections: it decodes commands, orders them per shard, submits them to the store
+// and writes the replies in order.
+package server
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/redis/resp"
+	"sunkv/internal/topology"
+)
+
+// Defaults of Config.
+const (
+	// DefaultDeadline is below the 3 s after which go-redis resends a command.
+	DefaultDeadline       = 2500 * time.Millisecond
+	DefaultMaxConnections = 10_000
+	DefaultMaxBufferBytes = 512 << 20
+)
+
+// acceptRetryDelay is the pause after a failed accept, for example when file descriptors run out.
+const acceptRetryDelay = 50 * time.Millisecond
+
+// Config configures a Server. Executor, Topology and Clock are required.
+type Config struct {
+	Executor kv.Executor
+	Topology topology.Topology
+	Clock    mono.Clock
+	// Deadline limits a command's time from its receipt, except the wait of XREAD BLOCK.
+	Deadline time.Duration
+	// Password is required from every connection, unless it is empty.
+	Password string
+	// TLS makes Serve run TLS over the connections of a plain listener, unless it is nil.
+	TLS            *tls.Config
+	MaxConnections int
+	// MaxBufferBytes limits the large commands, pending requests and unsent replies of all connections together.
+	MaxBufferBytes int64
+	// Version is the product's version, reported by HELLO and INFO.
+	Version    string
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Server serves the Redis protocol.
+type Server struct {
+	config    Config
+	memory    memoryBudget
+	metrics   *metrics
+	permits   chan struct{}
+	admission *admission
+	startTime mono.Time
+
+	// draining is closed, and isDraining set, when Shutdown begins.
+	draining   chan struct{}
+	isDraining atomic.Bool
+	active     sync.WaitGroup
+
+	mutex            sync.Mutex
+	listeners        []net.Listener
+	connections      map[*connection]struct{}
+	lastConnectionID int64
+}
+
+// NewServer returns a Server. Zero values of config take their defaults.
+func NewServer(config Config) *Server {
+	config.Deadline = cmp.Or(config.Deadline, DefaultDeadline)
+	config.MaxConnections = cmp.Or(config.MaxConnections, DefaultMaxConnections)
+	config.MaxBufferBytes = cmp.Or(config.MaxBufferBytes, DefaultMaxBufferBytes)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	s := &Server{
+		config:      config,
+		memory:      memoryBudget{limit: config.MaxBufferBytes},
+		permits:     newPermits(),
+		admission:   newAdmission(config.Clock),
+		startTime:   config.Clock.Now(),
+		draining:    make(chan struct{}),
+		connections: make(map[*connection]struct{}),
+	}
+	s.metrics = newMetrics(s)
+	return s
+}
+
+// Serve accepts connections until Shutdown, and then returns nil. It closes listener.
+func (s *Server) Serve(listener net.Listener) error {
+	defer listener.Close()
+	s.mutex.Lock()
+	s.listeners = append(s.listeners, listener)
+	s.mutex.Unlock()
+	for !s.isDraining.Load() {
+		accepted, err := listener.Accept()
+		switch {
+		case err == nil:
+			s.startConnection(accepted)
+		case s.isDraining.Load():
+		case errors.Is(err, net.ErrClosed):
+			return fmt.Errorf("accept clients on %s: %w", listener.Addr(), err)
+		default:
+			s.config.Logger.Warn("cannot accept a client connection", "error", err)
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+	return nil
+}
+
+func (s *Server) startConnection(accepted net.Conn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isDraining.Load() {
+		accepted.Close()
+		return
+	}
+	if len(s.connections) >= s.config.MaxConnections {
+		s.refuseConnection(accepted)
+		return
+	}
+	s.lastConnectionID++
+	c := newConnection(s, accepted, s.lastConnectionID)
+	s.connections[c] = struct{}{}
+	s.active.Go(func() {
+		c.serve()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.connections, c)
+	})
+}
+
+// refuseConnection closes a connection without blocking. It spends no TLS handshake on the explanation.
+func (s *Server) refuseConnection(accepted net.Conn) {
+	s.metrics.refusedConnections.Inc()
+	if s.config.TLS == nil {
+		newSocket(accepted, &s.memory).WriteImmediately(resp.AppendError(nil, "ERR max number of clients reached"))
+	}
+	accepted.Close()
+}
+
+// Shutdown stops accepting connections, answers the commands that each connection has received and closes it. When ctx
+// ends first, it closes the remaining connections and returns ctx's error.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.mutex.Lock()
+	if !s.isDraining.Swap(true) {
+		close(s.draining)
+	}
+	for _, listener := range s.listeners {
+		listener.Close()
+	}
+	s.mutex.Unlock()
+	s.visitConnections(func(c *connection) { c.limitReadTime(drainReadTimeout) })
+
+	drained := make(chan struct{})
+	go func() {
+		s.active.Wait()
+		close(drained)
+	}()
+	select {
+	case <-drained:
+		return nil
+	case <-ctx.Done():
+		s.visitConnections(func(c *connection) { c.socket.Close() })
+		return fmt.Errorf("drain client connections: %w", ctx.Err())
+	}
+}
+
+func (s *Server) visitConnections(visit func(*connection)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for c := range s.connections {
+		visit(c)
+	}
+}
+
+// ConnectionCount returns the number of open client connections.
+func (s *Server) ConnectionCount() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.connections)
+}
+
+// BufferedBytes returns the bytes that count against Config.MaxBufferBytes.
+func (s *Server) BufferedBytes() int64 { return s.memory.used.Load() }

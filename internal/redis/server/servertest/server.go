@@ -1,0 +1,72 @@
+// Package servertest starts frontends over an in-memory store.
+package servertest
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"sunkv/internal/kv/kvtest"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/server"
+	"sunkv/internal/topology"
+)
+
+// Server is a running frontend. It is also its own cluster.Topology, as far as a frontend uses one.
+type Server struct {
+	*server.Server
+	topology.Topology
+	Address string
+
+	self   topology.Node
+	ranges atomic.Pointer[[]topology.SlotRange]
+}
+
+var lastNodeID atomic.Uint64
+
+// StartServer serves on a free loopback port until the end of the test. It sets config.Topology, and gives Executor
+// and Clock defaults.
+func StartServer(t testing.TB, config server.Config) *Server {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &Server{Address: listener.Addr().String()}
+	s.self = topology.Node{ID: topology.NodeID(lastNodeID.Add(1)), Name: "tokyo-1", Region: "tokyo", ClientAddress: s.Address}
+	s.AssignAllSlots(s.self)
+	if config.Executor == nil {
+		config.Executor = kvtest.NewExecutor(command.Machine{})
+	}
+	if config.Clock == nil {
+		config.Clock = mono.NewSystemClock()
+	}
+	config.Topology = s
+	s.Server = server.NewServer(config)
+	served := make(chan error, 1)
+	go func() { served <- s.Serve(listener) }()
+	t.Cleanup(func() {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+		defer cancel()
+		if shutdownErr, serveErr := s.Shutdown(ctx), <-served; shutdownErr != nil || serveErr != nil {
+			t.Errorf("Shutdown returned %v and Serve returned %v", shutdownErr, serveErr)
+		} else if byteCount := s.BufferedBytes(); byteCount != 0 {
+			t.Errorf("%d bytes still count against the memory budget after Shutdown", byteCount)
+		}
+	})
+	return s
+}
+
+// AssignAllSlots changes the slot map.
+func (s *Server) AssignAllSlots(owner topology.Node) {
+	s.ranges.Store(&[]topology.SlotRange{{Last: topology.SlotCount - 1, Node: owner}})
+}
+
+// Self implements cluster.Topology.
+func (s *Server) Self() topology.Node { return s.self }
+
+// ServingRanges implements cluster.Topology.
+func (s *Server) ServingRanges() []topology.SlotRange { return *s.ranges.Load() }

@@ -1,0 +1,127 @@
+package server
+
+import (
+	"slices"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/redis/command"
+)
+
+// maxMergedReadBytes limits the payloads that share one read request.
+const maxMergedReadBytes = 64 << 10
+
+// shardQueue orders a connection's requests for one shard. The executor orders writes, so any number of them can be in
+// flight. It does not order reads, so a read is in flight alone. Two rules keep that from costing a round trip per
+// command: consecutive reads share one request, and a read that a write already follows is submitted as a write.
+type shardQueue struct {
+	shard string
+	// waiting holds the operations that are not submitted yet.
+	waiting           []*operation
+	waitingWriteCount int
+	writesInFlight    int
+	isReadInFlight    bool
+	isChanged         bool
+}
+
+func (q *shardQueue) addOperation(added *operation) {
+	q.waiting = append(q.waiting, added)
+	if added.request.Write {
+		q.waitingWriteCount++
+	}
+}
+
+func (q *shardQueue) takeOperations(count int) []*operation {
+	taken := slices.Clone(q.waiting[:count])
+	q.waiting = dropFirst(q.waiting, count)
+	if taken[0].request.Write {
+		q.waitingWriteCount--
+	}
+	return taken
+}
+
+// countMergeableReads returns how many of the waiting operations, which are all reads, fit into one request.
+func (q *shardQueue) countMergeableReads() int {
+	byteCount := 0
+	for index, read := range q.waiting {
+		if byteCount += len(read.request.Payload); byteCount > maxMergedReadBytes {
+			return max(index, 1)
+		}
+	}
+	return len(q.waiting)
+}
+
+func (p *pipeline) markChanged(queue *shardQueue) {
+	if !queue.isChanged {
+		queue.isChanged = true
+		p.changedQueues = append(p.changedQueues, queue)
+	}
+}
+
+func (p *pipeline) submitReady(queue *shardQueue) {
+	now := p.server.config.Clock.Now()
+	for len(queue.waiting) > 0 && !queue.isReadInFlight {
+		switch {
+		case queue.waiting[0].request.Deadline <= now:
+			expired := queue.takeOperations(1)[0]
+			p.server.admission.release(expired.reservation, kv.Response{Err: errQueuedTooLong})
+			p.fail(expired, errQueuedTooLong)
+		case queue.waitingWriteCount > 0:
+			queue.writesInFlight++
+			p.submit(queue, queue.takeOperations(1), true)
+		case queue.writesInFlight > 0:
+			return
+		default:
+			queue.isReadInFlight = true
+			p.submit(queue, queue.takeOperations(queue.countMergeableReads()), false)
+		}
+	}
+	if queue.writesInFlight == 0 && !queue.isReadInFlight {
+		delete(p.queues, queue.shard)
+	}
+}
+
+func (p *pipeline) submit(queue *shardQueue, operations []*operation, asWrite bool) {
+	var request *kv.Request
+	if len(operations) == 1 {
+		request = new(operations[0].request)
+	} else {
+		reads := make([]*kv.Request, len(operations))
+		for index, read := range operations {
+			reads[index] = &read.request
+		}
+		request = command.MergeReads(reads)
+	}
+	request.Write = asWrite
+	p.server.config.Executor.Submit(request, func(response kv.Response) {
+		p.complete(completion{queue: queue, operations: operations, asWrite: asWrite, response: response})
+	})
+}
+
+func (p *pipeline) applyCompletion(completed *completion) {
+	queue, operations, response := completed.queue, completed.operations, completed.response
+	if completed.asWrite {
+		queue.writesInFlight--
+		p.server.admission.release(operations[0].reservation, response)
+	} else {
+		queue.isReadInFlight = false
+	}
+	p.markChanged(queue)
+	switch {
+	case response.Err != nil:
+		// A merged request has the deadline of its first read. If it timed out, later reads still have time.
+		timedOut := p.isAtDeadline(operations[0])
+		for len(operations) > 0 && (!timedOut || p.isAtDeadline(operations[0])) {
+			p.fail(operations[0], response.Err)
+			operations = operations[1:]
+		}
+	case len(operations) == 1:
+		p.finish(operations[0], response.Result)
+		return
+	default:
+		replies := command.SplitResults(response.Result)
+		for ; len(replies) > 0 && len(operations) > 0; replies, operations = replies[1:], operations[1:] {
+			p.finish(operations[0], replies[0])
+		}
+	}
+	queue.waiting = slices.Insert(queue.waiting, 0, operations...)
+}

@@ -1,0 +1,32 @@
+package server
+
+import (
+	"net"
+
+	"sunkv/internal/platform/socket"
+)
+
+const (
+	// maxBacklogBytes is the most unsent reply bytes at which a connection still reads commands. It is large, because
+	// many clients write a whole pipeline before they read.
+	maxBacklogBytes = 64 << 20
+	// stallTimeout closes a connection that transfers no data while it holds budgeted memory or has not authenticated.
+	stallTimeout = socket.StallTimeout
+)
+
+// clientSocket is a socket whose backlog counts against the memory budget.
+type clientSocket struct {
+	*socket.Socket
+	memory *memoryBudget
+}
+
+func newSocket(accepted net.Conn, memory *memoryBudget) *clientSocket {
+	return &clientSocket{Socket: socket.New(accepted, memory.add), memory: memory}
+}
+
+// waitForRoom blocks while the backlog exceeds its limit, or while there is one and the memory budget is exhausted.
+func (s *clientSocket) waitForRoom() {
+	s.WaitForBacklog(func(byteCount int64) bool { return byteCount <= maxBacklogBytes && !s.memory.isExhausted() })
+}
+
+func (s *clientSocket) waitUntilSent() { s.WaitForBacklog(func(int64) bool { return false }) }

@@ -1,0 +1,129 @@
+package server
+
+import (
+	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/resp"
+)
+
+// transactionState is a connection's state from WATCH or MULTI to EXEC.
+type transactionState struct {
+	block command.Transaction
+	// isOpen is set between MULTI and EXEC.
+	isOpen bool
+	// hasFailed makes EXEC fail, because a command of the block was refused.
+	hasFailed bool
+	// hasFailedWatch makes EXEC report a conflict, because a key is not watched as the client asked.
+	hasFailedWatch bool
+	// expectsCaching makes the next EXEC fail, so that a client that ignores the refusal of CLIENT CACHING caches nothing.
+	expectsCaching bool
+	reservedBytes  int
+}
+
+func (c *connection) resetTransaction() {
+	c.server.memory.add(-c.transaction.reservedBytes)
+	c.transaction = transactionState{}
+}
+
+// reserveBlockMemory counts the block's growth against the memory budget.
+func (c *connection) reserveBlockMemory() error {
+	size := c.transaction.block.Size()
+	if !c.server.memory.admits(size) {
+		return c.server.newFailure(codeUnavailable, errNoMemory)
+	}
+	c.server.memory.add(size - c.transaction.reservedBytes)
+	c.transaction.reservedBytes = size
+	return nil
+}
+
+// queueInBlock completes the addition of a command to the block, whose outcome was err.
+func (c *connection) queueInBlock(err error) error {
+	if err == nil && !c.transaction.hasFailed {
+		err = c.reserveBlockMemory()
+	}
+	if err != nil || c.transaction.hasFailed {
+		c.discardBlock()
+	}
+	if err == nil {
+		c.replies = resp.AppendSimple(c.replies, "QUEUED")
+	}
+	return err
+}
+
+// discardBlock frees a block that can no longer be executed.
+func (c *connection) discardBlock() {
+	c.server.memory.add(-c.transaction.reservedBytes)
+	c.transaction.block, c.transaction.reservedBytes = command.Transaction{}, 0
+}
+
+// watchKeys reads the keys' versions, which the shard compares when it executes the block.
+func (c *connection) watchKeys(spec *command.Spec, words [][]byte) error {
+	if !spec.AcceptsCount(len(words)) {
+		return command.NewArityError(spec.Name)
+	}
+	if err := c.addWatches(spec, words); err != nil {
+		c.transaction.hasFailedWatch = true
+		c.discardBlock()
+		return err
+	}
+	return c.replyOK()
+}
+
+func (c *connection) addWatches(spec *command.Spec, words [][]byte) error {
+	c.waitForEarlierCommands()
+	if err := spec.Encode(&c.request, c.protocol, words); err != nil {
+		return err
+	}
+	c.request.Deadline = c.receiptTime.Add(c.server.config.Deadline)
+	response := c.readNow(c.request)
+	if response.Err != nil {
+		return c.server.newFailure(codeUnavailable, response.Err)
+	}
+	if err := c.transaction.block.AddWatches(words[1:], response.Result); err != nil {
+		return err
+	}
+	return c.reserveBlockMemory()
+}
+
+func (c *connection) runUnwatch([][]byte) error {
+	if !c.transaction.isOpen {
+		c.discardBlock()
+		c.transaction.hasFailedWatch = false
+	}
+	return c.replyOK()
+}
+
+func (c *connection) runMulti([][]byte) error {
+	c.transaction.isOpen = true
+	return c.replyOK()
+}
+
+func (c *connection) runDiscard([][]byte) error {
+	if !c.transaction.isOpen {
+		return command.Error("ERR DISCARD without MULTI")
+	}
+	c.resetTransaction()
+	return c.replyOK()
+}
+
+func (c *connection) runExec([][]byte) error {
+	if !c.transaction.isOpen {
+		return command.Error("ERR EXEC without MULTI")
+	}
+	state := c.transaction
+	c.resetTransaction()
+	request := state.block.Finish(c.protocol)
+	request.Deadline = c.receiptTime.Add(c.server.config.Deadline)
+	switch {
+	case state.hasFailed:
+		return command.Error("EXECABORT Transaction discarded because of previous errors.")
+	case state.expectsCaching:
+		return command.Error("EXECABORT Transaction discarded because client-side caching is not supported.")
+	case state.hasFailedWatch:
+		c.replies = c.protocol.AppendNullArray(c.replies)
+	case request.Shard == "":
+		c.replies, _ = command.Machine{}.Read(nil, 0, request.Payload, c.replies)
+	default:
+		return c.execute(&request, false)
+	}
+	return nil
+}

@@ -1,0 +1,265 @@
+package bandwidth
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"sunkv/internal/platform/mono"
+)
+
+// Rates are in bytes per second. journal/link-budget.md has the measurements behind these values.
+const (
+	// initialCapacity is assumed for a link of unknown capacity, and unlimitedRate bounds every estimate.
+	initialCapacity = 1e6
+	minCapacity     = 32e3
+	unlimitedRate   = 12.5e9
+	// spareShare is the part of the spare capacity that bulk traffic may use. The rest is headroom.
+	// A measured capacity excludes packet headers, for which a configured one must leave room, so it has measuredSpareShare.
+	spareShare         = 0.83
+	measuredSpareShare = 0.85
+	// liveSmoothing is the time constant of the average of live traffic.
+	liveSmoothing = 600 * time.Millisecond
+
+	// A queueing delay above the larger of minDelayThreshold and the round trip over delayDivisor is congestion.
+	minDelayThreshold = 8 * time.Millisecond
+	delayDivisor      = 16
+	// confirmDuration is how long congestion lasts before the estimate falls to the delivered rate. It spans two
+	// heartbeats, so that one pause of a process does not count.
+	confirmDuration = 380 * time.Millisecond
+	// A saturated link delivers a steady rate: the highest of steadyDuration is within steadyRatio of the lowest.
+	steadyDuration = 580 * time.Millisecond
+	steadyRatio    = 1.08
+	// minOverload is by how much the offered rate must exceed a steady one to prove that the link is the limit.
+	minOverload = 1.1
+	// The budget ends a severeOverload before steadyDuration, and its rate is noisier. With a sustained delay of
+	// severeDelay, it suffices that the rate stays within severeRatio for confirmDuration.
+	severeOverload = 1.3
+	severeDelay    = 50 * time.Millisecond
+	severeRatio    = 1.25
+	// An overload of minRepeatedOverload sets the ceiling after minRepetitionCount congestions whose rates agree within
+	// repetitionTolerance.
+	minRepeatedOverload = 1.015
+	repetitionTolerance = 0.03
+	minRepetitionCount  = 3
+	// shortfallLifetime is how long a shortfall waits for a late heartbeat to confirm it.
+	shortfallLifetime = time.Second
+	// The budget tries to empty the link's queue in drainDuration plus three round trips. Faster overshoots.
+	drainDuration = 500 * time.Millisecond
+
+	// The estimate grows by these factors per second: before any saturation, far from the ceiling, and just above it.
+	startupGrowth = 2.4
+	fastGrowth    = 1.25
+	probeGrowth   = 1.04
+	// probeRange is the multiple of the ceiling from which the link is taken to have become faster.
+	probeRange = 1.3
+	// holdDuration is how long the estimate stays at the ceiling. A probe that fails delays live traffic for about a
+	// second, which must be under 1% of the time.
+	holdDuration = 2 * time.Minute
+)
+
+// floorShares holds the share of the capacity that copying of each Urgency keeps under any load, because moving a
+// shard is what ends the forwarding of its reads.
+var floorShares = [...]float64{0: 0.05, UrgencyBackground: 0.05, UrgencyDemand: 0.15, UrgencyRepair: 0.3}
+
+// rateInterval is the time since startTime, in which the delivered rate has stayed between low and high.
+type rateInterval struct {
+	startTime mono.Time
+	low, high float64
+	// mean is that of the sampleCount samples after the one at startTime, which may include the earlier rate.
+	mean        float64
+	sampleCount int
+}
+
+// observe adds a sample, and starts a new interval if high would exceed maxRatio times low.
+func (r *rateInterval) observe(rate, maxRatio float64, now mono.Time) {
+	if r.low, r.high = min(r.low, rate), max(r.high, rate); r.high > maxRatio*r.low {
+		*r = rateInterval{startTime: now, low: rate, high: rate, mean: rate}
+	} else {
+		r.sampleCount++
+		r.mean += (rate - r.mean) / float64(r.sampleCount)
+	}
+}
+
+// congestion is one period of queueing delay.
+type congestion struct {
+	startTime mono.Time
+	// offeredRate and capacity are the total rate that was asked of the link, and the estimate, at startTime.
+	offeredRate, capacity float64
+	// The delivered rate is within steadyRatio in steady, and within severeRatio in noisy.
+	steady, noisy rateInterval
+	// Each congestion lowers the estimate once and the ceiling once: later rates show the budget, and not the link.
+	hasLoweredCapacity, hasSetCeiling bool
+}
+
+// observeRate adds a sample of the delivered rate.
+func (c *congestion) observeRate(delivered float64, now mono.Time) {
+	c.steady.observe(delivered, steadyRatio, now)
+	c.noisy.observe(delivered, severeRatio, now)
+}
+
+func computeDeliveredRate(usage *Usage) float64 {
+	return max(float64(usage.LiveRate+usage.BulkRate), minCapacity)
+}
+
+// estimator tracks the capacity of one link from its delivered rate and queueing delay.
+type estimator struct {
+	// configured is the capacity from the settings, or 0.
+	configured float64
+	capacity   float64
+	// ceiling is the rate at which the link last saturated, at ceilingTime. Until then it is the configured capacity.
+	ceiling     float64
+	ceilingTime mono.Time
+	liveRate    float64
+	offeredRate float64
+	budget      float64
+	updateTime  mono.Time
+	// The last repetitionCount congestions all delivered about their mean, repeatedRate.
+	repetitionCount int
+	repeatedRate    float64
+	// congestion is nil while the queue is empty.
+	congestion *congestion
+	// shortfall is set while the link delivers less than it was offered and no heartbeat has been late yet.
+	shortfall *congestion
+}
+
+func newEstimator(configured float64, now mono.Time) *estimator {
+	capacity := cmp.Or(configured, initialCapacity)
+	return &estimator{configured: configured, capacity: capacity, ceiling: configured, budget: capacity * spareShare, updateTime: now}
+}
+
+// update sets the budget from the usage of all nodes of the region.
+func (e *estimator) update(usage *Usage, now mono.Time) {
+	elapsed := min(now.Sub(e.updateTime), time.Second)
+	e.updateTime = now
+	smoothing := liveSmoothing
+	if e.congestion != nil || e.shortfall != nil {
+		// A queue delivers live traffic late and then in a burst, which says little of its rate.
+		smoothing *= 4
+	}
+	e.liveRate += (float64(usage.LiveRate) - e.liveRate) * (1 - math.Exp(-elapsed.Seconds()/smoothing.Seconds()))
+	delay, roundTrip := time.Duration(usage.QueueDelayNs), time.Duration(usage.RoundTripNs)
+	if delay > max(minDelayThreshold, roundTrip/delayDivisor) {
+		e.observeCongestion(usage, now)
+	} else {
+		delay, e.congestion = 0, nil
+		e.offeredRate = e.liveRate + min(e.budget, float64(usage.RequestedRate))
+		e.observeShortfall(usage, now)
+		e.growCapacity(usage, elapsed, now)
+	}
+	drainRate := e.capacity * delay.Seconds() / (drainDuration + 3*roundTrip).Seconds()
+	share := spareShare
+	if e.ceilingTime != 0 && e.capacity <= e.ceiling {
+		share = measuredSpareShare
+	}
+	e.budget = max(share*(e.capacity-e.liveRate)-drainRate, e.capacity*floorShares[usage.Urgency])
+}
+
+// observeShortfall starts to time a steady rate before a heartbeat reports the queue, which takes longest when the
+// queue grows fastest.
+func (e *estimator) observeShortfall(usage *Usage, now mono.Time) {
+	delivered := computeDeliveredRate(usage)
+	if s := e.shortfall; s == nil || now.Sub(s.startTime) > shortfallLifetime || s.offeredRate <= minOverload*delivered {
+		if e.shortfall = nil; e.offeredRate <= minOverload*delivered {
+			return
+		}
+		e.shortfall = &congestion{startTime: now, offeredRate: e.offeredRate, capacity: e.capacity}
+	}
+	e.shortfall.observeRate(delivered, now)
+}
+
+// beginCongestion continues the shortfall, if any, from when its rate became steady.
+func (e *estimator) beginCongestion(usage *Usage, now mono.Time) {
+	e.congestion, e.shortfall = cmp.Or(e.shortfall, &congestion{capacity: e.capacity}), nil
+	current := e.congestion
+	current.offeredRate = max(current.offeredRate, e.offeredRate, e.liveRate+min(e.budget, float64(usage.RequestedRate)))
+	current.observeRate(computeDeliveredRate(usage), now)
+	current.startTime = current.steady.startTime
+	// Pauses of a process can make a shortfall look steady, so it counts toward the ceiling only with a sustained delay.
+	current.steady = rateInterval{}
+	current.steady.observe(computeDeliveredRate(usage), steadyRatio, now)
+}
+
+// observeCongestion lowers the estimate to the delivered rate, which equals the capacity while the queue is not empty.
+// The delay may have another cause, such as a busy processor, so the ceiling falls only for a steady rate.
+func (e *estimator) observeCongestion(usage *Usage, now mono.Time) {
+	delivered := computeDeliveredRate(usage)
+	if e.congestion == nil {
+		e.beginCongestion(usage, now)
+	} else {
+		e.congestion.observeRate(delivered, now)
+	}
+	current := e.congestion
+	// Without waiting copies, or with a full queue in the opposite direction, the delay says nothing of this one.
+	if usage.Urgency == 0 || float64(usage.SentRate) > 0.95*current.capacity {
+		return
+	}
+	if !current.hasLoweredCapacity && now.Sub(current.startTime) >= confirmDuration {
+		current.hasLoweredCapacity, e.capacity = true, min(e.capacity, delivered)
+		e.countRepetition(delivered, now)
+	}
+	if !current.hasLoweredCapacity {
+		return
+	}
+	isSevere := usage.SustainedDelayNs >= int64(severeDelay) && current.offeredRate > severeOverload*current.noisy.mean
+	// A rate below the lowered estimate is the effect of that estimate.
+	if rate := current.noisy.mean; isSevere && now.Sub(current.noisy.startTime) >= confirmDuration && rate*severeRatio > e.capacity {
+		// A link delivers no more than its capacity, so the highest mean is the best.
+		if !current.hasSetCeiling || rate > e.ceiling {
+			e.setCeiling(rate, now)
+		}
+	} else if rate := current.steady.mean; !current.hasSetCeiling && now.Sub(current.steady.startTime) >= steadyDuration && rate*steadyRatio > e.capacity {
+		e.setCeiling(rate, now)
+	}
+}
+
+// countRepetition finds a slight overload, whose congestion ends before the rate is steady: each time, the link
+// delivers the same rate, which is less than it was offered.
+func (e *estimator) countRepetition(delivered float64, now mono.Time) {
+	switch {
+	case e.congestion.offeredRate < minRepeatedOverload*delivered || now.Sub(e.congestion.steady.startTime) < steadyDuration/3:
+		e.repetitionCount = 0
+	case e.repetitionCount == 0 || math.Abs(delivered/e.repeatedRate-1) > repetitionTolerance:
+		e.repetitionCount, e.repeatedRate = 1, delivered
+	default:
+		e.repetitionCount++
+		e.repeatedRate += (delivered - e.repeatedRate) / float64(e.repetitionCount)
+		if e.repetitionCount >= minRepetitionCount {
+			e.ceiling, e.ceilingTime, e.congestion.hasSetCeiling = e.capacity, now, true
+		}
+	}
+}
+
+func (e *estimator) setCeiling(steadyRate float64, now mono.Time) {
+	steadyRate, e.congestion.hasSetCeiling = min(steadyRate, e.congestion.capacity), true
+	isProbing := e.congestion.capacity > e.ceiling && (e.ceilingTime != 0 || e.configured == 0)
+	if e.congestion.offeredRate > minOverload*steadyRate || isProbing && steadyRate > 0.97*e.ceiling {
+		e.ceiling, e.ceilingTime = steadyRate, now
+	} else {
+		// The link delivered about what it was offered, so only repetition lowers the ceiling by much.
+		e.ceiling = max(steadyRate, 0.97*e.ceiling)
+	}
+	e.capacity = steadyRate
+}
+
+// growCapacity raises the estimate to the ceiling, and after holdDuration beyond it.
+func (e *estimator) growCapacity(usage *Usage, elapsed time.Duration, now mono.Time) {
+	growth, limit := fastGrowth, cmp.Or(e.configured, unlimitedRate)
+	if e.configured == 0 {
+		e.capacity = max(e.capacity, e.liveRate)
+	}
+	switch {
+	case e.capacity < e.ceiling:
+		limit = e.ceiling
+	case e.configured == 0 && (usage.Urgency == 0 || float64(max(usage.BulkRate, usage.RequestedRate)) < e.budget/2):
+		// Nothing would test a higher estimate. A restore uses the budget too, but its bytes arrive as live traffic.
+		return
+	case e.ceiling == 0:
+		growth = startupGrowth
+	case e.ceilingTime != 0 && now.Sub(e.ceilingTime) < holdDuration:
+		return
+	case e.capacity < probeRange*e.ceiling:
+		growth = probeGrowth
+	}
+	e.capacity = min(e.capacity*math.Pow(growth, elapsed.Seconds()), limit)
+}

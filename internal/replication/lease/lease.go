@@ -1,0 +1,52 @@
+// Package lease keeps one replica's grants: those that bind it (Grantor) and those that let it read (Holder). It is a
+// pure state machine. docs/leases.md states the protocol, and numbers the rules that the comments cite.
+package lease
+
+import (
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/replication/liveness"
+	"sunkv/internal/topology"
+)
+
+// Peer names another replica of the shard.
+type Peer struct {
+	Replica uint64
+	Node    topology.NodeID
+}
+
+// Kind is the type of a Message.
+type Kind uint8
+
+// The message types. Grant, Revoke and ReleaseAck go to the holder, the others to the grantor.
+const (
+	KindGrant Kind = iota
+	KindGrantAck
+	KindRevoke
+	KindRelease
+	KindReleaseAck
+)
+
+// Message refers to the grant with Epoch and Sequence. The other fields are set only for KindGrant.
+type Message struct {
+	Kind       Kind
+	Epoch      uint64
+	Sequence   uint64
+	Term       uint64
+	FromLeader bool
+	// Index is the granting leader's last log index.
+	Index uint64
+}
+
+// Environment connects a Grantor or a Holder to its replica.
+type Environment interface {
+	Now() mono.Time
+	// SendLease sends message after the replica has published its current lease.
+	SendLease(to Peer, message Message)
+	// IsResendDue reports whether a message that was sent to node at lastSent seems lost. If not, the environment
+	// arranges for Resend to be called again.
+	IsResendDue(node topology.NodeID, lastSent mono.Time) bool
+	// IsRevokeOverdue is the same for the time after which an unanswered Revoke ends the promise.
+	IsRevokeOverdue(node topology.NodeID, firstSent mono.Time) bool
+	FindHeldNodeLease(node topology.NodeID, epoch uint64) *liveness.HeldNodeLease
+	IsEpochOver(node topology.NodeID, epoch uint64, knownAt mono.Time) bool
+}

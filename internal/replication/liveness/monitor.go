@@ -1,0 +1,355 @@
+// Package liveness exchanges heartbeats between pairs of nodes. It yields the promises that leases rest on, failure
+// detection, round trip times and cluster time. docs/leases.md numbers the rules that the comments cite.
+package liveness
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/topology"
+)
+
+const (
+	// PromiseDuration is how long a promise lasts at the node that made it.
+	PromiseDuration = 1500 * time.Millisecond
+	// HeartbeatInterval is the time between heartbeats to one peer.
+	HeartbeatInterval = 250 * time.Millisecond
+	// SilenceTimeout is how long a peer may be silent, or a write to the disk pending, before this node stops renewing.
+	SilenceTimeout = 600 * time.Millisecond
+
+	// validDuration is how long a holder relies on a promise. The margin covers clock rates of 0.95 to 1.05.
+	validDuration = PromiseDuration * 9 / 10
+	// unwatchedLifetime is how long heartbeats continue after neither node needs the other.
+	unwatchedLifetime = 30 * time.Second
+	// contactTimeout is how long a new peer counts as responsive before its first response.
+	contactTimeout = 1500 * time.Millisecond
+)
+
+const (
+	kindHeartbeat = peer.KindBaseLiveness + iota
+	kindHeartbeatResponse
+)
+
+// Observer receives a Monitor's notifications, within the Monitor's own event.
+type Observer interface {
+	// OnPeerChange reports that a promise to or from node began or ended, or that IsResponsive changed.
+	OnPeerChange(node topology.NodeID)
+}
+
+// Config holds a Monitor's dependencies.
+type Config struct {
+	Loop    eventloop.Loop
+	Network peer.Network
+	Self    topology.Node
+	BootID  topology.BootID
+	// FindRegion returns the region of a node, or "" if it is unknown.
+	FindRegion func(topology.NodeID) string
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+type peerState struct {
+	id         topology.NodeID
+	watchCount int
+	// lastNeeded is when either node last watched the other.
+	lastNeeded   mono.Time
+	firstContact mono.Time
+	lastResponse mono.Time
+	isResponsive bool
+	roundTrip    time.Duration
+	// baseRoundTrip follows the smallest round trip, and rises slowly if the path changes.
+	baseRoundTrip time.Duration
+	// promises holds this node's unexpired promises, one per boot of the peer.
+	promises []*IssuedNodeLease
+	// supports holds the peer's promises to this node, oldest first.
+	supports []*HeldNodeLease
+	pairing
+}
+
+// isNeeded reports whether either node watches the other, or did so recently.
+func (s *peerState) isNeeded(now mono.Time) bool {
+	return s.watchCount > 0 || now.Sub(s.lastNeeded) < unwatchedLifetime
+}
+
+// Monitor tracks a node's peers. Except for ClusterTime and NoteApplyProgress, its methods must be called on the event loop.
+type Monitor struct {
+	config    Config
+	peers     map[topology.NodeID]*peerState
+	peerOrder []*peerState
+	observers []Observer
+	clock     clusterClock
+	lastEpoch uint64
+	// guardPendingSince is when the disk guard submitted its unfinished write, or 0.
+	guardPendingSince mono.Time
+	// logPendingSince is when the oldest unfinished log write was submitted, or 0.
+	logPendingSince mono.Time
+	// applyProgressAt is when the apply worker last got a job or applied a write, or 0 while it has no job.
+	applyProgressAt     atomic.Int64
+	expiredPromiseCount uint64
+	// observedAt is when the monitor last checked for a pause.
+	observedAt        mono.Time
+	heartbeatTimer    eventloop.Timer
+	expiryTimer       eventloop.Timer
+	nextExpiry        mono.Time
+	roundTripHandlers []func(topology.NodeID, time.Duration)
+	replyHandler      func(topology.NodeID)
+	// idleAt is when this node starts to pair its heartbeats.
+	idleAt mono.Time
+}
+
+// NewMonitor starts a Monitor.
+func NewMonitor(config Config) *Monitor {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	// Epochs count up from a random origin, so that no boot repeats the epoch of another.
+	m := &Monitor{config: config, peers: make(map[topology.NodeID]*peerState), lastEpoch: config.Loop.Rand().Uint64() >> 1}
+	m.clock.initialize(config.Loop)
+	m.observedAt = config.Loop.Now()
+	m.NoteActivity()
+	config.Network.Handle(kindHeartbeat, m.receiveHeartbeat)
+	config.Network.Handle(kindHeartbeatResponse, m.receiveResponse)
+	// In a mass failover, thousands of replicas' timers are due at once.
+	m.expiryTimer = config.Loop.NewPriorityTimer(m.checkExpiries)
+	m.heartbeatTimer = config.Loop.NewPriorityTimer(m.sendHeartbeats)
+	m.heartbeatTimer.Reset(HeartbeatInterval)
+	return m
+}
+
+// Observe adds an observer.
+func (m *Monitor) Observe(observer Observer) { m.observers = append(m.observers, observer) }
+
+// ObserveRoundTrips adds a handler for the round trip time of every heartbeat.
+func (m *Monitor) ObserveRoundTrips(handler func(node topology.NodeID, roundTrip time.Duration)) {
+	m.roundTripHandlers = append(m.roundTripHandlers, handler)
+}
+
+// Watch exchanges heartbeats with node until a matching Unwatch.
+func (m *Monitor) Watch(node topology.NodeID) {
+	if node != m.config.Self.ID {
+		m.ensurePeer(node).watchCount++
+	}
+}
+
+// Unwatch undoes one Watch.
+func (m *Monitor) Unwatch(node topology.NodeID) {
+	if state := m.peers[node]; state != nil {
+		state.watchCount--
+		state.lastNeeded = m.config.Loop.Now()
+	}
+}
+
+// Peers returns the nodes with which heartbeats are exchanged, in order of first contact.
+func (m *Monitor) Peers() []topology.NodeID {
+	nodes := make([]topology.NodeID, len(m.peerOrder))
+	for index, state := range m.peerOrder {
+		nodes[index] = state.id
+	}
+	return nodes
+}
+
+// PeerCount returns the length of Peers.
+func (m *Monitor) PeerCount() int { return len(m.peerOrder) }
+
+// IsResponsive reports whether node answered a heartbeat within SilenceTimeout. This node is always responsive, and
+// a node that is not a peer never is.
+func (m *Monitor) IsResponsive(node topology.NodeID) bool {
+	state := m.peers[node]
+	return node == m.config.Self.ID || state != nil && state.isResponsive
+}
+
+// SilentFor returns how long a peer that is not responsive has been silent. It returns 0 for a responsive peer, for a
+// new peer whose first response may still be on its way, and for a node that is not a peer.
+func (m *Monitor) SilentFor(node topology.NodeID) time.Duration {
+	state := m.peers[node]
+	if state == nil || state.isResponsive {
+		return 0
+	}
+	silence := m.config.Loop.Now().Sub(max(state.lastResponse, state.firstContact))
+	if state.lastResponse == 0 && silence < contactTimeout {
+		return 0
+	}
+	return silence
+}
+
+// RoundTrip returns the last measured round trip to node, or 0.
+func (m *Monitor) RoundTrip(node topology.NodeID) time.Duration {
+	if state := m.peers[node]; state != nil {
+		return state.roundTrip
+	}
+	return 0
+}
+
+// BaseRoundTrip returns the round trip to node without queueing, or 0.
+func (m *Monitor) BaseRoundTrip(node topology.NodeID) time.Duration {
+	if state := m.peers[node]; state != nil {
+		return state.baseRoundTrip
+	}
+	return 0
+}
+
+// ClusterTime returns the median of the regions' wall clocks. It is safe for concurrent use, and can step.
+func (m *Monitor) ClusterTime() time.Time { return m.clock.read(m.config.Loop.Now()) }
+
+// SetLogPendingSince records when the oldest unfinished log write was submitted, or 0 if there is none.
+func (m *Monitor) SetLogPendingSince(since mono.Time) {
+	if since == 0 && m.IsLogStalled() {
+		m.config.Logger.Warn("a log write was slow enough to endanger leases", "duration", m.config.Loop.Now().Sub(m.logPendingSince))
+	}
+	m.logPendingSince = since
+	m.NoteActivity()
+}
+
+// SetGuardPendingSince is SetLogPendingSince for the disk guard's own writes. While one is stalled, the guard can
+// drop shard messages, so that no replica would attempt a log write.
+func (m *Monitor) SetGuardPendingSince(since mono.Time) { m.guardPendingSince = since }
+
+// IsLogStalled reports whether a log write has been pending for SilenceTimeout. A write of the disk guard gets twice
+// as long, because it can wait behind a log write.
+func (m *Monitor) IsLogStalled() bool {
+	now := m.config.Loop.Now()
+	return m.logPendingSince != 0 && now.Sub(m.logPendingSince) >= SilenceTimeout ||
+		m.guardPendingSince != 0 && now.Sub(m.guardPendingSince) >= 2*SilenceTimeout
+}
+
+// ExpiredPromiseCount returns how many promises of this node have expired while it watched their holder.
+func (m *Monitor) ExpiredPromiseCount() uint64 { return m.expiredPromiseCount }
+
+func (m *Monitor) ensurePeer(node topology.NodeID) *peerState {
+	state := m.peers[node]
+	if state == nil {
+		now := m.config.Loop.Now()
+		state = &peerState{id: node, firstContact: now, lastNeeded: now}
+		m.peers[node] = state
+		m.peerOrder = append(m.peerOrder, state)
+		m.config.Loop.Defer(func() { m.sendHeartbeat(state, Role_ROLE_UNPAIRED) })
+	}
+	return state
+}
+
+func (m *Monitor) notify(node topology.NodeID) {
+	for _, observer := range m.observers {
+		observer.OnPeerChange(node)
+	}
+}
+
+func (m *Monitor) sendHeartbeats() {
+	m.heartbeatTimer.Reset(eventloop.AlignDelay(m.config.Loop, HeartbeatInterval))
+	// While all peers answer, this moves the expiry timer beyond the next heartbeat, so it never wakes the node.
+	m.checkExpiries()
+	now := m.config.Loop.Now()
+	m.peerOrder = slices.DeleteFunc(m.peerOrder, func(state *peerState) bool {
+		if state.isNeeded(now) || len(state.promises) > 0 {
+			return false
+		}
+		delete(m.peers, state.id)
+		return true
+	})
+	for _, state := range m.peerOrder {
+		m.sendRound(state, now)
+	}
+	m.clock.update(m.config.Self.Region, now, m.config.Loop.WallTime())
+}
+
+// sendHeartbeat returns the send time.
+func (m *Monitor) sendHeartbeat(state *peerState, role Role) mono.Time {
+	heartbeat := &Heartbeat{
+		SendTime: int64(m.config.Loop.Now()),
+		// Rule 16: a node that cannot hear the peer, or cannot write or apply its log, lets the peer's promise lapse.
+		Renew:      state.isResponsive && !m.IsLogStalled() && !m.IsApplyStalled(),
+		WallTime:   m.config.Loop.WallTime().UnixMilli(),
+		IsWatching: state.watchCount > 0,
+		Role:       role,
+	}
+	m.config.Network.Send(state.id, peer.ClassLiveness, kindHeartbeat, peer.Marshal(heartbeat))
+	return mono.Time(heartbeat.SendTime)
+}
+
+func (m *Monitor) receiveHeartbeat(message peer.Message) {
+	var heartbeat Heartbeat
+	if heartbeat.UnmarshalVT(message.Payload) != nil || message.From == m.config.Self.ID {
+		return
+	}
+	now := m.config.Loop.Now()
+	state := m.ensurePeer(message.From)
+	if heartbeat.IsWatching {
+		state.lastNeeded = now
+	}
+	response := &HeartbeatResponse{BootId: uint64(message.FromBoot), SendTime: heartbeat.SendTime}
+	isChanged := false
+	if heartbeat.Renew {
+		response.Epoch, isChanged = m.renewPromise(state, message.FromBoot, now)
+	}
+	m.respond(state, heartbeat.Role, response, response.Epoch != 0 && !isChanged, now)
+	m.sendReply(state, heartbeat.Role, now)
+	if state.isResponsive {
+		m.clock.observe(m.config.FindRegion(message.From), now, time.UnixMilli(heartbeat.WallTime).Add(state.baseRoundTrip/2))
+		if !m.IsClusterTimeAgreed() {
+			m.clock.update(m.config.Self.Region, now, m.config.Loop.WallTime())
+		}
+	}
+	if isChanged {
+		m.notify(message.From)
+	}
+}
+
+func (m *Monitor) receiveResponse(message peer.Message) {
+	var response HeartbeatResponse
+	state := m.peers[message.From]
+	now := m.config.Loop.Now()
+	// Rule 2: a response to an earlier boot carries a time of another clock.
+	if state == nil || response.UnmarshalVT(message.Payload) != nil || response.BootId != uint64(m.config.BootID) || mono.Time(response.SendTime) > now {
+		return
+	}
+	sendTime := mono.Time(response.SendTime)
+	state.lastResponse, state.answeredAt, state.roundTrip = now, sendTime, now.Sub(sendTime)
+	if held := time.Duration(response.HeldNanoseconds); held > 0 { // The peer's clock may be faster than this node's.
+		state.roundTrip = max(state.roundTrip-held, time.Microsecond)
+	}
+	if state.baseRoundTrip == 0 {
+		state.baseRoundTrip = min(state.roundTrip, SilenceTimeout)
+	}
+	state.baseRoundTrip = min(state.roundTrip, state.baseRoundTrip+time.Millisecond)
+	m.scheduleExpiry(now.Add(SilenceTimeout))
+	isChanged := response.Epoch != 0 && m.extendSupport(state, response.Epoch, sendTime, now)
+	if !state.isResponsive {
+		state.isResponsive, isChanged = true, true
+		m.sendHeartbeat(state, Role_ROLE_UNPAIRED)
+	}
+	for _, handler := range m.roundTripHandlers {
+		handler(message.From, state.roundTrip)
+	}
+	if isChanged {
+		m.notify(message.From)
+	}
+}
+
+func (m *Monitor) scheduleExpiry(at mono.Time) {
+	if m.nextExpiry == 0 || at < m.nextExpiry {
+		m.nextExpiry = at
+		m.expiryTimer.Reset(at.Sub(m.config.Loop.Now()))
+	}
+}
+
+// checkExpiries reports the promises, supports and peers that have timed out, and schedules the next check.
+func (m *Monitor) checkExpiries() {
+	m.nextExpiry = 0
+	now := m.config.Loop.Now()
+	m.observePause(now)
+	for _, state := range slices.Clone(m.peerOrder) {
+		isChanged := m.expirePromises(state, now)
+		isChanged = m.expireSupports(state, now) || isChanged
+		if silentAt := state.lastResponse.Add(SilenceTimeout); state.isResponsive && now >= silentAt {
+			state.isResponsive, isChanged = false, true
+		} else if state.isResponsive {
+			m.scheduleExpiry(silentAt)
+		}
+		if isChanged {
+			m.notify(state.id)
+		}
+	}
+}

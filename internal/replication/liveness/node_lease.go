@@ -1,0 +1,167 @@
+package liveness
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/topology"
+)
+
+// maxSupportCount bounds the epochs that are remembered per peer.
+const maxSupportCount = 4
+
+// IssuedNodeLease is one epoch of this node's commitment to honor its grants to one boot of a peer.
+type IssuedNodeLease struct {
+	Epoch uint64
+	Boot  topology.BootID
+	// Since is when the epoch began. That boot of the peer is at least as old.
+	Since mono.Time
+
+	until mono.Time
+	// postponedUntil replaces an earlier until after a pause of this node.
+	postponedUntil mono.Time
+	lastSequence   uint64
+	// declineCount is the number of calls of Decline without a CancelDecline.
+	declineCount int
+	hasEnded     bool
+}
+
+// HasEnded reports whether the promise has expired, which ends its grants. Observers are told when this changes.
+func (p *IssuedNodeLease) HasEnded() bool { return p.hasEnded }
+
+// IsRenewed reports whether the peer has asked for renewal within SilenceTimeout.
+func (p *IssuedNodeLease) IsRenewed(now mono.Time) bool {
+	return p.until.Sub(now) > PromiseDuration-SilenceTimeout
+}
+
+// NextSequence returns a number for a new grant. It increases within the epoch.
+func (p *IssuedNodeLease) NextSequence() uint64 {
+	p.lastSequence++
+	return p.lastSequence
+}
+
+// Decline stops renewing the promise, so that it ends within PromiseDuration (rule 18).
+func (p *IssuedNodeLease) Decline() { p.declineCount++ }
+
+// CancelDecline undoes one Decline. After the last, a promise that has not ended is renewed again.
+func (p *IssuedNodeLease) CancelDecline() { p.declineCount-- }
+
+// HeldNodeLease is one epoch of a peer's promise to this node.
+type HeldNodeLease struct {
+	Epoch uint64
+
+	validUntil    atomic.Int64
+	firstReceived mono.Time
+	// isExpired is the state that observers were last told.
+	isExpired bool
+}
+
+// IsValid reports whether the peer's promise certainly holds at now. It is safe for concurrent use.
+func (s *HeldNodeLease) IsValid(now mono.Time) bool { return int64(now) < s.validUntil.Load() }
+
+// FindIssuedNodeLease returns the promise to the boot of node that renewed last, or nil if none is in force.
+func (m *Monitor) FindIssuedNodeLease(node topology.NodeID) *IssuedNodeLease {
+	var latest *IssuedNodeLease
+	if state := m.peers[node]; state != nil {
+		for _, promise := range state.promises {
+			if latest == nil || promise.until > latest.until {
+				latest = promise
+			}
+		}
+	}
+	return latest
+}
+
+// FindHeldNodeLease returns the support of node in epoch, or nil if no response with that epoch is remembered.
+func (m *Monitor) FindHeldNodeLease(node topology.NodeID, epoch uint64) *HeldNodeLease {
+	if state := m.peers[node]; state != nil {
+		for _, support := range state.supports {
+			if support.Epoch == epoch {
+				return support
+			}
+		}
+	}
+	return nil
+}
+
+// IsEpochOver reports whether an epoch of node that existed at knownAt can never be valid again. That is so once node
+// has answered a later heartbeat in another epoch, which began over PromiseDuration ago.
+func (m *Monitor) IsEpochOver(node topology.NodeID, epoch uint64, knownAt mono.Time) bool {
+	state := m.peers[node]
+	return state != nil && slices.ContainsFunc(state.supports, func(support *HeldNodeLease) bool {
+		lastSendTime := mono.Time(support.validUntil.Load()).Add(-validDuration)
+		return support.Epoch != epoch && lastSendTime > max(knownAt, support.firstReceived.Add(PromiseDuration))
+	})
+}
+
+// renewPromise implements rule 1. It returns epoch 0 if it declines, and reports whether any promise began or ended.
+func (m *Monitor) renewPromise(state *peerState, boot topology.BootID, now mono.Time) (epoch uint64, isChanged bool) {
+	isChanged = m.expirePromises(state, now)
+	index := slices.IndexFunc(state.promises, func(promise *IssuedNodeLease) bool { return promise.Boot == boot })
+	if index < 0 {
+		m.lastEpoch++
+		index, isChanged = len(state.promises), true
+		state.promises = append(state.promises, &IssuedNodeLease{Epoch: m.lastEpoch, Boot: boot, Since: now})
+	}
+	promise := state.promises[index]
+	if promise.declineCount > 0 {
+		return 0, isChanged
+	}
+	promise.until = now.Add(PromiseDuration)
+	m.scheduleExpiry(promise.until)
+	return promise.Epoch, isChanged
+}
+
+// expirePromises ends the promises that are due, and reports whether there were any.
+func (m *Monitor) expirePromises(state *peerState, now mono.Time) bool {
+	m.observePause(now)
+	promiseCount := len(state.promises)
+	state.promises = slices.DeleteFunc(state.promises, func(promise *IssuedNodeLease) bool {
+		end := max(promise.until, promise.postponedUntil)
+		if promise.hasEnded = now >= end; !promise.hasEnded {
+			m.scheduleExpiry(end)
+		} else if state.watchCount > 0 {
+			m.expiredPromiseCount++
+			m.config.Logger.Warn("the leases of a peer expired", "peer_id", uint64(state.id), "peer_region", m.config.FindRegion(state.id),
+				"is_responsive", state.isResponsive, "missed_revocation", promise.declineCount > 0, "round_trip", state.roundTrip)
+		}
+		return promise.hasEnded
+	})
+	return len(state.promises) < promiseCount
+}
+
+// extendSupport implements rule 2, and reports whether the support became valid.
+func (m *Monitor) extendSupport(state *peerState, epoch uint64, sendTime, now mono.Time) bool {
+	support := m.FindHeldNodeLease(state.id, epoch)
+	if support == nil {
+		if len(state.supports) == maxSupportCount {
+			// A HeldNodeLease is never extended once it is forgotten, so whatever refers to it expires for good.
+			state.supports[0].validUntil.Store(0)
+			state.supports = slices.Delete(state.supports, 0, 1)
+		}
+		support = &HeldNodeLease{Epoch: epoch, firstReceived: now, isExpired: true}
+		state.supports = append(state.supports, support)
+	}
+	wasValid := !support.isExpired && support.IsValid(now)
+	validUntil := max(mono.Time(support.validUntil.Load()), sendTime.Add(validDuration))
+	support.validUntil.Store(int64(validUntil))
+	if !support.IsValid(now) {
+		return false
+	}
+	support.isExpired = false
+	m.scheduleExpiry(validUntil)
+	return !wasValid
+}
+
+// expireSupports reports whether any support has expired since the last call.
+func (m *Monitor) expireSupports(state *peerState, now mono.Time) (isChanged bool) {
+	for _, support := range state.supports {
+		if support.IsValid(now) {
+			m.scheduleExpiry(mono.Time(support.validUntil.Load()))
+		} else if !support.isExpired {
+			support.isExpired, isChanged = true, true
+		}
+	}
+	return isChanged
+}

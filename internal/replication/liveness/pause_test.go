@@ -1,0 +1,75 @@
+package liveness
+
+import (
+	"testing"
+	"time"
+
+	"sunkv/internal/testing/virtualtime"
+	"sunkv/internal/topology"
+)
+
+func startMonitor(world *virtualtime.World, id, watched topology.NodeID) (*virtualtime.Node, *Monitor) {
+	node := world.StartNode(topology.Node{ID: id})
+	monitor := NewMonitor(Config{Loop: node, Network: node, Self: node.Self, BootID: node.Boot, FindRegion: func(topology.NodeID) string { return "" }})
+	monitor.Watch(watched)
+	return node, monitor
+}
+
+func TestPromiseOutlastsPauseOfBothNodes(t *testing.T) {
+	world := virtualtime.NewWorld(virtualtime.Config{})
+	grantorNode, grantor := startMonitor(world, 1, 2)
+	holderNode, holder := startMonitor(world, 2, 1)
+	world.RunFor(time.Second)
+	promise := grantor.FindIssuedNodeLease(2)
+	support := holder.FindHeldNodeLease(1, promise.Epoch)
+	for range 2 {
+		grantorNode.Pause()
+		holderNode.Pause()
+		world.RunFor(time.Minute)
+		if support.IsValid(holderNode.Now()) {
+			t.Fatal("the holder trusts the promise after a pause of a minute")
+		}
+		grantorNode.Resume()
+		world.RunFor(SilenceTimeout)
+		holderNode.Resume()
+		world.RunFor(2 * PromiseDuration)
+		if promise.HasEnded() || !support.IsValid(holderNode.Now()) {
+			t.Fatalf("promise has ended: %v, support is valid: %v; expected the same epoch to continue", promise.HasEnded(), support.IsValid(holderNode.Now()))
+		}
+	}
+}
+
+func TestRepeatedPausesDoNotKeepPromiseToCrashedNode(t *testing.T) {
+	world := virtualtime.NewWorld(virtualtime.Config{})
+	grantorNode, grantor := startMonitor(world, 1, 2)
+	holderNode, _ := startMonitor(world, 2, 1)
+	world.RunFor(time.Second)
+	promise := grantor.FindIssuedNodeLease(2)
+	holderNode.Crash()
+	for range 3 {
+		grantorNode.Pause()
+		world.RunFor(time.Second)
+		grantorNode.Resume()
+		world.RunFor(time.Millisecond)
+	}
+	if !promise.HasEnded() {
+		t.Error("the promise is in force 3 s after its holder crashed")
+	}
+}
+
+func TestPauseIsNoApplyStall(t *testing.T) {
+	world := virtualtime.NewWorld(virtualtime.Config{})
+	node, monitor := startMonitor(world, 1, 2)
+	world.RunFor(time.Second)
+	monitor.NoteApplyProgress()
+	node.Pause()
+	world.RunFor(time.Minute)
+	if monitor.IsApplyStalled() {
+		t.Error("a pause of the process counts as a stall of its apply worker")
+	}
+	node.Resume()
+	world.RunFor(SilenceTimeout)
+	if !monitor.IsApplyStalled() {
+		t.Errorf("a job without progress for %v after the pause is no stall", SilenceTimeout)
+	}
+}

@@ -1,0 +1,96 @@
+package multiraft
+
+import (
+	"math"
+	"time"
+
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/mono"
+)
+
+// A node starts up to campaignBatchCount elections per campaignInterval for shards without a waiting request. A busy
+// loop starts one batch per iteration, and so finishes the elections that it has begun before it adds many more.
+const (
+	campaignBatchCount = 128
+	campaignInterval   = 2 * time.Millisecond
+	// campaignLinkBytes is what each of those elections takes of the node's share of a link. An election sends about
+	// half as much each way, which leaves the rest to requests and heartbeats.
+	campaignLinkBytes = 192
+	// minCampaignsPerSecond bounds the effect of a link_mbit_s that is far too low.
+	minCampaignsPerSecond = 100
+	// From massElectionCount campaigns and votes within massElectionWindow, the loop does not yield to reads. Those
+	// could otherwise leave it a tenth of the processors while shards have no leader.
+	massElectionCount, massElectionWindow = 256, 2 * time.Second
+)
+
+// campaignQueue holds the groups that wait for a permit to campaign, in order of arrival.
+type campaignQueue struct {
+	active, idle []*group
+	timer        eventloop.Timer
+	nextBatchAt  mono.Time
+	// electionCount is the number of campaigns and votes in the window that ends at windowEnd.
+	electionCount int
+	windowEnd     mono.Time
+}
+
+func (q *campaignQueue) isEmpty() bool { return len(q.active) == 0 && len(q.idle) == 0 }
+
+func (h *Host) queueCampaign(g *group) {
+	q := &h.campaigns
+	if g.isInCampaignQueue {
+		return
+	}
+	if q.isEmpty() {
+		q.timer.Reset(q.nextBatchAt.Sub(h.env.Now))
+	}
+	if g.isInCampaignQueue = true; g.IsActive() {
+		q.active = append(q.active, g)
+	} else {
+		q.idle = append(q.idle, g)
+	}
+}
+
+func (h *Host) countElection() {
+	q := &h.campaigns
+	if h.env.Now >= q.windowEnd {
+		q.electionCount, q.windowEnd = 0, h.env.Now.Add(massElectionWindow)
+	}
+	if q.electionCount++; q.electionCount >= massElectionCount {
+		h.config.Loop.SuspendYielding(massElectionWindow)
+	}
+}
+
+// computeCampaignPace returns the size of a batch and the time to the next one.
+func (h *Host) computeCampaignPace() (batchCount int, interval time.Duration) {
+	bytesPerSecond := h.config.ReadLinkMbitS() * 1e6 / 8 / float64(max(h.config.CountRegionNodes(), 1))
+	if bytesPerSecond <= 0 {
+		return campaignBatchCount, campaignInterval
+	}
+	campaignsPerSecond := max(bytesPerSecond/campaignLinkBytes, minCampaignsPerSecond)
+	count := min(math.Ceil(campaignsPerSecond*campaignInterval.Seconds()), campaignBatchCount)
+	return int(count), max(time.Duration(count/campaignsPerSecond*float64(time.Second)), campaignInterval)
+}
+
+// permitCampaigns starts one batch. A group that has found a leader meanwhile does not count against it.
+func (h *Host) permitCampaigns() {
+	h.readClock()
+	q, permittedCount := &h.campaigns, 0
+	batchCount, interval := h.computeCampaignPace()
+	for _, groups := range []*[]*group{&q.active, &q.idle} {
+		for len(*groups) > 0 && permittedCount < batchCount {
+			g := (*groups)[0]
+			*groups, g.isInCampaignQueue = (*groups)[1:], false
+			if g.PermitCampaign() {
+				permittedCount++
+				h.countElection()
+				h.markDirty(g)
+			}
+		}
+		if len(*groups) == 0 {
+			*groups = nil
+		}
+	}
+	if q.nextBatchAt = h.env.Now.Add(interval); !q.isEmpty() {
+		q.timer.Reset(interval)
+	}
+}

@@ -1,0 +1,237 @@
+// Package multiraft runs the replicas of a node on its event loop. It batches their messages per peer, and shares one
+// disk sync and one apply batch among them.
+package multiraft
+
+import (
+	"cmp"
+	"log/slog"
+	"maps"
+	"slices"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/platform/cpucache"
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/liveness"
+	"sunkv/internal/replication/replica"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+	"sunkv/internal/topology"
+)
+
+const (
+	defaultMaxLogEntryCount = 20_000
+	defaultMaxLogBytes      = 64 << 20
+)
+
+// Config holds a Host's dependencies.
+type Config struct {
+	Loop     eventloop.Loop
+	Network  peer.Network
+	Engine   storage.Engine
+	Liveness *liveness.Monitor
+	Self     topology.Node
+	Copier   shard.Copier
+	Guard    shard.DiskGuard
+	// SelectMachine returns the state machine of a shard.
+	SelectMachine func(shardName string) kv.StateMachine
+	// ReadLinkMbitS returns the capacity of the links between regions, or 0 if it is unknown.
+	ReadLinkMbitS func() float64
+	// CountRegionNodes returns the number of nodes that share the links of this node's region.
+	CountRegionNodes func() int
+	Logger           *slog.Logger
+	// HasMissedFence, if set, reports that some shard may have been replaced while this node was down. Replicas of user
+	// shards stay out of service meanwhile. Call RecheckDiskVerification when it has become false.
+	HasMissedFence func() bool
+	// MaxLogEntryCount and MaxLogBytes bound the log that a replica keeps for a lagging member. 0 selects the default.
+	MaxLogEntryCount uint64
+	MaxLogBytes      int
+}
+
+// group is a replica with the host's bookkeeping.
+type group struct {
+	*replica.Replica
+	id shard.ID
+	// name and machine are set once the replica is initialized.
+	name    string
+	machine kv.StateMachine
+	timer   eventloop.Timer
+	// wakeAt is when timer fires, or 0.
+	wakeAt mono.Time
+	// position is the index in Host.groupOrder.
+	position int
+	// counted is what Host.totals includes of the group.
+	counted summary
+
+	isCleared, isDirty, isInBackground, isChanged, isDestroying, isInCampaignQueue bool
+	// isFenced reports that the replica neither sends nor receives messages, for good.
+	isFenced bool
+	// hasMaintenanceBacklog reports that the last maintenance entry reached the bound on its work.
+	hasMaintenanceBacklog bool
+}
+
+// Host implements shard.Host.
+type Host struct {
+	config Config
+	env    replica.Environment
+
+	groups map[shard.ID]*group
+	// groupOrder lets the host visit the groups in a reproducible order.
+	groupOrder []*group
+	// names maps a shard's name to its initialized group. Other goroutines read it.
+	names     nameTable
+	uncleared []*group
+	observers []shard.Observer
+
+	scheduler   scheduler
+	campaigns   campaignQueue
+	notifier    notifier
+	links       links
+	logWriter   logWriter
+	applier     applier
+	totals      totals
+	proposals   proposalBatcher
+	maintenance maintenanceQueue
+	loader      cpucache.Loader
+}
+
+var _ shard.Host = (*Host)(nil)
+
+// New loads the node's replicas and starts them.
+func New(config Config) (*Host, error) {
+	h := &Host{config: config, groups: make(map[shard.ID]*group)}
+	now := config.Loop.Now()
+	h.env = replica.Environment{
+		Host: h, Node: config.Self.ID, Liveness: config.Liveness, Reader: config.Engine, Rand: config.Loop.Rand(),
+		Now: now, StartedAt: now, ReadLinkMbitS: config.ReadLinkMbitS,
+		MaxLogEntryCount: cmp.Or(config.MaxLogEntryCount, defaultMaxLogEntryCount),
+		MaxLogBytes:      cmp.Or(config.MaxLogBytes, defaultMaxLogBytes),
+	}
+	h.notifier.timer = config.Loop.NewPriorityTimer(h.continuePeerPass)
+	h.scheduler.timer = config.Loop.NewTimer(h.processBackground)
+	h.campaigns.timer = config.Loop.NewTimer(h.permitCampaigns)
+	h.proposals.timer = config.Loop.NewTimer(h.scheduleFlush)
+	h.maintenance.timer = config.Loop.NewTimer(h.startQueuedMaintenance)
+	h.scheduler.flush = h.flush
+	h.links.byNode = make(map[topology.NodeID]*link)
+	h.totals.ledCountByVoter = make(map[topology.NodeID]int)
+	if err := h.loadGroups(); err != nil {
+		return nil, err
+	}
+	config.Network.Handle(kindBatch, h.receiveBatch)
+	config.Liveness.Observe(h)
+	config.Guard.OnClearance(h.RecheckDiskVerification)
+	config.Loop.Defer(h.RecheckDiskVerification)
+	return h, nil
+}
+
+// readClock sets the time of the current event.
+func (h *Host) readClock() { h.env.Now = h.config.Loop.Now() }
+
+// findGroup returns the group of id if it is visible, or nil.
+func (h *Host) findGroup(id shard.ID) *group {
+	h.readClock()
+	if g := h.groups[id]; g != nil && g.isVisible() {
+		return g
+	}
+	return nil
+}
+
+func (h *Host) findName(name string) *group { return h.names.Load(name) }
+
+// FindShard implements shard.Host.
+func (h *Host) FindShard(name string) (shard.ID, bool) {
+	if g := h.findName(name); g != nil {
+		return g.id, true
+	}
+	return 0, false
+}
+
+// Status implements shard.Host.
+func (h *Host) Status(id shard.ID) (shard.Status, bool) {
+	if g := h.findGroup(id); g != nil {
+		return g.Status(), true
+	}
+	return shard.Status{}, false
+}
+
+// ListVoterNodes returns the other voters' nodes in the applied and the logged configurations of the local replica.
+// After a restart, the replica waits for the check of each.
+func (h *Host) ListVoterNodes(id shard.ID) []topology.NodeID {
+	if g := h.findGroup(id); g != nil {
+		return g.ListVoterNodes()
+	}
+	return nil
+}
+
+// ListShards implements shard.Host.
+func (h *Host) ListShards() []shard.ID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(h.groups)), func(id shard.ID) bool { return !h.groups[id].isVisible() })
+}
+
+// Progress implements shard.Host.
+func (h *Host) Progress(id shard.ID, node topology.NodeID) shard.Progress {
+	if g := h.findGroup(id); g != nil {
+		return g.Progress(node)
+	}
+	return shard.Progress{}
+}
+
+// Observe implements shard.Host.
+func (h *Host) Observe(observer shard.Observer) { h.observers = append(h.observers, observer) }
+
+// Read implements shard.Host.
+func (h *Host) Read(id shard.ID, request *kv.Request, done func(shard.Outcome, []byte)) {
+	if g := h.admitRequest(id, done); g != nil {
+		g.Read(request, done)
+	}
+}
+
+// admitRequest returns the group that takes a request, or redirects the request and returns nil.
+func (h *Host) admitRequest(id shard.ID, done func(shard.Outcome, []byte)) *group {
+	g := h.findGroup(id)
+	if g == nil || !g.isCleared || g.IsRemoved() {
+		h.config.Loop.Defer(func() { done(shard.OutcomeRedirect, nil) })
+		return nil
+	}
+	h.markDirty(g)
+	return g
+}
+
+func (h *Host) change(id shard.ID, start func(*group) error) error {
+	g := h.findGroup(id)
+	if g == nil {
+		return shard.ErrBusy
+	}
+	err := start(g)
+	if err == nil {
+		h.markDirty(g)
+	}
+	return err
+}
+
+// UpdateSettings implements shard.Host.
+func (h *Host) UpdateSettings(id shard.ID, settings *shard.Settings) error {
+	return h.change(id, func(g *group) error { return g.UpdateSettings(settings) })
+}
+
+// AddLearner implements shard.Host.
+func (h *Host) AddLearner(id shard.ID, node topology.Node) error {
+	return h.change(id, func(g *group) error { return g.AddLearner(node) })
+}
+
+// RemoveLearner implements shard.Host.
+func (h *Host) RemoveLearner(id shard.ID, node topology.NodeID) error {
+	return h.change(id, func(g *group) error { return g.RemoveLearner(node) })
+}
+
+// SwapVoter implements shard.Host.
+func (h *Host) SwapVoter(id shard.ID, incoming, outgoing topology.NodeID) error {
+	return h.change(id, func(g *group) error { return g.SwapVoter(incoming, outgoing) })
+}
+
+// TransferLeader implements shard.Host.
+func (h *Host) TransferLeader(id shard.ID, node topology.NodeID) error {
+	return h.change(id, func(g *group) error { return g.TransferLeader(node) })
+}

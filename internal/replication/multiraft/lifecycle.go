@@ -1,0 +1,259 @@
+package multiraft
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"sunkv/internal/replication/raftlog"
+	"sunkv/internal/replication/replica"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+	"sunkv/internal/topology"
+)
+
+// loadGroups starts a group for every stored hard state.
+func (h *Host) loadGroups() error {
+	var ids []shard.ID
+	err := h.config.Engine.Scan([]byte{storage.PrefixReplica}, []byte{storage.PrefixReplica + 1}, false, func(key, _ []byte) bool {
+		if key[len(key)-1] == shard.SuffixHardState {
+			ids = append(ids, shard.ID(binary.BigEndian.Uint64(key[1:])))
+		}
+		return true
+	})
+	for _, id := range ids {
+		if err == nil {
+			err = h.loadGroup(id)
+		}
+	}
+	return err
+}
+
+func (h *Host) loadGroup(id shard.ID) error {
+	stored := replica.Stored{HardState: &raftlog.HardState{}, IsInstalling: h.config.Copier.IsInstalling(id)}
+	start := &raftlog.Position{}
+	var err error
+	if stored.State, err = shard.LoadState(h.config.Engine, id); err != nil {
+		return err
+	}
+	if err := shard.LoadReplicaRecord(h.config.Engine, id, shard.SuffixHardState, stored.HardState); err != nil {
+		return err
+	}
+	if err := shard.LoadReplicaRecord(h.config.Engine, id, shard.SuffixLogStart, start); err != nil {
+		return err
+	}
+	if stored.Log, err = raftlog.LoadLog(h.config.Engine, id, start, stored.State.GetIndex()); err != nil {
+		return err
+	}
+	loaded, err := replica.Load(&h.env, id, stored)
+	if err != nil {
+		return err
+	}
+	g := h.addGroup(id, loaded)
+	h.uncleared = append(h.uncleared, g)
+	if isRetired, err := shard.IsRetired(h.config.Engine, id); err != nil {
+		return err
+	} else if isRetired {
+		h.Fence(id)
+	}
+	if stored.IsInstalling {
+		h.config.Loop.Defer(func() { h.finishInstall(g) })
+	}
+	if g.State().Config.HasRemoved(g.ID()) {
+		g.Remove()
+	}
+	return nil
+}
+
+func (h *Host) addGroup(id shard.ID, added *replica.Replica) *group {
+	g := &group{Replica: added, id: id, position: len(h.groupOrder)}
+	h.groups[id] = g
+	h.groupOrder = append(h.groupOrder, g)
+	h.registerName(g)
+	h.totals.update(g)
+	return g
+}
+
+// registerName makes a group reachable by its name while it is visible, unless a newer shard of that name is here.
+func (h *Host) registerName(g *group) {
+	if g.machine == nil && g.IsInitialized() {
+		g.name = string(g.State().Config.Name)
+		g.machine = h.config.SelectMachine(g.name)
+		if other := h.findName(g.name); g.isVisible() && (other == nil || other.State().Config.Incarnation <= g.State().Config.Incarnation) {
+			h.names.Store(g.name, g)
+		}
+	}
+	if g.machine != nil && !g.isVisible() {
+		h.names.CompareAndDelete(g.name, g)
+	}
+}
+
+// RecheckDiskVerification starts the loaded groups that the disk guard has cleared.
+func (h *Host) RecheckDiskVerification() {
+	h.readClock()
+	h.uncleared = slices.DeleteFunc(h.uncleared, func(g *group) bool {
+		if g.isFenced {
+			return true
+		}
+		if g.IsInitialized() && !topology.IsSystemShard(g.name) && h.config.HasMissedFence != nil && h.config.HasMissedFence() {
+			return false
+		}
+		if g.isCleared = h.config.Guard.IsDiskVerified(g.ListVoterNodes()); g.isCleared {
+			h.markBackground(g)
+		}
+		return g.isCleared
+	})
+}
+
+// findTombstone returns the tombstone of id, which is empty if there is none. If ok is false, no replica of id may
+// start or answer.
+func (h *Host) findTombstone(id shard.ID) (tombstone *replica.Tombstone, ok bool) {
+	tombstone = &replica.Tombstone{}
+	isRetired, err := shard.IsRetired(h.config.Engine, id)
+	if isRetired {
+		return nil, false
+	}
+	if err == nil {
+		err = shard.LoadReplicaRecord(h.config.Engine, id, shard.SuffixTombstone, tombstone)
+	}
+	if err != nil {
+		h.config.Loop.Fail(err)
+		return nil, false
+	}
+	return tombstone, true
+}
+
+// CreateShard implements shard.Host.
+func (h *Host) CreateShard(config *shard.Config) {
+	h.readClock()
+	id, member := config.ShardID(), config.FindNode(h.config.Self.ID)
+	if member == nil || config.Generation != 1 || h.groups[id] != nil || h.config.Copier.HasCopy(id) {
+		return
+	}
+	if tombstone, ok := h.findTombstone(id); !ok || tombstone.ReplicaId >= member.ReplicaId {
+		return
+	}
+	if h.config.Guard.IsDiskVerified(config.ListVoterNodes(h.config.Self.ID)) {
+		created, err := replica.Create(&h.env, config)
+		h.startGroup(id, created, err)
+	}
+}
+
+// HasStarted reports whether this node has, or has had, a replica of id.
+func (h *Host) HasStarted(id shard.ID) bool {
+	if h.groups[id] != nil {
+		return true
+	}
+	tombstone, mayStart := h.findTombstone(id)
+	return !mayStart || tombstone.ReplicaId != 0
+}
+
+func (h *Host) startGroup(id shard.ID, created *replica.Replica, err error) *group {
+	if err != nil {
+		h.config.Loop.Fail(fmt.Errorf("create a replica of shard %x: %w", id, err))
+		return nil
+	}
+	g := h.addGroup(id, created)
+	g.isCleared = true
+	h.markDirty(g)
+	return g
+}
+
+// dispatch hands a message to its replica. It creates one that a leader or a candidate expects, and answers for one
+// that was removed.
+func (h *Host) dispatch(from topology.NodeID, message *replica.Message) {
+	if message.Kind.IsVoteRequest() {
+		h.countElection()
+	}
+	if message.Kind.IsVoteRequest() && message.Config != nil {
+		h.CreateShard(message.Config)
+	}
+	id := shard.ID(message.ShardId)
+	g := h.groups[id]
+	switch {
+	case message.To == 0, !h.isClearedByVoters(message):
+	case message.Kind == replica.Kind_KIND_CREATE:
+		h.CreateShard(message.Config)
+	case g != nil && (!g.isCleared || g.isFenced):
+	case g != nil && g.ID() == message.To && (!g.IsRemoved() || message.Kind == replica.Kind_KIND_RELEASE_ACK):
+		g.Step(from, message)
+		h.markDirty(g)
+	case g != nil && g.ID() >= message.To:
+		h.answerAsRemoved(from, message, g.BuildTombstone())
+	case g != nil:
+		// A node holds one member of a shard, so a later member here proves that this one was removed.
+		g.Remove()
+		h.markDirty(g)
+	default:
+		h.dispatchToAbsent(from, message)
+	}
+}
+
+// isClearedByVoters reports whether the voters that message names have checked this node's disk.
+func (h *Host) isClearedByVoters(message *replica.Message) bool {
+	return !slices.ContainsFunc(message.VoterNodes, func(node uint64) bool {
+		return !h.config.Guard.IsDiskVerified([]topology.NodeID{topology.NodeID(node)})
+	})
+}
+
+func (h *Host) dispatchToAbsent(from topology.NodeID, message *replica.Message) {
+	id := shard.ID(message.ShardId)
+	tombstone, ok := h.findTombstone(id)
+	if !ok {
+		return
+	}
+	// A replica that granted and crashed before its first write has left no tombstone (rule 15).
+	if tombstone.ReplicaId >= message.To || message.Kind == replica.Kind_KIND_RELEASE {
+		h.answerAsRemoved(from, message, tombstone)
+		return
+	}
+	isExpected := message.Kind.IsFromLeader() || message.Kind.IsVoteRequest()
+	voters := append(message.Config.ListVoterNodes(h.config.Self.ID), from)
+	if !isExpected || h.config.Liveness.FindIssuedNodeLease(from) == nil || !h.config.Guard.IsDiskVerified(voters) {
+		return
+	}
+	created, err := replica.NewUninitialized(&h.env, id, message.To)
+	if g := h.startGroup(id, created, err); g != nil {
+		g.Step(from, message)
+	}
+}
+
+// answerAsRemoved replies at the end of the current flush, when a replica that was just removed has closed its ReadState.
+func (h *Host) answerAsRemoved(from topology.NodeID, message *replica.Message, tombstone *replica.Tombstone) {
+	if reply := tombstone.Answer(message); reply != nil {
+		h.queueMessage(from, reply)
+		h.scheduleFlush()
+	}
+}
+
+func (h *Host) finishInstall(g *group) {
+	h.config.Copier.FinishInstall(g.id, func() {
+		g.FinishInstall()
+		h.markDirty(g)
+	})
+}
+
+// destroyGroup deletes a removed replica, and hands its records to the Copier.
+func (h *Host) destroyGroup(g *group) {
+	g.isDestroying = true
+	job := logJob{group: g, extraWrites: []func(storage.Batch){g.PrepareDestroy()}}
+	if g.IsInitialized() {
+		job.extraWrites = append(job.extraWrites, h.config.Copier.PrepareRetain(g.State()))
+	}
+	h.logWriter.queued = append(h.logWriter.queued, job)
+}
+
+func (h *Host) finishDestroy(g *group) {
+	last := h.groupOrder[len(h.groupOrder)-1]
+	h.groupOrder[g.position], last.position = last, g.position
+	h.groupOrder = slices.Delete(h.groupOrder, len(h.groupOrder)-1, len(h.groupOrder))
+	delete(h.groups, g.id)
+	if g.timer != nil {
+		g.timer.Stop()
+	}
+	if g.IsInitialized() {
+		h.names.CompareAndDelete(g.name, g)
+		h.config.Copier.FinishRetain(g.id)
+		h.markChanged(g)
+	}
+}

@@ -1,0 +1,155 @@
+package multiraft
+
+import (
+	"slices"
+	"time"
+
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/replica"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+const (
+	kindBatch = peer.KindBaseMultiraft
+	// maxBatchBytes is the size from which a batch is split.
+	maxBatchBytes = 1 << 20
+	// maxKeptBatchBytes bounds the buffer that a link keeps.
+	maxKeptBatchBytes = 256 << 10
+	// probeInterval separates the requests for an echo.
+	probeInterval = 100 * time.Millisecond
+)
+
+// link is the exchange of batches with one node. Each batch echoes the send time of the last one received, which
+// tells whether an unanswered message is lost or still queued.
+type link struct {
+	node topology.NodeID
+	// fullBatches and then lastBatch hold the encoded messages of the current flush.
+	fullBatches [][]byte
+	lastBatch   []byte
+	// echoedTime is this node's latest send time that the peer has echoed. peerTime is the converse.
+	echoedTime, peerTime uint64
+	lastProbe            mono.Time
+	needsEcho, isPending bool
+	// resync is nil until a follower on node has asked for a turn since the last liveness event.
+	resync *resyncQueue
+}
+
+type links struct {
+	byNode map[topology.NodeID]*link
+	// pending holds the links that send a batch in the current flush.
+	pending []*link
+	// received is reused for the messages of each batch.
+	received [][]byte
+}
+
+func (h *Host) ensureLink(node topology.NodeID) *link {
+	l := h.links.byNode[node]
+	if l == nil {
+		l = &link{node: node}
+		h.links.byNode[node] = l
+	}
+	return l
+}
+
+func (h *Host) markPending(l *link) {
+	if !l.isPending {
+		l.isPending = true
+		h.links.pending = append(h.links.pending, l)
+	}
+}
+
+// queueMessage encodes and recycles message.
+func (h *Host) queueMessage(to topology.NodeID, message *replica.Message) {
+	l := h.ensureLink(to)
+	if len(l.lastBatch) >= maxBatchBytes {
+		l.fullBatches, l.lastBatch = append(l.fullBatches, l.lastBatch), nil
+	}
+	l.lastBatch = message.AppendToBatch(l.lastBatch)
+	h.env.RecycleMessage(message)
+	h.markPending(l)
+}
+
+// encodeTime returns the milliseconds from this host's start to t, rounded up.
+func (h *Host) encodeTime(t mono.Time) uint64 {
+	return uint64(max(t.Sub(h.env.StartedAt), 0)/time.Millisecond) + 1
+}
+
+// IsDelivered implements replica.Host.
+func (h *Host) IsDelivered(node topology.NodeID, sentAt mono.Time) bool {
+	l := h.ensureLink(node)
+	if sentAt == 0 || l.echoedTime >= h.encodeTime(sentAt) {
+		return true
+	}
+	if h.env.Now.Sub(l.lastProbe) >= probeInterval {
+		l.lastProbe, l.needsEcho = h.env.Now, true
+		h.markPending(l)
+	}
+	return false
+}
+
+func (h *Host) sendBatches() {
+	for _, l := range h.links.pending {
+		header := &replica.Batch{
+			DurableSequence: h.config.Guard.DurableSequence(), SendTime: h.encodeTime(h.env.Now), EchoTime: l.peerTime, NeedsEcho: l.needsEcho,
+		}
+		for _, batch := range append(l.fullBatches, l.lastBatch) {
+			l.lastBatch = peer.AppendMarshal(batch, header)
+			h.config.Network.Send(l.node, peer.ClassReplication, kindBatch, l.lastBatch)
+		}
+		if cap(l.lastBatch) > maxKeptBatchBytes {
+			l.lastBatch = nil
+		}
+		l.fullBatches, l.lastBatch, l.needsEcho, l.isPending = nil, l.lastBatch[:0], false, false
+	}
+	h.links.pending = h.links.pending[:0]
+}
+
+func (h *Host) receiveBatch(message peer.Message) {
+	var batch replica.Batch
+	messages, err := replica.SplitBatch(&batch, message.Payload, h.links.received)
+	defer func() { h.links.received = emptyList(messages) }()
+	if err != nil {
+		h.config.Logger.Warn("dropped an unreadable batch of shard messages", "node", message.From, "error", err)
+		return
+	}
+	if !h.config.Guard.ObserveSequence(message.From, message.FromBoot, batch.DurableSequence) {
+		return
+	}
+	h.readClock()
+	l := h.ensureLink(message.From)
+	l.peerTime = batch.SendTime
+	// An echo from the future belongs to an earlier boot of this node.
+	if batch.EchoTime <= h.encodeTime(h.env.Now) {
+		l.echoedTime = max(l.echoedTime, batch.EchoTime)
+	}
+	if batch.NeedsEcho {
+		h.markPending(l)
+		h.scheduleFlush()
+	}
+	for chunk := range slices.Chunk(messages, chunkLength) {
+		if err := h.dispatchChunk(message.From, chunk); err != nil {
+			h.config.Logger.Warn("dropped the unreadable rest of a batch of shard messages", "node", message.From, "error", err)
+			break
+		}
+	}
+	h.observeResyncEcho(l)
+}
+
+func (h *Host) dispatchChunk(from topology.NodeID, encoded [][]byte) error {
+	messages := make([]*replica.Message, 0, chunkLength)
+	for _, data := range encoded {
+		message, err := h.env.DecodeMessage(data)
+		if err != nil {
+			return err
+		}
+		messages = append(messages, message)
+	}
+	handleInChunks(h, messages, func(message *replica.Message) { h.prefetchShard(shard.ID(message.ShardId)) },
+		func(message *replica.Message) {
+			h.dispatch(from, message)
+			h.env.RecycleMessage(message)
+		})
+	return nil
+}

@@ -1,0 +1,55 @@
+package multiraft_test
+
+import (
+	"fmt"
+	"strconv"
+	"testing"
+	"time"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/shard"
+	"sunkv/internal/testing/virtualcluster"
+)
+
+func TestSimultaneousExpiryIsPacedUnlessAShardHasABacklog(t *testing.T) {
+	const shardCount, backlogKeyCount, expiryDelay = 600, 2000, 20 * time.Second
+	c := virtualcluster.Start(t, virtualcluster.Options{})
+	tokyo := c.Node("tokyo")
+	var ids []shard.ID
+	for index := range shardCount {
+		ids = append(ids, c.CreateShard(tokyo, strconv.Itoa(index)))
+	}
+	busyID := c.CreateShard(tokyo, "busy")
+	baseline, _ := tokyo.Host.Status(busyID)
+	expiry := tokyo.Liveness.ClusterTime().Add(expiryDelay).Truncate(time.Second)
+	setKey := func(key string, expiry time.Time) {
+		tokyo.Executor.Submit(c.NewRequest(tokyo, "SET", key, "v", "PXAT", strconv.FormatInt(expiry.UnixMilli(), 10)), func(response kv.Response) {
+			if response.Err != nil {
+				t.Errorf("SET %s failed: %v", key, response.Err)
+			}
+		})
+	}
+	for index := range shardCount {
+		setKey(fmt.Sprintf("{%d}k", index), expiry)
+	}
+	for index := range backlogKeyCount {
+		setKey(fmt.Sprintf("{busy}%d", index), expiry.Add(-250*time.Millisecond))
+	}
+	countMaintained := func() (count int) {
+		for _, id := range ids {
+			if status, _ := tokyo.Host.Status(id); status.DeletionCount > 0 {
+				count++
+			}
+		}
+		return count
+	}
+
+	c.RunFor(expiry.Sub(tokyo.Liveness.ClusterTime()) + time.Second)
+	if count := countMaintained(); count == 0 || count > shardCount/2 {
+		t.Errorf("%d of %d shards deleted their key within 1s, expected some but at most half", count, shardCount)
+	}
+	if status, _ := tokyo.Host.Status(busyID); status.UserBytes > baseline.UserBytes+100 {
+		t.Errorf("the shard with %d expired keys has %d bytes after 1s, expected about %d", backlogKeyCount, status.UserBytes, baseline.UserBytes)
+	}
+	c.WaitUntil("all shards have deleted their key", 5*time.Second, func() bool { return countMaintained() == shardCount })
+}

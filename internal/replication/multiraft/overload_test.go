@@ -1,0 +1,86 @@
+package multiraft_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/testing/virtualcluster"
+)
+
+func TestWritesResumeSoonAfterOverloadOfALinkOfUnknownCapacity(t *testing.T) {
+	const shardCount = 40
+	c := virtualcluster.Start(t, virtualcluster.Options{LinkMbitS: 20})
+	tokyo, value := c.Node("tokyo"), strings.Repeat("x", 32<<10)
+	for shard := range shardCount {
+		c.MustRun(tokyo, "SET", fmt.Sprintf("{hot%d}key", shard), "")
+	}
+	// For 20 s, the flood is five times what a link carries.
+	for step := range 8000 {
+		tokyo.Executor.Submit(c.NewRequest(tokyo, "SET", fmt.Sprintf("{hot%d}key", step%shardCount), value), func(kv.Response) {})
+		c.RunFor(2500 * time.Microsecond)
+	}
+	c.RunFor(5 * time.Second)
+	if backlog := c.LinkBacklog("tokyo", "singapore"); backlog > time.Second {
+		t.Errorf("5s after the flood, the link has a backlog of %v", backlog)
+	}
+	c.MustRun(tokyo, "SET", "{hot0}key", "")
+}
+
+func TestHotShardDoesNotStarveItsNeighbor(t *testing.T) {
+	const linkMbitS, valueBytes, duration = 20, 32 << 10, 10 * time.Second
+	value := strings.Repeat("x", valueBytes)
+	for name, flood := range map[string]struct {
+		region, command string
+		shardCount      int
+	}{
+		"local writes":          {"tokyo", "SET", 1},
+		"writes to many shards": {"tokyo", "SET", 40},
+		"forwarded writes":      {"frankfurt", "SET", 1},
+		"forwarded reads":       {"frankfurt", "GET", 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := virtualcluster.Start(t, virtualcluster.Options{LinkMbitS: linkMbitS, Settings: `{"link_mbit_s": 20}`})
+			node := c.Node(flood.region)
+			var commands [][]string
+			for shard := range flood.shardCount {
+				words := []string{flood.command, fmt.Sprintf("{hot%d}key", shard), value}
+				c.MustRun(c.Node("tokyo"), "SET", words[1], value)
+				if flood.command == "GET" {
+					words = words[:2]
+				}
+				commands = append(commands, words)
+			}
+			c.MustRun(c.Node("tokyo"), "SET", "{quiet}key", "0")
+			c.MustRun(node, commands[0]...)
+			floodErrorCount, maxLatency := 0, time.Duration(0)
+			// The flood is five times what a link carries.
+			for step := range duration / (2500 * time.Microsecond) {
+				node.Executor.Submit(c.NewRequest(node, commands[int(step)%len(commands)]...), func(response kv.Response) {
+					if response.Err != nil {
+						floodErrorCount++
+					}
+				})
+				if sentAt := c.Now(); step%20 == 0 {
+					node.Executor.Submit(c.NewRequest(node, []string{"INCR", "GET"}[step/20%2], "{quiet}key"), func(response kv.Response) {
+						if maxLatency = max(maxLatency, c.Now()-sentAt); response.Err != nil {
+							t.Fatalf("a request to the quiet shard failed at %v: %v", c.Now(), response.Err)
+						}
+					})
+				}
+				c.RunFor(2500 * time.Microsecond)
+			}
+			c.RunFor(virtualcluster.RequestTimeout)
+			if t.Logf("%d errors of the flood, slowest quiet request %v", floodErrorCount, maxLatency); floodErrorCount == 0 || maxLatency > time.Second {
+				t.Error("expected errors of the flood, and quiet requests within 1s")
+			}
+			// A link carries 760 of the 4,000 writes within the flood's duration.
+			if successCount := int(duration/(2500*time.Microsecond)) - floodErrorCount; flood.command == "SET" && successCount < 700 {
+				t.Errorf("%d writes of the flood succeeded, expected at least 700", successCount)
+			}
+		})
+	}
+}

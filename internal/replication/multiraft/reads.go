@@ -1,0 +1,79 @@
+package multiraft
+
+import (
+	"sunkv/internal/kv"
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/replication/replica"
+	"sunkv/internal/storage"
+)
+
+// readResult is the outcome of one call of a state machine's Read.
+type readResult struct {
+	result []byte
+	status kv.ReadStatus
+	// isAtomic reports that the read made a single storage call, which is consistent by itself.
+	isAtomic bool
+	err      error
+}
+
+func (h *Host) readRecords(g *group, source storage.Reader, timestampMs int64, payload, buffer []byte) readResult {
+	reader := storage.NewShardReader(source, uint64(g.id))
+	defer reader.Release()
+	result, status := g.machine.Read(reader, timestampMs, payload, buffer)
+	return readResult{result: result, status: status, isAtomic: reader.OperationCount() <= 1, err: reader.Err()}
+}
+
+func (h *Host) readSnapshot(g *group, timestampMs int64, payload, buffer []byte) readResult {
+	snapshot := h.config.Engine.NewSnapshot()
+	defer snapshot.Close()
+	return h.readRecords(g, snapshot, h.computeStamp(h.config.Loop.Now(), timestampMs), payload, buffer)
+}
+
+// computeStamp returns the later of the cluster time at now and a shard's last timestamp.
+func (h *Host) computeStamp(now mono.Time, lastStamp int64) int64 {
+	return max(h.config.Liveness.ClusterTimeAt(now).UnixMilli(), lastStamp)
+}
+
+// TryRead implements shard.Host. It reads without a snapshot, and checks afterwards that nothing interfered.
+func (h *Host) TryRead(request *kv.Request, buffer []byte) ([]byte, bool) {
+	g := h.findName(request.Shard)
+	if g == nil {
+		return buffer, false
+	}
+	before, now, ok := g.ReadState().Admit(h.config.Loop, request.Keys)
+	if !ok {
+		return buffer, false
+	}
+	read := h.readRecords(g, h.config.Engine, h.computeStamp(now, before.TimestampMs), request.Payload, buffer)
+	after := g.ReadState().View()
+	if !read.isAtomic && !after.HasSameValues(&before, request.Keys) {
+		read = h.readSnapshot(g, after.TimestampMs, request.Payload, buffer)
+		after = g.ReadState().View()
+	}
+	isFinal := read.status == kv.ReadDone || read.status == kv.ReadEmpty && request.BlockFor == 0
+	if read.err != nil || !isFinal || !after.HasSameRecords(&before) {
+		// The slow path repeats the read, and reports a storage error.
+		return buffer, false
+	}
+	return read.result, true
+}
+
+func (h *Host) startReads(g *group, reads []*replica.Read) {
+	h.config.Loop.Submit(eventloop.QueueRead, func() error {
+		for _, read := range reads {
+			outcome := h.readSnapshot(g, read.View.TimestampMs, read.Request.Payload, nil)
+			// Records that are being replaced or deleted can look corrupt. FinishRead discards such a result.
+			if view := g.ReadState().View(); outcome.err != nil && view.HasSameRecords(&read.View) {
+				return outcome.err
+			}
+			read.Result, read.Status = outcome.result, outcome.status
+		}
+		return nil
+	}, func() {
+		for _, read := range reads {
+			g.FinishRead(read)
+		}
+		h.markDirty(g)
+	})
+}

@@ -1,0 +1,107 @@
+package multiraft
+
+import (
+	"time"
+
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/replication/replica"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+const (
+	minResyncRoundBytes, maxResyncRoundBytes = 16 << 10, 64 << 20
+	// targetResyncDelay is the queueing delay that a round may cause. Heartbeats share that queue, and a peer counts as
+	// silent once the delay rises by 350 ms.
+	targetResyncDelay = 120 * time.Millisecond
+)
+
+// resyncQueue paces what leaders send to the followers on a node that was interrupted. It works in rounds, each of
+// which ends when the peer has echoed its last batch. The delay of that echo sizes the next round, so the pace follows
+// the link, the other nodes that share it, and the event loops at both ends.
+type resyncQueue struct {
+	waiting [replica.ResyncPriorityCount][]shard.ID
+	timer   eventloop.Timer
+	// The current round has sent sentBytes of limitBytes, the last of them at sentAt.
+	sentBytes, limitBytes int
+	sentAt                mono.Time
+}
+
+func (q *resyncQueue) isFull() bool { return q.sentBytes >= q.limitBytes }
+
+// findNext returns the most urgent list that is not empty, or nil.
+func (q *resyncQueue) findNext() *[]shard.ID {
+	for priority := range q.waiting {
+		if len(q.waiting[priority]) > 0 {
+			return &q.waiting[priority]
+		}
+		q.waiting[priority] = nil
+	}
+	return nil
+}
+
+// finishRound sizes the next round from what this one sent, since unused room says nothing about the capacity.
+func (q *resyncQueue) finishRound(delay time.Duration) {
+	factor := min(max(float64(targetResyncDelay)/float64(max(delay, 1)), 0.5), 1.5)
+	limitBytes := int(factor * float64(q.sentBytes))
+	q.sentBytes, q.limitBytes = 0, min(max(limitBytes, minResyncRoundBytes), maxResyncRoundBytes)
+}
+
+// QueueResync implements replica.Host.
+func (h *Host) QueueResync(id shard.ID, node topology.NodeID, priority replica.ResyncPriority) {
+	l := h.ensureLink(node)
+	if l.resync == nil {
+		l.resync = &resyncQueue{limitBytes: minResyncRoundBytes, timer: h.config.Loop.NewTimer(func() { h.continueResync(l) })}
+	}
+	q := l.resync
+	if q.findNext() == nil {
+		q.timer.Reset(0)
+	}
+	q.waiting[priority] = append(q.waiting[priority], id)
+}
+
+// continueResync gives waiting followers their turn, as far as the current round has room.
+func (h *Host) continueResync(l *link) {
+	h.readClock()
+	q := l.resync
+	if q.sentBytes > 0 && h.IsDelivered(l.node, q.sentAt) {
+		q.finishRound(h.env.Now.Sub(q.sentAt) - h.config.Liveness.BaseRoundTrip(l.node))
+	}
+	for range backgroundBatchCount {
+		list := q.findNext()
+		if list == nil || q.isFull() {
+			break
+		}
+		if g := h.groups[(*list)[0]]; g != nil {
+			q.sentBytes, q.sentAt = q.sentBytes+g.Resync(l.node, q.limitBytes-q.sentBytes), h.env.Now
+			l.needsEcho = true
+			h.markPending(l)
+			h.markDirty(g)
+		}
+		*list = (*list)[1:]
+	}
+	h.scheduleFlush()
+	switch {
+	case q.findNext() == nil:
+	case q.isFull():
+		q.timer.Reset(probeInterval)
+	default:
+		q.timer.Reset(backgroundInterval)
+	}
+}
+
+// observeResyncEcho ends the current round of l if it has been echoed.
+func (h *Host) observeResyncEcho(l *link) {
+	if q := l.resync; q != nil && q.sentBytes > 0 && l.echoedTime >= h.encodeTime(q.sentAt) {
+		h.continueResync(l)
+	}
+}
+
+// cancelResync empties the queue of node. Its replicas ask again when they hear of the liveness event.
+func (h *Host) cancelResync(node topology.NodeID) {
+	if l := h.links.byNode[node]; l != nil && l.resync != nil {
+		l.resync.timer.Stop()
+		l.resync = nil
+	}
+}

@@ -1,0 +1,148 @@
+package multiraft
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+const electionBucketWidth = 100 * time.Millisecond
+
+// Stats summarizes the replicas of user shards.
+type Stats struct {
+	ReadLeaseCount, OverdueLeaderCount, HandoffCount       int
+	ReplicaCount, LeaderCount, JointCount, LeaderlessCount int
+	ReplicaBytes, LeaderBytes                              uint64
+	// MaxLeaderless is the longest time that the winner of an election had known no leader while a quorum of its shard was responsive.
+	MaxLeaderless time.Duration
+}
+
+// summary is a group's contribution to the totals. It is zero for a group that is not visible.
+type summary struct {
+	config    *shard.Config
+	userBytes uint64
+
+	isLeader, hasLease, isHandingOff, isLeaderless, isOverdue, hasDeletions bool
+}
+
+// totals is kept up to date as groups are processed. Visiting them all would occupy the loop for 1 µs each.
+type totals struct {
+	stats Stats
+	// ledCountByVoter counts the led shards, system shards included, that have a voter on each node.
+	ledCountByVoter map[topology.NodeID]int
+	withDeletions   map[shard.ID]struct{}
+	electionCounts  map[int64]int
+}
+
+func (g *group) summarize() summary {
+	if !g.isVisible() || g.isDestroying {
+		return summary{}
+	}
+	status := g.Status()
+	isLeaderless := status.Leader == 0 && status.Config.FindReplica(g.ID()).IsVoter()
+	return summary{
+		config: status.Config, userBytes: status.UserBytes, isLeader: status.IsLeader, hasLease: status.HasLease,
+		isHandingOff: status.IsLeader && g.IsHandingOff(), isLeaderless: isLeaderless, isOverdue: isLeaderless && g.IsLeaderOverdue(),
+		hasDeletions: status.DeletionCount > 0,
+	}
+}
+
+// update replaces the contribution of g.
+func (t *totals) update(g *group) {
+	previous, next := g.counted, g.summarize()
+	if previous == next {
+		return
+	}
+	g.counted = next
+	if next.hasDeletions && !previous.hasDeletions {
+		if t.withDeletions == nil {
+			t.withDeletions = make(map[shard.ID]struct{})
+		}
+		t.withDeletions[next.config.ShardID()] = struct{}{}
+	} else if previous.hasDeletions && !next.hasDeletions {
+		delete(t.withDeletions, previous.config.ShardID())
+	}
+	if !topology.IsSystemShard(g.name) {
+		t.addCounts(previous, -1)
+		t.addCounts(next, 1)
+	}
+	if next.isLeader && !previous.isLeader {
+		t.addElection(g.ElectionDuration())
+	}
+	if previous.config != next.config || previous.isLeader != next.isLeader {
+		t.addVoters(previous, -1)
+		t.addVoters(next, 1)
+	}
+}
+
+func (t *totals) addElection(duration time.Duration) {
+	if t.electionCounts == nil {
+		t.electionCounts = map[int64]int{}
+	}
+	t.electionCounts[(duration.Truncate(electionBucketWidth)+electionBucketWidth).Milliseconds()]++
+}
+
+func (t *totals) addCounts(added summary, sign int) {
+	if added.config == nil {
+		return
+	}
+	addIf := func(isIncluded bool, count *int) {
+		if isIncluded {
+			*count += sign
+		}
+	}
+	stats := &t.stats
+	stats.ReplicaCount += sign
+	stats.ReplicaBytes += uint64(sign) * added.userBytes
+	if added.isLeader {
+		stats.LeaderCount += sign
+		stats.LeaderBytes += uint64(sign) * added.userBytes
+	}
+	addIf(added.hasLease && !added.isLeader, &stats.ReadLeaseCount)
+	addIf(added.config.IsJoint(), &stats.JointCount)
+	addIf(added.isHandingOff, &stats.HandoffCount)
+	addIf(added.isLeaderless, &stats.LeaderlessCount)
+	addIf(added.isOverdue, &stats.OverdueLeaderCount)
+}
+
+func (t *totals) addVoters(added summary, sign int) {
+	for _, member := range added.config.GetMembers() {
+		if node := member.Node(); added.isLeader && member.IsVoter() {
+			if t.ledCountByVoter[node] += sign; t.ledCountByVoter[node] == 0 {
+				delete(t.ledCountByVoter, node)
+			}
+		}
+	}
+}
+
+// Stats describes each replica as of its last event.
+func (h *Host) Stats() Stats {
+	stats := h.totals.stats
+	stats.MaxLeaderless = h.env.MaxLeaderless
+	return stats
+}
+
+// CountElections returns a histogram of the ElectionDuration of each election won here, handoffs and system shards
+// included. A key is a bucket's upper bound in milliseconds.
+func (h *Host) CountElections() map[int64]int { return maps.Clone(h.totals.electionCounts) }
+
+// ReplicaBytes implements shard.Host.
+func (h *Host) ReplicaBytes() uint64 { return h.totals.stats.ReplicaBytes }
+
+// ListShardsWithDeletions implements shard.Host.
+func (h *Host) ListShardsWithDeletions() []shard.ID {
+	return slices.Sorted(maps.Keys(h.totals.withDeletions))
+}
+
+// CountLedVoters returns how many voters of the shards that this node leads, system shards included, are on a node that matches.
+func (h *Host) CountLedVoters(matches func(topology.NodeID) bool) (count int) {
+	for node, ledCount := range h.totals.ledCountByVoter {
+		if matches(node) {
+			count += ledCount
+		}
+	}
+	return count
+}

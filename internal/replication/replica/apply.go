@@ -1,0 +1,238 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+)
+
+const (
+	// Above keptSessionCount sessions, one that is idle for sessionIdleTime is evicted, and above maxSessionCount any.
+	// Eviction is always safe, because Write.BaseIndex reveals it.
+	keptSessionCount = 8
+	maxSessionCount  = 1024
+	sessionIdleTime  = time.Minute
+
+	// maxBacklogCount bounds a follower's committed and unapplied entries, and maxBacklogBytes the excess of its log.
+	maxBacklogCount = 4 * maxShardRequestCount
+	maxBacklogBytes = 4 * maxShardWriteBytes
+	// A node delays appends from delayQueuedApplyBytes, and takes none from maxQueuedApplyBytes. Its own writes wait
+	// behind that queue.
+	delayQueuedApplyBytes, maxQueuedApplyBytes = 8 << 20, 24 << 20
+
+	// A task may scan a shard of up to maxKeyScanFactor times its own size, in which a deletion counts as tombstoneBytes.
+	maxKeyScanFactor = 8
+	tombstoneBytes   = 64
+)
+
+type entryResult struct {
+	outcome shard.Outcome
+	result  []byte
+	// isAccepted reports that a membership entry took effect.
+	isAccepted bool
+}
+
+// ApplyTask applies committed entries. Its result is the same on every replica.
+type ApplyTask struct {
+	entries   []*entry
+	sizeBytes int
+	// state is the applied state before Run, and a new one after it.
+	state   *shard.State
+	results []entryResult
+}
+
+// SizeBytes estimates the memory and the work of the task.
+func (t *ApplyTask) SizeBytes() int { return t.sizeBytes }
+
+// txn implements kv.Txn.
+type txn struct {
+	*storage.ShardWriter
+	state *shard.State
+}
+
+func (t *txn) Index() uint64                       { return t.state.TxnIndex() }
+func (t *txn) TimestampMs() int64                  { return t.state.TimestampMs }
+func (t *txn) MaintenanceDue() int64               { return t.state.MaintenanceDue }
+func (t *txn) SetMaintenanceDue(timestampMs int64) { t.state.MaintenanceDue = timestampMs }
+
+// Run adds the entries' effects and the new applied state to batch. It may run on any goroutine.
+func (t *ApplyTask) Run(batch storage.IndexedBatch, machine kv.StateMachine) error {
+	oldConfig := t.state.Config
+	t.state = t.state.CopyShallow()
+	t.state.Sessions = slices.Clone(t.state.Sessions)
+	update := &txn{ShardWriter: storage.NewShardWriter(batch, oldConfig.Id), state: t.state}
+	defer update.Release()
+	if t.state.UserBytes+t.state.DeletionCount*tombstoneBytes <= maxKeyScanFactor*uint64(t.sizeBytes) {
+		update.AllowKeyScan()
+	}
+	t.results = append(t.results, make([]entryResult, len(t.entries))...)
+	for position, entry := range t.entries {
+		t.state.Index, t.state.Term, t.state.TimestampMs = entry.index, entry.term, max(t.state.TimestampMs, entry.command.TimestampMs)
+		result := &t.results[position]
+		switch {
+		case entry.members != nil:
+			result.isAccepted = applyMembers(t.state, entry)
+		case entry.command.Settings != nil:
+			applySettings(t.state, entry.command.Settings)
+		case entry.command.Write != nil:
+			*result = applyWrite(update, machine, entry.command.Write)
+		}
+	}
+	t.state.UserBytes += uint64(update.ByteDelta())
+	t.state.DeletionCount += update.DeletionCount()
+	shard.PutState(batch, t.state, t.state.Config != oldConfig)
+	return update.Err()
+}
+
+func applyWrite(update *txn, machine kv.StateMachine, write *shard.Write) entryResult {
+	outcome := checkPhase(update.state.Config, write.IsLoad)
+	if outcome == shard.OutcomeDone {
+		outcome = advanceSession(update.state, write)
+	}
+	if outcome != shard.OutcomeDone {
+		return entryResult{outcome: outcome}
+	}
+	update.SetIndex(update.state.Index)
+	if write.IsLoad {
+		// The proposer has validated the payload, and every replica would stop at the same record.
+		_ = shard.VisitRecords(write.Payload, update.Put)
+		return entryResult{}
+	}
+	return entryResult{result: machine.Apply(update, write.Payload)}
+}
+
+func applyMembers(state *shard.State, entry *entry) (isAccepted bool) {
+	config := state.Config.CloneVT()
+	config.Members, config.NextReplicaId, config.Generation = entry.members.Members, entry.members.NextReplicaId, entry.members.Generation
+	config.MemberIndex, config.MemberTerm = entry.index, entry.term
+	if validateMembers(state.Config, config) != nil {
+		return false
+	}
+	state.Config = config
+	return true
+}
+
+func applySettings(state *shard.State, settings *shard.Settings) {
+	if settings.Version == state.Config.Settings.GetVersion()+1 && enterPhase(state, settings) {
+		state.Config = state.Config.CloneVT()
+		state.Config.Settings = settings
+	}
+}
+
+// advanceSession returns OutcomeDone if write is the next one of its session, and records it.
+func advanceSession(state *shard.State, write *shard.Write) shard.Outcome {
+	if write.Session == 0 {
+		return shard.OutcomeDone
+	}
+	position := slices.IndexFunc(state.Sessions, func(session *shard.Session) bool { return session.Id == write.Session })
+	var lastSequence uint64
+	if position >= 0 {
+		lastSequence = state.Sessions[position].Sequence
+	} else if write.BaseIndex < state.EvictedIndex {
+		return shard.OutcomeStaleBase
+	}
+	if write.Sequence <= lastSequence {
+		return shard.OutcomeResultLost
+	}
+	if write.PreviousSequence > lastSequence {
+		return shard.OutcomeOutOfOrder
+	}
+	// The sessions stay ordered by their last write.
+	if position >= 0 {
+		state.Sessions = slices.Delete(state.Sessions, position, position+1)
+	}
+	state.Sessions = append(state.Sessions, &shard.Session{Id: write.Session, Sequence: write.Sequence, Index: state.Index, TimestampMs: state.TimestampMs})
+	oldest := state.Sessions[0]
+	isIdle := state.TimestampMs-oldest.TimestampMs > sessionIdleTime.Milliseconds()
+	if len(state.Sessions) > maxSessionCount || len(state.Sessions) > keptSessionCount && isIdle {
+		state.Sessions, state.EvictedIndex = state.Sessions[1:], oldest.Index
+	}
+	return shard.OutcomeDone
+}
+
+// hasApplyBacklog reports whether a follower must apply committed entries before it takes more. Unapplied entries stay
+// in memory, and the leader's limits do not bound those of a follower that applies more slowly.
+func (r *Replica) hasApplyBacklog() bool {
+	backlogCount := r.commit - r.state.Index
+	return backlogCount > maxBacklogCount || backlogCount > 0 && r.log.SizeBytes() > r.env.MaxLogBytes+maxBacklogBytes
+}
+
+// admitAppend reports whether a follower takes the entries of message. While its node lags in applying, it takes
+// only a repeated append that a commit still waits for. That slows all writers, and starves none.
+func (r *Replica) admitAppend(message *Message) bool {
+	queuedBytes := r.env.QueuedApplyBytes
+	isAwaited := r.hasDroppedAppend && message.Commit < message.Index+uint64(len(message.Entries))
+	r.hasDroppedAppend = r.hasApplyBacklog() || queuedBytes > maxQueuedApplyBytes || queuedBytes > delayQueuedApplyBytes && !isAwaited
+	return !r.hasDroppedAppend
+}
+
+// countApplicable returns the number of unapplied entries that are both committed and durable.
+func (r *Replica) countApplicable() int {
+	durableIndex, _ := r.log.LastIndex()
+	if r.io.isInstalling || r.io.replacingWriteCount > 0 {
+		// The durable entries may be others than the committed ones.
+		return 0
+	}
+	return int(min(r.commit, durableIndex) - r.state.Index)
+}
+
+func (r *Replica) startApply() {
+	applicableCount := r.countApplicable()
+	if r.io.isApplying || applicableCount == 0 {
+		return
+	}
+	task, count := r.env.spareTasks.take(), 0
+	for ; count < applicableCount && task.sizeBytes < maxApplyingBytes; count++ {
+		task.sizeBytes += len(r.unapplied[count].write.Payload) + entryOverheadBytes
+	}
+	task.entries, task.state = r.unapplied[:count], r.state
+	r.io.isApplying, r.ensureOutput().Apply = true, task
+}
+
+// FinishApply reports that the batch of task is committed, and takes the memory of task back.
+func (r *Replica) FinishApply(task *ApplyTask) {
+	oldConfig := r.state.Config
+	r.io.isApplying, r.state, r.deferred.appliedIndex = false, task.state, task.state.Index
+	if r.state.Config != oldConfig {
+		r.summarizeConfig()
+	}
+	if r.unapplied = r.unapplied[len(task.entries):]; len(r.unapplied) == 0 {
+		r.unapplied = nil
+	}
+	r.log.Evict(r.state.Index)
+	for position, entry := range task.entries {
+		r.finishEntry(entry, task.results[position])
+	}
+	*task = ApplyTask{results: recycleList(task.results)}
+	r.env.spareTasks.put(task)
+	if r.isRemoved {
+		return
+	}
+	if r.state.Config != oldConfig && r.state.Config.Generation != oldConfig.Generation {
+		r.adoptMembers(oldConfig)
+		r.drainReady()
+	}
+}
+
+func (r *Replica) finishEntry(entry *entry, result entryResult) {
+	if entry.members != nil {
+		r.releaseOlderTerms()
+		if result.isAccepted {
+			r.accessRaft().ApplyConfChange(entry.change)
+		}
+	}
+	if write := entry.command.Write; write != nil && write.Session != 0 {
+		switch result.outcome {
+		case shard.OutcomeDone:
+			r.env.Results.add(write, result.result)
+		case shard.OutcomeResultLost:
+			if stored, found := r.env.Results.find(write); found {
+				result = entryResult{outcome: shard.OutcomeDone, result: stored}
+			}
+		}
+	}
+	r.finishRequests(entry, result)
+}

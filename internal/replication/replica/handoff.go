@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/replication/lease"
+	"sunkv/internal/replication/liveness"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+const (
+	// preparationTimeout bounds the phase of a handoff in which writes continue, and transferTimeout the one in which
+	// they wait.
+	preparationTimeout = 3 * time.Second
+	transferTimeout    = 1500 * time.Millisecond
+)
+
+// handoff is a leader transfer that keeps both the old and the new leader's lease (rule 25).
+type handoff struct {
+	target uint64
+	// minApplied is the index that the target must have applied, so that it can campaign and serve at once.
+	minApplied     uint64
+	deadline       mono.Time
+	isTransferring bool
+}
+
+// TransferLeader implements shard.Host.TransferLeader.
+func (r *Replica) TransferLeader(node topology.NodeID) error {
+	if !r.canChange() {
+		return shard.ErrBusy
+	}
+	member := r.state.Config.FindNode(node)
+	if !member.IsVoter() || member.ReplicaId == r.id {
+		return fmt.Errorf("node %x holds no voter of the shard, or its leader", node)
+	}
+	if !r.Progress(node).IsCaughtUp {
+		return shard.ErrBusy
+	}
+	r.leadership.handoff = &handoff{target: member.ReplicaId, minApplied: r.commit, deadline: r.env.Now.Add(preparationTimeout)}
+	return nil
+}
+
+// IsHandingOff reports whether the replica leads, and has begun a handoff.
+func (r *Replica) IsHandingOff() bool { return r.leadership != nil && r.leadership.handoff != nil }
+
+func (r *Replica) isTransferring() bool {
+	return r.IsHandingOff() && r.leadership.handoff.isTransferring
+}
+
+func (r *Replica) processHandoff() {
+	h := r.leadership.handoff
+	if h == nil {
+		return
+	}
+	target := r.findPeer(h.target)
+	if r.hasReached(h.deadline) || !r.env.Liveness.IsResponsive(target.Node) {
+		r.leadership.handoff = nil
+		r.accessRaft().TransferLeader(r.id)
+		r.drainReady()
+		r.proposeQueued()
+		return
+	}
+	if h.isTransferring {
+		return
+	}
+	grantIndex, hasGrant := r.grantor.FindAcknowledged(h.target, r.term)
+	if target.follower.applied < max(h.minApplied, grantIndex) {
+		target.follower.needsContact = true
+		return
+	}
+	// A node that has just started would ignore the transfer (rule 3), and writes would wait until it times out.
+	promise := r.env.Liveness.FindIssuedNodeLease(target.Node)
+	if promise == nil || !r.hasReached(promise.Since.Add(liveness.PromiseDuration)) {
+		return
+	}
+	// After a stall of its disk (rule 16), the target's lease could end right after the transfer.
+	if !promise.IsRenewed(r.env.Now) {
+		r.hasReached(r.env.Now.Add(liveness.HeartbeatInterval))
+		return
+	}
+	isBoundToOther := r.grantor.IsBoundTo(func(holder lease.Peer) bool { return holder.Replica != h.target })
+	if !hasGrant || isBoundToOther || !r.holder.HasGrant(r.leaseEnvironment(), h.target, r.term) {
+		return
+	}
+	h.isTransferring, h.deadline = true, r.env.Now.Add(transferTimeout)
+	r.hasReached(h.deadline)
+	r.accessRaft().TransferLeader(h.target)
+	r.drainReady()
+	if target.follower.stepped < r.lastIndex {
+		// Raft would wait a round trip for the last acknowledgement. This follows the last entry instead, and the
+		// target ignores it unless that entry has arrived.
+		timeoutNow := &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), To: new(h.target), Term: new(r.term), Index: new(r.lastIndex)}
+		r.submitLogWrite(&LogWrite{responses: []*raftpb.Message{timeoutNow}})
+	}
+}

@@ -1,0 +1,207 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/lease"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+const maxMemberCount = 7
+
+// validateMembers checks that next may follow current. The leader calls it before it proposes, and every replica
+// before it applies.
+func validateMembers(current, next *shard.Config) error {
+	if next.Generation != current.Generation+1 {
+		return fmt.Errorf("members of generation %d cannot follow generation %d", next.Generation, current.Generation)
+	}
+	if len(next.Members) > maxMemberCount {
+		return fmt.Errorf("a shard has at most %d members, not %d", maxMemberCount, len(next.Members))
+	}
+	for _, member := range next.Members {
+		if next.FindNode(member.Node()) != member {
+			return fmt.Errorf("node %x cannot hold two replicas of one shard", member.NodeId)
+		}
+		isEntering := current.FindReplica(member.ReplicaId) == nil || member.Role == shard.Role_ROLE_INCOMING
+		if isEntering && !current.AllowsRegion(member.Region) {
+			return fmt.Errorf("region %q is not among the shard's allowed regions", member.Region)
+		}
+	}
+	for _, otherHalf := range []shard.Role{shard.Role_ROLE_INCOMING, shard.Role_ROLE_OUTGOING} {
+		var regions []string
+		for _, member := range next.Members {
+			if !member.IsVoter() || member.Role == otherHalf {
+				continue
+			}
+			if slices.Contains(regions, member.Region) {
+				return fmt.Errorf("region %q cannot have two voters", member.Region)
+			}
+			regions = append(regions, member.Region)
+		}
+		if len(regions) != shard.VoterCount {
+			return fmt.Errorf("a configuration needs %d voters, not %d", shard.VoterCount, len(regions))
+		}
+	}
+	return nil
+}
+
+func buildConfState(config *shard.Config) *raftpb.ConfState {
+	state := &raftpb.ConfState{AutoLeave: new(false)}
+	isJoint := config.IsJoint()
+	for _, member := range config.GetMembers() {
+		id := member.ReplicaId
+		switch member.Role {
+		case shard.Role_ROLE_LEARNER:
+			state.Learners = append(state.Learners, id)
+		case shard.Role_ROLE_INCOMING:
+			state.Voters = append(state.Voters, id)
+		case shard.Role_ROLE_OUTGOING:
+			state.VotersOutgoing, state.LearnersNext = append(state.VotersOutgoing, id), append(state.LearnersNext, id)
+		default:
+			state.Voters = append(state.Voters, id)
+			if isJoint {
+				state.VotersOutgoing = append(state.VotersOutgoing, id)
+			}
+		}
+	}
+	return state
+}
+
+// AddLearner implements shard.Host.AddLearner.
+func (r *Replica) AddLearner(node topology.Node) error {
+	if !r.canChange() {
+		return shard.ErrBusy
+	}
+	next := r.copyMembers()
+	id := next.NextReplicaId
+	next.NextReplicaId++
+	next.Members = append(next.Members, &shard.Member{ReplicaId: id, NodeId: uint64(node.ID), Region: node.Region, Role: shard.Role_ROLE_LEARNER})
+	return r.proposeMembers(next, newChange(raftpb.ConfChangeAddLearnerNode, id))
+}
+
+// RemoveLearner implements shard.Host.RemoveLearner.
+func (r *Replica) RemoveLearner(node topology.NodeID) error {
+	if !r.canChange() {
+		return shard.ErrBusy
+	}
+	next := r.copyMembers()
+	learner := next.FindNode(node)
+	if learner == nil || learner.IsVoter() {
+		return fmt.Errorf("node %x holds no learner of the shard", node)
+	}
+	next.Members = slices.DeleteFunc(next.Members, func(member *shard.Member) bool { return member == learner })
+	return r.proposeMembers(next, newChange(raftpb.ConfChangeRemoveNode, learner.ReplicaId))
+}
+
+// SwapVoter implements shard.Host.SwapVoter.
+func (r *Replica) SwapVoter(incomingNode, outgoingNode topology.NodeID) error {
+	if !r.canChange() {
+		return shard.ErrBusy
+	}
+	next := r.copyMembers()
+	incoming, outgoing := next.FindNode(incomingNode), next.FindNode(outgoingNode)
+	if incoming == nil || incoming.IsVoter() {
+		return fmt.Errorf("node %x holds no learner of the shard", incomingNode)
+	}
+	if !outgoing.IsVoter() || outgoing.ReplicaId == r.id {
+		return fmt.Errorf("node %x holds no voter of the shard, or its leader", outgoingNode)
+	}
+	incoming.Role, outgoing.Role = shard.Role_ROLE_INCOMING, shard.Role_ROLE_OUTGOING
+	isReady := func(member *shard.Member) bool {
+		return member.ReplicaId == r.id || r.Progress(member.Node()).IsCaughtUp
+	}
+	if !isReady(incoming) || !next.HasQuorum(isReady) {
+		return shard.ErrBusy
+	}
+	return r.proposeMembers(next,
+		newChange(raftpb.ConfChangeAddNode, incoming.ReplicaId), newChange(raftpb.ConfChangeAddLearnerNode, outgoing.ReplicaId))
+}
+
+// leaveJoint proposes the second half of a voter swap.
+func (r *Replica) leaveJoint() {
+	next := r.copyMembers()
+	for _, member := range next.Members {
+		switch member.Role {
+		case shard.Role_ROLE_INCOMING:
+			member.Role = shard.Role_ROLE_VOTER
+		case shard.Role_ROLE_OUTGOING:
+			member.Role = shard.Role_ROLE_LEARNER
+		}
+	}
+	if err := r.proposeMembers(next); err != nil {
+		panic(fmt.Sprintf("shard %x cannot leave its joint configuration: %v", r.shardID, err))
+	}
+}
+
+// UpdateSettings implements shard.Host.UpdateSettings.
+func (r *Replica) UpdateSettings(settings *shard.Settings) error {
+	if !r.canChange() || settings.GetVersion() != r.state.Config.Settings.GetVersion() {
+		return shard.ErrBusy
+	}
+	settings = settings.CloneVT()
+	settings.Version++
+	if err := r.accessRaft().Propose(peer.Marshal(&Command{Settings: settings})); err != nil {
+		return err
+	}
+	r.drainReady()
+	r.leadership.changeIndex, r.leadership.proposedSettings = r.lastIndex, settings
+	return nil
+}
+
+// copyMembers returns the members of the applied configuration, for the next generation.
+func (r *Replica) copyMembers() *shard.Config {
+	config := r.state.Config
+	return (&shard.Config{Generation: config.Generation + 1, NextReplicaId: config.NextReplicaId, Members: config.Members}).CloneVT()
+}
+
+func newChange(changeType raftpb.ConfChangeType, replicaID uint64) *raftpb.ConfChangeSingle {
+	return &raftpb.ConfChangeSingle{Type: changeType.Enum(), NodeId: &replicaID}
+}
+
+func (r *Replica) proposeMembers(next *shard.Config, changes ...*raftpb.ConfChangeSingle) error {
+	if err := validateMembers(r.state.Config, next); err != nil {
+		return err
+	}
+	change := &raftpb.ConfChangeV2{Changes: changes, Context: peer.Marshal(next)}
+	if len(changes) > 1 {
+		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
+	}
+	if err := r.accessRaft().ProposeConfChange(change); err != nil {
+		return err
+	}
+	r.drainReady()
+	r.leadership.changeIndex = r.lastIndex
+	return nil
+}
+
+// adoptMembers follows the change of the applied configuration from old.
+func (r *Replica) adoptMembers(old *shard.Config) {
+	config := r.state.Config
+	if r.leadership != nil {
+		for _, member := range old.Members {
+			if config.HasRemoved(member.ReplicaId) {
+				r.sendMembers(lease.Peer{Replica: member.ReplicaId, Node: member.Node()})
+			}
+		}
+	}
+	r.updatePeers()
+	// A removed replica that misses the news forgets its leader when its grant is released, and then asks.
+	r.holder.Release(r.leaseEnvironment(), func(grantor lease.Peer, _ uint64) bool { return config.HasRemoved(grantor.Replica) })
+	for _, member := range config.Members {
+		if r.leadership != nil && old.FindReplica(member.ReplicaId) == nil {
+			// This saves the round trip in which Raft would find out that the learner is empty.
+			r.sendSnapshotRequest(r.findPeer(member.ReplicaId), r.term)
+		}
+	}
+	if r.newestConfig.GetGeneration() <= config.Generation {
+		r.newestConfig = nil
+	}
+	if config.HasRemoved(r.id) {
+		r.Remove()
+	}
+}

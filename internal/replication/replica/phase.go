@@ -1,0 +1,56 @@
+package replica
+
+import (
+	"fmt"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/replication/raftlog"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+)
+
+// checkPhase returns OutcomeDone if the shard's phase admits a load, or a client's request if isLoad is false.
+func checkPhase(config *shard.Config, isLoad bool) shard.Outcome {
+	switch phase := config.Phase(); {
+	case phase == shard.Phase_PHASE_DROPPED, phase == shard.Phase_PHASE_SERVING && isLoad:
+		return shard.OutcomeRedirect
+	case phase == shard.Phase_PHASE_LOADING && !isLoad:
+		return shard.OutcomeLoading
+	}
+	return shard.OutcomeDone
+}
+
+// enterPhase reports whether the phase of settings may follow that of state, and prepares state for it.
+func enterPhase(state *shard.State, settings *shard.Settings) bool {
+	current := state.Config.Phase()
+	if current == shard.Phase_PHASE_LOADING && settings.Phase == shard.Phase_PHASE_SERVING {
+		// The loaded records assume that timestamps never decrease. The first maintenance entry finds what is due.
+		state.TimestampMs, state.MaintenanceDue = max(state.TimestampMs, settings.Origin.GetTimestampMs()), 1
+		return true
+	}
+	return current != shard.Phase_PHASE_DROPPED && (settings.Phase == current || settings.Phase == shard.Phase_PHASE_DROPPED)
+}
+
+// LastEntry returns the index and the term of the last log entry, which may not be committed.
+func (r *Replica) LastEntry() (index, term uint64) { return r.lastIndex, r.lastTerm }
+
+// ReplayLog applies the stored log entries after state to batch, committed or not, and returns the resulting state.
+// It serves a shard without a quorum, whose survivor cannot learn which entries were acknowledged. The caller reads
+// the records through batch, and never commits it.
+func ReplayLog(reader storage.Reader, state *shard.State, batch storage.IndexedBatch, machine kv.StateMachine) (*shard.State, error) {
+	id, start := state.Config.ShardID(), &raftlog.Position{}
+	if err := shard.LoadReplicaRecord(reader, id, shard.SuffixLogStart, start); err != nil {
+		return nil, err
+	}
+	log, err := raftlog.LoadLog(reader, id, start, state.Index)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := decodeEntries(nil, log.Cached())
+	if err != nil {
+		return nil, fmt.Errorf("log of shard %x: %w", id, err)
+	}
+	task := &ApplyTask{entries: entries, state: state}
+	err = task.Run(batch, machine)
+	return task.state, err
+}

@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"math"
+	"sync"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/replication/lease"
+	"sunkv/internal/replication/liveness"
+	"sunkv/internal/shard"
+)
+
+// View is what a read needs to know of a replica, as of its last Process.
+type View struct {
+	// TimestampMs is the timestamp of the last applied entry.
+	TimestampMs int64
+
+	lease lease.Lease
+	// soleSupport is nil, or makes lease valid by itself. It saves a read two cache misses.
+	soleSupport  *liveness.HeldNodeLease
+	unapplied    []*entry
+	appliedIndex uint64
+	// visibleLimit is the highest index that any replica may have applied.
+	visibleLimit uint64
+	installCount uint64
+}
+
+// ReadState lets any goroutine decide whether it may read a replica's records.
+type ReadState struct {
+	mutex sync.Mutex
+	view  View
+}
+
+// View returns the current view.
+func (g *ReadState) View() View {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.view
+}
+
+// Admit reports whether a read of keys is linearizable if it runs now. clock is read after the view, because a view
+// proves nothing for a time at which its lease had expired, however long the caller was suspended.
+func (g *ReadState) Admit(clock mono.Clock, keys kv.Keys) (view View, now mono.Time, isAdmitted bool) {
+	view = g.View()
+	now = clock.Now()
+	return view, now, view.findWaitIndex(keys) == 0 && (view.soleSupport != nil && view.soleSupport.IsValid(now) || view.lease.IsValid(now))
+}
+
+// findWaitIndex implements rule 12. It returns 0 if a read of keys need not wait.
+func (v *View) findWaitIndex(keys kv.Keys) uint64 {
+	if v.visibleLimit <= v.appliedIndex {
+		return 0
+	}
+	if index := v.findLastOverlap(keys); index != 0 {
+		return min(index, v.visibleLimit)
+	}
+	return 0
+}
+
+func (v *View) findLastOverlap(keys kv.Keys) uint64 {
+	for position := len(v.unapplied) - 1; position >= 0; position-- {
+		if v.unapplied[position].overlaps(keys) {
+			return v.unapplied[position].index
+		}
+	}
+	return 0
+}
+
+// HasSameRecords reports whether, since earlier, the records were changed only by applying entries.
+func (v *View) HasSameRecords(earlier *View) bool { return v.installCount == earlier.installCount }
+
+// HasSameValues reports whether, since earlier, no entry that overlaps keys can have been applied.
+func (v *View) HasSameValues(earlier *View, keys kv.Keys) bool {
+	return v.appliedIndex == earlier.appliedIndex && v.findWaitIndex(keys) == 0
+}
+
+func (r *Replica) buildView() View {
+	view := View{
+		TimestampMs: r.state.TimestampMs, lease: r.findLease(), unapplied: r.unapplied, appliedIndex: r.state.Index,
+		visibleLimit: math.MaxUint64, installCount: r.io.installCount,
+	}
+	if r.summary.phase != shard.Phase_PHASE_SERVING {
+		view.lease = nil
+	}
+	if len(view.lease) > 0 && len(view.lease[0]) == 1 {
+		view.soleSupport = view.lease[0][0]
+	}
+	if r.leadership != nil && r.commit >= r.leadership.firstIndex {
+		view.visibleLimit = r.commit
+	}
+	return view
+}
+
+func (r *Replica) publishGate() {
+	view := r.buildView()
+	r.gate.mutex.Lock()
+	r.gate.view = view
+	r.gate.mutex.Unlock()
+}

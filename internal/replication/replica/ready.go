@@ -1,0 +1,290 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"sunkv/internal/replication/raftlog"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+)
+
+const (
+	// A log is truncated once this many entries, or all entries of a log of this size, are no longer needed.
+	truncationEntryCount = 16
+	truncationBytes      = 32 << 10
+	// appendTruncationEntryCount applies instead if the truncation can share the write of an append. Entries that are
+	// deleted that early usually never leave the store's write buffer.
+	appendTruncationEntryCount = 4
+)
+
+// storageProgress tracks the work that the replica has handed to its host.
+type storageProgress struct {
+	pendingWriteCount      int
+	storedTerm, storedVote uint64
+	// replacingWriteCount is the number of pending writes that replace entries.
+	replacingWriteCount int
+	isApplying          bool
+	// isInstalling is set from when Raft accepts a snapshot until its records are in place.
+	isInstalling bool
+	// installCount increases whenever the records change other than by applying entries.
+	installCount uint64
+}
+
+// LogWrite is a synced write of one replica.
+type LogWrite struct {
+	raftlog.Write
+	// State, if set, replaces the applied state.
+	State *shard.State
+	// IsInstall reports that State comes from the Copier. The host adds PrepareInstall to the batch, and calls
+	// FinishInstall on the Copier and then on the replica.
+	IsInstall bool
+
+	// firstIndex is the index of the first of Entries, or 0.
+	firstIndex  uint64
+	isReplacing bool
+	// responses are delivered once the write is durable.
+	responses []*raftpb.Message
+}
+
+// AddTo adds the write to batch.
+func (w *LogWrite) AddTo(batch storage.Batch) {
+	w.Write.AddTo(batch)
+	if w.State != nil {
+		shard.PutState(batch, w.State, true)
+	}
+}
+
+func (w *LogWrite) isEmpty() bool {
+	return len(w.Entries) == 0 && w.HardState == nil && w.State == nil
+}
+
+// drainReady takes all output of the RawNode and updates the replica's mirror of it.
+func (r *Replica) drainReady() {
+	for raw := r.accessRaft(); raw.HasReady(); {
+		ready := raw.Ready()
+		write := &LogWrite{Write: raftlog.Write{Shard: r.shardID}}
+		if !raft.IsEmptySnap(ready.Snapshot) {
+			r.beginInstall(write)
+		}
+		hasMemberChange := r.recordEntries(write, ready.Entries)
+		r.recordState(&ready)
+		// The commit index is stored only where a restart depends on it: with a snapshot, and with a membership entry,
+		// whose predecessor must be known to be committed.
+		if r.term != r.io.storedTerm || r.vote != r.io.storedVote || hasMemberChange || write.IsInstall {
+			write.HardState = r.buildHardState()
+		}
+		for _, message := range ready.Messages {
+			r.routeRaftMessage(write, message)
+		}
+		r.submitLogWrite(write)
+	}
+}
+
+// submitLogWrite delivers the responses of write once it and all earlier writes are durable.
+func (r *Replica) submitLogWrite(write *LogWrite) {
+	if !write.isEmpty() || len(write.responses) > 0 && r.io.pendingWriteCount > 0 {
+		// The copy keeps the many empty writes off the heap.
+		queued := r.env.spareLogWrites.take()
+		*queued = *write
+		r.queueLogWrite(queued)
+	} else {
+		r.deliverResponses(write.responses)
+	}
+}
+
+func (r *Replica) routeRaftMessage(write *LogWrite, message *raftpb.Message) {
+	switch message.GetType() {
+	case raftpb.MsgStorageAppend:
+		for _, response := range message.Responses {
+			if response.GetType() == raftpb.MsgVoteResp && !response.GetReject() {
+				r.holder.RecordVote(response.GetTo())
+			}
+		}
+		write.responses = joinMessages(write.responses, message.Responses)
+	case raftpb.MsgStorageApply:
+		// The replica has these entries already. accessRaft reports when they are applied.
+	case raftpb.MsgVote, raftpb.MsgApp:
+		// These wait for the sync. A candidate that won with an unsynced term could crash, and then lead the same term
+		// with another log. And a follower that has an entry must know a write sequence of the leader that covers it.
+		if !r.canOmit(message) {
+			write.responses = append(write.responses, message)
+			if peer := r.findPeer(message.GetTo()); peer != nil {
+				// Otherwise a follower of a shard that was idle would seem overdue during the sync.
+				peer.follower.lastSent = r.env.Now
+			}
+		}
+	default:
+		r.sendRaft(message)
+	}
+}
+
+// joinMessages appends second to first, and may take the memory of either.
+func joinMessages(first, second []*raftpb.Message) []*raftpb.Message {
+	if len(first) == 0 {
+		return second
+	}
+	return append(first, second...)
+}
+
+// recordEntries adds new log entries to write, and reports whether one of them changes the members.
+func (r *Replica) recordEntries(write *LogWrite, entries []*raftpb.Entry) (hasMemberChange bool) {
+	if len(entries) == 0 {
+		return false
+	}
+	first, last := entries[0].GetIndex(), entries[len(entries)-1]
+	if first <= r.lastIndex {
+		write.DeleteFrom, write.DeleteTo, write.isReplacing = first, r.lastIndex+1, true
+		r.io.replacingWriteCount++
+		// The ReadState may still be reading the replaced elements.
+		r.unapplied = slices.Clip(r.unapplied[:first-r.state.Index-1])
+		r.needsEvaluation = true
+		r.abandonRequests(first)
+	}
+	if err := r.appendUnapplied(entries); err != nil {
+		panic(err)
+	}
+	write.Entries, write.firstIndex, r.lastIndex, r.lastTerm = entries, first, last.GetIndex(), last.GetTerm()
+	return containsMemberChange(entries)
+}
+
+func containsMemberChange(entries []*raftpb.Entry) bool {
+	return slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChangeV2 })
+}
+
+func (r *Replica) recordState(ready *raft.Ready) {
+	oldTerm, oldRole, oldLeader := r.term, r.role, r.leader
+	if ready.HardState != nil {
+		r.term, r.vote, r.commit = ready.GetTerm(), ready.GetVote(), ready.GetCommit()
+	}
+	if ready.SoftState != nil {
+		r.role, r.leader = ready.RaftState, ready.Lead
+	}
+	if r.term == oldTerm && r.role == oldRole && r.leader == oldLeader {
+		return
+	}
+	if r.role == raft.StateLeader {
+		r.beginLeadership()
+	} else if r.leadership != nil {
+		r.endLeadership(r.term == oldTerm)
+	}
+	r.recordElectionState(oldTerm, oldLeader)
+}
+
+func (r *Replica) buildHardState() *raftlog.HardState {
+	r.io.storedTerm, r.io.storedVote = r.term, r.vote
+	state := &raftlog.HardState{ReplicaId: r.id, Term: r.term, Vote: r.vote, Commit: r.commit}
+	if !r.IsInitialized() && len(r.peers) > 0 {
+		contact := r.peers[len(r.peers)-1]
+		state.ContactReplica, state.ContactNode = contact.Replica, uint64(contact.Node)
+	}
+	return state
+}
+
+func (r *Replica) queueLogWrite(write *LogWrite) {
+	r.io.pendingWriteCount++
+	output := r.ensureOutput()
+	output.LogWrites = append(output.LogWrites, write)
+}
+
+// FinishLogWrite reports that write is durable, and takes its memory back.
+func (r *Replica) FinishLogWrite(write *LogWrite) {
+	r.io.pendingWriteCount--
+	if write.isReplacing {
+		r.io.replacingWriteCount--
+	}
+	if write.IsInstall {
+		r.log = raftlog.NewLog(r.env.Reader, r.shardID, write.State.Index, write.State.Term)
+	}
+	r.log.Append(write.Entries)
+	if !r.isRemoved && !r.deferResponses(write) {
+		r.deliverResponses(write.responses)
+		r.drainReady()
+	}
+	*write = LogWrite{}
+	r.env.spareLogWrites.put(write)
+}
+
+func (r *Replica) deliverResponses(responses []*raftpb.Message) {
+	for _, response := range responses {
+		if response.GetTo() == r.id {
+			_ = r.accessRaft().Step(response)
+		} else {
+			r.sendRaft(response)
+		}
+	}
+}
+
+// truncateLog discards the applied entries that every member has, and others if the log exceeds its limits.
+func (r *Replica) truncateLog() {
+	start, applied := r.log.StartIndex(), r.state.Index
+	if r.io.isInstalling || applied <= start {
+		return
+	}
+	index := min(r.replicatedIndex, applied)
+	isLarge, queuedAppend := r.log.SizeBytes() >= truncationBytes, r.findQueuedAppend()
+	switch {
+	case applied-start > r.env.MaxLogEntryCount || r.log.SizeBytes() > r.env.MaxLogBytes:
+		index = max(index, start+(applied-start+3)/4)
+	case index >= start+truncationEntryCount, index >= start+appendTruncationEntryCount && queuedAppend != nil:
+	case isLarge && index == r.lastIndex:
+		r.announceTruncation()
+	default:
+		return
+	}
+	if write := r.log.Truncate(index); queuedAppend != nil {
+		queuedAppend.DeleteFrom, queuedAppend.DeleteTo, queuedAppend.Start = write.DeleteFrom, write.DeleteTo, write.Start
+	} else {
+		r.queueLogWrite(&LogWrite{Write: write})
+	}
+}
+
+// findQueuedAppend returns the last write of the pending output if it adds entries and removes none, or else nil.
+func (r *Replica) findQueuedAppend() *LogWrite {
+	if r.output == nil || len(r.output.LogWrites) == 0 {
+		return nil
+	}
+	if write := r.output.LogWrites[len(r.output.LogWrites)-1]; len(write.Entries) > 0 && write.DeleteTo == 0 && write.Start == nil {
+		return write
+	}
+	return nil
+}
+
+// raftStorage adds the replica's state to its log.
+type raftStorage struct {
+	*raftlog.Log
+	replica *Replica
+}
+
+func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	r := s.replica
+	return &raftpb.HardState{Term: new(r.term), Vote: new(r.vote), Commit: new(r.commit)}, buildConfState(r.state.Config), nil
+}
+
+// Snapshot returns only metadata. The receiver copies the records from any member.
+func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) { return buildSnapshot(s.replica.state), nil }
+
+func buildSnapshot(state *shard.State) *raftpb.Snapshot {
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
+		Index: new(state.Index), Term: new(state.Term), ConfState: buildConfState(state.Config),
+	}}
+}
+
+// raftLogger discards the library's messages, which are per group and too many, and keeps its panics.
+type raftLogger struct{}
+
+func (raftLogger) Debug(...any)                      {}
+func (raftLogger) Debugf(string, ...any)             {}
+func (raftLogger) Info(...any)                       {}
+func (raftLogger) Infof(string, ...any)              {}
+func (raftLogger) Warning(...any)                    {}
+func (raftLogger) Warningf(string, ...any)           {}
+func (raftLogger) Error(...any)                      {}
+func (raftLogger) Errorf(string, ...any)             {}
+func (raftLogger) Fatal(args ...any)                 { panic(fmt.Sprint(args...)) }
+func (raftLogger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }
+func (raftLogger) Panic(args ...any)                 { panic(fmt.Sprint(args...)) }
+func (raftLogger) Panicf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"cmp"
+	"time"
+
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/shard"
+)
+
+// All shards of a node share one queue to each peer. The write window keeps a shard's excess writes at its leader,
+// where they delay no other shard.
+const (
+	minWriteWindowBytes = 256 << 10
+	// writeWindowSlack is the time that a write spends on disks and in queues, beyond its round trip.
+	writeWindowSlack = 100 * time.Millisecond
+	// maxWindowWait ends a write's wait for the window before its sender repeats it.
+	maxWindowWait = 500 * time.Millisecond
+	// maxQueuedWindowCount bounds the wait for the window to about a second.
+	maxQueuedWindowCount = 4
+	// All shards of a node together have nodeWriteWindowCount windows, since they use several links. Shards with at
+	// most reservedWriteBytes pending have twice as many.
+	nodeWriteWindowCount   = 2
+	nodeWindowPollInterval = 25 * time.Millisecond
+	entryOverheadBytes     = 64
+	// unlimitedWindowBytes is above what a node admits.
+	unlimitedWindowBytes = 2 * maxNodeWriteBytes
+)
+
+func (p *proposal) estimateLinkBytes() int { return len(p.write.Payload) + entryOverheadBytes }
+
+// computeWriteWindow returns the bytes in flight with which this shard alone fills the link to its farthest peer.
+func (r *Replica) computeWriteWindow() int {
+	mbitS := r.env.ReadLinkMbitS()
+	if mbitS <= 0 {
+		return unlimitedWindowBytes
+	}
+	return int(min(max(mbitS*1e6/8*(r.findLongestRoundTrip()+writeWindowSlack).Seconds(), minWriteWindowBytes), unlimitedWindowBytes))
+}
+
+func (r *Replica) isWriteQueueFull() bool {
+	writeBytes := r.requests.writeBytes
+	return writeBytes > minWriteWindowBytes && writeBytes > min(maxShardWriteBytes, maxQueuedWindowCount*r.computeWriteWindow())
+}
+
+// reserveWriteWindow returns how many queued writes fit the shard's window and the node's, and counts them as proposed.
+func (r *Replica) reserveWriteWindow() (count int) {
+	q, windowBytes, nodeLimitFactor := r.requests, minWriteWindowBytes, 1
+	if q.writeBytes <= reservedWriteBytes {
+		nodeLimitFactor = 2
+	} else if r.state.Index < r.leadership.abandonedIndex {
+		// Entries that outlasted their proposals still load the link, although no window counts them.
+		return 0
+	}
+	if r.env.window.proposedBytes+q.writeBytes+entryOverheadBytes*len(q.queued) > windowBytes {
+		windowBytes = r.computeWriteWindow()
+	}
+	nodeLimitBytes := nodeLimitFactor * min(nodeWriteWindowCount*windowBytes, r.env.window.readLimit())
+	for ; count < len(q.queued) && q.proposedBytes < windowBytes; count++ {
+		if r.env.window.proposedBytes >= nodeLimitBytes {
+			r.hasReached(r.env.Now.Add(nodeWindowPollInterval))
+			break
+		}
+		r.addProposedBytes(q.queued[count].estimateLinkBytes())
+	}
+	return count
+}
+
+// refuseHeldWrites empties the queue once its oldest write has waited too long for the window. Each write depends on
+// its predecessor, and only their senders know which of them still have time.
+func (r *Replica) refuseHeldWrites() {
+	if q := r.requests; len(q.queued) > 0 && r.hasReached(q.queued[0].deadline.Add(maxWindowWait-proposalTimeout)) {
+		r.finishProposals(&q.queued, len(q.queued), shard.OutcomeOverloaded)
+	}
+}
+
+func (r *Replica) addProposedBytes(byteCount int) {
+	r.requests.proposedBytes += byteCount
+	r.env.window.proposedBytes += byteCount
+}
+
+func (r *Replica) findLongestRoundTrip() (roundTrip time.Duration) {
+	for _, peer := range r.peers {
+		roundTrip = max(roundTrip, r.env.Liveness.BaseRoundTrip(peer.Node))
+	}
+	return roundTrip
+}
+
+// releaseWriteWindow ends the reservation of p, whose entry was applied or has timed out.
+func (r *Replica) releaseWriteWindow(p *proposal) {
+	if w := &r.env.window; w.proposedBytes >= w.readLimit()/2 {
+		proposedAt := p.deadline.Add(-proposalTimeout)
+		w.adjustLimit(p.estimateLinkBytes(), proposedAt, r.env.Now, r.findLongestRoundTrip())
+	}
+	r.addProposedBytes(-p.estimateLinkBytes())
+}
+
+const (
+	minNodeLimitBytes     = 1 << 20
+	initialNodeLimitBytes = 8 << 20
+	// maxWriteDelay is the time beyond the round trip from which a write shows a queue.
+	maxWriteDelay = 300 * time.Millisecond
+)
+
+// nodeWindow bounds the writes in flight of all shards of a node by the delay that they cause. That covers a disk or
+// a processor that cannot keep up, and a link whose capacity is unknown or wrong.
+type nodeWindow struct {
+	proposedBytes int
+	// limitBytes is 0 until its first adjustment.
+	limitBytes  int
+	decreasedAt mono.Time
+}
+
+func (w *nodeWindow) readLimit() int { return cmp.Or(w.limitBytes, initialNodeLimitBytes) }
+
+// adjustLimit grows the limit by a quarter per round trip without delay, and shrinks it by a third with one.
+func (w *nodeWindow) adjustLimit(byteCount int, proposedAt, now mono.Time, roundTrip time.Duration) {
+	if now.Sub(proposedAt) < roundTrip+maxWriteDelay {
+		w.limitBytes = min(w.readLimit()+byteCount/4, maxNodeWriteBytes)
+	} else if proposedAt >= w.decreasedAt {
+		w.limitBytes, w.decreasedAt = max(w.readLimit()*2/3, minNodeLimitBytes), now
+	}
+}

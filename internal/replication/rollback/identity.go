@@ -1,0 +1,76 @@
+package rollback
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/storage"
+	"sunkv/internal/topology"
+)
+
+// maxBootCount bounds the boots that an Identity lists.
+const maxBootCount = 128
+
+// These keys are part of the stored format.
+const (
+	keyPrefix        = string(storage.PrefixNode) + "guard/"
+	keyLimit         = string(storage.PrefixNode) + "guard0"
+	identityKey      = keyPrefix + "identity"
+	sequenceKey      = keyPrefix + "sequence"
+	witnessesKey     = keyPrefix + "witnesses"
+	contactKeyPrefix = keyPrefix + "contact/"
+	contactKeyLimit  = keyPrefix + "contact0"
+)
+
+// StartBoot durably records the start of a boot, and returns the node's id. It must return before the node sends any
+// message or loads any replica. On an empty disk, and on one that an earlier boot abandoned, the id is new.
+func StartBoot(engine storage.Engine, boot topology.BootID, random *rand.Rand) (topology.NodeID, error) {
+	identity := &Identity{}
+	if err := storage.LoadMessage(engine, identityKey, identity); err != nil {
+		return 0, err
+	}
+	last := &Position{}
+	if err := storage.LoadMessage(engine, sequenceKey, last); err != nil {
+		return 0, err
+	}
+	batch := engine.NewBatch()
+	if identity.IsAbandoned {
+		discardReplicas(batch)
+		identity = &Identity{}
+	}
+	for identity.NodeId == 0 {
+		identity.NodeId = random.Uint64()
+	}
+	start := &Position{BootId: uint64(boot), Sequence: last.Sequence + 1}
+	identity.Boots = append(identity.Boots[max(len(identity.Boots)+1-maxBootCount, 0):], start)
+	batch.Put([]byte(identityKey), peer.Marshal(identity))
+	batch.Put([]byte(sequenceKey), peer.Marshal(start))
+	if err := batch.Commit(true); err != nil {
+		return 0, fmt.Errorf("store the node identity: %w", err)
+	}
+	return topology.NodeID(identity.NodeId), nil
+}
+
+// discardReplicas deletes everything that belongs to the node id. The list of members and the forecasts stay.
+func discardReplicas(batch storage.Batch) {
+	for _, prefix := range []byte{storage.PrefixReplica, storage.PrefixLog, storage.PrefixData, storage.PrefixSpool, storage.PrefixCopy} {
+		batch.DeleteRange([]byte{prefix}, []byte{prefix + 1})
+	}
+	batch.DeleteRange([]byte(keyPrefix), []byte(keyLimit))
+}
+
+// containsPosition reports whether a disk with these boots holds every write up to position.
+func containsPosition(boots []*Position, position *Position) bool {
+	index := slices.IndexFunc(boots, func(start *Position) bool { return start.BootId == position.BootId })
+	if index < 0 {
+		return len(boots) == maxBootCount && position.Sequence < boots[0].Sequence
+	}
+	return index == len(boots)-1 || position.Sequence < boots[index+1].Sequence
+}
+
+func encodeContactKey(node topology.NodeID) []byte {
+	return binary.BigEndian.AppendUint64([]byte(contactKeyPrefix), uint64(node))
+}

@@ -1,0 +1,88 @@
+package rollback
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/storage"
+	"sunkv/internal/topology"
+)
+
+func startBoot(t *testing.T, engine storage.Engine, boot topology.BootID) *Identity {
+	t.Helper()
+	identity := &Identity{}
+	id, err := StartBoot(engine, boot, rand.New(rand.NewPCG(uint64(boot), 0)))
+	if err == nil {
+		err = storage.LoadMessage(engine, identityKey, identity)
+	}
+	if err != nil || identity.NodeId != uint64(id) {
+		t.Fatalf("boot %d has id %x and the identity %v: %v", boot, id, identity, err)
+	}
+	return identity
+}
+
+func put(t *testing.T, engine storage.Engine, key string, value []byte) {
+	t.Helper()
+	batch := engine.NewBatch()
+	batch.Put([]byte(key), value)
+	if err := batch.Commit(true); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestDiskContainsOnlyItsOwnHistory(t *testing.T) {
+	engine := storage.NewMemoryEngine()
+	first := startBoot(t, engine, 1)
+	put(t, engine, sequenceKey, peer.Marshal(&Position{Sequence: 50}))
+	engine = engine.CrashClone(0)
+	identity := startBoot(t, engine, 2)
+	if identity.NodeId != first.NodeId {
+		t.Fatal("a restart changed the node id")
+	}
+	expectContains := func(boot, sequence uint64, expected bool) {
+		t.Helper()
+		if containsPosition(identity.Boots, &Position{BootId: boot, Sequence: sequence}) != expected {
+			t.Errorf("containsPosition(boot %d, sequence %d) is not %v", boot, sequence, expected)
+		}
+	}
+	expectContains(1, 50, true)
+	expectContains(1, 51, false)
+	expectContains(2, 900, true)
+	expectContains(7777, 20, false)
+	for boot := range topology.BootID(maxBootCount) {
+		identity = startBoot(t, engine, 3+boot)
+	}
+	expectContains(1, 50, true)
+	expectContains(7777, 100, false)
+	if len(identity.Boots) != maxBootCount {
+		t.Errorf("the identity lists %d boots", len(identity.Boots))
+	}
+}
+
+func TestAbandonedDiskLosesItsReplicasAndItsID(t *testing.T) {
+	engine := storage.NewMemoryEngine()
+	old := startBoot(t, engine, 1)
+	survives := map[string]bool{"r1": false, "l1": false, "d1": false, "s1": false, "c1": false, witnessesKey: false, "f1": true, "nmembership/state": true}
+	for key := range survives {
+		put(t, engine, key, []byte("value"))
+	}
+	old.IsAbandoned = true
+	put(t, engine, identityKey, peer.Marshal(old))
+	if identity := startBoot(t, engine, 2); identity.NodeId == old.NodeId || identity.IsAbandoned || len(identity.Boots) != 1 {
+		t.Errorf("the identity is %v", identity)
+	}
+	for key, expected := range survives {
+		if _, found, err := engine.Get([]byte(key), nil); err != nil || found != expected {
+			t.Errorf("key %q: found is %v, error %v", key, found, err)
+		}
+	}
+}
+
+func TestQuorumsOfWitnessesIntersect(t *testing.T) {
+	for count := 1; count <= 12; count++ {
+		if countCheckQuorum(count)+countRecordQuorum(count) <= count || count >= 2 && countCheckQuorum(count) >= count {
+			t.Errorf("%d witnesses have quorums of %d and %d", count, countCheckQuorum(count), countRecordQuorum(count))
+		}
+	}
+}

@@ -1,0 +1,33 @@
+package staging
+
+import (
+	"sunkv/internal/replication/bandwidth"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+)
+
+// Link returns this node's share of the bulk budget from region, for bulk traffic that is not staging.
+func (s *Service) Link(region string) *bandwidth.Link { return s.budget.Link(region) }
+
+// LoadExactState returns the state that the records of id in snapshot are exactly, or nil if there is none. The state
+// of a copy has no Term and no members, and its TimestampMs is the time of the copy's last change.
+func LoadExactState(snapshot storage.Reader, id shard.ID) (*shard.State, error) {
+	var spool, copied Cursor
+	if err := loadMessage(snapshot, id, suffixSpool, &spool); err != nil || spool.IsInstalling {
+		return nil, err
+	}
+	if state, err := shard.LoadState(snapshot, id); state != nil || err != nil {
+		return state, err
+	}
+	if err := loadMessage(snapshot, id, suffixCopy, &copied); err != nil || copied.BaseIndex == 0 || !copied.isExact() {
+		return nil, err
+	}
+	config := &shard.Config{Id: uint64(id), Name: copied.Name, Settings: &shard.Settings{Origin: &shard.Origin{Index: copied.IndexOffset}}}
+	if copied.IsLoading {
+		config.Settings.Phase = shard.Phase_PHASE_LOADING
+	}
+	return &shard.State{Index: copied.BaseIndex, TimestampMs: copied.UpdateTime, UserBytes: copied.SizeBytes, Config: config}, nil
+}
+
+// HasRecords reports whether the Service holds, writes or is deleting a copy or a spool of id.
+func (s *Service) HasRecords(id shard.ID) bool { return s.transfers[id] != nil }

@@ -1,0 +1,108 @@
+package staging
+
+import (
+	"slices"
+	"time"
+
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+const (
+	// A source that failed is avoided for a time that doubles from minBackoff to maxBackoff.
+	minBackoff = 250 * time.Millisecond
+	maxBackoff = 4 * time.Second
+	// maxBehindDuration is how long a copy waits for any source to reach its highest index before it starts again.
+	maxBehindDuration = 20 * time.Second
+	// maxVoterBehindDuration replaces it for a voter whose leader is behind. That leader may be unable to commit, and so
+	// to reach the index, until this voter has caught up.
+	maxVoterBehindDuration = 200 * time.Millisecond
+)
+
+type sourceFailure struct {
+	node      topology.NodeID
+	backoff   time.Duration
+	retryTime mono.Time
+	// lacksTombstones reports that the source's horizon has passed the copy.
+	lacksTombstones bool
+}
+
+// sourceFailures records what went wrong since a transfer last made progress.
+type sourceFailures struct {
+	sources []*sourceFailure
+	// behindSince is when a source that is otherwise acceptable first proved older than the copy, or 0.
+	behindSince mono.Time
+}
+
+func (f *sourceFailures) find(node topology.NodeID) *sourceFailure {
+	if index := slices.IndexFunc(f.sources, func(failure *sourceFailure) bool { return failure.node == node }); index >= 0 {
+		return f.sources[index]
+	}
+	return nil
+}
+
+func (f *sourceFailures) record(node topology.NodeID, now mono.Time) *sourceFailure {
+	failure := f.find(node)
+	if failure == nil {
+		failure = &sourceFailure{node: node}
+		f.sources = append(f.sources, failure)
+	}
+	failure.backoff = min(max(2*failure.backoff, minBackoff), maxBackoff)
+	failure.retryTime = now.Add(failure.backoff)
+	return failure
+}
+
+// isReachable reports whether member is another node that is not known to be silent. Health decides only for nodes
+// that are not peers, because the Monitor knows better, and a member on a lost node may have returned.
+func (s *Service) isReachable(member *shard.Member) bool {
+	node := member.Node()
+	if node == s.config.Topology.Self().ID || s.config.Liveness.SilentFor(node) > 0 {
+		return false
+	}
+	health := s.config.Topology.Health(node)
+	return health == topology.Live || health == topology.Draining || s.config.Liveness.IsResponsive(node)
+}
+
+// isUsableSource reports whether a stream from member may be opened now.
+func (s *Service) isUsableSource(t *transfer, member *shard.Member) bool {
+	failure := t.failures.find(member.Node())
+	return (failure == nil || s.config.Loop.Now() >= failure.retryTime) && s.isReachable(member)
+}
+
+// handleRefusal ends a stream that its source refused, and restarts a copy that no source can continue.
+func (s *Service) handleRefusal(t *transfer, refusal *Fragment) {
+	now := s.config.Loop.Now()
+	failure := t.failures.record(t.stream.source, now)
+	s.receiver.closeStream(t, false)
+	switch refusal.Refusal {
+	case Refusal_REFUSAL_HORIZON:
+		isRepeated := failure.lacksTombstones
+		failure.lacksTombstones, failure.retryTime = true, now.Add(maxBackoff)
+		if isRepeated || !s.hasUntriedSource(t) {
+			t.needsFullSpool = t.currentArea() == &t.spool
+			s.restartArea(t, "the sources have swept tombstones that it needs")
+		}
+	case Refusal_REFUSAL_BEHIND:
+		// Starting again helps only if the copy alone is what the source is behind.
+		if t.catchUp == nil && refusal.AppliedIndex < t.request.AppliedIndex || t.catchUp != nil && refusal.AppliedIndex < t.catchUp.findMinIndex() {
+			return
+		}
+		limit := maxBehindDuration
+		if c := t.catchUp; c != nil && c.Leader == failure.node && c.Config.FindNode(s.config.Topology.Self().ID).IsVoter() {
+			limit = maxVoterBehindDuration
+		}
+		if t.failures.behindSince == 0 {
+			t.failures.behindSince = now
+		} else if now.Sub(t.failures.behindSince) > limit {
+			s.restartArea(t, "no reachable source has reached its highest index")
+		}
+	}
+}
+
+func (s *Service) hasUntriedSource(t *transfer) bool {
+	return slices.ContainsFunc(t.findConfig().Members, func(member *shard.Member) bool {
+		failure := t.failures.find(member.Node())
+		return s.isReachable(member) && (failure == nil || !failure.lacksTombstones)
+	})
+}

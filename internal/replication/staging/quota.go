@@ -1,0 +1,165 @@
+package staging
+
+import (
+	"slices"
+
+	"sunkv/internal/shard"
+)
+
+// idleQuotaShare is the share of the quota that retained and standby copies may hold. The rest is for copies that are
+// about to become voters, and for demoted voters until their eviction.
+const idleQuotaShare = 0.8
+
+// quota enforces cluster.Settings.MaxCopies. Each node holds its copies and learners to a share of the bytes in its
+// voters, so the sum over all nodes is bounded without a message.
+type quota struct {
+	service *Service
+	// learners holds the replicas on this node that are not voters.
+	learners map[shard.ID]struct{}
+	// limitBytes is as of the last round. freeBytes is what that round left of it, less the admissions since.
+	limitBytes, freeBytes float64
+	// blocked is the most urgent copy that admit has refused. No other takes its room, and the next round evicts for it.
+	blocked *transfer
+}
+
+func (q *quota) initialize(service *Service) {
+	q.service, q.learners = service, make(map[shard.ID]struct{})
+}
+
+// OnShardChange implements shard.Observer.
+func (q *quota) OnShardChange(id shard.ID) {
+	if status, ok := q.service.host.Status(id); ok && !status.Config.FindNode(q.service.config.Topology.Self().ID).IsVoter() {
+		q.learners[id] = struct{}{}
+	} else {
+		delete(q.learners, id)
+	}
+}
+
+func (q *quota) isEnabled() bool { return q.service.config.Topology.Settings().MaxCopies > 0 }
+
+// isExemptFromQuota reports that a member waits for the records, or that they serve repair or a pin.
+func (t *transfer) isExemptFromQuota() bool {
+	return t.catchUp != nil || t.request != nil &&
+		(t.request.IsPinned || t.request.Priority == PriorityRepair || t.request.Priority == PriorityRegionRepair)
+}
+
+// isIdle reports that the copy is not about to become a replica.
+func (t *transfer) isIdle() bool {
+	return !t.isExemptFromQuota() && (t.request == nil || t.request.IsStandby)
+}
+
+// computeFinalBytes returns the size of the copy once its request is fulfilled.
+func (t *transfer) computeFinalBytes() float64 {
+	sizeBytes := t.copy.cursor.GetSizeBytes()
+	if t.request != nil {
+		sizeBytes = max(sizeBytes, t.request.SizeBytes)
+	}
+	return float64(sizeBytes)
+}
+
+// computeMissingBytes returns what the admission of a request adds to the quota's use.
+func (t *transfer) computeMissingBytes() float64 {
+	if t.request == nil || t.request.isAdmitted {
+		return 0
+	}
+	return t.computeFinalBytes() - float64(t.copy.cursor.GetSizeBytes())
+}
+
+// computeNeededBytes returns the free bytes that the admission of t requires. A shard that exceeds the quota by itself
+// needs the whole idle share, so that it can still move.
+func (q *quota) computeNeededBytes(t *transfer) float64 {
+	if t == nil {
+		return 0
+	}
+	return min(t.computeMissingBytes(), idleQuotaShare*q.limitBytes)
+}
+
+// admit reports whether a pass may start, and reserves its bytes. The scheduler calls it once a link has room, so a
+// queued copy holds none of the quota. Only enforce admits a standby copy.
+func (q *quota) admit(t *transfer) bool {
+	if t.request == nil || t.request.isAdmitted {
+		return true
+	}
+	if q.isEnabled() && !t.isExemptFromQuota() && (t.isIdle() || !q.hasCapacity(t)) {
+		return false
+	}
+	q.freeBytes -= t.computeMissingBytes()
+	t.request.isAdmitted = true
+	return true
+}
+
+// hasCapacity reports whether t fits beside a blocked copy that goes before it. If not, t may become the blocked copy.
+func (q *quota) hasCapacity(t *transfer) bool {
+	isFirst := q.blocked == nil || q.blocked == t || t.position.class < q.blocked.position.class
+	neededBytes := q.computeNeededBytes(t)
+	if !isFirst {
+		neededBytes += q.computeNeededBytes(q.blocked)
+	}
+	// An update of a complete copy always fits.
+	if t.copy.cursor.GetBaseIndex() > 0 || neededBytes <= q.freeBytes {
+		return true
+	}
+	if isFirst {
+		q.blocked = t
+	}
+	return false
+}
+
+// enforce gives the room that learners and incoming voters leave to the idle copies with the most reads per byte, and
+// deletes the others.
+func (q *quota) enforce(transfers []*transfer) {
+	if !q.isEnabled() {
+		return
+	}
+	s := q.service
+	learnerBytes := q.sumLearnerBytes()
+	q.limitBytes = (s.config.Topology.Settings().MaxCopies/shard.VoterCount - 1) * max(float64(s.host.ReplicaBytes())-learnerBytes, 0)
+	q.freeBytes = q.limitBytes - learnerBytes
+	var idle []*transfer
+	var idleBytes float64
+	for _, t := range transfers {
+		if !t.isIdle() {
+			q.freeBytes -= t.computeFinalBytes() - t.computeMissingBytes()
+		} else if t.copy.cursor != nil || t.request != nil {
+			idle, idleBytes = append(idle, t), idleBytes+t.computeFinalBytes()
+		}
+	}
+	roomBytes := min(idleQuotaShare*q.limitBytes, q.freeBytes-q.computeNeededBytes(q.blocked))
+	if idleBytes > roomBytes {
+		s.sortByUsefulness(idle)
+		slices.Reverse(idle)
+	}
+	for _, t := range idle {
+		keptBytes := q.keepOrEvict(t, roomBytes)
+		roomBytes, q.freeBytes = roomBytes-keptBytes, q.freeBytes-keptBytes
+	}
+	if blocked := q.blocked; blocked != nil && (blocked.isIdle() || q.admit(blocked)) {
+		q.blocked = nil
+	}
+	s.scheduler.wake()
+}
+
+// keepOrEvict admits an idle copy if it fits in roomBytes, and returns the bytes that it holds from now on.
+func (q *quota) keepOrEvict(t *transfer, roomBytes float64) float64 {
+	s, sizeBytes := q.service, t.computeFinalBytes()
+	if sizeBytes <= roomBytes || t.copy.cursor.GetSizeBytes() > 0 && s.isEvictionSuspended() {
+		if t.request != nil {
+			t.request.isAdmitted = true
+		}
+		return sizeBytes
+	}
+	if t.request != nil && s.onRefusal != nil {
+		s.config.Loop.Defer(func() { s.onRefusal(t.id) })
+	}
+	s.evictCopy(t)
+	return 0
+}
+
+func (q *quota) sumLearnerBytes() float64 {
+	var totalBytes uint64
+	for id := range q.learners {
+		status, _ := q.service.host.Status(id)
+		totalBytes += status.UserBytes
+	}
+	return float64(totalBytes)
+}

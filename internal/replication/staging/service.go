@@ -1,0 +1,194 @@
+// Package staging copies shards' records between nodes, and owns the copies that have no Raft identity. One mechanism,
+// a resumable pass over the records that changed after an index, serves new learners, retained copies and lagging
+// voters. docs/staging.md describes the protocol.
+package staging
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/bandwidth"
+	"sunkv/internal/replication/liveness"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+	"sunkv/internal/topology"
+)
+
+const (
+	kindPull = peer.KindBaseStaging + iota
+	kindFragment
+)
+
+// maintenanceInterval is the time between rounds of expiry, eviction and sweeping.
+const maintenanceInterval = time.Second
+
+// Config holds a Service's dependencies.
+type Config struct {
+	Loop     eventloop.Loop
+	Network  peer.Network
+	Engine   storage.Engine
+	Topology topology.Topology
+	Liveness *liveness.Monitor
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+	// TombstoneLifetime defaults to DefaultTombstoneLifetime.
+	TombstoneLifetime time.Duration
+	// DisablePacing is bandwidth.Config.DisablePacing.
+	DisablePacing bool
+}
+
+// Service implements shard.Copier, and stages copies ahead of time. Its methods must be called on the event loop.
+type Service struct {
+	config    Config
+	host      shard.Host
+	budget    *bandwidth.Budget
+	startTime mono.Time
+	transfers map[shard.ID]*transfer
+	// tombstones holds the sweep state of the shards that have one. A change replaces the value.
+	tombstones map[shard.ID]*Tombstones
+
+	scheduler scheduler
+	receiver  receiver
+	sweeper   sweeper
+	quota     quota
+
+	onReady, onRefusal func(shard.ID)
+	computeUsefulness  func(Copy) float64
+	stats              Stats
+	maintenanceTimer   eventloop.Timer
+}
+
+var _ shard.Copier = (*Service)(nil)
+
+// New loads the copies on disk. It does not call the Topology before Start.
+func New(config Config) (*Service, error) {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.TombstoneLifetime = cmp.Or(config.TombstoneLifetime, DefaultTombstoneLifetime)
+	s := &Service{
+		config: config, startTime: config.Loop.Now(),
+		transfers: make(map[shard.ID]*transfer), tombstones: make(map[shard.ID]*Tombstones),
+	}
+	s.scheduler.initialize(s)
+	s.receiver.initialize(s)
+	s.sweeper.initialize(s)
+	s.quota.initialize(s)
+	if err := s.loadProgress(); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// Start begins to serve and to copy. The methods of shard.Copier may be called earlier.
+func (s *Service) Start(host shard.Host) {
+	config := s.config
+	s.host = host
+	host.Observe(&s.quota)
+	s.budget = bandwidth.New(bandwidth.Config{
+		Loop: config.Loop, Network: config.Network, Topology: config.Topology, Liveness: config.Liveness,
+		Logger: config.Logger, DisablePacing: config.DisablePacing,
+	})
+	config.Network.Handle(kindPull, newSource(config, s.sweeper.recordPass).receivePull)
+	config.Network.Handle(kindFragment, s.receiver.receiveFragment)
+	s.maintenanceTimer = config.Loop.NewTimer(s.runMaintenance)
+	s.maintenanceTimer.Reset(eventloop.AlignDelay(s.config.Loop, maintenanceInterval))
+	s.scheduler.wake()
+}
+
+func (s *Service) runMaintenance() {
+	s.maintenanceTimer.Reset(eventloop.AlignDelay(s.config.Loop, maintenanceInterval))
+	transfers := s.listTransfers()
+	s.expireTransfers(transfers)
+	s.evictCopies(transfers)
+	s.quota.enforce(transfers)
+	s.sweeper.checkShards()
+}
+
+// Stage starts or updates the staging of a shard to this node. It is idempotent and cheap.
+func (s *Service) Stage(request Request) (Progress, error) {
+	id := request.Config.ShardID()
+	if request.Config == nil || request.Priority > PriorityForecast {
+		return Progress{}, fmt.Errorf("stage shard %x: request has no Config, or an unknown Priority %d", id, request.Priority)
+	}
+	if region := s.config.Topology.Self().Region; !request.Config.AllowsRegion(region) {
+		s.DeleteCopy(id)
+		return Progress{}, fmt.Errorf("stage shard %q in %s: %w", request.Config.Name, region, ErrRegionNotAllowed)
+	}
+	if isRetired, err := shard.IsRetired(s.config.Engine, id); isRetired || err != nil {
+		return Progress{}, fmt.Errorf("stage shard %q: %w", request.Config.Name, cmp.Or(err, errRetired))
+	}
+	if err := s.checkNoReplica(id); err != nil {
+		return Progress{}, fmt.Errorf("stage shard %q: %w", request.Config.Name, err)
+	}
+	t := s.ensureTransfer(id)
+	t.setRequest(request, s.config.Loop.Now())
+	s.advance(t)
+	progress, _ := s.Progress(id)
+	return progress, nil
+}
+
+// checkNoReplica returns an error unless the shard's records on this node belong to the Service.
+func (s *Service) checkNoReplica(id shard.ID) error {
+	t := s.transfers[id]
+	if _, exists := s.host.Status(id); exists || t != nil && t.isInstalling {
+		return ErrHasReplica
+	}
+	if t != nil && t.hasCopy() {
+		return nil
+	}
+	// A replica that is being removed has left the Host before PrepareRetain hands its records over.
+	_, exists, err := s.config.Engine.Get(shard.EncodeReplicaKey(id, shard.SuffixApplied), nil)
+	if err == nil && exists {
+		return ErrHasReplica
+	}
+	return err
+}
+
+// Progress returns false if no Request for the shard is in force.
+func (s *Service) Progress(id shard.ID) (Progress, bool) {
+	t := s.transfers[id]
+	if t == nil || t.request == nil {
+		return Progress{}, false
+	}
+	progress := Progress{IsReady: t.request.isReady, CopiedBytes: t.request.copiedBytes}
+	if !progress.IsReady {
+		now := s.config.Loop.Now()
+		progress.RemainingBytes = t.estimateRemainingBytes()
+		progress.EstimatedWait = s.scheduler.estimateWait(t, now)
+		progress.IsLate = t.request.Deadline != 0 && now.Add(progress.EstimatedWait) > t.request.Deadline
+	}
+	return progress, true
+}
+
+// OnReady sets a callback that runs, deferred, when a requested copy becomes ready.
+func (s *Service) OnReady(callback func(shard.ID)) { s.onReady = callback }
+
+// OnRefusal sets a callback that runs, deferred, when a standby Request is dropped and its copy deleted for lack of room.
+func (s *Service) OnRefusal(callback func(shard.ID)) { s.onRefusal = callback }
+
+// CancelStage withdraws a Request. What was copied stays as a retained copy.
+func (s *Service) CancelStage(id shard.ID) {
+	if t := s.transfers[id]; t != nil {
+		t.request = nil
+		s.advance(t)
+	}
+}
+
+// Backlog summarizes the unfinished copies, as of the last planning round.
+func (s *Service) Backlog() Backlog { return s.scheduler.backlog }
+
+// Stats returns the counters.
+func (s *Service) Stats() Stats {
+	stats := s.stats
+	for _, t := range s.transfers {
+		if cursor := t.copy.cursor; cursor != nil && !isSystemShard(cursor.Name) {
+			stats.CopyCount++
+			stats.RetainedBytes += cursor.SizeBytes
+		}
+	}
+	return stats
+}

@@ -1,0 +1,135 @@
+package staging
+
+import (
+	"slices"
+	"time"
+
+	"sunkv/internal/replication/bandwidth"
+	"sunkv/internal/topology"
+)
+
+const (
+	// maxStripedBytes bounds all stripes of a node, which wait in memory until those before them are written.
+	maxStripedBytes = 8 << 20
+	// minStripeBytes keeps the overlap a small part of a stripe.
+	minStripeBytes = 128 << 10
+	// stripeOverlapBytes covers the writes that one source has applied and another has not, which shift the offsets.
+	stripeOverlapBytes = 16 << 10
+	// maxStripedQueueLength is the number of transfers in a class from which they fill every link without stripes.
+	maxStripedQueueLength = 16
+	// maxStripedTimeShare is the share of one source's time that stripes must undercut.
+	maxStripedTimeShare = 0.8
+)
+
+// stripe is a range of an urgent first pass, which one source sends while others send the rest. Its records are given
+// by byte offsets, because the receiver knows no keys yet. A transfer of its own carries it, which has a stream but
+// writes nothing: its chunks join the parent's in order, and the parent's cursor checks them like any others.
+type stripe struct {
+	parent                *transfer
+	source                topology.NodeID
+	link                  *bandwidth.Link
+	skipBytes, limitBytes uint64
+	// isOpened reports that its only stream was opened, and isComplete that all of it has arrived.
+	isOpened, isComplete bool
+}
+
+// canStripe reports whether somebody waits for a first pass of t that has no stream.
+func (s *Service) canStripe(t *transfer) bool {
+	return t.position.class.isUrgent() && t.catchUp == nil && t.canOpenStream() && t.copy.cursor.BaseIndex == 0 &&
+		!t.request.avoidsStripes && s.scheduler.queues[t.position.class].all.Len() < maxStripedQueueLength
+}
+
+// planStripes divides the next bytes of t among its voters' links, if that ends sooner than one source would.
+func (s *Service) planStripes(t *transfer) {
+	if !s.canStripe(t) {
+		return
+	}
+	remainingBytes := t.estimateRemainingBytes()
+	totalBytes := min(remainingBytes, subtractSaturating(maxStripedBytes, s.receiver.stripedBytes))
+	stripes := s.listStripeSources(t)
+	if totalBytes < uint64(len(stripes))*minStripeBytes || !areStripesFaster(stripes, totalBytes) || !s.quota.admit(t) {
+		return
+	}
+	var skipBytes uint64
+	for index, part := range stripes {
+		sizeBytes := uint64(float64(totalBytes) * part.link.Rate() / sumRates(stripes))
+		part.skipBytes, part.limitBytes = skipBytes, sizeBytes+stripeOverlapBytes
+		if skipBytes += sizeBytes; index == len(stripes)-1 && totalBytes == remainingBytes {
+			// Encoded records are larger than their user data, and a remainder would cost another round trip.
+			part.limitBytes += totalBytes / 16
+		}
+		s.receiver.stripedBytes += part.limitBytes
+		t.stripes = append(t.stripes, &transfer{id: t.id, copy: t.copy, request: t.request, stripe: part})
+	}
+}
+
+// listStripeSources returns an empty stripe for each link with a usable voter.
+func (s *Service) listStripeSources(t *transfer) (stripes []*stripe) {
+	for _, member := range t.findConfig().Members {
+		if !member.IsVoter() || !s.isUsableSource(t, member) {
+			continue
+		}
+		link := s.budget.Link(member.Region)
+		if !slices.ContainsFunc(stripes, func(other *stripe) bool { return other.link == link }) {
+			stripes = append(stripes, &stripe{parent: t, source: member.Node(), link: link})
+		}
+	}
+	return stripes
+}
+
+func sumRates(stripes []*stripe) (rate float64) {
+	for _, part := range stripes {
+		rate += part.link.Rate()
+	}
+	return rate
+}
+
+func areStripesFaster(stripes []*stripe, totalBytes uint64) bool {
+	var longestRoundTrip time.Duration
+	for _, part := range stripes {
+		longestRoundTrip = max(longestRoundTrip, part.link.RoundTrip())
+	}
+	stripedSeconds := longestRoundTrip.Seconds() + float64(totalBytes)/sumRates(stripes)
+	return len(stripes) > 1 && !slices.ContainsFunc(stripes, func(part *stripe) bool {
+		return stripedSeconds > maxStripedTimeShare*(part.link.RoundTrip().Seconds()+float64(totalBytes)/part.link.Rate())
+	})
+}
+
+// findStripe returns the transfer that takes the credit of link for t: its incomplete stripe there, or else t itself.
+func (t *transfer) findStripe(link *bandwidth.Link) *transfer {
+	for _, part := range t.stripes {
+		if part.stripe.link == link && !part.stripe.isComplete {
+			part.position = t.position
+			return part
+		}
+	}
+	return t
+}
+
+// collectStripes passes the chunks that are next in order to t. After a stripe has failed, t uses one source.
+func (r *receiver) collectStripes(t *transfer) {
+	for len(t.stripes) > 0 {
+		first := t.stripes[0]
+		if t.chunks, first.chunks = append(t.chunks, first.chunks...), nil; !first.stripe.isComplete {
+			break
+		}
+		r.stripedBytes -= first.stripe.limitBytes
+		t.stripes = t.stripes[1:]
+	}
+	hasFailed := func(part *transfer) bool {
+		return part.stripe.isOpened && !part.stripe.isComplete && part.stream == nil
+	}
+	if index := slices.IndexFunc(t.stripes, hasFailed); index >= 0 {
+		t.stripes[index].request.avoidsStripes = true
+		r.dropStripes(t, index)
+	}
+}
+
+// dropStripes abandons the stripes of t from firstIndex on.
+func (r *receiver) dropStripes(t *transfer, firstIndex int) {
+	for _, part := range t.stripes[firstIndex:] {
+		r.abandonPass(part)
+		r.stripedBytes -= part.stripe.limitBytes
+	}
+	t.stripes = slices.Delete(t.stripes, firstIndex, len(t.stripes))
+}

@@ -1,0 +1,201 @@
+package staging
+
+import (
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+)
+
+// syncIntervalBytes bounds the received data that a power loss makes a node fetch again.
+const syncIntervalBytes = 8 << 20
+
+// advance takes the next steps for a shard. It runs after every change of t.
+func (s *Service) advance(t *transfer) {
+	if t.stripe != nil {
+		t = t.stripe.parent
+	}
+	s.receiver.collectStripes(t)
+	if !t.needsPass() {
+		s.receiver.abandonPass(t)
+	} else if !t.isInstalling && !t.isRetaining {
+		s.ensureCursor(t)
+	}
+	if !t.isBusy && !t.isRetaining {
+		s.startJob(t)
+	}
+	s.reportReadiness(t)
+	s.scheduler.update(t)
+	if !t.isRequested() && !t.isBusy && !t.isInstalling && !t.hasCopy() && t.spool.isEmpty() && s.transfers[t.id] == t {
+		delete(s.transfers, t.id)
+	}
+}
+
+// ensureCursor gives the current area a cursor if it has none. It is first stored with the first chunk.
+func (s *Service) ensureCursor(t *transfer) {
+	area := t.currentArea()
+	if area.cursor != nil {
+		return
+	}
+	area.cursor = &Cursor{Name: t.findConfig().Name, UpdateTime: s.config.Liveness.ClusterTime().UnixMilli()}
+	t.passBytes, t.previousPassBytes = 0, 0
+	if area == &t.spool && !t.needsFullSpool {
+		index := t.catchUp.BaseIndex
+		area.cursor.OriginIndex, area.cursor.BaseIndex, area.cursor.HighIndex = index, index, index
+	}
+}
+
+func (s *Service) startJob(t *transfer) {
+	switch {
+	case t.onInstalled != nil:
+		s.continueInstall(t)
+	case t.isInstalling:
+	case t.copy.needsDeletion:
+		delete(s.tombstones, t.id)
+		s.startDeletion(t, &t.copy)
+	case t.spool.needsDeletion:
+		s.startDeletion(t, &t.spool)
+	case len(t.chunks) > 0:
+		s.startChunkWrite(t)
+	}
+}
+
+// submitJob runs work as the shard's only job, then done, and then advances the shard.
+func (s *Service) submitJob(t *transfer, queue eventloop.Queue, work func() error, done func()) {
+	t.isBusy = true
+	s.config.Loop.Submit(queue, work, func() {
+		t.isBusy = false
+		done()
+		s.advance(t)
+	})
+}
+
+func (s *Service) startDeletion(t *transfer, area *area) {
+	prefix := area.prefix
+	s.submitJob(t, eventloop.QueueBulk, func() error { return deleteArea(s.config.Engine, prefix, t.id) }, func() { area.needsDeletion = false })
+}
+
+// chunkWrite is the job that checks one chunk and stores it with the new cursor.
+type chunkWrite struct {
+	id         shard.ID
+	prefix     byte
+	encoded    []byte
+	cursor     *Cursor
+	updateTime int64
+	sync       bool
+
+	// rejection says why the chunk was not stored. Otherwise the remaining fields are set.
+	rejection error
+	next      *Cursor
+	userBytes uint64
+	// state is set if the chunk carried it and the records are now exactly that state.
+	state *shard.State
+}
+
+func (w *chunkWrite) run(engine storage.Engine) error {
+	batch := engine.NewBatch()
+	if w.rejection = w.fill(batch); w.rejection == nil {
+		return batch.Commit(w.sync)
+	}
+	batch.Discard()
+	return nil
+}
+
+func (w *chunkWrite) fill(batch storage.Batch) error {
+	chunk, err := decodeChunk(w.encoded)
+	if err != nil {
+		return err
+	}
+	defer releaseBuffer(chunk.Records)
+	chunk.trimOverlap(w.cursor)
+	if err := w.cursor.checkContinues(w.id, chunk); err != nil {
+		return err
+	}
+	if w.userBytes, err = chunk.putRecords(batch, w.prefix); err != nil {
+		return err
+	}
+	w.next = w.cursor.advance(chunk, w.userBytes)
+	w.next.UpdateTime = w.updateTime
+	batch.Put(encodeProgressKey(w.id, w.prefix), peer.Marshal(w.next))
+	if w.next.isExact() {
+		w.state, err = chunk.decodeState()
+	}
+	return err
+}
+
+func (s *Service) startChunkWrite(t *transfer) {
+	area := t.currentArea()
+	write := &chunkWrite{id: t.id, prefix: area.prefix, encoded: t.chunks[0], cursor: area.cursor, updateTime: s.config.Liveness.ClusterTime().UnixMilli()}
+	t.chunks[0], t.chunks = nil, t.chunks[1:]
+	if s.receiver.unsyncedBytes += len(write.encoded); s.receiver.unsyncedBytes >= syncIntervalBytes {
+		write.sync, s.receiver.unsyncedBytes = true, 0
+	}
+	s.submitJob(t, eventloop.QueueBulk, func() error { return write.run(s.config.Engine) }, func() {
+		s.receiver.unwrittenBytes -= len(write.encoded)
+		// A different cursor means that the area was discarded meanwhile, and its deletion follows.
+		if area.cursor == write.cursor {
+			s.finishChunkWrite(t, area, write)
+		}
+		releaseBuffer(write.encoded)
+	})
+}
+
+func (s *Service) finishChunkWrite(t *transfer, area *area, write *chunkWrite) {
+	if write.rejection != nil {
+		s.config.Logger.Warn("rejected a chunk, and will fetch it again", "shard", string(area.cursor.Name), "error", write.rejection)
+		s.receiver.failStream(t)
+		s.receiver.abandonPass(t)
+		if t.request != nil {
+			t.request.avoidsStripes = true
+		}
+		return
+	}
+	area.cursor, t.failures = write.next, sourceFailures{}
+	t.passBytes += write.userBytes
+	s.receiver.recordCompression(len(write.encoded), write.userBytes)
+	if t.request != nil {
+		t.request.copiedBytes += write.userBytes
+	}
+	if len(write.next.NextKey) > 0 {
+		return
+	}
+	// The overlap of a stripe can reach the last key, which leaves nothing for those after it.
+	s.receiver.abandonPass(t)
+	if t.catchUp != nil && area == t.currentArea() && t.catchUp.accepts(write.state) {
+		t.catchUp.state = write.state
+	}
+	t.finishPass(write.next)
+}
+
+// reportReadiness schedules the callbacks that are due.
+func (s *Service) reportReadiness(t *transfer) {
+	if request := t.request; request != nil && !request.needsPass && !request.isReady {
+		request.isReady = true
+		s.config.Loop.Defer(func() {
+			if s.onReady != nil && t.request == request {
+				s.onReady(t.id)
+			}
+		})
+	}
+	if current := t.catchUp; current != nil && current.state != nil && current.ready != nil && !t.isBusy {
+		ready := current.ready
+		current.ready = nil
+		s.config.Loop.Defer(func() {
+			if t.catchUp == current {
+				ready(current.state)
+			}
+		})
+	}
+}
+
+// restartArea discards the current area, because no source can continue it.
+func (s *Service) restartArea(t *transfer, reason string) {
+	s.config.Logger.Info("restarting a copy", "shard", string(t.findConfig().Name), "reason", reason)
+	s.stats.RestartCount++
+	s.receiver.abandonPass(t)
+	t.currentArea().discard()
+	t.failures = sourceFailures{}
+	if t.request != nil {
+		t.request.isReady, t.request.needsPass = false, true
+	}
+}

@@ -1,0 +1,110 @@
+package simulator
+
+import (
+	"fmt"
+
+	"sunkv/internal/replication/staging"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+// hostileShare is the share of the random planner's choices that ignore what a change requires.
+const hostileShare = 0.15
+
+// requestRandomChange asks a random replica, usually a leader, for a random change, whatever the state of the cluster.
+func (s *simulation) requestRandomChange() {
+	node := pickRandom(s, s.hosts).process
+	if !node.isServing() {
+		return
+	}
+	var candidates []shard.Status
+	for _, id := range node.core.Host.ListShards() {
+		if status, _ := node.core.Host.Status(id); status.IsLeader && (s.plan.MovesSystemShards || !isSystemShard(status.Config)) || s.drawChance(0.02) {
+			candidates = append(candidates, status)
+		}
+	}
+	if len(candidates) == 0 {
+		return
+	}
+	status := pickRandom(s, candidates)
+	changes := []func(*process, shard.Status) (string, error){
+		s.requestSettings, s.requestLearner, s.requestRemoval, s.requestSwap, s.requestSwap, s.requestTransfer, s.requestStaging,
+	}
+	description, err := pickRandom(s, changes)(node, status)
+	if err == nil {
+		s.coverage["change"]++
+		s.tracef("%s planner %s: %s", node, status.Config.Name, description)
+	}
+}
+
+func isSystemShard(config *shard.Config) bool {
+	return topology.IsSystemShard(string(config.Name))
+}
+
+// drawMember returns the node of a member that satisfies isSuitable, or sometimes any node or none.
+func (s *simulation) drawMember(config *shard.Config, isSuitable func(*shard.Member) bool) topology.NodeID {
+	var nodes []topology.NodeID
+	for _, member := range config.Members {
+		if isSuitable(member) {
+			nodes = append(nodes, member.Node())
+		}
+	}
+	if s.drawChance(hostileShare) {
+		return pickRandom(s, s.hosts).process.Self.ID
+	}
+	if len(nodes) == 0 {
+		return 0
+	}
+	return pickRandom(s, nodes)
+}
+
+func isLearner(member *shard.Member) bool { return !member.IsVoter() }
+
+func (s *simulation) requestSettings(node *process, status shard.Status) (string, error) {
+	settings := status.Config.GetSettings().CloneVT()
+	settings.ReaderNodes = nil
+	for range s.random.IntN(4) {
+		settings.ReaderNodes = append(settings.ReaderNodes, uint64(s.drawMember(status.Config, (*shard.Member).IsVoter)))
+	}
+	return "readers " + s.formatNodes(settings.ReaderNodes), node.core.Host.UpdateSettings(status.Config.ShardID(), settings)
+}
+
+func (s *simulation) requestLearner(node *process, status shard.Status) (string, error) {
+	learner := pickRandom(s, s.hosts).process
+	return fmt.Sprint("add learner ", learner), node.core.Host.AddLearner(status.Config.ShardID(), learner.Self)
+}
+
+func (s *simulation) requestRemoval(node *process, status shard.Status) (string, error) {
+	learner := s.drawMember(status.Config, func(member *shard.Member) bool { return isLearner(member) && s.drawChance(0.5) })
+	return "remove learner " + s.formatNode(learner), node.core.Host.RemoveLearner(status.Config.ShardID(), learner)
+}
+
+func (s *simulation) requestSwap(node *process, status shard.Status) (string, error) {
+	incoming := s.drawMember(status.Config, isLearner)
+	outgoing := s.drawMember(status.Config, func(member *shard.Member) bool { return member.IsVoter() && member.Node() != status.Leader })
+	return fmt.Sprintf("swap %s in for %s", s.formatNode(incoming), s.formatNode(outgoing)), node.core.Host.SwapVoter(status.Config.ShardID(), incoming, outgoing)
+}
+
+func (s *simulation) requestTransfer(node *process, status shard.Status) (string, error) {
+	target := s.drawMember(status.Config, (*shard.Member).IsVoter)
+	return "transfer to " + s.formatNode(target), node.core.Host.TransferLeader(status.Config.ShardID(), target)
+}
+
+// requestStaging starts, cancels or deletes a copy on a random node.
+func (s *simulation) requestStaging(_ *process, status shard.Status) (string, error) {
+	target, id := pickRandom(s, s.hosts).process, status.Config.ShardID()
+	switch {
+	case !target.isServing():
+		return "", shard.ErrBusy
+	case s.drawChance(0.2):
+		target.core.Staging.CancelStage(id)
+		return fmt.Sprint("cancel staging on ", target), nil
+	case s.drawChance(0.2):
+		target.core.Staging.DeleteCopy(id)
+		return fmt.Sprint("delete copy on ", target), nil
+	}
+	_, err := target.core.Staging.Stage(staging.Request{
+		Config: status.Config, Priority: staging.PriorityDemand, SizeBytes: status.UserBytes, AppliedIndex: status.AppliedIndex,
+	})
+	return fmt.Sprint("stage on ", target), err
+}

@@ -1,0 +1,168 @@
+package simulator
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"sunkv/internal/control/catalog"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+	"sunkv/internal/tools/history"
+	"sunkv/internal/topology"
+)
+
+const (
+	// attestationDelay is how long a node is down before its peers' attestations about it have been stored.
+	attestationDelay = 2500 * time.Millisecond
+	// maxGuardWait is how long a run follows a shard that waits for the disk guard. It exceeds the quick repair time.
+	maxGuardWait = 12 * time.Second
+)
+
+// chooseOverlap decides what the lasting fault may coincide with. The disk guard must wait for a silent node after some
+// coincidences (docs/membership.md). Half of the runs that could have one keep it, and then allow for the waits that
+// the guard reports. In the others no wait counts, also if a node has been down since well before the lasting fault.
+func (s *simulation) chooseOverlap() {
+	// Four regions become three when one is declared lost.
+	hasThreeRegions := s.plan.RegionCount == 3 || s.plan.RegionCount == 4 && s.plan.RepairAfterSeconds == quickRepairSeconds
+	if s.damagedHost == nil {
+		if s.plan.LastingFault == "" || !hasThreeRegions && !s.plan.hasRestarts() {
+			return
+		}
+		if s.allowsGuardWaits = s.drawChance(0.5); s.allowsGuardWaits {
+			s.isRecovering = true
+			return
+		}
+	}
+	s.injectsFaults = false
+	s.endFaults(nil)
+	s.runFor(3 * time.Second)
+	s.waitUntil(settleTimeout, func() error { return errors.Join(s.checkNodesCleared(), s.checkDisksConfirmed()) })
+	s.isRecovering = true
+	if !hasThreeRegions && s.damagedHost == nil && s.drawChance(0.5) {
+		s.coverage["restart_during_lasting_fault"]++
+		s.startFault(findFaultKind(faultCrash), []*host{pickRandom(s, s.hosts)})
+		s.runFor(attestationDelay)
+		return
+	}
+	s.injectsFaults = !hasThreeRegions
+	s.runFor(s.world.RandomDuration(3 * time.Second))
+}
+
+// recovery follows the first write to one shard.
+type recovery struct {
+	writer       *host
+	hasSucceeded bool
+	// isAbandoned is set when awaitWrites has given up, so that a later success is not timed.
+	isAbandoned bool
+	// startedAt is when the faults ended, or when the shard last waited for the disk guard.
+	startedAt time.Duration
+}
+
+// awaitWrites requires each shard to accept a write from one of healthy within maxRecoveryTime. It returns false if it
+// gave up on a shard that waits for the disk guard.
+func (s *simulation) awaitWrites(healthy []*host) bool {
+	const pollInterval = 20 * time.Millisecond
+	// A delayed heartbeat renews a promise, so the fault that delayed it lasts until it has arrived.
+	faultsEndedAt := max(s.world.Now(), s.world.LastDelayedArrival())
+	recoveries := make([]recovery, s.plan.ShardCount)
+	for index := range recoveries {
+		recoveries[index] = recovery{writer: pickRandom(s, healthy), startedAt: faultsEndedAt}
+		s.writeUntilSuccess(&recoveries[index], uint32(index))
+	}
+	for ; s.err == nil; s.runFor(pollInterval) {
+		pendingCount, waitingCount, now := 0, 0, s.world.Now()
+		for index := range recoveries {
+			r, name := &recoveries[index], formatShardName(uint32(index))
+			if r.hasSucceeded {
+				continue
+			}
+			if pendingCount++; s.allowsGuardWaits && s.waitsForGuard(name, r.writer, healthy) {
+				r.startedAt = max(r.startedAt, now)
+				waitingCount++
+			}
+			s.checkRecoveryTime(r, name)
+		}
+		if pendingCount == 0 {
+			return true
+		}
+		if pendingCount == waitingCount && now-faultsEndedAt > maxGuardWait {
+			s.coverage["lasting_guard_wait"]++
+			break
+		}
+	}
+	for index := range recoveries {
+		recoveries[index].isAbandoned = true
+	}
+	return false
+}
+
+// writeUntilSuccess sends a write at short intervals, without waiting for the earlier ones.
+func (s *simulation) writeUntilSuccess(r *recovery, shardIndex uint32) {
+	const interval = 500 * time.Millisecond
+	if r.hasSucceeded {
+		return
+	}
+	if r.writer.process.isServing() {
+		s.issueWrite(r.writer.process, history.Key{Shard: shardIndex}, func(isSuccess bool) {
+			if isSuccess && !r.hasSucceeded && !r.isAbandoned {
+				s.checkRecoveryTime(r, formatShardName(shardIndex))
+			}
+			r.hasSucceeded = r.hasSucceeded || isSuccess
+		})
+	}
+	s.world.After(interval, func() { s.writeUntilSuccess(r, shardIndex) })
+}
+
+func (s *simulation) checkRecoveryTime(r *recovery, shardName string) {
+	if s.recoveryTime = max(s.recoveryTime, s.world.Now()-r.startedAt); s.recoveryTime > maxRecoveryTime {
+		s.failf("slow recovery: shard %s accepted no write from %s for %v", shardName, r.writer, maxRecoveryTime)
+	}
+}
+
+// waitsForGuard reports whether a write to the shard depends on a disk guard that waits for a node with the lasting fault.
+func (s *simulation) waitsForGuard(name string, writer *host, healthy []*host) bool {
+	if !writer.process.isServing() {
+		return s.hasGuardWait(writer, nil, healthy)
+	}
+	var needsCatalog, waitsForCatalog, hasReplica, waitsForCreation = true, false, false, false
+	for _, h := range healthy {
+		for _, status := range h.process.listStatuses() {
+			// The guard also waits for the incoming voter of a change that is logged and not yet applied.
+			voters := append(status.Config.ListVoterNodes(0), h.process.core.Host.ListVoterNodes(status.Config.ShardID())...)
+			if string(status.Config.Name) == name {
+				if s.hasWaitingVoter(voters, healthy) {
+					return true
+				}
+				// Only a shard that has had a leader is certain to be found without the catalog.
+				needsCatalog, hasReplica = needsCatalog && status.AppliedIndex <= 1, true
+			} else if isSystemShard(status.Config) {
+				waitsForCatalog = waitsForCatalog || s.hasWaitingVoter(voters, healthy)
+				waitsForCreation = waitsForCreation || s.hasWaitingVoter(s.readFirstConfig(h, status.Config.ShardID(), name).ListVoterNodes(0), healthy)
+			}
+		}
+	}
+	// A first voter starts its replica only once it is cleared, so until then only the catalog names the voters.
+	return needsCatalog && waitsForCatalog || !hasReplica && waitsForCreation
+}
+
+// readFirstConfig returns the record of name in h's replica of a system shard. It has no members if there is none.
+func (s *simulation) readFirstConfig(h *host, systemShard shard.ID, name string) *shard.Config {
+	reader := storage.NewShardReader(h.disk, uint64(systemShard))
+	defer reader.Release()
+	encoded, _ := reader.Get([]byte(name))
+	record, config := &catalog.Record{}, &shard.Config{}
+	s.require(errors.Join(reader.Err(), record.UnmarshalVT(encoded)))
+	s.require(config.UnmarshalVT(record.Value))
+	return config
+}
+
+func (s *simulation) hasWaitingVoter(voters []topology.NodeID, healthy []*host) bool {
+	return slices.ContainsFunc(voters, func(voter topology.NodeID) bool { return s.hasGuardWait(s.hostsByNode[voter], voters, healthy) })
+}
+
+func (s *simulation) hasGuardWait(h *host, voters []topology.NodeID, healthy []*host) bool {
+	return slices.Contains(healthy, h) && slices.ContainsFunc(h.process.core.Guard.FindWait(voters).SilentNodes, func(node topology.NodeID) bool {
+		return s.plan.LastingFault == faultLinkCut || !slices.Contains(healthy, s.hostsByNode[node])
+	})
+}

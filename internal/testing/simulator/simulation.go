@@ -1,0 +1,168 @@
+// Package simulator runs whole clusters of production nodes in virtual time, under random load, placement changes and
+// faults, and checks their safety and their recovery. A seed determines a run. docs/simulator.md describes its use.
+package simulator
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/testing/virtualtime"
+	"sunkv/internal/tools/history"
+	"sunkv/internal/tools/netemu"
+	"sunkv/internal/topology"
+)
+
+// Options select a run and its output. Only Seed affects what happens in it.
+type Options struct {
+	Seed uint64
+	// Trace, if set, receives a line for every fault, change, client request and log record.
+	Trace io.Writer
+	// TraceShard adds a line to Trace for every message between the replicas of the shard with this name.
+	TraceShard string
+}
+
+// Result describes a finished run.
+type Result struct {
+	Plan Plan
+	// Err is the first violation, or nil.
+	Err error
+	// Fingerprint is a hash of every message and its time.
+	Fingerprint uint64
+	// RecoveryTime is how long the slowest shard took to accept a write after the faults had ended.
+	RecoveryTime time.Duration
+	Coverage     Coverage
+}
+
+// Coverage counts events, to show that runs reach the states that they are meant to test.
+type Coverage map[string]int
+
+type simulation struct {
+	options Options
+	plan    Plan
+	world   *virtualtime.World
+	random  *rand.Rand
+	trace   io.Writer
+	regions []string
+	hosts   []*host
+	// hostsByNode also holds the node ids that hosts had before they lost their disks.
+	hostsByNode map[topology.NodeID]*host
+
+	faults         []*fault
+	messageFaults  virtualtime.MessageFaults
+	injectsFaults  bool
+	allowsRestarts bool
+	// damagedHost is the host that gets an old or an empty disk, or nil.
+	damagedHost *host
+	// isRecovering keeps a removed host from joining again, which counts as a restart.
+	isRecovering bool
+	// allowsGuardWaits stops the recovery clock of a shard while the disk guard reports a wait for the lasting fault.
+	allowsGuardWaits bool
+	// isActive keeps the random requests, changes and faults going.
+	isActive bool
+
+	oracle  *oracle
+	history history.Log
+	// recentBatches holds the last batches of shard messages, newest first. That one was sent at lastBatchTime.
+	recentBatches [4]*virtualtime.Packet
+	lastBatchTime time.Duration
+	coverage      Coverage
+	recoveryTime  time.Duration
+	err           error
+}
+
+// Run simulates one seed.
+func Run(options Options) Result {
+	s := newSimulation(options)
+	s.runPhases()
+	return Result{Plan: s.plan, Err: s.err, Fingerprint: s.world.Fingerprint(), RecoveryTime: s.recoveryTime, Coverage: s.coverage}
+}
+
+func newSimulation(options Options) *simulation {
+	random := rand.New(rand.NewPCG(options.Seed, 1))
+	s := &simulation{
+		options: options, plan: drawPlan(random), random: random, trace: options.Trace,
+		hostsByNode: make(map[topology.NodeID]*host), oracle: newOracle(), coverage: make(Coverage),
+	}
+	for _, index := range random.Perm(len(netemu.DefaultRegions))[:s.plan.RegionCount] {
+		s.regions = append(s.regions, netemu.DefaultRegions[index])
+	}
+	config := virtualtime.Config{Seed: options.Seed, RoundTrip: findRoundTrip, LinkMbitS: s.plan.LinkMbitS, RequireAddNode: true, OnFail: s.handleNodeFailure}
+	config.MaxWorkLatency[eventloop.QueueLog], config.MaxWorkLatency[eventloop.QueueApply] = s.plan.MaxSyncLatency, s.plan.MaxApplyLatency
+	s.world = virtualtime.NewWorld(config)
+	s.world.SetFilter(s.filterPacket)
+	return s
+}
+
+func findRoundTrip(from, to string) time.Duration {
+	regions := netemu.DefaultRegions
+	return time.Duration(netemu.DefaultRTTMillis[slices.Index(regions, from)][slices.Index(regions, to)] * float64(time.Millisecond))
+}
+
+func (s *simulation) runPhases() {
+	defer func() {
+		if cause := recover(); cause != nil {
+			s.failf("panic: %v\n%s", cause, debug.Stack())
+		}
+	}()
+	s.tracef("plan %+v", s.plan)
+	for _, phase := range []func(){s.formCluster, s.injectFaults, s.checkRecovery, s.checkConvergence, s.checkHistory} {
+		if s.err == nil {
+			phase()
+		}
+	}
+	if s.err != nil && s.trace != nil {
+		s.traceReplicas()
+	}
+}
+
+// failf records a violation, which ends the run.
+func (s *simulation) failf(format string, arguments ...any) {
+	s.require(fmt.Errorf(format, arguments...))
+}
+
+func (s *simulation) require(err error) {
+	if err != nil && s.err == nil {
+		s.err = fmt.Errorf("at %s: %w", s.formatTime(), err)
+		s.tracef("VIOLATION %v", err)
+	}
+}
+
+func (s *simulation) runFor(duration time.Duration) {
+	s.world.RunUntil(duration, func() bool { return s.err != nil })
+}
+
+// waitUntil runs until check returns nil. After timeout, the last error of check is a violation.
+func (s *simulation) waitUntil(timeout time.Duration, check func() error) {
+	const pollInterval = 100 * time.Millisecond
+	for deadline := s.world.Now() + timeout; s.err == nil; s.runFor(pollInterval) {
+		if err := check(); err == nil {
+			return
+		} else if s.world.Now() >= deadline {
+			s.failf("timeout of %v: %w", timeout, err)
+		}
+	}
+}
+
+// repeat calls action at random times with this mean interval, while the simulation is active.
+func (s *simulation) repeat(meanInterval time.Duration, action func()) {
+	var step func()
+	schedule := func() { s.world.After(time.Duration(s.random.ExpFloat64()*float64(meanInterval)), step) }
+	step = func() {
+		if s.isActive {
+			action()
+			schedule()
+		}
+	}
+	if meanInterval > 0 {
+		schedule()
+	}
+}
+
+func (s *simulation) drawChance(probability float64) bool { return s.random.Float64() < probability }
+
+func pickRandom[T any](s *simulation, choices []T) T { return pickFrom(s.random, choices...) }

@@ -1,0 +1,106 @@
+package bench
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	"sunkv/internal/tools/history"
+)
+
+// rankShards returns each shard's position in the order of selection for the check: at random, multi-region ones first.
+func (w *Workload) rankShards(isMultiRegion []bool) []uint32 {
+	if w.pack != nil {
+		return w.checkRanks
+	}
+	ranks, nextRank := make([]uint32, len(w.Shards)), uint32(0)
+	order := rand.New(rand.NewPCG(uint64(w.Seed), 0)).Perm(len(w.Shards))
+	for _, selectsMultiRegion := range []bool{true, false} {
+		for _, shard := range order {
+			if isMultiRegion[shard] == selectsMultiRegion {
+				ranks[shard] = nextRank
+				nextRank++
+			}
+		}
+	}
+	return ranks
+}
+
+// limitHistory makes the generator record only the canaries and shardCount other shards of the whole scenario, or
+// all for 0. It drops the session probes of the rest, which nothing would check.
+func (g *generator) limitHistory(shardCount int) {
+	g.isRecorded = slices.Repeat([]bool{true}, len(g.workload.shards))
+	if shardCount == 0 {
+		return
+	}
+	for shard, rank := range g.workload.rankShards(g.plan.isMultiRegion) {
+		g.isRecorded[shard] = int(rank) < shardCount
+	}
+	for index := range g.plan.requests {
+		if scheduled := &g.plan.requests[index]; scheduled.followUpRegion != noRegion && !g.isRecorded[g.plan.findKey(scheduled).Shard] {
+			scheduled.followUpRegion = noRegion
+		}
+	}
+}
+
+// recordOperation names the shard by its number, on which all processes agree.
+func (r *recorder) recordOperation(operation *history.Operation) {
+	if shard := operation.Key.Shard; r.isRecorded == nil || r.isRecorded[shard] {
+		recorded := *operation
+		recorded.Key.Shard = r.workload.shards[shard].number
+		r.log.Add(recorded)
+	}
+}
+
+// recordedShard is a shard whose operations a generator recorded.
+type recordedShard struct {
+	Number        uint32
+	IsMultiRegion bool
+}
+
+func (g *generator) listRecordedShards() (shards []recordedShard) {
+	for index, isRecorded := range g.isRecorded {
+		if layout := &g.workload.shards[index]; isRecorded && g.share.Slots.contains(layout.slot) {
+			shards = append(shards, recordedShard{layout.number, index < len(g.plan.isMultiRegion) && g.plan.isMultiRegion[index]})
+		}
+	}
+	return shards
+}
+
+func filterLog(log *history.Log, isChecked []bool) *history.Log {
+	filtered := &history.Log{Uncertainty: log.Uncertainty}
+	for operation := range log.All() {
+		if isChecked[operation.Key.Shard] {
+			filtered.Add(operation)
+		}
+	}
+	return filtered
+}
+
+// checkHistory adds final reads to logs, checks them, and stores the result in r. It fails only if ctx ends.
+func (r *Report) checkHistory(ctx context.Context, c *client, logs []*history.Log, isChecked, isMultiRegion []bool, progress *Progress) error {
+	w := c.workload
+	var shards []uint32
+	for shard := range isChecked {
+		if isChecked[shard] {
+			shards = append(shards, uint32(shard))
+		}
+	}
+	r.Check.ShardCount, r.Check.CheckedShardCount = len(w.shards), len(shards)
+	for _, log := range logs {
+		r.Check.MaxClockUncertaintyMs = max(r.Check.MaxClockUncertaintyMs, toMillis(log.Uncertainty))
+	}
+	// Neighbors in the scenario share a home region, which would get all the reads in flight.
+	rand.Shuffle(len(shards), func(a, b int) { shards[a], shards[b] = shards[b], shards[a] })
+	finalLog, err := readFinalValues(ctx, c, logs, shards, isMultiRegion, progress)
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	if err != nil {
+		r.Check.FinalReadError = err.Error()
+	}
+	progress.Printf("checking the history, for which the cluster is not needed")
+	options := history.Options{InitialCount: w.countInitialValues, RequireFinalReads: true, FormatKey: w.formatKey}
+	r.addCheckResult(w, history.Check(options, append(logs, finalLog)...))
+	return nil
+}

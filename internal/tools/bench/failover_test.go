@@ -1,0 +1,58 @@
+package bench
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/tools/history"
+)
+
+func TestElectionSummaryLeavesOutEarlierElections(t *testing.T) {
+	preload := adminapi.Stats{MaxLeaderlessMs: 7050, ElectionCounts: map[int64]int{200: 5, 7100: 1}}
+	for expected, current := range map[electionSummary]adminapi.Stats{
+		{0, 0}:    preload,
+		{4, 1900}: {MaxLeaderlessMs: 7050, ElectionCounts: map[int64]int{200: 6, 1900: 3, 7100: 1}},
+		{1, 8010}: {MaxLeaderlessMs: 8010, ElectionCounts: map[int64]int{200: 5, 7100: 1, 8100: 1}},
+	} {
+		if actual := summarizeElections(&preload, &current); actual != expected {
+			t.Errorf("the summary is %+v, expected %+v", actual, expected)
+		}
+	}
+}
+
+func TestReportSeparatesTheOutage(t *testing.T) {
+	// An hour lasts 10 s. The failover covers the last 110 requests from east, which start 10 s after the kill.
+	w := loadTestWorkload(t, 240, mixedDemand, "2027-02-02T00:00:00Z,kill,west,0,0\n")
+	report := computeReport(t, w, func(kind history.Kind, _ string) (time.Duration, error) {
+		if kind.IsWrite() {
+			return 3 * time.Second, errors.New("no leader")
+		}
+		return 0, nil
+	})
+	if before := report.BeforeOutages; before.RequestCount != 990 || before.ErrorCount != 90 {
+		t.Errorf("expected 990 requests and 90 errors before the outage, got %+v", before)
+	}
+	failover := report.Failovers[0]
+	if failover.RequestCount != 110 || failover.ErrorCount != 10 || failover.MaxLatencyMs != 3000 || failover.LastFailureMs < 13_000 ||
+		failover.LastFailureMs > 23_000 || len(failover.Seconds) != 30 || failover.Seconds[9].RequestCount != 0 || failover.Seconds[10].RequestCount == 0 {
+		t.Errorf("unexpected failover: %+v", failover)
+	}
+}
+
+func TestPreloadWindowFollowsLatency(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWindow(400)
+		first, second := w.acquire(40), w.acquire(40)
+		time.Sleep(targetPreloadLatency)
+		w.release(40, first)
+		if w.release(40, second); w.limit != 70 {
+			t.Errorf("the limit is %v after two slow requests of one round, expected 70", w.limit)
+		}
+		if w.release(1000, w.acquire(1000)); w.limit != 320 {
+			t.Errorf("the limit is %v after a fast request, expected 320", w.limit)
+		}
+	})
+}

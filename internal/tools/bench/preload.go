@@ -1,0 +1,210 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"sunkv/internal/tools/history"
+)
+
+const (
+	maxBatchBytes      = 256 << 10
+	maxBatchValueCount = 800
+	// maxPreloadWorkerCount keeps the preload's connections within the usual limit of open files.
+	maxPreloadWorkerCount = 8192
+	// usedEntryIDText is in the reply to an XADD whose id the stream already has.
+	usedEntryIDText = "equal or smaller than the target stream top item"
+	// retryTimeout is how long a preload batch or a final read is retried.
+	retryTimeout = 2 * time.Minute
+)
+
+// preloader writes every shard's initial values from its home region. A repeated request changes nothing, because strings
+// are written with NX and entries with explicit ids. The expiry of ONCE tokens would wake every shard during the replay.
+type preloader struct {
+	*client
+	isResuming bool
+	// windows holds, for each shard, the limit of the node that receives its writes.
+	windows []*window
+	// wasCreatedBefore tells for each shard whether an earlier attempt may have written some of its batches.
+	wasCreatedBefore []bool
+}
+
+// preloadShards first creates the share's shards, which takes round trips but few bytes, and then fills them, largest
+// first. parallelism is the number of processor cores that their nodes are assumed to have. The limits apply per
+// node: under shared ones, all requests would end up waiting at the slowest node, and overload it.
+func preloadShards(ctx context.Context, c *client, share Share, parallelism int, options Options) error {
+	shardCount := len(c.workload.shards)
+	p := preloader{c, options.ResumesPreload, make([]*window, shardCount), slices.Repeat([]bool{options.ResumesPreload}, shardCount)}
+	queues := p.groupShardsByNode(share)
+	if len(queues) == 0 {
+		return nil
+	}
+	workerCount := max(min(64*parallelism, maxPreloadWorkerCount)/len(queues), 1)
+	if options.PrepareStep != FillStep {
+		p.assignWindows(queues, workerCount)
+		err := runTaskQueues(ctx, options.Progress, "creating shards", queues, workerCount, p.createShard)
+		if err != nil || options.PrepareStep == CreateStep {
+			return err
+		}
+	}
+	for _, queue := range queues {
+		slices.SortStableFunc(queue, func(a, b uint32) int {
+			return cmp.Compare(c.workload.shards[b].stringCount, c.workload.shards[a].stringCount)
+		})
+	}
+	p.assignWindows(queues, max(parallelism<<20/len(queues), 2*maxBatchBytes))
+	return runTaskQueues(ctx, options.Progress, "filling shards", queues, workerCount, p.fillShard)
+}
+
+func (p *preloader) assignWindows(queues [][]uint32, maxLimit int) {
+	for _, queue := range queues {
+		shared := newWindow(maxLimit)
+		for _, shard := range queue {
+			p.windows[shard] = shared
+		}
+	}
+}
+
+func (p *preloader) groupShardsByNode(share Share) [][]uint32 {
+	shardsByAddress := map[string][]uint32{}
+	for index, layout := range p.workload.shards {
+		if share.includes(p.workload.Regions[layout.homeRegion], &layout) {
+			address := p.regions[layout.homeRegion].FindAddress(layout.slot)
+			shardsByAddress[address] = append(shardsByAddress[address], uint32(index))
+		}
+	}
+	return slices.Collect(maps.Values(shardsByAddress))
+}
+
+func (p *preloader) createShard(ctx context.Context, shard uint32) error {
+	defer p.windows[shard].release(1, p.windows[shard].acquire(1))
+	codec := acquireCodec(p.workload)
+	defer codecPool.Put(codec)
+	key := history.Key{Shard: shard, Index: streamCount}
+	addInitialString(codec, key)
+	isRepeated, err := p.sendCall(ctx, shard, codec)
+	if err != nil {
+		return err
+	}
+	p.wasCreatedBefore[shard] = string(codec.Tokens[0].Text) != "OK"
+	if p.wasCreatedBefore[shard] && !p.isResuming && !isRepeated {
+		return fmt.Errorf("key %s exists: a scenario needs a cluster without its shards, unless `bench prepare --resume` completes them", p.workload.formatKey(key))
+	}
+	return nil
+}
+
+// fillShard writes one batch after another, so that the entries of each stream are in the order of their numbers.
+func (p *preloader) fillShard(ctx context.Context, shard uint32) error {
+	layout := &p.workload.shards[shard]
+	batchLength := min(max(maxBatchBytes/layout.valueBytes, 1), maxBatchValueCount)
+	valueCount := layout.stringCount + layout.entryCount
+	for first := 0; first < valueCount; first += batchLength {
+		if err := p.writeBatch(ctx, shard, first, min(first+batchLength, valueCount)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeBatch writes the shard's values from first up to end, atomically.
+func (p *preloader) writeBatch(ctx context.Context, shard uint32, first, end int) error {
+	layout := &p.workload.shards[shard]
+	batchBytes := (end - first) * layout.valueBytes
+	defer p.windows[shard].release(batchBytes, p.windows[shard].acquire(batchBytes))
+	if p.wasCreatedBefore[shard] {
+		if exists, err := p.hasValue(ctx, shard, end-1); exists || err != nil {
+			return err
+		}
+	}
+	codec := acquireCodec(p.workload)
+	defer codecPool.Put(codec)
+	codec.AddCommand("MULTI", 0)
+	for position := first; position < end; position++ {
+		if key, number := p.locateValue(shard, position); key.Index < streamCount {
+			addInitialEntry(codec, key, number)
+		} else {
+			addInitialString(codec, key)
+		}
+	}
+	codec.AddCommand("EXEC", 0)
+	isRepeated, err := p.sendCall(ctx, shard, codec)
+	if err != nil && (isRepeated || p.isResuming) && strings.Contains(err.Error(), usedEntryIDText) {
+		err = nil
+	}
+	return err
+}
+
+// locateValue returns the key and the number of a shard's value. Strings come first, then entries in turn per stream.
+func (p *preloader) locateValue(shard uint32, position int) (history.Key, uint64) {
+	if entryIndex := position - p.workload.shards[shard].stringCount; entryIndex >= 0 {
+		return history.Key{Shard: shard, Index: uint32(entryIndex % streamCount)}, uint64(entryIndex/streamCount + 1)
+	}
+	return history.Key{Shard: shard, Index: uint32(streamCount + position)}, 1
+}
+
+func addInitialString(codec *codec, key history.Key) {
+	codec.AddCommand("SET", 3)
+	codec.addKey(key)
+	codec.addValue(key, 1)
+	codec.AddStrings("NX")
+}
+
+func addInitialEntry(codec *codec, key history.Key, number uint64) {
+	codec.AddCommand("XADD", 4)
+	codec.addKey(key)
+	codec.AddStrings(strconv.FormatUint(number, 10), streamField)
+	codec.addValue(key, number)
+}
+
+// hasValue reports whether the shard has the value at position.
+func (p *preloader) hasValue(ctx context.Context, shard uint32, position int) (bool, error) {
+	codec := acquireCodec(p.workload)
+	defer codecPool.Put(codec)
+	key, number := p.locateValue(shard, position)
+	if key.Index < streamCount {
+		codec.AddCommand("XLEN", 1)
+	} else {
+		codec.AddCommand("EXISTS", 1)
+	}
+	codec.addKey(key)
+	_, err := p.sendCall(ctx, shard, codec)
+	return err == nil && codec.Tokens[0].Number >= int64(number), err
+}
+
+// sendCall retries until the call succeeds. isRepeated reports that an earlier attempt may have been applied.
+func (p *preloader) sendCall(ctx context.Context, shard uint32, codec *codec) (isRepeated bool, err error) {
+	layout := &p.workload.shards[shard]
+	err = retryRequest(ctx, isRetryable, func(int) error {
+		_, err := p.regions[layout.homeRegion].Do(layout.slot, &codec.Call)
+		isRepeated = isRepeated || classifyError(err) == history.Unknown
+		return err
+	})
+	if err != nil {
+		err = fmt.Errorf("preload shard %s: %w", layout.name, err)
+	}
+	return isRepeated, err
+}
+
+// retryRequest calls send with exponential backoff until it succeeds, canRetry rejects its error, or retryTimeout passes.
+func retryRequest(ctx context.Context, canRetry func(error) bool, send func(attempt int) error) error {
+	deadline := time.Now().Add(retryTimeout)
+	for attempt := 0; ; attempt++ {
+		err := send(attempt)
+		if err == nil || !canRetry(err) {
+			return err
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("%d attempts failed in %v, the last with: %w", attempt+1, retryTimeout, err)
+		}
+		if sleepErr := sleepUntil(ctx, time.Now().Add(50*time.Millisecond<<min(attempt, 5))); sleepErr != nil {
+			return errors.Join(sleepErr, err)
+		}
+	}
+}

@@ -1,0 +1,161 @@
+package bench
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"sunkv/internal/tools/history"
+	"sunkv/internal/tools/respclient"
+)
+
+const (
+	// localStartDelay lets the settings reach every node before the replay starts.
+	localStartDelay = 4 * time.Second
+	// A load generator opens up to openConnectionsPerNode connections to each node, and openConnectionBudget in all.
+	openConnectionsPerNode = 128
+	openConnectionBudget   = 4096
+	// nodeRefreshInterval is how often a process beside a node asks it for the slot map while no request fails.
+	nodeRefreshInterval = 10 * time.Second
+)
+
+// Options configure a run.
+type Options struct {
+	// Policy is one of Policies.
+	Policy string
+	// MaxCopies, unless it is 0, makes Run change the cluster setting max_copies before the preload.
+	MaxCopies float64
+	// DiagnosticsDirectory, if set, receives every slow read and error, and each shard's write latency.
+	DiagnosticsDirectory string
+	// CheckedShardCount limits the history check to that many shards besides the canaries. 0 means all.
+	CheckedShardCount int
+	// ResumesPreload makes Prepare complete the shards that exist, instead of refusing them.
+	ResumesPreload bool
+	// PrepareStep limits Prepare to CreateStep or FillStep. If it is empty, Prepare runs both.
+	PrepareStep string
+	Progress    *Progress
+}
+
+// loadRecord is a load generator's result, without its history.
+type loadRecord struct {
+	RunID           int64
+	Share           Share
+	Tally           *tally
+	CanarySuccesses map[canaryWriter][]time.Duration
+	RecordedShards  []recordedShard
+	// SkippedRequestCount counts the measured requests that were due before the generator reached the coordinator.
+	SkippedRequestCount int64
+}
+
+// Run prepares target, replays all of the workload from this process, and checks it. An error means that the run
+// could not finish; Report.Err tells whether its answers were right.
+func Run(ctx context.Context, w *Workload, target *Target, options Options) (*Report, error) {
+	if err := target.checkFaultSupport(w); err != nil {
+		return nil, err
+	}
+	w, err := w.selectSlots(nil)
+	if err != nil {
+		return nil, err
+	}
+	schedule, err := buildPlan(w, Share{})
+	if err != nil {
+		return nil, err
+	}
+	if options.MaxCopies != 0 {
+		if err := target.patchSettings(ctx, map[string]any{"max_copies": options.MaxCopies}); err != nil {
+			return nil, err
+		}
+	}
+	if err := Prepare(ctx, w, target, Share{}, options); err != nil {
+		return nil, err
+	}
+	g, err := connectGenerator(w, target, Share{}, schedule)
+	if err != nil {
+		return nil, err
+	}
+	defer g.close()
+	g.limitHistory(options.CheckedShardCount)
+	c, err := startCoordinator(ctx, w, target, options.Policy, localStartDelay, options.Progress)
+	if err != nil {
+		return nil, err
+	}
+	g.origin = c.origin
+	stopReporting := g.reportReplay(options.Progress, c.describeProgress)
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() error { return c.run(groupCtx) })
+	group.Go(func() error { return g.replay(groupCtx) })
+	err = group.Wait()
+	stopReporting()
+	if err != nil {
+		return nil, err
+	}
+	if target.local != nil {
+		target.local.SetLinkMbitS(0) // The final reads are not measured.
+	}
+	g.outages = w.listOutages(c.record.FaultDelays)
+	if err := g.writeDiagnostics(options.DiagnosticsDirectory); err != nil {
+		return nil, err
+	}
+	records := recordSet{workload: w, observed: &c.record, loads: []*loadRecord{g.finishRecord(c.record.RunID)}, logs: []*history.Log{g.log}}
+	return records.buildCheckedReport(ctx, g.client, options.Progress)
+}
+
+// connectShareClient is connectClient for one of many processes. With a node's share, it connects only to the regions
+// that are needed, and asks one node of each for the slot map: its own, or one at the same relative position.
+func connectShareClient(w *Workload, target *Target, share Share, isNeeded func(region string) bool) (*client, error) {
+	if share.Slots == nil {
+		return connectClient(w, target)
+	}
+	nodes, err := target.groupByRegion(w.Regions)
+	if err != nil {
+		return nil, err
+	}
+	c := &client{workload: w, nodes: nodes, regions: make([]*respclient.Region, len(nodes))}
+	var connectors sync.WaitGroup
+	defer connectors.Wait()
+	for region, name := range w.Regions {
+		addresses := listClientAddresses(nodes[region])
+		refresh := respclient.Refresh{SourceIndex: share.PartIndex * len(addresses) / share.PartCount, Interval: endOfTime, MinInterval: time.Second}
+		if name == share.Region {
+			refresh.Interval = nodeRefreshInterval
+		}
+		if isNeeded(name) {
+			connectors.Go(func() { c.regions[region] = respclient.ConnectWith(addresses, refresh) })
+		}
+	}
+	return c, nil
+}
+
+// connectGenerator returns a generator that is ready to replay once its origin is set. The caller closes it.
+func connectGenerator(w *Workload, target *Target, share Share, schedule *plan) (*generator, error) {
+	c, err := connectShareClient(w, target, share, func(string) bool { return true })
+	if err != nil {
+		return nil, err
+	}
+	nodes := slices.DeleteFunc(slices.Clone(target.selectShareNodes(share).Nodes), func(node Node) bool { return !share.includesRegion(node.Region) })
+	for _, node := range nodes {
+		region := c.regions[slices.Index(w.Regions, node.Region)]
+		if err := region.OpenConnections(node.ClientAddress, min(openConnectionsPerNode, openConnectionBudget/len(nodes)+1)); err != nil {
+			c.close()
+			return nil, err
+		}
+	}
+	runtime.GC() // Collects the garbage of planning and preloading before it can delay a request.
+	return newGenerator(c, share, schedule), nil
+}
+
+func newGenerator(c *client, share Share, schedule *plan) *generator {
+	w := c.workload
+	return &generator{
+		recorder: recorder{client: c, log: &history.Log{}}, share: share, plan: schedule,
+		outages: w.listOutages(nil), measureStart: w.ToRealOffset(w.MeasureStart), canarySuccesses: map[canaryWriter][]time.Duration{},
+	}
+}
+
+func (g *generator) finishRecord(runID int64) *loadRecord {
+	return &loadRecord{RunID: runID, Share: g.share, Tally: g.tallySamples(), CanarySuccesses: g.canarySuccesses, RecordedShards: g.listRecordedShards()}
+}

@@ -1,0 +1,106 @@
+package devcluster
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"sunkv/internal/adminapi"
+)
+
+const (
+	readyTimeout = 2 * time.Minute
+	pollInterval = 50 * time.Millisecond
+	// Repair starts sooner than in production, so that a short experiment shows it.
+	repairAfterSeconds       = 30
+	regionRepairAfterSeconds = 60
+)
+
+// initialize forms the cluster unless it exists, stores the settings and waits until every node serves.
+func (c *Cluster) initialize(ctx context.Context) error {
+	if err := c.waitForAllNodes(ctx, "/healthz"); err != nil {
+		return err
+	}
+	settings := map[string]any{
+		"link_mbit_s": c.options.LinkMbitS, "repair_after_seconds": repairAfterSeconds, "region_repair_after_seconds": regionRepairAfterSeconds,
+	}
+	if c.options.Policy != "" {
+		settings["policy"] = c.options.Policy
+	}
+	err := c.retryUntilSuccess(ctx, "initialize the cluster", func(ctx context.Context) error {
+		return c.newAnyAdminClient().Post(ctx, fmt.Sprint("/v1/init?nodes=", len(c.supervisors)), settings, nil)
+	})
+	if err != nil {
+		return err
+	}
+	if err := c.WaitUntilReady(ctx); err != nil {
+		return err
+	}
+	return c.retryUntilSuccess(ctx, "store the settings", func(ctx context.Context) error {
+		return c.newAnyAdminClient().Patch(ctx, "/v1/settings", settings, nil)
+	})
+}
+
+// newAnyAdminClient returns a client of the first node that has not been removed.
+func (c *Cluster) newAnyAdminClient() *adminapi.Client {
+	index := slices.IndexFunc(c.supervisors, func(s *supervisor) bool { return !s.hasExitedCleanly() })
+	return c.NewAdminClient(c.supervisors[max(index, 0)].node)
+}
+
+// WaitUntilReady waits until every node serves, except those that exited cleanly. It fails if a node crashes meanwhile, or after 2 minutes.
+func (c *Cluster) WaitUntilReady(ctx context.Context) error { return c.waitForAllNodes(ctx, "/readyz") }
+
+func (c *Cluster) waitForAllNodes(ctx context.Context, path string) error {
+	for _, supervisor := range c.supervisors {
+		client := c.NewAdminClient(supervisor.node)
+		err := c.retryUntilSuccess(ctx, "wait for node "+supervisor.node.Name, func(ctx context.Context) error {
+			if supervisor.hasExitedCleanly() {
+				return nil
+			}
+			return client.Get(ctx, path, nil)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// retryUntilSuccess repeats attempt until it succeeds, it is refused as invalid, a node crashes or time runs out.
+func (c *Cluster) retryUntilSuccess(ctx context.Context, description string, attempt func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	for {
+		err := attempt(ctx)
+		if err == nil {
+			return nil
+		}
+		if crash := c.Err(); crash != nil {
+			return crash
+		}
+		if adminapi.HasStatus(err, http.StatusBadRequest) {
+			return fmt.Errorf("%s: %w", description, err)
+		}
+		select {
+		case <-time.After(pollInterval):
+		case <-ctx.Done():
+			return fmt.Errorf("%s: %w (last error: %w)", description, ctx.Err(), err)
+		}
+	}
+}
+
+// RestartNode stops a node with SIGTERM, waits for its exit, starts it again and waits until every node serves.
+func (c *Cluster) RestartNode(ctx context.Context, name string) error {
+	target, err := c.resolveTarget(name, nodeTarget)
+	if err != nil {
+		return err
+	}
+	err = target.supervisors[0].terminate(readyTimeout)
+	target.supervisors[0].restart()
+	if err != nil {
+		return err
+	}
+	return c.WaitUntilReady(ctx)
+}

@@ -1,0 +1,267 @@
+package estimate
+
+import (
+	"slices"
+	"time"
+
+	"sunkv/internal/placement/demand"
+	"sunkv/internal/placement/planner"
+	"sunkv/internal/shard"
+	"sunkv/internal/tools/scenario"
+)
+
+// The round trips between the leader and the other region that each step takes.
+const (
+	stageRoundTrips    = 2.5
+	swapRoundTrips     = 4
+	transferRoundTrips = 3
+	// handoffPauseRoundTrips is the part of a transfer during which writes wait.
+	handoffPauseRoundTrips = 2.5
+	// copyLinkCount is the number of links whose capacity one copy gets.
+	copyLinkCount = 1.5
+	// collectMs is how long a node collects requests before it reports them.
+	collectMs = 15
+)
+
+// regionState is a shard's demand and copy in one region.
+type regionState struct {
+	tracker  *demand.Tracker
+	updateAt time.Time
+	// leaseAt is when the region last held a lease.
+	leaseAt time.Time
+	// stagedAt is when the copy that is being staged is ready, or the zero value.
+	stagedAt time.Time
+	// copiedWriteCount is the shard's writeCount that the region's copy includes.
+	copiedWriteCount int
+	// lastArrivalNumber is that of the last arrival read.
+	lastArrivalNumber int32
+}
+
+// shardState models one shard's placement. input is what its leader knows.
+type shardState struct {
+	partition *partition
+	name      string
+	arrivals  scenario.ArrivalDetector
+	regions   []regionState
+	input     planner.Input
+	plan      planner.Plan
+
+	wakeAt, busyUntil, pausedUntil time.Time
+	handoffTimes, swapTimes        []time.Time
+	writeCount                     int
+	totals                         shardTotals
+}
+
+func (p *partition) addShard(definition scenario.Shard) *shardState {
+	home := slices.Index(p.source.Regions, definition.HomeRegion)
+	s := &shardState{partition: p, name: definition.Name, regions: make([]regionState, len(p.source.Regions))}
+	s.input = planner.Input{
+		Speed: p.speed, Policy: p.options.Policy, RoundTripMs: p.source.RTTMillis, Eligible: p.allRegions, Available: p.allRegions,
+		Leader: home, Home: home, SizeBytes: uint64(definition.SizeBytes), Regions: make([]planner.Region, len(p.source.Regions)),
+	}
+	for _, region := range p.sortByRoundTrip(home)[:shard.VoterCount] {
+		s.input.Voters = s.input.Voters.With(region)
+	}
+	p.shards = append(p.shards, s)
+	return s
+}
+
+func (s *shardState) ensureTracker(region int) *demand.Tracker {
+	if s.regions[region].tracker == nil {
+		s.regions[region].tracker = &demand.Tracker{}
+	}
+	return s.regions[region].tracker
+}
+
+func (s *shardState) start() {
+	s.busyUntil = s.partition.addRealMs(500)
+	s.scheduleWake(s.busyUntil)
+	for region := range s.regions {
+		if s.regions[region].tracker != nil {
+			s.updateTracker(region)
+		}
+	}
+}
+
+func (s *shardState) serve(next request) {
+	p, region := s.partition, int(next.region)
+	if next.isWrite {
+		s.writeCount++
+	}
+	if !p.now.Before(p.source.MeasureStart) {
+		s.measure(next)
+	}
+	if next.isWrite {
+		s.ensureTracker(region).Observe(p.now, 0, 1)
+	} else {
+		s.ensureTracker(region).Observe(p.now, 1, 0)
+	}
+	s.updateTracker(region)
+}
+
+// updateTracker does what the region's demand service does.
+func (s *shardState) updateTracker(region int) {
+	p, state := s.partition, &s.regions[region]
+	changes := state.tracker.Update(&p.regions[region], p.now)
+	if due := state.tracker.NextUpdate(); due.Before(state.updateAt) || !state.updateAt.After(p.now) {
+		state.updateAt = due
+		p.schedule(due, func() {
+			if state.updateAt.Equal(due) {
+				s.updateTracker(region)
+			}
+		})
+	}
+	if changes == (demand.Changes{}) {
+		return
+	}
+	prediction, live := *state.tracker.Prediction(), state.tracker.Live(p.now)
+	p.schedule(p.addRealMs(collectMs+p.source.RTTMillis[region][s.input.Leader]/2), func() {
+		known := &s.input.Regions[region]
+		if known.Prediction = &prediction; prediction.IsEmpty() {
+			known.Prediction = nil
+		}
+		known.Live = live
+		known.Live.ReportedAt, known.Live.SilenceKnownAt = p.now, p.now.Add(demand.ComputeReportDelay(p.speed))
+		s.reconcile()
+	})
+}
+
+func (s *shardState) scheduleWake(at time.Time) {
+	if at.Before(s.wakeAt) || !s.wakeAt.After(s.partition.now) {
+		s.wakeAt = at
+		s.partition.schedule(at, func() {
+			if s.wakeAt.Equal(at) {
+				s.reconcile()
+			}
+		})
+	}
+}
+
+func countRecentMoves(times []time.Time, now time.Time) (count int) {
+	for _, instant := range times {
+		if now.Sub(instant) <= planner.MoveWindow {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *shardState) updateRecentHolders() {
+	input := &s.input
+	input.RecentHolders = 0
+	for region := range s.regions {
+		if input.Readers.With(input.Leader).Has(region) {
+			s.regions[region].leaseAt = input.Now
+		}
+		if input.Now.Sub(s.regions[region].leaseAt) <= planner.MoveWindow {
+			input.RecentHolders = input.RecentHolders.With(region)
+		}
+	}
+}
+
+// reconcile takes the same steps in the same order as the placement service.
+func (s *shardState) reconcile() {
+	p, input := s.partition, &s.input
+	if p.now.Before(s.busyUntil) {
+		s.scheduleWake(s.busyUntil)
+		return
+	}
+	input.Now, input.HandoffCount, input.SwapCount = p.now, countRecentMoves(s.handoffTimes, p.now), countRecentMoves(s.swapTimes, p.now)
+	s.updateRecentHolders()
+	s.plan = p.planner.ComputePlan(input)
+	s.totals.planCount++
+	plan := s.plan
+	if !plan.WakeAt.IsZero() {
+		s.scheduleWake(plan.WakeAt)
+	}
+	stagedRegion := s.updateStages()
+	switch {
+	case plan.Readers.Without(input.Leader) != input.Readers.Without(plan.Leader):
+		s.startStep(s.computeCommitMs()+s.findFarthestMs(plan.Readers)/2, func() { input.Readers = plan.Readers.Without(input.Leader) })
+	case plan.Leader != input.Leader:
+		s.transfer(plan)
+	case stagedRegion != planner.NoRegion && plan.Removals[0] != input.Leader:
+		s.swap(stagedRegion, plan.Removals[0])
+	}
+}
+
+func (s *shardState) startStep(realMs float64, finish func()) {
+	s.busyUntil = s.partition.addRealMs(realMs + 5)
+	s.partition.schedule(s.busyUntil, func() {
+		finish()
+		s.reconcile()
+	})
+}
+
+func (s *shardState) transfer(plan planner.Plan) {
+	p, input := s.partition, &s.input
+	roundTripMs := input.RoundTripMs[input.Leader][plan.Leader]
+	s.pausedUntil = p.addRealMs(handoffPauseRoundTrips * roundTripMs)
+	s.startStep(transferRoundTrips*roundTripMs, func() {
+		input.Leader, input.Readers, input.LastHandoff = plan.Leader, plan.Readers, p.now
+		s.handoffTimes = append(s.handoffTimes, p.now)
+		s.totals.findDay(p.findDay()).handoffCount++
+		s.busyUntil = p.addRealMs(s.findFarthestMs(p.allRegions))
+	})
+}
+
+func (s *shardState) swap(incoming, outgoing int) {
+	p, input := s.partition, &s.input
+	s.startStep(s.computeCommitMs()+swapRoundTrips*input.RoundTripMs[input.Leader][incoming], func() {
+		input.Voters, input.Copies = input.Voters.Without(outgoing).With(incoming), input.Copies.Without(incoming).With(outgoing)
+		if p.options.DiscardCopies {
+			input.Copies = input.Copies.Without(outgoing)
+		}
+		s.regions[incoming].stagedAt, s.regions[outgoing].copiedWriteCount = time.Time{}, s.writeCount
+		s.swapTimes = append(s.swapTimes, p.now)
+		s.totals.findDay(p.findDay()).swapCount++
+	})
+}
+
+// updateStages starts the plan's copies, and returns an addition whose copy is ready, or planner.NoRegion.
+func (s *shardState) updateStages() int {
+	p, stagedRegion := s.partition, planner.NoRegion
+	for index, required := range slices.Concat(s.plan.Additions, s.plan.Copies) {
+		state := &s.regions[required.Region]
+		if state.stagedAt.IsZero() || p.now.Sub(state.stagedAt) > time.Hour {
+			s.stage(required.Region)
+		}
+		if state.stagedAt.After(p.now) {
+			s.scheduleWake(state.stagedAt)
+		} else if index < len(s.plan.Additions) && stagedRegion == planner.NoRegion {
+			stagedRegion = required.Region
+		}
+	}
+	return stagedRegion
+}
+
+func (s *shardState) stage(region int) {
+	p, input, state := s.partition, &s.input, &s.regions[region]
+	byteCount := float64(input.SizeBytes)
+	if input.Copies.Has(region) {
+		byteCount = float64((s.writeCount - state.copiedWriteCount) * p.source.ValueBytes)
+	}
+	realMs := stageRoundTrips * input.RoundTripMs[input.Leader][region]
+	if p.source.LinkMbitS > 0 {
+		realMs += byteCount * 8 / (p.source.LinkMbitS * copyLinkCount * 1000)
+	}
+	state.stagedAt, state.copiedWriteCount = p.addRealMs(realMs), s.writeCount
+	s.totals.findDay(p.findDay()).stagedBytes += byteCount
+	p.schedule(state.stagedAt, func() { input.Copies = input.Copies.With(region) &^ input.Voters })
+}
+
+func (s *shardState) findFarthestMs(regions planner.RegionSet) (roundTripMs float64) {
+	for region := range regions.All() {
+		roundTripMs = max(roundTripMs, s.input.RoundTripMs[s.input.Leader][region])
+	}
+	return roundTripMs
+}
+
+// computeCommitMs returns the leader's wait for the quorum and for every reader.
+func (s *shardState) computeCommitMs() float64 {
+	quorumMs := s.findFarthestMs(s.input.Voters)
+	for region := range s.input.Voters.Without(s.input.Leader).All() {
+		quorumMs = min(quorumMs, s.input.RoundTripMs[s.input.Leader][region])
+	}
+	return max(quorumMs, s.findFarthestMs(s.input.Readers))
+}

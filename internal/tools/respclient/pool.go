@@ -1,0 +1,182 @@
+package respclient
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"sunkv/internal/platform/socket"
+)
+
+const (
+	// maxConnectionCount bounds the requests in flight to one node, below a node's default limit on connections.
+	// Further requests fail with ErrNotSent.
+	maxConnectionCount = 9000
+	// redialInterval is how long the requests that need a new connection fail at once after a node has refused one.
+	redialInterval = 20 * time.Millisecond
+)
+
+// ErrNotSent classifies a request of which no byte left the client.
+var ErrNotSent = errors.New("request was not sent")
+
+// descriptorBudget leaves a quarter of the process's file descriptors to the network emulator and to files.
+var descriptorBudget = sync.OnceValue(func() *semaphore.Weighted {
+	limit := syscall.Rlimit{Cur: 1024}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // After a failure, the usual default applies.
+	return semaphore.NewWeighted(int64(min(limit.Cur, math.MaxInt32)) * 3 / 4)
+})
+
+type connection struct {
+	net.Conn
+	reader *bufio.Reader
+}
+
+func dialNode(address string, deadline time.Time) (*connection, error) {
+	if !descriptorBudget().TryAcquire(1) {
+		return nil, fmt.Errorf("%w: the load generator is at its limit of open files (ulimit -n)", ErrNotSent)
+	}
+	dialed, err := (&net.Dialer{Deadline: deadline, KeepAlive: -1}).Dial("tcp", address)
+	if err != nil {
+		descriptorBudget().Release(1)
+		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
+	}
+	// Closing then resets the connection. Sockets in TIME_WAIT would use up the local ports, and each dial would spend
+	// milliseconds in the kernel.
+	_ = dialed.(*net.TCPConn).SetLinger(0) // It fails only if the socket is closed.
+	wrapped := socket.NewWithRawReads(dialed)
+	return &connection{wrapped, bufio.NewReader(wrapped)}, nil
+}
+
+// close must be called exactly once.
+func (c *connection) close() {
+	c.Close()
+	descriptorBudget().Release(1)
+}
+
+func (c *connection) exchange(call *Call, deadline time.Time) error {
+	if err := c.SetReadDeadline(deadline); err != nil {
+		return fmt.Errorf("%w: %w", ErrNotSent, err)
+	}
+	if _, err := c.Write(call.request); err != nil {
+		return err
+	}
+	return call.readReplies(c.reader)
+}
+
+// pool holds the connections to one node.
+type pool struct {
+	address   string
+	nodeIndex int
+
+	mutex sync.Mutex
+	// idle is a stack, so that the few connections that steady load needs stay in the processor's cache. None is
+	// closed for being surplus: under overload, dialing again would take the processor from a node on this machine.
+	idle      []*connection
+	busyCount int
+	// refusal is the error of the dial that the node refused at refusedAt.
+	refusal   error
+	refusedAt time.Time
+}
+
+func (p *pool) exchange(call *Call, deadline time.Time) error {
+	leased, err := p.acquireConnection(deadline)
+	if err != nil {
+		return err
+	}
+	if err = leased.exchange(call, deadline); err != nil {
+		leased.close()
+		p.releaseConnection(nil)
+		p.handleFailure(err)
+		return err
+	}
+	p.releaseConnection(leased)
+	return call.findServerError()
+}
+
+// handleFailure closes the idle connections if err suggests that the node's process has ended.
+func (p *pool) handleFailure(err error) {
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
+		p.closeIdle()
+	}
+}
+
+func (p *pool) acquireConnection(deadline time.Time) (*connection, error) {
+	p.mutex.Lock()
+	if p.busyCount >= maxConnectionCount {
+		p.mutex.Unlock()
+		return nil, fmt.Errorf("%w: %d requests to %s are in flight", ErrNotSent, maxConnectionCount, p.address)
+	}
+	if len(p.idle) == 0 && time.Since(p.refusedAt) < redialInterval {
+		defer p.mutex.Unlock()
+		return nil, p.refusal
+	}
+	p.busyCount++
+	if last := len(p.idle) - 1; last >= 0 {
+		leased := p.idle[last]
+		p.idle = p.idle[:last]
+		p.mutex.Unlock()
+		return leased, nil
+	}
+	p.mutex.Unlock()
+	return p.dial(deadline)
+}
+
+// dial opens the connection of a lease, or ends the lease.
+func (p *pool) dial(deadline time.Time) (*connection, error) {
+	leased, err := dialNode(p.address, deadline)
+	if err != nil {
+		p.releaseConnection(nil)
+	}
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.refusal, p.refusedAt = err, time.Now()
+	}
+	return leased, err
+}
+
+// releaseConnection ends a lease. leased is nil if the connection failed.
+func (p *pool) releaseConnection(leased *connection) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.busyCount--; leased != nil {
+		p.idle = append(p.idle, leased)
+	}
+}
+
+// openConnections makes sure that count connections are idle, and that the node has accepted each of them.
+func (p *pool) openConnections(count int, deadline time.Time) error {
+	var ping Call
+	ping.AddCommand("PING", 0)
+	for range count {
+		leased, err := p.acquireConnection(deadline)
+		if err != nil {
+			return err
+		}
+		if err := leased.exchange(&ping, deadline); err != nil {
+			leased.close()
+			p.releaseConnection(nil)
+			return err
+		}
+		defer p.releaseConnection(leased)
+	}
+	return nil
+}
+
+func (p *pool) closeIdle() {
+	p.mutex.Lock()
+	idle := p.idle
+	p.idle = nil
+	p.mutex.Unlock()
+	for _, closing := range idle {
+		closing.close()
+	}
+}

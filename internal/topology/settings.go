@@ -1,0 +1,49 @@
+package topology
+
+import "time"
+
+// Settings are the cluster-wide options. The catalog stores them, and every node keeps a copy.
+type Settings struct {
+	// Policy is predictive, reactive, static or static-readers.
+	Policy string `json:"policy"`
+	// LinkMbitS is the capacity of each direction of each region pair, or 0 if it is unknown.
+	LinkMbitS float64 `json:"link_mbit_s"`
+	// RetainedShare is the share of the bytes in its replicas beyond which a node evicts the copies that nobody requests.
+	RetainedShare float64 `json:"retained_share"`
+	// MaxCopies limits the bytes in all replicas and copies to this multiple of the user data, or is 0 for no limit. A
+	// limit saves disk and costs write latency, so it is off unless disk is short: see journal/copy-limit.md.
+	MaxCopies float64 `json:"max_copies"`
+	// MaxConcurrentChanges limits the handoffs, swaps and other steps that one node runs at once.
+	MaxConcurrentChanges int `json:"max_concurrent_changes"`
+	// RepairAfterSeconds is how long a node is silent before its replicas are rebuilt elsewhere.
+	RepairAfterSeconds float64 `json:"repair_after_seconds"`
+	// RegionRepairAfterSeconds is the same for a whole region.
+	RegionRepairAfterSeconds float64 `json:"region_repair_after_seconds"`
+	// ScenarioClock compresses time for forecast and placement. Its zero value is real time.
+	ScenarioClock ScenarioClock `json:"scenario_clock"`
+}
+
+// ScenarioClock maps cluster time to the time of a replayed scenario.
+type ScenarioClock struct {
+	// RealOrigin is the cluster time at which the scenario's clock reads ScenarioOrigin. Until then it stands still.
+	RealOrigin     time.Time `json:"real_origin"`
+	ScenarioOrigin time.Time `json:"scenario_origin"`
+	// DaySeconds is the real duration of one scenario day, or 0 for real time.
+	DaySeconds float64 `json:"day_seconds"`
+}
+
+// Speed returns the scenario seconds that pass in one real second.
+func (c ScenarioClock) Speed() float64 {
+	if c.DaySeconds == 0 {
+		return 1
+	}
+	return (24 * time.Hour).Seconds() / c.DaySeconds
+}
+
+// ToScenarioTime converts a cluster time.
+func (c ScenarioClock) ToScenarioTime(clusterTime time.Time) time.Time {
+	if c.DaySeconds == 0 {
+		return clusterTime
+	}
+	return c.ScenarioOrigin.Add(time.Duration(float64(max(clusterTime.Sub(c.RealOrigin), 0)) * c.Speed()))
+}
