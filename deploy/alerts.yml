@@ -1,4 +1,4 @@
-# Example Prometheus alert rules. They expect the scrape job of docs/monitoring.md.
+# Example Prometheus alert rules. They expect the scrape job of docs/operations/monitoring.md.
 groups:
   - name: sunkv
     rules:

@@ -42,7 +42,7 @@ uses 0.05 Mbit/s and an earlier arrival.
 
 ## Following the tutorial
 
-`test/tutorial` runs the shell blocks of docs/getting-started.md. Its first run failed at `sunkv init`, which did not wait for a
+`test/tutorial` runs the shell blocks of docs/guide/getting-started.md. Its first run failed at `sunkv init`, which did not wait for a
 node that had just been started to listen. It does now. `sunkv shard delete` and other unknown subcommands printed help and
 exited with 0.
 

@@ -4,7 +4,7 @@
 
 Redis libraries resend after a disconnect. Behind a proxy that dropped the connection once an `INCR` was sent:
 
-| Client | Default options | With the options of docs/clients.md |
+| Client | Default options | With the options of docs/guide/clients.md |
 | --- | --- | --- |
 | redis-py 7.4, standalone and cluster | applied twice | once, and an error |
 | ioredis 6.2, standalone and cluster | applied twice | once, and an error |

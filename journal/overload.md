@@ -111,7 +111,7 @@ heartbeats needed a path of their own in the node (they waited in the emulator).
 | A lower fixed limit in the router | It is right for one machine only, and the refusal comes after the copies. |
 | **A limit in the frontend that follows explicit congestion** | Chosen. The leader refuses what waited 500 ms, and the router marks those writes. |
 
-The rules are in [Routing](../docs/routing.md#admission). Each shard may take as much as is free, which needs no fair queue and keeps a dead shard from using up the limit.
+The rules are in [Routing](../docs/internals/routing.md#admission). Each shard may take as much as is free, which needs no fair queue and keeps a dead shard from using up the limit.
 
 | Step | Effect |
 | --- | --- |

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs one machine's part of a benchmark on many machines; see docs/benchmarking.md. The nodes have no TLS: use a private network.
+# Runs one machine's part of a benchmark on many machines; see docs/reference/benchmarking.md. The nodes have no TLS: use a private network.
 #
 #   run-on-hosts.sh manifest HOSTS_FILE                  prints cluster.json
 #   run-on-hosts.sh name HOSTS_FILE HOST                 prints the names of the nodes of HOST, separated by commas

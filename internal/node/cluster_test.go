@@ -183,7 +183,7 @@ func TestStatusSettingsAndMetrics(t *testing.T) {
 	if strings.Contains(string(metrics), "secret-name") || !strings.Contains(string(metrics), "\nsunkv_replicas 1\n") {
 		t.Errorf("metrics name a shard, or do not count it:\n%s", metrics)
 	}
-	for _, path := range []string{"../../deploy/alerts.yml", "../../docs/monitoring.md"} {
+	for _, path := range []string{"../../deploy/alerts.yml", "../../docs/operations/monitoring.md"} {
 		content, err := os.ReadFile(path)
 		if err != nil {
 			t.Fatal(err)

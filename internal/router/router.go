@@ -1,5 +1,5 @@
 // Package router implements kv.Executor. It runs a request on the local replica if it can, and otherwise finds the
-// shard's leader or nearest lease holder and forwards the request there. docs/routing.md describes the protocol.
+// shard's leader or nearest lease holder and forwards the request there. docs/internals/routing.md describes the protocol.
 package router
 
 import (

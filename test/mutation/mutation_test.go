@@ -1,4 +1,4 @@
-// Package mutation shows that the tests depend on each rule of docs/leases.md. It removes one rule at a time with the
+// Package mutation shows that the tests depend on each rule of docs/internals/leases.md. It removes one rule at a time with the
 // -overlay flag of the go command, so the product has no switch that turns a rule off.
 package mutation
 

@@ -23,7 +23,7 @@ var (
 	}
 )
 
-// The names start with the number of a rule in docs/leases.md. journal/mutations.md explains each schedule.
+// The names start with the number of a rule in docs/internals/leases.md. journal/mutations.md explains each schedule.
 var mutations = []mutation{
 	{"1_new_epoch", "TestResumedHeartbeatsDoNotReviveReadersLease", staleRead, []patch{reuseEpoch}},
 	{"1_new_epoch_at_leader", "TestResumedHeartbeatsDoNotReviveLeadersLease", staleRead, []patch{reuseEpoch}},

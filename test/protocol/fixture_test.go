@@ -1,6 +1,6 @@
 // Package protocol runs scripted fault schedules on whole cores in virtual time. Every test records its requests and
 // continuous local reads on all nodes, and ends with a check of that history. test/mutation runs the same schedules
-// with one rule of docs/leases.md removed. journal/hazards.md names the public failure report behind each schedule.
+// with one rule of docs/internals/leases.md removed. journal/hazards.md names the public failure report behind each schedule.
 package protocol
 
 import (

@@ -1,5 +1,5 @@
 // Package staging_test measures copying on real processes. The benchmarks run only with -bench, and fail if they miss
-// their targets. docs/staging.md has the commands.
+// their targets. docs/internals/staging.md has the commands.
 package scale_test
 
 import (

@@ -1,4 +1,4 @@
-// Package tutorial runs the commands of docs/getting-started.md.
+// Package tutorial runs the commands of docs/guide/getting-started.md.
 package tutorial
 
 import (
@@ -25,7 +25,7 @@ func TestMain(m *testing.M) { processcluster.Main(m) }
 
 // readScript returns the page's shell blocks from the secured cluster on, with free ports.
 func readScript(t *testing.T) (script string) {
-	page, err := os.ReadFile("../../docs/getting-started.md")
+	page, err := os.ReadFile("../../docs/guide/getting-started.md")
 	if err != nil {
 		t.Fatal(err)
 	}

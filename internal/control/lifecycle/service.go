@@ -1,5 +1,5 @@
 // Package lifecycle creates, restricts, backs up, restores, recovers and drops shards. A Service runs on each node's
-// event loop, and an Operator drives one operation through the Services. docs/lifecycle.md describes the protocols.
+// event loop, and an Operator drives one operation through the Services. docs/internals/lifecycle.md describes the protocols.
 package lifecycle
 
 import (

@@ -1,5 +1,5 @@
 // Package lease keeps one replica's grants: those that bind it (Grantor) and those that let it read (Holder). It is a
-// pure state machine. docs/leases.md states the protocol, and numbers the rules that the comments cite.
+// pure state machine. docs/internals/leases.md states the protocol, and numbers the rules that the comments cite.
 package lease
 
 import (

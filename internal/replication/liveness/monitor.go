@@ -1,5 +1,5 @@
 // Package liveness exchanges heartbeats between pairs of nodes. It yields the promises that leases rest on, failure
-// detection, round trip times and cluster time. docs/leases.md numbers the rules that the comments cite.
+// detection, round trip times and cluster time. docs/internals/leases.md numbers the rules that the comments cite.
 package liveness
 
 import (

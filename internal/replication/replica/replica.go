@@ -1,6 +1,6 @@
 // Package replica is one replica of one shard: Raft, leases, elections, handoffs and the order of reads and writes. It
 // is a state machine without goroutines or timers. Its host feeds it events, calls Process, and then performs the
-// Output. docs/leases.md numbers the rules that the comments cite.
+// Output. docs/internals/leases.md numbers the rules that the comments cite.
 package replica
 
 import (

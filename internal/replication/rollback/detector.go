@@ -4,7 +4,7 @@
 // its other voters and a quorum of the node's witnesses have compared the disk with what they have seen. A silent
 // voter is skipped if the disk shows that contact with it was closed, because contact resumes only after a quorum of
 // witnesses has stored a later sequence. It is also skipped if it closed contact itself, and left an attestation of
-// what it had seen with its peers. docs/membership.md has the argument.
+// what it had seen with its peers. docs/internals/membership.md has the argument.
 package rollback
 
 import (

@@ -1,6 +1,6 @@
 // Package staging copies shards' records between nodes, and owns the copies that have no Raft identity. One mechanism,
 // a resumable pass over the records that changed after an index, serves new learners, retained copies and lagging
-// voters. docs/staging.md describes the protocol.
+// voters. docs/internals/staging.md describes the protocol.
 package staging
 
 import (

@@ -20,7 +20,7 @@ const (
 )
 
 // chooseOverlap decides what the lasting fault may coincide with. The disk guard must wait for a silent node after some
-// coincidences (docs/membership.md). Half of the runs that could have one keep it, and then allow for the waits that
+// coincidences (docs/internals/membership.md). Half of the runs that could have one keep it, and then allow for the waits that
 // the guard reports. In the others no wait counts, also if a node has been down since well before the lasting fault.
 func (s *simulation) chooseOverlap() {
 	// Four regions become three when one is declared lost.

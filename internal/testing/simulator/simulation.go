@@ -1,5 +1,5 @@
 // Package simulator runs whole clusters of production nodes in virtual time, under random load, placement changes and
-// faults, and checks their safety and their recovery. A seed determines a run. docs/simulator.md describes its use.
+// faults, and checks their safety and their recovery. A seed determines a run. docs/internals/simulator.md describes its use.
 package simulator
 
 import (

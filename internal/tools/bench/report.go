@@ -31,7 +31,7 @@ type ReadCounts struct {
 	SlowArrivalReadCount int64 `json:"slow_arrival_read_count"`
 }
 
-// Metrics are the results of a run or of one of its days. docs/benchmarking.md defines each field.
+// Metrics are the results of a run or of one of its days. docs/reference/benchmarking.md defines each field.
 type Metrics struct {
 	SlowArrivalReadShare  float64     `json:"slow_arrival_read_share"`
 	SlowReadShare         float64     `json:"slow_read_share"`

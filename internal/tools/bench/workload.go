@@ -1,5 +1,5 @@
 // Package bench replays a scenario against a real cluster, checks every answer, and computes the metrics that
-// docs/benchmarking.md defines.
+// docs/reference/benchmarking.md defines.
 //
 // A run has three roles. The coordinator preloads the cluster, starts the scenario's clock and samples the nodes'
 // counters. Load generators each replay a share of the demand. The reporter reads the written keys a last time, checks
