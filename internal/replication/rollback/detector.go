@@ -32,9 +32,6 @@ const (
 	kindCheckPrompt
 )
 
-// ErrAbandoned stops a node whose disk is old. After StartBoot, it can start again with a new node id.
-var ErrAbandoned = errors.New("node must restart with a new node id")
-
 // Cluster is what a Detector needs to know of the other nodes. Its methods are called on the event loop.
 type Cluster interface {
 	// Node is cluster.Topology.Node.
@@ -183,21 +180,6 @@ func (g *Detector) ListAwaitedNodes() []topology.NodeID {
 		}
 	}
 	return nodes
-}
-
-// Abandon gives up the node id and every replica, and then stops the node with ErrAbandoned.
-func (g *Detector) Abandon(cause error) {
-	if g.identity.IsAbandoned {
-		return
-	}
-	g.identity.IsAbandoned = true
-	g.config.Logger.Warn("discarding this node's replicas and taking a new node id", "cause", cause)
-	encoded := peer.Marshal(g.identity)
-	g.config.Loop.Submit(eventloop.QueueLog, func() error {
-		batch := g.config.Engine.NewBatch()
-		batch.Put([]byte(identityKey), encoded)
-		return batch.Commit(true)
-	}, func() { g.config.Loop.Fail(fmt.Errorf("%w: %w", ErrAbandoned, cause)) })
 }
 
 // OnPeerChange implements liveness.Observer.
