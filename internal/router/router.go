@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
-	"sunkv/internal/platform/cpucache"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
@@ -145,13 +144,6 @@ func (r *Router) TryRead(request *kv.Request, buffer []byte) (result []byte, ok 
 		r.config.Demand.ObserveRequest(request.Shard, false, true)
 	}
 	return result, ok
-}
-
-// PrefetchReads implements kv.ReadPrefetcher.
-func (r *Router) PrefetchReads(loader *cpucache.Loader, hints []kv.ReadHint) {
-	if host, ok := r.config.Host.(kv.ReadPrefetcher); ok {
-		host.PrefetchReads(loader, hints)
-	}
 }
 
 // Submit implements kv.Executor.

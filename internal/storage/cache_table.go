@@ -40,10 +40,8 @@ type partition struct {
 // cacheTable is a concurrent hash table of bounded size, outside the garbage-collected heap. It evicts the oldest
 // entries first. A lookup touches one cache line of the index, and then the entry.
 type cacheTable struct {
-	// mappingMutex keeps mapping valid for those who hold no lock of a partition.
-	mappingMutex sync.RWMutex
-	mapping      []byte
-	rings        []byte
+	mapping []byte
+	rings   []byte
 	// ringBytes is the size of each partition's ring.
 	ringBytes  uint64
 	partitions [partitionCount]partition
@@ -185,8 +183,6 @@ func (t *cacheTable) deleteAll() { t.updatePartitions(func(p *partition) { p.tai
 
 // close releases the memory. Later lookups miss.
 func (t *cacheTable) close() error {
-	t.mappingMutex.Lock()
-	defer t.mappingMutex.Unlock()
 	t.updatePartitions(func(p *partition) { p.sets = nil })
 	mapping := t.mapping
 	t.mapping = nil

@@ -55,8 +55,6 @@ type connection struct {
 	isClosing       bool
 	// isProbing makes Read return at once if there is no input.
 	isProbing bool
-	// peekedCount is the number of buffered commands that prefetchReads has covered.
-	peekedCount int
 
 	protocol        resp.Protocol
 	isAuthenticated bool
@@ -91,7 +89,6 @@ func (c *connection) serve() {
 		words, err := c.reader.ReadCommand()
 		c.commandCount++
 		if err == nil {
-			c.prefetchReads(words)
 			err = c.dispatch(words)
 		} else if err = c.classifyReadError(err); err == nil {
 			return

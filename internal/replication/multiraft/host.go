@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"sunkv/internal/kv"
-	"sunkv/internal/platform/cpucache"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
@@ -93,7 +92,6 @@ type Host struct {
 	totals      totals
 	proposals   proposalBatcher
 	maintenance maintenanceQueue
-	loader      cpucache.Loader
 }
 
 var _ shard.Host = (*Host)(nil)

@@ -7,7 +7,6 @@ import (
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/replica"
-	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 
@@ -146,10 +145,9 @@ func (h *Host) dispatchChunk(from topology.NodeID, encoded [][]byte) error {
 		}
 		messages = append(messages, message)
 	}
-	handleInChunks(h, messages, func(message *replica.Message) { h.prefetchShard(shard.ID(message.ShardId)) },
-		func(message *replica.Message) {
-			h.dispatch(from, message)
-			h.env.RecycleMessage(message)
-		})
+	handleInChunks(h, messages, func(message *replica.Message) {
+		h.dispatch(from, message)
+		h.env.RecycleMessage(message)
+	})
 	return nil
 }

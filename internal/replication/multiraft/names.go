@@ -26,17 +26,13 @@ func hashName(name string) uint64 { return maphash.String(nameSeed, name) | 1<<6
 
 // findSlot returns the slot and the group of name, or the unused slot that ends the probe and nil.
 func findSlot(slots []nameSlot, hash uint64, name string) (*nameSlot, *group) {
-	return probeSlots(slots, hash, func(g *group) bool { return g.name == name })
-}
-
-func probeSlots(slots []nameSlot, hash uint64, matches func(*group) bool) (*nameSlot, *group) {
 	for index := hash; ; index++ {
 		slot := &slots[index&uint64(len(slots)-1)]
 		switch slot.hash.Load() {
 		case 0:
 			return slot, nil
 		case hash:
-			if g := slot.group.Load(); g != nil && matches(g) {
+			if g := slot.group.Load(); g != nil && g.name == name {
 				return slot, g
 			}
 		}

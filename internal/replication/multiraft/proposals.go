@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"sunkv/internal/platform/cpucache"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/shard"
@@ -29,8 +28,6 @@ type heldProposal struct {
 	// position is the number of proposals that were held before.
 	position int
 }
-
-var writePlan = cpucache.NewPlan[shard.Write]("KeyHashes", "Payload")
 
 // proposalBatcher makes the batches of a busy node larger, so that more writes to a shard share one round of Raft.
 type proposalBatcher struct {
@@ -83,11 +80,6 @@ func (h *Host) proposeHeld() {
 		}
 	}
 	handleInChunks(h, b.runs, func(run []heldProposal) {
-		h.prefetchShard(run[0].id)
-		for _, proposal := range run {
-			writePlan.Queue(&h.loader, proposal.write)
-		}
-	}, func(run []heldProposal) {
 		for _, proposal := range run {
 			h.proposeNow(proposal.id, proposal.write, proposal.done)
 		}

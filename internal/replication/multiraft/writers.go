@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"sunkv/internal/platform/cpucache"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/replication/replica"
@@ -24,14 +23,10 @@ type logJob struct {
 	extraWrites []func(storage.Batch)
 }
 
-func (j logJob) prefetch(loader *cpucache.Loader) { replica.LogWritePlan.Queue(loader, j.write) }
-
 // jobQueue runs one batch of jobs at a time. What is queued meanwhile forms the next batch.
-type jobQueue[Job interface{ prefetch(*cpucache.Loader) }] struct {
+type jobQueue[Job any] struct {
 	queued, spare []Job
 	isBusy        bool
-	// loader belongs to the worker.
-	loader cpucache.Loader
 }
 
 // beginBatch removes the first count jobs.
@@ -40,16 +35,6 @@ func (q *jobQueue[Job]) beginBatch(count int) []Job {
 	q.queued, q.isBusy = append(q.spare, jobs[count:]...), true
 	clear(jobs[count:])
 	return jobs[:count]
-}
-
-// prefetchChunk runs on the worker. It loads the memory of the chunk of jobs that starts at position, if one does.
-func (q *jobQueue[Job]) prefetchChunk(jobs []Job, position int) {
-	if position%chunkLength == 0 {
-		for _, job := range jobs[position:min(position+chunkLength, len(jobs))] {
-			job.prefetch(&q.loader)
-		}
-		q.loader.Run()
-	}
 }
 
 // endBatch takes back the result of beginBatch.
@@ -89,8 +74,7 @@ func (h *Host) startLogWrite() {
 	writeSequence, onDurable := h.config.Guard.PrepareSync()
 	h.config.Loop.Submit(eventloop.QueueLog, func() error {
 		batch := h.config.Engine.NewBatch()
-		for position, job := range jobs {
-			w.prefetchChunk(jobs, position)
+		for _, job := range jobs {
 			if job.write != nil {
 				job.write.AddTo(batch)
 			}
@@ -111,10 +95,7 @@ func (h *Host) startLogWrite() {
 func (h *Host) finishLogJobs(jobs []logJob) {
 	h.readClock()
 	h.scheduleFlush()
-	handleInChunks(h, jobs, func(job logJob) {
-		h.prefetchGroup(job.group, replica.FinishPlan)
-		replica.ResponsePlan.Queue(&h.loader, job.write)
-	}, h.finishLogJob)
+	handleInChunks(h, jobs, h.finishLogJob)
 }
 
 func (h *Host) finishLogJob(job logJob) {
@@ -135,8 +116,6 @@ type applyJob struct {
 	task      *replica.ApplyTask
 	sizeBytes int
 }
-
-func (j applyJob) prefetch(loader *cpucache.Loader) { replica.ApplyPlan.Queue(loader, j.task) }
 
 // applier applies the committed entries of many groups in one batch. It needs no sync: the log is durable.
 type applier struct{ jobQueue[applyJob] }
@@ -164,9 +143,6 @@ func (h *Host) startApply() {
 		h.readClock()
 		h.scheduleFlush()
 		handleInChunks(h, jobs, func(job applyJob) {
-			h.prefetchGroup(job.group, replica.FinishPlan)
-			replica.ResultPlan.Queue(&h.loader, job.task)
-		}, func(job applyJob) {
 			job.group.FinishApply(job.task)
 			h.markDirty(job.group)
 		})
@@ -179,7 +155,6 @@ func (a *applier) applyJobs(engine storage.Engine, monitor *liveness.Monitor, jo
 	for position := 0; position < len(jobs); {
 		batch := engine.NewIndexedBatch()
 		for ; position < len(jobs) && batch.SizeBytes() < maxApplyBatchBytes; position++ {
-			a.prefetchChunk(jobs, position)
 			machine.StateMachine = jobs[position].group.machine
 			if err := jobs[position].task.Run(batch, machine); err != nil {
 				batch.Discard()
