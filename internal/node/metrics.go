@@ -12,7 +12,7 @@ import (
 	"sunkv/internal/node/admin"
 	"sunkv/internal/node/status"
 	"sunkv/internal/platform/peer"
-	"sunkv/internal/storage"
+	"sunkv/internal/storage/pebblestore"
 	"sunkv/internal/topology"
 )
 
@@ -103,7 +103,7 @@ func (c nodeCollector) sampleRequests(s *samples) {
 func (c nodeCollector) sampleProcess(s *samples) {
 	s.add(gauge, "node_info", "Identity of the node.", 1, "name", c.self.Name, "region", c.self.Region, "version", Version())
 	s.add(counter, "event_loop_busy_seconds_total", "Time that the event loop spent in callbacks.", c.loop.BusyTime().Seconds())
-	s.add(counter, "storage_compacted_bytes_total", "Bytes that compactions have written.", float64(storage.CountCompactedBytes(c.engine)))
+	s.add(counter, "storage_compacted_bytes_total", "Bytes that compactions have written.", float64(pebblestore.CountCompactedBytes(c.engine)))
 	var expiryUnixSeconds int64
 	if c.credentials != nil {
 		expiryUnixSeconds = c.credentials.Expiry.Unix()

@@ -26,6 +26,7 @@ import (
 	"sunkv/internal/platform/transport"
 	"sunkv/internal/redis/server"
 	"sunkv/internal/storage"
+	"sunkv/internal/storage/pebblestore"
 	"sunkv/internal/topology"
 )
 
@@ -73,7 +74,7 @@ func openStore(config *Config) (storage.Engine, error) {
 	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
 		return nil, fmt.Errorf("--data-dir: %w", err)
 	}
-	engine, err := storage.OpenPebble(config.DataDirectory, storage.Options{CacheBytes: int64(config.CacheMiB) << 20, Logger: config.Logger})
+	engine, err := pebblestore.Open(config.DataDirectory, pebblestore.Options{CacheBytes: int64(config.CacheMiB) << 20, Logger: config.Logger})
 	if _, isPathError := errors.AsType[*fs.PathError](err); errors.Is(err, syscall.EAGAIN) && !isPathError {
 		return nil, fmt.Errorf("--data-dir %s is in use by another process", config.DataDirectory)
 	}

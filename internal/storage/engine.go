@@ -1,5 +1,16 @@
-// Package storage is a node's ordered key-value store, and the layout of shards' records in it.
+// Package storage defines the interface of a node's ordered key-value store, and the layout of shards' records in it.
 package storage
+
+import "errors"
+
+// FormatVersion is the version of the stored format that this program writes.
+const FormatVersion = 2
+
+// RebuildAdvice tells an operator what to do about ErrCorruptStore.
+const RebuildAdvice = "start on an empty directory to rebuild this node from the others"
+
+// ErrCorruptStore classifies damage to the files of a store.
+var ErrCorruptStore = errors.New("the store is corrupt")
 
 // The first byte of a key names its owner. These values are part of the stored format.
 const (
@@ -65,5 +76,7 @@ type Engine interface {
 	NewBatch() Batch
 	NewIndexedBatch() IndexedBatch
 	NewSnapshot() Snapshot
+	// IsOverloaded reports whether compactions lag, so that writes which can wait should. It can block briefly.
+	IsOverloaded() bool
 	Close() error
 }

@@ -1,5 +1,7 @@
 package storage
 
+import "github.com/cespare/xxhash/v2"
+
 // minFilterMissCount is the number of lookups of absent keys after which a keyFilter scans its shard.
 const minFilterMissCount = 8
 
@@ -10,12 +12,12 @@ type keyFilter struct {
 	shardID   uint64
 	missCount int
 	// hashes is nil until the shard was scanned.
-	hashes map[uint32]struct{}
+	hashes map[uint64]struct{}
 }
 
 func (f *keyFilter) Get(key, buffer []byte) (value []byte, found bool, err error) {
 	if f.hashes != nil {
-		if _, mayExist := f.hashes[hashKey(key)]; !mayExist {
+		if _, mayExist := f.hashes[xxhash.Sum64(key)]; !mayExist {
 			return buffer, false, nil
 		}
 	}
@@ -28,7 +30,7 @@ func (f *keyFilter) Get(key, buffer []byte) (value []byte, found bool, err error
 }
 
 func (f *keyFilter) scanKeys() error {
-	f.hashes = make(map[uint32]struct{})
+	f.hashes = make(map[uint64]struct{})
 	return f.Scan(AppendShardKey(nil, PrefixData, f.shardID, nil), AppendShardLimit(nil, PrefixData, f.shardID), false, func(key, _ []byte) bool {
 		f.addKey(key)
 		return true
@@ -37,6 +39,6 @@ func (f *keyFilter) scanKeys() error {
 
 func (f *keyFilter) addKey(key []byte) {
 	if f.hashes != nil {
-		f.hashes[hashKey(key)] = struct{}{}
+		f.hashes[xxhash.Sum64(key)] = struct{}{}
 	}
 }

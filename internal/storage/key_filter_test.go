@@ -1,12 +1,15 @@
-package storage
+package storage_test
 
 import (
 	"math/rand/v2"
 	"testing"
+
+	"sunkv/internal/storage"
+	"sunkv/internal/storage/memstore"
 )
 
 type lookupCounter struct {
-	IndexedBatch
+	storage.IndexedBatch
 	lookupCount int
 }
 
@@ -16,11 +19,11 @@ func (c *lookupCounter) Get(key, buffer []byte) ([]byte, bool, error) {
 }
 
 func TestKeyScanChangesNoResult(t *testing.T) {
-	engine, random, expected := NewMemoryEngine(), rand.New(rand.NewPCG(1, 2)), map[byte]bool{}
+	engine, random, expected := memstore.New(), rand.New(rand.NewPCG(1, 2)), map[byte]bool{}
 	var totalBytes int64
 	for round := range 20 {
 		batch := engine.NewIndexedBatch()
-		writer := NewShardWriter(batch, 1)
+		writer := storage.NewShardWriter(batch, 1)
 		writer.AllowKeyScan()
 		for range 50 {
 			key := byte(random.Uint32())
@@ -48,14 +51,15 @@ func TestKeyScanChangesNoResult(t *testing.T) {
 }
 
 func TestNewKeysNeedFewLookups(t *testing.T) {
-	batch := &lookupCounter{IndexedBatch: NewMemoryEngine().NewIndexedBatch()}
-	scanning, inserting := NewShardWriter(batch, 1), NewShardWriter(batch, 2)
+	const expectedLookupCount = 8
+	batch := &lookupCounter{IndexedBatch: memstore.New().NewIndexedBatch()}
+	scanning, inserting := storage.NewShardWriter(batch, 1), storage.NewShardWriter(batch, 2)
 	scanning.AllowKeyScan()
 	for key := range byte(100) {
 		scanning.Put([]byte{key}, []byte{key})
 		inserting.Insert([]byte{key}, []byte{key})
 	}
-	if batch.lookupCount != minFilterMissCount || inserting.ByteDelta() != 200 {
-		t.Errorf("got %d lookups and %d inserted bytes, expected %d and 200", batch.lookupCount, inserting.ByteDelta(), minFilterMissCount)
+	if batch.lookupCount != expectedLookupCount || inserting.ByteDelta() != 200 {
+		t.Errorf("got %d lookups and %d inserted bytes, expected %d and 200", batch.lookupCount, inserting.ByteDelta(), expectedLookupCount)
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/replication/replica"
 	"sunkv/internal/shard"
-	"sunkv/internal/storage"
+	"sunkv/internal/storage/memstore"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/tools/history"
 )
@@ -390,7 +390,7 @@ func TestVoterWithLostStateDoesNotVote(t *testing.T) {
 	for _, name := range []string{"empty disk", "old disk"} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t, shortLinks)
-			disk, oldID := map[string]*storage.MemoryEngine{"empty disk": storage.NewMemoryEngine(), "old disk": f.b.Engine.Clone()}[name], f.b.ID()
+			disk, oldID := map[string]*memstore.Engine{"empty disk": memstore.New(), "old disk": f.b.Engine.Clone()}[name], f.b.ID()
 			f.drop(f.a, f.c)
 			f.commit(f.a)
 			f.Isolate(f.a.ID())

@@ -9,7 +9,7 @@ import (
 	"sunkv/internal/adminapi"
 	"sunkv/internal/kv"
 	"sunkv/internal/shard"
-	"sunkv/internal/storage"
+	"sunkv/internal/storage/memstore"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -31,7 +31,7 @@ func TestShardWithoutVotersIsReportedUntilItIsDropped(t *testing.T) {
 	}
 	for _, member := range status.Config.Members {
 		node := c.Node(member.Region)
-		node.Engine = storage.NewMemoryEngine()
+		node.Engine = memstore.New()
 		c.Restart(node)
 	}
 	c.RunFor(time.Minute)
@@ -105,7 +105,7 @@ func TestCreationThatLostTwoFirstVotersIsReported(t *testing.T) {
 	c.WaitUntil("the record is written", time.Second, func() bool { return first != nil })
 	for _, member := range first.Members[:2] {
 		node := c.Node(member.Region)
-		node.Engine = storage.NewMemoryEngine()
+		node.Engine = memstore.New()
 		c.Restart(node)
 	}
 	survivor := c.Node(first.Members[2].Region)

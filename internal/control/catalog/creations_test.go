@@ -8,7 +8,7 @@ import (
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
-	"sunkv/internal/storage"
+	"sunkv/internal/storage/memstore"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
 )
@@ -28,7 +28,7 @@ func TestShardWhoseCreatorFailedIsStartedAndRepaired(t *testing.T) {
 	c.RunFor(2 * time.Second)
 	for _, region := range []string{"singapore", "oregon"} {
 		node := c.Node(region)
-		node.Engine = storage.NewMemoryEngine()
+		node.Engine = memstore.New()
 		c.Restart(node)
 		c.RunFor(time.Minute)
 	}
@@ -63,7 +63,7 @@ func TestLostVoterIsCountedUntilItIsRebuilt(t *testing.T) {
 	if count := tokyo.Stats(false).DegradedCount; count != 0 {
 		t.Fatalf("%d shards are degraded in a healthy cluster", count)
 	}
-	singapore.Engine = storage.NewMemoryEngine()
+	singapore.Engine = memstore.New()
 	c.Restart(singapore)
 	c.WaitUntil("the shard is reported as degraded", time.Minute, func() bool { return tokyo.Stats(false).DegradedCount > 0 })
 	c.WaitUntil("it is rebuilt", time.Minute, func() bool { return tokyo.Stats(false).DegradedCount == 0 })

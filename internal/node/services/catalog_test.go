@@ -12,7 +12,7 @@ import (
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/shard"
-	"sunkv/internal/storage"
+	"sunkv/internal/storage/memstore"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/topology"
 )
@@ -208,7 +208,7 @@ func TestReplicasFollowJoinAndRemove(t *testing.T) {
 func TestEveryDiskIsReplacedInTurn(t *testing.T) {
 	c := startLoadedCluster(t, 3, 1)
 	for index, node := range c.Nodes {
-		oldID, disk := node.Self.ID, storage.NewMemoryEngine()
+		oldID, disk := node.Self.ID, memstore.New()
 		if index%2 == 1 {
 			disk = node.Engine.Clone()
 			c.RunFor(time.Second)

@@ -12,7 +12,7 @@ import (
 	"sunkv/internal/kv"
 	"sunkv/internal/node/services"
 	"sunkv/internal/shard"
-	"sunkv/internal/storage"
+	"sunkv/internal/storage/memstore"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
 	"sunkv/internal/topology"
@@ -102,7 +102,7 @@ func (c *testCluster) addNode(name string, joinAddresses ...string) *virtualclus
 }
 
 // restartOn replaces the disk of node.
-func (c *testCluster) restartOn(node *virtualcluster.Node, engine *storage.MemoryEngine) {
+func (c *testCluster) restartOn(node *virtualcluster.Node, engine *memstore.Engine) {
 	node.Crash()
 	node.Engine = engine
 	c.Boot(node)

@@ -10,7 +10,7 @@ import (
 
 	"sunkv/internal/control/membership"
 	"sunkv/internal/platform/peer"
-	"sunkv/internal/storage"
+	"sunkv/internal/storage/memstore"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/topology"
 )
@@ -136,7 +136,7 @@ func TestEmptyDiskSupersedesOldID(t *testing.T) {
 	c := startCluster(t, 4, 2)
 	node := c.Node("d0")
 	oldID, oldDisk, before := node.Self.ID, node.Engine, listOwners(node.Topology, "d")
-	c.restartOn(node, storage.NewMemoryEngine())
+	c.restartOn(node, memstore.New())
 	c.waitForHealth(oldID, topology.Lost, 3*time.Second)
 	c.waitForHealth(node.Self.ID, topology.Live, time.Second)
 	for slot, owner := range listOwners(c.Nodes[0].Topology, "d") {

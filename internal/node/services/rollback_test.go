@@ -9,7 +9,7 @@ import (
 
 	"sunkv/internal/kv"
 	"sunkv/internal/shard"
-	"sunkv/internal/storage"
+	"sunkv/internal/storage/memstore"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/topology"
 )
@@ -40,7 +40,7 @@ func runTrios(t *testing.T, run func(*testing.T, trio)) {
 
 // expectWriteSurvives rolls the victim back while the leader, which has the only other copy of the value "new", is
 // down. The victim and the third voter are a quorum, and must not use it.
-func (c trio) expectWriteSurvives(oldDisk *storage.MemoryEngine) {
+func (c trio) expectWriteSurvives(oldDisk *memstore.Engine) {
 	c.t.Helper()
 	oldID := c.victim.Self.ID
 	c.CutPower(c.leader)
@@ -306,7 +306,7 @@ func injectFault(c *testCluster) {
 
 // replaceThirdUnnoticed swaps a new voter in for the third, while the victim reaches only that new voter. It returns
 // a copy of the victim's disk, which does not list it.
-func (c trio) replaceThirdUnnoticed() (incoming *virtualcluster.Node, oldDisk *storage.MemoryEngine) {
+func (c trio) replaceThirdUnnoticed() (incoming *virtualcluster.Node, oldDisk *memstore.Engine) {
 	incoming = c.Nodes[3]
 	c.partition(c.victim)
 	c.SetBlocked(c.victim.Self.ID, incoming.Self.ID, false)

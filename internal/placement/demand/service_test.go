@@ -7,7 +7,7 @@ import (
 
 	"sunkv/internal/placement/demandcsv"
 	"sunkv/internal/platform/peer"
-	"sunkv/internal/storage"
+	"sunkv/internal/storage/memstore"
 	"sunkv/internal/testing/virtualtime"
 	"sunkv/internal/topology"
 )
@@ -27,7 +27,7 @@ type fixture struct {
 	world    *virtualtime.World
 	settings topology.Settings
 	owners   map[string]topology.NodeID
-	engines  map[topology.NodeID]*storage.MemoryEngine
+	engines  map[topology.NodeID]*memstore.Engine
 	services map[topology.NodeID]*Service
 	// leader leads the shard "acme", which is the only one.
 	leader topology.NodeID
@@ -52,10 +52,10 @@ func newFixture(t *testing.T) *fixture {
 	f := &fixture{
 		T: t, world: virtualtime.NewWorld(virtualtime.Config{Seed: 1}), settings: topology.Settings{Policy: "predictive"}, leader: nodeA,
 		owners:  map[string]topology.NodeID{"a": nodeA, "b": ownerB, "c": nodeC},
-		engines: make(map[topology.NodeID]*storage.MemoryEngine), services: make(map[topology.NodeID]*Service),
+		engines: make(map[topology.NodeID]*memstore.Engine), services: make(map[topology.NodeID]*Service),
 	}
 	for id := nodeA; id <= nodeC; id++ {
-		f.engines[id] = storage.NewMemoryEngine()
+		f.engines[id] = memstore.New()
 		f.startNode(id)
 	}
 	return f

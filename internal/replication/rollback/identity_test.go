@@ -6,6 +6,7 @@ import (
 
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/storage"
+	"sunkv/internal/storage/memstore"
 	"sunkv/internal/topology"
 )
 
@@ -32,7 +33,7 @@ func put(t *testing.T, engine storage.Engine, key string, value []byte) {
 }
 
 func TestDiskContainsOnlyItsOwnHistory(t *testing.T) {
-	engine := storage.NewMemoryEngine()
+	engine := memstore.New()
 	first := startBoot(t, engine, 1)
 	put(t, engine, sequenceKey, peer.Marshal(&Position{Sequence: 50}))
 	engine = engine.CrashClone(0)
@@ -61,7 +62,7 @@ func TestDiskContainsOnlyItsOwnHistory(t *testing.T) {
 }
 
 func TestAbandonedDiskLosesItsReplicasAndItsID(t *testing.T) {
-	engine := storage.NewMemoryEngine()
+	engine := memstore.New()
 	old := startBoot(t, engine, 1)
 	survives := map[string]bool{"r1": false, "l1": false, "d1": false, "s1": false, "c1": false, witnessesKey: false, "f1": true, "nmembership/state": true}
 	for key := range survives {

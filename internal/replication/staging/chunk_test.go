@@ -9,13 +9,15 @@ import (
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
+	"sunkv/internal/storage/memstore"
+	"sunkv/internal/storage/pebblestore"
 )
 
 // A pass over Pebble tables must find changes behind a long run of unchanged records, in chunks of bounded work.
 func TestPassFindsSparseChangesInPebble(t *testing.T) {
 	c, _, _ := startSlowCluster(t, Config{})
-	directory, options := t.TempDir(), storage.Options{Logger: slog.New(slog.DiscardHandler)}
-	engine, err := storage.OpenPebble(directory, options)
+	directory, options := t.TempDir(), pebblestore.Options{Logger: slog.New(slog.DiscardHandler)}
+	engine, err := pebblestore.Open(directory, options)
 	c.check(err)
 	c.check(writeBatch(engine, func(batch storage.Batch) error {
 		for number := range 400 {
@@ -27,7 +29,7 @@ func TestPassFindsSparseChangesInPebble(t *testing.T) {
 	}))
 	// Opening the store again moves its log into tables.
 	c.check(engine.Close())
-	engine, err = storage.OpenPebble(directory, options)
+	engine, err = pebblestore.Open(directory, options)
 	c.check(err)
 	defer engine.Close()
 
@@ -79,7 +81,7 @@ func FuzzMessages(f *testing.F) {
 		chunk := &Chunk{}
 		_ = chunk.UnmarshalVT(payload) // A partly decoded chunk is a useful input too.
 		for _, encoded := range [][]byte{payload, encodeChunk(chunk)} {
-			c.check((&chunkWrite{id: 1, encoded: encoded, cursor: &Cursor{}}).run(storage.NewMemoryEngine()))
+			c.check((&chunkWrite{id: 1, encoded: encoded, cursor: &Cursor{}}).run(memstore.New()))
 		}
 		c.world.RunFor(time.Second)
 		target.catchUp(s)

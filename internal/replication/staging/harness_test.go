@@ -12,6 +12,7 @@ import (
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
+	"sunkv/internal/storage/memstore"
 	"sunkv/internal/testing/virtualtime"
 	"sunkv/internal/topology"
 )
@@ -61,7 +62,7 @@ func newTestCluster(t reporter, options clusterOptions) *testCluster {
 			self := topology.Node{ID: topology.NodeID(len(c.nodes) + 1), Name: fmt.Sprint(region, index), Region: region}
 			self.PeerAddress = self.Name
 			c.members = append(c.members, self)
-			c.nodes = append(c.nodes, &testNode{cluster: c, self: self, engine: storage.NewMemoryEngine()})
+			c.nodes = append(c.nodes, &testNode{cluster: c, self: self, engine: memstore.New()})
 		}
 	}
 	for _, node := range c.nodes {
@@ -93,7 +94,7 @@ type testNode struct {
 	topology.Topology
 	cluster  *testCluster
 	self     topology.Node
-	engine   *storage.MemoryEngine
+	engine   *memstore.Engine
 	loop     *virtualtime.Node
 	monitor  *liveness.Monitor
 	service  *Service

@@ -7,7 +7,6 @@ import (
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/replication/bandwidth"
-	"sunkv/internal/storage"
 	"sunkv/internal/topology"
 )
 
@@ -86,7 +85,7 @@ type scheduler struct {
 	checkTime, planTime mono.Time
 	backlog             Backlog
 	dueCopies           [dueHourCount]DueCopies
-	// isOverloaded is the last answer of storage.IsOverloaded.
+	// isOverloaded is the last answer of Engine.IsOverloaded.
 	isOverloaded, isCheckingDisk bool
 }
 
@@ -202,7 +201,7 @@ func (s *scheduler) checkDisk() {
 	s.isCheckingDisk = true
 	var isOverloaded bool
 	s.service.config.Loop.Submit(eventloop.QueueScan, func() error {
-		isOverloaded = storage.IsOverloaded(s.service.config.Engine)
+		isOverloaded = s.service.config.Engine.IsOverloaded()
 		return nil
 	}, func() { s.isOverloaded, s.isCheckingDisk = isOverloaded, false })
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"sunkv/internal/platform/eventloop"
-	"sunkv/internal/storage"
+	"sunkv/internal/storage/memstore"
 	"sunkv/internal/testing/virtualtime"
 )
 
@@ -223,7 +223,7 @@ func (s *simulation) claimDisk(f *fault) *host {
 	return s.damagedHost
 }
 
-func (s *simulation) replaceDisk(h *host, disk *storage.MemoryEngine) {
+func (s *simulation) replaceDisk(h *host, disk *memstore.Engine) {
 	s.stopIfRunning(h)
 	h.disk = disk
 	s.startIfAllowed(h)
@@ -231,7 +231,7 @@ func (s *simulation) replaceDisk(h *host, disk *storage.MemoryEngine) {
 
 func (s *simulation) startEmptyDisk(f *fault) {
 	if h := s.claimDisk(f); h != nil {
-		s.replaceDisk(h, storage.NewMemoryEngine())
+		s.replaceDisk(h, memstore.New())
 	}
 }
 

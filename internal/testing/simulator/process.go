@@ -9,7 +9,7 @@ import (
 	"sunkv/internal/control/membership"
 	"sunkv/internal/node/services"
 	"sunkv/internal/shard"
-	"sunkv/internal/storage"
+	"sunkv/internal/storage/memstore"
 	"sunkv/internal/testing/virtualtime"
 	"sunkv/internal/tools/history"
 	"sunkv/internal/topology"
@@ -19,7 +19,7 @@ import (
 type host struct {
 	name        string
 	regionIndex int
-	disk        *storage.MemoryEngine
+	disk        *memstore.Engine
 	process     *process
 	clockRate   float64
 	wallStep    time.Duration
@@ -72,7 +72,7 @@ func (s *simulation) createHosts() {
 	for regionIndex, region := range s.regions {
 		for number := range s.plan.NodesPerRegion {
 			name := fmt.Sprintf("%s%d", region, number+1)
-			h := &host{name: name, regionIndex: regionIndex, disk: storage.NewMemoryEngine(), clockRate: 1}
+			h := &host{name: name, regionIndex: regionIndex, disk: memstore.New(), clockRate: 1}
 			if s.plan.HasSkewedClocks {
 				h.clockRate = pickFrom(s.random, minClockRate, maxClockRate)
 			}
@@ -130,7 +130,7 @@ func (s *simulation) handleNodeFailure(node *virtualtime.Node, err error) {
 	s.stopProcess(h)
 	if isRemoved {
 		s.coverage["node_removal"]++
-		h.disk = storage.NewMemoryEngine()
+		h.disk = memstore.New()
 	} else {
 		s.coverage["old_disk_detection"]++
 	}

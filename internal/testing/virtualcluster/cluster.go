@@ -15,7 +15,7 @@ import (
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/resp"
 	"sunkv/internal/shard"
-	"sunkv/internal/storage"
+	"sunkv/internal/storage/memstore"
 	"sunkv/internal/testing/virtualtime"
 	"sunkv/internal/tools/netemu"
 	"sunkv/internal/topology"
@@ -44,7 +44,7 @@ type Options struct {
 type Node struct {
 	*virtualtime.Node
 	*services.Services
-	Engine *storage.MemoryEngine
+	Engine *memstore.Engine
 	// Description and JoinAddresses apply to the next boot.
 	Description   topology.Node
 	JoinAddresses []string
@@ -74,7 +74,7 @@ func New(t testing.TB, world virtualtime.Config, options Options) *Cluster {
 
 // AddNode adds a machine with an empty disk, whose peer address is its name. Boot starts it.
 func (c *Cluster) AddNode(name, region string, joinAddresses ...string) *Node {
-	node := &Node{Engine: storage.NewMemoryEngine(), Description: topology.Node{Name: name, Region: region, PeerAddress: name}, JoinAddresses: joinAddresses}
+	node := &Node{Engine: memstore.New(), Description: topology.Node{Name: name, Region: region, PeerAddress: name}, JoinAddresses: joinAddresses}
 	c.Nodes = append(c.Nodes, node)
 	return node
 }

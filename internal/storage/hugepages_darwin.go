@@ -1,3 +1,0 @@
-package storage
-
-func adviseHugePages([]byte) {}

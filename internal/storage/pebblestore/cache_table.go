@@ -1,0 +1,190 @@
+package pebblestore
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/bits"
+	"sync"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	partitionCount = 64
+	// chunkBytes is the contiguous part of a ring, and the limit of an entry. The chunks of the partitions alternate in
+	// memory, so that the resident size grows with the entries, even with huge pages.
+	chunkBytes = 32 << 10
+	// ringBytesPerSlot is the mean entry size below which the index fills before the rings do.
+	ringBytesPerSlot = 96
+	entryAlignment   = 16
+	// An entry is the lengths of its key and value as two uint16, a byte that is 1 if the record exists, key and value.
+	entryHeaderBytes = 5
+	// A slot holds the upper bits of a key's hash, and below them its entry's position divided by entryAlignment.
+	slotPositionBits = 48
+	maxPosition      = entryAlignment << slotPositionBits
+)
+
+// slotSet is one cache line of the index. A key can be in any slot of one set. 0 is an empty slot.
+type slotSet [8]uint64
+
+// partition is an index and a ring of entries. A position counts the bytes that were appended to the ring before.
+type partition struct {
+	mutex sync.RWMutex
+	// sets is nil once the table is closed.
+	sets []slotSet
+	// The entries from position tail up to head are intact. tail is positive, so that an empty slot is never live.
+	tail, head uint64
+}
+
+// cacheTable is a concurrent hash table of bounded size, outside the garbage-collected heap. It evicts the oldest
+// entries first. A lookup touches one cache line of the index, and then the entry.
+type cacheTable struct {
+	mapping []byte
+	rings   []byte
+	// ringBytes is the size of each partition's ring.
+	ringBytes  uint64
+	partitions [partitionCount]partition
+}
+
+// newCacheTable returns a table of about totalBytes, and at least one chunk per partition.
+func newCacheTable(totalBytes int64) (*cacheTable, error) {
+	const slotBytes = 8
+	chunkCount := max(totalBytes*ringBytesPerSlot/(ringBytesPerSlot+slotBytes)/(partitionCount*chunkBytes), 1)
+	ringBytes := int(chunkCount) * chunkBytes
+	setCount := ringBytes / ringBytesPerSlot / len(slotSet{})
+	allRingBytes := partitionCount * ringBytes
+	mapping, err := unix.Mmap(-1, 0, allRingBytes+partitionCount*setCount*int(unsafe.Sizeof(slotSet{})),
+		unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE|unix.MAP_NORESERVE)
+	if err != nil {
+		return nil, fmt.Errorf("map a record cache of %d bytes: %w", totalBytes, err)
+	}
+	adviseHugePages(mapping)
+	table := &cacheTable{mapping: mapping, rings: mapping[:allRingBytes], ringBytes: uint64(ringBytes)}
+	sets := unsafe.Slice((*slotSet)(unsafe.Pointer(&mapping[allRingBytes])), partitionCount*setCount)
+	for index := range table.partitions {
+		p := &table.partitions[index]
+		p.sets, p.tail, p.head = sets[index*setCount:][:setCount], table.ringBytes, table.ringBytes
+	}
+	return table, nil
+}
+
+// findSet returns nil once the table is closed. The partition and the tag take the other bits of hash.
+func (p *partition) findSet(hash uint64) *slotSet {
+	if p.sets == nil {
+		return nil
+	}
+	index, _ := bits.Mul64(hash<<(64-slotPositionBits), uint64(len(p.sets)))
+	return &p.sets[index]
+}
+
+func hasTag(slot, hash uint64) bool { return (slot^hash)>>slotPositionBits == 0 }
+
+func decodePosition(slot uint64) uint64 { return slot * entryAlignment % maxPosition }
+
+// findEntry returns the memory from position up to the end of its chunk, in the partition of hash.
+func (t *cacheTable) findEntry(hash, position uint64) []byte {
+	offset := position % t.ringBytes
+	chunkStart := (offset/chunkBytes*partitionCount + hash%partitionCount) * chunkBytes
+	return t.rings[chunkStart+offset%chunkBytes : chunkStart+chunkBytes]
+}
+
+// get appends the cached value of key to buffer. found is what set was given.
+func (t *cacheTable) get(hash uint64, key, buffer []byte) (value []byte, found, isHit bool) {
+	p := &t.partitions[hash%partitionCount]
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	set := p.findSet(hash)
+	if set == nil {
+		return buffer, false, false
+	}
+	for _, slot := range set {
+		if !hasTag(slot, hash) || decodePosition(slot) < p.tail {
+			continue
+		}
+		entry := t.findEntry(hash, decodePosition(slot))
+		if body := entry[entryHeaderBytes:]; int(binary.LittleEndian.Uint16(entry)) == len(key) && string(body[:len(key)]) == string(key) {
+			return append(buffer, body[len(key):][:binary.LittleEndian.Uint16(entry[2:])]...), entry[4] == 1, true
+		}
+	}
+	return buffer, false, false
+}
+
+// set replaces the entry of key. It only deletes the entry if the new one exceeds chunkBytes.
+func (t *cacheTable) set(hash uint64, key, value []byte, found bool) {
+	p := &t.partitions[hash%partitionCount]
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	set, entryBytes := p.findSet(hash), uint64(entryHeaderBytes+len(key)+len(value))
+	if set.deleteTag(hash); set == nil || entryBytes > chunkBytes {
+		return
+	}
+	position := p.allocate(entryBytes, t.ringBytes)
+	entry := t.findEntry(hash, position)
+	binary.LittleEndian.PutUint16(entry, uint16(len(key)))
+	binary.LittleEndian.PutUint16(entry[2:], uint16(len(value)))
+	if entry[4] = 0; found {
+		entry[4] = 1
+	}
+	copy(entry[entryHeaderBytes+copy(entry[entryHeaderBytes:], key):], value)
+	*set.findOldest() = hash>>slotPositionBits<<slotPositionBits | position/entryAlignment
+}
+
+// allocate returns the position of entryBytes bytes within one chunk, and evicts the entries that they overlap.
+func (p *partition) allocate(entryBytes, ringBytes uint64) (position uint64) {
+	if p.head >= maxPosition-2*chunkBytes {
+		clear(p.sets)
+		p.tail, p.head = ringBytes, ringBytes
+	}
+	if position = p.head; position%chunkBytes+entryBytes > chunkBytes {
+		position += chunkBytes - position%chunkBytes
+	}
+	p.head = position + (entryBytes+entryAlignment-1)/entryAlignment*entryAlignment
+	p.tail = max(p.tail, p.head-ringBytes)
+	return position
+}
+
+func (s *slotSet) findOldest() *uint64 {
+	oldest := &s[0]
+	for index := range s {
+		if decodePosition(s[index]) < decodePosition(*oldest) {
+			oldest = &s[index]
+		}
+	}
+	return oldest
+}
+
+// deleteTag reads no entry, so it can also evict another key with the same tag. s may be nil.
+func (s *slotSet) deleteTag(hash uint64) {
+	for index := 0; s != nil && index < len(s); index++ {
+		if hasTag(s[index], hash) {
+			s[index] = 0
+		}
+	}
+}
+
+func (t *cacheTable) delete(hash uint64) {
+	p := &t.partitions[hash%partitionCount]
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.findSet(hash).deleteTag(hash)
+}
+
+func (t *cacheTable) updatePartitions(update func(*partition)) {
+	for index := range t.partitions {
+		p := &t.partitions[index]
+		p.mutex.Lock()
+		update(p)
+		p.mutex.Unlock()
+	}
+}
+
+func (t *cacheTable) deleteAll() { t.updatePartitions(func(p *partition) { p.tail = p.head }) }
+
+// close releases the memory. Later lookups miss.
+func (t *cacheTable) close() error {
+	t.updatePartitions(func(p *partition) { p.sets = nil })
+	mapping := t.mapping
+	t.mapping = nil
+	return unix.Munmap(mapping)
+}

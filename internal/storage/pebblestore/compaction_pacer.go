@@ -1,0 +1,34 @@
+package pebblestore
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"sunkv/internal/platform/yield"
+)
+
+// These are the shares of all processors that background work keeps while requests could use them all.
+const (
+	compactionShare       = 0.03
+	urgentCompactionShare = 0.1
+	flushShare            = 0.08
+	checkpointShare       = 0.15
+)
+
+// compactionPacer makes one compaction yield to requests.
+type compactionPacer struct {
+	pebble.CompactionGrantHandle
+	// isUrgent reports that compactions lag.
+	isUrgent func() bool
+	pacer    yield.Pacer
+}
+
+// MeasureCPU is called by the compaction after every few keys.
+func (p *compactionPacer) MeasureCPU(kind pebble.CompactionGoroutineKind) {
+	if kind != pebble.CompactionGoroutinePrimary || !p.pacer.IsSliceOver() {
+		return
+	}
+	if p.pacer.MinShare = compactionShare; p.isUrgent() {
+		p.pacer.MinShare = urgentCompactionShare
+	}
+	p.pacer.Yield()
+}

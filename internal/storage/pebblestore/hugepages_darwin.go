@@ -1,0 +1,3 @@
+package pebblestore
+
+func adviseHugePages([]byte) {}
