@@ -13,13 +13,13 @@ const (
 
 // These patches remove a second guard, or serve several mutations.
 var (
-	acceptFollowersGrant   = patch{"replication/lease/holder.go", " || !isLeader && !message.FromLeader", ""}
-	leaderNamesNoVoters    = patch{"replication/replica/leader.go", "r.nameVoters(peer, message)", ""}
+	acceptFollowersGrant   = patch{"replication/lease/rules.go", " && (isLeader || grant.message.FromLeader)", ""}
+	leaderNamesNoVoters    = patch{"replication/replica/leader.go", "l.nameVoters(peer, message)", ""}
 	reuseEpoch             = patch{"replication/liveness/node_lease.go", "m.lastEpoch++", ""}
-	voteAfterRestart       = patch{"replication/replica/election.go", "now < r.votingStart() || ", ""}
-	voteWhileBound         = patch{"replication/replica/election.go", "return holder.Replica != from.Replica", "return false"}
+	voteAfterRestart       = patch{"replication/replica/votes.go", "now < lease.ComputeVotingStart(r.env.StartedAt) || ", ""}
+	voteWhileBound         = patch{"replication/lease/rules.go", "return holder.Replica != candidate", "return false"}
 	ignoreGrantsAsFollower = patch{
-		"replication/lease/grantor.go", "limit = min(limit, findAcked(grant.holder.Replica))", "if grant.message.FromLeader { limit = min(limit, findAcked(grant.holder.Replica)) }",
+		"replication/lease/rules.go", "limit = min(limit, findAcked(grant.holder.Replica))", "if grant.message.FromLeader { limit = min(limit, findAcked(grant.holder.Replica)) }",
 	}
 )
 
@@ -32,50 +32,50 @@ var mutations = []mutation{
 	{"2_margin", "TestLeaseExpiresFirstAtExtremeClockRates", staleRead, []patch{{"replication/liveness/monitor.go", "PromiseDuration * 9 / 10", "PromiseDuration"}}},
 	{"3_vote_against_reader", "TestRestartedLeaderDoesNotVoteAgainstItsReader", staleRead, []patch{voteAfterRestart}},
 	{"3_vote_against_leader", "TestRestartedFollowerDoesNotVoteAgainstItsLeader", staleRead, []patch{voteAfterRestart}},
-	{"3_campaign", "TestRestartedFollowerDoesNotCampaignAgainstItsLeader", staleRead, []patch{{"replication/replica/election.go", "e.deferUntil, r.votingStart())", "e.deferUntil)"}}},
-	{"3_timeout_now", "TestRestartedFollowerIgnoresDelayedTransfer", staleRead, []patch{{"replication/replica/step.go", "r.env.Now >= r.votingStart() && ", ""}}},
-	{"4_last_index", "TestNewLeadersGrantCoversInheritedEntries", staleRead, []patch{{"replication/replica/leader.go", "r.term, true, r.lastIndex)", "r.term, true, r.commit)"}}},
-	{"4_release_sequence", "TestDuplicateReleaseDoesNotEndLaterGrant", staleRead, []patch{{"replication/lease/grantor.go", " && message.Sequence >= grant.message.Sequence", ""}}},
+	{"3_campaign", "TestRestartedFollowerDoesNotCampaignAgainstItsLeader", staleRead, []patch{{"replication/replica/election.go", "e.deferUntil, lease.ComputeVotingStart(e.env.StartedAt))", "e.deferUntil)"}}},
+	{"3_timeout_now", "TestRestartedFollowerIgnoresDelayedTransfer", staleRead, []patch{{"replication/replica/step.go", "r.env.Now >= lease.ComputeVotingStart(r.env.StartedAt) && ", ""}}},
+	{"4_last_index", "TestNewLeadersGrantCoversInheritedEntries", staleRead, []patch{{"replication/replica/leader.go", "l.term, true, l.lastIndex)", "l.term, true, l.commit)"}}},
+	{"4_release_sequence", "TestDuplicateReleaseDoesNotEndLaterGrant", staleRead, []patch{{"replication/lease/rules.go", "release.Sequence >= g.message.Sequence", "true"}}},
 	{"5_vote_restriction", "TestLeaderDoesNotVoteAgainstItsReader", staleRead, []patch{voteWhileBound}},
 	{"5_delayed_transfer", "TestDelayedTransferDoesNotElectDuringLease", staleRead, []patch{voteWhileBound, ignoreGrantsAsFollower}},
-	{"6_commit_restriction", "TestLeaderDoesNotCommitWithoutItsReader", staleRead, []patch{{"replication/lease/grantor.go", "limit = min(limit, findAcked(grant.holder.Replica))", "_ = grant"}}},
+	{"6_commit_restriction", "TestLeaderDoesNotCommitWithoutItsReader", staleRead, []patch{{"replication/lease/rules.go", "limit = min(limit, findAcked(grant.holder.Replica))", "_ = grant"}}},
 	{"6_later_terms", "TestSuccessorDoesNotCommitWithoutItsPredecessor", staleRead, []patch{ignoreGrantsAsFollower}},
-	{"7_term", "TestGrantOfEarlierTermIsRefused", staleRead, []patch{{"replication/lease/holder.go", "message.Term != term || ", ""}}},
-	{"7_released", "TestDuplicateGrantIsRefusedAfterRelease", staleRead, []patch{{"replication/lease/holder.go", "record != nil && message.Sequence <= record.sequence", "record != nil && false"}}},
-	{"9_holder_vote", "TestReadersVoteEndsItsLease", staleRead, []patch{{"replication/replica/ready.go", "r.holder.RecordVote(response.GetTo())", ""}}},
+	{"7_term", "TestGrantOfEarlierTermIsRefused", staleRead, []patch{{"replication/lease/rules.go", "grant.message.Term == term && ", ""}}},
+	{"7_released", "TestDuplicateGrantIsRefusedAfterRelease", staleRead, []patch{{"replication/lease/rules.go", "record != nil && grant.message.Sequence <= record.sequence", "record != nil && false"}}},
+	{"9_holder_vote", "TestReadersVoteEndsItsLease", staleRead, []patch{{"replication/replica/ready.go", "r.leases.holder.RecordVote(response.GetTo())", ""}}},
 	{"9_only_if_no_grantor", "TestVoteRequiresCandidatesGrantForGood", staleRead, []patch{{
-		"replication/lease/holder.go", "!slices.Contains(set.required, candidate)",
+		"replication/lease/rules.go", "!slices.Contains(set.required, candidate)",
 		"!slices.ContainsFunc(set.grants, func(held heldGrant) bool { return held.grantor.Replica == candidate })",
 	}}},
-	{"10_member_change", "TestMemberChangeEndsGrantsOfEarlierTerms", staleRead, []patch{{"replication/replica/apply.go", "r.releaseOlderTerms()", "r.needsEvaluation = true"}}},
-	{"10_snapshot", "TestSnapshotEndsGrantsOfEarlierTerms", staleRead, []patch{{"replication/replica/catchup.go", "r.releaseOlderTerms()", "r.needsEvaluation = true"}}},
-	{"11_applied_index", "TestNewLeadersGrantCoversInheritedEntries", staleRead, []patch{{"replication/lease/evaluate.go", "grant.message.Index > appliedIndex", "false"}}},
-	{"11a_leader_grant", "TestFollowersGrantGivesNoLease", staleRead, []patch{{"replication/lease/evaluate.go", "if !includesLeader {", "if !includesLeader && false {"}, acceptFollowersGrant}},
+	{"10_member_change", "TestMemberChangeEndsGrantsOfEarlierTerms", staleRead, []patch{{"replication/replica/apply.go", "r.leases.releaseOlderTerms()", "r.leases.needsEvaluation = true"}}},
+	{"10_snapshot", "TestSnapshotEndsGrantsOfEarlierTerms", staleRead, []patch{{"replication/replica/catchup.go", "r.leases.releaseOlderTerms()", "r.leases.needsEvaluation = true"}}},
+	{"11_applied_index", "TestNewLeadersGrantCoversInheritedEntries", staleRead, []patch{{"replication/lease/rules.go", "g.message.Index <= appliedIndex", "true"}}},
+	{"11a_leader_grant", "TestFollowersGrantGivesNoLease", staleRead, []patch{{"replication/lease/rules.go", "if !includesLeader {", "if !includesLeader && false {"}, acceptFollowersGrant}},
 	{"11a_leader_id", "TestFollowersGrantGivesNoLease", staleRead, []patch{{"replication/replica/lease.go", "FromLeader: wire.FromLeader", "FromLeader: from.Replica == r.leader"}}},
 	{"11c_outgoing_half", "TestLeaseNeedsBothHalvesOfJointConfiguration", staleRead, []patch{{"shard/config.go", "return newMargin > 0 && oldMargin > 0", "return newMargin > 0"}}},
 	{"11c_logged_members", "TestLeaseNeedsQuorumOfLoggedConfigurations", staleRead, []patch{{"replication/replica/lease.go", "if entry.members != nil {", "if entry.members != nil && false {"}}},
-	{"11d_snapshot", "TestReaderServesNothingWhileInstallingSnapshot", staleRead, []patch{{"replication/replica/lease.go", "r.io.isInstalling || ", ""}}},
-	{"12_wait_at_reader", "TestReaderWaitsForAcknowledgedEntry", staleRead, []patch{{"replication/replica/read_state.go", "if v.visibleLimit <= v.appliedIndex {", "if true {"}}},
-	{"12_wait_on_loop", "TestReaderWaitsForAcknowledgedEntry", staleRead, []patch{{"replication/replica/reads.go", " && r.state.Index >= read.waitIndex", ""}}},
-	{"12_wait_at_leader", "TestLeaderWaitsForEntryThatReaderHasApplied", staleRead, []patch{{"replication/replica/read_state.go", "view.visibleLimit = r.commit", "view.visibleLimit = 0"}}},
-	{"12_own_term", "TestNewLeaderWaitsForCommitInItsTerm", staleRead, []patch{{"replication/replica/read_state.go", " && r.commit >= r.leadership.firstIndex", ""}}},
+	{"11d_snapshot", "TestReaderServesNothingWhileInstallingSnapshot", staleRead, []patch{{"replication/lease/rules.go", "if isInstalling {", "if false {"}}},
+	{"12_wait_at_reader", "TestReaderWaitsForAcknowledgedEntry", staleRead, []patch{{"replication/lease/rules.go", "if visibleLimit <= appliedIndex {", "if true {"}}},
+	{"12_wait_on_loop", "TestReaderWaitsForAcknowledgedEntry", staleRead, []patch{{"replication/replica/reads.go", " && q.state.Index >= read.waitIndex", ""}}},
+	{"12_wait_at_leader", "TestLeaderWaitsForEntryThatReaderHasApplied", staleRead, []patch{{"replication/lease/rules.go", "return commitIndex", "return 0"}}},
+	{"12_own_term", "TestNewLeaderWaitsForCommitInItsTerm", staleRead, []patch{{"replication/lease/rules.go", "commitIndex < firstIndex", "false"}}},
 
-	{"6_at_least_commit", "TestHandoffCausesNoSnapshot", needlessWork, []patch{{"replication/replica/leader.go", "max(r.commit, r.grantor.ComputeCommitLimit", "max(0, r.grantor.ComputeCommitLimit"}}},
-	{"15_resend_release", "TestDemotedLeaderRepeatsLostRelease", outage, []patch{{"replication/replica/lease.go", "r.holder.Resend(env)", ""}}},
+	{"6_at_least_commit", "TestHandoffCausesNoSnapshot", needlessWork, []patch{{"replication/replica/leader.go", "max(l.commit, l.leases.grantor.ComputeCommitLimit", "max(0, l.leases.grantor.ComputeCommitLimit"}}},
+	{"15_resend_release", "TestDemotedLeaderRepeatsLostRelease", outage, []patch{{"replication/replica/lease.go", "s.grantor.Resend(s)\n\ts.holder.Resend(s)", "s.grantor.Resend(s)"}}},
 	{"16_response", "TestWritesResumeWhenLeaderCannotReceive", outage, []patch{{"replication/liveness/monitor.go", "state.isResponsive && !m.IsLogStalled()", "!m.IsLogStalled()"}}},
 	{"16_apply", "TestReaderThatAppliesNothingGivesUpItsLease", outage, []patch{{"replication/liveness/monitor.go", " && !m.IsApplyStalled()", ""}}},
-	{"16_campaign", "TestNodeThatAppliesNothingDoesNotCampaign", outage, []patch{{"replication/replica/election.go", "case r.env.Liveness.IsApplyStalled():", "case false:"}}},
-	{"16_step_down", "TestNewLeaderThatAppliesNothingStepsDown", outage, []patch{{"replication/replica/leader.go", "r.isUnableToApply() || ", ""}}},
+	{"16_campaign", "TestNodeThatAppliesNothingDoesNotCampaign", outage, []patch{{"replication/replica/votes.go", "case r.env.Liveness.IsApplyStalled():", "case false:"}}},
+	{"16_step_down", "TestNewLeaderThatAppliesNothingStepsDown", outage, []patch{{"replication/replica/leader.go", "l.isUnableToApply() || ", ""}}},
 	{"16_log_write", "TestWritesResumeWhenLeadersDiskStalls", outage, []patch{{"replication/liveness/monitor.go", " && !m.IsLogStalled()", ""}}},
 	{"18_revoke", "TestWritesResumeWhenReaderGetsNoShardMessages", outage, []patch{{"replication/replica/leader.go", "peer.follower.awaitedIndex == 0 || ", "true || "}}},
 	{"18_decline", "TestWritesResumeWhenReaderGetsNoShardMessages", outage, []patch{{"replication/lease/grantor.go", "grant.promise.Decline()", ""}}},
-	{"20_forget_leader", "TestLeaderCrashCausesOneElection", outage, []patch{{"replication/replica/election.go", "holder.Replica == leader })", "holder.Replica == leader }) || true"}}},
-	{"20_release", "TestDemotedLeaderGetsSuccessor", outage, []patch{{"replication/replica/lease.go", "func (r *Replica) dropAllGrants() {", "func (r *Replica) dropAllGrants() { return"}}},
-	{"21_delay", "TestDeposedLeaderDoesNotCampaignAgainstItsSuccessor", needlessWork, []patch{{"replication/replica/election.go", "r.drawDuration(minElectionTimeout, maxElectionTimeout)", "0"}}},
+	{"20_forget_leader", "TestLeaderCrashCausesOneElection", outage, []patch{{"replication/replica/votes.go", "holder.Replica == leader })", "holder.Replica == leader }) || true"}}},
+	{"20_release", "TestDemotedLeaderGetsSuccessor", outage, []patch{{"replication/replica/lease.go", "func (s *leases) dropAllGrants() {", "func (s *leases) dropAllGrants() { return"}}},
+	{"21_delay", "TestDeposedLeaderDoesNotCampaignAgainstItsSuccessor", needlessWork, []patch{{"replication/replica/election.go", "e.drawDuration(minElectionTimeout, maxElectionTimeout)", "0"}}},
 	{"22_tie_break", "TestLeaderCrashCausesOneElection", needlessWork, []patch{
-		{"replication/replica/election.go", "e.isInTieBreak(now)", "false"}, {"replication/replica/election.go", "return rankDelay", "return 0"},
+		{"replication/replica/election.go", "e.isInTieBreak(e.env.Now)", "false"}, {"replication/replica/election.go", "return rankDelay", "return 0"},
 	}},
-	{"23_commit_hint", "TestVoterLearnsOfCommittedSwapFromRefusal", outage, []patch{{"replication/replica/election.go", "hintIndex > r.commit", "false"}}},
+	{"23_commit_hint", "TestVoterLearnsOfCommittedSwapFromRefusal", outage, []patch{{"replication/replica/votes.go", "hintIndex > r.commit", "false"}}},
 	{"23_hint_in_request", "TestLeaderIsElectedWhereverMembersStopInSwap", outage, []patch{{"replication/replica/step.go", "message.Kind == Kind_KIND_PRE_VOTE || message.Reject", "message.Reject"}}},
 	{"25_wait_for_target", "TestHandoffWaitsUntilTargetHoldsLease", outage, []patch{{"replication/replica/handoff.go", "target.follower.applied < ", "false && 0 < "}}},
 

@@ -18,8 +18,8 @@ type Lease [][]*liveness.HeldNodeLease
 
 // IsValid reports whether the replica holds a lease at now.
 func (l Lease) IsValid(now mono.Time) bool {
-	for _, supports := range l {
-		if !slices.ContainsFunc(supports, func(support *liveness.HeldNodeLease) bool { return !support.IsValid(now) }) {
+	for _, nodeLeases := range l {
+		if !slices.ContainsFunc(nodeLeases, func(held *liveness.HeldNodeLease) bool { return !held.IsValid(now) }) {
 			return true
 		}
 	}
@@ -28,14 +28,14 @@ func (l Lease) IsValid(now mono.Time) bool {
 
 // Evaluation is the result of Holder.Evaluate.
 type Evaluation struct {
-	Lease Lease
+	lease Lease
 	// NewestTerm is the term of the newest grant set that is a lease, or 0.
 	NewestTerm uint64
 	// AwaitedIndex is the lowest applied index at which another grant becomes usable, or math.MaxUint64.
 	AwaitedIndex uint64
 }
 
-// Evaluate implements rule 11 (a) to (c) for the replica self. configs holds its applied configuration and that of
+// Evaluate finds the leases of rule 11 for the replica self. configs holds its applied configuration and that of
 // each unapplied membership entry in its log.
 func (h *Holder) Evaluate(env Environment, self, appliedIndex uint64, configs []*shard.Config) Evaluation {
 	evaluation := Evaluation{AwaitedIndex: math.MaxUint64}
@@ -43,7 +43,7 @@ func (h *Holder) Evaluate(env Environment, self, appliedIndex uint64, configs []
 	for _, set := range h.sets {
 		var usable []heldGrant
 		for _, grant := range set.grants {
-			if grant.message.Index > appliedIndex {
+			if !grant.isCovered(appliedIndex) {
 				evaluation.AwaitedIndex = min(evaluation.AwaitedIndex, grant.message.Index)
 			} else if len(usable) < maxUsableGrantCount && isValid(env, grant, now) {
 				usable = append(usable, grant)
@@ -59,11 +59,11 @@ func (h *Holder) Evaluate(env Environment, self, appliedIndex uint64, configs []
 				continue
 			}
 			minimalMasks = append(minimalMasks, mask)
-			supports := make([]*liveness.HeldNodeLease, len(subset))
+			nodeLeases := make([]*liveness.HeldNodeLease, len(subset))
 			for index, grant := range subset {
-				supports[index] = env.FindHeldNodeLease(grant.grantor.Node, grant.message.Epoch)
+				nodeLeases[index] = env.FindHeldNodeLease(grant.grantor.Node, grant.message.Epoch)
 			}
-			evaluation.Lease, evaluation.NewestTerm = append(evaluation.Lease, supports), set.term
+			evaluation.lease, evaluation.NewestTerm = append(evaluation.lease, nodeLeases), set.term
 		}
 	}
 	return evaluation
@@ -77,25 +77,4 @@ func selectGrants(grants []heldGrant, mask uint) []heldGrant {
 		}
 	}
 	return selected
-}
-
-func (s *grantSet) isSufficient(self uint64, grants []heldGrant, configs []*shard.Config) bool {
-	includes := func(replica uint64) bool {
-		return replica == self || slices.ContainsFunc(grants, func(grant heldGrant) bool { return grant.grantor.Replica == replica })
-	}
-	includesLeader := s.wasLeader || slices.ContainsFunc(grants, func(grant heldGrant) bool { return grant.message.FromLeader })
-	if !includesLeader {
-		return false
-	}
-	for _, replica := range s.required {
-		if !includes(replica) {
-			return false
-		}
-	}
-	for _, config := range configs {
-		if !config.HasQuorum(func(member *shard.Member) bool { return includes(member.ReplicaId) }) {
-			return false
-		}
-	}
-	return true
 }

@@ -20,8 +20,6 @@ type issuedGrant struct {
 	lastSent  mono.Time
 }
 
-func (g *issuedGrant) isBinding() bool { return !g.promise.HasEnded() }
-
 // stopWaiting withdraws the grant's reason to end the promise, on which the leases of all other shards rest too.
 func (g *issuedGrant) stopWaiting() {
 	if g.isOverdue {
@@ -72,7 +70,7 @@ func (g *Grantor) Receive(env Environment, from Peer, message Message) {
 		}
 		return
 	}
-	if grant != nil && message.Sequence >= grant.message.Sequence {
+	if grant != nil && grant.isEndedBy(message) {
 		grant.stopWaiting()
 		g.grants = slices.DeleteFunc(g.grants, func(other issuedGrant) bool {
 			return other.holder.Replica == from.Replica && other.promise.Epoch == message.Epoch
@@ -123,16 +121,6 @@ func (g *Grantor) FindAcknowledged(holder, term uint64) (index uint64, found boo
 		}
 	}
 	return index, found
-}
-
-// ComputeCommitLimit returns the lowest index that a binding holder has acknowledged, at most limit (rule 6).
-func (g *Grantor) ComputeCommitLimit(limit uint64, findAcked func(replica uint64) uint64) uint64 {
-	for index := range g.grants {
-		if grant := &g.grants[index]; grant.isBinding() {
-			limit = min(limit, findAcked(grant.holder.Replica))
-		}
-	}
-	return limit
 }
 
 func (g *Grantor) find(holder, epoch uint64) *issuedGrant {

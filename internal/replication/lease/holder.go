@@ -57,7 +57,6 @@ func (h *Holder) Receive(env Environment, from Peer, message Message, term uint6
 	}
 }
 
-// receiveGrant implements rule 7. A follower's grant is meant for a leader, so any other replica releases it.
 func (h *Holder) receiveGrant(env Environment, from Peer, message Message, term uint64, isLeader bool) {
 	if message.Term > term {
 		return
@@ -65,9 +64,7 @@ func (h *Holder) receiveGrant(env Environment, from Peer, message Message, term 
 	grant := heldGrant{grantor: from, message: message}
 	isHeld := slices.ContainsFunc(h.sets, func(set grantSet) bool { return slices.Contains(set.grants, grant) })
 	if !isHeld {
-		record := h.findRelease(from, message.Epoch)
-		isReleased := record != nil && message.Sequence <= record.sequence
-		if message.Term != term || isReleased || !isLeader && !message.FromLeader {
+		if !h.mayAccept(grant, term, isLeader) {
 			h.release(env, from, message)
 			return
 		}
@@ -136,16 +133,6 @@ func (h *Holder) Release(env Environment, matches func(grantor Peer, term uint64
 	}
 }
 
-// RecordVote implements rule 9. It must be called before the vote for candidate is sent.
-func (h *Holder) RecordVote(candidate uint64) {
-	for index := range h.sets {
-		if set := &h.sets[index]; !slices.Contains(set.required, candidate) {
-			set.required = append(set.required, candidate)
-			h.version++
-		}
-	}
-}
-
 // Resend repeats each unanswered Release (rule 15).
 func (h *Holder) Resend(env Environment) {
 	for index := range h.releases {
@@ -176,11 +163,6 @@ func (h *Holder) findRelease(grantor Peer, epoch uint64) *release {
 		}
 	}
 	return nil
-}
-
-func isValid(env Environment, grant heldGrant, now mono.Time) bool {
-	support := env.FindHeldNodeLease(grant.grantor.Node, grant.message.Epoch)
-	return support != nil && support.IsValid(now)
 }
 
 // HasUnansweredRelease reports whether a Release to a node that matches awaits its acknowledgement.

@@ -219,7 +219,7 @@ func (r *Replica) FinishApply(task *ApplyTask) {
 
 func (r *Replica) finishEntry(entry *entry, result entryResult) {
 	if entry.members != nil {
-		r.releaseOlderTerms()
+		r.leases.releaseOlderTerms()
 		if result.isAccepted {
 			r.accessRaft().ApplyConfChange(entry.change)
 		}
@@ -234,5 +234,7 @@ func (r *Replica) finishEntry(entry *entry, result entryResult) {
 			}
 		}
 	}
-	r.finishRequests(entry, result)
+	if r.requests != nil {
+		r.requests.finishEntry(entry, result)
+	}
 }

@@ -18,13 +18,6 @@ type catchUp struct {
 	offer *shard.State
 }
 
-func (r *Replica) sendSnapshotRequest(peer *peerState, term uint64) {
-	config := r.state.Config
-	// The state must be within reach of the log, and its configuration must contain the receiver.
-	minIndex := max(r.log.StartIndex(), config.MemberIndex)
-	r.sendToFollower(peer, &Message{Kind: Kind_KIND_SNAPSHOT, Term: term, Index: minIndex, Config: config})
-}
-
 func (r *Replica) stepSnapshotRequest(from lease.Peer, message *Message) {
 	if message.Config.ShardID() != r.shardID || message.Config.FindReplica(r.id) == nil {
 		return
@@ -101,18 +94,18 @@ func (r *Replica) beginInstall(write *LogWrite) {
 	r.abandonRequests(0)
 	r.summarizeConfig()
 	r.updatePeers()
-	r.releaseOlderTerms()
+	r.leases.releaseOlderTerms()
 }
 
 // FinishInstall reports that the records of the installed state are in place.
 func (r *Replica) FinishInstall() {
-	r.io.isInstalling, r.needsEvaluation = false, true
+	r.io.isInstalling, r.leases.needsEvaluation = false, true
 }
 
 // findReadableIndex returns the index whose records are in place.
-func (r *Replica) findReadableIndex() uint64 {
-	if r.io.isInstalling {
+func (c *core) findReadableIndex() uint64 {
+	if c.io.isInstalling {
 		return 0
 	}
-	return r.state.Index
+	return c.state.Index
 }

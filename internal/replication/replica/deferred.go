@@ -34,19 +34,19 @@ func (m *deferredMessages) build(messageType raftpb.MessageType, from, term, ind
 }
 
 // accessRaft returns the RawNode, after it has received the deferred input.
-func (r *Replica) accessRaft() *raft.RawNode {
-	input := r.deferred
-	r.deferred = deferredInput{}
+func (c *core) accessRaft() *raft.RawNode {
+	input := c.deferred
+	c.deferred = deferredInput{}
 	for _, response := range input.responses {
-		_ = r.raw.Step(response)
+		_ = c.raw.Step(response)
 	}
 	if input.ackIndex != 0 {
-		_ = r.raw.Step(r.env.deferredMessages.build(raftpb.MsgAppResp, input.ackFrom, r.term, input.ackIndex))
+		_ = c.raw.Step(c.env.deferredMessages.build(raftpb.MsgAppResp, input.ackFrom, c.term, input.ackIndex))
 	}
 	if input.appliedIndex != 0 {
-		_ = r.raw.Step(r.env.deferredMessages.build(raftpb.MsgStorageApplyResp, raft.LocalApplyThread, 0, input.appliedIndex))
+		_ = c.raw.Step(c.env.deferredMessages.build(raftpb.MsgStorageApplyResp, raft.LocalApplyThread, 0, input.appliedIndex))
 	}
-	return r.raw
+	return c.raw
 }
 
 // deferResponses sends the responses of a durable write to the peers and defers the others, if these can neither
@@ -70,11 +70,11 @@ func (r *Replica) deferResponses(write *LogWrite) bool {
 }
 
 // deferAck defers an acknowledgement of the whole log that arrives after its commit, and reports whether it did.
-func (r *Replica) deferAck(peer *peerState, index uint64) bool {
-	if index != r.lastIndex || index != r.commit || peer.follower.stepped == 0 || r.deferred.ackIndex != 0 ||
-		r.leadership.handoff != nil || r.needsCommitIndex(peer) {
+func (l *leadership) deferAck(peer *peerState, index uint64) bool {
+	if index != l.lastIndex || index != l.commit || peer.follower.stepped == 0 || l.deferred.ackIndex != 0 ||
+		l.handoff != nil || l.needsCommitIndex(peer) {
 		return false
 	}
-	r.deferred.ackFrom, r.deferred.ackIndex = peer.Replica, index
+	l.deferred.ackFrom, l.deferred.ackIndex = peer.Replica, index
 	return true
 }

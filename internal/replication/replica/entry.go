@@ -87,15 +87,15 @@ func (r *Replica) appendUnapplied(entries []*raftpb.Entry) (err error) {
 		return fmt.Errorf("log of shard %x: %w", r.shardID, err)
 	}
 	for _, added := range r.unapplied[oldCount:] {
-		r.needsEvaluation = r.needsEvaluation || added.members != nil
+		r.leases.needsEvaluation = r.leases.needsEvaluation || added.members != nil
 	}
 	return nil
 }
 
 // findUnapplied returns the unapplied entry at index, or nil.
-func (r *Replica) findUnapplied(index uint64) *entry {
-	if index <= r.state.Index || index > r.lastIndex {
+func (c *core) findUnapplied(index uint64) *entry {
+	if index <= c.state.Index || index > c.lastIndex {
 		return nil
 	}
-	return r.unapplied[index-r.state.Index-1]
+	return c.unapplied[index-c.state.Index-1]
 }

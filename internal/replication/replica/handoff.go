@@ -48,53 +48,53 @@ func (r *Replica) TransferLeader(node topology.NodeID) error {
 // IsHandingOff reports whether the replica leads, and has begun a handoff.
 func (r *Replica) IsHandingOff() bool { return r.leadership != nil && r.leadership.handoff != nil }
 
-func (r *Replica) isTransferring() bool {
-	return r.IsHandingOff() && r.leadership.handoff.isTransferring
+func (l *leadership) isTransferring() bool {
+	return l.handoff != nil && l.handoff.isTransferring
 }
 
-func (r *Replica) processHandoff() {
-	h := r.leadership.handoff
+func (l *leadership) processHandoff() {
+	h := l.handoff
 	if h == nil {
 		return
 	}
-	target := r.findPeer(h.target)
-	if r.hasReached(h.deadline) || !r.env.Liveness.IsResponsive(target.Node) {
-		r.leadership.handoff = nil
-		r.accessRaft().TransferLeader(r.id)
-		r.drainReady()
-		r.proposeQueued()
+	target := l.findPeer(h.target)
+	if l.pollDeadline(h.deadline) || !l.env.Liveness.IsResponsive(target.Node) {
+		l.handoff = nil
+		l.accessRaft().TransferLeader(l.id)
+		l.driver.drainReady()
+		l.driver.proposeQueued()
 		return
 	}
 	if h.isTransferring {
 		return
 	}
-	grantIndex, hasGrant := r.grantor.FindAcknowledged(h.target, r.term)
+	grantIndex, hasGrant := l.leases.grantor.FindAcknowledged(h.target, l.term)
 	if target.follower.applied < max(h.minApplied, grantIndex) {
 		target.follower.needsContact = true
 		return
 	}
 	// A node that has just started would ignore the transfer (rule 3), and writes would wait until it times out.
-	promise := r.env.Liveness.FindIssuedNodeLease(target.Node)
-	if promise == nil || !r.hasReached(promise.Since.Add(liveness.PromiseDuration)) {
+	promise := l.env.Liveness.FindIssuedNodeLease(target.Node)
+	if promise == nil || !l.pollDeadline(promise.Since.Add(liveness.PromiseDuration)) {
 		return
 	}
 	// After a stall of its disk (rule 16), the target's lease could end right after the transfer.
-	if !promise.IsRenewed(r.env.Now) {
-		r.hasReached(r.env.Now.Add(liveness.HeartbeatInterval))
+	if !promise.IsRenewed(l.env.Now) {
+		l.scheduleWakeup(l.env.Now.Add(liveness.HeartbeatInterval))
 		return
 	}
-	isBoundToOther := r.grantor.IsBoundTo(func(holder lease.Peer) bool { return holder.Replica != h.target })
-	if !hasGrant || isBoundToOther || !r.holder.HasGrant(r.leaseEnvironment(), h.target, r.term) {
+	isBoundToOther := l.leases.grantor.IsBoundTo(func(holder lease.Peer) bool { return holder.Replica != h.target })
+	if !hasGrant || isBoundToOther || !l.leases.holder.HasGrant(l.leases, h.target, l.term) {
 		return
 	}
-	h.isTransferring, h.deadline = true, r.env.Now.Add(transferTimeout)
-	r.hasReached(h.deadline)
-	r.accessRaft().TransferLeader(h.target)
-	r.drainReady()
-	if target.follower.stepped < r.lastIndex {
+	h.isTransferring, h.deadline = true, l.env.Now.Add(transferTimeout)
+	l.scheduleWakeup(h.deadline)
+	l.accessRaft().TransferLeader(h.target)
+	l.driver.drainReady()
+	if target.follower.stepped < l.lastIndex {
 		// Raft would wait a round trip for the last acknowledgement. This follows the last entry instead, and the
 		// target ignores it unless that entry has arrived.
-		timeoutNow := &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), To: new(h.target), Term: new(r.term), Index: new(r.lastIndex)}
-		r.submitLogWrite(&LogWrite{responses: []*raftpb.Message{timeoutNow}})
+		timeoutNow := &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), To: new(h.target), Term: new(l.term), Index: new(l.lastIndex)}
+		l.driver.submitLogWrite(&LogWrite{responses: []*raftpb.Message{timeoutNow}})
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/replication/lease"
 	"sunkv/internal/shard"
-	"sunkv/internal/topology"
 )
 
 const (
@@ -32,8 +31,22 @@ const (
 	applyTimeout, firstApplyTimeout = 1400 * time.Millisecond, time.Second
 )
 
-// leadership is the state of one term as the leader.
+// driver is what a leadership needs of its Replica. Raft's output concerns all parts, so only the Replica steps it.
+type driver interface {
+	stepRaft(message *raftpb.Message)
+	stepLocal(from uint64, message *Message)
+	drainReady()
+	sendRaft(message *raftpb.Message)
+	submitLogWrite(write *LogWrite)
+	proposeQueued()
+	hasWaitingReads() bool
+}
+
+// leadership is one term as the leader: it tracks the followers, grants to readers and hands off.
 type leadership struct {
+	*core
+	leases *leases
+	driver driver
 	// firstIndex is the leader's first entry of its term.
 	firstIndex uint64
 	// changeIndex is the last entry that may change the members or the settings.
@@ -70,76 +83,46 @@ type follower struct {
 	resync          resync
 }
 
-func (r *Replica) beginLeadership() {
-	r.leadership = &leadership{firstIndex: r.lastIndex, changeIndex: r.lastIndex}
-	for _, peer := range r.peers {
-		peer.follower = follower{}
-	}
-}
-
-func (r *Replica) endLeadership(isSameTerm bool) {
-	r.leadership = nil
-	if isSameTerm {
-		// No successor exists, and the followers elect none until their grants end.
-		r.dropAllGrants()
-	}
-}
-
 // extendFirstAppend sends new entries to the followers that have not answered in this term yet. Raft would wait for
 // that answer, which adds a round trip to the writes that were waiting for the election.
-func (r *Replica) extendFirstAppend() {
-	if l := r.leadership; l.extensionCount < maxExtensionCount && r.commit < l.firstIndex {
+func (l *leadership) extendFirstAppend() {
+	if l.extensionCount < maxExtensionCount && l.commit < l.firstIndex {
 		l.extensionCount++
-		for _, peer := range r.peers {
+		for _, peer := range l.peers {
 			if peer.follower.acked == 0 {
-				r.stepLocal(peer.Replica, &Message{Kind: Kind_KIND_HEARTBEAT_RESPONSE})
+				l.driver.stepLocal(peer.Replica, &Message{Kind: Kind_KIND_HEARTBEAT_RESPONSE})
 			}
 		}
 	}
 }
 
-func (r *Replica) isChanging() bool {
-	l := r.leadership
-	return l != nil && (l.handoff != nil || l.changeIndex > r.state.Index || r.summary.isJoint)
-}
-
-func (r *Replica) canChange() bool { return r.leadership != nil && !r.isRemoved && !r.isChanging() }
-
-func (r *Replica) processLeadership() {
-	l := r.leadership
-	if l.changeIndex <= r.state.Index {
+func (l *leadership) process() {
+	if l.changeIndex <= l.state.Index {
 		l.proposedSettings = nil
-		if r.summary.isJoint {
-			r.leaveJoint()
+		if l.summary.isJoint {
+			l.leaveJoint()
 		}
 	}
-	r.proposeQueued()
-	r.processHandoff()
-	r.updateGrants()
-	r.stepWithheldAcks()
-	replicatedIndex := r.commit
-	for _, peer := range r.peers {
+	l.driver.proposeQueued()
+	l.processHandoff()
+	l.updateGrants()
+	l.stepWithheldAcks()
+	replicatedIndex := l.commit
+	for _, peer := range l.peers {
 		if peer.isMember {
-			r.processFollower(peer)
+			l.processFollower(peer)
 			replicatedIndex = min(replicatedIndex, peer.follower.acked)
 		}
 	}
-	r.replicatedIndex = max(r.replicatedIndex, replicatedIndex)
-	r.scheduleMaintenance()
-	if r.isUnableToApply() || r.isCutOff() {
-		r.stepDown()
+	l.replicatedIndex = max(l.replicatedIndex, replicatedIndex)
+	l.scheduleMaintenance()
+	if l.isUnableToApply() || l.isIsolated() {
+		l.stepDown()
 	}
 }
 
-func (r *Replica) stepFromFollower(message *Message) {
-	peer := r.findPeer(message.From)
-	if r.leadership == nil || message.Term != r.term || peer == nil {
-		// A response of another term only matters for its term. An acknowledgement never bypasses rule 6.
-		if message.Term > r.term {
-			r.stepRaft(decodeMessage(message))
-		}
-		return
-	}
+// stepResponse handles a follower's response of the current term.
+func (l *leadership) stepResponse(peer *peerState, message *Message) {
 	f := &peer.follower
 	f.resync.hasAnswered = f.resync.hasAnswered || message.Kind == Kind_KIND_HEARTBEAT_RESPONSE
 	if !message.IsCatchingUp {
@@ -150,256 +133,240 @@ func (r *Replica) stepFromFollower(message *Message) {
 	if message.Kind == Kind_KIND_HEARTBEAT_RESPONSE || message.Reject {
 		if message.Kind == Kind_KIND_HEARTBEAT_RESPONSE && !message.IsCatchingUp {
 			// If Raft waits for a snapshot, the request or the acknowledgement was lost.
-			r.accessRaft().ReportSnapshot(peer.Replica, raft.SnapshotFailure)
+			l.accessRaft().ReportSnapshot(peer.Replica, raft.SnapshotFailure)
 		}
 		if !f.resync.isPaused {
-			r.stepRepair(message)
+			l.stepRepair(message)
 		}
 		return
 	}
-	if message.Index > r.lastIndex {
+	if message.Index > l.lastIndex {
 		return
 	}
-	r.recordAck(peer, message.Index)
-	message.Index = min(message.Index, r.computeAckLimit())
-	isDeferred := r.deferAck(peer, message.Index)
+	l.recordAck(peer, message.Index)
+	message.Index = min(message.Index, l.computeAckLimit())
+	isDeferred := l.deferAck(peer, message.Index)
 	if f.stepped = max(f.stepped, message.Index); !isDeferred {
-		r.stepRaft(decodeMessageInto(&r.env.stepped, message))
+		l.driver.stepRaft(decodeMessageInto(&l.env.stepped, message))
 	}
 }
 
 // stepRepair steps a response after which even an empty append probes for lost entries.
-func (r *Replica) stepRepair(response *Message) {
-	l := r.leadership
+func (l *leadership) stepRepair(response *Message) {
 	l.isRepairing = true
-	r.stepRaft(decodeMessage(response))
+	l.driver.stepRaft(decodeMessage(response))
 	l.isRepairing = false
 }
 
-func (r *Replica) recordAck(peer *peerState, index uint64) {
+func (l *leadership) recordAck(peer *peerState, index uint64) {
 	f := &peer.follower
 	f.acked = max(f.acked, index)
 	if f.awaitedIndex != 0 && f.acked >= f.awaitedIndex {
-		f.wasTimely, f.awaitedIndex = r.env.Now < r.computeAckDeadline(peer), 0
+		f.wasTimely, f.awaitedIndex = l.env.Now < l.computeAckDeadline(peer), 0
 	}
 }
 
-func (r *Replica) computeAckDeadline(peer *peerState) mono.Time {
-	return peer.follower.awaitedSince.Add(ackTimeout + r.env.Liveness.BaseRoundTrip(peer.Node))
+func (l *leadership) computeAckDeadline(peer *peerState) mono.Time {
+	return peer.follower.awaitedSince.Add(ackTimeout + l.env.Liveness.BaseRoundTrip(peer.Node))
 }
 
 // computeAckLimit implements rule 6: no entry commits before every holder that binds this leader has it.
-func (r *Replica) computeAckLimit() uint64 {
-	return max(r.commit, r.grantor.ComputeCommitLimit(r.lastIndex, func(replica uint64) uint64 {
-		if peer := r.findPeer(replica); peer != nil {
+func (l *leadership) computeAckLimit() uint64 {
+	return max(l.commit, l.leases.grantor.ComputeCommitLimit(l.lastIndex, func(replica uint64) uint64 {
+		if peer := l.findPeer(replica); peer != nil {
 			return peer.follower.acked
 		}
 		return 0
 	}))
 }
 
-func (r *Replica) stepWithheldAcks() {
-	for _, peer := range r.peers {
+func (l *leadership) stepWithheldAcks() {
+	for _, peer := range l.peers {
 		f := &peer.follower
 		if f.stepped == f.acked {
 			continue
 		}
-		if index := min(f.acked, r.computeAckLimit()); index > f.stepped {
+		if index := min(f.acked, l.computeAckLimit()); index > f.stepped {
 			f.stepped = index
-			r.stepLocal(peer.Replica, &Message{Kind: Kind_KIND_APPEND_RESPONSE, Index: index})
+			l.driver.stepLocal(peer.Replica, &Message{Kind: Kind_KIND_APPEND_RESPONSE, Index: index})
 		}
 	}
 }
 
-func (r *Replica) isCaughtUp(peer *peerState) bool {
+func (l *leadership) isCaughtUp(peer *peerState) bool {
 	f := &peer.follower
-	if f.acked == 0 || !r.env.Liveness.IsResponsive(peer.Node) {
+	if f.acked == 0 || !l.env.Liveness.IsResponsive(peer.Node) {
 		return false
 	}
 	// A distant follower of a busy shard never reaches the commit index, so timely acknowledgements count too.
-	isLate := f.awaitedIndex != 0 && r.env.Now >= r.computeAckDeadline(peer)
-	return f.acked == r.lastIndex || !isLate && (f.acked >= r.commit || f.wasTimely)
-}
-
-// Progress implements shard.Host.Progress.
-func (r *Replica) Progress(node topology.NodeID) shard.Progress {
-	peer := r.findPeer(r.state.Config.FindNode(node).GetReplicaId())
-	if r.leadership == nil || peer == nil {
-		return shard.Progress{}
-	}
-	_, hasGrant := r.grantor.FindAcknowledged(peer.Replica, r.term)
-	return shard.Progress{IsCaughtUp: r.isCaughtUp(peer), HasGrant: hasGrant}
+	isLate := f.awaitedIndex != 0 && l.env.Now >= l.computeAckDeadline(peer)
+	return f.acked == l.lastIndex || !isLate && (f.acked >= l.commit || f.wasTimely)
 }
 
 // isGrantee reports whether the leader wants peer to hold a lease.
-func (r *Replica) isGrantee(peer lease.Peer) bool {
-	l := r.leadership
+func (l *leadership) isGrantee(peer lease.Peer) bool {
 	if l.handoff != nil {
 		return peer.Replica == l.handoff.target
 	}
 	settings := l.proposedSettings
-	if settings == nil && r.summary.hasReaders {
-		settings = r.state.Config.Settings
+	if settings == nil && l.summary.hasReaders {
+		settings = l.state.Config.Settings
 	}
-	return slices.Contains(settings.GetReaderNodes(), uint64(peer.Node)) && r.state.Config.FindReplica(peer.Replica).IsVoter()
+	return slices.Contains(settings.GetReaderNodes(), uint64(peer.Node)) && l.state.Config.FindReplica(peer.Replica).IsVoter()
 }
 
 // updateGrants implements the leader's part of rules 14, 18 and 19.
-func (r *Replica) updateGrants() {
-	env := r.leaseEnvironment()
-	r.grantor.Revoke(env, func(holder lease.Peer) bool {
-		peer := r.findPeer(holder.Replica)
-		if peer == nil || !r.isGrantee(holder) {
+func (l *leadership) updateGrants() {
+	env := l.leases
+	l.leases.grantor.Revoke(env, func(holder lease.Peer) bool {
+		peer := l.findPeer(holder.Replica)
+		if peer == nil || !l.isGrantee(holder) {
 			return true
 		}
-		r.awaitAck(peer)
-		if peer.follower.awaitedIndex == 0 || !r.hasReached(r.computeAckDeadline(peer)) {
+		l.awaitAck(peer)
+		if peer.follower.awaitedIndex == 0 || !l.pollDeadline(l.computeAckDeadline(peer)) {
 			return false
 		}
-		peer.follower.noGrantUntil = r.env.Now.Add(grantPenalty)
+		peer.follower.noGrantUntil = l.env.Now.Add(grantPenalty)
 		return true
 	})
-	for _, peer := range r.peers {
-		if !r.isGrantee(peer.Peer) || !r.isCaughtUp(peer) || !r.hasReached(peer.follower.noGrantUntil) {
+	for _, peer := range l.peers {
+		if !l.isGrantee(peer.Peer) || !l.isCaughtUp(peer) || !l.pollDeadline(peer.follower.noGrantUntil) {
 			continue
 		}
-		if promise := r.env.Liveness.FindIssuedNodeLease(peer.Node); promise != nil {
-			if r.grantor.Grant(env, peer.Peer, promise, r.term, true, r.lastIndex) && peer.follower.commit < r.commit {
-				r.sendHeartbeat(peer)
+		if promise := l.env.Liveness.FindIssuedNodeLease(peer.Node); promise != nil {
+			if l.leases.grantor.Grant(env, peer.Peer, promise, l.term, true, l.lastIndex) && peer.follower.commit < l.commit {
+				l.sendHeartbeat(peer)
 			}
 		}
 	}
 }
 
-func (r *Replica) awaitAck(peer *peerState) {
-	if f := &peer.follower; f.awaitedIndex == 0 && f.acked < r.lastIndex {
-		f.awaitedIndex, f.awaitedSince = r.lastIndex, r.env.Now
+func (l *leadership) awaitAck(peer *peerState) {
+	if f := &peer.follower; f.awaitedIndex == 0 && f.acked < l.lastIndex {
+		f.awaitedIndex, f.awaitedSince = l.lastIndex, l.env.Now
 	}
 }
 
 // processFollower sends a heartbeat to a follower that lacks something. A shard whose followers have confirmed its
 // log, its commit index and their grants sends nothing and has no timer (rule 24).
-func (r *Replica) processFollower(peer *peerState) {
+func (l *leadership) processFollower(peer *peerState) {
 	f := &peer.follower
-	r.awaitAck(peer)
-	if isCaughtUp := r.isCaughtUp(peer); isCaughtUp != f.wasCaughtUp {
+	l.awaitAck(peer)
+	if isCaughtUp := l.isCaughtUp(peer); isCaughtUp != f.wasCaughtUp {
 		f.wasCaughtUp = isCaughtUp
-		r.ensureOutput().IsChanged = true
+		l.ensureOutput().IsChanged = true
 	}
-	if r.pauseIfSilent(peer); f.resync.isPaused && f.resync.hasAnswered {
-		r.requestResync(peer)
+	if l.pauseIfSilent(peer); f.resync.isPaused && f.resync.hasAnswered {
+		l.requestResync(peer)
 		return
 	}
-	hasGrant := func() bool { return r.holder.HasGrant(r.leaseEnvironment(), peer.Replica, r.term) }
-	if f.acked == r.lastIndex && f.commit >= r.commit && hasGrant() && !f.needsContact {
+	hasGrant := func() bool { return l.leases.holder.HasGrant(l.leases, peer.Replica, l.term) }
+	if f.acked == l.lastIndex && f.commit >= l.commit && hasGrant() && !f.needsContact {
 		return
 	}
 	interval := min(resendInterval<<(f.unansweredCount/2), maxContactInterval)
 	if f.needsContact && f.unansweredCount == 0 {
 		interval = 0
-	} else if r.lastIndex == r.leadership.firstIndex && r.env.Now.Sub(r.lastActive) > idleContactInterval {
+	} else if l.lastIndex == l.firstIndex && l.env.Now.Sub(l.lastActive) > idleContactInterval {
 		interval = max(interval, idleContactInterval)
 	}
 	switch {
-	case !r.isRetryDue(peer.Node, f.lastSent, interval):
+	case !l.isRetryDue(peer.Node, f.lastSent, interval):
 	case f.resync.isPaused || !hasGrant():
-		r.requestResync(peer)
-	case !r.deferIfCongested(peer.Node):
-		r.contactFollower(peer)
-		r.hasReached(r.env.Now.Add(resendInterval))
+		l.requestResync(peer)
+	case !l.deferIfCongested(peer.Node):
+		l.contactFollower(peer)
+		l.scheduleWakeup(l.env.Now.Add(resendInterval))
 	}
 }
 
-func (r *Replica) contactFollower(peer *peerState) {
+func (l *leadership) contactFollower(peer *peerState) {
 	peer.follower.unansweredCount = min(peer.follower.unansweredCount+1, 8)
-	r.sendHeartbeat(peer)
+	l.sendHeartbeat(peer)
 }
 
 // canOmit reports whether message is for a paused follower, or only announces a commit to one that serves nothing. The
 // latter learns the commit index from the next append, or from a heartbeat if the shard goes idle.
-func (r *Replica) canOmit(message *raftpb.Message) bool {
-	l, peer := r.leadership, r.findPeer(message.GetTo())
-	if l == nil || peer == nil {
+func (l *leadership) canOmit(message *raftpb.Message) bool {
+	peer := l.findPeer(message.GetTo())
+	if peer == nil {
 		return false
 	}
 	if isPaused := peer.follower.resync.isPaused; isPaused || len(message.Entries) > 0 || l.isRepairing {
 		return isPaused
 	}
-	return !r.needsCommitIndex(peer)
+	return !l.needsCommitIndex(peer)
 }
 
 // needsCommitIndex reports whether peer must learn of each commit at once.
-func (r *Replica) needsCommitIndex(peer *peerState) bool {
-	l := r.leadership
+func (l *leadership) needsCommitIndex(peer *peerState) bool {
 	changeIndex := l.changeIndex
 	if changeIndex == l.firstIndex {
 		changeIndex-- // That entry is empty.
 	}
-	return peer.follower.acked == 0 || peer.follower.commit < changeIndex || r.isGrantee(peer.Peer) ||
-		r.grantor.IsBoundTo(func(holder lease.Peer) bool { return holder == peer.Peer })
+	return peer.follower.acked == 0 || peer.follower.commit < changeIndex || l.isGrantee(peer.Peer) ||
+		l.leases.grantor.IsBoundTo(func(holder lease.Peer) bool { return holder == peer.Peer })
 }
 
-func (r *Replica) sendHeartbeat(peer *peerState) {
-	message := r.env.spareMessages.take()
-	message.Kind, message.Term, message.Commit = Kind_KIND_HEARTBEAT, r.term, min(peer.follower.acked, r.commit)
-	r.sendToFollower(peer, message)
+func (l *leadership) sendHeartbeat(peer *peerState) {
+	message := l.env.spareMessages.take()
+	message.Kind, message.Term, message.Commit = Kind_KIND_HEARTBEAT, l.term, min(peer.follower.acked, l.commit)
+	l.sendToFollower(peer, message)
 }
 
-func (r *Replica) sendToFollower(peer *peerState, message *Message) {
-	peer.follower.lastSent, peer.follower.needsContact = r.env.Now, false
-	message.ReplicationLag = message.Commit - min(r.replicatedIndex, message.Commit)
-	if r.leadership != nil && peer.follower.acked < r.leadership.changeIndex {
-		r.nameVoters(peer, message)
+func (l *leadership) sendToFollower(peer *peerState, message *Message) {
+	peer.follower.lastSent, peer.follower.needsContact = l.env.Now, false
+	message.ReplicationLag = message.Commit - min(l.replicatedIndex, message.Commit)
+	if peer.follower.acked < l.changeIndex {
+		l.nameVoters(peer, message)
 	}
-	r.send(peer.Peer, message)
-}
-
-// requestContact makes a leader send a heartbeat to a replica that seems not to know it.
-func (r *Replica) requestContact(replica uint64) {
-	if peer := r.findPeer(replica); peer != nil && r.leadership != nil {
-		peer.follower.needsContact, peer.follower.unansweredCount = true, 0
-	}
+	l.send(peer.Peer, message)
 }
 
 // announceTruncation lets the followers of a shard that has gone idle discard their logs too.
-func (r *Replica) announceTruncation() {
-	if r.leadership != nil {
-		for _, peer := range r.peers {
-			r.sendHeartbeat(peer)
-		}
+func (l *leadership) announceTruncation() {
+	for _, peer := range l.peers {
+		l.sendHeartbeat(peer)
 	}
 }
 
 // isUnableToApply reports whether committed entries wait for a stalled apply worker. Stepping down then spares the
 // followers the wait for their promises to end.
-func (r *Replica) isUnableToApply() bool {
-	if r.state.Index >= r.commit {
+func (l *leadership) isUnableToApply() bool {
+	if l.state.Index >= l.commit {
 		return false
 	}
 	timeout := applyTimeout
-	if r.state.Index < r.leadership.firstIndex {
+	if l.state.Index < l.firstIndex {
 		timeout = firstApplyTimeout
 	}
-	return r.hasReached(r.env.Now.Add(timeout - r.env.Liveness.MeasureApplyStall(r.env.Now)))
+	return l.pollDeadline(l.env.Now.Add(timeout - l.env.Liveness.MeasureApplyStall(l.env.Now)))
 }
 
-// isCutOff reports whether the leader has had no lease for stepDownTimeout, and cannot reach a quorum.
-func (r *Replica) isCutOff() bool {
-	l := r.leadership
-	if r.evaluateLease(); r.hasLease() {
+// isIsolated reports whether the leader has had no lease for stepDownTimeout, and cannot reach a quorum.
+func (l *leadership) isIsolated() bool {
+	if l.leases.evaluate(); l.leases.hasLease() {
 		l.leaselessSince = 0
 		return false
 	}
 	if l.leaselessSince == 0 {
-		l.leaselessSince = r.env.Now
+		l.leaselessSince = l.env.Now
 	}
-	return r.hasReached(l.leaselessSince.Add(stepDownTimeout)) && !r.hasResponsiveQuorum()
+	return l.pollDeadline(l.leaselessSince.Add(stepDownTimeout)) && !l.hasResponsiveQuorum()
 }
 
-func (r *Replica) stepDown() {
+func (l *leadership) stepDown() {
 	// Two election timeouts without a response fail the library's quorum check.
-	for r.leadership != nil {
-		r.accessRaft().Tick()
-		r.drainReady()
+	for l.role == raft.StateLeader {
+		l.accessRaft().Tick()
+		l.driver.drainReady()
 	}
+}
+
+func (l *leadership) sendSnapshotRequest(peer *peerState, term uint64) {
+	config := l.state.Config
+	// The state must be within reach of the log, and its configuration must contain the receiver.
+	minIndex := max(l.log.StartIndex(), config.MemberIndex)
+	l.sendToFollower(peer, &Message{Kind: Kind_KIND_SNAPSHOT, Term: term, Index: minIndex, Config: config})
 }

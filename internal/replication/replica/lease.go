@@ -18,40 +18,44 @@ const (
 	queuedRevokeTimeout = 1200 * time.Millisecond
 )
 
-// leaseEnvironment implements lease.Environment.
-type leaseEnvironment Replica
+// leases holds the grants of a replica in both directions, and implements lease.Environment for them.
+type leases struct {
+	*core
+	grantor    lease.Grantor
+	holder     lease.Holder
+	evaluation lease.Evaluation
+	// evaluatedVersion is the holder's version at the last evaluation.
+	evaluatedVersion uint64
+	needsEvaluation  bool
+}
 
-func (r *Replica) leaseEnvironment() *leaseEnvironment { return (*leaseEnvironment)(r) }
+func (s *leases) Now() mono.Time { return s.env.Now }
 
-func (e *leaseEnvironment) Now() mono.Time { return e.env.Now }
-
-func (e *leaseEnvironment) SendLease(to lease.Peer, message lease.Message) {
-	(*Replica)(e).send(to, &Message{
+func (s *leases) SendLease(to lease.Peer, message lease.Message) {
+	s.send(to, &Message{
 		Kind: Kind_KIND_GRANT + Kind(message.Kind), Epoch: message.Epoch, Sequence: message.Sequence,
 		Term: message.Term, FromLeader: message.FromLeader, Index: message.Index,
 	})
 }
 
-func (e *leaseEnvironment) IsResendDue(node topology.NodeID, lastSent mono.Time) bool {
-	r := (*Replica)(e)
-	if !r.isRetryDue(node, lastSent, resendInterval) {
+func (s *leases) IsResendDue(node topology.NodeID, lastSent mono.Time) bool {
+	if !s.isRetryDue(node, lastSent, resendInterval) {
 		return false
 	}
-	r.hasReached(r.env.Now.Add(resendInterval))
+	s.scheduleWakeup(s.env.Now.Add(resendInterval))
 	return true
 }
 
-func (e *leaseEnvironment) IsRevokeOverdue(node topology.NodeID, firstSent mono.Time) bool {
-	r := (*Replica)(e)
-	return r.hasReached(firstSent.Add(queuedRevokeTimeout+r.env.Liveness.BaseRoundTrip(node))) || r.isRetryDue(node, firstSent, revokeTimeout)
+func (s *leases) IsRevokeOverdue(node topology.NodeID, firstSent mono.Time) bool {
+	return s.pollDeadline(firstSent.Add(queuedRevokeTimeout+s.env.Liveness.BaseRoundTrip(node))) || s.isRetryDue(node, firstSent, revokeTimeout)
 }
 
-func (e *leaseEnvironment) FindHeldNodeLease(node topology.NodeID, epoch uint64) *liveness.HeldNodeLease {
-	return e.env.Liveness.FindHeldNodeLease(node, epoch)
+func (s *leases) FindHeldNodeLease(node topology.NodeID, epoch uint64) *liveness.HeldNodeLease {
+	return s.env.Liveness.FindHeldNodeLease(node, epoch)
 }
 
-func (e *leaseEnvironment) IsEpochOver(node topology.NodeID, epoch uint64, knownAt mono.Time) bool {
-	return e.env.Liveness.IsEpochOver(node, epoch, knownAt)
+func (s *leases) IsEpochOver(node topology.NodeID, epoch uint64, knownAt mono.Time) bool {
+	return s.env.Liveness.IsEpochOver(node, epoch, knownAt)
 }
 
 func (r *Replica) stepLease(from lease.Peer, wire *Message) {
@@ -60,68 +64,82 @@ func (r *Replica) stepLease(from lease.Peer, wire *Message) {
 		Term: wire.Term, FromLeader: wire.FromLeader, Index: wire.Index,
 	}
 	if message.Kind != lease.KindGrantAck && message.Kind != lease.KindRelease {
-		r.holder.Receive(r.leaseEnvironment(), from, message, r.term, r.leadership != nil)
+		r.leases.holder.Receive(&r.leases, from, message, r.term, r.leadership != nil)
 		return
 	}
-	_, hadGrant := r.grantor.FindAcknowledged(from.Replica, r.term)
-	r.grantor.Receive(r.leaseEnvironment(), from, message)
-	if _, hasGrant := r.grantor.FindAcknowledged(from.Replica, r.term); hasGrant != hadGrant {
+	_, hadGrant := r.leases.grantor.FindAcknowledged(from.Replica, r.term)
+	r.leases.grantor.Receive(&r.leases, from, message)
+	if _, hasGrant := r.leases.grantor.FindAcknowledged(from.Replica, r.term); hasGrant != hadGrant {
 		r.ensureOutput().IsChanged = true
 	}
-	isBound := r.grantor.IsBoundTo(func(holder lease.Peer) bool { return holder == from })
-	if peer := r.findPeer(from.Replica); peer != nil && r.leadership != nil && !isBound && r.isGrantee(from) && message.Kind == lease.KindRelease {
+	isBound := r.leases.grantor.IsBoundTo(func(holder lease.Peer) bool { return holder == from })
+	if peer := r.findPeer(from.Replica); peer != nil && r.leadership != nil && !isBound && r.leadership.isGrantee(from) && message.Kind == lease.KindRelease {
 		// A reader that gives up its grant has lost track of this leader. It needs a heartbeat before another grant.
 		peer.follower.noGrantUntil = max(peer.follower.noGrantUntil, r.env.Now.Add(resendInterval))
 		r.requestContact(from.Replica)
 	}
 }
 
-func (r *Replica) processLease() {
-	env := r.leaseEnvironment()
-	r.evaluateLease()
-	if r.evaluation.NewestTerm == r.term {
+func (s *leases) process() {
+	s.evaluate()
+	if s.evaluation.NewestTerm == s.term {
 		// Rule 19.
-		r.holder.Release(env, r.isOlderTerm)
-		r.evaluateLease()
+		s.holder.ReleaseOlderTerms(s, s.term)
+		s.evaluate()
 	}
-	r.grantor.Resend(env)
-	r.holder.Resend(env)
+	s.grantor.Resend(s)
+	s.holder.Resend(s)
 }
 
-func (r *Replica) isOlderTerm(_ lease.Peer, term uint64) bool { return term < r.term }
-
-// releaseOlderTerms implements rule 10.
-func (r *Replica) releaseOlderTerms() {
-	r.holder.Release(r.leaseEnvironment(), r.isOlderTerm)
-	r.needsEvaluation = true
+// releaseOlderTerms follows a membership entry or a snapshot.
+func (s *leases) releaseOlderTerms() {
+	s.holder.ReleaseOlderTerms(s, s.term)
+	s.needsEvaluation = true
 }
 
-func (r *Replica) dropAllGrants() {
-	r.holder.Release(r.leaseEnvironment(), func(lease.Peer, uint64) bool { return true })
-	r.grantor.Revoke(r.leaseEnvironment(), func(lease.Peer) bool { return true })
+func (s *leases) dropAllGrants() {
+	s.holder.Release(s, func(lease.Peer, uint64) bool { return true })
+	s.grantor.Revoke(s, func(lease.Peer) bool { return true })
 }
 
-// evaluateLease brings the evaluation up to date.
-func (r *Replica) evaluateLease() {
-	if !r.needsEvaluation && r.evaluatedVersion == r.holder.Version() && r.state.Index < r.evaluation.AwaitedIndex {
+// evaluate brings the evaluation up to date.
+func (s *leases) evaluate() {
+	if !s.needsEvaluation && s.evaluatedVersion == s.holder.Version() && s.state.Index < s.evaluation.AwaitedIndex {
 		return
 	}
-	r.needsEvaluation, r.evaluatedVersion = false, r.holder.Version()
-	configs := []*shard.Config{r.state.Config}
-	for _, entry := range r.unapplied {
+	s.needsEvaluation, s.evaluatedVersion = false, s.holder.Version()
+	configs := []*shard.Config{s.state.Config}
+	for _, entry := range s.unapplied {
 		if entry.members != nil {
 			configs = append(configs, entry.members)
 		}
 	}
-	r.evaluation = r.holder.Evaluate(r.leaseEnvironment(), r.id, r.state.Index, configs)
+	s.evaluation = s.holder.Evaluate(s, s.id, s.state.Index, configs)
 }
 
-// findLease returns the lease as of the last evaluation, with rule 11 (d).
-func (r *Replica) findLease() lease.Lease {
-	if r.io.isInstalling || r.isRemoved {
+// findLease returns the lease as of the last evaluation.
+func (s *leases) findLease() lease.Lease {
+	if s.isRemoved {
 		return nil
 	}
-	return r.evaluation.Lease
+	return s.evaluation.FindLease(s.io.isInstalling)
 }
 
-func (r *Replica) hasLease() bool { return r.findLease().IsValid(r.env.Now) }
+func (s *leases) hasLease() bool { return s.findLease().IsValid(s.env.Now) }
+
+// processRemoval releases the grants of a removed replica. A grantor that was removed too learns of that in no other way.
+func (s *leases) processRemoval() {
+	s.holder.Release(s, func(lease.Peer, uint64) bool { return true })
+	s.holder.Resend(s)
+	if s.mayBindGrantor() {
+		s.scheduleWakeup(s.env.Now.Add(resendInterval))
+	}
+}
+
+// mayBindGrantor reports whether a Release is unanswered by a node whose promise may still be in force.
+func (s *leases) mayBindGrantor() bool {
+	return s.holder.HasUnansweredRelease(func(node topology.NodeID) bool {
+		silence := s.env.Liveness.SilentFor(node)
+		return s.env.Liveness.IsResponsive(node) || silence > 0 && silence < 2*liveness.PromiseDuration
+	})
+}

@@ -13,15 +13,15 @@ const (
 	maintenanceInterval = 20 * time.Millisecond
 )
 
-func (r *Replica) scheduleMaintenance() {
-	l, due := r.leadership, r.state.MaintenanceDue
-	if due == 0 || l.isMaintaining || l.handoff != nil || r.state.Index < l.firstIndex {
+func (l *leadership) scheduleMaintenance() {
+	due := l.state.MaintenanceDue
+	if due == 0 || l.isMaintaining || l.handoff != nil || l.state.Index < l.firstIndex {
 		return
 	}
-	waitMs := min(due-max(r.env.Liveness.ClusterTime().UnixMilli(), r.state.TimestampMs), maxMaintenanceWait.Milliseconds())
-	if r.hasReached(max(r.env.Now.Add(time.Duration(max(waitMs, 0))*time.Millisecond), l.lastMaintenance.Add(maintenanceInterval))) {
+	waitMs := min(due-max(l.env.Liveness.ClusterTime().UnixMilli(), l.state.TimestampMs), maxMaintenanceWait.Milliseconds())
+	if l.pollDeadline(max(l.env.Now.Add(time.Duration(max(waitMs, 0))*time.Millisecond), l.lastMaintenance.Add(maintenanceInterval))) {
 		l.isMaintaining = true
-		r.ensureOutput().PlanMaintenance = true
+		l.ensureOutput().PlanMaintenance = true
 	}
 }
 

@@ -81,7 +81,7 @@ func (r *Replica) AddLearner(node topology.Node) error {
 	id := next.NextReplicaId
 	next.NextReplicaId++
 	next.Members = append(next.Members, &shard.Member{ReplicaId: id, NodeId: uint64(node.ID), Region: node.Region, Role: shard.Role_ROLE_LEARNER})
-	return r.proposeMembers(next, newChange(raftpb.ConfChangeAddLearnerNode, id))
+	return r.leadership.proposeMembers(next, newChange(raftpb.ConfChangeAddLearnerNode, id))
 }
 
 // RemoveLearner implements shard.Host.RemoveLearner.
@@ -95,7 +95,7 @@ func (r *Replica) RemoveLearner(node topology.NodeID) error {
 		return fmt.Errorf("node %x holds no learner of the shard", node)
 	}
 	next.Members = slices.DeleteFunc(next.Members, func(member *shard.Member) bool { return member == learner })
-	return r.proposeMembers(next, newChange(raftpb.ConfChangeRemoveNode, learner.ReplicaId))
+	return r.leadership.proposeMembers(next, newChange(raftpb.ConfChangeRemoveNode, learner.ReplicaId))
 }
 
 // SwapVoter implements shard.Host.SwapVoter.
@@ -118,13 +118,13 @@ func (r *Replica) SwapVoter(incomingNode, outgoingNode topology.NodeID) error {
 	if !isReady(incoming) || !next.HasQuorum(isReady) {
 		return shard.ErrBusy
 	}
-	return r.proposeMembers(next,
+	return r.leadership.proposeMembers(next,
 		newChange(raftpb.ConfChangeAddNode, incoming.ReplicaId), newChange(raftpb.ConfChangeAddLearnerNode, outgoing.ReplicaId))
 }
 
 // leaveJoint proposes the second half of a voter swap.
-func (r *Replica) leaveJoint() {
-	next := r.copyMembers()
+func (l *leadership) leaveJoint() {
+	next := l.copyMembers()
 	for _, member := range next.Members {
 		switch member.Role {
 		case shard.Role_ROLE_INCOMING:
@@ -133,8 +133,8 @@ func (r *Replica) leaveJoint() {
 			member.Role = shard.Role_ROLE_LEARNER
 		}
 	}
-	if err := r.proposeMembers(next); err != nil {
-		panic(fmt.Sprintf("shard %x cannot leave its joint configuration: %v", r.shardID, err))
+	if err := l.proposeMembers(next); err != nil {
+		panic(fmt.Sprintf("shard %x cannot leave its joint configuration: %v", l.shardID, err))
 	}
 }
 
@@ -154,8 +154,8 @@ func (r *Replica) UpdateSettings(settings *shard.Settings) error {
 }
 
 // copyMembers returns the members of the applied configuration, for the next generation.
-func (r *Replica) copyMembers() *shard.Config {
-	config := r.state.Config
+func (c *core) copyMembers() *shard.Config {
+	config := c.state.Config
 	return (&shard.Config{Generation: config.Generation + 1, NextReplicaId: config.NextReplicaId, Members: config.Members}).CloneVT()
 }
 
@@ -163,19 +163,19 @@ func newChange(changeType raftpb.ConfChangeType, replicaID uint64) *raftpb.ConfC
 	return &raftpb.ConfChangeSingle{Type: changeType.Enum(), NodeId: &replicaID}
 }
 
-func (r *Replica) proposeMembers(next *shard.Config, changes ...*raftpb.ConfChangeSingle) error {
-	if err := validateMembers(r.state.Config, next); err != nil {
+func (l *leadership) proposeMembers(next *shard.Config, changes ...*raftpb.ConfChangeSingle) error {
+	if err := validateMembers(l.state.Config, next); err != nil {
 		return err
 	}
 	change := &raftpb.ConfChangeV2{Changes: changes, Context: peer.Marshal(next)}
 	if len(changes) > 1 {
 		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
 	}
-	if err := r.accessRaft().ProposeConfChange(change); err != nil {
+	if err := l.accessRaft().ProposeConfChange(change); err != nil {
 		return err
 	}
-	r.drainReady()
-	r.leadership.changeIndex = r.lastIndex
+	l.driver.drainReady()
+	l.changeIndex = l.lastIndex
 	return nil
 }
 
@@ -191,11 +191,11 @@ func (r *Replica) adoptMembers(old *shard.Config) {
 	}
 	r.updatePeers()
 	// A removed replica that misses the news forgets its leader when its grant is released, and then asks.
-	r.holder.Release(r.leaseEnvironment(), func(grantor lease.Peer, _ uint64) bool { return config.HasRemoved(grantor.Replica) })
+	r.leases.holder.Release(&r.leases, func(grantor lease.Peer, _ uint64) bool { return config.HasRemoved(grantor.Replica) })
 	for _, member := range config.Members {
 		if r.leadership != nil && old.FindReplica(member.ReplicaId) == nil {
 			// This saves the round trip in which Raft would find out that the learner is empty.
-			r.sendSnapshotRequest(r.findPeer(member.ReplicaId), r.term)
+			r.leadership.sendSnapshotRequest(r.findPeer(member.ReplicaId), r.term)
 		}
 	}
 	if r.newestConfig.GetGeneration() <= config.Generation {
@@ -204,4 +204,21 @@ func (r *Replica) adoptMembers(old *shard.Config) {
 	if config.HasRemoved(r.id) {
 		r.Remove()
 	}
+}
+
+func (r *Replica) isChanging() bool {
+	l := r.leadership
+	return l != nil && (l.handoff != nil || l.changeIndex > r.state.Index || r.summary.isJoint)
+}
+
+func (r *Replica) canChange() bool { return r.leadership != nil && !r.isRemoved && !r.isChanging() }
+
+// Progress implements shard.Host.Progress.
+func (r *Replica) Progress(node topology.NodeID) shard.Progress {
+	peer := r.findPeer(r.state.Config.FindNode(node).GetReplicaId())
+	if r.leadership == nil || peer == nil {
+		return shard.Progress{}
+	}
+	_, hasGrant := r.leases.grantor.FindAcknowledged(peer.Replica, r.term)
+	return shard.Progress{IsCaughtUp: r.leadership.isCaughtUp(peer), HasGrant: hasGrant}
 }

@@ -2,14 +2,9 @@ package replica
 
 import (
 	"sunkv/internal/platform/mono"
+	"sunkv/internal/replication/lease"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
-)
-
-const (
-	// maxSpareCount and maxSpareListLength bound the memory that is kept for reuse.
-	maxSpareCount      = 1024
-	maxSpareListLength = 64
 )
 
 // Envelope is a message and its destination.
@@ -51,11 +46,11 @@ type Output struct {
 	WakeAt mono.Time
 }
 
-func (r *Replica) ensureOutput() *Output {
-	if r.output == nil {
-		r.output = r.env.spareOutputs.take()
+func (c *core) ensureOutput() *Output {
+	if c.output == nil {
+		c.output = c.env.spareOutputs.take()
 	}
-	return r.output
+	return c.output
 }
 
 // Recycle takes back an output that the host has performed. Of its lists, only Reads stays valid.
@@ -64,29 +59,13 @@ func (e *Environment) Recycle(output *Output) {
 	e.spareOutputs.put(output)
 }
 
-// freeList holds emptied values for reuse.
-type freeList[T any] []*T
-
-func (l *freeList[T]) take() *T {
-	if len(*l) == 0 {
-		return new(T)
-	}
-	lastIndex := len(*l) - 1
-	value := (*l)[lastIndex]
-	(*l)[lastIndex], *l = nil, (*l)[:lastIndex]
-	return value
+func (c *core) reply(done func(shard.Outcome, []byte), outcome shard.Outcome, result []byte) {
+	output := c.ensureOutput()
+	output.Callbacks = append(output.Callbacks, Callback{done, outcome, result})
 }
 
-func (l *freeList[T]) put(value *T) {
-	if len(*l) < maxSpareCount {
-		*l = append(*l, value)
-	}
-}
-
-func recycleList[T any](list []T) []T {
-	if cap(list) > maxSpareListLength {
-		return nil
-	}
-	clear(list)
-	return list[:0]
+func (c *core) send(to lease.Peer, message *Message) {
+	message.ShardId, message.From, message.To = uint64(c.shardID), c.id, to.Replica
+	output := c.ensureOutput()
+	output.Messages = append(output.Messages, Envelope{To: to.Node, Message: message})
 }

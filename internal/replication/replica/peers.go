@@ -6,6 +6,7 @@ import (
 
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/replication/lease"
+	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 
@@ -28,8 +29,8 @@ type peerState struct {
 	follower follower
 }
 
-func (r *Replica) findPeer(id uint64) *peerState {
-	for _, peer := range r.peers {
+func (c *core) findPeer(id uint64) *peerState {
+	for _, peer := range c.peers {
 		if peer.Replica == id {
 			return peer
 		}
@@ -38,58 +39,58 @@ func (r *Replica) findPeer(id uint64) *peerState {
 }
 
 // hasRemoved reports whether the applied configuration shows that a replica was removed.
-func (r *Replica) hasRemoved(id uint64) bool {
-	peer := r.findPeer(id)
-	return (peer == nil || !peer.isMember) && r.state.Config.HasRemoved(id)
+func (c *core) hasRemoved(id uint64) bool {
+	peer := c.findPeer(id)
+	return (peer == nil || !peer.isMember) && c.state.Config.HasRemoved(id)
 }
 
 // ensurePeer remembers where a replica is, and exchanges heartbeats with its node.
-func (r *Replica) ensurePeer(peer lease.Peer) *peerState {
-	state := r.findPeer(peer.Replica)
+func (c *core) ensurePeer(peer lease.Peer) *peerState {
+	state := c.findPeer(peer.Replica)
 	if state != nil {
 		return state
 	}
-	if len(r.peers) >= maxPeerCount {
-		r.removePeers(func(old *peerState) bool {
-			return !old.isMember && old.Replica != r.leader
+	if len(c.peers) >= maxPeerCount {
+		c.removePeers(func(old *peerState) bool {
+			return !old.isMember && old.Replica != c.leader
 		})
 	}
-	state = &peerState{Peer: peer, isMember: r.state.Config.FindReplica(peer.Replica) != nil}
-	r.peers = append(r.peers, state)
-	r.env.Liveness.Watch(peer.Node)
+	state = &peerState{Peer: peer, isMember: c.state.Config.FindReplica(peer.Replica) != nil}
+	c.peers = append(c.peers, state)
+	c.env.Liveness.Watch(peer.Node)
 	return state
 }
 
-func (r *Replica) removePeers(matches func(*peerState) bool) {
-	r.peers = slices.DeleteFunc(r.peers, func(peer *peerState) bool {
+func (c *core) removePeers(matches func(*peerState) bool) {
+	c.peers = slices.DeleteFunc(c.peers, func(peer *peerState) bool {
 		if !matches(peer) {
 			return false
 		}
-		r.env.Liveness.Unwatch(peer.Node)
+		c.env.Liveness.Unwatch(peer.Node)
 		return true
 	})
 }
 
 // updatePeers follows a new applied configuration.
-func (r *Replica) updatePeers() {
-	config := r.state.Config
-	r.removePeers(func(peer *peerState) bool { return config.HasRemoved(peer.Replica) })
+func (c *core) updatePeers() {
+	config := c.state.Config
+	c.removePeers(func(peer *peerState) bool { return config.HasRemoved(peer.Replica) })
 	for _, member := range config.GetMembers() {
-		if member.ReplicaId != r.id {
-			r.ensurePeer(lease.Peer{Replica: member.ReplicaId, Node: member.Node()})
+		if member.ReplicaId != c.id {
+			c.ensurePeer(lease.Peer{Replica: member.ReplicaId, Node: member.Node()})
 		}
 	}
 }
 
 // ListVoterNodes returns the other voters' nodes in the applied and in every logged configuration. For an
 // uninitialized replica it returns the nodes that it knows.
-func (r *Replica) ListVoterNodes() []topology.NodeID {
-	nodes := r.state.Config.ListVoterNodes(r.env.Node)
-	for _, entry := range r.unapplied {
-		nodes = append(nodes, entry.members.ListVoterNodes(r.env.Node)...)
+func (c *core) ListVoterNodes() []topology.NodeID {
+	nodes := c.state.Config.ListVoterNodes(c.env.Node)
+	for _, entry := range c.unapplied {
+		nodes = append(nodes, entry.members.ListVoterNodes(c.env.Node)...)
 	}
-	if !r.IsInitialized() {
-		for _, peer := range r.peers {
+	if !c.IsInitialized() {
+		for _, peer := range c.peers {
 			nodes = append(nodes, peer.Node)
 		}
 	}
@@ -105,29 +106,49 @@ func (r *Replica) NotifyPeerChange(node topology.NodeID) bool {
 		}
 	}
 	// A grant or its release can outlive the membership of the other party.
-	isPeer = isPeer || r.grantor.Involves(node) || r.holder.Involves(node)
-	r.needsEvaluation = r.needsEvaluation || isPeer
+	isPeer = isPeer || r.leases.grantor.Involves(node) || r.leases.holder.Involves(node)
+	r.leases.needsEvaluation = r.leases.needsEvaluation || isPeer
 	return isPeer
 }
 
 // isRetryDue reports whether node had interval and a round trip to answer what was sent at lastSent, and whether that
 // has left the queues. While node is silent, only a liveness event makes the replica ask again.
-func (r *Replica) isRetryDue(node topology.NodeID, lastSent mono.Time, interval time.Duration) bool {
-	if !r.env.Liveness.IsResponsive(node) || !r.hasReached(lastSent.Add(interval+r.env.Liveness.BaseRoundTrip(node))) {
+func (c *core) isRetryDue(node topology.NodeID, lastSent mono.Time, interval time.Duration) bool {
+	if !c.env.Liveness.IsResponsive(node) || !c.pollDeadline(lastSent.Add(interval+c.env.Liveness.BaseRoundTrip(node))) {
 		return false
 	}
-	return r.env.Host.IsDelivered(node, lastSent) || r.hasReached(r.env.Now.Add(deliveryPollInterval))
+	return c.env.Host.IsDelivered(node, lastSent) || c.pollDeadline(c.env.Now.Add(deliveryPollInterval))
 }
 
 // deferIfCongested reports whether this shard is idle and the way to node is congested. If so, Process runs again later.
-func (r *Replica) deferIfCongested(node topology.NodeID) bool {
-	monitor := r.env.Liveness
-	if r.IsActive() || !monitor.IsResponsive(node) || monitor.RoundTrip(node)-monitor.BaseRoundTrip(node) < congestionDelay {
+func (c *core) deferIfCongested(node topology.NodeID) bool {
+	monitor := c.env.Liveness
+	if c.IsActive() || !monitor.IsResponsive(node) || monitor.RoundTrip(node)-monitor.BaseRoundTrip(node) < congestionDelay {
 		return false
 	}
-	return !r.hasReached(r.env.Now.Add(r.drawDuration(deliveryPollInterval, 4*deliveryPollInterval)))
+	return !c.pollDeadline(c.env.Now.Add(c.drawDuration(deliveryPollInterval, 4*deliveryPollInterval)))
 }
 
-func (r *Replica) drawDuration(low, high time.Duration) time.Duration {
-	return low + time.Duration(r.env.Rand.Int64N(int64(high-low)))
+func (c *core) drawDuration(low, high time.Duration) time.Duration {
+	return low + time.Duration(c.env.Rand.Int64N(int64(high-low)))
+}
+
+func (c *core) hasResponsiveVoter(matches func(topology.NodeID) bool) bool {
+	return slices.ContainsFunc(c.peers, func(peer *peerState) bool {
+		return c.state.Config.FindReplica(peer.Replica).IsVoter() && c.env.Liveness.IsResponsive(peer.Node) && matches(peer.Node)
+	})
+}
+
+// hasPromisesWithQuorum reports whether promises are exchanged with a quorum, so that rule 17 lets a request pass.
+func (c *core) hasPromisesWithQuorum() bool {
+	return c.state.Config.HasQuorum(func(member *shard.Member) bool {
+		return member.ReplicaId == c.id || c.env.Liveness.FindIssuedNodeLease(member.Node()) != nil
+	})
+}
+
+func (c *core) findLongestRoundTrip() (roundTrip time.Duration) {
+	for _, peer := range c.peers {
+		roundTrip = max(roundTrip, c.env.Liveness.BaseRoundTrip(peer.Node))
+	}
+	return roundTrip
 }

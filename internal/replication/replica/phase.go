@@ -31,9 +31,6 @@ func enterPhase(state *shard.State, settings *shard.Settings) bool {
 	return current != shard.Phase_PHASE_DROPPED && (settings.Phase == current || settings.Phase == shard.Phase_PHASE_DROPPED)
 }
 
-// LastEntry returns the index and the term of the last log entry, which may not be committed.
-func (r *Replica) LastEntry() (index, term uint64) { return r.lastIndex, r.lastTerm }
-
 // ReplayLog applies the stored log entries after state to batch, committed or not, and returns the resulting state.
 // It serves a shard without a quorum, whose survivor cannot learn which entries were acknowledged. The caller reads
 // the records through batch, and never commits it.

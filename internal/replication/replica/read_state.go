@@ -17,10 +17,10 @@ type View struct {
 	TimestampMs int64
 
 	lease lease.Lease
-	// soleSupport is nil, or makes lease valid by itself. It saves a read two cache misses.
-	soleSupport  *liveness.HeldNodeLease
-	unapplied    []*entry
-	appliedIndex uint64
+	// soleNodeLease is nil, or makes lease valid by itself. It saves a read two cache misses.
+	soleNodeLease *liveness.HeldNodeLease
+	unapplied     []*entry
+	appliedIndex  uint64
 	// visibleLimit is the highest index that any replica may have applied.
 	visibleLimit uint64
 	installCount uint64
@@ -33,29 +33,23 @@ type ReadState struct {
 }
 
 // View returns the current view.
-func (g *ReadState) View() View {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return g.view
+func (s *ReadState) View() View {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.view
 }
 
 // Admit reports whether a read of keys is linearizable if it runs now. clock is read after the view, because a view
 // proves nothing for a time at which its lease had expired, however long the caller was suspended.
-func (g *ReadState) Admit(clock mono.Clock, keys kv.Keys) (view View, now mono.Time, isAdmitted bool) {
-	view = g.View()
+func (s *ReadState) Admit(clock mono.Clock, keys kv.Keys) (view View, now mono.Time, isAdmitted bool) {
+	view = s.View()
 	now = clock.Now()
-	return view, now, view.findWaitIndex(keys) == 0 && (view.soleSupport != nil && view.soleSupport.IsValid(now) || view.lease.IsValid(now))
+	return view, now, view.findWaitIndex(keys) == 0 && (view.soleNodeLease != nil && view.soleNodeLease.IsValid(now) || view.lease.IsValid(now))
 }
 
-// findWaitIndex implements rule 12. It returns 0 if a read of keys need not wait.
+// findWaitIndex returns the index that a read of keys waits for, or 0.
 func (v *View) findWaitIndex(keys kv.Keys) uint64 {
-	if v.visibleLimit <= v.appliedIndex {
-		return 0
-	}
-	if index := v.findLastOverlap(keys); index != 0 {
-		return min(index, v.visibleLimit)
-	}
-	return 0
+	return lease.FindWaitIndex(v.appliedIndex, v.visibleLimit, func() uint64 { return v.findLastOverlap(keys) })
 }
 
 func (v *View) findLastOverlap(keys kv.Keys) uint64 {
@@ -77,24 +71,24 @@ func (v *View) HasSameValues(earlier *View, keys kv.Keys) bool {
 
 func (r *Replica) buildView() View {
 	view := View{
-		TimestampMs: r.state.TimestampMs, lease: r.findLease(), unapplied: r.unapplied, appliedIndex: r.state.Index,
+		TimestampMs: r.state.TimestampMs, lease: r.leases.findLease(), unapplied: r.unapplied, appliedIndex: r.state.Index,
 		visibleLimit: math.MaxUint64, installCount: r.io.installCount,
 	}
 	if r.summary.phase != shard.Phase_PHASE_SERVING {
 		view.lease = nil
 	}
 	if len(view.lease) > 0 && len(view.lease[0]) == 1 {
-		view.soleSupport = view.lease[0][0]
+		view.soleNodeLease = view.lease[0][0]
 	}
-	if r.leadership != nil && r.commit >= r.leadership.firstIndex {
-		view.visibleLimit = r.commit
+	if r.leadership != nil {
+		view.visibleLimit = lease.ComputeVisibleLimit(r.commit, r.leadership.firstIndex)
 	}
 	return view
 }
 
-func (r *Replica) publishGate() {
+func (r *Replica) publishReadState() {
 	view := r.buildView()
-	r.gate.mutex.Lock()
-	r.gate.view = view
-	r.gate.mutex.Unlock()
+	r.readState.mutex.Lock()
+	r.readState.view = view
+	r.readState.mutex.Unlock()
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/shard"
@@ -45,76 +47,54 @@ type Read struct {
 	isStale bool
 }
 
-// Read implements shard.Host.Read.
-func (r *Replica) Read(request *kv.Request, done func(shard.Outcome, []byte)) {
-	q := r.ensureRequests()
-	if len(q.reads) >= maxShardRequestCount {
-		r.reply(done, shard.OutcomeOverloaded, nil)
-		return
-	}
-	r.RecordDemand()
-	q.reads = append(q.reads, &Read{Request: request, done: done, since: r.env.Now, blockUntil: r.env.Now.Add(request.BlockFor)})
-}
-
-// FinishRead reports that the host has run read on a consistent snapshot.
-func (r *Replica) FinishRead(read *Read) {
-	switch {
-	case read.View.installCount != r.io.installCount:
-		read.phase = awaitingLease
-	case read.Status == kv.ReadEmpty:
-		read.phase = blocked
-	case read.Status == kv.ReadNeedsWrite:
-		r.endRead(read, shard.OutcomeNeedsWrite, nil)
-	default:
-		r.endRead(read, shard.OutcomeDone, read.Result)
-	}
-}
-
-func (r *Replica) endRead(read *Read, outcome shard.Outcome, result []byte) {
+func (c *core) endRead(read *Read, outcome shard.Outcome, result []byte) {
 	read.phase = finished
-	r.reply(read.done, outcome, result)
+	c.reply(read.done, outcome, result)
 }
 
-func (r *Replica) processReads() {
-	q := r.requests
-	if len(q.reads) == 0 {
-		return
-	}
-	view, hasLease := r.buildView(), r.hasLease()
+// readInput is what waiting reads depend on, besides the core.
+type readInput struct {
+	view     View
+	hasLease bool
+	// canQueueWrites reports that the replica leads or is about to, so that there is nowhere to forward a read.
+	canQueueWrites bool
+}
+
+func (q *requests) processReads(input *readInput) {
 	for _, read := range q.reads {
-		r.advanceRead(read, &view, hasLease)
+		q.advanceRead(read, input)
 	}
 	q.reads = slices.DeleteFunc(q.reads, func(read *Read) bool { return read.phase == finished })
 }
 
-func (r *Replica) advanceRead(read *Read, view *View, hasLease bool) {
+func (q *requests) advanceRead(read *Read, input *readInput) {
 	if read.phase == blocked {
-		if r.isRemoved || r.hasReached(read.blockUntil) {
-			r.endRead(read, shard.OutcomeEmpty, read.Result)
+		if q.isRemoved || q.pollDeadline(read.blockUntil) {
+			q.endRead(read, shard.OutcomeEmpty, read.Result)
 		} else if read.isStale {
-			read.phase, read.since = awaitingLease, r.env.Now
+			read.phase, read.since = awaitingLease, q.env.Now
 		}
 	}
-	if outcome := checkPhase(r.state.Config, false); outcome != shard.OutcomeDone && read.phase < running {
-		r.endRead(read, outcome, nil)
+	if outcome := checkPhase(q.state.Config, false); outcome != shard.OutcomeDone && read.phase < running {
+		q.endRead(read, outcome, nil)
 	}
 	if read.phase == awaitingLease {
-		if hasLease {
-			read.phase, read.waitIndex = awaitingIndex, view.findWaitIndex(read.Request.Keys)
-		} else if !r.canQueueWrites() || r.leadership != nil && !r.hasResponsiveQuorum() {
-			r.endRead(read, shard.OutcomeRedirect, nil)
+		if input.hasLease {
+			read.phase, read.waitIndex = awaitingIndex, input.view.findWaitIndex(read.Request.Keys)
+		} else if !input.canQueueWrites || q.role == raft.StateLeader && !q.hasResponsiveQuorum() {
+			q.endRead(read, shard.OutcomeRedirect, nil)
 		}
 	}
-	if read.phase == awaitingIndex && r.state.Index >= read.waitIndex {
-		read.phase, read.View, read.isStale = running, *view, false
-		output := r.ensureOutput()
+	if read.phase == awaitingIndex && q.state.Index >= read.waitIndex {
+		read.phase, read.View, read.isStale = running, input.view, false
+		output := q.ensureOutput()
 		output.Reads = append(output.Reads, read)
 	}
 	timeout := readTimeout
-	if r.canQueueWrites() {
+	if input.canQueueWrites {
 		timeout = leaderReadTimeout
 	}
-	if read.phase < running && r.hasReached(read.since.Add(timeout)) {
-		r.endRead(read, shard.OutcomeRedirect, nil)
+	if read.phase < running && q.pollDeadline(read.since.Add(timeout)) {
+		q.endRead(read, shard.OutcomeRedirect, nil)
 	}
 }

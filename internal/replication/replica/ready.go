@@ -101,7 +101,7 @@ func (r *Replica) routeRaftMessage(write *LogWrite, message *raftpb.Message) {
 	case raftpb.MsgStorageAppend:
 		for _, response := range message.Responses {
 			if response.GetType() == raftpb.MsgVoteResp && !response.GetReject() {
-				r.holder.RecordVote(response.GetTo())
+				r.leases.holder.RecordVote(response.GetTo())
 			}
 		}
 		write.responses = joinMessages(write.responses, message.Responses)
@@ -110,7 +110,7 @@ func (r *Replica) routeRaftMessage(write *LogWrite, message *raftpb.Message) {
 	case raftpb.MsgVote, raftpb.MsgApp:
 		// These wait for the sync. A candidate that won with an unsynced term could crash, and then lead the same term
 		// with another log. And a follower that has an entry must know a write sequence of the leader that covers it.
-		if !r.canOmit(message) {
+		if r.leadership == nil || !r.leadership.canOmit(message) {
 			write.responses = append(write.responses, message)
 			if peer := r.findPeer(message.GetTo()); peer != nil {
 				// Otherwise a follower of a shard that was idle would seem overdue during the sync.
@@ -141,7 +141,7 @@ func (r *Replica) recordEntries(write *LogWrite, entries []*raftpb.Entry) (hasMe
 		r.io.replacingWriteCount++
 		// The ReadState may still be reading the replaced elements.
 		r.unapplied = slices.Clip(r.unapplied[:first-r.state.Index-1])
-		r.needsEvaluation = true
+		r.leases.needsEvaluation = true
 		r.abandonRequests(first)
 	}
 	if err := r.appendUnapplied(entries); err != nil {
@@ -171,22 +171,22 @@ func (r *Replica) recordState(ready *raft.Ready) {
 	} else if r.leadership != nil {
 		r.endLeadership(r.term == oldTerm)
 	}
-	r.recordElectionState(oldTerm, oldLeader)
+	r.election.recordState(oldTerm, oldLeader)
 }
 
-func (r *Replica) buildHardState() *raftlog.HardState {
-	r.io.storedTerm, r.io.storedVote = r.term, r.vote
-	state := &raftlog.HardState{ReplicaId: r.id, Term: r.term, Vote: r.vote, Commit: r.commit}
-	if !r.IsInitialized() && len(r.peers) > 0 {
-		contact := r.peers[len(r.peers)-1]
+func (c *core) buildHardState() *raftlog.HardState {
+	c.io.storedTerm, c.io.storedVote = c.term, c.vote
+	state := &raftlog.HardState{ReplicaId: c.id, Term: c.term, Vote: c.vote, Commit: c.commit}
+	if !c.IsInitialized() && len(c.peers) > 0 {
+		contact := c.peers[len(c.peers)-1]
 		state.ContactReplica, state.ContactNode = contact.Replica, uint64(contact.Node)
 	}
 	return state
 }
 
-func (r *Replica) queueLogWrite(write *LogWrite) {
-	r.io.pendingWriteCount++
-	output := r.ensureOutput()
+func (c *core) queueLogWrite(write *LogWrite) {
+	c.io.pendingWriteCount++
+	output := c.ensureOutput()
 	output.LogWrites = append(output.LogWrites, write)
 }
 
@@ -231,7 +231,9 @@ func (r *Replica) truncateLog() {
 		index = max(index, start+(applied-start+3)/4)
 	case index >= start+truncationEntryCount, index >= start+appendTruncationEntryCount && queuedAppend != nil:
 	case isLarge && index == r.lastIndex:
-		r.announceTruncation()
+		if r.leadership != nil {
+			r.leadership.announceTruncation()
+		}
 	default:
 		return
 	}
@@ -243,11 +245,11 @@ func (r *Replica) truncateLog() {
 }
 
 // findQueuedAppend returns the last write of the pending output if it adds entries and removes none, or else nil.
-func (r *Replica) findQueuedAppend() *LogWrite {
-	if r.output == nil || len(r.output.LogWrites) == 0 {
+func (c *core) findQueuedAppend() *LogWrite {
+	if c.output == nil || len(c.output.LogWrites) == 0 {
 		return nil
 	}
-	if write := r.output.LogWrites[len(r.output.LogWrites)-1]; len(write.Entries) > 0 && write.DeleteTo == 0 && write.Start == nil {
+	if write := c.output.LogWrites[len(c.output.LogWrites)-1]; len(write.Entries) > 0 && write.DeleteTo == 0 && write.Start == nil {
 		return write
 	}
 	return nil
@@ -288,3 +290,18 @@ func (raftLogger) Fatal(args ...any)                 { panic(fmt.Sprint(args...)
 func (raftLogger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }
 func (raftLogger) Panic(args ...any)                 { panic(fmt.Sprint(args...)) }
 func (raftLogger) Panicf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }
+
+func (r *Replica) beginLeadership() {
+	r.leadership = &leadership{core: &r.core, leases: &r.leases, driver: r, firstIndex: r.lastIndex, changeIndex: r.lastIndex}
+	for _, peer := range r.peers {
+		peer.follower = follower{}
+	}
+}
+
+func (r *Replica) endLeadership(isSameTerm bool) {
+	r.leadership = nil
+	if isSameTerm {
+		// No successor exists, and the followers elect none until their grants end.
+		r.leases.dropAllGrants()
+	}
+}

@@ -5,11 +5,9 @@ import (
 
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/lease"
-	"sunkv/internal/replication/liveness"
 	"sunkv/internal/replication/raftlog"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
-	"sunkv/internal/topology"
 )
 
 // A replica without a leader asks whether it is still a member, at intervals that double between these bounds.
@@ -19,24 +17,23 @@ const (
 )
 
 // queryMembership finds the current leader, or proof that this replica was removed while it was out of reach.
-func (r *Replica) queryMembership() {
-	e := &r.election
+func (e *election) queryMembership() {
 	waited := max(e.lastInquiry.Sub(e.leaderlessSince), 0)
 	if e.electableSince != 0 {
 		// A voter that campaigns learns of its removal from the replies. In a mass failover, inquiries would double the messages.
 		waited = max(waited, tieBreakDuration)
 	}
-	if !r.hasReached(max(e.lastInquiry, e.leaderlessSince, e.firstPermitAt).Add(min(max(waited, minInquiryInterval), maxInquiryInterval))) {
+	if !e.pollDeadline(max(e.lastInquiry, e.leaderlessSince, e.firstPermitAt).Add(min(max(waited, minInquiryInterval), maxInquiryInterval))) {
 		return
 	}
-	e.lastInquiry = r.env.Now
-	r.hasReached(r.env.Now.Add(minInquiryInterval))
-	for _, peer := range r.peers {
-		r.send(peer.Peer, &Message{Kind: Kind_KIND_INQUIRY})
+	e.lastInquiry = e.env.Now
+	e.scheduleWakeup(e.env.Now.Add(minInquiryInterval))
+	for _, peer := range e.peers {
+		e.send(peer.Peer, &Message{Kind: Kind_KIND_INQUIRY})
 	}
-	for _, member := range r.newestConfig.GetMembers() {
-		if member.ReplicaId != r.id && r.findPeer(member.ReplicaId) == nil {
-			r.send(lease.Peer{Replica: member.ReplicaId, Node: member.Node()}, &Message{Kind: Kind_KIND_INQUIRY})
+	for _, member := range e.newestConfig.GetMembers() {
+		if member.ReplicaId != e.id && e.findPeer(member.ReplicaId) == nil {
+			e.send(lease.Peer{Replica: member.ReplicaId, Node: member.Node()}, &Message{Kind: Kind_KIND_INQUIRY})
 		}
 	}
 }
@@ -48,8 +45,8 @@ func (r *Replica) answerInquiry(from lease.Peer) {
 	}
 }
 
-func (r *Replica) sendMembers(to lease.Peer) {
-	r.send(to, &Message{Kind: Kind_KIND_MEMBERS, Config: stripConfig(r.state.Config)})
+func (c *core) sendMembers(to lease.Peer) {
+	c.send(to, &Message{Kind: Kind_KIND_MEMBERS, Config: stripConfig(c.state.Config)})
 }
 
 // stripConfig returns only the membership of config.
@@ -79,45 +76,28 @@ func (r *Replica) Remove() {
 	r.removePeers(func(*peerState) bool { return true })
 }
 
-// processRemoval releases the grants of a removed replica. A grantor that was removed too learns of that in no other way.
-func (r *Replica) processRemoval() {
-	r.holder.Release(r.leaseEnvironment(), func(lease.Peer, uint64) bool { return true })
-	r.holder.Resend(r.leaseEnvironment())
-	if r.mayBindGrantor() {
-		r.hasReached(r.env.Now.Add(resendInterval))
-	}
-}
-
-// mayBindGrantor reports whether a Release is unanswered by a node whose promise may still be in force.
-func (r *Replica) mayBindGrantor() bool {
-	return r.holder.HasUnansweredRelease(func(node topology.NodeID) bool {
-		silence := r.env.Liveness.SilentFor(node)
-		return r.env.Liveness.IsResponsive(node) || silence > 0 && silence < 2*liveness.PromiseDuration
-	})
-}
-
 // IsRemoved reports whether Remove was called.
 func (r *Replica) IsRemoved() bool { return r.isRemoved }
 
 // CanDestroy reports whether the replica is removed and has no work outstanding. A fenced replica cannot release
 // its grants, and its shard never commits again.
 func (r *Replica) CanDestroy(isFenced bool) bool {
-	return r.isRemoved && r.io.pendingWriteCount == 0 && !r.io.isApplying && !r.io.isInstalling && (isFenced || !r.mayBindGrantor())
+	return r.isRemoved && r.io.pendingWriteCount == 0 && !r.io.isApplying && !r.io.isInstalling && (isFenced || !r.leases.mayBindGrantor())
 }
 
 // BuildTombstone returns what remains of a removed replica.
-func (r *Replica) BuildTombstone() *Tombstone {
-	config := r.state.Config
-	if r.newestConfig != nil {
-		config = r.newestConfig
+func (c *core) BuildTombstone() *Tombstone {
+	config := c.state.Config
+	if c.newestConfig != nil {
+		config = c.newestConfig
 	}
-	return &Tombstone{ReplicaId: r.id, Config: stripConfig(config)}
+	return &Tombstone{ReplicaId: c.id, Config: stripConfig(config)}
 }
 
 // PrepareDestroy returns the writes that replace the replica's Raft state with a tombstone. Its records stay.
-func (r *Replica) PrepareDestroy() func(storage.Batch) {
-	id, tombstone := r.shardID, peer.Marshal(r.BuildTombstone())
-	write := raftlog.Write{Shard: id, DeleteFrom: r.log.StartIndex() + 1, DeleteTo: r.lastIndex + 1}
+func (c *core) PrepareDestroy() func(storage.Batch) {
+	id, tombstone := c.shardID, peer.Marshal(c.BuildTombstone())
+	write := raftlog.Write{Shard: id, DeleteFrom: c.log.StartIndex() + 1, DeleteTo: c.lastIndex + 1}
 	return func(batch storage.Batch) {
 		write.AddTo(batch)
 		for _, suffix := range []byte{shard.SuffixApplied, shard.SuffixConfig, shard.SuffixHardState, shard.SuffixLogStart} {

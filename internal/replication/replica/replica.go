@@ -5,18 +5,14 @@ package replica
 
 import (
 	"math"
-	"math/rand/v2"
 	"time"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/replication/lease"
-	"sunkv/internal/replication/liveness"
 	"sunkv/internal/replication/raftlog"
 	"sunkv/internal/shard"
-	"sunkv/internal/storage"
 	"sunkv/internal/topology"
 )
 
@@ -34,112 +30,21 @@ const (
 	never            = mono.Time(math.MaxInt64)
 )
 
-// Host is what the replicas of a node share.
-type Host interface {
-	// IsDelivered reports whether node has processed, or will never receive, what was sent to it up to sentAt.
-	IsDelivered(node topology.NodeID, sentAt mono.Time) bool
-	// QueueResync calls Resync once the link to node has room, unless NotifyPeerChange comes first.
-	QueueResync(id shard.ID, node topology.NodeID, priority ResyncPriority)
-}
-
-// Environment holds the dependencies of all replicas of a node.
-type Environment struct {
-	Host     Host
-	Node     topology.NodeID
-	Liveness *liveness.Monitor
-	Reader   storage.Reader
-	Rand     *rand.Rand
-	// Now is the time of the current event. The host updates it before it calls a replica.
-	Now mono.Time
-	// StartedAt is when the node's process started.
-	StartedAt mono.Time
-	// MaxLogEntryCount and MaxLogBytes bound the log that is kept for a lagging member.
-	MaxLogEntryCount uint64
-	MaxLogBytes      int
-	// ReadLinkMbitS returns the capacity of the links between regions, or 0 if it is unknown.
-	ReadLinkMbitS func() float64
-	// QueuedWriteBytes is the size of all proposals that await their result.
-	QueuedWriteBytes int
-	window           nodeWindow
-	// received holds the decoded entries of the append that is being stepped.
-	received []*entry
-	// stepped is the memory of the Raft message that is being stepped.
-	stepped          raftpb.Message
-	deferredMessages deferredMessages
-	proposed         proposalBuffer
-	spareOutputs     freeList[Output]
-	spareMessages    freeList[Message]
-	spareEntries     freeList[raftlog.Entry]
-	spareLogWrites   freeList[LogWrite]
-	spareTasks       freeList[ApplyTask]
-	spareRequests    freeList[requests]
-	// QueuedApplyBytes is the total SizeBytes of the ApplyTasks that wait to be run.
-	QueuedApplyBytes int
-	Results          ResultCache
-	// MaxLeaderless is the longest time that the winner of an election had known no leader while a quorum was responsive.
-	MaxLeaderless time.Duration
-}
-
-// Replica is not safe for concurrent use, except for its ReadState.
+// Replica routes events to its parts, each of which sees only the core and the inputs that it is given. It is not safe
+// for concurrent use, except for its ReadState.
 type Replica struct {
-	env     *Environment
-	shardID shard.ID
-	id      uint64
-	// raw takes input only through accessRaft.
-	raw      *raft.RawNode
-	deferred deferredInput
-	log      raftlog.Log
-	// state is the applied state. Its Config is nil until the replica is initialized.
-	state   *shard.State
-	summary configSummary
-	// peers holds the other members, and replicas that sent a message but are not in the applied configuration.
-	peers []*peerState
+	core
+	leases   leases
+	election election
+	// leadership is nil unless the replica leads, and requests while no client waits.
+	leadership *leadership
+	requests   *requests
+	catchUp    *catchUp
+	readState  ReadState
 
-	// These mirror the RawNode. Every call that can change it is followed by drainReady.
-	role                raft.StateType
-	leader              uint64
-	term, vote          uint64
-	commit              uint64
-	lastIndex, lastTerm uint64
-
-	// unapplied holds the log entries after state.Index, stored or not (rule 13). The ReadState shares its elements.
-	unapplied []*entry
 	// hasDroppedAppend reports that admitAppend refused the last append.
 	hasDroppedAppend bool
-	io               storageProgress
-
-	grantor    lease.Grantor
-	holder     lease.Holder
-	evaluation lease.Evaluation
-	// evaluatedVersion is the holder's version at the last evaluation.
-	evaluatedVersion uint64
-	needsEvaluation  bool
-	gate             ReadState
-
-	election election
-	// leadership is nil unless the replica leads.
-	leadership *leadership
-	catchUp    *catchUp
-	requests   *requests
-	// replicatedIndex is stored by all members, as far as this replica knows.
-	replicatedIndex uint64
-	lastActive      mono.Time
-	// newestConfig is a committed configuration that is newer than the applied one, or nil.
-	newestConfig *shard.Config
-	isRemoved    bool
-
-	reported reportedStatus
-	// output is nil while there is none.
-	output *Output
-	wakeAt mono.Time
-}
-
-// configSummary holds what every event needs of the applied configuration, whose memory is rarely in the CPU's cache.
-type configSummary struct {
-	phase               shard.Phase
-	isJoint, hasReaders bool
-	// isSoleVoter reports that this replica is a quorum by itself.
-	isSoleVoter bool
+	reported         reportedStatus
 }
 
 // reportedStatus is what observers were last told.
@@ -160,10 +65,11 @@ type Stored struct {
 
 // Load returns the replica that stored describes.
 func Load(env *Environment, id shard.ID, stored Stored) (*Replica, error) {
-	r := &Replica{
+	r := &Replica{core: core{
 		env: env, shardID: id, id: stored.HardState.ReplicaId, log: stored.Log, state: stored.State,
-		term: stored.HardState.Term, vote: stored.HardState.Vote, needsEvaluation: true,
-	}
+		term: stored.HardState.Term, vote: stored.HardState.Vote,
+	}}
+	r.leases, r.election = leases{core: &r.core, needsEvaluation: true}, election{core: &r.core}
 	if r.state == nil {
 		r.state = &shard.State{}
 	}
@@ -193,7 +99,7 @@ func Load(env *Environment, id shard.ID, stored Stored) (*Replica, error) {
 	if contact := stored.HardState.ContactReplica; contact != 0 && !r.IsInitialized() {
 		r.ensurePeer(lease.Peer{Replica: contact, Node: topology.NodeID(stored.HardState.ContactNode)})
 	}
-	r.election.leaderlessSince = max(env.Now, r.votingStart())
+	r.election.leaderlessSince = max(env.Now, lease.ComputeVotingStart(r.env.StartedAt))
 	return r, nil
 }
 
@@ -216,46 +122,19 @@ func Create(env *Environment, config *shard.Config) (*Replica, error) {
 	}
 	start := &raftlog.Position{Index: initialIndex, Term: initialIndex}
 	r.queueLogWrite(&LogWrite{Write: raftlog.Write{Shard: id, Start: start, HardState: stored.HardState}, State: stored.State})
-	r.prepareFirstElection()
+	r.election.prepareFirst()
 	return r, nil
 }
 
-// summarizeConfig must follow every change of the applied configuration.
-func (r *Replica) summarizeConfig() {
-	config := r.state.Config
-	r.summary = configSummary{phase: config.Phase(), isJoint: config.IsJoint(), hasReaders: len(config.GetSettings().GetReaderNodes()) > 0}
-	r.summary.isSoleVoter = config.HasQuorum(func(member *shard.Member) bool { return member.ReplicaId == r.id })
-	for _, peer := range r.peers {
-		peer.isMember = config.FindReplica(peer.Replica) != nil
-	}
-}
-
-// ID returns the replica id.
-func (r *Replica) ID() uint64 { return r.id }
-
-// IsInitialized reports whether the replica has a state.
-func (r *Replica) IsInitialized() bool { return r.state.Config != nil }
-
-// State returns the applied state, which must not be modified.
-func (r *Replica) State() *shard.State { return r.state }
-
-// Phase returns the phase of the applied state.
-func (r *Replica) Phase() shard.Phase { return r.summary.phase }
-
 // ReadState returns the part of the replica that other goroutines may use.
-func (r *Replica) ReadState() *ReadState { return &r.gate }
-
-// IsActive reports whether the replica has seen a request or a write recently.
-func (r *Replica) IsActive() bool {
-	return r.lastActive != 0 && r.env.Now.Sub(r.lastActive) < activeDuration
-}
+func (r *Replica) ReadState() *ReadState { return &r.readState }
 
 // Status implements shard.Host.Status.
 func (r *Replica) Status() shard.Status {
 	return shard.Status{
 		Config: r.state.Config, Term: r.term, AppliedIndex: r.state.Index, UserBytes: r.state.UserBytes,
 		DeletionCount: r.state.DeletionCount, Leader: r.findLeaderNode(), IsLeader: r.leadership != nil && !r.isRemoved,
-		HasLease: r.hasLease(), IsChanging: r.isChanging(),
+		HasLease: r.leases.hasLease(), IsChanging: r.isChanging(),
 	}
 }
 
@@ -266,19 +145,19 @@ func (r *Replica) Process() *Output {
 	if !r.isRemoved {
 		r.processCatchUp()
 		if r.leadership != nil {
-			r.processLeadership()
+			r.leadership.process()
 		}
 		if r.leadership == nil {
 			r.processElection()
 		}
-		r.processLease()
+		r.leases.process()
 		r.truncateLog()
 		r.startApply()
 	}
 	if r.isRemoved {
-		r.processRemoval()
+		r.leases.processRemoval()
 	}
-	r.publishGate()
+	r.publishReadState()
 	r.processRequests()
 	if status := (reportedStatus{r.state.Config, r.findLeaderNode(), r.isChanging()}); status != r.reported {
 		r.reported = status
@@ -290,15 +169,6 @@ func (r *Replica) Process() *Output {
 	output := r.output
 	r.output = nil
 	return output
-}
-
-// hasReached reports whether deadline has come. If not, Process runs again then.
-func (r *Replica) hasReached(deadline mono.Time) bool {
-	if r.env.Now >= deadline {
-		return true
-	}
-	r.wakeAt = min(r.wakeAt, deadline)
-	return false
 }
 
 func (r *Replica) findLeaderNode() topology.NodeID {
@@ -316,11 +186,4 @@ func (r *Replica) findLeaderNode() topology.NodeID {
 		return peer.Node
 	}
 	return 0
-}
-
-func (r *Replica) isVoter() bool { return r.state.Config.FindReplica(r.id).IsVoter() }
-
-// hasResponsiveQuorum reports whether enough voters answer heartbeats to elect and to commit.
-func (r *Replica) hasResponsiveQuorum() bool {
-	return r.state.Config.HasQuorum(func(member *shard.Member) bool { return r.env.Liveness.IsResponsive(member.Node()) })
 }

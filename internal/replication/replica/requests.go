@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"sunkv/internal/platform/mono"
@@ -35,6 +34,7 @@ type proposal struct {
 
 // requests holds what clients wait for. It is nil at an idle replica.
 type requests struct {
+	*core
 	// queued holds the writes that are not in the log yet, and proposed the others, in order.
 	queued, proposed []proposal
 	// writeBytes covers both lists, and proposedBytes is what the second takes on a link.
@@ -44,85 +44,42 @@ type requests struct {
 	refusedAt mono.Time
 }
 
-func (r *Replica) ensureRequests() *requests {
-	if r.requests == nil {
-		r.requests = r.env.spareRequests.take()
-	}
-	r.lastActive = r.env.Now
-	return r.requests
+// hasRecentRefusal reports whether a request has recently found no leader. q may be nil.
+func (q *requests) hasRecentRefusal() bool {
+	return q != nil && q.refusedAt != 0 && q.env.Now.Sub(q.refusedAt) < demandDuration
 }
 
-// RecordDemand tells a replica without a leader that a request waits for one.
-func (r *Replica) RecordDemand() {
-	if r.leader == raft.None {
-		r.ensureRequests().refusedAt = r.env.Now
-	}
-}
-
-func (r *Replica) hasWaitingRequest() bool {
-	return r.requests != nil && r.requests.refusedAt != 0 && r.env.Now.Sub(r.requests.refusedAt) < demandDuration
-}
-
-func (r *Replica) reply(done func(shard.Outcome, []byte), outcome shard.Outcome, result []byte) {
-	output := r.ensureOutput()
-	output.Callbacks = append(output.Callbacks, Callback{done, outcome, result})
-}
-
-// canQueueWrites reports whether the replica leads, or is about to.
-func (r *Replica) canQueueWrites() bool {
-	return !r.isRemoved && (r.leadership != nil || r.role == raft.StateCandidate || r.election.isFirst)
-}
-
-// HasQueuedWrites reports whether a proposed write is not in the log yet.
-func (r *Replica) HasQueuedWrites() bool { return r.requests != nil && len(r.requests.queued) > 0 }
-
-// Propose implements shard.Host.Propose.
-func (r *Replica) Propose(write *shard.Write, done func(shard.Outcome, []byte)) {
-	// A leader that is cut off refuses, because the outcome of an entry in its log would be unknown.
-	if !r.canQueueWrites() || r.leadership != nil && !r.hasLease() && !r.hasResponsiveQuorum() {
-		r.RecordDemand()
-		r.reply(done, shard.OutcomeRedirect, nil)
-		return
-	}
-	if outcome := checkPhase(r.state.Config, write.IsLoad); outcome != shard.OutcomeDone {
-		r.reply(done, outcome, nil)
-		return
-	}
-	q := r.ensureRequests()
-	isNodeFull := r.env.QueuedWriteBytes > maxNodeWriteBytes && q.writeBytes+len(write.Payload) > reservedWriteBytes
-	if isNodeFull || r.isWriteQueueFull() || len(q.queued)+len(r.unapplied) >= maxShardRequestCount {
-		r.reply(done, shard.OutcomeOverloaded, nil)
+func (q *requests) queueWrite(write *shard.Write, done func(shard.Outcome, []byte)) {
+	isNodeFull := q.env.QueuedWriteBytes > maxNodeWriteBytes && q.writeBytes+len(write.Payload) > reservedWriteBytes
+	if isNodeFull || q.isWriteQueueFull() || len(q.queued)+len(q.unapplied) >= maxShardRequestCount {
+		q.reply(done, shard.OutcomeOverloaded, nil)
 		return
 	}
 	q.writeBytes += len(write.Payload)
-	r.env.QueuedWriteBytes += len(write.Payload)
-	q.queued = append(q.queued, proposal{write: write, done: done, deadline: r.env.Now.Add(proposalTimeout)})
+	q.env.QueuedWriteBytes += len(write.Payload)
+	q.queued = append(q.queued, proposal{write: write, done: done, deadline: q.env.Now.Add(proposalTimeout)})
 }
 
-// proposeQueued appends the queued writes that fit the write window to the leader's log in one step, so that they share their messages.
-func (r *Replica) proposeQueued() {
-	q := r.requests
-	if q == nil || len(q.queued) == 0 || r.isTransferring() {
-		return
-	}
-	defer r.refuseHeldWrites()
-	count := r.reserveWriteWindow()
+// proposeQueued hands the queued writes that fit the write window to Raft in one step, so that they share their
+// messages. abandonedIndex is the last entry whose proposal timed out.
+func (q *requests) proposeQueued(abandonedIndex uint64) (hasProposed bool) {
+	defer q.refuseHeldWrites()
+	count := q.reserveWriteWindow(abandonedIndex)
 	if count == 0 {
-		return
+		return false
 	}
 	for position := range count {
-		q.queued[position].index = r.lastIndex + 1 + uint64(position)
+		q.queued[position].index = q.lastIndex + 1 + uint64(position)
 		// The entry counts against the window for a full timeout, however long it has waited.
-		q.queued[position].deadline = r.env.Now.Add(proposalTimeout)
+		q.queued[position].deadline = q.env.Now.Add(proposalTimeout)
 	}
-	if r.stepProposals(q.queued[:count]) != nil {
-		r.finishProposals(&q.queued, len(q.queued), shard.OutcomeRedirect)
-		return
+	if q.stepProposals(q.queued[:count]) != nil {
+		q.finishProposals(&q.queued, len(q.queued), shard.OutcomeRedirect)
+		return false
 	}
 	q.proposed = append(q.proposed, q.queued[:count]...)
 	q.queued = dropProposals(q.queued, count)
-	r.drainReady()
-	r.extendFirstAppend()
+	return true
 }
 
 // proposalBuffer is the memory of a MsgProp. Raft copies the entries that it appends.
@@ -131,8 +88,8 @@ type proposalBuffer struct {
 	data    []byte
 }
 
-func (r *Replica) stepProposals(proposals []proposal) error {
-	buffer, command := &r.env.proposed, &Command{TimestampMs: r.env.Liveness.ClusterTimeAt(r.env.Now).UnixMilli()}
+func (q *requests) stepProposals(proposals []proposal) error {
+	buffer, command := &q.env.proposed, &Command{TimestampMs: q.env.Liveness.ClusterTimeAt(q.env.Now).UnixMilli()}
 	for position, p := range proposals {
 		if position == len(buffer.entries) {
 			buffer.entries = append(buffer.entries, &raftpb.Entry{})
@@ -142,8 +99,8 @@ func (r *Replica) stepProposals(proposals []proposal) error {
 		buffer.data = peer.AppendMarshal(buffer.data, command)
 		buffer.entries[position].Data = buffer.data[start:]
 	}
-	r.env.stepped = raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &r.id, Entries: buffer.entries[:len(proposals)]}
-	err := r.accessRaft().Step(&r.env.stepped)
+	q.env.stepped = raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &q.id, Entries: buffer.entries[:len(proposals)]}
+	err := q.accessRaft().Step(&q.env.stepped)
 	if buffer.data = buffer.data[:0]; cap(buffer.data) > maxMessageBytes {
 		*buffer = proposalBuffer{}
 	}
@@ -158,32 +115,28 @@ func dropProposals(list []proposal, count int) []proposal {
 	return list[count:]
 }
 
-func (r *Replica) finishProposal(p proposal, outcome shard.Outcome, result []byte) {
-	r.requests.writeBytes -= len(p.write.Payload)
+func (q *requests) finishProposal(p proposal, outcome shard.Outcome, result []byte) {
+	q.writeBytes -= len(p.write.Payload)
 	if p.index != 0 {
-		r.releaseWriteWindow(&p)
+		q.releaseWriteWindow(&p)
 	}
-	r.env.QueuedWriteBytes -= len(p.write.Payload)
-	r.reply(p.done, outcome, result)
+	q.env.QueuedWriteBytes -= len(p.write.Payload)
+	q.reply(p.done, outcome, result)
 }
 
 // finishProposals ends the first count proposals of list without a result.
-func (r *Replica) finishProposals(list *[]proposal, count int, outcome shard.Outcome) {
+func (q *requests) finishProposals(list *[]proposal, count int, outcome shard.Outcome) {
 	for _, p := range (*list)[:count] {
-		r.finishProposal(p, outcome, nil)
+		q.finishProposal(p, outcome, nil)
 	}
 	*list = dropProposals(*list, count)
 }
 
-// finishRequests reports that entry was applied. A proposal at its index is that entry, since abandonRequests ends
+// finishEntry reports that entry was applied. A proposal at its index is that entry, since abandon ends
 // the proposals whose entries are replaced.
-func (r *Replica) finishRequests(entry *entry, result entryResult) {
-	q := r.requests
-	if q == nil {
-		return
-	}
+func (q *requests) finishEntry(entry *entry, result entryResult) {
 	if len(q.proposed) > 0 && q.proposed[0].index == entry.index {
-		r.finishProposal(q.proposed[0], result.outcome, result.result)
+		q.finishProposal(q.proposed[0], result.outcome, result.result)
 		q.proposed = dropProposals(q.proposed, 1)
 	}
 	for _, read := range q.reads {
@@ -191,16 +144,12 @@ func (r *Replica) finishRequests(entry *entry, result entryResult) {
 	}
 }
 
-// abandonRequests reports that the log from firstIndex on was replaced. Another replica may still commit those
+// abandon reports that the log from firstIndex on was replaced. Another replica may still commit those
 // entries, and reads choose their wait index again (rule 13).
-func (r *Replica) abandonRequests(firstIndex uint64) {
-	q := r.requests
-	if q == nil {
-		return
-	}
+func (q *requests) abandon(firstIndex uint64) {
 	if position := slices.IndexFunc(q.proposed, func(p proposal) bool { return p.index >= firstIndex }); position >= 0 {
 		abandoned := q.proposed[position:]
-		r.finishProposals(&abandoned, len(abandoned), shard.OutcomeUnknown)
+		q.finishProposals(&abandoned, len(abandoned), shard.OutcomeUnknown)
 		q.proposed = q.proposed[:position]
 	}
 	for _, read := range q.reads {
@@ -210,29 +159,11 @@ func (r *Replica) abandonRequests(firstIndex uint64) {
 	}
 }
 
-func (r *Replica) processRequests() {
-	q := r.requests
-	if q == nil {
-		return
+// expireProposals ends the proposals of list that have timed out, and returns the last index among them, or 0.
+func (q *requests) expireProposals(list *[]proposal, outcome shard.Outcome) (lastIndex uint64) {
+	for len(*list) > 0 && q.pollDeadline((*list)[0].deadline) {
+		lastIndex = (*list)[0].index
+		q.finishProposals(list, 1, outcome)
 	}
-	if !r.canQueueWrites() {
-		r.finishProposals(&q.queued, len(q.queued), shard.OutcomeRedirect)
-	}
-	r.expireProposals(&q.queued, shard.OutcomeRedirect)
-	r.expireProposals(&q.proposed, shard.OutcomeUnknown)
-	r.processReads()
-	if len(q.queued)+len(q.proposed)+len(q.reads) == 0 && !r.hasWaitingRequest() {
-		*q = requests{queued: recycleList(q.queued), proposed: recycleList(q.proposed)}
-		r.env.spareRequests.put(q)
-		r.requests = nil
-	}
-}
-
-func (r *Replica) expireProposals(list *[]proposal, outcome shard.Outcome) {
-	for len(*list) > 0 && r.hasReached((*list)[0].deadline) {
-		if l := r.leadership; l != nil {
-			l.abandonedIndex = max(l.abandonedIndex, (*list)[0].index)
-		}
-		r.finishProposals(list, 1, outcome)
-	}
+	return lastIndex
 }

@@ -46,85 +46,89 @@ type resync struct {
 }
 
 // pauseIfSilent stops the appends to a follower that is missing them, and notes when it is ready for a turn.
-func (r *Replica) pauseIfSilent(peer *peerState) {
+func (l *leadership) pauseIfSilent(peer *peerState) {
 	f := &peer.follower
 	if f.resync.sentIndex != 0 && f.acked >= f.resync.sentIndex {
 		f.resync.hasAnswered, f.resync.sentIndex = true, 0
 	}
-	if f.acked == r.lastIndex {
+	if f.acked == l.lastIndex {
 		f.resync.isPaused = false
-	} else if r.env.Liveness.SilentFor(peer.Node) > 0 {
+	} else if l.env.Liveness.SilentFor(peer.Node) > 0 {
 		f.resync.isPaused, f.resync.hasAnswered = true, false
 	}
 }
 
 // requestResync queues a follower for its next step, or moves it ahead.
-func (r *Replica) requestResync(peer *peerState) {
+func (l *leadership) requestResync(peer *peerState) {
 	state := &peer.follower.resync
-	if priority := r.rankResync(peer); r.env.Liveness.IsResponsive(peer.Node) && (!state.isQueued || priority < state.priority) {
+	if priority := l.rankResync(peer); l.env.Liveness.IsResponsive(peer.Node) && (!state.isQueued || priority < state.priority) {
 		state.isQueued, state.priority = true, priority
-		r.env.Host.QueueResync(r.shardID, peer.Node, priority)
+		l.env.Host.QueueResync(l.shardID, peer.Node, priority)
 	}
 }
 
-func (r *Replica) rankResync(peer *peerState) ResyncPriority {
+func (l *leadership) rankResync(peer *peerState) ResyncPriority {
 	switch state := peer.follower.resync; {
-	case r.isGrantee(peer.Peer), r.IsActive() && !r.hasQuorumWithout(peer):
+	case l.isGrantee(peer.Peer), l.IsActive() && !l.hasQuorumWithout(peer):
 		return resyncAwaited
 	case !state.isPaused || !state.hasAnswered:
 		return resyncContact
-	case r.requests != nil && len(r.requests.reads) > 0:
+	case l.driver.hasWaitingReads():
 		return resyncRemoteReads
 	}
 	return resyncBackground
 }
 
-// Resync gives the follower on node its turn, which may send about roomBytes. It returns an estimate of what it sent.
-func (r *Replica) Resync(node topology.NodeID, roomBytes int) (byteCount int) {
+// Resync gives the follower on node its turn, which may send about budgetBytes. It returns an estimate of what it sent.
+func (r *Replica) Resync(node topology.NodeID, budgetBytes int) (byteCount int) {
 	peer := r.findPeer(r.state.Config.FindNode(node).GetReplicaId())
 	if r.leadership == nil || r.isRemoved || peer == nil || !peer.follower.resync.isQueued {
 		return 0
 	}
+	return r.leadership.resyncFollower(peer, budgetBytes)
+}
+
+func (l *leadership) resyncFollower(peer *peerState, budgetBytes int) (byteCount int) {
 	state := &peer.follower.resync
 	if state.isQueued = false; !state.isPaused || !state.hasAnswered {
-		r.contactFollower(peer)
+		l.contactFollower(peer)
 		return heartbeatBytes
 	}
-	previous := cmp.Or(peer.follower.acked, r.leadership.firstIndex-1)
-	missedBytes, roomBytes := r.log.SizeBytesAfter(previous), max(roomBytes, minTurnBytes)
+	previous := cmp.Or(peer.follower.acked, l.firstIndex-1)
+	missedBytes, budgetBytes := l.log.SizeBytesAfter(previous), max(budgetBytes, minTurnBytes)
 	// If a first attempt was in vain, Raft must search for the entry at which the logs agree.
-	if isGuessWrong := peer.follower.acked == 0 && state.sentIndex != 0; missedBytes > roomBytes && !isGuessWrong {
-		return heartbeatBytes + r.sendMissedEntries(peer, previous, min(roomBytes, maxTurnBytes))
+	if isGuessWrong := peer.follower.acked == 0 && state.sentIndex != 0; missedBytes > budgetBytes && !isGuessWrong {
+		return heartbeatBytes + l.sendMissedEntries(peer, previous, min(budgetBytes, maxTurnBytes))
 	}
 	state.isPaused, state.sentIndex = false, 0
 	// Raft takes the dropped appends for sent. This makes it continue after the last acknowledged entry.
-	r.accessRaft().ReportUnreachable(peer.Replica)
-	r.stepRepair(&Message{Kind: Kind_KIND_HEARTBEAT_RESPONSE, From: peer.Replica, To: r.id, Term: r.term})
+	l.accessRaft().ReportUnreachable(peer.Replica)
+	l.stepRepair(&Message{Kind: Kind_KIND_HEARTBEAT_RESPONSE, From: peer.Replica, To: l.id, Term: l.term})
 	return heartbeatBytes + missedBytes
 }
 
 // sendMissedEntries sends one append of the durable entries after previous, and leaves the follower paused. Raft would
 // send up to maxInflightBytes once the first append is acknowledged.
-func (r *Replica) sendMissedEntries(peer *peerState, previous uint64, maxBytes int) (byteCount int) {
-	previousTerm, termErr := r.log.Term(previous)
-	durableIndex, _ := r.log.LastIndex()
-	entries, err := r.log.Entries(previous+1, durableIndex+1, uint64(maxBytes))
+func (l *leadership) sendMissedEntries(peer *peerState, previous uint64, maxBytes int) (byteCount int) {
+	previousTerm, termErr := l.log.Term(previous)
+	durableIndex, _ := l.log.LastIndex()
+	entries, err := l.log.Entries(previous+1, durableIndex+1, uint64(maxBytes))
 	if err = cmp.Or(termErr, err); err != nil {
 		panic(err)
 	}
-	r.sendRaft(&raftpb.Message{
-		Type: raftpb.MsgApp.Enum(), To: new(peer.Replica), Term: new(r.term), Commit: new(r.commit),
+	l.driver.sendRaft(&raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), To: new(peer.Replica), Term: new(l.term), Commit: new(l.commit),
 		Index: new(previous), LogTerm: new(previousTerm), Entries: entries,
 	})
 	state := &peer.follower.resync
 	state.hasAnswered, state.sentIndex = false, previous+uint64(len(entries))
-	return r.log.SizeBytesAfter(previous) - r.log.SizeBytesAfter(state.sentIndex)
+	return l.log.SizeBytesAfter(previous) - l.log.SizeBytesAfter(state.sentIndex)
 }
 
 // hasQuorumWithout reports whether the shard can commit, and its leader hold a lease, without excluded.
-func (r *Replica) hasQuorumWithout(excluded *peerState) bool {
-	return r.hasLease() && r.state.Config.HasQuorum(func(member *shard.Member) bool {
-		peer := r.findPeer(member.ReplicaId)
-		return member.ReplicaId == r.id || peer != nil && peer != excluded && !peer.follower.resync.isPaused && r.env.Liveness.IsResponsive(peer.Node)
+func (l *leadership) hasQuorumWithout(excluded *peerState) bool {
+	return l.leases.hasLease() && l.state.Config.HasQuorum(func(member *shard.Member) bool {
+		peer := l.findPeer(member.ReplicaId)
+		return member.ReplicaId == l.id || peer != nil && peer != excluded && !peer.follower.resync.isPaused && l.env.Liveness.IsResponsive(peer.Node)
 	})
 }

@@ -54,7 +54,7 @@ func (r *Replica) Step(node topology.NodeID, message *Message) {
 		r.stepRaft(decodeMessage(message))
 	case message.Kind == Kind_KIND_TIMEOUT_NOW:
 		// Rule 3.
-		if r.env.Now >= r.votingStart() && !r.io.isInstalling && message.Index <= r.lastIndex {
+		if r.env.Now >= lease.ComputeVotingStart(r.env.StartedAt) && !r.io.isInstalling && message.Index <= r.lastIndex {
 			r.stepRaft(decodeMessage(message))
 		}
 	}
@@ -90,7 +90,16 @@ func (r *Replica) stepFromLeader(from lease.Peer, message *Message) {
 	}
 	r.replicatedIndex = max(r.replicatedIndex, message.Commit-min(message.ReplicationLag, message.Commit))
 	// Rule 14.
-	r.grantor.Grant(r.leaseEnvironment(), from, promise, r.term, false, 0)
+	r.leases.grantor.Grant(&r.leases, from, promise, r.term, false, 0)
+}
+
+func (r *Replica) stepFromFollower(message *Message) {
+	if peer := r.findPeer(message.From); r.leadership != nil && message.Term == r.term && peer != nil {
+		r.leadership.stepResponse(peer, message)
+	} else if message.Term > r.term {
+		// A response of another term only matters for its term. An acknowledgement never bypasses rule 6.
+		r.stepRaft(decodeMessage(message))
+	}
 }
 
 // stepAppend steps message unless one of its entries is malformed. Once in the log, that would stop every replica.
@@ -161,7 +170,9 @@ func (r *Replica) sendRaft(raftMessage *raftpb.Message) {
 			message.Entries = append(message.Entries, r.env.spareEntries.take().Encode(entry))
 		}
 	case Kind_KIND_SNAPSHOT:
-		r.sendSnapshotRequest(peer, message.Term)
+		if r.leadership != nil {
+			r.leadership.sendSnapshotRequest(peer, message.Term)
+		}
 		return
 	case Kind_KIND_APPEND_RESPONSE, Kind_KIND_HEARTBEAT_RESPONSE:
 		message.Commit, message.ApplyLag = r.commit, r.commit-r.findReadableIndex()
@@ -180,8 +191,8 @@ func (r *Replica) sendRaft(raftMessage *raftpb.Message) {
 		message.Config = r.state.Config
 	}
 	switch {
-	case message.Kind.IsFromLeader():
-		r.sendToFollower(peer, message)
+	case message.Kind.IsFromLeader() && r.leadership != nil:
+		r.leadership.sendToFollower(peer, message)
 	case message.Kind.IsVoteRequest():
 		r.nameVoters(peer, message)
 		fallthrough
@@ -191,16 +202,17 @@ func (r *Replica) sendRaft(raftMessage *raftpb.Message) {
 }
 
 // nameVoters adds the third parties to message. A receiver on an old disk may have forgotten one, with which it formed a quorum.
-func (r *Replica) nameVoters(receiver *peerState, message *Message) {
-	for _, node := range r.ListVoterNodes() {
+func (c *core) nameVoters(receiver *peerState, message *Message) {
+	for _, node := range c.ListVoterNodes() {
 		if node != receiver.Node && !slices.Contains(message.VoterNodes, uint64(node)) {
 			message.VoterNodes = append(message.VoterNodes, uint64(node))
 		}
 	}
 }
 
-func (r *Replica) send(to lease.Peer, message *Message) {
-	message.ShardId, message.From, message.To = uint64(r.shardID), r.id, to.Replica
-	output := r.ensureOutput()
-	output.Messages = append(output.Messages, Envelope{To: to.Node, Message: message})
+// requestContact makes a leader send a heartbeat to a replica that seems not to know it.
+func (r *Replica) requestContact(replica uint64) {
+	if peer := r.findPeer(replica); peer != nil && r.leadership != nil {
+		peer.follower.needsContact, peer.follower.unansweredCount = true, 0
+	}
 }

@@ -30,69 +30,62 @@ const (
 func (p *proposal) estimateLinkBytes() int { return len(p.write.Payload) + entryOverheadBytes }
 
 // computeWriteWindow returns the bytes in flight with which this shard alone fills the link to its farthest peer.
-func (r *Replica) computeWriteWindow() int {
-	mbitS := r.env.ReadLinkMbitS()
+func (q *requests) computeWriteWindow() int {
+	mbitS := q.env.ReadLinkMbitS()
 	if mbitS <= 0 {
 		return unlimitedWindowBytes
 	}
-	return int(min(max(mbitS*1e6/8*(r.findLongestRoundTrip()+writeWindowSlack).Seconds(), minWriteWindowBytes), unlimitedWindowBytes))
+	return int(min(max(mbitS*1e6/8*(q.findLongestRoundTrip()+writeWindowSlack).Seconds(), minWriteWindowBytes), unlimitedWindowBytes))
 }
 
-func (r *Replica) isWriteQueueFull() bool {
-	writeBytes := r.requests.writeBytes
-	return writeBytes > minWriteWindowBytes && writeBytes > min(maxShardWriteBytes, maxQueuedWindowCount*r.computeWriteWindow())
+func (q *requests) isWriteQueueFull() bool {
+	writeBytes := q.writeBytes
+	return writeBytes > minWriteWindowBytes && writeBytes > min(maxShardWriteBytes, maxQueuedWindowCount*q.computeWriteWindow())
 }
 
 // reserveWriteWindow returns how many queued writes fit the shard's window and the node's, and counts them as proposed.
-func (r *Replica) reserveWriteWindow() (count int) {
-	q, windowBytes, nodeLimitFactor := r.requests, minWriteWindowBytes, 1
+func (q *requests) reserveWriteWindow(abandonedIndex uint64) (count int) {
+	windowBytes, nodeLimitFactor := minWriteWindowBytes, 1
 	if q.writeBytes <= reservedWriteBytes {
 		nodeLimitFactor = 2
-	} else if r.state.Index < r.leadership.abandonedIndex {
+	} else if q.state.Index < abandonedIndex {
 		// Entries that outlasted their proposals still load the link, although no window counts them.
 		return 0
 	}
-	if r.env.window.proposedBytes+q.writeBytes+entryOverheadBytes*len(q.queued) > windowBytes {
-		windowBytes = r.computeWriteWindow()
+	if q.env.window.proposedBytes+q.writeBytes+entryOverheadBytes*len(q.queued) > windowBytes {
+		windowBytes = q.computeWriteWindow()
 	}
-	nodeLimitBytes := nodeLimitFactor * min(nodeWriteWindowCount*windowBytes, r.env.window.readLimit())
+	nodeLimitBytes := nodeLimitFactor * min(nodeWriteWindowCount*windowBytes, q.env.window.readLimit())
 	for ; count < len(q.queued) && q.proposedBytes < windowBytes; count++ {
-		if r.env.window.proposedBytes >= nodeLimitBytes {
-			r.hasReached(r.env.Now.Add(nodeWindowPollInterval))
+		if q.env.window.proposedBytes >= nodeLimitBytes {
+			q.scheduleWakeup(q.env.Now.Add(nodeWindowPollInterval))
 			break
 		}
-		r.addProposedBytes(q.queued[count].estimateLinkBytes())
+		q.addProposedBytes(q.queued[count].estimateLinkBytes())
 	}
 	return count
 }
 
 // refuseHeldWrites empties the queue once its oldest write has waited too long for the window. Each write depends on
 // its predecessor, and only their senders know which of them still have time.
-func (r *Replica) refuseHeldWrites() {
-	if q := r.requests; len(q.queued) > 0 && r.hasReached(q.queued[0].deadline.Add(maxWindowWait-proposalTimeout)) {
-		r.finishProposals(&q.queued, len(q.queued), shard.OutcomeOverloaded)
+func (q *requests) refuseHeldWrites() {
+	if len(q.queued) > 0 && q.pollDeadline(q.queued[0].deadline.Add(maxWindowWait-proposalTimeout)) {
+		q.finishProposals(&q.queued, len(q.queued), shard.OutcomeOverloaded)
 	}
 }
 
-func (r *Replica) addProposedBytes(byteCount int) {
-	r.requests.proposedBytes += byteCount
-	r.env.window.proposedBytes += byteCount
-}
-
-func (r *Replica) findLongestRoundTrip() (roundTrip time.Duration) {
-	for _, peer := range r.peers {
-		roundTrip = max(roundTrip, r.env.Liveness.BaseRoundTrip(peer.Node))
-	}
-	return roundTrip
+func (q *requests) addProposedBytes(byteCount int) {
+	q.proposedBytes += byteCount
+	q.env.window.proposedBytes += byteCount
 }
 
 // releaseWriteWindow ends the reservation of p, whose entry was applied or has timed out.
-func (r *Replica) releaseWriteWindow(p *proposal) {
-	if w := &r.env.window; w.proposedBytes >= w.readLimit()/2 {
+func (q *requests) releaseWriteWindow(p *proposal) {
+	if w := &q.env.window; w.proposedBytes >= w.readLimit()/2 {
 		proposedAt := p.deadline.Add(-proposalTimeout)
-		w.adjustLimit(p.estimateLinkBytes(), proposedAt, r.env.Now, r.findLongestRoundTrip())
+		w.adjustLimit(p.estimateLinkBytes(), proposedAt, q.env.Now, q.findLongestRoundTrip())
 	}
-	r.addProposedBytes(-p.estimateLinkBytes())
+	q.addProposedBytes(-p.estimateLinkBytes())
 }
 
 const (

@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/replication/raftlog"
+	"sunkv/internal/shard"
+)
+
+// core is the Raft state, the peers and the pending output, which all parts of a Replica share.
+type core struct {
+	env     *Environment
+	shardID shard.ID
+	id      uint64
+	// raw takes input only through accessRaft.
+	raw      *raft.RawNode
+	deferred deferredInput
+	log      raftlog.Log
+	// state is the applied state. Its Config is nil until the replica is initialized.
+	state   *shard.State
+	summary configSummary
+	// newestConfig is a committed configuration that is newer than the applied one, or nil.
+	newestConfig *shard.Config
+	// peers holds the other members, and replicas that sent a message but are not in the applied configuration.
+	peers []*peerState
+
+	// These mirror the RawNode. Every call that can change it is followed by drainReady.
+	role                raft.StateType
+	leader              uint64
+	term, vote          uint64
+	commit              uint64
+	lastIndex, lastTerm uint64
+
+	// unapplied holds the log entries after state.Index, stored or not (rule 13). The ReadState shares its elements.
+	unapplied []*entry
+	io        storageProgress
+	// replicatedIndex is stored by all members, as far as this replica knows.
+	replicatedIndex uint64
+	lastActive      mono.Time
+	isRemoved       bool
+
+	// output is nil while there is none.
+	output *Output
+	wakeAt mono.Time
+}
+
+// configSummary holds what every event needs of the applied configuration, whose memory is rarely in the CPU's cache.
+type configSummary struct {
+	phase               shard.Phase
+	isJoint, hasReaders bool
+	// isSoleVoter reports that this replica is a quorum by itself.
+	isSoleVoter bool
+}
+
+// summarizeConfig must follow every change of the applied configuration.
+func (c *core) summarizeConfig() {
+	config := c.state.Config
+	c.summary = configSummary{phase: config.Phase(), isJoint: config.IsJoint(), hasReaders: len(config.GetSettings().GetReaderNodes()) > 0}
+	c.summary.isSoleVoter = config.HasQuorum(func(member *shard.Member) bool { return member.ReplicaId == c.id })
+	for _, peer := range c.peers {
+		peer.isMember = config.FindReplica(peer.Replica) != nil
+	}
+}
+
+// ID returns the replica id.
+func (c *core) ID() uint64 { return c.id }
+
+// IsInitialized reports whether the replica has a state.
+func (c *core) IsInitialized() bool { return c.state.Config != nil }
+
+// State returns the applied state, which must not be modified.
+func (c *core) State() *shard.State { return c.state }
+
+// Phase returns the phase of the applied state.
+func (c *core) Phase() shard.Phase { return c.summary.phase }
+
+// IsActive reports whether the replica has seen a request or a write recently.
+func (c *core) IsActive() bool {
+	return c.lastActive != 0 && c.env.Now.Sub(c.lastActive) < activeDuration
+}
+
+func (c *core) isVoter() bool { return c.state.Config.FindReplica(c.id).IsVoter() }
+
+// hasResponsiveQuorum reports whether enough voters answer heartbeats to elect and to commit.
+func (c *core) hasResponsiveQuorum() bool {
+	return c.state.Config.HasQuorum(func(member *shard.Member) bool { return c.env.Liveness.IsResponsive(member.Node()) })
+}
+
+// LastEntry returns the index and the term of the last log entry, which may not be committed.
+func (c *core) LastEntry() (index, term uint64) { return c.lastIndex, c.lastTerm }
+
+// scheduleWakeup makes Process run again at deadline, if that is in the future.
+func (c *core) scheduleWakeup(deadline mono.Time) {
+	if deadline > c.env.Now {
+		c.wakeAt = min(c.wakeAt, deadline)
+	}
+}
+
+// pollDeadline reports whether deadline has expired, and otherwise schedules a wakeup for it.
+func (c *core) pollDeadline(deadline mono.Time) (isExpired bool) {
+	c.scheduleWakeup(deadline)
+	return c.env.Now >= deadline
+}

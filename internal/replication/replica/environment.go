@@ -1,0 +1,48 @@
+package replica
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/replication/liveness"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+	"sunkv/internal/topology"
+)
+
+// Host is what the replicas of a node share.
+type Host interface {
+	// IsDelivered reports whether node has processed, or will never receive, what was sent to it up to sentAt.
+	IsDelivered(node topology.NodeID, sentAt mono.Time) bool
+	// QueueResync calls Resync once the link to node has room, unless NotifyPeerChange comes first.
+	QueueResync(id shard.ID, node topology.NodeID, priority ResyncPriority)
+}
+
+// Environment holds the dependencies of all replicas of a node.
+type Environment struct {
+	Host     Host
+	Node     topology.NodeID
+	Liveness *liveness.Monitor
+	Reader   storage.Reader
+	Rand     *rand.Rand
+	// Now is the time of the current event. The host updates it before it calls a replica.
+	Now mono.Time
+	// StartedAt is when the node's process started.
+	StartedAt mono.Time
+	// MaxLogEntryCount and MaxLogBytes bound the log that is kept for a lagging member.
+	MaxLogEntryCount uint64
+	MaxLogBytes      int
+	// ReadLinkMbitS returns the capacity of the links between regions, or 0 if it is unknown.
+	ReadLinkMbitS func() float64
+	// QueuedWriteBytes is the size of all proposals that await their result.
+	QueuedWriteBytes int
+	// QueuedApplyBytes is the total SizeBytes of the ApplyTasks that wait to be run.
+	QueuedApplyBytes int
+	Results          ResultCache
+	// MaxLeaderless is the longest time that the winner of an election had known no leader while a quorum was responsive.
+	MaxLeaderless time.Duration
+
+	window nodeWindow
+	buffers
+}

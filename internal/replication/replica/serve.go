@@ -1,0 +1,110 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/shard"
+)
+
+func (r *Replica) ensureRequests() *requests {
+	if r.requests == nil {
+		r.requests = r.env.spareRequests.take()
+		r.requests.core = &r.core
+	}
+	r.lastActive = r.env.Now
+	return r.requests
+}
+
+// RecordDemand tells a replica without a leader that a request waits for one.
+func (r *Replica) RecordDemand() {
+	if r.leader == raft.None {
+		r.ensureRequests().refusedAt = r.env.Now
+	}
+}
+
+// canQueueWrites reports whether the replica leads, or is about to.
+func (r *Replica) canQueueWrites() bool {
+	return !r.isRemoved && (r.leadership != nil || r.role == raft.StateCandidate || r.election.isFirst)
+}
+
+// HasQueuedWrites reports whether a proposed write is not in the log yet.
+func (r *Replica) HasQueuedWrites() bool { return r.requests != nil && len(r.requests.queued) > 0 }
+
+// Propose implements shard.Host.Propose.
+func (r *Replica) Propose(write *shard.Write, done func(shard.Outcome, []byte)) {
+	// A leader that is cut off refuses, because the outcome of an entry in its log would be unknown.
+	if !r.canQueueWrites() || r.leadership != nil && !r.leases.hasLease() && !r.hasResponsiveQuorum() {
+		r.RecordDemand()
+		r.reply(done, shard.OutcomeRedirect, nil)
+		return
+	}
+	if outcome := checkPhase(r.state.Config, write.IsLoad); outcome != shard.OutcomeDone {
+		r.reply(done, outcome, nil)
+		return
+	}
+	r.ensureRequests().queueWrite(write, done)
+}
+
+// Read implements shard.Host.Read.
+func (r *Replica) Read(request *kv.Request, done func(shard.Outcome, []byte)) {
+	q := r.ensureRequests()
+	if len(q.reads) >= maxShardRequestCount {
+		r.reply(done, shard.OutcomeOverloaded, nil)
+		return
+	}
+	r.RecordDemand()
+	q.reads = append(q.reads, &Read{Request: request, done: done, since: r.env.Now, blockUntil: r.env.Now.Add(request.BlockFor)})
+}
+
+// FinishRead reports that the host has run read on a consistent snapshot.
+func (r *Replica) FinishRead(read *Read) {
+	switch {
+	case read.View.installCount != r.io.installCount:
+		read.phase = awaitingLease
+	case read.Status == kv.ReadEmpty:
+		read.phase = blocked
+	case read.Status == kv.ReadNeedsWrite:
+		r.endRead(read, shard.OutcomeNeedsWrite, nil)
+	default:
+		r.endRead(read, shard.OutcomeDone, read.Result)
+	}
+}
+
+// proposeQueued appends the queued writes to the leader's log, unless a handoff holds them back.
+func (r *Replica) proposeQueued() {
+	if l := r.leadership; r.HasQueuedWrites() && !l.isTransferring() && r.requests.proposeQueued(l.abandonedIndex) {
+		r.drainReady()
+		l.extendFirstAppend()
+	}
+}
+
+func (r *Replica) hasWaitingReads() bool { return r.requests != nil && len(r.requests.reads) > 0 }
+
+func (r *Replica) abandonRequests(firstIndex uint64) {
+	if r.requests != nil {
+		r.requests.abandon(firstIndex)
+	}
+}
+
+func (r *Replica) processRequests() {
+	q := r.requests
+	if q == nil {
+		return
+	}
+	if !r.canQueueWrites() {
+		q.finishProposals(&q.queued, len(q.queued), shard.OutcomeRedirect)
+	}
+	q.expireProposals(&q.queued, shard.OutcomeRedirect)
+	if expiredIndex, l := q.expireProposals(&q.proposed, shard.OutcomeUnknown), r.leadership; l != nil {
+		l.abandonedIndex = max(l.abandonedIndex, expiredIndex)
+	}
+	if len(q.reads) > 0 {
+		q.processReads(&readInput{view: r.buildView(), hasLease: r.leases.hasLease(), canQueueWrites: r.canQueueWrites()})
+	}
+	if len(q.queued)+len(q.proposed)+len(q.reads) == 0 && !q.hasRecentRefusal() {
+		*q = requests{queued: recycleList(q.queued), proposed: recycleList(q.proposed)}
+		r.env.spareRequests.put(q)
+		r.requests = nil
+	}
+}

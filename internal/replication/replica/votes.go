@@ -1,0 +1,140 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"sunkv/internal/replication/lease"
+	"sunkv/internal/replication/liveness"
+)
+
+// IsLeaderOverdue reports whether the replica has known no leader for longer than a handoff takes.
+func (r *Replica) IsLeaderOverdue() bool {
+	return r.election.leaderlessSince != 0 && r.env.Now.Sub(r.election.leaderlessSince) >= leaderlessTimeout
+}
+
+// ElectionDuration returns how long a leader had known no leader, while a quorum was responsive, before it won.
+func (r *Replica) ElectionDuration() time.Duration { return r.election.wonAfter }
+
+// NeedsCampaignPermit reports whether the replica waits for PermitCampaign.
+func (r *Replica) NeedsCampaignPermit() bool { return r.election.permit == permitRequested }
+
+// PermitCampaign reports whether the replica still needs a permit. If so, Process must run again.
+func (r *Replica) PermitCampaign() bool { return r.election.grantPermit() }
+
+// processElection runs while the replica does not lead.
+func (r *Replica) processElection() {
+	env := &r.leases
+	if leader := r.leader; leader != raft.None {
+		// Rules 19 and 20.
+		r.leases.grantor.Revoke(env, func(holder lease.Peer) bool { return holder.Replica != leader })
+		if !r.forgetUnboundLeader() {
+			return
+		}
+	}
+	if r.pollDeadline(r.election.leaderlessSince.Add(leaderlessTimeout)) {
+		r.leases.dropAllGrants()
+	}
+	if r.election.successorUntil != 0 {
+		r.scheduleWakeup(r.election.successorUntil)
+	}
+	if !r.isVoter() || !r.hasResponsiveQuorum() {
+		r.election.electableSince = 0
+		r.election.queryMembership()
+		return
+	}
+	if r.election.electableSince == 0 {
+		r.election.electableSince = r.env.Now
+	}
+	if r.election.isCampaignDue(r.requests.hasRecentRefusal()) {
+		r.campaign()
+	}
+	if r.election.permit == permitNone {
+		r.election.queryMembership()
+	}
+}
+
+// forgetUnboundLeader implements rule 20 for a follower, and reports whether no grant binds it to its leader.
+func (r *Replica) forgetUnboundLeader() bool {
+	leader := r.leader
+	if r.leases.grantor.IsBoundTo(func(holder lease.Peer) bool { return holder.Replica == leader }) {
+		return false
+	}
+	r.forgetLeader()
+	return true
+}
+
+func (r *Replica) forgetLeader() {
+	// Until the old leader's node fell silent, the shard had a leader.
+	var silence time.Duration
+	if peer := r.findPeer(r.leader); peer != nil {
+		silence = min(r.env.Liveness.SilentFor(peer.Node), liveness.PromiseDuration)
+	}
+	_ = r.accessRaft().ForgetLeader()
+	r.drainReady()
+	r.election.electableSince = r.env.Now.Add(-silence)
+}
+
+func (r *Replica) campaign() {
+	e := &r.election
+	e.recordCampaign()
+	switch {
+	case r.env.Liveness.IsApplyStalled():
+		// It could not serve, and the term of a lost election would delay the other voters.
+	case e.isFirst && r.role == raft.StateFollower && r.hasPromisesWithQuorum():
+		// A new shard has no leader to disturb, so its first election skips the pre-vote.
+		r.stepLocal(r.peers[0].Replica, &Message{Kind: Kind_KIND_TIMEOUT_NOW})
+	default:
+		_ = r.accessRaft().Campaign()
+		r.drainReady()
+	}
+	r.scheduleWakeup(e.campaignAt)
+}
+
+func (r *Replica) stepVoteRequest(from lease.Peer, message *Message) {
+	e, now := &r.election, r.env.Now
+	// Rules 3 and 17.
+	if now < lease.ComputeVotingStart(r.env.StartedAt) || r.env.Liveness.FindIssuedNodeLease(from.Node) == nil {
+		return
+	}
+	r.ensurePeer(from)
+	if !message.IsTransfer {
+		r.requestContact(from.Replica)
+	}
+	if r.leader != raft.None && r.leadership == nil && !message.IsTransfer {
+		// In a mass failover a request can arrive before Process has seen the promise end, and Raft would ignore it.
+		r.forgetUnboundLeader()
+	}
+	r.stepCommitHint(message)
+	if !r.leases.grantor.MayVoteFor(from.Replica) || e.breakTie(message) {
+		return
+	}
+	wasLeader := r.leadership != nil
+	r.stepRaft(decodeMessage(message))
+	if wasLeader && message.IsTransfer && r.vote == from.Replica {
+		// Requests can travel to the successor right behind the vote that elects it.
+		e.successorUntil = now.Add(leaderlessTimeout)
+	}
+}
+
+func (r *Replica) stepPreVoteResponse(message *Message) {
+	if r.env.Now < r.election.deferUntil && !message.Reject {
+		return
+	}
+	r.stepRaft(decodeMessage(message))
+	r.stepCommitHint(message)
+}
+
+// stepCommitHint implements rule 23. A candidate may count on a voter that has applied its own demotion, and the
+// replica with the longest log may not know that it has become a voter.
+func (r *Replica) stepCommitHint(message *Message) {
+	hintIndex := message.MemberIndex
+	hinted := r.findUnapplied(hintIndex)
+	if r.leader == raft.None && hintIndex > r.commit && hinted != nil && hinted.term == message.MemberTerm {
+		saved := r.election
+		r.stepLocal(message.From, &Message{Kind: Kind_KIND_HEARTBEAT, Commit: hintIndex})
+		r.forgetLeader()
+		r.election = saved
+	}
+}
