@@ -17,6 +17,9 @@ const (
 	payloadMaintenance = 4
 	payloadKindMask    = 0x0f
 
+	// payloadRevised is absent from the payloads that peer protocol 2 logged. Another replica may have applied those
+	// before the upgrade, so they keep the exact effects and replies of that version.
+	payloadRevised = 0x40
 	// payloadRESP3 selects the encoding of the reply.
 	payloadRESP3 = 0x80
 )

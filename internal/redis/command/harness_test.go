@@ -20,6 +20,8 @@ type harness struct {
 	t     testing.TB
 	shard *kvtest.Shard
 	now   int64
+	// isLegacy makes execute clear payloadRevised.
+	isLegacy bool
 }
 
 func newHarness(t testing.TB) *harness {
@@ -57,6 +59,9 @@ func (h *harness) encode(text string) kv.Request {
 }
 
 func (h *harness) execute(request kv.Request) []byte {
+	if h.isLegacy {
+		request.Payload[0] &^= payloadRevised
+	}
 	if !request.Write {
 		if result, status := (Machine{}).Read(h.shard, max(h.now, h.shard.TimestampMs()), request.Payload, nil); status != kv.ReadNeedsWrite {
 			return result

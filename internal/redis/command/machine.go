@@ -53,6 +53,8 @@ type execution struct {
 	status   kv.ReadStatus
 	protocol resp.Protocol
 	inBlock  bool
+	// isLegacy reports that the payload lacks payloadRevised.
+	isLegacy bool
 	// spec is the running command.
 	spec *Spec
 
@@ -91,7 +93,7 @@ func (e *execution) runPayload(payload []byte) {
 		return
 	}
 	header, body := payload[0], payload[1:]
-	e.protocol = decodeProtocol(header)
+	e.protocol, e.isLegacy = decodeProtocol(header), header&payloadRevised == 0
 	e.replyLimit = len(e.reply) + MaxReplyBytes
 	e.inBlock = header&payloadKindMask == payloadBlock
 	switch header & payloadKindMask {
@@ -119,9 +121,9 @@ func decodeProtocol(header byte) resp.Protocol {
 
 func encodeHeader(kind byte, protocol resp.Protocol) byte {
 	if protocol == resp.RESP3 {
-		return kind | payloadRESP3
+		return kind | payloadRevised | payloadRESP3
 	}
-	return kind
+	return kind | payloadRevised
 }
 
 // runBatch answers at least the first payload of a batch.

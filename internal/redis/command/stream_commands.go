@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// approximateTrimStep is how many entries MAXLEN ~ deletes at a time, so that most additions delete none.
+	// approximateTrimStep is how many entries MAXLEN ~ deletes at a time unless LIMIT is lower, so that most additions delete none.
 	approximateTrimStep = 100
 	// defaultTrimLimit is the LIMIT of an approximate trim.
 	defaultTrimLimit = 10_000
@@ -88,7 +88,11 @@ func (e *execution) trimStream(s *stream, options *trimOptions) (count int64) {
 	case options.byLength:
 		count = min(max(s.entryCount-options.maxLength, 0), limit)
 		if options.approximate && count < s.entryCount {
-			count -= count % approximateTrimStep
+			step := min(approximateTrimStep, limit)
+			if e.isLegacy {
+				step = approximateTrimStep
+			}
+			count -= count % step
 		}
 	case options.byID && s.last.isBefore(options.minID):
 		count = min(s.entryCount, limit)
