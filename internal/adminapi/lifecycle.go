@@ -26,6 +26,8 @@ type ListedShard struct {
 const (
 	CopyKindReplica  = "replica"
 	CopyKindRetained = "retained"
+	// CopyKindOrphan is a replica that is out of service, because its node has given up the id under which it voted.
+	CopyKindOrphan = "orphan"
 	// CopyKindIncomplete is being staged or deleted, and is not the state of the shard at any one index.
 	CopyKindIncomplete = "incomplete"
 )

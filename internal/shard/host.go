@@ -31,6 +31,8 @@ type Inspection struct {
 	// TimestampMs is that of the last applied entry.
 	TimestampMs int64
 	IsFenced    bool
+	// OrphanOf is the node id that the replica was a member under, if this node no longer acts under that id, or else 0.
+	OrphanOf topology.NodeID
 }
 
 // Progress is what the leader knows of another member.

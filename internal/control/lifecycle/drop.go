@@ -81,7 +81,7 @@ func (o *Operator) retireShard(notice *Notice) error {
 func (o *Operator) requireMajority(result inventory) error {
 	var regions []string
 	for _, replicaInfo := range result.replicaInfos {
-		if !slices.Contains(regions, replicaInfo.node.Region) {
+		if !replicaInfo.isUnlisted && !slices.Contains(regions, replicaInfo.node.Region) {
 			regions = append(regions, replicaInfo.node.Region)
 		}
 	}

@@ -21,6 +21,8 @@ const (
 type nodeReplicaInfo struct {
 	*ReplicaInfo
 	node topology.Node
+	// isUnlisted reports that node is not in Topology.Nodes.
+	isUnlisted bool
 }
 
 // inventory is what all nodes hold of a shard, in the order of Topology.Nodes.
@@ -38,7 +40,33 @@ func (v inventory) findReplicaInfo(node topology.NodeID) *ReplicaInfo {
 
 // collectInventory sends query to every member, and tells each of the notices that this node has stored.
 func (s *Service) collectInventory(query *Query, done func(inventory, error)) {
-	nodes, payload := s.config.Topology.Nodes(), peer.Marshal(query)
+	s.queryNodes(s.config.Topology.Nodes(), query, done)
+}
+
+// collectSources is collectInventory, and adds the answers of the nodes that are not members.
+func (o *Operator) collectSources(query *Query) (inventory, error) {
+	result, err := o.collectInventory(query)
+	if err != nil {
+		return result, err
+	}
+	nodes, err := await(o, func(done func([]topology.Node, error)) {
+		o.service.config.FindUnlistedNodes(func(nodes []topology.Node) { done(nodes, nil) })
+	})
+	if err != nil {
+		return result, err
+	}
+	unlisted, err := await(o, func(done func(inventory, error)) { o.service.queryNodes(nodes, query, done) })
+	for _, replicaInfo := range unlisted.replicaInfos {
+		if result.findReplicaInfo(replicaInfo.node.ID) == nil {
+			replicaInfo.isUnlisted = true
+			result.replicaInfos = append(result.replicaInfos, replicaInfo)
+		}
+	}
+	return result, err
+}
+
+func (s *Service) queryNodes(nodes []topology.Node, query *Query, done func(inventory, error)) {
+	payload := peer.Marshal(query)
 	replicaInfos := make([]*ReplicaInfo, len(nodes))
 	nextIndex, pendingCount := 0, 0
 	var sendQueries func()
@@ -72,11 +100,21 @@ func buildInventory(nodes []topology.Node, replicaInfos []*ReplicaInfo) (result 
 	return result
 }
 
-// findLocalShard returns the id of this node's replica of name, or else of its copy with the highest index, or 0.
+// findLocalShard returns the id of this node's replica of name, or else of its newest orphan, or else of its copy with
+// the highest index, or 0.
 func (s *Service) findLocalShard(name string) shard.ID {
 	id, hasReplica := s.config.Host.FindShard(name)
 	if hasReplica {
 		return id
+	}
+	var newest *shard.Config
+	for _, config := range s.listOrphanConfigs() {
+		if string(config.Name) == name && config.Incarnation >= newest.GetIncarnation() {
+			newest = config
+		}
+	}
+	if newest != nil {
+		return newest.ShardID()
 	}
 	var baseIndex uint64
 	for _, copied := range s.config.Staging.ListCopies() {
@@ -85,6 +123,14 @@ func (s *Service) findLocalShard(name string) shard.ID {
 		}
 	}
 	return id
+}
+
+func (s *Service) listOrphanConfigs() (configs []*shard.Config) {
+	for _, id := range s.config.Host.ListOrphans() {
+		orphan, _ := s.config.Host.Inspect(id)
+		configs = append(configs, orphan.Config)
+	}
+	return configs
 }
 
 func (s *Service) serveQuery(message peer.Message, reply func([]byte)) {
@@ -99,7 +145,7 @@ func (s *Service) serveQuery(message peer.Message, reply func([]byte)) {
 	replica, hasReplica := s.config.Host.Inspect(id)
 	replicaInfo := &ReplicaInfo{
 		ShardId: uint64(id), HasData: hasReplica || s.config.Staging.HasRecords(id) || s.deletions[id].GetPurges(),
-		Config: replica.Config, HasLease: replica.HasLease && !replica.IsFenced,
+		Config: replica.Config, HasLease: replica.HasLease && !replica.IsFenced, IsOrphan: replica.OrphanOf != 0,
 	}
 	// The mark is visible on disk before it is durable, and before the replica is fenced.
 	isStoring := s.notices.isStoring

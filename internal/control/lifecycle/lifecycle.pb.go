@@ -453,8 +453,10 @@ type ReplicaInfo struct {
 	Index uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
 	Term  uint64 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
 	// The cluster time of the last change, in Unix milliseconds.
-	TimestampMs   int64  `protobuf:"varint,8,opt,name=timestamp_ms,json=timestampMs,proto3" json:"timestamp_ms,omitempty"`
-	SizeBytes     uint64 `protobuf:"varint,9,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	TimestampMs int64  `protobuf:"varint,8,opt,name=timestamp_ms,json=timestampMs,proto3" json:"timestamp_ms,omitempty"`
+	SizeBytes   uint64 `protobuf:"varint,9,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// Set for a replica of a node id that the node has given up.
+	IsOrphan      bool `protobuf:"varint,10,opt,name=is_orphan,json=isOrphan,proto3" json:"is_orphan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -550,6 +552,13 @@ func (x *ReplicaInfo) GetSizeBytes() uint64 {
 		return x.SizeBytes
 	}
 	return 0
+}
+
+func (x *ReplicaInfo) GetIsOrphan() bool {
+	if x != nil {
+		return x.IsOrphan
+	}
+	return false
 }
 
 // ShardList lists the shards of which a node holds data.
@@ -857,7 +866,7 @@ const file_internal_control_lifecycle_lifecycle_proto_rawDesc = "" +
 	"\x06leader\x18\x05 \x01(\x06R\x06leader\"6\n" +
 	"\x05Query\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\fR\x04name\"\x98\x02\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\"\xb5\x02\n" +
 	"\vReplicaInfo\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -869,7 +878,9 @@ const file_internal_control_lifecycle_lifecycle_proto_rawDesc = "" +
 	"\x04term\x18\a \x01(\x04R\x04term\x12!\n" +
 	"\ftimestamp_ms\x18\b \x01(\x03R\vtimestampMs\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\t \x01(\x04R\tsizeBytes\"!\n" +
+	"size_bytes\x18\t \x01(\x04R\tsizeBytes\x12\x1b\n" +
+	"\tis_orphan\x18\n" +
+	" \x01(\bR\bisOrphan\"!\n" +
 	"\tShardList\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\fR\x05names\"\xca\x01\n" +
 	"\x04Pull\x12\x1b\n" +

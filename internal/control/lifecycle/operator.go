@@ -177,7 +177,7 @@ func (o *Operator) ListCopies(name string) (adminapi.Copies, error) {
 	if err != nil {
 		return adminapi.Copies{}, err
 	}
-	result, err := o.collectInventory(&Query{ShardId: config.Id})
+	result, err := o.collectSources(&Query{ShardId: config.Id})
 	return result.describe(config), err
 }
 
@@ -196,7 +196,9 @@ func (v inventory) describe(config *shard.Config) adminapi.Copies {
 
 func (h nodeReplicaInfo) describe() adminapi.Copy {
 	described := adminapi.Copy{Node: h.node.Name, Region: h.node.Region, Kind: adminapi.CopyKindIncomplete, Index: h.Index, SizeBytes: h.SizeBytes}
-	if h.Config != nil {
+	if h.IsOrphan {
+		described.Kind = adminapi.CopyKindOrphan
+	} else if h.Config != nil {
 		described.Kind = adminapi.CopyKindReplica
 	} else if h.Index > 0 {
 		described.Kind = adminapi.CopyKindRetained

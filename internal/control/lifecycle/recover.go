@@ -23,7 +23,10 @@ func (v inventory) hasQuorum(first *shard.Config) bool {
 		}
 	}
 	return slices.ContainsFunc(v.replicaInfos, nodeReplicaInfo.GetHasLease) ||
-		newest.HasQuorum(func(member *shard.Member) bool { return v.findReplicaInfo(member.Node()).GetConfig() != nil })
+		newest.HasQuorum(func(member *shard.Member) bool {
+			replicaInfo := v.findReplicaInfo(member.Node())
+			return replicaInfo.GetConfig() != nil && !replicaInfo.IsOrphan
+		})
 }
 
 // findNewest returns the replicaInfo with the most history that can be exported.
@@ -64,14 +67,14 @@ func (o *Operator) planRecovery(name string) (plan recovery, err error) {
 		return plan, explainCatalogFailure(err)
 	}
 	plan.lostID = plan.first.ShardID()
-	if plan.inventory, err = o.collectInventory(&Query{ShardId: plan.first.Id}); err != nil {
+	if plan.inventory, err = o.collectSources(&Query{ShardId: plan.first.Id}); err != nil {
 		return plan, err
 	}
 	if plan.inventory.hasQuorum(plan.first) {
 		if plan.lostID, err = o.findUnfinishedRecovery(plan.first); err != nil {
 			return plan, err
 		}
-		if plan.inventory, err = o.collectInventory(&Query{ShardId: uint64(plan.lostID)}); err != nil {
+		if plan.inventory, err = o.collectSources(&Query{ShardId: uint64(plan.lostID)}); err != nil {
 			return plan, err
 		}
 	}
@@ -204,7 +207,7 @@ func (o *Operator) Salvage(name string) (*Download, error) {
 
 // findSalvageSource ignores the shards of this name that a replica shows to be outdated.
 func (o *Operator) findSalvageSource(name string, id uint64) (nodeReplicaInfo, error) {
-	result, err := o.collectInventory(&Query{ShardId: id, Name: []byte(name)})
+	result, err := o.collectSources(&Query{ShardId: id, Name: []byte(name)})
 	if err != nil {
 		return nodeReplicaInfo{}, err
 	}

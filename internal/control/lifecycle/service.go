@@ -28,6 +28,7 @@ const (
 	kindPull
 	kindPermit
 	kindShardList
+	kindOrphanCheck
 )
 
 const (
@@ -54,6 +55,9 @@ type Host interface {
 	Fence(id shard.ID)
 	// Purge fences a replica and deletes it.
 	Purge(id shard.ID)
+	// ListOrphans returns the replicas with an Inspection.OrphanOf, sorted.
+	ListOrphans() []shard.ID
+	OrphanCount() int
 	// RecheckDiskVerification resumes the replicas whose disk has been verified since the last call.
 	RecheckDiskVerification()
 }
@@ -75,6 +79,8 @@ type Config struct {
 	Machine kv.StateMachine
 	// ListPinnedRegions returns the regions that a shard's pin requires.
 	ListPinnedRegions func(*shard.Config) []string
+	// FindUnlistedNodes yields the running nodes that Topology.Nodes leaves out.
+	FindUnlistedNodes func(done func([]topology.Node))
 	// ForgetDemand deletes this node's forecast of a shard.
 	ForgetDemand func(shardName string)
 }
@@ -110,6 +116,7 @@ func New(config Config) (*Service, error) {
 	s.permits = peer.NewMethod(loop, network, kindPermit, s.servePermit)
 	s.unfinished = eventloop.NewKeyedTimer(loop, s.finishChange)
 	config.Host.Observe(s)
+	startOrphanCollector(config)
 	if err := s.loadDeletions(); err != nil {
 		return nil, err
 	}

@@ -9,12 +9,15 @@ import (
 	"sunkv/internal/topology"
 )
 
-// serveShardList replies with the names of this node's replicas and copies. 100,000 of them fit in one message.
+// serveShardList replies with the names of this node's replicas, orphans and copies. 100,000 of them fit in one message.
 func (s *Service) serveShardList(_ peer.Message, reply func([]byte)) {
 	list := &ShardList{}
 	for _, id := range s.config.Host.ListShards() {
 		status, _ := s.config.Host.Status(id)
 		list.Names = append(list.Names, status.Config.Name)
+	}
+	for _, config := range s.listOrphanConfigs() {
+		list.Names = append(list.Names, config.Name)
 	}
 	for _, copied := range s.config.Staging.ListCopies() {
 		list.Names = append(list.Names, []byte(copied.Name))
@@ -31,10 +34,13 @@ func (s *Service) isSilent(node topology.NodeID) bool {
 // ListHeldNames returns the sorted names of the shards of which some node that answers holds data. It needs no catalog.
 func (o *Operator) ListHeldNames() ([]string, error) {
 	s, names := o.service, make(map[string]bool)
-	for _, node := range s.config.Topology.Nodes() {
-		if s.isSilent(node.ID) {
-			continue
-		}
+	// A node that is not a member knows no other node's health, so a query finds the nodes that answer.
+	sources, err := o.collectSources(&Query{})
+	if err != nil {
+		return nil, err
+	}
+	for _, answer := range sources.replicaInfos {
+		node := answer.node
 		list, err := await(o, func(done func(*ShardList, error)) {
 			s.shardLists.Call(node.ID, peer.ClassBulk, nil, pullTimeout, decodeReply(done))
 		})

@@ -53,8 +53,8 @@ func validateNode(node topology.Node) error {
 	return nil
 }
 
-// admitNode adds a node, or updates its name and addresses. It supersedes every other id with the same name or peer
-// address. isAlive protects a running node from a second one that was given its name by mistake.
+// admitNode adds a node, readmits a replaced one, or updates a member's name and addresses. In the first two cases it
+// replaces the member with the same name. An address alone identifies no node.
 func (e *editor) admitNode(node topology.Node, isAlive func(topology.NodeID) bool) error {
 	if err := validateNode(node); err != nil {
 		return err
@@ -66,53 +66,44 @@ func (e *editor) admitNode(node topology.Node, isAlive func(topology.NodeID) boo
 	if existing != nil && existing.Region != node.Region {
 		return fmt.Errorf("%w: node %q joined in region %q, and cannot move to %q", ErrInvalid, node.Name, existing.Region, node.Region)
 	}
-	predecessors, err := e.findPredecessors(node, existing != nil, isAlive)
-	if err != nil {
-		return err
+	isListed := existing != nil && !existing.isUnlisted()
+	predecessor := e.findNameHolder(node)
+	// Two processes cannot listen at one address, so the predecessor has stopped even if nobody has noticed yet.
+	if predecessor != nil && (isListed || predecessor.PeerAddress != node.PeerAddress && isAlive(predecessor.nodeID())) {
+		return fmt.Errorf("%w: the name %q belongs to the node at %s", ErrInvalid, node.Name, predecessor.PeerAddress)
 	}
 	member := newMember(node)
 	member.Version = e.next.Version
-	if existing != nil {
+	if isListed {
 		member.Position, member.Status, member.EarlierSlots = existing.Position, existing.Status, existing.EarlierSlots
-	} else if member.Position = e.choosePosition(node.Region, predecessors); member.Position == topology.MaxPositionCount {
+	} else if member.Position = e.choosePosition(node.Region, predecessor); member.Position == topology.MaxPositionCount {
 		return fmt.Errorf("%w: region %q has the maximum of %d nodes", ErrInvalid, node.Region, topology.MaxPositionCount)
 	}
-	for _, predecessor := range predecessors {
-		e.editMember(predecessor.nodeID()).Status = Status_STATUS_SUPERSEDED
+	if predecessor != nil {
+		e.editMember(predecessor.nodeID()).Status = Status_STATUS_REPLACED
 	}
 	e.next.putMember(member)
 	return nil
 }
 
-// findPredecessors returns the members that node replaces. A node that is a member already replaces nobody: when
-// addresses are reassigned, their earlier holders still have their disks.
-func (e *editor) findPredecessors(node topology.Node, isMember bool, isAlive func(topology.NodeID) bool) ([]*Member, error) {
-	var predecessors []*Member
+// findNameHolder returns the listed member with the name of node and another id, or nil.
+func (e *editor) findNameHolder(node topology.Node) *Member {
 	for _, other := range e.next.Members {
-		hasSameName, hasSameAddress := other.Name == node.Name, other.PeerAddress == node.PeerAddress
-		if other.isRetired() || other.nodeID() == node.ID {
-			continue
-		}
-		if hasSameName && (isMember || !hasSameAddress && isAlive(other.nodeID())) {
-			return nil, fmt.Errorf("%w: the name %q belongs to the node at %s", ErrInvalid, node.Name, other.PeerAddress)
-		}
-		if !isMember && (hasSameName || hasSameAddress) {
-			predecessors = append(predecessors, other)
+		if other.Name == node.Name && other.nodeID() != node.ID && !other.isUnlisted() {
+			return other
 		}
 	}
-	return predecessors, nil
+	return nil
 }
 
-// choosePosition returns the position of a predecessor, so that no other node's slots move, or the lowest vacant one.
-func (e *editor) choosePosition(region string, predecessors []*Member) uint32 {
-	for _, predecessor := range predecessors {
-		if predecessor.Region == region {
-			return predecessor.Position
-		}
+// choosePosition returns the position of predecessor, so that no other node's slots move, or the lowest vacant one.
+func (e *editor) choosePosition(region string, predecessor *Member) uint32 {
+	if predecessor.GetRegion() == region {
+		return predecessor.Position
 	}
 	var isTaken [topology.MaxPositionCount + 1]bool
 	for _, member := range e.next.Members {
-		if member.Region == region && !member.isRetired() {
+		if member.Region == region && !member.isUnlisted() {
 			isTaken[member.Position] = true
 		}
 	}
@@ -126,7 +117,7 @@ func (e *editor) removeNode(name string) error {
 	wasRemoved := false
 	for _, member := range e.next.Members {
 		switch {
-		case member.Name == name && member.isRetired():
+		case member.Name == name && member.isUnlisted():
 			wasRemoved = true
 		case member.Name == name:
 			target = member

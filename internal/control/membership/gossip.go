@@ -74,7 +74,7 @@ func (s *Service) findNeighbor(id topology.NodeID) *neighbor {
 
 // setNeighbors leaves the neighbors of a retired node unchanged, so that it can tell them.
 func (s *Service) setNeighbors(ids []topology.NodeID) {
-	if s.self.isRetired() {
+	if s.self.isUnlisted() {
 		return
 	}
 	neighbors := make([]*neighbor, len(ids))

@@ -32,8 +32,11 @@ type join struct {
 	askedAddresses map[string]bool
 	// isAdmissionPending keeps several members from admitting this node at once, which would make them conflict.
 	isAdmissionPending bool
-	refusal            string
-	candidates         []*candidate
+	// isProbingOriginal delays joining until checkForOriginal has finished.
+	isProbingOriginal bool
+	refusal           string
+	// candidates holds the nodes that have asked this one to join recently, and are not listed members.
+	candidates []*candidate
 	// roundTrips is the smallest round trip of a request to each region.
 	roundTrips map[string]time.Duration
 }
@@ -57,7 +60,7 @@ func (s *Service) CandidateCount() int { return len(s.listCandidates()) }
 // tryJoin asks other nodes to admit this one, until the State lists it with its current name and addresses.
 func (s *Service) tryJoin() {
 	j, now := &s.join, s.config.Loop.Now()
-	if now < j.nextAttempt || s.self.isRetired() || s.self.toNode() == s.config.Self && !s.isCutOff() {
+	if now < j.nextAttempt || j.isProbingOriginal || !s.self.isUnlisted() && s.self.toNode() == s.config.Self && !s.isCutOff() {
 		return
 	}
 	j.attemptCount++
@@ -123,19 +126,24 @@ func (s *Service) serveJoin(message peer.Message, reply func([]byte)) {
 		return
 	}
 	answer := func(err error) {
+		result := &JoinReply{State: s.layout.state.subtract(request.Version), RetryAfterMs: uint32(s.computeRetryDelay().Milliseconds())}
 		if errors.Is(err, ErrInvalid) {
-			reply(peer.Marshal(&JoinReply{Refusal: err.Error()}))
-		} else {
-			reply(peer.Marshal(&JoinReply{State: s.layout.state.subtract(request.Version), RetryAfterMs: uint32(s.computeRetryDelay().Milliseconds())}))
+			// A refused node that has a State needs the current one to find the shards of its replicas.
+			if result.Refusal = err.Error(); request.Version == 0 {
+				result.State = nil
+			}
 		}
+		reply(peer.Marshal(result))
 	}
 	node := request.Node.toNode()
 	known := s.layout.state.findMember(node.ID)
+	err := validateNode(node)
+	if err == nil && (known == nil || known.isUnlisted()) {
+		s.addCandidate(node)
+	}
 	switch {
-	case known.isRetired() || known.toNode() == node:
-		answer(nil)
-	case s.layout.state.Version == 0:
-		answer(s.addCandidate(node))
+	case err != nil, s.layout.state.Version == 0, known.isRetired(), !known.isUnlisted() && known.toNode() == node:
+		answer(err)
 	default:
 		edit := func(e *editor) error { return e.admitNode(node, s.isAlive) }
 		// The trial keeps a node that is refused on every attempt from writing to the catalog each time.
@@ -160,10 +168,7 @@ func (s *Service) computeRetryDelay() time.Duration {
 	return time.Duration(len(s.join.candidates)) * joinIntervalPerCandidate
 }
 
-func (s *Service) addCandidate(node topology.Node) error {
-	if err := validateNode(node); err != nil {
-		return err
-	}
+func (s *Service) addCandidate(node topology.Node) {
 	now := s.config.Loop.Now()
 	s.join.candidates = slices.DeleteFunc(s.join.candidates, func(c *candidate) bool {
 		return c.member.PeerAddress == node.PeerAddress || now >= c.expiresAt
@@ -172,7 +177,6 @@ func (s *Service) addCandidate(node topology.Node) error {
 		lifetime := maxMissedAttemptCount * max(maxJoinInterval, s.computeRetryDelay())
 		s.join.candidates = append(s.join.candidates, &candidate{member: newMember(node), expiresAt: now.Add(lifetime)})
 	}
-	return nil
 }
 
 func (s *Service) listCandidates() []*Member {

@@ -40,7 +40,7 @@ func newLayout(state *State, previous *layout) (*layout, error) {
 		return nil, fmt.Errorf("version %d of the cluster state is corrupt: %w", state.Version, err)
 	}
 	for _, member := range state.Members {
-		if !member.isRetired() {
+		if !member.isUnlisted() {
 			l.addMember(member)
 		}
 	}
@@ -207,7 +207,7 @@ func (l *layout) listRingNeighbors(self *Member) []topology.NodeID {
 // listNeighbors returns the nodes that self watches and gossips with, sorted. Among working nodes the relation is
 // symmetric, and every node has a neighbor in every region.
 func (l *layout) listNeighbors(self *Member) []topology.NodeID {
-	if self == nil || self.isRetired() {
+	if self == nil || self.isUnlisted() {
 		return nil
 	}
 	neighbors := append(l.listCounterparts(self), l.listRingNeighbors(self)...)

@@ -28,7 +28,7 @@ type maintenance struct {
 
 func (s *Service) maintain() {
 	m, now := &s.maintenance, s.config.Loop.Now()
-	if s.self == nil || s.self.isRetired() || m.isWaiting {
+	if s.self == nil || s.self.isUnlisted() || m.isWaiting {
 		return
 	}
 	isLeader := s.leadsClusterShard()

@@ -30,9 +30,11 @@ const (
 	Status_STATUS_DRAINING Status = 1
 	// Silent for the repair time. The node becomes active again if it returns.
 	Status_STATUS_LOST Status = 2
-	// The last two are final.
+	// The next two are final. Only stored states contain the second: peers have forgotten what they saw of such a node.
 	Status_STATUS_REMOVED    Status = 3
 	Status_STATUS_SUPERSEDED Status = 4
+	// Another node id has taken the name and the position. If the node returns, its replicas still count.
+	Status_STATUS_REPLACED Status = 5
 )
 
 // Enum value maps for Status.
@@ -43,6 +45,7 @@ var (
 		2: "STATUS_LOST",
 		3: "STATUS_REMOVED",
 		4: "STATUS_SUPERSEDED",
+		5: "STATUS_REPLACED",
 	}
 	Status_value = map[string]int32{
 		"STATUS_ACTIVE":     0,
@@ -50,6 +53,7 @@ var (
 		"STATUS_LOST":       2,
 		"STATUS_REMOVED":    3,
 		"STATUS_SUPERSEDED": 4,
+		"STATUS_REPLACED":   5,
 	}
 )
 
@@ -141,7 +145,7 @@ type Member struct {
 	PeerAddress   string                 `protobuf:"bytes,4,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	ClientAddress string                 `protobuf:"bytes,5,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
 	AdminAddress  string                 `protobuf:"bytes,6,opt,name=admin_address,json=adminAddress,proto3" json:"admin_address,omitempty"`
-	// Determines the node's slots. It is unique among the nodes of a region that are neither removed nor superseded.
+	// Determines the node's slots. It is unique among the nodes of a region that are active, draining or lost.
 	Position uint32 `protobuf:"varint,7,opt,name=position,proto3" json:"position,omitempty"`
 	Status   Status `protobuf:"varint,8,opt,name=status,proto3,enum=sunkv.membership.Status" json:"status,omitempty"`
 	// The slots that the node no longer owns, and of which it may still hold replicas.
@@ -962,13 +966,14 @@ const file_internal_control_membership_membership_proto_rawDesc = "" +
 	"\x0ejoin_addresses\x18\x03 \x03(\tR\rjoinAddresses\x128\n" +
 	"\n" +
 	"candidates\x18\x04 \x03(\v2\x18.sunkv.membership.MemberR\n" +
-	"candidates*l\n" +
+	"candidates*\x81\x01\n" +
 	"\x06Status\x12\x11\n" +
 	"\rSTATUS_ACTIVE\x10\x00\x12\x13\n" +
 	"\x0fSTATUS_DRAINING\x10\x01\x12\x0f\n" +
 	"\vSTATUS_LOST\x10\x02\x12\x12\n" +
 	"\x0eSTATUS_REMOVED\x10\x03\x12\x15\n" +
-	"\x11STATUS_SUPERSEDED\x10\x04B#Z!sunkv/internal/control/membershipb\x06proto3"
+	"\x11STATUS_SUPERSEDED\x10\x04\x12\x13\n" +
+	"\x0fSTATUS_REPLACED\x10\x05B#Z!sunkv/internal/control/membershipb\x06proto3"
 
 var (
 	file_internal_control_membership_membership_proto_rawDescOnce sync.Once

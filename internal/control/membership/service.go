@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -45,7 +44,7 @@ const (
 var (
 	// ErrInvalid classifies a request that cannot succeed as it is. Every other error of an operation is retryable.
 	ErrInvalid = errors.New("invalid request")
-	// ErrRemoved stops a node whose id was removed from the cluster, or superseded by a node at another address.
+	// ErrRemoved stops a node whose id was removed from the cluster, and which holds no data that a shard needs.
 	ErrRemoved = errors.New("node is no longer a member of the cluster")
 
 	errNotJoined = errors.New("this node has not joined an initialized cluster: run `sunkv init`, or check --join")
@@ -64,9 +63,11 @@ type Config struct {
 	JoinAddresses []string
 	// RecordShardCount is the number of record shards if this node initializes the cluster, or 0 for the default.
 	RecordShardCount int
-	// Abandon gives up the node id. It is called if this disk belongs to a node that was superseded at this address.
+	// Abandon gives up the node id. It is called if this disk belongs to a superseded one.
 	Abandon func(cause error)
-	Logger  *slog.Logger
+	// OrphanReplicas takes the replicas of a removed node out of service, and returns how many are not deleted yet.
+	OrphanReplicas func() (orphanCount int)
+	Logger         *slog.Logger
 }
 
 // Service implements cluster.Topology, whose methods are safe for concurrent use. Unless their comments say otherwise,
@@ -89,6 +90,7 @@ type Service struct {
 	roundTrips  roundTrips
 	updates     updates
 	join        join
+	discovery   discovery
 	initializer initializer
 	maintenance maintenance
 }
@@ -126,16 +128,19 @@ func (s *Service) Start(host shard.Host) {
 	s.host = host
 	s.tickTimer.Reset(0)
 	s.config.Loop.Defer(s.actOnOwnEntry)
+	s.checkForOriginal()
 }
 
 // FindUnreadyCause returns what this node waits for before it can serve clients, or "" if it waits for nothing.
 func (s *Service) FindUnreadyCause() string {
 	switch {
-	case s.self == nil && s.join.refusal != "":
+	case s.self.isRetired():
+		return "this node was removed, and stops once a quorum of each of its shards has the data of its replica"
+	case (s.self == nil || s.self.isUnlisted()) && s.join.refusal != "":
 		return "the cluster refuses this node: " + s.join.refusal
 	case s.layout.state.Version == 0:
 		return errNotJoined.Error()
-	case s.self == nil:
+	case s.self == nil || s.self.isUnlisted():
 		return "waiting for the cluster to admit this node"
 	case !s.HasRoundTrips():
 		return "measuring the round trips between regions"
@@ -147,7 +152,7 @@ func (s *Service) FindUnreadyCause() string {
 
 // ListWitnesses implements diskguard.Cluster.
 func (s *Service) ListWitnesses() []topology.NodeID {
-	if s.self == nil || s.self.isRetired() {
+	if s.self == nil || s.self.isUnlisted() {
 		return nil
 	}
 	return s.layout.listWitnesses(s.self)
@@ -159,6 +164,7 @@ func (s *Service) tick() {
 	s.observeNeighbors()
 	s.tickGossip()
 	s.maintain()
+	s.stopIfRemoved()
 }
 
 // adopt takes a committed State, or a difference to one, if it is newer than this node's.
@@ -203,25 +209,26 @@ func (s *Service) setLayout(next *layout) {
 	s.publishView()
 }
 
-// actOnOwnEntry starts this node's first replicas of the system shards, or stops the node if its id is retired.
+// actOnOwnEntry starts this node's first replicas of the system shards, or gives up its replicas if its id is retired.
 func (s *Service) actOnOwnEntry() {
-	self := s.config.Self
-	if !s.self.isRetired() {
+	switch self := s.config.Self; s.self.GetStatus() {
+	case Status_STATUS_SUPERSEDED:
+		s.config.Abandon(fmt.Errorf("the data directory belongs to node id %x, which a later one has superseded", self.ID))
+	case Status_STATUS_REMOVED:
+		s.config.OrphanReplicas()
+	default:
 		for _, config := range s.layout.systemShards {
 			if config.FindNode(self.ID) != nil {
 				s.host.CreateShard(config)
 			}
 		}
-		return
 	}
-	hasSuccessorHere := slices.ContainsFunc(s.layout.nodes, func(node topology.Node) bool { return node.PeerAddress == self.PeerAddress })
-	if s.self.Status == Status_STATUS_SUPERSEDED && hasSuccessorHere {
-		s.config.Abandon(fmt.Errorf("the data directory belongs to node id %x, which a later one has superseded", self.ID))
-		return
+}
+
+func (s *Service) stopIfRemoved() {
+	if s.self.GetStatus() == Status_STATUS_REMOVED && s.config.Loop.Now().Sub(s.selfChanged) >= exitDelay && s.config.OrphanReplicas() == 0 {
+		s.config.Loop.Fail(fmt.Errorf("%w: to add node %q again, empty its data directory", ErrRemoved, s.config.Self.Name))
 	}
-	s.config.Loop.NewTimer(func() {
-		s.config.Loop.Fail(fmt.Errorf("%w: to add node %q again, empty its data directory", ErrRemoved, self.Name))
-	}).Reset(exitDelay)
 }
 
 // storeState writes the latest State, with at most one write outstanding.

@@ -28,6 +28,9 @@ func (m *Member) isRetired() bool {
 	return m.GetStatus() == Status_STATUS_REMOVED || m.GetStatus() == Status_STATUS_SUPERSEDED
 }
 
+// isUnlisted reports whether the node id has no name and no position in the cluster any more.
+func (m *Member) isUnlisted() bool { return m.isRetired() || m.GetStatus() == Status_STATUS_REPLACED }
+
 // isWorking reports whether the member exists and is expected to answer.
 func (m *Member) isWorking() bool {
 	return m != nil && (m.Status == Status_STATUS_ACTIVE || m.Status == Status_STATUS_DRAINING)

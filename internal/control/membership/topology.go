@@ -28,13 +28,13 @@ var _ topology.Topology = (*Service)(nil)
 // Self implements cluster.Topology.
 func (s *Service) Self() topology.Node { return s.config.Self }
 
-// Node implements cluster.Topology. It also finds nodes that were removed or superseded.
+// Node implements cluster.Topology. It also finds nodes that were removed or replaced.
 func (s *Service) Node(id topology.NodeID) (topology.Node, bool) {
 	member := s.view.Load().state.findMember(id)
 	return member.toNode(), member != nil
 }
 
-// Nodes implements cluster.Topology. It leaves out nodes that were removed or superseded.
+// Nodes implements cluster.Topology. It leaves out nodes that were removed or replaced.
 func (s *Service) Nodes() []topology.Node { return s.view.Load().nodes }
 
 // Regions implements cluster.Topology.
@@ -131,4 +131,9 @@ func (s *Service) ListLostNodes() (nodes []topology.Node) {
 // IsRetired reports whether a node id was removed or superseded. It is safe for concurrent use.
 func (s *Service) IsRetired(id topology.NodeID) bool {
 	return s.view.Load().state.findMember(id).isRetired()
+}
+
+// IsReplaced reports whether another node id has taken the name of id, which may still return. It is safe for concurrent use.
+func (s *Service) IsReplaced(id topology.NodeID) bool {
+	return s.view.Load().state.findMember(id).GetStatus() == Status_STATUS_REPLACED
 }

@@ -132,6 +132,10 @@ func (s *Services) createMembership() (err error) {
 		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Liveness: s.Liveness, Store: s.store,
 		Self: config.Self, BootID: config.BootID, JoinAddresses: config.JoinAddresses, RecordShardCount: config.CatalogShardCount,
 		Abandon: func(cause error) { s.Guard.Abandon(cause) }, Logger: config.Logger,
+		OrphanReplicas: func() int {
+			s.Host.OrphanReplicas()
+			return s.Host.OrphanCount()
+		},
 	})
 	if err != nil {
 		return err
@@ -212,7 +216,7 @@ func (s *Services) createLifecycle() (err error) {
 	s.Lifecycle, err = lifecycle.New(lifecycle.Config{
 		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Topology: s.Topology, Liveness: s.Liveness, Guard: s.Guard,
 		Store: s.store, Catalog: s.Catalog, Host: s.Host, Router: s.Router, Staging: s.Staging, Machine: config.Machine,
-		ListPinnedRegions: controller.ListPinnedRegions, ForgetDemand: forgetDemand,
+		ListPinnedRegions: controller.ListPinnedRegions, ForgetDemand: forgetDemand, FindUnlistedNodes: s.Membership.FindUnlistedNodes,
 	})
 	return err
 }

@@ -82,6 +82,8 @@ type Host struct {
 	names     nameTable
 	uncleared []*group
 	observers []shard.Observer
+	// orphans holds shard.Inspection.OrphanOf for the groups that have one.
+	orphans map[shard.ID]topology.NodeID
 
 	scheduler   scheduler
 	campaigns   campaignQueue
@@ -98,7 +100,7 @@ var _ shard.Host = (*Host)(nil)
 
 // New loads the node's replicas and starts them.
 func New(config Config) (*Host, error) {
-	h := &Host{config: config, groups: make(map[shard.ID]*group)}
+	h := &Host{config: config, groups: make(map[shard.ID]*group), orphans: make(map[shard.ID]topology.NodeID)}
 	now := config.Loop.Now()
 	h.env = replica.Environment{
 		Host: h, Node: config.Self.ID, Liveness: config.Liveness, Reader: config.Engine, Rand: config.Loop.Rand(),

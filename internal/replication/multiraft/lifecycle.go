@@ -56,6 +56,9 @@ func (h *Host) loadGroup(id shard.ID) error {
 	} else if isRetired {
 		h.Fence(id)
 	}
+	if g.findMemberNode() != h.config.Self.ID {
+		h.markOrphan(g)
+	}
 	if stored.IsInstalling {
 		h.config.Loop.Defer(func() { h.finishInstall(g) })
 	}
@@ -238,7 +241,7 @@ func (h *Host) destroyGroup(g *group) {
 	g.isDestroying = true
 	job := logJob{group: g, extraWrites: []func(storage.Batch){g.PrepareDestroy()}}
 	if g.IsInitialized() {
-		job.extraWrites = append(job.extraWrites, h.config.Copier.PrepareRetain(g.State()))
+		job.extraWrites = append(job.extraWrites, h.config.Copier.PrepareRetain(h.findRetainedState(g)))
 	}
 	h.logWriter.queued = append(h.logWriter.queued, job)
 }
@@ -248,6 +251,7 @@ func (h *Host) finishDestroy(g *group) {
 	h.groupOrder[g.position], last.position = last, g.position
 	h.groupOrder = slices.Delete(h.groupOrder, len(h.groupOrder)-1, len(h.groupOrder))
 	delete(h.groups, g.id)
+	delete(h.orphans, g.id)
 	if g.timer != nil {
 		g.timer.Stop()
 	}

@@ -14,7 +14,7 @@ func (h *Host) Inspect(id shard.ID) (shard.Inspection, bool) {
 	if g == nil {
 		return shard.Inspection{}, false
 	}
-	inspection := shard.Inspection{Status: g.Status(), TimestampMs: g.State().TimestampMs, IsFenced: g.isFenced}
+	inspection := shard.Inspection{Status: g.Status(), TimestampMs: g.State().TimestampMs, IsFenced: g.isFenced, OrphanOf: h.orphans[id]}
 	inspection.LastIndex, inspection.LastTerm = g.LastEntry()
 	return inspection, true
 }

@@ -27,6 +27,7 @@ const (
 
 // StartBoot durably records the start of a boot, and returns the node's id. It must return before the node sends any
 // message or loads any replica. On an empty disk, and on one that an earlier boot abandoned, the id is new.
+// The replicas of an abandoned id stay on the disk, and the Host loads them as orphans.
 func StartBoot(engine storage.Engine, boot topology.BootID, random *rand.Rand) (topology.NodeID, error) {
 	identity := &Identity{}
 	if err := storage.LoadMessage(engine, identityKey, identity); err != nil {
@@ -38,7 +39,7 @@ func StartBoot(engine storage.Engine, boot topology.BootID, random *rand.Rand) (
 	}
 	batch := engine.NewBatch()
 	if identity.IsAbandoned {
-		discardReplicas(batch)
+		batch.DeleteRange([]byte(keyPrefix), []byte(keyLimit))
 		identity = &Identity{}
 	}
 	for identity.NodeId == 0 {
@@ -52,14 +53,6 @@ func StartBoot(engine storage.Engine, boot topology.BootID, random *rand.Rand) (
 		return 0, fmt.Errorf("store the node identity: %w", err)
 	}
 	return topology.NodeID(identity.NodeId), nil
-}
-
-// discardReplicas deletes everything that belongs to the node id. The list of members and the forecasts stay.
-func discardReplicas(batch storage.Batch) {
-	for _, prefix := range []byte{storage.PrefixReplica, storage.PrefixLog, storage.PrefixData, storage.PrefixSpool, storage.PrefixCopy} {
-		batch.DeleteRange([]byte{prefix}, []byte{prefix + 1})
-	}
-	batch.DeleteRange([]byte(keyPrefix), []byte(keyLimit))
 }
 
 // containsPosition reports whether a disk with these boots holds every write up to position.

@@ -31,7 +31,8 @@ var (
 	// ErrHasReplica refuses a copy of a shard that has a replica on this node.
 	ErrHasReplica = errors.New("node already has a replica of the shard")
 
-	errRetired = errors.New("shard was dropped or replaced")
+	errAwaitsDeletion = errors.New("a removed or orphaned replica of the shard awaits deletion")
+	errRetired        = errors.New("shard was dropped or replaced")
 )
 
 // Request asks this node to hold a recent copy of a shard.

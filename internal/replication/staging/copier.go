@@ -127,10 +127,11 @@ func (s *Service) PrepareRetain(state *shard.State) func(storage.Batch) {
 		IsLoading: state.Config.Phase() == shard.Phase_PHASE_LOADING, IndexOffset: state.TxnIndex() - state.Index,
 		UpdateTime: s.config.Liveness.ClusterTime().UnixMilli(),
 	}
-	encoded := peer.Marshal(t.copy.cursor)
-	if len(state.Config.GetSettings().GetAllowedRegions()) > 0 && !state.Config.AllowsRegion(s.config.Topology.Self().Region) {
+	if state.Index == 0 || len(state.Config.GetSettings().GetAllowedRegions()) > 0 && !state.Config.AllowsRegion(s.config.Topology.Self().Region) {
 		t.copy.discard()
 	}
+	// An empty value makes a restart repeat the deletion.
+	encoded := peer.Marshal(t.copy.cursor)
 	return func(batch storage.Batch) { batch.Put(encodeProgressKey(id, suffixCopy), encoded) }
 }
 

@@ -141,11 +141,14 @@ func (s *Service) checkNoReplica(id shard.ID) error {
 		return nil
 	}
 	// A replica that is being removed has left the Host before PrepareRetain hands its records over.
-	_, exists, err := s.config.Engine.Get(shard.EncodeReplicaKey(id, shard.SuffixApplied), nil)
-	if err == nil && exists {
-		return ErrHasReplica
+	state, err := shard.LoadState(s.config.Engine, id)
+	switch {
+	case state == nil:
+		return err
+	case state.Config.FindNode(s.config.Topology.Self().ID) == nil:
+		return errAwaitsDeletion
 	}
-	return err
+	return ErrHasReplica
 }
 
 // Progress returns false if no Request for the shard is in force.

@@ -69,7 +69,11 @@ func (s *Service) restoreProgress(key, value []byte) error {
 		s.tombstones[id] = &Tombstones{}
 		return s.tombstones[id].UnmarshalVT(value)
 	case suffixCopy:
-		s.ensureTransfer(id).copy.cursor = cursor
+		t := s.ensureTransfer(id)
+		if t.copy.cursor = cursor; len(value) == 0 {
+			t.copy.discard()
+			s.config.Loop.Defer(func() { s.advance(t) })
+		}
 	case suffixSpool:
 		s.ensureTransfer(id).spool.cursor = cursor
 	default:

@@ -1,0 +1,48 @@
+package multiraft
+
+import (
+	"maps"
+	"slices"
+
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+// An orphan is a replica of a node id that this node has given up. It is fenced, and keeps its records and its log as
+// a source for recovery and salvage until Purge deletes it.
+
+// findMemberNode returns the node id under which the group's own configuration lists it, or 0.
+func (g *group) findMemberNode() topology.NodeID {
+	return g.State().GetConfig().FindReplica(g.ID()).Node()
+}
+
+// markOrphan ignores a group that has no records yet, or has applied its own removal.
+func (h *Host) markOrphan(g *group) {
+	if node := g.findMemberNode(); node != 0 {
+		h.orphans[g.id] = node
+		h.Fence(g.id)
+	}
+}
+
+// OrphanReplicas turns every replica into an orphan, because the node id was removed from the cluster.
+func (h *Host) OrphanReplicas() {
+	h.readClock()
+	for _, g := range h.groupOrder {
+		h.markOrphan(g)
+	}
+}
+
+// ListOrphans returns the ids of the orphans, sorted.
+func (h *Host) ListOrphans() []shard.ID { return slices.Sorted(maps.Keys(h.orphans)) }
+
+// OrphanCount returns the length of ListOrphans.
+func (h *Host) OrphanCount() int { return len(h.orphans) }
+
+// findRetainedState returns the argument of shard.Copier.PrepareRetain. An orphan is never the base of a later copy:
+// if an operator has accepted a loss, its indexes may denote other entries than the shard's.
+func (h *Host) findRetainedState(g *group) *shard.State {
+	if h.orphans[g.id] != 0 {
+		return &shard.State{Config: g.State().Config}
+	}
+	return g.State()
+}
