@@ -29,7 +29,8 @@ func (b *boot) newAdminServer() *admin.Server {
 	server := admin.NewServer(b.loop, b.config.Logger)
 	e := endpoints{boot: b, server: server}
 	server.Handle("GET /healthz", e.checkHealth)
-	server.Handle("GET /readyz", e.checkReadiness)
+	server.Handle("GET /readyz", func(*http.Request) (any, error) { return nil, convertUnreadyCause(e.findRestartBlocker()) })
+	server.Handle("GET /readyz/serving", func(*http.Request) (any, error) { return nil, convertUnreadyCause(e.findUnreadyCause()) })
 	server.Handle("GET /v1/stats", e.getStats)
 	server.Handle("GET /v1/status", func(request *http.Request) (any, error) { return e.collectStatus(request.Context()) })
 	server.Handle("GET /v1/overview", e.getOverview)
@@ -59,11 +60,11 @@ func (e endpoints) checkHealth(request *http.Request) (any, error) {
 	return nil, nil
 }
 
-func (e endpoints) checkReadiness(*http.Request) (any, error) {
-	if cause := e.findUnreadyCause(); cause != "" {
-		return nil, adminapi.Errorf(http.StatusServiceUnavailable, "%s", cause)
+func convertUnreadyCause(cause string) error {
+	if cause != "" {
+		return adminapi.Errorf(http.StatusServiceUnavailable, "%s", cause)
 	}
-	return nil, nil
+	return nil
 }
 
 // requireMembership fails while this node knows no cluster.
@@ -102,8 +103,8 @@ func (e endpoints) listNodes(request *http.Request) (any, error) {
 	return adminapi.NodeList{Nodes: status.Nodes}, err
 }
 
-func (e endpoints) listSlots(request *http.Request) (any, error) {
-	if _, err := e.checkReadiness(request); err != nil {
+func (e endpoints) listSlots(*http.Request) (any, error) {
+	if err := convertUnreadyCause(e.findUnreadyCause()); err != nil {
 		return nil, err
 	}
 	var owned adminapi.SlotList

@@ -178,6 +178,7 @@ func (b *boot) createServices() (err error) {
 	if b.core.Membership.ClusterID() != 0 {
 		b.rejoinTime = b.loop.Now().Add(controller.RejoinDelay)
 	}
+	b.core.RestartGate.Start()
 	b.status = status.New(status.Config{
 		Loop: b.loop, Network: b.transport, Topology: b.core.Topology, ClusterTime: b.core.Liveness.ClusterTime, BuildReport: b.buildReport,
 		BuildActivity: b.buildActivity, ReadRequestTotals: b.core.Demand.RequestTotals,
@@ -243,7 +244,7 @@ func (b *boot) logReadiness(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		cause := b.findUnreadyCause()
+		cause := b.findRestartBlocker()
 		if cause == "" {
 			b.config.Logger.Info("node is ready")
 			return
@@ -265,6 +266,17 @@ func (b *boot) findUnreadyCause() string {
 		return "the node has just restarted, and cannot take over leases yet"
 	}
 	return cause
+}
+
+// findRestartBlocker returns "" once this node serves, and another one may stop. It is safe for concurrent use.
+func (b *boot) findRestartBlocker() string {
+	if cause := b.findUnreadyCause(); cause != "" {
+		return cause
+	}
+	if cause := b.core.RestartGate.Cause(); cause != "" {
+		return "the node serves clients, but stopping another one is not safe yet: " + cause
+	}
+	return ""
 }
 
 func (b *boot) buildReport() adminapi.NodeReport {

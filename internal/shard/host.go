@@ -41,6 +41,8 @@ type Progress struct {
 	IsCaughtUp bool
 	// HasGrant reports that the member has acknowledged this leader's read grant.
 	HasGrant bool
+	// MatchIndex is the last entry that the member has acknowledged to this leader.
+	MatchIndex uint64
 }
 
 // Outcome is the result of one attempt of a request at one replica.

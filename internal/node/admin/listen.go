@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"strings"
 	"time"
 
@@ -48,7 +49,7 @@ func (s *Server) requirePassword(expected string, next http.Handler) http.Handle
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		_, password, _ := request.BasicAuth()
 		hash := sha256.Sum256([]byte(password))
-		if subtle.ConstantTimeCompare(hash[:], expectedHash[:]) != 1 && request.URL.Path != "/healthz" && request.URL.Path != "/readyz" {
+		if subtle.ConstantTimeCompare(hash[:], expectedHash[:]) != 1 && !slices.Contains([]string{"/healthz", "/readyz", "/readyz/serving"}, request.URL.Path) {
 			writer.Header().Set("WWW-Authenticate", `Basic realm="sunkv"`)
 			s.WriteError(writer, request, adminapi.Errorf(http.StatusUnauthorized, "the admin password is missing or wrong"))
 			return

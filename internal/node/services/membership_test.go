@@ -132,7 +132,7 @@ func TestMinorityCannotDeclareNodesLost(t *testing.T) {
 	}
 }
 
-func TestEmptyDiskSupersedesOldID(t *testing.T) {
+func TestEmptyDiskReplacesOldIDUntilItsDiskReturns(t *testing.T) {
 	c := startCluster(t, 4, 2)
 	node := c.Node("d0")
 	oldID, oldDisk, before := node.Self.ID, node.Engine, listOwners(node.Topology, "d")
@@ -148,15 +148,15 @@ func TestEmptyDiskSupersedesOldID(t *testing.T) {
 	secondID := node.Self.ID
 	c.restartOn(node, oldDisk)
 	c.waitForHealth(secondID, topology.Lost, 10*time.Second)
-	if node.Self.ID == oldID {
-		t.Fatal("a superseded id returned")
+	if node.Self.ID != oldID || !slices.Equal(listOwners(c.Nodes[0].Topology, "d"), before) {
+		t.Fatal("the intact disk did not get its id and its slots back")
 	}
 	c.waitForAll("is ready", 3*time.Second, func(node *virtualcluster.Node) bool {
 		return node.IsReady() && len(node.Topology.Nodes()) == len(c.Nodes)
 	})
 }
 
-func TestDuplicateNameDoesNotSupersedeRunningNode(t *testing.T) {
+func TestDuplicateNameDoesNotReplaceRunningNode(t *testing.T) {
 	c := startCluster(t, 4, 1)
 	original, duplicate := c.Node("d0"), c.addNode("d1", "a0")
 	duplicate.Description.Name = "d0"
@@ -169,9 +169,11 @@ func TestDuplicateNameDoesNotSupersedeRunningNode(t *testing.T) {
 	c.waitForHealth(original.Self.ID, topology.Lost, 5*time.Second)
 	c.Boot(original)
 	c.RunFor(10 * time.Second)
-	if !errors.Is(original.Failure, membership.ErrRemoved) || !duplicate.IsReady() {
-		t.Fatalf("the superseded node ended with %v, and its successor waits for %q", original.Failure, duplicate.UnreadyCause())
+	if original.Failure != nil || !strings.Contains(original.UnreadyCause(), `the name "d0" belongs to the node at d1`) || !duplicate.IsReady() {
+		t.Fatalf("the replaced node has failure %v and waits for %q, and its successor waits for %q", original.Failure, original.UnreadyCause(), duplicate.UnreadyCause())
 	}
+	c.CutPower(duplicate)
+	c.waitForHealth(original.Self.ID, topology.Live, 5*time.Second)
 }
 
 func TestAllNodesRestartAtOtherAddresses(t *testing.T) {

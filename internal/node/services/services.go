@@ -15,6 +15,7 @@ import (
 	"sunkv/internal/control/lifecycle"
 	"sunkv/internal/control/membership"
 	"sunkv/internal/kv"
+	"sunkv/internal/node/readiness"
 	"sunkv/internal/placement/controller"
 	"sunkv/internal/placement/demand"
 	"sunkv/internal/platform/eventloop"
@@ -79,6 +80,8 @@ type Services struct {
 	Router     *router.Router
 	Staging    *staging.Service
 	Lifecycle  *lifecycle.Service
+	// RestartGate reports when the next node of a rolling restart may stop.
+	RestartGate *readiness.Gate
 	// CatalogMachine is the state machine of this node's replicas of system shards.
 	CatalogMachine catalog.Machine
 	// Demand and Placement are nil if Config.DisablePlanner is set.
@@ -89,6 +92,7 @@ type Services struct {
 	store          *catalog.Store
 	unreadyCause   atomic.Pointer[string]
 	readinessTimer eventloop.Timer
+	hasStarted     bool
 }
 
 // New loads and starts every service. Call it before the loop runs.
@@ -116,6 +120,9 @@ func New(config Config) (*Services, error) {
 	watchQueue(config.Loop, eventloop.QueueApply)
 	s.readinessTimer = config.Loop.NewTimer(s.updateReadiness)
 	s.updateReadiness()
+	s.RestartGate = readiness.NewGate(readiness.Config{
+		Loop: config.Loop, Network: config.Network, Topology: s.Topology, Host: s.Host, ReadVersion: s.Membership.Version, FindUnreadyCause: s.UnreadyCause,
+	})
 	return s, nil
 }
 
@@ -263,12 +270,16 @@ func (s *Services) UnreadyCause() string { return *s.unreadyCause.Load() }
 
 func (s *Services) updateReadiness() {
 	cause := s.Membership.FindUnreadyCause()
-	if cause == "" && !s.Guard.HasStarted() {
+	if cause == "" && !s.hasStarted && !s.Guard.HasStarted() {
 		cause = fmt.Sprintf("waiting for other regions to confirm that the data directory of node %q is current", s.config.Self.Name)
 	}
 	s.unreadyCause.Store(&cause)
 	if cause != "" {
 		s.readinessTimer.Reset(readinessInterval)
+	} else {
+		// A node that serves can still be replaced or removed.
+		s.hasStarted = true
+		s.readinessTimer.Reset(eventloop.AlignDelay(s.config.Loop, time.Second))
 	}
 }
 

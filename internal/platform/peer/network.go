@@ -36,6 +36,7 @@ const (
 	KindBaseAdmin
 	KindBaseLifecycle
 	KindBaseCatalog
+	KindBaseReadiness
 )
 
 // MaxPayloadBytes limits one message.

@@ -35,6 +35,8 @@ type hello struct {
 	ConnectionID uint32 `json:"connection,omitempty"`
 	// Rejection is the acceptor's reason to refuse the connection.
 	Rejection string `json:"rejection,omitempty"`
+	// IsDuplicate reports that the reason is errDuplicateNode.
+	IsDuplicate bool `json:"duplicate,omitempty"`
 }
 
 func (t *Transport) newHello() hello {
@@ -85,11 +87,18 @@ func (t *Transport) checkDialer(dialer *hello) error {
 	if self := t.config.Self; dialer.To != 0 && dialer.To != self.ID {
 		return fmt.Errorf("node %q has id %d, not %d", self.Name, self.ID, dialer.To)
 	}
+	if t.activeBoots.isDuplicate(dialer) {
+		return errDuplicateNode
+	}
 	return t.checkCluster(dialer)
 }
 
 // checkAcceptor checks the answer to this node's hello.
 func (t *Transport) checkAcceptor(acceptor *hello) error {
+	if acceptor.IsDuplicate {
+		t.handleDuplicateRejection(acceptor)
+		return errDuplicateNode
+	}
 	if err := t.checkCluster(acceptor); err != nil || acceptor.Rejection == "" {
 		return err
 	}

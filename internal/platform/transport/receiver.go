@@ -51,6 +51,7 @@ type receiver struct {
 	unackedBytes    int
 	deadlineSetTime time.Time
 	lastAckTime     time.Time
+	lastReceiveTime time.Time
 }
 
 func (t *Transport) serveInbound(accepted net.Conn) {
@@ -81,6 +82,10 @@ func (t *Transport) serveInbound(accepted net.Conn) {
 	r.post(r.register)
 	defer r.post(r.unregister)
 	r.recordReceived(helloBytes)
+	if r.dialer.Class == peer.ClassLiveness {
+		t.activeBoots.add(r)
+		defer t.activeBoots.remove(r)
+	}
 	if err := r.readFrames(ctx); errors.Is(err, errCorruptFrame) {
 		t.warn("closed a peer connection", err, "peer", r.dialer.Node.Name)
 	}
@@ -95,7 +100,7 @@ func (r *receiver) answerHello() (helloBytes int, err error) {
 	}
 	answer := r.transport.newHello()
 	if err != nil {
-		answer.Rejection = err.Error()
+		answer.Rejection, answer.IsDuplicate = err.Error(), errors.Is(err, errDuplicateNode)
 		if _, writeErr := r.connection.Write(answer.encode()); writeErr == nil {
 			_, _ = io.Copy(io.Discard, r.connection) // Closing with unread bytes would reset the connection and lose the answer.
 		}
@@ -202,6 +207,7 @@ func (r *receiver) recordReceived(byteCount int) {
 	r.unackedBytes += byteCount
 	// The dialer closes an idle connection. This deadline ends one whose close was lost.
 	now, idleTimeout := time.Now(), r.transport.config.IdleTimeout
+	r.lastReceiveTime = now
 	if now.Sub(r.deadlineSetTime) > idleTimeout/2 {
 		r.deadlineSetTime = now
 		_ = r.connection.SetReadDeadline(now.Add(2*idleTimeout + handshakeTimeout))

@@ -54,7 +54,8 @@ type Transport struct {
 	goroutines sync.WaitGroup
 	warnings   rate.Sometimes
 	// traffic maps a region's name to its *regionTraffic.
-	traffic sync.Map
+	traffic     sync.Map
+	activeBoots activeBoots
 
 	// The remaining fields belong to the loop.
 	handlers        [256]func(peer.Message)
@@ -89,6 +90,7 @@ func New(config Config) *Transport {
 	t := &Transport{config: config, remotes: map[topology.NodeID]*remote{}, warnings: rate.Sometimes{First: 5, Interval: 10 * time.Second}}
 	t.lifetime, t.cancel = context.WithCancel(context.Background())
 	t.flush = t.flushSenders
+	t.activeBoots.receivers = make(map[topology.NodeID]*receiver)
 	return t
 }
 

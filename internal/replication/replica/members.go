@@ -220,5 +220,5 @@ func (r *Replica) Progress(node topology.NodeID) shard.Progress {
 		return shard.Progress{}
 	}
 	_, hasGrant := r.leases.grantor.FindAcknowledged(peer.Replica, r.term)
-	return shard.Progress{IsCaughtUp: r.leadership.isCaughtUp(peer), HasGrant: hasGrant}
+	return shard.Progress{IsCaughtUp: r.leadership.isCaughtUp(peer), HasGrant: hasGrant, MatchIndex: peer.follower.acked}
 }

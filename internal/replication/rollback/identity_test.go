@@ -61,10 +61,10 @@ func TestDiskContainsOnlyItsOwnHistory(t *testing.T) {
 	}
 }
 
-func TestAbandonedDiskLosesItsReplicasAndItsID(t *testing.T) {
+func TestAbandonedDiskKeepsItsReplicasUnderANewID(t *testing.T) {
 	engine := memstore.New()
 	old := startBoot(t, engine, 1)
-	survives := map[string]bool{"r1": false, "l1": false, "d1": false, "s1": false, "c1": false, witnessesKey: false, "f1": true, "nmembership/state": true}
+	survives := map[string]bool{"r1": true, "l1": true, "d1": true, "s1": true, "c1": true, witnessesKey: false, "f1": true, "nmembership/state": true}
 	for key := range survives {
 		put(t, engine, key, []byte("value"))
 	}
