@@ -24,9 +24,14 @@ const (
 	QueueRead
 	// QueueScan runs long reads and computations, concurrently and in any order.
 	QueueScan
+	// QueueLongApply runs writes to replicas' records that may take long, concurrently and in any order.
+	QueueLongApply
 	// QueueCount is the number of queues.
 	QueueCount
 )
+
+// LongApplyWorkerCount is the number of jobs of QueueLongApply that run at once.
+const LongApplyWorkerCount = 16
 
 // Timer calls a function on the loop. Its methods must be called on the loop.
 type Timer interface {

@@ -79,8 +79,8 @@ func (e *execution) computeFingerprint(commands [][]byte) []byte {
 func (e *execution) runConditionally(checks, commands [][]byte) {
 	for _, encoded := range checks {
 		arguments, _ := e.decodeCommand(encoded)
-		if e.accessedBytes > maxAccessedBytes {
-			e.replyError(errTooMuchAccess)
+		if e.exceedsWorkLimit() {
+			e.replyError(errTooMuchWork)
 			return
 		}
 		if version, _ := binary.Uvarint(arguments[1]); e.qualifyVersion(e.loadObject(arguments[0]).version) != version {
@@ -129,8 +129,8 @@ func (e *execution) checkRequirement(arguments [][]byte) error {
 	if err != nil {
 		return err
 	}
-	if e.accessedBytes > maxAccessedBytes {
-		return errTooMuchAccess
+	if e.exceedsWorkLimit() {
+		return errTooMuchWork
 	}
 	var value []byte
 	var found bool
@@ -181,8 +181,8 @@ func runWatch(e *execution, keys [][]byte) error {
 	e.reply = append(e.reply, internalResultMarker)
 	retention := WatchRetention.Milliseconds()
 	for _, key := range keys {
-		if e.accessedBytes > maxAccessedBytes {
-			return errTooMuchAccess
+		if e.exceedsWorkLimit() {
+			return errTooMuchWork
 		}
 		current := e.loadObject(key)
 		if !current.exists() && current.expiry < e.now+retention && e.requireTxn() {

@@ -28,7 +28,8 @@ const (
 
 var (
 	errReplyTooLarge = Errorf("ERR reply exceeds the limit of %d bytes; read less at once, for example with COUNT or HSCAN", MaxReplyBytes)
-	errTooMuchAccess = Errorf("ERR request reads and writes more than the limit of %d bytes; split it", maxAccessedBytes)
+	errTooMuchWork   = Errorf("ERR request reads and writes more than the limit of %d bytes, including a charge per record; split it", maxWorkBytes)
+	errTrimTooLarge  = Errorf("ERR exact trim scans more than the limit of %d bytes; use ~, or trim in smaller steps", maxWorkBytes)
 )
 
 // checkLength returns an error if length, the size of the named item, exceeds limit.

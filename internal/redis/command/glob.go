@@ -4,8 +4,9 @@ package command
 const globCharacters = `*?[\`
 
 // matchGlob reports whether text matches a pattern of SCAN. It backtracks only to the last star, so its cost is at
-// most the product of the two lengths.
-func matchGlob(pattern, text []byte) bool {
+// most the product of the two lengths. stepCount is the number of pattern bytes that it examined.
+func matchGlob(pattern, text []byte) (isMatch bool, stepCount int) {
+	stepCount = len(pattern)
 	var starPattern, starText []byte
 	hasStar := false
 	for len(text) > 0 {
@@ -14,12 +15,13 @@ func matchGlob(pattern, text []byte) bool {
 			starPattern, starText, hasStar = pattern, text, true
 			continue
 		}
-		if rest, matches := matchCharacter(pattern, text[0]); matches {
+		rest, matches := matchCharacter(pattern, text[0])
+		if stepCount += max(len(pattern)-len(rest), 1); matches {
 			pattern, text = rest, text[1:]
 			continue
 		}
 		if !hasStar {
-			return false
+			return false, stepCount
 		}
 		starText = starText[1:]
 		pattern, text = starPattern, starText
@@ -27,7 +29,7 @@ func matchGlob(pattern, text []byte) bool {
 	for len(pattern) > 0 && pattern[0] == '*' {
 		pattern = pattern[1:]
 	}
-	return len(pattern) == 0
+	return len(pattern) == 0, stepCount
 }
 
 // matchCharacter matches the first element of pattern, which is not a star.

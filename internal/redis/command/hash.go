@@ -47,6 +47,14 @@ func (h *hash) encodeFieldKey(field []byte) []byte {
 	return h.e.keyScratch
 }
 
+// checkFieldLookups is checkLookups for the fields at every step-th index of arguments.
+func (h *hash) checkFieldLookups(arguments [][]byte, step int) error {
+	if h.id == 0 {
+		return nil
+	}
+	return h.e.checkLookups(len(arguments)/step, func(index int) []byte { return h.encodeFieldKey(arguments[index*step]) })
+}
+
 // findInline returns the index of field in pairs, or -1.
 func (h *hash) findInline(field []byte) int {
 	for index := 0; index+1 < len(h.pairs); index += 2 {
@@ -102,7 +110,7 @@ func (h *hash) deleteField(field []byte) bool {
 	}
 	h.fieldCount--
 	if h.id != 0 {
-		h.e.txn.Delete(h.encodeFieldKey(field))
+		h.e.deleteRecord(h.encodeFieldKey(field))
 	} else {
 		index := h.findInline(field)
 		h.pairs = slices.Delete(h.pairs, index, index+2)

@@ -35,6 +35,9 @@ func (e *execution) storeFields(arguments [][]byte) (addedCount int64, err error
 	if err != nil {
 		return 0, err
 	}
+	if err := h.checkFieldLookups(pairs, 2); err != nil {
+		return 0, err
+	}
 	for pair := range slices.Chunk(pairs, 2) {
 		if h.putField(pair[0], pair[1]) {
 			addedCount++
@@ -105,6 +108,9 @@ func runHStrLen(e *execution, h *hash, arguments [][]byte) error {
 func runHLen(e *execution, h *hash, _ [][]byte) error { return e.replyInteger(int64(h.fieldCount)) }
 
 func runHDel(e *execution, h *hash, fields [][]byte) error {
+	if err := h.checkFieldLookups(fields, 1); err != nil {
+		return err
+	}
 	var deletedCount int64
 	for _, field := range fields {
 		if h.deleteField(field) {
@@ -132,8 +138,8 @@ func runHGetAll(e *execution, h *hash, _ [][]byte) error {
 func runHKeys(e *execution, h *hash, _ [][]byte) error {
 	e.reply = resp.AppendArray(e.reply, h.fieldCount)
 	return h.visitFields(func(field, _ []byte) error {
-		if e.accessedBytes > maxAccessedBytes {
-			return errTooMuchAccess
+		if e.exceedsWorkLimit() {
+			return errTooMuchWork
 		}
 		return e.replyBulk(field)
 	})
@@ -169,7 +175,7 @@ func runHIncrBy(e *execution, arguments [][]byte) error {
 }
 
 func runHIncrByFloat(e *execution, arguments [][]byte) error {
-	increment, ok := parseFloat(arguments[2])
+	increment, ok := e.parseFloat(arguments[2])
 	if !ok {
 		return errNotFloat
 	}
@@ -184,7 +190,7 @@ func runHIncrByFloat(e *execution, arguments [][]byte) error {
 	if !found {
 		text = []byte("0")
 	}
-	value, ok := parseFloat(text)
+	value, ok := e.parseFloat(text)
 	if !ok {
 		return Error("ERR hash value is not a float")
 	}

@@ -8,6 +8,9 @@ import (
 )
 
 func runDel(e *execution, keys [][]byte) error {
+	if err := e.checkObjectLookups(keys, 1); err != nil {
+		return err
+	}
 	var deletedCount int64
 	for _, key := range keys {
 		if current := e.loadObject(key); current.exists() {
@@ -21,8 +24,8 @@ func runDel(e *execution, keys [][]byte) error {
 func runExists(e *execution, keys [][]byte) error {
 	var existingCount int64
 	for _, key := range keys {
-		if e.accessedBytes > maxAccessedBytes {
-			return errTooMuchAccess
+		if e.exceedsWorkLimit() {
+			return errTooMuchWork
 		}
 		if current := e.loadObject(key); current.exists() {
 			existingCount++

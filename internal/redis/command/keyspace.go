@@ -2,28 +2,47 @@ package command
 
 import "encoding/binary"
 
+// Handlers reach records only through the next five methods, which count the work and keep the scan cache current.
+
 func (e *execution) getRecord(key []byte) ([]byte, bool) {
 	value, found := e.reader.Get(key)
-	e.accessedBytes += len(value)
+	e.countAccess(len(value), pointChargeBytes)
 	return value, found
 }
 
 func (e *execution) putRecord(key, value []byte) {
-	e.accessedBytes += len(key) + len(value)
+	e.countAccess(len(key)+len(value), pointChargeBytes)
 	e.txn.Put(key, value)
+	e.scanCache.notePut(key, value)
 }
 
 func (e *execution) insertRecord(key, value []byte) {
-	e.accessedBytes += len(key) + len(value)
+	e.countAccess(len(key)+len(value), pointChargeBytes)
 	e.txn.Insert(key, value)
+	e.scanCache.notePut(key, value)
 }
 
-// scanRecords is kv.Reader.Scan with accounting.
+func (e *execution) deleteRecord(key []byte) {
+	e.charge(pointChargeBytes)
+	e.txn.Delete(key)
+	e.scanCache.noteDelete(key)
+}
+
+// scanRecords is kv.Reader.Scan for bounds that are not nil.
 func (e *execution) scanRecords(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) {
-	e.reader.Scan(lower, upper, reverse, func(key, value []byte) bool {
-		e.accessedBytes += len(key) + len(value)
+	e.charge(seekChargeBytes)
+	countAndVisit := func(key, value []byte) bool {
+		e.countAccess(len(key)+len(value), stepChargeBytes)
 		return visit(key, value)
-	})
+	}
+	if e.scanCount++; e.scanCount <= uncachedScanCount {
+		e.reader.Scan(lower, upper, reverse, countAndVisit)
+		return
+	}
+	if e.scanCache == nil {
+		e.scanCache = newScanCache()
+	}
+	e.scanCache.scan(e.reader, keyRange{lower, upper}, reverse, countAndVisit)
 }
 
 // loadObject returns the object of key, of typeNone if the key is missing. Only a log entry decides that a key has
@@ -83,7 +102,7 @@ func (e *execution) deleteObject(current *object) {
 func (e *execution) unlinkObject(current *object) {
 	e.moveExpiryTimer(current.key, current.expiry, 0)
 	e.keyScratch = appendObjectKey(e.keyScratch[:0], current.key)
-	e.txn.Delete(e.keyScratch)
+	e.deleteRecord(e.keyScratch)
 }
 
 // discardElements hands the element records of an object, if it has any, to maintenance.

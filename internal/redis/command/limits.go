@@ -27,9 +27,6 @@ const (
 	// WatchRetention is the least cluster time for which WATCH tracks a missing key. A later EXEC can abort.
 	WatchRetention = 5 * time.Minute
 
-	// maxAccessedBytes limits the record bytes that a request reads and writes. A command that has begun to write
-	// finishes, and later commands fail.
-	maxAccessedBytes = 64 << 20
 	// maxScanCount limits the records that one SCAN or HSCAN visits, whatever its COUNT is.
 	maxScanCount = 1000
 )

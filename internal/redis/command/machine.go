@@ -16,6 +16,8 @@ const (
 	retainedArgumentCount = 256
 	// batchResultBytes is the result size from which a batch leaves its remaining payloads unanswered.
 	batchResultBytes = 1 << 20
+	// batchChargeBytes has the same effect on the charges for operations.
+	batchChargeBytes = 4 << 20
 )
 
 // Machine is the kv.StateMachine of clients' shards. Its results are RESP replies.
@@ -60,8 +62,12 @@ type execution struct {
 
 	reply []byte
 	// replyLimit is the largest length of reply.
-	replyLimit    int
-	accessedBytes int
+	replyLimit int
+	// accessedBytes counts record bytes, and chargedBytes the rest of the work. See maxWorkBytes.
+	accessedBytes, chargedBytes int
+	scanCount                   int
+	// scanCache is nil up to uncachedScanCount scans.
+	scanCache *scanCache
 
 	// Scratch space that outlives the call, so that a read allocates nothing.
 	arguments                 [][]byte
@@ -74,7 +80,7 @@ var executionPool = sync.Pool{New: func() any { return new(execution) }}
 func acquireExecution(reader kv.Reader, now int64, buffer []byte) *execution {
 	e := executionPool.Get().(*execution)
 	e.reader, e.now, e.reply = reader, now, buffer
-	e.status, e.accessedBytes = kv.ReadDone, 0
+	e.status, e.accessedBytes, e.chargedBytes, e.scanCount = kv.ReadDone, 0, 0, 0
 	return e
 }
 
@@ -83,7 +89,7 @@ func (e *execution) release() {
 		e.recordScratch, e.arguments = nil, nil
 	}
 	clear(e.arguments)
-	e.reader, e.txn, e.reply = nil, nil, nil
+	e.reader, e.txn, e.reply, e.scanCache = nil, nil, nil, nil
 	executionPool.Put(e)
 }
 
@@ -138,7 +144,7 @@ func (e *execution) runBatch(body []byte) {
 		start := len(e.reply)
 		e.runPayload(payload)
 		binary.BigEndian.PutUint32(e.reply[start-4:], uint32(len(e.reply)-start))
-		if e.accessedBytes > batchResultBytes {
+		if e.accessedBytes > batchResultBytes || e.chargedBytes > batchChargeBytes {
 			return
 		}
 	}
@@ -163,8 +169,8 @@ func (e *execution) runCommand(encoded []byte) {
 	switch {
 	case !ok:
 		err = errMalformedPayload
-	case e.accessedBytes > maxAccessedBytes:
-		err = errTooMuchAccess
+	case e.exceedsWorkLimit():
+		err = errTooMuchWork
 	case !e.spec.Write || e.requireTxn():
 		err = e.spec.run(e, arguments)
 	}

@@ -64,7 +64,7 @@ func (e *execution) moveExpiryTimer(key []byte, from, to int64) {
 		return
 	}
 	if from != 0 {
-		e.txn.Delete(encodeTimerKey(from, timerExpiry, key))
+		e.deleteRecord(encodeTimerKey(from, timerExpiry, key))
 	}
 	if to != 0 {
 		e.addTimer(to, timerExpiry, key, nil)
@@ -123,12 +123,12 @@ func (e *execution) runMaintenance(body []byte) (isExhausted bool) {
 			e.suspendMaintenance(next)
 			return isExhausted
 		}
-		e.txn.Delete(next.key)
+		e.deleteRecord(next.key)
 		switch next.kind() {
 		case timerExpiry:
 			e.loadObject(next.name())
 		case timerToken:
-			e.txn.Delete(encodeTokenKey(next.name()))
+			e.deleteRecord(encodeTokenKey(next.name()))
 		case timerGarbage:
 			garbageAllowance -= e.collectGarbage(next.name(), next.value, garbageAllowance)
 		}
@@ -161,7 +161,7 @@ func (e *execution) collectGarbage(lower, upper []byte, limit int) (deletedCount
 		return true
 	})
 	for _, key := range keys {
-		e.txn.Delete(key)
+		e.deleteRecord(key)
 	}
 	if resumeAt != nil {
 		e.scheduleGarbage(resumeAt, upper)

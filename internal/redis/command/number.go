@@ -63,7 +63,9 @@ const errFloatOverflow = Error("ERR increment would produce NaN or Infinity")
 
 var floatPattern = regexp.MustCompile(`^[+-]?((\d+\.?\d*|\.\d+)([eE][+-]?\d{1,4})?|inf|Inf)$`)
 
-func parseFloat(text []byte) (value *big.Float, ok bool) {
+// parseFloat also charges for formatting a sum with the value, whose cost grows with its exponent.
+func (e *execution) parseFloat(text []byte) (value *big.Float, ok bool) {
+	e.charge(min(len(text), maxFloatBytes) * floatDigitChargeBytes)
 	if len(text) >= maxFloatBytes || !floatPattern.Match(text) {
 		return nil, false
 	}
@@ -72,6 +74,7 @@ func parseFloat(text []byte) (value *big.Float, ok bool) {
 		return nil, false
 	}
 	exponent := value.MantExp(nil)
+	e.charge(max(exponent, -exponent) * floatDigitChargeBytes)
 	return value, floatMinExponent <= exponent && exponent <= floatMaxExponent
 }
 

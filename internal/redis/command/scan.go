@@ -30,7 +30,14 @@ type scanOptions struct {
 	omitsValues bool
 }
 
-func (o *scanOptions) matches(name []byte) bool { return !o.hasPattern || matchGlob(o.pattern, name) }
+func (e *execution) matchesPattern(options *scanOptions, name []byte) bool {
+	if !options.hasPattern {
+		return true
+	}
+	isMatch, stepCount := matchGlob(options.pattern, name)
+	e.charge(stepCount)
+	return isMatch
+}
 
 func parseCursor(argument []byte) (uint64, error) {
 	cursor, err := strconv.ParseUint(string(argument), 10, 64)
@@ -116,12 +123,12 @@ func (e *execution) scanPage(prefix []byte, options *scanOptions, visit func(nam
 		return 0
 	}
 	lower := binary.BigEndian.AppendUint32(bytes.Clone(prefix), uint32(options.cursor))
-	byteLimit := e.accessedBytes + scanPageBytes
+	byteLimit := e.workBytes() + scanPageBytes
 	var lastPosition uint32
 	visitedCount := 0
 	e.scanRecords(lower, computePrefixEnd(prefix), false, func(key, value []byte) bool {
 		position := binary.BigEndian.Uint32(key[len(prefix):])
-		if visitedCount > 0 && position != lastPosition && (visitedCount >= options.count || e.accessedBytes > byteLimit) {
+		if visitedCount > 0 && position != lastPosition && (visitedCount >= options.count || e.workBytes() > byteLimit) {
 			nextCursor = position
 			return false
 		}
@@ -152,7 +159,7 @@ func runScan(e *execution, arguments [][]byte) error {
 	cursor := e.scanPage([]byte{prefixObject}, &options, func(key, record []byte) {
 		current := decodeObject(key, record)
 		switch {
-		case !current.exists() || !options.matches(key):
+		case !current.exists() || !e.matchesPattern(&options, key):
 		case current.isExpired(e.now):
 			expiredKeys = append(expiredKeys, bytes.Clone(key))
 		case options.typeName == "" || options.typeName == current.kind.String():
@@ -182,7 +189,7 @@ func runHScan(e *execution, arguments [][]byte) error {
 	}
 	var items [][]byte
 	collect := func(field, value []byte) {
-		if !options.matches(field) {
+		if !e.matchesPattern(&options, field) {
 			return
 		}
 		if items = append(items, bytes.Clone(field)); !options.omitsValues {

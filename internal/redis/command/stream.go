@@ -73,13 +73,14 @@ func (e *execution) scanEntries(s *stream, first, last streamID, reverse bool, v
 }
 
 // findEntry returns the id of the entry that is skipCount entries from the oldest, or from the newest if reverse is set.
-func (e *execution) findEntry(s *stream, skipCount int64, reverse bool) (found streamID) {
+// It stops at an earlier entry once the request's work exceeds workLimit, and returns the number that it skipped.
+func (e *execution) findEntry(s *stream, skipCount int64, reverse bool, workLimit int) (found streamID, skippedCount int64) {
+	skippedCount = -1
 	e.scanEntries(s, s.first, s.last, reverse, func(id streamID, _ []byte) bool {
-		found = id
-		skipCount--
-		return skipCount >= 0
+		found, skippedCount = id, skippedCount+1
+		return skippedCount < skipCount && e.isWithinWork(workLimit)
 	})
-	return found
+	return found, skippedCount
 }
 
 // replyEntries replies with an array of at most limit entries, and returns their number.
@@ -138,28 +139,30 @@ func (e *execution) deleteEntry(s *stream, id streamID) bool {
 	if _, found := e.getRecord(e.keyScratch); !found {
 		return false
 	}
-	e.txn.Delete(e.keyScratch)
+	e.deleteRecord(e.keyScratch)
 	if s.entryCount--; s.entryCount > 0 && id == s.first {
-		s.first = e.findEntry(s, 0, false)
+		s.first, _ = e.findEntry(s, 0, false, maxWorkBytes)
 	}
 	return true
 }
 
-// deleteOldestEntries deletes count entries. It scans the deleted entries or the kept ones, whichever are fewer.
-func (e *execution) deleteOldestEntries(s *stream, count int64) {
-	keptCount := s.entryCount - count
-	lower, upper := appendEntryKey(nil, s.id, s.first), appendKeyAfterEntry(nil, s.id, s.last)
-	if keptCount > 0 {
-		if count < keptCount {
-			s.first = e.findEntry(s, count, false)
-		} else {
-			s.first = e.findEntry(s, keptCount-1, true)
+// findFirstKept returns the first entry after the oldest count entries, which must not be all. It scans those or the
+// others, whichever are fewer. If the work limit stops it, it returns an earlier entry and the count before that.
+func (e *execution) findFirstKept(s *stream, count int64) (first streamID, precedingCount int64) {
+	if keptCount := s.entryCount - count; keptCount <= count {
+		if first, skippedCount := e.findEntry(s, keptCount-1, true, e.computeHalfwayWork()); skippedCount == keptCount-1 {
+			return first, count
 		}
-		upper = appendEntryKey(nil, s.id, s.first)
-	} else {
-		s.first = s.last
 	}
-	s.entryCount = keptCount
+	return e.findEntry(s, count, false, maxWorkBytes)
+}
+
+// deleteOldestEntries deletes count entries. firstKept is the entry after them, unless they are all.
+func (e *execution) deleteOldestEntries(s *stream, count int64, firstKept streamID) {
+	lower, upper := appendEntryKey(nil, s.id, s.first), appendEntryKey(nil, s.id, firstKept)
+	if s.entryCount, s.first = s.entryCount-count, firstKept; s.entryCount == 0 {
+		s.first, upper = s.last, appendKeyAfterEntry(nil, s.id, s.last)
+	}
 	if count <= maxDirectTrimCount {
 		e.collectGarbage(lower, upper, maxDirectTrimCount)
 	} else {

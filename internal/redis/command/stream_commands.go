@@ -76,8 +76,10 @@ func (o *trimOptions) validate(isAdd bool) error {
 	return nil
 }
 
-// trimStream returns the number of entries that it deleted.
-func (e *execution) trimStream(s *stream, options *trimOptions) (count int64) {
+// trimStream returns the number of entries that it deleted. At the work limit, an approximate trim deletes fewer, and
+// an exact one fails and deletes none.
+func (e *execution) trimStream(s *stream, options *trimOptions) (count int64, err error) {
+	isComplete := true
 	limit := int64(math.MaxInt64)
 	if options.limit > 0 {
 		limit = options.limit
@@ -97,15 +99,24 @@ func (e *execution) trimStream(s *stream, options *trimOptions) (count int64) {
 	case options.byID && s.last.isBefore(options.minID):
 		count = min(s.entryCount, limit)
 	case options.byID && s.first.isBefore(options.minID):
+		workLimit := e.computeHalfwayWork()
 		e.scanEntries(s, s.first, options.minID.decrement(), false, func(streamID, []byte) bool {
-			count++
-			return count < limit
+			count, isComplete = count+1, e.isWithinWork(workLimit)
+			return count < limit && isComplete
 		})
 	}
-	if count > 0 {
-		e.deleteOldestEntries(s, count)
+	var firstKept streamID
+	if expectedCount := count; 0 < count && count < s.entryCount {
+		firstKept, count = e.findFirstKept(s, count)
+		isComplete = isComplete && count == expectedCount
 	}
-	return count
+	if !isComplete && !options.approximate {
+		return 0, errTrimTooLarge
+	}
+	if count > 0 {
+		e.deleteOldestEntries(s, count, firstKept)
+	}
+	return count, nil
 }
 
 // idRequest is the id argument of XADD: "*", "milliseconds-*" or a complete id.
@@ -188,7 +199,10 @@ func runXAdd(e *execution, arguments [][]byte) error {
 		return err
 	}
 	e.addEntry(&s, id, fields)
-	e.trimStream(&s, &options)
+	if _, err := e.trimStream(&s, &options); err != nil {
+		e.deleteRecord(appendEntryKey(nil, s.id, id))
+		return err
+	}
 	e.saveStream(&s)
 	e.replyStreamID(id)
 	return nil
@@ -209,7 +223,10 @@ func runXTrim(e *execution, arguments [][]byte) error {
 	if err != nil {
 		return err
 	}
-	deletedCount := e.trimStream(&s, &options)
+	deletedCount, err := e.trimStream(&s, &options)
+	if err != nil {
+		return err
+	}
 	if deletedCount > 0 {
 		e.saveStream(&s)
 	}
@@ -229,6 +246,9 @@ func runXDel(e *execution, arguments [][]byte) error {
 		if ids[index], err = parseStreamID(arguments[1+index], 0); err != nil {
 			return err
 		}
+	}
+	if err := e.checkLookups(len(ids), func(index int) []byte { return appendEntryKey(nil, s.id, ids[index]) }); err != nil {
+		return err
 	}
 	var deletedCount int64
 	for _, id := range ids {

@@ -36,6 +36,9 @@ func runGet(e *execution, arguments [][]byte) error {
 func runMGet(e *execution, keys [][]byte) error {
 	e.reply = resp.AppendArray(e.reply, len(keys))
 	for _, key := range keys {
+		if err := e.checkWork(); err != nil {
+			return err
+		}
 		current := e.loadObject(key)
 		if err := e.replyOptional(current.body, current.kind == typeString); err != nil {
 			return err
@@ -222,6 +225,9 @@ func runMSet(e *execution, pairs [][]byte) error {
 	if len(pairs)%2 != 0 {
 		return NewArityError(e.spec.Name)
 	}
+	if err := e.checkObjectLookups(pairs, 2); err != nil {
+		return err
+	}
 	e.storePairs(pairs)
 	return e.replyOK()
 }
@@ -230,6 +236,9 @@ func runMSet(e *execution, pairs [][]byte) error {
 func runMSetNX(e *execution, pairs [][]byte) error {
 	if len(pairs)%2 != 0 {
 		return NewArityError(e.spec.Name)
+	}
+	if err := e.checkObjectLookups(pairs, 2); err != nil {
+		return err
 	}
 	for pair := range slices.Chunk(pairs, 2) {
 		if current := e.loadObject(pair[0]); current.exists() {
@@ -290,8 +299,8 @@ func runIncrByFloat(e *execution, arguments [][]byte) error {
 	if !current.exists() {
 		text = []byte("0")
 	}
-	value, isValueValid := parseFloat(text)
-	increment, isIncrementValid := parseFloat(arguments[1])
+	value, isValueValid := e.parseFloat(text)
+	increment, isIncrementValid := e.parseFloat(arguments[1])
 	if !isValueValid || !isIncrementValid {
 		return errNotFloat
 	}

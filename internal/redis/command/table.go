@@ -18,6 +18,8 @@ type Spec struct {
 
 	opcode byte
 	run    handler
+	// isScanning reports that the command's cost depends on the size of a collection.
+	isScanning bool
 }
 
 // AcceptsCount reports whether wordCount, which includes the name, satisfies the arity.
@@ -37,6 +39,7 @@ const (
 	opcodeLiteral      = 5
 	opcodeScan         = 6
 	opcodeXRead        = 7
+	opcodeXAdd         = 112
 )
 
 // keyLayout is FirstKey, LastKey and KeyStep.
@@ -60,13 +63,18 @@ func newWriteSpec(opcode byte, name string, arity int, keys keyLayout, run handl
 	return spec
 }
 
+func (s *Spec) markScanning() *Spec {
+	s.isScanning = true
+	return s
+}
+
 // publicSpecs lists the commands that clients can send. Opcodes are stored in the log: never change or reuse one.
 var publicSpecs = []*Spec{
 	newWriteSpec(opcodeOnce, "once", 3, oneKey, runCondition),
 	newReadSpec(opcodeRequire, "require", -3, oneKey, runCondition),
 	newReadSpec(opcodeWatch, "watch", -2, allKeys, runWatch),
-	newReadSpec(opcodeScan, "scan", -2, noFixedKey, runScan),
-	newReadSpec(opcodeXRead, "xread", -4, noFixedKey, runXRead),
+	newReadSpec(opcodeScan, "scan", -2, noFixedKey, runScan).markScanning(),
+	newReadSpec(opcodeXRead, "xread", -4, noFixedKey, runXRead).markScanning(),
 
 	newWriteSpec(16, "del", -2, allKeys, runDel),
 	newWriteSpec(17, "unlink", -2, allKeys, runDel),
@@ -111,23 +119,23 @@ var publicSpecs = []*Spec{
 	newWriteSpec(82, "hsetnx", 4, oneKey, newHashHandler(runHSetNX)),
 	newReadSpec(83, "hget", 3, oneKey, newHashHandler(runHGet)),
 	newReadSpec(84, "hmget", -3, oneKey, newHashHandler(runHMGet)),
-	newReadSpec(85, "hgetall", 2, oneKey, newHashHandler(runHGetAll)),
-	newReadSpec(86, "hkeys", 2, oneKey, newHashHandler(runHKeys)),
-	newReadSpec(87, "hvals", 2, oneKey, newHashHandler(runHVals)),
+	newReadSpec(85, "hgetall", 2, oneKey, newHashHandler(runHGetAll)).markScanning(),
+	newReadSpec(86, "hkeys", 2, oneKey, newHashHandler(runHKeys)).markScanning(),
+	newReadSpec(87, "hvals", 2, oneKey, newHashHandler(runHVals)).markScanning(),
 	newReadSpec(88, "hlen", 2, oneKey, newHashHandler(runHLen)),
 	newReadSpec(89, "hexists", 3, oneKey, newHashHandler(runHExists)),
 	newReadSpec(90, "hstrlen", 3, oneKey, newHashHandler(runHStrLen)),
 	newWriteSpec(91, "hdel", -3, oneKey, newHashHandler(runHDel)),
 	newWriteSpec(92, "hincrby", 4, oneKey, runHIncrBy),
 	newWriteSpec(93, "hincrbyfloat", 4, oneKey, runHIncrByFloat),
-	newReadSpec(94, "hscan", -3, oneKey, runHScan),
+	newReadSpec(94, "hscan", -3, oneKey, runHScan).markScanning(),
 
-	newWriteSpec(112, "xadd", -5, oneKey, runXAdd),
-	newReadSpec(113, "xrange", -4, oneKey, runXRange),
-	newReadSpec(114, "xrevrange", -4, oneKey, runXRevRange),
+	newWriteSpec(opcodeXAdd, "xadd", -5, oneKey, runXAdd),
+	newReadSpec(113, "xrange", -4, oneKey, runXRange).markScanning(),
+	newReadSpec(114, "xrevrange", -4, oneKey, runXRevRange).markScanning(),
 	newReadSpec(115, "xlen", 2, oneKey, runXLen),
-	newWriteSpec(116, "xdel", -3, oneKey, runXDel),
-	newWriteSpec(117, "xtrim", -4, oneKey, runXTrim),
+	newWriteSpec(116, "xdel", -3, oneKey, runXDel).markScanning(),
+	newWriteSpec(117, "xtrim", -4, oneKey, runXTrim).markScanning(),
 }
 
 var internalSpecs = []*Spec{

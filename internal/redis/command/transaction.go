@@ -20,7 +20,7 @@ func (t *Transaction) Size() int { return len(t.request.Payload) }
 // AddWatches makes the block conditional on the result of WATCH for keys.
 func (t *Transaction) AddWatches(keys [][]byte, result []byte) error {
 	if len(result) == 0 || result[0] != internalResultMarker {
-		return errTooMuchAccess
+		return errTooMuchWork
 	}
 	versions := decoder{data: result[1:]}
 	for _, key := range keys {

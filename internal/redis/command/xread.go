@@ -84,6 +84,9 @@ func runXRead(e *execution, arguments [][]byte) error {
 	start, streamCount := len(e.reply), 0
 	positions := make([]streamID, len(options.keys))
 	for index, key := range options.keys {
+		if err := e.checkWork(); err != nil {
+			return err
+		}
 		s, err := e.loadStream(key)
 		if err != nil {
 			return err

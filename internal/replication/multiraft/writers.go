@@ -2,19 +2,12 @@ package multiraft
 
 import (
 	"sunkv/internal/platform/eventloop"
-	"sunkv/internal/replication/liveness"
 	"sunkv/internal/replication/replica"
 	"sunkv/internal/storage"
 )
 
-const (
-	// maxLogBatchBytes bounds one synced batch, so that a backlog is not mistaken for a stalled disk.
-	maxLogBatchBytes = 8 << 20
-	// maxApplyBatchBytes is the size from which the applier commits its batch and starts another.
-	maxApplyBatchBytes = 1 << 20
-	// maxApplyJobBytes bounds one job of the apply worker, so that a backlog is not mistaken for a stalled disk.
-	maxApplyJobBytes = 2 << 20
-)
+// maxLogBatchBytes bounds one synced batch, so that a backlog is not mistaken for a stalled disk.
+const maxLogBatchBytes = 8 << 20
 
 // logJob is a replica's write, or its destruction if write is nil.
 type logJob struct {
@@ -109,62 +102,4 @@ func (h *Host) finishLogJob(job logJob) {
 	if isInstall {
 		h.finishInstall(job.group)
 	}
-}
-
-type applyJob struct {
-	group     *group
-	task      *replica.ApplyTask
-	sizeBytes int
-}
-
-// applier applies the committed entries of many groups in one batch. It needs no sync: the log is durable.
-type applier struct{ jobQueue[applyJob] }
-
-func (h *Host) queueApply(g *group, task *replica.ApplyTask) {
-	job := applyJob{group: g, task: task, sizeBytes: task.SizeBytes()}
-	h.applier.queued = append(h.applier.queued, job)
-	h.env.QueuedApplyBytes += job.sizeBytes
-}
-
-func (h *Host) startApply() {
-	a := &h.applier
-	if a.isBusy || len(a.queued) == 0 {
-		return
-	}
-	count, sizeBytes := 0, 0
-	for ; count < len(a.queued) && sizeBytes < maxApplyJobBytes; count++ {
-		sizeBytes += a.queued[count].sizeBytes
-	}
-	jobs := a.beginBatch(count)
-	h.env.QueuedApplyBytes -= sizeBytes
-	h.config.Liveness.NoteApplyProgress()
-	h.config.Loop.Submit(eventloop.QueueApply, func() error { return a.applyJobs(h.config.Engine, h.config.Liveness, jobs) }, func() {
-		h.config.Liveness.NoteApplyDone()
-		h.readClock()
-		h.scheduleFlush()
-		handleInChunks(h, jobs, func(job applyJob) {
-			job.group.FinishApply(job.task)
-			h.markDirty(job.group)
-		})
-		a.endBatch(jobs)
-	})
-}
-
-func (a *applier) applyJobs(engine storage.Engine, monitor *liveness.Monitor, jobs []applyJob) error {
-	machine := &progressMachine{monitor: monitor}
-	for position := 0; position < len(jobs); {
-		batch := engine.NewIndexedBatch()
-		for ; position < len(jobs) && batch.SizeBytes() < maxApplyBatchBytes; position++ {
-			machine.StateMachine = jobs[position].group.machine
-			if err := jobs[position].task.Run(batch, machine); err != nil {
-				batch.Discard()
-				return err
-			}
-			monitor.NoteApplyProgress()
-		}
-		if err := batch.Commit(false); err != nil {
-			return err
-		}
-	}
-	return nil
 }

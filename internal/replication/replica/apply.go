@@ -23,6 +23,12 @@ const (
 	// behind that queue.
 	delayQueuedApplyBytes, maxQueuedApplyBytes = 8 << 20, 24 << 20
 
+	// maxTaskOutputBytes is the size of its writes and its results from which a task starts no further entry. A small entry
+	// can write or return megabytes.
+	maxTaskOutputBytes = 4 << 20
+	// maxShortTaskEntryCount is the most entries of a task that shares a worker with other shards' tasks.
+	maxShortTaskEntryCount = 32
+
 	// A task may scan a shard of up to maxKeyScanFactor times its own size, in which a deletion counts as tombstoneBytes.
 	maxKeyScanFactor = 8
 	tombstoneBytes   = 64
@@ -47,6 +53,14 @@ type ApplyTask struct {
 // SizeBytes estimates the memory and the work of the task.
 func (t *ApplyTask) SizeBytes() int { return t.sizeBytes }
 
+// MayRunLong reports whether the task can take long enough to delay the tasks of other shards.
+func (t *ApplyTask) MayRunLong(machine kv.StateMachine) bool {
+	estimator, canEstimate := machine.(kv.WorkEstimator)
+	return len(t.entries) > maxShortTaskEntryCount || slices.ContainsFunc(t.entries, func(entry *entry) bool {
+		return entry.write.IsLoad || canEstimate && estimator.MayRunLong(entry.write.Payload)
+	})
+}
+
 // txn implements kv.Txn.
 type txn struct {
 	*storage.ShardWriter
@@ -58,8 +72,9 @@ func (t *txn) TimestampMs() int64                  { return t.state.TimestampMs 
 func (t *txn) MaintenanceDue() int64               { return t.state.MaintenanceDue }
 func (t *txn) SetMaintenanceDue(timestampMs int64) { t.state.MaintenanceDue = timestampMs }
 
-// Run adds the entries' effects and the new applied state to batch. It may run on any goroutine.
-func (t *ApplyTask) Run(batch storage.IndexedBatch, machine kv.StateMachine) error {
+// Run adds the entries' effects and the new applied state to batch. It may run on any goroutine. It calls mayContinue
+// after each entry. If that returns false, or the output is large, it leaves the remaining entries to the next task.
+func (t *ApplyTask) Run(batch storage.IndexedBatch, machine kv.StateMachine, mayContinue func() bool) error {
 	oldConfig := t.state.Config
 	t.state = t.state.CopyShallow()
 	t.state.Sessions = slices.Clone(t.state.Sessions)
@@ -69,6 +84,7 @@ func (t *ApplyTask) Run(batch storage.IndexedBatch, machine kv.StateMachine) err
 		update.AllowKeyScan()
 	}
 	t.results = append(t.results, make([]entryResult, len(t.entries))...)
+	initialBatchBytes, resultBytes := batch.SizeBytes(), 0
 	for position, entry := range t.entries {
 		t.state.Index, t.state.Term, t.state.TimestampMs = entry.index, entry.term, max(t.state.TimestampMs, entry.command.TimestampMs)
 		result := &t.results[position]
@@ -79,6 +95,10 @@ func (t *ApplyTask) Run(batch storage.IndexedBatch, machine kv.StateMachine) err
 			applySettings(t.state, entry.command.Settings)
 		case entry.command.Write != nil:
 			*result = applyWrite(update, machine, entry.command.Write)
+		}
+		if resultBytes += len(result.result); !mayContinue() || batch.SizeBytes()-initialBatchBytes+resultBytes >= maxTaskOutputBytes {
+			t.entries = t.entries[:position+1]
+			break
 		}
 	}
 	t.state.UserBytes += uint64(update.ByteDelta())

@@ -47,7 +47,10 @@ func ReplayLog(reader storage.Reader, state *shard.State, batch storage.IndexedB
 	if err != nil {
 		return nil, fmt.Errorf("log of shard %x: %w", id, err)
 	}
-	task := &ApplyTask{entries: entries, state: state}
-	err = task.Run(batch, machine)
-	return task.state, err
+	for len(entries) > 0 && err == nil {
+		task := &ApplyTask{entries: entries, state: state}
+		err = task.Run(batch, machine, func() bool { return true })
+		entries, state = entries[len(task.entries):], task.state
+	}
+	return state.CopyShallow(), err
 }

@@ -136,7 +136,12 @@ func (s *sweeper) sweepFrom(id shard.ID, state *Tombstones, startKey []byte) {
 		keys, nextKey, err = findTombstones(engine, id, startKey, state.Horizon)
 		return err
 	}, func() {
-		s.runJob(id, eventloop.QueueApply, func() error { return deleteTombstones(engine, keys, state.Horizon) }, continueSweep)
+		s.runJob(id, eventloop.QueueApply, func() error {
+			lock := storage.FindShardLock(uint64(id))
+			lock.Lock()
+			defer lock.Unlock()
+			return deleteTombstones(engine, keys, state.Horizon)
+		}, continueSweep)
 	})
 }
 

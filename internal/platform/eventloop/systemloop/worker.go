@@ -42,6 +42,8 @@ func countWorkers(queue eventloop.Queue) int {
 		return max(minReadWorkerCount, runtime.GOMAXPROCS(0))
 	case eventloop.QueueScan: // Half of the cores stay free for requests.
 		return max(2, runtime.GOMAXPROCS(0)/2)
+	case eventloop.QueueLongApply:
+		return eventloop.LongApplyWorkerCount
 	default:
 		return 1
 	}

@@ -1,0 +1,116 @@
+package command
+
+// A request's work is the record bytes that it reads and writes, plus a charge in bytes for each operation. The charges
+// follow the operations' CPU time. Results depend on them, so they are part of the stored format. They count only
+// live records, since replicas remove tombstones at different times; scanCache bounds the cost of those.
+//
+// A handler must keep two rules. It calls checkWork in every loop over records that the size of its reply does not
+// bound. It fails only before its first write, so it calls checkLookups before it changes many records.
+const (
+	// maxWorkBytes limits a request's work. A command that has begun to write finishes, and later commands fail.
+	maxWorkBytes = 64 << 20
+
+	// pointChargeBytes is for a lookup, a write or a deletion.
+	pointChargeBytes = 256
+	// seekChargeBytes is for starting a scan, and stepChargeBytes for each record that it visits.
+	seekChargeBytes = 1024
+	stepChargeBytes = 64
+	// floatDigitChargeBytes is for each character of a float, and each unit of its binary exponent.
+	floatDigitChargeBytes = 32
+)
+
+// charge adds to the request's work. Legacy entries paid only for record bytes.
+func (e *execution) charge(chargeBytes int) {
+	if !e.isLegacy {
+		e.chargedBytes += chargeBytes
+	}
+}
+
+func (e *execution) countAccess(recordBytes, chargeBytes int) {
+	e.accessedBytes += recordBytes
+	e.charge(chargeBytes)
+}
+
+func (e *execution) workBytes() int { return e.accessedBytes + e.chargedBytes }
+
+func (e *execution) exceedsWorkLimit() bool { return e.workBytes() > maxWorkBytes }
+
+// isWithinWork reports whether a loop may continue. Legacy entries stopped only where exceedsWorkLimit is called.
+func (e *execution) isWithinWork(limitBytes int) bool {
+	return e.workBytes() <= limitBytes || e.isLegacy
+}
+
+// computeHalfwayWork returns a limit for a first scan that leaves half of the remaining work to a second one.
+func (e *execution) computeHalfwayWork() int { return (e.workBytes() + maxWorkBytes) / 2 }
+
+// checkWork returns an error if the request must stop.
+func (e *execution) checkWork() error {
+	if !e.isWithinWork(maxWorkBytes) {
+		return errTooMuchWork
+	}
+	return nil
+}
+
+// checkLookups returns an error if reading recordCount records would exceed the work limit. encodeKey returns the key
+// of each. It reads them only if their number does not settle that.
+func (e *execution) checkLookups(recordCount int, encodeKey func(index int) []byte) error {
+	if e.isLegacy || recordCount <= 1+(maxWorkBytes-e.workBytes())/MaxValueBytes {
+		return nil
+	}
+	accessedBytes, chargedBytes := e.accessedBytes, e.chargedBytes
+	for index := range recordCount {
+		e.getRecord(encodeKey(index))
+		if err := e.checkWork(); err != nil {
+			return err
+		}
+	}
+	// The command pays when it reads them again.
+	e.accessedBytes, e.chargedBytes = accessedBytes, chargedBytes
+	return nil
+}
+
+// checkObjectLookups is checkLookups for the keys at every step-th index of arguments.
+func (e *execution) checkObjectLookups(arguments [][]byte, step int) error {
+	return e.checkLookups(len(arguments)/step, func(index int) []byte {
+		e.keyScratch = appendObjectKey(e.keyScratch[:0], arguments[index*step])
+		return e.keyScratch
+	})
+}
+
+// A short payload has at most shortPayloadBytes, and shortArgumentCount arguments in all.
+const (
+	shortPayloadBytes  = 16 << 10
+	shortArgumentCount = 64
+)
+
+// MayRunLong implements kv.WorkEstimator. A payload is short if it is small and none of its commands scans far.
+func (Machine) MayRunLong(payload []byte) bool {
+	if len(payload) == 0 || len(payload) > shortPayloadBytes {
+		return len(payload) > 0
+	}
+	commands := append(make([][]byte, 0, 8), payload[1:])
+	if kind := payload[0] & payloadKindMask; kind == payloadBlock {
+		commands, _ = splitChunks(commands[:0], payload[1:])
+	} else if kind != payloadSingle {
+		return true
+	}
+	e := acquireExecution(nil, 0, nil)
+	defer e.release()
+	argumentCount := 0
+	for _, encoded := range commands {
+		arguments, isValid := e.decodeCommand(encoded)
+		if argumentCount += len(arguments); argumentCount > shortArgumentCount || isValid && e.spec.mayScanFar(arguments) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Spec) mayScanFar(arguments [][]byte) bool {
+	if s.opcode != opcodeXAdd {
+		return s.isScanning
+	}
+	options, _, _ := parseTrimOptions(arguments[1:], true)
+	isBounded := options.approximate && !options.hasLimit || options.byLength && options.maxLength <= defaultTrimLimit
+	return (options.byLength || options.byID) && !isBounded
+}
