@@ -28,6 +28,8 @@ const (
 	PrefixCopy = 'c'
 	// PrefixForecast holds forecast models and hints.
 	PrefixForecast = 'f'
+	// PrefixPurge holds the unfinished requests of RequestPurge.
+	PrefixPurge = 'p'
 	// PrefixRedo holds the batches that the write buffer has not stored under their own keys yet.
 	PrefixRedo = 'w'
 )
@@ -53,6 +55,8 @@ type Batch interface {
 	// Insert is Put for a key that is absent. If the key is deleted soon, that costs less.
 	Insert(key, value []byte)
 	Delete(key []byte)
+	// DeleteSized is Delete for a value of valueBytes. It tells the engine how much space a compaction would free.
+	DeleteSized(key []byte, valueBytes int)
 	// DeleteRange deletes [lower, upper). It slows later reads, so use it only for large ranges.
 	DeleteRange(lower, upper []byte)
 	// SizeBytes returns the approximate size of the writes so far.

@@ -69,18 +69,21 @@ func (s *Service) runDeletions() {
 	}
 }
 
+// excludesNode reports whether notice forbids this node to store the shard.
+func (s *Service) excludesNode(notice *Notice) bool {
+	return notice.Purges || len(notice.AllowedRegions) > 0 && !slices.Contains(notice.AllowedRegions, s.config.Topology.Self().Region)
+}
+
 // advanceDeletion reports whether nothing is left to do for notice.
 func (s *Service) advanceDeletion(id shard.ID, notice *Notice) (isComplete bool) {
-	if !notice.Purges && (len(notice.AllowedRegions) == 0 || slices.Contains(notice.AllowedRegions, s.config.Topology.Self().Region)) {
+	if !s.excludesNode(notice) {
 		return true
 	}
-	if replica, exists := s.config.Host.Inspect(id); exists {
+	if _, exists := s.config.Host.Inspect(id); exists {
 		if notice.Purges {
 			s.config.Host.Purge(id)
-			return false
 		}
-		// A replica that has applied the restriction leaves no copy. An older one would, when it learns of its removal.
-		return replica.Config.GetSettings().GetVersion() >= notice.SettingsVersion
+		return false
 	}
 	s.config.Staging.DeleteCopy(id)
 	return !s.config.Staging.HasRecords(id)
@@ -92,6 +95,9 @@ func (s *Service) forgetDeletions(completed []*Notice) {
 	batch := s.config.Engine.NewBatch()
 	for _, notice := range completed {
 		batch.Delete(encodeDeletionKey(shard.ID(notice.ShardId)))
+		if s.excludesNode(notice) {
+			storage.RequestPurge(batch, notice.ShardId)
+		}
 	}
 	s.config.Loop.Submit(eventloop.QueueBulk, func() error { return batch.Commit(true) }, func() {
 		for _, notice := range completed {

@@ -134,6 +134,8 @@ func (b *memoryBatch) Delete(key []byte) {
 	b.add(len(key), func(t tree) { t.items.Delete(item) })
 }
 
+func (b *memoryBatch) DeleteSized(key []byte, _ int) { b.Delete(key) }
+
 func (b *memoryBatch) DeleteRange(lower, upper []byte) {
 	first, limit := treeItem{key: bytes.Clone(lower)}, treeItem{key: bytes.Clone(upper)}
 	b.add(len(lower)+len(upper), func(t tree) {

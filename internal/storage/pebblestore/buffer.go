@@ -95,6 +95,7 @@ func (e *bufferedEngine) NewIndexedBatch() storage.IndexedBatch {
 
 // Close leaves the redo records to the next replay.
 func (e *bufferedEngine) Close() error {
+	e.base.reclaimer.stop()
 	e.checkpointMutex.Lock()
 	defer e.checkpointMutex.Unlock()
 	e.commitMutex.Lock()

@@ -2,6 +2,7 @@ package pebblestore
 
 import (
 	"cmp"
+	"encoding/binary"
 	"sync"
 )
 
@@ -51,6 +52,10 @@ func (b *bufferedBatch) Insert(key, value []byte) {
 }
 
 func (b *bufferedBatch) Delete(key []byte) { b.add(write{key, nil, kindDelete}) }
+
+func (b *bufferedBatch) DeleteSized(key []byte, valueBytes int) {
+	b.add(write{key, binary.AppendUvarint(nil, uint64(valueBytes)), kindDelete})
+}
 
 func (b *bufferedBatch) DeleteRange(lower, upper []byte) {
 	b.add(write{lower, upper, kindDeleteRange})
@@ -107,6 +112,10 @@ func (b *indexedBatch) Insert(key, value []byte) { b.Put(key, value) }
 
 func (b *indexedBatch) Delete(key []byte) {
 	b.table.addLocked(hashKey(key), b.add(write{key, nil, kindDelete}))
+}
+
+func (b *indexedBatch) DeleteSized(key []byte, valueBytes int) {
+	b.table.addLocked(hashKey(key), b.add(write{key, binary.AppendUvarint(nil, uint64(valueBytes)), kindDelete}))
 }
 
 // DeleteRange deletes the keys that exist now, one by one.

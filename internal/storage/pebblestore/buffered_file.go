@@ -42,14 +42,6 @@ func (fs bufferingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 	return fs.bufferFile(file, category), nil
 }
 
-func (fs bufferingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := fs.FS.ReuseForWrite(oldName, newName, category)
-	if err != nil {
-		return nil, err
-	}
-	return fs.bufferFile(file, category), nil
-}
-
 func (fs bufferingFS) bufferFile(file vfs.File, category vfs.DiskWriteCategory) vfs.File {
 	if category != logCategory && category != flushCategory && category != compactionCategory {
 		return file

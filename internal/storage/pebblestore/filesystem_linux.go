@@ -42,10 +42,6 @@ func (fs yieldingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	return wrapFile(fs.FS.Create(name, category))
 }
 
-func (fs yieldingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return wrapFile(fs.FS.ReuseForWrite(oldName, newName, category))
-}
-
 func (fs yieldingFS) OpenDir(name string) (vfs.File, error) { return wrapFile(fs.FS.OpenDir(name)) }
 
 func (fs yieldingFS) Remove(name string) error {

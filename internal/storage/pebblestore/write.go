@@ -14,6 +14,7 @@ const (
 	kindPut writeKind = iota
 	// kindInsert is a put of an absent key.
 	kindInsert
+	// kindDelete may have the size of the deleted value as its value, a varint.
 	kindDelete
 	// kindDeleteRange deletes [key, value). No redo record holds one.
 	kindDeleteRange
@@ -38,7 +39,11 @@ func (w *write) addTo(batch *pebbleBatch) {
 	case kindPut, kindInsert:
 		batch.Put(w.key, w.value)
 	case kindDelete:
-		batch.Delete(w.key)
+		if valueBytes, length := binary.Uvarint(w.value); length > 0 {
+			batch.DeleteSized(w.key, int(valueBytes))
+		} else {
+			batch.Delete(w.key)
+		}
 	case kindDeleteRange:
 		batch.DeleteRange(w.key, w.value)
 	}

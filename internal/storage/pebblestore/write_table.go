@@ -36,7 +36,10 @@ type version struct {
 
 // appendValue returns the results of Reader.Get.
 func (v *version) appendValue(buffer []byte) ([]byte, bool, error) {
-	return append(buffer, v.value...), v.kind != kindDelete, nil
+	if v.kind == kindDelete {
+		return buffer, false, nil
+	}
+	return append(buffer, v.value...), true, nil
 }
 
 // isFinal reports whether a checkpoint must store v. No write may be added to its table any more.

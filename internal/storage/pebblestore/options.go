@@ -1,0 +1,90 @@
+package pebblestore
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// DefaultCacheBytes is the default of Options.CacheBytes.
+	DefaultCacheBytes = 512 << 20
+
+	// A memtable takes the inverse of memTableDivisor of Options.CacheBytes, within these limits.
+	minMemTableBytes, maxMemTableBytes = 4 << 20, 64 << 20
+	memTableDivisor                    = 8
+	// recordCacheDivisor is the inverse of the share of Options.CacheBytes that holds single records.
+	recordCacheDivisor = 4
+	// overloadSublevelCount is the depth of level 0 from which compaction counts as lagging.
+	overloadSublevelCount = 10
+)
+
+// Options configure Open. The zero value is valid.
+type Options struct {
+	// CacheBytes limits the record cache and the block cache, which includes the memtables.
+	CacheBytes int64
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+	// FileSystem defaults to that of the operating system.
+	FileSystem vfs.FS
+	// OnFatal receives a failure after which the store cannot continue, such as a failed write to its log. It must not
+	// return. The default logs the failure and exits with status 1.
+	OnFatal func(error)
+	// ReclaimDelay is the time from a deletion to the compaction that removes its keys from the files. It defaults to 15 s.
+	ReclaimDelay time.Duration
+}
+
+func buildPebbleOptions(directory string, options Options) *pebble.Options {
+	logger := &pebbleLogger{Logger: cmp.Or(options.Logger, slog.Default()).With("store", directory), onFatal: options.OnFatal}
+	result := &pebble.Options{
+		FS:                          cmp.Or(options.FileSystem, newDefaultFileSystem()),
+		Cleaner:                     deletingCleaner{},
+		Logger:                      logger,
+		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		CacheSize:                   options.CacheBytes - options.CacheBytes/recordCacheDivisor,
+		MemTableSize:                uint64(min(max(options.CacheBytes/memTableDivisor, minMemTableBytes), maxMemTableBytes)),
+		MemTableStopWritesThreshold: 4,
+		// Level 0 is compacted from half as many sublevels. Each such compaction rewrites most of the next level.
+		L0CompactionThreshold: 6,
+		// A write stall expires leases, so this limit is far above the depth at which IsOverloaded slows copying.
+		L0StopWritesThreshold:      200,
+		LBaseMaxBytes:              256 << 20,
+		MaxOpenFiles:               4096,
+		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
+		FlushDelayDeleteRange:      10 * time.Second,
+		EventListener: &pebble.EventListener{
+			BackgroundError: logger.handleBackgroundError,
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				logger.Error("storage file is corrupt", "file", info.Path, "error", info.Details.Error())
+			},
+			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
+				logger.Warn("storage writes are stalled", "reason", info.Reason)
+			},
+		},
+	}
+	result.Experimental.L0CompactionConcurrency = urgentSublevelCount
+	result.Experimental.CompactionScheduler = newCompactionScheduler()
+	result.TargetFileSizes[0] = 8 << 20
+	for level := range result.Levels {
+		result.Levels[level].BlockSize = 8 << 10
+		result.Levels[level].IndexBlockSize = 128 << 10
+		result.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
+	}
+	result.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	result.EnsureDefaults()
+	return result
+}
+
+// deletingCleaner deletes obsolete files. Pebble would otherwise keep write-ahead logs for reuse, with their old values,
+// for as long as the node is idle. It does not for a cleaner with the methods of ArchiveCleaner.
+type deletingCleaner struct {
+	pebble.DeleteCleaner
+	recyclingDisabler
+}
+
+// recyclingDisabler embeds ArchiveCleaner one level deeper than DeleteCleaner, whose Clean therefore applies.
+type recyclingDisabler struct{ pebble.ArchiveCleaner }

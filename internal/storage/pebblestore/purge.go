@@ -1,0 +1,179 @@
+package pebblestore
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"sunkv/internal/storage"
+)
+
+// purgeRequests keeps a round from deleting a request that was repeated during it.
+type purgeRequests struct {
+	mutex sync.Mutex
+	// recent holds the keys of the requests that were written since the current round began.
+	recent map[string]bool
+}
+
+// commit runs commitBatch, which writes the requests with keys.
+func (p *purgeRequests) commit(keys []string, commitBatch func() error) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, key := range keys {
+		if p.recent != nil {
+			p.recent[key] = true
+		}
+	}
+	return commitBatch()
+}
+
+// list begins a round, and returns the keys of the stored requests.
+func (p *purgeRequests) list(engine *pebbleEngine) (keys []string, err error) {
+	p.mutex.Lock()
+	p.recent = make(map[string]bool)
+	p.mutex.Unlock()
+	err = engine.Scan([]byte{storage.PrefixPurge}, []byte{storage.PrefixPurge + 1}, false, func(key, _ []byte) bool {
+		if len(key) == storage.ShardPrefixBytes {
+			keys = append(keys, string(key))
+		}
+		return true
+	})
+	return keys, err
+}
+
+// finish deletes the requests that list has returned.
+func (p *purgeRequests) finish(engine *pebbleEngine, keys []string) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	batch := engine.newBatch(false)
+	for _, key := range keys {
+		if !p.recent[key] {
+			batch.Delete([]byte(key))
+		}
+	}
+	return batch.Commit(false)
+}
+
+// purgeShards serves the calls of storage.RequestPurge. It rewrites nothing for a shard that no table holds.
+func (r *reclaimer) purgeShards(ctx context.Context) error {
+	base := r.engine.base
+	requests, err := r.purges.list(base)
+	if err != nil || len(requests) == 0 {
+		return err
+	}
+	ranges := []keyRange{{[]byte{storage.PrefixRedo}, []byte{storage.PrefixRedo + 1}}}
+	for _, request := range requests {
+		shardID := binary.BigEndian.Uint64([]byte(request[1:]))
+		for _, prefix := range storage.ShardPrefixes {
+			ranges = append(ranges, keyRange{storage.AppendShardKey(nil, prefix, shardID, nil), storage.AppendShardLimit(nil, prefix, shardID)})
+		}
+	}
+	if err := r.engine.checkpoint(); err != nil {
+		return err
+	}
+	if err := r.waitForSnapshots(ctx); err != nil {
+		return err
+	}
+	if err := base.purgeRanges(ctx, ranges); err != nil {
+		return err
+	}
+	return r.purges.finish(base, requests)
+}
+
+// purgeRanges removes the deleted keys within ranges from the write-ahead logs and the tables.
+func (e *pebbleEngine) purgeRanges(ctx context.Context, ranges []keyRange) error {
+	if err := e.db.Flush(); err != nil {
+		return err
+	}
+	for _, listStaleRanges := range []func(context.Context, []keyRange) ([]keyRange, error){e.listStoredRanges, e.listVirtualRanges} {
+		stale, err := listStaleRanges(ctx, ranges)
+		if err != nil {
+			return err
+		}
+		if err := e.rewriteRanges(ctx, stale); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listStoredRanges returns those of ranges in which a table has a key, deleted or not.
+func (e *pebbleEngine) listStoredRanges(ctx context.Context, ranges []keyRange) (stored []keyRange, err error) {
+	levels, err := e.db.SSTables()
+	if err != nil {
+		return nil, err
+	}
+	isStored := make([]bool, len(ranges))
+	for _, table := range slices.Concat(levels...) {
+		tableRange := findTableRange(&table)
+		for index, keys := range ranges {
+			if isStored[index] || !keys.overlaps(tableRange) {
+				continue
+			}
+			if isStored[index], err = e.searchTableFile(ctx, &table, keys); err != nil {
+				return nil, err
+			} else if isStored[index] {
+				stored = append(stored, keys)
+			}
+		}
+	}
+	return stored, nil
+}
+
+// listVirtualRanges returns the ranges of the virtual tables whose file has a key within ranges. A virtual table is a
+// part of a file, and keeps all of that file on disk.
+func (e *pebbleEngine) listVirtualRanges(ctx context.Context, ranges []keyRange) (virtual []keyRange, err error) {
+	levels, err := e.db.SSTables()
+	if err != nil {
+		return nil, err
+	}
+	for _, table := range slices.Concat(levels...) {
+		if !table.Virtual {
+			continue
+		}
+		if isFound, err := e.searchTableFile(ctx, &table, ranges...); err != nil {
+			return nil, err
+		} else if isFound {
+			virtual = append(virtual, findTableRange(&table))
+		}
+	}
+	return virtual, nil
+}
+
+func (e *pebbleEngine) findTablePath(table *pebble.SSTableInfo) string {
+	return e.options.FS.PathJoin(e.directory, table.BackingSSTNum.String()+".sst")
+}
+
+// searchTableFile reports whether the file of table has a key within ranges, or was replaced by files that may.
+func (e *pebbleEngine) searchTableFile(ctx context.Context, table *pebble.SSTableInfo, ranges ...keyRange) (bool, error) {
+	file, err := e.options.FS.Open(e.findTablePath(table))
+	if errors.Is(err, fs.ErrNotExist) {
+		return true, nil
+	} else if err != nil {
+		return false, err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return false, errors.Join(err, file.Close())
+	}
+	reader, err := sstable.NewReader(ctx, readable, e.options.MakeReaderOptions())
+	if err != nil {
+		return false, errors.Join(err, readable.Close())
+	}
+	defer reader.Close()
+	iterator, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	if err != nil {
+		return false, err
+	}
+	isFound := slices.ContainsFunc(ranges, func(keys keyRange) bool {
+		first := iterator.SeekGE(keys.lower, 0)
+		return first != nil && string(first.K.UserKey) < string(keys.upper)
+	})
+	return isFound, errors.Join(iterator.Close(), ctx.Err())
+}

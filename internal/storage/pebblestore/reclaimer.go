@@ -1,0 +1,90 @@
+package pebblestore
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// defaultReclaimDelay lets one round serve many deletions. It exceeds FlushDelayDeleteRange, after which Pebble drops
+	// the tables inside a deleted range without reading them.
+	defaultReclaimDelay  = 15 * time.Second
+	snapshotPollInterval = 50 * time.Millisecond
+)
+
+// reclaimer runs the compactions that Pebble would start only after further writes: those that purge a shard, free
+// disk space, or remove deleted keys from the path of scans. It has no timer while the store is idle.
+type reclaimer struct {
+	engine *bufferedEngine
+	// wakeups holds a value while a round is due.
+	wakeups chan struct{}
+	cancel  context.CancelFunc
+	worker  sync.WaitGroup
+
+	// unflushedDeletedBytes is the size of the values that were deleted since a flush last began.
+	unflushedDeletedBytes atomic.Uint64
+	purges                purgeRequests
+	slowScans             slowScans
+}
+
+func newReclaimer() *reclaimer {
+	return &reclaimer{wakeups: make(chan struct{}, 1), cancel: func() {}}
+}
+
+// scheduleRound never blocks.
+func (r *reclaimer) scheduleRound() {
+	select {
+	case r.wakeups <- struct{}{}:
+	default:
+	}
+}
+
+// start runs a round at delay after each call of scheduleRound. A round that fails is reported to onError, and repeated.
+func (r *reclaimer) start(engine *bufferedEngine, delay time.Duration, onError func(error)) {
+	ctx, cancel := context.WithCancel(context.Background())
+	r.engine, r.cancel = engine, cancel
+	r.scheduleRound()
+	r.worker.Go(func() {
+		for receive(ctx, r.wakeups) && receive(ctx, time.After(delay)) {
+			if err := errors.Join(r.purgeShards(ctx), r.compactSlowScans(ctx), r.freeSpace(ctx)); err != nil && ctx.Err() == nil {
+				onError(err)
+				r.scheduleRound()
+			}
+		}
+	})
+}
+
+func (r *reclaimer) stop() {
+	r.cancel()
+	r.worker.Wait()
+}
+
+// receive returns false if ctx ends before channel has a value.
+func receive[Value any](ctx context.Context, channel <-chan Value) bool {
+	select {
+	case <-channel:
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// waitForSnapshots returns when the snapshots that are open now are closed. Until then compactions keep what they see.
+func (r *reclaimer) waitForSnapshots(ctx context.Context) error {
+	snapshots := &r.engine.base.snapshots
+	var open []any
+	for snapshot := range snapshots.Range {
+		open = append(open, snapshot)
+	}
+	for len(open) > 0 {
+		if _, isOpen := snapshots.Load(open[0]); !isOpen {
+			open = open[1:]
+		} else if !receive(ctx, time.After(snapshotPollInterval)) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}

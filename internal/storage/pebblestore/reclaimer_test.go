@@ -1,0 +1,196 @@
+package pebblestore
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"sunkv/internal/storage"
+	"sunkv/internal/testing/testwait"
+)
+
+const shortReclaimDelay = 5 * time.Millisecond
+
+func openReclaimingStore(t *testing.T, fileSystem vfs.FS, delay time.Duration) *bufferedEngine {
+	t.Helper()
+	engine, err := Open("store", Options{FileSystem: fileSystem, Logger: slog.New(slog.DiscardHandler), ReclaimDelay: delay})
+	check(t, err)
+	return engine.(*bufferedEngine)
+}
+
+// createValue returns incompressible bytes, which therefore appear unchanged in a table.
+func createValue(shardID uint64, number, byteCount int) []byte {
+	value := make([]byte, byteCount)
+	_, _ = rand.NewChaCha8([32]byte{byte(shardID), byte(number), byte(number >> 8), byte(number >> 16)}).Read(value)
+	return value
+}
+
+func encodeNumberedKey(prefix byte, shardID uint64, number int) []byte {
+	return storage.AppendShardKey(nil, prefix, shardID, fmt.Appendf(nil, "%08d", number))
+}
+
+func fillShard(t *testing.T, engine storage.Engine, prefix byte, shardID uint64, keyCount, valueBytes int) {
+	t.Helper()
+	batch := engine.NewIndexedBatch()
+	for number := range keyCount {
+		batch.Put(encodeNumberedKey(prefix, shardID, number), createValue(shardID, number, valueBytes))
+	}
+	check(t, batch.Commit(true))
+}
+
+// readFiles returns the contents of all files of the store, or false if one was deleted meanwhile.
+func readFiles(t *testing.T, fileSystem vfs.FS) (contents []byte, isComplete bool) {
+	t.Helper()
+	names, err := fileSystem.List("store")
+	check(t, err)
+	for _, name := range names {
+		file, err := fileSystem.Open(fileSystem.PathJoin("store", name))
+		if err != nil {
+			return nil, false
+		}
+		content, _ := io.ReadAll(file) // It fails for a directory.
+		check(t, file.Close())
+		contents = append(contents, content...)
+	}
+	return contents, true
+}
+
+func areValuesErased(t *testing.T, fileSystem vfs.FS, shardID uint64, keyCount int) bool {
+	contents, isComplete := readFiles(t, fileSystem)
+	for number := range keyCount {
+		if bytes.Contains(contents, createValue(shardID, number, 32)[8:]) {
+			return false
+		}
+	}
+	return isComplete
+}
+
+func deleteAndPurgeShard(t *testing.T, engine storage.Engine, shardID uint64) {
+	t.Helper()
+	batch := engine.NewBatch()
+	for _, prefix := range storage.ShardPrefixes {
+		batch.DeleteRange(storage.AppendShardKey(nil, prefix, shardID, nil), storage.AppendShardLimit(nil, prefix, shardID))
+	}
+	storage.RequestPurge(batch, shardID)
+	check(t, batch.Commit(true))
+}
+
+func compactStore(t reporter, engine *bufferedEngine) {
+	t.Helper()
+	check(t, engine.checkpoint())
+	check(t, engine.base.db.Compact(context.Background(), []byte{0}, []byte{255}, false))
+}
+
+func TestPurgeRemovesValuesFromEveryFile(t *testing.T) {
+	const keyCount = 40
+	locations := map[string]func(*testing.T, *bufferedEngine){
+		"write-ahead log":         func(*testing.T, *bufferedEngine) {},
+		"redo records in a table": func(t *testing.T, engine *bufferedEngine) { check(t, engine.base.db.Flush()) },
+		"lowest level":            func(t *testing.T, engine *bufferedEngine) { compactStore(t, engine) },
+	}
+	for name, moveValues := range locations {
+		for _, restarts := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/restarts=%v", name, restarts), func(t *testing.T) {
+				fileSystem := vfs.NewMem()
+				engine := openReclaimingStore(t, fileSystem, map[bool]time.Duration{false: shortReclaimDelay, true: time.Hour}[restarts])
+				defer func() { check(t, engine.Close()) }()
+				for shardID := range uint64(3) {
+					for _, prefix := range storage.ShardPrefixes {
+						fillShard(t, engine, prefix, shardID, keyCount, 100)
+					}
+				}
+				if moveValues(t, engine); areValuesErased(t, fileSystem, 1, keyCount) {
+					t.Fatal("the search finds no value before the deletion")
+				}
+				if deleteAndPurgeShard(t, engine, 1); restarts {
+					check(t, engine.Close())
+					engine = openReclaimingStore(t, fileSystem, shortReclaimDelay)
+				}
+				testwait.Until(t, "no file holds a value of the shard", func() bool { return areValuesErased(t, fileSystem, 1, keyCount) })
+				for _, shardID := range []uint64{0, 2} {
+					if value, _, err := engine.Get(encodeNumberedKey(storage.PrefixLog, shardID, 7), nil); !bytes.Equal(value, createValue(shardID, 7, 100)) {
+						t.Errorf("shard %d has the value %x, with error %v", shardID, value, err)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestPurgeWaitsForOlderSnapshots(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	engine := openReclaimingStore(t, fileSystem, shortReclaimDelay)
+	defer engine.Close()
+	fillShard(t, engine, storage.PrefixData, 1, 1, 100)
+	fillShard(t, engine, storage.PrefixData, 2, 1000, 100)
+	snapshot := engine.NewSnapshot()
+	deleteAndPurgeShard(t, engine, 1)
+	compactStore(t, engine)
+	time.Sleep(20 * shortReclaimDelay)
+	if value, _, err := snapshot.Get(encodeNumberedKey(storage.PrefixData, 1, 0), nil); !bytes.Equal(value, createValue(1, 0, 100)) {
+		t.Errorf("the snapshot has the value %x, with error %v", value, err)
+	}
+	snapshot.Close()
+	testwait.Until(t, "no file holds the value", func() bool { return areValuesErased(t, fileSystem, 1, 1) })
+}
+
+func TestIdleStoreFreesTheSpaceOfDeletedKeys(t *testing.T) {
+	const keyCount, valueBytes = 12, 1 << 20
+	deletions := map[string]func(storage.Batch){
+		"range": func(batch storage.Batch) {
+			batch.DeleteRange(encodeNumberedKey(storage.PrefixData, 1, 0), encodeNumberedKey(storage.PrefixData, 1, keyCount))
+		},
+		"large keys among small ones": func(batch storage.Batch) {
+			for number := range keyCount {
+				batch.DeleteSized(encodeNumberedKey(storage.PrefixData, 1, number), valueBytes)
+			}
+		},
+	}
+	for name, deleteKeys := range deletions {
+		t.Run(name, func(t *testing.T) {
+			fileSystem := vfs.NewMem()
+			engine := openReclaimingStore(t, fileSystem, shortReclaimDelay)
+			defer engine.Close()
+			fillShard(t, engine, storage.PrefixData, 0, 2000, 10)
+			fillShard(t, engine, storage.PrefixData, 1, keyCount, valueBytes)
+			fillShard(t, engine, storage.PrefixData, 2, 2000, 10)
+			compactStore(t, engine)
+			batch := engine.NewBatch()
+			deleteKeys(batch)
+			check(t, batch.Commit(false))
+			testwait.Until(t, "the files shrink", func() bool {
+				contents, isComplete := readFiles(t, fileSystem)
+				return isComplete && len(contents) < minGarbageLimitBytes
+			})
+		})
+	}
+}
+
+func TestRepeatedScansStopSkippingDeletedKeys(t *testing.T) {
+	const keyCount = 5000
+	engine := openReclaimingStore(t, vfs.NewMem(), shortReclaimDelay)
+	defer engine.Close()
+	fillShard(t, engine, storage.PrefixData, 1, keyCount+1, 1)
+	compactStore(t, engine)
+	batch := engine.NewBatch()
+	for number := range keyCount {
+		batch.DeleteSized(encodeNumberedKey(storage.PrefixData, 1, number), 1)
+	}
+	check(t, batch.Commit(false))
+	lower, upper := encodeNumberedKey(storage.PrefixData, 1, 0), storage.AppendShardLimit(nil, storage.PrefixData, 1)
+	testwait.Until(t, "a scan steps only on the live key", func() bool {
+		check(t, engine.Scan(lower, upper, false, func(_, _ []byte) bool { return false }))
+		iterator, err := engine.base.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+		check(t, err)
+		defer iterator.Close()
+		return iterator.First() && iterator.Stats().InternalStats.PointCount == 1
+	})
+}
