@@ -22,3 +22,33 @@ func TestLateReleaseKeepsThePromise(t *testing.T) {
 	f.require(!promise.HasEnded(), "the promise has ended, although the reader released its grant before that")
 	f.commit(f.a)
 }
+
+func TestRevokeToFencedReaderKeepsThePromise(t *testing.T) {
+	f := startFixture(t, shortLinks)
+	f.addLearner(f.d)
+	f.SetReaders(f.id, f.b)
+	promise := f.a.Liveness.FindIssuedNodeLease(f.b.ID())
+	f.b.Host.Fence(f.id)
+	f.runWriter(f.a, recoveryTimeout, time.Second)
+	f.require(!promise.HasEnded(), "outage: one fenced replica ended the leases of all shards on its node")
+	f.swapVoter(f.d, f.b)
+}
+
+// The restarted reader b waits for c to check its disk. Its host releases a grant meanwhile, which arrives again later.
+func TestGrantThatTheHostRefusedStaysRefused(t *testing.T) {
+	f := startFixture(t, shortLinks)
+	f.SetReaders(f.id, f.b)
+	f.RunFor(time.Second)
+	f.partition(f.b, f.c)
+	grant, release := f.record(f.a, f.b, isGrant), f.record(f.b, f.a, isRelease)
+	f.restartKeeping(f.b, f.b.Engine.UnsyncedBatchCount())
+	f.waitForCapture(release)
+	f.removeFilters(grant)
+	f.startSettingReaders()
+	f.drop(nil, f.b)
+	f.commit(f.a)
+	f.UnblockAll()
+	f.RunFor(2 * time.Second)
+	f.deliver(grant)
+	f.RunFor(time.Second)
+}

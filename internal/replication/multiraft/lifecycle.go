@@ -173,11 +173,13 @@ func (h *Host) dispatch(from topology.NodeID, message *replica.Message) {
 	}
 	id := shard.ID(message.ShardId)
 	g := h.groups[id]
+	h.revokeIfRefused(from, message)
 	switch {
 	case message.To == 0, !h.isClearedByVoters(message):
 	case message.Kind == replica.Kind_KIND_CREATE:
 		h.CreateShard(message.Config)
 	case g != nil && (!g.isCleared || g.isFenced):
+		h.refuseGrants(from, message)
 	case g != nil && g.ID() == message.To && (!g.IsRemoved() || message.Kind == replica.Kind_KIND_RELEASE_ACK):
 		g.Step(from, message)
 		h.markDirty(g)
@@ -203,6 +205,7 @@ func (h *Host) dispatchToAbsent(from topology.NodeID, message *replica.Message) 
 	id := shard.ID(message.ShardId)
 	tombstone, ok := h.findTombstone(id)
 	if !ok {
+		h.refuseGrants(from, message)
 		return
 	}
 	// A replica that granted and crashed before its first write has left no tombstone (rule 15).
@@ -213,6 +216,7 @@ func (h *Host) dispatchToAbsent(from topology.NodeID, message *replica.Message) 
 	isExpected := message.Kind.IsFromLeader() || message.Kind.IsVoteRequest()
 	voters := append(message.Config.ListVoterNodes(h.config.Self.ID), from)
 	if !isExpected || h.config.Liveness.FindIssuedNodeLease(from) == nil || !h.config.Guard.IsDiskVerified(voters) {
+		h.refuseGrants(from, message)
 		return
 	}
 	created, err := replica.NewUninitialized(&h.env, id, message.To)

@@ -32,7 +32,8 @@ type link struct {
 	lastProbe            mono.Time
 	needsEcho, isPending bool
 	// resync is nil until a follower on node has asked for a turn since the last liveness event.
-	resync *resyncQueue
+	resync   *resyncQueue
+	refusals []refusal
 }
 
 type links struct {

@@ -1,0 +1,43 @@
+package multiraft
+
+import (
+	"slices"
+
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/replication/replica"
+	"sunkv/internal/topology"
+)
+
+// refusal is the highest sequence that the host has released in one epoch of a peer, for any shard (rule 8).
+type refusal struct {
+	epoch, sequence uint64
+	knownAt         mono.Time
+}
+
+// refuseGrants answers the lease messages for a replica that is absent, fenced or waiting for the check of its disk.
+// An unanswered Revoke would end the sender's promise, and so the leases of all shards that the two nodes share.
+func (h *Host) refuseGrants(from topology.NodeID, message *replica.Message) {
+	switch message.Kind {
+	case replica.Kind_KIND_GRANT, replica.Kind_KIND_REVOKE:
+		l, added := h.ensureLink(from), refusal{epoch: message.Epoch, sequence: message.Sequence, knownAt: h.env.Now}
+		l.refusals = slices.DeleteFunc(l.refusals, func(old refusal) bool {
+			if old.epoch == added.epoch {
+				added.sequence = max(added.sequence, old.sequence)
+			}
+			return old.epoch == added.epoch || h.config.Liveness.IsEpochOver(from, old.epoch, old.knownAt)
+		})
+		l.refusals = append(l.refusals, added)
+		fallthrough
+	case replica.Kind_KIND_RELEASE:
+		h.answerAsRemoved(from, message, &replica.Tombstone{})
+	}
+}
+
+// revokeIfRefused turns a delayed grant that refuseGrants may have released into its revocation.
+func (h *Host) revokeIfRefused(from topology.NodeID, message *replica.Message) {
+	if message.Kind == replica.Kind_KIND_GRANT && slices.ContainsFunc(h.ensureLink(from).refusals, func(refused refusal) bool {
+		return refused.epoch == message.Epoch && refused.sequence >= message.Sequence
+	}) {
+		message.Kind = replica.Kind_KIND_REVOKE
+	}
+}
