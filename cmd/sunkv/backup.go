@@ -32,8 +32,12 @@ type backupSummary struct {
 	ShardCount int    `json:"shard_count"`
 	// SizeBytes is the size of the keys and values.
 	SizeBytes uint64 `json:"size_bytes"`
-	// SkippedShards holds the reason for each listed shard that has since been dropped, or has no complete state.
+	// SkippedShards holds the reason for each listed shard that has since been dropped.
 	SkippedShards map[string]string `json:"skipped_shards"`
+	// MissingShards holds the reason for each shard that exists and was not saved.
+	MissingShards map[string]string `json:"missing_shards"`
+	// ListingError is why the catalog did not list all shards. Those of which no responding node holds data are then unknown.
+	ListingError string `json:"listing_error,omitempty"`
 }
 
 // backupJob downloads shards into one file.
@@ -56,7 +60,8 @@ func newBackupCommand() *cobra.Command {
 		Use:   "backup FILE",
 		Short: "Save all shards, or some, to a file",
 		Long: `Save shards to a file, which appears only once it is complete. Each shard is one consistent state with every write that
-was acknowledged before the command began. Transfers between regions share the link budget with staging.`,
+was acknowledged before the command began. Transfers between regions share the link budget with staging.
+A shard that cannot be read is named in the output and in the file, the others are saved, and the exit status is 1.`,
 		Example: "  sunkv backup monday.backup\n  sunkv backup acme.backup --shard acme",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -66,21 +71,39 @@ was acknowledged before the command began. Transfers between regions share the l
 	overwrites := command.Flags().Bool("overwrite", false, "replace FILE if it exists")
 	command.Flags().BoolVar(&job.isSalvage, "salvage", false, "read the newest copy that answers, without a quorum; it may lack acknowledged writes")
 	command.RunE = admin.runWithClient(func(command *cobra.Command, client *adminapi.Client, args []string) error {
-		job.client, job.isListed, job.summary = client, len(*shardNames) == 0, backupSummary{File: args[0], SkippedShards: map[string]string{}}
+		job.client, job.isListed, job.summary = client, len(*shardNames) == 0, backupSummary{File: args[0]}
+		job.summary.SkippedShards, job.summary.MissingShards = map[string]string{}, map[string]string{}
 		if err := checkBackupPath(args[0], *overwrites); err != nil {
 			return err
 		}
-		if err := backupfile.WriteFile(args[0], func(writer *backupfile.Writer) error { return job.run(command, writer, *shardNames) }); err != nil {
+		path, err := backupfile.WriteFile(args[0], func(writer *backupfile.Writer) error { return job.run(command, writer, *shardNames) })
+		if err != nil {
 			return fmt.Errorf("%s was not written: %w", args[0], err)
 		}
-		return output.printResult(command, job.summary, func(writer io.Writer) {
-			for _, name := range slices.Sorted(maps.Keys(job.summary.SkippedShards)) {
-				fmt.Fprintf(writer, "Skipped %q: %s\n", name, job.summary.SkippedShards[name])
-			}
-			fmt.Fprintf(writer, "Saved %s with %s to %s.\n", english.Plural(job.summary.ShardCount, "shard", ""), humanize.Bytes(job.summary.SizeBytes), args[0])
-		})
+		job.summary.File = path
+		return cmp.Or(output.printResult(command, job.summary, job.summary.print), job.summary.checkCompleteness())
 	})
 	return command
+}
+
+func (s backupSummary) print(output io.Writer) {
+	for _, name := range slices.Sorted(maps.Keys(s.SkippedShards)) {
+		fmt.Fprintf(output, "Skipped %q: %s\n", name, s.SkippedShards[name])
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.MissingShards)) {
+		fmt.Fprintf(output, "Missing %q: %s\n", name, s.MissingShards[name])
+	}
+	fmt.Fprintf(output, "Saved %s with %s to %s.\n", english.Plural(s.ShardCount, "shard", ""), humanize.Bytes(s.SizeBytes), s.File)
+}
+
+func (s backupSummary) checkCompleteness() (err error) {
+	if names := slices.Sorted(maps.Keys(s.MissingShards)); len(names) > 0 {
+		err = fmt.Errorf("%s lacks %s; the first is %q", s.File, english.Plural(len(names), "shard", ""), names[0])
+	}
+	if s.ListingError != "" {
+		err = errors.Join(err, fmt.Errorf("%s lacks any shard of which no responding node holds data: %s", s.File, s.ListingError))
+	}
+	return err
 }
 
 func checkBackupPath(path string, overwrites bool) error {
@@ -96,13 +119,18 @@ func checkBackupPath(path string, overwrites bool) error {
 	return err
 }
 
+// listNames asks the catalog, and the nodes themselves for a salvage or if the catalog is unavailable.
 func (j *backupJob) listNames(ctx context.Context) (names []string, err error) {
-	if j.isSalvage {
-		err = j.client.Get(ctx, "/v1/shards/held", &names)
-		return names, err
+	if !j.isSalvage {
+		err = visitShards(ctx, j.client, func(shard adminapi.ListedShard) error { names = append(names, shard.Name); return nil })
+		if !adminapi.HasStatus(err, http.StatusServiceUnavailable) {
+			return names, err
+		}
+		j.summary.ListingError = err.Error()
 	}
-	err = visitShards(ctx, j.client, func(shard adminapi.ListedShard) error { names = append(names, shard.Name); return nil })
-	return names, err
+	var heldNames []string
+	err = j.client.Get(ctx, "/v1/shards/held", &heldNames)
+	return append(names, heldNames...), err
 }
 
 func (j *backupJob) run(command *cobra.Command, writer *backupfile.Writer, names []string) (err error) {
@@ -119,34 +147,14 @@ func (j *backupJob) run(command *cobra.Command, writer *backupfile.Writer, names
 		return err
 	}
 	for index := 0; index < len(names) && groupCtx.Err() == nil; index++ {
-		group.Go(func() error { return j.saveOrSkip(groupCtx, names[index]) })
+		group.Go(func() error { return j.saveShard(groupCtx, names[index]) })
 	}
 	return cmp.Or(group.Wait(), ctx.Err())
 }
 
-func (j *backupJob) saveOrSkip(ctx context.Context, name string) error {
-	defer j.counter.shardCount.Add(1)
-	err := retryTemporary(ctx, func() error { return j.saveShard(ctx, name) })
-	if j.isListed && (adminapi.HasStatus(err, http.StatusNotFound) || adminapi.HasStatus(err, http.StatusConflict)) {
-		j.mutex.Lock()
-		defer j.mutex.Unlock()
-		j.summary.SkippedShards[name] = err.Error()
-		return nil
-	}
-	if err != nil {
-		return fmt.Errorf("save shard %q: %w", name, err)
-	}
-	return nil
-}
-
 // saveShard downloads into a temporary file, so that shards can be downloaded in parallel, and each again on its own.
 func (j *backupJob) saveShard(ctx context.Context, name string) error {
-	query := url.Values{"name": {name}, "salvage": {strconv.FormatBool(j.isSalvage)}}
-	body, err := j.client.Stream(ctx, http.MethodGet, "/v1/backup?"+query.Encode(), "", nil)
-	if err != nil {
-		return err
-	}
-	defer body.Close()
+	defer j.counter.shardCount.Add(1)
 	spool, err := os.CreateTemp(filepath.Dir(j.summary.File), ".sunkv-shard-*")
 	if err != nil {
 		return err
@@ -156,13 +164,39 @@ func (j *backupJob) saveShard(ctx context.Context, name string) error {
 	if err := os.Remove(spool.Name()); err != nil {
 		return err
 	}
-	sections, err := backupfile.Verify(io.TeeReader(j.counter.count(body), spool))
-	if err != nil || len(sections) != 1 {
-		return cmp.Or(err, fmt.Errorf("the node sent %d shards, expected 1", len(sections)))
-	}
+	var section backupfile.Section
+	err = retryTemporary(ctx, func() (err error) {
+		section, err = j.downloadShard(ctx, name, io.NewOffsetWriter(spool, 0))
+		return err
+	})
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	j.summary.ShardCount++
-	j.summary.SizeBytes += sections[0].Header.SizeBytes
-	return j.writer.CopySection(spool, sections[0])
+	_, isFileError := errors.AsType[*os.PathError](err)
+	switch isAbsent := adminapi.HasStatus(err, http.StatusNotFound); {
+	case err == nil:
+		j.summary.ShardCount++
+		j.summary.SizeBytes += section.Header.SizeBytes
+		return j.writer.CopySection(spool, section)
+	case isAbsent && j.isListed:
+		j.summary.SkippedShards[name] = err.Error()
+		return nil
+	case isAbsent, isFileError, !j.isListed && adminapi.HasStatus(err, http.StatusBadRequest):
+		return fmt.Errorf("save shard %q: %w", name, err)
+	}
+	j.summary.MissingShards[name] = err.Error()
+	return j.writer.WriteMissing(name, err)
+}
+
+func (j *backupJob) downloadShard(ctx context.Context, name string, spool io.Writer) (backupfile.Section, error) {
+	query := url.Values{"name": {name}, "salvage": {strconv.FormatBool(j.isSalvage)}}
+	body, err := j.client.Stream(ctx, http.MethodGet, "/v1/backup?"+query.Encode(), "", nil)
+	if err != nil {
+		return backupfile.Section{}, err
+	}
+	defer body.Close()
+	sections, err := backupfile.Verify(io.TeeReader(j.counter.count(body), spool))
+	if err != nil || len(sections) != 1 {
+		return backupfile.Section{}, cmp.Or(err, fmt.Errorf("the node sent %d shards, expected 1", len(sections)))
+	}
+	return sections[0], nil
 }

@@ -45,7 +45,7 @@ func newShardDropCommand(admin *adminFlags, output *outputFlags) *cobra.Command 
 		Use:   "drop NAME",
 		Short: "Delete a shard with every replica and copy",
 		Long: `Delete a shard with every replica, log, copy and forecast. A node that is down deletes its part when it returns.
-Afterwards the name reads as empty, and the next write to it creates a new shard.`,
+Afterwards the name reads as empty, and the next write to it creates a new shard in the same allowed regions.`,
 		Example: "  sunkv shard drop acme",
 		Args:    cobra.ExactArgs(1),
 	}

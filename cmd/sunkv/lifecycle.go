@@ -56,6 +56,9 @@ func newShardListCommand(admin *adminFlags, output *outputFlags) *cobra.Command 
 				if output.isJSON {
 					return json.NewEncoder(command.OutOrStdout()).Encode(shard)
 				}
+				if shard.IsReserved {
+					shard.ID = "not restored yet"
+				}
 				_, err := fmt.Fprintf(command.OutOrStdout(), "%s  %q\n", shard.ID, shard.Name)
 				return err
 			})
@@ -123,7 +126,7 @@ func newShardCreateCommand(admin *adminFlags, output *outputFlags) *cobra.Comman
 			return showShard(command, client, output, args[0])
 		}),
 	}
-	command.Flags().StringSliceVar(&regions, "regions", nil, "at least three allowed `regions` (default: any)")
+	command.Flags().StringSliceVar(&regions, "regions", nil, "at least three allowed `regions` (default: those of a dropped shard of that name, or else any)")
 	return command
 }
 

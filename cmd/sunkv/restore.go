@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"sync"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
@@ -30,8 +32,10 @@ type restoreSummary struct {
 	// RestoredCount shards were completed by this run, and UnchangedCount by an earlier one.
 	RestoredCount  int `json:"restored_count"`
 	UnchangedCount int `json:"unchanged_count"`
-	// Refusals holds the reason for each shard that the cluster refused.
+	// Refusals holds the reason for each shard that was not restored.
 	Refusals []string `json:"refusals"`
+	// Damage describes each damaged part of the file that has no readable shard name.
+	Damage []string `json:"damage"`
 }
 
 // restoreJob uploads the sections of one file.
@@ -51,8 +55,9 @@ func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore FILE",
 		Short: "Create shards from a backup",
-		Long: `Check a backup, and then create its shards. A shard refuses all requests until it is complete, and one that exists is
-never overwritten. If the command is interrupted, run it again.`,
+		Long: `Reserve the names in a backup, and then create its shards. A shard refuses all requests until it is complete, and one
+that exists is never overwritten. If the command is interrupted, run it again. A shard that is damaged or cannot be
+restored is named and stays reserved, the others are restored, and the exit status is 1.`,
 		Example: "  sunkv restore monday.backup\n  sunkv restore monday.backup --shard acme\n  sunkv restore monday.backup --check",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -61,6 +66,8 @@ never overwritten. If the command is interrupted, run it again.`,
 	shardNames := command.Flags().StringArray("shard", nil, "`name` of a shard to restore; repeatable (default: all)")
 	regions := command.Flags().StringSlice("regions", nil, "allowed `regions` that replace those of each restored shard; '' allows any")
 	onlyChecks := command.Flags().Bool("check", false, "only verify the file, which needs no cluster")
+	cancels := command.Flags().Bool("cancel", false, "release the names that a restore of FILE has not reached, which then read as empty")
+	command.MarkFlagsMutuallyExclusive("check", "cancel")
 	command.RunE = admin.runWithClient(func(command *cobra.Command, client *adminapi.Client, args []string) (err error) {
 		if job.client = client; command.Flags().Changed("regions") {
 			job.path += "?regions=" + url.QueryEscape(strings.Join(*regions, ","))
@@ -69,57 +76,119 @@ never overwritten. If the command is interrupted, run it again.`,
 			return err
 		}
 		defer job.file.Close()
-		sections, err := job.selectSections(command, *shardNames)
-		if err == nil && !*onlyChecks {
-			err = job.run(command, sections)
+		sections, err := indexBackup(command, job.file, *onlyChecks)
+		if err == nil {
+			sections, err = job.selectSections(sections, *shardNames)
 		}
-		if err != nil {
+		switch {
+		case err != nil:
 			return err
+		case *cancels:
+			return job.setReserved(command.Context(), sections, false)
+		case !*onlyChecks:
+			if err := job.run(command, sections); err != nil {
+				return fmt.Errorf("the restore is incomplete, and running it again continues it: %w", err)
+			}
 		}
-		err = output.printResult(command, job.summary, func(writer io.Writer) { printRestoreSummary(writer, job.summary, *onlyChecks) })
-		if count := len(job.summary.Refusals); count > 0 {
-			return fmt.Errorf("%d of %d shards were not restored; the first: %s", count, len(sections), job.summary.Refusals[0])
-		}
-		return err
+		err = output.printResult(command, job.summary, func(writer io.Writer) { job.summary.print(writer, *onlyChecks) })
+		return cmp.Or(err, job.summary.checkCompleteness())
 	})
 	return command
 }
 
-func printRestoreSummary(output io.Writer, summary restoreSummary, onlyChecks bool) {
-	if onlyChecks {
-		fmt.Fprintf(output, "The backup is intact: %d shards with %s.\n", summary.ShardCount, humanize.Bytes(summary.SizeBytes))
-		return
+func (s restoreSummary) print(output io.Writer, onlyChecks bool) {
+	problems := slices.Concat(s.Refusals, s.Damage)
+	for _, problem := range problems {
+		fmt.Fprintln(output, problem)
 	}
-	for _, refusal := range summary.Refusals {
-		fmt.Fprintln(output, refusal)
+	switch {
+	case !onlyChecks:
+		fmt.Fprintf(output, "Restored %d of %d shards. %d were restored before, and are unchanged.\n", s.RestoredCount, s.ShardCount, s.UnchangedCount)
+	case len(problems) == 0:
+		fmt.Fprintf(output, "The backup is intact: %d shards with %s.\n", s.ShardCount, humanize.Bytes(s.SizeBytes))
 	}
-	fmt.Fprintf(output, "Restored %d of %d shards. %d were restored before, and are unchanged.\n", summary.RestoredCount, summary.ShardCount, summary.UnchangedCount)
 }
 
-// selectSections verifies the whole file, and returns the sections with these names, or all if there are none.
-func (j *restoreJob) selectSections(command *cobra.Command, names []string) ([]backupfile.Section, error) {
-	var counter transferCounter
-	ctx, stop := startProgress(command, func(context.Context) string { return "Checking: " + humanize.Bytes(counter.byteCount.Load()) })
+func (s restoreSummary) checkCompleteness() error {
+	switch {
+	case len(s.Refusals) > 0:
+		return fmt.Errorf("%d of %d shards were not restored; the first: %s", len(s.Refusals), s.ShardCount, s.Refusals[0])
+	case len(s.Damage) > 0:
+		return fmt.Errorf("shards whose names are unreadable may be missing: %s", s.Damage[0])
+	}
+	return nil
+}
+
+// indexBackup returns the sections of file. Only with verifiesRecords does it always read all of it.
+func indexBackup(command *cobra.Command, file *os.File, verifiesRecords bool) ([]backupfile.Section, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	ctx, stop := startProgress(command, func(context.Context) string { return "Checking " + humanize.Bytes(uint64(info.Size())) })
 	defer stop()
 	// Closing the file ends the check when the user interrupts it.
-	defer context.AfterFunc(ctx, func() { j.file.Close() })()
-	sections, err := backupfile.Verify(counter.count(j.file))
+	defer context.AfterFunc(ctx, func() { file.Close() })()
+	readSections := backupfile.Index
+	if verifiesRecords {
+		readSections = backupfile.Scan
+	}
+	sections, err := readSections(io.NewSectionReader(file, 0, info.Size()))
+	if len(sections) > 0 && !slices.ContainsFunc(sections, func(section backupfile.Section) bool { return section.Header != nil }) {
+		err = sections[0].Err
+	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", j.file.Name(), cmp.Or(ctx.Err(), err))
-	}
-	sections = slices.DeleteFunc(sections, func(section backupfile.Section) bool {
-		return len(names) > 0 && !slices.Contains(names, string(section.Header.Name))
-	})
-	for _, name := range names {
-		if !slices.ContainsFunc(sections, func(section backupfile.Section) bool { return string(section.Header.Name) == name }) {
-			return nil, fmt.Errorf("%s holds no shard %q", j.file.Name(), name)
-		}
-	}
-	j.summary = restoreSummary{ShardCount: len(sections), Refusals: []string{}}
-	for _, section := range sections {
-		j.summary.SizeBytes += section.Header.SizeBytes
+		return nil, fmt.Errorf("%s: %w", file.Name(), cmp.Or(ctx.Err(), err))
 	}
 	return sections, nil
+}
+
+// selectSections returns the sections with these names, or all that have a name if there are none.
+func (j *restoreJob) selectSections(sections []backupfile.Section, names []string) (selected []backupfile.Section, err error) {
+	j.summary = restoreSummary{Refusals: []string{}, Damage: []string{}}
+	var damage error
+	for _, section := range sections {
+		isNamed := section.Header != nil && slices.Contains(names, string(section.Header.Name))
+		if isNamed && errors.Is(section.Err, backupfile.ErrUnconfirmed) {
+			section.Err = nil
+		}
+		switch {
+		case section.Header == nil:
+			if damage = section.Err; len(names) == 0 {
+				j.summary.Damage = append(j.summary.Damage, damage.Error())
+			}
+		case isNamed || len(names) == 0:
+			selected = append(selected, section)
+			j.summary.ShardCount++
+			j.summary.SizeBytes += section.Header.SizeBytes
+			if section.Err != nil {
+				j.recordResult(section, adminapi.Restored{}, section.Err)
+			}
+		}
+	}
+	for _, name := range names {
+		if !slices.ContainsFunc(selected, func(section backupfile.Section) bool { return string(section.Header.Name) == name }) {
+			return nil, errors.Join(fmt.Errorf("%s holds no shard %q", j.file.Name(), name), damage)
+		}
+	}
+	return selected, nil
+}
+
+func (j *restoreJob) setReserved(ctx context.Context, sections []backupfile.Section, isReserved bool) error {
+	group, groupCtx, err := j.newGroup(ctx)
+	if err != nil {
+		return err
+	}
+	for page := range slices.Chunk(sections, adminapi.MaxReservationCount) {
+		request := adminapi.Reservation{IsReserved: isReserved}
+		for _, section := range page {
+			request.Names = append(request.Names, string(section.Header.Name))
+		}
+		group.Go(func() error {
+			return retryTemporary(groupCtx, func() error { return j.client.Post(groupCtx, "/v1/restore/reserve", request, nil) })
+		})
+	}
+	return group.Wait()
 }
 
 func (j *restoreJob) run(command *cobra.Command, sections []backupfile.Section) error {
@@ -129,32 +198,48 @@ func (j *restoreJob) run(command *cobra.Command, sections []backupfile.Section) 
 	if err != nil {
 		return err
 	}
-	for index := 0; index < len(sections) && groupCtx.Err() == nil; index++ {
-		group.Go(func() error { return j.restoreShard(groupCtx, sections[index]) })
+	if err := j.setReserved(ctx, sections, true); err != nil {
+		return fmt.Errorf("reserve the names, some of which still read as empty: %w", err)
 	}
-	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
-		return fmt.Errorf("the restore is incomplete, and running it again continues it: %w", err)
+	fmt.Fprintf(command.ErrOrStderr(), "Reserved %s. Each refuses requests until it is restored.\n", english.Plural(len(sections), "shard name", ""))
+	for _, section := range sections {
+		if section.Err == nil && groupCtx.Err() == nil {
+			group.Go(func() error { return j.restoreShard(groupCtx, section) })
+		}
 	}
+	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+// restoreShard returns an error only if the node does not reply. It verifies the section first, so that a damaged shard
+// stays reserved for another backup.
+func (j *restoreJob) restoreShard(ctx context.Context, section backupfile.Section) error {
+	var result adminapi.Restored
+	err := section.Verify(j.file)
+	if err == nil {
+		err = retryTemporary(ctx, func() error {
+			return j.client.Upload(ctx, http.MethodPost, j.path, "application/octet-stream", j.counter.count(section.Open(j.file)), &result)
+		})
+		if _, isReply := errors.AsType[*adminapi.Error](err); err != nil && !isReply {
+			return fmt.Errorf("shard %q: %w", section.Header.Name, err)
+		}
+	}
+	j.recordResult(section, result, err)
 	return nil
 }
 
-func (j *restoreJob) restoreShard(ctx context.Context, section backupfile.Section) error {
-	defer j.counter.shardCount.Add(1)
-	var result adminapi.Restored
-	err := retryTemporary(ctx, func() error {
-		return j.client.Upload(ctx, http.MethodPost, j.path, "application/octet-stream", j.counter.count(section.Open(j.file)), &result)
-	})
+func (j *restoreJob) recordResult(section backupfile.Section, result adminapi.Restored, err error) {
+	j.counter.shardCount.Add(1)
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
+	if errors.Is(err, backupfile.ErrUnconfirmed) {
+		err = fmt.Errorf("%w: if the shard existed, name it with --shard", err)
+	}
 	switch {
-	case adminapi.HasStatus(err, http.StatusConflict), adminapi.HasStatus(err, http.StatusBadRequest):
-		j.summary.Refusals = append(j.summary.Refusals, err.Error())
 	case err != nil:
-		return fmt.Errorf("shard %q: %w", section.Header.Name, err)
+		j.summary.Refusals = append(j.summary.Refusals, fmt.Sprintf("shard %q: %v", section.Header.Name, err))
 	case result.WasComplete:
 		j.summary.UnchangedCount++
 	default:
 		j.summary.RestoredCount++
 	}
-	return nil
 }

@@ -20,6 +20,18 @@ type ShardPage struct {
 type ListedShard struct {
 	Name string `json:"name"`
 	ID   string `json:"id"`
+	// IsReserved reports a name that a restore has not reached. Its id is 0.
+	IsReserved bool `json:"reserved,omitempty"`
+}
+
+// MaxReservationCount limits the names of one Reservation.
+const MaxReservationCount = 1000
+
+// Reservation is the body of POST /v1/restore/reserve.
+type Reservation struct {
+	Names []string `json:"names"`
+	// IsReserved is false to release the names.
+	IsReserved bool `json:"reserved"`
 }
 
 // The values of Copy.Kind.

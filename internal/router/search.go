@@ -215,7 +215,7 @@ func (r *Router) consultCatalog(state *shardState) {
 	}
 	call(state.name, r.loop.Now().Add(catalogTimeout), func(config *shard.Config, err error) {
 		r.loop.Defer(func() {
-			if isDropped := err == nil && config == nil && knownRoute != nil; isDropped && state.route == knownRoute {
+			if isDropped := (err == nil || errors.Is(err, shard.ErrReserved)) && config == nil && knownRoute != nil; isDropped && state.route == knownRoute {
 				r.forgetRoute(state)
 			}
 			r.handleCatalogReply(state, lastSequence, config, err)
@@ -229,6 +229,13 @@ func (r *Router) handleCatalogReply(state *shardState, lastSequence uint64, conf
 	search.isCatalogPending, search.isAbsent = false, false
 	r.markDirty(state)
 	switch {
+	case errors.Is(err, shard.ErrReserved):
+		search.isAbsent = state.route == nil
+		for _, op := range slices.Concat(state.writes, state.reads) {
+			if op.sequence <= lastSequence {
+				r.fail(op, shard.ErrReserved)
+			}
+		}
 	case err != nil && errors.Is(state.lastError, errReplicaWaits):
 		// The catalog probably waits for the same node.
 	case err != nil:

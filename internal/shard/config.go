@@ -3,6 +3,7 @@
 package shard
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -17,6 +18,9 @@ func (id ID) FormatHex() string { return fmt.Sprintf("%016x", uint64(id)) }
 
 // VoterCount is the number of voters in each half of a configuration.
 const VoterCount = 3
+
+// ErrReserved refuses a request for a name that has no shard yet, and belongs to a restore.
+var ErrReserved = errors.New("the shard has not been restored yet")
 
 // NewConfig returns the first configuration of a shard. The first of voters campaigns first.
 func NewConfig(id ID, name string, voters []topology.Node) *Config {

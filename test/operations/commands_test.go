@@ -16,7 +16,7 @@ import (
 func TestBackupAndRestoreIntoANewCluster(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	path, damagedPath := filepath.Join(directory, "all.backup"), filepath.Join(directory, "damaged.backup")
+	path := filepath.Join(directory, "all.backup")
 	source := startFixture(t, devcluster.Options{Regions: processcluster.ThreeRegions})
 	source.writeSample()
 	largestValue := strings.Repeat("x", 1<<20)
@@ -31,14 +31,6 @@ func TestBackupAndRestoreIntoANewCluster(t *testing.T) {
 	source.Stop()
 
 	f := startFixture(t, devcluster.Options{Regions: processcluster.ThreeRegions})
-	content, err := os.ReadFile(path)
-	if err == nil {
-		err = os.WriteFile(damagedPath, content[:len(content)-1], 0o600)
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	f.expectFailure("damaged.backup: not a valid backup: it is truncated", "restore", damagedPath)
 	f.expectFailure(`holds no shard "missing"`, "restore", path, "--shard", "missing")
 	f.expectOutput("intact: 3 shards", "restore", path, "--check")
 	if listing, err := f.runCommand("shard", "list"); listing != "" || err != nil {
@@ -97,12 +89,14 @@ func (f *fixture) waitForReplicaCount(count int) {
 	})
 }
 
+// fiveRegions has round trips that put the catalog in the first three regions.
+var fiveRegions = devcluster.Options{Regions: []string{"a", "b", "c", "d", "e"}, RTTMillis: [][]float64{
+	{0, 0, 0, 40, 40}, {0, 0, 0, 40, 40}, {0, 0, 0, 40, 40}, {40, 40, 40, 0, 0}, {40, 40, 40, 0, 0},
+}}
+
 func TestRestrictDropAndRecover(t *testing.T) {
 	t.Parallel()
-	// With these round trips, the catalog is in the first three regions.
-	f := startFixture(t, devcluster.Options{Regions: []string{"a", "b", "c", "d", "e"}, RTTMillis: [][]float64{
-		{0, 0, 0, 40, 40}, {0, 0, 0, 40, 40}, {0, 0, 0, 40, 40}, {40, 40, 40, 0, 0}, {40, 40, 40, 0, 0},
-	}})
+	f := startFixture(t, fiveRegions)
 	f.runRedis("SET", "{acme}key", "old")
 	f.expectFailure("at least 3", "shard", "restrict", "acme", "--regions", "a,b")
 	f.expectOutput("c, d, e", "shard", "restrict", "acme", "--regions", "c,d,e", "--wait")
@@ -118,8 +112,11 @@ func TestRestrictDropAndRecover(t *testing.T) {
 	restart()
 	f.waitForReplicaCount(0)
 
-	f.expectOutput("c, d, e", "shard", "create", "acme", "--regions", "c,d,e")
 	f.runRedis("SET", "{acme}key", "new")
+	if holders := f.listHolders("acme"); slices.Contains(holders, "a") || slices.Contains(holders, "b") {
+		t.Fatalf("regions with data after a drop and a write = %q, expected only allowed ones", holders)
+	}
+	f.expectOutput("c, d, e", "shard", "create", "acme", "--regions", "c,d,e")
 	f.expectFailure("needs no recovery", "shard", "recover", "acme", "--yes")
 	testwait.Until(t, "every replica has the write", func() bool {
 		var copies adminapi.Copies

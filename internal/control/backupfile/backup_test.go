@@ -114,10 +114,10 @@ func TestFailureOfTheWriterReachesTheReader(t *testing.T) {
 
 func TestFailedWriteKeepsTheOldFile(t *testing.T) {
 	path, failure := filepath.Join(t.TempDir(), "file"), errors.New("failure")
-	if err := WriteFile(path, func(writer *Writer) error { return writer.WriteShard(newSource("old", "a")) }); err != nil {
+	if _, err := WriteFile(path, func(writer *Writer) error { return writer.WriteShard(newSource("old", "a")) }); err != nil {
 		t.Fatal(err)
 	}
-	err := WriteFile(path, func(writer *Writer) error { return errors.Join(writer.WriteShard(newSource("new", "b")), failure) })
+	_, err := WriteFile(path, func(writer *Writer) error { return errors.Join(writer.WriteShard(newSource("new", "b")), failure) })
 	content, _ := os.ReadFile(path)
 	entries, _ := os.ReadDir(filepath.Dir(path))
 	if !errors.Is(err, failure) || len(entries) != 1 || !bytes.Equal(content, encodeFile(t, newSource("old", "a"))) {

@@ -19,6 +19,7 @@ const (
 	magic            = "sunkv-backup"
 	frameHeaderBytes = 5
 	checksumBytes    = 4
+	trailerBytes     = int64(len(magic)) + 4 + frameHeaderBytes + 8 + checksumBytes
 	// MaxChunkBytes limits a frame's payload, compressed or not.
 	MaxChunkBytes = 16 << 20
 )
@@ -33,15 +34,15 @@ const (
 	frameEnd = 'E'
 	// frameTrailer ends the file, and holds the number of sections as 8 bytes.
 	frameTrailer = 'T'
-	// frameFailure holds the reason why a node could not complete a stream. No file contains it.
+	// frameFailure ends a section whose shard could not be saved, and holds the reason.
 	frameFailure = 'F'
 )
 
 var (
 	// ErrDamaged classifies input that is not a complete backup of a known version.
 	ErrDamaged = errors.New("not a valid backup")
-	// ErrAborted classifies a stream that its writer could not complete.
-	ErrAborted = errors.New("the node aborted the backup")
+	// ErrAborted classifies a section that its writer could not complete.
+	ErrAborted = errors.New("the backup could not save it")
 
 	checksumTable = crc32.MakeTable(crc32.Castagnoli)
 )

@@ -22,6 +22,10 @@ type Reader struct {
 	// userBytes is the size of the keys and values of the current section so far.
 	userBytes  uint64
 	shardCount uint64
+	// verifiedOffset is the end of the last frame that passed its checksum.
+	verifiedOffset int64
+	// trailerCount is the number of sections in the trailer, if the last call of StartShard read one.
+	trailerCount uint64
 }
 
 // NewReader returns a Reader before the first section.
@@ -63,6 +67,7 @@ func (r *Reader) readFrame() (frameType byte, payload []byte, err error) {
 	if r.checksum != binary.BigEndian.Uint32(body[length:]) {
 		return 0, nil, r.reportDamage("a checksum does not match")
 	}
+	r.verifiedOffset = r.offset
 	if header[0] == frameFailure {
 		return 0, nil, fmt.Errorf("%w: %s", ErrAborted, payload)
 	}
@@ -86,7 +91,7 @@ func (r *Reader) readPreamble() error {
 
 // StartShard starts the next section, once ReadRecords has ended the one before. It returns io.EOF at a valid trailer.
 func (r *Reader) StartShard() error {
-	r.header, r.userBytes = nil, 0
+	r.header, r.userBytes, r.trailerCount = nil, 0, 0
 	if err := r.readPreamble(); err != nil {
 		return err
 	}
@@ -107,7 +112,7 @@ func (r *Reader) StartShard() error {
 }
 
 func (r *Reader) checkTrailer(expectedCount uint64) error {
-	if r.shardCount != expectedCount {
+	if r.trailerCount = expectedCount; r.shardCount != expectedCount {
 		return r.reportDamage("it holds %d shards, expected %d", r.shardCount, expectedCount)
 	}
 	_, err := r.input.ReadByte()
@@ -149,34 +154,4 @@ func Decompress(block []byte) ([]byte, error) {
 		return nil, fmt.Errorf("a block expands to %d bytes, and the limit is %d", length, MaxChunkBytes)
 	}
 	return s2.Decode(nil, block)
-}
-
-// Section locates one shard in a file.
-type Section struct {
-	Header         *Header
-	Offset, Length int64
-}
-
-// Open returns the bytes of the section in file.
-func (s Section) Open(file io.ReaderAt) io.Reader {
-	return io.NewSectionReader(file, s.Offset, s.Length)
-}
-
-// Verify reads and checks a whole backup, and returns its sections.
-func Verify(input io.Reader) ([]Section, error) {
-	var sections []Section
-	for reader := NewReader(input); ; {
-		offset := reader.offset
-		err := reader.StartShard()
-		if errors.Is(err, io.EOF) {
-			return sections, nil
-		}
-		for err == nil {
-			_, err = reader.ReadRecords()
-		}
-		if !errors.Is(err, io.EOF) {
-			return nil, err
-		}
-		sections = append(sections, Section{Header: reader.header, Offset: offset, Length: reader.offset - offset})
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"sunkv/internal/platform/peer"
+	shard "sunkv/internal/shard"
 )
 
 // Writer writes a backup.
@@ -16,6 +17,8 @@ type Writer struct {
 	output     io.Writer
 	checksum   uint32
 	shardCount uint64
+	// isIncomplete is set by WriteMissing.
+	isIncomplete bool
 	// pending precedes the next frame.
 	pending []byte
 }
@@ -65,6 +68,17 @@ func (w *Writer) CopySection(file io.ReaderAt, section Section) error {
 // WriteFailure tells the reader why WriteShard failed.
 func (w *Writer) WriteFailure(cause error) error {
 	return w.writeFrame(frameFailure, []byte(cause.Error()))
+}
+
+// WriteMissing records that the shard with this name exists, and why it could not be saved.
+func (w *Writer) WriteMissing(name string, cause error) error {
+	w.startSection()
+	w.shardCount++
+	w.isIncomplete = true
+	if err := w.writeFrame(frameHeader, peer.Marshal(&Header{Name: []byte(name), Origin: &shard.Origin{}})); err != nil {
+		return err
+	}
+	return w.WriteFailure(cause)
 }
 
 // WriteTrailer completes the backup.

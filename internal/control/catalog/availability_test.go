@@ -38,7 +38,7 @@ func TestShardWithoutVotersIsReportedUntilItIsDropped(t *testing.T) {
 	if count, names := countMissingShards(c); count != 1 || names != "lost" {
 		t.Fatalf("%d shards are reported as missing, among them %q: expected only \"lost\"", count, names)
 	}
-	tokyo.Catalog.Drop("lost", status.Config.ShardID(), tokyo.Now().Add(time.Second), func(err error) {
+	tokyo.Catalog.Drop(status.Config, tokyo.Now().Add(time.Second), func(err error) {
 		if err != nil {
 			t.Error(err)
 		}

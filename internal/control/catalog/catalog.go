@@ -4,8 +4,6 @@ package catalog
 
 import (
 	"fmt"
-	"slices"
-	"time"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
@@ -19,8 +17,6 @@ const (
 	MinRecordShardCount = 16
 	// MaxPageSize limits the records that one call of List returns.
 	MaxPageSize = 1000
-
-	roundTripPollInterval = 50 * time.Millisecond
 )
 
 var errNotJoined = fmt.Errorf("%w: this node has not joined an initialized cluster", kv.ErrUnavailable)
@@ -48,73 +44,17 @@ type Catalog struct {
 func New(store *Store, cluster Cluster) *Catalog { return &Catalog{store: store, cluster: cluster} }
 
 // Lookup yields the first configuration of the shard with this name, or nil if it does not exist. It is linearizable.
+// A reserved name yields shard.ErrReserved.
 func (c *Catalog) Lookup(name string, deadline mono.Time, done func(*shard.Config, error)) {
 	if recordShard, ok := c.findRecordShard(name, done); ok {
-		c.store.Get(recordShard, name, deadline, func(record *Record, err error) { done(decodeConfig(record, err)) })
+		c.store.Get(string(recordShard.Name), name, deadline, func(record *Record, err error) { done(decodeLookup(record, err)) })
 	}
 }
 
-// Create yields the first configuration of the shard with this name, and records one, led from this node's region, if
-// there is none. The caller passes it to shard.Host.CreateShard.
-func (c *Catalog) Create(name string, deadline mono.Time, done func(*shard.Config, error)) {
-	c.CreateWith(name, &shard.Settings{}, deadline, done)
-}
-
-// CreateWith is Create for a shard that starts with settings. Its voters are in the allowed regions, and its record
-// replaces that of settings.PredecessorId.
-func (c *Catalog) CreateWith(name string, settings *shard.Settings, deadline mono.Time, done func(*shard.Config, error)) {
-	recordShard, ok := c.findRecordShard(name, done)
-	if !ok {
-		return
-	}
-	loop := c.store.Loop
-	if !c.cluster.HasRoundTrips() && loop.Now().Add(roundTripPollInterval) < deadline {
-		loop.NewTimer(func() { c.CreateWith(name, settings, deadline, done) }).Reset(roundTripPollInterval)
-		return
-	}
-	voters, err := chooseVoters(c.cluster, topology.ComputeSlot(name), c.cluster.Self().Region, settings.AllowedRegions)
-	if err != nil {
-		c.lookUpInstead(name, settings, err, deadline, done)
-		return
-	}
-	config := shard.NewConfig(shard.ID(loop.Rand().Uint64()|1), name, voters)
-	config.Settings = settings
-	c.putFirstConfig(recordShard, config, 1, deadline, done)
-}
-
-// lookUpInstead answers a creation that has no voters. refusal applies only if the shard does not exist.
-func (c *Catalog) lookUpInstead(name string, settings *shard.Settings, refusal error, deadline mono.Time, done func(*shard.Config, error)) {
-	c.Lookup(name, deadline, func(existing *shard.Config, err error) {
-		switch {
-		case err != nil:
-			regions := c.cluster.Regions()
-			live := slices.DeleteFunc(slices.Clone(regions), func(region string) bool { return c.cluster.RegionHealth(region) != topology.Live })
-			done(nil, fmt.Errorf("node %s reaches %d of %d regions: %w", c.cluster.Self().Name, len(live), len(regions), err))
-		case existing == nil || existing.Id == settings.PredecessorId:
-			done(nil, refusal)
-		default:
-			done(existing, nil)
-		}
-	})
-}
-
-func (c *Catalog) putFirstConfig(recordShard string, config *shard.Config, version uint64, deadline mono.Time, done func(*shard.Config, error)) {
-	config.Incarnation = version
-	proposed := &Record{Version: version, Value: peer.Marshal(config)}
-	request := &Request{Key: config.Name, Record: proposed, IsCreation: true}
-	c.store.submit(recordShard, request, deadline, expectOneRecord(func(stored *Record, err error) {
-		existing, err := decodeConfig(stored, err)
-		if isReplaceable := err == nil && (existing == nil || existing.Id == config.Settings.GetPredecessorId()); isReplaceable {
-			c.putFirstConfig(recordShard, config, stored.Version+1, deadline, done)
-			return
-		}
-		done(existing, err)
-	}))
-}
-
-// Drop erases the record of the shard with this name if it still has this id, so that Create gives the name a new
-// shard. The caller must first have stopped that shard for good.
-func (c *Catalog) Drop(name string, id shard.ID, deadline mono.Time, done func(error)) {
+// Drop erases the record of a shard unless its name has another by now, so that Create gives the name a new shard, in
+// the allowed regions of dropped. The caller must first have stopped that shard permanently.
+func (c *Catalog) Drop(dropped *shard.Config, deadline mono.Time, done func(error)) {
+	name := string(dropped.Name)
 	recordShard, ok := c.findRecordShard(name, func(_ *shard.Config, err error) {
 		if err == nil {
 			err = fmt.Errorf("system shard %q cannot be dropped", name)
@@ -124,13 +64,14 @@ func (c *Catalog) Drop(name string, id shard.ID, deadline mono.Time, done func(e
 	if !ok {
 		return
 	}
-	c.store.Get(recordShard, name, deadline, func(record *Record, err error) {
+	c.store.Get(string(recordShard.Name), name, deadline, func(record *Record, err error) {
 		config, err := decodeConfig(record, err)
-		if config == nil || config.ShardID() != id {
+		if config == nil || config.Id != dropped.Id {
 			done(err)
 			return
 		}
-		c.store.Put(recordShard, name, &Record{Version: record.Version + 1}, deadline, func(_ *Record, err error) { done(err) })
+		tombstone := &Record{Version: record.Version + 1, Placeholder: encodePlaceholder(dropped)}
+		c.store.PutIn(recordShard, name, tombstone, deadline, func(_ *Record, err error) { done(err) })
 	})
 }
 
@@ -141,7 +82,8 @@ type Cursor struct {
 }
 
 // List yields the first configurations of up to limit shards, possibly none, and the cursor of the next page, which is
-// nil after the last one. A listing includes each shard that exists throughout it exactly once.
+// nil after the last one. A listing includes each shard that exists throughout it exactly once. The
+// configuration of a reserved name has the id 0.
 func (c *Catalog) List(cursor Cursor, limit int, deadline mono.Time, done func([]*shard.Config, *Cursor, error)) {
 	recordShardCount := len(c.cluster.SystemShards()) - 1
 	if cursor.RecordShard < 0 || cursor.RecordShard >= recordShardCount {
@@ -156,6 +98,9 @@ func (c *Catalog) List(cursor Cursor, limit int, deadline mono.Time, done func([
 			var config *shard.Config
 			if config, err = decodeConfig(record, err); config != nil {
 				configs = append(configs, config)
+			} else if err == nil && record.IsReserved {
+				config, err = unmarshalConfig(record.Placeholder)
+				configs = append(configs, &shard.Config{Name: config.GetName()})
 			}
 		}
 		switch {
@@ -172,22 +117,26 @@ func (c *Catalog) List(cursor Cursor, limit int, deadline mono.Time, done func([
 }
 
 // findRecordShard returns the system shard that holds the record of name. If none does, it answers through done.
-func (c *Catalog) findRecordShard(name string, done func(*shard.Config, error)) (string, bool) {
+func (c *Catalog) findRecordShard(name string, done func(*shard.Config, error)) (*shard.Config, bool) {
 	systemShards := c.cluster.SystemShards()
 	if len(systemShards) == 0 {
 		c.store.Loop.Defer(func() { done(nil, errNotJoined) })
-		return "", false
+		return nil, false
 	}
 	if !topology.IsSystemShard(name) {
-		recordShards := systemShards[1:]
-		return string(recordShards[topology.FindEqualRange(topology.ComputeSlot(name), len(recordShards))].Name), true
+		return systemShards[FindRecordShardIndex(systemShards, name)], true
 	}
 	config, err := c.FindSystemShard(name), error(nil)
 	if config == nil {
 		err = fmt.Errorf("%w: there is no system shard %q", kv.ErrUnavailable, name)
 	}
 	c.store.Loop.Defer(func() { done(config, err) })
-	return "", false
+	return nil, false
+}
+
+// FindRecordShardIndex returns the index in systemShards of the one that holds the record of a user shard's name.
+func FindRecordShardIndex(systemShards []*shard.Config, name string) int {
+	return 1 + topology.FindEqualRange(topology.ComputeSlot(name), len(systemShards)-1)
 }
 
 // FindSystemShard returns the first configuration of the system shard with this name, or nil if this node knows none.
@@ -200,13 +149,32 @@ func (c *Catalog) FindSystemShard(name string) *shard.Config {
 	return nil
 }
 
+func encodePlaceholder(dropped *shard.Config) []byte {
+	settings := &shard.Settings{AllowedRegions: dropped.Settings.GetAllowedRegions()}
+	return peer.Marshal(&shard.Config{Id: dropped.Id, Name: dropped.Name, Incarnation: dropped.Incarnation, Settings: settings})
+}
+
+func decodeLookup(record *Record, err error) (*shard.Config, error) {
+	if record.GetIsReserved() {
+		return nil, shard.ErrReserved
+	}
+	return decodeConfig(record, err)
+}
+
 func decodeConfig(record *Record, err error) (*shard.Config, error) {
-	if err != nil || len(record.Value) == 0 {
+	if err != nil {
 		return nil, err
 	}
-	config := &shard.Config{}
-	if err := config.UnmarshalVT(record.Value); err != nil {
-		return nil, fmt.Errorf("catalog record is corrupt: %w", err)
+	return unmarshalConfig(record.Value)
+}
+
+// unmarshalConfig returns nil if encoded is empty.
+func unmarshalConfig(encoded []byte) (config *shard.Config, err error) {
+	if len(encoded) > 0 {
+		config = &shard.Config{}
+		if err := config.UnmarshalVT(encoded); err != nil {
+			return nil, fmt.Errorf("catalog record is corrupt: %w", err)
+		}
 	}
 	return config, nil
 }

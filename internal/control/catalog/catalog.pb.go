@@ -25,9 +25,14 @@ const (
 
 // Record is a versioned value. An absent record has version 0.
 type Record struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Value   []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// For a name without a shard: an encoded shard.Config with the name, and with the id, the incarnation and the allowed
+	// regions of its dropped shard, if it had one.
+	Placeholder []byte `protobuf:"bytes,3,opt,name=placeholder,proto3" json:"placeholder,omitempty"`
+	// The name has no shard yet, and only a restore may create one.
+	IsReserved    bool `protobuf:"varint,4,opt,name=is_reserved,json=isReserved,proto3" json:"is_reserved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -76,6 +81,20 @@ func (x *Record) GetValue() []byte {
 	return nil
 }
 
+func (x *Record) GetPlaceholder() []byte {
+	if x != nil {
+		return x.Placeholder
+	}
+	return nil
+}
+
+func (x *Record) GetIsReserved() bool {
+	if x != nil {
+		return x.IsReserved
+	}
+	return false
+}
+
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -89,8 +108,13 @@ type Request struct {
 	ListsCreations bool `protobuf:"varint,5,opt,name=lists_creations,json=listsCreations,proto3" json:"lists_creations,omitempty"`
 	// If not 0, this is a write that removes the creations up to this index from the queue.
 	ConfirmedIndex uint64 `protobuf:"varint,6,opt,name=confirmed_index,json=confirmedIndex,proto3" json:"confirmed_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If not empty, this is a write that sets is_reserved in those of these records that have no value.
+	ReservationKeys [][]byte `protobuf:"bytes,7,rep,name=reservation_keys,json=reservationKeys,proto3" json:"reservation_keys,omitempty"`
+	IsReserved      bool     `protobuf:"varint,8,opt,name=is_reserved,json=isReserved,proto3" json:"is_reserved,omitempty"`
+	// For a write of a record: if not 0, the only shard that may apply it. A recovery gives a system shard a new id.
+	ShardId       uint64 `protobuf:"fixed64,9,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -161,6 +185,27 @@ func (x *Request) GetListsCreations() bool {
 func (x *Request) GetConfirmedIndex() uint64 {
 	if x != nil {
 		return x.ConfirmedIndex
+	}
+	return 0
+}
+
+func (x *Request) GetReservationKeys() [][]byte {
+	if x != nil {
+		return x.ReservationKeys
+	}
+	return nil
+}
+
+func (x *Request) GetIsReserved() bool {
+	if x != nil {
+		return x.IsReserved
+	}
+	return false
+}
+
+func (x *Request) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
 	}
 	return 0
 }
@@ -323,10 +368,13 @@ var File_internal_control_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"&internal/control/catalog/catalog.proto\x12\rsunkv.catalog\"8\n" +
+	"&internal/control/catalog/catalog.proto\x12\rsunkv.catalog\"{\n" +
 	"\x06Record\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xd3\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12 \n" +
+	"\vplaceholder\x18\x03 \x01(\fR\vplaceholder\x12\x1f\n" +
+	"\vis_reserved\x18\x04 \x01(\bR\n" +
+	"isReserved\"\xba\x02\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12-\n" +
 	"\x06record\x18\x02 \x01(\v2\x15.sunkv.catalog.RecordR\x06record\x12\x14\n" +
@@ -334,7 +382,11 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\vis_creation\x18\x04 \x01(\bR\n" +
 	"isCreation\x12'\n" +
 	"\x0flists_creations\x18\x05 \x01(\bR\x0elistsCreations\x12'\n" +
-	"\x0fconfirmed_index\x18\x06 \x01(\x04R\x0econfirmedIndex\"n\n" +
+	"\x0fconfirmed_index\x18\x06 \x01(\x04R\x0econfirmedIndex\x12)\n" +
+	"\x10reservation_keys\x18\a \x03(\fR\x0freservationKeys\x12\x1f\n" +
+	"\vis_reserved\x18\b \x01(\bR\n" +
+	"isReserved\x12\x19\n" +
+	"\bshard_id\x18\t \x01(\x06R\ashardId\"n\n" +
 	"\x06Result\x12/\n" +
 	"\arecords\x18\x01 \x03(\v2\x15.sunkv.catalog.RecordR\arecords\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12\x18\n" +

@@ -22,7 +22,11 @@ func (m *Machine) OperationCount() uint64 { return m.operationCount.Load() }
 func (m *Machine) Apply(txn kv.Txn, payload []byte) []byte {
 	m.operationCount.Add(1)
 	var request Request
-	if request.UnmarshalVT(payload) != nil {
+	if request.UnmarshalVT(payload) != nil || request.ShardId != 0 && request.ShardId != txn.ShardID() {
+		return nil
+	}
+	if len(request.ReservationKeys) > 0 {
+		applyReservations(txn, &request)
 		return nil
 	}
 	if request.Record == nil {

@@ -9,6 +9,7 @@ import (
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 
@@ -50,6 +51,11 @@ func (s *Store) Put(shardName, key string, record *Record, deadline mono.Time, d
 	s.submit(shardName, &Request{Key: []byte(key), Record: record}, deadline, expectOneRecord(done))
 }
 
+// PutIn is Put for a record that is valid only in this incarnation of a system shard. It fails in any other.
+func (s *Store) PutIn(systemShard *shard.Config, key string, record *Record, deadline mono.Time, done func(*Record, error)) {
+	s.submit(string(systemShard.Name), &Request{Key: []byte(key), Record: record, ShardId: systemShard.Id}, deadline, expectOneRecord(done))
+}
+
 // List reads up to MaxPageSize records from startKey on, linearizably.
 func (s *Store) List(shardName, startKey string, deadline mono.Time, done func(*Result, error)) {
 	s.submit(shardName, &Request{Key: []byte(startKey), Limit: MaxPageSize}, deadline, done)
@@ -61,7 +67,7 @@ func expectOneRecord(done func(*Record, error)) func(*Result, error) {
 		case err != nil:
 			done(nil, err)
 		case len(result.Records) != 1:
-			done(nil, fmt.Errorf("catalog returned %d records for one key", len(result.Records)))
+			done(nil, fmt.Errorf("%w: a recovery has replaced the catalog shard", kv.ErrUnavailable))
 		default:
 			done(result.Records[0], nil)
 		}
@@ -70,10 +76,12 @@ func expectOneRecord(done func(*Record, error)) func(*Result, error) {
 
 func (s *Store) submit(shardName string, request *Request, deadline mono.Time, done func(*Result, error)) {
 	keys := kv.Keys{All: true}
-	if request.Limit == 0 && !request.ListsCreations {
+	isReservation := len(request.ReservationKeys) > 0
+	if request.Limit == 0 && !request.ListsCreations && !isReservation {
 		keys = kv.Keys{Hashes: []uint64{kv.HashKey(request.Key)}}
 	}
-	submitted := &kv.Request{Shard: shardName, Write: request.Record != nil || request.ConfirmedIndex != 0, Keys: keys, Payload: peer.Marshal(request), Deadline: deadline}
+	isWrite := request.Record != nil || request.ConfirmedIndex != 0 || isReservation
+	submitted := &kv.Request{Shard: shardName, Write: isWrite, Keys: keys, Payload: peer.Marshal(request), Deadline: deadline}
 	s.Executor.Submit(submitted, func(response kv.Response) {
 		result, err := &Result{}, response.Err
 		if err == nil {

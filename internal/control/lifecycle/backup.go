@@ -2,14 +2,9 @@ package lifecycle
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	"sunkv/internal/adminapi"
-	"sunkv/internal/control/backupfile"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
@@ -17,12 +12,18 @@ import (
 // followerWait is how long a backup waits for a near member to apply what the leader has, before it reads the leader.
 const followerWait = time.Second
 
+// barrierTimeout is how long a backup tries to reach a shard's leader. It is short, because many shards can be
+// unavailable, and the caller retries.
+const barrierTimeout = 2 * time.Second
+
 // Backup returns one state of a shard that includes every write acknowledged before the call.
 func (o *Operator) Backup(name string) (*Download, error) {
 	if err := validateName(name); err != nil {
 		return nil, err
 	}
-	leader, err := o.runCommand(name, &Command{Action: Command_ACTION_BARRIER})
+	leader, err := await(o, func(done func(*CommandReply, error)) {
+		o.service.runCommand(name, &Command{Action: Command_ACTION_BARRIER}, barrierTimeout, done)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -62,50 +63,4 @@ func (o *Operator) findNearestVoter(config *shard.Config) topology.NodeID {
 	return slices.MinFunc(voters, func(a, b *shard.Member) int {
 		return cmp.Compare(clusterView.RoundTrip(region, a.Region), clusterView.RoundTrip(region, b.Region))
 	}).Node()
-}
-
-// Restore creates the shard of source, which serves nothing until all records are committed. A shard that was created
-// from the same state is completed, or left alone if it is complete. Any other shard of that name is an error.
-// Unless regions is nil, it replaces the allowed regions of source.
-func (o *Operator) Restore(source backupfile.Source, regions []string) (adminapi.Restored, error) {
-	header := source.Header()
-	name := string(header.Name)
-	if regions == nil {
-		regions = header.AllowedRegions
-	}
-	regions, err := o.normalizeRegions(regions)
-	if err != nil {
-		err = fmt.Errorf("allowed regions of shard %q, which --regions can replace: %w", name, err)
-	}
-	if err := cmp.Or(validateName(name), err); err != nil {
-		return adminapi.Restored{}, err
-	}
-	return o.loadShard(source, &shard.Settings{AllowedRegions: regions})
-}
-
-// loadShard is Restore into a shard that starts with settings.
-func (o *Operator) loadShard(source backupfile.Source, settings *shard.Settings) (adminapi.Restored, error) {
-	header := source.Header()
-	name := string(header.Name)
-	settings.Phase, settings.Origin = shard.Phase_PHASE_LOADING, header.Origin
-	config, err := o.createShard(name, settings)
-	if err != nil {
-		return adminapi.Restored{}, err
-	}
-	if !proto.Equal(config.Settings.GetOrigin(), header.Origin) {
-		return adminapi.Restored{}, newError(ErrConflict, "shard %q exists with other data, and is never overwritten: drop it first", name)
-	}
-	leader, err := o.runCommand(name, &Command{ShardId: config.Id, Action: Command_ACTION_BARRIER})
-	if err != nil {
-		return adminapi.Restored{}, err
-	}
-	result := adminapi.Restored{Name: name, ID: config.ShardID().FormatHex(), SizeBytes: header.SizeBytes, WasComplete: leader.Config.Phase() == shard.Phase_PHASE_SERVING}
-	if result.WasComplete {
-		return result, nil
-	}
-	if err := o.uploadRecords(leader, source); err != nil {
-		return adminapi.Restored{}, err
-	}
-	_, err = o.runCommand(name, &Command{ShardId: config.Id, Action: Command_ACTION_SET_PHASE, Phase: shard.Phase_PHASE_SERVING})
-	return result, err
 }

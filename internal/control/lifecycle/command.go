@@ -25,8 +25,8 @@ var (
 )
 
 // runCommand sends command to the leader of the shard with this name until it is complete.
-func (s *Service) runCommand(name string, command *Command, done func(*CommandReply, error)) {
-	deadline := s.config.Loop.Now().Add(commandTimeout)
+func (s *Service) runCommand(name string, command *Command, timeout time.Duration, done func(*CommandReply, error)) {
+	deadline := s.config.Loop.Now().Add(timeout)
 	var attempt func(isRetry bool)
 	attempt = func(isRetry bool) {
 		s.sendCommand(name, command, isRetry, func(reply *CommandReply, err error) {
@@ -34,7 +34,7 @@ func (s *Service) runCommand(name string, command *Command, done func(*CommandRe
 			case err == nil || isPermanent(err):
 				done(reply, err)
 			case s.config.Loop.Now() >= deadline:
-				done(nil, fmt.Errorf("shard %q did not complete the request within %v: %w", name, commandTimeout, err))
+				done(nil, fmt.Errorf("shard %q did not complete the request within %v: %w", name, timeout, err))
 			default:
 				s.runAfter(retryDelay, func() { attempt(true) })
 			}
@@ -47,7 +47,7 @@ func (s *Service) runCommand(name string, command *Command, done func(*CommandRe
 func (s *Service) sendCommand(name string, command *Command, isRetry bool, done func(*CommandReply, error)) {
 	s.config.Router.Resolve(name, isRetry, func(location router.Location, err error) {
 		if err != nil {
-			done(nil, fmt.Errorf("shard %q: %w", name, err))
+			done(nil, fmt.Errorf("shard %q: %w", name, classifyReservation(err)))
 			return
 		}
 		sent := command

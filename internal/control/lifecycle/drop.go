@@ -2,6 +2,7 @@ package lifecycle
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -9,17 +10,22 @@ import (
 	"sunkv/internal/shard"
 )
 
-// Drop deletes a shard. It returns once every node that answers has deleted its data, and reports the others.
+// Drop deletes a shard, or releases a reserved name. It returns once every node that answers has deleted its data,
+// and reports the others.
 //
 // The drop is an entry of the shard's log that overlaps every key, so each lease holder has it before it commits, and
 // serves nothing afterwards. The replicas then free the name and tell all nodes: see finishChange.
 func (o *Operator) Drop(request adminapi.Drop) (adminapi.Copies, error) {
 	config, err := o.requireShard(request.Name)
-	if err != nil {
+	isReserved := errors.Is(err, shard.ErrReserved)
+	if err != nil && !isReserved {
 		return adminapi.Copies{}, err
 	}
 	if request.ID != "" && request.ID != config.ShardID().FormatHex() {
 		return adminapi.Copies{}, newError(ErrConflict, "shard %q has the id %s, expected %.32q", request.Name, config.ShardID().FormatHex(), request.ID)
+	}
+	if isReserved {
+		return describeReservation(request.Name), o.SetReserved(adminapi.Reservation{Names: []string{request.Name}})
 	}
 	if request.IsForced {
 		err = o.dropWithoutQuorum(config)
@@ -60,12 +66,29 @@ func (o *Operator) dropWithoutQuorum(config *shard.Config) error {
 	if result.hasQuorum(config) {
 		return o.commitDrop(config)
 	}
+	if config, err = o.updateAllowedRegions(config, result); err != nil {
+		return err
+	}
 	s, notice := o.service, newDropNotice(config)
 	notice.IsForced = true
 	if err := o.retireShard(notice); err != nil {
 		return err
 	}
 	return o.runStep(func(done func(error)) { runSteps(append(s.listPredecessorSteps(config), s.newEraseStep(config)), done) })
+}
+
+// updateAllowedRegions returns first with the newest allowed regions that the catalog or a replica in result knows.
+func (o *Operator) updateAllowedRegions(first *shard.Config, result inventory) (updated *shard.Config, err error) {
+	newest := nodeReplicaInfo{ReplicaInfo: &ReplicaInfo{}}
+	for _, replicaInfo := range result.replicaInfos {
+		if replicaInfo.Config.GetSettings().GetVersion() > newest.Config.GetSettings().GetVersion() {
+			newest = replicaInfo
+		}
+	}
+	updated = first.CloneVT()
+	updated.Settings = cmp.Or(updated.Settings, &shard.Settings{})
+	updated.Settings.AllowedRegions, err = o.findAllowedRegions(first, newest)
+	return updated, err
 }
 
 // retireShard commits notice, and returns once every node that answers has stored it. Those nodes must span a majority

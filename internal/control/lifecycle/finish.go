@@ -91,7 +91,7 @@ func (s *Service) newNoticeStep(notice *Notice) step {
 
 func (s *Service) newEraseStep(config *shard.Config) step {
 	return func(done func(error)) {
-		s.config.Catalog.Drop(string(config.Name), config.ShardID(), s.computeCatalogDeadline(), done)
+		s.config.Catalog.Drop(config, s.computeCatalogDeadline(), done)
 	}
 }
 

@@ -2,6 +2,7 @@ package lifecycle
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -75,7 +76,8 @@ func (o *Operator) poll(timeout time.Duration, check func() (reason string, err 
 // lookUp returns the first configuration of the shard with this name, or nil.
 func (o *Operator) lookUp(name string) (*shard.Config, error) {
 	s := o.service
-	return await(o, func(done func(*shard.Config, error)) { s.config.Catalog.Lookup(name, s.computeCatalogDeadline(), done) })
+	config, err := await(o, func(done func(*shard.Config, error)) { s.config.Catalog.Lookup(name, s.computeCatalogDeadline(), done) })
+	return config, classifyReservation(err)
 }
 
 // requireShard is lookUp for a shard that must exist.
@@ -91,19 +93,20 @@ func (o *Operator) requireShard(name string) (*shard.Config, error) {
 }
 
 func (o *Operator) runCommand(name string, command *Command) (*CommandReply, error) {
-	return await(o, func(done func(*CommandReply, error)) { o.service.runCommand(name, command, done) })
+	return await(o, func(done func(*CommandReply, error)) { o.service.runCommand(name, command, commandTimeout, done) })
 }
 
 func (o *Operator) collectInventory(query *Query) (inventory, error) {
 	return await(o, func(done func(inventory, error)) { o.service.collectInventory(query, done) })
 }
 
-// createShard returns the first configuration of the shard with this name, which has settings only if it is new.
-func (o *Operator) createShard(name string, settings *shard.Settings) (*shard.Config, error) {
+// createShard returns the first configuration of the shard with the name in creation, which applies only if it is new.
+func (o *Operator) createShard(creation catalog.Creation) (*shard.Config, error) {
 	s := o.service
-	return await(o, func(done func(*shard.Config, error)) {
-		s.config.Catalog.CreateWith(name, settings, s.computeCatalogDeadline(), done)
+	config, err := await(o, func(done func(*shard.Config, error)) {
+		s.config.Catalog.CreateWith(creation, s.computeCatalogDeadline(), done)
 	})
+	return config, classifyReservation(err)
 }
 
 func validateName(name string) error {
@@ -128,14 +131,20 @@ func (o *Operator) normalizeRegions(regions []string) ([]string, error) {
 	return regions, nil
 }
 
-// Create creates an empty shard, in the allowed regions of request if there are any. If the shard exists, it must have
-// the same allowed regions.
+// Create creates an empty shard, in the allowed regions of request or else in those of the name's dropped shard. If
+// the shard exists, it must have the requested allowed regions.
 func (o *Operator) Create(request adminapi.Residency) error {
 	regions, err := o.normalizeRegions(request.Regions)
 	if err := cmp.Or(validateName(request.Name), err); err != nil {
 		return err
 	}
-	config, err := o.createShard(request.Name, &shard.Settings{AllowedRegions: regions})
+	config, err := o.lookUp(request.Name)
+	if err == nil && config == nil {
+		config, err = o.createShard(catalog.Creation{Name: request.Name, Settings: &shard.Settings{AllowedRegions: regions}, OverridesRegions: len(regions) > 0})
+		if len(regions) == 0 {
+			regions = config.GetSettings().GetAllowedRegions()
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -174,11 +183,18 @@ func (o *Operator) List(cursor catalog.Cursor) (shards []*shard.Config, next *ca
 // ListCopies asks every node what it holds of a shard.
 func (o *Operator) ListCopies(name string) (adminapi.Copies, error) {
 	config, err := o.requireShard(name)
-	if err != nil {
+	if errors.Is(err, shard.ErrReserved) {
+		return describeReservation(name), nil
+	} else if err != nil {
 		return adminapi.Copies{}, err
 	}
 	result, err := o.collectSources(&Query{ShardId: config.Id})
 	return result.describe(config), err
+}
+
+// describeReservation reports a reserved name as a shard with the id 0 and no copies.
+func describeReservation(name string) adminapi.Copies {
+	return inventory{}.describe(&shard.Config{Name: []byte(name)})
 }
 
 func (v inventory) describe(config *shard.Config) adminapi.Copies {

@@ -135,7 +135,7 @@ func (o *Operator) Recover(request adminapi.Recover) (adminapi.Restored, error) 
 		return adminapi.Restored{}, err
 	}
 	defer download.Close()
-	return o.loadShard(download, &shard.Settings{AllowedRegions: regions, PredecessorId: uint64(plan.lostID)})
+	return o.loadShard(download, catalog.Creation{Name: request.Name, Settings: &shard.Settings{AllowedRegions: regions, PredecessorId: uint64(plan.lostID)}})
 }
 
 // chooseRecoveryRegions returns the allowed regions of the new shard, of which enough must answer for a quorum.

@@ -1,6 +1,7 @@
 package lifecycle_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -93,4 +94,39 @@ func TestRestrictionReachesNodesThatWereDown(t *testing.T) {
 		f.Restart(node)
 	}
 	f.waitForHolders(id, asianRegions...)
+}
+
+func TestSuccessorOfADroppedShardKeepsItsRegions(t *testing.T) {
+	allowed := []string{"frankfurt", "mumbai", "virginia"}
+	recreations := map[string]func(f *fixture, file []byte) error{
+		"write":  func(f *fixture, _ []byte) error { f.runUntilServed("tokyo", "SET", "{s}key", "new"); return nil },
+		"create": func(f *fixture, _ []byte) error { return f.newOperator("tokyo").Create(adminapi.Residency{Name: "s"}) },
+		"restore of an unrestricted backup": func(f *fixture, file []byte) error {
+			f.requireSuccess(f.newOperator("tokyo").SetReserved(adminapi.Reservation{Names: []string{"s"}, IsReserved: true}))
+			_, err := restoreBackup(f.newOperator("tokyo"), file)
+			return err
+		},
+	}
+	for name, recreate := range recreations {
+		for _, isForced := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", forced ", isForced), func(t *testing.T) {
+				f := newFixture(t, virtualcluster.Options{})
+				operator := f.newOperator("tokyo")
+				f.createOutlyingShard("s")
+				file := f.writeBackup(operator.Backup("s"))
+				f.requireSuccess(operator.Restrict(adminapi.Residency{Name: "s", Regions: allowed}))
+				if isForced {
+					f.RunFor(time.Second)
+					f.crashOutlyingVoters()
+				}
+				_, err := operator.Drop(adminapi.Drop{Name: "s", IsForced: isForced})
+				if f.requireSuccess(err); isForced {
+					f.Restart(f.Node("frankfurt"), f.Node("mumbai"))
+					f.RunFor(10 * time.Second)
+				}
+				f.requireSuccess(recreate(f, file))
+				f.waitForHolders(f.findShard("mumbai", "s"), allowed...)
+			})
+		}
+	}
 }

@@ -66,7 +66,7 @@ func (p *pusher) push(records []byte, done func(chunkBytes int, err error)) {
 	config := p.leader.Config
 	p.acquirePermits(len(records), func() {
 		command := &Command{ShardId: config.Id, Action: Command_ACTION_LOAD, Records: records}
-		p.service.runCommand(string(config.Name), command, func(reply *CommandReply, err error) {
+		p.service.runCommand(string(config.Name), command, commandTimeout, func(reply *CommandReply, err error) {
 			p.pendingCount, p.pendingBytes, p.err = p.pendingCount-1, p.pendingBytes-len(records), cmp.Or(p.err, err)
 			if p.completedCount++; err == nil {
 				p.leader = reply

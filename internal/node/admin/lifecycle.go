@@ -59,6 +59,9 @@ func AddLifecycleEndpoints(server *Server, service *lifecycle.Service) {
 	}))
 	e.handle("POST /v1/shard/drop", decodeBody((*lifecycle.Operator).Drop))
 	e.handle("POST /v1/shard/recover", e.limitTransfers(decodeBody((*lifecycle.Operator).Recover)))
+	e.handle("POST /v1/restore/reserve", decodeBody(func(operator *lifecycle.Operator, body adminapi.Reservation) (any, error) {
+		return nil, operator.SetReserved(body)
+	}))
 	e.handle("POST /v1/restore", e.limitTransfers(restoreShard))
 	server.HandleHTTP("GET /v1/backup", http.HandlerFunc(e.streamBackup))
 }
@@ -124,7 +127,7 @@ func listShards(operator *lifecycle.Operator, request *http.Request) (any, error
 	}
 	page := adminapi.ShardPage{Shards: []adminapi.ListedShard{}}
 	for _, config := range configs {
-		page.Shards = append(page.Shards, adminapi.ListedShard{Name: string(config.Name), ID: config.ShardID().FormatHex()})
+		page.Shards = append(page.Shards, adminapi.ListedShard{Name: string(config.Name), ID: config.ShardID().FormatHex(), IsReserved: config.Id == 0})
 	}
 	if next == nil {
 		return page, nil

@@ -117,7 +117,7 @@ func TestDroppedNameGetsNewID(t *testing.T) {
 	c := startCluster(t, 3, 1)
 	node := c.Nodes[1]
 	drop := func(id shard.ID) *shard.Config {
-		c.expectSuccess(func(done func(error)) { node.Catalog.Drop("s", id, computeDeadline(node), done) })
+		c.expectSuccess(func(done func(error)) { node.Catalog.Drop(shard.NewConfig(id, "s", nil), computeDeadline(node), done) })
 		return c.callCatalog(node, node.Catalog.Lookup, "s")
 	}
 	first := c.callCatalog(node, node.Catalog.Create, "s")

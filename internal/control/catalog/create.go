@@ -1,0 +1,98 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+const roundTripPollInterval = 50 * time.Millisecond
+
+// Creation describes a new shard.
+type Creation struct {
+	Name string
+	// Settings are the shard's first. Its record replaces that of Settings.PredecessorId, and in PHASE_LOADING also a
+	// reservation.
+	Settings *shard.Settings
+	// OverridesRegions keeps Settings.AllowedRegions even if the name's dropped shard had allowed regions, which the new
+	// one otherwise inherits.
+	OverridesRegions bool
+}
+
+// Create yields the first configuration of the shard with this name, and records one, led from this node's region, if
+// there is none. The caller passes it to shard.Host.CreateShard. A reserved name yields shard.ErrReserved.
+func (c *Catalog) Create(name string, deadline mono.Time, done func(*shard.Config, error)) {
+	c.CreateWith(Creation{Name: name, Settings: &shard.Settings{}}, deadline, done)
+}
+
+// CreateWith is Create for a shard that starts with settings. Its voters are in the allowed regions.
+func (c *Catalog) CreateWith(creation Creation, deadline mono.Time, done func(*shard.Config, error)) {
+	c.replaceRecord(creation, &Record{}, deadline, done)
+}
+
+// replaceRecord creates the shard if the record of its name is still expected, and otherwise acts on the stored one.
+func (c *Catalog) replaceRecord(creation Creation, expected *Record, deadline mono.Time, done func(*shard.Config, error)) {
+	recordShard, ok := c.findRecordShard(creation.Name, done)
+	if !ok {
+		return
+	}
+	loop := c.store.Loop
+	if !c.cluster.HasRoundTrips() && loop.Now().Add(roundTripPollInterval) < deadline {
+		loop.NewTimer(func() { c.replaceRecord(creation, expected, deadline, done) }).Reset(roundTripPollInterval)
+		return
+	}
+	config, err := c.buildFirstConfig(creation, expected)
+	if err != nil {
+		c.lookUpInstead(creation, err, deadline, done)
+		return
+	}
+	version := expected.Version + 1
+	config.Incarnation = recordShard.Incarnation + version
+	request := &Request{Key: config.Name, Record: &Record{Version: version, Value: peer.Marshal(config)}, IsCreation: true, ShardId: recordShard.Id}
+	c.store.submit(string(recordShard.Name), request, deadline, expectOneRecord(func(stored *Record, err error) {
+		existing, err := decodeLookup(stored, err)
+		isRestore := errors.Is(err, shard.ErrReserved) && config.Phase() == shard.Phase_PHASE_LOADING
+		if isRestore || err == nil && (existing == nil || existing.Id == config.Settings.PredecessorId) {
+			c.replaceRecord(creation, stored, deadline, done)
+			return
+		}
+		done(existing, err)
+	}))
+}
+
+func (c *Catalog) buildFirstConfig(creation Creation, replaced *Record) (*shard.Config, error) {
+	dropped, err := unmarshalConfig(replaced.Placeholder)
+	if err != nil {
+		return nil, err
+	}
+	settings := creation.Settings.CloneVT()
+	if inherited := dropped.GetSettings().GetAllowedRegions(); len(inherited) > 0 && !creation.OverridesRegions {
+		settings.AllowedRegions = inherited
+	}
+	voters, err := chooseVoters(c.cluster, topology.ComputeSlot(creation.Name), c.cluster.Self().Region, settings.AllowedRegions)
+	config := shard.NewConfig(shard.ID(c.store.Loop.Rand().Uint64()|1), creation.Name, voters)
+	config.Settings = settings
+	return config, err
+}
+
+// lookUpInstead answers a creation that has no voters. refusal applies only if the shard does not exist.
+func (c *Catalog) lookUpInstead(creation Creation, refusal error, deadline mono.Time, done func(*shard.Config, error)) {
+	c.Lookup(creation.Name, deadline, func(existing *shard.Config, err error) {
+		switch {
+		case err != nil && !errors.Is(err, shard.ErrReserved):
+			regions := c.cluster.Regions()
+			live := slices.DeleteFunc(slices.Clone(regions), func(region string) bool { return c.cluster.RegionHealth(region) != topology.Live })
+			done(nil, fmt.Errorf("node %s reaches %d of %d regions: %w", c.cluster.Self().Name, len(live), len(regions), err))
+		case existing == nil || existing.Id == creation.Settings.PredecessorId:
+			done(nil, refusal)
+		default:
+			done(existing, nil)
+		}
+	})
+}

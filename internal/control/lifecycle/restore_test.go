@@ -1,0 +1,49 @@
+package lifecycle_test
+
+import (
+	"errors"
+	"testing"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/kv"
+	"sunkv/internal/shard"
+	"sunkv/internal/testing/virtualcluster"
+)
+
+func (f *fixture) expectReserved(region, name string) {
+	f.t.Helper()
+	for _, words := range [][]string{{"GET", "{" + name + "}seed"}, {"SET", "{" + name + "}seed", "other"}, {"DEL", "{" + name + "}seed"}} {
+		if reply, err := f.Run(f.Node(region), words...); !errors.Is(err, kv.ErrUnavailable) || !errors.Is(err, shard.ErrReserved) {
+			f.t.Fatalf("%q in %s = %q, %v, expected the refusal of a reserved name", words, region, reply, err)
+		}
+	}
+}
+
+func TestReservedNameRefusesUntilItIsRestoredOrReleased(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	operator := f.newOperator("tokyo")
+	f.CreateShard(f.Node("tokyo"), "existing")
+	f.CreateShard(f.Node("virginia"), "s")
+	file := f.writeBackup(operator.Backup("s"))
+	_, err := operator.Drop(adminapi.Drop{Name: "s"})
+	f.requireSuccess(err)
+	f.expectReply("mumbai", nilReply, "GET", "{s}seed")
+	f.requireSuccess(operator.SetReserved(adminapi.Reservation{Names: []string{"s", "existing", "released"}, IsReserved: true}))
+	f.expectReserved("mumbai", "s")
+	f.expectReserved("virginia", "s")
+	f.expectReserved("oregon", "released")
+	f.expectReply("mumbai", formatBulk("seed"), "GET", "{existing}seed")
+	f.requireError(operator.Create(adminapi.Residency{Name: "s"}), lifecycle.ErrConflict, "sunkv restore")
+	_, err = operator.Backup("s")
+	f.requireError(err, lifecycle.ErrConflict, "not been restored")
+
+	_, err = restoreBackup(operator, file)
+	f.requireSuccess(err)
+	f.expectReply("mumbai", formatBulk("seed"), "GET", "{s}seed")
+	f.expectReply("virginia", "+OK\r\n", "SET", "{s}seed", "newer")
+	_, err = operator.Drop(adminapi.Drop{Name: "released"})
+	f.requireSuccess(err)
+	f.expectReply("oregon", nilReply, "GET", "{released}seed")
+	f.expectReply("oregon", "+OK\r\n", "SET", "{released}seed", "new")
+}

@@ -1,0 +1,74 @@
+package operations
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"sunkv/internal/testing/processcluster"
+	"sunkv/internal/tools/devcluster"
+)
+
+func (f *fixture) expectReserved(name string) {
+	f.t.Helper()
+	for _, words := range [][]any{{"GET", "{" + name + "}key"}, {"SET", "{" + name + "}key", "other"}} {
+		if reply, err := f.client.Do(f.t.Context(), words...).Result(); err == nil || !strings.Contains(err.Error(), "not been restored") {
+			f.t.Fatalf("%q = %v, %v, expected the refusal of a reserved name", words, reply, err)
+		}
+	}
+}
+
+func TestDamagedBackupRestoresItsOtherShards(t *testing.T) {
+	t.Parallel()
+	path, damagedPath := filepath.Join(t.TempDir(), "all.backup"), filepath.Join(t.TempDir(), "damaged.backup")
+	f := startFixture(t, devcluster.Options{Regions: processcluster.ThreeRegions})
+	names := []string{"first", "second", "third"}
+	for _, name := range names {
+		f.runRedis("SET", "{"+name+"}key", strings.ToUpper(name))
+	}
+	f.expectOutput("Saved 3 shards", "backup", path, "--parallel", "1")
+	for _, name := range names {
+		f.expectOutput("Dropped", "shard", "drop", name, "--yes")
+	}
+	content, err := os.ReadFile(path)
+	if err := errors.Join(err, os.WriteFile(damagedPath, bytes.Replace(content, []byte("SECOND"), []byte("SECANT"), 1), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	f.expectFailure(`shard "second": not a valid backup`, "restore", damagedPath, "--check")
+	f.expectFailure(`1 of 3 shards were not restored; the first: shard "second"`, "restore", damagedPath)
+	f.expectReply("FIRST", "GET", "{first}key")
+	f.expectReply("THIRD", "GET", "{third}key")
+	f.expectReserved("second")
+	f.expectOutput(`not restored yet  "second"`, "shard", "list")
+	f.expectOutput("", "restore", damagedPath, "--cancel")
+	f.expectReply("<nil>", "GET", "{second}key")
+
+	if err := os.WriteFile(damagedPath, content[:len(content)-1], 0o600); err != nil {
+		t.Fatal(err)
+	}
+	f.expectFailure("it is truncated", "restore", damagedPath)
+	f.expectReply("SECOND", "GET", "{second}key")
+}
+
+func TestBackupWithAnUnavailableShardSavesTheOthers(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "partial.backup")
+	source := startFixture(t, fiveRegions)
+	source.expectOutput("c, d, e", "shard", "create", "unavailable", "--regions", "c,d,e")
+	source.runRedis("SET", "{saved}key", "value")
+	source.killRegion("c")
+	source.killRegion("d")
+	source.killRegion("e")
+	source.expectFailure(`lacks 1 shard; the first is "unavailable"`, "backup", path)
+	source.Stop()
+
+	f := startFixture(t, devcluster.Options{Regions: processcluster.ThreeRegions})
+	f.expectFailure(`shard "unavailable": the backup could not save it`, "restore", path)
+	f.expectReply("value", "GET", "{saved}key")
+	f.expectReserved("unavailable")
+	f.expectOutput("Dropped", "shard", "drop", "unavailable", "--yes")
+	f.expectReply("<nil>", "GET", "{unavailable}key")
+}
