@@ -27,6 +27,15 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "More than 0.1% of commands fail."}
+      - alert: SunkvReplicasDiffer
+        expr: sunkv_divergent_shards > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations: {summary: "Replicas of {{ $value }} shards hold different records. sunkv status names one for sunkv shard check."}
+      - alert: SunkvChecksumMismatch
+        expr: increase(sunkv_checksum_mismatches_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} found a damaged replica. Its log names the node: check that hardware."}
       - alert: SunkvStagingLate
         expr: sum(sunkv_staging_late_shards) > 0
         for: 30m

@@ -39,6 +39,8 @@ type Stats struct {
 	// this node leads, and MissingShardName one of them.
 	MissingShardCount int    `json:"missing_shard_count"`
 	MissingShardName  string `json:"missing_shard_name,omitempty"`
+	// Checksums includes system shards.
+	Checksums ChecksumStats `json:"checksums"`
 	// Moves lists the shards that this node moved as their leader. It is filled only for ?moves=true.
 	Moves []ShardMoves `json:"moves,omitempty"`
 }

@@ -45,6 +45,7 @@ func (b *boot) newAdminServer() *admin.Server {
 	server.HandleHTTP("GET /debug/pprof/profile", http.HandlerFunc(pprof.Profile))
 	server.HandleHTTP("GET /debug/pprof/trace", http.HandlerFunc(pprof.Trace))
 	admin.AddDashboard(server)
+	admin.AddCheckEndpoints(server, b.core.Checksum)
 	admin.AddShardEndpoints(server, b.core.Placement)
 	admin.AddLifecycleEndpoints(server, b.core.Lifecycle)
 	admin.AddDemandEndpoints(server, b.core.Demand, b.core.ScenarioClock())

@@ -15,7 +15,8 @@ type CatchUpRequest struct {
 	// IsInitialized reports that the replica has records of its own. They stay untouched and in use, and the changes
 	// after BaseIndex go to the spool. Otherwise the changes go into this node's copy of the shard, which may be empty.
 	IsInitialized bool
-	BaseIndex     uint64
+	// BaseIndex is 0 if the spool must replace all records of an initialized replica.
+	BaseIndex uint64
 }
 
 // Copier moves records into and out of replicas. The records of a shard on a node belong to its initialized replica if

@@ -21,6 +21,7 @@ import (
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/redis/command"
+	"sunkv/internal/replication/checksum"
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/replication/multiraft"
 	"sunkv/internal/replication/rollback"
@@ -80,6 +81,7 @@ type Services struct {
 	Router     *router.Router
 	Staging    *staging.Service
 	Lifecycle  *lifecycle.Service
+	Checksum   *checksum.Service
 	// RestartGate reports when the next node of a rolling restart may stop.
 	RestartGate *readiness.Gate
 	// CatalogMachine is the state machine of this node's replicas of system shards.
@@ -112,6 +114,7 @@ func New(config Config) (*Services, error) {
 	if err := s.createLifecycle(); err != nil {
 		return nil, err
 	}
+	s.createChecksum()
 	s.Staging.Start(s.Host)
 	s.Membership.Start(s.Host)
 	s.Catalog.FinishCreations(config.Network, s.Host)
@@ -299,6 +302,7 @@ func (s *Services) Stats(includeMoves bool) adminapi.Stats {
 	}
 	stats.DiskCheckWait = s.Guard.DescribeWait(nil)
 	stats.MissingShardCount, stats.MissingShardName = s.Catalog.CountMissingShards()
+	stats.Checksums = s.Checksum.Stats()
 	if includeMoves && s.Placement != nil {
 		stats.Moves = s.Placement.ListMoves()
 	}

@@ -65,6 +65,10 @@ func findNodeWarnings(node adminapi.NodeStatus) (warnings []adminapi.Warning) {
 			warn("shards_missing", "has catalog records of at least %d shards that have lost all voters, such as %q: see sunkv shard copies",
 				stats.MissingShardCount, stats.MissingShardName)
 		}
+		if stats := report.Stats.Checksums; stats.DivergentCount > 0 {
+			warn("replicas_differ", "has found %d shards whose replicas hold different records, such as %q: see sunkv shard check",
+				stats.DivergentCount, stats.DivergentName)
+		}
 		if math.Abs(report.ClockOffsetSeconds) > maxClockOffsetSeconds {
 			warn("clock_offset", "has a wall clock that is %+.0f s from cluster time", report.ClockOffsetSeconds)
 		}

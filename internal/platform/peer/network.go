@@ -36,6 +36,7 @@ const (
 	KindBaseAdmin
 	KindBaseLifecycle
 	KindBaseCatalog
+	KindBaseChecksum
 	KindBaseReadiness
 )
 

@@ -62,6 +62,7 @@ type group struct {
 	position int
 	// counted is what Host.totals includes of the group.
 	counted summary
+	barrier *applyBarrier
 
 	isCleared, isDirty, isInBackground, isChanged, isDestroying, isInCampaignQueue bool
 	// isFenced reports that the replica neither sends nor receives messages, for good.

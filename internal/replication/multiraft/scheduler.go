@@ -89,6 +89,7 @@ func (h *Host) processDirty() {
 	h.readClock()
 	for _, g := range dirty {
 		g.isDirty = false
+		g.passBarrier()
 		if output := g.Process(); output != nil {
 			h.perform(g, output)
 			s.callbacks = append(s.callbacks, output.Callbacks...)

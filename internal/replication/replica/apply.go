@@ -200,7 +200,7 @@ func (r *Replica) countApplicable() int {
 }
 
 func (r *Replica) startApply() {
-	applicableCount := r.countApplicable()
+	applicableCount := r.limitApplyCount(r.countApplicable())
 	if r.io.isApplying || applicableCount == 0 {
 		return
 	}

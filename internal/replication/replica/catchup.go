@@ -16,6 +16,8 @@ type catchUp struct {
 	minIndex uint64
 	// offer is the state that the Copier holds ready, or nil.
 	offer *shard.State
+	// isRebuild reports that StartRebuild began it.
+	isRebuild bool
 }
 
 func (r *Replica) stepSnapshotRequest(from lease.Peer, message *Message) {
@@ -28,7 +30,7 @@ func (r *Replica) stepSnapshotRequest(from lease.Peer, message *Message) {
 		r.stepRaft(decodeMessage(substitute))
 		return
 	}
-	if message.Term >= r.term && !r.io.isInstalling && (r.catchUp == nil || r.catchUp.term < message.Term) {
+	if message.Term >= r.term && !r.io.isInstalling && !r.IsRebuilding() && (r.catchUp == nil || r.catchUp.term < message.Term) {
 		r.catchUp = &catchUp{term: message.Term, minIndex: message.Index}
 		r.ensureOutput().CatchUp = &shard.CatchUpRequest{
 			Config: message.Config, Leader: from.Node, MinIndex: message.Index,

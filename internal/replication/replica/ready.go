@@ -28,6 +28,8 @@ type storageProgress struct {
 	// replacingWriteCount is the number of pending writes that replace entries.
 	replacingWriteCount int
 	isApplying          bool
+	// applyLimit is the argument of LimitApply.
+	applyLimit uint64
 	// isInstalling is set from when Raft accepts a snapshot until its records are in place.
 	isInstalling bool
 	// installCount increases whenever the records change other than by applying entries.

@@ -74,7 +74,7 @@ func (r *Replica) stepFromLeader(from lease.Peer, message *Message) {
 			// Only a node that lost acknowledged entries gets here. The library would panic.
 			return
 		}
-		if len(message.Entries) > 0 && !r.admitAppend(message) {
+		if len(message.Entries) > 0 && (r.IsRebuilding() || !r.admitAppend(message)) {
 			// To the leader this is a lost append, which it repeats after a heartbeat.
 			return
 		}

@@ -1,0 +1,26 @@
+package services
+
+import (
+	"errors"
+
+	"sunkv/internal/replication/checksum"
+	"sunkv/internal/router"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+func (s *Services) createChecksum() {
+	config := s.config
+	s.Checksum = checksum.New(checksum.Config{
+		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Topology: s.Topology, Liveness: s.Liveness,
+		Host: s.Host, Copier: s.Staging, Logger: config.Logger,
+		Resolve: func(name string, forceRefresh bool, done func(shard.ID, topology.NodeID, error)) {
+			s.Router.Resolve(name, forceRefresh, func(location router.Location, err error) {
+				if errors.Is(err, router.ErrShardNotFound) {
+					err = checksum.ErrNoShard
+				}
+				done(location.ID, location.Leader, err)
+			})
+		},
+	})
+}

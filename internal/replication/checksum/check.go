@@ -1,0 +1,196 @@
+package checksum
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+const (
+	// A check reads at most this much per second from each member. A range counts as at least minRangeCostBytes.
+	backgroundBytesPerSecond = 8 << 20
+	requestedBytesPerSecond  = 128 << 20
+	minRangeCostBytes        = 1 << 20
+	// A range is tried maxAttemptCount times, retryInterval apart.
+	maxAttemptCount = 4
+	retryInterval   = time.Second
+	callTimeout     = digestTimeout + 2*time.Second
+)
+
+// check coordinates the passes over one shard. Each rebuild is followed by another pass.
+type check struct {
+	service        *Service
+	request        adminapi.CheckRequest
+	bytesPerSecond uint64
+	done           func()
+	report         adminapi.CheckReport
+	id             shard.ID
+	// tally is nil until the first range of the pass has arrived.
+	tally *tally
+}
+
+func (s *Service) startCheck(request adminapi.CheckRequest, bytesPerSecond uint64, done func()) *check {
+	c := &check{service: s, request: request, bytesPerSecond: bytesPerSecond, done: done}
+	c.report = adminapi.CheckReport{Name: request.Name, Result: adminapi.CheckRunning, Replicas: []adminapi.CheckedReplica{}, RebuiltNodes: []string{}}
+	c.startPass()
+	return c
+}
+
+func (s *Service) runAfter(delay time.Duration, callback func()) {
+	s.config.Loop.NewTimer(callback).Reset(delay)
+}
+
+func (c *check) startPass() {
+	c.tally, c.report.CheckedBytes = nil, 0
+	c.compareRange(&Range{}, 1)
+}
+
+func (c *check) compareRange(request *Range, attempt int) {
+	s := c.service
+	s.config.Resolve(c.request.Name, attempt > 1, func(id shard.ID, leader topology.NodeID, err error) {
+		if errors.Is(err, ErrNoShard) || err == nil && c.id != 0 && id != c.id {
+			delete(s.divergent, c.request.Name)
+			c.finish(adminapi.CheckIncomplete, "the shard was dropped")
+			return
+		}
+		if err != nil {
+			c.receiveRange(request, attempt, &Comparison{})
+			return
+		}
+		request.ShardId = uint64(id)
+		s.compare.Call(leader, peer.ClassReplication, peer.Marshal(request), callTimeout, func(reply []byte, _ error) {
+			comparison := &Comparison{}
+			if comparison.UnmarshalVT(reply) != nil {
+				comparison.Digests = nil
+			}
+			c.receiveRange(request, attempt, comparison)
+		})
+	})
+}
+
+func (c *check) receiveRange(request *Range, attempt int, comparison *Comparison) {
+	s := c.service
+	valid := slices.DeleteFunc(slices.Clone(comparison.Digests), func(digest *Digest) bool { return !digest.IsValid })
+	if c.tally == nil && len(valid) > 0 {
+		c.id, c.tally = shard.ID(request.ShardId), newTally(comparison, s.findNodeName)
+	}
+	if attempt < maxAttemptCount && (len(valid) == 0 || c.tally.lacksDigest(comparison)) {
+		s.runAfter(retryInterval, func() { c.compareRange(request, attempt+1) })
+		return
+	}
+	if len(valid) == 0 {
+		c.finish(adminapi.CheckIncomplete, "no leader of the shard answers")
+		return
+	}
+	shortest := slices.MinFunc(valid, compareEnds)
+	delay := time.Duration(max(shortest.SizeBytes, minRangeCostBytes) * uint64(time.Second) / c.bytesPerSecond)
+	if slices.ContainsFunc(valid, func(digest *Digest) bool { return compareEnds(digest, shortest) != 0 }) {
+		// Members with different records reach maxRangeBytes at different keys.
+		s.runAfter(delay, func() { c.compareRange(&Range{StartKey: request.StartKey, EndKey: shortest.NextKey}, 1) })
+		return
+	}
+	c.tally.addRange(comparison)
+	c.report.CheckedBytes, c.report.SizeBytes = c.report.CheckedBytes+shortest.SizeBytes, shortest.UserBytes
+	s.stats.CheckedBytes += shortest.SizeBytes
+	if len(shortest.NextKey) == 0 {
+		s.runAfter(delay, c.finishPass)
+	} else {
+		s.runAfter(delay, func() { c.compareRange(&Range{StartKey: shortest.NextKey}, 1) })
+	}
+}
+
+// compareEnds orders digests by the end of their range. An empty NextKey is the highest.
+func compareEnds(a, b *Digest) int {
+	if len(a.NextKey) == 0 || len(b.NextKey) == 0 {
+		return len(b.NextKey) - len(a.NextKey)
+	}
+	return bytes.Compare(a.NextKey, b.NextKey)
+}
+
+func (c *check) finishPass() {
+	s, t := c.service, c.tally
+	c.report.Index, c.report.Replicas = t.lastIndex, nil
+	for _, member := range t.members {
+		replica := adminapi.CheckedReplica{Node: member.name, IsVoter: member.isVoter}
+		if member.isComplete {
+			replica.Checksum, replica.SizeBytes = fmt.Sprintf("%016x", member.checksum), member.sizeBytes
+		}
+		c.report.Replicas = append(c.report.Replicas, replica)
+	}
+	missing := t.listMembers(func(member *memberSum) bool {
+		return !member.isComplete && (member.isVoter || s.divergent[c.request.Name])
+	})
+	switch {
+	case t.hasDifference():
+		if !s.divergent[c.request.Name] {
+			s.divergent[c.request.Name] = true
+			s.stats.DifferenceCount++
+			s.config.Logger.Error("replicas of a shard differ", "shard", c.request.Name, "index", t.lastIndex, "replicas", fmt.Sprintf("%+v", c.report.Replicas))
+		}
+		c.startRepair()
+	case len(missing) > 0:
+		c.finish(adminapi.CheckIncomplete, fmt.Sprintf("the replica on %s is unreachable, lags or has moved", missing[0].name))
+	case len(c.report.RebuiltNodes) > 0:
+		s.config.Logger.Warn("rebuilt replicas that differed", "shard", c.request.Name, "nodes", c.report.RebuiltNodes)
+		delete(s.divergent, c.request.Name)
+		c.finish(adminapi.CheckRepaired, "")
+	default:
+		delete(s.divergent, c.request.Name)
+		c.finish(adminapi.CheckEqual, "")
+	}
+}
+
+func (c *check) selectReference() (*memberSum, error) {
+	if c.request.KeepNode == "" {
+		return c.tally.selectReference()
+	}
+	if kept := c.tally.listMembers(func(member *memberSum) bool { return member.isComplete && member.name == c.request.KeepNode }); len(kept) > 0 {
+		return kept[0], nil
+	}
+	return nil, fmt.Errorf("the node to keep, %q, has no replica that answered", c.request.KeepNode)
+}
+
+// startRepair rebuilds one member at a time, so that the others can commit.
+func (c *check) startRepair() {
+	reference, err := c.selectReference()
+	if err != nil {
+		c.finish(adminapi.CheckDifferent, err.Error())
+		return
+	}
+	target := c.tally.listDifferent(reference)[0]
+	if slices.Contains(c.report.RebuiltNodes, target.name) {
+		c.finish(adminapi.CheckDifferent, fmt.Sprintf("the replica on %s still differs after an attempt to rebuild it", target.name))
+		return
+	}
+	c.report.RebuiltNodes = append(c.report.RebuiltNodes, target.name)
+	request := &Rebuild{ShardId: uint64(c.id), ReplicaId: target.replicaID}
+	for _, source := range c.tally.listEqual(reference) {
+		request.SourceNodes = append(request.SourceNodes, source.node)
+	}
+	c.awaitRebuild(topology.NodeID(target.node), request)
+}
+
+func (c *check) awaitRebuild(node topology.NodeID, request *Rebuild) {
+	s := c.service
+	s.rebuild.Call(node, peer.ClassReplication, peer.Marshal(request), callTimeout, func(reply []byte, _ error) {
+		if request.IsPoll = true; decodeBool(reply) {
+			s.runAfter(retryInterval, func() { c.awaitRebuild(node, request) })
+		} else {
+			s.runAfter(retryInterval, c.startPass)
+		}
+	})
+}
+
+func (c *check) finish(result adminapi.CheckResult, reason string) {
+	if c.report.Result, c.report.Reason = result, reason; result == adminapi.CheckDifferent {
+		c.service.config.Logger.Error("cannot repair replicas that differ", "shard", c.request.Name, "reason", reason)
+	}
+	c.done()
+}

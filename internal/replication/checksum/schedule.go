@@ -1,0 +1,97 @@
+package checksum
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/shard"
+)
+
+const (
+	// period is the time between two background checks of a shard. At 1.9 TB, a node then reads 3 MB/s on average.
+	period       = 7 * 24 * time.Hour
+	scanInterval = time.Minute
+	// maxScanAdvance bounds the shards that become due at once if cluster time steps.
+	maxScanAdvance = time.Hour
+	maxQueueLength = 4096
+	// A node that starts checks a random sample of its replicas, of up to startSampleBytes, because recovery from a
+	// crash and changes to a stopped node's files are the likeliest causes of a difference.
+	startSampleBytes = 1 << 30
+
+	idsPerMillisecond = math.MaxUint64 / uint64(period/time.Millisecond)
+)
+
+// schedule runs one background check at a time. A cursor passes over all shard ids once per period of cluster time,
+// and a shard is checked by the node that leads it then. So the schedule needs no stored state, and survives restarts
+// and handoffs.
+type schedule struct {
+	service *Service
+	timer   eventloop.Timer
+	cursor  uint64
+	// queue holds shard names. The first one is being checked if isChecking.
+	queue      []string
+	isChecking bool
+}
+
+func (s *schedule) start(service *Service) {
+	config := service.config
+	s.service, s.timer = service, config.Loop.NewTimer(s.queueDueShards)
+	s.cursor = s.computeCursor()
+	s.timer.Reset(scanInterval)
+	ids := config.Host.ListShards()
+	var sampledBytes uint64
+	for _, position := range config.Loop.Rand().Perm(len(ids)) {
+		status, _ := config.Host.Status(ids[position])
+		if costBytes := max(status.UserBytes, minRangeCostBytes); sampledBytes+costBytes <= startSampleBytes {
+			sampledBytes += costBytes
+			s.enqueue(string(status.Config.Name))
+		}
+	}
+}
+
+func (s *schedule) computeCursor() uint64 {
+	return uint64(s.service.config.Liveness.ClusterTime().UnixMilli()%period.Milliseconds()) * idsPerMillisecond
+}
+
+// isDue reports whether a cursor that moved from previous to current has passed id. The differences wrap around.
+func isDue(id shard.ID, previous, current uint64) bool {
+	return current-uint64(id) < min(current-previous, uint64(maxScanAdvance.Milliseconds())*idsPerMillisecond)
+}
+
+func (s *schedule) queueDueShards() {
+	config, previous := s.service.config, s.cursor
+	s.cursor = s.computeCursor()
+	s.timer.Reset(scanInterval)
+	for _, id := range config.Host.ListShards() {
+		if isDue(id, previous, s.cursor) {
+			if status, _ := config.Host.Status(id); status.IsLeader {
+				s.enqueue(string(status.Config.Name))
+			}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.service.divergent)) {
+		s.enqueue(name)
+	}
+	s.startNextCheck()
+}
+
+func (s *schedule) enqueue(name string) {
+	if len(s.queue) < maxQueueLength && !slices.Contains(s.queue, name) {
+		s.queue = append(s.queue, name)
+	}
+}
+
+func (s *schedule) startNextCheck() {
+	if s.isChecking || len(s.queue) == 0 {
+		return
+	}
+	s.isChecking = true
+	s.service.startCheck(adminapi.CheckRequest{Name: s.queue[0]}, backgroundBytesPerSecond, func() {
+		s.queue, s.isChecking = s.queue[1:], false
+		s.startNextCheck()
+	})
+}

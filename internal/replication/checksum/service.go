@@ -1,0 +1,138 @@
+// Package checksum compares the replicas of each shard in the background, and rebuilds one that differs.
+//
+// A check walks a shard's keys in ranges. For each range the leader picks a log index, and every member hashes its
+// live records as of that index. So no snapshot is held for long, and no log entry is written.
+package checksum
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/liveness"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+	"sunkv/internal/topology"
+)
+
+const (
+	kindCompare = peer.KindBaseChecksum + iota
+	kindDigest
+	kindRebuild
+	kindPermit
+)
+
+// maxRequestedCount bounds the operators' checks that run, and maxReportCount those whose reports are kept.
+const maxRequestedCount, maxReportCount = 8, 1024
+
+// ErrNoShard is the error of Config.Resolve and StartCheck for a shard that does not exist.
+var ErrNoShard = errors.New("no such shard")
+
+// Host is the part of multiraft.Host that the Service uses.
+type Host interface {
+	shard.Host
+	Inspect(id shard.ID) (shard.Inspection, bool)
+	CallAtIndex(id shard.ID, index uint64, callback func()) (cancel func())
+	StartRebuild(id shard.ID, sources []topology.NodeID) (minIndex uint64, err error)
+	IsRebuilding(id shard.ID) bool
+	CancelRebuild(id shard.ID)
+}
+
+// Config holds a Service's dependencies.
+type Config struct {
+	Loop     eventloop.Loop
+	Network  peer.Network
+	Engine   storage.Engine
+	Topology topology.Topology
+	Liveness *liveness.Monitor
+	Host     Host
+	Copier   shard.Copier
+	// Resolve finds a shard's id and leader. It never calls done directly.
+	Resolve func(name string, forceRefresh bool, done func(shard.ID, topology.NodeID, error))
+	Logger  *slog.Logger
+}
+
+// Service coordinates checks, and answers those of other nodes. Its methods must be called on the event loop.
+type Service struct {
+	config                           Config
+	compare, digest, rebuild, permit *peer.Method
+	schedule                         schedule
+	// digestCount is the number of ranges that this node is hashing.
+	digestCount int
+	rebuilds    map[shard.ID]*rebuild
+	// requested holds the last check that an operator started here, by shard name.
+	requested map[string]*check
+	// divergent holds the shards in which a check of this node found a difference, until a later one finds none.
+	divergent map[string]bool
+	stats     adminapi.ChecksumStats
+}
+
+// New registers the Service with the network, and starts the background checks.
+func New(config Config) *Service {
+	s := &Service{config: config, rebuilds: map[shard.ID]*rebuild{}, requested: map[string]*check{}, divergent: map[string]bool{}}
+	s.compare = peer.NewMethod(config.Loop, config.Network, kindCompare, s.serveComparison)
+	s.digest = peer.NewMethod(config.Loop, config.Network, kindDigest, s.serveDigest)
+	s.rebuild = peer.NewMethod(config.Loop, config.Network, kindRebuild, s.serveRebuild)
+	s.permit = peer.NewMethod(config.Loop, config.Network, kindPermit, s.servePermit)
+	config.Host.Observe(s)
+	s.schedule.start(s)
+	return s
+}
+
+// StartCheck checks and repairs a shard now. done runs once the shard is found, and FindReport then has the progress.
+func (s *Service) StartCheck(request adminapi.CheckRequest, done func(error)) {
+	s.config.Resolve(request.Name, true, func(_ shard.ID, _ topology.NodeID, err error) {
+		if err == nil {
+			err = s.admitRequest(request.Name)
+		}
+		if err != nil {
+			done(fmt.Errorf("check shard %q: %w", request.Name, err))
+			return
+		}
+		s.requested[request.Name] = s.startCheck(request, requestedBytesPerSecond, func() {})
+		done(nil)
+	})
+}
+
+func (s *Service) admitRequest(name string) error {
+	running := maps.Clone(s.requested)
+	maps.DeleteFunc(running, func(_ string, c *check) bool { return c.report.Result != adminapi.CheckRunning })
+	switch {
+	case running[name] != nil:
+		return errors.New("a check of it is already running")
+	case len(running) >= maxRequestedCount:
+		return fmt.Errorf("this node is running %d checks, which is the limit", len(running))
+	case len(s.requested) >= maxReportCount:
+		s.requested = running
+	}
+	return nil
+}
+
+// FindReport returns the state of the last check of a shard that StartCheck began.
+func (s *Service) FindReport(name string) (report adminapi.CheckReport, found bool) {
+	if c := s.requested[name]; c != nil {
+		return c.report, true
+	}
+	return report, false
+}
+
+// Stats returns the counters of the checks that this node has coordinated.
+func (s *Service) Stats() adminapi.ChecksumStats {
+	stats := s.stats
+	if stats.DivergentCount = len(s.divergent); stats.DivergentCount > 0 {
+		stats.DivergentName = slices.Min(slices.Collect(maps.Keys(s.divergent)))
+	}
+	return stats
+}
+
+func (s *Service) findNodeName(id uint64) string {
+	if node, found := s.config.Topology.Node(topology.NodeID(id)); found {
+		return node.Name
+	}
+	return fmt.Sprintf("%016x", id)
+}

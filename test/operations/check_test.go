@@ -1,0 +1,67 @@
+package operations
+
+import (
+	"bytes"
+	"errors"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/storage"
+	"sunkv/internal/storage/pebblestore"
+	"sunkv/internal/testing/processcluster"
+	"sunkv/internal/testing/testwait"
+	"sunkv/internal/tools/devcluster"
+)
+
+// replaceStoredValue changes a shard's records in the data directory of a stopped node.
+func replaceStoredValue(t *testing.T, directory string, shardID uint64, old, replacement string) {
+	t.Helper()
+	engine, err := pebblestore.Open(directory, pebblestore.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	batch := engine.NewIndexedBatch()
+	writer := storage.NewShardWriter(batch, shardID)
+	err = storage.ScanRecords(engine, shardID, nil, func(key []byte, record storage.Record) bool {
+		writer.SetIndex(record.Index)
+		writer.Put(key, bytes.ReplaceAll(record.Value, []byte(old), []byte(replacement)))
+		return true
+	})
+	if err := errors.Join(err, writer.Err(), batch.Commit(true), engine.Close()); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestCheckReportsAndRepairsReplicasThatDiffer(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	f := startFixture(t, devcluster.Options{Regions: processcluster.ThreeRegions, Directory: directory})
+	f.runRedis("SET", "{acme}key", "original")
+	f.expectFailure(`check shard "missing": no such shard`, "shard", "check", "missing")
+	f.expectOutput(": equal", "shard", "check", "acme")
+	var shard adminapi.Shard
+	f.decodeOutput(&shard, "shard", "show", "acme")
+	shardID, _ := strconv.ParseUint(shard.ID, 16, 64)
+	// A replica that has applied this write has synced the records of the first one.
+	f.runRedis("SET", "{acme}other", "value")
+	f.expectOutput(": equal", "shard", "check", "acme")
+	for _, node := range f.Nodes()[:2] {
+		restart := f.killRegion(node.Region)
+		replaceStoredValue(t, filepath.Join(directory, node.Name), shardID, "original", node.Name)
+		restart()
+		if err := f.WaitUntilReady(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	testwait.Until(t, "a check has compared all replicas", func() bool {
+		output, _ := f.runCommand("shard", "check", "acme")
+		return strings.Contains(output, ": different") && !strings.Contains(output, "not compared")
+	})
+	f.expectFailure("no majority of the voters", "shard", "check", "acme")
+	f.expectOutput("replicas_differ", "status")
+	f.expectOutput(": repaired", "shard", "check", "acme", "--keep", f.Nodes()[2].Name)
+	f.expectReply("original", "GET", "{acme}key")
+}
