@@ -2,11 +2,13 @@ package node_test
 
 import (
 	"encoding/json"
+	"errors"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"sunkv/internal/adminapi"
@@ -24,17 +26,18 @@ type standaloneNode struct {
 	dataDirectory string
 	logPath       string
 	exitErrors    chan error
+	process       *os.Process
 }
 
 func startStandaloneNode(t *testing.T, name string, joinAddresses ...string) *standaloneNode {
 	t.Helper()
-	return startNodeWithFileSizeLimit(t, "unlimited", name, joinAddresses...)
+	return startNodeInDirectory(t, t.TempDir(), "unlimited", name, joinAddresses...)
 }
 
-// startNodeWithFileSizeLimit passes blockLimit to `ulimit -f`.
-func startNodeWithFileSizeLimit(t *testing.T, blockLimit, name string, joinAddresses ...string) *standaloneNode {
+// startNodeInDirectory passes blockLimit to `ulimit -f`.
+func startNodeInDirectory(t *testing.T, dataDirectory, blockLimit, name string, joinAddresses ...string) *standaloneNode {
 	t.Helper()
-	node := &standaloneNode{dataDirectory: t.TempDir(), logPath: filepath.Join(t.TempDir(), "log"), exitErrors: make(chan error, 1)}
+	node := &standaloneNode{dataDirectory: dataDirectory, logPath: filepath.Join(t.TempDir(), "log"), exitErrors: make(chan error, 1)}
 	logFile, err := os.Create(node.logPath)
 	if err != nil {
 		t.Fatal(err)
@@ -49,6 +52,7 @@ func startNodeWithFileSizeLimit(t *testing.T, blockLimit, name string, joinAddre
 	if err := command.Start(); err != nil {
 		t.Fatal(err)
 	}
+	node.process = command.Process
 	go func() { node.exitErrors <- command.Wait(); close(node.exitErrors) }()
 	t.Cleanup(func() {
 		_ = testwait.Receive(t, node.exitErrors) // The end of the test kills the process.
@@ -119,7 +123,7 @@ func TestNodeThatCannotWriteExitsAndOthersServe(t *testing.T) {
 	t.Parallel()
 	tokyo := startStandaloneNode(t, "tokyo-1")
 	startStandaloneNode(t, "frankfurt-1", tokyo.PeerAddress)
-	virginia := startNodeWithFileSizeLimit(t, "2048", "virginia-1", tokyo.PeerAddress)
+	virginia := startNodeInDirectory(t, t.TempDir(), "2048", "virginia-1", tokyo.PeerAddress)
 	if _, err := processcluster.RunCommand(t, "init", "--nodes", "3", "--admin", tokyo.AdminAddress); err != nil {
 		t.Fatal(err)
 	}
@@ -134,4 +138,34 @@ func TestNodeThatCannotWriteExitsAndOthersServe(t *testing.T) {
 	}
 	setUntilAcknowledged(t, client, "{acme}key", "after the failure")
 	expectValue(t, client, "{acme}key", "after the failure")
+}
+
+func TestCloneOfARunningNodeExits(t *testing.T) {
+	t.Parallel()
+	tokyo := startStandaloneNode(t, "tokyo-1")
+	startStandaloneNode(t, "frankfurt-1", tokyo.PeerAddress)
+	original := startStandaloneNode(t, "virginia-1", tokyo.PeerAddress)
+	if _, err := processcluster.RunCommand(t, "init", "--nodes", "3", "--admin", tokyo.AdminAddress); err != nil {
+		t.Fatal(err)
+	}
+	testwait.Until(t, "the original is ready", func() bool { return original.isReady(t) })
+	cloneDirectory := t.TempDir()
+	if err := errors.Join(
+		original.process.Signal(syscall.SIGSTOP), os.CopyFS(cloneDirectory, os.DirFS(original.dataDirectory)), original.process.Signal(syscall.SIGCONT),
+	); err != nil {
+		t.Fatal(err)
+	}
+	clone := startNodeInDirectory(t, cloneDirectory, "unlimited", "virginia-1", tokyo.PeerAddress)
+	err := testwait.Receive(t, clone.exitErrors)
+	if log, _ := os.ReadFile(clone.logPath); err == nil || !strings.Contains(string(log), "start this one on an empty") {
+		t.Errorf("the clone exited with %v, expected a failure with advice", err)
+	}
+	setUntilAcknowledged(t, processcluster.NewRedisClient(t, devcluster.Node{ClientAddress: original.ClientAddress}), "{acme}key", "value")
+	var list adminapi.NodeList
+	if err := adminapi.NewClient(tokyo.AdminAddress).Get(t.Context(), "/v1/nodes", &list); err != nil || len(list.Nodes) != 3 || list.Nodes[2].ClientAddress != original.ClientAddress {
+		t.Errorf("the members are %+v, %v: expected the original among them", list.Nodes, err)
+	}
+	if log, _ := os.ReadFile(original.logPath); strings.Contains(string(log), "new node id") {
+		t.Error("the original gave up its node id")
+	}
 }

@@ -29,6 +29,8 @@ type nodeReplicaInfo struct {
 type inventory struct {
 	replicaInfos []nodeReplicaInfo
 	silentNodes  []topology.Node
+	// homeRegion, if set, is preferred among equally new sources.
+	homeRegion string
 }
 
 func (v inventory) findReplicaInfo(node topology.NodeID) *ReplicaInfo {
@@ -62,6 +64,7 @@ func (o *Operator) collectSources(query *Query) (inventory, error) {
 			result.replicaInfos = append(result.replicaInfos, replicaInfo)
 		}
 	}
+	result.homeRegion = o.service.config.Topology.Self().Region
 	return result, err
 }
 

@@ -39,7 +39,8 @@ func (v inventory) findNewest(name string) (nodeReplicaInfo, error) {
 		case replicaInfo.Index == 0:
 		case replicaInfo.Config == nil && replicaInfo.Index > copied.GetIndex():
 			copied = replicaInfo
-		case replicaInfo.Config != nil && cmp.Or(cmp.Compare(replicaInfo.Term, replica.GetTerm()), cmp.Compare(replicaInfo.Index, replica.GetIndex())) > 0:
+		case replicaInfo.Config != nil && cmp.Or(cmp.Compare(replicaInfo.Term, replica.GetTerm()), cmp.Compare(replicaInfo.Index, replica.GetIndex())) > 0,
+			replicaInfo.Config != nil && replicaInfo.Term == replica.GetTerm() && replicaInfo.Index == replica.GetIndex() && replicaInfo.node.Region == v.homeRegion:
 			// As in an election, a log of a later term wins over a longer one.
 			replica = replicaInfo
 		}

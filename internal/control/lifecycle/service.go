@@ -28,7 +28,7 @@ const (
 	kindPull
 	kindPermit
 	kindShardList
-	kindOrphanCheck
+	kindRedundancyCheck
 )
 
 const (
@@ -81,6 +81,8 @@ type Config struct {
 	ListPinnedRegions func(*shard.Config) []string
 	// FindUnlistedNodes yields the running nodes that Topology.Nodes leaves out.
 	FindUnlistedNodes func(done func([]topology.Node))
+	// MayLackQuorum reports whether enough nodes have failed for some shard to be without a quorum.
+	MayLackQuorum func() bool
 	// ForgetDemand deletes this node's forecast of a shard.
 	ForgetDemand func(shardName string)
 }
@@ -116,7 +118,7 @@ func New(config Config) (*Service, error) {
 	s.permits = peer.NewMethod(loop, network, kindPermit, s.servePermit)
 	s.unfinished = eventloop.NewKeyedTimer(loop, s.finishChange)
 	config.Host.Observe(s)
-	startOrphanCollector(config)
+	startRedundancyChecker(config)
 	if err := s.loadDeletions(); err != nil {
 		return nil, err
 	}

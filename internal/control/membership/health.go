@@ -203,7 +203,7 @@ func (s *Service) publishView() {
 	if isSameHealth && previous.hasRoundTrips == next.hasRoundTrips && maps.Equal(previous.roundTrips, next.roundTrips) {
 		return
 	}
-	next.servingRanges = s.computeServingRanges(next.suspects)
+	next.servingRanges, next.failedRegionCount = s.computeServingRanges(next.suspects), s.layout.countFailedRegions(next.suspects)
 	if previous != nil {
 		next.sequence = previous.sequence + 1
 	}

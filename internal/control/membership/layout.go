@@ -220,3 +220,13 @@ func (l *layout) listNeighbors(self *Member) []topology.NodeID {
 	slices.Sort(neighbors)
 	return slices.Compact(neighbors)
 }
+
+func (l *layout) countFailedRegions(suspects map[topology.NodeID]bool) int {
+	regions := make(map[string]bool)
+	for _, member := range l.state.Members {
+		if !member.isWorking() || suspects[member.nodeID()] {
+			regions[member.Region] = true
+		}
+	}
+	return len(regions)
+}

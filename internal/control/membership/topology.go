@@ -19,6 +19,8 @@ type view struct {
 	roundTrips    map[regionPair]time.Duration
 	hasRoundTrips bool
 	sequence      uint64
+	// failedRegionCount counts the regions with a member that is suspect or not working.
+	failedRegionCount int
 }
 
 type regionPair struct{ from, to string }
@@ -136,4 +138,10 @@ func (s *Service) IsRetired(id topology.NodeID) bool {
 // IsReplaced reports whether another node id has taken the name of id, which may still return. It is safe for concurrent use.
 func (s *Service) IsReplaced(id topology.NodeID) bool {
 	return s.view.Load().state.findMember(id).GetStatus() == Status_STATUS_REPLACED
+}
+
+// MayLackQuorum reports whether some shard may have lost two voters: nodes of two regions are silent or have left, or
+// this node gets no failure reports.
+func (s *Service) MayLackQuorum() bool {
+	return !s.self.isWorking() || s.view.Load().failedRegionCount >= 2
 }

@@ -227,6 +227,7 @@ func (s *Services) createLifecycle() (err error) {
 		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Topology: s.Topology, Liveness: s.Liveness, Guard: s.Guard,
 		Store: s.store, Catalog: s.Catalog, Host: s.Host, Router: s.Router, Staging: s.Staging, Machine: config.Machine,
 		ListPinnedRegions: controller.ListPinnedRegions, ForgetDemand: forgetDemand, FindUnlistedNodes: s.Membership.FindUnlistedNodes,
+		MayLackQuorum: s.Membership.MayLackQuorum,
 	})
 	return err
 }

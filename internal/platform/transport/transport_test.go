@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -46,7 +47,7 @@ func startNode(t testing.TB, id topology.NodeID, config Config) *testNode {
 		loop: systemloop.New(mono.NewSystemClock()), received: make(chan peer.Message, 1<<16),
 		self: topology.Node{ID: id, Name: name, Region: name, PeerAddress: listener.Addr().String()},
 	}
-	config.Loop, config.Self, config.BootID, config.Logger = n.loop, n.self, topology.BootID(id+100), slog.New(slog.DiscardHandler)
+	config.Loop, config.Self, config.BootID, config.Logger = n.loop, n.self, cmp.Or(config.BootID, topology.BootID(id+100)), slog.New(slog.DiscardHandler)
 	n.Transport = New(config)
 	n.Handle(testKind, func(message peer.Message) { n.received <- message })
 	n.Listen(listener)

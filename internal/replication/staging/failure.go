@@ -94,7 +94,7 @@ func (s *Service) handleRefusal(t *transfer, refusal *Fragment) {
 		}
 		if t.failures.behindSince == 0 {
 			t.failures.behindSince = now
-		} else if now.Sub(t.failures.behindSince) > limit {
+		} else if now.Sub(t.failures.behindSince) > limit && (limit == maxVoterBehindDuration || s.mayEvict(t)) {
 			s.restartArea(t, "no reachable source has reached its highest index")
 		}
 	}

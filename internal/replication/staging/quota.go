@@ -142,7 +142,7 @@ func (q *quota) enforce(transfers []*transfer) {
 // keepOrEvict admits an idle copy if it fits in roomBytes, and returns the bytes that it holds from now on.
 func (q *quota) keepOrEvict(t *transfer, roomBytes float64) float64 {
 	s, sizeBytes := q.service, t.computeFinalBytes()
-	if sizeBytes <= roomBytes || t.copy.cursor.GetSizeBytes() > 0 && s.isEvictionSuspended() {
+	if sizeBytes <= roomBytes || t.copy.cursor.GetSizeBytes() > 0 && (s.isEvictionSuspended() || !s.mayEvict(t)) {
 		if t.request != nil {
 			t.request.isAdmitted = true
 		}

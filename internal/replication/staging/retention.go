@@ -26,6 +26,16 @@ func (s *Service) SetUsefulness(computeUsefulness func(Copy) float64) {
 	s.computeUsefulness = computeUsefulness
 }
 
+// SetRedundancyCheck sets the function that reports whether a quorum of a copy's shard is known to have its data. A
+// complete copy is neither evicted nor expired without that, and the function is called again in each round.
+func (s *Service) SetRedundancyCheck(isRedundant func(Copy) bool) { s.isRedundant = isRedundant }
+
+// mayEvict is true for an incomplete copy, from which no shard can be recovered.
+func (s *Service) mayEvict(t *transfer) bool {
+	cursor := t.copy.cursor
+	return cursor.GetBaseIndex() == 0 || !cursor.isExact() || s.isRedundant == nil || s.isRedundant(t.describeCopy())
+}
+
 // FindCopy returns this node's copy of a shard.
 func (s *Service) FindCopy(id shard.ID) (Copy, bool) {
 	if t := s.transfers[id]; t != nil && t.copy.cursor != nil {
@@ -62,7 +72,7 @@ func (s *Service) expireTransfers(transfers []*transfer) {
 		case t.isRequested() || t.isInstalling:
 		case t.spool.cursor != nil && now.Sub(s.startTime) > RequestLifetime:
 			s.CancelCatchUp(t.id)
-		case t.copy.cursor != nil && t.copy.cursor.UpdateTime < oldestTime && s.config.Liveness.IsClusterTimeAgreed():
+		case t.copy.cursor != nil && t.copy.cursor.UpdateTime < oldestTime && s.config.Liveness.IsClusterTimeAgreed() && s.mayEvict(t):
 			s.DeleteCopy(t.id)
 		}
 	}
@@ -88,7 +98,9 @@ func (s *Service) evictCopies(transfers []*transfer) {
 			return
 		}
 		excessBytes -= float64(t.copy.cursor.GetSizeBytes())
-		s.evictCopy(t)
+		if s.mayEvict(t) {
+			s.evictCopy(t)
+		}
 	}
 }
 

@@ -59,6 +59,7 @@ type Service struct {
 
 	onReady, onRefusal func(shard.ID)
 	computeUsefulness  func(Copy) float64
+	isRedundant        func(Copy) bool
 	stats              Stats
 	maintenanceTimer   eventloop.Timer
 }

@@ -1,0 +1,128 @@
+package lifecycle
+
+import (
+	"time"
+
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/staging"
+	"sunkv/internal/router"
+	"sunkv/internal/shard"
+)
+
+const (
+	// orphanRoundInterval separates two rounds over all orphans.
+	orphanRoundInterval = 200 * time.Millisecond
+	// maxRedundancyCheckCount bounds the unanswered checks of orphans.
+	maxRedundancyCheckCount = 512
+	// confirmationLifetime is how long a check lets staging evict a copy, and maxCopyCount bounds those copies.
+	confirmationLifetime = 3 * time.Second
+	maxCopyCount         = 4096
+)
+
+// redundancyChecker deletes an orphaned replica, and lets staging evict a copy, once the shard's leader has confirmed
+// that a quorum has that data. Otherwise only a notice deletes them: a shard that cannot be found keeps its data.
+type redundancyChecker struct {
+	config Config
+	method *peer.Method
+	timer  eventloop.Timer
+	// isActive is set during a round and while the next one is scheduled.
+	isActive bool
+	// unchecked is the rest of the current round.
+	unchecked    []shard.ID
+	pendingCount int
+	// copies holds the copies that are being checked, as false, and those confirmed within confirmationLifetime.
+	copies map[shard.ID]bool
+}
+
+func startRedundancyChecker(config Config) {
+	c := &redundancyChecker{config: config, copies: make(map[shard.ID]bool)}
+	c.method = peer.NewMethod(config.Loop, config.Network, kindRedundancyCheck, c.serveCheck)
+	c.timer = config.Loop.NewTimer(c.startRound)
+	config.Host.Observe(c)
+	config.Staging.SetRedundancyCheck(c.isCopyRedundant)
+}
+
+// isCopyRedundant needs no message while every shard has a quorum, because a copy holds only committed entries.
+func (c *redundancyChecker) isCopyRedundant(copied staging.Copy) bool {
+	isConfirmed, isKnown := c.copies[copied.ID]
+	if isConfirmed || !c.config.MayLackQuorum() {
+		return true
+	}
+	if !isKnown && len(c.copies) < maxCopyCount {
+		c.copies[copied.ID] = false
+		c.sendCheck(copied.Name, &RedundancyCheck{ShardId: uint64(copied.ID), LastIndex: copied.BaseIndex}, func(isRedundant bool) {
+			c.copies[copied.ID] = isRedundant
+			c.config.Loop.NewTimer(func() { delete(c.copies, copied.ID) }).Reset(confirmationLifetime)
+		})
+	}
+	return false
+}
+
+// OnShardChange implements shard.Observer.
+func (c *redundancyChecker) OnShardChange(shard.ID) {
+	if !c.isActive && c.config.Host.OrphanCount() > 0 {
+		c.isActive = true
+		c.timer.Reset(0)
+	}
+}
+
+func (c *redundancyChecker) startRound() {
+	c.unchecked = c.config.Host.ListOrphans()
+	if c.isActive = len(c.unchecked) > 0; c.isActive {
+		c.continueRound()
+	}
+}
+
+func (c *redundancyChecker) continueRound() {
+	for ; len(c.unchecked) > 0 && c.pendingCount < maxRedundancyCheckCount; c.unchecked = c.unchecked[1:] {
+		id := c.unchecked[0]
+		orphan, _ := c.config.Host.Inspect(id)
+		if orphan.OrphanOf == 0 {
+			continue
+		}
+		c.pendingCount++
+		check := &RedundancyCheck{ShardId: orphan.Config.Id, LastIndex: max(orphan.LastIndex, orphan.AppliedIndex), OrphanOf: uint64(orphan.OrphanOf)}
+		c.sendCheck(string(orphan.Config.Name), check, func(isRedundant bool) {
+			// An earlier round may have purged the orphan, and a new replica may have taken its place.
+			if current, _ := c.config.Host.Inspect(id); isRedundant && current.OrphanOf != 0 {
+				c.config.Host.Purge(id)
+			}
+			c.pendingCount--
+			c.continueRound()
+		})
+	}
+	if c.pendingCount == 0 {
+		c.timer.Reset(orphanRoundInterval)
+	}
+}
+
+func (c *redundancyChecker) sendCheck(name string, check *RedundancyCheck, done func(isRedundant bool)) {
+	c.config.Router.Resolve(name, true, func(location router.Location, err error) {
+		if err != nil {
+			done(false)
+			return
+		}
+		c.method.Call(location.Leader, peer.ClassReplication, peer.Marshal(check), queryTimeout, decodeReply(func(reply *RedundancyCheckReply, err error) {
+			done(err == nil && reply.IsRedundant)
+		}))
+	})
+}
+
+// serveCheck relies on the lease: the log of its holder contains every committed entry, so an orphan's entries beyond
+// that log were never acknowledged.
+func (c *redundancyChecker) serveCheck(message peer.Message, reply func([]byte)) {
+	var check RedundancyCheck
+	if check.UnmarshalVT(message.Payload) != nil {
+		return
+	}
+	host, id := c.config.Host, shard.ID(check.ShardId)
+	leader, _ := host.Inspect(id)
+	hasEntries := func(member *shard.Member) bool {
+		progress := host.Progress(id, member.Node())
+		return member.Node() == leader.Leader ||
+			member.NodeId != check.OrphanOf && progress.IsCaughtUp && progress.MatchIndex >= min(check.LastIndex, leader.LastIndex)
+	}
+	isRedundant := leader.IsLeader && leader.HasLease && !leader.IsFenced && leader.Config.HasQuorum(hasEntries)
+	reply(peer.Marshal(&RedundancyCheckReply{IsRedundant: isRedundant}))
+}

@@ -1,0 +1,165 @@
+package lifecycle_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/control/backupfile"
+	"sunkv/internal/control/membership"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/storage/memstore"
+	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/testing/virtualtime"
+)
+
+// lastValue is the last acknowledged value of the key {s}key.
+const lastValue = "the last acknowledged value"
+
+// restartOnOldDisk returns once node has detected that disk is old, and runs under a new id.
+func (f *fixture) restartOnOldDisk(node *virtualcluster.Node, disk *memstore.Engine) {
+	f.t.Helper()
+	oldID := node.ID()
+	node.Crash()
+	node.Engine = disk
+	f.Boot(node)
+	f.WaitUntil(node.Self.Name+" has a new id", 20*time.Second, func() bool { return node.ID() != oldID })
+}
+
+func (f *fixture) expectSalvagedLastValue(region string) {
+	f.t.Helper()
+	reader := backupfile.NewReader(bytes.NewReader(f.writeBackup(f.newOperator(region).Salvage("s"))))
+	f.requireSuccess(reader.StartShard())
+	for {
+		records, err := reader.ReadRecords()
+		if errors.Is(err, io.EOF) {
+			f.t.Fatalf("the salvage in %s lacks %q", region, lastValue)
+		}
+		if f.requireSuccess(err); bytes.Contains(records, []byte(lastValue)) {
+			return
+		}
+	}
+}
+
+func TestSalvageAfterAllNodesAreRestoredFromSnapshots(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.CreateShard(f.Node("mumbai"), "s")
+	f.MustRun(f.Node("mumbai"), "SET", "{s}key", lastValue)
+	var disks []*memstore.Engine
+	for _, node := range f.Nodes {
+		f.RunFor(time.Second)
+		disks = append(disks, node.Engine.Clone())
+	}
+	f.CutPower(f.Nodes...)
+	for index, node := range f.Nodes {
+		node.Engine = disks[index]
+		f.Boot(node)
+	}
+	f.RunFor(time.Minute)
+	if slices.ContainsFunc(f.Nodes, func(node *virtualcluster.Node) bool { _, found := node.Host.FindShard("s"); return found }) {
+		t.Fatal("a voter has kept its node id, so the salvage would not need an orphan")
+	}
+	for _, node := range f.Nodes {
+		f.expectSalvagedLastValue(node.Self.Region)
+	}
+}
+
+func TestRecoveryReplaysTheLogOfAnOrphan(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	id, follower := f.createOutlyingShard("s"), f.Node("virginia")
+	f.Node("mumbai").Crash()
+	f.MustRun(f.Node("frankfurt"), "SET", "{s}key", lastValue)
+	// The follower has not learned yet that the write is committed.
+	disk := follower.Engine.Clone()
+	f.Node("frankfurt").Crash()
+	f.RunFor(3 * time.Second)
+	f.restartOnOldDisk(follower, disk)
+	f.RunFor(time.Minute)
+	f.Restart(follower)
+	f.RunFor(10 * time.Second)
+	plan, err := recoverShard(f.newOperator("tokyo"), "s")
+	if f.requireSuccess(err); plan.Source.Kind != adminapi.CopyKindOrphan {
+		t.Fatalf("the source is %+v, expected an orphan", plan.Source)
+	}
+	f.expectReply("tokyo", formatBulk(lastValue), "GET", "{s}key")
+	f.waitForHolders(id, outlyingRegions...)
+}
+
+func TestOrphanStaysUntilAQuorumHasItsEntries(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	id, follower, lagging := f.createOutlyingShard("s"), f.Node("virginia"), f.Node("mumbai")
+	// The lagging voter still supports the leader's lease.
+	f.SetFilter(func(packet *virtualtime.Packet) bool {
+		return packet.To != lagging.ID() || packet.Kind < peer.KindBaseMultiraft || packet.Kind >= peer.KindBaseRouter
+	})
+	f.MustRun(f.Node("frankfurt"), "SET", "{s}key", lastValue)
+	disk := follower.Engine.Clone()
+	f.RunFor(2 * time.Second)
+	f.restartOnOldDisk(follower, disk)
+	if f.RunFor(30 * time.Second); !slices.Contains(f.listHolders(id), "virginia") {
+		t.Fatal("erasure: the orphan was deleted while only the leader had its last entry")
+	}
+	f.SetFilter(nil)
+	f.waitForHolders(id, outlyingRegions...)
+}
+
+func TestDropDeletesOrphans(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	id, follower := f.createOutlyingShard("s"), f.Node("virginia")
+	disk := follower.Engine.Clone()
+	f.crashOutlyingVoters()
+	f.restartOnOldDisk(follower, disk)
+	f.RunFor(10 * time.Second)
+	_, err := f.newOperator("tokyo").Drop(adminapi.Drop{Name: "s", IsForced: true})
+	f.requireSuccess(err)
+	f.waitForHolders(id, outlyingRegions...)
+}
+
+func TestRemovedNodeStaysASourceUntilItsShardIsRecovered(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{
+		Settings: `{"repair_after_seconds": 5, "region_repair_after_seconds": 5}`, ExpectedFailure: membership.ErrRemoved,
+	})
+	f.createOutlyingShard("s")
+	removed := f.Node("frankfurt")
+	f.Node("virginia").Crash()
+	f.MustRun(removed, "SET", "{s}key", lastValue)
+	f.crashOutlyingVoters()
+	f.Restart(f.Node("virginia"))
+	f.Node("tokyo").RemoveNode(removed.Self.Name, f.requireSuccess)
+	f.WaitUntil("the node is removed", waitTimeout, func() bool { return f.Node("tokyo").Membership.IsRetired(removed.ID()) })
+	f.Restart(removed)
+	if f.RunFor(time.Minute); removed.Failure != nil {
+		t.Fatalf("erasure: the node with the last copy of a write stopped: %v", removed.Failure)
+	}
+	_, err := recoverShard(f.newOperator("tokyo"), "s")
+	f.requireSuccess(err)
+	f.expectReply("tokyo", formatBulk(lastValue), "GET", "{s}key")
+	f.WaitUntil("the removed node stops", waitTimeout, func() bool { return errors.Is(removed.Failure, membership.ErrRemoved) })
+}
+
+func TestRetainedCopyIsNotEvictedWhileItsShardHasNoQuorum(t *testing.T) {
+	for _, limit := range []string{`"retained_share": 0`, `"max_copies": 3`} {
+		t.Run(limit, func(t *testing.T) {
+			f := newFixture(t, virtualcluster.Options{Settings: `{"repair_after_seconds": 20, ` + limit + `}`})
+			id := f.createOutlyingShard("s")
+			f.MustRun(f.Node("frankfurt"), "SET", "{s}key", lastValue)
+			f.ReplaceVoter(id, f.Node("virginia"), f.Node("oregon"))
+			f.crashOutlyingVoters()
+			if f.RunFor(time.Minute); !slices.Contains(f.listHolders(id), "virginia") {
+				t.Fatal("erasure: a copy was evicted while its shard had no quorum")
+			}
+			// Nodes of two regions stay silent, so that the eviction needs the leader's confirmation.
+			f.Restart(f.Node("frankfurt"), f.Node("mumbai"))
+			f.Node("virginia").Pause()
+			f.RunFor(10 * time.Second)
+			f.CutPower(f.Node("mumbai"), f.Node("singapore"))
+			f.RunFor(5 * time.Second)
+			f.Node("virginia").Resume()
+			f.waitForHolders(id, "frankfurt", "mumbai", "oregon")
+		})
+	}
+}

@@ -1,0 +1,38 @@
+package mutation
+
+func init() {
+	const lifecycle, services = "internal/control/lifecycle:", "internal/node/services:"
+	// journal/erasure.md explains these rules.
+	mutations = append(mutations, []mutation{
+		{"erasure_keep_replicas", lifecycle + "TestSalvageAfterAllNodesAreRestoredFromSnapshots", "no node that answers holds", []patch{
+			{"replication/multiraft/orphans.go", "h.Fence(g.id)", "h.Purge(g.id)"},
+		}},
+		{"erasure_unlisted_sources", lifecycle + "TestSalvageAfterAllNodesAreRestoredFromSnapshots", "no node that answers holds", []patch{
+			{"control/lifecycle/inventory.go", "range unlisted.replicaInfos", "range unlisted.replicaInfos[:0]"},
+		}},
+		{"erasure_quorum_has_entries", lifecycle + "TestOrphanStaysUntilAQuorumHasItsEntries", "erasure: ", []patch{
+			{"control/lifecycle/redundancy.go", "member.Node() == leader.Leader ||", "true ||"},
+		}},
+		{"erasure_removed_node", lifecycle + "TestRemovedNodeStaysASourceUntilItsShardIsRecovered", "erasure: ", []patch{
+			{"control/membership/service.go", " && s.config.OrphanReplicas() == 0", ""},
+		}},
+		{"erasure_eviction", lifecycle + "TestRetainedCopyIsNotEvictedWhileItsShardHasNoQuorum", "erasure: ", []patch{
+			{"replication/staging/retention.go", "if s.mayEvict(t) {", "if true {"},
+		}},
+		{"erasure_quota", lifecycle + "TestRetainedCopyIsNotEvictedWhileItsShardHasNoQuorum", "erasure: ", []patch{
+			{"replication/staging/quota.go", " || !s.mayEvict(t)", ""},
+		}},
+		{"erasure_address", services + "TestReusedAddressReplacesNoNode", "health of", []patch{
+			{"control/membership/edit.go", "other.Name == node.Name &&", "(other.Name == node.Name || other.PeerAddress == node.PeerAddress) &&"},
+		}},
+		{"erasure_replaced_id_returns", services + "TestShardsServeWhenUnmountedVolumesReturn", "request with value", []patch{
+			{"control/membership/edit.go", "STATUS_REPLACED", "STATUS_SUPERSEDED"},
+		}},
+		{"erasure_gate_repair", services + "TestRestartGateWaitsForRepair", "unsafe restart gate", []patch{
+			{"node/readiness/gate.go", "g.advanceScan(&scan)", ""},
+		}},
+		{"erasure_gate_catch_up", services + "TestRestartGateWaitsForALaggingVoter", "unsafe restart gate", []patch{
+			{"node/readiness/gate.go", "|| status.IsLeader &&", "&& status.IsLeader &&"},
+		}},
+	}...)
+}
