@@ -1,0 +1,77 @@
+# Node identity, and when data may be deleted
+
+## Problem
+
+Four schedules destroyed data or evicted a healthy node at 0cdcc34, under default settings.
+
+| Schedule | Cause |
+| --- | --- |
+| All nodes are restored from snapshots taken 1 s apart | A node that found its disk old deleted every replica. Five of six nodes did. |
+| A rolling restart runs on unmounted volumes, and the volumes return | The empty directory retired the old id for good, and the returning disk deleted itself. `/readyz` passed long before the repair. |
+| New nodes get the addresses of stopped ones | An address retired the id that had used it. |
+| A copy of a running node's directory starts | Peers replaced the original's connections and address with the clone's. |
+
+Each deletion rested on a guess that the other voters were healthy. Random faults never found this, because they damaged one disk at a time.
+
+## Identity
+
+Raft's safety does not depend on the list of members: an intact disk may always vote under its id. Retirement had to be final only because
+peers forgot what they had seen of a retired id, and so could no longer check its disk.
+
+| Option for an empty directory with a member's name | Verdict |
+| --- | --- |
+| Retire the old id, and keep its data for `shard recover` | Loses nothing, but turns a forgotten mount into a recovery of every shard. |
+| Refuse it until the old id is lost | Takes no data onto the wrong volume, but leaves each shard of a really replaced disk with two copies for five more minutes. |
+| **Replace the old id reversibly** (chosen) | Repair starts at once. Peers keep their evidence, so the old disk passes the usual check and votes again. |
+
+A replaced node needs no catalog to vote, which matters because the catalog's quorum may include it. It gets its name back once the successor is silent. Letting the
+older id always win was rejected: a forgotten machine would displace its healthy replacement. Ids that 0cdcc34 superseded stay retired, since the evidence about them is gone.
+
+A clone is stopped twice. It first asks who answers at its stored address. If it cannot reach that address, or has the same one, peers reject its connections while
+another boot of that id sends them heartbeats. It exits after 3 s of rejections, unless peers send heartbeats to it, as they do to the original.
+A single rejection proves nothing: a peer that resumes from a pause reads the buffered heartbeats of a dead boot.
+
+## Orphans
+
+| Option for the replicas of an old disk | Verdict |
+| --- | --- |
+| Turn them into retained copies | The first plan, since repair would copy only changes. It drops the log, where a follower holds acknowledged writes that it has not applied. It is also unsafe: after an operator accepts a loss, one index can denote two entries, and a copy of the changes would build a wrong replica. |
+| Move the directory aside | Doubles the disk use, and nothing could read or free it. |
+| **Load them fenced** (chosen) | No new stored format: a replica is an orphan if its own configuration lists it under another node id. Salvage replays its log. |
+
+An orphan is deleted when the holder of the shard's lease reports that a quorum, without the orphan's id, has acknowledged the orphan's last index or the whole log. A live leader alone
+is not enough: the third voter may lag, and the leader would then have the only copy. Repair still copies the whole shard, as before.
+
+Without a catalog, nodes with new ids cannot join, so salvage and recovery also ask whoever answers at the address of a silent member, and whoever has asked to join.
+
+## Every path that deletes
+
+| Path | Why it is safe |
+| --- | --- |
+| Abandoning or removing a node id | Deletes nothing now. |
+| Removal of a replica | A quorum has committed the removal, and so has every earlier entry. The records become a retained copy. |
+| Eviction and expiry of a copy; restart of a copy whose sources are behind | The quorum that had the data may be gone since. On unmounted volumes, two of a shard's three surviving copies were retained ones. These paths now ask the leader, but only once nodes of two regions have failed or left, since no shard can lack a quorum before. |
+| Updating a copy; its restart because tombstones were swept | A leader asked for it, and the source is ahead. Until the pass ends, the copy is no source. |
+| Installing a snapshot | The complete spool is durable first. |
+| Sweeping tombstones, truncating a log | Delete no live record, and no unapplied committed entry. |
+| Drop, recovery, restriction | An operator's command, committed first. |
+
+## The restart gate
+
+`/readyz` has two users with opposite needs. A rolling restart must stop while any shard lacks a voter, and a load balancer must keep every node that serves.
+
+| Option | Verdict |
+| --- | --- |
+| Check the node's own replicas | An empty disk has none. |
+| Fail whenever any shard lacks a voter | One failure would make every node unready. |
+| **Ask all nodes after a start, and then stay open** (chosen) | A node that restarts during an outage stays unready, so `/readyz/serving` keeps the earlier meaning. |
+
+Each shard must be seen complete once, not all at one instant: with millions of shards some handoff is always under way. The asking node holds the cursor of each scan,
+with at most 32 pending shards, so a request stays under 300 bytes and the answering node keeps no state.
+
+## What remains
+
+An operator who ignores the gate can let repair move two voters of a shard onto temporary directories, and then discard both. With 8 s between restarts, that happened to 1 of 100 shards.
+Its intact disks cannot prove that no write followed, so it needs `shard recover`.
+
+`test/mutation/erasure_test.go` has a mutant for each rule but the two about clones, which have tests on real sockets.
