@@ -77,7 +77,7 @@ On SIGINT or SIGTERM it hands off its leases, answers the commands in progress a
 			config.Name = fmt.Sprintf("%.63s", config.Region+"-"+hostName)
 		}
 	}
-	command.AddCommand(newNodeListCommand(), newNodeRemoveCommand())
+	command.AddCommand(newNodeListCommand(), newNodeRemoveCommand(), newNodeAcceptLossCommand())
 	return command
 }
 

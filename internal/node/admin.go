@@ -40,6 +40,7 @@ func (b *boot) newAdminServer() *admin.Server {
 	server.Handle("PATCH /v1/settings", e.patchSettings)
 	server.Handle("POST /v1/init", e.initializeCluster)
 	server.Handle("POST /v1/node/remove", e.removeNode)
+	server.Handle("POST /v1/node/accept-loss", e.acceptLoss)
 	server.HandleHTTP("GET /metrics", e.newMetricsHandler())
 	server.HandleHTTP("GET /debug/pprof/", http.HandlerFunc(pprof.Index))
 	server.HandleHTTP("GET /debug/pprof/profile", http.HandlerFunc(pprof.Profile))

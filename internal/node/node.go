@@ -23,6 +23,7 @@ import (
 	"sunkv/internal/platform/certs"
 	"sunkv/internal/platform/eventloop/systemloop"
 	"sunkv/internal/platform/mono"
+	"sunkv/internal/platform/sharedmemory"
 	"sunkv/internal/platform/transport"
 	"sunkv/internal/redis/server"
 	"sunkv/internal/storage"
@@ -109,6 +110,8 @@ type boot struct {
 	status    *status.Service
 	frontend  *server.Server
 	registry  *prometheus.Registry
+	// sequenceRecord is nil if shared memory is unavailable.
+	sequenceRecord *sharedmemory.Record
 	// rejoinTime is when peers can hand shards to this node again after a restart. It is 0 on a first boot.
 	rejoinTime mono.Time
 	isDraining atomic.Bool
@@ -169,7 +172,7 @@ func (b *boot) createServices() (err error) {
 	}
 	b.transport = transport.New(transportConfig)
 	b.core, err = services.New(services.Config{
-		Loop: b.loop, Network: b.transport, Engine: b.engine, BootID: b.bootID, Self: b.self,
+		Loop: b.loop, Network: b.transport, Engine: b.engine, BootID: b.bootID, Self: b.self, Volatile: b.openVolatileStore(),
 		JoinAddresses: config.JoinAddresses, DisablePacing: config.DisablePacing, Logger: config.Logger,
 	})
 	if err != nil {
@@ -191,6 +194,9 @@ func (b *boot) createServices() (err error) {
 func (b *boot) stopServices() error {
 	if b.transport != nil {
 		b.transport.Close()
+	}
+	if b.sequenceRecord != nil {
+		_ = b.sequenceRecord.Close() // The value is already in shared memory.
 	}
 	stopped := make(chan struct{})
 	go func() {
@@ -214,6 +220,7 @@ func (b *boot) drainOnSignal(signal, lifetime context.Context) {
 		return
 	}
 	defer b.loop.Fail(nil)
+	defer b.closeContacts(lifetime)
 	b.isDraining.Store(true)
 	if b.core.IsReady() {
 		b.config.Logger.Info("handing off leases")

@@ -15,6 +15,11 @@ type DiskGuard interface {
 	DurableSequence() uint64
 	// ObserveSequence records the sequence of an incoming batch. If it returns false, the batch is dropped.
 	ObserveSequence(from topology.NodeID, boot topology.BootID, sequence uint64) bool
+	// HasStoredSequence reports whether the last sequence observed from node is durable. If not, it is once the batch of
+	// the next PrepareSync is. Until then, no acknowledgment from node may commit an entry.
+	HasStoredSequence(node topology.NodeID) bool
+	// MaySend reports whether a batch of shard messages may be sent to node. If it returns false, the batch is dropped.
+	MaySend(node topology.NodeID) bool
 	// IsDiskVerified reports whether a replica that was loaded from disk may take part in its shard, whose other voters are
 	// on these nodes. Before it creates a replica, the Host asks with the nodes that it knows of that shard. A true
 	// answer is final for a boot.

@@ -82,23 +82,53 @@ var mutations = []mutation{
 	{"stored_commit_index", "TestRestartedVoterIsNotElectedTwoConfigurationsBack", lostWrite, []patch{{"replication/replica/ready.go", "|| hasMemberChange", "|| hasMemberChange && false"}}},
 	{"log_sync", "TestPowerCutOfAllVotersKeepsAcknowledgedWrite", lostWrite + "|" + outage, []patch{{"replication/multiraft/writers.go", "return batch.Commit(true)", "return batch.Commit(false)"}}},
 	{"disk_guard", "internal/node/services:TestRollbackWhileThirdVoterIsPartitioned", `read "old"`, []patch{
-		{"replication/rollback/check.go", "c.seenBoot != 0 && !containsPosition(request.Boots, seen)", "false"},
+		{"replication/rollback/check.go", "c.hasSeenBeyond(request.Boots)", "false"},
 	}},
 	{"disk_guard_candidates_voters", "internal/node/services:TestRolledBackVoterIgnoresCandidateUntilNewVoterAnswers", `read "old"`, []patch{
 		{"replication/replica/step.go", "r.nameVoters(peer, message)", ""}, leaderNamesNoVoters,
 	}},
 	{"disk_guard_leaders_voters", "internal/node/services:TestRolledBackVoterIgnoresDeposedLeaderUntilNewVoterAnswers", `read "old"`, []patch{leaderNamesNoVoters}},
 	{"attestation_position", "internal/node/services:TestAttestationExposesRollback", `read "old"`, []patch{
-		{"replication/rollback/attestation.go", "!containsPosition(g.identity.Boots, attestation.Seen)", "false"},
+		{"replication/rollback/attestation.go", "!containsPosition(d.identity.Boots, attestation.Seen)", "false"},
 	}},
 	{"attestation_revocation", "internal/node/services:TestContactResumesOnlyAfterWitnessesHaveStoredRevocation", `read "old"`, []patch{
 		{"replication/rollback/contact.go", " && !c.awaitsRevocation()", ""},
 	}},
 	{"attestation_witnesses", "internal/node/services:TestContactResumesOnlyAfterWitnessesHaveStoredRevocation", `read "old"`, []patch{
-		{"replication/rollback/attestation.go", "g.awaitWitnesses(g.witnesses.stored.Sets, c.revocationSequence, countRecordQuorum)", "true"},
+		{"replication/rollback/attestation.go", "d.awaitWitnesses(d.witnesses.stored.Sets, c.revocationSequence, countHalf)", "true"},
 	}},
 	{"attestation_void", "internal/node/services:TestRevokedAttestationClearsNoRestart", `read "old"`, []patch{
-		{"replication/rollback/attestation.go", "!c.isAttested && sequence > c.revokedSequence", "!c.isAttested"},
+		{"replication/rollback/attestation.go", "!c.isCleared && sequence > c.revokedSequence", "!c.isCleared"},
+	}},
+	{"deferred_acknowledgment", "internal/node/services:TestRollbackOfOneWrite", `read "old"`, []patch{
+		{"replication/multiraft/acknowledgments.go", "h.config.Guard.HasStoredSequence(from)", "true"},
+	}},
+	{"silent_voter", "internal/node/services:TestNoTimeoutEndsWaitForSilentVoter", `read "old"`, []patch{
+		{"replication/rollback/contact.go", "return c.isCleared ||", "return c.isCleared || d.config.Liveness.SilentFor(c.node) > time.Minute ||"},
+	}},
+	{"cold_boot_majority", "internal/node/services:TestRollbackThatOnlyOneOfTwoWitnessesHasSeen", `read "old"`, []patch{
+		{"replication/rollback/continuity.go", "return countMajority(witnessCount)", "return countHalf(witnessCount)"},
+	}},
+	{"warm_boot_witnesses", "internal/node/services:TestCopyLeftOnEarlierMachineIsDetected", `read "old"`, []patch{
+		{"replication/rollback/continuity.go", "case bootWarm:", "case bootWarm: d.hasWitnessClearance = true"},
+	}},
+	{"warm_boot_inherits_waits", "internal/node/services:TestProcessRestartKeepsWaitOfReboot", `read "old"`, []patch{
+		{"replication/rollback/continuity.go", "case bootWarm:", "case bootWarm: d.continuity.ColdBootSequence = 0"},
+	}},
+	{"warm_boot_sequence", "internal/node/services:TestRollbackWithoutRebootWaits", `read "old"`, []patch{
+		{"replication/rollback/continuity.go", "Sequence: sequence}", "Sequence: sequence * 0}"},
+	}},
+	{"stale_boot_contacts", "internal/node/services:TestRestoreOfAllButOneDiskWaitsForIntactOne", `read "old"`, []patch{
+		{"replication/rollback/contact.go", " && d.bootKind != bootStale", ""},
+	}},
+	{"successor_of_empty_disk", "internal/node/services:TestEmptyDiskDoesNotAnswerForSilentVoter", `read "old"`, []patch{
+		{"replication/rollback/predecessor.go", "request.PredecessorId != d.identity.PredecessorId", "false"},
+	}},
+	{"closed_contact_sends_nothing", "internal/node/services:TestClosedContactSendsNoAcknowledgment", "through a closed contact", []patch{
+		{"replication/multiraft/links.go", "h.config.Guard.MaySend(l.node)", "true"},
+	}},
+	{"waiver_abandons", "internal/node/services:TestReplicasAgreeAfterAcceptedLoss", "replicas differ", []patch{
+		{"replication/rollback/waiver.go", "d.config.IsVoterOfLocalReplica(c.node)", "false"},
 	}},
 	{"session_sequence", "TestRepeatedAttemptsAcrossHandoffApplyOnce", "duplicated write", []patch{{"replication/replica/apply.go", "if write.Sequence <= lastSequence {", "if false {"}}},
 	{"attempt_duplicate", "internal/router:TestRefusedWriteIsNotAppliedByDuplicate", `applied \["a"\]`, []patch{{"router/server.go", "received.Id <= s.lastWriteAttempts[boot]", "false"}}},

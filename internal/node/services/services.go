@@ -48,6 +48,8 @@ type Config struct {
 	Loop    eventloop.Loop
 	Network peer.Network
 	Engine  storage.Engine
+	// Volatile is rollback.Config.Volatile.
+	Volatile rollback.VolatileStore
 	// BootID was passed to StartBoot, which returned Self.ID.
 	BootID topology.BootID
 	Self   topology.Node
@@ -153,6 +155,7 @@ func (s *Services) createMembership() (err error) {
 	s.Topology, s.Catalog = s.Membership, catalog.New(s.store, s.Membership)
 	s.Guard, err = rollback.New(rollback.Config{
 		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Liveness: s.Liveness, Cluster: s.Membership, Logger: config.Logger,
+		Volatile: config.Volatile, IsVoterOfLocalReplica: func(node topology.NodeID) bool { return s.Host.IsVoterOfLocalReplica(node) },
 	})
 	return err
 }
@@ -161,7 +164,7 @@ func (s *Services) createHost() (err error) {
 	config := s.config
 	s.Staging, err = staging.New(staging.Config{
 		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Topology: s.Topology, Liveness: s.Liveness,
-		Logger: config.Logger, DisablePacing: config.DisablePacing,
+		Logger: config.Logger, DisablePacing: config.DisablePacing, MayCopyFrom: s.Guard.ShareWaivers,
 	})
 	if err == nil {
 		s.Host, err = multiraft.New(multiraft.Config{

@@ -94,9 +94,11 @@ func (h *Host) sendBatches() {
 		header := &replica.Batch{
 			DurableSequence: h.config.Guard.DurableSequence(), SendTime: h.encodeTime(h.env.Now), EchoTime: l.peerTime, NeedsEcho: l.needsEcho,
 		}
-		for _, batch := range append(l.fullBatches, l.lastBatch) {
-			l.lastBatch = peer.AppendMarshal(batch, header)
-			h.config.Network.Send(l.node, peer.ClassReplication, kindBatch, l.lastBatch)
+		if h.config.Guard.MaySend(l.node) {
+			for _, batch := range append(l.fullBatches, l.lastBatch) {
+				l.lastBatch = peer.AppendMarshal(batch, header)
+				h.config.Network.Send(l.node, peer.ClassReplication, kindBatch, l.lastBatch)
+			}
 		}
 		if cap(l.lastBatch) > maxKeptBatchBytes {
 			l.lastBatch = nil
@@ -146,9 +148,6 @@ func (h *Host) dispatchChunk(from topology.NodeID, encoded [][]byte) error {
 		}
 		messages = append(messages, message)
 	}
-	handleInChunks(h, messages, func(message *replica.Message) {
-		h.dispatch(from, message)
-		h.env.RecycleMessage(message)
-	})
+	handleInChunks(h, messages, func(message *replica.Message) { h.receiveMessage(from, message) })
 	return nil
 }

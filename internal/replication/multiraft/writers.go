@@ -34,7 +34,11 @@ func (q *jobQueue[Job]) beginBatch(count int) []Job {
 func (q *jobQueue[Job]) endBatch(jobs []Job) { q.spare, q.isBusy = emptyList(jobs), false }
 
 // logWriter syncs the writes of many groups in one batch.
-type logWriter struct{ jobQueue[logJob] }
+type logWriter struct {
+	jobQueue[logJob]
+	// deferredAcks are dispatched after the next batch.
+	deferredAcks []deferredAck
+}
 
 func (h *Host) queueLogWrite(g *group, write *replica.LogWrite) {
 	job := logJob{group: g, write: write}
@@ -59,10 +63,11 @@ func (w *logWriter) takeBatch() []logJob {
 
 func (h *Host) startLogWrite() {
 	w := &h.logWriter
-	if w.isBusy || len(w.queued) == 0 {
+	if w.isBusy || len(w.queued) == 0 && len(w.deferredAcks) == 0 {
 		return
 	}
-	jobs := w.takeBatch()
+	jobs, acks := w.takeBatch(), w.deferredAcks
+	w.deferredAcks = nil
 	h.config.Liveness.SetLogPendingSince(h.env.Now)
 	writeSequence, onDurable := h.config.Guard.PrepareSync()
 	h.config.Loop.Submit(eventloop.QueueLog, func() error {
@@ -81,6 +86,7 @@ func (h *Host) startLogWrite() {
 		h.config.Liveness.SetLogPendingSince(0)
 		onDurable()
 		h.finishLogJobs(jobs)
+		handleInChunks(h, acks, h.dispatchDeferredAck)
 		w.endBatch(jobs)
 	})
 }

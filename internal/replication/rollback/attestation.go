@@ -16,8 +16,6 @@ type attestationState struct {
 	// peerRevokedSequence.
 	attestedSequence, peerRevokedSequence uint64
 
-	// isAttested reports that an attestation of the peer has cleared this boot.
-	isAttested bool
 	// revokedSequence is stored, and voids the peer's attestations up to it. It becomes confirmedRevokedSequence when
 	// the witnesses have stored the write revocationSequence, which is 0 while no revocation is pending.
 	revokedSequence, confirmedRevokedSequence, revocationSequence uint64
@@ -29,61 +27,61 @@ type attestationState struct {
 func (s *attestationState) awaitsRevocation() bool { return s.peerRevokedSequence < s.attestedSequence }
 
 // attest publishes an attestation once the write closeSequence is durable. A node that was never heard needs none.
-func (g *Detector) attest(c *contact, closeSequence uint64) {
+func (d *Detector) attest(c *contact, closeSequence uint64) {
 	if c.seenBoot != 0 {
 		c.attestedSequence = closeSequence
-		g.afterDurable(closeSequence, func() { g.sendBeacons(g.config.Liveness.Peers()...) })
+		d.afterDurable(closeSequence, func() { d.sendBeacons(d.config.Liveness.Peers()...) })
 	}
 }
 
 // listAttestations returns this node's durable attestations, and those that it stores for its peers.
-func (g *Detector) listAttestations() (own, relayed []*Attestation) {
-	for _, c := range g.contactOrder {
-		if c.attestedSequence != 0 && c.attestedSequence <= g.writer.durable {
-			own = append(own, &Attestation{Attester: g.identity.NodeId, Subject: uint64(c.node), Sequence: c.attestedSequence, Seen: c.seenPosition()})
+func (d *Detector) listAttestations() (own, relayed []*Attestation) {
+	for _, c := range d.contactOrder {
+		if c.attestedSequence != 0 && c.attestedSequence <= d.writer.durable {
+			own = append(own, &Attestation{Attester: d.identity.NodeId, Subject: uint64(c.node), Sequence: c.attestedSequence, Seen: c.seenPosition()})
 		}
 		relayed = append(relayed, c.relayed...)
 	}
 	return own, relayed
 }
 
-func (g *Detector) storeRelayed(c *contact, attestations []*Attestation) {
+func (d *Detector) storeRelayed(c *contact, attestations []*Attestation) {
 	if !slices.EqualFunc(c.relayed, attestations, func(a, b *Attestation) bool { return a.Subject == b.Subject && a.Sequence == b.Sequence }) {
 		c.relayed = attestations
-		g.markDirty(c)
+		d.markDirty(c)
 	}
 }
 
 // receiveAttestation handles an attestation about this node. If the attester has sent it itself, it wants to resume contact.
-func (g *Detector) receiveAttestation(attestation *Attestation, isDirect bool) {
-	c, sequence := g.ensureContact(topology.NodeID(attestation.Attester)), attestation.Sequence
-	if !containsPosition(g.identity.Boots, attestation.Seen) {
-		g.abandonOldDisk(c.node, attestation.Seen)
+func (d *Detector) receiveAttestation(attestation *Attestation, isDirect bool) {
+	c, sequence := d.ensureContact(topology.NodeID(attestation.Attester)), attestation.Sequence
+	if !containsPosition(d.identity.Boots, attestation.Seen) {
+		d.abandonOldDisk(c.node, attestation.Seen)
 		return
 	}
-	if !c.isAttested && sequence > c.revokedSequence {
-		c.isAttested = true
-		g.advance()
+	if !c.isCleared && sequence > c.revokedSequence && d.bootKind != bootStale {
+		d.markCleared(c)
+		d.advance()
 	}
 	if isDirect && (sequence > c.revokedSequence || sequence > c.confirmedRevokedSequence && c.revocationSequence == 0) {
-		c.revokedSequence, c.revocationSequence = max(c.revokedSequence, sequence), g.markDirty(c)
-		g.afterDurable(c.revocationSequence, func() { g.advanceRevocation(c) })
+		c.revokedSequence, c.revocationSequence = max(c.revokedSequence, sequence), d.markDirty(c)
+		d.afterDurable(c.revocationSequence, func() { d.advanceRevocation(c) })
 	}
 }
 
-func (g *Detector) advanceRevocation(c *contact) {
-	if c.revocationSequence == 0 || g.writer.durable < c.revocationSequence || !g.hasWitnessClearance || g.identity.IsAbandoned {
+func (d *Detector) advanceRevocation(c *contact) {
+	if c.revocationSequence == 0 || d.writer.durable < c.revocationSequence || !d.hasWitnessClearance || d.identity.IsAbandoned {
 		return
 	}
-	if g.awaitWitnesses(g.witnesses.stored.Sets, c.revocationSequence, countRecordQuorum) {
+	if d.awaitWitnesses(d.witnesses.stored.Sets, c.revocationSequence, countHalf) {
 		c.confirmedRevokedSequence, c.revocationSequence = c.revokedSequence, 0
-		g.sendBeacons(c.node)
+		d.sendBeacons(c.node)
 	}
 }
 
-func (g *Detector) receiveRevocation(c *contact, sequence uint64) {
+func (d *Detector) receiveRevocation(c *contact, sequence uint64) {
 	if sequence > c.peerRevokedSequence {
 		c.peerRevokedSequence = sequence
-		g.advanceContact(c)
+		d.advanceContact(c)
 	}
 }

@@ -1,6 +1,7 @@
 package rollback
 
 import (
+	"cmp"
 	"slices"
 
 	"sunkv/internal/platform/peer"
@@ -16,26 +17,29 @@ const (
 
 // sendBeacons tells nodes the durable sequence, which advances with every tick, so that they can detect a rollback
 // even if no shard message was sent meanwhile.
-func (g *Detector) sendBeacons(nodes ...topology.NodeID) {
-	own, relayed := g.listAttestations()
+func (d *Detector) sendBeacons(nodes ...topology.NodeID) {
+	own, relayed := d.listAttestations()
+	// The newest go first, so that those about nodes which never return do not use up maxRelayedCount.
+	slices.SortStableFunc(own, func(a, b *Attestation) int { return cmp.Compare(b.Sequence, a.Sequence) })
+	attestations := slices.Concat(own, relayed)
 	for _, node := range nodes {
-		if g.config.Network.QueuedBytes(node, peer.ClassLiveness) >= maxQueuedBeaconBytes {
+		if d.config.Network.QueuedBytes(node, peer.ClassLiveness) >= maxQueuedBeaconBytes {
 			continue
 		}
-		beacon := Beacon{Sequence: g.writer.durable}
-		if c := g.contacts[node]; c != nil {
+		beacon := Beacon{Sequence: d.writer.durable}
+		if c := d.contacts[node]; c != nil {
 			beacon.RevokedSequence = c.confirmedRevokedSequence
 		}
-		for index, attestation := range slices.Concat(own, relayed) {
+		for index, attestation := range attestations {
 			if attestation.Subject == uint64(node) || index < min(len(own), maxRelayedCount) {
 				beacon.Attestations = append(beacon.Attestations, attestation)
 			}
 		}
-		g.config.Network.Send(node, peer.ClassLiveness, kindBeacon, peer.Marshal(&beacon))
+		d.config.Network.Send(node, peer.ClassLiveness, kindBeacon, peer.Marshal(&beacon))
 	}
 }
 
-func (g *Detector) receiveBeacon(message peer.Message) {
+func (d *Detector) receiveBeacon(message peer.Message) {
 	var beacon Beacon
 	if beacon.UnmarshalVT(message.Payload) != nil {
 		return
@@ -43,14 +47,14 @@ func (g *Detector) receiveBeacon(message peer.Message) {
 	var others []*Attestation
 	for _, attestation := range beacon.Attestations {
 		isDirect := attestation.Attester == uint64(message.From)
-		if attestation.Subject == g.identity.NodeId && attestation.Seen != nil {
-			g.receiveAttestation(attestation, isDirect)
+		if attestation.Subject == d.identity.NodeId && attestation.Seen != nil {
+			d.receiveAttestation(attestation, isDirect)
 		} else if isDirect && len(others) < maxRelayedCount {
 			others = append(others, attestation)
 		}
 	}
-	if c := g.ensureContact(message.From); g.observe(c, message.FromBoot, beacon.Sequence) {
-		g.storeRelayed(c, others)
-		g.receiveRevocation(c, beacon.RevokedSequence)
+	if c := d.ensureContact(message.From); d.observe(c, message.FromBoot, beacon.Sequence) {
+		d.storeRelayed(c, others)
+		d.receiveRevocation(c, beacon.RevokedSequence)
 	}
 }

@@ -20,90 +20,105 @@ const (
 
 // observe records a peer's sequence. It returns false for a boot that has not passed a check here, which is either a
 // new one that may run on an old disk, or an earlier one whose messages were delayed.
-func (g *Detector) observe(c *contact, boot topology.BootID, sequence uint64) bool {
+func (d *Detector) observe(c *contact, boot topology.BootID, sequence uint64) bool {
 	if c.seenBoot != boot && c.seenBoot != 0 {
-		if now := g.config.Loop.Now(); now >= c.nextCheckPrompt {
+		if now := d.config.Loop.Now(); now >= c.nextCheckPrompt {
 			c.nextCheckPrompt = now.Add(checkSpacing)
-			g.config.Network.Send(c.node, peer.ClassLiveness, kindCheckPrompt, nil)
+			d.config.Network.Send(c.node, peer.ClassLiveness, kindCheckPrompt, nil)
 		}
 		return false
 	}
 	if sequence > c.seenSequence {
-		c.seenBoot, c.seenSequence = boot, sequence
-		g.markDirty(c)
+		c.seenBoot, c.seenSequence, c.seenWriteSequence = boot, sequence, d.markDirty(c)
 	}
 	return true
 }
 
-func (g *Detector) receiveCheckPrompt(message peer.Message) {
-	g.sendCheck(g.ensureContact(message.From))
+func (d *Detector) receiveCheckPrompt(message peer.Message) {
+	d.sendCheck(d.ensureContact(message.From))
+}
+
+// needsCheck includes peers that no replica waits for yet, because they may be silent by the time that one does.
+func (d *Detector) needsCheck(c *contact) bool {
+	isOutdated := c.isLossAccepted || !d.hasSharedWaivers(c) || c.recordedSequence == 0 && d.bootKind != bootFirst
+	return !d.hasClearance(c) || isOutdated && d.config.Liveness.IsResponsive(c.node)
 }
 
 // requestCheck sends a check unless one is outstanding or has just failed.
-func (g *Detector) requestCheck(c *contact) {
-	if c.pendingCheckCount == 0 && g.config.Loop.Now() >= c.nextCheck {
-		g.sendCheck(c)
+func (d *Detector) requestCheck(c *contact) {
+	if c.pendingCheckCount == 0 && d.config.Loop.Now() >= c.nextCheck {
+		d.sendCheck(c)
 	}
 }
 
-func (g *Detector) sendCheck(c *contact) {
+func (d *Detector) sendCheck(c *contact) {
 	c.pendingCheckCount++
-	request := &CheckRequest{Boots: g.identity.Boots, Sequence: g.writer.durable}
-	g.checkMethod.Call(c.node, peer.ClassLiveness, peer.Marshal(request), checkTimeout, func(payload []byte, err error) {
+	waiverCount := len(d.waivers.List)
+	request := &CheckRequest{Boots: d.identity.Boots, Sequence: d.writer.durable, Waivers: d.waivers.List[c.sharedWaiverCount:]}
+	d.checkMethod.Call(c.node, peer.ClassLiveness, peer.Marshal(request), checkTimeout, func(payload []byte, err error) {
 		c.pendingCheckCount--
 		var reply CheckReply
 		switch {
 		case err != nil || reply.UnmarshalVT(payload) != nil:
-			g.handleFailedCheck(c, err)
+			d.handleFailedCheck(c, err)
 		case reply.Missing != nil:
-			g.abandonOldDisk(c.node, reply.Missing)
+			d.abandonOldDisk(c.node, reply.Missing)
 		default:
-			c.hasCheckTimedOut = false
-			g.peerFenceSequence = max(g.peerFenceSequence, reply.FenceSequence)
+			c.hasCheckTimedOut, c.isLossAccepted, c.hasSuccessor = false, false, false
+			c.sharedWaiverCount = max(c.sharedWaiverCount, waiverCount)
+			d.peerFenceSequence = max(d.peerFenceSequence, reply.FenceSequence)
 			c.recordedSequence = max(c.recordedSequence, request.Sequence)
-			g.advance()
+			d.markCleared(c)
+			d.advance()
 		}
 	})
 }
 
-func (g *Detector) abandonOldDisk(observer topology.NodeID, missing *Position) {
-	g.Abandon(fmt.Errorf("the data directory is an old copy: node %x has seen write %d of boot %x, which it lacks", observer, missing.Sequence, missing.BootId))
+func (d *Detector) abandonOldDisk(observer topology.NodeID, missing *Position) {
+	d.Abandon(fmt.Errorf("the data directory is an old copy: node %x has seen write %d of boot %x, which it lacks", observer, missing.Sequence, missing.BootId))
 }
 
-func (g *Detector) handleFailedCheck(c *contact, err error) {
-	c.nextCheck = g.config.Loop.Now().Add(checkSpacing)
+func (d *Detector) handleFailedCheck(c *contact, err error) {
+	c.nextCheck = d.config.Loop.Now().Add(checkSpacing)
 	if !errors.Is(err, peer.ErrTimeout) {
 		return
 	}
 	c.hasCheckTimedOut = true
-	g.config.Cluster.ProbeAddress(c.node)
+	d.findSuccessor(c)
 	if c.isAwaited && !c.hasWarned {
 		c.hasWarned = true
-		g.config.Logger.Warn("replicas wait for a silent voter to confirm that this node's data directory is current; "+
-			"they resume when it answers, or after repair_after_seconds", "voter", fmt.Sprintf("%x", c.node))
+		d.config.Logger.Warn("replicas wait for a silent voter to confirm that this node's data directory is current; "+
+			"they resume when it answers, or after `"+acceptCommand+" VOTER`", "voter", d.formatName(c.node))
 	}
 }
 
 // serveCheck answers even before this node is cleared itself, so that all nodes can restart together.
-func (g *Detector) serveCheck(message peer.Message, reply func([]byte)) {
+func (d *Detector) serveCheck(message peer.Message, reply func([]byte)) {
 	var request CheckRequest
-	if request.UnmarshalVT(message.Payload) != nil || len(request.Boots) == 0 || len(g.writer.waiters) >= maxPendingReplyCount {
+	if request.UnmarshalVT(message.Payload) != nil || len(request.Boots) == 0 || len(d.writer.waiters) >= maxPendingReplyCount {
 		return
 	}
-	c := g.ensureContact(message.From)
-	if seen := c.seenPosition(); c.seenBoot != 0 && !containsPosition(request.Boots, seen) {
-		reply(peer.Marshal(&CheckReply{Missing: seen}))
+	if request.PredecessorId != 0 {
+		d.servePredecessorCheck(message.From, &request, reply)
 		return
 	}
-	c.seenBoot, c.seenSequence = message.FromBoot, max(c.seenSequence, request.Sequence)
-	g.afterDurable(g.markDirty(c), func() { reply(peer.Marshal(&CheckReply{FenceSequence: g.fenceSequence})) })
-	if c.phase != phaseOpen && g.config.Liveness.SilentFor(c.node) == 0 {
-		g.resumeContact(c)
+	if d.receiveWaivers(request.Waivers); d.identity.IsAbandoned {
+		return
+	}
+	c := d.ensureContact(message.From)
+	if c.hasSeenBeyond(request.Boots) {
+		reply(peer.Marshal(&CheckReply{Missing: c.seenPosition()}))
+		return
+	}
+	c.seenBoot, c.seenSequence, c.seenWriteSequence = message.FromBoot, max(c.seenSequence, request.Sequence), d.markDirty(c)
+	d.afterDurable(c.seenWriteSequence, func() { reply(peer.Marshal(&CheckReply{FenceSequence: d.fenceSequence})) })
+	if d.config.Liveness.SilentFor(c.node) == 0 {
+		d.openContact(c)
 	}
 }
 
 // SetFenceSequence sets a number that this node reports to each peer whose boot it clears.
-func (g *Detector) SetFenceSequence(sequence uint64) { g.fenceSequence = sequence }
+func (d *Detector) SetFenceSequence(sequence uint64) { d.fenceSequence = sequence }
 
 // PeerFenceSequence returns the highest such number that peers have reported. It rises before their clearance counts.
-func (g *Detector) PeerFenceSequence() uint64 { return g.peerFenceSequence }
+func (d *Detector) PeerFenceSequence() uint64 { return d.peerFenceSequence }

@@ -1,34 +1,29 @@
 package rollback
 
 import (
-	"slices"
 	"time"
 
 	"sunkv/internal/platform/mono"
+	"sunkv/internal/platform/peer"
 	"sunkv/internal/topology"
 )
 
 const (
 	// closeAfterSilence is how long a peer is silent before contact with it is closed.
-	closeAfterSilence = 900 * time.Millisecond
-	// drainDuration separates the last accepted message of a peer from the record that contact is closed, so that the
-	// writes that the message caused precede that record.
-	drainDuration = 200 * time.Millisecond
+	closeAfterSilence = 1150 * time.Millisecond
 	// gossipDelay is how long a new boot takes to learn which nodes are silent.
 	gossipDelay = 10 * time.Second
 )
 
-// phase is the state of contact with a peer. Shard messages are accepted only in phaseOpen.
+// phase is the state of contact with a peer. Shard messages are sent and accepted only in phaseOpen.
 type phase uint8
 
 const (
-	phaseOpen phase = iota
-	// phaseDraining precedes phaseClosed. The disk still shows contact as open.
-	phaseDraining
-	// phaseClosed is stored on the disk.
-	phaseClosed
-	// phaseResuming waits until a quorum of witnesses has stored phaseSequence.
-	phaseResuming
+	// phaseClosed is also the phase of a peer for which the disk has no Contact.
+	phaseClosed phase = iota
+	// phaseOpening waits until half of the witnesses have stored openSequence.
+	phaseOpening
+	phaseOpen
 )
 
 // contact is this node's relation to one peer.
@@ -37,18 +32,24 @@ type contact struct {
 	// seenBoot changes only when a check has shown that the peer's new boot contains seenSequence.
 	seenBoot     topology.BootID
 	seenSequence uint64
+	// seenWriteSequence is this node's write that stores seenSequence.
+	seenWriteSequence uint64
 
-	phase      phase
-	phaseStart mono.Time
-	// phaseSequence is the sequence of the write that entered the phase.
-	phaseSequence   uint64
-	wasClosedAtBoot bool
-	// needsWitnesses reports that some version of the disk shows contact as closed, and that it has not resumed since.
-	needsWitnesses bool
+	phase phase
+	// openSequence is the write that entered phaseOpening.
+	openSequence uint64
+	// isCleared reports that the peer knows of no write that the disk lacks, provided that the witnesses do not.
+	isCleared bool
 	// recordedSequence is the highest sequence of this boot that the peer has stored, or 0 if it has not checked it.
 	recordedSequence uint64
-	// isAwaited reports that a replica waits for the peer's check, and isSkipped that the wait was given up.
-	isAwaited, isSkipped bool
+	// sharedWaiverCount is how many of this node's waivers the peer has stored.
+	sharedWaiverCount int
+	// isAwaited reports that a replica waits for the peer's check.
+	isAwaited bool
+	// isLossAccepted is set by an operator's command, until the peer answers a check.
+	isLossAccepted bool
+	// hasSuccessor reports that the peer's disk runs under another id.
+	hasSuccessor bool
 	// hasCheckTimedOut reports that the peer has answered no check since one timed out.
 	hasCheckTimedOut, hasWarned bool
 	attestationState
@@ -63,70 +64,109 @@ func (c *contact) seenPosition() *Position {
 	return &Position{BootId: uint64(c.seenBoot), Sequence: c.seenSequence}
 }
 
-func (g *Detector) ensureContact(node topology.NodeID) *contact {
-	c := g.contacts[node]
+// hasSeenBeyond reports whether the peer has made a write that a disk with these boots lacks.
+func (c *contact) hasSeenBeyond(boots []*Position) bool {
+	return c.seenBoot != 0 && !containsPosition(boots, c.seenPosition())
+}
+
+func (d *Detector) ensureContact(node topology.NodeID) *contact {
+	c := d.contacts[node]
 	if c == nil {
-		c = &contact{node: node}
-		g.contacts[node] = c
-		g.contactOrder = append(g.contactOrder, c)
+		c = &contact{node: node, isCleared: true}
+		d.contacts[node] = c
+		d.contactOrder = append(d.contactOrder, c)
 	}
 	return c
 }
 
-// hasClearance reports whether the peer knows of no write that the disk lacks, provided that the witnesses do not.
-func (g *Detector) hasClearance(c *contact) bool {
-	return g.isFirstBoot || c.recordedSequence > 0 || c.wasClosedAtBoot || c.isAttested || c.isSkipped || g.config.Cluster.IsRetired(c.node)
+func (d *Detector) loadContact(node topology.NodeID, stored *Contact) {
+	c := d.ensureContact(node)
+	c.seenBoot, c.seenSequence = topology.BootID(stored.Seen.GetBootId()), stored.Seen.GetSequence()
+	c.attestedSequence, c.revokedSequence, c.relayed = stored.AttestedSequence, stored.RevokedSequence, stored.Attestations
+	c.sharedWaiverCount = int(stored.SharedWaiverCount)
+	// The witnesses of a stale disk may have been restored with it, and have forgotten that contact opened later.
+	if stored.IsClosed && d.bootKind != bootStale {
+		return
+	}
+	c.phase, c.isCleared = phaseOpen, stored.ClearedSequence >= d.continuity.ColdBootSequence
+	if stored.NeedsWitnesses {
+		c.phase, c.openSequence = phaseOpening, d.markDirty(c)
+	}
+}
+
+func (d *Detector) encodeContact(c *contact) []byte {
+	stored := &Contact{
+		Seen: c.seenPosition(), IsClosed: c.phase == phaseClosed, NeedsWitnesses: c.phase != phaseOpen, SharedWaiverCount: uint32(c.sharedWaiverCount),
+		AttestedSequence: c.attestedSequence, RevokedSequence: c.revokedSequence, Attestations: c.relayed,
+	}
+	if c.isCleared {
+		stored.ClearedSequence = d.continuity.ColdBootSequence
+	}
+	return peer.Marshal(stored)
+}
+
+func (d *Detector) hasClearance(c *contact) bool {
+	return c.isCleared || d.config.Cluster.IsRetired(c.node)
+}
+
+func (d *Detector) markCleared(c *contact) {
+	c.isCleared = true
+	d.markDirty(c)
+}
+
+// ensureExchange reports whether shard messages may pass between this node and the peer. It sends missing waivers.
+func (d *Detector) ensureExchange(c *contact) bool {
+	return d.ShareWaivers(c.node) && c.phase == phaseOpen && !d.identity.IsAbandoned
+}
+
+// CloseContacts ends all exchange of shard messages that the next boot could not account for, and calls done once that
+// is durable. After it, a cold boot waits for no voter.
+func (d *Detector) CloseContacts(done func()) {
+	d.isStopping = true
+	for _, c := range d.contactOrder {
+		if d.hasWitnessClearance && d.hasClearance(c) {
+			c.phase = phaseClosed
+			d.markDirty(c)
+		}
+	}
+	d.afterDurable(d.writer.prepared+1, done)
 }
 
 // closeSilentContacts lets the next boot skip the peers that are silent now. An isolated node closes nothing, because
-// resuming needs witnesses that may not return together with the peer.
-func (g *Detector) closeSilentContacts() {
-	monitor, now := g.config.Liveness, g.config.Loop.Now()
-	silentNodes := g.config.Cluster.ListSilentNodes()
-	if g.hasWitnessClearance && g.hasResponsiveWitnesses() {
-		for _, node := range silentNodes {
-			c, silence := g.ensureContact(node), monitor.SilentFor(node)
-			isSilent := !monitor.IsResponsive(node) && (silence == 0 || silence >= closeAfterSilence)
-			if isSilent && g.hasClearance(c) && (c.phase == phaseOpen || c.phase == phaseResuming) {
-				c.phase, c.phaseStart, c.phaseSequence = phaseDraining, now, g.writer.prepared+1
-			}
-		}
-	}
-	if now.Sub(g.started) < gossipDelay {
+// opening needs witnesses that may not return together with the peer.
+func (d *Detector) closeSilentContacts() {
+	if !d.hasWitnessClearance || !d.hasResponsiveWitnesses() {
 		return
 	}
-	for _, c := range g.contactOrder {
-		if c.phase != phaseOpen && monitor.SilentFor(c.node) == 0 && !slices.Contains(silentNodes, c.node) {
-			g.resumeContact(c)
+	monitor := d.config.Liveness
+	for _, node := range d.config.Cluster.ListSilentNodes() {
+		c, silence := d.contacts[node], monitor.SilentFor(node)
+		isSilent := !monitor.IsResponsive(node) && (silence == 0 || silence >= closeAfterSilence)
+		if c != nil && isSilent && d.hasClearance(c) && c.phase != phaseClosed {
+			c.phase = phaseClosed
+			d.attest(c, d.markDirty(c))
 		}
 	}
 }
 
-// resumeContact starts to reopen contact with a peer that was heard again.
-func (g *Detector) resumeContact(c *contact) {
-	switch {
-	case c.phase == phaseDraining && !c.needsWitnesses:
-		c.phase = phaseOpen
-	case c.phase == phaseDraining || c.phase == phaseClosed:
-		c.phase, c.phaseSequence = phaseResuming, g.markDirty(c)
-		g.afterDurable(c.phaseSequence, func() { g.advanceContact(c) })
-		if c.awaitsRevocation() {
-			g.sendBeacons(c.node)
-		}
+// openContact starts to open contact with a peer, if it is closed.
+func (d *Detector) openContact(c *contact) {
+	if c.phase != phaseClosed || d.isStopping || d.config.Cluster.IsRetired(c.node) {
+		return
+	}
+	c.phase, c.openSequence = phaseOpening, d.markDirty(c)
+	d.afterDurable(c.openSequence, func() { d.advanceContact(c) })
+	if c.awaitsRevocation() {
+		d.sendBeacons(c.node)
 	}
 }
 
-func (g *Detector) advanceContact(c *contact) {
-	if c.phase == phaseOpen || c.phase == phaseClosed || g.writer.durable < c.phaseSequence {
+func (d *Detector) advanceContact(c *contact) {
+	if c.phase != phaseOpening || d.writer.durable < c.openSequence {
 		return
 	}
-	if c.phase == phaseResuming {
-		if g.awaitWitnesses(g.witnesses.stored.Sets, c.phaseSequence, countRecordQuorum) && !c.awaitsRevocation() {
-			c.phase, c.needsWitnesses, c.attestedSequence = phaseOpen, false, 0
-			g.markDirty(c)
-		}
-	} else if g.config.Loop.Now().Sub(c.phaseStart) >= drainDuration {
-		c.phase, c.needsWitnesses = phaseClosed, true
-		g.attest(c, g.markDirty(c))
+	if d.awaitWitnesses(d.witnesses.stored.Sets, c.openSequence, countHalf) && !c.awaitsRevocation() {
+		c.phase, c.attestedSequence = phaseOpen, 0
+		d.markDirty(c)
 	}
 }

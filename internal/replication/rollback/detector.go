@@ -1,10 +1,11 @@
 // Package rollback detects that a node has restarted on an old copy of its disk, before the node votes or answers.
 //
-// Every synced write advances the node's write sequence, which its peers store. After a restart, a replica waits until
-// its other voters and a quorum of the node's witnesses have compared the disk with what they have seen. A silent
-// voter is skipped if the disk shows that contact with it was closed, because contact resumes only after a quorum of
-// witnesses has stored a later sequence. It is also skipped if it closed contact itself, and left an attestation of
-// what it had seen with its peers. docs/internals/membership.md has the argument.
+// Every synced write advances the node's write sequence, and a peer stores that sequence before it relies on the
+// write. After a cold boot, a replica waits until its other voters and a majority of the node's witnesses have
+// compared the disk with what they have stored. A silent voter is skipped if the disk shows that contact with it was
+// closed, because contact opens only after half of the witnesses have stored a later sequence. It is also skipped if
+// it closed contact itself and left an attestation with its peers, or if an operator accepts the risk, but never
+// after a timeout. docs/internals/rollback.md has the rules.
 package rollback
 
 import (
@@ -23,29 +24,33 @@ import (
 	"sunkv/internal/topology"
 )
 
-// tickInterval is the time between two beacons, and bounds how long a peer's sequence stays only in memory.
+// tickInterval is the time between two beacons.
 const tickInterval = liveness.HeartbeatInterval
 
 const (
 	kindBeacon = peer.KindBaseDiskGuard + iota
 	kindCheck
 	kindCheckPrompt
+	kindAccept
+)
+
+// These keys are part of the stored format.
+const (
+	continuityKey = keyPrefix + "continuity"
+	waiversKey    = keyPrefix + "waivers"
 )
 
 // Cluster is what a Detector needs to know of the other nodes. Its methods are called on the event loop.
 type Cluster interface {
-	// Node is cluster.Topology.Node.
+	// Nodes and Node are those of topology.Topology.
+	Nodes() []topology.Node
 	Node(id topology.NodeID) (topology.Node, bool)
 	// ListWitnesses returns the nodes, in different regions, that should store this node's sequence.
 	ListWitnesses() []topology.NodeID
 	// ListSilentNodes returns the nodes that this node or a majority of regions does not hear.
 	ListSilentNodes() []topology.NodeID
-	// IsRetired reports whether node was removed or superseded, so that it never takes part again.
+	// IsRetired reports whether node was removed by an operator, so that it never takes part again.
 	IsRetired(node topology.NodeID) bool
-	// IsOverdue reports whether a majority of regions has reported node silent for the repair time, during this boot,
-	// or whether ProbeAddress has found that it runs with another node id.
-	IsOverdue(node topology.NodeID) bool
-	ProbeAddress(node topology.NodeID)
 }
 
 // Config holds a Detector's dependencies.
@@ -55,74 +60,83 @@ type Config struct {
 	Engine   storage.Engine
 	Liveness *liveness.Monitor
 	Cluster  Cluster
-	Logger   *slog.Logger
+	// Volatile belongs to this node id on this machine. If it is nil, every restart is a cold boot.
+	Volatile VolatileStore
+	// IsVoterOfLocalReplica reports whether node is a voter of a shard that has a replica on this node.
+	IsVoterOfLocalReplica func(node topology.NodeID) bool
+	Logger                *slog.Logger
 }
 
 // Detector implements shard.DiskGuard. Its methods must be called on the event loop.
 type Detector struct {
 	fenceSequence, peerFenceSequence uint64
 
-	config   Config
-	identity *Identity
-	started  mono.Time
-	// isFirstBoot reports that the node id is new, so that no peer can know of a write that the disk lacks.
-	isFirstBoot  bool
+	config       Config
+	identity     *Identity
+	started      mono.Time
+	bootKind     bootKind
+	continuity   *Continuity
+	waivers      *Waivers
 	contacts     map[topology.NodeID]*contact
 	contactOrder []*contact
 	writer       writer
 	witnesses    witnesses
 	checkMethod  *peer.Method
+	acceptMethod *peer.Method
 	tickTimer    eventloop.Timer
 	onClearance  func()
 	// hasWitnessClearance is set once a quorum of the stored witnesses has cleared this boot.
 	hasWitnessClearance bool
+	// isStopping is set by CloseContacts.
+	isStopping bool
 }
 
 var _ shard.DiskGuard = (*Detector)(nil)
 
 // New starts the Detector of the boot that StartBoot recorded last.
 func New(config Config) (*Detector, error) {
-	g := &Detector{config: config, identity: &Identity{}, started: config.Loop.Now(), contacts: make(map[topology.NodeID]*contact)}
-	g.witnesses.stored = &Witnesses{}
-	if err := errors.Join(storage.LoadMessage(config.Engine, identityKey, g.identity), storage.LoadMessage(config.Engine, witnessesKey, g.witnesses.stored)); err != nil {
+	if config.Volatile == nil {
+		config.Volatile = &MemoryStore{}
+	}
+	d := &Detector{
+		config: config, identity: &Identity{}, continuity: &Continuity{}, waivers: &Waivers{}, witnesses: witnesses{stored: &Witnesses{}},
+		started: config.Loop.Now(), contacts: make(map[topology.NodeID]*contact),
+	}
+	if err := errors.Join(
+		storage.LoadMessage(config.Engine, identityKey, d.identity), storage.LoadMessage(config.Engine, witnessesKey, d.witnesses.stored),
+		storage.LoadMessage(config.Engine, continuityKey, d.continuity), storage.LoadMessage(config.Engine, waiversKey, d.waivers),
+	); err != nil {
 		return nil, err
 	}
-	if len(g.identity.Boots) == 0 {
+	if len(d.identity.Boots) == 0 {
 		return nil, errors.New("the engine has no node identity: call StartBoot first")
 	}
-	g.isFirstBoot = len(g.identity.Boots) == 1
-	g.hasWitnessClearance = g.isFirstBoot
-	g.writer.prepared = g.identity.Boots[len(g.identity.Boots)-1].Sequence
-	g.writer.durable, g.witnesses.changeSequence = g.writer.prepared, g.writer.prepared
-	if err := g.loadContacts(); err != nil {
+	d.writer.prepared = d.identity.Boots[len(d.identity.Boots)-1].Sequence
+	d.writer.durable, d.witnesses.changeSequence = d.writer.prepared, d.writer.prepared
+	d.bootKind = classifyBoot(d.identity.Boots, config.Volatile)
+	d.startContinuity()
+	if err := scanContacts(config.Engine, d.loadContact); err != nil {
 		return nil, err
 	}
-	g.checkMethod = peer.NewMethod(config.Loop, config.Network, kindCheck, g.serveCheck)
-	config.Network.Handle(kindBeacon, g.receiveBeacon)
-	config.Network.Handle(kindCheckPrompt, g.receiveCheckPrompt)
-	config.Liveness.Observe(g)
-	config.Liveness.OnReply(func(node topology.NodeID) { g.sendBeacons(node) })
-	g.tickTimer = config.Loop.NewTimer(g.tick)
-	g.tickTimer.Reset(0)
-	return g, nil
+	d.checkMethod = peer.NewMethod(config.Loop, config.Network, kindCheck, d.serveCheck)
+	d.acceptMethod = peer.NewMethod(config.Loop, config.Network, kindAccept, d.serveAccept)
+	config.Network.Handle(kindBeacon, d.receiveBeacon)
+	config.Network.Handle(kindCheckPrompt, d.receiveCheckPrompt)
+	config.Liveness.Observe(d)
+	config.Liveness.OnReply(func(node topology.NodeID) { d.sendBeacons(node) })
+	d.tickTimer = config.Loop.NewTimer(d.tick)
+	d.tickTimer.Reset(0)
+	return d, nil
 }
 
-func (g *Detector) loadContacts() error {
+func scanContacts(engine storage.Engine, visit func(topology.NodeID, *Contact)) error {
 	var decodeErr error
-	err := g.config.Engine.Scan([]byte(contactKeyPrefix), []byte(contactKeyLimit), false, func(key, value []byte) bool {
+	err := engine.Scan([]byte(contactKeyPrefix), []byte(contactKeyLimit), false, func(key, value []byte) bool {
 		var stored Contact
 		if decodeErr = stored.UnmarshalVT(value); decodeErr != nil {
 			return false
 		}
-		c := g.ensureContact(topology.NodeID(binary.BigEndian.Uint64(key[len(contactKeyPrefix):])))
-		c.seenBoot, c.seenSequence = topology.BootID(stored.Seen.GetBootId()), stored.Seen.GetSequence()
-		c.wasClosedAtBoot, c.needsWitnesses = stored.IsClosed, stored.NeedsWitnesses
-		c.attestedSequence, c.revokedSequence, c.relayed = stored.AttestedSequence, stored.RevokedSequence, stored.Attestations
-		if stored.IsClosed {
-			c.phase = phaseClosed
-		} else if stored.NeedsWitnesses {
-			c.phase, c.phaseSequence = phaseResuming, g.writer.durable
-		}
+		visit(topology.NodeID(binary.BigEndian.Uint64(key[len(contactKeyPrefix):])), &stored)
 		return true
 	})
 	if err = errors.Join(err, decodeErr); err != nil {
@@ -132,49 +146,63 @@ func (g *Detector) loadContacts() error {
 }
 
 // ObserveSequence implements shard.DiskGuard.
-func (g *Detector) ObserveSequence(from topology.NodeID, boot topology.BootID, sequence uint64) bool {
-	c := g.ensureContact(from)
-	if !g.observe(c, boot, sequence) || g.identity.IsAbandoned || g.config.Cluster.IsRetired(from) {
+func (d *Detector) ObserveSequence(from topology.NodeID, boot topology.BootID, sequence uint64) bool {
+	c := d.ensureContact(from)
+	if !d.observe(c, boot, sequence) || d.config.Cluster.IsRetired(from) {
 		return false
 	}
-	if c.phase != phaseOpen && g.config.Liveness.SilentFor(from) == 0 {
-		g.resumeContact(c)
+	if c.phase == phaseClosed && d.config.Liveness.SilentFor(from) == 0 {
+		d.openContact(c)
 	}
-	return c.phase == phaseOpen
+	return d.ensureExchange(c)
+}
+
+// HasStoredSequence implements shard.DiskGuard.
+func (d *Detector) HasStoredSequence(node topology.NodeID) bool {
+	return d.ensureContact(node).seenWriteSequence <= d.writer.durable
+}
+
+// MaySend implements shard.DiskGuard.
+func (d *Detector) MaySend(node topology.NodeID) bool {
+	c := d.ensureContact(node)
+	if c.phase == phaseClosed && d.config.Loop.Now().Sub(d.started) >= gossipDelay && !d.isSilent(node) {
+		d.openContact(c)
+	}
+	return d.ensureExchange(c)
 }
 
 // IsDiskVerified implements shard.DiskGuard.
-func (g *Detector) IsDiskVerified(voters []topology.NodeID) bool {
-	if g.isFirstBoot {
+func (d *Detector) IsDiskVerified(voters []topology.NodeID) bool {
+	if d.bootKind == bootFirst {
 		return true
 	}
-	isCleared := g.hasWitnessClearance && !g.identity.IsAbandoned
+	isCleared := d.hasWitnessClearance && !d.identity.IsAbandoned
 	for _, node := range voters {
-		if uint64(node) == g.identity.NodeId {
+		if uint64(node) == d.identity.NodeId {
 			continue
 		}
-		if c := g.ensureContact(node); !g.hasClearance(c) {
+		if c := d.ensureContact(node); !d.hasClearance(c) {
 			c.isAwaited, isCleared = true, false
-			g.requestCheck(c)
+			d.requestCheck(c)
 		}
 	}
 	return isCleared
 }
 
 // OnClearance implements shard.DiskGuard.
-func (g *Detector) OnClearance(callback func()) { g.onClearance = callback }
+func (d *Detector) OnClearance(callback func()) { d.onClearance = callback }
 
 // HasStarted reports whether the witnesses, and every awaited voter that is not silent, have cleared this boot.
-func (g *Detector) HasStarted() bool {
-	return g.hasWitnessClearance && !g.identity.IsAbandoned && !slices.ContainsFunc(g.contactOrder, func(c *contact) bool {
-		return c.isAwaited && !g.isSilent(c.node)
+func (d *Detector) HasStarted() bool {
+	return d.hasWitnessClearance && !d.identity.IsAbandoned && !slices.ContainsFunc(d.contactOrder, func(c *contact) bool {
+		return c.isAwaited && !d.isSilent(c.node)
 	})
 }
 
 // ListAwaitedNodes returns the voters whose clearance some replica still waits for.
-func (g *Detector) ListAwaitedNodes() []topology.NodeID {
+func (d *Detector) ListAwaitedNodes() []topology.NodeID {
 	var nodes []topology.NodeID
-	for _, c := range g.contactOrder {
+	for _, c := range d.contactOrder {
 		if c.isAwaited {
 			nodes = append(nodes, c.node)
 		}
@@ -183,65 +211,72 @@ func (g *Detector) ListAwaitedNodes() []topology.NodeID {
 }
 
 // OnPeerChange implements liveness.Observer.
-func (g *Detector) OnPeerChange(node topology.NodeID) {
-	if g.config.Liveness.IsResponsive(node) {
-		c := g.ensureContact(node)
-		g.resumeContact(c)
-		if !g.hasClearance(c) || c.wasClosedAtBoot && c.recordedSequence == 0 {
-			g.requestCheck(c)
+func (d *Detector) OnPeerChange(node topology.NodeID) {
+	if d.config.Liveness.IsResponsive(node) {
+		c := d.ensureContact(node)
+		d.openContact(c)
+		if d.needsCheck(c) {
+			d.requestCheck(c)
 		}
 	}
 }
 
-func (g *Detector) tick() {
-	g.tickTimer.Reset(eventloop.AlignDelay(g.config.Loop, tickInterval))
-	g.updateWitnesses()
-	g.closeSilentContacts()
-	g.advance()
-	g.forgetRetiredContacts()
-	g.requestSync()
-	g.sendBeacons(slices.DeleteFunc(g.config.Liveness.Peers(), g.config.Liveness.IsReplying)...)
+func (d *Detector) tick() {
+	d.tickTimer.Reset(eventloop.AlignDelay(d.config.Loop, tickInterval))
+	d.updateWitnesses()
+	d.closeSilentContacts()
+	d.advance()
+	d.forgetRetiredContacts()
+	d.requestSync()
+	d.sendBeacons(slices.DeleteFunc(d.config.Liveness.Peers(), d.config.Liveness.IsReplying)...)
 }
 
 // advance takes every step that a reply, a durable write or the passage of time has made possible.
-func (g *Detector) advance() {
-	if g.identity.IsAbandoned {
+func (d *Detector) advance() {
+	if d.identity.IsAbandoned {
 		return
 	}
-	mayClearMore := false
-	if !g.hasWitnessClearance && g.awaitWitnesses(g.witnesses.stored.Sets, 1, countCheckQuorum) {
-		g.hasWitnessClearance, mayClearMore = true, true
+	mayClearMore, needsWaiver := false, false
+	if sets := d.witnesses.stored.Sets; !d.hasWitnessClearance && len(sets) > 0 && d.awaitWitnesses(sets, 1, d.countBootQuorum) {
+		d.hasWitnessClearance, d.continuity.HasWitnessClearance, d.writer.isContinuityDirty = true, true, true
+		mayClearMore, needsWaiver = true, slices.ContainsFunc(d.contactOrder, func(c *contact) bool { return c.isLossAccepted })
 	}
-	for _, c := range g.contactOrder {
-		if c.isAwaited {
-			if c.isSkipped = g.isGone(c.node); g.hasClearance(c) {
-				c.isAwaited, mayClearMore = false, true
-			} else {
-				g.requestCheck(c)
-			}
+	for _, c := range d.contactOrder {
+		if c.isLossAccepted && d.hasWitnessClearance && !c.isCleared {
+			d.markCleared(c)
+			needsWaiver = true
 		}
-		g.advanceContact(c)
-		g.advanceRevocation(c)
+		if c.isAwaited && d.hasClearance(c) {
+			c.isAwaited, mayClearMore = false, true
+		}
+		if d.needsCheck(c) {
+			d.requestCheck(c)
+		}
+		d.advanceContact(c)
+		d.advanceRevocation(c)
 	}
-	g.finishWitnessChange()
-	if mayClearMore && g.onClearance != nil {
-		g.config.Loop.Defer(g.onClearance)
+	if needsWaiver {
+		d.issueWaiver()
+	}
+	d.finishWitnessChange()
+	if mayClearMore && d.onClearance != nil {
+		d.config.Loop.Defer(d.onClearance)
 	}
 }
 
-// isGone reports whether node is treated as having lost its disk.
-func (g *Detector) isGone(node topology.NodeID) bool {
-	return g.config.Cluster.IsRetired(node) || g.config.Cluster.IsOverdue(node)
+// isGone reports whether the peer has abandoned its id, or an operator has given it up. No duration of silence has that effect.
+func (d *Detector) isGone(c *contact) bool {
+	return c.hasSuccessor || c.isLossAccepted || d.config.Cluster.IsRetired(c.node)
 }
 
-func (g *Detector) forgetRetiredContacts() {
-	g.contactOrder = slices.DeleteFunc(g.contactOrder, func(c *contact) bool {
-		if c.isAwaited || !g.config.Cluster.IsRetired(c.node) {
+func (d *Detector) forgetRetiredContacts() {
+	d.contactOrder = slices.DeleteFunc(d.contactOrder, func(c *contact) bool {
+		if c.isAwaited || !d.config.Cluster.IsRetired(c.node) {
 			return false
 		}
-		delete(g.contacts, c.node)
+		delete(d.contacts, c.node)
 		c.isForgotten = true
-		g.markDirty(c)
+		d.markDirty(c)
 		return true
 	})
 }

@@ -40,7 +40,11 @@ func StartBoot(engine storage.Engine, boot topology.BootID, random *rand.Rand) (
 	batch := engine.NewBatch()
 	if identity.IsAbandoned {
 		batch.DeleteRange([]byte(keyPrefix), []byte(keyLimit))
-		identity = &Identity{}
+		var err error
+		if identity, err = buildSuccessor(engine, identity); err != nil {
+			batch.Discard()
+			return 0, err
+		}
 	}
 	for identity.NodeId == 0 {
 		identity.NodeId = random.Uint64()

@@ -81,9 +81,9 @@ func TestAbandonedDiskKeepsItsReplicasUnderANewID(t *testing.T) {
 }
 
 func TestQuorumsOfWitnessesIntersect(t *testing.T) {
-	for count := 1; count <= 12; count++ {
-		if countCheckQuorum(count)+countRecordQuorum(count) <= count || count >= 2 && countCheckQuorum(count) >= count {
-			t.Errorf("%d witnesses have quorums of %d and %d", count, countCheckQuorum(count), countRecordQuorum(count))
+	for witnessCount := 2; witnessCount < 10; witnessCount++ {
+		if majority, half := countMajority(witnessCount), countHalf(witnessCount); majority+half != witnessCount+1 || half == witnessCount {
+			t.Errorf("%d witnesses have quorums of %d and %d", witnessCount, majority, half)
 		}
 	}
 }

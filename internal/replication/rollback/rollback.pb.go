@@ -81,10 +81,13 @@ type Identity struct {
 	NodeId uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// The first sequence of each recent boot, oldest first. A boot ended just before the next one began.
 	Boots []*Position `protobuf:"bytes,2,rep,name=boots,proto3" json:"boots,omitempty"`
-	// Set once the disk is known to be old. The next boot discards its replicas and takes a new node id.
-	IsAbandoned   bool `protobuf:"varint,3,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set once the disk is known to be old. The next boot takes a new node id.
+	IsAbandoned bool `protobuf:"varint,3,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`
+	// The id that this disk abandoned last, and what that id had stored about its peers.
+	PredecessorId           uint64         `protobuf:"fixed64,4,opt,name=predecessor_id,json=predecessorId,proto3" json:"predecessor_id,omitempty"`
+	PredecessorAttestations []*Attestation `protobuf:"bytes,5,rep,name=predecessor_attestations,json=predecessorAttestations,proto3" json:"predecessor_attestations,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -138,12 +141,26 @@ func (x *Identity) GetIsAbandoned() bool {
 	return false
 }
 
+func (x *Identity) GetPredecessorId() uint64 {
+	if x != nil {
+		return x.PredecessorId
+	}
+	return 0
+}
+
+func (x *Identity) GetPredecessorAttestations() []*Attestation {
+	if x != nil {
+		return x.PredecessorAttestations
+	}
+	return nil
+}
+
 // Contact is what a node stores about one peer.
 type Contact struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The highest sequence that was seen from the peer's latest boot.
 	Seen *Position `protobuf:"bytes,1,opt,name=seen,proto3" json:"seen,omitempty"`
-	// Reports that this node accepts no shard message from the peer.
+	// Reports that this node exchanges no shard message with the peer. A missing Contact means the same.
 	IsClosed bool `protobuf:"varint,2,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
 	// Reports that contact was closed, and that the witnesses have not yet stored a later sequence.
 	NeedsWitnesses bool `protobuf:"varint,3,opt,name=needs_witnesses,json=needsWitnesses,proto3" json:"needs_witnesses,omitempty"`
@@ -152,9 +169,13 @@ type Contact struct {
 	// The peer's attestations about this node are void up to this sequence.
 	RevokedSequence uint64 `protobuf:"varint,5,opt,name=revoked_sequence,json=revokedSequence,proto3" json:"revoked_sequence,omitempty"`
 	// The peer's attestations about other nodes, which this node relays.
-	Attestations  []*Attestation `protobuf:"bytes,6,rep,name=attestations,proto3" json:"attestations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Attestations []*Attestation `protobuf:"bytes,6,rep,name=attestations,proto3" json:"attestations,omitempty"`
+	// The peer's clearance holds while this is not below Continuity.cold_boot_sequence.
+	ClearedSequence uint64 `protobuf:"varint,7,opt,name=cleared_sequence,json=clearedSequence,proto3" json:"cleared_sequence,omitempty"`
+	// The peer has stored this many of Waivers.list.
+	SharedWaiverCount uint32 `protobuf:"varint,8,opt,name=shared_waiver_count,json=sharedWaiverCount,proto3" json:"shared_waiver_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Contact) Reset() {
@@ -229,6 +250,279 @@ func (x *Contact) GetAttestations() []*Attestation {
 	return nil
 }
 
+func (x *Contact) GetClearedSequence() uint64 {
+	if x != nil {
+		return x.ClearedSequence
+	}
+	return 0
+}
+
+func (x *Contact) GetSharedWaiverCount() uint32 {
+	if x != nil {
+		return x.SharedWaiverCount
+	}
+	return 0
+}
+
+// Continuity is what a warm boot inherits from the boots since the last cold one.
+type Continuity struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first sequence of the last cold boot, or 0 if there was none.
+	ColdBootSequence uint64 `protobuf:"varint,1,opt,name=cold_boot_sequence,json=coldBootSequence,proto3" json:"cold_boot_sequence,omitempty"`
+	// Reports that a majority of the witnesses has checked the disk since then.
+	HasWitnessClearance bool `protobuf:"varint,2,opt,name=has_witness_clearance,json=hasWitnessClearance,proto3" json:"has_witness_clearance,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *Continuity) Reset() {
+	*x = Continuity{}
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Continuity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Continuity) ProtoMessage() {}
+
+func (x *Continuity) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Continuity.ProtoReflect.Descriptor instead.
+func (*Continuity) Descriptor() ([]byte, []int) {
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Continuity) GetColdBootSequence() uint64 {
+	if x != nil {
+		return x.ColdBootSequence
+	}
+	return 0
+}
+
+func (x *Continuity) GetHasWitnessClearance() bool {
+	if x != nil {
+		return x.HasWitnessClearance
+	}
+	return false
+}
+
+// Waiver states that an operator has accepted the loss of the writes that a node's disk may lack.
+type Waiver struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	NodeId uint64                 `protobuf:"fixed64,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Boots  []*Position            `protobuf:"bytes,3,rep,name=boots,proto3" json:"boots,omitempty"`
+	// The voters whose writes the operator has not given up.
+	AwaitedNodes  []uint64 `protobuf:"fixed64,4,rep,packed,name=awaited_nodes,json=awaitedNodes,proto3" json:"awaited_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Waiver) Reset() {
+	*x = Waiver{}
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Waiver) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Waiver) ProtoMessage() {}
+
+func (x *Waiver) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Waiver.ProtoReflect.Descriptor instead.
+func (*Waiver) Descriptor() ([]byte, []int) {
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Waiver) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Waiver) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *Waiver) GetBoots() []*Position {
+	if x != nil {
+		return x.Boots
+	}
+	return nil
+}
+
+func (x *Waiver) GetAwaitedNodes() []uint64 {
+	if x != nil {
+		return x.AwaitedNodes
+	}
+	return nil
+}
+
+// Waivers holds the waivers of all nodes in the order of their arrival. None is ever deleted.
+type Waivers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	List          []*Waiver              `protobuf:"bytes,1,rep,name=list,proto3" json:"list,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Waivers) Reset() {
+	*x = Waivers{}
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Waivers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Waivers) ProtoMessage() {}
+
+func (x *Waivers) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Waivers.ProtoReflect.Descriptor instead.
+func (*Waivers) Descriptor() ([]byte, []int) {
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Waivers) GetList() []*Waiver {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
+// AcceptRequest asks a node to stop waiting for its unresponsive peers with these names.
+type AcceptRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptRequest) Reset() {
+	*x = AcceptRequest{}
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptRequest) ProtoMessage() {}
+
+func (x *AcceptRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptRequest.ProtoReflect.Descriptor instead.
+func (*AcceptRequest) Descriptor() ([]byte, []int) {
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AcceptRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+type AcceptReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsApplied     bool                   `protobuf:"varint,1,opt,name=is_applied,json=isApplied,proto3" json:"is_applied,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptReply) Reset() {
+	*x = AcceptReply{}
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptReply) ProtoMessage() {}
+
+func (x *AcceptReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptReply.ProtoReflect.Descriptor instead.
+func (*AcceptReply) Descriptor() ([]byte, []int) {
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AcceptReply) GetIsApplied() bool {
+	if x != nil {
+		return x.IsApplied
+	}
+	return false
+}
+
 // Attestation states the highest position that the attester has seen of the subject, and that it accepts no shard
 // message from the subject until that has revoked the attestation.
 type Attestation struct {
@@ -244,7 +538,7 @@ type Attestation struct {
 
 func (x *Attestation) Reset() {
 	*x = Attestation{}
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[3]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -256,7 +550,7 @@ func (x *Attestation) String() string {
 func (*Attestation) ProtoMessage() {}
 
 func (x *Attestation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[3]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -269,7 +563,7 @@ func (x *Attestation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attestation.ProtoReflect.Descriptor instead.
 func (*Attestation) Descriptor() ([]byte, []int) {
-	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{3}
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Attestation) GetAttester() uint64 {
@@ -314,7 +608,7 @@ type Beacon struct {
 
 func (x *Beacon) Reset() {
 	*x = Beacon{}
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[4]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +620,7 @@ func (x *Beacon) String() string {
 func (*Beacon) ProtoMessage() {}
 
 func (x *Beacon) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[4]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +633,7 @@ func (x *Beacon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beacon.ProtoReflect.Descriptor instead.
 func (*Beacon) Descriptor() ([]byte, []int) {
-	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{4}
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Beacon) GetSequence() uint64 {
@@ -372,7 +666,7 @@ type WitnessSet struct {
 
 func (x *WitnessSet) Reset() {
 	*x = WitnessSet{}
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[5]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +678,7 @@ func (x *WitnessSet) String() string {
 func (*WitnessSet) ProtoMessage() {}
 
 func (x *WitnessSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[5]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +691,7 @@ func (x *WitnessSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessSet.ProtoReflect.Descriptor instead.
 func (*WitnessSet) Descriptor() ([]byte, []int) {
-	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{5}
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WitnessSet) GetNodes() []uint64 {
@@ -417,7 +711,7 @@ type Witnesses struct {
 
 func (x *Witnesses) Reset() {
 	*x = Witnesses{}
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[6]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +723,7 @@ func (x *Witnesses) String() string {
 func (*Witnesses) ProtoMessage() {}
 
 func (x *Witnesses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[6]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +736,7 @@ func (x *Witnesses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witnesses.ProtoReflect.Descriptor instead.
 func (*Witnesses) Descriptor() ([]byte, []int) {
-	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{6}
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Witnesses) GetSets() []*WitnessSet {
@@ -454,16 +748,20 @@ func (x *Witnesses) GetSets() []*WitnessSet {
 
 // CheckRequest asks a peer to compare the sender's disk with what it has seen, and to store the sender's sequence.
 type CheckRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Boots         []*Position            `protobuf:"bytes,1,rep,name=boots,proto3" json:"boots,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Boots    []*Position            `protobuf:"bytes,1,rep,name=boots,proto3" json:"boots,omitempty"`
+	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The sender's waivers that the peer has not confirmed.
+	Waivers []*Waiver `protobuf:"bytes,3,rep,name=waivers,proto3" json:"waivers,omitempty"`
+	// If set, the check is addressed to this abandoned id. Only its successor replies, and stores nothing.
+	PredecessorId uint64 `protobuf:"fixed64,4,opt,name=predecessor_id,json=predecessorId,proto3" json:"predecessor_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[7]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +773,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[7]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +786,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{7}
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CheckRequest) GetBoots() []*Position {
@@ -505,6 +803,20 @@ func (x *CheckRequest) GetSequence() uint64 {
 	return 0
 }
 
+func (x *CheckRequest) GetWaivers() []*Waiver {
+	if x != nil {
+		return x.Waivers
+	}
+	return nil
+}
+
+func (x *CheckRequest) GetPredecessorId() uint64 {
+	if x != nil {
+		return x.PredecessorId
+	}
+	return 0
+}
+
 type CheckReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set if the peer has seen a position that the sender's disk does not contain.
@@ -517,7 +829,7 @@ type CheckReply struct {
 
 func (x *CheckReply) Reset() {
 	*x = CheckReply{}
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[8]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +841,7 @@ func (x *CheckReply) String() string {
 func (*CheckReply) ProtoMessage() {}
 
 func (x *CheckReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[8]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +854,7 @@ func (x *CheckReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReply.ProtoReflect.Descriptor instead.
 func (*CheckReply) Descriptor() ([]byte, []int) {
-	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{8}
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CheckReply) GetMissing() *Position {
@@ -566,18 +878,38 @@ const file_internal_replication_rollback_rollback_proto_rawDesc = "" +
 	",internal/replication/rollback/rollback.proto\x12\x0esunkv.rollback\"?\n" +
 	"\bPosition\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"v\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xf5\x01\n" +
 	"\bIdentity\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12.\n" +
 	"\x05boots\x18\x02 \x03(\v2\x18.sunkv.rollback.PositionR\x05boots\x12!\n" +
-	"\fis_abandoned\x18\x03 \x01(\bR\visAbandoned\"\x96\x02\n" +
+	"\fis_abandoned\x18\x03 \x01(\bR\visAbandoned\x12%\n" +
+	"\x0epredecessor_id\x18\x04 \x01(\x06R\rpredecessorId\x12V\n" +
+	"\x18predecessor_attestations\x18\x05 \x03(\v2\x1b.sunkv.rollback.AttestationR\x17predecessorAttestations\"\xf1\x02\n" +
 	"\aContact\x12,\n" +
 	"\x04seen\x18\x01 \x01(\v2\x18.sunkv.rollback.PositionR\x04seen\x12\x1b\n" +
 	"\tis_closed\x18\x02 \x01(\bR\bisClosed\x12'\n" +
 	"\x0fneeds_witnesses\x18\x03 \x01(\bR\x0eneedsWitnesses\x12+\n" +
 	"\x11attested_sequence\x18\x04 \x01(\x04R\x10attestedSequence\x12)\n" +
 	"\x10revoked_sequence\x18\x05 \x01(\x04R\x0frevokedSequence\x12?\n" +
-	"\fattestations\x18\x06 \x03(\v2\x1b.sunkv.rollback.AttestationR\fattestations\"\x8d\x01\n" +
+	"\fattestations\x18\x06 \x03(\v2\x1b.sunkv.rollback.AttestationR\fattestations\x12)\n" +
+	"\x10cleared_sequence\x18\a \x01(\x04R\x0fclearedSequence\x12.\n" +
+	"\x13shared_waiver_count\x18\b \x01(\rR\x11sharedWaiverCount\"n\n" +
+	"\n" +
+	"Continuity\x12,\n" +
+	"\x12cold_boot_sequence\x18\x01 \x01(\x04R\x10coldBootSequence\x122\n" +
+	"\x15has_witness_clearance\x18\x02 \x01(\bR\x13hasWitnessClearance\"\x86\x01\n" +
+	"\x06Waiver\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
+	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x12.\n" +
+	"\x05boots\x18\x03 \x03(\v2\x18.sunkv.rollback.PositionR\x05boots\x12#\n" +
+	"\rawaited_nodes\x18\x04 \x03(\x06R\fawaitedNodes\"5\n" +
+	"\aWaivers\x12*\n" +
+	"\x04list\x18\x01 \x03(\v2\x16.sunkv.rollback.WaiverR\x04list\"%\n" +
+	"\rAcceptRequest\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\",\n" +
+	"\vAcceptReply\x12\x1d\n" +
+	"\n" +
+	"is_applied\x18\x01 \x01(\bR\tisApplied\"\x8d\x01\n" +
 	"\vAttestation\x12\x1a\n" +
 	"\battester\x18\x01 \x01(\x06R\battester\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\x06R\asubject\x12\x1a\n" +
@@ -591,10 +923,12 @@ const file_internal_replication_rollback_rollback_proto_rawDesc = "" +
 	"WitnessSet\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\x06R\x05nodes\";\n" +
 	"\tWitnesses\x12.\n" +
-	"\x04sets\x18\x01 \x03(\v2\x1a.sunkv.rollback.WitnessSetR\x04sets\"Z\n" +
+	"\x04sets\x18\x01 \x03(\v2\x1a.sunkv.rollback.WitnessSetR\x04sets\"\xb3\x01\n" +
 	"\fCheckRequest\x12.\n" +
 	"\x05boots\x18\x01 \x03(\v2\x18.sunkv.rollback.PositionR\x05boots\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"g\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x120\n" +
+	"\awaivers\x18\x03 \x03(\v2\x16.sunkv.rollback.WaiverR\awaivers\x12%\n" +
+	"\x0epredecessor_id\x18\x04 \x01(\x06R\rpredecessorId\"g\n" +
 	"\n" +
 	"CheckReply\x122\n" +
 	"\amissing\x18\x01 \x01(\v2\x18.sunkv.rollback.PositionR\amissing\x12%\n" +
@@ -612,32 +946,41 @@ func file_internal_replication_rollback_rollback_proto_rawDescGZIP() []byte {
 	return file_internal_replication_rollback_rollback_proto_rawDescData
 }
 
-var file_internal_replication_rollback_rollback_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_replication_rollback_rollback_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_replication_rollback_rollback_proto_goTypes = []any{
-	(*Position)(nil),     // 0: sunkv.rollback.Position
-	(*Identity)(nil),     // 1: sunkv.rollback.Identity
-	(*Contact)(nil),      // 2: sunkv.rollback.Contact
-	(*Attestation)(nil),  // 3: sunkv.rollback.Attestation
-	(*Beacon)(nil),       // 4: sunkv.rollback.Beacon
-	(*WitnessSet)(nil),   // 5: sunkv.rollback.WitnessSet
-	(*Witnesses)(nil),    // 6: sunkv.rollback.Witnesses
-	(*CheckRequest)(nil), // 7: sunkv.rollback.CheckRequest
-	(*CheckReply)(nil),   // 8: sunkv.rollback.CheckReply
+	(*Position)(nil),      // 0: sunkv.rollback.Position
+	(*Identity)(nil),      // 1: sunkv.rollback.Identity
+	(*Contact)(nil),       // 2: sunkv.rollback.Contact
+	(*Continuity)(nil),    // 3: sunkv.rollback.Continuity
+	(*Waiver)(nil),        // 4: sunkv.rollback.Waiver
+	(*Waivers)(nil),       // 5: sunkv.rollback.Waivers
+	(*AcceptRequest)(nil), // 6: sunkv.rollback.AcceptRequest
+	(*AcceptReply)(nil),   // 7: sunkv.rollback.AcceptReply
+	(*Attestation)(nil),   // 8: sunkv.rollback.Attestation
+	(*Beacon)(nil),        // 9: sunkv.rollback.Beacon
+	(*WitnessSet)(nil),    // 10: sunkv.rollback.WitnessSet
+	(*Witnesses)(nil),     // 11: sunkv.rollback.Witnesses
+	(*CheckRequest)(nil),  // 12: sunkv.rollback.CheckRequest
+	(*CheckReply)(nil),    // 13: sunkv.rollback.CheckReply
 }
 var file_internal_replication_rollback_rollback_proto_depIdxs = []int32{
-	0, // 0: sunkv.rollback.Identity.boots:type_name -> sunkv.rollback.Position
-	0, // 1: sunkv.rollback.Contact.seen:type_name -> sunkv.rollback.Position
-	3, // 2: sunkv.rollback.Contact.attestations:type_name -> sunkv.rollback.Attestation
-	0, // 3: sunkv.rollback.Attestation.seen:type_name -> sunkv.rollback.Position
-	3, // 4: sunkv.rollback.Beacon.attestations:type_name -> sunkv.rollback.Attestation
-	5, // 5: sunkv.rollback.Witnesses.sets:type_name -> sunkv.rollback.WitnessSet
-	0, // 6: sunkv.rollback.CheckRequest.boots:type_name -> sunkv.rollback.Position
-	0, // 7: sunkv.rollback.CheckReply.missing:type_name -> sunkv.rollback.Position
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	0,  // 0: sunkv.rollback.Identity.boots:type_name -> sunkv.rollback.Position
+	8,  // 1: sunkv.rollback.Identity.predecessor_attestations:type_name -> sunkv.rollback.Attestation
+	0,  // 2: sunkv.rollback.Contact.seen:type_name -> sunkv.rollback.Position
+	8,  // 3: sunkv.rollback.Contact.attestations:type_name -> sunkv.rollback.Attestation
+	0,  // 4: sunkv.rollback.Waiver.boots:type_name -> sunkv.rollback.Position
+	4,  // 5: sunkv.rollback.Waivers.list:type_name -> sunkv.rollback.Waiver
+	0,  // 6: sunkv.rollback.Attestation.seen:type_name -> sunkv.rollback.Position
+	8,  // 7: sunkv.rollback.Beacon.attestations:type_name -> sunkv.rollback.Attestation
+	10, // 8: sunkv.rollback.Witnesses.sets:type_name -> sunkv.rollback.WitnessSet
+	0,  // 9: sunkv.rollback.CheckRequest.boots:type_name -> sunkv.rollback.Position
+	4,  // 10: sunkv.rollback.CheckRequest.waivers:type_name -> sunkv.rollback.Waiver
+	0,  // 11: sunkv.rollback.CheckReply.missing:type_name -> sunkv.rollback.Position
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_rollback_rollback_proto_init() }
@@ -651,7 +994,7 @@ func file_internal_replication_rollback_rollback_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_rollback_rollback_proto_rawDesc), len(file_internal_replication_rollback_rollback_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -8,7 +8,10 @@ import (
 	"sunkv/internal/topology"
 )
 
-// Wait is a step of a Detector that only the return of a silent node, or the repair time, can complete.
+// acceptCommand calls AcceptLoss with its arguments.
+const acceptCommand = "sunkv node accept-loss"
+
+// Wait is a step of a Detector that only the return of a silent node, or AcceptLoss, can complete.
 type Wait struct {
 	// SilentNodes is empty if the Detector has no such step.
 	SilentNodes []topology.NodeID
@@ -17,21 +20,21 @@ type Wait struct {
 }
 
 // FindWait returns what keeps a replica with these voters out of service. If voters is nil, it considers all replicas.
-func (g *Detector) FindWait(voters []topology.NodeID) Wait {
-	if !g.hasWitnessClearance {
-		return Wait{SilentNodes: g.listBlockingWitnesses(1, countCheckQuorum)}
+func (d *Detector) FindWait(voters []topology.NodeID) Wait {
+	if !d.hasWitnessClearance {
+		return Wait{SilentNodes: d.listBlockingWitnesses(1, d.countBootQuorum)}
 	}
 	var unchecked, unresumed Wait
-	for _, c := range g.contactOrder {
+	for _, c := range d.contactOrder {
 		switch {
 		case voters != nil && !slices.Contains(voters, c.node):
-		case c.isAwaited && g.isUnresponsive(c):
+		case c.isAwaited && d.isUnresponsive(c):
 			unchecked.SilentNodes = append(unchecked.SilentNodes, c.node)
-		case len(unresumed.SilentNodes) > 0 || c.phase != phaseResuming && c.revocationSequence == 0 || g.isSilent(c.node):
+		case len(unresumed.SilentNodes) > 0 || c.phase != phaseOpening && c.revocationSequence == 0 || d.isSilent(c.node):
 		case c.revocationSequence != 0:
-			unresumed = Wait{SilentNodes: g.listBlockingWitnesses(c.revocationSequence, countRecordQuorum), Peer: c.node}
+			unresumed = Wait{SilentNodes: d.listBlockingWitnesses(c.revocationSequence, countHalf), Peer: c.node}
 		default:
-			unresumed = Wait{SilentNodes: g.listBlockingWitnesses(c.phaseSequence, countRecordQuorum), Peer: c.node}
+			unresumed = Wait{SilentNodes: d.listBlockingWitnesses(c.openSequence, countHalf), Peer: c.node}
 		}
 	}
 	if len(unchecked.SilentNodes) > 0 {
@@ -41,36 +44,37 @@ func (g *Detector) FindWait(voters []topology.NodeID) Wait {
 }
 
 // DescribeWait explains the result of FindWait to an operator. It returns "" if there is no wait.
-func (g *Detector) DescribeWait(voters []topology.NodeID) string {
-	wait := g.FindWait(voters)
+func (d *Detector) DescribeWait(voters []topology.NodeID) string {
+	wait := d.FindWait(voters)
 	if len(wait.SilentNodes) == 0 {
 		return ""
 	}
 	step := "has restarted, and cannot prove that its data directory is current"
 	if wait.Peer != 0 {
-		step = "cannot resume contact with node " + g.formatNames(wait.Peer)
+		step = "cannot resume contact with node " + d.formatName(wait.Peer)
 	}
-	return fmt.Sprintf("%s without an answer from %s, and waits for one until repair_after_seconds has passed", step, g.formatNames(wait.SilentNodes...))
+	names := make([]string, len(wait.SilentNodes))
+	for index, node := range wait.SilentNodes {
+		names[index] = d.formatName(node)
+	}
+	return fmt.Sprintf("%s without an answer from %s: start the silent node on its data directory, or run `%s %s` to risk losing the writes that only it has",
+		step, strings.Join(names, ", "), acceptCommand, strings.Join(names, " "))
 }
 
-func (g *Detector) formatNames(nodes ...topology.NodeID) string {
-	names := make([]string, len(nodes))
-	for index, id := range nodes {
-		names[index] = fmt.Sprintf("%x", id)
-		if node, isKnown := g.config.Cluster.Node(id); isKnown {
-			names[index] = node.Name
-		}
+func (d *Detector) formatName(id topology.NodeID) string {
+	if node, isKnown := d.config.Cluster.Node(id); isKnown {
+		return node.Name
 	}
-	return strings.Join(names, ", ")
+	return fmt.Sprintf("%x", id)
 }
 
 // listBlockingWitnesses returns the silent witnesses of a set whose other members are too few to store sequence.
-func (g *Detector) listBlockingWitnesses(sequence uint64, countQuorum func(int) int) []topology.NodeID {
-	for _, set := range g.witnesses.stored.Sets {
+func (d *Detector) listBlockingWitnesses(sequence uint64, countQuorum func(int) int) []topology.NodeID {
+	for _, set := range d.witnesses.stored.Sets {
 		var silent []topology.NodeID
-		missing, neededCount := g.listMissingWitnesses(set, sequence, countQuorum)
+		missing, neededCount := d.listMissingWitnesses(set, sequence, countQuorum)
 		for _, c := range missing {
-			if g.isUnresponsive(c) {
+			if d.isUnresponsive(c) {
 				silent = append(silent, c.node)
 			}
 		}
@@ -82,8 +86,8 @@ func (g *Detector) listBlockingWitnesses(sequence uint64, countQuorum func(int) 
 }
 
 // isUnresponsive includes a node that answers heartbeats but no check, as one with a stalled disk does.
-func (g *Detector) isUnresponsive(c *contact) bool { return c.hasCheckTimedOut || g.isSilent(c.node) }
+func (d *Detector) isUnresponsive(c *contact) bool { return c.hasCheckTimedOut || d.isSilent(c.node) }
 
-func (g *Detector) isSilent(node topology.NodeID) bool {
-	return g.config.Liveness.SilentFor(node) > 0 || slices.Contains(g.config.Cluster.ListSilentNodes(), node)
+func (d *Detector) isSilent(node topology.NodeID) bool {
+	return d.config.Liveness.SilentFor(node) > 0 || slices.Contains(d.config.Cluster.ListSilentNodes(), node)
 }

@@ -1,24 +1,18 @@
 package rollback
 
 import (
-	"time"
-
 	"sunkv/internal/platform/eventloop"
-	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/storage"
 )
 
-// flushSpacing limits how often the Host's batches carry the sequences of peers.
-const flushSpacing = 10 * time.Millisecond
-
 // writer is the state of the synced batches, which the Host and the Detector submit to one queue in sequence order.
 type writer struct {
 	// prepared is the sequence of the last batch that was submitted, and durable that of the last one that is synced.
-	prepared, durable uint64
-	dirtyContacts     []*contact
-	nextFlush         mono.Time
-	// isSyncRequested makes the next batch carry all changes. isSyncing reports a batch of the Detector's own.
+	prepared, durable                  uint64
+	dirtyContacts                      []*contact
+	isContinuityDirty, areWaiversDirty bool
+	// isSyncRequested reports that a batch is needed. isSyncing reports a batch of the Detector's own.
 	isSyncRequested, isSyncing bool
 	// waiters is sorted by sequence.
 	waiters []waiter
@@ -30,14 +24,11 @@ type waiter struct {
 }
 
 // PrepareSync implements shard.DiskGuard.
-func (g *Detector) PrepareSync() (write func(storage.Batch), onDurable func()) {
-	w := &g.writer
+func (d *Detector) PrepareSync() (write func(storage.Batch), onDurable func()) {
+	w := &d.writer
 	w.prepared++
-	sequence := w.prepared
-	var changes []change
-	if now := g.config.Loop.Now(); w.isSyncRequested || now >= w.nextFlush {
-		changes, w.nextFlush, w.isSyncRequested = g.takeChanges(), now.Add(flushSpacing), false
-	}
+	w.isSyncRequested = false
+	sequence, changes := w.prepared, d.takeChanges()
 	write = func(batch storage.Batch) {
 		batch.Put([]byte(sequenceKey), peer.Marshal(&Position{Sequence: sequence}))
 		for _, change := range changes {
@@ -48,81 +39,85 @@ func (g *Detector) PrepareSync() (write func(storage.Batch), onDurable func()) {
 			}
 		}
 	}
-	return write, func() { g.finishSync(sequence) }
+	return write, func() { d.finishSync(sequence) }
 }
 
 // DurableSequence implements shard.DiskGuard.
-func (g *Detector) DurableSequence() uint64 { return g.writer.durable }
+func (d *Detector) DurableSequence() uint64 { return d.writer.durable }
 
 type change struct {
 	key, value []byte
 	isDeletion bool
 }
 
-func (g *Detector) takeChanges() []change {
+func (d *Detector) takeChanges() []change {
 	var changes []change
-	for _, c := range g.writer.dirtyContacts {
+	for _, c := range d.writer.dirtyContacts {
 		c.isDirty = false
-		stored := &Contact{
-			Seen: c.seenPosition(), IsClosed: c.phase == phaseClosed, NeedsWitnesses: c.needsWitnesses,
-			AttestedSequence: c.attestedSequence, RevokedSequence: c.revokedSequence, Attestations: c.relayed,
-		}
-		changes = append(changes, change{key: encodeContactKey(c.node), value: peer.Marshal(stored), isDeletion: c.isForgotten})
+		changes = append(changes, change{key: encodeContactKey(c.node), value: d.encodeContact(c), isDeletion: c.isForgotten})
 	}
-	g.writer.dirtyContacts = g.writer.dirtyContacts[:0]
-	if g.witnesses.isDirty {
-		g.witnesses.isDirty = false
-		changes = append(changes, change{key: []byte(witnessesKey), value: peer.Marshal(g.witnesses.stored)})
+	d.writer.dirtyContacts = d.writer.dirtyContacts[:0]
+	if d.witnesses.isDirty {
+		d.witnesses.isDirty = false
+		changes = append(changes, change{key: []byte(witnessesKey), value: peer.Marshal(d.witnesses.stored)})
+	}
+	if d.writer.isContinuityDirty {
+		d.writer.isContinuityDirty = false
+		changes = append(changes, change{key: []byte(continuityKey), value: peer.Marshal(d.continuity)})
+	}
+	if d.writer.areWaiversDirty {
+		d.writer.areWaiversDirty = false
+		changes = append(changes, change{key: []byte(waiversKey), value: peer.Marshal(d.waivers)})
 	}
 	return changes
 }
 
-// markDirty schedules a contact for storing. It returns the sequence of the batch that will hold it, provided that the
-// caller also calls requestSync.
-func (g *Detector) markDirty(c *contact) uint64 {
+// markDirty schedules a contact for storing. It returns the sequence of the batch that will hold it.
+func (d *Detector) markDirty(c *contact) uint64 {
 	if !c.isDirty {
 		c.isDirty = true
-		g.writer.dirtyContacts = append(g.writer.dirtyContacts, c)
+		d.writer.dirtyContacts = append(d.writer.dirtyContacts, c)
 	}
-	return g.writer.prepared + 1
+	return d.writer.prepared + 1
 }
 
-func (g *Detector) afterDurable(sequence uint64, callback func()) {
-	g.writer.waiters = append(g.writer.waiters, waiter{sequence: sequence, callback: callback})
-	g.requestSync()
+func (d *Detector) afterDurable(sequence uint64, callback func()) {
+	d.writer.waiters = append(d.writer.waiters, waiter{sequence: sequence, callback: callback})
+	d.requestSync()
 }
 
-// requestSync makes the next batch carry all changes, and submits one unless the Host does so first.
-func (g *Detector) requestSync() {
-	if !g.writer.isSyncRequested {
-		g.writer.isSyncRequested = true
-		g.config.Loop.Defer(g.submitSync)
+// requestSync submits a batch unless the Host does so first.
+func (d *Detector) requestSync() {
+	if !d.writer.isSyncRequested {
+		d.writer.isSyncRequested = true
+		d.config.Loop.Defer(d.submitSync)
 	}
 }
 
-func (g *Detector) submitSync() {
-	w := &g.writer
+func (d *Detector) submitSync() {
+	w := &d.writer
 	if !w.isSyncRequested || w.isSyncing {
 		return
 	}
 	w.isSyncing = true
-	g.config.Liveness.SetGuardPendingSince(g.config.Loop.Now())
-	write, onDurable := g.PrepareSync()
-	g.config.Loop.Submit(eventloop.QueueLog, func() error {
-		batch := g.config.Engine.NewBatch()
+	d.config.Liveness.SetGuardPendingSince(d.config.Loop.Now())
+	write, onDurable := d.PrepareSync()
+	d.config.Loop.Submit(eventloop.QueueLog, func() error {
+		batch := d.config.Engine.NewBatch()
 		write(batch)
 		return batch.Commit(true)
 	}, func() {
 		w.isSyncing = false
-		g.config.Liveness.SetGuardPendingSince(0)
+		d.config.Liveness.SetGuardPendingSince(0)
 		onDurable()
-		g.submitSync()
+		d.submitSync()
 	})
 }
 
-func (g *Detector) finishSync(sequence uint64) {
-	w := &g.writer
+func (d *Detector) finishSync(sequence uint64) {
+	w := &d.writer
 	w.durable = max(w.durable, sequence)
+	d.config.Volatile.Store(d.identity.Boots[len(d.identity.Boots)-1].BootId, w.durable)
 	for len(w.waiters) > 0 && w.waiters[0].sequence <= w.durable {
 		callback := w.waiters[0].callback
 		w.waiters = w.waiters[1:]

@@ -66,8 +66,11 @@ func (s *Service) isReachable(member *shard.Member) bool {
 
 // isUsableSource reports whether a stream from member may be opened now.
 func (s *Service) isUsableSource(t *transfer, member *shard.Member) bool {
+	if !s.isReachable(member) || s.config.MayCopyFrom != nil && !s.config.MayCopyFrom(member.Node()) {
+		return false
+	}
 	failure := t.failures.find(member.Node())
-	return (failure == nil || s.config.Loop.Now() >= failure.retryTime) && s.isReachable(member)
+	return failure == nil || s.config.Loop.Now() >= failure.retryTime
 }
 
 // handleRefusal ends a stream that its source refused, and restarts a copy that no source can continue.

@@ -34,6 +34,8 @@ type Config struct {
 	Engine   storage.Engine
 	Topology topology.Topology
 	Liveness *liveness.Monitor
+	// MayCopyFrom, if set, excludes nodes as sources.
+	MayCopyFrom func(topology.NodeID) bool
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 	// TombstoneLifetime defaults to DefaultTombstoneLifetime.

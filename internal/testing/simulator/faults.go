@@ -231,6 +231,7 @@ func (s *simulation) replaceDisk(h *host, disk *memstore.Engine) {
 
 func (s *simulation) startEmptyDisk(f *fault) {
 	if h := s.claimDisk(f); h != nil {
+		s.wipedNodes = append(s.wipedNodes, h.process.Self.ID)
 		s.replaceDisk(h, memstore.New())
 	}
 }

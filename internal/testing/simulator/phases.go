@@ -69,6 +69,7 @@ func (s *simulation) injectFaults() {
 	s.repeat(time.Second, func() { s.verifyReplicas(pickRandom(s, s.hosts).process) })
 	s.repeat(s.plan.FaultInterval, s.injectRandomFault)
 	s.repeat(s.plan.InterceptionInterval, func() { s.injectFault(faultInterception, []*host{pickRandom(s, s.hosts)}) })
+	s.acceptWipedDisk()
 	// Most runs create their busiest shards in peace.
 	s.runFor(pickFrom(s.random, 0, 3*time.Second, 3*time.Second))
 	s.injectsFaults = true

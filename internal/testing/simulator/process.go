@@ -8,6 +8,7 @@ import (
 
 	"sunkv/internal/control/membership"
 	"sunkv/internal/node/services"
+	"sunkv/internal/replication/rollback"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage/memstore"
 	"sunkv/internal/testing/virtualtime"
@@ -20,6 +21,7 @@ type host struct {
 	name        string
 	regionIndex int
 	disk        *memstore.Engine
+	volatile    rollback.MemoryStore
 	process     *process
 	clockRate   float64
 	wallStep    time.Duration
@@ -94,7 +96,7 @@ func (s *simulation) startProcess(h *host) {
 	node.StepWallClock(h.wallStep)
 	s.hostsByNode[id] = h
 	config := services.Config{
-		Loop: node, Network: node, Engine: h.disk, BootID: boot, Self: node.Self, Machine: machine{onApply: s.observeApply},
+		Loop: node, Network: node, Engine: h.disk, Volatile: &h.volatile, BootID: boot, Self: node.Self, Machine: machine{onApply: s.observeApply},
 		DisablePlanner: s.plan.Policy == "", CatalogShardCount: 1, MaxLogEntryCount: s.plan.MaxLogEntryCount, Logger: s.createLogger(h),
 	}
 	for _, other := range s.hosts {
@@ -111,10 +113,13 @@ func (s *simulation) startProcess(h *host) {
 	s.tracef("%s started as node %x", h.name, id)
 }
 
-// stopProcess cuts the power of h, which keeps a random part of the unsynced writes.
+// stopProcess ends the process of h or cuts its power. The disk keeps a random part of the unsynced writes.
 func (s *simulation) stopProcess(h *host) {
 	h.process.Crash()
 	h.disk = h.disk.CrashClone(pickFrom(s.random, 0, s.random.IntN(h.disk.UnsyncedBatchCount()+1)))
+	if s.drawChance(0.5) {
+		h.volatile = rollback.MemoryStore{}
+	}
 	s.abortCalls(h.process)
 }
 

@@ -60,6 +60,8 @@ type simulation struct {
 	damagedHost *host
 	// isRecovering keeps a removed host from joining again, which counts as a restart.
 	isRecovering bool
+	// wipedNodes holds the ids whose disks were emptied.
+	wipedNodes []topology.NodeID
 	// allowsGuardWaits stops the recovery clock of a shard while the disk guard reports a wait for the lasting fault.
 	allowsGuardWaits bool
 	// isActive keeps the random requests, changes and faults going.

@@ -14,6 +14,7 @@ import (
 	"sunkv/internal/node/services"
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/resp"
+	"sunkv/internal/replication/rollback"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage/memstore"
 	"sunkv/internal/testing/virtualtime"
@@ -50,6 +51,8 @@ type Node struct {
 	JoinAddresses []string
 	// Failure is the error that stopped the current boot, if any.
 	Failure error
+	// volatile is lost with the power.
+	volatile rollback.MemoryStore
 }
 
 // ID returns the node id of the current boot.
@@ -125,7 +128,7 @@ func (c *Cluster) Boot(node *Node) {
 	node.Boot, node.Failure = bootID, nil
 	config := services.Config{
 		Loop: node.Node, Network: node.Node, Engine: node.Engine, BootID: bootID, Self: self, JoinAddresses: node.JoinAddresses,
-		DisablePlanner: !c.options.EnablePlanner, CatalogShardCount: 2, Logger: slog.New(slog.DiscardHandler),
+		Volatile: &node.volatile, DisablePlanner: !c.options.EnablePlanner, CatalogShardCount: 2, Logger: slog.New(slog.DiscardHandler),
 	}
 	if c.options.Configure != nil {
 		c.options.Configure(&config)
@@ -151,11 +154,19 @@ func (c *Cluster) Node(name string) *Node {
 	return c.Nodes[slices.IndexFunc(c.Nodes, func(node *Node) bool { return node.Description.Name == name || node.Description.Region == name })]
 }
 
-// CutPower stops nodes, which lose their unsynced writes.
-func (c *Cluster) CutPower(nodes ...*Node) {
+// Kill ends the processes of nodes, which lose their unsynced writes and keep their shared memory.
+func (c *Cluster) Kill(nodes ...*Node) {
 	for _, node := range nodes {
 		node.Crash()
 		node.Engine = node.Engine.CrashClone(0)
+	}
+}
+
+// CutPower is Kill, and also clears the shared memory.
+func (c *Cluster) CutPower(nodes ...*Node) {
+	for _, node := range nodes {
+		c.Kill(node)
+		node.volatile = rollback.MemoryStore{}
 	}
 }
 

@@ -1,0 +1,49 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/node/admin"
+	"sunkv/internal/platform/sharedmemory"
+	"sunkv/internal/replication/rollback"
+)
+
+// closeContactsTimeout bounds the wait for the last write of a clean stop.
+const closeContactsTimeout = time.Second
+
+// openVolatileStore returns nil if the record is unavailable, which costs availability but not safety.
+func (b *boot) openVolatileStore() rollback.VolatileStore {
+	var err error
+	if b.sequenceRecord, err = sharedmemory.Open(fmt.Sprintf("%016x", uint64(b.self.ID))); err != nil {
+		b.config.Logger.Warn("cannot keep the write sequence in shared memory, so a restart of this process counts as a reboot", "error", err)
+		return nil
+	}
+	return b.sequenceRecord
+}
+
+// closeContacts records a clean stop, so that the next boot waits for no other voter.
+func (b *boot) closeContacts(lifetime context.Context) {
+	ctx, finish := context.WithTimeout(lifetime, closeContactsTimeout)
+	defer finish()
+	b.loop.Post(func() { b.core.Guard.CloseContacts(finish) })
+	<-ctx.Done()
+}
+
+func (e endpoints) acceptLoss(request *http.Request) (any, error) {
+	var body adminapi.AcceptLoss
+	if err := admin.DecodeJSON(request, &body); err != nil {
+		return nil, err
+	}
+	return admin.Await(request.Context(), e.server, func(done func(adminapi.Acceptance, error)) {
+		e.core.Guard.AcceptLoss(body.Names, e.core.Topology.Nodes(), func(acceptance rollback.Acceptance, err error) {
+			if err != nil {
+				err = adminapi.Errorf(http.StatusBadRequest, "%v", err)
+			}
+			done(adminapi.Acceptance(acceptance), err)
+		})
+	})
+}

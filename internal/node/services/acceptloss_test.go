@@ -1,0 +1,108 @@
+package services_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"sunkv/internal/replication/rollback"
+	"sunkv/internal/storage"
+	"sunkv/internal/storage/memstore"
+	"sunkv/internal/testing/virtualcluster"
+)
+
+func (c *testCluster) acceptLoss(node *virtualcluster.Node, names ...string) error {
+	return c.await(func(done func(error)) {
+		node.Guard.AcceptLoss(names, node.Topology.Nodes(), func(_ rollback.Acceptance, err error) { done(err) })
+	})
+}
+
+// rollBackUndetected leaves the value "new" only on the leader, which is down and alone can expose the rollback.
+func (c rollbackCluster) rollBackUndetected() {
+	c.t.Helper()
+	c.partition(c.leader, c.follower)
+	c.RunFor(time.Second)
+	oldDisk := c.follower.Engine.Clone()
+	for range 5 {
+		c.executeWithin(recoveryTimeout, c.leader, testShard, "new")
+	}
+	c.RunFor(time.Second)
+	c.CutPower(c.leader, c.follower)
+	c.RunFor(time.Second)
+	c.restartOn(c.follower, oldDisk)
+	c.UnblockAll()
+	c.RunFor(3 * time.Second)
+}
+
+func TestAcceptLossWithoutRollbackLosesNothing(t *testing.T) {
+	runWithRegionCounts(t, func(t *testing.T, c rollbackCluster) {
+		ids := c.listIDs(c.Nodes...)
+		c.CutPower(c.Nodes...)
+		c.bootNodes(c.Nodes[1:]...)
+		c.expectRefusal(3 * time.Second)
+		if err := c.acceptLoss(c.third, "a0"); err != nil {
+			t.Fatal(err)
+		}
+		c.executeWithin(recoveryTimeout, c.third, testShard, "new")
+		c.executeWithin(recoveryTimeout, c.third, "created", "new")
+		c.Boot(c.leader)
+		c.RunFor(3 * time.Second)
+		c.CutPower(c.follower)
+		c.expectValue(recoveryTimeout, c.leader, testShard, "new")
+		if !slices.Equal(ids, c.listIDs(c.Nodes...)) {
+			t.Error("a node id changed without a rollback")
+		}
+	})
+}
+
+func TestReplicasAgreeAfterAcceptedLoss(t *testing.T) {
+	runWithRegionCounts(t, func(t *testing.T, c rollbackCluster) {
+		ids := c.listIDs(c.leader, c.follower)
+		c.rollBackUndetected()
+		if err := c.acceptLoss(c.third, "a0"); err != nil {
+			t.Fatal(err)
+		}
+		c.expectValue(recoveryTimeout, c.third, testShard, "old")
+		c.executeWithin(recoveryTimeout, c.third, testShard, "later")
+		// The former leader hears of the waiver only from nodes that have restarted since they stored it.
+		c.Kill(c.Nodes[1:]...)
+		c.bootNodes(c.Nodes[2:]...)
+		c.Boot(c.leader)
+		c.RunFor(8 * time.Second)
+		if id, hasReplica := c.leader.Host.FindShard(testShard); hasReplica {
+			reader := storage.NewShardReader(c.leader.Engine, uint64(id))
+			defer reader.Release()
+			if value, _ := reader.Get([]byte("value")); string(value) != "later" {
+				t.Fatalf("replicas differ: the former leader has %q, expected %q", value, "later")
+			}
+		}
+		c.Boot(c.follower)
+		c.expectValue(10*time.Second, c.third, testShard, "later")
+		if c.leader.ID() == ids[0] || c.follower.ID() != ids[1] {
+			t.Errorf("node ids changed from %x to %x, expected a change of only the first", ids, c.listIDs(c.leader, c.follower))
+		}
+	})
+}
+
+func TestAcceptLossRefusesResponsiveAndUnknownNodes(t *testing.T) {
+	c := startRollbackCluster(t, 3)
+	for _, name := range []string{"a0", "c0", "unknown"} {
+		if err := c.acceptLoss(c.third, name); !errors.Is(err, rollback.ErrNotSilent) {
+			t.Errorf("AcceptLoss of %q returned %v, expected ErrNotSilent", name, err)
+		}
+	}
+}
+
+// The leader's intact volume is merely not mounted.
+func TestEmptyDiskDoesNotAnswerForSilentVoter(t *testing.T) {
+	runWithRegionCounts(t, func(_ *testing.T, c rollbackCluster) {
+		c.rollBackUndetected()
+		intactDisk := c.leader.Engine
+		c.restartOn(c.leader, memstore.New())
+		c.expectRefusal(10 * time.Second)
+		c.CutPower(c.leader)
+		c.restartOn(c.leader, intactDisk)
+		c.expectValue(15*time.Second, c.third, testShard, "new")
+	})
+}

@@ -1,0 +1,164 @@
+package services_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/storage/memstore"
+	"sunkv/internal/testing/virtualcluster"
+)
+
+// recoveryTimeout is how long a shard with two running voters may refuse requests after a routine event.
+const recoveryTimeout = 5 * time.Second
+
+func (c *testCluster) stopCleanly(nodes ...*virtualcluster.Node) {
+	c.t.Helper()
+	for _, node := range nodes {
+		c.expectSuccess(func(done func(error)) { node.Guard.CloseContacts(func() { done(nil) }) })
+		node.Crash()
+	}
+}
+
+func (c *testCluster) bootNodes(nodes ...*virtualcluster.Node) {
+	for _, node := range nodes {
+		c.Boot(node)
+	}
+}
+
+func TestProcessRestartsWaitForNoVoter(t *testing.T) {
+	runWithRegionCounts(t, func(_ *testing.T, c rollbackCluster) {
+		for range 2 {
+			c.Kill(c.Nodes...)
+			c.bootNodes(c.Nodes[1:]...)
+			c.executeWithin(recoveryTimeout, c.third, testShard, "new")
+		}
+	})
+}
+
+func TestRebootAfterCleanStopWaitsForNoVoter(t *testing.T) {
+	for _, regionCount := range []int{4, 5, 6} {
+		t.Run(fmt.Sprint(regionCount, " regions"), func(t *testing.T) {
+			c := startRollbackCluster(t, regionCount)
+			c.stopCleanly(c.Nodes...)
+			c.Restart(c.Nodes[1:]...)
+			c.expectValue(recoveryTimeout, c.third, testShard, "old")
+		})
+	}
+}
+
+func TestRollingRebootKeepsShardAvailable(t *testing.T) {
+	runWithRegionCounts(t, func(_ *testing.T, c rollbackCluster) {
+		for index, node := range c.Nodes {
+			c.stopCleanly(node)
+			c.executeWithin(recoveryTimeout, c.Nodes[(index+1)%len(c.Nodes)], testShard, "new")
+			c.Restart(node)
+			c.WaitUntil("the rebooted node is ready", recoveryTimeout, node.IsReady)
+		}
+	})
+}
+
+func TestAbsenceFollowedByCrashOfAnotherNode(t *testing.T) {
+	for _, isPause := range []bool{true, false} {
+		runWithRegionCounts(t, func(_ *testing.T, c rollbackCluster) {
+			if c.partition(c.leader); isPause {
+				c.leader.Pause()
+			}
+			c.RunFor(3 * time.Second)
+			c.CutPower(c.follower)
+			if c.UnblockAll(); isPause {
+				c.leader.Resume()
+			}
+			c.executeWithin(recoveryTimeout, c.third, testShard, "new")
+		})
+	}
+}
+
+// A node that has rebooted must be able to replace a lost voter with which it has never exchanged a message.
+func TestRebootedNodeWaitsForNoUnknownPeer(t *testing.T) {
+	c := startRollbackCluster(t, 4)
+	c.CutPower(c.follower)
+	unknown := c.addNode("d1", "a0")
+	c.WaitUntil("the new node is ready", 20*time.Second, unknown.IsReady)
+	c.CutPower(unknown)
+	c.Boot(c.follower)
+	c.WaitUntil("the disk is verified", time.Second, func() bool { return c.follower.Guard.IsDiskVerified(c.listIDs(unknown)) })
+}
+
+func TestProcessRestartKeepsWaitOfReboot(t *testing.T) {
+	runWithRegionCounts(t, func(_ *testing.T, c rollbackCluster) {
+		c.rollBackUndetected()
+		c.Kill(c.follower)
+		c.Boot(c.follower)
+		c.expectRefusal(5 * time.Second)
+	})
+}
+
+// The first machine's shared memory still matches the copy that was left on it.
+func TestCopyLeftOnEarlierMachineIsDetected(t *testing.T) {
+	c := startRollbackCluster(t, 6)
+	c.partition(c.third)
+	c.RunFor(attestationDelay)
+	c.Kill(c.follower)
+	original := *c.follower
+	c.Restart(c.follower)
+	c.executeWithin(10*time.Second, c.leader, testShard, "new")
+	c.CutPower(c.leader, c.follower)
+	*c.follower = original
+	c.UnblockAll()
+	c.partition(c.follower, c.third)
+	c.Boot(c.follower)
+	c.expectRefusal(5 * time.Second)
+	c.UnblockAll()
+	c.Boot(c.leader)
+	c.expectValue(15*time.Second, c.third, testShard, "new")
+}
+
+func TestRestoreOfAllButOneDiskWaitsForIntactOne(t *testing.T) {
+	c := startRollbackCluster(t, 4)
+	c.stopCleanly(c.Nodes...)
+	var oldDisks []*memstore.Engine
+	for _, node := range c.Nodes[1:] {
+		oldDisks = append(oldDisks, node.Engine.Clone())
+	}
+	c.bootNodes(c.Nodes...)
+	c.executeWithin(recoveryTimeout, c.leader, testShard, "new")
+	c.Kill(c.Nodes...)
+	for index, node := range c.Nodes[1:] {
+		c.restartOn(node, oldDisks[index])
+	}
+	c.expectRefusal(10 * time.Second)
+}
+
+func TestRollbackWithoutRebootWaits(t *testing.T) {
+	c := startRollbackCluster(t, 4)
+	c.partition(c.leader, c.follower)
+	oldDisk := c.follower.Engine.Clone()
+	c.executeWithin(time.Second, c.leader, testShard, "new")
+	c.Kill(c.leader, c.follower)
+	c.RunFor(time.Second)
+	c.UnblockAll()
+	c.restartOn(c.follower, oldDisk)
+	c.expectRefusal(5 * time.Second)
+}
+
+// The follower closes contact after it has received an entry, and before it has stored it.
+func TestClosedContactSendsNoAcknowledgment(t *testing.T) {
+	c := startRollbackCluster(t, 4)
+	c.partition(c.leader, c.follower)
+	id, _ := c.follower.Host.FindShard(testShard)
+	readLastIndex := func() uint64 {
+		inspection, _ := c.follower.Host.Inspect(id)
+		return inspection.LastIndex
+	}
+	lastIndex := readLastIndex()
+	submitRequest(c.leader, testShard, "new", func(response kv.Response) {
+		if response.Err == nil {
+			t.Error("a write committed through a closed contact")
+		}
+	})
+	c.WaitUntil("the follower has received the entry", time.Second, func() bool { return readLastIndex() > lastIndex })
+	c.follower.Guard.CloseContacts(func() {})
+	c.RunFor(virtualcluster.RequestTimeout)
+}

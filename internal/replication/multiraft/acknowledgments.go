@@ -1,0 +1,48 @@
+package multiraft
+
+import (
+	"slices"
+
+	"sunkv/internal/replication/replica"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+// maxDeferredAckCount bounds the acknowledgments that wait for a stalled disk. Later ones are dropped.
+const maxDeferredAckCount = 1 << 17
+
+// deferredAck is an append response that waits until the sender's write sequence is durable here. If it committed an
+// entry earlier, a crash would erase the only proof that a restored disk of the sender lacks that entry.
+type deferredAck struct {
+	from    topology.NodeID
+	message *replica.Message
+}
+
+// receiveMessage dispatches and recycles message, now or after the next synced batch.
+func (h *Host) receiveMessage(from topology.NodeID, message *replica.Message) {
+	if !h.mayCommitEntry(message) || h.config.Guard.HasStoredSequence(from) {
+		h.dispatch(from, message)
+		h.env.RecycleMessage(message)
+	} else if w := &h.logWriter; len(w.deferredAcks) < maxDeferredAckCount {
+		w.deferredAcks = append(w.deferredAcks, deferredAck{from: from, message: message})
+		h.scheduleFlush()
+	}
+}
+
+func (h *Host) mayCommitEntry(message *replica.Message) bool {
+	if message.Kind != replica.Kind_KIND_APPEND_RESPONSE || message.Reject {
+		return false
+	}
+	g := h.groups[shard.ID(message.ShardId)]
+	return g != nil && message.Index > g.State().Index
+}
+
+func (h *Host) dispatchDeferredAck(ack deferredAck) {
+	h.dispatch(ack.from, ack.message)
+	h.env.RecycleMessage(ack.message)
+}
+
+// IsVoterOfLocalReplica reports whether node is a voter of a shard that has a replica on this node.
+func (h *Host) IsVoterOfLocalReplica(node topology.NodeID) bool {
+	return slices.ContainsFunc(h.groupOrder, func(g *group) bool { return !g.isFenced && slices.Contains(g.ListVoterNodes(), node) })
+}

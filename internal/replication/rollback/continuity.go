@@ -1,0 +1,70 @@
+package rollback
+
+// VolatileStore keeps one Position outside the data directory, where it survives the process but not the machine. A
+// restored disk therefore never brings back an earlier value.
+type VolatileStore interface {
+	// Load returns the arguments of the last Store, or zeros.
+	Load() (bootID, sequence uint64)
+	Store(bootID, sequence uint64)
+}
+
+// MemoryStore is a VolatileStore that lasts as long as its value.
+type MemoryStore struct{ bootID, sequence uint64 }
+
+// Load implements VolatileStore.
+func (s *MemoryStore) Load() (bootID, sequence uint64) { return s.bootID, s.sequence }
+
+// Store implements VolatileStore.
+func (s *MemoryStore) Store(bootID, sequence uint64) { s.bootID, s.sequence = bootID, sequence }
+
+// bootKind is what a node knows about its disk before it has asked any peer.
+type bootKind uint8
+
+const (
+	// bootFirst has a new node id, so no peer can know of a write that the disk lacks.
+	bootFirst bootKind = iota
+	// bootWarm has every write of the previous boot, and inherits that boot's clearances.
+	bootWarm
+	// bootCold may lack any number of writes.
+	bootCold
+	// bootStale is a cold boot that lacks a write which the VolatileStore has recorded. The peers still decide whether
+	// the node keeps its id, because they may all have been restored to the same state.
+	bootStale
+)
+
+func classifyBoot(boots []*Position, store VolatileStore) bootKind {
+	bootID, sequence := store.Load()
+	switch {
+	case len(boots) == 1:
+		return bootFirst
+	case bootID == 0:
+		return bootCold
+	case !containsPosition(boots, &Position{BootId: bootID, Sequence: sequence}):
+		return bootStale
+	case bootID != boots[len(boots)-2].BootId:
+		// The previous boot ran on another machine.
+		return bootCold
+	}
+	return bootWarm
+}
+
+// startContinuity voids the stored clearances after a cold boot.
+func (d *Detector) startContinuity() {
+	switch d.bootKind {
+	case bootFirst:
+		d.continuity, d.hasWitnessClearance = &Continuity{HasWitnessClearance: true}, true
+	case bootCold, bootStale:
+		d.continuity = &Continuity{ColdBootSequence: d.writer.durable}
+	case bootWarm:
+	}
+	d.writer.isContinuityDirty = true
+}
+
+// countBootQuorum returns how many of witnessCount witnesses must check this boot. A warm boot only has to rule out a
+// cold boot of a copy of its disk on another machine, which a majority has stored.
+func (d *Detector) countBootQuorum(witnessCount int) int {
+	if d.continuity.HasWitnessClearance {
+		return countHalf(witnessCount)
+	}
+	return countMajority(witnessCount)
+}

@@ -1,0 +1,60 @@
+package rollback
+
+import (
+	"fmt"
+	"slices"
+
+	"sunkv/internal/topology"
+)
+
+// A waiver records that a node serves without a clearance, because an operator has accepted the risk. If its disk was
+// rolled back, its shards reuse log indexes at which an absent node has applied other entries. That node must not
+// rejoin them. A node therefore exchanges shard messages only with peers that have stored all of its waivers, so a
+// waiver reaches a node before any entry that depends on it does.
+
+// issueWaiver declares this node's disk current, except to the voters that a replica still waits for.
+func (d *Detector) issueWaiver() {
+	waiver := &Waiver{NodeId: d.identity.NodeId, Id: d.config.Loop.Rand().Uint64(), Boots: d.identity.Boots}
+	for _, node := range d.ListAwaitedNodes() {
+		waiver.AwaitedNodes = append(waiver.AwaitedNodes, uint64(node))
+	}
+	d.storeWaiver(waiver)
+}
+
+func (d *Detector) storeWaiver(waiver *Waiver) {
+	d.waivers.List, d.writer.areWaiversDirty = append(d.waivers.List, waiver), true
+	d.afterDurable(d.writer.prepared+1, d.advance)
+}
+
+// receiveWaivers stores the waivers that are new, and abandons the node id if one of them voids a write of this node.
+func (d *Detector) receiveWaivers(waivers []*Waiver) {
+	for _, waiver := range waivers {
+		if len(waiver.Boots) == 0 || slices.ContainsFunc(d.waivers.List, func(stored *Waiver) bool { return stored.Id == waiver.Id }) {
+			continue
+		}
+		c := d.contacts[topology.NodeID(waiver.NodeId)]
+		if c != nil && c.hasSeenBeyond(waiver.Boots) && !slices.Contains(waiver.AwaitedNodes, d.identity.NodeId) {
+			if d.config.IsVoterOfLocalReplica(c.node) {
+				d.Abandon(fmt.Errorf("node %s lacks writes that this node has seen, and an operator has accepted their loss", d.formatName(c.node)))
+				return
+			}
+			start := waiver.Boots[len(waiver.Boots)-1]
+			c.seenBoot, c.seenSequence = topology.BootID(start.BootId), start.Sequence
+			d.markDirty(c)
+		}
+		d.storeWaiver(waiver)
+	}
+}
+
+func (d *Detector) hasSharedWaivers(c *contact) bool {
+	return c.sharedWaiverCount >= len(d.waivers.List)
+}
+
+// ShareWaivers sends node the waivers that it lacks, and reports whether it has stored all. Until then, it is no source for a copy.
+func (d *Detector) ShareWaivers(node topology.NodeID) bool {
+	c := d.ensureContact(node)
+	if !d.hasSharedWaivers(c) {
+		d.requestCheck(c)
+	}
+	return d.hasSharedWaivers(c)
+}
