@@ -14,14 +14,14 @@ import (
 	"sunkv/internal/adminapi"
 )
 
-// addConfirmation adds --yes to command. Unless that is set, the result makes the user type a shard's name.
+// addConfirmation adds --yes to command. Unless that is set, the result makes the user type name.
 func addConfirmation(command *cobra.Command) (confirm func(name string) error) {
 	isConfirmed := command.Flags().Bool("yes", false, "do not ask for confirmation")
 	return func(name string) error {
 		if *isConfirmed {
 			return nil
 		}
-		fmt.Fprint(command.ErrOrStderr(), "Type the shard's name to continue: ")
+		fmt.Fprintf(command.ErrOrStderr(), "Type %q to continue: ", name)
 		// The main function catches SIGINT, so the read must not block this goroutine.
 		answers := make(chan string, 1)
 		go func() {

@@ -41,6 +41,7 @@ type Stats struct {
 	MissingShardName  string `json:"missing_shard_name,omitempty"`
 	// Checksums includes system shards.
 	Checksums ChecksumStats `json:"checksums"`
+	Catalog   CatalogVoters `json:"catalog"`
 	// Moves lists the shards that this node moved as their leader. It is filled only for ?moves=true.
 	Moves []ShardMoves `json:"moves,omitempty"`
 }

@@ -16,6 +16,9 @@ import (
 // ClusterShardName names the system shard that holds the nodes and the settings.
 const ClusterShardName = topology.SystemShardPrefix + "cluster"
 
+// StateKey is the key of the nodes and the settings in that shard.
+const StateKey = "state"
+
 // ListSystemShardNames returns ClusterShardName, followed by the names of recordShardCount record shards. Each holds the
 // records of one range of slots, and has a name with a slot in that range. Its replicas are therefore on the nodes
 // that use those records.

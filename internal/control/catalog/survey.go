@@ -61,7 +61,7 @@ func serveSurvey(hasReplica func(*shard.Config) bool) func(peer.Message, func([]
 		answer := &ReplicaReply{HadReplica: make([]bool, len(request.Configs))}
 		for position, encoded := range request.Configs {
 			config, _ := decodeConfig(&Record{Value: encoded}, nil)
-			answer.HadReplica[position] = len(config.GetMembers()) == shard.VoterCount && hasReplica(config)
+			answer.HadReplica[position] = len(config.GetMembers()) >= shard.VoterCount && hasReplica(config)
 		}
 		reply(peer.Marshal(answer))
 	}

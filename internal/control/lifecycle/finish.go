@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -39,6 +40,21 @@ func runSteps(steps []step, done func(error)) {
 			runSteps(steps[1:], done)
 		}
 	})
+}
+
+// runConcurrently starts count actions, and gives done the first error once all have finished.
+func runConcurrently(count int, start func(index int, done func(error)), done func(error)) {
+	pendingCount, firstErr := count+1, error(nil)
+	finish := func(err error) {
+		firstErr = cmp.Or(firstErr, err)
+		if pendingCount--; pendingCount == 0 {
+			done(firstErr)
+		}
+	}
+	for index := range count {
+		start(index, finish)
+	}
+	finish(nil)
 }
 
 // findUnfinished returns the configuration of id if this node should complete a change that the shard has committed.
@@ -82,7 +98,7 @@ func (s *Service) finishChange(id shard.ID) {
 }
 
 func newDropNotice(config *shard.Config) *Notice {
-	return &Notice{ShardId: config.Id, Retires: true, Purges: true, DroppedName: config.Name}
+	return &Notice{ShardId: config.Id, Retires: true, Purges: true, DroppedName: config.Name, Incarnation: config.Incarnation, AllowedRegions: config.Settings.GetAllowedRegions()}
 }
 
 func (s *Service) newNoticeStep(notice *Notice) step {

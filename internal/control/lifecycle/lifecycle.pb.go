@@ -78,7 +78,7 @@ func (Command_Action) EnumDescriptor() ([]byte, []int) {
 	return file_internal_control_lifecycle_lifecycle_proto_rawDescGZIP(), []int{2, 0}
 }
 
-// Notice is an instruction to every node. The catalog numbers notices from 1, without gaps, and keeps them for good.
+// Notice is an instruction to every node. The catalog numbers notices from 1, with gaps only after its recovery, and never deletes one.
 type Notice struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The shard's replica must never take part in it again.
@@ -93,8 +93,14 @@ type Notice struct {
 	// Without retires: a copy outside these regions, which are from the settings of this version, must be deleted.
 	AllowedRegions  []string `protobuf:"bytes,6,rep,name=allowed_regions,json=allowedRegions,proto3" json:"allowed_regions,omitempty"`
 	SettingsVersion uint64   `protobuf:"varint,7,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With dropped_name: the shard's incarnation. allowed_regions then holds its last ones. Both serve to rebuild its record.
+	Incarnation uint64 `protobuf:"varint,20,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// If it is 0, it follows that of the previous notice.
+	Sequence uint64 `protobuf:"varint,21,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// If not 0, shard_id is the record shard with this index among the system shards, and is being rebuilt.
+	RebuiltIndex  uint32 `protobuf:"varint,22,opt,name=rebuilt_index,json=rebuiltIndex,proto3" json:"rebuilt_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Notice) Reset() {
@@ -176,14 +182,37 @@ func (x *Notice) GetSettingsVersion() uint64 {
 	return 0
 }
 
+func (x *Notice) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Notice) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Notice) GetRebuiltIndex() uint32 {
+	if x != nil {
+		return x.RebuiltIndex
+	}
+	return 0
+}
+
 // Position is how far a node has stored the notices.
 type Position struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The last of them with is_forced.
 	FenceSequence uint64 `protobuf:"varint,2,opt,name=fence_sequence,json=fenceSequence,proto3" json:"fence_sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The rebuilt record shards against which the node has not checked its own shards yet.
+	UnreconciledIndexes []uint32 `protobuf:"varint,20,rep,packed,name=unreconciled_indexes,json=unreconciledIndexes,proto3" json:"unreconciled_indexes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Position) Reset() {
@@ -228,6 +257,13 @@ func (x *Position) GetFenceSequence() uint64 {
 		return x.FenceSequence
 	}
 	return 0
+}
+
+func (x *Position) GetUnreconciledIndexes() []uint32 {
+	if x != nil {
+		return x.UnreconciledIndexes
+	}
+	return nil
 }
 
 // Command is an idempotent request to a shard's leader.
@@ -834,7 +870,7 @@ var File_internal_control_lifecycle_lifecycle_proto protoreflect.FileDescriptor
 
 const file_internal_control_lifecycle_lifecycle_proto_rawDesc = "" +
 	"\n" +
-	"*internal/control/lifecycle/lifecycle.proto\x12\x0fsunkv.lifecycle\x1a(internal/control/backupfile/backup.proto\x1a\x1ainternal/shard/shard.proto\"\xe9\x01\n" +
+	"*internal/control/lifecycle/lifecycle.proto\x12\x0fsunkv.lifecycle\x1a(internal/control/backupfile/backup.proto\x1a\x1ainternal/shard/shard.proto\"\xcc\x02\n" +
 	"\x06Notice\x12\x18\n" +
 	"\aretires\x18\x01 \x01(\bR\aretires\x12\x1b\n" +
 	"\tis_forced\x18\x02 \x01(\bR\bisForced\x12\x16\n" +
@@ -842,10 +878,14 @@ const file_internal_control_lifecycle_lifecycle_proto_rawDesc = "" +
 	"\bshard_id\x18\x04 \x01(\x06R\ashardId\x12!\n" +
 	"\fdropped_name\x18\x05 \x01(\fR\vdroppedName\x12'\n" +
 	"\x0fallowed_regions\x18\x06 \x03(\tR\x0eallowedRegions\x12)\n" +
-	"\x10settings_version\x18\a \x01(\x04R\x0fsettingsVersion\"M\n" +
+	"\x10settings_version\x18\a \x01(\x04R\x0fsettingsVersion\x12 \n" +
+	"\vincarnation\x18\x14 \x01(\x04R\vincarnation\x12\x1a\n" +
+	"\bsequence\x18\x15 \x01(\x04R\bsequence\x12#\n" +
+	"\rrebuilt_index\x18\x16 \x01(\rR\frebuiltIndex\"\x80\x01\n" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12%\n" +
-	"\x0efence_sequence\x18\x02 \x01(\x04R\rfenceSequence\"\xa7\x02\n" +
+	"\x0efence_sequence\x18\x02 \x01(\x04R\rfenceSequence\x121\n" +
+	"\x14unreconciled_indexes\x18\x14 \x03(\rR\x13unreconciledIndexes\"\xa7\x02\n" +
 	"\aCommand\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x127\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x1f.sunkv.lifecycle.Command.ActionR\x06action\x12(\n" +

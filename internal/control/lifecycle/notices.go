@@ -2,8 +2,10 @@ package lifecycle
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"sunkv/internal/control/catalog"
@@ -19,6 +21,9 @@ const (
 	// noticeKeyPrefix sorts after every other key of catalog.ClusterShardName, so that a listing ends with the notices.
 	noticeKeyPrefix = "~notice/"
 	positionKey     = string(storage.PrefixNode) + "lifecycle/position"
+	// localKeyPrefix precedes the key of a notice in this node's own store, from which the catalog can be rebuilt.
+	localKeyPrefix   = string(storage.PrefixNode) + "lifecycle/"
+	localNoticeLimit = localKeyPrefix + "~notice0"
 )
 
 // gossipInterval is the time between two reports of this node's position to one of its peers.
@@ -32,12 +37,36 @@ type noticeLog struct {
 	knownSequence uint64
 	// isFetching is set from the read of a page until it is durable, and isStoring while it is being written.
 	isFetching, isStoring bool
+	isReconciling         bool
+	reconciliationCount   int
 	gossipCount           int
 	gossipTimer           eventloop.Timer
 }
 
 func encodeNoticeKey(sequence uint64) string {
 	return string(binary.BigEndian.AppendUint64([]byte(noticeKeyPrefix), sequence))
+}
+
+func decodeNotices(records []*catalog.Record) ([]*Notice, error) {
+	notices := make([]*Notice, len(records))
+	for index, record := range records {
+		notices[index] = &Notice{}
+		if err := notices[index].UnmarshalVT(record.Value); err != nil {
+			return nil, fmt.Errorf("a lifecycle notice is corrupt: %w", err)
+		}
+	}
+	return notices, nil
+}
+
+// loadNoticePage returns some of this node's stored notices, from firstSequence on.
+func loadNoticePage(reader storage.Reader, firstSequence uint64) ([]*Notice, error) {
+	var records []*catalog.Record
+	err := reader.Scan([]byte(localKeyPrefix+encodeNoticeKey(firstSequence)), []byte(localNoticeLimit), false, func(_, value []byte) bool {
+		records = append(records, &catalog.Record{Value: bytes.Clone(value)})
+		return len(records) < catalog.MaxPageSize
+	})
+	notices, decodeErr := decodeNotices(records)
+	return notices, cmp.Or(err, decodeErr)
 }
 
 func (s *Service) startNoticeLog() error {
@@ -54,10 +83,16 @@ func (s *Service) startNoticeLog() error {
 }
 
 // HasMissedFence implements multiraft.Config.HasMissedFence.
-func (s *Service) HasMissedFence() bool {
+func (s *Service) HasMissedFence(config *shard.Config) bool {
 	sequence := s.config.Guard.PeerFenceSequence()
 	s.learnSequence(sequence)
-	return sequence > s.notices.stored.Sequence
+	stored, name := s.notices.stored, string(config.Name)
+	if name == catalog.ClusterShardName {
+		// The missed notices are read from this shard, unless a recovery has replaced it.
+		return catalog.IsFromLaterEpoch(sequence, config)
+	}
+	return sequence > stored.Sequence ||
+		len(stored.UnreconciledIndexes) > 0 && !topology.IsSystemShard(name) && slices.Contains(stored.UnreconciledIndexes, s.findRecordShardIndex(name))
 }
 
 func (s *Service) gossipPosition() {
@@ -68,6 +103,7 @@ func (s *Service) gossipPosition() {
 		s.sendPosition(peers[log.gossipCount%len(peers)])
 	}
 	s.fetchNotices()
+	s.reconcileRecords()
 }
 
 func (s *Service) sendPosition(to topology.NodeID) {
@@ -94,8 +130,9 @@ func (s *Service) learnSequence(sequence uint64) {
 
 // appendNotice commits notice after the last one. After an error it may be committed all the same, and may be repeated.
 func (s *Service) appendNotice(notice *Notice, done func(error)) {
-	sequence, record := s.notices.knownSequence+1, &catalog.Record{Version: 1, Value: peer.Marshal(notice)}
-	s.config.Store.Put(catalog.ClusterShardName, encodeNoticeKey(sequence), record, s.computeCatalogDeadline(), func(stored *catalog.Record, err error) {
+	clusterShard := s.config.Catalog.FindSystemShard(catalog.ClusterShardName)
+	sequence, record := max(s.notices.knownSequence, clusterShard.GetIncarnation())+1, &catalog.Record{Version: 1, Value: peer.Marshal(notice)}
+	s.config.Store.PutIn(cmp.Or(clusterShard, &shard.Config{Name: []byte(catalog.ClusterShardName)}), encodeNoticeKey(sequence), record, s.computeCatalogDeadline(), func(stored *catalog.Record, err error) {
 		if err == nil {
 			s.learnSequence(sequence)
 		}
@@ -119,25 +156,26 @@ func (s *Service) fetchNotices() {
 			log.isFetching = false
 			return
 		}
-		notices := make([]*Notice, len(page.Records))
-		for index, record := range page.Records {
-			notices[index] = &Notice{}
-			if err := notices[index].UnmarshalVT(record.Value); err != nil {
-				s.config.Loop.Fail(fmt.Errorf("lifecycle notice %d is corrupt: %w", log.stored.Sequence+1+uint64(index), err))
-				return
-			}
+		if notices, err := decodeNotices(page.Records); err != nil {
+			s.config.Loop.Fail(err)
+		} else {
+			s.storeNotices(log.stored.CloneVT(), notices)
 		}
-		s.storeNotices(notices)
 	})
 }
 
-// storeNotices makes the effects of the next notices durable together with the new position, and then acts on them.
-func (s *Service) storeNotices(notices []*Notice) {
+// storeNotices makes the effects of the notices after position durable together with the new position, and then acts on them.
+func (s *Service) storeNotices(position *Position, notices []*Notice) {
 	log, batch := &s.notices, s.config.Engine.NewBatch()
-	position := log.stored.CloneVT()
 	log.isStoring = true
 	for _, notice := range notices {
-		if position.Sequence++; notice.IsForced {
+		position.Sequence = max(position.Sequence+1, notice.Sequence)
+		notice.Sequence = position.Sequence
+		batch.Put([]byte(localKeyPrefix+encodeNoticeKey(notice.Sequence)), peer.Marshal(notice))
+		if notice.RebuiltIndex != 0 && !slices.Contains(position.UnreconciledIndexes, notice.RebuiltIndex) {
+			position.UnreconciledIndexes = append(position.UnreconciledIndexes, notice.RebuiltIndex)
+		}
+		if notice.IsForced {
 			position.FenceSequence = position.Sequence
 		}
 		if notice.Retires {
@@ -159,6 +197,7 @@ func (s *Service) storeNotices(notices []*Notice) {
 			s.sendPosition(node)
 		}
 		s.fetchNotices()
+		s.reconcileRecords()
 	})
 }
 

@@ -98,8 +98,8 @@ func explainCatalogFailure(err error) error {
 	if isPermanent(err) {
 		return err
 	}
-	return fmt.Errorf("recovery needs the catalog. If the catalog has lost its quorum for good, save each shard with "+
-		"sunkv backup --salvage, and restore into a new cluster: %w", err)
+	return fmt.Errorf("recovery needs the catalog. If that has permanently lost its quorum, run sunkv catalog recover first, "+
+		"or save the shards with sunkv backup --salvage: %w", err)
 }
 
 // PlanRecovery returns what Recover would start from. It changes nothing.

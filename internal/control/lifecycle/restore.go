@@ -69,11 +69,7 @@ func (o *Operator) loadShard(source backupfile.Source, creation catalog.Creation
 	if result.WasComplete {
 		return result, nil
 	}
-	if err := o.uploadRecords(leader, source); err != nil {
-		return adminapi.Restored{}, err
-	}
-	_, err = o.runCommand(name, &Command{ShardId: config.Id, Action: Command_ACTION_SET_PHASE, Phase: shard.Phase_PHASE_SERVING})
-	return result, err
+	return result, o.completeLoad(leader, func(visit func(key, value []byte) error) error { return visitSource(source, visit) })
 }
 
 // classifyReservation makes shard.ErrReserved an ErrConflict, and returns any other error unchanged.

@@ -29,6 +29,7 @@ const (
 	kindPermit
 	kindShardList
 	kindRedundancyCheck
+	kindCatalogQuery
 )
 
 const (
@@ -51,6 +52,8 @@ type Host interface {
 	shard.Host
 	// Inspect is Status, but includes replicas that are uninitialized, dropped or fenced.
 	Inspect(id shard.ID) (shard.Inspection, bool)
+	// ListConfigs includes replicas that are dropped or fenced.
+	ListConfigs() []*shard.Config
 	// Fence takes a replica out of service and keeps its data.
 	Fence(id shard.ID)
 	// Purge fences a replica and deletes it.
@@ -64,17 +67,18 @@ type Host interface {
 
 // Config holds a Service's dependencies.
 type Config struct {
-	Loop     eventloop.Loop
-	Network  peer.Network
-	Engine   storage.Engine
-	Topology topology.Topology
-	Liveness *liveness.Monitor
-	Guard    *rollback.Detector
-	Store    *catalog.Store
-	Catalog  *catalog.Catalog
-	Host     Host
-	Router   *router.Router
-	Staging  *staging.Service
+	Loop       eventloop.Loop
+	Network    peer.Network
+	Engine     storage.Engine
+	Topology   topology.Topology
+	Liveness   *liveness.Monitor
+	Guard      *rollback.Detector
+	Store      *catalog.Store
+	Catalog    *catalog.Catalog
+	Host       Host
+	Membership Membership
+	Router     *router.Router
+	Staging    *staging.Service
 	// Machine is the state machine of clients' shards.
 	Machine kv.StateMachine
 	// ListPinnedRegions returns the regions that a shard's pin requires.
@@ -101,7 +105,7 @@ type Service struct {
 	exports     map[uint64]*export
 	pacers      map[string]*pacer
 
-	commands, queries, shardLists, pulls, permits *peer.Method
+	commands, queries, shardLists, pulls, permits, catalogQueries *peer.Method
 }
 
 // New loads the stored notices and starts the Service.
@@ -116,9 +120,11 @@ func New(config Config) (*Service, error) {
 	s.shardLists = peer.NewMethod(loop, network, kindShardList, s.serveShardList)
 	s.pulls = peer.NewMethod(loop, network, kindPull, s.servePull)
 	s.permits = peer.NewMethod(loop, network, kindPermit, s.servePermit)
+	s.catalogQueries = peer.NewMethod(loop, network, kindCatalogQuery, s.serveCatalogQuery)
 	s.unfinished = eventloop.NewKeyedTimer(loop, s.finishChange)
 	config.Host.Observe(s)
 	startRedundancyChecker(config)
+	s.FenceReplacedSystemShards()
 	if err := s.loadDeletions(); err != nil {
 		return nil, err
 	}

@@ -11,8 +11,28 @@ import (
 	"sunkv/internal/topology"
 )
 
-// uploadRecords commits all records of source to the loading shard that leader describes.
-func (o *Operator) uploadRecords(leader *CommandReply, source backupfile.Source) error {
+// recordIterator calls visit for each record, until that fails.
+type recordIterator func(visit func(key, value []byte) error) error
+
+func visitSource(source backupfile.Source, visit func(key, value []byte) error) error {
+	for {
+		records, err := source.ReadRecords()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		decodeErr := shard.VisitRecords(records, func(key, value []byte) {
+			if err == nil {
+				err = visit(key, value)
+			}
+		})
+		if err := cmp.Or(err, decodeErr); err != nil {
+			return err
+		}
+	}
+}
+
+// completeLoad commits all records to the loading shard that leader describes, and then makes it serve.
+func (o *Operator) completeLoad(leader *CommandReply, iterate recordIterator) error {
 	p := &pusher{service: o.service, leader: leader, chunkBytes: minChunkBytes}
 	var chunk []byte
 	chunkBytes := minChunkBytes
@@ -22,28 +42,25 @@ func (o *Operator) uploadRecords(leader *CommandReply, source backupfile.Source)
 		chunkBytes, err = await(o, func(done func(int, error)) { p.push(full, done) })
 		return err
 	}
-	for {
-		records, err := source.ReadRecords()
-		if errors.Is(err, io.EOF) {
-			break
+	err := iterate(func(key, value []byte) (err error) {
+		if len(chunk) >= chunkBytes {
+			err = flush()
 		}
-		decodeErr := shard.VisitRecords(records, func(key, value []byte) {
-			if err == nil && len(chunk) >= chunkBytes {
-				err = flush()
-			}
-			chunk = shard.AppendRecord(chunk, key, value)
-		})
-		if err := cmp.Or(err, decodeErr); err != nil {
-			return err
-		}
-	}
-	if err := flush(); err != nil {
+		chunk = shard.AppendRecord(chunk, key, value)
 		return err
-	}
-	_, err := await(o, func(done func(int, error)) {
-		p.isComplete, p.producer = true, done
-		p.resumeProducer()
 	})
+	if err == nil {
+		err = flush()
+	}
+	if err == nil {
+		_, err = await(o, func(done func(int, error)) {
+			p.isComplete, p.producer = true, done
+			p.resumeProducer()
+		})
+	}
+	if err == nil {
+		_, err = o.runCommand(string(leader.Config.Name), &Command{ShardId: leader.Config.Id, Action: Command_ACTION_SET_PHASE, Phase: shard.Phase_PHASE_SERVING})
+	}
 	return err
 }
 

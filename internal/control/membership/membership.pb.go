@@ -271,8 +271,10 @@ type State struct {
 	// this version.
 	BaseVersion    uint64           `protobuf:"varint,6,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
 	InitialRegions []*InitialRegion `protobuf:"bytes,7,rep,name=initial_regions,json=initialRegions,proto3" json:"initial_regions,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The version in which a recovery last replaced a system shard. No difference spans it.
+	RecoveryVersion uint64 `protobuf:"varint,20,opt,name=recovery_version,json=recoveryVersion,proto3" json:"recovery_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -352,6 +354,13 @@ func (x *State) GetInitialRegions() []*InitialRegion {
 		return x.InitialRegions
 	}
 	return nil
+}
+
+func (x *State) GetRecoveryVersion() uint64 {
+	if x != nil {
+		return x.RecoveryVersion
+	}
+	return 0
 }
 
 // InitialRegion is a region of the init record.
@@ -918,7 +927,7 @@ const file_internal_control_membership_membership_proto_rawDesc = "" +
 	"\x06status\x18\b \x01(\x0e2\x18.sunkv.membership.StatusR\x06status\x12?\n" +
 	"\rearlier_slots\x18\t \x03(\v2\x1a.sunkv.membership.SlotSpanR\fearlierSlots\x12\x18\n" +
 	"\aversion\x18\n" +
-	" \x01(\x04R\aversion\"\xa2\x02\n" +
+	" \x01(\x04R\aversion\"\xcd\x02\n" +
 	"\x05State\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -927,7 +936,8 @@ const file_internal_control_membership_membership_proto_rawDesc = "" +
 	"\bsettings\x18\x04 \x01(\fR\bsettings\x12#\n" +
 	"\rsystem_shards\x18\x05 \x03(\fR\fsystemShards\x12!\n" +
 	"\fbase_version\x18\x06 \x01(\x04R\vbaseVersion\x12H\n" +
-	"\x0finitial_regions\x18\a \x03(\v2\x1f.sunkv.membership.InitialRegionR\x0einitialRegions\"B\n" +
+	"\x0finitial_regions\x18\a \x03(\v2\x1f.sunkv.membership.InitialRegionR\x0einitialRegions\x12)\n" +
+	"\x10recovery_version\x18\x14 \x01(\x04R\x0frecoveryVersion\"B\n" +
 	"\rInitialRegion\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +

@@ -67,7 +67,9 @@ type Config struct {
 	Abandon func(cause error)
 	// OrphanReplicas takes the replicas of a removed node out of service, and returns how many are not deleted yet.
 	OrphanReplicas func() (orphanCount int)
-	Logger         *slog.Logger
+	// OnCatalogRecovery is called after SystemShards has changed.
+	OnCatalogRecovery func()
+	Logger            *slog.Logger
 }
 
 // Service implements cluster.Topology, whose methods are safe for concurrent use. Unless their comments say otherwise,
@@ -178,11 +180,14 @@ func (s *Service) adopt(update *State) {
 		s.config.Logger.Error("ignoring a cluster state", "error", err)
 		return
 	}
-	previousSelf := s.self
+	previousSelf, isRecovery := s.self, merged.RecoveryVersion != s.layout.state.RecoveryVersion
 	s.setLayout(next)
 	s.storeState()
 	s.scheduleGossip()
-	if s.self.GetVersion() != previousSelf.GetVersion() {
+	if isRecovery {
+		s.config.OnCatalogRecovery()
+	}
+	if isRecovery || s.self.GetVersion() != previousSelf.GetVersion() {
 		s.actOnOwnEntry()
 	}
 }

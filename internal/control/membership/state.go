@@ -65,7 +65,7 @@ func (s *State) putMember(member *Member) {
 func (s *State) copyShallow() *State {
 	return &State{
 		ClusterId: s.ClusterId, Version: s.Version, Members: slices.Clone(s.Members), Settings: s.Settings,
-		SystemShards: s.SystemShards, InitialRegions: s.InitialRegions,
+		SystemShards: s.SystemShards, InitialRegions: s.InitialRegions, RecoveryVersion: s.RecoveryVersion,
 	}
 }
 
@@ -87,7 +87,7 @@ func (s *State) subtract(baseVersion uint64) *State {
 	if baseVersion >= s.Version {
 		return nil
 	}
-	if baseVersion == 0 {
+	if baseVersion == 0 || baseVersion < s.RecoveryVersion {
 		return s
 	}
 	difference := &State{ClusterId: s.ClusterId, Version: s.Version, Settings: s.Settings, BaseVersion: baseVersion}

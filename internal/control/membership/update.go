@@ -21,8 +21,6 @@ const (
 	// updateRetryDelay follows a request that failed.
 	updateRetryDelay = 200 * time.Millisecond
 	maxUpdateCount   = 4096
-	// stateRecordKey is the key of the State in the cluster shard.
-	stateRecordKey = "state"
 )
 
 // updates holds the edits that wait for the catalog. All of them go into one compare-and-set, and are made again on
@@ -96,7 +94,7 @@ func (s *Service) writeUpdates() {
 		return
 	}
 	record := &catalog.Record{Version: next.Version, Value: peer.Marshal(next)}
-	s.config.Store.Put(catalog.ClusterShardName, stateRecordKey, record, s.config.Loop.Now().Add(catalogTimeout), func(stored *catalog.Record, err error) {
+	s.config.Store.Put(catalog.ClusterShardName, catalog.StateKey, record, s.config.Loop.Now().Add(catalogTimeout), func(stored *catalog.Record, err error) {
 		if err = s.adoptRecord(stored, err); err != nil {
 			s.retryUpdates(batch, err, updateRetryDelay)
 		} else if !bytes.Equal(stored.Value, record.Value) {

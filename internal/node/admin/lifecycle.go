@@ -59,6 +59,10 @@ func AddLifecycleEndpoints(server *Server, service *lifecycle.Service) {
 	}))
 	e.handle("POST /v1/shard/drop", decodeBody((*lifecycle.Operator).Drop))
 	e.handle("POST /v1/shard/recover", e.limitTransfers(decodeBody((*lifecycle.Operator).Recover)))
+	e.handle("GET /v1/catalog/recovery", func(operator *lifecycle.Operator, _ *http.Request) (any, error) {
+		return operator.PlanCatalogRecovery()
+	})
+	e.handle("POST /v1/catalog/recover", decodeBody((*lifecycle.Operator).RecoverCatalog))
 	e.handle("POST /v1/restore/reserve", decodeBody(func(operator *lifecycle.Operator, body adminapi.Reservation) (any, error) {
 		return nil, operator.SetReserved(body)
 	}))

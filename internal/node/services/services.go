@@ -143,7 +143,8 @@ func (s *Services) createMembership() (err error) {
 	s.Membership, err = membership.New(membership.Config{
 		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Liveness: s.Liveness, Store: s.store,
 		Self: config.Self, BootID: config.BootID, JoinAddresses: config.JoinAddresses, RecordShardCount: config.CatalogShardCount,
-		Abandon: func(cause error) { s.Guard.Abandon(cause) }, Logger: config.Logger,
+		OnCatalogRecovery: func() { s.Lifecycle.FenceReplacedSystemShards() },
+		Abandon:           func(cause error) { s.Guard.Abandon(cause) }, Logger: config.Logger,
 		OrphanReplicas: func() int {
 			s.Host.OrphanReplicas()
 			return s.Host.OrphanCount()
@@ -173,7 +174,7 @@ func (s *Services) createHost() (err error) {
 			Copier: s.Staging, Guard: s.Guard, SelectMachine: s.selectMachine, Logger: config.Logger,
 			MaxLogEntryCount: config.MaxLogEntryCount, MaxLogBytes: config.MaxLogBytes,
 			CountRegionNodes: func() int { return len(topology.ListRegionNodes(s.Topology, config.Self.Region)) },
-			HasMissedFence:   func() bool { return s.Lifecycle.HasMissedFence() },
+			HasMissedFence:   func(config *shard.Config) bool { return s.Lifecycle.HasMissedFence(config) },
 		})
 	}
 	return err
@@ -228,7 +229,7 @@ func (s *Services) createLifecycle() (err error) {
 	}
 	s.Lifecycle, err = lifecycle.New(lifecycle.Config{
 		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Topology: s.Topology, Liveness: s.Liveness, Guard: s.Guard,
-		Store: s.store, Catalog: s.Catalog, Host: s.Host, Router: s.Router, Staging: s.Staging, Machine: config.Machine,
+		Store: s.store, Catalog: s.Catalog, Host: s.Host, Router: s.Router, Staging: s.Staging, Machine: config.Machine, Membership: s.Membership,
 		ListPinnedRegions: controller.ListPinnedRegions, ForgetDemand: forgetDemand, FindUnlistedNodes: s.Membership.FindUnlistedNodes,
 		MayLackQuorum: s.Membership.MayLackQuorum,
 	})
@@ -305,6 +306,7 @@ func (s *Services) Stats(includeMoves bool) adminapi.Stats {
 		ExpiredPromiseCount: s.Liveness.ExpiredPromiseCount(), ElectionCounts: s.Host.CountElections(),
 	}
 	stats.DiskCheckWait = s.Guard.DescribeWait(nil)
+	stats.Catalog = s.Catalog.DescribeVoters(s.Host)
 	stats.MissingShardCount, stats.MissingShardName = s.Catalog.CountMissingShards()
 	stats.Checksums = s.Checksum.Stats()
 	if includeMoves && s.Placement != nil {

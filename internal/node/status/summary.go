@@ -22,6 +22,7 @@ func summarize(clusterView topology.Topology, clusterTime time.Time, nodes []adm
 			addBacklog(&status.Staging, node.Report.Staging)
 		}
 	}
+	status.Warnings = append(status.Warnings, findCatalogWarnings(nodes)...)
 	status.Warnings = append(status.Warnings, findBacklogWarnings(status.Staging, status.Settings.ScenarioClock.Speed())...)
 	status.IsHealthy = len(status.Warnings) == 0
 	return status

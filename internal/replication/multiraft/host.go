@@ -40,9 +40,9 @@ type Config struct {
 	// CountRegionNodes returns the number of nodes that share the links of this node's region.
 	CountRegionNodes func() int
 	Logger           *slog.Logger
-	// HasMissedFence, if set, reports that some shard may have been replaced while this node was down. Replicas of user
-	// shards stay out of service meanwhile. Call RecheckDiskVerification when it has become false.
-	HasMissedFence func() bool
+	// HasMissedFence, if set, reports that a shard may have been replaced while this node was down. Its replica stays out
+	// of service meanwhile. Call RecheckDiskVerification when it has become false.
+	HasMissedFence func(*shard.Config) bool
 	// MaxLogEntryCount and MaxLogBytes bound the log that a replica keeps for a lagging member. 0 selects the default.
 	MaxLogEntryCount uint64
 	MaxLogBytes      int

@@ -98,7 +98,7 @@ func (h *Host) RecheckDiskVerification() {
 		if g.isFenced {
 			return true
 		}
-		if g.IsInitialized() && !topology.IsSystemShard(g.name) && h.config.HasMissedFence != nil && h.config.HasMissedFence() {
+		if g.IsInitialized() && h.config.HasMissedFence != nil && h.config.HasMissedFence(g.State().Config) {
 			return false
 		}
 		if g.isCleared = h.config.Guard.IsDiskVerified(g.ListVoterNodes()); g.isCleared {

@@ -1,0 +1,32 @@
+package adminapi
+
+// CatalogPlan is the reply to GET /v1/catalog/recovery and to POST /v1/catalog/recover.
+type CatalogPlan struct {
+	// Shards holds the catalog's shards that have no quorum, or whose recovery is unfinished.
+	Shards []LostCatalogShard `json:"shards"`
+	// SilentNodes are the members that do not answer, and JoiningNodes the nodes that wait for the catalog to admit them.
+	SilentNodes  []string `json:"silent_nodes"`
+	JoiningNodes []string `json:"joining_nodes"`
+}
+
+// LostCatalogShard is an entry of a CatalogPlan.
+type LostCatalogShard struct {
+	Name string `json:"name"`
+	ID   string `json:"id"`
+	// SourceNode holds its newest copy. It is empty if no copy is left.
+	SourceNode string `json:"source_node"`
+}
+
+// RecoverCatalog is the body of POST /v1/catalog/recover.
+type RecoverCatalog struct {
+	// IDs confirms the shards of a CatalogPlan.
+	IDs []string `json:"ids"`
+}
+
+// CatalogVoters describes one node's part in the catalog.
+type CatalogVoters struct {
+	// ShardCount is the number of the catalog's shards.
+	ShardCount int `json:"shard_count"`
+	// Indexes lists those of which the node has a voter that is not being recovered.
+	Indexes []int `json:"indexes,omitempty"`
+}

@@ -1,0 +1,111 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+// A recovery replaces a system shard by one with a new id and a higher incarnation. These steps keep incarnations above
+// all that the lost replicas may have issued. A user shard's is that of its record shard plus the record's version.
+const (
+	// epochStep is added by a recovery of the cluster shard. Its incarnation is also the next version of the cluster
+	// state and the next sequence of a notice.
+	epochStep = 1 << 48
+	// tieBreakerStep is the unit of the random part of an epoch, which orders concurrent recoveries.
+	tieBreakerStep = 1 << 32
+	// recordShardStep is added by a recovery of a record shard.
+	recordShardStep = 1 << 24
+)
+
+// ComputeNextEpoch returns an incarnation for the cluster shard, given the highest known version of the cluster state.
+func ComputeNextEpoch(stateVersion uint64, random *rand.Rand) uint64 {
+	return (stateVersion/epochStep+1)*epochStep + random.Uint64N(epochStep/tieBreakerStep)*tieBreakerStep
+}
+
+// IsFromLaterEpoch reports whether a successor of clusterShard issued the notice with this sequence.
+func IsFromLaterEpoch(sequence uint64, clusterShard *shard.Config) bool {
+	return sequence/tieBreakerStep > clusterShard.Incarnation/tieBreakerStep
+}
+
+// ComputeNextIncarnation returns the incarnation of the successor of a record shard.
+func ComputeNextIncarnation(recordShard, clusterShard *shard.Config) uint64 {
+	return max(recordShard.Incarnation, clusterShard.Incarnation) + recordShardStep
+}
+
+// ChooseRecoveryVoters returns voters for the system shard with this name, in the regions nearest to this node. It
+// prefers responding nodes, which need not be members yet, because health is unreliable without the catalog.
+func ChooseRecoveryVoters(clusterView topology.Topology, name string, responding []topology.Node) ([]topology.Node, error) {
+	computeCost := func(node topology.Node) time.Duration {
+		cost := clusterView.RoundTrip(clusterView.Self().Region, node.Region)
+		if node.ID != clusterView.SlotOwner(node.Region, topology.ComputeSlot(name)) {
+			cost++
+		}
+		return cost
+	}
+	nodes := slices.SortedStableFunc(slices.Values(responding), func(a, b topology.Node) int { return cmp.Compare(computeCost(a), computeCost(b)) })
+	var voters []topology.Node
+	for _, node := range append(nodes, clusterView.Nodes()...) {
+		if len(voters) < shard.VoterCount && !slices.ContainsFunc(voters, func(voter topology.Node) bool { return voter.Region == node.Region }) {
+			voters = append(voters, node)
+		}
+	}
+	if len(voters) < shard.VoterCount {
+		return nil, fmt.Errorf("a shard needs nodes in %d regions, but only %d have any", shard.VoterCount, len(voters))
+	}
+	return voters, nil
+}
+
+// MergeEvidence returns the next version of record if evidence shows it to be outdated, or else nil. evidence is the
+// configuration of a replica, the name and id of a retained copy, or in PHASE_DROPPED that of a dropped shard.
+// It also returns the id of the shard in record, which may have been dropped.
+func MergeEvidence(record *Record, evidence *shard.Config) (next *Record, recordedID shard.ID, err error) {
+	exists, isDropped := len(record.GetValue()) > 0, evidence.Phase() == shard.Phase_PHASE_DROPPED
+	recorded, err := unmarshalConfig(slices.Concat(record.GetValue(), record.GetPlaceholder()))
+	if err != nil {
+		return nil, 0, err
+	}
+	if recorded == nil {
+		// A drop in stored format 2 left only the version, one above the incarnation.
+		recorded = &shard.Config{Incarnation: max(record.GetVersion(), 1) - 1}
+	}
+	merged := evidence.CloneVT()
+	switch isCopy := !isDropped && len(evidence.Members) == 0; {
+	case evidence.Id == recorded.Id && exists && isDropped:
+		merged.Incarnation = max(merged.Incarnation, recorded.Incarnation)
+	case evidence.Id != recorded.Id && !exists && isCopy:
+		// A copy has no incarnation. A drop deletes all copies, so one of another id is newer.
+		merged.Incarnation = recorded.Incarnation + 1
+	case evidence.Id == recorded.Id || evidence.Incarnation <= recorded.Incarnation:
+		return nil, recorded.ShardID(), nil
+	}
+	if merged.Generation == 1 && merged.Settings.GetVersion() > 0 {
+		// Only the exact first configuration may start a replica.
+		merged.Generation = 0
+	}
+	if next = (&Record{Version: record.GetVersion() + 1}); isDropped {
+		next.Placeholder = encodePlaceholder(merged)
+	} else {
+		next.Value = peer.Marshal(merged)
+	}
+	return next, recorded.ShardID(), nil
+}
+
+// DescribeVoters reports of which system shards host has a voter.
+func (c *Catalog) DescribeVoters(host shard.Host) adminapi.CatalogVoters {
+	voters := adminapi.CatalogVoters{ShardCount: len(c.cluster.SystemShards())}
+	for index, first := range c.cluster.SystemShards() {
+		status, _ := host.Status(first.ShardID())
+		if status.Config.FindNode(c.cluster.Self().ID).IsVoter() && status.Config.Phase() == shard.Phase_PHASE_SERVING {
+			voters.Indexes = append(voters.Indexes, index)
+		}
+	}
+	return voters
+}

@@ -1,0 +1,256 @@
+package lifecycle
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/control/catalog"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+// PlanCatalogRecovery returns what RecoverCatalog would replace. It changes nothing.
+func (o *Operator) PlanCatalogRecovery() (adminapi.CatalogPlan, error) {
+	survey, err := o.surveyCatalog()
+	if err != nil {
+		return adminapi.CatalogPlan{}, err
+	}
+	return survey.describe(), nil
+}
+
+// RecoverCatalog replaces each system shard without a quorum by a new one, whose records it rebuilds from the newest
+// copy and from what all responding nodes hold. The old replicas are fenced first, and deleted once the new shard serves.
+func (o *Operator) RecoverCatalog(request adminapi.RecoverCatalog) (adminapi.CatalogPlan, error) {
+	survey, err := o.surveyCatalog()
+	if err != nil {
+		return adminapi.CatalogPlan{}, err
+	}
+	lostShards := survey.lostShards
+	for _, lost := range lostShards {
+		if !slices.Contains(request.IDs, lost.first.ShardID().FormatHex()) {
+			return adminapi.CatalogPlan{}, newError(ErrConflict, "the plan now includes the catalog shard %q: confirm it again", lost.first.Name)
+		}
+	}
+	if len(lostShards) > 0 && lostShards[0].index == 0 {
+		err, lostShards = o.recoverClusterShard(survey, lostShards[0]), lostShards[1:]
+	}
+	if len(lostShards) > 0 && err == nil {
+		err = o.recoverRecordShards(survey, lostShards)
+	}
+	return survey.describe(), err
+}
+
+// buildSuccessor returns the first configuration of the shard that replaces lost.
+func (o *Operator) buildSuccessor(survey *catalogSurvey, lost lostSystemShard) (*shard.Config, error) {
+	config, name := o.service.config, string(lost.first.Name)
+	voters, err := catalog.ChooseRecoveryVoters(config.Topology, name, o.listVoterCandidates(survey))
+	if err != nil {
+		return nil, newError(ErrConflict, "%v", err)
+	}
+	return await(o, func(done func(*shard.Config, error)) {
+		successor := shard.NewConfig(shard.ID(config.Loop.Rand().Uint64()|1), name, voters)
+		successor.Settings = &shard.Settings{Phase: shard.Phase_PHASE_LOADING, PredecessorId: cmp.Or(lost.source.GetShardId(), lost.first.Id)}
+		if lost.index == 0 {
+			successor.Incarnation = catalog.ComputeNextEpoch(config.Membership.Version(), config.Loop.Rand())
+		} else {
+			successor.Incarnation = catalog.ComputeNextIncarnation(lost.first, config.Membership.SystemShards()[0])
+		}
+		done(successor, nil)
+	})
+}
+
+// listFenceNotices retires lost, and its predecessor if an interrupted recovery left one. The predecessor of successor
+// keeps its data until successor serves.
+func listFenceNotices(lost lostSystemShard, successor *shard.Config) (notices []*Notice) {
+	for _, id := range []uint64{lost.first.Id, lost.first.Settings.GetPredecessorId()} {
+		if id != 0 {
+			notices = append(notices, &Notice{ShardId: id, Retires: true, IsForced: true, Purges: id != successor.Settings.PredecessorId, RebuiltIndex: uint32(lost.index)})
+		}
+	}
+	return notices
+}
+
+func (o *Operator) recoverClusterShard(survey *catalogSurvey, lost lostSystemShard) error {
+	membership := o.service.config.Membership
+	records, err := o.rebuildClusterRecords(survey, lost)
+	if err != nil {
+		return err
+	}
+	successor, err := o.buildSuccessor(survey, lost)
+	if err != nil {
+		return err
+	}
+	sequence := successor.Incarnation - 1
+	for _, notice := range listFenceNotices(lost, successor) {
+		sequence++
+		records.putNotice(sequence, notice)
+	}
+	err = o.runStep(func(done func(error)) {
+		if membership.SystemShards()[0].Id != lost.first.Id {
+			done(newError(ErrConflict, "another recovery of the catalog is running"))
+			return
+		}
+		done(membership.ReplaceClusterShard(successor, survey.joining, survey.isResponding))
+	})
+	if err != nil {
+		return err
+	}
+	records[catalog.StateKey] = &catalog.Record{Version: membership.Version(), Value: membership.EncodeState(0)}
+	if err := o.waitForCatalogUpdates(survey, false); err != nil {
+		return err
+	}
+	if err := o.loadSystemShard(successor, records); err != nil {
+		return err
+	}
+	o.runner.Post(func() { o.service.learnSequence(sequence) })
+	return o.waitForCatalogUpdates(survey, true)
+}
+
+// rebuildClusterRecords completes the newest copy of the cluster shard with the notices of the node that has the most.
+func (o *Operator) rebuildClusterRecords(survey *catalogSurvey, lost lostSystemShard) (recordSet, error) {
+	records, err := o.readRecords(lost.source)
+	if err != nil {
+		return nil, err
+	}
+	newest := slices.MaxFunc(survey.replies, func(a, b *CatalogReply) int { return cmp.Compare(a.StoredSequence, b.StoredSequence) })
+	source := survey.nodes[slices.Index(survey.replies, newest)]
+	for query := (&CatalogQuery{FirstSequence: 1}); ; {
+		replies, err := o.queryCatalog([]topology.Node{source}, nil, query)
+		if err != nil || len(replies[0].Notices) == 0 {
+			return records, err
+		}
+		for _, notice := range replies[0].Notices {
+			records.putNotice(notice.Sequence, notice)
+			query.FirstSequence = notice.Sequence + 1
+		}
+	}
+}
+
+func (o *Operator) recoverRecordShards(survey *catalogSurvey, lostShards []lostSystemShard) error {
+	s := o.service
+	var successors []*shard.Config
+	var steps []step
+	for _, lost := range lostShards {
+		successor, err := o.buildSuccessor(survey, lost)
+		if err != nil {
+			return err
+		}
+		successors = append(successors, successor)
+		for _, notice := range listFenceNotices(lost, successor) {
+			steps = append(steps, s.newNoticeStep(notice))
+		}
+	}
+	steps = append(steps, func(done func(error)) { s.config.Membership.ReplaceRecordShards(successors, done) })
+	if err := o.runStep(func(done func(error)) { runSteps(steps, done) }); err != nil {
+		return err
+	}
+	if err := o.waitForCatalogUpdates(survey, true); err != nil {
+		return err
+	}
+	drops, err := o.listDroppedShards()
+	for index := 0; index < len(lostShards) && err == nil; index++ {
+		var records recordSet
+		if records, err = o.rebuildShardRecords(survey, lostShards[index], drops); err == nil {
+			err = o.loadSystemShard(successors[index], records)
+		}
+	}
+	return err
+}
+
+// listDroppedShards returns the evidence in the notices, by the index of its record shard.
+func (o *Operator) listDroppedShards() (map[uint32][]*shard.Config, error) {
+	s, drops := o.service, make(map[uint32][]*shard.Config)
+	for startKey := noticeKeyPrefix; startKey != ""; {
+		page, err := await(o, func(done func(*catalog.Result, error)) {
+			s.config.Store.List(catalog.ClusterShardName, startKey, s.computeCatalogDeadline(), done)
+		})
+		notices, decodeErr := decodeNotices(page.GetRecords())
+		if err := cmp.Or(err, decodeErr); err != nil {
+			return nil, err
+		}
+		for _, notice := range notices {
+			if index := s.findRecordShardIndex(string(notice.DroppedName)); len(notice.DroppedName) > 0 {
+				settings := &shard.Settings{Phase: shard.Phase_PHASE_DROPPED, AllowedRegions: notice.AllowedRegions}
+				drops[index] = append(drops[index], &shard.Config{Id: notice.ShardId, Name: notice.DroppedName, Incarnation: notice.Incarnation, Settings: settings})
+			}
+		}
+		startKey = string(page.NextKey)
+	}
+	return drops, nil
+}
+
+// rebuildShardRecords corrects the newest copy of a record shard by all that nodes hold, and by the drops.
+func (o *Operator) rebuildShardRecords(survey *catalogSurvey, lost lostSystemShard, drops map[uint32][]*shard.Config) (recordSet, error) {
+	records, err := o.readRecords(lost.source)
+	if err != nil {
+		return nil, err
+	}
+	replies, err := o.queryCatalog(survey.nodes, nil, &CatalogQuery{RecordShardIndex: uint32(lost.index)})
+	if err != nil {
+		return nil, err
+	}
+	evidence := slices.Clone(drops[uint32(lost.index)])
+	for _, reply := range replies {
+		evidence = append(evidence, reply.Evidence...)
+	}
+	// Copies have no incarnation, and so count last.
+	slices.SortStableFunc(evidence, func(a, b *shard.Config) int { return cmp.Compare(b.Incarnation, a.Incarnation) })
+	for _, config := range evidence {
+		next, _, err := catalog.MergeEvidence(records[string(config.Name)], config)
+		if err != nil {
+			return nil, err
+		} else if next != nil {
+			records[string(config.Name)] = next
+		}
+	}
+	return records, nil
+}
+
+// recordSet is the content of a system shard, by key.
+type recordSet map[string]*catalog.Record
+
+func (r recordSet) putNotice(sequence uint64, notice *Notice) {
+	notice.Sequence = sequence
+	r[encodeNoticeKey(sequence)] = &catalog.Record{Version: 1, Value: peer.Marshal(notice)}
+	if key := encodeRegionsKey(shard.ID(notice.ShardId)); notice.SettingsVersion > r[key].GetVersion() {
+		r[key] = &catalog.Record{Version: notice.SettingsVersion, Value: peer.Marshal(notice)}
+	}
+}
+
+// readRecords returns the records of a system shard in source, without its queue of creations.
+func (o *Operator) readRecords(source nodeReplicaInfo) (recordSet, error) {
+	records := make(recordSet)
+	if source.ReplicaInfo == nil {
+		return records, nil
+	}
+	download, err := o.openSalvage(source)
+	if err != nil {
+		return nil, err
+	}
+	defer download.Close()
+	return records, visitSource(download, func(key, value []byte) error {
+		if topology.IsSystemShard(string(key)) {
+			return nil
+		}
+		records[string(key)] = &catalog.Record{}
+		return records[string(key)].UnmarshalVT(value)
+	})
+}
+
+func (o *Operator) loadSystemShard(successor *shard.Config, records recordSet) error {
+	leader, err := o.runCommand(string(successor.Name), &Command{ShardId: successor.Id, Action: Command_ACTION_BARRIER})
+	if err != nil {
+		return err
+	}
+	return o.completeLoad(leader, func(visit func(key, value []byte) error) error {
+		for _, key := range slices.Sorted(maps.Keys(records)) {
+			if err := visit([]byte(key), peer.Marshal(records[key])); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,244 @@
+package lifecycle_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/control/catalog"
+	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage/memstore"
+	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/testing/virtualtime"
+)
+
+// catalogRegions hold the voters of every system shard.
+var catalogRegions = []string{"tokyo", "singapore", "oregon"}
+
+func recoverCatalog(operator *lifecycle.Operator) (adminapi.CatalogPlan, error) {
+	plan, err := operator.PlanCatalogRecovery()
+	if err != nil {
+		return plan, err
+	}
+	var request adminapi.RecoverCatalog
+	for _, lost := range plan.Shards {
+		request.IDs = append(request.IDs, lost.ID)
+	}
+	return operator.RecoverCatalog(request)
+}
+
+func (f *fixture) crashRegions(regions ...string) {
+	for _, region := range regions {
+		f.Node(region).Crash()
+	}
+	f.SetFilter(nil)
+	f.RunFor(10 * time.Second)
+}
+
+func (f *fixture) isolateRegion(region string) {
+	id := f.Node(region).ID()
+	f.SetFilter(func(packet *virtualtime.Packet) bool { return packet.To != id && packet.From != id })
+}
+
+func (f *fixture) dropShard(region, name string) {
+	f.t.Helper()
+	_, err := f.newOperator(region).Drop(adminapi.Drop{Name: name})
+	f.requireSuccess(err)
+}
+
+func (f *fixture) expectListing(region string, expected ...string) {
+	f.t.Helper()
+	var names []string
+	for cursor := (&catalog.Cursor{}); cursor != nil; {
+		configs, next, err := f.newOperator(region).List(*cursor)
+		f.requireSuccess(err)
+		for _, config := range configs {
+			names = append(names, string(config.Name))
+		}
+		cursor = next
+	}
+	if slices.Sort(names); !slices.Equal(names, expected) {
+		f.t.Fatalf("listed shards = %q, expected %q", names, expected)
+	}
+}
+
+// restartLostVoters brings back a quorum of each of the replaced shards, and fails if one of those ever leads. The
+// cluster state, the notices and the record of the first shard arrive late, so the quorums have time to form.
+func (f *fixture) restartLostVoters(replaced []*shard.Config, regions ...string) {
+	f.t.Helper()
+	for _, region := range regions {
+		f.Restart(f.Node(region))
+	}
+	restartedAt := f.Now()
+	f.SetFilter(func(packet *virtualtime.Packet) bool {
+		if elapsed := f.Now() - restartedAt; packet.Kind >= peer.KindBaseRouter && packet.Kind < peer.KindBaseStaging {
+			return elapsed > 20*time.Second || elapsed > 10*time.Second && !bytes.Contains(packet.Payload, replaced[0].Name)
+		}
+		return true
+	})
+	f.RunUntil(30*time.Second, func() bool {
+		for _, region := range regions {
+			for _, config := range replaced {
+				if status, _ := f.Node(region).Host.Status(config.ShardID()); status.IsLeader {
+					f.t.Fatalf("the replaced shard %q has a leader in %s", config.Name, region)
+				}
+			}
+		}
+		return false
+	})
+}
+
+func TestCatalogRecoveryCorrectsAStaleCopy(t *testing.T) {
+	for _, lostCount := range []int{2, 3} {
+		t.Run(fmt.Sprint(lostCount, " lost voters"), func(t *testing.T) {
+			f := newFixture(t, virtualcluster.Options{})
+			allowed, lostRegions := []string{"frankfurt", "mumbai", "virginia"}, catalogRegions[:2]
+			replaced := f.Node("tokyo").Membership.SystemShards()
+			f.CreateShard(f.Node("frankfurt"), "old")
+			f.CreateShard(f.Node("frankfurt"), "recreated")
+			droppedID := f.CreateShard(f.Node("tokyo"), "dropped")
+			// The surviving voter misses all that follows, and keeps a replica of the dropped shard.
+			f.isolateRegion("oregon")
+			f.RunFor(5 * time.Second)
+			f.requireSuccess(f.newOperator("tokyo").Create(adminapi.Residency{Name: "resident", Regions: allowed}))
+			for _, name := range []string{"dropped", "recreated", "resident"} {
+				f.dropShard("tokyo", name)
+			}
+			f.runUntilServed("frankfurt", "SET", "{recreated}seed", "second")
+			f.CreateShard(f.Node("frankfurt"), "new")
+			f.crashRegions(catalogRegions[:lostCount]...)
+			if oregon := f.Node("oregon"); lostCount == 3 {
+				_, err := recoverCatalog(f.newOperator("virginia"))
+				f.requireError(err, lifecycle.ErrConflict, "needs a majority")
+				oregon.Engine = memstore.New()
+				f.Restart(oregon)
+				f.RunFor(10 * time.Second)
+			}
+			plan, err := recoverCatalog(f.newOperator("virginia"))
+			if f.requireSuccess(err); len(plan.Shards) != len(replaced) {
+				t.Fatalf("plan = %+v, expected all %d system shards", plan, len(replaced))
+			}
+			f.expectListing("oregon", "new", "old", "recreated")
+			f.expectReply("oregon", formatBulk("second"), "GET", "{recreated}seed")
+			f.expectReply("oregon", nilReply, "GET", "{dropped}seed")
+			f.runUntilServed("oregon", "SET", "{resident}key", "value")
+			f.waitForHolders(f.findShard("virginia", "resident"), allowed...)
+			f.dropShard("oregon", "recreated")
+			f.expectReply("mumbai", ":1\r\n", "INCR", "{recreated}seed")
+
+			f.restartLostVoters(replaced, lostRegions...)
+			f.expectListing("tokyo", "new", "old", "recreated", "resident")
+			f.expectReply("tokyo", formatBulk("1"), "GET", "{recreated}seed")
+			f.waitForHolders(droppedID)
+			for _, config := range replaced {
+				f.waitForHolders(config.ShardID())
+			}
+			if plan, err = f.newOperator("tokyo").PlanCatalogRecovery(); err != nil || len(plan.Shards) > 0 {
+				t.Fatalf("plan after the recovery = %+v, %v, expected no shards", plan, err)
+			}
+		})
+	}
+}
+
+func TestReturningNodesRegisterTheShardsThatOnlyTheyKnew(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.isolateRegion("oregon")
+	f.RunFor(5 * time.Second)
+	for _, name := range []string{"unknown", "superseded"} {
+		f.requireSuccess(f.newOperator("tokyo").Create(adminapi.Residency{Name: name, Regions: catalogRegions}))
+		f.runUntilServed("tokyo", "SET", "{"+name+"}key", "old")
+	}
+	superseded, _ := f.Node("tokyo").Host.Status(f.findShard("tokyo", "superseded"))
+	f.crashRegions("tokyo", "singapore")
+	_, err := recoverCatalog(f.newOperator("oregon"))
+	f.requireSuccess(err)
+	f.runUntilServed("oregon", "SET", "{superseded}key", "new")
+	f.restartLostVoters([]*shard.Config{superseded.Config}, "tokyo", "singapore")
+	f.expectListing("oregon", "superseded", "unknown")
+	f.expectReply("frankfurt", formatBulk("old"), "GET", "{unknown}key")
+	f.expectReply("tokyo", formatBulk("new"), "GET", "{superseded}key")
+}
+
+func TestInterruptedCatalogRecoveryCanBeRepeatedElsewhere(t *testing.T) {
+	for delay, isInterrupted := time.Duration(0), true; isInterrupted; delay += 700*time.Millisecond + delay/8 {
+		f := newFixture(t, virtualcluster.Options{})
+		f.CreateShard(f.Node("tokyo"), "s")
+		f.requireSuccess(f.newOperator("tokyo").SetReserved(adminapi.Reservation{Names: []string{"reserved"}, IsReserved: true}))
+		f.RunFor(time.Second)
+		f.crashRegions("tokyo", "singapore")
+		node := f.Node("virginia")
+		version, changedAt := node.Membership.Version(), f.Now()
+		_, err := recoverCatalog(f.newInterruptedOperator("virginia", func() bool {
+			if node.Membership.Version() == version {
+				changedAt = f.Now()
+			}
+			return f.Now()-changedAt > delay
+		}))
+		if isInterrupted = errors.Is(err, errInterrupted); isInterrupted {
+			if reply, err := f.Run(f.Node("mumbai"), "GET", "{s}seed"); err == nil {
+				t.Fatalf("after %v, a shard without a quorum served %q", delay, reply)
+			}
+			_, err = recoverCatalog(f.newOperator("mumbai"))
+		}
+		f.requireSuccess(err)
+		f.expectReserved("frankfurt", "reserved")
+		_, err = recoverShard(f.newOperator("frankfurt"), "s")
+		f.requireSuccess(err)
+		f.expectReply("oregon", formatBulk("seed"), "GET", "{s}seed")
+	}
+}
+
+func TestRecordShardIsRecoveredBesideAWorkingClusterShard(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.CreateShard(f.Node("tokyo"), "s")
+	systemShards := f.Node("tokyo").Membership.SystemShards()
+	recordShard := systemShards[catalog.FindRecordShardIndex(systemShards, "s")]
+	for index, member := range recordShard.Members[1:] {
+		f.ReplaceVoter(recordShard.ShardID(), f.Node(member.Region), f.Node(outlyingRegions[index]))
+	}
+	f.crashOutlyingVoters()
+	operator := f.newOperator("tokyo")
+	_, err := operator.RecoverCatalog(adminapi.RecoverCatalog{})
+	f.requireError(err, lifecycle.ErrConflict, "confirm it again")
+	plan, err := recoverCatalog(operator)
+	if f.requireSuccess(err); len(plan.Shards) != 1 || plan.Shards[0].Name != string(recordShard.Name) {
+		t.Fatalf("plan = %+v, expected only %q", plan, recordShard.Name)
+	}
+	f.restartLostVoters([]*shard.Config{recordShard}, outlyingRegions...)
+	f.expectListing("mumbai", "s")
+}
+
+func TestCatalogRecoveryAfterAllDisksAreRestoredFromDifferentMoments(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.CreateShard(f.Node("tokyo"), "s")
+	f.CreateShard(f.Node("frankfurt"), "other")
+	var snapshots []*memstore.Engine
+	for _, node := range f.Nodes {
+		f.runUntilServed("tokyo", "INCR", "{s}count")
+		f.runUntilServed("frankfurt", "INCR", "{other}count")
+		f.RunFor(5 * time.Second)
+		snapshots = append(snapshots, node.Engine.Clone())
+	}
+	for index, node := range f.Nodes {
+		node.Crash()
+		node.Engine = snapshots[index]
+	}
+	f.Restart(f.Nodes...)
+	f.RunFor(20 * time.Second)
+	operator := f.newOperator("tokyo")
+	plan, err := recoverCatalog(operator)
+	if f.requireSuccess(err); len(plan.JoiningNodes) < 2 {
+		t.Fatalf("plan = %+v, expected several nodes with a new id", plan)
+	}
+	for _, name := range []string{"s", "other"} {
+		_, err = recoverShard(operator, name)
+		f.requireSuccess(err)
+		f.expectReply("mumbai", formatBulk("seed"), "GET", "{"+name+"}seed")
+	}
+}

@@ -1,0 +1,200 @@
+package lifecycle
+
+import (
+	fmt "fmt"
+	"slices"
+	"strings"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+// maxSurveyedShardCount bounds the system shards that all nodes are asked about at a time.
+const maxSurveyedShardCount = 32
+
+// catalogSurvey is what the responding nodes know of the catalog.
+type catalogSurvey struct {
+	// nodes have answered, and replies holds the last answer of each. joining are those of them that are not members.
+	nodes, joining, silent []topology.Node
+	replies                []*CatalogReply
+	lostShards             []lostSystemShard
+}
+
+// lostSystemShard has no quorum, or is still loading after an interrupted recovery.
+type lostSystemShard struct {
+	// index is that of first in Membership.SystemShards.
+	index int
+	first *shard.Config
+	// source is the newest copy of first or of its predecessor. It has no ReplicaInfo if none is left.
+	source nodeReplicaInfo
+}
+
+func (v *catalogSurvey) isResponding(id topology.NodeID) bool {
+	return slices.ContainsFunc(v.nodes, func(node topology.Node) bool { return node.ID == id })
+}
+
+func (v *catalogSurvey) describe() adminapi.CatalogPlan {
+	plan := adminapi.CatalogPlan{Shards: []adminapi.LostCatalogShard{}, SilentNodes: listNodeNames(v.silent), JoiningNodes: listNodeNames(v.joining)}
+	for _, lost := range v.lostShards {
+		plan.Shards = append(plan.Shards, adminapi.LostCatalogShard{Name: string(lost.first.Name), ID: lost.first.ShardID().FormatHex(), SourceNode: lost.source.node.Name})
+	}
+	return plan
+}
+
+func listNodeNames(nodes []topology.Node) []string {
+	names := make([]string, len(nodes))
+	for index, node := range nodes {
+		names[index] = node.Name
+	}
+	return names
+}
+
+// queryCatalog sends query to nodes, and exchanges cluster states with them. previous holds their last replies, if any.
+// A node that does not answer has a nil reply, and causes an error.
+func (o *Operator) queryCatalog(nodes []topology.Node, previous []*CatalogReply, query *CatalogQuery) ([]*CatalogReply, error) {
+	s, membership := o.service, o.service.config.Membership
+	return await(o, func(done func([]*CatalogReply, error)) {
+		replies := make([]*CatalogReply, len(nodes))
+		runConcurrently(len(nodes), func(index int, done func(error)) {
+			sent := query.CloneVT()
+			if sent.StateVersion = membership.Version(); previous != nil {
+				sent.State = membership.EncodeState(previous[index].StoredVersion)
+			}
+			s.sendPosition(nodes[index].ID)
+			s.catalogQueries.Call(nodes[index].ID, peer.ClassReplication, peer.Marshal(sent), pullTimeout, decodeReply(func(reply *CatalogReply, err error) {
+				if err != nil {
+					done(fmt.Errorf("node %s: %w", nodes[index].Name, err))
+					return
+				}
+				replies[index] = reply
+				membership.AdoptState(reply.State)
+				done(nil)
+			}))
+		}, func(err error) { done(replies, err) })
+	})
+}
+
+// surveyNodes finds the responding nodes, and adopts the newest cluster state that any of them has.
+func (o *Operator) surveyNodes() (*catalogSurvey, error) {
+	config := o.service.config
+	version, members := config.Membership.Version(), config.Topology.Nodes()
+	unlisted, err := await(o, func(done func([]topology.Node, error)) {
+		config.FindUnlistedNodes(func(nodes []topology.Node) { done(slices.Clone(nodes), nil) })
+	})
+	if err != nil {
+		return nil, err
+	}
+	nodes := slices.Concat(members, slices.DeleteFunc(unlisted, func(node topology.Node) bool { return slices.Contains(members, node) }))
+	replies, err := o.queryCatalog(nodes, nil, &CatalogQuery{})
+	if replies == nil {
+		return nil, err
+	}
+	if config.Membership.Version() != version {
+		return o.surveyNodes()
+	}
+	survey := &catalogSurvey{}
+	for index, node := range nodes {
+		isMember := index < len(members)
+		if replies[index] == nil && isMember {
+			survey.silent = append(survey.silent, node)
+		} else if replies[index] != nil {
+			if isNameTaken := slices.Contains(listNodeNames(survey.nodes), node.Name); !isMember && !isNameTaken && !config.Membership.IsRetired(node.ID) {
+				survey.joining = append(survey.joining, node)
+			}
+			survey.nodes, survey.replies = append(survey.nodes, node), append(survey.replies, replies[index])
+		}
+	}
+	return survey, nil
+}
+
+func (o *Operator) surveyCatalog() (*catalogSurvey, error) {
+	if o.service.config.Membership.Version() == 0 {
+		return nil, newError(ErrConflict, "this node has not joined the cluster: pass --admin of one that has")
+	}
+	survey, err := o.surveyNodes()
+	if err != nil {
+		return nil, err
+	}
+	s, systemShards := o.service, o.service.config.Membership.SystemShards()
+	for start := 0; start < len(systemShards) && err == nil; start += maxSurveyedShardCount {
+		err = o.runStep(func(done func(error)) {
+			runConcurrently(min(maxSurveyedShardCount, len(systemShards)-start), func(offset int, done func(error)) {
+				s.surveySystemShard(survey, lostSystemShard{index: start + offset, first: systemShards[start+offset]}, done)
+			}, done)
+		})
+	}
+	if err != nil || len(survey.lostShards) == 0 {
+		return survey, err
+	}
+	slices.SortFunc(survey.lostShards, func(a, b lostSystemShard) int { return a.index - b.index })
+	return survey, o.requireRespondingMajority(survey)
+}
+
+// surveySystemShard adds candidate to the lost shards of survey, unless it can serve.
+func (s *Service) surveySystemShard(survey *catalogSurvey, candidate lostSystemShard, done func(error)) {
+	first := candidate.first
+	addCandidate := func(result inventory, err error) {
+		candidate.source, _ = result.findNewest(string(first.Name)) // A rebuild needs no copy.
+		survey.lostShards = append(survey.lostShards, candidate)
+		done(err)
+	}
+	s.queryNodes(survey.nodes, &Query{ShardId: first.Id}, func(result inventory, err error) {
+		hasServed := first.Phase() == shard.Phase_PHASE_SERVING ||
+			slices.ContainsFunc(result.replicaInfos, func(replicaInfo nodeReplicaInfo) bool { return replicaInfo.Index > 0 })
+		switch {
+		case !hasServed:
+			s.queryNodes(survey.nodes, &Query{ShardId: first.Settings.PredecessorId}, addCandidate)
+		case result.hasQuorum(first):
+			done(err)
+		default:
+			addCandidate(result, err)
+		}
+	})
+}
+
+// listVoterCandidates returns the responding nodes that are members, or can become one.
+func (o *Operator) listVoterCandidates(survey *catalogSurvey) []topology.Node {
+	members := o.service.config.Topology.Nodes()
+	return slices.DeleteFunc(slices.Clone(survey.nodes), func(node topology.Node) bool {
+		return !slices.Contains(members, node) && !slices.Contains(survey.joining, node)
+	})
+}
+
+// requireRespondingMajority keeps both sides of a partition from recovering, and lets a restarted node learn of the
+// recovery from its witnesses.
+func (o *Operator) requireRespondingMajority(survey *catalogSurvey) error {
+	regions, candidates := o.service.config.Topology.Regions(), o.listVoterCandidates(survey)
+	silentRegions := slices.DeleteFunc(slices.Clone(regions), func(region string) bool {
+		return slices.ContainsFunc(candidates, func(node topology.Node) bool { return node.Region == region })
+	})
+	if 2*len(silentRegions) >= len(regions) {
+		return newError(ErrConflict, "a recovery needs a majority of the %d regions, and no node answers in %s: start empty ones there, with --join of node %s",
+			len(regions), strings.Join(silentRegions, ", "), o.service.config.Topology.Self().Name)
+	}
+	return nil
+}
+
+// waitForCatalogUpdates returns once all responding nodes have stored the cluster state and the notices that this one knows of.
+func (o *Operator) waitForCatalogUpdates(survey *catalogSurvey, includesNotices bool) error {
+	version := o.service.config.Membership.Version()
+	sequence, err := await(o, func(done func(uint64, error)) { done(o.service.notices.knownSequence, nil) })
+	if err != nil {
+		return err
+	}
+	return o.poll(commandTimeout, func() (reason string, err error) {
+		replies, err := o.queryCatalog(survey.nodes, survey.replies, &CatalogQuery{})
+		if err != nil {
+			return "", err
+		}
+		survey.replies = replies
+		candidates := o.listVoterCandidates(survey)
+		for index, reply := range replies {
+			if isBehind := reply.StoredVersion < version || includesNotices && reply.StoredSequence < sequence; isBehind && slices.Contains(candidates, survey.nodes[index]) {
+				reason = fmt.Sprintf("node %s has not stored the change of the catalog", survey.nodes[index].Name)
+			}
+		}
+		return reason, nil
+	})
+}

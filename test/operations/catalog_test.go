@@ -1,0 +1,51 @@
+package operations
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/testing/processcluster"
+	"sunkv/internal/testing/testwait"
+	"sunkv/internal/tools/devcluster"
+)
+
+func TestCatalogRecoveryAfterTwoOfThreeDisksAreLost(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	f := startFixture(t, devcluster.Options{Directory: directory, Regions: processcluster.ThreeRegions})
+	f.runRedis("SET", "{dropped}key", "value")
+	f.expectOutput("Dropped", "shard", "drop", "dropped", "--yes")
+	f.expectOutput("needs no recovery", "catalog", "recover")
+	restarts := []func(){f.killRegion("frankfurt")}
+	f.runRedis("SET", "{acme}key", "value")
+	restarts = append(restarts, f.killRegion("virginia"))
+	if output, _ := f.runCommand("status"); !strings.Contains(output, "sunkv catalog recover") {
+		t.Fatalf("status = %q, expected the name of the command", output)
+	}
+	f.expectFailure("no node answers in frankfurt, virginia", "catalog", "recover", "--yes")
+	for index, restart := range restarts {
+		if err := os.RemoveAll(filepath.Join(directory, f.Nodes()[1+index].Name)); err != nil {
+			t.Fatal(err)
+		}
+		restart()
+	}
+	testwait.Until(t, "both new nodes wait to join", func() bool {
+		output, _ := f.runCommand("catalog", "recover", "--dry-run", "--json")
+		var plan adminapi.CatalogPlan
+		return json.Unmarshal([]byte(output), &plan) == nil && len(plan.JoiningNodes) == 2
+	})
+	f.expectOutput("Recovered 17 catalog shards", "catalog", "recover", "--yes")
+	f.expectOutput("Recovered shard", "shard", "recover", "acme", "--yes")
+	f.client = processcluster.NewRedisClient(t, f.Nodes()[2])
+	f.expectReply("value", "GET", "{acme}key")
+	f.expectReply("<nil>", "GET", "{dropped}key")
+	f.expectReply("1", "INCR", "{new}key")
+	testwait.Until(t, "the cluster is healthy", func() bool {
+		output, _ := f.runCommand("status", "--json")
+		return strings.Contains(output, `"healthy": true`)
+	})
+}
