@@ -26,6 +26,11 @@ type Txn interface {
 	Index() uint64
 	// TimestampMs returns the entry's cluster time in Unix milliseconds. It never decreases within a shard.
 	TimestampMs() int64
+	// HasClusterTime reports whether the entry's leader knew cluster time. If not, TimestampMs is that of an earlier entry.
+	HasClusterTime() bool
+	// ElapsedMs returns the monotonic time that the shard's leaders have counted up to the entry. It omits the time
+	// around a change of leader, ignores wall clocks, and restarts from 0 in a restored shard.
+	ElapsedMs() int64
 	// MaintenanceDue returns the timestamp from which the leader calls PlanMaintenance, or 0 for never.
 	MaintenanceDue() int64
 	// SetMaintenanceDue replaces that timestamp.

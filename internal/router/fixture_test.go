@@ -70,7 +70,8 @@ func newFixture(t testing.TB, linkMbitS float64) *fixture {
 		services := &fakeServices{fixture: f, node: node}
 		monitor := liveness.NewMonitor(liveness.Config{
 			Loop: node, Network: node, Self: node.Self, BootID: node.Boot,
-			FindRegion: func(id topology.NodeID) string { return describeNode(id).Region },
+			CountRegions: func() int { return nodeCount },
+			FindRegion:   func(id topology.NodeID) string { return describeNode(id).Region },
 		})
 		for peerID := topology.NodeID(1); peerID <= nodeCount; peerID++ {
 			monitor.Watch(peerID)

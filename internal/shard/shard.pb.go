@@ -570,8 +570,10 @@ type State struct {
 	DeletionCount uint64     `protobuf:"varint,6,opt,name=deletion_count,json=deletionCount,proto3" json:"deletion_count,omitempty"`
 	Sessions      []*Session `protobuf:"bytes,7,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	// The highest index of any session that was evicted.
-	EvictedIndex  uint64  `protobuf:"varint,8,opt,name=evicted_index,json=evictedIndex,proto3" json:"evicted_index,omitempty"`
-	Config        *Config `protobuf:"bytes,9,opt,name=config,proto3" json:"config,omitempty"`
+	EvictedIndex uint64  `protobuf:"varint,8,opt,name=evicted_index,json=evictedIndex,proto3" json:"evicted_index,omitempty"`
+	Config       *Config `protobuf:"bytes,9,opt,name=config,proto3" json:"config,omitempty"`
+	// The sum of the entries' elapsed_ms.
+	ElapsedMs     int64 `protobuf:"varint,14,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -667,6 +669,13 @@ func (x *State) GetConfig() *Config {
 		return x.Config
 	}
 	return nil
+}
+
+func (x *State) GetElapsedMs() int64 {
+	if x != nil {
+		return x.ElapsedMs
+	}
+	return 0
 }
 
 // Write is a client's write, as it is forwarded and as it is logged. Each applies at most once and in sequence order:
@@ -819,7 +828,7 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12!\n" +
-	"\ftimestamp_ms\x18\x04 \x01(\x03R\vtimestampMs\"\xc7\x02\n" +
+	"\ftimestamp_ms\x18\x04 \x01(\x03R\vtimestampMs\"\xe6\x02\n" +
 	"\x05State\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -830,7 +839,9 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\x0edeletion_count\x18\x06 \x01(\x04R\rdeletionCount\x120\n" +
 	"\bsessions\x18\a \x03(\v2\x14.sunkv.shard.SessionR\bsessions\x12#\n" +
 	"\revicted_index\x18\b \x01(\x04R\fevictedIndex\x12+\n" +
-	"\x06config\x18\t \x01(\v2\x13.sunkv.shard.ConfigR\x06config\"\xf6\x01\n" +
+	"\x06config\x18\t \x01(\v2\x13.sunkv.shard.ConfigR\x06config\x12\x1d\n" +
+	"\n" +
+	"elapsed_ms\x18\x0e \x01(\x03R\telapsedMs\"\xf6\x01\n" +
 	"\x05Write\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12+\n" +

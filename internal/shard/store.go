@@ -70,7 +70,7 @@ func PutState(batch storage.Batch, state *State, includeConfig bool) {
 func (s *State) CopyShallow() *State {
 	return &State{
 		Index: s.Index, Term: s.Term, TimestampMs: s.TimestampMs, MaintenanceDue: s.MaintenanceDue, UserBytes: s.UserBytes,
-		DeletionCount: s.DeletionCount, Sessions: s.Sessions, EvictedIndex: s.EvictedIndex, Config: s.Config,
+		DeletionCount: s.DeletionCount, Sessions: s.Sessions, EvictedIndex: s.EvictedIndex, Config: s.Config, ElapsedMs: s.ElapsedMs,
 	}
 }
 

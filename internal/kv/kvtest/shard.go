@@ -30,12 +30,15 @@ type Shard struct {
 	Cost Cost
 	// ID is the result of ShardID.
 	ID uint64
+	// ClockStepMs is the part of the timestamps that is not elapsed time.
+	ClockStepMs int64
 
 	records        *btree.BTreeG[record]
 	index          uint64
 	timestampMs    int64
 	maintenanceDue int64
 	isScanning     bool
+	hasClusterTime bool
 }
 
 var _ kv.Txn = (*Shard)(nil)
@@ -49,9 +52,9 @@ func NewShard() *Shard {
 func (s *Shard) ShardID() uint64 { return s.ID }
 
 // Apply executes payload as the next log entry, stamped with now or the previous timestamp, whichever is later.
-// It panics if machine modifies payload.
+// A now of 0 stands for a leader without cluster time. Apply panics if machine modifies payload.
 func (s *Shard) Apply(machine kv.StateMachine, now int64, payload []byte) []byte {
-	s.index, s.timestampMs = s.index+1, max(s.timestampMs, now)
+	s.index, s.timestampMs, s.hasClusterTime = s.index+1, max(s.timestampMs, now), now != 0
 	original := bytes.Clone(payload)
 	result := machine.Apply(s, payload)
 	if !bytes.Equal(payload, original) {
@@ -137,6 +140,12 @@ func (s *Shard) Index() uint64 { return s.index }
 
 // TimestampMs implements kv.Txn.
 func (s *Shard) TimestampMs() int64 { return s.timestampMs }
+
+// HasClusterTime implements kv.Txn.
+func (s *Shard) HasClusterTime() bool { return s.hasClusterTime }
+
+// ElapsedMs implements kv.Txn.
+func (s *Shard) ElapsedMs() int64 { return s.timestampMs - s.ClockStepMs }
 
 // MaintenanceDue implements kv.Txn.
 func (s *Shard) MaintenanceDue() int64 { return s.maintenanceDue }

@@ -139,6 +139,7 @@ func (s *Services) createMembership() (err error) {
 			node, _ := s.Topology.Node(id)
 			return node.Region
 		},
+		CountRegions: func() int { return len(s.Topology.Regions()) },
 	})
 	s.Membership, err = membership.New(membership.Config{
 		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Liveness: s.Liveness, Store: s.store,

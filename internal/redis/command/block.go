@@ -3,20 +3,13 @@ package command
 import (
 	"bytes"
 	"encoding/binary"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"sunkv/internal/redis/resp"
 )
 
-const (
-	// tokenTimerMilliseconds rounds tokens' expiry up, so that a shard spends one log entry a minute on it.
-	tokenTimerMilliseconds = int64(time.Minute / time.Millisecond)
-	fingerprintBytes       = 8
-)
-
-func encodeTokenKey(token []byte) []byte { return append([]byte{prefixToken}, token...) }
+const fingerprintBytes = 8
 
 // runBlock executes a MULTI block. The order is: ONCE, the checks of WATCH, every REQUIRE, and then the commands.
 func (e *execution) runBlock(body []byte) {
@@ -35,7 +28,9 @@ func (e *execution) runBlock(body []byte) {
 	}
 	checks, commands := chunks[:checkCount], chunks[checkCount:]
 	if len(commands) == 0 || commands[0][0] != opcodeOnce {
-		e.runConditionally(checks, commands)
+		if e.requireClusterTime(commands...) {
+			e.runConditionally(checks, commands)
+		}
 	} else if e.requireTxn() {
 		e.runOnce(checks, commands)
 	}
@@ -56,12 +51,13 @@ func (e *execution) runOnce(checks, commands [][]byte) {
 		}
 		return
 	}
+	if !e.requireClusterTime(commands...) {
+		return
+	}
 	start := len(e.reply)
 	e.runConditionally(checks, commands)
 	e.putRecord(tokenKey, append(record, e.reply[start:]...))
-	// Shard ids are random, so the offset spreads the shards' maintenance over the interval.
-	offset := int64(e.reader.ShardID() % uint64(tokenTimerMilliseconds))
-	e.addTimer(roundUp(e.now+TokenRetention.Milliseconds()-offset, tokenTimerMilliseconds)+offset, timerToken, token, nil)
+	e.retainToken(token)
 }
 
 // computeFingerprint leaves out the checks of WATCH, because clients lose them when they resend a block.

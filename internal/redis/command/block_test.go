@@ -158,7 +158,7 @@ func TestShardsForgetTokensAtDifferentTimes(t *testing.T) {
 		h.shard.ID = shardID
 		h.expect("ONCE k token; INCR k", "[+OK :1]")
 		due := h.shard.MaintenanceDue()
-		if excess := due - h.now - TokenRetention.Milliseconds(); excess < 0 || excess > tokenTimerMilliseconds || dueStamps[due] {
+		if excess := due - h.now - tokenLifetimeMilliseconds; excess < 0 || excess > tokenTimerMilliseconds || dueStamps[due] {
 			t.Errorf("shard %d forgets its token %d ms after the retention, expected a time of its own within a minute", shardID, excess)
 		}
 		dueStamps[due] = true

@@ -22,7 +22,7 @@ const (
 	MaxReplyBytes = 8 << 20
 	// MaxTokenBytes limits the token of ONCE.
 	MaxTokenBytes = 128
-	// TokenRetention is the least cluster time for which a shard remembers a token of ONCE.
+	// TokenRetention is the least elapsed time for which a shard remembers a token of ONCE.
 	TokenRetention = 10 * time.Minute
 	// WatchRetention is the least cluster time for which WATCH tracks a missing key. A later EXEC can abort.
 	WatchRetention = 5 * time.Minute

@@ -104,7 +104,9 @@ func (e *execution) runPayload(payload []byte) {
 	e.inBlock = header&payloadKindMask == payloadBlock
 	switch header & payloadKindMask {
 	case payloadSingle:
-		e.runCommand(body)
+		if e.requireClusterTime(body) {
+			e.runCommand(body)
+		}
 	case payloadBlock:
 		e.runBlock(body)
 	case payloadBatch:

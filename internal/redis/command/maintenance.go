@@ -12,7 +12,7 @@ import (
 const (
 	// timerExpiry is named by the key that expires.
 	timerExpiry = 'x'
-	// timerToken is named by the token to forget.
+	// timerToken is named by the token to delete, and holds its deadline in kv.Txn.ElapsedMs as a varint, or nothing.
 	timerToken = 'o'
 	// timerGarbage is named by the lower bound of records to delete, and holds the upper bound.
 	timerGarbage = 'g'
@@ -128,7 +128,7 @@ func (e *execution) runMaintenance(body []byte) (isExhausted bool) {
 		case timerExpiry:
 			e.loadObject(next.name())
 		case timerToken:
-			e.deleteRecord(encodeTokenKey(next.name()))
+			e.expireToken(next.name(), next.value)
 		case timerGarbage:
 			garbageAllowance -= e.collectGarbage(next.name(), next.value, garbageAllowance)
 		}

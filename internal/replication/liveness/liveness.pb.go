@@ -79,8 +79,6 @@ type Heartbeat struct {
 	SendTime int64 `protobuf:"varint,1,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
 	// Asks the receiver for a promise.
 	Renew bool `protobuf:"varint,2,opt,name=renew,proto3" json:"renew,omitempty"`
-	// The sender's wall clock, in Unix milliseconds.
-	WallTime int64 `protobuf:"varint,3,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// Reports that the sender needs the receiver as a peer, and does not merely reciprocate.
 	IsWatching    bool `protobuf:"varint,4,opt,name=is_watching,json=isWatching,proto3" json:"is_watching,omitempty"`
 	Role          Role `protobuf:"varint,5,opt,name=role,proto3,enum=sunkv.liveness.Role" json:"role,omitempty"`
@@ -132,13 +130,6 @@ func (x *Heartbeat) GetRenew() bool {
 	return false
 }
 
-func (x *Heartbeat) GetWallTime() int64 {
-	if x != nil {
-		return x.WallTime
-	}
-	return 0
-}
-
 func (x *Heartbeat) GetIsWatching() bool {
 	if x != nil {
 		return x.IsWatching
@@ -162,8 +153,11 @@ type HeartbeatResponse struct {
 	Epoch uint64 `protobuf:"fixed64,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// How long the sender held this response. It corrects the round trip time, and plays no part in leases.
 	HeldNanoseconds int64 `protobuf:"varint,4,opt,name=held_nanoseconds,json=heldNanoseconds,proto3" json:"held_nanoseconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sender's wall clock and its cluster time or 0, in Unix milliseconds, when it received the heartbeat.
+	WallTimeMs    int64 `protobuf:"varint,5,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wall_time_ms,omitempty"`
+	ClusterTimeMs int64 `protobuf:"varint,6,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -224,23 +218,39 @@ func (x *HeartbeatResponse) GetHeldNanoseconds() int64 {
 	return 0
 }
 
+func (x *HeartbeatResponse) GetWallTimeMs() int64 {
+	if x != nil {
+		return x.WallTimeMs
+	}
+	return 0
+}
+
+func (x *HeartbeatResponse) GetClusterTimeMs() int64 {
+	if x != nil {
+		return x.ClusterTimeMs
+	}
+	return 0
+}
+
 var File_internal_replication_liveness_liveness_proto protoreflect.FileDescriptor
 
 const file_internal_replication_liveness_liveness_proto_rawDesc = "" +
 	"\n" +
-	",internal/replication/liveness/liveness.proto\x12\x0esunkv.liveness\"\xa6\x01\n" +
+	",internal/replication/liveness/liveness.proto\x12\x0esunkv.liveness\"\x89\x01\n" +
 	"\tHeartbeat\x12\x1b\n" +
 	"\tsend_time\x18\x01 \x01(\x03R\bsendTime\x12\x14\n" +
-	"\x05renew\x18\x02 \x01(\bR\x05renew\x12\x1b\n" +
-	"\twall_time\x18\x03 \x01(\x03R\bwallTime\x12\x1f\n" +
+	"\x05renew\x18\x02 \x01(\bR\x05renew\x12\x1f\n" +
 	"\vis_watching\x18\x04 \x01(\bR\n" +
 	"isWatching\x12(\n" +
-	"\x04role\x18\x05 \x01(\x0e2\x14.sunkv.liveness.RoleR\x04role\"\x8a\x01\n" +
+	"\x04role\x18\x05 \x01(\x0e2\x14.sunkv.liveness.RoleR\x04role\"\xd4\x01\n" +
 	"\x11HeartbeatResponse\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x06R\x05epoch\x12)\n" +
-	"\x10held_nanoseconds\x18\x04 \x01(\x03R\x0fheldNanoseconds*>\n" +
+	"\x10held_nanoseconds\x18\x04 \x01(\x03R\x0fheldNanoseconds\x12 \n" +
+	"\fwall_time_ms\x18\x05 \x01(\x03R\n" +
+	"wallTimeMs\x12&\n" +
+	"\x0fcluster_time_ms\x18\x06 \x01(\x03R\rclusterTimeMs*>\n" +
 	"\x04Role\x12\x11\n" +
 	"\rROLE_UNPAIRED\x10\x00\x12\x13\n" +
 	"\x0fROLE_INVITATION\x10\x01\x12\x0e\n" +

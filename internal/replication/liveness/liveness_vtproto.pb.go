@@ -27,7 +27,6 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r := new(Heartbeat)
 	r.SendTime = m.SendTime
 	r.Renew = m.Renew
-	r.WallTime = m.WallTime
 	r.IsWatching = m.IsWatching
 	r.Role = m.Role
 	if len(m.unknownFields) > 0 {
@@ -50,6 +49,8 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.SendTime = m.SendTime
 	r.Epoch = m.Epoch
 	r.HeldNanoseconds = m.HeldNanoseconds
+	r.WallTimeMs = m.WallTimeMs
+	r.ClusterTimeMs = m.ClusterTimeMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -106,11 +107,6 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.WallTime != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallTime))
-		i--
-		dAtA[i] = 0x18
-	}
 	if m.Renew {
 		i--
 		if m.Renew {
@@ -159,6 +155,16 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClusterTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterTimeMs))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.WallTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallTimeMs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.HeldNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldNanoseconds))
 		i--
@@ -196,9 +202,6 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.Renew {
 		n += 2
 	}
-	if m.WallTime != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.WallTime))
-	}
 	if m.IsWatching {
 		n += 2
 	}
@@ -226,6 +229,12 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	}
 	if m.HeldNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeldNanoseconds))
+	}
+	if m.WallTimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WallTimeMs))
+	}
+	if m.ClusterTimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterTimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -299,25 +308,6 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Renew = bool(v != 0)
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WallTime", wireType)
-			}
-			m.WallTime = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.WallTime |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsWatching", wireType)
@@ -462,6 +452,44 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HeldNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallTimeMs", wireType)
+			}
+			m.WallTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WallTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterTimeMs", wireType)
+			}
+			m.ClusterTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterTimeMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -50,6 +50,8 @@ type Config struct {
 	BootID  topology.BootID
 	// FindRegion returns the region of a node, or "" if it is unknown.
 	FindRegion func(topology.NodeID) string
+	// CountRegions returns the number of regions in the cluster, including unreachable ones.
+	CountRegions func() int
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -68,7 +70,8 @@ type peerState struct {
 	// promises holds this node's unexpired promises, one per boot of the peer.
 	promises []*IssuedNodeLease
 	// supports holds the peer's promises to this node, oldest first.
-	supports []*HeldNodeLease
+	supports    []*HeldNodeLease
+	clockSample clockSample
 	pairing
 }
 
@@ -108,8 +111,8 @@ func NewMonitor(config Config) *Monitor {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	// Epochs count up from a random origin, so that no boot repeats the epoch of another.
 	m := &Monitor{config: config, peers: make(map[topology.NodeID]*peerState), lastEpoch: config.Loop.Rand().Uint64() >> 1}
-	m.clock.initialize(config.Loop)
 	m.observedAt = config.Loop.Now()
+	m.updateClock()
 	m.NoteActivity()
 	config.Network.Handle(kindHeartbeat, m.receiveHeartbeat)
 	config.Network.Handle(kindHeartbeatResponse, m.receiveResponse)
@@ -192,9 +195,6 @@ func (m *Monitor) BaseRoundTrip(node topology.NodeID) time.Duration {
 	return 0
 }
 
-// ClusterTime returns the median of the regions' wall clocks. It is safe for concurrent use, and can step.
-func (m *Monitor) ClusterTime() time.Time { return m.clock.read(m.config.Loop.Now()) }
-
 // SetLogPendingSince records when the oldest unfinished log write was submitted, or 0 if there is none.
 func (m *Monitor) SetLogPendingSince(since mono.Time) {
 	if since == 0 && m.IsLogStalled() {
@@ -252,7 +252,7 @@ func (m *Monitor) sendHeartbeats() {
 	for _, state := range m.peerOrder {
 		m.sendRound(state, now)
 	}
-	m.clock.update(m.config.Self.Region, now, m.config.Loop.WallTime())
+	m.updateClock()
 }
 
 // sendHeartbeat returns the send time.
@@ -261,7 +261,6 @@ func (m *Monitor) sendHeartbeat(state *peerState, role Role) mono.Time {
 		SendTime: int64(m.config.Loop.Now()),
 		// Rule 16: a node that cannot hear the peer, or cannot write or apply its log, lets the peer's promise lapse.
 		Renew:      state.isResponsive && !m.IsLogStalled() && !m.IsApplyStalled(),
-		WallTime:   m.config.Loop.WallTime().UnixMilli(),
 		IsWatching: state.watchCount > 0,
 		Role:       role,
 	}
@@ -279,19 +278,16 @@ func (m *Monitor) receiveHeartbeat(message peer.Message) {
 	if heartbeat.IsWatching {
 		state.lastNeeded = now
 	}
-	response := &HeartbeatResponse{BootId: uint64(message.FromBoot), SendTime: heartbeat.SendTime}
+	response := &HeartbeatResponse{
+		BootId: uint64(message.FromBoot), SendTime: heartbeat.SendTime,
+		WallTimeMs: m.config.Loop.WallTime().UnixMilli(), ClusterTimeMs: m.ClusterTimeMs(now),
+	}
 	isChanged := false
 	if heartbeat.Renew {
 		response.Epoch, isChanged = m.renewPromise(state, message.FromBoot, now)
 	}
 	m.respond(state, heartbeat.Role, response, response.Epoch != 0 && !isChanged, now)
 	m.sendReply(state, heartbeat.Role, now)
-	if state.isResponsive {
-		m.clock.observe(m.config.FindRegion(message.From), now, time.UnixMilli(heartbeat.WallTime).Add(state.baseRoundTrip/2))
-		if !m.IsClusterTimeAgreed() {
-			m.clock.update(m.config.Self.Region, now, m.config.Loop.WallTime())
-		}
-	}
 	if isChanged {
 		m.notify(message.From)
 	}
@@ -314,6 +310,7 @@ func (m *Monitor) receiveResponse(message peer.Message) {
 		state.baseRoundTrip = min(state.roundTrip, SilenceTimeout)
 	}
 	state.baseRoundTrip = min(state.roundTrip, state.baseRoundTrip+time.Millisecond)
+	m.observeClocks(state, &response, now)
 	m.scheduleExpiry(now.Add(SilenceTimeout))
 	isChanged := response.Epoch != 0 && m.extendSupport(state, response.Epoch, sendTime, now)
 	if !state.isResponsive {

@@ -32,7 +32,7 @@ func (h *Host) readSnapshot(g *group, timestampMs int64, payload, buffer []byte)
 
 // computeStamp returns the later of the cluster time at now and a shard's last timestamp.
 func (h *Host) computeStamp(now mono.Time, lastStamp int64) int64 {
-	return max(h.config.Liveness.ClusterTimeAt(now).UnixMilli(), lastStamp)
+	return max(h.config.Liveness.ClusterTimeMs(now), lastStamp)
 }
 
 // TryRead implements shard.Host. It reads without a snapshot, and checks afterwards that nothing interfered.

@@ -64,11 +64,14 @@ func (t *ApplyTask) MayRunLong(machine kv.StateMachine) bool {
 // txn implements kv.Txn.
 type txn struct {
 	*storage.ShardWriter
-	state *shard.State
+	state          *shard.State
+	hasClusterTime bool
 }
 
 func (t *txn) Index() uint64                       { return t.state.TxnIndex() }
 func (t *txn) TimestampMs() int64                  { return t.state.TimestampMs }
+func (t *txn) HasClusterTime() bool                { return t.hasClusterTime }
+func (t *txn) ElapsedMs() int64                    { return t.state.ElapsedMs }
 func (t *txn) MaintenanceDue() int64               { return t.state.MaintenanceDue }
 func (t *txn) SetMaintenanceDue(timestampMs int64) { t.state.MaintenanceDue = timestampMs }
 
@@ -87,6 +90,8 @@ func (t *ApplyTask) Run(batch storage.IndexedBatch, machine kv.StateMachine, may
 	initialBatchBytes, resultBytes := batch.SizeBytes(), 0
 	for position, entry := range t.entries {
 		t.state.Index, t.state.Term, t.state.TimestampMs = entry.index, entry.term, max(t.state.TimestampMs, entry.command.TimestampMs)
+		t.state.ElapsedMs += entry.command.ElapsedMs
+		update.hasClusterTime = entry.command.TimestampMs != 0
 		result := &t.results[position]
 		switch {
 		case entry.members != nil:

@@ -63,6 +63,8 @@ type leadership struct {
 	leaselessSince  mono.Time
 	isMaintaining   bool
 	lastMaintenance mono.Time
+	// countedUntil is the time up to which this term's entries have counted Command.ElapsedMs.
+	countedUntil mono.Time
 }
 
 // follower is what a leader knows of a peer in its term.

@@ -18,7 +18,7 @@ func (l *leadership) scheduleMaintenance() {
 	if due == 0 || l.isMaintaining || l.handoff != nil || l.state.Index < l.firstIndex {
 		return
 	}
-	waitMs := min(due-max(l.env.Liveness.ClusterTime().UnixMilli(), l.state.TimestampMs), maxMaintenanceWait.Milliseconds())
+	waitMs := min(due-max(l.env.Liveness.ClusterTimeMs(l.env.Now), l.state.TimestampMs), maxMaintenanceWait.Milliseconds())
 	if l.pollDeadline(max(l.env.Now.Add(time.Duration(max(waitMs, 0))*time.Millisecond), l.lastMaintenance.Add(maintenanceInterval))) {
 		l.isMaintaining = true
 		l.ensureOutput().PlanMaintenance = true
@@ -38,4 +38,12 @@ func (r *Replica) ProposeMaintenance(write *shard.Write, done func(result []byte
 		}
 		done(result)
 	})
+}
+
+// takeElapsedMs returns the time of this term that no entry has counted yet. Every entry of an earlier term was proposed
+// before this term began, so the sum over a range of the log never exceeds the time between its proposals.
+func (l *leadership) takeElapsedMs() int64 {
+	elapsed := l.env.Now.Sub(l.countedUntil).Truncate(time.Millisecond)
+	l.countedUntil = l.countedUntil.Add(elapsed)
+	return elapsed.Milliseconds()
 }

@@ -294,7 +294,7 @@ func (raftLogger) Panic(args ...any)                 { panic(fmt.Sprint(args...)
 func (raftLogger) Panicf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }
 
 func (r *Replica) beginLeadership() {
-	r.leadership = &leadership{core: &r.core, leases: &r.leases, driver: r, firstIndex: r.lastIndex, changeIndex: r.lastIndex}
+	r.leadership = &leadership{core: &r.core, leases: &r.leases, driver: r, firstIndex: r.lastIndex, changeIndex: r.lastIndex, countedUntil: r.env.Now}
 	for _, peer := range r.peers {
 		peer.follower = follower{}
 	}

@@ -129,10 +129,12 @@ func (Kind) EnumDescriptor() ([]byte, []int) {
 // Command is the data of an ordinary log entry. A membership entry's context is a shard.Config with the new members.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Cluster time at the leader, in Unix milliseconds.
-	TimestampMs   int64           `protobuf:"varint,1,opt,name=timestamp_ms,json=timestampMs,proto3" json:"timestamp_ms,omitempty"`
-	Write         *shard.Write    `protobuf:"bytes,2,opt,name=write,proto3" json:"write,omitempty"`
-	Settings      *shard.Settings `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Cluster time at the leader, in Unix milliseconds, or 0 if the leader does not know it.
+	TimestampMs int64           `protobuf:"varint,1,opt,name=timestamp_ms,json=timestampMs,proto3" json:"timestamp_ms,omitempty"`
+	Write       *shard.Write    `protobuf:"bytes,2,opt,name=write,proto3" json:"write,omitempty"`
+	Settings    *shard.Settings `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
+	// The leader's monotonic time since its previous write, or since its election.
+	ElapsedMs     int64 `protobuf:"varint,14,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,6 +188,13 @@ func (x *Command) GetSettings() *shard.Settings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *Command) GetElapsedMs() int64 {
+	if x != nil {
+		return x.ElapsedMs
+	}
+	return 0
 }
 
 // Message goes from one replica of a shard to another.
@@ -545,11 +554,13 @@ var File_internal_replication_replica_replica_proto protoreflect.FileDescriptor
 
 const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"\n" +
-	"*internal/replication/replica/replica.proto\x12\rsunkv.replica\x1a*internal/replication/raftlog/raftlog.proto\x1a\x1ainternal/shard/shard.proto\"\x89\x01\n" +
+	"*internal/replication/replica/replica.proto\x12\rsunkv.replica\x1a*internal/replication/raftlog/raftlog.proto\x1a\x1ainternal/shard/shard.proto\"\xa8\x01\n" +
 	"\aCommand\x12!\n" +
 	"\ftimestamp_ms\x18\x01 \x01(\x03R\vtimestampMs\x12(\n" +
 	"\x05write\x18\x02 \x01(\v2\x12.sunkv.shard.WriteR\x05write\x121\n" +
-	"\bsettings\x18\x03 \x01(\v2\x15.sunkv.shard.SettingsR\bsettings\"\xa9\x05\n" +
+	"\bsettings\x18\x03 \x01(\v2\x15.sunkv.shard.SettingsR\bsettings\x12\x1d\n" +
+	"\n" +
+	"elapsed_ms\x18\x0e \x01(\x03R\telapsedMs\"\xa9\x05\n" +
 	"\aMessage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +

@@ -61,10 +61,10 @@ func (q *requests) queueWrite(write *shard.Write, done func(shard.Outcome, []byt
 }
 
 // proposeQueued hands the queued writes that fit the write window to Raft in one step, so that they share their
-// messages. abandonedIndex is the last entry whose proposal timed out.
-func (q *requests) proposeQueued(abandonedIndex uint64) (hasProposed bool) {
+// messages.
+func (q *requests) proposeQueued(l *leadership) (hasProposed bool) {
 	defer q.refuseHeldWrites()
-	count := q.reserveWriteWindow(abandonedIndex)
+	count := q.reserveWriteWindow(l.abandonedIndex)
 	if count == 0 {
 		return false
 	}
@@ -73,7 +73,7 @@ func (q *requests) proposeQueued(abandonedIndex uint64) (hasProposed bool) {
 		// The entry counts against the window for a full timeout, however long it has waited.
 		q.queued[position].deadline = q.env.Now.Add(proposalTimeout)
 	}
-	if q.stepProposals(q.queued[:count]) != nil {
+	if q.stepProposals(q.queued[:count], l.takeElapsedMs()) != nil {
 		q.finishProposals(&q.queued, len(q.queued), shard.OutcomeRedirect)
 		return false
 	}
@@ -88,8 +88,8 @@ type proposalBuffer struct {
 	data    []byte
 }
 
-func (q *requests) stepProposals(proposals []proposal) error {
-	buffer, command := &q.env.proposed, &Command{TimestampMs: q.env.Liveness.ClusterTimeAt(q.env.Now).UnixMilli()}
+func (q *requests) stepProposals(proposals []proposal, elapsedMs int64) error {
+	buffer, command := &q.env.proposed, &Command{TimestampMs: q.env.Liveness.ClusterTimeMs(q.env.Now), ElapsedMs: elapsedMs}
 	for position, p := range proposals {
 		if position == len(buffer.entries) {
 			buffer.entries = append(buffer.entries, &raftpb.Entry{})
@@ -97,7 +97,7 @@ func (q *requests) stepProposals(proposals []proposal) error {
 		start := len(buffer.data)
 		command.Write = p.write
 		buffer.data = peer.AppendMarshal(buffer.data, command)
-		buffer.entries[position].Data = buffer.data[start:]
+		buffer.entries[position].Data, command.ElapsedMs = buffer.data[start:], 0
 	}
 	q.env.stepped = raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &q.id, Entries: buffer.entries[:len(proposals)]}
 	err := q.accessRaft().Step(&q.env.stepped)

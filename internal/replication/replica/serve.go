@@ -73,7 +73,7 @@ func (r *Replica) FinishRead(read *Read) {
 
 // proposeQueued appends the queued writes to the leader's log, unless a handoff holds them back.
 func (r *Replica) proposeQueued() {
-	if l := r.leadership; r.HasQueuedWrites() && !l.isTransferring() && r.requests.proposeQueued(l.abandonedIndex) {
+	if l := r.leadership; r.HasQueuedWrites() && !l.isTransferring() && r.requests.proposeQueued(l) {
 		r.drainReady()
 		l.extendFirstAppend()
 	}

@@ -140,7 +140,8 @@ func (n *testNode) start() {
 	n.loop = n.cluster.world.StartNode(n.self)
 	n.monitor = liveness.NewMonitor(liveness.Config{
 		Loop: n.loop, Network: n.loop, Self: n.self, BootID: n.loop.Boot,
-		FindRegion: func(id topology.NodeID) string { return n.cluster.nodes[id-1].self.Region },
+		CountRegions: func() int { return len(n.Regions()) },
+		FindRegion:   func(id topology.NodeID) string { return n.cluster.nodes[id-1].self.Region },
 	})
 	for _, other := range n.cluster.nodes {
 		if options := n.cluster.options; !options.watchesOnlyCounterparts || (int(other.self.ID)-int(n.self.ID))%options.nodesPerRegion == 0 {

@@ -1,0 +1,36 @@
+package command
+
+const errNoClusterTime = Error("UNAVAILABLE the request was not applied: a relative expiry or a generated stream id needs cluster time, " +
+	"and the shard's leader has not reached a majority of regions with matching clocks since it started")
+
+// requireClusterTime reports whether the encoded commands can run. If one of them would store a value that is derived
+// from an outdated timestamp, it replies with an error.
+func (e *execution) requireClusterTime(commands ...[]byte) bool {
+	if e.txn == nil || e.isLegacy || e.txn.HasClusterTime() {
+		return true
+	}
+	for _, encoded := range commands {
+		if arguments, ok := e.decodeCommand(encoded); ok && storesCurrentTime(e.spec.Name, arguments) {
+			e.replyError(errNoClusterTime)
+			return false
+		}
+	}
+	return true
+}
+
+// storesCurrentTime reports whether a command derives an expiry or a stream id from the entry's timestamp.
+func storesCurrentTime(name string, arguments [][]byte) bool {
+	var options setOptions
+	switch name {
+	case "expire", "pexpire", "setex", "psetex":
+		return true
+	case "xadd":
+		_, request, _, err := parseXAdd(arguments[1:])
+		return err == nil && !request.hasMilliseconds
+	case "set":
+		options, _ = parseSetOptions(arguments[2:], setKeywords)
+	case "getex":
+		options, _ = parseSetOptions(arguments[1:], getExKeywords)
+	}
+	return options.expiryOption == "ex" || options.expiryOption == "px"
+}
