@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/redis/command"
@@ -44,5 +45,9 @@ func classifyFailure(cause error, isWrite bool) string {
 // newFailure counts a failed command and returns its reply.
 func (s *Server) newFailure(code string, cause error) error {
 	s.metrics.failures.WithLabelValues(code).Inc()
+	if code != codeUnknown && errors.Is(cause, kv.ErrOutcomeUnknown) {
+		// A read that was pipelined behind a write is submitted as a write.
+		return command.Errorf("%s %v%s", code, kv.ErrUnavailable, strings.TrimPrefix(cause.Error(), kv.ErrOutcomeUnknown.Error()))
+	}
 	return command.Errorf("%s %v", code, cause)
 }
