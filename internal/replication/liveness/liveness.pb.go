@@ -78,7 +78,8 @@ type Heartbeat struct {
 	// The sender's monotonic time.
 	SendTime int64 `protobuf:"varint,1,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
 	// Asks the receiver for a promise.
-	Renew bool `protobuf:"varint,2,opt,name=renew,proto3" json:"renew,omitempty"`
+	Renew            bool `protobuf:"varint,2,opt,name=renew,proto3" json:"renew,omitempty"`
+	NeedsClusterTime bool `protobuf:"varint,3,opt,name=needs_cluster_time,json=needsClusterTime,proto3" json:"needs_cluster_time,omitempty"`
 	// Reports that the sender needs the receiver as a peer, and does not merely reciprocate.
 	IsWatching    bool `protobuf:"varint,4,opt,name=is_watching,json=isWatching,proto3" json:"is_watching,omitempty"`
 	Role          Role `protobuf:"varint,5,opt,name=role,proto3,enum=sunkv.liveness.Role" json:"role,omitempty"`
@@ -130,6 +131,13 @@ func (x *Heartbeat) GetRenew() bool {
 	return false
 }
 
+func (x *Heartbeat) GetNeedsClusterTime() bool {
+	if x != nil {
+		return x.NeedsClusterTime
+	}
+	return false
+}
+
 func (x *Heartbeat) GetIsWatching() bool {
 	if x != nil {
 		return x.IsWatching
@@ -153,7 +161,7 @@ type HeartbeatResponse struct {
 	Epoch uint64 `protobuf:"fixed64,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// How long the sender held this response. It corrects the round trip time, and plays no part in leases.
 	HeldNanoseconds int64 `protobuf:"varint,4,opt,name=held_nanoseconds,json=heldNanoseconds,proto3" json:"held_nanoseconds,omitempty"`
-	// The sender's wall clock and its cluster time or 0, in Unix milliseconds, when it received the heartbeat.
+	// The sender's wall clock and the requested cluster time or 0, in Unix milliseconds, when it received the heartbeat.
 	WallTimeMs    int64 `protobuf:"varint,5,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wall_time_ms,omitempty"`
 	ClusterTimeMs int64 `protobuf:"varint,6,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -236,10 +244,11 @@ var File_internal_replication_liveness_liveness_proto protoreflect.FileDescripto
 
 const file_internal_replication_liveness_liveness_proto_rawDesc = "" +
 	"\n" +
-	",internal/replication/liveness/liveness.proto\x12\x0esunkv.liveness\"\x89\x01\n" +
+	",internal/replication/liveness/liveness.proto\x12\x0esunkv.liveness\"\xb7\x01\n" +
 	"\tHeartbeat\x12\x1b\n" +
 	"\tsend_time\x18\x01 \x01(\x03R\bsendTime\x12\x14\n" +
-	"\x05renew\x18\x02 \x01(\bR\x05renew\x12\x1f\n" +
+	"\x05renew\x18\x02 \x01(\bR\x05renew\x12,\n" +
+	"\x12needs_cluster_time\x18\x03 \x01(\bR\x10needsClusterTime\x12\x1f\n" +
 	"\vis_watching\x18\x04 \x01(\bR\n" +
 	"isWatching\x12(\n" +
 	"\x04role\x18\x05 \x01(\x0e2\x14.sunkv.liveness.RoleR\x04role\"\xd4\x01\n" +

@@ -27,6 +27,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r := new(Heartbeat)
 	r.SendTime = m.SendTime
 	r.Renew = m.Renew
+	r.NeedsClusterTime = m.NeedsClusterTime
 	r.IsWatching = m.IsWatching
 	r.Role = m.Role
 	if len(m.unknownFields) > 0 {
@@ -106,6 +107,16 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x20
+	}
+	if m.NeedsClusterTime {
+		i--
+		if m.NeedsClusterTime {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Renew {
 		i--
@@ -200,6 +211,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SendTime))
 	}
 	if m.Renew {
+		n += 2
+	}
+	if m.NeedsClusterTime {
 		n += 2
 	}
 	if m.IsWatching {
@@ -308,6 +322,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Renew = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsClusterTime", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsClusterTime = bool(v != 0)
 		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsWatching", wireType)

@@ -260,9 +260,10 @@ func (m *Monitor) sendHeartbeat(state *peerState, role Role) mono.Time {
 	heartbeat := &Heartbeat{
 		SendTime: int64(m.config.Loop.Now()),
 		// Rule 16: a node that cannot hear the peer, or cannot write or apply its log, lets the peer's promise lapse.
-		Renew:      state.isResponsive && !m.IsLogStalled() && !m.IsApplyStalled(),
-		IsWatching: state.watchCount > 0,
-		Role:       role,
+		Renew:            state.isResponsive && !m.IsLogStalled() && !m.IsApplyStalled(),
+		IsWatching:       state.watchCount > 0,
+		Role:             role,
+		NeedsClusterTime: !m.IsClusterTimeAgreed(),
 	}
 	m.config.Network.Send(state.id, peer.ClassLiveness, kindHeartbeat, peer.Marshal(heartbeat))
 	return mono.Time(heartbeat.SendTime)
@@ -278,9 +279,9 @@ func (m *Monitor) receiveHeartbeat(message peer.Message) {
 	if heartbeat.IsWatching {
 		state.lastNeeded = now
 	}
-	response := &HeartbeatResponse{
-		BootId: uint64(message.FromBoot), SendTime: heartbeat.SendTime,
-		WallTimeMs: m.config.Loop.WallTime().UnixMilli(), ClusterTimeMs: m.ClusterTimeMs(now),
+	response := &HeartbeatResponse{BootId: uint64(message.FromBoot), SendTime: heartbeat.SendTime, WallTimeMs: m.config.Loop.WallTime().UnixMilli()}
+	if heartbeat.NeedsClusterTime {
+		response.ClusterTimeMs = m.ClusterTimeMs(now)
 	}
 	isChanged := false
 	if heartbeat.Renew {

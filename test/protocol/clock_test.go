@@ -1,0 +1,106 @@
+package protocol
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/resp"
+	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/testing/virtualtime"
+)
+
+// expectIncrementOnce runs a block that increments a counter, always with the same token.
+func expectIncrementOnce(t *testing.T, c *virtualcluster.Cluster, node *virtualcluster.Node, expectedCount string) {
+	t.Helper()
+	var block command.Transaction
+	for _, text := range []string{"ONCE {s}n token", "INCR {s}n"} {
+		words := bytes.Fields([]byte(text))
+		if err := block.AddCommand(command.FindSpec(words[0]), words); err != nil {
+			t.Fatal(err)
+		}
+	}
+	request := block.Finish(resp.RESP2)
+	request.Deadline = node.Now().Add(virtualcluster.RequestTimeout)
+	var response *kv.Response
+	node.Executor.Submit(&request, func(received kv.Response) { response = &received })
+	c.WaitUntil("the block has a response", time.Minute, func() bool { return response != nil })
+	if string(response.Result) != "*2\r\n+OK\r\n:"+expectedCount+"\r\n" {
+		t.Fatalf("the block returned %q and error %v, expected the count %s", response.Result, response.Err, expectedCount)
+	}
+}
+
+func TestTwoWrongClocksAndAPartitionExpireNothing(t *testing.T) {
+	c := virtualcluster.Start(t, virtualcluster.Options{})
+	tokyo := c.Node("tokyo")
+	c.CreateShard(tokyo, "s")
+	c.MustRun(tokyo, "SET", "{s}k", "v", "EX", "3600")
+	for _, node := range c.Nodes[:2] {
+		node.StepWallClock(2 * time.Hour)
+	}
+	for _, node := range c.Nodes[3:] {
+		c.SetBlocked(node.ID(), tokyo.ID(), true)
+	}
+	for range 2 {
+		c.RunFor(5 * time.Second)
+		c.MustRun(tokyo, "SET", "{s}other", "v")
+		if reply := c.MustRun(tokyo, "EXISTS", "{s}k"); reply != ":1\r\n" {
+			t.Fatalf("EXISTS returned %q, expected 1", reply)
+		}
+		c.Restart(tokyo)
+		tokyo.StepWallClock(2 * time.Hour)
+	}
+}
+
+func TestTokenOutlivesAStepOfAllClocks(t *testing.T) {
+	c := virtualcluster.Start(t, virtualcluster.Options{})
+	tokyo := c.Node("tokyo")
+	id := c.CreateShard(tokyo, "s")
+	expectIncrementOnce(t, c, tokyo, "1")
+	for _, node := range c.Nodes {
+		node.StepWallClock(2 * time.Hour)
+	}
+	c.RunFor(5 * time.Second)
+	c.TransferLeader(id, c.Node("singapore"))
+	c.RunFor(command.TokenRetention)
+	expectIncrementOnce(t, c, tokyo, "1")
+	c.RunFor(3 * time.Minute)
+	expectIncrementOnce(t, c, tokyo, "2")
+}
+
+func TestLeaderWithoutClusterTimeRefusesOnlyRelativeExpiry(t *testing.T) {
+	c := virtualcluster.Start(t, virtualcluster.Options{})
+	tokyo := c.Node("tokyo")
+	c.CreateShard(tokyo, "s")
+	c.MustRun(tokyo, "SET", "{s}k", "v", "EX", "3600")
+	c.RunFor(5 * time.Second)
+	c.CutPower(c.Nodes...)
+	// The last two regions confirm the others' disks, and exchange no heartbeats.
+	c.SetFilter(func(packet *virtualtime.Packet) bool {
+		return packet.Kind != peer.KindBaseLiveness || !slices.ContainsFunc(c.Nodes[4:], func(node *virtualcluster.Node) bool {
+			return node.ID() == packet.From || node.ID() == packet.To
+		})
+	})
+	for index, node := range c.Nodes {
+		if c.Boot(node); index < 2 {
+			node.StepWallClock(2 * time.Hour)
+		}
+	}
+	c.RunFor(10 * time.Second)
+	if reply := c.MustRun(tokyo, "APPEND", "{s}k", "w"); reply != ":2\r\n" {
+		t.Errorf("APPEND returned %q, expected 2", reply)
+	}
+	if reply := c.MustRun(tokyo, "EXPIRE", "{s}k", "60"); !strings.HasPrefix(reply, "-UNAVAILABLE") {
+		t.Errorf("EXPIRE returned %q, expected UNAVAILABLE", reply)
+	}
+	c.SetFilter(nil)
+	c.RunFor(3 * time.Second)
+	if reply := c.MustRun(tokyo, "EXPIRE", "{s}k", "60"); reply != ":1\r\n" {
+		t.Errorf("with all regions, EXPIRE returned %q, expected 1", reply)
+	}
+}
