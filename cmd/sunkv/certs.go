@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,7 +22,8 @@ func newCertsCommand() *cobra.Command {
 		Use:   "certs DIR",
 		Short: "Create the certificates and passwords of a secured cluster",
 		Long: `Create a certificate authority, a node certificate and two passwords, in one subdirectory of DIR per role.
-Run it again on the same DIR to renew the node certificate or change its hosts: the authority and the passwords stay.`,
+Run it again on the same DIR to renew the node certificate. The authority and the passwords stay, and so do the hosts
+unless --hosts replaces them.`,
 		Example: "  sunkv certs ./certs --hosts '*.db.example.com,10.0.1.5'",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -31,6 +33,11 @@ Run it again on the same DIR to renew the node certificate or change its hosts: 
 			if err := certs.Generate(arguments[0], hosts, time.Duration(dayCount)*24*time.Hour); err != nil {
 				return err
 			}
+			certifiedHosts, err := certs.ReadHosts(arguments[0])
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "The node certificate is valid for %s.\n", strings.Join(certifiedHosts, ", "))
 			table := newTable(command.OutOrStdout())
 			for _, row := range [][2]string{
 				{certs.NodeDirectory, "copy to each node, and pass as --certs-dir to sunkv node"},

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -77,5 +78,30 @@ func TestInvalidInputIsNamed(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected one with %q", err, expected)
 		}
+	}
+}
+
+func TestRenewalKeepsTheHosts(t *testing.T) {
+	directory := t.TempDir()
+	removePath := func(path string) {
+		if err := os.RemoveAll(filepath.Join(directory, path)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	first := generateNode(t, directory, "*.db.example.com", "192.0.2.1").Server.Certificates[0].Leaf
+	for _, missingPath := range []string{ClientDirectory, NodeDirectory, "authority/node.crt"} {
+		removePath(missingPath)
+		renewed := generateNode(t, directory).Server.Certificates[0].Leaf
+		if !slices.Equal(renewed.DNSNames, first.DNSNames) || !slices.EqualFunc(renewed.IPAddresses, first.IPAddresses, net.IP.Equal) {
+			t.Errorf("without %s, the hosts are %v and %v, expected those of the first certificate", missingPath, renewed.DNSNames, renewed.IPAddresses)
+		}
+	}
+	if generateNode(t, directory, "other.example.com").Server.Certificates[0].Leaf.VerifyHostname("192.0.2.1") == nil {
+		t.Error("explicit hosts did not replace the previous ones")
+	}
+	removePath(NodeDirectory)
+	removePath("authority/node.crt")
+	if err := Generate(directory, nil, time.Hour); err == nil || !strings.Contains(err.Error(), "--hosts") {
+		t.Errorf("without a previous certificate, the error is %v, expected one that names --hosts", err)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"time"
 )
 
@@ -46,8 +47,14 @@ const (
 var hostNamePattern = regexp.MustCompile(`^(\*\.)?[A-Za-z0-9_-]{1,63}(\.[A-Za-z0-9_-]{1,63})*$`)
 
 // Generate writes a node certificate that is valid for hosts and loopback, and the files of each role. It keeps the
-// authority and the passwords that directory already has, so a second call renews the certificate.
-func Generate(directory string, hosts []string, lifetime time.Duration) error {
+// authority and the passwords that directory already has, so a second call renews the certificate. If hosts is nil,
+// it keeps the hosts too.
+func Generate(directory string, hosts []string, lifetime time.Duration) (err error) {
+	if _, statErr := os.Stat(filepath.Join(directory, AuthorityDirectory)); hosts == nil && statErr == nil {
+		if hosts, err = ReadHosts(directory); err != nil {
+			return fmt.Errorf("read the hosts of the previous node certificate: %w; pass them with --hosts", err)
+		}
+	}
 	template, err := newNodeTemplate(hosts, lifetime)
 	if err != nil {
 		return err
@@ -64,10 +71,37 @@ func Generate(directory string, hosts []string, lifetime time.Duration) error {
 		return err
 	}
 	return errors.Join(
+		writeFiles(filepath.Join(directory, AuthorityDirectory), files, nodeCertificateFile),
 		writeFiles(filepath.Join(directory, NodeDirectory), files,
 			authorityCertificateFile, nodeCertificateFile, nodeKeyFile, adminPasswordFile, clientPasswordFile),
 		writeFiles(filepath.Join(directory, AdminDirectory), files, authorityCertificateFile, adminPasswordFile),
 		writeFiles(filepath.Join(directory, ClientDirectory), files, authorityCertificateFile, clientPasswordFile))
+}
+
+// ReadHosts returns the hosts of the node certificate in directory. The authority has a copy of that certificate,
+// because it may be all that an operator keeps.
+func ReadHosts(directory string) ([]string, error) {
+	path := filepath.Join(directory, AuthorityDirectory, nodeCertificateFile)
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		path = filepath.Join(directory, NodeDirectory, nodeCertificateFile)
+	}
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	block, _ := pem.Decode(encoded)
+	if block == nil {
+		return nil, fmt.Errorf("%s is not a PEM file", path)
+	}
+	certificate, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	hosts := slices.DeleteFunc(certificate.DNSNames, func(name string) bool { return name == nodeName })
+	for _, address := range certificate.IPAddresses {
+		hosts = append(hosts, address.String())
+	}
+	return hosts, nil
 }
 
 func newNodeTemplate(hosts []string, lifetime time.Duration) (*x509.Certificate, error) {
@@ -75,7 +109,9 @@ func newNodeTemplate(hosts []string, lifetime time.Duration) (*x509.Certificate,
 		Subject: pkix.Name{CommonName: "sunkv node"}, NotAfter: time.Now().Add(lifetime),
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
-	for _, host := range append([]string{nodeName, "localhost", "127.0.0.1", "::1"}, hosts...) {
+	hosts = append([]string{nodeName, "localhost", "127.0.0.1", "::1"}, hosts...)
+	slices.Sort(hosts)
+	for _, host := range slices.Compact(hosts) {
 		if address := net.ParseIP(host); address != nil {
 			template.IPAddresses = append(template.IPAddresses, address)
 		} else if hostNamePattern.MatchString(host) {
