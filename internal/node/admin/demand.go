@@ -57,38 +57,47 @@ func (f importFormat[Row]) serve(server *Server, service *demand.Service, clock 
 		return nil, adminapi.Errorf(http.StatusBadRequest, "nothing was imported: receive the body: %v", err)
 	}
 	constraints := demandcsv.Constraints{Regions: clusterView.Regions(), LatestStart: clock.Now().Add(maxHistoryLead), MaxNameBytes: demand.MaxImportNameBytes}
+	rowCount := 0
 	for _, err := range f.read(io.NewSectionReader(spool, 0, size), constraints) {
-		if err != nil {
+		if rowCount++; err != nil {
 			return nil, adminapi.Errorf(http.StatusBadRequest, "nothing was imported: %v", err)
 		}
 	}
-	rowCount, err := f.distribute(f.read(io.NewSectionReader(spool, 0, size), constraints), clusterView, func(rows *demand.Import) error {
-		_, err := Await(request.Context(), server, func(done func(any, error)) { service.Distribute(rows, func(err error) { done(nil, err) }) })
+	var total demand.ImportResult
+	err = f.distribute(f.read(io.NewSectionReader(spool, 0, size), constraints), clusterView, func(rows *demand.Import) error {
+		result, err := Await(request.Context(), server, func(done func(demand.ImportResult, error)) {
+			service.Distribute(rows, func(err error) { done(rows.Result, err) })
+		})
+		total.Add(result)
 		return err
 	})
-	if err != nil {
-		return nil, adminapi.Errorf(http.StatusServiceUnavailable, "the import stopped after %d rows, and can safely be repeated: %v", rowCount, err)
+	summary := fmt.Sprintf("imported %d of %d rows", total.StoredCount, rowCount)
+	if total.RefusedCount > 0 {
+		summary += fmt.Sprintf(" and refused %d (%s)", total.RefusedCount, total.Refusal)
+	}
+	switch {
+	case err != nil:
+		return nil, adminapi.Errorf(http.StatusServiceUnavailable, "%s; the others are unconfirmed, and the import can safely be repeated: %v", summary, err)
+	case total.RefusedCount > 0:
+		return nil, adminapi.Errorf(http.StatusConflict, "%s", summary)
 	}
 	return adminapi.Imported{RowCount: rowCount}, nil
 }
 
 // distribute sends one part after another, which keeps the rows of each model in order.
-func (f importFormat[Row]) distribute(rows iter.Seq2[Row, error], clusterView topology.Topology, send func(*demand.Import) error) (rowCount int, err error) {
+func (f importFormat[Row]) distribute(rows iter.Seq2[Row, error], clusterView topology.Topology, send func(*demand.Import) error) error {
 	part := demand.NewImport(clusterView)
 	for row, err := range rows {
 		if err != nil {
-			return rowCount, err
+			return err
 		}
 		if f.add(part, row); part.RowCount() < demand.MaxImportRows {
 			continue
 		}
 		if err := send(part); err != nil {
-			return rowCount, err
+			return err
 		}
-		rowCount, part = rowCount+part.RowCount(), demand.NewImport(clusterView)
+		part = demand.NewImport(clusterView)
 	}
-	if err := send(part); err != nil {
-		return rowCount, err
-	}
-	return rowCount + part.RowCount(), nil
+	return send(part)
 }

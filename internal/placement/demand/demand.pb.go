@@ -389,8 +389,9 @@ func (x *ImportBatch) GetRows() []*ImportBatch_Row {
 
 type ImportReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty if every row was stored.
+	// Empty if every row was stored. Otherwise it describes the first row that was refused.
 	Error         string `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	StoredCount   uint32 `protobuf:"varint,2,opt,name=stored_count,json=storedCount,proto3" json:"stored_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -430,6 +431,13 @@ func (x *ImportReply) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *ImportReply) GetStoredCount() uint32 {
+	if x != nil {
+		return x.StoredCount
+	}
+	return 0
 }
 
 // ModelBatch hands encoded forecast.Model values to the new owner of their slots.
@@ -712,9 +720,10 @@ const file_internal_placement_demand_demand_proto_rawDesc = "" +
 	"\bduration\x18\x03 \x01(\x03R\bduration\x12\x14\n" +
 	"\x05reads\x18\x04 \x01(\x04R\x05reads\x12\x16\n" +
 	"\x06writes\x18\x05 \x01(\x04R\x06writes\x12\x17\n" +
-	"\ais_hint\x18\x06 \x01(\bR\x06isHint\"#\n" +
+	"\ais_hint\x18\x06 \x01(\bR\x06isHint\"F\n" +
 	"\vImportReply\x12\x14\n" +
-	"\x05error\x18\x01 \x01(\tR\x05error\"y\n" +
+	"\x05error\x18\x01 \x01(\tR\x05error\x12!\n" +
+	"\fstored_count\x18\x02 \x01(\rR\vstoredCount\"y\n" +
 	"\n" +
 	"ModelBatch\x126\n" +
 	"\x06models\x18\x01 \x03(\v2\x1e.sunkv.demand.ModelBatch.ModelR\x06models\x1a3\n" +

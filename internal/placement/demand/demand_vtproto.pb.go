@@ -239,6 +239,7 @@ func (m *ImportReply) CloneVT() *ImportReply {
 	}
 	r := new(ImportReply)
 	r.Error = m.Error
+	r.StoredCount = m.StoredCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -796,6 +797,11 @@ func (m *ImportReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StoredCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoredCount))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Error) > 0 {
 		i -= len(m.Error)
 		copy(dAtA[i:], m.Error)
@@ -1084,6 +1090,9 @@ func (m *ImportReply) SizeVT() (n int) {
 	l = len(m.Error)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StoredCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoredCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2238,6 +2247,25 @@ func (m *ImportReply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Error = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredCount", wireType)
+			}
+			m.StoredCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoredCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package demand
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -33,6 +34,22 @@ type Import struct {
 	topology topology.Topology
 	batches  map[topology.NodeID]*ImportBatch
 	rowCount int
+	// Result is valid once Distribute has called done.
+	Result ImportResult
+}
+
+// ImportResult counts the rows that their owners have confirmed as stored or as refused.
+type ImportResult struct {
+	StoredCount, RefusedCount int
+	// Refusal describes one of the refused rows.
+	Refusal string
+}
+
+// Add includes other in r.
+func (r *ImportResult) Add(other ImportResult) {
+	r.StoredCount += other.StoredCount
+	r.RefusedCount += other.RefusedCount
+	r.Refusal = cmp.Or(r.Refusal, other.Refusal)
 }
 
 // NewImport returns an empty Import.
@@ -66,7 +83,7 @@ func (i *Import) add(shardName, region string, row *ImportBatch_Row) {
 func (i *Import) RowCount() int { return i.rowCount }
 
 // Distribute sends an Import of at most MaxImportRows to the slot owners, and calls done once all have stored their
-// part or failed. Distributing the same rows again changes nothing.
+// part or failed. A refused row is no failure: rows.Result counts it. Distributing the same rows again changes nothing.
 func (s *Service) Distribute(rows *Import, done func(error)) {
 	var failures []error
 	pendingCount := len(rows.batches)
@@ -79,10 +96,9 @@ func (s *Service) Distribute(rows *Import, done func(error)) {
 			if err == nil {
 				err = reply.UnmarshalVT(payload)
 			}
-			if err == nil && reply.Error != "" {
-				err = errors.New(reply.Error)
-			}
-			if err != nil {
+			if storedCount := int(reply.StoredCount); err == nil {
+				rows.Result.Add(ImportResult{StoredCount: storedCount, RefusedCount: len(rows.batches[owner].Rows) - storedCount, Refusal: reply.Error})
+			} else {
 				node, _ := s.config.Topology.Node(owner)
 				failures = append(failures, fmt.Errorf("node %q: %w", node.Name, err))
 			}
@@ -104,7 +120,9 @@ func (s *Service) serveImport(request peer.Message, reply func([]byte)) {
 		count := min(len(batch.Rows), rowsPerTurn)
 		for _, row := range batch.Rows[:count] {
 			if err := s.importRow(row); err != nil {
-				result.Error = err.Error()
+				result.Error = cmp.Or(result.Error, err.Error())
+			} else {
+				result.StoredCount++
 			}
 		}
 		if batch.Rows = batch.Rows[count:]; len(batch.Rows) > 0 {

@@ -15,13 +15,12 @@ type hint struct{ Start, End int32 }
 // hintSet holds pending hints in no order. Past ones are free entries.
 type hintSet [maxHints]hint
 
-// add merges added into a hint that it touches, or else replaces a past hint or the one that starts last.
-func (s *hintSet) add(now int32, added hint) (isComplete bool) {
+// add merges added into a hint that it touches, or else replaces a past hint. It never replaces a pending one.
+func (s *hintSet) add(now int32, added hint) (isAdded bool) {
 	if added.End <= now || added.End < added.Start {
 		return true
 	}
 	var free *hint
-	latest := &added
 	for index := range s {
 		switch existing := &s[index]; {
 		case existing.End <= now:
@@ -29,16 +28,12 @@ func (s *hintSet) add(now int32, added hint) (isComplete bool) {
 		case existing.Start <= added.End && added.Start <= existing.End:
 			*existing = hint{min(existing.Start, added.Start), max(existing.End, added.End)}
 			return true
-		case existing.Start > latest.Start:
-			latest = existing
 		}
 	}
 	if free != nil {
 		*free = added
-		return true
 	}
-	*latest = added
-	return false
+	return free != nil
 }
 
 func (s *hintSet) isPending(now int32) bool {

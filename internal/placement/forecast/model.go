@@ -174,8 +174,7 @@ func (m *Model) reportArrival(region *Region, start int32) {
 	}
 }
 
-// AddHint announces demand from start to end. A model keeps the four hints that start soonest, and reports false if
-// that leaves one out.
+// AddHint announces demand from start to end. It reports false and changes nothing if maxHints other hints are pending.
 func (m *Model) AddHint(now, start, end time.Time) bool {
 	return m.state.Hints.add(toMinute(now), hint{Start: toMinute(start), End: toMinute(end)})
 }

@@ -195,21 +195,21 @@ func TestHintIsKeptOnlyIfUsersCome(t *testing.T) {
 	held.requirePresence(t, toInstant(0, 12), toInstant(0, 15.5), 0.7, 1)
 }
 
-func TestSoonestHintsAreKept(t *testing.T) {
+func TestExcessHintReplacesNoOther(t *testing.T) {
 	f := newFixture()
-	for day := 4; day >= 0; day-- {
+	for day := maxHints; day >= 0; day-- {
 		for range 2 {
-			if isComplete := f.model.AddHint(monday, toInstant(day, 10), toInstant(day, 11)); !isComplete && day > 0 {
-				t.Errorf("the hint for day %d does not fit", day)
+			if isAdded := f.model.AddHint(monday, toInstant(day, 10), toInstant(day, 11)); isAdded != (day > 0) {
+				t.Errorf("AddHint for day %d returned %t", day, isAdded)
 			}
 		}
 	}
-	if f.model.AddHint(monday, toInstant(9, 10), toInstant(9, 11)) {
-		t.Error("a fifth hint fits")
+	f.requirePresence(t, monday, toInstant(0, 10.5), 0, 0.01)
+	for day := 1; day <= maxHints; day++ {
+		f.requirePresence(t, toInstant(day, 0), toInstant(day, 10.5), 0.7, 1)
 	}
-	f.requirePresence(t, monday, toInstant(0, 10.5), 0.7, 1)
-	if f.model.IsExpired(toInstant(3, 0)) || !f.model.IsExpired(toInstant(4, 0)) {
-		t.Error("expected the model to expire after the hint of day 3")
+	if f.model.IsExpired(toInstant(maxHints, 0)) || !f.model.IsExpired(toInstant(maxHints+1, 0)) {
+		t.Error("expected the model to expire after its last hint")
 	}
 }
 
