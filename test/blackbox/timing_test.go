@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// replyDeadline is the documented 2.5 s, with an allowance for scheduling.
-	replyDeadline = 2750 * time.Millisecond
+	// replyDeadline is the documented 1.8 s, with an allowance for scheduling.
+	replyDeadline = 2050 * time.Millisecond
 	// recoveryDeadline is the documented limit of a delay during a handoff or a failure.
 	recoveryDeadline = 5 * time.Second
 )

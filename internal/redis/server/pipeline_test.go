@@ -96,7 +96,7 @@ func TestFailureCodes(t *testing.T) {
 		"read at its deadline":     {[]string{"GET k"}, server.DefaultDeadline, kv.ErrUnavailable, []string{"-TRYAGAIN..."}},
 		"write refused early":      {[]string{"SET k v"}, time.Second, kv.ErrUnavailable, []string{"-UNAVAILABLE..."}},
 		"write of unknown outcome": {[]string{"SET k v"}, server.DefaultDeadline, kv.ErrOutcomeUnknown, []string{"-UNKNOWN..."}},
-		"read is never unknown":    {[]string{"GET k"}, time.Second, kv.ErrOutcomeUnknown, []string{"-UNAVAILABLE..."}},
+		"read is never unknown":    {[]string{"GET k"}, time.Second, kv.ErrOutcomeUnknown, []string{"-UNAVAILABLE request was not applied"}},
 		"first of a pipeline":      {[]string{"SET k v", "PING"}, server.DefaultDeadline, kv.ErrUnavailable, []string{"-UNAVAILABLE...", "+PONG"}},
 		"last of a pipeline":       {[]string{"PING", "SET k v"}, server.DefaultDeadline, kv.ErrUnavailable, []string{"+PONG", "-UNAVAILABLE..."}},
 	} {

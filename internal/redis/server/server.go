@@ -24,8 +24,8 @@ import (
 
 // Defaults of Config.
 const (
-	// DefaultDeadline is below the 3 s after which go-redis resends a command.
-	DefaultDeadline       = 2500 * time.Millisecond
+	// DefaultDeadline is below the 2 s after which JedisCluster resends a command, and the 3 s of go-redis.
+	DefaultDeadline       = 1800 * time.Millisecond
 	DefaultMaxConnections = 10_000
 	DefaultMaxBufferBytes = 512 << 20
 )
