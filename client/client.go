@@ -87,7 +87,7 @@ func New(options Options) (*Client, error) {
 	if err := options.validate(); err != nil {
 		return nil, fmt.Errorf("sunkv: %w", err)
 	}
-	c := &Client{facade: newNodeClient(&options, options.Regions[0][0]), options: options}
+	c := &Client{facade: newConnection(&options, options.Regions[0][0]), options: options}
 	c.Cmdable, c.nodes = c.facade, newNodeSet(&c.options)
 	c.facade.AddHook(interceptor{c})
 	return c, nil

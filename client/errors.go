@@ -15,6 +15,10 @@ var (
 	// ErrOutcomeUnknown classifies a write that failed until the retry timeout, and may have been applied or still be.
 	// Repeating it is safe only with the same token: see WithToken.
 	ErrOutcomeUnknown = errors.New("sunkv: write may have been applied")
+	// ErrTrimmed ends TailStream if entries that it has not yielded were trimmed.
+	ErrTrimmed = errors.New("sunkv: unread stream entries were trimmed")
+
+	errNotSent = errors.New("the context ended before a connection was free")
 )
 
 // IsConditionFailed reports whether err says that a Require condition was false, so that its block changed nothing.
@@ -43,7 +47,7 @@ func classifyError(err error) (kind failureKind, isAmbiguous bool) {
 	switch {
 	case err == nil:
 		return noFailure, false
-	case errors.Is(err, redis.ErrPoolTimeout):
+	case errors.Is(err, redis.ErrPoolTimeout), errors.Is(err, errNotSent):
 		return poolExhausted, false
 	case errors.As(err, &reply):
 		return classifyReply(reply.Error())

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
-	"github.com/redis/go-redis/v9/maintnotifications"
 )
 
 const (
@@ -22,27 +21,8 @@ const (
 	slotMapMinAge = time.Second
 )
 
-func newNodeClient(options *Options, address string) *redis.Client {
-	return redis.NewClient(&redis.Options{
-		Addr:      address,
-		Password:  options.Password,
-		TLSConfig: options.TLS,
-		PoolSize:  options.PoolSize,
-		// go-redis must not resend by itself, and the context of each attempt is its only timeout.
-		MaxRetries:               -1,
-		DialerRetries:            1,
-		ReadTimeout:              -1,
-		WriteTimeout:             -1,
-		DialTimeout:              options.AttemptTimeout,
-		PoolTimeout:              options.AttemptTimeout / 2,
-		ContextTimeoutEnabled:    true,
-		DisableIdentity:          true,
-		MaintNotificationsConfig: &maintnotifications.Config{Mode: maintnotifications.ModeDisabled},
-	})
-}
-
 type node struct {
-	client *redis.Client
+	pool   *connectionPool
 	region *region
 	// nextTrial is when a command may try the node again, or nil if the node is not suspect.
 	nextTrial    atomic.Pointer[time.Time]
@@ -95,9 +75,9 @@ func newNodeSet(options *Options) *nodeSet {
 }
 
 func (s *nodeSet) openNode(owner *region, address string) *node {
-	index := slices.IndexFunc(owner.nodes, func(known *node) bool { return known.client.Options().Addr == address })
+	index := slices.IndexFunc(owner.nodes, func(known *node) bool { return known.pool.address == address })
 	if index < 0 {
-		index, owner.nodes = len(owner.nodes), append(owner.nodes, &node{client: newNodeClient(s.options, address), region: owner})
+		index, owner.nodes = len(owner.nodes), append(owner.nodes, &node{pool: newConnectionPool(s.options, address), region: owner})
 	}
 	return owner.nodes[index]
 }
@@ -109,7 +89,7 @@ func (s *nodeSet) close() (err error) {
 	s.isClosed = true
 	for _, closed := range s.regions {
 		for _, known := range closed.nodes {
-			err = errors.Join(err, known.client.Close())
+			err = errors.Join(err, known.pool.close())
 		}
 	}
 	return err
@@ -127,7 +107,9 @@ func (s *nodeSet) refreshSlots(stale *region, maxAge time.Duration) {
 	s.fetches.Go(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), s.options.AttemptTimeout)
 		defer cancel()
-		slots, err := source.client.ClusterSlots(ctx).Result() //nolint:staticcheck // sunkv has no CLUSTER SHARDS.
+		fetch := redis.NewClusterSlotsCmd(ctx, "cluster", "slots")
+		source.pool.sendRequest(ctx, newRequest(fetch), "")
+		slots, err := fetch.Result()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		stale.isFetching, stale.fetchTime = false, time.Now()

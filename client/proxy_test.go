@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/redis/server"
@@ -23,6 +24,8 @@ type faultyNode struct {
 	lostReplyCount atomic.Int32
 	// isSilent discards all replies.
 	isSilent atomic.Bool
+	// isStalled delays requests until it is cleared.
+	isStalled atomic.Bool
 	// failure, if set, is the error of every request. With kv.ErrOutcomeUnknown the request is applied.
 	failure      atomic.Pointer[error]
 	requestCount atomic.Int32
@@ -74,6 +77,9 @@ func (n *faultyNode) TryRead(*kv.Request, []byte) ([]byte, bool) { return nil, f
 
 func (n *faultyNode) Submit(request *kv.Request, done func(kv.Response)) {
 	n.requestCount.Add(1)
+	for n.isStalled.Load() {
+		time.Sleep(time.Millisecond)
+	}
 	switch failure := n.failure.Load(); {
 	case failure == nil:
 		n.Executor.Submit(request, done)

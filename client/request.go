@@ -148,42 +148,22 @@ func findFirstError(commands []redis.Cmder) (first error) {
 	return first
 }
 
-// sessionCommands change the state of a connection, which the next command would not use.
-var sessionCommands = []string{"multi", "exec", "discard", "watch", "unwatch", "hello", "auth", "reset", "quit"}
-
-func refuseSessionCommands(commands []redis.Cmder) error {
-	for _, checked := range commands {
-		if slices.Contains(sessionCommands, checked.Name()) {
-			err := fmt.Errorf("sunkv: %q needs a dedicated connection; use TxPipelined with Require conditions, or Options", checked.Name())
-			(&request{commands: commands}).setError(err)
-			return err
-		}
-	}
-	return nil
-}
-
 func (c *Client) runCommand(ctx context.Context, single redis.Cmder) error {
-	if err := refuseSessionCommands([]redis.Cmder{single}); err != nil {
-		return err
-	}
-	c.runWithRetries(ctx, newRequest(single))
-	return single.Err()
+	return runPrepared([]redis.Cmder{single}, func(prepared []redis.Cmder) { c.runWithRetries(ctx, newRequest(prepared...)) })
 }
 
 func (c *Client) runPipeline(ctx context.Context, commands []redis.Cmder) error {
-	isTransaction := len(commands) > 2 && commands[0].Name() == "multi" && commands[len(commands)-1].Name() == "exec"
-	if isTransaction {
-		commands = commands[1 : len(commands)-1]
+	if len(commands) <= 2 || commands[0].Name() != "multi" || commands[len(commands)-1].Name() != "exec" {
+		return runPrepared(commands, func(prepared []redis.Cmder) { c.runByShard(ctx, prepared) })
 	}
-	if err := refuseSessionCommands(commands); err != nil {
-		return err
-	}
-	if isTransaction {
-		block := newRequest(commands...)
+	return runPrepared(commands[1:len(commands)-1], func(prepared []redis.Cmder) {
+		block := newRequest(prepared...)
 		block.isBlock = true
 		c.runWithRetries(ctx, block)
-		return findFirstError(commands)
-	}
+	})
+}
+
+func (c *Client) runByShard(ctx context.Context, commands []redis.Cmder) {
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentShards)
 	for _, part := range splitByShard(commands) {
@@ -193,7 +173,6 @@ func (c *Client) runPipeline(ctx context.Context, commands []redis.Cmder) error 
 		})
 	}
 	_ = group.Wait()
-	return findFirstError(commands)
 }
 
 // splitByShard keeps the order within each shard. A retry of single commands could reorder them, and one of a block cannot.

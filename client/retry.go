@@ -75,5 +75,5 @@ func (c *Client) attempt(ctx context.Context, r *request, target *node, token st
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	r.send(ctx, target.client, token)
+	target.pool.sendRequest(ctx, r, token)
 }

@@ -130,6 +130,7 @@ func handleSave(w workspace, _ http.ResponseWriter, request *http.Request) (any,
 }
 
 // handleEvents streams server-sent events. After an error the client reconnects with the id of its last event.
+// If later events were trimmed, a reset event clears that id, and the client must reload its state.
 func handleEvents(w workspace, response http.ResponseWriter, request *http.Request) (any, error) {
 	afterID := cmp.Or(request.Header.Get("Last-Event-ID"), request.FormValue("after"))
 	if err := checkCursor(afterID); err != nil {
@@ -139,6 +140,9 @@ func handleEvents(w workspace, response http.ResponseWriter, request *http.Reque
 	controller := http.NewResponseController(response)
 	_ = controller.Flush()
 	for event, err := range w.tailEvents(request.Context(), cmp.Or(afterID, "$")) {
+		if errors.Is(err, client.ErrTrimmed) {
+			fmt.Fprint(response, "id:\nevent: reset\ndata: {}\n\n")
+		}
 		if err != nil {
 			break
 		}

@@ -4,12 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"github.com/cespare/xxhash/v2"
-
 	"sunkv/internal/redis/resp"
 )
-
-const fingerprintBytes = 8
 
 // runBlock executes a MULTI block. The order is: ONCE, the checks of WATCH, every REQUIRE, and then the commands.
 func (e *execution) runBlock(body []byte) {
@@ -42,10 +38,10 @@ func (e *execution) runOnce(checks, commands [][]byte) {
 	arguments, _ := e.decodeCommand(commands[0])
 	token := arguments[1]
 	tokenKey := encodeTokenKey(token)
-	record := e.computeFingerprint(commands)
+	record := e.computeFingerprint(commands, e.isLegacy)
 	if stored, found := e.getRecord(tokenKey); found {
-		if storedReply, matches := bytes.CutPrefix(stored, record); matches {
-			e.reply = append(e.reply, storedReply...)
+		if bytes.HasPrefix(stored, record) || bytes.HasPrefix(stored, e.computeFingerprint(commands, true)) {
+			e.reply = append(e.reply, stored[fingerprintBytes:]...)
 		} else {
 			e.replyError(Errorf("EXECABORT ONCE token %q was used with different commands or another protocol version", token))
 		}
@@ -58,18 +54,6 @@ func (e *execution) runOnce(checks, commands [][]byte) {
 	e.runConditionally(checks, commands)
 	e.putRecord(tokenKey, append(record, e.reply[start:]...))
 	e.retainToken(token)
-}
-
-// computeFingerprint leaves out the checks of WATCH, because clients lose them when they resend a block.
-func (e *execution) computeFingerprint(commands [][]byte) []byte {
-	fingerprint := uint64(e.protocol)
-	for _, encoded := range commands {
-		var pair [2 * fingerprintBytes]byte
-		binary.BigEndian.PutUint64(pair[:], fingerprint)
-		binary.BigEndian.PutUint64(pair[fingerprintBytes:], xxhash.Sum64(encoded))
-		fingerprint = xxhash.Sum64(pair[:])
-	}
-	return binary.BigEndian.AppendUint64(nil, fingerprint)
 }
 
 func (e *execution) runConditionally(checks, commands [][]byte) {

@@ -164,3 +164,11 @@ func TestShardsForgetTokensAtDifferentTimes(t *testing.T) {
 		dueStamps[due] = true
 	}
 }
+
+func TestTokenOfALegacyPayloadMatchesItsRepeat(t *testing.T) {
+	h := newHarness(t)
+	for _, h.isLegacy = range []bool{true, false} {
+		h.expect("ONCE k token; HSET k a 1 b 2", "[+OK :2]")
+		h.expect("ONCE k token; HSET k b 2 a 1", "-EXECABORT ONCE token...")
+	}
+}

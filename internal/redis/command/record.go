@@ -42,7 +42,7 @@ const (
 	typeInlineHash
 	// typeHash has the collection id and the field count, as varints.
 	typeHash
-	// typeStream has the collection id, the entry count, the first id and the last id, as varints.
+	// typeStream has the collection id, the entry count, the first id, the last id and optionally the last trimmed id, as varints.
 	typeStream
 
 	objectHasExpiry = 0x80

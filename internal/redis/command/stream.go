@@ -20,6 +20,8 @@ type stream struct {
 	first streamID
 	// last is the highest id ever added.
 	last streamID
+	// lastTrimmed is the highest id that a trim has deleted. It is stored only if it is not 0-0.
+	lastTrimmed streamID
 }
 
 func decodeStream(current object) stream {
@@ -28,11 +30,12 @@ func decodeStream(current object) stream {
 	}
 	input := decoder{data: current.body}
 	return stream{
-		object:     current,
-		id:         input.readUvarint(),
-		entryCount: int64(input.readUvarint()),
-		first:      streamID{input.readUvarint(), input.readUvarint()},
-		last:       streamID{input.readUvarint(), input.readUvarint()},
+		object:      current,
+		id:          input.readUvarint(),
+		entryCount:  int64(input.readUvarint()),
+		first:       streamID{input.readUvarint(), input.readUvarint()},
+		last:        streamID{input.readUvarint(), input.readUvarint()},
+		lastTrimmed: streamID{input.readUvarint(), input.readUvarint()},
 	}
 }
 
@@ -50,6 +53,9 @@ func (e *execution) saveStream(s *stream) {
 	body := make([]byte, 0, 32)
 	for _, field := range fields {
 		body = binary.AppendUvarint(body, field)
+	}
+	if s.lastTrimmed != (streamID{}) {
+		body = binary.AppendUvarint(binary.AppendUvarint(body, s.lastTrimmed.milliseconds), s.lastTrimmed.sequence)
 	}
 	e.storeObject(&s.object, typeStream, body, s.object.liveExpiry())
 }
@@ -157,8 +163,27 @@ func (e *execution) findFirstKept(s *stream, count int64) (first streamID, prece
 	return e.findEntry(s, count, false, maxWorkBytes)
 }
 
+// findLastTrimmed returns the id of the newest entry that deleteOldestEntries is about to delete.
+func (e *execution) findLastTrimmed(s *stream, count int64, firstKept streamID) streamID {
+	switch count {
+	case 1:
+		return s.first
+	case s.entryCount:
+		return s.last
+	}
+	found := firstKept.decrement()
+	e.scanEntries(s, s.first, found, true, func(id streamID, _ []byte) bool {
+		found = id
+		return false
+	})
+	return found
+}
+
 // deleteOldestEntries deletes count entries. firstKept is the entry after them, unless they are all.
 func (e *execution) deleteOldestEntries(s *stream, count int64, firstKept streamID) {
+	if !e.isLegacy {
+		s.lastTrimmed = e.findLastTrimmed(s, count, firstKept)
+	}
 	lower, upper := appendEntryKey(nil, s.id, s.first), appendEntryKey(nil, s.id, firstKept)
 	if s.entryCount, s.first = s.entryCount-count, firstKept; s.entryCount == 0 {
 		s.first, upper = s.last, appendKeyAfterEntry(nil, s.id, s.last)

@@ -16,7 +16,9 @@ type xreadOptions struct {
 	limit int64
 	// blockTimeout is 0 without BLOCK.
 	blockTimeout time.Duration
-	keys, ids    [][]byte
+	// failsIfTrimmed is the option TRIMMED ERROR.
+	failsIfTrimmed bool
+	keys, ids      [][]byte
 }
 
 func parseXRead(arguments [][]byte) (options xreadOptions, err error) {
@@ -29,6 +31,8 @@ func parseXRead(arguments [][]byte) (options xreadOptions, err error) {
 			if options.limit, err = parseInteger(arguments[1]); options.limit <= 0 {
 				options.limit = math.MaxInt64
 			}
+		case IsKeyword(name, "trimmed") && IsKeyword(arguments[1], "error"):
+			options.failsIfTrimmed = true
 		case IsKeyword(name, "streams"):
 			operands := arguments[1:]
 			if len(operands)%2 != 0 {
@@ -93,6 +97,9 @@ func runXRead(e *execution, arguments [][]byte) error {
 		}
 		if positions[index], err = resolveReadID(&s, options.ids[index]); err != nil {
 			return err
+		}
+		if options.failsIfTrimmed && positions[index].isBefore(s.lastTrimmed) {
+			return Errorf("TRIMMED %s is the last trimmed id of key %.128q, and is after %s", s.lastTrimmed.appendText(nil), key, positions[index].appendText(nil))
 		}
 		hasEntries, err := e.replyEntriesAfter(&s, positions[index], options.limit)
 		if err != nil {

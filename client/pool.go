@@ -1,0 +1,115 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/redis/go-redis/v9/maintnotifications"
+)
+
+// newConnection returns a go-redis client with a single connection, which it dials on demand.
+func newConnection(options *Options, address string) *redis.Client {
+	return redis.NewClient(&redis.Options{
+		Addr:      address,
+		Password:  options.Password,
+		TLSConfig: options.TLS,
+		PoolSize:  1,
+		// go-redis must not resend by itself, and the context of each attempt is its only timeout.
+		MaxRetries:               -1,
+		DialerRetries:            1,
+		ReadTimeout:              -1,
+		WriteTimeout:             -1,
+		DialTimeout:              options.AttemptTimeout,
+		ContextTimeoutEnabled:    true,
+		DisableIdentity:          true,
+		MaintNotificationsConfig: &maintnotifications.Config{Mode: maintnotifications.ModeDisabled},
+	})
+}
+
+// connectionPool holds the connections to one node. go-redis ignores the cancellation of a context while it waits for a
+// reply, and can close only a whole client. Each connection is therefore a client of its own.
+type connectionPool struct {
+	options *Options
+	address string
+	// semaphore has one element for each connection in use.
+	semaphore chan struct{}
+
+	mutex sync.Mutex
+	// open includes idle, and is nil once the pool is closed.
+	open map[*redis.Client]struct{}
+	idle []*redis.Client
+}
+
+func newConnectionPool(options *Options, address string) *connectionPool {
+	return &connectionPool{options: options, address: address, semaphore: make(chan struct{}, options.PoolSize), open: make(map[*redis.Client]struct{})}
+}
+
+// sendRequest makes one attempt, which ends when ctx does. It leaves the outcome in r's commands.
+func (p *connectionPool) sendRequest(ctx context.Context, r *request, token string) {
+	select {
+	case p.semaphore <- struct{}{}:
+		defer func() { <-p.semaphore }()
+	case <-time.After(p.options.AttemptTimeout / 2):
+		r.setError(redis.ErrPoolTimeout)
+		return
+	case <-ctx.Done():
+		r.setError(errNotSent)
+		return
+	}
+	connection := p.takeConnection()
+	if connection == nil {
+		r.setError(redis.ErrClosed)
+		return
+	}
+	stopWatching := context.AfterFunc(ctx, func() { _ = connection.Close() })
+	r.send(ctx, connection, token)
+	isOpen := stopWatching()
+	if !isOpen && errors.Is(findFirstError(r.commands), redis.ErrClosed) {
+		r.setError(ctx.Err())
+	}
+	kind, _, _ := r.findFailure()
+	p.releaseConnection(connection, isOpen && kind != connectionFailed)
+}
+
+// takeConnection returns nil if the pool is closed.
+func (p *connectionPool) takeConnection() (connection *redis.Client) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	switch last := len(p.idle) - 1; {
+	case p.open == nil:
+	case last >= 0:
+		connection, p.idle = p.idle[last], p.idle[:last]
+	default:
+		connection = newConnection(p.options, p.address)
+		p.open[connection] = struct{}{}
+	}
+	return connection
+}
+
+func (p *connectionPool) releaseConnection(connection *redis.Client, isReusable bool) {
+	if !isReusable {
+		_ = connection.Close()
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if isReusable {
+		p.idle = append(p.idle, connection)
+	} else {
+		delete(p.open, connection)
+	}
+}
+
+func (p *connectionPool) close() (err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for connection := range p.open {
+		if closeErr := connection.Close(); !errors.Is(closeErr, redis.ErrClosed) {
+			err = errors.Join(err, closeErr)
+		}
+	}
+	p.open = nil
+	return err
+}

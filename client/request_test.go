@@ -1,0 +1,95 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"sunkv/client"
+	"sunkv/internal/testing/testwait"
+)
+
+func TestTokenWithMapArguments(t *testing.T) {
+	c, _, _ := startRegions(t, client.Options{})
+	pairs := map[string]any{"{a}1": "w", "{a}2": "x", "{a}3": "y", "{a}4": "z"}
+	withToken := func(token string) context.Context { return client.WithToken(t.Context(), token) }
+	for range 50 {
+		expectResult(t, c.HSet(withToken("hset"), "{a}hash", pairs), 4)
+		expectResult(t, c.HMSet(withToken("hmset"), "{a}hash", pairs), true)
+		expectResult(t, c.MSetNX(withToken("msetnx"), pairs), true)
+		expectResult(t, c.MSet(withToken("mset"), pairs), "OK")
+		expectResult(t, c.XAdd(withToken("xadd"), &redis.XAddArgs{Stream: "{a}stream", MaxLen: 9, Approx: true, ID: "1-*", Values: pairs}), "1-0")
+	}
+	pairs["{a}1"], pairs["{a}2"] = "x", "w"
+	if err := c.HSet(withToken("hset"), "{a}hash", pairs).Err(); !redis.IsExecAbortError(err) {
+		t.Errorf("the token with exchanged values returned %v, expected EXECABORT", err)
+	}
+}
+
+type marshalerFunc func() ([]byte, error)
+
+func (f marshalerFunc) MarshalBinary() ([]byte, error) { return f() }
+
+func TestMarshalingErrorSendsNothing(t *testing.T) {
+	c, near, far := startRegions(t, client.Options{RetryTimeout: time.Millisecond})
+	ctx, value := t.Context(), marshalerFunc(func() ([]byte, error) { return nil, io.EOF })
+	pipeline := c.Pipeline()
+	pipeline.Incr(ctx, "{a}k")
+	pipeline.Do(ctx, "set", "{b}k", value)
+	_, pipelineErr := pipeline.Exec(ctx)
+	for _, err := range []error{pipelineErr, c.Set(ctx, "k", value, 0).Err()} {
+		if !errors.Is(err, io.EOF) || errors.Is(err, client.ErrOutcomeUnknown) {
+			t.Errorf("error is %v, expected that of MarshalBinary", err)
+		}
+	}
+	if count := near.requestCount.Load() + far.requestCount.Load(); count > 0 {
+		t.Errorf("%d requests were sent", count)
+	}
+}
+
+func TestRetriesSendTheSameBytes(t *testing.T) {
+	c, near, _ := startRegions(t, client.Options{})
+	ctx, callCount := t.Context(), 0
+	arguments := []any{"append", "k", marshalerFunc(func() ([]byte, error) {
+		callCount++
+		return []byte(strconv.Itoa(callCount)), nil
+	})}
+	near.lostReplyCount.Store(1)
+	expectResult[any](t, c.Do(ctx, arguments...), int64(1))
+	expectResult[any](t, c.Do(ctx, arguments...), int64(2))
+	expectResult(t, c.GetSet(ctx, "k", time.Unix(0, 0).UTC()), "12")
+	expectResult(t, c.Get(ctx, "k"), "1970-01-01T00:00:00Z")
+}
+
+func TestCancellationEndsACommandAndFreesItsConnection(t *testing.T) {
+	c, near, far := startRegions(t, client.Options{PoolSize: 1, AttemptTimeout: 4 * time.Minute})
+	for expectedClass, run := range map[error]func(context.Context) error{
+		client.ErrUnavailable: func(ctx context.Context) error {
+			return c.XRead(ctx, &redis.XReadArgs{Streams: []string{"s", "0"}}).Err()
+		},
+		client.ErrOutcomeUnknown: func(ctx context.Context) error {
+			near.isStalled.Store(true)
+			defer near.isStalled.Store(false)
+			return c.Incr(ctx, "k").Err()
+		},
+	} {
+		ctx, cancel := context.WithCancel(t.Context())
+		requestCount, result := near.requestCount.Load(), make(chan error, 1)
+		go func() { result <- run(ctx) }()
+		testwait.Until(t, "the node has the request", func() bool { return near.requestCount.Load() > requestCount })
+		cancel()
+		testwait.Until(t, "the command returns", func() bool { return len(result) > 0 })
+		if err := <-result; !errors.Is(err, context.Canceled) || !errors.Is(err, expectedClass) {
+			t.Errorf("error is %v, expected context.Canceled and %v", err, expectedClass)
+		}
+		expectResult(t, c.Exists(t.Context(), "s"), 0)
+	}
+	if count := far.requestCount.Load(); count > 0 {
+		t.Errorf("%d requests reached the far region", count)
+	}
+}

@@ -1,0 +1,49 @@
+package command
+
+import (
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+const fingerprintBytes = 8
+
+// computeFingerprint identifies the valid commands of a block with ONCE. It leaves out the checks of WATCH, because
+// clients lose them when they resend a block. isLegacy selects the fingerprint that a payload without payloadRevised stored.
+func (e *execution) computeFingerprint(commands [][]byte, isLegacy bool) []byte {
+	fingerprint := uint64(e.protocol)
+	if !isLegacy {
+		commands = commands[1:] // The key of ONCE only selects the shard.
+	}
+	for _, encoded := range commands {
+		var pairsHash uint64
+		if !isLegacy {
+			encoded, pairsHash = e.cutPairs(encoded)
+		}
+		var input [2 * fingerprintBytes]byte
+		binary.BigEndian.PutUint64(input[:], fingerprint)
+		binary.BigEndian.PutUint64(input[fingerprintBytes:], xxhash.Sum64(encoded)+pairsHash)
+		fingerprint = xxhash.Sum64(input[:])
+	}
+	return binary.BigEndian.AppendUint64(nil, fingerprint)
+}
+
+// cutPairs removes the names and values at the end of a command, and hashes them regardless of their order. Clients
+// take them from maps, whose order can differ in a repeated call.
+func (e *execution) cutPairs(encoded []byte) (rest []byte, pairsHash uint64) {
+	arguments, _ := e.decodeCommand(encoded)
+	var pairs [][]byte
+	switch e.spec.Name {
+	case "mset", "msetnx":
+		pairs = arguments
+	case "hset", "hmset":
+		pairs = arguments[1:]
+	case "xadd":
+		_, _, pairs, _ = parseXAdd(arguments[1:])
+	}
+	for ; len(pairs) >= 2; pairs = pairs[:len(pairs)-2] {
+		start := len(encoded) - countChunkBytes(pairs[len(pairs)-2:])
+		encoded, pairsHash = encoded[:start], pairsHash+xxhash.Sum64(encoded[start:])
+	}
+	return encoded, pairsHash
+}
