@@ -9,14 +9,12 @@
 package router
 
 import (
-	reflect "reflect"
-	sync "sync"
-	unsafe "unsafe"
-
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-
+	reflect "reflect"
 	shard "sunkv/internal/shard"
+	sync "sync"
+	unsafe "unsafe"
 )
 
 const (

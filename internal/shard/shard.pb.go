@@ -573,9 +573,12 @@ type State struct {
 	EvictedIndex uint64  `protobuf:"varint,8,opt,name=evicted_index,json=evictedIndex,proto3" json:"evicted_index,omitempty"`
 	Config       *Config `protobuf:"bytes,9,opt,name=config,proto3" json:"config,omitempty"`
 	// The sum of the entries' elapsed_ms.
-	ElapsedMs     int64 `protobuf:"varint,14,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ElapsedMs int64 `protobuf:"varint,14,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	// The storage.ChangeIndex of this replica. Unlike the other fields, it differs between replicas.
+	ChangeIndexStart uint64 `protobuf:"varint,10,opt,name=change_index_start,json=changeIndexStart,proto3" json:"change_index_start,omitempty"`
+	ChangeIndexBytes uint64 `protobuf:"varint,11,opt,name=change_index_bytes,json=changeIndexBytes,proto3" json:"change_index_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -674,6 +677,20 @@ func (x *State) GetConfig() *Config {
 func (x *State) GetElapsedMs() int64 {
 	if x != nil {
 		return x.ElapsedMs
+	}
+	return 0
+}
+
+func (x *State) GetChangeIndexStart() uint64 {
+	if x != nil {
+		return x.ChangeIndexStart
+	}
+	return 0
+}
+
+func (x *State) GetChangeIndexBytes() uint64 {
+	if x != nil {
+		return x.ChangeIndexBytes
 	}
 	return 0
 }
@@ -828,7 +845,7 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12!\n" +
-	"\ftimestamp_ms\x18\x04 \x01(\x03R\vtimestampMs\"\xe6\x02\n" +
+	"\ftimestamp_ms\x18\x04 \x01(\x03R\vtimestampMs\"\xc2\x03\n" +
 	"\x05State\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -841,7 +858,10 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\revicted_index\x18\b \x01(\x04R\fevictedIndex\x12+\n" +
 	"\x06config\x18\t \x01(\v2\x13.sunkv.shard.ConfigR\x06config\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x0e \x01(\x03R\telapsedMs\"\xf6\x01\n" +
+	"elapsed_ms\x18\x0e \x01(\x03R\telapsedMs\x12,\n" +
+	"\x12change_index_start\x18\n" +
+	" \x01(\x04R\x10changeIndexStart\x12,\n" +
+	"\x12change_index_bytes\x18\v \x01(\x04R\x10changeIndexBytes\"\xf6\x01\n" +
 	"\x05Write\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12+\n" +

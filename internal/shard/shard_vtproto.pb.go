@@ -165,6 +165,8 @@ func (m *State) CloneVT() *State {
 	r.EvictedIndex = m.EvictedIndex
 	r.Config = m.Config.CloneVT()
 	r.ElapsedMs = m.ElapsedMs
+	r.ChangeIndexStart = m.ChangeIndexStart
+	r.ChangeIndexBytes = m.ChangeIndexBytes
 	if rhs := m.Sessions; rhs != nil {
 		tmpContainer := make([]*Session, len(rhs))
 		for k, v := range rhs {
@@ -601,6 +603,16 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x70
 	}
+	if m.ChangeIndexBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeIndexBytes))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.ChangeIndexStart != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeIndexStart))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Config != nil {
 		size, err := m.Config.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -935,6 +947,12 @@ func (m *State) SizeVT() (n int) {
 	if m.Config != nil {
 		l = m.Config.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ChangeIndexStart != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangeIndexStart))
+	}
+	if m.ChangeIndexBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangeIndexBytes))
 	}
 	if m.ElapsedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ElapsedMs))
@@ -2110,6 +2128,44 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeIndexStart", wireType)
+			}
+			m.ChangeIndexStart = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeIndexStart |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeIndexBytes", wireType)
+			}
+			m.ChangeIndexBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeIndexBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedMs", wireType)

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -71,6 +72,7 @@ func (s *State) CopyShallow() *State {
 	return &State{
 		Index: s.Index, Term: s.Term, TimestampMs: s.TimestampMs, MaintenanceDue: s.MaintenanceDue, UserBytes: s.UserBytes,
 		DeletionCount: s.DeletionCount, Sessions: s.Sessions, EvictedIndex: s.EvictedIndex, Config: s.Config, ElapsedMs: s.ElapsedMs,
+		ChangeIndexStart: s.ChangeIndexStart, ChangeIndexBytes: s.ChangeIndexBytes,
 	}
 }
 
@@ -82,3 +84,24 @@ func IsRetired(reader storage.Reader, id ID) (bool, error) {
 
 // TxnIndex returns the index that state machines see. In a restored shard it continues from that of its origin.
 func (s *State) TxnIndex() uint64 { return s.Index + s.Config.GetSettings().GetOrigin().GetIndex() }
+
+// ChangeIndex describes the replica's index of changes.
+func (s *State) ChangeIndex() storage.ChangeIndex {
+	return storage.ChangeIndex{Start: s.ChangeIndexStart, SizeBytes: s.ChangeIndexBytes}
+}
+
+// BeginWrites returns a writer for the entries that follow s.
+func (s *State) BeginWrites(batch storage.IndexedBatch) *storage.ShardWriter {
+	writer := storage.NewShardWriter(batch, s.Config.Id)
+	writer.RecordWriter().TrackChanges(s.ChangeIndex(), s.Index, s.UserBytes)
+	return writer
+}
+
+// FinishWrites adds the effects of writer to s. After an error, batch must be discarded.
+func (s *State) FinishWrites(batch storage.IndexedBatch, writer *storage.ShardWriter) error {
+	s.UserBytes += uint64(writer.ByteDelta())
+	s.DeletionCount += writer.DeletionCount()
+	index, err := writer.RecordWriter().FinishChanges(batch, s.UserBytes)
+	s.ChangeIndexStart, s.ChangeIndexBytes = index.Start, index.SizeBytes
+	return cmp.Or(writer.Err(), err)
+}

@@ -3,9 +3,6 @@ package storage
 
 import "errors"
 
-// FormatVersion is the version of the stored format that this program writes.
-const FormatVersion = 2
-
 // RebuildAdvice tells an operator what to do about ErrCorruptStore.
 const RebuildAdvice = "start on an empty directory to rebuild this node from the others"
 
@@ -22,6 +19,12 @@ const (
 	PrefixLog = 'l'
 	// PrefixData holds the records of replicas and of copies.
 	PrefixData = 'd'
+	// PrefixTombstone holds the index of each recent deletion of a record. A record of the same key is newer.
+	PrefixTombstone = 't'
+	// PrefixChanges holds the change indexes, which list the recently written keys by Raft index.
+	PrefixChanges = 'i'
+	// PrefixUnmigrated marks the shards that may have tombstones of format 2 under PrefixData.
+	PrefixUnmigrated = 'm'
 	// PrefixSpool holds the records that a lagging replica has received and not yet installed.
 	PrefixSpool = 's'
 	// PrefixCopy holds the progress of copies, and tombstone horizons.

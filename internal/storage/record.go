@@ -15,7 +15,7 @@ const ShardPrefixBytes = 9
 // ErrCorruptRecord classifies a stored value that is not an encoded Record.
 var ErrCorruptRecord = errors.New("record is corrupt")
 
-// Record is a stored value under PrefixData or PrefixSpool.
+// Record is a stored value under PrefixData, PrefixTombstone or PrefixSpool.
 type Record struct {
 	// Index is the Raft index of the entry that last wrote the key.
 	Index       uint64
@@ -54,9 +54,17 @@ func AppendShardLimit(buffer []byte, prefix byte, shardID uint64) []byte {
 	return AppendShardKey(buffer, prefix, shardID+1, nil)
 }
 
-// ScanRecords visits a shard's records and tombstones in key order from startKey, until visit returns false.
-func ScanRecords(reader Reader, shardID uint64, startKey []byte, visit func(key []byte, record Record) bool) error {
-	lower, upper := AppendShardKey(nil, PrefixData, shardID, startKey), AppendShardLimit(nil, PrefixData, shardID)
+// ScanRecords visits a shard's records in key order from startKey. Tombstones of format 2 may be among them.
+func ScanRecords(reader Reader, shardID uint64, startKey []byte, visit RecordVisitor) error {
+	return ScanPrefix(reader, PrefixData, shardID, startKey, nil, visit)
+}
+
+// ScanPrefix visits a shard's keys under prefix in order, from startKey and below limitKey unless that is nil.
+func ScanPrefix(reader Reader, prefix byte, shardID uint64, startKey, limitKey []byte, visit RecordVisitor) error {
+	lower, upper := AppendShardKey(nil, prefix, shardID, startKey), AppendShardLimit(nil, prefix, shardID)
+	if limitKey != nil {
+		upper = AppendShardKey(nil, prefix, shardID, limitKey)
+	}
 	var decodeErr error
 	scanErr := reader.Scan(lower, upper, false, func(key, value []byte) bool {
 		var record Record

@@ -5,15 +5,12 @@ import (
 	"sync"
 )
 
-const (
-	// sizeCacheLength is the number of recently used keys whose size a ShardWriter remembers.
-	sizeCacheLength = 8
-	absentSize      = -1
-)
+// sizeCacheLength is the number of recently used keys whose size a ShardWriter remembers.
+const sizeCacheLength = 8
 
 var shardWriterPool = sync.Pool{New: func() any { return new(ShardWriter) }}
 
-// cachedSize is the length of a key's value, or absentSize.
+// cachedSize is the length of a key's value, or SizeAbsent.
 type cachedSize struct {
 	engineKey []byte
 	size      int
@@ -26,7 +23,7 @@ type ShardWriter struct {
 	batch         IndexedBatch
 	filter        keyFilter
 	index         uint64
-	encoded       []byte
+	writer        RecordWriter
 	sizes         [sizeCacheLength]cachedSize
 	nextSlot      int
 	byteDelta     int64
@@ -37,6 +34,7 @@ type ShardWriter struct {
 func NewShardWriter(batch IndexedBatch, shardID uint64) *ShardWriter {
 	writer := shardWriterPool.Get().(*ShardWriter)
 	writer.batch, writer.records.reader, writer.records.shardID = batch, batch, shardID
+	writer.writer.batch, writer.writer.shardID = batch, shardID
 	return writer
 }
 
@@ -48,9 +46,16 @@ func (w *ShardWriter) AllowKeyScan() {
 
 // Release returns w and its buffers to a pool. The batch stays open.
 func (w *ShardWriter) Release() {
-	*w = ShardWriter{records: ShardReader{arena: recycleBuffer(w.records.arena)}, encoded: recycleBuffer(w.encoded)}
+	writer := RecordWriter{key: recycleBuffer(w.writer.key), value: recycleBuffer(w.writer.value)}
+	if changes := w.writer.changes; cap(changes.arena) <= maxPooledBytes {
+		writer.changes = changeList{arena: changes.arena[:0], changes: changes.changes[:0]}
+	}
+	*w = ShardWriter{records: ShardReader{arena: recycleBuffer(w.records.arena)}, writer: writer}
 	shardWriterPool.Put(w)
 }
+
+// RecordWriter returns the writer of the change index.
+func (w *ShardWriter) RecordWriter() *RecordWriter { return &w.writer }
 
 // SetIndex starts the entry at a Raft index, which later writes store. It invalidates the values that Get returned.
 func (w *ShardWriter) SetIndex(index uint64) {
@@ -92,13 +97,14 @@ func (w *ShardWriter) Scan(lower, upper []byte, reverse bool, visit func(key, va
 // Put implements kv.Txn.
 func (w *ShardWriter) Put(key, value []byte) {
 	cached := w.loadSize(key)
-	if cached.size == absentSize {
+	if cached.size == SizeAbsent {
 		w.byteDelta += int64(len(key) + len(value))
 	} else {
 		w.byteDelta += int64(len(value) - cached.size)
 	}
 	cached.size = len(value)
-	w.putRecord(cached.engineKey, Record{Index: w.index, Value: value})
+	w.writer.WriteRecord(key, Record{Index: w.index, Value: value}, SizeUnknown)
+	w.filter.addKey(cached.engineKey)
 }
 
 // Insert implements kv.Txn.
@@ -112,19 +118,13 @@ func (w *ShardWriter) Insert(key, value []byte) {
 // Delete implements kv.Txn. It leaves a tombstone only if the record exists.
 func (w *ShardWriter) Delete(key []byte) {
 	cached := w.loadSize(key)
-	if cached.size == absentSize {
+	if cached.size == SizeAbsent {
 		return
 	}
 	w.byteDelta -= int64(len(key) + cached.size)
 	w.deletionCount++
-	cached.size = absentSize
-	w.putRecord(cached.engineKey, Record{Index: w.index, IsTombstone: true})
-}
-
-func (w *ShardWriter) putRecord(engineKey []byte, record Record) {
-	w.encoded = record.Append(w.encoded[:0])
-	w.batch.Put(engineKey, w.encoded)
-	w.filter.addKey(engineKey)
+	w.writer.WriteRecord(key, Record{Index: w.index, IsTombstone: true}, cached.size)
+	cached.size = SizeAbsent
 }
 
 func (w *ShardWriter) loadSize(key []byte) *cachedSize {
@@ -150,7 +150,7 @@ func (w *ShardWriter) findSize(engineKey []byte) *cachedSize {
 func (w *ShardWriter) rememberSize(engineKey, value []byte, found bool) *cachedSize {
 	cached := &w.sizes[w.nextSlot]
 	w.nextSlot = (w.nextSlot + 1) % sizeCacheLength
-	*cached = cachedSize{engineKey, absentSize}
+	*cached = cachedSize{engineKey, SizeAbsent}
 	if found {
 		cached.size = len(value)
 	}

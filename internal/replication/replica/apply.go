@@ -81,7 +81,7 @@ func (t *ApplyTask) Run(batch storage.IndexedBatch, machine kv.StateMachine, may
 	oldConfig := t.state.Config
 	t.state = t.state.CopyShallow()
 	t.state.Sessions = slices.Clone(t.state.Sessions)
-	update := &txn{ShardWriter: storage.NewShardWriter(batch, oldConfig.Id), state: t.state}
+	update := &txn{ShardWriter: t.state.BeginWrites(batch), state: t.state}
 	defer update.Release()
 	if t.state.UserBytes+t.state.DeletionCount*tombstoneBytes <= maxKeyScanFactor*uint64(t.sizeBytes) {
 		update.AllowKeyScan()
@@ -106,10 +106,9 @@ func (t *ApplyTask) Run(batch storage.IndexedBatch, machine kv.StateMachine, may
 			break
 		}
 	}
-	t.state.UserBytes += uint64(update.ByteDelta())
-	t.state.DeletionCount += update.DeletionCount()
+	err := t.state.FinishWrites(batch, update.ShardWriter)
 	shard.PutState(batch, t.state, t.state.Config != oldConfig)
-	return update.Err()
+	return err
 }
 
 func applyWrite(update *txn, machine kv.StateMachine, write *shard.Write) entryResult {

@@ -2,6 +2,7 @@ package staging
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -54,15 +55,14 @@ func decodeChunk(encoded []byte) (*Chunk, error) {
 	return chunk, nil
 }
 
-// fillRecords reads the chunk's records from snapshot, until they reach targetBytes or the scan maxScanBytes, and sets
-// NextKey. Pebble cannot skip unchanged blocks: see journal/staging-protocol.md.
-func (c *Chunk) fillRecords(snapshot storage.Snapshot, targetBytes int) error {
+// fillRecords reads the chunk's records, until they reach targetBytes or the scan maxScanBytes, and sets NextKey.
+func (c *Chunk) fillRecords(scanner *storage.ChangeScanner, targetBytes int) error {
 	if c.BaseIndex == c.Index {
 		return nil
 	}
 	var encoded []byte
 	scannedBytes := 0
-	return storage.ScanRecords(snapshot, c.ShardId, c.StartKey, func(key []byte, record storage.Record) bool {
+	return scanner.Scan(c.StartKey, func(key []byte, record storage.Record) bool {
 		if len(c.Records) >= targetBytes || scannedBytes >= maxScanBytes {
 			c.NextKey = bytes.Clone(key)
 			return false
@@ -76,23 +76,50 @@ func (c *Chunk) fillRecords(snapshot storage.Snapshot, targetBytes int) error {
 	})
 }
 
-// putRecords writes the chunk's records under prefix, and returns the size of their live keys and values.
-func (c *Chunk) putRecords(batch storage.Batch, prefix byte) (userBytes uint64, err error) {
-	var engineKey []byte
-	for records := c.Records; len(records) > 0; {
+// checkRecords returns the size of the live keys and values. It fails unless all records are valid, in order, and
+// within the chunk's range.
+func (c *Chunk) checkRecords() (userBytes uint64, err error) {
+	previousKey, minOrder := c.StartKey, 0
+	for records := c.Records; len(records) > 0; minOrder = 1 {
 		key, encoded, rest, ok := cutRecord(records)
 		record, err := storage.DecodeRecord(encoded)
-		if !ok || err != nil || record.Index > c.Index {
+		if !ok || err != nil || record.Index > c.Index || bytes.Compare(key, previousKey) < minOrder {
 			return 0, errChunkCorrupt
 		}
-		records = rest
-		engineKey = storage.AppendShardKey(engineKey[:0], prefix, c.ShardId, key)
-		batch.Put(engineKey, encoded)
-		if !record.IsTombstone {
+		if records, previousKey = rest, key; !record.IsTombstone {
 			userBytes += uint64(len(key) + len(record.Value))
 		}
 	}
+	if len(c.NextKey) > 0 && bytes.Compare(c.NextKey, previousKey) < minOrder {
+		return 0, errChunkCorrupt
+	}
 	return userBytes, nil
+}
+
+// spoolRecords adds the checked records to a spool.
+func (c *Chunk) spoolRecords(batch storage.Batch) {
+	var engineKey []byte
+	for key, encoded, rest, ok := cutRecord(c.Records); ok; key, encoded, rest, ok = cutRecord(rest) {
+		engineKey = storage.AppendShardKey(engineKey[:0], storage.PrefixSpool, c.ShardId, key)
+		batch.Put(engineKey, encoded)
+	}
+}
+
+// copyRecords adds the checked records to the copy with cursor, and returns its new change index.
+func (c *Chunk) copyRecords(reader storage.Reader, batch storage.Batch, cursor *Cursor) (storage.ChangeIndex, error) {
+	index, replacedBytes := storage.ChangeIndex{Start: cursor.ChangeIndexStart, SizeBytes: cursor.ChangeIndexBytes}, storage.SizeUnknown
+	if cursor.BaseIndex == 0 {
+		if replacedBytes = storage.SizeAbsent; len(cursor.NextKey) == 0 {
+			index.Start = cmp.Or(c.ChangeIndexStart, c.Index+1)
+		}
+	}
+	writer := storage.NewRecordWriter(batch, c.ShardId)
+	writer.TrackChanges(index, cursor.HighIndex, c.UserBytes)
+	for key, encoded, rest, ok := cutRecord(c.Records); ok; key, encoded, rest, ok = cutRecord(rest) {
+		record, _ := storage.DecodeRecord(encoded)
+		writer.WriteRecord(key, record, replacedBytes)
+	}
+	return writer.FinishChanges(reader, c.UserBytes)
 }
 
 // trimOverlap drops the records that a first pass already has, because a stripe starts before the previous one ends.

@@ -125,6 +125,7 @@ func (s *Service) PrepareRetain(state *shard.State) func(storage.Batch) {
 	t.copy.cursor = &Cursor{
 		Name: state.Config.Name, BaseIndex: state.Index, HighIndex: state.Index, SizeBytes: state.UserBytes,
 		IsLoading: state.Config.Phase() == shard.Phase_PHASE_LOADING, IndexOffset: state.TxnIndex() - state.Index,
+		ChangeIndexStart: state.ChangeIndexStart, ChangeIndexBytes: state.ChangeIndexBytes,
 		UpdateTime: s.config.Liveness.ClusterTime().UnixMilli(),
 	}
 	if state.Index == 0 || len(state.Config.GetSettings().GetAllowedRegions()) > 0 && !state.Config.AllowsRegion(s.config.Topology.Self().Region) {

@@ -112,7 +112,7 @@ func TestLaggingReplicaKeepsItsRecordsUntilInstall(t *testing.T) {
 			s.applyAll(members[:2]...)
 			if isSwept {
 				c.waitUntil(time.Minute, "sweep", func() bool {
-					return members[0].countKeys(storage.PrefixData, 1)+members[1].countKeys(storage.PrefixData, 1) == 2*4999
+					return members[0].countKeys(storage.PrefixTombstone, 1)+members[1].countKeys(storage.PrefixTombstone, 1) == 0
 				})
 			}
 			lagging := members[2]
@@ -251,8 +251,8 @@ func TestSweepBoundsTombstonesByVolume(t *testing.T) {
 	s.applyAll(sources[0])
 	c.world.RunFor(time.Minute)
 	s.checkRecords(sources[0], s.lastIndex())
-	if keyCount := sources[0].countKeys(storage.PrefixData, 1); keyCount != 1001 {
-		t.Errorf("%d keys remain, expected 1000 records and the one tombstone after the horizon", keyCount)
+	if keyCount := sources[0].countKeys(storage.PrefixTombstone, 1); keyCount != 1 {
+		t.Errorf("%d tombstones remain, expected the one after the horizon", keyCount)
 	}
 }
 

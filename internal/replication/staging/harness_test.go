@@ -230,7 +230,7 @@ func (s *testShard) applyUpTo(node *testNode, index uint64) {
 	}
 	state := node.replicas[s.id()].CopyShallow()
 	batch := node.engine.NewIndexedBatch()
-	writer := storage.NewShardWriter(batch, uint64(s.id()))
+	writer := state.BeginWrites(batch)
 	defer writer.Release()
 	for ; state.Index < index; state.Index++ {
 		writer.SetIndex(state.Index + 1)
@@ -242,8 +242,7 @@ func (s *testShard) applyUpTo(node *testNode, index uint64) {
 			}
 		}
 	}
-	state.UserBytes += uint64(writer.ByteDelta())
-	state.DeletionCount += writer.DeletionCount()
+	s.cluster.check(state.FinishWrites(batch, writer))
 	shard.PutState(batch, state, true)
 	s.cluster.check(batch.Commit(true))
 	node.replicas[s.id()] = state

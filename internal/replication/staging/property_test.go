@@ -76,6 +76,7 @@ func (m *copyModel) checkReplicas(*rapid.T) {
 	for _, node := range m.cluster.nodes {
 		if state := node.replicas[1]; state != nil && !node.service.IsInstalling(1) {
 			m.shard.checkRecords(node, state.Index)
+			node.checkChangeIndex(state)
 		}
 	}
 }

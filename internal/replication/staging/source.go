@@ -7,7 +7,6 @@ import (
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
-	"sunkv/internal/storage"
 	"sunkv/internal/topology"
 )
 
@@ -25,6 +24,8 @@ const (
 	maxOutgoingCount = 2048
 	// maxBufferedBytes bounds the chunks that are being read or wait to be sent.
 	maxBufferedBytes = 64 << 20
+	// maxListedBytes bounds the lists of changed keys of all streams, apart from those being built. Further streams scan.
+	maxListedBytes = 128 << 20
 	// A chunk holds about chunkDuration of the stream's rate.
 	chunkDuration       = 50 * time.Millisecond
 	minChunkTargetBytes = 32 << 10
@@ -38,6 +39,7 @@ type source struct {
 	multiplexers  map[string]*multiplexer
 	streamCount   int
 	bufferedBytes int
+	listedBytes   int
 	// onServe reports that a pass over a shard is in progress.
 	onServe func(shard.ID)
 }
@@ -57,6 +59,8 @@ type outgoingStream struct {
 	// reader belongs to the worker while isReading.
 	reader    *passReader
 	isReading bool
+	// listedBytes is the stream's part of source.listedBytes.
+	listedBytes int
 	// hasReadAll reports that the last of chunks ends the pass.
 	hasReadAll bool
 	isClosed   bool
@@ -147,6 +151,7 @@ func (s *source) closeStream(stream *outgoingStream) {
 	stream.isClosed = true
 	stream.timer.Stop()
 	s.streamCount--
+	s.listedBytes -= stream.listedBytes
 	s.bufferedBytes -= int(stream.readOffset - stream.sentOffset)
 	stream.sender.removeStream(stream)
 	if !stream.isReading {
@@ -171,7 +176,7 @@ func (s *source) readAhead(stream *outgoingStream) {
 	}
 	targetBytes := min(uint64(stream.rate()*chunkDuration.Seconds()), stream.limit-stream.readOffset, maxChunkTargetBytes)
 	targetBytes = max(targetBytes, minChunkTargetBytes)
-	stream.isReading = true
+	stream.isReading, stream.reader.maxListBytes = true, maxListedBytes-s.listedBytes+stream.listedBytes
 	s.bufferedBytes += int(targetBytes)
 	now := s.config.Loop.Now()
 	var result readResult
@@ -199,117 +204,8 @@ func (s *source) finishRead(stream *outgoingStream, result readResult) {
 		stream.chunks, stream.hasReadAll = append(stream.chunks, result.chunk), result.isLast
 		stream.readOffset += uint64(len(result.chunk))
 		s.bufferedBytes += len(result.chunk)
+		s.listedBytes, stream.listedBytes = s.listedBytes-stream.listedBytes+stream.reader.listBytes, stream.reader.listBytes
 		s.readAhead(stream)
 		stream.sender.multiplexer.sendFragments()
-	}
-}
-
-// passReader reads the chunks of one pass, on a worker.
-type passReader struct {
-	engine storage.Engine
-	target topology.Node
-	// pass is advanced by each chunk.
-	pass *Pass
-	// readBytes counts the records of the chunks so far.
-	readBytes uint64
-	// state and horizon describe snapshot.
-	snapshot     storage.Snapshot
-	snapshotTime mono.Time
-	state        *shard.State
-	horizon      uint64
-}
-
-type readResult struct {
-	chunk        []byte
-	isLast       bool
-	refusal      Refusal
-	appliedIndex uint64
-}
-
-func (r *passReader) readChunk(targetBytes int, now mono.Time) (readResult, error) {
-	lifetime := snapshotLifetime
-	if r.pass.NeedsState && r.pass.BaseIndex > 0 {
-		lifetime = finalSnapshotLifetime
-	}
-	if r.snapshot == nil || now.Sub(r.snapshotTime) > lifetime {
-		r.closeSnapshot()
-		r.snapshot, r.snapshotTime = r.engine.NewSnapshot(), now
-		if refusal, err := r.checkSnapshot(); err != nil || refusal != Refusal_REFUSAL_NONE {
-			r.closeSnapshot()
-			return readResult{refusal: refusal, appliedIndex: r.state.GetIndex()}, err
-		}
-	}
-	chunk := &Chunk{
-		ShardId: r.pass.ShardId, BaseIndex: r.pass.BaseIndex, StartKey: r.pass.StartKey,
-		Index: r.state.Index, Horizon: r.horizon, UserBytes: r.state.UserBytes,
-		IsLoading: r.state.Config.Phase() == shard.Phase_PHASE_LOADING, IndexOffset: r.state.TxnIndex() - r.state.Index,
-	}
-	if isFound, err := r.skipRecords(chunk); err != nil || !isFound {
-		return readResult{refusal: Refusal_REFUSAL_UNAVAILABLE}, err
-	}
-	if r.pass.LimitBytes > 0 {
-		targetBytes = int(min(uint64(targetBytes), r.pass.LimitBytes-r.readBytes))
-	}
-	chunk.Records = takeBuffer(targetBytes + minChunkTargetBytes) // The last record ends beyond targetBytes.
-	defer releaseBuffer(chunk.Records)
-	if err := chunk.fillRecords(r.snapshot, targetBytes); err != nil {
-		return readResult{}, err
-	}
-	r.readBytes += uint64(len(chunk.Records))
-	r.pass.StartKey, r.pass.MinIndex = chunk.NextKey, chunk.Index
-	isLast := len(chunk.NextKey) == 0 || r.pass.LimitBytes > 0 && r.readBytes >= r.pass.LimitBytes
-	if isLast {
-		r.closeSnapshot()
-		if r.pass.NeedsState {
-			chunk.State = peer.Marshal(r.state)
-		}
-	}
-	return readResult{chunk: encodeChunk(chunk), isLast: isLast}, nil
-}
-
-// skipRecords moves the start of a stripe's first chunk by Pass.SkipBytes. It returns false if no record is left.
-func (r *passReader) skipRecords(chunk *Chunk) (isFound bool, err error) {
-	if r.pass.SkipBytes == 0 {
-		return true, nil
-	}
-	skipped := chunk.CloneVT()
-	err = skipped.fillRecords(r.snapshot, int(min(r.pass.SkipBytes, maxStripedBytes)))
-	chunk.StartKey, r.pass.SkipBytes = skipped.NextKey, 0
-	return len(skipped.NextKey) > 0, err
-}
-
-// checkSnapshot decides from the snapshot alone whether it can serve the pass, so that no concurrent installation,
-// removal or sweep can invalidate the answer.
-func (r *passReader) checkSnapshot() (refusal Refusal, err error) {
-	id := shard.ID(r.pass.ShardId)
-	var spool Cursor
-	var tombstones Tombstones
-	if r.state, err = shard.LoadState(r.snapshot, id); err != nil {
-		return 0, err
-	}
-	if err := loadMessage(r.snapshot, id, suffixSpool, &spool); err != nil {
-		return 0, err
-	}
-	if err := loadMessage(r.snapshot, id, suffixTombstones, &tombstones); err != nil {
-		return 0, err
-	}
-	r.horizon = tombstones.Horizon
-	switch {
-	case r.state == nil || spool.IsInstalling:
-		return Refusal_REFUSAL_UNAVAILABLE, nil
-	case !r.state.Config.AllowsRegion(r.target.Region) && r.state.Config.FindNode(r.target.ID) == nil:
-		return Refusal_REFUSAL_UNAVAILABLE, nil
-	case r.state.Index < r.pass.MinIndex:
-		return Refusal_REFUSAL_BEHIND, nil
-	case r.pass.BaseIndex > 0 && r.horizon > r.pass.BaseIndex:
-		return Refusal_REFUSAL_HORIZON, nil
-	}
-	return Refusal_REFUSAL_NONE, nil
-}
-
-func (r *passReader) closeSnapshot() {
-	if r.snapshot != nil {
-		r.snapshot.Close()
-		r.snapshot = nil
 	}
 }

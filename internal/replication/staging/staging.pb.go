@@ -99,6 +99,9 @@ type Cursor struct {
 	OriginIndex uint64 `protobuf:"varint,9,opt,name=origin_index,json=originIndex,proto3" json:"origin_index,omitempty"`
 	// The replica's stored State already includes the spool.
 	IsInstalling bool `protobuf:"varint,10,opt,name=is_installing,json=isInstalling,proto3" json:"is_installing,omitempty"`
+	// The storage.ChangeIndex of a copy.
+	ChangeIndexStart uint64 `protobuf:"varint,11,opt,name=change_index_start,json=changeIndexStart,proto3" json:"change_index_start,omitempty"`
+	ChangeIndexBytes uint64 `protobuf:"varint,12,opt,name=change_index_bytes,json=changeIndexBytes,proto3" json:"change_index_bytes,omitempty"`
 	// Those of the Chunk at high_index.
 	IsLoading     bool   `protobuf:"varint,14,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
 	IndexOffset   uint64 `protobuf:"varint,15,opt,name=index_offset,json=indexOffset,proto3" json:"index_offset,omitempty"`
@@ -204,6 +207,20 @@ func (x *Cursor) GetIsInstalling() bool {
 		return x.IsInstalling
 	}
 	return false
+}
+
+func (x *Cursor) GetChangeIndexStart() uint64 {
+	if x != nil {
+		return x.ChangeIndexStart
+	}
+	return 0
+}
+
+func (x *Cursor) GetChangeIndexBytes() uint64 {
+	if x != nil {
+		return x.ChangeIndexBytes
+	}
+	return 0
 }
 
 func (x *Cursor) GetIsLoading() bool {
@@ -595,6 +612,8 @@ type Chunk struct {
 	State []byte `protobuf:"bytes,8,opt,name=state,proto3" json:"state,omitempty"`
 	// Each record is a length-prefixed key and a length-prefixed storage.Record.
 	Records []byte `protobuf:"bytes,9,opt,name=records,proto3" json:"records,omitempty"`
+	// The start of the source's storage.ChangeIndex. A new copy lists the same changes.
+	ChangeIndexStart uint64 `protobuf:"varint,10,opt,name=change_index_start,json=changeIndexStart,proto3" json:"change_index_start,omitempty"`
 	// The shard is in PHASE_LOADING at index, and the index of its Origin is index_offset.
 	IsLoading     bool   `protobuf:"varint,14,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
 	IndexOffset   uint64 `protobuf:"varint,15,opt,name=index_offset,json=indexOffset,proto3" json:"index_offset,omitempty"`
@@ -695,6 +714,13 @@ func (x *Chunk) GetRecords() []byte {
 	return nil
 }
 
+func (x *Chunk) GetChangeIndexStart() uint64 {
+	if x != nil {
+		return x.ChangeIndexStart
+	}
+	return 0
+}
+
 func (x *Chunk) GetIsLoading() bool {
 	if x != nil {
 		return x.IsLoading
@@ -713,7 +739,7 @@ var File_internal_replication_staging_staging_proto protoreflect.FileDescriptor
 
 const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"\n" +
-	"*internal/replication/staging/staging.proto\x12\rsunkv.staging\"\xf8\x02\n" +
+	"*internal/replication/staging/staging.proto\x12\rsunkv.staging\"\xd4\x03\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
@@ -730,7 +756,9 @@ const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"updateTime\x12!\n" +
 	"\forigin_index\x18\t \x01(\x04R\voriginIndex\x12#\n" +
 	"\ris_installing\x18\n" +
-	" \x01(\bR\fisInstalling\x12\x1d\n" +
+	" \x01(\bR\fisInstalling\x12,\n" +
+	"\x12change_index_start\x18\v \x01(\x04R\x10changeIndexStart\x12,\n" +
+	"\x12change_index_bytes\x18\f \x01(\x04R\x10changeIndexBytes\x12\x1d\n" +
 	"\n" +
 	"is_loading\x18\x0e \x01(\bR\tisLoading\x12!\n" +
 	"\findex_offset\x18\x0f \x01(\x04R\vindexOffset\"\xa2\x01\n" +
@@ -772,7 +800,7 @@ const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"\vends_stream\x18\x05 \x01(\bR\n" +
 	"endsStream\x120\n" +
 	"\arefusal\x18\x06 \x01(\x0e2\x16.sunkv.staging.RefusalR\arefusal\x12#\n" +
-	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\"\xba\x02\n" +
+	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\"\xe8\x02\n" +
 	"\x05Chunk\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -784,7 +812,9 @@ const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"\n" +
 	"user_bytes\x18\a \x01(\x04R\tuserBytes\x12\x14\n" +
 	"\x05state\x18\b \x01(\fR\x05state\x12\x18\n" +
-	"\arecords\x18\t \x01(\fR\arecords\x12\x1d\n" +
+	"\arecords\x18\t \x01(\fR\arecords\x12,\n" +
+	"\x12change_index_start\x18\n" +
+	" \x01(\x04R\x10changeIndexStart\x12\x1d\n" +
 	"\n" +
 	"is_loading\x18\x0e \x01(\bR\tisLoading\x12!\n" +
 	"\findex_offset\x18\x0f \x01(\x04R\vindexOffset*]\n" +

@@ -33,6 +33,8 @@ func (m *Cursor) CloneVT() *Cursor {
 	r.UpdateTime = m.UpdateTime
 	r.OriginIndex = m.OriginIndex
 	r.IsInstalling = m.IsInstalling
+	r.ChangeIndexStart = m.ChangeIndexStart
+	r.ChangeIndexBytes = m.ChangeIndexBytes
 	r.IsLoading = m.IsLoading
 	r.IndexOffset = m.IndexOffset
 	if rhs := m.Name; rhs != nil {
@@ -163,6 +165,7 @@ func (m *Chunk) CloneVT() *Chunk {
 	r.Index = m.Index
 	r.Horizon = m.Horizon
 	r.UserBytes = m.UserBytes
+	r.ChangeIndexStart = m.ChangeIndexStart
 	r.IsLoading = m.IsLoading
 	r.IndexOffset = m.IndexOffset
 	if rhs := m.StartKey; rhs != nil {
@@ -240,6 +243,16 @@ func (m *Cursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x70
+	}
+	if m.ChangeIndexBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeIndexBytes))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.ChangeIndexStart != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeIndexStart))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.IsInstalling {
 		i--
@@ -637,6 +650,11 @@ func (m *Chunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x70
 	}
+	if m.ChangeIndexStart != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeIndexStart))
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.Records) > 0 {
 		i -= len(m.Records)
 		copy(dAtA[i:], m.Records)
@@ -731,6 +749,12 @@ func (m *Cursor) SizeVT() (n int) {
 	}
 	if m.IsInstalling {
 		n += 2
+	}
+	if m.ChangeIndexStart != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangeIndexStart))
+	}
+	if m.ChangeIndexBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangeIndexBytes))
 	}
 	if m.IsLoading {
 		n += 2
@@ -896,6 +920,9 @@ func (m *Chunk) SizeVT() (n int) {
 	l = len(m.Records)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ChangeIndexStart != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangeIndexStart))
 	}
 	if m.IsLoading {
 		n += 2
@@ -1157,6 +1184,44 @@ func (m *Cursor) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsInstalling = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeIndexStart", wireType)
+			}
+			m.ChangeIndexStart = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeIndexStart |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeIndexBytes", wireType)
+			}
+			m.ChangeIndexBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeIndexBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsLoading", wireType)
@@ -2172,6 +2237,25 @@ func (m *Chunk) UnmarshalVT(dAtA []byte) error {
 				m.Records = []byte{}
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeIndexStart", wireType)
+			}
+			m.ChangeIndexStart = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeIndexStart |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsLoading", wireType)

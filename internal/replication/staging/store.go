@@ -1,6 +1,7 @@
 package staging
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 
@@ -17,8 +18,9 @@ const (
 )
 
 const (
-	// maxPointDeletionCount is the number of records up to which a range is deleted key by key.
+	// A range is deleted key by key up to maxPointDeletionCount keys and maxPointDeletionBytes.
 	maxPointDeletionCount = 2048
+	maxPointDeletionBytes = 1 << 20
 	// mergeBatchBytes bounds one batch of a spool's merge.
 	mergeBatchBytes = 1 << 20
 )
@@ -46,6 +48,9 @@ func loadMessage(reader storage.Reader, id shard.ID, suffix byte, message interf
 
 // loadProgress restores the cursors and the tombstone horizons.
 func (s *Service) loadProgress() error {
+	if err := s.sweeper.loadUnmigrated(); err != nil {
+		return err
+	}
 	var decodeErr error
 	err := s.config.Engine.Scan([]byte{storage.PrefixCopy}, []byte{storage.PrefixCopy + 1}, false, func(key, value []byte) bool {
 		if decodeErr = s.restoreProgress(key, value); decodeErr != nil {
@@ -84,18 +89,32 @@ func (s *Service) restoreProgress(key, value []byte) error {
 	return err
 }
 
-// deleteRecords adds the deletion of all records of a shard under prefix to batch, in bounded memory.
-func deleteRecords(reader storage.Reader, batch storage.Batch, prefix byte, id shard.ID) error {
-	lower, upper := encodeBounds(prefix, id, nil)
-	recordCount := 0
-	return reader.Scan(lower, upper, false, func(key, _ []byte) bool {
-		if recordCount++; recordCount > maxPointDeletionCount {
-			batch.DeleteRange(key, upper)
-			return false
+// recordPrefixes lists where a replica or a copy has its records and what describes them.
+var recordPrefixes = []byte{storage.PrefixData, storage.PrefixTombstone, storage.PrefixChanges, storage.PrefixUnmigrated}
+
+// deleteKeys adds the deletion of all keys of a shard under prefixes to batch, in bounded memory.
+func deleteKeys(reader storage.Reader, batch storage.Batch, id shard.ID, prefixes ...byte) error {
+	for _, prefix := range prefixes {
+		lower, upper := encodeBounds(prefix, id, nil)
+		var keys [][]byte
+		var valueSizes []int
+		totalBytes, isLarge := 0, false
+		if err := reader.Scan(lower, upper, false, func(key, value []byte) bool {
+			keys, valueSizes, totalBytes = append(keys, bytes.Clone(key)), append(valueSizes, len(value)), totalBytes+len(key)+len(value)
+			isLarge = len(keys) > maxPointDeletionCount || totalBytes > maxPointDeletionBytes
+			return !isLarge
+		}); err != nil {
+			return err
 		}
-		batch.Delete(key)
-		return true
-	})
+		if isLarge {
+			batch.DeleteRange(lower, upper)
+			continue
+		}
+		for position, key := range keys {
+			batch.DeleteSized(key, valueSizes[position])
+		}
+	}
+	return nil
 }
 
 // writeBatch commits what fill writes, without a sync, unless fill fails.
@@ -112,33 +131,35 @@ func writeBatch(engine storage.Engine, fill func(storage.Batch) error) error {
 func deleteArea(engine storage.Engine, prefix byte, id shard.ID) error {
 	return writeBatch(engine, func(batch storage.Batch) error {
 		batch.Delete(encodeProgressKey(id, prefix))
-		if prefix == storage.PrefixData {
-			batch.Delete(encodeProgressKey(id, suffixTombstones))
+		if prefix == storage.PrefixSpool {
+			return deleteKeys(engine, batch, id, prefix)
 		}
-		return deleteRecords(engine, batch, prefix, id)
+		batch.Delete(encodeProgressKey(id, suffixTombstones))
+		return deleteKeys(engine, batch, id, recordPrefixes...)
 	})
 }
 
 // mergeSpool moves one batch of a spool into the replica's records. It returns the new cursor, or nil after the last.
 func mergeSpool(engine storage.Engine, id shard.ID, cursor *Cursor) (next *Cursor, err error) {
 	err = writeBatch(engine, func(batch storage.Batch) error {
+		var replacedPrefixes []byte
 		if cursor.OriginIndex == 0 {
-			if err := deleteRecords(engine, batch, storage.PrefixData, id); err != nil {
-				return err
-			}
+			replacedPrefixes = recordPrefixes
+		} else if len(cursor.NextKey) == 0 {
+			replacedPrefixes = []byte{storage.PrefixChanges}
 		}
-		lower, upper := encodeBounds(storage.PrefixSpool, id, cursor.NextKey)
-		var dataKey []byte
-		movedBytes := 0
-		err := engine.Scan(lower, upper, false, func(key, value []byte) bool {
+		if err := deleteKeys(engine, batch, id, replacedPrefixes...); err != nil {
+			return err
+		}
+		writer, movedBytes := storage.NewRecordWriter(batch, uint64(id)), 0
+		err := storage.ScanPrefix(engine, storage.PrefixSpool, uint64(id), cursor.NextKey, nil, func(key []byte, record storage.Record) bool {
 			if movedBytes >= mergeBatchBytes {
 				// The replica's old records are gone now, so the rest merges like any changes.
-				next = &Cursor{NextKey: append([]byte(nil), key[storage.ShardPrefixBytes:]...), OriginIndex: 1, IsInstalling: true}
+				next = &Cursor{NextKey: bytes.Clone(key), OriginIndex: 1, IsInstalling: true}
 				return false
 			}
-			dataKey = append(append(dataKey[:0], storage.PrefixData), key[1:]...)
-			batch.Put(dataKey, value)
-			movedBytes += len(key) + len(value)
+			writer.WriteRecord(key, record, storage.SizeUnknown)
+			movedBytes += storage.ShardPrefixBytes + len(key) + len(record.Value)
 			return true
 		})
 		if err != nil || next != nil {
@@ -146,7 +167,7 @@ func mergeSpool(engine storage.Engine, id shard.ID, cursor *Cursor) (next *Curso
 			return err
 		}
 		batch.Delete(encodeProgressKey(id, suffixSpool))
-		return deleteRecords(engine, batch, storage.PrefixSpool, id)
+		return deleteKeys(engine, batch, id, storage.PrefixSpool)
 	})
 	return next, err
 }

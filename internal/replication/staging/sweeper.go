@@ -1,8 +1,8 @@
 package staging
 
 import (
-	"bytes"
 	"maps"
+	"math"
 	"time"
 
 	"sunkv/internal/platform/eventloop"
@@ -27,9 +27,8 @@ const (
 	// listInterval is the shortest time between two checks of one shard, and checkCount the checks in one round.
 	listInterval = 10 * time.Second
 	checkCount   = 256
-	// sweepBatchCount bounds the tombstones that one job deletes while applies wait, and sweepScanCount one scan.
-	sweepBatchCount = 256
-	sweepScanCount  = 64 << 10
+	// migrationBytesPerSecond limits the scan for tombstones of format 2.
+	migrationBytesPerSecond = 128 << 20
 )
 
 // sweeper deletes the old tombstones of replicas, one shard at a time. It marks a shard's applied index, and later
@@ -41,6 +40,8 @@ type sweeper struct {
 	listTime  mono.Time
 	passTimes map[shard.ID]mono.Time
 	isRunning bool
+	// unmigrated holds the shards that were under storage.PrefixUnmigrated at the start, and may still be.
+	unmigrated map[shard.ID]bool
 }
 
 func (s *sweeper) initialize(service *Service) {
@@ -74,6 +75,10 @@ func (s *sweeper) checkShard(id shard.ID) {
 	if !ok || status.DeletionCount <= current.GetSweptCount() {
 		return
 	}
+	if s.unmigrated[id] {
+		s.migrateShard(id)
+		return
+	}
 	now := s.service.config.Liveness.ClusterTime()
 	if current.GetMarkIndex() == 0 {
 		next := &Tombstones{
@@ -92,7 +97,11 @@ func (s *sweeper) checkShard(id shard.ID) {
 		// The horizon is stored first. The mark stays until the sweep ends, so that a restart repeats it.
 		next := current.CloneVT()
 		next.Horizon = max(current.Horizon, current.MarkIndex)
-		s.storeState(id, next, func() { s.sweepFrom(id, next, nil) })
+		s.storeState(id, next, func() {
+			s.runSweep(&tombstoneSweep{id: id, prefix: storage.PrefixTombstone, horizon: next.Horizon}, func() {
+				s.storeState(id, &Tombstones{Horizon: next.Horizon, SweptCount: next.MarkCount}, func() {})
+			})
+		})
 	}
 }
 
@@ -100,14 +109,16 @@ func (s *sweeper) checkShard(id shard.ID) {
 func (s *sweeper) runJob(id shard.ID, queue eventloop.Queue, work func() error, next func()) {
 	s.isRunning = true
 	s.service.submitJob(s.service.ensureTransfer(id), queue, work, func() {
-		s.service.config.Loop.Defer(func() {
-			s.isRunning = false
-			if _, ok := s.findStatus(id); ok {
-				next()
-			}
-			s.checkShards()
-		})
+		s.service.config.Loop.Defer(func() { s.resume(id, next) })
 	})
+}
+
+func (s *sweeper) resume(id shard.ID, next func()) {
+	s.isRunning = false
+	if _, ok := s.findStatus(id); ok {
+		next()
+	}
+	s.checkShards()
 }
 
 func (s *sweeper) storeState(id shard.ID, state *Tombstones, next func()) {
@@ -120,63 +131,45 @@ func (s *sweeper) storeState(id shard.ID, state *Tombstones, next func()) {
 	}, next)
 }
 
-// sweepFrom finds tombstones without delaying applies, and then deletes them between two applies.
-func (s *sweeper) sweepFrom(id shard.ID, state *Tombstones, startKey []byte) {
-	engine := s.service.config.Engine
-	var keys [][]byte
-	var nextKey []byte
-	continueSweep := func() {
-		if nextKey != nil {
-			s.sweepFrom(id, state, nextKey)
-		} else {
-			s.storeState(id, &Tombstones{Horizon: state.Horizon, SweptCount: state.MarkCount}, func() {})
-		}
-	}
-	s.runJob(id, eventloop.QueueScan, func() (err error) {
-		keys, nextKey, err = findTombstones(engine, id, startKey, state.Horizon)
+// runSweep finds tombstones without delaying applies, and then removes them between two applies.
+func (s *sweeper) runSweep(sweep *tombstoneSweep, done func()) {
+	engine, scannedBytes := s.service.config.Engine, 0
+	s.runJob(sweep.id, eventloop.QueueScan, func() (err error) {
+		scannedBytes, err = sweep.findKeys(engine)
 		return err
 	}, func() {
-		s.runJob(id, eventloop.QueueApply, func() error {
-			lock := storage.FindShardLock(uint64(id))
-			lock.Lock()
-			defer lock.Unlock()
-			return deleteTombstones(engine, keys, state.Horizon)
-		}, continueSweep)
+		s.runJob(sweep.id, eventloop.QueueApply, func() error { return sweep.removeKeys(engine) }, func() {
+			switch {
+			case sweep.nextKey == nil:
+				done()
+			case sweep.prefix == storage.PrefixTombstone:
+				s.runSweep(sweep, done)
+			default:
+				s.isRunning = true
+				timer := s.service.config.Loop.NewTimer(func() { s.resume(sweep.id, func() { s.runSweep(sweep, done) }) })
+				timer.Reset(time.Duration(scannedBytes) * time.Second / migrationBytesPerSecond)
+			}
+		})
 	})
 }
 
-func isExpiredTombstone(record storage.Record, horizon uint64) bool {
-	return record.IsTombstone && record.Index <= horizon
+func (s *sweeper) loadUnmigrated() error {
+	shardIDs, err := storage.ListShards(s.service.config.Engine, storage.PrefixUnmigrated)
+	s.unmigrated = make(map[shard.ID]bool, len(shardIDs))
+	for _, id := range shardIDs {
+		s.unmigrated[shard.ID(id)] = true
+	}
+	return err
 }
 
-// findTombstones returns the engine keys of some tombstones up to horizon, and the key at which to continue, or nil.
-func findTombstones(reader storage.Reader, id shard.ID, startKey []byte, horizon uint64) (keys [][]byte, nextKey []byte, err error) {
-	recordCount := 0
-	err = storage.ScanRecords(reader, uint64(id), startKey, func(key []byte, record storage.Record) bool {
-		if recordCount++; recordCount > sweepScanCount || len(keys) >= sweepBatchCount {
-			nextKey = bytes.Clone(key)
-			return false
-		}
-		if isExpiredTombstone(record, horizon) {
-			keys = append(keys, storage.AppendShardKey(nil, storage.PrefixData, uint64(id), key))
-		}
-		return true
-	})
-	return keys, nextKey, err
-}
-
-// deleteTombstones checks each key again, because an entry may have rewritten it since the scan.
-func deleteTombstones(engine storage.Engine, keys [][]byte, horizon uint64) error {
-	return writeBatch(engine, func(batch storage.Batch) error {
-		for _, key := range keys {
-			value, _, err := engine.Get(key, nil)
-			if err != nil {
-				return err
-			}
-			if record, err := storage.DecodeRecord(value); err == nil && isExpiredTombstone(record, horizon) {
-				batch.Delete(key)
-			}
-		}
-		return nil
+// migrateShard moves the tombstones of format 2 out of a replica's records. A restart repeats it.
+func (s *sweeper) migrateShard(id shard.ID) {
+	s.runSweep(&tombstoneSweep{id: id, prefix: storage.PrefixData, horizon: math.MaxUint64}, func() {
+		s.runJob(id, eventloop.QueueBulk, func() error {
+			return writeBatch(s.service.config.Engine, func(batch storage.Batch) error {
+				batch.Delete(storage.AppendShardKey(nil, storage.PrefixUnmigrated, uint64(id), nil))
+				return nil
+			})
+		}, func() { delete(s.unmigrated, id) })
 	})
 }

@@ -93,32 +93,53 @@ type chunkWrite struct {
 }
 
 func (w *chunkWrite) run(engine storage.Engine) error {
-	batch := engine.NewBatch()
-	if w.rejection = w.fill(batch); w.rejection == nil {
-		return batch.Commit(w.sync)
+	chunk, err := decodeChunk(w.encoded)
+	if w.rejection = err; w.rejection == nil {
+		defer releaseBuffer(chunk.Records)
+		w.rejection = w.accept(chunk)
 	}
-	batch.Discard()
+	if w.rejection == nil {
+		return w.store(engine, chunk)
+	}
 	return nil
 }
 
-func (w *chunkWrite) fill(batch storage.Batch) error {
-	chunk, err := decodeChunk(w.encoded)
-	if err != nil {
-		return err
-	}
-	defer releaseBuffer(chunk.Records)
+// accept checks chunk, and sets the results.
+func (w *chunkWrite) accept(chunk *Chunk) (err error) {
 	chunk.trimOverlap(w.cursor)
 	if err := w.cursor.checkContinues(w.id, chunk); err != nil {
 		return err
 	}
-	if w.userBytes, err = chunk.putRecords(batch, w.prefix); err != nil {
+	if w.userBytes, err = chunk.checkRecords(); err != nil {
 		return err
 	}
 	w.next = w.cursor.advance(chunk, w.userBytes)
-	w.next.UpdateTime = w.updateTime
-	batch.Put(encodeProgressKey(w.id, w.prefix), peer.Marshal(w.next))
-	if w.next.isExact() {
+	if w.next.UpdateTime = w.updateTime; w.next.isExact() {
 		w.state, err = chunk.decodeState()
+	}
+	return err
+}
+
+func (w *chunkWrite) store(engine storage.Engine, chunk *Chunk) error {
+	batch := engine.NewBatch()
+	if err := w.addRecords(engine, batch, chunk); err != nil {
+		batch.Discard()
+		return err
+	}
+	batch.Put(encodeProgressKey(w.id, w.prefix), peer.Marshal(w.next))
+	return batch.Commit(w.sync)
+}
+
+// addRecords also gives the results this node's change index. The merge of a spool leaves none.
+func (w *chunkWrite) addRecords(reader storage.Reader, batch storage.Batch, chunk *Chunk) (err error) {
+	var index storage.ChangeIndex
+	if w.prefix == storage.PrefixSpool {
+		chunk.spoolRecords(batch)
+	} else {
+		index, err = chunk.copyRecords(reader, batch, w.cursor)
+	}
+	if w.next.ChangeIndexStart, w.next.ChangeIndexBytes = index.Start, index.SizeBytes; w.state != nil {
+		w.state.ChangeIndexStart, w.state.ChangeIndexBytes = index.Start, index.SizeBytes
 	}
 	return err
 }

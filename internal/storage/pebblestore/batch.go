@@ -9,6 +9,9 @@ import (
 	"sunkv/internal/storage"
 )
 
+// assumedRecordBytes stands for the size of a deleted record that the caller does not know.
+const assumedRecordBytes = 4 << 10
+
 type pebbleBatch struct {
 	engine *pebbleEngine
 	batch  *pebble.Batch
@@ -37,7 +40,12 @@ func (b *pebbleBatch) DeleteSized(key []byte, valueBytes int) {
 	b.err = cmp.Or(b.err, b.batch.DeleteSized(key, uint32(valueBytes), nil))
 }
 
-func (b *pebbleBatch) Delete(key []byte) { b.err = cmp.Or(b.err, b.batch.Delete(key, nil)) }
+func (b *pebbleBatch) Delete(key []byte) {
+	if isCacheable(key) {
+		b.deletedBytes += assumedRecordBytes
+	}
+	b.err = cmp.Or(b.err, b.batch.Delete(key, nil))
+}
 
 func (b *pebbleBatch) DeleteRange(lower, upper []byte) {
 	b.err = cmp.Or(b.err, b.batch.DeleteRange(lower, upper, nil))

@@ -130,7 +130,7 @@ func (m *shardModel) applyEntry(t *rapid.T, engine storage.Engine, shardID, inde
 
 func (m *shardModel) checkIndexes(t *rapid.T, engine storage.Engine, shardID uint64) {
 	actual := make(map[string]uint64)
-	check(t, storage.ScanRecords(engine, shardID, nil, func(key []byte, record storage.Record) bool {
+	check(t, storage.NewChangeScanner(engine, shardID).Scan(nil, func(key []byte, record storage.Record) bool {
 		actual[string(key)] = record.Index
 		return true
 	}))
@@ -179,10 +179,10 @@ func TestEmptySyncedBatchSyncsEarlierOnes(t *testing.T) {
 }
 
 func TestOtherFormatIsRefused(t *testing.T) {
-	for _, version := range []string{fmt.Sprint(storage.FormatVersion - 1), fmt.Sprint(storage.FormatVersion + 1)} {
+	for _, version := range []string{fmt.Sprint(storage.FormatVersion - 2), fmt.Sprint(storage.FormatVersion + 1)} {
 		fileSystem := vfs.NewMem()
 		engine := openTestStore(t, "store", fileSystem)
-		put(t, engine, string(formatVersionKey), version, true)
+		put(t, engine, storage.FormatVersionKey, version, true)
 		engine.NewSnapshot()
 		check(t, engine.Close())
 		if _, err := Open("store", Options{FileSystem: fileSystem}); err == nil || !strings.Contains(err.Error(), fmt.Sprintf("format version is %q", version)) {

@@ -5,15 +5,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"strconv"
 	"sync"
 
 	"sunkv/internal/storage"
 
 	"github.com/cockroachdb/pebble/v2"
 )
-
-var formatVersionKey = append([]byte{storage.PrefixNode}, "format-version"...)
 
 // Open opens or creates the Pebble store in directory.
 func Open(directory string, options Options) (storage.Engine, error) {
@@ -42,34 +39,21 @@ func Open(directory string, options Options) (storage.Engine, error) {
 		return nil, errors.Join(err, db.Close())
 	}
 	buffered := newBufferedEngine(engine, int(pebbleOptions.MemTableSize))
+	needsMigration := false
 	if err = engine.markers.load(engine); err == nil {
-		err = checkFormatVersion(buffered)
+		needsMigration, err = storage.CheckFormat(buffered)
 	}
 	if err == nil {
 		err = buffered.replay()
+	}
+	if err == nil && needsMigration {
+		err = storage.MigrateFormat(buffered)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open store %q: %w", directory, err), buffered.Close())
 	}
 	reclaimer.start(buffered, cmp.Or(options.ReclaimDelay, defaultReclaimDelay), pebbleOptions.EventListener.BackgroundError)
 	return buffered, nil
-}
-
-func checkFormatVersion(engine storage.Engine) error {
-	expected := strconv.Itoa(storage.FormatVersion)
-	stored, found, err := engine.Get(formatVersionKey, nil)
-	switch {
-	case err != nil:
-		return err
-	case !found:
-		batch := engine.NewBatch()
-		batch.Put(formatVersionKey, []byte(expected))
-		return batch.Commit(true)
-	case string(stored) != expected:
-		return fmt.Errorf("its format version is %q and this program supports only version %s: "+
-			"run the sunkv that wrote it, and move the data with a backup", stored, expected)
-	}
-	return nil
 }
 
 type pebbleReader struct {

@@ -1,0 +1,105 @@
+package staging
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+)
+
+// listVisitedKeys returns the keys that a pass after baseIndex reads, and those of them that it sends.
+func (n *testNode) listVisitedKeys(id shard.ID, index storage.ChangeIndex, baseIndex uint64) (visited, changed []string) {
+	scanner := storage.NewChangeScanner(n.engine, uint64(id))
+	n.cluster.check(scanner.ListChanges(index, baseIndex, math.MaxUint64, math.MaxInt))
+	n.cluster.check(scanner.Scan(nil, func(key []byte, record storage.Record) bool {
+		if visited = append(visited, string(key)); record.Index > baseIndex {
+			changed = append(changed, string(key))
+		}
+		return true
+	}))
+	return visited, changed
+}
+
+// checkChangeIndex fails unless the change index of a replica lists all that it claims to.
+func (n *testNode) checkChangeIndex(state *shard.State) {
+	id, baseIndex := state.Config.ShardID(), state.ChangeIndexStart-1
+	_, expected := n.listVisitedKeys(id, storage.ChangeIndex{}, baseIndex)
+	if _, actual := n.listVisitedKeys(id, state.ChangeIndex(), baseIndex); !slices.Equal(actual, expected) {
+		n.cluster.t.Fatalf("%s lists %q after index %d, expected %q", n.self.Name, actual, baseIndex, expected)
+	}
+}
+
+func TestCopiedReplicaFindsChangesFromBeforeItsCopy(t *testing.T) {
+	c, sources, target := startSlowCluster(t, Config{})
+	s := c.createShard(1, 5000, 300, sources...)
+	s.appendEntry("key000007", nil)
+	s.applyAll(sources...)
+	target.catchUp(s)
+	target.retain(s)
+	s.appendEntry("key004000", []byte("changed"))
+	s.applyAll(sources...)
+	target.catchUp(s)
+	if visited, _ := target.listVisitedKeys(1, target.replicas[1].ChangeIndex(), 1); !slices.Equal(visited, []string{"key000007", "key004000"}) {
+		t.Errorf("a pass reads %d keys, expected the 2 changed ones", len(visited))
+	}
+}
+
+func TestEntriesWithoutWritesAreNoChangesOfASmallShard(t *testing.T) {
+	c, sources, _ := startSlowCluster(t, Config{})
+	s := c.createShard(1, 10, 10, sources...)
+	s.log = append(s.log, nil, nil)
+	s.applyAll(sources...)
+	if visited, _ := sources[0].listVisitedKeys(1, sources[0].replicas[1].ChangeIndex(), 1); len(visited) > 0 {
+		t.Errorf("a pass reads %q, expected nothing", visited)
+	}
+}
+
+// convertToFormat2 stores the node's tombstones among its records, and then migrates the store as opening it does.
+func (n *testNode) convertToFormat2(s *testShard) {
+	n.cluster.check(writeBatch(n.engine, func(batch storage.Batch) error {
+		state := n.replicas[s.id()]
+		state.ChangeIndexStart, state.ChangeIndexBytes = 0, 0
+		shard.PutState(batch, state, false)
+		n.cluster.check(deleteKeys(n.engine, batch, s.id(), storage.PrefixTombstone, storage.PrefixChanges))
+		return storage.ScanPrefix(n.engine, storage.PrefixTombstone, uint64(s.id()), nil, nil, func(key []byte, record storage.Record) bool {
+			batch.Put(storage.AppendShardKey(nil, storage.PrefixData, uint64(s.id()), key), record.Append(nil))
+			return true
+		})
+	}))
+	n.cluster.check(storage.MigrateFormat(n.engine))
+	n.restart(0)
+}
+
+func TestTombstonesOfFormat2SurviveACrashAfterEveryBatchOfTheirMigration(t *testing.T) {
+	const deletionCount = 3 * sweepBatchCount
+	for keptBatchCount, batchCount := 0, 1; keptBatchCount <= batchCount; keptBatchCount++ {
+		c, members, _ := startSlowCluster(t, Config{})
+		source, target := members[0], members[1]
+		s := c.createShard(1, 2*deletionCount, 10, source, target)
+		target.retain(s)
+		for number := range deletionCount {
+			s.appendEntry(fmt.Sprintf("key%06d", 2*number), nil)
+		}
+		s.applyAll(source)
+		source.convertToFormat2(s)
+		isMigrated := func() bool { return source.countKeys(storage.PrefixUnmigrated, 1) == 0 }
+		c.waitUntil(time.Minute, "migration", isMigrated)
+		if batchCount = source.engine.UnsyncedBatchCount(); batchCount < 4 {
+			t.Fatalf("the migration took %d batches, expected at least 4", batchCount)
+		}
+		source.restart(keptBatchCount)
+		s.appendEntry("key001000", []byte("created again"))
+		s.applyAll(source)
+		if target.catchUp(s); target.service.Stats().RestartCount > 0 {
+			t.Errorf("after %d batches, the retained copy started again", keptBatchCount)
+		}
+		c.waitUntil(time.Minute, "resumed migration", isMigrated)
+		if s.checkRecords(source, s.lastIndex()); source.countKeys(storage.PrefixData, 1) != deletionCount+1 {
+			t.Errorf("after %d batches, tombstones stay among the records", keptBatchCount)
+		}
+	}
+}

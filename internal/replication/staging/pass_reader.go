@@ -1,0 +1,133 @@
+package staging
+
+import (
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+	"sunkv/internal/topology"
+)
+
+// passReader reads the chunks of one pass, on a worker.
+type passReader struct {
+	engine storage.Engine
+	target topology.Node
+	// pass is advanced by each chunk.
+	pass *Pass
+	// readBytes counts the records of the chunks so far.
+	readBytes uint64
+	// listBytes is the memory of scanner, which a new one keeps within maxListBytes.
+	listBytes, maxListBytes int
+	// scanner, state and horizon describe snapshot.
+	scanner      *storage.ChangeScanner
+	snapshot     storage.Snapshot
+	snapshotTime mono.Time
+	state        *shard.State
+	horizon      uint64
+}
+
+type readResult struct {
+	chunk        []byte
+	isLast       bool
+	refusal      Refusal
+	appliedIndex uint64
+}
+
+func (r *passReader) readChunk(targetBytes int, now mono.Time) (readResult, error) {
+	lifetime := snapshotLifetime
+	if r.pass.NeedsState && r.pass.BaseIndex > 0 {
+		lifetime = finalSnapshotLifetime
+	}
+	if r.snapshot == nil || now.Sub(r.snapshotTime) > lifetime {
+		r.closeSnapshot()
+		r.snapshot, r.snapshotTime = r.engine.NewSnapshot(), now
+		if refusal, err := r.checkSnapshot(); err != nil || refusal != Refusal_REFUSAL_NONE {
+			r.closeSnapshot()
+			return readResult{refusal: refusal, appliedIndex: r.state.GetIndex()}, err
+		}
+		if err := r.openScanner(); err != nil {
+			return readResult{}, err
+		}
+	}
+	chunk := &Chunk{
+		ShardId: r.pass.ShardId, BaseIndex: r.pass.BaseIndex, StartKey: r.pass.StartKey,
+		Index: r.state.Index, Horizon: r.horizon, UserBytes: r.state.UserBytes, ChangeIndexStart: r.state.ChangeIndexStart,
+		IsLoading: r.state.Config.Phase() == shard.Phase_PHASE_LOADING, IndexOffset: r.state.TxnIndex() - r.state.Index,
+	}
+	if isFound, err := r.skipRecords(chunk); err != nil || !isFound {
+		return readResult{refusal: Refusal_REFUSAL_UNAVAILABLE}, err
+	}
+	if r.pass.LimitBytes > 0 {
+		targetBytes = int(min(uint64(targetBytes), r.pass.LimitBytes-r.readBytes))
+	}
+	chunk.Records = takeBuffer(targetBytes + minChunkTargetBytes) // The last record ends beyond targetBytes.
+	defer releaseBuffer(chunk.Records)
+	if err := chunk.fillRecords(r.scanner, targetBytes); err != nil {
+		return readResult{}, err
+	}
+	r.readBytes += uint64(len(chunk.Records))
+	r.pass.StartKey, r.pass.MinIndex = chunk.NextKey, chunk.Index
+	isLast := len(chunk.NextKey) == 0 || r.pass.LimitBytes > 0 && r.readBytes >= r.pass.LimitBytes
+	if isLast {
+		r.closeSnapshot()
+		if r.pass.NeedsState {
+			chunk.State = peer.Marshal(r.state)
+		}
+	}
+	return readResult{chunk: encodeChunk(chunk), isLast: isLast}, nil
+}
+
+func (r *passReader) openScanner() (err error) {
+	if r.scanner = storage.NewChangeScanner(r.snapshot, r.pass.ShardId); r.pass.BaseIndex > 0 {
+		err = r.scanner.ListChanges(r.state.ChangeIndex(), r.pass.BaseIndex, r.state.UserBytes, r.maxListBytes)
+	}
+	r.listBytes = r.scanner.MemoryBytes()
+	return err
+}
+
+// skipRecords moves the start of a stripe's first chunk by Pass.SkipBytes. It returns false if no record is left.
+func (r *passReader) skipRecords(chunk *Chunk) (isFound bool, err error) {
+	if r.pass.SkipBytes == 0 {
+		return true, nil
+	}
+	skipped := chunk.CloneVT()
+	err = skipped.fillRecords(r.scanner, int(min(r.pass.SkipBytes, maxStripedBytes)))
+	chunk.StartKey, r.pass.SkipBytes = skipped.NextKey, 0
+	return len(skipped.NextKey) > 0, err
+}
+
+// checkSnapshot decides from the snapshot alone whether it can serve the pass, so that no concurrent installation,
+// removal or sweep can invalidate the answer.
+func (r *passReader) checkSnapshot() (refusal Refusal, err error) {
+	id := shard.ID(r.pass.ShardId)
+	var spool Cursor
+	var tombstones Tombstones
+	if r.state, err = shard.LoadState(r.snapshot, id); err != nil {
+		return 0, err
+	}
+	if err := loadMessage(r.snapshot, id, suffixSpool, &spool); err != nil {
+		return 0, err
+	}
+	if err := loadMessage(r.snapshot, id, suffixTombstones, &tombstones); err != nil {
+		return 0, err
+	}
+	r.horizon = tombstones.Horizon
+	switch {
+	case r.state == nil || spool.IsInstalling:
+		return Refusal_REFUSAL_UNAVAILABLE, nil
+	case !r.state.Config.AllowsRegion(r.target.Region) && r.state.Config.FindNode(r.target.ID) == nil:
+		return Refusal_REFUSAL_UNAVAILABLE, nil
+	case r.state.Index < r.pass.MinIndex:
+		return Refusal_REFUSAL_BEHIND, nil
+	case r.pass.BaseIndex > 0 && r.horizon > r.pass.BaseIndex:
+		return Refusal_REFUSAL_HORIZON, nil
+	}
+	return Refusal_REFUSAL_NONE, nil
+}
+
+func (r *passReader) closeSnapshot() {
+	if r.snapshot != nil {
+		r.snapshot.Close()
+		r.snapshot = nil
+	}
+}

@@ -1,0 +1,66 @@
+package staging
+
+import (
+	"bytes"
+
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+)
+
+// sweepBatchCount bounds the tombstones that one job removes while applies wait.
+const sweepBatchCount = 256
+
+// tombstoneSweep removes a replica's tombstones up to horizon from prefix. Those under storage.PrefixData, which are
+// of format 2, move to storage.PrefixTombstone. Its methods run on workers.
+type tombstoneSweep struct {
+	id      shard.ID
+	prefix  byte
+	horizon uint64
+	// keys holds the tombstones that were found last. nextKey is where the search continues, or nil at both ends.
+	keys    [][]byte
+	nextKey []byte
+}
+
+func (s *tombstoneSweep) matches(record storage.Record) bool {
+	return record.IsTombstone && record.Index <= s.horizon
+}
+
+// findKeys returns the size of what it has scanned.
+func (s *tombstoneSweep) findKeys(reader storage.Reader) (scannedBytes int, err error) {
+	startKey := s.nextKey
+	s.keys, s.nextKey = nil, nil
+	err = storage.ScanPrefix(reader, s.prefix, uint64(s.id), startKey, nil, func(key []byte, record storage.Record) bool {
+		if scannedBytes >= maxScanBytes || len(s.keys) >= sweepBatchCount {
+			s.nextKey = bytes.Clone(key)
+			return false
+		}
+		if scannedBytes += recordScanBytes + len(key) + len(record.Value); s.matches(record) {
+			s.keys = append(s.keys, bytes.Clone(key))
+		}
+		return true
+	})
+	return scannedBytes, err
+}
+
+// removeKeys checks each key again, because an entry may have rewritten it since findKeys.
+func (s *tombstoneSweep) removeKeys(engine storage.Engine) error {
+	lock := storage.FindShardLock(uint64(s.id))
+	lock.Lock()
+	defer lock.Unlock()
+	return writeBatch(engine, func(batch storage.Batch) error {
+		for _, key := range s.keys {
+			engineKey := storage.AppendShardKey(nil, s.prefix, uint64(s.id), key)
+			value, _, err := engine.Get(engineKey, nil)
+			if err != nil {
+				return err
+			}
+			if record, err := storage.DecodeRecord(value); err != nil || !s.matches(record) {
+				continue
+			}
+			if batch.DeleteSized(engineKey, len(value)); s.prefix == storage.PrefixData {
+				batch.Put(storage.AppendShardKey(nil, storage.PrefixTombstone, uint64(s.id), key), value)
+			}
+		}
+		return nil
+	})
+}

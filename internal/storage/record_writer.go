@@ -1,0 +1,135 @@
+package storage
+
+import (
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+const (
+	// minIndexedShardBytes is the size from which a shard's changes are listed. A smaller shard is cheap to scan.
+	minIndexedShardBytes = 256 << 10
+	// A change index takes up to the inverse of changeIndexDivisor of its shard's size. Older changes need a scan.
+	changeIndexDivisor = 32
+	// maxTrimSlackBytes bounds the excess from which a change index is trimmed, and so the work of doing that.
+	maxTrimSlackBytes = 64 << 10
+	// The key of an entry of a change index ends with the highest index in its changeList, and a hash of that list.
+	changeKeyBytes = ShardPrefixBytes + 16
+)
+
+// These values stand for the size of the value that a write replaces.
+const (
+	// SizeAbsent means that the key has no record.
+	SizeAbsent = -1
+	// SizeUnknown means that it may have one.
+	SizeUnknown = -2
+)
+
+// ChangeIndex describes a shard's keys under PrefixChanges on one node. It is stored in the batch that changes them.
+type ChangeIndex struct {
+	// Every stored record or tombstone whose index is at least Start is listed. 0 means that none is.
+	Start     uint64
+	SizeBytes uint64
+}
+
+func appendChangeKey(buffer []byte, shardID, index uint64) []byte {
+	return binary.BigEndian.AppendUint64(AppendShardKey(buffer, PrefixChanges, shardID, nil), index)
+}
+
+// scanChangeIndex visits the entries of a change index that have a change from minIndex on, oldest first.
+func scanChangeIndex(reader Reader, shardID, minIndex uint64, visit func(key, list []byte, highIndex uint64) bool) error {
+	isCorrupt := false
+	err := reader.Scan(appendChangeKey(nil, shardID, minIndex), AppendShardLimit(nil, PrefixChanges, shardID), false, func(key, list []byte) bool {
+		isCorrupt = len(key) != changeKeyBytes
+		return !isCorrupt && visit(key, list, binary.BigEndian.Uint64(key[ShardPrefixBytes:]))
+	})
+	if isCorrupt {
+		return ErrCorruptRecord
+	}
+	return err
+}
+
+// RecordWriter adds records and tombstones of one shard to a batch, and maintains the shard's change index.
+type RecordWriter struct {
+	batch   Batch
+	shardID uint64
+	index   ChangeIndex
+	// Unless isListing, each write moves the start of the index past it.
+	isListing  bool
+	changes    changeList
+	key, value []byte
+}
+
+// NewRecordWriter returns a writer that leaves the change index alone, unless TrackChanges is called.
+func NewRecordWriter(batch Batch, shardID uint64) *RecordWriter {
+	return &RecordWriter{batch: batch, shardID: shardID}
+}
+
+// TrackChanges precedes the writes to a shard of shardBytes. If index lists nothing, it begins after lastIndex, which
+// no stored record may exceed.
+func (w *RecordWriter) TrackChanges(index ChangeIndex, lastIndex, shardBytes uint64) {
+	if w.index, w.isListing = index, index.SizeBytes > 0 || shardBytes >= minIndexedShardBytes; index.Start == 0 {
+		w.index.Start = lastIndex + 1
+	}
+}
+
+// WriteRecord stores record under key. replacedBytes is the size of the key's value, SizeAbsent or SizeUnknown.
+func (w *RecordWriter) WriteRecord(key []byte, record Record, replacedBytes int) {
+	w.key, w.value = AppendShardKey(w.key[:0], PrefixData, w.shardID, key), record.Append(w.value[:0])
+	if record.IsTombstone {
+		if replacedBytes == SizeUnknown {
+			w.batch.Delete(w.key)
+		} else if replacedBytes != SizeAbsent {
+			// The headers of the record and of its tombstone almost always have the same length.
+			w.batch.DeleteSized(w.key, len(w.value)+replacedBytes)
+		}
+		w.key[0] = PrefixTombstone
+	}
+	w.batch.Put(w.key, w.value)
+	switch {
+	case record.Index < w.index.Start:
+	case w.isListing:
+		w.changes.add(key, record.Index)
+	default:
+		w.index.Start = record.Index + 1
+	}
+}
+
+// FinishChanges follows the writes, after which the shard has shardBytes. reader must have the stored change index.
+func (w *RecordWriter) FinishChanges(reader Reader, shardBytes uint64) (ChangeIndex, error) {
+	if len(w.changes.changes) == 0 {
+		return w.index, nil
+	}
+	err := w.trimIndex(reader, shardBytes/changeIndexDivisor)
+	if w.value = w.changes.appendTo(w.value[:0], w.index.Start); len(w.value) > 0 {
+		w.key = binary.BigEndian.AppendUint64(appendChangeKey(w.key[:0], w.shardID, w.changes.highIndex), xxhash.Sum64(w.value))
+		w.batch.Put(w.key, w.value)
+		w.index.SizeBytes += uint64(len(w.key) + len(w.value))
+	}
+	return w.index, err
+}
+
+// trimIndex deletes some of the oldest entries if the index exceeds limitBytes.
+func (w *RecordWriter) trimIndex(reader Reader, limitBytes uint64) error {
+	index := &w.index
+	if index.SizeBytes <= limitBytes+min(limitBytes/4, maxTrimSlackBytes) {
+		return nil
+	}
+	// A shard that has shrunk loses its excess over several calls.
+	targetBytes := index.SizeBytes - min(index.SizeBytes-limitBytes, 2*(maxTrimSlackBytes+uint64(len(w.changes.arena))))
+	isExhausted := true
+	err := scanChangeIndex(reader, w.shardID, index.Start, func(key, list []byte, highIndex uint64) bool {
+		// Entries with the same index go together, since the next scan starts after it.
+		if index.SizeBytes <= targetBytes && highIndex >= index.Start {
+			isExhausted = false
+			return false
+		}
+		w.batch.DeleteSized(key, len(list))
+		index.Start, index.SizeBytes = highIndex+1, index.SizeBytes-min(uint64(len(key)+len(list)), index.SizeBytes)
+		return true
+	})
+	if isExhausted {
+		index.SizeBytes = 0 // An entry that was written twice was counted twice.
+	}
+	return err
+}
