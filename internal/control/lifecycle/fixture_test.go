@@ -125,7 +125,7 @@ func (f *fixture) fillShard(region, name string, byteCount int) {
 func (f *fixture) listHolders(id shard.ID) (regions []string) {
 	for _, node := range f.Nodes {
 		isHolder := false
-		for _, prefix := range []byte{storage.PrefixData, storage.PrefixLog, storage.PrefixSpool, storage.PrefixCopy, storage.PrefixReplica} {
+		for _, prefix := range append([]byte{storage.PrefixCopy, storage.PrefixReplica}, storage.ShardPrefixes...) {
 			lower, upper := storage.AppendShardKey(nil, prefix, uint64(id), nil), storage.AppendShardLimit(nil, prefix, uint64(id))
 			f.requireSuccess(node.Engine.Scan(lower, upper, false, func(key, _ []byte) bool {
 				suffix := key[len(key)-1]

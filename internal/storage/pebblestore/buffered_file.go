@@ -17,6 +17,7 @@ const (
 	fileBufferBytes = 256 << 10
 
 	logCategory        vfs.DiskWriteCategory = "pebble-wal"
+	manifestCategory   vfs.DiskWriteCategory = "pebble-manifest"
 	flushCategory      vfs.DiskWriteCategory = "pebble-memtable-flush"
 	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
 )
@@ -39,7 +40,21 @@ func (fs bufferingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 	if err != nil {
 		return nil, err
 	}
+	if category == manifestCategory {
+		// Pebble syncs this name together with that of the marker which refers to it, and a crash may keep only the marker.
+		if err := fs.syncDirectory(fs.PathDir(name)); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+	}
 	return fs.bufferFile(file, category), nil
+}
+
+func (fs bufferingFS) syncDirectory(name string) error {
+	directory, err := fs.OpenDir(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
 }
 
 func (fs bufferingFS) bufferFile(file vfs.File, category vfs.DiskWriteCategory) vfs.File {
