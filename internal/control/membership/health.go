@@ -34,8 +34,6 @@ type health struct {
 	// silentSince holds the nodes that are lost or that a majority of regions reports silent, and since when.
 	silentSince map[topology.NodeID]mono.Time
 	silentNodes []topology.NodeID
-	// replaced holds the nodes whose name and address were seen with another node id.
-	replaced map[topology.NodeID]bool
 }
 
 func (s *Service) initializeHealth() {
@@ -45,7 +43,6 @@ func (s *Service) initializeHealth() {
 		s.observeNeighbors()
 		s.publishView()
 	})
-	s.health.replaced = make(map[topology.NodeID]bool)
 	s.roundTrips = roundTrips{samples: make(map[string]*samples), matrix: make(map[regionPair]time.Duration)}
 	s.config.Liveness.Observe(s)
 	s.config.Liveness.ObserveRoundTrips(s.observeRoundTrip)
@@ -60,24 +57,6 @@ func (s *Service) OnPeerChange(node topology.NodeID) {
 
 // ListSilentNodes implements diskguard.Cluster.
 func (s *Service) ListSilentNodes() []topology.NodeID { return s.health.silentNodes }
-
-// IsOverdue implements diskguard.Cluster.
-func (s *Service) IsOverdue(node topology.NodeID) bool {
-	isOverdue := s.health.replaced[node] || s.measureSilence(node) >= convertSeconds(s.layout.settings.RepairAfterSeconds)
-	return isOverdue && !s.config.Liveness.IsResponsive(node)
-}
-
-// ProbeAddress implements diskguard.Cluster. It finds a superseded node without the catalog, which may itself be
-// waiting for that node.
-func (s *Service) ProbeAddress(node topology.NodeID) {
-	if member := s.layout.state.findMember(node); member != nil {
-		s.config.Network.Discover(member.PeerAddress, func(found topology.Node, _ uint64, err error) {
-			if err == nil && found.ID != node && found.Name == member.Name {
-				s.health.replaced[node] = true
-			}
-		})
-	}
-}
 
 // measureSilence returns how long a majority of regions has reported node silent, as far as this boot has seen.
 func (s *Service) measureSilence(node topology.NodeID) time.Duration {

@@ -100,6 +100,14 @@ func TestShardsServeWhenUnmountedVolumesReturn(t *testing.T) {
 			}
 			c.SetFilter(nil)
 			c.expectAllShardsServe()
+			// The witnesses of the last node were the temporary directories, which only an operator can give up.
+			a, b := fmt.Sprint("a", position), fmt.Sprint("b", position)
+			if wait := c.Node(fmt.Sprint("c", position)).Stats(false).DiskCheckWait; wait != "" {
+				if err := c.acceptLoss(c.Nodes[0], a, b); err != nil || !strings.Contains(wait, "a former data directory of "+a) {
+					t.Fatalf("the last node reports %q, and accept-loss returned %v", wait, err)
+				}
+			}
+			c.expectAllShardsServe()
 			c.Nodes[0].RestartGate.Start()
 			c.waitForRestartGate(c.Nodes[0])
 		})

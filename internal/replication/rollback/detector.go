@@ -51,6 +51,8 @@ type Cluster interface {
 	ListSilentNodes() []topology.NodeID
 	// IsRetired reports whether node was removed by an operator, so that it never takes part again.
 	IsRetired(node topology.NodeID) bool
+	// IsReplaced reports whether another node id has taken the name of node.
+	IsReplaced(node topology.NodeID) bool
 }
 
 // Config holds a Detector's dependencies.

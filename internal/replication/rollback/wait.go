@@ -53,12 +53,15 @@ func (d *Detector) DescribeWait(voters []topology.NodeID) string {
 	if wait.Peer != 0 {
 		step = "cannot resume contact with node " + d.formatName(wait.Peer)
 	}
-	names := make([]string, len(wait.SilentNodes))
+	names, descriptions := make([]string, len(wait.SilentNodes)), make([]string, len(wait.SilentNodes))
 	for index, node := range wait.SilentNodes {
 		names[index] = d.formatName(node)
+		if descriptions[index] = names[index]; d.config.Cluster.IsReplaced(node) {
+			descriptions[index] = "a former data directory of " + names[index]
+		}
 	}
 	return fmt.Sprintf("%s without an answer from %s: start the silent node on its data directory, or run `%s %s` to risk losing the writes that only it has",
-		step, strings.Join(names, ", "), acceptCommand, strings.Join(names, " "))
+		step, strings.Join(descriptions, ", "), acceptCommand, strings.Join(names, " "))
 }
 
 func (d *Detector) formatName(id topology.NodeID) string {
