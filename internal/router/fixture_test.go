@@ -297,3 +297,8 @@ func (g *fakeGroup) apply(write *shard.Write) shard.Outcome {
 	g.applied = append(g.applied, string(write.Payload))
 	return shard.OutcomeDone
 }
+
+func (missingKeyMachine) Apply(txn kv.Txn, payload []byte) []byte {
+	txn.Put(payload, nil)
+	return nil
+}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
@@ -206,32 +205,4 @@ func (r *Router) convertToWrite(op *operation) {
 	r.dequeue(op)
 	op.isWrite = true
 	r.enqueue(op)
-}
-
-type emptyReader struct{}
-
-func (emptyReader) ShardID() uint64                                      { return 0 }
-func (emptyReader) Get([]byte) ([]byte, bool)                            { return nil, false }
-func (emptyReader) Scan([]byte, []byte, bool, func([]byte, []byte) bool) {}
-
-// readMissingShard answers a read that arrived before a lookup that found no shard.
-func (r *Router) readMissingShard(op *operation) {
-	// No replica can wake a blocking read of a missing shard, so it returns early and its caller repeats it.
-	const maxBlockFor = 500 * time.Millisecond
-	if op.isResolve {
-		r.finish(op, kv.Response{Err: ErrShardNotFound})
-		return
-	}
-	now := r.config.Liveness.ClusterTime().UnixMilli()
-	result, status := r.config.SelectMachine(op.state.name).Read(emptyReader{}, now, op.request.Payload, nil)
-	switch {
-	case status == kv.ReadNeedsWrite:
-		r.convertToWrite(op)
-	case status == kv.ReadEmpty && op.request.BlockFor > 0:
-		op.emptyResponse = &kv.Response{Result: result, Empty: true}
-		op.deadline = min(op.deadline, r.loop.Now().Add(min(op.request.BlockFor, maxBlockFor)))
-		r.scheduleCheck(op.state, op.deadline.Add(-checkGranularity))
-	default:
-		r.finish(op, kv.Response{Result: result, Empty: status == kv.ReadEmpty})
-	}
 }

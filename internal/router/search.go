@@ -196,7 +196,7 @@ func (r *Router) finishRound(state *shardState, finished *round) {
 	}
 }
 
-// consultCatalog looks the shard up, or creates it if a write is waiting.
+// consultCatalog looks the shard up, or creates it if a waiting write needs it.
 func (r *Router) consultCatalog(state *shardState) {
 	if state.isSystem {
 		if config := r.catalog.FindSystemShard(state.name); config != nil {
@@ -210,7 +210,7 @@ func (r *Router) consultCatalog(state *shardState) {
 	state.search.isCatalogPending = true
 	lastSequence, knownRoute := r.lastSequence, state.route
 	call := r.catalog.Lookup
-	if len(state.writes) > 0 {
+	if r.needsCreation(state) {
 		call = r.catalog.Create
 	}
 	call(state.name, r.loop.Now().Add(catalogTimeout), func(config *shard.Config, err error) {
@@ -248,11 +248,7 @@ func (r *Router) handleCatalogReply(state *shardState, lastSequence uint64, conf
 		r.adoptFirstConfig(state, config)
 	default:
 		search.isAbsent, search.failedRoundCount = state.route == nil, 0
-		for _, op := range slices.Clone(state.unsentReads) {
-			if op.sequence <= lastSequence && !op.isFinished && !op.isWrite && op.emptyResponse == nil {
-				r.readMissingShard(op)
-			}
-		}
+		r.answerMissingShard(state, lastSequence)
 	}
 }
 
