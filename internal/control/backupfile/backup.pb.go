@@ -32,8 +32,10 @@ type Header struct {
 	// The size of all keys and values.
 	SizeBytes      uint64   `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	AllowedRegions []string `protobuf:"bytes,4,rep,name=allowed_regions,json=allowedRegions,proto3" json:"allowed_regions,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The region from which a restore leads the shard. Empty if it is unknown.
+	HomeRegion    string `protobuf:"bytes,5,opt,name=home_region,json=homeRegion,proto3" json:"home_region,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -94,17 +96,26 @@ func (x *Header) GetAllowedRegions() []string {
 	return nil
 }
 
+func (x *Header) GetHomeRegion() string {
+	if x != nil {
+		return x.HomeRegion
+	}
+	return ""
+}
+
 var File_internal_control_backupfile_backup_proto protoreflect.FileDescriptor
 
 const file_internal_control_backupfile_backup_proto_rawDesc = "" +
 	"\n" +
-	"(internal/control/backupfile/backup.proto\x12\fsunkv.backup\x1a\x1ainternal/shard/shard.proto\"\x91\x01\n" +
+	"(internal/control/backupfile/backup.proto\x12\fsunkv.backup\x1a\x1ainternal/shard/shard.proto\"\xb2\x01\n" +
 	"\x06Header\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12+\n" +
 	"\x06origin\x18\x02 \x01(\v2\x13.sunkv.shard.OriginR\x06origin\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12'\n" +
-	"\x0fallowed_regions\x18\x04 \x03(\tR\x0eallowedRegionsB#Z!sunkv/internal/control/backupfileb\x06proto3"
+	"\x0fallowed_regions\x18\x04 \x03(\tR\x0eallowedRegions\x12\x1f\n" +
+	"\vhome_region\x18\x05 \x01(\tR\n" +
+	"homeRegionB#Z!sunkv/internal/control/backupfileb\x06proto3"
 
 var (
 	file_internal_control_backupfile_backup_proto_rawDescOnce sync.Once

@@ -23,6 +23,8 @@ type Creation struct {
 	// OverridesRegions keeps Settings.AllowedRegions even if the name's dropped shard had allowed regions, which the new
 	// one otherwise inherits.
 	OverridesRegions bool
+	// HomeRegion is where the shard is led from. This node's region replaces one that the cluster lacks.
+	HomeRegion string
 }
 
 // Create yields the first configuration of the shard with this name, and records one, led from this node's region, if
@@ -75,7 +77,10 @@ func (c *Catalog) buildFirstConfig(creation Creation, replaced *Record) (*shard.
 	if inherited := dropped.GetSettings().GetAllowedRegions(); len(inherited) > 0 && !creation.OverridesRegions {
 		settings.AllowedRegions = inherited
 	}
-	voters, err := chooseVoters(c.cluster, topology.ComputeSlot(creation.Name), c.cluster.Self().Region, settings.AllowedRegions)
+	if !slices.Contains(c.cluster.Regions(), creation.HomeRegion) {
+		creation.HomeRegion = c.cluster.Self().Region
+	}
+	voters, err := chooseVoters(c.cluster, topology.ComputeSlot(creation.Name), creation.HomeRegion, settings.AllowedRegions)
 	config := shard.NewConfig(shard.ID(c.store.Loop.Rand().Uint64()|1), creation.Name, voters)
 	config.Settings = settings
 	return config, err

@@ -46,7 +46,7 @@ func (s *Service) servePull(message peer.Message, reply func([]byte)) {
 	}
 	e := s.exports[pull.ExportId]
 	if e == nil && pull.ShardId != 0 && len(s.exports) < maxExportCount {
-		e = &export{id: pull.ExportId, reader: &exportReader{engine: s.config.Engine, machine: s.config.Machine, id: shard.ID(pull.ShardId)}}
+		e = &export{id: pull.ExportId, reader: &exportReader{engine: s.config.Engine, machine: s.config.Machine, findHomeRegion: s.config.FindHomeRegion, id: shard.ID(pull.ShardId)}}
 		e.timer, s.exports[e.id] = s.config.Loop.NewTimer(func() { s.queuePull(e, &Pull{}, func([]byte) {}) }), e
 	}
 	if e == nil {
@@ -83,9 +83,10 @@ func (s *Service) runFirstPull(e *export) {
 
 // exportReader reads the chunks of an export, on a worker.
 type exportReader struct {
-	engine  storage.Engine
-	machine kv.StateMachine
-	id      shard.ID
+	engine         storage.Engine
+	machine        kv.StateMachine
+	findHomeRegion func(*shard.Config) string
+	id             shard.ID
 
 	snapshot storage.Snapshot
 	// header is nil unless snapshot can be exported.
@@ -147,7 +148,8 @@ func (r *exportReader) open(pull *Pull) error {
 	if state.Config.Phase() == shard.Phase_PHASE_SERVING {
 		r.header = &backupfile.Header{
 			Name: state.Config.GetName(), SizeBytes: state.UserBytes, AllowedRegions: state.Config.GetSettings().GetAllowedRegions(),
-			Origin: &shard.Origin{ShardId: uint64(r.id), Index: state.TxnIndex(), Term: state.Term, TimestampMs: state.TimestampMs},
+			HomeRegion: r.findHomeRegion(state.Config),
+			Origin:     &shard.Origin{ShardId: uint64(r.id), Index: state.TxnIndex(), Term: state.Term, TimestampMs: state.TimestampMs},
 		}
 	}
 	return nil

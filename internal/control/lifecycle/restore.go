@@ -34,7 +34,7 @@ func (o *Operator) SetReserved(request adminapi.Reservation) error {
 // Unless regions is nil, it replaces the allowed regions of source, and those of a dropped shard of that name.
 func (o *Operator) Restore(source backupfile.Source, regions []string) (adminapi.Restored, error) {
 	header := source.Header()
-	creation := catalog.Creation{Name: string(header.Name), OverridesRegions: regions != nil}
+	creation := catalog.Creation{Name: string(header.Name), OverridesRegions: regions != nil, HomeRegion: header.HomeRegion}
 	if regions == nil {
 		regions = header.AllowedRegions
 	}

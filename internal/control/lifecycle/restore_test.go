@@ -47,3 +47,15 @@ func TestReservedNameRefusesUntilItIsRestoredOrReleased(t *testing.T) {
 	f.expectReply("oregon", nilReply, "GET", "{released}seed")
 	f.expectReply("oregon", "+OK\r\n", "SET", "{released}seed", "new")
 }
+
+func TestRestoredShardIsLedFromItsHome(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.CreateShard(f.Node("frankfurt"), "s")
+	file := f.writeBackup(f.newOperator("tokyo").Backup("s"))
+	f = newFixture(t, virtualcluster.Options{Seed: 2})
+	_, err := restoreBackup(f.newOperator("tokyo"), file)
+	f.requireSuccess(err)
+	if region := f.FindLeader(f.findShard("frankfurt", "s")).Self.Region; region != "frankfurt" {
+		t.Fatalf("the leader is in %s, expected frankfurt", region)
+	}
+}

@@ -81,6 +81,8 @@ type Config struct {
 	Staging    *staging.Service
 	// Machine is the state machine of clients' shards.
 	Machine kv.StateMachine
+	// FindHomeRegion returns "" for the configuration of a copy. It is safe for concurrent use.
+	FindHomeRegion func(*shard.Config) string
 	// ListPinnedRegions returns the regions that a shard's pin requires.
 	ListPinnedRegions func(*shard.Config) []string
 	// FindUnlistedNodes yields the running nodes that Topology.Nodes leaves out.
