@@ -13,6 +13,7 @@ import (
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/node"
+	"sunkv/internal/platform/logqueue"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/redis/server"
 	"sunkv/internal/storage/pebblestore"
@@ -34,7 +35,10 @@ On SIGINT or SIGTERM it hands off its leases, answers the commands in progress a
     --advertise-host db1 --client-address :7000 --admin-address :7001 --peer-address :7002`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			logger, err := newLogger(command.ErrOrStderr(), logFormat, logLevel)
+			// A closed terminal, a log rotation and a failed log collector must not stop a node.
+			signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
+			config.LogOutput = logqueue.NewWriter(command.ErrOrStderr())
+			logger, err := newLogger(config.LogOutput, logFormat, logLevel)
 			if err != nil {
 				return err
 			}

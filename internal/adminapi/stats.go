@@ -42,6 +42,7 @@ type Stats struct {
 	// Checksums includes system shards.
 	Checksums ChecksumStats `json:"checksums"`
 	Catalog   CatalogVoters `json:"catalog"`
+	Resources Resources     `json:"resources"`
 	// Moves lists the shards that this node moved as their leader. It is filled only for ?moves=true.
 	Moves []ShardMoves `json:"moves,omitempty"`
 }

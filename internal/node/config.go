@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"sunkv/internal/node/admin"
+	"sunkv/internal/platform/logqueue"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/topology"
 )
@@ -39,6 +40,8 @@ type Config struct {
 
 	Clock  mono.Clock
 	Logger *slog.Logger
+	// LogOutput is the output of Logger, or nil.
+	LogOutput *logqueue.Writer
 }
 
 const minCacheMiB, maxCacheMiB = 64, 1 << 24

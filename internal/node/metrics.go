@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/sys/unix"
 
 	"sunkv/internal/node/admin"
 	"sunkv/internal/node/status"
@@ -73,6 +72,7 @@ func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 func (c nodeCollector) sampleShards(s *samples) {
 	report := c.status.BuildReport()
 	stats, backlog := report.Stats, report.Staging
+	s.addResources(stats.Resources)
 	s.add(gauge, "replicas", "Replicas on this node.", float64(stats.ReplicaCount))
 	s.add(gauge, "leaders", "Replicas that lead their shard.", float64(stats.LeaderCount))
 	s.add(gauge, "leaderless_replicas", "Voters that know no leader.", float64(stats.LeaderlessCount))
@@ -112,11 +112,6 @@ func (c nodeCollector) sampleProcess(s *samples) {
 		expiryUnixSeconds = c.credentials.Expiry.Unix()
 	}
 	s.add(gauge, "certificate_expiry_timestamp_seconds", "End of the node certificate's validity, or 0 without TLS.", float64(expiryUnixSeconds))
-	var disk unix.Statfs_t
-	if unix.Statfs(c.config.DataDirectory, &disk) == nil {
-		s.add(gauge, "disk_available_bytes", "Free space of the data directory's file system.", float64(disk.Bavail)*float64(disk.Bsize))
-		s.add(gauge, "disk_size_bytes", "Size of the data directory's file system.", float64(disk.Blocks)*float64(disk.Bsize))
-	}
 }
 
 func (c nodeCollector) sampleCluster(s *samples) {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/net/netutil"
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/membership"
@@ -110,6 +111,7 @@ type boot struct {
 	status    *status.Service
 	frontend  *server.Server
 	registry  *prometheus.Registry
+	limits    connectionLimits
 	// sequenceRecord is nil if shared memory is unavailable.
 	sequenceRecord *sharedmemory.Record
 	// rejoinTime is when peers can hand shards to this node again after a restart. It is 0 on a first boot.
@@ -133,7 +135,9 @@ func (b *boot) run(ctx context.Context) (err error) {
 	lifetime, endLifetime := context.WithCancel(context.WithoutCancel(ctx))
 	var servers sync.WaitGroup
 	b.transport.Listen(opened.peer)
-	servers.Go(func() { b.newAdminServer().Serve(lifetime, opened.admin, b.credentials) })
+	servers.Go(func() {
+		b.newAdminServer().Serve(lifetime, netutil.LimitListener(opened.admin, b.limits.admin), b.credentials)
+	})
 	servers.Go(func() {
 		if err := b.frontend.Serve(opened.client); err != nil {
 			b.loop.Fail(err)
@@ -157,10 +161,13 @@ func (b *boot) createServices() (err error) {
 	if b.self.ID, err = services.StartBoot(b.engine, b.bootID, b.loop.Rand()); err != nil {
 		return &systemloop.StorageError{Err: err}
 	}
+	if b.limits, err = config.computeConnectionLimits(); err != nil {
+		return err
+	}
 	b.registry = prometheus.NewRegistry()
-	transportConfig := transport.Config{Loop: b.loop, Self: b.self, BootID: b.bootID, Logger: config.Logger}
+	transportConfig := transport.Config{Loop: b.loop, Self: b.self, BootID: b.bootID, Logger: config.Logger, MaxInboundCount: b.limits.peer}
 	frontendConfig := server.Config{
-		Clock: config.Clock, Deadline: config.CommandDeadline, MaxConnections: config.MaxConnections,
+		Clock: config.Clock, Deadline: config.CommandDeadline, MaxConnections: b.limits.client,
 		Version: Version(), Logger: config.Logger, Registerer: b.registry,
 	}
 	if config.PeerProxy != "" {
@@ -173,7 +180,7 @@ func (b *boot) createServices() (err error) {
 	b.transport = transport.New(transportConfig)
 	b.core, err = services.New(services.Config{
 		Loop: b.loop, Network: b.transport, Engine: b.engine, BootID: b.bootID, Self: b.self, Volatile: b.openVolatileStore(),
-		JoinAddresses: config.JoinAddresses, DisablePacing: config.DisablePacing, Logger: config.Logger,
+		JoinAddresses: config.JoinAddresses, DisablePacing: config.DisablePacing, MeasureDisk: config.measureDisk, Logger: config.Logger,
 	})
 	if err != nil {
 		return err
@@ -288,7 +295,7 @@ func (b *boot) findRestartBlocker() string {
 
 func (b *boot) buildReport() adminapi.NodeReport {
 	return adminapi.NodeReport{
-		Version: Version(), NotReadyReason: b.findUnreadyCause(), Stats: b.core.Stats(false), Staging: adminapi.Backlog(b.core.Staging.Backlog()),
+		Version: Version(), NotReadyReason: b.findUnreadyCause(), Stats: b.buildStats(false), Staging: adminapi.Backlog(b.core.Staging.Backlog()),
 	}
 }
 

@@ -160,6 +160,8 @@ func (r *Router) handleOutcome(sent *attempt, outcome shard.Outcome, result []by
 		r.finish(op, kv.Response{Result: result, Empty: outcome == shard.OutcomeEmpty})
 	case outcome == shard.OutcomeLoading && sent == op.current && sent.target == op.state.route.leaderNode():
 		r.fail(op, errShardLoading)
+	case outcome == shard.OutcomeDiskFull && sent == op.current && len(op.unanswered) == 0:
+		r.fail(op, r.explainFullDisk(result))
 	case op.isWrite:
 		r.handleWriteFailure(sent, outcome)
 	case outcome == shard.OutcomeNeedsWrite:

@@ -68,6 +68,9 @@ const (
 	OutcomeUnknown
 	// OutcomeResultLost means that the write's session has reached its sequence, and that no result is stored.
 	OutcomeResultLost
+	// OutcomeDiskFull refuses a write's attempt: it can enlarge the shard, and a member's disk is nearly full. The result
+	// is that member's node id, as a varint.
+	OutcomeDiskFull
 	// OutcomeLoading refuses the attempt: the shard is being restored or recovered.
 	OutcomeLoading
 )

@@ -136,14 +136,14 @@ func runTool(t *testing.T, name string, arguments ...string) {
 }
 
 // startMountedFixture gives the victim a file system of its own, and returns its mount point.
-func startMountedFixture(t *testing.T) (*fixture, string) {
+func startMountedFixture(t *testing.T, size string) (*fixture, string) {
 	t.Helper()
 	if !*canMount {
 		t.Skip("needs -mount")
 	}
 	directory := t.TempDir()
 	image, mountPoint := filepath.Join(directory, "disk.img"), filepath.Join(directory, victimName)
-	runTool(t, "mkfs.ext4", "-q", "-m", "0", image, "256M")
+	runTool(t, "mkfs.ext4", "-q", "-m", "0", image, size)
 	runTool(t, "mount", "--mkdir", "-o", "loop", image, mountPoint)
 	t.Cleanup(func() { runTool(t, "umount", mountPoint) })
 	return startDiskFixture(t, directory), mountPoint
@@ -151,7 +151,7 @@ func startMountedFixture(t *testing.T) (*fixture, string) {
 
 func TestFullDisk(t *testing.T) {
 	t.Parallel()
-	f, mountPoint := startMountedFixture(t)
+	f, mountPoint := startMountedFixture(t, "256M")
 	filler, err := os.Create(filepath.Join(mountPoint, "filler"))
 	f.require(err)
 	for block := make([]byte, 1024); err == nil; {
@@ -172,7 +172,7 @@ func TestFullDisk(t *testing.T) {
 
 func TestStalledDisk(t *testing.T) {
 	t.Parallel()
-	f, mountPoint := startMountedFixture(t)
+	f, mountPoint := startMountedFixture(t, "256M")
 	runTool(t, "fsfreeze", "--freeze", mountPoint)
 	defer exec.Command("fsfreeze", "--unfreeze", mountPoint).Run() //nolint:errcheck // It fails if the test has done so.
 	f.logEvent("the disk is frozen")
@@ -189,4 +189,37 @@ func TestStalledDisk(t *testing.T) {
 	runTool(t, "fsfreeze", "--unfreeze", mountPoint)
 	f.expectExit("check the disk")
 	f.finishDiskTest()
+}
+
+func TestGrowingShardStopsBeforeTheDiskIsFull(t *testing.T) {
+	t.Parallel()
+	f, _ := startMountedFixture(t, "1G")
+	f.stopActivity()
+	client := processcluster.NewRedisClient(t, f.nodes[0])
+	value, keyCount := f.createIncompressibleValue(256<<10), 0
+	grow := func() error {
+		err := client.Set(t.Context(), fmt.Sprint("{growing}", keyCount), value, 0).Err()
+		if err == nil {
+			keyCount++
+		}
+		return err
+	}
+	for err := grow(); err == nil || !strings.Contains(err.Error(), "disk of node "+victimName); err = grow() {
+		f.require(f.cluster.TakeErr())
+	}
+	f.logEvent("growth is refused after %d MiB", keyCount*len(value)>>20)
+	f.injectFault("kill", victimName, 0)()
+	f.require(f.cluster.WaitUntilReady(t.Context()))
+	for index := range keyCount {
+		key := fmt.Sprint("{growing}", index)
+		f.require(f.retryUntilSuccess(func() error {
+			if stored, err := client.Get(t.Context(), key).Result(); stored != value {
+				return fmt.Errorf("GET %s returned %d bytes and %w", key, len(stored), err)
+			}
+			return nil
+		}))
+		f.require(f.retryUntilSuccess(func() error { return client.Del(t.Context(), key).Err() }))
+	}
+	f.require(f.retryUntilSuccess(grow))
+	f.logEvent("growth is accepted again")
 }

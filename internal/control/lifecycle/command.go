@@ -116,6 +116,9 @@ func convertOutcome(outcome shard.Outcome) error {
 	if outcome == shard.OutcomeDone || outcome == shard.OutcomeLoading {
 		return nil
 	}
+	if outcome == shard.OutcomeDiskFull {
+		return errors.New("the disk of one of the shard's nodes is nearly full")
+	}
 	return shard.ErrBusy
 }
 

@@ -18,6 +18,7 @@ import (
 	"sunkv/internal/node/readiness"
 	"sunkv/internal/placement/controller"
 	"sunkv/internal/placement/demand"
+	"sunkv/internal/platform/diskspace"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/redis/command"
@@ -66,6 +67,8 @@ type Config struct {
 	// MaxLogEntryCount and MaxLogBytes are those of multiraft.Config.
 	MaxLogEntryCount uint64
 	MaxLogBytes      int
+	// MeasureDisk is diskspace.Config.Measure.
+	MeasureDisk func() (diskspace.Usage, error)
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -86,6 +89,7 @@ type Services struct {
 	Checksum   *checksum.Service
 	// RestartGate reports when the next node of a rolling restart may stop.
 	RestartGate *readiness.Gate
+	DiskSpace   diskspace.Monitor
 	// CatalogMachine is the state machine of this node's replicas of system shards.
 	CatalogMachine catalog.Machine
 	// Demand and Placement are nil if Config.DisablePlanner is set.
@@ -123,6 +127,7 @@ func New(config Config) (*Services, error) {
 	s.Catalog.StartAudits(config.Network, s.Host)
 	watchQueue(config.Loop, eventloop.QueueLog)
 	watchQueue(config.Loop, eventloop.QueueApply)
+	s.watchDiskSpace()
 	s.readinessTimer = config.Loop.NewTimer(s.updateReadiness)
 	s.updateReadiness()
 	s.RestartGate = readiness.NewGate(readiness.Config{
@@ -166,7 +171,7 @@ func (s *Services) createHost() (err error) {
 	config := s.config
 	s.Staging, err = staging.New(staging.Config{
 		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Topology: s.Topology, Liveness: s.Liveness,
-		Logger: config.Logger, DisablePacing: config.DisablePacing, MayCopyFrom: s.Guard.ShareWaivers,
+		Logger: config.Logger, DisablePacing: config.DisablePacing, DiskSpace: &s.DiskSpace, MayCopyFrom: s.Guard.ShareWaivers,
 	})
 	if err == nil {
 		s.Host, err = multiraft.New(multiraft.Config{
@@ -311,6 +316,7 @@ func (s *Services) Stats(includeMoves bool) adminapi.Stats {
 	stats.Catalog = s.Catalog.DescribeVoters(s.Host)
 	stats.MissingShardCount, stats.MissingShardName = s.Catalog.CountMissingShards()
 	stats.Checksums = s.Checksum.Stats()
+	stats.Resources = s.describeResources()
 	if includeMoves && s.Placement != nil {
 		stats.Moves = s.Placement.ListMoves()
 	}

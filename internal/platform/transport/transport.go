@@ -9,6 +9,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/url"
@@ -33,6 +34,9 @@ var maxQueuedBytes = [peer.ClassCount]int{
 
 // Config configures a Transport.
 type Config struct {
+	// MaxInboundCount limits the accepted connections, unless it is 0. Further ones are closed at once.
+	MaxInboundCount int
+
 	Loop   eventloop.Loop
 	Self   topology.Node
 	BootID topology.BootID
@@ -101,6 +105,7 @@ func (t *Transport) Listen(listener net.Listener) {
 		listener.Close()
 	})
 	t.goroutines.Go(func() {
+		var inboundCount atomic.Int64
 		for t.lifetime.Err() == nil {
 			connection, err := listener.Accept()
 			if err != nil {
@@ -108,7 +113,16 @@ func (t *Transport) Listen(listener net.Listener) {
 				t.sleep(minRedialInterval)
 				continue
 			}
-			t.goroutines.Go(func() { t.serveInbound(connection) })
+			if limit := t.config.MaxInboundCount; limit > 0 && inboundCount.Load() >= int64(limit) {
+				t.warn("refused a peer connection", fmt.Errorf("%d are open; raise the open-file limit", limit))
+				connection.Close()
+				continue
+			}
+			inboundCount.Add(1)
+			t.goroutines.Go(func() {
+				defer inboundCount.Add(-1)
+				t.serveInbound(connection)
+			})
 		}
 	})
 }

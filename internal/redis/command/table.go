@@ -20,6 +20,8 @@ type Spec struct {
 	run    handler
 	// isScanning reports that the command's cost depends on the size of a collection.
 	isScanning bool
+	// isNonGrowing reports that a write stores no new user data, and so is allowed on a nearly full disk.
+	isNonGrowing bool
 }
 
 // AcceptsCount reports whether wordCount, which includes the name, satisfies the arity.
@@ -68,29 +70,34 @@ func (s *Spec) markScanning() *Spec {
 	return s
 }
 
+func (s *Spec) markNonGrowing() *Spec {
+	s.isNonGrowing = true
+	return s
+}
+
 // publicSpecs lists the commands that clients can send. Opcodes are stored in the log: never change or reuse one.
 var publicSpecs = []*Spec{
-	newWriteSpec(opcodeOnce, "once", 3, oneKey, runCondition),
+	newWriteSpec(opcodeOnce, "once", 3, oneKey, runCondition).markNonGrowing(),
 	newReadSpec(opcodeRequire, "require", -3, oneKey, runCondition),
 	newReadSpec(opcodeWatch, "watch", -2, allKeys, runWatch),
 	newReadSpec(opcodeScan, "scan", -2, noFixedKey, runScan).markScanning(),
 	newReadSpec(opcodeXRead, "xread", -4, noFixedKey, runXRead).markScanning(),
 
-	newWriteSpec(16, "del", -2, allKeys, runDel),
-	newWriteSpec(17, "unlink", -2, allKeys, runDel),
+	newWriteSpec(16, "del", -2, allKeys, runDel).markNonGrowing(),
+	newWriteSpec(17, "unlink", -2, allKeys, runDel).markNonGrowing(),
 	newReadSpec(18, "exists", -2, allKeys, runExists),
 	newReadSpec(19, "type", 2, oneKey, runType),
 	newWriteSpec(20, "rename", 3, twoKeys, runRename),
 	newWriteSpec(21, "renamenx", 3, twoKeys, runRenameNX),
-	newWriteSpec(22, "expire", -3, oneKey, newExpireHandler("ex")),
-	newWriteSpec(23, "pexpire", -3, oneKey, newExpireHandler("px")),
-	newWriteSpec(24, "expireat", -3, oneKey, newExpireHandler("exat")),
-	newWriteSpec(25, "pexpireat", -3, oneKey, newExpireHandler("pxat")),
+	newWriteSpec(22, "expire", -3, oneKey, newExpireHandler("ex")).markNonGrowing(),
+	newWriteSpec(23, "pexpire", -3, oneKey, newExpireHandler("px")).markNonGrowing(),
+	newWriteSpec(24, "expireat", -3, oneKey, newExpireHandler("exat")).markNonGrowing(),
+	newWriteSpec(25, "pexpireat", -3, oneKey, newExpireHandler("pxat")).markNonGrowing(),
 	newReadSpec(26, "ttl", 2, oneKey, newTTLHandler("ex")),
 	newReadSpec(27, "pttl", 2, oneKey, newTTLHandler("px")),
 	newReadSpec(28, "expiretime", 2, oneKey, newTTLHandler("exat")),
 	newReadSpec(29, "pexpiretime", 2, oneKey, newTTLHandler("pxat")),
-	newWriteSpec(30, "persist", 2, oneKey, runPersist),
+	newWriteSpec(30, "persist", 2, oneKey, runPersist).markNonGrowing(),
 
 	newReadSpec(48, "get", 2, oneKey, runGet),
 	newWriteSpec(49, "set", -3, oneKey, runSet),
@@ -101,9 +108,9 @@ var publicSpecs = []*Spec{
 	newWriteSpec(54, "setex", 4, oneKey, runSetEx),
 	newWriteSpec(55, "psetex", 4, oneKey, runPSetEx),
 	newWriteSpec(56, "getset", 3, oneKey, runGetSet),
-	newWriteSpec(57, "getdel", 2, oneKey, runGetDel),
-	newWriteSpec(58, "getex", -2, oneKey, runGetEx),
-	newWriteSpec(59, "delifeq", 3, oneKey, runDelIfEq),
+	newWriteSpec(57, "getdel", 2, oneKey, runGetDel).markNonGrowing(),
+	newWriteSpec(58, "getex", -2, oneKey, runGetEx).markNonGrowing(),
+	newWriteSpec(59, "delifeq", 3, oneKey, runDelIfEq).markNonGrowing(),
 	newWriteSpec(60, "incr", 2, oneKey, runIncr),
 	newWriteSpec(61, "decr", 2, oneKey, runDecr),
 	newWriteSpec(62, "incrby", 3, oneKey, runIncrBy),
@@ -125,7 +132,7 @@ var publicSpecs = []*Spec{
 	newReadSpec(88, "hlen", 2, oneKey, newHashHandler(runHLen)),
 	newReadSpec(89, "hexists", 3, oneKey, newHashHandler(runHExists)),
 	newReadSpec(90, "hstrlen", 3, oneKey, newHashHandler(runHStrLen)),
-	newWriteSpec(91, "hdel", -3, oneKey, newHashHandler(runHDel)),
+	newWriteSpec(91, "hdel", -3, oneKey, newHashHandler(runHDel)).markNonGrowing(),
 	newWriteSpec(92, "hincrby", 4, oneKey, runHIncrBy),
 	newWriteSpec(93, "hincrbyfloat", 4, oneKey, runHIncrByFloat),
 	newReadSpec(94, "hscan", -3, oneKey, runHScan).markScanning(),
@@ -134,8 +141,8 @@ var publicSpecs = []*Spec{
 	newReadSpec(113, "xrange", -4, oneKey, runXRange).markScanning(),
 	newReadSpec(114, "xrevrange", -4, oneKey, runXRevRange).markScanning(),
 	newReadSpec(115, "xlen", 2, oneKey, runXLen),
-	newWriteSpec(116, "xdel", -3, oneKey, runXDel).markScanning(),
-	newWriteSpec(117, "xtrim", -4, oneKey, runXTrim).markScanning(),
+	newWriteSpec(116, "xdel", -3, oneKey, runXDel).markScanning().markNonGrowing(),
+	newWriteSpec(117, "xtrim", -4, oneKey, runXTrim).markScanning().markNonGrowing(),
 }
 
 var internalSpecs = []*Spec{

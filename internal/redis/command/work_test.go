@@ -204,3 +204,15 @@ func TestScanningCommandsAreMarked(t *testing.T) {
 		}
 	}
 }
+
+func TestMayGrow(t *testing.T) {
+	h := newHarness(t)
+	for text, expected := range map[string]bool{
+		"SET k v": true, "XADD s MAXLEN 1 * f v": true, "DEL k; INCR k": true,
+		"GET k": false, "EXPIRE k 1": false, "ONCE k t; HGETALL h; HDEL h f; XTRIM s MAXLEN 0": false,
+	} {
+		if actual := (Machine{}).MayGrow(h.encode(text).Payload); actual != expected {
+			t.Errorf("MayGrow(%s) is %t, expected %t", text, actual, expected)
+		}
+	}
+}

@@ -87,14 +87,20 @@ func (c *connection) refuseUnknown(words [][]byte) error {
 func (c *connection) execute(request *kv.Request, allowsTryAgain bool) error {
 	if !request.Write && !c.pipeline.hasRequestFor(request.Shard) {
 		if replies, ok := c.server.config.Executor.TryRead(request, c.replies); ok {
-			if !c.server.memory.admits(len(replies) - len(c.replies)) {
-				return c.server.newFailure(codeUnavailable, errNoMemory)
-			}
-			c.replies = replies
-			return nil
+			return c.keepReply(replies)
 		}
 	}
 	return c.queueRequest(*request, allowsTryAgain)
+}
+
+// keepReply replaces c.replies by replies, which has one more, if the memory budget allows.
+func (c *connection) keepReply(replies []byte) error {
+	memory, replyBytes := &c.server.memory, len(replies)-len(c.replies)
+	if !memory.admitsPipelinedRead(replyBytes) && (!c.isAlone() || !memory.admits(replyBytes)) {
+		return c.server.newFailure(codeUnavailable, errNoMemory)
+	}
+	c.replies = replies
+	return nil
 }
 
 func (c *connection) queueRequest(request kv.Request, allowsTryAgain bool) error {

@@ -26,7 +26,16 @@ func (b *memoryBudget) add(byteCount int) { b.used.Add(int64(byteCount)) }
 
 func (b *memoryBudget) isExhausted() bool { return b.used.Load() >= b.limit }
 
+// isScarce reports whether connections with unsent replies must wait for their clients before they produce more.
+func (b *memoryBudget) isScarce() bool { return b.used.Load() >= b.limit/2 }
+
 // admits reports whether a request or reply of byteCount bytes may be buffered.
 func (b *memoryBudget) admits(byteCount int) bool {
 	return byteCount <= smallItemBytes || b.used.Load()+int64(byteCount) <= b.limit
+}
+
+// admitsPipelinedRead is admits for the reply of a read that is not its connection's only unanswered command. It
+// leaves a quarter of the limit, so that clients that do not read their replies lock out no others.
+func (b *memoryBudget) admitsPipelinedRead(byteCount int) bool {
+	return byteCount <= smallItemBytes || b.admits(byteCount+int(b.limit/4))
 }

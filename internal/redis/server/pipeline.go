@@ -222,17 +222,27 @@ func (p *pipeline) advance() {
 	for ; doneCount < len(p.pending) && p.pending[doneCount].isDone; doneCount++ {
 		done := p.pending[doneCount]
 		p.replyBuffer = append(append(p.replyBuffer, done.precedingReplies...), done.reply...)
+		done.reply = nil
 		p.charge(done, -done.chargedBytes)
+		if len(p.replyBuffer) >= retainedBufferBytes {
+			p.writeReplies()
+		}
 	}
 	if doneCount == 0 {
 		return
 	}
-	// The connection's goroutine notices a broken connection by itself.
-	_, _ = p.output.Write(p.replyBuffer)
-	p.replyBuffer = recycleBuffer(p.replyBuffer)
+	p.writeReplies()
 	p.pending = dropFirst(p.pending, doneCount)
 	p.pendingCount.Store(int32(len(p.pending)))
 	p.progress.Broadcast()
+}
+
+func (p *pipeline) writeReplies() {
+	if len(p.replyBuffer) > 0 {
+		// The connection's goroutine notices a broken connection by itself.
+		_, _ = p.output.Write(p.replyBuffer)
+		p.replyBuffer = recycleBuffer(p.replyBuffer)
+	}
 }
 
 // dropFirst removes count elements from the front of operations, and keeps the capacity if none remain.
@@ -246,7 +256,8 @@ func dropFirst(operations []*operation, count int) []*operation {
 
 // finish records the reply of an operation.
 func (p *pipeline) finish(finished *operation, reply []byte) {
-	if !p.server.memory.admits(len(reply)) {
+	isPipelinedRead := !finished.request.Write && !finished.allowsTryAgain
+	if memory := &p.server.memory; !memory.admits(len(reply)) || isPipelinedRead && !memory.admitsPipelinedRead(len(reply)) {
 		if finished.request.Write {
 			p.fail(finished, errReplyDropped)
 		} else {

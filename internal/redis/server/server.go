@@ -187,5 +187,8 @@ func (s *Server) ConnectionCount() int {
 	return len(s.connections)
 }
 
+// IsMemoryScarce reports whether connections with unread replies are paused.
+func (s *Server) IsMemoryScarce() bool { return s.memory.isScarce() }
+
 // BufferedBytes returns the bytes that count against Config.MaxBufferBytes.
 func (s *Server) BufferedBytes() int64 { return s.memory.used.Load() }

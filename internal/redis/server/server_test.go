@@ -115,10 +115,11 @@ func TestMemoryBudget(t *testing.T) {
 	client, hoarder := resptest.Dial(t, server.Address), resptest.Dial(t, server.Address)
 	client.Expect("SETRANGE large 999999 x", ":1000000")
 	hoarder.Send(slices.Repeat([]string{"GET large"}, 500)...)
-	testwait.Until(t, "unread replies fill the budget", func() bool {
-		return client.Call("GET", "large").Matches("-UNAVAILABLE...")
+	testwait.Until(t, "unread replies fill their share of the budget", func() bool {
+		return client.Call("MGET", "large", "large").Matches("-UNAVAILABLE...")
 	})
-	if byteCount := server.BufferedBytes(); byteCount > budget+2*command.MaxValueBytes {
+	client.Expect("GET large", `"\x00...`)
+	if byteCount := server.BufferedBytes(); byteCount > budget {
 		t.Errorf("%d bytes are buffered, with a budget of %d", byteCount, budget)
 	}
 	client.Send("MULTI", "SET small v", "EXEC", "GET small")

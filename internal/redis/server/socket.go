@@ -24,9 +24,9 @@ func newSocket(accepted net.Conn, memory *memoryBudget) *clientSocket {
 	return &clientSocket{Socket: socket.New(accepted, memory.add), memory: memory}
 }
 
-// waitForRoom blocks while the backlog exceeds its limit, or while there is one and the memory budget is exhausted.
+// waitForRoom blocks while the backlog exceeds its limit, or while there is one and the memory budget is scarce.
 func (s *clientSocket) waitForRoom() {
-	s.WaitForBacklog(func(byteCount int64) bool { return byteCount <= maxBacklogBytes && !s.memory.isExhausted() })
+	s.WaitForBacklog(func(byteCount int64) bool { return byteCount <= maxBacklogBytes && !s.memory.isScarce() })
 }
 
 func (s *clientSocket) waitUntilSent() { s.WaitForBacklog(func(int64) bool { return false }) }

@@ -81,8 +81,10 @@ type Heartbeat struct {
 	Renew            bool `protobuf:"varint,2,opt,name=renew,proto3" json:"renew,omitempty"`
 	NeedsClusterTime bool `protobuf:"varint,3,opt,name=needs_cluster_time,json=needsClusterTime,proto3" json:"needs_cluster_time,omitempty"`
 	// Reports that the sender needs the receiver as a peer, and does not merely reciprocate.
-	IsWatching    bool `protobuf:"varint,4,opt,name=is_watching,json=isWatching,proto3" json:"is_watching,omitempty"`
-	Role          Role `protobuf:"varint,5,opt,name=role,proto3,enum=sunkv.liveness.Role" json:"role,omitempty"`
+	IsWatching bool `protobuf:"varint,4,opt,name=is_watching,json=isWatching,proto3" json:"is_watching,omitempty"`
+	Role       Role `protobuf:"varint,5,opt,name=role,proto3,enum=sunkv.liveness.Role" json:"role,omitempty"`
+	// Reports that the sender's disk is nearly full.
+	IsDiskLow     bool `protobuf:"varint,12,opt,name=is_disk_low,json=isDiskLow,proto3" json:"is_disk_low,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -150,6 +152,13 @@ func (x *Heartbeat) GetRole() Role {
 		return x.Role
 	}
 	return Role_ROLE_UNPAIRED
+}
+
+func (x *Heartbeat) GetIsDiskLow() bool {
+	if x != nil {
+		return x.IsDiskLow
+	}
+	return false
 }
 
 type HeartbeatResponse struct {
@@ -244,14 +253,15 @@ var File_internal_replication_liveness_liveness_proto protoreflect.FileDescripto
 
 const file_internal_replication_liveness_liveness_proto_rawDesc = "" +
 	"\n" +
-	",internal/replication/liveness/liveness.proto\x12\x0esunkv.liveness\"\xb7\x01\n" +
+	",internal/replication/liveness/liveness.proto\x12\x0esunkv.liveness\"\xd7\x01\n" +
 	"\tHeartbeat\x12\x1b\n" +
 	"\tsend_time\x18\x01 \x01(\x03R\bsendTime\x12\x14\n" +
 	"\x05renew\x18\x02 \x01(\bR\x05renew\x12,\n" +
 	"\x12needs_cluster_time\x18\x03 \x01(\bR\x10needsClusterTime\x12\x1f\n" +
 	"\vis_watching\x18\x04 \x01(\bR\n" +
 	"isWatching\x12(\n" +
-	"\x04role\x18\x05 \x01(\x0e2\x14.sunkv.liveness.RoleR\x04role\"\xd4\x01\n" +
+	"\x04role\x18\x05 \x01(\x0e2\x14.sunkv.liveness.RoleR\x04role\x12\x1e\n" +
+	"\vis_disk_low\x18\f \x01(\bR\tisDiskLow\"\xd4\x01\n" +
 	"\x11HeartbeatResponse\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12\x14\n" +

@@ -64,6 +64,7 @@ type peerState struct {
 	firstContact mono.Time
 	lastResponse mono.Time
 	isResponsive bool
+	isDiskLow    bool
 	roundTrip    time.Duration
 	// baseRoundTrip follows the smallest round trip, and rises slowly if the path changes.
 	baseRoundTrip time.Duration
@@ -88,6 +89,7 @@ type Monitor struct {
 	observers []Observer
 	clock     clusterClock
 	lastEpoch uint64
+	isDiskLow bool
 	// guardPendingSince is when the disk guard submitted its unfinished write, or 0.
 	guardPendingSince mono.Time
 	// logPendingSince is when the oldest unfinished log write was submitted, or 0.
@@ -261,6 +263,7 @@ func (m *Monitor) sendHeartbeat(state *peerState, role Role) mono.Time {
 		SendTime: int64(m.config.Loop.Now()),
 		// Rule 16: a node that cannot hear the peer, or cannot write or apply its log, lets the peer's promise lapse.
 		Renew:            state.isResponsive && !m.IsLogStalled() && !m.IsApplyStalled(),
+		IsDiskLow:        m.isDiskLow,
 		IsWatching:       state.watchCount > 0,
 		Role:             role,
 		NeedsClusterTime: !m.IsClusterTimeAgreed(),
@@ -276,6 +279,7 @@ func (m *Monitor) receiveHeartbeat(message peer.Message) {
 	}
 	now := m.config.Loop.Now()
 	state := m.ensurePeer(message.From)
+	state.isDiskLow = heartbeat.IsDiskLow
 	if heartbeat.IsWatching {
 		state.lastNeeded = now
 	}

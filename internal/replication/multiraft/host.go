@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/eventloop"
@@ -61,8 +62,9 @@ type group struct {
 	// position is the index in Host.groupOrder.
 	position int
 	// counted is what Host.totals includes of the group.
-	counted summary
-	barrier *applyBarrier
+	counted  summary
+	barrier  *applyBarrier
+	readJobs readJobs
 
 	isCleared, isDirty, isInBackground, isChanged, isDestroying, isInCampaignQueue bool
 	// isFenced reports that the replica neither sends nor receives messages, for good.
@@ -95,6 +97,8 @@ type Host struct {
 	totals      totals
 	proposals   proposalBatcher
 	maintenance maintenanceQueue
+	// largeReadCount is shared by all meteredReaders.
+	largeReadCount atomic.Int32
 }
 
 var _ shard.Host = (*Host)(nil)
@@ -126,6 +130,9 @@ func New(config Config) (*Host, error) {
 	config.Loop.Defer(h.RecheckDiskVerification)
 	return h, nil
 }
+
+// Fail implements replica.Host.
+func (h *Host) Fail(err error) { h.config.Loop.Fail(err) }
 
 // readClock sets the time of the current event.
 func (h *Host) readClock() { h.env.Now = h.config.Loop.Now() }

@@ -59,7 +59,7 @@ func (h *Host) Propose(id shard.ID, write *shard.Write, done func(shard.Outcome,
 }
 
 func (h *Host) proposeNow(id shard.ID, write *shard.Write, done func(shard.Outcome, []byte)) {
-	if g := h.admitRequest(id, done); g != nil {
+	if g := h.admitRequest(id, done); g != nil && !h.refuseGrowth(g, write, done) {
 		if h.proposals.proposedCount++; !g.HasQueuedWrites() {
 			h.proposals.shardCount++
 		}

@@ -2,9 +2,7 @@ package multiraft
 
 import (
 	"sunkv/internal/kv"
-	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
-	"sunkv/internal/replication/replica"
 	"sunkv/internal/storage"
 )
 
@@ -45,9 +43,11 @@ func (h *Host) TryRead(request *kv.Request, buffer []byte) ([]byte, bool) {
 	if !ok {
 		return buffer, false
 	}
-	read := h.readRecords(g, h.config.Engine, h.computeStamp(now, before.TimestampMs), request.Payload, buffer)
+	source := newMeteredReader(h.config.Engine, &h.largeReadCount)
+	defer source.release()
+	read := h.readRecords(g, source, h.computeStamp(now, before.TimestampMs), request.Payload, buffer)
 	after := g.ReadState().View()
-	if !read.isAtomic && !after.HasSameValues(&before, request.Keys) {
+	if read.err == nil && !read.isAtomic && !after.HasSameValues(&before, request.Keys) {
 		read = h.readSnapshot(g, after.TimestampMs, request.Payload, buffer)
 		after = g.ReadState().View()
 	}
@@ -57,23 +57,4 @@ func (h *Host) TryRead(request *kv.Request, buffer []byte) ([]byte, bool) {
 		return buffer, false
 	}
 	return read.result, true
-}
-
-func (h *Host) startReads(g *group, reads []*replica.Read) {
-	h.config.Loop.Submit(eventloop.QueueRead, func() error {
-		for _, read := range reads {
-			outcome := h.readSnapshot(g, read.View.TimestampMs, read.Request.Payload, nil)
-			// Records that are being replaced or deleted can look corrupt. FinishRead discards such a result.
-			if view := g.ReadState().View(); outcome.err != nil && view.HasSameRecords(&read.View) {
-				return outcome.err
-			}
-			read.Result, read.Status = outcome.result, outcome.status
-		}
-		return nil
-	}, func() {
-		for _, read := range reads {
-			g.FinishRead(read)
-		}
-		h.markDirty(g)
-	})
 }

@@ -37,6 +37,8 @@ type Read struct {
 	// Result and Status are set by the host.
 	Result []byte
 	Status kv.ReadStatus
+	// IsExpired is set by the host instead, if the deadline passed before a worker was free.
+	IsExpired bool
 
 	done       func(shard.Outcome, []byte)
 	phase      readPhase

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -266,6 +267,20 @@ type raftStorage struct {
 func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	r := s.replica
 	return &raftpb.HardState{Term: new(r.term), Vote: new(r.vote), Commit: new(r.commit)}, buildConfState(r.state.Config), nil
+}
+
+// Entries reports unreadable entries as compacted, because the library panics on any other error. The node stops.
+func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	entries, err := s.Log.Entries(low, high, maxBytes)
+	if err != nil && !errors.Is(err, raft.ErrCompacted) {
+		s.replica.failLogRead(err)
+		return nil, raft.ErrCompacted
+	}
+	return entries, err
+}
+
+func (c *core) failLogRead(err error) {
+	c.env.Host.Fail(fmt.Errorf("read the log of shard %x: %w; check the disk, or %s", c.shardID, err, storage.RebuildAdvice))
 }
 
 // Snapshot returns only metadata. The receiver copies the records from any member.

@@ -114,7 +114,8 @@ func (l *leadership) sendMissedEntries(peer *peerState, previous uint64, maxByte
 	durableIndex, _ := l.log.LastIndex()
 	entries, err := l.log.Entries(previous+1, durableIndex+1, uint64(maxBytes))
 	if err = cmp.Or(termErr, err); err != nil {
-		panic(err)
+		l.failLogRead(err)
+		return 0
 	}
 	l.driver.sendRaft(&raftpb.Message{
 		Type: raftpb.MsgApp.Enum(), To: new(peer.Replica), Term: new(l.term), Commit: new(l.commit),

@@ -60,6 +60,8 @@ func (r *Replica) Read(request *kv.Request, done func(shard.Outcome, []byte)) {
 // FinishRead reports that the host has run read on a consistent snapshot.
 func (r *Replica) FinishRead(read *Read) {
 	switch {
+	case read.IsExpired:
+		r.endRead(read, shard.OutcomeOverloaded, nil)
 	case read.View.installCount != r.io.installCount:
 		read.phase = awaitingLease
 	case read.Status == kv.ReadEmpty:

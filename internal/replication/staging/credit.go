@@ -101,7 +101,7 @@ func (s *scheduler) pickRequest(class class, link *bandwidth.Link) (index int, r
 
 // admitStream reports whether t has a stream, or may open one on link.
 func (s *scheduler) admitStream(t *transfer, link *bandwidth.Link) bool {
-	return t.stream != nil || s.hasStreamRoom(t.position.class, link) && s.service.quota.admit(t)
+	return s.service.hasDiskSpace(t) && (t.stream != nil || s.hasStreamRoom(t.position.class, link) && s.service.quota.admit(t))
 }
 
 // grantNext gives credit to one of s.requests, or drops one that cannot use it. It returns 0 unless the budget is exhausted.
@@ -113,7 +113,9 @@ func (s *scheduler) grantNext(class class, link *bandwidth.Link) (retryAfter tim
 	request, receiver := &s.requests[index], &s.service.receiver
 	t := request.transfer
 	if !s.admitStream(t, link) {
-		s.assignedBytes[link] -= t.estimateRemainingBytes()
+		if t.stream == nil {
+			s.assignedBytes[link] -= t.estimateRemainingBytes()
+		}
 		s.requests = slices.Delete(s.requests, index, index+1)
 		return 0
 	}

@@ -89,6 +89,7 @@ func (s *Service) evictCopies(transfers []*transfer) {
 		}
 	}
 	excessBytes -= s.config.Topology.Settings().RetainedShare * float64(s.host.ReplicaBytes())
+	excessBytes = max(excessBytes, s.computeDiskDeficit())
 	if excessBytes <= 0 || s.isEvictionSuspended() {
 		return
 	}

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"time"
 
+	"sunkv/internal/platform/diskspace"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
@@ -40,6 +41,8 @@ type Config struct {
 	Logger *slog.Logger
 	// TombstoneLifetime defaults to DefaultTombstoneLifetime.
 	TombstoneLifetime time.Duration
+	// DiskSpace may be nil.
+	DiskSpace *diskspace.Monitor
 	// DisablePacing is bandwidth.Config.DisablePacing.
 	DisablePacing bool
 }

@@ -1,0 +1,60 @@
+package node
+
+import (
+	"fmt"
+	"math"
+	"syscall"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/platform/diskspace"
+)
+
+// Accepted connections get the inverse of these divisors of the open-file limit. That leaves a quarter to the store,
+// which could not flush without descriptors, and the rest to outgoing connections.
+const (
+	clientFileDivisor = 2
+	peerFileDivisor   = 8
+	adminFileDivisor  = 32
+)
+
+// connectionLimits holds the most accepted connections on each port.
+type connectionLimits struct{ client, peer, admin int }
+
+func (c *Config) computeConnectionLimits() (connectionLimits, error) {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return connectionLimits{}, fmt.Errorf("read the open-file limit: %w", err)
+	}
+	// The runtime raises the soft limit to one below the hard one.
+	fileCount := int(min(limit.Cur, math.MaxInt32-1)) + 1
+	limits := connectionLimits{min(c.MaxConnections, fileCount/clientFileDivisor), fileCount / peerFileDivisor, fileCount / adminFileDivisor}
+	if limits.client < c.MaxConnections {
+		c.Logger.Warn("the open-file limit allows fewer clients than --max-connections", "open_file_limit", limit.Cur, "max_connections", limits.client)
+	}
+	return limits, nil
+}
+
+func (c *Config) measureDisk() (diskspace.Usage, error) {
+	return diskspace.MeasureDirectory(c.DataDirectory)
+}
+
+// buildStats adds the resources of the process to those of its services.
+func (b *boot) buildStats(includeMoves bool) adminapi.Stats {
+	stats := b.core.Stats(includeMoves)
+	resources := &stats.Resources
+	resources.ClientConnectionCount, resources.MaxClientConnectionCount = b.frontend.ConnectionCount(), b.limits.client
+	resources.ClientBufferBytes, resources.AreClientBuffersScarce = b.frontend.BufferedBytes(), b.frontend.IsMemoryScarce()
+	if b.config.LogOutput != nil {
+		resources.DroppedLogRecordCount = b.config.LogOutput.DroppedCount()
+	}
+	return stats
+}
+
+func (s *samples) addResources(resources adminapi.Resources) {
+	s.add(gauge, "disk_available_bytes", "Free space of the data directory's file system.", float64(resources.DiskAvailableBytes))
+	s.add(gauge, "disk_size_bytes", "Size of the data directory's file system.", float64(resources.DiskSizeBytes))
+	s.add(gauge, "disk_reserve_bytes", "Free space below which this node's shards refuse growth.", float64(resources.DiskReserveBytes))
+	s.add(gauge, "longest_apply_seconds", "Age of the oldest running application of log entries.", float64(resources.LongestApplyMs)/1000)
+	s.add(gauge, "client_connection_limit", "The lower of --max-connections and half the open-file limit.", float64(resources.MaxClientConnectionCount))
+	s.add(counter, "dropped_log_records_total", "Log records that standard error did not accept.", float64(resources.DroppedLogRecordCount))
+}

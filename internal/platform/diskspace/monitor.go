@@ -1,0 +1,113 @@
+// Package diskspace watches the free space of a node's data directory. A node keeps a reserve, in which it still logs
+// deletions, compacts and restarts.
+package diskspace
+
+import (
+	"log/slog"
+	"math"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"sunkv/internal/platform/eventloop"
+)
+
+const (
+	// baseReserveBytes covers memtables, write-ahead logs and the writes in flight. The reserve adds the inverse of
+	// dataReserveDivisor of the node's data for compactions. It does not follow the disk's size, since others may use most of that.
+	baseReserveBytes   = 2 << 30
+	dataReserveDivisor = 20
+	// maxReserveShare limits the reserve of a small disk.
+	maxReserveShare = 0.5
+
+	// The next measurement is due before writes at maxFillBytesPerSecond can reach the reserve.
+	maxFillBytesPerSecond    = 1 << 30
+	minInterval, maxInterval = eventloop.TimerResolution, 2 * time.Second
+)
+
+// Usage describes a file system.
+type Usage struct{ AvailableBytes, SizeBytes int64 }
+
+// MeasureDirectory returns the Usage of the file system that holds directory.
+func MeasureDirectory(directory string) (Usage, error) {
+	var disk unix.Statfs_t
+	err := unix.Statfs(directory, &disk)
+	blockBytes := uint64(disk.Bsize)
+	return Usage{AvailableBytes: int64(disk.Bavail * blockBytes), SizeBytes: int64(disk.Blocks * blockBytes)}, err
+}
+
+// Config holds a Monitor's dependencies.
+type Config struct {
+	Loop eventloop.Loop
+	// Measure can block. If it is nil, the space is unlimited.
+	Measure func() (Usage, error)
+	// CountDataBytes returns the user data on the node.
+	CountDataBytes func() uint64
+	// OnChange receives each new result of IsLow.
+	OnChange func(isLow bool)
+	Logger   *slog.Logger
+}
+
+// Monitor holds the last measurement. Its methods must be called on the event loop. The zero value has unlimited space.
+type Monitor struct {
+	config       Config
+	timer        eventloop.Timer
+	usage        Usage
+	reserveBytes int64
+	isLow        bool
+}
+
+// Start measures once, so that a node that restarts on a full disk takes no growth, and then periodically.
+func (m *Monitor) Start(config Config) {
+	if m.config = config; config.Measure != nil {
+		m.timer = config.Loop.NewTimer(m.startMeasurement)
+		m.recordMeasurement(config.Measure())
+	}
+}
+
+func (m *Monitor) startMeasurement() {
+	var usage Usage
+	var err error
+	m.config.Loop.Submit(eventloop.QueueRead, func() error {
+		usage, err = m.config.Measure()
+		return nil
+	}, func() { m.recordMeasurement(usage, err) })
+}
+
+func (m *Monitor) recordMeasurement(usage Usage, err error) {
+	interval := maxInterval
+	defer func() { m.timer.Reset(eventloop.AlignDelay(m.config.Loop, interval)) }()
+	if err != nil {
+		m.config.Logger.Warn("cannot measure the free space of the data directory", "error", err)
+		return
+	}
+	m.usage = usage
+	m.reserveBytes = min(baseReserveBytes+int64(m.config.CountDataBytes()/dataReserveDivisor), int64(maxReserveShare*float64(usage.SizeBytes)))
+	headroomBytes := m.ComputeHeadroom(1)
+	for headroomBytes >= 0 && interval > minInterval && interval.Seconds()*maxFillBytesPerSecond > float64(headroomBytes) {
+		interval /= 2
+	}
+	if isLow := headroomBytes < 0; isLow != m.isLow {
+		m.isLow = isLow
+		m.config.Logger.Warn("free disk space crossed the reserve, below which this node's shards refuse growth",
+			"is_below", isLow, "available_bytes", usage.AvailableBytes, "reserve_bytes", m.reserveBytes)
+		m.config.OnChange(isLow)
+	}
+}
+
+// IsLow reports whether the available space is below the reserve.
+func (m *Monitor) IsLow() bool { return m.isLow }
+
+// Usage returns the last measurement.
+func (m *Monitor) Usage() Usage { return m.usage }
+
+// ReserveBytes returns the available space below which IsLow holds.
+func (m *Monitor) ReserveBytes() int64 { return m.reserveBytes }
+
+// ComputeHeadroom returns the available bytes beyond reserveFactor times the reserve. It can be negative. m may be nil.
+func (m *Monitor) ComputeHeadroom(reserveFactor float64) int64 {
+	if m == nil || m.usage.SizeBytes == 0 {
+		return math.MaxInt64
+	}
+	return m.usage.AvailableBytes - int64(reserveFactor*float64(m.reserveBytes))
+}
