@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
-	"sunkv/internal/control/membership"
+	"sunkv/internal/control/membership/clusterstate"
 	"sunkv/internal/node/admin"
 	"sunkv/internal/topology"
 )
@@ -172,7 +172,7 @@ func classifyMembershipError(err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case errors.Is(err, membership.ErrInvalid):
+	case errors.Is(err, clusterstate.ErrInvalid):
 		return adminapi.Errorf(http.StatusBadRequest, "%v", err)
 	default:
 		return adminapi.Errorf(http.StatusServiceUnavailable, "%v", err)

@@ -23,10 +23,10 @@ func init() {
 			{"replication/staging/quota.go", " || !s.mayEvict(t)", ""},
 		}},
 		{"erasure_address", services + "TestReusedAddressReplacesNoNode", "health of", []patch{
-			{"control/membership/edit.go", "other.Name == node.Name &&", "(other.Name == node.Name || other.PeerAddress == node.PeerAddress) &&"},
+			{"control/membership/clusterstate/edit.go", "other.Name == node.Name &&", "(other.Name == node.Name || other.PeerAddress == node.PeerAddress) &&"},
 		}},
 		{"erasure_replaced_id_returns", services + "TestShardsServeWhenUnmountedVolumesReturn", "request with value", []patch{
-			{"control/membership/edit.go", "STATUS_REPLACED", "STATUS_SUPERSEDED"},
+			{"control/membership/clusterstate/edit.go", "STATUS_REPLACED", "STATUS_SUPERSEDED"},
 		}},
 		{"erasure_gate_repair", services + "TestRestartGateWaitsForRepair", "unsafe restart gate", []patch{
 			{"node/readiness/gate.go", "g.advanceScan(&scan)", ""},

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"sunkv/internal/control/catalog"
+	"sunkv/internal/control/membership/clusterstate"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
@@ -26,13 +27,13 @@ type maintenance struct {
 	nextRefresh    mono.Time
 }
 
-func (s *Service) maintain() {
+func (s *Service) maintainState() {
 	m, now := &s.maintenance, s.config.Loop.Now()
-	if s.self == nil || s.self.isUnlisted() || m.isWaiting {
+	if s.self == nil || s.self.IsUnlisted() || m.isWaiting {
 		return
 	}
 	isLeader := s.leadsClusterShard()
-	var edit func(*editor) error
+	var edit func(*clusterstate.Editor) error
 	if isLeader {
 		edit = s.planRepair()
 	}
@@ -58,20 +59,20 @@ func (s *Service) maintain() {
 }
 
 func (s *Service) leadsClusterShard() bool {
-	status, ok := s.host.Status(s.layout.systemShards[0].ShardID())
+	status, ok := s.host.Status(s.layout.SystemShards[0].ShardID())
 	return ok && status.IsLeader
 }
 
 // planRepair returns an edit that declares the overdue nodes lost, or nil if there is nothing to write.
-func (s *Service) planRepair() func(*editor) error {
-	if len(s.listDueNodes()) == 0 && s.layout.state.Version > initVersion {
+func (s *Service) planRepair() func(*clusterstate.Editor) error {
+	if len(s.listDueNodes()) == 0 && s.layout.State.Version > initVersion {
 		return nil
 	}
-	return func(e *editor) error {
+	return func(e *clusterstate.Editor) error {
 		for _, id := range s.listDueNodes() {
-			s.config.Logger.Warn("declaring a silent node lost", "node", e.next.findMember(id).Name, "silence", s.measureSilence(id))
-			e.changeStatus(id, Status_STATUS_ACTIVE, Status_STATUS_LOST)
-			e.changeStatus(id, Status_STATUS_DRAINING, Status_STATUS_REMOVED)
+			s.config.Logger.Warn("declaring a silent node lost", "node", e.Next.FindMember(id).Name, "silence", s.gossip.MeasureSilence(id))
+			e.ChangeStatus(id, clusterstate.Status_STATUS_ACTIVE, clusterstate.Status_STATUS_LOST)
+			e.ChangeStatus(id, clusterstate.Status_STATUS_DRAINING, clusterstate.Status_STATUS_REMOVED)
 		}
 		return nil
 	}
@@ -80,12 +81,12 @@ func (s *Service) planRepair() func(*editor) error {
 // listDueNodes returns the working nodes that a majority of regions has reported silent for their repair time.
 func (s *Service) listDueNodes() []topology.NodeID {
 	var due []topology.NodeID
-	for _, id := range s.health.silentNodes {
-		member, seconds := s.layout.state.findMember(id), s.layout.settings.RepairAfterSeconds
+	for _, id := range s.gossip.ListSilentNodes() {
+		member, seconds := s.layout.State.FindMember(id), s.layout.Settings.RepairAfterSeconds
 		if s.RegionHealth(member.Region) == topology.Suspect {
-			seconds = s.layout.settings.RegionRepairAfterSeconds
+			seconds = s.layout.Settings.RegionRepairAfterSeconds
 		}
-		if member.isWorking() && s.measureSilence(id) >= convertSeconds(seconds) {
+		if member.IsWorking() && s.gossip.MeasureSilence(id) >= convertSeconds(seconds) {
 			due = append(due, id)
 		}
 	}
@@ -93,18 +94,18 @@ func (s *Service) listDueNodes() []topology.NodeID {
 }
 
 // planOwnChange returns an edit of this node's own entry, or nil if that is up to date.
-func (s *Service) planOwnChange() func(*editor) error {
+func (s *Service) planOwnChange() func(*clusterstate.Editor) error {
 	self, now := s.self, s.config.Loop.Now()
-	if self.Status == Status_STATUS_LOST {
+	if self.Status == clusterstate.Status_STATUS_LOST {
 		if !s.reachesMostRegions() {
 			return nil
 		}
-		return func(e *editor) error {
-			e.changeStatus(self.nodeID(), Status_STATUS_LOST, Status_STATUS_ACTIVE)
+		return func(e *clusterstate.Editor) error {
+			e.ChangeStatus(self.NodeID(), clusterstate.Status_STATUS_LOST, clusterstate.Status_STATUS_ACTIVE)
 			return nil
 		}
 	}
-	isDraining := self.Status == Status_STATUS_DRAINING
+	isDraining := self.Status == clusterstate.Status_STATUS_DRAINING
 	if !isDraining && len(self.EarlierSlots) == 0 || now < s.maintenance.nextDrainCheck || now.Sub(s.selfChanged) < drainCheckInterval {
 		return nil
 	}
@@ -112,10 +113,10 @@ func (s *Service) planOwnChange() func(*editor) error {
 	if slices.ContainsFunc(s.host.ListShards(), func(id shard.ID) bool { return isDraining || s.isInEarlierSlot(id) }) {
 		return nil
 	}
-	return func(e *editor) error {
-		if e.next.findMember(self.nodeID()).Version == self.Version {
-			e.editMember(self.nodeID()).EarlierSlots = nil
-			e.changeStatus(self.nodeID(), Status_STATUS_DRAINING, Status_STATUS_REMOVED)
+	return func(e *clusterstate.Editor) error {
+		if e.Next.FindMember(self.NodeID()).Version == self.Version {
+			e.EditMember(self.NodeID()).EarlierSlots = nil
+			e.ChangeStatus(self.NodeID(), clusterstate.Status_STATUS_DRAINING, clusterstate.Status_STATUS_REMOVED)
 		}
 		return nil
 	}
@@ -123,13 +124,17 @@ func (s *Service) planOwnChange() func(*editor) error {
 
 func (s *Service) isInEarlierSlot(id shard.ID) bool {
 	status, ok := s.host.Status(id)
-	return ok && s.self.hasEarlierSlot(topology.ComputeSlot(string(status.Config.Name)))
+	return ok && s.self.HasEarlierSlot(topology.ComputeSlot(string(status.Config.Name)))
 }
 
 // reachesMostRegions reports whether this node and its responsive counterparts span a majority of the regions.
 func (s *Service) reachesMostRegions() bool {
-	counterparts := s.layout.listCounterparts(s.self)
+	counterparts := s.layout.ListCounterparts(s.self)
 	regionCount := 1 + len(counterparts)
 	responsive := slices.DeleteFunc(counterparts, func(node topology.NodeID) bool { return !s.config.Liveness.IsResponsive(node) })
 	return 2*(1+len(responsive)) > regionCount
+}
+
+func convertSeconds(seconds float64) time.Duration {
+	return time.Duration(seconds * float64(time.Second))
 }

@@ -1,9 +1,7 @@
 package membership
 
 import (
-	"bytes"
-	"slices"
-
+	"sunkv/internal/control/membership/clusterstate"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
@@ -11,14 +9,14 @@ import (
 
 // EncodeState returns what a node with baseVersion lacks of the State, or nil. It is safe for concurrent use.
 func (s *Service) EncodeState(baseVersion uint64) []byte {
-	return peer.Marshal(s.view.Load().state.subtract(baseVersion))
+	return peer.Marshal(s.gossip.View().State.Subtract(baseVersion))
 }
 
 // AdoptState takes the result of EncodeState, if it is newer. A node without a cluster takes only a State that lists it.
 func (s *Service) AdoptState(encoded []byte) {
-	state := &State{}
-	if state.UnmarshalVT(encoded) == nil && (s.layout.state.Version > 0 || state.findMember(s.config.Self.ID) != nil) {
-		s.adopt(state)
+	state := &clusterstate.State{}
+	if state.UnmarshalVT(encoded) == nil && (s.layout.State.Version > 0 || state.FindMember(s.config.Self.ID) != nil) {
+		s.mergeState(state)
 	}
 }
 
@@ -29,36 +27,27 @@ func (s *Service) StoredVersion() uint64 { return s.storedVersion }
 // the incarnation of successor, so it prevails over whatever the lost replicas have committed. It admits the nodes in
 // joining that can be admitted, which must include those among the voters of successor.
 func (s *Service) ReplaceClusterShard(successor *shard.Config, joining []topology.Node, isAlive func(topology.NodeID) bool) error {
-	e := newEditor(s.layout)
-	e.next.Version = successor.Incarnation
+	e := clusterstate.NewEditor(s.layout)
+	e.Next.Version = successor.Incarnation
 	for _, node := range joining {
-		if err := e.admitNode(node, isAlive); err != nil && successor.FindNode(node.ID) != nil {
+		if err := e.AdmitNode(node, isAlive); err != nil && successor.FindNode(node.ID) != nil {
 			return err
 		}
 	}
-	e.replaceSystemShard(successor)
-	next, err := e.finish()
+	e.ReplaceSystemShard(successor)
+	next, err := e.BuildState()
 	if err == nil {
-		s.adopt(next)
+		s.mergeState(next)
 	}
 	return err
 }
 
 // ReplaceRecordShards commits the successors of record shards.
 func (s *Service) ReplaceRecordShards(successors []*shard.Config, done func(error)) {
-	s.submitUpdate(func(e *editor) error {
+	s.submitUpdate(func(e *clusterstate.Editor) error {
 		for _, successor := range successors {
-			e.replaceSystemShard(successor)
+			e.ReplaceSystemShard(successor)
 		}
 		return nil
 	}, done)
-}
-
-func (e *editor) replaceSystemShard(successor *shard.Config) {
-	for index, current := range e.base.systemShards {
-		if bytes.Equal(current.Name, successor.Name) && current.Incarnation < successor.Incarnation {
-			e.next.SystemShards = slices.Clone(e.next.SystemShards)
-			e.next.SystemShards[index], e.next.RecoveryVersion = peer.Marshal(successor), e.next.Version
-		}
-	}
 }

@@ -8,10 +8,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"sunkv/internal/control/catalog"
+	"sunkv/internal/control/membership/bootstrap"
+	"sunkv/internal/control/membership/clusterstate"
+	"sunkv/internal/control/membership/gossip"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
@@ -22,28 +24,16 @@ import (
 )
 
 const (
-	tickInterval = 250 * time.Millisecond
 	// exitDelay lets the neighbors of a removed node learn of the removal from that node.
 	exitDelay = 2 * time.Second
 	// initVersion is the version of the init record. The first leader of the cluster shard writes the next one.
 	initVersion = 1
 )
 
-const (
-	kindGossip = peer.KindBaseMembership + iota
-	kindJoin
-	kindInit
-)
-
-// These keys are part of the stored format.
-const (
-	stateKey    = string(storage.PrefixNode) + "membership/state"
-	acceptorKey = string(storage.PrefixNode) + "membership/acceptor"
-)
+// stateKey is part of the stored format.
+const stateKey = string(storage.PrefixNode) + "membership/state"
 
 var (
-	// ErrInvalid classifies a request that cannot succeed as it is. Every other error of an operation is retryable.
-	ErrInvalid = errors.New("invalid request")
 	// ErrRemoved stops a node whose id was removed from the cluster, and which holds no data that a shard needs.
 	ErrRemoved = errors.New("node is no longer a member of the cluster")
 
@@ -72,53 +62,54 @@ type Config struct {
 	Logger            *slog.Logger
 }
 
-// Service implements cluster.Topology, whose methods are safe for concurrent use. Unless their comments say otherwise,
+// Service implements topology.Topology, whose methods are safe for concurrent use. Unless their comments say otherwise,
 // its other methods must be called on the event loop, and a done callback runs there, once and never within the call.
 type Service struct {
 	config Config
 	host   shard.Host
-	view   atomic.Pointer[view]
-	layout *layout
+	layout *clusterstate.Layout
 	// self is nil until this node id is a member.
-	self      *Member
+	self      *clusterstate.Member
 	tickTimer eventloop.Timer
 	// selfChanged is when self last changed or was loaded.
 	selfChanged   mono.Time
 	isStoring     bool
 	storedVersion uint64
 
-	gossip      gossip
-	health      health
-	roundTrips  roundTrips
+	gossip      *gossip.Service
+	bootstrap   *bootstrap.Service
 	updates     updates
-	join        join
-	discovery   discovery
-	initializer initializer
 	maintenance maintenance
 }
 
 // New loads the stored state. The Service answers as a Topology at once, and begins to work with Start.
 func New(config Config) (*Service, error) {
-	if err := validateNode(config.Self); err != nil {
+	if err := clusterstate.ValidateNode(config.Self); err != nil {
 		return nil, err
 	}
 	s := &Service{config: config}
-	state := &State{}
-	s.initializer.acceptor = &Acceptor{}
-	if err := errors.Join(storage.LoadMessage(config.Engine, stateKey, state), storage.LoadMessage(config.Engine, acceptorKey, s.initializer.acceptor)); err != nil {
+	state := &clusterstate.State{}
+	if err := storage.LoadMessage(config.Engine, stateKey, state); err != nil {
 		return nil, err
 	}
-	loaded, err := newLayout(state, nil)
+	loaded, err := clusterstate.NewLayout(state, nil)
 	if err != nil {
 		return nil, err
 	}
-	if stored := state.findMember(config.Self.ID); stored != nil && stored.Region != config.Self.Region {
-		return nil, fmt.Errorf("%w: the data directory belongs to region %q, not %q", ErrInvalid, stored.Region, config.Self.Region)
+	if stored := state.FindMember(config.Self.ID); stored != nil && stored.Region != config.Self.Region {
+		return nil, fmt.Errorf("%w: the data directory belongs to region %q, not %q", clusterstate.ErrInvalid, stored.Region, config.Self.Region)
 	}
-	s.initializeGossip()
-	s.initializeHealth()
-	s.initializeJoin()
-	s.initializer.method = peer.NewMethod(config.Loop, config.Network, kindInit, s.serveInit)
+	s.gossip = gossip.New(gossip.Config{
+		Loop: config.Loop, Network: config.Network, Liveness: config.Liveness, Self: config.Self, BootID: config.BootID, AdoptState: s.mergeState,
+	})
+	s.bootstrap, err = bootstrap.New(bootstrap.Config{
+		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Gossip: s.gossip, Self: config.Self,
+		JoinAddresses: config.JoinAddresses, RecordShardCount: config.RecordShardCount,
+		AdoptState: s.mergeState, SubmitUpdate: s.submitUpdate, StoreMessage: s.storeMessage, Logger: config.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
 	s.tickTimer = config.Loop.NewTimer(s.tick)
 	s.storedVersion = state.Version
 	s.setLayout(loaded)
@@ -130,60 +121,71 @@ func (s *Service) Start(host shard.Host) {
 	s.host = host
 	s.tickTimer.Reset(0)
 	s.config.Loop.Defer(s.actOnOwnEntry)
-	s.checkForOriginal()
+	s.bootstrap.CheckForOriginal()
 }
+
+// Init is bootstrap.Service.Init.
+func (s *Service) Init(settingsPatch []byte, done func(error)) { s.bootstrap.Init(settingsPatch, done) }
+
+// CandidateCount is bootstrap.Service.CandidateCount.
+func (s *Service) CandidateCount() int { return s.bootstrap.CandidateCount() }
+
+// FindUnlistedNodes is bootstrap.Service.FindUnlistedNodes.
+func (s *Service) FindUnlistedNodes(done func([]topology.Node)) { s.bootstrap.FindUnlistedNodes(done) }
+
+// ListSilentNodes implements rollback.Cluster.
+func (s *Service) ListSilentNodes() []topology.NodeID { return s.gossip.ListSilentNodes() }
 
 // FindUnreadyCause returns what this node waits for before it can serve clients, or "" if it waits for nothing.
 func (s *Service) FindUnreadyCause() string {
 	switch {
-	case s.self.isRetired():
+	case s.self.IsRetired():
 		return "this node was removed, and stops once a quorum of each of its shards has the data of its replica"
-	case (s.self == nil || s.self.isUnlisted()) && s.join.refusal != "":
-		return "the cluster refuses this node: " + s.join.refusal
-	case s.layout.state.Version == 0:
+	case (s.self == nil || s.self.IsUnlisted()) && s.bootstrap.Refusal() != "":
+		return "the cluster refuses this node: " + s.bootstrap.Refusal()
+	case s.layout.State.Version == 0:
 		return errNotJoined.Error()
-	case s.self == nil || s.self.isUnlisted():
+	case s.self == nil || s.self.IsUnlisted():
 		return "waiting for the cluster to admit this node"
 	case !s.HasRoundTrips():
 		return "measuring the round trips between regions"
-	case s.layout.state.Version == initVersion:
+	case s.layout.State.Version == initVersion:
 		return "waiting for the catalog's first write"
 	}
 	return ""
 }
 
-// ListWitnesses implements diskguard.Cluster.
+// ListWitnesses implements rollback.Cluster.
 func (s *Service) ListWitnesses() []topology.NodeID {
-	if s.self == nil || s.self.isUnlisted() {
+	if s.self == nil || s.self.IsUnlisted() {
 		return nil
 	}
-	return s.layout.listWitnesses(s.self)
+	return s.layout.ListWitnesses(s.self)
 }
 
 func (s *Service) tick() {
-	s.tickTimer.Reset(eventloop.AlignDelay(s.config.Loop, tickInterval))
-	s.tryJoin()
-	s.observeNeighbors()
-	s.tickGossip()
-	s.maintain()
+	s.tickTimer.Reset(eventloop.AlignDelay(s.config.Loop, gossip.TickInterval))
+	s.bootstrap.TryJoin()
+	s.gossip.Tick()
+	s.maintainState()
 	s.stopIfRemoved()
 }
 
-// adopt takes a committed State, or a difference to one, if it is newer than this node's.
-func (s *Service) adopt(update *State) {
-	merged := s.layout.state.merge(update)
+// mergeState takes a committed State, or a difference to one, if it is newer than this node's.
+func (s *Service) mergeState(update *clusterstate.State) {
+	merged := s.layout.State.Merge(update)
 	if merged == nil {
 		return
 	}
-	next, err := newLayout(merged, s.layout)
+	next, err := clusterstate.NewLayout(merged, s.layout)
 	if err != nil {
 		s.config.Logger.Error("ignoring a cluster state", "error", err)
 		return
 	}
-	previousSelf, isRecovery := s.self, merged.RecoveryVersion != s.layout.state.RecoveryVersion
+	previousSelf, isRecovery := s.self, merged.RecoveryVersion != s.layout.State.RecoveryVersion
 	s.setLayout(next)
 	s.storeState()
-	s.scheduleGossip()
+	s.gossip.ScheduleExchange()
 	if isRecovery {
 		s.config.OnCatalogRecovery()
 	}
@@ -192,37 +194,36 @@ func (s *Service) adopt(update *State) {
 	}
 }
 
-func (s *Service) setLayout(next *layout) {
+func (s *Service) setLayout(next *clusterstate.Layout) {
 	var previousVersion uint64
 	if s.layout != nil {
-		previousVersion = s.layout.state.Version
+		previousVersion = s.layout.State.Version
 	}
-	if previousVersion == 0 && next.state.Version > 0 {
-		s.config.Network.SetClusterID(next.state.ClusterId)
+	if previousVersion == 0 && next.State.Version > 0 {
+		s.config.Network.SetClusterID(next.State.ClusterId)
 	}
-	for _, member := range next.state.Members {
-		if member.Version > previousVersion && !member.isRetired() && member.nodeID() != s.config.Self.ID {
-			s.config.Network.AddNode(member.toNode())
+	for _, member := range next.State.Members {
+		if member.Version > previousVersion && !member.IsRetired() && member.NodeID() != s.config.Self.ID {
+			s.config.Network.AddNode(member.ToNode())
 		}
 	}
-	self := next.state.findMember(s.config.Self.ID)
+	self := next.State.FindMember(s.config.Self.ID)
 	if self.GetVersion() != s.self.GetVersion() {
 		s.selfChanged = s.config.Loop.Now()
 	}
 	s.layout, s.self = next, self
-	s.setNeighbors(next.listNeighbors(self))
-	s.publishView()
+	s.gossip.SetLayout(next)
 }
 
 // actOnOwnEntry starts this node's first replicas of the system shards, or gives up its replicas if its id is retired.
 func (s *Service) actOnOwnEntry() {
 	switch self := s.config.Self; s.self.GetStatus() {
-	case Status_STATUS_SUPERSEDED:
+	case clusterstate.Status_STATUS_SUPERSEDED:
 		s.config.Abandon(fmt.Errorf("the data directory belongs to node id %x, which a later one has superseded", self.ID))
-	case Status_STATUS_REMOVED:
+	case clusterstate.Status_STATUS_REMOVED:
 		s.config.OrphanReplicas()
 	default:
-		for _, config := range s.layout.systemShards {
+		for _, config := range s.layout.SystemShards {
 			if config.FindNode(self.ID) != nil {
 				s.host.CreateShard(config)
 			}
@@ -231,14 +232,14 @@ func (s *Service) actOnOwnEntry() {
 }
 
 func (s *Service) stopIfRemoved() {
-	if s.self.GetStatus() == Status_STATUS_REMOVED && s.config.Loop.Now().Sub(s.selfChanged) >= exitDelay && s.config.OrphanReplicas() == 0 {
+	if s.self.GetStatus() == clusterstate.Status_STATUS_REMOVED && s.config.Loop.Now().Sub(s.selfChanged) >= exitDelay && s.config.OrphanReplicas() == 0 {
 		s.config.Loop.Fail(fmt.Errorf("%w: to add node %q again, empty its data directory", ErrRemoved, s.config.Self.Name))
 	}
 }
 
 // storeState writes the latest State, with at most one write outstanding.
 func (s *Service) storeState() {
-	state := s.layout.state
+	state := s.layout.State
 	if s.isStoring || s.storedVersion == state.Version {
 		return
 	}

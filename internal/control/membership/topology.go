@@ -3,128 +3,100 @@ package membership
 import (
 	"time"
 
+	"sunkv/internal/control/membership/clusterstate"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 
-// unknownRoundTrip stands in for a round trip that was never measured. It is long, so that such a region is chosen last.
-const unknownRoundTrip = 400 * time.Millisecond
-
-// view is an immutable snapshot of what a node knows, which other goroutines read without a lock.
-type view struct {
-	*layout
-	suspects      map[topology.NodeID]bool
-	regionHealth  map[string]topology.Health
-	servingRanges []topology.SlotRange
-	roundTrips    map[regionPair]time.Duration
-	hasRoundTrips bool
-	sequence      uint64
-	// failedRegionCount counts the regions with a member that is suspect or not working.
-	failedRegionCount int
-}
-
-type regionPair struct{ from, to string }
-
 var _ topology.Topology = (*Service)(nil)
 
-// Self implements cluster.Topology.
+// Self implements topology.Topology.
 func (s *Service) Self() topology.Node { return s.config.Self }
 
-// Node implements cluster.Topology. It also finds nodes that were removed or replaced.
+// Node implements topology.Topology. It also finds nodes that were removed or replaced.
 func (s *Service) Node(id topology.NodeID) (topology.Node, bool) {
-	member := s.view.Load().state.findMember(id)
-	return member.toNode(), member != nil
+	member := s.gossip.View().State.FindMember(id)
+	return member.ToNode(), member != nil
 }
 
-// Nodes implements cluster.Topology. It leaves out nodes that were removed or replaced.
-func (s *Service) Nodes() []topology.Node { return s.view.Load().nodes }
+// Nodes implements topology.Topology. It leaves out nodes that were removed or replaced.
+func (s *Service) Nodes() []topology.Node { return s.gossip.View().Nodes }
 
-// Regions implements cluster.Topology.
-func (s *Service) Regions() []string { return s.view.Load().regionNames }
+// Regions implements topology.Topology.
+func (s *Service) Regions() []string { return s.gossip.View().RegionNames }
 
-// SlotOwner implements cluster.Topology. An owner can be Suspect, but is never Draining or Lost.
+// SlotOwner implements topology.Topology. An owner can be Suspect, but is never Draining or Lost.
 func (s *Service) SlotOwner(region string, slot uint16) topology.NodeID {
-	return s.view.Load().regions[region].findOwner(slot).nodeID()
+	return s.gossip.View().Regions[region].FindOwner(slot).NodeID()
 }
 
-// EarlierOwners implements cluster.Topology.
+// EarlierOwners implements topology.Topology.
 func (s *Service) EarlierOwners(region string, slot uint16) []topology.NodeID {
 	var owners []topology.NodeID
-	if r := s.view.Load().regions[region]; r != nil {
-		for _, member := range r.earlierOwners {
-			if member.hasEarlierSlot(slot) {
-				owners = append(owners, member.nodeID())
+	if r := s.gossip.View().Regions[region]; r != nil {
+		for _, member := range r.EarlierOwners {
+			if member.HasEarlierSlot(slot) {
+				owners = append(owners, member.NodeID())
 			}
 		}
 	}
 	return owners
 }
 
-// ServingRanges implements cluster.Topology. If the region has no live owner, this node serves every slot.
-func (s *Service) ServingRanges() []topology.SlotRange { return s.view.Load().servingRanges }
+// ServingRanges implements topology.Topology. If the region has no live owner, this node serves every slot.
+func (s *Service) ServingRanges() []topology.SlotRange { return s.gossip.View().ServingRanges }
 
-// Health implements cluster.Topology. A node that this one has not heard of yet is Suspect.
+// Health implements topology.Topology. A node that this one has not heard of yet is Suspect.
 func (s *Service) Health(id topology.NodeID) topology.Health {
-	v := s.view.Load()
-	member := v.state.findMember(id)
+	v := s.gossip.View()
+	member := v.State.FindMember(id)
 	switch {
-	case member != nil && !member.isWorking():
+	case member != nil && !member.IsWorking():
 		return topology.Lost
-	case member == nil || v.suspects[id]:
+	case member == nil || v.Suspects[id]:
 		return topology.Suspect
-	case member.Status == Status_STATUS_DRAINING:
+	case member.Status == clusterstate.Status_STATUS_DRAINING:
 		return topology.Draining
 	}
 	return topology.Live
 }
 
-// RegionHealth implements cluster.Topology. A region without members is Lost.
+// RegionHealth implements topology.Topology. A region without members is Lost.
 func (s *Service) RegionHealth(region string) topology.Health {
-	if health, ok := s.view.Load().regionHealth[region]; ok {
+	if health, ok := s.gossip.View().RegionHealth[region]; ok {
 		return health
 	}
 	return topology.Lost
 }
 
-// RoundTrip implements cluster.Topology. It is 0 within a region.
+// RoundTrip implements topology.Topology. It is 0 within a region.
 func (s *Service) RoundTrip(from, to string) time.Duration {
-	if from == to {
-		return 0
-	}
-	roundTrips := s.view.Load().roundTrips
-	forward, backward := roundTrips[regionPair{from, to}], roundTrips[regionPair{to, from}]
-	switch {
-	case forward > 0 && backward > 0:
-		return min(forward, backward)
-	case forward > 0 || backward > 0:
-		return forward + backward
-	}
-	return unknownRoundTrip
+	return s.gossip.View().RoundTrip(from, to)
 }
 
-// Settings implements cluster.Topology.
-func (s *Service) Settings() topology.Settings { return s.view.Load().settings }
+// Settings implements topology.Topology.
+func (s *Service) Settings() topology.Settings { return s.gossip.View().Settings }
 
 // ClusterID returns 0 until this node knows an initialized cluster. It is safe for concurrent use.
-func (s *Service) ClusterID() uint64 { return s.view.Load().state.ClusterId }
+func (s *Service) ClusterID() uint64 { return s.gossip.View().State.ClusterId }
 
 // Version increases with every change of the members, the slot map or the settings. It is safe for concurrent use.
-func (s *Service) Version() uint64 { return s.view.Load().state.Version }
+func (s *Service) Version() uint64 { return s.gossip.View().State.Version }
 
-// ViewSequence increases whenever a method of cluster.Topology may have another result. It is safe for concurrent use.
-func (s *Service) ViewSequence() uint64 { return s.view.Load().sequence }
+// ViewSequence increases whenever a method of topology.Topology may have another result. It is safe for concurrent use.
+func (s *Service) ViewSequence() uint64 { return s.gossip.View().Sequence }
 
 // SystemShards implements catalog.Cluster.
-func (s *Service) SystemShards() []*shard.Config { return s.view.Load().systemShards }
+func (s *Service) SystemShards() []*shard.Config { return s.gossip.View().SystemShards }
 
 // HasRoundTrips implements catalog.Cluster.
-func (s *Service) HasRoundTrips() bool { return s.view.Load().hasRoundTrips }
+func (s *Service) HasRoundTrips() bool { return s.gossip.View().HasRoundTrips }
 
 // ListLostNodes implements catalog.Cluster.
 func (s *Service) ListLostNodes() (nodes []topology.Node) {
-	for _, member := range s.view.Load().state.Members {
-		if !member.isWorking() {
-			nodes = append(nodes, member.toNode())
+	for _, member := range s.gossip.View().State.Members {
+		if !member.IsWorking() {
+			nodes = append(nodes, member.ToNode())
 		}
 	}
 	return nodes
@@ -132,16 +104,16 @@ func (s *Service) ListLostNodes() (nodes []topology.Node) {
 
 // IsRetired reports whether a node id was removed or superseded. It is safe for concurrent use.
 func (s *Service) IsRetired(id topology.NodeID) bool {
-	return s.view.Load().state.findMember(id).isRetired()
+	return s.gossip.View().State.FindMember(id).IsRetired()
 }
 
 // IsReplaced reports whether another node id has taken the name of id, which may still return. It is safe for concurrent use.
 func (s *Service) IsReplaced(id topology.NodeID) bool {
-	return s.view.Load().state.findMember(id).GetStatus() == Status_STATUS_REPLACED
+	return s.gossip.View().State.FindMember(id).GetStatus() == clusterstate.Status_STATUS_REPLACED
 }
 
 // MayLackQuorum reports whether some shard may have lost two voters: nodes of two regions are silent or have left, or
 // this node gets no failure reports.
 func (s *Service) MayLackQuorum() bool {
-	return !s.self.isWorking() || s.view.Load().failedRegionCount >= 2
+	return !s.self.IsWorking() || s.gossip.View().FailedRegionCount >= 2
 }

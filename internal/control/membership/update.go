@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"sunkv/internal/control/catalog"
+	"sunkv/internal/control/membership/clusterstate"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/topology"
@@ -31,37 +32,37 @@ type updates struct {
 }
 
 type update struct {
-	edit     func(*editor) error
+	edit     func(*clusterstate.Editor) error
 	deadline mono.Time
 	done     func(error)
 }
 
 // UpdateSettings sets the fields that the JSON object patch contains, and yields the resulting settings.
 func (s *Service) UpdateSettings(patch []byte, done func(topology.Settings, error)) {
-	if _, err := patchSettings(s.layout.settings, patch); err != nil {
+	if _, err := clusterstate.PatchSettings(s.layout.Settings, patch); err != nil {
 		s.config.Loop.Defer(func() { done(topology.Settings{}, err) })
 		return
 	}
-	s.submitUpdate(func(e *editor) error {
-		settings := DefaultSettings()
-		if err := json.Unmarshal(e.next.Settings, &settings); err != nil {
+	s.submitUpdate(func(e *clusterstate.Editor) error {
+		settings := clusterstate.DefaultSettings()
+		if err := json.Unmarshal(e.Next.Settings, &settings); err != nil {
 			return err
 		}
-		encoded, err := patchSettings(settings, patch)
+		encoded, err := clusterstate.PatchSettings(settings, patch)
 		if err == nil {
-			e.next.Settings = encoded
+			e.Next.Settings = encoded
 		}
 		return err
-	}, func(err error) { done(s.layout.settings, err) })
+	}, func(err error) { done(s.layout.Settings, err) })
 }
 
 // RemoveNode makes the node with this name Draining. It leaves Nodes once it holds no replica, or once it is due for
 // repair. A node that is Lost leaves at once.
 func (s *Service) RemoveNode(name string, done func(error)) {
-	s.submitUpdate(func(e *editor) error { return e.removeNode(name) }, done)
+	s.submitUpdate(func(e *clusterstate.Editor) error { return e.RemoveNode(name) }, done)
 }
 
-func (s *Service) submitUpdate(edit func(*editor) error, done func(error)) {
+func (s *Service) submitUpdate(edit func(*clusterstate.Editor) error, done func(error)) {
 	switch u := &s.updates; {
 	case s.self == nil:
 		s.config.Loop.Defer(func() { done(errNotJoined) })
@@ -83,12 +84,12 @@ func (s *Service) writeUpdates() {
 	if s.updates.isWriting = len(batch) > 0; !s.updates.isWriting {
 		return
 	}
-	e := newEditor(s.layout)
+	e := clusterstate.NewEditor(s.layout)
 	refusals := make([]error, len(batch))
 	for index, u := range batch {
 		refusals[index] = u.edit(e)
 	}
-	next, err := e.finish()
+	next, err := e.BuildState()
 	if err != nil {
 		s.retryUpdates(batch, err, updateRetryDelay)
 		return
@@ -123,12 +124,12 @@ func (s *Service) retryUpdates(batch []*update, cause error, delay time.Duration
 
 // adoptRecord takes the result of a request for the State.
 func (s *Service) adoptRecord(record *catalog.Record, err error) error {
-	state := &State{}
-	if err == nil && record.Version > s.layout.state.Version {
+	state := &clusterstate.State{}
+	if err == nil && record.Version > s.layout.State.Version {
 		err = state.UnmarshalVT(record.Value)
 	}
 	if err == nil {
-		s.adopt(state)
+		s.mergeState(state)
 	}
 	return err
 }

@@ -9,6 +9,7 @@ import (
 
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/membership"
+	"sunkv/internal/control/membership/clusterstate"
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/shard"
@@ -143,7 +144,7 @@ func TestShardsServeAndNodesRestartWithoutCatalog(t *testing.T) {
 	if _, err := c.execute(home, "other", "value"); !errors.Is(err, kv.ErrUnavailable) {
 		t.Errorf("creating a shard returned %v, expected ErrUnavailable", err)
 	}
-	if err := c.updateSettings(home, `{"link_mbit_s": 1}`); err == nil || errors.Is(err, membership.ErrInvalid) {
+	if err := c.updateSettings(home, `{"link_mbit_s": 1}`); err == nil || errors.Is(err, clusterstate.ErrInvalid) {
 		t.Errorf("changing a setting returned %v, expected a retryable error", err)
 	}
 }

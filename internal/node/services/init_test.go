@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"sunkv/internal/control/membership"
+	"sunkv/internal/control/membership/clusterstate"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
 	"sunkv/internal/topology"
@@ -115,7 +115,7 @@ func TestSecondInitFinishesFirst(t *testing.T) {
 func TestSettingsSpreadAndSurviveRestart(t *testing.T) {
 	c := startCluster(t, 6, 4)
 	for _, patch := range []string{`{"policy": "x"}`, `{"link_mbit": 1}`, `{"repair_after_seconds": -1}`, `[`} {
-		if err := c.updateSettings(c.Nodes[0], patch); !errors.Is(err, membership.ErrInvalid) {
+		if err := c.updateSettings(c.Nodes[0], patch); !errors.Is(err, clusterstate.ErrInvalid) {
 			t.Errorf("patch %s returned %v, expected ErrInvalid", patch, err)
 		}
 	}

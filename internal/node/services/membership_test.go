@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"sunkv/internal/control/membership"
+	"sunkv/internal/control/membership/clusterstate"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/storage/memstore"
 	"sunkv/internal/testing/virtualcluster"
@@ -197,7 +197,7 @@ func TestRemoveNodeRefusals(t *testing.T) {
 	c := startCluster(t, 3, 1)
 	for name, expected := range map[string]string{"x9": `no node is named "x9"`, "c0": "would leave 2 regions"} {
 		err := c.await(func(done func(error)) { c.Nodes[0].RemoveNode(name, done) })
-		if !errors.Is(err, membership.ErrInvalid) || !strings.Contains(err.Error(), expected) {
+		if !errors.Is(err, clusterstate.ErrInvalid) || !strings.Contains(err.Error(), expected) {
 			t.Errorf("removing %s returned %v, expected %q", name, err, expected)
 		}
 	}

@@ -1,51 +1,61 @@
-package membership
+// Package clusterstate defines the replicated record of a cluster's members and settings, its edits, and the slot maps and
+// neighbors that follow from it. It does no I/O.
+package clusterstate
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"sunkv/internal/topology"
 )
 
-func newMember(node topology.Node) *Member {
+// ErrInvalid classifies a request that cannot succeed as it is. Every other error of an operation is retryable.
+var ErrInvalid = errors.New("invalid request")
+
+// NewMember returns an active member at position 0.
+func NewMember(node topology.Node) *Member {
 	return &Member{
 		Id: uint64(node.ID), Name: node.Name, Region: node.Region,
 		PeerAddress: node.PeerAddress, ClientAddress: node.ClientAddress, AdminAddress: node.AdminAddress,
 	}
 }
 
-func (m *Member) nodeID() topology.NodeID { return topology.NodeID(m.GetId()) }
+// NodeID returns 0 if m is nil.
+func (m *Member) NodeID() topology.NodeID { return topology.NodeID(m.GetId()) }
 
-func (m *Member) toNode() topology.Node {
+// ToNode returns the zero Node if m is nil.
+func (m *Member) ToNode() topology.Node {
 	return topology.Node{
-		ID: m.nodeID(), Name: m.GetName(), Region: m.GetRegion(),
+		ID: m.NodeID(), Name: m.GetName(), Region: m.GetRegion(),
 		PeerAddress: m.GetPeerAddress(), ClientAddress: m.GetClientAddress(), AdminAddress: m.GetAdminAddress(),
 	}
 }
 
-// isRetired reports whether the node id has left the cluster for good.
-func (m *Member) isRetired() bool {
+// IsRetired reports whether the node id has left the cluster for good.
+func (m *Member) IsRetired() bool {
 	return m.GetStatus() == Status_STATUS_REMOVED || m.GetStatus() == Status_STATUS_SUPERSEDED
 }
 
-// isUnlisted reports whether the node id has no name and no position in the cluster any more.
-func (m *Member) isUnlisted() bool { return m.isRetired() || m.GetStatus() == Status_STATUS_REPLACED }
+// IsUnlisted reports whether the node id has no name and no position in the cluster any more.
+func (m *Member) IsUnlisted() bool { return m.IsRetired() || m.GetStatus() == Status_STATUS_REPLACED }
 
-// isWorking reports whether the member exists and is expected to answer.
-func (m *Member) isWorking() bool {
+// IsWorking reports whether the member exists and is expected to answer.
+func (m *Member) IsWorking() bool {
 	return m != nil && (m.Status == Status_STATUS_ACTIVE || m.Status == Status_STATUS_DRAINING)
 }
 
-func (m *Member) hasEarlierSlot(slot uint16) bool {
+// HasEarlierSlot reports whether the member may still hold replicas in a slot that it has given up.
+func (m *Member) HasEarlierSlot(slot uint16) bool {
 	return slices.ContainsFunc(m.EarlierSlots, func(span *SlotSpan) bool { return span.First <= uint32(slot) && uint32(slot) <= span.Last })
 }
 
 func (s *State) searchMember(id topology.NodeID) (index int, found bool) {
-	return slices.BinarySearchFunc(s.Members, id, func(member *Member, id topology.NodeID) int { return cmp.Compare(member.nodeID(), id) })
+	return slices.BinarySearchFunc(s.Members, id, func(member *Member, id topology.NodeID) int { return cmp.Compare(member.NodeID(), id) })
 }
 
-// findMember returns the member with id, or nil.
-func (s *State) findMember(id topology.NodeID) *Member {
+// FindMember returns the member with id, or nil.
+func (s *State) FindMember(id topology.NodeID) *Member {
 	if index, found := s.searchMember(id); found {
 		return s.Members[index]
 	}
@@ -54,7 +64,7 @@ func (s *State) findMember(id topology.NodeID) *Member {
 
 // putMember adds or replaces a member of a State that is not shared yet.
 func (s *State) putMember(member *Member) {
-	if index, found := s.searchMember(member.nodeID()); found {
+	if index, found := s.searchMember(member.NodeID()); found {
 		s.Members[index] = member
 	} else {
 		s.Members = slices.Insert(s.Members, index, member)
@@ -82,8 +92,8 @@ func (s *State) findInitialCount(region string) int {
 	return max(int(smallestCount), 1)
 }
 
-// subtract returns what a node with baseVersion lacks, or nil if it lacks nothing.
-func (s *State) subtract(baseVersion uint64) *State {
+// Subtract returns what a node with baseVersion lacks, or nil if it lacks nothing.
+func (s *State) Subtract(baseVersion uint64) *State {
 	if baseVersion >= s.Version {
 		return nil
 	}
@@ -99,8 +109,8 @@ func (s *State) subtract(baseVersion uint64) *State {
 	return difference
 }
 
-// merge returns the State that update describes, or nil if that is not newer or cannot be derived from s.
-func (s *State) merge(update *State) *State {
+// Merge returns the State that update describes, or nil if that is not newer or cannot be derived from s.
+func (s *State) Merge(update *State) *State {
 	if update.GetVersion() <= s.Version || update.BaseVersion > s.Version || s.Version > 0 && update.ClusterId != s.ClusterId {
 		return nil
 	}

@@ -1,11 +1,10 @@
-package membership
+package clusterstate
 
 import (
 	"bytes"
 	"encoding/json"
 	"fmt"
 	"slices"
-	"time"
 
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
@@ -21,8 +20,8 @@ func DefaultSettings() topology.Settings {
 	return topology.Settings{Policy: "predictive", RetainedShare: 0.5, MaxConcurrentChanges: 256, RepairAfterSeconds: 300, RegionRepairAfterSeconds: 3600}
 }
 
-// patchSettings returns the JSON of settings after it has taken the fields that the JSON object patch contains.
-func patchSettings(settings topology.Settings, patch []byte) ([]byte, error) {
+// PatchSettings returns the JSON of settings after it has taken the fields that the JSON object patch contains.
+func PatchSettings(settings topology.Settings, patch []byte) ([]byte, error) {
 	if len(bytes.TrimSpace(patch)) > 0 {
 		decoder := json.NewDecoder(bytes.NewReader(patch))
 		decoder.DisallowUnknownFields()
@@ -53,8 +52,4 @@ func patchSettings(settings topology.Settings, patch []byte) ([]byte, error) {
 		}
 	}
 	return json.Marshal(settings)
-}
-
-func convertSeconds(seconds float64) time.Duration {
-	return time.Duration(seconds * float64(time.Second))
 }

@@ -1,17 +1,19 @@
-package membership
+package bootstrap
 
 import (
 	"errors"
 	"slices"
 	"time"
 
+	clusterstate "sunkv/internal/control/membership/clusterstate"
+	"sunkv/internal/control/membership/gossip"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/topology"
 )
 
 const (
-	// The time between attempts to join grows from tickInterval to maxJoinInterval.
+	// The time between attempts to join grows from gossip.TickInterval to maxJoinInterval.
 	maxJoinInterval = time.Second
 	joinTimeout     = 3 * time.Second
 	// joinIntervalPerCandidate lengthens that time before init, so that a join address gets at most 100 requests a second.
@@ -32,7 +34,7 @@ type join struct {
 	askedAddresses map[string]bool
 	// isAdmissionPending keeps several members from admitting this node at once, which would make them conflict.
 	isAdmissionPending bool
-	// isProbingOriginal delays joining until checkForOriginal has finished.
+	// isProbingOriginal delays joining until CheckForOriginal has finished.
 	isProbingOriginal bool
 	refusal           string
 	// candidates holds the nodes that have asked this one to join recently, and are not listed members.
@@ -42,32 +44,24 @@ type join struct {
 }
 
 type candidate struct {
-	member    *Member
+	member    *clusterstate.Member
 	expiresAt mono.Time
-}
-
-func (s *Service) initializeJoin() {
-	s.join = join{
-		method:         peer.NewMethod(s.config.Loop, s.config.Network, kindJoin, s.serveJoin),
-		askedAddresses: make(map[string]bool),
-		roundTrips:     make(map[string]time.Duration),
-	}
 }
 
 // CandidateCount returns the number of nodes, including this one, that wait here for the cluster to be initialized.
 func (s *Service) CandidateCount() int { return len(s.listCandidates()) }
 
-// tryJoin asks other nodes to admit this one, until the State lists it with its current name and addresses.
-func (s *Service) tryJoin() {
-	j, now := &s.join, s.config.Loop.Now()
-	if now < j.nextAttempt || j.isProbingOriginal || !s.self.isUnlisted() && s.self.toNode() == s.config.Self && !s.isCutOff() {
+// TryJoin asks other nodes to admit this one, until the State lists it with its current name and addresses.
+func (s *Service) TryJoin() {
+	j, now, self := &s.join, s.config.Loop.Now(), s.findSelf()
+	if now < j.nextAttempt || j.isProbingOriginal || !self.IsUnlisted() && self.ToNode() == s.config.Self && !s.config.Gossip.IsCutOff() {
 		return
 	}
 	j.attemptCount++
-	j.nextAttempt = now.Add(min(time.Duration(j.attemptCount)*tickInterval/8, maxJoinInterval))
+	j.nextAttempt = now.Add(min(time.Duration(j.attemptCount)*gossip.TickInterval/8, maxJoinInterval))
 	addresses := slices.Clone(s.config.JoinAddresses)
-	for count := 0; count < rememberedAddressCount && len(s.layout.nodes) > 0; count++ {
-		addresses = append(addresses, s.layout.nodes[s.config.Loop.Rand().IntN(len(s.layout.nodes))].PeerAddress)
+	for count := 0; count < rememberedAddressCount && len(s.layout().Nodes) > 0; count++ {
+		addresses = append(addresses, s.layout().Nodes[s.config.Loop.Rand().IntN(len(s.layout().Nodes))].PeerAddress)
 	}
 	for _, address := range addresses {
 		if !j.askedAddresses[address] && address != s.config.Self.PeerAddress {
@@ -77,22 +71,17 @@ func (s *Service) tryJoin() {
 	}
 }
 
-// isCutOff reports whether every neighbor is silent. They may all have been replaced while this node was down.
-func (s *Service) isCutOff() bool {
-	return !slices.ContainsFunc(s.gossip.neighbors, func(n *neighbor) bool { return s.config.Liveness.SilentFor(n.id) == 0 })
-}
-
 func (s *Service) askToJoin(address string, done func()) {
 	j := &s.join
 	s.config.Network.Discover(address, func(node topology.Node, clusterID uint64, err error) {
-		ownClusterID, isAdmission := s.layout.state.ClusterId, clusterID != 0
+		ownClusterID, isAdmission := s.layout().State.ClusterId, clusterID != 0
 		if err != nil || node.ID == s.config.Self.ID || ownClusterID != 0 && clusterID != ownClusterID || isAdmission && j.isAdmissionPending {
 			s.config.Logger.Debug("not joining through an address", "address", address, "cluster_id", clusterID, "error", err)
 			done()
 			return
 		}
 		j.isAdmissionPending = j.isAdmissionPending || isAdmission
-		request, sent := &JoinRequest{Node: newMember(s.config.Self), Version: s.layout.state.Version}, s.config.Loop.Now()
+		request, sent := &JoinRequest{Node: clusterstate.NewMember(s.config.Self), Version: s.layout().State.Version}, s.config.Loop.Now()
 		j.method.Call(node.ID, peer.ClassReplication, peer.Marshal(request), joinTimeout, func(payload []byte, err error) {
 			j.isAdmissionPending = j.isAdmissionPending && !isAdmission
 			done()
@@ -117,17 +106,17 @@ func (s *Service) receiveJoinReply(reply *JoinReply) {
 	}
 	s.join.refusal = reply.Refusal
 	s.join.nextAttempt = max(s.join.nextAttempt, s.config.Loop.Now().Add(time.Duration(reply.RetryAfterMs)*time.Millisecond))
-	s.adopt(reply.State)
+	s.config.AdoptState(reply.State)
 }
 
 func (s *Service) serveJoin(message peer.Message, reply func([]byte)) {
 	var request JoinRequest
-	if request.UnmarshalVT(message.Payload) != nil || request.Node.nodeID() != message.From {
+	if request.UnmarshalVT(message.Payload) != nil || request.Node.NodeID() != message.From {
 		return
 	}
 	answer := func(err error) {
-		result := &JoinReply{State: s.layout.state.subtract(request.Version), RetryAfterMs: uint32(s.computeRetryDelay().Milliseconds())}
-		if errors.Is(err, ErrInvalid) {
+		result := &JoinReply{State: s.layout().State.Subtract(request.Version), RetryAfterMs: uint32(s.computeRetryDelay().Milliseconds())}
+		if errors.Is(err, clusterstate.ErrInvalid) {
 			// A refused node that has a State needs the current one to find the shards of its replicas.
 			if result.Refusal = err.Error(); request.Version == 0 {
 				result.State = nil
@@ -135,34 +124,29 @@ func (s *Service) serveJoin(message peer.Message, reply func([]byte)) {
 		}
 		reply(peer.Marshal(result))
 	}
-	node := request.Node.toNode()
-	known := s.layout.state.findMember(node.ID)
-	err := validateNode(node)
-	if err == nil && (known == nil || known.isUnlisted()) {
+	node := request.Node.ToNode()
+	known := s.layout().State.FindMember(node.ID)
+	err := clusterstate.ValidateNode(node)
+	if err == nil && (known == nil || known.IsUnlisted()) {
 		s.addCandidate(node)
 	}
 	switch {
-	case err != nil, s.layout.state.Version == 0, known.isRetired(), !known.isUnlisted() && known.toNode() == node:
+	case err != nil, s.layout().State.Version == 0, known.IsRetired(), !known.IsUnlisted() && known.ToNode() == node:
 		answer(err)
 	default:
-		edit := func(e *editor) error { return e.admitNode(node, s.isAlive) }
+		edit := func(e *clusterstate.Editor) error { return e.AdmitNode(node, s.config.Gossip.IsAlive) }
 		// The trial keeps a node that is refused on every attempt from writing to the catalog each time.
-		if err := edit(newEditor(s.layout)); err != nil {
+		if err := edit(clusterstate.NewEditor(s.layout())); err != nil {
 			answer(err)
 		} else {
-			s.submitUpdate(edit, answer)
+			s.config.SubmitUpdate(edit, answer)
 		}
 	}
 }
 
-func (s *Service) isAlive(node topology.NodeID) bool {
-	member := s.layout.state.findMember(node)
-	return member == nil || member.isWorking() && !s.view.Load().suspects[node]
-}
-
 // computeRetryDelay returns how long a node that has asked this one to join should wait before its next attempt.
 func (s *Service) computeRetryDelay() time.Duration {
-	if s.layout.state.Version > 0 {
+	if s.layout().State.Version > 0 {
 		return 0
 	}
 	return time.Duration(len(s.join.candidates)) * joinIntervalPerCandidate
@@ -175,12 +159,12 @@ func (s *Service) addCandidate(node topology.Node) {
 	})
 	if len(s.join.candidates) < maxCandidateCount {
 		lifetime := maxMissedAttemptCount * max(maxJoinInterval, s.computeRetryDelay())
-		s.join.candidates = append(s.join.candidates, &candidate{member: newMember(node), expiresAt: now.Add(lifetime)})
+		s.join.candidates = append(s.join.candidates, &candidate{member: clusterstate.NewMember(node), expiresAt: now.Add(lifetime)})
 	}
 }
 
-func (s *Service) listCandidates() []*Member {
-	members := []*Member{newMember(s.config.Self)}
+func (s *Service) listCandidates() []*clusterstate.Member {
+	members := []*clusterstate.Member{clusterstate.NewMember(s.config.Self)}
 	for _, c := range s.join.candidates {
 		if s.config.Loop.Now() < c.expiresAt {
 			members = append(members, c.member)

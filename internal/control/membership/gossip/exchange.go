@@ -1,4 +1,4 @@
-package membership
+package gossip
 
 import (
 	"slices"
@@ -16,11 +16,9 @@ const (
 	gossipTimeout    = 1500 * time.Millisecond
 	// idleGossipInterval is the time between exchanges that carry nothing but versions.
 	idleGossipInterval = 10 * time.Second
-	// A neighbor gets reports in reportBurstCount exchanges in a row, and then once per tickInterval. In a large cluster
+	// A neighbor gets reports in reportBurstCount exchanges in a row, and then once per TickInterval. In a large cluster
 	// under load, some report is always changing.
 	reportBurstCount = 8
-	// maxRelayCount bounds the nodes of a region that send other nodes' reports to other regions.
-	maxRelayCount = 10
 )
 
 // gossip floods new versions of the State and new reports over the neighbor graph. An exchange is repeated until it is
@@ -53,16 +51,8 @@ type neighbor struct {
 	acknowledgedChange uint64
 	isCalling          bool
 	lastExchange       mono.Time
-	// reportExchangeCount counts the exchanges with reports, less one per tickInterval.
+	// reportExchangeCount counts the exchanges with reports, less one per TickInterval.
 	reportExchangeCount int
-}
-
-func (s *Service) initializeGossip() {
-	s.gossip = gossip{
-		method:  peer.NewMethod(s.config.Loop, s.config.Network, kindGossip, s.serveGossip),
-		timer:   s.config.Loop.NewTimer(s.spreadGossip),
-		reports: make(map[topology.NodeID]*storedReport),
-	}
 }
 
 func (s *Service) findNeighbor(id topology.NodeID) *neighbor {
@@ -74,7 +64,7 @@ func (s *Service) findNeighbor(id topology.NodeID) *neighbor {
 
 // setNeighbors leaves the neighbors of a retired node unchanged, so that it can tell them.
 func (s *Service) setNeighbors(ids []topology.NodeID) {
-	if s.self.isUnlisted() {
+	if s.self.IsUnlisted() {
 		return
 	}
 	neighbors := make([]*neighbor, len(ids))
@@ -92,18 +82,12 @@ func (s *Service) setNeighbors(ids []topology.NodeID) {
 	s.gossip.neighbors = neighbors
 }
 
-func (s *Service) scheduleGossip() {
+// ScheduleExchange sends the changes to the neighbors soon.
+func (s *Service) ScheduleExchange() {
 	if !s.gossip.isScheduled {
 		s.gossip.isScheduled = true
 		s.gossip.timer.Reset(gossipBatchDelay)
 	}
-}
-
-func (s *Service) tickGossip() {
-	for _, n := range s.gossip.neighbors {
-		n.reportExchangeCount = max(n.reportExchangeCount-1, 0)
-	}
-	s.spreadGossip()
 }
 
 func (s *Service) spreadGossip() {
@@ -111,7 +95,7 @@ func (s *Service) spreadGossip() {
 	now := s.config.Loop.Now()
 	for _, n := range s.gossip.neighbors {
 		areReportsDue := n.acknowledgedChange < s.gossip.lastChange && n.reportExchangeCount < reportBurstCount
-		isDue := n.boot == 0 || n.version != s.layout.state.Version || areReportsDue || now.Sub(n.lastExchange) >= idleGossipInterval
+		isDue := n.boot == 0 || n.version != s.layout.State.Version || areReportsDue || now.Sub(n.lastExchange) >= idleGossipInterval
 		if isDue && !n.isCalling {
 			s.exchangeGossip(n)
 		}
@@ -120,10 +104,10 @@ func (s *Service) spreadGossip() {
 
 // exchangeGossip sends a silent neighbor only the version. One that does not know of this node yet is silent too.
 func (s *Service) exchangeGossip(n *neighbor) {
-	request := &Gossip{Version: s.layout.state.Version, BootId: uint64(s.config.BootID)}
+	request := &Gossip{Version: s.layout.State.Version, BootId: uint64(s.config.BootID)}
 	change, boot := n.acknowledgedChange, n.boot
 	if boot != 0 && s.config.Liveness.SilentFor(n.id) == 0 {
-		request.State, request.Reports, change = s.layout.state.subtract(n.version), s.listReportsFor(n), s.gossip.lastChange
+		request.State, request.Reports, change = s.layout.State.Subtract(n.version), s.listReportsFor(n), s.gossip.lastChange
 		if len(request.Reports) == 0 && n.version == request.Version && s.config.Loop.Now().Sub(n.lastExchange) < idleGossipInterval {
 			n.acknowledgedChange = change
 			return
@@ -145,14 +129,14 @@ func (s *Service) exchangeGossip(n *neighbor) {
 		}
 		s.receiveGossip(n.id, &reply)
 		if s.config.Liveness.SilentFor(n.id) == 0 && (reply.Version >= request.Version || request.State == nil) {
-			s.scheduleGossip()
+			s.ScheduleExchange()
 		}
 	})
 }
 
 // listReportsFor returns the reports that n lacks. Each node sends its own to every region, so few need to relay others.
 func (s *Service) listReportsFor(n *neighbor) []*Report {
-	sendsAll := s.layout.state.findMember(n.id).GetRegion() == s.config.Self.Region || s.layout.isRelay(s.self)
+	sendsAll := s.layout.State.FindMember(n.id).GetRegion() == s.config.Self.Region || s.layout.IsRelay(s.self)
 	var reports []*Report
 	for _, stored := range s.gossip.reportOrder {
 		isNew := stored.change > n.acknowledgedChange && (stored.source != n.id || stored.sourceBoot != n.boot)
@@ -169,19 +153,19 @@ func (s *Service) serveGossip(message peer.Message, reply func([]byte)) {
 		return
 	}
 	s.receiveGossip(message.From, &request)
-	state := s.layout.state
-	reply(peer.Marshal(&Gossip{Version: state.Version, State: state.subtract(request.Version), BootId: uint64(s.config.BootID)}))
+	state := s.layout.State
+	reply(peer.Marshal(&Gossip{Version: state.Version, State: state.Subtract(request.Version), BootId: uint64(s.config.BootID)}))
 }
 
 func (s *Service) receiveGossip(from topology.NodeID, received *Gossip) {
 	// A node without a cluster takes only a State that lists it: another cluster may remember this address.
-	if state := received.State; state != nil && (s.layout.state.Version > 0 || state.findMember(s.config.Self.ID) != nil) {
-		s.adopt(state)
+	if state := received.State; state != nil && (s.layout.State.Version > 0 || state.FindMember(s.config.Self.ID) != nil) {
+		s.config.AdoptState(state)
 	}
 	if n := s.findNeighbor(from); n != nil {
 		if n.boot != received.BootId {
 			n.boot, n.version, n.acknowledgedChange = received.BootId, 0, 0
-			s.scheduleGossip()
+			s.ScheduleExchange()
 		}
 		n.version = max(n.version, received.Version)
 	}
@@ -229,6 +213,6 @@ func (s *Service) storeReport(report *storedReport) {
 		g.reportOrder = append(g.reportOrder, report)
 	}
 	s.recordRoundTrips(report.Report)
-	s.scheduleGossip()
+	s.ScheduleExchange()
 	s.scheduleView()
 }

@@ -1,7 +1,6 @@
-package membership
+package gossip
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -36,30 +35,18 @@ type health struct {
 	silentNodes []topology.NodeID
 }
 
-func (s *Service) initializeHealth() {
-	s.health.timer = s.config.Loop.NewTimer(func() {
-		s.health.isScheduled = false
-		s.health.nextViewTime = s.config.Loop.Now().Add(time.Duration(len(s.layout.nodes)) * viewIntervalPerNode)
-		s.observeNeighbors()
-		s.publishView()
-	})
-	s.roundTrips = roundTrips{samples: make(map[string]*samples), matrix: make(map[regionPair]time.Duration)}
-	s.config.Liveness.Observe(s)
-	s.config.Liveness.ObserveRoundTrips(s.observeRoundTrip)
-}
-
 // OnPeerChange implements liveness.Observer.
 func (s *Service) OnPeerChange(node topology.NodeID) {
-	if s.config.Liveness.IsResponsive(node) == s.view.Load().suspects[node] {
+	if s.config.Liveness.IsResponsive(node) == s.view.Load().Suspects[node] {
 		s.scheduleView()
 	}
 }
 
-// ListSilentNodes implements diskguard.Cluster.
+// ListSilentNodes returns the nodes that this node or a majority of regions does not hear.
 func (s *Service) ListSilentNodes() []topology.NodeID { return s.health.silentNodes }
 
-// measureSilence returns how long a majority of regions has reported node silent, as far as this boot has seen.
-func (s *Service) measureSilence(node topology.NodeID) time.Duration {
+// MeasureSilence returns how long a majority of regions has reported node silent, as far as this boot has seen.
+func (s *Service) MeasureSilence(node topology.NodeID) time.Duration {
 	if since, ok := s.health.silentSince[node]; ok {
 		return s.config.Loop.Now().Sub(since)
 	}
@@ -83,7 +70,7 @@ func (s *Service) observeNeighbors() {
 	}
 	previous := s.findReport(s.config.Self.ID)
 	report := &Report{Node: previous.Node, Sequence: previous.Sequence + 1, RoundTrips: s.measureRoundTrips()}
-	now, interval := s.config.Loop.Now(), time.Duration(len(s.layout.nodes))*reportIntervalPerNode
+	now, interval := s.config.Loop.Now(), time.Duration(len(s.layout.Nodes))*reportIntervalPerNode
 	isDamped := s.health.burstRefillTime.Sub(now) > (ownReportBurstCount-1)*interval
 	for _, n := range s.gossip.neighbors {
 		silence := monitor.SilentFor(n.id)
@@ -105,24 +92,24 @@ type failureReports struct {
 
 // collectFailureReports counts the reports of the working nodes that isCredible accepts.
 func (s *Service) collectFailureReports(isCredible func(topology.NodeID) bool) map[topology.NodeID]failureReports {
-	accusations := make(map[topology.NodeID]failureReports)
+	reportsByNode := make(map[topology.NodeID]failureReports)
 	for _, report := range s.gossip.reportOrder {
 		if len(report.SilentNodes) == 0 {
 			continue
 		}
-		reporter := s.layout.state.findMember(topology.NodeID(report.Node))
-		if !reporter.isWorking() || !isCredible(reporter.nodeID()) {
+		reporter := s.layout.State.FindMember(topology.NodeID(report.Node))
+		if !reporter.IsWorking() || !isCredible(reporter.NodeID()) {
 			continue
 		}
 		for _, node := range report.SilentNodes {
-			a := accusations[topology.NodeID(node)]
+			a := reportsByNode[topology.NodeID(node)]
 			if a.reporterCount++; !slices.Contains(a.regions, reporter.Region) {
 				a.regions = append(a.regions, reporter.Region)
 			}
-			accusations[topology.NodeID(node)] = a
+			reportsByNode[topology.NodeID(node)] = a
 		}
 	}
-	return accusations
+	return reportsByNode
 }
 
 // findSuspects also updates silentSince and silentNodes. This node's own heartbeats overrule the reports, and the
@@ -131,17 +118,17 @@ func (s *Service) findSuspects() map[topology.NodeID]bool {
 	monitor, self := s.config.Liveness, s.config.Self
 	majority := s.countWorkingRegions()/2 + 1
 	unfiltered := s.collectFailureReports(func(topology.NodeID) bool { return true })
-	accusations := s.collectFailureReports(func(reporter topology.NodeID) bool {
+	reportsByNode := s.collectFailureReports(func(reporter topology.NodeID) bool {
 		return monitor.IsResponsive(reporter) || len(unfiltered[reporter].regions) < majority
 	})
 	suspects, silentSince := make(map[topology.NodeID]bool), make(map[topology.NodeID]mono.Time)
 	s.health.silentNodes = nil
-	for _, member := range s.layout.state.Members {
-		id, a := member.nodeID(), accusations[member.nodeID()]
-		if member.isRetired() || id == self.ID {
+	for _, member := range s.layout.State.Members {
+		id, a := member.NodeID(), reportsByNode[member.NodeID()]
+		if member.IsRetired() || id == self.ID {
 			continue
 		}
-		isAgreed, isSilentHere := len(a.regions) >= majority || !member.isWorking(), monitor.SilentFor(id) > 0
+		isAgreed, isSilentHere := len(a.regions) >= majority || !member.IsWorking(), monitor.SilentFor(id) > 0
 		if isAgreed {
 			if silentSince[id] = s.health.silentSince[id]; silentSince[id] == 0 {
 				silentSince[id] = s.config.Loop.Now()
@@ -161,67 +148,10 @@ func (s *Service) findSuspects() map[topology.NodeID]bool {
 
 func (s *Service) countWorkingRegions() int {
 	count := 0
-	for _, r := range s.layout.regions {
-		if len(r.working) > 0 {
+	for _, r := range s.layout.Regions {
+		if len(r.Working) > 0 {
 			count++
 		}
 	}
 	return count
-}
-
-// publishView replaces the view if it changed.
-func (s *Service) publishView() {
-	previous := s.view.Load()
-	next := &view{layout: s.layout, suspects: s.findSuspects(), regionHealth: make(map[string]topology.Health)}
-	for name, r := range s.layout.regions {
-		next.regionHealth[name] = r.assessHealth(next.suspects)
-	}
-	next.roundTrips = maps.Clone(s.roundTrips.matrix)
-	next.hasRoundTrips = previous != nil && previous.hasRoundTrips || s.isMatrixComplete(next.regionHealth)
-	isSameHealth := previous != nil && previous.layout == next.layout && maps.Equal(previous.suspects, next.suspects)
-	if isSameHealth && previous.hasRoundTrips == next.hasRoundTrips && maps.Equal(previous.roundTrips, next.roundTrips) {
-		return
-	}
-	next.servingRanges, next.failedRegionCount = s.computeServingRanges(next.suspects), s.layout.countFailedRegions(next.suspects)
-	if previous != nil {
-		next.sequence = previous.sequence + 1
-	}
-	s.view.Store(next)
-}
-
-func (r *region) assessHealth(suspects map[topology.NodeID]bool) topology.Health {
-	silentCount := 0
-	for _, member := range r.working {
-		if suspects[member.nodeID()] {
-			silentCount++
-		}
-	}
-	switch {
-	case len(r.working) == 0:
-		return topology.Lost
-	case 2*silentCount > len(r.working):
-		return topology.Suspect
-	case len(r.slots) == 0:
-		return topology.Draining
-	}
-	return topology.Live
-}
-
-// computeServingRanges gives a silent node's slots to the nodes that will own them if it is lost.
-func (s *Service) computeServingRanges(suspects map[topology.NodeID]bool) []topology.SlotRange {
-	var ranges []topology.SlotRange
-	if home := s.layout.regions[s.config.Self.Region]; home != nil {
-		slots := home.slots
-		if slices.ContainsFunc(home.working, func(member *Member) bool { return suspects[member.nodeID()] }) {
-			slots = home.computeSlots(func(member *Member) bool { return isActive(member) && !suspects[member.nodeID()] })
-		}
-		ranges = make([]topology.SlotRange, len(slots))
-		for index, owned := range slots {
-			ranges[index] = topology.SlotRange{First: owned.First, Last: owned.Last, Node: home.byPosition[owned.Position].toNode()}
-		}
-	}
-	if len(ranges) == 0 {
-		return []topology.SlotRange{{Last: topology.SlotCount - 1, Node: s.config.Self}}
-	}
-	return ranges
 }

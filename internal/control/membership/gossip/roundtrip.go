@@ -1,9 +1,10 @@
-package membership
+package gossip
 
 import (
 	"slices"
 	"time"
 
+	clusterstate "sunkv/internal/control/membership/clusterstate"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/topology"
 )
@@ -31,7 +32,7 @@ type samples struct {
 }
 
 func (s *Service) observeRoundTrip(node topology.NodeID, roundTrip time.Duration) {
-	member := s.layout.state.findMember(node)
+	member := s.layout.State.FindMember(node)
 	if member == nil || member.Region == s.config.Self.Region {
 		return
 	}
@@ -54,23 +55,23 @@ func (s *Service) observeRoundTrip(node topology.NodeID, roundTrip time.Duration
 // is not suspect, and has measured every region that is not suspect.
 func (s *Service) measureRoundTrips() []*RoundTrip {
 	v := s.view.Load()
-	home := v.regions[s.config.Self.Region]
+	home := v.Regions[s.config.Self.Region]
 	if home == nil {
 		return nil
 	}
-	first := slices.IndexFunc(home.working, func(member *Member) bool { return !v.suspects[member.nodeID()] })
-	if first < 0 || home.working[first].nodeID() != s.config.Self.ID {
+	first := slices.IndexFunc(home.Working, func(member *clusterstate.Member) bool { return !v.Suspects[member.NodeID()] })
+	if first < 0 || home.Working[first].NodeID() != s.config.Self.ID {
 		return nil
 	}
 	var row []*RoundTrip
-	for _, name := range v.regionNames {
-		window, counterpart := s.roundTrips.samples[name], v.regions[name].findCounterpart(home, s.self.GetPosition())
+	for _, name := range v.RegionNames {
+		window, counterpart := s.roundTrips.samples[name], v.Regions[name].FindCounterpart(home, s.self.GetPosition())
 		switch {
 		case name == s.config.Self.Region:
 			row = append(row, &RoundTrip{Region: name})
 		case window != nil && window.count >= minSampleCount:
 			row = append(row, &RoundTrip{Region: name, Microseconds: uint32(min(window.current, window.previous).Microseconds())})
-		case counterpart != nil && !v.suspects[counterpart.nodeID()]:
+		case counterpart != nil && !v.Suspects[counterpart.NodeID()]:
 			return s.findReport(s.config.Self.ID).RoundTrips
 		}
 	}
@@ -102,7 +103,7 @@ func (s *Service) recordRoundTrips(report *Report) {
 
 // isMatrixComplete reports whether the row of every live region has arrived.
 func (s *Service) isMatrixComplete(regionHealth map[string]topology.Health) bool {
-	for _, name := range s.layout.regionNames {
+	for _, name := range s.layout.RegionNames {
 		if _, hasRow := s.roundTrips.matrix[regionPair{name, name}]; !hasRow && regionHealth[name] == topology.Live {
 			return false
 		}

@@ -1,4 +1,4 @@
-package membership
+package bootstrap
 
 import (
 	"errors"
@@ -24,14 +24,14 @@ type discovery struct {
 	waiters []func([]topology.Node)
 }
 
-// checkForOriginal stops this node if its id still answers at the address that it is about to move away from.
-func (s *Service) checkForOriginal() {
-	self := s.config.Self
-	if s.self == nil || s.self.PeerAddress == self.PeerAddress {
+// CheckForOriginal stops this node if its id still answers at the address that it is about to move away from.
+func (s *Service) CheckForOriginal() {
+	self, stored := s.config.Self, s.findSelf()
+	if stored == nil || stored.PeerAddress == self.PeerAddress {
 		return
 	}
 	s.join.isProbingOriginal = true
-	s.config.Network.Discover(s.self.PeerAddress, func(found topology.Node, _ uint64, err error) {
+	s.config.Network.Discover(stored.PeerAddress, func(found topology.Node, _ uint64, err error) {
 		// The stored address can be another name for this process.
 		if err == nil && found.ID == self.ID && found.PeerAddress != self.PeerAddress {
 			s.config.Loop.Fail(fmt.Errorf("%w, %q at %s: stop that node, or start this one on an empty directory", ErrCloned, found.Name, found.PeerAddress))
@@ -55,7 +55,7 @@ func (s *Service) FindUnlistedNodes(done func([]topology.Node)) {
 	}
 	d.nodes = nil
 	for _, member := range s.listCandidates() {
-		s.addUnlistedNode(member.toNode())
+		s.addUnlistedNode(member.ToNode())
 	}
 	addresses := s.listSilentAddresses()
 	pendingCount := len(addresses) + 1
@@ -72,7 +72,7 @@ func (s *Service) FindUnlistedNodes(done func([]topology.Node)) {
 	s.config.Loop.Defer(finishProbe)
 	for _, address := range addresses {
 		s.config.Network.Discover(address, func(found topology.Node, clusterID uint64, err error) {
-			if err == nil && clusterID == s.layout.state.ClusterId {
+			if err == nil && clusterID == s.layout().State.ClusterId {
 				s.addUnlistedNode(found)
 			}
 			finishProbe()
@@ -81,7 +81,7 @@ func (s *Service) FindUnlistedNodes(done func([]topology.Node)) {
 }
 
 func (s *Service) addUnlistedNode(node topology.Node) {
-	if member := s.layout.state.findMember(node.ID); (member == nil || member.isUnlisted()) && !slices.Contains(s.discovery.nodes, node) {
+	if member := s.layout().State.FindMember(node.ID); (member == nil || member.IsUnlisted()) && !slices.Contains(s.discovery.nodes, node) {
 		s.discovery.nodes = append(s.discovery.nodes, node)
 	}
 }
@@ -91,9 +91,9 @@ func (s *Service) addUnlistedNode(node topology.Node) {
 func (s *Service) listSilentAddresses() []string {
 	isLive := make(map[string]bool)
 	var addresses []string
-	for _, member := range s.layout.state.Members {
+	for _, member := range s.layout().State.Members {
 		addresses = append(addresses, member.PeerAddress)
-		if s.self.isWorking() && s.isAlive(member.nodeID()) {
+		if s.findSelf().IsWorking() && s.config.Gossip.IsAlive(member.NodeID()) {
 			isLive[member.PeerAddress] = true
 		}
 	}

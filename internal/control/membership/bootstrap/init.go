@@ -1,4 +1,4 @@
-package membership
+package bootstrap
 
 import (
 	"cmp"
@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"sunkv/internal/control/catalog"
+	clusterstate "sunkv/internal/control/membership/clusterstate"
+	"sunkv/internal/control/membership/gossip"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
@@ -41,7 +43,7 @@ type ballot struct {
 	addresses map[string]bool
 	// prior is the reply with the highest accepted ballot.
 	prior        *Acceptor
-	candidates   []*Member
+	candidates   []*clusterstate.Member
 	pendingCount int
 	err          error
 	done         func(error)
@@ -50,7 +52,7 @@ type ballot struct {
 // Init forms a cluster from the nodes that wait to join, with the default settings changed by the JSON object patch.
 // It succeeds without any change if the cluster is initialized already.
 func (s *Service) Init(patch []byte, done func(error)) {
-	settings, err := patchSettings(DefaultSettings(), patch)
+	settings, err := clusterstate.PatchSettings(clusterstate.DefaultSettings(), patch)
 	s.config.Loop.Defer(func() {
 		if err != nil {
 			done(err)
@@ -61,7 +63,7 @@ func (s *Service) Init(patch []byte, done func(error)) {
 }
 
 func (s *Service) attemptInit(settings []byte, attemptsLeft int, done func(error)) {
-	if s.layout.state.Version > 0 {
+	if s.layout().State.Version > 0 {
 		done(nil)
 		return
 	}
@@ -70,7 +72,7 @@ func (s *Service) attemptInit(settings []byte, attemptsLeft int, done func(error
 	b := &ballot{number: round<<ballotRoundShift | random.Uint64N(1<<ballotRoundShift), settings: settings, addresses: make(map[string]bool)}
 	b.done = func(err error) {
 		switch {
-		case s.layout.state.Version > 0:
+		case s.layout().State.Version > 0:
 			done(nil)
 		case errors.Is(err, errPreempted) && attemptsLeft > 1:
 			s.config.Loop.NewTimer(func() { s.attemptInit(settings, attemptsLeft-1, done) }).Reset(time.Duration(random.Int64N(int64(initBackoff))))
@@ -90,7 +92,7 @@ func (s *Service) prepareAt(b *ballot, node topology.Node) {
 	b.acceptors = append(b.acceptors, node.ID)
 	b.addresses[node.PeerAddress] = true
 	sent := s.config.Loop.Now()
-	s.callAcceptor(b, node.ID, nil, s.propose, func(reply *InitReply) {
+	s.callAcceptor(b, node.ID, nil, s.proposeRecord, func(reply *InitReply) {
 		s.recordJoinRoundTrip(node.Region, sent)
 		if reply.Acceptor.AcceptedBallot > b.prior.GetAcceptedBallot() {
 			b.prior = reply.Acceptor
@@ -114,7 +116,7 @@ func (s *Service) prepareAtAddress(b *ballot, address string) {
 		} else {
 			s.prepareAt(b, node)
 		}
-		b.finishCall(err, s.propose)
+		b.finishCall(err, s.proposeRecord)
 	})
 }
 
@@ -128,7 +130,7 @@ func (b *ballot) finishCall(err error, nextPhase func(*ballot)) {
 	}
 }
 
-func (s *Service) callAcceptor(b *ballot, node topology.NodeID, proposal *State, nextPhase func(*ballot), onAgreement func(*InitReply)) {
+func (s *Service) callAcceptor(b *ballot, node topology.NodeID, proposal *clusterstate.State, nextPhase func(*ballot), onAgreement func(*InitReply)) {
 	b.pendingCount++
 	request := peer.Marshal(&InitRequest{Ballot: b.number, Proposal: proposal})
 	s.initializer.method.Call(node, peer.ClassReplication, request, initCallTimeout, func(payload []byte, err error) {
@@ -140,7 +142,7 @@ func (s *Service) callAcceptor(b *ballot, node topology.NodeID, proposal *State,
 		case err != nil:
 			err = fmt.Errorf("node %x at a join address: %w", node, err)
 		case reply.Committed != nil:
-			s.adopt(reply.Committed)
+			s.config.AdoptState(reply.Committed)
 			err = errPreempted
 		case reply.Acceptor.GetPromisedBallot() != b.number:
 			s.initializer.highestBallot = max(s.initializer.highestBallot, reply.Acceptor.GetPromisedBallot())
@@ -152,7 +154,7 @@ func (s *Service) callAcceptor(b *ballot, node topology.NodeID, proposal *State,
 	})
 }
 
-func (s *Service) propose(b *ballot) {
+func (s *Service) proposeRecord(b *ballot) {
 	proposal := b.prior.GetAccepted()
 	if proposal == nil {
 		var err error
@@ -163,7 +165,7 @@ func (s *Service) propose(b *ballot) {
 	}
 	for _, node := range b.acceptors {
 		s.callAcceptor(b, node, proposal, func(b *ballot) {
-			s.adopt(proposal)
+			s.config.AdoptState(proposal)
 			b.done(errors.New("the agreed init record is corrupt"))
 		}, func(*InitReply) {})
 	}
@@ -174,8 +176,8 @@ func (s *Service) serveInit(message peer.Message, reply func([]byte)) {
 	if request.UnmarshalVT(message.Payload) != nil {
 		return
 	}
-	if s.layout.state.Version > 0 {
-		reply(peer.Marshal(&InitReply{Committed: s.layout.state}))
+	if s.layout().State.Version > 0 {
+		reply(peer.Marshal(&InitReply{Committed: s.layout().State}))
 		return
 	}
 	acceptor := s.initializer.acceptor
@@ -186,56 +188,56 @@ func (s *Service) serveInit(message peer.Message, reply func([]byte)) {
 		}
 		s.initializer.acceptor = acceptor
 	}
-	s.storeMessage(acceptorKey, acceptor, func() {
+	s.config.StoreMessage(acceptorKey, acceptor, func() {
 		reply(peer.Marshal(&InitReply{Acceptor: acceptor, JoinAddresses: s.config.JoinAddresses, Candidates: s.listCandidates()}))
 	})
 }
 
 // buildInitRecord puts the system shards in this node's region and the two nearest ones.
-func (s *Service) buildInitRecord(candidates []*Member, settings []byte) (*State, error) {
-	slices.SortStableFunc(candidates, func(a, b *Member) int {
+func (s *Service) buildInitRecord(candidates []*clusterstate.Member, settings []byte) (*clusterstate.State, error) {
+	slices.SortStableFunc(candidates, func(a, b *clusterstate.Member) int {
 		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
 	})
-	e := newEditor(s.layout)
-	for _, member := range slices.CompactFunc(candidates, func(a, b *Member) bool { return a.Id == b.Id }) {
-		if err := e.admitNode(member.toNode(), s.isAlive); err != nil {
+	e := clusterstate.NewEditor(s.layout())
+	for _, member := range slices.CompactFunc(candidates, func(a, b *clusterstate.Member) bool { return a.Id == b.Id }) {
+		if err := e.AdmitNode(member.ToNode(), s.config.Gossip.IsAlive); err != nil {
 			return nil, err
 		}
 	}
-	e.next.InitialRegions = countRegionNodes(e.next.Members)
+	e.Next.InitialRegions = countRegionNodes(e.Next.Members)
 	// Version 0 has no system shards to validate.
-	first, err := newLayout(&State{Members: e.next.Members, InitialRegions: e.next.InitialRegions}, nil)
+	first, err := clusterstate.NewLayout(&clusterstate.State{Members: e.Next.Members, InitialRegions: e.Next.InitialRegions}, nil)
 	if err != nil {
 		return nil, err
 	}
-	regions := slices.Clone(first.regionNames)
+	regions := slices.Clone(first.RegionNames)
 	if len(regions) < shard.VoterCount {
 		return nil, fmt.Errorf("a cluster needs %d regions, but only nodes of %q have asked to join", shard.VoterCount, regions)
 	}
 	slices.SortStableFunc(regions, func(a, b string) int {
-		return cmp.Compare(cmp.Or(s.join.roundTrips[a], unknownRoundTrip), cmp.Or(s.join.roundTrips[b], unknownRoundTrip))
+		return cmp.Compare(cmp.Or(s.join.roundTrips[a], gossip.UnknownRoundTrip), cmp.Or(s.join.roundTrips[b], gossip.UnknownRoundTrip))
 	})
 	random := s.config.Loop.Rand()
-	e.next.ClusterId, e.next.Settings = random.Uint64()|1, settings
+	e.Next.ClusterId, e.Next.Settings = random.Uint64()|1, settings
 	recordShardCount := catalog.MinRecordShardCount
-	for _, initial := range e.next.InitialRegions {
+	for _, initial := range e.Next.InitialRegions {
 		recordShardCount = max(recordShardCount, int(initial.NodeCount))
 	}
 	for index, name := range catalog.ListSystemShardNames(cmp.Or(s.config.RecordShardCount, recordShardCount)) {
 		voters := make([]topology.Node, shard.VoterCount)
 		for voter := range voters {
-			voters[voter] = first.regions[regions[(index+voter)%shard.VoterCount]].findOwner(topology.ComputeSlot(name)).toNode()
+			voters[voter] = first.Regions[regions[(index+voter)%shard.VoterCount]].FindOwner(topology.ComputeSlot(name)).ToNode()
 		}
-		e.next.SystemShards = append(e.next.SystemShards, peer.Marshal(shard.NewConfig(shard.ID(random.Uint64()|1), name, voters)))
+		e.Next.SystemShards = append(e.Next.SystemShards, peer.Marshal(shard.NewConfig(shard.ID(random.Uint64()|1), name, voters)))
 	}
-	return e.next, nil
+	return e.Next, nil
 }
 
-func countRegionNodes(members []*Member) (regions []*InitialRegion) {
+func countRegionNodes(members []*clusterstate.Member) (regions []*clusterstate.InitialRegion) {
 	for _, member := range members {
-		index := slices.IndexFunc(regions, func(region *InitialRegion) bool { return region.Name == member.Region })
+		index := slices.IndexFunc(regions, func(region *clusterstate.InitialRegion) bool { return region.Name == member.Region })
 		if index < 0 {
-			index, regions = len(regions), append(regions, &InitialRegion{Name: member.Region})
+			index, regions = len(regions), append(regions, &clusterstate.InitialRegion{Name: member.Region})
 		}
 		regions[index].NodeCount++
 	}

@@ -1,0 +1,206 @@
+package clusterstate
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+// maxFieldBytes limits a node's name, region and addresses.
+const maxFieldBytes = 255
+
+// Editor derives the next version of a State. A method that returns an error has changed nothing.
+type Editor struct {
+	base *Layout
+	// Next is the version that is being built.
+	Next *State
+}
+
+// NewEditor starts the version after that of base.
+func NewEditor(base *Layout) *Editor {
+	next := base.State.copyShallow()
+	next.Version++
+	return &Editor{base: base, Next: next}
+}
+
+// EditMember returns an entry of the next version that may be modified.
+func (e *Editor) EditMember(id topology.NodeID) *Member {
+	member := e.Next.FindMember(id)
+	if member.Version != e.Next.Version {
+		member = member.CloneVT()
+		member.Version = e.Next.Version
+		e.Next.putMember(member)
+	}
+	return member
+}
+
+// ChangeStatus sets the status of a node that has the expected one.
+func (e *Editor) ChangeStatus(id topology.NodeID, expected, status Status) {
+	if member := e.Next.FindMember(id); member != nil && member.Status == expected {
+		e.EditMember(id).Status = status
+	}
+}
+
+// ValidateNode returns an ErrInvalid if a field of node is missing or too long.
+func ValidateNode(node topology.Node) error {
+	if node.ID == 0 || node.Name == "" || node.Region == "" || node.PeerAddress == "" {
+		return fmt.Errorf("%w: a node needs an id, a name, a region and a peer address, but has %+v", ErrInvalid, node)
+	}
+	for _, field := range []string{node.Name, node.Region, node.PeerAddress, node.ClientAddress, node.AdminAddress} {
+		if len(field) > maxFieldBytes {
+			return fmt.Errorf("%w: %.40q... is longer than %d bytes", ErrInvalid, field, maxFieldBytes)
+		}
+	}
+	return nil
+}
+
+// AdmitNode adds a node, readmits a replaced one, or updates a member's name and addresses. In the first two cases it
+// replaces the member with the same name. An address alone identifies no node.
+func (e *Editor) AdmitNode(node topology.Node, isAlive func(topology.NodeID) bool) error {
+	if err := ValidateNode(node); err != nil {
+		return err
+	}
+	existing := e.Next.FindMember(node.ID)
+	if existing.IsRetired() {
+		return nil
+	}
+	if existing != nil && existing.Region != node.Region {
+		return fmt.Errorf("%w: node %q joined in region %q, and cannot move to %q", ErrInvalid, node.Name, existing.Region, node.Region)
+	}
+	isListed := existing != nil && !existing.IsUnlisted()
+	predecessor := e.findNameHolder(node)
+	// Two processes cannot listen at one address, so the predecessor has stopped even if nobody has noticed yet.
+	if predecessor != nil && (isListed || predecessor.PeerAddress != node.PeerAddress && isAlive(predecessor.NodeID())) {
+		return fmt.Errorf("%w: the name %q belongs to the node at %s", ErrInvalid, node.Name, predecessor.PeerAddress)
+	}
+	member := NewMember(node)
+	member.Version = e.Next.Version
+	if isListed {
+		member.Position, member.Status, member.EarlierSlots = existing.Position, existing.Status, existing.EarlierSlots
+	} else if member.Position = e.choosePosition(node.Region, predecessor); member.Position == topology.MaxPositionCount {
+		return fmt.Errorf("%w: region %q has the maximum of %d nodes", ErrInvalid, node.Region, topology.MaxPositionCount)
+	}
+	if predecessor != nil {
+		e.EditMember(predecessor.NodeID()).Status = Status_STATUS_REPLACED
+	}
+	e.Next.putMember(member)
+	return nil
+}
+
+// findNameHolder returns the listed member with the name of node and another id, or nil.
+func (e *Editor) findNameHolder(node topology.Node) *Member {
+	for _, other := range e.Next.Members {
+		if other.Name == node.Name && other.NodeID() != node.ID && !other.IsUnlisted() {
+			return other
+		}
+	}
+	return nil
+}
+
+// choosePosition returns the position of predecessor, so that no other node's slots move, or the lowest vacant one.
+func (e *Editor) choosePosition(region string, predecessor *Member) uint32 {
+	if predecessor.GetRegion() == region {
+		return predecessor.Position
+	}
+	var isTaken [topology.MaxPositionCount + 1]bool
+	for _, member := range e.Next.Members {
+		if member.Region == region && !member.IsUnlisted() {
+			isTaken[member.Position] = true
+		}
+	}
+	return uint32(slices.Index(isTaken[:], false))
+}
+
+// RemoveNode starts to drain the node with this name, or removes it at once if it is lost.
+func (e *Editor) RemoveNode(name string) error {
+	var target *Member
+	var otherRegions []string
+	wasRemoved := false
+	for _, member := range e.Next.Members {
+		switch {
+		case member.Name == name && member.IsUnlisted():
+			wasRemoved = true
+		case member.Name == name:
+			target = member
+		case IsActive(member) && !slices.Contains(otherRegions, member.Region):
+			otherRegions = append(otherRegions, member.Region)
+		}
+	}
+	switch {
+	case target == nil && wasRemoved:
+		return nil
+	case target == nil:
+		return fmt.Errorf("%w: no node is named %q", ErrInvalid, name)
+	case IsActive(target) && len(otherRegions) < shard.VoterCount:
+		return fmt.Errorf("%w: removing node %q would leave %d regions, and a shard needs %d", ErrInvalid, name, len(otherRegions), shard.VoterCount)
+	}
+	e.ChangeStatus(target.NodeID(), Status_STATUS_ACTIVE, Status_STATUS_DRAINING)
+	e.ChangeStatus(target.NodeID(), Status_STATUS_LOST, Status_STATUS_REMOVED)
+	return nil
+}
+
+// BuildState records which slots each node has given up, and returns the next version.
+func (e *Editor) BuildState() (*State, error) {
+	next, err := NewLayout(e.Next, e.base)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range e.base.RegionNames {
+		before, after := e.base.Regions[name], next.Regions[name]
+		if after != nil && !before.hasSameOwners(after) {
+			e.recordEarlierSlots(before, after)
+		}
+	}
+	return e.Next, nil
+}
+
+func (e *Editor) recordEarlierSlots(before, after *Region) {
+	spans := make(map[topology.NodeID][]*SlotSpan)
+	addSlot := func(member *Member, slot uint16) {
+		id := member.NodeID()
+		if member == nil || id == after.FindOwner(slot).NodeID() {
+			return
+		}
+		if count := len(spans[id]); count > 0 && spans[id][count-1].Last+1 >= uint32(slot) {
+			spans[id][count-1].Last = uint32(slot)
+		} else {
+			spans[id] = append(spans[id], &SlotSpan{First: uint32(slot), Last: uint32(slot)})
+		}
+	}
+	earlierOwners := make([][]*Member, topology.SlotCount)
+	for _, member := range after.EarlierOwners {
+		for _, span := range member.EarlierSlots {
+			for slot := span.First; slot <= min(span.Last, topology.SlotCount-1); slot++ {
+				earlierOwners[slot] = append(earlierOwners[slot], member)
+			}
+		}
+	}
+	for slot, members := range earlierOwners {
+		for _, member := range append(members, before.FindOwner(uint16(slot))) {
+			addSlot(member, uint16(slot))
+		}
+	}
+	for _, member := range after.ByPosition {
+		if member != nil && !hasSameSpans(member.EarlierSlots, spans[member.NodeID()]) {
+			e.EditMember(member.NodeID()).EarlierSlots = spans[member.NodeID()]
+		}
+	}
+}
+
+func hasSameSpans(a, b []*SlotSpan) bool {
+	return slices.EqualFunc(a, b, func(a, b *SlotSpan) bool { return a.First == b.First && a.Last == b.Last })
+}
+
+// ReplaceSystemShard puts successor in the place of an older incarnation of its name.
+func (e *Editor) ReplaceSystemShard(successor *shard.Config) {
+	for index, current := range e.base.SystemShards {
+		if bytes.Equal(current.Name, successor.Name) && current.Incarnation < successor.Incarnation {
+			e.Next.SystemShards = slices.Clone(e.Next.SystemShards)
+			e.Next.SystemShards[index], e.Next.RecoveryVersion = peer.Marshal(successor), e.Next.Version
+		}
+	}
+}
