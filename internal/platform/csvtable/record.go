@@ -1,6 +1,7 @@
 package csvtable
 
 import (
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -13,13 +14,6 @@ import (
 	"unicode"
 	"unicode/utf8"
 )
-
-// timeLayouts are the unambiguous spellings of a time. Those without an offset are UTC.
-var timeLayouts = []string{
-	time.RFC3339, "2006-01-02 15:04:05Z07:00", "2006-01-02T15:04Z07:00", "2006-01-02 15:04:05Z07",
-	"2006-01-02T15:04:05Z0700", "2006-01-02 15:04:05Z0700",
-	"2006-01-02T15:04:05", "2006-01-02T15:04", time.DateTime, "2006-01-02 15:04", "2006/1/2 15:04:05", "2006/1/2 15:04",
-}
 
 // Record is the current row of a table. A getter that meets an invalid value returns zero and fails the row.
 type Record struct {
@@ -132,14 +126,13 @@ func (r *Record) Time(column int) time.Time {
 	if text == r.lastTimeText && text != "" {
 		return r.lastTime
 	}
-	for _, layout := range timeLayouts {
-		if parsed, err := time.Parse(layout, text); err == nil && parsed.Year() >= 1970 && parsed.Year() <= 2200 {
-			r.lastTimeText, r.lastTime = text, parsed.UTC()
-			return r.lastTime
-		}
+	parsed, err := parseTime(text)
+	if err != nil || parsed.Year() < 1970 || parsed.Year() > 2200 {
+		r.Reject(column, cmp.Or(err, errTimeSyntax).Error())
+		return time.Time{}
 	}
-	r.Reject(column, "a time from 1970 to 2200, year first, such as 2027-02-01T09:00:00Z")
-	return time.Time{}
+	r.lastTimeText, r.lastTime = text, parsed.UTC()
+	return r.lastTime
 }
 
 // Choice returns the element of choices that equals the field, ignoring case. Empty choices allow any printable text.
