@@ -44,13 +44,13 @@ func startFaultyNode(t *testing.T, store kv.Executor, config server.Config) *fau
 	n.server.AssignAllSlots(topology.Node{ID: n.server.Self().ID, ClientAddress: n.address})
 	go func() {
 		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
-			go n.relay(accepted)
+			go n.relayConnection(accepted)
 		}
 	}()
 	return n
 }
 
-func (n *faultyNode) relay(accepted net.Conn) {
+func (n *faultyNode) relayConnection(accepted net.Conn) {
 	defer accepted.Close()
 	upstream, err := net.Dial("tcp", n.server.Address)
 	if err != nil {

@@ -29,7 +29,7 @@ func (c *Client) runWithRetries(ctx context.Context, r *request) {
 	mayHaveApplied := false
 	for backoff := minBackoff; ctx.Err() == nil; backoff = min(2*backoff, maxBackoff) {
 		target := route.chooseNode()
-		c.attempt(ctx, r, target, token)
+		c.runAttempt(ctx, r, target, token)
 		kind, isAmbiguous, err := r.findFailure()
 		if kind == noFailure && (!mayHaveApplied || !isRefusedBeforeExecution(r)) {
 			target.recordSuccess()
@@ -68,7 +68,7 @@ func isRefusedBeforeExecution(r *request) bool {
 	return err != nil && (errors.Is(err, redis.ErrClosed) || redis.IsAuthError(err))
 }
 
-func (c *Client) attempt(ctx context.Context, r *request, target *node, token string) {
+func (c *Client) runAttempt(ctx context.Context, r *request, target *node, token string) {
 	timeout := c.options.AttemptTimeout
 	if !r.isBlock {
 		timeout += r.blockTimeout
