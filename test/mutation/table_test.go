@@ -64,7 +64,7 @@ var mutations = []mutation{
 	{"15_resend_release", "TestDemotedLeaderRepeatsLostRelease", outage, []patch{{"replication/replica/lease.go", "s.grantor.Resend(s)\n\ts.holder.Resend(s)", "s.grantor.Resend(s)"}}},
 	{"16_response", "TestWritesResumeWhenLeaderCannotReceive", outage, []patch{{"replication/liveness/monitor.go", "state.isResponsive && !m.IsLogStalled()", "!m.IsLogStalled()"}}},
 	{"16_apply", "TestReaderThatAppliesNothingGivesUpItsLease", outage, []patch{{"replication/liveness/monitor.go", " && !m.IsApplyStalled()", ""}}},
-	{"16_campaign", "TestNodeThatAppliesNothingDoesNotCampaign", outage, []patch{{"replication/replica/votes.go", "case r.env.Liveness.IsApplyStalled():", "case false:"}}},
+	{"16_campaign", "TestNodeThatAppliesNothingDoesNotCampaign", outage, []patch{{"replication/replica/votes.go", "case r.env.Host.MeasureApplyStall(r.shardID) >= liveness.SilenceTimeout:", "case false:"}}},
 	{"16_step_down", "TestNewLeaderThatAppliesNothingStepsDown", outage, []patch{{"replication/replica/leader.go", "l.isUnableToApply() || ", ""}}},
 	{"16_log_write", "TestWritesResumeWhenLeadersDiskStalls", outage, []patch{{"replication/liveness/monitor.go", " && !m.IsLogStalled()", ""}}},
 	{"18_revoke", "TestWritesResumeWhenReaderGetsNoShardMessages", outage, []patch{{"replication/replica/leader.go", "peer.follower.awaitedIndex == 0 || ", "true || "}}},

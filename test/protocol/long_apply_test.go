@@ -23,3 +23,10 @@ func TestSlowEntryDelaysNoOtherShard(t *testing.T) {
 	duration := f.a.Host.MeasureLongestApply()
 	f.require(duration > services.MaxDiskStall, "the longest apply has run for %v, expected the whole test", duration)
 }
+
+func TestWritesResumeWhenLeadersLongApplyStalls(t *testing.T) {
+	f := startFixture(t, longLinks)
+	f.a.StallQueue(eventloop.QueueLongApply, stallDuration)
+	f.proposePadding(f.a, f.id, 0, 64<<10)
+	f.runWriter(f.d, 4*recoveryTimeout, recoveryTimeout)
+}

@@ -38,6 +38,7 @@ type applier struct {
 func (h *Host) queueApply(g *group, task *replica.ApplyTask) {
 	a, job := &h.applier, applyJob{group: g, task: task, sizeBytes: task.SizeBytes()}
 	if task.MayRunLong(g.machine) {
+		g.longProgressAt.Store(int64(h.env.Now))
 		a.queuedLong = append(a.queuedLong, job)
 	} else {
 		a.short.queued = append(a.short.queued, job)
@@ -76,7 +77,7 @@ func (h *Host) startShortTasks() {
 
 // applyShortJobs reports every applied entry, which tells a slow worker from a stalled one.
 func (h *Host) applyShortJobs(jobs []applyJob) error {
-	return h.applyJobs(jobs, func() bool {
+	return applyJobs(jobs, h.config.Engine.NewIndexedBatch, func() bool {
 		h.config.Liveness.NoteApplyProgress()
 		return true
 	})
@@ -91,19 +92,23 @@ func (h *Host) startLongTask(job applyJob) {
 		lock.RLock()
 		defer lock.RUnlock()
 		deadline := loop.Now().Add(longApplySlice)
-		return h.applyJobs(jobs, func() bool { return loop.Now() < deadline })
+		newBatch := func() storage.IndexedBatch {
+			return &progressBatch{h.config.Engine.NewIndexedBatch(), loop, &job.group.longProgressAt}
+		}
+		return applyJobs(jobs, newBatch, func() bool { return loop.Now() < deadline })
 	}, func() {
 		index := slices.Index(a.longStartTimes, startTime)
 		a.longStartTimes = slices.Delete(a.longStartTimes, index, index+1)
 		h.env.QueuedApplyBytes -= job.sizeBytes
+		job.group.longProgressAt.Store(0)
 		h.finishApplyJobs(jobs)
 	})
 }
 
 // applyJobs runs on a worker. mayContinue is that of replica.ApplyTask.Run.
-func (h *Host) applyJobs(jobs []applyJob, mayContinue func() bool) error {
+func applyJobs(jobs []applyJob, newBatch func() storage.IndexedBatch, mayContinue func() bool) error {
 	for len(jobs) > 0 {
-		batch := h.config.Engine.NewIndexedBatch()
+		batch := newBatch()
 		for ; len(jobs) > 0 && batch.SizeBytes() < maxApplyBatchBytes; jobs = jobs[1:] {
 			if err := jobs[0].task.Run(batch, jobs[0].group.machine, mayContinue); err != nil {
 				batch.Discard()
@@ -124,14 +129,4 @@ func (h *Host) finishApplyJobs(jobs []applyJob) {
 		job.group.FinishApply(job.task)
 		h.markDirty(job.group)
 	})
-}
-
-// MeasureLongestApply returns for how long the oldest running task has been applying its entries, or 0.
-func (h *Host) MeasureLongestApply() time.Duration {
-	now := h.config.Loop.Now()
-	longest := h.config.Liveness.MeasureApplyStall(now)
-	if startTimes := h.applier.longStartTimes; len(startTimes) > 0 {
-		longest = max(longest, now.Sub(startTimes[0]))
-	}
-	return longest
 }

@@ -65,6 +65,8 @@ type group struct {
 	counted  summary
 	barrier  *applyBarrier
 	readJobs readJobs
+	// longProgressAt is when the group's long apply task was queued or last read a record, or 0 if it has none.
+	longProgressAt atomic.Int64
 
 	isCleared, isDirty, isInBackground, isChanged, isDestroying, isInCampaignQueue bool
 	// isFenced reports that the replica neither sends nor receives messages, for good.

@@ -17,6 +17,8 @@ type Host interface {
 	IsDelivered(node topology.NodeID, sentAt mono.Time) bool
 	// QueueResync calls Resync once the link to node has room, unless NotifyPeerChange comes first.
 	QueueResync(id shard.ID, node topology.NodeID, priority ResyncPriority)
+	// MeasureApplyStall returns how long the application of the shard's entries has been unable to make progress.
+	MeasureApplyStall(id shard.ID) time.Duration
 	// Fail stops the node after the current event.
 	Fail(err error)
 }

@@ -343,7 +343,7 @@ func (l *leadership) isUnableToApply() bool {
 	if l.state.Index < l.firstIndex {
 		timeout = firstApplyTimeout
 	}
-	return l.pollDeadline(l.env.Now.Add(timeout - l.env.Liveness.MeasureApplyStall(l.env.Now)))
+	return l.pollDeadline(l.env.Now.Add(timeout - l.env.Host.MeasureApplyStall(l.shardID)))
 }
 
 // isIsolated reports whether the leader has had no lease for stepDownTimeout, and cannot reach a quorum.

@@ -80,7 +80,7 @@ func (r *Replica) campaign() {
 	e := &r.election
 	e.recordCampaign()
 	switch {
-	case r.env.Liveness.IsApplyStalled():
+	case r.env.Host.MeasureApplyStall(r.shardID) >= liveness.SilenceTimeout:
 		// It could not serve, and the term of a lost election would delay the other voters.
 	case e.isFirst && r.role == raft.StateFollower && r.hasPromisesWithQuorum():
 		// A new shard has no leader to disturb, so its first election skips the pre-vote.
