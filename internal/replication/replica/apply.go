@@ -4,6 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
 	"sunkv/internal/kv"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
@@ -219,7 +222,10 @@ func (r *Replica) startApply() {
 // FinishApply reports that the batch of task is committed, and takes the memory of task back.
 func (r *Replica) FinishApply(task *ApplyTask) {
 	oldConfig := r.state.Config
-	r.io.isApplying, r.state, r.deferred.appliedIndex = false, task.state, task.state.Index
+	r.io.isApplying, r.state = false, task.state
+	_ = r.raw.Step(&raftpb.Message{
+		Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: []*raftpb.Entry{{Index: &task.state.Index}},
+	})
 	if r.state.Config != oldConfig {
 		r.summarizeConfig()
 	}
@@ -245,7 +251,7 @@ func (r *Replica) finishEntry(entry *entry, result entryResult) {
 	if entry.members != nil {
 		r.leases.releaseOlderTerms()
 		if result.isAccepted {
-			r.accessRaft().ApplyConfChange(entry.change)
+			r.raw.ApplyConfChange(entry.change)
 		}
 	}
 	if write := entry.command.Write; write != nil && write.Session != 0 {

@@ -17,15 +17,14 @@ type buffers struct {
 	// received holds the decoded entries of the append that is being stepped.
 	received []*entry
 	// stepped is the memory of the Raft message that is being stepped.
-	stepped          raftpb.Message
-	deferredMessages deferredMessages
-	proposed         proposalBuffer
-	spareOutputs     freeList[Output]
-	spareMessages    freeList[Message]
-	spareEntries     freeList[raftlog.Entry]
-	spareLogWrites   freeList[LogWrite]
-	spareTasks       freeList[ApplyTask]
-	spareRequests    freeList[requests]
+	stepped        raftpb.Message
+	proposed       proposalBuffer
+	spareOutputs   freeList[Output]
+	spareMessages  freeList[Message]
+	spareEntries   freeList[raftlog.Entry]
+	spareLogWrites freeList[LogWrite]
+	spareTasks     freeList[ApplyTask]
+	spareRequests  freeList[requests]
 }
 
 // freeList holds emptied values for reuse.

@@ -13,10 +13,8 @@ type core struct {
 	env     *Environment
 	shardID shard.ID
 	id      uint64
-	// raw takes input only through accessRaft.
-	raw      *raft.RawNode
-	deferred deferredInput
-	log      raftlog.Log
+	raw     *raft.RawNode
+	log     raftlog.Log
 	// state is the applied state. Its Config is nil until the replica is initialized.
 	state   *shard.State
 	summary configSummary
@@ -49,15 +47,12 @@ type core struct {
 type configSummary struct {
 	phase               shard.Phase
 	isJoint, hasReaders bool
-	// isSoleVoter reports that this replica is a quorum by itself.
-	isSoleVoter bool
 }
 
 // summarizeConfig must follow every change of the applied configuration.
 func (c *core) summarizeConfig() {
 	config := c.state.Config
 	c.summary = configSummary{phase: config.Phase(), isJoint: config.IsJoint(), hasReaders: len(config.GetSettings().GetReaderNodes()) > 0}
-	c.summary.isSoleVoter = config.HasQuorum(func(member *shard.Member) bool { return member.ReplicaId == c.id })
 	for _, peer := range c.peers {
 		peer.isMember = config.FindReplica(peer.Replica) != nil
 	}

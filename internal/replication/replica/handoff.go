@@ -60,7 +60,7 @@ func (l *leadership) processHandoff() {
 	target := l.findPeer(h.target)
 	if l.pollDeadline(h.deadline) || !l.env.Liveness.IsResponsive(target.Node) {
 		l.handoff = nil
-		l.accessRaft().TransferLeader(l.id)
+		l.raw.TransferLeader(l.id)
 		l.driver.drainReady()
 		l.driver.proposeQueued()
 		return
@@ -89,7 +89,7 @@ func (l *leadership) processHandoff() {
 	}
 	h.isTransferring, h.deadline = true, l.env.Now.Add(transferTimeout)
 	l.scheduleWakeup(h.deadline)
-	l.accessRaft().TransferLeader(h.target)
+	l.raw.TransferLeader(h.target)
 	l.driver.drainReady()
 	if target.follower.stepped < l.lastIndex {
 		// Raft would wait a round trip for the last acknowledgement. This follows the last entry instead, and the

@@ -135,7 +135,7 @@ func (l *leadership) stepResponse(peer *peerState, message *Message) {
 	if message.Kind == Kind_KIND_HEARTBEAT_RESPONSE || message.Reject {
 		if message.Kind == Kind_KIND_HEARTBEAT_RESPONSE && !message.IsCatchingUp {
 			// If Raft waits for a snapshot, the request or the acknowledgement was lost.
-			l.accessRaft().ReportSnapshot(peer.Replica, raft.SnapshotFailure)
+			l.raw.ReportSnapshot(peer.Replica, raft.SnapshotFailure)
 		}
 		if !f.resync.isPaused {
 			l.stepRepair(message)
@@ -147,10 +147,8 @@ func (l *leadership) stepResponse(peer *peerState, message *Message) {
 	}
 	l.recordAck(peer, message.Index)
 	message.Index = min(message.Index, l.computeAckLimit())
-	isDeferred := l.deferAck(peer, message.Index)
-	if f.stepped = max(f.stepped, message.Index); !isDeferred {
-		l.driver.stepRaft(decodeMessageInto(&l.env.stepped, message))
-	}
+	f.stepped = max(f.stepped, message.Index)
+	l.driver.stepRaft(decodeMessageInto(&l.env.stepped, message))
 }
 
 // stepRepair steps a response after which even an empty append probes for lost entries.
@@ -361,7 +359,7 @@ func (l *leadership) isIsolated() bool {
 func (l *leadership) stepDown() {
 	// Two election timeouts without a response fail the library's quorum check.
 	for l.role == raft.StateLeader {
-		l.accessRaft().Tick()
+		l.raw.Tick()
 		l.driver.drainReady()
 	}
 }

@@ -145,7 +145,7 @@ func (r *Replica) UpdateSettings(settings *shard.Settings) error {
 	}
 	settings = settings.CloneVT()
 	settings.Version++
-	if err := r.accessRaft().Propose(peer.Marshal(&Command{Settings: settings})); err != nil {
+	if err := r.raw.Propose(peer.Marshal(&Command{Settings: settings})); err != nil {
 		return err
 	}
 	r.drainReady()
@@ -171,7 +171,7 @@ func (l *leadership) proposeMembers(next *shard.Config, changes ...*raftpb.ConfC
 	if len(changes) > 1 {
 		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
 	}
-	if err := l.accessRaft().ProposeConfChange(change); err != nil {
+	if err := l.raw.ProposeConfChange(change); err != nil {
 		return err
 	}
 	l.driver.drainReady()

@@ -46,8 +46,6 @@ type LogWrite struct {
 	// FinishInstall on the Copier and then on the replica.
 	IsInstall bool
 
-	// firstIndex is the index of the first of Entries, or 0.
-	firstIndex  uint64
 	isReplacing bool
 	// responses are delivered once the write is durable.
 	responses []*raftpb.Message
@@ -67,8 +65,8 @@ func (w *LogWrite) isEmpty() bool {
 
 // drainReady takes all output of the RawNode and updates the replica's mirror of it.
 func (r *Replica) drainReady() {
-	for raw := r.accessRaft(); raw.HasReady(); {
-		ready := raw.Ready()
+	for r.raw.HasReady() {
+		ready := r.raw.Ready()
 		write := &LogWrite{Write: raftlog.Write{Shard: r.shardID}}
 		if !raft.IsEmptySnap(ready.Snapshot) {
 			r.beginInstall(write)
@@ -109,7 +107,7 @@ func (r *Replica) routeRaftMessage(write *LogWrite, message *raftpb.Message) {
 		}
 		write.responses = joinMessages(write.responses, message.Responses)
 	case raftpb.MsgStorageApply:
-		// The replica has these entries already. accessRaft reports when they are applied.
+		// The replica has these entries already. FinishApply reports when they are applied.
 	case raftpb.MsgVote, raftpb.MsgApp:
 		// These wait for the sync. A candidate that won with an unsynced term could crash, and then lead the same term
 		// with another log. And a follower that has an entry must know a write sequence of the leader that covers it.
@@ -150,7 +148,7 @@ func (r *Replica) recordEntries(write *LogWrite, entries []*raftpb.Entry) (hasMe
 	if err := r.appendUnapplied(entries); err != nil {
 		panic(err)
 	}
-	write.Entries, write.firstIndex, r.lastIndex, r.lastTerm = entries, first, last.GetIndex(), last.GetTerm()
+	write.Entries, r.lastIndex, r.lastTerm = entries, last.GetIndex(), last.GetTerm()
 	return containsMemberChange(entries)
 }
 
@@ -203,7 +201,7 @@ func (r *Replica) FinishLogWrite(write *LogWrite) {
 		r.log = raftlog.NewLog(r.env.Reader, r.shardID, write.State.Index, write.State.Term)
 	}
 	r.log.Append(write.Entries)
-	if !r.isRemoved && !r.deferResponses(write) {
+	if !r.isRemoved {
 		r.deliverResponses(write.responses)
 		r.drainReady()
 	}
@@ -214,7 +212,7 @@ func (r *Replica) FinishLogWrite(write *LogWrite) {
 func (r *Replica) deliverResponses(responses []*raftpb.Message) {
 	for _, response := range responses {
 		if response.GetTo() == r.id {
-			_ = r.accessRaft().Step(response)
+			_ = r.raw.Step(response)
 		} else {
 			r.sendRaft(response)
 		}

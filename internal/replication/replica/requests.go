@@ -100,7 +100,7 @@ func (q *requests) stepProposals(proposals []proposal, elapsedMs int64) error {
 		buffer.entries[position].Data, command.ElapsedMs = buffer.data[start:], 0
 	}
 	q.env.stepped = raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &q.id, Entries: buffer.entries[:len(proposals)]}
-	err := q.accessRaft().Step(&q.env.stepped)
+	err := q.raw.Step(&q.env.stepped)
 	if buffer.data = buffer.data[:0]; cap(buffer.data) > maxMessageBytes {
 		*buffer = proposalBuffer{}
 	}

@@ -117,7 +117,7 @@ func (r *Replica) stepAppend(message *raftpb.Message) bool {
 
 // stepRaft steps message. The library's errors only say that a message is of no use.
 func (r *Replica) stepRaft(message *raftpb.Message) {
-	_ = r.accessRaft().Step(message)
+	_ = r.raw.Step(message)
 	r.drainReady()
 }
 

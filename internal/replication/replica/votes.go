@@ -71,7 +71,7 @@ func (r *Replica) forgetLeader() {
 	if peer := r.findPeer(r.leader); peer != nil {
 		silence = min(r.env.Liveness.SilentFor(peer.Node), liveness.PromiseDuration)
 	}
-	_ = r.accessRaft().ForgetLeader()
+	_ = r.raw.ForgetLeader()
 	r.drainReady()
 	r.election.electableSince = r.env.Now.Add(-silence)
 }
@@ -86,7 +86,7 @@ func (r *Replica) campaign() {
 		// A new shard has no leader to disturb, so its first election skips the pre-vote.
 		r.stepLocal(r.peers[0].Replica, &Message{Kind: Kind_KIND_TIMEOUT_NOW})
 	default:
-		_ = r.accessRaft().Campaign()
+		_ = r.raw.Campaign()
 		r.drainReady()
 	}
 	r.scheduleWakeup(e.campaignAt)
