@@ -234,11 +234,11 @@ func TestRepliesMatchValkeyOnACluster(t *testing.T) {
 	nodes := processcluster.StartCluster(t, devcluster.Options{Regions: processcluster.ThreeRegions}).Nodes()
 	c := newComparison(t, *firstSeed, valkeyPath, [2]string{nodes[0].ClientAddress, nodes[1].ClientAddress}, make(map[string]int))
 	for index, leader := range nodes {
-		c.runSteps(stepsPerSeed / 10)
+		c.runSteps(stepsPerSeed / 6)
 		reader := nodes[(index+1)%len(nodes)]
 		if _, err := processcluster.RunCommand(t, "shard", "pin", "t", "--leader", leader.Region, "--readers", reader.Region, "--wait", "--admin", leader.AdminAddress); err != nil {
 			t.Fatal(err)
 		}
 	}
-	c.runSteps(stepsPerSeed / 10)
+	c.runSteps(stepsPerSeed / 6)
 }

@@ -54,7 +54,7 @@ func (f *fixture) replaceDisk() {
 	f.Helper()
 	restart := f.injectFault("wipe", victimName, 0)
 	f.discardVictimExits()
-	expectAtMost(f.T, "time until writes resume", f.measureOutage(f.sampleShards(200), f.listRegionsExcept(victimRegion)), maxOutage)
+	expectTimedBound(f.T, "time until writes resume", f.measureOutage(f.sampleShards(200), f.listRegionsExcept(victimRegion)), maxOutage)
 	restart()
 	f.finishDiskTest()
 }
@@ -162,7 +162,7 @@ func TestFullDisk(t *testing.T) {
 	}
 	f.logEvent("the disk is full")
 	f.expectExit("free space")
-	expectAtMost(t, "time until writes resume", f.measureOutage(f.sampleShards(200), f.listRegionsExcept(victimRegion)), maxOutage)
+	expectTimedBound(t, "time until writes resume", f.measureOutage(f.sampleShards(200), f.listRegionsExcept(victimRegion)), maxOutage)
 	restart := f.injectFault("kill", victimName, 0)
 	f.discardVictimExits()
 	f.require(os.Remove(filler.Name()))
@@ -176,7 +176,7 @@ func TestStalledDisk(t *testing.T) {
 	runTool(t, "fsfreeze", "--freeze", mountPoint)
 	defer exec.Command("fsfreeze", "--unfreeze", mountPoint).Run() //nolint:errcheck // It fails if the test has done so.
 	f.logEvent("the disk is frozen")
-	expectAtMost(t, "time until writes resume", f.measureOutage(f.sampleShards(200), f.listRegionsExcept(victimRegion)), maxOutage)
+	expectTimedBound(t, "time until writes resume", f.measureOutage(f.sampleShards(200), f.listRegionsExcept(victimRegion)), maxOutage)
 	// A process cannot end while the kernel blocks one of its writes, so only its log and its ports show the exit.
 	f.require(f.retryUntilSuccess(func() error {
 		log, _ := os.ReadFile(filepath.Join(f.directory, victimName+".log"))

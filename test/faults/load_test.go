@@ -3,6 +3,7 @@ package faults
 import (
 	"errors"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -28,7 +29,7 @@ var failureCodes = []string{"TRYAGAIN", "UNAVAILABLE", "UNKNOWN"}
 // outcomeCounts summarizes requests. It is safe for concurrent use.
 type outcomeCounts struct {
 	mutex sync.Mutex
-	// counts is keyed by "OK", by an error code, or by "no reply".
+	// counts is keyed by "OK", by an error code, by "timeout" or by "disconnect".
 	counts                 map[string]int
 	acknowledgedWriteCount int
 	// maxLatency covers the requests that got a reply.
@@ -49,8 +50,10 @@ func (c *outcomeCounts) add(isWrite bool, latency time.Duration, err error) {
 		if len(c.firstReplies) < 3 && !slices.Contains(c.firstReplies, string(reply)) {
 			c.firstReplies = append(c.firstReplies, string(reply))
 		}
+	} else if cause, isNetworkError := errors.AsType[net.Error](err); isNetworkError && cause.Timeout() {
+		code, latency = "timeout", 0
 	} else if err != nil {
-		code, latency = "no reply", 0
+		code, latency = "disconnect", 0
 	} else if isWrite {
 		c.acknowledgedWriteCount++
 	}

@@ -21,7 +21,7 @@ var (
 	nodesPerRegion = flag.Int("nodes-per-region", 0, "nodes in each of the six regions (default: 1 or 2, by test)")
 	requestRate    = flag.Int("request-rate", 200, "recorded requests per second")
 	linkMbitS      = flag.Float64("link-mbit-s", 100, "capacity of each link, except in TestOverload")
-	assertsBounds  = flag.Bool("bounds", false, "also assert time and memory bounds, which needs a quiet machine")
+	assertsBounds  = flag.Bool("bounds", false, "also assert the bounds that depend on speed, which needs a quiet machine")
 	logDirectory   = flag.String("log-directory", "", "`directory` that receives the nodes' logs")
 )
 
@@ -29,11 +29,18 @@ func TestMain(m *testing.M) { processcluster.Main(m) }
 
 func chooseShardCount(defaultCount int) int { return cmp.Or(*shardCount, defaultCount) }
 
-// expectAtMost logs a measurement that depends on the machine, and asserts its limit only with -bounds.
 func expectAtMost[T cmp.Ordered](t *testing.T, description string, measured, limit T) {
 	t.Helper()
-	if *assertsBounds && measured > limit {
-		t.Errorf("%s: %v, expected at most %v", description, measured, limit)
+	if t.Logf("%s: %v", description, measured); measured > limit {
+		t.Errorf("%s: expected at most %v", description, limit)
+	}
+}
+
+// expectTimedBound logs a measurement that depends on the machine's speed, and asserts its limit only with -bounds.
+func expectTimedBound[T cmp.Ordered](t *testing.T, description string, measured, limit T) {
+	t.Helper()
+	if *assertsBounds {
+		expectAtMost(t, description, measured, limit)
 	} else {
 		t.Logf("%s: %v", description, measured)
 	}

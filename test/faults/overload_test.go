@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"regexp"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -44,8 +45,8 @@ func TestOverload(t *testing.T) {
 		"uncapped, large writes":  {shardCount: 128, connectionCount: 1024, pipelineLength: 16, valueBytes: 64 << 10, isUncapped: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if !*assertsBounds && name != "hot shard, large writes" {
-				t.Skip("needs -bounds")
+			if !*assertsBounds && load.isUncapped {
+				t.Skip("needs -bounds, because it saturates the machine")
 			}
 			options := devcluster.Options{LinkMbitS: floodLinkMbitS, Policy: "static"}
 			if load.isUncapped {
@@ -65,14 +66,15 @@ func TestOverload(t *testing.T) {
 			if flooded.counts["TRYAGAIN"]+flooded.counts["UNAVAILABLE"]+flooded.counts["UNKNOWN"] == 0 {
 				t.Error("no request of the flood got an error: it did not overload the cluster")
 			}
-			expectAtMost(t, "flood requests without a reply", flooded.counts["no reply"], 0)
-			expectAtMost(t, "slowest reply to the flood", flooded.maxLatency, maxReplyLatency)
+			expectAtMost(t, "flood requests whose connection failed", flooded.counts["disconnect"], 0)
+			expectTimedBound(t, "flood requests that timed out", flooded.counts["timeout"], 0)
+			expectTimedBound(t, "slowest reply to the flood", flooded.maxLatency, maxReplyLatency)
 			expectAtMost(t, "peak resident MiB of a node", peakMiB, maxResidentMiB)
-			expectAtMost(t, "expired promises", after.ExpiredPromiseCount-before.ExpiredPromiseCount, 0)
+			expectTimedBound(t, "expired promises", after.ExpiredPromiseCount-before.ExpiredPromiseCount, 0)
 			if load.shardCount == 1 {
-				expectAtMost(t, "failed requests to other shards", f.outcomes.countFailures(), 0)
+				expectTimedBound(t, "failed requests to other shards", f.outcomes.countFailures(), 0)
 			}
-			expectAtMost(t, "time until writes resume", f.measureOutage(f.sampleShards(200), f.regions), maxOutage)
+			expectTimedBound(t, "time until writes resume", f.measureOutage(f.sampleShards(200), f.regions), maxOutage)
 			f.checkHistory()
 		})
 	}
@@ -178,7 +180,10 @@ func (f *fixture) readResidentMiB(node devcluster.Node) float64 {
 	_, _ = io.Copy(&metrics, body) // A partial reply lacks the metric.
 	match := residentBytesPattern.FindStringSubmatch(metrics.String())
 	if match == nil {
-		expectAtMost(f.T, "replies without the resident memory", 1, 0)
+		// On macOS that metric needs cgo.
+		if runtime.GOOS == "linux" {
+			f.Errorf("the metrics of %s lack the resident memory", node.Name)
+		}
 		return 0
 	}
 	residentBytes, _ := strconv.ParseFloat(match[1], 64)

@@ -31,7 +31,7 @@ func TestRegionIsKilledAndThenDestroyed(t *testing.T) {
 	random := f.newRandom()
 	killed := pickRandom(random, f.regions)
 	restart := f.injectFault("kill", killed, 0)
-	expectAtMost(t, "time until writes resume", f.measureOutage(f.sampleShards(200), f.listRegionsExcept(killed)), maxOutage)
+	expectTimedBound(t, "time until writes resume", f.measureOutage(f.sampleShards(200), f.listRegionsExcept(killed)), maxOutage)
 	restart()
 	f.require(f.cluster.WaitUntilReady(t.Context()))
 
@@ -44,7 +44,7 @@ func TestRegionIsKilledAndThenDestroyed(t *testing.T) {
 			f.require(os.RemoveAll(filepath.Join(f.directory, node.Name)))
 		}
 	}
-	expectAtMost(t, "time until writes resume", f.measureOutage(f.sampleShards(200), f.listRegionsExcept(destroyed)), maxOutage)
+	expectTimedBound(t, "time until writes resume", f.measureOutage(f.sampleShards(200), f.listRegionsExcept(destroyed)), maxOutage)
 	f.waitForFullReplication(f.listNodesOutside(destroyed))
 	f.checkHistory()
 }
@@ -71,11 +71,11 @@ func runClusterWideFault(t *testing.T, action string) {
 	for _, resume := range resumes {
 		resume()
 	}
-	expectAtMost(t, "time until writes resume", f.measureOutage(f.sampleShards(50), f.regions), maxOutage)
+	expectTimedBound(t, "time until writes resume", f.measureOutage(f.sampleShards(50), f.regions), maxOutage)
 	f.waitForWrites(3 * *requestRate)
 	stats, err := f.sumStats(f.nodes)
 	f.require(err)
-	expectAtMost(t, "longest time without a leader", time.Duration(stats.MaxLeaderlessMs)*time.Millisecond, maxOutage)
+	expectTimedBound(t, "longest time without a leader", time.Duration(stats.MaxLeaderlessMs)*time.Millisecond, maxOutage)
 	f.logEvent("%d leaders; %d promises expired", stats.LeaderCount, stats.ExpiredPromiseCount)
 	f.checkHistory()
 }

@@ -38,8 +38,8 @@ func runWaveFaults(t *testing.T, startMoves func(*fixture)) {
 			f.injectFault(fault.Action, fault.Target, 0)
 			outages := make(chan time.Duration, 1)
 			go func() { outages <- f.measureOutage(canaries, regions) }()
-			expectAtMost(t, "longest time without a leader", f.measureLeaderOutage(survivors), maxOutage)
-			expectAtMost(t, "time until each canary accepts a write", <-outages, maxOutage)
+			expectTimedBound(t, "longest time without a leader", f.measureLeaderOutage(survivors), maxOutage)
+			expectTimedBound(t, "time until each canary accepts a write", <-outages, maxOutage)
 			f.writeAllShardsOnce(regions)
 			// A leader describes its shard only outside a joint configuration. Followers that are cut off cannot tell.
 			f.require(f.runOnShards(512, func(shard int) error {
@@ -151,5 +151,5 @@ func (f *fixture) writeAllShardsOnce(regions []string) {
 	}))
 	failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil })
 	f.logEvent("every shard has accepted a write; first failures: %v", failures[:min(len(failures), 3)])
-	expectAtMost(f.T, "shards whose first write failed", len(failures), 0)
+	expectTimedBound(f.T, "shards whose first write failed", len(failures), 0)
 }

@@ -41,7 +41,7 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 		return filepath.Abs(*prebuiltBinary)
 	}
 	if binaryDirectory == "" {
-		return "", fmt.Errorf("TestMain must call clustertest.Main")
+		return "", fmt.Errorf("TestMain must call processcluster.Main")
 	}
 	path := filepath.Join(binaryDirectory, "sunkv")
 	if output, err := exec.Command("go", "build", "-o", path, "sunkv/cmd/sunkv").CombinedOutput(); err != nil {

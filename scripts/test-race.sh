@@ -1,0 +1,13 @@
+#!/usr/bin/env bash
+# Runs the concurrent packages under the race detector, which needs a C compiler. The arguments go to `go test`.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+# These also apply to the nodes that tests build and start. A race ends a node, which fails its test.
+export GOFLAGS="${GOFLAGS:-} -race" CGO_ENABLED=1 GORACE=halt_on_error=1
+
+# Tests in virtual time run on one goroutine.
+packages=$(go list -f '{{.ImportPath}} {{.Imports}} {{.TestImports}} {{.XTestImports}}' ./client/... ./internal/... |
+  awk '/[[ ]sync|errgroup/ && !/testing\/virtual/ { print $1 }')
+# TestOverload bounds the memory of a node, which the race detector multiplies.
+go test -skip 'AtPeak|^TestOverload$' "$@" $packages ./test/faults ./test/operations ./test/blackbox
