@@ -5,14 +5,15 @@ import (
 	"time"
 
 	"sunkv/internal/platform/eventloop"
-	"sunkv/internal/storage/memstore"
 	"sunkv/internal/testing/virtualtime"
 )
 
 const (
 	faultCrash         = "crash"
-	faultEmptyDisk     = "empty_disk"
-	faultOldDisk       = "old_disk"
+	faultLongCrash     = "long_crash"
+	faultLongIsolation = "long_isolation"
+	faultClockStep     = "clock_step"
+	faultSplit         = "split"
 	faultInterception  = "interception"
 	faultRemoval       = "node_removal"
 	faultPause         = "pause"
@@ -34,6 +35,8 @@ type fault struct {
 	targets []*host
 	// isBlocked reports whether the fault drops the messages from one host to another. It can be nil.
 	isBlocked func(from, to *host) bool
+	// keepsStopped keeps the targets from starting.
+	keepsStopped bool
 	// interception is set for a fault of single messages.
 	interception *interception
 	// undo ends the fault. It can be nil.
@@ -42,9 +45,12 @@ type fault struct {
 
 type faultKind struct {
 	name string
-	// restartsNodes marks the faults after which a node needs its peers' clearance.
-	restartsNodes bool
-	start         func(*simulation, *fault)
+	// restartsNodes marks the faults after which a node needs its peers to verify its disk.
+	restartsNodes  bool
+	damagesVolumes bool
+	// isLong marks the faults that outlast the quick repair time.
+	isLong bool
+	start  func(*simulation, *fault)
 }
 
 var faultKinds []*faultKind
@@ -53,14 +59,20 @@ func init() {
 	faultKinds = []*faultKind{
 		{name: faultCrash, restartsNodes: true, start: (*simulation).startCrash},
 		{name: "quick_restart", restartsNodes: true, start: (*simulation).startQuickRestart},
-		{name: faultEmptyDisk, restartsNodes: true, start: (*simulation).startEmptyDisk},
-		{name: faultOldDisk, restartsNodes: true, start: (*simulation).startOldDisk},
+		{name: "clean_stop", restartsNodes: true, start: (*simulation).startCleanStop},
+		{name: faultLongCrash, restartsNodes: true, isLong: true, start: (*simulation).startCrash},
+		{name: "empty_disk", restartsNodes: true, damagesVolumes: true, start: (*simulation).startEmptyDisk},
+		{name: "unmounted_volume", restartsNodes: true, damagesVolumes: true, start: (*simulation).startUnmountedVolume},
+		{name: "old_disk", restartsNodes: true, damagesVolumes: true, start: (*simulation).startOldDisk},
+		{name: "hidden_rollback", restartsNodes: true, damagesVolumes: true, start: (*simulation).startHiddenRollback},
+		{name: "snapshot_restore", restartsNodes: true, damagesVolumes: true, start: (*simulation).startSnapshotRestore},
+		{name: "address_reuse", restartsNodes: true, start: (*simulation).startAddressReuse},
 		{name: "drain", restartsNodes: true, start: (*simulation).startDrain},
-		{name: faultRemoval, restartsNodes: true, start: (*simulation).startRemoval},
+		{name: faultRemoval, restartsNodes: true, damagesVolumes: true, start: (*simulation).startRemoval},
 		{name: faultPause, start: (*simulation).startPause},
-		{name: faultIsolate, start: func(_ *simulation, f *fault) {
-			f.isBlocked = func(from, to *host) bool { return f.hasTarget(from) != f.hasTarget(to) }
-		}},
+		{name: faultIsolate, start: (*simulation).startIsolation},
+		{name: faultLongIsolation, isLong: true, start: (*simulation).startIsolation},
+		{name: faultSplit, start: (*simulation).startSplit},
 		{name: faultBlockInbound, start: func(_ *simulation, f *fault) {
 			f.isBlocked = func(from, to *host) bool { return !f.hasTarget(from) && f.hasTarget(to) }
 		}},
@@ -78,7 +90,7 @@ func init() {
 		{name: faultApplyStall, start: startStall(eventloop.QueueApply)},
 		{name: "background_stall", start: startStall(eventloop.QueueBulk, eventloop.QueueRead, eventloop.QueueScan)},
 		{name: "clock_rate", start: (*simulation).startClockRate},
-		{name: "clock_step", start: (*simulation).startClockStep},
+		{name: faultClockStep, start: (*simulation).startClockStep},
 	}
 }
 
@@ -89,7 +101,7 @@ func findFaultKind(name string) *faultKind {
 func (f *fault) hasTarget(h *host) bool { return slices.Contains(f.targets, h) }
 
 func (s *simulation) listRegionHosts(regionIndex int) []*host {
-	return s.hosts[regionIndex*s.plan.NodesPerRegion:][:s.plan.NodesPerRegion]
+	return slices.DeleteFunc(slices.Clone(s.hosts), func(h *host) bool { return h.regionIndex != regionIndex })
 }
 
 // injectRandomFault starts one of the plan's faults on a random host, region or all hosts.
@@ -106,8 +118,11 @@ func (s *simulation) injectRandomFault() {
 // injectFault starts a fault if the phase of the run allows it, and schedules its end.
 func (s *simulation) injectFault(name string, targets []*host) {
 	if kind := findFaultKind(name); s.injectsFaults && (s.allowsRestarts || !kind.restartsNodes) {
-		started := s.startFault(kind, targets)
-		s.world.After(s.world.RandomDuration(s.plan.MaxFaultDuration), func() { s.endFault(started) })
+		started, duration := s.startFault(kind, targets), s.world.RandomDuration(s.plan.MaxFaultDuration)
+		if kind.isLong {
+			duration += quickRepairSeconds*time.Second + s.world.RandomDuration(2*quickRepairSeconds*time.Second)
+		}
+		s.world.After(duration, func() { s.endFault(started) })
 	}
 }
 
@@ -147,7 +162,9 @@ func (s *simulation) hasFault(name string, h *host) bool {
 	return slices.ContainsFunc(s.faults, func(active *fault) bool { return active.kind.name == name && active.hasTarget(h) })
 }
 
-func (s *simulation) isHeldDown(h *host) bool { return s.hasFault(faultCrash, h) }
+func (s *simulation) isKeptStopped(h *host) bool {
+	return slices.ContainsFunc(s.faults, func(active *fault) bool { return active.keepsStopped && active.hasTarget(h) })
+}
 
 func (s *simulation) applyPartitions() {
 	s.world.UnblockAll()
@@ -172,12 +189,13 @@ func (s *simulation) stopIfRunning(h *host) {
 }
 
 func (s *simulation) startIfAllowed(h *host) {
-	if h.process.IsStopped() && !s.isHeldDown(h) {
+	if h.process.IsStopped() && !s.isKeptStopped(h) {
 		s.startProcess(h)
 	}
 }
 
 func (s *simulation) startCrash(f *fault) {
+	f.keepsStopped = true
 	for _, h := range f.targets {
 		s.stopIfRunning(h)
 	}
@@ -190,57 +208,60 @@ func (s *simulation) startCrash(f *fault) {
 
 func (s *simulation) startQuickRestart(f *fault) {
 	s.startCrash(f)
+	f.keepsStopped = false
 	f.undo()
 	f.undo = nil
 }
 
+// startCleanStop stops nodes as SIGTERM does, without the drain.
+func (s *simulation) startCleanStop(f *fault) {
+	var nodes []*process
+	stop := func(node *process) {
+		if !node.IsStopped() {
+			s.stopProcess(node.host)
+		}
+	}
+	for _, h := range f.targets {
+		if node := h.process; node.IsRunning() {
+			nodes = append(nodes, node)
+			node.services.Guard.CloseContacts(func() { s.world.After(0, func() { stop(node) }) })
+		}
+	}
+	f.keepsStopped, f.undo = true, func() {
+		for _, node := range nodes {
+			stop(node)
+		}
+		for _, h := range f.targets {
+			s.startIfAllowed(h)
+		}
+	}
+}
+
 // startDrain restarts a node as an operator does: once it has handed off its leases, or else when the fault ends.
 func (s *simulation) startDrain(f *fault) {
-	if node := f.targets[0].process; node.isServing() && node.core.Placement != nil {
+	if node := f.targets[0].process; node.isServing() && node.services.Placement != nil {
 		f.undo = func() {
 			if node.host.process == node {
 				s.stopIfRunning(node.host)
 				s.startIfAllowed(node.host)
 			}
 		}
-		node.core.Placement.Drain(func() { s.world.After(0, func() { s.endFault(f) }) })
+		node.services.Placement.Drain(func() { s.world.After(0, func() { s.endFault(f) }) })
 	}
 }
 
-// startRemoval asks the cluster to remove a node. If it does, the host joins again with an empty disk.
-func (s *simulation) startRemoval(f *fault) {
-	if requester := pickRandom(s, s.hosts).process; requester.isServing() && s.plan.Policy != "" && s.claimDisk(f) != nil {
-		requester.core.RemoveNode(s.damagedHost.name, func(err error) { s.tracef("%s requested the removal: %v", requester, err) })
-	}
+func (s *simulation) startIsolation(f *fault) {
+	f.isBlocked = func(from, to *host) bool { return f.hasTarget(from) != f.hasTarget(to) }
 }
 
-// claimDisk returns the one host whose disk the fault model lets a run damage, or nil if the run has done so.
-func (s *simulation) claimDisk(f *fault) *host {
-	if s.damagedHost != nil {
-		return nil
+// startSplit separates a random set of regions from the others.
+func (s *simulation) startSplit(f *fault) {
+	f.targets = nil
+	for _, regionIndex := range s.random.Perm(len(s.regions))[:1+s.random.IntN(len(s.regions)/2)] {
+		f.targets = append(f.targets, s.listRegionHosts(regionIndex)...)
 	}
-	s.damagedHost = f.targets[0]
-	return s.damagedHost
-}
-
-func (s *simulation) replaceDisk(h *host, disk *memstore.Engine) {
-	s.stopIfRunning(h)
-	h.disk = disk
-	s.startIfAllowed(h)
-}
-
-func (s *simulation) startEmptyDisk(f *fault) {
-	if h := s.claimDisk(f); h != nil {
-		s.wipedNodes = append(s.wipedNodes, h.process.Self.ID)
-		s.replaceDisk(h, memstore.New())
-	}
-}
-
-func (s *simulation) startOldDisk(f *fault) {
-	if h := s.claimDisk(f); h != nil {
-		oldDisk := h.disk.CrashClone(0)
-		f.undo = func() { s.replaceDisk(h, oldDisk) }
-	}
+	s.tracef("FAULT separates %v", f.targets)
+	s.startIsolation(f)
 }
 
 func (s *simulation) startPause(f *fault) {
@@ -313,10 +334,17 @@ func (s *simulation) startClockRate(f *fault) {
 	}
 }
 
-func (s *simulation) startClockStep(f *fault) {
-	limit := pickFrom(s.random, time.Second, 10*time.Hour)
+// startClockStep steps the clocks of one node, one region or all regions, among those whose clocks may be wrong.
+func (s *simulation) startClockStep(*fault) {
+	limit := pickFrom(s.random, time.Second, 10*time.Hour, 10*time.Hour)
 	step := s.world.RandomDuration(2*limit) - limit
-	for _, h := range f.targets {
+	candidates := slices.DeleteFunc(slices.Clone(s.hosts), func(h *host) bool { return h.regionIndex >= s.plan.WrongClockRegionCount })
+	if len(candidates) == 0 {
+		return
+	}
+	chosen := pickRandom(s, candidates)
+	for _, h := range pickFrom(s.random, []*host{chosen}, s.listRegionHosts(chosen.regionIndex), candidates) {
+		s.tracef("FAULT steps the clock of %s by %v", h, step)
 		h.wallStep += step
 		h.process.StepWallClock(step)
 	}

@@ -7,6 +7,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"sunkv/internal/kv"
+	redis "sunkv/internal/redis/command"
+	"sunkv/internal/shard"
 	"sunkv/internal/tools/history"
 )
 
@@ -23,7 +25,9 @@ const (
 )
 
 const (
-	commandBytes       = 17
+	// commandMarker starts a command, and no payload of the Redis state machine.
+	commandMarker      = 0xff
+	commandBytes       = 18
 	scratchRecordCount = 5
 )
 
@@ -37,7 +41,7 @@ type command struct {
 }
 
 func (c command) encode() []byte {
-	payload := append(make([]byte, 0, commandBytes+c.paddingBytes), byte(c.kind))
+	payload := append(make([]byte, 0, commandBytes+c.paddingBytes), commandMarker, byte(c.kind))
 	payload = binary.BigEndian.AppendUint32(payload, c.key.Shard)
 	payload = binary.BigEndian.AppendUint32(payload, c.key.Index)
 	payload = binary.BigEndian.AppendUint64(payload, c.value)
@@ -45,13 +49,13 @@ func (c command) encode() []byte {
 }
 
 func decodeCommand(payload []byte) (decoded command, ok bool) {
-	if len(payload) < commandBytes {
+	if len(payload) < commandBytes || payload[0] != commandMarker {
 		return command{}, false
 	}
 	return command{
-		kind:  history.Kind(payload[0]),
-		key:   history.Key{Shard: binary.BigEndian.Uint32(payload[1:]), Index: binary.BigEndian.Uint32(payload[5:])},
-		value: binary.BigEndian.Uint64(payload[9:]), paddingBytes: len(payload) - commandBytes,
+		kind:  history.Kind(payload[1]),
+		key:   history.Key{Shard: binary.BigEndian.Uint32(payload[2:]), Index: binary.BigEndian.Uint32(payload[6:])},
+		value: binary.BigEndian.Uint64(payload[10:]), paddingBytes: len(payload) - commandBytes,
 	}, true
 }
 
@@ -95,16 +99,18 @@ func hashRecord(key, value []byte) uint64 { return xxhash.Sum64(key)*31 ^ xxhash
 
 // machine is the state machine of the simulated clients' shards. It numbers a shard's writes with ordinals from 1, and
 // keeps a digest of the shard's other records, so that a skipped entry or a faulty copy shows on one replica alone.
+// Other payloads go to the production state machine.
 type machine struct {
-	// onApply is called for each write that any replica applies.
-	onApply func(write command, ordinal, index uint64)
+	redis.Machine
+	simulation *simulation
 }
 
 // Apply implements kv.StateMachine.
 func (m machine) Apply(txn kv.Txn, payload []byte) []byte {
+	m.simulation.applyCount++
 	write, ok := decodeCommand(payload)
 	if !ok {
-		return nil
+		return m.Machine.Apply(txn, payload)
 	}
 	digest := readWord(txn, []byte{recordDigest}, 0)
 	replace := func(key, value []byte) {
@@ -130,15 +136,15 @@ func (m machine) Apply(txn kv.Txn, payload []byte) []byte {
 		replace(encodeKey(recordScratch, write.key, (entryCount+2)%scratchRecordCount), nil)
 	}
 	txn.Put([]byte{recordDigest}, appendWords(nil, digest))
-	m.onApply(write, ordinal, txn.Index())
+	m.simulation.observeApply(shard.ID(txn.ShardID()), write, ordinal, txn.Index())
 	return head
 }
 
 // Read implements kv.StateMachine.
-func (machine) Read(reader kv.Reader, _ int64, payload, buffer []byte) ([]byte, kv.ReadStatus) {
+func (m machine) Read(reader kv.Reader, now int64, payload, buffer []byte) ([]byte, kv.ReadStatus) {
 	read, ok := decodeCommand(payload)
 	if !ok {
-		return buffer, kv.ReadDone
+		return m.Machine.Read(reader, now, payload, buffer)
 	}
 	head, found := reader.Get(encodeKey(recordHead, read.key, 0))
 	if !found {
@@ -155,9 +161,6 @@ func (machine) Read(reader kv.Reader, _ int64, payload, buffer []byte) ([]byte, 
 	}
 	return buffer, kv.ReadDone
 }
-
-// PlanMaintenance implements kv.StateMachine. Apply never asks for maintenance.
-func (machine) PlanMaintenance(kv.Reader, int64) ([]byte, kv.Keys) { return nil, kv.Keys{} }
 
 // verifyDigest checks that a replica's records are the ones that its writes produced.
 func verifyDigest(reader kv.Reader) error {

@@ -5,18 +5,24 @@ import (
 	"time"
 
 	"sunkv/internal/replication/rollback"
-	"sunkv/internal/topology"
 )
 
-// acceptWipedDisk acts as the operator for the rest of the run: it accepts the loss of a wiped disk once a node reports
-// that it waits for it.
-func (s *simulation) acceptWipedDisk() {
-	s.world.After(time.Second, s.acceptWipedDisk)
-	isWiped := func(node topology.NodeID) bool { return slices.Contains(s.wipedNodes, node) }
+// acceptWipedVolumes acts as the operator for the rest of the run: it accepts the loss of a wiped volume once a node
+// reports that it waits for it. That may lose writes only together with a rollback, so a run has one or the other.
+func (s *simulation) acceptWipedVolumes() {
+	s.world.After(time.Second, s.acceptWipedVolumes)
 	for _, h := range s.hosts {
-		if node := h.process; node.IsRunning() && slices.ContainsFunc(node.core.Guard.FindWait(nil).SilentNodes, isWiped) {
-			s.coverage["accepted_loss"]++
-			node.core.Guard.AcceptLoss([]string{s.damagedHost.name}, node.core.Topology.Nodes(), func(rollback.Acceptance, error) {})
+		if !h.process.IsRunning() || s.damage.hasRollback {
+			continue
+		}
+		node := h.process.services
+		for _, silent := range node.Guard.FindWait(nil).SilentNodes {
+			if slices.Contains(s.wipedNodes, silent) {
+				s.tracef("%s accepts the loss of %s", h, s.formatNode(silent))
+				s.coverage["accepted_loss"]++
+				s.damage.mayHaveLostEntry = true
+				node.Guard.AcceptLoss([]string{s.hostsByNode[silent].name}, node.Topology.Nodes(), func(rollback.Acceptance, error) {})
+			}
 		}
 	}
 }

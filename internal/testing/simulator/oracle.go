@@ -78,6 +78,29 @@ func (o *oracle) observeApply(write command, ordinal, index uint64) (isFirst boo
 	return true, nil
 }
 
+// countWrites returns the number of writes that a shard has applied up to its index in indexes.
+func (o *oracle) countWrites(shardIndex uint32, indexes map[shard.ID]uint64) (writeCount uint64) {
+	lastIndex := indexes[o.shardIDs[formatShardName(shardIndex)]]
+	for _, write := range o.writes {
+		if write.key.Shard == shardIndex && write.index <= lastIndex {
+			writeCount = max(writeCount, write.ordinal)
+		}
+	}
+	return writeCount
+}
+
+// forgetAllButWrites follows a restore of all disks, which may undo elections, changes and the creation of empty shards.
+func (o *oracle) forgetAllButWrites() {
+	clear(o.leaders)
+	clear(o.configs)
+	clear(o.checksums)
+	writtenIDs := make(map[string]shard.ID)
+	for shardIndex := range o.writeCounts {
+		writtenIDs[formatShardName(shardIndex)] = o.shardIDs[formatShardName(shardIndex)]
+	}
+	o.shardIDs = writtenIDs
+}
+
 // checkAcknowledgment checks that the result of the write of value is its own.
 func (o *oracle) checkAcknowledgment(value, resultValue, resultOrdinal uint64) error {
 	if ordinal := o.writes[value-1].ordinal; ordinal == 0 || resultOrdinal != ordinal || resultValue != value {

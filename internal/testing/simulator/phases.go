@@ -16,8 +16,8 @@ import (
 const (
 	// maxRecoveryTime is how long a shard with a working quorum may refuse requests.
 	maxRecoveryTime = 5 * time.Second
-	// settleTimeout bounds the steps for which the system promises no particular time.
-	settleTimeout = 40 * time.Second
+	// convergenceTimeout bounds the steps for which the system promises no particular time.
+	convergenceTimeout = 40 * time.Second
 	// idleDuration is how long the replicas of an idle cluster must exchange no message.
 	idleDuration = 2 * time.Second
 )
@@ -25,22 +25,22 @@ const (
 func (s *simulation) formCluster() {
 	s.createHosts()
 	s.runFor(time.Second)
-	settings := fmt.Sprintf(`{"link_mbit_s": %g, "repair_after_seconds": %d, "region_repair_after_seconds": %d`,
-		s.plan.LinkMbitS, s.plan.RepairAfterSeconds, 2*s.plan.RepairAfterSeconds)
+	settings := fmt.Sprintf(`{"link_mbit_s": %g, "repair_after_seconds": %d, "region_repair_after_seconds": %d, "max_concurrent_changes": %d, "retained_share": %g`,
+		s.plan.LinkMbitS, s.plan.RepairAfterSeconds, 2*s.plan.RepairAfterSeconds, s.plan.MaxConcurrentChanges, s.plan.RetainedShare)
 	if s.plan.Policy != "" {
 		origin := s.hosts[0].process.WallTime().UTC().Format(time.RFC3339)
 		settings += fmt.Sprintf(`, "policy": %q, "scenario_clock": {"real_origin": %q, "scenario_origin": %[2]q, "day_seconds": 120}`, s.plan.Policy, origin)
 	}
-	pickRandom(s, s.hosts).process.core.Init([]byte(settings+"}"), s.require)
-	s.waitUntil(settleTimeout, s.checkNodesCleared)
+	pickRandom(s, s.hosts).process.services.Init([]byte(settings+"}"), s.require)
+	s.waitUntil(convergenceTimeout, s.checkNodesCleared)
 }
 
 // checkNodesCleared returns nil if every node serves, and no replica waits for the clearance of its disk.
 func (s *simulation) checkNodesCleared() error {
 	for _, h := range s.hosts {
 		if node := h.process; !node.isServing() {
-			return fmt.Errorf("node is not ready: %s: %s", h, node.core.UnreadyCause())
-		} else if awaited := node.core.Guard.ListAwaitedNodes(); len(awaited) > 0 {
+			return fmt.Errorf("node is not ready: %s: %s", h, node.services.UnreadyCause())
+		} else if awaited := node.services.Guard.ListAwaitedNodes(); len(awaited) > 0 {
 			return fmt.Errorf("node is not cleared: %s waits for %s", h, s.formatNode(awaited[0]))
 		}
 	}
@@ -54,7 +54,7 @@ func (s *simulation) checkDisksConfirmed() error {
 		nodes = append(nodes, h.process.Self.ID)
 	}
 	for _, h := range s.hosts {
-		if h.process.IsRunning() && !h.process.core.Guard.IsDiskVerified(nodes) {
+		if h.process.IsRunning() && !h.process.services.Guard.IsDiskVerified(nodes) {
 			return fmt.Errorf("node is not cleared: not every node has checked the disk of %s", h)
 		}
 	}
@@ -64,18 +64,24 @@ func (s *simulation) checkDisksConfirmed() error {
 func (s *simulation) injectFaults() {
 	s.isActive, s.allowsRestarts = true, true
 	s.repeat(s.plan.RequestInterval, s.issueRandomRequests)
+	s.repeat(s.plan.TimeRequestInterval, s.issueTimeRequest)
 	s.repeat(s.plan.ChangeInterval, s.requestRandomChange)
 	s.repeat(50*time.Millisecond, func() { s.probeLocalReads(s.drawKey()) })
 	s.repeat(time.Second, func() { s.verifyReplicas(pickRandom(s, s.hosts).process) })
 	s.repeat(s.plan.FaultInterval, s.injectRandomFault)
 	s.repeat(s.plan.InterceptionInterval, func() { s.injectFault(faultInterception, []*host{pickRandom(s, s.hosts)}) })
-	s.acceptWipedDisk()
-	// Most runs create their busiest shards in peace.
+	s.acceptWipedVolumes()
+	// Most runs create their busiest shards without faults.
 	s.runFor(pickFrom(s.random, 0, 3*time.Second, 3*time.Second))
 	s.injectsFaults = true
 	s.runFor(s.plan.FaultPhase)
 	s.allowsRestarts = false
-	s.chooseOverlap()
+	// These faults damage a volume when they end, which decides the remaining phases.
+	for _, active := range slices.Clone(s.faults) {
+		if active.kind.damagesVolumes {
+			s.endFault(active)
+		}
+	}
 }
 
 // startLastingFault fails one link or one region, often that of the busiest shard's leader. It returns
@@ -83,14 +89,13 @@ func (s *simulation) injectFaults() {
 func (s *simulation) startLastingFault() (lasting *fault, healthy []*host) {
 	name, regionIndex := s.plan.LastingFault, s.random.IntN(len(s.regions))
 	for _, h := range s.hosts {
-		id, _ := h.process.core.Host.FindShard(formatShardName(0))
-		if status, _ := h.process.core.Host.Status(id); status.IsLeader && s.drawChance(0.6) {
+		if h.process.findStatus(formatShardName(0)).IsLeader && s.drawChance(0.6) {
 			regionIndex = h.regionIndex
 		}
 	}
-	if s.damagedHost != nil {
+	if s.damage.count > 0 {
 		// Its voters are gone, so a fault elsewhere could take a quorum.
-		if regionIndex = s.damagedHost.regionIndex; name == faultLinkCut {
+		if regionIndex = s.damage.hosts[0].regionIndex; name == faultLinkCut {
 			name = ""
 		}
 	}
@@ -107,12 +112,12 @@ func (s *simulation) checkRecovery() {
 	s.runFor(pickFrom(s.random, 0, s.world.RandomDuration(3*time.Second)))
 	s.isActive, s.injectsFaults = false, false
 	s.endFaults(lasting)
-	if s.damagedHost != nil {
-		healthy = slices.DeleteFunc(slices.Clone(healthy), func(h *host) bool { return h == s.damagedHost })
+	if s.damage.count > 0 {
+		healthy = slices.DeleteFunc(slices.Clone(healthy), func(h *host) bool { return h == s.damage.hosts[0] })
 	}
 	s.tracef("PHASE recovery")
 	if s.awaitWrites(healthy) {
-		s.waitUntil(settleTimeout, func() error { return s.checkNoJointLeader(healthy) })
+		s.waitUntil(convergenceTimeout, func() error { return s.checkNoJointLeader(healthy) })
 	}
 	s.endFaults(nil)
 	s.isRecovering = false
@@ -133,8 +138,8 @@ func (s *simulation) checkNoJointLeader(hosts []*host) error {
 }
 
 func (p *process) listStatuses() (statuses []shard.Status) {
-	for _, id := range p.core.Host.ListShards() {
-		status, _ := p.core.Host.Status(id)
+	for _, id := range p.services.Host.ListShards() {
+		status, _ := p.services.Host.Status(id)
 		statuses = append(statuses, status)
 	}
 	return statuses
@@ -146,7 +151,7 @@ func (s *simulation) checkConvergence() {
 	if s.plan.Policy != "" {
 		s.stopForecastMoves()
 	}
-	s.waitUntil(settleTimeout, func() error {
+	s.waitUntil(convergenceTimeout, func() error {
 		if s.world.Now()-s.lastBatchTime < idleDuration {
 			return fmt.Errorf("idle groups are not silent: %q", s.formatRecentBatches())
 		}
@@ -160,14 +165,14 @@ func (s *simulation) checkConvergence() {
 // stopForecastMoves selects the static policy, because the others keep moving shards for as long as they expect demand.
 func (s *simulation) stopForecastMoves() {
 	var lastAttempt time.Duration
-	s.waitUntil(settleTimeout, func() error {
+	s.waitUntil(convergenceTimeout, func() error {
 		node := pickRandom(s, s.hosts).process
-		if node.core.Topology.Settings().Policy == "static" {
+		if node.services.Topology.Settings().Policy == "static" {
 			return nil
 		}
 		if node.isServing() && s.world.Now()-lastAttempt > time.Second {
 			lastAttempt = s.world.Now()
-			node.core.UpdateSettings([]byte(`{"policy": "static"}`), func(topology.Settings, error) {})
+			node.services.UpdateSettings([]byte(`{"policy": "static"}`), func(topology.Settings, error) {})
 		}
 		return errors.New("the policy cannot be changed")
 	})
@@ -208,7 +213,7 @@ func (s *simulation) checkNodeAgrees(node *process, leaders map[shard.ID]shard.S
 		}
 	}
 	for id, leader := range leaders {
-		if _, hasReplica := node.core.Host.Status(id); !hasReplica && leader.Config.FindNode(node.Self.ID) != nil {
+		if _, hasReplica := node.services.Host.Status(id); !hasReplica && leader.Config.FindNode(node.Self.ID) != nil {
 			return fmt.Errorf("missing replica: %s is a member of %s", node, s.formatStatus(leader))
 		}
 	}
@@ -224,17 +229,17 @@ func (s *simulation) verifyReplicas(node *process) {
 	if node.IsStopped() {
 		return
 	}
-	for _, id := range node.core.Host.ListShards() {
-		state, err := shard.LoadState(node.host.disk, id)
-		if s.require(err); state == nil || node.core.Staging.IsInstalling(id) {
+	for _, id := range node.services.Host.ListShards() {
+		state, err := shard.LoadState(node.host.engine, id)
+		if s.require(err); state == nil || node.services.Staging.IsInstalling(id) {
 			continue
 		}
-		checksum, err := storage.ComputeChecksum(node.host.disk, uint64(id))
+		checksum, err := storage.ComputeChecksum(node.host.engine, uint64(id))
 		s.require(errors.Join(err, s.oracle.observeChecksum(state, checksum)))
-		if isSystemShard(state.Config) {
+		if !hasOrdinals(state.Config) {
 			continue
 		}
-		reader := storage.NewShardReader(node.host.disk, uint64(id))
+		reader := storage.NewShardReader(node.host.engine, uint64(id))
 		if err := errors.Join(verifyDigest(reader), reader.Err()); err != nil {
 			s.failf("corrupt replica: shard %s on %s at index %d: %w", state.Config.Name, node, state.Index, err)
 		}
@@ -245,6 +250,9 @@ func (s *simulation) verifyReplicas(node *process) {
 // checkHistory reads every key that was written, and checks all requests of the run.
 func (s *simulation) checkHistory() {
 	s.tracef("PHASE final reads")
+	for _, key := range s.timeWorkload.keys {
+		s.issueExpiringRead(pickRandom(s, s.hosts).process, key, true)
+	}
 	pendingCount := 0
 	for _, key := range s.oracle.listWrittenKeys() {
 		pendingCount++
@@ -256,9 +264,13 @@ func (s *simulation) checkHistory() {
 		}
 		return nil
 	})
+	s.checkOperations(true)
+}
+
+func (s *simulation) checkOperations(hasFinalReads bool) {
 	s.require(s.oracle.checkRefusals(&s.history))
 	s.require(history.Check(history.Options{
-		RequireFinalReads: true, FormatKey: func(key history.Key) string { return fmt.Sprintf("%s/%d", formatShardName(key.Shard), key.Index) },
+		RequireFinalReads: hasFinalReads, FormatKey: func(key history.Key) string { return fmt.Sprintf("%s/%d", formatShardName(key.Shard), key.Index) },
 	}, &s.history).Err())
 	s.countCoverage()
 }
@@ -281,7 +293,7 @@ func (s *simulation) countCoverage() {
 		}
 	}
 	for _, h := range s.hosts {
-		stats := h.process.core.Router.Stats()
+		stats := h.process.services.Router.Stats()
 		s.coverage["retried_attempt"] += int(stats.RetryCount)
 		s.coverage["relayed_attempt"] += int(stats.RelayCount)
 		for _, region := range s.regions {

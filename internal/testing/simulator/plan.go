@@ -15,17 +15,24 @@ type Plan struct {
 	RegionCount, NodesPerRegion, ShardCount int
 	LinkMbitS                               float64
 	MaxSyncLatency, MaxApplyLatency         time.Duration
-	// MaxLogEntryCount is 0 for the default, which a run never reaches.
-	MaxLogEntryCount   uint64
-	RepairAfterSeconds int
+	// These limits are 0 for the default, which a run never reaches.
+	MaxLogEntryCount uint64
+	MaxLogBytes      int
+
+	RepairAfterSeconds, MaxConcurrentChanges int
+	RetainedShare                            float64
+	// UsesPebble selects the production storage engine.
+	UsesPebble bool
 	// Policy is that of the real planner, or "" for none.
 	Policy string
 
 	// The mean times between two client requests, random changes, faults and interceptions. 0 means none.
 	RequestInterval, ChangeInterval, FaultInterval, InterceptionInterval time.Duration
-	WriteShare                                                           float64
-	MaxPipelineLength, MaxPaddingBytes                                   int
-	MovesSystemShards                                                    bool
+	// TimeRequestInterval is the same for the requests with a TTL or a ONCE token.
+	TimeRequestInterval                time.Duration
+	WriteShare                         float64
+	MaxPipelineLength, MaxPaddingBytes int
+	MovesSystemShards                  bool
 
 	Faults                       []string
 	FaultPhase, MaxFaultDuration time.Duration
@@ -33,6 +40,10 @@ type Plan struct {
 	TriggerShare float64
 	// HasSkewedClocks starts every clock at one of the two extreme rates.
 	HasSkewedClocks bool
+	// WrongClockRegionCount is the number of regions whose wall clocks may step.
+	WrongClockRegionCount int
+	// MaxDamageCount limits the wipes and rollbacks. After more than one, a shard need not have a quorum.
+	MaxDamageCount int
 	// LastingFault is in force while recovery is measured, or "" for none.
 	LastingFault string
 }
@@ -43,13 +54,17 @@ func drawPlan(random *rand.Rand) Plan {
 	const millisecond = time.Millisecond
 	plan := Plan{
 		RegionCount: pickFrom(random, 3, 4, 4, 5, 6), NodesPerRegion: pickFrom(random, 1, 1, 1, 2),
-		ShardCount:         pickFrom(random, 1, 1, 2, 3, 4, 6, 12, 24),
-		LinkMbitS:          pickFrom(random, 0.0, 0, 7, 100),
-		MaxSyncLatency:     pickFrom(random, millisecond, 5*millisecond, 50*millisecond),
-		MaxApplyLatency:    pickFrom(random, millisecond/5, 5*millisecond, 50*millisecond),
-		MaxLogEntryCount:   pickFrom[uint64](random, 0, 4, 16, 64),
-		RepairAfterSeconds: pickFrom(random, quickRepairSeconds, defaultRepairSeconds),
-		Policy:             pickFrom(random, "", "", "", "", "reactive", "predictive"),
+		ShardCount:           pickFrom(random, 1, 1, 2, 3, 4, 6, 12, 24),
+		LinkMbitS:            pickFrom(random, 0.0, 0, 7, 100),
+		MaxSyncLatency:       pickFrom(random, millisecond, 5*millisecond, 50*millisecond),
+		MaxApplyLatency:      pickFrom(random, millisecond/5, 5*millisecond, 50*millisecond),
+		MaxLogEntryCount:     pickFrom[uint64](random, 0, 4, 16, 64),
+		MaxLogBytes:          pickFrom(random, 0, 0, 2<<10, 16<<10),
+		MaxConcurrentChanges: pickFrom(random, 1, 4, 256), RetainedShare: pickFrom(random, 0.0, 0.5, 100),
+		UsesPebble: random.IntN(10) == 0, MaxDamageCount: pickFrom(random, 1, 1, 2, 20),
+		TimeRequestInterval: pickFrom(random, 0, 0, 200*millisecond),
+		RepairAfterSeconds:  pickFrom(random, quickRepairSeconds, defaultRepairSeconds),
+		Policy:              pickFrom(random, "", "", "", "", "reactive", "predictive"),
 
 		RequestInterval: pickFrom(random, 25*millisecond, 60*millisecond, 200*millisecond, time.Second),
 		ChangeInterval:  pickFrom(random, 0, 10*millisecond, 10*millisecond, 40*millisecond, 200*millisecond),
@@ -72,14 +87,56 @@ func drawPlan(random *rand.Rand) Plan {
 			plan.Faults = append(plan.Faults, kind.name)
 		}
 	}
-	if plan.InterceptionInterval > 0 && random.IntN(2) == 0 {
+	switch {
+	case plan.InterceptionInterval > 0 && random.IntN(2) == 0:
 		plan.focusOnFailover(random)
+	case random.IntN(4) == 0:
+		plan.focusOnVolumes(random)
+	case random.IntN(10) == 0:
+		plan.focusOnClocks(random)
 	}
-	if slices.Contains(plan.Faults, faultEmptyDisk) || slices.Contains(plan.Faults, faultRemoval) || slices.Contains(plan.Faults, faultOldDisk) {
-		// A replica that restarts while another voter loses its disk waits for this long.
+	if plan.MaxDamageCount == 1 && slices.ContainsFunc(plan.Faults, func(name string) bool { return findFaultKind(name).damagesVolumes }) {
+		// The run must include the repair.
 		plan.RepairAfterSeconds = quickRepairSeconds
 	}
+	minority := (plan.countRemainingRegions() - 1) / 2
+	plan.WrongClockRegionCount = pickFrom(random, minority, minority, plan.RegionCount)
 	return plan
+}
+
+// countRemainingRegions returns the number of regions that no removal can take from the cluster.
+func (p *Plan) countRemainingRegions() int {
+	if p.RegionCount > 3 && slices.Contains(p.Faults, faultRemoval) {
+		return p.RegionCount - 1
+	}
+	return p.RegionCount
+}
+
+func (p *Plan) hasWrongClockMajority() bool {
+	return p.WrongClockRegionCount == p.RegionCount && slices.Contains(p.Faults, faultClockStep)
+}
+
+// keepRandomFaults leaves at most count of the faults, so that the cluster makes progress between those of a focus.
+func (p *Plan) keepRandomFaults(random *rand.Rand, count int) {
+	random.Shuffle(len(p.Faults), func(a, b int) { p.Faults[a], p.Faults[b] = p.Faults[b], p.Faults[a] })
+	p.Faults = p.Faults[:min(len(p.Faults), count)]
+}
+
+// focusOnVolumes spends the run on one or two kinds of damage to volumes.
+func (p *Plan) focusOnVolumes(random *rand.Rand) {
+	p.keepRandomFaults(random, random.IntN(4))
+	kinds := slices.DeleteFunc(slices.Clone(faultKinds), func(kind *faultKind) bool { return !kind.damagesVolumes })
+	p.Faults = append(p.Faults, pickFrom(random, kinds...).name, pickFrom(random, kinds...).name)
+	p.ShardCount, p.MaxDamageCount = min(p.ShardCount, 4), pickFrom(random, 1, 3, 20)
+	p.FaultInterval, p.FaultPhase = pickFrom(random, 2*time.Second, 6*time.Second), 30*time.Second
+}
+
+// focusOnClocks spends the run on wrong clocks in a divided cluster.
+func (p *Plan) focusOnClocks(random *rand.Rand) {
+	p.keepRandomFaults(random, 1)
+	p.Faults = append(p.Faults, faultClockStep, faultSplit, pickFrom(random, faultLinkCut, faultCrash))
+	p.RegionCount, p.ShardCount, p.TimeRequestInterval = pickFrom(random, 3, 5, 6), 1, 100*time.Millisecond
+	p.FaultInterval, p.FaultPhase, p.MaxFaultDuration = time.Second, 20*time.Second, 5*time.Second
 }
 
 // focusOnOneShard spends the run on races between the messages of one group.

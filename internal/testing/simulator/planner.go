@@ -8,18 +8,18 @@ import (
 	"sunkv/internal/topology"
 )
 
-// hostileShare is the share of the random planner's choices that ignore what a change requires.
-const hostileShare = 0.15
+// invalidChoiceShare is the share of the random planner's choices that ignore what a change requires.
+const invalidChoiceShare = 0.15
 
 // requestRandomChange asks a random replica, usually a leader, for a random change, whatever the state of the cluster.
 func (s *simulation) requestRandomChange() {
 	node := pickRandom(s, s.hosts).process
-	if !node.isServing() {
+	if !node.isServing() || s.isLoadSuspended {
 		return
 	}
 	var candidates []shard.Status
-	for _, id := range node.core.Host.ListShards() {
-		if status, _ := node.core.Host.Status(id); status.IsLeader && (s.plan.MovesSystemShards || !isSystemShard(status.Config)) || s.drawChance(0.02) {
+	for _, id := range node.services.Host.ListShards() {
+		if status, _ := node.services.Host.Status(id); status.IsLeader && (s.plan.MovesSystemShards || !isSystemShard(status.Config)) || s.drawChance(0.02) {
 			candidates = append(candidates, status)
 		}
 	}
@@ -49,7 +49,7 @@ func (s *simulation) drawMember(config *shard.Config, isSuitable func(*shard.Mem
 			nodes = append(nodes, member.Node())
 		}
 	}
-	if s.drawChance(hostileShare) {
+	if s.drawChance(invalidChoiceShare) {
 		return pickRandom(s, s.hosts).process.Self.ID
 	}
 	if len(nodes) == 0 {
@@ -66,28 +66,28 @@ func (s *simulation) requestSettings(node *process, status shard.Status) (string
 	for range s.random.IntN(4) {
 		settings.ReaderNodes = append(settings.ReaderNodes, uint64(s.drawMember(status.Config, (*shard.Member).IsVoter)))
 	}
-	return "readers " + s.formatNodes(settings.ReaderNodes), node.core.Host.UpdateSettings(status.Config.ShardID(), settings)
+	return "readers " + s.formatNodes(settings.ReaderNodes), node.services.Host.UpdateSettings(status.Config.ShardID(), settings)
 }
 
 func (s *simulation) requestLearner(node *process, status shard.Status) (string, error) {
 	learner := pickRandom(s, s.hosts).process
-	return fmt.Sprint("add learner ", learner), node.core.Host.AddLearner(status.Config.ShardID(), learner.Self)
+	return fmt.Sprint("add learner ", learner), node.services.Host.AddLearner(status.Config.ShardID(), learner.Self)
 }
 
 func (s *simulation) requestRemoval(node *process, status shard.Status) (string, error) {
 	learner := s.drawMember(status.Config, func(member *shard.Member) bool { return isLearner(member) && s.drawChance(0.5) })
-	return "remove learner " + s.formatNode(learner), node.core.Host.RemoveLearner(status.Config.ShardID(), learner)
+	return "remove learner " + s.formatNode(learner), node.services.Host.RemoveLearner(status.Config.ShardID(), learner)
 }
 
 func (s *simulation) requestSwap(node *process, status shard.Status) (string, error) {
 	incoming := s.drawMember(status.Config, isLearner)
 	outgoing := s.drawMember(status.Config, func(member *shard.Member) bool { return member.IsVoter() && member.Node() != status.Leader })
-	return fmt.Sprintf("swap %s in for %s", s.formatNode(incoming), s.formatNode(outgoing)), node.core.Host.SwapVoter(status.Config.ShardID(), incoming, outgoing)
+	return fmt.Sprintf("swap %s in for %s", s.formatNode(incoming), s.formatNode(outgoing)), node.services.Host.SwapVoter(status.Config.ShardID(), incoming, outgoing)
 }
 
 func (s *simulation) requestTransfer(node *process, status shard.Status) (string, error) {
 	target := s.drawMember(status.Config, (*shard.Member).IsVoter)
-	return "transfer to " + s.formatNode(target), node.core.Host.TransferLeader(status.Config.ShardID(), target)
+	return "transfer to " + s.formatNode(target), node.services.Host.TransferLeader(status.Config.ShardID(), target)
 }
 
 // requestStaging starts, cancels or deletes a copy on a random node.
@@ -97,13 +97,13 @@ func (s *simulation) requestStaging(_ *process, status shard.Status) (string, er
 	case !target.isServing():
 		return "", shard.ErrBusy
 	case s.drawChance(0.2):
-		target.core.Staging.CancelStage(id)
+		target.services.Staging.CancelStage(id)
 		return fmt.Sprint("cancel staging on ", target), nil
 	case s.drawChance(0.2):
-		target.core.Staging.DeleteCopy(id)
+		target.services.Staging.DeleteCopy(id)
 		return fmt.Sprint("delete copy on ", target), nil
 	}
-	_, err := target.core.Staging.Stage(staging.Request{
+	_, err := target.services.Staging.Stage(staging.Request{
 		Config: status.Config, Priority: staging.PriorityDemand, SizeBytes: status.UserBytes, AppliedIndex: status.AppliedIndex,
 	})
 	return fmt.Sprint("stage on ", target), err

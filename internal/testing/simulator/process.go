@@ -4,27 +4,30 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"sunkv/internal/control/membership"
 	"sunkv/internal/node/services"
-	"sunkv/internal/replication/rollback"
 	"sunkv/internal/shard"
-	"sunkv/internal/storage/memstore"
+	"sunkv/internal/storage"
+	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
 	"sunkv/internal/tools/history"
-	"sunkv/internal/topology"
 )
 
 // host is a simulated machine. It outlives its processes and its disks.
 type host struct {
 	name        string
 	regionIndex int
-	disk        *memstore.Engine
-	volatile    rollback.MemoryStore
-	process     *process
-	clockRate   float64
-	wallStep    time.Duration
+	machine     *virtualcluster.Node
+	// unmounted is an intact volume that will return, or nil.
+	volume, unmounted *volume
+	// engine is nil while no process runs.
+	engine    storage.Engine
+	process   *process
+	clockRate float64
+	wallStep  time.Duration
 	// lastResume is when the last pause ended.
 	lastResume time.Duration
 }
@@ -36,19 +39,19 @@ type process struct {
 	*virtualtime.Node
 	simulation *simulation
 	host       *host
-	core       *services.Services
+	services   *services.Services
 	calls      []*clientCall
 }
 
 func (p *process) String() string { return p.host.name }
 
 // isServing reports whether the process accepts clients.
-func (p *process) isServing() bool { return p.IsRunning() && p.core.IsReady() }
+func (p *process) isServing() bool { return p.IsRunning() && p.services.IsReady() }
 
 // OnShardChange implements shard.Observer.
 func (p *process) OnShardChange(id shard.ID) {
 	s := p.simulation
-	status, hasReplica := p.core.Host.Status(id)
+	status, hasReplica := p.services.Host.Status(id)
 	if !hasReplica {
 		s.coverage["replica_removal"]++
 		s.tracef("%s removed its replica of %x", p, id)
@@ -57,29 +60,41 @@ func (p *process) OnShardChange(id shard.ID) {
 	if s.trace != nil {
 		s.tracef("%s status %s", p, s.formatStatus(status))
 	}
-	if status.HasLease && !isSystemShard(status.Config) {
+	if status.HasLease && hasOrdinals(status.Config) {
 		for index := range uint32(keysPerShard) {
 			s.probeLocalReads(history.Key{Shard: parseShardName(status.Config), Index: index})
 		}
 	}
 	termCount := len(s.oracle.leaders)
 	s.require(s.oracle.observeStatus(status))
-	if isNewTerm := len(s.oracle.leaders) > termCount; isNewTerm && s.isActive && !isSystemShard(status.Config) && p.isServing() {
+	if isNewTerm := len(s.oracle.leaders) > termCount; isNewTerm && s.isActive && !s.isLoadSuspended && hasOrdinals(status.Config) && p.isServing() {
 		// A lease that has wrongly survived an election shows only if the new leader commits a write before it expires.
 		s.issueWrite(p, history.Key{Shard: parseShardName(status.Config), Index: s.drawKey().Index}, func(bool) {})
 	}
 }
 
+func (p *process) findStatus(shardName string) shard.Status {
+	id, _ := p.services.Host.FindShard(shardName)
+	status, _ := p.services.Host.Status(id)
+	return status
+}
+
+func (s *simulation) addHost(regionIndex int) *host {
+	name := fmt.Sprint(s.regions[regionIndex], len(s.listRegionHosts(regionIndex))+1)
+	h := &host{
+		name: name, regionIndex: regionIndex, machine: s.cluster.AddNode(name, s.regions[regionIndex]),
+		volume: &volume{disk: s.createDisk()}, clockRate: 1,
+	}
+	if s.plan.HasSkewedClocks {
+		h.clockRate = pickFrom(s.random, minClockRate, maxClockRate)
+	}
+	s.hosts = append(s.hosts, h)
+	return h
+}
+
 func (s *simulation) createHosts() {
-	for regionIndex, region := range s.regions {
-		for number := range s.plan.NodesPerRegion {
-			name := fmt.Sprintf("%s%d", region, number+1)
-			h := &host{name: name, regionIndex: regionIndex, disk: memstore.New(), clockRate: 1}
-			if s.plan.HasSkewedClocks {
-				h.clockRate = pickFrom(s.random, minClockRate, maxClockRate)
-			}
-			s.hosts = append(s.hosts, h)
-		}
+	for index := range s.plan.RegionCount * s.plan.NodesPerRegion {
+		s.addHost(index / s.plan.NodesPerRegion)
 	}
 	for _, h := range s.hosts {
 		s.startProcess(h)
@@ -87,40 +102,47 @@ func (s *simulation) createHosts() {
 }
 
 func (s *simulation) startProcess(h *host) {
-	boot := topology.BootID(s.random.Uint64() | 1)
-	id, err := services.StartBoot(h.disk, boot, s.random)
-	s.require(err)
-	node := s.world.StartNode(topology.Node{ID: id, Name: h.name, Region: s.regions[h.regionIndex], PeerAddress: h.name})
-	node.Boot = boot
-	node.SetClockRate(h.clockRate)
-	node.StepWallClock(h.wallStep)
-	s.hostsByNode[id] = h
-	config := services.Config{
-		Loop: node, Network: node, Engine: h.disk, Volatile: &h.volatile, BootID: boot, Self: node.Self, Machine: machine{onApply: s.observeApply},
-		DisablePlanner: s.plan.Policy == "", CatalogShardCount: 1, MaxLogEntryCount: s.plan.MaxLogEntryCount, Logger: s.createLogger(h),
+	var err error
+	if h.engine, err = h.volume.open(); err != nil {
+		s.Fatalf("the store of %s does not open: %v", h, err)
 	}
+	h.machine.JoinAddresses = nil
 	for _, other := range s.hosts {
-		config.JoinAddresses = append(config.JoinAddresses, other.name)
+		h.machine.JoinAddresses = append(h.machine.JoinAddresses, other.machine.Description.PeerAddress)
 	}
-	h.process = &process{Node: node, simulation: s, host: h}
-	if h.process.core, err = services.New(config); err != nil {
-		node.Crash()
-		s.failf("%s does not start: %v", h.name, err)
-		return
-	}
-	h.process.core.Host.Observe(h.process)
+	s.cluster.BootOn(h.machine, h.engine)
+	h.process = &process{Node: h.machine.Node, simulation: s, host: h, services: h.machine.Services}
+	h.process.services.Host.Observe(h.process)
 	s.applyPartitions()
-	s.tracef("%s started as node %x", h.name, id)
+	s.tracef("%s started as node %x at %s", h.name, h.process.Self.ID, h.process.Self.PeerAddress)
 }
 
-// stopProcess ends the process of h or cuts its power. The disk keeps a random part of the unsynced writes.
+// configureBoot runs before the services of a boot start.
+func (s *simulation) configureBoot(config *services.Config) {
+	h := s.hosts[slices.IndexFunc(s.hosts, func(h *host) bool { return h.name == config.Self.Name })]
+	s.hostsByNode[config.Self.ID] = h
+	h.machine.SetClockRate(h.clockRate)
+	h.machine.StepWallClock(h.wallStep)
+	config.Machine, config.Logger = machine{simulation: s}, s.createLogger(h)
+	config.CatalogShardCount, config.MaxLogEntryCount, config.MaxLogBytes = 1, s.plan.MaxLogEntryCount, s.plan.MaxLogBytes
+}
+
+// stopProcess kills the process of h, which keeps a random part of the unsynced writes. It usually cuts the power too.
 func (s *simulation) stopProcess(h *host) {
-	h.process.Crash()
-	h.disk = h.disk.CrashClone(pickFrom(s.random, 0, s.random.IntN(h.disk.UnsyncedBatchCount()+1)))
-	if s.drawChance(0.5) {
-		h.volatile = rollback.MemoryStore{}
+	s.recordAppliedIndexes()
+	if h.process.Crash(); s.drawChance(0.7) {
+		s.cluster.CutPower(h.machine)
 	}
+	h.volume.disk = h.volume.crashClone(s.random)
+	s.closeEngine(h)
 	s.abortCalls(h.process)
+}
+
+func (s *simulation) closeEngine(h *host) {
+	if h.engine != nil {
+		s.require(h.engine.Close())
+		h.engine = nil
+	}
 }
 
 // handleNodeFailure restarts a node that has found its disk to be old, as the real node does, and
@@ -128,14 +150,14 @@ func (s *simulation) stopProcess(h *host) {
 func (s *simulation) handleNodeFailure(node *virtualtime.Node, err error) {
 	h := s.hostsByNode[node.Self.ID]
 	isRemoved := errors.Is(err, membership.ErrRemoved)
-	if !isRemoved && !errors.Is(err, services.ErrRestart) || h != s.damagedHost {
+	if !isRemoved && !errors.Is(err, services.ErrRestart) || !slices.Contains(s.damage.hosts, h) {
 		s.failf("%s failed: %v", h.name, err)
 		return
 	}
 	s.stopProcess(h)
 	if isRemoved {
 		s.coverage["node_removal"]++
-		h.disk = memstore.New()
+		h.volume = &volume{disk: s.createDisk()}
 	} else {
 		s.coverage["old_disk_detection"]++
 	}

@@ -25,7 +25,7 @@ const (
 func (s *simulation) chooseOverlap() {
 	// Four regions become three when one is declared lost.
 	hasThreeRegions := s.plan.RegionCount == 3 || s.plan.RegionCount == 4 && s.plan.RepairAfterSeconds == quickRepairSeconds
-	if s.damagedHost == nil {
+	if s.damage.count == 0 {
 		if s.plan.LastingFault == "" || !hasThreeRegions && !s.plan.hasRestarts() {
 			return
 		}
@@ -37,9 +37,9 @@ func (s *simulation) chooseOverlap() {
 	s.injectsFaults = false
 	s.endFaults(nil)
 	s.runFor(3 * time.Second)
-	s.waitUntil(settleTimeout, func() error { return errors.Join(s.checkNodesCleared(), s.checkDisksConfirmed()) })
+	s.waitUntil(convergenceTimeout, func() error { return errors.Join(s.checkNodesCleared(), s.checkDisksConfirmed()) })
 	s.isRecovering = true
-	if !hasThreeRegions && s.damagedHost == nil && s.drawChance(0.5) {
+	if !hasThreeRegions && s.damage.count == 0 && s.drawChance(0.5) {
 		s.coverage["restart_during_lasting_fault"]++
 		s.startFault(findFaultKind(faultCrash), []*host{pickRandom(s, s.hosts)})
 		s.runFor(attestationDelay)
@@ -129,7 +129,7 @@ func (s *simulation) waitsForGuard(name string, writer *host, healthy []*host) b
 	for _, h := range healthy {
 		for _, status := range h.process.listStatuses() {
 			// The guard also waits for the incoming voter of a change that is logged and not yet applied.
-			voters := append(status.Config.ListVoterNodes(0), h.process.core.Host.ListVoterNodes(status.Config.ShardID())...)
+			voters := append(status.Config.ListVoterNodes(0), h.process.services.Host.ListVoterNodes(status.Config.ShardID())...)
 			if string(status.Config.Name) == name {
 				if s.hasWaitingVoter(voters, healthy) {
 					return true
@@ -148,7 +148,7 @@ func (s *simulation) waitsForGuard(name string, writer *host, healthy []*host) b
 
 // readFirstConfig returns the record of name in h's replica of a system shard. It has no members if there is none.
 func (s *simulation) readFirstConfig(h *host, systemShard shard.ID, name string) *shard.Config {
-	reader := storage.NewShardReader(h.disk, uint64(systemShard))
+	reader := storage.NewShardReader(h.engine, uint64(systemShard))
 	defer reader.Release()
 	encoded, _ := reader.Get([]byte(name))
 	record, config := &catalog.Record{}, &shard.Config{}
@@ -162,7 +162,7 @@ func (s *simulation) hasWaitingVoter(voters []topology.NodeID, healthy []*host) 
 }
 
 func (s *simulation) hasGuardWait(h *host, voters []topology.NodeID, healthy []*host) bool {
-	return slices.Contains(healthy, h) && slices.ContainsFunc(h.process.core.Guard.FindWait(voters).SilentNodes, func(node topology.NodeID) bool {
+	return slices.Contains(healthy, h) && slices.ContainsFunc(h.process.services.Guard.FindWait(voters).SilentNodes, func(node topology.NodeID) bool {
 		return s.plan.LastingFault == faultLinkCut || !slices.Contains(healthy, s.hostsByNode[node])
 	})
 }

@@ -7,10 +7,11 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime/debug"
-	"slices"
 	"time"
 
 	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/shard"
+	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
 	"sunkv/internal/tools/history"
 	"sunkv/internal/tools/netemu"
@@ -44,6 +45,7 @@ type Coverage map[string]int
 type simulation struct {
 	options Options
 	plan    Plan
+	cluster *virtualcluster.Cluster
 	world   *virtualtime.World
 	random  *rand.Rand
 	trace   io.Writer
@@ -56,16 +58,22 @@ type simulation struct {
 	messageFaults  virtualtime.MessageFaults
 	injectsFaults  bool
 	allowsRestarts bool
-	// damagedHost is the host that gets an old or an empty disk, or nil.
-	damagedHost *host
+	damage         damage
+	// durableIndexes holds, for each shard, an applied index that no damage justifies losing.
+	durableIndexes map[shard.ID]uint64
+	// wipedNodes holds the ids whose volumes are gone.
+	wipedNodes []topology.NodeID
 	// isRecovering keeps a removed host from joining again, which counts as a restart.
 	isRecovering bool
-	// wipedNodes holds the ids whose disks were emptied.
-	wipedNodes []topology.NodeID
 	// allowsGuardWaits stops the recovery clock of a shard while the disk guard reports a wait for the lasting fault.
 	allowsGuardWaits bool
 	// isActive keeps the random requests, changes and faults going.
 	isActive bool
+	// isLoadSuspended stops the random requests and changes for a while.
+	isLoadSuspended bool
+	// applyCount counts the entries that all replicas of clients' shards have applied.
+	applyCount   int
+	timeWorkload timeWorkload
 
 	oracle  *oracle
 	history history.Log
@@ -89,20 +97,20 @@ func newSimulation(options Options) *simulation {
 	s := &simulation{
 		options: options, plan: drawPlan(random), random: random, trace: options.Trace,
 		hostsByNode: make(map[topology.NodeID]*host), oracle: newOracle(), coverage: make(Coverage),
+		durableIndexes: make(map[shard.ID]uint64),
 	}
 	for _, index := range random.Perm(len(netemu.DefaultRegions))[:s.plan.RegionCount] {
 		s.regions = append(s.regions, netemu.DefaultRegions[index])
 	}
-	config := virtualtime.Config{Seed: options.Seed, RoundTrip: findRoundTrip, LinkMbitS: s.plan.LinkMbitS, RequireAddNode: true, OnFail: s.handleNodeFailure}
+	config := virtualtime.Config{
+		Seed: options.Seed, RoundTrip: virtualcluster.FindDefaultRoundTrip, LinkMbitS: s.plan.LinkMbitS,
+		RequireAddNode: true, OnFail: s.handleNodeFailure,
+	}
 	config.MaxWorkLatency[eventloop.QueueLog], config.MaxWorkLatency[eventloop.QueueApply] = s.plan.MaxSyncLatency, s.plan.MaxApplyLatency
-	s.world = virtualtime.NewWorld(config)
+	s.cluster = virtualcluster.New(s, config, virtualcluster.Options{EnablePlanner: s.plan.Policy != "", Configure: s.configureBoot})
+	s.world = s.cluster.World
 	s.world.SetFilter(s.filterPacket)
 	return s
-}
-
-func findRoundTrip(from, to string) time.Duration {
-	regions := netemu.DefaultRegions
-	return time.Duration(netemu.DefaultRTTMillis[slices.Index(regions, from)][slices.Index(regions, to)] * float64(time.Millisecond))
 }
 
 func (s *simulation) runPhases() {
@@ -112,14 +120,35 @@ func (s *simulation) runPhases() {
 		}
 	}()
 	s.tracef("plan %+v", s.plan)
-	for _, phase := range []func(){s.formCluster, s.injectFaults, s.checkRecovery, s.checkConvergence, s.checkHistory} {
-		if s.err == nil {
-			phase()
-		}
+	s.runInOrder(s.formCluster, s.injectFaults)
+	if s.damage.count > 1 {
+		s.runInOrder(s.checkDurability)
+	} else {
+		s.runInOrder(s.chooseOverlap, s.checkRecovery, s.checkConvergence, s.checkHistory)
 	}
 	if s.err != nil && s.trace != nil {
 		s.traceReplicas()
 	}
+	for _, h := range s.hosts {
+		s.closeEngine(h)
+	}
+}
+
+func (s *simulation) runInOrder(phases ...func()) {
+	for _, phase := range phases {
+		if s.err == nil {
+			phase()
+		}
+	}
+}
+
+// Helper implements virtualcluster.Reporter.
+func (s *simulation) Helper() {}
+
+// Fatalf implements virtualcluster.Reporter.
+func (s *simulation) Fatalf(format string, arguments ...any) {
+	s.failf(format, arguments...)
+	panic(s.err)
 }
 
 // failf records a violation, which ends the run.

@@ -21,6 +21,11 @@ const (
 
 func formatShardName(index uint32) string { return fmt.Sprintf("s%d", index) }
 
+// hasOrdinals reports whether the shard holds the numbered writes of this workload.
+func hasOrdinals(config *shard.Config) bool {
+	return !isSystemShard(config) && string(config.Name) != redisShardName
+}
+
 func parseShardName(config *shard.Config) uint32 {
 	index, _ := strconv.Atoi(string(config.Name[1:]))
 	return uint32(index)
@@ -47,7 +52,7 @@ func (s *simulation) drawKey() history.Key {
 // issueRandomRequests sends one read, or a pipeline of writes to one shard, from a random node.
 func (s *simulation) issueRandomRequests() {
 	node, key := pickRandom(s, s.hosts).process, s.drawKey()
-	if !node.isServing() {
+	if !node.isServing() || s.isLoadSuspended {
 		return
 	}
 	if !s.drawChance(s.plan.WriteShare) {
@@ -98,14 +103,14 @@ func (s *simulation) submit(node *process, call *clientCall, request *kv.Request
 	call.operation.Call, call.operation.Region = s.world.Now(), uint8(node.host.regionIndex)
 	request.Deadline = node.Now().Add(clientDeadline)
 	if !request.Write {
-		if result, ok := node.core.Router.TryRead(request, nil); ok {
+		if result, ok := node.services.Router.TryRead(request, nil); ok {
 			s.coverage["local_read"]++
 			s.finishCall(node, call, kv.Response{Result: result})
 			return
 		}
 	}
 	node.calls = append(node.calls, call)
-	node.core.Router.Submit(request, func(response kv.Response) {
+	node.services.Router.Submit(request, func(response kv.Response) {
 		index := slices.Index(node.calls, call)
 		if index < 0 {
 			s.failf("%s finished %v twice", node, &call.operation)
@@ -182,7 +187,7 @@ func (s *simulation) probeLocalReads(key history.Key) {
 	request := buildRequest(command{kind: history.Get, key: key})
 	for _, host := range s.hosts {
 		if node := host.process; node.IsRunning() {
-			if result, ok := node.core.Host.TryRead(request, nil); ok {
+			if result, ok := node.services.Host.TryRead(request, nil); ok {
 				s.coverage["local_read"]++
 				s.requireFreshRead(node, key, s.oracle.lastOrdinals[key], result)
 			}
@@ -192,7 +197,8 @@ func (s *simulation) probeLocalReads(key history.Key) {
 
 // observeApply checks a write that a replica applies. The first application is the instant at which a lease holder
 // that lacks the write is most likely to exist.
-func (s *simulation) observeApply(write command, ordinal, index uint64) {
+func (s *simulation) observeApply(id shard.ID, write command, ordinal, index uint64) {
+	s.durableIndexes[id] = max(s.durableIndexes[id], index)
 	isFirst, err := s.oracle.observeApply(write, ordinal, index)
 	if s.require(err); isFirst {
 		s.world.After(0, func() { s.probeLocalReads(write.key) })

@@ -1,4 +1,4 @@
-// Package virtualcluster runs whole cores in virtual time, for tests that script a schedule.
+// Package virtualcluster runs whole nodes in virtual time, for scripted tests and the simulator.
 package virtualcluster
 
 import (
@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"testing"
 	"time"
 
 	"sunkv/internal/kv"
@@ -16,14 +15,21 @@ import (
 	"sunkv/internal/redis/resp"
 	"sunkv/internal/replication/rollback"
 	"sunkv/internal/shard"
+	"sunkv/internal/storage"
 	"sunkv/internal/storage/memstore"
 	"sunkv/internal/testing/virtualtime"
 	"sunkv/internal/tools/netemu"
 	"sunkv/internal/topology"
 )
 
-// RequestTimeout is the deadline of each request, as at the frontend.
+// RequestTimeout is the deadline of each request, as in a real node.
 const RequestTimeout = 2500 * time.Millisecond
+
+// Reporter is the part of testing.TB through which a Cluster fails its test. Fatalf must not return.
+type Reporter interface {
+	Helper()
+	Fatalf(format string, arguments ...any)
+}
 
 // Options describe a cluster. The zero value has one node in each of the six regions of `sunkv dev`, and no planner.
 type Options struct {
@@ -63,14 +69,16 @@ type Cluster struct {
 	*virtualtime.World
 	Nodes []*Node
 
-	t       testing.TB
+	t       Reporter
 	options Options
 }
 
 // New returns a cluster without nodes. It uses world instead of the options that describe the network.
-func New(t testing.TB, world virtualtime.Config, options Options) *Cluster {
+func New(t Reporter, world virtualtime.Config, options Options) *Cluster {
 	c := &Cluster{t: t, options: options}
-	world.OnFail = c.handleFailure
+	if world.OnFail == nil {
+		world.OnFail = c.handleFailure
+	}
 	c.World = virtualtime.NewWorld(world)
 	return c
 }
@@ -83,7 +91,7 @@ func (c *Cluster) AddNode(name, region string, joinAddresses ...string) *Node {
 }
 
 // Start returns an initialized cluster whose nodes are all ready.
-func Start(t testing.TB, options Options) *Cluster {
+func Start(t Reporter, options Options) *Cluster {
 	t.Helper()
 	c := New(t, virtualtime.Config{Seed: options.Seed, LinkMbitS: options.LinkMbitS, RoundTrip: options.findRoundTrip}, options)
 	var addresses []string
@@ -112,22 +120,30 @@ func (o Options) findRoundTrip(from, to string) time.Duration {
 	if o.RoundTrip != 0 {
 		return o.RoundTrip
 	}
+	return FindDefaultRoundTrip(from, to)
+}
+
+// FindDefaultRoundTrip returns the round trip between two of netemu.DefaultRegions.
+func FindDefaultRoundTrip(from, to string) time.Duration {
 	regions := netemu.DefaultRegions
 	return time.Duration(netemu.DefaultRTTMillis[slices.Index(regions, from)][slices.Index(regions, to)]) * time.Millisecond
 }
 
 // Boot starts node on its Engine.
-func (c *Cluster) Boot(node *Node) {
+func (c *Cluster) Boot(node *Node) { c.BootOn(node, node.Engine) }
+
+// BootOn starts node on an engine that the caller manages.
+func (c *Cluster) BootOn(node *Node, engine storage.Engine) {
 	bootID := topology.BootID(c.Rand().Uint64() | 1)
 	self := node.Description
 	var err error
-	if self.ID, err = services.StartBoot(node.Engine, bootID, c.Rand()); err != nil {
+	if self.ID, err = services.StartBoot(engine, bootID, c.Rand()); err != nil {
 		c.t.Fatalf("start a boot of %s: %v", self.Name, err)
 	}
 	node.Node = c.StartNode(self)
 	node.Boot, node.Failure = bootID, nil
 	config := services.Config{
-		Loop: node.Node, Network: node.Node, Engine: node.Engine, BootID: bootID, Self: self, JoinAddresses: node.JoinAddresses,
+		Loop: node.Node, Network: node.Node, Engine: engine, BootID: bootID, Self: self, JoinAddresses: node.JoinAddresses,
 		Volatile: &node.volatile, DisablePlanner: !c.options.EnablePlanner, CatalogShardCount: 2, Logger: slog.New(slog.DiscardHandler),
 	}
 	if c.options.Configure != nil {
