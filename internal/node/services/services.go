@@ -64,9 +64,11 @@ type Config struct {
 	DisablePacing bool
 	// CatalogShardCount is membership.Config.RecordShardCount.
 	CatalogShardCount int
-	// MaxLogEntryCount and MaxLogBytes are those of multiraft.Config.
-	MaxLogEntryCount uint64
-	MaxLogBytes      int
+	// MaxLogEntryCount, MaxLogBytes and MaxWriteWindowBytes are those of multiraft.Config.
+	MaxLogEntryCount                 uint64
+	MaxLogBytes, MaxWriteWindowBytes int
+	// TombstoneLifetime is staging.Config.TombstoneLifetime.
+	TombstoneLifetime time.Duration
 	// MeasureDisk is diskspace.Config.Measure.
 	MeasureDisk func() (diskspace.Usage, error)
 	// Logger defaults to slog.Default.
@@ -171,14 +173,14 @@ func (s *Services) createHost() (err error) {
 	config := s.config
 	s.Staging, err = staging.New(staging.Config{
 		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Topology: s.Topology, Liveness: s.Liveness,
-		Logger: config.Logger, DisablePacing: config.DisablePacing, DiskSpace: &s.DiskSpace, MayCopyFrom: s.Guard.ShareWaivers,
+		Logger: config.Logger, DisablePacing: config.DisablePacing, TombstoneLifetime: config.TombstoneLifetime, DiskSpace: &s.DiskSpace, MayCopyFrom: s.Guard.ShareWaivers,
 	})
 	if err == nil {
 		s.Host, err = multiraft.New(multiraft.Config{
 			ReadLinkMbitS: func() float64 { return s.Topology.Settings().LinkMbitS },
 			Loop:          config.Loop, Network: config.Network, Engine: config.Engine, Liveness: s.Liveness, Self: config.Self,
 			Copier: s.Staging, Guard: s.Guard, SelectMachine: s.selectMachine, Logger: config.Logger,
-			MaxLogEntryCount: config.MaxLogEntryCount, MaxLogBytes: config.MaxLogBytes,
+			MaxLogEntryCount: config.MaxLogEntryCount, MaxLogBytes: config.MaxLogBytes, MaxWriteWindowBytes: config.MaxWriteWindowBytes,
 			CountRegionNodes: func() int { return len(topology.ListRegionNodes(s.Topology, config.Self.Region)) },
 			HasMissedFence:   func(config *shard.Config) bool { return s.Lifecycle.HasMissedFence(config) },
 		})

@@ -47,6 +47,8 @@ type Config struct {
 	// MaxLogEntryCount and MaxLogBytes bound the log that a replica keeps for a lagging member. 0 selects the default.
 	MaxLogEntryCount uint64
 	MaxLogBytes      int
+	// MaxWriteWindowBytes is that of replica.Environment.
+	MaxWriteWindowBytes int
 }
 
 // group is a replica with the host's bookkeeping.
@@ -111,7 +113,7 @@ func New(config Config) (*Host, error) {
 	now := config.Loop.Now()
 	h.env = replica.Environment{
 		Host: h, Node: config.Self.ID, Liveness: config.Liveness, Reader: config.Engine, Rand: config.Loop.Rand(),
-		Now: now, StartedAt: now, ReadLinkMbitS: config.ReadLinkMbitS,
+		Now: now, StartedAt: now, ReadLinkMbitS: config.ReadLinkMbitS, MaxWriteWindowBytes: config.MaxWriteWindowBytes,
 		MaxLogEntryCount: cmp.Or(config.MaxLogEntryCount, defaultMaxLogEntryCount),
 		MaxLogBytes:      cmp.Or(config.MaxLogBytes, defaultMaxLogBytes),
 	}

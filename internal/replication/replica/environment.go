@@ -37,6 +37,8 @@ type Environment struct {
 	// MaxLogEntryCount and MaxLogBytes bound the log that is kept for a lagging member.
 	MaxLogEntryCount uint64
 	MaxLogBytes      int
+	// MaxWriteWindowBytes, if positive, lowers the write window of each shard, so that a small load reaches it.
+	MaxWriteWindowBytes int
 	// ReadLinkMbitS returns the capacity of the links between regions, or 0 if it is unknown.
 	ReadLinkMbitS func() float64
 	// QueuedWriteBytes is the size of all proposals that await their result.

@@ -33,19 +33,23 @@ func (p *proposal) estimateLinkBytes() int { return len(p.write.Payload) + entry
 func (q *requests) computeWriteWindow() int {
 	mbitS := q.env.ReadLinkMbitS()
 	if mbitS <= 0 {
-		return unlimitedWindowBytes
+		return q.limitWindow(unlimitedWindowBytes)
 	}
-	return int(min(max(mbitS*1e6/8*(q.findLongestRoundTrip()+writeWindowSlack).Seconds(), minWriteWindowBytes), unlimitedWindowBytes))
+	return q.limitWindow(int(min(max(mbitS*1e6/8*(q.findLongestRoundTrip()+writeWindowSlack).Seconds(), minWriteWindowBytes), unlimitedWindowBytes)))
+}
+
+func (q *requests) limitWindow(windowBytes int) int {
+	return min(windowBytes, cmp.Or(q.env.MaxWriteWindowBytes, unlimitedWindowBytes))
 }
 
 func (q *requests) isWriteQueueFull() bool {
 	writeBytes := q.writeBytes
-	return writeBytes > minWriteWindowBytes && writeBytes > min(maxShardWriteBytes, maxQueuedWindowCount*q.computeWriteWindow())
+	return writeBytes > q.limitWindow(minWriteWindowBytes) && writeBytes > min(maxShardWriteBytes, maxQueuedWindowCount*q.computeWriteWindow())
 }
 
 // reserveWriteWindow returns how many queued writes fit the shard's window and the node's, and counts them as proposed.
 func (q *requests) reserveWriteWindow(abandonedIndex uint64) (count int) {
-	windowBytes, nodeLimitFactor := minWriteWindowBytes, 1
+	windowBytes, nodeLimitFactor := q.limitWindow(minWriteWindowBytes), 1
 	if q.writeBytes <= reservedWriteBytes {
 		nodeLimitFactor = 2
 	} else if q.state.Index < abandonedIndex {

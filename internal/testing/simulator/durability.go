@@ -83,7 +83,7 @@ func (s *simulation) lowerDurableIndexes() {
 	}
 }
 
-// checkDurability ends a run that damaged several volumes, and so may have cost shards their quorum. Each shard must
+// checkDurability ends a run that damaged the volumes of several hosts, and so may have cost shards their quorum. Each shard must
 // either serve, or yield a salvage with every write that an intact volume had.
 func (s *simulation) checkDurability() {
 	const recoveryTime = 15 * time.Second

@@ -254,10 +254,14 @@ func (s *simulation) startIsolation(f *fault) {
 	f.isBlocked = func(from, to *host) bool { return f.hasTarget(from) != f.hasTarget(to) }
 }
 
-// startSplit separates a random set of regions from the others.
+// startSplit separates some regions from the others. In half of the cases those include the regions with wrong clocks.
 func (s *simulation) startSplit(f *fault) {
+	order := s.random.Perm(len(s.regions))
+	if s.drawChance(0.5) {
+		slices.SortStableFunc(order, func(a, b int) int { return min(a, s.plan.WrongClockRegionCount) - min(b, s.plan.WrongClockRegionCount) })
+	}
 	f.targets = nil
-	for _, regionIndex := range s.random.Perm(len(s.regions))[:1+s.random.IntN(len(s.regions)/2)] {
+	for _, regionIndex := range order[:pickFrom(s.random, 2, (len(order)+1)/2)] {
 		f.targets = append(f.targets, s.listRegionHosts(regionIndex)...)
 	}
 	s.tracef("FAULT separates %v", f.targets)

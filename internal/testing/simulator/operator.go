@@ -8,11 +8,11 @@ import (
 )
 
 // acceptWipedVolumes acts as the operator for the rest of the run: it accepts the loss of a wiped volume once a node
-// reports that it waits for it. That may lose writes only together with a rollback, so a run has one or the other.
+// reports that it waits for it. That may lose writes only together with a rollback of another host.
 func (s *simulation) acceptWipedVolumes() {
 	s.world.After(time.Second, s.acceptWipedVolumes)
 	for _, h := range s.hosts {
-		if !h.process.IsRunning() || s.damage.hasRollback {
+		if !h.process.IsRunning() || s.damage.hasRollback && len(s.damage.hosts) > 1 {
 			continue
 		}
 		node := h.process.services

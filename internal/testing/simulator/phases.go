@@ -32,16 +32,16 @@ func (s *simulation) formCluster() {
 		settings += fmt.Sprintf(`, "policy": %q, "scenario_clock": {"real_origin": %q, "scenario_origin": %[2]q, "day_seconds": 120}`, s.plan.Policy, origin)
 	}
 	pickRandom(s, s.hosts).process.services.Init([]byte(settings+"}"), s.require)
-	s.waitUntil(convergenceTimeout, s.checkNodesCleared)
+	s.waitUntil(convergenceTimeout, s.checkNodesVerified)
 }
 
-// checkNodesCleared returns nil if every node serves, and no replica waits for the clearance of its disk.
-func (s *simulation) checkNodesCleared() error {
+// checkNodesVerified returns nil if every node serves, and no replica waits for the verification of its disk.
+func (s *simulation) checkNodesVerified() error {
 	for _, h := range s.hosts {
 		if node := h.process; !node.isServing() {
 			return fmt.Errorf("node is not ready: %s: %s", h, node.services.UnreadyCause())
 		} else if awaited := node.services.Guard.ListAwaitedNodes(); len(awaited) > 0 {
-			return fmt.Errorf("node is not cleared: %s waits for %s", h, s.formatNode(awaited[0]))
+			return fmt.Errorf("node is not verified: %s waits for %s", h, s.formatNode(awaited[0]))
 		}
 	}
 	return nil
@@ -55,7 +55,7 @@ func (s *simulation) checkDisksConfirmed() error {
 	}
 	for _, h := range s.hosts {
 		if h.process.IsRunning() && !h.process.services.Guard.IsDiskVerified(nodes) {
-			return fmt.Errorf("node is not cleared: not every node has checked the disk of %s", h)
+			return fmt.Errorf("node is not verified: not every node has checked the disk of %s", h)
 		}
 	}
 	return nil
@@ -84,10 +84,10 @@ func (s *simulation) injectFaults() {
 	}
 }
 
-// startLastingFault fails one link or one region, often that of the busiest shard's leader. It returns
+// startPersistentFault fails one link or one region, often that of the busiest shard's leader. It returns
 // the fault and the hosts that must still serve.
-func (s *simulation) startLastingFault() (lasting *fault, healthy []*host) {
-	name, regionIndex := s.plan.LastingFault, s.random.IntN(len(s.regions))
+func (s *simulation) startPersistentFault() (persistent *fault, healthy []*host) {
+	name, regionIndex := s.plan.PersistentFault, s.random.IntN(len(s.regions))
 	for _, h := range s.hosts {
 		if h.process.findStatus(formatShardName(0)).IsLeader && s.drawChance(0.6) {
 			regionIndex = h.regionIndex
@@ -102,16 +102,16 @@ func (s *simulation) startLastingFault() (lasting *fault, healthy []*host) {
 	if name == "" {
 		return nil, s.hosts
 	}
-	lasting = s.startFault(findFaultKind(name), s.listRegionHosts(regionIndex))
-	return lasting, slices.DeleteFunc(slices.Clone(s.hosts), func(h *host) bool { return name != faultLinkCut && lasting.hasTarget(h) })
+	persistent = s.startFault(findFaultKind(name), s.listRegionHosts(regionIndex))
+	return persistent, slices.DeleteFunc(slices.Clone(s.hosts), func(h *host) bool { return name != faultLinkCut && persistent.hasTarget(h) })
 }
 
-// checkRecovery ends all faults but the lasting one, and requires every shard to serve within maxRecoveryTime.
+// checkRecovery ends all faults but the persistent one, and requires every shard to serve within maxRecoveryTime.
 func (s *simulation) checkRecovery() {
-	lasting, healthy := s.startLastingFault()
+	persistent, healthy := s.startPersistentFault()
 	s.runFor(pickFrom(s.random, 0, s.world.RandomDuration(3*time.Second)))
 	s.isActive, s.injectsFaults = false, false
-	s.endFaults(lasting)
+	s.endFaults(persistent)
 	if s.damage.count > 0 {
 		healthy = slices.DeleteFunc(slices.Clone(healthy), func(h *host) bool { return h == s.damage.hosts[0] })
 	}
@@ -145,7 +145,7 @@ func (p *process) listStatuses() (statuses []shard.Status) {
 	return statuses
 }
 
-// checkConvergence requires a cluster without faults to reach equal replicas and to fall silent.
+// checkConvergence requires a cluster without faults to reach equal replicas and to stop sending shard messages.
 func (s *simulation) checkConvergence() {
 	s.tracef("PHASE convergence")
 	if s.plan.Policy != "" {
@@ -155,7 +155,7 @@ func (s *simulation) checkConvergence() {
 		if s.world.Now()-s.lastBatchTime < idleDuration {
 			return fmt.Errorf("idle groups are not silent: %q", s.formatRecentBatches())
 		}
-		return errors.Join(s.checkNodesCleared(), s.checkReplicasAgree())
+		return errors.Join(s.checkNodesVerified(), s.checkReplicasAgree())
 	})
 	for _, h := range s.hosts {
 		s.verifyReplicas(h.process)
@@ -201,7 +201,7 @@ func (s *simulation) checkNodeAgrees(node *process, leaders map[shard.ID]shard.S
 		leader, hasLeader := leaders[status.Config.ShardID()]
 		switch {
 		case !hasLeader:
-			return fmt.Errorf("no settled leader: %s has %s", node, s.formatStatus(status))
+			return fmt.Errorf("no stable leader: %s has %s", node, s.formatStatus(status))
 		case leader.Config.FindNode(node.Self.ID) == nil:
 			return fmt.Errorf("orphaned replica: %s has %s", node, s.formatStatus(status))
 		case s.plan.Policy != "" && slices.ContainsFunc(leader.Config.Members, s.isLostMember):
@@ -228,6 +228,9 @@ func (s *simulation) isLostMember(member *shard.Member) bool {
 func (s *simulation) verifyReplicas(node *process) {
 	if node.IsStopped() {
 		return
+	}
+	if stats := node.services.Checksum.Stats(); stats.DifferenceCount > 0 {
+		s.failf("corrupt replica: %s reports different checksums: %+v", node, stats)
 	}
 	for _, id := range node.services.Host.ListShards() {
 		state, err := shard.LoadState(node.host.engine, id)
@@ -294,6 +297,7 @@ func (s *simulation) countCoverage() {
 	}
 	for _, h := range s.hosts {
 		stats := h.process.services.Router.Stats()
+		s.coverage["compared_byte"] += int(h.process.services.Checksum.Stats().CheckedBytes)
 		s.coverage["retried_attempt"] += int(stats.RetryCount)
 		s.coverage["relayed_attempt"] += int(stats.RelayCount)
 		for _, region := range s.regions {

@@ -16,8 +16,9 @@ type Plan struct {
 	LinkMbitS                               float64
 	MaxSyncLatency, MaxApplyLatency         time.Duration
 	// These limits are 0 for the default, which a run never reaches.
-	MaxLogEntryCount uint64
-	MaxLogBytes      int
+	MaxLogEntryCount                 uint64
+	MaxLogBytes, MaxWriteWindowBytes int
+	TombstoneLifetime                time.Duration
 
 	RepairAfterSeconds, MaxConcurrentChanges int
 	RetainedShare                            float64
@@ -32,7 +33,7 @@ type Plan struct {
 	TimeRequestInterval                time.Duration
 	WriteShare                         float64
 	MaxPipelineLength, MaxPaddingBytes int
-	MovesSystemShards                  bool
+	HasBursts, MovesSystemShards       bool
 
 	Faults                       []string
 	FaultPhase, MaxFaultDuration time.Duration
@@ -42,10 +43,10 @@ type Plan struct {
 	HasSkewedClocks bool
 	// WrongClockRegionCount is the number of regions whose wall clocks may step.
 	WrongClockRegionCount int
-	// MaxDamageCount limits the wipes and rollbacks. After more than one, a shard need not have a quorum.
+	// MaxDamageCount limits the wipes and rollbacks. If they hit several hosts, a shard need not have a quorum.
 	MaxDamageCount int
-	// LastingFault is in force while recovery is measured, or "" for none.
-	LastingFault string
+	// PersistentFault is in force while recovery is measured, or "" for none.
+	PersistentFault string
 }
 
 func pickFrom[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
@@ -54,12 +55,13 @@ func drawPlan(random *rand.Rand) Plan {
 	const millisecond = time.Millisecond
 	plan := Plan{
 		RegionCount: pickFrom(random, 3, 4, 4, 5, 6), NodesPerRegion: pickFrom(random, 1, 1, 1, 2),
-		ShardCount:           pickFrom(random, 1, 1, 2, 3, 4, 6, 12, 24),
-		LinkMbitS:            pickFrom(random, 0.0, 0, 7, 100),
-		MaxSyncLatency:       pickFrom(random, millisecond, 5*millisecond, 50*millisecond),
-		MaxApplyLatency:      pickFrom(random, millisecond/5, 5*millisecond, 50*millisecond),
-		MaxLogEntryCount:     pickFrom[uint64](random, 0, 4, 16, 64),
-		MaxLogBytes:          pickFrom(random, 0, 0, 2<<10, 16<<10),
+		ShardCount:          pickFrom(random, 1, 1, 2, 3, 4, 6, 12, 24),
+		LinkMbitS:           pickFrom(random, 0.0, 0, 7, 100),
+		MaxSyncLatency:      pickFrom(random, millisecond, 5*millisecond, 50*millisecond),
+		MaxApplyLatency:     pickFrom(random, millisecond/5, 5*millisecond, 50*millisecond),
+		MaxLogEntryCount:    pickFrom[uint64](random, 0, 4, 16, 64),
+		MaxLogBytes:         pickFrom(random, 0, 0, 2<<10, 16<<10),
+		MaxWriteWindowBytes: pickFrom(random, 0, 0, 1<<10, 8<<10), TombstoneLifetime: pickFrom(random, 0, 0, 2*time.Second),
 		MaxConcurrentChanges: pickFrom(random, 1, 4, 256), RetainedShare: pickFrom(random, 0.0, 0.5, 100),
 		UsesPebble: random.IntN(10) == 0, MaxDamageCount: pickFrom(random, 1, 1, 2, 20),
 		TimeRequestInterval: pickFrom(random, 0, 0, 200*millisecond),
@@ -70,11 +72,11 @@ func drawPlan(random *rand.Rand) Plan {
 		ChangeInterval:  pickFrom(random, 0, 10*millisecond, 10*millisecond, 40*millisecond, 200*millisecond),
 		FaultInterval:   pickFrom(random, 300*millisecond, time.Second, 3*time.Second),
 		WriteShare:      pickFrom(random, 0.1, 0.5, 0.8), MaxPipelineLength: pickFrom(random, 1, 1, 4),
-		MaxPaddingBytes: pickFrom(random, 0, 300, 8000), MovesSystemShards: random.IntN(4) == 0,
+		MaxPaddingBytes: pickFrom(random, 0, 300, 8000), HasBursts: random.IntN(4) == 0, MovesSystemShards: random.IntN(4) == 0,
 
 		FaultPhase:       pickFrom(random, 5*time.Second, 10*time.Second, 20*time.Second),
 		MaxFaultDuration: pickFrom(random, 500*millisecond, 3*time.Second, 3*time.Second, 8*time.Second),
-		LastingFault:     pickFrom(random, "", faultCrash, faultCrash, faultPause, faultIsolate, faultBlockInbound, faultBlockOutbound, faultLogStall, faultApplyStall, faultLinkCut),
+		PersistentFault:  pickFrom(random, "", faultCrash, faultCrash, faultPause, faultIsolate, faultBlockInbound, faultBlockOutbound, faultLogStall, faultApplyStall, faultLinkCut),
 	}
 	plan.HasSkewedClocks = random.IntN(2) == 0
 	if random.IntN(2) == 0 {
@@ -92,11 +94,11 @@ func drawPlan(random *rand.Rand) Plan {
 		plan.focusOnFailover(random)
 	case random.IntN(4) == 0:
 		plan.focusOnVolumes(random)
-	case random.IntN(10) == 0:
+	case random.IntN(8) == 0:
 		plan.focusOnClocks(random)
 	}
-	if plan.MaxDamageCount == 1 && slices.ContainsFunc(plan.Faults, func(name string) bool { return findFaultKind(name).damagesVolumes }) {
-		// The run must include the repair.
+	if slices.Contains(plan.Faults, faultRemoval) {
+		// The removal of a silent node takes this long.
 		plan.RepairAfterSeconds = quickRepairSeconds
 	}
 	minority := (plan.countRemainingRegions() - 1) / 2
@@ -149,10 +151,10 @@ func (p *Plan) focusOnOneShard(random *rand.Rand) {
 	p.TriggerShare, p.MaxFaultDuration = pickFrom(random, 0.01, 0.04, 0.1), pickFrom(random, 2*time.Second, 4*time.Second)
 }
 
-// focusOnFailover makes a short run whose lasting fault needs no pause before it, and so hits a shard in disorder.
+// focusOnFailover makes a short run whose persistent fault needs no pause before it, and so interrupts changes in progress.
 func (p *Plan) focusOnFailover(random *rand.Rand) {
 	p.Faults = append(slices.DeleteFunc(p.Faults, func(name string) bool { return findFaultKind(name).restartsNodes }), faultInterception)
-	p.RegionCount, p.RepairAfterSeconds, p.LastingFault = max(p.RegionCount, 4), defaultRepairSeconds, faultCrash
+	p.RegionCount, p.RepairAfterSeconds, p.PersistentFault = max(p.RegionCount, 4), defaultRepairSeconds, faultCrash
 	p.FaultPhase = pickFrom(random, 3*time.Second, 6*time.Second)
 }
 

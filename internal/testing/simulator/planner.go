@@ -2,7 +2,9 @@ package simulator
 
 import (
 	"fmt"
+	"time"
 
+	"sunkv/internal/adminapi"
 	"sunkv/internal/replication/staging"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
@@ -29,6 +31,9 @@ func (s *simulation) requestRandomChange() {
 	status := pickRandom(s, candidates)
 	changes := []func(*process, shard.Status) (string, error){
 		s.requestSettings, s.requestLearner, s.requestRemoval, s.requestSwap, s.requestSwap, s.requestTransfer, s.requestStaging,
+	}
+	if s.drawChance(0.05) {
+		changes = append(changes[:0], s.requestChecksums, s.requestRebuild)
 	}
 	description, err := pickRandom(s, changes)(node, status)
 	if err == nil {
@@ -107,4 +112,25 @@ func (s *simulation) requestStaging(_ *process, status shard.Status) (string, er
 		Config: status.Config, Priority: staging.PriorityDemand, SizeBytes: status.UserBytes, AppliedIndex: status.AppliedIndex,
 	})
 	return fmt.Sprint("stage on ", target), err
+}
+
+// requestChecksums starts a comparison of the replicas, which verifyReplicas requires to find no difference.
+func (s *simulation) requestChecksums(node *process, status shard.Status) (string, error) {
+	node.services.Checksum.StartCheck(adminapi.CheckRequest{Name: string(status.Config.Name)}, func(error) {})
+	return "compare checksums", nil
+}
+
+// requestRebuild makes a follower replace its records, as it would after a difference.
+func (s *simulation) requestRebuild(_ *process, status shard.Status) (string, error) {
+	const maxRebuildTime = 1500 * time.Millisecond
+	target, id := pickRandom(s, s.hosts).process, status.Config.ShardID()
+	if !target.isServing() {
+		return "", shard.ErrBusy
+	}
+	_, err := target.services.Host.StartRebuild(id, status.Config.ListVoterNodes(0))
+	if err == nil {
+		s.coverage["rebuild"]++
+		target.NewTimer(func() { target.services.Host.CancelRebuild(id) }).Reset(s.world.RandomDuration(maxRebuildTime))
+	}
+	return fmt.Sprint("rebuild on ", target), err
 }

@@ -125,6 +125,7 @@ func (s *simulation) configureBoot(config *services.Config) {
 	h.machine.StepWallClock(h.wallStep)
 	config.Machine, config.Logger = machine{simulation: s}, s.createLogger(h)
 	config.CatalogShardCount, config.MaxLogEntryCount, config.MaxLogBytes = 1, s.plan.MaxLogEntryCount, s.plan.MaxLogBytes
+	config.MaxWriteWindowBytes, config.TombstoneLifetime = s.plan.MaxWriteWindowBytes, s.plan.TombstoneLifetime
 }
 
 // stopProcess kills the process of h, which keeps a random part of the unsynced writes. It usually cuts the power too.

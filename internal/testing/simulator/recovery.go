@@ -15,21 +15,21 @@ import (
 const (
 	// attestationDelay is how long a node is down before its peers' attestations about it have been stored.
 	attestationDelay = 2500 * time.Millisecond
-	// maxGuardWait is how long a run follows a shard that waits for the disk guard. It exceeds the quick repair time.
-	maxGuardWait = 12 * time.Second
+	// maxRollbackWait is how long a run follows a shard that waits for the rollback detector. It exceeds the quick repair time.
+	maxRollbackWait = 12 * time.Second
 )
 
-// chooseOverlap decides what the lasting fault may coincide with. The disk guard must wait for a silent node after some
+// chooseOverlap decides what the persistent fault may coincide with. The rollback detector must wait for a silent node after some
 // coincidences (docs/internals/membership.md). Half of the runs that could have one keep it, and then allow for the waits that
-// the guard reports. In the others no wait counts, also if a node has been down since well before the lasting fault.
+// the detector reports. In the others no wait counts, also if a node has been down since well before the persistent fault.
 func (s *simulation) chooseOverlap() {
 	// Four regions become three when one is declared lost.
 	hasThreeRegions := s.plan.RegionCount == 3 || s.plan.RegionCount == 4 && s.plan.RepairAfterSeconds == quickRepairSeconds
 	if s.damage.count == 0 {
-		if s.plan.LastingFault == "" || !hasThreeRegions && !s.plan.hasRestarts() {
+		if s.plan.PersistentFault == "" || !hasThreeRegions && !s.plan.hasRestarts() {
 			return
 		}
-		if s.allowsGuardWaits = s.drawChance(0.5); s.allowsGuardWaits {
+		if s.allowsRollbackWaits = s.drawChance(0.5); s.allowsRollbackWaits {
 			s.isRecovering = true
 			return
 		}
@@ -37,10 +37,10 @@ func (s *simulation) chooseOverlap() {
 	s.injectsFaults = false
 	s.endFaults(nil)
 	s.runFor(3 * time.Second)
-	s.waitUntil(convergenceTimeout, func() error { return errors.Join(s.checkNodesCleared(), s.checkDisksConfirmed()) })
+	s.waitUntil(convergenceTimeout, func() error { return errors.Join(s.checkNodesVerified(), s.checkDisksConfirmed()) })
 	s.isRecovering = true
 	if !hasThreeRegions && s.damage.count == 0 && s.drawChance(0.5) {
-		s.coverage["restart_during_lasting_fault"]++
+		s.coverage["restart_during_persistent_fault"]++
 		s.startFault(findFaultKind(faultCrash), []*host{pickRandom(s, s.hosts)})
 		s.runFor(attestationDelay)
 		return
@@ -55,12 +55,12 @@ type recovery struct {
 	hasSucceeded bool
 	// isAbandoned is set when awaitWrites has given up, so that a later success is not timed.
 	isAbandoned bool
-	// startedAt is when the faults ended, or when the shard last waited for the disk guard.
+	// startedAt is when the faults ended, or when the shard last waited for the rollback detector.
 	startedAt time.Duration
 }
 
 // awaitWrites requires each shard to accept a write from one of healthy within maxRecoveryTime. It returns false if it
-// gave up on a shard that waits for the disk guard.
+// gave up on a shard that waits for the rollback detector.
 func (s *simulation) awaitWrites(healthy []*host) bool {
 	const pollInterval = 20 * time.Millisecond
 	// A delayed heartbeat renews a promise, so the fault that delayed it lasts until it has arrived.
@@ -77,7 +77,7 @@ func (s *simulation) awaitWrites(healthy []*host) bool {
 			if r.hasSucceeded {
 				continue
 			}
-			if pendingCount++; s.allowsGuardWaits && s.waitsForGuard(name, r.writer, healthy) {
+			if pendingCount++; s.allowsRollbackWaits && s.waitsForRollbackCheck(name, r.writer, healthy) {
 				r.startedAt = max(r.startedAt, now)
 				waitingCount++
 			}
@@ -86,8 +86,8 @@ func (s *simulation) awaitWrites(healthy []*host) bool {
 		if pendingCount == 0 {
 			return true
 		}
-		if pendingCount == waitingCount && now-faultsEndedAt > maxGuardWait {
-			s.coverage["lasting_guard_wait"]++
+		if pendingCount == waitingCount && now-faultsEndedAt > maxRollbackWait {
+			s.coverage["persistent_rollback_wait"]++
 			break
 		}
 	}
@@ -120,15 +120,15 @@ func (s *simulation) checkRecoveryTime(r *recovery, shardName string) {
 	}
 }
 
-// waitsForGuard reports whether a write to the shard depends on a disk guard that waits for a node with the lasting fault.
-func (s *simulation) waitsForGuard(name string, writer *host, healthy []*host) bool {
+// waitsForRollbackCheck reports whether a write to the shard depends on a rollback detector that waits for a node with the persistent fault.
+func (s *simulation) waitsForRollbackCheck(name string, writer *host, healthy []*host) bool {
 	if !writer.process.isServing() {
-		return s.hasGuardWait(writer, nil, healthy)
+		return s.hasRollbackWait(writer, nil, healthy)
 	}
 	var needsCatalog, waitsForCatalog, hasReplica, waitsForCreation = true, false, false, false
 	for _, h := range healthy {
 		for _, status := range h.process.listStatuses() {
-			// The guard also waits for the incoming voter of a change that is logged and not yet applied.
+			// The detector also waits for the incoming voter of a change that is logged and not yet applied.
 			voters := append(status.Config.ListVoterNodes(0), h.process.services.Host.ListVoterNodes(status.Config.ShardID())...)
 			if string(status.Config.Name) == name {
 				if s.hasWaitingVoter(voters, healthy) {
@@ -142,7 +142,7 @@ func (s *simulation) waitsForGuard(name string, writer *host, healthy []*host) b
 			}
 		}
 	}
-	// A first voter starts its replica only once it is cleared, so until then only the catalog names the voters.
+	// A first voter starts its replica only once its disk is verified, so until then only the catalog names the voters.
 	return needsCatalog && waitsForCatalog || !hasReplica && waitsForCreation
 }
 
@@ -158,11 +158,11 @@ func (s *simulation) readFirstConfig(h *host, systemShard shard.ID, name string)
 }
 
 func (s *simulation) hasWaitingVoter(voters []topology.NodeID, healthy []*host) bool {
-	return slices.ContainsFunc(voters, func(voter topology.NodeID) bool { return s.hasGuardWait(s.hostsByNode[voter], voters, healthy) })
+	return slices.ContainsFunc(voters, func(voter topology.NodeID) bool { return s.hasRollbackWait(s.hostsByNode[voter], voters, healthy) })
 }
 
-func (s *simulation) hasGuardWait(h *host, voters []topology.NodeID, healthy []*host) bool {
+func (s *simulation) hasRollbackWait(h *host, voters []topology.NodeID, healthy []*host) bool {
 	return slices.Contains(healthy, h) && slices.ContainsFunc(h.process.services.Guard.FindWait(voters).SilentNodes, func(node topology.NodeID) bool {
-		return s.plan.LastingFault == faultLinkCut || !slices.Contains(healthy, s.hostsByNode[node])
+		return s.plan.PersistentFault == faultLinkCut || !slices.Contains(healthy, s.hostsByNode[node])
 	})
 }

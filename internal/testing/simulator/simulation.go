@@ -65,8 +65,8 @@ type simulation struct {
 	wipedNodes []topology.NodeID
 	// isRecovering keeps a removed host from joining again, which counts as a restart.
 	isRecovering bool
-	// allowsGuardWaits stops the recovery clock of a shard while the disk guard reports a wait for the lasting fault.
-	allowsGuardWaits bool
+	// allowsRollbackWaits stops the recovery clock of a shard while the rollback detector reports a wait for the persistent fault.
+	allowsRollbackWaits bool
 	// isActive keeps the random requests, changes and faults going.
 	isActive bool
 	// isLoadSuspended stops the random requests and changes for a while.
@@ -121,7 +121,7 @@ func (s *simulation) runPhases() {
 	}()
 	s.tracef("plan %+v", s.plan)
 	s.runInOrder(s.formCluster, s.injectFaults)
-	if s.damage.count > 1 {
+	if len(s.damage.hosts) > 1 {
 		s.runInOrder(s.checkDurability)
 	} else {
 		s.runInOrder(s.chooseOverlap, s.checkRecovery, s.checkConvergence, s.checkHistory)

@@ -17,6 +17,8 @@ const (
 	// keysPerShard counts a shard's keys. Those with an even index are strings, and the others streams.
 	keysPerShard = 4
 	tailLimit    = 3
+	// burstLength is enough writes to fill a small write window, and for a batch to use the store's write buffer.
+	burstLength = 40
 )
 
 func formatShardName(index uint32) string { return fmt.Sprintf("s%d", index) }
@@ -59,7 +61,11 @@ func (s *simulation) issueRandomRequests() {
 		s.issueRead(node, key, false, func(bool) {})
 		return
 	}
-	for range 1 + s.random.IntN(s.plan.MaxPipelineLength) {
+	writeCount := 1 + s.random.IntN(s.plan.MaxPipelineLength)
+	if s.plan.HasBursts && s.drawChance(0.03) {
+		writeCount = burstLength
+	}
+	for range writeCount {
 		s.issueWrite(node, key, func(bool) {})
 		key.Index = uint32(s.random.IntN(keysPerShard))
 	}
