@@ -1,16 +1,21 @@
 package shard
 
 import (
-	"sunkv/internal/storage"
 	"sunkv/internal/topology"
 )
+
+// RecordWriter is the part of storage.Batch that a DiskGuard needs.
+type RecordWriter interface {
+	Put(key, value []byte)
+	Delete(key []byte)
+}
 
 // DiskGuard keeps a node that restarted on an old copy of its disk out of its shards. Methods are called on the event
 // loop.
 type DiskGuard interface {
 	// PrepareSync is called for each synced batch of Raft state. write adds the next write sequence to the batch on a
 	// worker, and the Host calls onDurable on the loop afterwards, before it sends any message that depends on the batch.
-	PrepareSync() (write func(storage.Batch), onDurable func())
+	PrepareSync() (write func(RecordWriter), onDurable func())
 	// DurableSequence returns the write sequence that outgoing batches of shard messages carry.
 	DurableSequence() uint64
 	// ObserveSequence records the sequence of an incoming batch. If it returns false, the batch is dropped.

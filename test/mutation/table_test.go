@@ -122,7 +122,8 @@ var mutations = []mutation{
 		{"replication/rollback/contact.go", " && d.bootKind != bootStale", ""},
 	}},
 	{"successor_of_empty_disk", "internal/node/services:TestEmptyDiskDoesNotAnswerForSilentVoter", `read "old"`, []patch{
-		{"replication/rollback/predecessor.go", "request.PredecessorId != d.identity.PredecessorId", "false"},
+		{"replication/rollback/check.go", "d.checkWithSuccessor(c)", `silent, _ := d.config.Cluster.Node(c.node)
+			d.config.Network.Discover(silent.PeerAddress, func(_ topology.Node, _ uint64, err error) { c.isCleared = c.isCleared || err == nil })`},
 	}},
 	{"closed_contact_sends_nothing", "internal/node/services:TestClosedContactSendsNoAcknowledgment", "through a closed contact", []patch{
 		{"replication/multiraft/links.go", "h.config.Guard.MaySend(l.node)", "true"},

@@ -98,11 +98,15 @@ func TestProcessRestartKeepsWaitOfReboot(t *testing.T) {
 // The first machine's shared memory still matches the copy that was left on it.
 func TestCopyLeftOnEarlierMachineIsDetected(t *testing.T) {
 	c := startRollbackCluster(t, 6)
-	c.partition(c.third)
-	c.RunFor(attestationDelay)
 	c.Kill(c.follower)
 	original := *c.follower
+	// The third voter never hears the second machine, and keeps contact open because it is isolated.
+	c.partition(c.third)
 	c.Restart(c.follower)
+	c.RunFor(3 * time.Second)
+	if err := c.acceptLoss(c.leader, "c0"); err != nil {
+		t.Fatal(err)
+	}
 	c.executeWithin(10*time.Second, c.leader, testShard, "new")
 	c.CutPower(c.leader, c.follower)
 	*c.follower = original
@@ -111,8 +115,7 @@ func TestCopyLeftOnEarlierMachineIsDetected(t *testing.T) {
 	c.Boot(c.follower)
 	c.expectRefusal(5 * time.Second)
 	c.UnblockAll()
-	c.Boot(c.leader)
-	c.expectValue(15*time.Second, c.third, testShard, "new")
+	c.WaitUntil("the copy has a new node id", 5*time.Second, func() bool { return c.follower.ID() != original.ID() })
 }
 
 func TestRestoreOfAllButOneDiskWaitsForIntactOne(t *testing.T) {
@@ -161,4 +164,18 @@ func TestClosedContactSendsNoAcknowledgment(t *testing.T) {
 	c.WaitUntil("the follower has received the entry", time.Second, func() bool { return readLastIndex() > lastIndex })
 	c.follower.Guard.CloseContacts(func() {})
 	c.RunFor(virtualcluster.RequestTimeout)
+}
+
+// The catalog cannot admit the successor until the rebooted leader has its answer.
+func TestSuccessorAtAnotherAddressAnswersForAbandonedID(t *testing.T) {
+	c := startRollbackCluster(t, 3)
+	oldDisk := c.follower.Engine.Clone()
+	c.executeWithin(time.Second, c.leader, testShard, "new")
+	c.RunFor(time.Second)
+	c.CutPower(c.leader, c.follower)
+	c.follower.Description.PeerAddress = "moved"
+	c.restartOn(c.follower, oldDisk)
+	c.RunFor(3 * time.Second)
+	c.Boot(c.leader)
+	c.expectValue(recoveryTimeout, c.third, testShard, "new")
 }

@@ -41,7 +41,7 @@ var ErrRestart = rollback.ErrAbandoned
 
 // StartBoot durably records a boot and returns the node's id. Call it before creating the network and before New.
 func StartBoot(engine storage.Engine, boot topology.BootID, random *rand.Rand) (topology.NodeID, error) {
-	return rollback.StartBoot(engine, boot, random)
+	return rollback.StartBoot(rollback.EngineStore{Engine: engine}, boot, random)
 }
 
 // Config holds a Services's environment and options.
@@ -163,7 +163,7 @@ func (s *Services) createMembership() (err error) {
 	}
 	s.Topology, s.Catalog = s.Membership, catalog.New(s.store, s.Membership)
 	s.Guard, err = rollback.New(rollback.Config{
-		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Liveness: s.Liveness, Cluster: s.Membership, Logger: config.Logger,
+		Loop: config.Loop, Network: config.Network, Store: rollback.EngineStore{Engine: config.Engine}, Liveness: s.Liveness, Cluster: s.Membership, Logger: config.Logger,
 		Volatile: config.Volatile, IsVoterOfLocalReplica: func(node topology.NodeID) bool { return s.Host.IsVoterOfLocalReplica(node) },
 	})
 	return err

@@ -6,22 +6,21 @@ import (
 
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/shard"
 )
 
 // ErrAbandoned stops a node whose disk is old. After StartBoot, it can start again with a new node id.
 var ErrAbandoned = errors.New("node must restart with a new node id")
 
 // Abandon gives up the node id, and then stops the node with ErrAbandoned. It deletes no data.
-func (g *Detector) Abandon(cause error) {
-	if g.identity.IsAbandoned {
+func (d *Detector) Abandon(cause error) {
+	if d.identity.IsAbandoned {
 		return
 	}
-	g.identity.IsAbandoned = true
-	g.config.Logger.Warn("taking a new node id; each replica stays out of service, and is deleted once a quorum of its shard has its data", "cause", cause)
-	encoded := peer.Marshal(g.identity)
-	g.config.Loop.Submit(eventloop.QueueLog, func() error {
-		batch := g.config.Engine.NewBatch()
-		batch.Put([]byte(identityKey), encoded)
-		return batch.Commit(true)
-	}, func() { g.config.Loop.Fail(fmt.Errorf("%w: %w", ErrAbandoned, cause)) })
+	d.identity.IsAbandoned = true
+	d.config.Logger.Warn("taking a new node id; each replica stays out of service, and is deleted once a quorum of its shard has its data", "cause", cause)
+	encoded := peer.Marshal(d.identity)
+	d.config.Loop.Submit(eventloop.QueueLog, func() error {
+		return d.config.Store.CommitSynced(func(batch shard.RecordWriter) { batch.Put([]byte(identityKey), encoded) })
+	}, func() { d.config.Loop.Fail(fmt.Errorf("%w: %w", ErrAbandoned, cause)) })
 }

@@ -78,6 +78,6 @@ func (d *Detector) acceptLossLocally(names []string) (isApplied bool) {
 			c.isLossAccepted, isApplied = true, true
 		}
 	}
-	d.advance()
+	d.advanceState()
 	return isApplied
 }

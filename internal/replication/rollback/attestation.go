@@ -26,8 +26,8 @@ type attestationState struct {
 
 func (s *attestationState) awaitsRevocation() bool { return s.peerRevokedSequence < s.attestedSequence }
 
-// attest publishes an attestation once the write closeSequence is durable. A node that was never heard needs none.
-func (d *Detector) attest(c *contact, closeSequence uint64) {
+// createAttestation publishes an attestation once the write closeSequence is durable. A node that was never heard needs none.
+func (d *Detector) createAttestation(c *contact, closeSequence uint64) {
 	if c.seenBoot != 0 {
 		c.attestedSequence = closeSequence
 		d.afterDurable(closeSequence, func() { d.sendBeacons(d.config.Liveness.Peers()...) })
@@ -52,7 +52,7 @@ func (d *Detector) storeRelayed(c *contact, attestations []*Attestation) {
 	}
 }
 
-// receiveAttestation handles an attestation about this node. If the attester has sent it itself, it wants to resume contact.
+// receiveAttestation handles an attestation about this node. If the attester has sent it itself, it requests to open contact.
 func (d *Detector) receiveAttestation(attestation *Attestation, isDirect bool) {
 	c, sequence := d.ensureContact(topology.NodeID(attestation.Attester)), attestation.Sequence
 	if !containsPosition(d.identity.Boots, attestation.Seen) {
@@ -61,7 +61,7 @@ func (d *Detector) receiveAttestation(attestation *Attestation, isDirect bool) {
 	}
 	if !c.isCleared && sequence > c.revokedSequence && d.bootKind != bootStale {
 		d.markCleared(c)
-		d.advance()
+		d.advanceState()
 	}
 	if isDirect && (sequence > c.revokedSequence || sequence > c.confirmedRevokedSequence && c.revocationSequence == 0) {
 		c.revokedSequence, c.revocationSequence = max(c.revokedSequence, sequence), d.markDirty(c)

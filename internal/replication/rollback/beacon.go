@@ -53,7 +53,7 @@ func (d *Detector) receiveBeacon(message peer.Message) {
 			others = append(others, attestation)
 		}
 	}
-	if c := d.ensureContact(message.From); d.observe(c, message.FromBoot, beacon.Sequence) {
+	if c := d.ensureContact(message.From); d.recordSequence(c, message.FromBoot, beacon.Sequence) {
 		d.storeRelayed(c, others)
 		d.receiveRevocation(c, beacon.RevokedSequence)
 	}

@@ -18,9 +18,9 @@ const (
 	maxPendingReplyCount = 4096
 )
 
-// observe records a peer's sequence. It returns false for a boot that has not passed a check here, which is either a
+// recordSequence records a peer's sequence. It returns false for a boot that has not passed a check here, which is either a
 // new one that may run on an old disk, or an earlier one whose messages were delayed.
-func (d *Detector) observe(c *contact, boot topology.BootID, sequence uint64) bool {
+func (d *Detector) recordSequence(c *contact, boot topology.BootID, sequence uint64) bool {
 	if c.seenBoot != boot && c.seenBoot != 0 {
 		if now := d.config.Loop.Now(); now >= c.nextCheckPrompt {
 			c.nextCheckPrompt = now.Add(checkSpacing)
@@ -69,7 +69,7 @@ func (d *Detector) sendCheck(c *contact) {
 			d.peerFenceSequence = max(d.peerFenceSequence, reply.FenceSequence)
 			c.recordedSequence = max(c.recordedSequence, request.Sequence)
 			d.markCleared(c)
-			d.advance()
+			d.advanceState()
 		}
 	})
 }
@@ -84,7 +84,7 @@ func (d *Detector) handleFailedCheck(c *contact, err error) {
 		return
 	}
 	c.hasCheckTimedOut = true
-	d.findSuccessor(c)
+	d.checkWithSuccessor(c)
 	if c.isAwaited && !c.hasWarned {
 		c.hasWarned = true
 		d.config.Logger.Warn("replicas wait for a silent voter to confirm that this node's data directory is current; "+

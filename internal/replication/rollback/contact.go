@@ -54,10 +54,10 @@ type contact struct {
 	hasCheckTimedOut, hasWarned bool
 	attestationState
 
-	pendingCheckCount    int
-	nextCheck            mono.Time
-	nextCheckPrompt      mono.Time
-	isDirty, isForgotten bool
+	pendingCheckCount  int
+	nextCheck          mono.Time
+	nextCheckPrompt    mono.Time
+	isDirty, isDeleted bool
 }
 
 func (c *contact) seenPosition() *Position {
@@ -144,7 +144,7 @@ func (d *Detector) closeSilentContacts() {
 		isSilent := !monitor.IsResponsive(node) && (silence == 0 || silence >= closeAfterSilence)
 		if c != nil && isSilent && d.hasClearance(c) && c.phase != phaseClosed {
 			c.phase = phaseClosed
-			d.attest(c, d.markDirty(c))
+			d.createAttestation(c, d.markDirty(c))
 		}
 	}
 }

@@ -32,6 +32,7 @@ const (
 	kindCheck
 	kindCheckPrompt
 	kindAccept
+	kindPredecessor
 )
 
 // These keys are part of the stored format.
@@ -59,7 +60,7 @@ type Cluster interface {
 type Config struct {
 	Loop     eventloop.Loop
 	Network  peer.Network
-	Engine   storage.Engine
+	Store    Store
 	Liveness *liveness.Monitor
 	Cluster  Cluster
 	// Volatile belongs to this node id on this machine. If it is nil, every restart is a cold boot.
@@ -75,7 +76,7 @@ type Detector struct {
 
 	config       Config
 	identity     *Identity
-	started      mono.Time
+	startTime    mono.Time
 	bootKind     bootKind
 	continuity   *Continuity
 	waivers      *Waivers
@@ -102,38 +103,39 @@ func New(config Config) (*Detector, error) {
 	}
 	d := &Detector{
 		config: config, identity: &Identity{}, continuity: &Continuity{}, waivers: &Waivers{}, witnesses: witnesses{stored: &Witnesses{}},
-		started: config.Loop.Now(), contacts: make(map[topology.NodeID]*contact),
+		startTime: config.Loop.Now(), contacts: make(map[topology.NodeID]*contact),
 	}
 	if err := errors.Join(
-		storage.LoadMessage(config.Engine, identityKey, d.identity), storage.LoadMessage(config.Engine, witnessesKey, d.witnesses.stored),
-		storage.LoadMessage(config.Engine, continuityKey, d.continuity), storage.LoadMessage(config.Engine, waiversKey, d.waivers),
+		storage.LoadMessage(config.Store, identityKey, d.identity), storage.LoadMessage(config.Store, witnessesKey, d.witnesses.stored),
+		storage.LoadMessage(config.Store, continuityKey, d.continuity), storage.LoadMessage(config.Store, waiversKey, d.waivers),
 	); err != nil {
 		return nil, err
 	}
 	if len(d.identity.Boots) == 0 {
-		return nil, errors.New("the engine has no node identity: call StartBoot first")
+		return nil, errors.New("the store has no node identity: call StartBoot first")
 	}
 	d.writer.prepared = d.identity.Boots[len(d.identity.Boots)-1].Sequence
 	d.writer.durable, d.witnesses.changeSequence = d.writer.prepared, d.writer.prepared
 	d.bootKind = classifyBoot(d.identity.Boots, config.Volatile)
 	d.startContinuity()
-	if err := scanContacts(config.Engine, d.loadContact); err != nil {
+	if err := scanContacts(config.Store, d.loadContact); err != nil {
 		return nil, err
 	}
 	d.checkMethod = peer.NewMethod(config.Loop, config.Network, kindCheck, d.serveCheck)
 	d.acceptMethod = peer.NewMethod(config.Loop, config.Network, kindAccept, d.serveAccept)
 	config.Network.Handle(kindBeacon, d.receiveBeacon)
 	config.Network.Handle(kindCheckPrompt, d.receiveCheckPrompt)
+	config.Network.Handle(kindPredecessor, d.receivePredecessor)
 	config.Liveness.Observe(d)
 	config.Liveness.OnReply(func(node topology.NodeID) { d.sendBeacons(node) })
-	d.tickTimer = config.Loop.NewTimer(d.tick)
+	d.tickTimer = config.Loop.NewTimer(d.handleTick)
 	d.tickTimer.Reset(0)
 	return d, nil
 }
 
-func scanContacts(engine storage.Engine, visit func(topology.NodeID, *Contact)) error {
+func scanContacts(store Store, visit func(topology.NodeID, *Contact)) error {
 	var decodeErr error
-	err := engine.Scan([]byte(contactKeyPrefix), []byte(contactKeyLimit), false, func(key, value []byte) bool {
+	err := store.Scan([]byte(contactKeyPrefix), []byte(contactKeyLimit), false, func(key, value []byte) bool {
 		var stored Contact
 		if decodeErr = stored.UnmarshalVT(value); decodeErr != nil {
 			return false
@@ -150,7 +152,7 @@ func scanContacts(engine storage.Engine, visit func(topology.NodeID, *Contact)) 
 // ObserveSequence implements shard.DiskGuard.
 func (d *Detector) ObserveSequence(from topology.NodeID, boot topology.BootID, sequence uint64) bool {
 	c := d.ensureContact(from)
-	if !d.observe(c, boot, sequence) || d.config.Cluster.IsRetired(from) {
+	if !d.recordSequence(c, boot, sequence) || d.config.Cluster.IsRetired(from) {
 		return false
 	}
 	if c.phase == phaseClosed && d.config.Liveness.SilentFor(from) == 0 {
@@ -167,7 +169,7 @@ func (d *Detector) HasStoredSequence(node topology.NodeID) bool {
 // MaySend implements shard.DiskGuard.
 func (d *Detector) MaySend(node topology.NodeID) bool {
 	c := d.ensureContact(node)
-	if c.phase == phaseClosed && d.config.Loop.Now().Sub(d.started) >= gossipDelay && !d.isSilent(node) {
+	if c.phase == phaseClosed && d.config.Loop.Now().Sub(d.startTime) >= gossipDelay && !d.isSilent(node) {
 		d.openContact(c)
 	}
 	return d.ensureExchange(c)
@@ -223,18 +225,19 @@ func (d *Detector) OnPeerChange(node topology.NodeID) {
 	}
 }
 
-func (d *Detector) tick() {
+func (d *Detector) handleTick() {
 	d.tickTimer.Reset(eventloop.AlignDelay(d.config.Loop, tickInterval))
 	d.updateWitnesses()
 	d.closeSilentContacts()
-	d.advance()
-	d.forgetRetiredContacts()
+	d.advanceState()
+	d.deleteRetiredContacts()
 	d.requestSync()
+	d.announcePredecessor()
 	d.sendBeacons(slices.DeleteFunc(d.config.Liveness.Peers(), d.config.Liveness.IsReplying)...)
 }
 
-// advance takes every step that a reply, a durable write or the passage of time has made possible.
-func (d *Detector) advance() {
+// advanceState takes every step that a reply, a durable write or the passage of time has made possible.
+func (d *Detector) advanceState() {
 	if d.identity.IsAbandoned {
 		return
 	}
@@ -266,18 +269,18 @@ func (d *Detector) advance() {
 	}
 }
 
-// isGone reports whether the peer has abandoned its id, or an operator has given it up. No duration of silence has that effect.
-func (d *Detector) isGone(c *contact) bool {
+// isExcluded reports whether the peer has abandoned its id, or an operator has given it up. No duration of silence has that effect.
+func (d *Detector) isExcluded(c *contact) bool {
 	return c.hasSuccessor || c.isLossAccepted || d.config.Cluster.IsRetired(c.node)
 }
 
-func (d *Detector) forgetRetiredContacts() {
+func (d *Detector) deleteRetiredContacts() {
 	d.contactOrder = slices.DeleteFunc(d.contactOrder, func(c *contact) bool {
 		if c.isAwaited || !d.config.Cluster.IsRetired(c.node) {
 			return false
 		}
 		delete(d.contacts, c.node)
-		c.isForgotten = true
+		c.isDeleted = true
 		d.markDirty(c)
 		return true
 	})

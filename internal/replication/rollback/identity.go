@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/topology"
 )
@@ -28,21 +29,25 @@ const (
 // StartBoot durably records the start of a boot, and returns the node's id. It must return before the node sends any
 // message or loads any replica. On an empty disk, and on one that an earlier boot abandoned, the id is new.
 // The replicas of an abandoned id stay on the disk, and the Host loads them as orphans.
-func StartBoot(engine storage.Engine, boot topology.BootID, random *rand.Rand) (topology.NodeID, error) {
+func StartBoot(store Store, boot topology.BootID, random *rand.Rand) (topology.NodeID, error) {
 	identity := &Identity{}
-	if err := storage.LoadMessage(engine, identityKey, identity); err != nil {
+	if err := storage.LoadMessage(store, identityKey, identity); err != nil {
 		return 0, err
 	}
 	last := &Position{}
-	if err := storage.LoadMessage(engine, sequenceKey, last); err != nil {
+	if err := storage.LoadMessage(store, sequenceKey, last); err != nil {
 		return 0, err
 	}
-	batch := engine.NewBatch()
+	var obsoleteKeys [][]byte
 	if identity.IsAbandoned {
-		batch.DeleteRange([]byte(keyPrefix), []byte(keyLimit))
-		var err error
-		if identity, err = buildSuccessor(engine, identity); err != nil {
-			batch.Discard()
+		err := store.Scan([]byte(keyPrefix), []byte(keyLimit), false, func(key, _ []byte) bool {
+			obsoleteKeys = append(obsoleteKeys, slices.Clone(key))
+			return true
+		})
+		if err != nil {
+			return 0, err
+		}
+		if identity, err = buildSuccessor(store, identity); err != nil {
 			return 0, err
 		}
 	}
@@ -51,9 +56,14 @@ func StartBoot(engine storage.Engine, boot topology.BootID, random *rand.Rand) (
 	}
 	start := &Position{BootId: uint64(boot), Sequence: last.Sequence + 1}
 	identity.Boots = append(identity.Boots[max(len(identity.Boots)+1-maxBootCount, 0):], start)
-	batch.Put([]byte(identityKey), peer.Marshal(identity))
-	batch.Put([]byte(sequenceKey), peer.Marshal(start))
-	if err := batch.Commit(true); err != nil {
+	err := store.CommitSynced(func(batch shard.RecordWriter) {
+		for _, key := range obsoleteKeys {
+			batch.Delete(key)
+		}
+		batch.Put([]byte(identityKey), peer.Marshal(identity))
+		batch.Put([]byte(sequenceKey), peer.Marshal(start))
+	})
+	if err != nil {
 		return 0, fmt.Errorf("store the node identity: %w", err)
 	}
 	return topology.NodeID(identity.NodeId), nil

@@ -1,10 +1,7 @@
 package rollback
 
 import (
-	"slices"
-
 	"sunkv/internal/platform/peer"
-	"sunkv/internal/storage"
 	"sunkv/internal/topology"
 )
 
@@ -13,9 +10,9 @@ import (
 // because the disk of that id may be intact.
 
 // buildSuccessor returns the identity that follows an abandoned one. It has no node id yet.
-func buildSuccessor(engine storage.Engine, abandoned *Identity) (*Identity, error) {
+func buildSuccessor(store Store, abandoned *Identity) (*Identity, error) {
 	successor := &Identity{PredecessorId: abandoned.NodeId}
-	err := scanContacts(engine, func(node topology.NodeID, stored *Contact) {
+	err := scanContacts(store, func(node topology.NodeID, stored *Contact) {
 		if stored.Seen.GetBootId() != 0 {
 			successor.PredecessorAttestations = append(successor.PredecessorAttestations, &Attestation{Subject: uint64(node), Seen: stored.Seen})
 		}
@@ -23,24 +20,35 @@ func buildSuccessor(engine storage.Engine, abandoned *Identity) (*Identity, erro
 	return successor, err
 }
 
-// findSuccessor looks for another id with the name of a silent peer: among the members, and at the peer's address,
-// since the catalog may be waiting for that peer too.
-func (d *Detector) findSuccessor(c *contact) {
-	silent, isKnown := d.config.Cluster.Node(c.node)
-	if !isKnown {
-		return
-	}
-	isSuccessor := func(node topology.Node) bool { return node.Name == silent.Name && node.ID != silent.ID }
-	members := d.config.Cluster.Nodes()
-	if index := slices.IndexFunc(members, isSuccessor); index >= 0 {
-		d.sendPredecessorCheck(c, members[index].ID)
-		return
-	}
-	d.config.Network.Discover(silent.PeerAddress, func(found topology.Node, _ uint64, err error) {
-		if err == nil && isSuccessor(found) {
-			d.sendPredecessorCheck(c, found.ID)
+// checkWithSuccessor sends the check of a silent peer to the member that now has its name, if there is one.
+func (d *Detector) checkWithSuccessor(c *contact) {
+	name := d.formatName(c.node)
+	for _, member := range d.config.Cluster.Nodes() {
+		if member.Name == name && member.ID != c.node {
+			d.sendPredecessorCheck(c, member.ID)
 		}
-	})
+	}
+}
+
+// announcePredecessor tells the former peers of a node that is not a member yet, because the catalog that would admit
+// it may be waiting for its abandoned id.
+func (d *Detector) announcePredecessor() {
+	if _, isMember := d.config.Cluster.Node(topology.NodeID(d.identity.NodeId)); isMember {
+		return
+	}
+	for _, attestation := range d.identity.PredecessorAttestations {
+		d.config.Network.Send(topology.NodeID(attestation.Subject), peer.ClassLiveness, kindPredecessor, peer.Marshal(&CheckRequest{PredecessorId: d.identity.PredecessorId}))
+	}
+}
+
+func (d *Detector) receivePredecessor(message peer.Message) {
+	var announcement CheckRequest
+	if announcement.UnmarshalVT(message.Payload) != nil {
+		return
+	}
+	if c := d.contacts[topology.NodeID(announcement.PredecessorId)]; c != nil && c.hasCheckTimedOut && !c.hasSuccessor {
+		d.sendPredecessorCheck(c, message.From)
+	}
 }
 
 func (d *Detector) sendPredecessorCheck(c *contact, successor topology.NodeID) {
@@ -55,7 +63,7 @@ func (d *Detector) sendPredecessorCheck(c *contact, successor topology.NodeID) {
 		default:
 			c.hasSuccessor = true
 			d.markCleared(c)
-			d.advance()
+			d.advanceState()
 		}
 	})
 }

@@ -23,7 +23,7 @@ func (d *Detector) issueWaiver() {
 
 func (d *Detector) storeWaiver(waiver *Waiver) {
 	d.waivers.List, d.writer.areWaiversDirty = append(d.waivers.List, waiver), true
-	d.afterDurable(d.writer.prepared+1, d.advance)
+	d.afterDurable(d.writer.prepared+1, d.advanceState)
 }
 
 // receiveWaivers stores the waivers that are new, and abandons the node id if one of them voids a write of this node.

@@ -42,7 +42,7 @@ func (d *Detector) listMissingWitnesses(set *WitnessSet, sequence uint64, countQ
 	for _, node := range set.Nodes {
 		if c := d.ensureContact(topology.NodeID(node)); c.recordedSequence >= sequence {
 			neededCount--
-		} else if !d.isGone(c) {
+		} else if !d.isExcluded(c) {
 			missing = append(missing, c)
 		}
 	}
@@ -58,7 +58,7 @@ func (d *Detector) hasResponsiveWitnesses() bool {
 		for _, node := range set.Nodes {
 			if d.config.Liveness.IsResponsive(topology.NodeID(node)) {
 				responsiveCount++
-			} else if !d.isGone(d.ensureContact(topology.NodeID(node))) {
+			} else if !d.isExcluded(d.ensureContact(topology.NodeID(node))) {
 				silentCount++
 			}
 		}

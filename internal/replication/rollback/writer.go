@@ -3,7 +3,7 @@ package rollback
 import (
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"
-	"sunkv/internal/storage"
+	"sunkv/internal/shard"
 )
 
 // writer is the state of the synced batches, which the Host and the Detector submit to one queue in sequence order.
@@ -24,12 +24,12 @@ type waiter struct {
 }
 
 // PrepareSync implements shard.DiskGuard.
-func (d *Detector) PrepareSync() (write func(storage.Batch), onDurable func()) {
+func (d *Detector) PrepareSync() (write func(shard.RecordWriter), onDurable func()) {
 	w := &d.writer
 	w.prepared++
 	w.isSyncRequested = false
 	sequence, changes := w.prepared, d.takeChanges()
-	write = func(batch storage.Batch) {
+	write = func(batch shard.RecordWriter) {
 		batch.Put([]byte(sequenceKey), peer.Marshal(&Position{Sequence: sequence}))
 		for _, change := range changes {
 			if change.isDeletion {
@@ -54,7 +54,7 @@ func (d *Detector) takeChanges() []change {
 	var changes []change
 	for _, c := range d.writer.dirtyContacts {
 		c.isDirty = false
-		changes = append(changes, change{key: encodeContactKey(c.node), value: d.encodeContact(c), isDeletion: c.isForgotten})
+		changes = append(changes, change{key: encodeContactKey(c.node), value: d.encodeContact(c), isDeletion: c.isDeleted})
 	}
 	d.writer.dirtyContacts = d.writer.dirtyContacts[:0]
 	if d.witnesses.isDirty {
@@ -102,11 +102,7 @@ func (d *Detector) submitSync() {
 	w.isSyncing = true
 	d.config.Liveness.SetGuardPendingSince(d.config.Loop.Now())
 	write, onDurable := d.PrepareSync()
-	d.config.Loop.Submit(eventloop.QueueLog, func() error {
-		batch := d.config.Engine.NewBatch()
-		write(batch)
-		return batch.Commit(true)
-	}, func() {
+	d.config.Loop.Submit(eventloop.QueueLog, func() error { return d.config.Store.CommitSynced(write) }, func() {
 		w.isSyncing = false
 		d.config.Liveness.SetGuardPendingSince(0)
 		onDurable()
