@@ -52,18 +52,23 @@ type Snapshot interface {
 	Close()
 }
 
-// Batch is an atomic group of writes. It copies its arguments, and is not safe for concurrent use.
-type Batch interface {
+// Writer collects writes of single keys. It copies its arguments, and is not safe for concurrent use.
+type Writer interface {
 	Put(key, value []byte)
-	// Insert is Put for a key that is absent. If the key is deleted soon, that costs less.
-	Insert(key, value []byte)
 	Delete(key []byte)
 	// DeleteSized is Delete for a value of valueBytes. It tells the engine how much space a compaction would free.
 	DeleteSized(key []byte, valueBytes int)
-	// DeleteRange deletes [lower, upper). It slows later reads, so use it only for large ranges.
-	DeleteRange(lower, upper []byte)
 	// SizeBytes returns the approximate size of the writes so far.
 	SizeBytes() int
+}
+
+// Batch is an atomic group of writes.
+type Batch interface {
+	Writer
+	// Insert is Put for a key that is absent. If the key is deleted soon, that costs less.
+	Insert(key, value []byte)
+	// DeleteRange deletes [lower, upper). It slows later reads, so use it only for large ranges.
+	DeleteRange(lower, upper []byte)
 	// Commit makes the writes visible and releases the batch. A crash keeps a prefix of the committed batches, which
 	// includes every batch up to the last one committed with sync.
 	Commit(sync bool) error
@@ -77,11 +82,21 @@ type IndexedBatch interface {
 	Reader
 }
 
+// BulkBatch is an atomic group of many new records, which are written to the disk only once and are not held in memory.
+// Its keys under PrefixData must ascend. It may have a few other keys, in any order.
+type BulkBatch interface {
+	Writer
+	// Commit is Batch.Commit with sync.
+	Commit() error
+	Discard()
+}
+
 // Engine is safe for concurrent use, but two batches that write the same key must not be committed concurrently.
 type Engine interface {
 	Reader
 	NewBatch() Batch
 	NewIndexedBatch() IndexedBatch
+	NewBulkBatch() BulkBatch
 	NewSnapshot() Snapshot
 	// IsOverloaded reports whether compactions lag, so that writes which can wait should. It can block briefly.
 	IsOverloaded() bool

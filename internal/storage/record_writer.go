@@ -51,7 +51,7 @@ func scanChangeIndex(reader Reader, shardID, minIndex uint64, visit func(key, li
 
 // RecordWriter adds records and tombstones of one shard to a batch, and maintains the shard's change index.
 type RecordWriter struct {
-	batch   Batch
+	batch   Writer
 	shardID uint64
 	index   ChangeIndex
 	// Unless isListing, each write moves the start of the index past it.
@@ -61,7 +61,7 @@ type RecordWriter struct {
 }
 
 // NewRecordWriter returns a writer that leaves the change index alone, unless TrackChanges is called.
-func NewRecordWriter(batch Batch, shardID uint64) *RecordWriter {
+func NewRecordWriter(batch Writer, shardID uint64) *RecordWriter {
 	return &RecordWriter{batch: batch, shardID: shardID}
 }
 

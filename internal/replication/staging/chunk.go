@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/klauspost/compress/s2"
@@ -97,7 +98,7 @@ func (c *Chunk) checkRecords() (userBytes uint64, err error) {
 }
 
 // spoolRecords adds the checked records to a spool.
-func (c *Chunk) spoolRecords(batch storage.Batch) {
+func (c *Chunk) spoolRecords(batch storage.Writer) {
 	var engineKey []byte
 	for key, encoded, rest, ok := cutRecord(c.Records); ok; key, encoded, rest, ok = cutRecord(rest) {
 		engineKey = storage.AppendShardKey(engineKey[:0], storage.PrefixSpool, c.ShardId, key)
@@ -106,7 +107,7 @@ func (c *Chunk) spoolRecords(batch storage.Batch) {
 }
 
 // copyRecords adds the checked records to the copy with cursor, and returns its new change index.
-func (c *Chunk) copyRecords(reader storage.Reader, batch storage.Batch, cursor *Cursor) (storage.ChangeIndex, error) {
+func (c *Chunk) copyRecords(reader storage.Reader, batch storage.Writer, cursor *Cursor) (storage.ChangeIndex, error) {
 	index, replacedBytes := storage.ChangeIndex{Start: cursor.ChangeIndexStart, SizeBytes: cursor.ChangeIndexBytes}, storage.SizeUnknown
 	if cursor.BaseIndex == 0 {
 		if replacedBytes = storage.SizeAbsent; len(cursor.NextKey) == 0 {
@@ -118,6 +119,10 @@ func (c *Chunk) copyRecords(reader storage.Reader, batch storage.Batch, cursor *
 	for key, encoded, rest, ok := cutRecord(c.Records); ok; key, encoded, rest, ok = cutRecord(rest) {
 		record, _ := storage.DecodeRecord(encoded)
 		writer.WriteRecord(key, record, replacedBytes)
+	}
+	if cursor.BaseIndex == 0 {
+		// A trim would miss the entries in an open bulk batch. They list no more than the source does.
+		return writer.FinishChanges(reader, math.MaxInt64)
 	}
 	return writer.FinishChanges(reader, c.UserBytes)
 }

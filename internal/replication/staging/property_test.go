@@ -89,8 +89,11 @@ func TestStripedCopyEqualsSourceAtReportedIndex(t *testing.T) { checkCopyModel(t
 func checkCopyModel(t *testing.T, valueBytes int) {
 	rapid.Check(t, func(t *rapid.T) {
 		c := newTestCluster(t, clusterOptions{
-			world:   virtualtime.Config{Seed: rapid.Uint64().Draw(t, "seed"), LinkMbitS: 4},
-			service: Config{TombstoneLifetime: rapid.SampledFrom([]time.Duration{5 * time.Second, time.Hour}).Draw(t, "lifetime")},
+			world: virtualtime.Config{Seed: rapid.Uint64().Draw(t, "seed"), LinkMbitS: 4},
+			service: Config{
+				TombstoneLifetime: rapid.SampledFrom([]time.Duration{5 * time.Second, time.Hour}).Draw(t, "lifetime"),
+				MinBulkBytes:      rapid.SampledFrom([]int{10_000, DefaultMinBulkBytes}).Draw(t, "minBulkBytes"),
+			},
 		})
 		m := &copyModel{cluster: c, shard: c.createShard(1, 30, valueBytes, c.nodes...)}
 		c.nodes[3].retain(m.shard)

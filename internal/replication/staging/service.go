@@ -43,6 +43,8 @@ type Config struct {
 	TombstoneLifetime time.Duration
 	// DiskSpace may be nil.
 	DiskSpace *diskspace.Monitor
+	// MinBulkBytes is the size from which a new copy is written as whole tables. It defaults to DefaultMinBulkBytes.
+	MinBulkBytes int
 	// DisablePacing is bandwidth.Config.DisablePacing.
 	DisablePacing bool
 }
@@ -56,6 +58,8 @@ type Service struct {
 	transfers map[shard.ID]*transfer
 	// tombstones holds the sweep state of the shards that have one. A change replaces the value.
 	tombstones map[shard.ID]*Tombstones
+	// bulkCount is the number of transfers with an openBulk.
+	bulkCount int
 
 	scheduler scheduler
 	receiver  receiver
@@ -75,6 +79,7 @@ var _ shard.Copier = (*Service)(nil)
 func New(config Config) (*Service, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.TombstoneLifetime = cmp.Or(config.TombstoneLifetime, DefaultTombstoneLifetime)
+	config.MinBulkBytes = cmp.Or(config.MinBulkBytes, DefaultMinBulkBytes)
 	s := &Service{
 		config: config, startTime: config.Loop.Now(),
 		transfers: make(map[shard.ID]*transfer), tombstones: make(map[shard.ID]*Tombstones),
@@ -111,6 +116,7 @@ func (s *Service) runMaintenance() {
 	s.expireTransfers(transfers)
 	s.evictCopies(transfers)
 	s.quota.enforce(transfers)
+	s.commitOverdueBulks(transfers)
 	s.sweeper.checkShards()
 }
 

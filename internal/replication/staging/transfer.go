@@ -77,6 +77,9 @@ type transfer struct {
 	stream *incomingStream
 	// chunks holds received chunks that wait to be written to the current area.
 	chunks [][]byte
+	bulk   *openBulk
+	// shardBytes is the size of the shard, as last heard.
+	shardBytes uint64
 	// stripes carry the next ranges of the pass in place of stream. stripe is set only in those transfers.
 	stripes []*transfer
 	stripe  *stripe
@@ -176,7 +179,7 @@ func (t *transfer) setRequest(request Request, now mono.Time) {
 	if t.request == nil {
 		t.request = &stageRequest{needsPass: true}
 	}
-	t.request.Request, t.request.renewalTime = request, now
+	t.request.Request, t.request.renewalTime, t.shardBytes = request, now, request.SizeBytes
 	cursor := t.copy.cursor
 	if cursor.GetBaseIndex() == 0 || len(cursor.NextKey) > 0 {
 		return

@@ -2,9 +2,6 @@ package staging
 
 import (
 	"sunkv/internal/platform/eventloop"
-	"sunkv/internal/platform/peer"
-	"sunkv/internal/shard"
-	"sunkv/internal/storage"
 )
 
 // syncIntervalBytes bounds the received data that a power loss makes a node fetch again.
@@ -50,11 +47,15 @@ func (s *Service) startJob(t *transfer) {
 	case t.onInstalled != nil:
 		s.continueInstall(t)
 	case t.isInstalling:
+	case t.copy.needsDeletion && t.bulk != nil:
+		s.startBulkDiscard(t)
 	case t.copy.needsDeletion:
 		delete(s.tombstones, t.id)
 		s.startDeletion(t, &t.copy)
 	case t.spool.needsDeletion:
 		s.startDeletion(t, &t.spool)
+	case s.isBulkOverdue(t):
+		s.startBulkCommit(t)
 	case len(t.chunks) > 0:
 		s.startChunkWrite(t)
 	}
@@ -75,84 +76,20 @@ func (s *Service) startDeletion(t *transfer, area *area) {
 	s.submitJob(t, eventloop.QueueBulk, func() error { return deleteArea(s.config.Engine, prefix, t.id) }, func() { area.needsDeletion = false })
 }
 
-// chunkWrite is the job that checks one chunk and stores it with the new cursor.
-type chunkWrite struct {
-	id         shard.ID
-	prefix     byte
-	encoded    []byte
-	cursor     *Cursor
-	updateTime int64
-	sync       bool
-
-	// rejection says why the chunk was not stored. Otherwise the remaining fields are set.
-	rejection error
-	next      *Cursor
-	userBytes uint64
-	// state is set if the chunk carried it and the records are now exactly that state.
-	state *shard.State
-}
-
-func (w *chunkWrite) run(engine storage.Engine) error {
-	chunk, err := decodeChunk(w.encoded)
-	if w.rejection = err; w.rejection == nil {
-		defer releaseBuffer(chunk.Records)
-		w.rejection = w.accept(chunk)
-	}
-	if w.rejection == nil {
-		return w.store(engine, chunk)
-	}
-	return nil
-}
-
-// accept checks chunk, and sets the results.
-func (w *chunkWrite) accept(chunk *Chunk) (err error) {
-	chunk.trimOverlap(w.cursor)
-	if err := w.cursor.checkContinues(w.id, chunk); err != nil {
-		return err
-	}
-	if w.userBytes, err = chunk.checkRecords(); err != nil {
-		return err
-	}
-	w.next = w.cursor.advance(chunk, w.userBytes)
-	if w.next.UpdateTime = w.updateTime; w.next.isExact() {
-		w.state, err = chunk.decodeState()
-	}
-	return err
-}
-
-func (w *chunkWrite) store(engine storage.Engine, chunk *Chunk) error {
-	batch := engine.NewBatch()
-	if err := w.addRecords(engine, batch, chunk); err != nil {
-		batch.Discard()
-		return err
-	}
-	batch.Put(encodeProgressKey(w.id, w.prefix), peer.Marshal(w.next))
-	return batch.Commit(w.sync)
-}
-
-// addRecords also gives the results this node's change index. The merge of a spool leaves none.
-func (w *chunkWrite) addRecords(reader storage.Reader, batch storage.Batch, chunk *Chunk) (err error) {
-	var index storage.ChangeIndex
-	if w.prefix == storage.PrefixSpool {
-		chunk.spoolRecords(batch)
-	} else {
-		index, err = chunk.copyRecords(reader, batch, w.cursor)
-	}
-	if w.next.ChangeIndexStart, w.next.ChangeIndexBytes = index.Start, index.SizeBytes; w.state != nil {
-		w.state.ChangeIndexStart, w.state.ChangeIndexBytes = index.Start, index.SizeBytes
-	}
-	return err
-}
-
 func (s *Service) startChunkWrite(t *transfer) {
 	area := t.currentArea()
 	write := &chunkWrite{id: t.id, prefix: area.prefix, encoded: t.chunks[0], cursor: area.cursor, updateTime: s.config.Liveness.ClusterTime().UnixMilli()}
 	t.chunks[0], t.chunks = nil, t.chunks[1:]
-	if s.receiver.unsyncedBytes += len(write.encoded); s.receiver.unsyncedBytes >= syncIntervalBytes {
+	if write.bulk = s.ensureBulk(t, area); write.bulk != nil {
+		write.minBulkBytes = s.config.MinBulkBytes
+	} else if s.receiver.unsyncedBytes += len(write.encoded); s.receiver.unsyncedBytes >= syncIntervalBytes {
 		write.sync, s.receiver.unsyncedBytes = true, 0
 	}
 	s.submitJob(t, eventloop.QueueBulk, func() error { return write.run(s.config.Engine) }, func() {
 		s.receiver.unwrittenBytes -= len(write.encoded)
+		if write.isBulkCommitted {
+			s.takeBulk(t)
+		}
 		// A different cursor means that the area was discarded meanwhile, and its deletion follows.
 		if area.cursor == write.cursor {
 			s.finishChunkWrite(t, area, write)
@@ -171,7 +108,7 @@ func (s *Service) finishChunkWrite(t *transfer, area *area, write *chunkWrite) {
 		}
 		return
 	}
-	area.cursor, t.failures = write.next, sourceFailures{}
+	area.cursor, t.shardBytes, t.failures = write.next, write.shardBytes, sourceFailures{}
 	t.passBytes += write.userBytes
 	s.receiver.recordCompression(len(write.encoded), write.userBytes)
 	if t.request != nil {

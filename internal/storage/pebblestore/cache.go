@@ -28,8 +28,9 @@ type cacheStripe struct {
 // recordCache holds recently used records, and the absence of records. A key is in the cache only while no commit
 // that changes it is in progress, so a hit always equals what Pebble would return.
 type recordCache struct {
-	entries *cacheTable
-	stripes [cacheStripeCount]cacheStripe
+	entries     *cacheTable
+	stripes     [cacheStripeCount]cacheStripe
+	generations cacheGenerations
 }
 
 func isCacheable(key []byte) bool { return len(key) > 0 && key[0] == storage.PrefixData }
@@ -38,8 +39,8 @@ func (c *recordCache) findStripe(hash uint64) *cacheStripe { return &c.stripes[h
 
 // get appends the value of key to buffer. On a miss it reads source, and keeps the result unless a commit interfered.
 func (c *recordCache) get(source pebbleReader, key, buffer []byte) (value []byte, found bool, err error) {
-	hash := xxhash.Sum64(key)
-	if value, found, isHit := c.entries.get(hash, key, buffer); isHit {
+	hash, generation := xxhash.Sum64(key), c.generations.load(key)
+	if value, found, isHit := c.entries.get(hash, generation, key, buffer); isHit {
 		return value, found, nil
 	}
 	stripe := c.findStripe(hash)
@@ -52,14 +53,14 @@ func (c *recordCache) get(source pebbleReader, key, buffer []byte) (value []byte
 	stripe.mutex.Lock()
 	defer stripe.mutex.Unlock()
 	if stripe.version == version {
-		c.store(hash, key, value[len(buffer):], found)
+		c.store(hash, generation, key, value[len(buffer):], found)
 	}
 	return value, found, nil
 }
 
-func (c *recordCache) store(hash uint64, key, value []byte, found bool) {
-	if len(value) <= maxCachedValueBytes {
-		c.entries.set(hash, key, value, found)
+func (c *recordCache) store(hash uint64, generation uint32, key, value []byte, found bool) {
+	if len(value) <= maxCachedValueBytes && isGenerationStable(generation) {
+		c.entries.set(hash, generation, key, value, found)
 	}
 }
 
@@ -80,69 +81,49 @@ type cacheWrite struct {
 	key, value []byte
 	isPut      bool
 	hash       uint64
+	generation uint32
 }
 
 // commit runs commitBatch, during which the keys of batch are out of the cache. If keepValues is set, it then caches
 // their new values, and batch must not write a key twice.
 func (c *recordCache) commit(batch *pebble.Batch, keepValues bool, commitBatch func() error) error {
-	writes, hasRangeDeletion, err := listCacheWrites(batch)
+	writes, deletedRanges, err := c.listWrites(batch)
 	if err != nil {
 		return err
-	}
-	if hasRangeDeletion {
-		return c.commitUncached(commitBatch)
 	}
 	for _, write := range writes {
 		c.findStripe(write.hash).begin(batch)
 		c.entries.delete(write.hash)
 	}
 	// Pebble takes the memory of a large batch, but does not modify it, so writes stays valid.
-	err = commitBatch()
+	err = c.commitRanges(deletedRanges, commitBatch)
 	for _, write := range writes {
 		stripe := c.findStripe(write.hash)
 		stripe.mutex.Lock()
 		if stripe.writerCount--; keepValues && err == nil && stripe.soleWriter == batch {
-			c.store(write.hash, write.key, write.value, write.isPut)
+			c.store(write.hash, write.generation, write.key, write.value, write.isPut)
 		}
 		stripe.mutex.Unlock()
 	}
 	return err
 }
 
-// commitUncached runs commitBatch with an empty cache. Ranges of records are deleted rarely.
-func (c *recordCache) commitUncached(commitBatch func() error) error {
-	for index := range c.stripes {
-		c.stripes[index].begin(nil)
-	}
-	c.entries.deleteAll()
-	err := commitBatch()
-	for index := range c.stripes {
-		stripe := &c.stripes[index]
-		stripe.mutex.Lock()
-		stripe.writerCount--
-		stripe.mutex.Unlock()
-	}
-	return err
-}
-
-// listCacheWrites returns the batch's writes of records.
-func listCacheWrites(batch *pebble.Batch) (writes []cacheWrite, hasRangeDeletion bool, err error) {
+// listWrites returns the batch's writes of records.
+func (c *recordCache) listWrites(batch *pebble.Batch) (writes []cacheWrite, deletedRanges []keyRange, err error) {
 	for reader := batch.Reader(); ; {
 		kind, key, value, ok, err := reader.Next()
 		if !ok {
-			return writes, false, err
+			return writes, deletedRanges, err
 		}
 		if kind == pebble.InternalKeyKindRangeDelete {
-			if string(key) < string(rune(storage.PrefixData+1)) && string(value) > string(rune(storage.PrefixData)) {
-				return nil, true, nil
-			}
+			deletedRanges = append(deletedRanges, keyRange{key, value})
 			continue
 		}
 		if isCacheable(key) {
 			if writes == nil {
 				writes = make([]cacheWrite, 0, batch.Count())
 			}
-			writes = append(writes, cacheWrite{key: key, value: value, isPut: kind == pebble.InternalKeyKindSet, hash: xxhash.Sum64(key)})
+			writes = append(writes, cacheWrite{key, value, kind == pebble.InternalKeyKindSet, xxhash.Sum64(key), c.generations.load(key)})
 		}
 	}
 }

@@ -18,8 +18,9 @@ const (
 	// ringBytesPerSlot is the mean entry size below which the index fills before the rings do.
 	ringBytesPerSlot = 96
 	entryAlignment   = 16
-	// An entry is the lengths of its key and value as two uint16, a byte that is 1 if the record exists, key and value.
-	entryHeaderBytes = 5
+	// An entry is the lengths of its key and value as two uint16, a byte that is 1 if the record exists, its generation
+	// as a uint32, key and value.
+	entryHeaderBytes = 9
 	// A slot holds the upper bits of a key's hash, and below them its entry's position divided by entryAlignment.
 	slotPositionBits = 48
 	maxPosition      = entryAlignment << slotPositionBits
@@ -89,8 +90,8 @@ func (t *cacheTable) findEntry(hash, position uint64) []byte {
 	return t.rings[chunkStart+offset%chunkBytes : chunkStart+chunkBytes]
 }
 
-// get appends the cached value of key to buffer. found is what set was given.
-func (t *cacheTable) get(hash uint64, key, buffer []byte) (value []byte, found, isHit bool) {
+// get appends the cached value of key to buffer, if it was set with generation. found is what set was given.
+func (t *cacheTable) get(hash uint64, generation uint32, key, buffer []byte) (value []byte, found, isHit bool) {
 	p := &t.partitions[hash%partitionCount]
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
@@ -103,6 +104,9 @@ func (t *cacheTable) get(hash uint64, key, buffer []byte) (value []byte, found, 
 			continue
 		}
 		entry := t.findEntry(hash, decodePosition(slot))
+		if binary.LittleEndian.Uint32(entry[5:]) != generation {
+			continue
+		}
 		if body := entry[entryHeaderBytes:]; int(binary.LittleEndian.Uint16(entry)) == len(key) && string(body[:len(key)]) == string(key) {
 			return append(buffer, body[len(key):][:binary.LittleEndian.Uint16(entry[2:])]...), entry[4] == 1, true
 		}
@@ -111,7 +115,7 @@ func (t *cacheTable) get(hash uint64, key, buffer []byte) (value []byte, found, 
 }
 
 // set replaces the entry of key. It only deletes the entry if the new one exceeds chunkBytes.
-func (t *cacheTable) set(hash uint64, key, value []byte, found bool) {
+func (t *cacheTable) set(hash uint64, generation uint32, key, value []byte, found bool) {
 	p := &t.partitions[hash%partitionCount]
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -123,6 +127,7 @@ func (t *cacheTable) set(hash uint64, key, value []byte, found bool) {
 	entry := t.findEntry(hash, position)
 	binary.LittleEndian.PutUint16(entry, uint16(len(key)))
 	binary.LittleEndian.PutUint16(entry[2:], uint16(len(value)))
+	binary.LittleEndian.PutUint32(entry[5:], generation)
 	if entry[4] = 0; found {
 		entry[4] = 1
 	}
@@ -170,20 +175,14 @@ func (t *cacheTable) delete(hash uint64) {
 	p.findSet(hash).deleteTag(hash)
 }
 
-func (t *cacheTable) updatePartitions(update func(*partition)) {
+// close releases the memory. Later lookups miss.
+func (t *cacheTable) close() error {
 	for index := range t.partitions {
 		p := &t.partitions[index]
 		p.mutex.Lock()
-		update(p)
+		p.sets = nil
 		p.mutex.Unlock()
 	}
-}
-
-func (t *cacheTable) deleteAll() { t.updatePartitions(func(p *partition) { p.tail = p.head }) }
-
-// close releases the memory. Later lookups miss.
-func (t *cacheTable) close() error {
-	t.updatePartitions(func(p *partition) { p.sets = nil })
 	mapping := t.mapping
 	t.mapping = nil
 	return unix.Munmap(mapping)

@@ -23,24 +23,27 @@ func TestCacheTableNeverReturnsAnOldValue(t *testing.T) {
 	for name, firstPosition := range map[string]uint64{"first positions": 2 * chunkBytes, "last positions": maxPosition - 64*chunkBytes} {
 		t.Run(name, func(t *testing.T) {
 			table, random := openCacheTable(t, 5<<20), rand.New(rand.NewPCG(1, 2))
-			table.updatePartitions(func(p *partition) { p.tail, p.head = firstPosition, firstPosition })
+			for index := range table.partitions {
+				table.partitions[index].tail, table.partitions[index].head = firstPosition, firstPosition
+			}
+			var generation uint32
 			expected, hitCount := make(map[string][]byte), 0
 			for step := range 200_000 {
 				number := random.Uint64N(60)
 				key, hash := bytes.Repeat([]byte{byte(number % 20)}, int(1+number/20)), number%25<<slotPositionBits|number%2
 				switch choice := random.IntN(1000); {
 				case choice == 0:
-					table.deleteAll()
+					generation++
 					clear(expected)
 				case choice < 50:
 					table.delete(hash)
 					delete(expected, string(key))
 				case choice < 400:
 					value := bytes.Repeat(binary.AppendUvarint(nil, uint64(step)), random.IntN(1<<random.IntN(15)))
-					table.set(hash, key, value, len(value) > 0)
+					table.set(hash, generation, key, value, len(value) > 0)
 					expected[string(key)] = value
 				default:
-					value, found, isHit := table.get(hash, key, []byte("prefix"))
+					value, found, isHit := table.get(hash, generation, key, []byte("prefix"))
 					if !isHit {
 						continue
 					}
@@ -63,7 +66,7 @@ func TestCacheTableKeepsWhatFits(t *testing.T) {
 	countHits := func(firstKey uint64) (hitCount int) {
 		for number := range uint64(keyCount) {
 			key := binary.BigEndian.AppendUint64(nil, firstKey+number)
-			if _, _, isHit := table.get(xxhash.Sum64(key), key, nil); isHit {
+			if _, _, isHit := table.get(xxhash.Sum64(key), 0, key, nil); isHit {
 				hitCount++
 			}
 		}
@@ -71,7 +74,7 @@ func TestCacheTableKeepsWhatFits(t *testing.T) {
 	}
 	for number := range uint64(3 * keyCount) {
 		key := binary.BigEndian.AppendUint64(nil, number)
-		table.set(xxhash.Sum64(key), key, value, true)
+		table.set(xxhash.Sum64(key), 0, key, value, true)
 	}
 	if oldest, newest := countHits(0), countHits(2*keyCount); oldest != 0 || newest < keyCount*99/100 || len(table.mapping) > totalBytes {
 		t.Errorf("%d bytes hold %d of the oldest and %d of the newest %d keys", len(table.mapping), oldest, newest, keyCount)

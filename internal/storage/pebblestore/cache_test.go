@@ -6,9 +6,10 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"sunkv/internal/storage"
-
 	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"sunkv/internal/storage"
 )
 
 // TestCachedReadsAreLinearizable commits increasing versions of two keys by every kind of batch, while readers check
@@ -114,8 +115,22 @@ func TestLargeBatchCachesAllItsRecords(t *testing.T) {
 	check(t, batch.Commit(false))
 	check(t, engine.checkpoint())
 	for _, key := range keys {
-		if _, _, isHit := engine.base.cache.entries.get(xxhash.Sum64(key), key, nil); !isHit {
+		if _, _, isHit := engine.base.cache.entries.get(xxhash.Sum64(key), 0, key, nil); !isHit {
 			t.Fatalf("key %x is not cached", key)
+		}
+	}
+}
+
+func TestRangeDeletionEvictsOnlyItsShardFromTheCache(t *testing.T) {
+	engine := openTestStore(t, "store", vfs.NewMem())
+	defer engine.Close()
+	fillShard(t, engine, storage.PrefixData, 1, 1, 10)
+	fillShard(t, engine, storage.PrefixData, 2, 1, 10)
+	deleteAndPurgeShard(t, engine, 1)
+	for shardID, expected := range map[uint64]bool{1: false, 2: true} {
+		key, cache := encodeNumberedKey(storage.PrefixData, shardID, 0), &engine.base.cache
+		if _, _, isHit := cache.entries.get(xxhash.Sum64(key), cache.generations.load(key), key, nil); isHit != expected {
+			t.Errorf("a lookup in shard %d is a hit: %v, expected %v", shardID, isHit, expected)
 		}
 	}
 }

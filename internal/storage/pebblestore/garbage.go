@@ -45,7 +45,7 @@ func (r *reclaimer) freeSpace(ctx context.Context) error {
 		limitBytes = min(limitBytes, usage.AvailBytes/freeGarbageDivisor)
 	}
 	limitBytes = max(limitBytes, minGarbageLimitBytes) / 2
-	if r.unflushedDeletedBytes.Load() > limitBytes {
+	if r.isFlushDue.Swap(false) || r.unflushedDeletedBytes.Load() > limitBytes {
 		return base.db.Flush() // That schedules a round, by which Pebble has estimated the garbage of the new tables.
 	}
 	totalBytes := metrics.Table.Garbage.PointDeletionsBytesEstimate + metrics.Table.Garbage.RangeDeletionsBytesEstimate +

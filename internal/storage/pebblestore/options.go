@@ -21,6 +21,7 @@ const (
 	recordCacheDivisor = 4
 	// overloadSublevelCount is the depth of level 0 from which compaction counts as lagging.
 	overloadSublevelCount = 10
+	lowestLevel           = 6
 )
 
 // Options configure Open. The zero value is valid.
@@ -68,6 +69,10 @@ func buildPebbleOptions(directory string, options Options) *pebble.Options {
 	}
 	result.Experimental.L0CompactionConcurrency = urgentSublevelCount
 	result.Experimental.CompactionScheduler = newCompactionScheduler()
+	// An ingested table splits the one around it, instead of staying in a higher level.
+	result.Experimental.IngestSplit = func() bool { return true }
+	// A deleted range is cut out of the tables without rewriting them. Unlike DB.Excise, this waits for older snapshots.
+	result.Experimental.EnableDeleteOnlyCompactionExcises = func() bool { return true }
 	result.TargetFileSizes[0] = 8 << 20
 	for level := range result.Levels {
 		result.Levels[level].BlockSize = 8 << 10

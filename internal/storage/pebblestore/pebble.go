@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"sunkv/internal/storage"
 
@@ -44,7 +45,7 @@ func Open(directory string, options Options) (storage.Engine, error) {
 		needsMigration, err = storage.CheckFormat(buffered)
 	}
 	if err == nil {
-		err = buffered.replay()
+		err = cmp.Or(buffered.replay(), engine.clearIncomingDirectory())
 	}
 	if err == nil && needsMigration {
 		err = storage.MigrateFormat(buffered)
@@ -120,6 +121,8 @@ type pebbleEngine struct {
 	options   *pebble.Options
 	cache     recordCache
 	markers   logMarkers
+	// incomingCount numbers the files in incomingDirectory.
+	incomingCount atomic.Uint64
 	// snapshots is the set of open snapshots, which a stopped service may have left.
 	snapshots sync.Map
 }

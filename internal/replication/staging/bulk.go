@@ -1,0 +1,76 @@
+package staging
+
+import (
+	"time"
+
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/storage"
+)
+
+// DefaultMinBulkBytes is the default of Config.MinBulkBytes.
+const DefaultMinBulkBytes = 4 << 20
+
+const (
+	// A bulk batch is committed at bulkSizeFactor times Config.MinBulkBytes, or at maxBulkAge. That bounds what a crash
+	// makes a node fetch again.
+	bulkSizeFactor = 8
+	maxBulkAge     = time.Minute
+	// maxBulkCount bounds the open bulk batches, and so their files and memory. Further copies use ordinary batches.
+	maxBulkCount = 64
+)
+
+// openBulk holds the chunks of a large first pass that the copy's cursor covers in memory, and not yet on disk. The
+// cursor is committed with them.
+type openBulk struct {
+	// batch belongs to the shard's job while there is one.
+	batch    storage.BulkBatch
+	openTime mono.Time
+}
+
+// ensureBulk returns the batch for the next chunk of area, or nil if that chunk gets a batch of its own.
+func (s *Service) ensureBulk(t *transfer, area *area) storage.BulkBatch {
+	if area != &t.copy {
+		return nil
+	}
+	remainingBytes := subtractSaturating(t.shardBytes, area.cursor.SizeBytes)
+	if t.bulk == nil && area.cursor.BaseIndex == 0 && remainingBytes >= uint64(s.config.MinBulkBytes) && s.bulkCount < maxBulkCount {
+		t.bulk = &openBulk{batch: s.config.Engine.NewBulkBatch(), openTime: s.config.Loop.Now()}
+		s.bulkCount++
+	}
+	if t.bulk == nil {
+		return nil
+	}
+	return t.bulk.batch
+}
+
+// takeBulk returns the open batch of t, which the caller must commit or discard, or nil.
+func (s *Service) takeBulk(t *transfer) (batch storage.BulkBatch) {
+	if t.bulk != nil {
+		batch, t.bulk = t.bulk.batch, nil
+		s.bulkCount--
+	}
+	return batch
+}
+
+func (s *Service) isBulkOverdue(t *transfer) bool {
+	return t.bulk != nil && s.config.Loop.Now().Sub(t.bulk.openTime) > maxBulkAge
+}
+
+// commitOverdueBulks stores the chunks of the copies that have stalled or were cancelled.
+func (s *Service) commitOverdueBulks(transfers []*transfer) {
+	for _, t := range transfers {
+		if s.isBulkOverdue(t) {
+			s.advance(t)
+		}
+	}
+}
+
+func (s *Service) startBulkCommit(t *transfer) {
+	s.submitJob(t, eventloop.QueueBulk, s.takeBulk(t).Commit, func() {})
+}
+
+func (s *Service) startBulkDiscard(t *transfer) {
+	batch := s.takeBulk(t)
+	s.submitJob(t, eventloop.QueueBulk, func() error { batch.Discard(); return nil }, func() {})
+}

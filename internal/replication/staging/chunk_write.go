@@ -1,0 +1,99 @@
+package staging
+
+import (
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+)
+
+// chunkWrite is the job that checks one chunk and stores it with the new cursor.
+type chunkWrite struct {
+	id         shard.ID
+	prefix     byte
+	encoded    []byte
+	cursor     *Cursor
+	updateTime int64
+	sync       bool
+	// bulk, if set, takes the chunk in place of a new batch. minBulkBytes is Config.MinBulkBytes.
+	bulk         storage.BulkBatch
+	minBulkBytes int
+
+	// rejection says why the chunk was not stored. Otherwise the remaining fields are set.
+	rejection error
+	next      *Cursor
+	// userBytes is the size of the chunk's live records, and shardBytes that of the source's.
+	userBytes, shardBytes uint64
+	isBulkCommitted       bool
+	// state is set if the chunk carried it and the records are now exactly that state.
+	state *shard.State
+}
+
+func (w *chunkWrite) run(engine storage.Engine) error {
+	chunk, err := decodeChunk(w.encoded)
+	if w.rejection = err; w.rejection == nil {
+		defer releaseBuffer(chunk.Records)
+		w.rejection = w.accept(chunk)
+	}
+	switch {
+	case w.rejection != nil:
+		return nil
+	case w.bulk != nil:
+		return w.storeInBulk(engine, chunk)
+	}
+	return w.store(engine, chunk)
+}
+
+// accept checks chunk, and sets the results.
+func (w *chunkWrite) accept(chunk *Chunk) (err error) {
+	chunk.trimOverlap(w.cursor)
+	if err := w.cursor.checkContinues(w.id, chunk); err != nil {
+		return err
+	}
+	if w.userBytes, err = chunk.checkRecords(); err != nil {
+		return err
+	}
+	w.next, w.shardBytes = w.cursor.advance(chunk, w.userBytes), chunk.UserBytes
+	if w.next.UpdateTime = w.updateTime; w.next.isExact() {
+		w.state, err = chunk.decodeState()
+	}
+	return err
+}
+
+func (w *chunkWrite) store(engine storage.Engine, chunk *Chunk) error {
+	batch := engine.NewBatch()
+	if err := w.addChunk(engine, batch, chunk); err != nil {
+		batch.Discard()
+		return err
+	}
+	return batch.Commit(w.sync)
+}
+
+// storeInBulk commits a full batch, unless the rest of the pass would be too small for another.
+func (w *chunkWrite) storeInBulk(reader storage.Reader, chunk *Chunk) error {
+	if err := w.addChunk(reader, w.bulk, chunk); err != nil {
+		return err
+	}
+	limitBytes := bulkSizeFactor * w.minBulkBytes
+	if w.shardBytes < w.next.SizeBytes+uint64(w.minBulkBytes) {
+		limitBytes *= 2
+	}
+	if w.isBulkCommitted = len(w.next.NextKey) == 0 || w.bulk.SizeBytes() >= limitBytes; w.isBulkCommitted {
+		return w.bulk.Commit()
+	}
+	return nil
+}
+
+// addChunk writes the records and the cursor, and gives the results this node's change index. A spool leaves none.
+func (w *chunkWrite) addChunk(reader storage.Reader, batch storage.Writer, chunk *Chunk) (err error) {
+	var index storage.ChangeIndex
+	if w.prefix == storage.PrefixSpool {
+		chunk.spoolRecords(batch)
+	} else {
+		index, err = chunk.copyRecords(reader, batch, w.cursor)
+	}
+	if w.next.ChangeIndexStart, w.next.ChangeIndexBytes = index.Start, index.SizeBytes; w.state != nil {
+		w.state.ChangeIndexStart, w.state.ChangeIndexBytes = index.Start, index.SizeBytes
+	}
+	batch.Put(encodeProgressKey(w.id, w.prefix), peer.Marshal(w.next))
+	return err
+}

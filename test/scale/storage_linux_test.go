@@ -1,0 +1,273 @@
+package scale_test
+
+import (
+	"encoding/binary"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/redis/go-redis/v9"
+	"golang.org/x/sync/errgroup"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/testing/processcluster"
+	"sunkv/internal/tools/devcluster"
+)
+
+var (
+	storedMegabytes  = flag.Int("stored-mb", 3000, "size of all values in the storage benchmark")
+	storedShardCount = flag.Int("stored-shards", 10, "number of shards in the storage benchmark")
+	storageCacheMiB  = flag.String("storage-cache-mib", "512", "storage cache of each node in the storage benchmark")
+)
+
+const (
+	messageBytes         = 300
+	messagesPerBlock     = 500
+	streamsPerShard      = 16
+	checkedMessageCount  = 2000
+	storageChangeDivisor = 100
+)
+
+// message identifies a value. Version 0 is the first, and a negative one means that it is deleted.
+type message struct{ number, version int }
+
+func (m message) createValue(shardIndex int) string {
+	var seed [32]byte
+	binary.LittleEndian.PutUint64(seed[:], uint64(shardIndex)<<40|uint64(m.version)<<32|uint64(m.number))
+	value := make([]byte, messageBytes)
+	_, _ = rand.NewChaCha8(seed).Read(value)
+	return string(value)
+}
+
+// resourceUsage holds the counters of processes. readBytes includes sockets and the page cache, and writtenBytes only files.
+type resourceUsage struct{ readBytes, writtenBytes, cpuSeconds float64 }
+
+func (u resourceUsage) subtract(earlier resourceUsage) resourceUsage {
+	return resourceUsage{u.readBytes - earlier.readBytes, u.writtenBytes - earlier.writtenBytes, u.cpuSeconds - earlier.cpuSeconds}
+}
+
+// storageRun has the same messages in each shard, as strings or as the entries of streams.
+type storageRun struct {
+	testCluster
+	usesStreams  bool
+	names        []string
+	messageCount int
+	versions     map[int]int
+}
+
+func (r *storageRun) readUsage(regions ...string) (total resourceUsage) {
+	for _, node := range r.listNodes() {
+		if len(regions) > 0 && !slices.Contains(regions, node.Region) {
+			continue
+		}
+		process, err := procfs.NewProc(node.PID)
+		r.check(err)
+		io, err := process.IO()
+		r.check(err)
+		stat, err := process.Stat()
+		r.check(err)
+		total = resourceUsage{total.readBytes + float64(io.RChar), total.writtenBytes + float64(io.WriteBytes), total.cpuSeconds + stat.CPUTime()}
+	}
+	return total
+}
+
+// waitUntilIdle returns once the nodes have written almost nothing for duration.
+func (r *storageRun) waitUntilIdle(duration time.Duration) {
+	for last, idleSince := r.readUsage(), time.Now(); time.Since(idleSince) < duration; {
+		time.Sleep(time.Second)
+		current := r.readUsage()
+		if current.subtract(last).writtenBytes > 500e3 {
+			idleSince = time.Now()
+		}
+		last = current
+	}
+}
+
+// locateMessage returns the key of a message, and its id in a stream.
+func (r *storageRun) locateMessage(shardIndex, number int) (key, id string) {
+	if r.usesStreams {
+		return fmt.Sprintf("{%s}channel%d", r.names[shardIndex], number%streamsPerShard), fmt.Sprintf("%d-1", number+1)
+	}
+	return fmt.Sprintf("{%s}%08d", r.names[shardIndex], number), ""
+}
+
+func (r *storageRun) buildWrite(shardIndex int, m message) []any {
+	switch key, id := r.locateMessage(shardIndex, m.number); {
+	case r.usesStreams && m.version < 0:
+		return []any{"XDEL", key, id}
+	case r.usesStreams:
+		return []any{"XADD", key, id, "m", m.createValue(shardIndex)}
+	case m.version < 0:
+		return []any{"DEL", key}
+	default:
+		return []any{"SET", key, m.createValue(shardIndex)}
+	}
+}
+
+// writeBlock repeats a block that was refused. Only XADD with a used id fails with ERR.
+func (r *storageRun) writeBlock(client *redis.Client, shardIndex int, block []message) (err error) {
+	for range 100 {
+		pipeline := client.TxPipeline()
+		for _, m := range block {
+			pipeline.Do(r.Context(), r.buildWrite(shardIndex, m)...)
+		}
+		if _, err = pipeline.Exec(r.Context()); err == nil || redis.HasErrorPrefix(err, "ERR The ID") {
+			return nil
+		}
+		time.Sleep(200 * time.Millisecond)
+	}
+	return err
+}
+
+func (r *storageRun) writeMessages(messages []message) {
+	client := processcluster.NewRedisClient(r, r.findNode(homeRegion))
+	var group errgroup.Group
+	group.SetLimit(16)
+	for shardIndex := range r.names {
+		group.Go(func() error {
+			for block := range slices.Chunk(messages, messagesPerBlock) {
+				if err := r.writeBlock(client, shardIndex, block); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	r.check(group.Wait())
+}
+
+func (r *storageRun) appendMessages(count int) (messages []message) {
+	for ; len(messages) < count; r.messageCount++ {
+		messages = append(messages, message{number: r.messageCount})
+	}
+	r.writeMessages(messages)
+	return messages
+}
+
+// changeMessages updates or deletes random messages. The entries of a stream can only be deleted.
+func (r *storageRun) changeMessages(count int) (messages []message) {
+	for position, number := range rand.Perm(r.messageCount)[:count] {
+		if r.versions[number] = 1; r.usesStreams || position%2 == 0 {
+			r.versions[number] = -1
+		}
+		messages = append(messages, message{number, r.versions[number]})
+	}
+	r.writeMessages(messages)
+	return messages
+}
+
+// checkMessages reads messages and a random sample of the others in the target region.
+func (r *storageRun) checkMessages(messages []message) {
+	for range checkedMessageCount {
+		number := rand.IntN(r.messageCount)
+		messages = append(messages, message{number, r.versions[number]})
+	}
+	client := processcluster.NewRedisClient(r, r.findNode(targetRegion))
+	for shardIndex := range r.names {
+		for block := range slices.Chunk(messages, messagesPerBlock) {
+			pipeline, expected := client.Pipeline(), make(map[*redis.Cmd]string)
+			for _, m := range block {
+				command, reply := r.buildRead(shardIndex, m)
+				expected[pipeline.Do(r.Context(), command...)] = reply
+			}
+			_, err := pipeline.Exec(r.Context())
+			r.check(err)
+			for command, reply := range expected {
+				if actual := fmt.Sprint(command.Val()); actual != reply {
+					r.Fatalf("%q = %.60q, expected %.60q", command.Args(), actual, reply)
+				}
+			}
+		}
+	}
+}
+
+func (r *storageRun) buildRead(shardIndex int, m message) (command []any, expected string) {
+	switch key, id := r.locateMessage(shardIndex, m.number); {
+	case r.usesStreams && m.version < 0:
+		return []any{"XRANGE", key, id, id}, "[]"
+	case r.usesStreams:
+		return []any{"XRANGE", key, id, id}, fmt.Sprintf("[[%s [m %s]]]", id, m.createValue(shardIndex))
+	case m.version < 0:
+		return []any{"MGET", key}, "[<nil>]"
+	default:
+		return []any{"MGET", key}, "[" + m.createValue(shardIndex) + "]"
+	}
+}
+
+// moveShards returns once leader leads every shard, and the other of the home and target regions has no replica.
+func (r *storageRun) moveShards(leader string) {
+	admin := r.newAdminClient(nearRegion)
+	for _, name := range r.names {
+		r.check(admin.Post(r.Context(), "/v1/shard/pin", adminapi.Pin{Name: name, Leader: leader, Readers: []string{"middle", nearRegion}}, nil))
+	}
+	deadline := time.Now().Add(20 * time.Minute)
+	for _, name := range r.names {
+		for ; ; time.Sleep(200 * time.Millisecond) {
+			var shard adminapi.Shard
+			if admin.Get(r.Context(), "/v1/shard?name="+name, &shard) == nil && shard.LeaderRegion == leader && len(shard.LearnerRegions) == 0 {
+				break
+			} else if time.Now().After(deadline) {
+				r.Fatalf("shard %s has not moved to %s", name, leader)
+			}
+		}
+	}
+}
+
+// measureReturn returns what all nodes read to bring the target's retained copies up to date after change.
+func (r *storageRun) measureReturn(change func(count int) []message) (readBytes float64) {
+	r.moveShards(homeRegion)
+	messages := change(r.messageCount / storageChangeDivisor)
+	r.waitUntilIdle(3 * time.Second)
+	before := r.readUsage()
+	r.moveShards(targetRegion)
+	readBytes = r.readUsage().subtract(before).readBytes
+	r.checkMessages(messages)
+	return readBytes
+}
+
+// BenchmarkStorage loads shards, copies them to a new region, and then returns to the retained copies three times.
+func BenchmarkStorage(b *testing.B) {
+	b.Run("strings", func(b *testing.B) { measureStorage(b, false) })
+	b.Run("streams", func(b *testing.B) { measureStorage(b, true) })
+}
+
+func measureStorage(b *testing.B, usesStreams bool) {
+	cluster := processcluster.StartCluster(b, devcluster.Options{
+		Regions: []string{homeRegion, "middle", nearRegion, targetRegion}, DisableEmulator: true,
+		NodeFlags: []string{"--cache-mib", *storageCacheMiB},
+	})
+	r := &storageRun{
+		testCluster: testCluster{TB: b, listNodes: cluster.Nodes}, usesStreams: usesStreams,
+		names: generateNames("stored", *storedShardCount), versions: make(map[int]int),
+	}
+	r.patchSettings(map[string]any{"link_mbit_s": 10_000, "retained_share": 1e6})
+	for _, name := range r.names {
+		for _, arguments := range [][]string{{"create", name, "--regions", "home,middle,near"}, {"restrict", name, "--any"}} {
+			_, err := processcluster.RunCommand(b, append([]string{"shard", "--admin", r.findNode(homeRegion).AdminAddress}, arguments...)...)
+			r.check(err)
+		}
+	}
+	totalBytes, startTime := float64(*storedMegabytes)*1e6, time.Now()
+	b.ReportMetric(0, "ns/op")
+
+	r.appendMessages(int(totalBytes) / messageBytes / len(r.names))
+	b.ReportMetric(totalBytes/1e6/time.Since(startTime).Seconds(), "load-MB/s")
+	r.waitUntilIdle(35 * time.Second)
+	b.ReportMetric(r.readUsage(homeRegion).writtenBytes/totalBytes, "load-written/byte")
+
+	before, targetBefore, startTime := r.readUsage(), r.readUsage(targetRegion), time.Now()
+	r.moveShards(targetRegion)
+	b.ReportMetric(totalBytes/1e6/time.Since(startTime).Seconds(), "copy-MB/s")
+	r.waitUntilIdle(20 * time.Second)
+	b.ReportMetric(r.readUsage().subtract(before).cpuSeconds/totalBytes*1e9, "copy-CPU-s/GB")
+	b.ReportMetric(r.readUsage(targetRegion).subtract(targetBefore).writtenBytes/totalBytes, "copy-written/byte")
+	r.checkMessages(nil)
+
+	b.ReportMetric(r.measureReturn(func(int) []message { return nil })/1e6, "unchanged-read-MB")
+	b.ReportMetric(r.measureReturn(r.appendMessages)/totalBytes, "appended-read/byte")
+	b.ReportMetric(r.measureReturn(r.changeMessages)/totalBytes, "scattered-read/byte")
+}
