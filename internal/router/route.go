@@ -239,7 +239,7 @@ func (r *Router) findReaderPath(state *shardState, local shard.Status, leader pa
 	nearest := leader
 	for _, reader := range state.route.GetReaders() {
 		node := topology.NodeID(reader)
-		if node == r.self || node == state.route.leaderNode() || r.isSilent(node) {
+		if node == r.self || node == state.route.leaderNode() || r.isSilent(node) || !slices.Contains(state.route.Members, reader) {
 			continue
 		}
 		if nearest.target == 0 || nearest.nextHop != nearest.target || r.estimateReadTime(node) < r.estimateReadTime(nearest.target) {

@@ -75,6 +75,15 @@ const (
 	OutcomeLoading
 )
 
+// Change is what one log entry changes in a Config. Every field is optional.
+type Change struct {
+	// Each added learner fetches what it lacks through its Copier, so stage a large copy first.
+	AddedLearners   []topology.Node
+	RemovedLearners []topology.NodeID
+	// Settings replaces the settings, provided that its Version is the current one.
+	Settings *Settings
+}
+
 // ErrBusy refuses a change for now: this replica does not lead, another change is under way, or a member is not ready.
 var ErrBusy = errors.New("shard cannot change now")
 
@@ -118,14 +127,15 @@ type Host interface {
 	// The following methods start one change at the leader. They return ErrBusy, or another error if the change would
 	// break an invariant. A change that was started can still fail: read Status again after OnShardChange.
 
-	// UpdateSettings replaces the settings, provided that settings.Version is the current version.
+	// Reconfigure applies all of change, or none of it.
+	Reconfigure(id ID, change Change) error
+	// UpdateSettings, AddLearner and RemoveLearner are Reconfigure with a single element.
 	UpdateSettings(id ID, settings *Settings) error
-	// AddLearner adds a member on node. It fetches what it lacks through its Copier, so stage a copy first.
 	AddLearner(id ID, node topology.Node) error
 	RemoveLearner(id ID, node topology.NodeID) error
 	// SwapVoter makes the caught-up learner on incoming a voter, and the voter on outgoing, which is not the leader, a
 	// learner. Any leader finishes the joint configuration by itself.
 	SwapVoter(id ID, incoming, outgoing topology.NodeID) error
-	// TransferLeader hands the shard to the voter on node. This node keeps a read lease throughout if it is a reader.
+	// TransferLeader hands the shard to the voter on node. Every reader, this node included, keeps its lease.
 	TransferLeader(id ID, node topology.NodeID) error
 }

@@ -315,7 +315,7 @@ type Settings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Increases with every update. An update applies only on top of the version that it was derived from.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	// The voters that hold a read lease whenever they do not lead.
+	// The members, voters or learners, that hold a read lease. Other nodes in the list are ignored.
 	ReaderNodes []uint64 `protobuf:"fixed64,2,rep,packed,name=reader_nodes,json=readerNodes,proto3" json:"reader_nodes,omitempty"`
 	// If not empty, the only regions in which members may be added or promoted.
 	AllowedRegions []string `protobuf:"bytes,3,rep,name=allowed_regions,json=allowedRegions,proto3" json:"allowed_regions,omitempty"`

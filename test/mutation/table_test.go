@@ -11,16 +11,13 @@ const (
 	simulatorViolation = "stale read|lost write|duplicated write|pipeline order|refused write applied|not linearizable|corrupt replica|has the leaders|is an old copy"
 )
 
+const rulesFile = "replication/lease/rules.go"
+
 // These patches remove a second guard, or serve several mutations.
 var (
-	acceptFollowersGrant   = patch{"replication/lease/rules.go", " && (isLeader || grant.message.FromLeader)", ""}
-	leaderNamesNoVoters    = patch{"replication/replica/leader.go", "l.nameVoters(peer, message)", ""}
-	reuseEpoch             = patch{"replication/liveness/node_lease.go", "m.lastEpoch++", ""}
-	voteAfterRestart       = patch{"replication/replica/votes.go", "now < lease.ComputeVotingStart(r.env.StartedAt) || ", ""}
-	voteWhileBound         = patch{"replication/lease/rules.go", "return holder.Replica != candidate", "return false"}
-	ignoreGrantsAsFollower = patch{
-		"replication/lease/rules.go", "limit = min(limit, findAcked(grant.holder.Replica))", "if grant.message.FromLeader { limit = min(limit, findAcked(grant.holder.Replica)) }",
-	}
+	leaderNamesNoVoters = patch{"replication/replica/leader.go", "l.nameVoters(peer, message)", ""}
+	reuseEpoch          = patch{"replication/liveness/node_lease.go", "m.lastEpoch++", ""}
+	voteAfterRestart    = patch{"replication/replica/votes.go", "now < lease.ComputeVotingStart(r.env.StartedAt) || ", ""}
 )
 
 // The names start with the number of a rule in docs/internals/leases.md. journal/mutations.md explains each schedule.
@@ -30,54 +27,60 @@ var mutations = []mutation{
 	{"1_per_boot", "TestGrantToEarlierBootIsUnusable", staleRead, []patch{{"replication/liveness/node_lease.go", "return promise.Boot == boot", "return true"}}},
 	{"2_send_time", "TestDelayedHeartbeatResponseDoesNotExtendLease", staleRead, []patch{{"replication/liveness/node_lease.go", "sendTime.Add(validDuration)", "now.Add(validDuration)"}}},
 	{"2_margin", "TestLeaseExpiresFirstAtExtremeClockRates", staleRead, []patch{{"replication/liveness/monitor.go", "PromiseDuration * 9 / 10", "PromiseDuration"}}},
-	{"3_vote_against_reader", "TestRestartedLeaderDoesNotVoteAgainstItsReader", staleRead, []patch{voteAfterRestart}},
 	{"3_vote_against_leader", "TestRestartedFollowerDoesNotVoteAgainstItsLeader", staleRead, []patch{voteAfterRestart}},
 	{"3_campaign", "TestRestartedFollowerDoesNotCampaignAgainstItsLeader", staleRead, []patch{{"replication/replica/election.go", "e.deferUntil, lease.ComputeVotingStart(e.env.StartedAt))", "e.deferUntil)"}}},
 	{"3_timeout_now", "TestRestartedFollowerIgnoresDelayedTransfer", staleRead, []patch{{"replication/replica/step.go", "r.env.Now >= lease.ComputeVotingStart(r.env.StartedAt) && ", ""}}},
-	{"4_last_index", "TestNewLeadersGrantCoversInheritedEntries", staleRead, []patch{{"replication/replica/leader.go", "l.term, true, l.lastIndex)", "l.term, true, l.commit)"}}},
-	{"4_release_sequence", "TestDuplicateReleaseDoesNotEndLaterGrant", staleRead, []patch{{"replication/lease/rules.go", "release.Sequence >= g.message.Sequence", "true"}}},
-	{"5_vote_restriction", "TestLeaderDoesNotVoteAgainstItsReader", staleRead, []patch{voteWhileBound}},
-	{"5_delayed_transfer", "TestDelayedTransferDoesNotElectDuringLease", staleRead, []patch{voteWhileBound, ignoreGrantsAsFollower}},
-	{"6_commit_restriction", "TestLeaderDoesNotCommitWithoutItsReader", staleRead, []patch{{"replication/lease/rules.go", "limit = min(limit, findAcked(grant.holder.Replica))", "_ = grant"}}},
-	{"6_later_terms", "TestSuccessorDoesNotCommitWithoutItsPredecessor", staleRead, []patch{ignoreGrantsAsFollower}},
-	{"7_term", "TestGrantOfEarlierTermIsRefused", staleRead, []patch{{"replication/lease/rules.go", "grant.message.Term == term && ", ""}}},
-	{"7_released", "TestDuplicateGrantIsRefusedAfterRelease", staleRead, []patch{{"replication/lease/rules.go", "record != nil && grant.message.Sequence <= record.sequence", "record != nil && false"}}},
-	{"9_holder_vote", "TestReadersVoteEndsItsLease", staleRead, []patch{{"replication/replica/ready.go", "r.leases.holder.RecordVote(response.GetTo())", ""}}},
-	{"9_only_if_no_grantor", "TestVoteRequiresCandidatesGrantForGood", staleRead, []patch{{
-		"replication/lease/rules.go", "!slices.Contains(set.required, candidate)",
-		"!slices.ContainsFunc(set.grants, func(held heldGrant) bool { return held.grantor.Replica == candidate })",
-	}}},
-	{"10_member_change", "TestMemberChangeEndsGrantsOfEarlierTerms", staleRead, []patch{{"replication/replica/apply.go", "r.leases.releaseOlderTerms()", "r.leases.needsEvaluation = true"}}},
-	{"10_snapshot", "TestSnapshotEndsGrantsOfEarlierTerms", staleRead, []patch{{"replication/replica/catchup.go", "r.leases.releaseOlderTerms()", "r.leases.needsEvaluation = true"}}},
-	{"11_applied_index", "TestNewLeadersGrantCoversInheritedEntries", staleRead, []patch{{"replication/lease/rules.go", "g.message.Index <= appliedIndex", "true"}}},
-	{"11a_leader_grant", "TestFollowersGrantGivesNoLease", staleRead, []patch{{"replication/lease/rules.go", "if !includesLeader {", "if !includesLeader && false {"}, acceptFollowersGrant}},
-	{"11a_leader_id", "TestFollowersGrantGivesNoLease", staleRead, []patch{{"replication/replica/lease.go", "FromLeader: wire.FromLeader", "FromLeader: from.Replica == r.leader"}}},
+	{"4_last_index", "TestNewLeadersGrantCoversInheritedEntries", staleRead, []patch{{"replication/replica/lease.go", "promise, s.lastIndex, s.lastTerm", "promise, s.commit, s.lastTerm"}}},
+	{"4_later_terms", "TestReadGrantBindsNewLeader", staleRead, []patch{{"replication/replica/votes.go", "\tr.leases.grantor.Probe(", "\tr.leases.grantor = lease.Grantor{}; r.leases.grantor.Probe("}}},
+	{"4_separate_classes", "TestReleaseOfVoteGrantKeepsReadGrant", staleRead, []patch{{rulesFile, "release.Class == g.message.Class && ", ""}}},
+	{"4_release_sequence", "TestDuplicateReleaseDoesNotEndLaterGrant", staleRead, []patch{{rulesFile, "release.Sequence >= g.message.Sequence", "true"}}},
+	{"5_vote_restriction", "TestFollowerDoesNotVoteAgainstItsLeader", staleRead, []patch{{rulesFile, "grant.holder.Replica != candidate", "false"}}},
+	{"6_read_grants", "TestLeaderDoesNotCommitWithUnboundFollower", staleRead, []patch{{rulesFile, "limit = min(limit, findAcked(grant.holder.Replica))", "if grant.message.Class == VoteGrant { limit = min(limit, findAcked(grant.holder.Replica)) }"}}},
+	{"6_vote_grants", "TestVoteGrantBindsNewLeader", staleRead, []patch{{rulesFile, "limit = min(limit, findAcked(grant.holder.Replica))", "if grant.message.Class == ReadGrant { limit = min(limit, findAcked(grant.holder.Replica)) }"}}},
+	{"7_released", "TestDuplicateGrantIsRefusedAfterRelease", staleRead, []patch{{rulesFile, "record != nil && grant.message.Sequence <= record.sequence", "record != nil && false"}}},
+	{"8_refused_by_host", "TestGrantThatTheHostRefusedStaysRefused", staleRead, []patch{{"replication/multiraft/lifecycle.go", "h.revokeIfRefused(from, message)", ""}}},
+	{"9_revoked_holders", "TestLeaderDoesNotCommitWithoutItsFollowersHolder", staleRead, []patch{{rulesFile, "grant.message.Class == ReadGrant && grant.isBinding()", "grant.isActive(ReadGrant)"}}},
+	{"9_restart", "TestRestartedFollowerDoesNotCommitWithoutItsHolder", staleRead, []patch{{rulesFile, "now < votingStart", "false"}}},
+	{"10_named_holders", "TestLeaderDoesNotCommitWithoutItsFollowersHolder", staleRead, []patch{{rulesFile, "limit = min(limit, findAcked(holder))", "_ = holder"}}},
+	{"10_delayed_acknowledgement", "TestDelayedAcknowledgementDoesNotClearHolders", staleRead, []patch{{rulesFile, "if received.Index >= a.Index {", "if a.Holders = received.Holders; received.Index >= a.Index {"}}},
+	{"10_heartbeat_response", "TestLeaderDoesNotCommitWithoutItsFollowersHolder", staleRead, []patch{{"replication/replica/leader.go", "f.listVersion, f.needsResponse = ", "f.ack.Holders, f.listVersion, f.needsResponse = message.Holders, "}}},
+	{"11a_only_as_leader", "TestVoteGrantsAreUnusableAfterStepDown", staleRead, []patch{{rulesFile, "g.message.Term == state.LeaderTerm", "true"}}},
+	{"11b_applied_index", "TestNewLeadersGrantCoversInheritedEntries", staleRead, []patch{{rulesFile, "g.message.Index <= state.AppliedIndex", "true"}}},
+	{"11b_higher_term", "TestReadGrantIsUnusableBeforeItsEntry", staleRead, []patch{{rulesFile, "g.message.Term < state.AppliedTerm", "g.message.Term <= state.AppliedTerm"}}},
+	{"11c_voters_only", "TestLearnerDoesNotCountItself", staleRead, []patch{{rulesFile, "!config.HasQuorum(isIncluded)", "!config.HasQuorum(isIncluded) && 2*(len(grants)+1) <= shard.VoterCount"}}},
 	{"11c_outgoing_half", "TestLeaseNeedsBothHalvesOfJointConfiguration", staleRead, []patch{{"shard/config.go", "return newMargin > 0 && oldMargin > 0", "return newMargin > 0"}}},
 	{"11c_logged_members", "TestLeaseNeedsQuorumOfLoggedConfigurations", staleRead, []patch{{"replication/replica/lease.go", "if entry.members != nil {", "if entry.members != nil && false {"}}},
-	{"11d_snapshot", "TestReaderServesNothingWhileInstallingSnapshot", staleRead, []patch{{"replication/lease/rules.go", "if isInstalling {", "if false {"}}},
-	{"12_wait_at_reader", "TestReaderWaitsForAcknowledgedEntry", staleRead, []patch{{"replication/lease/rules.go", "if visibleLimit <= appliedIndex {", "if true {"}}},
+	{"11d_snapshot", "TestReaderServesNothingWhileInstallingSnapshot", staleRead, []patch{{rulesFile, "if isInstalling {", "if false {"}}},
+	{"12_wait_at_reader", "TestReaderWaitsForAcknowledgedEntry", staleRead, []patch{{rulesFile, "if visibleLimit <= appliedIndex {", "if true {"}}},
 	{"12_wait_on_loop", "TestReaderWaitsForAcknowledgedEntry", staleRead, []patch{{"replication/replica/reads.go", " && q.state.Index >= read.waitIndex", ""}}},
-	{"12_wait_at_leader", "TestLeaderWaitsForEntryThatReaderHasApplied", staleRead, []patch{{"replication/lease/rules.go", "return commitIndex", "return 0"}}},
-	{"12_own_term", "TestNewLeaderWaitsForCommitInItsTerm", staleRead, []patch{{"replication/lease/rules.go", "commitIndex < firstIndex", "false"}}},
+	{"12_wait_at_leader", "TestLeaderWaitsForEntryThatReaderHasApplied", staleRead, []patch{{rulesFile, "return commitIndex", "return 0"}}},
+	{"12_own_term", "TestNewLeaderWaitsForCommitInItsTerm", staleRead, []patch{{rulesFile, "commitIndex < firstIndex", "false"}}},
 
-	{"6_at_least_commit", "TestHandoffCausesNoSnapshot", needlessWork, []patch{{"replication/replica/leader.go", "max(l.commit, l.leases.grantor.ComputeCommitLimit", "max(0, l.leases.grantor.ComputeCommitLimit"}}},
+	{"6_at_least_commit", "TestHandoffCausesNoSnapshot", needlessWork, []patch{{"replication/replica/acks.go", "max(limit, l.commit, l.firstIndex-1)", "limit"}}},
+	{"15_out_of_service", "TestRevokeToFencedReaderKeepsThePromise", outage, []patch{{"replication/multiraft/refusal.go", "h.answerAsRemoved(from, message, &replica.Tombstone{})", ""}}},
 	{"15_resend_release", "TestDemotedLeaderRepeatsLostRelease", outage, []patch{{"replication/replica/lease.go", "s.grantor.Resend(s)\n\ts.holder.Resend(s)", "s.grantor.Resend(s)"}}},
 	{"16_response", "TestWritesResumeWhenLeaderCannotReceive", outage, []patch{{"replication/liveness/monitor.go", "state.isResponsive && !m.IsLogStalled()", "!m.IsLogStalled()"}}},
 	{"16_apply", "TestReaderThatAppliesNothingGivesUpItsLease", outage, []patch{{"replication/liveness/monitor.go", " && !m.IsApplyStalled()", ""}}},
 	{"16_campaign", "TestNodeThatAppliesNothingDoesNotCampaign", outage, []patch{{"replication/replica/votes.go", "case r.env.Host.MeasureApplyStall(r.shardID) >= liveness.SilenceTimeout:", "case false:"}}},
 	{"16_step_down", "TestNewLeaderThatAppliesNothingStepsDown", outage, []patch{{"replication/replica/leader.go", "l.isUnableToApply() || ", ""}}},
 	{"16_log_write", "TestWritesResumeWhenLeadersDiskStalls", outage, []patch{{"replication/liveness/monitor.go", " && !m.IsLogStalled()", ""}}},
-	{"18_revoke", "TestWritesResumeWhenReaderGetsNoShardMessages", outage, []patch{{"replication/replica/leader.go", "peer.follower.awaitedIndex == 0 || ", "true || "}}},
-	{"18_decline", "TestWritesResumeWhenReaderGetsNoShardMessages", outage, []patch{{"replication/lease/grantor.go", "grant.promise.Decline()", ""}}},
-	{"20_forget_leader", "TestLeaderCrashCausesOneElection", outage, []patch{{"replication/replica/votes.go", "holder.Replica == leader })", "holder.Replica == leader }) || true"}}},
-	{"20_release", "TestDemotedLeaderGetsSuccessor", outage, []patch{{"replication/replica/lease.go", "func (s *leases) dropAllGrants() {", "func (s *leases) dropAllGrants() { return"}}},
+	{"18_revoke", "TestWritesResumeWhenReaderGetsNoShardMessages", outage, []patch{{"replication/replica/readers.go", "if !l.pollAckDeadline(peer) {", "if true {"}}},
+	{"18_decline", "TestWritesResumeWhenReaderGetsNoShardMessages", outage, []patch{{"replication/lease/grantor.go", "g.promise.Decline()", ""}}},
+	{"20_forget_leader", "TestLeaderCrashCausesOneElection", outage, []patch{{"replication/replica/votes.go", "r.leases.grantor.IsBoundTo(lease.VoteGrant, r.leader)", "true"}}},
+	{"20_release", "TestDemotedLeaderGetsSuccessor", outage, []patch{{"replication/replica/lease.go", "func (s *leases) dropVoteGrants() {", "func (s *leases) dropVoteGrants() { return"}}},
 	{"21_delay", "TestDeposedLeaderDoesNotCampaignAgainstItsSuccessor", needlessWork, []patch{{"replication/replica/election.go", "e.drawDuration(minElectionTimeout, maxElectionTimeout)", "0"}}},
 	{"22_tie_break", "TestLeaderCrashCausesOneElection", needlessWork, []patch{
 		{"replication/replica/election.go", "e.isInTieBreak(e.env.Now)", "false"}, {"replication/replica/election.go", "return rankDelay", "return 0"},
 	}},
 	{"23_commit_hint", "TestVoterLearnsOfCommittedSwapFromRefusal", outage, []patch{{"replication/replica/votes.go", "hintIndex > r.commit", "false"}}},
 	{"23_hint_in_request", "TestLeaderIsElectedWhereverMembersStopInSwap", outage, []patch{{"replication/replica/step.go", "message.Kind == Kind_KIND_PRE_VOTE || message.Reject", "message.Reject"}}},
+	{"24_limited_acknowledgement", "TestLeaderAsksAgainForBlockedAcknowledgement", outage, []patch{{"replication/replica/leader.go", " && max(f.stepped, l.commit) == l.lastIndex", ""}}},
 	{"25_wait_for_target", "TestHandoffWaitsUntilTargetHoldsLease", outage, []patch{{"replication/replica/handoff.go", "target.follower.applied < ", "false && 0 < "}}},
+	{"26_follower_grants", "TestFaultsKeepHealthyLeasesAndWritesResume", outage, []patch{{"replication/replica/readers.go", "s.grantRead(reader)", ""}}},
+	{"26_follower_revokes", "TestWritesResumeWhenReaderGetsNoShardMessages", outage, []patch{{"replication/replica/readers.go", "!slices.Contains(listed, holder.Replica)", "false"}}},
+	{"26_list_after_restart", "TestIdleShardRenewsReadGrantsAfterInterruption", outage, []patch{{"replication/replica/leader.go", " || message.Kind == Kind_KIND_HEARTBEAT)", ")"}, {"replication/replica/leader.go", " && !l.lacksReaderList(peer)", ""}}},
+	{"27_probe", "TestFaultsKeepHealthyLeasesAndWritesResume", outage, []patch{{"replication/lease/grantor.go", "!grant.isProbed && ", "false && "}}},
+	{"28_new_voter", "TestSecondSwapWaitsForGrantOfDistantVoter", outage, []patch{{"replication/replica/members.go", " || l.newVoter != nil", ""}}},
 
 	{"stored_commit_index", "TestRestartedVoterIsNotElectedTwoConfigurationsBack", lostWrite, []patch{{"replication/replica/ready.go", "|| hasMemberChange", "|| hasMemberChange && false"}}},
 	{"log_sync", "TestPowerCutOfAllVotersKeepsAcknowledgedWrite", lostWrite + "|" + outage, []patch{{"replication/multiraft/writers.go", "return batch.Commit(true)", "return batch.Commit(false)"}}},

@@ -53,7 +53,7 @@ func TestDuplicateGrantIsRefusedAfterRelease(t *testing.T) {
 	f.RunFor(time.Second)
 }
 
-func TestLeaderDoesNotVoteAgainstItsReader(t *testing.T) {
+func TestDelayedTransferDoesNotCommitWithoutReader(t *testing.T) {
 	f := startFixture(t, shortLinks)
 	f.SetReaders(f.id, f.b)
 	timeoutNow := f.captureTimeoutNow(f.c)
@@ -76,9 +76,10 @@ func TestDelayedTransferDoesNotElectDuringLease(t *testing.T) {
 	f.expectRecovery(f.b)
 }
 
-// a votes for b and hears nothing more, so it keeps reading under the grant that b issued as its follower.
+// a votes for b and hears nothing more, so it keeps reading under the grants that b and c issued as its followers.
 func TestSuccessorDoesNotCommitWithoutItsPredecessor(t *testing.T) {
 	f := startFixture(t, shortLinks)
+	f.SetReaders(f.id, f.a)
 	f.mustStart(f.a.Host.TransferLeader(f.id, f.b.ID()))
 	f.waitForCapture(f.record(f.b, f.a, isVote))
 	f.drop(nil, f.a)
@@ -88,7 +89,7 @@ func TestSuccessorDoesNotCommitWithoutItsPredecessor(t *testing.T) {
 }
 
 // a votes for b and releases the grant of b. The grant of c, which a never learns to be revoked, must not suffice.
-func TestVoteRequiresCandidatesGrantForGood(t *testing.T) {
+func TestVoteGrantsAreUnusableAfterStepDown(t *testing.T) {
 	f := startFixture(t, shortLinks)
 	f.drop(f.c, f.a, isRevoke)
 	f.mustStart(f.a.Host.TransferLeader(f.id, f.b.ID()))
@@ -97,8 +98,8 @@ func TestVoteRequiresCandidatesGrantForGood(t *testing.T) {
 	f.commit(f.b)
 }
 
-// electWithReadersVote elects c with the vote of b, while a grant binds a to b. c does not grant to b, and its first
-// write commits without b.
+// electWithReadersVote elects c with the vote of b, while a grant binds a to b. b then gets no message of c, which
+// proposes a write.
 func (f *fixture) electWithReadersVote(timeoutNow *filter) {
 	f.drop(f.a, f.b)
 	f.drop(f.b, f.c, isAppendResponse)
@@ -108,10 +109,11 @@ func (f *fixture) electWithReadersVote(timeoutNow *filter) {
 	f.deliver(timeoutNow)
 	f.waitForFollower(f.b, f.c)
 	f.drop(f.c, f.b)
-	f.commit(f.c)
+	f.propose(f.c)
+	f.expectRecovery(f.c)
 }
 
-func TestReadersVoteEndsItsLease(t *testing.T) {
+func TestLeaderElectedByReaderDoesNotCommitWithoutIt(t *testing.T) {
 	f := startFixture(t, shortLinks)
 	f.SetReaders(f.id, f.b)
 	timeoutNow := f.captureTimeoutNow(f.c)
@@ -119,17 +121,17 @@ func TestReadersVoteEndsItsLease(t *testing.T) {
 	f.electWithReadersVote(timeoutNow)
 }
 
-func TestGrantOfEarlierTermIsRefused(t *testing.T) {
+func TestDelayedGrantOfEarlierLeaderGivesNoStaleRead(t *testing.T) {
 	f := startFixture(t, shortLinks)
-	f.SetReaders(f.id, f.b)
 	grant := f.drop(f.a, f.b, isGrant)
+	f.SetReaders(f.id, f.b)
 	f.electWithReadersVote(f.captureTimeoutNow(f.c))
 	f.deliver(grant)
 	f.RunFor(time.Second)
 }
 
-// A follower grants only to its leader, so these grants are injected. The holder must not rely on that.
-func TestFollowersGrantGivesNoLease(t *testing.T) {
+// A vote grant goes only to a leader, so these are injected. The holder must not rely on that.
+func TestVoteGrantGivesFollowerNoLease(t *testing.T) {
 	for _, name := range []string{"from the third voter", "from the restarted leader"} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t, shortLinks)
@@ -148,4 +150,31 @@ func TestFollowersGrantGivesNoLease(t *testing.T) {
 			f.RunFor(time.Second)
 		})
 	}
+}
+
+// c is not bound to a, and elects b, which still is.
+func TestVoteGrantBindsNewLeader(t *testing.T) {
+	f := startFixture(t, shortLinks)
+	timeoutNow := f.captureTimeoutNow(f.b)
+	f.dropCampaigns(f.c)
+	f.makeLeaderless(f.c)
+	f.drop(nil, f.a)
+	f.deliver(timeoutNow)
+	f.waitForLeader(f.b)
+	f.commit(f.b)
+}
+
+// c is not bound to a, and asks b, which is, for the vote of a transfer.
+func TestFollowerDoesNotVoteAgainstItsLeader(t *testing.T) {
+	f := startFixture(t, shortLinks)
+	timeoutNow := f.captureTimeoutNow(f.c)
+	f.drop(nil, f.a)
+	f.drop(f.a, nil)
+	f.dropRenewals(f.c, f.a)
+	f.waitForFollower(f.c, nil)
+	vote := f.record(f.c, f.b, isVote)
+	f.deliver(timeoutNow)
+	f.waitForCapture(vote)
+	f.RunFor(100 * time.Millisecond)
+	f.await(f.propose(f.c))
 }

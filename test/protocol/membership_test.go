@@ -20,15 +20,15 @@ var fastRepair = virtualcluster.Options{
 }
 
 // The incoming reader d holds a grant of a, with which it forms no quorum yet. b is elected in the old configuration,
-// and finishes the swap. a and d are then a quorum, of a configuration in which the grant proves nothing.
-func TestMemberChangeEndsGrantsOfEarlierTerms(t *testing.T) {
+// and finishes the swap. a and d are then a quorum, and d never learns that a has revoked its grant.
+func TestSwapFinishedByNewLeaderGivesNoStaleRead(t *testing.T) {
 	f := startFixture(t, shortLinks)
 	f.electBehindIncomingReader()
 	f.commitWithoutFormerlyIncomingReader()
 }
 
 // The same, but d learns of the new members from a snapshot.
-func TestSnapshotEndsGrantsOfEarlierTerms(t *testing.T) {
+func TestSwapLearnedFromSnapshotGivesNoStaleRead(t *testing.T) {
 	f := startFixture(t, limitLog(shortLinks))
 	messages, requests := f.drop(f.b, f.d, isAppend), f.record(f.b, f.d, isSnapshotRequest)
 	f.electBehindIncomingReader()
@@ -49,7 +49,7 @@ func (f *fixture) electBehindIncomingReader() {
 	jointIndex := f.startSwap(f.d, f.c)
 	f.drop(f.a, f.b, isFromLeader, carriesCommit(jointIndex))
 	f.drop(f.a, f.c, isFromLeader, carriesCommit(jointIndex))
-	f.waitForCapture(f.record(f.a, f.d, isGrant))
+	f.waitForJoint(f.d)
 	// A refusal would tell b that the joint configuration is committed.
 	f.drop(f.b, f.a, isPreVote)
 	f.drop(f.b, f.d, isPreVote)
@@ -112,12 +112,11 @@ func TestLeaseNeedsQuorumOfLoggedConfigurations(t *testing.T) {
 	f := startFixture(t, shortLinks)
 	f.addLearner(f.d)
 	f.SetReaders(f.id, f.b)
-	f.RunFor(time.Second)
+	f.dropRenewals(f.c, f.b)
+	f.dropRenewals(f.d, f.b)
+	f.RunFor(2 * time.Second)
 	f.b.StallQueue(eventloop.QueueApply, stallDuration)
 	f.startSwap(f.d, f.b)
-	// a would revoke its grant when it applies the end of the swap.
-	f.waitForJoint(f.a)
-	f.a.StallQueue(eventloop.QueueApply, stallDuration)
 	f.RunFor(200 * time.Millisecond)
 	f.drop(nil, f.b)
 	f.dropCampaigns(f.d)

@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"math"
 	"slices"
 
 	"sunkv/internal/platform/mono"
@@ -26,47 +25,69 @@ func (l Lease) IsValid(now mono.Time) bool {
 	return false
 }
 
+// HolderState is what a lease depends on besides the grants.
+type HolderState struct {
+	Replica uint64
+	// LeaderTerm is the current term if the replica leads, and otherwise 0.
+	LeaderTerm                uint64
+	AppliedIndex, AppliedTerm uint64
+	// Configs holds the applied configuration, and that of each unapplied membership entry in the log.
+	Configs []*shard.Config
+}
+
+// HasVoter reports whether replica is a voter in any of Configs.
+func (s *HolderState) HasVoter(replica uint64) bool {
+	return slices.ContainsFunc(s.Configs, func(config *shard.Config) bool { return config.FindReplica(replica).IsVoter() })
+}
+
 // Evaluation is the result of Holder.Evaluate.
 type Evaluation struct {
 	lease Lease
-	// NewestTerm is the term of the newest grant set that is a lease, or 0.
-	NewestTerm uint64
-	// AwaitedIndex is the lowest applied index at which another grant becomes usable, or math.MaxUint64.
-	AwaitedIndex uint64
+	// HasReadLease reports that the read grants alone are a lease.
+	HasReadLease bool
+	// AwaitsApply reports that applying entries can make another grant usable.
+	AwaitsApply bool
 }
 
-// Evaluate finds the leases of rule 11 for the replica self. configs holds its applied configuration and that of
-// each unapplied membership entry in its log.
-func (h *Holder) Evaluate(env Environment, self, appliedIndex uint64, configs []*shard.Config) Evaluation {
-	evaluation := Evaluation{AwaitedIndex: math.MaxUint64}
+// Evaluate finds the leases of rule 11.
+func (h *Holder) Evaluate(env Environment, state *HolderState) (evaluation Evaluation) {
 	now := env.Now()
-	for _, set := range h.sets {
+	for _, class := range []Class{VoteGrant, ReadGrant} {
 		var usable []heldGrant
-		for _, grant := range set.grants {
-			if !grant.isCovered(appliedIndex) {
-				evaluation.AwaitedIndex = min(evaluation.AwaitedIndex, grant.message.Index)
-			} else if len(usable) < maxUsableGrantCount && isValid(env, grant, now) {
+		for _, grant := range h.grants {
+			switch {
+			case grant.message.Class != class || !state.HasVoter(grant.grantor.Replica) || !isValid(env, grant, now):
+			case !grant.isUsable(state):
+				evaluation.AwaitsApply = class == ReadGrant
+			case len(usable) < maxUsableGrantCount:
 				usable = append(usable, grant)
 			}
 		}
-		var minimalMasks []uint
-		for mask := uint(1); mask < 1<<len(usable); mask++ {
-			if slices.ContainsFunc(minimalMasks, func(minimal uint) bool { return mask&minimal == minimal }) {
-				continue
-			}
-			subset := selectGrants(usable, mask)
-			if !set.isSufficient(self, subset, configs) {
-				continue
-			}
-			minimalMasks = append(minimalMasks, mask)
-			nodeLeases := make([]*liveness.HeldNodeLease, len(subset))
-			for index, grant := range subset {
-				nodeLeases[index] = env.FindHeldNodeLease(grant.grantor.Node, grant.message.Epoch)
-			}
-			evaluation.lease, evaluation.NewestTerm = append(evaluation.lease, nodeLeases), set.term
-		}
+		combinations := listSufficientCombinations(env, state, usable)
+		evaluation.lease = append(evaluation.lease, combinations...)
+		evaluation.HasReadLease = class == ReadGrant && len(combinations) > 0
 	}
 	return evaluation
+}
+
+// listSufficientCombinations returns the promises of each minimal subset of usable that is a lease.
+func listSufficientCombinations(env Environment, state *HolderState, usable []heldGrant) (combinations Lease) {
+	var minimalMasks []uint
+	for mask := uint(1); mask < 1<<len(usable); mask++ {
+		if slices.ContainsFunc(minimalMasks, func(minimal uint) bool { return mask&minimal == minimal }) {
+			continue
+		}
+		subset := selectGrants(usable, mask)
+		if !isSufficient(state, subset) {
+			continue
+		}
+		nodeLeases := make([]*liveness.HeldNodeLease, len(subset))
+		for index, grant := range subset {
+			nodeLeases[index] = env.FindHeldNodeLease(grant.grantor.Node, grant.message.Epoch)
+		}
+		minimalMasks, combinations = append(minimalMasks, mask), append(combinations, nodeLeases)
+	}
+	return combinations
 }
 
 func selectGrants(grants []heldGrant, mask uint) []heldGrant {

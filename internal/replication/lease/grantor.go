@@ -13,131 +13,177 @@ type issuedGrant struct {
 	promise *liveness.IssuedNodeLease
 	message Message
 	isAcked bool
-	// isOverdue reports that an unanswered Revoke has declined the promise.
-	isOverdue bool
-	// revokedAt is when the first Revoke was sent, or 0.
-	revokedAt mono.Time
-	lastSent  mono.Time
+	// isProbed and isRevoked report an unanswered probe or Revoke, which was first sent at requestedAt.
+	isProbed, isRevoked bool
+	// isOverdue reports that the missing answer has declined the promise.
+	isOverdue   bool
+	requestedAt mono.Time
+	lastSent    mono.Time
 }
 
-// stopWaiting withdraws the grant's reason to end the promise, on which the leases of all other shards rest too.
-func (g *issuedGrant) stopWaiting() {
+func (g *issuedGrant) send(env Environment) {
+	message := g.message
+	if g.lastSent = env.Now(); g.isRevoked {
+		message = message.withKind(KindRevoke)
+	}
+	env.SendLease(g.holder, message)
+}
+
+func (g *issuedGrant) declinePromise() {
+	g.isOverdue = true
+	g.promise.Decline()
+}
+
+// cancelDecline withdraws the grant's reason to end the promise, on which the leases of all other shards rest too.
+func (g *issuedGrant) cancelDecline() {
 	if g.isOverdue {
 		g.promise.CancelDecline()
 	}
 }
 
-// Grantor records the grants that bind a replica. A grant binds it across terms, until the holder releases it or the
-// promise ends (rule 4).
+func (g *issuedGrant) isActive(class Class) bool {
+	return g.message.Class == class && !g.isRevoked && g.isBinding()
+}
+
+// Grantor records the grants that bind a replica.
 type Grantor struct {
 	grants []issuedGrant
 }
 
-// Grant issues a grant under promise, unless one of this term and role stands already. A leader passes its last log
-// index, and a follower 0. It reports whether it issued one.
-func (g *Grantor) Grant(env Environment, holder Peer, promise *liveness.IssuedNodeLease, term uint64, fromLeader bool, index uint64) bool {
-	grant := g.find(holder.Replica, promise.Epoch)
-	if grant == nil {
-		g.grants = append(g.grants, issuedGrant{})
-		grant = &g.grants[len(g.grants)-1]
-	} else if grant.message.Term == term && grant.message.FromLeader == fromLeader && grant.revokedAt == 0 {
+// GrantVote issues a vote grant to the leader of term under promise, unless one is active.
+func (g *Grantor) GrantVote(env Environment, leader Peer, promise *liveness.IssuedNodeLease, term uint64) {
+	if grant := g.find(leader.Replica, VoteGrant, promise.Epoch); grant == nil || grant.isRevoked || grant.message.Term != term {
+		g.issue(env, leader, promise, Message{Class: VoteGrant, Term: term})
+	}
+}
+
+// GrantRead issues a read grant under promise, unless one is active. It reports whether it did.
+func (g *Grantor) GrantRead(env Environment, reader Peer, promise *liveness.IssuedNodeLease, lastIndex, lastTerm uint64) bool {
+	if grant := g.find(reader.Replica, ReadGrant, promise.Epoch); grant != nil && !grant.isRevoked {
 		return false
 	}
-	grant.stopWaiting()
-	*grant = issuedGrant{holder: holder, promise: promise, lastSent: env.Now(), message: Message{
-		Kind: KindGrant, Epoch: promise.Epoch, Sequence: promise.NextSequence(), Term: term, FromLeader: fromLeader, Index: index,
-	}}
-	env.SendLease(holder, grant.message)
+	g.issue(env, reader, promise, Message{Class: ReadGrant, Term: lastTerm, Index: lastIndex})
 	return true
 }
 
-// Revoke asks every holder that matches to release its grants.
-func (g *Grantor) Revoke(env Environment, matches func(Peer) bool) {
+func (g *Grantor) issue(env Environment, holder Peer, promise *liveness.IssuedNodeLease, message Message) {
+	grant := g.find(holder.Replica, message.Class, promise.Epoch)
+	if grant == nil {
+		g.grants = appendExactly(g.grants, issuedGrant{})
+		grant = &g.grants[len(g.grants)-1]
+	}
+	grant.cancelDecline()
+	message.Epoch, message.Sequence = promise.Epoch, promise.NextSequence()
+	*grant = issuedGrant{holder: holder, promise: promise, message: message}
+	grant.send(env)
+}
+
+// appendExactly is append without spare capacity, for the short lists that every replica keeps.
+func appendExactly[T any](list []T, element T) []T {
+	return append(append(make([]T, 0, len(list)+1), list...), element)
+}
+
+// Revoke asks every holder that matches to release its grants of class.
+func (g *Grantor) Revoke(env Environment, class Class, matches func(Peer) bool) {
 	for index := range g.grants {
-		if grant := &g.grants[index]; grant.isBinding() && grant.revokedAt == 0 && matches(grant.holder) {
-			grant.revokedAt = env.Now()
-			g.sendRevoke(env, grant)
+		if grant := &g.grants[index]; grant.isActive(class) && matches(grant.holder) {
+			grant.isRevoked, grant.requestedAt = true, env.Now()
+			grant.send(env)
 		}
 	}
 }
 
-// Receive handles KindGrantAck and KindRelease.
-func (g *Grantor) Receive(env Environment, from Peer, message Message) {
-	grant := g.find(from.Replica, message.Epoch)
-	if message.Kind == KindGrantAck {
-		if grant != nil && grant.message.Sequence == message.Sequence {
-			grant.isAcked = true
+// Probe asks every holder that matches to acknowledge its read grant again (rule 27).
+func (g *Grantor) Probe(env Environment, matches func(Peer) bool) {
+	for index := range g.grants {
+		if grant := &g.grants[index]; grant.isActive(ReadGrant) && !grant.isProbed && matches(grant.holder) {
+			grant.isAcked, grant.isProbed, grant.requestedAt = false, true, env.Now()
+			grant.send(env)
 		}
-		return
 	}
-	if grant != nil && grant.isEndedBy(message) {
-		grant.stopWaiting()
-		g.grants = slices.DeleteFunc(g.grants, func(other issuedGrant) bool {
-			return other.holder.Replica == from.Replica && other.promise.Epoch == message.Epoch
-		})
+}
+
+// Receive handles KindGrantAck and KindRelease. It reports whether the holder has released a grant that was not revoked.
+func (g *Grantor) Receive(env Environment, from Peer, message Message) (isRefused bool) {
+	if message.Kind == KindGrantAck {
+		if grant := g.find(from.Replica, message.Class, message.Epoch); grant != nil && grant.message.Sequence == message.Sequence {
+			grant.isAcked, grant.isProbed = true, false
+		}
+		return false
 	}
-	env.SendLease(from, Message{Kind: KindReleaseAck, Epoch: message.Epoch, Sequence: message.Sequence})
+	g.grants = slices.DeleteFunc(g.grants, func(grant issuedGrant) bool {
+		isEnded := grant.holder.Replica == from.Replica && grant.isEndedBy(message)
+		if isEnded {
+			grant.cancelDecline()
+			isRefused = !grant.isRevoked
+		}
+		return isEnded
+	})
+	env.SendLease(from, message.withKind(KindReleaseAck))
+	return isRefused
 }
 
 // Resend forgets ended grants, repeats unanswered messages (rule 15), and ends the promise of a holder that does not
-// answer a Revoke (rule 18).
+// answer a Revoke or a probe (rules 18 and 27).
 func (g *Grantor) Resend(env Environment) {
 	g.grants = slices.DeleteFunc(g.grants, func(grant issuedGrant) bool { return !grant.isBinding() })
 	for index := range g.grants {
 		grant := &g.grants[index]
-		switch {
-		case grant.revokedAt != 0:
-			if !grant.isOverdue && env.IsRevokeOverdue(grant.holder.Node, grant.revokedAt) {
-				grant.isOverdue = true
-				grant.promise.Decline()
-			}
-			if env.IsResendDue(grant.holder.Node, grant.lastSent) {
-				g.sendRevoke(env, grant)
-			}
-		case !grant.isAcked && env.IsResendDue(grant.holder.Node, grant.lastSent):
-			grant.lastSent = env.Now()
-			env.SendLease(grant.holder, grant.message)
+		if grant.isAcked && !grant.isRevoked {
+			continue
+		}
+		if node := grant.holder.Node; grant.isRevoked && !grant.isOverdue && env.IsRevokeOverdue(node, grant.requestedAt) {
+			grant.declinePromise()
+		} else if !grant.isRevoked && grant.isProbed && env.IsProbeOverdue(node, grant.requestedAt) {
+			grant.isRevoked = true
+			grant.declinePromise()
+		}
+		if env.IsResendDue(grant.holder.Node, grant.lastSent) {
+			grant.send(env)
 		}
 	}
 }
 
-// IsBoundTo reports whether a grant binds this replica to a holder that matches.
-func (g *Grantor) IsBoundTo(matches func(Peer) bool) bool {
+// IsBoundTo reports whether a grant of class, even a revoked one, binds this replica to the replica holder.
+func (g *Grantor) IsBoundTo(class Class, holder uint64) bool {
+	return g.contains(func(grant *issuedGrant) bool {
+		return grant.holder.Replica == holder && grant.message.Class == class && grant.isBinding()
+	})
+}
+
+// HasReader reports whether a read grant that is not revoked binds this replica to the replica holder.
+func (g *Grantor) HasReader(holder uint64) bool {
+	return g.contains(func(grant *issuedGrant) bool { return grant.holder.Replica == holder && grant.isActive(ReadGrant) })
+}
+
+// FindAcknowledged returns the newest read grant that the replica holder has acknowledged, unless it is revoked.
+func (g *Grantor) FindAcknowledged(holder uint64) (message Message, found bool) {
 	for index := range g.grants {
-		if grant := &g.grants[index]; grant.isBinding() && matches(grant.holder) {
-			return true
+		if grant := &g.grants[index]; grant.holder.Replica == holder && grant.isActive(ReadGrant) && grant.isAcked {
+			message, found = grant.message, true
 		}
 	}
-	return false
-}
-
-// FindAcknowledged returns the index of a leader's grant of term that holder has acknowledged.
-func (g *Grantor) FindAcknowledged(holder, term uint64) (index uint64, found bool) {
-	for position := range g.grants {
-		grant := &g.grants[position]
-		if grant.holder.Replica == holder && grant.isBinding() && grant.isAcked && grant.revokedAt == 0 &&
-			grant.message.Term == term && grant.message.FromLeader {
-			index, found = max(index, grant.message.Index), true
-		}
-	}
-	return index, found
-}
-
-func (g *Grantor) find(holder, epoch uint64) *issuedGrant {
-	for index := range g.grants {
-		if grant := &g.grants[index]; grant.holder.Replica == holder && grant.promise.Epoch == epoch {
-			return grant
-		}
-	}
-	return nil
-}
-
-func (g *Grantor) sendRevoke(env Environment, grant *issuedGrant) {
-	grant.lastSent = env.Now()
-	env.SendLease(grant.holder, Message{Kind: KindRevoke, Epoch: grant.message.Epoch, Sequence: grant.message.Sequence})
+	return message, found
 }
 
 // Involves reports whether a grant to node is recorded, even an ended one.
 func (g *Grantor) Involves(node topology.NodeID) bool {
-	return slices.ContainsFunc(g.grants, func(grant issuedGrant) bool { return grant.holder.Node == node })
+	return g.contains(func(grant *issuedGrant) bool { return grant.holder.Node == node })
+}
+
+func (g *Grantor) contains(matches func(*issuedGrant) bool) bool { return g.findFunc(matches) != nil }
+
+func (g *Grantor) find(holder uint64, class Class, epoch uint64) *issuedGrant {
+	return g.findFunc(func(grant *issuedGrant) bool {
+		return grant.holder.Replica == holder && grant.message.Class == class && grant.message.Epoch == epoch
+	})
+}
+
+func (g *Grantor) findFunc(matches func(*issuedGrant) bool) *issuedGrant {
+	for index := range g.grants {
+		if grant := &g.grants[index]; matches(grant) {
+			return grant
+		}
+	}
+	return nil
 }

@@ -12,19 +12,10 @@ type heldGrant struct {
 	message Message
 }
 
-// grantSet holds the grants of one term.
-type grantSet struct {
-	term uint64
-	// wasLeader reports that a grant of the set was accepted while this replica led in term.
-	wasLeader bool
-	// required lists the replicas that this replica voted for since the set was created (rule 9).
-	required []uint64
-	grants   []heldGrant
-}
-
-// release is the highest sequence that was released in one epoch of one node.
+// release is the highest sequence that was released of one class in one epoch of one node.
 type release struct {
 	grantor  Peer
+	class    Class
 	epoch    uint64
 	sequence uint64
 	knownAt  mono.Time
@@ -32,12 +23,15 @@ type release struct {
 	lastSent mono.Time
 }
 
+func (r *release) buildMessage() Message {
+	return Message{Kind: KindRelease, Class: r.class, Epoch: r.epoch, Sequence: r.sequence}
+}
+
 // Holder records the grants that a replica has accepted.
 type Holder struct {
-	sets     []grantSet
+	grants   []heldGrant
 	releases []release
-	// version increases whenever the result of Evaluate may have changed.
-	version uint64
+	version  uint64
 }
 
 // Version increases with every change of the held grants.
@@ -47,43 +41,32 @@ func (h *Holder) Version() uint64 { return h.version }
 func (h *Holder) Receive(env Environment, from Peer, message Message, term uint64, isLeader bool) {
 	switch message.Kind {
 	case KindGrant:
-		h.receiveGrant(env, from, message, term, isLeader)
+		h.receiveGrant(env, heldGrant{grantor: from, message: message}, term, isLeader)
 	case KindRevoke:
 		h.release(env, from, message)
 	default:
-		if record := h.findRelease(from, message.Epoch); record != nil && message.Sequence >= record.sequence {
+		if record := h.findRelease(from, message); record != nil && message.Sequence >= record.sequence {
 			record.lastSent = 0
 		}
 	}
 }
 
-func (h *Holder) receiveGrant(env Environment, from Peer, message Message, term uint64, isLeader bool) {
-	if message.Term > term {
-		return
-	}
-	grant := heldGrant{grantor: from, message: message}
-	isHeld := slices.ContainsFunc(h.sets, func(set grantSet) bool { return slices.Contains(set.grants, grant) })
-	if !isHeld {
+func (h *Holder) receiveGrant(env Environment, grant heldGrant, term uint64, isLeader bool) {
+	if !slices.Contains(h.grants, grant) {
 		if !h.mayAccept(grant, term, isLeader) {
-			h.release(env, from, message)
+			h.release(env, grant.grantor, grant.message)
 			return
 		}
-		h.accept(env, grant, isLeader)
+		h.accept(env, grant)
 	}
-	env.SendLease(from, Message{Kind: KindGrantAck, Epoch: message.Epoch, Sequence: message.Sequence})
+	env.SendLease(grant.grantor, grant.message.withKind(KindGrantAck))
 }
 
-func (h *Holder) accept(env Environment, grant heldGrant, isLeader bool) {
-	// Terms only increase, so the set of the current term is the last one.
-	if len(h.sets) == 0 || h.sets[len(h.sets)-1].term != grant.message.Term {
-		h.sets = append(h.sets, grantSet{term: grant.message.Term})
-	}
-	set := &h.sets[len(h.sets)-1]
-	set.wasLeader = set.wasLeader || isLeader
+func (h *Holder) accept(env Environment, grant heldGrant) {
 	// Forgetting a grant is always safe. One that is superseded or can never be usable again needs no Release.
 	now := env.Now()
-	set.grants = slices.DeleteFunc(set.grants, func(held heldGrant) bool {
-		if held.grantor != grant.grantor {
+	h.grants = slices.DeleteFunc(h.grants, func(held heldGrant) bool {
+		if held.grantor != grant.grantor || held.message.Class != grant.message.Class {
 			return false
 		}
 		if held.message.Epoch == grant.message.Epoch {
@@ -91,45 +74,36 @@ func (h *Holder) accept(env Environment, grant heldGrant, isLeader bool) {
 		}
 		return !isValid(env, held, now) && isValid(env, grant, now)
 	})
-	set.grants = append(set.grants, grant)
+	h.grants = appendExactly(h.grants, grant)
 	h.version++
 }
 
 // release implements rule 8 for the grant that message names.
 func (h *Holder) release(env Environment, grantor Peer, message Message) {
-	record := h.findRelease(grantor, message.Epoch)
+	record := h.findRelease(grantor, message)
 	if record == nil {
 		h.releases = slices.DeleteFunc(h.releases, func(old release) bool {
 			return env.IsEpochOver(old.grantor.Node, old.epoch, old.knownAt)
 		})
-		h.releases = append(h.releases, release{epoch: message.Epoch, knownAt: env.Now()})
+		h.releases = appendExactly(h.releases, release{class: message.Class, epoch: message.Epoch, knownAt: env.Now()})
 		record = &h.releases[len(h.releases)-1]
 	}
 	if message.Sequence >= record.sequence {
 		record.grantor, record.sequence, record.lastSent = grantor, message.Sequence, env.Now()
 	}
-	for index := range h.sets {
-		h.sets[index].grants = slices.DeleteFunc(h.sets[index].grants, func(held heldGrant) bool {
-			return held.grantor.Node == grantor.Node && held.message.Epoch == record.epoch && held.message.Sequence <= record.sequence
-		})
-	}
-	h.sets = slices.DeleteFunc(h.sets, func(set grantSet) bool { return len(set.grants) == 0 })
+	h.grants = slices.DeleteFunc(h.grants, h.isReleased)
 	h.version++
-	env.SendLease(grantor, Message{Kind: KindRelease, Epoch: record.epoch, Sequence: record.sequence})
+	env.SendLease(grantor, record.buildMessage())
 }
 
 // Release gives up every grant that matches.
-func (h *Holder) Release(env Environment, matches func(grantor Peer, term uint64) bool) {
-	var selected []heldGrant
-	for _, set := range h.sets {
-		for _, grant := range set.grants {
-			if matches(grant.grantor, set.term) {
-				selected = append(selected, grant)
-			}
+func (h *Holder) Release(env Environment, matches func(grantor Peer, class Class) bool) {
+	for {
+		index := slices.IndexFunc(h.grants, func(grant heldGrant) bool { return matches(grant.grantor, grant.message.Class) })
+		if index < 0 {
+			return
 		}
-	}
-	for _, grant := range selected {
-		h.release(env, grant.grantor, grant.message)
+		h.release(env, h.grants[index].grantor, h.grants[index].message)
 	}
 }
 
@@ -138,27 +112,21 @@ func (h *Holder) Resend(env Environment) {
 	for index := range h.releases {
 		if record := &h.releases[index]; record.lastSent != 0 && env.IsResendDue(record.grantor.Node, record.lastSent) {
 			record.lastSent = env.Now()
-			env.SendLease(record.grantor, Message{Kind: KindRelease, Epoch: record.epoch, Sequence: record.sequence})
+			env.SendLease(record.grantor, record.buildMessage())
 		}
 	}
 }
 
-// HasGrant reports whether a grant of term from the replica grantor is held under a valid promise.
-func (h *Holder) HasGrant(env Environment, grantor, term uint64) bool {
-	if len(h.sets) == 0 || h.sets[len(h.sets)-1].term != term {
-		return false
-	}
-	for _, grant := range h.sets[len(h.sets)-1].grants {
-		if grant.grantor.Replica == grantor && isValid(env, grant, env.Now()) {
-			return true
-		}
-	}
-	return false
+// HasVoteGrant reports whether a vote grant of term from the replica grantor is held under a valid promise.
+func (h *Holder) HasVoteGrant(env Environment, grantor, term uint64) bool {
+	return slices.ContainsFunc(h.grants, func(grant heldGrant) bool {
+		return grant.grantor.Replica == grantor && grant.message.Class == VoteGrant && grant.message.Term == term && isValid(env, grant, env.Now())
+	})
 }
 
-func (h *Holder) findRelease(grantor Peer, epoch uint64) *release {
+func (h *Holder) findRelease(grantor Peer, message Message) *release {
 	for index := range h.releases {
-		if record := &h.releases[index]; record.grantor.Node == grantor.Node && record.epoch == epoch {
+		if record := &h.releases[index]; record.grantor.Node == grantor.Node && record.class == message.Class && record.epoch == message.Epoch {
 			return record
 		}
 	}
@@ -173,7 +141,5 @@ func (h *Holder) HasUnansweredRelease(matches func(topology.NodeID) bool) bool {
 // Involves reports whether a grant of node is held, or its release is unanswered.
 func (h *Holder) Involves(node topology.NodeID) bool {
 	return h.HasUnansweredRelease(func(grantor topology.NodeID) bool { return grantor == node }) ||
-		slices.ContainsFunc(h.sets, func(set grantSet) bool {
-			return slices.ContainsFunc(set.grants, func(grant heldGrant) bool { return grant.grantor.Node == node })
-		})
+		slices.ContainsFunc(h.grants, func(grant heldGrant) bool { return grant.grantor.Node == node })
 }

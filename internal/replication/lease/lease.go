@@ -26,15 +26,30 @@ const (
 	KindReleaseAck
 )
 
-// Message refers to the grant with Epoch and Sequence. The other fields are set only for KindGrant.
+// Class is the type of a grant. Grants and releases of one class never affect those of the other.
+type Class uint8
+
+const (
+	// VoteGrant goes from a follower to its leader, and restricts the follower's vote.
+	VoteGrant Class = iota
+	// ReadGrant goes from a voter to a reader, and restricts the voter's acknowledgements.
+	ReadGrant
+)
+
+// Message refers to the grant with Class, Epoch and Sequence.
 type Message struct {
-	Kind       Kind
-	Epoch      uint64
-	Sequence   uint64
-	Term       uint64
-	FromLeader bool
-	// Index is the granting leader's last log index.
-	Index uint64
+	Kind     Kind
+	Class    Class
+	Epoch    uint64
+	Sequence uint64
+	// Term and Index are set only for KindGrant. A vote grant names the leader's term, and a read grant the grantor's
+	// last log entry.
+	Term, Index uint64
+}
+
+// withKind returns a message of kind that refers to the same grant.
+func (m Message) withKind(kind Kind) Message {
+	return Message{Kind: kind, Class: m.Class, Epoch: m.Epoch, Sequence: m.Sequence}
 }
 
 // Environment connects a Grantor or a Holder to its replica.
@@ -47,6 +62,8 @@ type Environment interface {
 	IsResendDue(node topology.NodeID, lastSent mono.Time) bool
 	// IsRevokeOverdue is the same for the time after which an unanswered Revoke ends the promise.
 	IsRevokeOverdue(node topology.NodeID, firstSent mono.Time) bool
+	// IsProbeOverdue is the same for a probe, which is never overdue while it is queued.
+	IsProbeOverdue(node topology.NodeID, firstSent mono.Time) bool
 	FindHeldNodeLease(node topology.NodeID, epoch uint64) *liveness.HeldNodeLease
 	IsEpochOver(node topology.NodeID, epoch uint64, knownAt mono.Time) bool
 }

@@ -27,18 +27,23 @@ func ComputeVotingStart(startedAt mono.Time) mono.Time {
 	return startedAt.Add(liveness.PromiseDuration)
 }
 
-// Rule 4, grant. A grant binds its grantor in every term, until its promise ends or the holder releases it.
+// Rule 4, grant. A grant binds its grantor in every term, until its promise ends or the holder releases it. A read grant
+// names the grantor's last log entry, and so covers every entry that the grantor has acknowledged without it.
 func (g *issuedGrant) isBinding() bool { return !g.promise.HasEnded() }
 
-func (g *issuedGrant) isEndedBy(release Message) bool { return release.Sequence >= g.message.Sequence }
-
-// MayVoteFor is rule 5, vote restriction. A grantor ignores every candidate other than its holder.
-func (g *Grantor) MayVoteFor(candidate uint64) bool {
-	return !g.IsBoundTo(func(holder Peer) bool { return holder.Replica != candidate })
+func (g *issuedGrant) isEndedBy(release Message) bool {
+	return release.Class == g.message.Class && release.Epoch == g.message.Epoch && release.Sequence >= g.message.Sequence
 }
 
-// ComputeCommitLimit is rule 6, commit restriction. It returns the lowest index that a binding holder has
-// acknowledged in the leader's term, at most limit. No later entry may commit.
+// MayVoteFor is rule 5, vote restriction. A vote grant makes its grantor ignore every candidate other than the holder.
+func (g *Grantor) MayVoteFor(candidate uint64) bool {
+	return !g.contains(func(grant *issuedGrant) bool {
+		return grant.message.Class == VoteGrant && grant.isBinding() && grant.holder.Replica != candidate
+	})
+}
+
+// ComputeCommitLimit is rule 6, commit restriction. It returns the lowest index that the holder of a binding grant of
+// either class has acknowledged in the leader's term, at most limit. No acknowledgement counts beyond that.
 func (g *Grantor) ComputeCommitLimit(limit uint64, findAcked func(replica uint64) uint64) uint64 {
 	for index := range g.grants {
 		if grant := &g.grants[index]; grant.isBinding() {
@@ -48,58 +53,73 @@ func (g *Grantor) ComputeCommitLimit(limit uint64, findAcked func(replica uint64
 	return limit
 }
 
-// Rule 7, accept. A holder accepts only a grant of its current term that it has not released, and a follower's grant
-// only while it leads.
+// Rule 7, accept. A holder accepts no grant that it has released, and a vote grant only while it leads in that term.
 func (h *Holder) mayAccept(grant heldGrant, term uint64, isLeader bool) bool {
-	return grant.message.Term == term && !h.isReleased(grant) && (isLeader || grant.message.FromLeader)
+	return !h.isReleased(grant) && (grant.message.Class == ReadGrant || isLeader && grant.message.Term == term)
 }
 
 // Rule 8, release. Holder.release drops a grant before it says so, and remembers its sequence until the epoch is over.
 func (h *Holder) isReleased(grant heldGrant) bool {
-	record := h.findRelease(grant.grantor, grant.message.Epoch)
+	record := h.findRelease(grant.grantor, grant.message)
 	return record != nil && grant.message.Sequence <= record.sequence
 }
 
-// RecordVote is rule 9, holder's vote. From before a vote for candidate is sent, each existing set needs its grant.
-func (h *Holder) RecordVote(candidate uint64) {
-	for index := range h.sets {
-		if set := &h.sets[index]; !slices.Contains(set.required, candidate) {
-			set.required = append(set.required, candidate)
-			h.version++
+// unknownHolder stands for the holders that a restarted node has forgotten. No replica has this id.
+const unknownHolder = 0
+
+// AppendHolders is rule 9, named holders. Every acknowledgement names the replicas to which a read grant, even a revoked
+// one, binds its sender. Before votingStart it also names a replica that never acknowledges.
+func (g *Grantor) AppendHolders(holders []uint64, now, votingStart mono.Time) []uint64 {
+	if now < votingStart {
+		holders = append(holders, unknownHolder)
+	}
+	for index := range g.grants {
+		if grant := &g.grants[index]; grant.message.Class == ReadGrant && grant.isBinding() {
+			holders = append(holders, grant.holder.Replica)
 		}
+	}
+	return holders
+}
+
+// Ack is a follower's acknowledgement of its log up to Index, with the holders that the same message named.
+type Ack struct {
+	Index   uint64
+	Holders []uint64
+}
+
+// Update keeps the later of two acknowledgements. The holders of an earlier one say nothing about later entries.
+func (a *Ack) Update(received Ack) {
+	if received.Index >= a.Index {
+		*a = received
 	}
 }
 
-// ReleaseOlderTerms is rule 10, member change. A holder calls it when it applies a membership entry or installs a
-// snapshot, because a leader of a later term may have been elected by voters that it no longer knows.
-func (h *Holder) ReleaseOlderTerms(env Environment, currentTerm uint64) {
-	h.Release(env, func(_ Peer, term uint64) bool { return term < currentTerm })
+// ComputeLimit is rule 10, acknowledgement limit. An acknowledgement counts only up to the lowest index that its
+// holders have acknowledged in the leader's term.
+func (a *Ack) ComputeLimit(findAcked func(replica uint64) uint64) uint64 {
+	limit := a.Index
+	for _, holder := range a.Holders {
+		limit = min(limit, findAcked(holder))
+	}
+	return limit
 }
 
-// Rule 11, lease. A valid grant is usable once the holder has applied its index.
-func (g *heldGrant) isCovered(appliedIndex uint64) bool { return g.message.Index <= appliedIndex }
+// Rule 11, lease. (a) A valid vote grant is usable while its holder leads in its term. (b) A valid read grant is usable
+// once the holder has applied its entry, or an entry of a higher term, which has replaced that entry or follows it.
+func (g *heldGrant) isUsable(state *HolderState) bool {
+	if g.message.Class == VoteGrant {
+		return g.message.Term == state.LeaderTerm
+	}
+	return g.message.Index <= state.AppliedIndex || g.message.Term < state.AppliedTerm
+}
 
-// Usable grants of one set are a lease if their grantors and self include (a) the term's leader, (b) the candidates of
-// rule 9, and (c) a quorum of each of configs.
-func (s *grantSet) isSufficient(self uint64, grants []heldGrant, configs []*shard.Config) bool {
-	includes := func(replica uint64) bool {
-		return replica == self || slices.ContainsFunc(grants, func(grant heldGrant) bool { return grant.grantor.Replica == replica })
+// (c) Usable grants of one class are a lease if their grantors and the holder are a quorum of each configuration.
+func isSufficient(state *HolderState, grants []heldGrant) bool {
+	isIncluded := func(member *shard.Member) bool {
+		return member.ReplicaId == state.Replica ||
+			slices.ContainsFunc(grants, func(grant heldGrant) bool { return grant.grantor.Replica == member.ReplicaId })
 	}
-	includesLeader := s.wasLeader || slices.ContainsFunc(grants, func(grant heldGrant) bool { return grant.message.FromLeader })
-	if !includesLeader {
-		return false
-	}
-	for _, replica := range s.required {
-		if !includes(replica) {
-			return false
-		}
-	}
-	for _, config := range configs {
-		if !config.HasQuorum(func(member *shard.Member) bool { return includes(member.ReplicaId) }) {
-			return false
-		}
-	}
-	return true
+	return !slices.ContainsFunc(state.Configs, func(config *shard.Config) bool { return !config.HasQuorum(isIncluded) })
 }
 
 // FindLease is rule 11 (d). A holder has no lease while it installs a snapshot, which replaces the configurations

@@ -81,6 +81,19 @@ func (m *mover) countUnsettled() (leaderlessCount, jointCount int) {
 	return leaderlessCount, jointCount
 }
 
+// startMover returns a cluster in which tokyo leads every shard.
+func startMover(t *testing.T) *mover {
+	c := virtualcluster.Start(t, virtualcluster.Options{LinkMbitS: float64(*failoverShardCount) / 200})
+	tokyo, m := c.Node("tokyo"), &mover{c: c}
+	runOnShards(t, c, tokyo, "INCR")
+	for _, id := range tokyo.Host.ListShards() {
+		if status, _ := tokyo.Host.Status(id); !topology.IsSystemShard(string(status.Config.Name)) {
+			m.ids = append(m.ids, id)
+		}
+	}
+	return m
+}
+
 // runMassFaults injects each fault into a cluster whose shards startMoves has set in motion, and checks the recovery.
 func runMassFaults(t *testing.T, startMoves func(*testing.T, *mover)) {
 	faults := map[string]func(c *virtualcluster.Cluster){
@@ -93,17 +106,10 @@ func runMassFaults(t *testing.T, startMoves func(*testing.T, *mover)) {
 	for name, inject := range faults {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := virtualcluster.Start(t, virtualcluster.Options{LinkMbitS: float64(*failoverShardCount) / 200})
-			tokyo, m := c.Node("tokyo"), &mover{c: c}
-			runOnShards(t, c, tokyo, "INCR")
-			for _, id := range tokyo.Host.ListShards() {
-				if status, _ := tokyo.Host.Status(id); !topology.IsSystemShard(string(status.Config.Name)) {
-					m.ids = append(m.ids, id)
-				}
-			}
+			m := startMover(t)
 			startMoves(t, m)
 			m.isStopped = true
-			inject(c)
+			inject(m.c)
 			m.expectRecovery(t)
 		})
 	}

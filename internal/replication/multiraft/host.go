@@ -223,19 +223,24 @@ func (h *Host) change(id shard.ID, start func(*group) error) error {
 	return err
 }
 
+// Reconfigure implements shard.Host.
+func (h *Host) Reconfigure(id shard.ID, change shard.Change) error {
+	return h.change(id, func(g *group) error { return g.Reconfigure(change) })
+}
+
 // UpdateSettings implements shard.Host.
 func (h *Host) UpdateSettings(id shard.ID, settings *shard.Settings) error {
-	return h.change(id, func(g *group) error { return g.UpdateSettings(settings) })
+	return h.Reconfigure(id, shard.Change{Settings: settings})
 }
 
 // AddLearner implements shard.Host.
 func (h *Host) AddLearner(id shard.ID, node topology.Node) error {
-	return h.change(id, func(g *group) error { return g.AddLearner(node) })
+	return h.Reconfigure(id, shard.Change{AddedLearners: []topology.Node{node}})
 }
 
 // RemoveLearner implements shard.Host.
 func (h *Host) RemoveLearner(id shard.ID, node topology.NodeID) error {
-	return h.change(id, func(g *group) error { return g.RemoveLearner(node) })
+	return h.Reconfigure(id, shard.Change{RemovedLearners: []topology.NodeID{node}})
 }
 
 // SwapVoter implements shard.Host.

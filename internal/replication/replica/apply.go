@@ -138,7 +138,9 @@ func applyMembers(state *shard.State, entry *entry) (isAccepted bool) {
 	if validateMembers(state.Config, config) != nil {
 		return false
 	}
-	state.Config = config
+	if state.Config = config; entry.command.Settings != nil {
+		applySettings(state, entry.command.Settings)
+	}
 	return true
 }
 
@@ -249,9 +251,9 @@ func (r *Replica) FinishApply(task *ApplyTask) {
 
 func (r *Replica) finishEntry(entry *entry, result entryResult) {
 	if entry.members != nil {
-		r.leases.releaseOlderTerms()
+		r.leases.needsEvaluation = true
 		if result.isAccepted {
-			r.raw.ApplyConfChange(entry.change)
+			r.applyConfChange(entry.change)
 		}
 	}
 	if write := entry.command.Write; write != nil && write.Session != 0 {

@@ -96,7 +96,8 @@ func (r *Replica) beginInstall(write *LogWrite) {
 	r.abandonRequests(0)
 	r.summarizeConfig()
 	r.updatePeers()
-	r.leases.releaseOlderTerms()
+	r.leases.releaseRemovedGrantors()
+	r.leases.needsEvaluation = true
 }
 
 // FinishInstall reports that the records of the installed state are in place.

@@ -47,7 +47,9 @@ func decodeEntry(raftEntry *raftpb.Entry) (*entry, error) {
 	if err := proto.Unmarshal(raftEntry.Data, decoded.change); err != nil {
 		return nil, err
 	}
-	return decoded, decoded.members.UnmarshalVT(decoded.change.Context)
+	err := decoded.members.UnmarshalVT(decoded.change.Context)
+	decoded.command.Settings = decoded.members.Settings
+	return decoded, err
 }
 
 // overlaps reports whether the entry can change what a read of keys returns.

@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"sunkv/internal/platform/mono"
-	"sunkv/internal/replication/lease"
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
@@ -20,7 +19,7 @@ const (
 	transferTimeout    = 1500 * time.Millisecond
 )
 
-// handoff is a leader transfer that keeps both the old and the new leader's lease (rule 25).
+// handoff is a leader transfer that keeps the leases of the target and of all readers (rule 25).
 type handoff struct {
 	target uint64
 	// minApplied is the index that the target must have applied, so that it can campaign and serve at once.
@@ -68,8 +67,11 @@ func (l *leadership) processHandoff() {
 	if h.isTransferring {
 		return
 	}
-	grantIndex, hasGrant := l.leases.grantor.FindAcknowledged(h.target, l.term)
-	if target.follower.applied < max(h.minApplied, grantIndex) {
+	grant, hasGrant := l.leases.grantor.FindAcknowledged(h.target)
+	if grant.Term < l.term {
+		grant.Index = min(grant.Index, l.firstIndex) // Rule 11 (b).
+	}
+	if target.follower.applied < max(h.minApplied, grant.Index) {
 		target.follower.needsContact = true
 		return
 	}
@@ -83,8 +85,10 @@ func (l *leadership) processHandoff() {
 		l.scheduleWakeup(l.env.Now.Add(liveness.HeartbeatInterval))
 		return
 	}
-	isBoundToOther := l.leases.grantor.IsBoundTo(func(holder lease.Peer) bool { return holder.Replica != h.target })
-	if !hasGrant || isBoundToOther || !l.leases.holder.HasGrant(l.leases, h.target, l.term) {
+	if l.leases.evaluate(); l.isReader(l.env.Node) && !l.leases.evaluation.HasReadLease {
+		return
+	}
+	if !hasGrant || !l.leases.grantor.MayVoteFor(h.target) || !l.leases.holder.HasVoteGrant(l.leases, h.target, l.term) {
 		return
 	}
 	h.isTransferring, h.deadline = true, l.env.Now.Add(transferTimeout)

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -10,6 +9,7 @@ import (
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/replication/lease"
 	"sunkv/internal/shard"
+	"sunkv/internal/topology"
 )
 
 const (
@@ -55,8 +55,14 @@ type leadership struct {
 	abandonedIndex uint64
 	// proposedSettings are acted on before they are applied, since any grant is safe.
 	proposedSettings *shard.Settings
-	handoff          *handoff
-	extensionCount   int
+	// removedNodes holds the learners that the entry at changeIndex removes. They lose their grants meanwhile.
+	removedNodes []topology.NodeID
+	// newVoter is set from the end of a swap until that voter has had the time to grant to the readers.
+	newVoter *peerState
+	// requiredListVersion is the version of the reader list that every voter must confirm.
+	requiredListVersion uint64
+	handoff             *handoff
+	extensionCount      int
 	// isRepairing is set during stepRepair.
 	isRepairing bool
 	// leaselessSince is 0 while the leader holds a lease.
@@ -69,19 +75,22 @@ type leadership struct {
 
 // follower is what a leader knows of a peer in its term.
 type follower struct {
-	// acked is the highest index that the peer has acknowledged, and stepped the highest that Raft was told (rule 6).
-	acked, stepped  uint64
+	// ack is the peer's highest acknowledgement, and stepped the highest index that Raft was told.
+	ack             lease.Ack
+	stepped         uint64
+	listVersion     uint64
 	commit, applied uint64
 	// awaitedIndex is the last index as of awaitedSince, or 0 if the peer has acknowledged all entries.
 	awaitedIndex uint64
 	awaitedSince mono.Time
 	// wasTimely reports that the previous awaitedIndex was acknowledged in time.
-	wasTimely       bool
-	wasCaughtUp     bool
-	needsContact    bool
+	wasTimely    bool
+	wasCaughtUp  bool
+	needsContact bool
+	// needsResponse reports that the peer has refused a read grant since its last response.
+	needsResponse   bool
 	unansweredCount uint8
 	lastSent        mono.Time
-	noGrantUntil    mono.Time
 	resync          resync
 }
 
@@ -91,7 +100,7 @@ func (l *leadership) extendFirstAppend() {
 	if l.extensionCount < maxExtensionCount && l.commit < l.firstIndex {
 		l.extensionCount++
 		for _, peer := range l.peers {
-			if peer.follower.acked == 0 {
+			if peer.follower.ack.Index == 0 {
 				l.driver.stepLocal(peer.Replica, &Message{Kind: Kind_KIND_HEARTBEAT_RESPONSE})
 			}
 		}
@@ -100,10 +109,7 @@ func (l *leadership) extendFirstAppend() {
 
 func (l *leadership) process() {
 	if l.changeIndex <= l.state.Index {
-		l.proposedSettings = nil
-		if l.summary.isJoint {
-			l.leaveJoint()
-		}
+		l.finishChange()
 	}
 	l.driver.proposeQueued()
 	l.processHandoff()
@@ -113,7 +119,7 @@ func (l *leadership) process() {
 	for _, peer := range l.peers {
 		if peer.isMember {
 			l.processFollower(peer)
-			replicatedIndex = min(replicatedIndex, peer.follower.acked)
+			replicatedIndex = min(replicatedIndex, peer.follower.ack.Index)
 		}
 	}
 	l.replicatedIndex = max(l.replicatedIndex, replicatedIndex)
@@ -130,7 +136,8 @@ func (l *leadership) stepResponse(peer *peerState, message *Message) {
 	if !message.IsCatchingUp {
 		f.unansweredCount = 0
 	}
-	// A restarted follower has a lower commit index than before.
+	// A restarted follower has a lower commit index than before, and no reader list.
+	f.listVersion, f.needsResponse = message.ListVersion, false
 	f.commit, f.applied = message.Commit, message.Commit-min(message.ApplyLag, message.Commit)
 	if message.Kind == Kind_KIND_HEARTBEAT_RESPONSE || message.Reject {
 		if message.Kind == Kind_KIND_HEARTBEAT_RESPONSE && !message.IsCatchingUp {
@@ -145,8 +152,8 @@ func (l *leadership) stepResponse(peer *peerState, message *Message) {
 	if message.Index > l.lastIndex {
 		return
 	}
-	l.recordAck(peer, message.Index)
-	message.Index = min(message.Index, l.computeAckLimit())
+	l.recordAck(peer, message)
+	message.Index = min(message.Index, l.computeAckLimit(peer))
 	f.stepped = max(f.stepped, message.Index)
 	l.driver.stepRaft(decodeMessageInto(&l.env.stepped, message))
 }
@@ -158,94 +165,14 @@ func (l *leadership) stepRepair(response *Message) {
 	l.isRepairing = false
 }
 
-func (l *leadership) recordAck(peer *peerState, index uint64) {
-	f := &peer.follower
-	f.acked = max(f.acked, index)
-	if f.awaitedIndex != 0 && f.acked >= f.awaitedIndex {
-		f.wasTimely, f.awaitedIndex = l.env.Now < l.computeAckDeadline(peer), 0
-	}
-}
-
-func (l *leadership) computeAckDeadline(peer *peerState) mono.Time {
-	return peer.follower.awaitedSince.Add(ackTimeout + l.env.Liveness.BaseRoundTrip(peer.Node))
-}
-
-// computeAckLimit implements rule 6: no entry commits before every holder that binds this leader has it.
-func (l *leadership) computeAckLimit() uint64 {
-	return max(l.commit, l.leases.grantor.ComputeCommitLimit(l.lastIndex, func(replica uint64) uint64 {
-		if peer := l.findPeer(replica); peer != nil {
-			return peer.follower.acked
-		}
-		return 0
-	}))
-}
-
-func (l *leadership) stepWithheldAcks() {
-	for _, peer := range l.peers {
-		f := &peer.follower
-		if f.stepped == f.acked {
-			continue
-		}
-		if index := min(f.acked, l.computeAckLimit()); index > f.stepped {
-			f.stepped = index
-			l.driver.stepLocal(peer.Replica, &Message{Kind: Kind_KIND_APPEND_RESPONSE, Index: index})
-		}
-	}
-}
-
 func (l *leadership) isCaughtUp(peer *peerState) bool {
 	f := &peer.follower
-	if f.acked == 0 || !l.env.Liveness.IsResponsive(peer.Node) {
+	if f.ack.Index == 0 || !l.env.Liveness.IsResponsive(peer.Node) {
 		return false
 	}
 	// A distant follower of a busy shard never reaches the commit index, so timely acknowledgements count too.
 	isLate := f.awaitedIndex != 0 && l.env.Now >= l.computeAckDeadline(peer)
-	return f.acked == l.lastIndex || !isLate && (f.acked >= l.commit || f.wasTimely)
-}
-
-// isGrantee reports whether the leader wants peer to hold a lease.
-func (l *leadership) isGrantee(peer lease.Peer) bool {
-	if l.handoff != nil {
-		return peer.Replica == l.handoff.target
-	}
-	settings := l.proposedSettings
-	if settings == nil && l.summary.hasReaders {
-		settings = l.state.Config.Settings
-	}
-	return slices.Contains(settings.GetReaderNodes(), uint64(peer.Node)) && l.state.Config.FindReplica(peer.Replica).IsVoter()
-}
-
-// updateGrants implements the leader's part of rules 14, 18 and 19.
-func (l *leadership) updateGrants() {
-	env := l.leases
-	l.leases.grantor.Revoke(env, func(holder lease.Peer) bool {
-		peer := l.findPeer(holder.Replica)
-		if peer == nil || !l.isGrantee(holder) {
-			return true
-		}
-		l.awaitAck(peer)
-		if peer.follower.awaitedIndex == 0 || !l.pollDeadline(l.computeAckDeadline(peer)) {
-			return false
-		}
-		peer.follower.noGrantUntil = l.env.Now.Add(grantPenalty)
-		return true
-	})
-	for _, peer := range l.peers {
-		if !l.isGrantee(peer.Peer) || !l.isCaughtUp(peer) || !l.pollDeadline(peer.follower.noGrantUntil) {
-			continue
-		}
-		if promise := l.env.Liveness.FindIssuedNodeLease(peer.Node); promise != nil {
-			if l.leases.grantor.Grant(env, peer.Peer, promise, l.term, true, l.lastIndex) && peer.follower.commit < l.commit {
-				l.sendHeartbeat(peer)
-			}
-		}
-	}
-}
-
-func (l *leadership) awaitAck(peer *peerState) {
-	if f := &peer.follower; f.awaitedIndex == 0 && f.acked < l.lastIndex {
-		f.awaitedIndex, f.awaitedSince = l.lastIndex, l.env.Now
-	}
+	return f.ack.Index == l.lastIndex || !isLate && (f.ack.Index >= l.commit || f.wasTimely)
 }
 
 // processFollower sends a heartbeat to a follower that lacks something. A shard whose followers have confirmed its
@@ -261,8 +188,10 @@ func (l *leadership) processFollower(peer *peerState) {
 		l.requestResync(peer)
 		return
 	}
-	hasGrant := func() bool { return l.leases.holder.HasGrant(l.leases, peer.Replica, l.term) }
-	if f.acked == l.lastIndex && f.commit >= l.commit && hasGrant() && !f.needsContact {
+	// An acknowledgement that a holder limits may have been replaced by one that was lost.
+	isAcked := f.ack.Index == l.lastIndex && max(f.stepped, l.commit) == l.lastIndex
+	hasGrant := func() bool { return l.leases.holder.HasVoteGrant(l.leases, peer.Replica, l.term) }
+	if isAcked && f.commit >= l.commit && hasGrant() && !f.needsContact && !f.needsResponse && !l.lacksReaderList(peer) {
 		return
 	}
 	interval := min(resendInterval<<(f.unansweredCount/2), maxContactInterval)
@@ -305,21 +234,24 @@ func (l *leadership) needsCommitIndex(peer *peerState) bool {
 	if changeIndex == l.firstIndex {
 		changeIndex-- // That entry is empty.
 	}
-	return peer.follower.acked == 0 || peer.follower.commit < changeIndex || l.isGrantee(peer.Peer) ||
-		l.leases.grantor.IsBoundTo(func(holder lease.Peer) bool { return holder == peer.Peer })
+	return peer.follower.ack.Index == 0 || peer.follower.commit < changeIndex || l.isGrantee(peer) ||
+		l.leases.grantor.IsBoundTo(lease.ReadGrant, peer.Replica)
 }
 
 func (l *leadership) sendHeartbeat(peer *peerState) {
 	message := l.env.spareMessages.take()
-	message.Kind, message.Term, message.Commit = Kind_KIND_HEARTBEAT, l.term, min(peer.follower.acked, l.commit)
+	message.Kind, message.Term, message.Commit = Kind_KIND_HEARTBEAT, l.term, min(peer.follower.ack.Index, l.commit)
 	l.sendToFollower(peer, message)
 }
 
 func (l *leadership) sendToFollower(peer *peerState, message *Message) {
 	peer.follower.lastSent, peer.follower.needsContact = l.env.Now, false
 	message.ReplicationLag = message.Commit - min(l.replicatedIndex, message.Commit)
-	if peer.follower.acked < l.changeIndex {
+	if peer.follower.ack.Index < l.changeIndex {
 		l.nameVoters(peer, message)
+	}
+	if list := &l.leases.list; list.term == message.Term && (peer.follower.listVersion < list.version || message.Kind == Kind_KIND_HEARTBEAT) {
+		message.ListVersion, message.Holders = list.version, list.replicas
 	}
 	l.send(peer.Peer, message)
 }

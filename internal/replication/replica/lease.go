@@ -3,6 +3,8 @@ package replica
 import (
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/replication/lease"
 	"sunkv/internal/replication/liveness"
@@ -24,17 +26,23 @@ type leases struct {
 	grantor    lease.Grantor
 	holder     lease.Holder
 	evaluation lease.Evaluation
-	// evaluatedVersion is the holder's version at the last evaluation.
-	evaluatedVersion uint64
-	needsEvaluation  bool
+	// evaluatedInput is what the evaluation is based on. needsEvaluation reports a change of a promise or a configuration.
+	evaluatedInput  evaluationInput
+	needsEvaluation bool
+	// mayVote reports that the replica is a voter in its applied or a later configuration.
+	mayVote bool
+	list    readerList
+	lastAck sentAck
 }
+
+type evaluationInput struct{ holderVersion, leaderTerm, appliedIndex uint64 }
 
 func (s *leases) Now() mono.Time { return s.env.Now }
 
 func (s *leases) SendLease(to lease.Peer, message lease.Message) {
 	s.send(to, &Message{
 		Kind: Kind_KIND_GRANT + Kind(message.Kind), Epoch: message.Epoch, Sequence: message.Sequence,
-		Term: message.Term, FromLeader: message.FromLeader, Index: message.Index,
+		Term: message.Term, IsReadGrant: message.Class == lease.ReadGrant, Index: message.Index,
 	})
 }
 
@@ -47,7 +55,11 @@ func (s *leases) IsResendDue(node topology.NodeID, lastSent mono.Time) bool {
 }
 
 func (s *leases) IsRevokeOverdue(node topology.NodeID, firstSent mono.Time) bool {
-	return s.pollDeadline(firstSent.Add(queuedRevokeTimeout+s.env.Liveness.BaseRoundTrip(node))) || s.isRetryDue(node, firstSent, revokeTimeout)
+	return s.pollDeadline(firstSent.Add(queuedRevokeTimeout+s.env.Liveness.BaseRoundTrip(node))) || s.IsProbeOverdue(node, firstSent)
+}
+
+func (s *leases) IsProbeOverdue(node topology.NodeID, firstSent mono.Time) bool {
+	return s.isRetryDue(node, firstSent, revokeTimeout)
 }
 
 func (s *leases) FindHeldNodeLease(node topology.NodeID, epoch uint64) *liveness.HeldNodeLease {
@@ -59,62 +71,79 @@ func (s *leases) IsEpochOver(node topology.NodeID, epoch uint64, knownAt mono.Ti
 }
 
 func (r *Replica) stepLease(from lease.Peer, wire *Message) {
-	message := lease.Message{
-		Kind: lease.Kind(wire.Kind - Kind_KIND_GRANT), Epoch: wire.Epoch, Sequence: wire.Sequence,
-		Term: wire.Term, FromLeader: wire.FromLeader, Index: wire.Index,
+	s := &r.leases
+	message := lease.Message{Kind: lease.Kind(wire.Kind - Kind_KIND_GRANT), Epoch: wire.Epoch, Sequence: wire.Sequence, Term: wire.Term, Index: wire.Index}
+	if wire.IsReadGrant {
+		message.Class = lease.ReadGrant
 	}
 	if message.Kind != lease.KindGrantAck && message.Kind != lease.KindRelease {
-		r.leases.holder.Receive(&r.leases, from, message, r.term, r.leadership != nil)
+		s.holder.Receive(s, from, message, r.term, r.leadership != nil)
 		return
 	}
-	_, hadGrant := r.leases.grantor.FindAcknowledged(from.Replica, r.term)
-	r.leases.grantor.Receive(&r.leases, from, message)
-	if _, hasGrant := r.leases.grantor.FindAcknowledged(from.Replica, r.term); hasGrant != hadGrant {
+	_, hadGrant := s.grantor.FindAcknowledged(from.Replica)
+	isRefused := s.grantor.Receive(s, from, message)
+	if _, hasGrant := s.grantor.FindAcknowledged(from.Replica); hasGrant != hadGrant && r.leadership != nil {
 		r.ensureOutput().IsChanged = true
 	}
-	isBound := r.leases.grantor.IsBoundTo(func(holder lease.Peer) bool { return holder == from })
-	if peer := r.findPeer(from.Replica); peer != nil && r.leadership != nil && !isBound && r.leadership.isGrantee(from) && message.Kind == lease.KindRelease {
-		// A reader that gives up its grant has lost track of this leader. It needs a heartbeat before another grant.
-		peer.follower.noGrantUntil = max(peer.follower.noGrantUntil, r.env.Now.Add(resendInterval))
-		r.requestContact(from.Replica)
+	if peer := r.findPeer(from.Replica); peer != nil && isRefused && wire.IsReadGrant {
+		// The reader is out of service. A leader waits for its next response, and a follower tries again.
+		peer.noGrantUntil, peer.follower.needsResponse = max(peer.noGrantUntil, r.env.Now.Add(resendInterval)), true
 	}
 }
 
+// grantRead reports whether it has issued a read grant to reader.
+func (s *leases) grantRead(reader *peerState) bool {
+	promise := s.env.Liveness.FindIssuedNodeLease(reader.Node)
+	return promise != nil && s.pollDeadline(reader.noGrantUntil) && s.grantor.GrantRead(s, reader.Peer, promise, s.lastIndex, s.lastTerm)
+}
+
 func (s *leases) process() {
-	s.evaluate()
-	if s.evaluation.NewestTerm == s.term {
-		// Rule 19.
-		s.holder.ReleaseOlderTerms(s, s.term)
-		s.evaluate()
+	if s.role == raft.StateFollower && s.leader != raft.None && s.state.Term == s.term {
+		// Rule 19. A follower that has missed the successor would otherwise keep following this replica.
+		s.releaseVoteGrants()
+	}
+	if s.evaluate(); s.role != raft.StateLeader {
+		s.followReaderList()
 	}
 	s.grantor.Resend(s)
 	s.holder.Resend(s)
 }
 
-// releaseOlderTerms follows a membership entry or a snapshot.
-func (s *leases) releaseOlderTerms() {
-	s.holder.ReleaseOlderTerms(s, s.term)
-	s.needsEvaluation = true
+// releaseRemovedGrantors follows a change of the applied configuration. A removed replica that misses the news forgets
+// its leader when its grant is released, and then asks.
+func (s *leases) releaseRemovedGrantors() {
+	s.holder.Release(s, func(grantor lease.Peer, _ lease.Class) bool { return s.state.Config.HasRemoved(grantor.Replica) })
 }
 
-func (s *leases) dropAllGrants() {
-	s.holder.Release(s, func(lease.Peer, uint64) bool { return true })
-	s.grantor.Revoke(s, func(lease.Peer) bool { return true })
+func (s *leases) releaseVoteGrants() {
+	s.holder.Release(s, func(_ lease.Peer, class lease.Class) bool { return class == lease.VoteGrant })
+}
+
+func (s *leases) dropVoteGrants() {
+	s.releaseVoteGrants()
+	s.grantor.Revoke(s, lease.VoteGrant, func(lease.Peer) bool { return true })
 }
 
 // evaluate brings the evaluation up to date.
 func (s *leases) evaluate() {
-	if !s.needsEvaluation && s.evaluatedVersion == s.holder.Version() && s.state.Index < s.evaluation.AwaitedIndex {
+	input := evaluationInput{holderVersion: s.holder.Version(), appliedIndex: s.state.Index}
+	if s.role == raft.StateLeader {
+		input.leaderTerm = s.term
+	}
+	if !s.evaluation.AwaitsApply {
+		s.evaluatedInput.appliedIndex = input.appliedIndex
+	}
+	if !s.needsEvaluation && s.evaluatedInput == input {
 		return
 	}
-	s.needsEvaluation, s.evaluatedVersion = false, s.holder.Version()
-	configs := []*shard.Config{s.state.Config}
+	state := lease.HolderState{Replica: s.id, LeaderTerm: input.leaderTerm, AppliedIndex: s.state.Index, AppliedTerm: s.state.Term, Configs: []*shard.Config{s.state.Config}}
 	for _, entry := range s.unapplied {
 		if entry.members != nil {
-			configs = append(configs, entry.members)
+			state.Configs = append(state.Configs, entry.members)
 		}
 	}
-	s.evaluation = s.holder.Evaluate(s, s.id, s.state.Index, configs)
+	s.needsEvaluation, s.evaluatedInput = false, input
+	s.evaluation, s.mayVote = s.holder.Evaluate(s, &state), state.HasVoter(s.id)
 }
 
 // findLease returns the lease as of the last evaluation.
@@ -129,7 +158,7 @@ func (s *leases) hasLease() bool { return s.findLease().IsValid(s.env.Now) }
 
 // processRemoval releases the grants of a removed replica. A grantor that was removed too learns of that in no other way.
 func (s *leases) processRemoval() {
-	s.holder.Release(s, func(lease.Peer, uint64) bool { return true })
+	s.holder.Release(s, func(lease.Peer, lease.Class) bool { return true })
 	s.holder.Resend(s)
 	if s.mayBindGrantor() {
 		s.scheduleWakeup(s.env.Now.Add(resendInterval))

@@ -12,7 +12,8 @@ import (
 	"sunkv/internal/topology"
 )
 
-const maxMemberCount = 7
+// maxMemberCount allows two replicas in each of six regions.
+const maxMemberCount = 12
 
 // validateMembers checks that next may follow current. The leader calls it before it proposes, and every replica
 // before it applies.
@@ -72,30 +73,56 @@ func buildConfState(config *shard.Config) *raftpb.ConfState {
 	return state
 }
 
-// AddLearner implements shard.Host.AddLearner.
-func (r *Replica) AddLearner(node topology.Node) error {
-	if !r.canChange() {
+// Reconfigure implements shard.Host.Reconfigure.
+func (r *Replica) Reconfigure(change shard.Change) error {
+	if !r.canChange() || change.Settings != nil && change.Settings.Version != r.state.Config.Settings.GetVersion() {
 		return shard.ErrBusy
 	}
 	next := r.copyMembers()
-	id := next.NextReplicaId
-	next.NextReplicaId++
-	next.Members = append(next.Members, &shard.Member{ReplicaId: id, NodeId: uint64(node.ID), Region: node.Region, Role: shard.Role_ROLE_LEARNER})
-	return r.leadership.proposeMembers(next, newChange(raftpb.ConfChangeAddLearnerNode, id))
+	if next.Settings = change.Settings.CloneVT(); next.Settings != nil {
+		next.Settings.Version++
+	}
+	changes, err := changeLearners(next, change)
+	switch {
+	case err != nil:
+	case len(changes) > 0:
+		err = r.leadership.proposeMembers(next, changes...)
+	default:
+		err = r.leadership.recordChange(r.raw.Propose(peer.Marshal(&Command{Settings: next.Settings})))
+	}
+	if err == nil {
+		r.leadership.proposedSettings, r.leadership.removedNodes = next.Settings, change.RemovedLearners
+	}
+	return err
 }
 
-// RemoveLearner implements shard.Host.RemoveLearner.
-func (r *Replica) RemoveLearner(node topology.NodeID) error {
-	if !r.canChange() {
-		return shard.ErrBusy
+// changeLearners removes and adds the learners of change in next, and returns the same for Raft.
+func changeLearners(next *shard.Config, change shard.Change) (changes []*raftpb.ConfChangeSingle, err error) {
+	for _, node := range change.RemovedLearners {
+		learner := next.FindNode(node)
+		if learner == nil || learner.IsVoter() {
+			return nil, fmt.Errorf("node %x holds no learner of the shard", node)
+		}
+		next.Members = slices.DeleteFunc(next.Members, func(member *shard.Member) bool { return member == learner })
+		changes = append(changes, newChange(raftpb.ConfChangeRemoveNode, learner.ReplicaId))
 	}
-	next := r.copyMembers()
-	learner := next.FindNode(node)
-	if learner == nil || learner.IsVoter() {
-		return fmt.Errorf("node %x holds no learner of the shard", node)
+	for _, node := range change.AddedLearners {
+		next.Members = append(next.Members, &shard.Member{ReplicaId: next.NextReplicaId, NodeId: uint64(node.ID), Region: node.Region, Role: shard.Role_ROLE_LEARNER})
+		changes = append(changes, newChange(raftpb.ConfChangeAddLearnerNode, next.NextReplicaId))
+		next.NextReplicaId++
 	}
-	next.Members = slices.DeleteFunc(next.Members, func(member *shard.Member) bool { return member == learner })
-	return r.leadership.proposeMembers(next, newChange(raftpb.ConfChangeRemoveNode, learner.ReplicaId))
+	return changes, nil
+}
+
+// applyConfChange passes changes of learners to Raft one by one. They affect no quorum, and so need no joint configuration.
+func (c *core) applyConfChange(change *raftpb.ConfChangeV2) {
+	if len(change.Changes) == 0 || change.GetTransition() != raftpb.ConfChangeTransitionAuto {
+		c.raw.ApplyConfChange(change)
+		return
+	}
+	for single := range slices.Chunk(change.Changes, 1) {
+		c.raw.ApplyConfChange(&raftpb.ConfChangeV2{Changes: single})
+	}
 }
 
 // SwapVoter implements shard.Host.SwapVoter.
@@ -128,7 +155,7 @@ func (l *leadership) leaveJoint() {
 	for _, member := range next.Members {
 		switch member.Role {
 		case shard.Role_ROLE_INCOMING:
-			member.Role = shard.Role_ROLE_VOTER
+			member.Role, l.newVoter = shard.Role_ROLE_VOTER, l.findPeer(member.ReplicaId)
 		case shard.Role_ROLE_OUTGOING:
 			member.Role = shard.Role_ROLE_LEARNER
 		}
@@ -136,21 +163,6 @@ func (l *leadership) leaveJoint() {
 	if err := l.proposeMembers(next); err != nil {
 		panic(fmt.Sprintf("shard %x cannot leave its joint configuration: %v", l.shardID, err))
 	}
-}
-
-// UpdateSettings implements shard.Host.UpdateSettings.
-func (r *Replica) UpdateSettings(settings *shard.Settings) error {
-	if !r.canChange() || settings.GetVersion() != r.state.Config.Settings.GetVersion() {
-		return shard.ErrBusy
-	}
-	settings = settings.CloneVT()
-	settings.Version++
-	if err := r.raw.Propose(peer.Marshal(&Command{Settings: settings})); err != nil {
-		return err
-	}
-	r.drainReady()
-	r.leadership.changeIndex, r.leadership.proposedSettings = r.lastIndex, settings
-	return nil
 }
 
 // copyMembers returns the members of the applied configuration, for the next generation.
@@ -168,15 +180,30 @@ func (l *leadership) proposeMembers(next *shard.Config, changes ...*raftpb.ConfC
 		return err
 	}
 	change := &raftpb.ConfChangeV2{Changes: changes, Context: peer.Marshal(next)}
-	if len(changes) > 1 {
+	if next.IsJoint() {
 		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
 	}
-	if err := l.raw.ProposeConfChange(change); err != nil {
-		return err
+	return l.recordChange(l.raw.ProposeConfChange(change))
+}
+
+// recordChange follows the proposal of members or settings, and returns its error.
+func (l *leadership) recordChange(err error) error {
+	if err == nil {
+		l.driver.drainReady()
+		l.changeIndex = l.lastIndex
 	}
-	l.driver.drainReady()
-	l.changeIndex = l.lastIndex
-	return nil
+	return err
+}
+
+// finishChange runs while the entry at changeIndex is applied.
+func (l *leadership) finishChange() {
+	l.proposedSettings, l.removedNodes = nil, nil
+	if voter := l.newVoter; l.summary.isJoint {
+		l.leaveJoint()
+	} else if voter != nil && (len(l.leases.list.replicas) == 0 || voter.follower.ack.Index >= l.changeIndex || l.pollAckDeadline(voter)) {
+		// In the next swap, readers need the grant of this voter.
+		l.newVoter = nil
+	}
 }
 
 // adoptMembers follows the change of the applied configuration from old.
@@ -190,8 +217,7 @@ func (r *Replica) adoptMembers(old *shard.Config) {
 		}
 	}
 	r.updatePeers()
-	// A removed replica that misses the news forgets its leader when its grant is released, and then asks.
-	r.leases.holder.Release(&r.leases, func(grantor lease.Peer, _ uint64) bool { return config.HasRemoved(grantor.Replica) })
+	r.leases.releaseRemovedGrantors()
 	for _, member := range config.Members {
 		if r.leadership != nil && old.FindReplica(member.ReplicaId) == nil {
 			// This saves the round trip in which Raft would find out that the learner is empty.
@@ -208,7 +234,7 @@ func (r *Replica) adoptMembers(old *shard.Config) {
 
 func (r *Replica) isChanging() bool {
 	l := r.leadership
-	return l != nil && (l.handoff != nil || l.changeIndex > r.state.Index || r.summary.isJoint)
+	return l != nil && (l.handoff != nil || l.changeIndex > r.state.Index || r.summary.isJoint || l.newVoter != nil)
 }
 
 func (r *Replica) canChange() bool { return r.leadership != nil && !r.isRemoved && !r.isChanging() }
@@ -219,6 +245,6 @@ func (r *Replica) Progress(node topology.NodeID) shard.Progress {
 	if r.leadership == nil || peer == nil {
 		return shard.Progress{}
 	}
-	_, hasGrant := r.leases.grantor.FindAcknowledged(peer.Replica, r.term)
-	return shard.Progress{IsCaughtUp: r.leadership.isCaughtUp(peer), HasGrant: hasGrant, MatchIndex: peer.follower.acked}
+	_, hasGrant := r.leases.grantor.FindAcknowledged(peer.Replica)
+	return shard.Progress{IsCaughtUp: r.leadership.isCaughtUp(peer), HasGrant: hasGrant, MatchIndex: peer.follower.ack.Index}
 }

@@ -12,7 +12,7 @@ import (
 
 const (
 	// maxPeerCount bounds the peers that are remembered beyond the members.
-	maxPeerCount = 12
+	maxPeerCount = maxMemberCount + 5
 	// resendInterval is how long after a round trip an unanswered message is repeated (rule 15).
 	resendInterval = 250 * time.Millisecond
 	// deliveryPollInterval is how often a resend checks whether the original is still queued.
@@ -25,6 +25,8 @@ type peerState struct {
 	lease.Peer
 	// isMember reports that the applied configuration contains the peer.
 	isMember bool
+	// noGrantUntil delays the next read grant to a peer that was late, or has refused one.
+	noGrantUntil mono.Time
 	// follower is meaningful only while this replica leads.
 	follower follower
 }

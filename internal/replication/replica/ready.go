@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -100,11 +101,6 @@ func (r *Replica) submitLogWrite(write *LogWrite) {
 func (r *Replica) routeRaftMessage(write *LogWrite, message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgStorageAppend:
-		for _, response := range message.Responses {
-			if response.GetType() == raftpb.MsgVoteResp && !response.GetReject() {
-				r.leases.holder.RecordVote(response.GetTo())
-			}
-		}
 		write.responses = joinMessages(write.responses, message.Responses)
 	case raftpb.MsgStorageApply:
 		// The replica has these entries already. FinishApply reports when they are applied.
@@ -309,7 +305,10 @@ func (raftLogger) Panicf(format string, args ...any) { panic(fmt.Sprintf(format,
 func (r *Replica) beginLeadership() {
 	r.leadership = &leadership{core: &r.core, leases: &r.leases, driver: r, firstIndex: r.lastIndex, changeIndex: r.lastIndex, countedUntil: r.env.Now}
 	for _, peer := range r.peers {
-		peer.follower = follower{}
+		peer.follower, peer.noGrantUntil = follower{}, 0
+	}
+	for _, entry := range r.unapplied {
+		r.leadership.proposedSettings = cmp.Or(entry.command.Settings, r.leadership.proposedSettings)
 	}
 }
 
@@ -317,6 +316,6 @@ func (r *Replica) endLeadership(isSameTerm bool) {
 	r.leadership = nil
 	if isSameTerm {
 		// No successor exists, and the followers elect none until their grants end.
-		r.leases.dropAllGrants()
+		r.leases.dropVoteGrants()
 	}
 }

@@ -109,7 +109,7 @@ func (c *core) PrepareDestroy() func(storage.Batch) {
 
 // Answer returns the reply of a removed replica to message, or nil. It holds no grant and is bound by none (rule 15).
 func (t *Tombstone) Answer(message *Message) *Message {
-	reply := &Message{ShardId: message.ShardId, From: message.To, To: message.From, Epoch: message.Epoch, Sequence: message.Sequence}
+	reply := &Message{ShardId: message.ShardId, From: message.To, To: message.From, Epoch: message.Epoch, Sequence: message.Sequence, IsReadGrant: message.IsReadGrant}
 	switch {
 	case message.Kind == Kind_KIND_GRANT || message.Kind == Kind_KIND_REVOKE:
 		reply.Kind = Kind_KIND_RELEASE

@@ -151,6 +151,7 @@ func (r *Replica) Process() *Output {
 			r.processElection()
 		}
 		r.leases.process()
+		r.repeatAck()
 		r.truncateLog()
 		r.startApply()
 	}

@@ -126,7 +126,8 @@ func (Kind) EnumDescriptor() ([]byte, []int) {
 	return file_internal_replication_replica_replica_proto_rawDescGZIP(), []int{0}
 }
 
-// Command is the data of an ordinary log entry. A membership entry's context is a shard.Config with the new members.
+// Command is the data of an ordinary log entry. A membership entry's context is a shard.Config with the new members,
+// and with settings if those change too.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Cluster time at the leader, in Unix milliseconds, or 0 if the leader does not know it.
@@ -214,21 +215,26 @@ type Message struct {
 	// How far the responder's applied index is below commit.
 	ApplyLag uint64 `protobuf:"varint,10,opt,name=apply_lag,json=applyLag,proto3" json:"apply_lag,omitempty"`
 	// How far the index that all members have stored is below the leader's commit.
-	ReplicationLag uint64        `protobuf:"varint,11,opt,name=replication_lag,json=replicationLag,proto3" json:"replication_lag,omitempty"`
-	Reject         bool          `protobuf:"varint,12,opt,name=reject,proto3" json:"reject,omitempty"`
-	Epoch          uint64        `protobuf:"fixed64,13,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Sequence       uint64        `protobuf:"varint,14,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	FromLeader     bool          `protobuf:"varint,15,opt,name=from_leader,json=fromLeader,proto3" json:"from_leader,omitempty"`
-	RejectHint     uint64        `protobuf:"varint,16,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
-	IsTransfer     bool          `protobuf:"varint,17,opt,name=is_transfer,json=isTransfer,proto3" json:"is_transfer,omitempty"`
-	IsCatchingUp   bool          `protobuf:"varint,18,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
-	Config         *shard.Config `protobuf:"bytes,19,opt,name=config,proto3" json:"config,omitempty"`
+	ReplicationLag uint64 `protobuf:"varint,11,opt,name=replication_lag,json=replicationLag,proto3" json:"replication_lag,omitempty"`
+	Reject         bool   `protobuf:"varint,12,opt,name=reject,proto3" json:"reject,omitempty"`
+	Epoch          uint64 `protobuf:"fixed64,13,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Sequence       uint64 `protobuf:"varint,14,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Selects lease.ReadGrant.
+	IsReadGrant  bool          `protobuf:"varint,15,opt,name=is_read_grant,json=isReadGrant,proto3" json:"is_read_grant,omitempty"`
+	RejectHint   uint64        `protobuf:"varint,16,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
+	IsTransfer   bool          `protobuf:"varint,17,opt,name=is_transfer,json=isTransfer,proto3" json:"is_transfer,omitempty"`
+	IsCatchingUp bool          `protobuf:"varint,18,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
+	Config       *shard.Config `protobuf:"bytes,19,opt,name=config,proto3" json:"config,omitempty"`
 	// A pre-vote and its refusal name the sender's last applied membership entry.
 	MemberIndex uint64 `protobuf:"varint,20,opt,name=member_index,json=memberIndex,proto3" json:"member_index,omitempty"`
 	MemberTerm  uint64 `protobuf:"varint,21,opt,name=member_term,json=memberTerm,proto3" json:"member_term,omitempty"`
 	// The nodes of the voters other than the sender, if the receiver's log may not name them. If the receiver has
 	// restarted, they must have checked its disk before it answers.
-	VoterNodes    []uint64 `protobuf:"fixed64,22,rep,packed,name=voter_nodes,json=voterNodes,proto3" json:"voter_nodes,omitempty"`
+	VoterNodes []uint64 `protobuf:"fixed64,22,rep,packed,name=voter_nodes,json=voterNodes,proto3" json:"voter_nodes,omitempty"`
+	// In an acknowledgement, the replicas that hold a read grant of the sender. From a leader, its reader list.
+	Holders []uint64 `protobuf:"varint,23,rep,packed,name=holders,proto3" json:"holders,omitempty"`
+	// The version of the reader list that a leader's message carries or that a follower has, or 0 for none.
+	ListVersion   uint64 `protobuf:"varint,24,opt,name=list_version,json=listVersion,proto3" json:"list_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -361,9 +367,9 @@ func (x *Message) GetSequence() uint64 {
 	return 0
 }
 
-func (x *Message) GetFromLeader() bool {
+func (x *Message) GetIsReadGrant() bool {
 	if x != nil {
-		return x.FromLeader
+		return x.IsReadGrant
 	}
 	return false
 }
@@ -415,6 +421,20 @@ func (x *Message) GetVoterNodes() []uint64 {
 		return x.VoterNodes
 	}
 	return nil
+}
+
+func (x *Message) GetHolders() []uint64 {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+func (x *Message) GetListVersion() uint64 {
+	if x != nil {
+		return x.ListVersion
+	}
+	return 0
 }
 
 // Batch holds the messages of many shards from one node to another.
@@ -560,7 +580,7 @@ const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"\x05write\x18\x02 \x01(\v2\x12.sunkv.shard.WriteR\x05write\x121\n" +
 	"\bsettings\x18\x03 \x01(\v2\x15.sunkv.shard.SettingsR\bsettings\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x0e \x01(\x03R\telapsedMs\"\xa9\x05\n" +
+	"elapsed_ms\x18\x0e \x01(\x03R\telapsedMs\"\xe9\x05\n" +
 	"\aMessage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -576,9 +596,8 @@ const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"\x0freplication_lag\x18\v \x01(\x04R\x0ereplicationLag\x12\x16\n" +
 	"\x06reject\x18\f \x01(\bR\x06reject\x12\x14\n" +
 	"\x05epoch\x18\r \x01(\x06R\x05epoch\x12\x1a\n" +
-	"\bsequence\x18\x0e \x01(\x04R\bsequence\x12\x1f\n" +
-	"\vfrom_leader\x18\x0f \x01(\bR\n" +
-	"fromLeader\x12\x1f\n" +
+	"\bsequence\x18\x0e \x01(\x04R\bsequence\x12\"\n" +
+	"\ris_read_grant\x18\x0f \x01(\bR\visReadGrant\x12\x1f\n" +
 	"\vreject_hint\x18\x10 \x01(\x04R\n" +
 	"rejectHint\x12\x1f\n" +
 	"\vis_transfer\x18\x11 \x01(\bR\n" +
@@ -589,7 +608,9 @@ const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"\vmember_term\x18\x15 \x01(\x04R\n" +
 	"memberTerm\x12\x1f\n" +
 	"\vvoter_nodes\x18\x16 \x03(\x06R\n" +
-	"voterNodes\"\xbf\x01\n" +
+	"voterNodes\x12\x18\n" +
+	"\aholders\x18\x17 \x03(\x04R\aholders\x12!\n" +
+	"\flist_version\x18\x18 \x01(\x04R\vlistVersion\"\xbf\x01\n" +
 	"\x05Batch\x122\n" +
 	"\bmessages\x18\x01 \x03(\v2\x16.sunkv.replica.MessageR\bmessages\x12)\n" +
 	"\x10durable_sequence\x18\x02 \x01(\x04R\x0fdurableSequence\x12\x1b\n" +

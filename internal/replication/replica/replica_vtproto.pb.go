@@ -72,12 +72,13 @@ func (m *Message) CloneVT() *Message {
 	r.Reject = m.Reject
 	r.Epoch = m.Epoch
 	r.Sequence = m.Sequence
-	r.FromLeader = m.FromLeader
+	r.IsReadGrant = m.IsReadGrant
 	r.RejectHint = m.RejectHint
 	r.IsTransfer = m.IsTransfer
 	r.IsCatchingUp = m.IsCatchingUp
 	r.MemberIndex = m.MemberIndex
 	r.MemberTerm = m.MemberTerm
+	r.ListVersion = m.ListVersion
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*raftlog.Entry, len(rhs))
 		for k, v := range rhs {
@@ -100,6 +101,11 @@ func (m *Message) CloneVT() *Message {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.VoterNodes = tmpContainer
+	}
+	if rhs := m.Holders; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Holders = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -280,6 +286,35 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ListVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ListVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
+	if len(m.Holders) > 0 {
+		var pksize2 int
+		for _, num := range m.Holders {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.Holders {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xba
+	}
 	if len(m.VoterNodes) > 0 {
 		for iNdEx := len(m.VoterNodes) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -360,9 +395,9 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
-	if m.FromLeader {
+	if m.IsReadGrant {
 		i--
-		if m.FromLeader {
+		if m.IsReadGrant {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -692,7 +727,7 @@ func (m *Message) SizeVT() (n int) {
 	if m.Sequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
 	}
-	if m.FromLeader {
+	if m.IsReadGrant {
 		n += 2
 	}
 	if m.RejectHint != 0 {
@@ -722,6 +757,16 @@ func (m *Message) SizeVT() (n int) {
 	}
 	if len(m.VoterNodes) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.VoterNodes)*8)) + len(m.VoterNodes)*8
+	}
+	if len(m.Holders) > 0 {
+		l = 0
+		for _, e := range m.Holders {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.ListVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ListVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1258,7 +1303,7 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 			}
 		case 15:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FromLeader", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReadGrant", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1275,7 +1320,7 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.FromLeader = bool(v != 0)
+			m.IsReadGrant = bool(v != 0)
 		case 16:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RejectHint", wireType)
@@ -1468,6 +1513,101 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field VoterNodes", wireType)
+			}
+		case 23:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.Holders = append(m.Holders, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.Holders) == 0 {
+					m.Holders = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Holders = append(m.Holders, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Holders", wireType)
+			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListVersion", wireType)
+			}
+			m.ListVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ListVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -48,10 +48,10 @@ type resync struct {
 // pauseIfSilent stops the appends to a follower that is missing them, and notes when it is ready for a turn.
 func (l *leadership) pauseIfSilent(peer *peerState) {
 	f := &peer.follower
-	if f.resync.sentIndex != 0 && f.acked >= f.resync.sentIndex {
+	if f.resync.sentIndex != 0 && f.ack.Index >= f.resync.sentIndex {
 		f.resync.hasAnswered, f.resync.sentIndex = true, 0
 	}
-	if f.acked == l.lastIndex {
+	if f.ack.Index == l.lastIndex {
 		f.resync.isPaused = false
 	} else if l.env.Liveness.SilentFor(peer.Node) > 0 {
 		f.resync.isPaused, f.resync.hasAnswered = true, false
@@ -69,7 +69,7 @@ func (l *leadership) requestResync(peer *peerState) {
 
 func (l *leadership) rankResync(peer *peerState) ResyncPriority {
 	switch state := peer.follower.resync; {
-	case l.isGrantee(peer.Peer), l.IsActive() && !l.hasQuorumWithout(peer):
+	case l.isGrantee(peer), l.IsActive() && !l.hasQuorumWithout(peer):
 		return resyncAwaited
 	case !state.isPaused || !state.hasAnswered:
 		return resyncContact
@@ -94,10 +94,10 @@ func (l *leadership) resyncFollower(peer *peerState, budgetBytes int) (byteCount
 		l.contactFollower(peer)
 		return heartbeatBytes
 	}
-	previous := cmp.Or(peer.follower.acked, l.firstIndex-1)
+	previous := cmp.Or(peer.follower.ack.Index, l.firstIndex-1)
 	missedBytes, budgetBytes := l.log.SizeBytesAfter(previous), max(budgetBytes, minTurnBytes)
 	// If a first attempt was in vain, Raft must search for the entry at which the logs agree.
-	if isGuessWrong := peer.follower.acked == 0 && state.sentIndex != 0; missedBytes > budgetBytes && !isGuessWrong {
+	if isGuessWrong := peer.follower.ack.Index == 0 && state.sentIndex != 0; missedBytes > budgetBytes && !isGuessWrong {
 		return heartbeatBytes + l.sendMissedEntries(peer, previous, min(budgetBytes, maxTurnBytes))
 	}
 	state.isPaused, state.sentIndex = false, 0

@@ -67,6 +67,7 @@ func (r *Replica) stepFromLeader(from lease.Peer, message *Message) {
 		return
 	}
 	r.ensurePeer(from)
+	r.leases.list.adopt(message)
 	if message.Kind == Kind_KIND_SNAPSHOT {
 		r.stepSnapshotRequest(from, message)
 	} else {
@@ -90,7 +91,7 @@ func (r *Replica) stepFromLeader(from lease.Peer, message *Message) {
 	}
 	r.replicatedIndex = max(r.replicatedIndex, message.Commit-min(message.ReplicationLag, message.Commit))
 	// Rule 14.
-	r.leases.grantor.Grant(&r.leases, from, promise, r.term, false, 0)
+	r.leases.grantor.GrantVote(&r.leases, from, promise, r.term)
 }
 
 func (r *Replica) stepFromFollower(message *Message) {
@@ -178,6 +179,9 @@ func (r *Replica) sendRaft(raftMessage *raftpb.Message) {
 		message.Commit, message.ApplyLag = r.commit, r.commit-r.findReadableIndex()
 		// An earlier leader may have asked for an index that this one cannot reach without this replica.
 		message.IsCatchingUp = r.catchUp != nil && r.catchUp.term == r.term
+		if message.ListVersion = r.leases.list.findVersion(message.Term); kind == Kind_KIND_APPEND_RESPONSE && !message.Reject {
+			r.leases.nameHolders(message)
+		}
 	case Kind_KIND_VOTE:
 		message.IsTransfer = len(raftMessage.Context) > 0
 	case Kind_KIND_PRE_VOTE, Kind_KIND_PRE_VOTE_RESPONSE:

@@ -28,13 +28,13 @@ func (r *Replica) processElection() {
 	env := &r.leases
 	if leader := r.leader; leader != raft.None {
 		// Rules 19 and 20.
-		r.leases.grantor.Revoke(env, func(holder lease.Peer) bool { return holder.Replica != leader })
+		r.leases.grantor.Revoke(env, lease.VoteGrant, func(holder lease.Peer) bool { return holder.Replica != leader })
 		if !r.forgetUnboundLeader() {
 			return
 		}
 	}
 	if r.pollDeadline(r.election.leaderlessSince.Add(leaderlessTimeout)) {
-		r.leases.dropAllGrants()
+		r.leases.dropVoteGrants()
 	}
 	if r.election.successorUntil != 0 {
 		r.scheduleWakeup(r.election.successorUntil)
@@ -57,11 +57,11 @@ func (r *Replica) processElection() {
 
 // forgetUnboundLeader implements rule 20 for a follower, and reports whether no grant binds it to its leader.
 func (r *Replica) forgetUnboundLeader() bool {
-	leader := r.leader
-	if r.leases.grantor.IsBoundTo(func(holder lease.Peer) bool { return holder.Replica == leader }) {
+	if r.leases.grantor.IsBoundTo(lease.VoteGrant, r.leader) {
 		return false
 	}
 	r.forgetLeader()
+	r.leases.grantor.Probe(&r.leases, func(holder lease.Peer) bool { return !r.state.Config.FindReplica(holder.Replica).IsVoter() })
 	return true
 }
 

@@ -1,0 +1,132 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+
+	"sunkv/internal/replication/lease"
+	"sunkv/internal/topology"
+)
+
+// readerList names the replicas to which every voter should issue a read grant (rule 26).
+type readerList struct {
+	// version increases within term. It is 0 until the leader has published a list.
+	term, version uint64
+	// replicas is never modified, because messages share it.
+	replicas []uint64
+}
+
+// adopt keeps the newer of this list and the one in a leader's message.
+func (l *readerList) adopt(message *Message) {
+	if message.ListVersion != 0 && (message.Term > l.term || message.Term == l.term && message.ListVersion > l.version) {
+		*l = readerList{term: message.Term, version: message.ListVersion, replicas: message.Holders}
+	}
+}
+
+// findVersion returns the version if the list belongs to term, and otherwise 0.
+func (l *readerList) findVersion(term uint64) uint64 {
+	if l.term != term {
+		return 0
+	}
+	return l.version
+}
+
+// followReaderList makes a follower's read grants match its leader's list. Without such a list they stay as they are.
+func (s *leases) followReaderList() {
+	if s.leader == raft.None || s.list.term != s.term {
+		return
+	}
+	listed := s.list.replicas
+	if !s.mayVote {
+		listed = nil
+	}
+	s.grantor.Revoke(s, lease.ReadGrant, func(holder lease.Peer) bool { return !slices.Contains(listed, holder.Replica) })
+	for _, replica := range listed {
+		if reader := s.findPeer(replica); reader != nil {
+			s.grantRead(reader)
+		}
+	}
+}
+
+// isReader reports whether the latest settings list the member on node.
+func (l *leadership) isReader(node topology.NodeID) bool {
+	settings := l.proposedSettings
+	if settings == nil && l.summary.hasReaders {
+		settings = l.state.Config.Settings
+	}
+	return slices.Contains(settings.GetReaderNodes(), uint64(node)) && !slices.Contains(l.removedNodes, node)
+}
+
+// isGrantee reports whether peer should hold a read grant of this leader.
+func (l *leadership) isGrantee(peer *peerState) bool {
+	return peer.isMember && (l.isReader(peer.Node) || l.handoff != nil && peer.Replica == l.handoff.target)
+}
+
+// updateGrants implements the leader's part of rules 14, 18 and 19.
+func (l *leadership) updateGrants() {
+	l.leases.grantor.Revoke(l.leases, lease.VoteGrant, func(lease.Peer) bool { return true })
+	l.leases.grantor.Revoke(l.leases, lease.ReadGrant, func(holder lease.Peer) bool {
+		peer := l.findPeer(holder.Replica)
+		if peer == nil || !l.isGrantee(peer) {
+			return true
+		}
+		if !l.pollAckDeadline(peer) {
+			return false
+		}
+		peer.noGrantUntil = l.env.Now.Add(grantPenalty)
+		return true
+	})
+	for _, peer := range l.peers {
+		f := &peer.follower
+		if l.isGrantee(peer) && !f.needsResponse && l.isCaughtUp(peer) && l.leases.grantRead(peer) && f.commit < l.commit {
+			l.sendHeartbeat(peer)
+		}
+	}
+	l.updateReaderList()
+}
+
+// updateReaderList lists the readers that hold this leader's grant, and the leader itself if it is a reader.
+func (l *leadership) updateReaderList() {
+	list := &l.leases.list
+	isFirst, replicas := list.term != l.term, make([]uint64, 0, maxMemberCount)
+	if l.isReader(l.env.Node) {
+		replicas = append(replicas, l.id)
+	}
+	expiredCount := 0
+	for _, peer := range l.peers {
+		switch {
+		case !peer.isMember || !l.isReader(peer.Node):
+		case l.leases.grantor.HasReader(peer.Replica):
+			replicas = append(replicas, peer.Replica)
+		case isFirst && peer.follower.ack.Index == 0 && l.env.Liveness.IsResponsive(peer.Node) && !l.pollAckDeadline(peer):
+			// The reader may hold the other voters' grants, which a list without it would end.
+			return
+		case slices.Contains(list.replicas, peer.Replica) && l.env.Liveness.FindIssuedNodeLease(peer.Node) == nil:
+			expiredCount++
+		}
+	}
+	if !isFirst && slices.Equal(replicas, list.replicas) {
+		return
+	}
+	// When a node fails, its grants from the other voters expire too. Telling them would wake every idle shard.
+	hasOnlyExpiries := !isFirst && len(replicas)+expiredCount == len(list.replicas) && isSubset(replicas, list.replicas)
+	*list = readerList{term: l.term, version: list.findVersion(l.term) + 1, replicas: append([]uint64(nil), replicas...)}
+	if hasOnlyExpiries {
+		return
+	}
+	l.requiredListVersion = list.version
+	for _, peer := range l.peers {
+		if peer.follower.ack.Index != 0 && l.lacksReaderList(peer) && l.env.Liveness.IsResponsive(peer.Node) {
+			l.sendHeartbeat(peer)
+		}
+	}
+}
+
+func (l *leadership) lacksReaderList(peer *peerState) bool {
+	return peer.follower.listVersion < l.requiredListVersion && l.state.Config.FindReplica(peer.Replica).IsVoter()
+}
+
+func isSubset(subset, superset []uint64) bool {
+	return !slices.ContainsFunc(subset, func(replica uint64) bool { return !slices.Contains(superset, replica) })
+}
