@@ -208,7 +208,7 @@ func (s *simulation) checkNodeAgrees(node *process, leaders map[shard.ID]shard.S
 			return fmt.Errorf("no repair: %s has %s", node, s.formatStatus(status))
 		case status.AppliedIndex != leader.AppliedIndex:
 			return fmt.Errorf("lagging replica: %s has %s, and the leader has applied %d", node, s.formatStatus(status), leader.AppliedIndex)
-		case !status.HasLease && leader.Config.IsReader(node.Self.ID) && leader.Config.FindNode(node.Self.ID).IsVoter():
+		case !status.HasLease && leader.Config.IsReader(node.Self.ID):
 			return fmt.Errorf("reader without a lease: %s has %s", node, s.formatStatus(status))
 		}
 	}

@@ -30,7 +30,7 @@ func (s *simulation) requestRandomChange() {
 	}
 	status := pickRandom(s, candidates)
 	changes := []func(*process, shard.Status) (string, error){
-		s.requestSettings, s.requestLearner, s.requestRemoval, s.requestSwap, s.requestSwap, s.requestTransfer, s.requestStaging,
+		s.requestSettings, s.requestReaders, s.requestLearner, s.requestRemoval, s.requestSwap, s.requestSwap, s.requestTransfer, s.requestStaging,
 	}
 	if s.drawChance(0.05) {
 		changes = append(changes[:0], s.requestChecksums, s.requestRebuild)
@@ -68,10 +68,24 @@ func isLearner(member *shard.Member) bool { return !member.IsVoter() }
 func (s *simulation) requestSettings(node *process, status shard.Status) (string, error) {
 	settings := status.Config.GetSettings().CloneVT()
 	settings.ReaderNodes = nil
-	for range s.random.IntN(4) {
-		settings.ReaderNodes = append(settings.ReaderNodes, uint64(s.drawMember(status.Config, (*shard.Member).IsVoter)))
+	for range s.random.IntN(7) {
+		settings.ReaderNodes = append(settings.ReaderNodes, uint64(s.drawMember(status.Config, func(*shard.Member) bool { return true })))
 	}
 	return "readers " + s.formatNodes(settings.ReaderNodes), node.services.Host.UpdateSettings(status.Config.ShardID(), settings)
+}
+
+// requestReaders adds learners as readers, and sometimes removes another learner, in one entry.
+func (s *simulation) requestReaders(node *process, status shard.Status) (string, error) {
+	change := shard.Change{Settings: status.Config.GetSettings().CloneVT()}
+	for range 1 + s.random.IntN(2) {
+		learner := pickRandom(s, s.hosts).process.Self
+		change.AddedLearners = append(change.AddedLearners, learner)
+		change.Settings.ReaderNodes = append(change.Settings.ReaderNodes, uint64(learner.ID))
+	}
+	if s.drawChance(0.3) {
+		change.RemovedLearners = []topology.NodeID{s.drawMember(status.Config, isLearner)}
+	}
+	return "add learners among the readers " + s.formatNodes(change.Settings.ReaderNodes), node.services.Host.Reconfigure(status.Config.ShardID(), change)
 }
 
 func (s *simulation) requestLearner(node *process, status shard.Status) (string, error) {

@@ -194,6 +194,10 @@ func (s *simulation) probeLocalReads(key history.Key) {
 	for _, host := range s.hosts {
 		if node := host.process; node.IsRunning() {
 			if result, ok := node.services.Host.TryRead(request, nil); ok {
+				id, _ := node.services.Host.FindShard(request.Shard)
+				if status, _ := node.services.Host.Status(id); isLearner(status.Config.FindNode(node.Self.ID)) {
+					s.coverage["learner_read"]++
+				}
 				s.coverage["local_read"]++
 				s.requireFreshRead(node, key, s.oracle.lastOrdinals[key], result)
 			}
