@@ -122,8 +122,12 @@ func (s *simulation) checkRecoveryTime(r *recovery, shardName string) {
 
 // waitsForRollbackCheck reports whether a write to the shard depends on a rollback detector that waits for a node with the persistent fault.
 func (s *simulation) waitsForRollbackCheck(name string, writer *host, healthy []*host) bool {
-	if !writer.process.isServing() {
-		return s.hasRollbackWait(writer, nil, healthy)
+	if node := writer.process; !node.isServing() {
+		if hasWait := s.hasRollbackWait(writer, nil, healthy); hasWait || node.isMember() {
+			return hasWait
+		}
+		// The writer must join first, which is a write to the cluster shard.
+		name = catalog.ClusterShardName
 	}
 	var needsCatalog, waitsForCatalog, hasReplica, waitsForCreation = true, false, false, false
 	for _, h := range healthy {
@@ -144,6 +148,11 @@ func (s *simulation) waitsForRollbackCheck(name string, writer *host, healthy []
 	}
 	// A first voter starts its replica only once its disk is verified, so until then only the catalog names the voters.
 	return needsCatalog && waitsForCatalog || !hasReplica && waitsForCreation
+}
+
+func (p *process) isMember() bool {
+	_, isListed := p.services.Topology.Node(p.Self.ID)
+	return isListed
 }
 
 // readFirstConfig returns the record of name in h's replica of a system shard. It has no members if there is none.
