@@ -22,6 +22,11 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} shards run on two voters. Take no other node out of service."}
+      - alert: SunkvReplicasOrphaned
+        expr: sunkv_orphaned_replicas > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} may hold the last copies of {{ $value }} shards. Keep its data directory."}
       - alert: SunkvCommandsFailing
         expr: sum(rate(sunkv_client_failures_total[5m])) / sum(rate(sunkv_client_commands_total[5m])) > 0.001
         for: 5m

@@ -71,7 +71,7 @@ with at most 32 pending shards, so a request stays under 300 bytes and the answe
 
 ## What remains
 
-An operator who ignores the gate can let repair move two voters of a shard onto temporary directories, and then discard both. With 8 s between restarts, that happened to 1 of 100 shards.
+An operator who ignores the gate can let repair move two voters of a shard onto temporary directories, and then discard both. With 8 s between restarts, that happened to 1 to 6 of 100 shards.
 Its intact disks cannot prove that no write followed, so it needs `shard recover`. The last node can also have had those directories as its witnesses, and then waits for `node accept-loss`.
 
 `test/mutation/erasure_test.go` has a mutant for each rule but the two about clones, which have tests on real sockets.

@@ -24,6 +24,8 @@ type Stats struct {
 	LeaderlessCount int `json:"leaderless_count"`
 	// DegradedCount is the number of shards led here that have a voter on a lost node. System shards count too.
 	DegradedCount int `json:"degraded_count"`
+	// OrphanCount is the number of replicas that are kept out of service until a quorum has their data. System shards count too.
+	OrphanCount int `json:"orphan_count"`
 	// OverdueLeaderCount is the number of voters that have known no leader for longer than a handoff takes.
 	OverdueLeaderCount int `json:"overdue_leader_count"`
 	// MaxLeaderlessMs is the longest time that a voter here knew no leader, while a quorum of its shard was

@@ -311,7 +311,7 @@ func (s *Services) Stats(includeMoves bool) adminapi.Stats {
 		ReplicaBytes: replicas.ReplicaBytes, LeaderBytes: replicas.LeaderBytes,
 		ReplicaCount: replicas.ReplicaCount, LeaderCount: replicas.LeaderCount, ReadLeaseCount: replicas.ReadLeaseCount, JointCount: replicas.JointCount,
 		LeaderlessCount: replicas.LeaderlessCount, OverdueLeaderCount: replicas.OverdueLeaderCount, MaxLeaderlessMs: replicas.MaxLeaderless.Milliseconds(),
-		DegradedCount: s.Host.CountLedVoters(s.isLost), HandoffCount: replicas.HandoffCount,
+		DegradedCount: s.Host.CountLedVoters(s.isLost), OrphanCount: s.Host.OrphanCount(), HandoffCount: replicas.HandoffCount,
 		ExpiredPromiseCount: s.Liveness.ExpiredPromiseCount(), ElectionCounts: s.Host.CountElections(),
 	}
 	stats.DiskCheckWait = s.Guard.DescribeWait(nil)

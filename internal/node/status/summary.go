@@ -59,6 +59,9 @@ func findNodeWarnings(node adminapi.NodeStatus) (warnings []adminapi.Warning) {
 		if report.Stats.OverdueLeaderCount > 0 {
 			warn("shards_leaderless", "knows no leader for %d of its shards", report.Stats.OverdueLeaderCount)
 		}
+		if report.Stats.OrphanCount > 0 {
+			warn("replicas_orphaned", "holds %d replicas of its former node id, whose data no quorum is known to have: keep its data directory", report.Stats.OrphanCount)
+		}
 		if report.Stats.DegradedCount > 0 {
 			warn("shards_degraded", "leads %d shards that have lost a voter: take no other node out of service until they are rebuilt", report.Stats.DegradedCount)
 		}

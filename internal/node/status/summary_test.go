@@ -32,7 +32,7 @@ func TestSummarize(t *testing.T) {
 		newNode("b-5", "live", &adminapi.NodeReport{Stats: adminapi.Stats{LeaderlessCount: 1}}),
 		newNode("b-4", "live", &adminapi.NodeReport{ClockOffsetSeconds: -60, Stats: leaderless}),
 		newNode("b-6", "live", &adminapi.NodeReport{Stats: adminapi.Stats{OverdueLeaderCount: 1, DiskCheckWait: "waits"}}),
-		newNode("b-7", "live", &adminapi.NodeReport{Stats: adminapi.Stats{MissingShardCount: 1}}),
+		newNode("b-7", "live", &adminapi.NodeReport{Stats: adminapi.Stats{MissingShardCount: 1, OrphanCount: 1}}),
 	})
 	var codes []string
 	for _, warning := range status.Warnings {
@@ -40,7 +40,7 @@ func TestSummarize(t *testing.T) {
 	}
 	actual := []any{status.IsHealthy, codes, status.Staging, status.Links[0].MbitS["bulk"], status.Links[1].MbitS["bulk"], status.Links[0].RoundTripMs}
 	expected := []any{
-		false, []string{"node_lost", "node_unreachable", "node_not_ready", "shards_leaderless", "clock_offset", "disk_check_waiting", "shards_missing", "staging_late"},
+		false, []string{"node_lost", "node_unreachable", "node_not_ready", "shards_leaderless", "clock_offset", "disk_check_waiting", "replicas_orphaned", "shards_missing", "staging_late"},
 		adminapi.Backlog{ShardCount: 7, LateShardCount: 1, EstimatedSeconds: 9}, 4.0, 0.0, 70.0,
 	}
 	if difference := cmp.Diff(expected, actual); difference != "" {
