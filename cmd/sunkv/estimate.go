@@ -22,7 +22,7 @@ func newEstimateCommand() *cobra.Command {
 		Use:   "estimate DIR",
 		Short: "Estimate a scenario's metrics offline, with the real forecaster and planner",
 		Long: "Replay a scenario through the forecaster and the planner in seconds, without a cluster. The estimate leaves out\n" +
-			"CPU, queues on links, faults, and reads that wait for a write: confirm it with sunkv bench.",
+			"CPU, queues on links and faults: confirm it with sunkv bench.",
 		Example: "  sunkv estimate ./standard --policy reactive\n  sunkv estimate ./standard --tuning '{\"WriteCostPerMs\": 0.02}'",
 		Args:    cobra.ExactArgs(1),
 	}

@@ -28,9 +28,10 @@ type Shard struct {
 	// NextMove is nil if no change of lease holders is expected within a day.
 	NextMove *Move  `json:"next_move"`
 	Reason   string `json:"reason"`
-	// HandoffCount and VoterChangeCount are the moves of the last day that count against the daily limits.
-	HandoffCount     int `json:"handoff_count"`
-	VoterChangeCount int `json:"voter_change_count"`
+	// These are the moves of the last day that count against the daily limits.
+	HandoffCount       int `json:"handoff_count"`
+	VoterChangeCount   int `json:"voter_change_count"`
+	LearnerChangeCount int `json:"learner_change_count"`
 	// Forecast lists the regions with demand. It is empty under the static policy.
 	Forecast []RegionForecast `json:"forecast"`
 }

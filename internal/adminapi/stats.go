@@ -54,6 +54,8 @@ type ShardMoves struct {
 	Shard            string `json:"shard"`
 	HandoffCount     int    `json:"handoff_count"`
 	VoterChangeCount int    `json:"voter_change_count"`
+	// LearnerChangeCount counts added learners. Each is later promoted or removed.
+	LearnerChangeCount int `json:"learner_change_count"`
 }
 
 // SlotList is the reply to GET /v1/slots: the slots that the node owns. Unlike CLUSTER SLOTS, it leaves out those that

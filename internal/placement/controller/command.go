@@ -12,6 +12,7 @@ import (
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/placement/demand"
+	"sunkv/internal/placement/planner"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
@@ -154,8 +155,8 @@ func (s *Service) validatePin(config *shard.Config, pin *Pin) error {
 			return fmt.Errorf("region %q is named twice among the leader and the readers", region)
 		}
 	}
-	if len(regions) > shard.VoterCount {
-		return fmt.Errorf("%d readers were given: expected at most %d, because readers are voters", len(pin.ReaderRegions), shard.VoterCount-1)
+	if len(pin.ReaderRegions) > planner.MaxReaderCount {
+		return fmt.Errorf("%d readers were given: expected at most %d", len(pin.ReaderRegions), planner.MaxReaderCount)
 	}
 	return nil
 }

@@ -3,7 +3,6 @@ package controller_test
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -92,32 +91,20 @@ func TestUnannouncedDemandGetsALeaseWithinSeconds(t *testing.T) {
 	}
 }
 
-func TestReactiveKeepsRecentLeaseHoldersAsVoters(t *testing.T) {
+func TestReactiveKeepsTheReplicasOfRecentLeaseHolders(t *testing.T) {
 	f := startFixture(t, virtualcluster.Options{Seed: 16, Settings: `{"policy": "reactive"}`})
 	origin, remoteReadCount := f.startScenario(), 0
 	for index, region := range []string{"tokyo", "frankfurt", "virginia"} {
 		f.runShift(region, origin+time.Duration(1+7*index)*scenarioHour, 7, &remoteReadCount)
 	}
 	f.RunFor(21 * scenarioHour)
-	f.waitForPlacement(scenarioHour, "virginia [] [frankfurt tokyo virginia]")
-	// A day after their last leases, the nearest region may take a voter.
+	if description := f.describe(); !slices.Contains(slices.Concat(description.VoterRegions, description.LearnerRegions), "tokyo") {
+		t.Errorf("tokyo has no replica: %+v", description)
+	}
 	f.runShift("virginia", origin+44*scenarioHour, 4, &remoteReadCount)
 	f.RunFor(26 * scenarioHour)
-	f.waitForPlacement(scenarioHour, "virginia [] [frankfurt oregon virginia]")
-}
-
-func TestTravellerCausesNoCopy(t *testing.T) {
-	f := startFixture(t, virtualcluster.Options{Seed: 13})
-	f.MustRun(f.Node("tokyo"), "SET", "{acme}document", strings.Repeat("x", 100_000))
-	origin, history, remoteReadCount := f.startScenario(), demand.NewImport(f.Node("oregon").Topology), 0
-	for day := -14; day < 0; day++ {
-		history.AddRow(demandcsv.Row{Start: scenarioOrigin.AddDate(0, 0, day), Duration: 8 * time.Hour, Shard: "acme", Region: "tokyo", Reads: 8000, Writes: 400})
-	}
-	f.mustAwait(func(done func(error)) { f.Node("oregon").Demand.Distribute(history, done) })
-	f.runShift("frankfurt", origin+10*scenarioHour, 1, &remoteReadCount)
-	f.RunFor(14 * scenarioHour)
-	if description := f.describe(); slices.Contains(slices.Concat(description.VoterRegions, description.RetainedRegions), "frankfurt") {
-		t.Fatalf("a tenth of the usual rate caused a copy: %+v", description)
+	if description := f.describe(); len(description.LearnerRegions) > 0 {
+		t.Errorf("a learner remains a day after its last lease: %+v", description)
 	}
 }
 

@@ -65,6 +65,7 @@ func (s *Service) describePlacement(current *reconcileState) adminapi.Shard {
 		ReaderRegions: []string{}, VoterRegions: []string{}, LearnerRegions: []string{}, RetainedRegions: []string{},
 		VoterNodes: []string{}, LostVoterNodes: []string{}, Forecast: describeForecasts(input),
 		Reason: planner.Explain(input, plan), HandoffCount: input.HandoffCount, VoterChangeCount: input.SwapCount,
+		LearnerChangeCount: input.LearnerChangeCount,
 	}
 	s.describeConfig(current, &description)
 	for _, added := range current.replacements {
@@ -86,7 +87,7 @@ func (s *Service) describePlacement(current *reconcileState) adminapi.Shard {
 		}
 	}
 	description.IsSettled = !current.status.IsChanging && plan.Leader == input.Leader && len(current.replacements) == 0 &&
-		len(description.LearnerRegions) == 0 && slices.Equal(description.ReaderRegions, input.ListNames(plan.Readers))
+		len(description.LearnerRegions) == len(plan.Learners) && slices.Equal(description.ReaderRegions, input.ListNames(plan.Readers))
 	return description
 }
 
@@ -95,6 +96,10 @@ func (s *Service) describeConfig(current *reconcileState, description *adminapi.
 	description.ID, description.IsLoading = config.ShardID().FormatHex(), config.Phase() == shard.Phase_PHASE_LOADING
 	description.AllowedRegions = append([]string{}, config.GetSettings().GetAllowedRegions()...)
 	for _, member := range config.Members {
+		if member.Region != s.self.Region && !slices.Contains(description.ReaderRegions, member.Region) &&
+			config.IsReader(member.Node()) && s.config.Host.Progress(current.led.id, member.Node()).HasGrant {
+			description.ReaderRegions = append(description.ReaderRegions, member.Region)
+		}
 		if !member.IsVoter() {
 			description.LearnerRegions = append(description.LearnerRegions, member.Region)
 			continue
@@ -103,9 +108,6 @@ func (s *Service) describeConfig(current *reconcileState, description *adminapi.
 		description.VoterRegions, description.VoterNodes = append(description.VoterRegions, member.Region), append(description.VoterNodes, node.Name)
 		if s.config.Topology.Health(member.Node()) == topology.Lost {
 			description.LostVoterNodes = append(description.LostVoterNodes, node.Name)
-		}
-		if member.Node() != s.self.ID && config.IsReader(member.Node()) && s.config.Host.Progress(current.led.id, member.Node()).HasGrant {
-			description.ReaderRegions = append(description.ReaderRegions, member.Region)
 		}
 	}
 	for _, names := range [][]string{description.ReaderRegions, description.VoterRegions, description.LearnerRegions, description.VoterNodes} {

@@ -11,6 +11,7 @@ import (
 	"sunkv/internal/placement/controller"
 	"sunkv/internal/placement/demand"
 	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/tools/netemu"
 )
 
 func TestBothRegionsReadLocallyThroughoutPinnedHandoffs(t *testing.T) {
@@ -65,6 +66,25 @@ func TestPinReplacesEveryVoterAndUnpinReturnsHome(t *testing.T) {
 	}
 }
 
+func TestPinWithFiveReadersUsesLearners(t *testing.T) {
+	f := startFixture(t, virtualcluster.Options{Seed: 17, Settings: `{"policy": "static"}`})
+	f.pin("tokyo", "singapore", "mumbai", "frankfurt", "virginia", "oregon")
+	f.waitForPlacement(5*time.Second, "tokyo [frankfurt mumbai oregon singapore virginia] [oregon singapore tokyo]")
+	f.RunFor(10 * time.Minute)
+	for _, region := range netemu.DefaultRegions {
+		if !f.hasLocalRead(region) {
+			t.Errorf("%s does not read locally", region)
+		}
+	}
+	if moves := f.Node("tokyo").Placement.ListMoves(); moves[0].LearnerChangeCount != 3 || moves[0].VoterChangeCount != 0 {
+		t.Errorf("moves %+v: expected 3 learner changes and no voter change", moves)
+	}
+	f.mustAwait(func(done func(error)) { f.Node("oregon").Placement.SetPin("acme", nil, done) })
+	if description := f.waitForPlacement(5*time.Second, "tokyo [] [oregon singapore tokyo]"); len(description.LearnerRegions) > 0 {
+		t.Errorf("learners remain: %+v", description)
+	}
+}
+
 func TestInvalidPinsAreRefused(t *testing.T) {
 	f := startFixture(t, virtualcluster.Options{Seed: 3})
 	setPin := func(name string, pin *controller.Pin) error {
@@ -72,7 +92,6 @@ func TestInvalidPinsAreRefused(t *testing.T) {
 	}
 	for _, pin := range []*controller.Pin{
 		{}, {LeaderRegion: "paris"}, {LeaderRegion: "tokyo", ReaderRegions: []string{"tokyo"}},
-		{LeaderRegion: "tokyo", ReaderRegions: []string{"mumbai", "oregon", "virginia"}},
 	} {
 		if err := setPin("acme", pin); !errors.Is(err, controller.ErrInvalidCommand) {
 			t.Errorf("pin %v gave %v: expected ErrInvalidCommand", pin, err)

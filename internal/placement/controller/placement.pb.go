@@ -126,11 +126,13 @@ type State struct {
 	// Absent unless the shard is pinned.
 	Pin *Pin `protobuf:"bytes,2,opt,name=pin,proto3" json:"pin,omitempty"`
 	// The placement up to which the moves below were recorded. A leader records any difference from it as moves.
-	LeaderRegion string   `protobuf:"bytes,3,opt,name=leader_region,json=leaderRegion,proto3" json:"leader_region,omitempty"`
-	VoterRegions []string `protobuf:"bytes,4,rep,name=voter_regions,json=voterRegions,proto3" json:"voter_regions,omitempty"`
+	LeaderRegion  string   `protobuf:"bytes,3,opt,name=leader_region,json=leaderRegion,proto3" json:"leader_region,omitempty"`
+	VoterRegions  []string `protobuf:"bytes,4,rep,name=voter_regions,json=voterRegions,proto3" json:"voter_regions,omitempty"`
+	NextReplicaId uint64   `protobuf:"varint,11,opt,name=next_replica_id,json=nextReplicaId,proto3" json:"next_replica_id,omitempty"`
 	// The moves within the last day, oldest first.
 	HandoffMinutes []uint32 `protobuf:"varint,5,rep,packed,name=handoff_minutes,json=handoffMinutes,proto3" json:"handoff_minutes,omitempty"`
 	SwapMinutes    []uint32 `protobuf:"varint,6,rep,packed,name=swap_minutes,json=swapMinutes,proto3" json:"swap_minutes,omitempty"`
+	LearnerMinutes []uint32 `protobuf:"varint,10,rep,packed,name=learner_minutes,json=learnerMinutes,proto3" json:"learner_minutes,omitempty"`
 	// The regions that probably hold a retained or staged copy.
 	CopyRegions []string `protobuf:"bytes,7,rep,name=copy_regions,json=copyRegions,proto3" json:"copy_regions,omitempty"`
 	// Absent unless a node has refused a standby copy.
@@ -199,6 +201,13 @@ func (x *State) GetVoterRegions() []string {
 	return nil
 }
 
+func (x *State) GetNextReplicaId() uint64 {
+	if x != nil {
+		return x.NextReplicaId
+	}
+	return 0
+}
+
 func (x *State) GetHandoffMinutes() []uint32 {
 	if x != nil {
 		return x.HandoffMinutes
@@ -209,6 +218,13 @@ func (x *State) GetHandoffMinutes() []uint32 {
 func (x *State) GetSwapMinutes() []uint32 {
 	if x != nil {
 		return x.SwapMinutes
+	}
+	return nil
+}
+
+func (x *State) GetLearnerMinutes() []uint32 {
+	if x != nil {
+		return x.LearnerMinutes
 	}
 	return nil
 }
@@ -737,15 +753,18 @@ var File_internal_placement_controller_placement_proto protoreflect.FileDescript
 
 const file_internal_placement_controller_placement_proto_rawDesc = "" +
 	"\n" +
-	"-internal/placement/controller/placement.proto\x12\x0fsunkv.placement\"\x83\x03\n" +
+	"-internal/placement/controller/placement.proto\x12\x0fsunkv.placement\"\xd4\x03\n" +
 	"\x05State\x12\x1f\n" +
 	"\vhome_region\x18\x01 \x01(\tR\n" +
 	"homeRegion\x12&\n" +
 	"\x03pin\x18\x02 \x01(\v2\x14.sunkv.placement.PinR\x03pin\x12#\n" +
 	"\rleader_region\x18\x03 \x01(\tR\fleaderRegion\x12#\n" +
-	"\rvoter_regions\x18\x04 \x03(\tR\fvoterRegions\x12'\n" +
+	"\rvoter_regions\x18\x04 \x03(\tR\fvoterRegions\x12&\n" +
+	"\x0fnext_replica_id\x18\v \x01(\x04R\rnextReplicaId\x12'\n" +
 	"\x0fhandoff_minutes\x18\x05 \x03(\rR\x0ehandoffMinutes\x12!\n" +
-	"\fswap_minutes\x18\x06 \x03(\rR\vswapMinutes\x12!\n" +
+	"\fswap_minutes\x18\x06 \x03(\rR\vswapMinutes\x12'\n" +
+	"\x0flearner_minutes\x18\n" +
+	" \x03(\rR\x0elearnerMinutes\x12!\n" +
 	"\fcopy_regions\x18\a \x03(\tR\vcopyRegions\x122\n" +
 	"\arefusal\x18\b \x01(\v2\x18.sunkv.placement.RefusalR\arefusal\x12D\n" +
 	"\x0erecent_holders\x18\t \x03(\v2\x1d.sunkv.placement.RecentHolderR\rrecentHolders\">\n" +

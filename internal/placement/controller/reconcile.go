@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -56,7 +57,7 @@ func (s *Service) reconcile(id shard.ID) {
 	}
 	if next := s.chooseStep(current); next.kind != stepNone {
 		s.tryStep(current, next)
-	} else if len(led.learnerSince) > 0 || current.plan.Leader != current.input.Leader {
+	} else if len(led.laggingSince) > 0 || current.plan.Leader != current.input.Leader {
 		s.schedule.Add(id, pendingCheckInterval)
 	} else {
 		led.lastStep, led.repeatCount = step{}, 0
@@ -72,19 +73,20 @@ func (s *Service) finishStep(led *ledShard, config *shard.Config) {
 		led.notBefore = s.config.Loop.Now().Add(min(minRepeatDelay<<min(led.repeatCount, 8), maxRepeatDelay))
 	}
 	s.releaseLimit(led)
-	var learnerSince map[topology.NodeID]mono.Time
+	var laggingSince map[topology.NodeID]mono.Time
 	for _, member := range config.Members {
-		if member.IsVoter() {
+		if led.nextReplicaID != 0 && member.ReplicaId >= led.nextReplicaID {
+			s.findMoves(led).LearnerChangeCount++
+		}
+		if member.IsVoter() || s.config.Host.Progress(led.id, member.Node()).IsCaughtUp {
 			continue
 		}
-		if learnerSince == nil {
-			learnerSince = make(map[topology.NodeID]mono.Time)
+		if laggingSince == nil {
+			laggingSince = make(map[topology.NodeID]mono.Time)
 		}
-		if learnerSince[member.Node()] = led.learnerSince[member.Node()]; learnerSince[member.Node()] == 0 {
-			learnerSince[member.Node()] = s.config.Loop.Now()
-		}
+		laggingSince[member.Node()] = cmp.Or(led.laggingSince[member.Node()], s.config.Loop.Now())
 	}
-	led.learnerSince = learnerSince
+	led.laggingSince, led.nextReplicaID = laggingSince, config.NextReplicaId
 }
 
 func (s *Service) tryStep(current *reconcileState, next step) {

@@ -13,13 +13,13 @@ import (
 // regionMembers is a shard's presence in one region.
 type regionMembers struct {
 	voter *shard.Member
-	// target is the node on which the region's voter belongs, or 0 if there is none.
+	// target is the node on which the region's replica belongs, or 0 if there is none.
 	target topology.NodeID
 	// isTargetLive reports that target can receive a replica now.
 	isTargetLive bool
 }
 
-// replacement is a voter to add.
+// replacement is a replica to add.
 type replacement struct {
 	node topology.NodeID
 	// outgoing is the voter of the same region that it replaces. If it is 0, the plan's removals apply.
@@ -36,10 +36,16 @@ type reconcileState struct {
 	led    *ledShard
 	status shard.Status
 	// regions is indexed like clusterView.regions.
-	regions      []regionMembers
-	input        planner.Input
-	plan         planner.Plan
-	replacements []replacement
+	regions []regionMembers
+	input   planner.Input
+	plan    planner.Plan
+	// replacements become voters, and learners do not. Either may be a member already.
+	replacements, learners []replacement
+}
+
+// isLeaving reports that the learner that replaces the region's voter exists.
+func (m *regionMembers) isLeaving(config *shard.Config) bool {
+	return m.voter != nil && m.voter.Node() != m.target && config.FindNode(m.target) != nil
 }
 
 // planShard returns nil while a voter's region is not in the topology. The configuration must not be joint.
@@ -51,7 +57,7 @@ func (s *Service) planShard(led *ledShard, status shard.Status) *reconcileState 
 		Now: now, Speed: s.config.Clock.Speed(), Policy: s.view.policy, RoundTripMs: s.view.roundTripMs,
 		Leader: s.view.findRegion(s.self.Region), Home: s.view.findRegion(led.state.HomeRegion),
 		Copies: s.view.findRegions(led.state.CopyRegions), CopyBudget: s.findCopyBudget(led.state, now), SizeBytes: status.UserBytes,
-		HandoffCount: len(led.state.HandoffMinutes), SwapCount: len(led.state.SwapMinutes),
+		HandoffCount: len(led.state.HandoffMinutes), SwapCount: len(led.state.SwapMinutes), LearnerChangeCount: len(led.state.LearnerMinutes),
 		IsHeld: led.isSystem() || led.subscription != nil && !s.config.Demand.IsComplete(led.subscription),
 	}
 	if current.input.Leader == planner.NoRegion {
@@ -80,16 +86,22 @@ func (s *Service) describeMembers(current *reconcileState) {
 	config, input := current.status.Config, &current.input
 	for _, member := range config.Members {
 		region := s.view.findRegion(member.Region)
-		switch {
-		case region == planner.NoRegion:
-		case !member.IsVoter():
-			input.Copies = input.Copies.With(region)
-		default:
-			current.regions[region].voter, input.Voters = member, input.Voters.With(region)
-			if config.IsReader(member.Node()) && region != input.Leader {
-				input.Readers = input.Readers.With(region)
-			}
+		if region == planner.NoRegion {
+			continue
 		}
+		if member.IsVoter() {
+			current.regions[region].voter, input.Voters = member, input.Voters.With(region)
+		} else if !current.led.isSystem() {
+			input.Learners = input.Learners.With(region)
+		}
+		if config.IsReader(member.Node()) && region != input.Leader {
+			input.Readers = input.Readers.With(region)
+		}
+	}
+	input.Learners &^= input.Voters
+	for _, request := range current.led.stages {
+		node, _ := s.config.Topology.Node(request.node)
+		input.Staging = input.Staging.With(s.view.findRegion(node.Region))
 	}
 }
 
@@ -113,6 +125,7 @@ func (s *Service) describeRegions(current *reconcileState) {
 	input.Regions = make([]planner.Region, len(s.view.regions))
 	for region, name := range s.view.regions {
 		input.Regions[region] = current.led.subscription.FindRegion(name)
+		input.Regions[region].Load.BytesPerSecond = s.config.Topology.Settings().LinkMbitS * 1e6 / 8
 		members, regionHealth := &current.regions[region], s.view.regionHealth[region]
 		if !config.AllowsRegion(name) || regionHealth == topology.Lost {
 			continue
@@ -124,8 +137,8 @@ func (s *Service) describeRegions(current *reconcileState) {
 		members.isTargetLive = regionHealth == topology.Live && s.readHealth(members.target) == topology.Live
 		isAvailable := members.isTargetLive
 		if voter := members.voter.Node(); voter != 0 {
-			// A voter gives up its lease once the learner that replaces it exists.
-			isLeaving := voter != members.target && config.FindNode(members.target) != nil
+			// A leader cannot replace itself.
+			isLeaving := voter == s.self.ID && members.isLeaving(config)
 			isAvailable = regionHealth == topology.Live && s.readHealth(voter) == topology.Live && !isLeaving
 		}
 		if isAvailable {
@@ -135,6 +148,7 @@ func (s *Service) describeRegions(current *reconcileState) {
 }
 
 // listReplacements lists the voters to add: first those that replace a voter of their own region, then the plan's.
+// It also lists the plan's learners.
 func (s *Service) listReplacements(current *reconcileState) {
 	var hasFailedVoter bool
 	for region := range current.input.Voters.All() {
@@ -158,6 +172,9 @@ func (s *Service) listReplacements(current *reconcileState) {
 	}
 	for _, addition := range current.plan.Additions {
 		current.replacements = append(current.replacements, s.convertRequirement(current, addition))
+	}
+	for _, learner := range current.plan.Learners {
+		current.learners = append(current.learners, s.convertRequirement(current, learner))
 	}
 }
 
@@ -191,7 +208,7 @@ func (s *Service) convertRequirement(current *reconcileState, required planner.R
 			}
 		}
 	case planner.UrgencyForecast:
-		if added.expectedReads == 0 {
+		if added.expectedReads == 0 && current.status.Config.FindNode(added.node) == nil {
 			// A quorum partner saves write latency, in proportion to the shard's demand.
 			added.expectedReads = s.estimateVoterValue(current, required.Region)
 		}

@@ -74,8 +74,10 @@ type ledShard struct {
 	state           *State
 	settingsVersion uint64
 	stages          []*stage
-	// learnerSince is when each current learner was first seen.
-	learnerSince map[topology.NodeID]mono.Time
+	// laggingSince is when each learner that has not caught up was first seen so.
+	laggingSince map[topology.NodeID]mono.Time
+	// nextReplicaID is that of the configuration whose learners have been counted.
+	nextReplicaID uint64
 	// purgedRegions lists the forbidden regions that were told to delete their copy.
 	purgedRegions []string
 
@@ -218,7 +220,7 @@ func (s *Service) findMoves(led *ledShard) *adminapi.ShardMoves {
 	return s.moves[led.name]
 }
 
-// ListMoves returns the handoffs and voter swaps that this node has completed since it started, sorted by shard.
+// ListMoves returns the moves that this node has completed since it started, sorted by shard.
 func (s *Service) ListMoves() []adminapi.ShardMoves {
 	moves := make([]adminapi.ShardMoves, 0, len(s.moves))
 	for _, name := range slices.Sorted(maps.Keys(s.moves)) {

@@ -63,7 +63,7 @@ func (s *Service) isStaged(led *ledShard, node topology.NodeID) bool {
 // updateStages requests the copies that the plan needs, and withdraws the other requests.
 func (s *Service) updateStages(current *reconcileState) {
 	led, config := current.led, current.status.Config
-	needed := slices.Clone(current.replacements)
+	needed := slices.Concat(current.replacements, current.learners)
 	for _, required := range current.plan.Copies {
 		standby := s.convertRequirement(current, required)
 		standby.isStandby = true

@@ -65,6 +65,13 @@ func (s *Service) recordMoves(led *ledShard, config *shard.Config, now time.Time
 		}
 	}
 	state.VoterRegions = voterRegions
+	for _, member := range config.Members {
+		if isCounted && member.ReplicaId >= max(state.NextReplicaId, shard.VoterCount+1) {
+			state.LearnerMinutes = append(state.LearnerMinutes, minute)
+		}
+	}
+	state.NextReplicaId = config.NextReplicaId
+	state.LearnerMinutes = trimMoves(state.LearnerMinutes, minute, planner.MaxLearnerChangeCount)
 	state.CopyRegions = slices.DeleteFunc(state.CopyRegions, func(region string) bool {
 		return slices.Contains(voterRegions, region) || !config.AllowsRegion(region)
 	})
@@ -99,7 +106,7 @@ func hasUnstoredMoves(led *ledShard, config *shard.Config) bool {
 	refusal := led.state.Refusal
 	lacksRefusal := refusal.GetMaxCopies() != stored.Refusal.GetMaxCopies() ||
 		isOutsideWindow(stored.Refusal.GetMinute(), refusal.GetMinute(), refusalLifetime/2)
-	return !slices.Equal(stored.VoterRegions, led.state.VoterRegions) || lacksRefusal ||
+	return !slices.Equal(stored.VoterRegions, led.state.VoterRegions) || lacksRefusal || lacksLast(stored.LearnerMinutes, led.state.LearnerMinutes) ||
 		lacksLast(stored.SwapMinutes, led.state.SwapMinutes) || lacksLast(stored.HandoffMinutes, led.state.HandoffMinutes)
 }
 

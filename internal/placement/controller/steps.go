@@ -24,23 +24,21 @@ type stepKind uint8
 
 const (
 	stepNone stepKind = iota
-	stepUpdateSettings
+	stepReconfigure
 	stepTransfer
 	stepSwap
-	stepAddLearner
-	stepRemoveLearner
 )
 
 func (k stepKind) String() string {
-	return [...]string{"none", "update the read leases", "transfer leadership", "swap a voter", "add a learner", "remove a learner"}[k]
+	return [...]string{"none", "change the readers or learners", "transfer leadership", "swap a voter"}[k]
 }
 
 // step is one change of a shard.
 type step struct {
 	kind stepKind
-	// node is the new leader, the incoming voter or the learner, and outgoing the voter that a swap demotes.
+	// node is the new leader or the incoming voter, and outgoing the voter that a swap demotes.
 	node, outgoing topology.NodeID
-	// settingsVersion distinguishes one update of the settings from the next.
+	// settingsVersion distinguishes one reconfiguration from the next.
 	settingsVersion uint64
 	hasSlack        bool
 }
@@ -48,49 +46,74 @@ type step struct {
 // chooseStep returns the next step toward the plan. Leases come first, because users wait for them.
 func (s *Service) chooseStep(current *reconcileState) step {
 	config := current.status.Config
-	update := step{kind: stepUpdateSettings, settingsVersion: config.GetSettings().GetVersion()}
-	if !slices.Equal(listReaderNodes(current), config.GetSettings().GetReaderNodes()) {
-		return update
+	reconfigure := step{kind: stepReconfigure, settingsVersion: config.GetSettings().GetVersion()}
+	change := s.planMemberChange(current)
+	if change.isUrgent || !slices.Equal(change.readerNodes, config.GetSettings().GetReaderNodes()) {
+		return reconfigure
 	}
-	swap, successor := s.chooseSwap(current), current.regions[current.plan.Leader].voter.Node()
-	isTransferDue := successor != s.self.ID && s.config.Host.Progress(current.led.id, successor).IsCaughtUp
+	swap, successor := s.chooseSwap(current), &current.regions[current.plan.Leader]
+	isTransferDue := successor.voter.Node() != s.self.ID && s.config.Host.Progress(current.led.id, successor.voter.Node()).IsCaughtUp
 	switch {
-	case swap.kind != stepNone && (!swap.hasSlack || !isTransferDue):
+	case swap.kind != stepNone && (!swap.hasSlack || !isTransferDue || successor.isLeaving(config)):
 		return swap
+	case isTransferDue && successor.isLeaving(config) && current.input.Available.Has(current.input.Leader):
+		// The learner that replaces the successor will lead.
 	case isTransferDue && hasUnstoredMoves(current.led, config):
-		return update
+		return reconfigure
 	case isTransferDue:
-		return step{kind: stepTransfer, node: successor}
+		return step{kind: stepTransfer, node: successor.voter.Node()}
 	}
-	for _, added := range current.replacements {
-		if config.FindNode(added.node) == nil && (s.isStaged(current.led, added.node) || s.canSkipStaging(current, added)) {
-			return step{kind: stepAddLearner, node: added.node, hasSlack: s.hasSlack(added)}
-		}
-	}
-	if learner := s.findUselessLearner(current); learner != 0 {
-		if len(config.GetSettings().GetPlacement()) == 0 {
-			// The home region is known only from the first members until the state is stored.
-			return update
-		}
-		return step{kind: stepRemoveLearner, node: learner, hasSlack: true}
+	if len(change.added)+len(change.removed) > 0 {
+		reconfigure.hasSlack = true
+		return reconfigure
 	}
 	return step{}
 }
 
-// listReaderNodes returns the desired shard.Settings.ReaderNodes. They include the planned leader whenever there are
-// readers, so that both ends of a handoff are readers before it starts.
-func listReaderNodes(current *reconcileState) []uint64 {
-	plan := &current.plan
-	holders := plan.Readers.With(plan.Leader)
-	if plan.Readers == 0 && !current.status.Config.IsReader(current.regions[plan.Leader].voter.Node()) {
-		return nil
+// memberChange is what a reconfiguration would do now.
+type memberChange struct {
+	added   []topology.Node
+	removed []topology.NodeID
+	// readerNodes is the desired shard.Settings.ReaderNodes.
+	readerNodes []uint64
+	// isUrgent reports that an added learner has no slack.
+	isUrgent bool
+}
+
+// planMemberChange lists every live member in a region with a planned lease as a reader. That includes the planned
+// leader whenever there are readers, so that both ends of a handoff are readers before it starts.
+func (s *Service) planMemberChange(current *reconcileState) (change memberChange) {
+	config, plan := current.status.Config, &current.plan
+	holders := plan.Readers
+	if holders != 0 || config.IsReader(current.regions[plan.Leader].voter.Node()) {
+		holders = holders.With(plan.Leader)
 	}
-	var nodes []uint64
-	for region := range holders.All() {
-		nodes = append(nodes, current.regions[region].voter.NodeId)
+	listReader := func(node topology.NodeID, region string) {
+		if !holders.Has(s.view.findRegion(region)) {
+			return
+		}
+		if health := s.readHealth(node); health == topology.Live || health == topology.Draining {
+			change.readerNodes = append(change.readerNodes, uint64(node))
+		}
 	}
-	slices.Sort(nodes)
-	return nodes
+	for _, member := range config.Members {
+		if !member.IsVoter() && s.isUselessLearner(current, member) {
+			change.removed = append(change.removed, member.Node())
+		} else {
+			listReader(member.Node(), member.Region)
+		}
+	}
+	for _, added := range slices.Concat(current.replacements, current.learners) {
+		if config.FindNode(added.node) != nil || !s.isStaged(current.led, added.node) && !s.canSkipStaging(current, added) {
+			continue
+		}
+		if node, ok := s.config.Topology.Node(added.node); ok {
+			change.added, change.isUrgent = append(change.added, node), change.isUrgent || !s.hasSlack(added)
+			listReader(node.ID, node.Region)
+		}
+	}
+	slices.Sort(change.readerNodes)
+	return change
 }
 
 func (s *Service) hasSlack(added replacement) bool {
@@ -107,7 +130,7 @@ func (s *Service) canSkipStaging(current *reconcileState, added replacement) boo
 	return added.priority == staging.PriorityDemand && (sizeBytes <= maxUnstagedBytes || hasCopy && sizeBytes <= maxUnstagedRetainedBytes)
 }
 
-// chooseSwap pairs a caught-up learner with a voter that holds no lease.
+// chooseSwap pairs a caught-up learner with a voter other than the leader.
 func (s *Service) chooseSwap(current *reconcileState) step {
 	config := current.status.Config
 	for _, added := range current.replacements {
@@ -119,7 +142,7 @@ func (s *Service) chooseSwap(current *reconcileState) step {
 			candidates = s.listRemovableVoters(current)
 		}
 		for _, outgoing := range candidates {
-			if outgoing != s.self.ID && !config.IsReader(outgoing) {
+			if outgoing != s.self.ID {
 				return step{kind: stepSwap, node: added.node, outgoing: outgoing, hasSlack: s.hasSlack(added)}
 			}
 		}
@@ -140,39 +163,40 @@ func (s *Service) listRemovableVoters(current *reconcileState) (voters []topolog
 	return voters
 }
 
-// findUselessLearner returns a learner that is not going to be a voter or that fails to catch up, or else 0.
-func (s *Service) findUselessLearner(current *reconcileState) topology.NodeID {
-	for _, member := range current.status.Config.Members {
-		node := member.Node()
-		if member.IsVoter() {
-			continue
-		}
-		isPlanned := slices.ContainsFunc(current.replacements, func(added replacement) bool { return added.node == node })
-		isStuck := s.config.Loop.Now().Sub(current.led.learnerSince[node]) >= learnerTimeout && !s.config.Host.Progress(current.led.id, node).IsCaughtUp
-		// A held plan has no additions only because the shard's demand is not known yet.
-		if isStuck || !isPlanned && (!current.input.IsHeld || current.led.isSystem()) {
-			return node
-		}
+// isUselessLearner reports that the plan has no use for a learner, or that it fails to catch up.
+func (s *Service) isUselessLearner(current *reconcileState, learner *shard.Member) bool {
+	led, region := current.led, s.view.findRegion(learner.Region)
+	since, isLagging := led.laggingSince[learner.Node()]
+	if region == planner.NoRegion || isLagging && s.config.Loop.Now().Sub(since) >= learnerTimeout {
+		return true
 	}
-	return 0
+	target := current.regions[region].target
+	isTarget := func(added replacement) bool { return added.node == target }
+	if !slices.ContainsFunc(current.replacements, isTarget) && !slices.ContainsFunc(current.learners, isTarget) {
+		return true
+	}
+	// After a change of the slot map, a learner serves until its successor has caught up.
+	return learner.Node() != target && (isLagging || s.config.Host.Progress(led.id, target).IsCaughtUp)
 }
 
 // startStep asks the Host to make the change.
 func (s *Service) startStep(current *reconcileState, next step) error {
-	host, id := s.config.Host, current.led.id
+	host, led, config := s.config.Host, current.led, current.status.Config
 	switch next.kind {
-	case stepUpdateSettings:
-		return host.UpdateSettings(id, createSettings(current.status.Config, listReaderNodes(current), current.led.state))
-	case stepTransfer:
-		return host.TransferLeader(id, next.node)
-	case stepSwap:
-		return host.SwapVoter(id, next.node, next.outgoing)
-	case stepAddLearner:
-		if node, ok := s.config.Topology.Node(next.node); ok {
-			return host.AddLearner(id, node)
+	case stepReconfigure:
+		change := s.planMemberChange(current)
+		for _, node := range change.removed {
+			if _, isLagging := led.laggingSince[node]; !isLagging {
+				led.state.addCopyRegion(config.FindNode(node).Region)
+			}
 		}
-	case stepRemoveLearner:
-		return host.RemoveLearner(id, next.node)
+		return host.Reconfigure(led.id, shard.Change{
+			AddedLearners: change.added, RemovedLearners: change.removed, Settings: createSettings(config, change.readerNodes, led.state),
+		})
+	case stepTransfer:
+		return host.TransferLeader(led.id, next.node)
+	case stepSwap:
+		return host.SwapVoter(led.id, next.node, next.outgoing)
 	case stepNone:
 	}
 	return shard.ErrBusy

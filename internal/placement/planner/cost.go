@@ -1,7 +1,9 @@
 package planner
 
 import (
+	"cmp"
 	"math"
+	"time"
 
 	"sunkv/internal/shard"
 )
@@ -14,7 +16,17 @@ const (
 	// moveCostGrowth is the factor by which each move in the second half of a daily limit raises the cost of the next.
 	moveCostGrowth = 3
 	// maxCandidateCount bounds the search in clusters with many regions.
-	maxCandidateCount = 6
+	maxCandidateCount = MaxReaderCount + 1
+	// unknownBytesPerSecond stands in for the budget of a link that has not been measured.
+	unknownBytesPerSecond = 100e6
+	// The price of a copy doubles at a backlog of busyBacklog on the scenario's clock, and grows with its square.
+	busyBacklog = 20 * time.Minute
+	// The price also grows with the square of the inverse of the free disk share, once that is below ampleDiskShare.
+	ampleDiskShare = 0.3
+	// maxScarcity bounds each of these factors. Demand that repays that price competes in the link's queue.
+	maxScarcity = 100
+	// tieBreakCost is too small to outweigh any real cost.
+	tieBreakCost = 1e-6
 	// handoffRoundTrips is the duration of a handoff, in round trips between its two leaders.
 	handoffRoundTrips = 4
 )
@@ -31,30 +43,49 @@ func escalateCost(cost float64, moveCount, limit int) float64 {
 	return cost
 }
 
-// computeAdditionCost returns the cost of making region a voter. recurrence is the probability that its copy will
-// be used regularly.
-func (p *Planner) computeAdditionCost(region int, recurrence float64) float64 {
+// computeSwapCost returns the cost of promoting a replica in region to a voter.
+func (p *Planner) computeSwapCost(region int) float64 {
 	if p.input.Voters.Has(region) {
 		return 0
 	}
-	byteCount := float64(p.input.SizeBytes)
-	if p.input.Copies.Has(region) {
-		byteCount *= deltaShare
-	}
-	wastedShare := max(1-recurrence/RegularPresence, 0)
-	return escalateCost(p.tuning.SwapCost, p.input.SwapCount, MaxSwapCount) +
-		byteCount*(wastedShare/p.tuning.WastedBytesPerRead+1/p.tuning.UsefulBytesPerRead)
+	return escalateCost(p.tuning.SwapCost, p.input.SwapCount, MaxSwapCount)
 }
 
-// listDemandRegions returns the available regions with demand, except those that isWorthAdding is certain to refuse.
+// estimateCopy returns the bytes that region lacks, and the real seconds for which they occupy a link.
+func (p *Planner) estimateCopy(region int) (byteCount, linkSeconds float64) {
+	if byteCount = float64(p.input.SizeBytes); p.input.Copies.Has(region) {
+		byteCount *= deltaShare
+	}
+	return byteCount, byteCount / cmp.Or(p.input.Regions[region].Load.BytesPerSecond, unknownBytesPerSecond)
+}
+
+// computeReplicaCost returns the cost of giving region a replica, at the present load of its links and its disk.
+// Regular demand does not pay for the backlog: its copy serves for many days, and waits in the queue for its turn.
+func (p *Planner) computeReplicaCost(region int) float64 {
+	input := p.input
+	if input.Members().Has(region) {
+		return 0
+	}
+	load := input.Regions[region].Load
+	byteCount, linkSeconds := p.estimateCopy(region)
+	diskFactor := max(ampleDiskShare/max(1-load.DiskUsedShare, 0), 1)
+	cost := (linkSeconds*p.tuning.LinkCostPerSecond + byteCount/p.tuning.CopiedBytesPerRead) * min(diskFactor*diskFactor, maxScarcity)
+	if !p.isRegular(region) && !input.Staging.Has(region) {
+		linkFactor := load.Backlog.Seconds() * input.Speed / busyBacklog.Seconds()
+		cost *= min(1+linkFactor*linkFactor, maxScarcity)
+	}
+	return cost + escalateCost(p.tuning.LearnerCost, input.LearnerChangeCount, MaxLearnerChangeCount)
+}
+
+func (p *Planner) isRegular(region int) bool {
+	return p.candidates.Has(region) && p.curves[region].peakPresence >= RegularPresence
+}
+
+// listDemandRegions returns the available regions with live demand, or with a forecast that could earn a lease.
 func (p *Planner) listDemandRegions() (regions RegionSet) {
 	for region := range p.input.Available.All() {
 		prediction, live := p.selectDemand(region)
-		if prediction == nil && live.RequestCount == 0 {
-			continue
-		}
-		if (p.input.Voters | p.input.Copies).Has(region) || float64(live.RequestCount) >= p.tuning.MinSpikeRequests ||
-			prediction != nil && prediction.MaxPresence() >= RegularPresence {
+		if live.RequestCount > 0 || prediction != nil && (p.input.Members().Has(region) || prediction.MaxPresence() >= p.tuning.MinCopyPresence) {
 			regions = regions.With(region)
 		}
 	}
@@ -67,64 +98,49 @@ func (p *Planner) selectCandidates(demandRegions RegionSet) {
 		p.curves = make([]demandCurve, len(p.input.Regions))
 	}
 	p.candidates = demandRegions
-	var busiestRate float64
 	for region := range demandRegions.All() {
-		prediction, live := p.selectDemand(region)
-		p.projectDemand(region, prediction, live)
-		if curve := &p.curves[region]; curve.peakPresence >= RegularPresence {
-			busiestRate = max(busiestRate, curve.usualRate)
-		}
-	}
-	for region := range (p.candidates &^ p.input.Voters).All() {
-		if !p.isWorthAdding(region, busiestRate) {
+		if p.projectDemand(region); !p.input.Members().Has(region) && !p.isWorthCopying(region) {
 			p.candidates = p.candidates.Without(region)
 		}
 	}
-	switch {
-	case !p.hasFewSwapsLeft():
-		p.keepBestCandidates(maxCandidateCount)
-	case p.input.Policy.UsesForecast():
-		p.keepBestCandidates(shard.VoterCount)
-	default:
-		p.candidates &= p.input.Voters.With(p.input.Home)
-		p.keepBestCandidates(shard.VoterCount - 1)
+	for p.candidates.With(p.input.Leader).Len() > maxCandidateCount {
+		p.candidates = p.candidates.Without(p.findLeastCandidate())
 	}
-}
-
-// hasFewSwapsLeft reports that the remaining swaps are reserved for the three regions with the most demand over the
-// next day, so that the limit never leaves one of those without a voter.
-func (p *Planner) hasFewSwapsLeft() bool { return p.input.SwapCount >= MaxSwapCount-shard.VoterCount }
-
-func (p *Planner) keepBestCandidates(count int) {
-	for p.candidates.Len() > count {
-		least, leastValue := NoRegion, 0.0
-		for region := range p.candidates.All() {
-			value := p.curves[region].totalValue
-			if p.input.Voters.Has(region) {
-				value *= p.tuning.LeaseHysteresis
-			}
-			if least == NoRegion || value < leastValue {
-				least, leastValue = region, value
-			}
+	p.writesPerHour, p.totalWrites = [stepCount]float64{}, 0
+	for region := range p.candidates.All() {
+		for step, rate := range &p.curves[region].writesPerHour {
+			p.writesPerHour[step] += rate
+			p.totalWrites += rate * stepHours[step]
 		}
-		p.candidates = p.candidates.Without(least)
 	}
 }
 
-// isWorthAdding reports whether a region's demand repays a voter. Demand that is not regular needs a retained copy,
-// or must be a spike: too many requests for a traveller.
-func (p *Planner) isWorthAdding(region int, busiestRate float64) bool {
+func (p *Planner) findLeastCandidate() int {
+	least, leastValue := NoRegion, 0.0
+	for region := range p.candidates.Without(p.input.Leader).All() {
+		value := p.curves[region].totalValue
+		if p.input.Members().Has(region) {
+			value *= p.tuning.LeaseHysteresis
+		}
+		if least == NoRegion || value < leastValue {
+			least, leastValue = region, value
+		}
+	}
+	return least
+}
+
+// isWorthCopying reports whether the demand that remains after a copy to region repays it.
+func (p *Planner) isWorthCopying(region int) bool {
 	curve := &p.curves[region]
-	if curve.peakPresence < RegularPresence {
-		_, live := p.selectDemand(region)
-		isSpike := float64(live.RequestCount) >= p.tuning.MinSpikeRequests &&
-			live.ReadsPerHour+live.WritesPerHour >= p.tuning.MinSpikeRateShare*busiestRate
-		if isSpike {
-			// The forecast takes any unexpected session for a short visit.
-			p.projectDemand(region, nil, live)
-		} else if !p.input.Copies.Has(region) {
-			return false
+	value := curve.totalValue
+	if p.input.Staging.Has(region) {
+		value *= p.tuning.LeaseHysteresis
+	} else if !p.isRegular(region) {
+		_, linkSeconds := p.estimateCopy(region)
+		copyHours := linkSeconds / shard.VoterCount * p.input.Speed / time.Hour.Seconds()
+		for step := 0; step < stepCount && stepEndHours[step] < copyHours; step++ {
+			value -= curve.leaseValue[step] * stepHours[step]
 		}
 	}
-	return curve.totalValue >= p.computeAdditionCost(region, curve.peakPresence)
+	return value >= p.computeReplicaCost(region)
 }

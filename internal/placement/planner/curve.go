@@ -66,9 +66,8 @@ type demandCurve struct {
 	writesPerHour [stepCount]float64
 	// totalValue and totalReads are sums over the horizon.
 	totalValue, totalReads float64
-	// peakPresence is the forecast's highest presence apart from the live session, and usualRate its reads per hour
-	// while users are present then.
-	peakPresence, usualRate float64
+	// peakPresence is the forecast's highest presence apart from the live session.
+	peakPresence float64
 }
 
 // findArrivalStep returns the step in which the value from firstStep on exceeds earlyValueShare, or else firstStep.
@@ -180,9 +179,18 @@ func (p *Planner) estimatePresence(prediction *forecast.Prediction, live *Live) 
 	return filter
 }
 
-// projectDemand fills the region's curve. prediction may be nil.
-func (p *Planner) projectDemand(region int, prediction *forecast.Prediction, live Live) {
+// projectDemand fills the region's curve.
+func (p *Planner) projectDemand(region int) {
 	curve := &p.curves[region]
+	prediction, live := p.selectDemand(region)
+	if p.fillCurve(curve, prediction, live); prediction != nil && live.RequestCount > 0 && curve.peakPresence < RegularPresence {
+		// The forecast takes any unexpected session for a short visit.
+		p.fillCurve(curve, nil, live)
+	}
+}
+
+// fillCurve projects one region's demand. prediction may be nil.
+func (p *Planner) fillCurve(curve *demandCurve, prediction *forecast.Prediction, live Live) {
 	*curve = demandCurve{}
 	filter := p.estimatePresence(prediction, &live)
 	var sessionEnd time.Duration
@@ -205,7 +213,7 @@ func (p *Planner) projectDemand(region int, prediction *forecast.Prediction, liv
 		curve.totalValue += curve.leaseValue[step] * hours
 		curve.totalReads += present * reads * hours
 		if point.Presence > curve.peakPresence && end >= sessionEnd {
-			curve.peakPresence, curve.usualRate = point.Presence, point.ReadsPerHour/point.Presence
+			curve.peakPresence = point.Presence
 		}
 	}
 	p.applyLeaseLead(curve)

@@ -39,11 +39,17 @@ func Explain(input *Input, plan *Plan) string {
 	for _, addition := range plan.Additions {
 		clauses = append(clauses, explainRequirement(input, addition, "a voter"))
 	}
+	for _, required := range plan.Learners {
+		if !input.Learners.Has(required.Region) {
+			clauses = append(clauses, explainRequirement(input, required, "a learner"))
+		}
+	}
 	for _, required := range plan.Copies {
 		clauses = append(clauses, explainRequirement(input, required, "a copy"))
 	}
-	if input.Pin == nil && (input.HandoffCount >= MaxHandoffCount || input.SwapCount >= MaxSwapCount) {
-		clauses = append(clauses, fmt.Sprintf("a daily move limit is reached, with %d handoffs and %d voter changes", input.HandoffCount, input.SwapCount))
+	if input.Pin == nil && (input.HandoffCount >= MaxHandoffCount || input.SwapCount >= MaxSwapCount || input.LearnerChangeCount >= MaxLearnerChangeCount) {
+		clauses = append(clauses, fmt.Sprintf("a daily move limit is reached, with %d handoffs, %d voter changes and %d learner changes",
+			input.HandoffCount, input.SwapCount, input.LearnerChangeCount))
 	}
 	return strings.Join(clauses, "; ")
 }

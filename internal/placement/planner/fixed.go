@@ -6,16 +6,37 @@ import (
 	"time"
 
 	"sunkv/internal/placement/forecast"
-	"sunkv/internal/shard"
 )
 
-// planFixed plans for lease holders that do not depend on time: a pin, or a static policy.
+// planFixed plans for lease holders that do not depend on time: a pin, or a static policy. Two of the readers become
+// voters, which saves two replicas.
 func (p *Planner) planFixed(leader int, readers RegionSet) Plan {
-	input := p.input
-	p.addRequirement(leader, 0, -2, UrgencyPresent, 0)
-	for reader := range readers.All() {
-		p.addRequirement(reader, 0, -1, UrgencyPresent, 0)
+	plan := p.planHolders(leader, readers)
+	for _, group := range []RegionSet{readers & p.input.Voters, readers &^ p.input.Voters} {
+		for group = group.Without(leader); group != 0; {
+			nearest := p.findNearest(max(leader, 0), group)
+			if nearest == NoRegion {
+				break
+			}
+			p.requireVoter(nearest, 0, -1)
+			group = group.Without(nearest)
+		}
 	}
+	return plan
+}
+
+// planHeld keeps the lease holders and the learners.
+func (p *Planner) planHeld() Plan {
+	p.keptLearners = p.input.Learners
+	return p.planHolders(p.input.Leader, p.input.Readers)
+}
+
+func (p *Planner) planHolders(leader int, readers RegionSet) Plan {
+	input := p.input
+	for region := range readers.With(leader).All() {
+		p.holders = append(p.holders, requirement{Requirement: Requirement{Region: region, Deadline: input.Now, Urgency: UrgencyPresent}})
+	}
+	p.requireVoter(leader, 0, -2)
 	servingVoters := input.Voters & input.Available
 	plan := Plan{Leader: input.Leader}
 	if servingVoters.Has(leader) {
@@ -23,14 +44,14 @@ func (p *Planner) planFixed(leader int, readers RegionSet) Plan {
 	} else if !servingVoters.Has(input.Leader) && servingVoters != 0 {
 		plan.Leader = p.findNearest(input.Leader, servingVoters)
 	}
-	plan.Readers = (readers & servingVoters).Without(plan.Leader)
+	plan.Readers = (readers & input.Available).Without(plan.Leader)
 	return plan
 }
 
 // requireNearestVoter gives a pinned leader its nearest region as a voter, unless a reader completes the quorum.
 func (p *Planner) requireNearestVoter(leader int) {
 	if len(p.requirements) == 1 && p.input.Available.Has(leader) {
-		p.addRequirement(p.findNearest(leader, p.input.Available), time.Hour, 0, UrgencyForecast, 0)
+		p.requireVoter(p.findNearest(leader, p.input.Available), time.Hour, 0)
 	}
 }
 
@@ -59,7 +80,7 @@ func (p *Planner) findRegularRegions() RegionSet {
 	}
 	slices.SortStableFunc(regular, func(a, b int) int { return cmp.Compare(reads[b], reads[a]) })
 	var regions RegionSet
-	for _, region := range regular[:min(len(regular), shard.VoterCount-1)] {
+	for _, region := range regular[:min(len(regular), MaxReaderCount)] {
 		regions = regions.With(region)
 	}
 	return regions

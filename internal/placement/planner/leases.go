@@ -1,7 +1,9 @@
 package planner
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -12,6 +14,8 @@ const (
 	leaderDwell = 30 * time.Minute
 	// maxWakeInterval bounds the time between plans of a shard with demand from several regions.
 	maxWakeInterval = displacementLead / 2
+	// maxAssumedWaitShare bounds the waits that follow from Tuning.ConflictShare. Larger shares are measured quickly.
+	maxAssumedWaitShare = 0.05
 	// earlyHandoffDiscount breaks ties toward the earliest handoff, which leaves the most slack.
 	earlyHandoffDiscount = 1e-4
 )
@@ -29,7 +33,10 @@ type leaderOption struct {
 	region int
 	// quorumMs is the round trip to the nearest region that could be the second voter.
 	quorumMs float64
-	readers  [stepCount]RegionSet
+	// others holds the otherCount other candidates, nearest first.
+	others     [maxCandidateCount]int
+	otherCount int
+	readers    [stepCount]RegionSet
 	// costToEnd is the least cost from the current step on, and nextOption the row that attains it from each step.
 	costToEnd  float64
 	nextOption [stepCount]uint8
@@ -39,10 +46,11 @@ type leaderOption struct {
 func (p *Planner) planFromDemand() Plan {
 	input := p.input
 	demandRegions := p.listDemandRegions()
-	if demandRegions.Without(input.Leader) == 0 && p.hasBestVotersForLeader() {
+	if demandRegions.Without(input.Leader) == 0 && input.Learners == 0 && p.hasBestVotersForLeader() {
 		return Plan{Leader: input.Leader, IgnoresLeaderDemand: true}
 	}
 	p.selectCandidates(demandRegions)
+	p.selectKeptLearners()
 	leaders := p.candidates
 	if input.Available.Has(input.Leader) {
 		leaders = leaders.With(input.Leader)
@@ -53,14 +61,8 @@ func (p *Planner) planFromDemand() Plan {
 		return Plan{Leader: input.Leader}
 	}
 	p.searchPath(leaders)
-	p.requireHolders()
-	p.requireRecentHolders()
-	if !p.hasFewSwapsLeft() {
-		p.requireQuorumPartners()
-	} else if !input.Policy.UsesForecast() {
-		// Without a forecast, the home region is the best guess of where demand will be.
-		p.addRequirement(input.Home, 0, math.MinInt64, UrgencyPresent, 0)
-	}
+	p.listHolders()
+	p.requireVoters()
 	plan := Plan{Leader: p.path[0].leader, Readers: p.path[0].readers}
 	for step, choice := range p.path {
 		if choice != p.path[0] {
@@ -68,19 +70,18 @@ func (p *Planner) planFromDemand() Plan {
 			break
 		}
 	}
-	plan.WakeAt = p.computeWakeTime(&plan)
+	plan.WakeAt = p.computeWakeTime(&plan, demandRegions)
 	return plan
 }
 
 // hasBestVotersForLeader reports whether no demand in the leader's region alone could justify a swap.
 func (p *Planner) hasBestVotersForLeader() bool {
 	input := p.input
-	return input.Voters&^(input.Available&input.Eligible) == 0 && !p.hasFewSwapsLeft() &&
-		input.Voters.Has(p.findNearest(input.Leader, input.Eligible))
+	return input.Voters&^(input.Available&input.Eligible) == 0 && input.Voters.Has(p.findNearest(input.Leader, input.Eligible))
 }
 
 // computeWakeTime polls while silence could end a lease, and otherwise sleeps until shortly before the next move.
-func (p *Planner) computeWakeTime(plan *Plan) time.Time {
+func (p *Planner) computeWakeTime(plan *Plan, demandRegions RegionSet) time.Time {
 	interval := maxWakeInterval
 	switch {
 	case plan.Readers != 0:
@@ -88,7 +89,7 @@ func (p *Planner) computeWakeTime(plan *Plan) time.Time {
 	case !plan.NextMove.At.IsZero():
 		remaining := plan.NextMove.At.Sub(p.input.Now) - p.toScenarioDuration(fromSeconds(p.tuning.SwapLeadSeconds))
 		interval = min(max(remaining/2, fineStep), interval)
-	case p.candidates.Without(plan.Leader) == 0:
+	case (demandRegions | p.input.Learners).Without(plan.Leader) == 0:
 		return time.Time{}
 	}
 	return p.input.Now.Add(interval)
@@ -104,11 +105,7 @@ func (p *Planner) searchPath(leaders RegionSet) {
 		return
 	}
 	for region := range leaders.All() {
-		option := leaderOption{region: region}
-		if partner := p.findNearest(region, input.Available); partner != NoRegion {
-			option.quorumMs = input.RoundTripMs[region][partner]
-		}
-		p.options = append(p.options, option)
+		p.addOption(region)
 	}
 	for step := stepCount - 1; step >= 0; step-- {
 		p.relaxOptions(step)
@@ -118,6 +115,20 @@ func (p *Planner) searchPath(leaders RegionSet) {
 		p.path[step] = leaseChoice{leader: option.region, readers: option.readers[step]}
 		option = &p.options[option.nextOption[step]]
 	}
+}
+
+func (p *Planner) addOption(leader int) {
+	input, roundTrips := p.input, p.input.RoundTripMs[leader]
+	p.options = append(p.options, leaderOption{region: leader})
+	option := &p.options[len(p.options)-1]
+	if partner := p.findNearest(leader, input.Available); partner != NoRegion {
+		option.quorumMs = roundTrips[partner]
+	}
+	for region := range p.candidates.Without(leader).All() {
+		option.others[option.otherCount] = region
+		option.otherCount++
+	}
+	slices.SortStableFunc(option.others[:option.otherCount], func(a, b int) int { return cmp.Compare(roundTrips[a], roundTrips[b]) })
 }
 
 // relaxOptions extends every option backward by one step.
@@ -157,8 +168,7 @@ func (p *Planner) chooseFirstOption() *leaderOption {
 	return best
 }
 
-// computeHandoffCost returns the cost of changing the leader at the start of step. Writes pause meanwhile, and a
-// third region has no lease.
+// computeHandoffCost returns the cost of changing the leader at the start of step. Writes pause meanwhile.
 func (p *Planner) computeHandoffCost(from, to, step int) float64 {
 	if step > 1 && p.input.HandoffCount == MaxHandoffCount-1 {
 		// The last handoff of the day must choose a leader that suits the whole day.
@@ -169,51 +179,34 @@ func (p *Planner) computeHandoffCost(from, to, step int) float64 {
 	}
 	step = min(step, stepCount-1)
 	pauseMs := handoffRoundTrips * p.input.RoundTripMs[from][to]
-	var costPerHour float64
-	for region := range p.candidates.All() {
-		curve := &p.curves[region]
-		if costPerHour += curve.writesPerHour[step] * pauseMs / 2 * p.tuning.WriteCostPerMs; region != from && region != to {
-			costPerHour += curve.leaseValue[step]
-		}
-	}
+	costPerHour := p.writesPerHour[step] * pauseMs / 2 * p.tuning.WriteCostPerMs
 	cost := p.tuning.HandoffCost + costPerHour*pauseMs*p.input.Speed/float64(time.Hour/time.Millisecond)
-	return escalateCost(cost, p.input.HandoffCount, MaxHandoffCount) + earlyHandoffDiscount*float64(step)
+	return escalateCost(cost, p.input.HandoffCount, MaxHandoffCount) + p.computeSwapCost(to) + earlyHandoffDiscount*float64(step)
 }
 
 // chooseReaders stores the option's best readers in step, and returns the cost per hour of that choice. A write
-// travels to the leader, and then waits for the quorum and for the farthest reader.
+// travels to the leader, and then waits for the quorum and for the farthest reader. For as long, a reader's reads of
+// its keys wait too, but not the leader's.
 func (p *Planner) chooseReaders(option *leaderOption, step int) float64 {
 	roundTrips := p.input.RoundTripMs[option.region]
-	var values [maxCandidateCount]float64
-	var regions [maxCandidateCount]int
-	var count int
-	var baseCost, waitCostPerMs float64
-	for region := range p.candidates.All() {
-		writeCostPerMs := p.curves[region].writesPerHour[step] * p.tuning.WriteCostPerMs
-		waitCostPerMs += writeCostPerMs
-		if region == option.region {
+	writeCostPerMs := p.writesPerHour[step] * p.tuning.WriteCostPerMs
+	conflictsPerMs := p.writesPerHour[step] * p.input.Speed * (p.tuning.ConflictShare / float64(time.Hour/time.Millisecond))
+	var baseCost, savedValue float64
+	var readers RegionSet
+	bestCost := writeCostPerMs * option.quorumMs
+	option.readers[step] = 0
+	for _, region := range option.others[:option.otherCount] {
+		value := p.computeLeaseValue(region, step)
+		baseCost += value + p.curves[region].writesPerHour[step]*p.tuning.WriteCostPerMs*roundTrips[region]
+		if value = value*(1-p.input.Regions[region].WaitShare) - p.tuning.LeaseCostPerHour; value <= 0 {
 			continue
 		}
-		value := p.computeLeaseValue(region, step)
-		baseCost += value + writeCostPerMs*roundTrips[region]
-		if value > p.tuning.LeaseCostPerHour && (step > 0 || p.input.Voters.Has(region)) {
-			values[count], regions[count] = value-p.tuning.LeaseCostPerHour, region
-			count++
+		readers, savedValue = readers.With(region), savedValue+value
+		commitMs := max(roundTrips[region], option.quorumMs)
+		if cost := writeCostPerMs*commitMs - savedValue*(1-min(conflictsPerMs*commitMs, maxAssumedWaitShare)); cost < bestCost {
+			bestCost, option.readers[step] = cost, readers
 		}
 	}
-	bestCost, bestReaders := waitCostPerMs*option.quorumMs, RegionSet(0)
-	for first := range count {
-		for second := first; second < count; second++ {
-			cost := waitCostPerMs*max(roundTrips[regions[first]], roundTrips[regions[second]]) - values[first]
-			if second != first {
-				cost -= values[second]
-			}
-			if cost < bestCost {
-				bestCost, bestReaders = cost, RegionSet(0).With(regions[first]).With(regions[second])
-			}
-		}
-	}
-	option.readers[step] = bestReaders
 	return baseCost + bestCost
 }
 

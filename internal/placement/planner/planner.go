@@ -1,4 +1,4 @@
-// Package planner decides in which regions a shard's leader, read leases, voters and copies belong. Planning is a pure
+// Package planner decides in which regions a shard's leader, read leases, voters, learners and copies belong. Planning is a pure
 // function of an Input. Regions are identified by their index in Input.Regions, and all times are on the scenario's
 // clock.
 package planner
@@ -39,13 +39,17 @@ func (p Policy) UsesLiveDemand() bool { return p != Static && p != StaticReaders
 const (
 	// MaxRegionCount is the capacity of a RegionSet.
 	MaxRegionCount = 64
+	// MaxReaderCount limits the regions besides the leader's that hold a lease.
+	MaxReaderCount = 5
 	// NoRegion is the index of no region.
 	NoRegion = -1
 	// MoveWindow is the period over which moves are counted against the limits.
 	MoveWindow = 24 * time.Hour
-	// MaxHandoffCount and MaxSwapCount limit the moves that demand causes for one shard in any MoveWindow.
-	MaxHandoffCount = 8
-	MaxSwapCount    = 12
+	// These limit the moves that demand causes for one shard in any MoveWindow. A learner change is the addition of a
+	// learner, which is later promoted or removed.
+	MaxHandoffCount       = 8
+	MaxSwapCount          = 12
+	MaxLearnerChangeCount = 16
 )
 
 // RegionSet is a set of region indexes.
@@ -95,6 +99,19 @@ type Region struct {
 	// Prediction is nil if the region has no forecast.
 	Prediction *forecast.Prediction
 	Live       Live
+	// WaitShare is the measured share of the region's reads that wait for a write while another region leads.
+	WaitShare float64
+	Load      CopyLoad
+}
+
+// CopyLoad describes the resources that a copy into a region needs. The zero value is an idle link of unknown capacity.
+type CopyLoad struct {
+	// BytesPerSecond is the bulk budget of one link, in real time.
+	BytesPerSecond float64
+	// Backlog is the real duration of the copies that are queued already.
+	Backlog time.Duration
+	// DiskUsedShare is that of the receiving node.
+	DiskUsedShare float64
 }
 
 // Pin overrides the policy.
@@ -109,7 +126,8 @@ type CopyBudget uint8
 const (
 	// CopiesUnlimited takes every copy to be kept.
 	CopiesUnlimited CopyBudget = iota
-	// CopiesLimited lists the existing copies in Plan.Copies too, so that their nodes learn what they save.
+	// CopiesLimited prefers voters to learners as readers. It lists the existing copies in Plan.Copies too, so that
+	// their nodes learn what they save.
 	CopiesLimited
 	// CopiesRefused is CopiesLimited after a copy did not fit. Regions with users then stay voters, at the cost of a
 	// more distant quorum.
@@ -130,21 +148,28 @@ type Input struct {
 
 	Leader          int
 	Readers, Voters RegionSet
-	// RecentHolders are the regions that held a lease within MoveWindow.
+	// Learners are the regions with a learner and no voter.
+	Learners RegionSet
+	// RecentHolders are the regions that held a lease within MoveWindow. They keep their learners.
 	RecentHolders RegionSet
-	// Copies are the regions with a learner, or a retained or staged copy.
-	Copies     RegionSet
+	// Copies are the regions with a retained or staged copy.
+	Copies RegionSet
+	// Staging are the regions to which a copy is under way.
+	Staging    RegionSet
 	CopyBudget CopyBudget
 	SizeBytes  uint64
 	Home       int
 	Pin        *Pin
 	// IsHeld keeps the current placement, except for repair. A Pin overrides it.
 	IsHeld bool
-	// HandoffCount and SwapCount are the moves within the last MoveWindow.
-	HandoffCount, SwapCount int
+	// These count the moves within the last MoveWindow.
+	HandoffCount, SwapCount, LearnerChangeCount int
 	// LastHandoff is when the leader took over, or the zero value if that was long ago.
 	LastHandoff time.Time
 }
+
+// Members returns the regions with a replica.
+func (input *Input) Members() RegionSet { return input.Voters | input.Learners }
 
 // Urgency orders the copies that compete for a link, most urgent first.
 type Urgency uint8
@@ -158,12 +183,12 @@ const (
 	UrgencyForecast
 )
 
-// Requirement states that a region must have a voter by Deadline.
+// Requirement states that a region must have a replica by Deadline.
 type Requirement struct {
 	Region   int
 	Deadline time.Time
 	Urgency  Urgency
-	// ExpectedReads estimates the reads that the voter will make local.
+	// ExpectedReads estimates the reads that the replica will make local.
 	ExpectedReads float64
 }
 
@@ -174,7 +199,7 @@ type Move struct {
 	Readers RegionSet
 }
 
-// Plan is the desired placement. Leader and Readers are always current voters.
+// Plan is the desired placement. Leader is a current voter. A reader serves once it has a replica.
 type Plan struct {
 	Leader  int
 	Readers RegionSet
@@ -183,7 +208,9 @@ type Plan struct {
 	Voters    RegionSet
 	Additions []Requirement
 	Removals  []int
-	// Copies lists the regions that become voters later and should receive a copy now.
+	// Learners lists the regions besides current and desired voters that keep or get a replica.
+	Learners []Requirement
+	// Copies lists the regions that get a replica later and should receive a copy now.
 	Copies []Requirement
 	// NextMove is the zero value if no change is expected within a day.
 	NextMove Move
@@ -200,10 +227,17 @@ type Planner struct {
 	// candidates are the regions whose demand may earn a lease. curves is indexed by region, and valid for them.
 	candidates RegionSet
 	curves     []demandCurve
-	path       [stepCount]leaseChoice
-	options    []leaderOption
-	// requirements is sorted by priority once it is complete.
+	// writesPerHour and totalWrites are sums over the candidates.
+	writesPerHour [stepCount]float64
+	totalWrites   float64
+	path          [stepCount]leaseChoice
+	options       []leaderOption
+	// holders lists the regions that hold a lease within the horizon, in order of their first lease.
+	holders []requirement
+	// requirements lists the regions that should be voters. It is sorted by rank once it is complete.
 	requirements []requirement
+	// keptLearners are the learners that stay without a planned lease.
+	keptLearners RegionSet
 }
 
 // New returns a Planner.
@@ -214,23 +248,25 @@ func (p *Planner) SetTuning(tuning Tuning) { p.tuning = tuning }
 
 // ComputePlan returns the desired placement for input.
 func (p *Planner) ComputePlan(input *Input) Plan {
-	p.input, p.requirements = input, p.requirements[:0]
+	p.input, p.holders, p.requirements, p.keptLearners = input, p.holders[:0], p.requirements[:0], 0
 	var plan Plan
-	swapAllowance := shard.VoterCount
+	allowance := moveAllowance{swapCount: shard.VoterCount, learnerCount: MaxRegionCount}
 	switch {
 	case input.Pin != nil:
 		plan = p.planFixed(input.Pin.Leader, input.Pin.Readers)
 		p.requireNearestVoter(input.Pin.Leader)
 	case input.IsHeld:
-		plan = p.planFixed(input.Leader, input.Readers)
+		plan = p.planHeld()
 	case input.Policy == Static:
 		plan = p.planFixed(input.Home, 0)
 	case input.Policy == StaticReaders:
 		plan = p.planFixed(input.Home, p.findRegularRegions())
 	default:
-		plan, swapAllowance = p.planFromDemand(), MaxSwapCount-input.SwapCount
+		plan = p.planFromDemand()
+		allowance = moveAllowance{MaxSwapCount - input.SwapCount, MaxLearnerChangeCount - input.LearnerChangeCount}
 	}
-	p.chooseVoters(&plan, swapAllowance)
+	p.chooseVoters(&plan, &allowance)
+	p.chooseLearners(&plan, &allowance)
 	p.vacateLeader(&plan)
 	return plan
 }

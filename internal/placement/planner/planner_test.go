@@ -2,6 +2,7 @@ package planner
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -91,15 +92,15 @@ func TestShardOfOneRegionNeedsNoTimer(t *testing.T) {
 func TestOnlyAShardWithItsBestVotersIgnoresLeaderDemand(t *testing.T) {
 	input := newInput(3)
 	addTeam(input, tokyo, 0, 8, 1000)
-	addSession(input, frankfurt, 0, 1)
 	if plan := computePlan(input); !plan.IgnoresLeaderDemand || plan.Voters != input.Voters {
-		t.Errorf("one request from a region without a copy changed the plan: %+v", plan)
+		t.Errorf("demand in the leader's region changed the plan: %+v", plan)
 	}
 	input.Voters = setOf(tokyo, virginia, oregon)
 	if plan := computePlan(input); plan.IgnoresLeaderDemand || !plan.Voters.Has(singapore) {
 		t.Errorf("expected the nearest region to become a voter: %+v", plan)
 	}
 	input.Voters = setOf(tokyo, singapore, frankfurt)
+	addSession(input, frankfurt, 0, 1)
 	if plan := computePlan(input); plan.IgnoresLeaderDemand {
 		t.Errorf("a voter's demand must be weighed against the leader's: %+v", plan)
 	}
@@ -112,17 +113,27 @@ func TestWaveIsPreparedHoursAhead(t *testing.T) {
 	addTeam(input, virginia, 14, 22, 100)
 	plan := computePlan(input)
 	requireHolders(t, plan, tokyo, 0)
-	if plan.Voters != setOf(tokyo, singapore, frankfurt) || plan.Removals[0] != oregon {
-		t.Fatalf("expected frankfurt to replace oregon: %+v", plan)
+	if listRegions(plan.Additions, plan.Learners) != setOf(frankfurt, virginia) || plan.Learners[0].Region != frankfurt {
+		t.Fatalf("expected replicas in frankfurt and virginia: %+v", plan)
 	}
-	if deadline := plan.Additions[0].Deadline; deadline.Before(atHour(6)) || deadline.After(atHour(7.75)) {
+	if deadline := plan.Learners[0].Deadline; deadline.Before(atHour(6)) || deadline.After(atHour(7.75)) {
 		t.Fatalf("deadline %v: expected shortly before 08:00", deadline)
 	}
-	if len(plan.Copies) == 0 || plan.Copies[0].Region != virginia {
-		t.Fatalf("expected a copy for virginia: %+v", plan.Copies)
+	if reason := Explain(input, &plan); !strings.Contains(reason, "frankfurt needs a learner by Tue 0") {
+		t.Fatalf("reason %q does not name the learner", reason)
 	}
-	if reason := Explain(input, &plan); !strings.Contains(reason, "frankfurt needs a voter by Tue 0") {
-		t.Fatalf("reason %q does not name the addition", reason)
+}
+
+func TestEveryRegionReadsWithoutAVoterChange(t *testing.T) {
+	input := newInput(3)
+	for region := range allRegions.All() {
+		addSession(input, region, time.Minute, 1000)
+	}
+	input.HandoffCount = MaxHandoffCount
+	plan := computePlan(input)
+	requireHolders(t, plan, tokyo, allRegions.Without(tokyo))
+	if plan.Voters != input.Voters || listRegions(plan.Learners) != allRegions&^input.Voters {
+		t.Fatalf("expected three learners and the same voters: %+v", plan)
 	}
 }
 
@@ -142,8 +153,8 @@ func TestDistantNeedDoesNotDisplaceANeededVoter(t *testing.T) {
 	addTeam(input, frankfurt, 8, 16, 100)
 	addTeam(input, virginia, 14, 22, 100)
 	plan := computePlan(input)
-	if plan.Voters != input.Voters || len(plan.Copies) == 0 || plan.Copies[0].Region != frankfurt || !plan.WakeAt.Before(atHour(6)) {
-		t.Fatalf("expected only a copy for frankfurt, and a wake-up in time for its swap: %+v", plan)
+	if plan.Voters != input.Voters || listRegions(plan.Learners) != setOf(frankfurt) || !plan.WakeAt.Before(atHour(6)) {
+		t.Fatalf("expected only a learner for frankfurt, and a wake-up in time for its swap: %+v", plan)
 	}
 }
 
@@ -229,13 +240,13 @@ func TestSuspectPartnerIsNotSubstituted(t *testing.T) {
 
 func TestMoveLimitsStopMovesButNotRepair(t *testing.T) {
 	input := newInput(12)
-	input.HandoffCount, input.SwapCount = MaxHandoffCount, MaxSwapCount
+	input.HandoffCount, input.SwapCount, input.LearnerChangeCount = MaxHandoffCount, MaxSwapCount, MaxLearnerChangeCount
 	addTeam(input, singapore, 10, 18, 1000)
 	addTeam(input, frankfurt, 8, 16, 1000)
 	plan := computePlan(input)
 	requireHolders(t, plan, tokyo, setOf(singapore))
-	if len(plan.Additions) > 0 {
-		t.Fatalf("a swap exceeds the limit: %+v", plan)
+	if len(plan.Additions)+len(plan.Learners) > 0 {
+		t.Fatalf("a change exceeds the limit: %+v", plan)
 	}
 	input.Eligible, input.Available = allRegions.Without(oregon), allRegions.Without(oregon)
 	if plan = computePlan(input); len(plan.Additions) != 1 || plan.Additions[0].Urgency != UrgencyRepair || plan.Removals[0] != oregon {
@@ -252,40 +263,52 @@ func drawInput(t *rapid.T) *Input {
 	input.Eligible = setOf(drawRegions("eligible")[:rapid.IntRange(3, 6).Draw(t, "eligible count")]...)
 	input.Available = input.Eligible.Without(rapid.IntRange(NoRegion, 5).Draw(t, "suspect"))
 	input.HandoffCount, input.SwapCount = rapid.IntRange(0, MaxHandoffCount).Draw(t, "handoffs"), rapid.IntRange(0, MaxSwapCount).Draw(t, "swaps")
+	input.LearnerChangeCount = rapid.IntRange(0, MaxLearnerChangeCount).Draw(t, "learner changes")
+	input.CopyBudget = rapid.SampledFrom([]CopyBudget{CopiesUnlimited, CopiesLimited, CopiesRefused}).Draw(t, "copy budget")
 	for _, region := range drawRegions("teams")[:rapid.IntRange(0, 6).Draw(t, "team count")] {
 		start := rapid.Float64Range(0, 20).Draw(t, "start")
 		addTeam(input, region, start, start+rapid.Float64Range(1, 10).Draw(t, "hours"), rapid.Float64Range(0.1, 1e5).Draw(t, "rate"))
 	}
 	if rapid.Bool().Draw(t, "is pinned") {
 		pinned := drawRegions("pin")
-		input.Pin = &Pin{Leader: pinned[0], Readers: setOf(pinned[1:rapid.IntRange(1, 3).Draw(t, "pinned holders")]...)}
+		input.Pin = &Pin{Leader: pinned[0], Readers: setOf(pinned[1:rapid.IntRange(1, 6).Draw(t, "pinned holders")]...)}
 	}
 	return input
 }
 
 // applyStep changes input as one step of the reconciler does, and reports whether there was a step to take.
 func applyStep(input *Input, plan Plan) bool {
-	switch {
+	switch learners := listRegions(plan.Additions, plan.Learners); {
+	case plan.Readers.Without(input.Leader) != input.Readers.Without(plan.Leader) || learners != input.Learners:
+		input.LearnerChangeCount += (learners &^ input.Learners).Len()
+		input.Readers, input.Learners, input.Copies = plan.Readers.With(plan.Leader).Without(input.Leader), learners, input.Copies|input.Learners
 	case plan.Leader != input.Leader:
 		input.Leader, input.Readers, input.HandoffCount = plan.Leader, plan.Readers, input.HandoffCount+1
-	case plan.Readers != input.Readers:
-		input.Readers = plan.Readers
-	case len(plan.Additions) > 0 && !plan.Readers.With(plan.Leader).Has(plan.Removals[0]):
-		input.Voters = input.Voters.Without(plan.Removals[0]).With(plan.Additions[0].Region)
-		input.Copies, input.SwapCount = input.Copies.With(plan.Removals[0]), input.SwapCount+1
+	case len(plan.Additions) > 0 && plan.Removals[0] != input.Leader:
+		incoming, outgoing := plan.Additions[0].Region, plan.Removals[0]
+		input.Voters, input.Learners = input.Voters.Without(outgoing).With(incoming), input.Learners.Without(incoming).With(outgoing)
+		input.SwapCount++
 	default:
 		return false
 	}
 	return true
 }
 
+func listRegions(lists ...[]Requirement) (regions RegionSet) {
+	for _, required := range slices.Concat(lists...) {
+		regions = regions.With(required.Region)
+	}
+	return regions
+}
+
 func TestPlansAreValidAndConverge(t *testing.T) {
-	const maxStepCount = 14
+	const maxStepCount = 20
 	rapid.Check(t, func(t *rapid.T) {
 		input := drawInput(t)
 		for range maxStepCount {
 			plan := computePlan(input)
-			if plan.Readers.With(plan.Leader)&^input.Voters != 0 || plan.Readers.Has(plan.Leader) || plan.Readers&^input.Available != 0 {
+			if !input.Voters.Has(plan.Leader) || plan.Readers&^(input.Voters|listRegions(plan.Additions, plan.Learners)) != 0 ||
+				plan.Readers.Has(plan.Leader) || plan.Readers&^input.Available != 0 {
 				t.Fatalf("invalid lease holders: %+v", plan)
 			}
 			if plan.Voters.Len() > shard.VoterCount || plan.Voters&^input.Eligible != 0 || plan.Voters&^input.Voters&^input.Available != 0 {

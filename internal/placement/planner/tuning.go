@@ -15,47 +15,51 @@ type Tuning struct {
 	LeaseCostPerHour float64
 	// LeaseHysteresis multiplies the value of a read lease that is already held.
 	LeaseHysteresis float64
-	// HandoffCost and SwapCost are the costs of a shard's first moves of a day. They rise toward the daily limits.
-	HandoffCost, SwapCost float64
-	// WastedBytesPerRead and UsefulBytesPerRead are the copied bytes that cost as much as a slow read, for a copy that
-	// serves one session at most and for one that serves every day.
-	WastedBytesPerRead, UsefulBytesPerRead float64
-	// MinSpikeRequests and MinSpikeRateShare distinguish unannounced demand from a traveller: the former has this many
-	// requests, at this share of the shard's usual rate.
-	MinSpikeRequests, MinSpikeRateShare float64
+	// ConflictShare is the assumed probability that a given write changes the reply to a given read.
+	ConflictShare float64
+	// These are the costs of a shard's first moves of a day. They rise toward the daily limits.
+	HandoffCost, SwapCost, LearnerCost float64
+	// LearnerCostPerWrite is the cost of replicating a write to a learner that holds no lease.
+	LearnerCostPerWrite float64
+	// LinkCostPerSecond and CopiedBytesPerRead price a copy while links and disks are idle: by the real time for which it
+	// occupies a link, and by the bytes that cost as much as a slow read.
+	LinkCostPerSecond, CopiedBytesPerRead float64
+	// MinCopyPresence is the forecast presence below which a region without live demand gets no replica.
+	MinCopyPresence float64
 	// SessionHours is the mean remaining duration of a session that the forecast does not know.
 	SessionHours float64
 	// SilenceWeight discounts the evidence of silence, because requests come in bursts.
 	SilenceWeight float64
 	// LeaseLeadSeconds and SwapLeadSeconds are the real durations of granting a lease and of replacing a voter.
 	LeaseLeadSeconds, SwapLeadSeconds float64
-	// KeepsRecentHolders prefers Input.RecentHolders to quorum partners as voters. It lowers the slow arrival reads of
-	// Reactive by a quarter and slows writes. With a forecast it gains nothing, so it is off: see journal/reactive.md.
+	// KeepsRecentHolders asks for Input.RecentHolders. It stands in for the forecast under Reactive: see journal/reactive.md.
 	KeepsRecentHolders bool
 }
 
 // DefaultTuning returns the weights that a node uses under policy.
 func DefaultTuning(policy Policy) Tuning {
 	tuning := Tuning{
-		ArrivalWeight:      10,
-		ArrivalRateFloor:   5,
-		WriteCostPerMs:     0.04,
-		LeaseCostPerHour:   0.3,
-		LeaseHysteresis:    1.5,
-		HandoffCost:        3,
-		SwapCost:           5,
-		WastedBytesPerRead: 3000,
-		UsefulBytesPerRead: 200_000,
-		MinSpikeRequests:   3,
-		MinSpikeRateShare:  0.3,
-		SessionHours:       2.5,
-		SilenceWeight:      0.7,
-		LeaseLeadSeconds:   0.6,
-		SwapLeadSeconds:    3,
+		ArrivalWeight:       10,
+		ArrivalRateFloor:    5,
+		WriteCostPerMs:      0.02,
+		LeaseCostPerHour:    0.3,
+		LeaseHysteresis:     1.5,
+		HandoffCost:         3,
+		SwapCost:            5,
+		LearnerCost:         1,
+		LearnerCostPerWrite: 0.01,
+		ConflictShare:       0.03,
+		LinkCostPerSecond:   2,
+		CopiedBytesPerRead:  3e6,
+		MinCopyPresence:     RegularPresence,
+		SessionHours:        2.5,
+		SilenceWeight:       0.7,
+		LeaseLeadSeconds:    0.6,
+		SwapLeadSeconds:     3,
 	}
 	if policy == Reactive {
 		// Without a forecast, any request may start a daily session, and what is given up must be fetched while users wait.
-		tuning.MinSpikeRequests, tuning.WastedBytesPerRead, tuning.SessionHours = 1, tuning.UsefulBytesPerRead, 8
+		tuning.SessionHours = 8
 		tuning.HandoffCost, tuning.LeaseCostPerHour, tuning.KeepsRecentHolders = 16, 0.02, true
 		tuning.WriteCostPerMs, tuning.SwapCost = 0.02, 2.5
 	}

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -24,116 +25,118 @@ type requirement struct {
 	rank time.Duration
 }
 
-// addRequirement records that region is needed offset from now. Only its lowest rank counts.
-func (p *Planner) addRequirement(region int, offset, rank time.Duration, urgency Urgency, expectedReads float64) {
+// moveAllowance is what the daily limits leave to one plan.
+type moveAllowance struct{ swapCount, learnerCount int }
+
+func findRequirement(requirements []requirement, region int) int {
+	return slices.IndexFunc(requirements, func(r requirement) bool { return r.Region == region })
+}
+
+// requireVoter records that region should be a voter offset from now. Only its lowest rank counts.
+func (p *Planner) requireVoter(region int, offset, rank time.Duration) {
 	if !p.input.Eligible.Has(region) || !(p.input.Voters | p.input.Available).Has(region) {
 		return
 	}
 	if rank > displacementLead && !p.input.Voters.Has(region) {
 		rank += stepOffsets[stepCount]
 	}
-	added := requirement{Requirement{region, p.input.Now.Add(offset), urgency, expectedReads}, rank}
-	index := slices.IndexFunc(p.requirements, func(r requirement) bool { return r.Region == region })
-	if index < 0 {
+	added := requirement{Requirement{Region: region, Deadline: p.input.Now.Add(offset), Urgency: UrgencyForecast}, rank}
+	if index := findRequirement(p.holders, region); index >= 0 {
+		holder := p.holders[index]
+		if added.Urgency, added.ExpectedReads = holder.Urgency, holder.ExpectedReads; holder.Deadline.Before(added.Deadline) {
+			added.Deadline = holder.Deadline
+		}
+	}
+	if index := findRequirement(p.requirements, region); index < 0 {
 		p.requirements = append(p.requirements, added)
 	} else if rank < p.requirements[index].rank {
 		p.requirements[index] = added
 	}
 }
 
-// requireHolders requires a voter in each region of the path, ahead of its first lease by the duration of a swap.
-// The path moves an idle leader as early as it can, so the deadline is not that move but the arrival of the users.
-func (p *Planner) requireHolders() {
-	lead := p.toScenarioDuration(fromSeconds(p.tuning.SwapLeadSeconds)) + fineStep
-	var seen RegionSet
-	for step, choice := range p.path {
-		for region := range (choice.holders() &^ seen).All() {
-			var expectedReads float64
-			dueStep := step
-			if p.candidates.Has(region) {
-				expectedReads, dueStep = p.curves[region].totalReads, p.curves[region].findArrivalStep(step)
-			}
-			offset, urgency := stepOffsets[step]-lead, UrgencyForecast
-			if _, live := p.selectDemand(region); offset <= 0 && live.RequestCount > 0 {
-				urgency, dueStep = UrgencyPresent, step
-			}
-			p.addRequirement(region, max(stepOffsets[dueStep]-lead, 0), offset, urgency, expectedReads)
-		}
-		seen |= choice.holders()
-	}
-}
-
-// requireRecentHolders keeps the voters that held a lease lately. They rank after the lease holders of now, and before
-// any quorum partner.
-func (p *Planner) requireRecentHolders() {
-	if p.tuning.KeepsRecentHolders {
-		for region := range (p.input.RecentHolders & p.input.Voters).All() {
-			p.addRequirement(region, 0, -1, UrgencyForecast, 0)
-		}
-	}
-}
-
-// requireQuorumPartners requires, for each leader of the path, the second voter that makes its writes cheapest. Steps
-// with a reader do not count, because the reader then completes the quorum.
-func (p *Planner) requireQuorumPartners() {
+// requireVoters requires each leader of the path and its quorum partner. Under a limit on copies, readers are
+// required too, because a learner is one more copy.
+func (p *Planner) requireVoters() {
 	var holders RegionSet
-	for _, required := range p.requirements {
-		holders = holders.With(required.Region)
+	for _, holder := range p.holders {
+		if holders = holders.With(holder.Region); p.input.CopyBudget != CopiesUnlimited {
+			p.requireVoter(holder.Region, stepOffsets[stepCount], holder.rank)
+		}
 	}
-	for first := 0; first < stepCount; {
-		leader, end := p.path[first].leader, first
-		var writes [stepCount]float64
-		var writeCount float64
-		// neighbors are voters around this period anyway.
-		neighbors := p.path[max(first-1, 0)].holders()
-		for ; end < stepCount && p.path[end].leader == leader; end++ {
-			if p.path[end].readers == 0 {
-				for region := range p.candidates.All() {
-					writeCount += p.curves[region].writesPerHour[end] * stepHours[end]
-				}
-			}
-			writes[end] = writeCount
+	for first, end := 0, 0; first < stepCount; first = end {
+		leader := p.path[first].leader
+		for end < stepCount && p.path[end].leader == leader {
+			end++
 		}
-		neighbors |= p.path[min(end, stepCount-1)].holders()
-		if p.input.CopyBudget == CopiesRefused {
-			neighbors = holders
-		}
-		if writeCount > 0 {
-			step := slices.IndexFunc(writes[:], func(count float64) bool { return count > writeCount*partnerWriteShare })
-			partner := p.choosePartner(leader, writeCount, neighbors)
-			rank := stepOffsets[step]
-			if p.input.CopyBudget == CopiesRefused {
-				rank += lastHolderRank
-			}
-			p.addRequirement(partner, stepOffsets[step], rank, UrgencyForecast, 0)
-		}
-		first = end
+		p.requireVoter(leader, stepOffsets[stepCount], stepOffsets[first]-p.computeSwapLead())
+		p.requireQuorumPartner(first, end, holders)
 	}
 }
 
-func (p *Planner) choosePartner(leader int, writeCount float64, neighbors RegionSet) int {
-	var recurrence float64
-	if p.candidates.Has(leader) && p.input.CopyBudget != CopiesRefused {
-		recurrence = p.curves[leader].peakPresence
-	}
-	best, bestCost := NoRegion, 0.0
-	// A suspect region counts, because a short failure does not justify a copy elsewhere.
-	for region := range p.input.Eligible.Without(leader).All() {
-		cost := writeCount * p.tuning.WriteCostPerMs * p.input.RoundTripMs[leader][region]
-		if !neighbors.Has(region) {
-			cost += p.computeAdditionCost(region, recurrence)
+func (p *Planner) computeSwapLead() time.Duration {
+	return p.toScenarioDuration(fromSeconds(p.tuning.SwapLeadSeconds)) + fineStep
+}
+
+// requireQuorumPartner requires the second voter that makes the writes of the steps from first to end cheapest. A
+// partner that is nearer than the farthest reader gains nothing.
+func (p *Planner) requireQuorumPartner(first, end int, holders RegionSet) {
+	input, leader := p.input, p.path[first].leader
+	var readerMs [stepCount]float64
+	for step := first; step < end; step++ {
+		for reader := range p.path[step].readers.All() {
+			readerMs[step] = max(readerMs[step], input.RoundTripMs[leader][reader])
 		}
-		if best == NoRegion || cost < bestCost {
+	}
+	// sumDelay returns the cost of waiting for partner, and the step in which that exceeds limit.
+	sumDelay := func(partner int, limit float64) (cost float64, step int) {
+		for step = first; step < end; step++ {
+			cost += p.writesPerHour[step] * stepHours[step] * p.tuning.WriteCostPerMs * max(input.RoundTripMs[leader][partner]-readerMs[step], 0)
+			if cost > limit {
+				break
+			}
+		}
+		return cost, step
+	}
+	// neighbors are voters around this period anyway.
+	neighbors := RegionSet(0).With(p.path[max(first-1, 0)].leader).With(p.path[min(end, stepCount-1)].leader)
+	best, bestCost := NoRegion, math.Inf(1)
+	// A suspect region counts, because a short failure does not justify a copy elsewhere.
+	for region := range input.Eligible.Without(leader).All() {
+		cost, _ := sumDelay(region, math.Inf(1))
+		if !neighbors.Has(region) {
+			cost += p.computeSwapCost(region)
+		}
+		if !holders.Has(region) {
+			cost += p.computeReplicaCost(region)
+		}
+		if cost += input.RoundTripMs[leader][region] * tieBreakCost; cost < bestCost {
 			best, bestCost = region, cost
 		}
 	}
-	return best
+	if best == NoRegion {
+		return
+	}
+	// The partner is due when writes would begin to wait for the next best voter.
+	step := first
+	if fallback := p.findNearest(leader, (input.Voters | neighbors).Without(best)); fallback != NoRegion {
+		total, _ := sumDelay(fallback, math.Inf(1))
+		_, step = sumDelay(fallback, total*partnerWriteShare)
+	}
+	rank := stepOffsets[step]
+	if input.CopyBudget == CopiesRefused {
+		if !holders.Has(best) && !input.Voters.Has(best) {
+			return
+		}
+		rank += lastHolderRank
+	}
+	if step < end {
+		p.requireVoter(best, stepOffsets[step], rank)
+	}
 }
 
 // chooseVoters keeps the regions that are needed soonest, as an optimal cache does. It fills the remaining positions
-// with current voters, and then with the regions nearest to the leader. It adds at most swapAllowance voters, except
-// for repair.
-func (p *Planner) chooseVoters(plan *Plan, swapAllowance int) {
+// with current voters, then with learners, and then with the regions nearest to the leader. Only repair exceeds allowance.
+func (p *Planner) chooseVoters(plan *Plan, allowance *moveAllowance) {
 	input := p.input
 	slices.SortStableFunc(p.requirements, func(a, b requirement) int { return cmp.Compare(a.rank, b.rank) })
 	keptVoters := input.Voters & input.Eligible
@@ -143,15 +146,17 @@ func (p *Planner) chooseVoters(plan *Plan, swapAllowance int) {
 		plan.Voters = keptVoters
 	}
 	for _, required := range p.requirements {
-		if !input.Voters.Has(required.Region) && len(plan.Additions) >= swapAllowance {
-			continue
-		} else if plan.Voters.Len() < shard.VoterCount {
-			p.addVoter(plan, required.Requirement)
-		} else if !(input.Voters | plan.Voters).Has(required.Region) && (input.CopyBudget != CopiesUnlimited || !input.Copies.Has(required.Region)) {
-			plan.Copies = append(plan.Copies, required.Requirement)
+		switch region := required.Region; {
+		case !input.Voters.Has(region) && len(plan.Additions) >= allowance.swapCount:
+		case plan.Voters.Len() < shard.VoterCount:
+			if allowance.admitReplica(input, region) {
+				p.addVoter(plan, required.Requirement)
+			}
+		case !(input.Voters | plan.Voters).Has(region) && findRequirement(p.holders, region) < 0 && !p.keptLearners.Has(region):
+			p.addCopy(plan, required.Requirement)
 		}
 	}
-	for _, source := range []RegionSet{keptVoters & RegionSet(0).With(input.Leader), keptVoters, input.Available} {
+	for _, source := range []RegionSet{keptVoters & RegionSet(0).With(input.Leader), keptVoters, input.Learners & input.Available, input.Available} {
 		for plan.Voters.Len() < shard.VoterCount && source&^plan.Voters != 0 {
 			region := p.findNearest(plan.Leader, source&^plan.Voters)
 			if (source &^ plan.Voters).Has(plan.Leader) {
@@ -176,14 +181,17 @@ func (p *Planner) addVoter(plan *Plan, required Requirement) {
 // orderRemovals puts ineligible voters first, and then those that are needed last. The leader comes last.
 func (p *Planner) orderRemovals(plan *Plan) {
 	computeRank := func(region int) float64 {
-		index := slices.IndexFunc(p.requirements, func(r requirement) bool { return r.Region == region })
+		index := findRequirement(p.requirements, region)
 		switch {
-		case region == p.input.Leader || plan.Readers.With(plan.Leader).Has(region):
+		case region == p.input.Leader || region == plan.Leader:
 			return 0
 		case !p.input.Eligible.Has(region):
 			return -1e9
 		case index >= 0:
 			return -1 - float64(index)
+		case findRequirement(p.holders, region) >= 0:
+			// Its replica would stay as a learner.
+			return -1e2
 		}
 		return -1e3 - p.input.RoundTripMs[plan.Leader][region]
 	}

@@ -205,6 +205,7 @@ func (m *monitor) addStats(period *clusterPeriod, nodeIndex int, current adminap
 			total := period.Moves[moves.Shard]
 			total.HandoffCount += moves.HandoffCount - earlier.HandoffCount
 			total.VoterChangeCount += moves.VoterChangeCount - earlier.VoterChangeCount
+			total.LearnerChangeCount += moves.LearnerChangeCount - earlier.LearnerChangeCount
 			period.Moves[moves.Shard] = total
 			m.liveHandoffs.Add(int64(moves.HandoffCount - earlier.HandoffCount))
 		}

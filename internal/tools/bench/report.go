@@ -42,19 +42,21 @@ type Metrics struct {
 	WriteRatio            float64     `json:"write_ratio"`
 	MultiRegionWriteRatio float64     `json:"multi_region_write_ratio"`
 	// WANBytes is nil if no emulator counted them.
-	WANBytes             *uint64 `json:"wan_bytes"`
-	StagedBytes          uint64  `json:"staged_bytes"`
-	StoredCopies         float64 `json:"stored_copies"`
-	HandoffCount         int     `json:"handoff_count"`
-	VoterChangeCount     int     `json:"voter_change_count"`
-	MaxShardHandoffs     int     `json:"max_shard_handoffs"`
-	MaxShardVoterChanges int     `json:"max_shard_voter_changes"`
-	RequestCount         int64   `json:"request_count"`
-	ErrorCount           int64   `json:"error_count"`
-	FaultedRequestCount  int64   `json:"faulted_request_count"`
-	MaxUnavailableMs     int64   `json:"max_unavailable_ms"`
-	MaxLeaderlessMs      int64   `json:"max_leaderless_ms"`
-	ViolationCount       int     `json:"violation_count"`
+	WANBytes               *uint64 `json:"wan_bytes"`
+	StagedBytes            uint64  `json:"staged_bytes"`
+	StoredCopies           float64 `json:"stored_copies"`
+	HandoffCount           int     `json:"handoff_count"`
+	VoterChangeCount       int     `json:"voter_change_count"`
+	LearnerChangeCount     int     `json:"learner_change_count"`
+	MaxShardHandoffs       int     `json:"max_shard_handoffs"`
+	MaxShardVoterChanges   int     `json:"max_shard_voter_changes"`
+	MaxShardLearnerChanges int     `json:"max_shard_learner_changes"`
+	RequestCount           int64   `json:"request_count"`
+	ErrorCount             int64   `json:"error_count"`
+	FaultedRequestCount    int64   `json:"faulted_request_count"`
+	MaxUnavailableMs       int64   `json:"max_unavailable_ms"`
+	MaxLeaderlessMs        int64   `json:"max_leaderless_ms"`
+	ViolationCount         int     `json:"violation_count"`
 
 	ReadCounts
 	ArrivalCount        int64       `json:"arrival_count"`
@@ -215,8 +217,10 @@ func (p *clusterPeriod) addTo(metrics *Metrics) {
 	for _, moves := range p.Moves {
 		metrics.HandoffCount += moves.HandoffCount
 		metrics.VoterChangeCount += moves.VoterChangeCount
+		metrics.LearnerChangeCount += moves.LearnerChangeCount
 		metrics.MaxShardHandoffs = max(metrics.MaxShardHandoffs, moves.HandoffCount)
 		metrics.MaxShardVoterChanges = max(metrics.MaxShardVoterChanges, moves.VoterChangeCount)
+		metrics.MaxShardLearnerChanges = max(metrics.MaxShardLearnerChanges, moves.LearnerChangeCount)
 	}
 }
 

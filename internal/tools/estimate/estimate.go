@@ -1,6 +1,6 @@
 // Package estimate replays a scenario through the real forecaster and planner, without a cluster, and estimates the
-// metrics in seconds. It models each protocol step as a number of round trips. It leaves out CPU, queues on links and
-// reads that wait for a write, so it is optimistic.
+// metrics in seconds. It models each protocol step as a number of round trips. It leaves out CPU and queues on links,
+// so it is optimistic.
 package estimate
 
 import (

@@ -46,7 +46,8 @@ func TestPredictiveBeatsEachBaseline(t *testing.T) {
 
 func TestIrregularDemandStaysWithinMoveLimits(t *testing.T) {
 	report := estimatePolicy(t, generateScenario(t, "hard", 100), planner.Predictive)
-	if report.HandoffCount == 0 || report.MaxShardHandoffs > planner.MaxHandoffCount || report.MaxShardVoterChanges > planner.MaxSwapCount {
+	if report.HandoffCount == 0 || report.MaxShardHandoffs > planner.MaxHandoffCount || report.MaxShardVoterChanges > planner.MaxSwapCount ||
+		report.MaxShardLearnerChanges > planner.MaxLearnerChangeCount {
 		t.Errorf("moves are absent or above the limits: %+v", report)
 	}
 }

@@ -2,6 +2,7 @@ package estimate
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -24,6 +25,7 @@ type partition struct {
 	options    Options
 	planner    *planner.Planner
 	speed      float64
+	random     *rand.Rand
 	regions    []forecast.Region
 	shards     []*shardState
 	requests   []request
@@ -37,7 +39,8 @@ type partition struct {
 func newPartition(source *scenario.Scenario, options Options) *partition {
 	p := &partition{
 		source: source, options: options, planner: planner.New(options.Tuning), now: source.ReplayStart,
-		speed: (24 * time.Hour).Seconds() / source.DaySeconds, regions: make([]forecast.Region, len(source.Regions)),
+		random: rand.New(rand.NewPCG(uint64(source.Seed), 1)),
+		speed:  (24 * time.Hour).Seconds() / source.DaySeconds, regions: make([]forecast.Region, len(source.Regions)),
 		events: btree.NewG(16, func(a, b event) bool { return a.at.Before(b.at) || a.at.Equal(b.at) && a.sequence < b.sequence }),
 	}
 	for region := range source.Regions {

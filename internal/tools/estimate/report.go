@@ -11,6 +11,9 @@ import (
 	"sunkv/internal/tools/scenario"
 )
 
+// conflictShare is the probability that a read and a write have the same key, at a Zipf exponent of 0.99.
+const conflictShare = 0.02
+
 // cause says why a read was slow.
 type cause int
 
@@ -20,16 +23,17 @@ const (
 	causeForecastCopyLate
 	causeLeaseLate
 	causeNoLeasePlanned
+	causeWriteWait
 	causeCount
 )
 
 var causeNames = [causeCount]string{
-	"no voter planned", "voter late, not forecast", "voter late, forecast", "lease late", "voter without a planned lease",
+	"no copy planned", "copy late, not forecast", "copy late, forecast", "lease late", "replica without a planned lease", "wait for a write",
 }
 
 type dayTotals struct {
-	handoffCount, swapCount int
-	stagedBytes             float64
+	handoffCount, swapCount, learnerCount int
+	stagedBytes                           float64
 }
 
 type shardTotals struct {
@@ -56,7 +60,7 @@ func (s *shardState) measure(next request) {
 		totals.writeFloorMs += p.nearestMs[region]
 		return
 	}
-	isLocal := input.Readers.With(input.Leader).Has(region)
+	isLocal := region == input.Leader || input.Readers.Has(region) && !s.drawConflict()
 	if totals.readCount++; !isLocal {
 		totals.slowReadCounts[s.classify(region)]++
 	}
@@ -74,14 +78,24 @@ func (s *shardState) measure(next request) {
 	}
 }
 
+// drawConflict reports whether a read's key is that of a write in flight.
+func (s *shardState) drawConflict() bool {
+	p := s.partition
+	s.commitTimes = slices.DeleteFunc(s.commitTimes, p.now.After)
+	return len(s.commitTimes) > 0 && p.random.Float64() < conflictShare*float64(len(s.commitTimes))
+}
+
 func (s *shardState) classify(region int) cause {
 	prediction := s.input.Regions[region].Prediction
+	isPlanned := s.plan.Readers.With(s.plan.Leader).Has(region)
 	switch {
-	case s.plan.Readers.With(s.plan.Leader).Has(region):
+	case s.input.Readers.Has(region):
+		return causeWriteWait
+	case s.input.Members().Has(region) && isPlanned:
 		return causeLeaseLate
-	case s.input.Voters.Has(region):
+	case s.input.Members().Has(region):
 		return causeNoLeasePlanned
-	case !s.plan.Voters.Has(region) && (prediction == nil || prediction.At(s.partition.now.Add(time.Hour)).Presence < planner.RegularPresence):
+	case !isPlanned && !s.input.Staging.Has(region):
 		return causeNoCopyPlanned
 	case prediction == nil || prediction.At(s.partition.now.Add(time.Hour)).Presence < planner.RegularPresence:
 		return causeUnforecastCopyLate
@@ -105,13 +119,15 @@ type Report struct {
 	MultiRegionWriteRatio float64 `json:"multi_region_write_ratio"`
 	StoredCopies          float64 `json:"stored_copies"`
 	// StagedShares holds the staged bytes of each day, over the bytes of user data. The first includes the warm-up.
-	StagedShares         []float64 `json:"staged_shares"`
-	HandoffCount         int       `json:"handoff_count"`
-	VoterChangeCount     int       `json:"voter_change_count"`
-	MaxShardHandoffs     int       `json:"max_shard_handoffs"`
-	MaxShardVoterChanges int       `json:"max_shard_voter_changes"`
-	PlanCount            int       `json:"plan_count"`
-	Causes               []Cause   `json:"causes"`
+	StagedShares           []float64 `json:"staged_shares"`
+	HandoffCount           int       `json:"handoff_count"`
+	VoterChangeCount       int       `json:"voter_change_count"`
+	LearnerChangeCount     int       `json:"learner_change_count"`
+	MaxShardHandoffs       int       `json:"max_shard_handoffs"`
+	MaxShardVoterChanges   int       `json:"max_shard_voter_changes"`
+	MaxShardLearnerChanges int       `json:"max_shard_learner_changes"`
+	PlanCount              int       `json:"plan_count"`
+	Causes                 []Cause   `json:"causes"`
 }
 
 func divide[Number int | float64](numerator, denominator Number) float64 {
@@ -162,6 +178,7 @@ func createReport(source *scenario.Scenario, shards []*shardState) *Report {
 			report.StagedShares[min(max(index-1, 0), len(report.StagedShares)-1)] += divide(day.stagedBytes, userBytes)
 			report.HandoffCount, report.VoterChangeCount = report.HandoffCount+day.handoffCount, report.VoterChangeCount+day.swapCount
 			report.MaxShardHandoffs, report.MaxShardVoterChanges = max(report.MaxShardHandoffs, day.handoffCount), max(report.MaxShardVoterChanges, day.swapCount)
+			report.LearnerChangeCount, report.MaxShardLearnerChanges = report.LearnerChangeCount+day.learnerCount, max(report.MaxShardLearnerChanges, day.learnerCount)
 		}
 	}
 	return report
@@ -178,6 +195,7 @@ func (r *Report) Print(output io.Writer) {
 	}
 	fmt.Fprintf(table, "handoff_count\t%d, at most %d per shard and day\n", r.HandoffCount, r.MaxShardHandoffs)
 	fmt.Fprintf(table, "voter_change_count\t%d, at most %d per shard and day\n", r.VoterChangeCount, r.MaxShardVoterChanges)
+	fmt.Fprintf(table, "learner_change_count\t%d, at most %d per shard and day\n", r.LearnerChangeCount, r.MaxShardLearnerChanges)
 	for _, part := range r.Causes {
 		fmt.Fprintf(table, "%s\t%.3f%% of arrival reads, %.3f%% of reads\n", part.Name, 100*part.SlowArrivalReadShare, 100*part.SlowReadShare)
 	}

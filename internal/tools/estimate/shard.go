@@ -1,6 +1,7 @@
 package estimate
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -12,13 +13,15 @@ import (
 
 // The round trips between the leader and the other region that each step takes.
 const (
-	stageRoundTrips    = 2.5
-	swapRoundTrips     = 4
+	stageRoundTrips    = 2
+	learnerRoundTrips  = 1.5
+	swapRoundTrips     = 2
 	transferRoundTrips = 3
 	// handoffPauseRoundTrips is the part of a transfer during which writes wait.
 	handoffPauseRoundTrips = 2.5
-	// copyLinkCount is the number of links whose capacity one copy gets.
-	copyLinkCount = 1.5
+	// bulkLinkShare is the share of a link that a copy gets. From minStripedBytes on, it uses the link of each voter.
+	bulkLinkShare   = 0.7
+	minStripedBytes = 384 << 10
 	// collectMs is how long a node collects requests before it reports them.
 	collectMs = 15
 )
@@ -46,10 +49,12 @@ type shardState struct {
 	input     planner.Input
 	plan      planner.Plan
 
-	wakeAt, busyUntil, pausedUntil time.Time
-	handoffTimes, swapTimes        []time.Time
-	writeCount                     int
-	totals                         shardTotals
+	wakeAt, busyUntil, pausedUntil        time.Time
+	handoffTimes, swapTimes, learnerTimes []time.Time
+	// commitTimes holds when the writes in flight commit.
+	commitTimes []time.Time
+	writeCount  int
+	totals      shardTotals
 }
 
 func (p *partition) addShard(definition scenario.Shard) *shardState {
@@ -61,6 +66,9 @@ func (p *partition) addShard(definition scenario.Shard) *shardState {
 	}
 	for _, region := range p.sortByRoundTrip(home)[:shard.VoterCount] {
 		s.input.Voters = s.input.Voters.With(region)
+	}
+	for region := range s.input.Regions {
+		s.input.Regions[region].Load.BytesPerSecond = p.source.LinkMbitS * 1e6 / 8 * bulkLinkShare
 	}
 	p.shards = append(p.shards, s)
 	return s
@@ -87,6 +95,7 @@ func (s *shardState) serve(next request) {
 	p, region := s.partition, int(next.region)
 	if next.isWrite {
 		s.writeCount++
+		s.commitTimes = append(slices.DeleteFunc(s.commitTimes, p.now.After), p.addRealMs(s.computeCommitMs()))
 	}
 	if !p.now.Before(p.source.MeasureStart) {
 		s.measure(next)
@@ -167,22 +176,63 @@ func (s *shardState) reconcile() {
 		return
 	}
 	input.Now, input.HandoffCount, input.SwapCount = p.now, countRecentMoves(s.handoffTimes, p.now), countRecentMoves(s.swapTimes, p.now)
-	s.updateRecentHolders()
+	input.LearnerChangeCount = countRecentMoves(s.learnerTimes, p.now)
+	if p.options.Tuning.KeepsRecentHolders {
+		s.updateRecentHolders()
+	}
 	s.plan = p.planner.ComputePlan(input)
 	s.totals.planCount++
 	plan := s.plan
 	if !plan.WakeAt.IsZero() {
 		s.scheduleWake(plan.WakeAt)
 	}
-	stagedRegion := s.updateStages()
+	learners := s.updateStages()
+	readers := plan.Readers & (input.Voters | learners)
+	if readers != 0 || input.Readers.Has(plan.Leader) {
+		readers = readers.With(plan.Leader).Without(input.Leader)
+	}
+	promoted := slices.IndexFunc(plan.Additions, func(added planner.Requirement) bool { return input.Learners.Has(added.Region) })
 	switch {
-	case plan.Readers.Without(input.Leader) != input.Readers.Without(plan.Leader):
-		s.startStep(s.computeCommitMs()+s.findFarthestMs(plan.Readers)/2, func() { input.Readers = plan.Readers.Without(input.Leader) })
+	case readers != input.Readers || learners != input.Learners:
+		s.reconfigure(readers, learners)
 	case plan.Leader != input.Leader:
 		s.transfer(plan)
-	case stagedRegion != planner.NoRegion && plan.Removals[0] != input.Leader:
-		s.swap(stagedRegion, plan.Removals[0])
+	case promoted >= 0 && plan.Removals[0] != input.Leader:
+		s.swap(plan.Additions[promoted].Region, plan.Removals[0])
 	}
+}
+
+// reconfigure changes the readers and the learners. A new reader's lease does not wait for the commit.
+func (s *shardState) reconfigure(readers, learners planner.RegionSet) {
+	p, input := s.partition, &s.input
+	realMs := s.computeCommitMs()
+	for region := range (readers &^ input.Readers).All() {
+		leaseMs := s.computeGrantMs(region)
+		if !input.Members().Has(region) {
+			leaseMs = max(s.computeCommitMs()+leaseMs, learnerRoundTrips*input.RoundTripMs[input.Leader][region])
+		}
+		realMs = max(realMs, leaseMs)
+		p.schedule(p.addRealMs(leaseMs), func() { input.Readers = input.Readers.With(region) })
+	}
+	for region := range (learners &^ input.Learners).All() {
+		s.regions[region].stagedAt, s.learnerTimes = time.Time{}, append(s.learnerTimes, p.now)
+		s.totals.findDay(p.findDay()).learnerCount++
+	}
+	for region := range (input.Learners &^ learners).All() {
+		if s.regions[region].copiedWriteCount = s.writeCount; !p.options.DiscardCopies {
+			input.Copies = input.Copies.With(region)
+		}
+	}
+	s.startStep(realMs, func() { input.Readers, input.Learners, input.Copies = readers, learners, input.Copies&^learners })
+}
+
+// computeGrantMs returns the time until region has the grants of the leader and of one other voter.
+func (s *shardState) computeGrantMs(region int) float64 {
+	pathMs := math.Inf(1)
+	for voter := range s.input.Voters.Without(s.input.Leader).All() {
+		pathMs = min(pathMs, s.input.RoundTripMs[s.input.Leader][voter]+s.input.RoundTripMs[voter][region])
+	}
+	return pathMs / 2
 }
 
 func (s *shardState) startStep(realMs float64, finish func()) {
@@ -198,7 +248,7 @@ func (s *shardState) transfer(plan planner.Plan) {
 	roundTripMs := input.RoundTripMs[input.Leader][plan.Leader]
 	s.pausedUntil = p.addRealMs(handoffPauseRoundTrips * roundTripMs)
 	s.startStep(transferRoundTrips*roundTripMs, func() {
-		input.Leader, input.Readers, input.LastHandoff = plan.Leader, plan.Readers, p.now
+		input.Leader, input.Readers, input.LastHandoff = plan.Leader, plan.Readers&input.Members(), p.now
 		s.handoffTimes = append(s.handoffTimes, p.now)
 		s.totals.findDay(p.findDay()).handoffCount++
 		s.busyUntil = p.addRealMs(s.findFarthestMs(p.allRegions))
@@ -208,31 +258,29 @@ func (s *shardState) transfer(plan planner.Plan) {
 func (s *shardState) swap(incoming, outgoing int) {
 	p, input := s.partition, &s.input
 	s.startStep(s.computeCommitMs()+swapRoundTrips*input.RoundTripMs[input.Leader][incoming], func() {
-		input.Voters, input.Copies = input.Voters.Without(outgoing).With(incoming), input.Copies.Without(incoming).With(outgoing)
-		if p.options.DiscardCopies {
-			input.Copies = input.Copies.Without(outgoing)
-		}
-		s.regions[incoming].stagedAt, s.regions[outgoing].copiedWriteCount = time.Time{}, s.writeCount
+		input.Voters, input.Learners = input.Voters.Without(outgoing).With(incoming), input.Learners.Without(incoming).With(outgoing)
 		s.swapTimes = append(s.swapTimes, p.now)
 		s.totals.findDay(p.findDay()).swapCount++
 	})
 }
 
-// updateStages starts the plan's copies, and returns an addition whose copy is ready, or planner.NoRegion.
-func (s *shardState) updateStages() int {
-	p, stagedRegion := s.partition, planner.NoRegion
-	for index, required := range slices.Concat(s.plan.Additions, s.plan.Copies) {
+// updateStages starts the plan's copies, and returns the planned learners that exist or whose copy is ready.
+func (s *shardState) updateStages() (learners planner.RegionSet) {
+	p, input := s.partition, &s.input
+	input.Staging = 0
+	for index, required := range slices.Concat(s.plan.Additions, s.plan.Learners, s.plan.Copies) {
 		state := &s.regions[required.Region]
-		if state.stagedAt.IsZero() || p.now.Sub(state.stagedAt) > time.Hour {
+		if !input.Learners.Has(required.Region) && (state.stagedAt.IsZero() || p.now.Sub(state.stagedAt) > time.Hour) {
 			s.stage(required.Region)
 		}
 		if state.stagedAt.After(p.now) {
+			input.Staging = input.Staging.With(required.Region)
 			s.scheduleWake(state.stagedAt)
-		} else if index < len(s.plan.Additions) && stagedRegion == planner.NoRegion {
-			stagedRegion = required.Region
+		} else if index < len(s.plan.Additions)+len(s.plan.Learners) {
+			learners = learners.With(required.Region)
 		}
 	}
-	return stagedRegion
+	return learners
 }
 
 func (s *shardState) stage(region int) {
@@ -242,12 +290,15 @@ func (s *shardState) stage(region int) {
 		byteCount = float64((s.writeCount - state.copiedWriteCount) * p.source.ValueBytes)
 	}
 	realMs := stageRoundTrips * input.RoundTripMs[input.Leader][region]
-	if p.source.LinkMbitS > 0 {
-		realMs += byteCount * 8 / (p.source.LinkMbitS * copyLinkCount * 1000)
+	if rate := input.Regions[region].Load.BytesPerSecond; rate > 0 {
+		if byteCount >= minStripedBytes {
+			rate *= shard.VoterCount
+		}
+		realMs += 1000 * byteCount / rate
 	}
 	state.stagedAt, state.copiedWriteCount = p.addRealMs(realMs), s.writeCount
 	s.totals.findDay(p.findDay()).stagedBytes += byteCount
-	p.schedule(state.stagedAt, func() { input.Copies = input.Copies.With(region) &^ input.Voters })
+	p.schedule(state.stagedAt, func() { input.Copies = input.Copies.With(region) &^ input.Members() })
 }
 
 func (s *shardState) findFarthestMs(regions planner.RegionSet) (roundTripMs float64) {
