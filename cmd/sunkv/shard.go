@@ -76,7 +76,7 @@ func newShardPinCommand(admin *adminFlags, output *outputFlags) *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&pin.Leader, "leader", "", "`region` of the leader")
-	flags.StringSliceVar(&pin.Readers, "readers", nil, "up to two other `regions` that read locally")
+	flags.StringSliceVar(&pin.Readers, "readers", nil, "up to five other `regions` that read locally")
 	flags.BoolVar(&shouldWait, "wait", false, "return once the shard has moved")
 	flags.DurationVar(&timeout, "timeout", 10*time.Minute, "how long --wait waits")
 	cobra.CheckErr(command.MarkFlagRequired("leader"))
