@@ -17,7 +17,6 @@ func (s *simulation) replaceVolume(h *host, replacement *volume) {
 
 func (s *simulation) startEmptyDisk(f *fault) {
 	if h := f.targets[0]; s.admitDamage(h, false) {
-		s.wipedNodes = append(s.wipedNodes, h.process.Self.ID)
 		s.replaceVolume(h, &volume{disk: s.createDisk()})
 	}
 }
@@ -28,16 +27,12 @@ func (s *simulation) startUnmountedVolume(f *fault) {
 	if h.unmounted != nil || s.damage.count+2 > s.plan.MaxDamageCount || !s.admitDamage(h, false) {
 		return
 	}
-	intactID := h.process.Self.ID
 	h.unmounted = h.volume
 	s.replaceVolume(h, &volume{disk: s.createDisk()})
 	f.undo = func() {
 		intact := h.unmounted
 		if h.unmounted = nil; s.admitDamage(h, false) {
 			s.coverage["returned_volume"]++
-			if h.process.Self.ID != intactID {
-				s.wipedNodes = append(s.wipedNodes, h.process.Self.ID)
-			}
 			s.replaceVolume(h, intact)
 		}
 		s.lowerDurableIndexes()
@@ -46,11 +41,11 @@ func (s *simulation) startUnmountedVolume(f *fault) {
 
 func (s *simulation) startOldDisk(f *fault) {
 	h := f.targets[0]
-	snapshot := h.volume.crashClone(s.random)
+	snapshot := h.volume.takeSnapshot(s.random)
 	f.undo = func() {
 		if s.admitDamage(h, true) {
 			s.coverage["rollback"]++
-			s.replaceVolume(h, &volume{disk: snapshot})
+			s.replaceVolume(h, snapshot)
 		}
 	}
 }
@@ -101,10 +96,10 @@ func (s *simulation) startSnapshotRestore(*fault) {
 	}
 	s.isLoadSuspended = true
 	hosts, spacing := slices.Clone(s.hosts), s.world.RandomDuration(time.Second)
-	snapshots, applyCount := make([]disk, len(hosts)), 0
+	snapshots, applyCount := make([]*volume, len(hosts)), 0
 	s.world.After(drainTime, func() { applyCount = s.applyCount })
 	for turn, index := range s.random.Perm(len(hosts)) {
-		s.world.After(drainTime+time.Duration(turn)*spacing, func() { snapshots[index] = hosts[index].volume.crashClone(s.random) })
+		s.world.After(drainTime+time.Duration(turn)*spacing, func() { snapshots[index] = hosts[index].volume.takeSnapshot(s.random) })
 	}
 	s.world.After(drainTime+time.Duration(len(hosts))*spacing, func() {
 		// A write after the first snapshot could be lost from every disk.
@@ -114,12 +109,12 @@ func (s *simulation) startSnapshotRestore(*fault) {
 	})
 }
 
-func (s *simulation) restoreSnapshots(hosts []*host, snapshots []disk) {
+func (s *simulation) restoreSnapshots(hosts []*host, snapshots []*volume) {
 	s.tracef("FAULT restores the snapshots of %v", hosts)
 	s.coverage["snapshot_restore"]++
 	for index, h := range hosts {
 		s.stopIfRunning(h)
-		h.volume = &volume{disk: snapshots[index]}
+		h.volume = snapshots[index]
 	}
 	s.damage = damage{hosts: hosts, count: s.plan.MaxDamageCount}
 	s.oracle.forgetAllButWrites()

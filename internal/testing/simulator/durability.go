@@ -4,17 +4,25 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"sunkv/internal/shard"
 	"sunkv/internal/tools/history"
+	"sunkv/internal/topology"
 )
 
 // volume is a disk, with the applied index of each of its replicas when they were last seen.
 type volume struct {
 	disk
 	appliedIndexes map[shard.ID]uint64
+	// nodeIDs lists the ids that have run on it.
+	nodeIDs []topology.NodeID
+}
+
+func (v *volume) takeSnapshot(random *rand.Rand) *volume {
+	return &volume{disk: v.crashClone(random), nodeIDs: slices.Clone(v.nodeIDs)}
 }
 
 // damage records the volumes that a run has wiped or rolled back.
@@ -25,6 +33,10 @@ type damage struct {
 	// mayHaveLostEntry reports that several hosts were damaged while no other volume had applied some entry, or
 	// that the operator has accepted a loss.
 	mayHaveLostEntry bool
+}
+
+func (s *simulation) observeAppliedIndex(id shard.ID, index uint64) {
+	s.highestIndexes[id], s.durableIndexes[id] = max(s.highestIndexes[id], index), max(s.durableIndexes[id], index)
 }
 
 // recordAppliedIndexes updates the volumes of the running nodes.
@@ -39,7 +51,7 @@ func (s *simulation) recordAppliedIndexes() {
 		clear(h.volume.appliedIndexes)
 		for _, status := range h.process.listStatuses() {
 			id := status.Config.ShardID()
-			s.durableIndexes[id] = max(s.durableIndexes[id], status.AppliedIndex)
+			s.observeAppliedIndex(id, status.AppliedIndex)
 			// An installation may not be durable yet.
 			if !h.process.services.Staging.IsInstalling(id) {
 				h.volume.appliedIndexes[id] = status.AppliedIndex
@@ -58,7 +70,7 @@ func (s *simulation) admitDamage(h *host, isRollback bool) bool {
 	if !slices.Contains(next.hosts, h) {
 		next.hosts = append(next.hosts, h)
 	}
-	for id, index := range s.durableIndexes {
+	for id, index := range s.highestIndexes {
 		isHeld := slices.ContainsFunc(s.hosts, func(other *host) bool { return other != h && other.volume.appliedIndexes[id] >= index })
 		next.mayHaveLostEntry = next.mayHaveLostEntry || !isHeld && len(next.hosts) > 1
 	}
@@ -99,6 +111,7 @@ func (s *simulation) checkDurability() {
 		}
 	}
 	s.runFor(2 * clientDeadline)
+	s.isSalvaging = true
 	for index := range isServed {
 		if expectedCount := s.oracle.countWrites(uint32(index), s.durableIndexes); !isServed[index] && expectedCount > 0 && s.err == nil {
 			s.coverage["salvage"]++

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"sunkv/internal/replication/rollback"
+	"sunkv/internal/topology"
 )
 
 // acceptWipedVolumes acts as the operator for the rest of the run: it accepts the loss of a wiped volume once a node
@@ -17,7 +18,7 @@ func (s *simulation) acceptWipedVolumes() {
 		}
 		node := h.process.services
 		for _, silent := range node.Guard.FindWait(nil).SilentNodes {
-			if slices.Contains(s.wipedNodes, silent) {
+			if s.isVolumeGone(silent) {
 				s.tracef("%s accepts the loss of %s", h, s.formatNode(silent))
 				s.coverage["accepted_loss"]++
 				s.damage.mayHaveLostEntry = true
@@ -25,4 +26,9 @@ func (s *simulation) acceptWipedVolumes() {
 			}
 		}
 	}
+}
+
+func (s *simulation) isVolumeGone(node topology.NodeID) bool {
+	h := s.hostsByNode[node]
+	return !slices.Contains(h.volume.nodeIDs, node) && (h.unmounted == nil || !slices.Contains(h.unmounted.nodeIDs, node))
 }

@@ -129,7 +129,10 @@ func (s *simulation) checkRecovery() {
 func (s *simulation) checkNoJointLeader(hosts []*host) error {
 	for _, h := range hosts {
 		for _, status := range h.process.listStatuses() {
-			if status.IsLeader && status.Config.IsJoint() {
+			if !status.IsLeader || !status.Config.IsJoint() {
+				continue
+			}
+			if !s.allowsRollbackWaits || !s.waitsForRollbackCheck(string(status.Config.Name), h, hosts) {
 				return fmt.Errorf("group stays joint: %s has %s", h, s.formatStatus(status))
 			}
 		}

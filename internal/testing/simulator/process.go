@@ -120,7 +120,7 @@ func (s *simulation) startProcess(h *host) {
 // configureBoot runs before the services of a boot start.
 func (s *simulation) configureBoot(config *services.Config) {
 	h := s.hosts[slices.IndexFunc(s.hosts, func(h *host) bool { return h.name == config.Self.Name })]
-	s.hostsByNode[config.Self.ID] = h
+	s.hostsByNode[config.Self.ID], h.volume.nodeIDs = h, append(h.volume.nodeIDs, config.Self.ID)
 	h.machine.SetClockRate(h.clockRate)
 	h.machine.StepWallClock(h.wallStep)
 	config.Machine, config.Logger = machine{simulation: s}, s.createLogger(h)

@@ -59,16 +59,16 @@ type simulation struct {
 	injectsFaults  bool
 	allowsRestarts bool
 	damage         damage
-	// durableIndexes holds, for each shard, an applied index that no damage justifies losing.
-	durableIndexes map[shard.ID]uint64
-	// wipedNodes holds the ids whose volumes are gone.
-	wipedNodes []topology.NodeID
+	// highestIndexes holds each shard's highest applied index, and durableIndexes one that no damage justifies losing.
+	highestIndexes, durableIndexes map[shard.ID]uint64
 	// isRecovering keeps a removed host from joining again, which counts as a restart.
 	isRecovering bool
 	// allowsRollbackWaits stops the recovery clock of a shard while the rollback detector reports a wait for the persistent fault.
 	allowsRollbackWaits bool
 	// isActive keeps the random requests, changes and faults going.
 	isActive bool
+	// isSalvaging hides applied writes from the oracle, because a salvage also applies entries that never committed.
+	isSalvaging bool
 	// isLoadSuspended stops the random requests and changes for a while.
 	isLoadSuspended bool
 	// applyCount counts the entries that all replicas of clients' shards have applied.
@@ -97,7 +97,7 @@ func newSimulation(options Options) *simulation {
 	s := &simulation{
 		options: options, plan: drawPlan(random), random: random, trace: options.Trace,
 		hostsByNode: make(map[topology.NodeID]*host), oracle: newOracle(), coverage: make(Coverage),
-		durableIndexes: make(map[shard.ID]uint64),
+		highestIndexes: make(map[shard.ID]uint64), durableIndexes: make(map[shard.ID]uint64),
 	}
 	for _, index := range random.Perm(len(netemu.DefaultRegions))[:s.plan.RegionCount] {
 		s.regions = append(s.regions, netemu.DefaultRegions[index])

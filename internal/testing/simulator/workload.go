@@ -61,11 +61,13 @@ func (s *simulation) issueRandomRequests() {
 		s.issueRead(node, key, false, func(bool) {})
 		return
 	}
-	writeCount := 1 + s.random.IntN(s.plan.MaxPipelineLength)
 	if s.plan.HasBursts && s.drawChance(0.03) {
-		writeCount = burstLength
+		// Entry ids order the writes to a stream. So many concurrent writes to a string would make the history check too slow.
+		for range burstLength {
+			s.issueWrite(node, history.Key{Shard: key.Shard, Index: key.Index | 1}, func(bool) {})
+		}
 	}
-	for range writeCount {
+	for range 1 + s.random.IntN(s.plan.MaxPipelineLength) {
 		s.issueWrite(node, key, func(bool) {})
 		key.Index = uint32(s.random.IntN(keysPerShard))
 	}
@@ -208,7 +210,10 @@ func (s *simulation) probeLocalReads(key history.Key) {
 // observeApply checks a write that a replica applies. The first application is the instant at which a lease holder
 // that lacks the write is most likely to exist.
 func (s *simulation) observeApply(id shard.ID, write command, ordinal, index uint64) {
-	s.durableIndexes[id] = max(s.durableIndexes[id], index)
+	if s.isSalvaging {
+		return
+	}
+	s.observeAppliedIndex(id, index)
 	isFirst, err := s.oracle.observeApply(write, ordinal, index)
 	if s.require(err); isFirst {
 		s.world.After(0, func() { s.probeLocalReads(write.key) })
