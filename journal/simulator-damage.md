@@ -1,0 +1,40 @@
+# Simulating damaged volumes and wrong clocks
+
+**Problem.** 100,000 seeds passed at `0cdcc34`, yet four short schedules lost data there. The simulator damaged one disk once, never at the instant that mattered,
+kept no node away beyond the repair time, and had no oracle for time.
+
+## What may be combined
+
+With several damaged volumes, some losses are legitimate. Two designs were considered: inject anything and excuse violations afterwards, or refuse the damage that would
+justify one. The first needs to know which logs had each entry, which ties the simulator to the stored format. The second needs only applied indexes, and was chosen:
+
+- Any number of wipes, and any damage to one host, may cost a quorum but never justify a wrong answer.
+- A rollback combines with damage to another host only while a third volume has applied every entry.
+- A restore of all volumes takes place only if nothing was applied since the first snapshot.
+
+Independent faults would rarely align a rollback with the failure of the only other voter that has a write, so one fault kind draws that pair, the partition, the instant and the second outage.
+
+Three first guesses were wrong, and each gave false reports in 10,000 seeds: a second rollback was judged by what had survived the first (it must be the highest index ever applied);
+the entries that a salvage replays counted as committed; and the simulated operator did not know that a wipe also removes the ids that its volume had abandoned.
+Bursts of 40 writes to one string made the linearizability search time out, so bursts go to streams.
+
+## On the old code
+
+The simulator of `a04e66d` was copied into `444108c`, which behaves as `0cdcc34`, without the calls that do not exist there (accepting a loss, a clean stop, checksums and two thresholds).
+Seeds 1 to 2,000 gave these failures. A lost write was attributed to the timeout if it did not recur once the timeout was removed from that code.
+
+| Failure | Seeds | First ones |
+| --- | --- | --- |
+| A minority of wrong clocks expires a key early | 2 | 543, 1094 |
+| A minority of wrong clocks applies a `ONCE` block twice | 2 | 44, 773 |
+| Steps of any clocks apply a `ONCE` block twice | 25 | 36, 110 |
+| One rollback loses a write, without the timeout | 3 | 386, 1247 |
+| A rollback loses a write after the repair timeout | 13 | 72, 144 |
+| Restored snapshots erase a shard | 17 | 34, 75 |
+| An intact node is evicted, as after the reuse of its address | 148 | 45, 52 |
+| Not classified | 11 | 399, 436 |
+
+## The production engine
+
+A tenth of the seeds open the real store on Pebble's crashable file system. Mirroring every batch into the memory engine would have made their crashes exactly repeatable,
+but that wrapper would have to follow every change of the engine's interface, so it was not built. The memory engine keeps the other seeds deterministic.
