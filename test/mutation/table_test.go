@@ -47,6 +47,7 @@ var mutations = []mutation{
 	{"11a_only_as_leader", "TestVoteGrantsAreUnusableAfterStepDown", staleRead, []patch{{rulesFile, "g.message.Term == state.LeaderTerm", "true"}}},
 	{"11b_applied_index", "TestNewLeadersGrantCoversInheritedEntries", staleRead, []patch{{rulesFile, "g.message.Index <= state.AppliedIndex", "true"}}},
 	{"11b_higher_term", "TestReadGrantIsUnusableBeforeItsEntry", staleRead, []patch{{rulesFile, "g.message.Term < state.AppliedTerm", "g.message.Term <= state.AppliedTerm"}}},
+	{"11b_entry_term", "TestReadGrantIsUnusableWithOtherEntryAtItsIndex", staleRead, []patch{{"replication/replica/entry.go", " && entry.term == term", ""}}},
 	{"11c_voters_only", "TestLearnerDoesNotCountItself", staleRead, []patch{{rulesFile, "!config.HasQuorum(isIncluded)", "!config.HasQuorum(isIncluded) && 2*(len(grants)+1) <= shard.VoterCount"}}},
 	{"11c_outgoing_half", "TestLeaseNeedsBothHalvesOfJointConfiguration", staleRead, []patch{{"shard/config.go", "return newMargin > 0 && oldMargin > 0", "return newMargin > 0"}}},
 	{"11c_logged_members", "TestLeaseNeedsQuorumOfLoggedConfigurations", staleRead, []patch{{"replication/replica/lease.go", "if entry.members != nil {", "if entry.members != nil && false {"}}},
@@ -81,6 +82,9 @@ var mutations = []mutation{
 	{"26_list_after_restart", "TestIdleShardRenewsReadGrantsAfterInterruption", outage, []patch{{"replication/replica/leader.go", " || message.Kind == Kind_KIND_HEARTBEAT)", ")"}, {"replication/replica/leader.go", " && !l.lacksReaderList(peer)", ""}}},
 	{"27_probe", "TestFaultsKeepHealthyLeasesAndWritesResume", outage, []patch{{"replication/lease/grantor.go", "!grant.isProbed && ", "false && "}}},
 	{"28_new_voter", "TestSecondSwapWaitsForGrantOfDistantVoter", outage, []patch{{"replication/replica/members.go", " || l.newVoter != nil", ""}}},
+	{"29_prefetch", "TestStagedLearnerReadsWithoutNeedlessRoundTrip", needlessWork, []patch{{"replication/multiraft/lifecycle.go", "h.prefetchState(from, message)", ""}}},
+	{"29_early_grant", "TestStagedLearnerReadsWithoutNeedlessRoundTrip", needlessWork, []patch{{"replication/replica/join.go", "l.isGrantee(learner)", "false"}}},
+	{"29_join_timeout", "TestSlowCopyOfNewReaderDelaysWritesBriefly", outage, []patch{{"replication/replica/lease.go", "s.pollDeadline(s.joinDeadline)", "false"}}},
 
 	{"stored_commit_index", "TestRestartedVoterIsNotElectedTwoConfigurationsBack", lostWrite, []patch{{"replication/replica/ready.go", "|| hasMemberChange", "|| hasMemberChange && false"}}},
 	{"log_sync", "TestPowerCutOfAllVotersKeepsAcknowledgedWrite", lostWrite + "|" + outage, []patch{{"replication/multiraft/writers.go", "return batch.Commit(true)", "return batch.Commit(false)"}}},

@@ -155,3 +155,31 @@ func (f *fixture) expectSilence() {
 func (f *fixture) listLearnerNodes() []*node {
 	return slices.DeleteFunc(slices.Clone(f.Nodes), func(n *node) bool { return n == f.a || n == f.b || n == f.c })
 }
+
+// d has uncommitted entries of a at the indexes that the grants of the next term name.
+func TestReadGrantIsUnusableWithOtherEntryAtItsIndex(t *testing.T) {
+	f := startFixture(t, shortLinks)
+	f.addLearner(f.d)
+	f.drop(f.a, f.b)
+	f.drop(f.a, f.c)
+	for keyIndex := range 10 {
+		f.proposePadding(f.a, f.id, keyIndex, 1)
+	}
+	f.RunFor(100 * time.Millisecond)
+	f.a.Crash()
+	f.dropCampaigns(f.c)
+	f.drop(nil, f.d)
+	f.waitForLeader(f.b)
+	f.commit(f.b)
+	// A leader lists no learner that lags, so the grants are injected.
+	for _, grantor := range []*node{f.b, f.c} {
+		status, promise := f.readStatus(f.b), grantor.Liveness.FindIssuedNodeLease(f.d.ID())
+		acknowledgement := f.record(f.d, grantor, hasKind(replica.Kind_KIND_GRANT_ACK))
+		f.inject(grantor, f.d, &replica.Message{
+			Kind: replica.Kind_KIND_GRANT, IsReadGrant: true, Epoch: promise.Epoch, Sequence: promise.NextSequence(), Term: status.Term, Index: status.AppliedIndex,
+		})
+		f.waitForCapture(acknowledgement)
+	}
+	f.RunFor(time.Second)
+	f.Restart(f.d) // This ends the grants, which bind nobody.
+}

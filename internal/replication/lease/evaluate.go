@@ -31,6 +31,8 @@ type HolderState struct {
 	// LeaderTerm is the current term if the replica leads, and otherwise 0.
 	LeaderTerm                uint64
 	AppliedIndex, AppliedTerm uint64
+	// HasUnappliedEntry reports whether the log contains that entry after AppliedIndex.
+	HasUnappliedEntry func(index, term uint64) bool
 	// Configs holds the applied configuration, and that of each unapplied membership entry in the log.
 	Configs []*shard.Config
 }
@@ -45,8 +47,8 @@ type Evaluation struct {
 	lease Lease
 	// HasReadLease reports that the read grants alone are a lease.
 	HasReadLease bool
-	// AwaitsApply reports that applying entries can make another grant usable.
-	AwaitsApply bool
+	// AwaitsEntry reports that appending or applying entries can make another grant usable.
+	AwaitsEntry bool
 }
 
 // Evaluate finds the leases of rule 11.
@@ -58,7 +60,7 @@ func (h *Holder) Evaluate(env Environment, state *HolderState) (evaluation Evalu
 			switch {
 			case grant.message.Class != class || !state.HasVoter(grant.grantor.Replica) || !isValid(env, grant, now):
 			case !grant.isUsable(state):
-				evaluation.AwaitsApply = class == ReadGrant
+				evaluation.AwaitsEntry = class == ReadGrant
 			case len(usable) < maxUsableGrantCount:
 				usable = append(usable, grant)
 			}

@@ -105,12 +105,12 @@ func (a *Ack) ComputeLimit(findAcked func(replica uint64) uint64) uint64 {
 }
 
 // Rule 11, lease. (a) A valid vote grant is usable while its holder leads in its term. (b) A valid read grant is usable
-// once the holder has applied its entry, or an entry of a higher term, which has replaced that entry or follows it.
+// while the holder has its entry, or has applied one at that index or of a higher term, which replaces or follows it.
 func (g *heldGrant) isUsable(state *HolderState) bool {
 	if g.message.Class == VoteGrant {
 		return g.message.Term == state.LeaderTerm
 	}
-	return g.message.Index <= state.AppliedIndex || g.message.Term < state.AppliedTerm
+	return g.message.Index <= state.AppliedIndex || g.message.Term < state.AppliedTerm || state.HasUnappliedEntry(g.message.Index, g.message.Term)
 }
 
 // (c) Usable grants of one class are a lease if their grantors and the holder are a quorum of each configuration.

@@ -56,7 +56,7 @@ func (h *Host) loadGroup(id shard.ID) error {
 	} else if isRetired {
 		h.Fence(id)
 	}
-	if g.findMemberNode() != h.config.Self.ID {
+	if g.FindMemberNode() != h.config.Self.ID {
 		h.markOrphan(g)
 	}
 	if stored.IsInstalling {
@@ -178,6 +178,8 @@ func (h *Host) dispatch(from topology.NodeID, message *replica.Message) {
 	case message.To == 0, !h.isClearedByVoters(message):
 	case message.Kind == replica.Kind_KIND_CREATE:
 		h.CreateShard(message.Config)
+	case message.Kind == replica.Kind_KIND_PREFETCH:
+		h.prefetchState(from, message)
 	case g != nil && (!g.isCleared || g.isFenced):
 		h.refuseGrants(from, message)
 	case g != nil && g.ID() == message.To && (!g.IsRemoved() || message.Kind == replica.Kind_KIND_RELEASE_ACK):
@@ -213,7 +215,8 @@ func (h *Host) dispatchToAbsent(from topology.NodeID, message *replica.Message) 
 		h.answerAsRemoved(from, message, tombstone)
 		return
 	}
-	isExpected := message.Kind.IsFromLeader() || message.Kind.IsVoteRequest()
+	// A follower's read grant can overtake the leader's first message.
+	isExpected := message.Kind.IsFromLeader() || message.Kind.IsVoteRequest() || message.Kind == replica.Kind_KIND_GRANT && message.IsReadGrant
 	voters := append(message.Config.ListVoterNodes(h.config.Self.ID), from)
 	if !isExpected || h.config.Liveness.FindIssuedNodeLease(from) == nil || !h.config.Guard.IsDiskVerified(voters) {
 		h.refuseGrants(from, message)

@@ -5,20 +5,14 @@ import (
 	"slices"
 
 	"sunkv/internal/shard"
-	"sunkv/internal/topology"
 )
 
 // An orphan is a replica of a node id that this node has given up. It is fenced, and keeps its records and its log as
 // a source for recovery and salvage until Purge deletes it.
 
-// findMemberNode returns the node id under which the group's own configuration lists it, or 0.
-func (g *group) findMemberNode() topology.NodeID {
-	return g.State().GetConfig().FindReplica(g.ID()).Node()
-}
-
 // markOrphan ignores a group that has no records yet, or has applied its own removal.
 func (h *Host) markOrphan(g *group) {
-	if node := g.findMemberNode(); node != 0 {
+	if node := g.FindMemberNode(); node != 0 {
 		h.orphans[g.id] = node
 		h.Fence(g.id)
 	}

@@ -14,6 +14,9 @@ type catchUp struct {
 	// term is the term of the leader that asked for it last.
 	term     uint64
 	minIndex uint64
+	// request is the message that began it, if that carried entries.
+	request       *Message
+	bufferedBytes int
 	// offer is the state that the Copier holds ready, or nil.
 	offer *shard.State
 	// isRebuild reports that StartRebuild began it.
@@ -32,6 +35,9 @@ func (r *Replica) stepSnapshotRequest(from lease.Peer, message *Message) {
 	}
 	if message.Term >= r.term && !r.io.isInstalling && !r.IsRebuilding() && (r.catchUp == nil || r.catchUp.term < message.Term) {
 		r.catchUp = &catchUp{term: message.Term, minIndex: message.Index}
+		if len(message.Entries) > 0 && !r.IsInitialized() {
+			r.catchUp.request = message.CloneVT()
+		}
 		r.ensureOutput().CatchUp = &shard.CatchUpRequest{
 			Config: message.Config, Leader: from.Node, MinIndex: message.Index,
 			IsInitialized: r.IsInitialized(), BaseIndex: r.state.Index,
@@ -62,7 +68,7 @@ func (r *Replica) processCatchUp() {
 	if r.catchUp == nil {
 		return
 	}
-	offer := r.catchUp.offer
+	offer, request := r.catchUp.offer, r.catchUp.request
 	if r.leadership != nil || r.IsInitialized() && r.commit >= r.catchUp.minIndex {
 		r.cancelCatchUp()
 		return
@@ -78,10 +84,13 @@ func (r *Replica) processCatchUp() {
 		return
 	}
 	r.stepRaft(&raftpb.Message{
-		Type: raftpb.MsgSnap.Enum(), From: new(r.leader), To: new(r.id), Term: new(r.term), Snapshot: buildSnapshot(offer),
+		Type: raftpb.MsgSnap.Enum(), From: new(r.leader), To: new(r.id), Term: new(r.term), Snapshot: r.buildOwnSnapshot(offer),
 	})
 	// If Raft took the snapshot, beginInstall has ended the catch-up. Otherwise the log holds that entry already.
 	r.cancelCatchUp()
+	if request != nil && r.io.isInstalling {
+		r.stepLogTail(request)
+	}
 }
 
 // beginInstall adopts the offered state, which Raft has accepted, and adds it to write.

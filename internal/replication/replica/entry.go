@@ -101,3 +101,8 @@ func (c *core) findUnapplied(index uint64) *entry {
 	}
 	return c.unapplied[index-c.state.Index-1]
 }
+
+func (c *core) hasUnappliedEntry(index, term uint64) bool {
+	entry := c.findUnapplied(index)
+	return entry != nil && entry.term == term
+}

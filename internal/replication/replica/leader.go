@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -57,6 +58,8 @@ type leadership struct {
 	proposedSettings *shard.Settings
 	// removedNodes holds the learners that the entry at changeIndex removes. They lose their grants meanwhile.
 	removedNodes []topology.NodeID
+	// prefetchIndex is the lowest state that the learners of the entry at changeIndex fetch, or 0. The log must reach it.
+	prefetchIndex uint64
 	// newVoter is set from the end of a swap until that voter has had the time to grant to the readers.
 	newVoter *peerState
 	// requiredListVersion is the version of the reader list that every voter must confirm.
@@ -76,9 +79,11 @@ type leadership struct {
 // follower is what a leader knows of a peer in its term.
 type follower struct {
 	// ack is the peer's highest acknowledgement, and stepped the highest index that Raft was told.
-	ack             lease.Ack
-	stepped         uint64
-	listVersion     uint64
+	ack         lease.Ack
+	stepped     uint64
+	listVersion uint64
+	// tailIndex is the last entry that sendLogTail has sent, or 0 once Raft has taken over.
+	tailIndex       uint64
 	commit, applied uint64
 	// awaitedIndex is the last index as of awaitedSince, or 0 if the peer has acknowledged all entries.
 	awaitedIndex uint64
@@ -115,7 +120,7 @@ func (l *leadership) process() {
 	l.processHandoff()
 	l.updateGrants()
 	l.stepWithheldAcks()
-	replicatedIndex := l.commit
+	replicatedIndex := cmp.Or(l.prefetchIndex, l.commit)
 	for _, peer := range l.peers {
 		if peer.isMember {
 			l.processFollower(peer)
@@ -179,7 +184,9 @@ func (l *leadership) isCaughtUp(peer *peerState) bool {
 // log, its commit index and their grants sends nothing and has no timer (rule 24).
 func (l *leadership) processFollower(peer *peerState) {
 	f := &peer.follower
-	l.awaitAck(peer)
+	if l.awaitAck(peer); f.tailIndex != 0 {
+		l.sendLogTail(peer)
+	}
 	if isCaughtUp := l.isCaughtUp(peer); isCaughtUp != f.wasCaughtUp {
 		f.wasCaughtUp = isCaughtUp
 		l.ensureOutput().IsChanged = true

@@ -33,9 +33,11 @@ type leases struct {
 	mayVote bool
 	list    readerList
 	lastAck sentAck
+	// joinDeadline is when a replica that is still uninitialized gives up its read grants.
+	joinDeadline mono.Time
 }
 
-type evaluationInput struct{ holderVersion, leaderTerm, appliedIndex uint64 }
+type evaluationInput struct{ holderVersion, leaderTerm, appliedIndex, lastIndex uint64 }
 
 func (s *leases) Now() mono.Time { return s.env.Now }
 
@@ -102,6 +104,9 @@ func (s *leases) process() {
 		// Rule 19. A follower that has missed the successor would otherwise keep following this replica.
 		s.releaseVoteGrants()
 	}
+	if !s.IsInitialized() {
+		s.holder.Release(s, func(lease.Peer, lease.Class) bool { return s.pollDeadline(s.joinDeadline) })
+	}
 	if s.evaluate(); s.role != raft.StateLeader {
 		s.followReaderList()
 	}
@@ -126,17 +131,20 @@ func (s *leases) dropVoteGrants() {
 
 // evaluate brings the evaluation up to date.
 func (s *leases) evaluate() {
-	input := evaluationInput{holderVersion: s.holder.Version(), appliedIndex: s.state.Index}
+	input := evaluationInput{holderVersion: s.holder.Version(), appliedIndex: s.state.Index, lastIndex: s.lastIndex}
 	if s.role == raft.StateLeader {
 		input.leaderTerm = s.term
 	}
-	if !s.evaluation.AwaitsApply {
-		s.evaluatedInput.appliedIndex = input.appliedIndex
+	if !s.evaluation.AwaitsEntry {
+		s.evaluatedInput.appliedIndex, s.evaluatedInput.lastIndex = input.appliedIndex, input.lastIndex
 	}
 	if !s.needsEvaluation && s.evaluatedInput == input {
 		return
 	}
-	state := lease.HolderState{Replica: s.id, LeaderTerm: input.leaderTerm, AppliedIndex: s.state.Index, AppliedTerm: s.state.Term, Configs: []*shard.Config{s.state.Config}}
+	state := lease.HolderState{
+		Replica: s.id, LeaderTerm: input.leaderTerm, AppliedIndex: s.state.Index, AppliedTerm: s.state.Term,
+		HasUnappliedEntry: s.hasUnappliedEntry, Configs: []*shard.Config{s.state.Config},
+	}
 	for _, entry := range s.unapplied {
 		if entry.members != nil {
 			state.Configs = append(state.Configs, entry.members)

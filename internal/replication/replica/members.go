@@ -92,6 +92,7 @@ func (r *Replica) Reconfigure(change shard.Change) error {
 	}
 	if err == nil {
 		r.leadership.proposedSettings, r.leadership.removedNodes = next.Settings, change.RemovedLearners
+		r.leadership.requestPrefetches(next)
 	}
 	return err
 }
@@ -197,7 +198,7 @@ func (l *leadership) recordChange(err error) error {
 
 // finishChange runs while the entry at changeIndex is applied.
 func (l *leadership) finishChange() {
-	l.proposedSettings, l.removedNodes = nil, nil
+	l.proposedSettings, l.removedNodes, l.prefetchIndex = nil, nil, 0
 	if voter := l.newVoter; l.summary.isJoint {
 		l.leaveJoint()
 	} else if voter != nil && (len(l.leases.list.replicas) == 0 || voter.follower.ack.Index >= l.changeIndex || l.pollAckDeadline(voter)) {
@@ -220,8 +221,7 @@ func (r *Replica) adoptMembers(old *shard.Config) {
 	r.leases.releaseRemovedGrantors()
 	for _, member := range config.Members {
 		if r.leadership != nil && old.FindReplica(member.ReplicaId) == nil {
-			// This saves the round trip in which Raft would find out that the learner is empty.
-			r.leadership.sendSnapshotRequest(r.findPeer(member.ReplicaId), r.term)
+			r.leadership.startLearner(r.findPeer(member.ReplicaId))
 		}
 	}
 	if r.newestConfig.GetGeneration() <= config.Generation {

@@ -32,7 +32,8 @@ const (
 	Kind_KIND_APPEND_RESPONSE Kind = 4
 	Kind_KIND_VOTE            Kind = 5
 	Kind_KIND_VOTE_RESPONSE   Kind = 6
-	// Tells the receiver to copy a state with at least index from the members in config.
+	// Tells the receiver to copy a state with at least index from the members in config. For a new learner it also
+	// carries the entries after index.
 	Kind_KIND_SNAPSHOT           Kind = 7
 	Kind_KIND_HEARTBEAT          Kind = 8
 	Kind_KIND_HEARTBEAT_RESPONSE Kind = 9
@@ -51,6 +52,8 @@ const (
 	Kind_KIND_INQUIRY Kind = 49
 	// Carries a committed config.
 	Kind_KIND_MEMBERS Kind = 50
+	// Tells the node of a proposed learner to start the copy that KIND_SNAPSHOT will ask for. It creates no replica.
+	Kind_KIND_PREFETCH Kind = 51
 )
 
 // Enum value maps for Kind.
@@ -75,6 +78,7 @@ var (
 		48: "KIND_CREATE",
 		49: "KIND_INQUIRY",
 		50: "KIND_MEMBERS",
+		51: "KIND_PREFETCH",
 	}
 	Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":        0,
@@ -96,6 +100,7 @@ var (
 		"KIND_CREATE":             48,
 		"KIND_INQUIRY":            49,
 		"KIND_MEMBERS":            50,
+		"KIND_PREFETCH":           51,
 	}
 )
 
@@ -621,7 +626,7 @@ const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"\tTombstone\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12+\n" +
-	"\x06config\x18\x02 \x01(\v2\x13.sunkv.shard.ConfigR\x06config*\x89\x03\n" +
+	"\x06config\x18\x02 \x01(\v2\x13.sunkv.shard.ConfigR\x06config*\x9c\x03\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_APPEND\x10\x03\x12\x18\n" +
@@ -642,7 +647,8 @@ const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"\x10KIND_RELEASE_ACK\x10$\x12\x0f\n" +
 	"\vKIND_CREATE\x100\x12\x10\n" +
 	"\fKIND_INQUIRY\x101\x12\x10\n" +
-	"\fKIND_MEMBERS\x102B$Z\"sunkv/internal/replication/replicab\x06proto3"
+	"\fKIND_MEMBERS\x102\x12\x11\n" +
+	"\rKIND_PREFETCH\x103B$Z\"sunkv/internal/replication/replicab\x06proto3"
 
 var (
 	file_internal_replication_replica_replica_proto_rawDescOnce sync.Once

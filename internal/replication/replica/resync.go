@@ -110,20 +110,29 @@ func (l *leadership) resyncFollower(peer *peerState, budgetBytes int) (byteCount
 // sendMissedEntries sends one append of the durable entries after previous, and leaves the follower paused. Raft would
 // send up to maxInflightBytes once the first append is acknowledged.
 func (l *leadership) sendMissedEntries(peer *peerState, previous uint64, maxBytes int) (byteCount int) {
+	message := l.buildAppend(peer, previous, maxBytes)
+	if message == nil {
+		return 0
+	}
+	l.driver.sendRaft(message)
+	state := &peer.follower.resync
+	state.hasAnswered, state.sentIndex = false, previous+uint64(len(message.Entries))
+	return l.log.SizeBytesAfter(previous) - l.log.SizeBytesAfter(state.sentIndex)
+}
+
+// buildAppend returns an append of up to maxBytes of the durable entries after previous, or nil if the log is unreadable.
+func (l *leadership) buildAppend(peer *peerState, previous uint64, maxBytes int) *raftpb.Message {
 	previousTerm, termErr := l.log.Term(previous)
 	durableIndex, _ := l.log.LastIndex()
 	entries, err := l.log.Entries(previous+1, durableIndex+1, uint64(maxBytes))
 	if err = cmp.Or(termErr, err); err != nil {
 		l.failLogRead(err)
-		return 0
+		return nil
 	}
-	l.driver.sendRaft(&raftpb.Message{
+	return &raftpb.Message{
 		Type: raftpb.MsgApp.Enum(), To: new(peer.Replica), Term: new(l.term), Commit: new(l.commit),
 		Index: new(previous), LogTerm: new(previousTerm), Entries: entries,
-	})
-	state := &peer.follower.resync
-	state.hasAnswered, state.sentIndex = false, previous+uint64(len(entries))
-	return l.log.SizeBytesAfter(previous) - l.log.SizeBytesAfter(state.sentIndex)
+	}
 }
 
 // hasQuorumWithout reports whether the shard can commit, and its leader hold a lease, without excluded.

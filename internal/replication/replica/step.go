@@ -34,6 +34,9 @@ func (r *Replica) Step(node topology.NodeID, message *Message) {
 		message.Kind = Kind_KIND_REVOKE
 		r.stepLease(from, message)
 	case message.Kind.isLease():
+		if !r.IsInitialized() && !r.isRemoved {
+			r.ensurePeer(from) // A replica that a grant has created knows nobody else to ask about its membership.
+		}
 		r.stepLease(from, message)
 	case message.Kind == Kind_KIND_MEMBERS:
 		r.learnConfig(message.Config)
@@ -70,7 +73,7 @@ func (r *Replica) stepFromLeader(from lease.Peer, message *Message) {
 	r.leases.list.adopt(message)
 	if message.Kind == Kind_KIND_SNAPSHOT {
 		r.stepSnapshotRequest(from, message)
-	} else {
+	} else if !r.catchUp.bufferAppend(message) {
 		if message.Kind == Kind_KIND_HEARTBEAT && message.Commit > r.lastIndex {
 			// Only a node that lost acknowledged entries gets here. The library would panic.
 			return
@@ -167,9 +170,7 @@ func (r *Replica) sendRaft(raftMessage *raftpb.Message) {
 	}
 	switch message.Kind {
 	case Kind_KIND_APPEND:
-		for _, entry := range raftMessage.Entries {
-			message.Entries = append(message.Entries, r.env.spareEntries.take().Encode(entry))
-		}
+		r.encodeEntries(message, raftMessage.Entries)
 	case Kind_KIND_SNAPSHOT:
 		if r.leadership != nil {
 			r.leadership.sendSnapshotRequest(peer, message.Term)
@@ -202,6 +203,12 @@ func (r *Replica) sendRaft(raftMessage *raftpb.Message) {
 		fallthrough
 	default:
 		r.send(peer.Peer, message)
+	}
+}
+
+func (c *core) encodeEntries(message *Message, entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		message.Entries = append(message.Entries, c.env.spareEntries.take().Encode(entry))
 	}
 }
 

@@ -130,8 +130,7 @@ func (r *Replica) stepPreVoteResponse(message *Message) {
 // replica with the longest log may not know that it has become a voter.
 func (r *Replica) stepCommitHint(message *Message) {
 	hintIndex := message.MemberIndex
-	hinted := r.findUnapplied(hintIndex)
-	if r.leader == raft.None && hintIndex > r.commit && hinted != nil && hinted.term == message.MemberTerm {
+	if r.leader == raft.None && hintIndex > r.commit && r.hasUnappliedEntry(hintIndex, message.MemberTerm) {
 		saved := r.election
 		r.stepLocal(message.From, &Message{Kind: Kind_KIND_HEARTBEAT, Commit: hintIndex})
 		r.forgetLeader()

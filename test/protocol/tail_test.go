@@ -1,0 +1,66 @@
+package protocol
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/tools/history"
+)
+
+// startAtRandom calls start at random times with this mean interval for duration, and collects its operations.
+func (f *fixture) startAtRandom(meanInterval, duration time.Duration, start func() *history.Operation) *[]*history.Operation {
+	var operations []*history.Operation
+	for delay := time.Duration(0); delay < duration; delay += time.Duration(f.Rand().ExpFloat64() * float64(meanInterval)) {
+		f.After(delay, func() { operations = append(operations, start()) })
+	}
+	return &operations
+}
+
+// latencies is sorted.
+type latencies []time.Duration
+
+func (f *fixture) collectLatencies(operations []*history.Operation) (sorted latencies) {
+	for _, operation := range operations {
+		f.require(isAcknowledged(operation), "outage: a request failed: %v", operation)
+		sorted = append(sorted, operation.Return-operation.Call)
+	}
+	slices.Sort(sorted)
+	return sorted
+}
+
+func (l latencies) findPercentile(percent int) time.Duration {
+	return l[(len(l)-1)*percent/100].Round(100 * time.Microsecond)
+}
+
+func (l latencies) computeSlowShare() float64 {
+	fastCount, _ := slices.BinarySearch(l, 10*time.Millisecond)
+	return 1 - float64(fastCount)/float64(len(l))
+}
+
+// b is the nearest holder of a's shard. Every commit waits for the farthest one.
+func TestTailReadWaitsAtMostOneRoundTripToTheLeader(t *testing.T) {
+	const duration, slack = 20 * time.Second, 5 * time.Millisecond
+	for _, writesPerSecond := range []time.Duration{1, 5, 50} {
+		t.Run(fmt.Sprintf("%d writes per second", writesPerSecond), func(t *testing.T) {
+			f := startFixture(t, virtualcluster.Options{})
+			far := f.Node("mumbai")
+			f.addLearner(far)
+			f.SetReaders(f.id, f.b, far)
+			writeOperations := f.startAtRandom(time.Second/writesPerSecond, duration, func() *history.Operation { return f.write(f.a, 0) })
+			readOperations := f.startAtRandom(10*time.Millisecond, duration, func() *history.Operation { return f.read(f.b) })
+			messages := f.record(nil, nil)
+			f.RunFor(duration + time.Second)
+			writes, reads := f.collectLatencies(*writeOperations), f.collectLatencies(*readOperations)
+			t.Logf("reads: %.1f%% slow, p50 %v, p99 %v, maximum %v; writes: p50 %v, p99 %v; %d messages for %d writes", 100*reads.computeSlowShare(),
+				reads.findPercentile(50), reads.findPercentile(99), reads.findPercentile(100), writes.findPercentile(50), writes.findPercentile(99), len(messages.captured), len(writes))
+			nearRoundTrip, farRoundTrip := f.a.Liveness.BaseRoundTrip(f.b.ID()), f.a.Liveness.BaseRoundTrip(far.ID())
+			f.require(reads.findPercentile(100) <= nearRoundTrip+slack, "outage: a read waited longer than forwarding it would take, which is %v", nearRoundTrip)
+			f.require(writes.findPercentile(100) <= farRoundTrip+slack, "a write took longer than the round trip to the farthest holder, which is %v", farRoundTrip)
+			maxSlowShare := 1.25 * float64(len(writes)) * (nearRoundTrip + slack).Seconds() / duration.Seconds()
+			f.require(reads.computeSlowShare() <= maxSlowShare, "needless work: over %.1f%% of the reads waited", 100*maxSlowShare)
+		})
+	}
+}
