@@ -171,7 +171,7 @@ func (f *fixture) commitMany(leader *node, writeCount int) {
 }
 
 // runWriter writes to the fixture's shard from n for duration. Acknowledgements may be at most maxGap apart.
-func (f *fixture) runWriter(n *node, duration, maxGap time.Duration) {
+func (f *fixture) runWriter(n *node, duration, maxGap time.Duration) (longestGap time.Duration) {
 	f.t.Helper()
 	start := f.Now()
 	var writes []*history.Operation
@@ -187,7 +187,9 @@ func (f *fixture) runWriter(n *node, duration, maxGap time.Duration) {
 	for index := 1; index < len(times); index++ {
 		gap := times[index] - times[index-1]
 		f.require(gap <= maxGap, "outage: no write was acknowledged for %v from %v on, expected at most %v", gap, times[index-1]-start, maxGap)
+		longestGap = max(longestGap, gap)
 	}
+	return longestGap
 }
 
 // expectRecovery checks that writes from n resume within recoveryTimeout, and continue.

@@ -20,7 +20,7 @@ func runWithReadersEverywhere(t *testing.T, schedule func(f *fixture)) {
 				f.addLearner(learner)
 			}
 			f.SetReaders(f.id, f.Nodes...)
-			f.RunFor(time.Second)
+			f.RunFor(time.Second + f.RandomDuration(liveness.HeartbeatInterval))
 			schedule(f)
 		})
 	}
@@ -123,7 +123,7 @@ func TestFaultsKeepHealthyLeasesAndWritesResume(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithReadersEverywhere(t, func(f *fixture) {
 				f.requireLeases(fault.inject(f)...)
-				f.runWriter(f.e, 2*recoveryTimeout, fault.maxWriteGap)
+				f.t.Logf("longest write gap: %d ms", f.runWriter(f.e, 2*recoveryTimeout, fault.maxWriteGap).Milliseconds())
 			})
 		})
 	}

@@ -57,9 +57,9 @@ func (g *Grantor) GrantVote(env Environment, leader Peer, promise *liveness.Issu
 	}
 }
 
-// GrantRead issues a read grant under promise, unless one is active. It reports whether it did.
+// GrantRead issues a read grant under promise, unless one is active or its release is overdue. It reports whether it did.
 func (g *Grantor) GrantRead(env Environment, reader Peer, promise *liveness.IssuedNodeLease, lastIndex, lastTerm uint64) bool {
-	if grant := g.find(reader.Replica, ReadGrant, promise.Epoch); grant != nil && !grant.isRevoked {
+	if grant := g.find(reader.Replica, ReadGrant, promise.Epoch); grant != nil && (!grant.isRevoked || grant.isOverdue) {
 		return false
 	}
 	g.issue(env, reader, promise, Message{Class: ReadGrant, Term: lastTerm, Index: lastIndex})
