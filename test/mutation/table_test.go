@@ -56,8 +56,11 @@ var mutations = []mutation{
 	{"12_wait_on_loop", "TestReaderWaitsForAcknowledgedEntry", staleRead, []patch{{"replication/replica/reads.go", " && q.state.Index >= read.waitIndex", ""}}},
 	{"12_wait_at_leader", "TestLeaderWaitsForEntryThatReaderHasApplied", staleRead, []patch{{rulesFile, "return commitIndex", "return 0"}}},
 	{"12_own_term", "TestNewLeaderWaitsForCommitInItsTerm", staleRead, []patch{{rulesFile, "commitIndex < firstIndex", "false"}}},
+	{"12_query_id", "TestCommitIndexOfEarlierQueryEndsNoWait", staleRead, []patch{{"replication/replica/read_index.go", "read.queryID == response.Sequence", "true"}}},
+	{"12_query_needs_lease", "TestLeaderWithoutLeaseAnswersNoQuery", staleRead, []patch{{"replication/replica/read_index.go", " && r.leases.hasLease()", ""}}},
 
 	{"6_at_least_commit", "TestHandoffCausesNoSnapshot", needlessWork, []patch{{"replication/replica/acks.go", "max(limit, l.commit, l.firstIndex-1)", "limit"}}},
+	{"12_query", "TestReadDoesNotWaitForSlowHolder", outage, []patch{{"replication/replica/read_index.go", "waitIndex <= q.commit", "true"}}},
 	{"15_out_of_service", "TestRevokeToFencedReaderKeepsThePromise", outage, []patch{{"replication/multiraft/refusal.go", "h.answerAsRemoved(from, message, &replica.Tombstone{})", ""}}},
 	{"15_resend_release", "TestDemotedLeaderRepeatsLostRelease", outage, []patch{{"replication/replica/lease.go", "s.grantor.Resend(s)\n\ts.holder.Resend(s)", "s.grantor.Resend(s)"}}},
 	{"16_response", "TestWritesResumeWhenLeaderCannotReceive", outage, []patch{{"replication/liveness/monitor.go", "state.isResponsive && !m.IsLogStalled()", "!m.IsLogStalled()"}}},
@@ -85,6 +88,7 @@ var mutations = []mutation{
 	{"29_prefetch", "TestStagedLearnerReadsWithoutNeedlessRoundTrip", needlessWork, []patch{{"replication/multiraft/lifecycle.go", "h.prefetchState(from, message)", ""}}},
 	{"29_early_grant", "TestStagedLearnerReadsWithoutNeedlessRoundTrip", needlessWork, []patch{{"replication/replica/join.go", "l.isGrantee(learner)", "false"}}},
 	{"29_join_timeout", "TestSlowCopyOfNewReaderDelaysWritesBriefly", outage, []patch{{"replication/replica/lease.go", "s.pollDeadline(s.joinDeadline)", "false"}}},
+	{"30_append_delay", "TestTailReadWaitsAtMostOneRoundTripToTheLeader", needlessWork, []patch{{"replication/replica/append_delay.go", "delay < minAppendDelay", "true"}}},
 
 	{"stored_commit_index", "TestRestartedVoterIsNotElectedTwoConfigurationsBack", lostWrite, []patch{{"replication/replica/ready.go", "|| hasMemberChange", "|| hasMemberChange && false"}}},
 	{"log_sync", "TestPowerCutOfAllVotersKeepsAcknowledgedWrite", lostWrite + "|" + outage, []patch{{"replication/multiraft/writers.go", "return batch.Commit(true)", "return batch.Commit(false)"}}},

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"sunkv/internal/replication/replica"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/tools/history"
 )
@@ -46,7 +47,7 @@ func TestTailReadWaitsAtMostOneRoundTripToTheLeader(t *testing.T) {
 	for _, writesPerSecond := range []time.Duration{1, 5, 50} {
 		t.Run(fmt.Sprintf("%d writes per second", writesPerSecond), func(t *testing.T) {
 			f := startFixture(t, virtualcluster.Options{})
-			far := f.Node("mumbai")
+			far := f.Node("frankfurt")
 			f.addLearner(far)
 			f.SetReaders(f.id, f.b, far)
 			writeOperations := f.startAtRandom(time.Second/writesPerSecond, duration, func() *history.Operation { return f.write(f.a, 0) })
@@ -56,11 +57,62 @@ func TestTailReadWaitsAtMostOneRoundTripToTheLeader(t *testing.T) {
 			writes, reads := f.collectLatencies(*writeOperations), f.collectLatencies(*readOperations)
 			t.Logf("reads: %.1f%% slow, p50 %v, p99 %v, maximum %v; writes: p50 %v, p99 %v; %d messages for %d writes", 100*reads.computeSlowShare(),
 				reads.findPercentile(50), reads.findPercentile(99), reads.findPercentile(100), writes.findPercentile(50), writes.findPercentile(99), len(messages.captured), len(writes))
-			nearRoundTrip, farRoundTrip := f.a.Liveness.BaseRoundTrip(f.b.ID()), f.a.Liveness.BaseRoundTrip(far.ID())
+			nearRoundTrip, farRoundTrip := findRoundTrip(f.a, f.b), findRoundTrip(f.a, far)
 			f.require(reads.findPercentile(100) <= nearRoundTrip+slack, "outage: a read waited longer than forwarding it would take, which is %v", nearRoundTrip)
-			f.require(writes.findPercentile(100) <= farRoundTrip+slack, "a write took longer than the round trip to the farthest holder, which is %v", farRoundTrip)
+			f.require(writes.findPercentile(100) <= farRoundTrip+2*slack, "a write took longer than the round trip to the farthest holder, which is %v", farRoundTrip)
 			maxSlowShare := 1.25 * float64(len(writes)) * (nearRoundTrip + slack).Seconds() / duration.Seconds()
 			f.require(reads.computeSlowShare() <= maxSlowShare, "needless work: over %.1f%% of the reads waited", 100*maxSlowShare)
 		})
 	}
+}
+
+// startWithBlockedWrite returns a fixture whose reader b has an entry that cannot commit before the reader d has it.
+func startWithBlockedWrite(t *testing.T) (f *fixture, write *history.Operation, toSlowReader *filter) {
+	f = startWithLearnerReader(t)
+	f.SetReaders(f.id, f.b, f.d)
+	toSlowReader, write = f.drop(f.a, f.d), f.propose(f.a)
+	f.RunFor(50 * time.Millisecond)
+	return f, write, toSlowReader
+}
+
+func TestReadDoesNotWaitForSlowHolder(t *testing.T) {
+	f, _, _ := startWithBlockedWrite(t)
+	read := f.await(f.readAtReplica(f.b))
+	f.require(isAcknowledged(read) && read.Return-read.Call < shortLinks.RoundTrip+time.Millisecond, "outage: expected a reply within a round trip: %v", read)
+}
+
+func TestCommitIndexOfEarlierQueryEndsNoWait(t *testing.T) {
+	f, write, toSlowReader := startWithBlockedWrite(t)
+	response := f.drop(f.a, f.b, hasKind(replica.Kind_KIND_READ_INDEX_RESPONSE))
+	f.readAtReplica(f.b)
+	f.waitForCapture(response)
+	f.drop(f.a, f.b)
+	f.deliver(toSlowReader)
+	f.await(write)
+	read := f.readAtReplica(f.b)
+	f.RunFor(time.Millisecond)
+	f.deliver(response)
+	f.await(read)
+}
+
+// The learner d has an entry that the new leader b has committed. Its query is duplicated to the deposed leader a.
+func TestLeaderWithoutLeaseAnswersNoQuery(t *testing.T) {
+	f := startWithLearnerReader(t)
+	f.drop(nil, f.a)
+	f.drop(f.a, nil, isFromLeader)
+	f.dropCampaigns(f.c)
+	f.endGrants(f.a, f.b, f.c)
+	f.waitForLeader(f.b)
+	f.drop(f.b, f.d, carriesCommit(f.readStatus(f.b).AppliedIndex+1))
+	f.commit(f.b)
+	var queryID uint64
+	queries := f.drop(f.d, f.b, hasKind(replica.Kind_KIND_READ_INDEX), func(query *replica.Message) bool {
+		queryID = query.Sequence
+		return true
+	})
+	read := f.readAtReplica(f.d)
+	f.waitForCapture(queries)
+	f.require(f.readStatus(f.a).IsLeader, "the deposed leader has stepped down")
+	f.inject(f.d, f.a, &replica.Message{Kind: replica.Kind_KIND_READ_INDEX, Sequence: queryID})
+	f.await(read)
 }

@@ -141,7 +141,8 @@ func FindWaitIndex(appliedIndex, visibleLimit uint64, findLastConflict func() ui
 }
 
 // ComputeVisibleLimit returns the highest index that any replica may have applied. A leader knows it once firstIndex,
-// its first entry of the term, has committed. For other holders it is math.MaxUint64.
+// its first entry of the term, has committed. Another holder uses math.MaxUint64, or the limit that a leader with a
+// lease has computed after the read arrived.
 func ComputeVisibleLimit(commitIndex, firstIndex uint64) uint64 {
 	if commitIndex < firstIndex {
 		return math.MaxUint64

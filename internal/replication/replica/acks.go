@@ -61,7 +61,7 @@ func (l *leadership) awaitAck(peer *peerState) {
 }
 
 func (l *leadership) computeAckDeadline(peer *peerState) mono.Time {
-	return peer.follower.awaitedSince.Add(ackTimeout + l.env.Liveness.BaseRoundTrip(peer.Node))
+	return peer.follower.awaitedSince.Add(ackTimeout + peer.follower.appendDelay + l.env.Liveness.BaseRoundTrip(peer.Node))
 }
 
 // pollAckDeadline reports whether an acknowledgement of peer is late, and otherwise schedules a wakeup for that time.

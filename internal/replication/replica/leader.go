@@ -82,6 +82,9 @@ type follower struct {
 	ack         lease.Ack
 	stepped     uint64
 	listVersion uint64
+	// delayed holds the appends that wait for appendDelay, in order.
+	delayed     []delayedAppend
+	appendDelay time.Duration
 	// tailIndex is the last entry that sendLogTail has sent, or 0 once Raft has taken over.
 	tailIndex       uint64
 	commit, applied uint64
@@ -184,6 +187,7 @@ func (l *leadership) isCaughtUp(peer *peerState) bool {
 // log, its commit index and their grants sends nothing and has no timer (rule 24).
 func (l *leadership) processFollower(peer *peerState) {
 	f := &peer.follower
+	l.sendDelayedAppends(peer)
 	if l.awaitAck(peer); f.tailIndex != 0 {
 		l.sendLogTail(peer)
 	}

@@ -40,9 +40,11 @@ type Read struct {
 	// IsExpired is set by the host instead, if the deadline passed before a worker was free.
 	IsExpired bool
 
-	done       func(shard.Outcome, []byte)
-	phase      readPhase
-	waitIndex  uint64
+	done      func(shard.Outcome, []byte)
+	phase     readPhase
+	waitIndex uint64
+	// queryID identifies the KIND_READ_INDEX that was sent after waitIndex was chosen, or is 0.
+	queryID    uint64
 	since      mono.Time
 	blockUntil mono.Time
 	// isStale reports that the keys may have changed since the read was started.
@@ -60,6 +62,8 @@ type readInput struct {
 	hasLease bool
 	// canQueueWrites reports that the replica leads or is about to, so that there is nowhere to forward a read.
 	canQueueWrites bool
+	// queryID is shared by the reads that begin to wait in this pass.
+	queryID uint64
 }
 
 func (q *requests) processReads(input *readInput) {
@@ -83,6 +87,7 @@ func (q *requests) advanceRead(read *Read, input *readInput) {
 	if read.phase == awaitingLease {
 		if input.hasLease {
 			read.phase, read.waitIndex = awaitingIndex, input.view.findWaitIndex(read.Request.Keys)
+			read.queryID = q.queryCommitIndex(read.waitIndex, input)
 		} else if !input.canQueueWrites || q.role == raft.StateLeader && !q.hasResponsiveQuorum() {
 			q.endRead(read, shard.OutcomeRedirect, nil)
 		}

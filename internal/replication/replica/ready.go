@@ -314,6 +314,9 @@ func (r *Replica) beginLeadership() {
 
 func (r *Replica) endLeadership(isSameTerm bool) {
 	r.leadership = nil
+	for _, peer := range r.peers {
+		peer.follower.delayed = nil
+	}
 	if isSameTerm {
 		// No successor exists, and the followers elect none until their grants end.
 		r.leases.dropVoteGrants()

@@ -54,6 +54,9 @@ const (
 	Kind_KIND_MEMBERS Kind = 50
 	// Tells the node of a proposed learner to start the copy that KIND_SNAPSHOT will ask for. It creates no replica.
 	Kind_KIND_PREFETCH Kind = 51
+	// Asks the leader for its commit index, on behalf of the waiting reads with the query id in sequence.
+	Kind_KIND_READ_INDEX          Kind = 52
+	Kind_KIND_READ_INDEX_RESPONSE Kind = 53
 )
 
 // Enum value maps for Kind.
@@ -79,28 +82,32 @@ var (
 		49: "KIND_INQUIRY",
 		50: "KIND_MEMBERS",
 		51: "KIND_PREFETCH",
+		52: "KIND_READ_INDEX",
+		53: "KIND_READ_INDEX_RESPONSE",
 	}
 	Kind_value = map[string]int32{
-		"KIND_UNSPECIFIED":        0,
-		"KIND_APPEND":             3,
-		"KIND_APPEND_RESPONSE":    4,
-		"KIND_VOTE":               5,
-		"KIND_VOTE_RESPONSE":      6,
-		"KIND_SNAPSHOT":           7,
-		"KIND_HEARTBEAT":          8,
-		"KIND_HEARTBEAT_RESPONSE": 9,
-		"KIND_TIMEOUT_NOW":        14,
-		"KIND_PRE_VOTE":           17,
-		"KIND_PRE_VOTE_RESPONSE":  18,
-		"KIND_GRANT":              32,
-		"KIND_GRANT_ACK":          33,
-		"KIND_REVOKE":             34,
-		"KIND_RELEASE":            35,
-		"KIND_RELEASE_ACK":        36,
-		"KIND_CREATE":             48,
-		"KIND_INQUIRY":            49,
-		"KIND_MEMBERS":            50,
-		"KIND_PREFETCH":           51,
+		"KIND_UNSPECIFIED":         0,
+		"KIND_APPEND":              3,
+		"KIND_APPEND_RESPONSE":     4,
+		"KIND_VOTE":                5,
+		"KIND_VOTE_RESPONSE":       6,
+		"KIND_SNAPSHOT":            7,
+		"KIND_HEARTBEAT":           8,
+		"KIND_HEARTBEAT_RESPONSE":  9,
+		"KIND_TIMEOUT_NOW":         14,
+		"KIND_PRE_VOTE":            17,
+		"KIND_PRE_VOTE_RESPONSE":   18,
+		"KIND_GRANT":               32,
+		"KIND_GRANT_ACK":           33,
+		"KIND_REVOKE":              34,
+		"KIND_RELEASE":             35,
+		"KIND_RELEASE_ACK":         36,
+		"KIND_CREATE":              48,
+		"KIND_INQUIRY":             49,
+		"KIND_MEMBERS":             50,
+		"KIND_PREFETCH":            51,
+		"KIND_READ_INDEX":          52,
+		"KIND_READ_INDEX_RESPONSE": 53,
 	}
 )
 
@@ -626,7 +633,7 @@ const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"\tTombstone\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12+\n" +
-	"\x06config\x18\x02 \x01(\v2\x13.sunkv.shard.ConfigR\x06config*\x9c\x03\n" +
+	"\x06config\x18\x02 \x01(\v2\x13.sunkv.shard.ConfigR\x06config*\xcf\x03\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_APPEND\x10\x03\x12\x18\n" +
@@ -648,7 +655,9 @@ const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"\vKIND_CREATE\x100\x12\x10\n" +
 	"\fKIND_INQUIRY\x101\x12\x10\n" +
 	"\fKIND_MEMBERS\x102\x12\x11\n" +
-	"\rKIND_PREFETCH\x103B$Z\"sunkv/internal/replication/replicab\x06proto3"
+	"\rKIND_PREFETCH\x103\x12\x13\n" +
+	"\x0fKIND_READ_INDEX\x104\x12\x1c\n" +
+	"\x18KIND_READ_INDEX_RESPONSE\x105B$Z\"sunkv/internal/replication/replicab\x06proto3"
 
 var (
 	file_internal_replication_replica_replica_proto_rawDescOnce sync.Once

@@ -44,6 +44,10 @@ func (r *Replica) Step(node topology.NodeID, message *Message) {
 		r.answerInquiry(from)
 	case r.hasRemoved(message.From):
 		r.sendMembers(from)
+	case message.Kind == Kind_KIND_READ_INDEX:
+		r.answerCommitIndex(from, message)
+	case message.Kind == Kind_KIND_READ_INDEX_RESPONSE:
+		r.requests.lowerWaitIndexes(message)
 	case message.Term == 0:
 	case message.Kind.IsFromLeader():
 		r.stepFromLeader(from, message)
@@ -197,7 +201,9 @@ func (r *Replica) sendRaft(raftMessage *raftpb.Message) {
 	}
 	switch {
 	case message.Kind.IsFromLeader() && r.leadership != nil:
-		r.leadership.sendToFollower(peer, message)
+		if kind != Kind_KIND_APPEND || !r.leadership.delayAppend(peer, message) {
+			r.leadership.sendToFollower(peer, message)
+		}
 	case message.Kind.IsVoteRequest():
 		r.nameVoters(peer, message)
 		fallthrough

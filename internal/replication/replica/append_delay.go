@@ -1,0 +1,75 @@
+package replica
+
+import (
+	"math"
+	"time"
+
+	"sunkv/internal/platform/mono"
+)
+
+// An entry blocks a holder's reads of its keys from its arrival until the holder hears of its commit. The commit waits
+// for the farthest holder anyway, so nearer ones get the entry later, and block for only their own round trip (rule 30).
+
+const (
+	// ackMargin is how long before the last acknowledgement those of delayed appends should arrive. It absorbs jitter.
+	ackMargin = 8 * time.Millisecond
+	// A delay below minAppendDelay is not worth a timer. maxAppendDelay keeps a delayed append from seeming lost.
+	minAppendDelay, maxAppendDelay = 10 * time.Millisecond, resendInterval - ackMargin
+)
+
+type delayedAppend struct {
+	message *Message
+	sendAt  mono.Time
+}
+
+// computeAppendDelay returns how long a new entry for peer can wait without delaying its commit.
+func (l *leadership) computeAppendDelay(peer *peerState) time.Duration {
+	if l.handoff != nil || peer.follower.ack.Index == 0 || !l.leases.grantor.HasReader(peer.Replica) {
+		return 0
+	}
+	farthestHolder, nearestVoter := time.Duration(0), time.Duration(math.MaxInt64)
+	for _, other := range l.peers {
+		roundTrip := l.env.Liveness.BaseRoundTrip(other.Node)
+		if l.leases.grantor.HasReader(other.Replica) {
+			farthestHolder = max(farthestHolder, roundTrip)
+		}
+		if l.state.Config.FindReplica(other.Replica).IsVoter() {
+			nearestVoter = min(nearestVoter, roundTrip)
+		}
+	}
+	delay := max(farthestHolder, nearestVoter) - l.env.Liveness.BaseRoundTrip(peer.Node) - ackMargin
+	if delay < minAppendDelay {
+		return 0
+	}
+	return min(delay, maxAppendDelay)
+}
+
+// delayAppend reports whether it has queued message. Raft's limits on appends in flight bound that queue.
+func (l *leadership) delayAppend(peer *peerState, message *Message) bool {
+	f := &peer.follower
+	if len(message.Entries) == 0 {
+		if len(f.delayed) > 0 {
+			// A commit index must not wait. The append that carries it follows the last entry that was sent.
+			message.Index, message.LogTerm = f.delayed[0].message.Index, f.delayed[0].message.LogTerm
+		}
+		return false
+	}
+	if f.appendDelay = l.computeAppendDelay(peer); f.appendDelay == 0 && len(f.delayed) == 0 {
+		return false
+	}
+	f.delayed = append(f.delayed, delayedAppend{message: message, sendAt: l.env.Now.Add(f.appendDelay)})
+	l.scheduleWakeup(f.delayed[0].sendAt)
+	return true
+}
+
+func (l *leadership) sendDelayedAppends(peer *peerState) {
+	f := &peer.follower
+	for len(f.delayed) > 0 && (l.handoff != nil || l.pollDeadline(f.delayed[0].sendAt)) {
+		message := f.delayed[0].message
+		message.Commit = l.commit
+		l.sendToFollower(peer, message)
+		if f.delayed = f.delayed[1:]; len(f.delayed) == 0 {
+			f.delayed = nil
+		}
+	}
+}

@@ -1,0 +1,40 @@
+package replica
+
+import "sunkv/internal/replication/lease"
+
+// A follower cannot tell whether an entry in its log has committed, and a slow holder can delay that commit for seconds.
+// Asking the leader bounds the wait of a read by the round trip that forwarding it would take (rule 12).
+
+// queryCommitIndex returns the id of a query for a read that waits for waitIndex, or 0 if none would shorten the wait.
+func (q *requests) queryCommitIndex(waitIndex uint64, input *readInput) (queryID uint64) {
+	leader := q.findPeer(q.leader)
+	if waitIndex <= q.commit || leader == nil {
+		return 0
+	}
+	if input.queryID == 0 {
+		// A random id matches no response to an earlier query, replica or boot.
+		input.queryID = q.env.Rand.Uint64() | 1
+		q.send(leader.Peer, &Message{Kind: Kind_KIND_READ_INDEX, Sequence: input.queryID})
+	}
+	return input.queryID
+}
+
+// answerCommitIndex answers a query if this replica could serve the read at its commit index itself.
+func (r *Replica) answerCommitIndex(from lease.Peer, query *Message) {
+	if r.leases.evaluate(); r.leadership != nil && r.leases.hasLease() {
+		visibleLimit := lease.ComputeVisibleLimit(r.commit, r.leadership.firstIndex)
+		r.send(from, &Message{Kind: Kind_KIND_READ_INDEX_RESPONSE, Sequence: query.Sequence, Index: visibleLimit})
+	}
+}
+
+// lowerWaitIndexes handles the response to a query. q may be nil.
+func (q *requests) lowerWaitIndexes(response *Message) {
+	if q == nil || response.Sequence == 0 {
+		return
+	}
+	for _, read := range q.reads {
+		if read.queryID == response.Sequence {
+			read.waitIndex = min(read.waitIndex, response.Index)
+		}
+	}
+}
