@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"net/url"
 	"os"
 	"slices"
@@ -14,7 +13,6 @@ import (
 	"sync"
 
 	"github.com/dustin/go-humanize"
-	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
@@ -42,8 +40,8 @@ type restoreSummary struct {
 type restoreJob struct {
 	client *adminapi.Client
 	file   *os.File
-	// path is the admin API's, with its parameters.
-	path     string
+	// query holds the parameters of each upload.
+	query    string
 	newGroup func(context.Context) (*errgroup.Group, context.Context, error)
 	counter  transferCounter
 
@@ -62,7 +60,7 @@ restored is named and stays reserved, the others are restored, and the exit stat
 		Args:    cobra.ExactArgs(1),
 	}
 	admin, output := addAdminFlags(command), addOutputFlags(command)
-	job := &restoreJob{path: "/v1/restore", newGroup: addParallelFlag(command)}
+	job := &restoreJob{newGroup: addParallelFlag(command)}
 	shardNames := command.Flags().StringArray("shard", nil, "`name` of a shard to restore; repeatable (default: all)")
 	regions := command.Flags().StringSlice("regions", nil, "allowed `regions` that replace those of each restored shard; '' allows any")
 	onlyChecks := command.Flags().Bool("check", false, "only verify the file, which needs no cluster")
@@ -70,7 +68,7 @@ restored is named and stays reserved, the others are restored, and the exit stat
 	command.MarkFlagsMutuallyExclusive("check", "cancel")
 	command.RunE = admin.runWithClient(func(command *cobra.Command, client *adminapi.Client, args []string) (err error) {
 		if job.client = client; command.Flags().Changed("regions") {
-			job.path += "?regions=" + url.QueryEscape(strings.Join(*regions, ","))
+			job.query = "?regions=" + url.QueryEscape(strings.Join(*regions, ","))
 		}
 		if job.file, err = os.Open(args[0]); err != nil {
 			return err
@@ -172,74 +170,4 @@ func (j *restoreJob) selectSections(sections []backupfile.Section, names []strin
 		}
 	}
 	return selected, nil
-}
-
-func (j *restoreJob) setReserved(ctx context.Context, sections []backupfile.Section, isReserved bool) error {
-	group, groupCtx, err := j.newGroup(ctx)
-	if err != nil {
-		return err
-	}
-	for page := range slices.Chunk(sections, adminapi.MaxReservationCount) {
-		request := adminapi.Reservation{IsReserved: isReserved}
-		for _, section := range page {
-			request.Names = append(request.Names, string(section.Header.Name))
-		}
-		group.Go(func() error {
-			return retryTemporary(groupCtx, func() error { return j.client.Post(groupCtx, "/v1/restore/reserve", request, nil) })
-		})
-	}
-	return group.Wait()
-}
-
-func (j *restoreJob) run(command *cobra.Command, sections []backupfile.Section) error {
-	ctx, stop := startProgress(command, j.counter.describe("Restoring", len(sections)))
-	defer stop()
-	group, groupCtx, err := j.newGroup(ctx)
-	if err != nil {
-		return err
-	}
-	if err := j.setReserved(ctx, sections, true); err != nil {
-		return fmt.Errorf("reserve the names, some of which still read as empty: %w", err)
-	}
-	fmt.Fprintf(command.ErrOrStderr(), "Reserved %s. Each refuses requests until it is restored.\n", english.Plural(len(sections), "shard name", ""))
-	for _, section := range sections {
-		if section.Err == nil && groupCtx.Err() == nil {
-			group.Go(func() error { return j.restoreShard(groupCtx, section) })
-		}
-	}
-	return cmp.Or(group.Wait(), ctx.Err())
-}
-
-// restoreShard returns an error only if the node does not reply. It verifies the section first, so that a damaged shard
-// stays reserved for another backup.
-func (j *restoreJob) restoreShard(ctx context.Context, section backupfile.Section) error {
-	var result adminapi.Restored
-	err := section.Verify(j.file)
-	if err == nil {
-		err = retryTemporary(ctx, func() error {
-			return j.client.Upload(ctx, http.MethodPost, j.path, "application/octet-stream", j.counter.count(section.Open(j.file)), &result)
-		})
-		if _, isReply := errors.AsType[*adminapi.Error](err); err != nil && !isReply {
-			return fmt.Errorf("shard %q: %w", section.Header.Name, err)
-		}
-	}
-	j.recordResult(section, result, err)
-	return nil
-}
-
-func (j *restoreJob) recordResult(section backupfile.Section, result adminapi.Restored, err error) {
-	j.counter.shardCount.Add(1)
-	j.mutex.Lock()
-	defer j.mutex.Unlock()
-	if errors.Is(err, backupfile.ErrUnconfirmed) {
-		err = fmt.Errorf("%w: if the shard existed, name it with --shard", err)
-	}
-	switch {
-	case err != nil:
-		j.summary.Refusals = append(j.summary.Refusals, fmt.Sprintf("shard %q: %v", section.Header.Name, err))
-	case result.WasComplete:
-		j.summary.UnchangedCount++
-	default:
-		j.summary.RestoredCount++
-	}
 }

@@ -82,7 +82,7 @@ func (c *transferCounter) describe(activity string, totalCount int) func(context
 
 // addParallelFlag adds --parallel to command. The result returns a group with that limit.
 func addParallelFlag(command *cobra.Command) (newGroup func(context.Context) (*errgroup.Group, context.Context, error)) {
-	parallelCount := command.Flags().Int("parallel", 16, "`number` of shards to transfer at a time")
+	parallelCount := command.Flags().Int("parallel", 16, "`number` of shards, or batches of small ones, to transfer at a time")
 	return func(ctx context.Context) (*errgroup.Group, context.Context, error) {
 		if *parallelCount < 1 || *parallelCount > maxParallelCount {
 			return nil, nil, fmt.Errorf("--parallel is %d: expected 1 to %d", *parallelCount, maxParallelCount)

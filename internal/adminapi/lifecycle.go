@@ -27,6 +27,20 @@ type ListedShard struct {
 // MaxReservationCount limits the names of one Reservation.
 const MaxReservationCount = 1000
 
+// These limit the shards in the body of POST /v1/restore/batch, and their size, both compressed and not.
+const (
+	MaxBatchShardCount = 256
+	MaxBatchBytes      = 16 << 20
+)
+
+// BatchResult is an element of the reply to POST /v1/restore/batch, which has one for each shard, in order.
+type BatchResult struct {
+	Restored
+	// Error and StatusCode are set if the shard was not restored.
+	Error      string `json:"error,omitempty"`
+	StatusCode int    `json:"status_code,omitempty"`
+}
+
 // Reservation is the body of POST /v1/restore/reserve.
 type Reservation struct {
 	Names []string `json:"names"`

@@ -19,7 +19,8 @@ const (
 	magic            = "sunkv-backup"
 	frameHeaderBytes = 5
 	checksumBytes    = 4
-	trailerBytes     = int64(len(magic)) + 4 + frameHeaderBytes + 8 + checksumBytes
+	// TrailerBytes is the size of a backup beyond its sections.
+	TrailerBytes = int64(len(magic)) + 4 + frameHeaderBytes + 8 + checksumBytes
 	// MaxChunkBytes limits a frame's payload, compressed or not.
 	MaxChunkBytes = 16 << 20
 )

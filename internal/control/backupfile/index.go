@@ -144,7 +144,7 @@ func Scan(file *io.SectionReader) (sections []Section, err error) {
 		if section.Err != nil && !isDamaged && !errors.Is(section.Err, ErrAborted) && !errors.Is(section.Err, io.EOF) {
 			return nil, section.Err
 		}
-		if section.Offset == file.Size()-trailerBytes {
+		if section.Offset == file.Size()-TrailerBytes {
 			return finishScan(sections, section, s.trailerCount), nil
 		}
 		if sections = append(sections, section); isDamaged {

@@ -20,6 +20,8 @@ const (
 	// maxWaiterCount bounds the permits that wait for one link.
 	maxWaiterCount = 1 << 14
 	permitTimeout  = 30 * time.Second
+	// creationLinkBytes is about what the creation of a shard sends on one link.
+	creationLinkBytes = 1 << 10
 )
 
 func computeChunkBytes(bytesPerSecond float64) int {
@@ -94,6 +96,14 @@ func (p *pacer) grant() {
 		p.waiters = p.waiters[1:]
 		done()
 	}
+}
+
+// paceCreation keeps the unpaced messages of many concurrent creations within the budget of every link.
+func (s *Service) paceCreation(done func(error)) {
+	regions := s.config.Topology.Regions()
+	runConcurrently(len(regions), func(index int, done func(error)) {
+		s.findPacer(regions[index]).acquire(creationLinkBytes, func() { done(nil) })
+	}, done)
 }
 
 func (s *Service) servePermit(message peer.Message, reply func([]byte)) {

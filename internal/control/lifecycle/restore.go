@@ -46,6 +46,9 @@ func (o *Operator) Restore(source backupfile.Source, regions []string) (adminapi
 		return adminapi.Restored{}, err
 	}
 	creation.Settings = &shard.Settings{AllowedRegions: regions}
+	if err := o.runStep(o.service.paceCreation); err != nil {
+		return adminapi.Restored{}, err
+	}
 	return o.loadShard(source, creation)
 }
 

@@ -105,6 +105,7 @@ type Service struct {
 	unfinished  *eventloop.KeyedTimer[shard.ID]
 	isFinishing map[shard.ID]bool
 	exports     map[uint64]*export
+	loadWindow  loadWindow
 	pacers      map[string]*pacer
 
 	commands, queries, shardLists, pulls, permits, catalogQueries *peer.Method

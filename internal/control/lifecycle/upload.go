@@ -79,6 +79,11 @@ type pusher struct {
 }
 
 func (p *pusher) push(records []byte, done func(chunkBytes int, err error)) {
+	weight := 1 + len(records)*chunkWeight/p.chunkBytes
+	p.service.loadWindow.acquire(weight, func() { p.startLoad(records, weight, done) })
+}
+
+func (p *pusher) startLoad(records []byte, weight int, done func(chunkBytes int, err error)) {
 	p.pendingCount, p.pendingBytes, p.producer = p.pendingCount+1, p.pendingBytes+len(records), done
 	config := p.leader.Config
 	p.acquirePermits(len(records), func() {
@@ -89,6 +94,7 @@ func (p *pusher) push(records []byte, done func(chunkBytes int, err error)) {
 				p.leader = reply
 			}
 			p.resumeProducer()
+			p.service.loadWindow.release(weight)
 		})
 	})
 	p.resumeProducer()

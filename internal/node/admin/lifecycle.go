@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"strings"
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/backupfile"
@@ -15,7 +14,7 @@ import (
 	"sunkv/internal/control/lifecycle"
 )
 
-// maxTransferCount bounds a node's concurrent backups, restores and recoveries, each of which buffers up to 8 MiB.
+// maxTransferCount bounds a node's concurrent backups, restores and recoveries, each of which buffers some tens of MiB at most.
 const maxTransferCount = 64
 
 // requestRunner implements lifecycle.Runner for one request.
@@ -66,6 +65,7 @@ func AddLifecycleEndpoints(server *Server, service *lifecycle.Service) {
 	e.handle("POST /v1/restore/reserve", decodeBody(func(operator *lifecycle.Operator, body adminapi.Reservation) (any, error) {
 		return nil, operator.SetReserved(body)
 	}))
+	e.handle("POST /v1/restore/batch", e.limitTransfers(restoreBatch))
 	e.handle("POST /v1/restore", e.limitTransfers(restoreShard))
 	server.HandleHTTP("GET /v1/backup", http.HandlerFunc(e.streamBackup))
 }
@@ -139,22 +139,6 @@ func listShards(operator *lifecycle.Operator, request *http.Request) (any, error
 	encoded, err := json.Marshal(next)
 	page.NextCursor = base64.RawURLEncoding.EncodeToString(encoded)
 	return page, err
-}
-
-// restoreShard restores the first shard of the backup in the body. The parameter regions, if present, replaces its
-// allowed regions.
-func restoreShard(operator *lifecycle.Operator, request *http.Request) (any, error) {
-	var regions []string
-	if query := request.URL.Query(); query.Has("regions") {
-		regions = append([]string{}, strings.FieldsFunc(query.Get("regions"), func(letter rune) bool { return letter == ',' })...)
-	}
-	reader := backupfile.NewReader(request.Body)
-	if err := reader.StartShard(); errors.Is(err, io.EOF) {
-		return nil, adminapi.Errorf(http.StatusBadRequest, "the backup holds no shard")
-	} else if err != nil {
-		return nil, err
-	}
-	return operator.Restore(reader, regions)
 }
 
 // streamBackup replies with a backup of one shard. A failure after the status line is reported within the stream.

@@ -1,0 +1,155 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+
+	"github.com/dustin/go-humanize/english"
+	"github.com/spf13/cobra"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/control/backupfile"
+)
+
+// maxBatchedBytes is the size up to which a shard shares its request with others.
+const maxBatchedBytes = 1 << 20
+
+func (j *restoreJob) setReserved(ctx context.Context, sections []backupfile.Section, isReserved bool) error {
+	group, groupCtx, err := j.newGroup(ctx)
+	if err != nil {
+		return err
+	}
+	for page := range slices.Chunk(sections, adminapi.MaxReservationCount) {
+		request := adminapi.Reservation{IsReserved: isReserved}
+		for _, section := range page {
+			request.Names = append(request.Names, string(section.Header.Name))
+		}
+		group.Go(func() error {
+			return retryTemporary(groupCtx, func() error { return j.client.Post(groupCtx, "/v1/restore/reserve", request, nil) })
+		})
+	}
+	return group.Wait()
+}
+
+func (j *restoreJob) run(command *cobra.Command, sections []backupfile.Section) error {
+	ctx, stop := startProgress(command, j.counter.describe("Restoring", len(sections)))
+	defer stop()
+	group, groupCtx, err := j.newGroup(ctx)
+	if err != nil {
+		return err
+	}
+	if err := j.setReserved(ctx, sections, true); err != nil {
+		return fmt.Errorf("reserve the names, some of which still read as empty: %w", err)
+	}
+	fmt.Fprintf(command.ErrOrStderr(), "Reserved %s. Each refuses requests until it is restored.\n", english.Plural(len(sections), "shard name", ""))
+	for _, batch := range splitBatches(sections) {
+		if groupCtx.Err() == nil {
+			group.Go(func() error { return j.restoreBatch(groupCtx, batch) })
+		}
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+// splitBatches returns the intact sections. The large ones come first, each alone, so that none starts last.
+func splitBatches(sections []backupfile.Section) (batches [][]backupfile.Section) {
+	computeSize := func(section backupfile.Section) uint64 { return max(section.Header.SizeBytes, uint64(section.Length)) }
+	sections = slices.DeleteFunc(slices.Clone(sections), func(section backupfile.Section) bool { return section.Err != nil })
+	slices.SortStableFunc(sections, func(a, b backupfile.Section) int { return cmp.Compare(computeSize(b), computeSize(a)) })
+	var freeBytes uint64
+	for _, section := range sections {
+		sizeBytes := computeSize(section)
+		if sizeBytes > maxBatchedBytes {
+			batches = append(batches, []backupfile.Section{section})
+			continue
+		}
+		if sizeBytes > freeBytes || len(batches[len(batches)-1]) == adminapi.MaxBatchShardCount {
+			batches, freeBytes = append(batches, nil), adminapi.MaxBatchBytes-uint64(backupfile.TrailerBytes)
+		}
+		batches[len(batches)-1], freeBytes = append(batches[len(batches)-1], section), freeBytes-sizeBytes
+	}
+	return batches
+}
+
+// restoreBatch returns an error only if the node does not reply. It verifies each section first, so that a damaged shard
+// stays reserved for another backup.
+func (j *restoreJob) restoreBatch(ctx context.Context, pending []backupfile.Section) error {
+	pending = slices.DeleteFunc(pending, func(section backupfile.Section) bool {
+		err := section.Verify(j.file)
+		if err != nil {
+			j.recordResult(section, adminapi.Restored{}, err)
+		}
+		return err != nil
+	})
+	err := retryTemporary(ctx, func() error {
+		results, err := j.upload(ctx, pending)
+		if err != nil {
+			return err
+		}
+		var failed []backupfile.Section
+		for index, result := range results {
+			switch failure := adminapi.Errorf(result.StatusCode, "%s", result.Error); result.StatusCode {
+			case 0:
+				j.recordResult(pending[index], result.Restored, nil)
+			case http.StatusServiceUnavailable:
+				failed, err = append(failed, pending[index]), failure
+			default:
+				j.recordResult(pending[index], result.Restored, failure)
+			}
+		}
+		pending = failed
+		return err
+	})
+	if _, isReply := errors.AsType[*adminapi.Error](err); err != nil && !isReply {
+		return err
+	}
+	for _, section := range pending {
+		j.recordResult(section, adminapi.Restored{}, err)
+	}
+	return nil
+}
+
+// upload returns one result for each of sections.
+func (j *restoreJob) upload(ctx context.Context, sections []backupfile.Section) (results []adminapi.BatchResult, err error) {
+	post := func(path string, body io.Reader, reply any) error {
+		return j.client.Upload(ctx, http.MethodPost, path+j.query, "application/octet-stream", j.counter.count(body), reply)
+	}
+	if len(sections) == 1 {
+		results = make([]adminapi.BatchResult, 1)
+		return results, post("/v1/restore", sections[0].Open(j.file), &results[0].Restored)
+	}
+	var body bytes.Buffer
+	writer := backupfile.NewWriter(&body)
+	for _, section := range sections {
+		err = cmp.Or(err, writer.CopySection(j.file, section))
+	}
+	if err = cmp.Or(err, writer.WriteTrailer()); err == nil {
+		err = post("/v1/restore/batch", &body, &results)
+	}
+	if err == nil && len(results) != len(sections) {
+		err = fmt.Errorf("the node sent %d results, expected %d", len(results), len(sections))
+	}
+	return results, err
+}
+
+func (j *restoreJob) recordResult(section backupfile.Section, result adminapi.Restored, err error) {
+	j.counter.shardCount.Add(1)
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if errors.Is(err, backupfile.ErrUnconfirmed) {
+		err = fmt.Errorf("%w: if the shard existed, name it with --shard", err)
+	}
+	switch {
+	case err != nil:
+		j.summary.Refusals = append(j.summary.Refusals, fmt.Sprintf("shard %q: %v", section.Header.Name, err))
+	case result.WasComplete:
+		j.summary.UnchangedCount++
+	default:
+		j.summary.RestoredCount++
+	}
+}

@@ -1,0 +1,69 @@
+package admin
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/control/backupfile"
+	"sunkv/internal/control/lifecycle"
+)
+
+// parseRegions returns the parameter regions, which replaces a restored shard's allowed regions, or nil if it is absent.
+func parseRegions(request *http.Request) []string {
+	if query := request.URL.Query(); query.Has("regions") {
+		return append([]string{}, strings.FieldsFunc(query.Get("regions"), func(letter rune) bool { return letter == ',' })...)
+	}
+	return nil
+}
+
+// restoreFirstShard restores the first shard of the backup in input.
+func restoreFirstShard(operator *lifecycle.Operator, input io.Reader, regions []string) (adminapi.Restored, error) {
+	reader := backupfile.NewReader(input)
+	if err := reader.StartShard(); errors.Is(err, io.EOF) {
+		return adminapi.Restored{}, adminapi.Errorf(http.StatusBadRequest, "the backup holds no shard")
+	} else if err != nil {
+		return adminapi.Restored{}, err
+	}
+	return operator.Restore(reader, regions)
+}
+
+func restoreShard(operator *lifecycle.Operator, request *http.Request) (any, error) {
+	return restoreFirstShard(operator, request.Body, parseRegions(request))
+}
+
+// restoreBatch restores all shards of a small backup at once, because each mostly waits for round trips.
+func restoreBatch(operator *lifecycle.Operator, request *http.Request) (any, error) {
+	content, err := io.ReadAll(io.LimitReader(request.Body, adminapi.MaxBatchBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	sections, err := backupfile.Verify(bytes.NewReader(content))
+	var sizeBytes uint64
+	for _, section := range sections {
+		sizeBytes += section.Header.SizeBytes
+	}
+	if max(uint64(len(content)), sizeBytes) > adminapi.MaxBatchBytes || len(sections) > adminapi.MaxBatchShardCount {
+		err = adminapi.Errorf(http.StatusBadRequest, "the batch exceeds the limit of %d shards or %d bytes", adminapi.MaxBatchShardCount, adminapi.MaxBatchBytes)
+	}
+	if err != nil {
+		return nil, err
+	}
+	results, regions := make([]adminapi.BatchResult, len(sections)), parseRegions(request)
+	var group sync.WaitGroup
+	for index, section := range sections {
+		group.Go(func() {
+			restored, err := restoreFirstShard(operator, section.Open(bytes.NewReader(content)), regions)
+			results[index].Restored = restored
+			if failure, isFailure := errors.AsType[*adminapi.Error](convertLifecycleError(err)); isFailure {
+				results[index].Error, results[index].StatusCode = failure.Message, failure.StatusCode
+			}
+		})
+	}
+	group.Wait()
+	return results, nil
+}
