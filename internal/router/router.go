@@ -211,6 +211,11 @@ func (r *Router) Resolve(name string, forceRefresh bool, done func(Location, err
 	})
 }
 
+// LearnFirstConfig takes a record of the catalog, which saves the next request a search and a lookup.
+func (r *Router) LearnFirstConfig(config *shard.Config) {
+	r.adoptFirstConfig(r.ensureShard(string(config.Name)), config)
+}
+
 // OnShardChange implements shard.Observer.
 func (r *Router) OnShardChange(id shard.ID) {
 	status, hasReplica := r.config.Host.Status(id)

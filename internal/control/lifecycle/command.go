@@ -17,6 +17,7 @@ const (
 	// commandTimeout bounds all attempts of a command together.
 	commandTimeout     = 20 * time.Second
 	commandCallTimeout = 5 * time.Second
+	localRetryDelay    = 25 * time.Millisecond
 )
 
 var (
@@ -81,8 +82,23 @@ func (s *Service) serveCommand(message peer.Message, send func([]byte)) {
 	if command.UnmarshalVT(message.Payload) != nil {
 		return
 	}
+	id, deadline := shard.ID(command.ShardId), s.config.Loop.Now().Add(commandCallTimeout/2)
+	var attempt func()
+	attempt = func() {
+		s.executeCommand(&command, func(err error) {
+			// A retry by the sender would cost two round trips, and repeat the records of a load.
+			if status, _ := s.config.Host.Status(id); status.IsLeader && errors.Is(err, shard.ErrBusy) && s.config.Loop.Now() < deadline {
+				s.runAfter(localRetryDelay, attempt)
+			} else {
+				send(peer.Marshal(s.buildReply(id, err)))
+			}
+		})
+	}
+	attempt()
+}
+
+func (s *Service) executeCommand(command *Command, reply func(error)) {
 	id := shard.ID(command.ShardId)
-	reply := func(err error) { send(peer.Marshal(s.buildReply(id, err))) }
 	status, _ := s.config.Host.Status(id)
 	switch {
 	case !status.IsLeader || !status.HasLease:

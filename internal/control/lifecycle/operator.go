@@ -104,7 +104,12 @@ func (o *Operator) collectInventory(query *Query) (inventory, error) {
 func (o *Operator) createShard(creation catalog.Creation) (*shard.Config, error) {
 	s := o.service
 	config, err := await(o, func(done func(*shard.Config, error)) {
-		s.config.Catalog.CreateWith(creation, s.computeCatalogDeadline(), done)
+		s.config.Catalog.CreateWith(creation, s.computeCatalogDeadline(), func(config *shard.Config, err error) {
+			if err == nil {
+				s.config.Router.LearnFirstConfig(config)
+			}
+			done(config, err)
+		})
 	})
 	return config, classifyReservation(err)
 }

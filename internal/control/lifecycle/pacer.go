@@ -7,6 +7,7 @@ import (
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/bandwidth"
+	"sunkv/internal/shard"
 )
 
 const (
@@ -63,6 +64,15 @@ func (p *pacer) computeChunkBytes() int {
 		return maxChunkBytes
 	}
 	return computeChunkBytes(p.link.Rate())
+}
+
+// estimateChunkBytes returns the size of the first loads of a shard, before its members have reported their budgets.
+func (s *Service) estimateChunkBytes(config *shard.Config) int {
+	chunkBytes := maxChunkBytes
+	for _, member := range config.Members {
+		chunkBytes = min(chunkBytes, s.findPacer(member.Region).computeChunkBytes())
+	}
+	return chunkBytes
 }
 
 // acquire calls done once byteCount bytes may be sent to this node, and never within the call.

@@ -11,6 +11,9 @@ import (
 	"sunkv/internal/topology"
 )
 
+// maxLoadCount bounds the chunks of one shard that are in flight.
+const maxLoadCount = 256
+
 // recordIterator calls visit for each record, until that fails.
 type recordIterator func(visit func(key, value []byte) error) error
 
@@ -33,16 +36,19 @@ func visitSource(source backupfile.Source, visit func(key, value []byte) error) 
 
 // completeLoad commits all records to the loading shard that leader describes, and then makes it serve.
 func (o *Operator) completeLoad(leader *CommandReply, iterate recordIterator) error {
-	p := &pusher{service: o.service, leader: leader, chunkBytes: minChunkBytes}
+	chunkBytes, err := await(o, func(done func(int, error)) { done(o.service.estimateChunkBytes(leader.Config), nil) })
+	if err != nil {
+		return err
+	}
+	p := &pusher{service: o.service, leader: leader, chunkBytes: chunkBytes}
 	var chunk []byte
-	chunkBytes := minChunkBytes
 	flush := func() (err error) {
 		full := chunk
 		chunk = nil
 		chunkBytes, err = await(o, func(done func(int, error)) { p.push(full, done) })
 		return err
 	}
-	err := iterate(func(key, value []byte) (err error) {
+	err = iterate(func(key, value []byte) (err error) {
 		if len(chunk) >= chunkBytes {
 			err = flush()
 		}
@@ -68,11 +74,11 @@ func (o *Operator) completeLoad(leader *CommandReply, iterate recordIterator) er
 type pusher struct {
 	service *Service
 	// leader is the latest reply of the shard's leader.
-	leader                       *CommandReply
-	chunkBytes                   int
-	pendingCount, completedCount int
-	pendingBytes                 int
-	err                          error
+	leader       *CommandReply
+	chunkBytes   int
+	pendingCount int
+	pendingBytes int
+	err          error
 	// producer, if set, waits for room in the window, or for an empty window if isComplete. It receives chunkBytes.
 	producer   func(int, error)
 	isComplete bool
@@ -90,7 +96,7 @@ func (p *pusher) startLoad(records []byte, weight int, done func(chunkBytes int,
 		command := &Command{ShardId: config.Id, Action: Command_ACTION_LOAD, Records: records}
 		p.service.runCommand(string(config.Name), command, commandTimeout, func(reply *CommandReply, err error) {
 			p.pendingCount, p.pendingBytes, p.err = p.pendingCount-1, p.pendingBytes-len(records), cmp.Or(p.err, err)
-			if p.completedCount++; err == nil {
+			if err == nil {
 				p.leader = reply
 			}
 			p.resumeProducer()
@@ -101,7 +107,7 @@ func (p *pusher) startLoad(records []byte, weight int, done func(chunkBytes int,
 }
 
 func (p *pusher) resumeProducer() {
-	hasCapacity := !p.isComplete && p.pendingCount < computeWindowCount(p.completedCount, p.chunkBytes) && p.pendingBytes < maxWindowBytes
+	hasCapacity := !p.isComplete && p.pendingCount < maxLoadCount && p.pendingBytes < maxLoadCount*maxChunkBytes
 	if producer := p.producer; producer != nil && (hasCapacity || p.pendingCount == 0 || p.err != nil) {
 		p.producer = nil
 		producer(p.chunkBytes, p.err)
