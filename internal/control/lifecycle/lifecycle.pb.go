@@ -815,9 +815,11 @@ func (x *Chunk) GetRecords() []byte {
 // Permit asks a node for bulk budget on the link from a region. In the reply, byte_count is the chunk size that suits
 // that link.
 type Permit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
-	ByteCount     uint64                 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Region    string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	ByteCount uint64                 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	// The bytes will arrive in the shard's log, and not as bulk traffic.
+	IsReplicated  bool `protobuf:"varint,3,opt,name=is_replicated,json=isReplicated,proto3" json:"is_replicated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -864,6 +866,13 @@ func (x *Permit) GetByteCount() uint64 {
 		return x.ByteCount
 	}
 	return 0
+}
+
+func (x *Permit) GetIsReplicated() bool {
+	if x != nil {
+		return x.IsReplicated
+	}
+	return false
 }
 
 var File_internal_control_lifecycle_lifecycle_proto protoreflect.FileDescriptor
@@ -937,11 +946,12 @@ const file_internal_control_lifecycle_lifecycle_proto_rawDesc = "" +
 	"\x06header\x18\x02 \x01(\v2\x14.sunkv.backup.HeaderR\x06header\x12\x1b\n" +
 	"\tstart_key\x18\x03 \x01(\fR\bstartKey\x12\x19\n" +
 	"\bnext_key\x18\x04 \x01(\fR\anextKey\x12\x18\n" +
-	"\arecords\x18\x05 \x01(\fR\arecords\"?\n" +
+	"\arecords\x18\x05 \x01(\fR\arecords\"d\n" +
 	"\x06Permit\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x02 \x01(\x04R\tbyteCountB\"Z sunkv/internal/control/lifecycleb\x06proto3"
+	"byte_count\x18\x02 \x01(\x04R\tbyteCount\x12#\n" +
+	"\ris_replicated\x18\x03 \x01(\bR\fisReplicatedB\"Z sunkv/internal/control/lifecycleb\x06proto3"
 
 var (
 	file_internal_control_lifecycle_lifecycle_proto_rawDescOnce sync.Once

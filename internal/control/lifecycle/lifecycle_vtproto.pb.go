@@ -286,6 +286,7 @@ func (m *Permit) CloneVT() *Permit {
 	r := new(Permit)
 	r.Region = m.Region
 	r.ByteCount = m.ByteCount
+	r.IsReplicated = m.IsReplicated
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1015,6 +1016,16 @@ func (m *Permit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsReplicated {
+		i--
+		if m.IsReplicated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.ByteCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ByteCount))
 		i--
@@ -1316,6 +1327,9 @@ func (m *Permit) SizeVT() (n int) {
 	}
 	if m.ByteCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ByteCount))
+	}
+	if m.IsReplicated {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3001,6 +3015,26 @@ func (m *Permit) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReplicated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReplicated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -122,6 +122,12 @@ func (s *Service) servePermit(message peer.Message, reply func([]byte)) {
 		return
 	}
 	if p := s.findPacer(permit.Region); len(p.waiters) < maxWaiterCount {
-		p.acquire(int(min(permit.ByteCount, peer.MaxPayloadBytes)), func() { reply(peer.Marshal(&Permit{ByteCount: uint64(p.computeChunkBytes())})) })
+		byteCount := int(min(permit.ByteCount, peer.MaxPayloadBytes))
+		p.acquire(byteCount, func() {
+			if permit.IsReplicated && p.link != nil {
+				p.link.ExpectReplication(byteCount)
+			}
+			reply(peer.Marshal(&Permit{ByteCount: uint64(p.computeChunkBytes())}))
+		})
 	}
 }

@@ -127,7 +127,7 @@ func (p *pusher) acquirePermits(byteCount int, done func()) {
 		}
 	}
 	for _, member := range config.Members {
-		permit := &Permit{Region: leader.GetRegion(), ByteCount: uint64(byteCount)}
+		permit := &Permit{Region: leader.GetRegion(), ByteCount: uint64(byteCount), IsReplicated: member != leader}
 		if member == leader {
 			permit.Region = s.config.Topology.Self().Region
 		}

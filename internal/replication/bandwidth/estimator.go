@@ -252,7 +252,7 @@ func (e *estimator) growCapacity(usage *Usage, elapsed time.Duration, now mono.T
 	case e.capacity < e.ceiling:
 		limit = e.ceiling
 	case e.configured == 0 && (usage.Urgency == 0 || float64(max(usage.BulkRate, usage.RequestedRate)) < e.budget/2):
-		// Nothing would test a higher estimate. A restore uses the budget too, but its bytes arrive as live traffic.
+		// Nothing would test a higher estimate.
 		return
 	case e.ceiling == 0:
 		growth = startupGrowth

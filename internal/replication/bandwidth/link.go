@@ -132,6 +132,13 @@ func (l *Link) cancel(byteCount int) {
 	l.refill()
 }
 
+// ExpectReplication records that byteCount reserved bytes will arrive as replication. They would otherwise count as live
+// traffic, and reduce the budget that they came from.
+func (l *Link) ExpectReplication(byteCount int) {
+	l.meter.expectedBytes += uint64(byteCount)
+	l.meter.expectedUntil = l.budget.config.Loop.Now().Add(sampleLifetime)
+}
+
 // Charge records the arrival of bytes that were not reserved.
 func (l *Link) Charge(byteCount int) {
 	l.refill()

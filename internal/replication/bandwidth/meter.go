@@ -35,6 +35,9 @@ type roundTripHistory struct {
 type meter struct {
 	samples []trafficSample
 	peers   []*roundTripHistory
+	// expectedBytes were reserved, and arrive as replication until expectedUntil. reclassifiedBytes have done so.
+	expectedBytes, reclassifiedBytes uint64
+	expectedUntil                    mono.Time
 }
 
 func (m *meter) observeRoundTrip(node topology.NodeID, roundTrip time.Duration, now mono.Time) {
@@ -76,6 +79,7 @@ func (m *meter) measureTraffic(usage *Usage, network peer.Network, requestedByte
 			latest.liveBytes += receivedBytes
 		}
 	}
+	m.reclassify(&latest)
 	m.samples = append(m.samples, latest)
 	for len(m.samples) > 1 && now.Sub(m.samples[1].time) >= rateWindow {
 		m.samples = m.samples[1:]
@@ -86,6 +90,17 @@ func (m *meter) measureTraffic(usage *Usage, network peer.Network, requestedByte
 	usage.BulkRate = float32(latest.bulkBytes-first.bulkBytes) / seconds
 	usage.RequestedRate = float32(max(latest.requestedBytes-first.requestedBytes, 0)) / seconds
 	usage.SentRate = float32(latest.sentBytes-first.sentBytes) / seconds
+}
+
+// reclassify moves the expected bytes that have arrived from the live traffic of latest to its bulk traffic.
+func (m *meter) reclassify(latest *trafficSample) {
+	if latest.time >= m.expectedUntil || len(m.samples) == 0 {
+		m.expectedBytes = 0
+	} else {
+		arrivedBytes := min(m.expectedBytes, latest.liveBytes-m.reclassifiedBytes-m.samples[len(m.samples)-1].liveBytes)
+		m.expectedBytes, m.reclassifiedBytes = m.expectedBytes-arrivedBytes, m.reclassifiedBytes+arrivedBytes
+	}
+	latest.liveBytes, latest.bulkBytes = latest.liveBytes-m.reclassifiedBytes, latest.bulkBytes+m.reclassifiedBytes
 }
 
 func (u *Usage) mergeDelay(roundTripNs, queueDelayNs int64) {
