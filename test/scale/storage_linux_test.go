@@ -217,6 +217,20 @@ func (r *storageRun) moveShards(leader string) {
 	}
 }
 
+// createShards also gives every region one permanent replica, since a node without any retains no copy.
+func (r *storageRun) createShards() {
+	runShardCommand := func(arguments ...string) {
+		_, err := processcluster.RunCommand(r, append([]string{"shard", "--admin", r.findNode(homeRegion).AdminAddress}, arguments...)...)
+		r.check(err)
+	}
+	for _, name := range r.names {
+		runShardCommand("create", name, "--regions", "home,middle,near")
+		runShardCommand("restrict", name, "--any")
+	}
+	runShardCommand("create", "permanent", "--regions", "home,near,target")
+	r.preload(homeRegion, []string{"permanent"}, 100, 1000)
+}
+
 // measureReturn returns what all nodes read to bring the target's retained copies up to date after change.
 func (r *storageRun) measureReturn(change func(count int) []message) (readBytes float64) {
 	r.moveShards(homeRegion)
@@ -245,12 +259,7 @@ func measureStorage(b *testing.B, usesStreams bool) {
 		names: generateNames("stored", *storedShardCount), versions: make(map[int]int),
 	}
 	r.patchSettings(map[string]any{"link_mbit_s": 10_000, "retained_share": 1e6})
-	for _, name := range r.names {
-		for _, arguments := range [][]string{{"create", name, "--regions", "home,middle,near"}, {"restrict", name, "--any"}} {
-			_, err := processcluster.RunCommand(b, append([]string{"shard", "--admin", r.findNode(homeRegion).AdminAddress}, arguments...)...)
-			r.check(err)
-		}
-	}
+	r.createShards()
 	totalBytes, startTime := float64(*storedMegabytes)*1e6, time.Now()
 	b.ReportMetric(0, "ns/op")
 
