@@ -16,7 +16,6 @@ import (
 	"sunkv/internal/platform/logqueue"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/redis/server"
-	"sunkv/internal/storage/pebblestore"
 )
 
 func init() { commandConstructors = append(commandConstructors, newNodeCommand) }
@@ -65,7 +64,7 @@ On SIGINT or SIGTERM it hands off its leases, answers the commands in progress a
 	flags.StringVar(&config.CertsDirectory, "certs-dir", "", "the node `directory` that sunkv certs wrote; requires TLS and authentication on every port")
 	flags.BoolVar(&config.IsInsecure, "insecure", false, "allow listening beyond loopback without TLS and authentication")
 	flags.StringVar(&config.PeerProxy, "peer-proxy", "", "`URL` of an HTTP CONNECT proxy for connections to other nodes")
-	flags.IntVar(&config.CacheMiB, "cache-mib", pebblestore.DefaultCacheBytes>>20, "size of the storage cache")
+	flags.IntVar(&config.CacheMiB, "cache-mib", node.ComputeDefaultCacheMiB(1), "size of the storage cache; the default is an eighth of the memory of the machine or cgroup")
 	flags.IntVar(&config.MaxConnections, "max-connections", server.DefaultMaxConnections, "limit of client connections")
 	flags.DurationVar(&config.CommandDeadline, "command-deadline", server.DefaultDeadline, "time after which a client's command fails; keep it below the clients' timeouts")
 	flags.BoolVar(&config.DisablePacing, "no-pacing", false, "copy shards without the link budget; for experiments, because it delays live traffic")

@@ -13,6 +13,7 @@ const (
 	// minHeapGrowthBytes is the allocation between two garbage collections of a small heap. With the default of
 	// GOGC=100, a node with little state would collect many times a second, and each cycle delays some requests.
 	minHeapGrowthBytes = 128 << 20
+	maxHeapGrowthBytes = 512 << 20
 	// targetCollectionInterval is the time between collections below which the heap may grow by more. On a busy node,
 	// one collection delays all reads for 200 ms or more.
 	targetCollectionInterval = 2 * time.Minute
@@ -34,11 +35,11 @@ type collectorTuner struct {
 }
 
 // TuneGarbageCollector lets the heap of this process grow by its live size between collections, but at least by
-// 128 MiB, however long that takes. While collections are frequent, that minimum rises up to maxGrowthBytes. It does
+// 128 MiB, however long that takes. While collections are frequent, that minimum rises up to maxGrowthBytes or 512 MiB. It does
 // nothing if GOGC is set.
 func TuneGarbageCollector(maxGrowthBytes int64) {
 	if os.Getenv("GOGC") == "" {
-		tuner := &collectorTuner{configuredLimit: debug.SetMemoryLimit(-1), maxGrowthBytes: maxGrowthBytes}
+		tuner := &collectorTuner{configuredLimit: debug.SetMemoryLimit(-1), maxGrowthBytes: min(maxGrowthBytes, maxHeapGrowthBytes)}
 		tuner.idleTimer = time.AfterFunc(idleCollectorDelay, tuner.stopPeriodicCollections)
 		tuner.adjustPercent()
 	}

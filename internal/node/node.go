@@ -28,7 +28,6 @@ import (
 	"sunkv/internal/platform/transport"
 	"sunkv/internal/redis/server"
 	"sunkv/internal/storage"
-	"sunkv/internal/storage/pebblestore"
 	"sunkv/internal/topology"
 )
 
@@ -76,7 +75,7 @@ func openStore(config *Config) (storage.Engine, error) {
 	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
 		return nil, fmt.Errorf("--data-dir: %w", err)
 	}
-	engine, err := pebblestore.Open(config.DataDirectory, pebblestore.Options{CacheBytes: int64(config.CacheMiB) << 20, Logger: config.Logger})
+	engine, err := config.openStore()
 	if _, isPathError := errors.AsType[*fs.PathError](err); errors.Is(err, syscall.EAGAIN) && !isPathError {
 		return nil, fmt.Errorf("--data-dir %s is in use by another process", config.DataDirectory)
 	}

@@ -5,13 +5,21 @@ import (
 	"math"
 	"syscall"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
 	"sunkv/internal/adminapi"
 	"sunkv/internal/platform/diskspace"
+	"sunkv/internal/storage"
+	"sunkv/internal/storage/pebblestore"
 )
 
-// Accepted connections get the inverse of these divisors of the open-file limit. That leaves a quarter to the store,
-// which could not flush without descriptors, and the rest to outgoing connections.
+// cacheMemoryDivisor is the inverse of the default cache's share of the memory. The page cache uses most of the rest.
+const cacheMemoryDivisor = 8
+
+// The store and the accepted connections get the inverse of these divisors of the open-file limit, and outgoing
+// connections the rest.
 const (
+	storeFileDivisor  = 4
 	clientFileDivisor = 2
 	peerFileDivisor   = 8
 	adminFileDivisor  = 32
@@ -20,16 +28,40 @@ const (
 // connectionLimits holds the most accepted connections on each port.
 type connectionLimits struct{ client, peer, admin int }
 
-func (c *Config) computeConnectionLimits() (connectionLimits, error) {
+// ComputeDefaultCacheMiB returns the default of Config.CacheMiB for each of nodeCount nodes on this machine.
+func ComputeDefaultCacheMiB(nodeCount int) int {
+	memoryBytes, _ := memlimit.FromSystem() // After a failure, the minimum applies.
+	if limitBytes, err := memlimit.FromCgroup(); err == nil {
+		memoryBytes = min(memoryBytes, limitBytes)
+	}
+	return max(int(memoryBytes>>20)/cacheMemoryDivisor/nodeCount, minCacheMiB)
+}
+
+func readOpenFileLimit() (int, error) {
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
-		return connectionLimits{}, fmt.Errorf("read the open-file limit: %w", err)
+		return 0, fmt.Errorf("read the open-file limit: %w", err)
 	}
 	// The runtime raises the soft limit to one below the hard one.
-	fileCount := int(min(limit.Cur, math.MaxInt32-1)) + 1
+	return int(min(limit.Cur, math.MaxInt32-1)) + 1, nil
+}
+
+func (c *Config) openStore() (storage.Engine, error) {
+	fileCount, err := readOpenFileLimit()
+	if err != nil {
+		return nil, err
+	}
+	return pebblestore.Open(c.DataDirectory, pebblestore.Options{CacheBytes: int64(c.CacheMiB) << 20, MaxOpenFiles: fileCount / storeFileDivisor, Logger: c.Logger})
+}
+
+func (c *Config) computeConnectionLimits() (connectionLimits, error) {
+	fileCount, err := readOpenFileLimit()
+	if err != nil {
+		return connectionLimits{}, err
+	}
 	limits := connectionLimits{min(c.MaxConnections, fileCount/clientFileDivisor), fileCount / peerFileDivisor, fileCount / adminFileDivisor}
 	if limits.client < c.MaxConnections {
-		c.Logger.Warn("the open-file limit allows fewer clients than --max-connections", "open_file_limit", limit.Cur, "max_connections", limits.client)
+		c.Logger.Warn("the open-file limit allows fewer clients than --max-connections", "open_file_limit", fileCount, "max_connections", limits.client)
 	}
 	return limits, nil
 }

@@ -7,26 +7,28 @@ import (
 	"slices"
 )
 
-// listedChange is a key in the arena of a changeList, and the Raft index that wrote it.
+// listedChange is a key in the arena of a changeList, and the Raft index that wrote or deleted it.
 type listedChange struct {
-	start, end uint32
-	index      uint64
+	start, end, position uint32
+	index                uint64
+	isDeletion           bool
 }
 
-// changeList collects changed keys in any order.
+// changeList collects changed keys in any order. Of two changes of a key at one index, the later counts.
 //
 // Its encoding is part of the stored format. It has the distinct keys in order, each as three varints and the rest of the
-// key: the distance of its index below the highest one, the length that it shares with the key before, and that of the rest.
+// key: twice the distance of its index below the highest one, plus 1 for a deletion; the length that it shares with the
+// key before; and that of the rest.
 type changeList struct {
 	arena     []byte
 	changes   []listedChange
 	highIndex uint64
 }
 
-func (l *changeList) add(key []byte, index uint64) {
+func (l *changeList) add(key []byte, index uint64, isDeletion bool) {
 	start := len(l.arena)
 	l.arena, l.highIndex = append(l.arena, key...), max(l.highIndex, index)
-	l.changes = append(l.changes, listedChange{uint32(start), uint32(len(l.arena)), index})
+	l.changes = append(l.changes, listedChange{uint32(start), uint32(len(l.arena)), uint32(len(l.changes)), index, isDeletion})
 }
 
 func (l *changeList) findKey(change listedChange) []byte { return l.arena[change.start:change.end] }
@@ -34,7 +36,7 @@ func (l *changeList) findKey(change listedChange) []byte { return l.arena[change
 // appendTo appends the encoding of the changes from minIndex on to buffer.
 func (l *changeList) appendTo(buffer []byte, minIndex uint64) []byte {
 	slices.SortFunc(l.changes, func(a, b listedChange) int {
-		return cmp.Or(bytes.Compare(l.findKey(a), l.findKey(b)), cmp.Compare(b.index, a.index))
+		return cmp.Or(bytes.Compare(l.findKey(a), l.findKey(b)), cmp.Compare(b.index, a.index), cmp.Compare(b.position, a.position))
 	})
 	var previous []byte
 	isFirst := true
@@ -47,7 +49,11 @@ func (l *changeList) appendTo(buffer []byte, minIndex uint64) []byte {
 		for sharedLength < min(len(key), len(previous)) && key[sharedLength] == previous[sharedLength] {
 			sharedLength++
 		}
-		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, l.highIndex-change.index), uint64(sharedLength))
+		header := (l.highIndex - change.index) << 1
+		if change.isDeletion {
+			header |= 1
+		}
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, header), uint64(sharedLength))
 		buffer = append(binary.AppendUvarint(buffer, uint64(len(key)-sharedLength)), key[sharedLength:]...)
 		previous, isFirst = key, false
 	}
@@ -57,10 +63,13 @@ func (l *changeList) appendTo(buffer []byte, minIndex uint64) []byte {
 // changeDecoder reads an encoded changeList.
 type changeDecoder struct {
 	rest []byte
-	// key and indexDistance describe the current change, if isValid.
-	key           []byte
-	indexDistance uint64
-	isValid       bool
+	// highIndex is that of the list.
+	highIndex uint64
+	// key, index and isDeletion describe the current change, if isValid.
+	key        []byte
+	index      uint64
+	isDeletion bool
+	isValid    bool
 }
 
 // advance moves to the next change, and returns isValid. If that is false and rest is not empty, the list is corrupt.
@@ -77,7 +86,7 @@ func (d *changeDecoder) advance() bool {
 	}
 	if sharedLength, suffixLength := numbers[1], numbers[2]; sharedLength <= uint64(len(d.key)) && suffixLength <= uint64(len(rest)) {
 		d.key, d.rest = append(d.key[:sharedLength], rest[:suffixLength]...), rest[suffixLength:]
-		d.indexDistance, d.isValid = numbers[0], true
+		d.index, d.isDeletion, d.isValid = d.highIndex-numbers[0]>>1, numbers[0]&1 == 1, true
 	}
 	return d.isValid
 }

@@ -49,9 +49,9 @@ func (s *ChangeScanner) ListChanges(index ChangeIndex, baseIndex, shardBytes uin
 	var entry changeDecoder
 	readBytes, isCheap := 0, true
 	s.err = scanChangeIndex(s.snapshot, s.shardID, baseIndex+1, func(key, encoded []byte, highIndex uint64) bool {
-		for entry.rest = encoded; len(list.arena) <= maxListingBytes && entry.advance(); {
-			if entry.indexDistance < highIndex-baseIndex {
-				list.add(entry.key, 0)
+		for entry.rest, entry.highIndex = encoded, highIndex; len(list.arena) <= maxListingBytes && entry.advance(); {
+			if entry.index > baseIndex {
+				list.add(entry.key, entry.index, entry.isDeletion)
 			}
 		}
 		readBytes += len(key) + len(encoded)
@@ -63,7 +63,7 @@ func (s *ChangeScanner) ListChanges(index ChangeIndex, baseIndex, shardBytes uin
 	}
 	if isCheap && s.err == nil {
 		if encoded := list.appendTo(nil, 0); len(encoded) <= max(maxMemoryBytes, 0) {
-			s.isListed, s.listed.rest = true, encoded
+			s.isListed, s.listed = true, changeDecoder{rest: encoded, highIndex: list.highIndex}
 			s.listed.advance()
 		}
 	}
@@ -96,33 +96,33 @@ func (s *ChangeScanner) scanListed(startKey []byte, visit RecordVisitor) {
 	for s.listed.isValid && bytes.Compare(s.listed.key, startKey) < 0 {
 		s.listed.advance()
 	}
-	for lookupCount := 0; s.listed.isValid; lookupCount++ {
-		isLive, isAccepted := s.lookUpNext(visit, PrefixData, PrefixTombstone)
-		if !isAccepted || isLive && lookupCount%runProbeInterval == runProbeInterval-1 && !s.scanRun(visit) {
+	for lookupCount := 1; s.listed.isValid; {
+		visitNext := s.lookUpNext
+		if !s.listed.isDeletion {
+			if lookupCount++; lookupCount%runProbeInterval == 0 {
+				visitNext = s.scanRun
+			}
+		}
+		if !visitNext(visit) {
 			return
 		}
 	}
 }
 
-// lookUpNext visits the next listed key under the first of prefixes that has it. None has a swept tombstone.
-func (s *ChangeScanner) lookUpNext(visit RecordVisitor, prefixes ...byte) (isLive, isAccepted bool) {
-	for _, prefix := range prefixes {
+// lookUpNext visits the next listed key. A deletion needs no lookup, which would search every level of the store.
+func (s *ChangeScanner) lookUpNext(visit RecordVisitor) (isAccepted bool) {
+	record := Record{Index: s.listed.index, IsTombstone: true}
+	if !s.listed.isDeletion {
+		s.key = AppendShardKey(s.key[:0], PrefixData, s.shardID, s.listed.key)
 		var found bool
-		s.key = AppendShardKey(s.key[:0], prefix, s.shardID, s.listed.key)
-		if s.value, found, s.err = s.snapshot.Get(s.key, s.value[:0]); s.err != nil {
-			return false, false
-		} else if !found {
-			continue
+		if s.value, found, s.err = s.snapshot.Get(s.key, s.value[:0]); found {
+			record, s.err = DecodeRecord(s.value)
 		}
-		var record Record
-		if record, s.err = DecodeRecord(s.value); s.err != nil || !visit(s.listed.key, record) {
-			return false, false
-		}
-		isLive = !record.IsTombstone
-		break
 	}
-	s.listed.advance()
-	return isLive, true
+	if isAccepted = s.err == nil && visit(s.listed.key, record); isAccepted {
+		s.listed.advance()
+	}
+	return isAccepted
 }
 
 // scanRun visits the next listed keys up to the first unchanged record, which is several times faster than lookups.
@@ -130,7 +130,7 @@ func (s *ChangeScanner) scanRun(visit RecordVisitor) (isAccepted bool) {
 	isAccepted = true
 	err := ScanRecords(s.snapshot, s.shardID, s.listed.key, func(key []byte, record Record) bool {
 		for isAccepted && s.listed.isValid && bytes.Compare(s.listed.key, key) < 0 {
-			_, isAccepted = s.lookUpNext(visit, PrefixTombstone)
+			isAccepted = s.lookUpNext(visit)
 		}
 		if !isAccepted || !s.listed.isValid || !bytes.Equal(s.listed.key, key) {
 			return false

@@ -89,7 +89,7 @@ func (w *RecordWriter) WriteRecord(key []byte, record Record, replacedBytes int)
 	switch {
 	case record.Index < w.index.Start:
 	case w.isListing:
-		w.changes.add(key, record.Index)
+		w.changes.add(key, record.Index, record.IsTombstone)
 	default:
 		w.index.Start = record.Index + 1
 	}

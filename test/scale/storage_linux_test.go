@@ -260,6 +260,7 @@ func measureStorage(b *testing.B, usesStreams bool) {
 	}
 	r.patchSettings(map[string]any{"link_mbit_s": 10_000, "retained_share": 1e6})
 	r.createShards()
+	r.moveShards(homeRegion)
 	totalBytes, startTime := float64(*storedMegabytes)*1e6, time.Now()
 	b.ReportMetric(0, "ns/op")
 

@@ -26,7 +26,8 @@ func (n *testNode) listVisitedKeys(id shard.ID, index storage.ChangeIndex, baseI
 
 // checkChangeIndex fails unless the change index of a replica lists all that it claims to.
 func (n *testNode) checkChangeIndex(state *shard.State) {
-	id, baseIndex := state.Config.ShardID(), state.ChangeIndexStart-1
+	id := state.Config.ShardID()
+	baseIndex := max(state.ChangeIndexStart-1, n.service.tombstones[id].GetHorizon())
 	_, expected := n.listVisitedKeys(id, storage.ChangeIndex{}, baseIndex)
 	if _, actual := n.listVisitedKeys(id, state.ChangeIndex(), baseIndex); !slices.Equal(actual, expected) {
 		n.cluster.t.Fatalf("%s lists %q after index %d, expected %q", n.self.Name, actual, baseIndex, expected)

@@ -15,8 +15,11 @@ const (
 	DefaultCacheBytes = 512 << 20
 
 	// A memtable takes the inverse of memTableDivisor of Options.CacheBytes, within these limits.
-	minMemTableBytes, maxMemTableBytes = 4 << 20, 64 << 20
+	minMemTableBytes, maxMemTableBytes = 4 << 20, 256 << 20
 	memTableDivisor                    = 8
+	// The level below level 0 holds baseLevelFactor memtables, and at least minBaseLevelBytes.
+	baseLevelFactor   = 8
+	minBaseLevelBytes = 256 << 20
 	// recordCacheDivisor is the inverse of the share of Options.CacheBytes that holds single records.
 	recordCacheDivisor = 4
 	// overloadSublevelCount is the depth of level 0 from which compaction counts as lagging.
@@ -28,6 +31,8 @@ const (
 type Options struct {
 	// CacheBytes limits the record cache and the block cache, which includes the memtables.
 	CacheBytes int64
+	// MaxOpenFiles defaults to 1,000. A store of 2 TB has up to 60,000 tables.
+	MaxOpenFiles int
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 	// FileSystem defaults to that of the operating system.
@@ -41,20 +46,21 @@ type Options struct {
 
 func buildPebbleOptions(directory string, options Options) *pebble.Options {
 	logger := &pebbleLogger{Logger: cmp.Or(options.Logger, slog.Default()).With("store", directory), onFatal: options.OnFatal}
+	memTableBytes := min(max(options.CacheBytes/memTableDivisor, minMemTableBytes), maxMemTableBytes)
 	result := &pebble.Options{
 		FS:                          cmp.Or(options.FileSystem, newDefaultFileSystem()),
 		Cleaner:                     deletingCleaner{},
 		Logger:                      logger,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		CacheSize:                   options.CacheBytes - options.CacheBytes/recordCacheDivisor,
-		MemTableSize:                uint64(min(max(options.CacheBytes/memTableDivisor, minMemTableBytes), maxMemTableBytes)),
+		MemTableSize:                uint64(memTableBytes),
 		MemTableStopWritesThreshold: 4,
 		// Level 0 is compacted from half as many sublevels. Each such compaction rewrites most of the next level.
 		L0CompactionThreshold: 6,
 		// A write stall expires leases, so this limit is far above the depth at which IsOverloaded slows copying.
 		L0StopWritesThreshold:      200,
-		LBaseMaxBytes:              256 << 20,
-		MaxOpenFiles:               4096,
+		LBaseMaxBytes:              max(baseLevelFactor*memTableBytes, minBaseLevelBytes),
+		MaxOpenFiles:               options.MaxOpenFiles,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		FlushDelayDeleteRange:      10 * time.Second,
 		EventListener: &pebble.EventListener{
@@ -76,9 +82,10 @@ func buildPebbleOptions(directory string, options Options) *pebble.Options {
 	result.TargetFileSizes[0] = 8 << 20
 	for level := range result.Levels {
 		result.Levels[level].BlockSize = 8 << 10
-		result.Levels[level].IndexBlockSize = 128 << 10
+		result.Levels[level].IndexBlockSize = 8 << 10 // The index of a large store does not fit the cache.
 		result.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
 	}
+	result.Levels[lowestLevel].FilterPolicy = pebble.NoFilterPolicy // Pebble reads no filter there.
 	result.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	result.EnsureDefaults()
 	return result

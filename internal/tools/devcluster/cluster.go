@@ -177,7 +177,7 @@ func (c *Cluster) newSupervisor(nodeIndex int) *supervisor {
 		commandLine: slices.Concat(prefix, []string{
 			options.Binary, "node", "--supervised", "--name", node.Name, "--region", region, "--data-dir", dataDirectory,
 			"--client-address", node.ClientAddress, "--admin-address", node.AdminAddress, "--peer-address", getAddress(peerPortOffset),
-			"--peer-proxy", proxyURL, "--join", strings.Join(joinAddresses, ","),
+			"--peer-proxy", proxyURL, "--join", strings.Join(joinAddresses, ","), "--cache-mib", options.computeCacheMiB(),
 		}, options.NodeFlags),
 	}
 }

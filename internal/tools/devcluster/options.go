@@ -4,7 +4,10 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strconv"
 	"time"
+
+	"sunkv/internal/node"
 
 	"sunkv/internal/tools/netemu"
 )
@@ -78,4 +81,9 @@ func (o *Options) getRoundTrip(from, to string) time.Duration {
 		return 0
 	}
 	return time.Duration(o.RTTMillis[slices.Index(o.Regions, from)][slices.Index(o.Regions, to)] * float64(time.Millisecond))
+}
+
+// computeCacheMiB divides the default cache of one node among all of them.
+func (o *Options) computeCacheMiB() string {
+	return strconv.Itoa(node.ComputeDefaultCacheMiB(len(o.Regions) * o.NodesPerRegion))
 }
