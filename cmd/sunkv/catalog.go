@@ -75,6 +75,7 @@ func printCatalogPlan(output io.Writer, plan adminapi.CatalogPlan) {
 	fmt.Fprintf(output, "Waiting to join: %s\n", cmp.Or(strings.Join(plan.JoiningNodes, ", "), "none"))
 	fmt.Fprint(output, `
 MAY BE LOST: shards, drops and settings that no responding node knows of. Such a shard's name reads as empty until one
-of its nodes returns. The nodes that do not answer must be stopped: behind a partition they would keep using the old catalog.
+of its nodes returns. A silent node that a waiting one replaces is given up, as by sunkv node accept-loss.
+The nodes that do not answer must be stopped: behind a partition they would keep using the old catalog.
 `)
 }

@@ -8,6 +8,7 @@ import (
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/rollback"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
@@ -88,6 +89,9 @@ func (o *Operator) recoverClusterShard(survey *catalogSurvey, lost lostSystemSha
 		sequence++
 		records.putNotice(sequence, notice)
 	}
+	if err := o.acceptReplacedDisks(survey); err != nil {
+		return err
+	}
 	err = o.runStep(func(done func(error)) {
 		if membership.SystemShards()[0].Id != lost.first.Id {
 			done(newError(ErrConflict, "another recovery of the catalog is running"))
@@ -107,6 +111,16 @@ func (o *Operator) recoverClusterShard(survey *catalogSurvey, lost lostSystemSha
 	}
 	o.runner.Post(func() { o.service.learnSequence(sequence) })
 	return o.waitForCatalogUpdates(survey, true)
+}
+
+// acceptReplacedDisks gives up the silent members whose names joining nodes take. Without half of its old witnesses, a
+// survivor could otherwise exchange no shard messages with the new nodes.
+func (o *Operator) acceptReplacedDisks(survey *catalogSurvey) error {
+	names := slices.DeleteFunc(listNodeNames(survey.silent), func(name string) bool { return !slices.Contains(listNodeNames(survey.joining), name) })
+	return o.runStep(func(done func(error)) {
+		// The only error is that no node knows those members as peers.
+		o.service.config.Guard.AcceptLoss(names, survey.nodes, func(rollback.Acceptance, error) { done(nil) })
+	})
 }
 
 // rebuildClusterRecords completes the newest copy of the cluster shard with the notices of the node that has the most.

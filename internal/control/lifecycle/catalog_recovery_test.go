@@ -242,3 +242,23 @@ func TestCatalogRecoveryAfterAllDisksAreRestoredFromDifferentMoments(t *testing.
 		f.expectReply("mumbai", formatBulk("seed"), "GET", "{"+name+"}seed")
 	}
 }
+
+func TestCatalogRecoveryAdmitsTheReplacementsOfTwoOfThreeNodes(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{Regions: catalogRegions})
+	f.CreateShard(f.Node("tokyo"), "s")
+	f.crashRegions(catalogRegions[1:]...)
+	for _, node := range f.Nodes[1:] {
+		node.Engine = memstore.New()
+		f.Restart(node)
+	}
+	f.RunFor(5 * time.Second)
+	_, err := recoverCatalog(f.newOperator("tokyo"))
+	f.requireSuccess(err)
+	_, err = recoverShard(f.newOperator("tokyo"), "s")
+	f.requireSuccess(err)
+	f.expectReply("oregon", formatBulk("seed"), "GET", "{s}seed")
+	for _, node := range f.Nodes {
+		node.RestartGate.Start()
+		f.WaitUntil("every shard has all its voters", 10*time.Second, func() bool { return node.RestartGate.Cause() == "" })
+	}
+}

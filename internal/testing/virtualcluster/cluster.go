@@ -33,7 +33,9 @@ type Reporter interface {
 
 // Options describe a cluster. The zero value has one node in each of the six regions of `sunkv dev`, and no planner.
 type Options struct {
-	Seed           uint64
+	Seed uint64
+	// Regions is a subset of netemu.DefaultRegions, or nil for all.
+	Regions        []string
 	NodesPerRegion int
 	LinkMbitS      float64
 	// RoundTrip, if set, replaces the round trip between any two regions.
@@ -95,7 +97,10 @@ func Start(t Reporter, options Options) *Cluster {
 	t.Helper()
 	c := New(t, virtualtime.Config{Seed: options.Seed, LinkMbitS: options.LinkMbitS, RoundTrip: options.findRoundTrip}, options)
 	var addresses []string
-	for _, region := range netemu.DefaultRegions {
+	if options.Regions == nil {
+		options.Regions = netemu.DefaultRegions
+	}
+	for _, region := range options.Regions {
 		for number := 1; number <= cmp.Or(options.NodesPerRegion, 1); number++ {
 			addresses = append(addresses, c.AddNode(fmt.Sprintf("%s-%d", region, number), region).Description.PeerAddress)
 		}
