@@ -1,21 +1,18 @@
 package main
 
 import (
-	"bytes"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"sunkv/internal/adminapi"
-	"sunkv/internal/placement/demandcsv"
 )
 
-func init() { commandConstructors = append(commandConstructors, newDemandCommand, newHintCommand) }
+func init() { commandConstructors = append(commandConstructors, newDemandCommand) }
 
 // importer uploads CSV to one endpoint.
 type importer struct {
@@ -30,42 +27,6 @@ func newDemandCommand() *cobra.Command {
 	command := &cobra.Command{Use: "demand", Short: "Load demand history for the forecaster"}
 	rows := importer{addAdminFlags(command), addOutputFlags(command), "/v1/demand", "rows"}
 	command.AddCommand(rows.newImportCommand("start,minutes,shard,region,reads,writes", "  sunkv demand import demand.csv.gz"))
-	return command
-}
-
-func newHintCommand() *cobra.Command {
-	command := &cobra.Command{Use: "hint", Short: "Announce events, so that their shards move in advance"}
-	hints := importer{addAdminFlags(command), addOutputFlags(command), "/v1/hints", "hints"}
-	command.AddCommand(newHintAddCommand(hints), hints.newImportCommand("shard,region,start,end", "  sunkv hint import hints.csv"))
-	return command
-}
-
-func newHintAddCommand(hints importer) *cobra.Command {
-	var hint demandcsv.Hint
-	command := &cobra.Command{
-		Use:     "add NAME --region REGION --start TIME --end TIME",
-		Short:   "Announce demand for a shard from a region",
-		Example: "  sunkv hint add acme --region oregon --start 2027-03-01T17:00:00Z --end 2027-03-01T21:00:00Z",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, args []string) error {
-			if !hint.End.After(hint.Start) {
-				return fmt.Errorf("--end %s is not after --start %s", hint.End.Format(time.RFC3339), hint.Start.Format(time.RFC3339))
-			}
-			hint.Shard = args[0]
-			var body bytes.Buffer
-			if err := demandcsv.WriteHints(&body, slices.Values([]demandcsv.Hint{hint})); err != nil {
-				return err
-			}
-			return hints.upload(command, &body)
-		},
-	}
-	flags := command.Flags()
-	flags.StringVar(&hint.Region, "region", "", "`region` of the event's users")
-	flags.TimeVar(&hint.Start, "start", time.Time{}, []string{time.RFC3339}, "start of the event, in RFC 3339")
-	flags.TimeVar(&hint.End, "end", time.Time{}, []string{time.RFC3339}, "end of the event, in RFC 3339")
-	for _, name := range []string{"region", "start", "end"} {
-		cobra.CheckErr(command.MarkFlagRequired(name))
-	}
 	return command
 }
 

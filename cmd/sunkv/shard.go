@@ -171,6 +171,12 @@ func printShard(output io.Writer, shard adminapi.Shard) {
 		nextMove = fmt.Sprintf("%s: leader %s, readers %s", move.At.Format(time.RFC3339), move.LeaderRegion, formatRegions(move.ReaderRegions))
 	}
 	fmt.Fprintf(table, "next_move\t%s\nreason\t%s\n", nextMove, shard.Reason)
+	for index, hint := range shard.Hints {
+		if index == 0 {
+			fmt.Fprintf(table, "hints\t%s\n", formatHintCount(shard.Hints, shard.HintCount))
+		}
+		fmt.Fprintf(table, "  %s\n", formatHint(hint))
+	}
 	for index, region := range shard.Forecast {
 		if index == 0 {
 			fmt.Fprintf(table, "forecast\tprobability of users in each hour from %s\n", region.Start.Format(time.RFC3339))

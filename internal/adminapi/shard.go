@@ -34,6 +34,9 @@ type Shard struct {
 	LearnerChangeCount int `json:"learner_change_count"`
 	// Forecast lists the regions with demand. It is empty under the static policy.
 	Forecast []RegionForecast `json:"forecast"`
+	// Hints lists the earliest of the HintCount pending hints in the regions that answered.
+	Hints     []Hint `json:"hints"`
+	HintCount int    `json:"hint_count"`
 }
 
 // Move is a planned change of a shard's lease holders.

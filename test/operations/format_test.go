@@ -68,6 +68,7 @@ func TestStoredFormats(t *testing.T) {
 		f := startFixture(t, devcluster.Options{Directory: directory, Regions: fourRegions})
 		f.checkSample()
 		f.expectOutput("leader oregon, readers frankfurt, tokyo", "shard", "show", "acme")
+		f.expectOutput("2200-01-01T09:00:00Z to 2200-01-01T17:00:00Z", "hint", "list", "acme")
 		f.expectOutput("1 were restored before", "restore", storedBackupPath, "--shard", "resident")
 		f.expectOutput("", "shard", "pin", "acme", "--leader", "virginia", "--wait")
 		f.expectReply("3", "XLEN", "{acme}stream")

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"iter"
@@ -21,29 +22,38 @@ const (
 	maxHistoryLead = time.Hour
 )
 
-// importFormat describes one kind of imported row.
-type importFormat[Row any] struct {
-	read func(io.Reader, demandcsv.Constraints) iter.Seq2[Row, error]
-	add  func(*demand.Import, Row)
+// demandEndpoints serves history and hints.
+type demandEndpoints struct {
+	server  *Server
+	service *demand.Service
+	clock   topology.Clock
 }
 
-// AddDemandEndpoints adds POST /v1/demand and POST /v1/hints, whose bodies are plain or gzipped CSV.
+// AddDemandEndpoints adds POST /v1/demand and POST /v1/hints, whose bodies are plain or gzipped CSV, and GET and
+// DELETE /v1/hints.
 func AddDemandEndpoints(server *Server, service *demand.Service, clock topology.Clock) {
-	rows := importFormat[demandcsv.Row]{demandcsv.ReadRowsWith, (*demand.Import).AddRow}
-	hints := importFormat[demandcsv.Hint]{demandcsv.ReadHintsWith, (*demand.Import).AddHint}
-	server.Handle("POST /v1/demand", func(request *http.Request) (any, error) { return rows.serve(server, service, clock, request) })
-	server.Handle("POST /v1/hints", func(request *http.Request) (any, error) { return hints.serve(server, service, clock, request) })
+	e := demandEndpoints{server, service, clock}
+	for pattern, serve := range map[string]func(*http.Request) (any, error){
+		"POST /v1/demand": e.importHistory, "POST /v1/hints": e.importHints, "GET /v1/hints": e.queryHints, "DELETE /v1/hints": e.queryHints,
+	} {
+		server.Handle(pattern, func(request *http.Request) (any, error) {
+			if len(clock.Topology.Regions()) == 0 {
+				return nil, adminapi.Errorf(http.StatusServiceUnavailable, "the node has not joined a cluster yet")
+			}
+			if request.ContentLength > maxImportBytes {
+				return nil, adminapi.Errorf(http.StatusRequestEntityTooLarge, "the body has %d bytes: expected at most %d", request.ContentLength, maxImportBytes)
+			}
+			return serve(request)
+		})
+	}
 }
 
-// serve validates the whole body before it imports any row.
-func (f importFormat[Row]) serve(server *Server, service *demand.Service, clock topology.Clock, request *http.Request) (any, error) {
-	clusterView := clock.Topology
-	if len(clusterView.Regions()) == 0 {
-		return nil, adminapi.Errorf(http.StatusServiceUnavailable, "the node has not joined a cluster yet")
-	}
-	if request.ContentLength > maxImportBytes {
-		return nil, adminapi.Errorf(http.StatusRequestEntityTooLarge, "the body has %d bytes: expected at most %d", request.ContentLength, maxImportBytes)
-	}
+func (e demandEndpoints) createConstraints() demandcsv.Constraints {
+	return demandcsv.Constraints{Regions: e.clock.Topology.Regions(), LatestStart: e.clock.Now().Add(maxHistoryLead), MaxNameBytes: demand.MaxImportNameBytes}
+}
+
+// importHistory validates the whole body before it imports any row.
+func (e demandEndpoints) importHistory(request *http.Request) (any, error) {
 	spool, err := os.CreateTemp("", "sunkv-import-")
 	if err != nil {
 		return nil, fmt.Errorf("create a temporary file for the import: %w", err)
@@ -56,48 +66,54 @@ func (f importFormat[Row]) serve(server *Server, service *demand.Service, clock 
 	if err != nil {
 		return nil, adminapi.Errorf(http.StatusBadRequest, "nothing was imported: receive the body: %v", err)
 	}
-	constraints := demandcsv.Constraints{Regions: clusterView.Regions(), LatestStart: clock.Now().Add(maxHistoryLead), MaxNameBytes: demand.MaxImportNameBytes}
-	rowCount := 0
-	for _, err := range f.read(io.NewSectionReader(spool, 0, size), constraints) {
+	constraints, rowCount := e.createConstraints(), 0
+	for _, err := range demandcsv.ReadRowsWith(io.NewSectionReader(spool, 0, size), constraints) {
 		if rowCount++; err != nil {
 			return nil, adminapi.Errorf(http.StatusBadRequest, "nothing was imported: %v", err)
 		}
 	}
 	var total demand.ImportResult
-	err = f.distribute(f.read(io.NewSectionReader(spool, 0, size), constraints), clusterView, func(rows *demand.Import) error {
-		result, err := Await(request.Context(), server, func(done func(demand.ImportResult, error)) {
-			service.Distribute(rows, func(err error) { done(rows.Result, err) })
-		})
-		total.Add(result)
-		return err
-	})
+	err = e.distributeHistory(request.Context(), demandcsv.ReadRowsWith(io.NewSectionReader(spool, 0, size), constraints), &total)
+	return adminapi.Imported{RowCount: rowCount}, convertImportResult(total, rowCount, err)
+}
+
+func convertImportResult(total demand.ImportResult, rowCount int, err error) error {
 	summary := fmt.Sprintf("imported %d of %d rows", total.StoredCount, rowCount)
 	if total.RefusedCount > 0 {
 		summary += fmt.Sprintf(" and refused %d (%s)", total.RefusedCount, total.Refusal)
 	}
 	switch {
 	case err != nil:
-		return nil, adminapi.Errorf(http.StatusServiceUnavailable, "%s; the others are unconfirmed, and the import can safely be repeated: %v", summary, err)
+		return adminapi.Errorf(http.StatusServiceUnavailable, "%s; the others are unconfirmed, and the import can safely be repeated: %v", summary, err)
 	case total.RefusedCount > 0:
-		return nil, adminapi.Errorf(http.StatusConflict, "%s", summary)
+		return adminapi.Errorf(http.StatusConflict, "%s", summary)
 	}
-	return adminapi.Imported{RowCount: rowCount}, nil
+	return nil
 }
 
-// distribute sends one part after another, which keeps the rows of each model in order.
-func (f importFormat[Row]) distribute(rows iter.Seq2[Row, error], clusterView topology.Topology, send func(*demand.Import) error) error {
-	part := demand.NewImport(clusterView)
+// distributeHistory sends one part after another, which keeps the rows of each model in order.
+func (e demandEndpoints) distributeHistory(ctx context.Context, rows iter.Seq2[demandcsv.Row, error], total *demand.ImportResult) error {
+	part := demand.NewImport(e.clock.Topology)
 	for row, err := range rows {
 		if err != nil {
 			return err
 		}
-		if f.add(part, row); part.RowCount() < demand.MaxImportRows {
+		if part.AddRow(row); part.RowCount() < demand.MaxImportRows {
 			continue
 		}
-		if err := send(part); err != nil {
+		if err := e.distribute(ctx, part, total); err != nil {
 			return err
 		}
-		part = demand.NewImport(clusterView)
+		part = demand.NewImport(e.clock.Topology)
 	}
-	return send(part)
+	return e.distribute(ctx, part, total)
+}
+
+// distribute sends part, and adds its result to total.
+func (e demandEndpoints) distribute(ctx context.Context, part *demand.Import, total *demand.ImportResult) error {
+	result, err := Await(ctx, e.server, func(done func(demand.ImportResult, error)) {
+		e.service.Distribute(part, func(err error) { done(part.Result, err) })
+	})
+	total.Add(result)
+	return err
 }

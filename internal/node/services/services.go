@@ -192,7 +192,7 @@ func (s *Services) createDemand() (err error) {
 	if config := s.config; !config.DisablePlanner {
 		s.Demand, err = demand.New(demand.Config{
 			Loop: config.Loop, Network: config.Network, Engine: config.Engine, Topology: s.Topology, Clock: s.ScenarioClock(),
-			ResolveLeader: s.resolveLeader,
+			ResolveLeader: s.resolveLeader, MeasureLoad: s.Staging.MeasureLoad,
 		})
 	}
 	return err

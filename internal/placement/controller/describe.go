@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/placement/demand"
 	"sunkv/internal/placement/forecast"
 	"sunkv/internal/placement/planner"
 	"sunkv/internal/platform/peer"
@@ -18,9 +19,11 @@ const (
 	findCopyTimeout = time.Second
 	// describedHourCount is the length of a forecast in a description.
 	describedHourCount = 24
+	describedHintCount = 20
 )
 
-// describeShard calls done once the regions without a member have said whether they retain a copy.
+// describeShard calls done once the regions without a member have said whether they retain a copy, and all
+// regions have listed their hints.
 func (s *Service) describeShard(current *reconcileState, done func(adminapi.Shard)) {
 	description := s.describePlacement(current)
 	pendingCount := 1
@@ -44,7 +47,11 @@ func (s *Service) describeShard(current *reconcileState, done func(adminapi.Shar
 			finish()
 		})
 	}
-	finish()
+	query := &demand.HintQuery{Shard: []byte(current.led.name), MaxListedCount: describedHintCount}
+	s.config.Demand.QueryHints(query, "", findCopyTimeout, func(hints adminapi.Hints) {
+		description.Hints, description.HintCount = hints.Hints, hints.TotalCount
+		finish()
+	})
 }
 
 // serveFindCopy replies with one byte if this node has a copy of the shard, and otherwise with none.
@@ -124,6 +131,9 @@ func describeForecasts(input *planner.Input) []adminapi.RegionForecast {
 			described.LiveReadsPerHour, described.LiveWritesPerHour = region.Live.ReadsPerHour, region.Live.WritesPerHour
 		} else if region.Prediction == nil {
 			continue
+		}
+		if region.Prediction != nil {
+			region.Prediction = new(region.Prediction.SizeHints(input.FindPeakReadRate()))
 		}
 		for hour := 0; hour < describedHourCount && region.Prediction != nil; hour++ {
 			point := region.Prediction.At(described.Start.Add(time.Duration(hour)*time.Hour + time.Hour/2))

@@ -125,7 +125,7 @@ func (s *Service) describeRegions(current *reconcileState) {
 	input.Regions = make([]planner.Region, len(s.view.regions))
 	for region, name := range s.view.regions {
 		input.Regions[region] = current.led.subscription.FindRegion(name)
-		input.Regions[region].Load.BytesPerSecond = s.config.Topology.Settings().LinkMbitS * 1e6 / 8
+		input.Regions[region].Load = s.config.Demand.EstimateLoad(name)
 		members, regionHealth := &current.regions[region], s.view.regionHealth[region]
 		if !config.AllowsRegion(name) || regionHealth == topology.Lost {
 			continue

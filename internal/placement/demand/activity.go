@@ -95,7 +95,7 @@ func (s *Service) advanceRecord(r *record, now time.Time) Changes {
 
 // averageReads returns the moving average of reads per hour. Unlike the rate of a session, it decays during silence.
 func (t *Tracker) averageReads(now time.Time) float64 {
-	return t.decayedReads * math.Exp(-now.Sub(t.lastRequest).Abs().Hours()/rateWindow.Hours()) / rateWindow.Hours()
+	return t.reads.count * math.Exp(-now.Sub(t.lastRequest).Abs().Hours()/rateWindow.Hours()) / rateWindow.Hours()
 }
 
 func (a *activity) rankRecord(r *record, now time.Time) {

@@ -24,7 +24,7 @@ const (
 	forwardedCollectDelay = 10 * time.Millisecond
 )
 
-type requestCounts struct{ reads, forwardedReads, writes uint32 }
+type requestCounts struct{ reads, forwardedReads, waitingReads, writes uint32 }
 
 // counterStripe is padded to a cache line.
 type counterStripe struct {
@@ -56,6 +56,17 @@ func (s *Service) ObserveRequest(shardName string, isWrite, isLocal bool) {
 		}
 	} else if !s.counter.hasLocal.Load() && s.counter.hasLocal.CompareAndSwap(false, true) {
 		s.config.Loop.Post(s.scheduleCollection)
+	}
+}
+
+// ObserveWait counts a read that this node has a lease for, but could not serve at once. It is safe for concurrent use.
+func (s *Service) ObserveWait(shardName string) {
+	hash := xxhash.Sum64String(shardName)
+	stripe := &s.counter.stripes[hash%stripeCount]
+	stripe.mutex.Lock()
+	defer stripe.mutex.Unlock()
+	if counts := stripe.counts.ensureCounts(hash/stripeCount, shardName); counts != nil {
+		counts.waitingReads++
 	}
 }
 
@@ -120,6 +131,9 @@ func (s *Service) collectCounts() {
 			s.countRequests(&count.requestCounts)
 			if owner == s.self.ID {
 				s.recordRequests(name, now, count.reads, count.writes)
+				if r := s.records[name]; r != nil && s.subscriptions[name] == nil {
+					r.ObserveWaits(int(count.reads-count.forwardedReads), int(count.waitingReads))
+				}
 				continue
 			}
 			if batches[owner] == nil {

@@ -76,6 +76,7 @@ type LiveReport struct {
 	RequestCount   uint32                 `protobuf:"varint,3,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
 	ReadsPerHour   float32                `protobuf:"fixed32,4,opt,name=reads_per_hour,json=readsPerHour,proto3" json:"reads_per_hour,omitempty"`
 	WritesPerHour  float32                `protobuf:"fixed32,5,opt,name=writes_per_hour,json=writesPerHour,proto3" json:"writes_per_hour,omitempty"`
+	WaitShare      float32                `protobuf:"fixed32,6,opt,name=wait_share,json=waitShare,proto3" json:"wait_share,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -141,6 +142,13 @@ func (x *LiveReport) GetReadsPerHour() float32 {
 func (x *LiveReport) GetWritesPerHour() float32 {
 	if x != nil {
 		return x.WritesPerHour
+	}
+	return 0
+}
+
+func (x *LiveReport) GetWaitShare() float32 {
+	if x != nil {
+		return x.WaitShare
 	}
 	return 0
 }
@@ -211,6 +219,7 @@ func (x *Report) GetLive() *LiveReport {
 type ReportBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reports       []*Report              `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
+	Load          *LoadReport            `protobuf:"bytes,2,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +261,82 @@ func (x *ReportBatch) GetReports() []*Report {
 	return nil
 }
 
+func (x *ReportBatch) GetLoad() *LoadReport {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
+// LoadReport is the sender's planner.CopyLoad.
+type LoadReport struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	BytesPerSecond  float32                `protobuf:"fixed32,1,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	BacklogSeconds  float32                `protobuf:"fixed32,2,opt,name=backlog_seconds,json=backlogSeconds,proto3" json:"backlog_seconds,omitempty"`
+	DiskUsedPercent uint32                 `protobuf:"varint,3,opt,name=disk_used_percent,json=diskUsedPercent,proto3" json:"disk_used_percent,omitempty"`
+	IsDiskBusy      bool                   `protobuf:"varint,4,opt,name=is_disk_busy,json=isDiskBusy,proto3" json:"is_disk_busy,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *LoadReport) Reset() {
+	*x = LoadReport{}
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadReport) ProtoMessage() {}
+
+func (x *LoadReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadReport.ProtoReflect.Descriptor instead.
+func (*LoadReport) Descriptor() ([]byte, []int) {
+	return file_internal_placement_demand_demand_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LoadReport) GetBytesPerSecond() float32 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
+func (x *LoadReport) GetBacklogSeconds() float32 {
+	if x != nil {
+		return x.BacklogSeconds
+	}
+	return 0
+}
+
+func (x *LoadReport) GetDiskUsedPercent() uint32 {
+	if x != nil {
+		return x.DiskUsedPercent
+	}
+	return 0
+}
+
+func (x *LoadReport) GetIsDiskBusy() bool {
+	if x != nil {
+		return x.IsDiskBusy
+	}
+	return false
+}
+
 // ReportReply lists the indexes of the reports whose shard the receiver does not lead.
 type ReportReply struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -262,7 +347,7 @@ type ReportReply struct {
 
 func (x *ReportReply) Reset() {
 	*x = ReportReply{}
-	mi := &file_internal_placement_demand_demand_proto_msgTypes[4]
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +359,7 @@ func (x *ReportReply) String() string {
 func (*ReportReply) ProtoMessage() {}
 
 func (x *ReportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_demand_demand_proto_msgTypes[4]
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +372,7 @@ func (x *ReportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportReply.ProtoReflect.Descriptor instead.
 func (*ReportReply) Descriptor() ([]byte, []int) {
-	return file_internal_placement_demand_demand_proto_rawDescGZIP(), []int{4}
+	return file_internal_placement_demand_demand_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReportReply) GetRejectedIndexes() []uint32 {
@@ -307,7 +392,7 @@ type SubscriptionBatch struct {
 
 func (x *SubscriptionBatch) Reset() {
 	*x = SubscriptionBatch{}
-	mi := &file_internal_placement_demand_demand_proto_msgTypes[5]
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +404,7 @@ func (x *SubscriptionBatch) String() string {
 func (*SubscriptionBatch) ProtoMessage() {}
 
 func (x *SubscriptionBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_demand_demand_proto_msgTypes[5]
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +417,7 @@ func (x *SubscriptionBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscriptionBatch.ProtoReflect.Descriptor instead.
 func (*SubscriptionBatch) Descriptor() ([]byte, []int) {
-	return file_internal_placement_demand_demand_proto_rawDescGZIP(), []int{5}
+	return file_internal_placement_demand_demand_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SubscriptionBatch) GetShards() [][]byte {
@@ -344,15 +429,19 @@ func (x *SubscriptionBatch) GetShards() [][]byte {
 
 // ImportBatch holds history rows and hints for the receiver's region. Times are Unix milliseconds.
 type ImportBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rows          []*ImportBatch_Row     `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Rows  []*ImportBatch_Row     `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	// Each shard appears once.
+	Hints []*ShardHints `protobuf:"bytes,2,rep,name=hints,proto3" json:"hints,omitempty"`
+	// Nothing is stored. The reply says what would be refused.
+	IsDryRun      bool `protobuf:"varint,3,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportBatch) Reset() {
 	*x = ImportBatch{}
-	mi := &file_internal_placement_demand_demand_proto_msgTypes[6]
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +453,7 @@ func (x *ImportBatch) String() string {
 func (*ImportBatch) ProtoMessage() {}
 
 func (x *ImportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_demand_demand_proto_msgTypes[6]
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +466,7 @@ func (x *ImportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportBatch.ProtoReflect.Descriptor instead.
 func (*ImportBatch) Descriptor() ([]byte, []int) {
-	return file_internal_placement_demand_demand_proto_rawDescGZIP(), []int{6}
+	return file_internal_placement_demand_demand_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ImportBatch) GetRows() []*ImportBatch_Row {
@@ -387,18 +476,210 @@ func (x *ImportBatch) GetRows() []*ImportBatch_Row {
 	return nil
 }
 
+func (x *ImportBatch) GetHints() []*ShardHints {
+	if x != nil {
+		return x.Hints
+	}
+	return nil
+}
+
+func (x *ImportBatch) GetIsDryRun() bool {
+	if x != nil {
+		return x.IsDryRun
+	}
+	return false
+}
+
+// ShardHints holds hints for one shard in one region. Times are Unix seconds.
+type ShardHints struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         []byte                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Hints         []*ShardHints_Hint     `protobuf:"bytes,2,rep,name=hints,proto3" json:"hints,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardHints) Reset() {
+	*x = ShardHints{}
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardHints) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardHints) ProtoMessage() {}
+
+func (x *ShardHints) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardHints.ProtoReflect.Descriptor instead.
+func (*ShardHints) Descriptor() ([]byte, []int) {
+	return file_internal_placement_demand_demand_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ShardHints) GetShard() []byte {
+	if x != nil {
+		return x.Shard
+	}
+	return nil
+}
+
+func (x *ShardHints) GetHints() []*ShardHints_Hint {
+	if x != nil {
+		return x.Hints
+	}
+	return nil
+}
+
+// HintQuery lists or removes the receiver's pending hints.
+type HintQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for all shards.
+	Shard []byte `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// In Unix seconds. Absent for any start.
+	Start          *int64 `protobuf:"varint,2,opt,name=start,proto3,oneof" json:"start,omitempty"`
+	IsRemoval      bool   `protobuf:"varint,3,opt,name=is_removal,json=isRemoval,proto3" json:"is_removal,omitempty"`
+	MaxListedCount uint32 `protobuf:"varint,4,opt,name=max_listed_count,json=maxListedCount,proto3" json:"max_listed_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *HintQuery) Reset() {
+	*x = HintQuery{}
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HintQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HintQuery) ProtoMessage() {}
+
+func (x *HintQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HintQuery.ProtoReflect.Descriptor instead.
+func (*HintQuery) Descriptor() ([]byte, []int) {
+	return file_internal_placement_demand_demand_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *HintQuery) GetShard() []byte {
+	if x != nil {
+		return x.Shard
+	}
+	return nil
+}
+
+func (x *HintQuery) GetStart() int64 {
+	if x != nil && x.Start != nil {
+		return *x.Start
+	}
+	return 0
+}
+
+func (x *HintQuery) GetIsRemoval() bool {
+	if x != nil {
+		return x.IsRemoval
+	}
+	return false
+}
+
+func (x *HintQuery) GetMaxListedCount() uint32 {
+	if x != nil {
+		return x.MaxListedCount
+	}
+	return 0
+}
+
+// HintReply holds the earliest of the total_count hints that match.
+type HintReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hints         []*ShardHints          `protobuf:"bytes,1,rep,name=hints,proto3" json:"hints,omitempty"`
+	TotalCount    uint32                 `protobuf:"varint,2,opt,name=total_count,json=totalCount,proto3" json:"total_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HintReply) Reset() {
+	*x = HintReply{}
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HintReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HintReply) ProtoMessage() {}
+
+func (x *HintReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HintReply.ProtoReflect.Descriptor instead.
+func (*HintReply) Descriptor() ([]byte, []int) {
+	return file_internal_placement_demand_demand_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *HintReply) GetHints() []*ShardHints {
+	if x != nil {
+		return x.Hints
+	}
+	return nil
+}
+
+func (x *HintReply) GetTotalCount() uint32 {
+	if x != nil {
+		return x.TotalCount
+	}
+	return 0
+}
+
 type ImportReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if every row was stored. Otherwise it describes the first row that was refused.
 	Error         string `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
 	StoredCount   uint32 `protobuf:"varint,2,opt,name=stored_count,json=storedCount,proto3" json:"stored_count,omitempty"`
+	RefusedCount  uint32 `protobuf:"varint,3,opt,name=refused_count,json=refusedCount,proto3" json:"refused_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportReply) Reset() {
 	*x = ImportReply{}
-	mi := &file_internal_placement_demand_demand_proto_msgTypes[7]
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -410,7 +691,7 @@ func (x *ImportReply) String() string {
 func (*ImportReply) ProtoMessage() {}
 
 func (x *ImportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_demand_demand_proto_msgTypes[7]
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -423,7 +704,7 @@ func (x *ImportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportReply.ProtoReflect.Descriptor instead.
 func (*ImportReply) Descriptor() ([]byte, []int) {
-	return file_internal_placement_demand_demand_proto_rawDescGZIP(), []int{7}
+	return file_internal_placement_demand_demand_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ImportReply) GetError() string {
@@ -440,6 +721,13 @@ func (x *ImportReply) GetStoredCount() uint32 {
 	return 0
 }
 
+func (x *ImportReply) GetRefusedCount() uint32 {
+	if x != nil {
+		return x.RefusedCount
+	}
+	return 0
+}
+
 // ModelBatch hands encoded forecast.Model values to the new owner of their slots.
 type ModelBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -450,7 +738,7 @@ type ModelBatch struct {
 
 func (x *ModelBatch) Reset() {
 	*x = ModelBatch{}
-	mi := &file_internal_placement_demand_demand_proto_msgTypes[8]
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +750,7 @@ func (x *ModelBatch) String() string {
 func (*ModelBatch) ProtoMessage() {}
 
 func (x *ModelBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_demand_demand_proto_msgTypes[8]
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +763,7 @@ func (x *ModelBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelBatch.ProtoReflect.Descriptor instead.
 func (*ModelBatch) Descriptor() ([]byte, []int) {
-	return file_internal_placement_demand_demand_proto_rawDescGZIP(), []int{8}
+	return file_internal_placement_demand_demand_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ModelBatch) GetModels() []*ModelBatch_Model {
@@ -496,7 +784,7 @@ type CountBatch_Count struct {
 
 func (x *CountBatch_Count) Reset() {
 	*x = CountBatch_Count{}
-	mi := &file_internal_placement_demand_demand_proto_msgTypes[9]
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +796,7 @@ func (x *CountBatch_Count) String() string {
 func (*CountBatch_Count) ProtoMessage() {}
 
 func (x *CountBatch_Count) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_demand_demand_proto_msgTypes[9]
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,14 +840,13 @@ type ImportBatch_Row struct {
 	Duration      int64                  `protobuf:"varint,3,opt,name=duration,proto3" json:"duration,omitempty"`
 	Reads         uint64                 `protobuf:"varint,4,opt,name=reads,proto3" json:"reads,omitempty"`
 	Writes        uint64                 `protobuf:"varint,5,opt,name=writes,proto3" json:"writes,omitempty"`
-	IsHint        bool                   `protobuf:"varint,6,opt,name=is_hint,json=isHint,proto3" json:"is_hint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportBatch_Row) Reset() {
 	*x = ImportBatch_Row{}
-	mi := &file_internal_placement_demand_demand_proto_msgTypes[10]
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +858,7 @@ func (x *ImportBatch_Row) String() string {
 func (*ImportBatch_Row) ProtoMessage() {}
 
 func (x *ImportBatch_Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_demand_demand_proto_msgTypes[10]
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +871,7 @@ func (x *ImportBatch_Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportBatch_Row.ProtoReflect.Descriptor instead.
 func (*ImportBatch_Row) Descriptor() ([]byte, []int) {
-	return file_internal_placement_demand_demand_proto_rawDescGZIP(), []int{6, 0}
+	return file_internal_placement_demand_demand_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *ImportBatch_Row) GetShard() []byte {
@@ -622,11 +909,64 @@ func (x *ImportBatch_Row) GetWrites() uint64 {
 	return 0
 }
 
-func (x *ImportBatch_Row) GetIsHint() bool {
+type ShardHints_Hint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         int64                  `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           int64                  `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	ReadsPerHour  float64                `protobuf:"fixed64,3,opt,name=reads_per_hour,json=readsPerHour,proto3" json:"reads_per_hour,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardHints_Hint) Reset() {
+	*x = ShardHints_Hint{}
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardHints_Hint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardHints_Hint) ProtoMessage() {}
+
+func (x *ShardHints_Hint) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[15]
 	if x != nil {
-		return x.IsHint
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
 	}
-	return false
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardHints_Hint.ProtoReflect.Descriptor instead.
+func (*ShardHints_Hint) Descriptor() ([]byte, []int) {
+	return file_internal_placement_demand_demand_proto_rawDescGZIP(), []int{8, 0}
+}
+
+func (x *ShardHints_Hint) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *ShardHints_Hint) GetEnd() int64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *ShardHints_Hint) GetReadsPerHour() float64 {
+	if x != nil {
+		return x.ReadsPerHour
+	}
+	return 0
 }
 
 type ModelBatch_Model struct {
@@ -639,7 +979,7 @@ type ModelBatch_Model struct {
 
 func (x *ModelBatch_Model) Reset() {
 	*x = ModelBatch_Model{}
-	mi := &file_internal_placement_demand_demand_proto_msgTypes[11]
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +991,7 @@ func (x *ModelBatch_Model) String() string {
 func (*ModelBatch_Model) ProtoMessage() {}
 
 func (x *ModelBatch_Model) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_demand_demand_proto_msgTypes[11]
+	mi := &file_internal_placement_demand_demand_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +1004,7 @@ func (x *ModelBatch_Model) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelBatch_Model.ProtoReflect.Descriptor instead.
 func (*ModelBatch_Model) Descriptor() ([]byte, []int) {
-	return file_internal_placement_demand_demand_proto_rawDescGZIP(), []int{8, 0}
+	return file_internal_placement_demand_demand_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *ModelBatch_Model) GetShard() []byte {
@@ -692,38 +1032,70 @@ const file_internal_placement_demand_demand_proto_rawDesc = "" +
 	"\x05Count\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\fR\x05shard\x12\x14\n" +
 	"\x05reads\x18\x02 \x01(\rR\x05reads\x12\x16\n" +
-	"\x06writes\x18\x03 \x01(\rR\x06writes\"\xc6\x01\n" +
+	"\x06writes\x18\x03 \x01(\rR\x06writes\"\xe5\x01\n" +
 	"\n" +
 	"LiveReport\x12\x1b\n" +
 	"\tstart_age\x18\x01 \x01(\rR\bstartAge\x12(\n" +
 	"\x10last_request_age\x18\x02 \x01(\rR\x0elastRequestAge\x12#\n" +
 	"\rrequest_count\x18\x03 \x01(\rR\frequestCount\x12$\n" +
 	"\x0ereads_per_hour\x18\x04 \x01(\x02R\freadsPerHour\x12&\n" +
-	"\x0fwrites_per_hour\x18\x05 \x01(\x02R\rwritesPerHour\"l\n" +
+	"\x0fwrites_per_hour\x18\x05 \x01(\x02R\rwritesPerHour\x12\x1d\n" +
+	"\n" +
+	"wait_share\x18\x06 \x01(\x02R\twaitShare\"l\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\fR\x05shard\x12\x1e\n" +
 	"\n" +
 	"prediction\x18\x02 \x01(\fR\n" +
 	"prediction\x12,\n" +
-	"\x04live\x18\x03 \x01(\v2\x18.sunkv.demand.LiveReportR\x04live\"=\n" +
+	"\x04live\x18\x03 \x01(\v2\x18.sunkv.demand.LiveReportR\x04live\"k\n" +
 	"\vReportBatch\x12.\n" +
-	"\areports\x18\x01 \x03(\v2\x14.sunkv.demand.ReportR\areports\"8\n" +
+	"\areports\x18\x01 \x03(\v2\x14.sunkv.demand.ReportR\areports\x12,\n" +
+	"\x04load\x18\x02 \x01(\v2\x18.sunkv.demand.LoadReportR\x04load\"\xad\x01\n" +
+	"\n" +
+	"LoadReport\x12(\n" +
+	"\x10bytes_per_second\x18\x01 \x01(\x02R\x0ebytesPerSecond\x12'\n" +
+	"\x0fbacklog_seconds\x18\x02 \x01(\x02R\x0ebacklogSeconds\x12*\n" +
+	"\x11disk_used_percent\x18\x03 \x01(\rR\x0fdiskUsedPercent\x12 \n" +
+	"\fis_disk_busy\x18\x04 \x01(\bR\n" +
+	"isDiskBusy\"8\n" +
 	"\vReportReply\x12)\n" +
 	"\x10rejected_indexes\x18\x01 \x03(\rR\x0frejectedIndexes\"+\n" +
 	"\x11SubscriptionBatch\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\fR\x06shards\"\xd7\x01\n" +
+	"\x06shards\x18\x01 \x03(\fR\x06shards\"\x8b\x02\n" +
 	"\vImportBatch\x121\n" +
-	"\x04rows\x18\x01 \x03(\v2\x1d.sunkv.demand.ImportBatch.RowR\x04rows\x1a\x94\x01\n" +
+	"\x04rows\x18\x01 \x03(\v2\x1d.sunkv.demand.ImportBatch.RowR\x04rows\x12.\n" +
+	"\x05hints\x18\x02 \x03(\v2\x18.sunkv.demand.ShardHintsR\x05hints\x12\x1c\n" +
+	"\n" +
+	"is_dry_run\x18\x03 \x01(\bR\bisDryRun\x1a{\n" +
 	"\x03Row\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\fR\x05shard\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x1a\n" +
 	"\bduration\x18\x03 \x01(\x03R\bduration\x12\x14\n" +
 	"\x05reads\x18\x04 \x01(\x04R\x05reads\x12\x16\n" +
-	"\x06writes\x18\x05 \x01(\x04R\x06writes\x12\x17\n" +
-	"\ais_hint\x18\x06 \x01(\bR\x06isHint\"F\n" +
+	"\x06writes\x18\x05 \x01(\x04R\x06writes\"\xad\x01\n" +
+	"\n" +
+	"ShardHints\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\fR\x05shard\x123\n" +
+	"\x05hints\x18\x02 \x03(\v2\x1d.sunkv.demand.ShardHints.HintR\x05hints\x1aT\n" +
+	"\x04Hint\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\x12$\n" +
+	"\x0ereads_per_hour\x18\x03 \x01(\x01R\freadsPerHour\"\x8f\x01\n" +
+	"\tHintQuery\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\fR\x05shard\x12\x19\n" +
+	"\x05start\x18\x02 \x01(\x03H\x00R\x05start\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"is_removal\x18\x03 \x01(\bR\tisRemoval\x12(\n" +
+	"\x10max_listed_count\x18\x04 \x01(\rR\x0emaxListedCountB\b\n" +
+	"\x06_start\"\\\n" +
+	"\tHintReply\x12.\n" +
+	"\x05hints\x18\x01 \x03(\v2\x18.sunkv.demand.ShardHintsR\x05hints\x12\x1f\n" +
+	"\vtotal_count\x18\x02 \x01(\rR\n" +
+	"totalCount\"k\n" +
 	"\vImportReply\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12!\n" +
-	"\fstored_count\x18\x02 \x01(\rR\vstoredCount\"y\n" +
+	"\fstored_count\x18\x02 \x01(\rR\vstoredCount\x12#\n" +
+	"\rrefused_count\x18\x03 \x01(\rR\frefusedCount\"y\n" +
 	"\n" +
 	"ModelBatch\x126\n" +
 	"\x06models\x18\x01 \x03(\v2\x1e.sunkv.demand.ModelBatch.ModelR\x06models\x1a3\n" +
@@ -743,32 +1115,41 @@ func file_internal_placement_demand_demand_proto_rawDescGZIP() []byte {
 	return file_internal_placement_demand_demand_proto_rawDescData
 }
 
-var file_internal_placement_demand_demand_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_placement_demand_demand_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_placement_demand_demand_proto_goTypes = []any{
 	(*CountBatch)(nil),        // 0: sunkv.demand.CountBatch
 	(*LiveReport)(nil),        // 1: sunkv.demand.LiveReport
 	(*Report)(nil),            // 2: sunkv.demand.Report
 	(*ReportBatch)(nil),       // 3: sunkv.demand.ReportBatch
-	(*ReportReply)(nil),       // 4: sunkv.demand.ReportReply
-	(*SubscriptionBatch)(nil), // 5: sunkv.demand.SubscriptionBatch
-	(*ImportBatch)(nil),       // 6: sunkv.demand.ImportBatch
-	(*ImportReply)(nil),       // 7: sunkv.demand.ImportReply
-	(*ModelBatch)(nil),        // 8: sunkv.demand.ModelBatch
-	(*CountBatch_Count)(nil),  // 9: sunkv.demand.CountBatch.Count
-	(*ImportBatch_Row)(nil),   // 10: sunkv.demand.ImportBatch.Row
-	(*ModelBatch_Model)(nil),  // 11: sunkv.demand.ModelBatch.Model
+	(*LoadReport)(nil),        // 4: sunkv.demand.LoadReport
+	(*ReportReply)(nil),       // 5: sunkv.demand.ReportReply
+	(*SubscriptionBatch)(nil), // 6: sunkv.demand.SubscriptionBatch
+	(*ImportBatch)(nil),       // 7: sunkv.demand.ImportBatch
+	(*ShardHints)(nil),        // 8: sunkv.demand.ShardHints
+	(*HintQuery)(nil),         // 9: sunkv.demand.HintQuery
+	(*HintReply)(nil),         // 10: sunkv.demand.HintReply
+	(*ImportReply)(nil),       // 11: sunkv.demand.ImportReply
+	(*ModelBatch)(nil),        // 12: sunkv.demand.ModelBatch
+	(*CountBatch_Count)(nil),  // 13: sunkv.demand.CountBatch.Count
+	(*ImportBatch_Row)(nil),   // 14: sunkv.demand.ImportBatch.Row
+	(*ShardHints_Hint)(nil),   // 15: sunkv.demand.ShardHints.Hint
+	(*ModelBatch_Model)(nil),  // 16: sunkv.demand.ModelBatch.Model
 }
 var file_internal_placement_demand_demand_proto_depIdxs = []int32{
-	9,  // 0: sunkv.demand.CountBatch.counts:type_name -> sunkv.demand.CountBatch.Count
+	13, // 0: sunkv.demand.CountBatch.counts:type_name -> sunkv.demand.CountBatch.Count
 	1,  // 1: sunkv.demand.Report.live:type_name -> sunkv.demand.LiveReport
 	2,  // 2: sunkv.demand.ReportBatch.reports:type_name -> sunkv.demand.Report
-	10, // 3: sunkv.demand.ImportBatch.rows:type_name -> sunkv.demand.ImportBatch.Row
-	11, // 4: sunkv.demand.ModelBatch.models:type_name -> sunkv.demand.ModelBatch.Model
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	4,  // 3: sunkv.demand.ReportBatch.load:type_name -> sunkv.demand.LoadReport
+	14, // 4: sunkv.demand.ImportBatch.rows:type_name -> sunkv.demand.ImportBatch.Row
+	8,  // 5: sunkv.demand.ImportBatch.hints:type_name -> sunkv.demand.ShardHints
+	15, // 6: sunkv.demand.ShardHints.hints:type_name -> sunkv.demand.ShardHints.Hint
+	8,  // 7: sunkv.demand.HintReply.hints:type_name -> sunkv.demand.ShardHints
+	16, // 8: sunkv.demand.ModelBatch.models:type_name -> sunkv.demand.ModelBatch.Model
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_placement_demand_demand_proto_init() }
@@ -776,13 +1157,14 @@ func file_internal_placement_demand_demand_proto_init() {
 	if File_internal_placement_demand_demand_proto != nil {
 		return
 	}
+	file_internal_placement_demand_demand_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_placement_demand_demand_proto_rawDesc), len(file_internal_placement_demand_demand_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,6 +34,8 @@ type Import struct {
 	topology topology.Topology
 	batches  map[topology.NodeID]*ImportBatch
 	rowCount int
+	// IsDryRun makes Distribute store nothing, and only count the hints that would be refused.
+	IsDryRun bool
 	// Result is valid once Distribute has called done.
 	Result ImportResult
 }
@@ -59,24 +61,26 @@ func NewImport(clusterView topology.Topology) *Import {
 
 // AddRow adds a row of history.
 func (i *Import) AddRow(row demandcsv.Row) {
-	i.add(row.Shard, row.Region, &ImportBatch_Row{
-		Start: row.Start.UnixMilli(), Duration: row.Duration.Milliseconds(), Reads: uint64(row.Reads), Writes: uint64(row.Writes),
+	batch := i.ensureBatch(row.Shard, row.Region)
+	batch.Rows = append(batch.Rows, &ImportBatch_Row{
+		Shard: []byte(row.Shard), Start: row.Start.UnixMilli(), Duration: row.Duration.Milliseconds(), Reads: uint64(row.Reads), Writes: uint64(row.Writes),
 	})
+	i.rowCount++
 }
 
-// AddHint adds an announced event.
+// AddHint adds an announced event. The hints of one shard and region must be added consecutively.
 func (i *Import) AddHint(hint demandcsv.Hint) {
-	i.add(hint.Shard, hint.Region, &ImportBatch_Row{Start: hint.Start.UnixMilli(), Duration: hint.End.Sub(hint.Start).Milliseconds(), IsHint: true})
+	batch := i.ensureBatch(hint.Shard, hint.Region)
+	batch.Hints = appendHint(batch.Hints, hint.Shard, hint.ToForecast())
+	i.rowCount++
 }
 
-func (i *Import) add(shardName, region string, row *ImportBatch_Row) {
+func (i *Import) ensureBatch(shardName, region string) *ImportBatch {
 	owner := i.topology.SlotOwner(region, topology.ComputeSlot(shardName))
 	if i.batches[owner] == nil {
 		i.batches[owner] = &ImportBatch{}
 	}
-	row.Shard = []byte(shardName)
-	i.batches[owner].Rows = append(i.batches[owner].Rows, row)
-	i.rowCount++
+	return i.batches[owner]
 }
 
 // RowCount returns the number of rows and hints.
@@ -91,13 +95,14 @@ func (s *Service) Distribute(rows *Import, done func(error)) {
 		done(nil)
 	}
 	for _, owner := range slices.Sorted(maps.Keys(rows.batches)) {
+		rows.batches[owner].IsDryRun = rows.IsDryRun
 		s.importMethod.Call(owner, peer.ClassBulk, peer.Marshal(rows.batches[owner]), importTimeout, func(payload []byte, err error) {
 			var reply ImportReply
 			if err == nil {
 				err = reply.UnmarshalVT(payload)
 			}
-			if storedCount := int(reply.StoredCount); err == nil {
-				rows.Result.Add(ImportResult{StoredCount: storedCount, RefusedCount: len(rows.batches[owner].Rows) - storedCount, Refusal: reply.Error})
+			if err == nil {
+				rows.Result.Add(ImportResult{StoredCount: int(reply.StoredCount), RefusedCount: int(reply.RefusedCount), Refusal: reply.Error})
 			} else {
 				node, _ := s.config.Topology.Node(owner)
 				failures = append(failures, fmt.Errorf("node %q: %w", node.Name, err))
@@ -113,19 +118,24 @@ func (s *Service) serveImport(request peer.Message, reply func([]byte)) {
 	var batch ImportBatch
 	var result ImportReply
 	if err := batch.UnmarshalVT(request.Payload); err != nil {
-		result.Error = "invalid import message: " + err.Error()
+		result.countRows(1, fmt.Errorf("invalid import message: %w", err))
 	}
 	var timer eventloop.Timer
+	var newRecordCount int
 	timer = s.config.Loop.NewTimer(func() {
 		count := min(len(batch.Rows), rowsPerTurn)
 		for _, row := range batch.Rows[:count] {
-			if err := s.importRow(row); err != nil {
-				result.Error = cmp.Or(result.Error, err.Error())
-			} else {
-				result.StoredCount++
-			}
+			result.countRows(1, s.importRow(row))
 		}
-		if batch.Rows = batch.Rows[count:]; len(batch.Rows) > 0 {
+		for batch.Rows = batch.Rows[count:]; count < rowsPerTurn && len(batch.Hints) > 0; batch.Hints = batch.Hints[1:] {
+			hints := batch.Hints[0]
+			count += len(hints.Hints)
+			if s.records[string(hints.Shard)] == nil && batch.IsDryRun {
+				newRecordCount++
+			}
+			result.countRows(len(hints.Hints), s.importHints(hints, batch.IsDryRun, newRecordCount))
+		}
+		if len(batch.Rows)+len(batch.Hints) > 0 {
 			timer.Reset(time.Microsecond)
 		} else {
 			s.storeModels(func() { reply(peer.Marshal(&result)) })
@@ -134,22 +144,46 @@ func (s *Service) serveImport(request peer.Message, reply func([]byte)) {
 	timer.Reset(0)
 }
 
+func (r *ImportReply) countRows(count int, refusal error) {
+	if refusal == nil {
+		r.StoredCount += uint32(count)
+	} else {
+		r.RefusedCount, r.Error = r.RefusedCount+uint32(count), cmp.Or(r.Error, refusal.Error())
+	}
+}
+
+func newRecordLimitError(shardName []byte) error {
+	return fmt.Errorf("shard %q exceeds the limit of %d shards whose demand one node tracks", shardName, maxRecordCount)
+}
+
 func (s *Service) importRow(row *ImportBatch_Row) error {
 	r := s.ensureRecord(string(row.Shard))
 	if r == nil {
-		return fmt.Errorf("shard %q was not imported: the node already tracks the limit of %d shards", row.Shard, maxRecordCount)
+		return newRecordLimitError(row.Shard)
 	}
-	start, duration := time.UnixMilli(row.Start), time.Duration(row.Duration)*time.Millisecond
-	if !row.IsHint {
-		duration = min(max(duration, time.Millisecond), demandcsv.MaxRowDuration)
-		r.Model.ImportHistory(&s.region, forecast.Sample{Start: start, Duration: duration, Reads: float64(row.Reads), Writes: float64(row.Writes)})
-		s.finishModelChange(r, historyPredictionDelay)
-		return nil
+	duration := min(max(time.Duration(row.Duration)*time.Millisecond, time.Millisecond), demandcsv.MaxRowDuration)
+	r.Model.ImportHistory(&s.region, forecast.Sample{Start: time.UnixMilli(row.Start), Duration: duration, Reads: float64(row.Reads), Writes: float64(row.Writes)})
+	s.finishModelChange(r, historyPredictionDelay)
+	return nil
+}
+
+// importHints adds all of a shard's hints, or none. A dry run has left out newRecordCount records so far.
+func (s *Service) importHints(added *ShardHints, isDryRun bool, newRecordCount int) error {
+	var model forecast.Model
+	if r := s.records[string(added.Shard)]; r != nil {
+		model = r.Model
+	} else if len(s.records)+max(newRecordCount, 1) > maxRecordCount {
+		return newRecordLimitError(added.Shard)
 	}
-	isAdded := r.Model.AddHint(s.config.Clock.Now(), start, start.Add(duration))
-	s.finishModelChange(r, 0)
-	if !isAdded {
-		return fmt.Errorf("the hint at %s was not added: shard %q has too many pending hints in %s", start.UTC().Format(time.RFC3339), row.Shard, s.self.Region)
+	now := s.config.Clock.Now()
+	model.AddHints(now, added.decode()...)
+	if count := len(model.ListHints(now)); count > MaxHintCount {
+		return newHintLimitError(string(added.Shard), s.self.Region, count)
+	}
+	if !isDryRun {
+		r := s.ensureRecord(string(added.Shard))
+		r.Model = model
+		s.finishModelChange(r, 0)
 	}
 	return nil
 }

@@ -46,6 +46,7 @@ func (s *Service) takeReport(r *record) *Report {
 		report.Live = &LiveReport{
 			StartAge: computeAge(now, live.Start), LastRequestAge: computeAge(now, live.LastRequest),
 			RequestCount: uint32(live.RequestCount), ReadsPerHour: float32(live.ReadsPerHour), WritesPerHour: float32(live.WritesPerHour),
+			WaitShare: float32(live.WaitShare),
 		}
 	}
 	r.unsent = Changes{}
@@ -94,7 +95,7 @@ func (s *Service) encodeReports(to topology.NodeID, records []*record) ([]byte, 
 		}
 		return r.leader != to || s.records[r.name] != r
 	})
-	batch := &ReportBatch{}
+	batch := s.createReportBatch()
 	for _, r := range records {
 		r.unsent.HasPrediction = r.unsent.HasPrediction || r.isPredictionUnacknowledged
 		r.isPredictionUnacknowledged = r.unsent.HasPrediction
@@ -124,7 +125,7 @@ func (s *Service) serveSubscriptions(from topology.NodeID, payload []byte) []byt
 	if batch.UnmarshalVT(payload) != nil {
 		return nil
 	}
-	reply, now := &ReportBatch{}, s.config.Clock.Now()
+	reply, now := s.createReportBatch(), s.config.Clock.Now()
 	for _, name := range batch.Shards {
 		if r := s.records[string(name)]; r != nil {
 			if s.advanceRecord(r, now).HasLive {

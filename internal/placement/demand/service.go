@@ -15,6 +15,7 @@ import (
 	"sunkv/internal/placement/planner"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/staging"
 	"sunkv/internal/storage"
 	"sunkv/internal/topology"
 )
@@ -26,6 +27,7 @@ const (
 	kindSubscriptions
 	kindImport
 	kindModels
+	kindHints
 )
 
 // maxRecordCount bounds the shards whose demand one node tracks.
@@ -45,6 +47,8 @@ type Config struct {
 	Topology      topology.Topology
 	Clock         topology.Clock
 	ResolveLeader LeaderResolver
+	// MeasureLoad describes this node's links and disk.
+	MeasureLoad func() staging.Load
 }
 
 // record is the demand for one shard in this node's region.
@@ -78,11 +82,13 @@ type Service struct {
 
 	activity activity
 
-	reports      *peer.Outbox[*record]
-	unresolved   []*record
-	resolveCount int
-	models       *peer.Outbox[*record]
-	importMethod *peer.Method
+	reports                  *peer.Outbox[*record]
+	unresolved               []*record
+	resolveCount             int
+	models                   *peer.Outbox[*record]
+	importMethod, hintMethod *peer.Method
+	// loads holds the last report of any node in each region.
+	loads map[string]receivedLoad
 
 	subscriptions       map[string]*Subscription
 	subscriptionBatches *peer.Outbox[*Subscription]
@@ -92,7 +98,7 @@ type Service struct {
 func New(config Config) (*Service, error) {
 	s := &Service{
 		config: config, self: config.Topology.Self(),
-		records: make(map[string]*record), subscriptions: make(map[string]*Subscription),
+		records: make(map[string]*record), subscriptions: make(map[string]*Subscription), loads: make(map[string]receivedLoad),
 	}
 	loop, network := config.Loop, config.Network
 	s.localTimer = loop.NewTimer(s.collectPeriodically)
@@ -111,6 +117,7 @@ func New(config Config) (*Service, error) {
 		Loop: loop, Network: network, Kind: kindModels, Encode: s.encodeModels, Serve: s.serveModels, OnReply: s.receiveModelReply,
 	})
 	s.importMethod = peer.NewMethod(loop, network, kindImport, s.serveImport)
+	s.hintMethod = peer.NewMethod(loop, network, kindHints, s.serveHintQuery)
 	return s, s.loadModels()
 }
 

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"sunkv/internal/placement/demandcsv"
+	"sunkv/internal/placement/planner"
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/staging"
 	"sunkv/internal/storage/memstore"
 	"sunkv/internal/testing/virtualtime"
 	"sunkv/internal/topology"
@@ -31,6 +33,7 @@ type fixture struct {
 	services map[topology.NodeID]*Service
 	// leader leads the shard "acme", which is the only one.
 	leader topology.NodeID
+	load   staging.Load
 }
 
 type fixtureTopology struct {
@@ -66,6 +69,7 @@ func (f *fixture) startNode(id topology.NodeID) {
 	node := f.world.StartNode(clusterView.Self())
 	service, err := New(Config{
 		Loop: node, Network: node, Engine: f.engines[id], Topology: clusterView, Clock: topology.Clock{Topology: clusterView, ClusterTime: node.WallTime},
+		MeasureLoad: func() staging.Load { return f.load },
 		ResolveLeader: func(name string, done func(topology.NodeID, error)) {
 			if name == "acme" {
 				done(f.leader, nil)
@@ -200,5 +204,17 @@ func TestStaticPolicySendsNothing(t *testing.T) {
 	f.services[ownerB].ObserveRequest("acme", false, false)
 	if f.world.RunFor(48 * time.Hour); f.world.Fingerprint() != fingerprint || len(f.services[ownerB].records) != 1 {
 		t.Fatal("expected a record of the request, and no message")
+	}
+}
+
+func TestLoadArrivesWithAReportAndItsBacklogExpires(t *testing.T) {
+	f := newFixture(t)
+	f.subscribe(nodeA)
+	f.load = staging.Load{BytesPerSecond: 1e6, Backlog: time.Minute, DiskUsedShare: 0.5}
+	f.services[ownerB].ObserveRequest("acme", false, false)
+	f.waitUntil("the leader knows the backlog", time.Second, func() bool { return f.services[nodeA].EstimateLoad("b").Backlog > 0 })
+	f.world.RunFor(time.Minute)
+	if load := f.services[nodeA].EstimateLoad("b"); load != (planner.CopyLoad{BytesPerSecond: 1e6, DiskUsedShare: 0.5}) {
+		t.Errorf("load is %+v: expected that of the report without its backlog", load)
 	}
 }

@@ -142,7 +142,7 @@ func (s *Service) encodeModels(to topology.NodeID, records []*record) ([]byte, [
 }
 
 // serveModels adopts the models of slots that this node has taken over. It keeps a model of its own that predicts more,
-// because the sender may have counted only a few stray requests.
+// because the sender may have counted only a few stray requests. It keeps the hints of both.
 func (s *Service) serveModels(_ topology.NodeID, payload []byte) []byte {
 	var batch ModelBatch
 	if batch.UnmarshalVT(payload) != nil {
@@ -160,8 +160,12 @@ func (s *Service) serveModels(_ topology.NodeID, payload []byte) []byte {
 			continue
 		}
 		received.Update(&s.region, now)
-		if r := s.ensureRecord(name); r != nil && sumReads(received.Prediction()) >= sumReads(r.Prediction()) {
-			r.Model = received.Model
+		if r := s.ensureRecord(name); r != nil {
+			hints := slices.Concat(received.Model.ListHints(now), r.Model.ListHints(now))
+			if sumReads(received.Prediction()) >= sumReads(r.Prediction()) {
+				r.Model = received.Model
+			}
+			r.Model.AddHints(now, hints...)
 			s.finishModelChange(r, 0)
 		}
 	}

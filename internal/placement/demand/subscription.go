@@ -128,6 +128,7 @@ func (s *Service) serveReports(from topology.NodeID, payload []byte) []byte {
 	if batch.UnmarshalVT(payload) != nil || !isKnown {
 		return nil
 	}
+	s.loads[sender.Region] = receivedLoad{batch.Load, s.config.Loop.Now()}
 	reply := &ReportReply{}
 	for index, report := range batch.Reports {
 		if subscription := s.subscriptions[string(report.Shard)]; subscription != nil {
@@ -160,6 +161,7 @@ func (s *Service) applyReport(subscription *Subscription, regionName string, rep
 			SilenceKnownAt: now.Add(ComputeReportDelay(s.config.Clock.Speed())),
 			RequestCount:   int(live.RequestCount),
 			ReadsPerHour:   sanitizeRate(live.ReadsPerHour), WritesPerHour: sanitizeRate(live.WritesPerHour),
+			WaitShare: min(sanitizeRate(live.WaitShare), 1),
 		}
 	}
 	if s.IsComplete(subscription) {

@@ -14,10 +14,8 @@ const (
 	reportInterval = 10 * time.Minute
 	// reportGrowth is the factor by which a session's requests must grow to be reported sooner.
 	reportGrowth = 1.3
-	// rateWindow is the time constant of a session's moving average.
-	rateWindow = time.Hour
-	// ratePrior is added to the observed duration, so that a few close requests do not suggest a high rate.
-	ratePrior = 4 * time.Minute
+	// waitMemory is the number of reads over which their share of waits is averaged.
+	waitMemory = 500
 	// livePredictionInterval is the shortest time between two predictions that live demand causes.
 	livePredictionInterval = 2 * time.Hour
 	// Requests at a time with at least expectedPresence confirm the prediction, which then stands until minSilence after them.
@@ -40,25 +38,32 @@ type Tracker struct {
 	sessionStart, lastRequest time.Time
 	requestCount              int
 	// isUnexpected reports that the latest session was not forecast, so that its habit may be changing.
-	isUnexpected bool
-	// decayedReads and decayedWrites weigh each request by its age at lastRequest.
-	decayedReads, decayedWrites float64
+	isUnexpected  bool
+	reads, writes rateEstimator
+	// hasEndedRate reports that one of them has restarted since the last report.
+	hasEndedRate bool
+	// waitShare is planner.Live.WaitShare. It outlives the session.
+	waitShare float64
 
 	// unreported holds the requests since the last report.
 	unreported    forecast.Sample
 	reportedAt    time.Time
 	reportedCount int
+	// reportedWeight is the result of sumWeights at the last report.
+	reportedWeight float64
 }
 
-// Observe records requests. If needsUpdate is false, Update can wait until NextUpdate, which has not changed.
+// Observe records requests. If needsUpdate is false, Update can wait until NextUpdate.
 func (t *Tracker) Observe(now time.Time, reads, writes int) (needsUpdate bool) {
 	silence := now.Sub(t.lastRequest)
 	if t.requestCount == 0 || silence.Abs() > planner.SessionGap {
-		t.sessionStart, t.requestCount, t.reportedCount, t.decayedReads, t.decayedWrites = now, 0, 0, 0, 0
+		t.sessionStart, t.requestCount, t.reportedCount, t.reads, t.writes = now, 0, 0, rateEstimator{}, rateEstimator{}
 		t.isUnexpected = max(t.prediction.At(now).Presence, t.prediction.At(now.Add(time.Hour)).Presence) < expectedPresence
 	}
+	t.detectEndedRates(now)
 	decay := math.Exp(-max(silence, 0).Hours() / rateWindow.Hours())
-	t.decayedReads, t.decayedWrites = t.decayedReads*decay+float64(reads), t.decayedWrites*decay+float64(writes)
+	t.reads.add(decay, reads)
+	t.writes.add(decay, writes)
 	t.lastRequest, t.requestCount = now, min(t.requestCount+reads+writes, math.MaxInt32)
 	if !t.hasUnreportedRequests() {
 		t.unreported.Start, needsUpdate = now, true
@@ -66,13 +71,40 @@ func (t *Tracker) Observe(now time.Time, reads, writes int) (needsUpdate bool) {
 	t.unreported.Duration = min(max(now.Sub(t.unreported.Start), minSampleDuration), forecast.Step)
 	t.unreported.Reads += float64(reads)
 	t.unreported.Writes += float64(writes)
-	return needsUpdate || t.hasGrown()
+	return needsUpdate || t.hasEndedRate || t.hasGrown()
+}
+
+// ObserveWaits records that waitCount of readCount reads at a lease holder other than the leader waited for a write.
+func (t *Tracker) ObserveWaits(readCount, waitCount int) {
+	if readCount > 0 {
+		weight := -math.Expm1(-float64(readCount) / waitMemory)
+		t.waitShare += weight * (min(float64(waitCount)/float64(readCount), 1) - t.waitShare)
+		t.waitShare = max(t.waitShare, planner.MinWaitShare)
+	}
+}
+
+func (t *Tracker) sumWeights() float64 { return t.reads.count + t.writes.count }
+
+func (t *Tracker) estimateRates() (readsPerHour, writesPerHour float64) {
+	lastRequest := t.lastRequest.Sub(t.sessionStart)
+	return t.reads.estimate(lastRequest, t.sumWeights()), t.writes.estimate(lastRequest, t.sumWeights())
+}
+
+func (t *Tracker) detectEndedRates(now time.Time) {
+	if now.Sub(t.lastRequest) > planner.SessionGap {
+		t.reads, t.writes = rateEstimator{}, rateEstimator{}
+		return
+	}
+	readsPerHour, writesPerHour := t.estimateRates()
+	age, lastRequest := now.Sub(t.sessionStart), t.lastRequest.Sub(t.sessionStart)
+	haveReadsEnded := t.reads.detectEnd(age, lastRequest, readsPerHour, minReadBlock)
+	t.hasEndedRate = t.writes.detectEnd(age, lastRequest, writesPerHour, minWriteBlock) || haveReadsEnded || t.hasEndedRate
 }
 
 func (t *Tracker) hasUnreportedRequests() bool { return t.unreported.Reads+t.unreported.Writes > 0 }
 
 func (t *Tracker) hasGrown() bool {
-	return float64(t.requestCount) >= float64(t.reportedCount)*reportGrowth
+	return float64(t.requestCount) >= float64(t.reportedCount)*reportGrowth || t.sumWeights() >= 2*t.reportedWeight+blockRequestCount
 }
 
 // Changes names what the leader must be told.
@@ -82,7 +114,8 @@ type Changes struct {
 
 // Update does the work that is due at now. Call it again at NextUpdate.
 func (t *Tracker) Update(region *forecast.Region, now time.Time) Changes {
-	var changes Changes
+	t.detectEndedRates(now)
+	changes := Changes{HasLive: t.hasEndedRate}
 	if t.hasUnreportedRequests() && (t.hasGrown() || now.Sub(t.reportedAt).Abs() >= reportInterval) {
 		t.Model.ObserveLive(region, t.unreported)
 		t.unreported, t.reportedAt, t.reportedCount = forecast.Sample{}, now, t.requestCount
@@ -93,6 +126,9 @@ func (t *Tracker) Update(region *forecast.Region, now time.Time) Changes {
 		if due := t.predictedAt.Add(livePredictionInterval); due.Before(t.refreshAt) {
 			t.refreshAt = due
 		}
+	}
+	if changes.HasLive {
+		t.hasEndedRate, t.reportedWeight = false, t.sumWeights()
 	}
 	if !now.Before(t.refreshAt) || now.Before(t.predictedAt.Add(-reportInterval)) {
 		var prediction forecast.Prediction
@@ -113,10 +149,16 @@ func (t *Tracker) Update(region *forecast.Region, now time.Time) Changes {
 
 // NextUpdate returns when Update has work to do, if no request comes before.
 func (t *Tracker) NextUpdate() time.Time {
-	if due := t.reportedAt.Add(reportInterval); t.hasUnreportedRequests() && due.Before(t.refreshAt) {
-		return due
+	next := t.refreshAt
+	if due := t.reportedAt.Add(reportInterval); t.hasUnreportedRequests() && due.Before(next) {
+		next = due
 	}
-	return t.refreshAt
+	readsPerHour, writesPerHour := t.estimateRates()
+	length := min(computeBlockLength(readsPerHour, minReadBlock), computeBlockLength(writesPerHour, minWriteBlock))
+	if due := t.lastRequest.Add(length); length < rateWindow && due.Before(next) {
+		next = due
+	}
+	return next
 }
 
 // InvalidatePrediction makes the next Update predict again, and report even a small difference.
@@ -130,12 +172,7 @@ func (t *Tracker) Live(now time.Time) planner.Live {
 	if t.requestCount == 0 || now.Sub(t.lastRequest).Abs() > planner.SessionGap {
 		return planner.Live{}
 	}
-	age := max(t.lastRequest.Sub(t.sessionStart), 0)
-	observedHours := rateWindow.Hours()*-math.Expm1(-age.Hours()/rateWindow.Hours()) + ratePrior.Hours()
-	// The session is observed from a request to a request, which overstates its rate.
-	scale := (1 - 0.5/(t.decayedReads+t.decayedWrites)) / observedHours
-	return planner.Live{
-		Start: t.sessionStart, LastRequest: t.lastRequest, RequestCount: t.requestCount,
-		ReadsPerHour: t.decayedReads * scale, WritesPerHour: t.decayedWrites * scale,
-	}
+	live := planner.Live{Start: t.sessionStart, LastRequest: t.lastRequest, RequestCount: t.requestCount, WaitShare: t.waitShare}
+	live.ReadsPerHour, live.WritesPerHour = t.estimateRates()
+	return live
 }

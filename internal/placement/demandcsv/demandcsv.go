@@ -5,15 +5,23 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"sunkv/internal/placement/forecast"
 	"sunkv/internal/platform/csvtable"
 )
 
 // MaxRowDuration limits the interval of one demand row.
 const MaxRowDuration = 366 * 24 * time.Hour
+
+// volumeColumn is the optional column of hints, and maxReadsPerHour its limit.
+const (
+	volumeColumn    = "reads_per_hour"
+	maxReadsPerHour = 1e12
+)
 
 var (
 	demandColumns = []string{"start", "minutes", "shard", "region", "reads", "writes"}
@@ -35,6 +43,13 @@ func (r Row) End() time.Time { return r.Start.Add(r.Duration) }
 type Hint struct {
 	Shard, Region string
 	Start, End    time.Time
+	// ReadsPerHour is 0 if the volume is not given.
+	ReadsPerHour float64
+}
+
+// ToForecast returns the hint without its shard and region.
+func (h Hint) ToForecast() forecast.Hint {
+	return forecast.Hint{Start: h.Start.Unix(), End: h.End.Unix(), ReadsPerHour: h.ReadsPerHour}
 }
 
 // ReadRows streams plain or gzipped demand rows, and stops after the first error. If regions is not empty, a row from
@@ -105,8 +120,13 @@ func ReadHintsWith(input io.Reader, constraints Constraints) iter.Seq2[Hint, err
 		if !hint.End.After(hint.Start) {
 			record.Reject(3, "a time after start")
 		}
+		if record.OptionalText(4) != "" {
+			if hint.ReadsPerHour = record.Number(4); hint.ReadsPerHour < 0 || hint.ReadsPerHour > maxReadsPerHour {
+				record.Reject(4, "a number from 0 to 1e12, or nothing")
+			}
+		}
 		return hint
-	})
+	}, volumeColumn)
 }
 
 // WriteRows writes a header and rows. Pass slices.Values for a slice.
@@ -121,7 +141,11 @@ func WriteRows(output io.Writer, rows iter.Seq[Row]) error {
 
 // WriteHints writes a header and hints.
 func WriteHints(output io.Writer, hints iter.Seq[Hint]) error {
-	return csvtable.Write(output, hintColumns, hints, func(hint Hint) []string {
-		return []string{hint.Shard, hint.Region, csvtable.FormatTime(hint.Start), csvtable.FormatTime(hint.End)}
+	return csvtable.Write(output, append(slices.Clone(hintColumns), volumeColumn), hints, func(hint Hint) []string {
+		var volume string
+		if hint.ReadsPerHour != 0 {
+			volume = csvtable.FormatNumber(hint.ReadsPerHour)
+		}
+		return []string{hint.Shard, hint.Region, csvtable.FormatTime(hint.Start), csvtable.FormatTime(hint.End), volume}
 	})
 }

@@ -1,7 +1,12 @@
 package forecast
 
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
 const (
-	maxHints = 4
 	// hintPresence is the probability that an announced event takes place.
 	hintPresence = 0.8
 	// Events start up to hintEarlyMinutes early. One that shows no demand is given up from hintLateMinutes on.
@@ -9,52 +14,90 @@ const (
 	hintLateMinutes  = 60
 )
 
-// hint is an announced interval, in minutes since the Unix epoch.
-type hint struct{ Start, End int32 }
+// Hint announces demand. Its fields are part of the stored format.
+type Hint struct {
+	// Start and End are seconds since the Unix epoch.
+	Start, End int64
+	// ReadsPerHour is 0 if the volume is to follow from the shard's own rates.
+	ReadsPerHour float64
+}
 
-// hintSet holds pending hints in no order. Past ones are free entries.
-type hintSet [maxHints]hint
+func compareIntervals(a, b Hint) int {
+	return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End))
+}
 
-// add merges added into a hint that it touches, or else replaces a past hint. It never replaces a pending one.
-func (s *hintSet) add(now int32, added hint) (isAdded bool) {
-	if added.End <= now || added.End < added.Start {
-		return true
-	}
-	var free *hint
-	for index := range s {
-		switch existing := &s[index]; {
-		case existing.End <= now:
-			free = existing
-		case existing.Start <= added.End && added.Start <= existing.End:
-			*existing = hint{min(existing.Start, added.Start), max(existing.End, added.End)}
-			return true
+// AddHints adds hints, each of which replaces one with the same interval. It drops those that have ended.
+func (m *Model) AddHints(now time.Time, added ...Hint) {
+	hints := slices.Concat(m.hints, added)
+	slices.Reverse(hints)
+	slices.SortStableFunc(hints, compareIntervals)
+	m.hints = slices.CompactFunc(hints, func(a, b Hint) bool { return compareIntervals(a, b) == 0 })
+	m.hints = m.ListHints(now)
+}
+
+// ListHints returns a copy of the hints that have not ended, in order of Start.
+func (m *Model) ListHints(now time.Time) (hints []Hint) {
+	for _, hint := range m.hints {
+		if hint.End > now.Unix() {
+			hints = append(hints, hint)
 		}
 	}
-	if free != nil {
-		*free = added
-	}
-	return free != nil
+	return hints
 }
 
-func (s *hintSet) isPending(now int32) bool {
-	return max(s[0].End, s[1].End, s[2].End, s[3].End) > now
+// RemoveHints removes the hints that match.
+func (m *Model) RemoveHints(matches func(Hint) bool) {
+	m.hints = slices.DeleteFunc(slices.Clone(m.hints), matches)
 }
 
-// mergeInto raises presence, whose first step contains now, to what each hint implies.
-func (s *hintSet) mergeInto(presence *[StepCount]float64, now, lastDemand int32) {
-	for _, h := range s {
-		if h.End <= now {
+// mergeHints raises presence and the prediction's rates, whose first step contains the minute now, to what each hint implies.
+func (m *Model) mergeHints(presence *[StepCount]float64, prediction *Prediction, now int32) {
+	for _, hint := range m.hints {
+		start, end := toMinute(time.Unix(hint.Start, 0)), toMinute(time.Unix(hint.End, 0))
+		if start > now+StepCount*stepMinutes+hintEarlyMinutes {
+			return
+		}
+		if end <= now {
 			continue
 		}
 		probability := hintPresence
-		if overdue := float64(now-max(h.Start, lastDemand)-hintLateMinutes) / hintLateMinutes; overdue > 0 {
+		if overdue := float64(now-max(start, m.state.LastDemand)-hintLateMinutes) / hintLateMinutes; overdue > 0 {
 			probability /= 1 + 8*overdue*overdue
 		}
 		for index := range presence {
-			if minute := (now/stepMinutes+int32(index))*stepMinutes + stepMinutes/2; minute < h.End+stepMinutes {
-				ramp := min(max(1-float64(h.Start-minute)/hintEarlyMinutes, 0), 1)
-				presence[index] = max(presence[index], probability*ramp*ramp)
+			minute := (now/stepMinutes+int32(index))*stepMinutes + stepMinutes/2
+			ramp := min(1-float64(start-minute)/hintEarlyMinutes, 1)
+			if ramp <= 0 || minute >= end+stepMinutes {
+				continue
+			}
+			presence[index] = max(presence[index], probability*ramp*ramp)
+			if block := index / stepsPerRate; hint.ReadsPerHour == 0 {
+				prediction.unsizedBlocks |= 1 << block
+			} else {
+				prediction.readRates[block] = max(prediction.readRates[block], encodeRate(hint.ReadsPerHour))
 			}
 		}
 	}
+}
+
+// HasUnsizedHint reports whether a hint without a volume lies within the prediction.
+func (o *Prediction) HasUnsizedHint() bool { return o.unsizedBlocks != 0 }
+
+// SizeHints returns the prediction with at least readsPerHour during each hint without a volume.
+func (o *Prediction) SizeHints(readsPerHour float64) Prediction {
+	sized := *o
+	for block := range sized.readRates {
+		if o.unsizedBlocks>>block&1 != 0 {
+			sized.readRates[block] = max(o.readRates[block], encodeRate(readsPerHour))
+		}
+	}
+	return sized
+}
+
+// MaxReadsPerHour returns the highest expected rate of any step.
+func (o *Prediction) MaxReadsPerHour() (rate float64) {
+	for index := range StepCount {
+		rate = max(rate, o.AtStep(index).ReadsPerHour)
+	}
+	return rate
 }

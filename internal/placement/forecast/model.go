@@ -15,6 +15,7 @@ import (
 
 const (
 	formatVersion = 1
+	hintBytes     = 24
 	stepMinutes   = 15
 	stepsPerHour  = 4
 	stepsPerDay   = 96
@@ -58,16 +59,19 @@ func (s Sample) toMinutes() (start, end int32) {
 	return start, max(toMinute(s.End()), start+1)
 }
 
-// Model is the state for one shard in one region. It holds no pointers, and the zero value is ready to use.
+// Model is the state for one shard in one region. The zero value is ready to use.
 type Model struct {
 	state modelState
+	// hints is sorted by compareIntervals. A change replaces the slice, so a Model can be copied.
+	hints []Hint
 }
 
 // modelState has exported fields for encoding/binary. Times are minutes since the Unix epoch, and 0 is never.
 type modelState struct {
 	Presence presenceRing
 	Rates    rateProfile
-	Hints    hintSet
+	// InlineHints is only decoded. Hints are now encoded after the state.
+	InlineHints [4]struct{ Start, End int32 }
 	// FirstDemand and LastDemand are the start and the end of all recorded demand.
 	FirstDemand, LastDemand int32
 	// PresentUntil is the end of the presence inferred from live demand, which may lie in the future.
@@ -94,6 +98,7 @@ func (m *Model) ObserveLive(region *Region, sample Sample) {
 		presentFrom = min(start, s.LastDemand)
 	}
 	presentUntil := max(end+padding, s.PresentUntil)
+	sample.Writes = min(sample.Writes, sample.Reads+s.Rates.computeWriteAllowance(end-max(start, s.LastDemand)))
 	s.Rates.addRequests(start, end, sample)
 	s.Rates.addPresence(max(presentFrom, s.PresentUntil), presentUntil)
 	s.PresentUntil = presentUntil
@@ -109,7 +114,7 @@ func (m *Model) ObserveLive(region *Region, sample Sample) {
 func (m *Model) recoverFromFuture(region *Region, now int32) {
 	s, step := &m.state, now/stepMinutes
 	if s.PresentUntil > now+maxPaddingMinutes+maxClockErrorMinutes || s.Presence.Head > step+7*stepsPerDay {
-		*s = modelState{Hints: s.Hints}
+		*s = modelState{}
 	}
 	if region.state.HeadDay > step/stepsPerDay+7 {
 		*region = Region{}
@@ -174,22 +179,22 @@ func (m *Model) reportArrival(region *Region, start int32) {
 	}
 }
 
-// AddHint announces demand from start to end. It reports false and changes nothing if maxHints other hints are pending.
-func (m *Model) AddHint(now, start, end time.Time) bool {
-	return m.state.Hints.add(toMinute(now), hint{Start: toMinute(start), End: toMinute(end)})
-}
-
 // LastDemand returns the end of the latest recorded demand, or the Unix epoch if there is none.
 func (m *Model) LastDemand() time.Time { return toTime(m.state.LastDemand) }
 
 // IsExpired reports whether the model holds nothing that affects a prediction, so that it can be deleted.
 func (m *Model) IsExpired(now time.Time) bool {
-	minute := toMinute(now)
-	return !m.state.Hints.isPending(minute) && minute-m.state.LastDemand > historyDays*stepsPerDay*stepMinutes
+	return toMinute(now)-m.state.LastDemand > historyDays*stepsPerDay*stepMinutes && len(m.ListHints(now)) == 0
 }
 
 // AppendBinary appends the model's encoding.
-func (m *Model) AppendBinary(buffer []byte) ([]byte, error) { return encodeState(buffer, &m.state) }
+func (m *Model) AppendBinary(buffer []byte) ([]byte, error) {
+	buffer, err := encodeState(buffer, &m.state)
+	if err != nil || len(m.hints) == 0 {
+		return buffer, err
+	}
+	return binary.Append(buffer, binary.LittleEndian, m.hints)
+}
 
 // MarshalBinary returns the model's encoding.
 func (m *Model) MarshalBinary() ([]byte, error) { return m.AppendBinary(nil) }
@@ -197,13 +202,23 @@ func (m *Model) MarshalBinary() ([]byte, error) { return m.AppendBinary(nil) }
 // UnmarshalBinary decodes the output of MarshalBinary, and leaves m unchanged if that fails.
 func (m *Model) UnmarshalBinary(data []byte) error {
 	var state modelState
-	if err := decodeState(data, &state); err != nil {
+	stateBytes := min(1+binary.Size(&state), len(data))
+	if err := decodeState(data[:stateBytes], &state); err != nil {
 		return err
 	}
+	hints := make([]Hint, (len(data)-stateBytes+hintBytes-1)/hintBytes)
+	if _, err := binary.Decode(data[stateBytes:], binary.LittleEndian, hints); err != nil {
+		return fmt.Errorf("invalid hints in a forecast model: %w", err)
+	}
+	for _, inline := range state.InlineHints {
+		hints = append(hints, Hint{Start: int64(inline.Start) * 60, End: int64(inline.End) * 60})
+	}
+	clear(state.InlineHints[:])
 	if !state.Rates.isValid() || min(state.FirstDemand, state.LastDemand, state.PresentUntil, state.Presence.Head) < 0 {
 		return errors.New("invalid forecast model: a rate or a time is out of range")
 	}
-	m.state = state
+	*m = Model{state: state}
+	m.AddHints(toTime(0), hints...)
 	return nil
 }
 

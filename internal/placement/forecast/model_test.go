@@ -2,6 +2,7 @@ package forecast
 
 import (
 	"errors"
+	"reflect"
 	"testing"
 	"time"
 
@@ -13,7 +14,7 @@ func TestImportingAgainChangesNothing(t *testing.T) {
 	office.observeLive(0, 9, 17, 0.1)
 	expectedModel, expectedRegion := office.model, *office.region
 	office.importDays(-28, -1, startWhen(isWeekday, 9))
-	if office.model != expectedModel || *office.region != expectedRegion {
+	if office.model.state != expectedModel.state || *office.region != expectedRegion {
 		t.Error("a second import changed the model or the region")
 	}
 }
@@ -94,7 +95,7 @@ func TestAnyInputGivesAValidPrediction(t *testing.T) {
 			case 1:
 				f.model.ObserveLive(f.region, sample)
 			default:
-				f.model.AddHint(monday, sample.Start, sample.End())
+				f.model.AddHints(monday, Hint{Start: sample.Start.Unix(), End: sample.End().Unix(), ReadsPerHour: 100})
 			}
 			requireRoundTrip(t, f, times.Draw(t, "now"))
 		}
@@ -112,10 +113,10 @@ func requireRoundTrip(t *rapid.T, f *fixture, now time.Time) {
 	modelBytes, _ := f.model.MarshalBinary()
 	regionBytes, _ := f.region.MarshalBinary()
 	err := errors.Join(decodedPrediction.UnmarshalBinary(predictionBytes), decoded.model.UnmarshalBinary(modelBytes), decoded.region.UnmarshalBinary(regionBytes))
-	if err != nil || decodedPrediction != prediction || decoded.model != f.model || *decoded.region != *f.region {
+	if err != nil || decodedPrediction != prediction || !reflect.DeepEqual(decoded.model, f.model) || *decoded.region != *f.region {
 		t.Fatalf("decoding changed a value: error %v", err)
 	}
-	if len(predictionBytes) > MaxPredictionBytes || len(modelBytes) > 500 {
+	if len(predictionBytes) > MaxPredictionBytes || len(modelBytes) > 500+hintBytes*len(f.model.hints) {
 		t.Fatalf("the prediction takes %d bytes and the model %d", len(predictionBytes), len(modelBytes))
 	}
 }

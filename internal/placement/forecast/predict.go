@@ -33,7 +33,6 @@ func (m *Model) Predict(region *Region, now time.Time) (prediction Prediction, r
 	var prior baseline
 	memorySteps := m.computeBaseline(&prior, &h, region, minute/stepMinutes)
 	presence := m.conditionOnToday(&prior, memorySteps, minute)
-	s.Hints.mergeInto(&presence, minute, s.LastDemand)
 
 	prediction.firstStep = minute / stepMinutes
 	writeShare := min(s.Rates.writeShare(), 0.999)
@@ -42,6 +41,7 @@ func (m *Model) Predict(region *Region, now time.Time) (prediction Prediction, r
 		prediction.readRates[block] = encodeRate((1 - writeShare) * s.Rates.estimateRequestsPerHour(middle))
 	}
 	prediction.writeRatio = encodeRate(1024 * writeShare / (1 - writeShare))
+	m.mergeHints(&presence, &prediction, minute)
 	for index, probability := range presence {
 		prediction.levels[index] = encodePresence(probability)
 	}

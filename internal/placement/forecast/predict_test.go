@@ -2,6 +2,7 @@ package forecast
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 )
@@ -185,7 +186,7 @@ func TestNewTeamIsExpectedBackButTravellerIsNot(t *testing.T) {
 
 func TestHintIsKeptOnlyIfUsersCome(t *testing.T) {
 	cancelled := newFixture()
-	cancelled.model.AddHint(monday, toInstant(0, 10), toInstant(0, 16))
+	cancelled.model.AddHints(monday, Hint{Start: toInstant(0, 10).Unix(), End: toInstant(0, 16).Unix()})
 	held := *cancelled
 	cancelled.requirePresence(t, monday, toInstant(0, 9), 0, 0.01)
 	cancelled.requirePresence(t, monday, toInstant(0, 9.75), 0.2, 0.6)
@@ -195,21 +196,35 @@ func TestHintIsKeptOnlyIfUsersCome(t *testing.T) {
 	held.requirePresence(t, toInstant(0, 12), toInstant(0, 15.5), 0.7, 1)
 }
 
-func TestExcessHintReplacesNoOther(t *testing.T) {
+func TestEachOfManyHintsIsPredictedWithItsVolume(t *testing.T) {
+	const dayCount = 40
 	f := newFixture()
-	for day := maxHints; day >= 0; day-- {
-		for range 2 {
-			if isAdded := f.model.AddHint(monday, toInstant(day, 10), toInstant(day, 11)); isAdded != (day > 0) {
-				t.Errorf("AddHint for day %d returned %t", day, isAdded)
-			}
+	for day := dayCount; day > 0; day-- {
+		for _, rate := range []float64{1, 1000 * float64(day)} {
+			f.model.AddHints(monday, Hint{Start: toInstant(day, 10).Unix(), End: toInstant(day, 11).Unix(), ReadsPerHour: rate})
 		}
 	}
-	f.requirePresence(t, monday, toInstant(0, 10.5), 0, 0.01)
-	for day := 1; day <= maxHints; day++ {
-		f.requirePresence(t, toInstant(day, 0), toInstant(day, 10.5), 0.7, 1)
+	if hints := f.model.ListHints(monday); len(hints) != dayCount {
+		t.Errorf("%d hints: expected %d", len(hints), dayCount)
 	}
-	if f.model.IsExpired(toInstant(maxHints, 0)) || !f.model.IsExpired(toInstant(maxHints+1, 0)) {
+	for day := 1; day <= dayCount; day++ {
+		prediction, _ := f.model.Predict(f.region, toInstant(day, 0))
+		if share := prediction.At(toInstant(day, 10.5)).ReadsPerHour / (1000 * float64(day)); share < 0.7 || share > 0.9 {
+			t.Errorf("day %d has %v of its hint's volume: expected about %v", day, share, hintPresence)
+		}
+	}
+	if f.model.IsExpired(toInstant(dayCount, 0)) || !f.model.IsExpired(toInstant(dayCount+1, 0)) {
 		t.Error("expected the model to expire after its last hint")
+	}
+}
+
+func TestInlineHintsAreDecoded(t *testing.T) {
+	var stored, decoded Model
+	stored.state.InlineHints[2].Start, stored.state.InlineHints[2].End = toMinute(toInstant(1, 10)), toMinute(toInstant(1, 11))
+	data, _ := stored.MarshalBinary()
+	expected := []Hint{{Start: toInstant(1, 10).Unix(), End: toInstant(1, 11).Unix()}}
+	if err := decoded.UnmarshalBinary(data); err != nil || len(data) != 473 || !slices.Equal(decoded.ListHints(monday), expected) {
+		t.Errorf("%d bytes gave the hints %v and error %v: expected 473 bytes and %v", len(data), decoded.ListHints(monday), err, expected)
 	}
 }
 

@@ -17,7 +17,7 @@ const (
 	MaxPredictionBytes = predictionHeaderBytes + StepCount
 
 	stepsPerRate          = 8
-	predictionHeaderBytes = 6 + StepCount/stepsPerRate
+	predictionHeaderBytes = 8 + StepCount/stepsPerRate
 	// Presence is stored as one of levelCount levels, evenly spaced in log odds. Level 0 is probability 0.
 	levelCount   = 64
 	minLogOdds   = -7.0
@@ -48,6 +48,8 @@ type Prediction struct {
 	// readRates holds the encoded reads per hour while users are present, and writeRatio the writes per 1,024 reads.
 	readRates  [StepCount / stepsPerRate]uint8
 	writeRatio uint8
+	// unsizedBlocks has a bit for each element of readRates that overlaps a hint without a volume.
+	unsizedBlocks uint16
 	// levels holds the presence at the middle of each step.
 	levels [StepCount]uint8
 }
@@ -117,7 +119,7 @@ func (o *Prediction) Supersedes(previous *Prediction) bool {
 // AppendBinary appends at most MaxPredictionBytes. A byte of levelCount or more repeats the level before it.
 func (o *Prediction) AppendBinary(buffer []byte) ([]byte, error) {
 	buffer = binary.LittleEndian.AppendUint32(append(buffer, formatVersion), uint32(o.firstStep))
-	buffer = append(append(buffer, o.writeRatio), o.readRates[:]...)
+	buffer = append(binary.LittleEndian.AppendUint16(append(buffer, o.writeRatio), o.unsizedBlocks), o.readRates[:]...)
 	for index := 0; index < StepCount; {
 		level, runLength := o.levels[index], 1
 		for index+runLength < StepCount && o.levels[index+runLength] == level {
@@ -139,8 +141,8 @@ func (o *Prediction) UnmarshalBinary(data []byte) error {
 	if len(data) <= predictionHeaderBytes || data[0] != formatVersion || data[predictionHeaderBytes] >= levelCount {
 		return errInvalidPrediction
 	}
-	decoded := Prediction{firstStep: int32(binary.LittleEndian.Uint32(data[1:])), writeRatio: data[5]}
-	copy(decoded.readRates[:], data[6:])
+	decoded := Prediction{firstStep: int32(binary.LittleEndian.Uint32(data[1:])), writeRatio: data[5], unsizedBlocks: binary.LittleEndian.Uint16(data[6:])}
+	copy(decoded.readRates[:], data[8:])
 	index, level := 0, uint8(0)
 	for _, code := range data[predictionHeaderBytes:] {
 		runLength := 1

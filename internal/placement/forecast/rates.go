@@ -79,6 +79,16 @@ func (p *rateProfile) writeShare() float64 {
 	return min((float64(p.Writes)+priorWriteShare)/(sumBins(&p.Requests)+1), 1)
 }
 
+// computeWriteAllowance returns how many writes beyond the reads are learned from minuteCount minutes of live demand.
+// The learned rate thus grows only as long as it is sustained, and a bulk import is not expected to recur.
+func (p *rateProfile) computeWriteAllowance(minuteCount int32) float64 {
+	const maxRateFactor = 4
+	if minuteCount <= 0 {
+		return 0
+	}
+	return 1 + maxRateFactor*p.writeShare()*p.meanRequestsPerHour()*float64(minuteCount)/60
+}
+
 // estimateRequestsPerHour returns the rate at a time of day, shrunk toward the mean by one hour's worth.
 func (p *rateProfile) estimateRequestsPerHour(minute int32) float64 {
 	bin := minute / rateBinMinutes % rateBinCount

@@ -21,6 +21,8 @@ const (
 	unknownBytesPerSecond = 100e6
 	// The price of a copy doubles at a backlog of busyBacklog on the scenario's clock, and grows with its square.
 	busyBacklog = 20 * time.Minute
+	// A disk that waits for compaction counts as this many times busyBacklog.
+	busyDiskBacklogs = 2
 	// The price also grows with the square of the inverse of the free disk share, once that is below ampleDiskShare.
 	ampleDiskShare = 0.3
 	// maxScarcity bounds each of these factors. Demand that repays that price competes in the link's queue.
@@ -72,6 +74,9 @@ func (p *Planner) computeReplicaCost(region int) float64 {
 	cost := (linkSeconds*p.tuning.LinkCostPerSecond + byteCount/p.tuning.CopiedBytesPerRead) * min(diskFactor*diskFactor, maxScarcity)
 	if !p.isRegular(region) && !input.Staging.Has(region) {
 		linkFactor := load.Backlog.Seconds() * input.Speed / busyBacklog.Seconds()
+		if load.IsDiskBusy {
+			linkFactor += busyDiskBacklogs
+		}
 		cost *= min(1+linkFactor*linkFactor, maxScarcity)
 	}
 	return cost + escalateCost(p.tuning.LearnerCost, input.LearnerChangeCount, MaxLearnerChangeCount)
@@ -107,7 +112,13 @@ func (p *Planner) selectCandidates(demandRegions RegionSet) {
 		p.candidates = p.candidates.Without(p.findLeastCandidate())
 	}
 	p.writesPerHour, p.totalWrites = [stepCount]float64{}, 0
+	var maxWaitShare float64
 	for region := range p.candidates.All() {
+		maxWaitShare = max(maxWaitShare, p.input.Regions[region].Live.WaitShare)
+	}
+	for region := range p.candidates.All() {
+		// A region that has only led is taken to read the same keys as the others.
+		p.curves[region].waitShare = cmp.Or(p.input.Regions[region].Live.WaitShare, maxWaitShare)
 		for step, rate := range &p.curves[region].writesPerHour {
 			p.writesPerHour[step] += rate
 			p.totalWrites += rate * stepHours[step]
@@ -142,5 +153,6 @@ func (p *Planner) isWorthCopying(region int) bool {
 			value -= curve.leaseValue[step] * stepHours[step]
 		}
 	}
-	return value >= p.computeReplicaCost(region)
+	cost := p.computeReplicaCost(region)
+	return value >= cost || curve.isAnnounced && !math.IsInf(cost, 1)
 }

@@ -68,6 +68,9 @@ type demandCurve struct {
 	totalValue, totalReads float64
 	// peakPresence is the forecast's highest presence apart from the live session.
 	peakPresence float64
+	waitShare    float64
+	// isAnnounced reports a hint without a volume. Its copy is made whatever the guess of that volume.
+	isAnnounced bool
 }
 
 // findArrivalStep returns the step in which the value from firstStep on exceeds earlyValueShare, or else firstStep.
@@ -183,10 +186,30 @@ func (p *Planner) estimatePresence(prediction *forecast.Prediction, live *Live) 
 func (p *Planner) projectDemand(region int) {
 	curve := &p.curves[region]
 	prediction, live := p.selectDemand(region)
-	if p.fillCurve(curve, prediction, live); prediction != nil && live.RequestCount > 0 && curve.peakPresence < RegularPresence {
-		// The forecast takes any unexpected session for a short visit.
-		p.fillCurve(curve, nil, live)
+	hasUnsizedHint := prediction != nil && prediction.HasUnsizedHint()
+	if hasUnsizedHint {
+		prediction = new(prediction.SizeHints(p.input.FindPeakReadRate()))
 	}
+	p.fillCurve(curve, prediction, live)
+	curve.isAnnounced = hasUnsizedHint && prediction.MaxPresence() >= RegularPresence
+	if prediction != nil && live.RequestCount > 0 && curve.peakPresence < RegularPresence {
+		// The forecast takes any unexpected session for a short visit.
+		if p.fillCurve(&p.liveCurve, nil, live); p.liveCurve.totalValue > curve.totalValue {
+			p.liveCurve.isAnnounced, p.liveCurve.peakPresence = curve.isAnnounced, curve.peakPresence
+			*curve = p.liveCurve
+		}
+	}
+}
+
+// FindPeakReadRate returns the highest reads per hour of any region, forecast or live. It is the volume of a hint
+// that states none.
+func (input *Input) FindPeakReadRate() (rate float64) {
+	for _, region := range input.Regions {
+		if rate = max(rate, region.Live.ReadsPerHour); region.Prediction != nil {
+			rate = max(rate, region.Prediction.MaxReadsPerHour())
+		}
+	}
+	return rate
 }
 
 // fillCurve projects one region's demand. prediction may be nil.

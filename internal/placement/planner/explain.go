@@ -56,7 +56,7 @@ func Explain(input *Input, plan *Plan) string {
 
 func explainDemand(input *Input, region int) string {
 	demand := &input.Regions[region]
-	if silence := input.Now.Sub(demand.Live.LastRequest); silence < time.Hour {
+	if silence := input.Now.Sub(demand.Live.LastRequest); silence < time.Hour && demand.Live.ReadsPerHour+demand.Live.WritesPerHour > 0 {
 		return fmt.Sprintf("%s is active, with %.0f reads and %.0f writes an hour", demand.Name, demand.Live.ReadsPerHour, demand.Live.WritesPerHour)
 	}
 	if input.Policy.UsesForecast() {

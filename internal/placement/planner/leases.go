@@ -185,12 +185,12 @@ func (p *Planner) computeHandoffCost(from, to, step int) float64 {
 }
 
 // chooseReaders stores the option's best readers in step, and returns the cost per hour of that choice. A write
-// travels to the leader, and then waits for the quorum and for the farthest reader. For as long, a reader's reads of
-// its keys wait too, but not the leader's.
+// travels to the leader, and then waits for the quorum and for the farthest reader. A reader's reads of its
+// keys wait for one round trip to the leader, and the leader's not at all.
 func (p *Planner) chooseReaders(option *leaderOption, step int) float64 {
 	roundTrips := p.input.RoundTripMs[option.region]
 	writeCostPerMs := p.writesPerHour[step] * p.tuning.WriteCostPerMs
-	conflictsPerMs := p.writesPerHour[step] * p.input.Speed * (p.tuning.ConflictShare / float64(time.Hour/time.Millisecond))
+	writesPerMs := p.writesPerHour[step] * p.input.Speed * (1 / float64(time.Hour/time.Millisecond))
 	var baseCost, savedValue float64
 	var readers RegionSet
 	bestCost := writeCostPerMs * option.quorumMs
@@ -198,12 +198,13 @@ func (p *Planner) chooseReaders(option *leaderOption, step int) float64 {
 	for _, region := range option.others[:option.otherCount] {
 		value := p.computeLeaseValue(region, step)
 		baseCost += value + p.curves[region].writesPerHour[step]*p.tuning.WriteCostPerMs*roundTrips[region]
-		if value = value*(1-p.input.Regions[region].WaitShare) - p.tuning.LeaseCostPerHour; value <= 0 {
+		inFlightCount := writesPerMs * roundTrips[region]
+		waitShare := max(min(p.curves[region].waitShare, inFlightCount), min(inFlightCount*p.tuning.ConflictShare, maxAssumedWaitShare))
+		if value = value*(1-waitShare) - p.tuning.LeaseCostPerHour; value <= 0 {
 			continue
 		}
 		readers, savedValue = readers.With(region), savedValue+value
-		commitMs := max(roundTrips[region], option.quorumMs)
-		if cost := writeCostPerMs*commitMs - savedValue*(1-min(conflictsPerMs*commitMs, maxAssumedWaitShare)); cost < bestCost {
+		if cost := writeCostPerMs*max(roundTrips[region], option.quorumMs) - savedValue; cost < bestCost {
 			bestCost, option.readers[step] = cost, readers
 		}
 	}

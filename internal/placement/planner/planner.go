@@ -41,6 +41,8 @@ const (
 	MaxRegionCount = 64
 	// MaxReaderCount limits the regions besides the leader's that hold a lease.
 	MaxReaderCount = 5
+	// MinWaitShare distinguishes a measured Live.WaitShare from none.
+	MinWaitShare = 1e-6
 	// NoRegion is the index of no region.
 	NoRegion = -1
 	// MoveWindow is the period over which moves are counted against the limits.
@@ -91,6 +93,9 @@ type Live struct {
 	ReportedAt, SilenceKnownAt  time.Time
 	RequestCount                int
 	ReadsPerHour, WritesPerHour float64
+	// WaitShare is the share of the region's reads that wait for a write while another region leads. It is 0 until it
+	// has been measured, and then at least MinWaitShare.
+	WaitShare float64
 }
 
 // Region is the demand for a shard in one region.
@@ -99,9 +104,7 @@ type Region struct {
 	// Prediction is nil if the region has no forecast.
 	Prediction *forecast.Prediction
 	Live       Live
-	// WaitShare is the measured share of the region's reads that wait for a write while another region leads.
-	WaitShare float64
-	Load      CopyLoad
+	Load       CopyLoad
 }
 
 // CopyLoad describes the resources that a copy into a region needs. The zero value is an idle link of unknown capacity.
@@ -110,8 +113,9 @@ type CopyLoad struct {
 	BytesPerSecond float64
 	// Backlog is the real duration of the copies that are queued already.
 	Backlog time.Duration
-	// DiskUsedShare is that of the receiving node.
+	// DiskUsedShare and IsDiskBusy describe the receiving node.
 	DiskUsedShare float64
+	IsDiskBusy    bool
 }
 
 // Pin overrides the policy.
@@ -230,8 +234,10 @@ type Planner struct {
 	// writesPerHour and totalWrites are sums over the candidates.
 	writesPerHour [stepCount]float64
 	totalWrites   float64
-	path          [stepCount]leaseChoice
-	options       []leaderOption
+	// liveCurve is scratch memory of projectDemand.
+	liveCurve demandCurve
+	path      [stepCount]leaseChoice
+	options   []leaderOption
 	// holders lists the regions that hold a lease within the horizon, in order of their first lease.
 	holders []requirement
 	// requirements lists the regions that should be voters. It is sorted by rank once it is complete.

@@ -72,7 +72,7 @@ func (r *Record) Reject(column int, expected string) {
 
 // OptionalText returns a field without surrounding spaces.
 func (r *Record) OptionalText(column int) string {
-	if index := r.fieldIndexes[column]; index < len(r.fields) {
+	if index := r.fieldIndexes[column]; index >= 0 && index < len(r.fields) {
 		return strings.TrimSpace(r.fields[index])
 	}
 	return ""

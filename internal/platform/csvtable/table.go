@@ -30,10 +30,10 @@ var gzipMagic = []byte{0x1f, 0x8b}
 
 // Read yields parse's result for each row below the header, and stops after the first error. The input may be
 // gzipped. Columns are matched by name, in any order and case, and others are ignored. The Record's getters take an
-// index into columns.
-func Read[T any](input io.Reader, columns []string, parse func(*Record) T) iter.Seq2[T, error] {
+// index into columns followed by optionalColumns. The fields of an absent optional column are empty.
+func Read[T any](input io.Reader, columns []string, parse func(*Record) T, optionalColumns ...string) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
-		record, err := openTable(input, columns)
+		record, err := openTable(input, columns, optionalColumns)
 		for err == nil {
 			if err = record.readNext(); err != nil {
 				break
@@ -97,7 +97,7 @@ func Write[T any](output io.Writer, columns []string, rows iter.Seq[T], format f
 	return writer.Error()
 }
 
-func openTable(input io.Reader, columns []string) (*Record, error) {
+func openTable(input io.Reader, columns, optionalColumns []string) (*Record, error) {
 	buffered := bufio.NewReaderSize(input, bufferBytes)
 	input = buffered
 	if magic, err := buffered.Peek(len(gzipMagic)); err != nil && !errors.Is(err, io.EOF) {
@@ -119,7 +119,7 @@ func openTable(input io.Reader, columns []string) (*Record, error) {
 		if err != nil && !errors.Is(err, io.EOF) {
 			return nil, fmt.Errorf("row %d: %w", lineNumber, err)
 		}
-		record, err := parseHeader(line, columns)
+		record, err := parseHeader(line, columns, optionalColumns)
 		if err != nil {
 			return nil, fmt.Errorf("row %d: %w", lineNumber, err)
 		}
@@ -135,19 +135,19 @@ func openTable(input io.Reader, columns []string) (*Record, error) {
 }
 
 // parseHeader returns nil if line is not a header, which names at least two of columns.
-func parseHeader(line string, columns []string) (*Record, error) {
+func parseHeader(line string, columns, optionalColumns []string) (*Record, error) {
 	for _, delimiter := range ",;\t|" {
 		reader := csv.NewReader(strings.NewReader(line))
 		reader.Comma, reader.TrimLeadingSpace = delimiter, delimiter != '\t'
 		names, _ := reader.Read() // A line that does not parse with this delimiter matches no column.
-		record := &Record{columns: columns, delimiter: delimiter, fieldCount: len(names)}
+		record := &Record{columns: slices.Concat(columns, optionalColumns), delimiter: delimiter, fieldCount: len(names)}
 		for index, name := range names {
 			names[index] = strings.Join(strings.Fields(strings.ToLower(name)), "_")
 		}
 		var missing []string
-		for _, column := range columns {
+		for _, column := range record.columns {
 			index := slices.Index(names, column)
-			if index < 0 {
+			if index < 0 && slices.Contains(columns, column) {
 				missing = append(missing, column)
 			} else if slices.Contains(names[index+1:], column) {
 				return nil, fmt.Errorf("the header has the column %s twice", column)

@@ -100,13 +100,13 @@ func (a *allocator) updateBudget(total *Usage) float64 {
 func buildShare(budget float64, total *Usage, nodeCount int) *Share {
 	return &Share{
 		Region: total.Region, Rate: float32(max(budget-float64(total.UnweightedRate), budget/4)),
-		IdleRate: float32(budget / float64(nodeCount)), SustainedDelayNs: total.SustainedDelayNs,
+		IdleRate: float32(budget / float64(nodeCount)), SustainedDelayNs: total.SustainedDelayNs, RegionRate: float32(budget),
 	}
 }
 
 // divide returns the part of s for usage, which may be nil, out of totalWeight.
 func (s *Share) divide(usage *Usage, totalWeight uint32) *Share {
-	part := &Share{Region: s.Region, IdleRate: s.IdleRate, SustainedDelayNs: s.SustainedDelayNs}
+	part := &Share{Region: s.Region, IdleRate: s.IdleRate, SustainedDelayNs: s.SustainedDelayNs, RegionRate: s.RegionRate}
 	if usage.GetWeight() > 0 {
 		part.Rate = s.Rate * float32(usage.Weight) / float32(totalWeight)
 	}

@@ -216,8 +216,10 @@ type Share struct {
 	IdleRate float32 `protobuf:"fixed32,3,opt,name=idle_rate,json=idleRate,proto3" json:"idle_rate,omitempty"`
 	// That of the whole region's Usage.
 	SustainedDelayNs int64 `protobuf:"varint,4,opt,name=sustained_delay_ns,json=sustainedDelayNs,proto3" json:"sustained_delay_ns,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The budget of the whole region.
+	RegionRate    float32 `protobuf:"fixed32,5,opt,name=region_rate,json=regionRate,proto3" json:"region_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Share) Reset() {
@@ -274,6 +276,13 @@ func (x *Share) GetIdleRate() float32 {
 func (x *Share) GetSustainedDelayNs() int64 {
 	if x != nil {
 		return x.SustainedDelayNs
+	}
+	return 0
+}
+
+func (x *Share) GetRegionRate() float32 {
+	if x != nil {
+		return x.RegionRate
 	}
 	return 0
 }
@@ -351,12 +360,14 @@ const file_internal_replication_bandwidth_bandwidth_proto_rawDesc = "" +
 	"\x06weight\x18\v \x01(\rR\x06weight\x12'\n" +
 	"\x0funweighted_rate\x18\f \x01(\x02R\x0eunweightedRate\"6\n" +
 	"\x06Report\x12,\n" +
-	"\x05links\x18\x01 \x03(\v2\x16.sunkv.bandwidth.UsageR\x05links\"~\n" +
+	"\x05links\x18\x01 \x03(\v2\x16.sunkv.bandwidth.UsageR\x05links\"\x9f\x01\n" +
 	"\x05Share\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\x02R\x04rate\x12\x1b\n" +
 	"\tidle_rate\x18\x03 \x01(\x02R\bidleRate\x12,\n" +
-	"\x12sustained_delay_ns\x18\x04 \x01(\x03R\x10sustainedDelayNs\"Y\n" +
+	"\x12sustained_delay_ns\x18\x04 \x01(\x03R\x10sustainedDelayNs\x12\x1f\n" +
+	"\vregion_rate\x18\x05 \x01(\x02R\n" +
+	"regionRate\"Y\n" +
 	"\n" +
 	"Allocation\x12.\n" +
 	"\x06shares\x18\x01 \x03(\v2\x16.sunkv.bandwidth.ShareR\x06shares\x12\x1b\n" +

@@ -81,6 +81,7 @@ func (m *Share) CloneVT() *Share {
 	r.Rate = m.Rate
 	r.IdleRate = m.IdleRate
 	r.SustainedDelayNs = m.SustainedDelayNs
+	r.RegionRate = m.RegionRate
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -291,6 +292,12 @@ func (m *Share) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RegionRate != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.RegionRate))))
+		i--
+		dAtA[i] = 0x2d
+	}
 	if m.SustainedDelayNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SustainedDelayNs))
 		i--
@@ -454,6 +461,9 @@ func (m *Share) SizeVT() (n int) {
 	}
 	if m.SustainedDelayNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SustainedDelayNs))
+	}
+	if m.RegionRate != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -917,6 +927,17 @@ func (m *Share) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RegionRate", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.RegionRate = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

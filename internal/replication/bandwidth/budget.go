@@ -58,6 +58,7 @@ type Budget struct {
 	// isActive repeats the last Allocation, which arrived at allocationTime.
 	isActive       bool
 	allocationTime mono.Time
+	meanRegionRate float64
 }
 
 // New starts a Budget.
@@ -73,6 +74,10 @@ func New(config Config) *Budget {
 
 // MessageCount returns the number of reports and allocations that this node has received.
 func (b *Budget) MessageCount() uint64 { return b.tree.messageCount }
+
+// MeanRegionRate returns the mean budget of the links from other regions, for all nodes of this region together, in
+// bytes per second. It is 0 before the first allocation.
+func (b *Budget) MeanRegionRate() float64 { return b.meanRegionRate }
 
 // Link returns the link from region, which may be this node's own.
 func (b *Budget) Link(region string) *Link {
@@ -176,7 +181,11 @@ func (b *Budget) applyAllocation(allocation *Allocation) {
 		b.scheduleReport()
 	}
 	b.isActive, b.allocationTime = allocation.IsActive, b.config.Loop.Now()
+	b.meanRegionRate = 0
 	for _, share := range allocation.Shares {
+		if share.Region != b.config.Topology.Self().Region {
+			b.meanRegionRate += float64(share.RegionRate) / float64(max(len(allocation.Shares)-1, 1))
+		}
 		if link := b.links[share.Region]; link != nil {
 			link.meanDelayNs = share.SustainedDelayNs
 			link.setRate(max(share.computeNodeRate(link.sustainedDelayNs), minRate))

@@ -55,7 +55,7 @@ func (f *nodeForecaster) observeLive(sample forecast.Sample) {
 }
 
 func (f *nodeForecaster) addHint(now time.Time, hint demandcsv.Hint) {
-	f.model.AddHint(now, hint.Start, hint.End)
+	f.model.AddHints(now, hint.ToForecast())
 	f.refreshAt = time.Time{}
 }
 

@@ -83,7 +83,7 @@ func loadDemand(source *scenario.Scenario, shards []*shardState) error {
 	}
 	for _, hint := range source.Hints {
 		index, _ := source.ShardIndex(hint.Shard)
-		shards[index].ensureTracker(slices.Index(source.Regions, hint.Region)).Model.AddHint(source.ReplayStart, hint.Start, hint.End)
+		shards[index].ensureTracker(slices.Index(source.Regions, hint.Region)).Model.AddHints(source.ReplayStart, hint.ToForecast())
 	}
 	return nil
 }

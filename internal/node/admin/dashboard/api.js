@@ -66,7 +66,10 @@
  * @property {string} reason
  * @property {number} handoff_count
  * @property {number} voter_change_count
+ * @property {number} learner_change_count
  * @property {RegionForecast[]} forecast
+ * @property {{region: string, start: string, end: string, reads_per_hour: number}[]} hints
+ * @property {number} hint_count
  */
 
 const REQUEST_TIMEOUT_MS = 15_000;

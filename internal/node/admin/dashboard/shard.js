@@ -57,6 +57,16 @@ function renderReasons(shard) {
       : "no move is expected within a day")));
 }
 
+/** @param {Shard} shard */
+function renderHints(shard) {
+  /** @param {string} time */
+  const formatTime = (time) => `${time.slice(0, 10)} ${formatClock(time)}`;
+  const rows = shard.hints.map((hint) =>
+    [hint.region, formatTime(hint.start), formatTime(hint.end), hint.reads_per_hour > 0 ? formatCount(hint.reads_per_hour) : "the shard's peak rate"]);
+  return renderPanel("hints", rows.length < shard.hint_count ? `First ${rows.length} of ${shard.hint_count} hints` : "Hints", [],
+    renderTable(["Region", "Start (UTC)", "End (UTC)", "Reads per hour"], rows));
+}
+
 /** @param {string} name @param {string} state */
 function renderTitle(name, state) {
   return createHTML("div", { class: "title" }, createHTML("a", { href: "#" }, "← Cluster"), createHTML("h1", { class: "shard" }, name),
@@ -71,9 +81,11 @@ export function renderShard(overview, shard) {
       renderTile("Leader", shard.leader_region, shard.pin ? `pinned to ${shard.pin.leader}` : `created in ${shard.home_region}`),
       renderTile("Read leases", shard.reader_regions.join(", ") || "none", "besides the leader"),
       renderTile("Size", formatBytes(shard.size_bytes), `on ${shard.voter_nodes.join(", ")}`),
-      renderTile("Last 24 hours", formatQuantity(shard.handoff_count, "handoff"), formatQuantity(shard.voter_change_count, "voter change"))),
+      renderTile("Last 24 hours", formatQuantity(shard.handoff_count, "handoff"),
+        `${formatQuantity(shard.voter_change_count, "voter change")}, ${formatQuantity(shard.learner_change_count, "learner change")}`)),
     renderReasons(shard),
     renderPlacement(overview, shard),
+    ...(shard.hint_count > 0 ? [renderHints(shard)] : []),
   ];
 }
 
