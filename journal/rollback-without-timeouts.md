@@ -25,6 +25,14 @@ Removing the timeout makes every wait permanent, so the last two had to be solve
 | P syncs before it handles any batch | Doubles the syncs of a follower, whose append can carry the sequence. |
 | **Every batch carries the changed sequences, and only an acknowledgment above the applied index waits for one** | Chosen. It adds one local sync to a commit, which a busy leader shares with its next appends. |
 
+Three nodes on loopback, on an idle machine with 32 AMD EPYC cores; three alternating runs of `6850ff3` and `c2ebe97`:
+
+| | Before | After |
+| --- | --- | --- |
+| Median of 1,000 sequential SETs | 1.34, 1.45, 1.34 ms | 2.02, 1.82, 1.87 ms |
+| SETs a second, 4 clients with pipelines of 64 shards | 11,349; 12,928; 12,981 | 12,139; 12,885; 13,579 |
+| CPU time of the whole run, clients included | 13.0, 13.0, 12.8 s | 15.3, 14.1, 14.6 s |
+
 ## Routine events
 
 **Warm boots.** The durable sequence is also written to a locked, mapped file in `/dev/shm`. If the disk has it, nothing was lost on this machine. A file on the root
