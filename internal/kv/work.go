@@ -7,3 +7,9 @@ type WorkEstimator interface {
 	// MayGrow reports whether Apply can store new user data for payload.
 	MayGrow(payload []byte) bool
 }
+
+// Prefetcher is implemented by a StateMachine whose records can be read before an entry is applied.
+type Prefetcher interface {
+	// Prefetch accesses the records that Apply would. txn lacks the effects of some earlier entries, and is discarded.
+	Prefetch(txn Txn, payload []byte)
+}

@@ -26,12 +26,14 @@ const (
 	QueueScan
 	// QueueLongApply runs writes to replicas' records that may take long, concurrently and in any order.
 	QueueLongApply
+	// QueueReadAhead runs the reads that precede jobs of QueueApply, concurrently and in any order.
+	QueueReadAhead
 	// QueueCount is the number of queues.
 	QueueCount
 )
 
-// LongApplyWorkerCount is the number of jobs of QueueLongApply that run at once.
-const LongApplyWorkerCount = 16
+// These are the numbers of jobs of QueueLongApply and of QueueReadAhead that run at once.
+const LongApplyWorkerCount, ReadAheadWorkerCount = 16, 32
 
 // Timer calls a function on the loop. Its methods must be called on the loop.
 type Timer interface {

@@ -22,6 +22,9 @@ func (Machine) MayRunLong(payload []byte) bool {
 	})
 }
 
+// Prefetch implements kv.Prefetcher.
+func (m Machine) Prefetch(txn kv.Txn, payload []byte) { m.Apply(txn, payload) }
+
 // MayGrow implements kv.WorkEstimator.
 func (Machine) MayGrow(payload []byte) bool {
 	return containsCommand(payload, func(spec *Spec, _ [][]byte) bool { return spec.Write && !spec.isNonGrowing })

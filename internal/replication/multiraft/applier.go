@@ -15,14 +15,19 @@ const (
 	maxApplyBatchBytes = 1 << 20
 	// maxApplyJobBytes bounds one job of eventloop.QueueApply, so that a backlog is not mistaken for a stalled disk.
 	maxApplyJobBytes = 2 << 20
-	// longApplySlice is the time after which a long task starts no further entry, so that shards share the workers.
-	longApplySlice = 20 * time.Millisecond
+	// maxJobWaitCount is the number of waits for the disk after which such a job leaves its other tasks to readAheadQueue.
+	maxJobWaitCount = 4
+	// applySlice is the time after which a task starts no further entry, so that shards share the workers.
+	applySlice = 5 * time.Millisecond
 )
 
 type applyJob struct {
 	group     *group
 	task      *replica.ApplyTask
 	sizeBytes int
+	// waits covers the entries' first execution, which is that of readAheadQueue if wasReadAhead is set.
+	waits        waitCounter
+	wasReadAhead bool
 }
 
 // applier applies committed entries. It needs no sync: the log is durable. The short tasks of all groups share batches
@@ -30,6 +35,7 @@ type applyJob struct {
 // one task at a time.
 type applier struct {
 	short      jobQueue[applyJob]
+	readAhead  readAheadQueue
 	queuedLong []applyJob
 	// longStartTimes holds the start of each running long task, oldest first.
 	longStartTimes []mono.Time
@@ -37,10 +43,17 @@ type applier struct {
 
 func (h *Host) queueApply(g *group, task *replica.ApplyTask) {
 	a, job := &h.applier, applyJob{group: g, task: task, sizeBytes: task.SizeBytes()}
-	if task.MayRunLong(g.machine) {
+	switch {
+	case task.MayRunLong(g.machine):
 		g.longProgressAt.Store(int64(h.env.Now))
 		a.queuedLong = append(a.queuedLong, job)
-	} else {
+	case g.readAheadCount > 0:
+		task.Truncate(g.readAheadCount)
+		job.wasReadAhead = true
+		a.short.queued = append(a.short.queued, job)
+	case !g.isCached && (task.EntryCount() >= maxJobWaitCount || a.readAhead.runningCount > 0):
+		a.readAhead.add(job)
+	default:
 		a.short.queued = append(a.short.queued, job)
 	}
 	h.env.QueuedApplyBytes += job.sizeBytes
@@ -51,6 +64,9 @@ func (h *Host) startApply() {
 	if !a.short.isBusy && len(a.short.queued) > 0 {
 		h.startShortTasks()
 	}
+	for task := a.readAhead.takeTask(); task != nil; task = a.readAhead.takeTask() {
+		h.startReadAhead(task)
+	}
 	count := min(len(a.queuedLong), eventloop.LongApplyWorkerCount-len(a.longStartTimes))
 	for _, job := range a.queuedLong[:count] {
 		h.startLongTask(job)
@@ -60,27 +76,68 @@ func (h *Host) startApply() {
 }
 
 func (h *Host) startShortTasks() {
-	queue, monitor := &h.applier.short, h.config.Liveness
+	queue := &h.applier.short
 	count, sizeBytes := 0, 0
 	for ; count < len(queue.queued) && sizeBytes < maxApplyJobBytes; count++ {
 		sizeBytes += queue.queued[count].sizeBytes
 	}
+	h.noteApplyStart()
 	jobs := queue.beginBatch(count)
-	h.env.QueuedApplyBytes -= sizeBytes
-	monitor.NoteApplyProgress()
-	h.config.Loop.Submit(eventloop.QueueApply, func() error { return h.applyShortJobs(jobs) }, func() {
-		monitor.NoteApplyDone()
-		h.finishApplyJobs(jobs)
+	var applied, skipped []applyJob
+	h.config.Loop.Submit(eventloop.QueueApply, func() (err error) {
+		applied, skipped, err = h.applyShortJobs(jobs)
+		return err
+	}, func() {
+		h.finishApplyJobs(applied)
+		for _, job := range skipped {
+			h.applier.readAhead.add(job)
+		}
 		queue.endBatch(jobs)
+		h.noteApplyEnd()
 	})
 }
 
-// applyShortJobs reports every applied entry, which tells a slow worker from a stalled one.
-func (h *Host) applyShortJobs(jobs []applyJob) error {
-	return applyJobs(jobs, h.config.Engine.NewIndexedBatch, func() bool {
-		h.config.Liveness.NoteApplyProgress()
-		return true
-	})
+// applyShortJobs runs on a worker. It reports every applied entry, which tells a slow worker from a stalled one.
+// applied shares the memory of jobs.
+func (h *Host) applyShortJobs(jobs []applyJob) (applied, skipped []applyJob, err error) {
+	batch, clock := h.config.Engine.NewIndexedBatch(), h.config.Loop
+	var job applyJob
+	var earlierWaits waitCounter
+	var startTime, deadline mono.Time
+	isWaitingTooOften := false
+	mayContinue := func() bool {
+		now := clock.Now()
+		if h.config.Liveness.NoteApplyProgress(); job.wasReadAhead {
+			return now < deadline
+		}
+		job.waits.addEntry(&startTime, now)
+		total := earlierWaits.sum(job.waits)
+		isWaitingTooOften = total.waitCount >= maxJobWaitCount && !total.isCached()
+		return !isWaitingTooOften && now < deadline
+	}
+	applied = jobs[:0]
+	for _, job = range jobs {
+		if isWaitingTooOften && !job.wasReadAhead {
+			skipped = append(skipped, job)
+			continue
+		}
+		if batch.SizeBytes() >= maxApplyBatchBytes {
+			if err := batch.Commit(false); err != nil {
+				return nil, nil, err
+			}
+			batch = h.config.Engine.NewIndexedBatch()
+		}
+		startTime = clock.Now()
+		deadline = startTime.Add(applySlice)
+		if err := job.task.Run(batch, job.group.machine, mayContinue); err != nil {
+			batch.Discard()
+			return nil, nil, err
+		}
+		if applied = append(applied, job); !job.wasReadAhead {
+			earlierWaits = earlierWaits.sum(job.waits)
+		}
+	}
+	return applied, skipped, batch.Commit(false)
 }
 
 // startLongTask does not report to the liveness monitor: a slow entry is slow on every replica, and says nothing about this node.
@@ -91,41 +148,29 @@ func (h *Host) startLongTask(job applyJob) {
 		lock := storage.FindShardLock(uint64(job.group.id))
 		lock.RLock()
 		defer lock.RUnlock()
-		deadline := loop.Now().Add(longApplySlice)
-		newBatch := func() storage.IndexedBatch {
-			return &progressBatch{h.config.Engine.NewIndexedBatch(), loop, &job.group.longProgressAt}
+		deadline := loop.Now().Add(applySlice)
+		batch := &progressBatch{h.config.Engine.NewIndexedBatch(), loop, &job.group.longProgressAt}
+		if err := job.task.Run(batch, job.group.machine, func() bool { return loop.Now() < deadline }); err != nil {
+			batch.Discard()
+			return err
 		}
-		return applyJobs(jobs, newBatch, func() bool { return loop.Now() < deadline })
+		return batch.Commit(false)
 	}, func() {
 		index := slices.Index(a.longStartTimes, startTime)
 		a.longStartTimes = slices.Delete(a.longStartTimes, index, index+1)
-		h.env.QueuedApplyBytes -= job.sizeBytes
 		job.group.longProgressAt.Store(0)
 		h.finishApplyJobs(jobs)
 	})
-}
-
-// applyJobs runs on a worker. mayContinue is that of replica.ApplyTask.Run.
-func applyJobs(jobs []applyJob, newBatch func() storage.IndexedBatch, mayContinue func() bool) error {
-	for len(jobs) > 0 {
-		batch := newBatch()
-		for ; len(jobs) > 0 && batch.SizeBytes() < maxApplyBatchBytes; jobs = jobs[1:] {
-			if err := jobs[0].task.Run(batch, jobs[0].group.machine, mayContinue); err != nil {
-				batch.Discard()
-				return err
-			}
-		}
-		if err := batch.Commit(false); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (h *Host) finishApplyJobs(jobs []applyJob) {
 	h.readClock()
 	h.scheduleFlush()
 	handleInChunks(h, jobs, func(job applyJob) {
+		if h.env.QueuedApplyBytes -= job.sizeBytes; job.waits.entryCount > 0 {
+			job.group.isCached = job.waits.isCached()
+		}
+		job.group.readAheadCount = max(job.group.readAheadCount-job.task.EntryCount(), 0)
 		job.group.FinishApply(job.task)
 		h.markDirty(job.group)
 	})

@@ -28,6 +28,21 @@ func (b *progressBatch) Scan(lower, upper []byte, reverse bool, visit func(key, 
 	})
 }
 
+func (a *applier) hasShortWork() bool { return a.short.isBusy || a.readAhead.runningCount > 0 }
+
+// noteApplyStart precedes, and noteApplyEnd follows, each job that reports its progress to the liveness monitor.
+func (h *Host) noteApplyStart() {
+	if !h.applier.hasShortWork() {
+		h.config.Liveness.NoteApplyProgress()
+	}
+}
+
+func (h *Host) noteApplyEnd() {
+	if !h.applier.hasShortWork() {
+		h.config.Liveness.NoteApplyDone()
+	}
+}
+
 // MeasureApplyStall implements replica.Host. A long task without progress concerns only its own shard, because the
 // cause can be that shard's tombstones.
 func (h *Host) MeasureApplyStall(id shard.ID) time.Duration {

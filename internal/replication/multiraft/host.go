@@ -67,6 +67,10 @@ type group struct {
 	counted  summary
 	barrier  *applyBarrier
 	readJobs readJobs
+	// isCached reports that the group's last short apply task did not wait for the disk.
+	isCached bool
+	// readAheadCount is the number of the group's next entries whose records were read ahead.
+	readAheadCount int
 	// longProgressAt is when the group's long apply task was queued or last read a record, or 0 if it has none.
 	longProgressAt atomic.Int64
 

@@ -26,11 +26,11 @@ const (
 	// behind that queue.
 	delayQueuedApplyBytes, maxQueuedApplyBytes = 8 << 20, 24 << 20
 
+	// maxTaskEntryCount bounds how long a task's first entry waits for the records of the others.
+	maxTaskEntryCount = 256
 	// maxTaskOutputBytes is the size of its writes and its results from which a task starts no further entry. A small entry
 	// can write or return megabytes.
 	maxTaskOutputBytes = 4 << 20
-	// maxShortTaskEntryCount is the most entries of a task that shares a worker with other shards' tasks.
-	maxShortTaskEntryCount = 32
 
 	// A task may scan a shard of up to maxKeyScanFactor times its own size, in which a deletion counts as tombstoneBytes.
 	maxKeyScanFactor = 8
@@ -59,7 +59,7 @@ func (t *ApplyTask) SizeBytes() int { return t.sizeBytes }
 // MayRunLong reports whether the task can take long enough to delay the tasks of other shards.
 func (t *ApplyTask) MayRunLong(machine kv.StateMachine) bool {
 	estimator, canEstimate := machine.(kv.WorkEstimator)
-	return len(t.entries) > maxShortTaskEntryCount || slices.ContainsFunc(t.entries, func(entry *entry) bool {
+	return slices.ContainsFunc(t.entries, func(entry *entry) bool {
 		return entry.write.IsLoad || canEstimate && estimator.MayRunLong(entry.write.Payload)
 	})
 }
@@ -78,6 +78,12 @@ func (t *txn) ElapsedMs() int64                    { return t.state.ElapsedMs }
 func (t *txn) MaintenanceDue() int64               { return t.state.MaintenanceDue }
 func (t *txn) SetMaintenanceDue(timestampMs int64) { t.state.MaintenanceDue = timestampMs }
 
+func (t *txn) beginEntry(entry *entry) {
+	t.state.Index, t.state.Term, t.state.TimestampMs = entry.index, entry.term, max(t.state.TimestampMs, entry.command.TimestampMs)
+	t.state.ElapsedMs += entry.command.ElapsedMs
+	t.hasClusterTime = entry.command.TimestampMs != 0
+}
+
 // Run adds the entries' effects and the new applied state to batch. It may run on any goroutine. It calls mayContinue
 // after each entry. If that returns false, or the output is large, it leaves the remaining entries to the next task.
 func (t *ApplyTask) Run(batch storage.IndexedBatch, machine kv.StateMachine, mayContinue func() bool) error {
@@ -92,9 +98,7 @@ func (t *ApplyTask) Run(batch storage.IndexedBatch, machine kv.StateMachine, may
 	t.results = append(t.results, make([]entryResult, len(t.entries))...)
 	initialBatchBytes, resultBytes := batch.SizeBytes(), 0
 	for position, entry := range t.entries {
-		t.state.Index, t.state.Term, t.state.TimestampMs = entry.index, entry.term, max(t.state.TimestampMs, entry.command.TimestampMs)
-		t.state.ElapsedMs += entry.command.ElapsedMs
-		update.hasClusterTime = entry.command.TimestampMs != 0
+		update.beginEntry(entry)
 		result := &t.results[position]
 		switch {
 		case entry.members != nil:
@@ -105,7 +109,7 @@ func (t *ApplyTask) Run(batch storage.IndexedBatch, machine kv.StateMachine, may
 			*result = applyWrite(update, machine, entry.command.Write)
 		}
 		if resultBytes += len(result.result); !mayContinue() || batch.SizeBytes()-initialBatchBytes+resultBytes >= maxTaskOutputBytes {
-			t.entries = t.entries[:position+1]
+			t.Truncate(position + 1)
 			break
 		}
 	}
@@ -214,7 +218,7 @@ func (r *Replica) startApply() {
 		return
 	}
 	task, count := r.env.spareTasks.take(), 0
-	for ; count < applicableCount && task.sizeBytes < maxApplyingBytes; count++ {
+	for ; count < min(applicableCount, maxTaskEntryCount) && task.sizeBytes < maxApplyingBytes; count++ {
 		task.sizeBytes += len(r.unapplied[count].write.Payload) + entryOverheadBytes
 	}
 	task.entries, task.state = r.unapplied[:count], r.state

@@ -43,7 +43,7 @@ type Environment struct {
 	ReadLinkMbitS func() float64
 	// QueuedWriteBytes is the size of all proposals that await their result.
 	QueuedWriteBytes int
-	// QueuedApplyBytes is the total SizeBytes of the ApplyTasks that wait to be run.
+	// QueuedApplyBytes is the total SizeBytes of the ApplyTasks that are not finished.
 	QueuedApplyBytes int
 	Results          ResultCache
 	// MaxLeaderless is the longest time that the winner of an election had known no leader while a quorum was responsive.

@@ -37,11 +37,12 @@ func (n *Node) Submit(queue eventloop.Queue, work func() error, done func()) {
 }
 
 // StallQueue keeps the jobs of queue from starting and from finishing for duration. A duration of 0 ends a stall.
-// A stall of QueueApply includes QueueLongApply, which uses the same records.
+// A stall of QueueApply includes QueueLongApply and QueueReadAhead, which use the same records.
 func (n *Node) StallQueue(queue eventloop.Queue, duration time.Duration) {
 	n.workers[queue].stalledUntil = n.world.now + duration
 	if queue == eventloop.QueueApply {
 		n.StallQueue(eventloop.QueueLongApply, duration)
+		n.StallQueue(eventloop.QueueReadAhead, duration)
 	}
 }
 

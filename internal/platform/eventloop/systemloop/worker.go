@@ -44,6 +44,8 @@ func countWorkers(queue eventloop.Queue) int {
 		return max(2, runtime.GOMAXPROCS(0)/2)
 	case eventloop.QueueLongApply:
 		return eventloop.LongApplyWorkerCount
+	case eventloop.QueueReadAhead:
+		return eventloop.ReadAheadWorkerCount
 	default:
 		return 1
 	}
