@@ -161,7 +161,7 @@ func (r *Router) Submit(request *kv.Request, done func(kv.Response)) {
 }
 
 func (r *Router) drainInbox() {
-	operations, hasMore := r.inbox.take(r.spareInbox, r.loop.Now())
+	operations, hasMore := r.inbox.take(r.spareInbox)
 	if hasMore {
 		r.loop.Post(r.drainInbox)
 	}

@@ -103,7 +103,6 @@ type Host struct {
 	logWriter   logWriter
 	applier     applier
 	totals      totals
-	proposals   proposalBatcher
 	maintenance maintenanceQueue
 	// largeReadCount is shared by all meteredReaders.
 	largeReadCount atomic.Int32
@@ -124,7 +123,6 @@ func New(config Config) (*Host, error) {
 	h.notifier.timer = config.Loop.NewPriorityTimer(h.continuePeerPass)
 	h.scheduler.timer = config.Loop.NewTimer(h.processBackground)
 	h.campaigns.timer = config.Loop.NewTimer(h.permitCampaigns)
-	h.proposals.timer = config.Loop.NewTimer(h.scheduleFlush)
 	h.maintenance.timer = config.Loop.NewTimer(h.startQueuedMaintenance)
 	h.scheduler.flush = h.flush
 	h.links.byNode = make(map[topology.NodeID]*link)
@@ -196,6 +194,13 @@ func (h *Host) Progress(id shard.ID, node topology.NodeID) shard.Progress {
 
 // Observe implements shard.Host.
 func (h *Host) Observe(observer shard.Observer) { h.observers = append(h.observers, observer) }
+
+// Propose implements shard.Host.
+func (h *Host) Propose(id shard.ID, write *shard.Write, done func(shard.Outcome, []byte)) {
+	if g := h.admitRequest(id, done); g != nil && !h.refuseGrowth(g, write, done) {
+		g.Propose(write, done)
+	}
+}
 
 // Read implements shard.Host.
 func (h *Host) Read(id shard.ID, request *kv.Request, done func(shard.Outcome, []byte)) {

@@ -1,6 +1,7 @@
 package multiraft_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -18,11 +19,22 @@ func TestWritesResumeSoonAfterOverloadOfALinkOfUnknownCapacity(t *testing.T) {
 		c.MustRun(tokyo, "SET", fmt.Sprintf("{hot%d}key", shard), "")
 	}
 	// For 20 s, the flood is five times what a link carries.
+	errorCount, unknownCount := 0, 0
 	for step := range 8000 {
-		tokyo.Executor.Submit(c.NewRequest(tokyo, "SET", fmt.Sprintf("{hot%d}key", step%shardCount), value), func(kv.Response) {})
+		tokyo.Executor.Submit(c.NewRequest(tokyo, "SET", fmt.Sprintf("{hot%d}key", step%shardCount), value), func(response kv.Response) {
+			if response.Err != nil {
+				errorCount++
+			}
+			if errors.Is(response.Err, kv.ErrOutcomeUnknown) {
+				unknownCount++
+			}
+		})
 		c.RunFor(2500 * time.Microsecond)
 	}
 	c.RunFor(5 * time.Second)
+	if successCount := 8000 - errorCount; successCount < 1400 || unknownCount > successCount/4 {
+		t.Errorf("%d writes succeeded and %d have an unknown outcome, expected at least 1400 and at most a quarter as many", successCount, unknownCount)
+	}
 	if backlog := c.LinkBacklog("tokyo", "singapore"); backlog > time.Second {
 		t.Errorf("5s after the flood, the link has a backlog of %v", backlog)
 	}

@@ -108,8 +108,9 @@ func (h *Host) processDirty() {
 
 // flush processes the dirty groups, and then starts their I/O and runs their callbacks.
 func (h *Host) flush() {
-	h.processProposals()
 	s := &h.scheduler
+	s.isFlushScheduled = false
+	h.processDirty()
 	h.startLogWrite()
 	h.startApply()
 	h.sendBatches()

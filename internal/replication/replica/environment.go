@@ -41,8 +41,6 @@ type Environment struct {
 	MaxWriteWindowBytes int
 	// ReadLinkMbitS returns the capacity of the links between regions, or 0 if it is unknown.
 	ReadLinkMbitS func() float64
-	// QueuedWriteBytes is the size of all proposals that await their result.
-	QueuedWriteBytes int
 	// QueuedApplyBytes is the total SizeBytes of the ApplyTasks that are not finished.
 	QueuedApplyBytes int
 	Results          ResultCache

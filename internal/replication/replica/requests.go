@@ -20,7 +20,7 @@ const (
 	maxShardRequestCount = 8192
 	maxShardWriteBytes   = 16 << 20
 	maxNodeWriteBytes    = 256 << 20
-	// A shard may queue this much whatever the node has queued, so that busy shards do not starve quiet ones.
+	// A shard with at most this much pending gets a larger window, so that busy shards do not starve it.
 	reservedWriteBytes = 16 << 10
 )
 
@@ -50,13 +50,11 @@ func (q *requests) hasRecentRefusal() bool {
 }
 
 func (q *requests) queueWrite(write *shard.Write, done func(shard.Outcome, []byte)) {
-	isNodeFull := q.env.QueuedWriteBytes > maxNodeWriteBytes && q.writeBytes+len(write.Payload) > reservedWriteBytes
-	if isNodeFull || q.isWriteQueueFull() || len(q.queued)+len(q.unapplied) >= maxShardRequestCount {
+	if q.writeBytes > maxShardWriteBytes || len(q.queued)+len(q.unapplied) >= maxShardRequestCount {
 		q.reply(done, shard.OutcomeOverloaded, nil)
 		return
 	}
 	q.writeBytes += len(write.Payload)
-	q.env.QueuedWriteBytes += len(write.Payload)
 	q.queued = append(q.queued, proposal{write: write, done: done, deadline: q.env.Now.Add(proposalTimeout)})
 }
 
@@ -120,7 +118,6 @@ func (q *requests) finishProposal(p proposal, outcome shard.Outcome, result []by
 	if p.index != 0 {
 		q.releaseWriteWindow(&p)
 	}
-	q.env.QueuedWriteBytes -= len(p.write.Payload)
 	q.reply(p.done, outcome, result)
 }
 

@@ -28,8 +28,8 @@ func (r *Replica) canQueueWrites() bool {
 	return !r.isRemoved && (r.leadership != nil || r.role == raft.StateCandidate || r.election.isFirst)
 }
 
-// HasQueuedWrites reports whether a proposed write is not in the log yet.
-func (r *Replica) HasQueuedWrites() bool { return r.requests != nil && len(r.requests.queued) > 0 }
+// hasQueuedWrites reports whether a proposed write is not in the log yet.
+func (r *Replica) hasQueuedWrites() bool { return r.requests != nil && len(r.requests.queued) > 0 }
 
 // Propose implements shard.Host.Propose.
 func (r *Replica) Propose(write *shard.Write, done func(shard.Outcome, []byte)) {
@@ -75,7 +75,7 @@ func (r *Replica) FinishRead(read *Read) {
 
 // proposeQueued appends the queued writes to the leader's log, unless a handoff holds them back.
 func (r *Replica) proposeQueued() {
-	if l := r.leadership; r.HasQueuedWrites() && !l.isTransferring() && r.requests.proposeQueued(l) {
+	if l := r.leadership; r.hasQueuedWrites() && !l.isTransferring() && r.requests.proposeQueued(l) {
 		r.drainReady()
 		l.extendFirstAppend()
 	}

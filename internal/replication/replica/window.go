@@ -16,8 +16,6 @@ const (
 	writeWindowSlack = 100 * time.Millisecond
 	// maxWindowWait ends a write's wait for the window before its sender repeats it.
 	maxWindowWait = 500 * time.Millisecond
-	// maxQueuedWindowCount bounds the wait for the window to about a second.
-	maxQueuedWindowCount = 4
 	// All shards of a node together have nodeWriteWindowCount windows, since they use several links. Shards with at
 	// most reservedWriteBytes pending have twice as many.
 	nodeWriteWindowCount   = 2
@@ -40,11 +38,6 @@ func (q *requests) computeWriteWindow() int {
 
 func (q *requests) limitWindow(windowBytes int) int {
 	return min(windowBytes, cmp.Or(q.env.MaxWriteWindowBytes, unlimitedWindowBytes))
-}
-
-func (q *requests) isWriteQueueFull() bool {
-	writeBytes := q.writeBytes
-	return writeBytes > q.limitWindow(minWriteWindowBytes) && writeBytes > min(maxShardWriteBytes, maxQueuedWindowCount*q.computeWriteWindow())
 }
 
 // reserveWriteWindow returns how many queued writes fit the shard's window and the node's, and counts them as proposed.
