@@ -86,6 +86,8 @@ func newFixture(t testing.TB, linkMbitS float64) *fixture {
 	return f
 }
 
+func (*fixture) ObserveWait(string) {}
+
 func (f *fixture) ObserveRequest(name string, isWrite, isLocal bool) {
 	f.demand = append(f.demand, demandRecord{name, isWrite, isLocal})
 }

@@ -43,6 +43,8 @@ type DemandObserver interface {
 	// ObserveRequest is called once per request, on any goroutine. isLocal
 	// reports that this node could serve the request without forwarding it.
 	ObserveRequest(shardName string, isWrite, isLocal bool)
+	// ObserveWait follows ObserveRequest for a read that a lease holder other than the leader could not serve at once.
+	ObserveWait(shardName string)
 }
 
 // Config holds a Router's dependencies.
@@ -170,6 +172,9 @@ func (r *Router) drainInbox() {
 		if r.config.Demand != nil && !state.isSystem {
 			status, _ := r.findLocalStatus(state)
 			r.config.Demand.ObserveRequest(state.name, op.isWrite, status.IsLeader || !op.isWrite && status.HasLease)
+			if !op.isWrite && status.HasLease && !status.IsLeader && op.request.BlockFor == 0 {
+				r.config.Demand.ObserveWait(state.name)
+			}
 		}
 		r.admit(state, op)
 	}
