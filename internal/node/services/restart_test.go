@@ -1,6 +1,7 @@
 package services_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -178,4 +179,15 @@ func TestSuccessorAtAnotherAddressAnswersForAbandonedID(t *testing.T) {
 	c.RunFor(3 * time.Second)
 	c.Boot(c.leader)
 	c.expectValue(recoveryTimeout, c.third, testShard, "new")
+}
+
+func TestSuccessorAnswersForEachAbandonedID(t *testing.T) {
+	c := startRollbackCluster(t, 3)
+	c.CutPower(c.leader)
+	for range 2 {
+		c.follower.Guard.Abandon(errors.New("the disk is old"))
+		c.RunFor(2 * time.Second)
+	}
+	c.Boot(c.leader)
+	c.expectValue(recoveryTimeout, c.third, testShard, "old")
 }

@@ -1,6 +1,8 @@
 package rollback
 
 import (
+	"slices"
+
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/topology"
 )
@@ -11,10 +13,10 @@ import (
 
 // buildSuccessor returns the identity that follows an abandoned one. It has no node id yet.
 func buildSuccessor(store Store, abandoned *Identity) (*Identity, error) {
-	successor := &Identity{PredecessorId: abandoned.NodeId}
+	successor := &Identity{PredecessorIds: append(abandoned.PredecessorIds, abandoned.NodeId), PredecessorAttestations: abandoned.PredecessorAttestations}
 	err := scanContacts(store, func(node topology.NodeID, stored *Contact) {
 		if stored.Seen.GetBootId() != 0 {
-			successor.PredecessorAttestations = append(successor.PredecessorAttestations, &Attestation{Subject: uint64(node), Seen: stored.Seen})
+			successor.PredecessorAttestations = append(successor.PredecessorAttestations, &Attestation{Attester: abandoned.NodeId, Subject: uint64(node), Seen: stored.Seen})
 		}
 	})
 	return successor, err
@@ -37,7 +39,7 @@ func (d *Detector) announcePredecessor() {
 		return
 	}
 	for _, attestation := range d.identity.PredecessorAttestations {
-		d.config.Network.Send(topology.NodeID(attestation.Subject), peer.ClassLiveness, kindPredecessor, peer.Marshal(&CheckRequest{PredecessorId: d.identity.PredecessorId}))
+		d.config.Network.Send(topology.NodeID(attestation.Subject), peer.ClassLiveness, kindPredecessor, peer.Marshal(&CheckRequest{PredecessorId: attestation.Attester}))
 	}
 }
 
@@ -69,12 +71,12 @@ func (d *Detector) sendPredecessorCheck(c *contact, successor topology.NodeID) {
 }
 
 func (d *Detector) servePredecessorCheck(from topology.NodeID, request *CheckRequest, reply func([]byte)) {
-	if request.PredecessorId != d.identity.PredecessorId {
+	if !slices.Contains(d.identity.PredecessorIds, request.PredecessorId) {
 		return
 	}
 	var result CheckReply
 	for _, attestation := range d.identity.PredecessorAttestations {
-		if attestation.Subject == uint64(from) && !containsPosition(request.Boots, attestation.Seen) {
+		if attestation.Attester == request.PredecessorId && attestation.Subject == uint64(from) && !containsPosition(request.Boots, attestation.Seen) {
 			result.Missing = attestation.Seen
 		}
 	}

@@ -83,8 +83,8 @@ type Identity struct {
 	Boots []*Position `protobuf:"bytes,2,rep,name=boots,proto3" json:"boots,omitempty"`
 	// Set once the disk is known to be old. The next boot takes a new node id.
 	IsAbandoned bool `protobuf:"varint,3,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`
-	// The id that this disk abandoned last, and what that id had stored about its peers.
-	PredecessorId           uint64         `protobuf:"fixed64,4,opt,name=predecessor_id,json=predecessorId,proto3" json:"predecessor_id,omitempty"`
+	// The ids that this disk has abandoned, and what each had stored about its peers.
+	PredecessorIds          []uint64       `protobuf:"fixed64,4,rep,packed,name=predecessor_ids,json=predecessorIds,proto3" json:"predecessor_ids,omitempty"`
 	PredecessorAttestations []*Attestation `protobuf:"bytes,5,rep,name=predecessor_attestations,json=predecessorAttestations,proto3" json:"predecessor_attestations,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
@@ -141,11 +141,11 @@ func (x *Identity) GetIsAbandoned() bool {
 	return false
 }
 
-func (x *Identity) GetPredecessorId() uint64 {
+func (x *Identity) GetPredecessorIds() []uint64 {
 	if x != nil {
-		return x.PredecessorId
+		return x.PredecessorIds
 	}
-	return 0
+	return nil
 }
 
 func (x *Identity) GetPredecessorAttestations() []*Attestation {
@@ -878,12 +878,12 @@ const file_internal_replication_rollback_rollback_proto_rawDesc = "" +
 	",internal/replication/rollback/rollback.proto\x12\x0esunkv.rollback\"?\n" +
 	"\bPosition\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xf5\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xf7\x01\n" +
 	"\bIdentity\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12.\n" +
 	"\x05boots\x18\x02 \x03(\v2\x18.sunkv.rollback.PositionR\x05boots\x12!\n" +
-	"\fis_abandoned\x18\x03 \x01(\bR\visAbandoned\x12%\n" +
-	"\x0epredecessor_id\x18\x04 \x01(\x06R\rpredecessorId\x12V\n" +
+	"\fis_abandoned\x18\x03 \x01(\bR\visAbandoned\x12'\n" +
+	"\x0fpredecessor_ids\x18\x04 \x03(\x06R\x0epredecessorIds\x12V\n" +
 	"\x18predecessor_attestations\x18\x05 \x03(\v2\x1b.sunkv.rollback.AttestationR\x17predecessorAttestations\"\xf1\x02\n" +
 	"\aContact\x12,\n" +
 	"\x04seen\x18\x01 \x01(\v2\x18.sunkv.rollback.PositionR\x04seen\x12\x1b\n" +

@@ -45,13 +45,17 @@ func (m *Identity) CloneVT() *Identity {
 	r := new(Identity)
 	r.NodeId = m.NodeId
 	r.IsAbandoned = m.IsAbandoned
-	r.PredecessorId = m.PredecessorId
 	if rhs := m.Boots; rhs != nil {
 		tmpContainer := make([]*Position, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Boots = tmpContainer
+	}
+	if rhs := m.PredecessorIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.PredecessorIds = tmpContainer
 	}
 	if rhs := m.PredecessorAttestations; rhs != nil {
 		tmpContainer := make([]*Attestation, len(rhs))
@@ -435,11 +439,14 @@ func (m *Identity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x2a
 		}
 	}
-	if m.PredecessorId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PredecessorId))
+	if len(m.PredecessorIds) > 0 {
+		for iNdEx := len(m.PredecessorIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PredecessorIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PredecessorIds)*8))
 		i--
-		dAtA[i] = 0x21
+		dAtA[i] = 0x22
 	}
 	if m.IsAbandoned {
 		i--
@@ -1163,8 +1170,8 @@ func (m *Identity) SizeVT() (n int) {
 	if m.IsAbandoned {
 		n += 2
 	}
-	if m.PredecessorId != 0 {
-		n += 9
+	if len(m.PredecessorIds) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.PredecessorIds)*8)) + len(m.PredecessorIds)*8
 	}
 	if len(m.PredecessorAttestations) > 0 {
 		for _, e := range m.PredecessorAttestations {
@@ -1593,15 +1600,57 @@ func (m *Identity) UnmarshalVT(dAtA []byte) error {
 			}
 			m.IsAbandoned = bool(v != 0)
 		case 4:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PredecessorId", wireType)
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.PredecessorIds = append(m.PredecessorIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.PredecessorIds) == 0 {
+					m.PredecessorIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.PredecessorIds = append(m.PredecessorIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field PredecessorIds", wireType)
 			}
-			m.PredecessorId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.PredecessorId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 5:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PredecessorAttestations", wireType)
