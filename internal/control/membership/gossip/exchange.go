@@ -154,7 +154,14 @@ func (s *Service) serveGossip(message peer.Message, reply func([]byte)) {
 	}
 	s.receiveGossip(message.From, &request)
 	state := s.layout.State
-	reply(peer.Marshal(&Gossip{Version: state.Version, State: state.Subtract(request.Version), BootId: uint64(s.config.BootID)}))
+	result := &Gossip{Version: state.Version, State: state.Subtract(request.Version), BootId: uint64(s.config.BootID)}
+	if sender := state.FindMember(message.From); sender != nil && !sender.IsWorking() {
+		// A lost node is nobody's neighbor until the catalog has recorded its return, and needs the reports to serve.
+		for _, stored := range s.gossip.reportOrder {
+			result.Reports = append(result.Reports, stored.Report)
+		}
+	}
+	reply(peer.Marshal(result))
 }
 
 func (s *Service) receiveGossip(from topology.NodeID, received *Gossip) {

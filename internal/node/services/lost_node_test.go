@@ -1,0 +1,26 @@
+package services_test
+
+import (
+	"testing"
+	"time"
+
+	"sunkv/internal/control/catalog"
+	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/topology"
+)
+
+func TestLostNodeRestartsWithoutTheCatalog(t *testing.T) {
+	t.Parallel()
+	c := virtualcluster.Start(t, virtualcluster.Options{NodesPerRegion: 2, Settings: `{"repair_after_seconds": 5}`})
+	lost := c.Node("virginia-2")
+	c.CutPower(lost)
+	c.WaitUntil("the node is lost", time.Minute, func() bool { return c.Node("virginia-1").Topology.Health(lost.ID()) == topology.Lost })
+	c.RunFor(time.Second)
+	for _, node := range c.Nodes {
+		if _, isMember := node.Host.FindShard(catalog.ClusterShardName); isMember {
+			c.CutPower(node)
+		}
+	}
+	c.Boot(lost)
+	c.WaitUntil("the node is ready", 5*time.Second, lost.IsReady)
+}
