@@ -19,7 +19,11 @@ func (s *simulation) startAddressReuse(f *fault) {
 	s.coverage["address_reuse"]++
 	address := stopped.machine.Description.PeerAddress
 	stopped.machine.Description.PeerAddress = fmt.Sprint("address", s.coverage["address_reuse"])
-	if successor.machine.Description.PeerAddress = address; successor.process == nil {
+	successor.machine.Description.PeerAddress = address
+	for index := range s.joinAddresses {
+		s.joinAddresses[index] = s.hosts[index].machine.Description.PeerAddress
+	}
+	if successor.process == nil {
 		s.startProcess(successor)
 	} else {
 		s.startIfAllowed(successor)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -78,7 +79,12 @@ func (s *simulation) admitDamage(h *host, isRollback bool) bool {
 		return false
 	}
 	s.tracef("FAULT damages the volume of %s, rollback %t", h, isRollback)
-	s.damage = next
+	if s.damage = next; next.hasRollback && len(next.hosts) > 1 {
+		// A leader and its voter can both forget a term in which nothing was applied.
+		maps.DeleteFunc(s.oracle.leaders, func(_ shardPoint, leader topology.NodeID) bool {
+			return slices.Contains(next.hosts, s.hostsByNode[leader])
+		})
+	}
 	return true
 }
 

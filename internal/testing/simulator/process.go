@@ -94,7 +94,7 @@ func (s *simulation) addHost(regionIndex int) *host {
 
 func (s *simulation) createHosts() {
 	for index := range s.plan.RegionCount * s.plan.NodesPerRegion {
-		s.addHost(index / s.plan.NodesPerRegion)
+		s.joinAddresses = append(s.joinAddresses, s.addHost(index/s.plan.NodesPerRegion).machine.Description.PeerAddress)
 	}
 	for _, h := range s.hosts {
 		s.startProcess(h)
@@ -106,10 +106,7 @@ func (s *simulation) startProcess(h *host) {
 	if h.engine, err = h.volume.open(); err != nil {
 		s.Fatalf("the store of %s does not open: %v", h, err)
 	}
-	h.machine.JoinAddresses = nil
-	for _, other := range s.hosts {
-		h.machine.JoinAddresses = append(h.machine.JoinAddresses, other.machine.Description.PeerAddress)
-	}
+	h.machine.JoinAddresses = s.joinAddresses
 	s.cluster.BootOn(h.machine, h.engine)
 	h.process = &process{Node: h.machine.Node, simulation: s, host: h, services: h.machine.Services}
 	h.process.services.Host.Observe(h.process)

@@ -65,9 +65,11 @@ func (s *simulation) awaitWrites(healthy []*host) bool {
 	const pollInterval = 20 * time.Millisecond
 	// A delayed heartbeat renews a promise, so the fault that delayed it lasts until it has arrived.
 	faultsEndedAt := max(s.world.Now(), s.world.LastDelayedArrival())
+	// No bound applies to the time that a new node takes to join.
+	writers := slices.DeleteFunc(slices.Clone(healthy), func(h *host) bool { return !h.process.isMember() })
 	recoveries := make([]recovery, s.plan.ShardCount)
 	for index := range recoveries {
-		recoveries[index] = recovery{writer: pickRandom(s, healthy), startedAt: faultsEndedAt}
+		recoveries[index] = recovery{writer: pickRandom(s, writers), startedAt: faultsEndedAt}
 		s.writeUntilSuccess(&recoveries[index], uint32(index))
 	}
 	for ; s.err == nil; s.runFor(pollInterval) {
@@ -122,12 +124,8 @@ func (s *simulation) checkRecoveryTime(r *recovery, shardName string) {
 
 // waitsForRollbackCheck reports whether a write to the shard depends on a rollback detector that waits for a node with the persistent fault.
 func (s *simulation) waitsForRollbackCheck(name string, writer *host, healthy []*host) bool {
-	if node := writer.process; !node.isServing() {
-		if hasWait := s.hasRollbackWait(writer, nil, healthy); hasWait || node.isMember() {
-			return hasWait
-		}
-		// The writer must join first, which is a write to the cluster shard.
-		name = catalog.ClusterShardName
+	if !writer.process.isServing() {
+		return s.hasRollbackWait(writer, nil, healthy)
 	}
 	var needsCatalog, waitsForCatalog, hasReplica, waitsForCreation = true, false, false, false
 	for _, h := range healthy {

@@ -51,6 +51,8 @@ type simulation struct {
 	trace   io.Writer
 	regions []string
 	hosts   []*host
+	// joinAddresses holds the addresses of the first hosts. Running nodes see its updates, as they would those of DNS names.
+	joinAddresses []string
 	// hostsByNode also holds the node ids that hosts had before they lost their disks.
 	hostsByNode map[topology.NodeID]*host
 
