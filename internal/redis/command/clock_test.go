@@ -46,7 +46,7 @@ func TestEntryWithoutClusterTimeStoresNoTime(t *testing.T) {
 		}
 		h.expect("GET k; TTL k; EXISTS n s", `["old" :-1 :0]`)
 		h.expect("ONCE k other; SET k ex; SET j v EXAT 1900000000; XADD s 1-* f v", `[+OK +OK +OK "1-0"]`)
-		h.now = startStamp + 1
+		h.now = startTimestampMs + 1
 		h.expect("ONCE k token; INCR n; "+text, "[+OK :1 ...")
 	}
 }

@@ -25,7 +25,7 @@ func TestOnlyALogEntryExpiresAKey(t *testing.T) {
 	h.now += 1500
 	h.expect("GET k", "$nil")
 	// A replica whose clock is behind cannot bring the key back.
-	if result, _ := (Machine{}).Read(h.shard, startStamp, h.encode("GET k").Payload, nil); string(result) != "$-1\r\n" {
+	if result, _ := (Machine{}).Read(h.shard, startTimestampMs, h.encode("GET k").Payload, nil); string(result) != "$-1\r\n" {
 		t.Fatalf("GET with an earlier clock returned %q", result)
 	}
 	h.expectNoRecords()
@@ -57,7 +57,7 @@ func TestMassExpiryIsBounded(t *testing.T) {
 	h.expectNoRecords()
 }
 
-func TestStreamIDsIncreaseWithTheStamp(t *testing.T) {
+func TestStreamIDsIncreaseWithTheTimestamp(t *testing.T) {
 	h := newHarness(t)
 	h.expect("XADD s * a 1; XADD s * a 2", `["1800000000000-0" "1800000000000-1"]`)
 	h.now += 5000

@@ -13,7 +13,7 @@ import (
 	"sunkv/internal/redis/resp/resptest"
 )
 
-const startStamp = 1_800_000_000_000
+const startTimestampMs = 1_800_000_000_000
 
 // harness runs commands on one shard under a clock that the test sets.
 type harness struct {
@@ -25,7 +25,7 @@ type harness struct {
 }
 
 func newHarness(t testing.TB) *harness {
-	return &harness{t: t, shard: kvtest.NewShard(), now: startStamp}
+	return &harness{t: t, shard: kvtest.NewShard(), now: startTimestampMs}
 }
 
 func splitWords(text string) [][]byte { return bytes.Fields([]byte(text)) }

@@ -17,7 +17,7 @@ const (
 	maxHeaderBytes = 16
 	// maxGrowthFactor bounds an enlarged buffer by the bytes that have arrived.
 	maxGrowthFactor = 8
-	// trailerBytes is the room for options behind a large argument.
+	// trailerBytes is the capacity for options behind a large argument.
 	trailerBytes = 1 << 10
 	// retainedArgumentCount is the largest argument list whose memory is kept between commands.
 	retainedArgumentCount = 256
@@ -106,7 +106,7 @@ func (r *Reader) ReadCommand() ([][]byte, error) {
 	}
 }
 
-// Prefetch reads from the source once if the buffer has room, to detect a closed connection between commands.
+// Prefetch reads from the source once if the buffer has capacity, to detect a closed connection between commands.
 func (r *Reader) Prefetch() error {
 	r.beginCommand()
 	if r.Buffered() == len(r.buffer) {
@@ -200,7 +200,7 @@ func (r *Reader) readBulk(length int) error {
 	for remaining > r.Buffered() {
 		remaining -= r.Buffered()
 		r.position = r.end
-		r.makeRoom(remaining)
+		r.ensureCapacity(remaining)
 		if err := r.fill(); err != nil {
 			return err
 		}
@@ -246,9 +246,9 @@ func (r *Reader) require(byteCount int) error {
 	return nil
 }
 
-// makeRoom enlarges a buffer that the current command fills, and refuses the command if it cannot. At least
+// ensureCapacity enlarges a buffer that the current command fills, and refuses the command if it cannot. At least
 // missingBytes of the command are still to come.
-func (r *Reader) makeRoom(missingBytes int) {
+func (r *Reader) ensureCapacity(missingBytes int) {
 	if r.refusal != nil || r.end-r.start < len(r.buffer) {
 		return
 	}
@@ -260,9 +260,9 @@ func (r *Reader) makeRoom(missingBytes int) {
 	}
 }
 
-// fill makes room in the buffer and reads from the source once.
+// fill frees capacity in the buffer and reads from the source once.
 func (r *Reader) fill() error {
-	r.makeRoom(0)
+	r.ensureCapacity(0)
 	if r.refusal != nil {
 		r.start = r.position
 	}

@@ -22,7 +22,7 @@ const (
 // admission limits the large and the pipelined writes in flight to what the store completes without congestion. The
 // excess waits in its sockets, where it costs the node nothing. It is safe for concurrent use.
 //
-// A shard may hold as many bytes as are free, and always one write. A slow shard therefore leaves room for the others,
+// A shard may hold as many bytes as are free, and always one write. A slow shard therefore leaves capacity for the others,
 // and every waiter is woken by a write of its own shard.
 type admission struct {
 	clock mono.Clock

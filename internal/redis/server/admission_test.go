@@ -40,7 +40,7 @@ func releaseAll(a *admission, reservations []reservation, response kv.Response) 
 	}
 }
 
-func TestAdmissionLeavesRoomForEveryShard(t *testing.T) {
+func TestAdmissionLeavesCapacityForEveryShard(t *testing.T) {
 	a := newAdmission(&steppingClock{})
 	if hotBytes := len(fillShard(a, "hot")) * testWriteBytes; hotBytes != initialAdmissionBytes/2 {
 		t.Errorf("one shard reserved %d bytes, expected half of %d", hotBytes, initialAdmissionBytes)

@@ -177,7 +177,7 @@ func (c *connection) flush() {
 	c.replies = recycleBuffer(c.replies)
 	c.request.Payload = recycleBuffer(c.request.Payload)
 	if c.isAuthenticated {
-		c.socket.waitForRoom()
+		c.socket.waitForCapacity()
 	} else {
 		c.socket.waitUntilSent()
 	}

@@ -21,7 +21,7 @@ const (
 
 var (
 	errNoMemory      = fmt.Errorf("%w: the node's client buffers are full", kv.ErrUnavailable)
-	errReplyDropped  = fmt.Errorf("%w: the node's client buffers have no room for its reply", kv.ErrOutcomeUnknown)
+	errReplyDropped  = fmt.Errorf("%w: the node's client buffers have no capacity for its reply", kv.ErrOutcomeUnknown)
 	errQueuedTooLong = fmt.Errorf("%w: the deadline passed behind earlier commands of this connection", kv.ErrUnavailable)
 )
 

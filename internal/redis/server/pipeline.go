@@ -100,7 +100,7 @@ func (p *pipeline) hasRequestFor(shard string) bool {
 func (p *pipeline) enqueue(precedingReplies []byte, request kv.Request, reserved reservation, allowsTryAgain bool) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.waitForRoom()
+	p.waitForCapacity()
 	if !p.server.memory.admits(len(request.Payload)) {
 		return errNoMemory
 	}
@@ -139,7 +139,7 @@ func (p *pipeline) flush(replies []byte) error {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		p.advance()
-		p.waitForRoom()
+		p.waitForCapacity()
 		if len(p.pending) > 0 && len(replies) > 0 {
 			p.addOperation(&operation{precedingReplies: bytes.Clone(replies), isDone: true})
 			return nil
@@ -152,8 +152,8 @@ func (p *pipeline) flush(replies []byte) error {
 	return err
 }
 
-// waitForRoom waits until the pipeline is within its limits. While the memory budget is exhausted, it must be empty.
-func (p *pipeline) waitForRoom() {
+// waitForCapacity waits until the pipeline is within its limits. While the memory budget is exhausted, it must be empty.
+func (p *pipeline) waitForCapacity() {
 	p.waitWhile(func() bool {
 		return len(p.pending) >= maxPendingOperations || p.pendingBytes >= maxPendingBytes || p.server.memory.isExhausted()
 	})

@@ -112,9 +112,9 @@ func TestConnectionLimit(t *testing.T) {
 func TestMemoryBudget(t *testing.T) {
 	const budget = 4 << 20
 	server := servertest.StartServer(t, server.Config{MaxBufferBytes: budget, Deadline: time.Hour})
-	client, hoarder := resptest.Dial(t, server.Address), resptest.Dial(t, server.Address)
+	client, stalledClient := resptest.Dial(t, server.Address), resptest.Dial(t, server.Address)
 	client.Expect("SETRANGE large 999999 x", ":1000000")
-	hoarder.Send(slices.Repeat([]string{"GET large"}, 500)...)
+	stalledClient.Send(slices.Repeat([]string{"GET large"}, 500)...)
 	testwait.Until(t, "unread replies fill their share of the budget", func() bool {
 		return client.Call("MGET", "large", "large").Matches("-UNAVAILABLE...")
 	})
@@ -124,7 +124,7 @@ func TestMemoryBudget(t *testing.T) {
 	}
 	client.Send("MULTI", "SET small v", "EXEC", "GET small")
 	client.ExpectReplies("+OK", "+QUEUED", "[+OK]", `"v"`)
-	hoarder.Conn.Close()
+	stalledClient.Conn.Close()
 	testwait.Until(t, "the budget is free", func() bool { return server.BufferedBytes() == 0 })
 	client.Expect("SET large "+strings.Repeat("v", command.MaxValueBytes), "+OK")
 }

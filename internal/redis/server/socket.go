@@ -24,8 +24,8 @@ func newSocket(accepted net.Conn, memory *memoryBudget) *clientSocket {
 	return &clientSocket{Socket: socket.New(accepted, memory.add), memory: memory}
 }
 
-// waitForRoom blocks while the backlog exceeds its limit, or while there is one and the memory budget is scarce.
-func (s *clientSocket) waitForRoom() {
+// waitForCapacity blocks while the backlog exceeds its limit, or while there is one and the memory budget is scarce.
+func (s *clientSocket) waitForCapacity() {
 	s.WaitForBacklog(func(byteCount int64) bool { return byteCount <= maxBacklogBytes && !s.memory.isScarce() })
 }
 

@@ -54,7 +54,7 @@ func (h *Host) planMaintenance(g *group) {
 		defer snapshot.Close()
 		reader := storage.NewShardReader(snapshot, uint64(g.id))
 		defer reader.Release()
-		payload, keys := g.machine.PlanMaintenance(reader, h.computeStamp(h.config.Loop.Now(), timestampMs))
+		payload, keys := g.machine.PlanMaintenance(reader, h.computeTimestamp(h.config.Loop.Now(), timestampMs))
 		write.Payload, write.KeyHashes, write.AllKeys = append([]byte(nil), payload...), keys.Hashes, keys.All
 		return reader.Err()
 	}, func() {

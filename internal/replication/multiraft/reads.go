@@ -25,12 +25,12 @@ func (h *Host) readRecords(g *group, source storage.Reader, timestampMs int64, p
 func (h *Host) readSnapshot(g *group, timestampMs int64, payload, buffer []byte) readResult {
 	snapshot := h.config.Engine.NewSnapshot()
 	defer snapshot.Close()
-	return h.readRecords(g, snapshot, h.computeStamp(h.config.Loop.Now(), timestampMs), payload, buffer)
+	return h.readRecords(g, snapshot, h.computeTimestamp(h.config.Loop.Now(), timestampMs), payload, buffer)
 }
 
-// computeStamp returns the later of the cluster time at now and a shard's last timestamp.
-func (h *Host) computeStamp(now mono.Time, lastStamp int64) int64 {
-	return max(h.config.Liveness.ClusterTimeMs(now), lastStamp)
+// computeTimestamp returns the later of the cluster time at now and a shard's last timestamp.
+func (h *Host) computeTimestamp(now mono.Time, lastTimestampMs int64) int64 {
+	return max(h.config.Liveness.ClusterTimeMs(now), lastTimestampMs)
 }
 
 // TryRead implements shard.Host. It reads without a snapshot, and checks afterwards that nothing interfered.
@@ -45,7 +45,7 @@ func (h *Host) TryRead(request *kv.Request, buffer []byte) ([]byte, bool) {
 	}
 	source := newMeteredReader(h.config.Engine, &h.largeReadCount)
 	defer source.release()
-	read := h.readRecords(g, source, h.computeStamp(now, before.TimestampMs), request.Payload, buffer)
+	read := h.readRecords(g, source, h.computeTimestamp(now, before.TimestampMs), request.Payload, buffer)
 	after := g.ReadState().View()
 	if read.err == nil && !read.isAtomic && !after.HasSameValues(&before, request.Keys) {
 		read = h.readSnapshot(g, after.TimestampMs, request.Payload, buffer)
