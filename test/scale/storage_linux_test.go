@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,7 +22,8 @@ import (
 var (
 	storedMegabytes  = flag.Int("stored-mb", 3000, "size of all values in the storage benchmark")
 	storedShardCount = flag.Int("stored-shards", 10, "number of shards in the storage benchmark")
-	storageCacheMiB  = flag.String("storage-cache-mib", "512", "storage cache of each node in the storage benchmark")
+	storageNodeFlags = flag.String("node-flags", "", "flags of each node in the storage benchmark")
+	arrivalDuration  = flag.Duration("arrival", time.Minute, "time for which the storage benchmark reads a cold copy")
 )
 
 const (
@@ -54,6 +56,7 @@ func (u resourceUsage) subtract(earlier resourceUsage) resourceUsage {
 type storageRun struct {
 	testCluster
 	usesStreams  bool
+	directory    string
 	names        []string
 	messageCount int
 	versions     map[int]int
@@ -75,16 +78,18 @@ func (r *storageRun) readUsage(regions ...string) (total resourceUsage) {
 	return total
 }
 
-// waitUntilIdle returns once the nodes have written almost nothing for duration.
-func (r *storageRun) waitUntilIdle(duration time.Duration) {
-	for last, idleSince := r.readUsage(), time.Now(); time.Since(idleSince) < duration; {
+// waitUntilIdle returns, once the nodes have written almost nothing for duration, their usage at the start of that time.
+func (r *storageRun) waitUntilIdle(duration time.Duration) resourceUsage {
+	result := r.readUsage()
+	for last, idleSince := result, time.Now(); time.Since(idleSince) < duration; {
 		time.Sleep(time.Second)
 		current := r.readUsage()
-		if current.subtract(last).writtenBytes > 500e3 {
-			idleSince = time.Now()
+		if current.subtract(last).writtenBytes > 10e6 {
+			result, idleSince = current, time.Now()
 		}
 		last = current
 	}
+	return result
 }
 
 // locateMessage returns the key of a message, and its id in a stream.
@@ -208,7 +213,7 @@ func (r *storageRun) moveShards(leader string) {
 	for _, name := range r.names {
 		for ; ; time.Sleep(200 * time.Millisecond) {
 			var shard adminapi.Shard
-			if admin.Get(r.Context(), "/v1/shard?name="+name, &shard) == nil && shard.LeaderRegion == leader && len(shard.LearnerRegions) == 0 {
+			if admin.Get(r.Context(), "/v1/shard?name="+name, &shard) == nil && shard.LeaderRegion == leader && len(shard.VoterRegions)+len(shard.LearnerRegions) == 3 {
 				break
 			} else if time.Now().After(deadline) {
 				r.Fatalf("shard %s has not moved to %s", name, leader)
@@ -243,19 +248,20 @@ func (r *storageRun) measureReturn(change func(count int) []message) (readBytes 
 	return readBytes
 }
 
-// BenchmarkStorage loads shards, copies them to a new region, and then returns to the retained copies three times.
+// BenchmarkStorage loads shards, copies them to a new region, reads them there, and then returns to the retained copies three times.
 func BenchmarkStorage(b *testing.B) {
 	b.Run("strings", func(b *testing.B) { measureStorage(b, false) })
 	b.Run("streams", func(b *testing.B) { measureStorage(b, true) })
 }
 
 func measureStorage(b *testing.B, usesStreams bool) {
+	directory := b.TempDir()
 	cluster := processcluster.StartCluster(b, devcluster.Options{
-		Regions: []string{homeRegion, "middle", nearRegion, targetRegion}, DisableEmulator: true,
-		NodeFlags: []string{"--cache-mib", *storageCacheMiB},
+		Directory: directory, Regions: []string{homeRegion, "middle", nearRegion, targetRegion}, DisableEmulator: true,
+		NodeFlags: strings.Fields(*storageNodeFlags),
 	})
 	r := &storageRun{
-		testCluster: testCluster{TB: b, listNodes: cluster.Nodes}, usesStreams: usesStreams,
+		testCluster: testCluster{TB: b, listNodes: cluster.Nodes}, usesStreams: usesStreams, directory: directory,
 		names: generateNames("stored", *storedShardCount), versions: make(map[int]int),
 	}
 	r.patchSettings(map[string]any{"link_mbit_s": 10_000, "retained_share": 1e6})
@@ -272,9 +278,9 @@ func measureStorage(b *testing.B, usesStreams bool) {
 	before, targetBefore, startTime := r.readUsage(), r.readUsage(targetRegion), time.Now()
 	r.moveShards(targetRegion)
 	b.ReportMetric(totalBytes/1e6/time.Since(startTime).Seconds(), "copy-MB/s")
-	r.waitUntilIdle(20 * time.Second)
-	b.ReportMetric(r.readUsage().subtract(before).cpuSeconds/totalBytes*1e9, "copy-CPU-s/GB")
+	b.ReportMetric(r.waitUntilIdle(20*time.Second).subtract(before).cpuSeconds/totalBytes*1e9, "copy-CPU-s/GB")
 	b.ReportMetric(r.readUsage(targetRegion).subtract(targetBefore).writtenBytes/totalBytes, "copy-written/byte")
+	b.ReportMetric(r.measureColdArrival().Seconds()*1e3, "cold-p99-ms")
 	r.checkMessages(nil)
 
 	b.ReportMetric(r.measureReturn(func(int) []message { return nil })/1e6, "unchanged-read-MB")

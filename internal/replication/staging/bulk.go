@@ -16,6 +16,9 @@ const (
 	// makes a node fetch again.
 	bulkSizeFactor = 8
 	maxBulkAge     = time.Minute
+	// A link that needs longer than minBulkDuration for Config.MinBulkBytes is scarcer than the disk. Its chunks are
+	// committed one by one.
+	minBulkDuration = 2 * time.Second
 	// maxBulkCount bounds the open bulk batches, and so their files and memory. Further copies use ordinary batches.
 	maxBulkCount = 64
 )
@@ -34,7 +37,8 @@ func (s *Service) ensureBulk(t *transfer, area *area) storage.BulkBatch {
 		return nil
 	}
 	remainingBytes := subtractSaturating(t.shardBytes, area.cursor.SizeBytes)
-	if t.bulk == nil && area.cursor.BaseIndex == 0 && remainingBytes >= uint64(s.config.MinBulkBytes) && s.bulkCount < maxBulkCount {
+	isLarge := min(float64(remainingBytes), t.linkRate*minBulkDuration.Seconds()) >= float64(s.config.MinBulkBytes)
+	if t.bulk == nil && area.cursor.BaseIndex == 0 && isLarge && s.bulkCount < maxBulkCount {
 		t.bulk = &openBulk{batch: s.config.Engine.NewBulkBatch(), openTime: s.config.Loop.Now()}
 		s.bulkCount++
 	}

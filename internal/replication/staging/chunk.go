@@ -12,6 +12,7 @@ import (
 	"github.com/klauspost/compress/s2"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 )
@@ -27,32 +28,41 @@ const (
 
 var errChunkCorrupt = errors.New("chunk is corrupt")
 
-// encodeChunk compresses chunk and appends a checksum of the uncompressed bytes.
+// encodeChunk returns the length-prefixed chunk without its records, the compressed records, and a checksum of both before
+// compression. The caller may pass the result to releaseBuffer.
 func encodeChunk(chunk *Chunk) []byte {
-	byteCount := chunk.SizeVT()
-	data := takeBuffer(byteCount)[:byteCount]
-	defer releaseBuffer(data)
-	_, _ = chunk.MarshalToSizedBufferVT(data) // It cannot fail.
-	encoded := s2.Encode(make([]byte, s2.MaxEncodedLen(len(data))+checksumBytes), data)
-	return binary.LittleEndian.AppendUint64(encoded, xxhash.Sum64(data))
+	records := chunk.Records
+	chunk.Records = nil
+	header := peer.Marshal(chunk)
+	chunk.Records = records
+	encoded := protowire.AppendBytes(takeBuffer(protowire.SizeBytes(len(header))+s2.MaxEncodedLen(len(records))+checksumBytes), header)
+	compressed := s2.Encode(encoded[len(encoded):cap(encoded)], records)
+	return binary.LittleEndian.AppendUint64(encoded[:len(encoded)+len(compressed)], computeChecksum(header, records))
+}
+
+func computeChecksum(header, records []byte) uint64 {
+	digest := xxhash.NewWithSeed(xxhash.Sum64(header))
+	_, _ = digest.Write(records) // A hash never fails.
+	return digest.Sum64()
 }
 
 // decodeChunk returns a chunk whose Records the caller may pass to releaseBuffer.
 func decodeChunk(encoded []byte) (*Chunk, error) {
-	if len(encoded) < checksumBytes {
+	header, headerBytes := protowire.ConsumeBytes(encoded)
+	if headerBytes < 0 || len(encoded) < headerBytes+checksumBytes {
 		return nil, errChunkCorrupt
 	}
-	compressed, checksum := encoded[:len(encoded)-checksumBytes], encoded[len(encoded)-checksumBytes:]
+	compressed, checksum := encoded[headerBytes:len(encoded)-checksumBytes], encoded[len(encoded)-checksumBytes:]
 	length, err := s2.DecodedLen(compressed)
 	if err != nil || length > maxChunkBytes {
 		return nil, errChunkCorrupt
 	}
-	data, err := s2.Decode(takeBuffer(length), compressed)
-	defer releaseBuffer(data)
-	chunk := &Chunk{Records: takeBuffer(length)}
-	if err != nil || xxhash.Sum64(data) != binary.LittleEndian.Uint64(checksum) || chunk.UnmarshalVT(data) != nil {
+	records, err := s2.Decode(takeBuffer(length), compressed)
+	chunk := &Chunk{}
+	if err != nil || computeChecksum(header, records) != binary.LittleEndian.Uint64(checksum) || chunk.UnmarshalVT(header) != nil {
 		return nil, errChunkCorrupt
 	}
+	chunk.Records = records
 	return chunk, nil
 }
 

@@ -32,8 +32,9 @@ type incomingStream struct {
 	link     *bandwidth.Link
 	flow     *bandwidth.Flow
 	pass     *Pass
-	// chunk holds the fragments of the unfinished chunk.
-	chunk []byte
+	// chunk holds the fragments of the unfinished chunk, whose size is expected to be lastChunkBytes.
+	chunk          []byte
+	lastChunkBytes int
 	// The offsets up to which bytes were received, were reserved on the link, and may be sent.
 	receivedBytes, reservedBytes, limit int
 	// expectedBytes is the current estimate of the stream's length, and initialBytes the first.
@@ -93,7 +94,9 @@ func (r *receiver) openStream(t *transfer, source topology.NodeID, link *bandwid
 	}
 	if part := t.stripe; part != nil {
 		pass.SkipBytes, pass.LimitBytes, part.isOpened = part.skipBytes, part.limitBytes, true
+		part.parent.linkRate = link.Rate()
 	}
+	t.linkRate = link.Rate()
 	r.lastStreamID++
 	expectedBytes := r.estimateWireBytes(t)
 	t.stream = &incomingStream{
@@ -190,12 +193,15 @@ func (r *receiver) receiveFragment(message peer.Message) {
 		r.closeStream(t, true)
 	default:
 		r.countFragment(stream, len(fragment.Data), len(message.Payload))
+		if stream.chunk == nil {
+			stream.chunk = takeBuffer(max(stream.lastChunkBytes, len(fragment.Data)))
+		}
 		stream.chunk = appendPooled(stream.chunk, fragment.Data)
 		if !fragment.EndsChunk {
 			return
 		}
 		r.unwrittenBytes += len(stream.chunk)
-		t.chunks, stream.chunk = append(t.chunks, stream.chunk), nil
+		t.chunks, stream.chunk, stream.lastChunkBytes = append(t.chunks, stream.chunk), nil, min(len(stream.chunk), maxChunkTargetBytes)
 		if fragment.EndsStream {
 			r.closeStream(t, false)
 		}

@@ -72,7 +72,7 @@ func (s *sender) pickStream() (best *outgoingStream) {
 
 // sendFragment returns the length of the data that it has sent, or 0 if the send queue is full.
 func (s *sender) sendFragment(stream *outgoingStream) int {
-	chunk := stream.chunks[0]
+	chunk := stream.chunks[0][stream.chunkSentBytes:]
 	targetBytes := max(stream.rate()*fragmentDuration.Seconds(), minFragmentBytes, bandwidth.ComputeMessageBytes(s.source.config.Topology, stream.rate()))
 	length := min(int(min(targetBytes, maxFragmentBytes)), len(chunk))
 	fragment := &Fragment{StreamId: stream.id, Offset: stream.sentOffset, Data: chunk[:length], EndsChunk: length == len(chunk)}
@@ -81,12 +81,15 @@ func (s *sender) sendFragment(stream *outgoingStream) int {
 		return 0
 	}
 	s.source.bufferedBytes -= length
-	stream.chunks[0], stream.activeTime = chunk[length:], s.source.config.Loop.Now()
+	stream.chunkSentBytes, stream.activeTime = stream.chunkSentBytes+length, s.source.config.Loop.Now()
 	stream.sentOffset += uint64(length)
+	if fragment.EndsChunk {
+		releaseBuffer(stream.chunks[0])
+		stream.chunks, stream.chunkSentBytes = slices.Delete(stream.chunks, 0, 1), 0
+	}
 	if fragment.EndsStream {
 		s.source.closeStream(stream)
 	} else if fragment.EndsChunk {
-		stream.chunks = slices.Delete(stream.chunks, 0, 1)
 		s.source.readAhead(stream)
 	}
 	return length

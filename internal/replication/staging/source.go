@@ -29,7 +29,7 @@ const (
 	// A chunk holds about chunkDuration of the stream's rate.
 	chunkDuration       = 50 * time.Millisecond
 	minChunkTargetBytes = 32 << 10
-	maxChunkTargetBytes = 1 << 20
+	maxChunkTargetBytes = 1<<20 - minChunkTargetBytes // With its last record, it fits a pooled buffer of 1 MiB.
 )
 
 // source serves passes over this node's replicas.
@@ -64,7 +64,8 @@ type outgoingStream struct {
 	// hasReadAll reports that the last of chunks ends the pass.
 	hasReadAll bool
 	isClosed   bool
-	// chunks holds the unsent bytes from sentOffset to readOffset.
+	// chunks ends at readOffset. The first chunkSentBytes of it were sent, up to sentOffset.
+	chunkSentBytes                int
 	chunks                        [][]byte
 	sentOffset, readOffset, limit uint64
 	openTime, activeTime          mono.Time

@@ -19,6 +19,8 @@ const (
 	maxStripedQueueLength = 16
 	// maxStripedTimeShare is the share of one source's time that stripes must undercut.
 	maxStripedTimeShare = 0.8
+	// maxStripedLinkRate is the bytes per second from which one link outruns rounds of stripes, which wait for the disk.
+	maxStripedLinkRate = 100e6
 )
 
 // stripe is a range of an urgent first pass, which one source sends while others send the rest. Its records are given
@@ -91,7 +93,8 @@ func areStripesFaster(stripes []*stripe, totalBytes uint64) bool {
 	}
 	stripedSeconds := longestRoundTrip.Seconds() + float64(totalBytes)/sumRates(stripes)
 	return len(stripes) > 1 && !slices.ContainsFunc(stripes, func(part *stripe) bool {
-		return stripedSeconds > maxStripedTimeShare*(part.link.RoundTrip().Seconds()+float64(totalBytes)/part.link.Rate())
+		return part.link.Rate() >= maxStripedLinkRate ||
+			stripedSeconds > maxStripedTimeShare*(part.link.RoundTrip().Seconds()+float64(totalBytes)/part.link.Rate())
 	})
 }
 

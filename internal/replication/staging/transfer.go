@@ -78,8 +78,9 @@ type transfer struct {
 	// chunks holds received chunks that wait to be written to the current area.
 	chunks [][]byte
 	bulk   *openBulk
-	// shardBytes is the size of the shard, as last heard.
+	// shardBytes is the size of the shard, and linkRate the bytes per second of its link, as last heard.
 	shardBytes uint64
+	linkRate   float64
 	// stripes carry the next ranges of the pass in place of stream. stripe is set only in those transfers.
 	stripes []*transfer
 	stripe  *stripe

@@ -80,12 +80,14 @@ func (s *Service) startChunkWrite(t *transfer) {
 	area := t.currentArea()
 	write := &chunkWrite{id: t.id, prefix: area.prefix, encoded: t.chunks[0], cursor: area.cursor, updateTime: s.config.Liveness.ClusterTime().UnixMilli()}
 	t.chunks[0], t.chunks = nil, t.chunks[1:]
+	queue := eventloop.QueueBulk
 	if write.bulk = s.ensureBulk(t, area); write.bulk != nil {
-		write.minBulkBytes = s.config.MinBulkBytes
+		// The tables of different shards are built in parallel.
+		write.minBulkBytes, queue = s.config.MinBulkBytes, eventloop.QueueScan
 	} else if s.receiver.unsyncedBytes += len(write.encoded); s.receiver.unsyncedBytes >= syncIntervalBytes {
 		write.sync, s.receiver.unsyncedBytes = true, 0
 	}
-	s.submitJob(t, eventloop.QueueBulk, func() error { return write.run(s.config.Engine) }, func() {
+	s.submitJob(t, queue, func() error { return write.run(s.config.Engine) }, func() {
 		s.receiver.unwrittenBytes -= len(write.encoded)
 		if write.isBulkCommitted {
 			s.takeBulk(t)
