@@ -145,7 +145,10 @@ func TestCopyRestartsIfNoReachableSourceHasItsIndex(t *testing.T) {
 	s := c.createShard(1, 10, 10, sources...)
 	s.appendEntry("late", []byte("value"))
 	s.applyAll(sources[0])
-	target.stage(s.buildRequest(PriorityDemand))
+	request := s.buildRequest(PriorityDemand)
+	request.Config = s.config.CloneVT()
+	request.Config.Members = request.Config.Members[:1] // The round trips are equal, so any member could be the source.
+	target.stage(request)
 	target.waitUntilReady(s)
 	s.checkRecords(target, 2)
 	sources[0].loop.Crash()
