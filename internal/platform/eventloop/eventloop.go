@@ -32,8 +32,9 @@ const (
 	QueueCount
 )
 
-// These are the numbers of jobs of QueueLongApply and of QueueReadAhead that run at once.
-const LongApplyWorkerCount, ReadAheadWorkerCount = 16, 32
+// These are the numbers of jobs of QueueLongApply and of QueueReadAhead that run at once. More concurrent reads
+// delay the syncs of the log, which shares the disk.
+const LongApplyWorkerCount, ReadAheadWorkerCount = 16, 8
 
 // Timer calls a function on the loop. Its methods must be called on the loop.
 type Timer interface {
