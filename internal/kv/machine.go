@@ -48,6 +48,8 @@ const (
 	// ReadNeedsWrite means that only a log entry can answer, for example because a key seems to have expired. The
 	// store then submits the same payload and keys as a write.
 	ReadNeedsWrite
+	// ReadConflict means that the read must wait for the writes that were passed to ConflictTester.ReadBefore.
+	ReadConflict
 )
 
 // StateMachine interprets payloads. Its methods are safe for concurrent use, keep no state between calls, and never

@@ -63,8 +63,8 @@ var (
 
 // Executor runs requests from any goroutine, wherever their shard is.
 type Executor interface {
-	// TryRead serves a read on the calling goroutine if this node holds the shard's lease and no overlapping write
-	// is in flight. It appends the result to buffer and retains nothing of request. If ok is false, call Submit.
+	// TryRead serves a read on the calling goroutine if this node holds the shard's lease and no write in flight can
+	// change its result. It appends the result to buffer and retains nothing of request. If ok is false, call Submit.
 	TryRead(request *Request, buffer []byte) (result []byte, ok bool)
 	// Submit takes ownership of request and calls done exactly once, by the deadline. done runs on the event loop or
 	// within Submit, and must not block. Writes to one shard take effect in the order of their Submit calls, each at

@@ -48,6 +48,13 @@ func NewShard() *Shard {
 	return &Shard{records: btree.NewG(16, func(a, b record) bool { return bytes.Compare(a.key, b.key) < 0 })}
 }
 
+// Clone returns an independent copy.
+func (s *Shard) Clone() *Shard {
+	clone := *s
+	clone.records = s.records.Clone()
+	return &clone
+}
+
 // ShardID implements kv.Reader.
 func (s *Shard) ShardID() uint64 { return s.ID }
 

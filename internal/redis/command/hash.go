@@ -66,6 +66,17 @@ func (h *hash) findInline(field []byte) int {
 }
 
 func (h *hash) getField(field []byte) (value []byte, found bool) {
+	h.e.observeElement(h.object.key, field)
+	return h.lookUpField(field)
+}
+
+func (h *hash) hasField(field []byte) bool {
+	_, found := h.lookUpField(field)
+	h.e.observeMembership(h.object.key, field, found)
+	return found
+}
+
+func (h *hash) lookUpField(field []byte) (value []byte, found bool) {
 	if h.id != 0 {
 		return h.e.getRecord(h.encodeFieldKey(field))
 	}

@@ -96,8 +96,7 @@ func runHMGet(e *execution, h *hash, fields [][]byte) error {
 }
 
 func runHExists(e *execution, h *hash, arguments [][]byte) error {
-	_, found := h.getField(arguments[0])
-	return e.replyBoolean(found)
+	return e.replyBoolean(h.hasField(arguments[0]))
 }
 
 func runHStrLen(e *execution, h *hash, arguments [][]byte) error {
@@ -105,7 +104,10 @@ func runHStrLen(e *execution, h *hash, arguments [][]byte) error {
 	return e.replyInteger(int64(len(value)))
 }
 
-func runHLen(e *execution, h *hash, _ [][]byte) error { return e.replyInteger(int64(h.fieldCount)) }
+func runHLen(e *execution, h *hash, _ [][]byte) error {
+	e.observeNames(h.object.key, h.hasField)
+	return e.replyInteger(int64(h.fieldCount))
+}
 
 func runHDel(e *execution, h *hash, fields [][]byte) error {
 	if err := h.checkFieldLookups(fields, 1); err != nil {

@@ -51,6 +51,9 @@ func (e *execution) loadObject(key []byte) object {
 	e.keyScratch = appendObjectKey(e.keyScratch[:0], key)
 	record, _ := e.getRecord(e.keyScratch)
 	loaded := decodeObject(key, record)
+	if e.pending != nil {
+		e.observeObject(&loaded)
+	}
 	if !loaded.isExpired(e.now) {
 		return loaded
 	}

@@ -59,6 +59,8 @@ type execution struct {
 	isLegacy bool
 	// spec is the running command.
 	spec *Spec
+	// pending is nil outside ReadBefore.
+	pending *pendingEffects
 
 	reply []byte
 	// replyLimit is the largest length of reply.
@@ -89,7 +91,7 @@ func (e *execution) release() {
 		e.recordScratch, e.arguments = nil, nil
 	}
 	clear(e.arguments)
-	e.reader, e.txn, e.reply, e.scanCache = nil, nil, nil, nil
+	e.reader, e.txn, e.reply, e.scanCache, e.pending = nil, nil, nil, nil, nil
 	executionPool.Put(e)
 }
 
@@ -177,6 +179,8 @@ func (e *execution) runCommand(encoded []byte) {
 		err = e.spec.run(e, arguments)
 	}
 	if err != nil {
+		// A handler that fails has not reported all that it observed.
+		e.reportConflictIf(true)
 		e.reply = e.reply[:start]
 		e.replyError(err)
 	}

@@ -155,6 +155,7 @@ func runScan(e *execution, arguments [][]byte) error {
 	if err != nil {
 		return err
 	}
+	e.reportConflictIf(true)
 	var keys, expiredKeys [][]byte
 	cursor := e.scanPage([]byte{prefixObject}, &options, func(key, record []byte) {
 		current := decodeObject(key, record)

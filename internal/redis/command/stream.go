@@ -91,12 +91,27 @@ func (e *execution) findEntry(s *stream, skipCount int64, reverse bool, workLimi
 
 // replyEntries replies with an array of at most limit entries, and returns their number.
 func (e *execution) replyEntries(s *stream, first, last streamID, reverse bool, limit int64) (entryCount int, err error) {
+	mayGrow := e.mayAppendUpTo(s, last)
+	if mayGrow && (reverse || limit > s.entryCount) {
+		return 0, errConflict
+	}
 	start := len(e.reply)
+	var oldest, newest streamID
 	e.scanEntries(s, first, last, reverse, func(id streamID, fields []byte) bool {
+		if entryCount == 0 || reverse {
+			oldest = id
+		}
+		if entryCount == 0 || !reverse {
+			newest = id
+		}
 		entryCount++
 		err = e.replyEntry(id, fields)
 		return err == nil && int64(entryCount) < limit
 	})
+	e.reportConflictIf(mayGrow && int64(entryCount) < max(limit, 1))
+	if entryCount > 0 {
+		e.observePage(s, oldest, newest)
+	}
 	e.reply = resp.InsertArray(e.reply, start, entryCount)
 	return entryCount, err
 }

@@ -22,6 +22,11 @@ type Spec struct {
 	isScanning bool
 	// isNonGrowing reports that a write stores no new user data, and so is allowed on a nearly full disk.
 	isNonGrowing bool
+	// describe is nil for a write that may change its keys in any way.
+	describe effectDescriber
+	// scope is that of a read, and elementKind the type that it expects with scopeElements.
+	scope       readScope
+	elementKind objectType
 }
 
 // AcceptsCount reports whether wordCount, which includes the name, satisfies the arity.
@@ -75,29 +80,44 @@ func (s *Spec) markNonGrowing() *Spec {
 	return s
 }
 
+func (s *Spec) withEffects(describe effectDescriber) *Spec {
+	s.describe = describe
+	return s
+}
+
+func (s *Spec) withScope(scope readScope) *Spec {
+	s.scope = scope
+	return s
+}
+
+func (s *Spec) withElementScope(kind objectType) *Spec {
+	s.scope, s.elementKind = scopeElements, kind
+	return s
+}
+
 // publicSpecs lists the commands that clients can send. Opcodes are stored in the log: never change or reuse one.
 var publicSpecs = []*Spec{
 	newWriteSpec(opcodeOnce, "once", 3, oneKey, runCondition).markNonGrowing(),
 	newReadSpec(opcodeRequire, "require", -3, oneKey, runCondition),
-	newReadSpec(opcodeWatch, "watch", -2, allKeys, runWatch),
+	newReadSpec(opcodeWatch, "watch", -2, allKeys, runWatch).withScope(scopeVersion),
 	newReadSpec(opcodeScan, "scan", -2, noFixedKey, runScan).markScanning(),
-	newReadSpec(opcodeXRead, "xread", -4, noFixedKey, runXRead).markScanning(),
+	newReadSpec(opcodeXRead, "xread", -4, noFixedKey, runXRead).markScanning().withElementScope(typeStream),
 
 	newWriteSpec(16, "del", -2, allKeys, runDel).markNonGrowing(),
 	newWriteSpec(17, "unlink", -2, allKeys, runDel).markNonGrowing(),
-	newReadSpec(18, "exists", -2, allKeys, runExists),
-	newReadSpec(19, "type", 2, oneKey, runType),
+	newReadSpec(18, "exists", -2, allKeys, runExists).withScope(scopeExistence),
+	newReadSpec(19, "type", 2, oneKey, runType).withScope(scopeExistence),
 	newWriteSpec(20, "rename", 3, twoKeys, runRename),
 	newWriteSpec(21, "renamenx", 3, twoKeys, runRenameNX),
-	newWriteSpec(22, "expire", -3, oneKey, newExpireHandler("ex")).markNonGrowing(),
-	newWriteSpec(23, "pexpire", -3, oneKey, newExpireHandler("px")).markNonGrowing(),
-	newWriteSpec(24, "expireat", -3, oneKey, newExpireHandler("exat")).markNonGrowing(),
-	newWriteSpec(25, "pexpireat", -3, oneKey, newExpireHandler("pxat")).markNonGrowing(),
-	newReadSpec(26, "ttl", 2, oneKey, newTTLHandler("ex")),
-	newReadSpec(27, "pttl", 2, oneKey, newTTLHandler("px")),
-	newReadSpec(28, "expiretime", 2, oneKey, newTTLHandler("exat")),
-	newReadSpec(29, "pexpiretime", 2, oneKey, newTTLHandler("pxat")),
-	newWriteSpec(30, "persist", 2, oneKey, runPersist).markNonGrowing(),
+	newWriteSpec(22, "expire", -3, oneKey, newExpireHandler("ex")).markNonGrowing().withEffects(describeExpire("ex")),
+	newWriteSpec(23, "pexpire", -3, oneKey, newExpireHandler("px")).markNonGrowing().withEffects(describeExpire("px")),
+	newWriteSpec(24, "expireat", -3, oneKey, newExpireHandler("exat")).markNonGrowing().withEffects(describeExpire("exat")),
+	newWriteSpec(25, "pexpireat", -3, oneKey, newExpireHandler("pxat")).markNonGrowing().withEffects(describeExpire("pxat")),
+	newReadSpec(26, "ttl", 2, oneKey, newTTLHandler("ex")).withScope(scopeExpiry),
+	newReadSpec(27, "pttl", 2, oneKey, newTTLHandler("px")).withScope(scopeExpiry),
+	newReadSpec(28, "expiretime", 2, oneKey, newTTLHandler("exat")).withScope(scopeExpiry),
+	newReadSpec(29, "pexpiretime", 2, oneKey, newTTLHandler("pxat")).withScope(scopeExpiry),
+	newWriteSpec(30, "persist", 2, oneKey, runPersist).markNonGrowing().withEffects(describePersist),
 
 	newReadSpec(48, "get", 2, oneKey, runGet),
 	newWriteSpec(49, "set", -3, oneKey, runSet),
@@ -121,32 +141,32 @@ var publicSpecs = []*Spec{
 	newReadSpec(67, "getrange", 4, oneKey, runGetRange),
 	newWriteSpec(68, "setrange", 4, oneKey, runSetRange),
 
-	newWriteSpec(80, "hset", -4, oneKey, runHSet),
-	newWriteSpec(81, "hmset", -4, oneKey, runHMSet),
-	newWriteSpec(82, "hsetnx", 4, oneKey, newHashHandler(runHSetNX)),
-	newReadSpec(83, "hget", 3, oneKey, newHashHandler(runHGet)),
-	newReadSpec(84, "hmget", -3, oneKey, newHashHandler(runHMGet)),
+	newWriteSpec(80, "hset", -4, oneKey, runHSet).withEffects(describeElements(typeHash, elementPut, 2)),
+	newWriteSpec(81, "hmset", -4, oneKey, runHMSet).withEffects(describeElements(typeHash, elementPut, 2)),
+	newWriteSpec(82, "hsetnx", 4, oneKey, newHashHandler(runHSetNX)).withEffects(describeElements(typeHash, elementPut, 2)),
+	newReadSpec(83, "hget", 3, oneKey, newHashHandler(runHGet)).withElementScope(typeHash),
+	newReadSpec(84, "hmget", -3, oneKey, newHashHandler(runHMGet)).withElementScope(typeHash),
 	newReadSpec(85, "hgetall", 2, oneKey, newHashHandler(runHGetAll)).markScanning(),
 	newReadSpec(86, "hkeys", 2, oneKey, newHashHandler(runHKeys)).markScanning(),
 	newReadSpec(87, "hvals", 2, oneKey, newHashHandler(runHVals)).markScanning(),
-	newReadSpec(88, "hlen", 2, oneKey, newHashHandler(runHLen)),
-	newReadSpec(89, "hexists", 3, oneKey, newHashHandler(runHExists)),
-	newReadSpec(90, "hstrlen", 3, oneKey, newHashHandler(runHStrLen)),
-	newWriteSpec(91, "hdel", -3, oneKey, newHashHandler(runHDel)).markNonGrowing(),
-	newWriteSpec(92, "hincrby", 4, oneKey, runHIncrBy),
-	newWriteSpec(93, "hincrbyfloat", 4, oneKey, runHIncrByFloat),
+	newReadSpec(88, "hlen", 2, oneKey, newHashHandler(runHLen)).withElementScope(typeHash),
+	newReadSpec(89, "hexists", 3, oneKey, newHashHandler(runHExists)).withElementScope(typeHash),
+	newReadSpec(90, "hstrlen", 3, oneKey, newHashHandler(runHStrLen)).withElementScope(typeHash),
+	newWriteSpec(91, "hdel", -3, oneKey, newHashHandler(runHDel)).markNonGrowing().withEffects(describeElements(typeHash, elementDeleted, 1)),
+	newWriteSpec(92, "hincrby", 4, oneKey, runHIncrBy).withEffects(describeElements(typeHash, elementPut, 2)),
+	newWriteSpec(93, "hincrbyfloat", 4, oneKey, runHIncrByFloat).withEffects(describeElements(typeHash, elementPut, 2)),
 	newReadSpec(94, "hscan", -3, oneKey, runHScan).markScanning(),
 
-	newWriteSpec(opcodeXAdd, "xadd", -5, oneKey, runXAdd),
-	newReadSpec(113, "xrange", -4, oneKey, runXRange).markScanning(),
-	newReadSpec(114, "xrevrange", -4, oneKey, runXRevRange).markScanning(),
+	newWriteSpec(opcodeXAdd, "xadd", -5, oneKey, runXAdd).withEffects(describeXAdd),
+	newReadSpec(113, "xrange", -4, oneKey, runXRange).markScanning().withElementScope(typeStream),
+	newReadSpec(114, "xrevrange", -4, oneKey, runXRevRange).markScanning().withElementScope(typeStream),
 	newReadSpec(115, "xlen", 2, oneKey, runXLen),
-	newWriteSpec(116, "xdel", -3, oneKey, runXDel).markScanning().markNonGrowing(),
-	newWriteSpec(117, "xtrim", -4, oneKey, runXTrim).markScanning().markNonGrowing(),
+	newWriteSpec(116, "xdel", -3, oneKey, runXDel).markScanning().markNonGrowing().withEffects(describeXDel),
+	newWriteSpec(117, "xtrim", -4, oneKey, runXTrim).markScanning().markNonGrowing().withEffects(describeXTrim),
 }
 
 var internalSpecs = []*Spec{
-	newReadSpec(opcodeCheckVersion, "check version", 3, oneKey, runCondition),
+	newReadSpec(opcodeCheckVersion, "check version", 3, oneKey, runCondition).withScope(scopeVersion),
 	newReadSpec(opcodeLiteral, "literal", 2, noFixedKey, runLiteral),
 }
 

@@ -105,6 +105,9 @@ func runXRead(e *execution, arguments [][]byte) error {
 		if err != nil {
 			return err
 		}
+		if !hasEntries || string(options.ids[index]) == "+" {
+			e.observeValue(key)
+		}
 		if hasEntries {
 			streamCount++
 		}
@@ -132,7 +135,7 @@ func (e *execution) replyEntriesAfter(s *stream, position streamID, limit int64)
 		e.reply = resp.AppendArray(e.reply, 2)
 	}
 	e.reply = resp.AppendBulk(e.reply, s.object.key)
-	entryCount, err := e.replyEntries(s, position.increment(), s.last, false, limit)
+	entryCount, err := e.replyEntries(s, position.increment(), maxStreamID, false, limit)
 	if entryCount == 0 {
 		e.reply = e.reply[:start]
 	}

@@ -58,7 +58,9 @@ type group struct {
 	// name and machine are set once the replica is initialized.
 	name    string
 	machine kv.StateMachine
-	timer   eventloop.Timer
+	// conflictTester is machine, or nil if that does not implement the interface.
+	conflictTester kv.ConflictTester
+	timer          eventloop.Timer
 	// wakeAt is when timer fires, or 0.
 	wakeAt mono.Time
 	// position is the index in Host.groupOrder.
@@ -205,7 +207,7 @@ func (h *Host) Propose(id shard.ID, write *shard.Write, done func(shard.Outcome,
 // Read implements shard.Host.
 func (h *Host) Read(id shard.ID, request *kv.Request, done func(shard.Outcome, []byte)) {
 	if g := h.admitRequest(id, done); g != nil {
-		g.Read(request, done)
+		g.Read(request, g.conflictTester, done)
 	}
 }
 

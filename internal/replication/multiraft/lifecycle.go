@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"sunkv/internal/kv"
 	"sunkv/internal/replication/raftlog"
 	"sunkv/internal/replication/replica"
 	"sunkv/internal/shard"
@@ -82,6 +83,7 @@ func (h *Host) registerName(g *group) {
 	if g.machine == nil && g.IsInitialized() {
 		g.name = string(g.State().Config.Name)
 		g.machine = h.config.SelectMachine(g.name)
+		g.conflictTester, _ = g.machine.(kv.ConflictTester)
 		if other := h.findName(g.name); g.isVisible() && (other == nil || other.State().Config.Incarnation <= g.State().Config.Incarnation) {
 			h.names.Store(g.name, g)
 		}

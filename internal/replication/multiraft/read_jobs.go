@@ -53,7 +53,7 @@ func (h *Host) runReads(g *group, reads []*replica.Read) (finishedCount int, err
 		if read.IsExpired = now > read.Request.Deadline; read.IsExpired {
 			continue
 		}
-		outcome := h.readSnapshot(g, read.View.TimestampMs, read.Request.Payload, nil)
+		outcome := h.readSnapshot(g, read.Pending, read.View.TimestampMs, read.Request.Payload, nil)
 		// Records that are being replaced or deleted can look corrupt. FinishRead discards such a result.
 		if view := g.ReadState().View(); outcome.err != nil && view.HasSameRecords(&read.View) {
 			return 0, outcome.err

@@ -15,17 +15,23 @@ type readResult struct {
 	err      error
 }
 
-func (h *Host) readRecords(g *group, source storage.Reader, timestampMs int64, payload, buffer []byte) readResult {
+func (h *Host) readRecords(g *group, pending []kv.PendingWrite, source storage.Reader, timestampMs int64, payload, buffer []byte) readResult {
 	reader := storage.NewShardReader(source, uint64(g.id))
 	defer reader.Release()
-	result, status := g.machine.Read(reader, timestampMs, payload, buffer)
-	return readResult{result: result, status: status, isAtomic: reader.OperationCount() <= 1, err: reader.Err()}
+	var read readResult
+	if len(pending) == 0 {
+		read.result, read.status = g.machine.Read(reader, timestampMs, payload, buffer)
+	} else {
+		read.result, read.status = g.conflictTester.ReadBefore(pending, reader, timestampMs, payload, buffer)
+	}
+	read.isAtomic, read.err = reader.OperationCount() <= 1, reader.Err()
+	return read
 }
 
-func (h *Host) readSnapshot(g *group, timestampMs int64, payload, buffer []byte) readResult {
+func (h *Host) readSnapshot(g *group, pending []kv.PendingWrite, timestampMs int64, payload, buffer []byte) readResult {
 	snapshot := h.config.Engine.NewSnapshot()
 	defer snapshot.Close()
-	return h.readRecords(g, snapshot, h.computeTimestamp(h.config.Loop.Now(), timestampMs), payload, buffer)
+	return h.readRecords(g, pending, snapshot, h.computeTimestamp(h.config.Loop.Now(), timestampMs), payload, buffer)
 }
 
 // computeTimestamp returns the later of the cluster time at now and a shard's last timestamp.
@@ -33,22 +39,29 @@ func (h *Host) computeTimestamp(now mono.Time, lastTimestampMs int64) int64 {
 	return max(h.config.Liveness.ClusterTimeMs(now), lastTimestampMs)
 }
 
-// TryRead implements shard.Host. It reads without a snapshot, and checks afterwards that nothing interfered.
+// TryRead implements shard.Host. Unless writes to its keys are pending, it reads without a snapshot, and checks
+// afterwards that nothing interfered.
 func (h *Host) TryRead(request *kv.Request, buffer []byte) ([]byte, bool) {
 	g := h.findName(request.Shard)
 	if g == nil {
 		return buffer, false
 	}
-	before, now, ok := g.ReadState().Admit(h.config.Loop, request.Keys)
+	before, now, pending, ok := g.ReadState().Admit(h.config.Loop, request.Keys, g.conflictTester)
 	if !ok {
 		return buffer, false
 	}
-	source := newMeteredReader(h.config.Engine, &h.largeReadCount)
+	var records storage.Reader = h.config.Engine
+	if len(pending) > 0 {
+		snapshot := h.config.Engine.NewSnapshot()
+		defer snapshot.Close()
+		records = snapshot
+	}
+	source := newMeteredReader(records, &h.largeReadCount)
 	defer source.release()
-	read := h.readRecords(g, source, h.computeTimestamp(now, before.TimestampMs), request.Payload, buffer)
+	read := h.readRecords(g, pending, source, h.computeTimestamp(now, before.TimestampMs), request.Payload, buffer)
 	after := g.ReadState().View()
-	if read.err == nil && !read.isAtomic && !after.HasSameValues(&before, request.Keys) {
-		read = h.readSnapshot(g, after.TimestampMs, request.Payload, buffer)
+	if read.err == nil && len(pending) == 0 && !read.isAtomic && !after.HasSameValues(&before, request.Keys) {
+		read = h.readSnapshot(g, nil, after.TimestampMs, request.Payload, buffer)
 		after = g.ReadState().View()
 	}
 	isFinal := read.status == kv.ReadDone || read.status == kv.ReadEmpty && request.BlockFor == 0

@@ -39,12 +39,34 @@ func (s *ReadState) View() View {
 	return s.view
 }
 
-// Admit reports whether a read of keys is linearizable if it runs now. clock is read after the view, because a view
-// proves nothing for a time at which its lease had expired, however long the caller was suspended.
-func (s *ReadState) Admit(clock mono.Clock, keys kv.Keys) (view View, now mono.Time, isAdmitted bool) {
+// Admit reports whether a read of keys is linearizable if it runs now and pending cannot change its result. tester may be nil.
+// clock is read after the view, because a view proves nothing for a time at which its lease had expired, however long
+// the caller was suspended.
+func (s *ReadState) Admit(clock mono.Clock, keys kv.Keys, tester kv.ConflictTester) (view View, now mono.Time, pending []kv.PendingWrite, isAdmitted bool) {
 	view = s.View()
 	now = clock.Now()
-	return view, now, view.findWaitIndex(keys) == 0 && (view.soleNodeLease != nil && view.soleNodeLease.IsValid(now) || view.lease.IsValid(now))
+	isAdmitted = view.soleNodeLease != nil && view.soleNodeLease.IsValid(now) || view.lease.IsValid(now)
+	if waitIndex := view.findWaitIndex(keys); isAdmitted && waitIndex != 0 {
+		pending, isAdmitted = view.listPendingWrites(keys, waitIndex, tester)
+	}
+	return view, now, pending, isAdmitted
+}
+
+// listPendingWrites returns the unapplied writes up to waitIndex that overlap keys, unless a read must wait for one.
+func (v *View) listPendingWrites(keys kv.Keys, waitIndex uint64, tester kv.ConflictTester) (pending []kv.PendingWrite, isTestable bool) {
+	timestampMs := v.TimestampMs
+	for _, entry := range v.unapplied[:waitIndex-v.appliedIndex] {
+		timestampMs = max(timestampMs, entry.command.TimestampMs)
+		if !entry.overlaps(keys) {
+			continue
+		}
+		write := entry.command.Write
+		if tester == nil || write == nil || write.IsLoad || tester.AlwaysConflicts(write.Payload) {
+			return nil, false
+		}
+		pending = append(pending, kv.PendingWrite{Payload: write.Payload, TimestampMs: timestampMs})
+	}
+	return pending, true
 }
 
 // findWaitIndex returns the index that a read of keys waits for, or 0.

@@ -34,13 +34,17 @@ type Read struct {
 	Request *kv.Request
 	// View is the replica's view when the read was started.
 	View View
+	// Pending, if not empty, makes the host call kv.ConflictTester.ReadBefore.
+	Pending []kv.PendingWrite
 	// Result and Status are set by the host.
 	Result []byte
 	Status kv.ReadStatus
 	// IsExpired is set by the host instead, if the deadline passed before a worker was free.
 	IsExpired bool
 
-	done      func(shard.Outcome, []byte)
+	done func(shard.Outcome, []byte)
+	// tester is nil once the read has had a conflict.
+	tester    kv.ConflictTester
 	phase     readPhase
 	waitIndex uint64
 	// queryID identifies the KIND_READ_INDEX that was sent after waitIndex was chosen, or is 0.
@@ -84,15 +88,19 @@ func (q *requests) advanceRead(read *Read, input *readInput) {
 	if outcome := checkPhase(q.state.Config, false); outcome != shard.OutcomeDone && read.phase < running {
 		q.endRead(read, outcome, nil)
 	}
+	isTestable := false
 	if read.phase == awaitingLease {
 		if input.hasLease {
 			read.phase, read.waitIndex = awaitingIndex, input.view.findWaitIndex(read.Request.Keys)
 			read.queryID = q.queryCommitIndex(read.waitIndex, input)
+			if read.waitIndex != 0 {
+				read.Pending, isTestable = input.view.listPendingWrites(read.Request.Keys, read.waitIndex, read.tester)
+			}
 		} else if !input.canQueueWrites || q.role == raft.StateLeader && !q.hasResponsiveQuorum() {
 			q.endRead(read, shard.OutcomeRedirect, nil)
 		}
 	}
-	if read.phase == awaitingIndex && q.state.Index >= read.waitIndex {
+	if isTestable || read.phase == awaitingIndex && q.state.Index >= read.waitIndex {
 		read.phase, read.View, read.isStale = running, input.view, false
 		output := q.ensureOutput()
 		output.Reads = append(output.Reads, read)

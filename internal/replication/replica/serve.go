@@ -46,24 +46,29 @@ func (r *Replica) Propose(write *shard.Write, done func(shard.Outcome, []byte)) 
 	r.ensureRequests().queueWrite(write, done)
 }
 
-// Read implements shard.Host.Read.
-func (r *Replica) Read(request *kv.Request, done func(shard.Outcome, []byte)) {
+// Read implements shard.Host.Read. tester may be nil.
+func (r *Replica) Read(request *kv.Request, tester kv.ConflictTester, done func(shard.Outcome, []byte)) {
 	q := r.ensureRequests()
 	if len(q.reads) >= maxShardRequestCount {
 		r.reply(done, shard.OutcomeOverloaded, nil)
 		return
 	}
 	r.RecordDemand()
-	q.reads = append(q.reads, &Read{Request: request, done: done, since: r.env.Now, blockUntil: r.env.Now.Add(request.BlockFor)})
+	q.reads = append(q.reads, &Read{Request: request, tester: tester, done: done, since: r.env.Now, blockUntil: r.env.Now.Add(request.BlockFor)})
 }
 
 // FinishRead reports that the host has run read on a consistent snapshot.
 func (r *Replica) FinishRead(read *Read) {
+	read.Pending = nil
 	switch {
 	case read.IsExpired:
 		r.endRead(read, shard.OutcomeOverloaded, nil)
 	case read.View.installCount != r.io.installCount:
 		read.phase = awaitingLease
+	case read.Status == kv.ReadConflict && read.isStale:
+		read.phase, read.tester = awaitingLease, nil
+	case read.Status == kv.ReadConflict:
+		read.phase, read.tester = awaitingIndex, nil
 	case read.Status == kv.ReadEmpty:
 		read.phase = blocked
 	case read.Status == kv.ReadNeedsWrite:

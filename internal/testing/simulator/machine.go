@@ -110,6 +110,7 @@ func (m machine) Apply(txn kv.Txn, payload []byte) []byte {
 	m.simulation.applyCount++
 	write, ok := decodeCommand(payload)
 	if !ok {
+		defer m.simulation.observeRedisApply(txn)
 		return m.Machine.Apply(txn, payload)
 	}
 	digest := readWord(txn, []byte{recordDigest}, 0)
@@ -160,6 +161,12 @@ func (m machine) Read(reader kv.Reader, now int64, payload, buffer []byte) ([]by
 		})
 	}
 	return buffer, kv.ReadDone
+}
+
+// AlwaysConflicts implements kv.ConflictTester.
+func (m machine) AlwaysConflicts(payload []byte) bool {
+	_, isCommand := decodeCommand(payload)
+	return isCommand || m.Machine.AlwaysConflicts(payload)
 }
 
 // verifyDigest checks that a replica's records are the ones that its writes produced.

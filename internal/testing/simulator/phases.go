@@ -65,6 +65,7 @@ func (s *simulation) injectFaults() {
 	s.isActive, s.allowsRestarts = true, true
 	s.repeat(s.plan.RequestInterval, s.issueRandomRequests)
 	s.repeat(s.plan.TimeRequestInterval, s.issueTimeRequest)
+	s.repeat(s.plan.TimeRequestInterval, s.issueHotKeyRequest)
 	s.repeat(s.plan.ChangeInterval, s.requestRandomChange)
 	s.repeat(50*time.Millisecond, func() { s.probeLocalReads(s.drawKey()) })
 	s.repeat(time.Second, func() { s.verifyReplicas(pickRandom(s, s.hosts).process) })

@@ -76,6 +76,7 @@ type simulation struct {
 	// applyCount counts the entries that all replicas of clients' shards have applied.
 	applyCount   int
 	timeWorkload timeWorkload
+	hotKeys      hotKeyWorkload
 
 	oracle  *oracle
 	history history.Log
