@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/shard"
 )
 
 // errShardModified is the panic with which emptyShard ends a call of Apply.
@@ -43,6 +44,23 @@ func (r *Router) needsCreation(state *shardState) bool {
 	return slices.ContainsFunc(state.writes, func(op *operation) bool {
 		_, needsShard := r.applyToMissingShard(op)
 		return needsShard
+	})
+}
+
+// checkAbsence asks the catalog beside the first round of probes, if this node's own replica can answer. Only the
+// answer that the shard is missing counts, so existing shards do not depend on the catalog.
+func (r *Router) checkAbsence(state *shardState) {
+	if status, _ := r.config.Host.Status(r.catalog.FindRecordShardID(state.name)); !status.HasLease {
+		return
+	}
+	lastSequence := r.lastSequence
+	r.catalog.Lookup(state.name, r.loop.Now().Add(catalogTimeout), func(config *shard.Config, err error) {
+		r.loop.Defer(func() {
+			if err == nil && config == nil && state.route == nil && !state.search.isCatalogPending {
+				state.search.activeRound = nil
+				r.handleCatalogReply(state, lastSequence, nil, nil)
+			}
+		})
 	})
 }
 

@@ -66,6 +66,9 @@ func (r *Router) continueSearch(state *shardState) {
 	case now < search.nextRoundAt:
 		r.scheduleCheck(state, search.nextRoundAt)
 	default:
+		if state.route == nil && !state.isSystem && search.failedRoundCount == 0 {
+			r.checkAbsence(state)
+		}
 		r.startRound(state)
 	}
 }

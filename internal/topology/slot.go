@@ -8,6 +8,9 @@ const SlotCount = 16384
 // SystemShardPrefix starts the name of every internal shard. No hash tag contains it, so no client can address one.
 const SystemShardPrefix = "}"
 
+// ClusterShardName names the system shard that holds the nodes and the settings.
+const ClusterShardName = SystemShardPrefix + "cluster"
+
 var crc16Table = func() (table [256]uint16) {
 	for index := range table {
 		crc := uint16(index) << 8

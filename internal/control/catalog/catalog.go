@@ -139,6 +139,14 @@ func FindRecordShardIndex(systemShards []*shard.Config, name string) int {
 	return 1 + topology.FindEqualRange(topology.ComputeSlot(name), len(systemShards)-1)
 }
 
+// FindRecordShardID implements router.Catalog.
+func (c *Catalog) FindRecordShardID(name string) shard.ID {
+	if systemShards := c.cluster.SystemShards(); len(systemShards) > 0 {
+		return systemShards[FindRecordShardIndex(systemShards, name)].ShardID()
+	}
+	return 0
+}
+
 // FindSystemShard returns the first configuration of the system shard with this name, or nil if this node knows none.
 func (c *Catalog) FindSystemShard(name string) *shard.Config {
 	for _, config := range c.cluster.SystemShards() {

@@ -13,18 +13,15 @@ import (
 	"sunkv/internal/topology"
 )
 
-// ClusterShardName names the system shard that holds the nodes and the settings.
-const ClusterShardName = topology.SystemShardPrefix + "cluster"
-
-// StateKey is the key of the nodes and the settings in that shard.
+// StateKey is the key of the nodes and the settings in topology.ClusterShardName.
 const StateKey = "state"
 
-// ListSystemShardNames returns ClusterShardName, followed by the names of recordShardCount record shards. Each holds the
+// ListSystemShardNames returns the cluster shard's name, and then those of recordShardCount record shards. Each holds the
 // records of one range of slots, and has a name with a slot in that range. Its replicas are therefore on the nodes
 // that use those records.
 func ListSystemShardNames(recordShardCount int) []string {
 	names := make([]string, 1+recordShardCount)
-	names[0] = ClusterShardName
+	names[0] = topology.ClusterShardName
 	for number, missingCount := 0, recordShardCount; missingCount > 0; number++ {
 		name := topology.SystemShardPrefix + "catalog-" + strconv.Itoa(number)
 		if index := 1 + topology.FindEqualRange(topology.ComputeSlot(name), recordShardCount); names[index] == "" {

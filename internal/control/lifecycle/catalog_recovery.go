@@ -179,7 +179,7 @@ func (o *Operator) listDroppedShards() (map[uint32][]*shard.Config, error) {
 	s, drops := o.service, make(map[uint32][]*shard.Config)
 	for startKey := noticeKeyPrefix; startKey != ""; {
 		page, err := await(o, func(done func(*catalog.Result, error)) {
-			s.config.Store.List(catalog.ClusterShardName, startKey, s.computeCatalogDeadline(), done)
+			s.config.Store.List(topology.ClusterShardName, startKey, s.computeCatalogDeadline(), done)
 		})
 		notices, decodeErr := decodeNotices(page.GetRecords())
 		if err := cmp.Or(err, decodeErr); err != nil {

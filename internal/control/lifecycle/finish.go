@@ -10,6 +10,7 @@ import (
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
+	"sunkv/internal/topology"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 	recheckDelay = time.Second
 )
 
-// encodeRegionsKey returns the key in catalog.ClusterShardName of the Notice with a shard's current allowed regions.
+// encodeRegionsKey returns the key in topology.ClusterShardName of the Notice with a shard's current allowed regions.
 // It is part of the stored format.
 func encodeRegionsKey(id shard.ID) string {
 	return string(binary.BigEndian.AppendUint64([]byte("regions/"), uint64(id)))
@@ -129,7 +130,7 @@ func (s *Service) listAnnouncementSteps(config *shard.Config) (steps []step) {
 		notice := &Notice{ShardId: config.Id, AllowedRegions: announced.AllowedRegions, SettingsVersion: announced.Version}
 		steps = append(steps, s.newNoticeStep(notice), func(done func(error)) {
 			record := &catalog.Record{Version: announced.Version, Value: peer.Marshal(notice)}
-			s.config.Store.Put(catalog.ClusterShardName, encodeRegionsKey(id), record, s.computeCatalogDeadline(), func(_ *catalog.Record, err error) { done(err) })
+			s.config.Store.Put(topology.ClusterShardName, encodeRegionsKey(id), record, s.computeCatalogDeadline(), func(_ *catalog.Record, err error) { done(err) })
 		})
 	}
 	return append(steps, s.newClearStep(id, announced))

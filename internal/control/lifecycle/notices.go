@@ -18,7 +18,7 @@ import (
 
 // These keys are part of the stored format.
 const (
-	// noticeKeyPrefix sorts after every other key of catalog.ClusterShardName, so that a listing ends with the notices.
+	// noticeKeyPrefix sorts after every other key of topology.ClusterShardName, so that a listing ends with the notices.
 	noticeKeyPrefix = "~notice/"
 	positionKey     = string(storage.PrefixNode) + "lifecycle/position"
 	// localKeyPrefix precedes the key of a notice in this node's own store, from which the catalog can be rebuilt.
@@ -87,7 +87,7 @@ func (s *Service) HasMissedFence(config *shard.Config) bool {
 	sequence := s.config.Guard.PeerFenceSequence()
 	s.learnSequence(sequence)
 	stored, name := s.notices.stored, string(config.Name)
-	if name == catalog.ClusterShardName {
+	if name == topology.ClusterShardName {
 		// The missed notices are read from this shard, unless a recovery has replaced it.
 		return catalog.IsFromLaterEpoch(sequence, config)
 	}
@@ -130,9 +130,9 @@ func (s *Service) learnSequence(sequence uint64) {
 
 // appendNotice commits notice after the last one. After an error it may be committed all the same, and may be repeated.
 func (s *Service) appendNotice(notice *Notice, done func(error)) {
-	clusterShard := s.config.Catalog.FindSystemShard(catalog.ClusterShardName)
+	clusterShard := s.config.Catalog.FindSystemShard(topology.ClusterShardName)
 	sequence, record := max(s.notices.knownSequence, clusterShard.GetIncarnation())+1, &catalog.Record{Version: 1, Value: peer.Marshal(notice)}
-	s.config.Store.PutIn(cmp.Or(clusterShard, &shard.Config{Name: []byte(catalog.ClusterShardName)}), encodeNoticeKey(sequence), record, s.computeCatalogDeadline(), func(stored *catalog.Record, err error) {
+	s.config.Store.PutIn(cmp.Or(clusterShard, &shard.Config{Name: []byte(topology.ClusterShardName)}), encodeNoticeKey(sequence), record, s.computeCatalogDeadline(), func(stored *catalog.Record, err error) {
 		if err == nil {
 			s.learnSequence(sequence)
 		}
@@ -151,7 +151,7 @@ func (s *Service) fetchNotices() {
 		return
 	}
 	log.isFetching = true
-	s.config.Store.List(catalog.ClusterShardName, encodeNoticeKey(log.stored.Sequence+1), s.computeCatalogDeadline(), func(page *catalog.Result, err error) {
+	s.config.Store.List(topology.ClusterShardName, encodeNoticeKey(log.stored.Sequence+1), s.computeCatalogDeadline(), func(page *catalog.Result, err error) {
 		if err != nil || len(page.Records) == 0 {
 			log.isFetching = false
 			return

@@ -9,6 +9,7 @@ import (
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/shard"
+	"sunkv/internal/topology"
 )
 
 // hasQuorum reports whether the shard with this first configuration serves, or could elect a leader.
@@ -159,7 +160,7 @@ func (o *Operator) chooseRecoveryRegions(plan recovery, requested []string) (reg
 func (o *Operator) findAllowedRegions(first *shard.Config, source nodeReplicaInfo) ([]string, error) {
 	s := o.service
 	record, err := await(o, func(done func(*catalog.Record, error)) {
-		s.config.Store.Get(catalog.ClusterShardName, encodeRegionsKey(first.ShardID()), s.computeCatalogDeadline(), done)
+		s.config.Store.Get(topology.ClusterShardName, encodeRegionsKey(first.ShardID()), s.computeCatalogDeadline(), done)
 	})
 	switch {
 	case err != nil:

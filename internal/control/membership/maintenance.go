@@ -49,7 +49,7 @@ func (s *Service) maintainState() {
 		})
 	} else if isLeader && now >= m.nextRefresh {
 		m.isWaiting, m.nextRefresh = true, now.Add(refreshInterval)
-		s.config.Store.Get(catalog.ClusterShardName, catalog.StateKey, now.Add(catalogTimeout), func(record *catalog.Record, err error) {
+		s.config.Store.Get(topology.ClusterShardName, catalog.StateKey, now.Add(catalogTimeout), func(record *catalog.Record, err error) {
 			m.isWaiting = false
 			if err := s.adoptRecord(record, err); err != nil {
 				s.config.Logger.Debug("cannot read the cluster state", "error", err)

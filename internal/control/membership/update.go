@@ -95,7 +95,7 @@ func (s *Service) writeUpdates() {
 		return
 	}
 	record := &catalog.Record{Version: next.Version, Value: peer.Marshal(next)}
-	s.config.Store.Put(catalog.ClusterShardName, catalog.StateKey, record, s.config.Loop.Now().Add(catalogTimeout), func(stored *catalog.Record, err error) {
+	s.config.Store.Put(topology.ClusterShardName, catalog.StateKey, record, s.config.Loop.Now().Add(catalogTimeout), func(stored *catalog.Record, err error) {
 		if err = s.adoptRecord(stored, err); err != nil {
 			s.retryUpdates(batch, err, updateRetryDelay)
 		} else if !bytes.Equal(stored.Value, record.Value) {

@@ -163,7 +163,8 @@ func startLoadedCluster(t *testing.T, regionCount, nodesPerRegion int) *testClus
 	return c
 }
 
-// waitForRepair waits until each shard, the catalog's too, has exactly three members, all on live slot owners.
+// waitForRepair waits until each shard, the catalog's too, has all members on live slot owners. Only the
+// catalog's readers may be other than its three voters.
 func (c *testCluster) waitForRepair(timeout time.Duration) {
 	c.t.Helper()
 	observer := c.Nodes[slices.IndexFunc(c.Nodes, func(node *virtualcluster.Node) bool { return node.IsRunning() })]
@@ -174,7 +175,8 @@ func (c *testCluster) waitForRepair(timeout time.Duration) {
 	start := c.Now()
 	for _, name := range names {
 		isMisplaced := func(member *shard.Member) bool {
-			return member.Role != shard.Role_ROLE_VOTER || observer.Topology.Health(member.Node()) != topology.Live ||
+			isCatalogReader := topology.IsSystemShard(name) && member.Role == shard.Role_ROLE_LEARNER && c.findConfig(name).IsReader(member.Node())
+			return member.Role != shard.Role_ROLE_VOTER && !isCatalogReader || observer.Topology.Health(member.Node()) != topology.Live ||
 				observer.Topology.SlotOwner(member.Region, topology.ComputeSlot(name)) != member.Node()
 		}
 		for config := c.findConfig(name); config == nil || slices.ContainsFunc(config.Members, isMisplaced); config = c.findConfig(name) {

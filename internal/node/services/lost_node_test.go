@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"sunkv/internal/control/catalog"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/topology"
 )
@@ -17,7 +16,7 @@ func TestLostNodeRestartsWithoutTheCatalog(t *testing.T) {
 	c.WaitUntil("the node is lost", time.Minute, func() bool { return c.Node("virginia-1").Topology.Health(lost.ID()) == topology.Lost })
 	c.RunFor(time.Second)
 	for _, node := range c.Nodes {
-		if _, isMember := node.Host.FindShard(catalog.ClusterShardName); isMember {
+		if _, isMember := node.Host.FindShard(topology.ClusterShardName); isMember {
 			c.CutPower(node)
 		}
 	}

@@ -113,7 +113,8 @@ func (f *fixture) sumMoves() (handoffCount, voterChangeCount int) {
 	return handoffCount, voterChangeCount
 }
 
-// listMisplacedReplicas names the replicas, of any shard, that are not on their slot's owner or not among three voters.
+// listMisplacedReplicas names the replicas, of any shard, that are not on their slot's owner or not among three voters. A
+// record shard has a member in every live region instead.
 func (f *fixture) listMisplacedReplicas() (misplaced []string) {
 	for _, node := range f.Nodes {
 		if !node.IsRunning() {
@@ -121,10 +122,14 @@ func (f *fixture) listMisplacedReplicas() (misplaced []string) {
 		}
 		for _, id := range node.Host.ListShards() {
 			status, _ := node.Host.Status(id)
-			name := string(status.Config.Name)
+			name, expectedCount := string(status.Config.Name), shard.VoterCount
+			if topology.IsSystemShard(name) && name != topology.ClusterShardName {
+				expectedCount = len(slices.DeleteFunc(slices.Clone(node.Topology.Regions()), func(region string) bool { return node.Topology.RegionHealth(region) != topology.Live }))
+			}
+			hasExpectedMembers := len(status.Config.Members) == expectedCount && len(status.Config.ListVoterNodes(0)) == shard.VoterCount
 			for _, member := range status.Config.Members {
 				isOwner := node.Topology.SlotOwner(member.Region, topology.ComputeSlot(name)) == member.Node()
-				if !isOwner || node.Topology.Health(member.Node()) != topology.Live || len(status.Config.Members) != shard.VoterCount {
+				if !isOwner || node.Topology.Health(member.Node()) != topology.Live || !hasExpectedMembers {
 					misplaced = append(misplaced, name+" in "+member.Region)
 				}
 			}

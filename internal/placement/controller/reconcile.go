@@ -49,6 +49,7 @@ func (s *Service) reconcile(id shard.ID) {
 	if current == nil {
 		return
 	}
+	s.planCatalogReaders(current)
 	led.ignoresLocalDemand = current.plan.IgnoresLeaderDemand && len(current.replacements) == 0
 	s.updateStages(current)
 	s.purgeForbiddenCopies(current)

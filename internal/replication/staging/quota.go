@@ -14,7 +14,7 @@ const idleQuotaShare = 0.8
 // voters, so the sum over all nodes is bounded without a message.
 type quota struct {
 	service *Service
-	// learners holds the replicas on this node that are not voters.
+	// learners holds the replicas of user shards on this node that are not voters.
 	learners map[shard.ID]struct{}
 	// limitBytes is as of the last round. freeBytes is what that round left of it, less the admissions since.
 	limitBytes, freeBytes float64
@@ -28,7 +28,7 @@ func (q *quota) initialize(service *Service) {
 
 // OnShardChange implements shard.Observer.
 func (q *quota) OnShardChange(id shard.ID) {
-	if status, ok := q.service.host.Status(id); ok && !status.Config.FindNode(q.service.config.Topology.Self().ID).IsVoter() {
+	if status, ok := q.service.host.Status(id); ok && !isSystemShard(status.Config.Name) && !status.Config.FindNode(q.service.config.Topology.Self().ID).IsVoter() {
 		q.learners[id] = struct{}{}
 	} else {
 		delete(q.learners, id)
