@@ -43,7 +43,7 @@ each boot, so their reply now carries the last fencing notice, and only a node t
 stop cannot be fenced by anything, and the command says so.
 
 Recovering the catalog in place was not attempted: the init record on every node fixes its shard ids. `backup --salvage`
-into a new cluster is the way out.
+into a new cluster was the way out, until [catalog-recovery.md](catalog-recovery.md).
 
 ## What went wrong
 
