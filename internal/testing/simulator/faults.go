@@ -13,6 +13,7 @@ const (
 	faultLongCrash     = "long_crash"
 	faultLongIsolation = "long_isolation"
 	faultClockStep     = "clock_step"
+	faultLowDisk       = "low_disk"
 	faultSplit         = "split"
 	faultInterception  = "interception"
 	faultRemoval       = "node_removal"
@@ -89,6 +90,7 @@ func init() {
 		{name: faultLogStall, start: startStall(eventloop.QueueLog)},
 		{name: faultApplyStall, start: startStall(eventloop.QueueApply)},
 		{name: "background_stall", start: startStall(eventloop.QueueBulk, eventloop.QueueRead, eventloop.QueueScan)},
+		{name: faultLowDisk, start: func(*simulation, *fault) {}},
 		{name: "clock_rate", start: (*simulation).startClockRate},
 		{name: faultClockStep, start: (*simulation).startClockStep},
 	}

@@ -9,6 +9,7 @@ import (
 
 	"sunkv/internal/control/membership"
 	"sunkv/internal/node/services"
+	"sunkv/internal/platform/diskspace"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/testing/virtualcluster"
@@ -123,6 +124,16 @@ func (s *simulation) configureBoot(config *services.Config) {
 	config.Machine, config.Logger = machine{simulation: s}, s.createLogger(h)
 	config.CatalogShardCount, config.MaxLogEntryCount, config.MaxLogBytes = 1, s.plan.MaxLogEntryCount, s.plan.MaxLogBytes
 	config.MaxWriteWindowBytes, config.TombstoneLifetime = s.plan.MaxWriteWindowBytes, s.plan.TombstoneLifetime
+	if !slices.Contains(s.plan.Faults, faultLowDisk) {
+		return
+	}
+	config.MeasureDisk = func() (diskspace.Usage, error) {
+		usage := diskspace.Usage{SizeBytes: 1 << 20, AvailableBytes: 1 << 20}
+		if s.hasFault(faultLowDisk, h) {
+			usage.AvailableBytes /= 4
+		}
+		return usage, nil
+	}
 }
 
 // stopProcess kills the process of h, which keeps a random part of the unsynced writes. It usually cuts the power too.
