@@ -15,9 +15,10 @@ const rulesFile = "replication/lease/rules.go"
 
 // These patches remove a second guard, or serve several mutations.
 var (
-	leaderNamesNoVoters = patch{"replication/replica/leader.go", "l.nameVoters(peer, message)", ""}
-	reuseEpoch          = patch{"replication/liveness/node_lease.go", "m.lastEpoch++", ""}
-	voteAfterRestart    = patch{"replication/replica/votes.go", "now < lease.ComputeVotingStart(r.env.StartedAt) || ", ""}
+	acknowledgeAfterRestart = patch{rulesFile, "now < votingStart", "false"}
+	leaderNamesNoVoters     = patch{"replication/replica/leader.go", "l.nameVoters(peer, message)", ""}
+	reuseEpoch              = patch{"replication/liveness/node_lease.go", "m.lastEpoch++", ""}
+	voteAfterRestart        = patch{"replication/replica/votes.go", "now < lease.ComputeVotingStart(r.env.StartedAt) || ", ""}
 )
 
 // The names start with the number of a rule in docs/internals/leases.md. journal/mutations.md explains each schedule.
@@ -27,7 +28,7 @@ var mutations = []mutation{
 	{"1_per_boot", "TestGrantToEarlierBootIsUnusable", staleRead, []patch{{"replication/liveness/node_lease.go", "return promise.Boot == boot", "return true"}}},
 	{"2_send_time", "TestDelayedHeartbeatResponseDoesNotExtendLease", staleRead, []patch{{"replication/liveness/node_lease.go", "sendTime.Add(validDuration)", "now.Add(validDuration)"}}},
 	{"2_margin", "TestLeaseExpiresFirstAtExtremeClockRates", staleRead, []patch{{"replication/liveness/monitor.go", "PromiseDuration * 9 / 10", "PromiseDuration"}}},
-	{"3_vote_against_leader", "TestRestartedFollowerDoesNotVoteAgainstItsLeader", staleRead, []patch{voteAfterRestart}},
+	{"3_vote_against_leader", "TestRestartedFollowerDoesNotVoteAgainstItsLeader", staleRead, []patch{voteAfterRestart, acknowledgeAfterRestart}},
 	{"3_campaign", "TestRestartedFollowerDoesNotCampaignAgainstItsLeader", staleRead, []patch{{"replication/replica/election.go", "e.deferUntil, lease.ComputeVotingStart(e.env.StartedAt))", "e.deferUntil)"}}},
 	{"3_timeout_now", "TestRestartedFollowerIgnoresDelayedTransfer", staleRead, []patch{{"replication/replica/step.go", "r.env.Now >= lease.ComputeVotingStart(r.env.StartedAt) && ", ""}}},
 	{"4_last_index", "TestNewLeadersGrantCoversInheritedEntries", staleRead, []patch{{"replication/replica/lease.go", "promise, s.lastIndex, s.lastTerm", "promise, s.commit, s.lastTerm"}}},
@@ -37,10 +38,10 @@ var mutations = []mutation{
 	{"5_vote_restriction", "TestFollowerDoesNotVoteAgainstItsLeader", staleRead, []patch{{rulesFile, "grant.holder.Replica != candidate", "false"}}},
 	{"6_read_grants", "TestLeaderDoesNotCommitWithUnboundFollower", staleRead, []patch{{rulesFile, "limit = min(limit, findAcked(grant.holder.Replica))", "if grant.message.Class == VoteGrant { limit = min(limit, findAcked(grant.holder.Replica)) }"}}},
 	{"6_vote_grants", "TestVoteGrantBindsNewLeader", staleRead, []patch{{rulesFile, "limit = min(limit, findAcked(grant.holder.Replica))", "if grant.message.Class == ReadGrant { limit = min(limit, findAcked(grant.holder.Replica)) }"}}},
-	{"7_released", "TestDuplicateGrantIsRefusedAfterRelease", staleRead, []patch{{rulesFile, "record != nil && grant.message.Sequence <= record.sequence", "record != nil && false"}}},
+	{"7_released", "TestDuplicateGrantIsRefusedAfterRelease", staleRead, []patch{{rulesFile, "!h.isReleased(grant) && ", ""}}},
 	{"8_refused_by_host", "TestGrantThatTheHostRefusedStaysRefused", staleRead, []patch{{"replication/multiraft/lifecycle.go", "h.revokeIfRefused(from, message)", ""}}},
 	{"9_revoked_holders", "TestLeaderDoesNotCommitWithoutItsFollowersHolder", staleRead, []patch{{rulesFile, "grant.message.Class == ReadGrant && grant.isBinding()", "grant.isActive(ReadGrant)"}}},
-	{"9_restart", "TestRestartedFollowerDoesNotCommitWithoutItsHolder", staleRead, []patch{{rulesFile, "now < votingStart", "false"}}},
+	{"9_restart", "TestRestartedFollowerDoesNotCommitWithoutItsHolder", staleRead, []patch{acknowledgeAfterRestart}},
 	{"10_named_holders", "TestLeaderDoesNotCommitWithoutItsFollowersHolder", staleRead, []patch{{rulesFile, "limit = min(limit, findAcked(holder))", "_ = holder"}}},
 	{"10_delayed_acknowledgement", "TestDelayedAcknowledgementDoesNotClearHolders", staleRead, []patch{{rulesFile, "if received.Index >= a.Index {", "if a.Holders = received.Holders; received.Index >= a.Index {"}}},
 	{"10_heartbeat_response", "TestLeaderDoesNotCommitWithoutItsFollowersHolder", staleRead, []patch{{"replication/replica/leader.go", "f.listVersion, f.needsResponse = ", "f.ack.Holders, f.listVersion, f.needsResponse = message.Holders, "}}},
@@ -72,7 +73,7 @@ var mutations = []mutation{
 	{"18_decline", "TestWritesResumeWhenReaderGetsNoShardMessages", outage, []patch{{"replication/lease/grantor.go", "g.promise.Decline()", ""}}},
 	{"20_forget_leader", "TestLeaderCrashCausesOneElection", outage, []patch{{"replication/replica/votes.go", "r.leases.grantor.IsBoundTo(lease.VoteGrant, r.leader)", "true"}}},
 	{"20_release", "TestDemotedLeaderGetsSuccessor", outage, []patch{{"replication/replica/lease.go", "func (s *leases) dropVoteGrants() {", "func (s *leases) dropVoteGrants() { return"}}},
-	{"21_delay", "TestDeposedLeaderDoesNotCampaignAgainstItsSuccessor", needlessWork, []patch{{"replication/replica/election.go", "e.drawDuration(minElectionTimeout, maxElectionTimeout)", "0"}}},
+	{"21_delay", "TestDeposedLeaderDoesNotCampaignAgainstItsSuccessor", needlessWork, []patch{{"replication/replica/election.go", "e.drawDuration(minElectionTimeout, maxElectionTimeout)", "minElectionTimeout * time.Duration(1-min(oldLeader, 1))"}}},
 	{"22_tie_break", "TestLeaderCrashCausesOneElection", needlessWork, []patch{
 		{"replication/replica/election.go", "e.isInTieBreak(e.env.Now)", "false"}, {"replication/replica/election.go", "return rankDelay", "return 0"},
 	}},
@@ -80,7 +81,7 @@ var mutations = []mutation{
 	{"23_hint_in_request", "TestLeaderIsElectedWhereverMembersStopInSwap", outage, []patch{{"replication/replica/step.go", "message.Kind == Kind_KIND_PRE_VOTE || message.Reject", "message.Reject"}}},
 	{"24_limited_acknowledgement", "TestLeaderAsksAgainForBlockedAcknowledgement", outage, []patch{{"replication/replica/leader.go", " && max(f.stepped, l.commit) == l.lastIndex", ""}}},
 	{"25_wait_for_target", "TestHandoffWaitsUntilTargetHoldsLease", outage, []patch{{"replication/replica/handoff.go", "target.follower.applied < ", "false && 0 < "}}},
-	{"26_follower_grants", "TestFaultsKeepHealthyLeasesAndWritesResume", outage, []patch{{"replication/replica/readers.go", "s.grantRead(reader)", ""}}},
+	{"26_follower_grants", "TestSoleReaderKeepsItsLeaseWhenLeaderCrashes", outage, []patch{{"replication/replica/readers.go", "s.grantRead(reader)", ""}}},
 	{"26_follower_revokes", "TestWritesResumeWhenReaderGetsNoShardMessages", outage, []patch{{"replication/replica/readers.go", "!slices.Contains(listed, holder.Replica)", "false"}}},
 	{"26_list_after_restart", "TestIdleShardRenewsReadGrantsAfterInterruption", outage, []patch{{"replication/replica/leader.go", " || message.Kind == Kind_KIND_HEARTBEAT)", ")"}, {"replication/replica/leader.go", " && !l.lacksReaderList(peer)", ""}}},
 	{"27_probe", "TestFaultsKeepHealthyLeasesAndWritesResume", outage, []patch{{"replication/lease/grantor.go", "!grant.isProbed && ", "false && "}}},

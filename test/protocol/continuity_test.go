@@ -157,3 +157,25 @@ func TestLeaderAsksAgainForBlockedAcknowledgement(t *testing.T) {
 	f.removeFilters(lost)
 	f.require(isAcknowledged(f.await(write)), "outage: the write did not commit: %v", write)
 }
+
+func TestSoleReaderKeepsItsLeaseWhenLeaderCrashes(t *testing.T) {
+	f := startFixture(t, longLinks)
+	f.SetReaders(f.id, f.c)
+	f.RunFor(time.Second)
+	f.requireLeases(append(f.listLearnerNodes(), f.a, f.b)...)
+	f.a.Crash()
+	f.expectRecovery(f.e)
+}
+
+func TestSecondHolderOfRegionServesWhenTheFirstCrashes(t *testing.T) {
+	f := startFixture(t, virtualcluster.Options{})
+	neighbor := f.AddNode("tokyo-2", f.a.Self.Region, f.a.Self.PeerAddress)
+	f.Boot(neighbor)
+	f.WaitUntil("the node has joined", time.Minute, neighbor.IsReady)
+	f.RunFor(recoveryTimeout)
+	f.startAddingReaders(f.a, neighbor)
+	f.RunFor(2 * time.Second)
+	f.requireLeases(slices.DeleteFunc(slices.Clone(f.Nodes), func(n *node) bool { return n == neighbor })...)
+	f.a.Crash()
+	f.expectRecovery(neighbor)
+}

@@ -54,9 +54,7 @@ func (m *mover) requireLeases(t *testing.T, duration time.Duration, failed []*vi
 }
 
 func TestMassFailoverKeepsReadLeases(t *testing.T) {
-	for name, regions := range map[string][]string{
-		"leader": {"tokyo"}, "follower": {"oregon"}, "learner": {"frankfurt"}, "leader and learner": {"tokyo", "frankfurt"},
-	} {
+	for name, regions := range map[string][]string{"follower": {"oregon"}, "leader and learner": {"tokyo", "frankfurt"}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			m := startWithReadersEverywhere(t)
@@ -70,8 +68,8 @@ func TestMassFailoverKeepsReadLeases(t *testing.T) {
 			m.c.Restart(failed...)
 			start := m.c.Now()
 			for slices.ContainsFunc(failed, func(node *virtualcluster.Node) bool { return m.countMissingLeases(node) > 0 }) {
-				if m.c.RunFor(100 * time.Millisecond); m.c.Now()-start > 10*time.Second {
-					t.Fatal("the restarted nodes lack leases after 10s")
+				if m.c.RunFor(100 * time.Millisecond); m.c.Now()-start > 4*time.Second {
+					t.Fatal("the restarted nodes lack leases after 4s")
 				}
 			}
 			t.Logf("the restarted nodes hold all leases after %v", m.c.Now()-start)

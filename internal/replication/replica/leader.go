@@ -180,7 +180,7 @@ func (l *leadership) isCaughtUp(peer *peerState) bool {
 	}
 	// A distant follower of a busy shard never reaches the commit index, so timely acknowledgements count too.
 	isLate := f.awaitedIndex != 0 && l.env.Now >= l.computeAckDeadline(peer)
-	return f.ack.Index == l.lastIndex || !isLate && (f.ack.Index >= l.commit || f.wasTimely)
+	return f.ack.Index == l.lastIndex || !isLate && !f.resync.isPaused && (f.ack.Index >= l.commit || f.wasTimely)
 }
 
 // processFollower sends a heartbeat to a follower that lacks something. A shard whose followers have confirmed its
