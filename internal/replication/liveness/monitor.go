@@ -70,8 +70,8 @@ type peerState struct {
 	baseRoundTrip time.Duration
 	// promises holds this node's unexpired promises, one per boot of the peer.
 	promises []*IssuedNodeLease
-	// supports holds the peer's promises to this node, oldest first.
-	supports    []*HeldNodeLease
+	// heldLeases holds the peer's promises to this node, oldest first.
+	heldLeases    []*HeldNodeLease
 	clockSample clockSample
 	pairing
 }
@@ -317,7 +317,7 @@ func (m *Monitor) receiveResponse(message peer.Message) {
 	state.baseRoundTrip = min(state.roundTrip, state.baseRoundTrip+time.Millisecond)
 	m.observeClocks(state, &response, now)
 	m.scheduleExpiry(now.Add(SilenceTimeout))
-	isChanged := response.Epoch != 0 && m.extendSupport(state, response.Epoch, sendTime, now)
+	isChanged := response.Epoch != 0 && m.extendHeldLease(state, response.Epoch, sendTime, now)
 	if !state.isResponsive {
 		state.isResponsive, isChanged = true, true
 		m.sendHeartbeat(state, Role_ROLE_UNPAIRED)
@@ -337,14 +337,14 @@ func (m *Monitor) scheduleExpiry(at mono.Time) {
 	}
 }
 
-// checkExpiries reports the promises, supports and peers that have timed out, and schedules the next check.
+// checkExpiries reports the promises, held leases and peers that have timed out, and schedules the next check.
 func (m *Monitor) checkExpiries() {
 	m.nextExpiry = 0
 	now := m.config.Loop.Now()
 	m.observePause(now)
 	for _, state := range slices.Clone(m.peerOrder) {
 		isChanged := m.expirePromises(state, now)
-		isChanged = m.expireSupports(state, now) || isChanged
+		isChanged = m.expireHeldLeases(state, now) || isChanged
 		if silentAt := state.lastResponse.Add(SilenceTimeout); state.isResponsive && now >= silentAt {
 			state.isResponsive, isChanged = false, true
 		} else if state.isResponsive {

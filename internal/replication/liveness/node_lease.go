@@ -8,8 +8,8 @@ import (
 	"sunkv/internal/topology"
 )
 
-// maxSupportCount bounds the epochs that are remembered per peer.
-const maxSupportCount = 4
+// maxHeldLeaseCount bounds the epochs that are remembered per peer.
+const maxHeldLeaseCount = 4
 
 // IssuedNodeLease is one epoch of this node's commitment to honor its grants to one boot of a peer.
 type IssuedNodeLease struct {
@@ -73,12 +73,12 @@ func (m *Monitor) FindIssuedNodeLease(node topology.NodeID) *IssuedNodeLease {
 	return latest
 }
 
-// FindHeldNodeLease returns the support of node in epoch, or nil if no response with that epoch is remembered.
+// FindHeldNodeLease returns the held lease of node in epoch, or nil if no response with that epoch is remembered.
 func (m *Monitor) FindHeldNodeLease(node topology.NodeID, epoch uint64) *HeldNodeLease {
 	if state := m.peers[node]; state != nil {
-		for _, support := range state.supports {
-			if support.Epoch == epoch {
-				return support
+		for _, held := range state.heldLeases {
+			if held.Epoch == epoch {
+				return held
 			}
 		}
 	}
@@ -89,9 +89,9 @@ func (m *Monitor) FindHeldNodeLease(node topology.NodeID, epoch uint64) *HeldNod
 // has answered a later heartbeat in another epoch, which began over PromiseDuration ago.
 func (m *Monitor) IsEpochOver(node topology.NodeID, epoch uint64, knownAt mono.Time) bool {
 	state := m.peers[node]
-	return state != nil && slices.ContainsFunc(state.supports, func(support *HeldNodeLease) bool {
-		lastSendTime := mono.Time(support.validUntil.Load()).Add(-validDuration)
-		return support.Epoch != epoch && lastSendTime > max(knownAt, support.firstReceived.Add(PromiseDuration))
+	return state != nil && slices.ContainsFunc(state.heldLeases, func(held *HeldNodeLease) bool {
+		lastSendTime := mono.Time(held.validUntil.Load()).Add(-validDuration)
+		return held.Epoch != epoch && lastSendTime > max(knownAt, held.firstReceived.Add(PromiseDuration))
 	})
 }
 
@@ -131,36 +131,36 @@ func (m *Monitor) expirePromises(state *peerState, now mono.Time) bool {
 	return len(state.promises) < promiseCount
 }
 
-// extendSupport implements rule 2, and reports whether the support became valid.
-func (m *Monitor) extendSupport(state *peerState, epoch uint64, sendTime, now mono.Time) bool {
-	support := m.FindHeldNodeLease(state.id, epoch)
-	if support == nil {
-		if len(state.supports) == maxSupportCount {
+// extendHeldLease implements rule 2, and reports whether the held lease became valid.
+func (m *Monitor) extendHeldLease(state *peerState, epoch uint64, sendTime, now mono.Time) bool {
+	held := m.FindHeldNodeLease(state.id, epoch)
+	if held == nil {
+		if len(state.heldLeases) == maxHeldLeaseCount {
 			// A HeldNodeLease is never extended once it is forgotten, so whatever refers to it expires for good.
-			state.supports[0].validUntil.Store(0)
-			state.supports = slices.Delete(state.supports, 0, 1)
+			state.heldLeases[0].validUntil.Store(0)
+			state.heldLeases = slices.Delete(state.heldLeases, 0, 1)
 		}
-		support = &HeldNodeLease{Epoch: epoch, firstReceived: now, isExpired: true}
-		state.supports = append(state.supports, support)
+		held = &HeldNodeLease{Epoch: epoch, firstReceived: now, isExpired: true}
+		state.heldLeases = append(state.heldLeases, held)
 	}
-	wasValid := !support.isExpired && support.IsValid(now)
-	validUntil := max(mono.Time(support.validUntil.Load()), sendTime.Add(validDuration))
-	support.validUntil.Store(int64(validUntil))
-	if !support.IsValid(now) {
+	wasValid := !held.isExpired && held.IsValid(now)
+	validUntil := max(mono.Time(held.validUntil.Load()), sendTime.Add(validDuration))
+	held.validUntil.Store(int64(validUntil))
+	if !held.IsValid(now) {
 		return false
 	}
-	support.isExpired = false
+	held.isExpired = false
 	m.scheduleExpiry(validUntil)
 	return !wasValid
 }
 
-// expireSupports reports whether any support has expired since the last call.
-func (m *Monitor) expireSupports(state *peerState, now mono.Time) (isChanged bool) {
-	for _, support := range state.supports {
-		if support.IsValid(now) {
-			m.scheduleExpiry(mono.Time(support.validUntil.Load()))
-		} else if !support.isExpired {
-			support.isExpired, isChanged = true, true
+// expireHeldLeases reports whether any held lease has expired since the last call.
+func (m *Monitor) expireHeldLeases(state *peerState, now mono.Time) (isChanged bool) {
+	for _, held := range state.heldLeases {
+		if held.IsValid(now) {
+			m.scheduleExpiry(mono.Time(held.validUntil.Load()))
+		} else if !held.isExpired {
+			held.isExpired, isChanged = true, true
 		}
 	}
 	return isChanged

@@ -60,7 +60,7 @@ func (p *testPair) countPackets(roundCount int) int {
 	return len(packets)
 }
 
-// survivesOutage withholds all messages for duration, and reports whether both supports were valid throughout.
+// survivesOutage withholds all messages for duration, and reports whether both held leases were valid throughout.
 func (p *testPair) survivesOutage(duration, roundTrip time.Duration) bool {
 	end := p.world.Now() + duration
 	p.world.SetFilter(func(message *virtualtime.Packet) bool {
@@ -68,7 +68,7 @@ func (p *testPair) survivesOutage(duration, roundTrip time.Duration) bool {
 		return false
 	})
 	return !p.world.RunUntil(duration+PromiseDuration, func() bool {
-		return p.monitors[0].peers[2].supports[0].isExpired || p.monitors[1].peers[1].supports[0].isExpired
+		return p.monitors[0].peers[2].heldLeases[0].isExpired || p.monitors[1].peers[1].heldLeases[0].isExpired
 	})
 }
 
@@ -123,7 +123,7 @@ func TestPairingChangesNeitherIntervalsNorRoundTrips(t *testing.T) {
 }
 
 // A held response costs a lease as much as a round trip of HeartbeatInterval does, and no more.
-func TestSupportsSurviveOutage(t *testing.T) {
+func TestHeldLeasesSurviveOutage(t *testing.T) {
 	for _, roundTrip := range testRoundTrips {
 		for _, isActive := range []bool{true, false} {
 			toleratedMs := int(PromiseDuration.Milliseconds())
@@ -138,7 +138,7 @@ func TestSupportsSurviveOutage(t *testing.T) {
 			}
 			t.Logf("round trip %v, active %v: outages below %d ms are tolerated", roundTrip, isActive, toleratedMs)
 			if int64(toleratedMs) < expected.Milliseconds() {
-				t.Errorf("round trip %v, active %v: a support expired in an outage of %d ms, expected at least %v", roundTrip, isActive, toleratedMs, expected)
+				t.Errorf("round trip %v, active %v: a held lease expired in an outage of %d ms, expected at least %v", roundTrip, isActive, toleratedMs, expected)
 			}
 		}
 	}

@@ -21,20 +21,20 @@ func TestPromiseOutlastsPauseOfBothNodes(t *testing.T) {
 	holderNode, holder := startMonitor(world, 2, 1)
 	world.RunFor(time.Second)
 	promise := grantor.FindIssuedNodeLease(2)
-	support := holder.FindHeldNodeLease(1, promise.Epoch)
+	held := holder.FindHeldNodeLease(1, promise.Epoch)
 	for range 2 {
 		grantorNode.Pause()
 		holderNode.Pause()
 		world.RunFor(time.Minute)
-		if support.IsValid(holderNode.Now()) {
+		if held.IsValid(holderNode.Now()) {
 			t.Fatal("the holder trusts the promise after a pause of a minute")
 		}
 		grantorNode.Resume()
 		world.RunFor(SilenceTimeout)
 		holderNode.Resume()
 		world.RunFor(2 * PromiseDuration)
-		if promise.HasEnded() || !support.IsValid(holderNode.Now()) {
-			t.Fatalf("promise has ended: %v, support is valid: %v; expected the same epoch to continue", promise.HasEnded(), support.IsValid(holderNode.Now()))
+		if promise.HasEnded() || !held.IsValid(holderNode.Now()) {
+			t.Fatalf("promise has ended: %v, held lease is valid: %v; expected the same epoch to continue", promise.HasEnded(), held.IsValid(holderNode.Now()))
 		}
 	}
 }
