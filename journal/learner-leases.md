@@ -32,7 +32,7 @@ then ended the promise, and so the leases of all shards of that pair. This fault
 The host now answers, and remembers one released sequence per epoch.
 
 **Mass failover.** With 1,000 shards, six holders each and links of 5 Mbit/s, every shard has a leader 1.9 s after the leaders' node and a learners' node
-fail. No other node lacks a lease at any sample, 100 ms apart. The test found that 77 shards of a returned node had no lease for 5.6 s. They had
+fail, and 2.1 s with 20,000 shards at 100 Mbit/s. No other node lacks a lease at any sample, 100 ms apart. The test found that 77 shards of a returned node had no lease for 5.6 s. They had
 missed a write just before the return, still counted as timely, got a grant and were late at once. A paused follower is now never caught up: 1.4 s.
 
 **Consecutive swaps.** The second swap could commit among near nodes before a distant new voter's grant had arrived (rule 28).
@@ -66,6 +66,6 @@ Three learners in one entry take as long as the farthest.
 ## Checks
 
 Each new safety rule has a mutant that ends in a stale read. Rule 9 hides the removal of rule 3's vote, so that mutant removes both.
-About 42,000 simulator runs, over four stages of this work, had no stale read. Three reported lost or diverged state. In two of them both voters of a
+About 41,000 simulator runs, over four stages of this work, had no stale read. Three reported lost or diverged state. In two of them both voters of a
 quorum were rolled back while no other node had seen their writes, and the third followed the accepted loss of four nodes. Seven recovered too slowly. In the two of those that I traced
 to a shard's leader, its apply worker had stalled and it did not step down. The last 13,000 runs had no slow recovery.

@@ -41,7 +41,7 @@ func (q *resyncQueue) findNext() *[]shard.ID {
 	return nil
 }
 
-// finishRound sizes the next round from what this one sent, since unused room says nothing about the capacity.
+// finishRound sizes the next round from what this one sent, since an unused budget says nothing about the capacity.
 func (q *resyncQueue) finishRound(delay time.Duration) {
 	factor := min(max(float64(targetResyncDelay)/float64(max(delay, 1)), 0.5), 1.5)
 	limitBytes := int(factor * float64(q.sentBytes))
@@ -61,7 +61,7 @@ func (h *Host) QueueResync(id shard.ID, node topology.NodeID, priority replica.R
 	q.waiting[priority] = append(q.waiting[priority], id)
 }
 
-// continueResync gives waiting followers their turn, as far as the current round has room.
+// continueResync gives waiting followers their turn, within the budget of the current round.
 func (h *Host) continueResync(l *link) {
 	h.readClock()
 	q := l.resync

@@ -47,7 +47,7 @@ func (r *Replica) repeatAck() {
 }
 
 func (l *leadership) recordAck(peer *peerState, response *Message) {
-	f := &peer.follower
+	f := peer.follower
 	f.ack.Update(lease.Ack{Index: response.Index, Holders: response.Holders})
 	if f.awaitedIndex != 0 && f.ack.Index >= f.awaitedIndex {
 		f.wasTimely, f.awaitedIndex = l.env.Now < l.computeAckDeadline(peer), 0
@@ -55,7 +55,7 @@ func (l *leadership) recordAck(peer *peerState, response *Message) {
 }
 
 func (l *leadership) awaitAck(peer *peerState) {
-	if f := &peer.follower; f.awaitedIndex == 0 && f.ack.Index < l.lastIndex {
+	if f := peer.follower; f.awaitedIndex == 0 && f.ack.Index < l.lastIndex {
 		f.awaitedIndex, f.awaitedSince = l.lastIndex, l.env.Now
 	}
 }
@@ -90,7 +90,7 @@ func (l *leadership) computeAckLimit(peer *peerState) uint64 {
 
 func (l *leadership) stepWithheldAcks() {
 	for _, peer := range l.peers {
-		f := &peer.follower
+		f := peer.follower
 		if f.stepped == f.ack.Index {
 			continue
 		}

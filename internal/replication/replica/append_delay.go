@@ -46,7 +46,7 @@ func (l *leadership) computeAppendDelay(peer *peerState) time.Duration {
 
 // delayAppend reports whether it has queued message. Raft's limits on appends in flight bound that queue.
 func (l *leadership) delayAppend(peer *peerState, message *Message) bool {
-	f := &peer.follower
+	f := peer.follower
 	if len(message.Entries) == 0 {
 		if len(f.delayed) > 0 {
 			// A commit index must not wait. The append that carries it follows the last entry that was sent.
@@ -63,7 +63,7 @@ func (l *leadership) delayAppend(peer *peerState, message *Message) bool {
 }
 
 func (l *leadership) sendDelayedAppends(peer *peerState) {
-	f := &peer.follower
+	f := peer.follower
 	for len(f.delayed) > 0 && (l.handoff != nil || l.pollDeadline(f.delayed[0].sendAt)) {
 		message := f.delayed[0].message
 		message.Commit = l.commit

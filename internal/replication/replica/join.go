@@ -47,7 +47,7 @@ func (l *leadership) startLearner(learner *peerState) {
 
 // sendLogTail sends new entries to a learner that holds a grant before its first acknowledgement, for which Raft waits.
 func (l *leadership) sendLogTail(learner *peerState) {
-	f := &learner.follower
+	f := learner.follower
 	if f.ack.Index != 0 || !l.leases.grantor.HasReader(learner.Replica) || f.tailIndex < l.log.StartIndex() {
 		f.tailIndex = 0
 	} else if durableIndex, _ := l.log.LastIndex(); durableIndex > f.tailIndex {

@@ -139,7 +139,7 @@ func (l *leadership) process() {
 
 // stepResponse handles a follower's response of the current term.
 func (l *leadership) stepResponse(peer *peerState, message *Message) {
-	f := &peer.follower
+	f := peer.follower
 	f.resync.hasAnswered = f.resync.hasAnswered || message.Kind == Kind_KIND_HEARTBEAT_RESPONSE
 	if !message.IsCatchingUp {
 		f.unansweredCount = 0
@@ -174,7 +174,7 @@ func (l *leadership) stepRepair(response *Message) {
 }
 
 func (l *leadership) isCaughtUp(peer *peerState) bool {
-	f := &peer.follower
+	f := peer.follower
 	if f.ack.Index == 0 || !l.env.Liveness.IsResponsive(peer.Node) {
 		return false
 	}
@@ -186,7 +186,7 @@ func (l *leadership) isCaughtUp(peer *peerState) bool {
 // processFollower sends a heartbeat to a follower that lacks something. A shard whose followers have confirmed its
 // log, its commit index and their grants sends nothing and has no timer (rule 24).
 func (l *leadership) processFollower(peer *peerState) {
-	f := &peer.follower
+	f := peer.follower
 	l.sendDelayedAppends(peer)
 	if l.awaitAck(peer); f.tailIndex != 0 {
 		l.sendLogTail(peer)

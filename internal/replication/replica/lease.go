@@ -89,7 +89,9 @@ func (r *Replica) stepLease(from lease.Peer, wire *Message) {
 	}
 	if peer := r.findPeer(from.Replica); peer != nil && isRefused && wire.IsReadGrant {
 		// The reader is out of service. A leader waits for its next response, and a follower tries again.
-		peer.noGrantUntil, peer.follower.needsResponse = max(peer.noGrantUntil, r.env.Now.Add(resendInterval)), true
+		if peer.noGrantUntil = max(peer.noGrantUntil, r.env.Now.Add(resendInterval)); peer.follower != nil {
+			peer.follower.needsResponse = true
+		}
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/replication/lease"
 	"sunkv/internal/shard"
@@ -27,8 +29,8 @@ type peerState struct {
 	isMember bool
 	// noGrantUntil delays the next read grant to a peer that was late, or has refused one.
 	noGrantUntil mono.Time
-	// follower is meaningful only while this replica leads.
-	follower follower
+	// follower is nil unless this replica leads.
+	follower *follower
 }
 
 func (c *core) findPeer(id uint64) *peerState {
@@ -58,6 +60,9 @@ func (c *core) ensurePeer(peer lease.Peer) *peerState {
 		})
 	}
 	state = &peerState{Peer: peer, isMember: c.state.Config.FindReplica(peer.Replica) != nil}
+	if c.role == raft.StateLeader {
+		state.follower = &follower{}
+	}
 	c.peers = append(c.peers, state)
 	c.env.Liveness.Watch(peer.Node)
 	return state
@@ -103,8 +108,8 @@ func (c *core) ListVoterNodes() []topology.NodeID {
 func (r *Replica) NotifyPeerChange(node topology.NodeID) bool {
 	isPeer := false
 	for _, peer := range r.peers {
-		if peer.Node == node {
-			isPeer, peer.follower.unansweredCount, peer.follower.resync.isQueued = true, 0, false
+		if isPeer = isPeer || peer.Node == node; peer.Node == node && peer.follower != nil {
+			peer.follower.unansweredCount, peer.follower.resync.isQueued = 0, false
 		}
 	}
 	// A grant or its release can outlive the membership of the other party.

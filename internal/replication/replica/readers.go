@@ -78,7 +78,7 @@ func (l *leadership) updateGrants() {
 		return true
 	})
 	for _, peer := range l.peers {
-		f := &peer.follower
+		f := peer.follower
 		if l.isGrantee(peer) && !f.needsResponse && l.isCaughtUp(peer) && l.leases.grantRead(peer) && f.commit < l.commit {
 			l.sendHeartbeat(peer)
 		}

@@ -109,7 +109,7 @@ func (r *Replica) routeRaftMessage(write *LogWrite, message *raftpb.Message) {
 		// with another log. And a follower that has an entry must know a write sequence of the leader that covers it.
 		if r.leadership == nil || !r.leadership.canOmit(message) {
 			write.responses = append(write.responses, message)
-			if peer := r.findPeer(message.GetTo()); peer != nil {
+			if peer := r.findPeer(message.GetTo()); peer != nil && peer.follower != nil {
 				// Otherwise a follower of a shard that was idle would seem overdue during the sync.
 				peer.follower.lastSent = r.env.Now
 			}
@@ -305,7 +305,7 @@ func (raftLogger) Panicf(format string, args ...any) { panic(fmt.Sprintf(format,
 func (r *Replica) beginLeadership() {
 	r.leadership = &leadership{core: &r.core, leases: &r.leases, driver: r, firstIndex: r.lastIndex, changeIndex: r.lastIndex, countedUntil: r.env.Now}
 	for _, peer := range r.peers {
-		peer.follower, peer.noGrantUntil = follower{}, 0
+		peer.follower, peer.noGrantUntil = &follower{}, 0
 	}
 	for _, entry := range r.unapplied {
 		r.leadership.proposedSettings = cmp.Or(entry.command.Settings, r.leadership.proposedSettings)
@@ -315,7 +315,7 @@ func (r *Replica) beginLeadership() {
 func (r *Replica) endLeadership(isSameTerm bool) {
 	r.leadership = nil
 	for _, peer := range r.peers {
-		peer.follower.delayed = nil
+		peer.follower = nil
 	}
 	if isSameTerm {
 		// No successor exists, and the followers elect none until their grants end.

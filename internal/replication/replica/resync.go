@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A turn may send minTurnBytes of missed entries whatever room its round has, and one append at most maxTurnBytes.
+	// A turn may send minTurnBytes of missed entries whatever the budget of its round, and one append at most maxTurnBytes.
 	minTurnBytes, maxTurnBytes = 64 << 10, 4 << 20
 	// heartbeatBytes is about the size of a message without entries.
 	heartbeatBytes = 24
@@ -47,7 +47,7 @@ type resync struct {
 
 // pauseIfSilent stops the appends to a follower that is missing them, and notes when it is ready for a turn.
 func (l *leadership) pauseIfSilent(peer *peerState) {
-	f := &peer.follower
+	f := peer.follower
 	if f.resync.sentIndex != 0 && f.ack.Index >= f.resync.sentIndex {
 		f.resync.hasAnswered, f.resync.sentIndex = true, 0
 	}
