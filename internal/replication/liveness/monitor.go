@@ -71,7 +71,7 @@ type peerState struct {
 	// promises holds this node's unexpired promises, one per boot of the peer.
 	promises []*IssuedNodeLease
 	// heldLeases holds the peer's promises to this node, oldest first.
-	heldLeases    []*HeldNodeLease
+	heldLeases  []*HeldNodeLease
 	clockSample clockSample
 	pairing
 }
