@@ -76,7 +76,7 @@ type group struct {
 	// longProgressAt is when the group's long apply task was queued or last read a record, or 0 if it has none.
 	longProgressAt atomic.Int64
 
-	isCleared, isDirty, isInBackground, isChanged, isDestroying, isInCampaignQueue bool
+	isDiskVerified, isDirty, isInBackground, isChanged, isDestroying, isInCampaignQueue bool
 	// isFenced reports that the replica neither sends nor receives messages, for good.
 	isFenced bool
 	// hasMaintenanceBacklog reports that the last maintenance entry reached the bound on its work.
@@ -92,9 +92,9 @@ type Host struct {
 	// groupOrder lets the host visit the groups in a reproducible order.
 	groupOrder []*group
 	// names maps a shard's name to its initialized group. Other goroutines read it.
-	names     nameTable
-	uncleared []*group
-	observers []shard.Observer
+	names      nameTable
+	unverified []*group
+	observers  []shard.Observer
 	// orphans holds shard.Inspection.OrphanOf for the groups that have one.
 	orphans map[shard.ID]topology.NodeID
 
@@ -214,7 +214,7 @@ func (h *Host) Read(id shard.ID, request *kv.Request, done func(shard.Outcome, [
 // admitRequest returns the group that takes a request, or redirects the request and returns nil.
 func (h *Host) admitRequest(id shard.ID, done func(shard.Outcome, []byte)) *group {
 	g := h.findGroup(id)
-	if g == nil || !g.isCleared || g.IsRemoved() {
+	if g == nil || !g.isDiskVerified || g.IsRemoved() {
 		h.config.Loop.Defer(func() { done(shard.OutcomeRedirect, nil) })
 		return nil
 	}

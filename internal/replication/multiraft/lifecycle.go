@@ -51,7 +51,7 @@ func (h *Host) loadGroup(id shard.ID) error {
 		return err
 	}
 	g := h.addGroup(id, loaded)
-	h.uncleared = append(h.uncleared, g)
+	h.unverified = append(h.unverified, g)
 	if isRetired, err := shard.IsRetired(h.config.Engine, id); err != nil {
 		return err
 	} else if isRetired {
@@ -93,20 +93,20 @@ func (h *Host) registerName(g *group) {
 	}
 }
 
-// RecheckDiskVerification starts the loaded groups that the disk guard has cleared.
+// RecheckDiskVerification starts the loaded groups whose disk the rollback detector has verified.
 func (h *Host) RecheckDiskVerification() {
 	h.readClock()
-	h.uncleared = slices.DeleteFunc(h.uncleared, func(g *group) bool {
+	h.unverified = slices.DeleteFunc(h.unverified, func(g *group) bool {
 		if g.isFenced {
 			return true
 		}
 		if g.IsInitialized() && h.config.HasMissedFence != nil && h.config.HasMissedFence(g.State().Config) {
 			return false
 		}
-		if g.isCleared = h.config.Guard.IsDiskVerified(g.ListVoterNodes()); g.isCleared {
+		if g.isDiskVerified = h.config.Guard.IsDiskVerified(g.ListVoterNodes()); g.isDiskVerified {
 			h.markBackground(g)
 		}
-		return g.isCleared
+		return g.isDiskVerified
 	})
 }
 
@@ -159,7 +159,7 @@ func (h *Host) startGroup(id shard.ID, created *replica.Replica, err error) *gro
 		return nil
 	}
 	g := h.addGroup(id, created)
-	g.isCleared = true
+	g.isDiskVerified = true
 	h.markDirty(g)
 	return g
 }
@@ -177,12 +177,12 @@ func (h *Host) dispatch(from topology.NodeID, message *replica.Message) {
 	g := h.groups[id]
 	h.revokeIfRefused(from, message)
 	switch {
-	case message.To == 0, !h.isClearedByVoters(message):
+	case message.To == 0, !h.isVerifiedByVoters(message):
 	case message.Kind == replica.Kind_KIND_CREATE:
 		h.CreateShard(message.Config)
 	case message.Kind == replica.Kind_KIND_PREFETCH:
 		h.prefetchState(from, message)
-	case g != nil && (!g.isCleared || g.isFenced):
+	case g != nil && (!g.isDiskVerified || g.isFenced):
 		h.refuseGrants(from, message)
 	case g != nil && g.ID() == message.To && (!g.IsRemoved() || message.Kind == replica.Kind_KIND_RELEASE_ACK):
 		g.Step(from, message)
@@ -198,8 +198,8 @@ func (h *Host) dispatch(from topology.NodeID, message *replica.Message) {
 	}
 }
 
-// isClearedByVoters reports whether the voters that message names have checked this node's disk.
-func (h *Host) isClearedByVoters(message *replica.Message) bool {
+// isVerifiedByVoters reports whether the voters that message names have checked this node's disk.
+func (h *Host) isVerifiedByVoters(message *replica.Message) bool {
 	return !slices.ContainsFunc(message.VoterNodes, func(node uint64) bool {
 		return !h.config.Guard.IsDiskVerified([]topology.NodeID{topology.NodeID(node)})
 	})

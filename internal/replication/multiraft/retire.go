@@ -23,8 +23,8 @@ func (h *Host) Inspect(id shard.ID) (shard.Inspection, bool) {
 // crashed one. The caller has stored shard.SuffixRetired, which has the same effect after a restart.
 func (h *Host) Fence(id shard.ID) {
 	if g := h.groups[id]; g != nil && !g.isFenced {
-		// A replica that sends nothing needs no clearance.
-		g.isFenced, g.isCleared = true, true
+		// A replica that sends nothing needs no verification.
+		g.isFenced, g.isDiskVerified = true, true
 		h.registerName(g)
 		h.markChanged(g)
 		h.markDirty(g)

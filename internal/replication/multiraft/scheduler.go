@@ -32,7 +32,7 @@ type scheduler struct {
 
 // markDirty processes g at the end of the current loop iteration.
 func (h *Host) markDirty(g *group) {
-	if !g.isDirty && g.isCleared {
+	if !g.isDirty && g.isDiskVerified {
 		g.isDirty = true
 		h.scheduler.dirty = append(h.scheduler.dirty, g)
 		h.scheduleFlush()
