@@ -1,0 +1,150 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"sunkv/internal/storage"
+)
+
+const (
+	segmentSuffix = ".wal"
+
+	// WriteCategory is the category with which segments are opened for writing.
+	WriteCategory vfs.DiskWriteCategory = "wal-segment"
+)
+
+// segmentSet holds consecutive segments open for reading.
+type segmentSet struct {
+	Options
+	mutex sync.Mutex
+	// first is the number of files[0].
+	first uint32
+	files []vfs.File
+}
+
+func (o Options) formatPath(segment uint32) string {
+	return o.FileSystem.PathJoin(o.Directory, fmt.Sprintf("%010d%s", segment, segmentSuffix))
+}
+
+// listSegments returns the numbers of the segments in ascending order.
+func (o Options) listSegments() (segments []uint32, err error) {
+	names, err := o.FileSystem.List(o.Directory)
+	for _, name := range names {
+		digits, isSegment := strings.CutSuffix(name, segmentSuffix)
+		if number, err := strconv.ParseUint(digits, 10, 32); isSegment && err == nil {
+			segments = append(segments, uint32(number))
+		}
+	}
+	slices.Sort(segments)
+	return segments, err
+}
+
+// createFile durably creates an empty segment.
+func (o Options) createFile(segment uint32) error {
+	file, err := o.FileSystem.Create(o.formatPath(segment), WriteCategory)
+	if err != nil {
+		return err
+	}
+	directory, err := o.FileSystem.OpenDir(o.Directory)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	return errors.Join(file.Close(), directory.Sync(), directory.Close())
+}
+
+func (o Options) openWriter(end Position) (*segmentWriter, error) {
+	file, err := o.FileSystem.OpenReadWrite(o.formatPath(end.Segment()), WriteCategory)
+	if err != nil {
+		return nil, err
+	}
+	return &segmentWriter{file: file, offset: end.offset(), allocationBytes: o.SegmentBytes/allocationsPerSegment + 1}, nil
+}
+
+// open adds the segment after the last one.
+func (s *segmentSet) open(segment uint32) error {
+	file, err := s.FileSystem.Open(s.formatPath(segment))
+	if err == nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.files = append(s.files, file)
+	}
+	return err
+}
+
+func (s *segmentSet) create(segment uint32) (*segmentWriter, error) {
+	if err := s.createFile(segment); err != nil {
+		return nil, err
+	}
+	if err := s.open(segment); err != nil {
+		return nil, err
+	}
+	return s.openWriter(computeStart(segment))
+}
+
+func (s *segmentSet) findFile(segment uint32) vfs.File {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.files[segment-s.first]
+}
+
+// read returns the contents of a segment in the memory of buffer.
+func (s *segmentSet) read(segment uint32, buffer []byte) ([]byte, error) {
+	file := s.findFile(segment)
+	info, err := file.Stat()
+	if err != nil || info.Size() == 0 {
+		return buffer[:0], err
+	}
+	buffer = slices.Grow(buffer[:0], int(info.Size()))[:info.Size()]
+	_, err = file.ReadAt(buffer, 0)
+	return buffer, err
+}
+
+func (s *segmentSet) close() (err error) {
+	for _, file := range s.files {
+		err = errors.Join(err, file.Close())
+	}
+	return err
+}
+
+// FirstSegment returns the number of the oldest segment.
+func (l *Log) FirstSegment() uint32 {
+	l.segments.mutex.Lock()
+	defer l.segments.mutex.Unlock()
+	return l.segments.first
+}
+
+// RemoveFirstSegment deletes a sealed segment that nothing reads any more. A crash may bring it back.
+func (l *Log) RemoveFirstSegment() error {
+	s := &l.segments
+	s.mutex.Lock()
+	file, path := s.files[0], s.formatPath(s.first)
+	s.files, s.first = s.files[1:], s.first+1
+	s.mutex.Unlock()
+	return errors.Join(file.Close(), s.FileSystem.Remove(path))
+}
+
+// Read returns the bytes of extent in the memory of buffer.
+func (l *Log) Read(extent Extent, buffer []byte) ([]byte, error) {
+	buffer = slices.Grow(buffer[:0], int(extent.length))[:extent.length]
+	if err := l.writeTo(extent.Start+Position(extent.length), &l.written); err != nil || extent.length == 0 {
+		return buffer, err
+	}
+	_, err := l.segments.findFile(extent.Start.Segment()).ReadAt(buffer, extent.Start.offset())
+	if errors.Is(err, io.EOF) || err == nil && crc32.Checksum(buffer, checksumTable) != extent.checksum {
+		err = l.segments.newDamageError(extent.Start)
+	}
+	return buffer, err
+}
+
+func (o Options) newDamageError(position Position) error {
+	return fmt.Errorf("%w: %s is damaged at offset %d", storage.ErrCorruptStore, o.formatPath(position.Segment()), position.offset())
+}
