@@ -15,7 +15,7 @@ const (
 	PrefixNode = 'n'
 	// PrefixReplica holds each replica's Raft state and applied state, and replica tombstones.
 	PrefixReplica = 'r'
-	// PrefixLog holds Raft log entries.
+	// PrefixLog holds the Raft log entries that have outlived their segment of the write-ahead log.
 	PrefixLog = 'l'
 	// PrefixData holds the records of replicas and of copies.
 	PrefixData = 'd'
@@ -33,7 +33,7 @@ const (
 	PrefixForecast = 'f'
 	// PrefixPurge holds the unfinished requests of RequestPurge.
 	PrefixPurge = 'p'
-	// PrefixRedo holds the batches that the write buffer has not stored under their own keys yet.
+	// PrefixRedo holds the batches that format 2 had not stored under their own keys yet.
 	PrefixRedo = 'w'
 )
 
@@ -65,8 +65,7 @@ type Writer interface {
 // Batch is an atomic group of writes.
 type Batch interface {
 	Writer
-	// Insert is Put for a key that is absent. If the key is deleted soon, that costs less.
-	Insert(key, value []byte)
+	EntryWriter
 	// DeleteRange deletes [lower, upper). It slows later reads, so use it only for large ranges.
 	DeleteRange(lower, upper []byte)
 	// Commit makes the writes visible and releases the batch. A crash keeps a prefix of the committed batches, which
@@ -94,6 +93,7 @@ type BulkBatch interface {
 // Engine is safe for concurrent use, but two batches that write the same key must not be committed concurrently.
 type Engine interface {
 	Reader
+	EntryReader
 	NewBatch() Batch
 	NewIndexedBatch() IndexedBatch
 	NewBulkBatch() BulkBatch

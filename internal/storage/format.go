@@ -29,17 +29,13 @@ func CheckFormat(reader Reader) (needsMigration bool, err error) {
 //
 // Format 2 has its tombstones among the records. They stay valid there, so this only marks each shard under
 // PrefixUnmigrated. Its tombstones are moved later, while it serves.
-func MigrateFormat(engine Engine) error {
-	shardIDs, err := ListShards(engine, PrefixData)
-	if err != nil {
-		return err
-	}
-	batch := engine.NewBatch()
+func MigrateFormat(reader Reader, batch Writer) error {
+	shardIDs, err := ListShards(reader, PrefixData)
 	for _, shardID := range shardIDs {
 		batch.Put(AppendShardKey(nil, PrefixUnmigrated, shardID, nil), nil)
 	}
 	batch.Put([]byte(FormatVersionKey), []byte(strconv.Itoa(FormatVersion)))
-	return batch.Commit(true)
+	return err
 }
 
 // ListShards returns the ids of the shards that have a key under prefix, in order.

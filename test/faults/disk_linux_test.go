@@ -81,7 +81,7 @@ func (f *fixture) finishDiskTest() {
 
 func TestCorruptFile(t *testing.T) {
 	t.Parallel()
-	for name, pattern := range map[string]string{"table": "*.sst", "log": "*.log", "manifest": "MANIFEST-*"} {
+	for name, pattern := range map[string]string{"table": "*.sst", "log": "*.wal", "manifest": "MANIFEST-*"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := startDiskFixture(t, "")

@@ -18,11 +18,11 @@ type unreadableLogEngine struct {
 	isFailing func() bool
 }
 
-func (e unreadableLogEngine) Scan(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) error {
-	if lower[0] == storage.PrefixLog && e.isFailing() {
+func (e unreadableLogEngine) ScanEntries(shardID, low, high uint64, visit func(index uint64, value []byte) bool) error {
+	if e.isFailing() {
 		return errInjectedRead
 	}
-	return e.Engine.Scan(lower, upper, reverse, visit)
+	return e.Engine.ScanEntries(shardID, low, high, visit)
 }
 
 // After a short cut the Raft library reads the missed entries, and after a long one the replica does.

@@ -141,7 +141,11 @@ func (r *exportReader) open(pull *Pull) error {
 	}
 	if pull.IsSalvage && len(state.Config.Members) > 0 {
 		r.replayed, r.baseIndex = r.engine.NewIndexedBatch(), state.Index
-		if state, err = replica.ReplayLog(r.snapshot, state, r.replayed, r.machine); err != nil {
+		if state, err = replica.ReplayLog(r.engine, state, r.replayed, r.machine); err != nil {
+			// The snapshot does not cover the log, which a replica that has advanced may have truncated.
+			if current, loadErr := shard.LoadState(r.engine, r.id); current.GetIndex() != r.baseIndex {
+				return loadErr
+			}
 			return err
 		}
 	}

@@ -24,7 +24,7 @@ type entrySummary struct {
 // Log is the durable part of one replica's log. It keeps the term and size of every entry in memory, and the entries
 // that are not applied yet. It implements the log methods of raft.Storage.
 type Log struct {
-	reader storage.Reader
+	reader storage.EntryReader
 	shard  shard.ID
 
 	startIndex, startTerm uint64
@@ -35,12 +35,12 @@ type Log struct {
 }
 
 // NewLog returns an empty log that continues after the entry with index and term.
-func NewLog(reader storage.Reader, id shard.ID, index, term uint64) Log {
+func NewLog(reader storage.EntryReader, id shard.ID, index, term uint64) Log {
 	return Log{reader: reader, shard: id, startIndex: index, startTerm: term}
 }
 
 // LoadLog reads the log that continues after start, and caches the entries after appliedIndex.
-func LoadLog(reader storage.Reader, id shard.ID, start *Position, appliedIndex uint64) (Log, error) {
+func LoadLog(reader storage.EntryReader, id shard.ID, start *Position, appliedIndex uint64) (Log, error) {
 	log := NewLog(reader, id, start.GetIndex(), start.GetTerm())
 	err := log.scan(log.startIndex+1, math.MaxUint64, func(entry *raftpb.Entry) bool {
 		log.Append([]*raftpb.Entry{entry})
@@ -158,9 +158,9 @@ func (l *Log) lastIndex() uint64 { return l.startIndex + uint64(len(l.summaries)
 // scan visits the stored entries in [low, high), which must be consecutive from low on.
 func (l *Log) scan(low, high uint64, visit func(*raftpb.Entry) bool) error {
 	var corruption error
-	err := l.reader.Scan(appendEntryKey(nil, l.shard, low), appendEntryKey(nil, l.shard, high), false, func(key, value []byte) bool {
+	err := l.reader.ScanEntries(uint64(l.shard), low, high, func(index uint64, value []byte) bool {
 		entry := &Entry{}
-		if entry.UnmarshalVT(value) != nil || decodeEntryIndex(key) != low {
+		if entry.UnmarshalVT(value) != nil || index != low {
 			corruption = fmt.Errorf("log of shard %x is corrupt: entry %d is missing or unreadable", l.shard, low)
 			return false
 		}

@@ -1,7 +1,6 @@
 package raftlog
 
 import (
-	"encoding/binary"
 	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -10,9 +9,6 @@ import (
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 )
-
-// maxPointDeletionCount is the number of entries above which one range deletion is cheaper.
-const maxPointDeletionCount = 4096
 
 // Write is one atomic change of a replica's stored Raft state. Its parts take effect in the order of its fields.
 type Write struct {
@@ -26,18 +22,13 @@ type Write struct {
 	HardState *HardState
 }
 
-// encoder holds the buffers of a Write's keys and values.
+// encoder holds the buffers of a Write's entries.
 type encoder struct {
-	key, value []byte
-	entry      Entry
+	value []byte
+	entry Entry
 }
 
 var encoderPool = sync.Pool{New: func() any { return new(encoder) }}
-
-func (e *encoder) encodeKey(id shard.ID, index uint64) []byte {
-	e.key = appendEntryKey(e.key[:0], id, index)
-	return e.key
-}
 
 func (e *encoder) encodeEntry(entry *raftpb.Entry) []byte {
 	e.value = peer.AppendMarshal(e.value[:0], e.entry.Encode(entry))
@@ -49,18 +40,12 @@ func (e *encoder) encodeEntry(entry *raftpb.Entry) []byte {
 func (w *Write) AddTo(batch storage.Batch) {
 	buffers := encoderPool.Get().(*encoder)
 	defer encoderPool.Put(buffers)
-	if w.DeleteTo > w.DeleteFrom+maxPointDeletionCount {
-		batch.DeleteRange(appendEntryKey(nil, w.Shard, w.DeleteFrom), appendEntryKey(nil, w.Shard, w.DeleteTo))
-	} else {
-		for index := w.DeleteFrom; index < w.DeleteTo; index++ {
-			batch.Delete(buffers.encodeKey(w.Shard, index))
-		}
-	}
+	batch.DeleteEntries(uint64(w.Shard), w.DeleteFrom, w.DeleteTo)
 	if w.Start != nil {
 		batch.Put(shard.EncodeReplicaKey(w.Shard, shard.SuffixLogStart), peer.Marshal(w.Start))
 	}
 	for _, entry := range w.Entries {
-		batch.Insert(buffers.encodeKey(w.Shard, entry.GetIndex()), buffers.encodeEntry(entry))
+		batch.AppendEntry(uint64(w.Shard), entry.GetIndex(), buffers.encodeEntry(entry))
 	}
 	if w.HardState != nil {
 		batch.Put(shard.EncodeReplicaKey(w.Shard, shard.SuffixHardState), peer.Marshal(w.HardState))
@@ -86,12 +71,3 @@ func (e *Entry) Decode(index uint64) *raftpb.Entry {
 	}
 	return entry
 }
-
-const entryKeyBytes = 17
-
-func appendEntryKey(key []byte, id shard.ID, index uint64) []byte {
-	key = binary.BigEndian.AppendUint64(append(key, storage.PrefixLog), uint64(id))
-	return binary.BigEndian.AppendUint64(key, index)
-}
-
-func decodeEntryIndex(key []byte) uint64 { return binary.BigEndian.Uint64(key[entryKeyBytes-8:]) }

@@ -28,7 +28,7 @@ type Environment struct {
 	Host     Host
 	Node     topology.NodeID
 	Liveness *liveness.Monitor
-	Reader   storage.Reader
+	Reader   storage.EntryReader
 	Rand     *rand.Rand
 	// Now is the time of the current event. The host updates it before it calls a replica.
 	Now mono.Time

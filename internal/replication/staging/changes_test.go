@@ -71,7 +71,9 @@ func (n *testNode) convertToFormat2(s *testShard) {
 			return true
 		})
 	}))
-	n.cluster.check(storage.MigrateFormat(n.engine))
+	migration := n.engine.NewBatch()
+	n.cluster.check(storage.MigrateFormat(n.engine, migration))
+	n.cluster.check(migration.Commit(true))
 	n.restart(0)
 }
 

@@ -3,7 +3,6 @@ package memstore
 
 import (
 	"bytes"
-	"fmt"
 	"sync"
 
 	"sunkv/internal/storage"
@@ -117,16 +116,6 @@ func (b *memoryBatch) add(sizeBytes int, write func(tree)) {
 func (b *memoryBatch) Put(key, value []byte) {
 	item := treeItem{bytes.Clone(key), bytes.Clone(value)}
 	b.add(len(key)+len(value), func(t tree) { t.items.ReplaceOrInsert(item) })
-}
-
-// Insert panics at the commit if key exists, which the Pebble engine cannot afford to check.
-func (b *memoryBatch) Insert(key, value []byte) {
-	item := treeItem{bytes.Clone(key), bytes.Clone(value)}
-	b.add(len(key)+len(value), func(t tree) {
-		if _, exists := t.items.ReplaceOrInsert(item); exists {
-			panic(fmt.Sprintf("inserted key %x exists", item.key))
-		}
-	})
 }
 
 func (b *memoryBatch) Delete(key []byte) {

@@ -3,10 +3,12 @@ package pebblestore
 import (
 	"cmp"
 	"fmt"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"sunkv/internal/storage"
+	"sunkv/internal/storage/wal"
 )
 
 // assumedRecordBytes stands for the size of a deleted record that the caller does not know.
@@ -20,12 +22,38 @@ type pebbleBatch struct {
 	// deletedBytes is the size of the deleted values, and purgeKeys holds the keys under storage.PrefixPurge.
 	deletedBytes uint64
 	purgeKeys    []string
+	// entryChanges is a sequence of entryChange, whose deletions entryDeletions repeats.
+	entryChanges   []byte
+	entryDeletions []entryChange
 	// err is the first failure of a write. Commit returns it.
 	err error
 }
 
 func (e *pebbleEngine) newBatch(keepValues bool) *pebbleBatch {
 	return &pebbleBatch{engine: e, batch: e.db.NewBatch(), keepValues: keepValues}
+}
+
+func (e *pebbleEngine) NewBatch() storage.Batch { return e.newBatch(false) }
+
+// entryChangesPool holds pointers to empty buffers for pebbleBatch.entryChanges.
+var entryChangesPool = sync.Pool{New: func() any { return new([]byte) }}
+
+func (b *pebbleBatch) addEntryChange(change entryChange) {
+	if b.entryChanges == nil {
+		b.entryChanges = *entryChangesPool.Get().(*[]byte)
+	}
+	b.entryChanges = change.appendTo(b.entryChanges)
+}
+
+func (b *pebbleBatch) AppendEntry(shardID, index uint64, value []byte) {
+	b.addEntryChange(entryChange{shardID: shardID, index: index, value: value})
+}
+
+func (b *pebbleBatch) DeleteEntries(shardID, low, high uint64) {
+	if deletion := (entryChange{shardID: shardID, index: low, deletedCount: high - low}); low < high {
+		b.addEntryChange(deletion)
+		b.entryDeletions = append(b.entryDeletions, deletion)
+	}
 }
 
 func (b *pebbleBatch) Put(key, value []byte) {
@@ -51,20 +79,19 @@ func (b *pebbleBatch) DeleteRange(lower, upper []byte) {
 	b.err = cmp.Or(b.err, b.batch.DeleteRange(lower, upper, nil))
 }
 
-func (b *pebbleBatch) SizeBytes() int { return b.batch.Len() }
+func (b *pebbleBatch) SizeBytes() int { return b.batch.Len() + len(b.entryChanges) }
 
 func (b *pebbleBatch) Commit(sync bool) error {
 	defer b.Discard()
-	options := pebble.NoSync
-	if sync {
-		options = pebble.Sync
-		if b.batch.Empty() {
-			// Pebble skips an empty batch, which would leave earlier batches unsynced.
-			b.err = cmp.Or(b.err, b.batch.LogData(nil, nil))
-		}
-	}
+	b.engine.fileSystem.committedBytes.Add(uint64(b.batch.Len()))
+	var end wal.Position
 	commitBatch := func() error {
-		return b.engine.cache.commit(b.batch, b.keepValues, func() error { return b.engine.markers.commit(b.engine.db, b.batch, options) })
+		return b.engine.cache.commit(b.batch, b.keepValues, func() (err error) {
+			b.engine.commitMutex.Lock()
+			defer b.engine.commitMutex.Unlock()
+			end, err = b.engine.commitLocked(b)
+			return err
+		})
 	}
 	if reclaimer := b.engine.reclaimer; b.err == nil && len(b.purgeKeys) > 0 {
 		b.err = reclaimer.purges.commit(b.purgeKeys, commitBatch)
@@ -76,6 +103,7 @@ func (b *pebbleBatch) Commit(sync bool) error {
 	if b.err != nil {
 		return fmt.Errorf("write to store: %w", b.err)
 	}
+	b.engine.writeLog(end, sync)
 	return nil
 }
 
@@ -85,4 +113,8 @@ func (b *pebbleBatch) Discard() {
 		_ = b.batch.Close()
 		b.batch = nil
 	}
+	if b.entryChanges != nil && cap(b.entryChanges) <= maxPooledBatchBytes {
+		entryChangesPool.Put(new(b.entryChanges[:0]))
+	}
+	b.entryChanges = nil
 }

@@ -9,14 +9,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"sunkv/internal/platform/yield"
+	"sunkv/internal/storage/wal"
 )
 
 const (
-	// fileBufferBytes replaces Pebble's writes of 4 KiB to tables, whose system calls cost more than the compaction itself,
-	// and of 32 KiB to logs, after each of which the writer may have to queue for a processor.
+	// fileBufferBytes replaces Pebble's writes of 4 KiB to tables, whose system calls cost more than the compaction itself.
 	fileBufferBytes = 256 << 10
 
-	logCategory        vfs.DiskWriteCategory = "pebble-wal"
 	manifestCategory   vfs.DiskWriteCategory = "pebble-manifest"
 	flushCategory      vfs.DiskWriteCategory = "pebble-memtable-flush"
 	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
@@ -24,18 +23,26 @@ const (
 
 var fileBufferPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, fileBufferBytes) }}
 
-// bufferingFS creates logs and the outputs of flushes and compactions as bufferedFiles.
+// bufferingFS creates the outputs of flushes and compactions as bufferedFiles.
 type bufferingFS struct {
 	vfs.FS
-	// fullMemTableCount counts the memtables that the current flush writes, or that wait for it.
-	fullMemTableCount *atomic.Int32
+	// log is synced before a flush, so that a crash never leaves a part of a batch. It is nil until it is open.
+	log atomic.Pointer[wal.Log]
+	// committedBytes counts the writes since a flush last began. From urgentFlushBytes on, that flush lags.
+	committedBytes   atomic.Uint64
+	urgentFlushBytes uint64
 }
 
-func newBufferingFS(base vfs.FS) bufferingFS { return bufferingFS{base, new(atomic.Int32)} }
+func newBufferingFS(base vfs.FS) *bufferingFS { return &bufferingFS{FS: base} }
 
-func (fs bufferingFS) Unwrap() vfs.FS { return fs.FS }
+func (fs *bufferingFS) Unwrap() vfs.FS { return fs.FS }
 
-func (fs bufferingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (fs *bufferingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if log := fs.log.Load(); log != nil && category == flushCategory {
+		if err := log.Sync(log.End()); err != nil {
+			return nil, err
+		}
+	}
 	file, err := fs.FS.Create(name, category)
 	if err != nil {
 		return nil, err
@@ -49,7 +56,7 @@ func (fs bufferingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 	return fs.bufferFile(file, category), nil
 }
 
-func (fs bufferingFS) syncDirectory(name string) error {
+func (fs *bufferingFS) syncDirectory(name string) error {
 	directory, err := fs.OpenDir(name)
 	if err != nil {
 		return err
@@ -57,8 +64,8 @@ func (fs bufferingFS) syncDirectory(name string) error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
-func (fs bufferingFS) bufferFile(file vfs.File, category vfs.DiskWriteCategory) vfs.File {
-	if category != logCategory && category != flushCategory && category != compactionCategory {
+func (fs *bufferingFS) bufferFile(file vfs.File, category vfs.DiskWriteCategory) vfs.File {
+	if category != flushCategory && category != compactionCategory {
 		return file
 	}
 	buffered := &bufferedFile{File: file, buffer: fileBufferPool.Get().(*bufio.Writer)}
@@ -66,7 +73,7 @@ func (fs bufferingFS) bufferFile(file vfs.File, category vfs.DiskWriteCategory) 
 	if category == flushCategory {
 		pacer := yield.Pacer{MinShare: flushShare}
 		buffered.yield = func() {
-			if fs.fullMemTableCount.Load() <= 1 { // A flush that lags would stall all writes.
+			if fs.committedBytes.Load() < fs.urgentFlushBytes { // A flush that lags would stall all writes.
 				pacer.Yield()
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,7 +22,7 @@ const incomingDirectory = "incoming"
 // bulkBatch streams its records into a table, which Pebble links into its lowest free level. The other keys get a
 // table for each prefix, so that no table spans keys of other shards.
 type bulkBatch struct {
-	engine *bufferedEngine
+	engine *pebbleEngine
 	// table writes the last of paths. It is nil between tables.
 	table *sstable.Writer
 	paths []string
@@ -39,7 +40,7 @@ type bulkWrite struct {
 	isDeletion bool
 }
 
-func (e *bufferedEngine) NewBulkBatch() storage.BulkBatch {
+func (e *pebbleEngine) NewBulkBatch() storage.BulkBatch {
 	return &bulkBatch{engine: e, others: make(map[string]bulkWrite)}
 }
 
@@ -77,14 +78,14 @@ func (b *bulkBatch) appendToTable(key []byte, write bulkWrite) {
 }
 
 func (b *bulkBatch) createTable() error {
-	base := b.engine.base
-	path := base.options.FS.PathJoin(base.directory, incomingDirectory, fmt.Sprintf("%d.sst", base.incomingCount.Add(1)))
-	file, err := base.options.FS.Create(path, compactionCategory)
+	engine := b.engine
+	path := engine.options.FS.PathJoin(engine.directory, incomingDirectory, fmt.Sprintf("%d.sst", engine.incomingCount.Add(1)))
+	file, err := engine.options.FS.Create(path, compactionCategory)
 	if err != nil {
 		return err
 	}
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: base.options.BytesPerSync})
-	options := base.options.MakeWriterOptions(lowestLevel, base.db.TableFormat())
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: engine.options.BytesPerSync})
+	options := engine.options.MakeWriterOptions(lowestLevel, engine.db.TableFormat())
 	b.table, b.paths = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options), append(b.paths, path)
 	return nil
 }
@@ -105,7 +106,7 @@ func (b *bulkBatch) Commit() error {
 		b.appendToTable([]byte(key), b.others[key])
 	}
 	if b.closeTable(); b.err == nil {
-		b.err = b.ingestTables(keys)
+		b.err = b.ingestTables()
 	}
 	if b.err != nil {
 		return fmt.Errorf("write tables to store: %w", classifyError(b.err))
@@ -114,28 +115,27 @@ func (b *bulkBatch) Commit() error {
 	return nil
 }
 
-func (b *bulkBatch) ingestTables(otherKeys []string) error {
-	base, records := b.engine.base, keyRange{b.firstKey, computeSuccessor(b.lastKey)}
-	encoded := (&write{records.lower, records.upper, kindDeleteRange}).appendTo(nil)
-	for _, key := range otherKeys {
-		encoded = (&write{key: []byte(key)}).appendTo(encoded)
-	}
-	isBuffered, err := b.engine.overlaps(encoded)
-	if isBuffered && err == nil {
-		err = b.engine.checkpoint()
-	}
-	// An ingestion is durable at once, and a crash must not keep it without the batches before it.
-	if err = cmp.Or(err, base.newBatch(false).Commit(true)); err != nil {
+// ingestTables bypasses the log. A replay cannot undo it: Pebble first flushes every earlier write to its key ranges.
+func (b *bulkBatch) ingestTables() error {
+	e := b.engine
+	// A crash must not keep an ingestion without the batches before it.
+	e.writeLog(e.log.End(), true)
+	defer e.reclaimer.scheduleFlush()
+	var statistics pebble.IngestOperationStats
+	err := e.cache.commitRanges([]keyRange{{b.firstKey, computeSuccessor(b.lastKey)}}, func() (err error) {
+		statistics, err = e.db.IngestWithStats(context.Background(), b.paths)
+		return err
+	})
+	if err != nil || statistics.MemtableOverlappingFiles == 0 {
 		return err
 	}
-	defer base.reclaimer.scheduleFlush()
-	return base.cache.commitRanges([]keyRange{records}, func() error { return base.db.Ingest(context.Background(), b.paths) })
+	return e.db.Flush() // The tables are queued behind a memtable, and only Pebble's own log would make that durable.
 }
 
 func (b *bulkBatch) Discard() {
 	b.closeTable()
 	for _, path := range b.paths {
-		_ = b.engine.base.options.FS.Remove(path) // The next Open removes what this leaves.
+		_ = b.engine.options.FS.Remove(path) // The next Open removes what this leaves.
 	}
 	b.paths = nil
 }

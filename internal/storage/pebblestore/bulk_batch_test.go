@@ -85,13 +85,13 @@ func TestBulkBatchRefusesRecordsOutOfOrder(t *testing.T) {
 }
 
 // splitTable stores shards 1 and 3 in one file, and splits it into two virtual tables.
-func splitTable(t *testing.T, engine *bufferedEngine, firstValueBytes int) {
+func splitTable(t *testing.T, engine *pebbleEngine, firstValueBytes int) {
 	t.Helper()
 	fillShard(t, engine, storage.PrefixData, 1, 10, firstValueBytes)
 	fillShard(t, engine, storage.PrefixData, 3, 10, 100)
 	compactStore(t, engine)
 	ingestRecords(t, engine, 2, 0, 10, 100)
-	if level := engine.base.db.Metrics().Levels[lowestLevel]; level.VirtualTablesCount != 2 {
+	if level := engine.db.Metrics().Levels[lowestLevel]; level.VirtualTablesCount != 2 {
 		t.Fatalf("the lowest level has %d virtual tables, expected 2", level.VirtualTablesCount)
 	}
 }
@@ -116,7 +116,7 @@ func TestIdleStoreFreesTheDeletedHalfOfASplitTable(t *testing.T) {
 	batch := engine.NewBatch()
 	batch.DeleteRange(storage.AppendShardKey(nil, storage.PrefixData, 1, nil), storage.AppendShardLimit(nil, storage.PrefixData, 1))
 	check(t, batch.Commit(false))
-	check(t, engine.base.db.Flush())
+	check(t, engine.db.Flush())
 	testwait.Until(t, "the files shrink", func() bool {
 		contents, isComplete := readFiles(t, fileSystem)
 		return isComplete && len(contents) < minGarbageLimitBytes

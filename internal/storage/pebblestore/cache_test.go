@@ -113,9 +113,8 @@ func TestLargeBatchCachesAllItsRecords(t *testing.T) {
 		batch.Put(keys[index], nil)
 	}
 	check(t, batch.Commit(false))
-	check(t, engine.checkpoint())
 	for _, key := range keys {
-		if _, _, isHit := engine.base.cache.entries.get(xxhash.Sum64(key), 0, key, nil); !isHit {
+		if _, _, isHit := engine.cache.entries.get(xxhash.Sum64(key), 0, key, nil); !isHit {
 			t.Fatalf("key %x is not cached", key)
 		}
 	}
@@ -128,7 +127,7 @@ func TestRangeDeletionEvictsOnlyItsShardFromTheCache(t *testing.T) {
 	fillShard(t, engine, storage.PrefixData, 2, 1, 10)
 	deleteAndPurgeShard(t, engine, 1)
 	for shardID, expected := range map[uint64]bool{1: false, 2: true} {
-		key, cache := encodeNumberedKey(storage.PrefixData, shardID, 0), &engine.base.cache
+		key, cache := encodeNumberedKey(storage.PrefixData, shardID, 0), &engine.cache
 		if _, _, isHit := cache.entries.get(xxhash.Sum64(key), cache.generations.load(key), key, nil); isHit != expected {
 			t.Errorf("a lookup in shard %d is a hit: %v, expected %v", shardID, isHit, expected)
 		}

@@ -59,8 +59,8 @@ func (s *compactionScheduler) UpdateGetAllowedWithoutPermission() {
 
 // CountCompactedBytes returns the bytes that compactions have written since engine was opened. It can block briefly.
 func CountCompactedBytes(engine storage.Engine) (byteCount uint64) {
-	if store, ok := engine.(*bufferedEngine); ok {
-		for _, level := range store.base.db.Metrics().Levels {
+	if store, ok := engine.(*pebbleEngine); ok {
+		for _, level := range store.db.Metrics().Levels {
 			byteCount += level.TableBytesCompacted
 		}
 	}

@@ -11,7 +11,6 @@ const (
 	compactionShare       = 0.03
 	urgentCompactionShare = 0.1
 	flushShare            = 0.08
-	checkpointShare       = 0.15
 )
 
 // compactionPacer makes one compaction yield to requests.

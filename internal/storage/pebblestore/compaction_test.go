@@ -43,10 +43,10 @@ func TestSublevelsThatNoCompactionRemovesAreNoOverload(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer engine.Close()
-	db := engine.(*bufferedEngine).base.db
+	db := engine.(*pebbleEngine).db
 	for index := range byte(2 * overloadSublevelCount) {
 		first, last := []byte{0xff, index}, []byte{0xff, index + 1}
-		if err := errors.Join(db.Set(first, nil, nil), db.Set(last, nil, nil), db.Flush()); err != nil {
+		if err := errors.Join(db.Set(first, nil, pebble.NoSync), db.Set(last, nil, pebble.NoSync), db.Flush()); err != nil {
 			t.Fatal(err)
 		}
 	}

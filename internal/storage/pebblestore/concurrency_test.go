@@ -18,7 +18,7 @@ import (
 const (
 	concurrentWriterCount = 3
 	// liveKeyCount is the number of keys that one batch inserts, and the next one deletes.
-	liveKeyCount = minBufferedPutCount
+	liveKeyCount = 16
 )
 
 // vectorClock holds a batch number of each writer.
@@ -42,7 +42,7 @@ func encodeLiveKey(writer int, batchNumber, index uint64) []byte {
 	return storage.AppendShardKey(nil, storage.PrefixData, uint64(writer), binary.BigEndian.AppendUint64(nil, batchNumber*liveKeyCount+index))
 }
 
-// commitNext replaces the keys of the writer's previous batch. The choices select the buffered or the direct path.
+// commitNext replaces the keys of the writer's previous batch.
 func (w *causalWriters) commitNext(random *rand.Rand, writer int) error {
 	clock, batch := loadClock(&w.committed), w.engine.NewBatch()
 	clock[writer]++
@@ -50,7 +50,7 @@ func (w *causalWriters) commitNext(random *rand.Rand, writer int) error {
 		batch.Discard()
 		batch = w.engine.NewIndexedBatch()
 	}
-	number, add, isSynced := clock[writer], []func(key, value []byte){batch.Put, batch.Insert}[random.IntN(2)], random.IntN(4) == 0
+	number, isSynced := clock[writer], random.IntN(4) == 0
 	if random.IntN(8) == 0 {
 		batch.DeleteRange(encodeLiveKey(writer, number-1, 0), encodeLiveKey(writer, number, 0))
 	} else {
@@ -60,7 +60,7 @@ func (w *causalWriters) commitNext(random *rand.Rand, writer int) error {
 	}
 	value, err := binary.Append(nil, binary.BigEndian, clock)
 	for index := range uint64(liveKeyCount) {
-		add(encodeLiveKey(writer, number, index), value)
+		batch.Put(encodeLiveKey(writer, number, index), value)
 	}
 	err = errors.Join(err, batch.Commit(isSynced))
 	if w.committed[writer].Store(number); isSynced {
@@ -129,8 +129,7 @@ func (w *causalWriters) verifyReads(random *rand.Rand) error {
 func TestConcurrentBatchesKeepTheirOrderInReadsAndCrashes(t *testing.T) {
 	const batchCount, crashInterval = 300, 50
 	fileSystem := vfs.NewCrashableMem()
-	engine := openTestStore(t, "store", fileSystem)
-	engine.checkpointBytes = 32 << 10
+	engine := openSegmentedStore(t, fileSystem)
 	w := &causalWriters{engine: engine}
 	var crashes sync.Map
 	var goroutines sync.WaitGroup
@@ -142,7 +141,7 @@ func TestConcurrentBatchesKeepTheirOrderInReadsAndCrashes(t *testing.T) {
 					t.Error(err)
 				}
 				if synced := loadClock(&w.synced); step%crashInterval == 0 {
-					crashes.Store(fileSystem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100 * random.IntN(2), RNG: random}), synced)
+					crashes.Store(fileSystem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random}), synced)
 				}
 			}
 		})

@@ -33,11 +33,11 @@ func check(t reporter, err error) {
 	}
 }
 
-func openTestStore(t reporter, directory string, fileSystem vfs.FS) *bufferedEngine {
+func openTestStore(t reporter, directory string, fileSystem vfs.FS) *pebbleEngine {
 	t.Helper()
 	engine, err := Open(directory, Options{FileSystem: fileSystem, Logger: slog.New(slog.DiscardHandler)})
 	check(t, err)
-	return engine.(*bufferedEngine)
+	return engine.(*pebbleEngine)
 }
 
 func put(t reporter, engine storage.Engine, key, value string, sync bool) {
@@ -153,8 +153,8 @@ func TestRecordsMatchModel(t *testing.T) {
 		model := &shardModel{values: map[string]string{}, indexes: map[string]uint64{}}
 		for range rapid.IntRange(1, 8).Draw(t, "entryCount") {
 			model.applyEntry(t, engine, shardID, rapid.Uint64Range(1, 20).Draw(t, "index"))
-			if store, ok := engine.(*bufferedEngine); ok && rapid.Bool().Draw(t, "flushes") {
-				check(t, store.base.db.Flush())
+			if store, ok := engine.(*pebbleEngine); ok && rapid.Bool().Draw(t, "flushes") {
+				check(t, store.db.Flush())
 			}
 			model.checkIndexes(t, engine, shardID)
 			reader := storage.NewShardReader(engine, shardID)
@@ -183,6 +183,7 @@ func TestOtherFormatIsRefused(t *testing.T) {
 		fileSystem := vfs.NewMem()
 		engine := openTestStore(t, "store", fileSystem)
 		put(t, engine, storage.FormatVersionKey, version, true)
+		check(t, engine.db.Flush())
 		engine.NewSnapshot()
 		check(t, engine.Close())
 		if _, err := Open("store", Options{FileSystem: fileSystem}); err == nil || !strings.Contains(err.Error(), fmt.Sprintf("format version is %q", version)) {
@@ -194,12 +195,12 @@ func TestOtherFormatIsRefused(t *testing.T) {
 func TestCorruptTableIsAnError(t *testing.T) {
 	directory := t.TempDir()
 	engine := openTestStore(t, directory, nil)
-	check(t, engine.base.db.Flush())
-	engine.base.markers.isDue.Store(false) // Open reads every marker, and must not be the one to find the damage.
+	check(t, engine.db.Flush())
 	put(t, engine, string(storage.AppendShardKey(nil, storage.PrefixData, 1, nil)), string(storage.Record{Index: 1, Value: []byte("original")}.Append(nil)), true)
-	check(t, engine.base.db.Flush())
-	check(t, engine.Close())
+	fillShard(t, engine, storage.PrefixData, 2, 4, 16<<10) // Open reads the last block, and must not be the one to find the damage.
+	check(t, engine.db.Flush())
 	tables, _ := filepath.Glob(filepath.Join(directory, "*.sst"))
+	check(t, engine.Close())
 	content, err := os.ReadFile(slices.Max(tables))
 	check(t, err)
 	check(t, os.WriteFile(slices.Max(tables), bytes.Replace(content, []byte("original"), []byte("modified"), 1), 0o600))
@@ -245,7 +246,7 @@ func openBenchmarkStore(b *testing.B) storage.Engine {
 		key := storage.AppendShardKey(nil, storage.PrefixData, 1, fmt.Appendf(nil, "key%08d", number))
 		put(b, engine, string(key), string(storage.Record{Index: 1, Value: value}.Append(nil)), false)
 	}
-	check(b, engine.base.db.Compact(context.Background(), []byte{0}, []byte{255}, true))
+	check(b, engine.db.Compact(context.Background(), []byte{0}, []byte{255}, true))
 	return engine
 }
 

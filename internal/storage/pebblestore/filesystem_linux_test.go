@@ -16,7 +16,7 @@ import (
 func TestBufferedBytesReachTheFileBeforeASyncOrClose(t *testing.T) {
 	for name, finish := range map[string]func(vfs.File) error{"Sync": vfs.File.Sync, "SyncData": vfs.File.SyncData, "Close": vfs.File.Close} {
 		memory := vfs.NewCrashableMem()
-		file, _ := newBufferingFS(memory).Create(name, logCategory)
+		file, _ := newBufferingFS(memory).Create(name, compactionCategory)
 		directory, _ := memory.OpenDir("")
 		_, err := file.Write([]byte(name))
 		if err = errors.Join(err, directory.Sync(), finish(file)); err != nil {

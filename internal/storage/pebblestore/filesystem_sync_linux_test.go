@@ -19,7 +19,7 @@ func TestSyncsReachTheKernel(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	device = newBufferingFS(nil).bufferFile(device, logCategory)
+	device = newBufferingFS(nil).bufferFile(device, compactionCategory)
 	defer device.Close()
 	for name, syncFile := range map[string]func() error{"Sync": device.Sync, "SyncData": device.SyncData} {
 		if err := syncFile(); !errors.Is(err, syscall.EINVAL) {
@@ -29,7 +29,7 @@ func TestSyncsReachTheKernel(t *testing.T) {
 }
 
 func TestCollectionScansStacksInBlockingCalls(t *testing.T) {
-	file, err := newDefaultFileSystem().Create(filepath.Join(t.TempDir(), "log"), logCategory)
+	file, err := newDefaultFileSystem().Create(filepath.Join(t.TempDir(), "log"), compactionCategory)
 	if _, isYielding := file.(yieldingFile); err != nil || !isYielding {
 		t.Fatalf("Create returned a %T and error %v", file, err)
 	}

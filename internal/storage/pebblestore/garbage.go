@@ -38,15 +38,18 @@ func (r *reclaimer) countDeletedBytes(byteCount uint64) {
 // freeSpace compacts the garbage that costs least per byte, until the store is within its limit. The memtables and the
 // tables may each hide half of that limit.
 func (r *reclaimer) freeSpace(ctx context.Context) error {
-	base := r.engine.base
-	metrics := base.db.Metrics()
+	engine := r.engine
+	metrics := engine.db.Metrics()
 	limitBytes := uint64(metrics.Total().TablesSize) / storeGarbageDivisor
-	if usage, err := base.options.FS.GetDiskUsage(base.directory); err == nil { // A file system in memory has no size.
+	if usage, err := engine.options.FS.GetDiskUsage(engine.directory); err == nil { // A file system in memory has no size.
 		limitBytes = min(limitBytes, usage.AvailBytes/freeGarbageDivisor)
 	}
 	limitBytes = max(limitBytes, minGarbageLimitBytes) / 2
-	if r.isFlushDue.Swap(false) || r.unflushedDeletedBytes.Load() > limitBytes {
-		return base.db.Flush() // That schedules a round, by which Pebble has estimated the garbage of the new tables.
+	// A flush schedules a round, by which Pebble has estimated the garbage of the new tables.
+	if max(r.unflushedDeletedBytes.Load(), engine.trimmer.countFlushedBytes()) > limitBytes {
+		return FlushLog(engine)
+	} else if r.isFlushDue.Swap(false) {
+		return errors.Join(engine.newBatch(false).Commit(false), engine.db.Flush())
 	}
 	totalBytes := metrics.Table.Garbage.PointDeletionsBytesEstimate + metrics.Table.Garbage.RangeDeletionsBytesEstimate +
 		metrics.Table.BackingTableSize - min(metrics.VirtualSize(), metrics.Table.BackingTableSize)
@@ -63,7 +66,7 @@ func (r *reclaimer) freeSpace(ctx context.Context) error {
 }
 
 func (r *reclaimer) collectGarbage(ctx context.Context, excessBytes uint64) error {
-	candidates, err := r.engine.base.listGarbage()
+	candidates, err := r.engine.listGarbage()
 	if err == nil && len(candidates) > 0 {
 		err = r.waitForSnapshots(ctx)
 	}
@@ -78,7 +81,7 @@ func (r *reclaimer) collectGarbage(ctx context.Context, excessBytes uint64) erro
 	if err != nil {
 		return err
 	}
-	return r.engine.base.rewriteRanges(ctx, ranges)
+	return r.engine.rewriteRanges(ctx, ranges)
 }
 
 // listGarbage returns the garbage that is worth a compaction, with the cheapest first.

@@ -1,12 +1,16 @@
 package pebblestore
 
 import (
+	"encoding/binary"
+	"errors"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -41,16 +45,61 @@ func readPrefixes(t reporter, reader storage.Reader, prefixes ...byte) map[strin
 	return values
 }
 
-func TestMigrationSurvivesACrashAtEveryPoint(t *testing.T) {
-	fileSystem, shardIDs := vfs.NewCrashableMem(), []uint64{0, 7, 1<<64 - 1}
-	engine := openTestStore(t, "store", fileSystem)
-	for _, shardID := range shardIDs {
-		check(t, engine.base.db.Flush())
-		fillShard(t, engine, storage.PrefixData, shardID, 50, 20)
+// createFormat2Store stores values in Pebble's own write-ahead log.
+func createFormat2Store(t *testing.T, values map[string]string) *vfs.MemFS {
+	t.Helper()
+	fileSystem := vfs.NewCrashableMem()
+	options := buildPebbleOptions("store", Options{FileSystem: fileSystem, Logger: slog.New(slog.DiscardHandler)})
+	options.DisableWAL = false
+	db, err := pebble.Open("store", options)
+	check(t, err)
+	check(t, db.Set([]byte(storage.FormatVersionKey), []byte("2"), pebble.Sync))
+	for key, value := range values {
+		check(t, db.Set([]byte(key), []byte(value), pebble.Sync))
 	}
-	put(t, engine, storage.FormatVersionKey, "2", true)
-	expected := readPrefixes(t, engine, storage.PrefixData)
-	check(t, engine.Close())
+	check(t, db.Close())
+	return fileSystem
+}
+
+func appendNumber(prefix []byte, number uint64) string {
+	return string(binary.BigEndian.AppendUint64(slices.Clone(prefix), number))
+}
+
+var redoPrefix = []byte{storage.PrefixRedo}
+
+func encodeRedoWrite(kind byte, key, value string) string {
+	return string([]byte{kind, byte(len(key)), byte(len(value))}) + key + value
+}
+
+func TestDamagedFormat2StoreIsRefused(t *testing.T) {
+	record := encodeRedoWrite(0, "key", "value")
+	for name, values := range map[string]map[string]string{
+		"missing redo record":   {appendNumber(redoPrefix, 1): record, appendNumber(redoPrefix, 3): record},
+		"truncated redo record": {appendNumber(redoPrefix, 1): record[:len(record)-1]},
+		"truncated header":      {appendNumber(redoPrefix, 1): record + "\x00"},
+		"missing first marker":  {appendNumber(markerPrefix, 1): ""},
+		"missing later marker":  {appendNumber(markerPrefix, 0): "", appendNumber(markerPrefix, 2): ""},
+	} {
+		_, err := Open("store", Options{FileSystem: createFormat2Store(t, values), Logger: slog.New(slog.DiscardHandler)})
+		if !errors.Is(err, storage.ErrCorruptStore) {
+			t.Errorf("%s: Open returned %v, expected storage.ErrCorruptStore", name, err)
+		}
+	}
+}
+
+func TestMigrationSurvivesACrashAtEveryPoint(t *testing.T) {
+	const kindPut, kindInsert, kindDelete = 0, 1, 2
+	encodeKey := func(shardID uint64) string { return string(encodeNumberedKey(storage.PrefixData, shardID, 0)) }
+	encodeEntryKey := func(index uint64) string { return string(storage.AppendEntryKey(nil, 7, index)) }
+	shardIDs := []uint64{0, 7, 1<<64 - 1}
+	fileSystem := createFormat2Store(t, map[string]string{
+		encodeKey(0): "stored", encodeKey(3): "deleted", encodeKey(7): "replaced", appendNumber(markerPrefix, 0): "",
+		encodeEntryKey(0):           string(createValue(7, 0, 20)),
+		appendNumber(redoPrefix, 4): encodeRedoWrite(kindPut, encodeKey(7), "replaced") + encodeRedoWrite(kindDelete, encodeKey(3), ""),
+		appendNumber(redoPrefix, 5): encodeRedoWrite(kindPut, encodeKey(7), "last") + encodeRedoWrite(kindPut, encodeKey(1<<64-1), "new"),
+		appendNumber(redoPrefix, 6): encodeRedoWrite(kindInsert, encodeEntryKey(1), string(createValue(7, 1, 20))),
+	})
+	expected := map[string]string{encodeKey(0): "stored", encodeKey(7): "last", encodeKey(1<<64 - 1): "new"}
 	crashes := recordEveryCrash(fileSystem, func(recorded vfs.FS) { check(t, openTestStore(t, "store", recorded).Close()) })
 	for position, crashed := range crashes {
 		engine := openTestStore(t, "store", crashed)
@@ -58,9 +107,10 @@ func TestMigrationSurvivesACrashAtEveryPoint(t *testing.T) {
 		check(t, err)
 		needsMigration, err := storage.CheckFormat(engine)
 		check(t, err)
-		if needsMigration || !slices.Equal(marked, shardIDs) || !maps.Equal(readPrefixes(t, engine, storage.PrefixData), expected) {
+		if needsMigration || !slices.Equal(marked, shardIDs) || !maps.Equal(readPrefixes(t, engine, storage.PrefixData, storage.PrefixRedo), expected) {
 			t.Fatalf("after crash %d of %d, shards %v are marked, or the version or the records differ", position, len(crashes), marked)
 		}
+		expectEntries(t, engine, 7, 2, 20)
 		check(t, engine.Close())
 	}
 }

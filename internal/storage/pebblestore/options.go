@@ -42,6 +42,8 @@ type Options struct {
 	OnFatal func(error)
 	// ReclaimDelay is the time from a deletion to the compaction that removes its keys from the files. It defaults to 15 s.
 	ReclaimDelay time.Duration
+	// LogSegmentBytes is the size of a segment of the write-ahead log. It defaults to an eighth of a memtable.
+	LogSegmentBytes int64
 }
 
 func buildPebbleOptions(directory string, options Options) *pebble.Options {
@@ -49,7 +51,7 @@ func buildPebbleOptions(directory string, options Options) *pebble.Options {
 	memTableBytes := min(max(options.CacheBytes/memTableDivisor, minMemTableBytes), maxMemTableBytes)
 	result := &pebble.Options{
 		FS:                          cmp.Or(options.FileSystem, newDefaultFileSystem()),
-		Cleaner:                     deletingCleaner{},
+		DisableWAL:                  true,
 		Logger:                      logger,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		CacheSize:                   options.CacheBytes - options.CacheBytes/recordCacheDivisor,
@@ -90,13 +92,3 @@ func buildPebbleOptions(directory string, options Options) *pebble.Options {
 	result.EnsureDefaults()
 	return result
 }
-
-// deletingCleaner deletes obsolete files. Pebble would otherwise keep write-ahead logs for reuse, with their old values,
-// for as long as the node is idle. It does not for a cleaner with the methods of ArchiveCleaner.
-type deletingCleaner struct {
-	pebble.DeleteCleaner
-	recyclingDisabler
-}
-
-// recyclingDisabler embeds ArchiveCleaner one level deeper than DeleteCleaner, whose Clean therefore applies.
-type recyclingDisabler struct{ pebble.ArchiveCleaner }

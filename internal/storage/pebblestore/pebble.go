@@ -9,28 +9,31 @@ import (
 	"sync/atomic"
 
 	"sunkv/internal/storage"
+	"sunkv/internal/storage/wal"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/record"
 )
 
 // Open opens or creates the Pebble store in directory.
 func Open(directory string, options Options) (storage.Engine, error) {
 	options.CacheBytes = cmp.Or(options.CacheBytes, DefaultCacheBytes)
 	pebbleOptions, reclaimer := buildPebbleOptions(directory, options), newReclaimer()
-	engine := &pebbleEngine{directory: directory, options: pebbleOptions}
+	segmentBytes := cmp.Or(options.LogSegmentBytes, int64(pebbleOptions.MemTableSize)/segmentsPerMemTable)
+	engine := &pebbleEngine{directory: directory, options: pebbleOptions, entries: entryIndex{shards: make(map[uint64]shardEntries)}}
+	engine.trimmer = &logTrimmer{
+		engine: engine, backgroundTask: newBackgroundTask(), maxSegmentCount: uint32(maxLogMemTableCount * int64(pebbleOptions.MemTableSize) / segmentBytes),
+	}
 	fs := newBufferingFS(pebbleOptions.FS)
 	pebbleOptions.FS = fs
-	pebbleOptions.EventListener.FlushBegin = func(info pebble.FlushInfo) {
-		fs.fullMemTableCount.Store(int32(info.Input))
+	pebbleOptions.EventListener.FlushBegin = func(pebble.FlushInfo) {
+		fs.committedBytes.Store(0)
 		reclaimer.unflushedDeletedBytes.Store(0)
 	}
-	pebbleOptions.EventListener.FlushEnd = func(pebble.FlushInfo) { reclaimer.scheduleRound() }
+	pebbleOptions.EventListener.FlushEnd = func(pebble.FlushInfo) { engine.trimmer.scheduleRound() }
 	pebbleOptions.EventListener.CompactionEnd = func(pebble.CompactionInfo) { reclaimer.scheduleRound() }
 	pebbleOptions.EventListener.TableStatsLoaded = func(pebble.TableStatsInfo) { reclaimer.scheduleRound() }
-	pebbleOptions.EventListener.WALCreated = func(pebble.WALCreateInfo) {
-		engine.markers.isDue.Store(true)
-		fs.fullMemTableCount.Add(1)
-	}
+	fs.urgentFlushBytes, engine.fileSystem = pebbleOptions.MemTableSize/2, fs
 	db, err := pebble.Open(directory, pebbleOptions)
 	if err != nil {
 		return nil, fmt.Errorf("open store %q: %w", directory, classifyError(err))
@@ -39,22 +42,23 @@ func Open(directory string, options Options) (storage.Engine, error) {
 	if engine.cache.entries, err = newCacheTable(options.CacheBytes / recordCacheDivisor); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
-	buffered := newBufferedEngine(engine, int(pebbleOptions.MemTableSize))
-	needsMigration := false
-	if err = engine.markers.load(engine); err == nil {
-		needsMigration, err = storage.CheckFormat(buffered)
+	if err := engine.recoverWrites(wal.Options{FileSystem: fs.FS, Directory: directory, SegmentBytes: segmentBytes}); err != nil {
+		return nil, errors.Join(fmt.Errorf("open store %q: %w", directory, err), engine.Close())
 	}
-	if err == nil {
-		err = cmp.Or(buffered.replay(), engine.clearIncomingDirectory())
+	engine.trimmer.start(pebbleOptions.EventListener.BackgroundError)
+	reclaimer.start(engine, cmp.Or(options.ReclaimDelay, defaultReclaimDelay), pebbleOptions.EventListener.BackgroundError)
+	return engine, nil
+}
+
+// classifyError marks Pebble's reports of damaged files with ErrCorruptStore.
+func classifyError(err error) error {
+	if !pebble.IsCorruptionError(err) && !record.IsInvalidRecord(err) {
+		return err
 	}
-	if err == nil && needsMigration {
-		err = storage.MigrateFormat(buffered)
+	if details := pebble.ExtractDataCorruptionInfo(err); details != nil {
+		err = details.Details
 	}
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("open store %q: %w", directory, err), buffered.Close())
-	}
-	reclaimer.start(buffered, cmp.Or(options.ReclaimDelay, defaultReclaimDelay), pebbleOptions.EventListener.BackgroundError)
-	return buffered, nil
+	return fmt.Errorf("%w: %w", storage.ErrCorruptStore, err)
 }
 
 type pebbleReader struct {
@@ -113,24 +117,33 @@ func (r pebbleReader) reportSlowScan(iterator *pebble.Iterator, keys keyRange, r
 	}
 }
 
-// pebbleEngine is Pebble with its record cache.
+// pebbleEngine is Pebble with a record cache, and with a write-ahead log in place of Pebble's own. That log holds every
+// batch, and is the only place of a Raft log entry until the entry is deleted or its segment is removed.
 type pebbleEngine struct {
 	pebbleReader
 	db        *pebble.DB
 	directory string
 	options   *pebble.Options
 	cache     recordCache
-	markers   logMarkers
+	// fileSystem is options.FS.
+	fileSystem *bufferingFS
+
+	// commitMutex gives the log, Pebble and entries one order of batches. It is not held during a write to the log.
+	commitMutex sync.Mutex
+	log         *wal.Log
+	entries     entryIndex
+	trimmer     *logTrimmer
+
 	// incomingCount numbers the files in incomingDirectory.
 	incomingCount atomic.Uint64
 	// snapshots is the set of open snapshots, which a stopped service may have left.
 	snapshots sync.Map
 }
 
-func (e *bufferedEngine) IsOverloaded() bool {
+func (e *pebbleEngine) IsOverloaded() bool {
 	// Pebble compacts by the overlap at any one key, which can be far below the number of sublevels. If it runs no
 	// compaction, waiting changes nothing.
-	metrics := e.base.db.Metrics()
+	metrics := e.db.Metrics()
 	return metrics.Levels[0].Sublevels >= overloadSublevelCount && metrics.Compact.NumInProgress > 0
 }
 
@@ -148,10 +161,16 @@ func (e *pebbleEngine) NewSnapshot() storage.Snapshot {
 }
 
 func (e *pebbleEngine) Close() error {
+	e.reclaimer.stop()
+	e.trimmer.stop()
 	for snapshot := range e.snapshots.Range {
 		snapshot.(storage.Snapshot).Close()
 	}
-	return errors.Join(e.cache.entries.close(), e.db.Close())
+	err := errors.Join(e.cache.entries.close(), e.db.Close())
+	if e.log != nil {
+		err = errors.Join(err, e.log.Close())
+	}
+	return err
 }
 
 type pebbleSnapshot struct {

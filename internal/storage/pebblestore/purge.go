@@ -62,8 +62,8 @@ func (p *purgeRequests) finish(engine *pebbleEngine, keys []string) error {
 
 // purgeShards serves the calls of storage.RequestPurge. It rewrites nothing for a shard that no table holds.
 func (r *reclaimer) purgeShards(ctx context.Context) error {
-	base := r.engine.base
-	requests, err := r.purges.list(base)
+	engine := r.engine
+	requests, err := r.purges.list(engine)
 	if err != nil || len(requests) == 0 {
 		return err
 	}
@@ -74,21 +74,18 @@ func (r *reclaimer) purgeShards(ctx context.Context) error {
 			ranges = append(ranges, keyRange{storage.AppendShardKey(nil, prefix, shardID, nil), storage.AppendShardLimit(nil, prefix, shardID)})
 		}
 	}
-	if err := r.engine.checkpoint(); err != nil {
-		return err
-	}
 	if err := r.waitForSnapshots(ctx); err != nil {
 		return err
 	}
-	if err := base.purgeRanges(ctx, ranges); err != nil {
+	if err := engine.purgeRanges(ctx, ranges); err != nil {
 		return err
 	}
-	return r.purges.finish(base, requests)
+	return r.purges.finish(engine, requests)
 }
 
-// purgeRanges removes the deleted keys within ranges from the write-ahead logs and the tables.
+// purgeRanges removes the deleted keys within ranges from the write-ahead log and the tables.
 func (e *pebbleEngine) purgeRanges(ctx context.Context, ranges []keyRange) error {
-	if err := e.db.Flush(); err != nil {
+	if err := FlushLog(e); err != nil {
 		return err
 	}
 	for _, listStaleRanges := range []func(context.Context, []keyRange) ([]keyRange, error){e.listStoredRanges, e.listVirtualRanges} {

@@ -3,7 +3,6 @@ package pebblestore
 import (
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -18,11 +17,8 @@ const (
 // reclaimer runs the compactions that Pebble would start only after further writes: those that purge a shard, free
 // disk space, or remove deleted keys from the path of scans. It has no timer while the store is idle.
 type reclaimer struct {
-	engine *bufferedEngine
-	// wakeups holds a value while a round is due.
-	wakeups chan struct{}
-	cancel  context.CancelFunc
-	worker  sync.WaitGroup
+	engine *pebbleEngine
+	backgroundTask
 
 	// unflushedDeletedBytes is the size of the values that were deleted since a flush last began.
 	unflushedDeletedBytes atomic.Uint64
@@ -32,18 +28,10 @@ type reclaimer struct {
 }
 
 func newReclaimer() *reclaimer {
-	return &reclaimer{wakeups: make(chan struct{}, 1), cancel: func() {}}
+	return &reclaimer{backgroundTask: newBackgroundTask()}
 }
 
-// scheduleRound never blocks.
-func (r *reclaimer) scheduleRound() {
-	select {
-	case r.wakeups <- struct{}{}:
-	default:
-	}
-}
-
-// scheduleFlush follows an ingestion. A damaged manifest could otherwise lose it unnoticed, since logMarkers reveals only
+// scheduleFlush follows an ingestion. A damaged manifest could otherwise lose it unnoticed, since a checkpoint reveals only
 // lost flushes.
 func (r *reclaimer) scheduleFlush() {
 	r.isFlushDue.Store(true)
@@ -51,38 +39,19 @@ func (r *reclaimer) scheduleFlush() {
 }
 
 // start runs a round at delay after each call of scheduleRound. A round that fails is reported to onError, and repeated.
-func (r *reclaimer) start(engine *bufferedEngine, delay time.Duration, onError func(error)) {
-	ctx, cancel := context.WithCancel(context.Background())
-	r.engine, r.cancel = engine, cancel
-	r.scheduleRound()
-	r.worker.Go(func() {
-		for receive(ctx, r.wakeups) && receive(ctx, time.After(delay)) {
-			if err := errors.Join(r.purgeShards(ctx), r.compactSlowScans(ctx), r.freeSpace(ctx)); err != nil && ctx.Err() == nil {
-				onError(err)
-				r.scheduleRound()
-			}
+func (r *reclaimer) start(engine *pebbleEngine, delay time.Duration, onError func(error)) {
+	r.engine = engine
+	r.runRounds(delay, func(ctx context.Context) {
+		if err := errors.Join(r.purgeShards(ctx), r.compactSlowScans(ctx), r.freeSpace(ctx)); err != nil && ctx.Err() == nil {
+			onError(err)
+			r.scheduleRound()
 		}
 	})
 }
 
-func (r *reclaimer) stop() {
-	r.cancel()
-	r.worker.Wait()
-}
-
-// receive returns false if ctx ends before channel has a value.
-func receive[Value any](ctx context.Context, channel <-chan Value) bool {
-	select {
-	case <-channel:
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
-}
-
 // waitForSnapshots returns when the snapshots that are open now are closed. Until then compactions keep what they see.
 func (r *reclaimer) waitForSnapshots(ctx context.Context) error {
-	snapshots := &r.engine.base.snapshots
+	snapshots := &r.engine.snapshots
 	var open []any
 	for snapshot := range snapshots.Range {
 		open = append(open, snapshot)

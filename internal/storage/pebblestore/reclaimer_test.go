@@ -19,11 +19,11 @@ import (
 
 const shortReclaimDelay = 5 * time.Millisecond
 
-func openReclaimingStore(t *testing.T, fileSystem vfs.FS, delay time.Duration) *bufferedEngine {
+func openReclaimingStore(t *testing.T, fileSystem vfs.FS, delay time.Duration) *pebbleEngine {
 	t.Helper()
 	engine, err := Open("store", Options{FileSystem: fileSystem, Logger: slog.New(slog.DiscardHandler), ReclaimDelay: delay})
 	check(t, err)
-	return engine.(*bufferedEngine)
+	return engine.(*pebbleEngine)
 }
 
 // createValue returns incompressible bytes, which therefore appear unchanged in a table.
@@ -83,18 +83,17 @@ func deleteAndPurgeShard(t *testing.T, engine storage.Engine, shardID uint64) {
 	check(t, batch.Commit(true))
 }
 
-func compactStore(t reporter, engine *bufferedEngine) {
+func compactStore(t reporter, engine *pebbleEngine) {
 	t.Helper()
-	check(t, engine.checkpoint())
-	check(t, engine.base.db.Compact(context.Background(), []byte{0}, []byte{255}, false))
+	check(t, engine.db.Compact(context.Background(), []byte{0}, []byte{255}, false))
 }
 
 func TestPurgeRemovesValuesFromEveryFile(t *testing.T) {
 	const keyCount = 40
-	locations := map[string]func(*testing.T, *bufferedEngine){
-		"write-ahead log":         func(*testing.T, *bufferedEngine) {},
-		"redo records in a table": func(t *testing.T, engine *bufferedEngine) { check(t, engine.base.db.Flush()) },
-		"lowest level":            func(t *testing.T, engine *bufferedEngine) { compactStore(t, engine) },
+	locations := map[string]func(*testing.T, *pebbleEngine){
+		"write-ahead log": func(*testing.T, *pebbleEngine) {},
+		"level 0":         func(t *testing.T, engine *pebbleEngine) { check(t, engine.db.Flush()) },
+		"lowest level":    func(t *testing.T, engine *pebbleEngine) { compactStore(t, engine) },
 	}
 	for name, moveValues := range locations {
 		for _, restarts := range []bool{false, true} {
@@ -123,6 +122,25 @@ func TestPurgeRemovesValuesFromEveryFile(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestPurgeRemovesEntriesFromEveryFile(t *testing.T) {
+	const entryCount = 40
+	fileSystem := vfs.NewMem()
+	engine := openReclaimingStore(t, fileSystem, shortReclaimDelay)
+	defer engine.Close()
+	for index := range entryCount {
+		appendEntry(t, engine, 1, index, 100)
+		if appendEntry(t, engine, 2, index, 100); index == entryCount/2 {
+			check(t, FlushLog(engine))
+		}
+	}
+	batch := engine.NewBatch()
+	batch.DeleteEntries(1, 0, entryCount)
+	storage.RequestPurge(batch, 1)
+	check(t, batch.Commit(true))
+	testwait.Until(t, "no file holds an entry of the shard", func() bool { return areValuesErased(t, fileSystem, 1, entryCount) })
+	expectEntries(t, engine, 2, entryCount, 100)
 }
 
 func TestPurgeWaitsForOlderSnapshots(t *testing.T) {
@@ -188,7 +206,7 @@ func TestRepeatedScansStopSkippingDeletedKeys(t *testing.T) {
 	lower, upper := encodeNumberedKey(storage.PrefixData, 1, 0), storage.AppendShardLimit(nil, storage.PrefixData, 1)
 	testwait.Until(t, "a scan steps only on the live key", func() bool {
 		check(t, engine.Scan(lower, upper, false, func(_, _ []byte) bool { return false }))
-		iterator, err := engine.base.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+		iterator, err := engine.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 		check(t, err)
 		defer iterator.Close()
 		return iterator.First() && iterator.Stats().InternalStats.PointCount == 1

@@ -91,7 +91,7 @@ func (r *reclaimer) compactSlowScans(ctx context.Context) error {
 			r.scheduleRound()
 			return nil
 		}
-		if err := r.engine.base.removeSkippedKeys(ctx, slowest.keyRange); err != nil {
+		if err := r.engine.removeSkippedKeys(ctx, slowest.keyRange); err != nil {
 			return err
 		}
 		r.slowScans.remove(shardKey)

@@ -122,6 +122,11 @@ func (l *Log) FirstSegment() uint32 {
 	return l.segments.first
 }
 
+// EstimateBytesBefore returns the size of the log before position.
+func (l *Log) EstimateBytesBefore(position Position) uint64 {
+	return uint64(int64(position.Segment()-l.FirstSegment())*l.segments.SegmentBytes + position.offset())
+}
+
 // RemoveFirstSegment deletes a sealed segment that nothing reads any more. A crash may bring it back.
 func (l *Log) RemoveFirstSegment() error {
 	s := &l.segments

@@ -38,10 +38,29 @@ func (d memoryDisk) crashClone(random *rand.Rand) disk {
 type pebbleDisk struct{ fileSystem *vfs.MemFS }
 
 func (d pebbleDisk) open() (storage.Engine, error) {
-	const cacheBytes = 8 << 20
-	return pebblestore.Open("data", pebblestore.Options{
-		FileSystem: d.fileSystem, CacheBytes: cacheBytes, Logger: slog.New(slog.DiscardHandler), OnFatal: func(err error) { panic(err) },
+	const cacheBytes, segmentBytes = 8 << 20, 16 << 10
+	engine, err := pebblestore.Open("data", pebblestore.Options{
+		FileSystem: d.fileSystem, CacheBytes: cacheBytes, LogSegmentBytes: segmentBytes,
+		Logger: slog.New(slog.DiscardHandler), OnFatal: func(err error) { panic(err) },
 	})
+	return &flushingEngine{Engine: engine}, err
+}
+
+// flushingEngine flushes, spills entries and removes segments at points that the seed determines. A run writes too
+// little for the engine to do so by itself.
+type flushingEngine struct {
+	storage.Engine
+	batchCount int
+}
+
+func (e *flushingEngine) NewBatch() storage.Batch {
+	const batchesPerFlush = 150
+	if e.batchCount++; e.batchCount%batchesPerFlush == 0 {
+		if err := pebblestore.FlushLog(e.Engine); err != nil {
+			panic(err)
+		}
+	}
+	return e.Engine.NewBatch()
 }
 
 func (d pebbleDisk) crashClone(random *rand.Rand) disk {
