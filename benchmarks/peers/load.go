@@ -1,8 +1,6 @@
 package main
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -11,50 +9,43 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"sunkv/internal/tools/loadgen"
 )
 
 const (
-	shardCount   = 1000
-	valueBytes   = 300
-	zipfExponent = 0.99
-	warmUp       = 2 * time.Second
+	saturatedShardCount = 1000
+	valueBytes          = loadgen.ValueBytes
+	zipfExponent        = 0.99
+	warmUp              = 2 * time.Second
 )
 
-type measurement struct{ rate, cpuMicros float64 }
-
-// fillValue writes the incompressible value that key has at version. Its first bytes hold the version.
-func fillValue(value []byte, key int, version uint64) {
-	binary.LittleEndian.PutUint64(value, version)
-	source := rand.NewPCG(uint64(key), version)
-	for offset := 8; offset+4 <= len(value); offset += 4 {
-		binary.LittleEndian.PutUint32(value[offset:], uint32(source.Uint64()))
-	}
-}
+// measurement counts the CPU time of all servers in cpuMicros, and that of the busiest one in busiestCores.
+type measurement struct{ rate, cpuMicros, busiestCores float64 }
 
 // client runs groups of requests on one connection, and checks what it reads.
 type client struct {
 	connection
-	requests []request
-	expected []byte
+	requests   []request
+	shardCount int
 }
 
-func (c *client) runKeys(isWrite bool, keys []int, version uint64) error {
+func (c *client) runKeys(isWrite bool, keys []int, version uint32) error {
 	for len(c.requests) < len(keys) {
 		c.requests = append(c.requests, request{value: make([]byte, valueBytes)})
 	}
 	for index, key := range keys {
 		r := &c.requests[index]
-		if r.key = fmt.Appendf(r.key[:0], "{s%d}k%d", key%shardCount, key); isWrite {
-			fillValue(r.value, key, version)
+		if r.key = fmt.Appendf(r.key[:0], "{s%d}k%d", key%c.shardCount, key); isWrite {
+			(*loadgen.Value)(r.value).Fill(key, version)
 		}
 	}
 	if err := c.run(isWrite, c.requests[:len(keys)]); err != nil || isWrite {
 		return err
 	}
 	for index, key := range keys {
-		value := c.requests[index].value
-		if fillValue(c.expected, key, binary.LittleEndian.Uint64(value)); !bytes.Equal(value, c.expected) {
-			return fmt.Errorf("key %d has a value that was never written to it", key)
+		if err := loadgen.CheckValue(key, c.requests[index].value, 0, math.MaxUint32); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -66,9 +57,9 @@ func runClients(store *system, connectionCount int, body func(c *client, index i
 	var group sync.WaitGroup
 	for index := range connectionCount {
 		group.Go(func() {
-			conn, err := store.connect(index % store.partitionCount)
+			conn, err := store.connect((store.firstServer + index%store.partitionCount) % len(store.processes.commands))
 			if err == nil {
-				err = errors.Join(body(&client{connection: conn, expected: make([]byte, valueBytes)}, index), conn.Close())
+				err = errors.Join(body(&client{connection: conn, shardCount: store.shardCount}, index), conn.Close())
 			}
 			errs[index] = err
 		})
@@ -85,6 +76,7 @@ func runClients(store *system, connectionCount int, body func(c *client, index i
 // preload writes each shard through the server that will lead it.
 func preload(store *system) error {
 	const connectionCount = 30 * replicaCount
+	shardCount := store.shardCount
 	return runClients(store, connectionCount, func(c *client, index int) error {
 		for shard := index; shard < shardCount; shard += connectionCount {
 			var keys []int
@@ -110,7 +102,7 @@ type zipfTable struct {
 func newZipfTable(partition, partitionCount int) *zipfTable {
 	table, total := &zipfTable{}, 0.0
 	for key := range *keyCount {
-		if key%shardCount%partitionCount == partition {
+		if key%saturatedShardCount%partitionCount == partition {
 			total += math.Pow(float64(key+1), -zipfExponent)
 			table.keys, table.cumulative = append(table.keys, key), append(table.cumulative, total)
 		}
@@ -122,7 +114,7 @@ func (t *zipfTable) drawKey(random *rand.Rand) int {
 	return t.keys[sort.SearchFloat64s(t.cumulative, random.Float64()*t.cumulative[len(t.cumulative)-1])]
 }
 
-func measure(store *system, w work) (measurement, error) {
+func measureSaturated(store *system, w work) (measurement, error) {
 	var tables []*zipfTable
 	for partition := range store.partitionCount {
 		tables = append(tables, newZipfTable(partition, store.partitionCount))
@@ -137,7 +129,7 @@ func measure(store *system, w work) (measurement, error) {
 				for position := range keys {
 					keys[position] = tables[index%len(tables)].drawKey(random)
 				}
-				if err := c.runKeys(w.isWrite, keys, random.Uint64()); err != nil {
+				if err := c.runKeys(w.isWrite, keys, random.Uint32()); err != nil {
 					return err
 				}
 				operationCount.Add(int64(len(keys)))
@@ -146,13 +138,27 @@ func measure(store *system, w work) (measurement, error) {
 			return c.runKeys(false, keys, 0)
 		})
 	}()
+	result, err := sampleLoad(store.processes, &operationCount)
+	isStopped.Store(true)
+	return result, errors.Join(<-loadErr, err)
+}
+
+// sampleLoad measures a load that has just begun.
+func sampleLoad(processes *processGroup, operationCount *atomic.Int64) (measurement, error) {
 	time.Sleep(warmUp)
-	cpuBefore, errBefore := store.processes.readCPUTime()
+	cpuBefore, errBefore := processes.readCPUTimes()
 	countBefore, start := operationCount.Load(), time.Now()
 	time.Sleep(*duration)
-	cpuAfter, errAfter := store.processes.readCPUTime()
+	cpuAfter, errAfter := processes.readCPUTimes()
+	if err := errors.Join(errBefore, errAfter); err != nil {
+		return measurement{}, err
+	}
 	count, elapsed := float64(operationCount.Load()-countBefore), time.Since(start)
-	isStopped.Store(true)
-	result := measurement{rate: count / elapsed.Seconds(), cpuMicros: float64((cpuAfter - cpuBefore).Microseconds()) / count}
-	return result, errors.Join(<-loadErr, errBefore, errAfter)
+	result := measurement{rate: count / elapsed.Seconds()}
+	for server := range cpuAfter {
+		used := cpuAfter[server] - cpuBefore[server]
+		result.cpuMicros += float64(used.Microseconds()) / count
+		result.busiestCores = max(result.busiestCores, used.Seconds()/elapsed.Seconds())
+	}
+	return result, nil
 }

@@ -14,8 +14,7 @@ import (
 )
 
 const (
-	coresPerServer = 2
-	startTimeout   = 30 * time.Second
+	startTimeout = 30 * time.Second
 	// clockTick is the unit of CPU time in /proc.
 	clockTick = 10 * time.Millisecond
 )
@@ -43,8 +42,8 @@ func (g *processGroup) formatPath(name string) string { return filepath.Join(g.d
 // start runs a server on its own cores, and waits until it listens on its first port.
 func (g *processGroup) start(environment []string, arguments ...string) error {
 	server := len(g.commands)
-	core := *firstCore + server*coresPerServer
-	command := exec.Command("taskset", append([]string{"-c", fmt.Sprintf("%d-%d", core, core+coresPerServer-1)}, arguments...)...)
+	core := *firstCore + server**coresPerServer
+	command := exec.Command("taskset", append([]string{"-c", fmt.Sprintf("%d-%d", core, core+*coresPerServer-1)}, arguments...)...)
 	logPath := g.formatPath(fmt.Sprintf("%d.log", server))
 	log, err := os.Create(logPath)
 	if err != nil {
@@ -79,24 +78,24 @@ func retry(attempt func() error) error {
 	}
 }
 
-// readCPUTime returns the user and system time of all servers.
-func (g *processGroup) readCPUTime() (time.Duration, error) {
-	var total time.Duration
-	for _, command := range g.commands {
+// readCPUTimes returns the user and system time of each server.
+func (g *processGroup) readCPUTimes() ([]time.Duration, error) {
+	times := make([]time.Duration, len(g.commands))
+	for server, command := range g.commands {
 		stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", command.Process.Pid))
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
 		// utime and stime are the 12th and 13th fields after the command name.
 		for _, field := range strings.Fields(string(stat[strings.LastIndexByte(string(stat), ')')+1:]))[11:13] {
 			tickCount, err := strconv.Atoi(field)
 			if err != nil {
-				return 0, err
+				return nil, err
 			}
-			total += time.Duration(tickCount) * clockTick
+			times[server] += time.Duration(tickCount) * clockTick
 		}
 	}
-	return total, nil
+	return times, nil
 }
 
 func (g *processGroup) stop() error {

@@ -1,10 +1,13 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"strings"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
@@ -19,21 +22,21 @@ func newRESPSystem(processes *processGroup) *system {
 }
 
 // startSunkv runs three regions of one node, with default settings.
-func startSunkv(processes *processGroup) (*system, error) {
+func startSunkv(processes *processGroup, command string) (*system, error) {
 	var peers []string
 	for server := range replicaCount {
 		peers = append(peers, formatAddress(server, 2))
 	}
 	for server := range replicaCount {
 		region := fmt.Sprint("region", server)
-		err := processes.start(nil, "sunkv", "node", "--region", region, "--data-dir", processes.formatPath(region), "--join", strings.Join(peers, ","),
+		err := processes.start(nil, command, "node", "--region", region, "--data-dir", processes.formatPath(region), "--join", strings.Join(peers, ","),
 			"--client-address", formatAddress(server, 0), "--admin-address", formatAddress(server, 1), "--peer-address", peers[server])
 		if err != nil {
 			return nil, err
 		}
 	}
 	for server := range replicaCount {
-		if output, err := exec.Command("sunkv", "init", "--admin", formatAddress(server, 1)).CombinedOutput(); err != nil {
+		if output, err := exec.Command(command, "init", "--admin", formatAddress(server, 1)).CombinedOutput(); err != nil {
 			return nil, fmt.Errorf("init: %w: %s", err, output)
 		}
 	}
@@ -64,16 +67,27 @@ func startEtcd(processes *processGroup) (*system, error) {
 		processes.closers = append(processes.closers, client)
 		clients = append(clients, client)
 	}
-	return &system{processes: processes, partitionCount: replicaCount, connect: func(partition int) (connection, error) {
+	leader := 0
+	err := retry(func() error {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		leader = (leader + 1) % replicaCount
+		status, err := clients[leader].Status(ctx, clients[leader].Endpoints()[0])
+		if err == nil && status.Leader != status.Header.MemberId {
+			return errors.New("no member leads")
+		}
+		return err
+	})
+	return &system{processes: processes, partitionCount: replicaCount, firstServer: leader, connect: func(partition int) (connection, error) {
 		return etcdConnection{clients[partition]}, nil
-	}}, nil
+	}}, err
 }
 
 // startKvrocks runs one server without replication, with synced writes and a cache that holds all data.
 func startKvrocks(processes *processGroup) (*system, error) {
 	path := processes.formatPath("kvrocks.conf")
 	config := fmt.Sprintf("bind 127.0.0.1\nport %s\ndir %s\nworkers %d\nrocksdb.block_cache_size 2048\nrocksdb.write_options.sync yes\n",
-		formatPort(0, 0), processes.formatPath("data"), coresPerServer)
+		formatPort(0, 0), processes.formatPath("data"), *coresPerServer)
 	if err := os.WriteFile(path, []byte(config), 0o600); err != nil {
 		return nil, err
 	}

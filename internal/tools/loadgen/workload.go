@@ -2,15 +2,11 @@
 package loadgen
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,7 +16,6 @@ import (
 )
 
 const (
-	valueBytes = 300
 	// The shard of rank k is drawn in proportion to (zipfOffset + k) to the power of -zipfExponent.
 	zipfExponent, zipfOffset   = 1.01, 10
 	defaultPreloadKeysInFlight = 2000
@@ -30,16 +25,10 @@ const (
 	connectionsPerPool = 500
 )
 
-var errWrongAnswer = errors.New("wrong answer")
-
 type shard struct {
 	name string
 	slot uint16
 }
-
-// keyState bounds the versions that a read may return. A key has one write in flight at most, and none after a
-// write that failed, which may still apply.
-type keyState struct{ sent, acknowledged atomic.Uint32 }
 
 // Config describes a Workload.
 type Config struct {
@@ -62,12 +51,12 @@ type Workload struct {
 	random *rand.Rand
 	pools  []*respclient.Region
 	shards []shard
-	keys   []keyState
+	keys   []KeyVersions
 }
 
 // New chooses names that the workload of no other node chooses. The caller must call Close.
 func New(config Config) (*Workload, error) {
-	w := &Workload{config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), keys: make([]keyState, config.ShardCount*config.KeysPerShard)}
+	w := &Workload{config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), keys: make([]KeyVersions, config.ShardCount*config.KeysPerShard)}
 	for len(w.pools)*connectionsPerPool < config.ConnectionCount {
 		w.pools = append(w.pools, respclient.Connect([]string{config.Address}))
 	}
@@ -104,7 +93,7 @@ type client struct {
 	region *respclient.Region
 	call   respclient.Call
 	name   []byte
-	value  [valueBytes]byte
+	value  Value
 }
 
 func (w *Workload) newClient(index int) *client {
@@ -118,43 +107,28 @@ func (c *client) addKey(key int) {
 	c.call.AddBytes(c.name)
 }
 
-// buildValue returns the incompressible value that key has at version. It starts with the version.
-func (c *client) buildValue(key int, version uint32) []byte {
-	binary.LittleEndian.PutUint32(c.value[:], version)
-	source := rand.NewPCG(uint64(key), uint64(version))
-	for offset := 4; offset+8 <= valueBytes; offset += 8 {
-		binary.LittleEndian.PutUint64(c.value[offset:], source.Uint64())
-	}
-	return c.value[:]
-}
-
 // writeKeys sets the keys from first up to end, which are in one shard.
 func (c *client) writeKeys(first, end int, version uint32) error {
 	c.call.Reset()
 	c.call.AddCommand("MSET", 2*(end-first))
 	for key := first; key < end; key++ {
 		c.addKey(key)
-		c.call.AddBytes(c.buildValue(key, version))
+		c.call.AddBytes(c.value.Fill(key, version))
 	}
 	_, err := c.region.Do(c.findShard(first).slot, &c.call)
 	return err
 }
 
 func (c *client) readKey(key int) error {
-	minVersion := c.keys[key].acknowledged.Load()
-	c.call.Reset()
-	c.call.AddCommand("GET", 1)
-	c.addKey(key)
-	if _, err := c.region.Do(c.findShard(key).slot, &c.call); err != nil {
-		return err
-	}
-	value, maxVersion := c.call.Tokens[0].Text, c.keys[key].sent.Load()
-	if len(value) == valueBytes {
-		if version := binary.LittleEndian.Uint32(value); version >= minVersion && version <= maxVersion && bytes.Equal(value, c.buildValue(key, version)) {
-			return nil
+	return c.keys[key].CheckRead(key, func() ([]byte, error) {
+		c.call.Reset()
+		c.call.AddCommand("GET", 1)
+		c.addKey(key)
+		if _, err := c.region.Do(c.findShard(key).slot, &c.call); err != nil {
+			return nil, err
 		}
-	}
-	return fmt.Errorf("%w: %s is %x, expected a version from %d to %d", errWrongAnswer, c.name, value, minVersion, maxVersion)
+		return c.call.Tokens[0].Text, nil
+	})
 }
 
 type requestKind int
@@ -168,18 +142,15 @@ const (
 
 // sendRequest reads key instead of writing it if its last write has not succeeded.
 func (c *client) sendRequest(key int, isWrite bool) (kind requestKind, err error) {
-	state := &c.keys[key]
-	version := state.acknowledged.Load() + 1
-	if !isWrite || !state.sent.CompareAndSwap(version-1, version) {
-		if state.sent.Load() >= version {
-			return kindConflictingRead, c.readKey(key)
+	if isWrite {
+		if isSent, err := c.keys[key].TryWrite(func(version uint32) error { return c.writeKeys(key, key+1, version) }); isSent {
+			return kindWrite, err
 		}
-		return kindRead, c.readKey(key)
 	}
-	if err = c.writeKeys(key, key+1, version); err == nil {
-		state.acknowledged.Store(version)
+	if c.keys[key].IsWriteInFlight() {
+		return kindConflictingRead, c.readKey(key)
 	}
-	return kindWrite, err
+	return kindRead, c.readKey(key)
 }
 
 // Preload writes every key.

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/tools/loadgen"
+)
+
+const (
+	// productionWork is the load of one leader in production: single requests that arrive independently of each other.
+	productionWork       = "production"
+	productionShardCount = 2000
+	// Reads and writes each have productionConnectionCount connections.
+	productionConnectionCount = 48
+	// minServedShare is the share of the offered rate below which a measurement is invalid.
+	minServedShare = 0.95
+)
+
+// generateArrivals sends the keys of a Poisson process until ctx ends.
+func generateArrivals(ctx context.Context, rate float64, random *rand.Rand, keys chan<- int) {
+	defer close(keys)
+	for due := time.Now(); rate > 0 && ctx.Err() == nil; {
+		due = due.Add(time.Duration(random.ExpFloat64() / rate * float64(time.Second)))
+		mono.Sleep(time.Until(due)) // time.Sleep would batch the arrivals of each millisecond.
+		select {
+		case keys <- random.IntN(*keyCount):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// runCheckedRequest reads key instead of writing it if a write to it is in flight.
+func (c *client) runCheckedRequest(versions *loadgen.KeyVersions, key int, isWrite bool) error {
+	if isWrite {
+		if isSent, err := versions.TryWrite(func(version uint32) error { return c.runKeys(true, []int{key}, version) }); isSent {
+			return err
+		}
+	}
+	return versions.CheckRead(key, func() ([]byte, error) {
+		err := c.runKeys(false, []int{key}, 0)
+		return c.requests[0].value, err
+	})
+}
+
+// measureProduction sends fixed rates to the one server of store, and checks that every read is linearizable.
+func measureProduction(store *system) (measurement, error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	group, ctx := errgroup.WithContext(ctx)
+	versions := make([]loadgen.KeyVersions, *keyCount)
+	var operationCount atomic.Int64
+	for stream, rate := range []float64{*readRate, *writeRate} {
+		keys, isWrite := make(chan int), stream == 1
+		go generateArrivals(ctx, rate, rand.New(rand.NewPCG(*seed, uint64(stream))), keys)
+		group.Go(func() error {
+			return runClients(store, productionConnectionCount, func(c *client, _ int) error {
+				for key := range keys {
+					if err := c.runCheckedRequest(&versions[key], key, isWrite); err != nil {
+						return err
+					}
+					operationCount.Add(1)
+				}
+				return nil
+			})
+		})
+	}
+	result, err := sampleLoad(store.processes, &operationCount)
+	cancel()
+	if err = errors.Join(err, group.Wait()); err == nil && result.rate < minServedShare*(*readRate+*writeRate) {
+		err = fmt.Errorf("%.0f of %.0f requests a second were served", result.rate, *readRate+*writeRate)
+	}
+	return result, err
+}
