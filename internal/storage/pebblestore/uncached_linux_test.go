@@ -41,7 +41,7 @@ func BenchmarkUncachedGet(b *testing.B) {
 		batch.Put(drawRecord())
 		check(b, batch.Commit(false))
 	}
-	for check(b, engine.db.Flush()); engine.base.db.Metrics().Compact.NumInProgress > 0; {
+	for check(b, engine.db.Flush()); engine.db.Metrics().Compact.NumInProgress > 0; {
 		time.Sleep(time.Second)
 	}
 	check(b, engine.Close())
