@@ -42,6 +42,10 @@ func (fs yieldingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	return wrapFile(fs.FS.Create(name, category))
 }
 
+func (fs yieldingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return wrapFile(fs.FS.OpenReadWrite(name, category, options...))
+}
+
 func (fs yieldingFS) OpenDir(name string) (vfs.File, error) { return wrapFile(fs.FS.OpenDir(name)) }
 
 func (fs yieldingFS) Remove(name string) error {
