@@ -18,9 +18,8 @@ const (
 	// A log is truncated once this many entries, or all entries of a log of this size, are no longer needed.
 	truncationEntryCount = 16
 	truncationBytes      = 32 << 10
-	// appendTruncationEntryCount applies instead if the truncation can share the write of an append. Entries that are
-	// deleted that early usually never leave the store's write buffer.
-	appendTruncationEntryCount = 4
+	// appendTruncationEntryCount applies instead if the truncation can share the write of an append. That saves a sync.
+	appendTruncationEntryCount = 12
 )
 
 // storageProgress tracks the work that the replica has handed to its host.
