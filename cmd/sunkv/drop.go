@@ -56,7 +56,7 @@ Afterwards the name reads as empty, and the next write to it creates a new shard
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(command.ErrOrStderr(), "This deletes shard %q (id %s) for good:\n", copies.Name, copies.ID)
+		fmt.Fprintf(command.ErrOrStderr(), "This permanently deletes shard %q (id %s):\n", copies.Name, copies.ID)
 		printCopies(command.ErrOrStderr(), copies)
 		if err := confirm(copies.Name); err != nil {
 			return err
@@ -75,8 +75,8 @@ Afterwards the name reads as empty, and the next write to it creates a new shard
 func newShardRecoverCommand(admin *adminFlags, output *outputFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover NAME",
-		Short: "Restart a shard whose quorum is gone for good, from its newest copy",
-		Long: `Replace a shard whose quorum is gone for good by a new one with the records of its newest replica or retained copy.
+		Short: "Restart a shard whose quorum is permanently lost, from its newest copy",
+		Long: `Replace a shard whose quorum is permanently lost by a new one with the records of its newest replica or retained copy.
 Acknowledged writes can be lost: the command first says which, and asks. Run it again if it is interrupted.`,
 		Example: "  sunkv shard recover acme --dry-run\n  sunkv shard recover acme",
 		Args:    cobra.ExactArgs(1),

@@ -12,8 +12,8 @@ import (
 // maxSuspectCount bounds the shards without a voter that one audit remembers.
 const maxSuspectCount = 1024
 
-// finding is the result of one audit of a record shard.
-type finding struct {
+// auditResult is the result of one audit of a record shard.
+type auditResult struct {
 	// lostNodes is Cluster.ListLostNodes as of the start of the audit.
 	lostNodes []topology.Node
 	// suspects names the shards without a voter. missing names those that the previous audit suspected too, which
@@ -33,14 +33,14 @@ type auditor struct {
 	position int
 	startKey string
 	// current is nil between two audits.
-	current *finding
+	current *auditResult
 }
 
 // StartAudits makes the leader of each record shard look for the voters of its records whenever a node is lost, once
 // nodes of three regions have been.
 func (c *Catalog) StartAudits(network peer.Network, host shard.Host) {
 	a := &auditor{catalog: c, host: host}
-	c.findings = make(map[int]*finding)
+	c.auditResults = make(map[int]*auditResult)
 	a.find = peer.NewMethod(c.store.Loop, network, kindFind, serveSurvey(func(config *shard.Config) bool {
 		status, _ := host.Status(config.ShardID())
 		return status.Config.FindNode(c.cluster.Self().ID).IsVoter()
@@ -51,7 +51,7 @@ func (c *Catalog) StartAudits(network peer.Network, host shard.Host) {
 
 // CountMissingShards returns a lower bound of the shards without a voter among the records that this node leads, and the name of one.
 func (c *Catalog) CountMissingShards() (count int, name string) {
-	for _, found := range c.findings {
+	for _, found := range c.auditResults {
 		if count += len(found.missing); len(found.missing) > 0 {
 			name = max(name, found.missing[0])
 		}
@@ -71,7 +71,7 @@ func (a *auditor) continueAudit() {
 		a.auditPage(page.Records, func() {
 			if a.startKey = string(page.NextKey); a.startKey == "" {
 				a.current.isIncomplete = a.current.isIncomplete || err != nil
-				c.findings[a.position], a.current = a.current, nil
+				c.auditResults[a.position], a.current = a.current, nil
 			}
 			a.timer.Reset(pageInterval)
 		})
@@ -86,11 +86,11 @@ func (a *auditor) beginNextAudit() bool {
 		regions[node.Region] = true
 	}
 	for a.position++; a.position < len(systemShards); a.position++ {
-		previous := c.findings[a.position]
+		previous := c.auditResults[a.position]
 		if len(regions) < shard.VoterCount || !isLeader(a.host, systemShards[a.position]) {
-			delete(c.findings, a.position)
+			delete(c.auditResults, a.position)
 		} else if previous == nil || previous.isIncomplete || len(previous.suspects) > 0 || !slices.Equal(previous.lostNodes, lostNodes) {
-			a.current = &finding{lostNodes: lostNodes}
+			a.current = &auditResult{lostNodes: lostNodes}
 			return true
 		}
 	}
@@ -107,13 +107,13 @@ func (a *auditor) auditPage(records []*Record, done func()) {
 			names[position] = string(config.Name)
 			for _, region := range clusterView.Regions() {
 				if owner := clusterView.SlotOwner(region, topology.ComputeSlot(names[position])); clusterView.Health(owner) == topology.Live {
-					owners.addQuestion(owner, position)
+					owners.addQuery(owner, position)
 				}
 			}
 		}
 	}
 	owners.run(a.find, records, func(voterCounts []int, _ bool) {
-		var everyone replicaSurvey
+		var allNodes replicaSurvey
 		for position, count := range voterCounts {
 			if count > 0 || names[position] == "" || len(a.current.suspects) >= maxSuspectCount {
 				names[position] = ""
@@ -121,11 +121,11 @@ func (a *auditor) auditPage(records []*Record, done func()) {
 			}
 			for _, node := range clusterView.Nodes() {
 				if clusterView.Health(node.ID) != topology.Lost {
-					everyone.addQuestion(node.ID, position)
+					allNodes.addQuery(node.ID, position)
 				}
 			}
 		}
-		everyone.run(a.find, records, func(voterCounts []int, isComplete bool) {
+		allNodes.run(a.find, records, func(voterCounts []int, isComplete bool) {
 			a.recordSuspects(names, voterCounts, isComplete)
 			done()
 		})
@@ -134,7 +134,7 @@ func (a *auditor) auditPage(records []*Record, done func()) {
 
 // recordSuspects handles the answers of all nodes about the names that are not empty.
 func (a *auditor) recordSuspects(names []string, voterCounts []int, isComplete bool) {
-	current, previous := a.current, a.catalog.findings[a.position]
+	current, previous := a.current, a.catalog.auditResults[a.position]
 	current.isIncomplete = current.isIncomplete || !isComplete
 	for position, name := range names {
 		if name == "" || voterCounts[position] > 0 || !isComplete {

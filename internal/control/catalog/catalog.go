@@ -36,8 +36,8 @@ type Cluster interface {
 type Catalog struct {
 	store   *Store
 	cluster Cluster
-	// findings holds the last audit of each record shard that this node leads, by its index in SystemShards.
-	findings map[int]*finding
+	// auditResults holds the last audit of each record shard that this node leads, by its index in SystemShards.
+	auditResults map[int]*auditResult
 }
 
 // New returns a Catalog.

@@ -76,7 +76,7 @@ type Host interface {
 }
 
 // FinishCreations makes the leader of each record shard start the shards whose creator failed after writing the
-// record. A shard without replicas is never repaired, so it would be lost for good with two of its first voters.
+// record. A shard without replicas is never repaired, so it would be permanently lost with two of its first voters.
 func (c *Catalog) FinishCreations(network peer.Network, host Host) {
 	f := &finisher{catalog: c, host: host}
 	f.start = peer.NewMethod(c.store.Loop, network, kindStart, serveSurvey(f.startReplica))
@@ -143,7 +143,7 @@ func (f *finisher) askVoters(records []*Record, done func(finishedCount int)) {
 		for _, member := range config.GetMembers() {
 			if f.catalog.cluster.Health(member.Node()) != topology.Lost {
 				lostCounts[position]--
-				survey.addQuestion(member.Node(), position)
+				survey.addQuery(member.Node(), position)
 			}
 		}
 	}

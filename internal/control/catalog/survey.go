@@ -12,7 +12,7 @@ type replicaSurvey struct {
 	positions map[topology.NodeID][]int
 }
 
-func (s *replicaSurvey) addQuestion(node topology.NodeID, position int) {
+func (s *replicaSurvey) addQuery(node topology.NodeID, position int) {
 	if s.positions == nil {
 		s.positions = make(map[topology.NodeID][]int)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/router"
 	"sunkv/internal/shard"
@@ -164,9 +165,20 @@ func (s *Service) updateSettings(config *shard.Config, change func(*shard.Settin
 
 func (s *Service) setPhase(config *shard.Config, phase shard.Phase) error {
 	if config.Phase() == phase {
+		s.returnLeadership(config.ShardID(), s.config.Loop.Now().Add(commandTimeout))
 		return nil
 	}
 	return s.updateSettings(config, func(settings *shard.Settings) { settings.Phase = phase })
+}
+
+// returnLeadership hands a loaded shard back to its first voter once that has caught up, until deadline. The load can
+// cause an election, and the planner moves no shard without demand.
+func (s *Service) returnLeadership(id shard.ID, deadline mono.Time) {
+	status, _ := s.config.Host.Status(id)
+	home := status.Config.FindReplica(1).Node()
+	if status.IsLeader && home != 0 && home != status.Leader && s.config.Loop.Now() < deadline && errors.Is(s.config.Host.TransferLeader(id, home), shard.ErrBusy) {
+		s.runAfter(retryDelay, func() { s.returnLeadership(id, deadline) })
+	}
 }
 
 func (s *Service) setRegions(config *shard.Config, regions []string) error {

@@ -19,7 +19,7 @@ const (
 	maxSeekCount = 5
 )
 
-// Download is a backup.Source that reads an export of another node. Close it after use.
+// Download is a backupfile.Source that reads an export of another node. Close it after use.
 type Download struct {
 	operator *Operator
 	header   *backupfile.Header
@@ -39,10 +39,10 @@ func (o *Operator) openDownload(node topology.Node, first *Pull) (*Download, err
 	return download, nil
 }
 
-// Header implements backup.Source.
+// Header implements backupfile.Source.
 func (d *Download) Header() *backupfile.Header { return d.header }
 
-// ReadRecords implements backup.Source.
+// ReadRecords implements backupfile.Source.
 func (d *Download) ReadRecords() ([]byte, error) {
 	block, err := await(d.operator, d.puller.takeBlock)
 	if err != nil {

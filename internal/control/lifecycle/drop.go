@@ -52,7 +52,7 @@ func (o *Operator) commitDrop(config *shard.Config) error {
 		if err == nil && current.GetId() != config.Id {
 			return "", nil
 		}
-		return fmt.Sprintf("the drop of shard %q is not complete, and may still take effect; if the shard has lost its quorum for good, use --force: %v",
+		return fmt.Sprintf("the drop of shard %q is not complete, and may still take effect; if the shard has permanently lost its quorum, use --force: %v",
 			name, cmp.Or(err, commandErr)), nil
 	})
 }
@@ -109,7 +109,7 @@ func (o *Operator) requireMajority(result inventory) error {
 		}
 	}
 	if regionCount := len(o.service.config.Topology.Regions()); 2*len(regions) <= regionCount {
-		return fmt.Errorf("only %d of %d regions answer, and fencing a shard needs a majority: remove the nodes that are gone for good", len(regions), regionCount)
+		return fmt.Errorf("only %d of %d regions answer, and fencing a shard needs a majority: remove the nodes that are permanently lost", len(regions), regionCount)
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package lifecycle_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/lifecycle"
@@ -58,4 +59,21 @@ func TestRestoredShardIsLedFromItsHome(t *testing.T) {
 	if region := f.FindLeader(f.findShard("frankfurt", "s")).Self.Region; region != "frankfurt" {
 		t.Fatalf("the leader is in %s, expected frankfurt", region)
 	}
+}
+
+func TestRestoreReturnsLeadershipAfterAnElection(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.CreateShard(f.Node("frankfurt"), "s")
+	f.fillShard("frankfurt", "s", 2_000_000)
+	file := f.writeBackup(f.newOperator("frankfurt").Backup("s"))
+	f = newFixture(t, virtualcluster.Options{Seed: 2, LinkMbitS: 2, Settings: `{"link_mbit_s": 2}`})
+	home := f.Node("frankfurt")
+	f.After(2*time.Second, home.Crash)
+	f.After(7*time.Second, func() { f.Restart(home) })
+	_, err := restoreBackup(f.newOperator("tokyo"), file)
+	f.requireSuccess(err)
+	f.WaitUntil("frankfurt leads", 20*time.Second, func() bool {
+		status, _ := home.Host.Status(f.findShard("frankfurt", "s"))
+		return status.IsLeader
+	})
 }
