@@ -8,6 +8,8 @@ export GOFLAGS="${GOFLAGS:-} -race" CGO_ENABLED=1 GORACE=halt_on_error=1
 
 # Tests in virtual time run on one goroutine.
 packages=$(go list -f '{{.ImportPath}} {{.Imports}} {{.TestImports}} {{.XTestImports}}' ./client/... ./internal/... |
-  awk '/[[ ]sync|errgroup/ && !/testing\/virtual/ { print $1 }')
+  awk '/[[ ]sync|errgroup/ && !/testing\/virtual|^sunkv\/internal\/tools\/bench / { print $1 }')
 # TestOverload bounds the memory of a node, which the race detector multiplies.
 go test -skip 'AtPeak|^TestOverload$' "$@" $packages ./test/faults ./test/operations ./test/blackbox
+# Its tests send at a fixed rate. Many at once overload a slow process, and use up its file descriptors.
+go test -parallel 2 "$@" ./internal/tools/bench
