@@ -53,6 +53,8 @@ type Topology interface {
 	Regions() []string
 	// SlotOwner returns the node of region on which the slot's replicas belong, or 0 if the region has none.
 	SlotOwner(region string, slot uint16) NodeID
+	// SlotSubstitute returns the live node of region that serves the slot whenever its owner is silent, or 0.
+	SlotSubstitute(region string, slot uint16) NodeID
 	// EarlierOwners returns the nodes of region that owned the slot before and may still hold replicas of it.
 	EarlierOwners(region string, slot uint16) []NodeID
 	// ServingRanges returns the slot map of this node's region, with a live substitute for each failed owner.

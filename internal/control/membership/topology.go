@@ -30,6 +30,11 @@ func (s *Service) SlotOwner(region string, slot uint16) topology.NodeID {
 	return s.gossip.View().Regions[region].FindOwner(slot).NodeID()
 }
 
+// SlotSubstitute implements topology.Topology.
+func (s *Service) SlotSubstitute(region string, slot uint16) topology.NodeID {
+	return s.gossip.View().FindSubstitute(region, slot)
+}
+
 // EarlierOwners implements topology.Topology.
 func (s *Service) EarlierOwners(region string, slot uint16) []topology.NodeID {
 	var owners []topology.NodeID

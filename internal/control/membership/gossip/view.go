@@ -25,7 +25,8 @@ type View struct {
 	// Sequence increases with each View.
 	Sequence uint64
 
-	roundTrips map[regionPair]time.Duration
+	roundTrips  map[regionPair]time.Duration
+	substitutes substituteCache
 }
 
 type regionPair struct{ from, to string }
