@@ -33,6 +33,10 @@ type Stats struct {
 	MaxLeaderlessMs int64 `json:"max_leaderless_ms"`
 	// ElectionCounts is a histogram of that time over the elections won here. A key is a bucket's upper bound in ms.
 	ElectionCounts map[int64]int `json:"election_counts,omitempty"`
+	// FailoverCount counts the elections won here, other than handoffs and creations. System shards count too.
+	// LastFailoverAgeMs is the time since the last of them, on the node's monotonic clock.
+	FailoverCount     int   `json:"failover_count"`
+	LastFailoverAgeMs int64 `json:"last_failover_age_ms"`
 	// ExpiredPromiseCount counts the liveness promises to peers that expired.
 	ExpiredPromiseCount uint64 `json:"expired_promise_count"`
 	// DiskCheckWait says which silent node the disk guard waits for, if that keeps replicas out of service.

@@ -21,6 +21,10 @@ type Status struct {
 	HasLease bool
 	// IsChanging reports, at the leader, that a handoff, a membership change or a settings update is under way.
 	IsChanging bool
+	// IsFailover reports, at the leader, that it was elected without a handoff, in a shard that is not new.
+	IsFailover bool
+	// Predecessor is, at the leader, the last leader that it knew before, or 0 if it knew none since its start.
+	Predecessor topology.NodeID
 }
 
 // Inspection describes a replica in any condition. Status.Config is nil if it is not initialized.

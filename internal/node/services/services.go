@@ -314,6 +314,8 @@ func (s *Services) Stats(includeMoves bool) adminapi.Stats {
 		DegradedCount: s.Host.CountLedVoters(s.isLost), OrphanCount: s.Host.OrphanCount(), HandoffCount: replicas.HandoffCount,
 		ExpiredPromiseCount: s.Liveness.ExpiredPromiseCount(), ElectionCounts: s.Host.CountElections(),
 	}
+	failoverCount, lastFailoverAge := s.Host.CountFailovers()
+	stats.FailoverCount, stats.LastFailoverAgeMs = failoverCount, lastFailoverAge.Milliseconds()
 	stats.DiskCheckWait = s.Guard.DescribeWait(nil)
 	stats.Catalog = s.Catalog.DescribeVoters(s.Host)
 	stats.MissingShardCount, stats.MissingShardName = s.Catalog.CountMissingShards()

@@ -146,3 +146,12 @@ func (h *Host) CountLedVoters(matches func(topology.NodeID) bool) (count int) {
 	}
 	return count
 }
+
+// CountFailovers returns the number of elections won here with shard.Status.IsFailover, system shards included, and the
+// time since the last one.
+func (h *Host) CountFailovers() (count int, lastAge time.Duration) {
+	if h.env.FailoverCount == 0 {
+		return 0, 0
+	}
+	return h.env.FailoverCount, h.config.Loop.Now().Sub(h.env.LastFailoverAt)
+}

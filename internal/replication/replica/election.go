@@ -64,6 +64,10 @@ type election struct {
 	isFirst bool
 	// yieldsToFirst marks the other voters of a new shard, while they leave the election to that one.
 	yieldsToFirst bool
+	// isFailover is shard.Status.IsFailover.
+	isFailover bool
+	// predecessor is the last leader that the replica lost, and handoffTerm the term that a handoff made it campaign in.
+	predecessor, handoffTerm uint64
 	// wonAfter is set while the replica leads: the time from electableSince to its victory.
 	wonAfter time.Duration
 }
@@ -89,21 +93,42 @@ func (e *election) recordState(oldTerm, oldLeader uint64) {
 	now := e.env.Now
 	if e.leader != raft.None {
 		// Only the winner can tell. Another voter may just have been unable to hear a working leader.
-		var wonAfter time.Duration
-		if e.leader == e.id && e.electableSince != 0 {
-			wonAfter = now.Sub(e.electableSince)
-			e.env.MaxLeaderless = max(e.env.MaxLeaderless, wonAfter)
+		if e.leader == e.id {
+			e.recordVictory()
+		} else {
+			*e = election{core: e.core}
 		}
-		*e = election{core: e.core, wonAfter: wonAfter}
 		return
 	}
 	if oldLeader != raft.None {
-		e.leaderlessSince, e.campaignAt = now, now.Add(e.computeRankDelay(oldLeader))
+		e.leaderlessSince, e.campaignAt, e.predecessor = now, now.Add(e.computeRankDelay(oldLeader)), oldLeader
 	}
 	if e.term != oldTerm {
 		e.termSince, e.campaignAt = now, now.Add(e.drawDuration(minElectionTimeout, maxElectionTimeout))
 		e.isFirst, e.yieldsToFirst, e.successorUntil = false, false, 0
 	}
+}
+
+func (e *election) recordVictory() {
+	won := election{core: e.core, predecessor: e.predecessor, isFailover: e.term != e.handoffTerm && e.commit > initialIndex}
+	if e.electableSince != 0 {
+		won.wonAfter = e.env.Now.Sub(e.electableSince)
+		e.env.MaxLeaderless = max(e.env.MaxLeaderless, won.wonAfter)
+	}
+	if *e = won; e.isFailover {
+		e.env.FailoverCount++
+		e.env.LastFailoverAt = e.env.Now
+	}
+}
+
+func (e *election) findPredecessorNode() topology.NodeID {
+	if peer := e.findPeer(e.predecessor); peer != nil {
+		return peer.Node
+	}
+	if e.predecessor == e.id {
+		return e.env.Node
+	}
+	return 0
 }
 
 func (e *election) computeRankDelay(oldLeader uint64) time.Duration {

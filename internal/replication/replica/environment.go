@@ -46,6 +46,9 @@ type Environment struct {
 	Results          ResultCache
 	// MaxLeaderless is the longest time that the winner of an election had known no leader while a quorum was responsive.
 	MaxLeaderless time.Duration
+	// FailoverCount counts the elections won here with shard.Status.IsFailover, the last of them at LastFailoverAt.
+	FailoverCount  int
+	LastFailoverAt mono.Time
 
 	window nodeWindow
 	buffers

@@ -134,7 +134,7 @@ func (r *Replica) Status() shard.Status {
 	return shard.Status{
 		Config: r.state.Config, Term: r.term, AppliedIndex: r.state.Index, UserBytes: r.state.UserBytes,
 		DeletionCount: r.state.DeletionCount, Leader: r.findLeaderNode(), IsLeader: r.leadership != nil && !r.isRemoved,
-		HasLease: r.leases.hasLease(), IsChanging: r.isChanging(),
+		HasLease: r.leases.hasLease(), IsChanging: r.isChanging(), IsFailover: r.election.isFailover, Predecessor: r.election.findPredecessorNode(),
 	}
 }
 

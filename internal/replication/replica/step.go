@@ -62,6 +62,7 @@ func (r *Replica) Step(node topology.NodeID, message *Message) {
 	case message.Kind == Kind_KIND_TIMEOUT_NOW:
 		// Rule 3.
 		if r.env.Now >= lease.ComputeVotingStart(r.env.StartedAt) && !r.io.isInstalling && message.Index <= r.lastIndex {
+			r.election.handoffTerm = message.Term + 1
 			r.stepRaft(decodeMessage(message))
 		}
 	}

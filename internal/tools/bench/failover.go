@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"slices"
 	"time"
 
 	"sunkv/internal/adminapi"
@@ -9,9 +10,6 @@ import (
 
 // failoverDuration is how long after the start of an outage the report describes each second.
 const failoverDuration = 30 * time.Second
-
-// maxHandoffMs is the time without a leader after which the nodes count a voter as overdue.
-const maxHandoffMs = 750
 
 // RequestSummary describes the requests that were scheduled in a part of a failover. Only FaultedErrorCount includes
 // faulted ones.
@@ -56,6 +54,47 @@ func summarizeElections(previous, current *adminapi.Stats) (summary electionSumm
 	return summary
 }
 
+// lastElection is a node's last election, other than a handoff, as of some sample.
+type lastElection struct {
+	// BootID and FailoverCount identify the election.
+	BootID        uint64
+	FailoverCount int
+	// Offset is late by the delay of the fastest reply that reported the election.
+	Offset time.Duration
+}
+
+// recordLastElection updates one node's elections with its reply that arrived at receiptOffset.
+func recordLastElection(elections []lastElection, stats *adminapi.Stats, receiptOffset time.Duration) []lastElection {
+	// The clocks of two machines may run at different rates, which matters for an old election.
+	const maxRefinedAge = 5 * time.Second
+	age := time.Duration(stats.LastFailoverAgeMs) * time.Millisecond
+	reported, last := lastElection{stats.BootID, stats.FailoverCount, receiptOffset - age}, len(elections)-1
+	switch {
+	case reported.FailoverCount == 0:
+	case last < 0 || elections[last].BootID != reported.BootID || elections[last].FailoverCount != reported.FailoverCount:
+		return append(elections, reported)
+	case age <= maxRefinedAge:
+		elections[last].Offset = min(elections[last].Offset, reported.Offset)
+	}
+	return elections
+}
+
+// measureLastElection returns Failover.LastElectionMs of measured, or 0 if it caused no election.
+func (l outageList) measureLastElection(measured outage, electionsByNode [][]lastElection) (delay time.Duration) {
+	end := measured.start + failoverDuration
+	for _, o := range l {
+		if o.start > measured.start {
+			end = min(end, o.start)
+		}
+	}
+	for _, election := range slices.Concat(electionsByNode...) {
+		if election.Offset < end {
+			delay = max(delay, election.Offset-measured.start)
+		}
+	}
+	return delay
+}
+
 // Leadership sums up the nodes that answered one sample. They answer at slightly different times, so a shard that is
 // handed off can count twice or not at all.
 type Leadership struct {
@@ -87,7 +126,7 @@ type Failover struct {
 	StartSeconds float64 `json:"start_seconds"`
 	RequestSummary
 	electionSummary
-	// LastElectionMs is the time from the start until the end of the last sample with an election that took longer than
+	// LastElectionMs is the time from the start until the last election before the next outage, other than
 	// a handoff. Unlike MaxLeaderlessMs, it includes the time in which voters did not notice the outage or hear each other.
 	LastElectionMs int64            `json:"last_election_ms"`
 	Seconds        []FailoverSecond `json:"seconds"`
@@ -144,7 +183,8 @@ func (t *tally) addFailoverSample(outages outageList, current *sample) {
 }
 
 func listFailovers(w *Workload, observed *clusterRecord, requests map[failoverSecondID]*RequestSummary) (failovers []Failover) {
-	for index, o := range w.listOutages(observed.FaultDelays) {
+	outages := w.listOutages(observed.FaultDelays)
+	for index, o := range outages {
 		duration := min(failoverDuration, w.ReplayDuration()-o.start)
 		if duration <= 0 {
 			continue
@@ -159,11 +199,9 @@ func listFailovers(w *Workload, observed *clusterRecord, requests map[failoverSe
 				failover.Seconds[second].Leadership = sampled.Leadership
 				failover.Seconds[second].electionSummary.merge(sampled.Elections)
 				failover.electionSummary.merge(sampled.Elections)
-				if sampled.Elections.MaxLeaderlessMs > maxHandoffMs {
-					failover.LastElectionMs = int64(1000 * (sampled.SampleEndSeconds - failover.StartSeconds))
-				}
 			}
 		}
+		failover.LastElectionMs = outages.measureLastElection(o, observed.LastElections).Milliseconds()
 		failovers = append(failovers, failover)
 	}
 	return failovers

@@ -45,6 +45,8 @@ type clusterRecord struct {
 	BeforeOutages []clusterPeriod
 	// Leadership has an element for each sample.
 	Leadership []leadershipSample
+	// LastElections is indexed like Nodes.
+	LastElections [][]lastElection
 }
 
 // monitor samples the nodes' counters, which restart from 0 with each process, and attributes their growth to periods.
@@ -68,7 +70,7 @@ type monitor struct {
 
 func newMonitor(w *Workload, target *Target, policy string) monitor {
 	return monitor{workload: w, target: target, lastStats: make([]adminapi.Stats, len(target.Nodes)), isSilent: make([]bool, len(target.Nodes)), record: clusterRecord{
-		Policy: policy, Nodes: target.Nodes, FaultDelays: make([]time.Duration, len(w.Faults)),
+		Policy: policy, Nodes: target.Nodes, LastElections: make([][]lastElection, len(target.Nodes)), FaultDelays: make([]time.Duration, len(w.Faults)),
 		Periods: make([]clusterPeriod, w.newDayClock().count+1), CanaryVoters: make([][]voterObservation, len(w.listCanaries())),
 	}}
 }
@@ -160,7 +162,12 @@ func (m *monitor) takeSample(ctx context.Context, period *clusterPeriod, timeout
 	stats, path := make([]adminapi.Stats, len(m.lastStats)), "/v1/stats?moves="+strconv.FormatBool(needsMoves)
 	var requests sync.WaitGroup
 	for index := range stats {
-		requests.Go(func() { m.isSilent[index] = m.target.newAdminClient(index).Get(ctx, path, &stats[index]) != nil })
+		requests.Go(func() {
+			m.isSilent[index] = m.target.newAdminClient(index).Get(ctx, path, &stats[index]) != nil
+			if !m.isSilent[index] && !m.origin.IsZero() {
+				m.record.LastElections[index] = recordLastElection(m.record.LastElections[index], &stats[index], time.Since(m.origin))
+			}
+		})
 	}
 	requests.Wait()
 	m.elections = electionSummary{}
