@@ -61,7 +61,7 @@ func TestLastElectionDoesNotDependOnTheSampleTime(t *testing.T) {
 	outages := outageList{{start: 10 * time.Second}, {start: 25 * time.Second}, {start: 60 * time.Second}}
 	var elections []lastElection
 	for _, reply := range []struct {
-		receiptMs time.Duration
+		receiptMs int64
 		stats     adminapi.Stats
 	}{
 		{9000, adminapi.Stats{BootID: 1}},
@@ -70,7 +70,7 @@ func TestLastElectionDoesNotDependOnTheSampleTime(t *testing.T) {
 		{16_000, adminapi.Stats{BootID: 1, FailoverCount: 7, LastFailoverAgeMs: 3700}},
 		{70_000, adminapi.Stats{BootID: 2, FailoverCount: 7, LastFailoverAgeMs: 43_500}},
 	} {
-		elections = recordLastElection(elections, &reply.stats, reply.receiptMs*time.Millisecond)
+		elections = recordLastElection(elections, &reply.stats, time.Duration(reply.receiptMs)*time.Millisecond)
 	}
 	for index, expectedMs := range []int64{2300, 1500, 0} {
 		if actual := outages.measureLastElection(outages[index], [][]lastElection{nil, elections}); actual.Milliseconds() != expectedMs {
