@@ -2,6 +2,7 @@
 package differential_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"net"
@@ -30,7 +31,7 @@ var (
 	seedCount = flag.Uint64("seed-count", 8, "number of seeds of the comparison with Valkey")
 )
 
-const stepsPerSeed = 3000
+const stepsPerSeed = 5000
 
 // startValkey returns the path of a new server's Unix socket.
 func startValkey(t *testing.T) string {
@@ -99,6 +100,9 @@ func (p *clientPair) compare(words ...string) {
 }
 
 func (p *clientPair) areEquivalent(name string, actual, expected resptest.Reply) bool {
+	if name[0] == 'z' {
+		actual, expected = normalizeScores(actual), normalizeScores(expected)
+	}
 	if actual.Type != expected.Type || len(actual.Elements) != len(expected.Elements) || len(expected.Elements) == 0 && expected.Type != ':' {
 		return actual.String() == expected.String()
 	}
@@ -114,14 +118,32 @@ func (p *clientPair) areEquivalent(name string, actual, expected resptest.Reply)
 		return areClose(actual, expected, 600)
 	case "pttl", "pexpiretime":
 		return areClose(actual, expected, 600_000)
+	case "httl", "hexpiretime", "hpttl", "hpexpiretime":
+		return slices.EqualFunc(actual.Elements, expected.Elements, func(a, b resptest.Reply) bool { return p.areEquivalent(name[1:], a, b) })
+	case "xinfo":
+		// The values of radix-tree-keys and radix-tree-nodes describe Valkey's memory layout.
+		actual.Elements[3], actual.Elements[5] = expected.Elements[3], expected.Elements[5]
 	case "hgetall":
 		return slices.Equal(sortGroups(actual, 2), sortGroups(expected, 2))
-	case "hkeys", "hvals":
+	case "hkeys", "hvals", "smembers", "spop", "srandmember", "sunion", "sinter", "sdiff":
 		return slices.Equal(sortGroups(actual, 1), sortGroups(expected, 1))
-	case "scan", "hscan":
+	case "scan", "hscan", "sscan", "zscan":
 		return actual.Elements[0].Text == "0" && slices.Equal(sortGroups(actual.Elements[1], 1), sortGroups(expected.Elements[1], 1))
 	}
 	return actual.String() == expected.String()
+}
+
+// normalizeScores keeps the value and the notation of each number. Valkey keeps the sign of a zero in one of its two
+// encodings of sorted sets, and prints some values with more digits than identify them.
+func normalizeScores(reply resptest.Reply) resptest.Reply {
+	if value, err := strconv.ParseFloat(reply.Text, 64); err == nil {
+		_, exponent, _ := strings.Cut(reply.Text, "e")
+		reply.Text = strings.TrimSpace(fmt.Sprint(cmp.Or(value, 0), " ", exponent))
+	}
+	for index, element := range reply.Elements {
+		reply.Elements[index] = normalizeScores(element)
+	}
+	return reply
 }
 
 // areClose allows for the time between the two servers' executions.
@@ -142,10 +164,11 @@ func sortGroups(reply resptest.Reply, groupSize int) (groups []string) {
 // compareBlock runs a MULTI block, perhaps after WATCH and a command of another connection.
 func (p *clientPair) compareBlock(g *generator, other *clientPair) {
 	if g.isOneIn(2) {
-		key := g.generateKey(g.pick("S", "H", "X")[0])
+		key := g.generateKey(g.pick("S", "H", "X", "M", "Z")[0])
 		p.compare("WATCH", key)
 		template := g.pick("GET key", "SET key value NX", "DEL key", "HSET key field value", "HDEL key field", "PERSIST key",
-			"EXPIRE key seconds", "XADD key new-id field value", "XDEL key id", "XTRIM key trim", "INCR key")
+			"EXPIRE key seconds", "XADD key new-id field value", "XDEL key id", "XTRIM key trim", "INCR key",
+			"SADD key field", "SREM key field", "ZADD key score field", "ZREM key field", "HEXPIRE key seconds fields", "HPERSIST key fields")
 		words := g.expandTemplate(template, 'S')
 		words[1] = key
 		other.compare(words...)
@@ -241,4 +264,14 @@ func TestRepliesMatchValkeyOnACluster(t *testing.T) {
 		}
 	}
 	c.runSteps(stepsPerSeed / 6)
+}
+
+func TestScoreNotationMatchesValkey(t *testing.T) {
+	address := servertest.StartServer(t, server.Config{Deadline: time.Minute}).Address
+	c := newComparison(t, 1, startValkey(t), [2]string{address, address}, make(map[string]int))
+	for exponent := -25; exponent < 20; exponent++ {
+		for index, mantissa := range []string{"1", "-1.5", "1.2345678", "-9.87654321012"} {
+			c.pairs[index%2].compare("ZINCRBY", "{t}scores", fmt.Sprint(mantissa, "e", exponent), fmt.Sprint(index, exponent))
+		}
+	}
 }

@@ -3,6 +3,7 @@ package differential_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"strconv"
 	"strings"
 )
@@ -24,6 +25,29 @@ var commandTemplates = []string{
 	"HEXISTS key field", "HSTRLEN key field", "HDEL key field field? field?", "HINCRBY key field integer",
 	"HINCRBYFLOAT key field float", "HSCAN key 0 COUNT 1000 hscan-option? hscan-option?",
 
+	"HEXPIRE key seconds condition? fields", "HPEXPIRE key milliseconds condition? condition? fields", "HEXPIREAT key unix-seconds condition? fields",
+	"HPEXPIREAT key unix-milliseconds condition? fields", "HTTL key fields", "HPTTL key fields", "HEXPIRETIME key fields", "HPEXPIRETIME key fields",
+	"HPERSIST key fields", "HGETDEL key fields", "HGETEX key getex-option? getex-option? fields", "HSETEX key hsetex-option? hsetex-option? field-values",
+
+	"SADD key field field? field?", "SADD key field field field", "SADD key many-members", "SREM key field field?", "SREM key many-members", "SISMEMBER key field",
+	"SMISMEMBER key field rare-field?", "SCARD key", "SMEMBERS key", "SSCAN key 0 COUNT 1000 hscan-option?", "SMOVE key key field", "SPOP key sample-count",
+	"SRANDMEMBER key sample-count", "SUNION key key? key?", "SINTER key key? key?", "SDIFF key key? key?", "SUNIONSTORE key key key?", "SINTERSTORE key key key?",
+	"SDIFFSTORE key key key?", "SINTERCARD counted-keys", "SINTERCARD counted-keys LIMIT length",
+
+	"ZADD key score field score field", "ZADD key zadd-option? zadd-option? score field", "ZADD key zadd-option? many-scores", "ZADD key many-scores",
+	"ZINCRBY key score field", "ZREM key field field?", "ZREM key many-members", "ZCARD key", "ZSCORE key field", "ZMSCORE key field rare-field?",
+	"ZRANK key rare-field WITHSCORE?", "ZREVRANK key field WITHSCORE?", "ZSCAN key 0 COUNT 1000 NOSCORES hscan-option?", "ZPOPMIN key length?", "ZPOPMAX key length?",
+	"ZRANGE key integer integer REV? WITHSCORES?", "ZRANGE key score-bound score-bound BYSCORE? REV? limit? WITHSCORES?", "ZREVRANGE key integer integer WITHSCORES?",
+	"ZRANGEBYSCORE key score-bound score-bound WITHSCORES? limit?", "ZREVRANGEBYSCORE key score-bound score-bound limit? WITHSCORES?",
+	"ZCOUNT key score-bound score-bound", "ZREMRANGEBYRANK key integer integer", "ZREMRANGEBYSCORE key score-bound score-bound",
+	"ZUNION counted-keys algebra-option? WITHSCORES?", "ZINTER counted-keys algebra-option? WITHSCORES?", "ZDIFF counted-keys algebra-option?",
+	"ZUNIONSTORE key counted-keys algebra-option?", "ZINTERSTORE key counted-keys algebra-option?", "ZDIFFSTORE key counted-keys",
+	// Ranges of names need equal scores.
+	"ZADD {t}names equal-scores", "ZRANGE {t}names name-bound name-bound BYLEX REV? limit? WITHSCORES?", "ZRANGEBYLEX {t}names name-bound name-bound limit?",
+	"ZREVRANGEBYLEX {t}names name-bound name-bound limit?", "ZLEXCOUNT {t}names name-bound name-bound", "ZREMRANGEBYLEX {t}names name-bound name-bound",
+	"ZSCAN {t}names 0 COUNT 1000",
+
+	"XINFO STREAM key", "XINFO STREAM key FULL count?", "XINFO GROUPS key",
 	"XADD key new-id field value", "XADD key new-id field value", "XADD key new-id field value field value",
 	"XADD key NOMKSTREAM? trim? new-id field value", "XRANGE key bound bound count?", "XREVRANGE key bound bound count?",
 	"XRANGE key - + count?", "XREVRANGE key + - count?", "XLEN key", "XDEL key id id? id?", "XTRIM key trim trim-tail?",
@@ -46,13 +70,27 @@ func (g *generator) pick(choices ...string) string { return choices[g.random.Int
 
 func (g *generator) isOneIn(count int) bool { return g.random.IntN(count) == 0 }
 
+var (
+	setCommands = regexp.MustCompile(`^S(ADD|REM|IS|MIS|CARD|MEMBERS|SCAN|MOVE|POP|RAND|UNION|INTER|DIFF)`)
+	// Without their last arguments, untruncatedCommands are random, block, or differ as documented.
+	untruncatedCommands = regexp.MustCompile(`SCAN|XREAD|XINFO|SPOP|SRANDMEMBER`)
+)
+
+// findGroup returns M for the commands of sets, and otherwise the command's first letter.
+func findGroup(template string) byte {
+	if setCommands.MatchString(template) {
+		return 'M'
+	}
+	return template[0]
+}
+
 func (g *generator) generateCommand() []string {
 	template := g.pick(commandTemplates...)
-	words := g.expandTemplate(template, template[0])
+	words := g.expandTemplate(template, findGroup(template))
 	switch {
-	case g.isOneIn(60) && len(words) > 1 && words[0] != "SCAN" && words[0] != "HSCAN" && words[0] != "XREAD":
+	case g.isOneIn(60) && len(words) > 1 && !untruncatedCommands.MatchString(words[0]):
 		words = words[:1+g.random.IntN(len(words)-1)]
-	case g.isOneIn(60):
+	case g.isOneIn(60) && template != "XINFO GROUPS key":
 		words = append(words, "{t}extra")
 	case g.isOneIn(20):
 		words[0] = strings.ToLower(words[0])
@@ -60,7 +98,7 @@ func (g *generator) generateCommand() []string {
 	return words
 }
 
-// expandTemplate prefers keys that are named after group, the command's first letter, so that most commands find their type.
+// expandTemplate prefers keys that are named after group, so that most commands find their type.
 func (g *generator) expandTemplate(template string, group byte) (words []string) {
 	for word := range strings.FieldsSeq(template) {
 		name, isOptional := strings.CutSuffix(word, "?")
@@ -80,11 +118,11 @@ func (g *generator) expandTemplate(template string, group byte) (words []string)
 
 func (g *generator) generateKey(group byte) string {
 	prefix := string(group)
-	if group != 'H' && group != 'X' {
+	if !strings.Contains("HXMZ", prefix) {
 		prefix = "S"
 	}
 	if g.isOneIn(12) {
-		prefix = g.pick("H", "X", "S")
+		prefix = g.pick("H", "X", "S", "M", "Z")
 	}
 	return "{t}" + prefix + g.pick("1", "2", "3")
 }
@@ -100,10 +138,33 @@ func (g *generator) chooseOption(name string) (template string, found bool) {
 		return g.pick("NX", "XX", "GT", "LT", "GT", "LT", "NEVER"), true
 	case "many-fields":
 		return strings.Repeat("rare-field value ", 40), true
+	case "many-members":
+		return strings.Repeat("rare-field ", 50), true
+	case "many-scores":
+		return strings.Repeat("valid-score rare-field ", 40), true
+	case "equal-scores":
+		return strings.Repeat("7 rare-field ", 30), true
+	case "fields":
+		return g.pick("FIELDS 1 field", "FIELDS 2 field field", "FIELDS 3 field rare-field field", "FIELDS 50 many-members", "FIELDS length field"), true
+	case "field-values":
+		return g.pick("FIELDS 1 field value", "FIELDS 2 field value field value", "FIELDS 40 many-fields", "FIELDS length field value"), true
+	case "hsetex-option":
+		return g.pick(append(expiries, "NX", "XX", "FNX", "FXX", "KEEPTTL", "PERSIST")...), true
+	case "sample-count":
+		return g.pick("0", "1000", "-9223372036854775808", "X"), true
+	case "counted-keys":
+		return g.pick("1 key", "2 key key", "2 key key", "2 key {t}M1", "3 key key key", "0 key", "20 key", "X key"), true
+	case "algebra-option":
+		return g.pick("WEIGHTS 2 -0.5", "WEIGHTS 0 X", "AGGREGATE MIN", "AGGREGATE MAX", "WEIGHTS 0 1 AGGREGATE SUM", "AGGREGATE X", "WITHSCORES"), true
+	case "zadd-option":
+		return g.pick("NX", "XX", "GT", "LT", "CH", "INCR"), true
+	case "limit":
+		// What Valkey returns for a negative offset depends on the encoding of the set.
+		return "LIMIT " + g.pick("0", "1", "3", "40", "X") + " length", true
 	case "hscan-option":
 		return g.pick("MATCH field-pattern", "NOVALUES", "COUNT 0", "COUNT X", "TYPE HASH"), true
 	case "scan-option":
-		return g.pick("TYPE STRING", "TYPE HASH", "TYPE STREAM", "TYPE LIST", "TYPE NOTHING", "NOVALUES"), true
+		return g.pick("TYPE STRING", "TYPE HASH", "TYPE STREAM", "TYPE LIST", "TYPE SET", "TYPE ZSET", "TYPE NOTHING", "NOVALUES"), true
 	case "trim":
 		return g.pick("MAXLEN =? length", "MAXLEN length", "MINID =? id"), true
 	case "trim-tail":
@@ -123,6 +184,14 @@ func (g *generator) generateWord(name string) string {
 		return g.pick("0", "1", "2", "5", "-1", "-3", "-100", "100", "+1", "x", "9223372036854775807", "-9223372036854775808")
 	case "float":
 		return g.pick("0.1", "-2.5", "3", "1e3", "1.0e-5", ".5", "123456789.123456789", "inf", "nan", "x", "")
+	case "valid-score":
+		return g.pick("0", "1", "2", "-3", "2.5", "0.125", "100", "1800000000000", "inf", "-inf")
+	case "score":
+		return g.pick(g.generateWord("valid-score"), g.generateWord("valid-score"), g.pick("1e3", ".5", "+inf", "nan", "x", "", "1e999"))
+	case "score-bound":
+		return g.pick("", "(") + g.generateWord("score")
+	case "name-bound":
+		return g.pick("-", "+", "[", "x", "["+g.generateWord("rare-field"), "["+g.generateWord("rare-field"), "("+g.generateWord("rare-field"))
 	case "offset":
 		return g.pick("0", "1", "3", "20", "-1", "x")
 	case "length":

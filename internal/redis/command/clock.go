@@ -22,13 +22,17 @@ func (e *execution) requireClusterTime(commands ...[]byte) bool {
 func storesCurrentTime(name string, arguments [][]byte) bool {
 	var options setOptions
 	switch name {
-	case "expire", "pexpire", "setex", "psetex":
+	case "expire", "pexpire", "setex", "psetex", "hexpire", "hpexpire":
 		return true
 	case "xadd":
 		_, request, _, err := parseXAdd(arguments[1:])
 		return err == nil && !request.hasMilliseconds
 	case "set":
 		options, _ = parseSetOptions(arguments[2:], setKeywords)
+	case "hsetex":
+		options, _, _ = parseFieldOptions(arguments[1:], hsetExKeywords, 2)
+	case "hgetex":
+		options, _, _ = parseFieldOptions(arguments[1:], getExKeywords, 1)
 	case "getex":
 		options, _ = parseSetOptions(arguments[1:], getExKeywords)
 	}

@@ -60,6 +60,8 @@ func (e *execution) reportConflictIf(hasConflict bool) {
 	}
 }
 
+func (e *execution) hasConflict() bool { return e.pending != nil && e.pending.hasConflict }
+
 // findEffects returns nil if no pending write changes key.
 func (e *execution) findEffects(key []byte) *keyEffects {
 	if e.pending == nil {
@@ -123,9 +125,10 @@ func (e *execution) observeMembership(key, name []byte, isMember bool) {
 func (e *execution) observeNames(key []byte, contains func(name []byte) bool) {
 	if effects := e.findEffects(key); effects != nil {
 		for name := range effects.elements {
-			if e.reportConflictIf(e.exceedsWorkLimit()); e.pending.hasConflict {
+			if e.reportConflictIf(e.exceedsWorkLimit()); e.hasConflict() {
 				return
 			}
+			e.charge(stepChargeBytes)
 			contains([]byte(name))
 		}
 	}

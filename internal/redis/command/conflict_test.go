@@ -14,7 +14,7 @@ import (
 var (
 	conflictPlaceholders = map[string]string{
 		"name": "a|b|c|d", "number": "0|1|2|3|5|9", "id": "1|2|3|4|5|6|7|8|9|10|11|12", "ms": "-1|5|20|40|100000|100000",
-		"hash": "h|h|h|h|h|x|k", "stream": "x|x|x|x|x|x|x|h|k", "key": "h|x|k",
+		"hash": "h|h|h|h|h|x|k", "stream": "x|x|x|x|x|x|x|h|k", "key": "h|h|x|k|s|z", "set": "s|s|s|s|h", "zset": "z|z|z|z|s",
 	}
 	conflictWrites = []string{
 		"XADD stream * f v", "XADD stream id f v", "XADD stream MAXLEN =|~ number *|id f v", "XADD stream MAXLEN ~ number LIMIT number * f v",
@@ -22,12 +22,16 @@ var (
 		"HSET hash name number", "HMSET hash name number name number", "HSETNX hash name 1", "HINCRBY|HINCRBYFLOAT hash name 1", "HDEL hash name name name",
 		"HSET hash name " + strings.Repeat("v", maxInlineHashBytes), "PEXPIRE key ms", "PEXPIREAT key 1|1900000000000", "PERSIST key",
 		"DEL|INCR|GETDEL|GET key", "SET key v", "MSET key v key v", "RENAME key key",
+		"HPEXPIRE hash ms FIELDS 2 name name", "HSETEX hash PX ms FIELDS 1 name number", "HGETEX hash PX ms FIELDS 1 name", "HPERSIST|HGETDEL hash FIELDS 1 name",
+		"SADD|SADD|SREM set name name", "SADD|SREM set name", "SMOVE set set name", "ZADD zset GT|CH number name", "ZINCRBY zset 1 name", "ZREM zset name name",
+		"ZUNIONSTORE key 2 set zset",
 	}
 	conflictReads = []string{
 		"XRANGE stream -|id +|id", "XRANGE stream -|id +|id COUNT number", "XREVRANGE stream +|id|id -|id COUNT number", "XLEN stream",
 		"XREAD COUNT number STREAMS stream id|id|$|+", "XREAD COUNT 1 TRIMMED ERROR STREAMS stream stream id id", "XREAD BLOCK 1 STREAMS stream id|$",
 		"HGET|HEXISTS|HSTRLEN hash name", "HMGET hash name name", "HLEN|HLEN|HGETALL|HKEYS|HVALS hash", "HSCAN hash 0",
 		"GET|EXISTS|TYPE|PTTL|STRLEN key", "MGET|EXISTS key key", "SCAN 0 SHARD default", "WATCH key", "REQUIRE hash FIELD name ABSENT",
+		"HPTTL hash FIELDS 1 name", "SISMEMBER|SMISMEMBER set name", "SCARD|SMEMBERS|SINTER set", "ZSCORE|ZMSCORE|ZRANK zset name", "ZCARD zset", "XINFO STREAM stream",
 	}
 )
 
@@ -91,7 +95,7 @@ func generatePendingWrites(h *harness, random *rand.Rand) (texts []string, pendi
 }
 
 func TestPendingWritesChangeNoAdmittedReply(t *testing.T) {
-	const seedCount, readsPerSeed = 6000, 24
+	const seedCount, readsPerSeed = 8000, 16
 	admittedCount := 0
 	for seed := range uint64(seedCount) {
 		random := rand.New(rand.NewPCG(seed, 0))

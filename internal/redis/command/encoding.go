@@ -17,6 +17,8 @@ const (
 	payloadMaintenance = 4
 	payloadKindMask    = 0x0f
 
+	// payloadResumed marks an XREAD that has blocked.
+	payloadResumed = 0x20
 	// payloadRevised is absent from the payloads that peer protocol 2 logged. Another replica may have applied those
 	// before the upgrade, so they keep the exact effects and replies of that version.
 	payloadRevised = 0x40

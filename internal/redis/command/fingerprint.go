@@ -28,12 +28,19 @@ func (e *execution) computeFingerprint(commands [][]byte, isLegacy bool) []byte 
 	return binary.BigEndian.AppendUint64(nil, fingerprint)
 }
 
-// cutPairs removes the names and values at the end of a command, and hashes them regardless of their order. Clients
+// cutPairs removes the names and values, or the members, at the end of a command, and hashes them regardless of their order. Clients
 // take them from maps, whose order can differ in a repeated call.
 func (e *execution) cutPairs(encoded []byte) (rest []byte, pairsHash uint64) {
 	arguments, _ := e.decodeCommand(encoded)
 	var pairs [][]byte
+	step := 2
 	switch e.spec.Name {
+	case "sadd", "srem", "zrem":
+		pairs, step = arguments[1:], 1
+	case "zadd":
+		_, pairs = parseZAddOptions(arguments[1:])
+	case "hsetex":
+		_, pairs, _ = cutFields(arguments[1:], 2)
 	case "mset", "msetnx":
 		pairs = arguments
 	case "hset", "hmset":
@@ -41,8 +48,8 @@ func (e *execution) cutPairs(encoded []byte) (rest []byte, pairsHash uint64) {
 	case "xadd":
 		_, _, pairs, _ = parseXAdd(arguments[1:])
 	}
-	for ; len(pairs) >= 2; pairs = pairs[:len(pairs)-2] {
-		start := len(encoded) - countChunkBytes(pairs[len(pairs)-2:])
+	for ; len(pairs) >= step; pairs = pairs[:len(pairs)-step] {
+		start := len(encoded) - countChunkBytes(pairs[len(pairs)-step:])
 		encoded, pairsHash = encoded[:start], pairsHash+xxhash.Sum64(encoded[start:])
 	}
 	return encoded, pairsHash

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -31,6 +32,15 @@ var sampleCommands = []string{
 	"SCAN 0 MATCH {a}* COUNT 3",
 }
 
+// collectionCommands have no legacy payloads.
+var collectionCommands = []string{
+	"SADD {a}set m n",
+	"ZADD {a}sorted 1 a 2 b 3 c 4 d 5 e -6 f 7 " + strings.Repeat("g", MaxKeyBytes) + " 8 " + strings.Repeat("h", MaxKeyBytes),
+	"ZREMRANGEBYSCORE {a}sorted 7 8",
+	"HSETEX {a}small PX 9000 FIELDS 1 h 3",
+	"XADD {a}log 1 f v; XADD {a}log 2 f v; XDEL {a}log 1",
+}
+
 // Logs and data directories of earlier releases must stay readable, so a change of this file needs a new format version.
 func TestStoredFormat(t *testing.T) { checkStoredFormat(t, "testdata/format_revised.txt", false) }
 
@@ -50,7 +60,11 @@ func checkStoredFormat(t *testing.T, path string, isLegacy bool) {
 			t.Errorf("%s shares opcode %d with another command", spec.Name, spec.opcode)
 		}
 	}
-	for _, text := range sampleCommands {
+	texts := sampleCommands
+	if !isLegacy {
+		texts = slices.Concat(texts, collectionCommands)
+	}
+	for _, text := range texts {
 		request := h.encode(text)
 		h.execute(request)
 		lines = append(lines, fmt.Sprintf("payload %.100q", request.Payload))
@@ -73,7 +87,7 @@ func checkStoredFormat(t *testing.T, path string, isLegacy bool) {
 // FuzzMachine checks that no payload panics, that a finished read agrees with its execution as a write, and that two
 // replicas agree.
 func FuzzMachine(f *testing.F) {
-	for _, text := range append(sampleCommands, "XTRIM {a}stream MINID 5", "HSCAN {a}large 0 MATCH [a-f]*", "INCRBYFLOAT {a}count 1e3") {
+	for _, text := range append(slices.Concat(sampleCommands, collectionCommands), "XTRIM {a}stream MINID 5", "HSCAN {a}large 0 MATCH [a-f]*", "INCRBYFLOAT {a}count 1e3") {
 		request, _ := encodeRequest(text)
 		f.Add(request.Payload)
 		f.Add(MergeReads([]*kv.Request{&request, &request}).Payload)
@@ -81,7 +95,7 @@ func FuzzMachine(f *testing.F) {
 	f.Add([]byte{payloadMaintenance})
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		first, second := newHarness(t), newHarness(t)
-		for _, text := range sampleCommands {
+		for _, text := range slices.Concat(sampleCommands, collectionCommands) {
 			first.execute(first.encode(text))
 			second.execute(second.encode(text))
 		}

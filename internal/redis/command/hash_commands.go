@@ -9,8 +9,12 @@ import (
 
 // newHashHandler returns a handler that loads the hash of the first argument and passes the other arguments to run.
 func newHashHandler(run func(e *execution, h *hash, arguments [][]byte) error) handler {
+	return newTableHandler(typeHash, run)
+}
+
+func newTableHandler(kind objectType, run func(e *execution, h *hash, arguments [][]byte) error) handler {
 	return func(e *execution, arguments [][]byte) error {
-		h, err := e.loadHash(arguments[0])
+		h, err := e.loadTable(arguments[0], kind)
 		if err != nil {
 			return err
 		}
@@ -18,7 +22,13 @@ func newHashHandler(run func(e *execution, h *hash, arguments [][]byte) error) h
 	}
 }
 
-func checkFieldName(field []byte) error { return checkLength("field name", len(field), MaxKeyBytes) }
+// checkNames checks the length of the field or member at every step-th index of arguments.
+func checkNames(description string, arguments [][]byte, step int) (err error) {
+	for index := 0; index < len(arguments) && err == nil; index += step {
+		err = checkLength(description, len(arguments[index]), MaxKeyBytes)
+	}
+	return err
+}
 
 // storeFields executes the arguments of HSET, and returns the number of new fields.
 func (e *execution) storeFields(arguments [][]byte) (addedCount int64, err error) {
@@ -26,10 +36,8 @@ func (e *execution) storeFields(arguments [][]byte) (addedCount int64, err error
 	if len(pairs)%2 != 0 {
 		return 0, NewArityError(e.spec.Name)
 	}
-	for pair := range slices.Chunk(pairs, 2) {
-		if err := checkFieldName(pair[0]); err != nil {
-			return 0, err
-		}
+	if err := checkNames("field name", pairs, 2); err != nil {
+		return 0, err
 	}
 	h, err := e.loadHash(arguments[0])
 	if err != nil {
@@ -41,6 +49,8 @@ func (e *execution) storeFields(arguments [][]byte) (addedCount int64, err error
 	for pair := range slices.Chunk(pairs, 2) {
 		if h.putField(pair[0], pair[1]) {
 			addedCount++
+		} else {
+			h.persistField(pair[0])
 		}
 	}
 	h.save()
@@ -48,7 +58,7 @@ func (e *execution) storeFields(arguments [][]byte) (addedCount int64, err error
 }
 
 func (h *hash) storeField(field, value []byte) error {
-	if err := checkFieldName(field); err != nil {
+	if err := checkNames("field name", [][]byte{field}, 1); err != nil {
 		return err
 	}
 	h.putField(field, value)
@@ -105,6 +115,7 @@ func runHStrLen(e *execution, h *hash, arguments [][]byte) error {
 }
 
 func runHLen(e *execution, h *hash, _ [][]byte) error {
+	e.requireUnexpired(h.nextExpiry)
 	e.observeNames(h.object.key, h.hasField)
 	return e.replyInteger(int64(h.fieldCount))
 }
@@ -113,16 +124,7 @@ func runHDel(e *execution, h *hash, fields [][]byte) error {
 	if err := h.checkFieldLookups(fields, 1); err != nil {
 		return err
 	}
-	var deletedCount int64
-	for _, field := range fields {
-		if h.deleteField(field) {
-			deletedCount++
-		}
-	}
-	if deletedCount > 0 {
-		h.save()
-	}
-	return e.replyInteger(deletedCount)
+	return e.replyInteger(h.deleteFields(fields, 1))
 }
 
 func (e *execution) replyFieldAndValue(field, value []byte) error {
@@ -139,12 +141,14 @@ func runHGetAll(e *execution, h *hash, _ [][]byte) error {
 
 func runHKeys(e *execution, h *hash, _ [][]byte) error {
 	e.reply = resp.AppendArray(e.reply, h.fieldCount)
-	return h.visitFields(func(field, _ []byte) error {
-		if e.exceedsWorkLimit() {
-			return errTooMuchWork
-		}
-		return e.replyBulk(field)
-	})
+	return h.visitFields(e.replyField)
+}
+
+func (e *execution) replyField(field, _ []byte) error {
+	if e.exceedsWorkLimit() {
+		return errTooMuchWork
+	}
+	return e.replyBulk(field)
 }
 
 func runHVals(e *execution, h *hash, _ [][]byte) error {

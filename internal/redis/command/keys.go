@@ -166,18 +166,20 @@ func newTTLHandler(option string) handler {
 	unit := expiryUnits[option]
 	return func(e *execution, arguments [][]byte) error {
 		current := e.loadObject(arguments[0])
-		if !current.exists() {
-			return e.replyInteger(-2)
-		}
-		if current.expiry == 0 {
-			return e.replyInteger(-1)
-		}
-		milliseconds := current.expiry
-		if !unit.absolute {
-			milliseconds -= e.now
-		}
-		return e.replyInteger(addSaturating(milliseconds, unit.milliseconds/2) / unit.milliseconds)
+		return e.replyTTL(current.exists(), current.expiry, unit)
 	}
+}
+
+func (e *execution) replyTTL(exists bool, expiry int64, unit expiryUnit) error {
+	switch {
+	case !exists:
+		return e.replyInteger(-2)
+	case expiry == 0:
+		return e.replyInteger(-1)
+	case !unit.absolute:
+		expiry -= e.now
+	}
+	return e.replyInteger(addSaturating(expiry, unit.milliseconds/2) / unit.milliseconds)
 }
 
 func runPersist(e *execution, arguments [][]byte) error {

@@ -55,6 +55,9 @@ func (e *execution) loadObject(key []byte) object {
 		e.observeObject(&loaded)
 	}
 	if !loaded.isExpired(e.now) {
+		if loaded.kind == typeExpiringHash {
+			return e.expireFields(loaded)
+		}
 		return loaded
 	}
 	if e.requireTxn() {
@@ -74,13 +77,16 @@ func (e *execution) loadTyped(key []byte, kind objectType) (object, error) {
 
 // storeObject replaces previous, the loaded object of a key, and leaves its elements alone.
 func (e *execution) storeObject(previous *object, kind objectType, body []byte, expiry int64) {
+	e.writeObject(previous, &object{key: previous.key, kind: kind, version: e.computeNextVersion(previous), expiry: expiry, body: body})
+}
+
+func (e *execution) computeNextVersion(previous *object) uint64 {
 	// Records restored from a backup can have versions above the log index.
-	version := max(e.txn.Index(), previous.version+1)
-	e.writeObject(previous, &object{key: previous.key, kind: kind, version: version, expiry: expiry, body: body})
+	return max(e.txn.Index(), previous.version+1)
 }
 
 func (e *execution) writeObject(previous, next *object) {
-	e.moveExpiryTimer(next.key, previous.expiry, next.expiry)
+	e.moveExpiryTimer(next.key, previous.computeTimerDue(), next.computeTimerDue())
 	e.keyScratch = appendObjectKey(e.keyScratch[:0], next.key)
 	e.recordScratch = appendObject(e.recordScratch[:0], next)
 	e.putRecord(e.keyScratch, e.recordScratch)
@@ -103,7 +109,7 @@ func (e *execution) deleteObject(current *object) {
 
 // unlinkObject deletes a key and leaves its elements alone.
 func (e *execution) unlinkObject(current *object) {
-	e.moveExpiryTimer(current.key, current.expiry, 0)
+	e.moveExpiryTimer(current.key, current.computeTimerDue(), 0)
 	e.keyScratch = appendObjectKey(e.keyScratch[:0], current.key)
 	e.deleteRecord(e.keyScratch)
 }
@@ -120,6 +126,9 @@ func (e *execution) discardElements(current *object) {
 		lower = appendEntryKey(nil, id, decodeStream(*current).first)
 	}
 	e.scheduleGarbage(lower, upper)
+	if current.kind == typeExpiringHash {
+		e.discardElements(&object{kind: typeSortedSet, body: decodeExpiringHash(current.body).expiries})
+	}
 }
 
 func (e *execution) allocateCollectionID() uint64 {

@@ -8,7 +8,7 @@ import (
 
 // Limits on clients' input and on replies. Apply depends on them, so they are part of the stored format.
 const (
-	// MaxKeyBytes limits a key and the name of a hash field.
+	// MaxKeyBytes limits a key, the name of a hash field and a member.
 	MaxKeyBytes = 1024
 	// MaxValueBytes limits any argument, a string and a stream entry.
 	MaxValueBytes = 1 << 20

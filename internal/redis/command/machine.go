@@ -3,6 +3,7 @@
 package command
 
 import (
+	"cmp"
 	"encoding/binary"
 	"sync"
 
@@ -57,6 +58,8 @@ type execution struct {
 	inBlock  bool
 	// isLegacy reports that the payload lacks payloadRevised.
 	isLegacy bool
+	// isResumed reports that the payload has payloadResumed.
+	isResumed bool
 	// spec is the running command.
 	spec *Spec
 	// pending is nil outside ReadBefore.
@@ -103,7 +106,7 @@ func (e *execution) runPayload(payload []byte) {
 	header, body := payload[0], payload[1:]
 	e.protocol, e.isLegacy = decodeProtocol(header), header&payloadRevised == 0
 	e.replyLimit = len(e.reply) + MaxReplyBytes
-	e.inBlock = header&payloadKindMask == payloadBlock
+	e.inBlock, e.isResumed = header&payloadKindMask == payloadBlock, header&payloadResumed != 0
 	switch header & payloadKindMask {
 	case payloadSingle:
 		if e.requireClusterTime(body) {
@@ -220,6 +223,26 @@ func (e *execution) replyBulk(value []byte) error {
 		return errReplyTooLarge
 	}
 	e.reply = resp.AppendBulk(e.reply, value)
+	return nil
+}
+
+func (e *execution) replyBulks(values [][]byte) (err error) {
+	for index := 0; index < len(values) && err == nil; index++ {
+		err = e.replyBulk(values[index])
+	}
+	return err
+}
+
+// replyForEach replies with an array, to which reply appends one element per name.
+func (e *execution) replyForEach(names [][]byte, reply func(name []byte) error) error {
+	e.reply = resp.AppendArray(e.reply, len(names))
+	for _, name := range names {
+		if err := cmp.Or(reply(name), e.checkWork()); err != nil {
+			return err
+		} else if len(e.reply) > e.replyLimit {
+			return errReplyTooLarge
+		}
+	}
 	return nil
 }
 

@@ -10,7 +10,7 @@ import (
 // Timers order a shard's future work by timestamp. A new timer is always due after the current timestamp, and so sorts after
 // every timer that has run. Maintenance can therefore keep a cursor and never scans the deleted timers before it.
 const (
-	// timerExpiry is named by the key that expires.
+	// timerExpiry is named by the key that expires, or whose fields do.
 	timerExpiry = 'x'
 	// timerToken is named by the token to delete, and holds its deadline in kv.Txn.ElapsedMs as a varint, or nothing.
 	timerToken = 'o'
@@ -126,7 +126,7 @@ func (e *execution) runMaintenance(body []byte) (isExhausted bool) {
 		e.deleteRecord(next.key)
 		switch next.kind() {
 		case timerExpiry:
-			e.loadObject(next.name())
+			garbageAllowance -= e.expireKey(next.name(), garbageAllowance)
 		case timerToken:
 			e.expireToken(next.name(), next.value)
 		case timerGarbage:
@@ -136,6 +136,16 @@ func (e *execution) runMaintenance(body []byte) (isExhausted bool) {
 	}
 	e.putRecord([]byte{prefixTimerCursor}, encodeTimerKey(e.now+1, 0, nil))
 	return isExhausted
+}
+
+// expireKey runs the timer of key, and purges up to limit expired fields beyond directPurgeCount.
+func (e *execution) expireKey(key []byte, limit int) (purgedCount int) {
+	if current := e.loadObject(key); current.kind == typeExpiringHash && current.computeTimerDue() == e.now+1 {
+		// Commands must skip expired fields, so the purge does not wait for the next interval.
+		_, purgedCount = e.purgeFields(current, limit)
+		e.requestMaintenance(e.now + 1)
+	}
+	return purgedCount
 }
 
 // suspendMaintenance records that next is the first timer that has not run.

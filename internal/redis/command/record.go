@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 
@@ -10,7 +11,9 @@ import (
 // The records of a shard, by the first byte of their key. This is the stored format; integers in keys are big-endian.
 //
 //	c                       the last collection id
-//	e id position field     the value of a hash field
+//	e id position field     the value of a hash field, or nothing for a member of a set
+//	e id m position member  the score of a member of a scoreIndex
+//	e id n node             a node of a rankTree
 //	e id milliseconds seq   the fields and values of a stream entry, as chunks
 //	k position key          an object: its type, version, expiry and body
 //	m                       the key of the first timer that maintenance has not passed
@@ -27,6 +30,9 @@ const (
 	prefixToken       = 'o'
 	prefixTimer       = 't'
 
+	infixMember = 'm'
+	infixNode   = 'n'
+
 	positionBytes = 4
 )
 
@@ -42,8 +48,16 @@ const (
 	typeInlineHash
 	// typeHash has the collection id and the field count, as varints.
 	typeHash
-	// typeStream has the collection id, the entry count, the first id, the last id and optionally the last trimmed id, as varints.
+	// typeStream has the collection id, the entry count, the first id, the last id and, after any removal,
+	// the last trimmed id, the removed count and the highest deleted id, as varints.
 	typeStream
+	// typeInlineSet and typeSet are hashes with empty values.
+	typeInlineSet
+	typeSet
+	// typeSortedSet has the collection id and the last node id as varints, and the root node.
+	typeSortedSet
+	// typeExpiringHash has an expiringHashBody.
+	typeExpiringHash
 
 	objectHasExpiry = 0x80
 )
@@ -54,8 +68,12 @@ func (t objectType) String() string {
 		return "none"
 	case typeString:
 		return "string"
-	case typeInlineHash, typeHash:
+	case typeInlineHash, typeHash, typeExpiringHash:
 		return "hash"
+	case typeInlineSet, typeSet:
+		return "set"
+	case typeSortedSet:
+		return "zset"
 	case typeStream:
 		return "stream"
 	}
@@ -83,11 +101,29 @@ func (o *object) liveExpiry() int64 {
 	return o.expiry
 }
 
-func (o *object) isExpired(now int64) bool { return o.expiry != 0 && o.expiry <= now }
+// isExpired reports whether the expiry of the key, or those of all its fields, have passed.
+func (o *object) isExpired(now int64) bool {
+	expiry := o.expiry
+	if o.kind == typeExpiringHash {
+		expiry = findEarlier(expiry, decodeExpiringHash(o.body).lastExpiry)
+	}
+	return expiry != 0 && expiry <= now
+}
+
+// computeTimerDue returns the timestamp of the key's timer, or 0 if it has none.
+func (o *object) computeTimerDue() int64 {
+	if o.kind == typeExpiringHash {
+		return findEarlier(o.expiry, decodeExpiringHash(o.body).timerDue)
+	}
+	return o.expiry
+}
+
+// findEarlier returns the earlier of two timestamps, where 0 is never.
+func findEarlier(a, b int64) int64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 // collectionID returns the id under which the object's elements are stored, or 0 if it has no element records.
 func (o *object) collectionID() uint64 {
-	if o.kind != typeHash && o.kind != typeStream {
+	if o.kind <= typeInlineHash || o.kind == typeInlineSet {
 		return 0
 	}
 	id, _ := binary.Uvarint(o.body)
@@ -117,9 +153,11 @@ func decodeObject(key, record []byte) object {
 	return decoded
 }
 
+func computePosition(name []byte) uint32 { return uint32(kv.HashKey(name) >> 32) }
+
 // appendPositionedName appends name after its position.
 func appendPositionedName(buffer, name []byte) []byte {
-	return append(binary.BigEndian.AppendUint32(buffer, uint32(kv.HashKey(name)>>32)), name...)
+	return append(binary.BigEndian.AppendUint32(buffer, computePosition(name)), name...)
 }
 
 func appendObjectKey(buffer, key []byte) []byte {

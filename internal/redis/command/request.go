@@ -19,6 +19,12 @@ func (s *Spec) FindKeys(words [][]byte) (keys [][]byte, step int, err error) {
 	case s.opcode == opcodeXRead:
 		options, err := parseXRead(words[1:])
 		return options.keys, 1, err
+	case s.hasKeyCount && s.Write:
+		keys, _, err = s.cutCountedKeys(words[2:])
+		return slices.Concat(words[1:2], keys), 1, err
+	case s.hasKeyCount:
+		keys, _, err = s.cutCountedKeys(words[1:])
+		return keys, 1, err
 	case s.FirstKey == 0:
 		return nil, 1, nil
 	case s.LastKey < 0:

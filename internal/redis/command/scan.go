@@ -18,13 +18,13 @@ const (
 	maxPatternBytes = 256
 )
 
-// scanOptions are the arguments of SCAN and HSCAN from the cursor on.
+// scanOptions are the arguments of SCAN and its variants from the cursor on.
 type scanOptions struct {
 	cursor     uint64
 	count      int
 	pattern    []byte
 	hasPattern bool
-	// typeName and shard are options of SCAN, and omitsValues is one of HSCAN.
+	// typeName and shard are options of SCAN, and omitsValues is one of HSCAN and ZSCAN.
 	typeName    string
 	shard       []byte
 	omitsValues bool
@@ -47,14 +47,17 @@ func parseCursor(argument []byte) (uint64, error) {
 	return cursor, nil
 }
 
-func parseScanOptions(arguments [][]byte, isHashScan bool) (options scanOptions, err error) {
+// parseScanOptions takes the type of the scanned key, or typeNone for SCAN.
+func parseScanOptions(arguments [][]byte, kind objectType) (options scanOptions, err error) {
 	options.count = defaultScanCount
 	if options.cursor, err = parseCursor(arguments[0]); err != nil {
 		return options, err
 	}
 	for arguments = arguments[1:]; len(arguments) > 0 && err == nil; {
-		if IsKeyword(arguments[0], "novalues") {
-			if !isHashScan {
+		if omitsScores := IsKeyword(arguments[0], "noscores"); omitsScores || IsKeyword(arguments[0], "novalues") {
+			if omitsScores && kind != typeSortedSet {
+				return options, Error("ERR NOSCORES option can only be used in ZSCAN")
+			} else if !omitsScores && kind != typeHash {
 				return options, Error("ERR NOVALUES option can only be used in HSCAN")
 			}
 			options.omitsValues, arguments = true, arguments[1:]
@@ -63,13 +66,13 @@ func parseScanOptions(arguments [][]byte, isHashScan bool) (options scanOptions,
 		if len(arguments) < 2 {
 			return options, ErrSyntax
 		}
-		err = options.add(arguments[0], arguments[1], isHashScan)
+		err = options.add(arguments[0], arguments[1], kind)
 		arguments = arguments[2:]
 	}
 	return options, err
 }
 
-func (o *scanOptions) add(name, value []byte, isHashScan bool) error {
+func (o *scanOptions) add(name, value []byte, kind objectType) error {
 	switch {
 	case IsKeyword(name, "count"):
 		count, err := parseInteger(value)
@@ -81,13 +84,13 @@ func (o *scanOptions) add(name, value []byte, isHashScan bool) error {
 	case IsKeyword(name, "match"):
 		o.pattern, o.hasPattern = value, true
 		return checkLength("pattern", len(value), maxPatternBytes)
-	case IsKeyword(name, "type") && !isHashScan:
+	case IsKeyword(name, "type") && kind == typeNone:
 		o.typeName = string(bytes.ToLower(value))
 		if !slices.Contains([]string{"string", "hash", "stream", "list", "set", "zset"}, o.typeName) {
 			return Errorf("ERR unknown type name '%.64s'", value)
 		}
 		return nil
-	case IsKeyword(name, "shard") && !isHashScan:
+	case IsKeyword(name, "shard") && kind == typeNone:
 		o.shard = value
 		return nil
 	}
@@ -96,7 +99,7 @@ func (o *scanOptions) add(name, value []byte, isHashScan bool) error {
 
 // findScanShard returns the shard that the arguments of SCAN select.
 func findScanShard(arguments [][]byte) ([]byte, error) {
-	options, err := parseScanOptions(arguments, false)
+	options, err := parseScanOptions(arguments, typeNone)
 	if err != nil {
 		return nil, err
 	}
@@ -142,16 +145,11 @@ func (e *execution) scanPage(prefix []byte, options *scanOptions, visit func(nam
 func (e *execution) replyPage(cursor uint32, items [][]byte) error {
 	e.reply = resp.AppendBulk(resp.AppendArray(e.reply, 2), strconv.FormatUint(uint64(cursor), 10))
 	e.reply = resp.AppendArray(e.reply, len(items))
-	for _, item := range items {
-		if err := e.replyBulk(item); err != nil {
-			return err
-		}
-	}
-	return nil
+	return e.replyBulks(items)
 }
 
 func runScan(e *execution, arguments [][]byte) error {
-	options, err := parseScanOptions(arguments, false)
+	options, err := parseScanOptions(arguments, typeNone)
 	if err != nil {
 		return err
 	}
@@ -173,33 +171,47 @@ func runScan(e *execution, arguments [][]byte) error {
 	return e.replyPage(cursor, keys)
 }
 
-func runHScan(e *execution, arguments [][]byte) error {
+func runHScan(e *execution, arguments [][]byte) error { return e.scanTable(arguments, typeHash) }
+
+func runSScan(e *execution, arguments [][]byte) error { return e.scanTable(arguments, typeSet) }
+
+func (e *execution) scanTable(arguments [][]byte, kind objectType) error {
 	if _, err := parseCursor(arguments[1]); err != nil {
 		return err
 	}
-	h, err := e.loadHash(arguments[0])
+	h, err := e.loadTable(arguments[0], kind)
 	if err != nil {
 		return err
 	}
 	if !h.object.exists() {
 		return e.replyPage(0, nil)
 	}
-	options, err := parseScanOptions(arguments[1:], true)
+	options, err := parseScanOptions(arguments[1:], kind)
 	if err != nil {
 		return err
+	}
+	itemsPerField := 2
+	if options.omitsValues || kind == typeSet {
+		itemsPerField = 1
 	}
 	var items [][]byte
 	collect := func(field, value []byte) {
 		if !e.matchesPattern(&options, field) {
 			return
 		}
-		if items = append(items, bytes.Clone(field)); !options.omitsValues {
+		if items = append(items, bytes.Clone(field)); itemsPerField == 2 {
 			items = append(items, bytes.Clone(value))
 		}
 	}
 	if h.id != 0 {
 		cursor := e.scanPage(appendCollectionPrefix(nil, h.id), &options, collect)
-		return e.replyPage(cursor, items)
+		liveItems := items[:0]
+		for field := range slices.Chunk(items, itemsPerField) {
+			if !h.isExpired(field[0]) {
+				liveItems = append(liveItems, field...)
+			}
+		}
+		return e.replyPage(cursor, liveItems)
 	}
 	for index := 0; index+1 < len(h.pairs); index += 2 {
 		collect(h.pairs[index], h.pairs[index+1])

@@ -20,8 +20,11 @@ type stream struct {
 	first streamID
 	// last is the highest id ever added.
 	last streamID
-	// lastTrimmed is the highest id that a trim has deleted. It is stored only if it is not 0-0.
+	// lastTrimmed is the highest id that a trim has deleted.
 	lastTrimmed streamID
+	// removedCount counts trimmed and deleted entries, and maxDeleted is the highest id of an XDEL. Both omit legacy payloads.
+	removedCount int64
+	maxDeleted   streamID
 }
 
 func decodeStream(current object) stream {
@@ -30,12 +33,14 @@ func decodeStream(current object) stream {
 	}
 	input := decoder{data: current.body}
 	return stream{
-		object:      current,
-		id:          input.readUvarint(),
-		entryCount:  int64(input.readUvarint()),
-		first:       streamID{input.readUvarint(), input.readUvarint()},
-		last:        streamID{input.readUvarint(), input.readUvarint()},
-		lastTrimmed: streamID{input.readUvarint(), input.readUvarint()},
+		object:       current,
+		id:           input.readUvarint(),
+		entryCount:   int64(input.readUvarint()),
+		first:        streamID{input.readUvarint(), input.readUvarint()},
+		last:         streamID{input.readUvarint(), input.readUvarint()},
+		lastTrimmed:  streamID{input.readUvarint(), input.readUvarint()},
+		removedCount: int64(input.readUvarint()),
+		maxDeleted:   streamID{input.readUvarint(), input.readUvarint()},
 	}
 }
 
@@ -54,8 +59,10 @@ func (e *execution) saveStream(s *stream) {
 	for _, field := range fields {
 		body = binary.AppendUvarint(body, field)
 	}
-	if s.lastTrimmed != (streamID{}) {
-		body = binary.AppendUvarint(binary.AppendUvarint(body, s.lastTrimmed.milliseconds), s.lastTrimmed.sequence)
+	if s.removedCount != 0 {
+		for _, field := range [...]uint64{s.lastTrimmed.milliseconds, s.lastTrimmed.sequence, uint64(s.removedCount), s.maxDeleted.milliseconds, s.maxDeleted.sequence} {
+			body = binary.AppendUvarint(body, field)
+		}
 	}
 	e.storeObject(&s.object, typeStream, body, s.object.liveExpiry())
 }
@@ -161,6 +168,11 @@ func (e *execution) deleteEntry(s *stream, id streamID) bool {
 		return false
 	}
 	e.deleteRecord(e.keyScratch)
+	if !e.isLegacy {
+		if s.removedCount++; s.maxDeleted.isBefore(id) {
+			s.maxDeleted = id
+		}
+	}
 	if s.entryCount--; s.entryCount > 0 && id == s.first {
 		s.first, _ = e.findEntry(s, 0, false, maxWorkBytes)
 	}
@@ -197,7 +209,7 @@ func (e *execution) findLastTrimmed(s *stream, count int64, firstKept streamID) 
 // deleteOldestEntries deletes count entries. firstKept is the entry after them, unless they are all.
 func (e *execution) deleteOldestEntries(s *stream, count int64, firstKept streamID) {
 	if !e.isLegacy {
-		s.lastTrimmed = e.findLastTrimmed(s, count, firstKept)
+		s.lastTrimmed, s.removedCount = e.findLastTrimmed(s, count, firstKept), s.removedCount+count
 	}
 	lower, upper := appendEntryKey(nil, s.id, s.first), appendEntryKey(nil, s.id, firstKept)
 	if s.entryCount, s.first = s.entryCount-count, firstKept; s.entryCount == 0 {

@@ -47,9 +47,10 @@ func runMGet(e *execution, keys [][]byte) error {
 	return nil
 }
 
-// setOptions are the options of SET and GETEX. The string fields hold lowercase keywords.
+// setOptions are the options of SET, GETEX, HSETEX and HGETEX. The string fields hold lowercase keywords.
 type setOptions struct {
 	condition       string
+	fieldCondition  string
 	expectedValue   []byte
 	returnsPrevious bool
 	expiryOption    string
@@ -91,6 +92,9 @@ func (o *setOptions) add(keyword string, operand []byte) (compatible bool) {
 	case "nx", "xx", "ifeq":
 		compatible = o.condition == "" || o.condition == keyword && keyword != "ifeq"
 		o.condition, o.expectedValue = keyword, operand
+	case "fnx", "fxx":
+		compatible = o.fieldCondition == "" || o.fieldCondition == keyword
+		o.fieldCondition = keyword
 	default:
 		compatible = o.expiryOption == "" || o.expiryOption == keyword
 		o.expiryOption, o.expiryArgument = keyword, operand

@@ -22,6 +22,8 @@ type Spec struct {
 	isScanning bool
 	// isNonGrowing reports that a write stores no new user data, and so is allowed on a nearly full disk.
 	isNonGrowing bool
+	// hasKeyCount reports that the number of source keys precedes them, and follows the target key of a write.
+	hasKeyCount bool
 	// describe is nil for a write that may change its keys in any way.
 	describe effectDescriber
 	// scope is that of a read, and elementKind the type that it expects with scopeElements.
@@ -33,6 +35,9 @@ type Spec struct {
 func (s *Spec) AcceptsCount(wordCount int) bool {
 	return wordCount == s.Arity || s.Arity < 0 && wordCount >= -s.Arity
 }
+
+// HasKeyCount reports whether an argument gives the number of keys.
+func (s *Spec) HasKeyCount() bool { return s.hasKeyCount }
 
 // IsWatch reports whether the command is WATCH, whose result belongs to Transaction.AddWatches.
 func (s *Spec) IsWatch() bool { return s.opcode == opcodeWatch }
@@ -47,6 +52,7 @@ const (
 	opcodeScan         = 6
 	opcodeXRead        = 7
 	opcodeXAdd         = 112
+	opcodeSInterCard   = 144
 )
 
 // keyLayout is FirstKey, LastKey and KeyStep.
@@ -77,6 +83,11 @@ func (s *Spec) markScanning() *Spec {
 
 func (s *Spec) markNonGrowing() *Spec {
 	s.isNonGrowing = true
+	return s
+}
+
+func (s *Spec) markKeyCount() *Spec {
+	s.hasKeyCount = true
 	return s
 }
 
@@ -156,6 +167,18 @@ var publicSpecs = []*Spec{
 	newWriteSpec(92, "hincrby", 4, oneKey, runHIncrBy).withEffects(describeElements(typeHash, elementPut, 2)),
 	newWriteSpec(93, "hincrbyfloat", 4, oneKey, runHIncrByFloat).withEffects(describeElements(typeHash, elementPut, 2)),
 	newReadSpec(94, "hscan", -3, oneKey, runHScan).markScanning(),
+	newWriteSpec(95, "hexpire", -6, oneKey, newHExpireHandler("ex")).markNonGrowing().withEffects(describeHExpire("ex")),
+	newWriteSpec(96, "hpexpire", -6, oneKey, newHExpireHandler("px")).markNonGrowing().withEffects(describeHExpire("px")),
+	newWriteSpec(97, "hexpireat", -6, oneKey, newHExpireHandler("exat")).markNonGrowing().withEffects(describeHExpire("exat")),
+	newWriteSpec(98, "hpexpireat", -6, oneKey, newHExpireHandler("pxat")).markNonGrowing().withEffects(describeHExpire("pxat")),
+	newReadSpec(99, "httl", -5, oneKey, newHTTLHandler("ex")).withElementScope(typeHash),
+	newReadSpec(100, "hpttl", -5, oneKey, newHTTLHandler("px")).withElementScope(typeHash),
+	newReadSpec(101, "hexpiretime", -5, oneKey, newHTTLHandler("exat")).withElementScope(typeHash),
+	newReadSpec(102, "hpexpiretime", -5, oneKey, newHTTLHandler("pxat")).withElementScope(typeHash),
+	newWriteSpec(103, "hpersist", -5, oneKey, runHPersist).markNonGrowing().withEffects(describeFields(elementPut)),
+	newWriteSpec(104, "hsetex", -6, oneKey, runHSetEx).withEffects(describeFieldOptions(hsetExKeywords, 2)),
+	newWriteSpec(105, "hgetex", -5, oneKey, runHGetEx).markNonGrowing().withEffects(describeFieldOptions(getExKeywords, 1)),
+	newWriteSpec(106, "hgetdel", -5, oneKey, runHGetDel).markNonGrowing().withEffects(describeFields(elementDeleted)),
 
 	newWriteSpec(opcodeXAdd, "xadd", -5, oneKey, runXAdd).withEffects(describeXAdd),
 	newReadSpec(113, "xrange", -4, oneKey, runXRange).markScanning().withElementScope(typeStream),
@@ -163,6 +186,54 @@ var publicSpecs = []*Spec{
 	newReadSpec(115, "xlen", 2, oneKey, runXLen),
 	newWriteSpec(116, "xdel", -3, oneKey, runXDel).markScanning().markNonGrowing().withEffects(describeXDel),
 	newWriteSpec(117, "xtrim", -4, oneKey, runXTrim).markScanning().markNonGrowing().withEffects(describeXTrim),
+	newReadSpec(118, "xinfo", -3, keyLayout{2, 2, 1}, runXInfo).markScanning(),
+
+	newWriteSpec(128, "sadd", -3, oneKey, newSetHandler(runSAdd)).withEffects(describeElements(typeSet, elementPut, 1)),
+	newWriteSpec(129, "srem", -3, oneKey, newSetHandler(runHDel)).markNonGrowing().withEffects(describeElements(typeSet, elementDeleted, 1)),
+	newReadSpec(130, "sismember", 3, oneKey, newSetHandler(runHExists)).withElementScope(typeSet),
+	newReadSpec(131, "smismember", -3, oneKey, newSetHandler(runSMIsMember)).withElementScope(typeSet),
+	newReadSpec(132, "scard", 2, oneKey, newSetHandler(runHLen)).withElementScope(typeSet),
+	newReadSpec(133, "smembers", 2, oneKey, newSetHandler(runSMembers)).markScanning().withElementScope(typeSet),
+	newReadSpec(134, "sscan", -3, oneKey, runSScan).markScanning(),
+	newWriteSpec(135, "smove", 4, twoKeys, runSMove),
+	newWriteSpec(136, "spop", -2, oneKey, runSPop).markScanning().markNonGrowing(),
+	newReadSpec(137, "srandmember", -2, oneKey, runSRandMember).markScanning().withScope(scopeVersion),
+	newReadSpec(138, "sunion", -2, allKeys, newSetAlgebraHandler(operationUnion)).markScanning(),
+	newReadSpec(139, "sinter", -2, allKeys, newSetAlgebraHandler(operationIntersection)).markScanning(),
+	newReadSpec(140, "sdiff", -2, allKeys, newSetAlgebraHandler(operationDifference)).markScanning(),
+	newWriteSpec(141, "sunionstore", -3, allKeys, newSetStoreHandler(operationUnion)).markScanning(),
+	newWriteSpec(142, "sinterstore", -3, allKeys, newSetStoreHandler(operationIntersection)).markScanning(),
+	newWriteSpec(143, "sdiffstore", -3, allKeys, newSetStoreHandler(operationDifference)).markScanning(),
+	newReadSpec(opcodeSInterCard, "sintercard", -3, noFixedKey, runSInterCard).markScanning().markKeyCount(),
+
+	newWriteSpec(160, "zadd", -4, oneKey, runZAdd).withEffects(describeZAdd),
+	newWriteSpec(161, "zincrby", 4, oneKey, runZIncrBy).withEffects(describeZAdd),
+	newWriteSpec(162, "zrem", -3, oneKey, newSortedSetHandler(runZRem)).markNonGrowing().withEffects(describeElements(typeSortedSet, elementDeleted, 1)),
+	newReadSpec(163, "zcard", 2, oneKey, newSortedSetHandler(runZCard)).withElementScope(typeSortedSet),
+	newReadSpec(164, "zscore", 3, oneKey, newSortedSetHandler(runZScore)).withElementScope(typeSortedSet),
+	newReadSpec(165, "zmscore", -3, oneKey, newSortedSetHandler(runZMScore)).withElementScope(typeSortedSet),
+	newReadSpec(166, "zrank", -3, oneKey, newZRankHandler(false)),
+	newReadSpec(167, "zrevrank", -3, oneKey, newZRankHandler(true)),
+	newReadSpec(168, "zscan", -3, oneKey, runZScan).markScanning(),
+	newWriteSpec(169, "zpopmin", -2, oneKey, newZPopHandler(false)).markScanning().markNonGrowing(),
+	newWriteSpec(170, "zpopmax", -2, oneKey, newZPopHandler(true)).markScanning().markNonGrowing(),
+	newReadSpec(171, "zrange", -4, oneKey, newRangeHandler(rangeByOptions, false, runZRange)).markScanning(),
+	newReadSpec(172, "zrevrange", -4, oneKey, newRangeHandler(rangeByRank, true, runZRange)).markScanning(),
+	newReadSpec(173, "zrangebyscore", -4, oneKey, newRangeHandler(rangeByScore, false, runZRange)).markScanning(),
+	newReadSpec(174, "zrevrangebyscore", -4, oneKey, newRangeHandler(rangeByScore, true, runZRange)).markScanning(),
+	newReadSpec(175, "zrangebylex", -4, oneKey, newRangeHandler(rangeByName, false, runZRange)).markScanning(),
+	newReadSpec(176, "zrevrangebylex", -4, oneKey, newRangeHandler(rangeByName, true, runZRange)).markScanning(),
+	newReadSpec(177, "zcount", 4, oneKey, newRangeHandler(rangeByScore, false, runZCount)),
+	newReadSpec(178, "zlexcount", 4, oneKey, newRangeHandler(rangeByName, false, runZCount)),
+	newWriteSpec(179, "zremrangebyrank", 4, oneKey, newRangeHandler(rangeByRank, false, runZRemRange)).markScanning().markNonGrowing(),
+	newWriteSpec(180, "zremrangebyscore", 4, oneKey, newRangeHandler(rangeByScore, false, runZRemRange)).markScanning().markNonGrowing(),
+	newWriteSpec(181, "zremrangebylex", 4, oneKey, newRangeHandler(rangeByName, false, runZRemRange)).markScanning().markNonGrowing(),
+	newReadSpec(182, "zunion", -3, noFixedKey, newSortedAlgebraHandler(operationUnion)).markScanning().markKeyCount(),
+	newReadSpec(183, "zinter", -3, noFixedKey, newSortedAlgebraHandler(operationIntersection)).markScanning().markKeyCount(),
+	newReadSpec(184, "zdiff", -3, noFixedKey, newSortedAlgebraHandler(operationDifference)).markScanning().markKeyCount(),
+	newWriteSpec(185, "zunionstore", -4, noFixedKey, newSortedStoreHandler(operationUnion)).markScanning().markKeyCount(),
+	newWriteSpec(186, "zinterstore", -4, noFixedKey, newSortedStoreHandler(operationIntersection)).markScanning().markKeyCount(),
+	newWriteSpec(187, "zdiffstore", -4, noFixedKey, newSortedStoreHandler(operationDifference)).markScanning().markKeyCount(),
 }
 
 var internalSpecs = []*Spec{

@@ -12,6 +12,8 @@ const (
 
 	// pointChargeBytes is for a lookup, a write or a deletion.
 	pointChargeBytes = 256
+	// memberChargeBytes is paid in advance for each member that a command is going to store or delete.
+	memberChargeBytes = 3 * pointChargeBytes
 	// seekChargeBytes is for starting a scan, and stepChargeBytes for each record that it visits.
 	seekChargeBytes = 1024
 	stepChargeBytes = 64

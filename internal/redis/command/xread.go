@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -87,13 +88,15 @@ func runXRead(e *execution, arguments [][]byte) error {
 	}
 	start, streamCount := len(e.reply), 0
 	positions := make([]streamID, len(options.keys))
+	var typeErr error
 	for index, key := range options.keys {
 		if err := e.checkWork(); err != nil {
 			return err
 		}
+		// A read that has blocked reports a key of another type only once one of its streams has an entry.
 		s, err := e.loadStream(key)
-		if err != nil {
-			return err
+		if typeErr = cmp.Or(typeErr, err); typeErr != nil && !e.isResumed {
+			return typeErr
 		}
 		if positions[index], err = resolveReadID(&s, options.ids[index]); err != nil {
 			return err
@@ -113,6 +116,8 @@ func runXRead(e *execution, arguments [][]byte) error {
 		}
 	}
 	switch {
+	case streamCount > 0 && typeErr != nil:
+		return typeErr
 	case streamCount > 0 && e.protocol == resp.RESP3:
 		e.reply = slices.Insert(e.reply, start, e.protocol.AppendMap(nil, streamCount)...)
 	case streamCount > 0:
@@ -154,7 +159,7 @@ func (e *execution) replyBlocked(positions []streamID) {
 }
 
 // ResumeBlockedRead interprets the result of XREAD BLOCK. If it found no entry, blocked is set, and nextPayload repeats
-// the read with "$" and "+" replaced by ids. Repeating that payload on any replica neither skips nor repeats an entry.
+// the read with "$" replaced by an id. Repeating that payload on any replica neither skips nor repeats an entry.
 func ResumeBlockedRead(payload, result []byte) (nextPayload []byte, blocked bool) {
 	if len(result) == 0 || result[0] != internalResultMarker {
 		return nil, false
@@ -162,6 +167,12 @@ func ResumeBlockedRead(payload, result []byte) (nextPayload []byte, blocked bool
 	const headerBytes = 2
 	arguments, _ := splitChunks(nil, payload[headerBytes:])
 	ids, _ := splitChunks(nil, result[1:])
+	for index, id := range arguments[len(arguments)-len(ids):] {
+		if string(id) == "+" {
+			ids[index] = id
+		}
+	}
 	nextPayload = appendChunks(slices.Clone(payload[:headerBytes]), arguments[:len(arguments)-len(ids)])
+	nextPayload[0] |= payloadResumed
 	return appendChunks(nextPayload, ids), true
 }

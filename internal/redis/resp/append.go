@@ -65,6 +65,22 @@ func (p Protocol) AppendMap(buffer []byte, pairCount int) []byte {
 	return AppendArray(buffer, 2*pairCount)
 }
 
+// AppendSet appends the header of a set, which is an array in RESP2.
+func (p Protocol) AppendSet(buffer []byte, count int) []byte {
+	if p == RESP3 {
+		return appendNumberLine(buffer, '~', int64(count))
+	}
+	return AppendArray(buffer, count)
+}
+
+// AppendDouble appends the text of a floating-point number, which is a bulk string in RESP2.
+func (p Protocol) AppendDouble(buffer, text []byte) []byte {
+	if p == RESP3 {
+		return append(append(append(buffer, ','), text...), '\r', '\n')
+	}
+	return AppendBulk(buffer, text)
+}
+
 // AppendNull appends the null that stands for a missing string.
 func (p Protocol) AppendNull(buffer []byte) []byte {
 	if p == RESP3 {

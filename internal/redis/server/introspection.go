@@ -107,6 +107,10 @@ func listFlags(spec *command.Spec) []string {
 	switch {
 	case localCommandsByName[spec.Name] != nil:
 		return []string{"fast"}
+	case spec.Write && spec.HasKeyCount():
+		return []string{"write", "movablekeys"}
+	case spec.HasKeyCount():
+		return []string{"readonly", "movablekeys"}
 	case spec.Write:
 		return []string{"write"}
 	case spec.Name == "xread":

@@ -51,6 +51,7 @@ type ApplyTask struct {
 	// state is the applied state before Run, and a new one after it.
 	state   *shard.State
 	results []entryResult
+	watches []*watch
 }
 
 // SizeBytes estimates the memory and the work of the task.
@@ -59,7 +60,7 @@ func (t *ApplyTask) SizeBytes() int { return t.sizeBytes }
 // MayRunLong reports whether the task can take long enough to delay the tasks of other shards.
 func (t *ApplyTask) MayRunLong(machine kv.StateMachine) bool {
 	estimator, canEstimate := machine.(kv.WorkEstimator)
-	return slices.ContainsFunc(t.entries, func(entry *entry) bool {
+	return len(t.watches)*len(t.entries) > maxShortWatchCount || slices.ContainsFunc(t.entries, func(entry *entry) bool {
 		return entry.write.IsLoad || canEstimate && estimator.MayRunLong(entry.write.Payload)
 	})
 }
@@ -108,6 +109,7 @@ func (t *ApplyTask) Run(batch storage.IndexedBatch, machine kv.StateMachine, may
 		case entry.command.Write != nil:
 			*result = applyWrite(update, machine, entry.command.Write)
 		}
+		resultBytes += t.runWatches(update, machine, entry, maxTaskOutputBytes-resultBytes)
 		if resultBytes += len(result.result); !mayContinue() || batch.SizeBytes()-initialBatchBytes+resultBytes >= maxTaskOutputBytes {
 			t.Truncate(position + 1)
 			break
@@ -222,6 +224,7 @@ func (r *Replica) startApply() {
 		task.sizeBytes += len(r.unapplied[count].write.Payload) + entryOverheadBytes
 	}
 	task.entries, task.state = r.unapplied[:count], r.state
+	r.requests.addWatches(task)
 	r.io.isApplying, r.ensureOutput().Apply = true, task
 }
 
@@ -242,6 +245,7 @@ func (r *Replica) FinishApply(task *ApplyTask) {
 	for position, entry := range task.entries {
 		r.finishEntry(entry, task.results[position])
 	}
+	r.finishWatches(task.watches)
 	*task = ApplyTask{results: recycleList(task.results)}
 	r.env.spareTasks.put(task)
 	if r.isRemoved {

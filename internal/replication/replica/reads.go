@@ -53,6 +53,8 @@ type Read struct {
 	blockUntil mono.Time
 	// isStale reports that the keys may have changed since the read was started.
 	isStale bool
+	// isWatched reports that the running ApplyTask repeats the read.
+	isWatched bool
 }
 
 func (c *core) endRead(read *Read, outcome shard.Outcome, result []byte) {

@@ -137,7 +137,8 @@ func (q *requests) finishEntry(entry *entry, result entryResult) {
 		q.proposed = dropProposals(q.proposed, 1)
 	}
 	for _, read := range q.reads {
-		read.isStale = read.isStale || read.Request.BlockFor > 0 && entry.overlaps(read.Request.Keys)
+		isRepeated := read.isWatched && read.phase == blocked
+		read.isStale = read.isStale || read.Request.BlockFor > 0 && !isRepeated && entry.overlaps(read.Request.Keys)
 	}
 }
 

@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"slices"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/shard"
+)
+
+// A blocked read is repeated within the ApplyTask, after each entry that overlaps it, so that it sees an entry even if
+// the next one deletes it. It needs no lease: it was empty at an earlier index during its call, and the entry is committed.
+
+// maxShortWatchCount is the most repetitions of blocked reads in a task that counts as short.
+const maxShortWatchCount = 256
+
+// watch stands for the blocked reads that have one payload.
+type watch struct {
+	keys    kv.Keys
+	payload []byte
+	// reads is used only on the event loop.
+	reads []*Read
+	// isEnded reports that the task no longer repeats the read. If result is nil, it must run again by itself.
+	isEnded bool
+	result  []byte
+}
+
+// addWatches gives task the blocked reads that overlap its entries. q may be nil.
+func (q *requests) addWatches(task *ApplyTask) {
+	if q == nil || len(q.reads) == 0 {
+		return
+	}
+	byPayload := make(map[string]*watch)
+	for _, read := range q.reads {
+		request := read.Request
+		if read.phase != blocked || read.isStale || !slices.ContainsFunc(task.entries, func(e *entry) bool { return e.overlaps(request.Keys) }) {
+			continue
+		}
+		shared := byPayload[string(request.Payload)]
+		if shared == nil {
+			// The read can end before the task does, and its owner may then reuse the request.
+			shared = &watch{keys: kv.Keys{Hashes: slices.Clone(request.Keys.Hashes), All: request.Keys.All}, payload: slices.Clone(request.Payload)}
+			byPayload[string(request.Payload)], task.watches = shared, append(task.watches, shared)
+		}
+		shared.reads, read.isWatched = append(shared.reads, read), true
+	}
+}
+
+// runWatches repeats the reads that overlap the applied entry, until their results reach limitBytes.
+func (t *ApplyTask) runWatches(update *txn, machine kv.StateMachine, applied *entry, limitBytes int) (resultBytes int) {
+	for _, w := range t.watches {
+		if w.isEnded || !applied.overlaps(w.keys) {
+			continue
+		}
+		if w.isEnded = applied.command.Write == nil || resultBytes >= limitBytes; w.isEnded {
+			continue
+		}
+		result, status := machine.Read(update, update.TimestampMs(), w.payload, nil)
+		if w.isEnded = status != kv.ReadEmpty; status == kv.ReadDone {
+			w.result = slices.Clip(result)
+		}
+		resultBytes += len(result)
+		// This releases the values that the read has loaded.
+		update.SetIndex(update.state.Index)
+	}
+	return resultBytes
+}
+
+func (c *core) finishWatches(watches []*watch) {
+	for _, w := range watches {
+		for _, read := range w.reads {
+			read.isWatched, read.isStale = false, read.isStale || w.isEnded
+			if read.phase == blocked && w.result != nil {
+				c.endRead(read, shard.OutcomeDone, w.result)
+			}
+		}
+	}
+}
