@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/topology"
 )
@@ -127,7 +129,9 @@ func (s *Service) serveSubscriptions(from topology.NodeID, payload []byte) []byt
 	}
 	reply, now := s.createReportBatch(), s.config.Clock.Now()
 	for _, name := range batch.Shards {
-		if r := s.records[string(name)]; r != nil {
+		if r := s.records[string(name)]; r == nil {
+			s.rememberLeader(name, from)
+		} else {
 			if s.advanceRecord(r, now).HasLive {
 				s.markDirty(r)
 			}
@@ -138,4 +142,11 @@ func (s *Service) serveSubscriptions(from topology.NodeID, payload []byte) []byt
 		}
 	}
 	return peer.Marshal(reply)
+}
+
+func (s *Service) rememberLeader(shardName []byte, leader topology.NodeID) {
+	if len(s.leaders) >= maxRecordCount {
+		clear(s.leaders)
+	}
+	s.leaders[xxhash.Sum64(shardName)] = leader
 }

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"sunkv/internal/placement/forecast"
 	"sunkv/internal/placement/planner"
 	"sunkv/internal/platform/eventloop"
@@ -82,7 +84,10 @@ type Service struct {
 
 	activity activity
 
-	reports                  *peer.Outbox[*record]
+	reports *peer.Outbox[*record]
+	// leaders holds the last subscriber of each shard without a record, by the hash of its name. The first report of an
+	// unexpected session thus needs no search for the leader.
+	leaders                  map[uint64]topology.NodeID
 	unresolved               []*record
 	resolveCount             int
 	models                   *peer.Outbox[*record]
@@ -99,6 +104,7 @@ func New(config Config) (*Service, error) {
 	s := &Service{
 		config: config, self: config.Topology.Self(),
 		records: make(map[string]*record), subscriptions: make(map[string]*Subscription), loads: make(map[string]receivedLoad),
+		leaders: make(map[uint64]topology.NodeID),
 	}
 	loop, network := config.Loop, config.Network
 	s.localTimer = loop.NewTimer(s.collectPeriodically)
@@ -168,7 +174,9 @@ func (s *Service) readPolicy() planner.Policy {
 func (s *Service) ensureRecord(name string) *record {
 	r := s.records[name]
 	if r == nil && len(s.records) < maxRecordCount {
-		r = &record{name: name, isProvisional: true}
+		hash := xxhash.Sum64String(name)
+		r = &record{name: name, leader: s.leaders[hash], isProvisional: true}
+		delete(s.leaders, hash)
 		s.records[name] = r
 	}
 	return r

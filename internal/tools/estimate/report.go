@@ -159,7 +159,7 @@ func createReport(source *scenario.Scenario, shards []*shardState) *Report {
 		WriteRatio:            computeWriteRatio(shards),
 		MultiRegionWriteRatio: computeWriteRatio(slices.DeleteFunc(slices.Clone(shards), func(s *shardState) bool { return s.totals.demandRegions.Len() < 2 })),
 		StoredCopies: divide(sumShards(shards, func(s *shardState) float64 {
-			return float64(s.input.SizeBytes) * float64((s.input.Voters | s.input.Copies).Len())
+			return float64(s.input.SizeBytes) * float64((s.input.Members() | s.input.Copies).Len())
 		}), userBytes),
 		PlanCount:    sumShards(shards, func(s *shardState) int { return s.totals.planCount }),
 		StagedShares: make([]float64, (source.ReplayEnd.Sub(source.MeasureStart)-1)/(24*time.Hour)+1),
