@@ -15,8 +15,10 @@ const (
 	learnerTimeout = 2 * time.Minute
 	// urgentSlack is the real time to a deadline below which a step does not wait behind those with more slack.
 	urgentSlack = 10 * time.Second
-	// An urgent learner is added without staging up to these sizes of its shard: the second if it has a retained copy.
-	maxUnstagedBytes         = 256 << 10
+	// An urgent learner is added without staging if its shard crosses a link in maxUnstagedDuration, up to
+	// maxUnstagedBytes, or if it has a retained copy, up to maxUnstagedRetainedBytes.
+	maxUnstagedDuration      = 250 * time.Millisecond
+	maxUnstagedBytes         = 1 << 20
 	maxUnstagedRetainedBytes = 16 << 20
 )
 
@@ -127,7 +129,8 @@ func (s *Service) canSkipStaging(current *reconcileState, added replacement) boo
 	// Under a limit, the copy may have been evicted.
 	hasCopy := current.input.CopyBudget == planner.CopiesUnlimited && slices.Contains(current.led.state.CopyRegions, node.Region)
 	sizeBytes := current.status.UserBytes
-	return added.priority == staging.PriorityDemand && (sizeBytes <= maxUnstagedBytes || hasCopy && sizeBytes <= maxUnstagedRetainedBytes)
+	limitBytes := min(s.config.Demand.EstimateLoad(node.Region).BytesPerSecond*maxUnstagedDuration.Seconds(), maxUnstagedBytes)
+	return added.priority == staging.PriorityDemand && (float64(sizeBytes) <= limitBytes || hasCopy && sizeBytes <= maxUnstagedRetainedBytes)
 }
 
 // chooseSwap pairs a caught-up learner with a voter other than the leader.

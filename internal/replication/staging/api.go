@@ -37,7 +37,7 @@ var (
 
 // Request asks this node to hold a recent copy of a shard.
 type Request struct {
-	// Config names the shard and its members, which are the sources.
+	// Config names the shard and the members that have its records, which are the sources.
 	Config   *shard.Config
 	Priority Priority
 	// Deadline is when the copy is needed, on this node's monotonic clock. 0 means now.

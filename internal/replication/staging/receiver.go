@@ -193,6 +193,7 @@ func (r *receiver) receiveFragment(message peer.Message) {
 		r.closeStream(t, true)
 	default:
 		r.countFragment(stream, len(fragment.Data), len(message.Payload))
+		r.service.anticipateReadiness(t)
 		if stream.chunk == nil {
 			stream.chunk = takeBuffer(max(stream.lastChunkBytes, len(fragment.Data)))
 		}

@@ -138,6 +138,12 @@ func (s *Service) Stage(request Request) (Progress, error) {
 	}
 	t := s.ensureTransfer(id)
 	t.setRequest(request, s.config.Loop.Now())
+	if stream := t.stream; stream != nil && stream.receivedBytes == 0 {
+		// A learner that is added without staging opens its stream before it knows the shard's size.
+		stream.expectedBytes = max(stream.expectedBytes, s.receiver.estimateWireBytes(t))
+		stream.initialBytes = stream.expectedBytes
+		s.scheduler.wake()
+	}
 	s.advance(t)
 	progress, _ := s.Progress(id)
 	return progress, nil

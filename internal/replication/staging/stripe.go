@@ -1,8 +1,8 @@
 package staging
 
 import (
+	"cmp"
 	"slices"
-	"time"
 
 	"sunkv/internal/replication/bandwidth"
 	"sunkv/internal/topology"
@@ -11,10 +11,10 @@ import (
 const (
 	// maxStripedBytes bounds all stripes of a node, which wait in memory until those before them are written.
 	maxStripedBytes = 8 << 20
-	// minStripeBytes keeps the overlap a small part of a stripe.
-	minStripeBytes = 128 << 10
-	// stripeOverlapBytes covers the writes that one source has applied and another has not, which shift the offsets.
-	stripeOverlapBytes = 16 << 10
+	// minStripeBytes keeps a stripe's overlap of an eighth larger than a few records.
+	minStripeBytes = 32 << 10
+	// maxStripeOverlapBytes covers the writes that one source has applied and another has not, which shift the offsets.
+	maxStripeOverlapBytes = 16 << 10
 	// maxStripedQueueLength is the number of transfers in a class from which they fill every link without stripes.
 	maxStripedQueueLength = 16
 	// maxStripedTimeShare is the share of one source's time that stripes must undercut.
@@ -31,8 +31,12 @@ type stripe struct {
 	source                topology.NodeID
 	link                  *bandwidth.Link
 	skipBytes, limitBytes uint64
+	// startSeconds is the expected time until its first bytes arrive.
+	startSeconds float64
 	// isOpened reports that its only stream was opened, and isComplete that all of it has arrived.
 	isOpened, isComplete bool
+	// isLast reports that it should reach the end of the shard.
+	isLast bool
 }
 
 // canStripe reports whether somebody waits for a first pass of t that has no stream.
@@ -41,61 +45,72 @@ func (s *Service) canStripe(t *transfer) bool {
 		!t.request.avoidsStripes && s.scheduler.queues[t.position.class].all.Len() < maxStripedQueueLength
 }
 
-// planStripes divides the next bytes of t among its voters' links, if that ends sooner than one source would.
+// planStripes divides the next bytes of t among its members' links, if that ends sooner than one source would.
 func (s *Service) planStripes(t *transfer) {
 	if !s.canStripe(t) || !s.hasDiskSpace(t) {
 		return
 	}
 	remainingBytes := t.estimateRemainingBytes()
 	totalBytes := min(remainingBytes, subtractSaturating(maxStripedBytes, s.receiver.stripedBytes))
-	stripes := s.listStripeSources(t)
-	if totalBytes < uint64(len(stripes))*minStripeBytes || !areStripesFaster(stripes, totalBytes) || !s.quota.admit(t) {
+	stripes, seconds := selectStripes(s.listStripeSources(t), float64(totalBytes))
+	if len(stripes) == 0 || !s.quota.admit(t) {
 		return
 	}
 	var skipBytes uint64
 	for index, part := range stripes {
-		sizeBytes := uint64(float64(totalBytes) * part.link.Rate() / sumRates(stripes))
-		part.skipBytes, part.limitBytes = skipBytes, sizeBytes+stripeOverlapBytes
+		sizeBytes := uint64((seconds - part.startSeconds) * part.link.Rate())
+		part.skipBytes, part.limitBytes = skipBytes, sizeBytes+min(sizeBytes/8, maxStripeOverlapBytes)
 		if skipBytes += sizeBytes; index == len(stripes)-1 && totalBytes == remainingBytes {
 			// Encoded records are larger than their user data, and a remainder would cost another round trip.
-			part.limitBytes += totalBytes / 16
+			part.limitBytes, part.isLast = part.limitBytes+totalBytes/16, true
 		}
 		s.receiver.stripedBytes += part.limitBytes
 		t.stripes = append(t.stripes, &transfer{id: t.id, copy: t.copy, request: t.request, stripe: part})
 	}
 }
 
-// listStripeSources returns an empty stripe for each link with a usable voter.
+// listStripeSources returns an empty stripe for each link with a usable member, in order of their start.
 func (s *Service) listStripeSources(t *transfer) (stripes []*stripe) {
 	for _, member := range t.findConfig().Members {
-		if !member.IsVoter() || !s.isUsableSource(t, member) {
-			continue
-		}
 		link := s.budget.Link(member.Region)
-		if !slices.ContainsFunc(stripes, func(other *stripe) bool { return other.link == link }) {
-			stripes = append(stripes, &stripe{parent: t, source: member.Node(), link: link})
+		if s.isUsableSource(t, member) && !slices.ContainsFunc(stripes, func(other *stripe) bool { return other.link == link }) {
+			startSeconds := link.RoundTrip().Seconds() + float64(s.countBytesAhead(t, link))/link.Rate()
+			stripes = append(stripes, &stripe{parent: t, source: member.Node(), link: link, startSeconds: startSeconds})
 		}
 	}
+	slices.SortStableFunc(stripes, func(a, b *stripe) int { return cmp.Compare(a.startSeconds, b.startSeconds) })
 	return stripes
 }
 
-func sumRates(stripes []*stripe) (rate float64) {
-	for _, part := range stripes {
-		rate += part.link.Rate()
-	}
-	return rate
+// countBytesAhead returns what the streams that precede t in its class have yet to receive on link.
+func (s *Service) countBytesAhead(t *transfer, link *bandwidth.Link) (byteCount int) {
+	s.scheduler.queues[t.position.class].all.AscendLessThan(t, func(other *transfer) bool {
+		if stream := other.findStripe(link).stream; stream != nil && stream.link == link {
+			byteCount += max(stream.expectedBytes-stream.receivedBytes, 0)
+		}
+		return true
+	})
+	return byteCount
 }
 
-func areStripesFaster(stripes []*stripe, totalBytes uint64) bool {
-	var longestRoundTrip time.Duration
-	for _, part := range stripes {
-		longestRoundTrip = max(longestRoundTrip, part.link.RoundTrip())
+// selectStripes returns the first of stripes, and the time at which they together have delivered totalBytes. It returns
+// none if one source is nearly as fast.
+func selectStripes(stripes []*stripe, totalBytes float64) (selected []*stripe, seconds float64) {
+	var totalRate, lateBytes float64
+	for index, part := range stripes {
+		totalRate, lateBytes = totalRate+part.link.Rate(), lateBytes+part.startSeconds*part.link.Rate()
+		endSeconds := (totalBytes + lateBytes) / totalRate
+		if slices.ContainsFunc(stripes[:index+1], func(part *stripe) bool { return (endSeconds-part.startSeconds)*part.link.Rate() < minStripeBytes }) {
+			break
+		}
+		selected, seconds = stripes[:index+1], endSeconds
 	}
-	stripedSeconds := longestRoundTrip.Seconds() + float64(totalBytes)/sumRates(stripes)
-	return len(stripes) > 1 && !slices.ContainsFunc(stripes, func(part *stripe) bool {
-		return part.link.Rate() >= maxStripedLinkRate ||
-			stripedSeconds > maxStripedTimeShare*(part.link.RoundTrip().Seconds()+float64(totalBytes)/part.link.Rate())
-	})
+	if slices.ContainsFunc(stripes, func(part *stripe) bool {
+		return part.link.Rate() >= maxStripedLinkRate || seconds > maxStripedTimeShare*(part.startSeconds+totalBytes/part.link.Rate())
+	}) {
+		return nil, 0
+	}
+	return selected, seconds
 }
 
 // findStripe returns the transfer that takes the credit of link for t: its incomplete stripe there, or else t itself.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/shard"
@@ -20,6 +21,8 @@ const (
 	maxReadyLagBytes = 24 << 10
 	// largePassBytes is the size from which a pass is followed by another.
 	largePassBytes = 1 << 20
+	// maxBriefDuration is the time within which a copy that users wait for needs no such second pass.
+	maxBriefDuration = 10 * time.Second
 	// refreshLagBytes is the lag from which a ready copy is brought up to date again.
 	refreshLagBytes = 64 << 10
 )
@@ -43,7 +46,9 @@ func (a *area) isEmpty() bool { return a.cursor == nil && !a.needsDeletion }
 
 type stageRequest struct {
 	Request
-	renewalTime mono.Time
+	startTime, renewalTime mono.Time
+	// isAnnounced reports that OnReady's callback was scheduled, which may precede isReady.
+	isAnnounced bool
 	// isReady stays set while later passes refresh the copy.
 	isReady     bool
 	needsPass   bool
@@ -52,6 +57,11 @@ type stageRequest struct {
 	isAdmitted bool
 	// avoidsStripes reports that a stripe has failed, or that a chunk was rejected.
 	avoidsStripes bool
+}
+
+// isBrief reports that users wait for the copy, and that it began too recently to lack much.
+func (r *stageRequest) isBrief(now mono.Time) bool {
+	return r.Priority == PriorityDemand && now.Sub(r.startTime) < maxBriefDuration
 }
 
 type catchUp struct {
@@ -178,7 +188,7 @@ func subtractSaturating(a, b uint64) uint64 { return a - min(a, b) }
 // setRequest installs or renews a Request, and decides whether it needs a pass.
 func (t *transfer) setRequest(request Request, now mono.Time) {
 	if t.request == nil {
-		t.request = &stageRequest{needsPass: true}
+		t.request = &stageRequest{needsPass: true, startTime: now}
 	}
 	t.request.Request, t.request.renewalTime, t.shardBytes = request, now, request.SizeBytes
 	cursor := t.copy.cursor
@@ -196,11 +206,11 @@ func (t *transfer) setRequest(request Request, now mono.Time) {
 }
 
 // finishPass decides whether another pass would shorten the final one.
-func (t *transfer) finishPass(cursor *Cursor) {
+func (t *transfer) finishPass(cursor *Cursor, now mono.Time) {
 	isShrinking := t.previousPassBytes == 0 || t.passBytes < t.previousPassBytes/2
 	if t.request != nil {
 		// A pass that is not small took long enough for more changes to accumulate.
-		isLagging := t.passBytes > largePassBytes || (cursor.HighIndex-cursor.BaseIndex)*entryBytes > maxReadyLagBytes
+		isLagging := t.passBytes > largePassBytes && !t.request.isBrief(now) || (cursor.HighIndex-cursor.BaseIndex)*entryBytes > maxReadyLagBytes
 		t.request.needsPass = isLagging && isShrinking
 	}
 	t.previousPassBytes, t.passBytes = t.passBytes, 0

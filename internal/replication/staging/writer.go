@@ -1,11 +1,16 @@
 package staging
 
 import (
+	"time"
+
 	"sunkv/internal/platform/eventloop"
 )
 
 // syncIntervalBytes bounds the received data that a power loss makes a node fetch again.
 const syncIntervalBytes = 8 << 20
+
+// readinessLead covers the batching of the announcement, and part of the commit of the new learner.
+const readinessLead = 50 * time.Millisecond
 
 // advance takes the next steps for a shard. It runs after every change of t.
 func (s *Service) advance(t *transfer) {
@@ -124,18 +129,14 @@ func (s *Service) finishChunkWrite(t *transfer, area *area, write *chunkWrite) {
 	if t.catchUp != nil && area == t.currentArea() && t.catchUp.accepts(write.state) {
 		t.catchUp.state = write.state
 	}
-	t.finishPass(write.next)
+	t.finishPass(write.next, s.config.Loop.Now())
 }
 
 // reportReadiness schedules the callbacks that are due.
 func (s *Service) reportReadiness(t *transfer) {
 	if request := t.request; request != nil && !request.needsPass && !request.isReady {
 		request.isReady = true
-		s.config.Loop.Defer(func() {
-			if s.onReady != nil && t.request == request {
-				s.onReady(t.id)
-			}
-		})
+		s.announceReadiness(t)
 	}
 	if current := t.catchUp; current != nil && current.state != nil && current.ready != nil && !t.isBusy {
 		ready := current.ready
@@ -148,6 +149,46 @@ func (s *Service) reportReadiness(t *transfer) {
 	}
 }
 
+func (s *Service) announceReadiness(t *transfer) {
+	request := t.request
+	if request.isAnnounced {
+		return
+	}
+	request.isAnnounced = true
+	s.config.Loop.Defer(func() {
+		if s.onReady != nil && t.request == request {
+			s.onReady(t.id)
+		}
+	})
+}
+
+// anticipateReadiness announces a brief copy one round trip before its end. The leader's answer, which starts the final
+// pass, then arrives about when the copy ends.
+func (s *Service) anticipateReadiness(t *transfer) {
+	if t.stripe != nil {
+		t = t.stripe.parent
+	}
+	if t.request == nil || t.request.isAnnounced || !t.request.isBrief(s.config.Loop.Now()) || t.copy.cursor.GetBaseIndex() > 0 {
+		return
+	}
+	parts := t.stripes
+	if len(parts) == 0 {
+		parts = []*transfer{t}
+	} else if !parts[len(parts)-1].stripe.isLast {
+		return
+	}
+	for _, part := range parts {
+		if stream := part.stream; stream != nil {
+			if float64(stream.expectedBytes-stream.receivedBytes) > stream.flow.Rate()*(stream.link.RoundTrip()+readinessLead).Seconds() {
+				return
+			}
+		} else if part.stripe == nil || !part.stripe.isComplete {
+			return
+		}
+	}
+	s.announceReadiness(t)
+}
+
 // restartArea discards the current area, because no source can continue it.
 func (s *Service) restartArea(t *transfer, reason string) {
 	s.config.Logger.Info("restarting a copy", "shard", string(t.findConfig().Name), "reason", reason)
@@ -156,6 +197,6 @@ func (s *Service) restartArea(t *transfer, reason string) {
 	t.currentArea().discard()
 	t.failures = sourceFailures{}
 	if t.request != nil {
-		t.request.isReady, t.request.needsPass = false, true
+		t.request.isReady, t.request.isAnnounced, t.request.needsPass = false, false, true
 	}
 }
