@@ -7,7 +7,10 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/placement/demand"
+	"sunkv/internal/placement/demandcsv"
 	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/testing/virtualtime"
 )
 
 const arrivalLinkMbitS = 5
@@ -44,8 +47,31 @@ func TestUnannouncedArrivalTakesLittleMoreThanItsCopy(t *testing.T) {
 				f := startFixture(t, virtualcluster.Options{Seed: 18, LinkMbitS: arrivalLinkMbitS, NodesPerRegion: 2, Settings: fmt.Sprintf(`{"link_mbit_s": %d}`, arrivalLinkMbitS)})
 				f.fillShard(sizeBytes)
 				f.RunFor(3 * time.Minute)
-				t.Logf("RESULT %07d %s %v", sizeBytes, region, f.measureArrival(region).Milliseconds())
+				// Three links carry the copy, and bulk traffic gets over 70% of each.
+				limit := time.Second + time.Duration(float64(sizeBytes)*8/(3*0.7*arrivalLinkMbitS*1e6)*float64(time.Second))
+				duration := f.measureArrival(region)
+				if t.Logf("%07d bytes to %s: %d ms", sizeBytes, region, duration.Milliseconds()); duration > limit {
+					t.Errorf("reads are local after %v: expected at most %v", duration, limit)
+				}
 			})
+		}
+	}
+}
+
+func TestHintSoonAfterAnImportHasItsLeaseInRealTime(t *testing.T) {
+	f := startFixture(t, virtualcluster.Options{Seed: 19})
+	tokyo := f.findOwner("tokyo")
+	for index := range 20_000 {
+		if tokyo.Executor.Submit(f.NewRequest(tokyo, "SET", fmt.Sprint("{acme}", index), "value"), func(kv.Response) {}); index%200 == 0 {
+			f.RunFor(200 * time.Millisecond)
+		}
+	}
+	hints, start := demand.NewImport(tokyo.Topology), virtualtime.WallOrigin.Add(f.Now()+30*time.Second)
+	hints.AddHint(demandcsv.Hint{Shard: "acme", Region: "frankfurt", Start: start, End: start.Add(2 * time.Hour)})
+	f.mustAwait(func(done func(error)) { tokyo.Demand.Distribute(hints, done) })
+	for range 60 {
+		if f.RunFor(30 * time.Second); !f.hasLocalRead("frankfurt") {
+			t.Fatalf("frankfurt has no lease at %v: %+v", f.Now(), f.describe())
 		}
 	}
 }

@@ -137,7 +137,7 @@ type State struct {
 	CopyRegions []string `protobuf:"bytes,7,rep,name=copy_regions,json=copyRegions,proto3" json:"copy_regions,omitempty"`
 	// Absent unless a node has refused a standby copy.
 	Refusal *Refusal `protobuf:"bytes,8,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	// The regions that held a lease within the last day, if the policy's tuning uses them.
+	// The regions that held a lease within the last day.
 	RecentHolders []*RecentHolder `protobuf:"bytes,9,rep,name=recent_holders,json=recentHolders,proto3" json:"recent_holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -71,9 +71,7 @@ func (s *Service) planShard(led *ledShard, status shard.Status) *reconcileState 
 	}
 	s.describeMembers(current)
 	s.describeRegions(current)
-	if tuning.KeepsRecentHolders {
-		s.describeRecentHolders(current)
-	}
+	s.describeRecentHolders(current)
 	s.planner.SetTuning(tuning)
 	current.plan = s.planner.ComputePlan(&current.input)
 	s.listReplacements(current)

@@ -61,6 +61,12 @@ func (t *Tracker) Observe(now time.Time, reads, writes int) (needsUpdate bool) {
 		t.isUnexpected = max(t.prediction.At(now).Presence, t.prediction.At(now.Add(time.Hour)).Presence) < expectedPresence
 	}
 	t.detectEndedRates(now)
+	if t.sumWeights() == 0 {
+		// The pause before these requests says nothing of their rate.
+		age := now.Sub(t.sessionStart)
+		t.reads = rateEstimator{start: age, blockStart: age}
+		t.writes, t.reportedWeight = t.reads, 0
+	}
 	decay := math.Exp(-max(silence, 0).Hours() / rateWindow.Hours())
 	t.reads.add(decay, reads)
 	t.writes.add(decay, writes)
@@ -98,13 +104,16 @@ func (t *Tracker) detectEndedRates(now time.Time) {
 	readsPerHour, writesPerHour := t.estimateRates()
 	age, lastRequest := now.Sub(t.sessionStart), t.lastRequest.Sub(t.sessionStart)
 	haveReadsEnded := t.reads.detectEnd(age, lastRequest, readsPerHour, minReadBlock)
+	if haveReadsEnded && age-lastRequest >= minReadBlock {
+		t.writes.count = 0
+	}
 	t.hasEndedRate = t.writes.detectEnd(age, lastRequest, writesPerHour, minWriteBlock) || haveReadsEnded || t.hasEndedRate
 }
 
 func (t *Tracker) hasUnreportedRequests() bool { return t.unreported.Reads+t.unreported.Writes > 0 }
 
 func (t *Tracker) hasGrown() bool {
-	return float64(t.requestCount) >= float64(t.reportedCount)*reportGrowth || t.sumWeights() >= 2*t.reportedWeight+blockRequestCount
+	return float64(t.requestCount) >= float64(t.reportedCount)*reportGrowth || t.sumWeights() >= t.reportedWeight*reportGrowth+1
 }
 
 // Changes names what the leader must be told.

@@ -19,6 +19,8 @@ const (
 	maxCandidateCount = MaxReaderCount + 1
 	// unknownBytesPerSecond stands in for the budget of a link that has not been measured.
 	unknownBytesPerSecond = 100e6
+	// maxCopyBytesPerSecond is about what one node can receive and store.
+	maxCopyBytesPerSecond = 200e6
 	// The price of a copy doubles at a backlog of busyBacklog on the scenario's clock, and grows with its square.
 	busyBacklog = 20 * time.Minute
 	// A disk that waits for compaction counts as this many times busyBacklog.
@@ -53,12 +55,27 @@ func (p *Planner) computeSwapCost(region int) float64 {
 	return escalateCost(p.tuning.SwapCost, p.input.SwapCount, MaxSwapCount)
 }
 
-// estimateCopy returns the bytes that region lacks, and the real seconds for which they occupy a link.
-func (p *Planner) estimateCopy(region int) (byteCount, linkSeconds float64) {
-	if byteCount = float64(p.input.SizeBytes); p.input.Copies.Has(region) {
-		byteCount *= deltaShare
+// estimateMissingBytes returns what a region without a replica lacks.
+func (p *Planner) estimateMissingBytes(region int) float64 {
+	if p.input.Copies.Has(region) {
+		return deltaShare * float64(p.input.SizeBytes)
 	}
-	return byteCount, byteCount / cmp.Or(p.input.Regions[region].Load.BytesPerSecond, unknownBytesPerSecond)
+	return float64(p.input.SizeBytes)
+}
+
+func (p *Planner) findLinkRate(region int) float64 {
+	return cmp.Or(p.input.Regions[region].Load.BytesPerSecond, unknownBytesPerSecond)
+}
+
+// estimateCopySeconds returns the least real duration of an urgent copy, which uses the link of each voter.
+func (p *Planner) estimateCopySeconds(region int, byteCount float64) float64 {
+	return byteCount / (shard.VoterCount * p.findLinkRate(region))
+}
+
+// computeCopyCost returns the cost of copying byteCount bytes to region while its links are idle.
+func (p *Planner) computeCopyCost(region int, byteCount float64) float64 {
+	diskFactor := max(ampleDiskShare/max(1-p.input.Regions[region].Load.DiskUsedShare, 0), 1)
+	return byteCount * (p.tuning.LinkCostPerSecond/p.findLinkRate(region) + 1/p.tuning.CopiedBytesPerRead) * min(diskFactor*diskFactor, maxScarcity)
 }
 
 // computeReplicaCost returns the cost of giving region a replica, at the present load of its links and its disk.
@@ -69,9 +86,7 @@ func (p *Planner) computeReplicaCost(region int) float64 {
 		return 0
 	}
 	load := input.Regions[region].Load
-	byteCount, linkSeconds := p.estimateCopy(region)
-	diskFactor := max(ampleDiskShare/max(1-load.DiskUsedShare, 0), 1)
-	cost := (linkSeconds*p.tuning.LinkCostPerSecond + byteCount/p.tuning.CopiedBytesPerRead) * min(diskFactor*diskFactor, maxScarcity)
+	cost := p.computeCopyCost(region, p.estimateMissingBytes(region))
 	if !p.isRegular(region) && !input.Staging.Has(region) {
 		linkFactor := load.Backlog.Seconds() * input.Speed / busyBacklog.Seconds()
 		if load.IsDiskBusy {
@@ -147,8 +162,7 @@ func (p *Planner) isWorthCopying(region int) bool {
 	if p.input.Staging.Has(region) {
 		value *= p.tuning.LeaseHysteresis
 	} else if !p.isRegular(region) {
-		_, linkSeconds := p.estimateCopy(region)
-		copyHours := linkSeconds / shard.VoterCount * p.input.Speed / time.Hour.Seconds()
+		copyHours := p.estimateCopySeconds(region, p.estimateMissingBytes(region)) * p.input.Speed / time.Hour.Seconds()
 		for step := 0; step < stepCount && stepEndHours[step] < copyHours; step++ {
 			value -= curve.leaseValue[step] * stepHours[step]
 		}

@@ -69,6 +69,8 @@ type demandCurve struct {
 	// peakPresence is the forecast's highest presence apart from the live session.
 	peakPresence float64
 	waitShare    float64
+	// peakRate is the forecast's highest reads per hour.
+	peakRate float64
 	// isAnnounced reports a hint without a volume. Its copy is made whatever the guess of that volume.
 	isAnnounced bool
 }
@@ -235,6 +237,7 @@ func (p *Planner) fillCurve(curve *demandCurve, prediction *forecast.Prediction,
 		curve.writesPerHour[step] = present * writes
 		curve.totalValue += curve.leaseValue[step] * hours
 		curve.totalReads += present * reads * hours
+		curve.peakRate = max(curve.peakRate, point.ReadsPerHour)
 		if point.Presence > curve.peakPresence && end >= sessionEnd {
 			curve.peakPresence = point.Presence
 		}

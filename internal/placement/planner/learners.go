@@ -1,7 +1,19 @@
 package planner
 
+import "time"
+
 // maxReplicaRegionCount bounds the regions with a replica: the voters, and the readers if none of them is one.
 const maxReplicaRegionCount = 8
+
+// A recent holder keeps its learner while a day's writes, of replicatedWriteBytes each, cost less than another copy
+// or than negligibleBytes.
+const (
+	replicatedWriteBytes = 1 << 10
+	negligibleBytes      = 8 << 20
+)
+
+// reserveHysteresis multiplies the value of a reserve learner that exists, because forecast rates vary between days.
+const reserveHysteresis = 3
 
 // listHolders lists each region of the path, ahead of its first lease by the duration of a swap. The path moves an
 // idle leader as early as it can, so the deadline is not that move but the arrival of the users.
@@ -36,7 +48,9 @@ func (p *Planner) selectKeptLearners() {
 		p.keptLearners = input.Learners
 		return
 	}
-	p.keptLearners = input.Learners & input.RecentHolders
+	if p.totalWrites*replicatedWriteBytes <= max(float64(input.SizeBytes), negligibleBytes) {
+		p.keptLearners = input.Learners & input.RecentHolders
+	}
 	for region := range (input.Learners & p.candidates).All() {
 		curve := &p.curves[region]
 		_, live := p.selectDemand(region)
@@ -44,8 +58,38 @@ func (p *Planner) selectKeptLearners() {
 			p.keptLearners = p.keptLearners.With(region)
 		}
 	}
+	p.keptLearners |= p.listReserveRegions()
 	// The demand of a suspect region is not known.
 	p.keptLearners |= input.Learners &^ input.Available
+}
+
+// listReserveRegions returns the regions that should have a learner although no users are expected there. Reads are
+// remote for as long as a copy takes, so the gain and the price both grow with the size, and only the rate decides.
+// Only a shard with teams in several regions is taken to be likely to gain another.
+func (p *Planner) listReserveRegions() (regions RegionSet) {
+	input := p.input
+	var teamCount int
+	var peakRate float64
+	for region := range p.candidates.All() {
+		if p.isRegular(region) {
+			teamCount, peakRate = teamCount+1, max(peakRate, p.curves[region].peakRate)
+		}
+	}
+	if teamCount < 2 || input.CopyBudget != CopiesUnlimited {
+		return 0
+	}
+	valuePerSecond := p.tuning.NewTeamProbability * (1 + p.tuning.ArrivalWeight) * peakRate * input.Speed / time.Hour.Seconds()
+	for region := range input.Available.All() {
+		sizeBytes := float64(input.SizeBytes)
+		value := valuePerSecond * max(p.estimateCopySeconds(region, sizeBytes), sizeBytes/maxCopyBytesPerSecond)
+		if (input.Learners | input.Staging).Has(region) {
+			value *= reserveHysteresis
+		}
+		if value >= p.computeCopyCost(region, sizeBytes)+p.tuning.LearnerCost+p.totalWrites*p.tuning.LearnerCostPerWrite {
+			regions = regions.With(region)
+		}
+	}
+	return regions
 }
 
 // chooseLearners gives a replica to each lease holder that is no voter.
@@ -62,7 +106,7 @@ func (p *Planner) chooseLearners(plan *Plan, allowance *moveAllowance) {
 		}
 	}
 	for region := range (p.keptLearners & input.Eligible &^ replicas).All() {
-		if replicas.Len() < maxReplicaRegionCount {
+		if replicas.Len() < maxReplicaRegionCount && allowance.admitReplica(input, region) {
 			kept := Requirement{Region: region, Deadline: input.Now.Add(stepOffsets[stepCount]), Urgency: UrgencyForecast}
 			plan.Learners, replicas = append(plan.Learners, kept), replicas.With(region)
 		}

@@ -242,7 +242,7 @@ type Planner struct {
 	holders []requirement
 	// requirements lists the regions that should be voters. It is sorted by rank once it is complete.
 	requirements []requirement
-	// keptLearners are the learners that stay without a planned lease.
+	// keptLearners are the regions that keep or get a learner without a planned lease.
 	keptLearners RegionSet
 }
 

@@ -147,3 +147,22 @@ func TestLeaderMovesToTheRegionWhoseReadsWait(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyABusyShardWithSeveralTeamsGetsReserveLearners(t *testing.T) {
+	forEachScale(t, func(t *testing.T, input *Input, _ float64) {
+		// A smaller shard is copied too quickly to repay a day of its writes.
+		isLarge := float64(input.SizeBytes)*input.Speed > 10e9
+		for _, test := range []struct {
+			readsPerSecond float64
+			teams          RegionSet
+			isExpected     bool
+		}{{5000, setOf(tokyo), false}, {1, setOf(tokyo, singapore), false}, {5000, setOf(tokyo, singapore), isLarge}} {
+			for region := range test.teams.All() {
+				addTeam(input, region, 4, 12, test.readsPerSecond*3600/input.Speed)
+			}
+			if actual := getsReplica(input, frankfurt); actual != test.isExpected {
+				t.Errorf("%+v: frankfurt gets a replica: %t", test, actual)
+			}
+		}
+	})
+}

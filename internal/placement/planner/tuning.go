@@ -32,8 +32,9 @@ type Tuning struct {
 	SilenceWeight float64
 	// LeaseLeadSeconds and SwapLeadSeconds are the real durations of granting a lease and of replacing a voter.
 	LeaseLeadSeconds, SwapLeadSeconds float64
-	// KeepsRecentHolders asks for Input.RecentHolders. It stands in for the forecast under Reactive: see journal/reactive.md.
-	KeepsRecentHolders bool
+	// NewTeamProbability is the probability that a shard with teams in several regions gains one in a given other
+	// region, within the lifetime of a copy.
+	NewTeamProbability float64
 }
 
 // DefaultTuning returns the weights that a node uses under policy.
@@ -52,6 +53,7 @@ func DefaultTuning(policy Policy) Tuning {
 		LinkCostPerSecond:   2,
 		CopiedBytesPerRead:  3e6,
 		MinCopyPresence:     RegularPresence,
+		NewTeamProbability:  0.02,
 		SessionHours:        2.5,
 		SilenceWeight:       0.7,
 		LeaseLeadSeconds:    0.6,
@@ -60,7 +62,7 @@ func DefaultTuning(policy Policy) Tuning {
 	if policy == Reactive {
 		// Without a forecast, any request may start a daily session, and what is given up must be fetched while users wait.
 		tuning.SessionHours = 8
-		tuning.HandoffCost, tuning.LeaseCostPerHour, tuning.KeepsRecentHolders = 16, 0.02, true
+		tuning.HandoffCost, tuning.LeaseCostPerHour = 16, 0.02
 		tuning.WriteCostPerMs, tuning.SwapCost = 0.02, 2.5
 	}
 	return tuning

@@ -137,16 +137,28 @@ func (s *Service) Stage(request Request) (Progress, error) {
 		return Progress{}, fmt.Errorf("stage shard %q: %w", request.Config.Name, err)
 	}
 	t := s.ensureTransfer(id)
+	isRaised := t.request != nil && t.request.Priority > PriorityDemand && request.Priority <= PriorityDemand
 	t.setRequest(request, s.config.Loop.Now())
-	if stream := t.stream; stream != nil && stream.receivedBytes == 0 {
-		// A learner that is added without staging opens its stream before it knows the shard's size.
-		stream.expectedBytes = max(stream.expectedBytes, s.receiver.estimateWireBytes(t))
-		stream.initialBytes = stream.expectedBytes
-		s.scheduler.wake()
+	if t.stream != nil {
+		s.adaptStream(t, isRaised)
 	}
 	s.advance(t)
 	progress, _ := s.Progress(id)
 	return progress, nil
+}
+
+// adaptStream applies a new Request to the open stream of t. isRaised reports that the Request has become urgent.
+func (s *Service) adaptStream(t *transfer, isRaised bool) {
+	stream, remainingBytes := t.stream, s.receiver.estimateWireBytes(t)
+	isLong := float64(remainingBytes) > minRestripedRoundTrips*stream.link.RoundTrip().Seconds()*stream.link.Rate()
+	if isRaised && isLong && t.catchUp == nil && stream.pass.BaseIndex == 0 && stream.link.Rate() < maxStripedLinkRate {
+		// The pass resumes in stripes.
+		s.receiver.closeStream(t, true)
+	} else if stream.receivedBytes == 0 && remainingBytes > stream.expectedBytes {
+		// A learner that is added without staging opens its stream before it knows the shard's size.
+		stream.expectedBytes, stream.initialBytes = remainingBytes, remainingBytes
+		s.scheduler.wake()
+	}
 }
 
 // checkNoReplica returns an error unless the shard's records on this node belong to the Service.

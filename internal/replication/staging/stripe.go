@@ -19,6 +19,8 @@ const (
 	maxStripedQueueLength = 16
 	// maxStripedTimeShare is the share of one source's time that stripes must undercut.
 	maxStripedTimeShare = 0.8
+	// minRestripedRoundTrips is the remaining duration from which a stream that has become urgent gives way to stripes.
+	minRestripedRoundTrips = 4
 	// maxStripedLinkRate is the bytes per second from which one link outruns rounds of stripes, which wait for the disk.
 	maxStripedLinkRate = 100e6
 )

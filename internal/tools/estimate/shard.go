@@ -177,9 +177,7 @@ func (s *shardState) reconcile() {
 	}
 	input.Now, input.HandoffCount, input.SwapCount = p.now, countRecentMoves(s.handoffTimes, p.now), countRecentMoves(s.swapTimes, p.now)
 	input.LearnerChangeCount = countRecentMoves(s.learnerTimes, p.now)
-	if p.options.Tuning.KeepsRecentHolders {
-		s.updateRecentHolders()
-	}
+	s.updateRecentHolders()
 	s.plan = p.planner.ComputePlan(input)
 	s.totals.planCount++
 	plan := s.plan
