@@ -14,7 +14,9 @@ Peak resident MiB of the node with the clients, one run each on a busy 32-core m
 | The same with `GOGC=100` | 1,121 | 822 | 1,607 | 1,311 |
 
 I guessed that goroutines mostly run to completion, so that first replies need no limit. They do not: all 500 were allocating at once.
-I also suspected the collector's tuning, which the last row rules out. The rest is the budget, doubled by garbage.
+I took the last row to rule out the collector's tuning, and was wrong. Ten runs of the local `GET` gave 975 to 1,495 MiB. Failing the rest of a
+pipeline without running it, which avoids most garbage, made it worse: 1,023 to 1,953. A trace showed a `GOGC` of about 600, computed for a live
+heap of 85 MB, still in force at 220 MB: the tuner runs only after the sweep. It now also sets a memory limit. Twelve runs: 966 to 1,170.
 
 Closing the connections with the most unread replies would free memory sooner, but would also end clients that write a whole pipeline
 before they read. So pipelined reads leave a quarter of the budget to single ones instead. Large replies of writes can still take all of it.
@@ -36,6 +38,7 @@ Staging starts a copy only if all of it fits: optional copies leave 1.25 reserve
 
 A loop device of 256 MiB still filled at once, and one of 1 GiB refused growth after 7 MiB of values, then restarted and served reads and deletions.
 Pebble preallocates about 70 MiB for each of several write-ahead logs, which I take to be the cause of both. Hence the stated minimum of 1 GiB.
+With the shared write-ahead log, the same disk took 232 MiB, and accepted growth again 19 s after the restart, once the values were deleted.
 
 ## Descriptors, signals and the log
 

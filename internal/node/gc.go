@@ -65,6 +65,10 @@ func (t *collectorTuner) adjustPercent() {
 	rootBytes := sumRuntimeMetrics("/gc/heap/live:bytes", "/gc/scan/stack:bytes", "/gc/scan/globals:bytes")
 	debug.SetGCPercent(int(max(100, 100*t.growthBytes/max(rootBytes, runtimeMinHeapBytes))))
 	debug.SetMemoryLimit(t.configuredLimit)
+	if goalBytes := rootBytes + t.growthBytes; t.growthBytes > rootBytes {
+		// The next call can be late, and until then the percentage also multiplies any growth of the live heap.
+		t.limitHeap(goalBytes + goalBytes/4)
+	}
 	t.idleTimer.Reset(idleCollectorDelay)
 	runtime.AddCleanup(new(*byte), (*collectorTuner).adjustPercent, t)
 }
@@ -79,8 +83,12 @@ func (t *collectorTuner) adjustGrowth(now time.Time) {
 func (t *collectorTuner) stopPeriodicCollections() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.limitHeap(sumRuntimeMetrics("/gc/heap/goal:bytes"))
+	debug.SetGCPercent(-1)
+}
+
+func (t *collectorTuner) limitHeap(heapBytes int64) {
 	overheadBytes := sumRuntimeMetrics("/memory/classes/total:bytes") -
 		sumRuntimeMetrics("/memory/classes/heap/released:bytes", "/memory/classes/heap/free:bytes", "/memory/classes/heap/objects:bytes")
-	debug.SetMemoryLimit(min(t.configuredLimit, sumRuntimeMetrics("/gc/heap/goal:bytes")+overheadBytes))
-	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(min(t.configuredLimit, heapBytes+overheadBytes))
 }

@@ -14,17 +14,17 @@ func TestCollectionsResumeAfterIdleTime(t *testing.T) {
 	tuner := &collectorTuner{configuredLimit: math.MaxInt64, idleTimer: time.NewTimer(time.Hour)}
 	runtime.GC()
 	tuner.adjustPercent()
+	if debug.SetMemoryLimit(-1) == math.MaxInt64 {
+		t.Error("a small heap has a high percentage and no memory limit")
+	}
 	tuner.stopPeriodicCollections()
-	// Only the memory limit can start a collection now, and that collection removes it.
+	// Only the memory limit can start a collection now, and that collection restores the percentage.
 	var garbage []byte
-	testwait.Until(t, "a collection has removed the memory limit", func() bool {
+	testwait.Until(t, "a collection has restored the percentage", func() bool {
 		garbage = make([]byte, 16<<20)
-		return debug.SetMemoryLimit(-1) == math.MaxInt64
+		return sumRuntimeMetrics("/gc/gogc:percent") >= 100
 	})
 	runtime.KeepAlive(garbage)
-	if percent := sumRuntimeMetrics("/gc/gogc:percent"); percent < 100 {
-		t.Errorf("the percentage is %d, expected 100 or more", percent)
-	}
 }
 
 func TestHeapGrowthFollowsTheAllocationRate(t *testing.T) {

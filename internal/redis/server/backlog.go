@@ -24,6 +24,9 @@ type inputBacklog struct {
 	byteCount int
 	// isRefused is set once a write has timed out, and makes the later ones fail unless they need no wait.
 	isRefused bool
+	// refusedReplyBytes is the size of a reply that found no memory. Until as much is free, later reads fail without
+	// running, since each could allocate such a reply.
+	refusedReplyBytes int
 	// isDrained is set if the last read did not fill its buffer.
 	isDrained bool
 }

@@ -86,6 +86,9 @@ func (c *connection) refuseUnknown(words [][]byte) error {
 // execute serves a read on this goroutine if it can, and otherwise queues a copy of request.
 func (c *connection) execute(request *kv.Request, allowsTryAgain bool) error {
 	if !request.Write && !c.pipeline.hasRequestFor(request.Shard) {
+		if !c.server.memory.admitsPipelinedRead(c.backlog.refusedReplyBytes) {
+			return c.server.newFailure(codeUnavailable, errNoMemory)
+		}
 		if replies, ok := c.server.config.Executor.TryRead(request, c.replies); ok {
 			return c.keepReply(replies)
 		}
@@ -97,6 +100,7 @@ func (c *connection) execute(request *kv.Request, allowsTryAgain bool) error {
 func (c *connection) keepReply(replies []byte) error {
 	memory, replyBytes := &c.server.memory, len(replies)-len(c.replies)
 	if !memory.admitsPipelinedRead(replyBytes) && (!c.isAlone() || !memory.admits(replyBytes)) {
+		c.backlog.refusedReplyBytes = replyBytes
 		return c.server.newFailure(codeUnavailable, errNoMemory)
 	}
 	c.replies = replies
