@@ -40,7 +40,11 @@ func Explain(input *Input, plan *Plan) string {
 		clauses = append(clauses, explainRequirement(input, addition, "a voter"))
 	}
 	for _, required := range plan.Learners {
-		if !input.Learners.Has(required.Region) {
+		switch {
+		case input.Learners.Has(required.Region):
+		case required.Urgency == UrgencyForecast && required.ExpectedReads == 0:
+			clauses = append(clauses, input.Regions[required.Region].Name+" gets a learner in case users arrive there")
+		default:
 			clauses = append(clauses, explainRequirement(input, required, "a learner"))
 		}
 	}
