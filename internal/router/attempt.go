@@ -132,7 +132,8 @@ func (r *Router) receiveReply(message peer.Message) {
 	if reply.Route != nil {
 		r.mergeRoute(state, reply.Route)
 	}
-	if leader := state.route.leaderNode(); outcome == shard.OutcomeRedirect && sent.target == leader && reply.Route.leaderNode() != leader {
+	namesLeader := outcome == shard.OutcomeRedirect || outcome == shard.OutcomeOverloaded && reply.Route != nil
+	if leader := state.route.leaderNode(); namesLeader && sent.target == leader && reply.Route.leaderNode() != leader {
 		r.markLeaderSuspect(state)
 		if reply.Route == nil && sent.nextHop == r.relays[leader] {
 			delete(r.relays, leader)

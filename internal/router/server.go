@@ -115,6 +115,11 @@ func (s *server) sendReply(address replyAddress, outcome shard.Outcome, result [
 		if outcome == shard.OutcomeRedirect || computeStatusVersion(status) > address.routeVersion {
 			reply.Route = buildRoute(status)
 		}
+		if outcome == shard.OutcomeOverloaded && status.IsLeader && !status.HasLease {
+			// Its queue may be full because it was deposed. A route without a leader makes the sender search.
+			status.Leader = 0
+			reply.Route = buildRoute(status)
+		}
 	}
 	s.router.config.Network.Send(address.to, address.class, kindReply, peer.Marshal(reply))
 }
