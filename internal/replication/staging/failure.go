@@ -26,6 +26,8 @@ type sourceFailure struct {
 	retryTime mono.Time
 	// lacksTombstones reports that the source's horizon has passed the copy.
 	lacksTombstones bool
+	// isBehind reports that the source has not reached the index that a catch-up needs.
+	isBehind bool
 }
 
 // sourceFailures records what went wrong since a transfer last made progress.
@@ -83,12 +85,16 @@ func (s *Service) handleRefusal(t *transfer, refusal *Fragment) {
 		isRepeated := failure.lacksTombstones
 		failure.lacksTombstones, failure.retryTime = true, now.Add(maxBackoff)
 		if isRepeated || !s.hasUntriedSource(t) {
-			t.needsFullSpool = t.currentArea() == &t.spool
-			s.restartArea(t, "the sources have swept tombstones that it needs")
+			s.startFullCopy(t)
 		}
 	case Refusal_REFUSAL_BEHIND:
+		failure.isBehind = t.catchUp != nil && refusal.AppliedIndex < t.catchUp.findMinIndex()
+		if slices.ContainsFunc(t.failures.sources, func(other *sourceFailure) bool { return other.lacksTombstones }) && !s.hasUntriedSource(t) {
+			s.startFullCopy(t)
+			return
+		}
 		// Starting again helps only if the copy alone is what the source is behind.
-		if t.catchUp == nil && refusal.AppliedIndex < t.request.AppliedIndex || t.catchUp != nil && refusal.AppliedIndex < t.catchUp.findMinIndex() {
+		if t.catchUp == nil && refusal.AppliedIndex < t.request.AppliedIndex || failure.isBehind {
 			return
 		}
 		limit := maxBehindDuration
@@ -103,9 +109,14 @@ func (s *Service) handleRefusal(t *transfer, refusal *Fragment) {
 	}
 }
 
+func (s *Service) startFullCopy(t *transfer) {
+	t.needsFullSpool = t.currentArea() == &t.spool
+	s.restartArea(t, "the sources have swept tombstones that it needs")
+}
+
 func (s *Service) hasUntriedSource(t *transfer) bool {
 	return slices.ContainsFunc(t.findConfig().Members, func(member *shard.Member) bool {
 		failure := t.failures.find(member.Node())
-		return s.isReachable(member) && (failure == nil || !failure.lacksTombstones)
+		return s.isReachable(member) && (failure == nil || !failure.lacksTombstones && !failure.isBehind)
 	})
 }
