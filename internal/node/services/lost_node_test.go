@@ -18,6 +18,10 @@ func TestLostNodeRestartsWithoutTheCatalog(t *testing.T) {
 	for _, node := range c.Nodes {
 		if _, isMember := node.Host.FindShard(topology.ClusterShardName); isMember {
 			c.CutPower(node)
+		} else if node != lost {
+			// The first exchanges then bring the lost node no round trips.
+			c.Kill(node)
+			c.Boot(node)
 		}
 	}
 	c.Boot(lost)

@@ -16,6 +16,8 @@ const (
 	gossipTimeout    = 1500 * time.Millisecond
 	// idleGossipInterval is the time between exchanges that carry nothing but versions.
 	idleGossipInterval = 10 * time.Second
+	// lostGossipInterval replaces it at a lost node, which gets reports only in replies.
+	lostGossipInterval = time.Second
 	// A neighbor gets reports in reportBurstCount exchanges in a row, and then once per TickInterval. In a large cluster
 	// under load, some report is always changing.
 	reportBurstCount = 8
@@ -95,11 +97,18 @@ func (s *Service) spreadGossip() {
 	now := s.config.Loop.Now()
 	for _, n := range s.gossip.neighbors {
 		areReportsDue := n.acknowledgedChange < s.gossip.lastChange && n.reportExchangeCount < reportBurstCount
-		isDue := n.boot == 0 || n.version != s.layout.State.Version || areReportsDue || now.Sub(n.lastExchange) >= idleGossipInterval
+		isDue := n.boot == 0 || n.version != s.layout.State.Version || areReportsDue || now.Sub(n.lastExchange) >= s.selectIdleInterval()
 		if isDue && !n.isCalling {
 			s.exchangeGossip(n)
 		}
 	}
+}
+
+func (s *Service) selectIdleInterval() time.Duration {
+	if !s.self.IsWorking() {
+		return lostGossipInterval
+	}
+	return idleGossipInterval
 }
 
 // exchangeGossip sends a silent neighbor only the version. One that does not know of this node yet is silent too.
@@ -108,7 +117,7 @@ func (s *Service) exchangeGossip(n *neighbor) {
 	change, boot := n.acknowledgedChange, n.boot
 	if boot != 0 && s.config.Liveness.SilentFor(n.id) == 0 {
 		request.State, request.Reports, change = s.layout.State.Subtract(n.version), s.listReportsFor(n), s.gossip.lastChange
-		if len(request.Reports) == 0 && n.version == request.Version && s.config.Loop.Now().Sub(n.lastExchange) < idleGossipInterval {
+		if len(request.Reports) == 0 && n.version == request.Version && s.config.Loop.Now().Sub(n.lastExchange) < s.selectIdleInterval() {
 			n.acknowledgedChange = change
 			return
 		}
