@@ -29,6 +29,7 @@ type Socket struct {
 	// writeUnsent is bound once, so that a write allocates nothing. It sends a prefix of unsent.
 	writeUnsent func(descriptor uintptr) bool
 	unsent      []byte
+	rawReader
 
 	mutex          sync.Mutex
 	backlogChanged sync.Cond
@@ -38,10 +39,10 @@ type Socket struct {
 	writeErr     error
 }
 
-// New returns a Socket that calls countBacklog with each change of its backlog's size.
+// New returns a Socket that calls countBacklog, unless it is nil, with each change of its backlog's size.
 func New(connection net.Conn, countBacklog func(byteCount int)) *Socket {
 	s := &Socket{Conn: connection, countBacklog: countBacklog}
-	s.backlogChanged.L = &s.mutex
+	s.backlogChanged.L, s.readBuffer = &s.mutex, s.fillBuffer
 	if withDescriptor, ok := connection.(syscall.Conn); ok {
 		s.raw, _ = withDescriptor.SyscallConn()
 	}
@@ -88,7 +89,9 @@ func (s *Socket) Write(data []byte) (int, error) {
 
 func (s *Socket) addBacklogBytes(byteCount int) {
 	s.backlogBytes.Add(int64(byteCount))
-	s.countBacklog(byteCount)
+	if s.countBacklog != nil {
+		s.countBacklog(byteCount)
+	}
 }
 
 func (s *Socket) sendBacklog() {

@@ -29,7 +29,7 @@ func connectPair(t *testing.T) (dialed, accepted net.Conn) {
 
 func TestWritesDoNotWaitForTheReader(t *testing.T) {
 	dialed, accepted := connectPair(t)
-	writer, reader := New(dialed, func(int) {}), NewWithRawReads(accepted)
+	writer, reader := New(dialed, func(int) {}), New(accepted, nil)
 	_ = reader.SetReadDeadline(time.Now().Add(time.Millisecond))
 	if _, err := reader.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatalf("a read without data returned %v, expected a timeout", err)

@@ -48,7 +48,7 @@ func (c *dialedConnection) abort() {
 func (t *Transport) dial(address string) (*dialedConnection, error) {
 	connection, err := t.dialHedged(address)
 	if err == nil {
-		connection.Conn = socket.NewWithRawReads(connection.socket)
+		connection.Conn = socket.New(connection.socket, nil)
 	}
 	if err != nil || t.config.ClientTLS == nil {
 		return connection, err

@@ -58,7 +58,7 @@ func (t *Transport) serveInbound(accepted net.Conn) {
 	ctx, cancel := context.WithCancel(t.lifetime)
 	defer cancel()
 	context.AfterFunc(ctx, func() { accepted.Close() })
-	plain := socket.NewWithRawReads(accepted)
+	plain := socket.New(accepted, nil)
 	r := &receiver{transport: t, connection: plain, close: cancel, post: t.config.Loop.Post, postedReads: make(chan struct{}, maxPostedReads)}
 	if t.config.ServerTLS != nil {
 		r.connection = tls.Server(plain, t.config.ServerTLS)

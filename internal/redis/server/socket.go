@@ -24,6 +24,12 @@ func newSocket(accepted net.Conn, memory *memoryBudget) *clientSocket {
 	return &clientSocket{Socket: socket.New(accepted, memory.add), memory: memory}
 }
 
+// Read lets the commands that it returns be preempted.
+func (s *clientSocket) Read(buffer []byte) (int, error) {
+	defer socket.WakeMonitor()
+	return s.Socket.Read(buffer)
+}
+
 // waitForCapacity blocks while the backlog exceeds its limit, or while there is one and the memory budget is scarce.
 func (s *clientSocket) waitForCapacity() {
 	s.WaitForBacklog(func(byteCount int64) bool { return byteCount <= maxBacklogBytes && !s.memory.isScarce() })

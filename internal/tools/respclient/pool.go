@@ -51,7 +51,7 @@ func dialNode(address string, deadline time.Time) (*connection, error) {
 	// Closing then resets the connection. Sockets in TIME_WAIT would use up the local ports, and each dial would spend
 	// milliseconds in the kernel.
 	_ = dialed.(*net.TCPConn).SetLinger(0) // It fails only if the socket is closed.
-	wrapped := socket.NewWithRawReads(dialed)
+	wrapped := socket.New(dialed, nil)
 	return &connection{wrapped, bufio.NewReader(wrapped)}, nil
 }
 
