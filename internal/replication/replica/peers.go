@@ -17,6 +17,9 @@ const (
 	maxPeerCount = maxMemberCount + 5
 	// resendInterval is how long after a round trip an unanswered message is repeated (rule 15).
 	resendInterval = 250 * time.Millisecond
+	// Retries are due at multiples of retryGranularity, so that those of many shards share a packet. Most of them only
+	// announce the last commit of a shard that has gone idle.
+	retryGranularity = 50 * time.Millisecond
 	// deliveryPollInterval is how often a resend checks whether the original is still queued.
 	deliveryPollInterval = 100 * time.Millisecond
 	// congestionDelay is the queueing delay on the way to a peer from which idle shards hold their messages back.
@@ -121,7 +124,11 @@ func (r *Replica) NotifyPeerChange(node topology.NodeID) bool {
 // isRetryDue reports whether node had interval and a round trip to answer what was sent at lastSent, and whether that
 // has left the queues. While node is silent, only a liveness event makes the replica ask again.
 func (c *core) isRetryDue(node topology.NodeID, lastSent mono.Time, interval time.Duration) bool {
-	if !c.env.Liveness.IsResponsive(node) || !c.pollDeadline(lastSent.Add(interval+c.env.Liveness.BaseRoundTrip(node))) {
+	deadline := lastSent.Add(interval + c.env.Liveness.BaseRoundTrip(node))
+	if interval >= resendInterval {
+		deadline -= deadline % mono.Time(retryGranularity)
+	}
+	if !c.env.Liveness.IsResponsive(node) || !c.pollDeadline(deadline) {
 		return false
 	}
 	return c.env.Host.IsDelivered(node, lastSent) || c.pollDeadline(c.env.Now.Add(deliveryPollInterval))
