@@ -34,12 +34,24 @@ func (h *Host) mayCommitEntry(message *replica.Message) bool {
 		return false
 	}
 	g := h.groups[shard.ID(message.ShardId)]
-	return g != nil && message.Index > g.State().Index
+	return g != nil && message.Index > g.CommitIndex()
 }
 
 func (h *Host) dispatchDeferredAck(ack deferredAck) {
 	h.dispatch(ack.from, ack.message)
 	h.env.RecycleMessage(ack.message)
+}
+
+// dispatchRedundantAcks saves the next sync for the deferred acknowledgments whose entries others have just committed.
+func (h *Host) dispatchRedundantAcks() {
+	w := &h.logWriter
+	count := slices.IndexFunc(w.deferredAcks, func(ack deferredAck) bool { return h.mayCommitEntry(ack.message) })
+	if count < 0 {
+		count = len(w.deferredAcks)
+	}
+	redundant := w.deferredAcks[:count]
+	w.deferredAcks = w.deferredAcks[count:]
+	handleInChunks(h, redundant, h.dispatchDeferredAck)
 }
 
 // IsVoterOfLocalReplica reports whether node is a voter of a shard that has a replica on this node.

@@ -87,6 +87,7 @@ func (h *Host) startLogWrite() {
 		onDurable()
 		h.finishLogJobs(jobs)
 		handleInChunks(h, acks, h.dispatchDeferredAck)
+		h.dispatchRedundantAcks()
 		w.endBatch(jobs)
 	})
 }

@@ -82,6 +82,9 @@ func (c *core) hasResponsiveQuorum() bool {
 	return c.state.Config.HasQuorum(func(member *shard.Member) bool { return c.env.Liveness.IsResponsive(member.Node()) })
 }
 
+// CommitIndex returns the last index that this replica knows to be committed.
+func (c *core) CommitIndex() uint64 { return c.commit }
+
 // LastEntry returns the index and the term of the last log entry, which may not be committed.
 func (c *core) LastEntry() (index, term uint64) { return c.lastIndex, c.lastTerm }
 
