@@ -27,6 +27,7 @@ func (l *Loop) TryRun(callback func()) bool {
 	l.priority.checkedAt = start
 	callback()
 	l.runDeferred()
+	l.isOnWriteWorker = false
 	now := l.Now()
 	l.addBusyTime(now.Sub(start))
 	if len(l.deferred) > 0 || l.findDeadline(now) < l.alarmAt {

@@ -36,6 +36,8 @@ type Loop struct {
 	random  *rand.Rand
 	queues  [eventloop.QueueCount]*workQueue
 	workers sync.WaitGroup
+	// writePool serves QueueLog and QueueApply.
+	writePool workerPool
 
 	wake      chan struct{}
 	isStopped atomic.Bool
@@ -62,6 +64,8 @@ type Loop struct {
 	pacer           yield.Pacer
 	yieldsFrom      mono.Time
 	pausedTime      time.Duration
+	// isOnWriteWorker is set while a worker of writePool runs callbacks, and will soon look for its next job.
+	isOnWriteWorker bool
 }
 
 var _ eventloop.Loop = (*Loop)(nil)
@@ -151,7 +155,14 @@ func (l *Loop) runCallback(callback func()) {
 
 // Yield implements eventloop.Loop.
 func (l *Loop) Yield() {
-	if l.pacer.IsSliceOver() && l.pausedTime < maxPausedTime && l.Now() >= l.yieldsFrom {
+	if !l.pacer.IsSliceOver() {
+		return
+	}
+	if l.isOnWriteWorker { // A long callback must not delay the jobs that it has submitted.
+		l.isOnWriteWorker = false
+		l.writePool.hasWork.Signal()
+	}
+	if l.pausedTime < maxPausedTime && l.Now() >= l.yieldsFrom {
 		l.pausedTime += l.pacer.Yield()
 	}
 }
@@ -247,7 +258,7 @@ func (l *Loop) Close() {
 	l.Fail(nil)
 	l.alarm.Stop()
 	for _, queue := range l.queues {
-		queue.close()
+		queue.pool.close()
 	}
 	l.workers.Wait()
 }

@@ -26,14 +26,20 @@ type job struct {
 	done func()
 }
 
-// workQueue is a first-in, first-out queue. Its submitters bound its length.
+// workQueue is a first-in, first-out queue. Its submitters bound its length. The mutex of pool guards it.
 type workQueue struct {
-	mutex      sync.Mutex
-	isNotEmpty sync.Cond
-	jobs       []job
-	isClosed   bool
-	// post passes the done callback of a job to the loop.
-	post func(done func())
+	pool *workerPool
+	jobs []job
+	// freeCount is the number of further jobs that may run at once.
+	freeCount int
+}
+
+// workerPool has as many goroutines as its queues may run jobs at once.
+type workerPool struct {
+	mutex    sync.Mutex
+	hasWork  sync.Cond
+	queues   []*workQueue
+	isClosed bool
 }
 
 func countWorkers(queue eventloop.Queue) int {
@@ -53,67 +59,109 @@ func countWorkers(queue eventloop.Queue) int {
 
 func (l *Loop) startWorkers() {
 	for index := range eventloop.QueueCount {
-		queue := &workQueue{post: l.Post}
-		if index == eventloop.QueueLog || index == eventloop.QueueApply { // A completion that waits for the loop would count as a stall.
-			queue.post = l.postPriority
+		pool := new(workerPool)
+		if index == eventloop.QueueLog || index == eventloop.QueueApply {
+			pool = &l.writePool
 		}
-		queue.isNotEmpty.L = &queue.mutex
-		l.queues[index] = queue
+		pool.hasWork.L = &pool.mutex
+		l.queues[index] = &workQueue{pool: pool, freeCount: countWorkers(index)}
+		pool.queues = append(pool.queues, l.queues[index])
+	}
+	for index := range eventloop.QueueCount {
 		for range countWorkers(index) {
-			l.workers.Go(func() { l.runWorker(queue, index == eventloop.QueueBulk || index == eventloop.QueueScan) })
+			l.workers.Go(func() {
+				l.runWorker(l.queues[index].pool, index == eventloop.QueueBulk || index == eventloop.QueueScan)
+			})
 		}
 	}
 }
 
-func (l *Loop) runWorker(queue *workQueue, isBackground bool) {
+func (l *Loop) runWorker(pool *workerPool, isBackground bool) {
 	pacer := yield.Pacer{MinShare: bulkShare}
 	for {
-		next, isOpen := queue.take()
-		if !isOpen || l.isStopped.Load() {
+		next, queue := pool.takeJob()
+		if queue == nil || l.isStopped.Load() {
 			return
 		}
 		pacer.StartSlice()
-		if err := next.work(); err != nil {
+		switch err := next.work(); {
+		case err != nil:
 			l.Fail(&StorageError{Err: err})
-		} else if next.done != nil {
-			queue.post(next.done)
+		case next.done == nil:
+		case pool != &l.writePool:
+			l.Post(next.done)
+		case l.tryFinishWrite(queue, next.done):
+			continue
+		default:
+			l.postPriority(next.done) // A completion that waits for the loop would count as a stall.
 		}
-		if isBackground {
+		if queue.finishJob(); isBackground {
 			pacer.Yield()
 		}
 	}
 }
 
+// tryFinishWrite runs done on the worker if the loop is waiting. That worker then also takes the job that done causes, so
+// a write passes from its sync to its result without waking another thread.
+func (l *Loop) tryFinishWrite(queue *workQueue, done func()) bool {
+	return l.TryRun(func() {
+		l.isOnWriteWorker = true
+		queue.finishJob()
+		done()
+	})
+}
+
 // Submit implements eventloop.Loop.
 func (l *Loop) Submit(queue eventloop.Queue, work func() error, done func()) {
 	target := l.queues[queue]
-	target.mutex.Lock()
+	target.pool.mutex.Lock()
 	target.jobs = append(target.jobs, job{work, done})
-	target.mutex.Unlock()
-	target.isNotEmpty.Signal()
+	target.pool.mutex.Unlock()
+	if target.pool != &l.writePool || !l.isOnWriteWorker {
+		target.pool.hasWork.Signal()
+	}
 }
 
-func (q *workQueue) take() (next job, isOpen bool) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	for len(q.jobs) == 0 && !q.isClosed {
-		q.isNotEmpty.Wait()
+func (p *workerPool) findReadyQueue() *workQueue {
+	for _, queue := range p.queues {
+		if len(queue.jobs) > 0 && queue.freeCount > 0 {
+			return queue
+		}
 	}
-	if q.isClosed {
-		return job{}, false
+	return nil
+}
+
+// takeJob returns a nil queue once the pool is closed. Otherwise the caller must call finishJob on it.
+func (p *workerPool) takeJob() (next job, queue *workQueue) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for queue = p.findReadyQueue(); queue == nil && !p.isClosed; queue = p.findReadyQueue() {
+		p.hasWork.Wait()
 	}
-	next, q.jobs[0] = q.jobs[0], job{}
-	if len(q.jobs) == 1 {
-		q.jobs = q.jobs[:0] // The next job reuses this slot.
+	if p.isClosed {
+		return job{}, nil
+	}
+	next, queue.jobs[0] = queue.jobs[0], job{}
+	if len(queue.jobs) == 1 {
+		queue.jobs = queue.jobs[:0] // The next job reuses this slot.
 	} else {
-		q.jobs = q.jobs[1:]
+		queue.jobs = queue.jobs[1:]
 	}
-	return next, true
+	if queue.freeCount--; p.findReadyQueue() != nil {
+		p.hasWork.Signal()
+	}
+	return next, queue
 }
 
-func (q *workQueue) close() {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.isClosed = true
-	q.isNotEmpty.Broadcast()
+func (q *workQueue) finishJob() {
+	q.pool.mutex.Lock()
+	defer q.pool.mutex.Unlock()
+	q.freeCount++
+}
+
+func (p *workerPool) close() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isClosed = true
+	p.hasWork.Broadcast()
 }
