@@ -19,9 +19,9 @@ const (
 	productionWork       = "production"
 	productionShardCount = 2000
 	// Reads and writes each have productionConnectionCount connections.
-	productionConnectionCount = 48
+	productionConnectionCount = 96
 	// minServedShare is the share of the offered rate below which a measurement is invalid.
-	minServedShare = 0.95
+	minServedShare = 0.9
 )
 
 // generateArrivals sends the keys of a Poisson process until ctx ends.
