@@ -224,6 +224,14 @@ func (r *latencyRun) measurePeak() float64 {
 	return peakRate
 }
 
+// measureControl reports the latency without staging.
+func (r *latencyRun) measureControl(rate float64, phase string) {
+	control, err := r.served.Measure(r.Context(), time.Now().Add(loadgen.WarmUp), peakWindow, rate)
+	r.check(err)
+	r.ReportMetric(control.ComputeReadMillis(99), "p99-ms-"+phase+"-staging")
+	r.ReportMetric(control.ComputeWriteMillis(99), "write-p99-ms-"+phase+"-staging")
+}
+
 func measureReadLatency(b *testing.B, cacheMiB int, evictsTables bool) {
 	r := startLatencyRun(b, cacheMiB)
 	if evictsTables {
@@ -232,9 +240,7 @@ func measureReadLatency(b *testing.B, cacheMiB int, evictsTables bool) {
 		b.Cleanup(evictor.Wait)
 	}
 	peakRate := r.measurePeak()
-	control, err := r.served.Measure(b.Context(), time.Now().Add(loadgen.WarmUp), peakWindow, *loadShare*peakRate)
-	r.check(err)
-	b.ReportMetric(control.ComputeReadMillis(99), "p99-ms-before-staging")
+	r.measureControl(*loadShare*peakRate, "before")
 
 	start := time.Now().Add(loadgen.WarmUp)
 	var samples []metrics
@@ -247,9 +253,10 @@ func measureReadLatency(b *testing.B, cacheMiB int, evictsTables bool) {
 	})
 	result, err := r.served.Measure(b.Context(), start, *loadWindow, *loadShare*peakRate)
 	r.check(errors.Join(err, background.Wait()))
-	b.Logf("peak %.0f/s; p99 %.1f ms before staging, and %.1f ms during it", peakRate, control.ComputeReadMillis(99), result.ComputeReadMillis(99))
 	r.reportLatency(result)
 	r.reportBackgroundWork(samples)
+	// Writes wait for the new readers, so only this control has the round trips of the measurement.
+	r.measureControl(*loadShare*peakRate, "after")
 }
 
 // BenchmarkReadLatency measures one node's peak throughput, and then its read latency at 70% of that while its shards are
