@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"slices"
+
 	"sunkv/internal/replication/staging"
 	"sunkv/internal/topology"
 )
@@ -14,7 +16,9 @@ func (s *Service) planCatalogReaders(current *reconcileState) {
 	input, plan := &current.input, &current.plan
 	plan.Readers = input.Available.Without(plan.Leader)
 	for region := range (input.Eligible &^ input.Voters &^ plan.Voters).All() {
-		if target := current.regions[region].target; input.Available.Has(region) || current.status.Config.FindNode(target) != nil {
+		target := current.regions[region].target
+		isPlanned := slices.ContainsFunc(slices.Concat(current.replacements, current.learners), func(added replacement) bool { return added.node == target })
+		if !isPlanned && (input.Available.Has(region) || current.status.Config.FindNode(target) != nil) {
 			current.learners = append(current.learners, replacement{node: target, priority: staging.PriorityDemand, deadline: input.Now})
 		}
 	}
