@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"sunkv/internal/platform/yield"
 	"sunkv/internal/storage"
 	"sunkv/internal/storage/wal"
 )
@@ -59,10 +60,14 @@ func (t *logTrimmer) noteSegment(segment uint32) {
 	}
 }
 
-// countFlushedBytes returns the size of the log records whose writes the tables hold too.
+// countFlushedBytes returns the size of the log records whose writes the tables hold too. It is 0 if the log has
+// grown by a segment since, because the next flush then removes them at no cost.
 func (t *logTrimmer) countFlushedBytes() uint64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if t.checkpoint.Flushed.Segment() < t.engine.log.End().Segment() {
+		return 0
+	}
 	return t.engine.log.EstimateBytesBefore(t.checkpoint.Flushed)
 }
 
@@ -134,8 +139,9 @@ type loggedEntry struct {
 // spillSegment moves the entries of segment to Pebble. No earlier segment may have any.
 func (e *pebbleEngine) spillSegment(segment uint32) error {
 	var entries []loggedEntry
-	sizeBytes := 0
+	sizeBytes, pacer := 0, yield.Pacer{MinShare: flushShare}
 	collect := func(change entryChange, valueStart wal.Position) (err error) {
+		pacer.Yield()
 		e.entries.mutex.RLock()
 		isLive := change.deletedCount == 0 && e.entries.shards[change.shardID].contains(change.index, valueStart)
 		e.entries.mutex.RUnlock()

@@ -55,22 +55,35 @@ func appendRecord(buffer []byte, salt, length uint32, position, synced Position,
 	return buffer
 }
 
-// decodeRecord returns the record at position, given the contents of its segment.
-func decodeRecord(contents []byte, salt uint32, position Position) (decoded record, isValid bool) {
-	data := contents[min(position.offset(), int64(len(contents))):]
+// passTo calls visit for the record at position, unless its payload is empty.
+func (r record) passTo(visit Visitor, position Position) error {
+	if len(r.payload) == 0 {
+		return nil
+	}
+	return visit(position+headerBytes, r.payload)
+}
+
+func isSeal(header []byte) bool {
+	return binary.LittleEndian.Uint32(header[lengthOffset:]) == sealLength
+}
+
+func decodePayloadLength(header []byte) int64 {
+	if isSeal(header) {
+		return 0
+	}
+	return int64(binary.LittleEndian.Uint32(header[lengthOffset:]))
+}
+
+// decodeRecord returns the record with which data starts, given that the log holds data at position.
+func decodeRecord(data []byte, salt uint32, position Position) (decoded record, isValid bool) {
 	if len(data) < headerBytes || Position(binary.LittleEndian.Uint64(data[positionOffset:])) != position {
 		return record{}, false
 	}
-	length := int64(binary.LittleEndian.Uint32(data[lengthOffset:]))
-	if decoded.isSeal = length == sealLength; decoded.isSeal {
-		length = 0
-	}
-	end := headerBytes + length
+	end := headerBytes + decodePayloadLength(data)
 	if end > int64(len(data)) || crc32.Update(salt, checksumTable, data[lengthOffset:end]) != binary.LittleEndian.Uint32(data[checksumOffset:]) {
 		return record{}, false
 	}
-	decoded.payload, decoded.synced = data[headerBytes:end:end], Position(binary.LittleEndian.Uint64(data[syncedOffset:]))
-	return decoded, true
+	return record{data[headerBytes:end:end], Position(binary.LittleEndian.Uint64(data[syncedOffset:])), isSeal(data)}, true
 }
 
 // Extent is a part of a payload.

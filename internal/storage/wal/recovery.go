@@ -106,16 +106,14 @@ func (s *segmentSet) openNewest() (obsolete []uint32, err error) {
 	return segments[:index], nil
 }
 
-// visitRecords returns the position of the seal, or of the first invalid record. It skips empty payloads.
+// visitRecords returns the position of the seal, or of the first invalid record.
 func (o Options) visitRecords(segment uint32, contents []byte, visit Visitor) (end Position, isSealed bool, err error) {
 	for end = computeStart(segment); err == nil; {
-		next, isValid := decodeRecord(contents, o.Salt, end)
+		next, isValid := decodeRecord(contents[end.offset():], o.Salt, end)
 		if !isValid || next.isSeal {
 			return end, isValid, nil
 		}
-		if len(next.payload) > 0 {
-			err = visit(end+headerBytes, next.payload)
-		}
+		err = next.passTo(visit, end)
 		end += Position(headerBytes + len(next.payload))
 	}
 	return end, false, err
@@ -124,7 +122,7 @@ func (o Options) visitRecords(segment uint32, contents []byte, visit Visitor) (e
 // isSyncedBeyond reports whether a record of contents says that the log was durable beyond end.
 func (o Options) isSyncedBeyond(end Position, contents []byte) bool {
 	for position := end + 1; position.offset() < int64(len(contents)); position++ {
-		if later, isValid := decodeRecord(contents, o.Salt, position); isValid && later.synced > end {
+		if later, isValid := decodeRecord(contents[position.offset():], o.Salt, position); isValid && later.synced > end {
 			return true
 		}
 	}
@@ -144,17 +142,4 @@ func (o Options) eraseRemains(obsolete []uint32, end Position, tornBytes int) er
 		return err
 	}
 	return errors.Join(writer.write(make([]byte, tornBytes), true), writer.close())
-}
-
-// ScanSegment visits the records of a segment, which must be sealed unless nothing was appended since Open.
-func (l *Log) ScanSegment(segment uint32, visit Visitor) error {
-	contents, err := l.segments.read(segment, nil)
-	if err != nil {
-		return err
-	}
-	end, isSealed, err := l.segments.visitRecords(segment, contents, visit)
-	if err == nil && !isSealed && end != l.End() {
-		return l.segments.newDamageError(end)
-	}
-	return err
 }

@@ -1,10 +1,13 @@
 package wal
 
 import (
+	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,7 +19,8 @@ import (
 )
 
 const (
-	segmentSuffix = ".wal"
+	segmentSuffix   = ".wal"
+	scanBufferBytes = 256 << 10
 
 	// WriteCategory is the category with which segments are opened for writing.
 	WriteCategory vfs.DiskWriteCategory = "wal-segment"
@@ -152,4 +156,30 @@ func (l *Log) Read(extent Extent, buffer []byte) ([]byte, error) {
 
 func (o Options) newDamageError(position Position) error {
 	return fmt.Errorf("%w: %s is damaged at offset %d", storage.ErrCorruptStore, o.formatPath(position.Segment()), position.offset())
+}
+
+// ScanSegment visits the records of a segment, which must be sealed unless nothing was appended since Open.
+func (l *Log) ScanSegment(segment uint32, visit Visitor) error {
+	reader := bufio.NewReaderSize(io.NewSectionReader(l.segments.findFile(segment), 0, math.MaxInt64), scanBufferBytes)
+	var data bytes.Buffer
+	for position, end := computeStart(segment), l.End(); position != end; position += Position(data.Len()) {
+		data.Reset()
+		_, err := io.CopyN(&data, reader, headerBytes)
+		if err == nil {
+			_, err = io.CopyN(&data, reader, decodePayloadLength(data.Bytes()))
+		}
+		next, isValid := decodeRecord(data.Bytes(), l.segments.Salt, position)
+		switch {
+		case err != nil && !errors.Is(err, io.EOF):
+			return err
+		case !isValid:
+			return l.segments.newDamageError(position)
+		case next.isSeal:
+			return nil
+		}
+		if err := next.passTo(visit, position); err != nil {
+			return err
+		}
+	}
+	return nil
 }
