@@ -20,9 +20,10 @@ func addSettingsFlags(command *cobra.Command) (buildPatch func() map[string]any)
 	flags := command.Flags()
 	policy := flags.String("policy", "", "placement `policy`: predictive, reactive, static or static-readers")
 	numbers := map[string]*float64{
-		"link-mbit-s":    flags.Float64("link-mbit-s", 0, "capacity of each direction of each link between regions; 0 is unknown"),
-		"retained-share": flags.Float64("retained-share", 0, "share of its replicas' bytes beyond which a node evicts retained copies"),
-		"max-copies":     flags.Float64("max-copies", 0, maxCopiesUsage),
+		"link-mbit-s":         flags.Float64("link-mbit-s", 0, "capacity of each direction of each link between regions; 0 is unknown"),
+		"retained-share":      flags.Float64("retained-share", 0, "share of its replicas' bytes beyond which a node evicts retained copies"),
+		"max-copies":          flags.Float64("max-copies", 0, maxCopiesUsage),
+		"second-holder-share": flags.Float64("second-holder-share", 0, "share of the data, busiest first, that gets a second lease holder in its users' region"),
 	}
 	maxChanges := flags.Int("max-concurrent-changes", 0, "limit of the handoffs, swaps and other steps that one node runs at once")
 	durations := map[string]*time.Duration{
@@ -72,7 +73,7 @@ func newSettingsCommand() *cobra.Command {
 			table := newTable(writer)
 			fmt.Fprintf(table, "policy\t%s\nlink-mbit-s\t%v\nretained-share\t%v\nmax-copies\t%v\nrepair-after\t%vs\nregion-repair-after\t%vs\n",
 				settings.Policy, settings.LinkMbitS, settings.RetainedShare, settings.MaxCopies, settings.RepairAfterSeconds, settings.RegionRepairAfterSeconds)
-			fmt.Fprintf(table, "max-concurrent-changes\t%d\n", settings.MaxConcurrentChanges)
+			fmt.Fprintf(table, "second-holder-share\t%v\nmax-concurrent-changes\t%d\n", settings.SecondHolderShare, settings.MaxConcurrentChanges)
 			table.Flush()
 		})
 	}

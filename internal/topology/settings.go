@@ -13,6 +13,9 @@ type Settings struct {
 	// MaxCopies limits the bytes in all replicas and copies to this multiple of the user data, or is 0 for no limit. A
 	// limit saves disk and costs write latency, so it is off unless disk is short: see journal/copy-limit.md.
 	MaxCopies float64 `json:"max_copies"`
+	// SecondHolderShare is the share of the user data that gets a second lease holder in the region of its users, for
+	// the shards with the most reads per byte. See journal/machine-failure.md.
+	SecondHolderShare float64 `json:"second_holder_share"`
 	// MaxConcurrentChanges limits the handoffs, swaps and other steps that one node runs at once.
 	MaxConcurrentChanges int `json:"max_concurrent_changes"`
 	// RepairAfterSeconds is how long a node is silent before its replicas are rebuilt elsewhere.

@@ -94,7 +94,7 @@ func (s *Service) describePlacement(current *reconcileState) adminapi.Shard {
 		}
 	}
 	description.IsSettled = !current.status.IsChanging && plan.Leader == input.Leader && len(current.replacements) == 0 &&
-		len(description.LearnerRegions) == len(plan.Learners) && slices.Equal(description.ReaderRegions, input.ListNames(plan.Readers))
+		len(description.LearnerRegions) == len(current.learners) && slices.Equal(description.ReaderRegions, input.ListNames(plan.Readers))
 	return description
 }
 

@@ -139,8 +139,10 @@ type State struct {
 	Refusal *Refusal `protobuf:"bytes,8,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The regions that held a lease within the last day.
 	RecentHolders []*RecentHolder `protobuf:"bytes,9,rep,name=recent_holders,json=recentHolders,proto3" json:"recent_holders,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The region that lost the leadership through a failure or a restart, until leadership returns or is planned elsewhere.
+	FailbackRegion string `protobuf:"bytes,12,opt,name=failback_region,json=failbackRegion,proto3" json:"failback_region,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -248,6 +250,13 @@ func (x *State) GetRecentHolders() []*RecentHolder {
 		return x.RecentHolders
 	}
 	return nil
+}
+
+func (x *State) GetFailbackRegion() string {
+	if x != nil {
+		return x.FailbackRegion
+	}
+	return ""
 }
 
 type RecentHolder struct {
@@ -753,7 +762,7 @@ var File_internal_placement_controller_placement_proto protoreflect.FileDescript
 
 const file_internal_placement_controller_placement_proto_rawDesc = "" +
 	"\n" +
-	"-internal/placement/controller/placement.proto\x12\x0fsunkv.placement\"\xd4\x03\n" +
+	"-internal/placement/controller/placement.proto\x12\x0fsunkv.placement\"\xfd\x03\n" +
 	"\x05State\x12\x1f\n" +
 	"\vhome_region\x18\x01 \x01(\tR\n" +
 	"homeRegion\x12&\n" +
@@ -767,7 +776,8 @@ const file_internal_placement_controller_placement_proto_rawDesc = "" +
 	" \x03(\rR\x0elearnerMinutes\x12!\n" +
 	"\fcopy_regions\x18\a \x03(\tR\vcopyRegions\x122\n" +
 	"\arefusal\x18\b \x01(\v2\x18.sunkv.placement.RefusalR\arefusal\x12D\n" +
-	"\x0erecent_holders\x18\t \x03(\v2\x1d.sunkv.placement.RecentHolderR\rrecentHolders\">\n" +
+	"\x0erecent_holders\x18\t \x03(\v2\x1d.sunkv.placement.RecentHolderR\rrecentHolders\x12'\n" +
+	"\x0ffailback_region\x18\f \x01(\tR\x0efailbackRegion\">\n" +
 	"\fRecentHolder\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x16\n" +
 	"\x06minute\x18\x02 \x01(\rR\x06minute\"@\n" +

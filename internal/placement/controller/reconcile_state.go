@@ -29,6 +29,8 @@ type replacement struct {
 	expectedReads float64
 	// isStandby and isPinned are those of staging.Request.
 	isStandby, isPinned bool
+	// isSubstitute reports that node is not the target of its region.
+	isSubstitute bool
 }
 
 // reconcileState is a shard's current placement together with its plan.
@@ -41,6 +43,8 @@ type reconcileState struct {
 	plan    planner.Plan
 	// replacements become voters, and learners do not. Either may be a member already.
 	replacements, learners []replacement
+	// isFailback reports that plan.Leader is State.FailbackRegion, and listsLeader that its region has a substitute learner.
+	isFailback, listsLeader bool
 }
 
 // isLeaving reports that the learner that replaces the region's voter exists.
@@ -51,7 +55,7 @@ func (m *regionMembers) isLeaving(config *shard.Config) bool {
 // planShard returns nil while a voter's region is not in the topology. The configuration must not be joint.
 func (s *Service) planShard(led *ledShard, status shard.Status) *reconcileState {
 	now, tuning := s.config.Clock.Now(), planner.DefaultTuning(s.view.policy)
-	s.recordMoves(led, status.Config, now)
+	s.recordMoves(led, status, now)
 	current := &reconcileState{led: led, status: status, regions: make([]regionMembers, len(s.view.regions))}
 	current.input = planner.Input{
 		Now: now, Speed: s.config.Clock.Speed(), Policy: s.view.policy, RoundTripMs: s.view.roundTripMs,
@@ -73,8 +77,9 @@ func (s *Service) planShard(led *ledShard, status shard.Status) *reconcileState 
 	s.describeRegions(current)
 	s.describeRecentHolders(current)
 	s.planner.SetTuning(tuning)
-	current.plan = s.planner.ComputePlan(&current.input)
+	s.computePlan(current)
 	s.listReplacements(current)
+	s.planSubstitutes(current)
 	return current
 }
 

@@ -80,6 +80,7 @@ type ledShard struct {
 	nextReplicaID uint64
 	// purgedRegions lists the forbidden regions that were told to delete their copy.
 	purgedRegions []string
+	ranks         shardRanks
 
 	// lastStep is the last step that the Host accepted, and repeatCount how often it was started again in a row.
 	lastStep    step
@@ -104,6 +105,8 @@ type Service struct {
 	limiter  changeLimiter
 	moves    map[string]*adminapi.ShardMoves
 	handoffs handoffLog
+	outages  outageLog
+	ranking  holderRanking
 
 	stageRequests *peer.Outbox[*stage]
 	readyNotices  *peer.Outbox[stageOutcome]
@@ -121,7 +124,7 @@ func New(config Config) *Service {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	s := &Service{
 		config: config, self: config.Topology.Self(), planner: planner.New(planner.DefaultTuning(planner.Predictive)),
-		shards: make(map[shard.ID]*ledShard), moves: make(map[string]*adminapi.ShardMoves),
+		shards: make(map[shard.ID]*ledShard), moves: make(map[string]*adminapi.ShardMoves), outages: make(outageLog),
 		stageRequesters: make(map[shard.ID]stageRequester), copyValues: make(map[shard.ID]copyValue),
 	}
 	loop, network := config.Loop, config.Network
@@ -180,6 +183,7 @@ func (s *Service) forgetShard(led *ledShard, successor topology.NodeID) {
 	for _, request := range led.stages {
 		s.cancelStage(request)
 	}
+	s.ranking.removeShard(&led.ranks)
 	s.schedule.Remove(led.id)
 	delete(s.shards, led.id)
 }
@@ -192,7 +196,7 @@ func (s *Service) updateSubscription(led *ledShard) {
 		led.subscription = nil
 	} else if led.subscription == nil {
 		led.subscription = s.config.Demand.Subscribe(led.name, func(isLocalReport bool) {
-			if !isLocalReport || !led.ignoresLocalDemand {
+			if !isLocalReport || !led.ignoresLocalDemand || s.hasStaleRank(led) {
 				s.schedule.Add(led.id, 0)
 			}
 		})

@@ -37,9 +37,11 @@ func ListPinnedRegions(config *shard.Config) []string {
 }
 
 // recordMoves brings the shard's state up to its current settings and configuration.
-func (s *Service) recordMoves(led *ledShard, config *shard.Config, now time.Time) {
+func (s *Service) recordMoves(led *ledShard, status shard.Status, now time.Time) {
+	config := status.Config
 	if version := config.GetSettings().GetVersion(); led.state == nil {
 		led.state, led.settingsVersion = DecodeState(config), version
+		s.recordFailover(led, status)
 	} else if version != led.settingsVersion {
 		led.state.Pin, led.settingsVersion = DecodeState(config).Pin, version
 	}
@@ -66,7 +68,7 @@ func (s *Service) recordMoves(led *ledShard, config *shard.Config, now time.Time
 	}
 	state.VoterRegions = voterRegions
 	for _, member := range config.Members {
-		if isCounted && member.ReplicaId >= max(state.NextReplicaId, shard.VoterCount+1) {
+		if isCounted && member.ReplicaId >= max(state.NextReplicaId, shard.VoterCount+1) && !sharesRegion(config, member) {
 			state.LearnerMinutes = append(state.LearnerMinutes, minute)
 		}
 	}
@@ -77,6 +79,11 @@ func (s *Service) recordMoves(led *ledShard, config *shard.Config, now time.Time
 	})
 	state.HandoffMinutes = trimMoves(state.HandoffMinutes, minute, planner.MaxHandoffCount)
 	state.SwapMinutes = trimMoves(state.SwapMinutes, minute, planner.MaxSwapCount)
+}
+
+// sharesRegion reports whether member is a substitute or a replacement for another one in its region.
+func sharesRegion(config *shard.Config, member *shard.Member) bool {
+	return slices.ContainsFunc(config.Members, func(other *shard.Member) bool { return other != member && other.Region == member.Region })
 }
 
 func (state *State) addCopyRegion(region string) {

@@ -60,10 +60,10 @@ func (s *Service) chooseStep(current *reconcileState) step {
 		return swap
 	case isTransferDue && successor.isLeaving(config) && current.input.Available.Has(current.input.Leader):
 		// The learner that replaces the successor will lead.
-	case isTransferDue && hasUnstoredMoves(current.led, config):
+	case isTransferDue && (hasUnstoredMoves(current.led, config) || hasUnstoredFailback(current)):
 		return reconfigure
 	case isTransferDue:
-		return step{kind: stepTransfer, node: successor.voter.Node()}
+		return step{kind: stepTransfer, node: successor.voter.Node(), hasSlack: isIdleFailback(current)}
 	}
 	if len(change.added)+len(change.removed) > 0 {
 		reconfigure.hasSlack = true
@@ -87,7 +87,7 @@ type memberChange struct {
 func (s *Service) planMemberChange(current *reconcileState) (change memberChange) {
 	config, plan := current.status.Config, &current.plan
 	holders := plan.Readers
-	if holders != 0 || config.IsReader(current.regions[plan.Leader].voter.Node()) {
+	if holders != 0 || current.listsLeader || config.IsReader(current.regions[plan.Leader].voter.Node()) {
 		holders = holders.With(plan.Leader)
 	}
 	listReader := func(node topology.NodeID, region string) {
@@ -130,7 +130,7 @@ func (s *Service) canSkipStaging(current *reconcileState, added replacement) boo
 	hasCopy := current.input.CopyBudget == planner.CopiesUnlimited && slices.Contains(current.led.state.CopyRegions, node.Region)
 	sizeBytes := current.status.UserBytes
 	limitBytes := min(s.config.Demand.EstimateLoad(node.Region).BytesPerSecond*maxUnstagedDuration.Seconds(), maxUnstagedBytes)
-	return added.priority == staging.PriorityDemand && (float64(sizeBytes) <= limitBytes || hasCopy && sizeBytes <= maxUnstagedRetainedBytes)
+	return added.priority == staging.PriorityDemand && !added.isSubstitute && (float64(sizeBytes) <= limitBytes || hasCopy && sizeBytes <= maxUnstagedRetainedBytes)
 }
 
 // chooseSwap pairs a caught-up learner with a voter other than the leader.
@@ -172,6 +172,9 @@ func (s *Service) isUselessLearner(current *reconcileState, learner *shard.Membe
 	since, isLagging := led.laggingSince[learner.Node()]
 	if region == planner.NoRegion || isLagging && s.config.Loop.Now().Sub(since) >= learnerTimeout {
 		return true
+	}
+	if slices.ContainsFunc(current.learners, func(added replacement) bool { return added.node == learner.Node() }) {
+		return false
 	}
 	target := current.regions[region].target
 	isTarget := func(added replacement) bool { return added.node == target }

@@ -37,10 +37,11 @@ type clusterView struct {
 	nodes        []nodeHealth
 	roundTripMs  [][]float64
 	// clusterTime was read at readAt.
-	clusterTime time.Time
-	readAt      mono.Time
-	version     uint64
-	review      review
+	clusterTime      time.Time
+	readAt           mono.Time
+	version          uint64
+	review           review
+	hasSecondHolders bool
 	// nextSequence is the lowest ViewSequence whose members have not been polled.
 	nextSequence uint64
 }
@@ -60,6 +61,9 @@ func (s *Service) pollCluster() {
 	hasNewPolicy, hasNewClock := s.pollSettings()
 	previousNodes, previousRegionHealth := s.view.nodes, s.view.regionHealth
 	hasNewMembers := s.pollMembers()
+	if hasNewMembers {
+		s.recordOutages()
+	}
 	hasNewHealth := hasNewMembers && (!slices.Equal(previousRegionHealth, s.view.regionHealth) || s.concernsPlans(previousNodes))
 	version := s.config.ReadTopologyVersion()
 	hasNewOwners := version != s.view.version
@@ -78,6 +82,7 @@ func (s *Service) pollCluster() {
 		s.requestReview()
 	}
 	s.expireStageRequesters(hasNewMembers)
+	s.pollRanking()
 	// A resumed shard that had nothing left to do leaves its room unused.
 	s.resumeWaitingShards(s.limiter.maxChangeCount)
 }

@@ -127,7 +127,7 @@ func (s *Service) collectCounts() {
 			continue
 		}
 		for _, count := range counts {
-			name, owner := count.name, s.findOwner(s.self.Region, count.name)
+			name, owner := count.name, s.findTracker(s.self.Region, count.name)
 			s.countRequests(&count.requestCounts)
 			if owner == s.self.ID {
 				s.recordRequests(name, now, count.reads, count.writes)

@@ -135,7 +135,7 @@ func (s *Service) serveSubscriptions(from topology.NodeID, payload []byte) []byt
 			if s.advanceRecord(r, now).HasLive {
 				s.markDirty(r)
 			}
-			r.leader, r.isProvisional, r.unsent.HasPrediction = from, false, !r.Prediction().IsEmpty()
+			r.leader, r.isProvisional, r.unsent.HasPrediction = from, false, !r.Prediction().IsEmpty() && !r.isSubstitute
 			if report := s.takeReport(r); report.Prediction != nil || report.Live != nil {
 				reply.Reports = append(reply.Reports, report)
 			}

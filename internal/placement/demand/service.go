@@ -6,6 +6,7 @@
 package demand
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -67,6 +68,8 @@ type record struct {
 	isPredictionUnacknowledged bool
 	// isProvisional marks a record that only requests have created, for a shard that may not exist.
 	isProvisional bool
+	// isSubstitute marks a record that was created for a silent owner, which has the better model.
+	isSubstitute bool
 }
 
 // Service is a node's demand service. Except for ObserveRequest, its methods must be called on the event loop.
@@ -166,6 +169,16 @@ func (s *Service) findOwner(region, shardName string) topology.NodeID {
 	return s.config.Topology.SlotOwner(region, topology.ComputeSlot(shardName))
 }
 
+// findTracker returns the node that tracks a region's live demand: the slot's owner, or its substitute while it is silent.
+func (s *Service) findTracker(region, shardName string) topology.NodeID {
+	clusterView, slot := s.config.Topology, topology.ComputeSlot(shardName)
+	owner := clusterView.SlotOwner(region, slot)
+	if owner == 0 || clusterView.Health(owner) != topology.Suspect || clusterView.RegionHealth(region) != topology.Live {
+		return owner
+	}
+	return cmp.Or(clusterView.SlotSubstitute(region, slot), owner)
+}
+
 func (s *Service) readPolicy() planner.Policy {
 	return planner.Policy(s.config.Topology.Settings().Policy)
 }
@@ -177,6 +190,7 @@ func (s *Service) ensureRecord(name string) *record {
 		hash := xxhash.Sum64String(name)
 		r = &record{name: name, leader: s.leaders[hash], isProvisional: true}
 		delete(s.leaders, hash)
+		r.isSubstitute = s.findOwner(s.self.Region, name) != s.self.ID && s.findTracker(s.self.Region, name) == s.self.ID
 		s.records[name] = r
 	}
 	return r
@@ -211,7 +225,15 @@ func (s *Service) updateRecord(r *record, now time.Time) {
 		return
 	}
 	s.updates.Add(r, s.config.Clock.ComputeRealDelay(r.NextUpdate()))
-	if owner := s.findOwner(s.self.Region, r.name); owner != s.self.ID && owner != 0 {
+	switch owner := s.findOwner(s.self.Region, r.name); {
+	case owner == s.self.ID || owner == 0:
+		r.isSubstitute = false
+	case s.findTracker(s.self.Region, r.name) == s.self.ID:
+		changes.HasPrediction = false
+	case r.isSubstitute:
+		s.deleteRecord(r)
+		return
+	default:
 		s.models.Add(owner, r)
 		return
 	}

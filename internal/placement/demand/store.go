@@ -74,7 +74,7 @@ func (s *Service) storeModels(done func()) {
 	write := &modelWrite{region: s.region, models: make([]storedModel, count)}
 	for index, r := range s.store.dirty[:count] {
 		r.isDirty, write.models[index].name = false, r.name
-		if current := s.records[r.name]; current != nil {
+		if current := s.records[r.name]; current != nil && !current.isSubstitute {
 			write.models[index].model, write.models[index].exists = current.Model, true
 		}
 	}
@@ -190,7 +190,7 @@ func (s *Service) receiveModelReply(to topology.NodeID, records []*record, paylo
 
 // finishModelChange stores a model that was changed from outside, and predicts from it after delay.
 func (s *Service) finishModelChange(r *record, delay time.Duration) {
-	r.isProvisional = false
+	r.isProvisional, r.isSubstitute = false, false
 	r.InvalidatePrediction()
 	s.markDirty(r)
 	s.updates.Add(r, delay)

@@ -85,7 +85,7 @@ func (s *Service) RequestReports(subscription *Subscription) {
 	}
 	var owners []topology.NodeID
 	for _, region := range s.config.Topology.Regions() {
-		if owner := s.findOwner(region, subscription.name); owner != 0 {
+		if owner := s.findTracker(region, subscription.name); owner != 0 {
 			owners = append(owners, owner)
 			if !slices.Contains(subscription.owners, owner) {
 				subscription.unanswered = append(subscription.unanswered, owner)

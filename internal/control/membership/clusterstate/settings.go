@@ -42,6 +42,7 @@ func PatchSettings(settings topology.Settings, patch []byte) ([]byte, error) {
 		{"link_mbit_s", settings.LinkMbitS, 0, 1e9},
 		{"retained_share", settings.RetainedShare, 0, 1e6},
 		{"max_copies", settings.MaxCopies, 0, 1e6},
+		{"second_holder_share", settings.SecondHolderShare, 0, shard.VoterCount},
 		{"max_concurrent_changes", float64(settings.MaxConcurrentChanges), 1, 1e6},
 		{"repair_after_seconds", settings.RepairAfterSeconds, 1, maxSettingSeconds},
 		{"region_repair_after_seconds", settings.RegionRepairAfterSeconds, 1, maxSettingSeconds},

@@ -1,0 +1,64 @@
+package controller
+
+import (
+	"cmp"
+
+	"sunkv/internal/placement/planner"
+	"sunkv/internal/shard"
+)
+
+// recordFailover runs once per term. A change of the leader that demand did not cause, and the failback that undoes
+// it, count against no limit.
+func (s *Service) recordFailover(led *ledShard, status shard.Status) {
+	state := led.state
+	predecessor, isKnown := s.config.Topology.Node(status.Predecessor)
+	wasVacated := isKnown && (s.isShuttingDown(predecessor.ID) || s.config.Topology.SlotOwner(predecessor.Region, led.slot) != predecessor.ID)
+	if status.IsFailover || wasVacated {
+		state.FailbackRegion, state.LeaderRegion = cmp.Or(state.FailbackRegion, predecessor.Region, state.LeaderRegion), s.self.Region
+	}
+	if state.FailbackRegion == s.self.Region {
+		state.FailbackRegion, state.LeaderRegion = "", s.self.Region
+	}
+}
+
+// computePlan plans as if State.FailbackRegion still led, once its voter is available. Leadership thus returns unless
+// demand would have moved it away meanwhile.
+func (s *Service) computePlan(current *reconcileState) {
+	state, input := current.led.state, &current.input
+	region := s.view.findRegion(state.FailbackRegion)
+	isDue := (input.Voters & input.Available).Has(region) && !input.IsHeld
+	if isDue {
+		input = new(*input)
+		input.Leader, input.Readers = region, input.Readers.Without(region)
+	}
+	current.plan = s.planner.ComputePlan(input)
+	current.isFailback = isDue && current.plan.Leader == region
+	if isDue && !current.isFailback || !input.Voters.Has(region) || current.led.isSystem() {
+		state.FailbackRegion = ""
+	}
+	current.plan.IgnoresLeaderDemand = current.plan.IgnoresLeaderDemand && !isDue
+	s.applyHoldDown(current)
+}
+
+// applyHoldDown gives a flapping node a read lease instead of the leadership. Its next outage then needs no election.
+func (s *Service) applyHoldDown(current *reconcileState) {
+	input, plan := &current.input, &current.plan
+	successor := plan.Leader
+	if successor == input.Leader || !input.Available.Has(input.Leader) || !s.pollHoldDown(current.led, current.regions[successor].voter.Node()) {
+		return
+	}
+	plan.Leader, plan.Readers, current.isFailback = input.Leader, plan.Readers.Without(input.Leader), false
+	if input.Pin != nil || input.Readers.Has(successor) || estimatePresentReads(input, successor) > 0 {
+		plan.Readers = plan.Readers.With(successor)
+	}
+}
+
+// hasUnstoredFailback reports whether the planned leader would find a stale State.FailbackRegion.
+func hasUnstoredFailback(current *reconcileState) bool {
+	return !current.isFailback && DecodeState(current.status.Config).FailbackRegion != current.led.state.FailbackRegion
+}
+
+// isIdleFailback reports that no user waits for the planned handoff.
+func isIdleFailback(current *reconcileState) bool {
+	return current.isFailback && current.input.Policy != planner.Static && estimatePresentReads(&current.input, current.plan.Leader) == 0
+}
