@@ -119,3 +119,36 @@ func TestAnyMissingSegmentIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkOpen restarts a store whose largest memtable is nearly full, with an entry and a record for each write.
+func BenchmarkOpen(b *testing.B) {
+	const writeCount, shardCount, valueBytes = 400_000, 2000, 300
+	directory, options := b.TempDir(), Options{CacheBytes: memTableDivisor * maxMemTableBytes}
+	engine, err := Open(directory, options)
+	check(b, err)
+	// Memtables start small, and this one batch takes them to their full size.
+	put(b, engine, "a", string(make([]byte, maxMemTableBytes/3)), false)
+	check(b, errors.Join(FlushLog(engine), FlushLog(engine)))
+	for number := range writeCount {
+		shardID, batch := uint64(number%shardCount), engine.NewBatch()
+		value := createValue(shardID, number, valueBytes)
+		batch.AppendEntry(shardID, uint64(number/shardCount), value)
+		batch.Put(encodeNumberedKey(storage.PrefixData, shardID, number), value)
+		check(b, batch.Commit(false))
+	}
+	check(b, engine.Close())
+	for b.Loop() {
+		b.StopTimer()
+		restarted := b.TempDir()
+		check(b, os.CopyFS(restarted, os.DirFS(directory)))
+		b.StartTimer()
+		engine, err := Open(restarted, options)
+		b.StopTimer()
+		check(b, err)
+		if _, found, _ := engine.Get(encodeNumberedKey(storage.PrefixData, shardCount-1, writeCount-1), nil); !found {
+			b.Fatal("the last record is missing")
+		}
+		check(b, engine.Close())
+		b.StartTimer()
+	}
+}

@@ -2,6 +2,7 @@ package pebblestore
 
 import (
 	"bytes"
+	"errors"
 	"math"
 	"slices"
 	"strings"
@@ -84,4 +85,15 @@ func TestIdleShardKeepsNoSegment(t *testing.T) {
 	if count := len(engine.entries.shards); count > 0 {
 		t.Errorf("the index holds %d idle shards", count)
 	}
+}
+
+func TestSpilledEntriesAreDurableBeforeTheirSegmentIsRemoved(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	engine := openSegmentedStore(t, fileSystem)
+	defer engine.Close()
+	appendEntry(t, engine, 1, 0, 100)
+	check(t, errors.Join(FlushLog(engine), engine.fileSystem.syncDirectory("store")))
+	restarted := openSegmentedStore(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}))
+	defer restarted.Close()
+	expectEntries(t, restarted, 1, 1, 100)
 }

@@ -69,7 +69,6 @@ func modifyFile(t *testing.T, fileSystem vfs.FS, path string, modify func(conten
 }
 
 // Each generation continues on what a crash during the previous one has left, with any subset of its unsynced blocks.
-// Payloads of equal sizes would let the remains of a torn tail line up with new records.
 func TestRepeatedCrashesKeepAPrefixWithAllSyncedRecords(t *testing.T) {
 	for seed := range uint64(100) {
 		random, fileSystem := rand.New(rand.NewPCG(seed, 0)), vfs.NewCrashableMem()
@@ -100,6 +99,22 @@ func TestRepeatedCrashesKeepAPrefixWithAllSyncedRecords(t *testing.T) {
 			}
 			check(t, log.Close())
 		}
+	}
+}
+
+func TestRemainsOfATornTailNeverFollowNewRecords(t *testing.T) {
+	options := buildOptions(vfs.NewMem(), 1<<20)
+	log := createLog(t, options)
+	_, _, err := log.Append([]byte("torn"))
+	check(t, errors.Join(err, appendSynced(log, []byte("remains"))))
+	modifyFile(t, options.FileSystem, options.formatPath(1), func(contents []byte) []byte {
+		return bytes.Replace(contents, []byte("torn"), make([]byte, 4), 1)
+	})
+	log, _, err = openLog(options)
+	check(t, err)
+	check(t, appendSynced(log, []byte("next")))
+	if _, payloads, err := openLog(options); !slices.Equal(payloads, []string{"next"}) {
+		t.Errorf("Open returned the payloads %q and error %v", payloads, err)
 	}
 }
 
