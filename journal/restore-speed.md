@@ -1,0 +1,34 @@
+# Restoring faster
+
+**Problem.** A restore loaded 25 to 50 MB/s or 16 small shards a second, and led all shards from one region. The targets are 100 MB/s and 1,000 shards a second, each led from its home.
+
+**Roofline.** A small shard needs about ten round trips of up to 250 ms, so 1,000 a second need over 2,000 in flight. Large shards are limited by the disk. The benchmark's six nodes share one
+that writes 1.3 to 2.3 GB/s. Three replicas that write each byte 6.6 times allow 65 to 115 MB/s, and at 3.4 times 125 to 225 MB/s.
+
+`go run ./benchmarks/restore -shard-count N -keys-per-shard K` restores incompressible values of 1,000 bytes into six emulated regions with 10 Gbit/s links, and reads every value back.
+Unless noted, the figures are three alternating runs on an idle 32-core AMD EPYC.
+
+| Change | Load | Before | After |
+| --- | --- | --- | --- |
+| Batches of 256 small shards (2ede59b) | 10,000 of 10 KB | 16 a second, on 120 | about 6,000 shards when the run was ended after 40 s |
+| The router takes the new record, the leader retries a busy command itself, no slow start (f297ced, measured with the next row) | the same | as above | 1,473 to 1,517 a second |
+| | 12 of 60 MB | 44 to 55 MB/s | 52 to 59 MB/s, within the noise |
+| Count permitted replication as bulk traffic (1d9ab93) | 8 MB at 10 Mbit/s, virtual time | 37% of the link | 59%, with the slowest read at 60 ms in both |
+| The shared write-ahead log (06b678a, with three small tunings of the request path) | 12 of 100 MB | 71 to 94 MB/s, 23 to 24 GB written | 110 to 120 MB/s, 12 to 13 GB |
+
+I expected concurrency alone to suffice for small shards. It stalled instead, probably on the searches that each retry forced. The third change confirms a guess in [backup.md](backup.md).
+
+| Load | 0cdcc34 | f88d6dd |
+| --- | --- | --- |
+| 12 of 30 MB | 23, 48, 50 MB/s; 2 at home | 76, 77, 77 MB/s; all at home |
+| 12 of 300 MB, one run | | 91 MB/s; all at home |
+| 120 of 10 KB | 7.3 s; 20 at home | 2.8 to 2.9 s; all at home |
+| 1,000 and 10,000 of 10 KB, one run each | | 3.0 s, and 7.5 s or 1,331 a second; all at home |
+| 1 of 600 MB, one run on a busy machine | | 30 MB/s; not at home when the command returned |
+| 1 of 3 GB, one run on a starved host | | unfinished after 100 s, including the generation of the file |
+
+So 100 MB/s is met at 1.2 GB, and missed at 3.6 GB and by a single shard. Why one shard is so much slower was not isolated. Its records pass through one Raft log and one apply task at a time.
+
+The load sometimes moves leadership, and the planner moves no shard without demand. The last leader now hands the shard back in the background.
+
+Not built: sending the records to each voter for ingestion as tables. It would write each byte once, but a voter or a staged copy that missed part of them could not tell from its log.
