@@ -38,3 +38,20 @@ Seeds 1 to 2,000 gave these failures. A lost write was attributed to the timeout
 
 A tenth of the seeds open the real store on Pebble's crashable file system. Mirroring every batch into the memory engine would have made their crashes exactly repeatable,
 but that wrapper would have to follow every change of the engine's interface, so it was not built. The memory engine keeps the other seeds deterministic.
+
+## What it found in the new code
+
+All of these cost availability. None lost a write or gave a wrong answer.
+
+| Failure | Share of seeds |
+| --- | --- |
+| A stall of a long apply task went unnoticed, so its leader kept the lease and served no write. | 1% |
+| A rolled-back node at a new address could not join without the catalog, whose restarted voter waited for that node's former id. | 0.2% |
+| A learner of the catalog was planned twice, so every change of that shard was refused and a lost member stayed. | 0.15% |
+| After two rollbacks, a node answered only for one of its former ids. | 0.05% |
+| A node that was declared lost got no round trips until the catalog recorded its return, and never became ready. | 2 seeds |
+| A deposed leader with a stalled log and a full write window refused writes at once, so senders never searched for its successor. | 1 seed |
+| A voter waited 4 s before a full copy, for a source that needed a copy itself. | 1 seed |
+
+One seed drew a node window of 4 KiB for 24 shards, less than the writes that measure recovery, and one shard got no share of it for 2 s: shards poll for
+the node's window and are not queued. The smallest window now grows with the number of shards. The unfairness remains.
