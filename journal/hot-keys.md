@@ -43,8 +43,9 @@ Medians of 21 reads on real processes, alternately, on a busy machine:
 | Old page | 218.8, 219.4, 220.9 ms | 1.2, 1.5, 1.4 ms |
 | Other field | 219.6, 219.4, 220.5 ms | 0.8, 0.9, 0.9 ms |
 
-`BenchmarkTryRead`, a `GET` without overlap, took 613, 534, 780 and 692 ns at 65d8dee, and 628, 656, 643 and 675 ns at 724cf4a,
-without allocations: within that machine's noise. `BenchmarkReadBefore` behind 1, 10 and 100 entries: `HGET` 4.6, 5.2 and 18 µs;
+`BenchmarkTryRead`, a `GET` without overlap, took 433, 467, 493, 515 and 457 ns at 65d8dee, and 457, 551, 540, 462 and 495 ns at 724cf4a,
+alternately on an idle machine and without allocations. The new median is 6% higher, and within the old range.
+`BenchmarkReadBefore` behind 1, 10 and 100 entries: `HGET` 4.6, 5.2 and 18 µs;
 a page of 50 with `MAXLEN` 21, 22 and 71 µs.
 
 The property test applies every subsequence of up to four random payloads (blocks, maintenance and legacy ones too) and
