@@ -42,7 +42,7 @@ func DefaultTuning(policy Policy) Tuning {
 	tuning := Tuning{
 		ArrivalWeight:       10,
 		ArrivalRateFloor:    5,
-		WriteCostPerMs:      0.02,
+		WriteCostPerMs:      0.03,
 		LeaseCostPerHour:    0.3,
 		LeaseHysteresis:     1.5,
 		HandoffCost:         3,
@@ -52,7 +52,7 @@ func DefaultTuning(policy Policy) Tuning {
 		ConflictShare:       0.03,
 		LinkCostPerSecond:   2,
 		CopiedBytesPerRead:  3e6,
-		MinCopyPresence:     RegularPresence,
+		MinCopyPresence:     0.1,
 		NewTeamProbability:  0.02,
 		SessionHours:        2.5,
 		SilenceWeight:       0.7,
