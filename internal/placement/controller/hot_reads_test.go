@@ -9,7 +9,7 @@ import (
 )
 
 // TestLeaderMovesOnlyToReadsThatWait has tokyo write a counter 4 times a second, and read another key 25 times.
-// Oregon reads 100 times a second.
+// After 10 s, oregon reads 100 times a second.
 func TestLeaderMovesOnlyToReadsThatWait(t *testing.T) {
 	for oregonKey, expectedLeader := range map[string]string{"{acme}counter": "oregon", "{acme}seed": "tokyo"} {
 		t.Run(oregonKey, func(t *testing.T) {
@@ -34,7 +34,7 @@ func TestLeaderMovesOnlyToReadsThatWait(t *testing.T) {
 				if tick%4 == 0 {
 					run("tokyo", "GET", "{acme}seed")
 				}
-				if !run("oregon", "GET", oregonKey) {
+				if tick >= 1000 && !run("oregon", "GET", oregonKey) {
 					slowCounts[tick/200]++
 				}
 				f.RunFor(10 * time.Millisecond)

@@ -20,6 +20,7 @@ const (
 	maxUnstagedDuration      = 250 * time.Millisecond
 	maxUnstagedBytes         = 1 << 20
 	maxUnstagedRetainedBytes = 16 << 20
+	maxBacklogDivisor        = 3
 )
 
 type stepKind uint8
@@ -129,7 +130,9 @@ func (s *Service) canSkipStaging(current *reconcileState, added replacement) boo
 	// Under a limit, the copy may have been evicted.
 	hasCopy := current.input.CopyBudget == planner.CopiesUnlimited && slices.Contains(current.led.state.CopyRegions, node.Region)
 	sizeBytes := current.status.UserBytes
-	limitBytes := min(s.config.Demand.EstimateLoad(node.Region).BytesPerSecond*maxUnstagedDuration.Seconds(), maxUnstagedBytes)
+	load := s.config.Demand.EstimateLoad(node.Region)
+	// Beside a backlog, the node has only a part of its region's budget.
+	limitBytes := min(load.BytesPerSecond*maxUnstagedDuration.Seconds(), maxUnstagedBytes) / (1 + min(load.Backlog.Seconds(), maxBacklogDivisor))
 	return added.priority == staging.PriorityDemand && !added.isSubstitute && (float64(sizeBytes) <= limitBytes || hasCopy && sizeBytes <= maxUnstagedRetainedBytes)
 }
 

@@ -14,8 +14,9 @@ const (
 	reportInterval = 10 * time.Minute
 	// reportGrowth is the factor by which a session's requests must grow to be reported sooner.
 	reportGrowth = 1.3
-	// waitMemory is the number of reads over which their share of waits is averaged.
-	waitMemory = 500
+	// waitMemory is the number of reads over which their share of waits is averaged. It is reported from minHolderReads on.
+	minHolderReads = 100
+	waitMemory     = 500
 	// livePredictionInterval is the shortest time between two predictions that live demand causes.
 	livePredictionInterval = 2 * time.Hour
 	// Requests at a time with at least expectedPresence confirm the prediction, which then stands until minSilence after them.
@@ -42,8 +43,8 @@ type Tracker struct {
 	reads, writes rateEstimator
 	// hasEndedRate reports that one of them has restarted since the last report.
 	hasEndedRate bool
-	// waitShare is planner.Live.WaitShare. It outlives the session.
-	waitShare float64
+	// holderReads and waitingReads are the decayed counts of ObserveWaits. They outlive the session.
+	holderReads, waitingReads float64
 
 	// unreported holds the requests since the last report.
 	unreported    forecast.Sample
@@ -82,11 +83,8 @@ func (t *Tracker) Observe(now time.Time, reads, writes int) (needsUpdate bool) {
 
 // ObserveWaits records that waitCount of readCount reads at a lease holder other than the leader waited for a write.
 func (t *Tracker) ObserveWaits(readCount, waitCount int) {
-	if readCount > 0 {
-		weight := -math.Expm1(-float64(readCount) / waitMemory)
-		t.waitShare += weight * (min(float64(waitCount)/float64(readCount), 1) - t.waitShare)
-		t.waitShare = max(t.waitShare, planner.MinWaitShare)
-	}
+	decay := math.Exp(-float64(readCount) / waitMemory)
+	t.holderReads, t.waitingReads = t.holderReads*decay+float64(readCount), t.waitingReads*decay+float64(waitCount)
 }
 
 func (t *Tracker) sumWeights() float64 { return t.reads.count + t.writes.count }
@@ -181,7 +179,10 @@ func (t *Tracker) Live(now time.Time) planner.Live {
 	if t.requestCount == 0 || now.Sub(t.lastRequest).Abs() > planner.SessionGap {
 		return planner.Live{}
 	}
-	live := planner.Live{Start: t.sessionStart, LastRequest: t.lastRequest, RequestCount: t.requestCount, WaitShare: t.waitShare}
+	live := planner.Live{Start: t.sessionStart, LastRequest: t.lastRequest, RequestCount: t.requestCount}
+	if t.holderReads >= minHolderReads {
+		live.WaitShare = max(t.waitingReads/t.holderReads, planner.MinWaitShare)
+	}
 	live.ReadsPerHour, live.WritesPerHour = t.estimateRates()
 	return live
 }

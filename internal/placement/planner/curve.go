@@ -26,8 +26,8 @@ const (
 	overtimePresence = 0.02
 	// forecastRequestWeight is the number of live requests whose rate is as credible as the forecast's.
 	forecastRequestWeight = 6
-	// minWriteShare is assumed of any demand, because a short session may not have shown a write yet.
-	minWriteShare = 0.02
+	// A session without a write may not have shown one yet. It is taken to have one in its requests and priorRequestCount more.
+	priorRequestCount = 50
 	// earlyValueShare is the share of a region's lease value that may precede the deadline of its copy.
 	earlyValueShare = 0.02
 )
@@ -136,8 +136,9 @@ func blendRates(point forecast.Point, live *Live, hours float64) (reads, writes 
 		return 0, 0
 	}
 	reads = (liveWeight*live.ReadsPerHour + forecastRequestWeight*point.ReadsPerHour) / totalWeight
-	writes = (liveWeight*live.WritesPerHour + forecastRequestWeight*point.WritesPerHour) / totalWeight
-	return reads, max(writes, reads*minWriteShare)
+	liveWrites := max(live.WritesPerHour, live.ReadsPerHour/(float64(live.RequestCount)+priorRequestCount))
+	writes = (liveWeight*liveWrites + forecastRequestWeight*point.WritesPerHour) / totalWeight
+	return reads, writes
 }
 
 // selectDemand returns the parts of a region's demand that the policy uses and that are still current.

@@ -199,7 +199,10 @@ func (p *Planner) chooseReaders(option *leaderOption, step int) float64 {
 		value := p.computeLeaseValue(region, step)
 		baseCost += value + p.curves[region].writesPerHour[step]*p.tuning.WriteCostPerMs*roundTrips[region]
 		inFlightCount := writesPerMs * roundTrips[region]
-		waitShare := max(min(p.curves[region].waitShare, inFlightCount), min(inFlightCount*p.tuning.ConflictShare, maxAssumedWaitShare))
+		waitShare := min(p.curves[region].waitShare, inFlightCount)
+		if waitShare == 0 {
+			waitShare = min(inFlightCount*p.tuning.ConflictShare, maxAssumedWaitShare)
+		}
 		if value = value*(1-waitShare) - p.tuning.LeaseCostPerHour; value <= 0 {
 			continue
 		}
