@@ -20,7 +20,7 @@ const (
 	maxShardsPerStripe = 4096
 	// maxReusedShardCount bounds the memory that a stripe keeps.
 	maxReusedShardCount = 256
-	// Requests are collected every schedule.Resolution. Those that left the region wait less, because they may trigger a move.
+	// Requests are collected every eventloop.TimerResolution. Those that left the region wait less, because they may trigger a move.
 	forwardedCollectDelay = 10 * time.Millisecond
 )
 

@@ -23,7 +23,7 @@ import (
 	"sunkv/internal/topology"
 )
 
-// Package placement uses the kinds from peer.KindBasePlacement+8 on.
+// Package controller uses the kinds from peer.KindBasePlacement+8 on.
 const (
 	kindCounts = peer.KindBasePlacement + iota
 	kindReports

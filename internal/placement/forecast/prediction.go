@@ -9,11 +9,11 @@ import (
 )
 
 const (
-	// Step is the spacing of an Prediction's samples.
+	// Step is the spacing of a Prediction's samples.
 	Step = 15 * time.Minute
-	// StepCount is the number of samples in an Prediction, which thus covers 32 hours.
+	// StepCount is the number of samples in a Prediction, which thus covers 32 hours.
 	StepCount = 128
-	// MaxPredictionBytes is the largest encoding of an Prediction.
+	// MaxPredictionBytes is the largest encoding of a Prediction.
 	MaxPredictionBytes = predictionHeaderBytes + StepCount
 
 	stepsPerRate          = 8
