@@ -1,6 +1,9 @@
 package pebblestore
 
 import (
+	"context"
+	"sync"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"sunkv/internal/storage"
@@ -10,51 +13,68 @@ import (
 // less. It is below overloadSublevelCount, so that pauses do not slow staging.
 const urgentSublevelCount = 6
 
-// compactionScheduler is Pebble's default scheduler, with a compactionPacer for each compaction. It lacks the ticker,
-// which wakes an idle process ten times a second only to notice that more compactions may run at once.
+// compactionScheduler runs as many compactions as Pebble allows, each with a compactionPacer. Unlike Pebble's default, it
+// has no ticker, which would wake an idle process ten times a second.
 type compactionScheduler struct {
-	*pebble.ConcurrencyLimitScheduler
-	store pacedStore
-}
-
-// pacedStore paces the compactions that the scheduler starts.
-type pacedStore struct{ pebble.DBForCompaction }
-
-func (s pacedStore) Schedule(grant pebble.CompactionGrantHandle) bool {
-	return s.DBForCompaction.Schedule(s.newPacer(grant))
-}
-
-func (s pacedStore) newPacer(grant pebble.CompactionGrantHandle) *compactionPacer {
-	isUrgent := func() bool { return s.GetAllowedWithoutPermission() > 1 }
-	return &compactionPacer{CompactionGrantHandle: grant, isUrgent: isUrgent}
+	store pebble.DBForCompaction
+	// granter offers free slots to waiting compactions. That needs a lock of Pebble which its callers may hold.
+	granter      backgroundTask
+	mutex        sync.Mutex
+	runningCount int
 }
 
 func newCompactionScheduler() *compactionScheduler {
-	// Pebble exports no other constructor.
-	return &compactionScheduler{ConcurrencyLimitScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()}
+	return &compactionScheduler{granter: newBackgroundTask()}
 }
 
-func (s *compactionScheduler) Register(goroutineCount int, store pebble.DBForCompaction) {
-	s.store = pacedStore{store}
-	s.ConcurrencyLimitScheduler.Register(goroutineCount, s.store)
+func (s *compactionScheduler) Register(_ int, store pebble.DBForCompaction) {
+	s.store = store
+	s.granter.runRounds(0, func(ctx context.Context) {
+		for ctx.Err() == nil && s.acquireSlot() {
+			if isWaiting, _ := store.GetWaitingCompaction(); !isWaiting || !store.Schedule(s.newPacer()) {
+				s.releaseSlot()
+				return
+			}
+		}
+	})
 }
+
+func (s *compactionScheduler) Unregister() { s.granter.stop() }
 
 func (s *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
-	isGranted, grant := s.ConcurrencyLimitScheduler.TrySchedule()
-	if !isGranted {
+	if !s.acquireSlot() {
+		s.granter.scheduleRound() // It may hold the last slot without using it.
 		return false, nil
 	}
-	return true, s.store.newPacer(grant)
+	return true, s.newPacer()
 }
 
-// UpdateGetAllowedWithoutPermission takes a free slot and returns it, which offers all free slots to waiting
-// compactions. That needs a lock that the caller holds.
-func (s *compactionScheduler) UpdateGetAllowedWithoutPermission() {
-	go func() {
-		if isGranted, grant := s.TrySchedule(); isGranted {
-			grant.Done()
-		}
-	}()
+func (s *compactionScheduler) UpdateGetAllowedWithoutPermission() { s.granter.scheduleRound() }
+
+func (s *compactionScheduler) acquireSlot() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.runningCount >= s.store.GetAllowedWithoutPermission() {
+		return false
+	}
+	s.runningCount++
+	return true
+}
+
+func (s *compactionScheduler) releaseSlot() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.runningCount--
+}
+
+func (s *compactionScheduler) newPacer() *compactionPacer {
+	return &compactionPacer{
+		isUrgent: func() bool { return s.store.GetAllowedWithoutPermission() > 1 },
+		onDone: func() {
+			s.releaseSlot()
+			s.granter.scheduleRound()
+		},
+	}
 }
 
 // CountCompactedBytes returns the bytes that compactions have written since engine was opened. It can block briefly.

@@ -15,11 +15,15 @@ const (
 
 // compactionPacer makes one compaction yield to requests.
 type compactionPacer struct {
-	pebble.CompactionGrantHandle
+	onDone func()
 	// isUrgent reports that compactions lag.
 	isUrgent func() bool
 	pacer    yield.Pacer
 }
+
+func (*compactionPacer) Started()                                          {}
+func (*compactionPacer) CumulativeStats(pebble.CompactionGrantHandleStats) {}
+func (p *compactionPacer) Done()                                           { p.onDone() }
 
 // MeasureCPU is called by the compaction after every few keys.
 func (p *compactionPacer) MeasureCPU(kind pebble.CompactionGoroutineKind) {
