@@ -36,8 +36,12 @@ func encodeChunk(chunk *Chunk) []byte {
 	header := peer.Marshal(chunk)
 	chunk.Records = records
 	encoded := protowire.AppendBytes(takeBuffer(protowire.SizeBytes(len(header))+s2.MaxEncodedLen(len(records))+checksumBytes), header)
-	compressed := s2.Encode(encoded[len(encoded):cap(encoded)], records)
-	return binary.LittleEndian.AppendUint64(encoded[:len(encoded)+len(compressed)], computeChecksum(header, records))
+	if chunk.IsUncompressed {
+		encoded = append(encoded, records...)
+	} else {
+		encoded = encoded[:len(encoded)+len(s2.Encode(encoded[len(encoded):cap(encoded)], records))]
+	}
+	return binary.LittleEndian.AppendUint64(encoded, computeChecksum(header, records))
 }
 
 func computeChecksum(header, records []byte) uint64 {
@@ -46,24 +50,25 @@ func computeChecksum(header, records []byte) uint64 {
 	return digest.Sum64()
 }
 
-// decodeChunk returns a chunk whose Records the caller may pass to releaseBuffer.
-func decodeChunk(encoded []byte) (*Chunk, error) {
+// decodeChunk returns a chunk whose Records share the memory of encoded or of buffer, which the caller may release.
+func decodeChunk(encoded []byte) (chunk *Chunk, buffer []byte, err error) {
 	header, headerBytes := protowire.ConsumeBytes(encoded)
-	if headerBytes < 0 || len(encoded) < headerBytes+checksumBytes {
-		return nil, errChunkCorrupt
+	if chunk = new(Chunk); headerBytes < 0 || len(encoded) < headerBytes+checksumBytes || chunk.UnmarshalVT(header) != nil {
+		return nil, nil, errChunkCorrupt
 	}
-	compressed, checksum := encoded[headerBytes:len(encoded)-checksumBytes], encoded[len(encoded)-checksumBytes:]
-	length, err := s2.DecodedLen(compressed)
-	if err != nil || length > maxChunkBytes {
-		return nil, errChunkCorrupt
+	checksumOffset := len(encoded) - checksumBytes
+	if chunk.Records = encoded[headerBytes:checksumOffset]; !chunk.IsUncompressed {
+		length, lengthErr := s2.DecodedLen(chunk.Records)
+		if lengthErr != nil || length > maxChunkBytes {
+			return nil, nil, errChunkCorrupt
+		}
+		buffer, err = s2.Decode(takeBuffer(length), chunk.Records)
+		chunk.Records = buffer
 	}
-	records, err := s2.Decode(takeBuffer(length), compressed)
-	chunk := &Chunk{}
-	if err != nil || computeChecksum(header, records) != binary.LittleEndian.Uint64(checksum) || chunk.UnmarshalVT(header) != nil {
-		return nil, errChunkCorrupt
+	if err != nil || computeChecksum(header, chunk.Records) != binary.LittleEndian.Uint64(encoded[checksumOffset:]) {
+		return nil, nil, errChunkCorrupt
 	}
-	chunk.Records = records
-	return chunk, nil
+	return chunk, buffer, nil
 }
 
 // fillRecords reads the chunk's records, until they reach targetBytes or the scan maxScanBytes, and sets NextKey.
@@ -71,7 +76,7 @@ func (c *Chunk) fillRecords(scanner *storage.ChangeScanner, targetBytes int) err
 	if c.BaseIndex == c.Index {
 		return nil
 	}
-	var encoded []byte
+	var header []byte
 	scannedBytes := 0
 	return scanner.Scan(c.StartKey, func(key []byte, record storage.Record) bool {
 		if len(c.Records) >= targetBytes || scannedBytes >= maxScanBytes {
@@ -80,8 +85,9 @@ func (c *Chunk) fillRecords(scanner *storage.ChangeScanner, targetBytes int) err
 		}
 		scannedBytes += recordScanBytes + len(key) + len(record.Value)
 		if record.Index > c.BaseIndex || c.BaseIndex == 0 {
-			encoded = record.Append(encoded[:0])
-			c.Records = protowire.AppendBytes(protowire.AppendBytes(c.Records, key), encoded)
+			header = storage.Record{Index: record.Index, IsTombstone: record.IsTombstone}.Append(header[:0])
+			c.Records = protowire.AppendVarint(protowire.AppendBytes(c.Records, key), uint64(len(header)+len(record.Value)))
+			c.Records = append(append(c.Records, header...), record.Value...)
 		}
 		return true
 	})

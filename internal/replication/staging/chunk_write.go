@@ -29,9 +29,9 @@ type chunkWrite struct {
 }
 
 func (w *chunkWrite) run(engine storage.Engine) error {
-	chunk, err := decodeChunk(w.encoded)
+	chunk, buffer, err := decodeChunk(w.encoded)
 	if w.rejection = err; w.rejection == nil {
-		defer releaseBuffer(chunk.Records)
+		defer releaseBuffer(buffer)
 		w.rejection = w.accept(chunk)
 	}
 	switch {

@@ -8,6 +8,14 @@ import (
 	"sunkv/internal/topology"
 )
 
+const (
+	// fastLinkRate is the bytes per second from which a link outruns the processors and the disk of one copy.
+	fastLinkRate = 100e6
+	// On such a link, a chunk that keeps over maxCompressedShare of its size is followed by uncompressedChunkCount others.
+	maxCompressedShare     = 0.85
+	uncompressedChunkCount = 15
+)
+
 // passReader reads the chunks of one pass, on a worker.
 type passReader struct {
 	engine storage.Engine
@@ -16,6 +24,9 @@ type passReader struct {
 	pass *Pass
 	// readBytes counts the records of the chunks so far.
 	readBytes uint64
+	// rate is the stream's bytes per second, and uncompressedCount the number of next chunks that are not compressed.
+	rate              float64
+	uncompressedCount int
 	// listBytes is the memory of scanner, which a new one keeps within maxListBytes.
 	listBytes, maxListBytes int
 	// scanner, state and horizon describe snapshot.
@@ -74,7 +85,16 @@ func (r *passReader) readChunk(targetBytes int, now mono.Time) (readResult, erro
 			chunk.State = peer.Marshal(r.state)
 		}
 	}
-	return readResult{chunk: encodeChunk(chunk), isLast: isLast}, nil
+	return readResult{chunk: r.encode(chunk), isLast: isLast}, nil
+}
+
+func (r *passReader) encode(chunk *Chunk) []byte {
+	chunk.IsUncompressed = r.uncompressedCount > 0 && r.rate >= fastLinkRate
+	encoded := encodeChunk(chunk)
+	if r.uncompressedCount--; !chunk.IsUncompressed && float64(len(encoded)) > maxCompressedShare*float64(len(chunk.Records)) {
+		r.uncompressedCount = uncompressedChunkCount
+	}
+	return encoded
 }
 
 func (r *passReader) openScanner() (err error) {

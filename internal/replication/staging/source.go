@@ -177,7 +177,7 @@ func (s *source) readAhead(stream *outgoingStream) {
 	}
 	targetBytes := min(uint64(stream.rate()*chunkDuration.Seconds()), stream.limit-stream.readOffset, maxChunkTargetBytes)
 	targetBytes = max(targetBytes, minChunkTargetBytes)
-	stream.isReading, stream.reader.maxListBytes = true, maxListedBytes-s.listedBytes+stream.listedBytes
+	stream.isReading, stream.reader.rate, stream.reader.maxListBytes = true, stream.rate(), maxListedBytes-s.listedBytes+stream.listedBytes
 	s.bufferedBytes += int(targetBytes)
 	now := s.config.Loop.Now()
 	var result readResult

@@ -614,6 +614,7 @@ type Chunk struct {
 	Records []byte `protobuf:"bytes,9,opt,name=records,proto3" json:"records,omitempty"`
 	// The start of the source's storage.ChangeIndex. A new copy lists the same changes.
 	ChangeIndexStart uint64 `protobuf:"varint,10,opt,name=change_index_start,json=changeIndexStart,proto3" json:"change_index_start,omitempty"`
+	IsUncompressed   bool   `protobuf:"varint,11,opt,name=is_uncompressed,json=isUncompressed,proto3" json:"is_uncompressed,omitempty"`
 	// The shard is in PHASE_LOADING at index, and the index of its Origin is index_offset.
 	IsLoading     bool   `protobuf:"varint,14,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
 	IndexOffset   uint64 `protobuf:"varint,15,opt,name=index_offset,json=indexOffset,proto3" json:"index_offset,omitempty"`
@@ -721,6 +722,13 @@ func (x *Chunk) GetChangeIndexStart() uint64 {
 	return 0
 }
 
+func (x *Chunk) GetIsUncompressed() bool {
+	if x != nil {
+		return x.IsUncompressed
+	}
+	return false
+}
+
 func (x *Chunk) GetIsLoading() bool {
 	if x != nil {
 		return x.IsLoading
@@ -800,7 +808,7 @@ const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"\vends_stream\x18\x05 \x01(\bR\n" +
 	"endsStream\x120\n" +
 	"\arefusal\x18\x06 \x01(\x0e2\x16.sunkv.staging.RefusalR\arefusal\x12#\n" +
-	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\"\xe8\x02\n" +
+	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\"\x91\x03\n" +
 	"\x05Chunk\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -814,7 +822,8 @@ const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"\x05state\x18\b \x01(\fR\x05state\x12\x18\n" +
 	"\arecords\x18\t \x01(\fR\arecords\x12,\n" +
 	"\x12change_index_start\x18\n" +
-	" \x01(\x04R\x10changeIndexStart\x12\x1d\n" +
+	" \x01(\x04R\x10changeIndexStart\x12'\n" +
+	"\x0fis_uncompressed\x18\v \x01(\bR\x0eisUncompressed\x12\x1d\n" +
 	"\n" +
 	"is_loading\x18\x0e \x01(\bR\tisLoading\x12!\n" +
 	"\findex_offset\x18\x0f \x01(\x04R\vindexOffset*]\n" +

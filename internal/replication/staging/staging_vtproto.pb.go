@@ -166,6 +166,7 @@ func (m *Chunk) CloneVT() *Chunk {
 	r.Horizon = m.Horizon
 	r.UserBytes = m.UserBytes
 	r.ChangeIndexStart = m.ChangeIndexStart
+	r.IsUncompressed = m.IsUncompressed
 	r.IsLoading = m.IsLoading
 	r.IndexOffset = m.IndexOffset
 	if rhs := m.StartKey; rhs != nil {
@@ -650,6 +651,16 @@ func (m *Chunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x70
 	}
+	if m.IsUncompressed {
+		i--
+		if m.IsUncompressed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.ChangeIndexStart != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeIndexStart))
 		i--
@@ -923,6 +934,9 @@ func (m *Chunk) SizeVT() (n int) {
 	}
 	if m.ChangeIndexStart != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangeIndexStart))
+	}
+	if m.IsUncompressed {
+		n += 2
 	}
 	if m.IsLoading {
 		n += 2
@@ -2256,6 +2270,26 @@ func (m *Chunk) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUncompressed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUncompressed = bool(v != 0)
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsLoading", wireType)
