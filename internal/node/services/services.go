@@ -69,6 +69,8 @@ type Config struct {
 	MaxLogBytes, MaxWriteWindowBytes int
 	// TombstoneLifetime is staging.Config.TombstoneLifetime.
 	TombstoneLifetime time.Duration
+	// MinBulkBytes is staging.Config.MinBulkBytes.
+	MinBulkBytes int
 	// MeasureDisk is diskspace.Config.Measure.
 	MeasureDisk func() (diskspace.Usage, error)
 	// Logger defaults to slog.Default.
@@ -173,7 +175,8 @@ func (s *Services) createHost() (err error) {
 	config := s.config
 	s.Staging, err = staging.New(staging.Config{
 		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Topology: s.Topology, Liveness: s.Liveness,
-		Logger: config.Logger, DisablePacing: config.DisablePacing, TombstoneLifetime: config.TombstoneLifetime, DiskSpace: &s.DiskSpace, MayCopyFrom: s.Guard.ShareWaivers,
+		Logger: config.Logger, DisablePacing: config.DisablePacing, TombstoneLifetime: config.TombstoneLifetime, MinBulkBytes: config.MinBulkBytes,
+		DiskSpace: &s.DiskSpace, MayCopyFrom: s.Guard.ShareWaivers,
 	})
 	if err == nil {
 		s.Host, err = multiraft.New(multiraft.Config{

@@ -1,10 +1,12 @@
 package staging
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"sunkv/internal/storage"
+	"sunkv/internal/testing/virtualtime"
 )
 
 func TestBulkCopyIsStoredWithItsCursor(t *testing.T) {
@@ -35,5 +37,26 @@ func TestBulkCopyIsStoredWithItsCursor(t *testing.T) {
 			}
 			target.catchUp(s)
 		})
+	}
+}
+
+func TestFastLinkSkipsOnlyUselessCompression(t *testing.T) {
+	for _, isCompressible := range []bool{false, true} {
+		c := newTestCluster(t, clusterOptions{world: virtualtime.Config{LinkMbitS: 10_000}})
+		source, target := c.nodes[0], c.nodes[1]
+		s := c.createShard(1, 0, 0, source)
+		for number := range 6000 {
+			value := c.generateValue(1000)
+			if isCompressible {
+				clear(value[500:])
+			}
+			s.appendEntry(fmt.Sprintf("%0100d", number), value)
+		}
+		s.applyAll(source)
+		target.catchUp(s)
+		share := float64(target.service.Stats().StagedBytes) / float64(source.replicas[1].UserBytes)
+		if isCompressible && share > 0.6 || !isCompressible && share < 0.98 {
+			t.Errorf("the link carried %.3f of a shard whose values are compressible: %v", share, isCompressible)
+		}
 	}
 }

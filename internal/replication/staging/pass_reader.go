@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	// fastLinkRate is the bytes per second from which a link outruns the processors and the disk of one copy.
+	// fastLinkRate is the bytes per second from which a link outruns the processors and the disk of one copy. Stripes
+	// would only slow it.
 	fastLinkRate = 100e6
 	// On such a link, a chunk that keeps over maxCompressedShare of its size is followed by uncompressedChunkCount others.
 	maxCompressedShare     = 0.85

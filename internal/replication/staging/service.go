@@ -151,7 +151,7 @@ func (s *Service) Stage(request Request) (Progress, error) {
 func (s *Service) adaptStream(t *transfer, isRaised bool) {
 	stream, remainingBytes := t.stream, s.receiver.estimateWireBytes(t)
 	isLong := float64(remainingBytes) > minRestripedRoundTrips*stream.link.RoundTrip().Seconds()*stream.link.Rate()
-	if isRaised && isLong && t.catchUp == nil && stream.pass.BaseIndex == 0 && stream.link.Rate() < maxStripedLinkRate {
+	if isRaised && isLong && t.catchUp == nil && stream.pass.BaseIndex == 0 && stream.link.Rate() < fastLinkRate {
 		// The pass resumes in stripes.
 		s.receiver.closeStream(t, true)
 	} else if stream.receivedBytes == 0 && remainingBytes > stream.expectedBytes {

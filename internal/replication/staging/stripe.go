@@ -21,8 +21,6 @@ const (
 	maxStripedTimeShare = 0.8
 	// minRestripedRoundTrips is the remaining duration from which a stream that has become urgent gives way to stripes.
 	minRestripedRoundTrips = 4
-	// maxStripedLinkRate is the bytes per second from which one link outruns rounds of stripes, which wait for the disk.
-	maxStripedLinkRate = 100e6
 )
 
 // stripe is a range of an urgent first pass, which one source sends while others send the rest. Its records are given
@@ -108,7 +106,7 @@ func selectStripes(stripes []*stripe, totalBytes float64) (selected []*stripe, s
 		selected, seconds = stripes[:index+1], endSeconds
 	}
 	if slices.ContainsFunc(stripes, func(part *stripe) bool {
-		return part.link.Rate() >= maxStripedLinkRate || seconds > maxStripedTimeShare*(part.startSeconds+totalBytes/part.link.Rate())
+		return part.link.Rate() >= fastLinkRate || seconds > maxStripedTimeShare*(part.startSeconds+totalBytes/part.link.Rate())
 	}) {
 		return nil, 0
 	}

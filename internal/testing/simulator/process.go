@@ -124,6 +124,7 @@ func (s *simulation) configureBoot(config *services.Config) {
 	config.Machine, config.Logger = machine{simulation: s}, s.createLogger(h)
 	config.CatalogShardCount, config.MaxLogEntryCount, config.MaxLogBytes = 1, s.plan.MaxLogEntryCount, s.plan.MaxLogBytes
 	config.MaxWriteWindowBytes, config.TombstoneLifetime = s.plan.MaxWriteWindowBytes, s.plan.TombstoneLifetime
+	config.MinBulkBytes = 128 // Even these small shards are then copied both ways.
 	if !slices.Contains(s.plan.Faults, faultLowDisk) {
 		return
 	}
