@@ -3,7 +3,7 @@
 ## Problem
 
 A copy cost one slow read per 200 KB, or per 3 KB without a forecast. Those prices were fitted to shards of 300 KB. At 300 MB, on idle links of 10 Gbit/s, the planner
-ignored a hint and left 5 reads a second remote for over 6 minutes. There were three causes, and each alone sufficed.
+ignored a hint and left 5 reads a second remote for over 6 minutes. There were three causes.
 
 ## The price
 

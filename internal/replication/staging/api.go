@@ -47,7 +47,7 @@ type Request struct {
 	// SizeBytes and AppliedIndex are the shard's shard.Status.UserBytes and AppliedIndex at the leader.
 	SizeBytes    uint64
 	AppliedIndex uint64
-	// IsStandby reports that the copy becomes a voter only hours later, so cluster.Settings.MaxCopies may refuse it.
+	// IsStandby reports that the copy becomes a voter only hours later, so topology.Settings.MaxCopies may refuse it.
 	// IsPinned exempts it from that limit, as the priorities of repair do.
 	IsStandby, IsPinned bool
 }

@@ -10,7 +10,7 @@ import (
 // about to become voters, and for demoted voters until their eviction.
 const idleQuotaShare = 0.8
 
-// quota enforces cluster.Settings.MaxCopies. Each node holds its copies and learners to a share of the bytes in its
+// quota enforces topology.Settings.MaxCopies. Each node holds its copies and learners to a share of the bytes in its
 // voters, so the sum over all nodes is bounded without a message.
 type quota struct {
 	service *Service

@@ -78,7 +78,7 @@ func (s *Service) expireTransfers(transfers []*transfer) {
 	}
 }
 
-// evictCopies deletes unrequested copies until all copies fit cluster.Settings.RetainedShare.
+// evictCopies deletes unrequested copies until all copies fit topology.Settings.RetainedShare.
 func (s *Service) evictCopies(transfers []*transfer) {
 	var candidates []*transfer
 	var excessBytes float64

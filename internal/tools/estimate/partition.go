@@ -83,7 +83,7 @@ func (p *partition) replay(ctx context.Context) error {
 			return ctx.Err()
 		}
 		p.runUntil(p.source.ReplayStart.Add(next.at))
-		next.shard.serve(next)
+		next.shard.serveRequest(next)
 	}
 	p.runUntil(p.source.ReplayEnd)
 	return nil

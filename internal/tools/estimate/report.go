@@ -51,7 +51,7 @@ func (t *shardTotals) findDay(day int) *dayTotals {
 	return &t.days[day]
 }
 
-func (s *shardState) measure(next request) {
+func (s *shardState) measureRequest(next request) {
 	p, input, totals, region := s.partition, &s.input, &s.totals, int(next.region)
 	totals.demandRegions = totals.demandRegions.With(region)
 	if next.isWrite {
@@ -62,13 +62,13 @@ func (s *shardState) measure(next request) {
 	}
 	isLocal := region == input.Leader || input.Readers.Has(region) && !s.drawConflict()
 	if totals.readCount++; !isLocal {
-		totals.slowReadCounts[s.classify(region)]++
+		totals.slowReadCounts[s.classifySlowRead(region)]++
 	}
 	if next.arrivalNumber == 0 {
 		return
 	}
 	if totals.arrivalReadCount++; !isLocal {
-		totals.slowArrivalReadCounts[s.classify(region)]++
+		totals.slowArrivalReadCounts[s.classifySlowRead(region)]++
 	}
 	if state := &s.regions[region]; state.lastArrivalNumber != next.arrivalNumber {
 		state.lastArrivalNumber = next.arrivalNumber
@@ -85,7 +85,7 @@ func (s *shardState) drawConflict() bool {
 	return len(s.commitTimes) > 0 && p.random.Float64() < conflictShare*float64(len(s.commitTimes))
 }
 
-func (s *shardState) classify(region int) cause {
+func (s *shardState) classifySlowRead(region int) cause {
 	prediction := s.input.Regions[region].Prediction
 	isPlanned := s.plan.Readers.With(s.plan.Leader).Has(region)
 	switch {

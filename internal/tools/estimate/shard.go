@@ -91,14 +91,14 @@ func (s *shardState) start() {
 	}
 }
 
-func (s *shardState) serve(next request) {
+func (s *shardState) serveRequest(next request) {
 	p, region := s.partition, int(next.region)
 	if next.isWrite {
 		s.writeCount++
 		s.commitTimes = append(slices.DeleteFunc(s.commitTimes, p.now.After), p.addRealMs(s.computeCommitMs()))
 	}
 	if !p.now.Before(p.source.MeasureStart) {
-		s.measure(next)
+		s.measureRequest(next)
 	}
 	if next.isWrite {
 		s.ensureTracker(region).Observe(p.now, 0, 1)
@@ -192,16 +192,16 @@ func (s *shardState) reconcile() {
 	promoted := slices.IndexFunc(plan.Additions, func(added planner.Requirement) bool { return input.Learners.Has(added.Region) })
 	switch {
 	case readers != input.Readers || learners != input.Learners:
-		s.reconfigure(readers, learners)
+		s.changeMembers(readers, learners)
 	case plan.Leader != input.Leader:
-		s.transfer(plan)
+		s.transferLeader(plan)
 	case promoted >= 0 && plan.Removals[0] != input.Leader:
-		s.swap(plan.Additions[promoted].Region, plan.Removals[0])
+		s.swapVoter(plan.Additions[promoted].Region, plan.Removals[0])
 	}
 }
 
-// reconfigure changes the readers and the learners. A new reader's lease does not wait for the commit.
-func (s *shardState) reconfigure(readers, learners planner.RegionSet) {
+// changeMembers changes the readers and the learners. A new reader's lease does not wait for the commit.
+func (s *shardState) changeMembers(readers, learners planner.RegionSet) {
 	p, input := s.partition, &s.input
 	realMs := s.computeCommitMs()
 	for region := range (readers &^ input.Readers).All() {
@@ -241,7 +241,7 @@ func (s *shardState) startStep(realMs float64, finish func()) {
 	})
 }
 
-func (s *shardState) transfer(plan planner.Plan) {
+func (s *shardState) transferLeader(plan planner.Plan) {
 	p, input := s.partition, &s.input
 	roundTripMs := input.RoundTripMs[input.Leader][plan.Leader]
 	s.pausedUntil = p.addRealMs(handoffPauseRoundTrips * roundTripMs)
@@ -253,7 +253,7 @@ func (s *shardState) transfer(plan planner.Plan) {
 	})
 }
 
-func (s *shardState) swap(incoming, outgoing int) {
+func (s *shardState) swapVoter(incoming, outgoing int) {
 	p, input := s.partition, &s.input
 	s.startStep(s.computeCommitMs()+swapRoundTrips*input.RoundTripMs[input.Leader][incoming], func() {
 		input.Voters, input.Learners = input.Voters.Without(outgoing).With(incoming), input.Learners.Without(incoming).With(outgoing)
@@ -269,7 +269,7 @@ func (s *shardState) updateStages() (learners planner.RegionSet) {
 	for index, required := range slices.Concat(s.plan.Additions, s.plan.Learners, s.plan.Copies) {
 		state := &s.regions[required.Region]
 		if !input.Learners.Has(required.Region) && (state.stagedAt.IsZero() || p.now.Sub(state.stagedAt) > time.Hour) {
-			s.stage(required.Region)
+			s.startCopy(required.Region)
 		}
 		if state.stagedAt.After(p.now) {
 			input.Staging = input.Staging.With(required.Region)
@@ -281,7 +281,7 @@ func (s *shardState) updateStages() (learners planner.RegionSet) {
 	return learners
 }
 
-func (s *shardState) stage(region int) {
+func (s *shardState) startCopy(region int) {
 	p, input, state := s.partition, &s.input, &s.regions[region]
 	byteCount := float64(input.SizeBytes)
 	if input.Copies.Has(region) {
