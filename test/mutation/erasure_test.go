@@ -13,6 +13,9 @@ func init() {
 		{"erasure_quorum_has_entries", lifecycle + "TestOrphanStaysUntilAQuorumHasItsEntries", "erasure: ", []patch{
 			{"control/lifecycle/redundancy.go", "member.Node() == leader.Leader ||", "true ||"},
 		}},
+		{"erasure_orphan_as_base", services + "TestOrphanWithLostWritesIsNoBaseForACopy", "replicas differ", []patch{
+			{"control/lifecycle/redundancy.go", "reply.HasWholeHistory && !c.config.Guard.HasWaivers() && ", ""},
+		}},
 		{"erasure_removed_node", lifecycle + "TestRemovedNodeStaysASourceUntilItsShardIsRecovered", "erasure: ", []patch{
 			{"control/membership/service.go", " && s.config.OrphanReplicas() == 0", ""},
 		}},

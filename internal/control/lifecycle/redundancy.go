@@ -51,8 +51,8 @@ func (c *redundancyChecker) isCopyRedundant(copied staging.Copy) bool {
 	}
 	if !isKnown && len(c.copies) < maxCopyCount {
 		c.copies[copied.ID] = false
-		c.sendCheck(copied.Name, &RedundancyCheck{ShardId: uint64(copied.ID), LastIndex: copied.BaseIndex}, func(isRedundant bool) {
-			c.copies[copied.ID] = isRedundant
+		c.sendCheck(copied.Name, &RedundancyCheck{ShardId: uint64(copied.ID), LastIndex: copied.BaseIndex}, func(reply *RedundancyCheckReply) {
+			c.copies[copied.ID] = reply.IsRedundant
 			c.config.Loop.NewTimer(func() { delete(c.copies, copied.ID) }).Reset(confirmationLifetime)
 		})
 	}
@@ -83,11 +83,8 @@ func (c *redundancyChecker) continueRound() {
 		}
 		c.pendingCount++
 		check := &RedundancyCheck{ShardId: orphan.Config.Id, LastIndex: max(orphan.LastIndex, orphan.AppliedIndex), OrphanOf: uint64(orphan.OrphanOf)}
-		c.sendCheck(string(orphan.Config.Name), check, func(isRedundant bool) {
-			// An earlier round may have purged the orphan, and a new replica may have taken its place.
-			if current, _ := c.config.Host.Inspect(id); isRedundant && current.OrphanOf != 0 {
-				c.config.Host.Purge(id)
-			}
+		c.sendCheck(string(orphan.Config.Name), check, func(reply *RedundancyCheckReply) {
+			c.releaseOrphan(id, reply)
 			c.pendingCount--
 			c.continueRound()
 		})
@@ -97,14 +94,28 @@ func (c *redundancyChecker) continueRound() {
 	}
 }
 
-func (c *redundancyChecker) sendCheck(name string, check *RedundancyCheck, done func(isRedundant bool)) {
+// releaseOrphan keeps the records of a redundant orphan if its applied state is certain to be a past state of the shard.
+// The node's new id then fetches only what has changed since.
+func (c *redundancyChecker) releaseOrphan(id shard.ID, reply *RedundancyCheckReply) {
+	switch current, _ := c.config.Host.Inspect(id); {
+	case !reply.IsRedundant || current.OrphanOf == 0:
+		// An earlier round may have deleted the orphan, and a new replica may exist by now.
+	case reply.HasWholeHistory && !c.config.Guard.HasWaivers() && current.OrphanOf != c.config.Topology.Self().ID:
+		c.config.Host.RetainOrphan(id)
+	default:
+		c.config.Host.Purge(id)
+	}
+}
+
+func (c *redundancyChecker) sendCheck(name string, check *RedundancyCheck, done func(*RedundancyCheckReply)) {
 	c.config.Router.Resolve(name, true, func(location router.Location, err error) {
 		if err != nil {
-			done(false)
+			done(&RedundancyCheckReply{})
 			return
 		}
 		c.method.Call(location.Leader, peer.ClassReplication, peer.Marshal(check), queryTimeout, decodeReply(func(reply *RedundancyCheckReply, err error) {
-			done(err == nil && reply.IsRedundant)
+			reply.IsRedundant = reply.IsRedundant && err == nil
+			done(reply)
 		}))
 	})
 }
@@ -124,5 +135,5 @@ func (c *redundancyChecker) serveCheck(message peer.Message, reply func([]byte))
 			member.NodeId != check.OrphanOf && progress.IsCaughtUp && progress.MatchIndex >= min(check.LastIndex, leader.LastIndex)
 	}
 	isRedundant := leader.IsLeader && leader.HasLease && !leader.IsFenced && leader.Config.HasQuorum(hasEntries)
-	reply(peer.Marshal(&RedundancyCheckReply{IsRedundant: isRedundant}))
+	reply(peer.Marshal(&RedundancyCheckReply{IsRedundant: isRedundant, HasWholeHistory: !c.config.Guard.HasWaivers()}))
 }

@@ -86,10 +86,12 @@ func (x *RedundancyCheck) GetOrphanOf() uint64 {
 }
 
 type RedundancyCheckReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IsRedundant   bool                   `protobuf:"varint,1,opt,name=is_redundant,json=isRedundant,proto3" json:"is_redundant,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	IsRedundant bool                   `protobuf:"varint,1,opt,name=is_redundant,json=isRedundant,proto3" json:"is_redundant,omitempty"`
+	// The leader knows of no waiver, so its history contains every entry that was ever committed.
+	HasWholeHistory bool `protobuf:"varint,2,opt,name=has_whole_history,json=hasWholeHistory,proto3" json:"has_whole_history,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RedundancyCheckReply) Reset() {
@@ -129,6 +131,13 @@ func (x *RedundancyCheckReply) GetIsRedundant() bool {
 	return false
 }
 
+func (x *RedundancyCheckReply) GetHasWholeHistory() bool {
+	if x != nil {
+		return x.HasWholeHistory
+	}
+	return false
+}
+
 var File_internal_control_lifecycle_redundancy_proto protoreflect.FileDescriptor
 
 const file_internal_control_lifecycle_redundancy_proto_rawDesc = "" +
@@ -138,9 +147,10 @@ const file_internal_control_lifecycle_redundancy_proto_rawDesc = "" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x1b\n" +
-	"\torphan_of\x18\x03 \x01(\x06R\borphanOf\"9\n" +
+	"\torphan_of\x18\x03 \x01(\x06R\borphanOf\"e\n" +
 	"\x14RedundancyCheckReply\x12!\n" +
-	"\fis_redundant\x18\x01 \x01(\bR\visRedundantB\"Z sunkv/internal/control/lifecycleb\x06proto3"
+	"\fis_redundant\x18\x01 \x01(\bR\visRedundant\x12*\n" +
+	"\x11has_whole_history\x18\x02 \x01(\bR\x0fhasWholeHistoryB\"Z sunkv/internal/control/lifecycleb\x06proto3"
 
 var (
 	file_internal_control_lifecycle_redundancy_proto_rawDescOnce sync.Once

@@ -45,6 +45,7 @@ func (m *RedundancyCheckReply) CloneVT() *RedundancyCheckReply {
 	}
 	r := new(RedundancyCheckReply)
 	r.IsRedundant = m.IsRedundant
+	r.HasWholeHistory = m.HasWholeHistory
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -136,6 +137,16 @@ func (m *RedundancyCheckReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasWholeHistory {
+		i--
+		if m.HasWholeHistory {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.IsRedundant {
 		i--
 		if m.IsRedundant {
@@ -175,6 +186,9 @@ func (m *RedundancyCheckReply) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.IsRedundant {
+		n += 2
+	}
+	if m.HasWholeHistory {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -320,6 +334,26 @@ func (m *RedundancyCheckReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRedundant = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasWholeHistory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasWholeHistory = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -58,6 +58,8 @@ type Host interface {
 	Fence(id shard.ID)
 	// Purge fences a replica and deletes it.
 	Purge(id shard.ID)
+	// RetainOrphan deletes an orphan, and keeps its records as a retained copy.
+	RetainOrphan(id shard.ID)
 	// ListOrphans returns the replicas with an Inspection.OrphanOf, sorted.
 	ListOrphans() []shard.ID
 	OrphanCount() int

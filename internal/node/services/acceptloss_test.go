@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"sunkv/internal/replication/rollback"
+	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/storage/memstore"
 	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/topology"
 )
 
 func (c *testCluster) acceptLoss(node *virtualcluster.Node, names ...string) error {
@@ -104,5 +106,33 @@ func TestEmptyDiskDoesNotAnswerForSilentVoter(t *testing.T) {
 		c.CutPower(c.leader)
 		c.restartOn(c.leader, intactDisk)
 		c.expectValue(15*time.Second, c.third, testShard, "new")
+	})
+}
+
+func TestOrphanWithLostWritesIsNoBaseForACopy(t *testing.T) {
+	runWithRegionCounts(t, func(t *testing.T, c rollbackCluster) {
+		id, _ := c.leader.Host.FindShard(testShard)
+		c.rollBackUndetected()
+		if err := c.acceptLoss(c.third, "a0"); err != nil {
+			t.Fatal(err)
+		}
+		c.expectValue(recoveryTimeout, c.third, testShard, "old")
+		// These entries reuse the indexes of the lost writes, and change no record.
+		for range 10 {
+			c.Change(id, func(leader *virtualcluster.Node, config *shard.Config) error {
+				return leader.Host.UpdateSettings(id, &shard.Settings{Version: config.GetSettings().GetVersion()})
+			})
+		}
+		c.Boot(c.leader)
+		c.RunFor(8 * time.Second)
+		c.Change(id, func(leader *virtualcluster.Node, _ *shard.Config) error {
+			return leader.Host.Reconfigure(id, shard.Change{AddedLearners: []topology.Node{c.leader.Self}})
+		})
+		c.RunFor(3 * time.Second)
+		reader := storage.NewShardReader(c.leader.Engine, uint64(id))
+		defer reader.Release()
+		if value, _ := reader.Get([]byte("value")); string(value) != "old" {
+			t.Fatalf("replicas differ: the former leader has %q, expected %q", value, "old")
+		}
 	})
 }

@@ -89,6 +89,7 @@ type ledShard struct {
 	notBefore mono.Time
 	// isChanging reports that the shard counts against the node's limit, and isWaiting that it waits for it.
 	isChanging, isWaiting bool
+	waitingPriority       int
 }
 
 func (l *ledShard) isSystem() bool { return topology.IsSystemShard(l.name) }
@@ -113,6 +114,7 @@ type Service struct {
 	// stageRequesters holds the leader that waits for each copy that is being staged to this node.
 	stageRequesters     map[shard.ID]stageRequester
 	requestersExpiredAt mono.Time
+	deferredStages      map[shard.ID]deferredStage
 	copyValues          map[shard.ID]copyValue
 
 	commandMethod, findCopyMethod *peer.Method
@@ -126,6 +128,7 @@ func New(config Config) *Service {
 		config: config, self: config.Topology.Self(), planner: planner.New(planner.DefaultTuning(planner.Predictive)),
 		shards: make(map[shard.ID]*ledShard), moves: make(map[string]*adminapi.ShardMoves), outages: make(outageLog),
 		stageRequesters: make(map[shard.ID]stageRequester), copyValues: make(map[shard.ID]copyValue),
+		deferredStages: make(map[shard.ID]deferredStage),
 	}
 	loop, network := config.Loop, config.Network
 	s.schedule = eventloop.NewKeyedTimer(loop, s.reconcile)
@@ -150,6 +153,7 @@ func New(config Config) *Service {
 
 // OnShardChange implements shard.Observer.
 func (s *Service) OnShardChange(id shard.ID) {
+	s.resumeStage(id)
 	status, ok := s.config.Host.Status(id)
 	led := s.shards[id]
 	if led != nil && (!ok || !status.IsLeader || status.Term != led.term) {

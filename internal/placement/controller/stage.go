@@ -185,6 +185,9 @@ func (s *Service) serveStageRequests(from topology.NodeID, payload []byte) []byt
 				ready.ShardIds = append(ready.ShardIds, uint64(id))
 			}
 		case StageAction_STAGE_ACTION_CANCEL:
+			if s.deferredStages[id].leader == from {
+				delete(s.deferredStages, id)
+			}
 			if s.stageRequesters[id].node == from {
 				delete(s.stageRequesters, id)
 				s.config.Stager.CancelStage(id)
@@ -208,6 +211,9 @@ func (s *Service) startStaging(leader topology.NodeID, request *StageBatch_Reque
 		ExpectedReads: float64(request.ExpectedReads), SizeBytes: request.SizeBytes, AppliedIndex: request.AppliedIndex,
 		IsStandby: request.IsStandby, IsPinned: request.IsPinned,
 	})
+	if errors.Is(err, staging.ErrAwaitsDeletion) {
+		s.deferredStages[config.ShardID()] = deferredStage{leader, request}
+	}
 	if err != nil {
 		// A replica that has not heard of its removal yet becomes a retained copy when its successor is added.
 		return config.ShardID(), errors.Is(err, staging.ErrHasReplica)

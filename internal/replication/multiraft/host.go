@@ -76,7 +76,7 @@ type group struct {
 	// longProgressAt is when the group's long apply task was queued or last read a record, or 0 if it has none.
 	longProgressAt atomic.Int64
 
-	isDiskVerified, isDirty, isInBackground, isChanged, isDestroying, isInCampaignQueue bool
+	isDiskVerified, isDirty, isInBackground, isChanged, isDestroying, isInCampaignQueue, isOrphanRetained bool
 	// isFenced reports that the replica neither sends nor receives messages, for good.
 	isFenced bool
 	// hasMaintenanceBacklog reports that the last maintenance entry reached the bound on its work.

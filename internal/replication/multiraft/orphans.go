@@ -32,10 +32,16 @@ func (h *Host) ListOrphans() []shard.ID { return slices.Sorted(maps.Keys(h.orpha
 // OrphanCount returns the length of ListOrphans.
 func (h *Host) OrphanCount() int { return len(h.orphans) }
 
-// findRetainedState returns the argument of shard.Copier.PrepareRetain. An orphan is never the base of a later copy:
+// RetainOrphan is Purge for an orphan whose applied state is a past state of its shard.
+func (h *Host) RetainOrphan(id shard.ID) {
+	h.groups[id].isOrphanRetained = true
+	h.Purge(id)
+}
+
+// findRetainedState returns the argument of shard.Copier.PrepareRetain. Any other orphan is no base for a later copy:
 // if an operator has accepted a loss, its indexes may denote other entries than the shard's.
 func (h *Host) findRetainedState(g *group) *shard.State {
-	if h.orphans[g.id] != 0 {
+	if h.orphans[g.id] != 0 && !g.isOrphanRetained {
 		return &shard.State{Config: g.State().Config}
 	}
 	return g.State()

@@ -58,3 +58,6 @@ func (d *Detector) ShareWaivers(node topology.NodeID) bool {
 	}
 	return d.hasSharedWaivers(c)
 }
+
+// HasWaivers reports whether any log on this node may have reused the index of a committed entry.
+func (d *Detector) HasWaivers() bool { return len(d.waivers.List) > 0 }

@@ -30,9 +30,10 @@ var (
 	ErrRegionNotAllowed = errors.New("shard does not allow this region")
 	// ErrHasReplica refuses a copy of a shard that has a replica on this node.
 	ErrHasReplica = errors.New("node already has a replica of the shard")
+	// ErrAwaitsDeletion refuses a copy until the Host has handed over the records of a former replica.
+	ErrAwaitsDeletion = errors.New("a removed or orphaned replica of the shard awaits deletion")
 
-	errAwaitsDeletion = errors.New("a removed or orphaned replica of the shard awaits deletion")
-	errRetired        = errors.New("shard was dropped or replaced")
+	errRetired = errors.New("shard was dropped or replaced")
 )
 
 // Request asks this node to hold a recent copy of a shard.

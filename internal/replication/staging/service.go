@@ -176,7 +176,7 @@ func (s *Service) checkNoReplica(id shard.ID) error {
 	case state == nil:
 		return err
 	case state.Config.FindNode(s.config.Topology.Self().ID) == nil:
-		return errAwaitsDeletion
+		return ErrAwaitsDeletion
 	}
 	return ErrHasReplica
 }
