@@ -43,7 +43,9 @@ type peakLoad struct {
 	shards            []*peakShard
 	cumulativeWeights []float64
 
-	pendingCount, readCount, localReadCount, failedWriteCount int
+	pendingCount, readCount, localReadCount, refusedReadCount, failedWriteCount int
+	// lastRefusalAt is the virtual time at which a read last failed.
+	lastRefusalAt time.Duration
 }
 
 func createPeakLoad(t *testing.T, c *virtualcluster.Cluster, region string, shardCount int) *peakLoad {
@@ -58,6 +60,15 @@ func createPeakLoad(t *testing.T, c *virtualcluster.Cluster, region string, shar
 		load.sendWrite(load.shards[index])
 	}
 	return load
+}
+
+// routeByServingRanges sends each shard's requests to the node that the slot map of source names.
+func (l *peakLoad) routeByServingRanges(source *virtualcluster.Node) {
+	ranges := source.Topology.ServingRanges()
+	for _, shard := range l.shards {
+		slot := topology.ComputeSlot(shard.name)
+		shard.node = l.Node(ranges[slices.IndexFunc(ranges, func(served topology.SlotRange) bool { return slot <= served.Last })].Node.Name)
+	}
 }
 
 func (l *peakLoad) sendWrite(shard *peakShard) {
@@ -80,6 +91,9 @@ func (l *peakLoad) sendRead(shard *peakShard) {
 		if response.Err != nil && !errors.Is(response.Err, kv.ErrUnavailable) || response.Err == nil && string(response.Result) < minReply {
 			l.t.Fatalf("read of shard %s returned %.16q and error %v, expected a retryable error or at least %q", shard.name, response.Result, response.Err, minReply)
 		}
+		if response.Err != nil {
+			l.refusedReadCount, l.lastRefusalAt = l.refusedReadCount+1, l.Now()
+		}
 	}
 	l.readCount++
 	request := l.NewRequest(shard.node, "GET", "{"+shard.name+"}key")
@@ -100,6 +114,27 @@ func (l *peakLoad) startRequests(rate int, send func(*peakShard)) {
 			send(shard)
 		}
 	}
+}
+
+// runSeconds logs the reads of each second. It returns the local share in the last one, and the longest backlog of the
+// link between the two regions.
+func (l *peakLoad) runSeconds(secondCount int) (localShare float64, maxBacklog time.Duration) {
+	for second := range secondCount {
+		l.readCount, l.localReadCount, l.refusedReadCount = 0, 0, 0
+		l.RunUntil(time.Second, func() bool {
+			maxBacklog = max(maxBacklog, l.LinkBacklog(neighborRegion, returningRegion), l.LinkBacklog(returningRegion, neighborRegion))
+			return false
+		})
+		var leaderCount int
+		for _, node := range l.Nodes {
+			if node.IsRunning() && node.Self.Region == returningRegion {
+				leaderCount += node.Host.Stats().LeaderCount
+			}
+		}
+		localShare = float64(l.localReadCount) / float64(max(l.readCount, 1))
+		l.t.Logf("second %2d: %5d reads, %5.1f%% local, %5d refused; %5d leaders in the region", second+1, l.readCount, 100*localShare, l.refusedReadCount, leaderCount)
+	}
+	return localShare, maxBacklog
 }
 
 // TestRegionReturnsAtPeak kills a busy region for 20 s, in virtual time. What its replicas have missed takes the link
@@ -124,17 +159,14 @@ func TestRegionReturnsAtPeak(t *testing.T) {
 	for _, node := range failed {
 		c.Restart(node)
 	}
-	expiredCount := countExpiredPromises(c)
-	var maxBacklog time.Duration
-	c.RunUntil(12*time.Second, func() bool {
-		maxBacklog = max(maxBacklog, c.LinkBacklog(neighborRegion, returningRegion), c.LinkBacklog(returningRegion, neighborRegion))
-		return false
-	})
-	returning.readCount, returning.localReadCount = 0, 0
-	c.RunFor(time.Second)
-	localShare := float64(returning.localReadCount) / float64(returning.readCount)
-	t.Logf("longest backlog of the link: %v; local reads after 12 s: %.1f%%", maxBacklog, 100*localShare)
+	expiredCount, restartedAt := countExpiredPromises(c), c.Now()
+	localShare, maxBacklog := returning.runSeconds(13)
+	refusalDuration := max(returning.lastRefusalAt-restartedAt, 0)
+	t.Logf("longest backlog of the link: %v; last refused read after %v; local reads after 12 s: %.1f%%", maxBacklog, refusalDuration, 100*localShare)
 
+	if refusalDuration > maxOutage {
+		t.Errorf("%s refused a read %v after its restart, expected at most %v", returningRegion, refusalDuration, maxOutage)
+	}
 	if maxBacklog >= liveness.SilenceTimeout {
 		t.Errorf("the link had a backlog of %v, expected less than %v", maxBacklog, liveness.SilenceTimeout)
 	}
@@ -147,6 +179,35 @@ func TestRegionReturnsAtPeak(t *testing.T) {
 	if localShare < 0.9 {
 		t.Errorf("%.1f%% of the reads in %s are local 12 s after its restart, expected at least 90%%", 100*localShare, returningRegion)
 	}
+}
+
+// TestMachineReturnsAtPeak kills one machine of a busy region for 10 s, in virtual time.
+func TestMachineReturnsAtPeak(t *testing.T) {
+	nodeCount := cmp.Or(*nodesPerRegion, 2)
+	c := virtualcluster.Start(t, virtualcluster.Options{Seed: *seed, NodesPerRegion: nodeCount, EnablePlanner: true})
+	load := createPeakLoad(t, c, returningRegion, nodeCount*peakShardCount)
+	c.RunFor(3 * time.Second)
+	capLinks(t, c, float64(nodeCount*peakLinkMbitS))
+	load.startRequests(nodeCount*peakReadRate, load.sendRead)
+	load.startRequests(nodeCount*peakWriteRate, load.sendWrite)
+	c.RunFor(3 * time.Second)
+
+	failed := load.shards[0].node
+	survivor := load.shards[slices.IndexFunc(load.shards, func(shard *peakShard) bool { return shard.node != failed })].node
+	// observe returns the time to the last refused read. Clients fetch the slot map after a second.
+	observe := func(event string) time.Duration {
+		startedAt := c.Now()
+		c.RunFor(time.Second)
+		load.routeByServingRanges(survivor)
+		localShare, maxBacklog := load.runSeconds(9)
+		expectAtMost(t, "longest backlog of the link after the "+event, maxBacklog, liveness.SilenceTimeout)
+		expectAtMost(t, "forwarded reads 10 s after the "+event+", as a share of one machine's", (1-localShare)*float64(nodeCount), 0.2)
+		return max(load.lastRefusalAt-startedAt, 0)
+	}
+	failed.Crash()
+	t.Logf("last refused read after the failure: %v", observe("failure"))
+	c.Restart(failed)
+	expectAtMost(t, "last refused read after the restart", observe("restart"), maxOutage)
 }
 
 // capLinks limits every link to mbitS, tells the cluster, and compresses its day to 720 s.

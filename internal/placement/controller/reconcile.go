@@ -18,19 +18,7 @@ const (
 	// A step that failed is repeated after a delay that doubles from minRepeatDelay to maxRepeatDelay.
 	minRepeatDelay = 500 * time.Millisecond
 	maxRepeatDelay = 30 * time.Second
-
-	// Steps with slack start only while fewer than maxSlackChangeCount changes run, which spreads a wave over the time
-	// that it has.
-	maxSlackChangeCount = 32
 )
-
-// changeLimiter bounds a node's concurrent changes.
-type changeLimiter struct {
-	// maxChangeCount follows cluster.Settings.MaxConcurrentChanges.
-	changeCount, maxChangeCount int
-	// urgent and withSlack hold the waiting shards in order of arrival.
-	urgent, withSlack []*ledShard
-}
 
 // reconcile plans a shard, starts its next step if it has one, and schedules its next check.
 func (s *Service) reconcile(id shard.ID) {
@@ -97,7 +85,7 @@ func (s *Service) tryStep(current *reconcileState, next step) {
 		s.schedule.Add(led.id, remaining)
 		return
 	}
-	if !s.admitChange(led, next.hasSlack) {
+	if !s.admitChange(current, next) {
 		return
 	}
 	if err := s.startStep(current, next); err != nil {
@@ -116,47 +104,4 @@ func (s *Service) tryStep(current *reconcileState, next step) {
 	}
 	s.limiter.changeCount++
 	s.schedule.Add(led.id, pendingCheckInterval)
-}
-
-// admitChange reports whether the node has room for another change. If not, the shard is checked again once it has.
-func (s *Service) admitChange(led *ledShard, hasSlack bool) bool {
-	limit, queue := s.limiter.maxChangeCount, &s.limiter.urgent
-	if hasSlack {
-		limit, queue = min(limit, maxSlackChangeCount), &s.limiter.withSlack
-	}
-	if s.limiter.changeCount < limit {
-		return true
-	}
-	if !led.isWaiting {
-		led.isWaiting = true
-		*queue = append(*queue, led)
-	}
-	// The step may have become urgent by then.
-	s.schedule.Add(led.id, urgentSlack/2)
-	return false
-}
-
-func (s *Service) releaseLimit(led *ledShard) {
-	if led.isChanging {
-		led.isChanging = false
-		s.limiter.changeCount--
-		s.resumeWaitingShards(1)
-	}
-}
-
-// resumeWaitingShards checks up to count waiting shards for which there is room.
-func (s *Service) resumeWaitingShards(count int) {
-	limiter := &s.limiter
-	for resumedCount := range count {
-		queue, limit := &limiter.urgent, limiter.maxChangeCount
-		if len(limiter.urgent) == 0 {
-			queue, limit = &limiter.withSlack, min(limit, maxSlackChangeCount)
-		}
-		if len(*queue) == 0 || limiter.changeCount+resumedCount >= limit {
-			return
-		}
-		led := (*queue)[0]
-		*queue, led.isWaiting = (*queue)[1:], false
-		s.schedule.Add(led.id, 0)
-	}
 }

@@ -15,6 +15,9 @@ const (
 	// targetResyncDelay is the queueing delay that a round may cause. Heartbeats share that queue, and a peer counts as
 	// silent once the delay rises by 350 ms.
 	targetResyncDelay = 120 * time.Millisecond
+	// Followers that nobody waits for get no turn until none has been waited for within resyncYieldDuration, so that the
+	// link carries forwarded reads instead. They yield for at most maxResyncYieldDuration.
+	resyncYieldDuration, maxResyncYieldDuration = 250 * time.Millisecond, 10 * time.Second
 )
 
 // resyncQueue paces what leaders send to the followers on a node that was interrupted. It works in rounds, each of
@@ -26,13 +29,18 @@ type resyncQueue struct {
 	// The current round has sent sentBytes of limitBytes, the last of them at sentAt.
 	sentBytes, limitBytes int
 	sentAt                mono.Time
+	// Followers of replica.ResyncBackground wait until yieldEnd, which never exceeds maxYieldEnd.
+	yieldEnd, maxYieldEnd mono.Time
 }
 
 func (q *resyncQueue) isFull() bool { return q.sentBytes >= q.limitBytes }
 
-// findNext returns the most urgent list that is not empty, or nil.
-func (q *resyncQueue) findNext() *[]shard.ID {
-	for priority := range q.waiting {
+// findNext returns the most urgent list that is not empty and does not yield, or nil.
+func (q *resyncQueue) findNext(now mono.Time) *[]shard.ID {
+	for priority := range replica.ResyncPriorityCount {
+		if priority == replica.ResyncBackground && now < q.yieldEnd {
+			break
+		}
 		if len(q.waiting[priority]) > 0 {
 			return &q.waiting[priority]
 		}
@@ -53,10 +61,14 @@ func (h *Host) QueueResync(id shard.ID, node topology.NodeID, priority replica.R
 	l := h.ensureLink(node)
 	if l.resync == nil {
 		l.resync = &resyncQueue{limitBytes: minResyncRoundBytes, timer: h.config.Loop.NewTimer(func() { h.continueResync(l) })}
+		l.resync.maxYieldEnd = h.env.Now.Add(maxResyncYieldDuration)
 	}
 	q := l.resync
-	if q.findNext() == nil {
+	if q.findNext(h.env.Now) == nil {
 		q.timer.Reset(0)
+	}
+	if priority <= replica.ResyncRemoteReads {
+		q.yieldEnd = min(h.env.Now.Add(resyncYieldDuration), q.maxYieldEnd)
 	}
 	q.waiting[priority] = append(q.waiting[priority], id)
 }
@@ -69,7 +81,7 @@ func (h *Host) continueResync(l *link) {
 		q.finishRound(h.env.Now.Sub(q.sentAt) - h.config.Liveness.BaseRoundTrip(l.node))
 	}
 	for range backgroundBatchCount {
-		list := q.findNext()
+		list := q.findNext(h.env.Now)
 		if list == nil || q.isFull() {
 			break
 		}
@@ -83,7 +95,10 @@ func (h *Host) continueResync(l *link) {
 	}
 	h.scheduleFlush()
 	switch {
-	case q.findNext() == nil:
+	case q.findNext(h.env.Now) == nil:
+		if len(q.waiting[replica.ResyncBackground]) > 0 {
+			q.timer.Reset(q.yieldEnd.Sub(h.env.Now))
+		}
 	case q.isFull():
 		q.timer.Reset(probeInterval)
 	default:

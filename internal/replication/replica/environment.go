@@ -50,6 +50,8 @@ type Environment struct {
 	FailoverCount  int
 	LastFailoverAt mono.Time
 
-	window nodeWindow
+	// lastRejoinAt is when a replica with election.isLoaded last heard from a leader.
+	lastRejoinAt mono.Time
+	window       nodeWindow
 	buffers
 }

@@ -22,11 +22,12 @@ type ResyncPriority uint8
 const (
 	// resyncAwaited is a follower that a request, a read lease or a handoff waits for.
 	resyncAwaited ResyncPriority = iota
+	// ResyncRemoteReads lacks entries of a shard whose reads are forwarded, perhaps from the follower's region.
+	ResyncRemoteReads
 	// resyncContact needs only a heartbeat for now, without which it would campaign.
 	resyncContact
-	// resyncRemoteReads lacks entries of a shard whose reads are forwarded, perhaps from the follower's region.
-	resyncRemoteReads
-	resyncBackground
+	// ResyncBackground lacks entries that nobody waits for.
+	ResyncBackground
 	// ResyncPriorityCount is the number of priorities.
 	ResyncPriorityCount
 )
@@ -38,6 +39,8 @@ type resync struct {
 	isPaused bool
 	// hasAnswered reports a response that follows every append sent so far.
 	hasAnswered bool
+	// hasRemoteReads reports that a read has passed through the leader's event loop during the pause.
+	hasRemoteReads bool
 	// isQueued reports that the host has the follower in its queue of priority.
 	isQueued bool
 	priority ResyncPriority
@@ -68,15 +71,16 @@ func (l *leadership) requestResync(peer *peerState) {
 }
 
 func (l *leadership) rankResync(peer *peerState) ResyncPriority {
-	switch state := peer.follower.resync; {
+	state := &peer.follower.resync
+	switch state.hasRemoteReads = state.isPaused && (state.hasRemoteReads || l.driver.hasWaitingReads()); {
 	case l.isGrantee(peer), l.IsActive() && !l.hasQuorumWithout(peer):
 		return resyncAwaited
+	case state.hasRemoteReads:
+		return ResyncRemoteReads
 	case !state.isPaused || !state.hasAnswered:
 		return resyncContact
-	case l.driver.hasWaitingReads():
-		return resyncRemoteReads
 	}
-	return resyncBackground
+	return ResyncBackground
 }
 
 // Resync gives the follower on node its turn, which may send about budgetBytes. It returns an estimate of what it sent.

@@ -1,0 +1,82 @@
+package controller
+
+import (
+	"math"
+
+	"sunkv/internal/placement/planner"
+)
+
+const (
+	// Steps with slack start only while fewer than maxSlackChangeCount changes run, which spreads a wave over the time
+	// that it has.
+	maxSlackChangeCount = 32
+	// Priority slackPriority is that of a step with slack. Any other is higher by 1 for each doubling of the reads that
+	// wait for the step.
+	slackPriority = 0
+	priorityCount = 32
+)
+
+// changeLimiter bounds a node's concurrent changes.
+type changeLimiter struct {
+	// maxChangeCount follows topology.Settings.MaxConcurrentChanges.
+	changeCount, maxChangeCount int
+	// waiting holds the waiting shards of each priority in order of arrival. An entry is obsolete unless its priority is
+	// the shard's waitingPriority.
+	waiting [priorityCount][]*ledShard
+}
+
+func (l *changeLimiter) findLimit(priority int) int {
+	if priority == slackPriority {
+		return min(l.maxChangeCount, maxSlackChangeCount)
+	}
+	return l.maxChangeCount
+}
+
+func computePriority(input *planner.Input, next step) int {
+	if next.hasSlack {
+		return slackPriority
+	}
+	var remoteReadsPerHour float64
+	for region := range (input.Eligible &^ input.Readers).Without(input.Leader).All() {
+		remoteReadsPerHour += estimatePresentReads(input, region)
+	}
+	return int(min(math.Log2(2+remoteReadsPerHour), priorityCount-1))
+}
+
+// admitChange reports whether the node has room for another change. If not, the shard is checked again once it has.
+func (s *Service) admitChange(current *reconcileState, next step) bool {
+	led, priority := current.led, computePriority(&current.input, next)
+	if s.limiter.changeCount < s.limiter.findLimit(priority) {
+		return true
+	}
+	if !led.isWaiting || priority > led.waitingPriority {
+		led.isWaiting, led.waitingPriority = true, priority
+		s.limiter.waiting[priority] = append(s.limiter.waiting[priority], led)
+	}
+	// The step may have become urgent by then.
+	s.schedule.Add(led.id, urgentSlack/2)
+	return false
+}
+
+func (s *Service) releaseLimit(led *ledShard) {
+	if led.isChanging {
+		led.isChanging = false
+		s.limiter.changeCount--
+		s.resumeWaitingShards(1)
+	}
+}
+
+// resumeWaitingShards checks up to count waiting shards for which there is room, highest priority first.
+func (s *Service) resumeWaitingShards(count int) {
+	limiter, resumedCount := &s.limiter, 0
+	for priority := priorityCount - 1; priority >= 0; priority-- {
+		queue := &limiter.waiting[priority]
+		for ; len(*queue) > 0 && resumedCount < min(count, limiter.findLimit(priority)-limiter.changeCount); *queue = (*queue)[1:] {
+			if led := (*queue)[0]; led.isWaiting && led.waitingPriority == priority && s.shards[led.id] == led {
+				led.isWaiting = false
+				resumedCount++
+				s.schedule.Add(led.id, 0)
+			}
+		}
+	}
+}
