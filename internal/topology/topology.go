@@ -42,6 +42,12 @@ type SlotRange struct {
 	Node        Node
 }
 
+// BrokenPath states that a node of FromRegion does not hear the node To of another region, although most regions do.
+type BrokenPath struct {
+	FromRegion string
+	To         NodeID
+}
+
 // Topology is a node's current view of the cluster. It is safe for concurrent use and never blocks. Callers must
 // not modify returned slices.
 type Topology interface {
@@ -62,6 +68,7 @@ type Topology interface {
 	Health(id NodeID) Health
 	// RegionHealth is Suspect while most nodes of region are silent, and Lost once it is due for repair.
 	RegionHealth(region string) Health
+	BrokenPaths() []BrokenPath
 	// RoundTrip returns the smallest recently measured round trip between two regions.
 	RoundTrip(from, to string) time.Duration
 	Settings() Settings

@@ -74,6 +74,9 @@ func (s *Service) RegionHealth(region string) topology.Health {
 	return topology.Lost
 }
 
+// BrokenPaths implements topology.Topology.
+func (s *Service) BrokenPaths() []topology.BrokenPath { return s.gossip.View().BrokenPaths }
+
 // RoundTrip implements topology.Topology. It is 0 within a region.
 func (s *Service) RoundTrip(from, to string) time.Duration {
 	return s.gossip.View().RoundTrip(from, to)

@@ -37,19 +37,24 @@ func (s *Service) computePlan(current *reconcileState) {
 		state.FailbackRegion = ""
 	}
 	current.plan.IgnoresLeaderDemand = current.plan.IgnoresLeaderDemand && !isDue
+	s.avoidBrokenPaths(current)
 	s.applyHoldDown(current)
 }
 
 // applyHoldDown gives a flapping node a read lease instead of the leadership. Its next outage then needs no election.
 func (s *Service) applyHoldDown(current *reconcileState) {
-	input, plan := &current.input, &current.plan
-	successor := plan.Leader
-	if successor == input.Leader || !input.Available.Has(input.Leader) || !s.pollHoldDown(current.led, current.regions[successor].voter.Node()) {
-		return
+	input, successor := &current.input, current.plan.Leader
+	if successor != input.Leader && input.Available.Has(input.Leader) && s.pollHoldDown(current.led, current.regions[successor].voter.Node()) {
+		current.overrideLeader(input.Leader)
 	}
-	plan.Leader, plan.Readers, current.isFailback = input.Leader, plan.Readers.Without(input.Leader), false
-	if input.Pin != nil || input.Readers.Has(successor) || estimatePresentReads(input, successor) > 0 {
-		plan.Readers = plan.Readers.With(successor)
+}
+
+// overrideLeader changes the planned leader. The former one gets a read lease if it has users.
+func (r *reconcileState) overrideLeader(leader int) {
+	input, plan, former := &r.input, &r.plan, r.plan.Leader
+	plan.Leader, plan.Readers, plan.IgnoresLeaderDemand, r.isFailback = leader, plan.Readers.Without(leader), false, false
+	if input.Pin != nil || input.Readers.Has(former) || estimatePresentReads(input, former) > 0 {
+		plan.Readers = plan.Readers.With(former)
 	}
 }
 

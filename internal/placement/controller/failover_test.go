@@ -176,3 +176,50 @@ func TestSecondHolderServesThroughItsOwnersFailure(t *testing.T) {
 	f.updateSettings(`{"second_holder_share": 0}`)
 	f.WaitUntil("the second holder is removed", 5*time.Second, func() bool { return !f.hasReplica(substitute) })
 }
+
+func TestLeaderAvoidsBrokenLinkBetweenItsReaders(t *testing.T) {
+	f := startFixture(t, virtualcluster.Options{Seed: 27})
+	tokyo, singapore := f.Node("tokyo"), f.Node("singapore")
+	f.startClient(tokyo)
+	f.startClient(singapore)
+	f.pin("tokyo", "singapore")
+	f.waitForPlacement(10*time.Second, "tokyo [singapore] [oregon singapore tokyo]")
+	f.SetBlocked(tokyo.ID(), singapore.ID(), true)
+	f.RunFor(4 * time.Second)
+	if f.RunUntil(time.Minute, func() bool { return !f.hasLease(tokyo) || !f.hasLease(singapore) }) {
+		t.Fatalf("expected leases on both sides of the broken link: %+v", f.describe())
+	}
+	f.UnblockAll()
+	f.waitForPlacement(5*time.Second, "tokyo [singapore] [oregon singapore tokyo]")
+	if handoffCount, _ := f.sumMoves(); handoffCount != 2 {
+		t.Errorf("%d handoffs, expected 2", handoffCount)
+	}
+	singapore.Crash()
+	if f.RunUntil(10*time.Second, func() bool { return f.FindLeader(f.id) != tokyo }) {
+		t.Error("the failure of a reader was taken for a broken link")
+	}
+}
+
+func TestNodeOnOldDiskFetchesOnlyChanges(t *testing.T) {
+	const sizeBytes = 4 << 20
+	f := startFixture(t, virtualcluster.Options{Seed: 28})
+	tokyo := f.Node("tokyo")
+	f.fillShard(sizeBytes)
+	f.RunFor(time.Second)
+	oldDisk, oldID := tokyo.Engine.Clone(), tokyo.ID()
+	f.RunFor(time.Second)
+	f.MustRun(tokyo, "SET", "{acme}1", "new")
+	f.MustRun(tokyo, "DEL", "{acme}2")
+	f.updateSettings(`{"link_mbit_s": 1}`)
+	f.startClient(tokyo)
+	tokyo.Crash()
+	tokyo.Engine = oldDisk
+	f.Boot(tokyo)
+	f.WaitUntil("tokyo leads under a new id", 6*time.Second, func() bool { return tokyo.ID() != oldID && f.FindLeader(f.id) == tokyo })
+	if reply := f.MustRun(tokyo, "MGET", "{acme}1", "{acme}2"); reply != "*2\r\n$3\r\nnew\r\n$-1\r\n" {
+		t.Errorf("the keys that changed after the disk was copied are %.40q", reply)
+	}
+	if stagedBytes := tokyo.Stats(false).StagedBytes; stagedBytes > sizeBytes/100 {
+		t.Errorf("%d bytes were copied, expected at most %d", stagedBytes, sizeBytes/100)
+	}
+}

@@ -42,6 +42,7 @@ type clusterView struct {
 	version          uint64
 	review           review
 	hasSecondHolders bool
+	brokenPaths      map[topology.BrokenPath]brokenPathState
 	// nextSequence is the lowest ViewSequence whose members have not been polled.
 	nextSequence uint64
 }
@@ -68,7 +69,7 @@ func (s *Service) pollCluster() {
 	version := s.config.ReadTopologyVersion()
 	hasNewOwners := version != s.view.version
 	s.view.version = version
-	hasNewRoundTrips := s.pollRoundTrips()
+	hasNewRoundTrips, hasNewPaths := s.pollRoundTrips(), s.pollBrokenPaths()
 	hasNewDrains := s.expireDrainNotices()
 	if hasNewHealth {
 		s.expediteStageRequests()
@@ -78,7 +79,7 @@ func (s *Service) pollCluster() {
 	}
 	if hasNewPolicy || hasNewClock || hasNewOwners || hasNewDrains {
 		s.replanAll(hasNewPolicy || hasNewClock)
-	} else if hasNewHealth || hasNewRoundTrips {
+	} else if hasNewHealth || hasNewRoundTrips || hasNewPaths {
 		s.requestReview()
 	}
 	s.expireStageRequesters(hasNewMembers)

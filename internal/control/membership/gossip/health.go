@@ -33,6 +33,7 @@ type health struct {
 	// silentSince holds the nodes that are lost or that a majority of regions reports silent, and since when.
 	silentSince map[topology.NodeID]mono.Time
 	silentNodes []topology.NodeID
+	brokenPaths []topology.BrokenPath
 }
 
 // OnPeerChange implements liveness.Observer.
@@ -112,7 +113,7 @@ func (s *Service) collectFailureReports(isCredible func(topology.NodeID) bool) m
 	return reportsByNode
 }
 
-// findSuspects also updates silentSince and silentNodes. This node's own heartbeats overrule the reports, and the
+// findSuspects also updates silentSince, silentNodes and brokenPaths. This node's own heartbeats overrule the reports, and the
 // report of a node that is silent itself may be out of date, so it does not count.
 func (s *Service) findSuspects() map[topology.NodeID]bool {
 	monitor, self := s.config.Liveness, s.config.Self
@@ -122,7 +123,7 @@ func (s *Service) findSuspects() map[topology.NodeID]bool {
 		return monitor.IsResponsive(reporter) || len(unfiltered[reporter].regions) < majority
 	})
 	suspects, silentSince := make(map[topology.NodeID]bool), make(map[topology.NodeID]mono.Time)
-	s.health.silentNodes = nil
+	s.health.silentNodes, s.health.brokenPaths = nil, nil
 	for _, member := range s.layout.State.Members {
 		id, a := member.NodeID(), reportsByNode[member.NodeID()]
 		if member.IsRetired() || id == self.ID {
@@ -132,6 +133,11 @@ func (s *Service) findSuspects() map[topology.NodeID]bool {
 		if isAgreed {
 			if silentSince[id] = s.health.silentSince[id]; silentSince[id] == 0 {
 				silentSince[id] = s.config.Loop.Now()
+			}
+		}
+		for _, region := range a.regions {
+			if !isAgreed && region != member.Region {
+				s.health.brokenPaths = append(s.health.brokenPaths, topology.BrokenPath{FromRegion: region, To: id})
 			}
 		}
 		isReported := a.reporterCount >= 2 || member.Region != self.Region && slices.Contains(a.regions, self.Region)

@@ -18,6 +18,7 @@ type View struct {
 	Suspects      map[topology.NodeID]bool
 	RegionHealth  map[string]topology.Health
 	ServingRanges []topology.SlotRange
+	BrokenPaths   []topology.BrokenPath
 	// FailedRegionCount counts the regions with a member that is suspect or not working.
 	FailedRegionCount int
 	// HasRoundTrips stays set once every live region has reported its round trips.
@@ -53,9 +54,10 @@ func (s *Service) publishView() {
 	for name, r := range s.layout.Regions {
 		next.RegionHealth[name] = assessHealth(r, next.Suspects)
 	}
-	next.roundTrips = maps.Clone(s.roundTrips.matrix)
+	next.roundTrips, next.BrokenPaths = maps.Clone(s.roundTrips.matrix), s.health.brokenPaths
 	next.HasRoundTrips = previous != nil && previous.HasRoundTrips || s.isMatrixComplete(next.RegionHealth)
-	isSameHealth := previous != nil && previous.Layout == next.Layout && maps.Equal(previous.Suspects, next.Suspects)
+	isSameHealth := previous != nil && previous.Layout == next.Layout && maps.Equal(previous.Suspects, next.Suspects) &&
+		slices.Equal(previous.BrokenPaths, next.BrokenPaths)
 	if isSameHealth && previous.HasRoundTrips == next.HasRoundTrips && maps.Equal(previous.roundTrips, next.roundTrips) {
 		return
 	}

@@ -1,0 +1,66 @@
+package controller
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"sunkv/internal/placement/planner"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/topology"
+)
+
+// partitionDelay is how long a topology.BrokenPath must last to count. The first reports of a failed node look the same.
+const partitionDelay = 750 * time.Millisecond
+
+// brokenPathState is what this node has seen of a topology.BrokenPath.
+type brokenPathState struct {
+	since       mono.Time
+	isConfirmed bool
+}
+
+// pollBrokenPaths reports whether the set of confirmed paths has changed.
+func (s *Service) pollBrokenPaths() (isChanged bool) {
+	previous, now := s.view.brokenPaths, s.config.Loop.Now()
+	s.view.brokenPaths = nil
+	if paths := s.config.Topology.BrokenPaths(); len(paths) > 0 {
+		s.view.brokenPaths = make(map[topology.BrokenPath]brokenPathState, len(paths))
+		for _, path := range paths {
+			since := cmp.Or(previous[path].since, now)
+			state := brokenPathState{since: since, isConfirmed: now.Sub(since) >= partitionDelay}
+			s.view.brokenPaths[path], isChanged = state, isChanged || state.isConfirmed != previous[path].isConfirmed
+			delete(previous, path)
+		}
+	}
+	for _, state := range previous {
+		isChanged = isChanged || state.isConfirmed
+	}
+	return isChanged
+}
+
+// avoidBrokenPaths replaces a planned leader that cannot reach a region with users by a voter that reaches them all.
+func (s *Service) avoidBrokenPaths(current *reconcileState) {
+	if len(s.view.brokenPaths) == 0 {
+		return
+	}
+	input, plan := &current.input, &current.plan
+	isBroken := func(from, to int) bool {
+		return s.view.brokenPaths[topology.BrokenPath{FromRegion: s.view.regions[from], To: current.regions[to].target}].isConfirmed
+	}
+	var partitioned planner.RegionSet
+	for region := range input.Members().All() {
+		for voter := range input.Voters.All() {
+			if (isBroken(voter, region) || isBroken(region, voter)) && estimatePresentReads(input, region) > 0 {
+				partitioned = partitioned.With(voter)
+			}
+		}
+	}
+	if candidates := input.Voters & input.Available &^ partitioned; partitioned.Has(plan.Leader) && candidates != 0 {
+		leader := input.Leader
+		if !candidates.Has(leader) {
+			roundTrips := input.RoundTripMs[plan.Leader]
+			leader = slices.MinFunc(slices.Collect(candidates.All()), func(a, b int) int { return cmp.Compare(roundTrips[a], roundTrips[b]) })
+		}
+		current.overrideLeader(leader)
+	}
+}
