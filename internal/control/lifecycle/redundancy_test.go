@@ -100,11 +100,13 @@ func TestOrphanStaysUntilAQuorumHasItsEntries(t *testing.T) {
 	disk := follower.Engine.Clone()
 	f.RunFor(2 * time.Second)
 	f.restartOnOldDisk(follower, disk)
-	if f.RunFor(30 * time.Second); !slices.Contains(f.listHolders(id), "virginia") {
+	if f.RunFor(30 * time.Second); !slices.Contains(follower.Host.ListOrphans(), id) {
 		t.Fatal("erasure: the orphan was deleted while only the leader had its last entry")
 	}
 	f.SetFilter(nil)
-	f.waitForHolders(id, outlyingRegions...)
+	f.WaitUntil("the orphan is a retained copy", waitTimeout, func() bool {
+		return !slices.Contains(follower.Host.ListOrphans(), id) && follower.Staging.HasCopy(id)
+	})
 }
 
 func TestDropDeletesOrphans(t *testing.T) {
