@@ -79,9 +79,9 @@ func recordLastElection(elections []lastElection, stats *adminapi.Stats, receipt
 	return elections
 }
 
-// measureLastElection returns Failover.LastElectionMs of measured, or 0 if it caused no election.
-func (l outageList) measureLastElection(measured outage, electionsByNode [][]lastElection) (delay time.Duration) {
-	end := measured.start + failoverDuration
+// measureLastElection returns the time from the start of measured to the last election before end and before the next
+// outage, or 0 if there was none.
+func (l outageList) measureLastElection(measured outage, end time.Duration, electionsByNode [][]lastElection) (delay time.Duration) {
 	for _, o := range l {
 		if o.start > measured.start {
 			end = min(end, o.start)
@@ -128,8 +128,10 @@ type Failover struct {
 	electionSummary
 	// LastElectionMs is the time from the start until the last election before the next outage, other than
 	// a handoff. Unlike MaxLeaderlessMs, it includes the time in which voters did not notice the outage or hear each other.
-	LastElectionMs int64            `json:"last_election_ms"`
-	Seconds        []FailoverSecond `json:"seconds"`
+	LastElectionMs int64 `json:"last_election_ms"`
+	// LastOutageElectionMs leaves out the elections after the outage has ended.
+	LastOutageElectionMs int64            `json:"last_outage_election_ms"`
+	Seconds              []FailoverSecond `json:"seconds"`
 }
 
 type failoverSecondID struct {
@@ -201,7 +203,8 @@ func listFailovers(w *Workload, observed *clusterRecord, requests map[failoverSe
 				failover.electionSummary.merge(sampled.Elections)
 			}
 		}
-		failover.LastElectionMs = outages.measureLastElection(o, observed.LastElections).Milliseconds()
+		failover.LastElectionMs = outages.measureLastElection(o, o.start+duration, observed.LastElections).Milliseconds()
+		failover.LastOutageElectionMs = outages.measureLastElection(o, min(o.start+duration, o.end), observed.LastElections).Milliseconds()
 		failovers = append(failovers, failover)
 	}
 	return failovers

@@ -73,7 +73,7 @@ func TestLastElectionDoesNotDependOnTheSampleTime(t *testing.T) {
 		elections = recordLastElection(elections, &reply.stats, time.Duration(reply.receiptMs)*time.Millisecond)
 	}
 	for index, expectedMs := range []int64{2300, 1500, 0} {
-		if actual := outages.measureLastElection(outages[index], [][]lastElection{nil, elections}); actual.Milliseconds() != expectedMs {
+		if actual := outages.measureLastElection(outages[index], endOfTime, [][]lastElection{nil, elections}); actual.Milliseconds() != expectedMs {
 			t.Errorf("the last election of outage %d is after %v, expected %d ms", index, actual, expectedMs)
 		}
 	}
