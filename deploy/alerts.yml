@@ -8,15 +8,40 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is down or does not serve."}
       - alert: SunkvRegionDown
-        expr: quantile by (region) (0.5, sunkv_region_live) == 0
+        expr: quantile by (peer_region) (0.5, sunkv_region_live) == 0
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "Most nodes cannot reach {{ $labels.region }}. A second failed region would stop shards."}
+        annotations: {summary: "Most nodes cannot reach {{ $labels.peer_region }}. A second failed region would stop shards."}
       - alert: SunkvShardsWithoutLeader
         expr: sunkv_leaderless_replicas > 0
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} shards on {{ $labels.instance }} have no leader, and refuse requests."}
+      - alert: SunkvShardsUnavailable
+        expr: max by (code) (sunkv_warning{code=~"shards_missing|shards_unreachable|disk_check_waiting|requests_timing_out"}) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Shards refuse requests. See {{ $labels.code }} in sunkv status."}
+      - alert: SunkvCatalogWithoutQuorum
+        expr: sum(sunkv_catalog_leaders) < max(sunkv_catalog_shards)
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "A part of the catalog has no leader, which stops creations and repairs."}
+      - alert: SunkvOperationBlocked
+        expr: max by (code) (sunkv_warning{code=~"repair_blocked|drain_blocked|restriction_blocked|pin_blocked|copies_exceed_disk"}) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "An operation cannot finish. See {{ $labels.code }} in sunkv status."}
+      - alert: SunkvRestoreUnfinished
+        expr: max by (code) (sunkv_warning{code=~"restore_unfinished|names_reserved"}) == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "Shards refuse requests until a restore or a recovery completes them."}
+      - alert: SunkvNodeNotAdmitted
+        expr: max(sunkv_joining_nodes) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A running node cannot join. See node_not_admitted in sunkv status."}
       - alert: SunkvShardsDegraded
         expr: sum(sunkv_degraded_shards) > 0
         for: 15m
@@ -56,10 +81,15 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is near its write capacity. Add a node to its region."}
       - alert: SunkvDiskFilling
-        expr: sunkv_disk_available_bytes / sunkv_disk_size_bytes < 0.15
+        expr: sunkv_warning{code="disk_filling"} == 1
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} has under 15% of free disk space. A full disk stops the node."}
+        annotations: {summary: "{{ $labels.instance }} has little free disk space. Its shards will soon refuse growth."}
+      - alert: SunkvNodeAtLimit
+        expr: sunkv_warning{code=~"disk_full|apply_stalled|connections_exhausted|client_buffers_full"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} refuses or delays requests. See {{ $labels.code }} in sunkv status."}
       - alert: SunkvClockOffset
         expr: abs(sunkv_clock_offset_seconds) > 5
         for: 10m

@@ -105,6 +105,12 @@ func printBacklog(output io.Writer, backlog adminapi.Backlog) {
 		fmt.Fprintln(output, "Staging: no copy is in progress.")
 		return
 	}
+	if backlog.BlockedShardCount > 0 {
+		fmt.Fprintf(output, "Staging: %d of %d copies wait for a node in their region.\n", backlog.BlockedShardCount, backlog.ShardCount)
+	}
+	if backlog.BlockedShardCount == backlog.ShardCount {
+		return
+	}
 	fmt.Fprintf(output, "Staging: %d copies with %s left, at %s/s, done in about %v; %d expected late.\n", backlog.ShardCount,
 		humanize.Bytes(backlog.RemainingBytes), humanize.Bytes(uint64(backlog.BytesPerSecond)),
 		time.Duration(backlog.EstimatedSeconds)*time.Second, backlog.LateShardCount)

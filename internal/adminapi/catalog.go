@@ -27,6 +27,8 @@ type RecoverCatalog struct {
 type CatalogVoters struct {
 	// ShardCount is the number of the catalog's shards.
 	ShardCount int `json:"shard_count"`
+	// LeaderCount is the number of those that the node serves as their leader.
+	LeaderCount int `json:"leader_count"`
 	// Indexes lists those of which the node has a voter that is not being recovered.
 	Indexes []int `json:"indexes,omitempty"`
 }

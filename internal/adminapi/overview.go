@@ -50,6 +50,8 @@ type Activity struct {
 	RecentHandoffs []Handoff     `json:"recent_handoffs"`
 	// HandoffCounts holds the handoffs of the last hour by target region.
 	HandoffCounts map[string]int `json:"handoff_counts"`
+	// FailoverCount is the number of leaderships taken over from a failed node in the last hour.
+	FailoverCount int `json:"failover_count"`
 	// DueCopies divides the staging backlog by the whole hours until the deadline. The last entry holds all later ones.
 	DueCopies []DueCopies `json:"due_copies"`
 }
@@ -75,11 +77,13 @@ type ShardDemand struct {
 	ReadsPerHour float64 `json:"reads_per_hour"`
 }
 
-// Handoff is a completed transfer of a shard's leadership to the region To.
+// Handoff is a completed transfer of a shard's leadership between two regions' nodes, or a failover.
 type Handoff struct {
-	Shard string    `json:"shard"`
-	To    string    `json:"to"`
-	At    time.Time `json:"at"`
+	Shard      string    `json:"shard"`
+	From       string    `json:"from"`
+	To         string    `json:"to"`
+	At         time.Time `json:"at"`
+	IsFailover bool      `json:"is_failover,omitempty"`
 }
 
 // DueCopies describes the unfinished copies with a deadline in one hour. The totals include the late copies.
@@ -88,6 +92,11 @@ type DueCopies struct {
 	Bytes     uint64 `json:"bytes"`
 	LateCount int    `json:"late_count"`
 	LateBytes uint64 `json:"late_bytes"`
+}
+
+// Add returns the sum of d and other.
+func (d DueCopies) Add(other DueCopies) DueCopies {
+	return DueCopies{d.Count + other.Count, d.Bytes + other.Bytes, d.LateCount + other.LateCount, d.LateBytes + other.LateBytes}
 }
 
 // MaxListedShardCount bounds the lists of shards in an Activity.

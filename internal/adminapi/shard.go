@@ -25,6 +25,11 @@ type Shard struct {
 	Pin *Pin `json:"pin"`
 	// IsSettled reports that the shard is placed as its plan or its pin requires at the moment.
 	IsSettled bool `json:"is_settled"`
+	// Blocked lists the operations that cannot finish in the current state of the cluster.
+	Blocked []BlockedOperation `json:"blocked"`
+	// LastHour and RecentReads are this shard's part of an Overview. RecentReads holds ShardDemand.ReadsPerHour by region.
+	LastHour    LeaderChanges      `json:"last_hour"`
+	RecentReads map[string]float64 `json:"recent_reads"`
 	// NextMove is nil if no change of lease holders is expected within a day.
 	NextMove *Move  `json:"next_move"`
 	Reason   string `json:"reason"`
@@ -37,6 +42,30 @@ type Shard struct {
 	// Hints lists the earliest of the HintCount pending hints in the regions that answered.
 	Hints     []Hint `json:"hints"`
 	HintCount int    `json:"hint_count"`
+}
+
+// Operation is a change of a shard that an operator or a failure has started.
+type Operation string
+
+// The operations that can be blocked. OperationRestore includes a recovery.
+const (
+	OperationPin         Operation = "pin"
+	OperationRestriction Operation = "restriction"
+	OperationDrain       Operation = "drain"
+	OperationRepair      Operation = "repair"
+	OperationRestore     Operation = "restore"
+)
+
+// BlockedOperation says why an operation cannot finish.
+type BlockedOperation struct {
+	Operation Operation `json:"operation"`
+	Cause     string    `json:"cause"`
+}
+
+// LeaderChanges counts planned transfers of leadership, and elections after a failure.
+type LeaderChanges struct {
+	HandoffCount  int `json:"handoff_count"`
+	FailoverCount int `json:"failover_count"`
 }
 
 // Move is a planned change of a shard's lease holders.

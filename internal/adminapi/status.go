@@ -52,6 +52,42 @@ type NodeReport struct {
 	Staging            Backlog `json:"staging"`
 	// SentMbitS holds the recent traffic to each other region.
 	SentMbitS map[string]ClassRates `json:"sent_mbit_s"`
+	// Blocked holds the shards led here by the operation that they cannot finish. System shards count too.
+	Blocked map[Operation]AffectedShards `json:"blocked,omitempty"`
+	// UnreachableShards have no voter on a node that answers, and ReservedNameCount names wait for a restore. Both
+	// cover the catalog records that this node leads.
+	UnreachableShards AffectedShards `json:"unreachable_shards,omitzero"`
+	ReservedNameCount int            `json:"reserved_name_count"`
+	// OversizedCopyCount is the number of required copies to this node that do not fit on its disk.
+	OversizedCopyCount int `json:"oversized_copy_count"`
+	// JoiningNodes holds up to MaxJoiningNodeCount nodes that have recently asked this one to join.
+	JoiningNodes []JoiningNode `json:"joining_nodes,omitempty"`
+	Timeouts     Timeouts      `json:"timeouts,omitzero"`
+}
+
+// Timeouts describes requests that have kept timing out for longer than a failover. Shard and Cause are the last one's.
+type Timeouts struct {
+	RequestCount int    `json:"request_count"`
+	Shard        string `json:"shard"`
+	Cause        string `json:"cause"`
+}
+
+// AffectedShards counts the shards in some condition. Name and Cause describe one of them.
+type AffectedShards struct {
+	Count int    `json:"count"`
+	Name  string `json:"name"`
+	Cause string `json:"cause,omitempty"`
+}
+
+// MaxJoiningNodeCount bounds a list of JoiningNode.
+const MaxJoiningNodeCount = 64
+
+// JoiningNode is a running node that is not a member.
+type JoiningNode struct {
+	topology.Node
+	// Cause says why it is not admitted.
+	Cause       string `json:"cause"`
+	OrphanCount int    `json:"orphan_count"`
 }
 
 // ClassRates holds Mbit/s by traffic class: liveness, replication, read and bulk.
@@ -70,6 +106,8 @@ type Link struct {
 type Backlog struct {
 	ShardCount     int    `json:"shard_count"`
 	RemainingBytes uint64 `json:"remaining_bytes"`
+	// BlockedShardCount is the number of copies that wait for a node in their region. The estimate leaves them out.
+	BlockedShardCount int `json:"blocked_shard_count"`
 	// LateShardCount is the number of copies that are expected to miss their deadline.
 	LateShardCount int `json:"late_shard_count"`
 	// FirstLateSeconds is the time until the earliest deadline of those copies, or 0 if it has passed.

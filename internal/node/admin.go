@@ -79,7 +79,7 @@ func (e endpoints) requireMembership() error {
 
 func (e endpoints) getStats(request *http.Request) (any, error) {
 	includeMoves := request.URL.Query().Get("moves") == "true"
-	return admin.Call(request.Context(), e.server, func() adminapi.Stats { return e.buildStats(includeMoves) })
+	return admin.Call(request.Context(), e.server, func() adminapi.Stats { return e.addProcessResources(e.core.Stats(includeMoves)) })
 }
 
 func (e endpoints) collectStatus(ctx context.Context) (adminapi.Status, error) {

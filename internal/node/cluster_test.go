@@ -188,6 +188,13 @@ func TestStatusSettingsAndMetrics(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+		for _, match := range regexp.MustCompile(`code=~?"(.*?)"`).FindAllStringSubmatch(string(content), -1) {
+			for code := range strings.SplitSeq(match[1], "|") {
+				if !strings.Contains(string(metrics), `sunkv_warning{code="`+code+`"}`) {
+					t.Errorf("%s mentions the warning %s, which the node does not export", path, code)
+				}
+			}
+		}
 		for _, name := range regexp.MustCompile(`sunkv_[a-z_]+`).FindAllString(string(content), -1) {
 			if !strings.Contains(string(metrics), "\n"+name) {
 				t.Errorf("%s mentions %s, which the node does not export", path, name)

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"sunkv/internal/adminapi"
 	"sunkv/internal/node/admin"
 	"sunkv/internal/node/status"
 	"sunkv/internal/platform/peer"
@@ -73,9 +74,10 @@ func (c nodeCollector) sampleShards(s *samples) {
 	report := c.status.BuildReport()
 	stats, backlog := report.Stats, report.Staging
 	s.addResources(stats.Resources)
+	s.addConditions(&report)
 	s.add(gauge, "replicas", "Replicas on this node.", float64(stats.ReplicaCount))
 	s.add(gauge, "leaders", "Replicas that lead their shard.", float64(stats.LeaderCount))
-	s.add(gauge, "leaderless_replicas", "Voters that know no leader.", float64(stats.LeaderlessCount))
+	s.add(gauge, "leaderless_replicas", "Voters that have known no leader for longer than a handoff takes.", float64(stats.OverdueLeaderCount))
 	s.add(gauge, "degraded_shards", "Shards led here that have a voter on a lost node.", float64(stats.DegradedCount))
 	s.add(counter, "checksum_bytes_total", "User data that this node's checks have compared.", float64(stats.Checksums.CheckedBytes))
 	s.add(counter, "checksum_mismatches_total", "Shards whose replicas this node found to differ.", float64(stats.Checksums.DifferenceCount))
@@ -90,6 +92,17 @@ func (c nodeCollector) sampleShards(s *samples) {
 	s.add(gauge, "staging_remaining_bytes", "Estimated bytes that unfinished copies lack.", float64(backlog.RemainingBytes))
 	s.add(gauge, "staging_late_shards", "Copies that are expected to miss their deadline.", float64(backlog.LateShardCount))
 	s.add(gauge, "clock_offset_seconds", "Wall clock minus cluster time.", report.ClockOffsetSeconds)
+}
+
+// addConditions adds the metrics from which each warning of the status follows.
+func (s *samples) addConditions(report *adminapi.NodeReport) {
+	for code, isRaised := range status.EvaluateChecks(report) {
+		s.add(gauge, "warning", "Whether the status has a warning about this node.", convertBool(isRaised), "code", code)
+	}
+	s.add(gauge, "catalog_shards", "Shards of the whole catalog.", float64(report.Stats.Catalog.ShardCount))
+	s.add(gauge, "catalog_leaders", "Shards of the catalog that this node serves as their leader.", float64(report.Stats.Catalog.LeaderCount))
+	s.add(gauge, "joining_nodes", "Nodes that ask this one to join, and are not admitted.", float64(len(report.JoiningNodes)))
+	s.add(gauge, "reserved_names", "Names that wait for a restore, in the catalog shards led here.", float64(report.ReservedNameCount))
 }
 
 func (c nodeCollector) sampleRequests(s *samples) {
@@ -125,11 +138,13 @@ func (c nodeCollector) sampleCluster(s *samples) {
 		s.add(gauge, "members", "Members by their health, as this node sees it.", memberCounts[health], "health", name)
 	}
 	for _, region := range clusterView.Regions() {
-		s.add(gauge, "region_live", "Whether most nodes of a region answer.", convertBool(clusterView.RegionHealth(region) == topology.Live), "region", region)
-		s.add(gauge, "round_trip_seconds", "Smallest recent round trip to a region.", clusterView.RoundTrip(c.self.Region, region).Seconds(), "region", region)
+		// Prometheus renames the label region if the scrape target has one too, so rules use peer_region.
+		labels := []string{"region", region, "peer_region", region}
+		s.add(gauge, "region_live", "Whether most nodes of a region answer.", convertBool(clusterView.RegionHealth(region) == topology.Live), labels...)
+		s.add(gauge, "round_trip_seconds", "Smallest recent round trip to a region.", clusterView.RoundTrip(c.self.Region, region).Seconds(), labels...)
 		for class := range peer.ClassCount {
 			sentBytes, receivedBytes := c.transport.Traffic(region, class)
-			labels := []string{"region", region, "class", status.ClassNames[class]}
+			labels := append([]string{"class", status.ClassNames[class]}, labels...)
 			s.add(counter, "peer_sent_bytes_total", "Bytes sent to the nodes of a region.", float64(sentBytes), labels...)
 			s.add(counter, "peer_received_bytes_total", "Bytes received from the nodes of a region.", float64(receivedBytes), labels...)
 		}

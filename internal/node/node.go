@@ -190,7 +190,7 @@ func (b *boot) createServices() (err error) {
 	b.core.RestartGate.Start()
 	b.status = status.New(status.Config{
 		Loop: b.loop, Network: b.transport, Topology: b.core.Topology, ClusterTime: b.core.Liveness.ClusterTime, BuildReport: b.buildReport,
-		BuildActivity: b.buildActivity, ReadRequestTotals: b.core.Demand.RequestTotals,
+		BuildActivity: b.core.BuildActivity, ReadRequestTotals: b.core.Demand.RequestTotals,
 	})
 	frontendConfig.Executor, frontendConfig.Topology = b.core.Executor, b.core.Topology
 	b.frontend = server.NewServer(frontendConfig)
@@ -293,16 +293,7 @@ func (b *boot) findRestartBlocker() string {
 }
 
 func (b *boot) buildReport() adminapi.NodeReport {
-	return adminapi.NodeReport{
-		Version: Version(), NotReadyReason: b.findUnreadyCause(), Stats: b.buildStats(false), Staging: adminapi.Backlog(b.core.Staging.Backlog()),
-	}
-}
-
-func (b *boot) buildActivity() adminapi.Activity {
-	activity := adminapi.Activity{Demand: b.core.Demand.BuildSeries(), BusiestShards: b.core.Demand.ListBusiestShards()}
-	activity.RecentHandoffs, activity.HandoffCounts = b.core.Placement.SummarizeHandoffs()
-	for _, due := range b.core.Staging.ListDueCopies() {
-		activity.DueCopies = append(activity.DueCopies, adminapi.DueCopies(due))
-	}
-	return activity
+	report := b.core.BuildReport()
+	report.Version, report.NotReadyReason, report.Stats = Version(), b.findUnreadyCause(), b.addProcessResources(report.Stats)
+	return report
 }

@@ -70,9 +70,8 @@ func (c *Config) measureDisk() (diskspace.Usage, error) {
 	return diskspace.MeasureDirectory(c.DataDirectory)
 }
 
-// buildStats adds the resources of the process to those of its services.
-func (b *boot) buildStats(includeMoves bool) adminapi.Stats {
-	stats := b.core.Stats(includeMoves)
+// addProcessResources adds the resources of the process to those of its services.
+func (b *boot) addProcessResources(stats adminapi.Stats) adminapi.Stats {
 	resources := &stats.Resources
 	resources.ClientConnectionCount, resources.MaxClientConnectionCount = b.frontend.ConnectionCount(), b.limits.client
 	resources.ClientBufferBytes, resources.AreClientBuffersScarce = b.frontend.BufferedBytes(), b.frontend.IsMemoryScarce()

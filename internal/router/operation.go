@@ -190,13 +190,13 @@ func (r *Router) expire(op *operation) {
 	case op.emptyResponse != nil:
 		r.finish(op, *op.emptyResponse)
 	case op.isApplied:
-		r.fail(op, errResultLost)
+		r.failWithTimeout(op, errResultLost)
 	case op.current != nil:
-		r.fail(op, errNoReply)
+		r.failWithTimeout(op, errNoReply)
 	case op.state.lastError != nil:
-		r.fail(op, op.state.lastError)
+		r.failWithTimeout(op, op.state.lastError)
 	default:
-		r.fail(op, errNoLeader)
+		r.failWithTimeout(op, errNoLeader)
 	}
 }
 

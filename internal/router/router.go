@@ -81,13 +81,14 @@ type Stats struct {
 
 // Router is a node's kv.Executor. Except for TryRead, PrefetchReads and Submit, its methods must be called on the event loop.
 type Router struct {
-	config  Config
-	loop    eventloop.Loop
-	self    topology.NodeID
-	catalog Catalog
-	probes  *peer.Method
-	server  *server
-	stats   Stats
+	config   Config
+	loop     eventloop.Loop
+	self     topology.NodeID
+	catalog  Catalog
+	probes   *peer.Method
+	server   *server
+	stats    Stats
+	timeouts timeoutSeries
 
 	inbox      inbox
 	spareInbox []*operation

@@ -20,6 +20,7 @@ func TestCatalogRecoveryAfterTwoOfThreeDisksAreLost(t *testing.T) {
 	f.runRedis("SET", "{dropped}key", "value")
 	f.expectOutput("Dropped", "shard", "drop", "dropped", "--yes")
 	f.expectOutput("needs no recovery", "catalog", "recover")
+	testwait.Until(t, "every catalog shard has a leader", func() bool { return f.sumMetric("sunkv_catalog_leaders") == 17 })
 	restarts := []func(){f.killRegion("frankfurt")}
 	f.runRedis("SET", "{acme}key", "value")
 	restarts = append(restarts, f.killRegion("virginia"))
@@ -38,6 +39,10 @@ func TestCatalogRecoveryAfterTwoOfThreeDisksAreLost(t *testing.T) {
 		var plan adminapi.CatalogPlan
 		return json.Unmarshal([]byte(output), &plan) == nil && len(plan.JoiningNodes) == 2
 	})
+	testwait.Until(t, "the metrics show the lost quorum and the new nodes", func() bool {
+		return f.sumMetric("sunkv_catalog_leaders") == 0 && f.sumMetric("sunkv_joining_nodes") >= 2
+	})
+	f.expectOutput("node_not_admitted", "status")
 	f.expectOutput("Recovered 17 catalog shards", "catalog", "recover", "--yes")
 	f.expectOutput("Recovered shard", "shard", "recover", "acme", "--yes")
 	f.client = processcluster.NewRedisClient(t, f.Nodes()[2])

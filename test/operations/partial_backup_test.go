@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"sunkv/internal/testing/processcluster"
+	"sunkv/internal/testing/testwait"
 	"sunkv/internal/tools/devcluster"
 )
 
@@ -43,6 +44,8 @@ func TestDamagedBackupRestoresItsOtherShards(t *testing.T) {
 	f.expectReply("THIRD", "GET", "{third}key")
 	f.expectReserved("second")
 	f.expectOutput(`not restored yet  "second"`, "shard", "list")
+	testwait.Until(t, "only the damaged shard's name is counted as reserved", func() bool { return f.sumMetric("sunkv_reserved_names") == 1 })
+	f.expectOutput("names_reserved", "status")
 	f.expectOutput("", "restore", damagedPath, "--cancel")
 	f.expectReply("<nil>", "GET", "{second}key")
 

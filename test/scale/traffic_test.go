@@ -64,7 +64,7 @@ type traffic struct{ live, bulk float64 }
 
 // readTraffic sums the counters of nodes for peerRegion. direction is "sent" or "received".
 func (c testCluster) readTraffic(direction, peerRegion string, nodes ...devcluster.Node) (total traffic) {
-	pattern := regexp.MustCompile(`(?m)^sunkv_peer_` + direction + `_bytes_total\{class="(\w+)",region="` + peerRegion + `"\} (\S+)$`)
+	pattern := regexp.MustCompile(`(?m)^sunkv_peer_` + direction + `_bytes_total\{class="(\w+)",peer_region="[^"]*",region="` + peerRegion + `"\} (\S+)$`)
 	for _, node := range nodes {
 		body, err := adminapi.NewClient(node.AdminAddress).Stream(c.Context(), http.MethodGet, "/metrics", "", nil)
 		c.check(err)

@@ -1,9 +1,12 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
+	"sunkv/internal/adminapi"
 	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
@@ -14,8 +17,8 @@ const maxSuspectCount = 1024
 
 // auditResult is the result of one audit of a record shard.
 type auditResult struct {
-	// lostNodes is Cluster.ListLostNodes as of the start of the audit.
-	lostNodes []topology.Node
+	// lostNodes is Cluster.ListLostNodes, and silentNodes the suspect members, as of the start of the audit.
+	lostNodes, silentNodes []topology.Node
 	// suspects names the shards without a voter. missing names those that the previous audit suspected too, which
 	// leaves out a shard that is being created or dropped.
 	suspects, missing []string
@@ -23,7 +26,7 @@ type auditResult struct {
 	isIncomplete bool
 }
 
-// auditor finds the shards that have lost all their voters, of which no replica is left to report them.
+// auditor finds the shards whose voters are all lost or silent, so that no replica can report them.
 type auditor struct {
 	catalog *Catalog
 	host    shard.Host
@@ -34,10 +37,12 @@ type auditor struct {
 	startKey string
 	// current is nil between two audits.
 	current *auditResult
+	// suspectSince holds when each suspect member was first seen so.
+	suspectSince map[topology.NodeID]mono.Time
 }
 
-// StartAudits makes the leader of each record shard look for the voters of its records whenever a node is lost, once
-// nodes of three regions have been.
+// StartAudits makes the leader of each record shard look for the voters of its records whenever a node fails, once
+// nodes of three regions are lost or silent.
 func (c *Catalog) StartAudits(network peer.Network, host shard.Host) {
 	a := &auditor{catalog: c, host: host}
 	c.auditResults = make(map[int]*auditResult)
@@ -51,12 +56,20 @@ func (c *Catalog) StartAudits(network peer.Network, host shard.Host) {
 
 // CountMissingShards returns a lower bound of the shards without a voter among the records that this node leads, and the name of one.
 func (c *Catalog) CountMissingShards() (count int, name string) {
+	shards := c.sumAudits(false)
+	return shards.Count, shards.Name
+}
+
+// DescribeUnreachableShards is CountMissingShards for the shards that may still have a voter on a silent node.
+func (c *Catalog) DescribeUnreachableShards() adminapi.AffectedShards { return c.sumAudits(true) }
+
+func (c *Catalog) sumAudits(hadSilentNodes bool) (shards adminapi.AffectedShards) {
 	for _, found := range c.auditResults {
-		if count += len(found.missing); len(found.missing) > 0 {
-			name = max(name, found.missing[0])
+		if len(found.missing) > 0 && hadSilentNodes == (len(found.silentNodes) > 0) {
+			shards.Count, shards.Name = shards.Count+len(found.missing), max(shards.Name, found.missing[0])
 		}
 	}
-	return count, name
+	return shards
 }
 
 func (a *auditor) continueAudit() {
@@ -78,19 +91,36 @@ func (a *auditor) continueAudit() {
 	})
 }
 
+// pollSilentNodes returns the members that were also suspect one interval ago, so that short pauses start no audit.
+func (a *auditor) pollSilentNodes() (nodes []topology.Node) {
+	clusterView, now, previous := a.catalog.cluster, a.catalog.store.Loop.Now(), a.suspectSince
+	a.suspectSince = make(map[topology.NodeID]mono.Time)
+	for _, node := range clusterView.Nodes() {
+		if clusterView.Health(node.ID) != topology.Suspect {
+			continue
+		}
+		if a.suspectSince[node.ID] = cmp.Or(previous[node.ID], now); now.Sub(a.suspectSince[node.ID]) > sweepInterval/2 {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
 // beginNextAudit advances to the next record shard that needs an audit, and reports whether there is one.
 func (a *auditor) beginNextAudit() bool {
 	c := a.catalog
 	systemShards, lostNodes, regions := c.cluster.SystemShards(), c.cluster.ListLostNodes(), make(map[string]bool)
-	for _, node := range lostNodes {
+	silentNodes := a.pollSilentNodes()
+	for _, node := range slices.Concat(lostNodes, silentNodes) {
 		regions[node.Region] = true
 	}
 	for a.position++; a.position < len(systemShards); a.position++ {
 		previous := c.auditResults[a.position]
 		if len(regions) < shard.VoterCount || !isLeader(a.host, systemShards[a.position]) {
 			delete(c.auditResults, a.position)
-		} else if previous == nil || previous.isIncomplete || len(previous.suspects) > 0 || !slices.Equal(previous.lostNodes, lostNodes) {
-			a.current = &auditResult{lostNodes: lostNodes}
+		} else if previous == nil || previous.isIncomplete || len(previous.suspects) > 0 ||
+			!slices.Equal(previous.lostNodes, lostNodes) || !slices.Equal(previous.silentNodes, silentNodes) {
+			a.current = &auditResult{lostNodes: lostNodes, silentNodes: silentNodes}
 			return true
 		}
 	}
@@ -120,7 +150,7 @@ func (a *auditor) auditPage(records []*Record, done func()) {
 				continue
 			}
 			for _, node := range clusterView.Nodes() {
-				if clusterView.Health(node.ID) != topology.Lost {
+				if clusterView.Health(node.ID) != topology.Lost && !slices.Contains(a.current.silentNodes, node) {
 					allNodes.addQuery(node.ID, position)
 				}
 			}

@@ -217,7 +217,9 @@ type Result struct {
 	// Where a listing continues. It is empty after the last record.
 	NextKey []byte `protobuf:"bytes,2,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
 	// For listed creations: the index of each.
-	Indexes       []uint64 `protobuf:"varint,3,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	Indexes []uint64 `protobuf:"varint,3,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	// For listed creations: the number of reserved names in the whole shard.
+	ReservedCount uint64 `protobuf:"varint,4,opt,name=reserved_count,json=reservedCount,proto3" json:"reserved_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -271,6 +273,13 @@ func (x *Result) GetIndexes() []uint64 {
 		return x.Indexes
 	}
 	return nil
+}
+
+func (x *Result) GetReservedCount() uint64 {
+	if x != nil {
+		return x.ReservedCount
+	}
+	return 0
 }
 
 // ReplicaRequest asks a node to start its replicas of some shards, or whether it has them.
@@ -386,11 +395,12 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\x10reservation_keys\x18\a \x03(\fR\x0freservationKeys\x12\x1f\n" +
 	"\vis_reserved\x18\b \x01(\bR\n" +
 	"isReserved\x12\x19\n" +
-	"\bshard_id\x18\t \x01(\x06R\ashardId\"n\n" +
+	"\bshard_id\x18\t \x01(\x06R\ashardId\"\x95\x01\n" +
 	"\x06Result\x12/\n" +
 	"\arecords\x18\x01 \x03(\v2\x15.sunkv.catalog.RecordR\arecords\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12\x18\n" +
-	"\aindexes\x18\x03 \x03(\x04R\aindexes\"*\n" +
+	"\aindexes\x18\x03 \x03(\x04R\aindexes\x12%\n" +
+	"\x0ereserved_count\x18\x04 \x01(\x04R\rreservedCount\"*\n" +
 	"\x0eReplicaRequest\x12\x18\n" +
 	"\aconfigs\x18\x01 \x03(\fR\aconfigs\"/\n" +
 	"\fReplicaReply\x12\x1f\n" +

@@ -90,6 +90,7 @@ func (m *Result) CloneVT() *Result {
 		return (*Result)(nil)
 	}
 	r := new(Result)
+	r.ReservedCount = m.ReservedCount
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*Record, len(rhs))
 		for k, v := range rhs {
@@ -361,6 +362,11 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReservedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservedCount))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Indexes) > 0 {
 		var pksize2 int
 		for _, num := range m.Indexes {
@@ -579,6 +585,9 @@ func (m *Result) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.ReservedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReservedCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1204,6 +1213,25 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Indexes", wireType)
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedCount", wireType)
+			}
+			m.ReservedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReservedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -43,7 +43,7 @@ func scanCreations(reader kv.Reader, lastIndex uint64, visit func(index uint64, 
 }
 
 func listCreations(reader kv.Reader) *Result {
-	result, names := &Result{}, [][]byte(nil)
+	result, names := &Result{ReservedCount: readRecord(reader, reservedCountKey).Version}, [][]byte(nil)
 	scanCreations(reader, ^uint64(0), func(index uint64, name []byte) bool {
 		result.Indexes, names = append(result.Indexes, index), append(names, bytes.Clone(name))
 		return len(names) < sweepPageSize
@@ -79,6 +79,7 @@ type Host interface {
 // record. A shard without replicas is never repaired, so it would be permanently lost with two of its first voters.
 func (c *Catalog) FinishCreations(network peer.Network, host Host) {
 	f := &finisher{catalog: c, host: host}
+	c.reservedCounts = make(map[int]int)
 	f.start = peer.NewMethod(c.store.Loop, network, kindStart, serveSurvey(f.startReplica))
 	f.timer = c.store.Loop.NewTimer(func() { f.sweep(1, sweepInterval) })
 	f.timer.Reset(sweepInterval)
@@ -108,6 +109,7 @@ func isLeader(host shard.Host, config *shard.Config) bool {
 func (f *finisher) sweep(position int, delay time.Duration) {
 	systemShards, store := f.catalog.cluster.SystemShards(), f.catalog.store
 	for position < len(systemShards) && !isLeader(f.host, systemShards[position]) {
+		delete(f.catalog.reservedCounts, position)
 		position++
 	}
 	if position >= len(systemShards) {
@@ -115,7 +117,10 @@ func (f *finisher) sweep(position int, delay time.Duration) {
 		return
 	}
 	name := string(systemShards[position].Name)
-	store.submit(name, &Request{ListsCreations: true}, store.Loop.Now().Add(sweepTimeout), func(page *Result, _ error) {
+	store.submit(name, &Request{ListsCreations: true}, store.Loop.Now().Add(sweepTimeout), func(page *Result, err error) {
+		if err == nil {
+			f.catalog.reservedCounts[position] = int(page.ReservedCount)
+		}
 		f.askVoters(page.Records, func(finishedCount int) {
 			if finishedCount == 0 {
 				f.sweep(position+1, delay)

@@ -35,6 +35,7 @@ func (m *Machine) Apply(txn kv.Txn, payload []byte) []byte {
 	}
 	record := readRecord(txn, request.Key)
 	if record.Version < request.Record.Version {
+		updateReservedCount(txn, record.IsReserved, request.Record.IsReserved)
 		record = request.Record
 		txn.Put(request.Key, peer.Marshal(record))
 		if request.IsCreation {
@@ -59,7 +60,7 @@ func (m *Machine) Read(reader kv.Reader, _ int64, payload, buffer []byte) ([]byt
 	}
 	result := &Result{}
 	reader.Scan(request.Key, nil, false, func(key, value []byte) bool {
-		if bytes.HasPrefix(key, confirmedIndexKey) {
+		if bytes.HasPrefix(key, confirmedIndexKey) || bytes.Equal(key, reservedCountKey) {
 			return true
 		}
 		if len(result.Records) == int(min(request.Limit, MaxPageSize)) {

@@ -105,6 +105,9 @@ func (c *Catalog) DescribeVoters(host shard.Host) adminapi.CatalogVoters {
 		status, _ := host.Status(first.ShardID())
 		if status.Config.FindNode(c.cluster.Self().ID).IsVoter() && status.Config.Phase() == shard.Phase_PHASE_SERVING {
 			voters.Indexes = append(voters.Indexes, index)
+			if status.IsLeader && status.HasLease {
+				voters.LeaderCount++
+			}
 		}
 	}
 	return voters

@@ -9,7 +9,34 @@ import (
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
+	"sunkv/internal/topology"
 )
+
+// reservedCountKey holds a Record whose version is the number of reserved names in its shard.
+var reservedCountKey = []byte(topology.SystemShardPrefix + "reserved")
+
+func updateReservedCount(txn kv.Txn, wasReserved, isReserved bool) {
+	if wasReserved == isReserved {
+		return
+	}
+	counter := readRecord(txn, reservedCountKey)
+	if isReserved {
+		counter.Version++
+	} else {
+		counter.Version--
+	}
+	txn.Put(reservedCountKey, peer.Marshal(counter))
+}
+
+// CountReservedNames returns the reserved names of the record shards that host leads. It lags by up to sweepInterval.
+func (c *Catalog) CountReservedNames(host shard.Host) (total int) {
+	for position, count := range c.reservedCounts {
+		if isLeader(host, c.cluster.SystemShards()[position]) {
+			total += count
+		}
+	}
+	return total
+}
 
 // SetReserved reserves up to MaxPageSize names for a restore, or releases them. It skips the names of existing shards.
 func (c *Catalog) SetReserved(names []string, isReserved bool, deadline mono.Time, done func(error)) {
@@ -46,6 +73,7 @@ func applyReservations(txn kv.Txn, request *Request) {
 		if len(record.Placeholder) == 0 {
 			record.Placeholder = peer.Marshal(&shard.Config{Name: key})
 		}
+		updateReservedCount(txn, record.IsReserved, request.IsReserved)
 		record.Version, record.IsReserved = record.Version+1, request.IsReserved
 		txn.Put(key, peer.Marshal(record))
 	}

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"time"
 
+	"sunkv/internal/adminapi"
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/membership/bootstrap"
 	"sunkv/internal/control/membership/clusterstate"
@@ -66,7 +67,7 @@ type Config struct {
 // its other methods must be called on the event loop, and a done callback runs there, once and never within the call.
 type Service struct {
 	config Config
-	host   shard.Host
+	host   Host
 	layout *clusterstate.Layout
 	// self is nil until this node id is a member.
 	self      *clusterstate.Member
@@ -106,6 +107,7 @@ func New(config Config) (*Service, error) {
 		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Gossip: s.gossip, Self: config.Self,
 		JoinAddresses: config.JoinAddresses, RecordShardCount: config.RecordShardCount,
 		AdoptState: s.mergeState, SubmitUpdate: s.submitUpdate, StoreMessage: s.storeMessage, Logger: config.Logger,
+		CountOrphans: func() int { return s.host.OrphanCount() },
 	})
 	if err != nil {
 		return nil, err
@@ -116,8 +118,14 @@ func New(config Config) (*Service, error) {
 	return s, nil
 }
 
+// Host is what a Service needs of the node's replicas.
+type Host interface {
+	shard.Host
+	OrphanCount() int
+}
+
 // Start begins to join, to gossip and to repair.
-func (s *Service) Start(host shard.Host) {
+func (s *Service) Start(host Host) {
 	s.host = host
 	s.tickTimer.Reset(0)
 	s.config.Loop.Defer(s.actOnOwnEntry)
@@ -129,6 +137,9 @@ func (s *Service) Init(settingsPatch []byte, done func(error)) { s.bootstrap.Ini
 
 // CandidateCount is bootstrap.Service.CandidateCount.
 func (s *Service) CandidateCount() int { return s.bootstrap.CandidateCount() }
+
+// ListJoiningNodes is bootstrap.Service.ListJoiningNodes.
+func (s *Service) ListJoiningNodes() []adminapi.JoiningNode { return s.bootstrap.ListJoiningNodes() }
 
 // FindUnlistedNodes is bootstrap.Service.FindUnlistedNodes.
 func (s *Service) FindUnlistedNodes(done func([]topology.Node)) { s.bootstrap.FindUnlistedNodes(done) }

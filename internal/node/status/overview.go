@@ -29,6 +29,12 @@ type activityReport struct {
 	Activity adminapi.Activity   `json:"activity"`
 }
 
+// regionReport is a region's contribution to the overview.
+type regionReport struct {
+	adminapi.RegionOverview
+	Totals clusterTotals `json:"totals"`
+}
+
 // cachedValue shares one collection among concurrent callers, and its result among later ones. Callers must not modify it.
 type cachedValue[T any] struct {
 	value     T
@@ -63,9 +69,9 @@ func (s *Service) CollectOverview(done func(adminapi.Overview)) {
 	clusterView, cacheTime := s.config.Topology, s.computeCacheTime()
 	s.overview.load(s.config.Loop, cacheTime, func(done func(adminapi.Overview)) {
 		names := clusterView.Regions()
-		regions := make([]adminapi.RegionOverview, len(names))
+		regions := make([]regionReport, len(names))
 		runConcurrently(len(names), func(index int, finish func()) {
-			s.requestRegion(names[index], s.listDelegates(names[index]), func(region adminapi.RegionOverview) {
+			s.requestRegion(names[index], s.listDelegates(names[index]), func(region regionReport) {
 				regions[index] = region
 				finish()
 			})
@@ -93,13 +99,13 @@ func (s *Service) listDelegates(region string) []adminapi.NodeStatus {
 	return delegates[:min(len(delegates), maxDelegateCount)]
 }
 
-func (s *Service) requestRegion(name string, delegates []adminapi.NodeStatus, done func(adminapi.RegionOverview)) {
+func (s *Service) requestRegion(name string, delegates []adminapi.NodeStatus, done func(regionReport)) {
 	if len(delegates) == 0 {
 		done(sumRegion(name, s.listMembers(name), nil))
 		return
 	}
 	s.regions.Call(delegates[0].ID, peer.ClassReplication, nil, regionTimeout, func(reply []byte, err error) {
-		if region := (adminapi.RegionOverview{}); err == nil && json.Unmarshal(reply, &region) == nil {
+		if region := (regionReport{}); err == nil && json.Unmarshal(reply, &region) == nil {
 			done(region)
 		} else {
 			s.requestRegion(name, delegates[1:], done)
@@ -108,11 +114,11 @@ func (s *Service) requestRegion(name string, delegates []adminapi.NodeStatus, do
 }
 
 func (s *Service) serveRegion(_ peer.Message, reply func([]byte)) {
-	s.region.load(s.config.Loop, s.computeCacheTime(), s.collectRegion, func(region adminapi.RegionOverview) { replyWithJSON(reply, region) })
+	s.region.load(s.config.Loop, s.computeCacheTime(), s.collectRegion, func(region regionReport) { replyWithJSON(reply, region) })
 }
 
 // collectRegion sums this node's region. It does not wait for nodes that are known to be silent.
-func (s *Service) collectRegion(done func(adminapi.RegionOverview)) {
+func (s *Service) collectRegion(done func(regionReport)) {
 	name := s.config.Topology.Self().Region
 	members := s.listMembers(name)
 	var activities []adminapi.Activity

@@ -27,7 +27,7 @@ const (
 // ClassNames names each peer.Class in reports and metrics.
 var ClassNames = [peer.ClassCount]string{"liveness", "replication", "read", "bulk"}
 
-// HealthNames names each cluster.Health in reports and metrics.
+// HealthNames names each topology.Health in reports and metrics.
 var HealthNames = map[topology.Health]string{topology.Live: "live", topology.Suspect: "suspect", topology.Draining: "draining", topology.Lost: "lost"}
 
 // Config holds a Service's dependencies. The functions run on the loop.
@@ -48,7 +48,7 @@ type Service struct {
 	config                       Config
 	reports, activities, regions *peer.Method
 	traffic                      *trafficMeter
-	region                       cachedValue[adminapi.RegionOverview]
+	region                       cachedValue[regionReport]
 	overview                     cachedValue[adminapi.Overview]
 }
 

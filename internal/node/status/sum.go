@@ -12,30 +12,32 @@ import (
 
 const maxListedWarningCount = 20
 
-func createOverview(clusterView topology.Topology, clusterTime time.Time, cacheTime time.Duration, regions []adminapi.RegionOverview) adminapi.Overview {
+func createOverview(clusterView topology.Topology, clusterTime time.Time, cacheTime time.Duration, regions []regionReport) adminapi.Overview {
 	self, settings := clusterView.Self(), clusterView.Settings()
 	overview := adminapi.Overview{
 		Node: self.Name, Region: self.Region, Time: settings.ScenarioClock.ToScenarioTime(clusterTime).UTC(), Speed: settings.ScenarioClock.Speed(),
-		RefreshSeconds: cacheTime.Seconds(), Policy: settings.Policy, LinkMbitS: settings.LinkMbitS, Regions: regions,
+		RefreshSeconds: cacheTime.Seconds(), Policy: settings.Policy, LinkMbitS: settings.LinkMbitS,
 	}
 	var backlog adminapi.Backlog
-	for index := range regions {
-		region := &regions[index]
+	var totals clusterTotals
+	for _, region := range regions {
+		totals.add(region.Totals)
 		region.RoundTripMs = map[string]float64{}
 		for _, other := range regions {
 			region.RoundTripMs[other.Name] = readRoundTripMs(clusterView, region.Name, other.Name)
 		}
+		overview.Regions = append(overview.Regions, region.RegionOverview)
 		addBacklog(&backlog, region.Staging)
 		overview.Warnings, overview.WarningCount = append(overview.Warnings, region.Warnings...), overview.WarningCount+region.WarningCount
 	}
-	lateWarnings := findBacklogWarnings(backlog, overview.Speed)
-	overview.Warnings = keepFirst(append(lateWarnings, overview.Warnings...), maxListedWarningCount)
-	overview.WarningCount += len(lateWarnings)
+	clusterWarnings := append(totals.findWarnings(), findBacklogWarnings(backlog, overview.Speed)...)
+	overview.Warnings = keepFirst(append(clusterWarnings, overview.Warnings...), maxListedWarningCount)
+	overview.WarningCount += len(clusterWarnings)
 	return overview
 }
 
 // sumRegion takes the activities of the members that have a report.
-func sumRegion(name string, members []adminapi.NodeStatus, activities []adminapi.Activity) adminapi.RegionOverview {
+func sumRegion(name string, members []adminapi.NodeStatus, activities []adminapi.Activity) regionReport {
 	region := adminapi.RegionOverview{Name: name, NodeCount: len(members), SentMbitS: map[string]adminapi.ClassRates{}, Activity: sumActivities(activities)}
 	for _, member := range members {
 		region.Warnings = append(region.Warnings, findNodeWarnings(member)...)
@@ -57,7 +59,7 @@ func sumRegion(name string, members []adminapi.NodeStatus, activities []adminapi
 		}
 	}
 	region.Warnings, region.WarningCount = keepFirst(region.Warnings, maxListedWarningCount), len(region.Warnings)
-	return region
+	return regionReport{region, sumClusterTotals(members)}
 }
 
 func sumActivities(activities []adminapi.Activity) adminapi.Activity {
@@ -66,14 +68,13 @@ func sumActivities(activities []adminapi.Activity) adminapi.Activity {
 		sum.Requests.Reads += activity.Requests.Reads
 		sum.Requests.ForwardedReads += activity.Requests.ForwardedReads
 		sum.Requests.Writes += activity.Requests.Writes
+		sum.FailoverCount += activity.FailoverCount
 		sum.BusiestShards = append(sum.BusiestShards, activity.BusiestShards...)
 		sum.RecentHandoffs = append(sum.RecentHandoffs, activity.RecentHandoffs...)
 		for region, count := range activity.HandoffCounts {
 			sum.HandoffCounts[region] += count
 		}
-		sum.DueCopies = addElements(sum.DueCopies, activity.DueCopies, func(a, b adminapi.DueCopies) adminapi.DueCopies {
-			return adminapi.DueCopies{Count: a.Count + b.Count, Bytes: a.Bytes + b.Bytes, LateCount: a.LateCount + b.LateCount, LateBytes: a.LateBytes + b.LateBytes}
-		})
+		sum.DueCopies = addElements(sum.DueCopies, activity.DueCopies, adminapi.DueCopies.Add)
 	}
 	slices.SortFunc(sum.BusiestShards, func(a, b adminapi.ShardDemand) int { return cmp.Compare(b.ReadsPerHour, a.ReadsPerHour) })
 	slices.SortFunc(sum.RecentHandoffs, func(a, b adminapi.Handoff) int { return b.At.Compare(a.At) })

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"time"
@@ -22,8 +23,15 @@ const (
 	describedHintCount = 20
 )
 
-// describeShard calls done once the regions without a member have said whether they retain a copy, and all
-// regions have listed their hints.
+// nodeShardReport is what one node adds to the description of a shard.
+type nodeShardReport struct {
+	HasCopy     bool                   `json:"has_copy"`
+	LastHour    adminapi.LeaderChanges `json:"last_hour"`
+	RecentReads float64                `json:"recent_reads"`
+}
+
+// describeShard calls done once the shard's members and the owners of its slot have reported, and all regions have
+// listed their hints.
 func (s *Service) describeShard(current *reconcileState, done func(adminapi.Shard)) {
 	description := s.describePlacement(current)
 	pendingCount := 1
@@ -33,16 +41,31 @@ func (s *Service) describeShard(current *reconcileState, done func(adminapi.Shar
 			done(description)
 		}
 	}
-	request := binary.LittleEndian.AppendUint64(nil, uint64(current.led.id))
+	config := current.status.Config
+	var nodes []topology.NodeID
+	for _, member := range config.Members {
+		nodes = append(nodes, member.Node())
+	}
 	for _, region := range s.view.regions {
-		owner := s.config.Topology.SlotOwner(region, current.led.slot)
-		if owner == 0 || current.status.Config.FindNode(owner) != nil || s.config.Topology.Health(owner) != topology.Live {
+		if owner := s.config.Topology.SlotOwner(region, current.led.slot); owner != 0 && config.FindNode(owner) == nil {
+			nodes = append(nodes, owner)
+		}
+	}
+	request := append(binary.LittleEndian.AppendUint64(nil, uint64(current.led.id)), current.led.name...)
+	for _, id := range nodes {
+		if health := s.config.Topology.Health(id); health == topology.Suspect || health == topology.Lost {
 			continue
 		}
 		pendingCount++
-		s.findCopyMethod.Call(owner, peer.ClassReplication, request, findCopyTimeout, func(reply []byte, err error) {
-			if err == nil && len(reply) > 0 {
-				description.RetainedRegions = append(description.RetainedRegions, region)
+		s.findCopyMethod.Call(id, peer.ClassReplication, request, findCopyTimeout, func(reply []byte, err error) {
+			if report := (nodeShardReport{}); err == nil && json.Unmarshal(reply, &report) == nil {
+				node, _ := s.config.Topology.Node(id)
+				description.RecentReads[node.Region] += report.RecentReads
+				description.LastHour.HandoffCount += report.LastHour.HandoffCount
+				description.LastHour.FailoverCount += report.LastHour.FailoverCount
+				if report.HasCopy && config.FindNode(id) == nil {
+					description.RetainedRegions = append(description.RetainedRegions, node.Region)
+				}
 			}
 			finish()
 		})
@@ -54,15 +77,17 @@ func (s *Service) describeShard(current *reconcileState, done func(adminapi.Shar
 	})
 }
 
-// serveFindCopy replies with one byte if this node has a copy of the shard, and otherwise with none.
+// serveFindCopy replies to a shard's id and name with a nodeShardReport.
 func (s *Service) serveFindCopy(request peer.Message, reply func([]byte)) {
-	if len(request.Payload) == 8 {
-		if _, ok := s.config.Stager.FindCopy(shard.ID(binary.LittleEndian.Uint64(request.Payload))); ok {
-			reply([]byte{1})
-			return
-		}
+	if len(request.Payload) < 8 {
+		return
 	}
-	reply(nil)
+	name := string(request.Payload[8:])
+	report := nodeShardReport{LastHour: s.handoffs.countShardEntries(name, s.config.Clock.Now()), RecentReads: s.config.Demand.AverageReads(name)}
+	_, report.HasCopy = s.config.Stager.FindCopy(shard.ID(binary.LittleEndian.Uint64(request.Payload)))
+	if encoded, err := json.Marshal(report); err == nil {
+		reply(encoded)
+	}
 }
 
 func (s *Service) describePlacement(current *reconcileState) adminapi.Shard {
@@ -72,7 +97,8 @@ func (s *Service) describePlacement(current *reconcileState) adminapi.Shard {
 		ReaderRegions: []string{}, VoterRegions: []string{}, LearnerRegions: []string{}, RetainedRegions: []string{},
 		VoterNodes: []string{}, LostVoterNodes: []string{}, Forecast: describeForecasts(input),
 		Reason: planner.Explain(input, plan), HandoffCount: input.HandoffCount, VoterChangeCount: input.SwapCount,
-		LearnerChangeCount: input.LearnerChangeCount,
+		LearnerChangeCount: input.LearnerChangeCount, RecentReads: map[string]float64{},
+		Blocked: append([]adminapi.BlockedOperation{}, s.findBlocked(current).operations...),
 	}
 	s.describeConfig(current, &description)
 	for _, added := range current.replacements {
@@ -95,6 +121,12 @@ func (s *Service) describePlacement(current *reconcileState) adminapi.Shard {
 	}
 	description.IsSettled = !current.status.IsChanging && plan.Leader == input.Leader && len(current.replacements) == 0 &&
 		len(description.LearnerRegions) == len(current.learners) && slices.Equal(description.ReaderRegions, input.ListNames(plan.Readers))
+	for _, blocked := range description.Blocked {
+		description.Reason += fmt.Sprintf("; its %s is unfinished: %s", blocked.Operation, blocked.Cause)
+		if blocked.Operation == adminapi.OperationPin || blocked.Operation == adminapi.OperationRestriction {
+			description.IsSettled = false
+		}
+	}
 	return description
 }
 

@@ -6,51 +6,79 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 
 const (
 	handoffWindow = time.Hour
-	handoffBucket = 5 * time.Minute
+	// maxLoggedHandoffCount bounds the memory of a handoffLog, whose window is shorter beyond it.
+	maxLoggedHandoffCount = 1 << 16
 )
 
-type handoffKey struct {
-	bucketStart time.Time
-	region      string
-}
-
-// handoffLog holds a node's latest handoffs for the dashboard, and their counts within handoffWindow.
+// handoffLog holds the handoffs that a node gave and the failovers that it won. The overview and the description of a
+// shard both count from it, so they agree.
 type handoffLog struct {
-	recent []adminapi.Handoff
-	counts map[handoffKey]int
+	// recent is sorted from the newest on, and window from the oldest within handoffWindow on.
+	recent, window []adminapi.Handoff
+	// countByTarget and failoverCount sum window.
+	countByTarget map[string]int
+	failoverCount int
 }
 
-func (l *handoffLog) expireCounts(now time.Time) {
-	maps.DeleteFunc(l.counts, func(key handoffKey, _ int) bool { return now.Sub(key.bucketStart).Abs() > handoffWindow })
+func (l *handoffLog) addToCounts(handoff adminapi.Handoff, sign int) {
+	if l.countByTarget == nil {
+		l.countByTarget = make(map[string]int)
+	}
+	if handoff.IsFailover {
+		l.failoverCount += sign
+	} else {
+		l.countByTarget[handoff.To] += sign
+	}
+}
+
+func (l *handoffLog) expireEntries(now time.Time) {
+	for len(l.window) > maxLoggedHandoffCount || len(l.window) > 0 && now.Sub(l.window[0].At).Abs() > handoffWindow {
+		l.addToCounts(l.window[0], -1)
+		l.window = l.window[1:]
+	}
+}
+
+func (l *handoffLog) addEntry(handoff adminapi.Handoff) {
+	l.recent = slices.Insert(l.recent[:min(len(l.recent), adminapi.MaxListedShardCount-1)], 0, handoff)
+	l.window = append(l.window, handoff)
+	l.addToCounts(handoff, 1)
+	l.expireEntries(handoff.At)
+}
+
+func (l *handoffLog) countShardEntries(name string, now time.Time) (counts adminapi.LeaderChanges) {
+	l.expireEntries(now)
+	for index := range l.window {
+		if handoff := &l.window[index]; handoff.Shard == name && handoff.IsFailover {
+			counts.FailoverCount++
+		} else if handoff.Shard == name {
+			counts.HandoffCount++
+		}
+	}
+	return counts
 }
 
 func (s *Service) logHandoff(led *ledShard, successor topology.NodeID) {
-	target, isKnown := s.config.Topology.Node(successor)
-	if !isKnown || led.isSystem() {
-		return
-	}
-	log, now := &s.handoffs, s.config.Clock.Now().UTC()
-	log.recent = slices.Insert(log.recent[:min(len(log.recent), adminapi.MaxListedShardCount-1)], 0, adminapi.Handoff{Shard: led.name, To: target.Region, At: now})
-	if log.counts == nil {
-		log.counts = make(map[handoffKey]int)
-	}
-	key := handoffKey{now.Truncate(handoffBucket), target.Region}
-	if log.counts[key]++; log.counts[key] == 1 {
-		log.expireCounts(now)
+	if target, isKnown := s.config.Topology.Node(successor); isKnown && !led.isSystem() {
+		s.handoffs.addEntry(adminapi.Handoff{Shard: led.name, From: s.self.Region, To: target.Region, At: s.config.Clock.Now().UTC()})
 	}
 }
 
-// SummarizeHandoffs returns this node's latest handoffs, newest first, and the last hour's counts by target region.
-func (s *Service) SummarizeHandoffs() (recent []adminapi.Handoff, countByRegion map[string]int) {
-	s.handoffs.expireCounts(s.config.Clock.Now())
-	countByRegion = make(map[string]int)
-	for key, count := range s.handoffs.counts {
-		countByRegion[key.region] += count
+// logFailover runs at the start of each term that this node leads.
+func (s *Service) logFailover(led *ledShard, status shard.Status) {
+	if predecessor, isKnown := s.config.Topology.Node(status.Predecessor); status.IsFailover && isKnown && predecessor.ID != s.self.ID && !led.isSystem() {
+		s.handoffs.addEntry(adminapi.Handoff{Shard: led.name, From: predecessor.Region, To: s.self.Region, At: s.config.Clock.Now().UTC(), IsFailover: true})
 	}
-	return slices.Clone(s.handoffs.recent), countByRegion
+}
+
+// SummarizeHandoffs fills in the handoffs and the failovers of activity.
+func (s *Service) SummarizeHandoffs(activity *adminapi.Activity) {
+	log := &s.handoffs
+	log.expireEntries(s.config.Clock.Now())
+	activity.RecentHandoffs, activity.HandoffCounts, activity.FailoverCount = slices.Clone(log.recent), maps.Clone(log.countByTarget), log.failoverCount
 }

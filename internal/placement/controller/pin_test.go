@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"sunkv/internal/adminapi"
 	"sunkv/internal/kv"
 	"sunkv/internal/placement/controller"
 	"sunkv/internal/placement/demand"
@@ -121,4 +122,24 @@ func TestSuccessorFinishesAMoveWheneverTheLeaderCrashes(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPinToARegionThatHasJustFailedIsBlockedAcrossAFailover(t *testing.T) {
+	f := startFixture(t, virtualcluster.Options{Seed: 4})
+	f.pin("singapore")
+	f.waitForPlacement(30*time.Second, "singapore [] [mumbai singapore tokyo]")
+	f.Kill(f.Node("frankfurt"))
+	f.pin("frankfurt")
+	expectBlocked := func(expected adminapi.LeaderChanges) {
+		t.Helper()
+		f.RunFor(6 * time.Second)
+		description := f.describe()
+		_, copies := f.FindLeader(f.id).Placement.SummarizeBlocked()
+		if description.IsSettled || len(description.Blocked) != 1 || copies.Count != 1 || description.LastHour != expected {
+			t.Fatalf("%d copies are blocked, expected one, a blocked pin and %+v: %+v", copies.Count, expected, description)
+		}
+	}
+	expectBlocked(adminapi.LeaderChanges{HandoffCount: 1})
+	f.Kill(f.Node("singapore"))
+	expectBlocked(adminapi.LeaderChanges{HandoffCount: 1, FailoverCount: 1})
 }

@@ -41,6 +41,7 @@ func (s *Service) reconcile(id shard.ID) {
 	led.ignoresLocalDemand = current.plan.IgnoresLeaderDemand && len(current.replacements) == 0
 	s.updateStages(current)
 	s.purgeForbiddenCopies(current)
+	s.recordBlocked(current)
 	if !current.plan.WakeAt.IsZero() {
 		s.schedule.Add(id, s.computeRealDelay(current.plan.WakeAt))
 	}

@@ -108,6 +108,7 @@ type Service struct {
 	handoffs handoffLog
 	outages  outageLog
 	ranking  holderRanking
+	blocked  map[shard.ID]blockedShard
 
 	stageRequests *peer.Outbox[*stage]
 	readyNotices  *peer.Outbox[stageOutcome]
@@ -127,6 +128,7 @@ func New(config Config) *Service {
 	s := &Service{
 		config: config, self: config.Topology.Self(), planner: planner.New(planner.DefaultTuning(planner.Predictive)),
 		shards: make(map[shard.ID]*ledShard), moves: make(map[string]*adminapi.ShardMoves), outages: make(outageLog),
+		blocked:         make(map[shard.ID]blockedShard),
 		stageRequesters: make(map[shard.ID]stageRequester), copyValues: make(map[shard.ID]copyValue),
 		deferredStages: make(map[shard.ID]deferredStage),
 	}
@@ -190,6 +192,7 @@ func (s *Service) forgetShard(led *ledShard, successor topology.NodeID) {
 	s.ranking.removeShard(&led.ranks)
 	s.schedule.Remove(led.id)
 	delete(s.shards, led.id)
+	delete(s.blocked, led.id)
 }
 
 // updateSubscription subscribes to the shard's demand if the policy uses any.

@@ -42,6 +42,7 @@ func (s *Service) recordMoves(led *ledShard, status shard.Status, now time.Time)
 	if version := config.GetSettings().GetVersion(); led.state == nil {
 		led.state, led.settingsVersion = DecodeState(config), version
 		s.recordFailover(led, status)
+		s.logFailover(led, status)
 	} else if version != led.settingsVersion {
 		led.state.Pin, led.settingsVersion = DecodeState(config).Pin, version
 	}

@@ -143,3 +143,11 @@ func (s *Service) ListBusiestShards() (shards []adminapi.ShardDemand) {
 	}
 	return shards
 }
+
+// AverageReads returns the rate by which ListBusiestShards ranks a shard.
+func (s *Service) AverageReads(shardName string) float64 {
+	if r := s.records[shardName]; r != nil {
+		return r.averageReads(s.config.Clock.Now())
+	}
+	return 0
+}

@@ -28,12 +28,13 @@ const (
 // Usage describes a file system.
 type Usage struct{ AvailableBytes, SizeBytes int64 }
 
-// MeasureDirectory returns the Usage of the file system that holds directory.
+// MeasureDirectory returns the Usage of the file system that holds directory. Like the percentage of df, its size
+// leaves out the free blocks that this process cannot use.
 func MeasureDirectory(directory string) (Usage, error) {
 	var disk unix.Statfs_t
 	err := unix.Statfs(directory, &disk)
 	blockBytes := uint64(disk.Bsize)
-	return Usage{AvailableBytes: int64(disk.Bavail * blockBytes), SizeBytes: int64(disk.Blocks * blockBytes)}, err
+	return Usage{AvailableBytes: int64(disk.Bavail * blockBytes), SizeBytes: int64((disk.Blocks - disk.Bfree + disk.Bavail) * blockBytes)}, err
 }
 
 // Config holds a Monitor's dependencies.

@@ -23,3 +23,13 @@ func (s *Service) hasDiskSpace(t *transfer) bool {
 func (s *Service) computeDiskDeficit() float64 {
 	return -float64(s.config.DiskSpace.ComputeHeadroom(optionalReserveFactor))
 }
+
+// CountOversizedCopies returns the number of required transfers that wait for disk space.
+func (s *Service) CountOversizedCopies() (count int) {
+	for _, t := range s.transfers {
+		if (t.catchUp != nil || t.request != nil && t.isExemptFromQuota()) && !s.hasDiskSpace(t) {
+			count++
+		}
+	}
+	return count
+}

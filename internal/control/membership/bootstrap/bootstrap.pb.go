@@ -28,7 +28,9 @@ type JoinRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  *clusterstate.Member   `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// The version of the sender's State.
-	Version       uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// The number of orphaned replicas at the sender.
+	OrphanCount   uint32 `protobuf:"varint,3,opt,name=orphan_count,json=orphanCount,proto3" json:"orphan_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -73,6 +75,13 @@ func (x *JoinRequest) GetNode() *clusterstate.Member {
 func (x *JoinRequest) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *JoinRequest) GetOrphanCount() uint32 {
+	if x != nil {
+		return x.OrphanCount
 	}
 	return 0
 }
@@ -327,10 +336,11 @@ var File_internal_control_membership_bootstrap_bootstrap_proto protoreflect.File
 
 const file_internal_control_membership_bootstrap_bootstrap_proto_rawDesc = "" +
 	"\n" +
-	"5internal/control/membership/bootstrap/bootstrap.proto\x12\x0fsunkv.bootstrap\x1a;internal/control/membership/clusterstate/clusterstate.proto\"W\n" +
+	"5internal/control/membership/bootstrap/bootstrap.proto\x12\x0fsunkv.bootstrap\x1a;internal/control/membership/clusterstate/clusterstate.proto\"z\n" +
 	"\vJoinRequest\x12.\n" +
 	"\x04node\x18\x01 \x01(\v2\x1a.sunkv.clusterstate.MemberR\x04node\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"|\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
+	"\forphan_count\x18\x03 \x01(\rR\vorphanCount\"|\n" +
 	"\tJoinReply\x12/\n" +
 	"\x05state\x18\x01 \x01(\v2\x19.sunkv.clusterstate.StateR\x05state\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x12$\n" +

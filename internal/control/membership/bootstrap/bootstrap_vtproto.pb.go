@@ -26,6 +26,7 @@ func (m *JoinRequest) CloneVT() *JoinRequest {
 	}
 	r := new(JoinRequest)
 	r.Version = m.Version
+	r.OrphanCount = m.OrphanCount
 	if rhs := m.Node; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterstate.Member }); ok {
 			r.Node = vtpb.CloneVT()
@@ -187,6 +188,11 @@ func (m *JoinRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OrphanCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OrphanCount))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Version != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
@@ -527,6 +533,9 @@ func (m *JoinRequest) SizeVT() (n int) {
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
 	}
+	if m.OrphanCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OrphanCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -737,6 +746,25 @@ func (m *JoinRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Version |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OrphanCount", wireType)
+			}
+			m.OrphanCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OrphanCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

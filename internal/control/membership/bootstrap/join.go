@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"sunkv/internal/adminapi"
 	clusterstate "sunkv/internal/control/membership/clusterstate"
 	"sunkv/internal/control/membership/gossip"
 	"sunkv/internal/platform/mono"
@@ -44,8 +45,30 @@ type join struct {
 }
 
 type candidate struct {
-	member    *clusterstate.Member
-	expiresAt mono.Time
+	member      *clusterstate.Member
+	expiresAt   mono.Time
+	orphanCount int
+}
+
+// ListJoiningNodes returns the nodes that have recently asked this one to join, and are not admitted.
+func (s *Service) ListJoiningNodes() (nodes []adminapi.JoiningNode) {
+	for _, c := range s.join.candidates {
+		known := s.layout().State.FindMember(c.member.NodeID())
+		// A removed node without orphans is about to exit.
+		if s.config.Loop.Now() >= c.expiresAt || known != nil && !known.IsUnlisted() || known.IsRetired() && c.orphanCount == 0 {
+			continue
+		}
+		node := adminapi.JoiningNode{Node: c.member.ToNode(), OrphanCount: c.orphanCount, Cause: "the catalog has not committed its admission"}
+		if known.IsRetired() {
+			node.Cause = "it was removed"
+		} else if err := clusterstate.NewEditor(s.layout()).AdmitNode(node.Node, s.config.Gossip.IsAlive); err != nil {
+			node.Cause = err.Error()
+		}
+		if nodes = append(nodes, node); len(nodes) == adminapi.MaxJoiningNodeCount {
+			break
+		}
+	}
+	return nodes
 }
 
 // CandidateCount returns the number of nodes, including this one, that wait here for the cluster to be initialized.
@@ -82,6 +105,7 @@ func (s *Service) askToJoin(address string, done func()) {
 		}
 		j.isAdmissionPending = j.isAdmissionPending || isAdmission
 		request, sent := &JoinRequest{Node: clusterstate.NewMember(s.config.Self), Version: s.layout().State.Version}, s.config.Loop.Now()
+		request.OrphanCount = uint32(s.config.CountOrphans())
 		j.method.Call(node.ID, peer.ClassReplication, peer.Marshal(request), joinTimeout, func(payload []byte, err error) {
 			j.isAdmissionPending = j.isAdmissionPending && !isAdmission
 			done()
@@ -128,7 +152,7 @@ func (s *Service) serveJoin(message peer.Message, reply func([]byte)) {
 	known := s.layout().State.FindMember(node.ID)
 	err := clusterstate.ValidateNode(node)
 	if err == nil && (known == nil || known.IsUnlisted()) {
-		s.addCandidate(node)
+		s.addCandidate(node, int(request.OrphanCount))
 	}
 	switch {
 	case err != nil, s.layout().State.Version == 0, known.IsRetired(), !known.IsUnlisted() && known.ToNode() == node:
@@ -152,14 +176,14 @@ func (s *Service) computeRetryDelay() time.Duration {
 	return time.Duration(len(s.join.candidates)) * joinIntervalPerCandidate
 }
 
-func (s *Service) addCandidate(node topology.Node) {
+func (s *Service) addCandidate(node topology.Node, orphanCount int) {
 	now := s.config.Loop.Now()
 	s.join.candidates = slices.DeleteFunc(s.join.candidates, func(c *candidate) bool {
 		return c.member.PeerAddress == node.PeerAddress || now >= c.expiresAt
 	})
 	if len(s.join.candidates) < maxCandidateCount {
 		lifetime := maxMissedAttemptCount * max(maxJoinInterval, s.computeRetryDelay())
-		s.join.candidates = append(s.join.candidates, &candidate{member: clusterstate.NewMember(node), expiresAt: now.Add(lifetime)})
+		s.join.candidates = append(s.join.candidates, &candidate{member: clusterstate.NewMember(node), expiresAt: now.Add(lifetime), orphanCount: orphanCount})
 	}
 }
 

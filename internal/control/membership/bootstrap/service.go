@@ -37,6 +37,8 @@ type Config struct {
 	SubmitUpdate func(edit func(*clusterstate.Editor) error, done func(error))
 	// StoreMessage durably writes a message that nobody modifies afterwards.
 	StoreMessage func(key string, message interface{ MarshalVT() ([]byte, error) }, done func())
+	// CountOrphans returns the number of orphaned replicas on this node.
+	CountOrphans func() int
 	Logger       *slog.Logger
 }
 

@@ -1,0 +1,62 @@
+package status
+
+import (
+	"fmt"
+	"slices"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/shard"
+)
+
+// clusterTotals sums the parts of reports from which only the whole cluster's warnings follow.
+type clusterTotals struct {
+	// CatalogVoterCounts holds the voters that answered for each shard of the catalog.
+	CatalogVoterCounts []int                  `json:"catalog_voter_counts"`
+	JoiningNodes       []adminapi.JoiningNode `json:"joining_nodes"`
+}
+
+func sumClusterTotals(nodes []adminapi.NodeStatus) (totals clusterTotals) {
+	for _, node := range nodes {
+		if report := node.Report; report != nil {
+			voterCounts := make([]int, report.Stats.Catalog.ShardCount)
+			for _, index := range report.Stats.Catalog.Indexes {
+				voterCounts[index] = 1
+			}
+			totals.add(clusterTotals{voterCounts, report.JoiningNodes})
+		}
+	}
+	return totals
+}
+
+func (t *clusterTotals) add(other clusterTotals) {
+	t.CatalogVoterCounts = addElements(t.CatalogVoterCounts, other.CatalogVoterCounts, func(a, b int) int { return a + b })
+	for _, node := range other.JoiningNodes {
+		isSame := func(known adminapi.JoiningNode) bool { return known.PeerAddress == node.PeerAddress }
+		if len(t.JoiningNodes) < adminapi.MaxJoiningNodeCount && !slices.ContainsFunc(t.JoiningNodes, isSame) {
+			t.JoiningNodes = append(t.JoiningNodes, node)
+		}
+	}
+}
+
+// findWarnings counts the catalog's voters and not its leaders, so that an election or a handoff raises no warning.
+func (t *clusterTotals) findWarnings() (warnings []adminapi.Warning) {
+	failedCount := 0
+	for _, voterCount := range t.CatalogVoterCounts {
+		if voterCount <= shard.VoterCount/2 {
+			failedCount++
+		}
+	}
+	if failedCount > 0 {
+		warnings = append(warnings, adminapi.Warning{Code: "catalog_no_quorum", Message: fmt.Sprintf(
+			"%d of the catalog's %d shards have no quorum, which stops creations and repairs: bring back their nodes, "+
+				"or if those are permanently lost, run sunkv catalog recover", failedCount, len(t.CatalogVoterCounts))})
+	}
+	for _, node := range t.JoiningNodes {
+		subject := fmt.Sprintf("node %s at %q ", node.Name, node.PeerAddress)
+		warnings = append(warnings, adminapi.Warning{Code: "node_not_admitted", Message: subject + "runs, but is not a member: " + node.Cause})
+		if orphans := describeOrphans(node.OrphanCount); orphans != "" {
+			warnings = append(warnings, adminapi.Warning{Code: "replicas_orphaned", Message: subject + orphans})
+		}
+	}
+	return warnings
+}
