@@ -101,3 +101,18 @@ func TestWaveThatCannotFitIsAnnouncedHoursAhead(t *testing.T) {
 		runBrowserScript(t, "late", cluster, map[string]any{})
 	})
 }
+
+func TestDashboardDuringMovesAndFailures(t *testing.T) {
+	t.Parallel()
+	requireBrowser(t)
+	directory := t.TempDir()
+	cluster := processcluster.StartCluster(t, devcluster.Options{Directory: directory})
+	client := processcluster.NewRedisClient(t, cluster.Nodes()[0])
+	for _, name := range []string{"acme", "globex"} {
+		testwait.Until(t, "the shard is written", func() bool { return client.Set(t.Context(), "{"+name+"}key", "value", 0).Err() == nil })
+	}
+	for range 40 {
+		testwait.Until(t, "the shard is read", func() bool { return client.Get(t.Context(), "{acme}key").Err() == nil })
+	}
+	runBrowserScript(t, "failures", cluster, map[string]any{"directory": directory})
+}

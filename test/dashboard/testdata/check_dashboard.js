@@ -25,7 +25,9 @@ async function openPage(browser, origin, problems, httpCredentials) {
 }
 
 async function waitForText(page, selector, text) {
-  await page.locator(selector, { hasText: text }).first().waitFor();
+  await page.locator(selector, { hasText: text }).first().waitFor().catch(async (cause) => {
+    throw new Error(`${page.url()} shows:\n${await page.locator("body").innerText()}`, { cause });
+  });
 }
 
 async function saveScreenshot(page, name) {
@@ -123,11 +125,119 @@ async function checkLateWave(browser, problems) {
   await saveScreenshot(page, "late");
 }
 
+/** @typedef {import("playwright-core").Page} Page */
+
+/** @param {string[]} words */
+function runAdminCommand(...words) {
+  runSunkv(...words, "--admin", firstNode.admin_address);
+}
+
+/** @param {string[]} words */
+function injectFault(...words) {
+  runSunkv("dev", "fault", ...words, "--dir", parameters.directory);
+}
+
+/** @param {Page[]} pages @param {RegExp} counts */
+async function waitForLeaderChanges(pages, counts) {
+  await Promise.all(pages.map((page) => waitForText(page, ".tile", counts)));
+}
+
+/** @param {Page} clusterPage @param {Page} shardPage */
+async function checkPagesAgree(clusterPage, shardPage) {
+  runAdminCommand("shard", "pin", "acme", "--leader", "singapore", "--wait");
+  await waitForLeaderChanges([clusterPage, shardPage], /^Handoffs1and 0 failovers/);
+  // The average of 40 reads decays by less than one read a minute.
+  await waitForText(clusterPage, "#busiest tr", /^acmetokyo(3[7-9]|4[01])$/);
+  await waitForText(shardPage, "#placement tr:has-text('tokyo') td:nth-child(3)", /^(3[7-9]|4[01])$/);
+}
+
+/** @param {Page} page */
+async function checkFocusFollowsShard(page) {
+  await page.locator("#handoffs a", { hasText: "acme" }).focus();
+  runAdminCommand("shard", "pin", "globex", "--leader", "oregon", "--wait");
+  await waitForText(page, "#handoffs tbody tr:first-child", "globex");
+  await page.keyboard.press("Enter");
+  assert.equal(await page.locator("h1").textContent(), "acme");
+  await page.getByText("← Cluster").click();
+}
+
+/** @param {Page} page */
+async function checkLearnersAndHints(page) {
+  const [start, end] = [3, 6].map((hours) => new Date(Date.now() + hours * 3_600_000).toISOString());
+  runAdminCommand("hint", "add", "acme", "--region", "virginia", "--start", start, "--end", end);
+  runAdminCommand("shard", "pin", "acme", "--leader", "singapore", "--readers", "tokyo,oregon,mumbai,virginia", "--wait");
+  await waitForText(page, "#placement tr", "virginiaread lease, learner");
+  await waitForText(page, "#placement tr", "tokyoread lease, voter");
+  await waitForText(page, "#hints tr", `virginia${start.slice(0, 10)}`);
+  await saveScreenshot(page, "learners");
+}
+
+/** @param {Page} page @param {string} name */
+async function checkNarrowLayout(page, name) {
+  await page.setViewportSize({ width: 390, height: 800 });
+  await page.waitForFunction(() => [...document.querySelectorAll("svg text")].every((text) =>
+    !text.checkVisibility() || parseFloat(getComputedStyle(text).fontSize) * text.getScreenCTM().a >= 10.9));
+  await saveScreenshot(page, name);
+  assert.ok(await page.locator("svg text").count() > 0);
+  const clipped = await page.locator("html, #placement .scroll").evaluateAll((elements) => elements.filter((element) => element.scrollWidth > element.clientWidth).length);
+  assert.equal(clipped, 0);
+  await page.setViewportSize({ width: 1440, height: 900 });
+}
+
+/** @param {Page} clusterPage @param {Page} shardPage */
+async function checkPinToDeadRegion(clusterPage, shardPage) {
+  injectFault("kill", "frankfurt");
+  runAdminCommand("shard", "pin", "acme", "--leader", "frankfurt");
+  await waitForText(shardPage, ".title .badge.degraded", "waiting for frankfurt");
+  await waitForText(clusterPage, "#warnings", "pin_blocked");
+  await waitForText(clusterPage, "#staging", "1 is waiting for a region");
+  await saveScreenshot(shardPage, "blocked-shard");
+  await saveScreenshot(clusterPage, "blocked-cluster");
+}
+
+/** @param {Page} clusterPage @param {Page} shardPage */
+async function checkLossOfVoters(clusterPage, shardPage) {
+  injectFault("kill", "singapore");
+  await waitForLeaderChanges([clusterPage, shardPage], /and 1 failover in/);
+  await waitForText(clusterPage, "#handoffs tr", /^acmesingapore → \w+ \(failover\)/);
+  const voterRegions = await shardPage.locator(".tile", { hasText: "Size" }).textContent();
+  injectFault("kill", ["mumbai", "oregon", "virginia"].find((region) => voterRegions.includes(region)));
+  await waitForText(shardPage, "#next-steps", "sunkv shard copies 'acme'");
+  await waitForText(shardPage, "#warnings", "shards_leaderless");
+  await waitForText(shardPage, "#summary", /\d+ warnings/);
+  await waitForText(shardPage, "#next-steps", "Last error");
+  await saveScreenshot(shardPage, "unavailable");
+}
+
+/** The pause ends before a request times out. @param {Page} page */
+async function checkPausedNode(page) {
+  await page.locator("#error").waitFor({ state: "hidden" });
+  injectFault("pause", firstNode.name, "--seconds", "7");
+  await waitForText(page, ".stale #error", "is not current");
+  await page.locator("#error").waitFor({ state: "hidden" });
+}
+
+/** @param {import("playwright-core").Browser} browser @param {string[]} problems */
+async function checkMovesAndFailures(browser, problems) {
+  const origin = `http://${firstNode.admin_address}/`;
+  const [clusterPage, shardPage] = [await openPage(browser, origin, problems), await openPage(browser, origin, problems)];
+  await clusterPage.goto(origin);
+  await shardPage.goto(`${origin}#shard=acme`);
+  await checkPagesAgree(clusterPage, shardPage);
+  await checkFocusFollowsShard(clusterPage);
+  await checkLearnersAndHints(shardPage);
+  await checkNarrowLayout(clusterPage, "narrow-cluster");
+  await checkNarrowLayout(shardPage, "narrow-shard");
+  await checkPinToDeadRegion(clusterPage, shardPage);
+  await checkLossOfVoters(clusterPage, shardPage);
+  await checkPausedNode(shardPage);
+}
+
 async function main() {
   const browser = await chromium.launch({ executablePath: parameters.browserPath, args: ["--disable-quic"] });
   const problems = [];
   try {
-    await { secured: checkSecuredCluster, late: checkLateWave }[process.argv[2]](browser, problems);
+    await { secured: checkSecuredCluster, late: checkLateWave, failures: checkMovesAndFailures }[process.argv[2]](browser, problems);
   } finally {
     await browser.close();
     assert.deepEqual(problems, []);

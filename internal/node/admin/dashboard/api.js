@@ -4,7 +4,7 @@
  * @typedef {{code: string, message: string}} Warning
  * @typedef {{count: number, bytes: number, late_count: number, late_bytes: number}} DueCopies
  * @typedef {{start: string, actual_reads: number[], forecast_reads: number[]}} DemandSeries
- * @typedef {{shard_count: number, remaining_bytes: number, late_shard_count: number, estimated_seconds: number}} Backlog
+ * @typedef {{shard_count: number, remaining_bytes: number, blocked_shard_count: number, late_shard_count: number, estimated_seconds: number}} Backlog
  *
  * @typedef {object} Region
  * @property {string} name
@@ -22,8 +22,9 @@
  * @property {{reads: number, forwarded_reads: number, writes: number}} requests
  * @property {DemandSeries} demand
  * @property {{shard: string, reads_per_hour: number}[]} busiest_shards
- * @property {{shard: string, to: string, at: string}[]} recent_handoffs
+ * @property {{shard: string, from: string, to: string, at: string, is_failover?: boolean}[]} recent_handoffs
  * @property {Record<string, number>} handoff_counts
+ * @property {number} failover_count
  * @property {DueCopies[]} due_copies
  *
  * @typedef {object} Overview
@@ -62,6 +63,9 @@
  * @property {{leader: string} | null} pin
  * @property {boolean} is_settled
  * @property {boolean} is_loading
+ * @property {{operation: string, cause: string}[]} blocked
+ * @property {{handoff_count: number, failover_count: number}} last_hour
+ * @property {Record<string, number>} recent_reads
  * @property {{at: string, leader_region: string, reader_regions: string[]} | null} next_move
  * @property {string} reason
  * @property {number} handoff_count

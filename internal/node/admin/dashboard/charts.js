@@ -1,18 +1,17 @@
 // The charts of demand, links and the staging backlog.
 
-import { createHTML, createSVG, renderEmpty, renderPanel, renderTable } from "./dom.js";
+import { createHTML, createSVG, measureChartWidth, renderEmpty, renderPanel, renderTable } from "./dom.js";
 import { HOUR_MS, formatBytes, formatClock, formatCount, formatDuration, formatQuantity, sumBy } from "./format.js";
 
 /** @import { Overview, Region } from "./api.js" */
 
 const STEP_MS = HOUR_MS / 4;
-const TRAFFIC_CLASSES = ["liveness", "replication", "read", "bulk"];
 const MAX_LISTED_LINK_COUNT = 7;
 const MIN_LINK_SCALE_MBIT_S = 0.1;
 
 /** @param {Overview} overview @param {Region[]} regions */
 export function renderDemand(overview, regions) {
-  const [width, height, left, bottom] = [680, 430, 96, 410];
+  const [width, height, left, bottom] = [measureChartWidth("demand", 680), 430, 96, 410];
   const now = Date.parse(overview.time);
   const rowHeight = (bottom - 16) / regions.length;
   /** @param {number} time */
@@ -32,8 +31,9 @@ export function renderDemand(overview, regions) {
       createSVG("text", { class: "name", y: baseline - rowHeight / 2 }, name),
       createSVG("text", { class: "detail", y: baseline - rowHeight / 2 + 15 }, peak >= 0.5 ? `peak ${formatCount(peak * 4)}/h` : answer_count > 0 ? "no reads" : "no answer"));
   });
-  const tickMs = 6 * HOUR_MS;
-  const ticks = Array.from({ length: 8 }, (_, index) => (Math.ceil(now / tickMs) - 4 + index) * tickMs).map((time) =>
+  const tickCount = width < 480 ? 4 : 8;
+  const tickMs = 48 * HOUR_MS / tickCount;
+  const ticks = Array.from({ length: tickCount }, (_, index) => (Math.ceil(now / tickMs) - tickCount / 2 + index) * tickMs).map((time) =>
     createSVG("g", {},
       createSVG("line", { class: "grid", x1: toX(time), x2: toX(time), y1: 16, y2: bottom }),
       createSVG("text", { class: "tick", x: Math.min(toX(time), width - 16), y: height - 4 }, formatClock(time))));
@@ -47,7 +47,7 @@ export function renderDemand(overview, regions) {
 /** @param {Record<string, number>} rates @param {number} scale */
 function renderLinkBar(rates, scale) {
   let offset = 0;
-  const segments = TRAFFIC_CLASSES.map((name) => {
+  const segments = Object.keys(rates).map((name) => {
     const share = 100 * rates[name] / scale;
     offset += share;
     return createSVG("rect", { class: name, x: `${offset - share}%`, width: `${share}%`, height: "100%" },
@@ -59,7 +59,7 @@ function renderLinkBar(rates, scale) {
 /** @param {Overview} overview */
 export function renderLinks(overview) {
   const links = overview.regions
-    .flatMap((from) => Object.entries(from.sent_mbit_s).map(([to, rates]) => ({ from, to, rates, total: sumBy(TRAFFIC_CLASSES, (name) => rates[name]) })))
+    .flatMap((from) => Object.entries(from.sent_mbit_s).map(([to, rates]) => ({ from, to, rates, total: sumBy(Object.values(rates), (rate) => rate) })))
     .sort((a, b) => b.total - a.total);
   const scale = Math.max(links[0]?.total ?? 0, MIN_LINK_SCALE_MBIT_S);
   const listed = links.slice(0, MAX_LISTED_LINK_COUNT);
@@ -69,13 +69,13 @@ export function renderLinks(overview) {
     capacity > 0 ? `${Math.round(100 * total / capacity)}%` : "–",
   ]);
   const headings = [`Busiest ${listed.length} of ${links.length}`, "RTT", "Traffic by class", "Mbit/s", capacity > 0 ? `of ${Number(capacity.toPrecision(3))}` : "Use"];
-  return renderPanel("links", "Links", TRAFFIC_CLASSES.map((name) => [name, name]),
+  return renderPanel("links", "Links", Object.keys(links[0]?.rates ?? {}).map((name) => [name, name]),
     links.length === 0 ? renderEmpty("No traffic has been measured yet.") : renderTable(headings, rows));
 }
 
 /** @param {Overview} overview */
 function renderDueCopies(overview) {
-  const [width, height, bottom] = [420, 150, 130];
+  const [width, height, bottom] = [measureChartWidth("staging", 420), 150, 130];
   const hours = Array.from({ length: Math.max(...overview.regions.map((region) => region.due_copies.length)) }, (_, hour) =>
     overview.regions.flatMap((region) => region.due_copies[hour] ?? []));
   const peak = Math.max(0, ...hours.map((entries) => sumBy(entries, (due) => due.bytes)));
@@ -102,10 +102,13 @@ export function renderStaging(overview) {
   const backlogs = overview.regions.map((region) => region.staging);
   const copyCount = sumBy(backlogs, (backlog) => backlog.shard_count);
   const lateCount = sumBy(backlogs, (backlog) => backlog.late_shard_count);
+  const blockedCount = sumBy(backlogs, (backlog) => backlog.blocked_shard_count);
   const seconds = Math.max(...backlogs.map((backlog) => backlog.estimated_seconds)) * overview.speed;
   const remaining = `${formatQuantity(copyCount, "copy", "copies")}, ${formatBytes(sumBy(backlogs, (backlog) => backlog.remaining_bytes))} left`;
   const verdict = createHTML("b", { class: lateCount > 0 ? "failed" : "healthy" }, lateCount > 0 ? `${formatCount(lateCount)} will be late.` : "None will be late.");
+  const progress = copyCount > blockedCount ? [`, done in about ${formatDuration(seconds)}. `, verdict] : ["."];
+  const blocked = blockedCount > 0 && createHTML("b", { class: "failed" }, ` ${formatQuantity(blockedCount, "is", "are")} waiting for a region.`);
   return renderPanel("staging", "Staging backlog by deadline", [["timely", "on time"], ["late", "late"]],
-    createHTML("p", {}, copyCount === 0 ? "No copy is waiting." : [`${remaining}, done in about ${formatDuration(seconds)}. `, verdict]),
+    createHTML("p", {}, copyCount === 0 ? "No copy is waiting." : [remaining, ...progress, blocked]),
     renderDueCopies(overview));
 }

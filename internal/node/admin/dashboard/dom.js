@@ -45,6 +45,26 @@ export function updateChildren(parent, children) {
   [...parent.childNodes].slice(children.length).forEach((child) => child.remove());
 }
 
+/**
+ * Calls updateChildren, which can reuse a link for another target. Focus then follows the old target within its panel,
+ * or moves to the panel if that no longer lists it.
+ * @param {Element} parent @param {Node[]} children
+ */
+export function updateKeepingLinkFocus(parent, children) {
+  const focused = document.activeElement;
+  const [href, panel] = [focused?.getAttribute("href"), focused?.closest("section")];
+  updateChildren(parent, children);
+  if (href && panel && document.activeElement?.getAttribute("href") !== href) {
+    const link = [...panel.querySelectorAll("a")].find((candidate) => candidate.getAttribute("href") === href);
+    (link ?? panel).focus({ preventScroll: true });
+  }
+}
+
+/** Returns the width for a chart's viewBox at which its text is not scaled down. @param {string} panelID @param {number} maxWidth */
+export function measureChartWidth(panelID, maxWidth) {
+  return Math.min(document.querySelector(`#${panelID} > .heading`)?.clientWidth ?? maxWidth, maxWidth);
+}
+
 /** @param {Element} target @param {Element} source */
 function updateAttributes(target, source) {
   target.getAttributeNames().filter((name) => !source.hasAttribute(name)).forEach((name) => target.removeAttribute(name));
@@ -59,7 +79,7 @@ function updateAttributes(target, source) {
 export function renderPanel(id, title, legend, ...children) {
   const keys = legend.map(([className, label]) => createHTML("li", {}, createHTML("i", { class: className }), label));
   const heading = createHTML("div", { class: "heading" }, createHTML("h2", {}, title), createHTML("ul", { class: "legend" }, keys));
-  return createHTML("section", { id, class: "panel" }, heading, ...children);
+  return createHTML("section", { id, class: "panel", tabindex: -1 }, heading, ...children);
 }
 
 /** @param {string} text */

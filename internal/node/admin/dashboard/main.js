@@ -1,77 +1,75 @@
-// Routing and polling. The fragment #shard=NAME selects a shard's page, and any other the overview.
+// Routing and rendering. The fragment #shard=NAME selects a shard's page, and any other the overview.
 
-import { RequestError, fetchOverview, fetchShard } from "./api.js";
-import { renderEmpty, updateChildren } from "./dom.js";
-import { renderOverview, renderSummary } from "./overview.js";
-import { renderMissingShard, renderShard } from "./shard.js";
+import { fetchOverview, fetchShard } from "./api.js";
+import { renderEmpty, updateChildren, updateKeepingLinkFocus } from "./dom.js";
+import { renderOverview, renderSummary, renderWarnings } from "./overview.js";
+import { Poller } from "./poller.js";
+import { renderMissingShard, renderShard, renderUnavailableShard } from "./shard.js";
+
+/** @import { Overview, Shard } from "./api.js" */
 
 const MIN_REFRESH_MS = 1000;
-const RETRY_MS = 2000;
 
 /** @param {string} id */
 const getElement = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
+const getShardName = () => new URLSearchParams(location.hash.slice(1)).get("shard");
+/** @returns {number} */
+const getRefreshMs = () => Math.max(MIN_REFRESH_MS, (overviewPoller.value?.refresh_seconds ?? 0) * 1000);
 
-/** Only the latest call of refreshPage may change the page or schedule the next one. */
-let latestRefreshID = 0;
-let refreshTimer = 0;
+// The two poll independently, so that a shard without a leader does not delay the cluster's warnings.
+const overviewPoller = new Poller(fetchOverview, getRefreshMs, renderPage);
+/** @type {Poller<Shard> | undefined} */
+let shardPoller;
 
-/** @param {import("./api.js").Overview} overview */
-async function loadPage(overview) {
-  const name = new URLSearchParams(location.hash.slice(1)).get("shard");
-  if (name === null) {
+/** @param {Overview} overview */
+function renderContent(overview) {
+  const name = getShardName();
+  if (name === null || !shardPoller) {
     return renderOverview(overview);
   }
-  try {
-    return renderShard(overview, await fetchShard(name));
-  } catch (error) {
-    if (error instanceof RequestError && error.statusCode === 404) {
-      return renderMissingShard(name);
-    }
-    throw error;
+  const { value, error, isOverdue } = shardPoller;
+  if (error?.statusCode === 404) {
+    return renderMissingShard(name);
   }
+  const isNodeAnswering = !overviewPoller.error && !overviewPoller.isOverdue;
+  if (error?.statusCode || (isOverdue && isNodeAnswering)) {
+    return renderUnavailableShard(name, error?.message ?? "");
+  }
+  return value ? renderShard(overview, value) : [renderEmpty("Loading…")];
 }
 
 /** Shows message above the page, whose last data stays visible but dimmed. An empty message clears it. @param {string} message */
 function showError(message) {
-  getElement("error").textContent = message;
+  updateChildren(getElement("error"), [new Text(message)]);
   getElement("error").hidden = message === "";
   document.body.classList.toggle("stale", message !== "");
 }
 
-async function refreshPage() {
-  const refreshID = ++latestRefreshID;
-  clearTimeout(refreshTimer);
-  if (document.hidden) {
-    return;
+function renderPage() {
+  const { value: overview, error, isOverdue } = overviewPoller;
+  showError(error?.message ?? (isOverdue ? `The node at ${location.host} has not answered yet, so this page is not current.` : ""));
+  if (overview) {
+    updateChildren(getElement("summary"), renderSummary(overview));
+    updateKeepingLinkFocus(getElement("page"), [renderWarnings(overview), ...renderContent(overview)]);
   }
-  try {
-    const overview = await fetchOverview();
-    const page = await loadPage(overview);
-    if (refreshID === latestRefreshID) {
-      updateChildren(getElement("summary"), renderSummary(overview));
-      updateChildren(getElement("page"), page);
-      showError("");
-      refreshTimer = setTimeout(refreshPage, Math.max(MIN_REFRESH_MS, overview.refresh_seconds * 1000));
-    }
-  } catch (error) {
-    if (refreshID !== latestRefreshID) {
-      return;
-    }
-    showError(error instanceof Error ? error.message : String(error));
-    // Repeating a request with a refused password would open the browser's prompt again.
-    if (!(error instanceof RequestError && error.statusCode === 401)) {
-      refreshTimer = setTimeout(refreshPage, RETRY_MS);
-    }
-  }
+}
+
+function followFragment() {
+  const name = getShardName();
+  shardPoller?.stopPolling();
+  shardPoller = name === null ? undefined : new Poller(() => fetchShard(name), getRefreshMs, renderPage);
+  shardPoller?.startPolling();
+  getElement("page").replaceChildren(renderEmpty("Loading…"));
+  renderPage();
 }
 
 getElement("search").addEventListener("submit", (event) => {
   event.preventDefault();
   location.hash = String(new URLSearchParams({ shard: /** @type {HTMLInputElement} */ (getElement("shard-name")).value }));
 });
-window.addEventListener("hashchange", () => {
-  getElement("page").replaceChildren(renderEmpty("Loading…"));
-  refreshPage();
-});
-document.addEventListener("visibilitychange", refreshPage);
-refreshPage();
+window.addEventListener("hashchange", followFragment);
+document.addEventListener("visibilitychange", () => [overviewPoller, shardPoller].forEach((poller) => poller?.startPolling()));
+// Charts are drawn for the width of their panels, which is known only after a layout.
+new ResizeObserver(() => requestAnimationFrame(renderPage)).observe(getElement("page"));
+followFragment();
+overviewPoller.startPolling();

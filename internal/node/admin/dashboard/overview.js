@@ -30,12 +30,12 @@ function renderTiles(regions) {
     renderTile("Shards with a leader", formatCount(sumBy(regions, (region) => region.leader_count)), `${formatBytes(sumBy(regions, (region) => region.replica_bytes))} in replicas`),
     renderTile("Reads per second", formatCount(reads), `${formatCount(sumBy(regions, (region) => region.requests.writes))} writes per second`),
     renderTile("Local reads", reads > 0 ? `${(100 - 100 * forwardedReads / reads).toFixed(1)}%` : "–", `${formatCount(forwardedReads)} forwarded per second`),
-    renderTile("Handoffs", formatCount(handoffCount), "in the last hour"),
+    renderTile("Handoffs", formatCount(handoffCount), `and ${formatQuantity(sumBy(regions, (region) => region.failover_count), "failover")} in the last hour`),
     renderTile("Nodes up", `${sumBy(regions, (region) => region.answer_count)} of ${sumBy(regions, (region) => region.node_count)}`, `in ${regions.length} regions`));
 }
 
 /** @param {Overview} overview */
-function renderWarnings(overview) {
+export function renderWarnings(overview) {
   const omittedCount = overview.warning_count - overview.warnings.length;
   return createHTML("ul", { id: "warnings" },
     overview.warnings.map((warning) => createHTML("li", {}, createHTML("code", {}, warning.code), warning.message)),
@@ -59,14 +59,14 @@ function renderBusiestShards(regions) {
     .sort((a, b) => b.reads_per_hour - a.reads_per_hour).slice(0, MAX_LISTED_SHARD_COUNT)
     .map((entry) => [renderShardLink(entry.shard), entry.region, formatCount(entry.reads_per_hour)]);
   return renderPanel("busiest", "Busiest shards", [],
-    rows.length === 0 ? renderEmpty("No shard has been read recently.") : renderTable(["Shard", "Read from", "Reads per hour"], rows));
+    rows.length === 0 ? renderEmpty("No shard has been read recently.") : renderTable(["Shard", "Read from", "Recent reads"], rows));
 }
 
 /** @param {Region[]} regions */
 function renderRecentHandoffs(regions) {
-  const rows = regions.flatMap((region) => region.recent_handoffs.map((handoff) => ({ ...handoff, from: region.name })))
+  const rows = regions.flatMap((region) => region.recent_handoffs)
     .sort((a, b) => Date.parse(b.at) - Date.parse(a.at)).slice(0, MAX_LISTED_SHARD_COUNT)
-    .map((handoff) => [renderShardLink(handoff.shard), `${handoff.from} → ${handoff.to}`, formatClock(handoff.at)]);
+    .map((handoff) => [renderShardLink(handoff.shard), `${handoff.from} → ${handoff.to}${handoff.is_failover ? " (failover)" : ""}`, formatClock(handoff.at)]);
   return renderPanel("handoffs", "Latest handoffs", [],
     rows.length === 0 ? renderEmpty("No leader has moved yet.") : renderTable(["Shard", "Leader", "UTC"], rows));
 }
@@ -75,7 +75,6 @@ function renderRecentHandoffs(regions) {
 export function renderOverview(overview) {
   const regions = orderRegions(overview);
   return [
-    renderWarnings(overview),
     renderTiles(regions),
     createHTML("div", { class: "row" }, renderRegions(regions), renderDemand(overview, regions)),
     createHTML("div", { class: "row" }, renderLinks(overview), renderStaging(overview), renderHealth(regions)),

@@ -9,7 +9,7 @@ import { orderRegions } from "./regions.js";
 /** @param {Shard} shard @param {string} region @returns {[className: string, label: string]} */
 function findRole(shard, region) {
   if (shard.leader_region === region) return ["leader", "leader"];
-  if (shard.reader_regions.includes(region)) return ["reader", "read lease"];
+  if (shard.reader_regions.includes(region)) return ["reader", `read lease, ${shard.voter_regions.includes(region) ? "voter" : "learner"}`];
   if (shard.voter_regions.includes(region)) return ["", "voter"];
   if (shard.learner_regions.includes(region)) return ["", "learner"];
   if (shard.retained_regions.includes(region)) return ["", "retained copy"];
@@ -33,15 +33,14 @@ function renderPlacement(overview, shard) {
   const rows = orderRegions(overview).map(({ name }) => {
     const [className, role] = findRole(shard, name);
     const forecast = shard.forecast.find((entry) => entry.region === name);
-    const demand = forecast?.last_request
-      ? `${formatCount(forecast.live_reads_per_hour)} reads, ${formatCount(forecast.live_writes_per_hour)} writes, until ${formatClock(forecast.last_request)}` : "–";
-    return [name, createHTML("span", { class: `badge ${className}` }, role), demand, renderPresence(forecast)];
+    const reads = name in shard.recent_reads ? formatCount(shard.recent_reads[name]) : "–";
+    return [name, createHTML("span", { class: `badge ${className}` }, role), reads, renderPresence(forecast)];
   });
   const start = Date.parse(shard.forecast[0]?.start ?? overview.time);
   const axis = createSVG("svg", { class: "hours" }, [0, 3, 6, 9, 12, 15, 18, 21].map((hour) =>
     createSVG("text", { class: "detail", x: `${100 * hour / 24}%`, y: 12 }, formatClock(start + hour * HOUR_MS))));
   return renderPanel("placement", "Placement and forecast", [["forecast-area", "probability that users are at work, next 24 hours (UTC)"]],
-    renderTable(["Region", "Role", "Recent demand per hour", axis], rows));
+    renderTable(["Region", "Role", "Recent reads", axis], rows));
 }
 
 /** @param {Shard} shard */
@@ -52,6 +51,8 @@ function renderReasons(shard) {
     shard.reason.split("; ").map((clause) => createHTML("li", {}, clause)),
     shard.allowed_regions.length > 0 && createHTML("li", {}, `it is restricted to ${shard.allowed_regions.join(", ")}`),
     shard.lost_voter_nodes.length > 0 && createHTML("li", { class: "failed" }, `lost voters must be rebuilt: ${shard.lost_voter_nodes.join(", ")}`),
+    !shard.pin && createHTML("li", {}, `of its daily move limits, the planner has used ${formatQuantity(shard.handoff_count, "handoff")}, ` +
+      `${formatQuantity(shard.voter_change_count, "voter change")} and ${formatQuantity(shard.learner_change_count, "learner change")}`),
     createHTML("li", {}, move
       ? `next move, ${formatDayAndClock(move.at)}: leader in ${move.leader_region}, ${readers}`
       : "no move is expected within a day")));
@@ -70,19 +71,18 @@ function renderHints(shard) {
 /** @param {string} name @param {string} state */
 function renderTitle(name, state) {
   return createHTML("div", { class: "title" }, createHTML("a", { href: "#" }, "← Cluster"), createHTML("h1", { class: "shard" }, name),
-    state !== "" && createHTML("span", { class: `badge ${state === "settled" ? "healthy" : "degraded"}` }, state));
+    state !== "" && createHTML("span", { class: `badge ${state === "settled" ? "healthy" : state === "unavailable" ? "failed" : "degraded"}` }, state));
 }
 
 /** @param {Overview} overview @param {Shard} shard */
 export function renderShard(overview, shard) {
   return [
-    renderTitle(shard.name, shard.is_loading ? "being restored" : shard.is_settled ? "settled" : "moving"),
+    renderTitle(shard.name, shard.is_loading ? "being restored" : shard.blocked[0]?.cause ?? (shard.is_settled ? "settled" : "moving")),
     createHTML("div", { class: "tiles" },
       renderTile("Leader", shard.leader_region, shard.pin ? `pinned to ${shard.pin.leader}` : `created in ${shard.home_region}`),
-      renderTile("Read leases", shard.reader_regions.join(", ") || "none", "besides the leader"),
+      renderTile("Read leases", formatCount(shard.reader_regions.length), shard.reader_regions.join(", ") || "besides the leader"),
       renderTile("Size", formatBytes(shard.size_bytes), `on ${shard.voter_nodes.join(", ")}`),
-      renderTile("Last 24 hours", formatQuantity(shard.handoff_count, "handoff"),
-        `${formatQuantity(shard.voter_change_count, "voter change")}, ${formatQuantity(shard.learner_change_count, "learner change")}`)),
+      renderTile("Handoffs", formatCount(shard.last_hour.handoff_count), `and ${formatQuantity(shard.last_hour.failover_count, "failover")} in the last hour`)),
     renderReasons(shard),
     renderPlacement(overview, shard),
     ...(shard.hint_count > 0 ? [renderHints(shard)] : []),
@@ -92,4 +92,20 @@ export function renderShard(overview, shard) {
 /** @param {string} name */
 export function renderMissingShard(name) {
   return [renderTitle(name, ""), renderEmpty("No shard has this name. A key's shard is the text between its braces: acme for {acme}greeting.")];
+}
+
+/** @param {string} name @param {string} cause */
+export function renderUnavailableShard(name, cause) {
+  /** @param {string} subcommand */
+  const renderCommand = (subcommand) =>
+    createHTML("code", { class: "shard" }, `sunkv shard ${subcommand} ${name.startsWith("-") ? "-- " : ""}'${name.replaceAll("'", "'\\''")}'`);
+  return [
+    renderTitle(name, "unavailable"),
+    renderPanel("next-steps", "No leader answers for this shard", [],
+      createHTML("ol", { class: "reasons" },
+        createHTML("li", {}, "Wait a few seconds for an election, which needs two of its three voters."),
+        createHTML("li", {}, "If there are warnings above, bring back the nodes that they name. ", renderCommand("copies"), " lists the remaining copies."),
+        createHTML("li", {}, "If two voters are permanently lost, ", renderCommand("recover"), " rebuilds it from the newest copy, which may lack the last writes.")),
+      createHTML("p", { class: "detail shard" }, cause && `Last error: ${cause}`)),
+  ];
 }
