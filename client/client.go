@@ -11,12 +11,14 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"time"
 
 	"github.com/redis/go-redis/v9"
 
 	"sunkv/internal/redis/command"
+	"sunkv/internal/topology"
 )
 
 // Defaults of Options.
@@ -40,7 +42,7 @@ type Options struct {
 	RetryTimeout time.Duration
 	// AttemptTimeout is how long a node may take to answer. It must exceed the nodes' command deadline.
 	AttemptTimeout time.Duration
-	// PoolSize limits the connections to each node. Each command in progress uses one.
+	// PoolSize limits the connections to each node. Each command in progress uses one. All tails share one more.
 	PoolSize int
 }
 
@@ -77,6 +79,10 @@ type Client struct {
 	facade  *redis.Client
 	options Options
 	nodes   *nodeSet
+	// tailStarts is a semaphore that keeps the first reads of new tails to half of a pool.
+	tailStarts chan struct{}
+	// publishSlot selects the one node that gets all messages, which keeps them in order.
+	publishSlot uint16
 }
 
 // New returns a client. It connects when a command needs a connection.
@@ -87,8 +93,9 @@ func New(options Options) (*Client, error) {
 	if err := options.validate(); err != nil {
 		return nil, fmt.Errorf("sunkv: %w", err)
 	}
-	c := &Client{facade: newConnection(&options, options.Regions[0][0]), options: options}
+	c := &Client{facade: newConnection(&options, options.Regions[0][0]), options: options, tailStarts: make(chan struct{}, max(options.PoolSize/2, 1))}
 	c.Cmdable, c.nodes = c.facade, newNodeSet(&c.options)
+	c.publishSlot = rand.N[uint16](topology.SlotCount)
 	c.facade.AddHook(interceptor{c})
 	return c, nil
 }

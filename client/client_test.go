@@ -15,12 +15,13 @@ import (
 	"sunkv/internal/kv/kvtest"
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/server"
+	"sunkv/internal/redis/server/servertest"
 	"sunkv/internal/testing/testwait"
 )
 
 // startRegions returns a client of two regions with one node each.
 func startRegions(t *testing.T, options client.Options) (c *client.Client, near, far *faultyNode) {
-	store, config := kvtest.NewExecutor(command.Machine{}), server.Config{Password: "secret", Deadline: time.Minute}
+	store, config := kvtest.NewExecutor(command.Machine{}), server.Config{CheckPassword: servertest.AcceptPassword("secret"), Deadline: time.Minute}
 	near, far = startFaultyNode(t, store, config), startFaultyNode(t, store, config)
 	options.Regions, options.Password = [][]string{{near.address}, {far.address}}, "secret"
 	if options.AttemptTimeout == 0 {
@@ -221,5 +222,13 @@ func TestInvalidOptions(t *testing.T) {
 		if _, err := client.New(options); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("New returned %v, expected %q", err, expected)
 		}
+	}
+}
+
+func TestPublishIsNotRepeated(t *testing.T) {
+	c, near, _ := startRegions(t, client.Options{AttemptTimeout: time.Second})
+	near.isSilent.Store(true)
+	if err := c.Publish(t.Context(), "news", "m").Err(); !errors.Is(err, client.ErrOutcomeUnknown) {
+		t.Errorf("PUBLISH without a reply returned %v, expected ErrOutcomeUnknown", err)
 	}
 }

@@ -41,6 +41,8 @@ type connectionPool struct {
 	// open includes idle, and is nil once the pool is closed.
 	open map[*redis.Client]struct{}
 	idle []*redis.Client
+	// tails is nil until a tail uses the node.
+	tails *tailConnection
 }
 
 func newConnectionPool(options *Options, address string) *connectionPool {
@@ -102,6 +104,19 @@ func (p *connectionPool) releaseConnection(connection *redis.Client, isReusable 
 	}
 }
 
+// openTails returns the connection of the tails, which it replaces after a failure, or nil if the pool is closed.
+func (p *connectionPool) openTails() *tailConnection {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.open == nil {
+		return nil
+	}
+	if p.tails == nil || p.tails.lifetime.Err() != nil {
+		p.tails = openTailConnection(p.options, p.address)
+	}
+	return p.tails
+}
+
 func (p *connectionPool) close() (err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -110,6 +125,8 @@ func (p *connectionPool) close() (err error) {
 			err = errors.Join(err, closeErr)
 		}
 	}
-	p.open = nil
+	if p.open = nil; p.tails != nil {
+		p.tails.fail(redis.ErrClosed)
+	}
 	return err
 }

@@ -41,6 +41,8 @@ type request struct {
 	commands []redis.Cmder
 	isBlock  bool
 	isWrite  bool
+	// isPublish is set for PUBLISH and SPUBLISH, which have no token and are not repeated once they may have run.
+	isPublish bool
 	// key is the first key, if hasKey is set.
 	key    string
 	hasKey bool
@@ -48,6 +50,8 @@ type request struct {
 	blockTimeout time.Duration
 	// dependsOnStart is set for XREAD from "$" or "+", which would skip entries if it were repeated.
 	dependsOnStart bool
+	// tailArguments are those of XTAIL, or nil for any other command.
+	tailArguments []string
 }
 
 func formatArgument(argument any) string {
@@ -57,10 +61,13 @@ func formatArgument(argument any) string {
 	return fmt.Sprint(argument)
 }
 
+func isPublish(sent redis.Cmder) bool { return sent.Name() == "publish" || sent.Name() == "spublish" }
+
 func newRequest(commands ...redis.Cmder) *request {
 	r := &request{commands: commands, isBlock: len(commands) > 1}
 	for _, added := range commands {
 		spec, arguments := command.FindSpec([]byte(added.Name())), added.Args()
+		r.isPublish = r.isPublish || isPublish(added)
 		if spec == nil || !spec.AcceptsCount(len(arguments)) {
 			continue
 		}
@@ -163,16 +170,22 @@ func (c *Client) runPipeline(ctx context.Context, commands []redis.Cmder) error 
 	})
 }
 
+// runByShard publishes the messages among commands last, in order.
 func (c *Client) runByShard(ctx context.Context, commands []redis.Cmder) {
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentShards)
-	for _, part := range splitByShard(commands) {
+	for _, part := range splitByShard(slices.DeleteFunc(slices.Clone(commands), isPublish)) {
 		group.Go(func() error {
 			c.runWithRetries(ctx, newRequest(part...))
 			return nil
 		})
 	}
 	_ = group.Wait()
+	for _, sent := range commands {
+		if isPublish(sent) {
+			c.runWithRetries(ctx, newRequest(sent))
+		}
+	}
 }
 
 // splitByShard keeps the order within each shard. A retry of single commands could reorder them, and one of a block cannot.

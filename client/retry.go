@@ -24,6 +24,9 @@ func (c *Client) runWithRetries(ctx context.Context, r *request) {
 		token = chooseToken(ctx)
 	}
 	route := c.nodes.newRoute(topology.ComputeSlot(r.shardName()))
+	if r.isPublish {
+		route.slot = c.publishSlot
+	}
 	var retryEnd time.Time
 	var cause error
 	mayHaveApplied := false
@@ -39,9 +42,12 @@ func (c *Client) runWithRetries(ctx context.Context, r *request) {
 			cause = findFirstError(r.commands)
 			break
 		}
-		cause, mayHaveApplied = err, mayHaveApplied || isAmbiguous && r.isWrite
+		cause, mayHaveApplied = err, mayHaveApplied || isAmbiguous && (r.isWrite || r.isPublish)
 		if deadline, hasDeadline := ctx.Deadline(); ctx.Err() == nil && (!hasDeadline || time.Now().Before(deadline)) {
 			route.recordFailure(target, kind)
+		}
+		if r.isPublish && mayHaveApplied {
+			break
 		}
 		if retryEnd.IsZero() {
 			retryEnd = time.Now().Add(c.options.RetryTimeout)
@@ -75,5 +81,9 @@ func (c *Client) runAttempt(ctx context.Context, r *request, target *node, token
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	target.pool.sendRequest(ctx, r, token)
+	if r.tailArguments != nil {
+		r.sendTail(ctx, target)
+	} else {
+		target.pool.sendRequest(ctx, r, token)
+	}
 }

@@ -3,9 +3,10 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"iter"
+	"math/rand/v2"
+	"strconv"
 	"strings"
 	"time"
 
@@ -13,8 +14,8 @@ import (
 )
 
 const (
-	// tailBlockTimeout bounds how long TailStream takes to notice a silent node.
-	tailBlockTimeout = 2 * time.Second
+	// tailBlockTimeout bounds how long an idle tail takes to return to the nearest node.
+	tailBlockTimeout = 5 * time.Minute
 	tailBatchCount   = 256
 	// tailSafeBatchCount entries of the largest size fit into one reply.
 	tailSafeBatchCount = 4
@@ -23,7 +24,8 @@ const (
 // TailStream yields every entry of the stream key after afterID, once and in order, and waits for new ones. afterID is
 // an entry's id, "0" for the oldest entry, or "$" for the end. The sequence ends after it yields an error, which it does
 // when ctx ends or no region answers within the retry timeout. To resume, pass the last id received. If a trim has deleted
-// entries after that id, the error is ErrTrimmed. XDEL, and the deletion or expiry of key, cause no error.
+// entries after that id, the error is ErrTrimmed. XDEL, and the deletion or expiry of key, cause no error. All tails
+// share one connection to each node, and a slow consumer delays no other.
 func (c *Client) TailStream(ctx context.Context, key, afterID string) iter.Seq2[redis.XMessage, error] {
 	return func(yield func(redis.XMessage, error) bool) {
 		lastID, err := c.resolveTailStart(ctx, key, afterID)
@@ -43,6 +45,11 @@ func (c *Client) TailStream(ctx context.Context, key, afterID string) iter.Seq2[
 func (c *Client) resolveTailStart(ctx context.Context, key, afterID string) (string, error) {
 	if afterID != "$" && afterID != "0" && afterID != "0-0" {
 		return afterID, nil
+	}
+	select {
+	case c.tailStarts <- struct{}{}:
+		defer func() { <-c.tailStarts }()
+	case <-ctx.Done():
 	}
 	// One block sees one state of the stream. Its read from 0 names the last trimmed id, if there is one.
 	block := c.TxPipeline()
@@ -64,12 +71,14 @@ func findTrimmedID(err error) string {
 }
 
 func (c *Client) readEntriesAfter(ctx context.Context, key, lastID string, count int) ([]redis.XMessage, error) {
-	read := redis.NewXStreamSliceCmd(ctx, "xread", "count", count, "block", tailBlockTimeout.Milliseconds(), "trimmed", "error", "streams", key, lastID)
-	switch err := c.runCommand(ctx, read); {
+	read := redis.NewXMessageSliceCmd(ctx, "xtail")
+	c.runWithRetries(ctx, &request{
+		commands: []redis.Cmder{read}, key: key, hasKey: true, blockTimeout: tailBlockTimeout - rand.N(tailBlockTimeout/2),
+		tailArguments: []string{"count", strconv.Itoa(count), "trimmed", "error", "streams", key, lastID},
+	})
+	switch entries, err := read.Result(); {
 	case err == nil:
-		return read.Val()[0].Messages, nil
-	case errors.Is(err, redis.Nil):
-		return nil, nil
+		return entries, nil
 	case redis.HasErrorPrefix(err, "reply exceeds the limit") && count > tailSafeBatchCount:
 		return c.readEntriesAfter(ctx, key, lastID, tailSafeBatchCount)
 	case findTrimmedID(err) != "":
@@ -77,4 +86,22 @@ func (c *Client) readEntriesAfter(ctx context.Context, key, lastID string, count
 	default:
 		return nil, err
 	}
+}
+
+// sendTail makes one attempt of a request of readEntriesAfter. A retry, or the trial of a suspect node, does not block,
+// because its success must be known at once.
+func (r *request) sendTail(ctx context.Context, target *node) {
+	arguments := r.tailArguments
+	if r.blockTimeout > 0 && target.nextTrial.Load() == nil {
+		arguments = append([]string{"block", strconv.FormatInt(r.blockTimeout.Milliseconds(), 10)}, arguments...)
+	}
+	r.blockTimeout = 0
+	connection := target.pool.openTails()
+	if connection == nil {
+		r.setError(redis.ErrClosed)
+		return
+	}
+	entries, err := connection.readStream(ctx, arguments)
+	r.commands[0].(*redis.XMessageSliceCmd).SetVal(entries)
+	r.setError(err)
 }

@@ -4,11 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
 	"sunkv/client"
+	"sunkv/internal/kv/kvtest"
+	"sunkv/internal/testing/testwait"
 )
 
 func TestTailStreamReportsOnlyTrimsOfUnreadEntries(t *testing.T) {
@@ -39,5 +43,41 @@ func TestTailStreamReportsOnlyTrimsOfUnreadEntries(t *testing.T) {
 			}
 			break
 		}
+	}
+}
+
+func TestTailsShareOneConnection(t *testing.T) {
+	c, near, _ := startRegions(t, client.Options{PoolSize: 1})
+	const tailCount = 300
+	var tails sync.WaitGroup
+	for index := range tailCount {
+		tails.Go(func() {
+			for entry, err := range c.TailStream(t.Context(), fmt.Sprintf("{%d}s", index), "1-0") {
+				if entry.ID != "2-0" {
+					t.Errorf("tail %d yielded %v and the error %v", index, entry, err)
+				}
+				return
+			}
+		})
+	}
+	testwait.Until(t, "all tails block", func() bool { return near.Executor.(*kvtest.Executor).BlockedCount() == tailCount })
+	if count := near.server.ConnectionCount(); count > 2 {
+		t.Errorf("the client has %d connections", count)
+	}
+	for index := range tailCount {
+		expectResult(t, c.XAdd(t.Context(), &redis.XAddArgs{Stream: fmt.Sprintf("{%d}s", index), ID: "2-0", Values: []any{"f", "v"}}), "2-0")
+	}
+	tails.Wait()
+}
+
+func TestTailLeavesASilentNode(t *testing.T) {
+	c, near, _ := startRegions(t, client.Options{AttemptTimeout: time.Second, RetryTimeout: time.Minute})
+	expectResult(t, c.XAdd(t.Context(), &redis.XAddArgs{Stream: "s", ID: "2-0", Values: []any{"f", "v"}}), "2-0")
+	near.isSilent.Store(true)
+	for entry, err := range c.TailStream(t.Context(), "s", "1-0") {
+		if entry.ID != "2-0" {
+			t.Errorf("the tail yielded %v and the error %v", entry, err)
+		}
+		break
 	}
 }

@@ -52,5 +52,26 @@ unless --hosts replaces them.`,
 	}
 	command.Flags().StringSliceVar(&hosts, "hosts", nil, "DNS names, wildcards and IP addresses under which clients reach the nodes; loopback is always included")
 	command.Flags().IntVar(&dayCount, "days", 730, "validity of the node certificate")
+	command.AddCommand(
+		newPasswordCommand("add-client-password", "Start a rotation: create a client password, and keep the old one valid", certs.AddClientPassword,
+			"Copy %[1]s/node/client-password to every node. A second later, give %[1]s/client to the applications.\n"),
+		newPasswordCommand("retire-client-password", "Finish a rotation: remove the old client password", certs.RetireClientPassword,
+			"Copy %s/node/client-password to every node.\n"))
 	return command
+}
+
+func newPasswordCommand(name, summary string, edit func(directory string) error, nextStepFormat string) *cobra.Command {
+	return &cobra.Command{
+		Use:     name + " DIR",
+		Short:   summary,
+		Example: "  sunkv certs " + name + " ./certs",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := edit(arguments[0]); err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), nextStepFormat, filepath.Clean(arguments[0]))
+			return nil
+		},
+	}
 }

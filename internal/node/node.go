@@ -146,6 +146,7 @@ func (b *boot) run(ctx context.Context) (err error) {
 	b.config.Logger.Info("node started", "region", b.self.Region, "id", b.self.ID, "version", Version(), "tls", b.credentials != nil,
 		"client_address", b.self.ClientAddress, "admin_address", b.self.AdminAddress, "peer_address", b.self.PeerAddress)
 	servers.Go(func() { b.logReadiness(lifetime) })
+	servers.Go(func() { b.maintainClientAccess(lifetime) })
 
 	err = b.loop.Run(lifetime)
 	endLifetime()
@@ -174,7 +175,7 @@ func (b *boot) createServices() (err error) {
 	}
 	if b.credentials != nil {
 		transportConfig.ServerTLS, transportConfig.ClientTLS = b.credentials.PeerServer, b.credentials.PeerClient
-		frontendConfig.TLS, frontendConfig.Password = b.credentials.Server, b.credentials.ClientPassword
+		frontendConfig.TLS, frontendConfig.CheckPassword = b.credentials.Server, b.credentials.ClientPasswords.Accepts
 	}
 	b.transport = transport.New(transportConfig)
 	b.core, err = services.New(services.Config{
@@ -192,7 +193,7 @@ func (b *boot) createServices() (err error) {
 		Loop: b.loop, Network: b.transport, Topology: b.core.Topology, ClusterTime: b.core.Liveness.ClusterTime, BuildReport: b.buildReport,
 		BuildActivity: b.core.BuildActivity, ReadRequestTotals: b.core.Demand.RequestTotals,
 	})
-	frontendConfig.Executor, frontendConfig.Topology = b.core.Executor, b.core.Topology
+	frontendConfig.Executor, frontendConfig.Topology, frontendConfig.PubSub = b.core.Executor, b.core.Topology, b.core.PubSub
 	b.frontend = server.NewServer(frontendConfig)
 	return nil
 }

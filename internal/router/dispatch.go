@@ -118,6 +118,10 @@ func (r *Router) sendReads(state *shardState, leader, reader path) (needsProbe b
 
 // retryRead abandons the current attempt of a read. Attempts alternate between the nearest reader and the leader.
 func (r *Router) retryRead(op *operation) {
+	if op.isLongBlock() {
+		r.fail(op, errBlockInterrupted)
+		return
+	}
 	state := op.state
 	op.prefersLeader = op.current.target != state.route.leaderNode()
 	op.current = nil

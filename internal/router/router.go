@@ -241,6 +241,7 @@ func (r *Router) OnPeerChange(node topology.NodeID) {
 	if r.config.Liveness.IsResponsive(node) {
 		delete(r.relays, node)
 	}
+	r.interruptLongBlocks(node)
 	now := r.loop.Now()
 	for _, state := range r.activeShards {
 		r.scheduleCheck(state, now)

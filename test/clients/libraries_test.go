@@ -109,10 +109,14 @@ func runRedisPy(t *testing.T, s *session) {
 	s.runScript(t, "python3", "testdata/check_redis_py.py")
 }
 
-// runScript runs a script that does what runGoRedis does. It prints a line when it starts to count, and counts until
-// its standard input ends.
+// runScript runs a script that does what runGoRedis does.
 func (s *session) runScript(t *testing.T, interpreter, path string) {
-	script := exec.CommandContext(t.Context(), interpreter, path, s.mode, s.writerAddress, s.readerAddress, s.shard)
+	runScriptDuring(t, func() { s.handOff(t) }, interpreter, path, s.mode, s.writerAddress, s.readerAddress, s.shard)
+}
+
+// runScriptDuring runs a script that prints a line when it starts to count, and counts until its standard input ends.
+func runScriptDuring(t *testing.T, change func(), interpreter, path string, arguments ...string) {
+	script := exec.CommandContext(t.Context(), interpreter, append([]string{path}, arguments...)...)
 	var stderr bytes.Buffer
 	script.Stderr = &stderr
 	stdin, inputErr := script.StdinPipe()
@@ -122,7 +126,7 @@ func (s *session) runScript(t *testing.T, interpreter, path string) {
 	}
 	line, _ := bufio.NewReader(stdout).ReadString('\n')
 	if line == "counting\n" {
-		s.handOff(t)
+		change()
 	}
 	stdin.Close()
 	if err := script.Wait(); err != nil || line != "counting\n" {

@@ -97,3 +97,38 @@ func TestBlockedReadsAcrossAHandoffAndARegionFailure(t *testing.T) {
 	}
 	waitForReaders(addedCount.Load())
 }
+
+func TestTenThousandTailsAcrossARegionFailure(t *testing.T) {
+	t.Parallel()
+	const shardCount, streamsPerShard, tailsPerStream, entryCount = 50, 20, 10, 4
+	cluster := processcluster.StartCluster(t, devcluster.Options{Regions: processcluster.ThreeRegions})
+	reader, writer := newSunkvClient(t, cluster, "frankfurt"), newSunkvClient(t, cluster, "frankfurt")
+	formatKey := func(shard, stream int) string { return fmt.Sprintf("{w%d}events:%d", shard, stream) }
+	var readers sync.WaitGroup
+	t.Cleanup(readers.Wait)
+	receivedCounts := make([]atomic.Int64, shardCount*streamsPerShard*tailsPerStream)
+	for index := range receivedCounts {
+		readers.Go(func() {
+			key := formatKey(index%shardCount, index/shardCount%streamsPerShard)
+			if err := checkEntries(reader.TailStream(t.Context(), key, "0"), &receivedCounts[index]); err != nil && !t.Failed() {
+				t.Errorf("tail of %s: %v", key, err)
+			}
+		})
+	}
+	for number := int64(1); number <= entryCount; number++ {
+		if _, err := writer.Pipelined(t.Context(), func(pipeline redis.Pipeliner) error {
+			for index := range shardCount * streamsPerShard {
+				pipeline.XAdd(t.Context(), &redis.XAddArgs{Stream: formatKey(index%shardCount, index/shardCount), Values: []any{"number", number, "last", number == entryCount}})
+			}
+			return nil
+		}); err != nil {
+			t.Fatal(err)
+		}
+		if number == 2 {
+			killRegion(t, cluster, "frankfurt")
+		}
+		for index := range receivedCounts {
+			testwait.Until(t, fmt.Sprintf("tail %d has %d entries", index, number), func() bool { return receivedCounts[index].Load() >= number || t.Failed() })
+		}
+	}
+}

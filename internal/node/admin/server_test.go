@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -86,11 +87,12 @@ func TestSecuredServerRequiresAdminPassword(t *testing.T) {
 		t.Fatal(err)
 	}
 	credentials, err := certs.LoadNode(filepath.Join(directory, certs.NodeDirectory))
-	if err != nil {
+	clientCaller, clientErr := certs.LoadClient(filepath.Join(directory, certs.ClientDirectory))
+	if err := errors.Join(err, clientErr); err != nil {
 		t.Fatal(err)
 	}
 	address := startTestServer(t, credentials)
-	for _, password := range []string{"", credentials.ClientPassword, credentials.AdminPassword} {
+	for _, password := range []string{"", clientCaller.Password, credentials.AdminPassword} {
 		client := adminapi.NewTLSClient(address, credentials.PeerClient, password)
 		err := client.Post(t.Context(), "/double", doubleBody{}, nil)
 		if isAdmin := password == credentials.AdminPassword; isAdmin && err != nil || !isAdmin && !adminapi.HasStatus(err, http.StatusUnauthorized) {

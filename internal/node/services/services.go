@@ -21,6 +21,7 @@ import (
 	"sunkv/internal/platform/diskspace"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/pubsub"
 	"sunkv/internal/redis/command"
 	"sunkv/internal/replication/checksum"
 	"sunkv/internal/replication/liveness"
@@ -91,6 +92,7 @@ type Services struct {
 	Staging    *staging.Service
 	Lifecycle  *lifecycle.Service
 	Checksum   *checksum.Service
+	PubSub     *pubsub.Service
 	// RestartGate reports when the next node of a rolling restart may stop.
 	RestartGate *readiness.Gate
 	DiskSpace   diskspace.Monitor
@@ -125,6 +127,10 @@ func New(config Config) (*Services, error) {
 		return nil, err
 	}
 	s.createChecksum()
+	s.PubSub = pubsub.New(pubsub.Config{
+		Loop: config.Loop, Network: config.Network, Topology: s.Topology, BootID: config.BootID,
+		ReadViewSequence: s.Membership.ViewSequence, MatchPattern: command.MatchGlob,
+	})
 	s.Staging.Start(s.Host)
 	s.Membership.Start(s.Host)
 	s.Catalog.FinishCreations(config.Network, s.Host)

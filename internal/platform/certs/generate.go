@@ -73,9 +73,10 @@ func Generate(directory string, hosts []string, lifetime time.Duration) (err err
 	return errors.Join(
 		writeFiles(filepath.Join(directory, AuthorityDirectory), files, nodeCertificateFile),
 		writeFiles(filepath.Join(directory, NodeDirectory), files,
-			authorityCertificateFile, nodeCertificateFile, nodeKeyFile, adminPasswordFile, clientPasswordFile),
+			authorityCertificateFile, nodeCertificateFile, nodeKeyFile, adminPasswordFile),
 		writeFiles(filepath.Join(directory, AdminDirectory), files, authorityCertificateFile, adminPasswordFile),
-		writeFiles(filepath.Join(directory, ClientDirectory), files, authorityCertificateFile, clientPasswordFile))
+		writeFiles(filepath.Join(directory, ClientDirectory), files, authorityCertificateFile),
+		writeClientPasswords(directory, files[clientPasswordFile]))
 }
 
 // ReadHosts returns the hosts of the node certificate in directory. The authority has a copy of that certificate,

@@ -15,8 +15,9 @@ type Node struct {
 	// PeerServer and PeerClient authenticate both ends of a connection as nodes.
 	PeerServer, PeerClient *tls.Config
 	// Server is for the client and admin listeners, whose callers authenticate with a password.
-	Server                        *tls.Config
-	ClientPassword, AdminPassword string
+	Server          *tls.Config
+	ClientPasswords *PasswordFile
+	AdminPassword   string
 	// Expiry is the end of the node certificate's validity.
 	Expiry time.Time
 }
@@ -33,8 +34,8 @@ func LoadNode(directory string) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	client, err := LoadClient(directory)
-	if err != nil {
+	clientPasswords := &PasswordFile{path: filepath.Join(directory, clientPasswordFile)}
+	if _, err := clientPasswords.Reload(); err != nil {
 		return nil, err
 	}
 	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, nodeCertificateFile), filepath.Join(directory, nodeKeyFile))
@@ -45,8 +46,8 @@ func LoadNode(directory string) (*Node, error) {
 		return nil, fmt.Errorf("node certificate in %s: %w", directory, err)
 	}
 	node := &Node{
-		Server:         &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{certificate}},
-		ClientPassword: client.Password, AdminPassword: admin.Password, Expiry: certificate.Leaf.NotAfter,
+		Server:          &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{certificate}},
+		ClientPasswords: clientPasswords, AdminPassword: admin.Password, Expiry: certificate.Leaf.NotAfter,
 	}
 	node.PeerClient = &tls.Config{MinVersion: tls.VersionTLS13, Certificates: node.Server.Certificates, RootCAs: admin.TLS.RootCAs, ServerName: nodeName}
 	node.PeerServer = &tls.Config{

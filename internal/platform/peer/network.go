@@ -16,6 +16,8 @@ const (
 	ClassRead
 	// ClassBulk carries copies and imports.
 	ClassBulk
+	// ClassPubSub carries published messages and subscriptions.
+	ClassPubSub
 	// ClassCount is the number of classes.
 	ClassCount
 )
@@ -38,6 +40,7 @@ const (
 	KindBaseCatalog
 	KindBaseChecksum
 	KindBaseReadiness
+	KindBasePubSub
 )
 
 // MaxPayloadBytes limits one message.

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"time"
 
 	"sunkv/internal/platform/eventloop"
@@ -27,6 +28,8 @@ type OutboxConfig[Key comparable] struct {
 	Loop    eventloop.Loop
 	Network Network
 	Kind    Kind
+	// Class defaults to ClassReplication.
+	Class Class
 	// Encode returns the batch for keys, and the keys that it contains. It leaves out those that are obsolete, and may
 	// reuse the memory of keys.
 	Encode func(to topology.NodeID, keys []Key) (payload []byte, sentKeys []Key)
@@ -108,7 +111,7 @@ func (o *Outbox[Key]) flush(target *destination[Key]) {
 func (o *Outbox[Key]) send(target *destination[Key], payload []byte, keys []Key) {
 	target.callCount++
 	target.pendingBytes += len(payload)
-	o.method.Call(target.node, ClassReplication, payload, callTimeout, func(reply []byte, err error) {
+	o.method.Call(target.node, cmp.Or(o.config.Class, ClassReplication), payload, callTimeout, func(reply []byte, err error) {
 		target.callCount--
 		target.pendingBytes -= len(payload)
 		if err != nil {

@@ -126,6 +126,9 @@ func (s *Socket) writeBlocking(data []byte) (err error) {
 	return s.SetWriteDeadline(time.Time{})
 }
 
+// BacklogBytes returns the bytes that the kernel has not accepted yet.
+func (s *Socket) BacklogBytes() int64 { return s.backlogBytes.Load() }
+
 // WaitForBacklog blocks until the backlog is empty or acceptable.
 func (s *Socket) WaitForBacklog(isAcceptable func(byteCount int64) bool) {
 	if s.backlogBytes.Load() == 0 {

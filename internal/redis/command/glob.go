@@ -3,9 +3,9 @@ package command
 // globCharacters have a special meaning in a pattern.
 const globCharacters = `*?[\`
 
-// matchGlob reports whether text matches a pattern of SCAN. It backtracks only to the last star, so its cost is at
+// MatchGlob reports whether text matches a glob pattern. It backtracks only to the last star, so its cost is at
 // most the product of the two lengths. stepCount is the number of pattern bytes that it examined.
-func matchGlob(pattern, text []byte) (isMatch bool, stepCount int) {
+func MatchGlob(pattern, text []byte) (isMatch bool, stepCount int) {
 	stepCount = len(pattern)
 	var starPattern, starText []byte
 	hasStar := false

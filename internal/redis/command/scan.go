@@ -14,7 +14,7 @@ const (
 	defaultScanCount = 10
 	// scanPageBytes ends a page early, so that large values keep it below MaxReplyBytes.
 	scanPageBytes = 2 << 20
-	// maxPatternBytes bounds the cost of matchGlob.
+	// maxPatternBytes bounds the cost of MatchGlob.
 	maxPatternBytes = 256
 )
 
@@ -34,7 +34,7 @@ func (e *execution) matchesPattern(options *scanOptions, name []byte) bool {
 	if !options.hasPattern {
 		return true
 	}
-	isMatch, stepCount := matchGlob(options.pattern, name)
+	isMatch, stepCount := MatchGlob(options.pattern, name)
 	e.charge(stepCount)
 	return isMatch
 }

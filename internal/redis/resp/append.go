@@ -100,3 +100,11 @@ func (p Protocol) AppendNullArray(buffer []byte) []byte {
 func appendNumberLine(buffer []byte, marker byte, value int64) []byte {
 	return append(strconv.AppendInt(append(buffer, marker), value, 10), '\r', '\n')
 }
+
+// AppendPush appends the header of a push of count elements, which is an array in RESP2, and its first element.
+func (p Protocol) AppendPush(buffer []byte, count int, name string) []byte {
+	if p == RESP3 {
+		return AppendBulk(appendNumberLine(buffer, '>', int64(count)), name)
+	}
+	return AppendBulk(AppendArray(buffer, count), name)
+}

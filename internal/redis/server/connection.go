@@ -61,11 +61,14 @@ type connection struct {
 	name            string
 	transaction     transactionState
 	slotMap         fetchedSlotMap
+	library         clientLibrary
+	subscriptions   subscriptionState
+	tails           taggedTails
 }
 
 func newConnection(server *Server, accepted net.Conn, id int64) *connection {
 	c := &connection{server: server, id: id, socket: newSocket(accepted, &server.memory)}
-	c.stream = c.socket
+	c.stream, c.subscriptions.subscriber.connection = c.socket, c
 	if server.config.TLS != nil {
 		c.stream = tls.Server(c.socket, server.config.TLS)
 	}
@@ -76,8 +79,15 @@ func newConnection(server *Server, accepted net.Conn, id int64) *connection {
 }
 
 func (c *connection) resetSession() {
-	c.protocol, c.name, c.isAuthenticated = resp.RESP2, "", c.server.config.Password == ""
+	c.protocol, c.name, c.isAuthenticated = resp.RESP2, "", c.server.config.CheckPassword == nil
 	c.resetTransaction()
+	c.stopPushes()
+}
+
+func (c *connection) stopPushes() {
+	c.unsubscribeAll()
+	c.tails.removeAll()
+	c.library.acceptsMigrations.Store(false)
 }
 
 func (c *connection) serve() {
@@ -191,6 +201,7 @@ func recycleBuffer(buffer []byte) []byte {
 }
 
 func (c *connection) close() {
+	c.stopPushes()
 	c.flush()
 	c.pipeline.waitUntilIdle()
 	c.reader.Close()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/redis/command"
@@ -19,12 +20,17 @@ func (c *connection) dispatch(words [][]byte) error {
 		return c.dispatchLocal(words)
 	case !c.isAuthenticated:
 		return errNoAuth
+	case c.isInSubscribedMode():
+		return newSubscribedModeError(spec.Name)
 	case c.transaction.isOpen:
 		return c.queueInBlock(c.transaction.block.AddCommand(spec, words))
 	case spec.IsWatch():
 		return c.watchKeys(spec, words)
 	}
 	if err := spec.Encode(&c.request, c.protocol, words); err != nil {
+		if timeout := spec.BlockTimeout(words); timeout > 0 && strings.HasPrefix(err.Error(), "CROSSSLOT") {
+			return c.readAcrossShards(words, timeout)
+		}
 		return err
 	}
 	c.request.Deadline = c.receiptTime.Add(c.server.config.Deadline)
@@ -53,6 +59,8 @@ func (c *connection) dispatchLocal(words [][]byte) error {
 		return command.NewArityError(local.Name)
 	case !c.isAuthenticated && !local.precedesAuth:
 		return errNoAuth
+	case c.isInSubscribedMode() && !local.runsWhileSubscribed:
+		return newSubscribedModeError(local.Name)
 	case !c.transaction.isOpen || local.inBlock == runsInBlock:
 		return local.run(c, words[1:])
 	case local.inBlock == refusedInBlock:
@@ -118,6 +126,22 @@ func (c *connection) queueRequest(request kv.Request, allowsTryAgain bool) error
 	}
 	c.replies = c.replies[:0]
 	return nil
+}
+
+// deferReply reserves the position of the current command's reply, and counts byteCount as pending. complete supplies
+// the reply from any goroutine. onWritten, unless it is nil, runs between the writes of that reply and of the next.
+func (c *connection) deferReply(byteCount int, onWritten func()) (complete func(reply []byte)) {
+	added := &operation{precedingReplies: bytes.Clone(c.replies), onWritten: onWritten}
+	c.replies = c.replies[:0]
+	p := c.pipeline
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.waitForCapacity()
+	p.addOperation(added)
+	p.charge(added, byteCount)
+	return func(reply []byte) {
+		p.complete(completion{operations: []*operation{added}, response: kv.Response{Result: reply}})
+	}
 }
 
 func cloneRequest(request *kv.Request) kv.Request {

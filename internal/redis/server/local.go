@@ -1,11 +1,10 @@
 package server
 
 import (
-	"crypto/sha256"
-	"crypto/subtle"
 	"slices"
 	"strconv"
 
+	"sunkv/internal/pubsub"
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/resp"
 )
@@ -28,6 +27,8 @@ type localCommand struct {
 	command.Spec
 	inBlock      blockRule
 	precedesAuth bool
+	// runsWhileSubscribed allows the command on a RESP2 connection with subscriptions.
+	runsWhileSubscribed bool
 	// run receives the arguments without the name. It appends a reply or returns an error, never both.
 	run func(c *connection, arguments [][]byte) error
 }
@@ -62,6 +63,25 @@ func init() {
 	add("exec", 1, runsInBlock, (*connection).runExec)
 	add("discard", 1, runsInBlock, (*connection).runDiscard)
 	add("unwatch", 1, queuedInBlock, (*connection).runUnwatch)
+	add("xtail", -5, refusedInBlock, (*connection).runXTail)
+	add("xuntail", -2, refusedInBlock, (*connection).runXUntail)
+	add("pubsub", -2, refusedInBlock, (*connection).runPubSub)
+	addTopicCommand := func(kind pubsub.Kind, verb string, arity, lastKey int, run func(*connection, pubsub.Kind, [][]byte) error) {
+		added := add(topicKinds[kind].prefix+verb, arity, refusedInBlock, func(c *connection, arguments [][]byte) error { return run(c, kind, arguments) })
+		if added.runsWhileSubscribed = verb != "publish"; kind == pubsub.Kind_KIND_SHARD_CHANNEL {
+			added.FirstKey, added.LastKey, added.KeyStep = 1, lastKey, 1
+		}
+	}
+	for kind := range pubsub.Kind(len(topicKinds)) {
+		addTopicCommand(kind, "subscribe", -2, -1, (*connection).runSubscribe)
+		addTopicCommand(kind, "unsubscribe", -1, -1, (*connection).runUnsubscribe)
+		if kind != pubsub.Kind_KIND_PATTERN {
+			addTopicCommand(kind, "publish", 3, 1, (*connection).runPublish)
+		}
+	}
+	for _, name := range []string{"ping", "quit", "reset"} {
+		localCommandsByName[name].runsWhileSubscribed = true
+	}
 }
 
 func (c *connection) replyOK() error {
@@ -76,14 +96,17 @@ func newSubcommandError(name string, arguments [][]byte) error {
 func (c *connection) runNothing([][]byte) error { return c.replyOK() }
 
 func (c *connection) runPing(arguments [][]byte) error {
-	switch len(arguments) {
-	case 0:
-		c.replies = resp.AppendSimple(c.replies, "PONG")
-		return nil
-	case 1:
+	switch {
+	case len(arguments) > 1:
+		return command.NewArityError("ping")
+	case c.isInSubscribedMode():
+		c.replies = resp.AppendStrings(c.replies, "pong", string(slices.Concat(arguments...)))
+	case len(arguments) == 1:
 		return c.runEcho(arguments)
+	default:
+		c.replies = resp.AppendSimple(c.replies, "PONG")
 	}
-	return command.NewArityError("ping")
+	return nil
 }
 
 func (c *connection) runEcho(arguments [][]byte) error {
@@ -111,8 +134,7 @@ func (c *connection) runReset([][]byte) error {
 
 // authenticate accepts the user "default". Without a configured password, that user has any password, as in Redis.
 func (c *connection) authenticate(user, password []byte) error {
-	expected, received := sha256.Sum256([]byte(c.server.config.Password)), sha256.Sum256(password)
-	matches := subtle.ConstantTimeCompare(expected[:], received[:]) == 1 || c.server.config.Password == ""
+	matches := c.server.config.CheckPassword == nil || c.server.config.CheckPassword(password)
 	if !matches || string(user) != "default" {
 		return command.Error("WRONGPASS invalid username-password pair or user is disabled.")
 	}
@@ -125,7 +147,7 @@ func (c *connection) runAuth(arguments [][]byte) error {
 		return command.ErrSyntax
 	}
 	if len(arguments) == 1 {
-		if c.server.config.Password == "" {
+		if c.server.config.CheckPassword == nil {
 			return command.Error("ERR AUTH <password> called without any password configured for the default user. Are you sure your configuration is correct?")
 		}
 		arguments = [][]byte{[]byte("default"), arguments[0]}
@@ -147,6 +169,9 @@ func (c *connection) runHello(arguments [][]byte) error {
 			return command.Error("NOPROTO unsupported protocol version")
 		}
 		protocol, arguments = resp.Protocol(version), arguments[1:]
+	}
+	if protocol != c.protocol && c.subscriptions.hasTopics() {
+		return command.Error("ERR HELLO cannot change the protocol of a connection with subscriptions")
 	}
 	name, err := c.applyHelloOptions(arguments)
 	if err != nil {
@@ -214,7 +239,12 @@ func (c *connection) runClient(arguments [][]byte) error {
 		}
 		return c.replyOK()
 	case isSubcommand(arguments, "setinfo", 2):
+		if command.IsKeyword(arguments[1], "lib-name") {
+			c.noteLibraryName(arguments[2])
+		}
 		return c.replyOK()
+	case command.IsKeyword(subcommand, "maint_notifications"):
+		return c.runMaintNotifications(arguments)
 	case command.IsKeyword(subcommand, "tracking"):
 		return c.runClientTracking(arguments)
 	case command.IsKeyword(subcommand, "caching"):

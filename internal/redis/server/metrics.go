@@ -8,6 +8,7 @@ import (
 type metrics struct {
 	commands           prometheus.Counter
 	refusedConnections prometheus.Counter
+	slowSubscribers    prometheus.Counter
 	failures           *prometheus.CounterVec
 	// unavailableFailures is the series of failures for codeUnavailable.
 	unavailableFailures prometheus.Counter
@@ -23,6 +24,8 @@ func newMetrics(s *Server) *metrics {
 		func() float64 { return float64(s.BufferedBytes()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sunkv_client_admission_limit_bytes", Help: "Limit on the large and pipelined writes in flight."},
 		func() float64 { return float64(s.admission.readLimitBytes()) })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "sunkv_pubsub_dropped_messages_total", Help: "Copies of messages discarded at a full queue, or to keep their order."},
+		func() float64 { return float64(s.droppedMessageCount.Load() + s.config.PubSub.DroppedCount()) })
 	seconds := factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name:    "sunkv_client_request_seconds",
 		Help:    "Time from receipt to result, of writes and of reads that could not be served at once.",
@@ -32,6 +35,9 @@ func newMetrics(s *Server) *metrics {
 		commands: factory.NewCounter(prometheus.CounterOpts{Name: "sunkv_client_commands_total", Help: "Commands received from clients."}),
 		refusedConnections: factory.NewCounter(prometheus.CounterOpts{
 			Name: "sunkv_client_refused_connections_total", Help: "Connections refused at the connection limit.",
+		}),
+		slowSubscribers: factory.NewCounter(prometheus.CounterOpts{
+			Name: "sunkv_pubsub_slow_subscribers_total", Help: "Subscribers disconnected for unread messages.",
 		}),
 		failures: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "sunkv_client_failures_total", Help: "Commands that failed in the store, by error code: TRYAGAIN, UNAVAILABLE or UNKNOWN.",

@@ -26,6 +26,8 @@ type operation struct {
 	// allowsTryAgain is set if the connection had no other unanswered command at the receipt of this one.
 	allowsTryAgain bool
 	reservation    reservation
+	// onWritten, unless it is nil, runs once reply has been written.
+	onWritten func()
 
 	isDone bool
 	reply  []byte
@@ -64,7 +66,8 @@ type pipeline struct {
 	isHandlingCompletions         bool
 }
 
-// completion is the response to a submitted request, which answers one or more operations of queue.
+// completion is the response to a submitted request, which answers one or more operations of queue. Without
+// a queue, it is a deferred reply.
 type completion struct {
 	queue      *shardQueue
 	operations []*operation
@@ -224,7 +227,10 @@ func (p *pipeline) advance() {
 		p.replyBuffer = append(append(p.replyBuffer, done.precedingReplies...), done.reply...)
 		done.reply = nil
 		p.charge(done, -done.chargedBytes)
-		if len(p.replyBuffer) >= retainedBufferBytes {
+		if done.onWritten != nil {
+			p.writeReplies()
+			done.onWritten()
+		} else if len(p.replyBuffer) >= retainedBufferBytes {
 			p.writeReplies()
 		}
 	}

@@ -18,6 +18,7 @@ import (
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
+	"sunkv/internal/pubsub"
 	"sunkv/internal/redis/resp"
 	"sunkv/internal/topology"
 )
@@ -33,15 +34,16 @@ const (
 // acceptRetryDelay is the pause after a failed accept, for example when file descriptors run out.
 const acceptRetryDelay = 50 * time.Millisecond
 
-// Config configures a Server. Executor, Topology and Clock are required.
+// Config configures a Server. Executor, PubSub, Topology and Clock are required.
 type Config struct {
 	Executor kv.Executor
+	PubSub   *pubsub.Service
 	Topology topology.Topology
 	Clock    mono.Clock
 	// Deadline limits a command's time from its receipt, except the wait of XREAD BLOCK.
 	Deadline time.Duration
-	// Password is required from every connection, unless it is empty.
-	Password string
+	// CheckPassword, unless it is nil, must accept a password from every connection. It is called concurrently.
+	CheckPassword func(password []byte) bool
 	// TLS makes Serve run TLS over the connections of a plain listener, unless it is nil.
 	TLS            *tls.Config
 	MaxConnections int
@@ -61,6 +63,12 @@ type Server struct {
 	permits   chan struct{}
 	admission *admission
 	startTime mono.Time
+
+	partitions          []*partition
+	subscriptionMemory  memoryBudget
+	droppedMessageCount atomic.Uint64
+	tails               tailSet
+	startAnnouncer      sync.Once
 
 	// draining is closed, and isDraining set, when Shutdown begins.
 	draining   chan struct{}
@@ -88,7 +96,9 @@ func NewServer(config Config) *Server {
 		draining:    make(chan struct{}),
 		connections: make(map[*connection]struct{}),
 	}
-	s.metrics = newMetrics(s)
+	s.metrics, s.partitions = newMetrics(s), newPartitions(s)
+	s.subscriptionMemory.limit, s.tails.groups = maxSubscriptionBytes, make(map[string]map[*tail]struct{})
+	config.PubSub.SetHandler(s.deliverMessage)
 	return s
 }
 

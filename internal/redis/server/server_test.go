@@ -66,7 +66,7 @@ func TestConnectionCommands(t *testing.T) {
 }
 
 func TestAuthentication(t *testing.T) {
-	server := servertest.StartServer(t, server.Config{Password: "secret"})
+	server := servertest.StartServer(t, server.Config{CheckPassword: servertest.AcceptPassword("secret")})
 	client := resptest.Dial(t, server.Address)
 	for _, text := range []string{"GET k", "PING", "MULTI", "INFO", "CLUSTER SLOTS", "HELLO 3", "AUTH " + strings.Repeat("x", 100_000)} {
 		client.Expect(text, "-NOAUTH...")

@@ -99,6 +99,10 @@ func (p *pipeline) submit(queue *shardQueue, operations []*operation, asWrite bo
 
 func (p *pipeline) applyCompletion(completed *completion) {
 	queue, operations, response := completed.queue, completed.operations, completed.response
+	if queue == nil {
+		operations[0].isDone, operations[0].reply = true, response.Result
+		return
+	}
 	if completed.asWrite {
 		queue.writesInFlight--
 		p.server.admission.release(operations[0].reservation, response)

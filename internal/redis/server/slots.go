@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 	"time"
@@ -24,13 +25,14 @@ type fetchedSlotMap struct {
 	// newerRanges is the current map, or nil if it equalled ranges at checkTime.
 	newerRanges []topology.SlotRange
 	checkTime   mono.Time
+	// isAssumed is set if the client may have fetched ranges on another connection.
+	isAssumed bool
 }
 
 func findSlotOwner(ranges []topology.SlotRange, slot uint16) (owner topology.Node) {
-	for _, slotRange := range ranges {
-		if slotRange.First <= slot && slot <= slotRange.Last {
-			return slotRange.Node
-		}
+	index := sort.Search(len(ranges), func(index int) bool { return ranges[index].Last >= slot })
+	if index < len(ranges) && ranges[index].First <= slot {
+		return ranges[index].Node
 	}
 	return owner
 }
@@ -46,8 +48,14 @@ func (c *connection) findRedirect() error {
 			fetched.newerRanges = nil
 		}
 	}
+	mayRedirect := c.isAlone()
+	if fetched.isAssumed && c.request.Shard != command.DefaultShard {
+		c.noteSlot(topology.ComputeSlot(c.request.Shard))
+		// All commands of ioredis for this node share the connection, so under load none is alone.
+		mayRedirect = c.isIoredisCluster() && c.reader.Buffered() == 0
+	}
 	// A redirected command runs after later ones, and on a connection that has not seen WATCH.
-	if fetched.newerRanges == nil || c.request.Shard == command.DefaultShard || !c.isAlone() || c.transaction.block.Size() > 0 {
+	if fetched.newerRanges == nil || c.request.Shard == command.DefaultShard || !mayRedirect || c.transaction.block.Size() > 0 {
 		return nil
 	}
 	slot, self := topology.ComputeSlot(c.request.Shard), clusterView.Self().ID
@@ -55,7 +63,9 @@ func (c *connection) findRedirect() error {
 	if owner.ID == 0 || owner.ID == self || findSlotOwner(fetched.ranges, slot).ID != self {
 		return nil
 	}
-	*fetched = fetchedSlotMap{}
+	if fetched.ranges, fetched.newerRanges = fetched.newerRanges, nil; !fetched.isAssumed {
+		fetched.ranges = nil
+	}
 	host, port := splitClientAddress(owner)
 	return command.Errorf("MOVED %d %s:%d", slot, host, port)
 }
@@ -95,6 +105,7 @@ func (c *connection) runCluster(arguments [][]byte) error {
 	case isSubcommand(arguments, "nodes", 0):
 		c.replyNodes(c.listServingRanges())
 	case isSubcommand(arguments, "info", 0):
+		c.library.hasSentClusterInfo = true
 		return c.replyLines(fmt.Sprintf("cluster_state:ok\ncluster_slots_assigned:%[1]d\ncluster_slots_ok:%[1]d\n"+
 			"cluster_slots_pfail:0\ncluster_slots_fail:0\ncluster_known_nodes:%[2]d\ncluster_size:%[2]d\n",
 			topology.SlotCount, len(listServingNodes(c.listServingRanges()))))

@@ -29,7 +29,7 @@ type Reply struct {
 	Elements []Reply
 }
 
-// String formats a reply as +OK, -ERR text, :1, ,1.5, "bulk", $nil, *nil, _nil, [array], ~[set] or {map}.
+// String formats a reply as +OK, -ERR text, :1, ,1.5, "bulk", $nil, *nil, _nil, [array], ~[set], >[push] or {map}.
 func (r Reply) String() string {
 	texts := make([]string, len(r.Elements))
 	for index, element := range r.Elements {
@@ -42,8 +42,8 @@ func (r Reply) String() string {
 		return strconv.Quote(r.Text)
 	case r.Type == '*':
 		return "[" + strings.Join(texts, " ") + "]"
-	case r.Type == '~':
-		return "~[" + strings.Join(texts, " ") + "]"
+	case r.Type == '~' || r.Type == '>':
+		return string(r.Type) + "[" + strings.Join(texts, " ") + "]"
 	case r.Type == '%':
 		return "{" + strings.Join(texts, " ") + "}"
 	}
@@ -62,7 +62,7 @@ func ReadReply(reader *bufio.Reader) (Reply, error) {
 		return reply, nil
 	}
 	length, err := strconv.Atoi(text)
-	if err != nil || strings.IndexByte("$*%~", reply.Type) < 0 {
+	if err != nil || strings.IndexByte("$*%~>", reply.Type) < 0 {
 		return reply, fmt.Errorf("malformed reply line %q", line)
 	}
 	if reply.IsNull = length < 0; reply.IsNull {

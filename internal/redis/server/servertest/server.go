@@ -44,7 +44,7 @@ func StartServer(t testing.TB, config server.Config) *Server {
 	if config.Clock == nil {
 		config.Clock = mono.NewSystemClock()
 	}
-	config.Topology = s
+	config.Topology, config.PubSub = s, s.startPubSub(t)
 	s.Server = server.NewServer(config)
 	served := make(chan error, 1)
 	go func() { served <- s.Serve(listener) }()
@@ -70,3 +70,8 @@ func (s *Server) Self() topology.Node { return s.self }
 
 // ServingRanges implements cluster.Topology.
 func (s *Server) ServingRanges() []topology.SlotRange { return *s.ranges.Load() }
+
+// AcceptPassword returns a server.Config.CheckPassword for one password.
+func AcceptPassword(expected string) func([]byte) bool {
+	return func(password []byte) bool { return string(password) == expected }
+}

@@ -1,0 +1,79 @@
+package fanout_test
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"runtime"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"sunkv/internal/redis/resp"
+	"sunkv/internal/redis/resp/resptest"
+	"sunkv/internal/testing/processcluster"
+	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/tools/devcluster"
+)
+
+const payloadBytes = 200
+
+// BenchmarkDelivery reports the time from PUBLISH in tokyo to each subscriber, less the one-way delay. Every channel has
+// subscribers in all regions, and each subscriber gets two messages a second.
+func BenchmarkDelivery(b *testing.B) {
+	for _, channelCount := range []int{1, 10, 100, 1000} {
+		b.Run(fmt.Sprint("channels=", channelCount), func(b *testing.B) { measureDelivery(b, channelCount) })
+	}
+}
+
+func formatChannel(index int) string { return fmt.Sprintf("{w%04d}news", index) }
+
+func measureDelivery(b *testing.B, channelCount int) {
+	nodes, excess, origin := processcluster.StartCluster(b, devcluster.Options{}).Nodes(), newLatencies(), time.Now()
+	var confirmations sync.WaitGroup
+	for index := range *subscriberCount {
+		node, channel := nodes[index/channelCount%len(nodes)], formatChannel(index%channelCount)
+		subscriber := resptest.Dial(b, node.ClientAddress)
+		subscriber.Send("SUBSCRIBE " + channel)
+		oneWayDelay := virtualcluster.FindDefaultRoundTrip(nodes[0].Region, node.Region) / 2
+		confirmations.Add(1)
+		go receiveMessages(subscriber.Conn, channel, confirmations.Done, func(sendTime time.Duration) {
+			excess.record(time.Since(origin) - sendTime - oneWayDelay)
+		})
+	}
+	confirmations.Wait()
+	runtime.GC()
+	publisher, interval := processcluster.NewRedisClient(b, nodes[0]), time.Second/2/time.Duration(channelCount)
+	roundCount, start := int(2*duration.Seconds()), time.Now()
+	for index := range roundCount * channelCount {
+		time.Sleep(time.Until(start.Add(time.Duration(index) * interval)))
+		if err := publisher.Publish(b.Context(), formatChannel(index%channelCount), fmt.Sprintf("%0*d", payloadBytes, time.Since(origin))).Err(); err != nil {
+			b.Fatal(err)
+		}
+	}
+	time.Sleep(time.Second)
+	if count, expected := excess.merge().TotalCount(), roundCount**subscriberCount; count != int64(expected) {
+		b.Fatalf("%d messages arrived in order, expected %d", count, expected)
+	}
+	excess.report(b, "excess")
+}
+
+// receiveMessages allocates nothing per message, since a garbage collection here would count as delay. It ends at a
+// message that is repeated or out of order.
+func receiveMessages(connection net.Conn, channel string, onConfirmed func(), onMessage func(sendTime time.Duration)) {
+	_, err := resptest.ReadReply(bufio.NewReader(connection))
+	onConfirmed()
+	message := resp.AppendStrings(nil, "message", channel, strings.Repeat("0", payloadBytes))
+	for previous := 0; err == nil; {
+		_, err = io.ReadFull(connection, message)
+		sendTime, _ := strconv.Atoi(string(message[len(message)-18 : len(message)-2]))
+		if err != nil || sendTime <= previous {
+			return
+		}
+		previous = sendTime
+		onMessage(time.Duration(sendTime))
+	}
+}

@@ -1,0 +1,103 @@
+package fanout_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/redis/go-redis/v9"
+
+	"sunkv/client"
+	"sunkv/internal/testing/processcluster"
+	"sunkv/internal/tools/devcluster"
+)
+
+var (
+	shardCount = flag.Int("shards", 10_000, "number of shards whose streams are tailed")
+	settleTime = flag.Duration("settle", time.Minute, "time for which tails are idle before their cost is measured")
+)
+
+func formatStream(index int) string { return fmt.Sprintf("{w%d}events:%d", index%*shardCount, index) }
+
+func newClient(b *testing.B, node devcluster.Node) *client.Client {
+	c, err := client.New(client.Options{Regions: [][]string{{node.ClientAddress}}})
+	if err != nil {
+		b.Fatal(err)
+	}
+	b.Cleanup(func() { c.Close() })
+	return c
+}
+
+// readCPUSeconds returns the processor time of all nodes, or 0 without /proc.
+func readCPUSeconds(cluster *devcluster.Cluster) (seconds float64) {
+	for _, node := range cluster.Nodes() {
+		if process, err := procfs.NewProc(node.PID); err == nil {
+			stat, _ := process.Stat()
+			seconds += stat.CPUTime()
+		}
+	}
+	return seconds
+}
+
+func reportIdleCost(b *testing.B, cluster *devcluster.Cluster, name string) {
+	startBytes, startSeconds := cluster.WANBytes(), readCPUSeconds(cluster)
+	time.Sleep(*duration)
+	b.ReportMetric(float64(cluster.WANBytes()-startBytes)/1000/duration.Seconds(), name+"-link-kB/s")
+	b.ReportMetric((readCPUSeconds(cluster)-startSeconds)/duration.Seconds(), name+"-cores")
+}
+
+// BenchmarkTails runs all tails in one client with default options. Half of the shards are led in another region.
+func BenchmarkTails(b *testing.B) {
+	ctx, cluster := b.Context(), processcluster.StartCluster(b, devcluster.Options{Policy: "static"})
+	nodes := cluster.Nodes()
+	reader, writers := newClient(b, nodes[0]), []*client.Client{newClient(b, nodes[0]), newClient(b, nodes[1])}
+	runConcurrently(b, *shardCount, func(index int) error {
+		return writers[index%2].Set(ctx, fmt.Sprintf("{w%d}key", index), "value", 0).Err()
+	})
+	reportIdleCost(b, cluster, "without-tails")
+	deliveries, reads, origin := newLatencies(), newLatencies(), time.Now()
+	var failureCount atomic.Int64
+	for index := range *subscriberCount {
+		go func() {
+			for entry, err := range reader.TailStream(ctx, formatStream(index), "0") {
+				if err != nil {
+					failureCount.Add(1)
+					return
+				}
+				sendTime, _ := time.ParseDuration(entry.Values["time"].(string))
+				deliveries.record(time.Since(origin) - sendTime)
+			}
+		}()
+	}
+	time.Sleep(*settleTime)
+	reportIdleCost(b, cluster, "idle")
+
+	var requests sync.WaitGroup
+	start, requestCount := time.Now(), int(*duration/(2*time.Millisecond))
+	for number := range requestCount {
+		time.Sleep(time.Until(start.Add(time.Duration(number) * 2 * time.Millisecond)))
+		requests.Go(func() {
+			index := rand.N(*subscriberCount)
+			writers[index%2].XAdd(ctx, &redis.XAddArgs{Stream: formatStream(index), Values: []any{"time", time.Since(origin).String()}})
+		})
+		requests.Go(func() {
+			sendTime := time.Now()
+			if reader.Get(ctx, fmt.Sprintf("{w%d}key", rand.N(*shardCount/2)*2)).Val() != "value" {
+				failureCount.Add(1)
+			}
+			reads.record(time.Since(sendTime))
+		})
+	}
+	requests.Wait()
+	time.Sleep(time.Second)
+	reads.report(b, "get")
+	deliveries.report(b, "entry")
+	b.ReportMetric(float64(failureCount.Load()), "failures")
+	b.ReportMetric(float64(int64(requestCount)-deliveries.merge().TotalCount()), "missing-entries")
+}

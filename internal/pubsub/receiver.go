@@ -1,0 +1,49 @@
+package pubsub
+
+import (
+	"sync/atomic"
+
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/topology"
+)
+
+// receiver delivers messages to this node's subscribers, and relays them to other nodes of its region.
+type receiver struct {
+	*Config
+	droppedCount *atomic.Uint64
+	deliver      func(*Message)
+	// lastSequences holds the last delivered sequence of each origin boot. Entries are never removed, because a
+	// duplicate can arrive after any delay.
+	lastSequences map[uint64]uint64
+}
+
+func newReceiver(config *Config, droppedCount *atomic.Uint64) *receiver {
+	r := &receiver{Config: config, droppedCount: droppedCount, deliver: func(*Message) {}, lastSequences: make(map[uint64]uint64)}
+	config.Network.Handle(kindMessage, r.receiveMessage)
+	return r
+}
+
+func (r *receiver) receiveMessage(received peer.Message) {
+	message := new(Message)
+	if message.UnmarshalVT(received.Payload) != nil {
+		return
+	}
+	isTarget := false
+	for _, target := range message.Targets {
+		message.Targets = []uint64{target}
+		if topology.NodeID(target) == r.Topology.Self().ID {
+			isTarget = true
+		} else if !r.Network.Send(topology.NodeID(target), peer.ClassPubSub, kindMessage, peer.Marshal(message)) {
+			r.droppedCount.Add(1)
+		}
+	}
+	if !isTarget {
+		return
+	}
+	if message.Sequence <= r.lastSequences[message.OriginBoot] {
+		r.droppedCount.Add(1)
+		return
+	}
+	r.lastSequences[message.OriginBoot] = message.Sequence
+	r.deliver(message)
+}

@@ -1,0 +1,133 @@
+package pubsub
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/topology"
+)
+
+const windowPollInterval = 2 * time.Millisecond
+
+var errLinkFull = fmt.Errorf("%w: published messages exceed the capacity of a link", kv.ErrUnavailable)
+
+type publication struct {
+	channel  Topic
+	payload  []byte
+	deadline mono.Time
+	done     func(subscriberCount int, err error)
+
+	// isResolved is set once the query has yielded registrations or err.
+	isResolved    bool
+	registrations []*Registration
+	err           error
+}
+
+// hop is a node that gets one copy of a message, for targets.
+type hop struct {
+	node    topology.NodeID
+	region  string
+	targets []uint64
+}
+
+// sender sends the messages of this node's publishers.
+type sender struct {
+	*Config
+	directory    *directory
+	droppedCount *atomic.Uint64
+	// queues holds each publisher's unsent messages. The callers of Publish bound it.
+	queues       map[int64][]*publication
+	retries      *eventloop.KeyedTimer[int64]
+	windows      map[topology.NodeID]*window
+	lastSequence uint64
+}
+
+func newSender(config *Config, local *directory, droppedCount *atomic.Uint64) *sender {
+	s := &sender{
+		Config: config, directory: local, droppedCount: droppedCount,
+		queues: make(map[int64][]*publication), windows: make(map[topology.NodeID]*window),
+	}
+	s.retries = eventloop.NewKeyedTimer(config.Loop, s.drainQueue)
+	return s
+}
+
+func (s *sender) publish(publisherID int64, added *publication) {
+	s.queues[publisherID] = append(s.queues[publisherID], added)
+	s.directory.query(added.channel, false, func(found []*Registration, err error) {
+		added.isResolved, added.registrations, added.err = true, found, err
+		if s.queues[publisherID][0] == added {
+			s.drainQueue(publisherID)
+		}
+	})
+}
+
+func (s *sender) drainQueue(publisherID int64) {
+	queue := s.queues[publisherID]
+	for ; len(queue) > 0 && queue[0].isResolved; queue[0], queue = nil, queue[1:] {
+		next := queue[0]
+		if hops := s.listHops(next.registrations); !slices.ContainsFunc(hops, s.mustWait) {
+			s.sendMessage(next, hops)
+			next.done(sumSubscribers(next.registrations), next.err)
+		} else if s.Loop.Now() >= next.deadline {
+			next.done(0, errLinkFull)
+		} else {
+			s.retries.Add(publisherID, windowPollInterval)
+			break
+		}
+	}
+	if s.queues[publisherID] = queue; len(queue) == 0 {
+		delete(s.queues, publisherID)
+	}
+}
+
+// listHops returns the subscribers' nodes of this region, and the relay of each other region that has subscribers.
+func (s *sender) listHops(registrations []*Registration) (hops []hop) {
+	targets := make([]uint64, len(registrations))
+	for index, registration := range registrations {
+		targets[index] = registration.Node
+	}
+	slices.Sort(targets)
+	self := s.Topology.Self()
+	for _, target := range slices.Compact(targets) {
+		member, _ := s.Topology.Node(topology.NodeID(target))
+		index := slices.IndexFunc(hops, func(other hop) bool { return other.region == member.Region })
+		if member.Region == self.Region {
+			hops = append(hops, hop{node: member.ID, region: member.Region, targets: []uint64{target}})
+		} else if index >= 0 {
+			hops[index].targets = append(hops[index].targets, target)
+		} else {
+			relays := append(s.listSlotNodes(member.Region, topology.ComputeSlot(self.Name)), member.ID)
+			hops = append(hops, hop{node: relays[0], region: member.Region, targets: []uint64{target}})
+		}
+	}
+	return hops
+}
+
+func (s *sender) sendMessage(sent *publication, hops []hop) {
+	s.lastSequence++
+	message := &Message{
+		OriginBoot: uint64(s.BootID), Sequence: s.lastSequence,
+		Shard: sent.channel.Shard, Kind: sent.channel.Kind, Channel: []byte(sent.channel.Name), Payload: sent.payload,
+	}
+	for _, registration := range sent.registrations {
+		if registration.Kind == Kind_KIND_PATTERN {
+			message.Patterns = append(message.Patterns, registration.Name)
+		}
+	}
+	message.Patterns = slices.CompactFunc(message.Patterns, bytes.Equal)
+	for _, next := range hops {
+		message.Targets = next.targets
+		if w, payload := s.windows[next.node], peer.Marshal(message); w.fullSince == 0 && s.Network.Send(next.node, peer.ClassPubSub, kindMessage, payload) {
+			w.sampleBytes += len(payload)
+		} else {
+			s.droppedCount.Add(1)
+		}
+	}
+}

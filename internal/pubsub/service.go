@@ -1,0 +1,146 @@
+// Package pubsub carries published messages to the nodes that have subscribers. It uses no replica, log or lease.
+//
+// In each region, the owner of a shard's slot and its substitute each keep a directory of the shard's subscriptions in
+// all regions. A publisher's node queries both, and sends the message once to each region with subscribers. All its
+// messages to a region pass one relay there, which keeps them in order.
+package pubsub
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/topology"
+)
+
+const (
+	kindUpdate = peer.KindBasePubSub + iota
+	kindQuery
+	kindMessage
+)
+
+// Topic is a channel or a pattern.
+type Topic struct {
+	Shard string
+	Kind  Kind
+	Name  string
+}
+
+func (r *Registration) toTopic() Topic {
+	return Topic{Shard: r.Shard, Kind: r.Kind, Name: string(r.Name)}
+}
+
+// Config holds a Service's dependencies.
+type Config struct {
+	Loop     eventloop.Loop
+	Network  peer.Network
+	Topology topology.Topology
+	BootID   topology.BootID
+	// ReadViewSequence returns a number that changes whenever Topology does.
+	ReadViewSequence func() uint64
+	// MatchPattern reports whether text matches pattern, and how many bytes it examined.
+	MatchPattern func(pattern, text []byte) (isMatch bool, stepCount int)
+}
+
+// Service is one node's part of publish and subscribe. Its methods are safe for concurrent use, and the calls of one
+// goroutine take effect in order. Callbacks run on the event loop, and must not block.
+type Service struct {
+	loop      eventloop.Loop
+	directory *directory
+	registrar *registrar
+	sender    *sender
+	receiver  *receiver
+	// droppedCount counts the copies of messages that a full queue or a later message made this node discard.
+	droppedCount atomic.Uint64
+}
+
+// seededLoop has its own random source, so that subscriptions do not change the other services' draws in a simulation.
+type seededLoop struct {
+	eventloop.Loop
+	random *rand.Rand
+}
+
+func (l seededLoop) Rand() *rand.Rand { return l.random }
+
+// New returns a Service. Without subscriptions, it runs no timer and sends nothing.
+func New(config Config) *Service {
+	config.Loop = seededLoop{Loop: config.Loop, random: rand.New(rand.NewPCG(uint64(config.BootID), 0))}
+	s := &Service{loop: config.Loop, directory: newDirectory(&config)}
+	s.registrar = newRegistrar(&config, s.directory)
+	s.receiver = newReceiver(&config, &s.droppedCount)
+	s.sender = newSender(&config, s.directory, &s.droppedCount)
+	return s
+}
+
+// SetHandler sets the function that gets the messages for this node's subscribers.
+func (s *Service) SetHandler(deliver func(*Message)) {
+	s.loop.Post(func() { s.receiver.deliver = deliver })
+}
+
+// Subscribe adds one subscriber to each of added. done runs once every responsive directory has the registrations of
+// awaited, so that a later message from any region reaches them.
+func (s *Service) Subscribe(added, awaited []Topic, done func()) {
+	s.loop.Post(func() {
+		s.registrar.changeCounts(added, 1)
+		s.registrar.waitForRegistration(awaited, done)
+	})
+}
+
+// Unsubscribe removes one subscriber from each of topics.
+func (s *Service) Unsubscribe(topics []Topic) {
+	s.loop.Post(func() { s.registrar.changeCounts(topics, -1) })
+}
+
+// Publish sends payload to the subscribers of channel, after the earlier messages with the same publisherID. After an
+// error, which wraps kv.ErrUnavailable, no subscriber gets it.
+func (s *Service) Publish(publisherID int64, channel Topic, payload []byte, deadline mono.Time, done func(subscriberCount int, err error)) {
+	s.loop.Post(func() {
+		s.sender.publish(publisherID, &publication{channel: channel, payload: payload, deadline: deadline, done: done})
+	})
+}
+
+// CountSubscribers yields the subscribers of channel in all regions, without those of patterns.
+func (s *Service) CountSubscribers(channel Topic, done func(subscriberCount int, err error)) {
+	s.loop.Post(func() {
+		s.directory.query(channel, false, func(found []*Registration, err error) {
+			done(sumSubscribers(slices.DeleteFunc(found, func(r *Registration) bool { return r.Kind != channel.Kind })), err)
+		})
+	})
+}
+
+// ListChannels yields the sorted names of the subscribed topics of filter's shard and kind that match filter.Name.
+func (s *Service) ListChannels(filter Topic, done func(names []string, err error)) {
+	s.loop.Post(func() {
+		s.directory.query(filter, true, func(found []*Registration, err error) {
+			names := make([]string, len(found))
+			for index, registration := range found {
+				names[index] = string(registration.Name)
+			}
+			done(slices.Compact(names), err)
+		})
+	})
+}
+
+// DroppedCount returns how many copies of messages this node has discarded.
+func (s *Service) DroppedCount() uint64 { return s.droppedCount.Load() }
+
+func sumSubscribers(registrations []*Registration) (subscriberCount int) {
+	for _, registration := range registrations {
+		subscriberCount += int(registration.SubscriberCount)
+	}
+	return subscriberCount
+}
+
+func (c *Config) isWorking(node topology.NodeID) bool {
+	health := c.Topology.Health(node)
+	return health == topology.Live || health == topology.Draining || node == c.Topology.Self().ID
+}
+
+// listSlotNodes returns those of the owner of slot in region and its substitute that work.
+func (c *Config) listSlotNodes(region string, slot uint16) []topology.NodeID {
+	nodes := []topology.NodeID{c.Topology.SlotOwner(region, slot), c.Topology.SlotSubstitute(region, slot)}
+	return slices.DeleteFunc(nodes, func(node topology.NodeID) bool { return node == 0 || !c.isWorking(node) })
+}

@@ -1,0 +1,205 @@
+package server
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+
+	"sunkv/internal/pubsub"
+	"sunkv/internal/redis/resp"
+)
+
+const (
+	// maxSubscriberBacklogBytes is the unsent output at which a subscriber is disconnected. While the memory budget is
+	// scarce, that is scarceSubscriberBacklogBytes.
+	maxSubscriberBacklogBytes    = 32 << 20
+	scarceSubscriberBacklogBytes = 64 << 10
+	// maxPartitionQueueBytes limits the messages that wait for a partition, each counted with operationOverheadBytes.
+	maxPartitionQueueBytes = 64 << 20
+)
+
+// subscriber is the part of a connection that receives messages. The mutex of its partition guards its fields.
+type subscriber struct {
+	connection *connection
+	protocol   resp.Protocol
+	// unsent holds messages in order. A message stays there until its subscription has been confirmed.
+	unsent      []unsentMessage
+	unsentBytes int
+	// confirmedNumber is the number of the last subscribe command whose reply was written.
+	confirmedNumber int
+	isDirty         bool
+	isDisconnected  bool
+}
+
+type unsentMessage struct {
+	// data is shared between subscribers.
+	data          []byte
+	commandNumber int
+}
+
+// partition delivers messages to a share of the connections. A write per subscriber is most of the cost, so each
+// processor gets a partition. Its goroutine exists only while there are messages.
+type partition struct {
+	server *Server
+
+	// mutex is held while messages are written, so none follows the reply to an unsubscribe command.
+	mutex sync.Mutex
+	// subscriptions holds the number of the command that made each subscription.
+	subscriptions map[pubsub.Topic]map[*subscriber]int
+	dirty         []*subscriber
+	writeBuffer   []byte
+
+	// queueMutex is separate from mutex because the event loop takes it.
+	queueMutex sync.Mutex
+	// shardCounts holds the number of keys of subscriptions in each shard.
+	shardCounts map[string]int
+	queue       []*pubsub.Message
+	queueBytes  int
+	isRunning   bool
+}
+
+func newPartitions(server *Server) []*partition {
+	partitions := make([]*partition, runtime.GOMAXPROCS(0))
+	for index := range partitions {
+		partitions[index] = &partition{server: server, subscriptions: make(map[pubsub.Topic]map[*subscriber]int), shardCounts: make(map[string]int)}
+	}
+	return partitions
+}
+
+// deliverMessage runs on the event loop.
+func (s *Server) deliverMessage(message *pubsub.Message) {
+	for _, p := range s.partitions {
+		p.queueMessage(message)
+	}
+}
+
+func (p *partition) queueMessage(message *pubsub.Message) {
+	p.queueMutex.Lock()
+	defer p.queueMutex.Unlock()
+	if p.shardCounts[message.Shard] == 0 {
+		return
+	}
+	if p.queueBytes >= maxPartitionQueueBytes {
+		p.server.droppedMessageCount.Add(1)
+		return
+	}
+	p.queue, p.queueBytes = append(p.queue, message), p.queueBytes+len(message.Payload)+operationOverheadBytes
+	if !p.isRunning {
+		p.isRunning = true
+		go p.deliverQueue()
+	}
+}
+
+func (p *partition) takeQueue() (messages []*pubsub.Message) {
+	p.queueMutex.Lock()
+	defer p.queueMutex.Unlock()
+	messages, p.queue, p.queueBytes, p.isRunning = p.queue, nil, 0, len(p.queue) > 0
+	return messages
+}
+
+// deliverQueue writes the small messages of one batch to each subscriber with one system call.
+func (p *partition) deliverQueue() {
+	for batch := p.takeQueue(); len(batch) > 0; batch = p.takeQueue() {
+		p.mutex.Lock()
+		for _, message := range batch {
+			p.addMessage(pubsub.Topic{Shard: message.Shard, Kind: message.Kind, Name: string(message.Channel)}, message)
+			for _, pattern := range message.Patterns {
+				p.addMessage(pubsub.Topic{Shard: message.Shard, Kind: pubsub.Kind_KIND_PATTERN, Name: string(pattern)}, message)
+			}
+		}
+		for _, target := range p.dirty {
+			target.isDirty = false
+			p.writeUnsent(target)
+		}
+		clear(p.dirty)
+		p.dirty = p.dirty[:0]
+		p.mutex.Unlock()
+	}
+}
+
+func (p *partition) addMessage(topic pubsub.Topic, message *pubsub.Message) {
+	var encoded [resp.RESP3 + 1][]byte
+	for target, commandNumber := range p.subscriptions[topic] {
+		if encoded[target.protocol] == nil {
+			encoded[target.protocol] = encodeMessage(target.protocol, topic, message)
+		}
+		data := encoded[target.protocol]
+		target.unsent = append(target.unsent, unsentMessage{data: data, commandNumber: commandNumber})
+		if target.unsentBytes += len(data); target.unsentBytes >= flushBytes {
+			p.writeUnsent(target)
+		} else if !target.isDirty {
+			target.isDirty, p.dirty = true, append(p.dirty, target)
+		}
+	}
+}
+
+func encodeMessage(protocol resp.Protocol, topic pubsub.Topic, message *pubsub.Message) []byte {
+	data := make([]byte, 0, 64+2*len(topic.Name)+len(message.Payload))
+	if name := topicKinds[topic.Kind].prefix + "message"; topic.Kind == pubsub.Kind_KIND_PATTERN {
+		data = resp.AppendBulk(protocol.AppendPush(data, 4, name), topic.Name)
+	} else {
+		data = protocol.AppendPush(data, 3, name)
+	}
+	return resp.AppendBulk(resp.AppendBulk(data, message.Channel), message.Payload)
+}
+
+// writeUnsent writes the messages up to the first one of an unconfirmed subscription, and disconnects a slow subscriber.
+func (p *partition) writeUnsent(target *subscriber) {
+	c, count := target.connection, 0
+	for ; count < len(target.unsent) && (target.unsent[count].commandNumber <= target.confirmedNumber || target.isDisconnected); count++ {
+		p.writeBuffer = append(p.writeBuffer, target.unsent[count].data...)
+	}
+	target.unsent, target.unsentBytes = slices.Delete(target.unsent, 0, count), target.unsentBytes-len(p.writeBuffer)
+	backlogBytes := c.socket.BacklogBytes() + int64(target.unsentBytes)
+	switch {
+	case target.isDisconnected:
+	case backlogBytes > maxSubscriberBacklogBytes, backlogBytes > scarceSubscriberBacklogBytes && p.server.memory.isScarce(),
+		!p.server.memory.admits(len(p.writeBuffer)):
+		target.isDisconnected = true
+		p.server.metrics.slowSubscribers.Inc()
+		c.socket.Close()
+	case count > 0:
+		// The connection's goroutine notices a broken connection by itself.
+		_, _ = c.stream.Write(p.writeBuffer)
+	}
+	p.writeBuffer = recycleBuffer(p.writeBuffer)
+}
+
+func (p *partition) addSubscriptions(target *subscriber, topics []pubsub.Topic, protocol resp.Protocol, commandNumber int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	target.protocol = protocol
+	for _, topic := range topics {
+		if p.subscriptions[topic] == nil {
+			p.subscriptions[topic] = make(map[*subscriber]int)
+			p.changeShardCount(topic.Shard, 1)
+		}
+		p.subscriptions[topic][target] = commandNumber
+	}
+}
+
+func (p *partition) confirmSubscriptions(target *subscriber, commandNumber int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	target.confirmedNumber = commandNumber
+	p.writeUnsent(target)
+}
+
+func (p *partition) removeSubscriptions(target *subscriber, topics []pubsub.Topic) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, topic := range topics {
+		if delete(p.subscriptions[topic], target); len(p.subscriptions[topic]) == 0 {
+			delete(p.subscriptions, topic)
+			p.changeShardCount(topic.Shard, -1)
+		}
+	}
+}
+
+func (p *partition) changeShardCount(shard string, difference int) {
+	p.queueMutex.Lock()
+	defer p.queueMutex.Unlock()
+	if p.shardCounts[shard] += difference; p.shardCounts[shard] == 0 {
+		delete(p.shardCounts, shard)
+	}
+}

@@ -1,0 +1,121 @@
+package server
+
+import (
+	"bytes"
+	"cmp"
+
+	"sunkv/internal/pubsub"
+	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/resp"
+)
+
+// maxCountedChannels limits the arguments of PUBSUB NUMSUB, each of which is a query to other nodes.
+const maxCountedChannels = 1024
+
+func (c *connection) runPublish(kind pubsub.Kind, arguments [][]byte) error {
+	topics, err := parseTopics(kind, arguments[:1])
+	if err != nil {
+		return err
+	}
+	if !c.server.memory.admits(len(arguments[1])) {
+		return c.server.newFailure(codeUnavailable, errNoMemory)
+	}
+	// A subscriber that reads after a message sees the writes that were pipelined before it.
+	if c.pipeline.hasRequestFor(topics[0].Shard) {
+		c.waitForEarlierCommands()
+	}
+	complete := c.deferReply(len(arguments[0])+len(arguments[1]), nil)
+	deadline := c.server.config.Clock.Now().Add(c.server.config.Deadline)
+	c.server.config.PubSub.Publish(c.id, topics[0], bytes.Clone(arguments[1]), deadline, func(subscriberCount int, err error) {
+		complete(c.server.chooseReply(resp.AppendInteger(nil, int64(subscriberCount)), err))
+	})
+	return nil
+}
+
+// chooseReply returns reply, or the UNAVAILABLE error for err if that is not nil.
+func (s *Server) chooseReply(reply []byte, err error) []byte {
+	if err != nil {
+		return resp.AppendError(nil, s.newFailure(codeUnavailable, err).Error())
+	}
+	return reply
+}
+
+func (c *connection) runPubSub(arguments [][]byte) error {
+	switch subcommand, operands := arguments[0], arguments[1:]; {
+	case command.IsKeyword(subcommand, "numsub"):
+		return c.replySubscriberCounts(pubsub.Kind_KIND_CHANNEL, operands)
+	case command.IsKeyword(subcommand, "shardnumsub"):
+		return c.replySubscriberCounts(pubsub.Kind_KIND_SHARD_CHANNEL, operands)
+	case command.IsKeyword(subcommand, "channels") && len(operands) <= 1:
+		return c.replyChannels(pubsub.Kind_KIND_CHANNEL, operands)
+	case command.IsKeyword(subcommand, "shardchannels") && len(operands) <= 1:
+		return c.replyChannels(pubsub.Kind_KIND_SHARD_CHANNEL, operands)
+	case isSubcommand(arguments, "numpat", 0):
+		c.replies = resp.AppendInteger(c.replies, int64(c.server.countPatterns()))
+		return nil
+	}
+	return newSubcommandError("pubsub", arguments)
+}
+
+func (c *connection) replySubscriberCounts(kind pubsub.Kind, names [][]byte) error {
+	if len(names) > maxCountedChannels {
+		return command.Errorf("ERR %d channels exceed the limit of %d", len(names), maxCountedChannels)
+	}
+	topics, err := parseTopics(kind, names)
+	if err != nil {
+		return err
+	}
+	if len(topics) == 0 {
+		c.replies = resp.AppendArray(c.replies, 0)
+		return nil
+	}
+	complete, counts, missingCount := c.deferReply(measureTopics(topics), nil), make([]int, len(topics)), len(topics)
+	var firstErr error
+	for index, topic := range topics {
+		c.server.config.PubSub.CountSubscribers(topic, func(subscriberCount int, err error) {
+			counts[index], firstErr = subscriberCount, cmp.Or(firstErr, err)
+			if missingCount--; missingCount > 0 {
+				return
+			}
+			reply := resp.AppendArray(nil, 2*len(topics))
+			for index, topic := range topics {
+				reply = resp.AppendInteger(resp.AppendBulk(reply, topic.Name), int64(counts[index]))
+			}
+			complete(c.server.chooseReply(reply, firstErr))
+		})
+	}
+	return nil
+}
+
+func (c *connection) replyChannels(kind pubsub.Kind, patterns [][]byte) error {
+	if len(patterns) == 0 {
+		patterns = [][]byte{[]byte("*")}
+	}
+	filters, err := parseTopics(pubsub.Kind_KIND_PATTERN, patterns)
+	if err != nil {
+		return err
+	}
+	filters[0].Kind = kind
+	// Only one listing of a connection is pending at a time, because the size of its reply is not known.
+	c.waitForEarlierCommands()
+	complete := c.deferReply(0, nil)
+	c.server.config.PubSub.ListChannels(filters[0], func(names []string, err error) {
+		complete(c.server.chooseReply(resp.AppendStrings(nil, names...), err))
+	})
+	return nil
+}
+
+// countPatterns returns the number of distinct patterns of this node's subscribers.
+func (s *Server) countPatterns() int {
+	patterns := make(map[string]struct{})
+	for _, p := range s.partitions {
+		p.mutex.Lock()
+		for topic := range p.subscriptions {
+			if topic.Kind == pubsub.Kind_KIND_PATTERN {
+				patterns[topic.Name] = struct{}{}
+			}
+		}
+		p.mutex.Unlock()
+	}
+	return len(patterns)
+}

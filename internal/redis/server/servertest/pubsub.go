@@ -1,0 +1,57 @@
+package servertest
+
+import (
+	"bytes"
+	"context"
+	"testing"
+
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/eventloop/systemloop"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/pubsub"
+	"sunkv/internal/redis/command"
+	"sunkv/internal/topology"
+)
+
+// loopback is the peer.Network of a node without peers.
+type loopback struct {
+	peer.Network
+	loop     eventloop.Loop
+	handlers map[peer.Kind]func(peer.Message)
+}
+
+func (n loopback) Handle(kind peer.Kind, handler func(peer.Message)) { n.handlers[kind] = handler }
+
+func (loopback) QueuedBytes(topology.NodeID, peer.Class) int { return 0 }
+
+func (n loopback) Send(to topology.NodeID, class peer.Class, kind peer.Kind, payload []byte) bool {
+	message := peer.Message{From: to, Class: class, Payload: bytes.Clone(payload)}
+	n.loop.Post(func() { n.handlers[kind](message) })
+	return true
+}
+
+// singleNode is the topology.Topology of a cluster with one node.
+type singleNode struct{ *Server }
+
+func (s singleNode) Node(topology.NodeID) (topology.Node, bool)  { return s.self, true }
+func (s singleNode) Regions() []string                           { return []string{s.self.Region} }
+func (s singleNode) SlotOwner(string, uint16) topology.NodeID    { return s.self.ID }
+func (singleNode) SlotSubstitute(string, uint16) topology.NodeID { return 0 }
+func (singleNode) Health(topology.NodeID) topology.Health        { return topology.Live }
+func (singleNode) Settings() topology.Settings                   { return topology.Settings{} }
+
+func (s *Server) startPubSub(t testing.TB) *pubsub.Service {
+	loop := systemloop.New(mono.NewSystemClock())
+	service := pubsub.New(pubsub.Config{
+		Loop: loop, Network: loopback{loop: loop, handlers: make(map[peer.Kind]func(peer.Message))}, Topology: singleNode{s}, BootID: 1,
+		ReadViewSequence: func() uint64 { return 0 }, MatchPattern: command.MatchGlob,
+	})
+	ctx, stop := context.WithCancel(context.Background())
+	t.Cleanup(stop)
+	go func() {
+		defer loop.Close()
+		_ = loop.Run(ctx)
+	}()
+	return service
+}

@@ -1,0 +1,218 @@
+package server
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/resp"
+)
+
+// maxTailBytes limits the tag and the encoded arguments of one XTAIL.
+const maxTailBytes = 4 << 10
+
+var xreadSpec = command.FindSpec([]byte("xread"))
+
+// taggedTails holds a connection's waiting XTAIL commands.
+type taggedTails struct {
+	// mutex is held while a result is written, so none follows the reply to XUNTAIL or RESET.
+	mutex sync.Mutex
+	byTag map[string]*taggedTail
+}
+
+type taggedTail struct {
+	tail
+	// timer is nil until the read has blocked.
+	timer *time.Timer
+}
+
+// removeTail needs the mutex.
+func (t *taggedTails) removeTail(tag string) (existed bool) {
+	removed := t.byTag[tag]
+	if removed == nil {
+		return false
+	}
+	delete(t.byTag, tag)
+	if removed.end(); removed.timer != nil {
+		removed.timer.Stop()
+	}
+	return true
+}
+
+func (t *taggedTails) removeAll() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for tag := range t.byTag {
+		t.removeTail(tag)
+	}
+}
+
+// runXTail starts an XREAD that does not block the connection. Its reply or error arrives as a push with the tag.
+func (c *connection) runXTail(arguments [][]byte) error {
+	tag, tails, protocol := string(arguments[0]), &c.tails, c.protocol
+	added := &taggedTail{tail: tail{server: c.server}}
+	timeout := xreadSpec.BlockTimeout(arguments)
+	added.onBlocked = func() {
+		tails.mutex.Lock()
+		defer tails.mutex.Unlock()
+		if tails.byTag[tag] == added {
+			added.timer = time.AfterFunc(timeout, func() { added.finish(protocol.AppendNullArray(nil)) })
+		}
+	}
+	added.onReply = func(reply []byte) {
+		tails.mutex.Lock()
+		defer tails.mutex.Unlock()
+		if tails.byTag[tag] == added {
+			tails.removeTail(tag)
+			c.pushTailReply(protocol, tag, reply)
+		}
+	}
+	// The tag has the index of the name of XREAD.
+	err := xreadSpec.Encode(&added.request, protocol, arguments)
+	if byteCount := len(tag) + len(added.request.Payload); err == nil && byteCount > maxTailBytes {
+		err = command.Errorf("ERR XTAIL of %d bytes exceeds the limit of %d", byteCount, maxTailBytes)
+	}
+	if err != nil {
+		c.replies = resp.AppendError(resp.AppendBulk(protocol.AppendPush(c.replies, 3, "xtail"), tag), err.Error())
+		return c.replyOK()
+	}
+	if c.pipeline.hasRequestFor(added.request.Shard) {
+		c.waitForEarlierCommands()
+	}
+	tails.mutex.Lock()
+	if tails.removeTail(tag); tails.byTag == nil {
+		tails.byTag = make(map[string]*taggedTail)
+	}
+	tails.byTag[tag] = added
+	tails.mutex.Unlock()
+	added.start()
+	return c.replyOK()
+}
+
+// pushTailReply is safe for concurrent use.
+func (c *connection) pushTailReply(protocol resp.Protocol, tag string, reply []byte) {
+	if c.socket.BacklogBytes() > maxBacklogBytes || !c.server.memory.admitsPipelinedRead(len(reply)) {
+		reply = c.server.chooseReply(nil, errNoMemory)
+	}
+	_, _ = c.stream.Write(append(resp.AppendBulk(protocol.AppendPush(nil, 3, "xtail"), tag), reply...))
+}
+
+func (c *connection) runXUntail(arguments [][]byte) error {
+	c.tails.mutex.Lock()
+	defer c.tails.mutex.Unlock()
+	var removedCount int64
+	for _, tag := range arguments {
+		if c.tails.removeTail(string(tag)) {
+			removedCount++
+		}
+	}
+	c.replies = resp.AppendInteger(c.replies, removedCount)
+	return nil
+}
+
+// splitRead returns one tail for each shard of a valid XREAD, in the order of their first keys.
+func (c *connection) splitRead(words [][]byte) ([]*tail, error) {
+	keys, _, _ := xreadSpec.FindKeys(words)
+	options, ids := words[:len(words)-2*len(keys)], words[len(words)-len(keys):]
+	var shards []string
+	keysByShard, idsByShard := make(map[string][][]byte), make(map[string][][]byte)
+	for index, key := range keys {
+		shard := command.FindShardName(key)
+		if keysByShard[shard] == nil {
+			shards = append(shards, shard)
+		}
+		keysByShard[shard], idsByShard[shard] = append(keysByShard[shard], key), append(idsByShard[shard], ids[index])
+	}
+	tails := make([]*tail, len(shards))
+	for index, shard := range shards {
+		tails[index] = &tail{server: c.server}
+		if err := xreadSpec.Encode(&tails[index].request, c.protocol, slices.Concat(options, keysByShard[shard], idsByShard[shard])); err != nil {
+			return nil, err
+		}
+	}
+	return tails, nil
+}
+
+// mergedRead collects the replies of the shards of one XREAD.
+type mergedRead struct {
+	mutex sync.Mutex
+	// replies is indexed by shard. byteCount is their total size.
+	replies   [][]byte
+	byteCount int
+	// hasReply is closed at the first reply.
+	hasReply chan struct{}
+}
+
+// addReply leaves out a reply that does not fit, which the client's next XREAD gets.
+func (m *mergedRead) addReply(index int, reply []byte) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.byteCount == 0 {
+		close(m.hasReply)
+	} else if m.byteCount+len(reply) > command.MaxReplyBytes {
+		return
+	}
+	m.replies[index], m.byteCount = reply, m.byteCount+len(reply)
+}
+
+// encode returns a shard's error only if no shard has entries, so that one failed shard does not stop the others.
+func (m *mergedRead) encode(protocol resp.Protocol) []byte {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var streams []byte
+	streamCount, withoutEntries := 0, protocol.AppendNullArray(nil)
+	for _, reply := range m.replies {
+		if bytes.HasPrefix(reply, []byte("-")) {
+			withoutEntries = reply
+		} else if header, body, hasHeader := bytes.Cut(reply, []byte("\r\n")); hasHeader {
+			count, _ := strconv.Atoi(string(header[1:]))
+			streams, streamCount = append(streams, body...), streamCount+count
+		}
+	}
+	switch {
+	case streamCount == 0:
+		return withoutEntries
+	case protocol == resp.RESP3:
+		return append(protocol.AppendMap(nil, streamCount), streams...)
+	}
+	return resp.InsertArray(streams, 0, streamCount)
+}
+
+// readAcrossShards serves an XREAD BLOCK whose keys are in several shards. It reads each shard at least once.
+func (c *connection) readAcrossShards(words [][]byte, timeout time.Duration) error {
+	tails, err := c.splitRead(words)
+	if err != nil {
+		return err
+	}
+	c.waitForEarlierCommands()
+	defer func() { c.receiptTime = c.server.config.Clock.Now() }()
+	merged := &mergedRead{replies: make([][]byte, len(tails)), hasReply: make(chan struct{})}
+	end := time.After(timeout)
+	var firstReads sync.WaitGroup
+	for index, started := range tails {
+		firstReads.Add(1)
+		started.onBlocked = sync.OnceFunc(firstReads.Done)
+		started.onReply = func(reply []byte) {
+			merged.addReply(index, reply)
+			started.onBlocked()
+		}
+		started.start()
+		defer started.end()
+	}
+	firstReads.Wait()
+	for {
+		select {
+		case <-time.After(blockInterval):
+			if !c.isDisconnected() {
+				continue
+			}
+		case <-merged.hasReply:
+		case <-end:
+		case <-c.server.draining:
+		}
+		return c.replyWithResult(merged.encode(c.protocol))
+	}
+}
