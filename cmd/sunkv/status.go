@@ -87,7 +87,7 @@ func printLinks(output io.Writer, summary *adminapi.Status) {
 	for _, link := range summary.Links {
 		rates[[2]string{link.From, link.To}] = link.MbitS
 	}
-	fmt.Fprintln(table, "LINK (Mbit/s each way)\tROUND TRIP\tLIVENESS\tREPLICATION\tREAD\tBULK")
+	fmt.Fprintln(table, "LINK (Mbit/s each way)\tROUND TRIP\tLIVENESS\tREPLICATION\tREAD\tBULK\tPUBSUB")
 	for _, link := range summary.Links {
 		if link.From > link.To {
 			continue
