@@ -169,7 +169,7 @@ func TestStatusSettingsAndMetrics(t *testing.T) {
 	testwait.Until(t, "another node reports the setting, the shard and the traffic", func() bool {
 		var status adminapi.Status
 		output, err := processcluster.RunCommand(t, "status", "--admin", last.AdminAddress, "--json")
-		return err == nil && json.Unmarshal([]byte(output), &status) == nil && status.IsHealthy &&
+		return err == nil && json.Unmarshal([]byte(output), &status) == nil && processcluster.IsHealthy(status) &&
 			status.Settings.LinkMbitS == 40 && status.Settings.Policy == "static" && status.Settings.RepairAfterSeconds == 30 &&
 			len(status.Links) == 6 && status.Links[0].MbitS["liveness"] > 0 && status.Nodes[0].Report.Stats.ReplicaCount == 1
 	})

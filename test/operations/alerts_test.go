@@ -2,13 +2,19 @@ package operations
 
 import (
 	"io"
+	"net"
 	"net/http"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
+	"sunkv/internal/adminapi"
 	"sunkv/internal/testing/processcluster"
+	"sunkv/internal/testing/testwait"
+	"sunkv/internal/tools/devcluster"
 )
 
 // sumMetric sums an integer metric without labels over the nodes that answer.
@@ -34,4 +40,33 @@ func TestAlertRules(t *testing.T) {
 	if output, err := exec.CommandContext(t.Context(), "promtool", "test", "rules", "testdata/alerts_test.yml").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
+}
+
+func TestStatusNamesExhaustedClientLimits(t *testing.T) {
+	t.Parallel()
+	const maxConnectionCount = 100
+	f := startFixture(t, devcluster.Options{Regions: processcluster.ThreeRegions, NodeFlags: []string{"--max-connections", strconv.Itoa(maxConnectionCount)}})
+	f.runRedis("SET", "{acme}key", strings.Repeat("v", 500_000))
+	var connections []net.Conn
+	for range maxConnectionCount {
+		connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", f.Nodes()[0].ClientAddress)
+		if err != nil {
+			t.Fatal(err)
+		}
+		connections = append(connections, connection)
+		// The write can fail on a connection beyond the limit.
+		_, _ = io.WriteString(connection, strings.Repeat("*2\r\n$3\r\nGET\r\n$9\r\n{acme}key\r\n", 100))
+	}
+	countWarnings := func() int {
+		var status adminapi.Status
+		f.decodeOutput(&status, "status")
+		return len(slices.DeleteFunc(status.Warnings, func(warning adminapi.Warning) bool {
+			return warning.Code != "connections_exhausted" && warning.Code != "client_buffers_full"
+		}))
+	}
+	testwait.Until(t, "both limits are reported", func() bool { return countWarnings() == 2 })
+	for _, connection := range connections {
+		connection.Close()
+	}
+	testwait.Until(t, "both warnings have ended", func() bool { return countWarnings() == 0 })
 }

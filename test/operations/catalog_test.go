@@ -50,7 +50,8 @@ func TestCatalogRecoveryAfterTwoOfThreeDisksAreLost(t *testing.T) {
 	f.expectReply("<nil>", "GET", "{dropped}key")
 	f.expectReply("1", "INCR", "{new}key")
 	testwait.Until(t, "the cluster is healthy", func() bool {
-		output, _ := f.runCommand("status", "--json")
-		return strings.Contains(output, `"healthy": true`)
+		var status adminapi.Status
+		f.decodeOutput(&status, "status")
+		return processcluster.IsHealthy(status)
 	})
 }

@@ -101,16 +101,16 @@ func (e demandEndpoints) distributeHistory(ctx context.Context, rows iter.Seq2[d
 		if part.AddRow(row); part.RowCount() < demand.MaxImportRows {
 			continue
 		}
-		if err := e.distribute(ctx, part, total); err != nil {
+		if err := e.distributeImport(ctx, part, total); err != nil {
 			return err
 		}
 		part = demand.NewImport(e.clock.Topology)
 	}
-	return e.distribute(ctx, part, total)
+	return e.distributeImport(ctx, part, total)
 }
 
-// distribute sends part, and adds its result to total.
-func (e demandEndpoints) distribute(ctx context.Context, part *demand.Import, total *demand.ImportResult) error {
+// distributeImport sends part, and adds its result to total.
+func (e demandEndpoints) distributeImport(ctx context.Context, part *demand.Import, total *demand.ImportResult) error {
 	result, err := Await(ctx, e.server, func(done func(demand.ImportResult, error)) {
 		e.service.Distribute(part, func(err error) { done(part.Result, err) })
 	})

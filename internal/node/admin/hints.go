@@ -52,7 +52,7 @@ func (e demandEndpoints) distributeHints(ctx context.Context, parts [][]demandcs
 		for _, hint := range hints {
 			part.AddHint(hint)
 		}
-		if err = e.distribute(ctx, part, &total); err != nil {
+		if err = e.distributeImport(ctx, part, &total); err != nil {
 			break
 		}
 	}

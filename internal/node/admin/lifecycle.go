@@ -42,43 +42,43 @@ type lifecycleEndpoints struct {
 // AddLifecycleEndpoints adds the endpoints that list, create, restrict, drop, recover, back up and restore shards.
 func AddLifecycleEndpoints(server *Server, service *lifecycle.Service) {
 	e := lifecycleEndpoints{server: server, service: service, transfers: make(chan struct{}, maxTransferCount)}
-	e.handle("GET /v1/shards", listShards)
-	e.handle("GET /v1/shards/held", func(operator *lifecycle.Operator, _ *http.Request) (any, error) { return operator.ListHeldNames() })
-	e.handle("GET /v1/shard/copies", func(operator *lifecycle.Operator, request *http.Request) (any, error) {
+	e.handleOperation("GET /v1/shards", listShards)
+	e.handleOperation("GET /v1/shards/held", func(operator *lifecycle.Operator, _ *http.Request) (any, error) { return operator.ListHeldNames() })
+	e.handleOperation("GET /v1/shard/copies", func(operator *lifecycle.Operator, request *http.Request) (any, error) {
 		return operator.ListCopies(request.URL.Query().Get("name"))
 	})
-	e.handle("GET /v1/shard/recovery", func(operator *lifecycle.Operator, request *http.Request) (any, error) {
+	e.handleOperation("GET /v1/shard/recovery", func(operator *lifecycle.Operator, request *http.Request) (any, error) {
 		return operator.PlanRecovery(request.URL.Query().Get("name"))
 	})
-	e.handle("POST /v1/shard/create", decodeBody(func(operator *lifecycle.Operator, body adminapi.Residency) (any, error) {
+	e.handleOperation("POST /v1/shard/create", decodeBody(func(operator *lifecycle.Operator, body adminapi.Residency) (any, error) {
 		return nil, operator.Create(body)
 	}))
-	e.handle("POST /v1/shard/restrict", decodeBody(func(operator *lifecycle.Operator, body adminapi.Residency) (any, error) {
+	e.handleOperation("POST /v1/shard/restrict", decodeBody(func(operator *lifecycle.Operator, body adminapi.Residency) (any, error) {
 		return nil, operator.Restrict(body)
 	}))
-	e.handle("POST /v1/shard/drop", decodeBody((*lifecycle.Operator).Drop))
-	e.handle("POST /v1/shard/recover", e.limitTransfers(decodeBody((*lifecycle.Operator).Recover)))
-	e.handle("GET /v1/catalog/recovery", func(operator *lifecycle.Operator, _ *http.Request) (any, error) {
+	e.handleOperation("POST /v1/shard/drop", decodeBody((*lifecycle.Operator).Drop))
+	e.handleOperation("POST /v1/shard/recover", e.limitTransfers(decodeBody((*lifecycle.Operator).Recover)))
+	e.handleOperation("GET /v1/catalog/recovery", func(operator *lifecycle.Operator, _ *http.Request) (any, error) {
 		return operator.PlanCatalogRecovery()
 	})
-	e.handle("POST /v1/catalog/recover", decodeBody((*lifecycle.Operator).RecoverCatalog))
-	e.handle("POST /v1/restore/reserve", decodeBody(func(operator *lifecycle.Operator, body adminapi.Reservation) (any, error) {
+	e.handleOperation("POST /v1/catalog/recover", decodeBody((*lifecycle.Operator).RecoverCatalog))
+	e.handleOperation("POST /v1/restore/reserve", decodeBody(func(operator *lifecycle.Operator, body adminapi.Reservation) (any, error) {
 		return nil, operator.SetReserved(body)
 	}))
-	e.handle("POST /v1/restore/batch", e.limitTransfers(restoreBatch))
-	e.handle("POST /v1/restore", e.limitTransfers(restoreShard))
+	e.handleOperation("POST /v1/restore/batch", e.limitTransfers(restoreBatch))
+	e.handleOperation("POST /v1/restore", e.limitTransfers(restoreShard))
 	server.HandleHTTP("GET /v1/backup", http.HandlerFunc(e.streamBackup))
 }
 
 type operation func(*lifecycle.Operator, *http.Request) (any, error)
 
-func (e lifecycleEndpoints) run(run operation, request *http.Request) (any, error) {
+func (e lifecycleEndpoints) runOperation(run operation, request *http.Request) (any, error) {
 	reply, err := run(e.service.NewOperator(requestRunner{Poster: e.server.loop, ctx: request.Context()}), request)
 	return reply, convertLifecycleError(err)
 }
 
-func (e lifecycleEndpoints) handle(pattern string, run operation) {
-	e.server.Handle(pattern, func(request *http.Request) (any, error) { return e.run(run, request) })
+func (e lifecycleEndpoints) handleOperation(pattern string, run operation) {
+	e.server.Handle(pattern, func(request *http.Request) (any, error) { return e.runOperation(run, request) })
 }
 
 func decodeBody[Body, Reply any](run func(*lifecycle.Operator, Body) (Reply, error)) operation {
@@ -143,7 +143,7 @@ func listShards(operator *lifecycle.Operator, request *http.Request) (any, error
 
 // streamBackup replies with a backup of one shard. A failure after the status line is reported within the stream.
 func (e lifecycleEndpoints) streamBackup(writer http.ResponseWriter, request *http.Request) {
-	_, err := e.run(e.limitTransfers(func(operator *lifecycle.Operator, request *http.Request) (any, error) {
+	_, err := e.runOperation(e.limitTransfers(func(operator *lifecycle.Operator, request *http.Request) (any, error) {
 		open := operator.Backup
 		if request.URL.Query().Get("salvage") == "true" {
 			open = operator.Salvage

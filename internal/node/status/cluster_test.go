@@ -14,6 +14,7 @@ import (
 	"sunkv/internal/node/status"
 	"sunkv/internal/placement/controller"
 	"sunkv/internal/platform/diskspace"
+	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage/memstore"
 	"sunkv/internal/testing/virtualcluster"
@@ -286,4 +287,12 @@ func TestNodesThatCannotJoinAreReportedWithTheirOrphans(t *testing.T) {
 	f.waitForWarning(`catalog_no_quorum: `)
 	f.waitForWarning(`node_not_admitted: node singapore.* the catalog has not committed`)
 	f.waitForWarning(`replicas_orphaned: node oregon.* holds \d+ replicas`)
+}
+
+func TestStalledApplyIsReported(t *testing.T) {
+	f := startFixture(t, virtualcluster.Options{})
+	f.Node("oregon").StallQueue(eventloop.QueueApply, 15*time.Second)
+	f.MustRun(f.tokyo, "SET", "{acme}key", "other")
+	f.waitForWarning(`apply_stalled: node oregon`)
+	f.waitUntilHealthy()
 }

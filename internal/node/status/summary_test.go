@@ -1,6 +1,10 @@
 package status
 
 import (
+	"bytes"
+	"errors"
+	"os"
+	"regexp"
 	"testing"
 	"time"
 
@@ -45,5 +49,27 @@ func TestSummarize(t *testing.T) {
 	}
 	if difference := cmp.Diff(expected, actual); difference != "" {
 		t.Error(difference)
+	}
+}
+
+func TestEveryCheckIsDocumentedAndHasAnAlert(t *testing.T) {
+	rules, rulesErr := os.ReadFile("../../../deploy/alerts.yml")
+	manual, manualErr := os.ReadFile("../../../docs/operations/monitoring.md")
+	if err := errors.Join(rulesErr, manualErr); err != nil {
+		t.Fatal(err)
+	}
+	dedicatedMetrics := map[string]string{
+		"node_not_ready": "sunkv_ready", "shards_leaderless": "sunkv_leaderless_replicas", "replicas_orphaned": "sunkv_orphaned_replicas",
+		"shards_degraded": "sunkv_degraded_shards", "replicas_differ": "sunkv_divergent_shards", "clock_offset": "sunkv_clock_offset_seconds",
+	}
+	for code, isRaised := range EvaluateChecks(&adminapi.NodeReport{}) {
+		selector, hasMetric := dedicatedMetrics[code]
+		if !hasMetric {
+			selector = code
+		}
+		hasAlert, isDocumented := regexp.MustCompile(`expr: .*`+selector).Match(rules), bytes.Contains(manual, []byte("`"+code+"`"))
+		if isRaised || !hasAlert || !isDocumented {
+			t.Errorf("%s: raised by an empty report %v, has an alert %v, is documented %v", code, isRaised, hasAlert, isDocumented)
+		}
 	}
 }

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	findCopyTimeout = time.Second
+	shardReportTimeout = time.Second
 	// describedHourCount is the length of a forecast in a description.
 	describedHourCount = 24
 	describedHintCount = 20
@@ -57,7 +57,7 @@ func (s *Service) describeShard(current *reconcileState, done func(adminapi.Shar
 			continue
 		}
 		pendingCount++
-		s.findCopyMethod.Call(id, peer.ClassReplication, request, findCopyTimeout, func(reply []byte, err error) {
+		s.shardReportMethod.Call(id, peer.ClassReplication, request, shardReportTimeout, func(reply []byte, err error) {
 			if report := (nodeShardReport{}); err == nil && json.Unmarshal(reply, &report) == nil {
 				node, _ := s.config.Topology.Node(id)
 				description.RecentReads[node.Region] += report.RecentReads
@@ -71,14 +71,14 @@ func (s *Service) describeShard(current *reconcileState, done func(adminapi.Shar
 		})
 	}
 	query := &demand.HintQuery{Shard: []byte(current.led.name), MaxListedCount: describedHintCount}
-	s.config.Demand.QueryHints(query, "", findCopyTimeout, func(hints adminapi.Hints) {
+	s.config.Demand.QueryHints(query, "", shardReportTimeout, func(hints adminapi.Hints) {
 		description.Hints, description.HintCount = hints.Hints, hints.TotalCount
 		finish()
 	})
 }
 
-// serveFindCopy replies to a shard's id and name with a nodeShardReport.
-func (s *Service) serveFindCopy(request peer.Message, reply func([]byte)) {
+// serveShardReport replies to a shard's id and name with a nodeShardReport.
+func (s *Service) serveShardReport(request peer.Message, reply func([]byte)) {
 	if len(request.Payload) < 8 {
 		return
 	}

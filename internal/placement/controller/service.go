@@ -27,7 +27,7 @@ const (
 	kindStage = peer.KindBasePlacement + 8 + iota
 	kindReady
 	kindCommand
-	kindFindCopy
+	kindShardReport
 	kindDrain
 )
 
@@ -118,8 +118,8 @@ type Service struct {
 	deferredStages      map[shard.ID]deferredStage
 	copyValues          map[shard.ID]copyValue
 
-	commandMethod, findCopyMethod *peer.Method
-	drain                         drainState
+	commandMethod, shardReportMethod *peer.Method
+	drain                            drainState
 }
 
 // New returns a Service, which starts to work when the loop runs.
@@ -142,7 +142,7 @@ func New(config Config) *Service {
 		Loop: loop, Network: network, Kind: kindReady, Encode: s.encodeReadyNotices, Serve: s.serveReadyNotices,
 	})
 	s.commandMethod = peer.NewMethod(loop, network, kindCommand, s.serveCommand)
-	s.findCopyMethod = peer.NewMethod(loop, network, kindFindCopy, s.serveFindCopy)
+	s.shardReportMethod = peer.NewMethod(loop, network, kindShardReport, s.serveShardReport)
 	network.Handle(kindDrain, s.receiveDrainNotice)
 	config.Stager.OnReady(func(id shard.ID) { s.announceOutcome(stageOutcome{id: id}) })
 	config.Stager.OnRefusal(func(id shard.ID) { s.announceOutcome(stageOutcome{id: id, isRefused: true}) })

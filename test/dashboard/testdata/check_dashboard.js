@@ -104,7 +104,9 @@ async function checkSecuredCluster(browser, problems) {
   const page = await openPage(browser, origin, problems, { username: "admin", password });
   const response = await page.goto(origin);
   assert.match(response.headers()["content-security-policy"], /^default-src 'none'; script-src 'self';/);
-  await waitForText(page, "#summary", "Healthy");
+  const { blocks, bfree, bavail } = fs.statfsSync(parameters.directory);
+  const isDiskFilling = bavail < 0.15 * (blocks - bfree + bavail);
+  await (isDiskFilling ? waitForText(page, "#warnings", "disk_filling") : waitForText(page, "#summary", "Healthy"));
   await waitForText(page, "#busiest", "No shard has been read");
   await waitForText(page, "#staging", "No copy is waiting");
   await waitForText(page, "#links", "Busiest 6 of 6");
