@@ -157,6 +157,6 @@ The subcommands divide such a run among machines. The exit status is 1 unless al
 		}
 		return errors.Join(flags.writeReport(command, report), err)
 	}
-	command.AddCommand(newBenchPackCommand(), newBenchPrepareCommand(), newBenchCoordinateCommand(), newBenchLoadCommand(), newBenchReportCommand())
+	command.AddCommand(newBenchPackCommand(), newBenchPrepareCommand(), newBenchCoordinateCommand(), newBenchLoadCommand(), newBenchReportCommand(), newBenchResetCommand())
 	return command
 }

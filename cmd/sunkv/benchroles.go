@@ -143,3 +143,20 @@ func newBenchReportCommand() *cobra.Command {
 		return errors.Join(flags.writeReport(command, report), report.Err())
 	})
 }
+
+func newBenchResetCommand() *cobra.Command {
+	flags := &benchFlags{}
+	command := &cobra.Command{
+		Use:     "reset SCENARIO_DIRECTORY",
+		Short:   "After a replay: undo its writes and moves, so that the same shards can be replayed without a preload",
+		Example: "  sunkv bench reset monday --cluster cluster.json --changed-share 0.02",
+		Args:    cobra.ExactArgs(1),
+	}
+	changedShare := command.Flags().Float64("changed-share", 0, "then write this `share` of each multi-region shard's size, which its retained copies miss")
+	return flags.bindRole(command, nil, func(command *cobra.Command, workload *bench.Workload, target *bench.Target, _ []string) error {
+		if !(*changedShare >= 0 && *changedShare <= 1) {
+			return fmt.Errorf("--changed-share is %v: expected 0 to 1", *changedShare)
+		}
+		return bench.Reset(command.Context(), workload, target, *changedShare, flags.options.Progress)
+	})
+}

@@ -30,7 +30,7 @@ func newScenarioGenerateCommand() *cobra.Command {
 	var options scenario.GenerateOptions
 	description := "Write a scenario into an empty or new directory.\n\nPresets:"
 	for _, name := range scenario.PresetNames() {
-		description += fmt.Sprintf("\n  %-7s %s", name, scenario.DescribePreset(name))
+		description += fmt.Sprintf("\n  %-10s %s", name, scenario.DescribePreset(name))
 	}
 	command := &cobra.Command{
 		Use:     "generate PRESET DIRECTORY",
@@ -49,6 +49,8 @@ func newScenarioGenerateCommand() *cobra.Command {
 	command.Flags().Int64Var(&options.Seed, "seed", 1, "random seed")
 	command.Flags().IntVar(&options.ShardCount, "shards", 0, "number of shards (default: the preset's)")
 	command.Flags().Float64Var(&options.DaySeconds, "day-seconds", 0, "real seconds per scenario day (default: the preset's)")
+	command.Flags().Int64Var(&options.ShardBytes, "shard-bytes", 0, "mean size of a shard (default: the preset's)")
+	command.Flags().IntVar(&options.DayOffset, "day-offset", 0, "for real-sizes, replay the same shards this many `days` later")
 	return command
 }
 

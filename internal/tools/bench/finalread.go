@@ -11,12 +11,19 @@ import (
 	"sunkv/internal/tools/respclient"
 )
 
+// Of a shard with over maxFullReadValueCount preloaded values, only about sampledValueCount are read, because the check
+// holds every read in memory.
+const (
+	maxFullReadValueCount = 250_000
+	sampledValueCount     = 10_000
+)
+
 // finalReader reads keys after the replay, so that the checker can tell whether every acknowledged write survived.
 type finalReader struct {
 	recorder
 	// writeCounts holds the attempted writes for each shard and key index.
 	writeCounts []map[uint32]int
-	// isMultiRegion shards are the ones that move, so all of their preloaded data is read too.
+	// isMultiRegion shards are the ones that move, so their preloaded data is read too.
 	isMultiRegion []bool
 	// failureCounts holds for each shard the failed attempts so far, which select the region that is asked next.
 	failureCounts []int
@@ -43,17 +50,25 @@ func readFinalValues(ctx context.Context, c *client, logs []*history.Log, shards
 
 func (r *finalReader) readShard(ctx context.Context, shard uint32) error {
 	layout := &r.workload.shards[shard]
-	readsAll := int(shard) < len(r.isMultiRegion) && r.isMultiRegion[shard]
+	isMultiRegion := int(shard) < len(r.isMultiRegion) && r.isMultiRegion[shard]
 	writeCounts := r.writeCounts[shard]
-	indexes := slices.Sorted(maps.Keys(writeCounts))
-	if readsAll {
-		indexes = make([]uint32, streamCount+layout.stringCount)
-		for index := range indexes {
-			indexes[index] = uint32(index)
+	stride := 1
+	if valueCount := layout.stringCount + layout.entryCount; valueCount > maxFullReadValueCount {
+		stride = valueCount / sampledValueCount
+	}
+	indexes := slices.Collect(maps.Keys(writeCounts))
+	if isMultiRegion {
+		for index := range uint32(streamCount) {
+			indexes = append(indexes, index)
+		}
+		for index := 0; index < layout.stringCount; index += stride {
+			indexes = append(indexes, uint32(streamCount+index))
 		}
 	}
+	slices.Sort(indexes)
+	indexes = slices.Compact(indexes)
 	firstString, _ := slices.BinarySearch(indexes, streamCount)
-	for batch := range slices.Chunk(indexes[firstString:], r.findPageLength(shard)) {
+	for batch := range slices.Chunk(indexes[firstString:], layout.computeBatchLength()) {
 		if err := r.readStrings(ctx, shard, batch); err != nil {
 			return err
 		}
@@ -61,18 +76,14 @@ func (r *finalReader) readShard(ctx context.Context, shard uint32) error {
 	for _, index := range indexes[:firstString] {
 		key := history.Key{Shard: shard, Index: index}
 		limit := writeCounts[index] + tailLength
-		if readsAll {
-			limit += r.workload.countInitialValues(key)
+		if isMultiRegion {
+			limit += r.workload.countInitialValues(key) / stride
 		}
 		if err := r.readStream(ctx, key, limit); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func (r *finalReader) findPageLength(shard uint32) int {
-	return min(max(maxBatchBytes/r.workload.shards[shard].valueBytes, 1), maxBatchValueCount)
 }
 
 // sendRead tries the home region first and then each other one, since a fault may outlast the replay.
@@ -124,7 +135,7 @@ func (r *finalReader) readStream(ctx context.Context, key history.Key, limit int
 	defer codecPool.Put(codec)
 	operation := history.Operation{Kind: history.ReadTail, Key: key, Limit: uint32(limit), Final: true, Call: time.Since(r.origin)}
 	for end := "+"; ; end = "(" + codec.entries[len(codec.entries)-1].ID.String() {
-		pageLength := min(limit-len(codec.entries), r.findPageLength(key.Shard))
+		pageLength := min(limit-len(codec.entries), r.workload.shards[key.Shard].computeBatchLength())
 		expectedLength := len(codec.entries) + pageLength
 		codec.Reset()
 		codec.addReverseRange(key, end, pageLength)

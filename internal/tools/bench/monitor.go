@@ -45,6 +45,8 @@ type clusterRecord struct {
 	BeforeOutages []clusterPeriod
 	// Leadership has an element for each sample.
 	Leadership []leadershipSample
+	// StagingSeconds has the seconds of the replay in which a node staged bytes.
+	StagingSeconds map[int32]bool
 	// LastElections is indexed like Nodes.
 	LastElections [][]lastElection
 }
@@ -72,6 +74,7 @@ func newMonitor(w *Workload, target *Target, policy string) monitor {
 	return monitor{workload: w, target: target, lastStats: make([]adminapi.Stats, len(target.Nodes)), isSilent: make([]bool, len(target.Nodes)), record: clusterRecord{
 		Policy: policy, Nodes: target.Nodes, LastElections: make([][]lastElection, len(target.Nodes)), FaultDelays: make([]time.Duration, len(w.Faults)),
 		Periods: make([]clusterPeriod, w.newDayClock().count+1), CanaryVoters: make([][]voterObservation, len(w.listCanaries())),
+		StagingSeconds: map[int32]bool{},
 	}}
 }
 
@@ -104,6 +107,7 @@ func (m *monitor) sampleUntilEnd(ctx context.Context) error {
 	for index := range m.record.Periods {
 		periodEnd := min(days.origin+time.Duration(index)*days.length, w.ReplayDuration())
 		for offset < periodEnd {
+			previousOffset, previousStagedBytes := offset, m.liveStagedBytes.Load()
 			offset = min(findNext(offset), periodEnd)
 			if err := sleepUntil(ctx, m.origin.Add(offset)); err != nil {
 				return err
@@ -121,6 +125,9 @@ func (m *monitor) sampleUntilEnd(ctx context.Context) error {
 			needsMoves := stride == 1 || isBoundary || len(m.record.Leadership)%stride == 0 && timeout > time.Second
 			m.takeSample(ctx, &m.record.Periods[index], timeout, needsMoves)
 			m.record.Leadership = append(m.record.Leadership, m.sumLeadership(offset))
+			for second := previousOffset; second < offset && m.liveStagedBytes.Load() > previousStagedBytes; second += time.Second {
+				m.record.StagingSeconds[int32(second/time.Second)] = true
+			}
 			observer.Wait()
 			if offset == outages.findQuietEnd() {
 				m.copyPeriodsBeforeOutages()

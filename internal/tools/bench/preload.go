@@ -11,12 +11,16 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"sunkv/internal/tools/history"
 )
 
 const (
 	maxBatchBytes      = 256 << 10
 	maxBatchValueCount = 800
+	// maxLaneBytes takes about a minute at one batch per round trip.
+	maxLaneBytes = 128 << 20
 	// maxPreloadWorkerCount keeps the preload's connections within the usual limit of open files.
 	maxPreloadWorkerCount = 8192
 	// usedEntryIDText is in the reply to an XADD whose id the stream already has.
@@ -100,33 +104,55 @@ func (p *preloader) createShard(ctx context.Context, shard uint32) error {
 	return nil
 }
 
-// fillShard writes one batch after another, so that the entries of each stream are in the order of their numbers.
-func (p *preloader) fillShard(ctx context.Context, shard uint32) error {
-	layout := &p.workload.shards[shard]
-	batchLength := min(max(maxBatchBytes/layout.valueBytes, 1), maxBatchValueCount)
-	valueCount := layout.stringCount + layout.entryCount
-	for first := 0; first < valueCount; first += batchLength {
-		if err := p.writeBatch(ctx, shard, first, min(first+batchLength, valueCount)); err != nil {
-			return err
-		}
+// countLanes returns the number of sequences of batches that fill the shard concurrently. Lanes take the positions in
+// turn. Their number divides streamCount, so each stream belongs to one lane.
+func (l *shardLayout) countLanes() int {
+	laneCount := 1
+	for laneCount < streamCount && l.stringCount+l.entryCount > laneCount*maxLaneBytes/l.valueBytes {
+		laneCount *= 2
 	}
-	return nil
+	return laneCount
 }
 
-// writeBatch writes the shard's values from first up to end, atomically.
+func (l *shardLayout) computeBatchLength() int {
+	return min(max(maxBatchBytes/l.valueBytes, 1), maxBatchValueCount)
+}
+
+// fillShard writes each lane's batches in turn, so that the entries of each stream are in the order of their numbers.
+func (p *preloader) fillShard(ctx context.Context, shard uint32) error {
+	layout := &p.workload.shards[shard]
+	valueCount, laneCount := layout.stringCount+layout.entryCount, layout.countLanes()
+	batchSpan := layout.computeBatchLength() * laneCount
+	lanes, ctx := errgroup.WithContext(ctx)
+	for lane := range laneCount {
+		lanes.Go(func() error {
+			for first := lane; first < valueCount; first += batchSpan {
+				if err := p.writeBatch(ctx, shard, first, min(first+batchSpan, valueCount)); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return lanes.Wait()
+}
+
+// writeBatch writes the values of one lane from first up to end, atomically.
 func (p *preloader) writeBatch(ctx context.Context, shard uint32, first, end int) error {
 	layout := &p.workload.shards[shard]
-	batchBytes := (end - first) * layout.valueBytes
+	stride := layout.countLanes()
+	valueCount := (end - first + stride - 1) / stride
+	batchBytes := valueCount * layout.valueBytes
 	defer p.windows[shard].release(batchBytes, p.windows[shard].acquire(batchBytes))
 	if p.wasCreatedBefore[shard] {
-		if exists, err := p.hasValue(ctx, shard, end-1); exists || err != nil {
+		if exists, err := p.hasValue(ctx, shard, first+(valueCount-1)*stride); exists || err != nil {
 			return err
 		}
 	}
 	codec := acquireCodec(p.workload)
 	defer codecPool.Put(codec)
 	codec.AddCommand("MULTI", 0)
-	for position := first; position < end; position++ {
+	for position := first; position < end; position += stride {
 		if key, number := p.locateValue(shard, position); key.Index < streamCount {
 			addInitialEntry(codec, key, number)
 		} else {

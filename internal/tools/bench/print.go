@@ -75,6 +75,10 @@ func (r *Report) Print(output io.Writer) error {
 	for _, row := range rows {
 		fmt.Fprintf(table, "%s\t%s\n", row[0], row[1])
 	}
+	if with, without := r.StagingImpact.With, r.StagingImpact.Without; with.WriteCount > 0 && without.WriteCount > 0 {
+		fmt.Fprintf(table, "\nsingle-region writes\twrite_ms\twrites\nwith staging\t%v\t%d\nwithout staging\t%v\t%d\n",
+			with.WriteMs, with.WriteCount, without.WriteMs, without.WriteCount)
+	}
 	if len(r.SlowReadCauses) > 0 {
 		fmt.Fprintln(table, "\ncause of slow read\treads\tarrival reads")
 	}

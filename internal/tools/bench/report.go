@@ -120,6 +120,7 @@ type Report struct {
 	Check          CheckSummary    `json:"check"`
 	SlowReadCauses []SlowReadCause `json:"slow_read_causes"`
 	Errors         []ErrorGroup    `json:"errors"`
+	StagingImpact  StagingImpact   `json:"staging_impact"`
 	// UnavailableSpans is sorted by duration, longest first.
 	UnavailableSpans []UnavailableSpan `json:"unavailable_spans"`
 	Series           []SeriesPoint     `json:"series"`
@@ -249,6 +250,7 @@ func buildReport(w *Workload, observed *clusterRecord, loads []*loadRecord) *Rep
 		report.BeforeOutages = new(computeMetrics(&merged.BeforeOutages, observed.BeforeOutages))
 		report.Failovers = listFailovers(w, observed, merged.Seconds)
 	}
+	report.StagingImpact = computeStagingImpact(merged.SingleRegionWrites, observed.StagingSeconds)
 	report.addBreakdowns(w, merged)
 	report.addUnavailability(w, observed, loads)
 	return report

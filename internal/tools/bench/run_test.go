@@ -68,7 +68,7 @@ func (m *mockCluster) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	case "/v1/stats":
 		reply = adminapi.Stats{BootID: 1, ReplicaBytes: 300, RetainedBytes: 50, LeaderBytes: 100}
 	case "/v1/shard":
-		reply = adminapi.Shard{VoterNodes: []string{"east-1", "middle-1", "west-1"}}
+		reply = adminapi.Shard{VoterNodes: []string{"east-1", "middle-1", "west-1"}, VoterRegions: []string{"east", "middle", "west"}}
 	}
 	_ = json.NewEncoder(writer).Encode(reply)
 }

@@ -104,12 +104,15 @@ type tally struct {
 	Series []counters
 	// SlowReadCauses has the slow read counters of each cause, and Errors the error and faulted counters of each text.
 	SlowReadCauses, Errors map[string]*counters
+	// SingleRegionWrites counts the writes of StagingImpact.
+	SingleRegionWrites map[writeBucket]int64
 }
 
 func newTally(w *Workload) *tally {
 	return &tally{
 		Days: make([]dayTally, w.newDayClock().count), Series: make([]counters, w.newPeriodClock(w.ReplayStart, seriesStep).count),
 		SlowReadCauses: map[string]*counters{}, Errors: map[string]*counters{}, Seconds: map[failoverSecondID]*RequestSummary{},
+		SingleRegionWrites: map[writeBucket]int64{},
 	}
 }
 
@@ -133,6 +136,9 @@ func (t *tally) merge(other *tally) {
 	}
 	for cause, counts := range other.SlowReadCauses {
 		findOrAdd(t.SlowReadCauses, cause).merge(counts)
+	}
+	for bucket, count := range other.SingleRegionWrites {
+		t.SingleRegionWrites[bucket] += count
 	}
 	for text, counts := range other.Errors {
 		findOrAdd(t.Errors, text).merge(counts)
@@ -218,6 +224,9 @@ func (g *generator) tallySamples() *tally {
 			findOrAdd(result.SlowReadCauses, current.cause).merge(&counts)
 		}
 		current.recordLatency(histograms[day])
+		if current.kind.IsWrite() && !current.isMultiRegion {
+			result.SingleRegionWrites[findWriteBucket(current)]++
+		}
 		if current.scheduled < quietEnd {
 			result.BeforeOutages.Counters.merge(&counts)
 			current.recordLatency(quietHistograms)

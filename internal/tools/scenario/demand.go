@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -57,7 +56,6 @@ func (g *generator) addShards() {
 	for index := range g.preset.shardCount {
 		g.addShard(index, workloadByPercentile[index*len(workloadByPercentile)/g.preset.shardCount])
 	}
-	slices.SortStableFunc(g.rows, func(a, b demandcsv.Row) int { return cmp.Compare(a.Start.Unix(), b.Start.Unix()) })
 }
 
 func (g *generator) addShard(index int, kind workload) {

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,6 +22,8 @@ import (
 // MaxGeneratedShards limits GenerateOptions.ShardCount, because all rows are sorted in memory.
 const MaxGeneratedShards = 50_000
 
+const maxShardBytes int64 = 1e12
+
 // GenerateOptions select a scenario. Equal options give equal files.
 type GenerateOptions struct {
 	// Preset is one of PresetNames.
@@ -29,6 +32,10 @@ type GenerateOptions struct {
 	// ShardCount and DaySeconds override the preset unless they are 0. The link capacity scales with both.
 	ShardCount int
 	DaySeconds float64
+	// ShardBytes overrides the preset's mean shard size unless it is 0.
+	ShardBytes int64
+	// DayOffset moves the replay of real-sizes from Monday to a later weekday, with the days before as history.
+	DayOffset int
 }
 
 // Generate writes a scenario into directory, which must be empty or absent.
@@ -47,7 +54,12 @@ func Generate(directory string, options GenerateOptions) error {
 	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
 		return fmt.Errorf("output directory %s is not empty: it contains %s", directory, entries[0].Name())
 	}
-	g.addShards()
+	if recipe.isWave {
+		g.addWaveShards()
+	} else {
+		g.addShards()
+	}
+	slices.SortStableFunc(g.rows, func(a, b demandcsv.Row) int { return cmp.Compare(a.Start.Unix(), b.Start.Unix()) })
 	return g.writeFiles(directory)
 }
 
@@ -60,7 +72,13 @@ func (o GenerateOptions) resolvePreset() (preset, error) {
 		return recipe, fmt.Errorf("shard count is %d: expected 1 to %d", o.ShardCount, MaxGeneratedShards)
 	case o.DaySeconds != 0 && !(o.DaySeconds >= 1 && o.DaySeconds <= 86_400):
 		return recipe, fmt.Errorf("day length is %v seconds: expected 1 to 86400", o.DaySeconds)
+	case o.ShardBytes < 0 || o.ShardBytes > maxShardBytes:
+		return recipe, fmt.Errorf("mean shard size is %d bytes: expected 1 to %d", o.ShardBytes, maxShardBytes)
+	case o.DayOffset < 0 || o.DayOffset > 4 || o.DayOffset > 0 && !recipe.isWave:
+		return recipe, fmt.Errorf("day offset is %d: expected 0, or up to 4 for real-sizes", o.DayOffset)
 	}
+	recipe.meanShardBytes = cmp.Or(float64(o.ShardBytes), recipe.meanShardBytes)
+	recipe.measureStart, recipe.historyDays = recipe.measureStart.AddDate(0, 0, o.DayOffset), recipe.historyDays+o.DayOffset
 	if o.ShardCount != 0 {
 		recipe.linkMbitS *= max(float64(o.ShardCount)/float64(recipe.shardCount), 1)
 		recipe.shardCount = o.ShardCount

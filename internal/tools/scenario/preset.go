@@ -27,6 +27,8 @@ type preset struct {
 	historyDays  int
 	measuredDays int
 	hasFaults    bool
+	// isWave selects the generator of wave.go, which ignores mix, the daily shares and measuredDays.
+	isWave bool
 }
 
 // warmUp is the part of the replay before measurement starts, in which the first wave is staged.
@@ -34,6 +36,9 @@ const warmUp = 6 * time.Hour
 
 // ordinaryTuesday has no holiday or clock change near it. Its day starts before Tokyo's morning.
 var ordinaryTuesday = time.Date(2027, time.June, 14, 22, 0, 0, 0, time.UTC)
+
+// waveHistoryDays is the history before the first day of a wave.
+const waveHistoryDays = 14
 
 var officeMix = []workloadShare{{followTheSun, 30}, {twoOffices, 20}, {oneOffice, 50}}
 
@@ -59,6 +64,12 @@ var presets = map[string]preset{
 		},
 		dailyVisitShare: 0.005, dailyEventShare: 0.003, linkMbitS: 10, daySeconds: 240,
 		measureStart: time.Date(2027, time.March, 29, 0, 0, 0, 0, time.UTC), historyDays: 56, measuredDays: 3,
+	},
+	// Production has 60 Mbit/s of each link per node. Three times that fits the wave into two minutes.
+	"real-sizes": {
+		description: "a wave of four minutes in uncompressed time, with shards of 300 MB on 18 nodes",
+		shardCount:  240, meanShardBytes: 300e6, loadSigma: 1.5, linkMbitS: 540, daySeconds: 86_400,
+		measureStart: time.Date(2027, time.June, 14, 8, 0, 0, 0, time.UTC), historyDays: waveHistoryDays, isWave: true,
 	},
 }
 
@@ -91,6 +102,9 @@ func (p preset) createConfig(name string, seed int64) Config {
 		Name: name, Seed: seed, RTTMillis: netemu.DefaultRTTMillis, LinkMbitS: p.linkMbitS, NodesPerRegion: 1, DaySeconds: p.daySeconds,
 		ReplayStart: p.measureStart.Add(-warmUp), MeasureStart: p.measureStart, ReplayEnd: p.measureStart.AddDate(0, 0, p.measuredDays),
 		ValueBytes: 300, KeyZipf: 0.99, StreamReadShare: 0.1, StreamWriteShare: 0.5,
+	}
+	if p.isWave {
+		config.NodesPerRegion, config.ReplayStart, config.ReplayEnd = 3, p.measureStart, p.measureStart.Add(waveDuration)
 	}
 	for _, site := range sites {
 		config.Regions = append(config.Regions, site.region)
