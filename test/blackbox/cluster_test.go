@@ -31,6 +31,7 @@ type node struct {
 	AdminAddress  string `json:"admin_address"`
 	PID           int    `json:"pid"`
 
+	peerAddress     string
 	idleConnections chan *connection
 }
 
@@ -118,6 +119,10 @@ func (c *cluster) runCommand(arguments ...string) ([]byte, error) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
+	return c.runCommandUntil(ctx, arguments...)
+}
+
+func (c *cluster) runCommandUntil(ctx context.Context, arguments ...string) ([]byte, error) {
 	var stderr strings.Builder
 	command := exec.CommandContext(ctx, c.binary, arguments...)
 	command.Stderr = &stderr
@@ -143,9 +148,9 @@ func (c *cluster) queryAdmin(n *node, result any, arguments ...string) error {
 	return json.Unmarshal(output, result)
 }
 
-var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE|sunkv: ).*|.*msg="node failed".*ended with exit.*`)
+var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE|sunkv: ).*|.*msg="node failed".*ended with exit.*|.*replicas of a shard differ.*`)
 
-// findCrashes returns the log lines of processes that ended by themselves.
+// findCrashes returns the log lines of processes that ended by themselves, or found different checksums.
 func (c *cluster) findCrashes() (crashes []string) {
 	paths, _ := filepath.Glob(filepath.Join(c.directory, "*.log"))
 	for _, path := range paths {

@@ -2,6 +2,7 @@ package blackbox
 
 import (
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -29,6 +30,7 @@ var faultRounds = map[string]func(*faultInjector){
 	"single":   (*faultInjector).injectTransientFault,
 	"overlap":  (*faultInjector).overlapFaults,
 	"lease":    (*faultInjector).isolateLeaseHolder,
+	"handoff":  (*faultInjector).interruptHandoffs,
 	"flap":     (*faultInjector).flapRegions,
 	"split":    (*faultInjector).splitRegions,
 	"clock":    (*faultInjector).stepClock,
@@ -131,6 +133,23 @@ func (f *faultInjector) isolateLeaseHolder() {
 	}
 	time.Sleep(time.Second)
 	f.inject(choose(f.random, []string{"partition", "partition", "pause"}), slowRegion, f.chooseSeconds(3, 7), 0)
+}
+
+// interruptHandoffs moves the leader of shards with a reader in every region, which also swaps voters. During that, it
+// fails the old leader, the new one or a reader, and sometimes another region after it.
+func (f *faultInjector) interruptHandoffs() {
+	before, after := f.shuffleLiveRegions(f.random), f.shuffleLiveRegions(f.random)
+	for _, w := range f.workloads {
+		w.pinShard(f.random, before)
+	}
+	time.Sleep(3 * time.Second)
+	for _, w := range f.workloads {
+		w.pinShard(f.random, after)
+	}
+	for range 1 + f.random.IntN(2) {
+		time.Sleep(f.chooseSeconds(0, 0.8))
+		f.inject(choose(f.random, []string{"kill", "pause", "partition", "partition"}), choose(f.random, []string{before[0], after[0], after[1]}), f.chooseSeconds(0.3, 5), 0)
+	}
 }
 
 func (f *faultInjector) flapRegions() {
@@ -289,7 +308,8 @@ func (f *faultInjector) waitForReadiness(n *node) {
 		}
 		defer response.Body.Close()
 		if response.StatusCode != http.StatusOK {
-			return fmt.Errorf("/readyz of %s: status %d", n.Name, response.StatusCode)
+			cause, _ := io.ReadAll(response.Body)
+			return fmt.Errorf("/readyz of %s: status %d: %s", n.Name, response.StatusCode, cause)
 		}
 		return nil
 	})

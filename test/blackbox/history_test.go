@@ -29,11 +29,12 @@ const (
 type model string
 
 const (
-	registerModel model = "register"
-	counterModel  model = "counter"
-	streamModel   model = "stream"
-	expiryModel   model = "expiry"
-	dropModel     model = "drop"
+	registerModel   model = "register"
+	counterModel    model = "counter"
+	streamModel     model = "stream"
+	expiryModel     model = "expiry"
+	dropModel       model = "drop"
+	collectionModel model = "collection"
 )
 
 type kind string
@@ -163,6 +164,8 @@ func checkHistory(h *history) []violation {
 			v.checkExpiry(operations)
 		case dropModel:
 			v.checkDrops(operations)
+		case collectionModel:
+			v.checkCollection(operations)
 		}
 	}
 	return v.violations

@@ -3,6 +3,7 @@ package blackbox
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -32,7 +33,7 @@ var (
 	outputDirectory = flag.String("output-directory", "", "new directory that keeps the logs, the data and history.jsonl")
 )
 
-// run is the state of one execution of TestPromises.
+// run is the state of one test with a cluster.
 type run struct {
 	*cluster
 	t               *testing.T
@@ -103,7 +104,7 @@ func (r *run) shuffleLiveRegions(random *rand.Rand) []string {
 
 func parseRoundNames(t *testing.T) []string {
 	if *roundNames == "all" {
-		return strings.Split("single,overlap,lease,flap,link,split,clock,wipe,rollback,compound,outage,killall,rolling,replace", ",")
+		return strings.Split("single,overlap,lease,handoff,flap,link,split,clock,wipe,rollback,compound,outage,killall,rolling,replace", ",")
 	}
 	names := strings.Split(*roundNames, ",")
 	for _, name := range names {
@@ -114,19 +115,30 @@ func parseRoundNames(t *testing.T) []string {
 	return names
 }
 
-func startRun(t *testing.T) *run {
-	binary, directory := *binaryPath, *outputDirectory
-	if binary == "" {
-		binary = filepath.Join(t.TempDir(), "sunkv")
-		if output, err := exec.Command("go", "build", "-o", binary, "sunkv/cmd/sunkv").CombinedOutput(); err != nil {
-			t.Fatalf("go build: %v\n%s", err, output)
-		}
+// findBinary returns -binary, or builds one.
+func findBinary(t *testing.T) string {
+	if *binaryPath != "" {
+		return *binaryPath
 	}
-	if directory == "" {
-		directory = t.TempDir()
-	} else if err := os.Mkdir(directory, 0o700); err != nil {
+	binary := filepath.Join(t.TempDir(), "sunkv")
+	if output, err := exec.Command("go", "build", "-o", binary, "sunkv/cmd/sunkv").CombinedOutput(); err != nil {
+		t.Fatalf("go build: %v\n%s", err, output)
+	}
+	return binary
+}
+
+func createOutputDirectory(t *testing.T) string {
+	if *outputDirectory == "" {
+		return t.TempDir()
+	}
+	if err := os.Mkdir(*outputDirectory, 0o700); err != nil {
 		t.Fatal(err)
 	}
+	return *outputDirectory
+}
+
+func startRun(t *testing.T) *run {
+	binary, directory := findBinary(t), createOutputDirectory(t)
 	arguments := append(strings.Fields(*devFlags), fmt.Sprint("--port=", *firstPort), fmt.Sprint("--nodes-per-region=", *nodesPerRegion))
 	c := startCluster(t, binary, directory, arguments...)
 	if err := waitUntil(func() error {
@@ -140,11 +152,8 @@ func startRun(t *testing.T) *run {
 	return r
 }
 
-// applyLoad returns once the clients have stopped and all faults but the loss of a region have ended.
-func (r *run) applyLoad(injector *faultInjector, rounds []string) {
-	var stopLoad context.CancelFunc
-	r.load, stopLoad = context.WithTimeout(context.Background(), *loadDuration)
-	defer stopLoad()
+// startClients starts the clients whose commands every release supports.
+func (r *run) startClients() {
 	for index := range *shardCount {
 		r.workloads = append(r.workloads, &shardWorkload{run: r, name: fmt.Sprint("shard", index)})
 	}
@@ -156,6 +165,15 @@ func (r *run) applyLoad(injector *faultInjector, rounds []string) {
 	r.repeat(time.Second, time.Second, r.raceToCreateShard)
 	r.repeat(4*time.Second, never, r.watchAcrossDrop)
 	r.repeat(*loadDuration/3, never, r.takeBackup)
+}
+
+// applyLoad returns once the clients have stopped and all faults but the loss of a region have ended.
+func (r *run) applyLoad(injector *faultInjector, rounds []string) {
+	var stopLoad context.CancelFunc
+	r.load, stopLoad = context.WithTimeout(context.Background(), *loadDuration)
+	defer stopLoad()
+	r.startClients()
+	r.startCollectionClients()
 	destroyAt := never
 	if *shouldDestroy {
 		destroyAt = *loadDuration * 6 / 10
@@ -205,6 +223,17 @@ func (r *run) reportResults() {
 	}
 }
 
+// verifyRun reads the final state after the load has ended, and checks the history.
+func (f *faultInjector) verifyRun() {
+	f.waitForRepair()
+	if err := f.readFinalState(f.random); err != nil {
+		f.t.Errorf("final reads: %.2000v", err)
+	} else if err := errors.Join(f.compareReplicas(), f.restoreBackups(choose(f.random, f.listLiveNodes()))); err != nil {
+		f.t.Errorf("checksums and restore: %.2000v", err)
+	}
+	f.reportResults()
+}
+
 func TestPromises(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts six node processes")
@@ -213,12 +242,5 @@ func TestPromises(t *testing.T) {
 	r := startRun(t)
 	injector := &faultInjector{run: r, random: r.newRandom()}
 	r.applyLoad(injector, rounds)
-	injector.waitForRepair()
-	random := r.newRandom()
-	if err := r.readFinalState(random); err != nil {
-		t.Errorf("final reads: %.2000v", err)
-	} else if err := r.restoreBackups(choose(random, injector.listLiveNodes())); err != nil {
-		t.Errorf("restore: %.2000v", err)
-	}
-	r.reportResults()
+	injector.verifyRun()
 }

@@ -73,3 +73,15 @@ func (f *faultInjector) checkVoters(n *node, name, destroyedRegion string) error
 	}
 	return nil
 }
+
+// compareReplicas runs `shard check`, whose log lines findCrashes reports if it had to repair a replica.
+func (f *faultInjector) compareReplicas() error {
+	var checks errgroup.Group
+	for _, w := range f.workloads {
+		n := choose(f.random, f.listLiveNodes())
+		checks.Go(func() error {
+			return waitUntil(func() error { _, err := f.runAdminCommand(n, "shard", "check", w.name); return err })
+		})
+	}
+	return checks.Wait()
+}

@@ -248,7 +248,12 @@ func (w *shardWorkload) writeShortLivedKey(random *rand.Rand) {
 
 // moveShard pins the shard to random regions, often before the previous move has finished.
 func (w *shardWorkload) moveShard(random *rand.Rand) {
-	pinned := w.shuffleLiveRegions(random)[:1+random.IntN(3)]
+	live := w.shuffleLiveRegions(random)
+	w.pinShard(random, live[:choose(random, []int{1, 2, 3, 4, len(live), len(live)})])
+}
+
+// pinShard makes the first of pinned the leader and the others readers, or sometimes unpins the shard.
+func (w *shardWorkload) pinShard(random *rand.Rand, pinned []string) {
 	arguments := []string{"shard", "pin", w.name, "--leader", pinned[0], "--readers", strings.Join(pinned[1:], ",")}
 	if random.IntN(10) == 0 {
 		arguments = []string{"shard", "unpin", w.name}
