@@ -149,7 +149,7 @@ func (c *check) finishPass() {
 
 func (c *check) selectReference() (*memberSum, error) {
 	if c.request.KeepNode == "" {
-		return c.tally.selectReference()
+		return c.tally.selectReference(c.service.requested[c.request.Name] == c)
 	}
 	if kept := c.tally.listMembers(func(member *memberSum) bool { return member.isComplete && member.name == c.request.KeepNode }); len(kept) > 0 {
 		return kept[0], nil

@@ -261,15 +261,36 @@ func TestRebuildYieldsWhenItsVoteIsNeeded(t *testing.T) {
 
 func TestRestartedNodeChecksItsReplicas(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{})
-	f.replaceValue(f.voters[1], "modified", 0)
+	f.replaceValue(f.voters[1], "previous", -1)
 	f.Restart(f.voters[1])
 	f.RunFor(90 * time.Second)
 	f.expectRepaired()
 }
 
+// The second damaged voter stands for a copy of the first.
+func TestBackgroundCheckKeepsAnOutvotedReplica(t *testing.T) {
+	for damagedCount := 1; damagedCount <= 2; damagedCount++ {
+		t.Run(fmt.Sprint(damagedCount, " damaged voters"), func(t *testing.T) {
+			f := newFixture(t, virtualcluster.Options{})
+			for _, node := range f.voters[:damagedCount] {
+				f.replaceValue(node, "modified", 0)
+			}
+			before := f.listChecksums()
+			f.Restart(f.voters[2])
+			f.RunFor(90 * time.Second)
+			if after, stats := f.listChecksums(), f.voters[2].Checksum.Stats(); !slices.Equal(before, after) || stats.DivergentName != "a" {
+				t.Fatalf("checksums went from %x to %x, and the stats are %+v", before, after, stats)
+			}
+			f.runCheck(map[int]string{2: f.voters[2].Self.Name}[damagedCount], adminapi.CheckRepaired)
+			f.RunFor(3 * time.Minute)
+			f.expectRepaired()
+		})
+	}
+}
+
 func TestLeaderChecksShardWhenItIsDue(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{})
-	f.replaceValue(f.voters[0], "modified", 0)
+	f.replaceValue(f.voters[0], "short", 0)
 	step := checksum.ComputeTimeUntilDue(f.outsider.Checksum, f.id) - 4*time.Minute
 	for _, node := range f.Nodes {
 		node.StepWallClock(step)

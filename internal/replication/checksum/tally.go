@@ -96,8 +96,9 @@ func (t *tally) hasExpectedSize(member *memberSum) bool {
 }
 
 // selectReference returns a member whose records may replace those of all others. A majority of the voters is not proof
-// enough, because one of them may have been copied from a damaged one. So evidence for another member overrules it.
-func (t *tally) selectReference() (*memberSum, error) {
+// enough, because one of them may have been copied from a damaged one. So evidence for another member overrules it, and
+// without evidence for either side, only a check that an operator has requested follows it.
+func (t *tally) selectReference(isRequested bool) (*memberSum, error) {
 	voters := t.listMembers(func(member *memberSum) bool { return member.isVoter })
 	position := slices.IndexFunc(voters, func(voter *memberSum) bool {
 		equalVoters := slices.DeleteFunc(t.listEqual(voter), func(member *memberSum) bool { return !member.isVoter })
@@ -113,6 +114,8 @@ func (t *tally) selectReference() (*memberSum, error) {
 			return nil, fmt.Errorf("the records on %s have the expected size, and those of the majority do not", member.name)
 		case isMemberWhole == isReferenceWhole && member.newerThan[reference]:
 			return nil, fmt.Errorf("%s has newer records than the majority", member.name)
+		case isMemberWhole == isReferenceWhole && !reference.newerThan[member] && !isRequested:
+			return nil, fmt.Errorf("%s differs from the majority, and neither sizes nor indexes show which is damaged", member.name)
 		}
 	}
 	return reference, nil
