@@ -32,6 +32,7 @@ nodes that wait to join. It first shows the plan, and asks. Run it again if it i
 	}
 	confirm := addConfirmation(command)
 	isDryRun := command.Flags().Bool("dry-run", false, "only show the plan")
+	isForced := command.Flags().Bool("force", false, "recover even if the silent nodes may hold all replicas of a shard")
 	command.RunE = admin.runWithClient(func(command *cobra.Command, client *adminapi.Client, _ []string) error {
 		var plan adminapi.CatalogPlan
 		if err := client.Get(command.Context(), "/v1/catalog/recovery", &plan); err != nil {
@@ -44,7 +45,7 @@ nodes that wait to join. It first shows the plan, and asks. Run it again if it i
 		if err := confirm("catalog"); err != nil {
 			return err
 		}
-		var request adminapi.RecoverCatalog
+		request := adminapi.RecoverCatalog{IsForced: *isForced}
 		for _, lost := range plan.Shards {
 			request.IDs = append(request.IDs, lost.ID)
 		}

@@ -21,6 +21,8 @@ type LostCatalogShard struct {
 type RecoverCatalog struct {
 	// IDs confirms the shards of a CatalogPlan.
 	IDs []string `json:"ids"`
+	// IsForced accepts that shards which only silent nodes know of read as empty.
+	IsForced bool `json:"force,omitempty"`
 }
 
 // CatalogVoters describes one node's part in the catalog.

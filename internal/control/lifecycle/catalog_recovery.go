@@ -35,6 +35,9 @@ func (o *Operator) RecoverCatalog(request adminapi.RecoverCatalog) (adminapi.Cat
 			return adminapi.CatalogPlan{}, newError(ErrConflict, "the plan now includes the catalog shard %q: confirm it again", lost.first.Name)
 		}
 	}
+	if err := survey.requireEvidence(); err != nil && !request.IsForced {
+		return adminapi.CatalogPlan{}, err
+	}
 	if len(lostShards) > 0 && lostShards[0].index == 0 {
 		err, lostShards = o.recoverClusterShard(survey, lostShards[0]), lostShards[1:]
 	}

@@ -22,11 +22,22 @@ import (
 var catalogRegions = []string{"tokyo", "singapore", "oregon"}
 
 func recoverCatalog(operator *lifecycle.Operator) (adminapi.CatalogPlan, error) {
+	return confirmRecovery(operator, adminapi.RecoverCatalog{})
+}
+
+// forceRecovery first expects the refusal of a recovery that is not forced.
+func (f *fixture) forceRecovery(operator *lifecycle.Operator) (adminapi.CatalogPlan, error) {
+	f.t.Helper()
+	_, err := recoverCatalog(operator)
+	f.requireError(err, lifecycle.ErrConflict, "may hold all replicas of a shard")
+	return confirmRecovery(operator, adminapi.RecoverCatalog{IsForced: true})
+}
+
+func confirmRecovery(operator *lifecycle.Operator, request adminapi.RecoverCatalog) (adminapi.CatalogPlan, error) {
 	plan, err := operator.PlanCatalogRecovery()
 	if err != nil {
 		return plan, err
 	}
-	var request adminapi.RecoverCatalog
 	for _, lost := range plan.Shards {
 		request.IDs = append(request.IDs, lost.ID)
 	}
@@ -113,14 +124,16 @@ func TestCatalogRecoveryCorrectsAStaleCopy(t *testing.T) {
 			f.runUntilServed("frankfurt", "SET", "{recreated}seed", "second")
 			f.CreateShard(f.Node("frankfurt"), "new")
 			f.crashRegions(catalogRegions[:lostCount]...)
+			runRecovery := recoverCatalog
 			if oregon := f.Node("oregon"); lostCount == 3 {
+				runRecovery = f.forceRecovery
 				_, err := recoverCatalog(f.newOperator("virginia"))
 				f.requireError(err, lifecycle.ErrConflict, "needs a majority")
 				oregon.Engine = memstore.New()
 				f.Restart(oregon)
 				f.RunFor(10 * time.Second)
 			}
-			plan, err := recoverCatalog(f.newOperator("virginia"))
+			plan, err := runRecovery(f.newOperator("virginia"))
 			if f.requireSuccess(err); len(plan.Shards) != len(replaced) {
 				t.Fatalf("plan = %+v, expected all %d system shards", plan, len(replaced))
 			}
@@ -232,7 +245,7 @@ func TestCatalogRecoveryAfterAllDisksAreRestoredFromDifferentMoments(t *testing.
 	f.Restart(f.Nodes...)
 	f.RunFor(20 * time.Second)
 	operator := f.newOperator("tokyo")
-	plan, err := recoverCatalog(operator)
+	plan, err := f.forceRecovery(operator)
 	if f.requireSuccess(err); len(plan.JoiningNodes) < 2 {
 		t.Fatalf("plan = %+v, expected several nodes with a new id", plan)
 	}

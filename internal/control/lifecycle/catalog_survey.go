@@ -1,7 +1,7 @@
 package lifecycle
 
 import (
-	fmt "fmt"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -41,6 +41,25 @@ func (v *catalogSurvey) describe() adminapi.CatalogPlan {
 		plan.Shards = append(plan.Shards, adminapi.LostCatalogShard{Name: string(lost.first.Name), ID: lost.first.ShardID().FormatHex(), SourceNode: lost.source.node.Name})
 	}
 	return plan
+}
+
+// requireEvidence returns an error if the records to rebuild may include a shard of which no voter responds.
+func (v *catalogSurvey) requireEvidence() error {
+	const advice = "Such a shard would read as empty, and a write could take its name: start silent nodes on their data directories, or pass --force"
+	silentRegions := map[string]bool{}
+	for _, node := range v.silent {
+		silentRegions[node.Region] = true
+	}
+	for _, lost := range v.lostShards {
+		switch {
+		case lost.index == 0:
+		case len(silentRegions) >= shard.VoterCount:
+			return newError(ErrConflict, "nodes of %d regions do not answer, and may hold all replicas of a shard. %s", len(silentRegions), advice)
+		case lost.source.ReplicaInfo == nil:
+			return newError(ErrConflict, "no copy of the catalog shard %q is left, so absent disks may hold all replicas of a shard. %s", lost.first.Name, advice)
+		}
+	}
+	return nil
 }
 
 func listNodeNames(nodes []topology.Node) []string {
