@@ -106,7 +106,8 @@ func newNodeRemoveCommand() *cobra.Command {
 		Use:   "remove NAME",
 		Short: "Move a node's replicas away and remove it from the cluster",
 		Long: `Move a node's replicas to other nodes, and wait until it has left the cluster. Its process then exits.
-The removal continues if this command is interrupted.`,
+The removal continues if this command is interrupted, and is cancelled if the node is declared lost meanwhile.
+Removing a node that does not answer gives up its disk, as sunkv node accept-loss does.`,
 		Example: "  sunkv node remove tokyo-2",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -121,7 +122,9 @@ The removal continues if this command is interrupted.`,
 		if err := client.Post(ctx, "/v1/node/remove", adminapi.RemoveNode{Name: name}, nil); err != nil || *skipsWait {
 			return err
 		}
-		if err := waitForRemoval(ctx, command.ErrOrStderr(), admin, name); err != nil {
+		if err := waitForRemoval(ctx, command.ErrOrStderr(), admin, name); errors.Is(err, errLostWhileDraining) {
+			return fmt.Errorf("node %s %w", name, err)
+		} else if err != nil {
 			return fmt.Errorf("the removal of %s continues, and sunkv node list shows it: %w", name, err)
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Node %s has left the cluster.\n", name)
@@ -130,8 +133,11 @@ The removal continues if this command is interrupted.`,
 	return command
 }
 
+var errLostWhileDraining = errors.New("failed before its replicas had moved, and was not removed: start it, or repeat this command to give up its disk")
+
 // waitForRemoval polls the member list. If admin names the node that leaves, it changes admin to another member.
 func waitForRemoval(ctx context.Context, output io.Writer, admin *adminFlags, name string) error {
+	hasAnswered := false
 	return pollWithProgress(ctx, output, func() (string, error) {
 		client, err := admin.newClient()
 		if err != nil {
@@ -144,7 +150,12 @@ func waitForRemoval(ctx context.Context, output io.Writer, admin *adminFlags, na
 		progress := ""
 		for _, node := range status.Nodes {
 			switch {
+			case node.Name == name && node.Health == "lost" && hasAnswered:
+				return "", errLostWhileDraining
+			case node.Name == name && node.Health == "lost":
+				return "removing " + name, client.Post(ctx, "/v1/node/remove", adminapi.RemoveNode{Name: name}, nil)
 			case node.Name == name && node.Report != nil:
+				hasAnswered = true
 				progress = fmt.Sprintf("%s holds %d replicas", name, node.Report.Stats.ReplicaCount)
 			case node.Name == name:
 				progress = name + " does not answer, and leaves after the repair delay"

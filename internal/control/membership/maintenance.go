@@ -72,7 +72,8 @@ func (s *Service) planRepair() func(*clusterstate.Editor) error {
 		for _, id := range s.listDueNodes() {
 			s.config.Logger.Warn("declaring a silent node lost", "node", e.Next.FindMember(id).Name, "silence", s.gossip.MeasureSilence(id))
 			e.ChangeStatus(id, clusterstate.Status_STATUS_ACTIVE, clusterstate.Status_STATUS_LOST)
-			e.ChangeStatus(id, clusterstate.Status_STATUS_DRAINING, clusterstate.Status_STATUS_REMOVED)
+			// The node may have the only copy of a write, so its removal needs another command.
+			e.ChangeStatus(id, clusterstate.Status_STATUS_DRAINING, clusterstate.Status_STATUS_LOST)
 		}
 		return nil
 	}
