@@ -31,4 +31,9 @@ type DiskGuard interface {
 	IsDiskVerified(voters []topology.NodeID) bool
 	// OnClearance sets a callback that runs whenever IsDiskVerified may have become true for more replicas.
 	OnClearance(callback func())
+	// OnWaiver sets a callback for the news that issuer serves without the checks of skippedNodes, so that their shards
+	// may reuse committed indexes. What it submits to eventloop.QueueLog is durable before such an entry can arrive.
+	OnWaiver(callback func(issuer topology.NodeID, skippedNodes []uint64))
+	// WaiverDigest identifies the set of waivers that this node has. It is 0 for the empty set.
+	WaiverDigest() uint64
 }

@@ -532,3 +532,24 @@ func TestWaitToOpenContactIsReported(t *testing.T) {
 	}
 	c.executeWithin(recoveryTimeout, c.third, testShard, "new")
 }
+
+// An operator starts a node on a snapshot, which abandons its id, and then returns to the intact disk.
+func TestWitnessCountsAgainAfterARevertedRestore(t *testing.T) {
+	c := startRollbackCluster(t, 4)
+	snapshot := c.follower.Engine.Clone()
+	c.RunFor(2 * time.Second)
+	for _, disk := range []*memstore.Engine{snapshot, c.follower.Engine} {
+		c.CutPower(c.follower)
+		c.restartOn(c.follower, disk)
+		c.RunFor(10 * time.Second)
+	}
+	c.CutPower(c.Nodes[3])
+	c.RunFor(3 * time.Second)
+	c.addNode("c1", "a0")
+	c.RunFor(15 * time.Second)
+	for _, node := range c.Nodes[:3] {
+		if wait := node.Guard.DescribeWait(nil); wait != "" {
+			t.Errorf("with two of three witnesses running, %s %s", node.Self.Name, wait)
+		}
+	}
+}

@@ -77,6 +77,8 @@ type group struct {
 	longProgressAt atomic.Int64
 
 	isDiskVerified, isDirty, isInBackground, isChanged, isDestroying, isInCampaignQueue, isOrphanRetained bool
+	// isSuspect reports that shard.SuffixSuspect is set.
+	isSuspect bool
 	// isFenced reports that the replica neither sends nor receives messages, for good.
 	isFenced bool
 	// hasMaintenanceBacklog reports that the last maintenance entry reached the bound on its work.
@@ -134,6 +136,8 @@ func New(config Config) (*Host, error) {
 	}
 	config.Network.Handle(kindBatch, h.receiveBatch)
 	config.Liveness.Observe(h)
+	config.Copier.SetWaiverDigest(config.Guard.WaiverDigest())
+	config.Guard.OnWaiver(h.handleWaiver)
 	config.Guard.OnClearance(h.RecheckDiskVerification)
 	config.Loop.Defer(h.RecheckDiskVerification)
 	return h, nil

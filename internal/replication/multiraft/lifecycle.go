@@ -16,21 +16,25 @@ import (
 // loadGroups starts a group for every stored hard state.
 func (h *Host) loadGroups() error {
 	var ids []shard.ID
+	suspects := map[shard.ID]bool{}
 	err := h.config.Engine.Scan([]byte{storage.PrefixReplica}, []byte{storage.PrefixReplica + 1}, false, func(key, _ []byte) bool {
-		if key[len(key)-1] == shard.SuffixHardState {
-			ids = append(ids, shard.ID(binary.BigEndian.Uint64(key[1:])))
+		switch id := shard.ID(binary.BigEndian.Uint64(key[1:])); key[len(key)-1] {
+		case shard.SuffixHardState:
+			ids = append(ids, id)
+		case shard.SuffixSuspect:
+			suspects[id] = true
 		}
 		return true
 	})
 	for _, id := range ids {
 		if err == nil {
-			err = h.loadGroup(id)
+			err = h.loadGroup(id, suspects[id])
 		}
 	}
 	return err
 }
 
-func (h *Host) loadGroup(id shard.ID) error {
+func (h *Host) loadGroup(id shard.ID, isSuspect bool) error {
 	stored := replica.Stored{HardState: &raftlog.HardState{}, IsInstalling: h.config.Copier.IsInstalling(id)}
 	start := &raftlog.Position{}
 	var err error
@@ -51,7 +55,7 @@ func (h *Host) loadGroup(id shard.ID) error {
 		return err
 	}
 	g := h.addGroup(id, loaded)
-	h.unverified = append(h.unverified, g)
+	h.unverified, g.isSuspect = append(h.unverified, g), isSuspect
 	if isRetired, err := shard.IsRetired(h.config.Engine, id); err != nil {
 		return err
 	} else if isRetired {
@@ -177,7 +181,7 @@ func (h *Host) dispatch(from topology.NodeID, message *replica.Message) {
 	g := h.groups[id]
 	h.revokeIfRefused(from, message)
 	switch {
-	case message.To == 0, !h.isVerifiedByVoters(message):
+	case message.To == 0, !h.isVerifiedByVoters(message), g != nil && g.isSuspect && !h.resolveSuspect(g, message):
 	case message.Kind == replica.Kind_KIND_CREATE:
 		h.CreateShard(message.Config)
 	case message.Kind == replica.Kind_KIND_PREFETCH:
@@ -249,6 +253,9 @@ func (h *Host) finishInstall(g *group) {
 func (h *Host) destroyGroup(g *group) {
 	g.isDestroying = true
 	job := logJob{group: g, extraWrites: []func(storage.Batch){g.PrepareDestroy()}}
+	if g.isSuspect {
+		job.extraWrites = append(job.extraWrites, func(batch storage.Batch) { batch.Delete(shard.EncodeReplicaKey(g.id, shard.SuffixSuspect)) })
+	}
 	if g.IsInitialized() {
 		job.extraWrites = append(job.extraWrites, h.config.Copier.PrepareRetain(h.findRetainedState(g)))
 	}

@@ -40,8 +40,8 @@ func (d *Detector) receiveCheckPrompt(message peer.Message) {
 
 // needsCheck includes peers that no replica waits for yet, because they may be silent by the time that one does.
 func (d *Detector) needsCheck(c *contact) bool {
-	isOutdated := c.isLossAccepted || !d.hasSharedWaivers(c) || c.recordedSequence == 0 && d.bootKind != bootFirst
-	return !d.hasClearance(c) || isOutdated && d.config.Liveness.IsResponsive(c.node)
+	isOutdated := c.isLossAccepted || c.hasSuccessor || !d.hasSharedWaivers(c) || c.recordedSequence == 0 && d.bootKind != bootFirst
+	return !c.isCleared || isOutdated && d.config.Liveness.IsResponsive(c.node)
 }
 
 // requestCheck sends a check unless one is outstanding or has just failed.

@@ -48,7 +48,7 @@ type contact struct {
 	isAwaited bool
 	// isLossAccepted is set by an operator's command, until the peer answers a check.
 	isLossAccepted bool
-	// hasSuccessor reports that the peer's disk runs under another id.
+	// hasSuccessor reports that a disk of the peer runs under another id, until a newer disk answers a check.
 	hasSuccessor bool
 	// hasCheckTimedOut reports that the peer has answered no check since one timed out.
 	hasCheckTimedOut, hasWarned bool
@@ -105,10 +105,6 @@ func (d *Detector) encodeContact(c *contact) []byte {
 	return peer.Marshal(stored)
 }
 
-func (d *Detector) hasClearance(c *contact) bool {
-	return c.isCleared || d.config.Cluster.IsRetired(c.node)
-}
-
 func (d *Detector) markCleared(c *contact) {
 	c.isCleared = true
 	d.markDirty(c)
@@ -124,7 +120,7 @@ func (d *Detector) ensureExchange(c *contact) bool {
 func (d *Detector) CloseContacts(done func()) {
 	d.isStopping = true
 	for _, c := range d.contactOrder {
-		if d.hasWitnessClearance && d.hasClearance(c) {
+		if d.hasWitnessClearance && c.isCleared {
 			c.phase = phaseClosed
 			d.markDirty(c)
 		}
@@ -142,7 +138,7 @@ func (d *Detector) closeSilentContacts() {
 	for _, node := range d.config.Cluster.ListSilentNodes() {
 		c, silence := d.contacts[node], monitor.SilentFor(node)
 		isSilent := !monitor.IsResponsive(node) && (silence == 0 || silence >= closeAfterSilence)
-		if c != nil && isSilent && d.hasClearance(c) && c.phase != phaseClosed {
+		if c != nil && isSilent && c.isCleared && c.phase != phaseClosed {
 			c.phase = phaseClosed
 			d.createAttestation(c, d.markDirty(c))
 		}

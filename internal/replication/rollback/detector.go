@@ -88,6 +88,7 @@ type Detector struct {
 	acceptMethod *peer.Method
 	tickTimer    eventloop.Timer
 	onClearance  func()
+	onWaiver     func(issuer topology.NodeID, skippedNodes []uint64)
 	// hasWitnessClearance is set once a quorum of the stored witnesses has cleared this boot.
 	hasWitnessClearance bool
 	// isStopping is set by CloseContacts.
@@ -185,7 +186,7 @@ func (d *Detector) IsDiskVerified(voters []topology.NodeID) bool {
 		if uint64(node) == d.identity.NodeId {
 			continue
 		}
-		if c := d.ensureContact(node); !d.hasClearance(c) {
+		if c := d.ensureContact(node); !c.isCleared {
 			c.isAwaited, isCleared = true, false
 			d.requestCheck(c)
 		}
@@ -241,17 +242,19 @@ func (d *Detector) advanceState() {
 	if d.identity.IsAbandoned {
 		return
 	}
-	mayClearMore, needsWaiver := false, false
+	mayClearMore, hadWitnessClearance := false, d.hasWitnessClearance
+	var skippedNodes []uint64
 	if sets := d.witnesses.stored.Sets; !d.hasWitnessClearance && len(sets) > 0 && d.awaitWitnesses(sets, 1, d.countBootQuorum) {
 		d.hasWitnessClearance, d.continuity.HasWitnessClearance, d.writer.isContinuityDirty = true, true, true
-		mayClearMore, needsWaiver = true, slices.ContainsFunc(d.contactOrder, func(c *contact) bool { return c.isLossAccepted })
+		mayClearMore = true
 	}
 	for _, c := range d.contactOrder {
-		if c.isLossAccepted && d.hasWitnessClearance && !c.isCleared {
+		isSkippedWitness := c.isLossAccepted && !hadWitnessClearance
+		if d.hasWitnessClearance && (isSkippedWitness || !c.isCleared && (c.isLossAccepted || d.config.Cluster.IsRetired(c.node))) {
 			d.markCleared(c)
-			needsWaiver = true
+			skippedNodes = append(skippedNodes, uint64(c.node))
 		}
-		if c.isAwaited && d.hasClearance(c) {
+		if c.isAwaited && c.isCleared {
 			c.isAwaited, mayClearMore = false, true
 		}
 		if d.needsCheck(c) {
@@ -260,8 +263,8 @@ func (d *Detector) advanceState() {
 		d.advanceContact(c)
 		d.advanceRevocation(c)
 	}
-	if needsWaiver {
-		d.issueWaiver()
+	if len(skippedNodes) > 0 {
+		d.issueWaiver(skippedNodes)
 	}
 	d.finishWitnessChange()
 	if mayClearMore && d.onClearance != nil {
@@ -276,7 +279,7 @@ func (d *Detector) isExcluded(c *contact) bool {
 
 func (d *Detector) deleteRetiredContacts() {
 	d.contactOrder = slices.DeleteFunc(d.contactOrder, func(c *contact) bool {
-		if c.isAwaited || !d.config.Cluster.IsRetired(c.node) {
+		if c.isAwaited || !c.isCleared || !d.config.Cluster.IsRetired(c.node) {
 			return false
 		}
 		delete(d.contacts, c.node)

@@ -326,7 +326,9 @@ type Waiver struct {
 	NodeId uint64                 `protobuf:"fixed64,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	Boots  []*Position            `protobuf:"bytes,3,rep,name=boots,proto3" json:"boots,omitempty"`
 	// The voters whose writes the operator has not given up.
-	AwaitedNodes  []uint64 `protobuf:"fixed64,4,rep,packed,name=awaited_nodes,json=awaitedNodes,proto3" json:"awaited_nodes,omitempty"`
+	AwaitedNodes []uint64 `protobuf:"fixed64,4,rep,packed,name=awaited_nodes,json=awaitedNodes,proto3" json:"awaited_nodes,omitempty"`
+	// The nodes that the operator has given up.
+	SkippedNodes  []uint64 `protobuf:"fixed64,5,rep,packed,name=skipped_nodes,json=skippedNodes,proto3" json:"skipped_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -385,6 +387,13 @@ func (x *Waiver) GetBoots() []*Position {
 func (x *Waiver) GetAwaitedNodes() []uint64 {
 	if x != nil {
 		return x.AwaitedNodes
+	}
+	return nil
+}
+
+func (x *Waiver) GetSkippedNodes() []uint64 {
+	if x != nil {
+		return x.SkippedNodes
 	}
 	return nil
 }
@@ -897,12 +906,13 @@ const file_internal_replication_rollback_rollback_proto_rawDesc = "" +
 	"\n" +
 	"Continuity\x12,\n" +
 	"\x12cold_boot_sequence\x18\x01 \x01(\x04R\x10coldBootSequence\x122\n" +
-	"\x15has_witness_clearance\x18\x02 \x01(\bR\x13hasWitnessClearance\"\x86\x01\n" +
+	"\x15has_witness_clearance\x18\x02 \x01(\bR\x13hasWitnessClearance\"\xab\x01\n" +
 	"\x06Waiver\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x12.\n" +
 	"\x05boots\x18\x03 \x03(\v2\x18.sunkv.rollback.PositionR\x05boots\x12#\n" +
-	"\rawaited_nodes\x18\x04 \x03(\x06R\fawaitedNodes\"5\n" +
+	"\rawaited_nodes\x18\x04 \x03(\x06R\fawaitedNodes\x12#\n" +
+	"\rskipped_nodes\x18\x05 \x03(\x06R\fskippedNodes\"5\n" +
 	"\aWaivers\x12*\n" +
 	"\x04list\x18\x01 \x03(\v2\x16.sunkv.rollback.WaiverR\x04list\"%\n" +
 	"\rAcceptRequest\x12\x14\n" +

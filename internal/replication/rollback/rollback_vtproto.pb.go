@@ -142,6 +142,11 @@ func (m *Waiver) CloneVT() *Waiver {
 		copy(tmpContainer, rhs)
 		r.AwaitedNodes = tmpContainer
 	}
+	if rhs := m.SkippedNodes; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SkippedNodes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -651,6 +656,15 @@ func (m *Waiver) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SkippedNodes) > 0 {
+		for iNdEx := len(m.SkippedNodes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SkippedNodes[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SkippedNodes)*8))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if len(m.AwaitedNodes) > 0 {
 		for iNdEx := len(m.AwaitedNodes) - 1; iNdEx >= 0; iNdEx-- {
@@ -1257,6 +1271,9 @@ func (m *Waiver) SizeVT() (n int) {
 	}
 	if len(m.AwaitedNodes) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.AwaitedNodes)*8)) + len(m.AwaitedNodes)*8
+	}
+	if len(m.SkippedNodes) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.SkippedNodes)*8)) + len(m.SkippedNodes)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2168,6 +2185,58 @@ func (m *Waiver) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedNodes", wireType)
+			}
+		case 5:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.SkippedNodes = append(m.SkippedNodes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.SkippedNodes) == 0 {
+					m.SkippedNodes = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.SkippedNodes = append(m.SkippedNodes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedNodes", wireType)
 			}
 		default:
 			iNdEx = preIndex

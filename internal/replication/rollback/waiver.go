@@ -13,8 +13,8 @@ import (
 // waiver reaches a node before any entry that depends on it does.
 
 // issueWaiver declares this node's disk current, except to the voters that a replica still waits for.
-func (d *Detector) issueWaiver() {
-	waiver := &Waiver{NodeId: d.identity.NodeId, Id: d.config.Loop.Rand().Uint64(), Boots: d.identity.Boots}
+func (d *Detector) issueWaiver(skippedNodes []uint64) {
+	waiver := &Waiver{NodeId: d.identity.NodeId, Id: d.config.Loop.Rand().Uint64(), Boots: d.identity.Boots, SkippedNodes: skippedNodes}
 	for _, node := range d.ListAwaitedNodes() {
 		waiver.AwaitedNodes = append(waiver.AwaitedNodes, uint64(node))
 	}
@@ -24,6 +24,18 @@ func (d *Detector) issueWaiver() {
 func (d *Detector) storeWaiver(waiver *Waiver) {
 	d.waivers.List, d.writer.areWaiversDirty = append(d.waivers.List, waiver), true
 	d.afterDurable(d.writer.prepared+1, d.advanceState)
+	d.onWaiver(topology.NodeID(waiver.NodeId), waiver.SkippedNodes)
+}
+
+// OnWaiver implements shard.DiskGuard.
+func (d *Detector) OnWaiver(callback func(topology.NodeID, []uint64)) { d.onWaiver = callback }
+
+// WaiverDigest implements shard.DiskGuard.
+func (d *Detector) WaiverDigest() (digest uint64) {
+	for _, waiver := range d.waivers.List {
+		digest ^= waiver.Id
+	}
+	return digest
 }
 
 // receiveWaivers stores the waivers that are new, and abandons the node id if one of them voids a write of this node.

@@ -59,7 +59,8 @@ type Service struct {
 	// tombstones holds the sweep state of the shards that have one. A change replaces the value.
 	tombstones map[shard.ID]*Tombstones
 	// bulkCount is the number of transfers with an openBulk.
-	bulkCount int
+	bulkCount    int
+	waiverDigest uint64
 
 	scheduler scheduler
 	receiver  receiver
@@ -139,6 +140,7 @@ func (s *Service) Stage(request Request) (Progress, error) {
 	t := s.ensureTransfer(id)
 	isRaised := t.request != nil && t.request.Priority > PriorityDemand && request.Priority <= PriorityDemand
 	t.setRequest(request, s.config.Loop.Now())
+	t.request.needsPass = t.request.needsPass || t.copy.cursor.GetWaiverDigest() != s.waiverDigest
 	if t.stream != nil {
 		s.adaptStream(t, isRaised)
 	}

@@ -103,8 +103,10 @@ type Cursor struct {
 	ChangeIndexStart uint64 `protobuf:"varint,11,opt,name=change_index_start,json=changeIndexStart,proto3" json:"change_index_start,omitempty"`
 	ChangeIndexBytes uint64 `protobuf:"varint,12,opt,name=change_index_bytes,json=changeIndexBytes,proto3" json:"change_index_bytes,omitempty"`
 	// Those of the Chunk at high_index.
-	IsLoading     bool   `protobuf:"varint,14,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
-	IndexOffset   uint64 `protobuf:"varint,15,opt,name=index_offset,json=indexOffset,proto3" json:"index_offset,omitempty"`
+	IsLoading   bool   `protobuf:"varint,14,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
+	IndexOffset uint64 `protobuf:"varint,15,opt,name=index_offset,json=indexOffset,proto3" json:"index_offset,omitempty"`
+	// The node's shard.DiskGuard.WaiverDigest when the copy began.
+	WaiverDigest  uint64 `protobuf:"fixed64,20,opt,name=waiver_digest,json=waiverDigest,proto3" json:"waiver_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,6 +235,13 @@ func (x *Cursor) GetIsLoading() bool {
 func (x *Cursor) GetIndexOffset() uint64 {
 	if x != nil {
 		return x.IndexOffset
+	}
+	return 0
+}
+
+func (x *Cursor) GetWaiverDigest() uint64 {
+	if x != nil {
+		return x.WaiverDigest
 	}
 	return 0
 }
@@ -747,7 +756,7 @@ var File_internal_replication_staging_staging_proto protoreflect.FileDescriptor
 
 const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"\n" +
-	"*internal/replication/staging/staging.proto\x12\rsunkv.staging\"\xd4\x03\n" +
+	"*internal/replication/staging/staging.proto\x12\rsunkv.staging\"\xf9\x03\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
@@ -769,7 +778,8 @@ const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"\x12change_index_bytes\x18\f \x01(\x04R\x10changeIndexBytes\x12\x1d\n" +
 	"\n" +
 	"is_loading\x18\x0e \x01(\bR\tisLoading\x12!\n" +
-	"\findex_offset\x18\x0f \x01(\x04R\vindexOffset\"\xa2\x01\n" +
+	"\findex_offset\x18\x0f \x01(\x04R\vindexOffset\x12#\n" +
+	"\rwaiver_digest\x18\x14 \x01(\x06R\fwaiverDigest\"\xa2\x01\n" +
 	"\n" +
 	"Tombstones\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\x12\x1f\n" +

@@ -37,6 +37,7 @@ func (m *Cursor) CloneVT() *Cursor {
 	r.ChangeIndexBytes = m.ChangeIndexBytes
 	r.IsLoading = m.IsLoading
 	r.IndexOffset = m.IndexOffset
+	r.WaiverDigest = m.WaiverDigest
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -229,6 +230,14 @@ func (m *Cursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WaiverDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WaiverDigest))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.IndexOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IndexOffset))
@@ -773,6 +782,9 @@ func (m *Cursor) SizeVT() (n int) {
 	if m.IndexOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IndexOffset))
 	}
+	if m.WaiverDigest != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1275,6 +1287,16 @@ func (m *Cursor) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaiverDigest", wireType)
+			}
+			m.WaiverDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WaiverDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

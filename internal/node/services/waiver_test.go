@@ -1,0 +1,148 @@
+package services_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"sunkv/internal/replication/rollback"
+	"sunkv/internal/shard"
+	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/testing/virtualtime"
+	"sunkv/internal/topology"
+)
+
+// lossFixture has a shard without a planner.
+type lossFixture struct {
+	*virtualcluster.Cluster
+	t                                *testing.T
+	id                               shard.ID
+	leader, follower, third, learner *virtualcluster.Node
+}
+
+func newLossFixture(t *testing.T) *lossFixture {
+	t.Parallel()
+	f := &lossFixture{t: t, Cluster: virtualcluster.Start(t, virtualcluster.Options{Settings: `{"repair_after_seconds": 20, "region_repair_after_seconds": 20, "retained_share": 10}`})}
+	f.leader = f.Node("frankfurt")
+	f.id = f.CreateShard(f.leader, "s")
+	for _, node := range f.Nodes {
+		if _, isMember := node.Host.Status(f.id); !isMember {
+			f.learner = node
+		} else if node != f.leader {
+			f.follower, f.third = node, f.follower
+		}
+	}
+	// A node without replicas has no room for a retained copy.
+	f.CreateShard(f.learner, "other")
+	f.addReader()
+	return f
+}
+
+func (f *lossFixture) addReader() {
+	f.Change(f.id, func(leader *virtualcluster.Node, _ *shard.Config) error {
+		return leader.Host.AddLearner(f.id, f.learner.Self)
+	})
+	f.SetReaders(f.id, f.learner)
+}
+
+func (f *lossFixture) removeReader() {
+	f.SetReaders(f.id)
+	f.Change(f.id, func(leader *virtualcluster.Node, _ *shard.Config) error {
+		return leader.Host.RemoveLearner(f.id, f.learner.ID())
+	})
+	f.RunFor(3 * time.Second)
+}
+
+// loseWrite commits {s}lost, and what afterWrite does, on the leader and the follower, and rolls the follower back.
+// Only the leader, which stays down, has seen the follower's later sequences.
+func (f *lossFixture) loseWrite(afterWrite func()) {
+	f.SetFilter(func(packet *virtualtime.Packet) bool {
+		return packet.To != f.third.ID() && packet.From != f.third.ID() && (packet.From != f.follower.ID() || packet.To == f.leader.ID())
+	})
+	f.RunFor(4 * time.Second)
+	oldDisk := f.follower.Engine.Clone()
+	f.MustRun(f.leader, "SET", "{s}lost", "value")
+	f.RunFor(time.Second)
+	afterWrite()
+	f.CutPower(f.leader, f.follower)
+	f.RunFor(time.Second)
+	f.follower.Engine = oldDisk
+	f.SetFilter(nil)
+	f.Boot(f.follower)
+	f.RunFor(3 * time.Second)
+}
+
+func (f *lossFixture) requireSuccess(err error) {
+	if err != nil {
+		f.t.Error(err)
+	}
+}
+
+func (f *lossFixture) acceptLoss() {
+	f.third.Guard.AcceptLoss([]string{f.leader.Self.Name}, f.third.Topology.Nodes(), func(_ rollback.Acceptance, err error) { f.requireSuccess(err) })
+}
+
+func (f *lossFixture) removeLeader() {
+	f.WaitUntil("the leader is lost", time.Minute, func() bool { return f.third.Topology.Health(f.leader.ID()) == topology.Lost })
+	f.third.RemoveNode(f.leader.Self.Name, f.requireSuccess)
+}
+
+// reuseIndexes takes the new history beyond the lost one.
+func (f *lossFixture) reuseIndexes() {
+	f.RunFor(8 * time.Second)
+	for range 10 {
+		f.MustRun(f.third, "INCR", "{s}count")
+	}
+	f.RunFor(3 * time.Second)
+}
+
+func (f *lossFixture) expectEqualReplies() {
+	f.t.Helper()
+	expected := f.MustRun(f.third, "MGET", "{s}lost", "{s}count")
+	if reply := f.MustRun(f.learner, "MGET", "{s}lost", "{s}count"); reply != expected || expected != "*2\r\n$-1\r\n$2\r\n10\r\n" {
+		f.t.Fatalf("replicas differ: the learner's node returns %q, and a voter's %q", reply, expected)
+	}
+}
+
+func TestNoLearnerOrCopyServesAWriteWhoseLossWasAccepted(t *testing.T) {
+	for command, giveUpLeader := range map[string]func(*lossFixture){"accept-loss": (*lossFixture).acceptLoss, "remove": (*lossFixture).removeLeader} {
+		for _, holder := range []string{"learner", "restarted learner", "retained copy"} {
+			t.Run(fmt.Sprint(command, ", ", holder), func(t *testing.T) {
+				f := newLossFixture(t)
+				f.loseWrite(func() {
+					if holder == "retained copy" {
+						f.removeReader()
+					}
+				})
+				giveUpLeader(f)
+				if holder == "restarted learner" {
+					f.WaitUntil("the learner has stored the waiver", 5*time.Second, func() bool {
+						return f.follower.Guard.HasWaivers() && f.follower.Guard.ShareWaivers(f.learner.ID())
+					})
+					f.Restart(f.learner)
+				}
+				f.reuseIndexes()
+				f.expectEqualReplies()
+				f.removeReader()
+				f.addReader()
+				f.expectEqualReplies()
+			})
+		}
+	}
+}
+
+func TestNoTimeoutGivesUpADrainingNode(t *testing.T) {
+	f := newLossFixture(t)
+	f.third.RemoveNode(f.leader.Self.Name, f.requireSuccess)
+	f.RunFor(2 * time.Second)
+	f.loseWrite(func() {})
+	f.RunFor(time.Minute)
+	if reply, err := f.Run(f.third, "GET", "{s}lost"); err == nil {
+		t.Fatalf("read %q while a rollback could not be ruled out", reply)
+	}
+	f.Boot(f.leader)
+	f.RunFor(15 * time.Second)
+	if reply := f.MustRun(f.third, "GET", "{s}lost"); reply != "$5\r\nvalue\r\n" {
+		t.Fatalf("GET returned %q, expected the acknowledged value", reply)
+	}
+}
