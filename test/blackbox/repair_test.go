@@ -30,6 +30,9 @@ func (f *faultInjector) checkRepair() error {
 	}
 	destroyedRegion, _ := f.destroyedRegion.Load().(string)
 	for _, warning := range status.Warnings {
+		if warning.Code == "disk_filling" {
+			continue // The host's disk holds other data too.
+		}
 		if destroyedRegion == "" || warning.Code != "node_lost" || !strings.Contains(warning.Message, destroyedRegion) {
 			return fmt.Errorf("status of %s: %v", n.Name, status.Warnings)
 		}

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -26,6 +27,7 @@ var operatorSchedules = map[string]func(*operator){
 	"unmount":  (*operator).alternateWithEmptyDirectory,
 	"log":      (*operator).truncateLogFiles,
 	"commands": (*operator).runNeedlessCommands,
+	"drain":    (*operator).killDuringRemoval,
 	"copy":     (*operator).killDuringCopies,
 }
 
@@ -115,6 +117,20 @@ func (p *operator) runNeedlessCommands() {
 			p.logf("%v: %v", arguments, err)
 		}
 	})
+}
+
+// killDuringRemoval lets the repair delay of a draining node end. The node must stay a member, and serve again.
+func (p *operator) killDuringRemoval() {
+	order := p.random.Perm(len(p.nodes))
+	n, other := p.nodes[order[0]], p.nodes[order[1]]
+	p.retryAdminCommand("settings", "--repair-after", "5s", "--region-repair-after", "5s")
+	var removal sync.WaitGroup
+	removal.Go(func() { p.expectRefusal("node", "remove", n.Name, "--admin", other.AdminAddress) })
+	time.Sleep(2 * time.Second)
+	p.stopNodes(syscall.SIGKILL, n)
+	removal.Wait()
+	p.retryAdminCommand("settings", "--repair-after", "5m", "--region-repair-after", "1h")
+	p.startNodes(n)
 }
 
 // killDuringCopies moves a large shard through all regions twice. The second visit starts from a retained copy, which

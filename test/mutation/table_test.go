@@ -116,7 +116,7 @@ var mutations = []mutation{
 		{"replication/multiraft/acknowledgments.go", "h.config.Guard.HasStoredSequence(from)", "true"},
 	}},
 	{"silent_voter", "internal/node/services:TestNoTimeoutEndsWaitForSilentVoter", `read "old"`, []patch{
-		{"replication/rollback/contact.go", "return c.isCleared ||", "return c.isCleared || d.config.Liveness.SilentFor(c.node) > time.Minute ||"},
+		{"replication/rollback/detector.go", "!c.isCleared && (", "!c.isCleared && (d.config.Liveness.SilentFor(c.node) > 60e9 || "},
 	}},
 	{"cold_boot_majority", "internal/node/services:TestRollbackThatOnlyOneOfTwoWitnessesHasSeen", `read "old"`, []patch{
 		{"replication/rollback/continuity.go", "return countMajority(witnessCount)", "return countHalf(witnessCount)"},

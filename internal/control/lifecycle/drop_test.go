@@ -10,6 +10,8 @@ import (
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/lifecycle"
 	"sunkv/internal/kv"
+	"sunkv/internal/node/services"
+	"sunkv/internal/platform/diskspace"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/testing/virtualcluster"
@@ -195,4 +197,18 @@ func TestOperatorWithAStaleRouteFindsTheNewShard(t *testing.T) {
 	_, err := f.newOperator("tokyo").Drop(adminapi.Drop{Name: "s"})
 	f.requireSuccess(err)
 	f.requireSuccess(f.newOperator("frankfurt").Create(adminapi.Residency{Name: "s", Regions: westernRegions}))
+}
+
+func TestDropFreesNearlyFullDisks(t *testing.T) {
+	usage := diskspace.Usage{AvailableBytes: 100 << 30, SizeBytes: 100 << 30}
+	f := newFixture(t, virtualcluster.Options{Configure: func(config *services.Config) {
+		config.MeasureDisk = func() (diskspace.Usage, error) { return usage, nil }
+	}})
+	id := f.CreateShard(f.Node("tokyo"), "s")
+	usage.AvailableBytes = 1 << 28
+	f.RunFor(3 * time.Second)
+	_, err := f.Run(f.Node("tokyo"), "SET", "{s}key", "value")
+	f.requireError(err, kv.ErrUnavailable, "disk of node")
+	f.dropShard("mumbai", "s")
+	f.waitForHolders(id)
 }

@@ -15,6 +15,7 @@ import (
 	"sunkv/internal/storage/memstore"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
+	"sunkv/internal/topology"
 )
 
 // lastValue is the last acknowledged value of the key {s}key.
@@ -131,6 +132,7 @@ func TestRemovedNodeStaysASourceUntilItsShardIsRecovered(t *testing.T) {
 	f.MustRun(removed, "SET", "{s}key", lastValue)
 	f.crashOutlyingVoters()
 	f.Restart(f.Node("virginia"))
+	f.WaitUntil("the node is lost", waitTimeout, func() bool { return f.Node("tokyo").Topology.Health(removed.ID()) == topology.Lost })
 	f.Node("tokyo").RemoveNode(removed.Self.Name, f.requireSuccess)
 	f.WaitUntil("the node is removed", waitTimeout, func() bool { return f.Node("tokyo").Membership.IsRetired(removed.ID()) })
 	f.Restart(removed)

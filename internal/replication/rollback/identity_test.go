@@ -81,8 +81,8 @@ func TestAbandonedDiskKeepsItsReplicasUnderANewID(t *testing.T) {
 }
 
 func TestQuorumsOfWitnessesIntersect(t *testing.T) {
-	for witnessCount := 2; witnessCount < 10; witnessCount++ {
-		if majority, half := countMajority(witnessCount), countHalf(witnessCount); majority+half != witnessCount+1 || half == witnessCount {
+	for witnessCount := 1; witnessCount <= 12; witnessCount++ {
+		if majority, half := countMajority(witnessCount), countHalf(witnessCount); majority+half != witnessCount+1 || witnessCount > 1 && half == witnessCount {
 			t.Errorf("%d witnesses have quorums of %d and %d", witnessCount, majority, half)
 		}
 	}
