@@ -30,9 +30,11 @@ type JoinRequest struct {
 	// The version of the sender's State.
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// The number of orphaned replicas at the sender.
-	OrphanCount   uint32 `protobuf:"varint,3,opt,name=orphan_count,json=orphanCount,proto3" json:"orphan_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OrphanCount uint32 `protobuf:"varint,3,opt,name=orphan_count,json=orphanCount,proto3" json:"orphan_count,omitempty"`
+	// Another member is admitting the node. The receiver only notes it, for `status` and a recovery of the catalog.
+	IsAnnouncement bool `protobuf:"varint,10,opt,name=is_announcement,json=isAnnouncement,proto3" json:"is_announcement,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *JoinRequest) Reset() {
@@ -84,6 +86,13 @@ func (x *JoinRequest) GetOrphanCount() uint32 {
 		return x.OrphanCount
 	}
 	return 0
+}
+
+func (x *JoinRequest) GetIsAnnouncement() bool {
+	if x != nil {
+		return x.IsAnnouncement
+	}
+	return false
 }
 
 type JoinReply struct {
@@ -336,11 +345,13 @@ var File_internal_control_membership_bootstrap_bootstrap_proto protoreflect.File
 
 const file_internal_control_membership_bootstrap_bootstrap_proto_rawDesc = "" +
 	"\n" +
-	"5internal/control/membership/bootstrap/bootstrap.proto\x12\x0fsunkv.bootstrap\x1a;internal/control/membership/clusterstate/clusterstate.proto\"z\n" +
+	"5internal/control/membership/bootstrap/bootstrap.proto\x12\x0fsunkv.bootstrap\x1a;internal/control/membership/clusterstate/clusterstate.proto\"\xa3\x01\n" +
 	"\vJoinRequest\x12.\n" +
 	"\x04node\x18\x01 \x01(\v2\x1a.sunkv.clusterstate.MemberR\x04node\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
-	"\forphan_count\x18\x03 \x01(\rR\vorphanCount\"|\n" +
+	"\forphan_count\x18\x03 \x01(\rR\vorphanCount\x12'\n" +
+	"\x0fis_announcement\x18\n" +
+	" \x01(\bR\x0eisAnnouncement\"|\n" +
 	"\tJoinReply\x12/\n" +
 	"\x05state\x18\x01 \x01(\v2\x19.sunkv.clusterstate.StateR\x05state\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x12$\n" +

@@ -27,6 +27,7 @@ func (m *JoinRequest) CloneVT() *JoinRequest {
 	r := new(JoinRequest)
 	r.Version = m.Version
 	r.OrphanCount = m.OrphanCount
+	r.IsAnnouncement = m.IsAnnouncement
 	if rhs := m.Node; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterstate.Member }); ok {
 			r.Node = vtpb.CloneVT()
@@ -188,6 +189,16 @@ func (m *JoinRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsAnnouncement {
+		i--
+		if m.IsAnnouncement {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.OrphanCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OrphanCount))
@@ -536,6 +547,9 @@ func (m *JoinRequest) SizeVT() (n int) {
 	if m.OrphanCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OrphanCount))
 	}
+	if m.IsAnnouncement {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -769,6 +783,26 @@ func (m *JoinRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAnnouncement", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAnnouncement = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -97,20 +97,20 @@ func (s *Service) TryJoin() {
 func (s *Service) askToJoin(address string, done func()) {
 	j := &s.join
 	s.config.Network.Discover(address, func(node topology.Node, clusterID uint64, err error) {
-		ownClusterID, isAdmission := s.layout().State.ClusterId, clusterID != 0
-		if err != nil || node.ID == s.config.Self.ID || ownClusterID != 0 && clusterID != ownClusterID || isAdmission && j.isAdmissionPending {
+		ownClusterID, isAdmission := s.layout().State.ClusterId, clusterID != 0 && !j.isAdmissionPending
+		if err != nil || node.ID == s.config.Self.ID || ownClusterID != 0 && clusterID != ownClusterID {
 			s.config.Logger.Debug("not joining through an address", "address", address, "cluster_id", clusterID, "error", err)
 			done()
 			return
 		}
 		j.isAdmissionPending = j.isAdmissionPending || isAdmission
 		request, sent := &JoinRequest{Node: clusterstate.NewMember(s.config.Self), Version: s.layout().State.Version}, s.config.Loop.Now()
-		request.OrphanCount = uint32(s.config.CountOrphans())
+		request.OrphanCount, request.IsAnnouncement = uint32(s.config.CountOrphans()), clusterID != 0 && !isAdmission
 		j.method.Call(node.ID, peer.ClassReplication, peer.Marshal(request), joinTimeout, func(payload []byte, err error) {
 			j.isAdmissionPending = j.isAdmissionPending && !isAdmission
 			done()
 			var reply JoinReply
-			if err == nil && reply.UnmarshalVT(payload) == nil {
+			if err == nil && !request.IsAnnouncement && reply.UnmarshalVT(payload) == nil {
 				s.recordJoinRoundTrip(node.Region, sent)
 				s.receiveJoinReply(&reply)
 			}
@@ -155,6 +155,8 @@ func (s *Service) serveJoin(message peer.Message, reply func([]byte)) {
 		s.addCandidate(node, int(request.OrphanCount))
 	}
 	switch {
+	case request.IsAnnouncement:
+		reply(nil)
 	case err != nil, s.layout().State.Version == 0, known.IsRetired(), !known.IsUnlisted() && known.ToNode() == node:
 		answer(err)
 	default:
