@@ -79,7 +79,7 @@ type Client struct {
 	facade  *redis.Client
 	options Options
 	nodes   *nodeSet
-	// tailStarts is a semaphore that keeps the first reads of new tails to half of a pool.
+	// tailStarts is a semaphore that keeps findEndAfterDeletion to half of a pool.
 	tailStarts chan struct{}
 	// publishSlot selects the one node that gets all messages, which keeps them in order.
 	publishSlot uint16

@@ -46,6 +46,25 @@ func (c *Client) resolveTailStart(ctx context.Context, key, afterID string) (str
 	if afterID != "$" && afterID != "0" && afterID != "0-0" {
 		return afterID, nil
 	}
+	if afterID == "$" {
+		if newest, err := c.readStream(ctx, key, "+", 1, 0); len(newest) > 0 {
+			return newest[0].ID, nil
+		} else if err != nil && findTrimmedID(err) == "" {
+			return "", err
+		}
+	}
+	oldest, err := c.readStream(ctx, key, "0", 1, 0)
+	switch trimmedID := findTrimmedID(err); {
+	case afterID == "$" && (len(oldest) > 0 || trimmedID != ""):
+		return c.findEndAfterDeletion(ctx, key)
+	case trimmedID != "":
+		return trimmedID, nil
+	}
+	return "0", err
+}
+
+// findEndAfterDeletion resolves "$" for a stream whose last entry was deleted, in which "+" finds nothing.
+func (c *Client) findEndAfterDeletion(ctx context.Context, key string) (string, error) {
 	select {
 	case c.tailStarts <- struct{}{}:
 		defer func() { <-c.tailStarts }()
@@ -56,7 +75,7 @@ func (c *Client) resolveTailStart(ctx context.Context, key, afterID string) (str
 	newest, oldest := block.XRevRangeN(ctx, key, "+", "-", 1), block.Do(ctx, "xread", "count", 1, "trimmed", "error", "streams", key, "0")
 	_, _ = block.Exec(ctx)
 	entries, err := newest.Result()
-	if afterID == "$" && len(entries) > 0 {
+	if len(entries) > 0 {
 		return entries[0].ID, err
 	}
 	return cmp.Or(findTrimmedID(oldest.Err()), "0"), err
@@ -71,12 +90,7 @@ func findTrimmedID(err error) string {
 }
 
 func (c *Client) readEntriesAfter(ctx context.Context, key, lastID string, count int) ([]redis.XMessage, error) {
-	read := redis.NewXMessageSliceCmd(ctx, "xtail")
-	c.runWithRetries(ctx, &request{
-		commands: []redis.Cmder{read}, key: key, hasKey: true, blockTimeout: tailBlockTimeout - rand.N(tailBlockTimeout/2),
-		tailArguments: []string{"count", strconv.Itoa(count), "trimmed", "error", "streams", key, lastID},
-	})
-	switch entries, err := read.Result(); {
+	switch entries, err := c.readStream(ctx, key, lastID, count, tailBlockTimeout-rand.N(tailBlockTimeout/2)); {
 	case err == nil:
 		return entries, nil
 	case redis.HasErrorPrefix(err, "reply exceeds the limit") && count > tailSafeBatchCount:
@@ -88,7 +102,17 @@ func (c *Client) readEntriesAfter(ctx context.Context, key, lastID string, count
 	}
 }
 
-// sendTail makes one attempt of a request of readEntriesAfter. A retry, or the trial of a suspect node, does not block,
+// readStream uses no connection of the pool.
+func (c *Client) readStream(ctx context.Context, key, afterID string, count int, blockTimeout time.Duration) ([]redis.XMessage, error) {
+	read := redis.NewXMessageSliceCmd(ctx, "xtail")
+	c.runWithRetries(ctx, &request{
+		commands: []redis.Cmder{read}, key: key, hasKey: true, blockTimeout: blockTimeout,
+		tailArguments: []string{"count", strconv.Itoa(count), "trimmed", "error", "streams", key, afterID},
+	})
+	return read.Result()
+}
+
+// sendTail makes one attempt of a request of readStream. A retry, or the trial of a suspect node, does not block,
 // because its success must be known at once.
 func (r *request) sendTail(ctx context.Context, target *node) {
 	arguments := r.tailArguments

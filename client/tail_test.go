@@ -81,3 +81,27 @@ func TestTailLeavesASilentNode(t *testing.T) {
 		break
 	}
 }
+
+func TestTailFromTheEndYieldsOnlyNewEntries(t *testing.T) {
+	for _, change := range [][]any{{"xlen", "s"}, {"del", "s"}, {"xdel", "s", "2-0"}, {"xtrim", "s", "maxlen", 0}, {"xtrim", "s", "maxlen", 1}} {
+		c, near, _ := startRegions(t, client.Options{})
+		addEntry := func(id string) {
+			expectResult(t, c.XAdd(t.Context(), &redis.XAddArgs{Stream: "s", ID: id, Values: []any{"f", "v"}}), id)
+		}
+		addEntry("1-0")
+		addEntry("2-0")
+		c.Do(t.Context(), change...)
+		firstID := make(chan string, 1)
+		go func() {
+			for entry := range c.TailStream(t.Context(), "s", "$") {
+				firstID <- entry.ID
+				return
+			}
+		}()
+		testwait.Until(t, "the tail blocks", func() bool { return near.Executor.(*kvtest.Executor).BlockedCount()+len(firstID) > 0 })
+		addEntry("3-0")
+		if id := testwait.Receive(t, firstID); id != "3-0" {
+			t.Errorf("after %v, the first id is %q, expected 3-0", change, id)
+		}
+	}
+}

@@ -19,11 +19,17 @@ import (
 )
 
 var (
-	shardCount = flag.Int("shards", 10_000, "number of shards whose streams are tailed")
-	settleTime = flag.Duration("settle", time.Minute, "time for which tails are idle before their cost is measured")
+	shardCount   = flag.Int("shards", 10_000, "number of shards whose streams are tailed")
+	missingCount = flag.Int("missing", 0, "number of tails whose shard does not exist until its first entry")
+	idleTime     = flag.Duration("idle", 30*time.Second, "time for which tails are idle before their cost is measured, and while it is")
 )
 
-func formatStream(index int) string { return fmt.Sprintf("{w%d}events:%d", index%*shardCount, index) }
+func formatStream(index int) string {
+	if index < *missingCount {
+		return fmt.Sprintf("{missing%d}events", index)
+	}
+	return fmt.Sprintf("{w%d}events:%d", index%*shardCount, index)
+}
 
 func newClient(b *testing.B, node devcluster.Node) *client.Client {
 	c, err := client.New(client.Options{Regions: [][]string{{node.ClientAddress}}})
@@ -45,9 +51,9 @@ func readCPUSeconds(cluster *devcluster.Cluster) (seconds float64) {
 	return seconds
 }
 
-func reportIdleCost(b *testing.B, cluster *devcluster.Cluster, name string) {
+func reportIdleCost(b *testing.B, cluster *devcluster.Cluster, name string, duration time.Duration) {
 	startBytes, startSeconds := cluster.WANBytes(), readCPUSeconds(cluster)
-	time.Sleep(*duration)
+	time.Sleep(duration)
 	b.ReportMetric(float64(cluster.WANBytes()-startBytes)/1000/duration.Seconds(), name+"-link-kB/s")
 	b.ReportMetric((readCPUSeconds(cluster)-startSeconds)/duration.Seconds(), name+"-cores")
 }
@@ -56,11 +62,11 @@ func reportIdleCost(b *testing.B, cluster *devcluster.Cluster, name string) {
 func BenchmarkTails(b *testing.B) {
 	ctx, cluster := b.Context(), processcluster.StartCluster(b, devcluster.Options{Policy: "static"})
 	nodes := cluster.Nodes()
+	reportIdleCost(b, cluster, "empty", *duration)
 	reader, writers := newClient(b, nodes[0]), []*client.Client{newClient(b, nodes[0]), newClient(b, nodes[1])}
 	runConcurrently(b, *shardCount, func(index int) error {
 		return writers[index%2].Set(ctx, fmt.Sprintf("{w%d}key", index), "value", 0).Err()
 	})
-	reportIdleCost(b, cluster, "without-tails")
 	deliveries, reads, origin := newLatencies(), newLatencies(), time.Now()
 	var failureCount atomic.Int64
 	for index := range *subscriberCount {
@@ -75,8 +81,8 @@ func BenchmarkTails(b *testing.B) {
 			}
 		}()
 	}
-	time.Sleep(*settleTime)
-	reportIdleCost(b, cluster, "idle")
+	time.Sleep(*idleTime)
+	reportIdleCost(b, cluster, "idle", *idleTime)
 
 	var requests sync.WaitGroup
 	start, requestCount := time.Now(), int(*duration/(2*time.Millisecond))
@@ -95,7 +101,9 @@ func BenchmarkTails(b *testing.B) {
 		})
 	}
 	requests.Wait()
-	time.Sleep(time.Second)
+	for end := time.Now().Add(6 * time.Second); time.Now().Before(end) && deliveries.merge().TotalCount() < int64(requestCount); {
+		time.Sleep(100 * time.Millisecond)
+	}
 	reads.report(b, "get")
 	deliveries.report(b, "entry")
 	b.ReportMetric(float64(failureCount.Load()), "failures")

@@ -23,7 +23,7 @@ func TestSocketIOAdaptersDeliverBetweenRegionsAcrossAHandoff(t *testing.T) {
 	}
 	for _, name := range []string{
 		"plain/ioredis/standalone", "plain/ioredis/cluster", "plain/node-redis/standalone", "plain/node-redis/cluster",
-		"sharded/ioredis/standalone", "sharded/node-redis/standalone", "sharded/node-redis/cluster",
+		"sharded/ioredis/standalone", "sharded/ioredis/cluster", "sharded/node-redis/standalone", "sharded/node-redis/cluster",
 		"streams/ioredis/standalone", "streams/ioredis/cluster", "streams/node-redis/standalone", "streams/node-redis/cluster",
 	} {
 		t.Run(name, func(t *testing.T) {

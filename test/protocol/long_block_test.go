@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/shard"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -14,13 +15,39 @@ func TestLongBlockEndsSoonAfterItsReplicaIsCutOff(t *testing.T) {
 	c.CreateShard(leader, "acme")
 	endedCount := 0
 	for _, node := range c.Nodes {
-		request := c.NewRequest(node, "XREAD", "BLOCK", "0", "STREAMS", "{acme}events", "0")
-		request.BlockFor, request.Deadline = time.Minute, request.Deadline.Add(time.Minute)
-		node.Executor.Submit(request, func(kv.Response) { endedCount++ })
+		startLongBlock(c, node, func() { endedCount++ })
 	}
 	if c.RunFor(20 * time.Second); endedCount != 0 {
 		t.Fatalf("%d reads ended without a failure", endedCount)
 	}
 	c.Isolate(leader.ID())
 	c.WaitUntil("all reads have ended", 2*time.Second, func() bool { return endedCount == len(c.Nodes) })
+}
+
+func TestLongBlockNoticesAWriteAfterItsReplicaLosesItsRole(t *testing.T) {
+	for _, isRemoved := range []bool{false, true} {
+		c := virtualcluster.Start(t, virtualcluster.Options{})
+		leader, reader := c.Node("tokyo"), c.Node("frankfurt")
+		id := c.CreateShard(leader, "acme")
+		c.Change(id, func(leader *virtualcluster.Node, _ *shard.Config) error {
+			return leader.Host.AddLearner(id, reader.Self)
+		})
+		c.SetReaders(id, reader)
+		hasEnded := false
+		startLongBlock(c, reader, func() { hasEnded = true })
+		c.SetReaders(id)
+		if isRemoved {
+			c.Change(id, func(leader *virtualcluster.Node, _ *shard.Config) error {
+				return leader.Host.RemoveLearner(id, reader.ID())
+			})
+		}
+		c.MustRun(leader, "XADD", "{acme}events", "*", "f", "v")
+		c.WaitUntil("the read has ended", time.Second, func() bool { return hasEnded })
+	}
+}
+
+func startLongBlock(c *virtualcluster.Cluster, node *virtualcluster.Node, done func()) {
+	request := c.NewRequest(node, "XREAD", "BLOCK", "0", "STREAMS", "{acme}events", "0")
+	request.BlockFor, request.Deadline = time.Minute, request.Deadline.Add(time.Minute)
+	node.Executor.Submit(request, func(kv.Response) { done() })
 }

@@ -24,7 +24,7 @@ async function startGateway(address) {
   const adapter =
     adapterName === "streams"
       ? createStreamsAdapter(publisher)
-      : (adapterName === "plain" ? createAdapter : createShardedAdapter)(publisher, await connectClient(library, mode, address));
+      : (adapterName === "plain" ? createAdapter : createShardedAdapter)(publisher, await connectClient(library, mode, address, adapterName === "sharded"));
   const listener = createServer().listen(0, "127.0.0.1");
   const namespace = new Server(listener, { adapter }).of(namespaceName);
   await once(listener, "listening");
@@ -71,8 +71,9 @@ async function main() {
     expected.push(expected.length);
   }
   for (const { numbers } of gateways) {
-    await waitUntil("the last number arrives", () => numbers.at(-1) === expected.at(-1));
-    assert.deepEqual(numbers, expected);
+    await waitUntil("all numbers arrive", () => numbers.length >= expected.length);
+    // A cluster client sends each PUBLISH to a random node, and different connections have no order.
+    assert.deepEqual(adapterName === "plain" && mode === "cluster" ? numbers.sort((a, b) => a - b) : numbers, expected);
   }
   process.exit(0);
 }

@@ -6,14 +6,15 @@ const { createClient, createCluster } = require("redis");
  * @param {string} library "ioredis" or "node-redis"
  * @param {string} mode "standalone" or "cluster"
  * @param {string} address
+ * @param {boolean} [shardedSubscribers] the option that an ioredis cluster needs for SSUBSCRIBE
  * @returns {Promise<any>}
  */
-async function connectClient(library, mode, address) {
+async function connectClient(library, mode, address, shardedSubscribers = false) {
   const url = `redis://${address}`;
   if (library === "node-redis") {
     return (mode === "cluster" ? createCluster({ rootNodes: [{ url }] }) : createClient({ url })).connect();
   }
-  const client = mode === "cluster" ? new Redis.Cluster([url]) : new Redis(url);
+  const client = mode === "cluster" ? new Redis.Cluster([url], { shardedSubscribers }) : new Redis(url);
   await client.ping();
   return client;
 }
