@@ -93,7 +93,10 @@ func TestTailFromTheEndYieldsOnlyNewEntries(t *testing.T) {
 		c.Do(t.Context(), change...)
 		firstID := make(chan string, 1)
 		go func() {
-			for entry := range c.TailStream(t.Context(), "s", "$") {
+			for entry, err := range c.TailStream(t.Context(), "s", "$") {
+				if err != nil {
+					t.Error(err)
+				}
 				firstID <- entry.ID
 				return
 			}
