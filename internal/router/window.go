@@ -14,9 +14,9 @@ const (
 	minWindowBytes = 32 << 10
 	maxWindowBytes = 64 << 20
 	// A burst of burstReadCount reads may always wait for a window. A queue that lasts for maxBurstDuration is an
-	// overload, in which waiting adds latency and no throughput.
+	// overload, in which waiting adds latency and no throughput. A failover or a return ends sooner.
 	burstReadCount   = 512
-	maxBurstDuration = time.Second
+	maxBurstDuration = 5 * time.Second
 	// readLinkShare is the share of a link's bandwidth-delay product that forwarded reads may occupy.
 	readLinkShare = 0.75
 	// congestionDelay is the rise of a heartbeat's round trip that shows a queue on the link.

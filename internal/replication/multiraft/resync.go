@@ -26,9 +26,9 @@ const (
 type resyncQueue struct {
 	waiting [replica.ResyncPriorityCount][]shard.ID
 	timer   eventloop.Timer
-	// The current round has sent sentBytes of limitBytes, the last of them at sentAt.
+	// The current round has sent sentBytes of limitBytes, from startedAt to sentAt.
 	sentBytes, limitBytes int
-	sentAt                mono.Time
+	startedAt, sentAt     mono.Time
 	// Followers of replica.ResyncBackground wait until yieldEnd, which never exceeds maxYieldEnd.
 	yieldEnd, maxYieldEnd mono.Time
 }
@@ -50,9 +50,12 @@ func (q *resyncQueue) findNext(now mono.Time) *[]shard.ID {
 }
 
 // finishRound sizes the next round from what this one sent, since an unused budget says nothing about the capacity.
-func (q *resyncQueue) finishRound(delay time.Duration) {
-	factor := min(max(float64(targetResyncDelay)/float64(max(delay, 1)), 0.5), 1.5)
-	limitBytes := int(factor * float64(q.sentBytes))
+// The next round may leave at once, so of a round that was spread over time only the bytes in flight together count.
+func (q *resyncQueue) finishRound(now mono.Time, baseRoundTrip time.Duration) {
+	roundTrip := now.Sub(q.sentAt)
+	factor := min(max(float64(targetResyncDelay)/float64(max(roundTrip-baseRoundTrip, 1)), 0.5), 1.5)
+	inFlightShare := min(float64(roundTrip+targetResyncDelay)/float64(max(now.Sub(q.startedAt), 1)), 1)
+	limitBytes := int(factor * inFlightShare * float64(q.sentBytes))
 	q.sentBytes, q.limitBytes = 0, min(max(limitBytes, minResyncRoundBytes), maxResyncRoundBytes)
 }
 
@@ -78,7 +81,10 @@ func (h *Host) continueResync(l *link) {
 	h.readClock()
 	q := l.resync
 	if q.sentBytes > 0 && h.IsDelivered(l.node, q.sentAt) {
-		q.finishRound(h.env.Now.Sub(q.sentAt) - h.config.Liveness.BaseRoundTrip(l.node))
+		q.finishRound(h.env.Now, h.config.Liveness.BaseRoundTrip(l.node))
+	}
+	if q.sentBytes == 0 {
+		q.startedAt = h.env.Now
 	}
 	for range backgroundBatchCount {
 		list := q.findNext(h.env.Now)
