@@ -30,9 +30,6 @@ const (
 	rankDelay = 200 * time.Millisecond
 	// firstElectionDelay is how long the other voters of a new shard leave the election to its first one.
 	firstElectionDelay = 1500 * time.Millisecond
-	// rejoinInterval is how long loaded idle replicas do not campaign after another one has found its leader at work.
-	// Their own leaders' heartbeats are probably queued behind that one.
-	rejoinInterval = 500 * time.Millisecond
 )
 
 // campaignPermit is the host's consent to the next campaign of a shard without a waiting request.
@@ -67,8 +64,6 @@ type election struct {
 	isFirst bool
 	// yieldsToFirst marks the other voters of a new shard, while they leave the election to that one.
 	yieldsToFirst bool
-	// isLoaded reports that the replica has heard from no leader and no candidate since the node started.
-	isLoaded bool
 	// isFailover is shard.Status.IsFailover.
 	isFailover bool
 	// predecessor is the last leader that the replica lost, and handoffTerm the term that a handoff made it campaign in.
@@ -100,12 +95,9 @@ func (e *election) recordState(oldTerm, oldLeader uint64) {
 		// Only the winner can tell. Another voter may just have been unable to hear a working leader.
 		if e.leader == e.id {
 			e.recordVictory()
-			return
+		} else {
+			*e = election{core: e.core}
 		}
-		if e.isLoaded {
-			e.env.lastRejoinAt = now
-		}
-		*e = election{core: e.core}
 		return
 	}
 	if oldLeader != raft.None {
@@ -158,8 +150,7 @@ func (e *election) isCampaignDue(hasWaitingRequest bool) bool {
 	// One voter whose queues are clear is reason enough: the other may be unable to receive.
 	switch {
 	case hasWaitingRequest:
-	case e.isLoaded && e.env.lastRejoinAt != 0 && !e.pollDeadline(e.env.lastRejoinAt.Add(rejoinInterval)),
-		!e.hasResponsiveVoter(func(node topology.NodeID) bool { return !e.deferIfCongested(node) }):
+	case !e.hasResponsiveVoter(func(node topology.NodeID) bool { return !e.deferIfCongested(node) }):
 		e.permit = permitReturned
 		return false
 	case e.permit != permitGranted:

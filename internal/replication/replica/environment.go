@@ -50,8 +50,6 @@ type Environment struct {
 	FailoverCount  int
 	LastFailoverAt mono.Time
 
-	// lastRejoinAt is when a replica with election.isLoaded last heard from a leader.
-	lastRejoinAt mono.Time
-	window       nodeWindow
+	window nodeWindow
 	buffers
 }

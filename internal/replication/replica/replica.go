@@ -100,7 +100,6 @@ func Load(env *Environment, id shard.ID, stored Stored) (*Replica, error) {
 		r.ensurePeer(lease.Peer{Replica: contact, Node: topology.NodeID(stored.HardState.ContactNode)})
 	}
 	r.election.leaderlessSince = max(env.Now, lease.ComputeVotingStart(r.env.StartedAt))
-	r.election.isLoaded = r.state.Index > initialIndex
 	return r, nil
 }
 

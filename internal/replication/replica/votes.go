@@ -94,7 +94,6 @@ func (r *Replica) campaign() {
 
 func (r *Replica) stepVoteRequest(from lease.Peer, message *Message) {
 	e, now := &r.election, r.env.Now
-	e.isLoaded = false
 	// Rules 3 and 17.
 	if now < lease.ComputeVotingStart(r.env.StartedAt) || r.env.Liveness.FindIssuedNodeLease(from.Node) == nil {
 		return
