@@ -18,7 +18,9 @@ import (
 const (
 	// maxTailInterval is the longest wait of one request of an idle tail. The waits double up to it from blockInterval.
 	maxTailInterval = 30 * time.Second
-	// maxTailPause is the longest pause after requests that return early, as those for a missing shard do.
+	// Requests for a missing shard return early. The pause after them doubles up to pausePerTail for each of the node's
+	// tails, which bounds their total rate, and up to maxTailPause.
+	pausePerTail = 400 * time.Microsecond
 	maxTailPause = 4 * time.Second
 	// maxTailCount limits a node's tails, and also their waiting requests. It is below the load that makes a router busy.
 	maxTailCount = 50_000
@@ -145,7 +147,7 @@ func (t *tail) handleResponse(response kv.Response) {
 	}
 	pause := t.pause
 	if t.request.BlockFor > 0 && now.Sub(t.startTime) < blockInterval*3/4 {
-		t.pause = min(max(2*t.pause, minBlockInterval), maxTailPause)
+		t.pause = max(min(2*t.pause, time.Duration(t.server.tails.count.Load())*pausePerTail, maxTailPause), minBlockInterval)
 	} else {
 		pause, t.pause, t.interval = 0, 0, min(max(2*t.interval, blockInterval), maxTailInterval)
 	}

@@ -1,0 +1,43 @@
+# Publish and subscribe
+
+**Problem.** A chat backend had no fan-out. Messages must need no quorum, keep each publisher's order through a handoff, cross each link once,
+and take the one-way delay plus 10 ms.
+
+## The path
+
+| Option | Verdict |
+| --- | --- |
+| Through the shard's leader | Not built. A detour through a third region costs up to 250 ms, a handoff changes the path, and a leader needs a quorum. |
+| To all nodes, as in Redis Cluster | Not built. The work grows with the cluster. |
+| Through the slot's owner in each region | Not built. One publisher's messages to two shards take two paths and can pass each other. Discarding duplicates needs state per publisher and shard. |
+| **Ask the slot's owner, and send through one relay per sending node and region** | One ordered path between any two nodes, and one sequence number per sending boot. It costs a round trip within the region. |
+
+The slot's owner and its substitute both keep the registrations, and a publisher uses the union. With one copy, a restarted node would answer
+"no subscribers" for a second. A relay that stops still loses messages until it is reported silent; acknowledgements would fix that, and were not built.
+
+`SUBSCRIBE` is confirmed after all responsive directories have it. Otherwise a message published after the confirmation, in another region, could be missed.
+The reply is deferred in the pipeline, so a thousand of them share the round trips, and the connection's other channels do not wait.
+
+## Floods
+
+`TestFloodIsRefusedAndDoesNotFillTheLink` offers 80 Mbit/s to a link of 20 whose capacity the cluster does not know. Virtual time:
+
+| Window per relay | Link backlog | Other effect |
+| --- | --- | --- |
+| Fixed 2 MiB, in the class of forwarded reads | 1,870 ms | 46 of 1,276 accepted messages had not arrived at the end |
+| 1.5 times the last round trip's bytes, plus 64 KiB | under 100 ms | A burst of 200 kB on an idle link took 239 ms, not 51 |
+| **1.5 times, at least 256 KiB** | under 100 ms | |
+
+The last two have their own traffic class, since the window needs its own count of bytes in flight. The window is per sending node, so many flooding nodes can still fill a link.
+
+## Delivery
+
+The bound is one `write` per subscriber. At an assumed 10 µs each on loopback, one message to 10,000 subscribers is 100 ms of processor time, so 10 ms needs ten cores or several nodes.
+Connections are therefore split into one partition per processor, and the event loop only queues a pointer.
+
+## Libraries
+
+- Socket.IO takes `NUMSUB` as the number of its servers. With a standalone client it asks one node, and with a cluster client it adds up all. Both cannot be right in a region with several nodes.
+  Every node gives the total: too high a count ends in a timeout, and too low a count in a silently incomplete answer.
+- Wrong guess: the Socket.IO test first expected order from cluster clients, and failed under the race detector. ioredis and node-redis give `PUBLISH` no key, so each message takes
+  a random connection. For those two cases the test now checks only that each message arrives once.

@@ -1,0 +1,24 @@
+# Many stream tails on one connection
+
+**Problem.** Each `TailStream` held a pooled connection, so 300 of them delayed every other command of the client.
+
+| Option | Verdict |
+| --- | --- |
+| `XREAD BLOCK` across shards | Built for Redis libraries, but not used by the Go client: each entry would resend and reread 10,000 positions. |
+| A subscription that pushes all entries | Not built. A slow consumer needs credits, or it stops the other tails. |
+| **`XTAIL`: one `XREAD`, answered out of order** | The client asks again when it has consumed a batch, which is flow control per tail. It owns the position, so a failover is an ordinary retry. |
+
+go-redis expects replies in order, so the shared connection has its own small decoder. A `PING` each second finds a silent node.
+
+## Idle cost
+
+A blocked read is renewed every 2 s, which would be 5,000 requests a second for 10,000 tails. A tail's wait doubles to 30 s instead. The renewal was also how a read left a replica
+that had failed or was cut off, so the router now ends a long wait when the liveness of any member of its shard changes, and allows one only at a node with which it exchanges heartbeats.
+A reply that is lost while heartbeats continue still delays an entry by up to 30 s.
+
+Tails at one position share one request. A replica admits 8,192 reads, so 10,000 tails of one stream would otherwise fail.
+
+No replica can wake the tail of a missing shard, so it polls. A fixed pause of up to 4 s gave 10,000 such tails a cost of 0.47 cores, and their first entries a p99 of 4.5 s (one run, busy machine).
+That delay also hit a single tail, so the pause now grows with the node's number of tails.
+
+Wrong measurement: a window of 10 s showed no link traffic at all for idle tails. It lay between two waves of renewals. The benchmark now measures a whole period.
