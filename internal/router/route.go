@@ -22,8 +22,8 @@ type shardState struct {
 	isSystem bool
 	// route is nil until a replica or the catalog has described the shard.
 	route *Route
-	// doubtedAt is when route.Leader refused or ignored an attempt, or 0 if it has confirmed its role since.
-	doubtedAt mono.Time
+	// leaderSuspectedAt is when route.Leader refused or ignored an attempt, or 0 if it has confirmed its role since.
+	leaderSuspectedAt mono.Time
 
 	// writes is in sequence order. The first sentWriteCount of them need no attempt now.
 	writes         []*operation
@@ -163,7 +163,7 @@ func (r *Router) forgetRoute(state *shardState) {
 			op.unanswered, op.current = nil, nil
 		}
 	}
-	state.route, state.doubtedAt = nil, 0
+	state.route, state.leaderSuspectedAt = nil, 0
 	state.search.firstConfig, state.search.failedRoundCount, state.search.nextRoundAt = nil, 0, 0
 }
 
@@ -190,7 +190,7 @@ func (r *Router) mergeRoute(state *shardState, received *Route) {
 	// Within a term, the later report wins: the candidate of a handoff is named as its leader, and can lose.
 	if received.Leader != 0 && (received.Term > route.Term || received.Term == route.Term && received.Leader != route.Leader) {
 		route.Leader, route.Term = received.Leader, received.Term
-		state.doubtedAt, state.writeRetryAt, state.readRetryAt = 0, 0, 0
+		state.leaderSuspectedAt, state.writeRetryAt, state.readRetryAt = 0, 0, 0
 		state.search.failedRoundCount, state.search.firstConfig = 0, nil
 	}
 	r.markDirty(state)
@@ -199,8 +199,8 @@ func (r *Router) mergeRoute(state *shardState, received *Route) {
 // markLeaderSuspect stops attempts at the known leader until it answers a probe. A probe follows this node's earlier writes
 // through the same queue, so a write is never sent again while it is still queued.
 func (r *Router) markLeaderSuspect(state *shardState) {
-	if state.doubtedAt == 0 {
-		state.doubtedAt = r.loop.Now()
+	if state.leaderSuspectedAt == 0 {
+		state.leaderSuspectedAt = r.loop.Now()
 	}
 	r.markDirty(state)
 }
@@ -218,7 +218,7 @@ func (r *Router) findLeaderPath(state *shardState, local shard.Status) path {
 	switch {
 	case leader == r.self && local.IsLeader:
 		return path{target: leader, nextHop: leader}
-	case leader == 0 || leader == r.self || state.doubtedAt != 0:
+	case leader == 0 || leader == r.self || state.leaderSuspectedAt != 0:
 		return path{}
 	}
 	isSilent := r.isSilent(leader)

@@ -158,20 +158,20 @@ func (r *Router) handleProbeReply(state *shardState, current *round, from topolo
 	if received.WaitCause != "" {
 		state.lastError = fmt.Errorf("%w: %s", errReplicaWaits, received.WaitCause)
 	}
-	if leader == 0 || received.Leader != route.Leader || received.Term != route.Term || current.startedAt < state.doubtedAt {
+	if leader == 0 || received.Leader != route.Leader || received.Term != route.Term || current.startedAt < state.leaderSuspectedAt {
 		return
 	}
-	isUnreachable := !r.config.Liveness.IsResponsive(leader) && (state.doubtedAt != 0 || r.isSilent(leader))
+	isUnreachable := !r.config.Liveness.IsResponsive(leader) && (state.leaderSuspectedAt != 0 || r.isSilent(leader))
 	switch {
 	case from == leader && !r.isSilent(leader):
 	case from != leader && from != r.self && received.IsLeaderResponsive && isUnreachable:
-		if relay := r.relays[leader]; relay == 0 || state.doubtedAt != 0 || r.isSilent(relay) {
+		if relay := r.relays[leader]; relay == 0 || state.leaderSuspectedAt != 0 || r.isSilent(relay) {
 			r.relays[leader] = from
 		}
 	default:
 		return
 	}
-	state.doubtedAt, state.search.confirmedAt = 0, max(state.search.confirmedAt, current.startedAt)
+	state.leaderSuspectedAt, state.search.confirmedAt = 0, max(state.search.confirmedAt, current.startedAt)
 	r.finishRound(state, current)
 	r.markDirty(state)
 }

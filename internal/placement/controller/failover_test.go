@@ -153,11 +153,11 @@ func TestSecondHolderServesThroughItsOwnersFailure(t *testing.T) {
 	f := startFixture(t, virtualcluster.Options{Seed: 26, NodesPerRegion: 2, Settings: `{"second_holder_share": 0.3}`})
 	owner, substitute := f.findOwner("tokyo"), f.findSubstitute("tokyo")
 	f.fillShard(1 << 20)
-	for index, quietCount := 0, 0; quietCount < 12; index++ {
-		if name := fmt.Sprint("quiet", index); owner.Topology.SlotOwner("tokyo", topology.ComputeSlot(name)) == owner.ID() {
+	for index, idleCount := 0, 0; idleCount < 12; index++ {
+		if name := fmt.Sprint("idle", index); owner.Topology.SlotOwner("tokyo", topology.ComputeSlot(name)) == owner.ID() {
 			f.MustRun(owner, "SET", "{"+name+"}key", string(make([]byte, 1<<20)))
 			f.MustRun(owner, "GET", "{"+name+"}key")
-			quietCount++
+			idleCount++
 		}
 	}
 	f.startClient(owner, substitute)
