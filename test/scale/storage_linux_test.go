@@ -240,7 +240,7 @@ func (r *storageRun) createShards() {
 func (r *storageRun) measureReturn(change func(count int) []message) (readBytes float64) {
 	r.moveShards(homeRegion)
 	messages := change(r.messageCount / storageChangeDivisor)
-	r.waitUntilIdle(3 * time.Second)
+	r.waitUntilIdle(20 * time.Second)
 	before := r.readUsage()
 	r.moveShards(targetRegion)
 	readBytes = r.readUsage().subtract(before).readBytes
