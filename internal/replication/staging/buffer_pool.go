@@ -12,7 +12,7 @@ const maxPooledBytesLog2 = 21
 // collection every second, and each delays reads.
 var bufferPools [maxPooledBytesLog2 + 1]sync.Pool
 
-// takeBuffer returns an empty buffer with room for byteCount bytes.
+// takeBuffer returns an empty buffer with capacity for byteCount bytes.
 func takeBuffer(byteCount int) []byte {
 	class := bits.Len(uint(max(byteCount, 1) - 1))
 	if class >= len(bufferPools) {

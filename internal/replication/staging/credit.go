@@ -101,7 +101,7 @@ func (s *scheduler) pickRequest(class class, link *bandwidth.Link) (index int, r
 
 // admitStream reports whether t has a stream, or may open one on link.
 func (s *scheduler) admitStream(t *transfer, link *bandwidth.Link) bool {
-	return s.service.hasDiskSpace(t) && (t.stream != nil || s.hasStreamRoom(t.position.class, link) && s.service.quota.admit(t))
+	return s.service.hasDiskSpace(t) && (t.stream != nil || s.hasStreamCapacity(t.position.class, link) && s.service.quota.admit(t))
 }
 
 // grantNext gives credit to one of s.requests, or drops one that cannot use it. It returns 0 unless the budget is exhausted.

@@ -19,7 +19,7 @@ func (s *Service) hasDiskSpace(t *transfer) bool {
 	return int64(t.estimateRemainingBytes()) <= s.config.DiskSpace.ComputeHeadroom(reserveFactor)
 }
 
-// computeDiskDeficit returns the bytes of unrequested copies that must go to make room on the disk. It can be negative.
+// computeDiskDeficit returns the bytes of unrequested copies that must go to free disk space. It can be negative.
 func (s *Service) computeDiskDeficit() float64 {
 	return -float64(s.config.DiskSpace.ComputeHeadroom(optionalReserveFactor))
 }

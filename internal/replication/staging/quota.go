@@ -18,7 +18,7 @@ type quota struct {
 	learners map[shard.ID]struct{}
 	// limitBytes is as of the last round. freeBytes is what that round left of it, less the admissions since.
 	limitBytes, freeBytes float64
-	// blocked is the most urgent copy that admit has refused. No other takes its room, and the next round evicts for it.
+	// blocked is the most urgent copy that admit has refused. No other takes its capacity, and the next round evicts for it.
 	blocked *transfer
 }
 
@@ -74,7 +74,7 @@ func (q *quota) computeNeededBytes(t *transfer) float64 {
 	return min(t.computeMissingBytes(), idleQuotaShare*q.limitBytes)
 }
 
-// admit reports whether a pass may start, and reserves its bytes. The scheduler calls it once a link has room, so a
+// admit reports whether a pass may start, and reserves its bytes. The scheduler calls it once a link has capacity, so a
 // queued copy holds none of the quota. Only enforce admits a standby copy.
 func (q *quota) admit(t *transfer) bool {
 	if t.request == nil || t.request.isAdmitted {
@@ -105,7 +105,7 @@ func (q *quota) hasCapacity(t *transfer) bool {
 	return false
 }
 
-// enforce gives the room that learners and incoming voters leave to the idle copies with the most reads per byte, and
+// enforce gives the capacity that learners and incoming voters leave to the idle copies with the most reads per byte, and
 // deletes the others.
 func (q *quota) enforce(transfers []*transfer) {
 	if !q.isEnabled() {

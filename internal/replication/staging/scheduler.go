@@ -240,17 +240,17 @@ func (s *scheduler) fillLink(link *bandwidth.Link) time.Duration {
 	return checkInterval
 }
 
-// hasStreamRoom reports whether a transfer of class may open another stream on link.
-func (s *scheduler) hasStreamRoom(class class, link *bandwidth.Link) bool {
+// hasStreamCapacity reports whether a transfer of class may open another stream on link.
+func (s *scheduler) hasStreamCapacity(class class, link *bandwidth.Link) bool {
 	streamCount := s.service.receiver.linkCounts[link]
 	return streamCount < maxLinkStreamCount || class.isUrgent() && streamCount < 2*maxLinkStreamCount
 }
 
 // chooseSource returns the member behind link from which a transfer should open a stream now, or 0. A transfer that
-// nobody waits for takes any link with room, and an urgent one only the link on which it would finish first.
+// nobody waits for takes any link with capacity, and an urgent one only the link on which it would finish first.
 func (s *scheduler) chooseSource(t *transfer, link *bandwidth.Link) (source topology.NodeID) {
 	isUrgent := t.position.class.isUrgent()
-	if !t.canOpenStream() || !s.hasStreamRoom(t.position.class, link) {
+	if !t.canOpenStream() || !s.hasStreamCapacity(t.position.class, link) {
 		return 0
 	}
 	if t.stripe != nil {
