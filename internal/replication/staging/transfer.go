@@ -191,6 +191,8 @@ func (t *transfer) setRequest(request Request, now mono.Time) {
 		t.request = &stageRequest{needsPass: true, startTime: now}
 	}
 	t.request.Request, t.request.renewalTime, t.shardBytes = request, now, request.SizeBytes
+	// An early announcement may have gone to an earlier leader.
+	t.request.isAnnounced = t.request.isReady
 	cursor := t.copy.cursor
 	if cursor.GetBaseIndex() == 0 || len(cursor.NextKey) > 0 {
 		return
