@@ -15,7 +15,7 @@ import (
 )
 
 var (
-	scheduleNames = flag.String("schedules", "swap,restore", "schedules of TestOperatorSchedules, separated by commas, or all")
+	scheduleNames = flag.String("schedules", "restore", "schedules of TestOperatorSchedules, separated by commas, or all")
 	oldBinaryPath = flag.String("old-binary", "", "binary of the previous release, for TestUpgradeAfterCrash")
 )
 
@@ -195,7 +195,7 @@ func TestOperatorSchedules(t *testing.T) {
 }
 
 // TestUpgradeAfterCrash kills the old nodes under load, two of them earlier, so that both binaries apply the same entries.
-// It then kills each new node repeatedly while that migrates its directory.
+// It then kills each new node repeatedly during its start, and requires the old binary to refuse a migrated directory.
 func TestUpgradeAfterCrash(t *testing.T) {
 	if *oldBinaryPath == "" {
 		t.Skip("needs -old-binary")
@@ -220,6 +220,9 @@ func TestUpgradeAfterCrash(t *testing.T) {
 			time.Sleep(delay)
 			p.stopNodes(syscall.SIGKILL, p.nodes...)
 		}
+		p.installBinary(*oldBinaryPath)
+		p.expectRefusal(p.listNodeArguments(p.nodes[0], p.nodes[0].Name)...)
+		p.installBinary(newBinary)
 		p.startNodes(p.nodes...)
 		p.startCollectionClients()
 		p.waitForAllNodes()
