@@ -33,7 +33,7 @@ func (f *faultInjector) checkRepair() error {
 		if warning.Code == "disk_filling" {
 			continue // The host's disk holds other data too.
 		}
-		if destroyedRegion == "" || warning.Code != "node_lost" || !strings.Contains(warning.Message, destroyedRegion) {
+		if destroyedRegion == "" || warning.Code != "node_lost" && warning.Code != "pin_blocked" || !strings.Contains(warning.Message, destroyedRegion) {
 			return fmt.Errorf("status of %s: %v", n.Name, status.Warnings)
 		}
 	}

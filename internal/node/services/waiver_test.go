@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/rollback"
 	"sunkv/internal/shard"
 	"sunkv/internal/testing/virtualcluster"
@@ -123,12 +124,37 @@ func TestNoLearnerOrCopyServesAWriteWhoseLossWasAccepted(t *testing.T) {
 				}
 				f.reuseIndexes()
 				f.expectEqualReplies()
-				f.removeReader()
+				if status, _ := f.third.Host.Status(f.id); holder == "retained copy" {
+					f.removeReader() // The first removal was lost too.
+				} else if status.Config.FindNode(f.learner.ID()) != nil {
+					t.Error("the learner is still a member")
+					f.removeReader()
+				}
 				f.addReader()
 				f.expectEqualReplies()
 			})
 		}
 	}
+}
+
+// The learner has missed its promotion, and the leader cannot commit without it.
+func TestSuspectLearnerResumesIfItWasPromoted(t *testing.T) {
+	f := newLossFixture(t)
+	f.SetReaders(f.id)
+	f.RunFor(3 * time.Second)
+	f.SetFilter(func(packet *virtualtime.Packet) bool {
+		return packet.To != f.learner.ID() || packet.Kind < peer.KindBaseMultiraft || packet.Kind >= peer.KindBaseRouter
+	})
+	f.requireSuccess(f.leader.Host.SwapVoter(f.id, f.learner.ID(), f.follower.ID()))
+	f.RunFor(2 * time.Second)
+	f.CutPower(f.third)
+	f.Restart(f.follower)
+	f.RunFor(3 * time.Second)
+	f.leader.Guard.AcceptLoss([]string{f.third.Self.Name}, f.leader.Topology.Nodes(), func(_ rollback.Acceptance, err error) { f.requireSuccess(err) })
+	f.WaitUntil("the learner has the waiver", 5*time.Second, f.learner.Guard.HasWaivers)
+	f.SetFilter(nil)
+	f.RunFor(5 * time.Second)
+	f.MustRun(f.leader, "INCR", "{s}count")
 }
 
 func TestNoTimeoutGivesUpADrainingNode(t *testing.T) {

@@ -181,7 +181,10 @@ func (h *Host) dispatch(from topology.NodeID, message *replica.Message) {
 	g := h.groups[id]
 	h.revokeIfRefused(from, message)
 	switch {
-	case message.To == 0, !h.isVerifiedByVoters(message), g != nil && g.isSuspect && !h.resolveSuspect(g, message):
+	case message.To == 0, !h.isVerifiedByVoters(message), g != nil && g.isSuspect && !h.resolveSuspect(g, from, message):
+	case message.Kind == replica.Kind_KIND_PROMOTED:
+	case message.Kind == replica.Kind_KIND_SUSPECT:
+		h.removeSuspect(g, from, message)
 	case message.Kind == replica.Kind_KIND_CREATE:
 		h.CreateShard(message.Config)
 	case message.Kind == replica.Kind_KIND_PREFETCH:

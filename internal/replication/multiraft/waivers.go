@@ -10,7 +10,7 @@ import (
 )
 
 // A learner takes no part in elections, so a leader that is elected after an accepted loss may lack entries that the
-// learner has applied. Such a suspect learner takes no messages, and becomes an orphan once its shard has a leader.
+// learner has applied. Such a suspect learner takes no entries or grants, and asks the leader to remove it.
 
 // handleWaiver marks the learners of the shards that have members on issuer and on one of skippedNodes.
 func (h *Host) handleWaiver(issuer topology.NodeID, skippedNodes []uint64) {
@@ -43,18 +43,39 @@ func (h *Host) setSuspect(isSuspect bool, groups ...*group) {
 	}, func() {})
 }
 
-// resolveSuspect reports whether message may be dispatched. A vote request shows that the learner has been promoted, so
-// that the election compares its log.
-func (h *Host) resolveSuspect(g *group, message *replica.Message) bool {
+// resolveSuspect reports whether message may be dispatched. A learner that has been promoted without knowing it resumes:
+// it lacks an entry that the sender has, or the sender has matched its log.
+func (h *Host) resolveSuspect(g *group, from topology.NodeID, message *replica.Message) bool {
 	switch {
-	case g.isFenced || g.IsRemoved() || message.To != g.ID() || message.Kind == replica.Kind_KIND_MEMBERS:
-		return true
-	case message.Kind.IsVoteRequest():
+	case g.isFenced || g.IsRemoved() || message.To != g.ID():
+	case message.Kind.IsVoteRequest() || message.Kind == replica.Kind_KIND_PROMOTED:
 		h.setSuspect(false, g)
-		return true
 	case message.Kind.IsFromLeader():
-		h.orphans[g.id] = h.config.Self.ID
-		h.Fence(g.id)
+		h.sendReply(from, message, replica.Kind_KIND_SUSPECT)
+		return false
+	case message.Kind == replica.Kind_KIND_GRANT:
+		return false
 	}
-	return false
+	return true
+}
+
+// removeSuspect handles KIND_SUSPECT. If the leader is busy, its next message to the learner causes another.
+func (h *Host) removeSuspect(g *group, from topology.NodeID, message *replica.Message) {
+	if g == nil || !g.isVisible() || !g.Status().IsLeader {
+		return
+	}
+	if config := g.State().Config; slices.Contains(g.ListVoterNodes(), from) {
+		h.sendReply(from, message, replica.Kind_KIND_PROMOTED)
+	} else if config.FindReplica(message.From).Node() == from {
+		settings := config.Settings.CloneVT()
+		if settings != nil {
+			settings.ReaderNodes = slices.DeleteFunc(settings.ReaderNodes, func(node uint64) bool { return node == uint64(from) })
+		}
+		_ = h.Reconfigure(g.id, shard.Change{RemovedLearners: []topology.NodeID{from}, Settings: settings})
+	}
+}
+
+func (h *Host) sendReply(to topology.NodeID, request *replica.Message, kind replica.Kind) {
+	h.queueMessage(to, &replica.Message{Kind: kind, ShardId: request.ShardId, From: request.To, To: request.From})
+	h.scheduleFlush()
 }

@@ -57,6 +57,9 @@ const (
 	// Asks the leader for its commit index, on behalf of the waiting reads with the query id in sequence.
 	Kind_KIND_READ_INDEX          Kind = 52
 	Kind_KIND_READ_INDEX_RESPONSE Kind = 53
+	// A learner that may have applied lost entries asks its leader to remove it. The reply, if any, says that it is a voter.
+	Kind_KIND_SUSPECT  Kind = 60
+	Kind_KIND_PROMOTED Kind = 61
 )
 
 // Enum value maps for Kind.
@@ -84,6 +87,8 @@ var (
 		51: "KIND_PREFETCH",
 		52: "KIND_READ_INDEX",
 		53: "KIND_READ_INDEX_RESPONSE",
+		60: "KIND_SUSPECT",
+		61: "KIND_PROMOTED",
 	}
 	Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":         0,
@@ -108,6 +113,8 @@ var (
 		"KIND_PREFETCH":            51,
 		"KIND_READ_INDEX":          52,
 		"KIND_READ_INDEX_RESPONSE": 53,
+		"KIND_SUSPECT":             60,
+		"KIND_PROMOTED":            61,
 	}
 )
 
@@ -633,7 +640,7 @@ const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"\tTombstone\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12+\n" +
-	"\x06config\x18\x02 \x01(\v2\x13.sunkv.shard.ConfigR\x06config*\xcf\x03\n" +
+	"\x06config\x18\x02 \x01(\v2\x13.sunkv.shard.ConfigR\x06config*\xf4\x03\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_APPEND\x10\x03\x12\x18\n" +
@@ -657,7 +664,9 @@ const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"\fKIND_MEMBERS\x102\x12\x11\n" +
 	"\rKIND_PREFETCH\x103\x12\x13\n" +
 	"\x0fKIND_READ_INDEX\x104\x12\x1c\n" +
-	"\x18KIND_READ_INDEX_RESPONSE\x105B$Z\"sunkv/internal/replication/replicab\x06proto3"
+	"\x18KIND_READ_INDEX_RESPONSE\x105\x12\x10\n" +
+	"\fKIND_SUSPECT\x10<\x12\x11\n" +
+	"\rKIND_PROMOTED\x10=B$Z\"sunkv/internal/replication/replicab\x06proto3"
 
 var (
 	file_internal_replication_replica_replica_proto_rawDescOnce sync.Once
