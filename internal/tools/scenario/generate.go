@@ -34,7 +34,7 @@ type GenerateOptions struct {
 	DaySeconds float64
 	// ShardBytes overrides the preset's mean shard size unless it is 0.
 	ShardBytes int64
-	// DayOffset moves the replay of real-sizes from Monday to a later weekday, with the days before as history.
+	// DayOffset moves the replay of real-sizes from Monday to a later weekday. Hinted teams have history since that week's Monday.
 	DayOffset int
 }
 
@@ -74,11 +74,11 @@ func (o GenerateOptions) resolvePreset() (preset, error) {
 		return recipe, fmt.Errorf("day length is %v seconds: expected 1 to 86400", o.DaySeconds)
 	case o.ShardBytes < 0 || o.ShardBytes > maxShardBytes:
 		return recipe, fmt.Errorf("mean shard size is %d bytes: expected 1 to %d", o.ShardBytes, maxShardBytes)
-	case o.DayOffset < 0 || o.DayOffset > 4 || o.DayOffset > 0 && !recipe.isWave:
-		return recipe, fmt.Errorf("day offset is %d: expected 0, or up to 4 for real-sizes", o.DayOffset)
+	case o.DayOffset < 0 || o.DayOffset > 365 || o.DayOffset%7 > 4 || o.DayOffset > 0 && !recipe.isWave:
+		return recipe, fmt.Errorf("day offset is %d: expected 0, or for real-sizes a weekday up to 365 days after Monday", o.DayOffset)
 	}
 	recipe.meanShardBytes = cmp.Or(float64(o.ShardBytes), recipe.meanShardBytes)
-	recipe.measureStart, recipe.historyDays = recipe.measureStart.AddDate(0, 0, o.DayOffset), recipe.historyDays+o.DayOffset
+	recipe.measureStart, recipe.historyDays = recipe.measureStart.AddDate(0, 0, o.DayOffset), recipe.historyDays+o.DayOffset%7
 	if o.ShardCount != 0 {
 		recipe.linkMbitS *= max(float64(o.ShardCount)/float64(recipe.shardCount), 1)
 		recipe.shardCount = o.ShardCount
