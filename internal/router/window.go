@@ -210,8 +210,11 @@ func (r *Router) drainWindow(window *readWindow) {
 	for window.countWaiting() > 0 && window.inFlightBytes < window.limitBytes {
 		sent := window.takeWaiting()
 		op := sent.op
-		switch {
+		switch local, _ := r.findLocalStatus(op.state); {
 		case op.isFinished || op.isWrite:
+		case !op.wasSent && local.HasLease && local.Config.Id == op.state.route.GetShardId():
+			// The lease has arrived while the read was waiting.
+			r.sendRead(op, path{target: r.self, nextHop: r.self})
 		case op.state.route != nil && r.config.Liveness.SilentFor(sent.nextHop) == 0 && r.forwardRead(sent):
 			sent.window, sent.windowBytes = window, window.estimateBytes(op)
 			window.inFlightBytes += sent.windowBytes
