@@ -75,3 +75,23 @@ Frankfurt is killed at 13:55 for 20 s. The second run also has the other changes
 Frankfurt's refusals got longer. Before, virginia's collapse sent its shards to two other regions, so frankfurt read over more links. Now 38,000 requests fail with a retryable error:
 its clients ask for about 1.4 MB/s per node, and the link to the leaders carries 0.5, catch-up included. Taking clients back only after the catch-up would avoid
 that, but needs a readiness signal that they follow.
+
+## Busiest first
+
+The next goal was no refused read 5 s after the restart. A count of each message kind on the link showed half of it carrying entries that nobody waited for.
+`TestRegionReturnsAtPeak` on 6 nodes, each row on top of the last:
+
+| Change | Last refused read, by seed |
+| --- | --- |
+| Before | 10.7 s |
+| [Failback](machine-failure.md) | 8.4 s |
+| A shard's first replies are estimated from the link's mean | 6.0 s |
+| Followers of shards with forwarded reads precede the heartbeats | 6.7 s, but 14% instead of 2% local reads in the third second |
+| Steps wait in order of their remote reads | 5.5 to 7.5 s |
+| Other followers yield for up to 10 s | 4.4 to 5.1 s |
+| Reads may queue for 5 s instead of 1 s; rounds count only bytes in flight | 4.3 to 4.4 s |
+| A queued read runs locally if the lease has arrived | 3.7 to 4.4 s |
+
+- Yielding exposed an old fault: a trickle of turns grew the round without loading the link, and the next burst queued for 667 ms.
+- Restarted idle replicas sent 1,600 pre-votes a second. Delaying them (fcd364a) gave 4.1 to 4.4 s against 4.3 to 4.4 s, so I removed it.
+- On 60 nodes, the longer queue first made it worse: 5.1 s became 6.4 s. That led to the last row.

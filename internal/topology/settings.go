@@ -14,7 +14,8 @@ type Settings struct {
 	// limit saves disk and costs write latency, so it is off unless disk is short: see journal/copy-limit.md.
 	MaxCopies float64 `json:"max_copies"`
 	// SecondHolderShare is the share of the user data that gets a second lease holder in the region of its users, for
-	// the shards with the most reads per byte. See journal/machine-failure.md.
+	// the shards with the most reads per byte. A share of 0.1 halves the refused reads in a machine's failure, but stored up
+	// to 0.35 more copies, so it is off unless disk is plentiful and links are slow: see journal/machine-failure.md.
 	SecondHolderShare float64 `json:"second_holder_share"`
 	// MaxConcurrentChanges limits the handoffs, swaps and other steps that one node runs at once.
 	MaxConcurrentChanges int `json:"max_concurrent_changes"`
