@@ -81,3 +81,6 @@ that has only led is taken to be like the others, and until anything is measured
 ## Mistakes
 
 - My first estimates left learners out of the stored copies, and showed 3.06 for the commit trace. The figures above are corrected or omitted.
+- A busy shard made 8 swaps in 2 minutes of nearly real time. A swap cost 5 reads, which is less than the noise of such a shard's rates. With 30% of noise, 12 of 2,000 random shards
+  made over 4 swaps in 2 minutes. A deadline for partners that does not depend on the current voters left 11. A swap that must save 10, 25 or 50 ms on an hour's writes left 6, 4 and 3. In those,
+  four regions compete for three voters, so a shard may also swap only 3 times in half an hour. At 50 ms, the estimate for `irregular` 1 improved from 0.56% and 1.49 to 0.55% and 1.47.

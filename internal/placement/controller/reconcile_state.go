@@ -70,6 +70,11 @@ func (s *Service) planShard(led *ledShard, status shard.Status) *reconcileState 
 	if minutes := led.state.HandoffMinutes; len(minutes) > 0 {
 		current.input.LastHandoff = time.Unix(int64(minutes[len(minutes)-1])*60, 0)
 	}
+	for _, minute := range led.state.SwapMinutes {
+		if !isOutsideWindow(minute, uint32(now.Unix()/60), planner.SwapBurstWindow) {
+			current.input.BurstSwapCount++
+		}
+	}
 	if pin := led.state.Pin; pin != nil {
 		current.input.Pin = &planner.Pin{Leader: s.view.findRegion(pin.LeaderRegion), Readers: s.view.findRegions(pin.ReaderRegions)}
 	}

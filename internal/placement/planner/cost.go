@@ -52,7 +52,7 @@ func (p *Planner) computeSwapCost(region int) float64 {
 	if p.input.Voters.Has(region) {
 		return 0
 	}
-	return escalateCost(p.tuning.SwapCost, p.input.SwapCount, MaxSwapCount)
+	return escalateCost(max(p.tuning.SwapCost, p.tuning.SwapHysteresisMs*p.tuning.WriteCostPerMs*p.writesPerHour[0]), p.input.SwapCount, MaxSwapCount)
 }
 
 // estimateMissingBytes returns what a region without a replica lacks.

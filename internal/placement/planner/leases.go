@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"sunkv/internal/shard"
 )
 
 const (
@@ -84,7 +86,7 @@ func (p *Planner) hasBestVotersForLeader() bool {
 func (p *Planner) computeWakeTime(plan *Plan, demandRegions RegionSet) time.Time {
 	interval := maxWakeInterval
 	switch {
-	case plan.Readers != 0:
+	case plan.Readers != 0 || p.input.BurstSwapCount >= shard.VoterCount:
 		interval = fineStep
 	case !plan.NextMove.At.IsZero():
 		remaining := plan.NextMove.At.Sub(p.input.Now) - p.toScenarioDuration(fromSeconds(p.tuning.SwapLeadSeconds))

@@ -52,6 +52,8 @@ const (
 	MaxHandoffCount       = 8
 	MaxSwapCount          = 12
 	MaxLearnerChangeCount = 16
+	// SwapBurstWindow is the period in which demand may replace each voter at most once on average.
+	SwapBurstWindow = 30 * time.Minute
 )
 
 // RegionSet is a set of region indexes.
@@ -168,6 +170,8 @@ type Input struct {
 	IsHeld bool
 	// These count the moves within the last MoveWindow.
 	HandoffCount, SwapCount, LearnerChangeCount int
+	// BurstSwapCount counts the swaps within the last SwapBurstWindow.
+	BurstSwapCount int
 	// LastHandoff is when the leader took over, or the zero value if that was long ago.
 	LastHandoff time.Time
 }
@@ -269,7 +273,7 @@ func (p *Planner) ComputePlan(input *Input) Plan {
 		plan = p.planFixed(input.Home, p.findRegularRegions())
 	default:
 		plan = p.planFromDemand()
-		allowance = moveAllowance{MaxSwapCount - input.SwapCount, MaxLearnerChangeCount - input.LearnerChangeCount}
+		allowance = moveAllowance{min(MaxSwapCount-input.SwapCount, shard.VoterCount-input.BurstSwapCount), MaxLearnerChangeCount - input.LearnerChangeCount}
 	}
 	p.chooseVoters(&plan, &allowance)
 	p.chooseLearners(&plan, &allowance)

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -113,14 +114,14 @@ func TestWaveIsPreparedHoursAhead(t *testing.T) {
 	addTeam(input, virginia, 14, 22, 100)
 	plan := computePlan(input)
 	requireHolders(t, plan, tokyo, 0)
-	if listRegions(plan.Additions, plan.Learners) != setOf(frankfurt, virginia) || plan.Learners[0].Region != frankfurt {
-		t.Fatalf("expected replicas in frankfurt and virginia: %+v", plan)
+	if plan.Voters != setOf(tokyo, singapore, frankfurt) || listRegions(plan.Learners) != setOf(virginia) {
+		t.Fatalf("expected frankfurt to replace oregon, and a learner in virginia: %+v", plan)
 	}
-	if deadline := plan.Learners[0].Deadline; deadline.Before(atHour(6)) || deadline.After(atHour(7.75)) {
+	if deadline := plan.Additions[0].Deadline; deadline.Before(atHour(6)) || deadline.After(atHour(7.75)) {
 		t.Fatalf("deadline %v: expected shortly before 08:00", deadline)
 	}
-	if reason := Explain(input, &plan); !strings.Contains(reason, "frankfurt needs a learner by Tue 0") {
-		t.Fatalf("reason %q does not name the learner", reason)
+	if reason := Explain(input, &plan); !strings.Contains(reason, "frankfurt needs a voter by Tue 0") {
+		t.Fatalf("reason %q does not name the addition", reason)
 	}
 }
 
@@ -330,6 +331,37 @@ func TestPlansAreValidAndConverge(t *testing.T) {
 		}
 		t.Fatalf("still moving after %d steps", maxStepCount)
 	})
+}
+
+// TestVotersDoNotAlternate replans every 5 s for 2 minutes with noisy live rates, without the rising costs that would end any cycle.
+func TestVotersDoNotAlternate(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for trial := range 2000 {
+		input := newInput(8 * random.Float64())
+		voters := random.Perm(6)[:shard.VoterCount]
+		input.Leader, input.Voters = voters[0], setOf(voters...)
+		for _, region := range random.Perm(6)[:2+random.IntN(3)] {
+			start := 24*random.Float64()*random.Float64() - 2
+			addTeam(input, region, start, start+2+8*random.Float64(), math.Pow(10, 1+4*random.Float64()))
+		}
+		history, steady := []RegionSet{input.Voters}, slices.Clone(input.Regions)
+		for range 24 {
+			for region := range steady {
+				input.Regions[region].Live.ReadsPerHour = steady[region].Live.ReadsPerHour * (0.7 + 0.6*random.Float64())
+				input.Regions[region].Live.WritesPerHour = steady[region].Live.WritesPerHour * (0.7 + 0.6*random.Float64())
+			}
+			leader := input.Leader
+			if applyStep(input, computePlan(input)); input.Leader != leader {
+				input.LastHandoff = input.Now
+			}
+			input.Now, input.SwapCount, input.LearnerChangeCount = input.Now.Add(5*time.Second), 0, 0
+			history = slices.Compact(append(history, input.Voters))
+			input.BurstSwapCount = len(history) - 1
+		}
+		if swapCount := len(history) - 1; swapCount > shard.VoterCount {
+			t.Errorf("trial %d has the voters %06b in turn", trial, history)
+		}
+	}
 }
 
 func BenchmarkComputePlan(b *testing.B) {

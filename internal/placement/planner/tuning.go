@@ -19,6 +19,9 @@ type Tuning struct {
 	ConflictShare float64
 	// These are the costs of a shard's first moves of a day. They rise toward the daily limits.
 	HandoffCost, SwapCost, LearnerCost float64
+	// SwapHysteresisMs is the latency that a swap must save each write of an hour at the present rate. For a busy shard,
+	// SwapCost is less than the noise of its rates.
+	SwapHysteresisMs float64
 	// LearnerCostPerWrite is the cost of replicating a write to a learner that holds no lease.
 	LearnerCostPerWrite float64
 	// LinkCostPerSecond and CopiedBytesPerRead price a copy while links and disks are idle: by the real time for which it
@@ -47,6 +50,7 @@ func DefaultTuning(policy Policy) Tuning {
 		LeaseHysteresis:     1.5,
 		HandoffCost:         3,
 		SwapCost:            5,
+		SwapHysteresisMs:    50,
 		LearnerCost:         1,
 		LearnerCostPerWrite: 0.01,
 		ConflictShare:       0.03,

@@ -116,12 +116,11 @@ func (p *Planner) requireQuorumPartner(first, end int, holders RegionSet) {
 	if best == NoRegion {
 		return
 	}
-	// The partner is due when writes would begin to wait for the next best voter.
-	step := first
-	if fallback := p.findNearest(leader, (input.Voters | neighbors).Without(best)); fallback != NoRegion {
-		total, _ := sumDelay(fallback, math.Inf(1))
-		_, step = sumDelay(fallback, total*partnerWriteShare)
-	}
+	// The partner is due when writes would begin to wait for the farthest region. A time that depended on the current
+	// voters would change with each swap, and two partners would displace each other.
+	farthest := slices.Index(input.RoundTripMs[leader], slices.Max(input.RoundTripMs[leader]))
+	total, _ := sumDelay(farthest, math.Inf(1))
+	_, step := sumDelay(farthest, total*partnerWriteShare)
 	rank := stepOffsets[step]
 	if input.CopyBudget == CopiesRefused {
 		if !holders.Has(best) && !input.Voters.Has(best) {

@@ -146,9 +146,9 @@ func (s *shardState) scheduleWake(at time.Time) {
 	}
 }
 
-func countRecentMoves(times []time.Time, now time.Time) (count int) {
+func countRecentMoves(times []time.Time, now time.Time, window time.Duration) (count int) {
 	for _, instant := range times {
-		if now.Sub(instant) <= planner.MoveWindow {
+		if now.Sub(instant) <= window {
 			count++
 		}
 	}
@@ -175,8 +175,9 @@ func (s *shardState) reconcile() {
 		s.scheduleWake(s.busyUntil)
 		return
 	}
-	input.Now, input.HandoffCount, input.SwapCount = p.now, countRecentMoves(s.handoffTimes, p.now), countRecentMoves(s.swapTimes, p.now)
-	input.LearnerChangeCount = countRecentMoves(s.learnerTimes, p.now)
+	input.Now, input.HandoffCount, input.SwapCount = p.now, countRecentMoves(s.handoffTimes, p.now, planner.MoveWindow), countRecentMoves(s.swapTimes, p.now, planner.MoveWindow)
+	input.LearnerChangeCount = countRecentMoves(s.learnerTimes, p.now, planner.MoveWindow)
+	input.BurstSwapCount = countRecentMoves(s.swapTimes, p.now, planner.SwapBurstWindow)
 	s.updateRecentHolders()
 	s.plan = p.planner.ComputePlan(input)
 	s.totals.planCount++
