@@ -103,6 +103,7 @@ func TestReactiveKeepsTheReplicasOfRecentLeaseHolders(t *testing.T) {
 	}
 	f.runShift("virginia", origin+44*scenarioHour, 4, &remoteReadCount)
 	f.RunFor(26 * scenarioHour)
+	f.waitForPlacement(scenarioHour, "virginia [] [frankfurt oregon virginia]")
 	if description := f.describe(); len(description.LearnerRegions) > 0 {
 		t.Errorf("a learner remains a day after its last lease: %+v", description)
 	}

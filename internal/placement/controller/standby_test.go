@@ -2,7 +2,6 @@ package controller_test
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -50,7 +49,5 @@ func TestShardWithoutRoomForCopiesKeepsItsUsersAsVoters(t *testing.T) {
 	f.updateSettings(`{"max_copies": 0}`)
 	f.runShift("tokyo", origin+50*scenarioHour, 6, &remoteReadCount)
 	f.RunFor(origin + 54*scenarioHour - f.Now())
-	if description := f.describe(); description.LeaderRegion != "tokyo" || !slices.Contains(description.VoterRegions, "singapore") {
-		t.Errorf("without the limit, expected tokyo to lead beside singapore: %+v", description)
-	}
+	f.waitForPlacement(scenarioHour, "tokyo [] [singapore tokyo virginia]")
 }
