@@ -1,13 +1,20 @@
 package multiraft
 
 import (
+	"time"
+
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/replication/replica"
 	"sunkv/internal/storage"
 )
 
-// maxLogBatchBytes bounds one synced batch, so that a backlog is not mistaken for a stalled disk.
-const maxLogBatchBytes = 8 << 20
+const (
+	// maxLogBatchBytes bounds one synced batch, so that a backlog is not mistaken for a stalled disk.
+	maxLogBatchBytes = 8 << 20
+	// A node is busy for busyDuration after a sync that serves minBusyJobCount writes and acknowledgments.
+	minBusyJobCount = 32
+	busyDuration    = 100 * time.Millisecond
+)
 
 // logJob is a replica's write, or its destruction if write is nil.
 type logJob struct {
@@ -68,6 +75,9 @@ func (h *Host) startLogWrite() {
 	}
 	jobs, acks := w.takeBatch(), w.deferredAcks
 	w.deferredAcks = nil
+	if len(jobs)+len(acks) >= minBusyJobCount {
+		h.env.BusyUntil = h.env.Now.Add(busyDuration)
+	}
 	h.config.Liveness.SetLogPendingSince(h.env.Now)
 	writeSequence, onDurable := h.config.Guard.PrepareSync()
 	h.config.Loop.Submit(eventloop.QueueLog, func() error {

@@ -216,7 +216,7 @@ func (r *Replica) countApplicable() int {
 
 func (r *Replica) startApply() {
 	applicableCount := r.limitApplyCount(r.countApplicable())
-	if r.io.isApplying || applicableCount == 0 {
+	if r.io.isApplying || applicableCount == 0 || r.deferApply(applicableCount) {
 		return
 	}
 	task, count := r.env.spareTasks.take(), 0

@@ -90,6 +90,9 @@ func (r *Replica) appendUnapplied(entries []*raftpb.Entry) (err error) {
 	}
 	for _, added := range r.unapplied[oldCount:] {
 		r.leases.needsEvaluation = r.leases.needsEvaluation || added.members != nil
+		if !added.mayBeBatched() {
+			r.io.unbatchedIndex = added.index
+		}
 	}
 	return nil
 }

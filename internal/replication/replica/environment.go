@@ -43,7 +43,9 @@ type Environment struct {
 	ReadLinkMbitS func() float64
 	// QueuedApplyBytes is the total SizeBytes of the ApplyTasks that are not finished.
 	QueuedApplyBytes int
-	Results          ResultCache
+	// BusyUntil is in the future while the node has so many writes that followers batch their application.
+	BusyUntil mono.Time
+	Results   ResultCache
 	// MaxLeaderless is the longest time that the winner of an election had known no leader while a quorum was responsive.
 	MaxLeaderless time.Duration
 	// FailoverCount counts the elections won here with shard.Status.IsFailover, the last of them at LastFailoverAt.

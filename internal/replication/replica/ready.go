@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/replication/raftlog"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
@@ -31,6 +32,9 @@ type storageProgress struct {
 	isApplying          bool
 	// applyLimit is the argument of LimitApply.
 	applyLimit uint64
+	// unbatchedIndex is the last entry that deferApply must not delay. applyDeadline is 0 unless it delays any.
+	unbatchedIndex uint64
+	applyDeadline  mono.Time
 	// isInstalling is set from when Raft accepts a snapshot until its records are in place.
 	isInstalling bool
 	// installCount increases whenever the records change other than by applying entries.
