@@ -28,7 +28,7 @@ type bufferingFS struct {
 	vfs.FS
 	// log is synced before a flush, so that a crash never leaves a part of a batch. It is nil until it is open.
 	log atomic.Pointer[wal.Log]
-	// committedBytes counts the writes since a flush last began. From urgentFlushBytes on, that flush lags.
+	// committedBytes counts the writes after the first memtable of the last flush. From urgentFlushBytes on, that flush lags.
 	committedBytes   atomic.Uint64
 	urgentFlushBytes uint64
 }

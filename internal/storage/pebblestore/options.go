@@ -42,7 +42,7 @@ type Options struct {
 	OnFatal func(error)
 	// ReclaimDelay is the time from a deletion to the compaction that removes its keys from the files. It defaults to 15 s.
 	ReclaimDelay time.Duration
-	// LogSegmentBytes is the size of a segment of the write-ahead log. It defaults to an eighth of a memtable.
+	// LogSegmentBytes is the size of a segment of the write-ahead log. It defaults to an eighth of a memtable, or 8 MiB.
 	LogSegmentBytes int64
 }
 

@@ -19,17 +19,19 @@ import (
 func Open(directory string, options Options) (storage.Engine, error) {
 	options.CacheBytes = cmp.Or(options.CacheBytes, DefaultCacheBytes)
 	pebbleOptions, reclaimer := buildPebbleOptions(directory, options), newReclaimer()
-	segmentBytes := cmp.Or(options.LogSegmentBytes, int64(pebbleOptions.MemTableSize)/segmentsPerMemTable)
+	segmentBytes := cmp.Or(options.LogSegmentBytes, max(int64(pebbleOptions.MemTableSize)/segmentsPerMemTable, minSegmentBytes))
 	engine := &pebbleEngine{directory: directory, options: pebbleOptions, entries: entryIndex{shards: make(map[uint64]shardEntries)}}
 	engine.trimmer = &logTrimmer{
-		engine: engine, backgroundTask: newBackgroundTask(), maxSegmentCount: uint32(maxLogMemTableCount * int64(pebbleOptions.MemTableSize) / segmentBytes),
+		engine: engine, backgroundTask: newBackgroundTask(),
+		maxSegmentCount: uint32(max(maxLogMemTableCount*int64(pebbleOptions.MemTableSize)/segmentBytes, minSegmentLimit)),
 	}
 	fs := newBufferingFS(pebbleOptions.FS)
 	pebbleOptions.FS = fs
-	pebbleOptions.EventListener.FlushBegin = func(pebble.FlushInfo) {
-		fs.committedBytes.Store(0)
+	pebbleOptions.EventListener.FlushBegin = func(info pebble.FlushInfo) {
+		fs.committedBytes.Store(info.InputBytes - min(info.InputBytes, pebbleOptions.MemTableSize))
 		reclaimer.unflushedDeletedBytes.Store(0)
 	}
+	pebbleOptions.AddEventListener(pebble.EventListener{WriteStallBegin: func(pebble.WriteStallBeginInfo) { fs.committedBytes.Add(fs.urgentFlushBytes) }})
 	pebbleOptions.EventListener.FlushEnd = func(pebble.FlushInfo) { engine.trimmer.scheduleRound() }
 	pebbleOptions.EventListener.CompactionEnd = func(pebble.CompactionInfo) { reclaimer.scheduleRound() }
 	pebbleOptions.EventListener.TableStatsLoaded = func(pebble.TableStatsInfo) { reclaimer.scheduleRound() }

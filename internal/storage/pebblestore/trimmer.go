@@ -16,6 +16,10 @@ const (
 	// A log of maxLogMemTableCount times the size of a memtable forces a flush. That bounds the time of a restart.
 	maxLogMemTableCount = 4
 	segmentsPerMemTable = 8
+	// minSegmentBytes keeps seals rare. Each takes up to three syncs, during which no other write is synced.
+	minSegmentBytes = 8 << 20
+	// minSegmentLimit exceeds the segments that remain after a flush.
+	minSegmentLimit = 4
 	// maxSpillBatchBytes bounds the time for which a spill delays other commits. An entry counts spillOverheadBytes more.
 	maxSpillBatchBytes, spillOverheadBytes = 128 << 10, 256
 )
