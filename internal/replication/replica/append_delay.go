@@ -54,12 +54,7 @@ func (l *leadership) delayAppend(peer *peerState, message *Message) bool {
 		}
 		return false
 	}
-	if f.appendDelay = l.computeAppendDelay(peer); l.mayBatchAppends(peer) {
-		if f.appendDelay = appendBatchInterval; len(f.delayed) > 0 && l.mergeAppends(f.delayed[len(f.delayed)-1].message, message) {
-			return true
-		}
-	}
-	if f.appendDelay == 0 && len(f.delayed) == 0 {
+	if f.appendDelay = l.computeAppendDelay(peer); f.appendDelay == 0 && len(f.delayed) == 0 {
 		return false
 	}
 	f.delayed = append(f.delayed, delayedAppend{message: message, sendAt: l.env.Now.Add(f.appendDelay)})
