@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"sunkv/internal/redis/resp"
-	"sunkv/internal/redis/resp/resptest"
 	"sunkv/internal/testing/processcluster"
+	"sunkv/internal/testing/resptest"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/tools/devcluster"
 )

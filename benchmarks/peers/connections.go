@@ -1,17 +1,16 @@
 package main
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
-	"strconv"
 	"sync"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"sunkv/internal/tools/respclient"
 )
 
 const requestTimeout = 10 * time.Second
@@ -26,52 +25,40 @@ type connection interface {
 }
 
 type respConnection struct {
-	net.Conn
-	reader *bufio.Reader
-	buffer []byte
+	*respclient.Conn
+	call respclient.Call
 }
 
 func dialRESP(address string) (connection, error) {
 	socket, err := net.Dial("tcp", address)
-	return &respConnection{Conn: socket, reader: bufio.NewReaderSize(socket, 16<<10)}, err
-}
-
-func appendBulk(buffer, data []byte) []byte {
-	buffer = strconv.AppendInt(append(buffer, '$'), int64(len(data)), 10)
-	return append(append(append(buffer, "\r\n"...), data...), "\r\n"...)
+	return &respConnection{Conn: respclient.NewConn(socket)}, err
 }
 
 func (c *respConnection) run(isWrite bool, requests []request) error {
-	c.buffer = c.buffer[:0]
-	expected := "$" + strconv.Itoa(valueBytes) + "\r\n"
+	c.call.Reset()
 	for _, r := range requests {
 		if isWrite {
-			c.buffer, expected = appendBulk(appendBulk(append(c.buffer, "*3\r\n$3\r\nSET\r\n"...), r.key), r.value), "+OK\r\n"
+			c.call.AddCommand("SET", 2)
+			c.call.AddBytes(r.key)
+			c.call.AddBytes(r.value)
 		} else {
-			c.buffer = appendBulk(append(c.buffer, "*2\r\n$3\r\nGET\r\n"...), r.key)
+			c.call.AddCommand("GET", 1)
+			c.call.AddBytes(r.key)
 		}
 	}
-	if _, err := c.Write(c.buffer); err != nil {
+	if err := c.Exchange(&c.call); err != nil {
 		return err
 	}
-	var replyErr error
-	for _, r := range requests {
-		line, err := c.reader.ReadSlice('\n')
-		if err != nil {
-			return err
-		}
-		if string(line) != expected {
-			replyErr = fmt.Errorf("reply for key %s is %q, expected %q", r.key, line, expected)
-		} else if !isWrite {
-			if _, err := io.ReadFull(c.reader, r.value); err != nil {
-				return err
-			}
-			if _, err := c.reader.Discard(2); err != nil {
-				return err
-			}
+	for index, r := range requests {
+		switch reply := &c.call.Tokens[index]; {
+		case isWrite && reply.Type == '+' && string(reply.Text) == "OK":
+		case !isWrite && reply.Type == '$' && reply.Number == valueBytes:
+			copy(r.value, reply.Text)
+		default:
+			return fmt.Errorf("unexpected reply %c%.100q for key %s", reply.Type, reply.Text, r.key)
 		}
 	}
-	return replyErr
+	return nil
 }
 
 // etcdConnection multiplexes its requests on the one gRPC connection to a member. Its reads are linearizable.

@@ -18,10 +18,10 @@ import (
 	"sunkv/internal/kv"
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/resp"
-	"sunkv/internal/redis/resp/resptest"
 	"sunkv/internal/redis/server"
 	"sunkv/internal/redis/server/servertest"
 	"sunkv/internal/testing/processcluster"
+	"sunkv/internal/testing/resptest"
 	"sunkv/internal/testing/testwait"
 	"sunkv/internal/tools/devcluster"
 )

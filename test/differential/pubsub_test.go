@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"sunkv/internal/redis/resp/resptest"
 	"sunkv/internal/redis/server"
 	"sunkv/internal/redis/server/servertest"
+	"sunkv/internal/testing/resptest"
 )
 
 // callUntilPong returns all that a command causes on its own connection.

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sunkv/internal/redis/resp"
-	"sunkv/internal/redis/resp/resptest"
+	"sunkv/internal/testing/resptest"
 	"sunkv/internal/tools/devcluster"
 )
 

@@ -10,7 +10,7 @@ import (
 	"sunkv/internal/kv"
 	"sunkv/internal/kv/kvtest"
 	"sunkv/internal/redis/resp"
-	"sunkv/internal/redis/resp/resptest"
+	"sunkv/internal/testing/resptest"
 )
 
 const startTimestampMs = 1_800_000_000_000

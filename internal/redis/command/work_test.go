@@ -9,7 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"sunkv/internal/kv/kvtest"
-	"sunkv/internal/redis/resp/resptest"
+	"sunkv/internal/testing/resptest"
 )
 
 const tooMuchWorkReply = "-ERR request reads and writes more than..."

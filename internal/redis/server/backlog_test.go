@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
-	"sunkv/internal/redis/resp/resptest"
 	"sunkv/internal/redis/server"
+	"sunkv/internal/testing/resptest"
 	"sunkv/internal/testing/testwait"
 )
 

@@ -3,7 +3,6 @@ package server_test
 import (
 	"bytes"
 	"fmt"
-	"io"
 	"net"
 	"runtime/debug"
 	"slices"
@@ -16,9 +15,10 @@ import (
 	"sunkv/internal/redis/resp"
 	"sunkv/internal/redis/server"
 	"sunkv/internal/redis/server/servertest"
+	"sunkv/internal/tools/respclient"
 )
 
-// constantStore returns one record for every key, so that only the frontend and the command layer are measured.
+// constantStore returns one record for every key, so that only the server and the command layer are measured.
 type constantStore struct {
 	kv.Executor
 	kv.Reader
@@ -50,15 +50,15 @@ func prepareGets(t testing.TB, depth int) func() {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { connection.Close() })
-	var pipeline, expected []byte
+	var call respclient.Call
 	for index := range depth {
-		pipeline, expected = resp.AppendStrings(pipeline, "GET", fmt.Sprintf("{workspace%d}doc:1", index)), resp.AppendBulk(expected, value)
+		call.AddWords("GET", fmt.Sprintf("{workspace%d}doc:1", index))
 	}
-	received := make([]byte, len(expected))
+	client := respclient.NewConn(connection)
+	isWrong := func(reply respclient.Token) bool { return reply.Type != '$' || string(reply.Text) != value }
 	return func() {
-		_, _ = connection.Write(pipeline)
-		if _, err := io.ReadFull(connection, received); err != nil || !bytes.Equal(received, expected) {
-			t.Fatalf("received %.80q and error %v", received, err)
+		if err := client.Exchange(&call); err != nil || slices.ContainsFunc(call.Tokens, isWrong) {
+			t.Fatalf("received %.200s and error %v", fmt.Sprint(call.Tokens), err)
 		}
 	}
 }

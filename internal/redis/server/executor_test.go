@@ -9,9 +9,9 @@ import (
 	"sunkv/internal/kv/kvtest"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/redis/command"
-	"sunkv/internal/redis/resp/resptest"
 	"sunkv/internal/redis/server"
 	"sunkv/internal/redis/server/servertest"
+	"sunkv/internal/testing/resptest"
 	"sunkv/internal/testing/testwait"
 )
 

@@ -3,9 +3,9 @@ package server_test
 import (
 	"testing"
 
-	"sunkv/internal/redis/resp/resptest"
 	"sunkv/internal/redis/server"
 	"sunkv/internal/redis/server/servertest"
+	"sunkv/internal/testing/resptest"
 )
 
 func TestRefusedReplyStopsOnlyTheReadsOfItsPipeline(t *testing.T) {

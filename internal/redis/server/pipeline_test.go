@@ -12,9 +12,9 @@ import (
 	"sunkv/internal/kv/kvtest"
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/resp"
-	"sunkv/internal/redis/resp/resptest"
 	"sunkv/internal/redis/server"
 	"sunkv/internal/redis/server/servertest"
+	"sunkv/internal/testing/resptest"
 )
 
 func TestPipelinedWritesAreInFlightTogether(t *testing.T) {

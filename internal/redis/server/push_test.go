@@ -9,9 +9,9 @@ import (
 	"sunkv/internal/kv"
 	"sunkv/internal/kv/kvtest"
 	"sunkv/internal/redis/command"
-	"sunkv/internal/redis/resp/resptest"
 	"sunkv/internal/redis/server"
 	"sunkv/internal/redis/server/servertest"
+	"sunkv/internal/testing/resptest"
 	"sunkv/internal/testing/testwait"
 	"sunkv/internal/topology"
 )

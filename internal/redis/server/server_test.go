@@ -13,9 +13,9 @@ import (
 	"sunkv/internal/kv"
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/resp"
-	"sunkv/internal/redis/resp/resptest"
 	"sunkv/internal/redis/server"
 	"sunkv/internal/redis/server/servertest"
+	"sunkv/internal/testing/resptest"
 	"sunkv/internal/testing/testwait"
 	"sunkv/internal/topology"
 )

@@ -1,6 +1,7 @@
-// Package respclient is the load generator's Redis Cluster client. It gives each request in flight its own
-// connection, never resends, tells an unsent request from one with an unknown outcome, and allocates nothing per
-// request. It shares no code with the server's codec, so an encoding bug there cannot cancel out here.
+// Package respclient is the RESP client of the load generator, the benchmarks and the tests. A Conn is one connection,
+// a Pool gives each request in flight to a node its own, and a Region chooses the node by slot. It never resends, tells
+// an unsent request from one with an unknown outcome, and allocates nothing per request. It shares no code with the
+// server's codec, so an encoding bug there cannot cancel out here.
 package respclient
 
 import (
@@ -14,13 +15,25 @@ import (
 
 const maxBulkBytes = 512 << 20
 
-// Token is one element of a RESP2 reply. The elements of an array follow its token.
+// Token is one element of a RESP2 or RESP3 reply. The elements of an aggregate follow its token.
 type Token struct {
-	// Type is the element's first byte: + - : $ or *.
+	// Type is the element's first byte: one of + - : , _ $ * % ~ >.
 	Type byte
-	// Number is an integer's value, or the length of a bulk string or an array. It is -1 for null.
+	// Number is an integer's value, or the length of a bulk string or an aggregate. It is -1 for null.
 	Number int64
-	Text   []byte
+	// Text is the content of a string, an error or a number.
+	Text []byte
+}
+
+// CountElements returns the number of elements that the token contains directly. A map has two per entry.
+func (t *Token) CountElements() int64 {
+	switch t.Type {
+	case '*', '~', '>':
+		return max(t.Number, 0)
+	case '%':
+		return 2 * max(t.Number, 0)
+	}
+	return 0
 }
 
 // ServerError is an error reply.
@@ -48,6 +61,15 @@ func (c *Call) AddCommand(name string, argumentCount int) {
 	c.AddStrings(name)
 }
 
+// AddWords adds a whole command: its name, and then its arguments.
+func (c *Call) AddWords(words ...string) {
+	c.AddCommand(words[0], len(words)-1)
+	c.AddStrings(words[1:]...)
+}
+
+// Request returns the encoded commands. It is valid until Reset.
+func (c *Call) Request() []byte { return c.request }
+
 // AddStrings adds arguments to the current command.
 func (c *Call) AddStrings(arguments ...string) {
 	for _, argument := range arguments {
@@ -66,6 +88,13 @@ func (c *Call) addHeader(prefix byte, length int) {
 	c.request = append(strconv.AppendInt(append(c.request, prefix), int64(length), 10), '\r', '\n')
 }
 
+// ReadReply returns the tokens of the next reply or push message.
+func ReadReply(reader *bufio.Reader) ([]Token, error) {
+	call := Call{commandCount: 1}
+	err := call.readReplies(reader)
+	return call.Tokens, err
+}
+
 // readReplies fills c.Tokens with one reply per command.
 func (c *Call) readReplies(reader *bufio.Reader) error {
 	c.Tokens, c.text = c.Tokens[:0], c.text[:0]
@@ -74,15 +103,13 @@ func (c *Call) readReplies(reader *bufio.Reader) error {
 		if err != nil {
 			return err
 		}
-		if token.Type == '*' {
-			pendingCount += max(token.Number, 0)
-		}
+		pendingCount += token.CountElements()
 		c.Tokens = append(c.Tokens, token)
 	}
 	return nil
 }
 
-// ErrMalformedReply classifies a reply that is not RESP2, or does not have the shape that its command requires.
+// ErrMalformedReply classifies a reply that is not RESP, or does not have the shape that its command requires.
 var ErrMalformedReply = errors.New("malformed reply")
 
 func (c *Call) readToken(reader *bufio.Reader) (Token, error) {
@@ -94,23 +121,39 @@ func (c *Call) readToken(reader *bufio.Reader) (Token, error) {
 		return Token{}, fmt.Errorf("%w: line %q", ErrMalformedReply, line)
 	}
 	token, content := Token{Type: line[0]}, line[1:len(line)-2]
-	start := len(c.text)
-	if token.Type == '+' || token.Type == '-' {
+	switch token.Type {
+	case '$', '*', '%', '~', '>':
+		if token.Number, err = strconv.ParseInt(string(content), 10, 64); err != nil || token.Number > maxBulkBytes {
+			break
+		}
+		if token.Type == '$' && token.Number >= 0 {
+			token.Text, err = c.readBulk(reader, int(token.Number))
+		}
+		return token, err
+	case '_':
+		token.Number = -1
+		return token, nil
+	case ':':
+		if token.Number, err = strconv.ParseInt(string(content), 10, 64); err != nil {
+			break
+		}
+		fallthrough
+	case '+', '-', ',':
 		c.text = append(c.text, content...)
-		token.Text = c.text[start:]
+		token.Text = c.text[len(c.text)-len(content):]
 		return token, nil
 	}
-	token.Number, err = strconv.ParseInt(string(content), 10, 64)
-	if err != nil || token.Type != ':' && (token.Type != '$' && token.Type != '*' || token.Number > maxBulkBytes) {
-		return Token{}, fmt.Errorf("%w: line %q", ErrMalformedReply, line)
+	return Token{}, fmt.Errorf("%w: line %q", ErrMalformedReply, line)
+}
+
+func (c *Call) readBulk(reader *bufio.Reader, length int) ([]byte, error) {
+	start, end := len(c.text), len(c.text)+length
+	c.text = slices.Grow(c.text, length+2)[:end+2]
+	_, err := io.ReadFull(reader, c.text[start:])
+	if err == nil && string(c.text[end:]) != "\r\n" {
+		err = fmt.Errorf("%w: unterminated bulk string of %d bytes", ErrMalformedReply, length)
 	}
-	if token.Type == '$' && token.Number >= 0 {
-		end := start + int(token.Number)
-		c.text = slices.Grow(c.text, int(token.Number)+2)[:end+2]
-		token.Text = c.text[start:end]
-		_, err = io.ReadFull(reader, c.text[start:])
-	}
-	return token, err
+	return c.text[start:end], err
 }
 
 // findServerError returns the first error reply, at any depth.
@@ -126,9 +169,7 @@ func (c *Call) findServerError() error {
 // SkipElement returns the tokens after the first element of tokens, with all that it contains.
 func SkipElement(tokens []Token) []Token {
 	for pendingCount := int64(1); pendingCount > 0 && len(tokens) > 0; pendingCount-- {
-		if tokens[0].Type == '*' {
-			pendingCount += max(tokens[0].Number, 0)
-		}
+		pendingCount += tokens[0].CountElements()
 		tokens = tokens[1:]
 	}
 	return tokens

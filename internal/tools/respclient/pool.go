@@ -34,10 +34,8 @@ var descriptorBudget = sync.OnceValue(func() *semaphore.Weighted {
 	return semaphore.NewWeighted(int64(min(limit.Cur, math.MaxInt32)) * 3 / 4)
 })
 
-type connection struct {
-	net.Conn
-	reader *bufio.Reader
-}
+// connection is a Conn that holds one unit of descriptorBudget.
+type connection struct{ Conn }
 
 func dialNode(address string, deadline time.Time) (*connection, error) {
 	if !descriptorBudget().TryAcquire(1) {
@@ -52,7 +50,7 @@ func dialNode(address string, deadline time.Time) (*connection, error) {
 	// milliseconds in the kernel.
 	_ = dialed.(*net.TCPConn).SetLinger(0) // It fails only if the socket is closed.
 	wrapped := socket.New(dialed, nil)
-	return &connection{wrapped, bufio.NewReader(wrapped)}, nil
+	return &connection{Conn{wrapped, bufio.NewReader(wrapped)}}, nil
 }
 
 // close must be called exactly once.
@@ -65,14 +63,11 @@ func (c *connection) exchange(call *Call, deadline time.Time) error {
 	if err := c.SetReadDeadline(deadline); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotSent, err)
 	}
-	if _, err := c.Write(call.request); err != nil {
-		return err
-	}
-	return call.readReplies(c.reader)
+	return c.Exchange(call)
 }
 
-// pool holds the connections to one node.
-type pool struct {
+// Pool holds the connections to one node. It is safe for concurrent use.
+type Pool struct {
 	address   string
 	nodeIndex int
 
@@ -86,7 +81,13 @@ type pool struct {
 	refusedAt time.Time
 }
 
-func (p *pool) exchange(call *Call, deadline time.Time) error {
+// NewPool returns a client that sends every request to the node at address, whatever its slot.
+func NewPool(address string) *Pool { return &Pool{address: address} }
+
+// Do sends call once. The error is the first ServerError among the replies, wraps ErrNotSent, or leaves the outcome
+// unknown.
+func (p *Pool) Do(call *Call) error {
+	deadline := time.Now().Add(RequestTimeout)
 	leased, err := p.acquireConnection(deadline)
 	if err != nil {
 		return err
@@ -102,13 +103,13 @@ func (p *pool) exchange(call *Call, deadline time.Time) error {
 }
 
 // handleFailure closes the idle connections if err suggests that the node's process has ended.
-func (p *pool) handleFailure(err error) {
+func (p *Pool) handleFailure(err error) {
 	if !errors.Is(err, os.ErrDeadlineExceeded) {
-		p.closeIdle()
+		p.CloseIdle()
 	}
 }
 
-func (p *pool) acquireConnection(deadline time.Time) (*connection, error) {
+func (p *Pool) acquireConnection(deadline time.Time) (*connection, error) {
 	p.mutex.Lock()
 	if p.busyCount >= maxConnectionCount {
 		p.mutex.Unlock()
@@ -130,7 +131,7 @@ func (p *pool) acquireConnection(deadline time.Time) (*connection, error) {
 }
 
 // dial opens the connection of a lease, or ends the lease.
-func (p *pool) dial(deadline time.Time) (*connection, error) {
+func (p *Pool) dial(deadline time.Time) (*connection, error) {
 	leased, err := dialNode(p.address, deadline)
 	if err != nil {
 		p.releaseConnection(nil)
@@ -144,7 +145,7 @@ func (p *pool) dial(deadline time.Time) (*connection, error) {
 }
 
 // releaseConnection ends a lease. leased is nil if the connection failed.
-func (p *pool) releaseConnection(leased *connection) {
+func (p *Pool) releaseConnection(leased *connection) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.busyCount--; leased != nil {
@@ -152,8 +153,9 @@ func (p *pool) releaseConnection(leased *connection) {
 	}
 }
 
-// openConnections makes sure that count connections are idle, and that the node has accepted each of them.
-func (p *pool) openConnections(count int, deadline time.Time) error {
+// OpenConnections makes sure that count connections are idle, and that the node has accepted each of them.
+func (p *Pool) OpenConnections(count int) error {
+	deadline := time.Now().Add(4 * RequestTimeout)
 	var ping Call
 	ping.AddCommand("PING", 0)
 	for range count {
@@ -171,7 +173,8 @@ func (p *pool) openConnections(count int, deadline time.Time) error {
 	return nil
 }
 
-func (p *pool) closeIdle() {
+// CloseIdle closes the connections that have no request in flight.
+func (p *Pool) CloseIdle() {
 	p.mutex.Lock()
 	idle := p.idle
 	p.idle = nil

@@ -35,15 +35,15 @@ type Refresh struct {
 
 type slotRange struct {
 	first, last int64
-	pool        *pool
+	pool        *Pool
 }
 
 // Region routes requests to the nodes of one region by their slot map. It is safe for concurrent use.
 type Region struct {
 	addresses []string
 	// pools is used by one goroutine at a time: Connect, then refreshUntilDone, then Close.
-	pools     map[string]*pool
-	seedPools []*pool
+	pools     map[string]*Pool
+	seedPools []*Pool
 	// ranges is sorted and covers every slot.
 	ranges        atomic.Pointer[[]slotRange]
 	refreshSignal chan struct{}
@@ -59,7 +59,7 @@ func Connect(addresses []string) *Region {
 
 // ConnectWith is Connect with another schedule for the slot map.
 func ConnectWith(addresses []string, refresh Refresh) *Region {
-	r := &Region{addresses: addresses, pools: map[string]*pool{}, refreshSignal: make(chan struct{}, 1)}
+	r := &Region{addresses: addresses, pools: map[string]*Pool{}, refreshSignal: make(chan struct{}, 1)}
 	for _, address := range addresses {
 		r.seedPools = append(r.seedPools, r.findPool(address))
 	}
@@ -76,14 +76,14 @@ func (r *Region) Close() {
 	r.stop()
 	r.refresher.Wait()
 	for _, nodePool := range r.pools {
-		nodePool.closeIdle()
+		nodePool.CloseIdle()
 	}
 }
 
 // OpenConnections opens count connections to one of the addresses given to Connect, so that a burst of requests does
 // not wait for handshakes.
 func (r *Region) OpenConnections(address string, count int) error {
-	if err := r.seedPools[slices.Index(r.addresses, address)].openConnections(count, time.Now().Add(4*RequestTimeout)); err != nil {
+	if err := r.seedPools[slices.Index(r.addresses, address)].OpenConnections(count); err != nil {
 		return fmt.Errorf("open %d connections to %s: %w", count, address, err)
 	}
 	return nil
@@ -93,7 +93,7 @@ func (r *Region) OpenConnections(address string, count int) error {
 // or -1 for another node. The error is a ServerError, wraps ErrNotSent, or leaves the outcome unknown.
 func (r *Region) Do(slot uint16, call *Call) (nodeIndex int, err error) {
 	nodePool := r.findSlotPool(slot)
-	if err = nodePool.exchange(call, time.Now().Add(RequestTimeout)); err != nil {
+	if err = nodePool.Do(call); err != nil {
 		select {
 		case r.refreshSignal <- struct{}{}:
 		default:
@@ -105,14 +105,14 @@ func (r *Region) Do(slot uint16, call *Call) (nodeIndex int, err error) {
 // FindAddress returns the address of the node that serves slot.
 func (r *Region) FindAddress(slot uint16) string { return r.findSlotPool(slot).address }
 
-func (r *Region) findSlotPool(slot uint16) *pool {
+func (r *Region) findSlotPool(slot uint16) *Pool {
 	ranges := *r.ranges.Load()
 	return ranges[sort.Search(len(ranges), func(index int) bool { return ranges[index].last >= int64(slot) })].pool
 }
 
-func (r *Region) findPool(address string) *pool {
+func (r *Region) findPool(address string) *Pool {
 	if r.pools[address] == nil {
-		r.pools[address] = &pool{address: address, nodeIndex: slices.Index(r.addresses, address)}
+		r.pools[address] = &Pool{address: address, nodeIndex: slices.Index(r.addresses, address)}
 	}
 	return r.pools[address]
 }
@@ -142,7 +142,7 @@ func (r *Region) refreshUntilDone(ctx context.Context, refresh Refresh, hasMap b
 
 // refreshSlots keeps the current map and returns false if the node does not answer. It uses a new connection, because a
 // node redirects with MOVED only on connections that fetched the map, and forwards on all others.
-func (r *Region) refreshSlots(source *pool) bool {
+func (r *Region) refreshSlots(source *Pool) bool {
 	deadline := time.Now().Add(refreshTimeout)
 	var call Call
 	call.AddCommand("CLUSTER", 1)

@@ -104,14 +104,13 @@ func TestRequestDoesNotWaitBehindAnother(t *testing.T) {
 func TestConnectionsOfABurstAreReused(t *testing.T) {
 	const burstCount = 600
 	server := startServer(t, func(string) string { return "+OK\r\n" })
-	nodePool := &pool{address: server.Addr().String()}
-	defer nodePool.closeIdle()
-	deadline := time.Now().Add(time.Minute)
-	if err := nodePool.openConnections(burstCount, deadline); err != nil {
+	nodePool := &Pool{address: server.Addr().String()}
+	defer nodePool.CloseIdle()
+	if err := nodePool.OpenConnections(burstCount); err != nil {
 		t.Fatal(err)
 	}
 	server.Close()
-	if err := nodePool.openConnections(burstCount, deadline); err != nil {
+	if err := nodePool.OpenConnections(burstCount); err != nil {
 		t.Errorf("a second burst of %d requests needed a new connection: %v", burstCount, err)
 	}
 }
@@ -119,7 +118,7 @@ func TestConnectionsOfABurstAreReused(t *testing.T) {
 func TestRefusedDialIsRepeatedOnlyAfterAnInterval(t *testing.T) {
 	server := startServer(t, func(string) string { return "" })
 	server.Close()
-	nodePool, start := &pool{address: server.Addr().String()}, time.Now()
+	nodePool, start := &Pool{address: server.Addr().String()}, time.Now()
 	refusals := map[error]bool{}
 	for range 1000 {
 		_, err := nodePool.acquireConnection(start.Add(time.Minute))

@@ -1,17 +1,15 @@
-// Package resptest is a minimal Redis client for tests that check the exact type and content of replies.
+// Package resptest adds assertions on the exact type and content of replies to package respclient.
 package resptest
 
 import (
 	"bufio"
-	"fmt"
-	"io"
 	"net"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
-	"sunkv/internal/redis/resp"
+	"sunkv/internal/tools/respclient"
 )
 
 // hangTimeout only turns a hang into a failure.
@@ -21,7 +19,7 @@ const hangTimeout = time.Minute
 type Reply struct {
 	// Type is the reply's first byte.
 	Type byte
-	// Text is the content of a string, an error or an integer. It is "-1" for the null array of RESP2.
+	// Text is the content of a string, an error or an integer.
 	Text string
 	// IsNull is set for each kind of null.
 	IsNull bool
@@ -51,53 +49,26 @@ func (r Reply) String() string {
 }
 
 // ReadReply decodes one reply.
-func ReadReply(reader *bufio.Reader) (Reply, error) {
-	line, err := reader.ReadString('\n')
-	if err != nil {
-		return Reply{}, err
-	}
-	text, isTerminated := strings.CutSuffix(line[1:], "\r\n")
-	reply := Reply{Type: line[0], Text: text, IsNull: line[0] == '_'}
-	if isTerminated && strings.IndexByte("+-:_,", reply.Type) >= 0 {
-		return reply, nil
-	}
-	length, err := strconv.Atoi(text)
-	if err != nil || strings.IndexByte("$*%~>", reply.Type) < 0 {
-		return reply, fmt.Errorf("malformed reply line %q", line)
-	}
-	if reply.IsNull = length < 0; reply.IsNull {
-		return reply, nil
-	}
-	return reply, reply.readBody(reader, length)
-}
+func ReadReply(reader *bufio.Reader) (Reply, error) { return buildReply(respclient.ReadReply(reader)) }
 
-func (r *Reply) readBody(reader *bufio.Reader, length int) error {
-	if r.Type == '$' {
-		data := make([]byte, length+2)
-		if _, err := io.ReadFull(reader, data); err != nil || string(data[length:]) != "\r\n" {
-			return fmt.Errorf("unterminated bulk string of %d bytes: %w", length, err)
-		}
-		r.Text = string(data[:length])
-		return nil
+// buildReply converts the first element of tokens, unless readErr is set.
+func buildReply(tokens []respclient.Token, readErr error) (Reply, error) {
+	if readErr != nil {
+		return Reply{}, readErr
 	}
-	if r.Type == '%' {
-		length *= 2
+	reply := Reply{Type: tokens[0].Type, Text: string(tokens[0].Text), IsNull: tokens[0].Type != ':' && tokens[0].Number < 0}
+	for remaining := tokens[1:]; int64(len(reply.Elements)) < tokens[0].CountElements(); remaining = respclient.SkipElement(remaining) {
+		element, _ := buildReply(remaining, nil)
+		reply.Elements = append(reply.Elements, element)
 	}
-	for range length {
-		element, err := ReadReply(reader)
-		if err != nil {
-			return err
-		}
-		r.Elements = append(r.Elements, element)
-	}
-	return nil
+	return reply, nil
 }
 
 // Client is one connection. Its methods fail the test on an I/O error, so only the test's goroutine may call them.
 type Client struct {
-	Conn   net.Conn
-	t      testing.TB
-	reader *bufio.Reader
+	Conn     net.Conn
+	t        testing.TB
+	receiver *respclient.Conn
 }
 
 // Dial connects to a TCP address, and closes the connection at the end of the test.
@@ -113,7 +84,7 @@ func Dial(t testing.TB, address string) *Client {
 // NewClient closes connection at the end of the test.
 func NewClient(t testing.TB, connection net.Conn) *Client {
 	t.Cleanup(func() { connection.Close() })
-	return &Client{Conn: connection, t: t, reader: bufio.NewReader(connection)}
+	return &Client{Conn: connection, t: t, receiver: respclient.NewConn(connection)}
 }
 
 // SendRaw writes data.
@@ -128,17 +99,17 @@ func (c *Client) SendRaw(data []byte) {
 // Send writes commands, each a list of words separated by spaces, as one pipeline.
 func (c *Client) Send(commands ...string) {
 	c.t.Helper()
-	var data []byte
+	var call respclient.Call
 	for _, text := range commands {
-		data = resp.AppendStrings(data, strings.Fields(text)...)
+		call.AddWords(strings.Fields(text)...)
 	}
-	c.SendRaw(data)
+	c.SendRaw(call.Request())
 }
 
 // TryReceive returns the next reply, or why there is none.
 func (c *Client) TryReceive() (Reply, error) {
 	_ = c.Conn.SetReadDeadline(time.Now().Add(hangTimeout))
-	return ReadReply(c.reader)
+	return buildReply(c.receiver.Receive())
 }
 
 // Receive returns the next reply.
@@ -154,7 +125,9 @@ func (c *Client) Receive() Reply {
 // Call sends one command and returns its reply.
 func (c *Client) Call(words ...string) Reply {
 	c.t.Helper()
-	c.SendRaw(resp.AppendStrings(nil, words...))
+	var call respclient.Call
+	call.AddWords(words...)
+	c.SendRaw(call.Request())
 	return c.Receive()
 }
 
