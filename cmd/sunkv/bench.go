@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"sunkv/internal/tools/bench"
+	"sunkv/internal/tools/loadgen"
 )
 
 func init() { commandConstructors = append(commandConstructors, newBenchCommand) }
@@ -51,7 +52,7 @@ func (f *benchFlags) addCheckFlag(command *cobra.Command) {
 
 // loadInputs validates the flags and reads the scenario. The target is nil without --cluster.
 func (f *benchFlags) loadInputs(command *cobra.Command, scenarioDirectory string) (*bench.Workload, *bench.Target, error) {
-	f.options.Progress = bench.NewProgress(command.ErrOrStderr())
+	f.options.Progress = loadgen.NewProgress(command.ErrOrStderr())
 	if err := f.validate(command); err != nil {
 		return nil, nil, err
 	}

@@ -20,9 +20,9 @@ import (
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/testing/processcluster"
-	"sunkv/internal/tools/bench"
 	"sunkv/internal/tools/devcluster"
 	"sunkv/internal/tools/history"
+	"sunkv/internal/tools/loadgen"
 )
 
 const (
@@ -41,7 +41,7 @@ type fixture struct {
 	nodes      []devcluster.Node
 	regions    []string
 	shardNames []string
-	recorder   *bench.Recorder
+	recorder   *loadgen.Recorder
 	outcomes   outcomeCounts
 	moves      moveCounts
 
@@ -77,9 +77,7 @@ func connectFixture(t *testing.T, nodes []devcluster.Node, shardCount int) *fixt
 	for index := range shardCount {
 		f.shardNames = append(f.shardNames, fmt.Sprintf("seed%d-%d", *seed, index))
 	}
-	var err error
-	f.recorder, err = bench.NewRecorder(nodes, f.regions, f.shardNames, valueBytes)
-	f.require(err)
+	f.recorder = f.connectRecorder()
 	f.activity, f.endActivity = context.WithCancel(t.Context())
 	t.Cleanup(func() {
 		f.stopActivity()
@@ -108,7 +106,7 @@ func (f *fixture) require(err error) {
 // logEvent logs with the time of the history.
 func (f *fixture) logEvent(format string, arguments ...any) {
 	f.Helper()
-	f.Logf("%6.1f s: %s", f.recorder.Now().Seconds(), fmt.Sprintf(format, arguments...))
+	f.Logf("%6.1f s: %s", time.Since(f.recorder.Origin).Seconds(), fmt.Sprintf(format, arguments...))
 }
 
 // newRandom returns the next of the seed's independent streams. Only the test's own goroutine may call it.
@@ -156,7 +154,8 @@ func (f *fixture) runForIndexes(count, concurrency int, attempt func(index int) 
 
 // writeShard appends to the shard's first stream, so the final read shows whether each such write survived.
 func (f *fixture) writeShard(shard, region int) error {
-	_, err := f.recorder.Perform(history.Append, history.Key{Shard: uint32(shard)}, region, 0)
+	operation := f.recorder.NewOperation(history.Append, history.Key{Shard: uint32(shard)}, region)
+	_, err := f.recorder.PerformOperation(&operation)
 	return err
 }
 
@@ -237,7 +236,7 @@ func (f *fixture) waitForFullReplication(nodes []devcluster.Node) {
 func (f *fixture) checkHistory() {
 	f.Helper()
 	f.stopActivity()
-	result, err := f.recorder.Check(f.Context())
+	result, err := f.recorder.CheckHistory(f.Context())
 	f.logEvent("checked %d operations on %d keys: %d violations", result.OperationCount, result.KeyCount, len(result.Violations))
 	if err != nil {
 		f.Error(err)

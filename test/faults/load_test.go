@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"sunkv/internal/tools/bench"
 	"sunkv/internal/tools/history"
+	"sunkv/internal/tools/loadgen"
 	"sunkv/internal/tools/respclient"
 )
 
@@ -87,24 +87,44 @@ func (c *outcomeCounts) report(t *testing.T) {
 	}
 }
 
+// connectRecorder returns a recorder for the fixture's shards, which start empty. The caller closes it.
+func (f *fixture) connectRecorder() *loadgen.Recorder {
+	client := &loadgen.Client{}
+	for index, name := range f.shardNames {
+		client.Keyspace.AddShard(loadgen.Shard{Name: name, Number: uint32(index), HomeRegion: index % len(f.regions), ValueBytes: valueBytes})
+	}
+	for _, region := range f.regions {
+		client.Regions = append(client.Regions, respclient.Connect(f.listClientAddresses(region)))
+	}
+	return &loadgen.Recorder{Client: client, Origin: time.Now(), Log: &history.Log{}}
+}
+
+func (f *fixture) listClientAddresses(region string) (addresses []string) {
+	for _, node := range f.nodes {
+		if node.Region == region {
+			addresses = append(addresses, node.ClientAddress)
+		}
+	}
+	return addresses
+}
+
 // startLoad starts sessions at a fixed rate, whatever became of earlier ones. A few shards get most of them.
 func (f *fixture) startLoad() {
 	random := f.newRandom()
 	shards := rand.NewZipf(random, 1.1, 4, uint64(len(f.shardNames)-1))
 	interval := time.Second * sessionLength / time.Duration(*requestRate)
 	f.workers.Go(func() {
-		start := time.Now()
-		for session := uint32(1); f.sleep(time.Until(start.Add(time.Duration(session) * interval))); session++ {
-			key := history.Key{Shard: uint32(shards.Uint64()), Index: random.Uint32N(keysPerType) + random.Uint32N(2)*bench.FirstStringIndex}
+		for index := range loadgen.PaceRequests(f.activity, time.Now().Add(interval), loadgen.NewFixedSchedule(interval)) {
+			key := history.Key{Shard: uint32(shards.Uint64()), Index: random.Uint32N(keysPerType) + random.Uint32N(2)*loadgen.StreamCount}
 			sessionRandom := rand.New(rand.NewPCG(random.Uint64(), 0))
-			f.workers.Go(func() { f.runSession(session, key, sessionRandom) })
+			f.workers.Go(func() { f.runSession(uint32(index+1), key, sessionRandom) })
 		}
 	})
 }
 
 func (f *fixture) runSession(session uint32, key history.Key, random *rand.Rand) {
 	readKind, writeKind := history.Get, history.Set
-	if key.Index < bench.FirstStringIndex {
+	if key.Index < loadgen.StreamCount {
 		readKind, writeKind = history.ReadTail, history.Append
 	}
 	for range sessionLength {
@@ -112,7 +132,9 @@ func (f *fixture) runSession(session uint32, key history.Key, random *rand.Rand)
 		if random.Float64() < writeShare {
 			kind = writeKind
 		}
-		operation, err := f.recorder.Perform(kind, key, random.IntN(len(f.regions)), session)
+		operation := f.recorder.NewOperation(kind, key, random.IntN(len(f.regions)))
+		operation.Session = session
+		_, err := f.recorder.PerformOperation(&operation)
 		f.outcomes.add(kind.IsWrite(), operation.Return-operation.Call, err)
 	}
 }

@@ -6,13 +6,16 @@ import (
 	"net/http"
 	"regexp"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"sunkv/internal/tools/devcluster"
+	"sunkv/internal/tools/loadgen"
 	"sunkv/internal/tools/respclient"
 	"sunkv/internal/topology"
 )
@@ -89,46 +92,36 @@ func (f *fixture) runFlood(load flood) (outcomes *outcomeCounts, peakMiB float64
 	pipelines := load.encodePipelines(value)
 	outcomes = &outcomeCounts{}
 	end := time.Now().Add(*duration)
-	var connections sync.WaitGroup
-	for index := range load.connectionCount {
-		region, pipeline := []*respclient.Region{home, remote}[index/load.shardCount%2], pipelines[index%load.shardCount]
-		if load.isRead {
-			region = remote
-		}
-		connections.Go(func() {
-			for start := time.Now(); start.Before(end); start = time.Now() {
-				err := pipeline.send(region)
-				if outcomes.add(!load.isRead, time.Since(start), err); err != nil {
-					time.Sleep(100 * time.Millisecond)
-				}
+	copies := slices.Repeat(pipelines, load.connectionCount/load.shardCount)
+	var connections errgroup.Group
+	connections.Go(func() error {
+		return loadgen.RunClosedLoop(load.connectionCount, func() bool { return time.Now().Before(end) }, func(index int) error {
+			region, start := home, time.Now()
+			if load.isRead || index/load.shardCount%2 == 1 {
+				region = remote
 			}
+			err := copies[index].send(region)
+			if outcomes.add(!load.isRead, time.Since(start), err); err != nil {
+				time.Sleep(100 * time.Millisecond)
+			}
+			return nil
 		})
-	}
+	})
 	for ; time.Now().Before(end); time.Sleep(time.Second) {
 		for _, node := range f.nodes {
 			peakMiB = max(peakMiB, f.readResidentMiB(node))
 		}
 	}
-	connections.Wait()
+	f.require(connections.Wait())
 	return outcomes, peakMiB
 }
 
 func (f *fixture) createIncompressibleValue(sizeBytes int) string {
-	random, value := f.newRandom(), make([]byte, sizeBytes)
-	for index := range value {
-		value[index] = byte(random.Uint32())
-	}
-	return string(value)
+	return string(loadgen.AppendRandomBytes(nil, f.newRandom().Uint64(), 0, sizeBytes))
 }
 
 func (f *fixture) connectRegion(name string) *respclient.Region {
-	var addresses []string
-	for _, node := range f.nodes {
-		if node.Region == name {
-			addresses = append(addresses, node.ClientAddress)
-		}
-	}
-	region := respclient.Connect(addresses)
+	region := respclient.Connect(f.listClientAddresses(name))
 	f.Cleanup(region.Close)
 	return region
 }

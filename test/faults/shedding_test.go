@@ -6,11 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"sunkv/internal/redis/resp"
 	"sunkv/internal/testing/resptest"
 	"sunkv/internal/tools/devcluster"
+	"sunkv/internal/tools/loadgen"
+	"sunkv/internal/tools/respclient"
 )
 
 // floodStreamKey is the stream to which every connection of TestShedWritesAreNeverApplied appends.
@@ -23,11 +22,11 @@ type streamWriter struct {
 }
 
 func (w *streamWriter) sendPipeline(name string, length int, padding string) error {
-	var commands []byte
+	var call respclient.Call
 	for index := range length {
-		commands = resp.AppendStrings(commands, "XADD", floodStreamKey, "*", name, fmt.Sprint(len(w.codes)+index), "padding", padding)
+		call.AddWords("XADD", floodStreamKey, "*", name, fmt.Sprint(len(w.codes)+index), "padding", padding)
 	}
-	if _, err := w.client.Conn.Write(commands); err != nil {
+	if _, err := w.client.Conn.Write(call.Request()); err != nil {
 		return err
 	}
 	for range length {
@@ -91,20 +90,15 @@ func TestShedWritesAreNeverApplied(t *testing.T) {
 	f := startFixture(t, devcluster.Options{LinkMbitS: floodLinkMbitS, Policy: "static"}, 1)
 	home, remote := f.connectRegion(sourceRegion), f.connectRegion(targetRegion)
 	f.require(f.retryUntilSuccess(func() error { return encodePipeline(0, 1, "SET", "").send(home) }))
-	writers := make([]*streamWriter, connectionCount)
-	var connections errgroup.Group
-	end := time.Now().Add(floodDuration)
+	writers, paddings := make([]*streamWriter, connectionCount), make([]string, connectionCount)
 	for index := range writers {
 		writers[index] = &streamWriter{client: resptest.Dial(t, [...]string{home.FindAddress(0), remote.FindAddress(0)}[index%2])}
-		padding := f.createIncompressibleValue([...]int{1 << 10, 32 << 10}[index/2%2])
-		connections.Go(func() (err error) {
-			for err == nil && time.Now().Before(end) {
-				err = writers[index].sendPipeline(fmt.Sprint(index), pipelineBytes/len(padding), padding)
-			}
-			return err
-		})
+		paddings[index] = f.createIncompressibleValue([...]int{1 << 10, 32 << 10}[index/2%2])
 	}
-	f.require(connections.Wait())
+	end := time.Now().Add(floodDuration)
+	f.require(loadgen.RunClosedLoop(connectionCount, func() bool { return time.Now().Before(end) }, func(index int) error {
+		return writers[index].sendPipeline(fmt.Sprint(index), pipelineBytes/len(paddings[index]), paddings[index])
+	}))
 	numbers, codeCounts := f.readFloodEntries(writers[0].client), map[string]int{}
 	for index, writer := range writers {
 		if err := writer.verifyEntries(numbers[fmt.Sprint(index)]); err != nil {

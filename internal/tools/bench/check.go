@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"sunkv/internal/tools/history"
+	"sunkv/internal/tools/loadgen"
 )
 
 // rankShards returns each shard's position in the order of selection for the check: at random, multi-region ones first.
@@ -29,26 +30,17 @@ func (w *Workload) rankShards(isMultiRegion []bool) []uint32 {
 // limitHistory makes the generator record only the canaries and shardCount other shards of the whole scenario, or
 // all for 0. It drops the session probes of the rest, which nothing would check.
 func (g *generator) limitHistory(shardCount int) {
-	g.isRecorded = slices.Repeat([]bool{true}, len(g.workload.shards))
+	g.IsRecorded = slices.Repeat([]bool{true}, len(g.workload.shards))
 	if shardCount == 0 {
 		return
 	}
 	for shard, rank := range g.workload.rankShards(g.plan.isMultiRegion) {
-		g.isRecorded[shard] = int(rank) < shardCount
+		g.IsRecorded[shard] = int(rank) < shardCount
 	}
 	for index := range g.plan.requests {
-		if scheduled := &g.plan.requests[index]; scheduled.followUpRegion != noRegion && !g.isRecorded[g.plan.findKey(scheduled).Shard] {
+		if scheduled := &g.plan.requests[index]; scheduled.followUpRegion != noRegion && !g.IsRecorded[g.plan.findKey(scheduled).Shard] {
 			scheduled.followUpRegion = noRegion
 		}
-	}
-}
-
-// recordOperation names the shard by its number, on which all processes agree.
-func (r *recorder) recordOperation(operation *history.Operation) {
-	if shard := operation.Key.Shard; r.isRecorded == nil || r.isRecorded[shard] {
-		recorded := *operation
-		recorded.Key.Shard = r.workload.shards[shard].number
-		r.log.Add(recorded)
 	}
 }
 
@@ -59,9 +51,9 @@ type recordedShard struct {
 }
 
 func (g *generator) listRecordedShards() (shards []recordedShard) {
-	for index, isRecorded := range g.isRecorded {
-		if layout := &g.workload.shards[index]; isRecorded && g.share.Slots.contains(layout.slot) {
-			shards = append(shards, recordedShard{layout.number, index < len(g.plan.isMultiRegion) && g.plan.isMultiRegion[index]})
+	for index, isRecorded := range g.IsRecorded {
+		if layout := &g.workload.shards[index]; isRecorded && g.share.Slots.contains(layout.Slot) {
+			shards = append(shards, recordedShard{layout.Number, index < len(g.plan.isMultiRegion) && g.plan.isMultiRegion[index]})
 		}
 	}
 	return shards
@@ -78,8 +70,7 @@ func filterLog(log *history.Log, isChecked []bool) *history.Log {
 }
 
 // checkHistory adds final reads to logs, checks them, and stores the result in r. It fails only if ctx ends.
-func (r *Report) checkHistory(ctx context.Context, c *client, logs []*history.Log, isChecked, isMultiRegion []bool, progress *Progress) error {
-	w := c.workload
+func (r *Report) checkHistory(ctx context.Context, w *Workload, c *loadgen.Client, logs []*history.Log, isChecked, isMultiRegion []bool, progress *loadgen.Progress) error {
 	var shards []uint32
 	for shard := range isChecked {
 		if isChecked[shard] {
@@ -92,7 +83,7 @@ func (r *Report) checkHistory(ctx context.Context, c *client, logs []*history.Lo
 	}
 	// Neighbors in the scenario share a home region, which would get all the reads in flight.
 	rand.Shuffle(len(shards), func(a, b int) { shards[a], shards[b] = shards[b], shards[a] })
-	finalLog, err := readFinalValues(ctx, c, logs, shards, isMultiRegion, progress)
+	finalLog, err := c.ReadFinalValues(ctx, logs, shards, isMultiRegion, progress)
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
@@ -100,7 +91,7 @@ func (r *Report) checkHistory(ctx context.Context, c *client, logs []*history.Lo
 		r.Check.FinalReadError = err.Error()
 	}
 	progress.Printf("checking the history, for which the cluster is not needed")
-	options := history.Options{InitialCount: w.countInitialValues, RequireFinalReads: true, FormatKey: w.formatKey}
+	options := history.Options{InitialCount: w.shards.CountInitialValues, RequireFinalReads: true, FormatKey: w.shards.FormatKey}
 	r.addCheckResult(w, history.Check(options, append(logs, finalLog)...))
 	return nil
 }

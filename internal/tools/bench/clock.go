@@ -8,6 +8,7 @@ import (
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/tools/history"
+	"sunkv/internal/tools/loadgen"
 )
 
 const (
@@ -59,13 +60,13 @@ func measureClock(ctx context.Context, coordinator *adminapi.Client) (clockEstim
 func awaitClock(ctx context.Context, coordinator *adminapi.Client) (clockEstimate, error) {
 	best, err := measureClock(ctx, coordinator)
 	for ; err != nil; best, err = measureClock(ctx, coordinator) {
-		if err := sleepUntil(ctx, time.Now().Add(time.Second)); err != nil {
+		if err := loadgen.SleepUntil(ctx, time.Now().Add(time.Second)); err != nil {
 			return best, err
 		}
 	}
 	refinementCtx, cancel := context.WithDeadline(ctx, best.origin.Add(-best.uncertainty-time.Second))
 	defer cancel()
-	for sleepUntil(refinementCtx, time.Now().Add(2*time.Second)) == nil {
+	for loadgen.SleepUntil(refinementCtx, time.Now().Add(2*time.Second)) == nil {
 		current, err := measureClock(refinementCtx, coordinator)
 		if err == nil && current.uncertainty < best.uncertainty+computeMaxDrift(current.measuredAt.Sub(best.measuredAt)) {
 			best = current

@@ -16,6 +16,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"sunkv/internal/tools/loadgen"
 )
 
 const (
@@ -29,7 +31,7 @@ const (
 	loadSilenceTimeout = 20 * time.Second
 )
 
-// loadProgress is what a load process sends every progressInterval.
+// loadProgress is what a load process sends every loadgen.ProgressInterval.
 type loadProgress struct {
 	// WarmUp and Measured count the requests since the replay started.
 	WarmUp, Measured counters
@@ -151,14 +153,14 @@ func (c *collector) describeProgress() string {
 	return fmt.Sprintf("loads %d  records %d  recent: %s  measured: %s", len(pending), recordCount, recent.describeRequests(), measured.describeHeadline())
 }
 
-// awaitRecords returns when each load process has uploaded its record or is silent, or after retryTimeout.
-func (c *collector) awaitRecords(ctx context.Context, progress *Progress) error {
-	for deadline := time.Now().Add(retryTimeout); ; {
+// awaitRecords returns when each load process has uploaded its record or is silent, or after loadgen.RetryTimeout.
+func (c *collector) awaitRecords(ctx context.Context, progress *loadgen.Progress) error {
+	for deadline := time.Now().Add(loadgen.RetryTimeout); ; {
 		if pending, recordCount := c.listPendingLoads(); len(pending) == 0 || time.Now().After(deadline) {
 			progress.Printf("received %d records; still running: %v", recordCount, pending)
 			return nil
 		}
-		if err := sleepUntil(ctx, time.Now().Add(100*time.Millisecond)); err != nil {
+		if err := loadgen.SleepUntil(ctx, time.Now().Add(100*time.Millisecond)); err != nil {
 			return err
 		}
 	}

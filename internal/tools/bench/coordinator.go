@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/tools/loadgen"
 	"sunkv/internal/topology"
 )
 
@@ -36,7 +37,7 @@ func isRetryableAdminError(err error) bool {
 
 // callAdmin retries an idempotent call, at one node after another, unless it is refused as invalid.
 func (t *Target) callAdmin(ctx context.Context, description string, call func(context.Context, *adminapi.Client) error) error {
-	err := retryRequest(ctx, isRetryableAdminError, func(attempt int) error {
+	err := loadgen.RetryRequest(ctx, isRetryableAdminError, func(attempt int) error {
 		ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 		defer cancel()
 		return call(ctx, t.newAdminClient(attempt))
@@ -56,11 +57,11 @@ func (t *Target) patchSettings(ctx context.Context, settings map[string]any) err
 // coordinator runs the cluster's side of a replay.
 type coordinator struct {
 	monitor
-	progress *Progress
+	progress *loadgen.Progress
 }
 
 // startCoordinator caps the links and schedules the scenario's clock to start after startDelay.
-func startCoordinator(ctx context.Context, w *Workload, target *Target, policy string, startDelay time.Duration, progress *Progress) (*coordinator, error) {
+func startCoordinator(ctx context.Context, w *Workload, target *Target, policy string, startDelay time.Duration, progress *loadgen.Progress) (*coordinator, error) {
 	c := &coordinator{monitor: newMonitor(w, target, policy), progress: progress}
 	if err := c.observeInitialVoters(ctx); err != nil {
 		return nil, err
@@ -92,7 +93,7 @@ func startCoordinator(ctx context.Context, w *Workload, target *Target, policy s
 // run sets the policy at replay_start, so that all of its traffic is counted. It then injects the faults and samples
 // the nodes until replay_end.
 func (c *coordinator) run(ctx context.Context) error {
-	if err := sleepUntil(ctx, c.origin); err != nil {
+	if err := loadgen.SleepUntil(ctx, c.origin); err != nil {
 		return err
 	}
 	c.takeBaseline(ctx)

@@ -50,9 +50,9 @@ func (g *generator) listSlowRequests(addRow func(...string)) {
 		}
 		shard, scenarioTime := w.Shards[s.row.shard], w.toScenarioTime(s.scheduled)
 		sinceArrival := time.Duration(float64(s.scheduled-s.row.arrivalStart) * scenarioDay.Seconds() / w.DaySeconds)
-		addRow(scenarioTime.UTC().Format(time.RFC3339), g.origin.Add(s.scheduled).UTC().Format("2006-01-02T15:04:05.000Z"),
+		addRow(scenarioTime.UTC().Format(time.RFC3339), g.Origin.Add(s.scheduled).UTC().Format("2006-01-02T15:04:05.000Z"),
 			formatFloat(s.scheduled.Seconds()), shard.Name, shard.HomeRegion, w.Regions[s.row.region], s.kind.String(),
-			w.formatKey(s.key), formatFloat(toMillis(s.latency())), formatFloat(toMillis(s.lag())),
+			w.shards.FormatKey(s.key), formatFloat(toMillis(s.latency())), formatFloat(toMillis(s.lag())),
 			strconv.FormatBool(s.isMeasured), strconv.FormatBool(s.isFaulted), strconv.FormatBool(s.isArrivalRead),
 			formatFloat(sinceArrival.Minutes()), strconv.FormatBool(s.hasWriteRace), s.cause, s.errorText)
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/tools/loadgen"
 )
 
 // Coordinate starts the replay on a prepared cluster after startDelay, serves the replay's clock to load processes on
@@ -35,7 +36,7 @@ func Coordinate(ctx context.Context, w *Workload, target *Target, listener net.L
 		}
 		server := &collector{reading: clockReading{RunID: c.record.RunID, CheckedShardCount: options.CheckedShardCount}, origin: c.origin, directory: recordDirectory}
 		defer server.serve(listener)()
-		defer startTicker(func() {
+		defer loadgen.StartTicker(func() {
 			offset := time.Since(c.origin)
 			options.Progress.Printf("replay %.0fs %s  %s%s", offset.Seconds(), w.toScenarioTime(offset).UTC().Format("15:04"), server.describeProgress(), c.describeProgress())
 		})()
@@ -65,14 +66,14 @@ func GenerateLoad(ctx context.Context, w *Workload, target *Target, share Share,
 	if err != nil {
 		return err
 	}
-	defer g.close()
+	defer g.Close()
 	options.Progress.Printf("planned %d requests; waiting for the coordinator at %s", len(schedule.requests), coordinatorAddress)
 	load := remoteLoad{generator: g, coordinator: adminapi.NewClient(coordinatorAddress)}
 	if load.clock, err = awaitClock(ctx, load.coordinator); err != nil {
 		return err
 	}
 	go load.sendProgress(ctx)
-	defer startTicker(func() { load.sendProgress(ctx) })()
+	defer loadgen.StartTicker(func() { load.sendProgress(ctx) })()
 	if err := load.replayAndRecord(ctx, path, options); err != nil {
 		return err
 	}
@@ -101,7 +102,7 @@ func (l *remoteLoad) sendProgress(ctx context.Context) {
 }
 
 func (l *remoteLoad) uploadRecord(ctx context.Context, path string) error {
-	return retryRequest(ctx, isRetryableAdminError, func(int) error {
+	return loadgen.RetryRequest(ctx, isRetryableAdminError, func(int) error {
 		file, err := os.Open(path)
 		if err != nil {
 			return err
@@ -116,15 +117,15 @@ func (p *plan) countRequestsBefore(offset time.Duration) int {
 }
 
 func (l *remoteLoad) replayAndRecord(ctx context.Context, path string, options Options) error {
-	l.origin = l.clock.origin
+	l.Origin = l.clock.origin
 	l.limitHistory(l.clock.CheckedShardCount)
 	// A late process that sent its backlog at once would overload its node.
-	offset := time.Since(l.origin)
+	offset := time.Since(l.Origin)
 	skippedCount, warmUpCount := l.plan.countRequestsBefore(offset), l.plan.countRequestsBefore(l.measureStart)
 	l.plan.requests = l.plan.requests[skippedCount:]
 	options.Progress.Printf("joined at replay time %v and skipped %d requests; the clock offset is known to %v", offset.Round(time.Second), skippedCount, l.clock.uncertainty)
 	tracker := newClockTracker(l.clock)
-	stopTracking := startTicker(func() {
+	stopTracking := loadgen.StartTicker(func() {
 		if current, err := measureClock(ctx, l.coordinator); err == nil {
 			tracker.addMeasurement(current)
 		}
@@ -136,11 +137,11 @@ func (l *remoteLoad) replayAndRecord(ctx context.Context, path string, options O
 	if err != nil {
 		return err
 	}
-	l.log = tracker.correctLog(l.log, time.Now())
+	l.Log = tracker.correctLog(l.Log, time.Now())
 	record := l.finishRecord(l.clock.RunID)
 	record.SkippedRequestCount = int64(max(skippedCount-warmUpCount, 0))
 	if err := l.writeDiagnostics(options.DiagnosticsDirectory); err != nil {
 		options.Progress.Printf("the diagnostics are incomplete: %v", err)
 	}
-	return writeRecord(path, l.workload, loadRole, func(encoder *gob.Encoder) error { return errors.Join(encoder.Encode(record), l.log.Encode(encoder)) })
+	return writeRecord(path, l.workload, loadRole, func(encoder *gob.Encoder) error { return errors.Join(encoder.Encode(record), l.Log.Encode(encoder)) })
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sunkv/internal/tools/history"
+	"sunkv/internal/tools/loadgen"
 	"sunkv/internal/topology"
 )
 
@@ -46,7 +47,7 @@ func describeRequests(w *Workload, p *plan) (texts []string) {
 	for _, planned := range p.requests {
 		row, key := p.rows[planned.rowIndex], p.findKey(&planned)
 		planned.rowIndex, row.shard = 0, 0
-		texts = append(texts, fmt.Sprint(w.formatKey(key), string(w.appendValue(nil, key, 1)), planned, row, p.isMultiRegion[key.Shard], w.rankShards(p.isMultiRegion)[key.Shard]))
+		texts = append(texts, fmt.Sprint(w.shards.FormatKey(key), string(w.shards.AppendValue(nil, key, 1)), planned, row, p.isMultiRegion[key.Shard], w.rankShards(p.isMultiRegion)[key.Shard]))
 	}
 	return texts
 }
@@ -201,10 +202,13 @@ func TestResumedPreloadWritesEachValueOnce(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer c.close()
-	// These writes cover two of the four batches of shard a.
-	interrupted := preloader{client: c, windows: []*window{newWindow(1)}, wasCreatedBefore: []bool{false}}
-	if err := errors.Join(interrupted.createShard(t.Context(), 0), interrupted.writeBatch(t.Context(), 0, 0, 2*maxBatchValueCount)); err != nil {
+	defer c.Close()
+	// These writes cover two of the four batches of shard a, which have 800 values each.
+	c.Keyspace = slices.Clone(c.Keyspace[:1])
+	interrupted := &c.Keyspace[0]
+	interrupted.StringCount = min(interrupted.StringCount, 1600)
+	interrupted.EntryCount = 1600 - interrupted.StringCount
+	if err := c.Preload(t.Context(), loadgen.PreloadOptions{IsIncluded: func(*loadgen.Shard) bool { return true }, Progress: options.Progress}); err != nil {
 		t.Fatal(err)
 	}
 	options.ResumesPreload = true

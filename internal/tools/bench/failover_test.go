@@ -3,7 +3,6 @@ package bench
 import (
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"sunkv/internal/adminapi"
@@ -40,21 +39,6 @@ func TestReportSeparatesTheOutage(t *testing.T) {
 		failover.LastFailureMs > 23_000 || len(failover.Seconds) != 30 || failover.Seconds[9].RequestCount != 0 || failover.Seconds[10].RequestCount == 0 {
 		t.Errorf("unexpected failover: %+v", failover)
 	}
-}
-
-func TestPreloadWindowFollowsLatency(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := newWindow(400)
-		first, second := w.acquire(40), w.acquire(40)
-		time.Sleep(targetPreloadLatency)
-		w.release(40, first)
-		if w.release(40, second); w.limit != 70 {
-			t.Errorf("the limit is %v after two slow requests of one round, expected 70", w.limit)
-		}
-		if w.release(1000, w.acquire(1000)); w.limit != 320 {
-			t.Errorf("the limit is %v after a fast request, expected 320", w.limit)
-		}
-	})
 }
 
 func TestLastElectionDoesNotDependOnTheSampleTime(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"sunkv/internal/tools/devcluster"
+	"sunkv/internal/tools/loadgen"
 )
 
 // LocalOptions configure the cluster that RunLocal starts.
@@ -63,8 +64,8 @@ func RunLocal(ctx context.Context, w *Workload, local LocalOptions, options Opti
 	return report, errors.Join(report.Err(), running.Err())
 }
 
-func reportFirstCrash(ctx context.Context, running *devcluster.Cluster, progress *Progress) {
-	for sleepUntil(ctx, time.Now().Add(time.Second)) == nil {
+func reportFirstCrash(ctx context.Context, running *devcluster.Cluster, progress *loadgen.Progress) {
+	for loadgen.SleepUntil(ctx, time.Now().Add(time.Second)) == nil {
 		if err := running.Err(); err != nil {
 			progress.Printf("the run will fail: %v", err)
 			return

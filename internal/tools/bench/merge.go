@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"sunkv/internal/tools/history"
+	"sunkv/internal/tools/loadgen"
 	"sunkv/internal/topology"
 )
 
@@ -25,7 +26,7 @@ func MergeRecords(ctx context.Context, w *Workload, target *Target, recordDirect
 		return nil, err
 	}
 	records := recordSet{workload: w}
-	err = runTasks(ctx, options.Progress, "reading records", paths, runtime.GOMAXPROCS(0), func(_ context.Context, path string) error {
+	err = loadgen.RunTasks(ctx, options.Progress, "reading records", paths, runtime.GOMAXPROCS(0), func(_ context.Context, path string) error {
 		return readRecord(path, w, records.decodeRecord)
 	})
 	if err != nil {
@@ -35,8 +36,8 @@ func MergeRecords(ctx context.Context, w *Workload, target *Target, recordDirect
 	if err != nil {
 		return nil, err
 	}
-	defer c.close()
-	return records.buildCheckedReport(ctx, c, options.Progress)
+	defer c.Close()
+	return records.buildCheckedReport(ctx, c.Client, options.Progress)
 }
 
 // recordSet collects the records of one run. Its workload has all shards, so that a shard's number is its index.
@@ -69,7 +70,7 @@ func (s *recordSet) decodeRecord(role string, decoder *gob.Decoder) error {
 }
 
 // buildCheckedReport fails if the records are inconsistent, or ctx ends.
-func (s *recordSet) buildCheckedReport(ctx context.Context, c *client, progress *Progress) (*Report, error) {
+func (s *recordSet) buildCheckedReport(ctx context.Context, c *loadgen.Client, progress *loadgen.Progress) (*Report, error) {
 	w := s.workload
 	missing, err := s.findMissingShares()
 	if err != nil {
@@ -103,7 +104,7 @@ func (s *recordSet) buildCheckedReport(ctx context.Context, c *client, progress 
 			s.logs[index] = filterLog(log, isChecked)
 		}
 	}
-	return report, report.checkHistory(ctx, c, s.logs, isChecked, isMultiRegion, progress)
+	return report, report.checkHistory(ctx, w, c, s.logs, isChecked, isMultiRegion, progress)
 }
 
 // findMissingShares returns the parts without a record, and fails if the records overlap or are from several runs.

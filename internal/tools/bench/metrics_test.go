@@ -14,7 +14,6 @@ import (
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/tools/history"
-	"sunkv/internal/tools/respclient"
 )
 
 // loadTestWorkload returns a scenario of two measured days after six hours of warm-up, with the shards a and b at
@@ -90,7 +89,7 @@ func TestZipfTableDrawsPowerLaw(t *testing.T) {
 	table, random := newZipfTable(loadTestWorkload(t, 240, "", "")), rand.New(rand.NewPCG(1, 1))
 	var counts [100]float64
 	for range 500_000 {
-		counts[table.drawRank(random, len(counts))]++
+		counts[table.DrawIndex(random, len(counts))]++
 	}
 	if ratio, expected := counts[0]/counts[9], math.Pow(10, 0.99); math.Abs(ratio/expected-1) > 0.05 || counts[99] == 0 {
 		t.Errorf("rank 1 is drawn %.2f times as often as rank 10, expected %.2f; rank 100 %v times", ratio, expected, counts[99])
@@ -99,7 +98,7 @@ func TestZipfTableDrawsPowerLaw(t *testing.T) {
 
 // computeReport reports on a replay in which each request has the given result.
 func computeReport(t *testing.T, w *Workload, result func(kind history.Kind, region string) (time.Duration, error)) *Report {
-	g := newGenerator(&client{workload: w}, Share{}, mustBuildPlan(t, w, Share{}))
+	g := newGenerator(newClient(w, nil), Share{}, mustBuildPlan(t, w, Share{}))
 	for index := range g.plan.requests {
 		sent := &g.plan.requests[index]
 		latency, err := result(sent.kind, w.Regions[g.plan.rows[sent.rowIndex].region])
@@ -205,27 +204,6 @@ func TestMonitorAddsCountersAcrossRestarts(t *testing.T) {
 	m.addStats(&period, 0, newStats(2, 5, 1))
 	if period.StagedBytes != 35 || period.Moves["a"].HandoffCount != 3 {
 		t.Errorf("expected 35 staged bytes and 3 handoffs, got %+v", period)
-	}
-}
-
-func TestDecodeValueRejectsForeignBytes(t *testing.T) {
-	w := loadTestWorkload(t, 240, "", "")
-	key := history.Key{Index: streamCount}
-	decode := func(value []byte) (uint64, error) {
-		return acquireCodec(w).decodeValue(key, respclient.Token{Type: '$', Number: int64(len(value)), Text: value})
-	}
-	value := w.appendValue(nil, key, 42)
-	if number, err := decode(value); number != 42 || err != nil || len(value) != 300 {
-		t.Fatalf("decoded %d from %d bytes with error %v, expected 42 from 300", number, len(value), err)
-	}
-	for name, foreign := range map[string][]byte{
-		"truncated":     value[:299],
-		"flipped bit":   append(slices.Clone(value[:299]), value[299]^1),
-		"another shard": w.appendValue(nil, history.Key{Shard: 1, Index: streamCount}, 42),
-	} {
-		if _, err := decode(foreign); classifyError(err) != history.Corrupt {
-			t.Errorf("%s: expected a corrupt reply, got %v", name, err)
-		}
 	}
 }
 

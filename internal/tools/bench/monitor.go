@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/tools/loadgen"
 )
 
 // userBytesWindow is the number of samples whose median gives the bytes of user data. One sample is not atomic across
@@ -109,7 +110,7 @@ func (m *monitor) sampleUntilEnd(ctx context.Context) error {
 		for offset < periodEnd {
 			previousOffset, previousStagedBytes := offset, m.liveStagedBytes.Load()
 			offset = min(findNext(offset), periodEnd)
-			if err := sleepUntil(ctx, m.origin.Add(offset)); err != nil {
+			if err := loadgen.SleepUntil(ctx, m.origin.Add(offset)); err != nil {
 				return err
 			}
 			timeout := max(findNext(offset)-offset, time.Second) * 9 / 10
@@ -246,7 +247,7 @@ func (m *monitor) observeInitialVoters(ctx context.Context) error {
 	var requests sync.WaitGroup
 	for index, canary := range m.workload.listCanaries() {
 		requests.Go(func() {
-			errs[index] = m.target.callAdmin(ctx, "find the preloaded shard "+canary.name, func(ctx context.Context, admin *adminapi.Client) error {
+			errs[index] = m.target.callAdmin(ctx, "find the preloaded shard "+canary.Name, func(ctx context.Context, admin *adminapi.Client) error {
 				return m.observeCanary(ctx, admin, index, 0)
 			})
 		})
@@ -258,7 +259,7 @@ func (m *monitor) observeInitialVoters(ctx context.Context) error {
 		}
 		// With too few known voters no time would count as healthy, and max_unavailable_ms would be 0.
 		if voters := m.record.CanaryVoters[index][0].Voters; len(voters) < 2 {
-			return fmt.Errorf("shard %s has %d voters among the listed nodes: expected 3", m.workload.listCanaries()[index].name, len(voters))
+			return fmt.Errorf("shard %s has %d voters among the listed nodes: expected 3", m.workload.listCanaries()[index].Name, len(voters))
 		}
 	}
 	return nil
@@ -279,7 +280,7 @@ func (m *monitor) observeVoters(ctx context.Context, offset, timeout time.Durati
 
 func (m *monitor) observeCanary(ctx context.Context, admin *adminapi.Client, canaryIndex int, offset time.Duration) error {
 	var shard adminapi.Shard
-	if err := admin.Get(ctx, "/v1/shard?name="+url.QueryEscape(m.workload.listCanaries()[canaryIndex].name), &shard); err != nil {
+	if err := admin.Get(ctx, "/v1/shard?name="+url.QueryEscape(m.workload.listCanaries()[canaryIndex].Name), &shard); err != nil {
 		return err
 	}
 	voters := slices.DeleteFunc(slices.Clone(m.target.Nodes), func(node Node) bool {

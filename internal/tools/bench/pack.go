@@ -155,7 +155,7 @@ func (p *packer) collectShards() error {
 	}
 	for index, rank := range w.rankShards(rows.isMultiRegion) {
 		layout := &w.shards[index]
-		p.shardsBySlot[layout.slot] = append(p.shardsBySlot[layout.slot], packedShard{w.Shards[index], layout.number, rank})
+		p.shardsBySlot[layout.Slot] = append(p.shardsBySlot[layout.Slot], packedShard{w.Shards[index], layout.Number, rank})
 	}
 	return nil
 }

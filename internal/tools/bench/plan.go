@@ -3,18 +3,16 @@ package bench
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"sunkv/internal/tools/history"
+	"sunkv/internal/tools/loadgen"
 	"sunkv/internal/tools/scenario"
 )
 
 const (
-	// tailLength is the COUNT of a replayed XREVRANGE.
-	tailLength = 10
 	// followUpInterval is the mean number of writes per session probe, while another region also has demand.
 	followUpInterval = 2
 	noRegion         = -1
@@ -144,7 +142,7 @@ func readRows(w *Workload) (*plan, error) {
 type requestGenerator struct {
 	workload    *Workload
 	plan        *plan
-	keys        zipfTable
+	keys        loadgen.ZipfTable
 	rowsByShard [][]uint32
 }
 
@@ -163,9 +161,9 @@ func (g *requestGenerator) scheduleRow(rowIndex uint32) {
 			}
 		}
 		if random.Float64() < streamShare {
-			next.kind, next.keyIndex = streamKind, g.keys.drawRank(random, streamCount)
+			next.kind, next.keyIndex = streamKind, g.keys.DrawIndex(random, loadgen.StreamCount)
 		} else {
-			next.kind, next.keyIndex = stringKind, streamCount+g.keys.drawRank(random, w.shards[row.shard].stringCount)
+			next.kind, next.keyIndex = stringKind, loadgen.StreamCount+g.keys.DrawIndex(random, w.shards[row.shard].StringCount)
 		}
 		if next.scheduled < replayDuration {
 			g.plan.requests = append(g.plan.requests, next)
@@ -184,25 +182,14 @@ func (g *requestGenerator) findOtherActiveRegion(row *demandRow, offset time.Dur
 	return noRegion
 }
 
-// zipfTable holds the cumulative weights of ranks, for any key count up to its length. Unlike rand.Zipf, it supports
-// exponents of 1 and below.
-type zipfTable []float64
-
-func newZipfTable(w *Workload) zipfTable {
-	length := streamCount
+func newZipfTable(w *Workload) loadgen.ZipfTable {
+	length := loadgen.StreamCount
 	for _, shard := range w.shards {
-		length = max(length, shard.stringCount)
+		length = max(length, shard.StringCount)
 	}
-	table := make(zipfTable, length)
-	total := 0.0
-	for rank := range table {
-		total += math.Pow(float64(rank+1), -w.KeyZipf)
-		table[rank] = total
+	table := make(loadgen.ZipfTable, 0, length)
+	for rank := range length {
+		table.AddRank(rank, w.KeyZipf)
 	}
 	return table
-}
-
-func (t zipfTable) drawRank(random *rand.Rand, keyCount int) uint32 {
-	rank, _ := slices.BinarySearch(t[:keyCount], random.Float64()*t[keyCount-1])
-	return uint32(rank)
 }

@@ -12,6 +12,7 @@ import (
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/placement/demandcsv"
+	"sunkv/internal/tools/loadgen"
 	"sunkv/internal/topology"
 )
 
@@ -41,22 +42,27 @@ func Prepare(ctx context.Context, w *Workload, target *Target, share Share, opti
 	if err != nil {
 		return err
 	}
-	defer c.close()
+	defer c.Close()
 	target = target.selectShareNodes(share)
 	if err := stopClock(ctx, w, target, share); err != nil {
 		return err
 	}
-	if err := preloadShards(ctx, c, share, target.estimateCoreCount(), options); err != nil {
+	err = c.Preload(ctx, loadgen.PreloadOptions{
+		IsIncluded: func(shard *loadgen.Shard) bool { return share.includes(w.Regions[shard.HomeRegion], shard) },
+		CoreCount:  target.estimateCoreCount(), IsResuming: options.ResumesPreload, Progress: options.Progress,
+		SkipsCreation: options.PrepareStep == FillStep, SkipsFilling: options.PrepareStep == CreateStep,
+	})
+	if err != nil {
 		return err
 	}
 	if options.PrepareStep == CreateStep {
 		options.Progress.Printf("created")
 		return nil
 	}
-	canaries := slices.DeleteFunc(slices.Clone(w.listCanaries()), func(canary shardLayout) bool { return !share.includes(w.Regions[canary.homeRegion], &canary) })
-	err = runTasks(ctx, options.Progress, "pinning canaries", canaries, len(canaries), func(ctx context.Context, canary shardLayout) error {
-		return target.callAdmin(ctx, "pin shard "+canary.name, func(ctx context.Context, admin *adminapi.Client) error {
-			return admin.Post(ctx, "/v1/shard/pin", adminapi.Pin{Name: canary.name, Leader: w.Regions[canary.homeRegion]}, nil)
+	canaries := slices.DeleteFunc(slices.Clone(w.listCanaries()), func(canary loadgen.Shard) bool { return !share.includes(w.Regions[canary.HomeRegion], &canary) })
+	err = loadgen.RunTasks(ctx, options.Progress, "pinning canaries", canaries, len(canaries), func(ctx context.Context, canary loadgen.Shard) error {
+		return target.callAdmin(ctx, "pin shard "+canary.Name, func(ctx context.Context, admin *adminapi.Client) error {
+			return admin.Post(ctx, "/v1/shard/pin", adminapi.Pin{Name: canary.Name, Leader: w.Regions[canary.HomeRegion]}, nil)
 		})
 	})
 	if err != nil {
@@ -90,7 +96,7 @@ func stopClock(ctx context.Context, w *Workload, target *Target, share Share) er
 }
 
 // importHistory uploads the share's rows before replay_start, and no later one.
-func importHistory(ctx context.Context, w *Workload, target *Target, share Share, progress *Progress) error {
+func importHistory(ctx context.Context, w *Workload, target *Target, share Share, progress *loadgen.Progress) error {
 	var chunk []demandcsv.Row
 	importedCount := 0
 	uploadChunk := func() error {
@@ -130,7 +136,7 @@ func (t *Target) uploadCSV(ctx context.Context, path string, write func(io.Write
 	var body bytes.Buffer
 	err := write(&body)
 	if err == nil {
-		err = retryRequest(ctx, isRetryableAdminError, func(attempt int) error {
+		err = loadgen.RetryRequest(ctx, isRetryableAdminError, func(attempt int) error {
 			return t.newAdminClient(attempt).Upload(ctx, http.MethodPost, path, "text/csv", bytes.NewReader(body.Bytes()), nil)
 		})
 	}

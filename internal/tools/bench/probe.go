@@ -6,14 +6,15 @@ import (
 	"time"
 
 	"sunkv/internal/tools/history"
+	"sunkv/internal/tools/loadgen"
 )
 
 const (
 	canaryInterval    = 500 * time.Millisecond
 	canaryWriterCount = 2
 	// A canary shard has one string for its writers and one for a session probe.
-	canaryKeyIndex  = streamCount
-	sessionKeyIndex = streamCount + 1
+	canaryKeyIndex  = loadgen.StreamCount
+	sessionKeyIndex = loadgen.StreamCount + 1
 )
 
 // canaryWriter is a region that writes to a canary. Canary is an index of Workload.listCanaries.
@@ -24,7 +25,7 @@ type canaryWriter struct {
 func (w *Workload) listCanaryWriters() []canaryWriter {
 	var writers []canaryWriter
 	for index, canary := range w.listCanaries() {
-		regions := w.sortByDistance(canary.homeRegion)
+		regions := w.sortByDistance(canary.HomeRegion)
 		for _, region := range regions[len(regions)-canaryWriterCount:] {
 			writers = append(writers, canaryWriter{index, region})
 		}
@@ -33,7 +34,7 @@ func (w *Workload) listCanaryWriters() []canaryWriter {
 }
 
 func (w *Workload) findSessionCanary(region int) int {
-	return slices.IndexFunc(w.listCanaries(), func(canary shardLayout) bool { return canary.homeRegion == region })
+	return slices.IndexFunc(w.listCanaries(), func(canary loadgen.Shard) bool { return canary.HomeRegion == region })
 }
 
 // listWrittenCanaries returns the canaries to which the probes of region write.
@@ -70,12 +71,12 @@ func (g *generator) startProbes(ctx context.Context) {
 func (g *generator) runCanaryWriter(ctx context.Context, writer canaryWriter, phase time.Duration) {
 	key := history.Key{Shard: uint32(len(g.workload.Shards) + writer.Canary), Index: canaryKeyIndex}
 	for offset := phase; offset < g.workload.ReplayDuration(); offset += canaryInterval {
-		if sleepUntil(ctx, g.origin.Add(offset)) != nil {
+		if loadgen.SleepUntil(ctx, g.Origin.Add(offset)) != nil {
 			return
 		}
 		g.inFlight.Go(func() {
-			operation := g.newOperation(history.Set, key, writer.Region)
-			if _, err := g.performOperation(&operation); err == nil {
+			operation := g.NewOperation(history.Set, key, writer.Region)
+			if _, err := g.PerformOperation(&operation); err == nil {
 				g.canaryMutex.Lock()
 				defer g.canaryMutex.Unlock()
 				g.canarySuccesses[writer] = append(g.canarySuccesses[writer], operation.Return)
@@ -87,18 +88,18 @@ func (g *generator) runCanaryWriter(ctx context.Context, writer canaryWriter, ph
 // runSession is a client that changes region after every request: it writes, then reads in two further regions.
 func (g *generator) runSession(ctx context.Context, shard uint32, firstRegion int) {
 	session := uint32(g.sessionCount.Add(1))
-	regionCount := len(g.regions)
-	for round, next := 0, g.origin; next.Sub(g.origin) < g.workload.ReplayDuration(); round++ {
-		if sleepUntil(ctx, next) != nil {
+	regionCount := len(g.Regions)
+	for round, next := 0, g.Origin; next.Sub(g.Origin) < g.workload.ReplayDuration(); round++ {
+		if loadgen.SleepUntil(ctx, next) != nil {
 			return
 		}
 		kind, key := history.Set, history.Key{Shard: shard, Index: sessionKeyIndex}
 		if round/regionCount%2 == 1 {
 			kind, key.Index = history.Append, 0
 		}
-		write := g.newOperation(kind, key, (firstRegion+round)%regionCount)
+		write := g.NewOperation(kind, key, (firstRegion+round)%regionCount)
 		write.Session = session
-		_, _ = g.performOperation(&write) // The log has the outcome.
+		_, _ = g.PerformOperation(&write) // The log has the outcome.
 		g.readInSession(&write, (firstRegion+round+1)%regionCount)
 		g.readInSession(&write, (firstRegion+round+2)%regionCount)
 		next = time.Now().Add(canaryInterval)
@@ -111,7 +112,7 @@ func (g *generator) readInSession(write *history.Operation, region int) {
 	if write.Kind.IsStream() {
 		kind = history.ReadTail
 	}
-	read := g.newOperation(kind, write.Key, region)
+	read := g.NewOperation(kind, write.Key, region)
 	read.Session = write.Session
-	_, _ = g.performOperation(&read) // The log has the outcome.
+	_, _ = g.PerformOperation(&read) // The log has the outcome.
 }

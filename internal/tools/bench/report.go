@@ -296,7 +296,7 @@ func (r *Report) addUnavailability(w *Workload, observed *clusterRecord, loads [
 				r.BeforeOutages.MaxUnavailableMs = max(r.BeforeOutages.MaxUnavailableMs, (min(to, outages.findQuietEnd()) - from).Milliseconds())
 			}
 			if to-from >= 3*canaryInterval {
-				spans = append(spans, UnavailableSpan{w.listCanaries()[writer.Canary].name, region, from.Seconds(), (to - from).Milliseconds()})
+				spans = append(spans, UnavailableSpan{w.listCanaries()[writer.Canary].Name, region, from.Seconds(), (to - from).Milliseconds()})
 			}
 		})
 	}

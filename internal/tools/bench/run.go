@@ -4,13 +4,12 @@ import (
 	"context"
 	"runtime"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"sunkv/internal/tools/history"
-	"sunkv/internal/tools/respclient"
+	"sunkv/internal/tools/loadgen"
 )
 
 const (
@@ -37,7 +36,7 @@ type Options struct {
 	ResumesPreload bool
 	// PrepareStep limits Prepare to CreateStep or FillStep. If it is empty, Prepare runs both.
 	PrepareStep string
-	Progress    *Progress
+	Progress    *loadgen.Progress
 }
 
 // loadRecord is a load generator's result, without its history.
@@ -77,13 +76,13 @@ func Run(ctx context.Context, w *Workload, target *Target, options Options) (*Re
 	if err != nil {
 		return nil, err
 	}
-	defer g.close()
+	defer g.Close()
 	g.limitHistory(options.CheckedShardCount)
 	c, err := startCoordinator(ctx, w, target, options.Policy, localStartDelay, options.Progress)
 	if err != nil {
 		return nil, err
 	}
-	g.origin = c.origin
+	g.Origin = c.origin
 	stopReporting := g.reportReplay(options.Progress, c.describeProgress)
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return c.run(groupCtx) })
@@ -100,34 +99,8 @@ func Run(ctx context.Context, w *Workload, target *Target, options Options) (*Re
 	if err := g.writeDiagnostics(options.DiagnosticsDirectory); err != nil {
 		return nil, err
 	}
-	records := recordSet{workload: w, observed: &c.record, loads: []*loadRecord{g.finishRecord(c.record.RunID)}, logs: []*history.Log{g.log}}
-	return records.buildCheckedReport(ctx, g.client, options.Progress)
-}
-
-// connectShareClient is connectClient for one of many processes. With a node's share, it connects only to the regions
-// that are needed, and asks one node of each for the slot map: its own, or one at the same relative position.
-func connectShareClient(w *Workload, target *Target, share Share, isNeeded func(region string) bool) (*client, error) {
-	if share.Slots == nil {
-		return connectClient(w, target)
-	}
-	nodes, err := target.groupByRegion(w.Regions)
-	if err != nil {
-		return nil, err
-	}
-	c := &client{workload: w, nodes: nodes, regions: make([]*respclient.Region, len(nodes))}
-	var connectors sync.WaitGroup
-	defer connectors.Wait()
-	for region, name := range w.Regions {
-		addresses := listClientAddresses(nodes[region])
-		refresh := respclient.Refresh{SourceIndex: share.PartIndex * len(addresses) / share.PartCount, Interval: endOfTime, MinInterval: time.Second}
-		if name == share.Region {
-			refresh.Interval = nodeRefreshInterval
-		}
-		if isNeeded(name) {
-			connectors.Go(func() { c.regions[region] = respclient.ConnectWith(addresses, refresh) })
-		}
-	}
-	return c, nil
+	records := recordSet{workload: w, observed: &c.record, loads: []*loadRecord{g.finishRecord(c.record.RunID)}, logs: []*history.Log{g.Log}}
+	return records.buildCheckedReport(ctx, g.Client, options.Progress)
 }
 
 // connectGenerator returns a generator that is ready to replay once its origin is set. The caller closes it.
@@ -138,9 +111,9 @@ func connectGenerator(w *Workload, target *Target, share Share, schedule *plan) 
 	}
 	nodes := slices.DeleteFunc(slices.Clone(target.selectShareNodes(share).Nodes), func(node Node) bool { return !share.includesRegion(node.Region) })
 	for _, node := range nodes {
-		region := c.regions[slices.Index(w.Regions, node.Region)]
+		region := c.Regions[slices.Index(w.Regions, node.Region)]
 		if err := region.OpenConnections(node.ClientAddress, min(openConnectionsPerNode, openConnectionBudget/len(nodes)+1)); err != nil {
-			c.close()
+			c.Close()
 			return nil, err
 		}
 	}
@@ -151,7 +124,8 @@ func connectGenerator(w *Workload, target *Target, share Share, schedule *plan) 
 func newGenerator(c *client, share Share, schedule *plan) *generator {
 	w := c.workload
 	return &generator{
-		recorder: recorder{client: c, log: &history.Log{}}, share: share, plan: schedule,
+		Recorder: loadgen.Recorder{Client: c.Client, Log: &history.Log{}, ValuePrefix: w.computeValuePrefix(share)},
+		workload: w, nodes: c.nodes, share: share, plan: schedule,
 		outages: w.listOutages(nil), measureStart: w.ToRealOffset(w.MeasureStart), canarySuccesses: map[canaryWriter][]time.Duration{},
 	}
 }

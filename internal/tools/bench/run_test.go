@@ -24,6 +24,7 @@ import (
 	"sunkv/internal/redis/server"
 	"sunkv/internal/redis/server/servertest"
 	"sunkv/internal/tools/history"
+	"sunkv/internal/tools/loadgen"
 	"sunkv/internal/topology"
 )
 
@@ -85,7 +86,7 @@ func startMockCluster(t *testing.T, w *Workload, submit submitFunc) *mockCluster
 }
 
 func newTestOptions() Options {
-	return Options{Policy: "predictive", Progress: NewProgress(io.Discard)}
+	return Options{Policy: "predictive", Progress: loadgen.NewProgress(io.Discard)}
 }
 
 func ignoreResponse(kv.Response) {}

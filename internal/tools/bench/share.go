@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/tools/loadgen"
 	"sunkv/internal/topology"
 )
 
@@ -110,9 +111,9 @@ func (s Share) formatName() string {
 
 func (s Share) includesRegion(region string) bool { return s.Region == "" || s.Region == region }
 
-func (s Share) includes(region string, shard *shardLayout) bool {
+func (s Share) includes(region string, shard *loadgen.Shard) bool {
 	if s.Slots != nil {
-		return s.Slots[shard.slot] && s.includesRegion(region)
+		return s.Slots[shard.Slot] && s.includesRegion(region)
 	}
-	return int(shard.number)%s.countParts() == s.PartIndex && s.includesRegion(region)
+	return int(shard.Number)%s.countParts() == s.PartIndex && s.includesRegion(region)
 }

@@ -13,6 +13,7 @@ import (
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/tools/devcluster"
+	"sunkv/internal/tools/loadgen"
 	"sunkv/internal/tools/scenario"
 )
 
@@ -107,8 +108,8 @@ func (t *Target) checkFaultSupport(w *Workload) error {
 }
 
 // injectFault starts a fault at offset from origin, or tells the operator to.
-func (t *Target) injectFault(ctx context.Context, origin time.Time, offset time.Duration, fault scenario.Fault, progress *Progress) error {
-	if err := sleepUntil(ctx, origin.Add(offset)); err != nil {
+func (t *Target) injectFault(ctx context.Context, origin time.Time, offset time.Duration, fault scenario.Fault, progress *loadgen.Progress) error {
+	if err := loadgen.SleepUntil(ctx, origin.Add(offset)); err != nil {
 		return err
 	}
 	progress.Printf("fault at replay time %.1f s: %s %s for %v, value %v", offset.Seconds(), fault.Action, fault.Target, fault.Duration, fault.Value)

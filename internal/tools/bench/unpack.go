@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"sunkv/internal/placement/demandcsv"
+	"sunkv/internal/tools/loadgen"
 	"sunkv/internal/tools/scenario"
 	"sunkv/internal/topology"
 )
@@ -129,7 +130,7 @@ func (w *Workload) visitPackedDemand(slots slotSet, visit func(*indexedRow) erro
 		index, replayNumbers := 0, columns.ReplayNumbers
 		for position, shard := range shards {
 			row := indexedRow{Row: demandcsv.Row{Start: w.ReplayStart, Shard: shard.Name}}
-			row.shard, _ = slices.BinarySearchFunc(w.shards, shard.Number, func(layout shardLayout, number uint32) int { return cmp.Compare(layout.number, number) })
+			row.shard, _ = slices.BinarySearchFunc(w.shards, shard.Number, func(layout loadgen.Shard, number uint32) int { return cmp.Compare(layout.Number, number) })
 			for end := index + int(columns.RowCounts[position]); index < end; index++ {
 				row.Start = row.Start.Add(time.Duration(columns.StartDeltas[index]) * w.pack.TimeUnit)
 				row.Duration = time.Duration(columns.Durations[index]) * w.pack.TimeUnit

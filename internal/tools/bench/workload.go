@@ -8,24 +8,17 @@ package bench
 
 import (
 	"cmp"
-	"encoding/binary"
 	"fmt"
-	"math/rand/v2"
 	"slices"
-	"strconv"
 	"time"
 
 	"sunkv/internal/placement/demandcsv"
-	"sunkv/internal/tools/history"
+	"sunkv/internal/tools/loadgen"
 	"sunkv/internal/tools/scenario"
 	"sunkv/internal/topology"
 )
 
 const (
-	// streamCount is the number of streams in a shard. They have the key indexes below it; strings have the rest.
-	streamCount = 16
-	// minValueBytes holds a value's number and 8 bytes that depend on it. Canaries write values of this size.
-	minValueBytes = 16
 	// maxValueBytes keeps a page of stream entries within a node's reply limit.
 	maxValueBytes     = 512 << 10
 	maxRegionCount    = 127
@@ -37,7 +30,7 @@ const (
 type Workload struct {
 	*scenario.Scenario
 	// shards holds the scenario's shards, then the canaries.
-	shards []shardLayout
+	shards loadgen.Keyspace
 	// shardCount and dataBytes describe the whole scenario.
 	shardCount int
 	dataBytes  int64
@@ -47,16 +40,6 @@ type Workload struct {
 	checkRanks  []uint32
 	// nearestRoundTrips holds each region's round trip to the nearest other region.
 	nearestRoundTrips []time.Duration
-}
-
-type shardLayout struct {
-	name string
-	// number is the shard's index in a workload with all shards. Values and records depend on it.
-	number                  uint32
-	slot                    uint16
-	homeRegion              int
-	valueBytes              int
-	stringCount, entryCount int
 }
 
 // LoadWorkload reads the scenario in directory. Of a packed one, each role reads the shards that it needs later.
@@ -73,8 +56,8 @@ func LoadWorkload(directory string) (*Workload, error) {
 	if err != nil {
 		return nil, err
 	}
-	if loaded.ValueBytes < minValueBytes || loaded.ValueBytes > maxValueBytes {
-		return nil, fmt.Errorf("value_bytes is %d: expected %d to %d", loaded.ValueBytes, minValueBytes, maxValueBytes)
+	if loaded.ValueBytes < loadgen.MinValueBytes || loaded.ValueBytes > maxValueBytes {
+		return nil, fmt.Errorf("value_bytes is %d: expected %d to %d", loaded.ValueBytes, loadgen.MinValueBytes, maxValueBytes)
 	}
 	if len(loaded.Regions) > maxRegionCount {
 		return nil, fmt.Errorf("regions has %d names: expected at most %d", len(loaded.Regions), maxRegionCount)
@@ -97,7 +80,9 @@ func LoadWorkload(directory string) (*Workload, error) {
 			if _, exists := w.ShardIndex(name); exists {
 				return nil, fmt.Errorf("the shard name %q is reserved for a canary", name)
 			}
-			w.addShard(name, uint32(w.shardCount+len(w.listCanaries())), region, minValueBytes, 2, 0)
+			w.shards.AddShard(loadgen.Shard{
+				Name: name, Number: uint32(w.shardCount + len(w.listCanaries())), HomeRegion: region, ValueBytes: loadgen.MinValueBytes, StringCount: 2,
+			})
 		}
 	}
 	return w, nil
@@ -106,21 +91,20 @@ func LoadWorkload(directory string) (*Workload, error) {
 // ReduceCanaries keeps one canary per region. That saves two thirds of the canaries' writes, which in a very small
 // scenario are as many as its own, and makes max_unavailable_ms a smaller sample.
 func (w *Workload) ReduceCanaries() {
-	var kept []shardLayout
+	var kept []loadgen.Shard
 	for canaries := range slices.Chunk(w.listCanaries(), canariesPerRegion) {
-		canaries[0].number = uint32(w.shardCount + len(kept))
+		canaries[0].Number = uint32(w.shardCount + len(kept))
 		kept = append(kept, canaries[0])
 	}
 	w.shards = append(w.shards[:len(w.Shards)], kept...)
 }
 
-func (w *Workload) addShard(name string, number uint32, homeRegion, valueBytes, stringCount, entryCount int) {
-	w.shards = append(w.shards, shardLayout{name, number, topology.ComputeSlot(name), homeRegion, valueBytes, stringCount, entryCount})
-}
-
 func (w *Workload) addScenarioShard(shard scenario.Shard, number uint32) {
 	valueCount := max(int(shard.SizeBytes/int64(w.ValueBytes)), 1)
-	w.addShard(shard.Name, number, slices.Index(w.Regions, shard.HomeRegion), w.ValueBytes, valueCount-valueCount/2, valueCount/2)
+	w.shards.AddShard(loadgen.Shard{
+		Name: shard.Name, Number: number, HomeRegion: slices.Index(w.Regions, shard.HomeRegion),
+		ValueBytes: w.ValueBytes, StringCount: valueCount - valueCount/2, EntryCount: valueCount / 2,
+	})
 }
 
 // indexedRow is a row of demand with the indexes of its shard and its region.
@@ -158,7 +142,7 @@ func (w *Workload) visitDemand(slots slotSet, visit func(*indexedRow) error) err
 	return nil
 }
 
-func (w *Workload) listCanaries() []shardLayout { return w.shards[len(w.Shards):] }
+func (w *Workload) listCanaries() []loadgen.Shard { return w.shards[len(w.Shards):] }
 
 // sortByDistance returns all regions but origin, nearest first.
 func (w *Workload) sortByDistance(origin int) []int {
@@ -200,35 +184,4 @@ func (w *Workload) newDayClock() periodClock { return w.newPeriodClock(w.Measure
 // findPeriod returns the period of a real offset. Offsets outside all periods belong to the nearest one.
 func (c periodClock) findPeriod(offset time.Duration) int {
 	return min(int(max(offset-c.origin, 0)/c.length), c.count-1)
-}
-
-// countInitialValues returns the number of values that the preload gives key.
-func (w *Workload) countInitialValues(key history.Key) int {
-	if key.Index >= streamCount {
-		return 1
-	}
-	return (w.shards[key.Shard].entryCount + streamCount - 1 - int(key.Index)) / streamCount
-}
-
-func (w *Workload) appendKey(buffer []byte, key history.Key) []byte {
-	buffer = append(append(buffer, '{'), w.shards[key.Shard].name...)
-	if key.Index < streamCount {
-		return strconv.AppendUint(append(buffer, "}x"...), uint64(key.Index), 10)
-	}
-	return strconv.AppendUint(append(buffer, "}s"...), uint64(key.Index-streamCount), 10)
-}
-
-func (w *Workload) formatKey(key history.Key) string { return string(w.appendKey(nil, key)) }
-
-// appendValue appends the bytes that stand for a numbered value of key: the number, then incompressible bytes that
-// depend on the key and the number. A reader can therefore verify a value without knowing who wrote it.
-func (w *Workload) appendValue(buffer []byte, key history.Key, number uint64) []byte {
-	end := len(buffer) + w.shards[key.Shard].valueBytes
-	buffer = binary.BigEndian.AppendUint64(buffer, number)
-	var random rand.PCG
-	random.Seed(uint64(w.shards[key.Shard].number)<<32|uint64(key.Index), number)
-	for len(buffer) < end {
-		buffer = binary.LittleEndian.AppendUint64(buffer, random.Uint64())
-	}
-	return buffer[:end]
 }

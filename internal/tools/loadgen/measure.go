@@ -40,14 +40,14 @@ func (r *Result) ComputeWriteMillis(percentile float64) float64 {
 	return float64(r.writeMicros.ValueAtQuantile(percentile)) / 1000
 }
 
-// schedule hands out the times of requests: rate per second from origin on, or the current time if rate is 0.
-type schedule struct {
+// sharedSchedule gives its connections the times of requests: rate per second from origin on, or the current time if rate is 0.
+type sharedSchedule struct {
 	origin     time.Time
 	rate       float64
 	takenCount atomic.Int64
 }
 
-func (s *schedule) takeDueTime() time.Time {
+func (s *sharedSchedule) takeDueTime() time.Time {
 	if s.rate == 0 {
 		return time.Now()
 	}
@@ -61,7 +61,7 @@ func (w *Workload) Measure(ctx context.Context, start time.Time, duration time.D
 	time.Sleep(time.Until(origin))
 	newHistogram := func() *hdrhistogram.Histogram { return hdrhistogram.New(1, time.Minute.Microseconds(), 3) }
 	total := &Result{readMicros: newHistogram(), writeMicros: newHistogram()}
-	reads, writes := &schedule{origin: origin, rate: rate * (1 - w.config.WriteShare)}, &schedule{origin: origin, rate: rate * w.config.WriteShare}
+	reads, writes := &sharedSchedule{origin: origin, rate: rate * (1 - w.config.WriteShare)}, &sharedSchedule{origin: origin, rate: rate * w.config.WriteShare}
 	group, ctx := errgroup.WithContext(ctx)
 	for index := range w.config.ConnectionCount {
 		random, source, writeShare := rand.New(rand.NewPCG(w.random.Uint64(), uint64(index))), reads, w.config.WriteShare
@@ -72,7 +72,7 @@ func (w *Workload) Measure(ctx context.Context, start time.Time, duration time.D
 			writeShare = 0
 		}
 		group.Go(func() error {
-			c, zipf := w.newClient(index), rand.NewZipf(random, zipfExponent, zipfOffset, uint64(len(w.shards)-1))
+			c, zipf := w.newConnection(index), rand.NewZipf(random, zipfExponent, zipfOffset, uint64(len(w.shards)-1))
 			for due := source.takeDueTime(); due.Before(end) && ctx.Err() == nil; due = source.takeDueTime() {
 				time.Sleep(time.Until(due))
 				lag := time.Since(due)

@@ -5,11 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"sync/atomic"
 )
 
-// ValueBytes is the size of every value.
+// ValueBytes is the size of a Value.
 const ValueBytes = 300
 
 var errWrongAnswer = errors.New("wrong answer")
@@ -19,12 +18,7 @@ type Value [ValueBytes]byte
 
 // Fill returns the incompressible value that key has at version. It starts with the version.
 func (v *Value) Fill(key int, version uint32) []byte {
-	binary.LittleEndian.PutUint32(v[:], version)
-	source := rand.NewPCG(uint64(key), uint64(version))
-	for offset := 4; offset+8 <= ValueBytes; offset += 8 {
-		binary.LittleEndian.PutUint64(v[offset:], source.Uint64())
-	}
-	return v[:]
+	return AppendRandomBytes(binary.LittleEndian.AppendUint32(v[:0], version), uint64(key), uint64(version), ValueBytes-4)
 }
 
 // CheckValue fails unless value is that of key at a version from minVersion to maxVersion.

@@ -1,4 +1,8 @@
-// Package loadgen loads one node with reads and writes of shards in its slots, and checks every answer.
+// Package loadgen generates the load of the benchmarks and of the tests on real processes: values, preloads, open and
+// closed loops, and requests whose answers are checked.
+//
+// A Recorder sends operations on a Keyspace from any region, and keeps their history for a later check. A Workload
+// loads one node at rates whose history would not fit in memory, and checks each answer at once.
 package loadgen
 
 import (
@@ -7,9 +11,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strconv"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"sunkv/internal/tools/respclient"
 	"sunkv/internal/topology"
@@ -20,15 +21,9 @@ const (
 	zipfExponent, zipfOffset   = 1.01, 10
 	defaultPreloadKeysInFlight = 2000
 	preloadBatchKeyCount       = 100
-	preloadAttemptCount        = 20
 	// connectionsPerPool is few enough for a pool to keep all of them open.
 	connectionsPerPool = 500
 )
-
-type shard struct {
-	name string
-	slot uint16
-}
 
 // Config describes a Workload.
 type Config struct {
@@ -45,12 +40,12 @@ type Config struct {
 	Seed   uint64
 }
 
-// Workload is a set of keys with their expected values.
+// Workload is a set of keys in the slots of one node, with their expected values.
 type Workload struct {
 	config Config
 	random *rand.Rand
 	pools  []*respclient.Region
-	shards []shard
+	shards Keyspace
 	keys   []KeyVersions
 }
 
@@ -63,7 +58,7 @@ func New(config Config) (*Workload, error) {
 	for number := 0; len(w.shards) < config.ShardCount; number++ {
 		name := config.Prefix + "-" + config.Address + "-" + strconv.Itoa(number)
 		if slot := topology.ComputeSlot(name); w.pools[0].FindAddress(slot) == config.Address {
-			w.shards = append(w.shards, shard{name, slot})
+			w.shards = append(w.shards, Shard{Name: name, Slot: slot})
 		} else if len(w.shards) == 0 && number > 10*topology.SlotCount {
 			w.Close()
 			return nil, fmt.Errorf("CLUSTER SLOTS names no node with the address %s", config.Address)
@@ -82,13 +77,13 @@ func (w *Workload) Close() {
 // ListShards returns the names of the shards, the busiest first.
 func (w *Workload) ListShards() (names []string) {
 	for _, listed := range w.shards {
-		names = append(names, listed.name)
+		names = append(names, listed.Name)
 	}
 	return names
 }
 
-// client holds the buffers of one goroutine.
-type client struct {
+// connection holds the buffers of one goroutine.
+type connection struct {
 	*Workload
 	region *respclient.Region
 	call   respclient.Call
@@ -96,35 +91,36 @@ type client struct {
 	value  Value
 }
 
-func (w *Workload) newClient(index int) *client {
-	return &client{Workload: w, region: w.pools[index/connectionsPerPool]}
+func (w *Workload) newConnection(index int) *connection {
+	return &connection{Workload: w, region: w.pools[index/connectionsPerPool]}
 }
 
-func (c *client) findShard(key int) shard { return c.shards[key/c.config.KeysPerShard] }
+func (w *Workload) findShard(key int) *Shard { return &w.shards[key/w.config.KeysPerShard] }
 
-func (c *client) addKey(key int) {
-	c.name = strconv.AppendInt(append(append(append(c.name[:0], '{'), c.findShard(key).name...), '}'), int64(key), 10)
+func (w *Workload) appendKey(buffer []byte, key int) []byte {
+	return strconv.AppendInt(append(append(append(buffer, '{'), w.findShard(key).Name...), '}'), int64(key), 10)
+}
+
+func (c *connection) addKey(key int) {
+	c.name = c.appendKey(c.name[:0], key)
 	c.call.AddBytes(c.name)
 }
 
-// writeKeys sets the keys from first up to end, which are in one shard.
-func (c *client) writeKeys(first, end int, version uint32) error {
+func (c *connection) writeKey(key int, version uint32) error {
 	c.call.Reset()
-	c.call.AddCommand("MSET", 2*(end-first))
-	for key := first; key < end; key++ {
-		c.addKey(key)
-		c.call.AddBytes(c.value.Fill(key, version))
-	}
-	_, err := c.region.Do(c.findShard(first).slot, &c.call)
+	c.call.AddCommand("MSET", 2)
+	c.addKey(key)
+	c.call.AddBytes(c.value.Fill(key, version))
+	_, err := c.region.Do(c.findShard(key).Slot, &c.call)
 	return err
 }
 
-func (c *client) readKey(key int) error {
+func (c *connection) readKey(key int) error {
 	return c.keys[key].CheckRead(key, func() ([]byte, error) {
 		c.call.Reset()
 		c.call.AddCommand("GET", 1)
 		c.addKey(key)
-		if _, err := c.region.Do(c.findShard(key).slot, &c.call); err != nil {
+		if _, err := c.region.Do(c.findShard(key).Slot, &c.call); err != nil {
 			return nil, err
 		}
 		return c.call.Tokens[0].Text, nil
@@ -141,9 +137,9 @@ const (
 )
 
 // sendRequest reads key instead of writing it if its last write has not succeeded.
-func (c *client) sendRequest(key int, isWrite bool) (kind requestKind, err error) {
+func (c *connection) sendRequest(key int, isWrite bool) (kind requestKind, err error) {
 	if isWrite {
-		if isSent, err := c.keys[key].TryWrite(func(version uint32) error { return c.writeKeys(key, key+1, version) }); isSent {
+		if isSent, err := c.keys[key].TryWrite(func(version uint32) error { return c.writeKey(key, version) }); isSent {
 			return kindWrite, err
 		}
 	}
@@ -157,21 +153,16 @@ func (c *client) sendRequest(key int, isWrite bool) (kind requestKind, err error
 func (w *Workload) Preload(ctx context.Context) error {
 	keysPerShard := w.config.KeysPerShard
 	batchKeyCount := min(keysPerShard, preloadBatchKeyCount)
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(min(cmp.Or(w.config.PreloadKeysInFlight, defaultPreloadKeysInFlight)/batchKeyCount, w.config.ConnectionCount))
-	for offset := 0; offset < keysPerShard; offset += batchKeyCount {
-		for base := 0; base < len(w.keys) && ctx.Err() == nil; base += keysPerShard {
-			group.Go(func() (err error) {
-				c := w.newClient(0)
-				for range preloadAttemptCount {
-					if err = c.writeKeys(base+offset, base+min(offset+batchKeyCount, keysPerShard), 0); err == nil {
-						return nil
-					}
-					time.Sleep(time.Second)
-				}
-				return fmt.Errorf("preload shard %s: %w", c.findShard(base).name, err)
-			})
-		}
-	}
-	return group.Wait()
+	return StringPreload{
+		ShardCount: len(w.shards), KeysPerShard: keysPerShard, BatchLength: batchKeyCount,
+		Concurrency: min(cmp.Or(w.config.PreloadKeysInFlight, defaultPreloadKeysInFlight)/batchKeyCount, w.config.ConnectionCount),
+		AppendPair: func(name, value []byte, shard, index int) ([]byte, []byte) {
+			key := shard*keysPerShard + index
+			return w.appendKey(name, key), append(value, new(Value).Fill(key, 0)...)
+		},
+		Send: func(shard int, call *respclient.Call) error {
+			_, err := w.pools[0].Do(w.shards[shard].Slot, call)
+			return err
+		},
+	}.Run(ctx)
 }

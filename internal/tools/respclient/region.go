@@ -102,6 +102,9 @@ func (r *Region) Do(slot uint16, call *Call) (nodeIndex int, err error) {
 	return nodePool.nodeIndex, err
 }
 
+// NodeCount returns the number of addresses given to Connect.
+func (r *Region) NodeCount() int { return len(r.addresses) }
+
 // FindAddress returns the address of the node that serves slot.
 func (r *Region) FindAddress(slot uint16) string { return r.findSlotPool(slot).address }
 

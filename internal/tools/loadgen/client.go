@@ -1,4 +1,4 @@
-package bench
+package loadgen
 
 import (
 	"bytes"
@@ -16,28 +16,16 @@ import (
 // streamField is the name of the only field of a stream entry.
 const streamField = "v"
 
-// client sends a workload's operations to any region.
-type client struct {
-	workload *Workload
-	// nodes and regions are indexed by region.
-	nodes   [][]Node
-	regions []*respclient.Region
+// Client sends the operations on a Keyspace to any region.
+type Client struct {
+	Keyspace Keyspace
+	// Regions has nil for a region that gets no request.
+	Regions []*respclient.Region
 }
 
-func connectClient(workload *Workload, target *Target) (*client, error) {
-	nodes, err := target.groupByRegion(workload.Regions)
-	if err != nil {
-		return nil, err
-	}
-	c := &client{workload: workload, nodes: nodes}
-	for _, regionNodes := range nodes {
-		c.regions = append(c.regions, respclient.Connect(listClientAddresses(regionNodes)))
-	}
-	return c, nil
-}
-
-func (c *client) close() {
-	for _, region := range c.regions {
+// Close closes the connections.
+func (c *Client) Close() {
+	for _, region := range c.Regions {
 		if region != nil {
 			region.Close()
 		}
@@ -47,27 +35,27 @@ func (c *client) close() {
 // codec encodes commands and verifies replies, in buffers that it reuses.
 type codec struct {
 	respclient.Call
-	workload *Workload
+	keyspace Keyspace
 	scratch  []byte
 	entries  []history.Entry
 }
 
 var codecPool = sync.Pool{New: func() any { return new(codec) }}
 
-func acquireCodec(workload *Workload) *codec {
+func acquireCodec(keyspace Keyspace) *codec {
 	acquired := codecPool.Get().(*codec)
 	acquired.Reset()
-	acquired.workload, acquired.entries = workload, acquired.entries[:0]
+	acquired.keyspace, acquired.entries = keyspace, acquired.entries[:0]
 	return acquired
 }
 
 func (c *codec) addKey(key history.Key) {
-	c.scratch = c.workload.appendKey(c.scratch[:0], key)
+	c.scratch = c.keyspace.appendKey(c.scratch[:0], key)
 	c.AddBytes(c.scratch)
 }
 
 func (c *codec) addValue(key history.Key, number uint64) {
-	c.scratch = c.workload.appendValue(c.scratch[:0], key, number)
+	c.scratch = c.keyspace.AppendValue(c.scratch[:0], key, number)
 	c.AddBytes(c.scratch)
 }
 
@@ -125,9 +113,9 @@ func (c *codec) decodeValue(key history.Key, token respclient.Token) (uint64, er
 	if token.Type == '$' && token.Number < 0 {
 		return history.Absent, nil
 	}
-	if token.Type == '$' && len(token.Text) >= minValueBytes {
+	if token.Type == '$' && len(token.Text) >= MinValueBytes {
 		number := binary.BigEndian.Uint64(token.Text)
-		if c.scratch = c.workload.appendValue(c.scratch[:0], key, number); bytes.Equal(c.scratch, token.Text) {
+		if c.scratch = c.keyspace.AppendValue(c.scratch[:0], key, number); bytes.Equal(c.scratch, token.Text) {
 			return number, nil
 		}
 	}

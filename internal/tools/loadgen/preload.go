@@ -1,15 +1,13 @@
-package bench
+package loadgen
 
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,20 +17,18 @@ import (
 const (
 	maxBatchBytes      = 256 << 10
 	maxBatchValueCount = 800
-	// maxLaneBytes takes about a minute at one batch per round trip.
-	maxLaneBytes = 128 << 20
+	// MaxLaneBytes takes about a minute at one batch per round trip.
+	MaxLaneBytes = 128 << 20
 	// maxPreloadWorkerCount keeps the preload's connections within the usual limit of open files.
 	maxPreloadWorkerCount = 8192
 	// usedEntryIDText is in the reply to an XADD whose id the stream already has.
 	usedEntryIDText = "equal or smaller than the target stream top item"
-	// retryTimeout is how long a preload batch or a final read is retried.
-	retryTimeout = 2 * time.Minute
 )
 
 // preloader writes every shard's initial values from its home region. A repeated request changes nothing, because strings
 // are written with NX and entries with explicit ids. The expiry of ONCE tokens would wake every shard during the replay.
 type preloader struct {
-	*client
+	*Client
 	isResuming bool
 	// windows holds, for each shard, the limit of the node that receives its writes.
 	windows []*window
@@ -40,30 +36,39 @@ type preloader struct {
 	wasCreatedBefore []bool
 }
 
-// preloadShards first creates the share's shards, which takes round trips but few bytes, and then fills them, largest
-// first. parallelism is the number of processor cores that their nodes are assumed to have. The limits apply per
-// node: under shared ones, all requests would end up waiting at the slowest node, and overload it.
-func preloadShards(ctx context.Context, c *client, share Share, parallelism int, options Options) error {
-	shardCount := len(c.workload.shards)
-	p := preloader{c, options.ResumesPreload, make([]*window, shardCount), slices.Repeat([]bool{options.ResumesPreload}, shardCount)}
-	queues := p.groupShardsByNode(share)
+// PreloadOptions configure Client.Preload.
+type PreloadOptions struct {
+	// IsIncluded selects the shards.
+	IsIncluded func(*Shard) bool
+	// CoreCount is the number of processor cores that their nodes are assumed to have.
+	CoreCount int
+	// IsResuming completes the shards that exist, instead of refusing them.
+	IsResuming bool
+	// SkipsCreation and SkipsFilling each omit one step. Filling also creates any shard that is missing.
+	SkipsCreation, SkipsFilling bool
+	Progress                    *Progress
+}
+
+// Preload first creates shards, which takes round trips but few bytes, and then fills them, largest first. The limits
+// apply per node: under shared ones, all requests would end up waiting at the slowest node, and overload it.
+func (c *Client) Preload(ctx context.Context, options PreloadOptions) error {
+	p := preloader{c, options.IsResuming, make([]*window, len(c.Keyspace)), slices.Repeat([]bool{options.IsResuming}, len(c.Keyspace))}
+	queues := p.groupShardsByNode(options.IsIncluded)
 	if len(queues) == 0 {
 		return nil
 	}
-	workerCount := max(min(64*parallelism, maxPreloadWorkerCount)/len(queues), 1)
-	if options.PrepareStep != FillStep {
+	workerCount := max(min(64*options.CoreCount, maxPreloadWorkerCount)/len(queues), 1)
+	if !options.SkipsCreation {
 		p.assignWindows(queues, workerCount)
 		err := runTaskQueues(ctx, options.Progress, "creating shards", queues, workerCount, p.createShard)
-		if err != nil || options.PrepareStep == CreateStep {
+		if err != nil || options.SkipsFilling {
 			return err
 		}
 	}
 	for _, queue := range queues {
-		slices.SortStableFunc(queue, func(a, b uint32) int {
-			return cmp.Compare(c.workload.shards[b].stringCount, c.workload.shards[a].stringCount)
-		})
+		slices.SortStableFunc(queue, func(a, b uint32) int { return cmp.Compare(c.Keyspace[b].StringCount, c.Keyspace[a].StringCount) })
 	}
-	p.assignWindows(queues, max(parallelism<<20/len(queues), 2*maxBatchBytes))
+	p.assignWindows(queues, max(options.CoreCount<<20/len(queues), 2*maxBatchBytes))
 	return runTaskQueues(ctx, options.Progress, "filling shards", queues, workerCount, p.fillShard)
 }
 
@@ -76,11 +81,11 @@ func (p *preloader) assignWindows(queues [][]uint32, maxLimit int) {
 	}
 }
 
-func (p *preloader) groupShardsByNode(share Share) [][]uint32 {
+func (p *preloader) groupShardsByNode(isIncluded func(*Shard) bool) [][]uint32 {
 	shardsByAddress := map[string][]uint32{}
-	for index, layout := range p.workload.shards {
-		if share.includes(p.workload.Regions[layout.homeRegion], &layout) {
-			address := p.regions[layout.homeRegion].FindAddress(layout.slot)
+	for index, layout := range p.Keyspace {
+		if isIncluded(&layout) {
+			address := p.Regions[layout.HomeRegion].FindAddress(layout.Slot)
 			shardsByAddress[address] = append(shardsByAddress[address], uint32(index))
 		}
 	}
@@ -89,9 +94,9 @@ func (p *preloader) groupShardsByNode(share Share) [][]uint32 {
 
 func (p *preloader) createShard(ctx context.Context, shard uint32) error {
 	defer p.windows[shard].release(1, p.windows[shard].acquire(1))
-	codec := acquireCodec(p.workload)
+	codec := acquireCodec(p.Keyspace)
 	defer codecPool.Put(codec)
-	key := history.Key{Shard: shard, Index: streamCount}
+	key := history.Key{Shard: shard, Index: StreamCount}
 	addInitialString(codec, key)
 	isRepeated, err := p.sendCall(ctx, shard, codec)
 	if err != nil {
@@ -99,29 +104,29 @@ func (p *preloader) createShard(ctx context.Context, shard uint32) error {
 	}
 	p.wasCreatedBefore[shard] = string(codec.Tokens[0].Text) != "OK"
 	if p.wasCreatedBefore[shard] && !p.isResuming && !isRepeated {
-		return fmt.Errorf("key %s exists: a scenario needs a cluster without its shards, unless `bench prepare --resume` completes them", p.workload.formatKey(key))
+		return fmt.Errorf("key %s exists: a scenario needs a cluster without its shards, unless `bench prepare --resume` completes them", p.Keyspace.FormatKey(key))
 	}
 	return nil
 }
 
-// countLanes returns the number of sequences of batches that fill the shard concurrently. Lanes take the positions in
-// turn. Their number divides streamCount, so each stream belongs to one lane.
-func (l *shardLayout) countLanes() int {
+// CountLanes returns the number of sequences of batches that fill the shard concurrently. Lanes take the positions in
+// turn. Their number divides StreamCount, so each stream belongs to one lane.
+func (l *Shard) CountLanes() int {
 	laneCount := 1
-	for laneCount < streamCount && l.stringCount+l.entryCount > laneCount*maxLaneBytes/l.valueBytes {
+	for laneCount < StreamCount && l.StringCount+l.EntryCount > laneCount*MaxLaneBytes/l.ValueBytes {
 		laneCount *= 2
 	}
 	return laneCount
 }
 
-func (l *shardLayout) computeBatchLength() int {
-	return min(max(maxBatchBytes/l.valueBytes, 1), maxBatchValueCount)
+func (l *Shard) computeBatchLength() int {
+	return min(max(maxBatchBytes/l.ValueBytes, 1), maxBatchValueCount)
 }
 
 // fillShard writes each lane's batches in turn, so that the entries of each stream are in the order of their numbers.
 func (p *preloader) fillShard(ctx context.Context, shard uint32) error {
-	layout := &p.workload.shards[shard]
-	valueCount, laneCount := layout.stringCount+layout.entryCount, layout.countLanes()
+	layout := &p.Keyspace[shard]
+	valueCount, laneCount := layout.StringCount+layout.EntryCount, layout.CountLanes()
 	batchSpan := layout.computeBatchLength() * laneCount
 	lanes, ctx := errgroup.WithContext(ctx)
 	for lane := range laneCount {
@@ -139,21 +144,21 @@ func (p *preloader) fillShard(ctx context.Context, shard uint32) error {
 
 // writeBatch writes the values of one lane from first up to end, atomically.
 func (p *preloader) writeBatch(ctx context.Context, shard uint32, first, end int) error {
-	layout := &p.workload.shards[shard]
-	stride := layout.countLanes()
+	layout := &p.Keyspace[shard]
+	stride := layout.CountLanes()
 	valueCount := (end - first + stride - 1) / stride
-	batchBytes := valueCount * layout.valueBytes
+	batchBytes := valueCount * layout.ValueBytes
 	defer p.windows[shard].release(batchBytes, p.windows[shard].acquire(batchBytes))
 	if p.wasCreatedBefore[shard] {
 		if exists, err := p.hasValue(ctx, shard, first+(valueCount-1)*stride); exists || err != nil {
 			return err
 		}
 	}
-	codec := acquireCodec(p.workload)
+	codec := acquireCodec(p.Keyspace)
 	defer codecPool.Put(codec)
 	codec.AddCommand("MULTI", 0)
 	for position := first; position < end; position += stride {
-		if key, number := p.locateValue(shard, position); key.Index < streamCount {
+		if key, number := p.locateValue(shard, position); key.Index < StreamCount {
 			addInitialEntry(codec, key, number)
 		} else {
 			addInitialString(codec, key)
@@ -169,10 +174,10 @@ func (p *preloader) writeBatch(ctx context.Context, shard uint32, first, end int
 
 // locateValue returns the key and the number of a shard's value. Strings come first, then entries in turn per stream.
 func (p *preloader) locateValue(shard uint32, position int) (history.Key, uint64) {
-	if entryIndex := position - p.workload.shards[shard].stringCount; entryIndex >= 0 {
-		return history.Key{Shard: shard, Index: uint32(entryIndex % streamCount)}, uint64(entryIndex/streamCount + 1)
+	if entryIndex := position - p.Keyspace[shard].StringCount; entryIndex >= 0 {
+		return history.Key{Shard: shard, Index: uint32(entryIndex % StreamCount)}, uint64(entryIndex/StreamCount + 1)
 	}
-	return history.Key{Shard: shard, Index: uint32(streamCount + position)}, 1
+	return history.Key{Shard: shard, Index: uint32(StreamCount + position)}, 1
 }
 
 func addInitialString(codec *codec, key history.Key) {
@@ -191,10 +196,10 @@ func addInitialEntry(codec *codec, key history.Key, number uint64) {
 
 // hasValue reports whether the shard has the value at position.
 func (p *preloader) hasValue(ctx context.Context, shard uint32, position int) (bool, error) {
-	codec := acquireCodec(p.workload)
+	codec := acquireCodec(p.Keyspace)
 	defer codecPool.Put(codec)
 	key, number := p.locateValue(shard, position)
-	if key.Index < streamCount {
+	if key.Index < StreamCount {
 		codec.AddCommand("XLEN", 1)
 	} else {
 		codec.AddCommand("EXISTS", 1)
@@ -205,32 +210,15 @@ func (p *preloader) hasValue(ctx context.Context, shard uint32, position int) (b
 }
 
 // sendCall retries until the call succeeds. isRepeated reports that an earlier attempt may have been applied.
-func (p *preloader) sendCall(ctx context.Context, shard uint32, codec *codec) (isRepeated bool, err error) {
-	layout := &p.workload.shards[shard]
-	err = retryRequest(ctx, isRetryable, func(int) error {
-		_, err := p.regions[layout.homeRegion].Do(layout.slot, &codec.Call)
+func (c *Client) sendCall(ctx context.Context, shard uint32, codec *codec) (isRepeated bool, err error) {
+	layout := &c.Keyspace[shard]
+	err = RetryRequest(ctx, isRetryable, func(int) error {
+		_, err := c.Regions[layout.HomeRegion].Do(layout.Slot, &codec.Call)
 		isRepeated = isRepeated || classifyError(err) == history.Unknown
 		return err
 	})
 	if err != nil {
-		err = fmt.Errorf("preload shard %s: %w", layout.name, err)
+		err = fmt.Errorf("preload shard %s: %w", layout.Name, err)
 	}
 	return isRepeated, err
-}
-
-// retryRequest calls send with exponential backoff until it succeeds, canRetry rejects its error, or retryTimeout passes.
-func retryRequest(ctx context.Context, canRetry func(error) bool, send func(attempt int) error) error {
-	deadline := time.Now().Add(retryTimeout)
-	for attempt := 0; ; attempt++ {
-		err := send(attempt)
-		if err == nil || !canRetry(err) {
-			return err
-		}
-		if time.Now().After(deadline) {
-			return fmt.Errorf("%d attempts failed in %v, the last with: %w", attempt+1, retryTimeout, err)
-		}
-		if sleepErr := sleepUntil(ctx, time.Now().Add(50*time.Millisecond<<min(attempt, 5))); sleepErr != nil {
-			return errors.Join(sleepErr, err)
-		}
-	}
 }

@@ -1,4 +1,4 @@
-package bench
+package loadgen
 
 import (
 	"context"
@@ -20,7 +20,9 @@ const (
 
 // finalReader reads keys after the replay, so that the checker can tell whether every acknowledged write survived.
 type finalReader struct {
-	recorder
+	*Client
+	origin time.Time
+	log    *history.Log
 	// writeCounts holds the attempted writes for each shard and key index.
 	writeCounts []map[uint32]int
 	// isMultiRegion shards are the ones that move, so their preloaded data is read too.
@@ -29,9 +31,9 @@ type finalReader struct {
 	failureCounts []int
 }
 
-// readFinalValues returns a log of final reads for shards. Its times follow those of all logs, which have ended.
-func readFinalValues(ctx context.Context, c *client, logs []*history.Log, shards []uint32, isMultiRegion []bool, progress *Progress) (*history.Log, error) {
-	reader := finalReader{recorder{client: c, log: &history.Log{}}, make([]map[uint32]int, len(c.workload.shards)), isMultiRegion, make([]int, len(c.workload.shards))}
+// ReadFinalValues returns a log of final reads for shards. Its times follow those of all logs, which have ended.
+func (c *Client) ReadFinalValues(ctx context.Context, logs []*history.Log, shards []uint32, isMultiRegion []bool, progress *Progress) (*history.Log, error) {
+	reader := finalReader{c, time.Time{}, &history.Log{}, make([]map[uint32]int, len(c.Keyspace)), isMultiRegion, make([]int, len(c.Keyspace))}
 	var end time.Duration
 	for _, log := range logs {
 		for operation := range log.All() {
@@ -45,29 +47,33 @@ func readFinalValues(ctx context.Context, c *client, logs []*history.Log, shards
 		}
 	}
 	reader.origin = time.Now().Add(-end - time.Millisecond)
-	return reader.log, runTasks(ctx, progress, "final reads of shards", shards, min(max(256, 16*len(slices.Concat(c.nodes...))), 2048), reader.readShard)
+	nodeCount := 0
+	for _, region := range c.Regions {
+		nodeCount += region.NodeCount()
+	}
+	return reader.log, RunTasks(ctx, progress, "final reads of shards", shards, min(max(256, 16*nodeCount), 2048), reader.readShard)
 }
 
 func (r *finalReader) readShard(ctx context.Context, shard uint32) error {
-	layout := &r.workload.shards[shard]
+	layout := &r.Keyspace[shard]
 	isMultiRegion := int(shard) < len(r.isMultiRegion) && r.isMultiRegion[shard]
 	writeCounts := r.writeCounts[shard]
 	stride := 1
-	if valueCount := layout.stringCount + layout.entryCount; valueCount > maxFullReadValueCount {
+	if valueCount := layout.StringCount + layout.EntryCount; valueCount > maxFullReadValueCount {
 		stride = valueCount / sampledValueCount
 	}
 	indexes := slices.Collect(maps.Keys(writeCounts))
 	if isMultiRegion {
-		for index := range uint32(streamCount) {
+		for index := range uint32(StreamCount) {
 			indexes = append(indexes, index)
 		}
-		for index := 0; index < layout.stringCount; index += stride {
-			indexes = append(indexes, uint32(streamCount+index))
+		for index := 0; index < layout.StringCount; index += stride {
+			indexes = append(indexes, uint32(StreamCount+index))
 		}
 	}
 	slices.Sort(indexes)
 	indexes = slices.Compact(indexes)
-	firstString, _ := slices.BinarySearch(indexes, streamCount)
+	firstString, _ := slices.BinarySearch(indexes, StreamCount)
 	for batch := range slices.Chunk(indexes[firstString:], layout.computeBatchLength()) {
 		if err := r.readStrings(ctx, shard, batch); err != nil {
 			return err
@@ -75,9 +81,9 @@ func (r *finalReader) readShard(ctx context.Context, shard uint32) error {
 	}
 	for _, index := range indexes[:firstString] {
 		key := history.Key{Shard: shard, Index: index}
-		limit := writeCounts[index] + tailLength
+		limit := writeCounts[index] + TailLength
 		if isMultiRegion {
-			limit += r.workload.countInitialValues(key) / stride
+			limit += r.Keyspace.CountInitialValues(key) / stride
 		}
 		if err := r.readStream(ctx, key, limit); err != nil {
 			return err
@@ -88,11 +94,11 @@ func (r *finalReader) readShard(ctx context.Context, shard uint32) error {
 
 // sendRead tries the home region first and then each other one, since a fault may outlast the replay.
 func (r *finalReader) sendRead(ctx context.Context, operation *history.Operation, codec *codec) error {
-	layout := &r.workload.shards[operation.Key.Shard]
+	layout := &r.Keyspace[operation.Key.Shard]
 	failureCount := &r.failureCounts[operation.Key.Shard]
-	err := retryRequest(ctx, isRetryable, func(int) error {
-		operation.Region = uint8((layout.homeRegion + *failureCount) % len(r.regions))
-		_, err := r.regions[operation.Region].Do(layout.slot, &codec.Call)
+	err := RetryRequest(ctx, isRetryable, func(int) error {
+		operation.Region = uint8((layout.HomeRegion + *failureCount) % len(r.Regions))
+		_, err := r.Regions[operation.Region].Do(layout.Slot, &codec.Call)
 		if err != nil {
 			*failureCount++
 		}
@@ -100,13 +106,13 @@ func (r *finalReader) sendRead(ctx context.Context, operation *history.Operation
 	})
 	operation.Return = time.Since(r.origin)
 	if err != nil {
-		return fmt.Errorf("final read of shard %s: %w", layout.name, err)
+		return fmt.Errorf("final read of shard %s: %w", layout.Name, err)
 	}
 	return nil
 }
 
 func (r *finalReader) readStrings(ctx context.Context, shard uint32, indexes []uint32) error {
-	codec := acquireCodec(r.workload)
+	codec := acquireCodec(r.Keyspace)
 	defer codecPool.Put(codec)
 	codec.AddCommand("MGET", len(indexes))
 	for _, index := range indexes {
@@ -131,11 +137,11 @@ func (r *finalReader) readStrings(ctx context.Context, shard uint32, indexes []u
 
 // readStream records several pages as one read, which is valid because entries below the first page never change.
 func (r *finalReader) readStream(ctx context.Context, key history.Key, limit int) error {
-	codec := acquireCodec(r.workload)
+	codec := acquireCodec(r.Keyspace)
 	defer codecPool.Put(codec)
 	operation := history.Operation{Kind: history.ReadTail, Key: key, Limit: uint32(limit), Final: true, Call: time.Since(r.origin)}
 	for end := "+"; ; end = "(" + codec.entries[len(codec.entries)-1].ID.String() {
-		pageLength := min(limit-len(codec.entries), r.workload.shards[key.Shard].computeBatchLength())
+		pageLength := min(limit-len(codec.entries), r.Keyspace[key.Shard].computeBatchLength())
 		expectedLength := len(codec.entries) + pageLength
 		codec.Reset()
 		codec.addReverseRange(key, end, pageLength)
