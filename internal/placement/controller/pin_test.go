@@ -143,3 +143,18 @@ func TestPinToARegionThatHasJustFailedIsBlockedAcrossAFailover(t *testing.T) {
 	f.Kill(f.Node("singapore"))
 	expectBlocked(adminapi.LeaderChanges{HandoffCount: 1, FailoverCount: 1})
 }
+
+func TestPinRepeatsARequestThatABriefRestartLost(t *testing.T) {
+	f := startFixture(t, virtualcluster.Options{Seed: 21, LinkMbitS: 5, Settings: `{"policy": "static"}`})
+	f.fillShard(2e6)
+	f.pin("frankfurt", "singapore", "tokyo")
+	f.waitForPlacement(time.Minute, "frankfurt [singapore tokyo] [frankfurt singapore tokyo]")
+	f.pin("frankfurt")
+	f.RunFor(300 * time.Millisecond)
+	if _, isStaging := f.Node("virginia").Staging.Progress(f.id); !isStaging {
+		t.Fatal("virginia is not staging the shard")
+	}
+	f.Kill(f.Node("virginia"))
+	f.Boot(f.Node("virginia"))
+	f.waitForPlacement(30*time.Second, "frankfurt [] [frankfurt singapore virginia]")
+}

@@ -111,6 +111,10 @@ func (s *Service) requestStage(led *ledShard, added replacement) {
 		if slack > urgentSlack {
 			interval = min(interval, max(slack/2, minRequestInterval))
 		}
+		if added.isPinned {
+			// An operator may be waiting, whatever the deadline.
+			interval = min(interval, max(now.Sub(request.createdAt), minRequestInterval))
+		}
 		request.realDeadline, request.sentReads, request.repeatAt = now.Add(slack), added.expectedReads, now.Add(interval)
 		s.stageRequests.Add(added.node, request)
 	}
