@@ -94,4 +94,5 @@ The next goal was no refused read 5 s after the restart. A count of each message
 
 - Yielding exposed an old fault: a trickle of turns grew the round without loading the link, and the next burst queued for 667 ms.
 - Restarted idle replicas sent 1,600 pre-votes a second. Delaying them (fcd364a) gave 4.1 to 4.4 s against 4.3 to 4.4 s, so I removed it.
-- On 60 nodes, the longer queue first made it worse: 5.1 s became 6.4 s. That led to the last row.
+- On 60 nodes, the longer queue first made it worse: 5.1 s became 6.4 s. That led to the last row, with which seeds 1 and 2 give 4.86 and 4.65 s.
+- `TestMachineReturnsAtPeak` refuses no read on 60 nodes. On 12 it did for 8.7 s after the failure: half a region adds learners, whose messages fill the link.
