@@ -94,3 +94,57 @@ On a busy machine, seeds 41 and 45 had no wrong answer and gaps of up to 7.1 s, 
 Seeds 54 and 55 passed at 22d1d5b, with 351,666 operations and no wrong answer or timing violation. Seed 55 had two long gaps in its
 writes, each ending within 1.4 s of its faults: 9.1 and 10.2 s on two shards under four overlapping faults and a destroyed region, and 7.6 to 8.0 s
 on all four, probably because every node was killed while one region was isolated and another destroyed.
+
+## Targeted schedules and operators' mistakes
+
+Random faults had missed every loss at `0cdcc34`. These promises were added to the table above. A reply is now due within 1.8 s.
+
+| Promise | Check |
+| --- | --- |
+| Six regions read locally, also during handoffs and swaps | Pins with up to five readers. The round `handoff` fails the old leader, the new one or a reader inside a move. |
+| A read waits for every write that can change its reply | One sequential writer per stream, hash, set and sorted set, with trims and deletions. All regions read pages, members and counts during and right after each write. |
+| A swapped, cloned, restored, unmounted or truncated directory loses nothing; `/readyz` then opens | `TestOperatorSchedules`, on `sunkv node` with default settings |
+| A needless `shard recover`, `catalog recover`, `accept-loss`, `restore` or `init` changes nothing; no timeout gives up a disk | Its schedules `commands` and `drain` |
+| Copies survive kills, and deltas carry deletions | `copy`: 16 MB visit each region twice, and every value is compared. Every run ends with `shard check`. |
+| Directories of format 2 open whole after a crash | `TestUpgradeAfterCrash`: SIGKILL under load, and then 26 kills from 20 ms to 2 s into each node's start. I did not confirm that one fell inside the migration. |
+
+A binary with the mutants `12_conflict_trim` and `12_conflict_membership` gave over 270 wrong replies in 40 s, of all four types.
+Still not checked here: power loss, full disks, field expiry by elapsed time, and a needed catalog recovery under load.
+
+| # | Finding | Change |
+| --- | --- | --- |
+| 6 | **Wrong answer.** After `accept-loss` or `node remove`, a learner, or one built from a retained copy, returned a write that the voters had lost. Reproduced in virtual time. | A waiver marks the learners of its shards, and the leader removes them. Older copies start again. A removal issues a waiver too. |
+| 7 | **Lost write.** A draining node that fell silent was removed after the repair delay, which ended a rollback check. Reproduced in virtual time. | It becomes lost. Only a command for a silent node gives up its disk. |
+| 8 | Three reverted restores and an unmounted volume left two nodes without contact for good (seed 2). Peers never again counted a witness whose snapshot had once answered as its successor. | The id is checked again when it responds. |
+| 9 | Two voters with one damaged ancestor made a background check overwrite the good replica, and nothing was kept. | Without evidence from sizes or indexes, only `shard check` follows the majority. A damaged replica then serves until an operator acts on the warning. |
+| 10 | `catalog recover` could hide a shard whose voters were all silent. | It needs `--force` then. A shard that the third voter and the surviving record shard both missed can still be hidden. |
+| 11 | A joining node was known only to the member that tried to admit it, so `catalog recover` failed at random. | It announces itself at every join address. |
+| 12 | `shard pin --wait` did not return for 120 s after the leader had arrived, while a voter was planned for an hour later (seed 6, in one of two runs). | Not traced. |
+| 13 | Writes to a new shard failed during a graceful restart of another node (seeds 101 and 104), on a busy machine. | Not traced. |
+
+Options for finding 6:
+
+| Option | Verdict |
+| --- | --- |
+| The learner's node takes a new id | It would take the voters of its other shards with it. |
+| The learner fences itself at the first message of a leader | Built in `dedf524`, and wrong: 14 of 3,000 simulator seeds failed. Some learners had been promoted without knowing it, and leaders kept calling the others. |
+| It restarts empty under its replica id | A former voter would forget its votes. |
+| **It takes no entries, and asks the leader, which removes it or says that it is a voter** | Chosen. The same 3,000 seeds pass. |
+
+A copy does not record its sources, so one waiver makes the next move of every retained copy a full one. Still not covered: a learner that the lost
+entries had made a voter, if it heard nothing from the rolled-back node meanwhile.
+
+| Runs, on a busy 32-core machine | Commit | Operations | Result |
+| --- | --- | --- | --- |
+| `TestPromises`, seeds 101 to 103 | `8be4f8a` | 374,000 | Passed |
+| `TestUpgradeAfterCrash`, seeds 1 to 4; 5 and 8 | `8be4f8a`; `dedf524` | 203,000 | Passed |
+| `TestOperatorSchedules`, seeds 1 and 2 | `8be4f8a` | 232,000 in seed 1 | Finding 8 in seed 2, whose history was not checked |
+| The same, seeds 2 to 4; 6 and 7 | Shortly before `dedf524`; `dedf524` | 909,000 | Finding 12 ended seed 6 early. |
+| `TestPromises`, seed 104 | `dedf524` | | Stopped: the test did not expect the new warning about pins to a destroyed region. |
+| That again, and `TestOperatorSchedules` with seed 6 | `5bc996d` | 437,000 | Passed |
+
+```sh
+go test ./test/blackbox -v -timeout 20m -run OperatorSchedules -seed 1 -schedules all
+go test ./test/blackbox -v -run Upgrade -seed 1 -old-binary PATH
+go test ./test/blackbox -v -run TestPromises -seed 102 -faults handoff,handoff,lease -move-interval 15s -duration 150s -shards 3
+```
