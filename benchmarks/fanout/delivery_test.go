@@ -17,6 +17,7 @@ import (
 	"sunkv/internal/testing/resptest"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/tools/devcluster"
+	"sunkv/internal/tools/loadgen"
 )
 
 const payloadBytes = 200
@@ -47,9 +48,8 @@ func measureDelivery(b *testing.B, channelCount int) {
 	confirmations.Wait()
 	runtime.GC()
 	publisher, interval := processcluster.NewRedisClient(b, nodes[0]), time.Second/2/time.Duration(channelCount)
-	roundCount, start := int(2*duration.Seconds()), time.Now()
-	for index := range roundCount * channelCount {
-		time.Sleep(time.Until(start.Add(time.Duration(index) * interval)))
+	roundCount := int(2 * duration.Seconds())
+	for index := range loadgen.PaceRequests(b.Context(), time.Now(), loadgen.NewFixedSchedule(interval, roundCount*channelCount)) {
 		if err := publisher.Publish(b.Context(), formatChannel(index%channelCount), fmt.Sprintf("%0*d", payloadBytes, time.Since(origin))).Err(); err != nil {
 			b.Fatal(err)
 		}

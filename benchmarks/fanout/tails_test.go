@@ -16,6 +16,7 @@ import (
 	"sunkv/client"
 	"sunkv/internal/testing/processcluster"
 	"sunkv/internal/tools/devcluster"
+	"sunkv/internal/tools/loadgen"
 )
 
 var (
@@ -85,9 +86,9 @@ func BenchmarkTails(b *testing.B) {
 	reportIdleCost(b, cluster, "idle", *idleTime)
 
 	var requests sync.WaitGroup
-	start, requestCount := time.Now(), int(*duration/(2*time.Millisecond))
-	for number := range requestCount {
-		time.Sleep(time.Until(start.Add(time.Duration(number) * 2 * time.Millisecond)))
+	const interval = 2 * time.Millisecond
+	requestCount := int(*duration / interval)
+	for range loadgen.PaceRequests(ctx, time.Now(), loadgen.NewFixedSchedule(interval, requestCount)) {
 		requests.Go(func() {
 			index := rand.N(*subscriberCount)
 			writers[index%2].XAdd(ctx, &redis.XAddArgs{Stream: formatStream(index), Values: []any{"time", time.Since(origin).String()}})

@@ -9,7 +9,10 @@ require (
 	golang.org/x/sync v0.25.0
 )
 
-require github.com/HdrHistogram/hdrhistogram-go v1.4.0 // indirect
+require (
+	github.com/HdrHistogram/hdrhistogram-go v1.4.0 // indirect
+	github.com/anishathalye/porcupine v1.3.1 // indirect
+)
 
 require (
 	github.com/beorn7/perks v1.0.1 // indirect

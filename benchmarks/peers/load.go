@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"sort"
-	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"sunkv/internal/tools/loadgen"
 )
@@ -53,24 +53,17 @@ func (c *client) runKeys(isWrite bool, keys []int, version uint32) error {
 
 // runClients calls body on connectionCount connections, spread over the servers.
 func runClients(store *system, connectionCount int, body func(c *client, index int) error) error {
-	errs := make([]error, connectionCount)
-	var group sync.WaitGroup
+	var group errgroup.Group
 	for index := range connectionCount {
-		group.Go(func() {
+		group.Go(func() error {
 			conn, err := store.connect((store.firstServer + index%store.partitionCount) % len(store.processes.commands))
-			if err == nil {
-				err = errors.Join(body(&client{connection: conn, shardCount: store.shardCount}, index), conn.Close())
+			if err != nil {
+				return err
 			}
-			errs[index] = err
+			return errors.Join(body(&client{connection: conn, shardCount: store.shardCount}, index), conn.Close())
 		})
 	}
-	group.Wait()
-	for _, err := range errs {
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return group.Wait()
 }
 
 // preload writes each shard through the server that will lead it.
@@ -93,31 +86,31 @@ func preload(store *system) error {
 	})
 }
 
-// zipfTable draws the keys of one server. Key k has rank k, so the busiest keys are in different shards.
-type zipfTable struct {
-	keys       []int
-	cumulative []float64
+// keyTable draws the keys of one server. Key k has rank k, so the busiest keys are in different shards.
+type keyTable struct {
+	keys    []int
+	weights loadgen.ZipfTable
 }
 
-func newZipfTable(partition, partitionCount int) *zipfTable {
-	table, total := &zipfTable{}, 0.0
+func newKeyTable(partition, partitionCount int) *keyTable {
+	table := &keyTable{}
 	for key := range *keyCount {
 		if key%saturatedShardCount%partitionCount == partition {
-			total += math.Pow(float64(key+1), -zipfExponent)
-			table.keys, table.cumulative = append(table.keys, key), append(table.cumulative, total)
+			table.weights.AddRank(key, zipfExponent)
+			table.keys = append(table.keys, key)
 		}
 	}
 	return table
 }
 
-func (t *zipfTable) drawKey(random *rand.Rand) int {
-	return t.keys[sort.SearchFloat64s(t.cumulative, random.Float64()*t.cumulative[len(t.cumulative)-1])]
+func (t *keyTable) drawKey(random *rand.Rand) int {
+	return t.keys[t.weights.DrawIndex(random, len(t.keys))]
 }
 
 func measureSaturated(store *system, w work) (measurement, error) {
-	var tables []*zipfTable
+	var tables []*keyTable
 	for partition := range store.partitionCount {
-		tables = append(tables, newZipfTable(partition, store.partitionCount))
+		tables = append(tables, newKeyTable(partition, store.partitionCount))
 	}
 	var operationCount atomic.Int64
 	var isStopped atomic.Bool

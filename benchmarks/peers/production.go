@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"sunkv/internal/platform/mono"
 	"sunkv/internal/tools/loadgen"
 )
 
@@ -27,9 +26,7 @@ const (
 // generateArrivals sends the keys of a Poisson process until ctx ends.
 func generateArrivals(ctx context.Context, rate float64, random *rand.Rand, keys chan<- int) {
 	defer close(keys)
-	for due := time.Now(); rate > 0 && ctx.Err() == nil; {
-		due = due.Add(time.Duration(random.ExpFloat64() / rate * float64(time.Second)))
-		mono.Sleep(time.Until(due)) // time.Sleep would batch the arrivals of each millisecond.
+	for range loadgen.PaceRequestsPrecisely(ctx, time.Now(), loadgen.NewPoissonSchedule(rate, random)) {
 		select {
 		case keys <- random.IntN(*keyCount):
 		case <-ctx.Done():

@@ -3,13 +3,12 @@
 package main
 
 import (
+	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"flag"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -20,7 +19,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/redis/go-redis/v9"
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
 	"sunkv/internal/adminapi"
@@ -31,7 +30,9 @@ import (
 	"sunkv/internal/redis/resp"
 	"sunkv/internal/shard"
 	"sunkv/internal/tools/devcluster"
+	"sunkv/internal/tools/loadgen"
 	"sunkv/internal/tools/netemu"
+	"sunkv/internal/tools/respclient"
 )
 
 var (
@@ -94,9 +95,7 @@ func formatKey(shardIndex, keyIndex int) string {
 }
 
 func generateValue(key string) []byte {
-	value := make([]byte, *valueBytes)
-	_, _ = rand.NewChaCha8(sha256.Sum256([]byte(key))).Read(value) // It never fails.
-	return value
+	return loadgen.AppendRandomBytes(nil, xxhash.Sum64String(key), 0, *valueBytes)
 }
 
 // shardSource is a backupfile.Source in memory.
@@ -148,16 +147,16 @@ func writeShards(writer *backupfile.Writer) error {
 }
 
 func checkShards(ctx context.Context, cluster *devcluster.Cluster) (homeCount int64, err error) {
-	var clients []*redis.Client
+	var pools []*respclient.Pool
 	for _, node := range cluster.Nodes() {
-		clients = append(clients, redis.NewClient(&redis.Options{Addr: node.ClientAddress, PoolSize: checkerCount, MaxRetries: 10}))
+		pools = append(pools, respclient.NewPool(node.ClientAddress))
 	}
 	var count atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(checkerCount)
 	for shardIndex := range *shardCount {
 		group.Go(func() error {
-			home := cluster.Nodes()[shardIndex%len(clients)]
+			home := cluster.Nodes()[shardIndex%len(pools)]
 			var described adminapi.Shard
 			if err := cluster.NewAdminClient(home).Get(ctx, "/v1/shard?name="+formatName(shardIndex), &described); err != nil {
 				return err
@@ -165,26 +164,28 @@ func checkShards(ctx context.Context, cluster *devcluster.Cluster) (homeCount in
 			if described.LeaderRegion == home.Region {
 				count.Add(1)
 			}
-			return checkValues(ctx, clients[slices.Index(netemu.DefaultRegions, described.LeaderRegion)], shardIndex)
+			return checkValues(ctx, pools[slices.Index(netemu.DefaultRegions, described.LeaderRegion)], shardIndex)
 		})
 	}
 	err = group.Wait()
 	return count.Load(), err
 }
 
-func checkValues(ctx context.Context, client *redis.Client, shardIndex int) error {
+func checkValues(ctx context.Context, pool *respclient.Pool, shardIndex int) error {
 	for firstIndex := 0; firstIndex < *keyCount; firstIndex += checkedKeyCount {
 		var keys []string
 		for keyIndex := firstIndex; keyIndex < min(firstIndex+checkedKeyCount, *keyCount); keyIndex++ {
 			keys = append(keys, formatKey(shardIndex, keyIndex))
 		}
-		values, err := client.MGet(ctx, keys...).Result()
-		if err != nil {
+		var call respclient.Call
+		call.AddCommand("MGET", len(keys))
+		call.AddStrings(keys...)
+		if err := loadgen.RetryRequest(ctx, loadgen.IsRetryable, func(int) error { return pool.Do(&call) }); err != nil {
 			return fmt.Errorf("read %s: %w", keys[0], err)
 		}
 		for index, key := range keys {
-			if values[index] != string(generateValue(key)) {
-				return fmt.Errorf("key %s has the wrong value %.40q", key, values[index])
+			if value := call.Tokens[1+index].Text; !bytes.Equal(value, generateValue(key)) {
+				return fmt.Errorf("key %s has the wrong value %.40q", key, value)
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"errors"
+	"math"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -114,7 +115,7 @@ func (f *fixture) startLoad() {
 	shards := rand.NewZipf(random, 1.1, 4, uint64(len(f.shardNames)-1))
 	interval := time.Second * sessionLength / time.Duration(*requestRate)
 	f.workers.Go(func() {
-		for index := range loadgen.PaceRequests(f.activity, time.Now().Add(interval), loadgen.NewFixedSchedule(interval)) {
+		for index := range loadgen.PaceRequests(f.activity, time.Now().Add(interval), loadgen.NewFixedSchedule(interval, math.MaxInt)) {
 			key := history.Key{Shard: uint32(shards.Uint64()), Index: random.Uint32N(keysPerType) + random.Uint32N(2)*loadgen.StreamCount}
 			sessionRandom := rand.New(rand.NewPCG(random.Uint64(), 0))
 			f.workers.Go(func() { f.runSession(uint32(index+1), key, sessionRandom) })

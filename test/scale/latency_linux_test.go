@@ -1,7 +1,6 @@
 package scale
 
 import (
-	"context"
 	"errors"
 	"flag"
 	"os"
@@ -139,19 +138,6 @@ func (r *latencyRun) stageShards(w *loadgen.Workload, leader, reader string, end
 	return group.Wait()
 }
 
-// evictTables keeps the server's tables out of the operating system's page cache, until ctx ends.
-func (r *latencyRun) evictTables(ctx context.Context) {
-	for ; ctx.Err() == nil; time.Sleep(evictionInterval) {
-		paths, _ := filepath.Glob(filepath.Join(r.dataDirectory, "*.sst"))
-		for _, path := range paths {
-			if file, err := os.Open(path); err == nil { // A compaction may have deleted it.
-				_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
-				file.Close()
-			}
-		}
-	}
-}
-
 // sampleServer returns the server's metrics at each second of window.
 func (r *latencyRun) sampleServer(start time.Time, window time.Duration) (samples []metrics, err error) {
 	for elapsed := time.Duration(0); elapsed <= window && err == nil; elapsed += time.Second {
@@ -236,7 +222,9 @@ func measureReadLatency(b *testing.B, cacheMiB int, evictsTables bool) {
 	r := startLatencyRun(b, cacheMiB)
 	if evictsTables {
 		var evictor sync.WaitGroup
-		evictor.Go(func() { r.evictTables(b.Context()) })
+		evictor.Go(func() {
+			processcluster.EvictFilesRepeatedly(b.Context(), filepath.Join(r.dataDirectory, "*.sst"), evictionInterval)
+		})
 		b.Cleanup(evictor.Wait)
 	}
 	peakRate := r.measurePeak()

@@ -14,13 +14,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/testing/processcluster"
 	"sunkv/internal/tools/devcluster"
 	"sunkv/internal/tools/netemu"
+	"sunkv/internal/tools/respclient"
 	"sunkv/internal/topology"
 )
 
@@ -122,24 +122,30 @@ func assignShards() [][]int {
 }
 
 // createBatch repeats only the writes that failed, so that an overloaded cluster makes progress.
-func createBatch(ctx context.Context, client *redis.Client, indexes []int) (err error) {
+func createBatch(pool *respclient.Pool, indexes []int) (err error) {
 	for start := time.Now(); len(indexes) > 0 && time.Since(start) < creationTimeout; {
-		pipeline, commands := client.Pipeline(), make(map[int]*redis.StatusCmd)
+		var call respclient.Call
 		for _, index := range indexes {
-			commands[index] = pipeline.Set(ctx, formatKey(index), index, 0)
+			call.AddWords("SET", formatKey(index), strconv.Itoa(index))
 		}
-		if _, err = pipeline.Exec(ctx); err != nil {
+		if err = pool.Do(&call); err != nil {
 			time.Sleep(creationRetryDelay)
 		}
-		indexes = slices.DeleteFunc(indexes, func(index int) bool { return commands[index].Val() == "OK" })
+		for position, reply := range slices.Backward(call.Tokens) {
+			if string(reply.Text) == "OK" {
+				indexes = slices.Delete(indexes, position, position+1)
+			}
+		}
 	}
 	return err
 }
 
 func createShards(b *testing.B, cluster *devcluster.Cluster) {
-	var clients []*redis.Client
+	var pools []*respclient.Pool
 	for _, node := range cluster.Nodes() {
-		clients = append(clients, processcluster.NewRedisClient(b, node))
+		pool := respclient.NewPool(node.ClientAddress)
+		b.Cleanup(pool.CloseIdle)
+		pools = append(pools, pool)
 	}
 	var group errgroup.Group
 	group.SetLimit(min(creatorCount**regionCount, 2*runtime.NumCPU()))
@@ -147,7 +153,7 @@ func createShards(b *testing.B, cluster *devcluster.Cluster) {
 		for owner, indexes := range remaining {
 			batch := indexes[:min(len(indexes), creationBatchCount)]
 			remaining[owner], remainingCount = indexes[len(batch):], remainingCount-len(batch)
-			group.Go(func() error { return createBatch(b.Context(), clients[owner], batch) })
+			group.Go(func() error { return createBatch(pools[owner], batch) })
 		}
 	}
 	if err := group.Wait(); err != nil {

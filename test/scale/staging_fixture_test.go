@@ -1,20 +1,20 @@
-// Package staging_test measures copying on real processes. The benchmarks run only with -bench, and fail if they miss
+// Package scale_test measures copying on real processes. The benchmarks run only with -bench, and fail if they miss
 // their targets. docs/internals/staging.md has the commands.
 package scale_test
 
 import (
-	"crypto/rand"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 
-	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/testing/processcluster"
 	"sunkv/internal/tools/devcluster"
+	"sunkv/internal/tools/loadgen"
+	"sunkv/internal/tools/respclient"
 )
 
 // Shards created in homeRegion have no replica in targetRegion, whose nearest source is nearRegion.
@@ -81,39 +81,22 @@ func (c testCluster) readStats(node devcluster.Node) (stats adminapi.Stats) {
 	return stats
 }
 
-func generateValue(length int) []byte {
-	value := make([]byte, length)
-	_, _ = rand.Read(value) // It never fails.
-	return value
-}
-
 // preload fills each shard from region with recordCount incompressible values.
 func (c testCluster) preload(region string, names []string, recordCount, valueBytes int) {
 	const batchBytes = 256 << 10
-	var clients []*redis.Client
+	var pools []*respclient.Pool
 	for _, node := range c.listRegionNodes(region) {
-		clients = append(clients, processcluster.NewRedisClient(c, node))
+		pool := respclient.NewPool(node.ClientAddress)
+		defer pool.CloseIdle()
+		pools = append(pools, pool)
 	}
-	var group errgroup.Group
-	group.SetLimit(64)
-	for first := 0; first < recordCount; first += batchBytes / valueBytes {
-		for index, name := range names {
-			group.Go(func() (err error) {
-				var pairs []any
-				for number := first; number < min(first+batchBytes/valueBytes, recordCount); number++ {
-					pairs = append(pairs, fmt.Sprintf("{%s}%08d", name, number), generateValue(valueBytes))
-				}
-				for range 10 {
-					if err = clients[index%len(clients)].MSet(c.Context(), pairs...).Err(); err == nil {
-						break
-					}
-					time.Sleep(time.Second)
-				}
-				return err
-			})
-		}
-	}
-	c.check(group.Wait())
+	c.check(loadgen.StringPreload{
+		ShardCount: len(names), KeysPerShard: recordCount, BatchLength: batchBytes / valueBytes, Concurrency: 64,
+		AppendPair: func(key, value []byte, shard, index int) ([]byte, []byte) {
+			return fmt.Appendf(key, "{%s}%08d", names[shard], index), loadgen.AppendRandomBytes(value, rand.Uint64(), 0, valueBytes)
+		},
+		Send: func(shard int, call *respclient.Call) error { return pools[shard%len(pools)].Do(call) },
+	}.Run(c.Context()))
 }
 
 func generateNames(prefix string, count int) (names []string) {

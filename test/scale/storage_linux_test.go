@@ -1,7 +1,6 @@
 package scale_test
 
 import (
-	"encoding/binary"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -11,12 +10,13 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
-	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/testing/processcluster"
 	"sunkv/internal/tools/devcluster"
+	"sunkv/internal/tools/loadgen"
+	"sunkv/internal/tools/respclient"
 )
 
 var (
@@ -38,11 +38,7 @@ const (
 type message struct{ number, version int }
 
 func (m message) createValue(shardIndex int) string {
-	var seed [32]byte
-	binary.LittleEndian.PutUint64(seed[:], uint64(shardIndex)<<40|uint64(m.version)<<32|uint64(m.number))
-	value := make([]byte, messageBytes)
-	_, _ = rand.NewChaCha8(seed).Read(value)
-	return string(value)
+	return string(loadgen.AppendRandomBytes(nil, uint64(shardIndex)<<32|uint64(m.number), uint64(m.version), messageBytes))
 }
 
 // resourceUsage holds the counters of processes. readBytes includes sockets and the page cache, and writtenBytes only files.
@@ -100,27 +96,29 @@ func (r *storageRun) locateMessage(shardIndex, number int) (key, id string) {
 	return fmt.Sprintf("{%s}%08d", r.names[shardIndex], number), ""
 }
 
-func (r *storageRun) buildWrite(shardIndex int, m message) []any {
+func (r *storageRun) buildWrite(shardIndex int, m message) []string {
 	switch key, id := r.locateMessage(shardIndex, m.number); {
 	case r.usesStreams && m.version < 0:
-		return []any{"XDEL", key, id}
+		return []string{"XDEL", key, id}
 	case r.usesStreams:
-		return []any{"XADD", key, id, "m", m.createValue(shardIndex)}
+		return []string{"XADD", key, id, "m", m.createValue(shardIndex)}
 	case m.version < 0:
-		return []any{"DEL", key}
+		return []string{"DEL", key}
 	default:
-		return []any{"SET", key, m.createValue(shardIndex)}
+		return []string{"SET", key, m.createValue(shardIndex)}
 	}
 }
 
 // writeBlock repeats a block that was refused. Only XADD with a used id fails with ERR.
-func (r *storageRun) writeBlock(client *redis.Client, shardIndex int, block []message) (err error) {
+func (r *storageRun) writeBlock(pool *respclient.Pool, shardIndex int, block []message) (err error) {
+	var call respclient.Call
+	call.AddWords("MULTI")
+	for _, m := range block {
+		call.AddWords(r.buildWrite(shardIndex, m)...)
+	}
+	call.AddWords("EXEC")
 	for range 100 {
-		pipeline := client.TxPipeline()
-		for _, m := range block {
-			pipeline.Do(r.Context(), r.buildWrite(shardIndex, m)...)
-		}
-		if _, err = pipeline.Exec(r.Context()); err == nil || redis.HasErrorPrefix(err, "ERR The ID") {
+		if err = pool.Do(&call); err == nil || strings.HasPrefix(err.Error(), "ERR The ID") {
 			return nil
 		}
 		time.Sleep(200 * time.Millisecond)
@@ -129,13 +127,14 @@ func (r *storageRun) writeBlock(client *redis.Client, shardIndex int, block []me
 }
 
 func (r *storageRun) writeMessages(messages []message) {
-	client := processcluster.NewRedisClient(r, r.findNode(homeRegion))
+	pool := respclient.NewPool(r.findNode(homeRegion).ClientAddress)
+	defer pool.CloseIdle()
 	var group errgroup.Group
 	group.SetLimit(16)
 	for shardIndex := range r.names {
 		group.Go(func() error {
 			for block := range slices.Chunk(messages, messagesPerBlock) {
-				if err := r.writeBlock(client, shardIndex, block); err != nil {
+				if err := r.writeBlock(pool, shardIndex, block); err != nil {
 					return err
 				}
 			}
@@ -171,35 +170,52 @@ func (r *storageRun) checkMessages(messages []message) {
 		number := rand.IntN(r.messageCount)
 		messages = append(messages, message{number, r.versions[number]})
 	}
-	client := processcluster.NewRedisClient(r, r.findNode(targetRegion))
+	pool := respclient.NewPool(r.findNode(targetRegion).ClientAddress)
+	defer pool.CloseIdle()
 	for shardIndex := range r.names {
 		for block := range slices.Chunk(messages, messagesPerBlock) {
-			pipeline, expected := client.Pipeline(), make(map[*redis.Cmd]string)
-			for _, m := range block {
-				command, reply := r.buildRead(shardIndex, m)
-				expected[pipeline.Do(r.Context(), command...)] = reply
-			}
-			_, err := pipeline.Exec(r.Context())
-			r.check(err)
-			for command, reply := range expected {
-				if actual := fmt.Sprint(command.Val()); actual != reply {
-					r.Fatalf("%q = %.60q, expected %.60q", command.Args(), actual, reply)
-				}
-			}
+			r.check(r.readBlock(pool, shardIndex, block...))
 		}
 	}
 }
 
-func (r *storageRun) buildRead(shardIndex int, m message) (command []any, expected string) {
+// readBlock reads messages in one pipeline, and checks each reply.
+func (r *storageRun) readBlock(pool *respclient.Pool, shardIndex int, block ...message) error {
+	var call respclient.Call
+	commands, expected := make([][]string, len(block)), make([][]string, len(block))
+	for index, m := range block {
+		commands[index], expected[index] = r.buildRead(shardIndex, m)
+		call.AddWords(commands[index]...)
+	}
+	if err := pool.Do(&call); err != nil {
+		return err
+	}
+	tokens := call.Tokens
+	for index := range block {
+		var actual []string
+		for end := len(respclient.SkipElement(tokens)); len(tokens) > end; tokens = tokens[1:] {
+			if tokens[0].Type != '*' && tokens[0].Number >= 0 {
+				actual = append(actual, string(tokens[0].Text))
+			}
+		}
+		if !slices.Equal(actual, expected[index]) {
+			return fmt.Errorf("%q = %.60q, expected %.60q", commands[index], actual, expected[index])
+		}
+	}
+	return nil
+}
+
+// buildRead returns the command that reads m, and the strings in its reply.
+func (r *storageRun) buildRead(shardIndex int, m message) (command, expected []string) {
 	switch key, id := r.locateMessage(shardIndex, m.number); {
 	case r.usesStreams && m.version < 0:
-		return []any{"XRANGE", key, id, id}, "[]"
+		return []string{"XRANGE", key, id, id}, nil
 	case r.usesStreams:
-		return []any{"XRANGE", key, id, id}, fmt.Sprintf("[[%s [m %s]]]", id, m.createValue(shardIndex))
+		return []string{"XRANGE", key, id, id}, []string{id, "m", m.createValue(shardIndex)}
 	case m.version < 0:
-		return []any{"MGET", key}, "[<nil>]"
+		return []string{"MGET", key}, nil
 	default:
-		return []any{"MGET", key}, "[" + m.createValue(shardIndex) + "]"
+		return []string{"MGET", key}, []string{m.createValue(shardIndex)}
 	}
 }
 

@@ -11,10 +11,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/redis/go-redis/v9"
-
 	"sunkv/internal/adminapi"
 	"sunkv/internal/tools/devcluster"
+	"sunkv/internal/tools/loadgen"
+	"sunkv/internal/tools/respclient"
 )
 
 const writesPerSecond = 100
@@ -24,16 +24,17 @@ type write struct{ offset, latency time.Duration }
 
 // runWrites sends open-loop writes to region until ctx ends. A failure has a latency of 1 minute.
 func (c testCluster) runWrites(ctx context.Context, region string, names []string, valueBytes int) (writes []write) {
-	client := redis.NewClient(&redis.Options{Addr: c.findNode(region).ClientAddress, MaxRetries: -1, PoolSize: 512, MinIdleConns: 32})
-	defer client.Close()
+	pool := respclient.NewPool(c.findNode(region).ClientAddress)
+	defer pool.CloseIdle()
+	_ = pool.OpenConnections(32) // After a failure, the writes fail too.
 	var mutex sync.Mutex
 	var group sync.WaitGroup
 	start := time.Now()
-	for scheduled := start; ctx.Err() == nil; scheduled = scheduled.Add(time.Duration(rand.ExpFloat64() * float64(time.Second/writesPerSecond))) {
-		time.Sleep(time.Until(scheduled))
-		due := scheduled
+	for _, due := range loadgen.PaceRequests(ctx, start, loadgen.NewPoissonSchedule(writesPerSecond, rand.New(rand.NewPCG(rand.Uint64(), 0)))) {
 		group.Go(func() {
-			err := client.Set(c.Context(), "{"+names[rand.IntN(len(names))]+"}key", generateValue(valueBytes), 0).Err()
+			var call respclient.Call
+			call.AddWords("SET", "{"+names[rand.IntN(len(names))]+"}key", string(loadgen.AppendRandomBytes(nil, rand.Uint64(), 0, valueBytes)))
+			err := pool.Do(&call)
 			latency := time.Since(due)
 			if err != nil {
 				latency = time.Minute

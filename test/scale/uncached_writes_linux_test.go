@@ -2,23 +2,20 @@ package scale_test
 
 import (
 	"context"
-	"encoding/binary"
 	"flag"
 	"fmt"
-	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"sunkv/internal/testing/processcluster"
 	"sunkv/internal/tools/devcluster"
+	"sunkv/internal/tools/loadgen"
+	"sunkv/internal/tools/respclient"
 )
 
 var (
@@ -40,30 +37,28 @@ func formatUncachedKey(number int) string {
 }
 
 // computeUncachedValue returns an incompressible value.
-func computeUncachedValue(number int, version byte) string {
-	seed, value := [32]byte{31: version}, make([]byte, uncachedValueBytes)
-	binary.BigEndian.PutUint64(seed[:], uint64(number))
-	_, _ = rand.NewChaCha8(seed).Read(value) // It never fails.
-	return string(value)
+func computeUncachedValue(number int, version uint64) string {
+	return string(loadgen.AppendRandomBytes(nil, uint64(number), version, uncachedValueBytes))
 }
 
 // BenchmarkUncachedWrites overwrites records that are in no cache, beside a shard with one cached counter. Three nodes,
 // 60 ms apart, share the disk. Each write checks the value that it replaces.
 func BenchmarkUncachedWrites(b *testing.B) {
 	directory, recordCount := b.TempDir(), *uncachedBytes/uncachedValueBytes
+	recordCount -= recordCount % *uncachedShardCount
 	cluster := processcluster.StartCluster(b, devcluster.Options{
 		Directory: directory, Regions: processcluster.ThreeRegions, RTTMillis: [][]float64{{0, 60, 60}, {60, 0, 60}, {60, 60, 0}},
 		Policy: "static", NodeFlags: []string{"--cache-mib", "128"},
 	})
-	c, client := testCluster{TB: b}, redis.NewClient(&redis.Options{Addr: cluster.Nodes()[0].ClientAddress, MaxRetries: -1, PoolSize: uncachedWriterCount + 1})
-	defer client.Close()
-	c.check(loadUncachedRecords(b.Context(), client, recordCount))
+	c, pool := testCluster{TB: b}, respclient.NewPool(cluster.Nodes()[0].ClientAddress)
+	defer pool.CloseIdle()
+	c.check(loadUncachedRecords(b.Context(), pool, recordCount))
 	pattern := filepath.Join(directory, "*", "*.sst")
 	waitForCompactions(pattern)
 	ctx, cancel := context.WithCancel(b.Context())
 	defer cancel()
-	go evictFilesRepeatedly(ctx, pattern)
-	idleLatency, err := measureCounterLatency(ctx, client, func() bool { return false })
+	go processcluster.EvictFilesRepeatedly(ctx, pattern, 20*time.Millisecond)
+	idleLatency, err := measureCounterLatency(ctx, pool, func() bool { return false })
 	c.check(err)
 
 	var writers errgroup.Group
@@ -72,15 +67,12 @@ func BenchmarkUncachedWrites(b *testing.B) {
 	isWriting := func() bool {
 		return time.Since(start) < uncachedDuration && int(startedCount.Load())+uncachedWriterCount*uncachedPipelineLength < recordCount
 	}
-	for range uncachedWriterCount {
-		writers.Go(func() (err error) {
-			for err == nil && isWriting() {
-				err = overwriteRecords(ctx, client, int(startedCount.Add(uncachedPipelineLength)), recordCount, &successCount)
-			}
-			return err
+	writers.Go(func() error {
+		return loadgen.RunClosedLoop(uncachedWriterCount, isWriting, func(int) error {
+			return overwriteRecords(pool, int(startedCount.Add(uncachedPipelineLength)), recordCount, &successCount)
 		})
-	}
-	loadedLatency, err := measureCounterLatency(ctx, client, isWriting)
+	})
+	loadedLatency, err := measureCounterLatency(ctx, pool, isWriting)
 	c.check(writers.Wait())
 	c.check(err)
 	b.ReportMetric(0, "ns/op")
@@ -90,28 +82,15 @@ func BenchmarkUncachedWrites(b *testing.B) {
 	b.ReportMetric(loadedLatency.Seconds()*1000, "other-shard-p50-ms")
 }
 
-func loadUncachedRecords(ctx context.Context, client *redis.Client, recordCount int) error {
-	const batchLength, attemptCount = 200, 20
-	var loaders errgroup.Group
-	loaders.SetLimit(uncachedWriterCount)
-	for batchStart := 0; batchStart < recordCount; batchStart += batchLength * *uncachedShardCount {
-		for first := batchStart; first < min(batchStart+*uncachedShardCount, recordCount); first++ {
-			loaders.Go(func() (err error) {
-				var pairs []any
-				for number := first; number < recordCount && len(pairs) < 2*batchLength; number += *uncachedShardCount {
-					pairs = append(pairs, formatUncachedKey(number), computeUncachedValue(number, 0))
-				}
-				for range attemptCount {
-					if err = client.MSet(ctx, pairs...).Err(); err == nil {
-						break
-					}
-					time.Sleep(time.Second)
-				}
-				return err
-			})
-		}
-	}
-	return loaders.Wait()
+func loadUncachedRecords(ctx context.Context, pool *respclient.Pool, recordCount int) error {
+	return loadgen.StringPreload{
+		ShardCount: *uncachedShardCount, KeysPerShard: recordCount / *uncachedShardCount, BatchLength: 200, Concurrency: uncachedWriterCount,
+		AppendPair: func(key, value []byte, shard, index int) ([]byte, []byte) {
+			number := index**uncachedShardCount + shard
+			return append(key, formatUncachedKey(number)...), append(value, computeUncachedValue(number, 0)...)
+		},
+		Send: func(_ int, call *respclient.Call) error { return pool.Do(call) },
+	}.Run(ctx)
 }
 
 // waitForCompactions returns once the files that match pattern have stayed the same for two seconds.
@@ -125,44 +104,37 @@ func waitForCompactions(pattern string) {
 	}
 }
 
-// evictFilesRepeatedly keeps files out of the page cache, as on a node with far more data than memory.
-func evictFilesRepeatedly(ctx context.Context, pattern string) {
-	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
-		paths, _ := filepath.Glob(pattern)
-		for _, path := range paths {
-			if file, err := os.Open(path); err == nil { // A compaction may have deleted it.
-				_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
-				file.Close()
-			}
-		}
-	}
-}
-
 // overwriteRecords sends the writes that precede the sequence number end. Its error is a wrong answer.
-func overwriteRecords(ctx context.Context, client *redis.Client, end, recordCount int, successCount *atomic.Int64) error {
-	pipeline, replies := client.Pipeline(), map[int]*redis.StringCmd{}
-	for sequence := end - uncachedPipelineLength; sequence < end; sequence++ {
-		number := sequence * uncachedStride % recordCount
-		replies[number] = pipeline.GetSet(ctx, formatUncachedKey(number), computeUncachedValue(number, 1))
+func overwriteRecords(pool *respclient.Pool, end, recordCount int, successCount *atomic.Int64) error {
+	var call respclient.Call
+	var numbers [uncachedPipelineLength]int
+	for index := range numbers {
+		numbers[index] = (end - uncachedPipelineLength + index) * uncachedStride % recordCount
+		call.AddWords("GETSET", formatUncachedKey(numbers[index]), computeUncachedValue(numbers[index], 1))
 	}
-	_, _ = pipeline.Exec(ctx) // Each reply has its own error.
-	for number, reply := range replies {
-		if reply.Err() == nil {
-			successCount.Add(1)
+	_ = pool.Do(&call) // A write failed if its reply is an error or is missing.
+	for index, reply := range call.Tokens {
+		if reply.Type == '-' {
+			continue
 		}
-		if reply.Err() == redis.Nil || reply.Err() == nil && reply.Val() != computeUncachedValue(number, 0) { //nolint:errorlint // It is not wrapped.
-			return fmt.Errorf("record %d had the value %.20q", number, reply.Val())
+		if successCount.Add(1); string(reply.Text) != computeUncachedValue(numbers[index], 0) {
+			return fmt.Errorf("record %d had the value %.20q", numbers[index], reply.Text)
 		}
 	}
 	return nil
 }
 
 // measureCounterLatency returns the median latency of at least 11 increments, which continue while isActive holds.
-func measureCounterLatency(ctx context.Context, client *redis.Client, isActive func() bool) (time.Duration, error) {
+func measureCounterLatency(ctx context.Context, pool *respclient.Pool, isActive func() bool) (time.Duration, error) {
 	var latencies []time.Duration
+	var call respclient.Call
+	call.AddWords("INCR", "{other}counter")
 	for previous := int64(0); len(latencies) < 11 || isActive(); {
 		start := time.Now()
-		value, err := client.Incr(ctx, "{other}counter").Result()
+		value, err := int64(0), pool.Do(&call)
+		if err == nil {
+			value = call.Tokens[0].Number
+		}
 		if err == nil && previous != 0 && value != previous+1 {
 			return 0, fmt.Errorf("the counter went from %d to %d", previous, value)
 		}

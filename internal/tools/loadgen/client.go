@@ -168,8 +168,8 @@ func classifyError(err error) history.Outcome {
 	return history.Unknown
 }
 
-// isRetryable reports whether a later attempt of the request that failed with err can succeed.
-func isRetryable(err error) bool {
+// IsRetryable reports whether a later attempt of the request that failed with err can succeed.
+func IsRetryable(err error) bool {
 	if serverError, ok := errors.AsType[respclient.ServerError](err); ok {
 		code, _, _ := strings.Cut(string(serverError), " ")
 		return code == "TRYAGAIN" || code == "UNAVAILABLE" || code == "UNKNOWN" || code == "MOVED"

@@ -96,7 +96,7 @@ func (r *finalReader) readShard(ctx context.Context, shard uint32) error {
 func (r *finalReader) sendRead(ctx context.Context, operation *history.Operation, codec *codec) error {
 	layout := &r.Keyspace[operation.Key.Shard]
 	failureCount := &r.failureCounts[operation.Key.Shard]
-	err := RetryRequest(ctx, isRetryable, func(int) error {
+	err := RetryRequest(ctx, IsRetryable, func(int) error {
 		operation.Region = uint8((layout.HomeRegion + *failureCount) % len(r.Regions))
 		_, err := r.Regions[operation.Region].Do(layout.Slot, &codec.Call)
 		if err != nil {

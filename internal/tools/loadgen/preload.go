@@ -212,7 +212,7 @@ func (p *preloader) hasValue(ctx context.Context, shard uint32, position int) (b
 // sendCall retries until the call succeeds. isRepeated reports that an earlier attempt may have been applied.
 func (c *Client) sendCall(ctx context.Context, shard uint32, codec *codec) (isRepeated bool, err error) {
 	layout := &c.Keyspace[shard]
-	err = RetryRequest(ctx, isRetryable, func(int) error {
+	err = RetryRequest(ctx, IsRetryable, func(int) error {
 		_, err := c.Regions[layout.HomeRegion].Do(layout.Slot, &codec.Call)
 		isRepeated = isRepeated || classifyError(err) == history.Unknown
 		return err

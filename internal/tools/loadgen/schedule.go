@@ -14,11 +14,11 @@ import (
 // Schedule lists the times of an open loop's requests in ascending order, as offsets from its origin.
 type Schedule = iter.Seq[time.Duration]
 
-// NewFixedSchedule returns an infinite schedule that starts at 0.
-func NewFixedSchedule(interval time.Duration) Schedule {
+// NewFixedSchedule returns a schedule of count requests that starts at 0.
+func NewFixedSchedule(interval time.Duration, count int) Schedule {
 	return func(yield func(time.Duration) bool) {
-		for offset := time.Duration(0); yield(offset); {
-			offset += interval
+		for index := 0; index < count && yield(time.Duration(index)*interval); {
+			index++
 		}
 	}
 }

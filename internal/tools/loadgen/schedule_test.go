@@ -15,7 +15,7 @@ func TestSlowRequestPostponesNoDueTime(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 3500*time.Millisecond)
 		defer cancel()
 		var lagsMs []int64
-		for index, due := range PaceRequests(ctx, time.Now(), NewFixedSchedule(time.Second)) {
+		for index, due := range PaceRequests(ctx, time.Now(), NewFixedSchedule(time.Second, 10)) {
 			if lagsMs = append(lagsMs, time.Since(due).Milliseconds()); index == 0 {
 				time.Sleep(2500 * time.Millisecond)
 			}
