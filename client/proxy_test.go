@@ -14,7 +14,7 @@ import (
 	"sunkv/internal/topology"
 )
 
-// faultyNode is a frontend behind a proxy. Several of them share one store, as the regions of a cluster do.
+// faultyNode is a Redis server behind a proxy. Several of them share one store, as the regions of a cluster do.
 type faultyNode struct {
 	kv.Executor
 	server  *servertest.Server

@@ -39,7 +39,7 @@ type Stats struct {
 	LastFailoverAgeMs int64 `json:"last_failover_age_ms"`
 	// ExpiredPromiseCount counts the liveness promises to peers that expired.
 	ExpiredPromiseCount uint64 `json:"expired_promise_count"`
-	// DiskCheckWait says which silent node the disk guard waits for, if that keeps replicas out of service.
+	// DiskCheckWait says which silent node the rollback detector waits for, if that keeps replicas out of service.
 	DiskCheckWait string `json:"disk_check_wait,omitempty"`
 	// MissingShardCount is the number of shards without a voter on any working node, among the catalog records that
 	// this node leads, and MissingShardName one of them.

@@ -46,10 +46,10 @@ func (b *boot) newAdminServer() *admin.Server {
 	server.HandleHTTP("GET /debug/pprof/profile", http.HandlerFunc(pprof.Profile))
 	server.HandleHTTP("GET /debug/pprof/trace", http.HandlerFunc(pprof.Trace))
 	admin.AddDashboard(server)
-	admin.AddCheckEndpoints(server, b.core.Checksum)
-	admin.AddShardEndpoints(server, b.core.Placement)
-	admin.AddLifecycleEndpoints(server, b.core.Lifecycle)
-	admin.AddDemandEndpoints(server, b.core.Demand, b.core.ScenarioClock())
+	admin.AddCheckEndpoints(server, b.services.Checksum)
+	admin.AddShardEndpoints(server, b.services.Placement)
+	admin.AddLifecycleEndpoints(server, b.services.Lifecycle)
+	admin.AddDemandEndpoints(server, b.services.Demand, b.services.ScenarioClock())
 	return server
 }
 
@@ -71,15 +71,15 @@ func convertUnreadyCause(cause string) error {
 
 // requireMembership fails while this node knows no cluster.
 func (e endpoints) requireMembership() error {
-	if e.core.Membership.ClusterID() == 0 {
-		return adminapi.Errorf(http.StatusServiceUnavailable, "node %s is not in a cluster: %s", e.self.Name, e.core.UnreadyCause())
+	if e.services.Membership.ClusterID() == 0 {
+		return adminapi.Errorf(http.StatusServiceUnavailable, "node %s is not in a cluster: %s", e.self.Name, e.services.UnreadyCause())
 	}
 	return nil
 }
 
 func (e endpoints) getStats(request *http.Request) (any, error) {
 	includeMoves := request.URL.Query().Get("moves") == "true"
-	return admin.Call(request.Context(), e.server, func() adminapi.Stats { return e.addProcessResources(e.core.Stats(includeMoves)) })
+	return admin.Call(request.Context(), e.server, func() adminapi.Stats { return e.addProcessResources(e.services.Stats(includeMoves)) })
 }
 
 func (e endpoints) collectStatus(ctx context.Context) (adminapi.Status, error) {
@@ -111,7 +111,7 @@ func (e endpoints) listSlots(*http.Request) (any, error) {
 	}
 	var owned adminapi.SlotList
 	for slot := range uint16(topology.SlotCount) {
-		if e.core.Topology.SlotOwner(e.self.Region, slot) == e.self.ID {
+		if e.services.Topology.SlotOwner(e.self.Region, slot) == e.self.ID {
 			owned.Slots = append(owned.Slots, slot)
 		}
 	}
@@ -119,7 +119,7 @@ func (e endpoints) listSlots(*http.Request) (any, error) {
 }
 
 func (e endpoints) getSettings(*http.Request) (any, error) {
-	return e.core.Topology.Settings(), e.requireMembership()
+	return e.services.Topology.Settings(), e.requireMembership()
 }
 
 func (e endpoints) patchSettings(request *http.Request) (any, error) {
@@ -128,7 +128,7 @@ func (e endpoints) patchSettings(request *http.Request) (any, error) {
 		return nil, err
 	}
 	return admin.Await(request.Context(), e.server, func(done func(topology.Settings, error)) {
-		e.core.UpdateSettings(patch, func(settings topology.Settings, err error) { done(settings, classifyMembershipError(err)) })
+		e.services.UpdateSettings(patch, func(settings topology.Settings, err error) { done(settings, classifyMembershipError(err)) })
 	})
 }
 
@@ -144,11 +144,11 @@ func (e endpoints) initializeCluster(request *http.Request) (any, error) {
 		return nil, adminapi.Errorf(http.StatusBadRequest, "nodes is %q: expected an integer", nodeCountText)
 	}
 	return nil, e.changeMembership(request.Context(), func(done func(error)) {
-		if count := e.core.Membership.CandidateCount(); e.core.Membership.ClusterID() == 0 && count < expectedNodeCount {
+		if count := e.services.Membership.CandidateCount(); e.services.Membership.ClusterID() == 0 && count < expectedNodeCount {
 			done(fmt.Errorf("%d of %d nodes have asked node %s to join", count, expectedNodeCount, e.self.Name))
 			return
 		}
-		e.core.Init(patch, done)
+		e.services.Init(patch, done)
 	})
 }
 
@@ -157,7 +157,7 @@ func (e endpoints) removeNode(request *http.Request) (any, error) {
 	if err := admin.DecodeJSON(request, &body); err != nil {
 		return nil, err
 	}
-	return nil, e.changeMembership(request.Context(), func(done func(error)) { e.core.RemoveNode(body.Name, done) })
+	return nil, e.changeMembership(request.Context(), func(done func(error)) { e.services.RemoveNode(body.Name, done) })
 }
 
 func (e endpoints) changeMembership(ctx context.Context, start func(done func(error))) error {

@@ -11,7 +11,7 @@ const clientAccessInterval = 500 * time.Millisecond
 // maintainClientAccess reloads the client passwords, and drains the clients of a removed node, until ctx ends.
 func (b *boot) maintainClientAccess(ctx context.Context) {
 	hasReloadFailed := false
-	for ticks := time.Tick(clientAccessInterval); !b.core.Membership.IsRetired(b.self.ID); {
+	for ticks := time.Tick(clientAccessInterval); !b.services.Membership.IsRetired(b.self.ID); {
 		select {
 		case <-ticks:
 		case <-ctx.Done():
@@ -28,5 +28,5 @@ func (b *boot) maintainClientAccess(ctx context.Context) {
 		}
 		hasReloadFailed = err != nil
 	}
-	_ = b.frontend.Shutdown(ctx) // It fails only if the node stops first.
+	_ = b.redisServer.Shutdown(ctx) // It fails only if the node stops first.
 }

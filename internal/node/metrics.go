@@ -106,10 +106,10 @@ func (s *samples) addConditions(report *adminapi.NodeReport) {
 }
 
 func (c nodeCollector) sampleRequests(s *samples) {
-	s.add(gauge, "peers", "Nodes with which heartbeats are exchanged.", float64(len(c.core.Liveness.Peers())))
-	s.add(counter, "catalog_operations_total", "Reads and writes that this node's catalog replicas executed.", float64(c.core.CatalogMachine.OperationCount()))
-	s.add(counter, "link_budget_messages_total", "Received reports and allocations of the link budget.", float64(c.core.Staging.BudgetMessageCount()))
-	stats := c.core.Router.Stats()
+	s.add(gauge, "peers", "Nodes with which heartbeats are exchanged.", float64(len(c.services.Liveness.Peers())))
+	s.add(counter, "catalog_operations_total", "Reads and writes that this node's catalog replicas executed.", float64(c.services.CatalogMachine.OperationCount()))
+	s.add(counter, "link_budget_messages_total", "Received reports and allocations of the link budget.", float64(c.services.Staging.BudgetMessageCount()))
+	stats := c.services.Router.Stats()
 	for requestType, count := range map[string]uint64{"read": stats.ForwardedReadCount, "write": stats.ForwardedWriteCount} {
 		s.add(counter, "forwarded_requests_total", "Requests sent to another node.", float64(count), "type", requestType)
 	}
@@ -129,7 +129,7 @@ func (c nodeCollector) sampleProcess(s *samples) {
 }
 
 func (c nodeCollector) sampleCluster(s *samples) {
-	clusterView := c.core.Topology
+	clusterView := c.services.Topology
 	memberCounts := map[topology.Health]float64{}
 	for _, member := range clusterView.Nodes() {
 		memberCounts[clusterView.Health(member.ID)]++

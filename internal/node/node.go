@@ -1,4 +1,4 @@
-// Package node runs one real node: it connects the services of package core to a disk, sockets and a clock.
+// Package node runs one real node: it connects package services to a disk, sockets and a clock.
 package node
 
 import (
@@ -102,15 +102,15 @@ type boot struct {
 	credentials *certs.Node // nil without TLS
 	engine      storage.Engine
 
-	self      topology.Node
-	bootID    topology.BootID
-	loop      *systemloop.Loop
-	transport *transport.Transport
-	core      *services.Services
-	status    *status.Service
-	frontend  *server.Server
-	registry  *prometheus.Registry
-	limits    connectionLimits
+	self        topology.Node
+	bootID      topology.BootID
+	loop        *systemloop.Loop
+	transport   *transport.Transport
+	services    *services.Services
+	status      *status.Service
+	redisServer *server.Server
+	registry    *prometheus.Registry
+	limits      connectionLimits
 	// sequenceRecord is nil if shared memory is unavailable.
 	sequenceRecord *sharedmemory.Record
 	// rejoinTime is when peers can hand shards to this node again after a restart. It is 0 on a first boot.
@@ -138,7 +138,7 @@ func (b *boot) run(ctx context.Context) (err error) {
 		b.newAdminServer().Serve(lifetime, netutil.LimitListener(opened.admin, b.limits.admin), b.credentials)
 	})
 	servers.Go(func() {
-		if err := b.frontend.Serve(opened.client); err != nil {
+		if err := b.redisServer.Serve(opened.client); err != nil {
 			b.loop.Fail(err)
 		}
 	})
@@ -150,7 +150,7 @@ func (b *boot) run(ctx context.Context) (err error) {
 
 	err = b.loop.Run(lifetime)
 	endLifetime()
-	_ = b.frontend.Shutdown(lifetime) // lifetime has ended, so this closes the remaining connections at once.
+	_ = b.redisServer.Shutdown(lifetime) // lifetime has ended, so this closes the remaining connections at once.
 	servers.Wait()
 	return err
 }
@@ -166,7 +166,7 @@ func (b *boot) createServices() (err error) {
 	}
 	b.registry = prometheus.NewRegistry()
 	transportConfig := transport.Config{Loop: b.loop, Self: b.self, BootID: b.bootID, Logger: config.Logger, MaxInboundCount: b.limits.peer}
-	frontendConfig := server.Config{
+	serverConfig := server.Config{
 		Clock: config.Clock, Deadline: config.CommandDeadline, MaxConnections: b.limits.client,
 		Version: Version(), Logger: config.Logger, Registerer: b.registry,
 	}
@@ -175,26 +175,26 @@ func (b *boot) createServices() (err error) {
 	}
 	if b.credentials != nil {
 		transportConfig.ServerTLS, transportConfig.ClientTLS = b.credentials.PeerServer, b.credentials.PeerClient
-		frontendConfig.TLS, frontendConfig.CheckPassword = b.credentials.Server, b.credentials.ClientPasswords.Accepts
+		serverConfig.TLS, serverConfig.CheckPassword = b.credentials.Server, b.credentials.ClientPasswords.Accepts
 	}
 	b.transport = transport.New(transportConfig)
-	b.core, err = services.New(services.Config{
+	b.services, err = services.New(services.Config{
 		Loop: b.loop, Network: b.transport, Engine: b.engine, BootID: b.bootID, Self: b.self, Volatile: b.openVolatileStore(),
 		JoinAddresses: config.JoinAddresses, DisablePacing: config.DisablePacing, MeasureDisk: config.measureDisk, Logger: config.Logger,
 	})
 	if err != nil {
 		return err
 	}
-	if b.core.Membership.ClusterID() != 0 {
+	if b.services.Membership.ClusterID() != 0 {
 		b.rejoinTime = b.loop.Now().Add(controller.RejoinDelay)
 	}
-	b.core.RestartGate.Start()
+	b.services.RestartGate.Start()
 	b.status = status.New(status.Config{
-		Loop: b.loop, Network: b.transport, Topology: b.core.Topology, ClusterTime: b.core.Liveness.ClusterTime, BuildReport: b.buildReport,
-		BuildActivity: b.core.BuildActivity, ReadRequestTotals: b.core.Demand.RequestTotals,
+		Loop: b.loop, Network: b.transport, Topology: b.services.Topology, ClusterTime: b.services.Liveness.ClusterTime, BuildReport: b.buildReport,
+		BuildActivity: b.services.BuildActivity, ReadRequestTotals: b.services.Demand.RequestTotals,
 	})
-	frontendConfig.Executor, frontendConfig.Topology, frontendConfig.PubSub = b.core.Executor, b.core.Topology, b.core.PubSub
-	b.frontend = server.NewServer(frontendConfig)
+	serverConfig.Executor, serverConfig.Topology, serverConfig.PubSub = b.services.Executor, b.services.Topology, b.services.PubSub
+	b.redisServer = server.NewServer(serverConfig)
 	return nil
 }
 
@@ -229,23 +229,23 @@ func (b *boot) drainOnSignal(signal, lifetime context.Context) {
 	defer b.loop.Fail(nil)
 	defer b.closeContacts(lifetime)
 	b.isDraining.Store(true)
-	if b.core.IsReady() {
+	if b.services.IsReady() {
 		b.config.Logger.Info("handing off leases")
 		// The timeout matters only if the loop is blocked.
 		handoffs, finishHandoffs := context.WithTimeout(lifetime, controller.DrainTimeout+forwardingGrace)
 		defer finishHandoffs()
 		b.loop.Post(func() {
-			b.core.Placement.Drain(func() {
-				b.config.Logger.Info("handoffs ended", "remaining_leader_count", b.core.Stats(false).LeaderCount)
+			b.services.Placement.Drain(func() {
+				b.config.Logger.Info("handoffs ended", "remaining_leader_count", b.services.Stats(false).LeaderCount)
 				time.AfterFunc(forwardingGrace, finishHandoffs)
 			})
 		})
 		<-handoffs.Done()
 	}
-	b.config.Logger.Info("closing client connections", "connection_count", b.frontend.ConnectionCount())
+	b.config.Logger.Info("closing client connections", "connection_count", b.redisServer.ConnectionCount())
 	ctx, cancel := context.WithTimeout(lifetime, connectionDrainTimeout)
 	defer cancel()
-	if err := b.frontend.Shutdown(ctx); err != nil {
+	if err := b.redisServer.Shutdown(ctx); err != nil {
 		b.config.Logger.Warn("some clients were disconnected before their replies", "error", err)
 	}
 }
@@ -275,7 +275,7 @@ func (b *boot) findUnreadyCause() string {
 	if b.isDraining.Load() {
 		return "the node is shutting down"
 	}
-	cause := b.core.UnreadyCause()
+	cause := b.services.UnreadyCause()
 	if cause == "" && b.loop.Now() < b.rejoinTime { // A rolling restart must not stop the next node yet.
 		return "the node has just restarted, and cannot take over leases yet"
 	}
@@ -287,14 +287,14 @@ func (b *boot) findRestartBlocker() string {
 	if cause := b.findUnreadyCause(); cause != "" {
 		return cause
 	}
-	if cause := b.core.RestartGate.Cause(); cause != "" {
+	if cause := b.services.RestartGate.Cause(); cause != "" {
 		return "the node serves clients, but stopping another one is not safe yet: " + cause
 	}
 	return ""
 }
 
 func (b *boot) buildReport() adminapi.NodeReport {
-	report := b.core.BuildReport()
+	report := b.services.BuildReport()
 	report.Version, report.NotReadyReason, report.Stats = Version(), b.findUnreadyCause(), b.addProcessResources(report.Stats)
 	return report
 }

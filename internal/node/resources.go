@@ -73,8 +73,8 @@ func (c *Config) measureDisk() (diskspace.Usage, error) {
 // addProcessResources adds the resources of the process to those of its services.
 func (b *boot) addProcessResources(stats adminapi.Stats) adminapi.Stats {
 	resources := &stats.Resources
-	resources.ClientConnectionCount, resources.MaxClientConnectionCount = b.frontend.ConnectionCount(), b.limits.client
-	resources.ClientBufferBytes, resources.AreClientBuffersScarce = b.frontend.BufferedBytes(), b.frontend.IsMemoryScarce()
+	resources.ClientConnectionCount, resources.MaxClientConnectionCount = b.redisServer.ConnectionCount(), b.limits.client
+	resources.ClientBufferBytes, resources.AreClientBuffersScarce = b.redisServer.BufferedBytes(), b.redisServer.IsMemoryScarce()
 	if b.config.LogOutput != nil {
 		resources.DroppedLogRecordCount = b.config.LogOutput.DroppedCount()
 	}

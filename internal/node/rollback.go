@@ -29,7 +29,7 @@ func (b *boot) openVolatileStore() rollback.VolatileStore {
 func (b *boot) closeContacts(lifetime context.Context) {
 	ctx, finish := context.WithTimeout(lifetime, closeContactsTimeout)
 	defer finish()
-	b.loop.Post(func() { b.core.Guard.CloseContacts(finish) })
+	b.loop.Post(func() { b.services.Detector.CloseContacts(finish) })
 	<-ctx.Done()
 }
 
@@ -39,7 +39,7 @@ func (e endpoints) acceptLoss(request *http.Request) (any, error) {
 		return nil, err
 	}
 	return admin.Await(request.Context(), e.server, func(done func(adminapi.Acceptance, error)) {
-		e.core.Guard.AcceptLoss(body.Names, e.core.Topology.Nodes(), func(acceptance rollback.Acceptance, err error) {
+		e.services.Detector.AcceptLoss(body.Names, e.services.Topology.Nodes(), func(acceptance rollback.Acceptance, err error) {
 			if err != nil {
 				err = adminapi.Errorf(http.StatusBadRequest, "%v", err)
 			}

@@ -183,7 +183,7 @@ func (missingKeyMachine) Read(kv.Reader, int64, []byte, []byte) ([]byte, kv.Read
 	return []byte("missing"), kv.ReadEmpty
 }
 
-// fakeServices is the shard.Host, the cluster.Topology and the Catalog of one node.
+// fakeServices is the shard.Host, the topology.Topology and the Catalog of one node.
 type fakeServices struct {
 	shard.Host
 	topology.Topology

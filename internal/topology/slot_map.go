@@ -61,11 +61,11 @@ func ComputeSlotMap(initialCount int, isEligible []bool) SlotMap {
 			continue
 		}
 		for partsLeft := min(fanOut, len(isEligible)-1); partsLeft > 0; partsLeft-- {
-			heir := (position + partsLeft) % len(isEligible)
-			if !isEligible[heir] {
-				heir = hashToPosition(position, partsLeft, eligible)
+			recipient := (position + partsLeft) % len(isEligible)
+			if !isEligible[recipient] {
+				recipient = hashToPosition(position, partsLeft, eligible)
 			}
-			ranges = append(ranges, owned.take(owned.slotCount/partsLeft, heir)...)
+			ranges = append(ranges, owned.take(owned.slotCount/partsLeft, recipient)...)
 		}
 	}
 	return sortAndMerge(ranges)
@@ -115,15 +115,15 @@ func divideSlots(initialCount, positionCount int) []*share {
 	largestFirst := slices.Clone(shares)
 	for position := initialCount; position < positionCount; position++ {
 		slices.SortStableFunc(largestFirst, func(a, b *share) int { return cmp.Compare(b.slotCount, a.slotCount) })
-		donors := largestFirst[:min(fanOut, position)]
+		sources := largestFirst[:min(fanOut, position)]
 		total := 0
-		for _, donor := range donors {
-			total += donor.slotCount
+		for _, source := range sources {
+			total += source.slotCount
 		}
-		added, level := &share{}, (total+len(donors)/2)/(len(donors)+1)
-		for _, donor := range donors {
-			count := max(donor.slotCount-level, 0)
-			added.ranges = append(added.ranges, donor.take(count, position)...)
+		added, level := &share{}, (total+len(sources)/2)/(len(sources)+1)
+		for _, source := range sources {
+			count := max(source.slotCount-level, 0)
+			added.ranges = append(added.ranges, source.take(count, position)...)
 			added.slotCount += count
 		}
 		shares, largestFirst = append(shares, added), append(largestFirst, added)

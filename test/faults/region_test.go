@@ -49,10 +49,10 @@ func TestRegionIsKilledAndThenDestroyed(t *testing.T) {
 	f.checkHistory()
 }
 
-// TestAllNodesPause stops every node for longer than a promise, as a stall of the machines' hosts does.
+// TestAllNodesPause stops every node for longer than a node lease, as a stall of the machines' hosts does.
 func TestAllNodesPause(t *testing.T) { runClusterWideFault(t, "pause") }
 
-// TestAllLinksFail ends every promise between regions, so that all shards need new leases at once.
+// TestAllLinksFail ends every node lease between regions, so that all shards need new leases at once.
 func TestAllLinksFail(t *testing.T) { runClusterWideFault(t, "partition") }
 
 func runClusterWideFault(t *testing.T, action string) {
@@ -67,7 +67,7 @@ func runClusterWideFault(t *testing.T, action string) {
 	for _, region := range f.regions {
 		resumes = append(resumes, f.injectFault(action, region, 0))
 	}
-	time.Sleep(2 * liveness.PromiseDuration)
+	time.Sleep(2 * liveness.NodeLeaseDuration)
 	for _, resume := range resumes {
 		resume()
 	}
@@ -76,7 +76,7 @@ func runClusterWideFault(t *testing.T, action string) {
 	stats, err := f.sumStats(f.nodes)
 	f.require(err)
 	expectTimedBound(t, "longest time without a leader", time.Duration(stats.MaxLeaderlessMs)*time.Millisecond, maxOutage)
-	f.logEvent("%d leaders; %d promises expired", stats.LeaderCount, stats.ExpiredPromiseCount)
+	f.logEvent("%d leaders; %d node leases expired", stats.LeaderCount, stats.ExpiredPromiseCount)
 	f.checkHistory()
 }
 

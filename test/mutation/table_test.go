@@ -25,13 +25,13 @@ var (
 var mutations = []mutation{
 	{"1_new_epoch", "TestResumedHeartbeatsDoNotReviveReadersLease", staleRead, []patch{reuseEpoch}},
 	{"1_new_epoch_at_leader", "TestResumedHeartbeatsDoNotReviveLeadersLease", staleRead, []patch{reuseEpoch}},
-	{"1_per_boot", "TestGrantToEarlierBootIsUnusable", staleRead, []patch{{"replication/liveness/node_lease.go", "return promise.Boot == boot", "return true"}}},
+	{"1_per_boot", "TestGrantToEarlierBootIsUnusable", staleRead, []patch{{"replication/liveness/node_lease.go", "return issuedLease.Boot == boot", "return true"}}},
 	{"2_send_time", "TestDelayedHeartbeatResponseDoesNotExtendLease", staleRead, []patch{{"replication/liveness/node_lease.go", "sendTime.Add(validDuration)", "now.Add(validDuration)"}}},
-	{"2_margin", "TestLeaseExpiresFirstAtExtremeClockRates", staleRead, []patch{{"replication/liveness/monitor.go", "PromiseDuration * 9 / 10", "PromiseDuration"}}},
+	{"2_margin", "TestLeaseExpiresFirstAtExtremeClockRates", staleRead, []patch{{"replication/liveness/monitor.go", "NodeLeaseDuration * 9 / 10", "NodeLeaseDuration"}}},
 	{"3_vote_against_leader", "TestRestartedFollowerDoesNotVoteAgainstItsLeader", staleRead, []patch{voteAfterRestart, acknowledgeAfterRestart}},
 	{"3_campaign", "TestRestartedFollowerDoesNotCampaignAgainstItsLeader", staleRead, []patch{{"replication/replica/election.go", "e.deferUntil, lease.ComputeVotingStart(e.env.StartedAt))", "e.deferUntil)"}}},
 	{"3_timeout_now", "TestRestartedFollowerIgnoresDelayedTransfer", staleRead, []patch{{"replication/replica/step.go", "r.env.Now >= lease.ComputeVotingStart(r.env.StartedAt) && ", ""}}},
-	{"4_last_index", "TestNewLeadersGrantCoversInheritedEntries", staleRead, []patch{{"replication/replica/lease.go", "promise, s.lastIndex, s.lastTerm", "promise, s.commit, s.lastTerm"}}},
+	{"4_last_index", "TestNewLeadersGrantCoversInheritedEntries", staleRead, []patch{{"replication/replica/lease.go", "issuedLease, s.lastIndex, s.lastTerm", "issuedLease, s.commit, s.lastTerm"}}},
 	{"4_later_terms", "TestReadGrantBindsNewLeader", staleRead, []patch{{"replication/replica/votes.go", "\tr.leases.grantor.Probe(", "\tr.leases.grantor = lease.Grantor{}; r.leases.grantor.Probe("}}},
 	{"4_separate_classes", "TestReleaseOfVoteGrantKeepsReadGrant", staleRead, []patch{{rulesFile, "release.Class == g.message.Class && ", ""}}},
 	{"4_release_sequence", "TestDuplicateReleaseDoesNotEndLaterGrant", staleRead, []patch{{rulesFile, "release.Sequence >= g.message.Sequence", "true"}}},
@@ -62,7 +62,7 @@ var mutations = []mutation{
 
 	{"6_at_least_commit", "TestHandoffCausesNoSnapshot", needlessWork, []patch{{"replication/replica/acks.go", "max(limit, l.commit, l.firstIndex-1)", "limit"}}},
 	{"12_query", "TestReadDoesNotWaitForSlowHolder", outage, []patch{{"replication/replica/read_index.go", "waitIndex <= q.commit", "true"}}},
-	{"15_out_of_service", "TestRevokeToFencedReaderKeepsThePromise", outage, []patch{{"replication/multiraft/refusal.go", "h.answerAsRemoved(from, message, &replica.Tombstone{})", ""}}},
+	{"15_out_of_service", "TestRevokeToFencedReaderKeepsTheNodeLease", outage, []patch{{"replication/multiraft/refusal.go", "h.answerAsRemoved(from, message, &replica.Tombstone{})", ""}}},
 	{"15_resend_release", "TestDemotedLeaderRepeatsLostRelease", outage, []patch{{"replication/replica/lease.go", "s.grantor.Resend(s)\n\ts.holder.Resend(s)", "s.grantor.Resend(s)"}}},
 	{"16_response", "TestWritesResumeWhenLeaderCannotReceive", outage, []patch{{"replication/liveness/monitor.go", "state.isResponsive && !m.IsLogStalled()", "!m.IsLogStalled()"}}},
 	{"16_apply", "TestReaderThatAppliesNothingGivesUpItsLease", outage, []patch{{"replication/liveness/monitor.go", " && !m.IsApplyStalled()", ""}}},
@@ -70,7 +70,7 @@ var mutations = []mutation{
 	{"16_step_down", "TestNewLeaderThatAppliesNothingStepsDown", outage, []patch{{"replication/replica/leader.go", "l.isUnableToApply() || ", ""}}},
 	{"16_log_write", "TestWritesResumeWhenLeadersDiskStalls", outage, []patch{{"replication/liveness/monitor.go", " && !m.IsLogStalled()", ""}}},
 	{"18_revoke", "TestWritesResumeWhenReaderGetsNoShardMessages", outage, []patch{{"replication/replica/readers.go", "if !l.pollAckDeadline(peer) {", "if true {"}}},
-	{"18_decline", "TestWritesResumeWhenReaderGetsNoShardMessages", outage, []patch{{"replication/lease/grantor.go", "g.promise.Decline()", ""}}},
+	{"18_decline", "TestWritesResumeWhenReaderGetsNoShardMessages", outage, []patch{{"replication/lease/grantor.go", "g.issuedLease.Decline()", ""}}},
 	{"20_forget_leader", "TestLeaderCrashCausesOneElection", outage, []patch{{"replication/replica/votes.go", "r.leases.grantor.IsBoundTo(lease.VoteGrant, r.leader)", "true"}}},
 	{"20_release", "TestDemotedLeaderGetsSuccessor", outage, []patch{{"replication/replica/lease.go", "func (s *leases) dropVoteGrants() {", "func (s *leases) dropVoteGrants() { return"}}},
 	{"21_delay", "TestDeposedLeaderDoesNotCampaignAgainstItsSuccessor", needlessWork, []patch{{"replication/replica/election.go", "e.drawDuration(minElectionTimeout, maxElectionTimeout)", "minElectionTimeout * time.Duration(1-min(oldLeader, 1))"}}},
@@ -110,19 +110,19 @@ var mutations = []mutation{
 		{"replication/rollback/attestation.go", "d.awaitWitnesses(d.witnesses.stored.Sets, c.revocationSequence, countHalf)", "true"},
 	}},
 	{"attestation_void", "internal/node/services:TestRevokedAttestationClearsNoRestart", `read "old"`, []patch{
-		{"replication/rollback/attestation.go", "!c.isCleared && sequence > c.revokedSequence", "!c.isCleared"},
+		{"replication/rollback/attestation.go", "!c.isVerified && sequence > c.revokedSequence", "!c.isVerified"},
 	}},
 	{"deferred_acknowledgment", "internal/node/services:TestRollbackOfOneWrite", `read "old"`, []patch{
-		{"replication/multiraft/acknowledgments.go", "h.config.Guard.HasStoredSequence(from)", "true"},
+		{"replication/multiraft/acknowledgments.go", "h.config.Detector.HasStoredSequence(from)", "true"},
 	}},
 	{"silent_voter", "internal/node/services:TestNoTimeoutEndsWaitForSilentVoter", `read "old"`, []patch{
-		{"replication/rollback/detector.go", "!c.isCleared && (", "!c.isCleared && (d.config.Liveness.SilentFor(c.node) > 60e9 || "},
+		{"replication/rollback/detector.go", "!c.isVerified && (", "!c.isVerified && (d.config.Liveness.SilentFor(c.node) > 60e9 || "},
 	}},
 	{"cold_boot_majority", "internal/node/services:TestRollbackThatOnlyOneOfTwoWitnessesHasSeen", `read "old"`, []patch{
 		{"replication/rollback/continuity.go", "return countMajority(witnessCount)", "return countHalf(witnessCount)"},
 	}},
 	{"warm_boot_witnesses", "internal/node/services:TestCopyLeftOnEarlierMachineIsDetected", `read "old"`, []patch{
-		{"replication/rollback/continuity.go", "case bootWarm:", "case bootWarm: d.hasWitnessClearance = true"},
+		{"replication/rollback/continuity.go", "case bootWarm:", "case bootWarm: d.hasWitnessVerification = true"},
 	}},
 	{"warm_boot_inherits_waits", "internal/node/services:TestProcessRestartKeepsWaitOfReboot", `read "old"`, []patch{
 		{"replication/rollback/continuity.go", "case bootWarm:", "case bootWarm: d.continuity.ColdBootSequence = 0"},
@@ -135,10 +135,10 @@ var mutations = []mutation{
 	}},
 	{"successor_of_empty_disk", "internal/node/services:TestEmptyDiskDoesNotAnswerForSilentVoter", `read "old"`, []patch{
 		{"replication/rollback/check.go", "d.checkWithSuccessor(c)", `silent, _ := d.config.Cluster.Node(c.node)
-			d.config.Network.Discover(silent.PeerAddress, func(_ topology.Node, _ uint64, err error) { c.isCleared = c.isCleared || err == nil })`},
+			d.config.Network.Discover(silent.PeerAddress, func(_ topology.Node, _ uint64, err error) { c.isVerified = c.isVerified || err == nil })`},
 	}},
 	{"closed_contact_sends_nothing", "internal/node/services:TestClosedContactSendsNoAcknowledgment", "through a closed contact", []patch{
-		{"replication/multiraft/links.go", "h.config.Guard.MaySend(l.node)", "true"},
+		{"replication/multiraft/links.go", "h.config.Detector.MaySend(l.node)", "true"},
 	}},
 	{"waiver_abandons", "internal/node/services:TestReplicasAgreeAfterAcceptedLoss", "replicas differ", []patch{
 		{"replication/rollback/waiver.go", "d.config.IsVoterOfLocalReplica(c.node)", "false"},

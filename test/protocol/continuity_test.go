@@ -133,7 +133,7 @@ func TestIdleShardRenewsReadGrantsAfterInterruption(t *testing.T) {
 	f := startWithLearnerReader(t)
 	for _, grantors := range [][]*node{{f.b, f.c}, {f.a, f.b}, {f.a, f.b, f.c}} {
 		f.endGrants(f.d, grantors...)
-		f.require(f.hasLocalRead(f.d), "outage: the learner has no lease after %d promises have resumed", len(grantors))
+		f.require(f.hasLocalRead(f.d), "outage: the learner has no lease after %d node leases have resumed", len(grantors))
 	}
 	for _, restarted := range []*node{f.d, f.b, f.c} {
 		f.Restart(restarted)
@@ -141,7 +141,7 @@ func TestIdleShardRenewsReadGrantsAfterInterruption(t *testing.T) {
 	}
 	f.expectSilence()
 	f.a.Crash()
-	f.RunFor(liveness.PromiseDuration)
+	f.RunFor(liveness.NodeLeaseDuration)
 	f.require(f.hasLocalRead(f.d), "outage: the learner lacks the grant of a restarted follower")
 }
 

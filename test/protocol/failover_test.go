@@ -156,8 +156,8 @@ func TestLeaderThatAppliesNothingStepsDownBeforeItsLeaseEnds(t *testing.T) {
 	f := startFixture(t, shortLinks)
 	f.a.StallQueue(eventloop.QueueApply, stallDuration)
 	f.proposePadding(f.a, f.id, 0, 1)
-	f.RunFor(liveness.PromiseDuration + 100*time.Millisecond)
-	f.require(!f.readStatus(f.a).IsLeader, "outage: the shard waits for the promises to the stalled leader")
+	f.RunFor(liveness.NodeLeaseDuration + 100*time.Millisecond)
+	f.require(!f.readStatus(f.a).IsLeader, "outage: the shard waits for the node leases to the stalled leader")
 }
 
 func TestReaderThatAppliesNothingGivesUpItsLease(t *testing.T) {
@@ -187,8 +187,8 @@ func TestNewLeaderThatAppliesNothingStepsDown(t *testing.T) {
 	f.b.StallQueue(eventloop.QueueApply, stallDuration)
 	f.mustStart(f.a.Host.TransferLeader(f.id, f.b.ID()))
 	f.waitForLeader(f.b)
-	isReplaced := f.RunUntil(5*liveness.PromiseDuration/3, func() bool { return f.readStatus(f.a).IsLeader || f.readStatus(f.c).IsLeader })
-	f.require(isReplaced, "outage: the shard waits for the promises to the stalled leader")
+	isReplaced := f.RunUntil(5*liveness.NodeLeaseDuration/3, func() bool { return f.readStatus(f.a).IsLeader || f.readStatus(f.c).IsLeader })
+	f.require(isReplaced, "outage: the shard waits for the node leases to the stalled leader")
 	f.expectRecovery(f.d)
 }
 
@@ -249,7 +249,7 @@ func TestFlappingNodeDisturbsNoHealthyLeader(t *testing.T) {
 	terms := listLedShards(f.b)
 	for range 5 {
 		f.a.Pause()
-		f.After(liveness.PromiseDuration+100*time.Millisecond, f.a.Resume)
+		f.After(liveness.NodeLeaseDuration+100*time.Millisecond, f.a.Resume)
 		f.runWriter(f.d, recoveryTimeout+time.Second, recoveryTimeout)
 	}
 	finalTerms := listLedShards(f.b)

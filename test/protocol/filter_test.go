@@ -88,18 +88,18 @@ func (f *fixture) dropCopies(to *node) *filter {
 	return f.addFilter(&filter{to: to, isDropping: true, matchesPacket: func(packet *virtualtime.Packet) bool { return packet.Class == peer.ClassBulk }})
 }
 
-// dropRenewals lets the promise of grantor to holder expire. The promise in the other direction stays in force.
+// dropRenewals lets the node lease of grantor to holder expire. The node lease in the other direction stays in force.
 func (f *fixture) dropRenewals(grantor, holder *node) *filter {
 	return f.dropPackets(holder, grantor, kindHeartbeat)
 }
 
-// endGrants ends the grants of each grantor to holder by the expiry of one promise, and then restores contact.
+// endGrants ends the grants of each grantor to holder by the expiry of one node lease, and then restores contact.
 func (f *fixture) endGrants(holder *node, grantors ...*node) {
 	var renewals []*filter
 	for _, grantor := range grantors {
 		renewals = append(renewals, f.dropRenewals(grantor, holder))
 	}
-	f.RunFor(liveness.PromiseDuration + 100*time.Millisecond)
+	f.RunFor(liveness.NodeLeaseDuration + 100*time.Millisecond)
 	f.removeFilters(renewals...)
 	f.RunFor(time.Second)
 }

@@ -27,7 +27,7 @@ const (
 
 var seedOffset = flag.Uint64("seed-offset", 0, "added to the seed of every schedule")
 
-// shortLinks lets an election and a commit fit into one promise, which most counterexamples need.
+// shortLinks lets an election and a commit fit into one node lease, which most counterexamples need.
 var shortLinks = virtualcluster.Options{RoundTrip: 20 * time.Millisecond}
 
 // longLinks has the longest round trip that the recovery timeout allows for.
@@ -211,7 +211,7 @@ func (f *fixture) restartKeeping(n *node, batchCount int) {
 	f.Restart(n)
 }
 
-// restartAndJoin restarts n, and waits until its disk is cleared and its promises are renewed.
+// restartAndJoin restarts n, and waits until its disk is verified and its node leases are renewed.
 func (f *fixture) restartAndJoin(n *node) {
 	f.t.Helper()
 	f.Restart(n)

@@ -142,7 +142,7 @@ func TestVoteGrantGivesFollowerNoLease(t *testing.T) {
 				grantor = f.a
 				f.restartAndJoin(f.a)
 			}
-			f.WaitUntil("the grantor has a promise to the holder", time.Second, func() bool { return grantor.Liveness.FindIssuedNodeLease(f.b.ID()) != nil })
+			f.WaitUntil("the grantor has a node lease to the holder", time.Second, func() bool { return grantor.Liveness.FindIssuedNodeLease(f.b.ID()) != nil })
 			epoch := grantor.Liveness.FindIssuedNodeLease(f.b.ID()).Epoch
 			answer := f.record(f.b, grantor, hasKind(replica.Kind_KIND_RELEASE, replica.Kind_KIND_GRANT_ACK))
 			f.inject(grantor, f.b, &replica.Message{Kind: replica.Kind_KIND_GRANT, Epoch: epoch, Sequence: 1, Term: f.readStatus(f.b).Term})

@@ -7,30 +7,30 @@ import (
 	"sunkv/internal/replication/liveness"
 )
 
-// A full link delays a revocation beyond its timeout. Ending the promise would then add a failover of all other shards.
-func TestLateReleaseKeepsThePromise(t *testing.T) {
+// A full link delays a revocation beyond its timeout. Ending the node lease would then add a failover of all other shards.
+func TestLateReleaseKeepsTheNodeLease(t *testing.T) {
 	f := startFixture(t, shortLinks)
 	f.SetReaders(f.id, f.b)
-	promise := f.a.Liveness.FindIssuedNodeLease(f.b.ID())
+	issuedLease := f.a.Liveness.FindIssuedNodeLease(f.b.ID())
 	toReader := f.drop(f.a, f.b)
 	f.startSettingReaders()
-	f.WaitUntil("the leader has stopped renewing its promise", recoveryTimeout, func() bool { return !promise.IsRenewed(f.a.Now()) })
+	f.WaitUntil("the leader has stopped renewing its node lease", recoveryTimeout, func() bool { return !issuedLease.IsRenewed(f.a.Now()) })
 	f.removeFilters(toReader)
 	f.deliver(toReader)
-	f.RunFor(liveness.PromiseDuration + time.Second)
+	f.RunFor(liveness.NodeLeaseDuration + time.Second)
 	f.require(!f.hasLocalRead(f.b), "the former reader still holds a lease")
-	f.require(!promise.HasEnded(), "the promise has ended, although the reader released its grant before that")
+	f.require(!issuedLease.HasEnded(), "the node lease has ended, although the reader released its grant before that")
 	f.commit(f.a)
 }
 
-func TestRevokeToFencedReaderKeepsThePromise(t *testing.T) {
+func TestRevokeToFencedReaderKeepsTheNodeLease(t *testing.T) {
 	f := startFixture(t, shortLinks)
 	f.addLearner(f.d)
 	f.SetReaders(f.id, f.b)
-	promise := f.a.Liveness.FindIssuedNodeLease(f.b.ID())
+	issuedLease := f.a.Liveness.FindIssuedNodeLease(f.b.ID())
 	f.b.Host.Fence(f.id)
 	f.runWriter(f.a, recoveryTimeout, time.Second)
-	f.require(!promise.HasEnded(), "outage: one fenced replica ended the leases of all shards on its node")
+	f.require(!issuedLease.HasEnded(), "outage: one fenced replica ended the leases of all shards on its node")
 	f.swapVoter(f.d, f.b)
 }
 

@@ -25,7 +25,7 @@ func (f *fixture) disconnectLearner(unboundVoters ...*node) {
 	for _, voter := range unboundVoters {
 		f.dropRenewals(voter, f.d)
 	}
-	f.RunFor(liveness.PromiseDuration + 100*time.Millisecond)
+	f.RunFor(liveness.NodeLeaseDuration + 100*time.Millisecond)
 	f.require(len(unboundVoters) > 1 || f.hasLocalRead(f.d), "the learner has no lease under the grants of two voters")
 	f.drop(nil, f.d)
 }
@@ -173,10 +173,10 @@ func TestReadGrantIsUnusableWithOtherEntryAtItsIndex(t *testing.T) {
 	f.commit(f.b)
 	// A leader lists no learner that lags, so the grants are injected.
 	for _, grantor := range []*node{f.b, f.c} {
-		status, promise := f.readStatus(f.b), grantor.Liveness.FindIssuedNodeLease(f.d.ID())
+		status, issuedLease := f.readStatus(f.b), grantor.Liveness.FindIssuedNodeLease(f.d.ID())
 		acknowledgement := f.record(f.d, grantor, hasKind(replica.Kind_KIND_GRANT_ACK))
 		f.inject(grantor, f.d, &replica.Message{
-			Kind: replica.Kind_KIND_GRANT, IsReadGrant: true, Epoch: promise.Epoch, Sequence: promise.NextSequence(), Term: status.Term, Index: status.AppliedIndex,
+			Kind: replica.Kind_KIND_GRANT, IsReadGrant: true, Epoch: issuedLease.Epoch, Sequence: issuedLease.NextSequence(), Term: status.Term, Index: status.AppliedIndex,
 		})
 		f.waitForCapture(acknowledgement)
 	}

@@ -130,14 +130,14 @@ func TestLeaseOfReplacedVotersDoesNotOverlapNewLeader(t *testing.T) {
 	f := startFixture(t, shortLinks)
 	f.addLearner(f.d)
 	f.addLearner(f.e)
-	// The old voters' grants stay valid at a, and the new voters' promises are about to expire.
+	// The old voters' grants stay valid at a, and the new voters' node leases are about to expire.
 	f.drop(nil, f.a, isRevoke)
 	f.dropRenewals(f.d, f.a)
 	f.dropRenewals(f.e, f.a)
 	start := f.Now()
 	f.swapVoter(f.d, f.b)
 	f.swapVoter(f.e, f.c)
-	f.require(f.Now()-start < time.Second, "two swaps took %v, expected less than one promise", f.Now()-start)
+	f.require(f.Now()-start < time.Second, "two swaps took %v, expected less than one node lease", f.Now()-start)
 	f.RunFor(50 * time.Millisecond)
 	f.drop(nil, f.a)
 	f.drop(f.a, nil)

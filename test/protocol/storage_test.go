@@ -213,7 +213,7 @@ func TestCopiesOnFullLinksExpireNoLease(t *testing.T) {
 		share := float64(f.countCopiedBytes(f.a)-copiedBefore) / capacityBytes
 		f.require(share > 0.5, "copies used %.2f of links of %v Mbit/s, expected more than half", share, mbitS)
 	}
-	f.require(countExpiries() == expiryCount && f.readStatus(f.b).HasLease, "outage: %d promises expired, or the reader lost its lease", countExpiries()-expiryCount)
+	f.require(countExpiries() == expiryCount && f.readStatus(f.b).HasLease, "outage: %d node leases expired, or the reader lost its lease", countExpiries()-expiryCount)
 }
 
 // b stores entries as fast as they arrive, and applies none. It holds each unapplied entry in memory.

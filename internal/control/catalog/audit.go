@@ -46,7 +46,7 @@ type auditor struct {
 func (c *Catalog) StartAudits(network peer.Network, host shard.Host) {
 	a := &auditor{catalog: c, host: host}
 	c.auditResults = make(map[int]*auditResult)
-	a.find = peer.NewMethod(c.store.Loop, network, kindFind, serveSurvey(func(config *shard.Config) bool {
+	a.find = peer.NewMethod(c.store.Loop, network, kindFind, serveReplicaQueries(func(config *shard.Config) bool {
 		status, _ := host.Status(config.ShardID())
 		return status.Config.FindNode(c.cluster.Self().ID).IsVoter()
 	}))
@@ -130,7 +130,7 @@ func (a *auditor) beginNextAudit() bool {
 // auditPage asks the owners of each record's slot, and all working nodes about the records that those do not know.
 func (a *auditor) auditPage(records []*Record, done func()) {
 	clusterView := a.catalog.cluster
-	var owners replicaSurvey
+	var owners replicaQueries
 	names := make([]string, len(records))
 	for position, record := range records {
 		if config, _ := decodeConfig(record, nil); config != nil {
@@ -143,7 +143,7 @@ func (a *auditor) auditPage(records []*Record, done func()) {
 		}
 	}
 	owners.run(a.find, records, func(voterCounts []int, _ bool) {
-		var allNodes replicaSurvey
+		var allNodes replicaQueries
 		for position, count := range voterCounts {
 			if count > 0 || names[position] == "" || len(a.current.suspects) >= maxSuspectCount {
 				names[position] = ""

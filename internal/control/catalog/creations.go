@@ -80,7 +80,7 @@ type Host interface {
 func (c *Catalog) FinishCreations(network peer.Network, host Host) {
 	f := &finisher{catalog: c, host: host}
 	c.reservedCounts = make(map[int]int)
-	f.start = peer.NewMethod(c.store.Loop, network, kindStart, serveSurvey(f.startReplica))
+	f.start = peer.NewMethod(c.store.Loop, network, kindStart, serveReplicaQueries(f.startReplica))
 	f.timer = c.store.Loop.NewTimer(func() { f.sweep(1, sweepInterval) })
 	f.timer.Reset(sweepInterval)
 }
@@ -140,7 +140,7 @@ func (f *finisher) sweep(position int, delay time.Duration) {
 // askVoters asks the first voters of records to start. done gets the number of leading records that need nothing more:
 // a majority of their voters has started, or is lost.
 func (f *finisher) askVoters(records []*Record, done func(finishedCount int)) {
-	var survey replicaSurvey
+	var queries replicaQueries
 	lostCounts := make([]int, len(records))
 	for position, record := range records {
 		config, _ := decodeConfig(record, nil)
@@ -148,11 +148,11 @@ func (f *finisher) askVoters(records []*Record, done func(finishedCount int)) {
 		for _, member := range config.GetMembers() {
 			if f.catalog.cluster.Health(member.Node()) != topology.Lost {
 				lostCounts[position]--
-				survey.addQuery(member.Node(), position)
+				queries.addQuery(member.Node(), position)
 			}
 		}
 	}
-	survey.run(f.start, records, func(startedCounts []int, _ bool) {
+	queries.run(f.start, records, func(startedCounts []int, _ bool) {
 		count := 0
 		for count < len(records) && max(startedCounts[count], lostCounts[count]) > shard.VoterCount/2 {
 			count++

@@ -15,42 +15,42 @@ import (
 
 // PlanCatalogRecovery returns what RecoverCatalog would replace. It changes nothing.
 func (o *Operator) PlanCatalogRecovery() (adminapi.CatalogPlan, error) {
-	survey, err := o.surveyCatalog()
+	collected, err := o.collectCatalogInventory()
 	if err != nil {
 		return adminapi.CatalogPlan{}, err
 	}
-	return survey.describe(), nil
+	return collected.describe(), nil
 }
 
 // RecoverCatalog replaces each system shard without a quorum by a new one, whose records it rebuilds from the newest
 // copy and from what all responding nodes hold. The old replicas are fenced first, and deleted once the new shard serves.
 func (o *Operator) RecoverCatalog(request adminapi.RecoverCatalog) (adminapi.CatalogPlan, error) {
-	survey, err := o.surveyCatalog()
+	collected, err := o.collectCatalogInventory()
 	if err != nil {
 		return adminapi.CatalogPlan{}, err
 	}
-	lostShards := survey.lostShards
+	lostShards := collected.lostShards
 	for _, lost := range lostShards {
 		if !slices.Contains(request.IDs, lost.first.ShardID().FormatHex()) {
 			return adminapi.CatalogPlan{}, newError(ErrConflict, "the plan now includes the catalog shard %q: confirm it again", lost.first.Name)
 		}
 	}
-	if err := survey.requireEvidence(); err != nil && !request.IsForced {
+	if err := collected.requireEvidence(); err != nil && !request.IsForced {
 		return adminapi.CatalogPlan{}, err
 	}
 	if len(lostShards) > 0 && lostShards[0].index == 0 {
-		err, lostShards = o.recoverClusterShard(survey, lostShards[0]), lostShards[1:]
+		err, lostShards = o.recoverClusterShard(collected, lostShards[0]), lostShards[1:]
 	}
 	if len(lostShards) > 0 && err == nil {
-		err = o.recoverRecordShards(survey, lostShards)
+		err = o.recoverRecordShards(collected, lostShards)
 	}
-	return survey.describe(), err
+	return collected.describe(), err
 }
 
 // buildSuccessor returns the first configuration of the shard that replaces lost.
-func (o *Operator) buildSuccessor(survey *catalogSurvey, lost lostSystemShard) (*shard.Config, error) {
+func (o *Operator) buildSuccessor(collected *catalogInventory, lost lostSystemShard) (*shard.Config, error) {
 	config, name := o.service.config, string(lost.first.Name)
-	voters, err := catalog.ChooseRecoveryVoters(config.Topology, name, o.listVoterCandidates(survey))
+	voters, err := catalog.ChooseRecoveryVoters(config.Topology, name, o.listVoterCandidates(collected))
 	if err != nil {
 		return nil, newError(ErrConflict, "%v", err)
 	}
@@ -77,13 +77,13 @@ func listFenceNotices(lost lostSystemShard, successor *shard.Config) (notices []
 	return notices
 }
 
-func (o *Operator) recoverClusterShard(survey *catalogSurvey, lost lostSystemShard) error {
+func (o *Operator) recoverClusterShard(collected *catalogInventory, lost lostSystemShard) error {
 	membership := o.service.config.Membership
-	records, err := o.rebuildClusterRecords(survey, lost)
+	records, err := o.rebuildClusterRecords(collected, lost)
 	if err != nil {
 		return err
 	}
-	successor, err := o.buildSuccessor(survey, lost)
+	successor, err := o.buildSuccessor(collected, lost)
 	if err != nil {
 		return err
 	}
@@ -92,7 +92,7 @@ func (o *Operator) recoverClusterShard(survey *catalogSurvey, lost lostSystemSha
 		sequence++
 		records.putNotice(sequence, notice)
 	}
-	if err := o.acceptReplacedDisks(survey); err != nil {
+	if err := o.acceptReplacedDisks(collected); err != nil {
 		return err
 	}
 	err = o.runStep(func(done func(error)) {
@@ -100,40 +100,40 @@ func (o *Operator) recoverClusterShard(survey *catalogSurvey, lost lostSystemSha
 			done(newError(ErrConflict, "another recovery of the catalog is running"))
 			return
 		}
-		done(membership.ReplaceClusterShard(successor, survey.joining, survey.isResponding))
+		done(membership.ReplaceClusterShard(successor, collected.joining, collected.isResponding))
 	})
 	if err != nil {
 		return err
 	}
 	records[catalog.StateKey] = &catalog.Record{Version: membership.Version(), Value: membership.EncodeState(0)}
-	if err := o.waitForCatalogUpdates(survey, false); err != nil {
+	if err := o.waitForCatalogUpdates(collected, false); err != nil {
 		return err
 	}
 	if err := o.loadSystemShard(successor, records); err != nil {
 		return err
 	}
 	o.runner.Post(func() { o.service.learnSequence(sequence) })
-	return o.waitForCatalogUpdates(survey, true)
+	return o.waitForCatalogUpdates(collected, true)
 }
 
 // acceptReplacedDisks gives up the silent members whose names joining nodes take. Without half of its old witnesses, a
 // survivor could otherwise exchange no shard messages with the new nodes.
-func (o *Operator) acceptReplacedDisks(survey *catalogSurvey) error {
-	names := slices.DeleteFunc(listNodeNames(survey.silent), func(name string) bool { return !slices.Contains(listNodeNames(survey.joining), name) })
+func (o *Operator) acceptReplacedDisks(collected *catalogInventory) error {
+	names := slices.DeleteFunc(listNodeNames(collected.silent), func(name string) bool { return !slices.Contains(listNodeNames(collected.joining), name) })
 	return o.runStep(func(done func(error)) {
 		// The only error is that no node knows those members as peers.
-		o.service.config.Guard.AcceptLoss(names, survey.nodes, func(rollback.Acceptance, error) { done(nil) })
+		o.service.config.Guard.AcceptLoss(names, collected.nodes, func(rollback.Acceptance, error) { done(nil) })
 	})
 }
 
 // rebuildClusterRecords completes the newest copy of the cluster shard with the notices of the node that has the most.
-func (o *Operator) rebuildClusterRecords(survey *catalogSurvey, lost lostSystemShard) (recordSet, error) {
+func (o *Operator) rebuildClusterRecords(collected *catalogInventory, lost lostSystemShard) (recordSet, error) {
 	records, err := o.readRecords(lost.source)
 	if err != nil {
 		return nil, err
 	}
-	newest := slices.MaxFunc(survey.replies, func(a, b *CatalogReply) int { return cmp.Compare(a.StoredSequence, b.StoredSequence) })
-	source := survey.nodes[slices.Index(survey.replies, newest)]
+	newest := slices.MaxFunc(collected.replies, func(a, b *CatalogReply) int { return cmp.Compare(a.StoredSequence, b.StoredSequence) })
+	source := collected.nodes[slices.Index(collected.replies, newest)]
 	for query := (&CatalogQuery{FirstSequence: 1}); ; {
 		replies, err := o.queryCatalog([]topology.Node{source}, nil, query)
 		if err != nil || len(replies[0].Notices) == 0 {
@@ -146,12 +146,12 @@ func (o *Operator) rebuildClusterRecords(survey *catalogSurvey, lost lostSystemS
 	}
 }
 
-func (o *Operator) recoverRecordShards(survey *catalogSurvey, lostShards []lostSystemShard) error {
+func (o *Operator) recoverRecordShards(collected *catalogInventory, lostShards []lostSystemShard) error {
 	s := o.service
 	var successors []*shard.Config
 	var steps []step
 	for _, lost := range lostShards {
-		successor, err := o.buildSuccessor(survey, lost)
+		successor, err := o.buildSuccessor(collected, lost)
 		if err != nil {
 			return err
 		}
@@ -164,13 +164,13 @@ func (o *Operator) recoverRecordShards(survey *catalogSurvey, lostShards []lostS
 	if err := o.runStep(func(done func(error)) { runSteps(steps, done) }); err != nil {
 		return err
 	}
-	if err := o.waitForCatalogUpdates(survey, true); err != nil {
+	if err := o.waitForCatalogUpdates(collected, true); err != nil {
 		return err
 	}
 	drops, err := o.listDroppedShards()
 	for index := 0; index < len(lostShards) && err == nil; index++ {
 		var records recordSet
-		if records, err = o.rebuildShardRecords(survey, lostShards[index], drops); err == nil {
+		if records, err = o.rebuildShardRecords(collected, lostShards[index], drops); err == nil {
 			err = o.loadSystemShard(successors[index], records)
 		}
 	}
@@ -200,12 +200,12 @@ func (o *Operator) listDroppedShards() (map[uint32][]*shard.Config, error) {
 }
 
 // rebuildShardRecords corrects the newest copy of a record shard by all that nodes hold, and by the drops.
-func (o *Operator) rebuildShardRecords(survey *catalogSurvey, lost lostSystemShard, drops map[uint32][]*shard.Config) (recordSet, error) {
+func (o *Operator) rebuildShardRecords(collected *catalogInventory, lost lostSystemShard, drops map[uint32][]*shard.Config) (recordSet, error) {
 	records, err := o.readRecords(lost.source)
 	if err != nil {
 		return nil, err
 	}
-	replies, err := o.queryCatalog(survey.nodes, nil, &CatalogQuery{RecordShardIndex: uint32(lost.index)})
+	replies, err := o.queryCatalog(collected.nodes, nil, &CatalogQuery{RecordShardIndex: uint32(lost.index)})
 	if err != nil {
 		return nil, err
 	}

@@ -46,7 +46,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 }
 
 // Handle adds an endpoint with a JSON reply, for an http.ServeMux pattern such as "GET /v1/shard". The handler runs on
-// the request's goroutine. An error from api.Errorf sets the status code; any other error gives 500.
+// the request's goroutine. An error from adminapi.Errorf sets the status code; any other error gives 500.
 func (s *Server) Handle(pattern string, handler func(request *http.Request) (reply any, err error)) {
 	s.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 		reply, err := handler(request)

@@ -16,7 +16,7 @@ import (
 
 func (c *testCluster) acceptLoss(node *virtualcluster.Node, names ...string) error {
 	return c.await(func(done func(error)) {
-		node.Guard.AcceptLoss(names, node.Topology.Nodes(), func(_ rollback.Acceptance, err error) { done(err) })
+		node.Detector.AcceptLoss(names, node.Topology.Nodes(), func(_ rollback.Acceptance, err error) { done(err) })
 	})
 }
 

@@ -17,7 +17,7 @@ const recoveryTimeout = 5 * time.Second
 func (c *testCluster) stopCleanly(nodes ...*virtualcluster.Node) {
 	c.t.Helper()
 	for _, node := range nodes {
-		c.expectSuccess(func(done func(error)) { node.Guard.CloseContacts(func() { done(nil) }) })
+		c.expectSuccess(func(done func(error)) { node.Detector.CloseContacts(func() { done(nil) }) })
 		node.Crash()
 	}
 }
@@ -84,7 +84,7 @@ func TestRebootedNodeWaitsForNoUnknownPeer(t *testing.T) {
 	c.WaitUntil("the new node is ready", 20*time.Second, unknown.IsReady)
 	c.CutPower(unknown)
 	c.Boot(c.follower)
-	c.WaitUntil("the disk is verified", time.Second, func() bool { return c.follower.Guard.IsDiskVerified(c.listIDs(unknown)) })
+	c.WaitUntil("the disk is verified", time.Second, func() bool { return c.follower.Detector.IsDiskVerified(c.listIDs(unknown)) })
 }
 
 func TestProcessRestartKeepsWaitOfReboot(t *testing.T) {
@@ -163,7 +163,7 @@ func TestClosedContactSendsNoAcknowledgment(t *testing.T) {
 		}
 	})
 	c.WaitUntil("the follower has received the entry", time.Second, func() bool { return readLastIndex() > lastIndex })
-	c.follower.Guard.CloseContacts(func() {})
+	c.follower.Detector.CloseContacts(func() {})
 	c.RunFor(virtualcluster.RequestTimeout)
 }
 
@@ -185,7 +185,7 @@ func TestSuccessorAnswersForEachAbandonedID(t *testing.T) {
 	c := startRollbackCluster(t, 3)
 	c.CutPower(c.leader)
 	for range 2 {
-		c.follower.Guard.Abandon(errors.New("the disk is old"))
+		c.follower.Detector.Abandon(errors.New("the disk is old"))
 		c.RunFor(2 * time.Second)
 	}
 	c.Boot(c.leader)

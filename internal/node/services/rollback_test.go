@@ -181,16 +181,16 @@ func TestRestartIsClearedWhileRegionIsDown(t *testing.T) {
 		c.CutPower(c.leader)
 		c.RunFor(2 * time.Second)
 		for range 3 {
-			// In three regions, only a restart of the process is cleared by one witness.
+			// In three regions, only a restart of the process is verified by one witness.
 			if c.Kill(c.follower); len(c.Nodes) > 3 {
 				c.CutPower(c.follower)
 			}
 			c.Boot(c.follower)
 			start := c.Now()
-			if !c.RunUntil(time.Second, func() bool { return c.follower.Guard.IsDiskVerified(c.listIDs(c.leader, c.third)) }) {
-				t.Fatalf("not cleared after 1 s; it waits for %x", c.follower.Guard.ListAwaitedNodes())
+			if !c.RunUntil(time.Second, func() bool { return c.follower.Detector.IsDiskVerified(c.listIDs(c.leader, c.third)) }) {
+				t.Fatalf("not verified after 1 s; it waits for %x", c.follower.Detector.ListAwaitedNodes())
 			}
-			t.Logf("cleared after %v", c.Now()-start)
+			t.Logf("verified after %v", c.Now()-start)
 		}
 		c.executeWithin(5*time.Second, c.third, testShard, "new")
 		c.Boot(c.leader)
@@ -548,7 +548,7 @@ func TestWitnessCountsAgainAfterARevertedRestore(t *testing.T) {
 	c.addNode("c1", "a0")
 	c.RunFor(15 * time.Second)
 	for _, node := range c.Nodes[:3] {
-		if wait := node.Guard.DescribeWait(nil); wait != "" {
+		if wait := node.Detector.DescribeWait(nil); wait != "" {
 			t.Errorf("with two of three witnesses running, %s %s", node.Self.Name, wait)
 		}
 	}

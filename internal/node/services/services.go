@@ -85,7 +85,7 @@ type Services struct {
 	Topology   topology.Topology
 	Liveness   *liveness.Monitor
 	Membership *membership.Service
-	Guard      *rollback.Detector
+	Detector   *rollback.Detector
 	Catalog    *catalog.Catalog
 	Host       *multiraft.Host
 	Router     *router.Router
@@ -160,7 +160,7 @@ func (s *Services) createMembership() (err error) {
 		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Liveness: s.Liveness, Store: s.store,
 		Self: config.Self, BootID: config.BootID, JoinAddresses: config.JoinAddresses, RecordShardCount: config.CatalogShardCount,
 		OnCatalogRecovery: func() { s.Lifecycle.FenceReplacedSystemShards() },
-		Abandon:           func(cause error) { s.Guard.Abandon(cause) }, Logger: config.Logger,
+		Abandon:           func(cause error) { s.Detector.Abandon(cause) }, Logger: config.Logger,
 		OrphanReplicas: func() int {
 			s.Host.OrphanReplicas()
 			return s.Host.OrphanCount()
@@ -170,7 +170,7 @@ func (s *Services) createMembership() (err error) {
 		return err
 	}
 	s.Topology, s.Catalog = s.Membership, catalog.New(s.store, s.Membership)
-	s.Guard, err = rollback.New(rollback.Config{
+	s.Detector, err = rollback.New(rollback.Config{
 		Loop: config.Loop, Network: config.Network, Store: rollback.EngineStore{Engine: config.Engine}, Liveness: s.Liveness, Cluster: s.Membership, Logger: config.Logger,
 		Volatile: config.Volatile, IsVoterOfLocalReplica: func(node topology.NodeID) bool { return s.Host.IsVoterOfLocalReplica(node) },
 	})
@@ -182,13 +182,13 @@ func (s *Services) createHost() (err error) {
 	s.Staging, err = staging.New(staging.Config{
 		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Topology: s.Topology, Liveness: s.Liveness,
 		Logger: config.Logger, DisablePacing: config.DisablePacing, TombstoneLifetime: config.TombstoneLifetime, MinBulkBytes: config.MinBulkBytes,
-		DiskSpace: &s.DiskSpace, MayCopyFrom: s.Guard.ShareWaivers,
+		DiskSpace: &s.DiskSpace, MayCopyFrom: s.Detector.ShareWaivers,
 	})
 	if err == nil {
 		s.Host, err = multiraft.New(multiraft.Config{
 			ReadLinkMbitS: func() float64 { return s.Topology.Settings().LinkMbitS },
 			Loop:          config.Loop, Network: config.Network, Engine: config.Engine, Liveness: s.Liveness, Self: config.Self,
-			Copier: s.Staging, Guard: s.Guard, SelectMachine: s.selectMachine, Logger: config.Logger,
+			Copier: s.Staging, Detector: s.Detector, SelectMachine: s.selectMachine, Logger: config.Logger,
 			MaxLogEntryCount: config.MaxLogEntryCount, MaxLogBytes: config.MaxLogBytes, MaxWriteWindowBytes: config.MaxWriteWindowBytes,
 			CountRegionNodes: func() int { return len(topology.ListRegionNodes(s.Topology, config.Self.Region)) },
 			HasMissedFence:   func(config *shard.Config) bool { return s.Lifecycle.HasMissedFence(config) },
@@ -222,7 +222,7 @@ func (s *Services) createRouter() {
 
 func (s *Services) describeWait(config *shard.Config) string {
 	voters := append(config.ListVoterNodes(0), s.Host.ListVoterNodes(config.ShardID())...)
-	if wait := s.Guard.DescribeWait(voters); wait != "" {
+	if wait := s.Detector.DescribeWait(voters); wait != "" {
 		return "node " + s.config.Self.Name + " " + wait
 	}
 	return ""
@@ -245,7 +245,7 @@ func (s *Services) createLifecycle() (err error) {
 		forgetDemand = s.Demand.Forget
 	}
 	s.Lifecycle, err = lifecycle.New(lifecycle.Config{
-		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Topology: s.Topology, Liveness: s.Liveness, Guard: s.Guard,
+		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Topology: s.Topology, Liveness: s.Liveness, Guard: s.Detector,
 		Store: s.store, Catalog: s.Catalog, Host: s.Host, Router: s.Router, Staging: s.Staging, Machine: config.Machine, Membership: s.Membership,
 		FindHomeRegion:    func(config *shard.Config) string { return controller.DecodeState(config).HomeRegion },
 		ListPinnedRegions: controller.ListPinnedRegions, ForgetDemand: forgetDemand, FindUnlistedNodes: s.Membership.FindUnlistedNodes,
@@ -296,7 +296,7 @@ func (s *Services) UnreadyCause() string { return *s.unreadyCause.Load() }
 
 func (s *Services) updateReadiness() {
 	cause := s.Membership.FindUnreadyCause()
-	if cause == "" && !s.hasStarted && !s.Guard.HasStarted() {
+	if cause == "" && !s.hasStarted && !s.Detector.HasStarted() {
 		cause = fmt.Sprintf("waiting for other regions to confirm that the data directory of node %q is current", s.config.Self.Name)
 	}
 	s.unreadyCause.Store(&cause)
@@ -325,7 +325,7 @@ func (s *Services) Stats(includeMoves bool) adminapi.Stats {
 	}
 	failoverCount, lastFailoverAge := s.Host.CountFailovers()
 	stats.FailoverCount, stats.LastFailoverAgeMs = failoverCount, lastFailoverAge.Milliseconds()
-	stats.DiskCheckWait = s.Guard.DescribeWait(nil)
+	stats.DiskCheckWait = s.Detector.DescribeWait(nil)
 	stats.Catalog = s.Catalog.DescribeVoters(s.Host)
 	stats.MissingShardCount, stats.MissingShardName = s.Catalog.CountMissingShards()
 	stats.Checksums = s.Checksum.Stats()

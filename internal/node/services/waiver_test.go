@@ -80,7 +80,7 @@ func (f *lossFixture) requireSuccess(err error) {
 }
 
 func (f *lossFixture) acceptLoss() {
-	f.third.Guard.AcceptLoss([]string{f.leader.Self.Name}, f.third.Topology.Nodes(), func(_ rollback.Acceptance, err error) { f.requireSuccess(err) })
+	f.third.Detector.AcceptLoss([]string{f.leader.Self.Name}, f.third.Topology.Nodes(), func(_ rollback.Acceptance, err error) { f.requireSuccess(err) })
 }
 
 func (f *lossFixture) removeLeader() {
@@ -118,7 +118,7 @@ func TestNoLearnerOrCopyServesAWriteWhoseLossWasAccepted(t *testing.T) {
 				giveUpLeader(f)
 				if holder == "restarted learner" {
 					f.WaitUntil("the learner has stored the waiver", 5*time.Second, func() bool {
-						return f.follower.Guard.HasWaivers() && f.follower.Guard.ShareWaivers(f.learner.ID())
+						return f.follower.Detector.HasWaivers() && f.follower.Detector.ShareWaivers(f.learner.ID())
 					})
 					f.Restart(f.learner)
 				}
@@ -150,8 +150,8 @@ func TestSuspectLearnerResumesIfItWasPromoted(t *testing.T) {
 	f.CutPower(f.third)
 	f.Restart(f.follower)
 	f.RunFor(3 * time.Second)
-	f.leader.Guard.AcceptLoss([]string{f.third.Self.Name}, f.leader.Topology.Nodes(), func(_ rollback.Acceptance, err error) { f.requireSuccess(err) })
-	f.WaitUntil("the learner has the waiver", 5*time.Second, f.learner.Guard.HasWaivers)
+	f.leader.Detector.AcceptLoss([]string{f.third.Self.Name}, f.leader.Topology.Nodes(), func(_ rollback.Acceptance, err error) { f.requireSuccess(err) })
+	f.WaitUntil("the learner has the waiver", 5*time.Second, f.learner.Detector.HasWaivers)
 	f.SetFilter(nil)
 	f.RunFor(5 * time.Second)
 	f.MustRun(f.leader, "INCR", "{s}count")

@@ -280,7 +280,7 @@ func TestNodesThatCannotJoinAreReportedWithTheirOrphans(t *testing.T) {
 	f := startFixture(t, virtualcluster.Options{})
 	singapore, oregon := f.Node("singapore"), f.Node("oregon")
 	f.Kill(singapore)
-	oregon.Guard.Abandon(fmt.Errorf("the disk of %s is old", oregon.Self.Name))
+	oregon.Detector.Abandon(fmt.Errorf("the disk of %s is old", oregon.Self.Name))
 	f.RunFor(5 * time.Second)
 	singapore.Engine = memstore.New()
 	f.Boot(singapore)

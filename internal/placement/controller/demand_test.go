@@ -136,7 +136,7 @@ func TestIdleShardSendsNoPlacementMessage(t *testing.T) {
 	f := startFixture(t, virtualcluster.Options{Seed: 11})
 	f.RunFor(10 * time.Second)
 	f.SetFilter(func(packet *virtualtime.Packet) bool {
-		if packet.Kind >= peer.KindBasePlacement && packet.Kind < peer.KindBaseDiskGuard {
+		if packet.Kind >= peer.KindBasePlacement && packet.Kind < peer.KindBaseRollback {
 			t.Errorf("message of kind %d at %v", packet.Kind, f.Now())
 		}
 		return true

@@ -583,7 +583,7 @@ type CommandReply struct {
 	NeedsRetry bool `protobuf:"varint,1,opt,name=needs_retry,json=needsRetry,proto3" json:"needs_retry,omitempty"`
 	// Why the command is invalid.
 	Error string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	// An api.Shard as JSON.
+	// An adminapi.Shard as JSON.
 	Description   []byte `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -43,7 +43,7 @@ func TestLostRegionIsRebuiltElsewhere(t *testing.T) {
 	f.WaitUntil("the home region leads again", 3*time.Minute, func() bool { return f.FindLeader(f.id) == f.Node("tokyo") })
 }
 
-func TestRemovedNodeIsVacated(t *testing.T) {
+func TestRemovedNodeIsDrained(t *testing.T) {
 	f := startFixture(t, virtualcluster.Options{Seed: 6, NodesPerRegion: 2, Settings: `{"policy": "static"}`})
 	removed := f.findOwner("tokyo")
 	f.mustAwait(func(done func(error)) { f.Node("mumbai").RemoveNode(removed.Self.Name, done) })

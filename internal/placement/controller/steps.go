@@ -100,7 +100,7 @@ func (s *Service) planMemberChange(current *reconcileState) (change memberChange
 		}
 	}
 	for _, member := range config.Members {
-		if !member.IsVoter() && s.isUselessLearner(current, member) {
+		if !member.IsVoter() && s.isRemovableLearner(current, member) {
 			change.removed = append(change.removed, member.Node())
 		} else {
 			listReader(member.Node(), member.Region)
@@ -169,8 +169,8 @@ func (s *Service) listRemovableVoters(current *reconcileState) (voters []topolog
 	return voters
 }
 
-// isUselessLearner reports that the plan has no use for a learner, or that it fails to catch up.
-func (s *Service) isUselessLearner(current *reconcileState, learner *shard.Member) bool {
+// isRemovableLearner reports that the plan has no use for a learner, or that it fails to catch up.
+func (s *Service) isRemovableLearner(current *reconcileState, learner *shard.Member) bool {
 	led, region := current.led, s.view.findRegion(learner.Region)
 	since, isLagging := led.laggingSince[learner.Node()]
 	if region == planner.NoRegion || isLagging && s.config.Loop.Now().Sub(since) >= learnerTimeout {

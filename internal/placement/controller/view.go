@@ -156,19 +156,19 @@ func (s *Service) readHealth(node topology.NodeID) topology.Health {
 	return health
 }
 
-// mustVacate reports whether the replicas on a node with this health must be replaced.
-func mustVacate(health topology.Health) bool {
+// mustDrain reports whether the replicas on a node with this health must be replaced.
+func mustDrain(health topology.Health) bool {
 	return health == topology.Lost || health == topology.Draining
 }
 
 // findTarget returns the node of a region on which the shard's replica belongs, or 0 if the region has none. That is
-// the slot's owner, unless it must be vacated and the slot map has not been changed yet.
+// the slot's owner, unless it must be drained and the slot map has not been changed yet.
 func (s *Service) findTarget(region string, slot uint16, voter *shard.Member) topology.NodeID {
 	clusterView := s.config.Topology
-	if owner := clusterView.SlotOwner(region, slot); owner != 0 && !mustVacate(clusterView.Health(owner)) {
+	if owner := clusterView.SlotOwner(region, slot); owner != 0 && !mustDrain(clusterView.Health(owner)) {
 		return owner
 	}
-	if voter != nil && !mustVacate(clusterView.Health(voter.Node())) {
+	if voter != nil && !mustDrain(clusterView.Health(voter.Node())) {
 		return voter.Node()
 	}
 	var substitutes []topology.NodeID

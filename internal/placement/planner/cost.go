@@ -119,7 +119,7 @@ func (p *Planner) selectCandidates(demandRegions RegionSet) {
 	}
 	p.candidates = demandRegions
 	for region := range demandRegions.All() {
-		if p.projectDemand(region); !p.input.Members().Has(region) && !p.isWorthCopying(region) {
+		if p.projectDemand(region); !p.input.Members().Has(region) && !p.isCopyAmortized(region) {
 			p.candidates = p.candidates.Without(region)
 		}
 	}
@@ -155,8 +155,8 @@ func (p *Planner) findLeastCandidate() int {
 	return least
 }
 
-// isWorthCopying reports whether the demand that remains after a copy to region repays it.
-func (p *Planner) isWorthCopying(region int) bool {
+// isCopyAmortized reports whether the demand that remains after a copy to region repays it.
+func (p *Planner) isCopyAmortized(region int) bool {
 	curve := &p.curves[region]
 	value := curve.totalValue
 	if p.input.Staging.Has(region) {

@@ -277,7 +277,7 @@ func (p *Planner) ComputePlan(input *Input) Plan {
 	}
 	p.chooseVoters(&plan, &allowance)
 	p.chooseLearners(&plan, &allowance)
-	p.vacateLeader(&plan)
+	p.transferLeadership(&plan)
 	return plan
 }
 

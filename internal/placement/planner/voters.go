@@ -199,9 +199,9 @@ func (p *Planner) orderRemovals(plan *Plan) {
 	})
 }
 
-// vacateLeader moves leadership away if the leader is the only voter left to replace, because it cannot replace
+// transferLeadership moves leadership away if the leader is the only voter left to replace, because it cannot replace
 // itself.
-func (p *Planner) vacateLeader(plan *Plan) {
+func (p *Planner) transferLeadership(plan *Plan) {
 	if len(plan.Removals) != 1 || plan.Removals[0] != plan.Leader || len(plan.Additions) == 0 {
 		return
 	}

@@ -34,7 +34,7 @@ const (
 	KindBaseStaging
 	KindBaseBandwidth
 	KindBasePlacement
-	KindBaseDiskGuard
+	KindBaseRollback
 	KindBaseAdmin
 	KindBaseLifecycle
 	KindBaseCatalog

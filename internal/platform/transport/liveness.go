@@ -25,7 +25,7 @@ const (
 	maxCarrierSilence = 400 * time.Millisecond
 )
 
-// priorityLoop is a loop on which liveness messages overtake other events. realloop.Loop describes the methods.
+// priorityLoop is a loop on which liveness messages overtake other events. systemloop.Loop describes the methods.
 type priorityLoop interface {
 	Dispatch(callback func())
 	TryRun(callback func()) bool

@@ -142,7 +142,7 @@ func (e *execution) checkRequirement(arguments [][]byte) error {
 // runCondition is the reply of ONCE and REQUIRE, which runBlock has evaluated.
 func runCondition(e *execution, _ [][]byte) error { return e.replyOK() }
 
-// runLiteral replies with a reply that the frontend computed.
+// runLiteral replies with a reply that the Redis server computed.
 func runLiteral(e *execution, arguments [][]byte) error {
 	if len(e.reply)+len(arguments[0]) > e.replyLimit {
 		return errReplyTooLarge

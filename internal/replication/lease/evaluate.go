@@ -11,7 +11,7 @@ import (
 // maxUsableGrantCount bounds the subsets that Evaluate enumerates. Ignoring further grants is safe.
 const maxUsableGrantCount = 6
 
-// Lease lists the combinations of promises that each let a replica read. It is never modified, and heartbeats
+// Lease lists the combinations of node leases that each let a replica read. It is never modified, and heartbeats
 // extend it without involving the replica, so any goroutine can check it.
 type Lease [][]*liveness.HeldNodeLease
 
@@ -72,7 +72,7 @@ func (h *Holder) Evaluate(env Environment, state *HolderState) (evaluation Evalu
 	return evaluation
 }
 
-// listSufficientCombinations returns the promises of each minimal subset of usable that is a lease.
+// listSufficientCombinations returns the node leases of each minimal subset of usable that is a lease.
 func listSufficientCombinations(env Environment, state *HolderState, usable []heldGrant) (combinations Lease) {
 	var minimalMasks []uint
 	for mask := uint(1); mask < 1<<len(usable); mask++ {

@@ -9,13 +9,13 @@ import (
 )
 
 type issuedGrant struct {
-	holder  Peer
-	promise *liveness.IssuedNodeLease
-	message Message
-	isAcked bool
+	holder      Peer
+	issuedLease *liveness.IssuedNodeLease
+	message     Message
+	isAcked     bool
 	// isProbed and isRevoked report an unanswered probe or Revoke, which was first sent at requestedAt.
 	isProbed, isRevoked bool
-	// isOverdue reports that the missing answer has declined the promise.
+	// isOverdue reports that the missing answer has declined the node lease.
 	isOverdue   bool
 	requestedAt mono.Time
 	lastSent    mono.Time
@@ -29,15 +29,15 @@ func (g *issuedGrant) send(env Environment) {
 	env.SendLease(g.holder, message)
 }
 
-func (g *issuedGrant) declinePromise() {
+func (g *issuedGrant) declineNodeLease() {
 	g.isOverdue = true
-	g.promise.Decline()
+	g.issuedLease.Decline()
 }
 
-// cancelDecline withdraws the grant's reason to end the promise, on which the leases of all other shards rest too.
+// cancelDecline withdraws the grant's reason to end the node lease, on which the leases of all other shards rest too.
 func (g *issuedGrant) cancelDecline() {
 	if g.isOverdue {
-		g.promise.CancelDecline()
+		g.issuedLease.CancelDecline()
 	}
 }
 
@@ -50,31 +50,31 @@ type Grantor struct {
 	grants []issuedGrant
 }
 
-// GrantVote issues a vote grant to the leader of term under promise, unless one is active.
-func (g *Grantor) GrantVote(env Environment, leader Peer, promise *liveness.IssuedNodeLease, term uint64) {
-	if grant := g.find(leader.Replica, VoteGrant, promise.Epoch); grant == nil || grant.isRevoked || grant.message.Term != term {
-		g.issue(env, leader, promise, Message{Class: VoteGrant, Term: term})
+// GrantVote issues a vote grant to the leader of term under node lease, unless one is active.
+func (g *Grantor) GrantVote(env Environment, leader Peer, issuedLease *liveness.IssuedNodeLease, term uint64) {
+	if grant := g.find(leader.Replica, VoteGrant, issuedLease.Epoch); grant == nil || grant.isRevoked || grant.message.Term != term {
+		g.issue(env, leader, issuedLease, Message{Class: VoteGrant, Term: term})
 	}
 }
 
-// GrantRead issues a read grant under promise, unless one is active or its release is overdue. It reports whether it did.
-func (g *Grantor) GrantRead(env Environment, reader Peer, promise *liveness.IssuedNodeLease, lastIndex, lastTerm uint64) bool {
-	if grant := g.find(reader.Replica, ReadGrant, promise.Epoch); grant != nil && (!grant.isRevoked || grant.isOverdue) {
+// GrantRead issues a read grant under node lease, unless one is active or its release is overdue. It reports whether it did.
+func (g *Grantor) GrantRead(env Environment, reader Peer, issuedLease *liveness.IssuedNodeLease, lastIndex, lastTerm uint64) bool {
+	if grant := g.find(reader.Replica, ReadGrant, issuedLease.Epoch); grant != nil && (!grant.isRevoked || grant.isOverdue) {
 		return false
 	}
-	g.issue(env, reader, promise, Message{Class: ReadGrant, Term: lastTerm, Index: lastIndex})
+	g.issue(env, reader, issuedLease, Message{Class: ReadGrant, Term: lastTerm, Index: lastIndex})
 	return true
 }
 
-func (g *Grantor) issue(env Environment, holder Peer, promise *liveness.IssuedNodeLease, message Message) {
-	grant := g.find(holder.Replica, message.Class, promise.Epoch)
+func (g *Grantor) issue(env Environment, holder Peer, issuedLease *liveness.IssuedNodeLease, message Message) {
+	grant := g.find(holder.Replica, message.Class, issuedLease.Epoch)
 	if grant == nil {
 		g.grants = appendExactly(g.grants, issuedGrant{})
 		grant = &g.grants[len(g.grants)-1]
 	}
 	grant.cancelDecline()
-	message.Epoch, message.Sequence = promise.Epoch, promise.NextSequence()
-	*grant = issuedGrant{holder: holder, promise: promise, message: message}
+	message.Epoch, message.Sequence = issuedLease.Epoch, issuedLease.NextSequence()
+	*grant = issuedGrant{holder: holder, issuedLease: issuedLease, message: message}
 	grant.send(env)
 }
 
@@ -123,7 +123,7 @@ func (g *Grantor) Receive(env Environment, from Peer, message Message) (isRefuse
 	return isRefused
 }
 
-// Resend forgets ended grants, repeats unanswered messages (rule 15), and ends the promise of a holder that does not
+// Resend forgets ended grants, repeats unanswered messages (rule 15), and ends the node lease of a holder that does not
 // answer a Revoke or a probe (rules 18 and 27).
 func (g *Grantor) Resend(env Environment) {
 	g.grants = slices.DeleteFunc(g.grants, func(grant issuedGrant) bool { return !grant.isBinding() })
@@ -133,10 +133,10 @@ func (g *Grantor) Resend(env Environment) {
 			continue
 		}
 		if node := grant.holder.Node; grant.isRevoked && !grant.isOverdue && env.IsRevokeOverdue(node, grant.requestedAt) {
-			grant.declinePromise()
+			grant.declineNodeLease()
 		} else if !grant.isRevoked && grant.isProbed && env.IsProbeOverdue(node, grant.requestedAt) {
 			grant.isRevoked = true
-			grant.declinePromise()
+			grant.declineNodeLease()
 		}
 		if env.IsResendDue(grant.holder.Node, grant.lastSent) {
 			grant.send(env)

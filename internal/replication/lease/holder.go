@@ -117,7 +117,7 @@ func (h *Holder) Resend(env Environment) {
 	}
 }
 
-// HasVoteGrant reports whether a vote grant of term from the replica grantor is held under a valid promise.
+// HasVoteGrant reports whether a vote grant of term from the replica grantor is held under a valid node lease.
 func (h *Holder) HasVoteGrant(env Environment, grantor, term uint64) bool {
 	return slices.ContainsFunc(h.grants, func(grant heldGrant) bool {
 		return grant.grantor.Replica == grantor && grant.message.Class == VoteGrant && grant.message.Term == term && isValid(env, grant, env.Now())

@@ -60,7 +60,7 @@ type Environment interface {
 	// IsResendDue reports whether a message that was sent to node at lastSent seems lost. If not, the environment
 	// arranges for Resend to be called again.
 	IsResendDue(node topology.NodeID, lastSent mono.Time) bool
-	// IsRevokeOverdue is the same for the time after which an unanswered Revoke ends the promise.
+	// IsRevokeOverdue is the same for the time after which an unanswered Revoke ends the node lease.
 	IsRevokeOverdue(node topology.NodeID, firstSent mono.Time) bool
 	// IsProbeOverdue is the same for a probe, which is never overdue while it is queued.
 	IsProbeOverdue(node topology.NodeID, firstSent mono.Time) bool

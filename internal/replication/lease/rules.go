@@ -12,24 +12,24 @@ import (
 // This file holds the safety rules of docs/internals/leases.md, in the order of their numbers. test/mutation removes
 // each of them, and requires a stale read.
 
-// Rule 1, promise. A renewing heartbeat extends the grantor's promise, and one that has expired is never extended.
+// Rule 1, node lease. A renewing heartbeat extends the grantor's node lease, and one that has expired is never extended.
 // liveness.Monitor does that for all shards of a node at once.
 
-// Rule 2, validity. A holder relies on a grant only while liveness.HeldNodeLease proves that its promise holds.
+// Rule 2, validity. A holder relies on a grant only while liveness.HeldNodeLease proves that its node lease holds.
 func isValid(env Environment, grant heldGrant, now mono.Time) bool {
 	held := env.FindHeldNodeLease(grant.grantor.Node, grant.message.Epoch)
 	return held != nil && held.IsValid(now)
 }
 
 // ComputeVotingStart is rule 3, restart. A node that started at startedAt has forgotten its grants, so it neither
-// votes nor campaigns before the promises of its previous boot have expired.
+// votes nor campaigns before the node leases of its previous boot have expired.
 func ComputeVotingStart(startedAt mono.Time) mono.Time {
-	return startedAt.Add(liveness.PromiseDuration)
+	return startedAt.Add(liveness.NodeLeaseDuration)
 }
 
-// Rule 4, grant. A grant binds its grantor in every term, until its promise ends or the holder releases it. A read grant
+// Rule 4, grant. A grant binds its grantor in every term, until its node lease ends or the holder releases it. A read grant
 // names the grantor's last log entry, and so covers every entry that the grantor has acknowledged without it.
-func (g *issuedGrant) isBinding() bool { return !g.promise.HasEnded() }
+func (g *issuedGrant) isBinding() bool { return !g.issuedLease.HasEnded() }
 
 func (g *issuedGrant) isEndedBy(release Message) bool {
 	return release.Class == g.message.Class && release.Epoch == g.message.Epoch && release.Sequence >= g.message.Sequence

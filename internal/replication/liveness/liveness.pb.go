@@ -77,7 +77,7 @@ type Heartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender's monotonic time.
 	SendTime int64 `protobuf:"varint,1,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
-	// Asks the receiver for a promise.
+	// Asks the receiver for a node lease.
 	Renew            bool `protobuf:"varint,2,opt,name=renew,proto3" json:"renew,omitempty"`
 	NeedsClusterTime bool `protobuf:"varint,3,opt,name=needs_cluster_time,json=needsClusterTime,proto3" json:"needs_cluster_time,omitempty"`
 	// Reports that the sender needs the receiver as a peer, and does not merely reciprocate.
@@ -166,7 +166,7 @@ type HeartbeatResponse struct {
 	// The boot that sent the heartbeat, and its send_time.
 	BootId   uint64 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	SendTime int64  `protobuf:"varint,2,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
-	// The epoch of the promise, or 0 if there is none.
+	// The epoch of the node lease, or 0 if there is none.
 	Epoch uint64 `protobuf:"fixed64,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// How long the sender held this response. It corrects the round trip time, and plays no part in leases.
 	HeldNanoseconds int64 `protobuf:"varint,4,opt,name=held_nanoseconds,json=heldNanoseconds,proto3" json:"held_nanoseconds,omitempty"`

@@ -1,4 +1,4 @@
-// Package liveness exchanges heartbeats between pairs of nodes. It yields the promises that leases rest on, failure
+// Package liveness exchanges heartbeats between pairs of nodes. It yields the node leases that leases rest on, failure
 // detection, round trip times and cluster time. docs/internals/leases.md numbers the rules that the comments cite.
 package liveness
 
@@ -16,15 +16,15 @@ import (
 )
 
 const (
-	// PromiseDuration is how long a promise lasts at the node that made it.
-	PromiseDuration = 1500 * time.Millisecond
+	// NodeLeaseDuration is how long a node lease lasts at the node that made it.
+	NodeLeaseDuration = 1500 * time.Millisecond
 	// HeartbeatInterval is the time between heartbeats to one peer.
 	HeartbeatInterval = 250 * time.Millisecond
 	// SilenceTimeout is how long a peer may be silent, or a write to the disk pending, before this node stops renewing.
 	SilenceTimeout = 600 * time.Millisecond
 
-	// validDuration is how long a holder relies on a promise. The margin covers clock rates of 0.95 to 1.05.
-	validDuration = PromiseDuration * 9 / 10
+	// validDuration is how long a holder relies on a node lease. The margin covers clock rates of 0.95 to 1.05.
+	validDuration = NodeLeaseDuration * 9 / 10
 	// unwatchedLifetime is how long heartbeats continue after neither node needs the other.
 	unwatchedLifetime = 30 * time.Second
 	// contactTimeout is how long a new peer counts as responsive before its first response.
@@ -38,7 +38,7 @@ const (
 
 // Observer receives a Monitor's notifications, within the Monitor's own event.
 type Observer interface {
-	// OnPeerChange reports that a promise to or from node began or ended, or that IsResponsive changed.
+	// OnPeerChange reports that a node lease to or from node began or ended, or that IsResponsive changed.
 	OnPeerChange(node topology.NodeID)
 }
 
@@ -68,9 +68,9 @@ type peerState struct {
 	roundTrip    time.Duration
 	// baseRoundTrip follows the smallest round trip, and rises slowly if the path changes.
 	baseRoundTrip time.Duration
-	// promises holds this node's unexpired promises, one per boot of the peer.
-	promises []*IssuedNodeLease
-	// heldLeases holds the peer's promises to this node, oldest first.
+	// node leases holds this node's unexpired node leases, one per boot of the peer.
+	issuedLeases []*IssuedNodeLease
+	// heldLeases holds the peer's node leases to this node, oldest first.
 	heldLeases  []*HeldNodeLease
 	clockSample clockSample
 	pairing
@@ -90,8 +90,8 @@ type Monitor struct {
 	clock     clusterClock
 	lastEpoch uint64
 	isDiskLow bool
-	// guardPendingSince is when the disk guard submitted its unfinished write, or 0.
-	guardPendingSince mono.Time
+	// detectorPendingSince is when the rollback detector submitted its unfinished write, or 0.
+	detectorPendingSince mono.Time
 	// logPendingSince is when the oldest unfinished log write was submitted, or 0.
 	logPendingSince mono.Time
 	// applyProgressAt is when the apply worker last got a job or applied a write, or 0 while it has no job.
@@ -206,19 +206,19 @@ func (m *Monitor) SetLogPendingSince(since mono.Time) {
 	m.NoteActivity()
 }
 
-// SetGuardPendingSince is SetLogPendingSince for the disk guard's own writes. While one is stalled, the guard can
+// SetDetectorPendingSince is SetLogPendingSince for the rollback detector's own writes. While one is stalled, the detector can
 // drop shard messages, so that no replica would attempt a log write.
-func (m *Monitor) SetGuardPendingSince(since mono.Time) { m.guardPendingSince = since }
+func (m *Monitor) SetDetectorPendingSince(since mono.Time) { m.detectorPendingSince = since }
 
-// IsLogStalled reports whether a log write has been pending for SilenceTimeout. A write of the disk guard gets twice
+// IsLogStalled reports whether a log write has been pending for SilenceTimeout. A write of the rollback detector gets twice
 // as long, because it can wait behind a log write.
 func (m *Monitor) IsLogStalled() bool {
 	now := m.config.Loop.Now()
 	return m.logPendingSince != 0 && now.Sub(m.logPendingSince) >= SilenceTimeout ||
-		m.guardPendingSince != 0 && now.Sub(m.guardPendingSince) >= 2*SilenceTimeout
+		m.detectorPendingSince != 0 && now.Sub(m.detectorPendingSince) >= 2*SilenceTimeout
 }
 
-// ExpiredPromiseCount returns how many promises of this node have expired while it watched their holder.
+// ExpiredPromiseCount returns how many node leases of this node have expired while it watched their holder.
 func (m *Monitor) ExpiredPromiseCount() uint64 { return m.expiredPromiseCount }
 
 func (m *Monitor) ensurePeer(node topology.NodeID) *peerState {
@@ -245,7 +245,7 @@ func (m *Monitor) sendHeartbeats() {
 	m.checkExpiries()
 	now := m.config.Loop.Now()
 	m.peerOrder = slices.DeleteFunc(m.peerOrder, func(state *peerState) bool {
-		if state.isNeeded(now) || len(state.promises) > 0 {
+		if state.isNeeded(now) || len(state.issuedLeases) > 0 {
 			return false
 		}
 		delete(m.peers, state.id)
@@ -261,7 +261,7 @@ func (m *Monitor) sendHeartbeats() {
 func (m *Monitor) sendHeartbeat(state *peerState, role Role) mono.Time {
 	heartbeat := &Heartbeat{
 		SendTime: int64(m.config.Loop.Now()),
-		// Rule 16: a node that cannot hear the peer, or cannot write or apply its log, lets the peer's promise lapse.
+		// Rule 16: a node that cannot hear the peer, or cannot write or apply its log, lets the peer's node lease lapse.
 		Renew:            state.isResponsive && !m.IsLogStalled() && !m.IsApplyStalled(),
 		IsDiskLow:        m.isDiskLow,
 		IsWatching:       state.watchCount > 0,
@@ -289,7 +289,7 @@ func (m *Monitor) receiveHeartbeat(message peer.Message) {
 	}
 	isChanged := false
 	if heartbeat.Renew {
-		response.Epoch, isChanged = m.renewPromise(state, message.FromBoot, now)
+		response.Epoch, isChanged = m.renewNodeLease(state, message.FromBoot, now)
 	}
 	m.respond(state, heartbeat.Role, response, response.Epoch != 0 && !isChanged, now)
 	m.sendReply(state, heartbeat.Role, now)
@@ -337,13 +337,13 @@ func (m *Monitor) scheduleExpiry(at mono.Time) {
 	}
 }
 
-// checkExpiries reports the promises, held leases and peers that have timed out, and schedules the next check.
+// checkExpiries reports the node leases, held leases and peers that have timed out, and schedules the next check.
 func (m *Monitor) checkExpiries() {
 	m.nextExpiry = 0
 	now := m.config.Loop.Now()
 	m.observePause(now)
 	for _, state := range slices.Clone(m.peerOrder) {
-		isChanged := m.expirePromises(state, now)
+		isChanged := m.expireNodeLeases(state, now)
 		isChanged = m.expireHeldLeases(state, now) || isChanged
 		if silentAt := state.lastResponse.Add(SilenceTimeout); state.isResponsive && now >= silentAt {
 			state.isResponsive, isChanged = false, true

@@ -27,12 +27,12 @@ type IssuedNodeLease struct {
 	hasEnded     bool
 }
 
-// HasEnded reports whether the promise has expired, which ends its grants. Observers are told when this changes.
+// HasEnded reports whether the node lease has expired, which ends its grants. Observers are told when this changes.
 func (p *IssuedNodeLease) HasEnded() bool { return p.hasEnded }
 
 // IsRenewed reports whether the peer has asked for renewal within SilenceTimeout.
 func (p *IssuedNodeLease) IsRenewed(now mono.Time) bool {
-	return p.until.Sub(now) > PromiseDuration-SilenceTimeout
+	return p.until.Sub(now) > NodeLeaseDuration-SilenceTimeout
 }
 
 // NextSequence returns a number for a new grant. It increases within the epoch.
@@ -41,13 +41,13 @@ func (p *IssuedNodeLease) NextSequence() uint64 {
 	return p.lastSequence
 }
 
-// Decline stops renewing the promise, so that it ends within PromiseDuration (rule 18).
+// Decline stops renewing the node lease, so that it ends within NodeLeaseDuration (rule 18).
 func (p *IssuedNodeLease) Decline() { p.declineCount++ }
 
-// CancelDecline undoes one Decline. After the last, a promise that has not ended is renewed again.
+// CancelDecline undoes one Decline. After the last, a node lease that has not ended is renewed again.
 func (p *IssuedNodeLease) CancelDecline() { p.declineCount-- }
 
-// HeldNodeLease is one epoch of a peer's promise to this node.
+// HeldNodeLease is one epoch of a peer's node lease to this node.
 type HeldNodeLease struct {
 	Epoch uint64
 
@@ -57,16 +57,16 @@ type HeldNodeLease struct {
 	isExpired bool
 }
 
-// IsValid reports whether the peer's promise certainly holds at now. It is safe for concurrent use.
+// IsValid reports whether the peer's node lease certainly holds at now. It is safe for concurrent use.
 func (s *HeldNodeLease) IsValid(now mono.Time) bool { return int64(now) < s.validUntil.Load() }
 
-// FindIssuedNodeLease returns the promise to the boot of node that renewed last, or nil if none is in force.
+// FindIssuedNodeLease returns the node lease to the boot of node that renewed last, or nil if none is in force.
 func (m *Monitor) FindIssuedNodeLease(node topology.NodeID) *IssuedNodeLease {
 	var latest *IssuedNodeLease
 	if state := m.peers[node]; state != nil {
-		for _, promise := range state.promises {
-			if latest == nil || promise.until > latest.until {
-				latest = promise
+		for _, issuedLease := range state.issuedLeases {
+			if latest == nil || issuedLease.until > latest.until {
+				latest = issuedLease
 			}
 		}
 	}
@@ -86,49 +86,49 @@ func (m *Monitor) FindHeldNodeLease(node topology.NodeID, epoch uint64) *HeldNod
 }
 
 // IsEpochOver reports whether an epoch of node that existed at knownAt can never be valid again. That is so once node
-// has answered a later heartbeat in another epoch, which began over PromiseDuration ago.
+// has answered a later heartbeat in another epoch, which began over NodeLeaseDuration ago.
 func (m *Monitor) IsEpochOver(node topology.NodeID, epoch uint64, knownAt mono.Time) bool {
 	state := m.peers[node]
 	return state != nil && slices.ContainsFunc(state.heldLeases, func(held *HeldNodeLease) bool {
 		lastSendTime := mono.Time(held.validUntil.Load()).Add(-validDuration)
-		return held.Epoch != epoch && lastSendTime > max(knownAt, held.firstReceived.Add(PromiseDuration))
+		return held.Epoch != epoch && lastSendTime > max(knownAt, held.firstReceived.Add(NodeLeaseDuration))
 	})
 }
 
-// renewPromise implements rule 1. It returns epoch 0 if it declines, and reports whether any promise began or ended.
-func (m *Monitor) renewPromise(state *peerState, boot topology.BootID, now mono.Time) (epoch uint64, isChanged bool) {
-	isChanged = m.expirePromises(state, now)
-	index := slices.IndexFunc(state.promises, func(promise *IssuedNodeLease) bool { return promise.Boot == boot })
+// renewNodeLease implements rule 1. It returns epoch 0 if it declines, and reports whether any node lease began or ended.
+func (m *Monitor) renewNodeLease(state *peerState, boot topology.BootID, now mono.Time) (epoch uint64, isChanged bool) {
+	isChanged = m.expireNodeLeases(state, now)
+	index := slices.IndexFunc(state.issuedLeases, func(issuedLease *IssuedNodeLease) bool { return issuedLease.Boot == boot })
 	if index < 0 {
 		m.lastEpoch++
-		index, isChanged = len(state.promises), true
-		state.promises = append(state.promises, &IssuedNodeLease{Epoch: m.lastEpoch, Boot: boot, Since: now})
+		index, isChanged = len(state.issuedLeases), true
+		state.issuedLeases = append(state.issuedLeases, &IssuedNodeLease{Epoch: m.lastEpoch, Boot: boot, Since: now})
 	}
-	promise := state.promises[index]
-	if promise.declineCount > 0 {
+	issuedLease := state.issuedLeases[index]
+	if issuedLease.declineCount > 0 {
 		return 0, isChanged
 	}
-	promise.until = now.Add(PromiseDuration)
-	m.scheduleExpiry(promise.until)
-	return promise.Epoch, isChanged
+	issuedLease.until = now.Add(NodeLeaseDuration)
+	m.scheduleExpiry(issuedLease.until)
+	return issuedLease.Epoch, isChanged
 }
 
-// expirePromises ends the promises that are due, and reports whether there were any.
-func (m *Monitor) expirePromises(state *peerState, now mono.Time) bool {
+// expireNodeLeases ends the node leases that are due, and reports whether there were any.
+func (m *Monitor) expireNodeLeases(state *peerState, now mono.Time) bool {
 	m.observePause(now)
-	promiseCount := len(state.promises)
-	state.promises = slices.DeleteFunc(state.promises, func(promise *IssuedNodeLease) bool {
-		end := max(promise.until, promise.postponedUntil)
-		if promise.hasEnded = now >= end; !promise.hasEnded {
+	issuedLeaseCount := len(state.issuedLeases)
+	state.issuedLeases = slices.DeleteFunc(state.issuedLeases, func(issuedLease *IssuedNodeLease) bool {
+		end := max(issuedLease.until, issuedLease.postponedUntil)
+		if issuedLease.hasEnded = now >= end; !issuedLease.hasEnded {
 			m.scheduleExpiry(end)
 		} else if state.watchCount > 0 {
 			m.expiredPromiseCount++
 			m.config.Logger.Warn("the leases of a peer expired", "peer_id", uint64(state.id), "peer_region", m.config.FindRegion(state.id),
-				"is_responsive", state.isResponsive, "missed_revocation", promise.declineCount > 0, "round_trip", state.roundTrip)
+				"is_responsive", state.isResponsive, "missed_revocation", issuedLease.declineCount > 0, "round_trip", state.roundTrip)
 		}
-		return promise.hasEnded
+		return issuedLease.hasEnded
 	})
-	return len(state.promises) < promiseCount
+	return len(state.issuedLeases) < issuedLeaseCount
 }
 
 // extendHeldLease implements rule 2, and reports whether the held lease became valid.

@@ -58,7 +58,7 @@ func (m *Monitor) sendRound(state *peerState, now mono.Time) {
 }
 
 // respond sends or holds the response to a heartbeat that has the given role. isRenewal reports that the response only
-// extends an existing promise.
+// extends an existing node lease.
 func (m *Monitor) respond(state *peerState, role Role, response *HeartbeatResponse, isRenewal bool, now mono.Time) {
 	// A reply to the last round's invitation then gets its response one interval after it was sent. A later one cannot wait.
 	if role == Role_ROLE_REPLY && isRenewal && state.heldResponse == nil && state.invitedAt != 0 && state.invitedAt == state.answeredAt {

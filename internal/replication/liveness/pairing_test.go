@@ -67,7 +67,7 @@ func (p *testPair) survivesOutage(duration, roundTrip time.Duration) bool {
 		p.world.After(max(end-p.world.Now(), 0)+roundTrip/2, func() { p.world.Deliver(message) })
 		return false
 	})
-	return !p.world.RunUntil(duration+PromiseDuration, func() bool {
+	return !p.world.RunUntil(duration+NodeLeaseDuration, func() bool {
 		return p.monitors[0].peers[2].heldLeases[0].isExpired || p.monitors[1].peers[1].heldLeases[0].isExpired
 	})
 }
@@ -126,7 +126,7 @@ func TestPairingChangesNeitherIntervalsNorRoundTrips(t *testing.T) {
 func TestHeldLeasesSurviveOutage(t *testing.T) {
 	for _, roundTrip := range testRoundTrips {
 		for _, isActive := range []bool{true, false} {
-			toleratedMs := int(PromiseDuration.Milliseconds())
+			toleratedMs := int(NodeLeaseDuration.Milliseconds())
 			for seed := range uint64(100) {
 				toleratedMs = sort.Search(toleratedMs, func(durationMs int) bool {
 					return !startPair(seed, roundTrip, isActive).survivesOutage(time.Duration(durationMs)*time.Millisecond, roundTrip)
@@ -154,9 +154,9 @@ func TestPairingDoesNotDelayDetectionOfCrash(t *testing.T) {
 		if survivor.IsResponsive(id) {
 			t.Errorf("seed %d: node %d is responsive %v after its last message", seed, id, SilenceTimeout)
 		}
-		p.world.RunFor(PromiseDuration - SilenceTimeout)
+		p.world.RunFor(NodeLeaseDuration - SilenceTimeout)
 		if survivor.FindIssuedNodeLease(id) != nil {
-			t.Errorf("seed %d: node %d has a promise %v after its last message", seed, id, PromiseDuration)
+			t.Errorf("seed %d: node %d has a node lease %v after its last message", seed, id, NodeLeaseDuration)
 		}
 	}
 }

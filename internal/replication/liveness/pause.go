@@ -2,9 +2,9 @@ package liveness
 
 import "sunkv/internal/platform/mono"
 
-// observePause postpones the end of each promise by the time in which this node could not receive its renewal. Keeping
-// a promise longer is always safe. Otherwise a pause of several nodes would start an election in each of their shards.
-// A promise is postponed once per renewal, so repeated pauses cannot keep it in force.
+// observePause postpones the end of each node lease by the time in which this node could not receive its renewal. Keeping
+// a node lease longer is always safe. Otherwise a pause of several nodes would start an election in each of their shards.
+// A node lease is postponed once per renewal, so repeated pauses cannot keep it in force.
 func (m *Monitor) observePause(now mono.Time) {
 	// While the loop runs, the heartbeat timer keeps this interval below SilenceTimeout.
 	pause := now.Sub(m.observedAt)
@@ -16,9 +16,9 @@ func (m *Monitor) observePause(now mono.Time) {
 		m.applyProgressAt.CompareAndSwap(progressAt, min(progressAt+int64(pause), int64(now)))
 	}
 	for _, state := range m.peerOrder {
-		for _, promise := range state.promises {
-			if promise.postponedUntil <= promise.until {
-				promise.postponedUntil = min(promise.until.Add(pause), now.Add(PromiseDuration))
+		for _, issuedLease := range state.issuedLeases {
+			if issuedLease.postponedUntil <= issuedLease.until {
+				issuedLease.postponedUntil = min(issuedLease.until.Add(pause), now.Add(NodeLeaseDuration))
 			}
 		}
 	}

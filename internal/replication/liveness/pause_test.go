@@ -15,36 +15,36 @@ func startMonitor(world *virtualtime.World, id, watched topology.NodeID) (*virtu
 	return node, monitor
 }
 
-func TestPromiseOutlastsPauseOfBothNodes(t *testing.T) {
+func TestNodeLeaseOutlastsPauseOfBothNodes(t *testing.T) {
 	world := virtualtime.NewWorld(virtualtime.Config{})
 	grantorNode, grantor := startMonitor(world, 1, 2)
 	holderNode, holder := startMonitor(world, 2, 1)
 	world.RunFor(time.Second)
-	promise := grantor.FindIssuedNodeLease(2)
-	held := holder.FindHeldNodeLease(1, promise.Epoch)
+	issuedLease := grantor.FindIssuedNodeLease(2)
+	held := holder.FindHeldNodeLease(1, issuedLease.Epoch)
 	for range 2 {
 		grantorNode.Pause()
 		holderNode.Pause()
 		world.RunFor(time.Minute)
 		if held.IsValid(holderNode.Now()) {
-			t.Fatal("the holder trusts the promise after a pause of a minute")
+			t.Fatal("the holder trusts the node lease after a pause of a minute")
 		}
 		grantorNode.Resume()
 		world.RunFor(SilenceTimeout)
 		holderNode.Resume()
-		world.RunFor(2 * PromiseDuration)
-		if promise.HasEnded() || !held.IsValid(holderNode.Now()) {
-			t.Fatalf("promise has ended: %v, held lease is valid: %v; expected the same epoch to continue", promise.HasEnded(), held.IsValid(holderNode.Now()))
+		world.RunFor(2 * NodeLeaseDuration)
+		if issuedLease.HasEnded() || !held.IsValid(holderNode.Now()) {
+			t.Fatalf("node lease has ended: %v, held lease is valid: %v; expected the same epoch to continue", issuedLease.HasEnded(), held.IsValid(holderNode.Now()))
 		}
 	}
 }
 
-func TestRepeatedPausesDoNotKeepPromiseToCrashedNode(t *testing.T) {
+func TestRepeatedPausesDoNotKeepNodeLeaseToCrashedNode(t *testing.T) {
 	world := virtualtime.NewWorld(virtualtime.Config{})
 	grantorNode, grantor := startMonitor(world, 1, 2)
 	holderNode, _ := startMonitor(world, 2, 1)
 	world.RunFor(time.Second)
-	promise := grantor.FindIssuedNodeLease(2)
+	issuedLease := grantor.FindIssuedNodeLease(2)
 	holderNode.Crash()
 	for range 3 {
 		grantorNode.Pause()
@@ -52,8 +52,8 @@ func TestRepeatedPausesDoNotKeepPromiseToCrashedNode(t *testing.T) {
 		grantorNode.Resume()
 		world.RunFor(time.Millisecond)
 	}
-	if !promise.HasEnded() {
-		t.Error("the promise is in force 3 s after its holder crashed")
+	if !issuedLease.HasEnded() {
+		t.Error("the node lease is in force 3 s after its holder crashed")
 	}
 }
 

@@ -20,7 +20,7 @@ type deferredAck struct {
 
 // receiveMessage dispatches and recycles message, now or after the next synced batch.
 func (h *Host) receiveMessage(from topology.NodeID, message *replica.Message) {
-	if !h.mayCommitEntry(message) || h.config.Guard.HasStoredSequence(from) {
+	if !h.mayCommitEntry(message) || h.config.Detector.HasStoredSequence(from) {
 		h.dispatch(from, message)
 		h.env.RecycleMessage(message)
 	} else if w := &h.logWriter; len(w.deferredAcks) < maxDeferredAckCount {

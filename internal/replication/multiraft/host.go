@@ -33,7 +33,7 @@ type Config struct {
 	Liveness *liveness.Monitor
 	Self     topology.Node
 	Copier   shard.Copier
-	Guard    shard.DiskGuard
+	Detector shard.RollbackDetector
 	// SelectMachine returns the state machine of a shard.
 	SelectMachine func(shardName string) kv.StateMachine
 	// ReadLinkMbitS returns the capacity of the links between regions, or 0 if it is unknown.
@@ -136,9 +136,9 @@ func New(config Config) (*Host, error) {
 	}
 	config.Network.Handle(kindBatch, h.receiveBatch)
 	config.Liveness.Observe(h)
-	config.Copier.SetWaiverDigest(config.Guard.WaiverDigest())
-	config.Guard.OnWaiver(h.handleWaiver)
-	config.Guard.OnClearance(h.RecheckDiskVerification)
+	config.Copier.SetWaiverDigest(config.Detector.WaiverDigest())
+	config.Detector.OnWaiver(h.handleWaiver)
+	config.Detector.OnVerification(h.RecheckDiskVerification)
 	config.Loop.Defer(h.RecheckDiskVerification)
 	return h, nil
 }

@@ -107,7 +107,7 @@ func (h *Host) RecheckDiskVerification() {
 		if g.IsInitialized() && h.config.HasMissedFence != nil && h.config.HasMissedFence(g.State().Config) {
 			return false
 		}
-		if g.isDiskVerified = h.config.Guard.IsDiskVerified(g.ListVoterNodes()); g.isDiskVerified {
+		if g.isDiskVerified = h.config.Detector.IsDiskVerified(g.ListVoterNodes()); g.isDiskVerified {
 			h.markBackground(g)
 		}
 		return g.isDiskVerified
@@ -142,7 +142,7 @@ func (h *Host) CreateShard(config *shard.Config) {
 	if tombstone, ok := h.findTombstone(id); !ok || tombstone.ReplicaId >= member.ReplicaId {
 		return
 	}
-	if h.config.Guard.IsDiskVerified(config.ListVoterNodes(h.config.Self.ID)) {
+	if h.config.Detector.IsDiskVerified(config.ListVoterNodes(h.config.Self.ID)) {
 		created, err := replica.Create(&h.env, config)
 		h.startGroup(id, created, err)
 	}
@@ -208,7 +208,7 @@ func (h *Host) dispatch(from topology.NodeID, message *replica.Message) {
 // isVerifiedByVoters reports whether the voters that message names have checked this node's disk.
 func (h *Host) isVerifiedByVoters(message *replica.Message) bool {
 	return !slices.ContainsFunc(message.VoterNodes, func(node uint64) bool {
-		return !h.config.Guard.IsDiskVerified([]topology.NodeID{topology.NodeID(node)})
+		return !h.config.Detector.IsDiskVerified([]topology.NodeID{topology.NodeID(node)})
 	})
 }
 
@@ -227,7 +227,7 @@ func (h *Host) dispatchToAbsent(from topology.NodeID, message *replica.Message) 
 	// A follower's read grant can overtake the leader's first message.
 	isExpected := message.Kind.IsFromLeader() || message.Kind.IsVoteRequest() || message.Kind == replica.Kind_KIND_GRANT && message.IsReadGrant
 	voters := append(message.Config.ListVoterNodes(h.config.Self.ID), from)
-	if !isExpected || h.config.Liveness.FindIssuedNodeLease(from) == nil || !h.config.Guard.IsDiskVerified(voters) {
+	if !isExpected || h.config.Liveness.FindIssuedNodeLease(from) == nil || !h.config.Detector.IsDiskVerified(voters) {
 		h.refuseGrants(from, message)
 		return
 	}

@@ -92,9 +92,9 @@ func (h *Host) IsDelivered(node topology.NodeID, sentAt mono.Time) bool {
 func (h *Host) sendBatches() {
 	for _, l := range h.links.pending {
 		header := &replica.Batch{
-			DurableSequence: h.config.Guard.DurableSequence(), SendTime: h.encodeTime(h.env.Now), EchoTime: l.peerTime, NeedsEcho: l.needsEcho,
+			DurableSequence: h.config.Detector.DurableSequence(), SendTime: h.encodeTime(h.env.Now), EchoTime: l.peerTime, NeedsEcho: l.needsEcho,
 		}
-		if h.config.Guard.MaySend(l.node) {
+		if h.config.Detector.MaySend(l.node) {
 			for _, batch := range append(l.fullBatches, l.lastBatch) {
 				l.lastBatch = peer.AppendMarshal(batch, header)
 				h.config.Network.Send(l.node, peer.ClassReplication, kindBatch, l.lastBatch)
@@ -116,7 +116,7 @@ func (h *Host) receiveBatch(message peer.Message) {
 		h.config.Logger.Warn("dropped an unreadable batch of shard messages", "node", message.From, "error", err)
 		return
 	}
-	if !h.config.Guard.ObserveSequence(message.From, message.FromBoot, batch.DurableSequence) {
+	if !h.config.Detector.ObserveSequence(message.From, message.FromBoot, batch.DurableSequence) {
 		return
 	}
 	h.readClock()

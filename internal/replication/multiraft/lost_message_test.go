@@ -177,7 +177,7 @@ func TestReleaseToAbsentReplicaIsAcknowledged(t *testing.T) {
 	c.WaitUntil("the Release is acknowledged", time.Second, func() bool { return isAcknowledged })
 }
 
-// A leader whose disk guard cannot write may be dropping its followers' messages, and so never attempt a log write.
+// A leader whose rollback detector cannot write may be dropping its followers' messages, and so never attempt a log write.
 func TestLeaderWithoutLogWritesGivesWayWhenItsDiskStalls(t *testing.T) {
 	c := virtualcluster.Start(t, virtualcluster.Options{})
 	tokyo, singapore := c.Node("tokyo"), c.Node("singapore")

@@ -15,7 +15,7 @@ type refusal struct {
 }
 
 // refuseGrants answers the lease messages for a replica that is absent, fenced or waiting for the check of its disk.
-// An unanswered Revoke would end the sender's promise, and so the leases of all shards that the two nodes share.
+// An unanswered Revoke would end the sender's node lease, and so the leases of all shards that the two nodes share.
 func (h *Host) refuseGrants(from topology.NodeID, message *replica.Message) {
 	switch message.Kind {
 	case replica.Kind_KIND_GRANT, replica.Kind_KIND_REVOKE:

@@ -14,7 +14,7 @@ import (
 
 // handleWaiver marks the learners of the shards that have members on issuer and on one of skippedNodes.
 func (h *Host) handleWaiver(issuer topology.NodeID, skippedNodes []uint64) {
-	h.config.Copier.SetWaiverDigest(h.config.Guard.WaiverDigest())
+	h.config.Copier.SetWaiverDigest(h.config.Detector.WaiverDigest())
 	var learners []*group
 	for _, g := range h.groupOrder {
 		config := g.State().Config

@@ -79,7 +79,7 @@ func (h *Host) startLogWrite() {
 		h.env.BusyUntil = h.env.Now.Add(busyDuration)
 	}
 	h.config.Liveness.SetLogPendingSince(h.env.Now)
-	writeSequence, onDurable := h.config.Guard.PrepareSync()
+	writeSequence, onDurable := h.config.Detector.PrepareSync()
 	h.config.Loop.Submit(eventloop.QueueLog, func() error {
 		batch := h.config.Engine.NewBatch()
 		for _, job := range jobs {

@@ -94,7 +94,7 @@ func (e *election) recordState(oldTerm, oldLeader uint64) {
 	if e.leader != raft.None {
 		// Only the winner can tell. Another voter may just have been unable to hear a working leader.
 		if e.leader == e.id {
-			e.recordVictory()
+			e.recordElected()
 		} else {
 			*e = election{core: e.core}
 		}
@@ -109,7 +109,7 @@ func (e *election) recordState(oldTerm, oldLeader uint64) {
 	}
 }
 
-func (e *election) recordVictory() {
+func (e *election) recordElected() {
 	won := election{core: e.core, predecessor: e.predecessor, isFailover: e.term != e.handoffTerm && e.commit > initialIndex}
 	if e.electableSince != 0 {
 		won.wonAfter = e.env.Now.Sub(e.electableSince)
@@ -160,7 +160,7 @@ func (e *election) isCampaignDue(hasWaitingRequest bool) bool {
 	return e.hasResponsiveVoter(func(node topology.NodeID) bool { return e.isRetryDue(node, e.lastCampaign, 0) })
 }
 
-// isUnableToLead reports whether node is silent, or has had time to ask for a promise and has not (rule 16).
+// isUnableToLead reports whether node is silent, or has had time to ask for a node lease and has not (rule 16).
 func (e *election) isUnableToLead(node topology.NodeID) bool {
 	monitor := e.env.Liveness
 	return monitor.SilentFor(node) > 0 || monitor.FindIssuedNodeLease(node) == nil && e.pollDeadline(e.leaderlessSince.Add(liveness.SilenceTimeout))

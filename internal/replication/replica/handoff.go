@@ -76,12 +76,12 @@ func (l *leadership) processHandoff() {
 		return
 	}
 	// A node that has just started would ignore the transfer (rule 3), and writes would wait until it times out.
-	promise := l.env.Liveness.FindIssuedNodeLease(target.Node)
-	if promise == nil || !l.pollDeadline(promise.Since.Add(liveness.PromiseDuration)) {
+	issuedLease := l.env.Liveness.FindIssuedNodeLease(target.Node)
+	if issuedLease == nil || !l.pollDeadline(issuedLease.Since.Add(liveness.NodeLeaseDuration)) {
 		return
 	}
 	// After a stall of its disk (rule 16), the target's lease could end right after the transfer.
-	if !promise.IsRenewed(l.env.Now) {
+	if !issuedLease.IsRenewed(l.env.Now) {
 		l.scheduleWakeup(l.env.Now.Add(liveness.HeartbeatInterval))
 		return
 	}

@@ -275,7 +275,7 @@ func (l *leadership) announceTruncation() {
 }
 
 // isUnableToApply reports whether committed entries wait for a stalled apply worker. Stepping down then spares the
-// followers the wait for their promises to end.
+// followers the wait for their node leases to end.
 func (l *leadership) isUnableToApply() bool {
 	if l.state.Index >= l.commit {
 		return false

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// revokeTimeout is how long after a round trip an unanswered Revoke ends the promise (rule 18).
+	// revokeTimeout is how long after a round trip an unanswered Revoke ends the node lease (rule 18).
 	revokeTimeout = 600 * time.Millisecond
-	// queuedRevokeTimeout replaces it while the Revoke is still queued behind other messages. Ending the promise
+	// queuedRevokeTimeout replaces it while the Revoke is still queued behind other messages. Ending the node lease
 	// then would add the work of every other shard to that queue.
 	queuedRevokeTimeout = 1200 * time.Millisecond
 )
@@ -26,7 +26,7 @@ type leases struct {
 	grantor    lease.Grantor
 	holder     lease.Holder
 	evaluation lease.Evaluation
-	// evaluatedInput is what the evaluation is based on. needsEvaluation reports a change of a promise or a configuration.
+	// evaluatedInput is what the evaluation is based on. needsEvaluation reports a change of a node lease or a configuration.
 	evaluatedInput  evaluationInput
 	needsEvaluation bool
 	// mayVote reports that the replica is a voter in its applied or a later configuration.
@@ -97,8 +97,8 @@ func (r *Replica) stepLease(from lease.Peer, wire *Message) {
 
 // grantRead reports whether it has issued a read grant to reader.
 func (s *leases) grantRead(reader *peerState) bool {
-	promise := s.env.Liveness.FindIssuedNodeLease(reader.Node)
-	return promise != nil && s.pollDeadline(reader.noGrantUntil) && s.grantor.GrantRead(s, reader.Peer, promise, s.lastIndex, s.lastTerm)
+	issuedLease := s.env.Liveness.FindIssuedNodeLease(reader.Node)
+	return issuedLease != nil && s.pollDeadline(reader.noGrantUntil) && s.grantor.GrantRead(s, reader.Peer, issuedLease, s.lastIndex, s.lastTerm)
 }
 
 func (s *leases) process() {
@@ -175,10 +175,10 @@ func (s *leases) processRemoval() {
 	}
 }
 
-// mayBindGrantor reports whether a Release is unanswered by a node whose promise may still be in force.
+// mayBindGrantor reports whether a Release is unanswered by a node whose node lease may still be in force.
 func (s *leases) mayBindGrantor() bool {
 	return s.holder.HasUnansweredRelease(func(node topology.NodeID) bool {
 		silence := s.env.Liveness.SilentFor(node)
-		return s.env.Liveness.IsResponsive(node) || silence > 0 && silence < 2*liveness.PromiseDuration
+		return s.env.Liveness.IsResponsive(node) || silence > 0 && silence < 2*liveness.NodeLeaseDuration
 	})
 }

@@ -153,8 +153,8 @@ func (c *core) hasResponsiveVoter(matches func(topology.NodeID) bool) bool {
 	})
 }
 
-// hasPromisesWithQuorum reports whether promises are exchanged with a quorum, so that rule 17 lets a request pass.
-func (c *core) hasPromisesWithQuorum() bool {
+// hasNodeLeasesWithQuorum reports whether node leases are exchanged with a quorum, so that rule 17 lets a request pass.
+func (c *core) hasNodeLeasesWithQuorum() bool {
 	return c.state.Config.HasQuorum(func(member *shard.Member) bool {
 		return member.ReplicaId == c.id || c.env.Liveness.FindIssuedNodeLease(member.Node()) != nil
 	})

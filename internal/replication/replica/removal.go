@@ -38,7 +38,7 @@ func (e *election) queryMembership() {
 	}
 }
 
-func (r *Replica) answerInquiry(from lease.Peer) {
+func (r *Replica) answerMembershipQuery(from lease.Peer) {
 	if r.IsInitialized() {
 		r.sendMembers(from)
 		r.requestContact(from.Replica)

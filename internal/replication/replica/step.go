@@ -41,7 +41,7 @@ func (r *Replica) Step(node topology.NodeID, message *Message) {
 	case message.Kind == Kind_KIND_MEMBERS:
 		r.learnConfig(message.Config)
 	case message.Kind == Kind_KIND_INQUIRY:
-		r.answerInquiry(from)
+		r.answerMembershipQuery(from)
 	case r.hasRemoved(message.From):
 		r.sendMembers(from)
 	case message.Kind == Kind_KIND_READ_INDEX:
@@ -70,8 +70,8 @@ func (r *Replica) Step(node topology.NodeID, message *Message) {
 
 func (r *Replica) stepFromLeader(from lease.Peer, message *Message) {
 	// Rule 17.
-	promise := r.env.Liveness.FindIssuedNodeLease(from.Node)
-	if promise == nil {
+	issuedLease := r.env.Liveness.FindIssuedNodeLease(from.Node)
+	if issuedLease == nil {
 		return
 	}
 	r.ensurePeer(from)
@@ -99,7 +99,7 @@ func (r *Replica) stepFromLeader(from lease.Peer, message *Message) {
 	}
 	r.replicatedIndex = max(r.replicatedIndex, message.Commit-min(message.ReplicationLag, message.Commit))
 	// Rule 14.
-	r.leases.grantor.GrantVote(&r.leases, from, promise, r.term)
+	r.leases.grantor.GrantVote(&r.leases, from, issuedLease, r.term)
 }
 
 func (r *Replica) stepFromFollower(message *Message) {

@@ -69,7 +69,7 @@ func (r *Replica) forgetLeader() {
 	// Until the old leader's node fell silent, the shard had a leader.
 	var silence time.Duration
 	if peer := r.findPeer(r.leader); peer != nil {
-		silence = min(r.env.Liveness.SilentFor(peer.Node), liveness.PromiseDuration)
+		silence = min(r.env.Liveness.SilentFor(peer.Node), liveness.NodeLeaseDuration)
 	}
 	_ = r.raw.ForgetLeader()
 	r.drainReady()
@@ -82,7 +82,7 @@ func (r *Replica) campaign() {
 	switch {
 	case r.env.Host.MeasureApplyStall(r.shardID) >= liveness.SilenceTimeout:
 		// It could not serve, and the term of a lost election would delay the other voters.
-	case e.isFirst && r.role == raft.StateFollower && r.hasPromisesWithQuorum():
+	case e.isFirst && r.role == raft.StateFollower && r.hasNodeLeasesWithQuorum():
 		// A new shard has no leader to disturb, so its first election skips the pre-vote.
 		r.stepLocal(r.peers[0].Replica, &Message{Kind: Kind_KIND_TIMEOUT_NOW})
 	default:
@@ -103,7 +103,7 @@ func (r *Replica) stepVoteRequest(from lease.Peer, message *Message) {
 		r.requestContact(from.Replica)
 	}
 	if r.leader != raft.None && r.leadership == nil && !message.IsTransfer {
-		// In a mass failover a request can arrive before Process has seen the promise end, and Raft would ignore it.
+		// In a mass failover a request can arrive before Process has seen the node lease end, and Raft would ignore it.
 		r.forgetUnboundLeader()
 	}
 	r.stepCommitHint(message)

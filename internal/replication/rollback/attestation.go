@@ -59,7 +59,7 @@ func (d *Detector) receiveAttestation(attestation *Attestation, isDirect bool) {
 		d.abandonOldDisk(c.node, attestation.Seen)
 		return
 	}
-	if !c.isCleared && sequence > c.revokedSequence && d.bootKind != bootStale {
+	if !c.isVerified && sequence > c.revokedSequence && d.bootKind != bootStale {
 		d.markCleared(c)
 		d.advanceState()
 	}
@@ -70,7 +70,7 @@ func (d *Detector) receiveAttestation(attestation *Attestation, isDirect bool) {
 }
 
 func (d *Detector) advanceRevocation(c *contact) {
-	if c.revocationSequence == 0 || d.writer.durable < c.revocationSequence || !d.hasWitnessClearance || d.identity.IsAbandoned {
+	if c.revocationSequence == 0 || d.writer.durable < c.revocationSequence || !d.hasWitnessVerification || d.identity.IsAbandoned {
 		return
 	}
 	if d.awaitWitnesses(d.witnesses.stored.Sets, c.revocationSequence, countHalf) {

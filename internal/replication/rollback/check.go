@@ -41,7 +41,7 @@ func (d *Detector) receiveCheckPrompt(message peer.Message) {
 // needsCheck includes peers that no replica waits for yet, because they may be silent by the time that one does.
 func (d *Detector) needsCheck(c *contact) bool {
 	isOutdated := c.isLossAccepted || c.hasSuccessor || !d.hasSharedWaivers(c) || c.recordedSequence == 0 && d.bootKind != bootFirst
-	return !c.isCleared || isOutdated && d.config.Liveness.IsResponsive(c.node)
+	return !c.isVerified || isOutdated && d.config.Liveness.IsResponsive(c.node)
 }
 
 // requestCheck sends a check unless one is outstanding or has just failed.
@@ -92,7 +92,7 @@ func (d *Detector) handleFailedCheck(c *contact, err error) {
 	}
 }
 
-// serveCheck answers even before this node is cleared itself, so that all nodes can restart together.
+// serveCheck answers even before this node is verified itself, so that all nodes can restart together.
 func (d *Detector) serveCheck(message peer.Message, reply func([]byte)) {
 	var request CheckRequest
 	if request.UnmarshalVT(message.Payload) != nil || len(request.Boots) == 0 || len(d.writer.waiters) >= maxPendingReplyCount {
@@ -117,8 +117,8 @@ func (d *Detector) serveCheck(message peer.Message, reply func([]byte)) {
 	}
 }
 
-// SetFenceSequence sets a number that this node reports to each peer whose boot it clears.
+// SetFenceSequence sets a number that this node reports to each peer whose boot it verifies.
 func (d *Detector) SetFenceSequence(sequence uint64) { d.fenceSequence = sequence }
 
-// PeerFenceSequence returns the highest such number that peers have reported. It rises before their clearance counts.
+// PeerFenceSequence returns the highest such number that peers have reported. It rises before their verification counts.
 func (d *Detector) PeerFenceSequence() uint64 { return d.peerFenceSequence }

@@ -38,8 +38,8 @@ type contact struct {
 	phase phase
 	// openSequence is the write that entered phaseOpening.
 	openSequence uint64
-	// isCleared reports that the peer knows of no write that the disk lacks, provided that the witnesses do not.
-	isCleared bool
+	// isVerified reports that the peer knows of no write that the disk lacks, provided that the witnesses do not.
+	isVerified bool
 	// recordedSequence is the highest sequence of this boot that the peer has stored, or 0 if it has not checked it.
 	recordedSequence uint64
 	// sharedWaiverCount is how many of this node's waivers the peer has stored.
@@ -72,7 +72,7 @@ func (c *contact) hasSeenBeyond(boots []*Position) bool {
 func (d *Detector) ensureContact(node topology.NodeID) *contact {
 	c := d.contacts[node]
 	if c == nil {
-		c = &contact{node: node, isCleared: true}
+		c = &contact{node: node, isVerified: true}
 		d.contacts[node] = c
 		d.contactOrder = append(d.contactOrder, c)
 	}
@@ -88,7 +88,7 @@ func (d *Detector) loadContact(node topology.NodeID, stored *Contact) {
 	if stored.IsClosed && d.bootKind != bootStale {
 		return
 	}
-	c.phase, c.isCleared = phaseOpen, stored.ClearedSequence >= d.continuity.ColdBootSequence
+	c.phase, c.isVerified = phaseOpen, stored.VerifiedSequence >= d.continuity.ColdBootSequence
 	if stored.NeedsWitnesses {
 		c.phase, c.openSequence = phaseOpening, d.markDirty(c)
 	}
@@ -99,14 +99,14 @@ func (d *Detector) encodeContact(c *contact) []byte {
 		Seen: c.seenPosition(), IsClosed: c.phase == phaseClosed, NeedsWitnesses: c.phase != phaseOpen, SharedWaiverCount: uint32(c.sharedWaiverCount),
 		AttestedSequence: c.attestedSequence, RevokedSequence: c.revokedSequence, Attestations: c.relayed,
 	}
-	if c.isCleared {
-		stored.ClearedSequence = d.continuity.ColdBootSequence
+	if c.isVerified {
+		stored.VerifiedSequence = d.continuity.ColdBootSequence
 	}
 	return peer.Marshal(stored)
 }
 
 func (d *Detector) markCleared(c *contact) {
-	c.isCleared = true
+	c.isVerified = true
 	d.markDirty(c)
 }
 
@@ -120,7 +120,7 @@ func (d *Detector) ensureExchange(c *contact) bool {
 func (d *Detector) CloseContacts(done func()) {
 	d.isStopping = true
 	for _, c := range d.contactOrder {
-		if d.hasWitnessClearance && c.isCleared {
+		if d.hasWitnessVerification && c.isVerified {
 			c.phase = phaseClosed
 			d.markDirty(c)
 		}
@@ -131,14 +131,14 @@ func (d *Detector) CloseContacts(done func()) {
 // closeSilentContacts lets the next boot skip the peers that are silent now. An isolated node closes nothing, because
 // opening needs witnesses that may not return together with the peer.
 func (d *Detector) closeSilentContacts() {
-	if !d.hasWitnessClearance || !d.hasResponsiveWitnesses() {
+	if !d.hasWitnessVerification || !d.hasResponsiveWitnesses() {
 		return
 	}
 	monitor := d.config.Liveness
 	for _, node := range d.config.Cluster.ListSilentNodes() {
 		c, silence := d.contacts[node], monitor.SilentFor(node)
 		isSilent := !monitor.IsResponsive(node) && (silence == 0 || silence >= closeAfterSilence)
-		if c != nil && isSilent && c.isCleared && c.phase != phaseClosed {
+		if c != nil && isSilent && c.isVerified && c.phase != phaseClosed {
 			c.phase = phaseClosed
 			d.createAttestation(c, d.markDirty(c))
 		}

@@ -23,7 +23,7 @@ type bootKind uint8
 const (
 	// bootFirst has a new node id, so no peer can know of a write that the disk lacks.
 	bootFirst bootKind = iota
-	// bootWarm has every write of the previous boot, and inherits that boot's clearances.
+	// bootWarm has every write of the previous boot, and inherits that boot's verifications.
 	bootWarm
 	// bootCold may lack any number of writes.
 	bootCold
@@ -48,11 +48,11 @@ func classifyBoot(boots []*Position, store VolatileStore) bootKind {
 	return bootWarm
 }
 
-// startContinuity voids the stored clearances after a cold boot.
+// startContinuity voids the stored verifications after a cold boot.
 func (d *Detector) startContinuity() {
 	switch d.bootKind {
 	case bootFirst:
-		d.continuity, d.hasWitnessClearance = &Continuity{HasWitnessClearance: true}, true
+		d.continuity, d.hasWitnessVerification = &Continuity{HasWitnessVerification: true}, true
 	case bootCold, bootStale:
 		d.continuity = &Continuity{ColdBootSequence: d.writer.durable}
 	case bootWarm:
@@ -63,7 +63,7 @@ func (d *Detector) startContinuity() {
 // countBootQuorum returns how many of witnessCount witnesses must check this boot. A warm boot only has to rule out a
 // cold boot of a copy of its disk on another machine, which a majority has stored.
 func (d *Detector) countBootQuorum(witnessCount int) int {
-	if d.continuity.HasWitnessClearance {
+	if d.continuity.HasWitnessVerification {
 		return countHalf(witnessCount)
 	}
 	return countMajority(witnessCount)

@@ -28,7 +28,7 @@ import (
 const tickInterval = liveness.HeartbeatInterval
 
 const (
-	kindBeacon = peer.KindBaseDiskGuard + iota
+	kindBeacon = peer.KindBaseRollback + iota
 	kindCheck
 	kindCheckPrompt
 	kindAccept
@@ -70,32 +70,32 @@ type Config struct {
 	Logger                *slog.Logger
 }
 
-// Detector implements shard.DiskGuard. Its methods must be called on the event loop.
+// Detector implements shard.RollbackDetector. Its methods must be called on the event loop.
 type Detector struct {
 	fenceSequence, peerFenceSequence uint64
 
-	config       Config
-	identity     *Identity
-	startTime    mono.Time
-	bootKind     bootKind
-	continuity   *Continuity
-	waivers      *Waivers
-	contacts     map[topology.NodeID]*contact
-	contactOrder []*contact
-	writer       writer
-	witnesses    witnesses
-	checkMethod  *peer.Method
-	acceptMethod *peer.Method
-	tickTimer    eventloop.Timer
-	onClearance  func()
-	onWaiver     func(issuer topology.NodeID, skippedNodes []uint64)
-	// hasWitnessClearance is set once a quorum of the stored witnesses has cleared this boot.
-	hasWitnessClearance bool
+	config         Config
+	identity       *Identity
+	startTime      mono.Time
+	bootKind       bootKind
+	continuity     *Continuity
+	waivers        *Waivers
+	contacts       map[topology.NodeID]*contact
+	contactOrder   []*contact
+	writer         writer
+	witnesses      witnesses
+	checkMethod    *peer.Method
+	acceptMethod   *peer.Method
+	tickTimer      eventloop.Timer
+	onVerification func()
+	onWaiver       func(issuer topology.NodeID, skippedNodes []uint64)
+	// hasWitnessVerification is set once a quorum of the stored witnesses has verified this boot.
+	hasWitnessVerification bool
 	// isStopping is set by CloseContacts.
 	isStopping bool
 }
 
-var _ shard.DiskGuard = (*Detector)(nil)
+var _ shard.RollbackDetector = (*Detector)(nil)
 
 // New starts the Detector of the boot that StartBoot recorded last.
 func New(config Config) (*Detector, error) {
@@ -150,7 +150,7 @@ func scanContacts(store Store, visit func(topology.NodeID, *Contact)) error {
 	return nil
 }
 
-// ObserveSequence implements shard.DiskGuard.
+// ObserveSequence implements shard.RollbackDetector.
 func (d *Detector) ObserveSequence(from topology.NodeID, boot topology.BootID, sequence uint64) bool {
 	c := d.ensureContact(from)
 	if !d.recordSequence(c, boot, sequence) || d.config.Cluster.IsRetired(from) {
@@ -162,12 +162,12 @@ func (d *Detector) ObserveSequence(from topology.NodeID, boot topology.BootID, s
 	return d.ensureExchange(c)
 }
 
-// HasStoredSequence implements shard.DiskGuard.
+// HasStoredSequence implements shard.RollbackDetector.
 func (d *Detector) HasStoredSequence(node topology.NodeID) bool {
 	return d.ensureContact(node).seenWriteSequence <= d.writer.durable
 }
 
-// MaySend implements shard.DiskGuard.
+// MaySend implements shard.RollbackDetector.
 func (d *Detector) MaySend(node topology.NodeID) bool {
 	c := d.ensureContact(node)
 	if c.phase == phaseClosed && d.config.Loop.Now().Sub(d.startTime) >= gossipDelay && !d.isSilent(node) {
@@ -176,35 +176,35 @@ func (d *Detector) MaySend(node topology.NodeID) bool {
 	return d.ensureExchange(c)
 }
 
-// IsDiskVerified implements shard.DiskGuard.
+// IsDiskVerified implements shard.RollbackDetector.
 func (d *Detector) IsDiskVerified(voters []topology.NodeID) bool {
 	if d.bootKind == bootFirst {
 		return true
 	}
-	isCleared := d.hasWitnessClearance && !d.identity.IsAbandoned
+	isVerified := d.hasWitnessVerification && !d.identity.IsAbandoned
 	for _, node := range voters {
 		if uint64(node) == d.identity.NodeId {
 			continue
 		}
-		if c := d.ensureContact(node); !c.isCleared {
-			c.isAwaited, isCleared = true, false
+		if c := d.ensureContact(node); !c.isVerified {
+			c.isAwaited, isVerified = true, false
 			d.requestCheck(c)
 		}
 	}
-	return isCleared
+	return isVerified
 }
 
-// OnClearance implements shard.DiskGuard.
-func (d *Detector) OnClearance(callback func()) { d.onClearance = callback }
+// OnVerification implements shard.RollbackDetector.
+func (d *Detector) OnVerification(callback func()) { d.onVerification = callback }
 
-// HasStarted reports whether the witnesses, and every awaited voter that is not silent, have cleared this boot.
+// HasStarted reports whether the witnesses, and every awaited voter that is not silent, have verified this boot.
 func (d *Detector) HasStarted() bool {
-	return d.hasWitnessClearance && !d.identity.IsAbandoned && !slices.ContainsFunc(d.contactOrder, func(c *contact) bool {
+	return d.hasWitnessVerification && !d.identity.IsAbandoned && !slices.ContainsFunc(d.contactOrder, func(c *contact) bool {
 		return c.isAwaited && !d.isSilent(c.node)
 	})
 }
 
-// ListAwaitedNodes returns the voters whose clearance some replica still waits for.
+// ListAwaitedNodes returns the voters whose verification some replica still waits for.
 func (d *Detector) ListAwaitedNodes() []topology.NodeID {
 	var nodes []topology.NodeID
 	for _, c := range d.contactOrder {
@@ -242,20 +242,20 @@ func (d *Detector) advanceState() {
 	if d.identity.IsAbandoned {
 		return
 	}
-	mayClearMore, hadWitnessClearance := false, d.hasWitnessClearance
+	mayVerifyMore, hadWitnessVerification := false, d.hasWitnessVerification
 	var skippedNodes []uint64
-	if sets := d.witnesses.stored.Sets; !d.hasWitnessClearance && len(sets) > 0 && d.awaitWitnesses(sets, 1, d.countBootQuorum) {
-		d.hasWitnessClearance, d.continuity.HasWitnessClearance, d.writer.isContinuityDirty = true, true, true
-		mayClearMore = true
+	if sets := d.witnesses.stored.Sets; !d.hasWitnessVerification && len(sets) > 0 && d.awaitWitnesses(sets, 1, d.countBootQuorum) {
+		d.hasWitnessVerification, d.continuity.HasWitnessVerification, d.writer.isContinuityDirty = true, true, true
+		mayVerifyMore = true
 	}
 	for _, c := range d.contactOrder {
-		isSkippedWitness := c.isLossAccepted && !hadWitnessClearance
-		if d.hasWitnessClearance && (isSkippedWitness || !c.isCleared && (c.isLossAccepted || d.config.Cluster.IsRetired(c.node))) {
+		isSkippedWitness := c.isLossAccepted && !hadWitnessVerification
+		if d.hasWitnessVerification && (isSkippedWitness || !c.isVerified && (c.isLossAccepted || d.config.Cluster.IsRetired(c.node))) {
 			d.markCleared(c)
 			skippedNodes = append(skippedNodes, uint64(c.node))
 		}
-		if c.isAwaited && c.isCleared {
-			c.isAwaited, mayClearMore = false, true
+		if c.isAwaited && c.isVerified {
+			c.isAwaited, mayVerifyMore = false, true
 		}
 		if d.needsCheck(c) {
 			d.requestCheck(c)
@@ -267,8 +267,8 @@ func (d *Detector) advanceState() {
 		d.issueWaiver(skippedNodes)
 	}
 	d.finishWitnessChange()
-	if mayClearMore && d.onClearance != nil {
-		d.config.Loop.Defer(d.onClearance)
+	if mayVerifyMore && d.onVerification != nil {
+		d.config.Loop.Defer(d.onVerification)
 	}
 }
 
@@ -279,7 +279,7 @@ func (d *Detector) isExcluded(c *contact) bool {
 
 func (d *Detector) deleteRetiredContacts() {
 	d.contactOrder = slices.DeleteFunc(d.contactOrder, func(c *contact) bool {
-		if c.isAwaited || !c.isCleared || !d.config.Cluster.IsRetired(c.node) {
+		if c.isAwaited || !c.isVerified || !d.config.Cluster.IsRetired(c.node) {
 			return false
 		}
 		delete(d.contacts, c.node)

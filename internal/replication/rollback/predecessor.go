@@ -59,8 +59,8 @@ func (d *Detector) sendPredecessorCheck(c *contact, successor topology.NodeID) {
 		var reply CheckReply
 		switch {
 		case err != nil || reply.UnmarshalVT(payload) != nil:
-		// A waiver or an attestation may have cleared the peer since.
-		case reply.Missing != nil && (!c.isCleared || !d.continuity.HasWitnessClearance):
+		// A waiver or an attestation may have verified the peer since.
+		case reply.Missing != nil && (!c.isVerified || !d.continuity.HasWitnessVerification):
 			d.abandonOldDisk(c.node, reply.Missing)
 		default:
 			c.hasSuccessor = true

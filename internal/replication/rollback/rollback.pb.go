@@ -170,8 +170,8 @@ type Contact struct {
 	RevokedSequence uint64 `protobuf:"varint,5,opt,name=revoked_sequence,json=revokedSequence,proto3" json:"revoked_sequence,omitempty"`
 	// The peer's attestations about other nodes, which this node relays.
 	Attestations []*Attestation `protobuf:"bytes,6,rep,name=attestations,proto3" json:"attestations,omitempty"`
-	// The peer's clearance holds while this is not below Continuity.cold_boot_sequence.
-	ClearedSequence uint64 `protobuf:"varint,7,opt,name=cleared_sequence,json=clearedSequence,proto3" json:"cleared_sequence,omitempty"`
+	// The peer's verification holds while this is not below Continuity.cold_boot_sequence.
+	VerifiedSequence uint64 `protobuf:"varint,7,opt,name=verified_sequence,json=verifiedSequence,proto3" json:"verified_sequence,omitempty"`
 	// The peer has stored this many of Waivers.list.
 	SharedWaiverCount uint32 `protobuf:"varint,8,opt,name=shared_waiver_count,json=sharedWaiverCount,proto3" json:"shared_waiver_count,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -250,9 +250,9 @@ func (x *Contact) GetAttestations() []*Attestation {
 	return nil
 }
 
-func (x *Contact) GetClearedSequence() uint64 {
+func (x *Contact) GetVerifiedSequence() uint64 {
 	if x != nil {
-		return x.ClearedSequence
+		return x.VerifiedSequence
 	}
 	return 0
 }
@@ -270,9 +270,9 @@ type Continuity struct {
 	// The first sequence of the last cold boot, or 0 if there was none.
 	ColdBootSequence uint64 `protobuf:"varint,1,opt,name=cold_boot_sequence,json=coldBootSequence,proto3" json:"cold_boot_sequence,omitempty"`
 	// Reports that a majority of the witnesses has checked the disk since then.
-	HasWitnessClearance bool `protobuf:"varint,2,opt,name=has_witness_clearance,json=hasWitnessClearance,proto3" json:"has_witness_clearance,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	HasWitnessVerification bool `protobuf:"varint,2,opt,name=has_witness_verification,json=hasWitnessVerification,proto3" json:"has_witness_verification,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Continuity) Reset() {
@@ -312,9 +312,9 @@ func (x *Continuity) GetColdBootSequence() uint64 {
 	return 0
 }
 
-func (x *Continuity) GetHasWitnessClearance() bool {
+func (x *Continuity) GetHasWitnessVerification() bool {
 	if x != nil {
-		return x.HasWitnessClearance
+		return x.HasWitnessVerification
 	}
 	return false
 }
@@ -893,20 +893,20 @@ const file_internal_replication_rollback_rollback_proto_rawDesc = "" +
 	"\x05boots\x18\x02 \x03(\v2\x18.sunkv.rollback.PositionR\x05boots\x12!\n" +
 	"\fis_abandoned\x18\x03 \x01(\bR\visAbandoned\x12'\n" +
 	"\x0fpredecessor_ids\x18\x04 \x03(\x06R\x0epredecessorIds\x12V\n" +
-	"\x18predecessor_attestations\x18\x05 \x03(\v2\x1b.sunkv.rollback.AttestationR\x17predecessorAttestations\"\xf1\x02\n" +
+	"\x18predecessor_attestations\x18\x05 \x03(\v2\x1b.sunkv.rollback.AttestationR\x17predecessorAttestations\"\xf3\x02\n" +
 	"\aContact\x12,\n" +
 	"\x04seen\x18\x01 \x01(\v2\x18.sunkv.rollback.PositionR\x04seen\x12\x1b\n" +
 	"\tis_closed\x18\x02 \x01(\bR\bisClosed\x12'\n" +
 	"\x0fneeds_witnesses\x18\x03 \x01(\bR\x0eneedsWitnesses\x12+\n" +
 	"\x11attested_sequence\x18\x04 \x01(\x04R\x10attestedSequence\x12)\n" +
 	"\x10revoked_sequence\x18\x05 \x01(\x04R\x0frevokedSequence\x12?\n" +
-	"\fattestations\x18\x06 \x03(\v2\x1b.sunkv.rollback.AttestationR\fattestations\x12)\n" +
-	"\x10cleared_sequence\x18\a \x01(\x04R\x0fclearedSequence\x12.\n" +
-	"\x13shared_waiver_count\x18\b \x01(\rR\x11sharedWaiverCount\"n\n" +
+	"\fattestations\x18\x06 \x03(\v2\x1b.sunkv.rollback.AttestationR\fattestations\x12+\n" +
+	"\x11verified_sequence\x18\a \x01(\x04R\x10verifiedSequence\x12.\n" +
+	"\x13shared_waiver_count\x18\b \x01(\rR\x11sharedWaiverCount\"t\n" +
 	"\n" +
 	"Continuity\x12,\n" +
-	"\x12cold_boot_sequence\x18\x01 \x01(\x04R\x10coldBootSequence\x122\n" +
-	"\x15has_witness_clearance\x18\x02 \x01(\bR\x13hasWitnessClearance\"\xab\x01\n" +
+	"\x12cold_boot_sequence\x18\x01 \x01(\x04R\x10coldBootSequence\x128\n" +
+	"\x18has_witness_verification\x18\x02 \x01(\bR\x16hasWitnessVerification\"\xab\x01\n" +
 	"\x06Waiver\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x12.\n" +

@@ -85,7 +85,7 @@ func (m *Contact) CloneVT() *Contact {
 	r.NeedsWitnesses = m.NeedsWitnesses
 	r.AttestedSequence = m.AttestedSequence
 	r.RevokedSequence = m.RevokedSequence
-	r.ClearedSequence = m.ClearedSequence
+	r.VerifiedSequence = m.VerifiedSequence
 	r.SharedWaiverCount = m.SharedWaiverCount
 	if rhs := m.Attestations; rhs != nil {
 		tmpContainer := make([]*Attestation, len(rhs))
@@ -111,7 +111,7 @@ func (m *Continuity) CloneVT() *Continuity {
 	}
 	r := new(Continuity)
 	r.ColdBootSequence = m.ColdBootSequence
-	r.HasWitnessClearance = m.HasWitnessClearance
+	r.HasWitnessVerification = m.HasWitnessVerification
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -519,8 +519,8 @@ func (m *Contact) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x40
 	}
-	if m.ClearedSequence != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClearedSequence))
+	if m.VerifiedSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VerifiedSequence))
 		i--
 		dAtA[i] = 0x38
 	}
@@ -609,9 +609,9 @@ func (m *Continuity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.HasWitnessClearance {
+	if m.HasWitnessVerification {
 		i--
-		if m.HasWitnessClearance {
+		if m.HasWitnessVerification {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1225,8 +1225,8 @@ func (m *Contact) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.ClearedSequence != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClearedSequence))
+	if m.VerifiedSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.VerifiedSequence))
 	}
 	if m.SharedWaiverCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SharedWaiverCount))
@@ -1244,7 +1244,7 @@ func (m *Continuity) SizeVT() (n int) {
 	if m.ColdBootSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ColdBootSequence))
 	}
-	if m.HasWitnessClearance {
+	if m.HasWitnessVerification {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1903,9 +1903,9 @@ func (m *Contact) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClearedSequence", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field VerifiedSequence", wireType)
 			}
-			m.ClearedSequence = 0
+			m.VerifiedSequence = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1915,7 +1915,7 @@ func (m *Contact) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ClearedSequence |= uint64(b&0x7F) << shift
+				m.VerifiedSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2011,7 +2011,7 @@ func (m *Continuity) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasWitnessClearance", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HasWitnessVerification", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2028,7 +2028,7 @@ func (m *Continuity) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.HasWitnessClearance = bool(v != 0)
+			m.HasWitnessVerification = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

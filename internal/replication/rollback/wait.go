@@ -15,13 +15,13 @@ const acceptCommand = "sunkv node accept-loss"
 type Wait struct {
 	// SilentNodes is empty if the Detector has no such step.
 	SilentNodes []topology.NodeID
-	// Peer is the node with which contact cannot resume, or 0 if this boot cannot be cleared.
+	// Peer is the node with which contact cannot resume, or 0 if this boot cannot be verified.
 	Peer topology.NodeID
 }
 
 // FindWait returns what keeps a replica with these voters out of service. If voters is nil, it considers all replicas.
 func (d *Detector) FindWait(voters []topology.NodeID) Wait {
-	if !d.hasWitnessClearance {
+	if !d.hasWitnessVerification {
 		return Wait{SilentNodes: d.listBlockingWitnesses(1, d.countBootQuorum)}
 	}
 	var unchecked, unresumed Wait

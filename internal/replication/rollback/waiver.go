@@ -7,7 +7,7 @@ import (
 	"sunkv/internal/topology"
 )
 
-// A waiver records that a node serves without a clearance, because an operator has accepted the risk. If its disk was
+// A waiver records that a node serves without a verification, because an operator has accepted the risk. If its disk was
 // rolled back, its shards reuse log indexes at which an absent node has applied other entries. That node must not
 // rejoin them. A node therefore exchanges shard messages only with peers that have stored all of its waivers, so a
 // waiver reaches a node before any entry that depends on it does.
@@ -27,10 +27,10 @@ func (d *Detector) storeWaiver(waiver *Waiver) {
 	d.onWaiver(topology.NodeID(waiver.NodeId), waiver.SkippedNodes)
 }
 
-// OnWaiver implements shard.DiskGuard.
+// OnWaiver implements shard.RollbackDetector.
 func (d *Detector) OnWaiver(callback func(topology.NodeID, []uint64)) { d.onWaiver = callback }
 
-// WaiverDigest implements shard.DiskGuard.
+// WaiverDigest implements shard.RollbackDetector.
 func (d *Detector) WaiverDigest() (digest uint64) {
 	for _, waiver := range d.waivers.List {
 		digest ^= waiver.Id

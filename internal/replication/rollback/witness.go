@@ -15,7 +15,7 @@ type witnesses struct {
 	changeSequence uint64
 }
 
-// countMajority returns how many of witnessCount witnesses must clear a cold boot. The node itself is not counted,
+// countMajority returns how many of witnessCount witnesses must verify a cold boot. The node itself is not counted,
 // because its disk is what is being checked.
 func countMajority(witnessCount int) int { return witnessCount/2 + 1 }
 
@@ -85,7 +85,7 @@ func (d *Detector) updateWitnesses() {
 
 func (d *Detector) finishWitnessChange() {
 	w := &d.witnesses
-	if sets := w.stored.Sets; len(sets) > 1 && d.hasWitnessClearance && d.writer.durable >= w.changeSequence &&
+	if sets := w.stored.Sets; len(sets) > 1 && d.hasWitnessVerification && d.writer.durable >= w.changeSequence &&
 		d.awaitWitnesses(sets[:1], w.changeSequence, countHalf) {
 		w.stored, w.isDirty = &Witnesses{Sets: sets[1:]}, true
 	}

@@ -23,7 +23,7 @@ type waiter struct {
 	callback func()
 }
 
-// PrepareSync implements shard.DiskGuard.
+// PrepareSync implements shard.RollbackDetector.
 func (d *Detector) PrepareSync() (write func(shard.RecordWriter), onDurable func()) {
 	w := &d.writer
 	w.prepared++
@@ -42,7 +42,7 @@ func (d *Detector) PrepareSync() (write func(shard.RecordWriter), onDurable func
 	return write, func() { d.finishSync(sequence) }
 }
 
-// DurableSequence implements shard.DiskGuard.
+// DurableSequence implements shard.RollbackDetector.
 func (d *Detector) DurableSequence() uint64 { return d.writer.durable }
 
 type change struct {
@@ -100,11 +100,11 @@ func (d *Detector) submitSync() {
 		return
 	}
 	w.isSyncing = true
-	d.config.Liveness.SetGuardPendingSince(d.config.Loop.Now())
+	d.config.Liveness.SetDetectorPendingSince(d.config.Loop.Now())
 	write, onDurable := d.PrepareSync()
 	d.config.Loop.Submit(eventloop.QueueLog, func() error { return d.config.Store.CommitSynced(write) }, func() {
 		w.isSyncing = false
-		d.config.Liveness.SetGuardPendingSince(0)
+		d.config.Liveness.SetDetectorPendingSince(0)
 		onDurable()
 		d.submitSync()
 	})

@@ -105,7 +105,7 @@ type Cursor struct {
 	// Those of the Chunk at high_index.
 	IsLoading   bool   `protobuf:"varint,14,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
 	IndexOffset uint64 `protobuf:"varint,15,opt,name=index_offset,json=indexOffset,proto3" json:"index_offset,omitempty"`
-	// The node's shard.DiskGuard.WaiverDigest when the copy began.
+	// The node's shard.RollbackDetector.WaiverDigest when the copy began.
 	WaiverDigest  uint64 `protobuf:"fixed64,20,opt,name=waiver_digest,json=waiverDigest,proto3" json:"waiver_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -47,7 +47,7 @@ type stormOptions struct {
 	valueBytes int
 	// hasOneWriter sends all live traffic but the measured writes, which are then small, from the first node.
 	hasOneWriter bool
-	// hasQueuePerSender is virtual.Config.HasQueuePerSender.
+	// hasQueuePerSender is virtualtime.Config.HasQueuePerSender.
 	hasQueuePerSender bool
 	// watchesOnlyCounterparts is that of clusterOptions.
 	watchesOnlyCounterparts bool

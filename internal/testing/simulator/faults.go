@@ -226,7 +226,7 @@ func (s *simulation) startCleanStop(f *fault) {
 	for _, h := range f.targets {
 		if node := h.process; node.IsRunning() {
 			nodes = append(nodes, node)
-			node.services.Guard.CloseContacts(func() { s.world.After(0, func() { stop(node) }) })
+			node.services.Detector.CloseContacts(func() { s.world.After(0, func() { stop(node) }) })
 		}
 	}
 	f.keepsStopped, f.undo = true, func() {

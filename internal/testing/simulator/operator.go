@@ -17,12 +17,12 @@ func (s *simulation) acceptWipedVolumes() {
 			continue
 		}
 		node := h.process.services
-		for _, silent := range node.Guard.FindWait(nil).SilentNodes {
+		for _, silent := range node.Detector.FindWait(nil).SilentNodes {
 			if s.isVolumeGone(silent) {
 				s.tracef("%s accepts the loss of %s", h, s.formatNode(silent))
 				s.coverage["accepted_loss"]++
 				s.damage.mayHaveLostEntry = true
-				node.Guard.AcceptLoss([]string{s.hostsByNode[silent].name}, node.Topology.Nodes(), func(rollback.Acceptance, error) {})
+				node.Detector.AcceptLoss([]string{s.hostsByNode[silent].name}, node.Topology.Nodes(), func(rollback.Acceptance, error) {})
 			}
 		}
 	}

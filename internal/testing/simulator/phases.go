@@ -40,7 +40,7 @@ func (s *simulation) checkNodesVerified() error {
 	for _, h := range s.hosts {
 		if node := h.process; !node.isServing() {
 			return fmt.Errorf("node is not ready: %s: %s", h, node.services.UnreadyCause())
-		} else if awaited := node.services.Guard.ListAwaitedNodes(); len(awaited) > 0 {
+		} else if awaited := node.services.Detector.ListAwaitedNodes(); len(awaited) > 0 {
 			return fmt.Errorf("node is not verified: %s waits for %s", h, s.formatNode(awaited[0]))
 		}
 	}
@@ -54,7 +54,7 @@ func (s *simulation) checkDisksConfirmed() error {
 		nodes = append(nodes, h.process.Self.ID)
 	}
 	for _, h := range s.hosts {
-		if h.process.IsRunning() && !h.process.services.Guard.IsDiskVerified(nodes) {
+		if h.process.IsRunning() && !h.process.services.Detector.IsDiskVerified(nodes) {
 			return fmt.Errorf("node is not verified: not every node has checked the disk of %s", h)
 		}
 	}

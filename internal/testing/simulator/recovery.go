@@ -63,7 +63,7 @@ type recovery struct {
 // gave up on a shard that waits for the rollback detector.
 func (s *simulation) awaitWrites(healthy []*host) bool {
 	const pollInterval = 20 * time.Millisecond
-	// A delayed heartbeat renews a promise, so the fault that delayed it lasts until it has arrived.
+	// A delayed heartbeat renews a node lease, so the fault that delayed it lasts until it has arrived.
 	faultsEndedAt := max(s.world.Now(), s.world.LastDelayedArrival())
 	// No bound applies to the time that a new node takes to join.
 	writers := slices.DeleteFunc(slices.Clone(healthy), func(h *host) bool { return !h.process.isMember() })
@@ -169,7 +169,7 @@ func (s *simulation) hasWaitingVoter(voters []topology.NodeID, healthy []*host) 
 }
 
 func (s *simulation) hasRollbackWait(h *host, voters []topology.NodeID, healthy []*host) bool {
-	return slices.Contains(healthy, h) && slices.ContainsFunc(h.process.services.Guard.FindWait(voters).SilentNodes, func(node topology.NodeID) bool {
+	return slices.Contains(healthy, h) && slices.ContainsFunc(h.process.services.Detector.FindWait(voters).SilentNodes, func(node topology.NodeID) bool {
 		return s.plan.PersistentFault == faultLinkCut || !slices.Contains(healthy, s.hostsByNode[node])
 	})
 }

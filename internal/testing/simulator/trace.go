@@ -54,7 +54,7 @@ func (s *simulation) traceReplicas() {
 		if h.process == nil || h.process.IsStopped() {
 			continue
 		}
-		s.tracef("%s final readiness %q, wait %q", h, h.process.services.UnreadyCause(), h.process.services.Guard.DescribeWait(nil))
+		s.tracef("%s final readiness %q, wait %q", h, h.process.services.UnreadyCause(), h.process.services.Detector.DescribeWait(nil))
 		for _, status := range h.process.listStatuses() {
 			s.tracef("%s final %s", h, s.formatStatus(status))
 		}

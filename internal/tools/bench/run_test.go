@@ -31,7 +31,7 @@ import (
 // submitFunc stands in for Executor.Submit from replay_start on. Until then, primary and stale get the same writes.
 type submitFunc func(primary, stale kv.Executor, request *kv.Request, done func(kv.Response))
 
-// mockCluster is the real Redis frontend over one in-memory store for all regions, with a mock admin API.
+// mockCluster is the real Redis server over one in-memory store for all regions, with a mock admin API.
 type mockCluster struct {
 	Target
 	primary, stale   kv.Executor

@@ -1,4 +1,4 @@
-// Package servertest starts frontends over an in-memory store.
+// Package servertest starts Redis servers over an in-memory store.
 package servertest
 
 import (
@@ -15,7 +15,7 @@ import (
 	"sunkv/internal/topology"
 )
 
-// Server is a running frontend. It is also its own cluster.Topology, as far as a frontend uses one.
+// Server is a running Redis server. It is also its own topology.Topology, as far as a Redis server uses one.
 type Server struct {
 	*server.Server
 	topology.Topology
@@ -65,10 +65,10 @@ func (s *Server) AssignAllSlots(owner topology.Node) {
 	s.ranges.Store(&[]topology.SlotRange{{Last: topology.SlotCount - 1, Node: owner}})
 }
 
-// Self implements cluster.Topology.
+// Self implements topology.Topology.
 func (s *Server) Self() topology.Node { return s.self }
 
-// ServingRanges implements cluster.Topology.
+// ServingRanges implements topology.Topology.
 func (s *Server) ServingRanges() []topology.SlotRange { return *s.ranges.Load() }
 
 // AcceptPassword returns a server.Config.CheckPassword for one password.

@@ -11,11 +11,11 @@ import (
 	"sunkv/internal/topology"
 )
 
-// maxSurveyedShardCount bounds the system shards that all nodes are asked about at a time.
-const maxSurveyedShardCount = 32
+// maxQueriedShardCount bounds the system shards that all nodes are asked about at a time.
+const maxQueriedShardCount = 32
 
-// catalogSurvey is what the responding nodes know of the catalog.
-type catalogSurvey struct {
+// catalogInventory is what the responding nodes know of the catalog.
+type catalogInventory struct {
 	// nodes have answered, and replies holds the last answer of each. joining are those of them that are not members.
 	nodes, joining, silent []topology.Node
 	replies                []*CatalogReply
@@ -31,11 +31,11 @@ type lostSystemShard struct {
 	source nodeReplicaInfo
 }
 
-func (v *catalogSurvey) isResponding(id topology.NodeID) bool {
+func (v *catalogInventory) isResponding(id topology.NodeID) bool {
 	return slices.ContainsFunc(v.nodes, func(node topology.Node) bool { return node.ID == id })
 }
 
-func (v *catalogSurvey) describe() adminapi.CatalogPlan {
+func (v *catalogInventory) describe() adminapi.CatalogPlan {
 	plan := adminapi.CatalogPlan{Shards: []adminapi.LostCatalogShard{}, SilentNodes: listNodeNames(v.silent), JoiningNodes: listNodeNames(v.joining)}
 	for _, lost := range v.lostShards {
 		plan.Shards = append(plan.Shards, adminapi.LostCatalogShard{Name: string(lost.first.Name), ID: lost.first.ShardID().FormatHex(), SourceNode: lost.source.node.Name})
@@ -44,7 +44,7 @@ func (v *catalogSurvey) describe() adminapi.CatalogPlan {
 }
 
 // requireEvidence returns an error if the records to rebuild may include a shard of which no voter responds.
-func (v *catalogSurvey) requireEvidence() error {
+func (v *catalogInventory) requireEvidence() error {
 	const advice = "Such a shard would read as empty, and a write could take its name: start silent nodes on their data directories, or pass --force"
 	silentRegions := map[string]bool{}
 	for _, node := range v.silent {
@@ -95,8 +95,8 @@ func (o *Operator) queryCatalog(nodes []topology.Node, previous []*CatalogReply,
 	})
 }
 
-// surveyNodes finds the responding nodes, and adopts the newest cluster state that any of them has.
-func (o *Operator) surveyNodes() (*catalogSurvey, error) {
+// findRespondingNodes finds the responding nodes, and adopts the newest cluster state that any of them has.
+func (o *Operator) findRespondingNodes() (*catalogInventory, error) {
 	config := o.service.config
 	version, members := config.Membership.Version(), config.Topology.Nodes()
 	unlisted, err := await(o, func(done func([]topology.Node, error)) {
@@ -111,60 +111,60 @@ func (o *Operator) surveyNodes() (*catalogSurvey, error) {
 		return nil, err
 	}
 	if config.Membership.Version() != version {
-		return o.surveyNodes()
+		return o.findRespondingNodes()
 	}
-	survey := &catalogSurvey{}
+	collected := &catalogInventory{}
 	for index, node := range nodes {
 		isMember := index < len(members)
 		if replies[index] == nil && isMember {
-			survey.silent = append(survey.silent, node)
+			collected.silent = append(collected.silent, node)
 		} else if replies[index] != nil {
-			if isNameTaken := slices.Contains(listNodeNames(survey.nodes), node.Name); !isMember && !isNameTaken && !config.Membership.IsRetired(node.ID) {
-				survey.joining = append(survey.joining, node)
+			if isNameTaken := slices.Contains(listNodeNames(collected.nodes), node.Name); !isMember && !isNameTaken && !config.Membership.IsRetired(node.ID) {
+				collected.joining = append(collected.joining, node)
 			}
-			survey.nodes, survey.replies = append(survey.nodes, node), append(survey.replies, replies[index])
+			collected.nodes, collected.replies = append(collected.nodes, node), append(collected.replies, replies[index])
 		}
 	}
-	return survey, nil
+	return collected, nil
 }
 
-func (o *Operator) surveyCatalog() (*catalogSurvey, error) {
+func (o *Operator) collectCatalogInventory() (*catalogInventory, error) {
 	if o.service.config.Membership.Version() == 0 {
 		return nil, newError(ErrConflict, "this node has not joined the cluster: pass --admin of one that has")
 	}
-	survey, err := o.surveyNodes()
+	collected, err := o.findRespondingNodes()
 	if err != nil {
 		return nil, err
 	}
 	s, systemShards := o.service, o.service.config.Membership.SystemShards()
-	for start := 0; start < len(systemShards) && err == nil; start += maxSurveyedShardCount {
+	for start := 0; start < len(systemShards) && err == nil; start += maxQueriedShardCount {
 		err = o.runStep(func(done func(error)) {
-			runConcurrently(min(maxSurveyedShardCount, len(systemShards)-start), func(offset int, done func(error)) {
-				s.surveySystemShard(survey, lostSystemShard{index: start + offset, first: systemShards[start+offset]}, done)
+			runConcurrently(min(maxQueriedShardCount, len(systemShards)-start), func(offset int, done func(error)) {
+				s.inspectSystemShard(collected, lostSystemShard{index: start + offset, first: systemShards[start+offset]}, done)
 			}, done)
 		})
 	}
-	if err != nil || len(survey.lostShards) == 0 {
-		return survey, err
+	if err != nil || len(collected.lostShards) == 0 {
+		return collected, err
 	}
-	slices.SortFunc(survey.lostShards, func(a, b lostSystemShard) int { return a.index - b.index })
-	return survey, o.requireRespondingMajority(survey)
+	slices.SortFunc(collected.lostShards, func(a, b lostSystemShard) int { return a.index - b.index })
+	return collected, o.requireRespondingMajority(collected)
 }
 
-// surveySystemShard adds candidate to the lost shards of survey, unless it can serve.
-func (s *Service) surveySystemShard(survey *catalogSurvey, candidate lostSystemShard, done func(error)) {
+// inspectSystemShard adds candidate to the lost shards of collected, unless it can serve.
+func (s *Service) inspectSystemShard(collected *catalogInventory, candidate lostSystemShard, done func(error)) {
 	first := candidate.first
 	addCandidate := func(result inventory, err error) {
 		candidate.source, _ = result.findNewest(string(first.Name)) // A rebuild needs no copy.
-		survey.lostShards = append(survey.lostShards, candidate)
+		collected.lostShards = append(collected.lostShards, candidate)
 		done(err)
 	}
-	s.queryNodes(survey.nodes, &Query{ShardId: first.Id}, func(result inventory, err error) {
+	s.queryNodes(collected.nodes, &Query{ShardId: first.Id}, func(result inventory, err error) {
 		hasServed := first.Phase() == shard.Phase_PHASE_SERVING ||
 			slices.ContainsFunc(result.replicaInfos, func(replicaInfo nodeReplicaInfo) bool { return replicaInfo.Index > 0 })
 		switch {
 		case !hasServed:
-			s.queryNodes(survey.nodes, &Query{ShardId: first.Settings.PredecessorId}, addCandidate)
+			s.queryNodes(collected.nodes, &Query{ShardId: first.Settings.PredecessorId}, addCandidate)
 		case result.hasQuorum(first):
 			done(err)
 		default:
@@ -174,17 +174,17 @@ func (s *Service) surveySystemShard(survey *catalogSurvey, candidate lostSystemS
 }
 
 // listVoterCandidates returns the responding nodes that are members, or can become one.
-func (o *Operator) listVoterCandidates(survey *catalogSurvey) []topology.Node {
+func (o *Operator) listVoterCandidates(collected *catalogInventory) []topology.Node {
 	members := o.service.config.Topology.Nodes()
-	return slices.DeleteFunc(slices.Clone(survey.nodes), func(node topology.Node) bool {
-		return !slices.Contains(members, node) && !slices.Contains(survey.joining, node)
+	return slices.DeleteFunc(slices.Clone(collected.nodes), func(node topology.Node) bool {
+		return !slices.Contains(members, node) && !slices.Contains(collected.joining, node)
 	})
 }
 
 // requireRespondingMajority keeps both sides of a partition from recovering, and lets a restarted node learn of the
 // recovery from its witnesses.
-func (o *Operator) requireRespondingMajority(survey *catalogSurvey) error {
-	regions, candidates := o.service.config.Topology.Regions(), o.listVoterCandidates(survey)
+func (o *Operator) requireRespondingMajority(collected *catalogInventory) error {
+	regions, candidates := o.service.config.Topology.Regions(), o.listVoterCandidates(collected)
 	silentRegions := slices.DeleteFunc(slices.Clone(regions), func(region string) bool {
 		return slices.ContainsFunc(candidates, func(node topology.Node) bool { return node.Region == region })
 	})
@@ -196,22 +196,22 @@ func (o *Operator) requireRespondingMajority(survey *catalogSurvey) error {
 }
 
 // waitForCatalogUpdates returns once all responding nodes have stored the cluster state and the notices that this one knows of.
-func (o *Operator) waitForCatalogUpdates(survey *catalogSurvey, includesNotices bool) error {
+func (o *Operator) waitForCatalogUpdates(collected *catalogInventory, includesNotices bool) error {
 	version := o.service.config.Membership.Version()
 	sequence, err := await(o, func(done func(uint64, error)) { done(o.service.notices.knownSequence, nil) })
 	if err != nil {
 		return err
 	}
 	return o.poll(commandTimeout, func() (reason string, err error) {
-		replies, err := o.queryCatalog(survey.nodes, survey.replies, &CatalogQuery{})
+		replies, err := o.queryCatalog(collected.nodes, collected.replies, &CatalogQuery{})
 		if err != nil {
 			return "", err
 		}
-		survey.replies = replies
-		candidates := o.listVoterCandidates(survey)
+		collected.replies = replies
+		candidates := o.listVoterCandidates(collected)
 		for index, reply := range replies {
-			if isBehind := reply.StoredVersion < version || includesNotices && reply.StoredSequence < sequence; isBehind && slices.Contains(candidates, survey.nodes[index]) {
-				reason = fmt.Sprintf("node %s has not stored the change of the catalog", survey.nodes[index].Name)
+			if isBehind := reply.StoredVersion < version || includesNotices && reply.StoredSequence < sequence; isBehind && slices.Contains(candidates, collected.nodes[index]) {
+				reason = fmt.Sprintf("node %s has not stored the change of the catalog", collected.nodes[index].Name)
 			}
 		}
 		return reason, nil

@@ -6,13 +6,13 @@ import (
 	"sunkv/internal/topology"
 )
 
-// replicaSurvey asks nodes about their replicas of a page of records, in one call per node.
-type replicaSurvey struct {
+// replicaQueries asks nodes about their replicas of a page of records, in one call per node.
+type replicaQueries struct {
 	nodes     []topology.NodeID
 	positions map[topology.NodeID][]int
 }
 
-func (s *replicaSurvey) addQuery(node topology.NodeID, position int) {
+func (s *replicaQueries) addQuery(node topology.NodeID, position int) {
 	if s.positions == nil {
 		s.positions = make(map[topology.NodeID][]int)
 	}
@@ -23,7 +23,7 @@ func (s *replicaSurvey) addQuery(node topology.NodeID, position int) {
 }
 
 // run gives done the number of nodes that had a replica of each record, and whether all nodes answered.
-func (s *replicaSurvey) run(method *peer.Method, records []*Record, done func(replicaCounts []int, isComplete bool)) {
+func (s *replicaQueries) run(method *peer.Method, records []*Record, done func(replicaCounts []int, isComplete bool)) {
 	replicaCounts, pendingCount, isComplete := make([]int, len(records)), len(s.nodes)+1, true
 	finishCall := func() {
 		if pendingCount--; pendingCount == 0 {
@@ -51,8 +51,8 @@ func (s *replicaSurvey) run(method *peer.Method, records []*Record, done func(re
 	finishCall()
 }
 
-// serveSurvey returns the handler of a method that a replicaSurvey calls.
-func serveSurvey(hasReplica func(*shard.Config) bool) func(peer.Message, func([]byte)) {
+// serveReplicaQueries returns the handler of a method that replicaQueries calls.
+func serveReplicaQueries(hasReplica func(*shard.Config) bool) func(peer.Message, func([]byte)) {
 	return func(message peer.Message, reply func([]byte)) {
 		var request ReplicaRequest
 		if request.UnmarshalVT(message.Payload) != nil {

@@ -4,15 +4,15 @@ import (
 	"sunkv/internal/topology"
 )
 
-// RecordWriter is the part of storage.Batch that a DiskGuard needs.
+// RecordWriter is the part of storage.Batch that a RollbackDetector needs.
 type RecordWriter interface {
 	Put(key, value []byte)
 	Delete(key []byte)
 }
 
-// DiskGuard keeps a node that restarted on an old copy of its disk out of its shards. Methods are called on the event
+// RollbackDetector keeps a node that restarted on an old copy of its disk out of its shards. Methods are called on the event
 // loop.
-type DiskGuard interface {
+type RollbackDetector interface {
 	// PrepareSync is called for each synced batch of Raft state. write adds the next write sequence to the batch on a
 	// worker, and the Host calls onDurable on the loop afterwards, before it sends any message that depends on the batch.
 	PrepareSync() (write func(RecordWriter), onDurable func())
@@ -29,8 +29,8 @@ type DiskGuard interface {
 	// on these nodes. Before it creates a replica, the Host asks with the nodes that it knows of that shard. A true
 	// answer is final for a boot.
 	IsDiskVerified(voters []topology.NodeID) bool
-	// OnClearance sets a callback that runs whenever IsDiskVerified may have become true for more replicas.
-	OnClearance(callback func())
+	// OnVerification sets a callback that runs whenever IsDiskVerified may have become true for more replicas.
+	OnVerification(callback func())
 	// OnWaiver sets a callback for the news that issuer serves without the checks of skippedNodes, so that their shards
 	// may reuse committed indexes. What it submits to eventloop.QueueLog is durable before such an entry can arrive.
 	OnWaiver(callback func(issuer topology.NodeID, skippedNodes []uint64))

@@ -57,7 +57,7 @@ func TestResumedHeartbeatsDoNotReviveLeadersLease(t *testing.T) {
 	f.commit(f.b)
 	f.UnblockAll()
 	f.RunFor(3 * time.Second)
-	f.require(f.readStatus(f.a).IsLeader && f.b.Liveness.FindIssuedNodeLease(f.a.ID()) != nil, "the deposed leader has stepped down, or has no new promise")
+	f.require(f.readStatus(f.a).IsLeader && f.b.Liveness.FindIssuedNodeLease(f.a.ID()) != nil, "the deposed leader has stepped down, or has no new node lease")
 }
 
 func TestGrantToEarlierBootIsUnusable(t *testing.T) {
@@ -98,7 +98,7 @@ func TestPausedHolderServesNoStaleRead(t *testing.T) {
 				holder := map[string]*node{"leader": f.a, "reader": f.b}[role]
 				holder.SetClockRate(0.95)
 				holder.Pause()
-				f.runWriter(f.d, 4*liveness.PromiseDuration, recoveryTimeout)
+				f.runWriter(f.d, 4*liveness.NodeLeaseDuration, recoveryTimeout)
 				holder.StepWallClock(step)
 				holder.Resume()
 				// These reads precede every timer and message that became due during the pause.
