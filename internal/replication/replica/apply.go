@@ -19,9 +19,9 @@ const (
 	maxSessionCount  = 1024
 	sessionIdleTime  = time.Minute
 
-	// maxBacklogCount bounds a follower's committed and unapplied entries, and maxBacklogBytes the excess of its log.
+	// maxBacklogCount bounds a follower's committed and unapplied entries, and maxBacklogBytes their payloads.
 	maxBacklogCount = 4 * maxShardRequestCount
-	maxBacklogBytes = 4 * maxShardWriteBytes
+	maxBacklogBytes = maxShardWriteBytes
 	// A node delays appends from delayQueuedApplyBytes, and takes none from maxQueuedApplyBytes. Its own writes wait
 	// behind that queue.
 	delayQueuedApplyBytes, maxQueuedApplyBytes = 8 << 20, 24 << 20
@@ -191,8 +191,13 @@ func advanceSession(state *shard.State, write *shard.Write) shard.Outcome {
 // hasApplyBacklog reports whether a follower must apply committed entries before it takes more. Unapplied entries stay
 // in memory, and the leader's limits do not bound those of a follower that applies more slowly.
 func (r *Replica) hasApplyBacklog() bool {
-	backlogCount := r.commit - r.state.Index
-	return backlogCount > maxBacklogCount || backlogCount > 0 && r.log.SizeBytes() > r.env.MaxLogBytes+maxBacklogBytes
+	backlogBytes := 0
+	if r.log.SizeBytes() > maxBacklogBytes {
+		for _, entry := range r.unapplied[:r.countApplicable()] {
+			backlogBytes += len(entry.write.Payload)
+		}
+	}
+	return r.commit-r.state.Index > maxBacklogCount || backlogBytes > maxBacklogBytes
 }
 
 // admitAppend reports whether a follower takes the entries of message. While its node lags in applying, it takes

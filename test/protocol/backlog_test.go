@@ -1,0 +1,26 @@
+package protocol
+
+import (
+	"testing"
+	"time"
+
+	"sunkv/internal/platform/eventloop"
+)
+
+// The node's limit counts only one task of each shard, so it never applies to a few shards that lag far.
+func TestFollowerWithSlowApplyBoundsTheBytesOfOneShard(t *testing.T) {
+	const writeCount, writeBytes, maxBacklogBytes = 120, 256 << 10, 18 << 20
+	f := startFixture(t, shortLinks)
+	f.b.StallQueue(eventloop.QueueApply, stallDuration)
+	for range writeCount {
+		f.proposePadding(f.a, f.id, 0, writeBytes)
+		f.commit(f.a)
+	}
+	follower, _ := f.b.Host.Inspect(f.id)
+	backlogBytes := (follower.LastIndex - follower.AppliedIndex) / 2 * writeBytes // Every second entry is small.
+	f.require(backlogBytes > 0 && backlogBytes <= maxBacklogBytes, "the follower holds %d unapplied bytes, expected 1 to %d", backlogBytes, maxBacklogBytes)
+	f.b.StallQueue(eventloop.QueueApply, 0)
+	f.WaitUntil("the follower has applied every write", time.Minute, func() bool {
+		return f.readStatus(f.b).AppliedIndex == f.readStatus(f.a).AppliedIndex
+	})
+}
