@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -39,7 +40,7 @@ func Reset(ctx context.Context, w *Workload, target *Target, changedShare float6
 		if int(shard) >= len(w.Shards) || !schedule.isMultiRegion[shard] {
 			return c.RestoreKeys(ctx, shard, writtenKeys[shard])
 		}
-		if err := waitUntilAtHome(ctx, w, target, &w.shards[shard]); err != nil {
+		if err := returnReplicasHome(ctx, w, target, &w.shards[shard]); err != nil {
 			return err
 		}
 		if err := c.RestoreKeys(ctx, shard, writtenKeys[shard]); err != nil {
@@ -66,18 +67,19 @@ func listWrittenKeys(w *Workload, schedule *plan) map[uint32][]uint32 {
 	return indexes
 }
 
-func waitUntilAtHome(ctx context.Context, w *Workload, target *Target, layout *loadgen.Shard) error {
+// returnReplicasHome needs a temporary pin, because the static policy keeps any voters.
+func returnReplicasHome(ctx context.Context, w *Workload, target *Target, layout *loadgen.Shard) error {
 	nearest := w.sortByDistance(layout.HomeRegion)
-	expected := []string{w.Regions[layout.HomeRegion], w.Regions[nearest[0]], w.Regions[nearest[1]]}
-	slices.Sort(expected)
-	return target.callAdmin(ctx, "wait for shard "+layout.Name, func(ctx context.Context, admin *adminapi.Client) error {
+	pin := adminapi.Pin{Name: layout.Name, Leader: w.Regions[layout.HomeRegion], Readers: []string{w.Regions[nearest[0]], w.Regions[nearest[1]]}}
+	expected := slices.Sorted(slices.Values(append([]string{pin.Leader}, pin.Readers...)))
+	return target.callAdmin(ctx, "move shard "+layout.Name, func(ctx context.Context, admin *adminapi.Client) error {
 		var shard adminapi.Shard
 		if err := admin.Get(ctx, "/v1/shard?name="+url.QueryEscape(layout.Name), &shard); err != nil {
 			return err
 		}
 		if regions := slices.Sorted(slices.Values(slices.Concat(shard.VoterRegions, shard.LearnerRegions))); !slices.Equal(regions, expected) {
-			return fmt.Errorf("it has replicas in %v: expected %v", regions, expected)
+			return cmp.Or(admin.Post(ctx, "/v1/shard/pin", pin, nil), fmt.Errorf("it has replicas in %v: expected %v", regions, expected))
 		}
-		return nil
+		return admin.Post(ctx, "/v1/shard/unpin", pin, nil)
 	})
 }
