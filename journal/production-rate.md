@@ -1,7 +1,7 @@
 # CPU time at the production rate, and at saturation without the hold
 
 **Goal.** At 5,000 reads and 500 writes a second over 2,000 shards, a leader uses 0.5 cores, and all replicas half of etcd's. At saturation,
-SET stays at twice etcd's work per core. **The 0.5 cores and SET are missed.**
+SET stays at twice etcd's work per core. **The 0.5 cores and SET are missed, and half of etcd was met on one machine of three.**
 
 `benchmarks/peers -works production` sends Poisson arrivals to one leader, or to etcd's, and checks that each read is linearizable.
 
@@ -18,6 +18,9 @@ Three alternating runs on an idle machine with 32 cores, 2 for each server, at 1
 | Leader's cores | 0.84, 0.75, 0.84 | 0.72, 0.75, 0.69 | 1.36, 1.41, 1.41 |
 | CPU µs per request, all replicas | 258, 235, 252 | 204, 212, 196 | 442, 456, 452 |
 | CPU µs per SET at saturation | 72, 50, 53 | 115, 66, 65 | 133, 118, 123 |
+
+At dbc0226 on two 8-core machines with 6,000 keys, the medians were 267 and 220 µs per request, against 308 and 273 for 0cdcc34 and 417 and 427 for etcd.
+The leader used 0.86 and 0.75 cores. On two others, SET reached 1.6 times etcd's work per core. GET reached 9 times.
 
 The new version also [syncs before it counts an acknowledgment](rollback-without-timeouts.md), which had taken the leader from 0.90 to 1.03 cores on a slower machine.
 
