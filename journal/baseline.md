@@ -48,7 +48,7 @@ on the same seed, but the other checks were not run on it.
 The first three columns are within the variation between runs: on other machines of that size, fresh seeds gave 0.55% to 1.43%. Three quarters
 of the baseline's slow arrival reads waited for a processor. I suspected garbage collection in the load generator, but a trace showed cycles
 of about 10 ms, 30 s apart. With 32 cores, seed 201 fell from 1.34% to 0.24%, and its remote reads stayed the same. CPU time per operation is
-compared in docs/performance.md.
+compared in [first-release-results.md](first-release-results.md).
 
 Seed 204 at `c181997`, on 18 cores, gave 0.26%, 0.04%, 1.131, 1.35, 0.84% and 291 MB in the same columns. `baseline` was not run on that machine or seed, so only
 the last two, which hardly depend on either, compare: less than half the bytes staged, and a quarter less on the links.

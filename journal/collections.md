@@ -36,3 +36,16 @@ The differential test found that a range bound may overflow although a score may
 the whole sum of an intersection. Both now match. Three results were not copied, since they are accidents of an encoding: a
 negative `LIMIT` offset returned members of large sets, the sign of a zero score can survive, and some scores get needless digits
 (-0.09876543210120001 for -0.0987654321012). 30 seeds of 5,000 steps then passed.
+
+## Latency by size
+
+Median latency at redis-py on loopback (`sunkv dev --no-latency`, a busy AMD EPYC on which `SET` took 6 to 8 ms):
+
+| Command | 1,000 elements | 1,000,000 elements |
+| --- | --- | --- |
+| `SISMEMBER`, `HTTL`, `ZRANK`, `ZCOUNT` | 0.07 to 0.08 ms | 0.15 to 0.24 ms |
+| `ZRANGE` of 10 at any rank; `SINTER` with a set of 10 | 0.21; 0.15 ms | 0.13; 0.30 ms |
+| `ZINCRBY` | 6.3 ms | 7.0 ms |
+| `DEL`; `HLEN` after all fields but one expire (one call each) | 13; 23 ms | 12; 12 ms |
+
+`go test ./internal/redis/command -run Cost` checks the number of records that commands access, and `-bench MemoryByShardSize` measures their memory.

@@ -45,5 +45,5 @@ The limit is off by default, because it makes writes slower and refuses every st
 In the second run, staging slowed to a third of its rate while the nodes lacked CPU, and the first wave was late. An attempt at a load average
 of up to 375 failed in its preload.
 
-[ablations.md](ablations.md) has seed 1 without a limit, and docs/performance.md has `standard`. The peak stays a quarter to a third below
+[ablations.md](ablations.md) has seed 1 without a limit, and [first-release-results.md](first-release-results.md) has `standard`. The peak stays a quarter to a third below
 the allowance, because the quotas of regions without demand for copies are unused, and idle copies get only 80% of each.

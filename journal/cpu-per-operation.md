@@ -1,7 +1,7 @@
 # CPU time per operation
 
 **Goal.** Per core: 4 times etcd's linearizable GETs, 2 times Kvrocks's pipelined GETs, 2 times etcd's replicated SETs.
-`benchmarks/peers` measures all of them with one load generator. docs/performance.md has the current figures.
+`benchmarks/peers` measures all of them with one load generator. [first-release-results.md](first-release-results.md) has the later figures.
 
 **Measuring.** On a shared machine one binary gave 135 to 192 µs per SET, so nothing could be learned there. The figures
 below come from otherwise idle virtual machines. Even on those, a SET costs about 15% more in a 15 s run than in a 10 s

@@ -34,7 +34,7 @@ membership entry, but not who knew of its commit, and had no write in between. `
 
 | Failure | Reports | Tests |
 | --- | --- | --- |
-| Late transfer message during a lease | [raft-rs 234](https://github.com/tikv/raft-rs/issues/234), [TiKV 1593](https://github.com/tikv/tikv/issues/1593) | `TestDelayedTransferDoesNotElectDuringLease`, `TestLeaderDoesNotVoteAgainstItsReader` |
+| Late transfer message during a lease | [raft-rs 234](https://github.com/tikv/raft-rs/issues/234), [TiKV 1593](https://github.com/tikv/tikv/issues/1593) | `TestDelayedTransferDoesNotElectDuringLease`, `TestLeaderElectedByReaderDoesNotCommitWithoutIt` |
 | Promise forgotten in a restart | [TiKV 15035](https://github.com/tikv/tikv/issues/15035) | `TestRestartedFollowerDoesNotVoteAgainstItsLeader`, `TestRestartedLeaderDoesNotVoteAgainstItsReader`. Replicas are never evicted from memory. |
 | Transferred lease resumed after a restart | [CockroachDB 7996](https://github.com/cockroachdb/cockroach/issues/7996) | `TestRestartedLeaderDoesNotResumeTransferredLease` |
 | Granting quorum replaced within one lease | [CockroachDB 132150](https://github.com/cockroachdb/cockroach/pull/132150) | `TestLeaseOfReplacedVotersDoesNotOverlapNewLeader` |
@@ -68,7 +68,7 @@ membership entry, but not who knew of its commit, and had no write in between. `
 | Cached route to a paused node | [CockroachDB 80713](https://github.com/cockroachdb/cockroach/issues/80713) | `TestCachedRouteToPausedLeaderIsReplaced` |
 | Snapshot separated from the hard state | [etcd 10219](https://github.com/etcd-io/etcd/issues/10219) | `TestPowerCutDuringSnapshotInstallation` |
 | Applied index and records disagree | [etcd 13967](https://github.com/etcd-io/etcd/pull/13967), [Dragonboat 156](https://github.com/lni/dragonboat/issues/156) | `TestPowerCutDuringApplyAndTruncation` |
-| Copied data not durable | [Pebble 787](https://github.com/cockroachdb/pebble/issues/787) | `TestPowerCutDuringCopy`. No file is ingested: chunks are ordinary batches. |
+| Copied data not durable | [Pebble 787](https://github.com/cockroachdb/pebble/issues/787) | `TestPowerCutDuringCopy`. [ingestion.md](ingestion.md) covers copies that are written as tables. |
 | Log truncated under a copy | [CockroachDB 81978](https://github.com/cockroachdb/cockroach/issues/81978), [YugabyteDB 1306](https://github.com/yugabyte/yugabyte-db/issues/1306) | `TestHandoffDuringCopyCausesNoSecondCopy` |
 | Stalled copy prevents truncation | [CockroachDB 76295](https://github.com/cockroachdb/cockroach/issues/76295) | `TestStalledCopyDoesNotPreventTruncation` |
 | Receiver overrun by many senders | [CockroachDB 74694](https://github.com/cockroachdb/cockroach/issues/74694), [Redpanda 5958](https://github.com/redpanda-data/redpanda/issues/5958) | `TestReceiverBoundsCopiesFromAllRegions` bounds the buffered bytes. Level-0 files and read latency need Pebble and real time, and are not covered. |

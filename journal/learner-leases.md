@@ -69,3 +69,16 @@ Each new safety rule has a mutant that ends in a stale read. Rule 9 hides the re
 About 41,000 simulator runs, over four stages of this work, had no stale read. Three reported lost or diverged state. In two of them both voters of a
 quorum were rolled back while no other node had seen their writes, and the third followed the accepted loss of four nodes. Seven recovered too slowly. In the two of those that I traced
 to a shard's leader, its apply worker had stalled and it did not step down. The last 13,000 runs had no slow recovery.
+
+## Write gaps by fault
+
+These are the worst of 40 runs in virtual time, with six holders and round trips of up to 250 ms. No other holder loses its lease.
+
+    go test ./test/protocol -run FaultsKeep -v -seed-offset N    # N = 1 to 20
+
+| Fault | Longest time without a write |
+| --- | --- |
+| A reader crashes, or loses its link to the leader | 1.9 s |
+| The leader crashes, alone or with a learner | 2.8 s |
+| A reader's node gets heartbeats but no shard messages | 3.9 s |
+| The same, and the leader crashes | 4.8 s |

@@ -3,7 +3,7 @@
 ## Problem
 
 A voter that restarts on an old copy of its disk can form a quorum with a lagging voter and lose an acknowledged write. Detection must not hold up a normal
-restart, even while a region is down or after every node has lost power. docs/internals/membership.md describes the result.
+restart, even while a region is down or after every node has lost power. docs/internals/rollback.md describes the present rules.
 
 ## Options
 

@@ -108,4 +108,4 @@ their key. No run had a violation. The runs of small 1 and standard 1 predate th
   standard 2 staged 0.71% against an estimate of 0.65%.
 - The 28 handoffs are explained in [demand-reports.md](demand-reports.md).
 
-docs/performance.md has the later runs on unseen seeds, under all four policies and with fewer retained copies.
+[first-release-results.md](first-release-results.md) has the later runs on unseen seeds, under all four policies and with fewer retained copies.

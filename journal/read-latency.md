@@ -4,7 +4,7 @@
 
 ## The benchmark
 
-`BenchmarkReadLatency` in `test/scale` gives the measured node cores of its own, and [docs/performance.md](../docs/performance.md#reads-under-load)
+`BenchmarkReadLatency` in `test/scale` gives the measured node cores of its own, and [first-release-results.md](first-release-results.md#reads-under-load)
 describes it. Two choices make it strict:
 
 - The peak is a closed loop without staging, so it has the largest batches and no background work.

@@ -35,7 +35,7 @@ conflict, the condition becomes true, and the first attempt applies.
 
 ## Measured
 
-- Shards of 1,000 and 1,000,000 records have the same latencies (docs/reference/commands.md). The node allocated the same per command:
+- Shards of 1,000 and 1,000,000 records have the same latencies ([first-release-results.md](first-release-results.md#commands)). The node allocated the same per command:
   `HGET` 307 and 310 bytes, `HSCAN` 3,758 and 3,770, `SCAN` 1,717 and 1,710, `XADD` 12,492 and 12,410.
 - The comparison with Valkey 9.1 passed its first 30 seeds of 3,000 steps, which looked too good. Three planted bugs (a trim off
   by one, no placeholder for `WATCH`, `EXPIRE GT` reversed) were each caught within 4 seeds.

@@ -1,6 +1,6 @@
 # Scale: what broke first
 
-docs/performance.md has the current figures, and [cluster-runs.md](cluster-runs.md) the later runs. These are the first attempts. Every figure is from a single run
+[first-release-results.md](first-release-results.md) has the later figures, and [cluster-runs.md](cluster-runs.md) the later runs. These are the first attempts. Every figure is from a single run
 unless it says otherwise, and the virtual machines differ in speed by up to a factor of 2.
 
 ## A follower's apply backlog killed 15 of 60 nodes

@@ -1,6 +1,6 @@
 # The staging storm on real processes
 
-**Problem.** The storm passed in virtual time, but had not run on an idle machine or on separate machines. docs/internals/staging.md has the
+**Problem.** The storm passed in virtual time, but had not run on an idle machine or on separate machines. [first-release-results.md](first-release-results.md#staging) has the
 commands, the hardware and the final figures. It passes with emulated links. On separate machines it went from failing both
 phases to passing the full link, and **the halved link in one of two runs** with 3 cores. The sections are in order of time.
 
@@ -119,7 +119,7 @@ This work also exposed an old stall of 8 s, when a whole fragment passed a strea
 
 ## Separate machines, second attempt
 
-docs/internals/staging.md has all four runs. They precede the last small changes: the false ceiling and the minimum queue length.
+[first-release-results.md](first-release-results.md#staging) has all four runs. They precede the last small changes: the false ceiling and the minimum queue length.
 The final code passed three of three runs in the namespaces (600 shards; halved: 89 to 90 against 79 ms, and 77% to 79% used).
 
 - With one core, the cores were up to 74% busy. Without live load, the tunnel and the machine's own services took 20% and the node 18%, a quarter of that in the search for other sources, which now runs only when the link has budget.

@@ -70,7 +70,7 @@ Not measured: on a slow disk, the next sync of the log waits for a checkpoint's 
 
 **A SET costs about a third less, and the target of 2 is missed in these runs.** The ratios are of medians. Throughput rose from
 25,200 to 37,200 and from 21,100 to 28,800 SETs a second. The old code needed 110 µs and reached 1.2 times etcd on an idle machine, so
-contention for memory hurts sunkv more than etcd. docs/performance.md has the current comparison. A run of 5 s includes few
+contention for memory hurts sunkv more than etcd. [first-release-results.md](first-release-results.md) has the later comparison. A run of 5 s includes few
 compactions, and afdae20 also defers them while all cores are busy.
 
 ## Each change beside the write buffer
@@ -133,7 +133,7 @@ turns of under a second. Four clusters of one binary then gave 134 to 142 µs. A
 | CPU µs per SET | 95.4 | 224.7 | 145.3 | 95.9 | 225.5 |
 | SETs a second | 39,600 | 18,800 | 29,300 | 40,100 | 19,400 |
 
-**That is 2.35 times etcd's work per core, from 1.55.** The commits between those two include other work. docs/performance.md has the current comparison.
+**That is 2.35 times etcd's work per core, from 1.55.** The commits between those two include other work. [first-release-results.md](first-release-results.md) has the later comparison.
 
 - **I expected fewer allocations and calls to gain 10%.** The misses only moved: a deferred message and an object from a free list are as
   cold as new memory, unless they are reused within microseconds. Hence the chunks.
