@@ -5,7 +5,7 @@ recorded. Commands and package paths are those of that release. [docs/performanc
 
 All figures are from shared virtual machines with AMD EPYC cores, whose speed varies by up to a factor of 2. "One machine" has
 32 cores and 126 GiB. A figure is from one run unless it says otherwise. [Benchmarking](../docs/reference/benchmarking.md) defines the metrics.
-[Staging](../docs/internals/staging.md) has the link budget, and [guarantees](../docs/guarantees.md) recovery from faults.
+Later sections have [the link budget](#staging) and [recovery from faults](#faults-on-real-processes).
 
 The scenarios' files are not in this repository; `sunkv scenario generate` writes [similar ones](../docs/reference/scenarios.md).
 
@@ -55,7 +55,7 @@ The compressed day penalizes `reactive`: a handoff of one second takes three min
 reaches 3.9% on day 2, when its copies exist. Seed 204 is from commit `c181997`, and the next two sections are of that age. The last two columns are from `90ef1de`, and include the waits for a processor.
 [What each part gains alone](ablations.md) is in the journal.
 
-![Share of slow reads through two days, for each policy](../docs/images/slow-reads.svg)
+![Share of slow reads through two days, for each policy](first-release-slow-reads.svg)
 
 The plot starts with the warm-up, and shows seed 203 for the two static policies: `go run ./benchmarks/plot *.json`.
 
@@ -105,7 +105,7 @@ and `baseline` is its [first complete version](baseline.md).
 | Result of each run | 5.8, 6.0, 6.9 | **1.54**, 2.13, **1.98** | 2.2, 2.4, 2.5 |
 
 Pipelined GET is at its target by the medians, and under it in two runs of three. Its cost is mostly system calls and misses of the processor's
-cache. The SET figure is that of a saturated node, which [holds writes](../docs/architecture.md) to batch them; a write costs more at a low
+cache. The SET figure is that of a saturated node, which [holds writes](write-cost.md) to batch them; a write costs more at a low
 load. The journal has the profiles of [reads](cpu-per-operation.md) and [writes](write-cost.md).
 
 ## Reads under load
@@ -222,7 +222,7 @@ The target of `full` is **not confirmed**. Nodes are sampled once a second: abou
 `max_leaderless_ms` is the nodes' own measure, and can be too low. That target is meant for links of 10,000 Mbit/s. `link_mbit_s` was raised
 to that before the failure, but the links stayed capped at 196 Mbit/s.
 
-Neither region came back. A region's return is measured only on [small clusters](../docs/guarantees.md).
+Neither region came back. A region's return is measured only on [small clusters](region-return.md).
 
 ### Throughput
 

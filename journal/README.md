@@ -1,0 +1,137 @@
+# Journal
+
+Each entry records one decision or experiment: the problem, the options, their numbers, and what failed. *Current* means that the decision stands.
+Figures, package names and test names are those of the entry's time, and older entries call a node lease a promise.
+[docs/](../docs/architecture.md) describes the product as it is.
+
+## Replication and leases
+
+| Entry | Status |
+| --- | --- |
+| [One event loop per node, with reads and I/O outside it](event-loop.md) | Current |
+| [Replicas are never ticked](no-ticks.md) | Current |
+| [Retrying a write inside the cluster](write-sessions.md) | Current |
+| [The write pause of a handoff](handoff-pause.md) | Current |
+| [Learners hold read leases](learner-leases.md) | Current |
+| [Reads of a changing key at a lease holder](tail-reads.md) | Current |
+| [Reads of hot keys](hot-keys.md) | Current |
+| [Heartbeats during long loop iterations](heartbeat-priority.md) | Current |
+| [Mass failover](mass-failover.md) | Current |
+| [A region's return](region-return.md) | Current |
+| [A machine fails at the peak](machine-failure.md) | Current |
+| [Cluster time and the retention of tokens](cluster-time.md) | Current |
+| [Routing](routing.md) | Partly superseded by [missing-shards](missing-shards.md): requests for missing shards |
+| [Peer transport](transport.md) | Current |
+
+## Damaged disks and recovery
+
+| Entry | Status |
+| --- | --- |
+| [Detecting an old disk](old-disks.md) | Partly superseded by [rollback-without-timeouts](rollback-without-timeouts.md) and [erasure](erasure.md): the quorums, the timeout and the deletion of old records |
+| [Rollback detection without timeouts](rollback-without-timeouts.md) | Partly superseded by [independent-check](independent-check.md): learners and copies after an accepted loss |
+| [Node identity, and when data may be deleted](erasure.md) | Partly superseded by [machine-failure](machine-failure.md): the reuse of orphans |
+| [A damaged manifest hid acknowledged writes](corrupt-manifest.md) | Partly superseded by [write-ahead-log](write-ahead-log.md): how a lost flush is detected |
+| [Replica checksums](replica-checksums.md) | Partly superseded by [independent-check](independent-check.md): when a check repairs |
+| [Deleting and replacing a shard everywhere](drop-and-recover.md) | Partly superseded by [catalog-recovery](catalog-recovery.md): the loss of the catalog |
+| [Recovering the catalog in place](catalog-recovery.md) | Current |
+| [Moving a backup in and out](backup.md) | Partly superseded by [restore-speed](restore-speed.md) and [partial-backups](partial-backups.md): the pacing of restores, and damaged files |
+| [Backups and restores that are incomplete](partial-backups.md) | Current |
+| [Restoring faster](restore-speed.md) | Current |
+
+## Membership and operation
+
+| Entry | Status |
+| --- | --- |
+| [Spreading members, settings and health](gossip.md) | Current |
+| [The slot map as a function of positions](slot-map.md) | Current |
+| [Creating a shard with one catalog write](catalog-creation.md) | Partly superseded by [missing-shards](missing-shards.md): the probes before a lookup |
+| [Requests for a shard that does not exist](missing-shards.md) | Current |
+| [Security and draining](security-and-draining.md) | Partly superseded by [client-changes](client-changes.md): password rotation |
+| [Dashboard data](dashboard.md) | Partly superseded by [status-conditions](status-conditions.md): handoff counts and failures |
+| [What makes the status degraded](status-conditions.md) | Current |
+
+## Placement
+
+| Entry | Status |
+| --- | --- |
+| [The forecast model](forecast-model.md) | Partly superseded by [copy-prices](copy-prices.md): hints and bulk imports |
+| [How forecasters are compared](forecast-backtest.md) | Current |
+| [Bringing demand to the leader](demand-reports.md) | Current |
+| [The planner](planner.md) | Partly superseded by [learner-placement](learner-placement.md) and [copy-prices](copy-prices.md): the voter rules and weights |
+| [Tuning the reactive policy](reactive.md) | Partly superseded by [learner-placement](learner-placement.md): the rule for recent holders |
+| [Where the write ratio goes](write-ratio.md) | Partly superseded by [learner-placement](learner-placement.md): the weights |
+| [Placing readers on learners](learner-placement.md) | Current |
+| [Pricing copies, sizing hints, and forgetting imports](copy-prices.md) | Current |
+| [Arrivals in a region without a copy](cold-arrivals.md) | Current |
+| [A limit on stored copies](copy-limit.md) | Current |
+
+## Staging and storage
+
+| Entry | Status |
+| --- | --- |
+| [Passes, streams and finding the changes](staging-protocol.md) | Partly superseded by [change-index](change-index.md): how a pass finds changes |
+| [A lagging voter copies into a spool](catch-up-spool.md) | Current |
+| [Pacing bulk traffic](link-budget.md) | Partly superseded by [staging-storm](staging-storm.md): the budget's share, and several sources per link |
+| [The staging storm on real processes](staging-storm.md) | Current |
+| [Finding changes without a scan](change-index.md) | Current |
+| [Copies as tables, and options for 1.9 TB](ingestion.md) | Current |
+| [Records and engines](storage-engines.md) | Partly superseded by [change-index](change-index.md), [purge](purge.md) and [write-ahead-log](write-ahead-log.md): the layout, deleting a copy, and syncs |
+| [Deleted data must leave the files](purge.md) | Current |
+| [One write-ahead log of our own](write-ahead-log.md) | Current |
+
+## Commands and clients
+
+| Entry | Status |
+| --- | --- |
+| [Record layout of Redis types](record-layout.md) | Partly superseded by [purge](purge.md) and [change-index](change-index.md): tombstones in scans |
+| [Sets, sorted sets and expiring fields](collections.md) | Current |
+| [Ordering pipelined commands](pipelining.md) | Current |
+| [The stalls of 7 to 11 s](maintenance-stall.md) | Current |
+| [Exactly-once writes in the Go client](go-client.md) | Partly superseded by [client-repeats](client-repeats.md) and [shared-tails](shared-tails.md): connections and stream tails |
+| [Repeats, cancellation and trimmed entries in clients](client-repeats.md) | Current |
+| [Clients during changes of nodes and passwords](client-changes.md) | Current |
+| [Many stream tails on one connection](shared-tails.md) | Current |
+| [Publish and subscribe](publish-subscribe.md) | Current |
+
+## Load and processor time
+
+| Entry | Status |
+| --- | --- |
+| [Overload](overload.md) | Partly superseded by [write-limiters](write-limiters.md): the set of limiters |
+| [Which limiters a write needs](write-limiters.md) | Current |
+| [Bounding the work of a request](work-bounds.md) | Current |
+| [Memory, disk space, descriptors and signals](resource-limits.md) | Current |
+| [Writes to records that are in no cache](uncached-writes.md) | Current |
+| [CPU time per write](write-cost.md) | Partly superseded by [write-ahead-log](write-ahead-log.md) and [write-limiters](write-limiters.md): the write buffer, prefetching and the hold |
+| [CPU time per operation](cpu-per-operation.md) | Partly superseded by [production-rate](production-rate.md): the figures. Prefetching was removed in 323c214 |
+| [CPU time at the production rate, and at saturation without the hold](production-rate.md) | Current |
+| [Read latency at 70% of the peak](read-latency.md) | Partly superseded by [runtime-ablations](runtime-ablations.md): heap growth, and the figures |
+| [What the pauses, the blocking calls and the collector's tuning gain](runtime-ablations.md) | Current |
+| [Clock, event loop and garbage collection](clock-and-event-loop.md) | Partly superseded by [runtime-ablations](runtime-ablations.md): the floor of heap growth |
+| [CPU time of an idle node](idle-cpu.md) | Current |
+| [Background work during a scenario](background-cpu.md) | Current |
+
+## Tests and tools
+
+| Entry | Status |
+| --- | --- |
+| [The simulator](simulator.md) | Partly superseded by [simulator-damage](simulator-damage.md): the faults and checks of disks and clocks |
+| [Simulating damaged volumes and wrong clocks](simulator-damage.md) | Current |
+| [Mutation tests of the lease rules](mutations.md) | Partly superseded by [learner-leases](learner-leases.md): rules 5, 7, 9, 10 and 11 |
+| [Failures that other stores have reported](hazards.md) | Current |
+| [The fault suite on real processes](fault-suite.md) | Partly superseded by [mass-failover](mass-failover.md): the verdict on a pause of all nodes |
+| [Independent check of the promises](independent-check.md) | Current |
+| [Checking ten million requests exactly](history-checker.md) | Current |
+| [A load generator for a 10 ms threshold](load-generator.md) | Current |
+| [Network emulator and fault injection](network-emulator.md) | Current |
+| [The benchmark on hundreds of machines](many-machines.md) | Current |
+
+## Measurements
+
+| Entry | Status |
+| --- | --- |
+| [Baseline](baseline.md) | Superseded by [first-release-results](first-release-results.md) |
+| [What each part gains alone](ablations.md) | Partly superseded by [learner-placement](learner-placement.md): the planner that it measured |
+| [Scale: what broke first](scale.md) | Partly superseded by [cluster-runs](cluster-runs.md) and [region-return](region-return.md): the runs, and the cause of the overload |
+| [Choosing machines for `large` and `full`](cluster-runs.md) | Current |
+| [Results of the first release](first-release-results.md) | Partly superseded by [docs/performance](../docs/performance.md): the figures that were measured again |
