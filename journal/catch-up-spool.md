@@ -1,6 +1,6 @@
 # A lagging voter copies into a spool
 
-**Problem.** The starting design updates a lagging voter's records in place, and installs the result as a snapshot.
+**Problem.** The first design updates a lagging voter's records in place, and installs the result as a snapshot.
 Working through the schedules before writing it showed two faults.
 
 1. Deadlock. The voter has copied part of a delta from leader L, at index i. L dies. X is elected with the lagging

@@ -1,6 +1,6 @@
 # Choosing machines for `large` and `full`
 
-**Problem.** `full` asks for 960 nodes on 960 machines. The machine time that remained allowed one attempt with about 960 cores
+**Problem.** `full` asks for 960 nodes on 960 machines. Its cost allowed one attempt with about 960 cores
 for half an hour, and starting 960 machines alone was expected to take a third of that. `large` had missed its target by a factor
 of 18 ([scale.md](scale.md)). [first-release-results.md](first-release-results.md) has the results. Every figure here is from one run.
 

@@ -1,7 +1,7 @@
 # Failures that other stores have reported
 
 **Problem.** Random faults find what they can reach. Many failures of other Raft stores needed one delayed message or a crash at one instant. So each of 42 reported
-kinds of failure has a scripted schedule in `test/hazards`. The links came with the project's design notes, and were not opened again for this work.
+kinds of failure has a scripted schedule in `test/protocol`. The links were collected earlier, and not opened again when the schedules were written.
 
 **Options.** Real processes cannot place a fault between two messages. A harness around bare replicas could, but would leave out the router, the disk guard and the
 copier, which take part in most of these failures. The tests run whole cores in virtual time, with a filter that drops, delays or duplicates single shard messages.

@@ -1,6 +1,6 @@
 # Replicas are never ticked
 
-**Problem.** Raft relies on ticks to repair a lost append or a lost commit index. The starting design ticks a leader for
+**Problem.** Raft relies on ticks to repair a lost append or a lost commit index. The first design ticks a leader for
 1 s after each proposal, with a heartbeat every 200 ms. Most writes of a chat workload are isolated, so each would be
 followed by 5 rounds to 2 followers and back: 20 messages on top of the write's own 8, on capped links.
 
