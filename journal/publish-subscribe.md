@@ -41,3 +41,15 @@ Connections are therefore split into one partition per processor, and the event 
   Every node gives the total: too high a count ends in a timeout, and too low a count in a silently incomplete answer.
 - Wrong guess: the Socket.IO test first expected order from cluster clients, and failed under the race detector. ioredis and node-redis give `PUBLISH` no key, so each message takes
   a random connection. For those two cases the test now checks only that each message arrives once.
+
+## Measured
+
+`go test ./benchmarks/fanout -bench Delivery -benchtime 1x -duration 4s` at `9bd4cd0`, three runs. Six nodes, the emulator and 10,000 subscribers share one idle machine with 32 cores.
+
+| Channels | Time beyond the one-way delay, p50 | p99 |
+| --- | --- | --- |
+| 1,000 | 0.8 to 0.9 ms | 1.6 to 2.0 ms |
+| 10 | 2.4 to 3.2 ms | 5.4 to 7.3 ms |
+| 1 | 5.1 to 6.9 ms | **13.3 to 15.2 ms** |
+
+One channel misses the 10 ms. Its p99 is the slowest of only eight bursts, and one process reads all 10,000 sockets. The shares of the nodes and of that process were not separated.

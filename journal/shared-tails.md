@@ -22,3 +22,12 @@ No replica can wake the tail of a missing shard, so it polls. A fixed pause of u
 That delay also hit a single tail, so the pause now grows with the node's number of tails.
 
 Wrong measurement: a window of 10 s showed no link traffic at all for idle tails. It lay between two waves of renewals. The benchmark now measures a whole period.
+
+## Measured
+
+`BenchmarkTails`, three alternating runs on an idle machine with 32 cores. Each tail has its own shard, and half are led in another region. An empty cluster uses 0.06 cores and 12 kB/s.
+
+| | GET p99 | Idle cores of all nodes | Idle link traffic |
+| --- | --- | --- | --- |
+| 300 tails, `ee8e0a5` | 106 to 119 ms | 0.18 to 0.22 | 44 kB/s |
+| 10,000 tails, `9bd4cd0` | 1.0 to 1.4 ms | 0.19 to 0.21 | 39 to 40 kB/s |
