@@ -134,6 +134,9 @@ func (b *Budget) sendReport() {
 		if link.sustainedDelayNs = usage.SustainedDelayNs; isLarge {
 			usage.SustainedDelayNs = min(usage.SustainedDelayNs, link.meanDelayNs+int64(maxDelayStep))
 		}
+		if link.isStarved(usage) {
+			link.sustainedDelayNs = max(link.sustainedDelayNs, usage.QueueDelayNs)
+		}
 		usage.setUrgency(link.findUrgency())
 		usages, isActive = append(usages, usage), isActive || usage.Urgency > 0
 		if isExpired {

@@ -17,9 +17,11 @@ const (
 	// spareShare is the part of the spare capacity that bulk traffic may use. The rest is headroom.
 	// A measured capacity excludes packet headers, for which a configured one must leave room, so it has measuredSpareShare.
 	spareShare         = 0.83
-	measuredSpareShare = 0.85
+	measuredSpareShare = 0.86
 	// liveSmoothing is the time constant of the average of live traffic.
 	liveSmoothing = 600 * time.Millisecond
+	// backlogDuration is how long after a saturation the delayed and repeated live traffic still arrives.
+	backlogDuration = 2 * time.Second
 
 	// A queueing delay above the larger of minDelayThreshold and the round trip over delayDivisor is congestion.
 	minDelayThreshold = 8 * time.Millisecond
@@ -98,6 +100,10 @@ func (c *congestion) observeRate(delivered float64, now mono.Time) {
 	c.noisy.observe(delivered, severeRatio, now)
 }
 
+func (c *congestion) isSevere(usage *Usage) bool {
+	return usage.SustainedDelayNs >= int64(severeDelay) && c.offeredRate > severeOverload*c.noisy.mean
+}
+
 func computeDeliveredRate(usage *Usage) float64 {
 	return max(float64(usage.LiveRate+usage.BulkRate), minCapacity)
 }
@@ -132,12 +138,7 @@ func newEstimator(configured float64, now mono.Time) *estimator {
 func (e *estimator) update(usage *Usage, now mono.Time) {
 	elapsed := min(now.Sub(e.updateTime), time.Second)
 	e.updateTime = now
-	smoothing := liveSmoothing
-	if e.congestion != nil || e.shortfall != nil {
-		// A queue delivers live traffic late and then in a burst, which says little of its rate.
-		smoothing *= 4
-	}
-	e.liveRate += (float64(usage.LiveRate) - e.liveRate) * (1 - math.Exp(-elapsed.Seconds()/smoothing.Seconds()))
+	liveRate := e.observeLiveRate(float64(usage.LiveRate), elapsed, now)
 	delay, roundTrip := time.Duration(usage.QueueDelayNs), time.Duration(usage.RoundTripNs)
 	if delay > max(minDelayThreshold, roundTrip/delayDivisor) {
 		e.observeCongestion(usage, now)
@@ -152,7 +153,28 @@ func (e *estimator) update(usage *Usage, now mono.Time) {
 	if e.ceilingTime != 0 && e.capacity <= e.ceiling {
 		share = measuredSpareShare
 	}
-	e.budget = max(share*(e.capacity-e.liveRate)-drainRate, e.capacity*floorShares[usage.Urgency])
+	if e.congestion != nil && e.congestion.hasSetCeiling && e.congestion.isSevere(usage) && e.hasBacklog(now) {
+		// A sender with its own queue drains it only with the rate that the others leave.
+		share = 0
+	}
+	e.budget = max(share*(e.capacity-liveRate)-drainRate, e.capacity*floorShares[usage.Urgency])
+}
+
+// observeLiveRate returns the rate that the budget leaves to live traffic. A queue delivers that traffic late and then in
+// a burst, which needs the link at once but says little of its average.
+func (e *estimator) observeLiveRate(rate float64, elapsed time.Duration, now mono.Time) float64 {
+	smoothing := liveSmoothing
+	if e.congestion != nil || e.shortfall != nil || e.hasBacklog(now) {
+		smoothing *= 4
+	}
+	if e.liveRate += (rate - e.liveRate) * (1 - math.Exp(-elapsed.Seconds()/smoothing.Seconds())); e.hasBacklog(now) {
+		return max(e.liveRate, rate)
+	}
+	return e.liveRate
+}
+
+func (e *estimator) hasBacklog(now mono.Time) bool {
+	return e.ceilingTime != 0 && now.Sub(e.ceilingTime) < backlogDuration
 }
 
 // observeShortfall starts to time a steady rate before a heartbeat reports the queue, which takes longest when the
@@ -201,9 +223,8 @@ func (e *estimator) observeCongestion(usage *Usage, now mono.Time) {
 	if !current.hasLoweredCapacity {
 		return
 	}
-	isSevere := usage.SustainedDelayNs >= int64(severeDelay) && current.offeredRate > severeOverload*current.noisy.mean
 	// A rate below the lowered estimate is the effect of that estimate.
-	if rate := current.noisy.mean; isSevere && now.Sub(current.noisy.startTime) >= confirmDuration && rate*severeRatio > e.capacity {
+	if rate := current.noisy.mean; current.isSevere(usage) && now.Sub(current.noisy.startTime) >= confirmDuration && rate*severeRatio > e.capacity {
 		// A link delivers no more than its capacity, so the highest mean is the best.
 		if !current.hasSetCeiling || rate > e.ceiling {
 			e.setCeiling(rate, now)

@@ -136,3 +136,26 @@ func TestEstimateGrowsForBudgetThatIsSpentAsLiveTraffic(t *testing.T) {
 		t.Errorf("capacity is %.0f after 5s without queueing, expected at least %.0f", e.capacity, 10*initialCapacity)
 	}
 }
+
+func TestBudgetYieldsToTheBacklogOfASaturatedLink(t *testing.T) {
+	e, now := newEstimator(1e6, 0), mono.Time(0)
+	update := func(count int, liveRate, bulkRate float32, delay time.Duration) {
+		for range count {
+			now = now.Add(activeInterval)
+			e.update(&Usage{
+				LiveRate: liveRate, BulkRate: bulkRate, RequestedRate: 7.5e5, Urgency: uint32(UrgencyBackground),
+				RoundTripNs: 70e6, QueueDelayNs: int64(delay), SustainedDelayNs: int64(delay),
+			}, now)
+		}
+	}
+	update(40, 1e5, 7.5e5, 0)
+	if update(6, 1e5, 4e5, 100*time.Millisecond); e.budget > 3e4 {
+		t.Errorf("the budget is %.0f while a queue remains, expected the floor of 25000", e.budget)
+	}
+	if update(3, 4.5e5, 2e4, 0); e.budget > 5e4 {
+		t.Errorf("the budget is %.0f beside a burst of live traffic, expected at most the spare 50000", e.budget)
+	}
+	if update(30, 1e5, 3.4e5, 0); e.budget < 3.3e5 {
+		t.Errorf("the budget is %.0f after the backlog, expected at least 330000", e.budget)
+	}
+}

@@ -146,6 +146,12 @@ func (l *Link) Charge(byteCount int) {
 	l.requestedBytes += int64(byteCount)
 }
 
+// isStarved reports whether the bytes in flight take twice as long as the window allows, at the rate of usage. That confirms
+// one late heartbeat: the next one waits in the same queue.
+func (l *Link) isStarved(usage *Usage) bool {
+	return float64(l.inFlightBytes) > 2*float64(usage.BulkRate)*(l.RoundTrip()+windowMargin).Seconds()
+}
+
 func (l *Link) recordRefusal(urgency Urgency) {
 	if urgency > l.findUrgency() {
 		l.budget.scheduleReport()
