@@ -79,6 +79,8 @@ type Batch interface {
 type IndexedBatch interface {
 	Batch
 	Reader
+	// SkipCache keeps Commit from caching the written records, so that they evict no others.
+	SkipCache()
 }
 
 // BulkBatch is an atomic group of many new records, which are written to the disk only once and are not held in memory.

@@ -131,7 +131,7 @@ func applyWrite(update *txn, machine kv.StateMachine, write *shard.Write) entryR
 	update.SetIndex(update.state.Index)
 	if write.IsLoad {
 		// The proposer has validated the payload, and every replica would stop at the same record.
-		_ = shard.VisitRecords(write.Payload, update.Put)
+		update.LoadRecords(func(visit func(key, value []byte)) { _ = shard.VisitRecords(write.Payload, visit) })
 		return entryResult{}
 	}
 	return entryResult{result: machine.Apply(update, write.Payload)}

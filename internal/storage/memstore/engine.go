@@ -90,6 +90,8 @@ func (e *Engine) NewBatch() storage.Batch { return &memoryBatch{engine: e} }
 // NewIndexedBatch implements storage.Engine.
 func (e *Engine) NewIndexedBatch() storage.IndexedBatch { return &memoryBatch{engine: e} }
 
+func (*memoryBatch) SkipCache() {}
+
 // NewSnapshot implements storage.Engine.
 func (e *Engine) NewSnapshot() storage.Snapshot { return e.currentTree() }
 

@@ -49,6 +49,8 @@ type indexedBatch struct {
 	// sorted holds the first sortedCount writes in an indexed batch of Pebble. It is nil until a scan needs it.
 	sorted      *pebbleBatch
 	sortedCount int
+	// maxRecordKey is the greatest written key under storage.PrefixData.
+	maxRecordKey []byte
 }
 
 func (e *pebbleEngine) NewIndexedBatch() storage.IndexedBatch {
@@ -63,6 +65,9 @@ func (b *indexedBatch) add(write pendingWrite) {
 	key := unsafe.String(unsafe.SliceData(write.key), len(write.key))
 	if index, exists := b.latest[key]; exists {
 		b.writes[index].isReplaced = true
+	}
+	if isCacheable(write.key) && key > string(b.maxRecordKey) {
+		b.maxRecordKey = write.key
 	}
 	b.latest[key], b.writes = len(b.writes), append(b.writes, write)
 }
@@ -83,6 +88,8 @@ func (b *indexedBatch) DeleteRange(lower, upper []byte) {
 	}))
 }
 
+func (b *indexedBatch) SkipCache() { b.keepValues = false }
+
 func (b *indexedBatch) SizeBytes() int { return len(b.arena) }
 
 func (b *indexedBatch) Get(key, buffer []byte) ([]byte, bool, error) {
@@ -93,6 +100,9 @@ func (b *indexedBatch) Get(key, buffer []byte) ([]byte, bool, error) {
 }
 
 func (b *indexedBatch) Scan(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) error {
+	if isCacheable(lower) && isCacheable(upper) && bytes.Compare(lower, b.maxRecordKey) > 0 {
+		return b.engine.Scan(lower, upper, reverse, visit)
+	}
 	if b.sorted == nil {
 		b.sorted = &pebbleBatch{engine: b.engine, batch: b.engine.db.NewIndexedBatch()}
 	}
