@@ -39,6 +39,9 @@ type Inspection struct {
 	OrphanOf topology.NodeID
 }
 
+// MaxLoadBytes is the size of the pending loads above which a leader refuses more. No client waits behind them.
+const MaxLoadBytes = 32 << 20
+
 // Progress is what the leader knows of another member.
 type Progress struct {
 	// IsCaughtUp reports that the member's node is responsive, and that it follows the log and lags by little.

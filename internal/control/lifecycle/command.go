@@ -107,7 +107,7 @@ func (s *Service) executeCommand(command *Command, reply func(error)) {
 	case command.Action == Command_ACTION_BARRIER:
 		s.runBarrier(id, reply)
 	case command.Action == Command_ACTION_LOAD:
-		s.proposeLoad(status.Config, command.Records, reply)
+		s.acceptLoad(status.Config, command.Records, reply)
 	case status.IsChanging:
 		reply(shard.ErrBusy)
 	case command.Action == Command_ACTION_SET_PHASE:
@@ -145,15 +145,13 @@ func (s *Service) runBarrier(id shard.ID, done func(error)) {
 	s.config.Host.Read(id, request, func(outcome shard.Outcome, _ []byte) { done(convertOutcome(outcome)) })
 }
 
-// proposeLoad needs no session: a shard loads one Origin, so storing a record again changes nothing.
-func (s *Service) proposeLoad(config *shard.Config, records []byte, done func(error)) {
+func (s *Service) acceptLoad(config *shard.Config, records []byte, done func(error)) {
 	if err := shard.VisitRecords(records, func(_, _ []byte) {}); err != nil || config.Phase() != shard.Phase_PHASE_LOADING {
 		// A concurrent restore of the same Origin may have completed the shard.
 		done(err)
 		return
 	}
-	write := &shard.Write{IsLoad: true, Payload: records}
-	s.config.Host.Propose(config.ShardID(), write, func(outcome shard.Outcome, _ []byte) { done(convertOutcome(outcome)) })
+	s.queueLoad(config.ShardID(), records, done)
 }
 
 // updateSettings proposes a change, and returns shard.ErrBusy so that the sender asks again for its result.

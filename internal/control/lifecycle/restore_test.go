@@ -72,8 +72,7 @@ func TestRestoreReturnsLeadershipAfterAnElection(t *testing.T) {
 	f.After(7*time.Second, func() { f.Restart(home) })
 	_, err := restoreBackup(f.newOperator("tokyo"), file)
 	f.requireSuccess(err)
-	f.WaitUntil("frankfurt leads", 20*time.Second, func() bool {
-		status, _ := home.Host.Status(f.findShard("frankfurt", "s"))
-		return status.IsLeader
-	})
+	if status, _ := home.Host.Status(f.findShard("frankfurt", "s")); !status.IsLeader {
+		t.Fatal("the restore returned before frankfurt led the shard")
+	}
 }

@@ -108,6 +108,7 @@ type Service struct {
 	isFinishing map[shard.ID]bool
 	exports     map[uint64]*export
 	loadWindow  loadWindow
+	loadQueues  map[shard.ID]*loadQueue
 	pacers      map[string]*pacer
 
 	commands, queries, shardLists, pulls, permits, catalogQueries *peer.Method
@@ -117,7 +118,7 @@ type Service struct {
 func New(config Config) (*Service, error) {
 	s := &Service{
 		config: config, deletions: make(map[shard.ID]*Notice), isFinishing: make(map[shard.ID]bool),
-		exports: make(map[uint64]*export), pacers: make(map[string]*pacer),
+		exports: make(map[uint64]*export), pacers: make(map[string]*pacer), loadQueues: make(map[shard.ID]*loadQueue),
 	}
 	loop, network := config.Loop, config.Network
 	s.commands = peer.NewMethod(loop, network, kindCommand, s.serveCommand)

@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"sunkv/internal/control/backupfile"
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
@@ -51,6 +52,7 @@ func (o *Operator) completeLoad(leader *CommandReply, iterate recordIterator) er
 	err = iterate(func(key, value []byte) (err error) {
 		if len(chunk) >= chunkBytes {
 			err = flush()
+			chunk = make([]byte, 0, chunkBytes+chunkBytes/16)
 		}
 		chunk = shard.AppendRecord(chunk, key, value)
 		return err
@@ -65,9 +67,34 @@ func (o *Operator) completeLoad(leader *CommandReply, iterate recordIterator) er
 		})
 	}
 	if err == nil {
-		_, err = o.runCommand(string(leader.Config.Name), &Command{ShardId: leader.Config.Id, Action: Command_ACTION_SET_PHASE, Phase: shard.Phase_PHASE_SERVING})
+		leader, err = o.runCommand(string(leader.Config.Name), &Command{ShardId: leader.Config.Id, Action: Command_ACTION_SET_PHASE, Phase: shard.Phase_PHASE_SERVING})
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return o.runStep(func(done func(error)) {
+		o.service.waitForHomeLeader(leader, o.service.config.Loop.Now().Add(commandTimeout), done)
+	})
+}
+
+// waitForHomeLeader waits for returnLeadership while the first voter's node is live, until deadline. The shard serves
+// meanwhile, so done never gets an error.
+func (s *Service) waitForHomeLeader(leader *CommandReply, deadline mono.Time, done func(error)) {
+	home := leader.Config.FindReplica(1).Node()
+	if home == 0 || uint64(home) == leader.Leader || s.config.Topology.Health(home) != topology.Live || s.config.Loop.Now() >= deadline {
+		done(nil)
+		return
+	}
+	s.runAfter(retryDelay, func() {
+		barrier := &Command{ShardId: leader.Config.Id, Action: Command_ACTION_BARRIER}
+		s.runCommand(string(leader.Config.Name), barrier, commandTimeout, func(reply *CommandReply, err error) {
+			if err != nil {
+				done(nil)
+			} else {
+				s.waitForHomeLeader(reply, deadline, done)
+			}
+		})
+	})
 }
 
 // pusher keeps a window of loads in flight, on the event loop. They may apply in any order.

@@ -25,7 +25,8 @@ const (
 
 	maxMessageBytes  = 256 << 10
 	maxInflightCount = 1024
-	maxInflightBytes = 8 << 20
+	// maxInflightBytes per round trip is the highest rate at which a follower receives one shard.
+	maxInflightBytes = shard.MaxLoadBytes
 	maxApplyingBytes = 1 << 20
 	never            = mono.Time(math.MaxInt64)
 )

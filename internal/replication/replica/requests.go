@@ -50,7 +50,11 @@ func (q *requests) hasRecentRefusal() bool {
 }
 
 func (q *requests) queueWrite(write *shard.Write, done func(shard.Outcome, []byte)) {
-	if q.writeBytes > maxShardWriteBytes || len(q.queued)+len(q.unapplied) >= maxShardRequestCount {
+	maxBytes := maxShardWriteBytes
+	if write.IsLoad {
+		maxBytes = shard.MaxLoadBytes
+	}
+	if q.writeBytes > maxBytes || len(q.queued)+len(q.unapplied) >= maxShardRequestCount {
 		q.reply(done, shard.OutcomeOverloaded, nil)
 		return
 	}
