@@ -47,6 +47,8 @@ var (
 const (
 	checkedKeyCount = 500
 	checkerCount    = 512
+	// readerCount concurrent reads are divided among the shards.
+	readerCount = 24
 )
 
 func main() {
@@ -172,21 +174,28 @@ func checkShards(ctx context.Context, cluster *devcluster.Cluster) (homeCount in
 }
 
 func checkValues(ctx context.Context, pool *respclient.Pool, shardIndex int) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(max(readerCount / *shardCount, 1))
 	for firstIndex := 0; firstIndex < *keyCount; firstIndex += checkedKeyCount {
-		var keys []string
-		for keyIndex := firstIndex; keyIndex < min(firstIndex+checkedKeyCount, *keyCount); keyIndex++ {
-			keys = append(keys, formatKey(shardIndex, keyIndex))
-		}
-		var call respclient.Call
-		call.AddCommand("MGET", len(keys))
-		call.AddStrings(keys...)
-		if err := loadgen.RetryRequest(ctx, loadgen.IsRetryable, func(int) error { return pool.Do(&call) }); err != nil {
-			return fmt.Errorf("read %s: %w", keys[0], err)
-		}
-		for index, key := range keys {
-			if value := call.Tokens[1+index].Text; !bytes.Equal(value, generateValue(key)) {
-				return fmt.Errorf("key %s has the wrong value %.40q", key, value)
-			}
+		group.Go(func() error { return checkKeyRange(ctx, pool, shardIndex, firstIndex) })
+	}
+	return group.Wait()
+}
+
+func checkKeyRange(ctx context.Context, pool *respclient.Pool, shardIndex, firstIndex int) error {
+	var keys []string
+	for keyIndex := firstIndex; keyIndex < min(firstIndex+checkedKeyCount, *keyCount); keyIndex++ {
+		keys = append(keys, formatKey(shardIndex, keyIndex))
+	}
+	var call respclient.Call
+	call.AddCommand("MGET", len(keys))
+	call.AddStrings(keys...)
+	if err := loadgen.RetryRequest(ctx, loadgen.IsRetryable, func(int) error { return pool.Do(&call) }); err != nil {
+		return fmt.Errorf("read %s: %w", keys[0], err)
+	}
+	for index, key := range keys {
+		if value := call.Tokens[1+index].Text; !bytes.Equal(value, generateValue(key)) {
+			return fmt.Errorf("key %s has the wrong value %.40q", key, value)
 		}
 	}
 	return nil
