@@ -31,6 +31,8 @@ type hello struct {
 	// To is the node that the dialer expects, or 0 if it only asks who listens.
 	To    topology.NodeID `json:"to,string,omitempty"`
 	Class peer.Class      `json:"class,omitempty"`
+	// LaneIndex tells the dialer's concurrent bulk connections apart.
+	LaneIndex uint8 `json:"lane,omitempty"`
 	// ConnectionID tells the dialer's successive connections apart.
 	ConnectionID uint32 `json:"connection,omitempty"`
 	// Rejection is the acceptor's reason to refuse the connection.

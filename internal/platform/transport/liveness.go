@@ -57,7 +57,7 @@ func (t *Transport) startRefresh(added *remote) {
 // refreshLiveness acknowledges each peer's bytes, unless the packets of this node's heartbeats do so.
 func (t *Transport) refreshLiveness() {
 	for _, target := range t.refreshed {
-		s, r := target.senders[peer.ClassLiveness], target.receivers[peer.ClassLiveness]
+		s, r := target.senders[peer.ClassLiveness], target.receivers[connectionKey{class: peer.ClassLiveness}]
 		if r != nil {
 			r.reverse.Store(s)
 			if s == nil || !s.canCarryAck() || r.measureAckAge() >= livenessAckDelay {
@@ -72,7 +72,7 @@ func (t *Transport) refreshLiveness() {
 
 // carryAck adds a kindAck to the pending frames, about once per refreshInterval.
 func (s *sender) carryAck() {
-	if r := s.remote.receivers[peer.ClassLiveness]; r != nil && r.measureAckAge() >= refreshInterval/2 && s.canCarryAck() {
+	if r := s.remote.receivers[connectionKey{class: peer.ClassLiveness}]; r != nil && r.measureAckAge() >= refreshInterval/2 && s.canCarryAck() {
 		s.enqueue(kindAck, r.takeCarriedAck())
 	}
 }

@@ -55,7 +55,7 @@ func TestHeartbeatsCarryAcknowledgements(t *testing.T) {
 			return true
 		})
 		b.runOnLoop(func() {
-			if r := b.remotes[a.self.ID].receivers[peer.ClassLiveness]; r != nil {
+			if r := b.remotes[a.self.ID].receivers[connectionKey{class: peer.ClassLiveness}]; r != nil {
 				r.ackMutex.Lock()
 				defer r.ackMutex.Unlock()
 				directlyAckedBytes = r.receivedBytes - uint64(r.unackedBytes)

@@ -43,6 +43,8 @@ type receiver struct {
 	post func(callback func())
 	// reverse is the liveness sender to the dialer, if this connection is of that class too.
 	reverse atomic.Pointer[sender]
+	// nextPosition belongs to the loop.
+	nextPosition position
 
 	ackMutex      sync.Mutex
 	ackTimer      *time.Timer
@@ -113,22 +115,26 @@ func (r *receiver) answerHello() (helloBytes int, err error) {
 	return helloBytes, err
 }
 
-// register records the dialer, and closes its previous connection of this class. It runs on the loop.
+// register records the dialer, and closes its previous connection of this class and lane. It runs on the loop.
 func (r *receiver) register() {
 	source := r.transport.recordNode(r.dialer.Node)
 	if r.dialer.Class == peer.ClassLiveness {
 		r.transport.startRefresh(source)
 	}
-	slot := &source.receivers[r.dialer.Class]
-	if *slot != nil {
-		(*slot).close()
+	key := connectionKey{r.dialer.Class, r.dialer.LaneIndex}
+	if previous := source.receivers[key]; previous != nil {
+		previous.close()
 	}
-	*slot = r
+	source.receivers[key] = r
+	if r.dialer.Class == peer.ClassBulk && r.dialer.BootID != source.merger.bootID {
+		source.merger = laneMerger{bootID: r.dialer.BootID, held: map[uint64]frame{}}
+	}
 }
 
 func (r *receiver) unregister() {
-	if slot := &r.transport.remotes[r.dialer.Node.ID].receivers[r.dialer.Class]; *slot == r {
-		*slot = nil
+	key := connectionKey{r.dialer.Class, r.dialer.LaneIndex}
+	if receivers := r.transport.remotes[r.dialer.Node.ID].receivers; receivers[key] == r {
+		delete(receivers, key)
 	}
 }
 
@@ -193,10 +199,14 @@ func (r *receiver) deliver(frames []frame) {
 			r.close()
 			return
 		}
-		r.transport.dispatch(received.kind, peer.Message{
-			From: r.dialer.Node.ID, FromBoot: r.dialer.BootID, Class: r.dialer.Class, Payload: received.payload,
-		})
+		r.mergeFrame(received)
 	}
+}
+
+func (r *receiver) dispatchFrame(received frame) {
+	r.transport.dispatch(received.kind, peer.Message{
+		From: r.dialer.Node.ID, FromBoot: r.dialer.BootID, Class: r.dialer.Class, Payload: received.payload,
+	})
 }
 
 func (r *receiver) recordReceived(byteCount int) {

@@ -34,9 +34,11 @@ type sender struct {
 	remote    *remote
 	class     peer.Class
 	counters  *byteCounters
-	// isUnflushed belongs to the loop.
-	isUnflushed bool
-	wakeWriter  chan struct{}
+	laneIndex uint8
+	// isUnflushed and nextPosition belong to the loop.
+	isUnflushed  bool
+	nextPosition position
+	wakeWriter   chan struct{}
 
 	mutex sync.Mutex
 	// pending holds the bytes that no write has taken, and unackedBytes counts those taken but not acknowledged.
@@ -62,14 +64,10 @@ func newSender(transport *Transport, remote *remote, class peer.Class) *sender {
 	}
 }
 
-func (s *sender) enqueue(kind peer.Kind, payload []byte) bool {
+func (s *sender) enqueue(kind peer.Kind, payload []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.pending)+s.unackedBytes >= maxQueuedBytes[s.class] {
-		return false
-	}
 	s.pending = appendFrame(s.pending, kind, payload)
-	return true
 }
 
 func (s *sender) countQueuedBytes() int {
@@ -149,6 +147,9 @@ func (s *sender) run() {
 		} else {
 			s.dropQueue()
 		}
+		if s.class == peer.ClassBulk {
+			s.remote.lanes.closeCount.Add(1)
+		}
 		redialInterval := minRedialInterval
 		if errors.Is(err, errRejected) {
 			redialInterval = rejectedRedialInterval
@@ -181,6 +182,7 @@ func (s *sender) transmit(connection *dialedConnection) error {
 
 	greeting := s.transport.newHello()
 	greeting.To, greeting.Class, greeting.ConnectionID = s.remote.node.Load().ID, s.class, connection.id
+	greeting.LaneIndex = s.laneIndex
 	encodedGreeting := greeting.encode()
 	s.mutex.Lock()
 	s.pending, s.connection = append(encodedGreeting, s.pending...), connection

@@ -3,7 +3,7 @@
 // A node dials one connection per peer and class when it first sends there. Frames flow from the dialer to the
 // acceptor, and counts of received bytes flow back; for the liveness class, they mostly accompany the acceptor's own
 // heartbeats. A connection whose bytes stay unacknowledged is replaced, and its messages are dropped: the protocols
-// above resend what they still need.
+// above resend what they still need. The bulk class may use several connections; see lanes.go.
 package transport
 
 import (
@@ -77,11 +77,19 @@ type byteCounters struct{ sent, received atomic.Uint64 }
 
 type regionTraffic [peer.ClassCount]byteCounters
 
+type connectionKey struct {
+	class     peer.Class
+	laneIndex uint8
+}
+
 // remote is a known peer. Only node may be used outside the loop.
 type remote struct {
 	node      atomic.Pointer[topology.Node]
 	senders   [peer.ClassCount]*sender
-	receivers [peer.ClassCount]*receiver
+	receivers map[connectionKey]*receiver
+	// lanes and merger handle the bulk class, which has no element in senders.
+	lanes  laneSet
+	merger laneMerger
 	// isRefreshed reports that Transport.refreshed holds this peer.
 	isRefreshed bool
 }
@@ -151,23 +159,30 @@ func (t *Transport) Send(to topology.NodeID, class peer.Class, kind peer.Kind, p
 	if target == nil {
 		return false
 	}
+	if class == peer.ClassBulk {
+		return t.sendBulk(target, kind, payload)
+	}
 	if target.senders[class] == nil {
 		target.senders[class] = newSender(t, target, class)
 		if class == peer.ClassLiveness {
 			t.startRefresh(target)
 		}
 	}
-	sender := target.senders[class]
-	if !sender.enqueue(kind, payload) {
+	if target.senders[class].countQueuedBytes() >= maxQueuedBytes[class] {
 		return false
 	}
+	t.enqueue(target.senders[class], kind, payload)
+	return true
+}
+
+func (t *Transport) enqueue(sender *sender, kind peer.Kind, payload []byte) {
+	sender.enqueue(kind, payload)
 	if !sender.isUnflushed {
 		sender.isUnflushed = true
 		if t.unflushed = append(t.unflushed, sender); len(t.unflushed) == 1 {
 			t.config.Loop.Defer(t.flush)
 		}
 	}
-	return true
 }
 
 func (t *Transport) flushSenders() {
@@ -209,7 +224,10 @@ func (t *Transport) QueuedBytes(to topology.NodeID, class peer.Class) int {
 	if to == t.config.Self.ID {
 		return t.selfQueuedBytes[class]
 	}
-	if target := t.remotes[to]; target != nil && target.senders[class] != nil {
+	switch target := t.remotes[to]; {
+	case target != nil && class == peer.ClassBulk:
+		return target.lanes.countQueuedBytes()
+	case target != nil && target.senders[class] != nil:
 		return target.senders[class].countQueuedBytes()
 	}
 	return 0
@@ -231,7 +249,7 @@ func (t *Transport) findCounters(region string, class peer.Class) *byteCounters 
 
 // AddNode implements peer.Network. While a node is connected to this one, the address that it stated itself is kept.
 func (t *Transport) AddNode(node topology.Node) {
-	if known := t.remotes[node.ID]; known == nil || known.receivers == [peer.ClassCount]*receiver{} {
+	if known := t.remotes[node.ID]; known == nil || len(known.receivers) == 0 {
 		t.recordNode(node)
 	}
 }
@@ -239,7 +257,7 @@ func (t *Transport) AddNode(node topology.Node) {
 func (t *Transport) recordNode(node topology.Node) *remote {
 	known := t.remotes[node.ID]
 	if known == nil {
-		known = &remote{}
+		known = &remote{receivers: map[connectionKey]*receiver{}}
 		t.remotes[node.ID] = known
 	}
 	known.node.Store(&node)

@@ -191,7 +191,7 @@ func TestIdleConnectionClosesAndReopens(t *testing.T) {
 		a.send(2, nil)
 		testwait.Receive(t, b.received)
 		testwait.Until(t, "the connection is closed", func() (isClosed bool) {
-			b.runOnLoop(func() { isClosed = b.remotes[1].receivers[peer.ClassReplication] == nil })
+			b.runOnLoop(func() { isClosed = len(b.remotes[1].receivers) == 0 })
 			return isClosed
 		})
 	}

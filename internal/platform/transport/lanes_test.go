@@ -1,0 +1,112 @@
+package transport
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/testing/testwait"
+)
+
+const bulkMessageBytes = 128 << 10
+
+// sendBulkRange queues the messages numbered from first up to end in one loop iteration, so that they overflow a lane.
+func (n *testNode) sendBulkRange(t *testing.T, first, end uint32) {
+	n.runOnLoop(func() {
+		for number := first; number < end; number++ {
+			payload := make([]byte, bulkMessageBytes)
+			if binary.BigEndian.PutUint32(payload, number); !n.Send(2, peer.ClassBulk, testKind, payload) {
+				t.Errorf("message %d was refused", number)
+			}
+		}
+	})
+}
+
+// requireBulkRange ignores the messages before first.
+func (n *testNode) requireBulkRange(t *testing.T, first, end uint32) {
+	t.Helper()
+	for expected := first; expected < end; {
+		switch number := binary.BigEndian.Uint32(testwait.Receive(t, n.received).Payload); {
+		case number == expected:
+			expected++
+		case number >= first:
+			t.Fatalf("received message %d: expected %d", number, expected)
+		}
+	}
+}
+
+func (n *testNode) waitUntilLanesClose(t *testing.T) {
+	t.Helper()
+	testwait.Until(t, "all lanes are closed", func() (isClosed bool) {
+		n.runOnLoop(func() {
+			isClosed = !slices.ContainsFunc(n.remotes[2].lanes.senders, func(lane *sender) bool {
+				lane.mutex.Lock()
+				defer lane.mutex.Unlock()
+				return lane.isRunning
+			})
+		})
+		return isClosed
+	})
+}
+
+func TestBulkMessagesOverflowIntoLanesAndStayInOrder(t *testing.T) {
+	const messageCount = (maxLaneCount + 2) * laneBytes / bulkMessageBytes
+	a, b := startPair(t, Config{})
+	for _, step := range []struct{ first, end, laneCount uint32 }{{0, 4, 1}, {4, messageCount, maxLaneCount}} {
+		a.sendBulkRange(t, step.first, step.end)
+		b.requireBulkRange(t, step.first, step.end)
+		b.runOnLoop(func() {
+			if connectionCount := len(b.remotes[1].receivers); connectionCount != int(step.laneCount) {
+				t.Errorf("%d messages used %d connections: expected %d", step.end, connectionCount, step.laneCount)
+			}
+		})
+	}
+}
+
+func TestBulkMessagesResumeAfterALaneFails(t *testing.T) {
+	a, b := startPair(t, Config{IdleTimeout: 100 * time.Millisecond})
+	unblock := make(chan struct{})
+	b.runOnLoop(func() {
+		b.Handle(testKind+1, func(peer.Message) {
+			b.remotes[1].receivers[connectionKey{class: peer.ClassBulk}].close()
+			<-unblock
+		})
+	})
+	a.runOnLoop(func() { a.Send(2, peer.ClassBulk, testKind+1, nil) })
+	a.sendBulkRange(t, 0, 60)
+	testwait.Until(t, "a lane has closed", func() (hasClosed bool) {
+		a.runOnLoop(func() { hasClosed = a.remotes[2].lanes.closeCount.Load() > 0 })
+		return hasClosed
+	})
+	close(unblock)
+	a.waitUntilLanesClose(t)
+	a.sendBulkRange(t, 60, 70)
+	b.requireBulkRange(t, 60, 70)
+}
+
+func TestBulkMessagesReachAPeerThatRestartedWhileIdle(t *testing.T) {
+	a, b := startPair(t, Config{IdleTimeout: 20 * time.Millisecond})
+	a.sendBulkRange(t, 0, 3)
+	b.requireBulkRange(t, 0, 3)
+	a.waitUntilLanesClose(t)
+	b.stop()
+	restarted := startNode(t, 2, Config{})
+	a.runOnLoop(func() { a.AddNode(restarted.self) })
+	a.sendBulkRange(t, 3, 6)
+	restarted.requireBulkRange(t, 3, 6)
+}
+
+func TestLaneMergerBoundsTheMessagesBehindAGap(t *testing.T) {
+	merger, payload, dispatchedCount := laneMerger{held: map[uint64]frame{}}, make([]byte, 1<<20), 0
+	for sequence := range uint64(100) {
+		merger.add(position{1, 1 + sequence}, frame{payload: payload}, func(frame) { dispatchedCount++ })
+		if sequence == 50 && dispatchedCount > 0 {
+			t.Fatalf("%d messages overtook the first", dispatchedCount)
+		}
+	}
+	if dispatchedCount != 100 || merger.heldBytes != 0 {
+		t.Errorf("dispatched %d messages and held %d bytes: expected 100 and 0", dispatchedCount, merger.heldBytes)
+	}
+}
