@@ -125,6 +125,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A load generator for a 10 ms threshold](load-generator.md) | Current |
 | [Network emulator and fault injection](network-emulator.md) | Current |
 | [The benchmark on hundreds of machines](many-machines.md) | Current |
+| [Package layers, one RESP client and one load generator](package-layout.md) | Current |
 
 ## Measurements
 
