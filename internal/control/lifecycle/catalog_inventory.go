@@ -43,13 +43,15 @@ func (v *catalogInventory) describe() adminapi.CatalogPlan {
 	return plan
 }
 
-// requireEvidence returns an error if the records to rebuild may include a shard of which no voter responds.
+// requireEvidence returns an error if the records to rebuild may lack a shard that is on a disk which the operator
+// has not replaced. A creation and a write need only quorums, so one surviving voter or copy of a record shard can lack them.
 func (v *catalogInventory) requireEvidence() error {
 	const advice = "Such a shard would read as empty, and a write could take its name: start silent nodes on their data directories, or pass --force"
 	silentRegions := map[string]bool{}
 	for _, node := range v.silent {
 		silentRegions[node.Region] = true
 	}
+	awaitedNames := slices.DeleteFunc(listNodeNames(v.silent), func(name string) bool { return slices.Contains(listNodeNames(v.joining), name) })
 	for _, lost := range v.lostShards {
 		switch {
 		case lost.index == 0:
@@ -57,6 +59,9 @@ func (v *catalogInventory) requireEvidence() error {
 			return newError(ErrConflict, "nodes of %d regions do not answer, and may hold all replicas of a shard. %s", len(silentRegions), advice)
 		case lost.source.ReplicaInfo == nil:
 			return newError(ErrConflict, "no copy of the catalog shard %q is left, so absent disks may hold all replicas of a shard. %s", lost.first.Name, advice)
+		case len(awaitedNames) > 0:
+			return newError(ErrConflict, "the nodes that do not answer (%s) may hold all replicas of a shard that was created shortly before they failed. %s",
+				strings.Join(awaitedNames, ", "), advice)
 		}
 	}
 	return nil

@@ -124,16 +124,14 @@ func TestCatalogRecoveryCorrectsAStaleCopy(t *testing.T) {
 			f.runUntilServed("frankfurt", "SET", "{recreated}seed", "second")
 			f.CreateShard(f.Node("frankfurt"), "new")
 			f.crashRegions(catalogRegions[:lostCount]...)
-			runRecovery := recoverCatalog
 			if oregon := f.Node("oregon"); lostCount == 3 {
-				runRecovery = f.forceRecovery
 				_, err := recoverCatalog(f.newOperator("virginia"))
 				f.requireError(err, lifecycle.ErrConflict, "needs a majority")
 				oregon.Engine = memstore.New()
 				f.Restart(oregon)
 				f.RunFor(10 * time.Second)
 			}
-			plan, err := runRecovery(f.newOperator("virginia"))
+			plan, err := f.forceRecovery(f.newOperator("virginia"))
 			if f.requireSuccess(err); len(plan.Shards) != len(replaced) {
 				t.Fatalf("plan = %+v, expected all %d system shards", plan, len(replaced))
 			}
@@ -169,7 +167,7 @@ func TestReturningNodesRegisterTheShardsThatOnlyTheyKnew(t *testing.T) {
 	}
 	superseded, _ := f.Node("tokyo").Host.Status(f.findShard("tokyo", "superseded"))
 	f.crashRegions("tokyo", "singapore")
-	_, err := recoverCatalog(f.newOperator("oregon"))
+	_, err := f.forceRecovery(f.newOperator("oregon"))
 	f.requireSuccess(err)
 	f.runUntilServed("oregon", "SET", "{superseded}key", "new")
 	f.restartLostVoters([]*shard.Config{superseded.Config}, "tokyo", "singapore")
@@ -187,17 +185,17 @@ func TestInterruptedCatalogRecoveryCanBeRepeatedElsewhere(t *testing.T) {
 		f.crashRegions("tokyo", "singapore")
 		node := f.Node("virginia")
 		version, changedAt := node.Membership.Version(), f.Now()
-		_, err := recoverCatalog(f.newInterruptedOperator("virginia", func() bool {
+		_, err := confirmRecovery(f.newInterruptedOperator("virginia", func() bool {
 			if node.Membership.Version() == version {
 				changedAt = f.Now()
 			}
 			return f.Now()-changedAt > delay
-		}))
+		}), adminapi.RecoverCatalog{IsForced: true})
 		if isInterrupted = errors.Is(err, errInterrupted); isInterrupted {
 			if reply, err := f.Run(f.Node("mumbai"), "GET", "{s}seed"); err == nil {
 				t.Fatalf("after %v, a shard without a quorum served %q", delay, reply)
 			}
-			_, err = recoverCatalog(f.newOperator("mumbai"))
+			_, err = confirmRecovery(f.newOperator("mumbai"), adminapi.RecoverCatalog{IsForced: true})
 		}
 		f.requireSuccess(err)
 		f.expectReserved("frankfurt", "reserved")
@@ -219,7 +217,7 @@ func TestRecordShardIsRecoveredBesideAWorkingClusterShard(t *testing.T) {
 	operator := f.newOperator("tokyo")
 	_, err := operator.RecoverCatalog(adminapi.RecoverCatalog{})
 	f.requireError(err, lifecycle.ErrConflict, "confirm it again")
-	plan, err := recoverCatalog(operator)
+	plan, err := f.forceRecovery(operator)
 	if f.requireSuccess(err); len(plan.Shards) != 1 || plan.Shards[0].Name != string(recordShard.Name) {
 		t.Fatalf("plan = %+v, expected only %q", plan, recordShard.Name)
 	}
