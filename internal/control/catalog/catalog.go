@@ -34,6 +34,9 @@ type Cluster interface {
 
 // Catalog looks up, creates and lists shards. The comment on Store applies to its methods too.
 type Catalog struct {
+	// IsShuttingDown, if set, reports that a node is about to stop, and so must not become the first leader of a shard.
+	IsShuttingDown func(topology.NodeID) bool
+
 	store   *Store
 	cluster Cluster
 	// auditResults holds the last audit of each record shard that this node leads, by its index in SystemShards.

@@ -81,9 +81,16 @@ func (c *Catalog) buildFirstConfig(creation Creation, replaced *Record) (*shard.
 		creation.HomeRegion = c.cluster.Self().Region
 	}
 	voters, err := chooseVoters(c.cluster, topology.ComputeSlot(creation.Name), creation.HomeRegion, settings.AllowedRegions)
+	if index := slices.IndexFunc(voters, c.canLead); index > 0 {
+		voters[0], voters[index] = voters[index], voters[0]
+	}
 	config := shard.NewConfig(shard.ID(c.store.Loop.Rand().Uint64()|1), creation.Name, voters)
 	config.Settings = settings
 	return config, err
+}
+
+func (c *Catalog) canLead(node topology.Node) bool {
+	return c.cluster.Health(node.ID) == topology.Live && (c.IsShuttingDown == nil || !c.IsShuttingDown(node.ID))
 }
 
 // lookUpInstead answers a creation that has no voters. refusal applies only if the shard does not exist.

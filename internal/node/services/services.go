@@ -235,6 +235,7 @@ func (s *Services) createPlacement() {
 			Demand: s.Demand, ListPeers: s.Liveness.Peers, ReadTopologyVersion: s.Membership.Version,
 			ResolveLeader: s.resolveLeader, Logger: config.Logger,
 		})
+		s.Catalog.IsShuttingDown = s.Placement.IsShuttingDown
 	}
 }
 

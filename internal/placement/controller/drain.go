@@ -34,10 +34,18 @@ func (s *Service) Drain(done func()) {
 	s.drain.isShuttingDown = true
 	s.replanAll(false)
 	deadline := s.config.Loop.Now().Add(DrainTimeout)
+	// The nodes of this region choose the first leaders of new shards among each other.
+	regionNodes := topology.ListRegionNodes(s.config.Topology, s.self.Region)
 	var timer eventloop.Timer
 	timer = s.config.Loop.NewTimer(func() {
 		timer.Reset(drainNoticeInterval)
-		for _, node := range s.config.ListPeers() {
+		recipients := slices.Clone(s.config.ListPeers())
+		for _, node := range regionNodes {
+			if node.ID != s.self.ID && !slices.Contains(recipients, node.ID) {
+				recipients = append(recipients, node.ID)
+			}
+		}
+		for _, node := range recipients {
 			s.config.Network.Send(node, peer.ClassReplication, kindDrain, nil)
 		}
 		if done != nil && (s.config.Loop.Now() >= deadline || !slices.ContainsFunc(s.config.Host.ListShards(), s.canReleaseLease)) {
@@ -62,14 +70,15 @@ func (s *Service) receiveDrainNotice(message peer.Message) {
 	if s.drain.noticeExpiries == nil {
 		s.drain.noticeExpiries = make(map[topology.NodeID]mono.Time)
 	}
-	isNew := !s.isShuttingDown(message.From)
+	isNew := !s.IsShuttingDown(message.From)
 	s.drain.noticeExpiries[message.From] = s.config.Loop.Now().Add(drainNoticeLifetime)
 	if isNew {
 		s.replanAll(false)
 	}
 }
 
-func (s *Service) isShuttingDown(node topology.NodeID) bool {
+// IsShuttingDown reports whether node is known to have called Drain.
+func (s *Service) IsShuttingDown(node topology.NodeID) bool {
 	return node == s.self.ID && s.drain.isShuttingDown || s.drain.noticeExpiries[node] != 0
 }
 

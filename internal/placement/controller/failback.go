@@ -12,7 +12,7 @@ import (
 func (s *Service) recordFailover(led *ledShard, status shard.Status) {
 	state := led.state
 	predecessor, isKnown := s.config.Topology.Node(status.Predecessor)
-	wasVacated := isKnown && (s.isShuttingDown(predecessor.ID) || s.config.Topology.SlotOwner(predecessor.Region, led.slot) != predecessor.ID)
+	wasVacated := isKnown && (s.IsShuttingDown(predecessor.ID) || s.config.Topology.SlotOwner(predecessor.Region, led.slot) != predecessor.ID)
 	if status.IsFailover || wasVacated {
 		state.FailbackRegion, state.LeaderRegion = cmp.Or(state.FailbackRegion, predecessor.Region, state.LeaderRegion), s.self.Region
 	}

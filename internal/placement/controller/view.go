@@ -150,7 +150,7 @@ func (s *Service) pollRoundTrips() (isChanged bool) {
 func (s *Service) readHealth(node topology.NodeID) topology.Health {
 	s.view.review.recordConsulted(node)
 	health := s.config.Topology.Health(node)
-	if health == topology.Live && s.isShuttingDown(node) {
+	if health == topology.Live && s.IsShuttingDown(node) {
 		return topology.Suspect
 	}
 	return health
