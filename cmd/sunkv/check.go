@@ -18,8 +18,12 @@ import (
 func newShardCheckCommand(admin *adminFlags, output *outputFlags) *cobra.Command {
 	var request adminapi.CheckRequest
 	command := &cobra.Command{
-		Use:     "check NAME",
-		Short:   "Compare a shard's replicas now, and rebuild one that differs from the majority",
+		Use:   "check NAME",
+		Short: "Compare a shard's replicas now, and rebuild one that differs from the majority",
+		Long: `A replica that differs serves no request until it is rebuilt. If sizes or indexes contradict the majority, or there is
+none, the whole shard refuses requests until --keep names the right replica.
+
+A rebuild erases the replica's old records. To keep them, first copy that node's data directory while the node is stopped.`,
 		Example: "  sunkv shard check acme\n  sunkv shard check acme --keep tokyo-1",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {

@@ -328,8 +328,10 @@ type Settings struct {
 	PredecessorId uint64 `protobuf:"fixed64,7,opt,name=predecessor_id,json=predecessorId,proto3" json:"predecessor_id,omitempty"`
 	// Set until all nodes have been told of the current allowed_regions.
 	HasUnannouncedRegions bool `protobuf:"varint,8,opt,name=has_unannounced_regions,json=hasUnannouncedRegions,proto3" json:"has_unannounced_regions,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The ids of the replicas whose records may be wrong, according to checksums. They vote, but serve no request.
+	QuarantinedReplicas []uint64 `protobuf:"varint,9,rep,packed,name=quarantined_replicas,json=quarantinedReplicas,proto3" json:"quarantined_replicas,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -416,6 +418,13 @@ func (x *Settings) GetHasUnannouncedRegions() bool {
 		return x.HasUnannouncedRegions
 	}
 	return false
+}
+
+func (x *Settings) GetQuarantinedReplicas() []uint64 {
+	if x != nil {
+		return x.QuarantinedReplicas
+	}
+	return nil
 }
 
 // Origin identifies the state of another shard from which a shard's first records came.
@@ -826,7 +835,7 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\fmember_index\x18\a \x01(\x04R\vmemberIndex\x12\x1f\n" +
 	"\vmember_term\x18\b \x01(\x04R\n" +
 	"memberTerm\x12 \n" +
-	"\vincarnation\x18\t \x01(\x04R\vincarnation\"\xc4\x02\n" +
+	"\vincarnation\x18\t \x01(\x04R\vincarnation\"\xf7\x02\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\freader_nodes\x18\x02 \x03(\x06R\vreaderNodes\x12'\n" +
@@ -835,7 +844,8 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\x05phase\x18\x05 \x01(\x0e2\x12.sunkv.shard.PhaseR\x05phase\x12+\n" +
 	"\x06origin\x18\x06 \x01(\v2\x13.sunkv.shard.OriginR\x06origin\x12%\n" +
 	"\x0epredecessor_id\x18\a \x01(\x06R\rpredecessorId\x126\n" +
-	"\x17has_unannounced_regions\x18\b \x01(\bR\x15hasUnannouncedRegions\"p\n" +
+	"\x17has_unannounced_regions\x18\b \x01(\bR\x15hasUnannouncedRegions\x121\n" +
+	"\x14quarantined_replicas\x18\t \x03(\x04R\x13quarantinedReplicas\"p\n" +
 	"\x06Origin\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

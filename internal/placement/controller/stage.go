@@ -163,6 +163,7 @@ func (s *Service) encodeStageRequests(to topology.NodeID, requests []*stage) ([]
 		if request.action == StageAction_STAGE_ACTION_STAGE {
 			config := status.Config.CloneVT()
 			config.Settings = &shard.Settings{AllowedRegions: config.GetSettings().GetAllowedRegions()}
+			config.Members = slices.DeleteFunc(config.Members, func(member *shard.Member) bool { return status.Config.IsQuarantined(member.ReplicaId) })
 			config.Members = s.listCopySources(request.led.id, config.Members, to)
 			encoded = &StageBatch_Request{
 				Config: peer.Marshal(config), Priority: uint32(request.priority), ExpectedReads: float32(request.expectedReads),

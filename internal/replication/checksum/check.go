@@ -127,6 +127,7 @@ func (c *check) finishPass() {
 	missing := t.listMembers(func(member *memberSum) bool {
 		return !member.isComplete && (member.isVoter || s.divergent[c.request.Name])
 	})
+	complete := t.listMembers(func(member *memberSum) bool { return member.isComplete })
 	switch {
 	case t.hasDifference():
 		if !s.divergent[c.request.Name] {
@@ -134,22 +135,22 @@ func (c *check) finishPass() {
 			s.stats.DifferenceCount++
 			s.config.Logger.Error("replicas of a shard differ", "shard", c.request.Name, "index", t.lastIndex, "replicas", fmt.Sprintf("%+v", c.report.Replicas))
 		}
-		c.startRepair()
+		c.quarantineAndRepair()
 	case len(missing) > 0:
 		c.finish(adminapi.CheckIncomplete, fmt.Sprintf("the replica on %s is unreachable, lags or has moved", missing[0].name))
 	case len(c.report.RebuiltNodes) > 0:
 		s.config.Logger.Warn("rebuilt replicas that differed", "shard", c.request.Name, "nodes", c.report.RebuiltNodes)
 		delete(s.divergent, c.request.Name)
-		c.finish(adminapi.CheckRepaired, "")
+		c.updateQuarantine(nil, complete, func() { c.finish(adminapi.CheckRepaired, "") })
 	default:
 		delete(s.divergent, c.request.Name)
-		c.finish(adminapi.CheckEqual, "")
+		c.updateQuarantine(nil, complete, func() { c.finish(adminapi.CheckEqual, "") })
 	}
 }
 
-func (c *check) selectReference() (*memberSum, error) {
+func (c *check) selectReference(followsMajority bool) (*memberSum, error) {
 	if c.request.KeepNode == "" {
-		return c.tally.selectReference(c.service.requested[c.request.Name] == c)
+		return c.tally.selectReference(followsMajority)
 	}
 	if kept := c.tally.listMembers(func(member *memberSum) bool { return member.isComplete && member.name == c.request.KeepNode }); len(kept) > 0 {
 		return kept[0], nil
@@ -157,9 +158,24 @@ func (c *check) selectReference() (*memberSum, error) {
 	return nil, fmt.Errorf("the node to keep, %q, has no replica that answered", c.request.KeepNode)
 }
 
+// quarantineAndRepair lets only the members with the reference's records serve. That erases nothing, so a majority
+// without contrary evidence suffices. Without a reference, no member serves.
+func (c *check) quarantineAndRepair() {
+	reference, err := c.selectReference(true)
+	if err != nil {
+		// An invalid KeepNode must not stop a shard whose majority can serve.
+		reference, err = c.tally.selectReference(true)
+	}
+	if err != nil {
+		c.updateQuarantine(c.tally.members, nil, c.startRepair)
+		return
+	}
+	c.updateQuarantine(c.tally.listDifferent(reference), c.tally.listEqual(reference), c.startRepair)
+}
+
 // startRepair rebuilds one member at a time, so that the others can commit.
 func (c *check) startRepair() {
-	reference, err := c.selectReference()
+	reference, err := c.selectReference(c.service.requested[c.request.Name] == c)
 	if err != nil {
 		c.finish(adminapi.CheckDifferent, err.Error())
 		return

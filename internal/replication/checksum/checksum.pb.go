@@ -383,6 +383,67 @@ func (x *Permit) GetMinIndex() uint64 {
 	return 0
 }
 
+// Quarantine asks the leader to change shard.Settings.quarantined_replicas.
+type Quarantine struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	ShardId          uint64                 `protobuf:"fixed64,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	AddedReplicas    []uint64               `protobuf:"varint,2,rep,packed,name=added_replicas,json=addedReplicas,proto3" json:"added_replicas,omitempty"`
+	ReleasedReplicas []uint64               `protobuf:"varint,3,rep,packed,name=released_replicas,json=releasedReplicas,proto3" json:"released_replicas,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Quarantine) Reset() {
+	*x = Quarantine{}
+	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Quarantine) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Quarantine) ProtoMessage() {}
+
+func (x *Quarantine) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Quarantine.ProtoReflect.Descriptor instead.
+func (*Quarantine) Descriptor() ([]byte, []int) {
+	return file_internal_replication_checksum_checksum_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Quarantine) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *Quarantine) GetAddedReplicas() []uint64 {
+	if x != nil {
+		return x.AddedReplicas
+	}
+	return nil
+}
+
+func (x *Quarantine) GetReleasedReplicas() []uint64 {
+	if x != nil {
+		return x.ReleasedReplicas
+	}
+	return nil
+}
+
 var File_internal_replication_checksum_checksum_proto protoreflect.FileDescriptor
 
 const file_internal_replication_checksum_checksum_proto_rawDesc = "" +
@@ -418,7 +479,12 @@ const file_internal_replication_checksum_checksum_proto_rawDesc = "" +
 	"\ais_poll\x18\x04 \x01(\bR\x06isPoll\"@\n" +
 	"\x06Permit\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1b\n" +
-	"\tmin_index\x18\x02 \x01(\x04R\bminIndexB%Z#sunkv/internal/replication/checksumb\x06proto3"
+	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\"{\n" +
+	"\n" +
+	"Quarantine\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12%\n" +
+	"\x0eadded_replicas\x18\x02 \x03(\x04R\raddedReplicas\x12+\n" +
+	"\x11released_replicas\x18\x03 \x03(\x04R\x10releasedReplicasB%Z#sunkv/internal/replication/checksumb\x06proto3"
 
 var (
 	file_internal_replication_checksum_checksum_proto_rawDescOnce sync.Once
@@ -432,13 +498,14 @@ func file_internal_replication_checksum_checksum_proto_rawDescGZIP() []byte {
 	return file_internal_replication_checksum_checksum_proto_rawDescData
 }
 
-var file_internal_replication_checksum_checksum_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_replication_checksum_checksum_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_replication_checksum_checksum_proto_goTypes = []any{
 	(*Range)(nil),      // 0: sunkv.checksum.Range
 	(*Digest)(nil),     // 1: sunkv.checksum.Digest
 	(*Comparison)(nil), // 2: sunkv.checksum.Comparison
 	(*Rebuild)(nil),    // 3: sunkv.checksum.Rebuild
 	(*Permit)(nil),     // 4: sunkv.checksum.Permit
+	(*Quarantine)(nil), // 5: sunkv.checksum.Quarantine
 }
 var file_internal_replication_checksum_checksum_proto_depIdxs = []int32{
 	1, // 0: sunkv.checksum.Comparison.digests:type_name -> sunkv.checksum.Digest
@@ -460,7 +527,7 @@ func file_internal_replication_checksum_checksum_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_checksum_checksum_proto_rawDesc), len(file_internal_replication_checksum_checksum_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

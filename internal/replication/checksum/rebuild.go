@@ -100,6 +100,7 @@ func (r *rebuild) acceptPermit() {
 // OnShardChange implements shard.Observer. A former leader starts to rebuild without waiting for a permit, because
 // the planner would hand the shard back to it meanwhile.
 func (s *Service) OnShardChange(id shard.ID) {
+	s.trackQuarantine(id)
 	if r := s.rebuilds[id]; r != nil && r.minIndex == 0 {
 		r.acceptPermit()
 	}

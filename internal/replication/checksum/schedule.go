@@ -67,10 +67,9 @@ func (s *schedule) queueDueShards() {
 	s.cursor = s.computeCursor()
 	s.timer.Reset(scanInterval)
 	for _, id := range config.Host.ListShards() {
-		if isDue(id, previous, s.cursor) {
-			if status, _ := config.Host.Status(id); status.IsLeader {
-				s.enqueue(string(status.Config.Name))
-			}
+		status, _ := config.Host.Status(id)
+		if status.IsLeader && (isDue(id, previous, s.cursor) || len(status.Config.Settings.GetQuarantinedReplicas()) > 0) {
+			s.enqueue(string(status.Config.Name))
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.service.divergent)) {

@@ -1,4 +1,4 @@
-// Package checksum compares the replicas of each shard in the background, and rebuilds one that differs.
+// Package checksum compares the replicas of each shard in the background, and quarantines and rebuilds one that differs.
 //
 // A check walks a shard's keys in ranges. For each range the leader picks a log index, and every member hashes its
 // live records as of that index. So no snapshot is held for long, and no log entry is written.
@@ -25,6 +25,7 @@ const (
 	kindDigest
 	kindRebuild
 	kindPermit
+	kindQuarantine
 )
 
 // maxRequestedCount bounds the operators' checks that run, and maxReportCount those whose reports are kept.
@@ -59,12 +60,16 @@ type Config struct {
 
 // Service coordinates checks, and answers those of other nodes. Its methods must be called on the event loop.
 type Service struct {
-	config                           Config
-	compare, digest, rebuild, permit *peer.Method
-	schedule                         schedule
+	config                                       Config
+	compare, digest, rebuild, permit, quarantine *peer.Method
+	schedule                                     schedule
 	// digestCount is the number of ranges that this node is hashing.
 	digestCount int
 	rebuilds    map[shard.ID]*rebuild
+	// quarantinedShards holds the local replicas whose shards have a quarantined member.
+	quarantinedShards map[shard.ID]bool
+	// pendingHandoffs holds the shards for which handOffIfQuarantined is scheduled.
+	pendingHandoffs map[shard.ID]bool
 	// requested holds the last check that an operator started here, by shard name.
 	requested map[string]*check
 	// divergent holds the shards in which a check of this node found a difference, until a later one finds none.
@@ -74,11 +79,15 @@ type Service struct {
 
 // New registers the Service with the network, and starts the background checks.
 func New(config Config) *Service {
-	s := &Service{config: config, rebuilds: map[shard.ID]*rebuild{}, requested: map[string]*check{}, divergent: map[string]bool{}}
+	s := &Service{
+		config: config, rebuilds: map[shard.ID]*rebuild{}, requested: map[string]*check{}, divergent: map[string]bool{},
+		quarantinedShards: map[shard.ID]bool{}, pendingHandoffs: map[shard.ID]bool{},
+	}
 	s.compare = peer.NewMethod(config.Loop, config.Network, kindCompare, s.serveComparison)
 	s.digest = peer.NewMethod(config.Loop, config.Network, kindDigest, s.serveDigest)
 	s.rebuild = peer.NewMethod(config.Loop, config.Network, kindRebuild, s.serveRebuild)
 	s.permit = peer.NewMethod(config.Loop, config.Network, kindPermit, s.servePermit)
+	s.quarantine = peer.NewMethod(config.Loop, config.Network, kindQuarantine, s.serveQuarantine)
 	config.Host.Observe(s)
 	s.schedule.start(s)
 	return s

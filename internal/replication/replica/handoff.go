@@ -37,6 +37,9 @@ func (r *Replica) TransferLeader(node topology.NodeID) error {
 	if !member.IsVoter() || member.ReplicaId == r.id {
 		return fmt.Errorf("node %x holds no voter of the shard, or its leader", node)
 	}
+	if r.state.Config.IsQuarantined(member.ReplicaId) && !r.isQuarantined() {
+		return fmt.Errorf("the replica on node %x is quarantined, because its checksum differs", node)
+	}
 	if !r.Progress(node).IsCaughtUp {
 		return shard.ErrBusy
 	}

@@ -20,6 +20,16 @@ func checkPhase(config *shard.Config, isLoad bool) shard.Outcome {
 	return shard.OutcomeDone
 }
 
+// checkRequest is checkPhase for a request that this replica would answer from its own records.
+func (c *core) checkRequest(isLoad bool) shard.Outcome {
+	if c.isQuarantined() {
+		return shard.OutcomeRedirect
+	}
+	return checkPhase(c.state.Config, isLoad)
+}
+
+func (c *core) isQuarantined() bool { return c.state.Config.IsQuarantined(c.id) }
+
 // enterPhase reports whether the phase of settings may follow that of state, and prepares state for it.
 func enterPhase(state *shard.State, settings *shard.Settings) bool {
 	current := state.Config.Phase()

@@ -87,7 +87,7 @@ func (q *requests) advanceRead(read *Read, input *readInput) {
 			read.phase, read.since = awaitingLease, q.env.Now
 		}
 	}
-	if outcome := checkPhase(q.state.Config, false); outcome != shard.OutcomeDone && read.phase < running {
+	if outcome := q.checkRequest(false); outcome != shard.OutcomeDone && read.phase < running {
 		q.endRead(read, outcome, nil)
 	}
 	isTestable := false

@@ -39,7 +39,7 @@ func (r *Replica) Propose(write *shard.Write, done func(shard.Outcome, []byte)) 
 		r.reply(done, shard.OutcomeRedirect, nil)
 		return
 	}
-	if outcome := checkPhase(r.state.Config, write.IsLoad); outcome != shard.OutcomeDone {
+	if outcome := r.checkRequest(write.IsLoad); outcome != shard.OutcomeDone {
 		r.reply(done, outcome, nil)
 		return
 	}

@@ -1,0 +1,58 @@
+package checksum_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/testing/virtualcluster"
+)
+
+// expectOriginalValue checks the replies to a read and to a write at every node.
+func (f *fixture) expectOriginalValue() {
+	f.t.Helper()
+	for _, node := range f.Nodes {
+		for _, command := range [][]string{{"GET", "{a}key"}, {"SET", "{a}key", "unused", "NX", "GET"}} {
+			if reply := f.MustRun(node, command...); !strings.Contains(reply, originalValue) {
+				f.t.Fatalf("%v at %s returned %q, expected %q", command, node.Self.Name, reply, originalValue)
+			}
+		}
+	}
+}
+
+func TestOutvotedReplicaServesNoRequestUntilItIsRepaired(t *testing.T) {
+	for index, role := range []string{"leader", "follower"} {
+		t.Run(role, func(t *testing.T) {
+			f := newFixture(t, virtualcluster.Options{})
+			damaged := f.voters[index]
+			f.SetReaders(f.id, f.voters...)
+			f.replaceValue(damaged, "modified", 0)
+			f.Restart(f.voters[2])
+			f.RunFor(90 * time.Second)
+			f.expectOriginalValue()
+			f.Restart(f.Nodes...)
+			f.RunFor(10 * time.Second)
+			f.expectOriginalValue()
+			f.runCheck("", adminapi.CheckRepaired)
+			f.RunFor(3 * time.Second)
+			if reply, isLocal := damaged.Host.TryRead(f.NewRequest(damaged, "GET", "{a}key"), nil); !isLocal || !strings.Contains(string(reply), originalValue) {
+				t.Errorf("the repaired replica returned %q with isLocal %t, expected a local read of %q", reply, isLocal, originalValue)
+			}
+		})
+	}
+}
+
+func TestShardWithoutATrustedMajorityRefusesRequests(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.deleteRecord(f.voters[0])
+	f.deleteRecord(f.voters[1])
+	f.runCheck("", adminapi.CheckDifferent)
+	for _, node := range f.Nodes {
+		if reply, err := f.Run(node, "GET", "{a}key"); err == nil {
+			t.Fatalf("GET at %s returned %q, expected an error", node.Self.Name, reply)
+		}
+	}
+	f.runCheck(f.voters[2].Self.Name, adminapi.CheckRepaired)
+	f.expectOriginalValue()
+}
