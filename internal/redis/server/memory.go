@@ -10,6 +10,9 @@ const smallItemBytes = 16 << 10
 type memoryBudget struct {
 	limit int64
 	used  atomic.Int64
+	// pausedCount is the number of connections that isScarce has paused. They resume only when their clients read, even
+	// if used has fallen meanwhile.
+	pausedCount atomic.Int64
 }
 
 // reserve counts byteCount and reports true, unless that would exceed the limit.

@@ -198,7 +198,7 @@ func (s *Server) ConnectionCount() int {
 }
 
 // IsMemoryScarce reports whether connections with unread replies are paused.
-func (s *Server) IsMemoryScarce() bool { return s.memory.isScarce() }
+func (s *Server) IsMemoryScarce() bool { return s.memory.isScarce() || s.memory.pausedCount.Load() > 0 }
 
 // BufferedBytes returns the bytes that count against Config.MaxBufferBytes.
 func (s *Server) BufferedBytes() int64 { return s.memory.used.Load() }

@@ -32,7 +32,18 @@ func (s *clientSocket) Read(buffer []byte) (int, error) {
 
 // waitForCapacity blocks while the backlog exceeds its limit, or while there is one and the memory budget is scarce.
 func (s *clientSocket) waitForCapacity() {
-	s.WaitForBacklog(func(byteCount int64) bool { return byteCount <= maxBacklogBytes && !s.memory.isScarce() })
+	isPaused := false
+	s.WaitForBacklog(func(byteCount int64) bool {
+		isScarce := s.memory.isScarce()
+		if isScarce && !isPaused {
+			isPaused = true
+			s.memory.pausedCount.Add(1)
+		}
+		return byteCount <= maxBacklogBytes && !isScarce
+	})
+	if isPaused {
+		s.memory.pausedCount.Add(-1)
+	}
 }
 
 func (s *clientSocket) waitUntilSent() { s.WaitForBacklog(func(int64) bool { return false }) }
