@@ -14,7 +14,7 @@ func init() {
 			{"control/lifecycle/redundancy.go", "member.Node() == leader.Leader ||", "true ||"},
 		}},
 		{"erasure_orphan_as_base", services + "TestOrphanWithLostWritesIsNoBaseForACopy", "replicas differ", []patch{
-			{"control/lifecycle/redundancy.go", "reply.HasWholeHistory && !c.config.Guard.HasWaivers() && ", ""},
+			{"control/lifecycle/redundancy.go", "reply.HasWholeHistory && !c.config.Detector.HasWaivers() && ", ""},
 		}},
 		{"erasure_removed_node", lifecycle + "TestRemovedNodeStaysASourceUntilItsShardIsRecovered", "erasure: ", []patch{
 			{"control/membership/service.go", " && s.config.OrphanReplicas() == 0", ""},

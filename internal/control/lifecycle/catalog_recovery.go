@@ -122,7 +122,7 @@ func (o *Operator) acceptReplacedDisks(collected *catalogInventory) error {
 	names := slices.DeleteFunc(listNodeNames(collected.silent), func(name string) bool { return !slices.Contains(listNodeNames(collected.joining), name) })
 	return o.runStep(func(done func(error)) {
 		// The only error is that no node knows those members as peers.
-		o.service.config.Guard.AcceptLoss(names, collected.nodes, func(rollback.Acceptance, error) { done(nil) })
+		o.service.config.Detector.AcceptLoss(names, collected.nodes, func(rollback.Acceptance, error) { done(nil) })
 	})
 }
 

@@ -75,7 +75,7 @@ func (s *Service) startNoticeLog() error {
 	if err := storage.LoadMessage(s.config.Engine, positionKey, log.stored); err != nil {
 		return err
 	}
-	s.config.Guard.SetFenceSequence(log.stored.FenceSequence)
+	s.config.Detector.SetFenceSequence(log.stored.FenceSequence)
 	s.config.Network.Handle(kindPosition, s.receivePosition)
 	log.knownSequence, log.gossipTimer = log.stored.Sequence, s.config.Loop.NewTimer(s.gossipPosition)
 	log.gossipTimer.Reset(eventloop.AlignDelay(s.config.Loop, gossipInterval))
@@ -84,7 +84,7 @@ func (s *Service) startNoticeLog() error {
 
 // HasMissedFence implements multiraft.Config.HasMissedFence.
 func (s *Service) HasMissedFence(config *shard.Config) bool {
-	sequence := s.config.Guard.PeerFenceSequence()
+	sequence := s.config.Detector.PeerFenceSequence()
 	s.learnSequence(sequence)
 	stored, name := s.notices.stored, string(config.Name)
 	if name == topology.ClusterShardName {
@@ -187,7 +187,7 @@ func (s *Service) storeNotices(position *Position, notices []*Notice) {
 	s.config.Loop.Submit(eventloop.QueueBulk, func() error { return batch.Commit(true) }, func() {
 		log.stored, log.knownSequence = position, max(log.knownSequence, position.Sequence)
 		log.isFetching, log.isStoring = false, false
-		s.config.Guard.SetFenceSequence(position.FenceSequence)
+		s.config.Detector.SetFenceSequence(position.FenceSequence)
 		for _, notice := range notices {
 			s.applyNotice(notice)
 		}

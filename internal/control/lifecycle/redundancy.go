@@ -100,7 +100,7 @@ func (c *redundancyChecker) releaseOrphan(id shard.ID, reply *RedundancyCheckRep
 	switch current, _ := c.config.Host.Inspect(id); {
 	case !reply.IsRedundant || current.OrphanOf == 0:
 		// An earlier round may have deleted the orphan, and a new replica may exist by now.
-	case reply.HasWholeHistory && !c.config.Guard.HasWaivers() && current.OrphanOf != c.config.Topology.Self().ID:
+	case reply.HasWholeHistory && !c.config.Detector.HasWaivers() && current.OrphanOf != c.config.Topology.Self().ID:
 		c.config.Host.RetainOrphan(id)
 	default:
 		c.config.Host.Purge(id)
@@ -135,5 +135,5 @@ func (c *redundancyChecker) serveCheck(message peer.Message, reply func([]byte))
 			member.NodeId != check.OrphanOf && progress.IsCaughtUp && progress.MatchIndex >= min(check.LastIndex, leader.LastIndex)
 	}
 	isRedundant := leader.IsLeader && leader.HasLease && !leader.IsFenced && leader.Config.HasQuorum(hasEntries)
-	reply(peer.Marshal(&RedundancyCheckReply{IsRedundant: isRedundant, HasWholeHistory: !c.config.Guard.HasWaivers()}))
+	reply(peer.Marshal(&RedundancyCheckReply{IsRedundant: isRedundant, HasWholeHistory: !c.config.Detector.HasWaivers()}))
 }

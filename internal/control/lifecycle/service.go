@@ -74,7 +74,7 @@ type Config struct {
 	Engine     storage.Engine
 	Topology   topology.Topology
 	Liveness   *liveness.Monitor
-	Guard      *rollback.Detector
+	Detector   *rollback.Detector
 	Store      *catalog.Store
 	Catalog    *catalog.Catalog
 	Host       Host

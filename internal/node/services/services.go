@@ -246,7 +246,7 @@ func (s *Services) createLifecycle() (err error) {
 		forgetDemand = s.Demand.Forget
 	}
 	s.Lifecycle, err = lifecycle.New(lifecycle.Config{
-		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Topology: s.Topology, Liveness: s.Liveness, Guard: s.Detector,
+		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Topology: s.Topology, Liveness: s.Liveness, Detector: s.Detector,
 		Store: s.store, Catalog: s.Catalog, Host: s.Host, Router: s.Router, Staging: s.Staging, Machine: config.Machine, Membership: s.Membership,
 		FindHomeRegion:    func(config *shard.Config) string { return controller.DecodeState(config).HomeRegion },
 		ListPinnedRegions: controller.ListPinnedRegions, ForgetDemand: forgetDemand, FindUnlistedNodes: s.Membership.FindUnlistedNodes,
