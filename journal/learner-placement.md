@@ -78,6 +78,38 @@ that has only led is taken to be like the others, and until anything is measured
 - The assumed share alone lowers the estimate for `irregular` 1 from 0.62% to 0.58%, and adds 0.01 to the multi-region write ratio.
 - At first the assumed share was a floor, and any demand counted as 2% writes. Together they moved the leader to a region whose reads never waited.
 
+## Real runs
+
+`GOMAXPROCS=3 sunkv bench DIR`, with the benchmark's process at nice -10, on virtual machines with 8 AMD EPYC cores and one run each. Seeds 301 / 302 / 303 were not used for tuning.
+The two commits ran one after the other on the same machine, except for `irregular`. No run had an error or a violation.
+
+| | target | 0cdcc34 | 6f1e011 |
+| --- | --- | --- | --- |
+| `irregular`: slow arrival reads | 1% | 2.05 / 4.21 / 3.06% | 0.37 / 0.44 / 0.38% |
+| slow reads | 0.3% | 0.45 / 0.82 / 0.61% | 0.14 / 0.11 / 0.12% |
+| multi-region write ratio | 1.8 | 1.51 / 1.55 / 1.54 | 1.61 / 1.61 / 1.61 |
+| stored copies | 3.5 | 3.33 / 3.30 / 3.27 | 3.38 / 3.34 / 3.30 |
+| staged on day 2 | 5% | 1.2 / 2.3 / 1.9% | 1.7 / 2.7 / 2.2% |
+| new learners; most for a shard in a day | 16 | | 2,355 / 2,445 / 2,309; 4 / 9 / 4 |
+| `standard`: slow arrival reads | 0.2% | 0.249 / 0.267 / 0.359% | 0.187 / 0.172 / 0.175% |
+| of these, local delay or a late load generator | | 0.067 / 0.123 / 0.226% | 0.118 / 0.108 / 0.112% |
+| slow reads | 0.3% | 0.10 / 0.13 / 0.17% | 0.12 / 0.10 / 0.13% |
+| ready share | 97.5% | 98.7 / 98.6 / 98.5% | 98.6 / 98.6 / 98.6% |
+| write ratio | 1.15 | 1.118 / 1.135 / 1.129 | **1.152** / 1.149 / **1.154** |
+| multi-region write ratio | 1.6 | 1.36 / 1.38 / 1.36 | 1.41 / 1.41 / 1.40 |
+| stored copies | 3.35 | 3.24 / 3.24 / 3.22 | 3.27 / 3.24 / 3.24 |
+| staged on day 2 | 2% | 1.0 / 0.8 / 0.7% | 0.7 / 0.8 / 0.9% |
+| link MB on day 2 | | 298 / 291 / 289 | 300 / 303 / 306 |
+| `wrong-forecast`: slow arrival reads | 4% | 4.77 / 6.63 / 6.21% | 1.73 / 1.50 / 1.64% |
+| most handoffs, swaps and new learners of a shard in a day | 8, 12, 16 | 8, 12 | 8, 10, 6 |
+
+The write ratio of `standard` misses on two seeds. Of its rise of 0.024, 0.004 is placement. The rest is on every write: those of single-region shards are 5.8 to 6.8 ms over their floor,
+against 4.4 to 5.3 ms. I suspect the leader's additional sync before it counts an acknowledgement, and did not test that.
+
+On `irregular`, about 60% of the remaining slow arrival reads come from regions without earlier demand, and 18% wait for a write. After the later limit on swaps, only
+`wrong-forecast` 301 was repeated: 1.77% at c0cd8e4. Eight cores are barely enough for `standard`. On other machines and earlier commits, seeds 2 and 3 gave 0.29% and 0.47%, with write ratios
+of 1.154 and 1.184, and seed 1 gave 0.53% and 1.196 with the default `GOMAXPROCS` and priority. Local delay and the load generator caused 0.19, 0.41 and 0.42 of those points.
+
 ## Mistakes
 
 - My first estimates left learners out of the stored copies, and showed 3.06 for the commit trace. The figures above are corrected or omitted.
