@@ -51,8 +51,8 @@ func (h *Host) queueApply(g *group, task *replica.ApplyTask) {
 		task.Truncate(g.readAheadCount)
 		job.wasReadAhead = true
 		a.short.queued = append(a.short.queued, job)
-	case !g.isCached && (task.EntryCount() >= maxJobWaitCount || a.readAhead.runningCount > 0):
-		a.readAhead.add(job)
+	case !g.isCached && (task.EntryCount() >= maxJobWaitCount || a.readAhead.jobCount > 0):
+		h.queueReadAhead(job)
 	default:
 		a.short.queued = append(a.short.queued, job)
 	}
@@ -63,9 +63,6 @@ func (h *Host) startApply() {
 	a := &h.applier
 	if !a.short.isBusy && len(a.short.queued) > 0 {
 		h.startShortTasks()
-	}
-	for task := a.readAhead.takeTask(); task != nil; task = a.readAhead.takeTask() {
-		h.startReadAhead(task)
 	}
 	count := min(len(a.queuedLong), eventloop.LongApplyWorkerCount-len(a.longStartTimes))
 	for _, job := range a.queuedLong[:count] {
@@ -90,7 +87,7 @@ func (h *Host) startShortTasks() {
 	}, func() {
 		h.finishApplyJobs(applied)
 		for _, job := range skipped {
-			h.applier.readAhead.add(job)
+			h.queueReadAhead(job)
 		}
 		queue.endBatch(jobs)
 		h.noteApplyEnd()

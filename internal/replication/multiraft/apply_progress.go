@@ -28,7 +28,7 @@ func (b *progressBatch) Scan(lower, upper []byte, reverse bool, visit func(key, 
 	})
 }
 
-func (a *applier) hasShortWork() bool { return a.short.isBusy || a.readAhead.runningCount > 0 }
+func (a *applier) hasShortWork() bool { return a.short.isBusy || a.readAhead.jobCount > 0 }
 
 // noteApplyStart precedes, and noteApplyEnd follows, each job that reports its progress to the liveness monitor.
 func (h *Host) noteApplyStart() {

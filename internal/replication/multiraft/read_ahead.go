@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"sync"
 	"time"
 
 	"sunkv/internal/platform/eventloop"
@@ -35,47 +36,70 @@ func (c *waitCounter) isCached() bool { return c.waitCount*uncachedEntryDivisor 
 
 // readAheadQueue reads the records of short tasks concurrently, so that the one worker that applies them does not wait
 // for the disk. Tasks take turns, so a shard with few entries does not wait for all entries of a busy one.
+//
+// Each turn has a submitted job, but a job chooses its task only when it starts. So the workers never wait for the
+// loop, whose iterations take up to 100 ms on a busy node.
 type readAheadQueue struct {
+	// jobCount is the number of unfinished jobs. It belongs to the loop.
+	jobCount int
+
+	// mutex guards the remaining fields, and readAheadTask.startedCount.
+	mutex sync.Mutex
 	// urgent holds the tasks of groups whose records were cached until now. They get their first turn before waiting ones.
 	urgent, waiting []*readAheadTask
-	runningCount    int
 }
 
 type readAheadTask struct {
 	applyJob
-	startedCount int
+	// turnLength is the number of entries in each turn but the last.
+	turnLength, startedCount int
 }
 
-func (q *readAheadQueue) add(job applyJob) {
-	if added := (&readAheadTask{applyJob: job}); job.group.isCached {
+// addTask returns the number of turns that job needs.
+func (q *readAheadQueue) addTask(job applyJob) (turnCount int) {
+	entryCount := job.task.EntryCount()
+	added := &readAheadTask{applyJob: job, turnLength: min(1+entryCount/eventloop.ReadAheadWorkerCount, maxReadAheadJobLength)}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if job.group.isCached {
 		q.urgent = append(q.urgent, added)
 	} else {
 		q.waiting = append(q.waiting, added)
 	}
+	return 1 + max(entryCount-1, 0)/added.turnLength
 }
 
-// takeTask returns nil if no task waits or no worker is free.
-func (q *readAheadQueue) takeTask() (next *readAheadTask) {
+// takeTurn returns the task whose entries from first to before end are read next.
+func (q *readAheadQueue) takeTurn() (t *readAheadTask, first, end int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
 	tasks := &q.urgent
 	if len(q.urgent) == 0 {
 		tasks = &q.waiting
 	}
-	if len(*tasks) > 0 && q.runningCount < eventloop.ReadAheadWorkerCount {
-		next, (*tasks)[0], *tasks = (*tasks)[0], nil, (*tasks)[1:]
+	t, (*tasks)[0], *tasks = (*tasks)[0], nil, (*tasks)[1:]
+	first, end = t.startedCount, min(t.startedCount+t.turnLength, t.task.EntryCount())
+	if t.startedCount = end; end < t.task.EntryCount() {
+		q.waiting = append(q.waiting, t)
 	}
-	return next
+	return t, first, end
 }
 
-func (h *Host) startReadAhead(t *readAheadTask) {
-	queue, loop, first := &h.applier.readAhead, h.config.Loop, t.startedCount
-	end := min(first+min(1+t.task.EntryCount()/eventloop.ReadAheadWorkerCount, maxReadAheadJobLength), t.task.EntryCount())
-	if t.startedCount = end; end < t.task.EntryCount() {
-		queue.waiting = append(queue.waiting, t)
+func (h *Host) queueReadAhead(job applyJob) {
+	for range h.applier.readAhead.addTask(job) {
+		h.submitReadAheadJob()
 	}
+}
+
+func (h *Host) submitReadAheadJob() {
+	queue, loop := &h.applier.readAhead, h.config.Loop
 	h.noteApplyStart()
-	queue.runningCount++
+	queue.jobCount++
+	var t *readAheadTask
 	var waits waitCounter
 	loop.Submit(eventloop.QueueReadAhead, func() error {
+		var first, end int
+		t, first, end = queue.takeTurn()
 		for position, startTime := first, loop.Now(); position < end; position++ {
 			t.task.ReadAhead(position, h.config.Engine, t.group.machine)
 			waits.addEntry(&startTime, loop.Now())
@@ -83,7 +107,7 @@ func (h *Host) startReadAhead(t *readAheadTask) {
 		}
 		return nil
 	}, func() {
-		queue.runningCount--
+		queue.jobCount--
 		h.noteApplyEnd()
 		if t.waits = t.waits.sum(waits); t.waits.entryCount == t.task.EntryCount() {
 			t.wasReadAhead, t.group.readAheadCount = true, t.task.EntryCount()

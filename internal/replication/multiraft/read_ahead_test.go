@@ -21,6 +21,8 @@ type slowDiskLoop struct {
 	waitTime                             time.Duration
 	currentQueue                         eventloop.Queue
 	readCounts, jobCounts, peakJobCounts [eventloop.QueueCount]int
+	// completionDelay delays the completions of read-ahead jobs, as a long iteration does.
+	completionDelay time.Duration
 }
 
 func (l *slowDiskLoop) Now() mono.Time { return l.Loop.Now().Add(l.waitTime) }
@@ -32,7 +34,13 @@ func (l *slowDiskLoop) Submit(queue eventloop.Queue, work func() error, done fun
 		l.currentQueue = queue
 		l.jobCounts[queue]--
 		return work()
-	}, done)
+	}, func() {
+		if queue == eventloop.QueueReadAhead && l.completionDelay > 0 {
+			l.NewTimer(done).Reset(l.completionDelay)
+		} else if done != nil {
+			done()
+		}
+	})
 }
 
 type slowDiskEngine struct {
@@ -88,9 +96,31 @@ func TestUncachedRecordsAreReadConcurrently(t *testing.T) {
 		loop.cachedKeys, loop.peakJobCounts = map[string]bool{}, loop.jobCounts
 		incrementAll(2, 3)
 		serialCount, concurrency := loop.readCounts[eventloop.QueueApply], loop.peakJobCounts[eventloop.QueueReadAhead]
-		if serialCount > keyCount/20 || concurrency != eventloop.ReadAheadWorkerCount {
+		if serialCount > keyCount/20 || concurrency < eventloop.ReadAheadWorkerCount {
 			t.Errorf("%d shards: the apply worker waited for %d of %d records, and %d were read at once", shardCount, serialCount, keyCount, concurrency)
 		}
+	}
+}
+
+func TestReadAheadDoesNotWaitForTheLoop(t *testing.T) {
+	const shardCount = 400
+	c, tokyo, loop := startSlowDiskCluster(t)
+	writeAll := func(timeout time.Duration) {
+		successCount := 0
+		for index := range shardCount {
+			tokyo.Executor.Submit(c.NewRequest(tokyo, "SET", fmt.Sprintf("{%d}key", index), "value"), func(response kv.Response) {
+				if string(response.Result) == "+OK\r\n" {
+					successCount++
+				}
+			})
+		}
+		c.WaitUntil("all writes have succeeded", timeout, func() bool { return successCount == shardCount })
+	}
+	writeAll(5 * time.Second)
+	loop.cachedKeys, loop.completionDelay = map[string]bool{}, 100*time.Millisecond
+	writeAll(5 * loop.completionDelay)
+	if readCount := loop.readCounts[eventloop.QueueReadAhead]; readCount < shardCount/2 {
+		t.Errorf("%d records were read ahead, expected at least %d", readCount, shardCount/2)
 	}
 }
 
