@@ -32,3 +32,27 @@ So 100 MB/s is met at 1.2 GB, and missed at 3.6 GB and by a single shard. Why on
 The load sometimes moves leadership, and the planner moves no shard without demand. The last leader now hands the shard back in the background.
 
 Not built: sending the records to each voter for ingestion as tables. It would write each byte once, but a voter or a staged copy that missed part of them could not tell from its log.
+
+## One large shard
+
+A profile and a log of the leader's queue showed three causes.
+
+1. **Applying took 13 µs or more per record**, in one task that was 88% busy at 50 MB/s. 45% of it looked up absent keys, and a third, partly within that, filled the record cache. Now one scan proves a chunk's
+   range empty, and its records skip the cache (e26db28). On a busy machine the steady rate went from about 52 to 95 MB/s, in one run each.
+2. **Raft sent a follower 8 MiB per round trip**, or 70 MB/s at 120 ms. A commit needs only the nearer voter, so in virtual time the other fell out of the log and needed staging. The leader now proposes loads in order,
+   at the rate of the slowest member, with 32 MiB in flight (a6fddc8). For 300 MB in virtual time, sent from 130 ms away: 87 MB/s before, 59 with the queue alone, 90 with Raft's larger limit, and 92 with 32 MiB
+   of pending loads instead of 16. Raft's limit is fixed when a replica is created, so it rose for all shards. The overload tests still pass.
+3. **The command did not wait for the hand-back.** It now does, for up to 20 s.
+
+The benchmark also read a shard back with one client, which took longer than the restore. That probably explains the unfinished run above.
+
+| Load | Machine | Before | 7974297 |
+| --- | --- | --- | --- |
+| 1 of 30 MB | 32 cores | 16, 17, 18 MB/s | 17, 17, 17 MB/s |
+| 1 of 300 MB | 32 cores | 32, 51, 55 MB/s | 73, 67, 71 MB/s |
+| 1 of 300 MB | 8 cores | 39, 37, 35 MB/s | 43, 56, 47 MB/s |
+| 1 of 3 GB | 8 cores | | 70, 60, 68 MB/s |
+| 10,000 of 10 KB | 8 cores | 1,026, 935, 854 a second | 1,181, 1,287, 1,124 a second |
+
+"Before" is 0d145ca on 32 cores. On 8 it is 90df4ea with debug logging, so those rows include other changes. Every shard was led from its home.
+About 1.4 s of each restore does not depend on its size, so a single shard of 300 MB misses 100 MB/s although each further byte moves at about 110 MB/s.

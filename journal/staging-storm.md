@@ -1,8 +1,7 @@
 # The staging storm on real processes
 
-**Problem.** The storm passed in virtual time, but had not run on an idle machine or on separate machines. [first-release-results.md](first-release-results.md#staging) has the
-commands, the hardware and the final figures. It passes with emulated links. On separate machines it went from failing both
-phases to passing the full link, and **the halved link in one of two runs** with 3 cores. The sections are in order of time.
+**Problem.** The storm passed in virtual time, but had not run on an idle machine or on separate machines. There it went from failing both
+phases to passing four of the last five valid runs. **The final code passed one of two**, so three of three is not shown. The sections are in order of time.
 
 ## The first tests were too easy
 
@@ -141,3 +140,42 @@ node. Each further level ages reports by up to 100 ms; the storm passes with 20 
 
 The test's sparse shards have the earlier deadline, and either more reads or fewer bytes, so only an order by reads per byte passes.
 On 12 nodes of a busy machine, one run announced 40 late copies of 88, 2 h 57 min before the first missed deadline, and 36 were late. No sparse shard was copied.
+
+## Separate machines, third attempt
+
+The machines were as before: 18, with 3 cores in `near` and `target`. Their speed varies, and p99 without bulk ranged from 87 to 110 ms. A throwaway build logged every report and heartbeat.
+
+1. **Recovery took the whole 3 s.** After the halving each sender gets 112 kB/s, which the forwarding node's live writes alone fill. Its receiver kept granting credit until
+   a second late heartbeat, so the delay reached 1.1 s. The backlog arrived at second 2, at four times the usual rate, and competed with bulk until second 3.1. It also raised the
+   average of live traffic, which lowered the budget until second 4.8.
+2. **The steady share was only about 77%** of the nominal spare capacity, since headers take 6.5% of the link. Chance moves the share of five seconds by about a point, and the limit is 75%.
+
+The changes (b72ecae), not measured one by one:
+
+- A: One late heartbeat slows a node whose own delivery has halved. Once the capacity is measured, the budget stays at its floor while the queue is severe. For 2 s, live traffic is averaged more slowly.
+- B: For those 2 s, the budget also yields to the momentary live rate.
+- The share of a measured capacity is 86% instead of 85%.
+
+| Code | Used | Write p99 with / without bulk | Halved: used, and in the first 5 s | Halved: p99 | Result |
+| --- | --- | --- | --- | --- | --- |
+| 90df4ea | 83% | 93 / 87 ms | 76%, just under 75% | 97 / 87 ms | fails |
+| 90df4ea | 83% | 93 / 89 ms | 79%, 78% | 96 / 88 ms | passes |
+| A, 85% | 84% | 92 / 87 ms | 79%, 79% | 98 / 93 ms | passes |
+| A, B, 87% | 83% | 115 / 109 ms | 79%, 79% | 114 / 110 ms | passes |
+| A, B, 87% | 83% | 96 / 93 ms | 80%, 79% | 97 / 94 ms | passes |
+| A, B, 87% | 83% | 94 / 95 ms | 81%, 81% | 99 / 92 ms | passes |
+| A, B, 86% (7974297) | 83% | 92 / 87 ms | 80%, 79% | 94 / 96 ms | passes |
+| A, B, 86% (7974297) | 83% | 91 / 94 ms | 78%, 74% | 97 / 91 ms | **fails** |
+
+No lease expired. Five other runs were invalid: two overran the schedule of the caps, one found its ports taken, one was stopped to change the code, and one never had its link halved.
+The last failure has no trace. Its capacity was found on time, at the same 4.2 Mbit/s.
+
+I expected an idle link to empty the forwarding node's queue. It did not: with A the link was 70% idle, and that queue still drained at the old rate until second 1.9. The shaper seems to fix a packet's
+departure when it is queued. The median of that node's writes in the third second was 326 and 298 ms before, 284 with A, and the usual 159 in the one trace read with B.
+
+87% was not kept, because it fails the virtual storm with a queue per sender at 4.5 Mbit/s (86 against 75 ms). That case is at its limit: of seeds 1 to 3, one fails at each of 85%, 86% and 87%, by about 1 ms, and none
+did before. A slower average of live traffic gained nothing there (mean ratio of p99 1.061 against 1.056). Virtual links have no headers, so one share cannot suit both.
+Not built: choosing the share from the observed delay.
+
+With emulated links on an otherwise idle virtual machine with 8 cores, 7974297 passed two of three runs. Bulk used 83% to 88%. Write p99 with and without bulk, on the full and the halved link,
+was 100 / 82 and 104 / 88 ms (fails), 88 / 95 and 90 / 89, and 94 / 85 and 99 / 95. The figures without bulk vary by 16%, so the host was noisy. The old code was not run there.
