@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"fmt"
 	"io"
-	"net"
 	"runtime"
 	"strconv"
 	"strings"
@@ -23,7 +22,8 @@ import (
 const payloadBytes = 200
 
 // BenchmarkDelivery reports the time from PUBLISH in tokyo to each subscriber, less the one-way delay. Every channel has
-// subscribers in all regions, and each subscriber gets two messages a second.
+// subscribers in all regions, and each subscriber gets two messages a second. "excess" ends when the subscriber has read
+// the message, and "arrival" when the message reached its socket.
 func BenchmarkDelivery(b *testing.B) {
 	for _, channelCount := range []int{1, 10, 100, 1000} {
 		b.Run(fmt.Sprint("channels=", channelCount), func(b *testing.B) { measureDelivery(b, channelCount) })
@@ -33,7 +33,8 @@ func BenchmarkDelivery(b *testing.B) {
 func formatChannel(index int) string { return fmt.Sprintf("{w%04d}news", index) }
 
 func measureDelivery(b *testing.B, channelCount int) {
-	nodes, excess, origin := processcluster.StartCluster(b, devcluster.Options{}).Nodes(), newLatencies(), time.Now()
+	nodes, origin := processcluster.StartCluster(b, devcluster.Options{}).Nodes(), time.Now()
+	excess, arrivalExcess := newLatencies(), newLatencies()
 	var confirmations sync.WaitGroup
 	for index := range *subscriberCount {
 		node, channel := nodes[index/channelCount%len(nodes)], formatChannel(index%channelCount)
@@ -41,8 +42,12 @@ func measureDelivery(b *testing.B, channelCount int) {
 		subscriber.Send("SUBSCRIBE " + channel)
 		oneWayDelay := virtualcluster.FindDefaultRoundTrip(nodes[0].Region, node.Region) / 2
 		confirmations.Add(1)
-		go receiveMessages(subscriber.Conn, channel, confirmations.Done, func(sendTime time.Duration) {
+		reader := newTimestampReader(b, subscriber.Conn)
+		go receiveMessages(reader, channel, confirmations.Done, func(sendTime time.Duration) {
 			excess.record(time.Since(origin) - sendTime - oneWayDelay)
+			if !reader.arrivalTime.IsZero() {
+				arrivalExcess.record(reader.arrivalTime.Sub(origin) - sendTime - oneWayDelay)
+			}
 		})
 	}
 	confirmations.Wait()
@@ -59,11 +64,12 @@ func measureDelivery(b *testing.B, channelCount int) {
 		b.Fatalf("%d messages arrived in order, expected %d", count, expected)
 	}
 	excess.report(b, "excess")
+	arrivalExcess.report(b, "arrival")
 }
 
 // receiveMessages allocates nothing per message, since a garbage collection here would count as delay. It ends at a
 // message that is repeated or out of order.
-func receiveMessages(connection net.Conn, channel string, onConfirmed func(), onMessage func(sendTime time.Duration)) {
+func receiveMessages(connection io.Reader, channel string, onConfirmed func(), onMessage func(sendTime time.Duration)) {
 	_, err := resptest.ReadReply(bufio.NewReader(connection))
 	onConfirmed()
 	message := resp.AppendStrings(nil, "message", channel, strings.Repeat("0", payloadBytes))

@@ -59,7 +59,8 @@ func reportIdleCost(b *testing.B, cluster *devcluster.Cluster, name string, dura
 	b.ReportMetric((readCPUSeconds(cluster)-startSeconds)/duration.Seconds(), name+"-cores")
 }
 
-// BenchmarkTails runs all tails in one client with default options. Half of the shards are led in another region.
+// BenchmarkTails runs all tails in one client with default options. Half of the shards are led in another region, which
+// is killed when the second measurement starts. GET reads the other half.
 func BenchmarkTails(b *testing.B) {
 	ctx, cluster := b.Context(), processcluster.StartCluster(b, devcluster.Options{Policy: "static"})
 	nodes := cluster.Nodes()
@@ -68,7 +69,9 @@ func BenchmarkTails(b *testing.B) {
 	runConcurrently(b, *shardCount, func(index int) error {
 		return writers[index%2].Set(ctx, fmt.Sprintf("{w%d}key", index), "value", 0).Err()
 	})
-	deliveries, reads, origin := newLatencies(), newLatencies(), time.Now()
+	origin := time.Now()
+	var deliveries atomic.Pointer[latencies]
+	deliveries.Store(newLatencies())
 	var failureCount atomic.Int64
 	for index := range *subscriberCount {
 		go func() {
@@ -78,35 +81,45 @@ func BenchmarkTails(b *testing.B) {
 					return
 				}
 				sendTime, _ := time.ParseDuration(entry.Values["time"].(string))
-				deliveries.record(time.Since(origin) - sendTime)
+				deliveries.Load().record(time.Since(origin) - sendTime)
 			}
 		}()
 	}
 	time.Sleep(*idleTime)
 	reportIdleCost(b, cluster, "idle", *idleTime)
 
-	var requests sync.WaitGroup
-	const interval = 2 * time.Millisecond
-	requestCount := int(*duration / interval)
-	for range loadgen.PaceRequests(ctx, time.Now(), loadgen.NewFixedSchedule(interval, requestCount)) {
-		requests.Go(func() {
-			index := rand.N(*subscriberCount)
-			writers[index%2].XAdd(ctx, &redis.XAddArgs{Stream: formatStream(index), Values: []any{"time", time.Since(origin).String()}})
-		})
-		requests.Go(func() {
-			sendTime := time.Now()
-			if reader.Get(ctx, fmt.Sprintf("{w%d}key", rand.N(*shardCount/2)*2)).Val() != "value" {
-				failureCount.Add(1)
-			}
-			reads.record(time.Since(sendTime))
-		})
+	measureRequests := func(prefix string, writers ...*client.Client) {
+		reads := newLatencies()
+		var requests sync.WaitGroup
+		const interval = 2 * time.Millisecond
+		requestCount := int(*duration / interval)
+		for range loadgen.PaceRequests(ctx, time.Now(), loadgen.NewFixedSchedule(interval, requestCount)) {
+			requests.Go(func() {
+				index := rand.N(*subscriberCount)
+				if writers[index%len(writers)].XAdd(ctx, &redis.XAddArgs{Stream: formatStream(index), Values: []any{"time", time.Since(origin).String()}}).Err() != nil {
+					failureCount.Add(1)
+				}
+			})
+			requests.Go(func() {
+				sendTime := time.Now()
+				if reader.Get(ctx, fmt.Sprintf("{w%d}key", rand.N(*shardCount/2)*2)).Val() != "value" {
+					failureCount.Add(1)
+				}
+				reads.record(time.Since(sendTime))
+			})
+		}
+		requests.Wait()
+		for end := time.Now().Add(40 * time.Second); time.Now().Before(end) && deliveries.Load().merge().TotalCount() < int64(requestCount); {
+			time.Sleep(100 * time.Millisecond)
+		}
+		b.ReportMetric(float64(int64(requestCount)-deliveries.Load().merge().TotalCount()), prefix+"missing-entries")
+		reads.report(b, prefix+"get")
+		deliveries.Swap(newLatencies()).report(b, prefix+"entry")
+		b.ReportMetric(float64(failureCount.Swap(0)), prefix+"failures")
 	}
-	requests.Wait()
-	for end := time.Now().Add(6 * time.Second); time.Now().Before(end) && deliveries.merge().TotalCount() < int64(requestCount); {
-		time.Sleep(100 * time.Millisecond)
+	measureRequests("", writers...)
+	if err := cluster.StartFault(devcluster.Fault{Action: "kill", Target: nodes[1].Region}); err != nil {
+		b.Fatal(err)
 	}
-	reads.report(b, "get")
-	deliveries.report(b, "entry")
-	b.ReportMetric(float64(failureCount.Load()), "failures")
-	b.ReportMetric(float64(int64(requestCount)-deliveries.merge().TotalCount()), "missing-entries")
+	measureRequests("outage-", writers[0])
 }
