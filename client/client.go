@@ -76,9 +76,11 @@ type Client struct {
 	redis.Cmdable
 
 	// facade builds commands and opens no connection, because interceptor takes every command from it.
-	facade  *redis.Client
-	options Options
-	nodes   *nodeSet
+	facade *redis.Client
+	// subscriber opens the connections of subscriptions.
+	subscriber *redis.Client
+	options    Options
+	nodes      *nodeSet
 	// tailStarts is a semaphore that keeps findEndAfterDeletion to half of a pool.
 	tailStarts chan struct{}
 	// publishSlot selects the one node that gets all messages, which keeps them in order.
@@ -97,6 +99,9 @@ func New(options Options) (*Client, error) {
 	c.Cmdable, c.nodes = c.facade, newNodeSet(&c.options)
 	c.publishSlot = rand.N[uint16](topology.SlotCount)
 	c.facade.AddHook(interceptor{c})
+	subscriberOptions := convertOptions(&options, options.Regions[0][0])
+	subscriberOptions.Dialer, subscriberOptions.DialTimeout, subscriberOptions.Protocol = c.dialSubscription, options.RetryTimeout+options.AttemptTimeout, 2
+	c.subscriber = redis.NewClient(subscriberOptions)
 	return c, nil
 }
 
@@ -106,7 +111,9 @@ func (c *Client) Do(ctx context.Context, arguments ...any) *redis.Cmd {
 }
 
 // Close closes all connections. Commands in progress fail.
-func (c *Client) Close() error { return errors.Join(c.nodes.close(), c.facade.Close()) }
+func (c *Client) Close() error {
+	return errors.Join(c.nodes.close(), c.subscriber.Close(), c.facade.Close())
+}
 
 // interceptor is the redis.Hook that replaces go-redis's execution of commands.
 type interceptor struct{ client *Client }

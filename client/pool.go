@@ -12,7 +12,11 @@ import (
 
 // newConnection returns a go-redis client with a single connection, which it dials on demand.
 func newConnection(options *Options, address string) *redis.Client {
-	return redis.NewClient(&redis.Options{
+	return redis.NewClient(convertOptions(options, address))
+}
+
+func convertOptions(options *Options, address string) *redis.Options {
+	return &redis.Options{
 		Addr:      address,
 		Password:  options.Password,
 		TLSConfig: options.TLS,
@@ -26,7 +30,7 @@ func newConnection(options *Options, address string) *redis.Client {
 		ContextTimeoutEnabled:    true,
 		DisableIdentity:          true,
 		MaintNotificationsConfig: &maintnotifications.Config{Mode: maintnotifications.ModeDisabled},
-	})
+	}
 }
 
 // connectionPool holds the connections to one node. go-redis ignores the cancellation of a context while it waits for a
