@@ -26,6 +26,7 @@ import (
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/sharedmemory"
 	"sunkv/internal/platform/transport"
+	"sunkv/internal/pubsub"
 	"sunkv/internal/redis/server"
 	"sunkv/internal/storage"
 	"sunkv/internal/topology"
@@ -241,6 +242,7 @@ func (b *boot) drainOnSignal(signal, lifetime context.Context) {
 			})
 		})
 		<-handoffs.Done()
+		defer b.stopRelaying(lifetime)
 	}
 	b.config.Logger.Info("closing client connections", "connection_count", b.redisServer.ConnectionCount())
 	ctx, cancel := context.WithTimeout(lifetime, connectionDrainTimeout)
@@ -248,6 +250,14 @@ func (b *boot) drainOnSignal(signal, lifetime context.Context) {
 	if err := b.redisServer.Shutdown(ctx); err != nil {
 		b.config.Logger.Warn("some clients were disconnected before their replies", "error", err)
 	}
+}
+
+// stopRelaying returns once other nodes no longer send published messages through this one.
+func (b *boot) stopRelaying(lifetime context.Context) {
+	ctx, finish := context.WithTimeout(lifetime, pubsub.StopNoticeTimeout)
+	defer finish()
+	b.services.PubSub.AnnounceStop(finish)
+	<-ctx.Done()
 }
 
 // logReadiness logs what the node waits for, at each change, until it is ready.

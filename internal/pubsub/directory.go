@@ -17,7 +17,7 @@ const (
 	// sessionTimeout is how long a directory keeps the registrations of a node that sends no Update.
 	sessionTimeout = 10 * time.Second
 	queryTimeout   = time.Second
-	// secondReplyTimeout is how long a query that has one directory's reply waits for that of the other.
+	// secondReplyTimeout is how long a query that has one directory's reply waits for those of the others.
 	secondReplyTimeout = 100 * time.Millisecond
 	// maxQueryWork bounds the bytes that a query examines and returns, including topicWork for each topic.
 	maxQueryWork = 4 << 20
@@ -202,7 +202,7 @@ func (q *pendingQuery) addReply(reply *QueryReply) {
 	}
 	if q.missingCount == 0 {
 		q.finish()
-	} else if reply != nil {
+	} else if reply != nil && q.timer == nil {
 		q.timer = q.loop.NewTimer(q.finish)
 		q.timer.Reset(secondReplyTimeout)
 	}

@@ -35,6 +35,8 @@ type hop struct {
 	node    topology.NodeID
 	region  string
 	targets []uint64
+	// relay is nil within this region.
+	relay *relay
 }
 
 // sender sends the messages of this node's publishers.
@@ -46,6 +48,8 @@ type sender struct {
 	queues       map[int64][]*publication
 	retries      *eventloop.KeyedTimer[int64]
 	windows      map[topology.NodeID]*window
+	notices      *stopNotices
+	relays       map[string]*relay
 	lastSequence uint64
 }
 
@@ -53,6 +57,7 @@ func newSender(config *Config, local *directory, droppedCount *atomic.Uint64) *s
 	s := &sender{
 		Config: config, directory: local, droppedCount: droppedCount,
 		queues: make(map[int64][]*publication), windows: make(map[topology.NodeID]*window),
+		notices: newStopNotices(config), relays: make(map[string]*relay),
 	}
 	s.retries = eventloop.NewKeyedTimer(config.Loop, s.drainQueue)
 	return s
@@ -103,8 +108,8 @@ func (s *sender) listHops(registrations []*Registration) (hops []hop) {
 		} else if index >= 0 {
 			hops[index].targets = append(hops[index].targets, target)
 		} else {
-			relays := append(s.listSlotNodes(member.Region, topology.ComputeSlot(self.Name)), member.ID)
-			hops = append(hops, hop{node: relays[0], region: member.Region, targets: []uint64{target}})
+			chosen := s.chooseRelay(member)
+			hops = append(hops, hop{node: chosen.node, relay: chosen, region: member.Region, targets: []uint64{target}})
 		}
 	}
 	return hops
@@ -124,6 +129,9 @@ func (s *sender) sendMessage(sent *publication, hops []hop) {
 	message.Patterns = slices.CompactFunc(message.Patterns, bytes.Equal)
 	for _, next := range hops {
 		message.Targets = next.targets
+		if next.relay != nil {
+			next.relay.sendTime = s.Loop.Now()
+		}
 		if w, payload := s.windows[next.node], peer.Marshal(message); w.fullSince == 0 && s.Network.Send(next.node, peer.ClassPubSub, kindMessage, payload) {
 			w.sampleBytes += len(payload)
 		} else {

@@ -20,6 +20,7 @@ const (
 	kindUpdate = peer.KindBasePubSub + iota
 	kindQuery
 	kindMessage
+	kindStopNotice
 )
 
 // Topic is a channel or a pattern.
@@ -124,6 +125,12 @@ func (s *Service) ListChannels(filter Topic, done func(names []string, err error
 	})
 }
 
+// AnnounceStop makes all nodes choose another relay. done runs once this node can exit without losing a message for the
+// subscribers of other nodes.
+func (s *Service) AnnounceStop(done func()) {
+	s.loop.Post(func() { s.sender.notices.announceStop(done) })
+}
+
 // DroppedCount returns how many copies of messages this node has discarded.
 func (s *Service) DroppedCount() uint64 { return s.droppedCount.Load() }
 
@@ -139,8 +146,14 @@ func (c *Config) isWorking(node topology.NodeID) bool {
 	return health == topology.Live || health == topology.Draining || node == c.Topology.Self().ID
 }
 
-// listSlotNodes returns those of the owner of slot in region and its substitute that work.
+// listSlotNodes returns the working nodes among the owner of slot in region, its substitute and its earlier owners.
+// The last keep the registrations when the other two change at once.
 func (c *Config) listSlotNodes(region string, slot uint16) []topology.NodeID {
 	nodes := []topology.NodeID{c.Topology.SlotOwner(region, slot), c.Topology.SlotSubstitute(region, slot)}
+	for _, node := range c.Topology.EarlierOwners(region, slot) {
+		if !slices.Contains(nodes, node) {
+			nodes = append(nodes, node)
+		}
+	}
 	return slices.DeleteFunc(nodes, func(node topology.NodeID) bool { return node == 0 || !c.isWorking(node) })
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"sunkv/internal/control/membership"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/pubsub"
 	"sunkv/internal/testing/virtualcluster"
@@ -35,6 +36,7 @@ type fixture struct {
 func newFixture(t *testing.T, linkMbitS float64) *fixture {
 	f := &fixture{t: t, subscribeTimeout: 2 * time.Second, received: make(map[string][]int), Cluster: virtualcluster.Start(t, virtualcluster.Options{
 		Regions: []string{"tokyo", "frankfurt", "virginia"}, NodesPerRegion: 3, RoundTrip: roundTrip, LinkMbitS: linkMbitS,
+		EnablePlanner: true, ExpectedFailure: membership.ErrRemoved,
 	})}
 	f.publisher = f.Node("tokyo-1")
 	for index := range 12 {
@@ -56,16 +58,20 @@ func (f *fixture) subscribe(names ...string) {
 	}
 }
 
+func (f *fixture) publishNext() {
+	number := len(f.sendTimes)
+	f.sendTimes = append(f.sendTimes, f.Now())
+	f.publisher.PubSub.Publish(1, f.channels[number%len(f.channels)], fmt.Append(nil, number, f.padding), f.publisher.Now().Add(2*time.Second),
+		func(_ int, err error) {
+			if err == nil {
+				f.accepted = append(f.accepted, number)
+			}
+		})
+}
+
 func (f *fixture) publish(count int, interval time.Duration) {
 	for range count {
-		number := len(f.sendTimes)
-		f.sendTimes = append(f.sendTimes, f.Now())
-		f.publisher.PubSub.Publish(1, f.channels[number%len(f.channels)], fmt.Append(nil, number, f.padding), f.publisher.Now().Add(2*time.Second),
-			func(_ int, err error) {
-				if err == nil {
-					f.accepted = append(f.accepted, number)
-				}
-			})
+		f.publishNext()
 		f.RunFor(interval)
 	}
 	f.RunFor(3 * time.Second)

@@ -42,7 +42,7 @@ func (w *window) updateLimit(now mono.Time, queuedBytes int, roundTrip time.Dura
 	w.limitBytes, w.sampleBytes, w.sampleTime = min(max(int(limit), minWindowBytes), maxWindowBytes), queuedBytes, now
 }
 
-// mustWait reports whether the window to next is full and has not stalled.
+// mustWait reports whether the window to next is full and has not stalled, or next is a relay that cannot be used yet.
 func (s *sender) mustWait(next hop) bool {
 	now, queuedBytes, w := s.Loop.Now(), s.Network.QueuedBytes(next.node, peer.ClassPubSub), s.windows[next.node]
 	if w == nil {
@@ -53,6 +53,9 @@ func (s *sender) mustWait(next hop) bool {
 		w.limitBytes = maxWindowBytes
 	} else {
 		w.updateLimit(now, queuedBytes, s.Topology.RoundTrip(home, next.region), s.Topology.Settings().LinkMbitS)
+	}
+	if next.relay != nil && now < next.relay.startTime {
+		return true
 	}
 	if queuedBytes < w.limitBytes {
 		w.fullSince = 0

@@ -34,12 +34,13 @@ func (n loopback) Send(to topology.NodeID, class peer.Class, kind peer.Kind, pay
 // singleNode is the topology.Topology of a cluster with one node.
 type singleNode struct{ *Server }
 
-func (s singleNode) Node(topology.NodeID) (topology.Node, bool)  { return s.self, true }
-func (s singleNode) Regions() []string                           { return []string{s.self.Region} }
-func (s singleNode) SlotOwner(string, uint16) topology.NodeID    { return s.self.ID }
-func (singleNode) SlotSubstitute(string, uint16) topology.NodeID { return 0 }
-func (singleNode) Health(topology.NodeID) topology.Health        { return topology.Live }
-func (singleNode) Settings() topology.Settings                   { return topology.Settings{} }
+func (s singleNode) Node(topology.NodeID) (topology.Node, bool)   { return s.self, true }
+func (s singleNode) Regions() []string                            { return []string{s.self.Region} }
+func (s singleNode) SlotOwner(string, uint16) topology.NodeID     { return s.self.ID }
+func (singleNode) SlotSubstitute(string, uint16) topology.NodeID  { return 0 }
+func (singleNode) EarlierOwners(string, uint16) []topology.NodeID { return nil }
+func (singleNode) Health(topology.NodeID) topology.Health         { return topology.Live }
+func (singleNode) Settings() topology.Settings                    { return topology.Settings{} }
 
 func (s *Server) startPubSub(t testing.TB) *pubsub.Service {
 	loop := systemloop.New(mono.NewSystemClock())
