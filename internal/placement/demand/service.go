@@ -98,7 +98,9 @@ type Service struct {
 	// loads holds the last report of any node in each region.
 	loads map[string]receivedLoad
 
-	subscriptions       map[string]*Subscription
+	subscriptions map[string]*Subscription
+	// silentOwners holds the suspect owners of subscriptions, and whether their silence is confirmed.
+	silentOwners        map[topology.NodeID]bool
 	subscriptionBatches *peer.Outbox[*Subscription]
 }
 
@@ -107,7 +109,8 @@ func New(config Config) (*Service, error) {
 	s := &Service{
 		config: config, self: config.Topology.Self(),
 		records: make(map[string]*record), subscriptions: make(map[string]*Subscription), loads: make(map[string]receivedLoad),
-		leaders: make(map[uint64]topology.NodeID),
+		silentOwners: make(map[topology.NodeID]bool),
+		leaders:      make(map[uint64]topology.NodeID),
 	}
 	loop, network := config.Loop, config.Network
 	s.localTimer = loop.NewTimer(s.collectPeriodically)

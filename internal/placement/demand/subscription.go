@@ -14,6 +14,9 @@ import (
 // reportTransit is the real time allowed for a report's way to the leader.
 const reportTransit = 300 * time.Millisecond
 
+// silenceConfirmationDelay is longer than a heartbeat's round trip between regions.
+const silenceConfirmationDelay = 500 * time.Millisecond
+
 // ComputeReportDelay returns the longest scenario time from one report to the next that a request in between causes.
 func ComputeReportDelay(speed float64) time.Duration {
 	return reportInterval + time.Duration(float64(reportTransit)*speed)
@@ -85,7 +88,7 @@ func (s *Service) RequestReports(subscription *Subscription) {
 	}
 	var owners []topology.NodeID
 	for _, region := range s.config.Topology.Regions() {
-		if owner := s.findTracker(region, subscription.name); owner != 0 {
+		if owner := s.findConfirmedTracker(region, subscription.name); owner != 0 {
 			owners = append(owners, owner)
 			if !slices.Contains(subscription.owners, owner) {
 				subscription.unanswered = append(subscription.unanswered, owner)
@@ -97,6 +100,46 @@ func (s *Service) RequestReports(subscription *Subscription) {
 	for _, owner := range subscription.unanswered {
 		s.subscriptionBatches.Add(owner, subscription)
 	}
+}
+
+// findConfirmedTracker is findTracker, but returns a substitute only once the owner has been silent for
+// silenceConfirmationDelay. A node that resumes from a pause suspects all its peers for a round trip, and would
+// otherwise connect to their substitutes, which are most nodes of the cluster.
+func (s *Service) findConfirmedTracker(region, shardName string) topology.NodeID {
+	owner, tracker := s.findOwner(region, shardName), s.findTracker(region, shardName)
+	isConfirmed, isWatched := s.silentOwners[owner]
+	if tracker == owner || isConfirmed {
+		return tracker
+	}
+	if !isWatched {
+		s.silentOwners[owner] = false
+		s.watchSilentOwner(owner)
+	}
+	return owner
+}
+
+func (s *Service) watchSilentOwner(owner topology.NodeID) {
+	s.config.Loop.NewTimer(func() {
+		if s.config.Topology.Health(owner) != topology.Suspect {
+			delete(s.silentOwners, owner)
+			return
+		}
+		s.watchSilentOwner(owner)
+		if s.silentOwners[owner] {
+			return
+		}
+		s.silentOwners[owner] = true
+		var names []string
+		for name, subscription := range s.subscriptions {
+			if slices.Contains(subscription.owners, owner) {
+				names = append(names, name)
+			}
+		}
+		slices.Sort(names)
+		for _, name := range names {
+			s.RequestReports(s.subscriptions[name])
+		}
+	}).Reset(silenceConfirmationDelay)
 }
 
 // encodeSubscriptions leaves out a failed owner. RequestReports asks it again when it returns.
