@@ -15,7 +15,7 @@ import (
 )
 
 var (
-	scheduleNames = flag.String("schedules", "restore", "schedules of TestOperatorSchedules, separated by commas, or all")
+	scheduleNames = flag.String("schedules", "swap,restore", "schedules of TestOperatorSchedules, separated by commas, or all")
 	oldBinaryPath = flag.String("old-binary", "", "binary of the previous release, for TestUpgradeAfterCrash")
 )
 

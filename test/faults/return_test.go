@@ -202,6 +202,7 @@ func TestMachineReturnsAtPeak(t *testing.T) {
 		localShare, maxBacklog := load.runSeconds(9)
 		expectAtMost(t, "longest backlog of the link after the "+event, maxBacklog, liveness.SilenceTimeout)
 		expectAtMost(t, "forwarded reads 10 s after the "+event+", as a share of one machine's", (1-localShare)*float64(nodeCount), 0.2)
+		expectAtMost(t, "refused reads in the tenth second after the "+event, load.refusedReadCount, 0)
 		return max(load.lastRefusalAt-startedAt, 0)
 	}
 	failed.Crash()

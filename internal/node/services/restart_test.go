@@ -1,8 +1,10 @@
 package services_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -117,6 +119,19 @@ func TestCopyLeftOnEarlierMachineIsDetected(t *testing.T) {
 	c.expectRefusal(5 * time.Second)
 	c.UnblockAll()
 	c.WaitUntil("the copy has a new node id", 5*time.Second, func() bool { return c.follower.ID() != original.ID() })
+	c.Boot(c.leader)
+	// The third voter was given up, so the shard has no quorum, and the leader's log has the only copy of the write.
+	c.Boot(c.leader)
+	c.expectRefusal(15 * time.Second)
+	id, _ := c.leader.Host.FindShard(testShard)
+	hasWrite := false
+	err := c.leader.Engine.ScanEntries(uint64(id), 0, math.MaxUint64, func(_ uint64, entry []byte) bool {
+		hasWrite = bytes.Contains(entry, []byte("new"))
+		return !hasWrite
+	})
+	if !hasWrite {
+		t.Fatalf("the leader's log lacks the value %q: error %v", "new", err)
+	}
 }
 
 func TestRestoreOfAllButOneDiskWaitsForIntactOne(t *testing.T) {

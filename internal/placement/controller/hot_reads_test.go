@@ -34,7 +34,7 @@ func TestLeaderMovesOnlyToReadsThatWait(t *testing.T) {
 				if tick%4 == 0 {
 					run("tokyo", "GET", "{acme}seed")
 				}
-				if tick >= 1000 && !run("oregon", "GET", oregonKey) {
+				if !run("oregon", "GET", oregonKey) {
 					slowCounts[tick/200]++
 				}
 				f.RunFor(10 * time.Millisecond)

@@ -54,7 +54,9 @@ func (m *mover) requireLeases(t *testing.T, duration time.Duration, failed []*vi
 }
 
 func TestMassFailoverKeepsReadLeases(t *testing.T) {
-	for name, regions := range map[string][]string{"follower": {"oregon"}, "leader and learner": {"tokyo", "frankfurt"}} {
+	for name, regions := range map[string][]string{
+		"leader": {"tokyo"}, "follower": {"oregon"}, "learner": {"frankfurt"}, "leader and learner": {"tokyo", "frankfurt"},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			m := startWithReadersEverywhere(t)
