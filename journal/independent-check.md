@@ -148,3 +148,25 @@ go test ./test/blackbox -v -timeout 20m -run OperatorSchedules -seed 1 -schedule
 go test ./test/blackbox -v -run Upgrade -seed 1 -old-binary PATH
 go test ./test/blackbox -v -run TestPromises -seed 102 -faults handoff,handoff,lease -move-interval 15s -duration 150s -shards 3
 ```
+
+## Second check
+
+| Finding | Cause | Change |
+| --- | --- | --- |
+| 9 | A replica that was known to differ kept serving. | It is [quarantined](replica-checksums.md#quarantine). Replaced records are still not kept. |
+| 10 | A creation needs only quorums, so any two silent disks can hold a shard that nothing else knows of. No evidence can rule that out. | `catalog recover` needs `--force` unless the operator has replaced each silent node, which its plan names as an accepted loss. |
+| 6, a learner that lost entries had promoted | It takes itself for a voter. | Not closed. It needs an accepted loss, and the command's help now says so. Marking voters as suspect would stop their grants; not tried. |
+| 13 | Reproduced in virtual time: 2 of about 2,200 first writes were late. A node that was shutting down became a new shard's first leader. | Another voter leads, and the drain notice also goes to the node's whole region. The shard's home is then that voter's region, as when the node is down. A creation in flight when the drain begins is not covered. |
+| `TestLoadPerNodeInRegionsOfUnequalSize` had 46 to 60 contacts in seeds 1 to 5, against its limit of 56. | I first suspected gossip. The messages were subscriptions at substitutes, mostly from a few nodes: one that resumes from a pause suspects all its peers. | A leader subscribes there after 500 ms of silence. Seeds 1 to 10 have 26 to 35 contacts, and the limit is unchanged. |
+
+Simulator seeds 9,300,000 to 9,301,999 passed with the first four changes, and the next 2,000 with all five.
+
+| Changed test | Verdict |
+| --- | --- |
+| `TestMassFailoverKeepsReadLeases` lost two cases; `TestLeaderMovesOnlyToReadsThatWait` delayed its reads; `TestOperatorSchedules` lost `swap` by default | Restored |
+| `TestCopyLeftOnEarlierMachineIsDetected` lost its check of the value | Its shard now has no quorum, so it checks the refusal and the surviving log. |
+| `TestMachineReturnsAtPeak` only logged refusals after the failure | It requires none in the tenth second. They end after 8.1 s, which the guarantees now list as an exception. |
+| `TestTailReadWaitsAtMostOneRoundTripToTheLeader` doubled a write's allowance | Weaker, and left: with the append delay, a write takes 5.5 ms more than its round trip. |
+| The tests of the write-ahead log, tombstones, hints, checksums and health | As strict, or removed with their feature |
+
+By reading, reusing an orphan's records is safe: they hold only committed entries, a waiver on either side prevents it, and a later waiver restarts the copy.

@@ -39,3 +39,18 @@ of record indexes in a differing range, which is what a write that the majority 
 in a busy shard of two ranges to be repaired. That was a wrong guess: the size is known only if all ranges are read at one index, and without it an extra record
 equals one that the majority lost. An operator decides those cases. One case remains wrong: a value that changes without a change of length or index, and is copied
 to a second voter before the next check, outvotes the good replica.
+
+## Quarantine
+
+A replica that was outvoted without evidence kept answering until an operator acted.
+
+| Option | Verdict |
+| --- | --- |
+| Rebuild it on the majority alone | It may be the only good replica, and a rebuild erases it. |
+| Fence it | The shard would have two voters meanwhile, although the replica's log is intact. |
+| A mark on its own disk | Other nodes would still hand it the leadership, and copy from it. |
+| **A list of replica ids in the shard's settings** | Chosen. The replica votes and logs, redirects requests, hands off if it is elected, and is no source for a staged copy. |
+
+Without a majority, or with evidence against it, all replicas are listed: an error is better than a wrong answer. The leader checks such a shard again every minute,
+which also brings the warning back after a restart. Still open: a rebuild keeps no copy of the records that it replaces, nor does the removal of a quarantined replica;
+a lagging member can catch up from one; and if two voters share damage without evidence, it is the good replica that stops serving.
