@@ -44,3 +44,13 @@ Streams need no search. Entry ids give the only possible order, so one sweep com
 Intervals are widened by their log's measured uncertainty. That never invents a violation, but hides a read that is stale by less.
 Session order needs no clock, so the session check still sees such a read when one client makes both requests. For that check,
 only a write's call may prove that a value is the newer one. A later read of it could itself be the stale operation.
+
+## Narrowing operations to instants
+
+Simulator seed 38703534 at 7974297, one of 36,000, failed because Porcupine timed out on 67 operations that the interval test had
+accepted. Staggered writes that overlap without containing each other survived the earlier reduction, and the search is exponential in them.
+
+A longer timeout would only move the limit, and skipping Porcupine would lose the second opinion. Each operation is now narrowed to one
+instant inside its interval: a version's write to its establishment, its last read to its call, and any other write to the first instant
+at which no version must be current. A linearization of those instants is one of the original history, so a wrong choice can only report
+a false violation. The differential test against the unreduced search guards against that.

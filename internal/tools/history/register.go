@@ -40,7 +40,8 @@ func (c *keyChecker) checkRegister() {
 }
 
 // collectVersions groups the events by value. It leaves out failed reads, reads of a value with no valid origin, and
-// unacknowledged writes that no read returned, which a linearization can always put last.
+// unacknowledged writes that no read returned, which a linearization can always put last. versions is sorted by
+// establishedBy.
 func (c *keyChecker) collectVersions() (versions []*version, versionsByValue map[uint64]*version, validEvents []*event) {
 	versionsByValue = map[uint64]*version{}
 	for _, current := range c.events {
@@ -62,6 +63,7 @@ func (c *keyChecker) collectVersions() (versions []*version, versionsByValue map
 			group.lastCalled = current
 		}
 	}
+	slices.SortStableFunc(versions, func(a, b *version) int { return cmp.Compare(a.establishedBy(), b.establishedBy()) })
 	return versions, versionsByValue, validEvents
 }
 
@@ -79,7 +81,6 @@ func (c *keyChecker) checkRegisterRead(read *event) bool {
 // checkVersionOrder reports two versions of which each must precede the other. Such a pair exists exactly if the
 // history is not linearizable (Gibbons and Korach, "Testing shared memories", 1997), and it names the operations.
 func (c *keyChecker) checkVersionOrder(versions []*version) bool {
-	slices.SortStableFunc(versions, func(a, b *version) int { return cmp.Compare(a.establishedBy(), b.establishedBy()) })
 	// lastUsed[i] is the version with the latest call among versions[:i+1].
 	lastUsed := slices.Clone(versions)
 	isOrdered := true

@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -52,40 +53,41 @@ func newRegisterModel(initialValue uint64) porcupine.Model {
 	}
 }
 
-// selectOperations returns, sorted by call, a history that is linearizable exactly if the whole one is. It has at
-// most two operations for each version: the write, which ends when the version is established, and the last read.
-// If all intervals of a version share an instant, the write alone stands for them, narrowed to their intersection.
+// selectOperations returns, sorted by call, a history that is linearizable exactly if the whole one is. versions must be
+// sorted by establishedBy. Each keeps its write, and its last read if that was called after it was established. Each
+// operation is narrowed to one instant of its interval, since the search is exponential in the overlapping ones.
 func selectOperations(versions []*version) []porcupine.Operation {
-	var operations, unread []porcupine.Operation
+	var operations []porcupine.Operation
+	addOperation := func(operation *event, instant time.Duration) {
+		operations = append(operations, porcupine.Operation{Input: operation, Call: int64(instant), Return: int64(instant)})
+	}
+	// A lasting version must be current from its establishment until its last read.
+	var lasting, instantaneous []*version
 	for _, group := range versions {
-		established, last := group.establishedBy(), group.lastCalled
-		if last.earliest <= established {
-			unread = append(unread, porcupine.Operation{Input: group.write, Call: int64(last.earliest), Return: int64(established)})
+		if group.lastCalled.earliest <= group.establishedBy() {
+			instantaneous = append(instantaneous, group)
 			continue
 		}
+		lasting = append(lasting, group)
 		if group.write != nil {
-			operations = append(operations, porcupine.Operation{Input: group.write, Call: int64(group.write.earliest), Return: int64(established)})
+			addOperation(group.write, group.establishedBy())
 		}
-		operations = append(operations, porcupine.Operation{Input: last, Call: int64(last.earliest), Return: int64(last.latest)})
+		addOperation(group.lastCalled, group.lastCalled.earliest)
 	}
-	operations = append(operations, dropEnclosingWrites(unread)...)
-	slices.SortStableFunc(operations, compareCalls)
+	// No remaining read depends on the other writes, so one stands for all that share an instant.
+	hasWrite := map[time.Duration]bool{}
+	for _, group := range instantaneous {
+		instant := group.lastCalled.earliest
+		if count := sort.Search(len(lasting), func(index int) bool { return !lasting[index].mustPrecede(group) }); count > 0 {
+			instant = min(max(instant, lasting[count-1].lastCalled.earliest), group.establishedBy())
+		}
+		if !hasWrite[instant] {
+			hasWrite[instant] = true
+			addOperation(group.write, instant)
+		}
+	}
+	slices.SortStableFunc(operations, func(a, b porcupine.Operation) int { return cmp.Compare(a.Call, b.Call) })
 	return operations
-}
-
-func compareCalls(a, b porcupine.Operation) int { return cmp.Compare(a.Call, b.Call) }
-
-// dropEnclosingWrites removes each write whose interval contains that of another. No read depends on these writes, so
-// a removed one can take effect immediately before the one that it contains.
-func dropEnclosingWrites(writes []porcupine.Operation) []porcupine.Operation {
-	slices.SortStableFunc(writes, compareCalls)
-	var kept []porcupine.Operation
-	for _, write := range slices.Backward(writes) {
-		if len(kept) == 0 || write.Return < kept[len(kept)-1].Return {
-			kept = append(kept, write)
-		}
-	}
-	return kept
 }
 
 // findSegmentEnd returns the length of a prefix that ends with an operation concurrent with no other. The string's
