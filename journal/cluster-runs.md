@@ -52,3 +52,23 @@ of 196, and the machines then stood idle for 12 minutes. Schedule every step of 
 The elections were over between 4.06 and 5.08 s. The samples are too coarse to say on which side of 5 s: nodes should report the time
 of their last election. Twelve minutes later, 292 shards had no leader in one sample. The scenario's clock was still running, so
 these were probably handoffs of the next wave; that was not checked.
+
+## One core after the storage redesign
+
+The condition for a run on 960 one-core machines was at most 1% slow arrival reads in a slice on 12 and on 60 of them. Both had seed 31802,
+real delays and uncapped links, and no error or violation.
+
+| Machines | Shards | Commit | Slow reads | Slow arrival reads | Of those, remote | `write_ratio` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 12 | 25,000 | 7c94e94 | 0.24% (6.3% before) | 0.50% | 42% | 1.17 |
+| 60 | 125,000 | 395062d | 0.80% | **1.46%** | 10% | 1.20 |
+
+So the large run was not made. Placement is not the cause: 0.14% of the arrival reads on 60 machines were remote, and the other slow
+ones waited for the core, in the node (54%) or in the load generator (36%). Five machines had 52% of them.
+
+In about 1,400 s, preload included, a typical machine was busy for 410 s (286 to 659): about 170 s in the node, 120 s in the network's
+user-space tunnel, and 120 s in the load generator and the system. Two fifths of the node's time was in the kernel. The host stole another 11 to 86 s.
+The cores are therefore a third busy on average, and the misses come from three processes and steal time sharing one core at a region's peak.
+
+The two runs differ in more than size. The second has more peers per node, and its commit lacks the tuner's heap growth
+([runtime-ablations.md](runtime-ablations.md)). Neither was measured alone, and the node was not profiled.
