@@ -1,9 +1,13 @@
 package node
 
 import (
+	"runtime"
+	"runtime/metrics"
 	"strings"
 	"testing"
 	"time"
+
+	"sunkv/internal/testing/testwait"
 )
 
 func TestValidate(t *testing.T) {
@@ -34,4 +38,19 @@ func TestValidate(t *testing.T) {
 			t.Errorf("%+v gave %v, expected %q", config, err, test.expectedError)
 		}
 	}
+}
+
+func TestGCPercentFollowsLiveHeap(t *testing.T) {
+	t.Setenv("GOGC", "")
+	TuneGarbageCollector(0)
+	collectAndReadPercent := func() uint64 {
+		runtime.GC()
+		samples := []metrics.Sample{{Name: "/gc/gogc:percent"}}
+		metrics.Read(samples)
+		return samples[0].Value.Uint64()
+	}
+	ballast := make([]byte, 2*minHeapGrowthBytes)
+	testwait.Until(t, "GOGC is 100 for a large heap", func() bool { return collectAndReadPercent() == 100 })
+	runtime.KeepAlive(ballast)
+	testwait.Until(t, "GOGC rises for a small heap", func() bool { return collectAndReadPercent() > 500 })
 }

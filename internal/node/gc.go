@@ -10,26 +10,38 @@ import (
 )
 
 const (
-	defaultGCPercent = 100
+	// minHeapGrowthBytes is the allocation between two garbage collections of a small heap. With the default of
+	// GOGC=100, a node with little state would collect many times a second, and each cycle delays some requests.
+	minHeapGrowthBytes = 128 << 20
+	maxHeapGrowthBytes = 512 << 20
+	// targetCollectionInterval is the time between collections below which the heap may grow by more. On a busy node,
+	// one collection delays all reads for 200 ms or more.
+	targetCollectionInterval = 2 * time.Minute
+	// runtimeMinHeapBytes is the heap size that the runtime assumes when the live heap is smaller.
+	runtimeMinHeapBytes = 4 << 20
 	// idleCollectorDelay is below the 2 minutes after which the runtime collects although nothing was allocated.
 	idleCollectorDelay = 100 * time.Second
 )
 
-// idleCollector switches the garbage collector between its default and an idle mode.
-type idleCollector struct {
+// collectorTuner sets the trigger of the next garbage collection after each one.
+type collectorTuner struct {
 	mutex sync.Mutex
 	// configuredLimit is GOMEMLIMIT.
 	configuredLimit int64
 	idleTimer       *time.Timer
+	// growthBytes is the least allocation from the collection at collectedAt to the next.
+	growthBytes, maxGrowthBytes int64
+	collectedAt                 time.Time
 }
 
-// DisablePeriodicCollections lets the heap of this process double between collections, however long that takes. Each
-// collection scans all replicas, also idle ones. It does nothing if GOGC is set.
-func DisablePeriodicCollections() {
+// TuneGarbageCollector lets the heap of this process grow by its live size between collections, but at least by
+// 128 MiB, however long that takes. While collections are frequent, that minimum rises up to maxGrowthBytes or 512 MiB. It does
+// nothing if GOGC is set.
+func TuneGarbageCollector(maxGrowthBytes int64) {
 	if os.Getenv("GOGC") == "" {
-		collector := &idleCollector{configuredLimit: debug.SetMemoryLimit(-1)}
-		collector.idleTimer = time.AfterFunc(idleCollectorDelay, collector.enterIdleMode)
-		collector.restoreDefaults()
+		tuner := &collectorTuner{configuredLimit: debug.SetMemoryLimit(-1), maxGrowthBytes: min(maxGrowthBytes, maxHeapGrowthBytes)}
+		tuner.idleTimer = time.AfterFunc(idleCollectorDelay, tuner.stopPeriodicCollections)
+		tuner.adjustPercent()
 	}
 }
 
@@ -45,23 +57,38 @@ func sumRuntimeMetrics(names ...string) (sum int64) {
 	return sum
 }
 
-// restoreDefaults schedules itself to run again after the next collection.
-func (c *idleCollector) restoreDefaults() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	debug.SetGCPercent(defaultGCPercent)
-	debug.SetMemoryLimit(c.configuredLimit)
-	c.idleTimer.Reset(idleCollectorDelay)
-	runtime.AddCleanup(new(*byte), (*idleCollector).restoreDefaults, c)
+// adjustPercent schedules itself to run again after the next collection.
+func (t *collectorTuner) adjustPercent() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.adjustGrowth(time.Now())
+	rootBytes := sumRuntimeMetrics("/gc/heap/live:bytes", "/gc/scan/stack:bytes", "/gc/scan/globals:bytes")
+	debug.SetGCPercent(int(max(100, 100*t.growthBytes/max(rootBytes, runtimeMinHeapBytes))))
+	debug.SetMemoryLimit(t.configuredLimit)
+	if goalBytes := rootBytes + t.growthBytes; t.growthBytes > rootBytes {
+		// The next call can be late, and until then the percentage also multiplies any growth of the live heap.
+		t.limitHeap(goalBytes + goalBytes/4)
+	}
+	t.idleTimer.Reset(idleCollectorDelay)
+	runtime.AddCleanup(new(*byte), (*collectorTuner).adjustPercent, t)
 }
 
-// enterIdleMode replaces the percentage by a memory limit with the same goal. Only without a percentage does the runtime
-// not collect every 2 minutes.
-func (c *idleCollector) enterIdleMode() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+func (t *collectorTuner) adjustGrowth(now time.Time) {
+	neededBytes := float64(t.growthBytes) * float64(targetCollectionInterval) / float64(max(now.Sub(t.collectedAt), 1))
+	t.growthBytes, t.collectedAt = max(int64(min(neededBytes, float64(t.maxGrowthBytes))), minHeapGrowthBytes), now
+}
+
+// stopPeriodicCollections replaces the percentage by a memory limit with the same goal. Only without a percentage does
+// the runtime not collect every 2 minutes, and each collection scans all replicas.
+func (t *collectorTuner) stopPeriodicCollections() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.limitHeap(sumRuntimeMetrics("/gc/heap/goal:bytes"))
+	debug.SetGCPercent(-1)
+}
+
+func (t *collectorTuner) limitHeap(heapBytes int64) {
 	overheadBytes := sumRuntimeMetrics("/memory/classes/total:bytes") -
 		sumRuntimeMetrics("/memory/classes/heap/released:bytes", "/memory/classes/heap/free:bytes", "/memory/classes/heap/objects:bytes")
-	debug.SetMemoryLimit(min(c.configuredLimit, sumRuntimeMetrics("/gc/heap/goal:bytes")+overheadBytes))
-	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(min(t.configuredLimit, heapBytes+overheadBytes))
 }

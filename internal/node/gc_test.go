@@ -3,6 +3,7 @@ package node
 import (
 	"math"
 	"runtime"
+	"runtime/debug"
 	"testing"
 	"time"
 
@@ -10,10 +11,13 @@ import (
 )
 
 func TestCollectionsResumeAfterIdleTime(t *testing.T) {
-	collector := &idleCollector{configuredLimit: math.MaxInt64, idleTimer: time.NewTimer(time.Hour)}
+	tuner := &collectorTuner{configuredLimit: math.MaxInt64, idleTimer: time.NewTimer(time.Hour)}
 	runtime.GC()
-	collector.restoreDefaults()
-	collector.enterIdleMode()
+	tuner.adjustPercent()
+	if debug.SetMemoryLimit(-1) == math.MaxInt64 {
+		t.Error("a small heap has a high percentage and no memory limit")
+	}
+	tuner.stopPeriodicCollections()
 	// Only the memory limit can start a collection now, and that collection restores the percentage.
 	var garbage []byte
 	testwait.Until(t, "a collection has restored the percentage", func() bool {
@@ -21,4 +25,17 @@ func TestCollectionsResumeAfterIdleTime(t *testing.T) {
 		return sumRuntimeMetrics("/gc/gogc:percent") >= 100
 	})
 	runtime.KeepAlive(garbage)
+}
+
+func TestHeapGrowthFollowsTheAllocationRate(t *testing.T) {
+	tuner, now := &collectorTuner{maxGrowthBytes: 512 << 20}, time.Now()
+	for _, step := range []struct {
+		interval    time.Duration
+		expectedMiB int64
+	}{{0, 128}, {targetCollectionInterval / 2, 256}, {0, 512}, {2 * targetCollectionInterval, 256}, {time.Hour, 128}} {
+		now = now.Add(step.interval)
+		if tuner.adjustGrowth(now); tuner.growthBytes>>20 != step.expectedMiB {
+			t.Errorf("growth after %v = %d MiB, expected %d", step.interval, tuner.growthBytes>>20, step.expectedMiB)
+		}
+	}
 }
