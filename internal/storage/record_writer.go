@@ -2,6 +2,7 @@ package storage
 
 import (
 	"encoding/binary"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -60,9 +61,28 @@ type RecordWriter struct {
 	key, value []byte
 }
 
+var recordWriterPool = sync.Pool{New: func() any { return new(RecordWriter) }}
+
 // NewRecordWriter returns a writer that leaves the change index alone, unless TrackChanges is called.
 func NewRecordWriter(batch Writer, shardID uint64) *RecordWriter {
-	return &RecordWriter{batch: batch, shardID: shardID}
+	writer := recordWriterPool.Get().(*RecordWriter)
+	writer.batch, writer.shardID = batch, shardID
+	return writer
+}
+
+// Release returns w and its buffers to a pool. The batch stays open.
+func (w *RecordWriter) Release() {
+	*w = w.recycleBuffers()
+	recordWriterPool.Put(w)
+}
+
+// recycleBuffers returns an empty writer with the memory of w.
+func (w *RecordWriter) recycleBuffers() RecordWriter {
+	writer := RecordWriter{key: recycleBuffer(w.key), value: recycleBuffer(w.value)}
+	if cap(w.changes.arena) <= maxPooledBytes {
+		writer.changes = changeList{arena: w.changes.arena[:0], changes: w.changes.changes[:0]}
+	}
+	return writer
 }
 
 // TrackChanges precedes the writes to a shard of shardBytes. If index lists nothing, it begins after lastIndex, which

@@ -46,11 +46,7 @@ func (w *ShardWriter) AllowKeyScan() {
 
 // Release returns w and its buffers to a pool. The batch stays open.
 func (w *ShardWriter) Release() {
-	writer := RecordWriter{key: recycleBuffer(w.writer.key), value: recycleBuffer(w.writer.value)}
-	if changes := w.writer.changes; cap(changes.arena) <= maxPooledBytes {
-		writer.changes = changeList{arena: changes.arena[:0], changes: changes.changes[:0]}
-	}
-	*w = ShardWriter{records: ShardReader{arena: recycleBuffer(w.records.arena)}, writer: writer}
+	*w = ShardWriter{records: ShardReader{arena: recycleBuffer(w.records.arena)}, writer: w.writer.recycleBuffers()}
 	shardWriterPool.Put(w)
 }
 

@@ -52,6 +52,8 @@ type Message struct {
 	FromBoot topology.BootID
 	Class    Class
 	Payload  []byte
+	// Buffer is nil or the memory of Payload. A handler that keeps no part of Payload may pass it to bufferpool.Release.
+	Buffer []byte
 }
 
 // Network sends messages between nodes of one cluster. All methods are called, and all callbacks run, on the event

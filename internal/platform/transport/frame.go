@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 
+	"sunkv/internal/platform/bufferpool"
 	"sunkv/internal/platform/peer"
 )
 
@@ -25,6 +26,8 @@ var (
 type frame struct {
 	kind    peer.Kind
 	payload []byte
+	// buffer is the allocation that holds payload.
+	buffer []byte
 }
 
 func appendFrame(buffer []byte, kind peer.Kind, payload []byte) []byte {
@@ -36,6 +39,8 @@ func appendFrame(buffer []byte, kind peer.Kind, payload []byte) []byte {
 
 // frameDecoder splits a byte stream into frames, wherever its reads end.
 type frameDecoder struct {
+	// usesPool takes the frames' memory from bufferpool.
+	usesPool bool
 	// payloadLength accumulates the lengthByteCount bytes of the uvarint that have arrived.
 	payloadLength, lengthByteCount int
 	// body holds the bytes after the length. It is nil until the length is complete.
@@ -61,7 +66,7 @@ func (d *frameDecoder) decode(frames []frame, data []byte) ([]frame, error) {
 		if crc32.Checksum(d.body[:payloadEnd], castagnoli) != binary.LittleEndian.Uint32(d.body[payloadEnd:]) {
 			return frames, fmt.Errorf("%w: checksum mismatch in a payload of %d bytes", errCorruptFrame, d.payloadLength)
 		}
-		frames = append(frames, frame{kind: peer.Kind(d.body[0]), payload: d.body[1:payloadEnd:payloadEnd]})
+		frames = append(frames, frame{kind: peer.Kind(d.body[0]), payload: d.body[1:payloadEnd:payloadEnd], buffer: d.body})
 		*d = frameDecoder{}
 	}
 	return frames, nil
@@ -74,8 +79,10 @@ func (d *frameDecoder) addLengthByte(next byte) error {
 	if d.payloadLength > peer.MaxPayloadBytes || !isLast && d.lengthByteCount == maxLengthBytes {
 		return fmt.Errorf("%w: payload length exceeds %d bytes", errCorruptFrame, peer.MaxPayloadBytes)
 	}
-	if isLast {
-		d.body = make([]byte, 0, min(1+d.payloadLength+checksumBytes, maxPreallocatedBytes))
+	if byteCount := min(1+d.payloadLength+checksumBytes, maxPreallocatedBytes); isLast && d.usesPool {
+		d.body = bufferpool.Take(byteCount)
+	} else if isLast {
+		d.body = make([]byte, 0, byteCount)
 	}
 	return nil
 }

@@ -32,7 +32,7 @@ func FuzzFrameDecoder(f *testing.F) {
 			t.Fatalf("chunks of %d bytes gave %v, %v; one chunk gave %v, %v", chunkBytes, chunked, chunkedErr, whole, wholeErr)
 		}
 		decoded, err := decodeInChunks(appendFrame(nil, 7, data), chunkBytes)
-		if err != nil || !slices.EqualFunc(decoded, []frame{{7, data}}, isSameFrame) {
+		if err != nil || !slices.EqualFunc(decoded, []frame{{kind: 7, payload: data}}, isSameFrame) {
 			t.Fatalf("round trip gave %v, %v", decoded, err)
 		}
 	})

@@ -76,7 +76,7 @@ func TestCarriedAckCountsOnlyForItsConnection(t *testing.T) {
 		expectedUnackedBytes int
 	}{{6, 10, 100}, {7, 101, 100}, {7, 40, 60}, {7, 30, 60}, {7, 100, 0}} {
 		payload := binary.AppendUvarint(binary.LittleEndian.AppendUint32(nil, step.connectionID), step.totalBytes)
-		remaining := r.extractAcks([]frame{{kindAck, payload}, {kindAck, nil}, {testKind, payload}})
+		remaining := r.extractAcks([]frame{{kind: kindAck, payload: payload}, {kind: kindAck}, {kind: testKind, payload: payload}})
 		if s.unackedBytes != step.expectedUnackedBytes || len(remaining) != 1 {
 			t.Errorf("after %+v, %d bytes are unacknowledged and %d frames remain", step, s.unackedBytes, len(remaining))
 		}

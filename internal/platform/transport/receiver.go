@@ -140,7 +140,7 @@ func (r *receiver) unregister() {
 
 // readFrames posts the frames of each read to the loop as one callback.
 func (r *receiver) readFrames(ctx context.Context) error {
-	var decoder frameDecoder
+	decoder := frameDecoder{usesPool: r.dialer.Class == peer.ClassBulk}
 	loop, _ := r.transport.config.Loop.(priorityLoop)
 	buffer := make([]byte, initialReadBytes)
 	for {
@@ -205,7 +205,7 @@ func (r *receiver) deliver(frames []frame) {
 
 func (r *receiver) dispatchFrame(received frame) {
 	r.transport.dispatch(received.kind, peer.Message{
-		From: r.dialer.Node.ID, FromBoot: r.dialer.BootID, Class: r.dialer.Class, Payload: received.payload,
+		From: r.dialer.Node.ID, FromBoot: r.dialer.BootID, Class: r.dialer.Class, Payload: received.payload, Buffer: received.buffer,
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/klauspost/compress/s2"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"sunkv/internal/platform/bufferpool"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
@@ -29,13 +30,13 @@ const (
 var errChunkCorrupt = errors.New("chunk is corrupt")
 
 // encodeChunk returns the length-prefixed chunk without its records, the compressed records, and a checksum of both before
-// compression. The caller may pass the result to releaseBuffer.
+// compression. The caller may pass the result to bufferpool.Release.
 func encodeChunk(chunk *Chunk) []byte {
 	records := chunk.Records
 	chunk.Records = nil
 	header := peer.Marshal(chunk)
 	chunk.Records = records
-	encoded := protowire.AppendBytes(takeBuffer(protowire.SizeBytes(len(header))+s2.MaxEncodedLen(len(records))+checksumBytes), header)
+	encoded := protowire.AppendBytes(bufferpool.Take(protowire.SizeBytes(len(header))+s2.MaxEncodedLen(len(records))+checksumBytes), header)
 	if chunk.IsUncompressed {
 		encoded = append(encoded, records...)
 	} else {
@@ -62,7 +63,7 @@ func decodeChunk(encoded []byte) (chunk *Chunk, buffer []byte, err error) {
 		if lengthErr != nil || length > maxChunkBytes {
 			return nil, nil, errChunkCorrupt
 		}
-		buffer, err = s2.Decode(takeBuffer(length), chunk.Records)
+		buffer, err = s2.Decode(bufferpool.Take(length), chunk.Records)
 		chunk.Records = buffer
 	}
 	if err != nil || computeChecksum(header, chunk.Records) != binary.LittleEndian.Uint64(encoded[checksumOffset:]) {
@@ -131,6 +132,7 @@ func (c *Chunk) copyRecords(reader storage.Reader, batch storage.Writer, cursor 
 		}
 	}
 	writer := storage.NewRecordWriter(batch, c.ShardId)
+	defer writer.Release()
 	writer.TrackChanges(index, cursor.HighIndex, c.UserBytes)
 	for key, encoded, rest, ok := cutRecord(c.Records); ok; key, encoded, rest, ok = cutRecord(rest) {
 		record, _ := storage.DecodeRecord(encoded)

@@ -1,6 +1,7 @@
 package staging
 
 import (
+	"sunkv/internal/platform/bufferpool"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
@@ -31,7 +32,7 @@ type chunkWrite struct {
 func (w *chunkWrite) run(engine storage.Engine) error {
 	chunk, buffer, err := decodeChunk(w.encoded)
 	if w.rejection = err; w.rejection == nil {
-		defer releaseBuffer(buffer)
+		defer bufferpool.Release(buffer)
 		w.rejection = w.accept(chunk)
 	}
 	switch {

@@ -1,6 +1,7 @@
 package staging
 
 import (
+	"sunkv/internal/platform/bufferpool"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
@@ -72,8 +73,8 @@ func (r *passReader) readChunk(targetBytes int, now mono.Time) (readResult, erro
 	if r.pass.LimitBytes > 0 {
 		targetBytes = int(min(uint64(targetBytes), r.pass.LimitBytes-r.readBytes))
 	}
-	chunk.Records = takeBuffer(targetBytes + minChunkTargetBytes) // The last record ends beyond targetBytes.
-	defer releaseBuffer(chunk.Records)
+	chunk.Records = bufferpool.Take(targetBytes + minChunkTargetBytes) // The last record ends beyond targetBytes.
+	defer bufferpool.Release(chunk.Records)
 	if err := chunk.fillRecords(r.scanner, targetBytes); err != nil {
 		return readResult{}, err
 	}

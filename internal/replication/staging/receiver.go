@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"sunkv/internal/platform/bufferpool"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/bandwidth"
@@ -174,6 +175,7 @@ func (r *receiver) abandonPass(t *transfer) {
 }
 
 func (r *receiver) receiveFragment(message peer.Message) {
+	defer bufferpool.Release(message.Buffer) // Decoding copies the data.
 	fragment := Fragment{Data: r.fragmentBuffer}
 	if fragment.UnmarshalVT(message.Payload) != nil {
 		return
@@ -195,9 +197,9 @@ func (r *receiver) receiveFragment(message peer.Message) {
 		r.countFragment(stream, len(fragment.Data), len(message.Payload))
 		r.service.anticipateReadiness(t)
 		if stream.chunk == nil {
-			stream.chunk = takeBuffer(max(stream.lastChunkBytes, len(fragment.Data)))
+			stream.chunk = bufferpool.Take(max(stream.lastChunkBytes, len(fragment.Data)))
 		}
-		stream.chunk = appendPooled(stream.chunk, fragment.Data)
+		stream.chunk = bufferpool.Append(stream.chunk, fragment.Data)
 		if !fragment.EndsChunk {
 			return
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"sunkv/internal/platform/bufferpool"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/bandwidth"
 	"sunkv/internal/topology"
@@ -84,7 +85,7 @@ func (s *sender) sendFragment(stream *outgoingStream) int {
 	stream.chunkSentBytes, stream.activeTime = stream.chunkSentBytes+length, s.source.config.Loop.Now()
 	stream.sentOffset += uint64(length)
 	if fragment.EndsChunk {
-		releaseBuffer(stream.chunks[0])
+		bufferpool.Release(stream.chunks[0])
 		stream.chunks, stream.chunkSentBytes = slices.Delete(stream.chunks, 0, 1), 0
 	}
 	if fragment.EndsStream {

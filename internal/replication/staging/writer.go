@@ -3,6 +3,7 @@ package staging
 import (
 	"time"
 
+	"sunkv/internal/platform/bufferpool"
 	"sunkv/internal/platform/eventloop"
 )
 
@@ -104,7 +105,7 @@ func (s *Service) startChunkWrite(t *transfer) {
 		if area.cursor == write.cursor {
 			s.finishChunkWrite(t, area, write)
 		}
-		releaseBuffer(write.encoded)
+		bufferpool.Release(write.encoded)
 	})
 }
 

@@ -1,6 +1,7 @@
 package pebblestore
 
 import (
+	"slices"
 	"sync"
 
 	"sunkv/internal/storage"
@@ -84,10 +85,15 @@ type cacheWrite struct {
 	generation uint32
 }
 
+var cacheWritesPool = sync.Pool{New: func() any { return new([maxPooledWriteCount]cacheWrite) }}
+
 // commit runs commitBatch, during which the keys of batch are out of the cache. If keepValues is set, it then caches
 // their new values, and batch must not write a key twice.
 func (c *recordCache) commit(batch *pebble.Batch, keepValues bool, commitBatch func() error) error {
-	writes, deletedRanges, err := c.listWrites(batch)
+	buffer := cacheWritesPool.Get().(*[maxPooledWriteCount]cacheWrite)
+	defer cacheWritesPool.Put(buffer)
+	writes, deletedRanges, err := c.listWrites(batch, buffer[:0])
+	defer clear(buffer[:min(len(writes), len(buffer))])
 	if err != nil {
 		return err
 	}
@@ -108,8 +114,8 @@ func (c *recordCache) commit(batch *pebble.Batch, keepValues bool, commitBatch f
 	return err
 }
 
-// listWrites returns the batch's writes of records.
-func (c *recordCache) listWrites(batch *pebble.Batch) (writes []cacheWrite, deletedRanges []keyRange, err error) {
+// listWrites returns the batch's writes of records, in the empty buffer if they fit.
+func (c *recordCache) listWrites(batch *pebble.Batch, buffer []cacheWrite) (writes []cacheWrite, deletedRanges []keyRange, err error) {
 	for reader := batch.Reader(); ; {
 		kind, key, value, ok, err := reader.Next()
 		if !ok {
@@ -121,7 +127,7 @@ func (c *recordCache) listWrites(batch *pebble.Batch) (writes []cacheWrite, dele
 		}
 		if isCacheable(key) {
 			if writes == nil {
-				writes = make([]cacheWrite, 0, batch.Count())
+				writes = slices.Grow(buffer, int(batch.Count()))
 			}
 			writes = append(writes, cacheWrite{key, value, kind == pebble.InternalKeyKindSet, xxhash.Sum64(key), c.generations.load(key)})
 		}

@@ -1,4 +1,5 @@
-package staging
+// Package bufferpool recycles the byte buffers of copies.
+package bufferpool
 
 import (
 	"math/bits"
@@ -12,8 +13,8 @@ const maxPooledBytesLog2 = 21
 // collection every second, and each delays reads.
 var bufferPools [maxPooledBytesLog2 + 1]sync.Pool
 
-// takeBuffer returns an empty buffer with capacity for byteCount bytes.
-func takeBuffer(byteCount int) []byte {
+// Take returns an empty buffer with capacity for byteCount bytes.
+func Take(byteCount int) []byte {
 	class := bits.Len(uint(max(byteCount, 1) - 1))
 	if class >= len(bufferPools) {
 		return make([]byte, 0, byteCount)
@@ -24,18 +25,18 @@ func takeBuffer(byteCount int) []byte {
 	return make([]byte, 0, 1<<class)
 }
 
-// releaseBuffer recycles buffer, to which no other reference may remain.
-func releaseBuffer(buffer []byte) {
+// Release recycles buffer, to which no other reference may remain.
+func Release(buffer []byte) {
 	if class := bits.Len(uint(cap(buffer))) - 1; class >= 0 && class < len(bufferPools) {
 		bufferPools[class].Put(&buffer)
 	}
 }
 
-// appendPooled is append, and releases buffer if it lacks the capacity.
-func appendPooled(buffer, data []byte) []byte {
+// Append is append, and releases buffer if it lacks the capacity.
+func Append(buffer, data []byte) []byte {
 	if byteCount := len(buffer) + len(data); byteCount > cap(buffer) && byteCount <= 1<<maxPooledBytesLog2 {
-		defer releaseBuffer(buffer)
-		buffer = append(takeBuffer(byteCount), buffer...)
+		defer Release(buffer)
+		buffer = append(Take(byteCount), buffer...)
 	}
 	return append(buffer, data...)
 }

@@ -1,4 +1,4 @@
-package staging
+package bufferpool
 
 import (
 	"bytes"
@@ -12,7 +12,7 @@ func TestAppendPooledEqualsAppend(t *testing.T) {
 		for index := range pooled {
 			data := make([]byte, byteCount)
 			rand.Read(data)
-			pooled[index], expected[index] = appendPooled(pooled[index], data), append(expected[index], data...)
+			pooled[index], expected[index] = Append(pooled[index], data), append(expected[index], data...)
 		}
 		if !bytes.Equal(pooled[0], expected[0]) || !bytes.Equal(pooled[1], expected[1]) {
 			t.Fatalf("a buffer differs at a length of %d", len(expected[0]))
