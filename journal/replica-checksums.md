@@ -49,8 +49,10 @@ A replica that was outvoted without evidence kept answering until an operator ac
 | Rebuild it on the majority alone | It may be the only good replica, and a rebuild erases it. |
 | Fence it | The shard would have two voters meanwhile, although the replica's log is intact. |
 | A mark on its own disk | Other nodes would still hand it the leadership, and copy from it. |
-| **A list of replica ids in the shard's settings** | Chosen. The replica votes and logs, redirects requests, hands off if it is elected, and is no source for a staged copy. |
+| **A list of replica ids in the shard's settings** | Chosen. The replica votes and logs, redirects requests, hands off if it is elected, and is no source for a copy or a backup. |
 
 Without a majority, or with evidence against it, all replicas are listed: an error is better than a wrong answer. The leader checks such a shard again every minute,
 which also brings the warning back after a restart. Still open: a rebuild keeps no copy of the records that it replaces, nor does the removal of a quarantined replica;
-a lagging member can catch up from one; and if two voters share damage without evidence, it is the good replica that stops serving.
+and if two voters share damage without evidence, it is the good replica that stops serving.
+
+The first version excluded it only from staged copies. With the planner on, a small shard's new learner caught up from it directly and returned the damage.

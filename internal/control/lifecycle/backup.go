@@ -54,7 +54,7 @@ func (o *Operator) Backup(name string) (*Download, error) {
 func (o *Operator) findNearestVoter(config *shard.Config) topology.NodeID {
 	clusterView := o.service.config.Topology
 	voters := slices.DeleteFunc(slices.Clone(config.Members), func(member *shard.Member) bool {
-		return !member.IsVoter() || clusterView.Health(member.Node()) != topology.Live
+		return !member.IsVoter() || config.IsQuarantined(member.ReplicaId) || clusterView.Health(member.Node()) != topology.Live
 	})
 	if len(voters) == 0 {
 		return 0

@@ -104,6 +104,8 @@ func (s *Service) executeCommand(command *Command, reply func(error)) {
 	switch {
 	case !status.IsLeader || !status.HasLease:
 		reply(shard.ErrBusy)
+	case command.Action == Command_ACTION_BARRIER && status.Config.IsQuarantined(status.Config.FindNode(status.Leader).GetReplicaId()):
+		reply(errors.New("its replicas differ: run sunkv shard check"))
 	case command.Action == Command_ACTION_BARRIER:
 		s.runBarrier(id, reply)
 	case command.Action == Command_ACTION_LOAD:

@@ -1,6 +1,8 @@
 package checksum_test
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -44,15 +46,32 @@ func TestOutvotedReplicaServesNoRequestUntilItIsRepaired(t *testing.T) {
 }
 
 func TestShardWithoutATrustedMajorityRefusesRequests(t *testing.T) {
-	f := newFixture(t, virtualcluster.Options{})
+	f := newFixture(t, virtualcluster.Options{EnablePlanner: true})
 	f.deleteRecord(f.voters[0])
 	f.deleteRecord(f.voters[1])
 	f.runCheck("", adminapi.CheckDifferent)
-	for _, node := range f.Nodes {
+	for _, node := range slices.Repeat(f.Nodes, 10) {
 		if reply, err := f.Run(node, "GET", "{a}key"); err == nil {
 			t.Fatalf("GET at %s returned %q, expected an error", node.Self.Name, reply)
 		}
 	}
 	f.runCheck(f.voters[2].Self.Name, adminapi.CheckRepaired)
 	f.expectOriginalValue()
+}
+
+func TestNewLearnersCopyNoQuarantinedRecords(t *testing.T) {
+	for index := range 3 {
+		t.Run(fmt.Sprint("voter ", index), func(t *testing.T) {
+			f := newFixture(t, virtualcluster.Options{EnablePlanner: true})
+			f.replaceValue(f.voters[index], "modified", 0)
+			f.Restart(f.voters[2])
+			f.RunFor(90 * time.Second)
+			for range 30 {
+				f.expectOriginalValue()
+			}
+			if _, isMember := f.outsider.Host.Status(f.id); !isMember {
+				t.Errorf("%s has no replica, expected its reads to cause one", f.outsider.Self.Name)
+			}
+		})
+	}
 }

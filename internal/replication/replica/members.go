@@ -75,6 +75,10 @@ func buildConfState(config *shard.Config) *raftpb.ConfState {
 
 // Reconfigure implements shard.Host.Reconfigure.
 func (r *Replica) Reconfigure(change shard.Change) error {
+	if r.isQuarantined() && len(change.AddedLearners) > 0 {
+		// No member may be a source for them.
+		return shard.ErrBusy
+	}
 	if !r.canChange() || change.Settings != nil && change.Settings.Version != r.state.Config.Settings.GetVersion() {
 		return shard.ErrBusy
 	}

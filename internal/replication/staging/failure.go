@@ -66,9 +66,15 @@ func (s *Service) isReachable(member *shard.Member) bool {
 	return health == topology.Live || health == topology.Draining || s.config.Liveness.IsResponsive(node)
 }
 
+// isTrustedSource reports whether a copy from member cannot bring quarantined records into service.
+func (s *Service) isTrustedSource(t *transfer, member *shard.Member) bool {
+	config := t.findConfig()
+	return !config.IsQuarantined(member.ReplicaId) || config.IsQuarantined(config.FindNode(s.config.Topology.Self().ID).GetReplicaId())
+}
+
 // isUsableSource reports whether a stream from member may be opened now.
 func (s *Service) isUsableSource(t *transfer, member *shard.Member) bool {
-	if !s.isReachable(member) || s.config.MayCopyFrom != nil && !s.config.MayCopyFrom(member.Node()) {
+	if !s.isReachable(member) || !s.isTrustedSource(t, member) || s.config.MayCopyFrom != nil && !s.config.MayCopyFrom(member.Node()) {
 		return false
 	}
 	failure := t.failures.find(member.Node())
@@ -117,6 +123,6 @@ func (s *Service) startFullCopy(t *transfer) {
 func (s *Service) hasUntriedSource(t *transfer) bool {
 	return slices.ContainsFunc(t.findConfig().Members, func(member *shard.Member) bool {
 		failure := t.failures.find(member.Node())
-		return s.isReachable(member) && (failure == nil || !failure.lacksTombstones && !failure.isBehind)
+		return s.isReachable(member) && s.isTrustedSource(t, member) && (failure == nil || !failure.lacksTombstones && !failure.isBehind)
 	})
 }
