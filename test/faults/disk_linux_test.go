@@ -7,9 +7,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -149,6 +151,18 @@ func startMountedFixture(t *testing.T, size string) (*fixture, string) {
 	return startDiskFixture(t, directory), mountPoint
 }
 
+// exhaustPreallocatedLog sends deletions to the victim until one fails. Its shards refuse all other writes, so the
+// preallocated part of its log would otherwise last for minutes.
+func (f *fixture) exhaustPreallocatedLog() {
+	client := processcluster.NewRedisClient(f.T, f.nodes[0])
+	for index, deadline := 0, time.Now().Add(progressTimeout); time.Now().Before(deadline); index++ {
+		key := "{" + f.shardNames[index%len(f.shardNames)] + "}" + strings.Repeat("absent", 100)
+		if client.Del(f.Context(), slices.Repeat([]string{key}, 100)...).Err() != nil {
+			return
+		}
+	}
+}
+
 func TestFullDisk(t *testing.T) {
 	t.Parallel()
 	f, mountPoint := startMountedFixture(t, "256M")
@@ -161,6 +175,7 @@ func TestFullDisk(t *testing.T) {
 		t.Fatal(err)
 	}
 	f.logEvent("the disk is full")
+	f.exhaustPreallocatedLog()
 	f.expectExit("free space")
 	expectTimedBound(t, "time until writes resume", f.measureOutage(f.sampleShards(200), f.listRegionsExcept(victimRegion)), maxOutage)
 	restart := f.injectFault("kill", victimName, 0)
