@@ -66,4 +66,5 @@ func (e *pebbleEngine) writeLog(end wal.Position, sync bool) {
 		e.options.Logger.Fatalf("%v", err)
 	}
 	e.trimmer.noteSegment(end.Segment())
+	e.evictor.noteSegment(end.Segment())
 }
