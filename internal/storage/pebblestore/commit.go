@@ -66,5 +66,4 @@ func (e *pebbleEngine) writeLog(end wal.Position, sync bool) {
 		e.options.Logger.Fatalf("%v", err)
 	}
 	e.trimmer.noteSegment(end.Segment())
-	e.evictor.noteSegment(end.Segment())
 }

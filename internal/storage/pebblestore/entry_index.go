@@ -86,21 +86,6 @@ func (x *entryIndex) findFirstSegment() uint32 {
 	return segment
 }
 
-// findUsedSegments returns the set of segments that hold an entry.
-func (x *entryIndex) findUsedSegments() map[uint32]bool {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	isUsed, previous := map[uint32]bool{}, uint32(math.MaxUint32)
-	for _, entries := range x.shards {
-		for _, extent := range entries.extents {
-			if segment := extent.Start.Segment(); segment != previous {
-				isUsed[segment], previous = true, segment
-			}
-		}
-	}
-	return isUsed
-}
-
 func (e *pebbleEngine) ScanEntries(shardID, low, high uint64, visit func(index uint64, value []byte) bool) error {
 	// The lock keeps a spill from taking entries out of the index, and so their segment from being removed.
 	e.entries.mutex.RLock()

@@ -21,7 +21,6 @@ func Open(directory string, options Options) (storage.Engine, error) {
 	pebbleOptions, reclaimer := buildPebbleOptions(directory, options), newReclaimer()
 	segmentBytes := cmp.Or(options.LogSegmentBytes, max(int64(pebbleOptions.MemTableSize)/segmentsPerMemTable, minSegmentBytes))
 	engine := &pebbleEngine{directory: directory, options: pebbleOptions, entries: entryIndex{shards: make(map[uint64]shardEntries)}}
-	engine.evictor.backgroundTask = newBackgroundTask()
 	engine.trimmer = &logTrimmer{
 		engine: engine, backgroundTask: newBackgroundTask(),
 		maxSegmentCount: uint32(max(maxLogMemTableCount*int64(pebbleOptions.MemTableSize)/segmentBytes, minSegmentLimit)),
@@ -49,7 +48,6 @@ func Open(directory string, options Options) (storage.Engine, error) {
 		return nil, errors.Join(fmt.Errorf("open store %q: %w", directory, err), engine.Close())
 	}
 	engine.trimmer.start(pebbleOptions.EventListener.BackgroundError)
-	engine.evictor.start(engine)
 	reclaimer.start(engine, cmp.Or(options.ReclaimDelay, defaultReclaimDelay), pebbleOptions.EventListener.BackgroundError)
 	return engine, nil
 }
@@ -137,7 +135,6 @@ type pebbleEngine struct {
 	log         *wal.Log
 	entries     entryIndex
 	trimmer     *logTrimmer
-	evictor     logEvictor
 
 	// incomingCount numbers the files in incomingDirectory.
 	incomingCount atomic.Uint64
@@ -168,7 +165,6 @@ func (e *pebbleEngine) NewSnapshot() storage.Snapshot {
 func (e *pebbleEngine) Close() error {
 	e.reclaimer.stop()
 	e.trimmer.stop()
-	e.evictor.stop()
 	for snapshot := range e.snapshots.Range {
 		snapshot.(storage.Snapshot).Close()
 	}
