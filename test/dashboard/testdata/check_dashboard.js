@@ -4,10 +4,12 @@ const { execFileSync } = require("node:child_process");
 const { once } = require("node:events");
 const fs = require("node:fs");
 const tls = require("node:tls");
+const { isDeepStrictEqual } = require("node:util");
 const { chromium } = require("playwright-core");
 
 const parameters = JSON.parse(process.argv[3]);
 const [firstNode, secondNode] = parameters.nodes;
+const TIMEOUT_MS = 60_000;
 const MARKUP_NAME = `<img src=x onerror="document.title='executed'"> & #?/é%20`;
 
 function runSunkv(...words) {
@@ -17,7 +19,7 @@ function runSunkv(...words) {
 /** Opens a page that records script errors, policy violations and requests to other origins in problems. */
 async function openPage(browser, origin, problems, httpCredentials) {
   const page = await browser.newPage({ httpCredentials, ignoreHTTPSErrors: true, viewport: { width: 1440, height: 900 } });
-  page.setDefaultTimeout(60_000);
+  page.setDefaultTimeout(TIMEOUT_MS);
   page.on("pageerror", (error) => problems.push(error.message));
   page.on("console", (message) => message.type() === "error" && !message.text().startsWith("Failed to load resource") && problems.push(message.text()));
   page.on("request", (request) => request.url().startsWith(origin) || problems.push(request.url()));
@@ -139,15 +141,34 @@ function injectFault(...words) {
   runSunkv("dev", "fault", ...words, "--dir", parameters.directory);
 }
 
-/** @param {Page[]} pages @param {RegExp} counts */
-async function waitForLeaderChanges(pages, counts) {
-  await Promise.all(pages.map((page) => waitForText(page, ".tile", counts)));
+/** @param {{is_failover?: boolean}[]} changes */
+function formatLeaderChanges(changes) {
+  const failoverCount = changes.filter((change) => change.is_failover).length;
+  return `Handoffs${changes.length - failoverCount}and ${failoverCount} failover${failoverCount === 1 ? "" : "s"} in the last hour`;
+}
+
+/**
+ * Waits until the cluster page lists expectedRow, and the counters of both pages equal the recorded leader changes.
+ * The counts are not constants, because a node that gets no CPU for a second causes a real failover.
+ * @param {Page} clusterPage @param {Page} shardPage @param {RegExp} expectedRow
+ */
+async function waitForLeaderChange(clusterPage, shardPage, expectedRow) {
+  await waitForText(clusterPage, "#handoffs tr", expectedRow);
+  for (const deadline = Date.now() + TIMEOUT_MS; ; await clusterPage.waitForTimeout(200)) {
+    const overview = await (await fetch(`http://${firstNode.admin_address}/v1/overview`)).json();
+    const changes = overview.regions.flatMap((region) => region.recent_handoffs);
+    const expected = [changes, changes.filter((change) => change.shard === "acme")].map(formatLeaderChanges);
+    const actual = await Promise.all([clusterPage, shardPage].map((page) => page.locator(".tile", { hasText: /^Handoffs/ }).textContent()));
+    if (isDeepStrictEqual(actual, expected) || Date.now() > deadline) {
+      return assert.deepEqual(actual, expected);
+    }
+  }
 }
 
 /** @param {Page} clusterPage @param {Page} shardPage */
 async function checkPagesAgree(clusterPage, shardPage) {
   runAdminCommand("shard", "pin", "acme", "--leader", "singapore", "--wait");
-  await waitForLeaderChanges([clusterPage, shardPage], /^Handoffs1and 0 failovers/);
+  await waitForLeaderChange(clusterPage, shardPage, /^acme\w+ → singapore\d/);
   // The average of 40 reads decays by less than one read a minute.
   await waitForText(clusterPage, "#busiest tr", /^acmetokyo(3[7-9]|4[01])$/);
   await waitForText(shardPage, "#placement tr:has-text('tokyo') td:nth-child(3)", /^(3[7-9]|4[01])$/);
@@ -155,9 +176,9 @@ async function checkPagesAgree(clusterPage, shardPage) {
 
 /** @param {Page} page */
 async function checkFocusFollowsShard(page) {
-  await page.locator("#handoffs a", { hasText: "acme" }).focus();
+  await page.locator("#handoffs a", { hasText: "acme" }).first().focus();
   runAdminCommand("shard", "pin", "globex", "--leader", "oregon", "--wait");
-  await waitForText(page, "#handoffs tbody tr:first-child", "globex");
+  await waitForText(page, "#handoffs tr", /^globex\w+ → oregon/);
   await page.keyboard.press("Enter");
   assert.equal(await page.locator("h1").textContent(), "acme");
   await page.getByText("← Cluster").click();
@@ -200,8 +221,7 @@ async function checkPinToDeadRegion(clusterPage, shardPage) {
 /** @param {Page} clusterPage @param {Page} shardPage */
 async function checkLossOfVoters(clusterPage, shardPage) {
   injectFault("kill", "singapore");
-  await waitForLeaderChanges([clusterPage, shardPage], /and 1 failover in/);
-  await waitForText(clusterPage, "#handoffs tr", /^acmesingapore → \w+ \(failover\)/);
+  await waitForLeaderChange(clusterPage, shardPage, /^acmesingapore → \w+ \(failover\)/);
   const voterRegions = await shardPage.locator(".tile", { hasText: "Size" }).textContent();
   injectFault("kill", ["mumbai", "oregon", "virginia"].find((region) => voterRegions.includes(region)));
   await waitForText(shardPage, "#next-steps", "sunkv shard copies 'acme'");
