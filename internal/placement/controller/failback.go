@@ -42,9 +42,10 @@ func (s *Service) computePlan(current *reconcileState) {
 }
 
 // applyHoldDown gives a flapping node a read lease instead of the leadership. Its next outage then needs no election.
+// A pin overrides that, because the operator has chosen the leader.
 func (s *Service) applyHoldDown(current *reconcileState) {
 	input, successor := &current.input, current.plan.Leader
-	if successor != input.Leader && input.Available.Has(input.Leader) && s.pollHoldDown(current.led, current.regions[successor].voter.Node()) {
+	if input.Pin == nil && successor != input.Leader && input.Available.Has(input.Leader) && s.pollHoldDown(current.led, current.regions[successor].voter.Node()) {
 		current.overrideLeader(input.Leader)
 	}
 }

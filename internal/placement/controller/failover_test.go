@@ -149,6 +149,20 @@ func TestFlappingNodeGetsLeaseInsteadOfLeadership(t *testing.T) {
 	f.WaitUntil("the stable node leads", 10*time.Second, func() bool { return f.FindLeader(f.id) == tokyo })
 }
 
+func TestPinOverridesTheHoldDownOfAFlappingNode(t *testing.T) {
+	f := startFixture(t, virtualcluster.Options{Seed: 25})
+	tokyo := f.Node("tokyo")
+	f.pin("tokyo")
+	for index := range 4 {
+		tokyo.Crash()
+		f.RunFor(5 * time.Second)
+		f.Restart(tokyo)
+		if f.RunFor(8 * time.Second); f.FindLeader(f.id) != tokyo {
+			t.Fatalf("the pinned region does not lead 8 s after restart %d", index)
+		}
+	}
+}
+
 func TestSecondHolderServesThroughItsOwnersFailure(t *testing.T) {
 	f := startFixture(t, virtualcluster.Options{Seed: 26, NodesPerRegion: 2, Settings: `{"second_holder_share": 0.3}`})
 	owner, substitute := f.findOwner("tokyo"), f.findSubstitute("tokyo")
