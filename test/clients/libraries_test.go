@@ -125,12 +125,15 @@ func runScriptDuring(t *testing.T, change func(), interpreter, path string, argu
 		t.Fatal(err)
 	}
 	line, _ := bufio.NewReader(stdout).ReadString('\n')
+	// This also runs if change ends the test, since the script's error is often the cause.
+	defer func() {
+		stdin.Close()
+		if err := script.Wait(); err != nil || line != "counting\n" {
+			t.Fatalf("%s printed %q and ended with %v:\n%s", path, line, err, &stderr)
+		}
+	}()
 	if line == "counting\n" {
 		change()
-	}
-	stdin.Close()
-	if err := script.Wait(); err != nil || line != "counting\n" {
-		t.Fatalf("%s printed %q and ended with %v:\n%s", path, line, err, &stderr)
 	}
 }
 

@@ -47,9 +47,20 @@ func TestLibrariesFollowAnAddedAndARemovedNode(t *testing.T) {
 				}
 			}
 			addAndRemoveNode := func() {
-				go func() { exited <- added.Run() }()
+				go func() {
+					output, err := added.CombinedOutput()
+					if err != nil {
+						err = fmt.Errorf("the added node ended with %w:\n%s", err, output)
+					}
+					exited <- err
+				}()
 				observer := processcluster.NewRedisClient(t, first)
-				testwait.Until(t, "the client routes to the added node", func() bool { return observer.Exists(t.Context(), "{test}discovered").Val() == 1 })
+				testwait.Until(t, "the client routes to the added node", func() bool {
+					if len(exited) > 0 {
+						t.Fatal(<-exited)
+					}
+					return observer.Exists(t.Context(), "{test}discovered").Val() == 1
+				})
 				// These clients start with a slot map that includes the added node.
 				checkTailsDuring(t, cluster, "removal", withScript("check_writer.js", withScript("check_subscriber.js", removeNode)))
 			}
