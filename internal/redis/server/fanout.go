@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"sunkv/internal/platform/yield"
 	"sunkv/internal/pubsub"
 	"sunkv/internal/redis/resp"
 )
@@ -16,6 +17,9 @@ const (
 	scarceSubscriberBacklogBytes = 64 << 10
 	// maxPartitionQueueBytes limits the messages that wait for a partition, each counted with operationOverheadBytes.
 	maxPartitionQueueBytes = 64 << 20
+	// Linux can queue a woken thread behind its waker, where a partition would wait for all writes of another. A long
+	// batch therefore yields at its start, but only maxYieldCount times, since each can cost a time slice on a busy machine.
+	writesPerYield, maxYieldCount = 16, 4
 )
 
 // subscriber is the part of a connection that receives messages. The mutex of its partition guards its fields.
@@ -107,7 +111,10 @@ func (p *partition) deliverQueue() {
 				p.addMessage(pubsub.Topic{Shard: message.Shard, Kind: pubsub.Kind_KIND_PATTERN, Name: string(pattern)}, message)
 			}
 		}
-		for _, target := range p.dirty {
+		for index, target := range p.dirty {
+			if index%writesPerYield == 0 && len(p.dirty) >= writesPerYield && index < maxYieldCount*writesPerYield {
+				yield.ReleaseCPU()
+			}
 			target.isDirty = false
 			p.writeUnsent(target)
 		}

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package yield
+
+// ReleaseCPU does nothing outside Linux.
+func ReleaseCPU() {}
