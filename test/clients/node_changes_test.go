@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"os/exec"
 	"sync/atomic"
@@ -30,7 +31,13 @@ func TestLibrariesFollowAnAddedAndARemovedNode(t *testing.T) {
 				t.Fatal(err)
 			}
 			formatAddress := func(port int) string { return fmt.Sprint("127.0.0.1:", port) }
-			const adminOffset, peerOffset = 1, 2
+			const adminOffset, peerOffset, proxyOffset = 1, 2, 3
+			// A bound proxy port keeps the clusters of other tests out of the block.
+			reservation, err := net.Listen("tcp", formatAddress(port+proxyOffset))
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer reservation.Close()
 			added := exec.CommandContext(t.Context(), processcluster.BuildBinary(t), "node", "--name", "added", "--region", first.Region, "--data-dir", t.TempDir(),
 				"--client-address", formatAddress(port), "--admin-address", formatAddress(port+adminOffset), "--peer-address", formatAddress(port+peerOffset),
 				"--join", formatAddress(int(netip.MustParseAddrPort(first.ClientAddress).Port())+peerOffset))
