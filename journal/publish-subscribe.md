@@ -13,7 +13,7 @@ and take the one-way delay plus 10 ms.
 | **Ask the slot's owner, and send through one relay per sending node and region** | One ordered path between any two nodes, and one sequence number per sending boot. It costs a round trip within the region. |
 
 The slot's owner and its substitute both keep the registrations, and a publisher uses the union. With one copy, a restarted node would answer
-"no subscribers" for a second. A relay that stops still loses messages until it is reported silent; acknowledgements would fix that, and were not built.
+"no subscribers" for a second. A relay that fails loses messages until it is reported silent; acknowledgements would fix that, and were not built.
 
 `SUBSCRIBE` is confirmed after all responsive directories have it. Otherwise a message published after the confirmation, in another region, could be missed.
 The reply is deferred in the pipeline, so a thousand of them share the round trips, and the connection's other channels do not wait.
@@ -52,4 +52,39 @@ Connections are therefore split into one partition per processor, and the event 
 | 10 | 2.4 to 3.2 ms | 5.4 to 7.3 ms |
 | 1 | 5.1 to 6.9 ms | **13.3 to 15.2 ms** |
 
-One channel misses the 10 ms. Its p99 is the slowest of only eight bursts, and one process reads all 10,000 sockets. The shares of the nodes and of that process were not separated.
+One channel missed the 10 ms. Its p99 is the slowest of only eight bursts, and one process reads all 10,000 sockets.
+
+## One channel
+
+The benchmark now also reads the kernel's receive timestamp. Wrong guess: that the reading process was the cause. It added only 1 to 2 ms.
+
+`perf` on an idle machine with 8 cores gave 14 µs per delivery in the nodes, 92% of it in the `write` system call, and 13 µs in the reading process. Each node has 1,667 subscribers, and the regions get
+a message at different times. A burst is thus 46 ms of processor time: the roofline is 5.8 ms on 8 cores and 1.4 ms on 32. Eight cores were near theirs, and faster than 32, so the larger machine was leaving processors unused.
+The likely cause is that Linux queues a woken thread behind its waker, which then writes for a whole time slice. No scheduler trace was taken, but `sched_yield` removes most of the delay.
+
+p99 beyond the one-way delay, three alternating runs per comparison:
+
+| Variant | 32 cores | 8 cores |
+| --- | --- | --- |
+| One partition per processor (the baselines of all comparisons) | 11.3 to 14.0 ms | 6.4 to 10.7 ms |
+| Fewer partitions: 8 and 4 | 10.9 to 11.8 | 8.2 to 10.9 |
+| Four partitions per processor | | 6.9 to 9.8 |
+| The reading process on a quarter of the processors | 8.8 to 13.5 | 12.1 to 38.1 |
+| Yield every 16 writes | 7.2 to 9.9 | 8.7 to 9.4 |
+| **The same, at most four times per batch (`b67b113`)** | **6.1 to 6.8** | 7.1 to 7.4 |
+
+Beside six busy processes on 8 cores, the last variant gave 29 to 36 ms, against 44 to 55. Batches of under 16 subscribers never yield. All 10,000 subscribers on one node were not measured: they need 140 ms of its processor time.
+
+## Planned changes of nodes
+
+In virtual time, at 1,000 messages a second, a relay's stop lost 707 messages. With real processes on loopback it lost one of 848. Adding three nodes to each of two regions at once lost 143 at one subscriber. Now none is lost:
+
+- A stopping node asks all others to choose another relay, and exits after their replies, which follow their last messages. Placement's drain notices were not reused, since they miss nodes that share no shard.
+- A sender keeps its relay while that works, so an added or restarted node changes no path. When it must change, it pauses for one round trip after its last message, because a receiver discards a message that another has passed.
+- A slot's earlier owners keep its directory, since the owner and the substitute can both be new.
+
+Not fixed: a subscriber whose own node stops misses messages until it has subscribed again. A region's only node restarts with an empty directory, so its publishers reach no remote subscriber until the registrations are renewed.
+
+## The Go client
+
+`Subscribe` returns go-redis's `PubSub`, with a dialer that chooses the node. An iterator like `TailStream` could not add channels later. The client pings each second and closes a silent connection.

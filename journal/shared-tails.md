@@ -31,3 +31,6 @@ Wrong measurement: a window of 10 s showed no link traffic at all for idle tails
 | --- | --- | --- | --- |
 | 300 tails, `ee8e0a5` | 106 to 119 ms | 0.18 to 0.22 | 44 kB/s |
 | 10,000 tails, `9bd4cd0` | 1.0 to 1.4 ms | 0.19 to 0.21 | 39 to 40 kB/s |
+
+In the 10 s after the region that leads half of the shards was killed, GET of the other half had a p99 of 2.1, 4.4 and 8.8 ms (1.4, 2.5 and 7.5 ms before). Entries had a p99 of 2.1 to 2.4 s, and none was missing.
+All nodes and the client shared 8 cores, with `-duration 10s -idle 5s`. GET was not measured while the client's own region fails.
