@@ -5,6 +5,8 @@ package faults
 import (
 	"cmp"
 	"flag"
+	"runtime"
+	"strconv"
 	"testing"
 	"time"
 
@@ -25,7 +27,16 @@ var (
 	logDirectory   = flag.String("log-directory", "", "`directory` that receives the nodes' logs")
 )
 
-func TestMain(m *testing.M) { processcluster.Main(m) }
+// maxClusterCount bounds the default of -parallel. All clusters share this process's file descriptors, and on a slow
+// machine the open-loop load and the emulated links of each one hold about 3,000.
+const maxClusterCount = 4
+
+func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", strconv.Itoa(min(runtime.GOMAXPROCS(0), maxClusterCount))); err != nil {
+		panic(err)
+	}
+	processcluster.Main(m)
+}
 
 func chooseShardCount(defaultCount int) int { return cmp.Or(*shardCount, defaultCount) }
 
