@@ -95,6 +95,7 @@ func generatePendingWrites(h *harness, random *rand.Rand) (texts []string, pendi
 }
 
 func TestPendingWritesChangeNoAdmittedReply(t *testing.T) {
+	t.Parallel()
 	const seedCount, readsPerSeed = 8000, 16
 	admittedCount := 0
 	for seed := range uint64(seedCount) {

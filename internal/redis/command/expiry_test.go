@@ -69,6 +69,7 @@ func TestStreamIDsIncreaseWithTheTimestamp(t *testing.T) {
 
 // Whatever happens to keys, deleting them and finishing maintenance must leave no element, timer or token behind.
 func TestNoRecordLeaks(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(generator *rapid.T) {
 		h := newHarness(t)
 		for range rapid.IntRange(1, 40).Draw(generator, "stepCount") {

@@ -11,6 +11,7 @@ import (
 )
 
 func TestFieldExpiryMatchesModel(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		h, random := newHarness(t), rand.New(rand.NewPCG(seed, 0))
 		// expiries has 0 for a field without expiry.

@@ -23,6 +23,7 @@ func (h *harness) addNumbered(prefix, format string, count int) {
 }
 
 func TestSortedSetMatchesModel(t *testing.T) {
+	t.Parallel()
 	// Long names make nodes small, and the tree deep.
 	for _, paddingBytes := range []int{0, 300} {
 		h, random, scores := newHarness(t), rand.New(rand.NewPCG(1, 0)), make(map[string]int)
@@ -62,6 +63,7 @@ func TestSortedSetMatchesModel(t *testing.T) {
 }
 
 func TestCostOfLargeCollections(t *testing.T) {
+	t.Parallel()
 	const memberCount = 100_000
 	h := newHarness(t)
 	h.addNumbered("ZADD z", "%[1]d m%[1]d", memberCount)
@@ -87,6 +89,7 @@ func TestCostOfLargeCollections(t *testing.T) {
 }
 
 func TestCollectionCommandsPastTheWorkLimitChangeNothing(t *testing.T) {
+	t.Parallel()
 	h, padding := newHarness(t), strings.Repeat("p", MaxKeyBytes-10)
 	h.addNumbered("ZADD z", "%[1]d %[1]d"+padding, 30_000)
 	h.addNumbered("SADD s", "%d"+padding, 30_000)

@@ -89,6 +89,7 @@ var costlyBlocks = []struct {
 }
 
 func TestBlockStopsAtTheWorkLimit(t *testing.T) {
+	t.Parallel()
 	for _, block := range costlyBlocks {
 		h := newHarness(t)
 		h.call("%s", block.setup)
@@ -120,6 +121,7 @@ func TestLegacyBlockPaysOnlyForRecordBytes(t *testing.T) {
 }
 
 func TestCommandOnTooManyLargeRecordsChangesNothing(t *testing.T) {
+	t.Parallel()
 	const count = maxWorkBytes/MaxValueBytes + 10
 	value := strings.Repeat("x", MaxValueBytes-1)
 	for _, test := range []struct {
@@ -155,6 +157,7 @@ func TestLargestCommandsOnSmallRecordsSucceed(t *testing.T) {
 }
 
 func TestTrimStopsAtTheWorkLimit(t *testing.T) {
+	t.Parallel()
 	const count, keptCount = 150, 70
 	h := newHarness(t)
 	for index := range count {

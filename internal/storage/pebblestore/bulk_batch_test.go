@@ -2,6 +2,7 @@ package pebblestore
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -25,6 +26,7 @@ func ingestRecords(t reporter, engine storage.Engine, shardID uint64, firstNumbe
 }
 
 func TestBulkBatchesSurviveACrashAtEveryPoint(t *testing.T) {
+	t.Parallel()
 	readState := func(engine storage.Engine) map[string]string {
 		return readPrefixes(t, engine, storage.PrefixData, storage.PrefixTombstone, storage.PrefixCopy)
 	}
@@ -45,20 +47,23 @@ func TestBulkBatchesSurviveACrashAtEveryPoint(t *testing.T) {
 		}
 		check(t, engine.Close())
 	})
-	keptCount := 0
 	for position, crashed := range crashes {
-		engine := openTestStore(t, "store", crashed)
-		actual := readState(engine)
-		if keptCount = slices.IndexFunc(history, func(expected map[string]string) bool { return maps.Equal(actual, expected) }); keptCount < 0 {
-			t.Fatalf("crash %d of %d left %d keys, which no prefix of the batches has", position, len(crashes), len(actual))
-		}
-		if names, _ := crashed.List("store/" + incomingDirectory); len(names) > 0 {
-			t.Fatalf("files %q remain after crash %d", names, position)
-		}
-		check(t, engine.Close())
-	}
-	if keptCount != len(history)-1 {
-		t.Errorf("the last crash kept %d of %d batches", keptCount, len(history)-1)
+		t.Run(fmt.Sprint(position), func(t *testing.T) {
+			t.Parallel()
+			engine := openTestStore(t, "store", crashed)
+			actual := readState(engine)
+			keptCount := slices.IndexFunc(history, func(expected map[string]string) bool { return maps.Equal(actual, expected) })
+			if keptCount < 0 {
+				t.Fatalf("crash %d of %d left %d keys, which no prefix of the batches has", position, len(crashes), len(actual))
+			}
+			if names, _ := crashed.List("store/" + incomingDirectory); len(names) > 0 {
+				t.Fatalf("files %q remain after crash %d", names, position)
+			}
+			check(t, engine.Close())
+			if position == len(crashes)-1 && keptCount != len(history)-1 {
+				t.Errorf("the last crash kept %d of %d batches", keptCount, len(history)-1)
+			}
+		})
 	}
 }
 

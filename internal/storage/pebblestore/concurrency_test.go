@@ -127,6 +127,7 @@ func (w *causalWriters) verifyReads(random *rand.Rand) error {
 }
 
 func TestConcurrentBatchesKeepTheirOrderInReadsAndCrashes(t *testing.T) {
+	t.Parallel()
 	const batchCount, crashInterval = 300, 50
 	fileSystem := vfs.NewCrashableMem()
 	engine := openSegmentedStore(t, fileSystem)

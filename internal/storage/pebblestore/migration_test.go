@@ -88,6 +88,7 @@ func TestDamagedFormat2StoreIsRefused(t *testing.T) {
 }
 
 func TestMigrationSurvivesACrashAtEveryPoint(t *testing.T) {
+	t.Parallel()
 	const kindPut, kindInsert, kindDelete = 0, 1, 2
 	encodeKey := func(shardID uint64) string { return string(encodeNumberedKey(storage.PrefixData, shardID, 0)) }
 	encodeEntryKey := func(index uint64) string { return string(storage.AppendEntryKey(nil, 7, index)) }

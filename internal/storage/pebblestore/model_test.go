@@ -162,34 +162,38 @@ func (c contents) fillBatch(t reporter, random *rand.Rand, engine storage.Engine
 }
 
 func TestEngineAndItsSnapshotsMatchModel(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
-		random, fileSystem := rand.New(rand.NewPCG(seed, 0)), vfs.NewMem()
-		engine, expected, snapshots := openSegmentedStore(t, fileSystem), contents{}, map[storage.Snapshot]contents{}
-		for range 200 {
-			var batch storage.Batch
-			batch, expected = expected.fillBatch(t, random, engine)
-			check(t, batch.Commit(false))
-			flushAtRandom(t, random, engine)
-			expected.checkReads(t, random, engine)
-			if actual := readContents(t, engine); !maps.Equal(actual, expected) {
-				t.Fatalf("seed %d: the store holds %q, expected %q", seed, actual, expected)
-			}
-			if random.IntN(4) == 0 {
-				snapshots[engine.NewSnapshot()] = expected
-			}
-			for snapshot, expected := range snapshots {
-				if expected.checkReads(t, random, snapshot); random.IntN(12) == 0 {
-					snapshot.Close()
-					delete(snapshots, snapshot)
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random, fileSystem := rand.New(rand.NewPCG(seed, 0)), vfs.NewMem()
+			engine, expected, snapshots := openSegmentedStore(t, fileSystem), contents{}, map[storage.Snapshot]contents{}
+			for range 200 {
+				var batch storage.Batch
+				batch, expected = expected.fillBatch(t, random, engine)
+				check(t, batch.Commit(false))
+				flushAtRandom(t, random, engine)
+				expected.checkReads(t, random, engine)
+				if actual := readContents(t, engine); !maps.Equal(actual, expected) {
+					t.Fatalf("seed %d: the store holds %q, expected %q", seed, actual, expected)
+				}
+				if random.IntN(4) == 0 {
+					snapshots[engine.NewSnapshot()] = expected
+				}
+				for snapshot, expected := range snapshots {
+					if expected.checkReads(t, random, snapshot); random.IntN(12) == 0 {
+						snapshot.Close()
+						delete(snapshots, snapshot)
+					}
 				}
 			}
-		}
-		check(t, engine.Close())
-		engine = openSegmentedStore(t, fileSystem)
-		if actual := readContents(t, engine); !maps.Equal(actual, expected) {
-			t.Fatalf("seed %d: the reopened store holds %q, expected %q", seed, actual, expected)
-		}
-		check(t, engine.Close())
+			check(t, engine.Close())
+			engine = openSegmentedStore(t, fileSystem)
+			if actual := readContents(t, engine); !maps.Equal(actual, expected) {
+				t.Fatalf("seed %d: the reopened store holds %q, expected %q", seed, actual, expected)
+			}
+			check(t, engine.Close())
+		})
 	}
 }
 
@@ -215,6 +219,7 @@ func (r *crashRecorder) recordCrash(operation errorfs.Op) error {
 
 // TestCrashKeepsAPrefixOfTheBatches crashes during commits, seals, flushes, spills and replays.
 func TestCrashKeepsAPrefixOfTheBatches(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		recorder := &crashRecorder{fileSystem: vfs.NewCrashableMem(), random: rand.New(rand.NewPCG(seed, 1)), crashes: map[*vfs.MemFS]int{}}

@@ -161,6 +161,7 @@ func TestPurgeWaitsForOlderSnapshots(t *testing.T) {
 }
 
 func TestIdleStoreFreesTheSpaceOfDeletedKeys(t *testing.T) {
+	t.Parallel()
 	const keyCount, valueBytes = 12, 1 << 20
 	deletions := map[string]func(storage.Batch){
 		"range": func(batch storage.Batch) {
