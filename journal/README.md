@@ -77,7 +77,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Copies as tables, and options for 1.9 TB](ingestion.md) | Current |
 | [Records and engines](storage-engines.md) | Partly superseded by [change-index](change-index.md), [purge](purge.md) and [write-ahead-log](write-ahead-log.md): the layout, deleting a copy, and syncs |
 | [Deleted data must leave the files](purge.md) | Current |
-| [One write-ahead log of our own](write-ahead-log.md) | Current |
+| [One write-ahead log of our own](write-ahead-log.md) | Partly superseded by [third-sync](third-sync.md): zero-filled pages |
 
 ## Commands and clients
 
@@ -105,6 +105,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [CPU time per write](write-cost.md) | Partly superseded by [write-ahead-log](write-ahead-log.md) and [write-limiters](write-limiters.md): the write buffer, prefetching and the hold |
 | [CPU time per operation](cpu-per-operation.md) | Partly superseded by [production-rate](production-rate.md): the figures. Prefetching was removed in 323c214 |
 | [CPU time at the production rate, and at saturation without the hold](production-rate.md) | Current |
+| [The third sync of a write, and SET without the hold](third-sync.md) | Current |
 | [Read latency at 70% of the peak](read-latency.md) | Partly superseded by [runtime-ablations](runtime-ablations.md): heap growth, and the figures |
 | [What the pauses, the blocking calls and the collector's tuning gain](runtime-ablations.md) | Current |
 | [Clock, event loop and garbage collection](clock-and-event-loop.md) | Partly superseded by [runtime-ablations](runtime-ablations.md): the floor of heap growth |
