@@ -170,3 +170,38 @@ Simulator seeds 9,300,000 to 9,301,999 passed with the first four changes, and t
 | The tests of the write-ahead log, tombstones, hints, checksums and health | As strict, or removed with their feature |
 
 By reading, reusing an orphan's records is safe: they hold only committed entries, a waiver on either side prevents it, and a later waiver restarts the copy.
+
+### Runs at `8edaaa7`
+
+Each ran once, alone on a virtual machine with 8 AMD EPYC cores. None had a wrong answer or a lost write. **Three failed a bound on time or errors, and are not fixed.**
+
+`faults.test -binary sunkv -test.v -test.parallel 1 -bounds -test.run FLAGS`:
+
+| `FLAGS` | Result |
+| --- | --- |
+| `Random -seed 8101 -duration 5m -shard-count 600 -request-rate 2000 -min-handoffs-per-minute 5000 -actions pause,partition,partition_one_way,clock_step,clock_rate` | Passed: 8,168 handoffs a minute, 620,293 operations. Seed 7101: 8,045 and 635,469. |
+| `Random -seed 8102 -duration 3m -shard-count 300 -request-rate 2000` | Passed: 4,449 handoffs a minute, 392,512 operations |
+| `RegionIsKilled -seed 8103 -duration 60s -shard-count 600 -request-rate 2000` | Passed: writes resume in 2.7 s each time |
+| `Wave -seed 8104 -shard-count 20000` | Passed. Source killed, target killed, link cut: leaders within 3.0, 1.9 and 1.2 s, writes within 3.4, 1.9 and 2.3 s |
+| `InsideSteps -seed 8105 -shard-count 20000` | Passed: leaders within 2.6, 1.9 and 1.2 s, writes within 3.0, 1.8 and 2.2 s |
+| `AllNodes -seed 8106 -shard-count 10000 -link-mbit-s 9 -request-rate 6000` | **Failed:** 6.9 s without a leader, against 5 s. Writes resume in 4.2 s. |
+| The same with `AllLinks -seed 8107` | **Failed:** 6.9 s without a leader. Writes resume in 5.7 s. |
+| `'Corrupt\|FailedWrite\|Disk' -seed 8108 -mount` | Passed |
+| `Overload -seed 8109 -duration 12s` | Passed: replies within 1.95 s, 243 to 1,080 MiB |
+
+`blackbox.test -binary sunkv -test.v -test.run FLAGS`:
+
+| `FLAGS` | Result |
+| --- | --- |
+| `TestPromises -seed 8116 -duration 240s -faults all -shards 4 -nodes-per-region 2 -destroy-region`, and seed 8117 | Passed: 341,845 and 344,366 operations |
+| `TestPromises -seed 8118 -faults handoff,handoff,lease -move-interval 15s -duration 150s -shards 3` | Passed: 155,444 |
+| `OperatorSchedules -seed 8119 -schedules all` | Passed: 279,393 |
+| `Upgrade -seed 8122 -old-binary PATH` | Passed: 28,400 |
+| `TestPromises -seed 8123 -faults rolling -duration 120s -strict-timing` | Passed: 98,367 |
+| The same with `-seed 8124 -nodes-per-region 2` | **Failed:** in 18 restarts, 2 of 92,302 requests got an error, both to one new shard as a node exited. So finding 13 has a further cause, which I did not trace. |
+
+A build of the ancestor `1d955e4`, with the subscription delay, had passed `AllNodes` (4.8 s without a leader) and `AllLinks` (2.2 s) with seeds 7106 and 7107. Alternating it with
+`8edaaa7` on two machines, `AllLinks -seed 8107` resumed writes in 4.2 against 5.1 s, and in 5.7 against 7.0 s. So both miss the bound at times, and `8edaaa7` was slower in both pairs.
+The slower machine had only 8 to 14% of idle CPU around the fault. The cause is not isolated, and `0cdcc34` was not run there.
+
+That build also failed the first row with seed 7101, at 2,300 handoffs a minute: the hold-down of a flapping node overrode pins. `a4f9fc1` fixed that.
