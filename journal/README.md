@@ -106,9 +106,10 @@ Figures, package names and test names are those of the entry's time, and older e
 | [CPU time per operation](cpu-per-operation.md) | Partly superseded by [production-rate](production-rate.md): the figures. Prefetching was removed in 323c214 |
 | [CPU time at the production rate, and at saturation without the hold](production-rate.md) | Current |
 | [The third sync of a write, and SET without the hold](third-sync.md) | Current |
-| [Read latency at 70% of the peak](read-latency.md) | Partly superseded by [runtime-ablations](runtime-ablations.md): heap growth, and the figures |
-| [What the pauses, the blocking calls and the collector's tuning gain](runtime-ablations.md) | Current |
-| [Clock, event loop and garbage collection](clock-and-event-loop.md) | Partly superseded by [runtime-ablations](runtime-ablations.md): the floor of heap growth |
+| [Read latency at 70% of the peak](read-latency.md) | Partly superseded by [read-latency-regression](read-latency-regression.md): the limit of heap growth, and the figures |
+| [What the pauses, the blocking calls and the collector's tuning gain](runtime-ablations.md) | Partly superseded by [read-latency-regression](read-latency-regression.md): heap growth is back, and the figures |
+| [Why read latency was worse than in the first release](read-latency-regression.md) | Current |
+| [Clock, event loop and garbage collection](clock-and-event-loop.md) | Current |
 | [CPU time of an idle node](idle-cpu.md) | Current |
 | [Background work during a scenario](background-cpu.md) | Current |
 
