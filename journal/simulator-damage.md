@@ -34,6 +34,15 @@ Seeds 1 to 2,000 gave these failures. A lost write was attributed to the timeout
 | An intact node is evicted, as after the reuse of its address | 148 | 45, 52 |
 | Not classified | 11 | 399, 436 |
 
+## A forgotten vote
+
+At `8edaaa7`, seed 68710427 elected two leaders in one term. A candidate counted a vote, and crashed 5 ms later, before it had stored the voter's write sequence.
+The voter was rolled back to before its vote, passed the candidate's check, and won the same term with the third voter. The candidate's disk was intact and no loss was accepted,
+so the oracle was right. No write was lost in that run, but two leaders of a term can send different entries with the same term and index.
+
+Only append responses waited for the sender's sequence to be durable. Granted votes now wait too, which adds one local sync to an election or a handoff.
+That changes the seed's timing, so `TestRollbackOfOneVote` also scripts the schedule.
+
 ## The production engine
 
 A tenth of the seeds open the real store on Pebble's crashable file system. Mirroring every batch into the memory engine would have made their crashes exactly repeatable,

@@ -116,6 +116,36 @@ func TestRollbackOfOneWrite(t *testing.T) {
 	}
 }
 
+// The candidate loses power at the moment of its election, and its voter boots on a disk that lacks the vote.
+func TestRollbackOfOneVote(t *testing.T) {
+	for offset := time.Duration(0); offset < 250*time.Millisecond; offset += 80 * time.Millisecond {
+		c := startRollbackCluster(t, 3)
+		c.RunFor(offset)
+		id, _ := c.leader.Host.FindShard(testShard)
+		getTerm := func(node *virtualcluster.Node) uint64 {
+			status, _ := node.Host.Status(id)
+			return status.Term
+		}
+		candidate, voter := c.follower, c.third
+		c.CutPower(c.leader)
+		c.WaitUntil("a voter campaigns", 10*time.Second, func() bool { return getTerm(candidate) != getTerm(voter) })
+		if getTerm(voter) > getTerm(candidate) {
+			candidate, voter = voter, candidate
+		}
+		oldID, oldDisk := voter.Self.ID, voter.Engine.Clone()
+		c.WaitUntil("the candidate leads", time.Second, func() bool {
+			status, _ := candidate.Host.Status(id)
+			return status.IsLeader
+		})
+		c.CutPower(candidate, voter)
+		c.RunFor(time.Second)
+		voter.Engine = oldDisk
+		c.bootNodes(c.leader, candidate, voter)
+		c.expectValue(15*time.Second, candidate, testShard, "old")
+		c.WaitUntil("the restored voter takes a new node id", 15*time.Second, func() bool { return voter.Self.ID != oldID })
+	}
+}
+
 // The old disk shows contact with the leader as closed, so the follower will not wait for the leader.
 func TestRollbackToDiskOnWhichContactIsClosed(t *testing.T) {
 	runWithRegionCounts(t, func(_ *testing.T, c rollbackCluster) {

@@ -11,8 +11,8 @@ import (
 // maxDeferredAckCount bounds the acknowledgments that wait for a stalled disk. Later ones are dropped.
 const maxDeferredAckCount = 1 << 17
 
-// deferredAck is an append response that waits until the sender's write sequence is durable here. If it committed an
-// entry earlier, a crash would erase the only proof that a restored disk of the sender lacks that entry.
+// deferredAck is an append response or a granted vote that waits until the sender's write sequence is durable here. If it
+// counted earlier, a crash would erase the only proof that a restored disk of the sender lacks that entry or vote.
 type deferredAck struct {
 	from    topology.NodeID
 	message *replica.Message
@@ -20,7 +20,7 @@ type deferredAck struct {
 
 // receiveMessage dispatches and recycles message, now or after the next synced batch.
 func (h *Host) receiveMessage(from topology.NodeID, message *replica.Message) {
-	if !h.mayCommitEntry(message) || h.config.Detector.HasStoredSequence(from) {
+	if !h.mayCompleteQuorum(message) || h.config.Detector.HasStoredSequence(from) {
 		h.dispatch(from, message)
 		h.env.RecycleMessage(message)
 	} else if w := &h.logWriter; len(w.deferredAcks) < maxDeferredAckCount {
@@ -29,12 +29,14 @@ func (h *Host) receiveMessage(from topology.NodeID, message *replica.Message) {
 	}
 }
 
-func (h *Host) mayCommitEntry(message *replica.Message) bool {
-	if message.Kind != replica.Kind_KIND_APPEND_RESPONSE || message.Reject {
+// mayCompleteQuorum reports whether message may commit an entry or elect a leader.
+func (h *Host) mayCompleteQuorum(message *replica.Message) bool {
+	isVote := message.Kind == replica.Kind_KIND_VOTE_RESPONSE
+	if !isVote && message.Kind != replica.Kind_KIND_APPEND_RESPONSE || message.Reject {
 		return false
 	}
 	g := h.groups[shard.ID(message.ShardId)]
-	return g != nil && message.Index > g.CommitIndex()
+	return g != nil && (isVote || message.Index > g.CommitIndex())
 }
 
 func (h *Host) dispatchDeferredAck(ack deferredAck) {
@@ -45,7 +47,7 @@ func (h *Host) dispatchDeferredAck(ack deferredAck) {
 // dispatchRedundantAcks saves the next sync for the deferred acknowledgments whose entries others have just committed.
 func (h *Host) dispatchRedundantAcks() {
 	w := &h.logWriter
-	count := slices.IndexFunc(w.deferredAcks, func(ack deferredAck) bool { return h.mayCommitEntry(ack.message) })
+	count := slices.IndexFunc(w.deferredAcks, func(ack deferredAck) bool { return h.mayCompleteQuorum(ack.message) })
 	if count < 0 {
 		count = len(w.deferredAcks)
 	}
