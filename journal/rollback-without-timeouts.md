@@ -91,6 +91,8 @@ Not covered: a learner or a retained copy that has the lost write, on a node tha
 
 - The first version treated a successor on an old disk like an empty disk. Three scripted tests and 5 of 30 random schedules then waited for ever: P had lost power during N's rollback.
 - Probing the former id's address missed a successor at another address, which the waiting catalog could not admit. The simulator found this. The successor now announces itself.
+- A check carried waivers that were not synced. In seeds 68608884 and 68707347, the issuer's log stalled and its next boot lacked the waiver. A peer checked that boot, got the waiver
+  from a third node, and abandoned an intact disk. Checks now carry only durable waivers.
 - The pause schedule failed in 3 runs. The paused process had been killed by SIGHUP when the shell that started it exited, which a stopped `sleep` reproduced.
 
 ## Tests

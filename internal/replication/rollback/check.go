@@ -53,8 +53,8 @@ func (d *Detector) requestCheck(c *contact) {
 
 func (d *Detector) sendCheck(c *contact) {
 	c.pendingCheckCount++
-	waiverCount := len(d.waivers.List)
-	request := &CheckRequest{Boots: d.identity.Boots, Sequence: d.writer.durable, Waivers: d.waivers.List[c.sharedWaiverCount:]}
+	waiverCount := d.durableWaiverCount
+	request := &CheckRequest{Boots: d.identity.Boots, Sequence: d.writer.durable, Waivers: d.waivers.List[c.sharedWaiverCount:waiverCount]}
 	d.checkMethod.Call(c.node, peer.ClassLiveness, peer.Marshal(request), checkTimeout, func(payload []byte, err error) {
 		c.pendingCheckCount--
 		var reply CheckReply

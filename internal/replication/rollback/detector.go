@@ -91,6 +91,9 @@ type Detector struct {
 	onWaiver       func(issuer topology.NodeID, skippedNodes []uint64)
 	// hasWitnessVerification is set once a quorum of the stored witnesses has verified this boot.
 	hasWitnessVerification bool
+	// durableWaiverCount is the length of the synced prefix of waivers, which is all that checks carry. A peer must get a
+	// waiver before it checks a later boot of the issuer, or it would take that boot for a lost one.
+	durableWaiverCount int
 	// isStopping is set by CloseContacts.
 	isStopping bool
 }
@@ -117,6 +120,7 @@ func New(config Config) (*Detector, error) {
 	}
 	d.writer.prepared = d.identity.Boots[len(d.identity.Boots)-1].Sequence
 	d.writer.durable, d.witnesses.changeSequence = d.writer.prepared, d.writer.prepared
+	d.durableWaiverCount = len(d.waivers.List)
 	d.bootKind = classifyBoot(d.identity.Boots, config.Volatile)
 	d.startContinuity()
 	if err := scanContacts(config.Store, d.loadContact); err != nil {

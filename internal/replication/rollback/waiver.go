@@ -23,7 +23,11 @@ func (d *Detector) issueWaiver(skippedNodes []uint64) {
 
 func (d *Detector) storeWaiver(waiver *Waiver) {
 	d.waivers.List, d.writer.areWaiversDirty = append(d.waivers.List, waiver), true
-	d.afterDurable(d.writer.prepared+1, d.advanceState)
+	waiverCount := len(d.waivers.List)
+	d.afterDurable(d.writer.prepared+1, func() {
+		d.durableWaiverCount = waiverCount
+		d.advanceState()
+	})
 	d.onWaiver(topology.NodeID(waiver.NodeId), waiver.SkippedNodes)
 }
 
