@@ -93,6 +93,7 @@ Not covered: a learner or a retained copy that has the lost write, on a node tha
 - Probing the former id's address missed a successor at another address, which the waiting catalog could not admit. The simulator found this. The successor now announces itself.
 - A check carried waivers that were not synced. In seeds 68608884 and 68707347, the issuer's log stalled and its next boot lacked the waiver. A peer checked that boot, got the waiver
   from a third node, and abandoned an intact disk. Checks now carry only durable waivers.
+- In seed 76309356, a successor's old disk did not list the node that waited for its former id, so no announcement reached that node. A waiting node now also asks joining nodes of that name.
 - The pause schedule failed in 3 runs. The paused process had been killed by SIGHUP when the shell that started it exited, which a stopped `sleep` reproduced.
 
 ## Tests

@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"sunkv/internal/adminapi"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
@@ -46,6 +47,8 @@ type Cluster interface {
 	// Nodes and Node are those of topology.Topology.
 	Nodes() []topology.Node
 	Node(id topology.NodeID) (topology.Node, bool)
+	// ListJoiningNodes returns the nodes that have asked this one to join, and are not admitted.
+	ListJoiningNodes() []adminapi.JoiningNode
 	// ListWitnesses returns the nodes, in different regions, that should store this node's sequence.
 	ListWitnesses() []topology.NodeID
 	// ListSilentNodes returns the nodes that this node or a majority of regions does not hear.

@@ -22,12 +22,16 @@ func buildSuccessor(store Store, abandoned *Identity) (*Identity, error) {
 	return successor, err
 }
 
-// checkWithSuccessor sends the check of a silent peer to the member that now has its name, if there is one.
+// checkWithSuccessor sends the check of a silent peer to each member or joining node that now has its name.
 func (d *Detector) checkWithSuccessor(c *contact) {
 	name := d.formatName(c.node)
-	for _, member := range d.config.Cluster.Nodes() {
-		if member.Name == name && member.ID != c.node {
-			d.sendPredecessorCheck(c, member.ID)
+	nodes := slices.Clone(d.config.Cluster.Nodes())
+	for _, joining := range d.config.Cluster.ListJoiningNodes() {
+		nodes = append(nodes, joining.Node)
+	}
+	for _, node := range nodes {
+		if node.Name == name && node.ID != c.node {
+			d.sendPredecessorCheck(c, node.ID)
 		}
 	}
 }
