@@ -205,3 +205,17 @@ A build of the ancestor `1d955e4`, with the subscription delay, had passed `AllN
 The slower machine had only 8 to 14% of idle CPU around the fault. The cause is not isolated, and `0cdcc34` was not run there.
 
 That build also failed the first row with seed 7101, at 2,300 handoffs a minute: the hold-down of a flapping node overrode pins. `a4f9fc1` fixed that.
+
+### The slower recovery is a regression
+
+`AllNodes` and `AllLinks` ran again with seed 8107, first with 0cdcc34 and then with 8edaaa7 on each of seven machines with 8 cores.
+
+| Seconds | 0cdcc34 | 8edaaa7 |
+| --- | --- | --- |
+| `AllNodes`: until writes resume | 1.1, 1.7, 1.5 | 2.9, 3.0, 3.9 |
+| Longest time without a leader | 3.8, 1.3, 3.0 | 4.0, 4.2, 4.6 |
+| `AllLinks`: until writes resume | 3.9, 2.5, 4.8, 3.6 | **6.7**, 3.9, **8.0**, **7.7** |
+| Longest time without a leader | 4.0, 1.7, 4.2, 3.1 | **10.7**, 3.5, **11.1**, **7.0** |
+
+The new code lost every pair. The cause is not known. Untested candidates are the messages of read grants on 9 Mbit/s, resync rounds
+sized by bytes, the reads that queue through a return, and the deadline of 1.8 s. The test's limit is unchanged.
