@@ -72,3 +72,22 @@ The cores are therefore a third busy on average, and the misses come from three 
 
 The two runs differ in more than size. The second has more peers per node, and its commit lacks the tuner's heap growth
 ([runtime-ablations.md](runtime-ablations.md)). Neither was measured alone, and the node was not profiled.
+
+## `large-irregular` with failures
+
+One run at 8edaaa7 with seed 31801: 100,000 shards on 60 machines of 3 cores, with the real delays and links capped at 40 Mbit/s. There was
+no separate run without faults. One of virginia's nodes was killed at 14:30, its peak, for 45 s, and all ten at 17:20 for 35 s.
+
+| | Until the first failure | Whole day |
+| --- | --- | --- |
+| Slow arrival reads (target 1.5%) | 0.57% | 0.92% |
+| Slow reads | 0.29% | 0.48% |
+| Multi-region write ratio, and stored copies | 1.71, 3.31 | 1.76, 3.34 |
+| Errors | 0 of 16.6 million | 4,168 of 25.0 million |
+
+There was no violation in 10,018 checked shards, with a clock uncertainty of 4.6 ms. By the nodes' own reports, the 3,981 elections after the first
+failure ended within 2.7 s, and the 28,726 after the second within 3.2 s. Elsewhere, 5 and 25 requests failed, all within 3 s.
+
+**Missed: the returned region should refuse no read after 5 s.** 4,068 of the errors were forwarded reads that exceeded a link's capacity. None fell in the
+30 s after a kill, so they followed a return, and at most 25 s after that of the region. The report does not divide them between the two returns.
+Virtual time had predicted a last refusal at 4.9 s, but charges nothing for starting a process and loading its replicas.
