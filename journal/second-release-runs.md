@@ -6,6 +6,7 @@ They ran side by side on 20 virtual machines with 8 AMD EPYC cores. Seeds 9101 t
 ## Misses and surprises
 
 - **`wrong-forecast` 9103 had 6.2% slow arrival reads,** against 4%. Lack of CPU explains only 0.01 points. The cost of cold arrivals has a [heavy tail](cold-arrivals.md), but this run was not traced to its shards.
+- **`standard` 9102 had 0.75% slow arrival reads,** against 0.2%, of which 0.67 points were local delay or a late load generator. Two seeds missed the write ratio. No larger machine was tried.
 - `irregular` 9102 missed its slow reads. Three quarters of them were local delay or a late load generator, and the host stole 5% of that machine's time, against 2% and 3% for the other seeds.
 - **A restart with 50,000 replicas takes twice as long** as [recorded](first-release-results.md#idle-cost) for the first release: 13.7 s until serving instead of 6.9, and 19.8 s until all are led instead of 8.0. The old binary was not run beside it, and the cause is not known.
 - After creating its shards, the idle cluster sent about 80 KB/s per node for 40 s (3 regions) and 120 s (12 regions). With 12 regions the heap was 7.7 KB per replica. Neither was investigated.
