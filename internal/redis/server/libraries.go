@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/resp"
 	"sunkv/internal/topology"
@@ -21,6 +22,10 @@ const (
 	libraryNodeRedis = "node-redis"
 	// minRoutedSlotCount distinct slots of this node, and none of another, show that a client routes by slot.
 	minRoutedSlotCount = 24
+	// MOVED makes an ioredis Cluster open a connection and send it the slot's whole range, until it has fetched the map.
+	// A slot of another node within slotMapFetchDuration is disregarded once minOwnRequestCount own ones follow in a row.
+	slotMapFetchDuration = 3 * time.Second
+	minOwnRequestCount   = 24
 )
 
 // clientLibrary is what a connection has revealed of its client.
@@ -32,6 +37,9 @@ type clientLibrary struct {
 	// ownSlotBits has bit slot%64 set for each requested slot of this node, unless that had all slots.
 	ownSlotBits    uint64
 	hasForeignSlot bool
+	handshakeTime  mono.Time
+	// missingOwnRequestCount counts down from minOwnRequestCount.
+	missingOwnRequestCount int
 	// acceptsMigrations is read by the goroutine of announceMigrations.
 	acceptsMigrations atomic.Bool
 }
@@ -40,6 +48,7 @@ func (c *connection) noteLibraryName(text []byte) {
 	switch name, _, _ := bytes.Cut(text, []byte("(")); string(name) {
 	case libraryIoredis:
 		c.library.name, c.slotMap = libraryIoredis, fetchedSlotMap{ranges: c.listServingRanges(), checkTime: c.receiptTime, isAssumed: true}
+		c.library.handshakeTime = c.receiptTime
 	case libraryNodeRedis:
 		c.library.name = libraryNodeRedis
 	}
@@ -49,9 +58,11 @@ func (c *connection) noteLibraryName(text []byte) {
 func (c *connection) noteSlot(slot uint16) {
 	assumed, self := &c.slotMap, c.server.config.Topology.Self().ID
 	if findSlotOwner(assumed.ranges, slot).ID != self && findSlotOwner(c.listServingRanges(), slot).ID != self {
-		c.library.hasForeignSlot = true
+		c.library.hasForeignSlot = c.library.hasForeignSlot || c.receiptTime.Sub(c.library.handshakeTime) >= slotMapFetchDuration
+		c.library.ownSlotBits, c.library.missingOwnRequestCount = 0, minOwnRequestCount
 	} else if len(assumed.ranges) > 1 {
 		c.library.ownSlotBits |= 1 << (slot % 64)
+		c.library.missingOwnRequestCount = max(c.library.missingOwnRequestCount-1, 0)
 	}
 }
 
@@ -59,7 +70,7 @@ func (c *connection) noteSlot(slot uint16) {
 // class requests notifications by default. With RESP2, Cluster sends CLUSTER INFO on one of its connections.
 func (c *connection) isIoredisCluster() bool {
 	l := &c.library
-	return !l.hasRequestedNotifications && !l.hasForeignSlot &&
+	return !l.hasRequestedNotifications && !l.hasForeignSlot && l.missingOwnRequestCount == 0 &&
 		(c.protocol == resp.RESP3 || l.hasSentClusterInfo || bits.OnesCount64(l.ownSlotBits) >= minRoutedSlotCount)
 }
 

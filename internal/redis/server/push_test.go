@@ -123,3 +123,26 @@ func TestIoredisGetsMovedOnlyInClusterMode(t *testing.T) {
 		f.client.Expect("EXISTS {foo}k", ":0")
 	}
 }
+
+func TestIoredisGetsMovedAfterAForeignSlotOnlyIfThatWasEarly(t *testing.T) {
+	for _, test := range []struct {
+		foreignSlotDelay time.Duration
+		ownRequestCount  int
+		expected         string
+	}{{0, 30, "-MOVED..."}, {0, 10, "_nil"}, {3 * time.Second, 30, "_nil"}} {
+		f, other := newFixture(t), topology.Node{ID: 1 << 40, ClientAddress: "127.0.0.1:1"}
+		f.servesReads.Store(true)
+		slot := topology.ComputeSlot("foo")
+		f.server.AssignRanges(topology.SlotRange{Last: slot - 1, Node: other}, topology.SlotRange{First: slot, Last: topology.SlotCount - 1, Node: f.server.Self()})
+		f.client.Call("HELLO", "3")
+		f.client.Call("CLIENT", "SETINFO", "LIB-NAME", "ioredis")
+		f.clock.advance(test.foreignSlotDelay)
+		f.client.Expect("GET {bar}k", "_nil")
+		for range test.ownRequestCount {
+			f.client.Expect("GET {foo}k", "_nil")
+		}
+		f.server.AssignAllSlots(other)
+		f.clock.advance(time.Second)
+		f.client.Expect("GET {foo}k", test.expected)
+	}
+}

@@ -65,6 +65,9 @@ func (s *Server) AssignAllSlots(owner topology.Node) {
 	s.ranges.Store(&[]topology.SlotRange{{Last: topology.SlotCount - 1, Node: owner}})
 }
 
+// AssignRanges replaces the slot map.
+func (s *Server) AssignRanges(ranges ...topology.SlotRange) { s.ranges.Store(&ranges) }
+
 // Self implements topology.Topology.
 func (s *Server) Self() topology.Node { return s.self }
 
