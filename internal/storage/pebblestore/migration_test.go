@@ -22,7 +22,7 @@ import (
 func recordEveryCrash(fileSystem *vfs.MemFS, run func(vfs.FS)) (crashes []*vfs.MemFS) {
 	var mutex sync.Mutex
 	random := rand.New(rand.NewPCG(1, 2))
-	run(errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	run(errorfs.Wrap(lockedLinkFS{fileSystem, &mutex}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		for percent := 0; percent <= 100 && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite; percent += 50 {
@@ -114,4 +114,16 @@ func TestMigrationSurvivesACrashAtEveryPoint(t *testing.T) {
 		expectEntries(t, engine, 7, 2, 20)
 		check(t, engine.Close())
 	}
+}
+
+// lockedLinkFS holds mutex during Link. MemFS.Link takes its read lock twice, and deadlocks with a concurrent CrashClone.
+type lockedLinkFS struct {
+	vfs.FS
+	mutex *sync.Mutex
+}
+
+func (f lockedLinkFS) Link(oldName, newName string) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.FS.Link(oldName, newName)
 }
