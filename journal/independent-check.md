@@ -219,3 +219,12 @@ That build also failed the first row with seed 7101, at 2,300 handoffs a minute:
 
 The new code lost every pair. The cause is not known. Untested candidates are the messages of read grants on 9 Mbit/s, resync rounds
 sized by bytes, the reads that queue through a return, and the deadline of 1.8 s. The test's limit is unchanged.
+
+### The last sweeps
+
+At 8edaaa7, 4 of 100,000 fresh simulator seeds failed. All were faults of the product, and one elected two leaders in a term. 8881546, 4ba02ad and a8758e5 fix them.
+
+At a8758e5, 1 of 100,100 other seeds failed, without a wrong answer: 116104158 accepted a write after 5.02 s, against 5 s. It is not diagnosed.
+
+500 clients that read no reply kept a node under 1,536 MiB in ten runs at 8edaaa7. One run at a8758e5, beside another cluster, reached 2,556 MiB.
+So that bound does not hold in general. The cause is not known.
