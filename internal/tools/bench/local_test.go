@@ -2,6 +2,7 @@ package bench
 
 import (
 	"encoding/json"
+	"flag"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,7 +10,14 @@ import (
 	"sunkv/internal/testing/processcluster"
 )
 
-func TestMain(m *testing.M) { processcluster.Main(m) }
+// TestMain lowers the default of -parallel. The tests send at a fixed rate, so on a busy machine many at once use up the
+// file descriptors of the process.
+func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", "2"); err != nil {
+		panic(err)
+	}
+	processcluster.Main(m)
+}
 
 func TestBenchCommandReplaysFaultOnRealCluster(t *testing.T) {
 	t.Parallel()
