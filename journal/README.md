@@ -11,6 +11,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [One event loop per node, with reads and I/O outside it](event-loop.md) | Current |
 | [Replicas are never ticked](no-ticks.md) | Current |
 | [Retrying a write inside the cluster](write-sessions.md) | Current |
+| [Writes that find their leader just before the deadline](late-writes.md) | Current |
 | [The write pause of a handoff](handoff-pause.md) | Current |
 | [Learners hold read leases](learner-leases.md) | Current |
 | [Reads of a changing key at a lease holder](tail-reads.md) | Current |

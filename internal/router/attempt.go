@@ -95,21 +95,26 @@ func (r *Router) forward(sent *attempt, class peer.Class, message *Attempt) bool
 	op := sent.op
 	r.lastAttemptID++
 	message.Id, message.ShardId, message.RouteVersion = r.lastAttemptID, op.state.route.ShardId, op.state.route.computeVersion()
-	roundTrip := r.estimateRoundTrip(sent.nextHop)
 	if sent.nextHop != sent.target {
 		r.stats.RelayCount++
 		message.RelayTo = uint64(sent.target)
-		roundTrip += r.estimateRoundTrip(sent.target)
 	}
 	if !r.config.Network.Send(sent.nextHop, class, kindAttempt, peer.Marshal(message)) {
 		op.state.lastError = peer.ErrNotSent
 		return false
 	}
-	sent.id, sent.timeoutAt = message.Id, r.loop.Now().Add(roundTrip+attemptTimeout+op.request.BlockFor)
+	sent.id, sent.timeoutAt = message.Id, r.loop.Now().Add(r.estimatePathRoundTrip(sent.path)+attemptTimeout+op.request.BlockFor)
 	r.attempts[sent.id] = sent
 	r.recordAttempt(sent)
 	r.scheduleCheck(op.state, sent.timeoutAt)
 	return true
+}
+
+func (r *Router) estimatePathRoundTrip(via path) time.Duration {
+	if via.nextHop == via.target {
+		return r.estimateRoundTrip(via.target)
+	}
+	return r.estimateRoundTrip(via.nextHop) + r.estimateRoundTrip(via.target)
 }
 
 func (r *Router) receiveReply(message peer.Message) {

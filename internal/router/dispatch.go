@@ -67,6 +67,7 @@ func (r *Router) sendWrites(state *shardState, leader path) {
 		return
 	}
 	r.shedWrites(state)
+	r.refuseLateWrites(state, leader)
 	for ; state.sentWriteCount < min(len(state.writes), maxSentWriteCount); state.sentWriteCount++ {
 		op := state.writes[state.sentWriteCount]
 		if op.isApplied {

@@ -54,11 +54,12 @@ func (u *usage) remove(op *operation) {
 
 // operation is a request from Submit until its done callback.
 type operation struct {
-	request   *kv.Request
-	done      func(kv.Response)
-	state     *shardState
-	deadline  mono.Time
-	byteCount int
+	request    *kv.Request
+	done       func(kv.Response)
+	state      *shardState
+	admittedAt mono.Time
+	deadline   mono.Time
+	byteCount  int
 	// sequence orders the operations of this boot. It is also a write's sequence in the session.
 	sequence uint64
 	// isWrite is also set for a read that only a log entry can answer.
@@ -106,7 +107,7 @@ func (r *Router) admit(state *shardState, op *operation) {
 	}
 	r.usage.add(op)
 	state.usage.add(op)
-	op.state = state
+	op.state, op.admittedAt = state, r.loop.Now()
 	r.enqueue(op)
 	r.scheduleCheck(state, op.deadline.Add(-checkGranularity))
 }

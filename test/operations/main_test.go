@@ -63,16 +63,18 @@ func (f *fixture) decodeOutput(result any, arguments ...string) {
 }
 
 // runRedis returns the reply to a command as text, and repeats the command while it gets a retryable refusal.
+// It also repeats a SET whose outcome is unknown, which a node may answer during any failure.
 func (f *fixture) runRedis(words ...any) (text string) {
 	f.t.Helper()
 	testwait.Until(f.t, fmt.Sprintf("%.40q is served", words), func() bool {
 		reply, err := f.client.Do(f.t.Context(), words...).Result()
-		isRefused := redis.HasErrorPrefix(err, "TRYAGAIN") || redis.HasErrorPrefix(err, "UNAVAILABLE")
-		if err != nil && !isRefused && !errors.Is(err, redis.Nil) {
+		isRetryable := redis.HasErrorPrefix(err, "TRYAGAIN") || redis.HasErrorPrefix(err, "UNAVAILABLE") ||
+			redis.HasErrorPrefix(err, "UNKNOWN") && words[0] == "SET"
+		if err != nil && !isRetryable && !errors.Is(err, redis.Nil) {
 			f.t.Fatalf("%.40q: %v", words, err)
 		}
 		text = fmt.Sprint(reply)
-		return !isRefused
+		return !isRetryable
 	})
 	return text
 }
