@@ -145,11 +145,10 @@ func (s *supervisor) startIfDue() {
 		return
 	}
 	started, err := startProcess(s.commandLine, s.logPath)
-	if err != nil {
+	if s.hasStarted = err == nil; err != nil {
 		s.onCrash(fmt.Errorf("start node %s: %w", s.node.Name, err))
 		return
 	}
-	s.hasStarted = true
 	s.setProcess(started)
 	s.sendClockFault()
 	if s.pauseCount > 0 {
