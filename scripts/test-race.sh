@@ -11,5 +11,5 @@ packages=$(go list -f '{{.ImportPath}} {{.Imports}} {{.TestImports}} {{.XTestImp
   awk '/[[ ]sync|errgroup/ && !/testing\/virtual|^sunkv\/internal\/tools\/bench / { print $1 }')
 # TestOverload bounds the memory of a node, which the race detector multiplies.
 go test -skip 'AtPeak|^TestOverload$' "$@" $packages ./test/faults ./test/operations ./test/blackbox
-# Its tests send at a fixed rate. Many at once overload a slow process, and use up its file descriptors.
-go test -parallel 2 "$@" ./internal/tools/bench
+# Its tests send at a fixed rate, so it runs alone.
+go test "$@" ./internal/tools/bench

@@ -5,8 +5,6 @@ package faults
 import (
 	"cmp"
 	"flag"
-	"runtime"
-	"strconv"
 	"testing"
 	"time"
 
@@ -27,14 +25,8 @@ var (
 	logDirectory   = flag.String("log-directory", "", "`directory` that receives the nodes' logs")
 )
 
-// maxClusterCount bounds the default of -parallel. All clusters share this process's file descriptors, and on a slow
-// machine the open-loop load and the emulated links of each one hold about 3,000.
-const maxClusterCount = 4
-
 func TestMain(m *testing.M) {
-	if err := flag.Set("test.parallel", strconv.Itoa(min(runtime.GOMAXPROCS(0), maxClusterCount))); err != nil {
-		panic(err)
-	}
+	processcluster.LimitParallelTests(4)
 	processcluster.Main(m)
 }
 

@@ -8,6 +8,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"strconv"
 	"sync"
 	"testing"
 
@@ -34,6 +36,14 @@ func Main(m *testing.M) {
 	}
 	defer os.RemoveAll(binaryDirectory)
 	m.Run()
+}
+
+// LimitParallelTests lowers the default of -parallel to testCount. Call it before Main in a package whose clusters
+// are under open-loop load: on a slow machine, each holds about 3,000 of this process's file descriptors.
+func LimitParallelTests(testCount int) {
+	if err := flag.Set("test.parallel", strconv.Itoa(min(runtime.GOMAXPROCS(0), testCount))); err != nil {
+		panic(err)
+	}
 }
 
 var buildOnce = sync.OnceValues(func() (string, error) {

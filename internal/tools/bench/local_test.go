@@ -2,7 +2,6 @@ package bench
 
 import (
 	"encoding/json"
-	"flag"
 	"os"
 	"path/filepath"
 	"testing"
@@ -13,9 +12,7 @@ import (
 // TestMain lowers the default of -parallel. The tests send at a fixed rate, so on a busy machine many at once use up the
 // file descriptors of the process.
 func TestMain(m *testing.M) {
-	if err := flag.Set("test.parallel", "2"); err != nil {
-		panic(err)
-	}
+	processcluster.LimitParallelTests(2)
 	processcluster.Main(m)
 }
 
