@@ -22,17 +22,17 @@ const (
 	kindPosition = kindAck - 1
 )
 
-// position orders the bulk messages to one peer. A new Epoch starts after any lane has closed, because that may have
-// lost messages.
+// position orders the bulk messages to one peer. A new Epoch starts after a lane has failed, which may have lost
+// messages, and after all were idle, when the peer may have restarted unnoticed.
 type position struct {
 	Epoch, Sequence uint64
 }
 
-// laneSet divides the bulk messages to one peer among lanes. Only closeCount may be used outside the loop.
+// laneSet divides the bulk messages to one peer among lanes. Only endedEpochCount may be used outside the loop.
 type laneSet struct {
-	senders    []*sender
-	next       position
-	closeCount atomic.Uint64
+	senders         []*sender
+	next            position
+	endedEpochCount atomic.Uint64
 }
 
 func (l *laneSet) countQueuedBytes() (byteCount int) {
@@ -60,18 +60,34 @@ func (t *Transport) sendBulk(target *remote, kind peer.Kind, payload []byte) boo
 	if lanes.countQueuedBytes() >= maxQueuedBytes[peer.ClassBulk] {
 		return false
 	}
-	if epoch := 1 + lanes.closeCount.Load(); epoch != lanes.next.Epoch {
+	if epoch := 1 + lanes.endedEpochCount.Load(); epoch != lanes.next.Epoch {
 		lanes.next = position{Epoch: epoch}
 	}
 	lane := lanes.selectLane(t, target)
-	if lane.nextPosition != lanes.next {
-		encoded, _ := binary.Append(nil, binary.LittleEndian, lanes.next) // Integers cannot fail to encode.
-		t.enqueue(lane, kindPosition, encoded)
-	}
-	t.enqueue(lane, kind, payload)
+	lane.enqueueAt(lanes.next, kind, payload)
+	t.scheduleFlush(lane)
 	lanes.next.Sequence++
-	lane.nextPosition = lanes.next
 	return true
+}
+
+// enqueueAt queues a bulk message and its position in one step, so that no connection gets only one of them.
+func (s *sender) enqueueAt(at position, kind peer.Kind, payload []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.nextPosition != at {
+		encoded, _ := binary.Append(nil, binary.LittleEndian, at) // Integers cannot fail to encode.
+		s.pending = appendFrame(s.pending, kindPosition, encoded)
+	}
+	s.pending, s.nextPosition = appendFrame(s.pending, kind, payload), position{at.Epoch, at.Sequence + 1}
+}
+
+// detachConnection follows a failure or the idle timeout. The caller holds s.mutex. The first lane is idle only if all
+// are, and a new epoch for any other would overtake the messages in flight.
+func (s *sender) detachConnection(isIdle bool) {
+	s.connection, s.nextPosition = nil, position{}
+	if s.class == peer.ClassBulk && (!isIdle || s.laneIndex == 0) {
+		s.remote.lanes.endedEpochCount.Add(1)
+	}
 }
 
 // laneMerger restores the order of one peer's bulk messages. It belongs to the loop.
@@ -133,4 +149,14 @@ func (r *receiver) mergeFrame(received frame) {
 		merger.add(r.nextPosition, received, r.dispatchFrame)
 		r.nextPosition.Sequence++
 	}
+}
+
+// dropHeldFrames follows the end of an accepted connection. Without a lane, nothing can fill a gap.
+func (r *remote) dropHeldFrames() {
+	for key := range r.receivers {
+		if key.class == peer.ClassBulk {
+			return
+		}
+	}
+	r.merger.skipMissing(func(frame) {})
 }

@@ -2,6 +2,8 @@ package transport
 
 import (
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -77,7 +79,7 @@ func TestBulkMessagesResumeAfterALaneFails(t *testing.T) {
 	a.runOnLoop(func() { a.Send(2, peer.ClassBulk, testKind+1, nil) })
 	a.sendBulkRange(t, 0, 60)
 	testwait.Until(t, "a lane has closed", func() (hasClosed bool) {
-		a.runOnLoop(func() { hasClosed = a.remotes[2].lanes.closeCount.Load() > 0 })
+		a.runOnLoop(func() { hasClosed = a.remotes[2].lanes.endedEpochCount.Load() > 0 })
 		return hasClosed
 	})
 	close(unblock)
@@ -109,4 +111,45 @@ func TestLaneMergerBoundsTheMessagesBehindAGap(t *testing.T) {
 	if dispatchedCount != 100 || merger.heldBytes != 0 {
 		t.Errorf("dispatched %d messages and held %d bytes: expected 100 and 0", dispatchedCount, merger.heldBytes)
 	}
+}
+
+func TestOnlyAFailureOrAnIdleFirstLaneEndsTheEpoch(t *testing.T) {
+	for _, test := range []struct {
+		laneIndex     uint8
+		isIdle        bool
+		expectedCount uint64
+	}{{0, true, 1}, {1, true, 0}, {1, false, 1}} {
+		lane := &sender{remote: &remote{}, class: peer.ClassBulk, laneIndex: test.laneIndex}
+		lane.enqueueAt(position{1, 0}, testKind, nil)
+		if lane.pending = nil; !test.isIdle {
+			lane.dropQueue()
+		} else if err := lane.handleDeadline(); !errors.Is(err, errIdle) {
+			t.Fatalf("handleDeadline returned %v: expected errIdle", err)
+		}
+		if count := lane.remote.lanes.endedEpochCount.Load(); count != test.expectedCount {
+			t.Errorf("%+v: %d epochs ended", test, count)
+		}
+		// The loop may have read the epoch before the connection ended.
+		lane.enqueueAt(position{1, 1}, testKind, nil)
+		if frames, _ := new(frameDecoder).decode(nil, lane.pending); frames[0].kind != kindPosition {
+			t.Errorf("%+v: the next connection starts without a position", test)
+		}
+	}
+}
+
+func TestHeldMessagesAreFreedWithTheLastLane(t *testing.T) {
+	a, b := startPair(t, Config{})
+	a.sendBulkRange(t, 0, 1)
+	b.requireBulkRange(t, 0, 1)
+	a.runOnLoop(func() { a.remotes[2].lanes.next.Sequence++ })
+	a.sendBulkRange(t, 2, 4)
+	waitUntilHeld := func(expectedCount int) {
+		testwait.Until(t, fmt.Sprint(expectedCount, " messages are held"), func() (isEqual bool) {
+			b.runOnLoop(func() { isEqual = len(b.remotes[1].merger.held) == expectedCount })
+			return isEqual
+		})
+	}
+	waitUntilHeld(2)
+	a.stop()
+	waitUntilHeld(0)
 }

@@ -133,8 +133,9 @@ func (r *receiver) register() {
 
 func (r *receiver) unregister() {
 	key := connectionKey{r.dialer.Class, r.dialer.LaneIndex}
-	if receivers := r.transport.remotes[r.dialer.Node.ID].receivers; receivers[key] == r {
-		delete(receivers, key)
+	if source := r.transport.remotes[r.dialer.Node.ID]; source.receivers[key] == r {
+		delete(source.receivers, key)
+		source.dropHeldFrames()
 	}
 }
 

@@ -35,15 +35,16 @@ type sender struct {
 	class     peer.Class
 	counters  *byteCounters
 	laneIndex uint8
-	// isUnflushed and nextPosition belong to the loop.
-	isUnflushed  bool
-	nextPosition position
-	wakeWriter   chan struct{}
+	// isUnflushed belongs to the loop.
+	isUnflushed bool
+	wakeWriter  chan struct{}
 
 	mutex sync.Mutex
 	// pending holds the bytes that no write has taken, and unackedBytes counts those taken but not acknowledged.
 	pending      []byte
 	unackedBytes int
+	// nextPosition is what the acceptor assumes for the next bulk message in pending.
+	nextPosition position
 	// isRunning is set while the goroutine of run exists, and isWriting while writePending has a batch.
 	isRunning, isWriting bool
 	// connection is set from the hello until the failure.
@@ -147,9 +148,6 @@ func (s *sender) run() {
 		} else {
 			s.dropQueue()
 		}
-		if s.class == peer.ClassBulk {
-			s.remote.lanes.closeCount.Add(1)
-		}
 		redialInterval := minRedialInterval
 		if errors.Is(err, errRejected) {
 			redialInterval = rejectedRedialInterval
@@ -169,7 +167,8 @@ func (s *sender) run() {
 func (s *sender) dropQueue() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.pending, s.unackedBytes, s.connection = nil, 0, nil
+	s.pending, s.unackedBytes = nil, 0
+	s.detachConnection(false)
 }
 
 // transmit uses connection until it fails or is idle, and closes it.
@@ -300,7 +299,7 @@ func (s *sender) handleDeadline() error {
 		s.resetDeadline()
 		return nil
 	case s.unackedBytes == 0:
-		s.connection = nil
+		s.detachConnection(true)
 		return errIdle
 	case s.isInGrace:
 		return fmt.Errorf("%d bytes were not acknowledged in time", s.unackedBytes)

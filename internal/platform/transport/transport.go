@@ -171,12 +171,12 @@ func (t *Transport) Send(to topology.NodeID, class peer.Class, kind peer.Kind, p
 	if target.senders[class].countQueuedBytes() >= maxQueuedBytes[class] {
 		return false
 	}
-	t.enqueue(target.senders[class], kind, payload)
+	target.senders[class].enqueue(kind, payload)
+	t.scheduleFlush(target.senders[class])
 	return true
 }
 
-func (t *Transport) enqueue(sender *sender, kind peer.Kind, payload []byte) {
-	sender.enqueue(kind, payload)
+func (t *Transport) scheduleFlush(sender *sender) {
 	if !sender.isUnflushed {
 		sender.isUnflushed = true
 		if t.unflushed = append(t.unflushed, sender); len(t.unflushed) == 1 {
