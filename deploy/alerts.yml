@@ -66,6 +66,10 @@ groups:
         expr: increase(sunkv_checksum_mismatches_total[1h]) > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} found a damaged replica. Its log names the node: check that hardware."}
+      - alert: SunkvReplicasArchived
+        expr: sunkv_warning{code="replicas_archived"} == 1
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} keeps the records of a replica that differed. See replicas_archived in sunkv status."}
       - alert: SunkvStagingLate
         expr: sum(sunkv_staging_late_shards) > 0
         for: 30m

@@ -52,7 +52,33 @@ A replica that was outvoted without evidence kept answering until an operator ac
 | **A list of replica ids in the shard's settings** | Chosen. The replica votes and logs, redirects requests, hands off if it is elected, and is no source for a copy or a backup. |
 
 Without a majority, or with evidence against it, all replicas are listed: an error is better than a wrong answer. The leader checks such a shard again every minute,
-which also brings the warning back after a restart. Still open: a rebuild keeps no copy of the records that it replaces, nor does the removal of a quarantined replica;
-and if two voters share damage without evidence, it is the good replica that stops serving.
+which also brings the warning back after a restart. If two voters share damage without evidence, it is the good replica that stops serving.
 
 The first version excluded it only from staged copies. With the planner on, a small shard's new learner caught up from it directly and returned the damage.
+
+## Archives
+
+A rebuild erased the records that it replaced, and so did the removal of a quarantined replica. Evidence can mislead: two voters with the same wrong value at a higher
+index look newer, so a background check overwrote the only intact replica. `TestRebuildArchivesTheOnlyIntactReplica` is that schedule.
+
+| Option | Verdict |
+| --- | --- |
+| Never rebuild in the background | `shard check` would still erase, and the planner still removes replicas. |
+| Keep the replica as an orphan | An orphan occupies the shard's keys on its node, so a region of one node could never get its voter back. |
+| Keep only the records that differ | Small, but they are no state of the shard: a collection's header would not match its members, so nothing could restore them. |
+| Write a backup file beside the store | Not atomic with the installation, and outside the purge that bounds residency. |
+| **Copy the records under their own prefix first** | Chosen. The batch that installs or removes also stores the archive's cursor, and the merge or deletion waits for it, also after a crash. |
+
+A rebuild now needs free space of twice the replica's size, and waits otherwise. A replica that always differs would add an archive every minute, so a background check
+rebuilds only on a node without an archive of that shard. Recovery uses an archive only by id, or if nothing else remains, because most archives are the damaged side.
+
+The other automatic deletions, by reading:
+
+| Path | Finding |
+| --- | --- |
+| A snapshot catch-up of a quarantined replica | Overwrote its records with the majority's. It now archives. |
+| The leader's confirmation that a quorum has an orphan's or a copy's data | Counted quarantined members. It no longer does. |
+| Removing a suspect learner, purging an orphan, or restarting a copy after a waiver | They delete only writes whose loss an operator has accepted. Archiving them would double the disk use of every restored node after one waiver. |
+| Updating or restarting a retained copy | A reachable member is ahead of it at that moment. |
+| Removing a replica whose difference no check has found, or that fails before it applies its quarantine | It becomes a retained copy and can be evicted. Closing that needs a checksum pass before every move. |
+| The planner's deletion of a copy | Only outside the allowed regions, after `shard restrict`. |

@@ -44,6 +44,7 @@ type backupSummary struct {
 type backupJob struct {
 	client    *adminapi.Client
 	isSalvage bool
+	archiveID string
 	// isListed reports that the names come from a listing, and not from the user.
 	isListed bool
 	newGroup func(context.Context) (*errgroup.Group, context.Context, error)
@@ -70,7 +71,11 @@ A shard that cannot be read is named in the output and in the file, the others a
 	shardNames := command.Flags().StringArray("shard", nil, "`name` of a shard to save; repeatable (default: all)")
 	overwrites := command.Flags().Bool("overwrite", false, "replace FILE if it exists")
 	command.Flags().BoolVar(&job.isSalvage, "salvage", false, "read the newest copy that answers, without a quorum; it may lack acknowledged writes")
+	command.Flags().StringVar(&job.archiveID, "archive", "", "save the archive with this `id`, from sunkv shard copies, in place of the one --shard")
 	command.RunE = admin.runWithClient(func(command *cobra.Command, client *adminapi.Client, args []string) error {
+		if command.Flags().Changed("archive") && (job.archiveID == "" || len(*shardNames) != 1) {
+			return fmt.Errorf("--archive is %q with %d of --shard: expected an id and exactly one shard", job.archiveID, len(*shardNames))
+		}
 		job.client, job.isListed, job.summary = client, len(*shardNames) == 0, backupSummary{File: args[0]}
 		job.summary.SkippedShards, job.summary.MissingShards = map[string]string{}, map[string]string{}
 		if err := checkBackupPath(args[0], *overwrites); err != nil {
@@ -188,7 +193,7 @@ func (j *backupJob) saveShard(ctx context.Context, name string) error {
 }
 
 func (j *backupJob) downloadShard(ctx context.Context, name string, spool io.Writer) (backupfile.Section, error) {
-	query := url.Values{"name": {name}, "salvage": {strconv.FormatBool(j.isSalvage)}}
+	query := url.Values{"name": {name}, "salvage": {strconv.FormatBool(j.isSalvage)}, "archive": {j.archiveID}}
 	body, err := j.client.Stream(ctx, http.MethodGet, "/v1/backup?"+query.Encode(), "", nil)
 	if err != nil {
 		return backupfile.Section{}, err

@@ -23,7 +23,7 @@ func newShardCheckCommand(admin *adminFlags, output *outputFlags) *cobra.Command
 		Long: `A replica that differs serves no request until it is rebuilt. If sizes or indexes contradict the majority, or there is
 none, the whole shard refuses requests until --keep names the right replica.
 
-A rebuild erases the replica's old records. To keep them, first copy that node's data directory while the node is stopped.`,
+A rebuild keeps the replica's old records as an archive, until sunkv shard delete-archive.`,
 		Example: "  sunkv shard check acme\n  sunkv shard check acme --keep tokyo-1",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
@@ -50,7 +50,7 @@ A rebuild erases the replica's old records. To keep them, first copy that node's
 			return nil
 		},
 	}
-	command.Flags().StringVar(&request.KeepNode, "keep", "", "discard the records of every replica that differs from the one on this `node`")
+	command.Flags().StringVar(&request.KeepNode, "keep", "", "rebuild every replica that differs from the one on this `node`")
 	return command
 }
 

@@ -83,10 +83,11 @@ Acknowledged writes can be lost: the command first says which, and asks. Run it 
 	}
 	confirm := addConfirmation(command)
 	isDryRun := command.Flags().Bool("dry-run", false, "only show the plan")
+	archiveID := command.Flags().String("archive", "", "start from the archive with this `id`, from sunkv shard copies")
 	regions := command.Flags().StringSlice("regions", nil, "allowed `regions` that replace the shard's own")
 	command.RunE = admin.runWithClient(func(command *cobra.Command, client *adminapi.Client, args []string) error {
 		var plan adminapi.RecoveryPlan
-		if err := client.Get(command.Context(), "/v1/shard/recovery?name="+url.QueryEscape(args[0]), &plan); err != nil {
+		if err := client.Get(command.Context(), "/v1/shard/recovery?"+url.Values{"name": args, "archive": {*archiveID}}.Encode(), &plan); err != nil {
 			return err
 		}
 		if *isDryRun {
@@ -114,7 +115,7 @@ func runRecovery(command *cobra.Command, client *adminapi.Client, plan adminapi.
 		return fmt.Sprintf("Recovering: %s of %s", humanize.Bytes(shard.SizeBytes), humanize.Bytes(plan.Source.SizeBytes))
 	})
 	defer stop()
-	err = client.Post(ctx, "/v1/shard/recover", adminapi.Recover{Name: plan.Name, ID: plan.ID, SourceNode: plan.Source.Node, Regions: regions}, &result)
+	err = client.Post(ctx, "/v1/shard/recover", adminapi.Recover{Name: plan.Name, ID: plan.ID, SourceNode: plan.Source.Node, ArchiveID: plan.Source.ArchiveID, Regions: regions}, &result)
 	return result, err
 }
 
@@ -122,7 +123,7 @@ func printRecoveryPlan(output io.Writer, plan adminapi.RecoveryPlan) {
 	fmt.Fprintf(output, "Shard %q (id %s) has no quorum. What remains of it:\n", plan.Name, plan.ID)
 	printCopies(output, plan.Copies)
 	source := plan.Source
-	fmt.Fprintf(output, "\nA new shard will start from the data on %s, which ends at index %d.\n", source.Node, source.Index)
+	fmt.Fprintf(output, "\nA new shard will start from the %s on %s, which ends at index %d. All other copies and archives are then deleted.\n", formatCopyKind(source), source.Node, source.Index)
 	fmt.Fprintf(output, "MAY BE LOST: every write that it lacks, even if it was acknowledged. Its last change: %s.\n", formatChangeTime(source))
 	fmt.Fprintln(output, "The nodes that do not answer must be stopped. If they still run behind a partition, they keep accepting")
 	fmt.Fprintln(output, "writes, which are lost too. When they return, their data of this shard is deleted.")

@@ -94,11 +94,15 @@ func formatChangeTime(held adminapi.Copy) string {
 	return held.ChangedAt.Format(time.RFC3339)
 }
 
+func formatCopyKind(held adminapi.Copy) string {
+	return strings.TrimSpace(held.Kind + " " + held.ArchiveID)
+}
+
 func printCopies(output io.Writer, copies adminapi.Copies) {
 	table := newTable(output)
 	fmt.Fprintln(table, "NODE\tREGION\tKIND\tINDEX\tCHANGED\tDATA")
 	for _, held := range copies.Copies {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\t%s\n", held.Node, held.Region, held.Kind, held.Index, formatChangeTime(held), humanize.Bytes(held.SizeBytes))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\t%s\n", held.Node, held.Region, formatCopyKind(held), held.Index, formatChangeTime(held), humanize.Bytes(held.SizeBytes))
 	}
 	table.Flush()
 	if len(copies.SilentNodes) > 0 {

@@ -26,7 +26,7 @@ func newShardCommand() *cobra.Command {
 	admin, output := addAdminFlags(command), addOutputFlags(command)
 	command.AddCommand(newShardShowCommand(admin, output), newShardPinCommand(admin, output), newShardUnpinCommand(admin, output))
 	command.AddCommand(newShardListCommand(admin, output), newShardCopiesCommand(admin, output), newShardCreateCommand(admin, output))
-	command.AddCommand(newShardRestrictCommand(admin, output), newShardDropCommand(admin, output), newShardRecoverCommand(admin, output))
+	command.AddCommand(newShardRestrictCommand(admin, output), newShardDropCommand(admin, output), newShardRecoverCommand(admin, output), newShardDeleteArchiveCommand(admin, output))
 	command.AddCommand(newShardCheckCommand(admin, output))
 	return command
 }

@@ -54,6 +54,8 @@ const (
 	CopyKindRetained = "retained"
 	// CopyKindOrphan is a replica that is out of service, because its node has given up the id under which it voted.
 	CopyKindOrphan = "orphan"
+	// CopyKindArchive holds the former records of a replica that differed from the others.
+	CopyKindArchive = "archive"
 	// CopyKindIncomplete is being staged or deleted, and is not the state of the shard at any one index.
 	CopyKindIncomplete = "incomplete"
 )
@@ -63,6 +65,8 @@ type Copy struct {
 	Node   string `json:"node"`
 	Region string `json:"region"`
 	Kind   string `json:"kind"`
+	// ArchiveID is set for CopyKindArchive.
+	ArchiveID string `json:"archive_id,omitempty"`
 	// Index is that of the last log entry in the copy, and ChangedAt the cluster time of its last applied change.
 	Index     uint64    `json:"index"`
 	ChangedAt time.Time `json:"changed_at,omitzero"`
@@ -87,7 +91,13 @@ type Drop struct {
 	IsForced bool `json:"force"`
 }
 
-// RecoveryPlan is the reply to GET /v1/shard/recovery?name=NAME.
+// ArchiveDeletion is the body of POST /v1/shard/delete-archive, whose reply is the deleted Copy.
+type ArchiveDeletion struct {
+	Name      string `json:"name"`
+	ArchiveID string `json:"archive_id"`
+}
+
+// RecoveryPlan is the reply to GET /v1/shard/recovery?name=NAME. The optional parameter archive=ID selects the source.
 type RecoveryPlan struct {
 	Copies
 	// Source is the newest copy.
@@ -99,6 +109,8 @@ type Recover struct {
 	Name       string `json:"name"`
 	ID         string `json:"id"`
 	SourceNode string `json:"source_node"`
+	// ArchiveID is that of the plan's source.
+	ArchiveID string `json:"archive_id,omitempty"`
 	// Regions replaces the allowed regions unless it is null.
 	Regions []string `json:"regions"`
 }

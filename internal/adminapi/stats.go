@@ -26,6 +26,8 @@ type Stats struct {
 	DegradedCount int `json:"degraded_count"`
 	// OrphanCount is the number of replicas that are kept out of service until a quorum has their data. System shards count too.
 	OrphanCount int `json:"orphan_count"`
+	// Archives includes system shards.
+	Archives ArchiveStats `json:"archives"`
 	// OverdueLeaderCount is the number of voters that have known no leader for longer than a handoff takes.
 	OverdueLeaderCount int `json:"overdue_leader_count"`
 	// MaxLeaderlessMs is the longest time that a voter here knew no leader, while a quorum of its shard was
@@ -51,6 +53,15 @@ type Stats struct {
 	Resources Resources     `json:"resources"`
 	// Moves lists the shards that this node moved as their leader. It is filled only for ?moves=true.
 	Moves []ShardMoves `json:"moves,omitempty"`
+}
+
+// ArchiveStats describes the records that a node keeps of replicas that differed.
+type ArchiveStats struct {
+	Count     int    `json:"count"`
+	SizeBytes uint64 `json:"size_bytes"`
+	// ID and ShardName identify one of the archives.
+	ID        string `json:"id,omitempty"`
+	ShardName string `json:"shard_name,omitempty"`
 }
 
 // ShardMoves counts one shard's completed, planned leader transfers and voter swaps.

@@ -29,6 +29,9 @@ type Copier interface {
 	CatchUp(request CatchUpRequest, ready func(*State))
 	// CancelCatchUp ends a catch-up, if there is one. A spool is discarded, and a copy is retained.
 	CancelCatchUp(id ID)
+	// PrepareArchive precedes PrepareInstall, or a PrepareRetain that deletes, in the same batch. The replica's records,
+	// which are exactly state, are then copied to an archive before they change, unless the settings exclude this region.
+	PrepareArchive(state *State) func(storage.Batch)
 	// PrepareInstall hands the ready records to the replica, in the synced batch that stores its new State.
 	PrepareInstall(id ID) func(storage.Batch)
 	// FinishInstall is called once that batch is durable, and at startup if IsInstalling. It merges the spool, if any,

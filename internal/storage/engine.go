@@ -27,6 +27,8 @@ const (
 	PrefixUnmigrated = 'm'
 	// PrefixSpool holds the records that a lagging replica has received and not yet installed.
 	PrefixSpool = 's'
+	// PrefixArchive holds the former records of replicas that differed from the others.
+	PrefixArchive = 'a'
 	// PrefixCopy holds the progress of copies, and tombstone horizons.
 	PrefixCopy = 'c'
 	// PrefixForecast holds forecast models and hints.

@@ -85,6 +85,9 @@ func (s *Service) advanceDeletion(id shard.ID, notice *Notice) (isComplete bool)
 		}
 		return false
 	}
+	for _, archive := range s.describeArchives(id) {
+		s.config.Staging.DeleteArchive(archive.ArchiveId)
+	}
 	s.config.Staging.DeleteCopy(id)
 	return !s.config.Staging.HasRecords(id)
 }

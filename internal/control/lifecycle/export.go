@@ -47,6 +47,7 @@ func (s *Service) servePull(message peer.Message, reply func([]byte)) {
 	e := s.exports[pull.ExportId]
 	if e == nil && pull.ShardId != 0 && len(s.exports) < maxExportCount {
 		e = &export{id: pull.ExportId, reader: &exportReader{engine: s.config.Engine, machine: s.config.Machine, findHomeRegion: s.config.FindHomeRegion, id: shard.ID(pull.ShardId)}}
+		e.reader.archiveID = pull.ArchiveId
 		e.timer, s.exports[e.id] = s.config.Loop.NewTimer(func() { s.queuePull(e, &Pull{}, func([]byte) {}) }), e
 	}
 	if e == nil {
@@ -87,6 +88,7 @@ type exportReader struct {
 	machine        kv.StateMachine
 	findHomeRegion func(*shard.Config) string
 	id             shard.ID
+	archiveID      uint64
 
 	snapshot storage.Snapshot
 	// header is nil unless snapshot can be exported.
@@ -133,9 +135,26 @@ func (r *exportReader) readChunk(pull *Pull) (*Chunk, error) {
 	return chunk, err
 }
 
+func (r *exportReader) loadState() (*shard.State, error) {
+	if r.archiveID != 0 {
+		return staging.LoadArchiveState(r.snapshot, r.id, r.archiveID)
+	}
+	return staging.LoadExactState(r.snapshot, r.id)
+}
+
+func (r *exportReader) scanRecords(visit storage.RecordVisitor) error {
+	switch {
+	case r.archiveID != 0:
+		return staging.ScanArchive(r.snapshot, r.id, r.archiveID, r.nextKey, visit)
+	case r.replayed != nil:
+		return storage.ScanRecords(r.replayed, uint64(r.id), r.nextKey, visit)
+	}
+	return storage.ScanRecords(r.snapshot, uint64(r.id), r.nextKey, visit)
+}
+
 func (r *exportReader) open(pull *Pull) error {
 	r.snapshot = r.engine.NewSnapshot()
-	state, err := staging.LoadExactState(r.snapshot, r.id)
+	state, err := r.loadState()
 	if state == nil || state.Index < pull.MinIndex {
 		return err
 	}
@@ -160,14 +179,10 @@ func (r *exportReader) open(pull *Pull) error {
 }
 
 func (r *exportReader) scanChunk(targetBytes int) (*Chunk, error) {
-	var source storage.Reader = r.snapshot
-	if r.replayed != nil {
-		source = r.replayed
-	}
 	chunk := &Chunk{StartKey: r.nextKey}
 	var records []byte
 	scanCount := 0
-	err := storage.ScanRecords(source, uint64(r.id), r.nextKey, func(key []byte, record storage.Record) bool {
+	err := r.scanRecords(func(key []byte, record storage.Record) bool {
 		if scanCount++; len(records) >= targetBytes || scanCount > maxScanCount {
 			chunk.NextKey = bytes.Clone(key)
 			return false

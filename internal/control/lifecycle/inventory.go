@@ -104,7 +104,7 @@ func buildInventory(nodes []topology.Node, replicaInfos []*ReplicaInfo) (result 
 }
 
 // findLocalShard returns the id of this node's replica of name, or else of its newest orphan, or else of its copy with
-// the highest index, or 0.
+// the highest index, or else of an archive, or 0.
 func (s *Service) findLocalShard(name string) shard.ID {
 	id, hasReplica := s.config.Host.FindShard(name)
 	if hasReplica {
@@ -123,6 +123,11 @@ func (s *Service) findLocalShard(name string) shard.ID {
 	for _, copied := range s.config.Staging.ListCopies() {
 		if copied.Name == name && copied.BaseIndex > baseIndex {
 			id, baseIndex = copied.ID, copied.BaseIndex
+		}
+	}
+	for _, archive := range s.config.Staging.ListArchives() {
+		if id == 0 && string(archive.Name) == name {
+			id = shard.ID(archive.ShardId)
 		}
 	}
 	return id
@@ -148,7 +153,7 @@ func (s *Service) serveQuery(message peer.Message, reply func([]byte)) {
 	replica, hasReplica := s.config.Host.Inspect(id)
 	replicaInfo := &ReplicaInfo{
 		ShardId: uint64(id), HasData: hasReplica || s.config.Staging.HasRecords(id) || s.deletions[id].GetPurges(),
-		Config: replica.Config, HasLease: replica.HasLease && !replica.IsFenced, IsOrphan: replica.OrphanOf != 0,
+		Config: replica.Config, HasLease: replica.HasLease && !replica.IsFenced, IsOrphan: replica.OrphanOf != 0, Archives: s.describeArchives(id),
 	}
 	// The mark is visible on disk before it is durable, and before the replica is fenced.
 	isStoring := s.notices.isStoring

@@ -492,7 +492,10 @@ type ReplicaInfo struct {
 	TimestampMs int64  `protobuf:"varint,8,opt,name=timestamp_ms,json=timestampMs,proto3" json:"timestamp_ms,omitempty"`
 	SizeBytes   uint64 `protobuf:"varint,9,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// Set for a replica of a node id that the node has given up.
-	IsOrphan      bool `protobuf:"varint,10,opt,name=is_orphan,json=isOrphan,proto3" json:"is_orphan,omitempty"`
+	IsOrphan bool `protobuf:"varint,10,opt,name=is_orphan,json=isOrphan,proto3" json:"is_orphan,omitempty"`
+	// The node's archives of the shard. Only they have an archive_id.
+	Archives      []*ReplicaInfo `protobuf:"bytes,11,rep,name=archives,proto3" json:"archives,omitempty"`
+	ArchiveId     uint64         `protobuf:"fixed64,12,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -597,6 +600,20 @@ func (x *ReplicaInfo) GetIsOrphan() bool {
 	return false
 }
 
+func (x *ReplicaInfo) GetArchives() []*ReplicaInfo {
+	if x != nil {
+		return x.Archives
+	}
+	return nil
+}
+
+func (x *ReplicaInfo) GetArchiveId() uint64 {
+	if x != nil {
+		return x.ArchiveId
+	}
+	return 0
+}
+
 // ShardList lists the shards of which a node holds data.
 type ShardList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -654,7 +671,9 @@ type Pull struct {
 	// If present, the export continues from here.
 	SeekKey []byte `protobuf:"bytes,5,opt,name=seek_key,json=seekKey,proto3,oneof" json:"seek_key,omitempty"`
 	// The size of the chunk before compression, or 0 to end the export.
-	TargetBytes   uint32 `protobuf:"varint,6,opt,name=target_bytes,json=targetBytes,proto3" json:"target_bytes,omitempty"`
+	TargetBytes uint32 `protobuf:"varint,6,opt,name=target_bytes,json=targetBytes,proto3" json:"target_bytes,omitempty"`
+	// If not 0, the archive to export.
+	ArchiveId     uint64 `protobuf:"fixed64,7,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -727,6 +746,13 @@ func (x *Pull) GetSeekKey() []byte {
 func (x *Pull) GetTargetBytes() uint32 {
 	if x != nil {
 		return x.TargetBytes
+	}
+	return 0
+}
+
+func (x *Pull) GetArchiveId() uint64 {
+	if x != nil {
+		return x.ArchiveId
 	}
 	return 0
 }
@@ -915,7 +941,7 @@ const file_internal_control_lifecycle_lifecycle_proto_rawDesc = "" +
 	"\x06leader\x18\x05 \x01(\x06R\x06leader\"6\n" +
 	"\x05Query\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\fR\x04name\"\xb5\x02\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\"\x8e\x03\n" +
 	"\vReplicaInfo\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -929,9 +955,12 @@ const file_internal_control_lifecycle_lifecycle_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\t \x01(\x04R\tsizeBytes\x12\x1b\n" +
 	"\tis_orphan\x18\n" +
-	" \x01(\bR\bisOrphan\"!\n" +
+	" \x01(\bR\bisOrphan\x128\n" +
+	"\barchives\x18\v \x03(\v2\x1c.sunkv.lifecycle.ReplicaInfoR\barchives\x12\x1d\n" +
+	"\n" +
+	"archive_id\x18\f \x01(\x06R\tarchiveId\"!\n" +
 	"\tShardList\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\fR\x05names\"\xca\x01\n" +
+	"\x05names\x18\x01 \x03(\fR\x05names\"\xe9\x01\n" +
 	"\x04Pull\x12\x1b\n" +
 	"\texport_id\x18\x01 \x01(\x06R\bexportId\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\x06R\ashardId\x12\x1b\n" +
@@ -939,7 +968,9 @@ const file_internal_control_lifecycle_lifecycle_proto_rawDesc = "" +
 	"\n" +
 	"is_salvage\x18\x04 \x01(\bR\tisSalvage\x12\x1e\n" +
 	"\bseek_key\x18\x05 \x01(\fH\x00R\aseekKey\x88\x01\x01\x12!\n" +
-	"\ftarget_bytes\x18\x06 \x01(\rR\vtargetBytesB\v\n" +
+	"\ftarget_bytes\x18\x06 \x01(\rR\vtargetBytes\x12\x1d\n" +
+	"\n" +
+	"archive_id\x18\a \x01(\x06R\tarchiveIdB\v\n" +
 	"\t_seek_key\"\x9d\x01\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12,\n" +
@@ -988,12 +1019,13 @@ var file_internal_control_lifecycle_lifecycle_proto_depIdxs = []int32{
 	11, // 1: sunkv.lifecycle.Command.phase:type_name -> sunkv.shard.Phase
 	12, // 2: sunkv.lifecycle.CommandReply.config:type_name -> sunkv.shard.Config
 	12, // 3: sunkv.lifecycle.ReplicaInfo.config:type_name -> sunkv.shard.Config
-	13, // 4: sunkv.lifecycle.Chunk.header:type_name -> sunkv.backup.Header
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	6,  // 4: sunkv.lifecycle.ReplicaInfo.archives:type_name -> sunkv.lifecycle.ReplicaInfo
+	13, // 5: sunkv.lifecycle.Chunk.header:type_name -> sunkv.backup.Header
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_lifecycle_lifecycle_proto_init() }

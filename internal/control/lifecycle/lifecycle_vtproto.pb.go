@@ -171,12 +171,20 @@ func (m *ReplicaInfo) CloneVT() *ReplicaInfo {
 	r.TimestampMs = m.TimestampMs
 	r.SizeBytes = m.SizeBytes
 	r.IsOrphan = m.IsOrphan
+	r.ArchiveId = m.ArchiveId
 	if rhs := m.Config; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *shard.Config }); ok {
 			r.Config = vtpb.CloneVT()
 		} else {
 			r.Config = proto.Clone(rhs).(*shard.Config)
 		}
+	}
+	if rhs := m.Archives; rhs != nil {
+		tmpContainer := make([]*ReplicaInfo, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Archives = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -224,6 +232,7 @@ func (m *Pull) CloneVT() *Pull {
 	r.MinIndex = m.MinIndex
 	r.IsSalvage = m.IsSalvage
 	r.TargetBytes = m.TargetBytes
+	r.ArchiveId = m.ArchiveId
 	if rhs := m.SeekKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -698,6 +707,24 @@ func (m *ReplicaInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ArchiveId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ArchiveId))
+		i--
+		dAtA[i] = 0x61
+	}
+	if len(m.Archives) > 0 {
+		for iNdEx := len(m.Archives) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Archives[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x5a
+		}
+	}
 	if m.IsOrphan {
 		i--
 		if m.IsOrphan {
@@ -860,6 +887,12 @@ func (m *Pull) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ArchiveId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ArchiveId))
+		i--
+		dAtA[i] = 0x39
 	}
 	if m.TargetBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TargetBytes))
@@ -1230,6 +1263,15 @@ func (m *ReplicaInfo) SizeVT() (n int) {
 	if m.IsOrphan {
 		n += 2
 	}
+	if len(m.Archives) > 0 {
+		for _, e := range m.Archives {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.ArchiveId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1274,6 +1316,9 @@ func (m *Pull) SizeVT() (n int) {
 	}
 	if m.TargetBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TargetBytes))
+	}
+	if m.ArchiveId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2438,6 +2483,50 @@ func (m *ReplicaInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOrphan = bool(v != 0)
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Archives", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Archives = append(m.Archives, &ReplicaInfo{})
+			if err := m.Archives[len(m.Archives)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchiveId", wireType)
+			}
+			m.ArchiveId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ArchiveId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2684,6 +2773,16 @@ func (m *Pull) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchiveId", wireType)
+			}
+			m.ArchiveId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ArchiveId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -209,6 +209,9 @@ func (v inventory) describe(config *shard.Config) adminapi.Copies {
 			copies.Copies = append(copies.Copies, replicaInfo.describe())
 		}
 	}
+	for _, archive := range v.listArchives() {
+		copies.Copies = append(copies.Copies, archive.describe())
+	}
 	for _, node := range v.silentNodes {
 		copies.SilentNodes = append(copies.SilentNodes, node.Name)
 	}
@@ -217,7 +220,9 @@ func (v inventory) describe(config *shard.Config) adminapi.Copies {
 
 func (h nodeReplicaInfo) describe() adminapi.Copy {
 	described := adminapi.Copy{Node: h.node.Name, Region: h.node.Region, Kind: adminapi.CopyKindIncomplete, Index: h.Index, SizeBytes: h.SizeBytes}
-	if h.IsOrphan {
+	if h.ArchiveId != 0 {
+		described.Kind, described.ArchiveID = adminapi.CopyKindArchive, formatArchiveID(h.ArchiveId)
+	} else if h.IsOrphan {
 		described.Kind = adminapi.CopyKindOrphan
 	} else if h.Config != nil {
 		described.Kind = adminapi.CopyKindReplica

@@ -30,7 +30,7 @@ func (v inventory) hasQuorum(first *shard.Config) bool {
 		})
 }
 
-// findNewest returns the replicaInfo with the most history that can be exported.
+// findNewest returns the replicaInfo with the most history that can be exported. An archive may be damaged, so it comes last.
 func (v inventory) findNewest(name string) (nodeReplicaInfo, error) {
 	var replica, copied nodeReplicaInfo
 	for _, replicaInfo := range v.replicaInfos {
@@ -49,6 +49,14 @@ func (v inventory) findNewest(name string) (nodeReplicaInfo, error) {
 	if copied.GetIndex() > replica.GetIndex() {
 		return copied, nil
 	}
+	if replica.ReplicaInfo != nil {
+		return replica, nil
+	}
+	for _, archive := range v.listArchives() {
+		if archive.Index > replica.GetIndex() {
+			replica = archive
+		}
+	}
 	if replica.ReplicaInfo == nil {
 		return replica, newError(ErrConflict, "no node that answers holds a complete copy of shard %q: drop it with --force, and restore a backup", name)
 	}
@@ -64,7 +72,7 @@ type recovery struct {
 	source    nodeReplicaInfo
 }
 
-func (o *Operator) planRecovery(name string) (plan recovery, err error) {
+func (o *Operator) planRecovery(name, archiveID string) (plan recovery, err error) {
 	if plan.first, err = o.requireShard(name); err != nil {
 		return plan, explainCatalogFailure(err)
 	}
@@ -80,7 +88,7 @@ func (o *Operator) planRecovery(name string) (plan recovery, err error) {
 			return plan, err
 		}
 	}
-	plan.source, err = plan.inventory.findNewest(name)
+	plan.source, err = plan.inventory.findSource(name, archiveID)
 	return plan, cmp.Or(err, o.requireMajority(plan.inventory))
 }
 
@@ -103,9 +111,9 @@ func explainCatalogFailure(err error) error {
 		"or save the shards with sunkv backup --salvage: %w", err)
 }
 
-// PlanRecovery returns what Recover would start from. It changes nothing.
-func (o *Operator) PlanRecovery(name string) (adminapi.RecoveryPlan, error) {
-	plan, err := o.planRecovery(name)
+// PlanRecovery returns what Recover would start from: the archive with archiveID, unless that is empty. It changes nothing.
+func (o *Operator) PlanRecovery(name, archiveID string) (adminapi.RecoveryPlan, error) {
+	plan, err := o.planRecovery(name, archiveID)
 	if err != nil {
 		return adminapi.RecoveryPlan{}, err
 	}
@@ -117,7 +125,7 @@ func (o *Operator) PlanRecovery(name string) (adminapi.RecoveryPlan, error) {
 // Recover replaces a shard without a quorum by a new one with the records of its newest copy. request repeats the plan
 // that the operator has confirmed. The old replicas are fenced first, and deleted only once the new shard serves.
 func (o *Operator) Recover(request adminapi.Recover) (adminapi.Restored, error) {
-	plan, err := o.planRecovery(request.Name)
+	plan, err := o.planRecovery(request.Name, request.ArchiveID)
 	if err != nil {
 		return adminapi.Restored{}, err
 	}
@@ -176,12 +184,15 @@ func (o *Operator) findAllowedRegions(first *shard.Config, source nodeReplicaInf
 }
 
 func (o *Operator) openSalvage(source nodeReplicaInfo) (*Download, error) {
-	return o.openDownload(source.node, &Pull{ShardId: source.ShardId, IsSalvage: true})
+	return o.openDownload(source.node, &Pull{ShardId: source.ShardId, IsSalvage: true, ArchiveId: source.ArchiveId})
 }
 
 // Salvage is Backup from the newest copy that answers. It needs no quorum and no catalog, and may miss acknowledged
 // writes.
-func (o *Operator) Salvage(name string) (*Download, error) {
+func (o *Operator) Salvage(name string) (*Download, error) { return o.SalvageArchive(name, "") }
+
+// SalvageArchive is Salvage from the archive with archiveID, unless that is empty.
+func (o *Operator) SalvageArchive(name, archiveID string) (*Download, error) {
 	if err := validateName(name); err != nil {
 		return nil, err
 	}
@@ -190,9 +201,9 @@ func (o *Operator) Salvage(name string) (*Download, error) {
 	if catalogErr == nil && first == nil {
 		return nil, fmt.Errorf("%w: %q", ErrNotFound, name)
 	}
-	source, err := o.findSalvageSource(name, first.GetId())
+	source, err := o.findSalvageSource(name, archiveID, first.GetId())
 	if predecessorID := first.GetSettings().GetPredecessorId(); errors.Is(err, ErrConflict) && predecessorID != 0 {
-		source, err = o.findSalvageSource(name, predecessorID)
+		source, err = o.findSalvageSource(name, archiveID, predecessorID)
 	}
 	if err != nil {
 		return nil, err
@@ -208,7 +219,7 @@ func (o *Operator) Salvage(name string) (*Download, error) {
 }
 
 // findSalvageSource ignores the shards of this name that a replica shows to be outdated.
-func (o *Operator) findSalvageSource(name string, id uint64) (nodeReplicaInfo, error) {
+func (o *Operator) findSalvageSource(name, archiveID string, id uint64) (nodeReplicaInfo, error) {
 	result, err := o.collectSources(&Query{ShardId: id, Name: []byte(name)})
 	if err != nil {
 		return nodeReplicaInfo{}, err
@@ -220,5 +231,5 @@ func (o *Operator) findSalvageSource(name string, id uint64) (nodeReplicaInfo, e
 		}
 	}
 	result.replicaInfos = slices.DeleteFunc(result.replicaInfos, func(replicaInfo nodeReplicaInfo) bool { return newest != nil && replicaInfo.ShardId != newest.Id })
-	return result.findNewest(name)
+	return result.findSource(name, archiveID)
 }

@@ -54,7 +54,7 @@ func (f *fixture) restartOutlyingVoters(id shard.ID) {
 }
 
 func recoverShard(operator *lifecycle.Operator, name string) (adminapi.RecoveryPlan, error) {
-	plan, err := operator.PlanRecovery(name)
+	plan, err := operator.PlanRecovery(name, "")
 	if err == nil {
 		_, err = operator.Recover(adminapi.Recover{Name: name, ID: plan.ID, SourceNode: plan.Source.Node})
 	}
@@ -98,7 +98,7 @@ func TestRecoveryKeepsTheSurvivorsLogAndFencesTheOldQuorum(t *testing.T) {
 	}
 	f.expectReply("virginia", formatBulk("acknowledged"), "GET", "{s}last")
 	f.runUntilServed("tokyo", "SET", "{s}last", "newer")
-	_, err = operator.PlanRecovery("s")
+	_, err = operator.PlanRecovery("s", "")
 	f.requireError(err, lifecycle.ErrConflict, "needs no recovery")
 	f.restartOutlyingVoters(id)
 	f.expectReply("frankfurt", formatBulk("newer"), "GET", "{s}last")
@@ -150,7 +150,7 @@ func TestWithoutTheCatalogOnlySalvageWorks(t *testing.T) {
 	}
 	f.RunFor(10 * time.Second)
 	operator := f.newOperator("tokyo")
-	if _, err := operator.PlanRecovery("s"); err == nil || !strings.Contains(err.Error(), "--salvage") {
+	if _, err := operator.PlanRecovery("s", ""); err == nil || !strings.Contains(err.Error(), "--salvage") {
 		t.Fatalf("error = %v, expected one that recommends --salvage", err)
 	}
 	names, err := operator.ListHeldNames()

@@ -131,6 +131,9 @@ func (c *redundancyChecker) serveCheck(message peer.Message, reply func([]byte))
 	leader, _ := host.Inspect(id)
 	hasEntries := func(member *shard.Member) bool {
 		progress := host.Progress(id, member.Node())
+		if leader.Config.IsQuarantined(member.ReplicaId) {
+			return false
+		}
 		return member.Node() == leader.Leader ||
 			member.NodeId != check.OrphanOf && progress.IsCaughtUp && progress.MatchIndex >= min(check.LastIndex, leader.LastIndex)
 	}

@@ -30,6 +30,7 @@ const (
 	kindShardList
 	kindRedundancyCheck
 	kindCatalogQuery
+	kindArchiveDeletion
 )
 
 const (
@@ -111,7 +112,7 @@ type Service struct {
 	loadQueues  map[shard.ID]*loadQueue
 	pacers      map[string]*pacer
 
-	commands, queries, shardLists, pulls, permits, catalogQueries *peer.Method
+	commands, queries, shardLists, pulls, permits, catalogQueries, archiveDeletions *peer.Method
 }
 
 // New loads the stored notices and starts the Service.
@@ -127,6 +128,7 @@ func New(config Config) (*Service, error) {
 	s.pulls = peer.NewMethod(loop, network, kindPull, s.servePull)
 	s.permits = peer.NewMethod(loop, network, kindPermit, s.servePermit)
 	s.catalogQueries = peer.NewMethod(loop, network, kindCatalogQuery, s.serveCatalogQuery)
+	s.archiveDeletions = peer.NewMethod(loop, network, kindArchiveDeletion, s.serveArchiveDeletion)
 	s.unfinished = eventloop.NewKeyedTimer(loop, s.finishChange)
 	config.Host.Observe(s)
 	startRedundancyChecker(config)

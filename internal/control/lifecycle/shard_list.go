@@ -9,7 +9,7 @@ import (
 	"sunkv/internal/topology"
 )
 
-// serveShardList replies with the names of this node's replicas, orphans and copies. 100,000 of them fit in one message.
+// serveShardList replies with the names of this node's replicas, orphans, copies and archives. 100,000 of them fit in one message.
 func (s *Service) serveShardList(_ peer.Message, reply func([]byte)) {
 	list := &ShardList{}
 	for _, id := range s.config.Host.ListShards() {
@@ -21,6 +21,9 @@ func (s *Service) serveShardList(_ peer.Message, reply func([]byte)) {
 	}
 	for _, copied := range s.config.Staging.ListCopies() {
 		list.Names = append(list.Names, []byte(copied.Name))
+	}
+	for _, archive := range s.config.Staging.ListArchives() {
+		list.Names = append(list.Names, archive.Name)
 	}
 	reply(peer.Marshal(list))
 }

@@ -48,7 +48,7 @@ func AddLifecycleEndpoints(server *Server, service *lifecycle.Service) {
 		return operator.ListCopies(request.URL.Query().Get("name"))
 	})
 	e.handleOperation("GET /v1/shard/recovery", func(operator *lifecycle.Operator, request *http.Request) (any, error) {
-		return operator.PlanRecovery(request.URL.Query().Get("name"))
+		return operator.PlanRecovery(request.URL.Query().Get("name"), request.URL.Query().Get("archive"))
 	})
 	e.handleOperation("POST /v1/shard/create", decodeBody(func(operator *lifecycle.Operator, body adminapi.Residency) (any, error) {
 		return nil, operator.Create(body)
@@ -57,6 +57,7 @@ func AddLifecycleEndpoints(server *Server, service *lifecycle.Service) {
 		return nil, operator.Restrict(body)
 	}))
 	e.handleOperation("POST /v1/shard/drop", decodeBody((*lifecycle.Operator).Drop))
+	e.handleOperation("POST /v1/shard/delete-archive", decodeBody((*lifecycle.Operator).DeleteArchive))
 	e.handleOperation("POST /v1/shard/recover", e.limitTransfers(decodeBody((*lifecycle.Operator).Recover)))
 	e.handleOperation("GET /v1/catalog/recovery", func(operator *lifecycle.Operator, _ *http.Request) (any, error) {
 		return operator.PlanCatalogRecovery()
@@ -145,8 +146,8 @@ func listShards(operator *lifecycle.Operator, request *http.Request) (any, error
 func (e lifecycleEndpoints) streamBackup(writer http.ResponseWriter, request *http.Request) {
 	_, err := e.runOperation(e.limitTransfers(func(operator *lifecycle.Operator, request *http.Request) (any, error) {
 		open := operator.Backup
-		if request.URL.Query().Get("salvage") == "true" {
-			open = operator.Salvage
+		if archiveID := request.URL.Query().Get("archive"); archiveID != "" || request.URL.Query().Get("salvage") == "true" {
+			open = func(name string) (*lifecycle.Download, error) { return operator.SalvageArchive(name, archiveID) }
 		}
 		download, err := open(request.URL.Query().Get("name"))
 		if err == nil {

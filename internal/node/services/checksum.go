@@ -2,7 +2,9 @@ package services
 
 import (
 	"errors"
+	"fmt"
 
+	"sunkv/internal/adminapi"
 	"sunkv/internal/replication/checksum"
 	"sunkv/internal/router"
 	"sunkv/internal/shard"
@@ -13,7 +15,7 @@ func (s *Services) createChecksum() {
 	config := s.config
 	s.Checksum = checksum.New(checksum.Config{
 		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Topology: s.Topology, Liveness: s.Liveness,
-		Host: s.Host, Copier: s.Staging, Logger: config.Logger,
+		Host: s.Host, Copier: s.Staging, MayRebuild: s.Staging.MayRebuild, Logger: config.Logger,
 		Resolve: func(name string, forceRefresh bool, done func(shard.ID, topology.NodeID, error)) {
 			s.Router.Resolve(name, forceRefresh, func(location router.Location, err error) {
 				if errors.Is(err, router.ErrShardNotFound) {
@@ -23,4 +25,12 @@ func (s *Services) createChecksum() {
 			})
 		},
 	})
+}
+
+func (s *Services) describeArchives() (stats adminapi.ArchiveStats) {
+	for _, archive := range s.Staging.ListArchives() {
+		stats.Count, stats.SizeBytes = stats.Count+1, stats.SizeBytes+archive.SizeBytes
+		stats.ID, stats.ShardName = fmt.Sprintf("%016x", archive.Id), string(archive.Name)
+	}
+	return stats
 }

@@ -329,7 +329,7 @@ func (s *Services) Stats(includeMoves bool) adminapi.Stats {
 	stats.DiskCheckWait = s.Detector.DescribeWait(nil)
 	stats.Catalog = s.Catalog.DescribeVoters(s.Host)
 	stats.MissingShardCount, stats.MissingShardName = s.Catalog.CountMissingShards()
-	stats.Checksums = s.Checksum.Stats()
+	stats.Checksums, stats.Archives = s.Checksum.Stats(), s.describeArchives()
 	stats.Resources = s.describeResources()
 	if includeMoves && s.Placement != nil {
 		stats.Moves = s.Placement.ListMoves()

@@ -77,6 +77,11 @@ var nodeChecks = []nodeCheck{
 		return formatIf(stats.DivergentCount > 0, "has found %s whose replicas hold different records, such as %q: see sunkv shard check",
 			formatShardCount(stats.DivergentCount), stats.DivergentName)
 	}},
+	{"replicas_archived", func(r *adminapi.NodeReport) string {
+		stats := r.Stats.Archives
+		return formatIf(stats.Count > 0, "holds %s with %s of replicas that differed, such as %s of shard %q: see sunkv backup --archive, and sunkv shard delete-archive",
+			english.Plural(stats.Count, "archive", ""), humanize.Bytes(stats.SizeBytes), stats.ID, stats.ShardName)
+	}},
 	newBlockedCheck("repair_blocked", adminapi.OperationRepair),
 	newBlockedCheck("drain_blocked", adminapi.OperationDrain),
 	newBlockedCheck("restriction_blocked", adminapi.OperationRestriction),

@@ -175,18 +175,19 @@ func (c *check) quarantineAndRepair() {
 
 // startRepair rebuilds one member at a time, so that the others can commit.
 func (c *check) startRepair() {
-	reference, err := c.selectReference(c.service.requested[c.request.Name] == c)
+	isRequested := c.service.requested[c.request.Name] == c
+	reference, err := c.selectReference(isRequested)
 	if err != nil {
 		c.finish(adminapi.CheckDifferent, err.Error())
 		return
 	}
 	target := c.tally.listDifferent(reference)[0]
 	if slices.Contains(c.report.RebuiltNodes, target.name) {
-		c.finish(adminapi.CheckDifferent, fmt.Sprintf("the replica on %s still differs after an attempt to rebuild it", target.name))
+		c.finish(adminapi.CheckDifferent, fmt.Sprintf("the replica on %s still differs after an attempt to rebuild it, which needs free disk space of twice its size", target.name))
 		return
 	}
 	c.report.RebuiltNodes = append(c.report.RebuiltNodes, target.name)
-	request := &Rebuild{ShardId: uint64(c.id), ReplicaId: target.replicaID}
+	request := &Rebuild{ShardId: uint64(c.id), ReplicaId: target.replicaID, IsRequested: isRequested}
 	for _, source := range c.tally.listEqual(reference) {
 		request.SourceNodes = append(request.SourceNodes, source.node)
 	}

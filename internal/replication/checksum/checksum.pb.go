@@ -267,7 +267,9 @@ type Rebuild struct {
 	ReplicaId   uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	SourceNodes []uint64               `protobuf:"fixed64,3,rep,packed,name=source_nodes,json=sourceNodes,proto3" json:"source_nodes,omitempty"`
 	// Only asks whether the rebuild is still running.
-	IsPoll        bool `protobuf:"varint,4,opt,name=is_poll,json=isPoll,proto3" json:"is_poll,omitempty"`
+	IsPoll bool `protobuf:"varint,4,opt,name=is_poll,json=isPoll,proto3" json:"is_poll,omitempty"`
+	// An operator has started the check.
+	IsRequested   bool `protobuf:"varint,5,opt,name=is_requested,json=isRequested,proto3" json:"is_requested,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -326,6 +328,13 @@ func (x *Rebuild) GetSourceNodes() []uint64 {
 func (x *Rebuild) GetIsPoll() bool {
 	if x != nil {
 		return x.IsPoll
+	}
+	return false
+}
+
+func (x *Rebuild) GetIsRequested() bool {
+	if x != nil {
+		return x.IsRequested
 	}
 	return false
 }
@@ -470,13 +479,14 @@ const file_internal_replication_checksum_checksum_proto_rawDesc = "" +
 	"\n" +
 	"Comparison\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
-	"\adigests\x18\x02 \x03(\v2\x16.sunkv.checksum.DigestR\adigests\"\x7f\n" +
+	"\adigests\x18\x02 \x03(\v2\x16.sunkv.checksum.DigestR\adigests\"\xa2\x01\n" +
 	"\aRebuild\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12!\n" +
 	"\fsource_nodes\x18\x03 \x03(\x06R\vsourceNodes\x12\x17\n" +
-	"\ais_poll\x18\x04 \x01(\bR\x06isPoll\"@\n" +
+	"\ais_poll\x18\x04 \x01(\bR\x06isPoll\x12!\n" +
+	"\fis_requested\x18\x05 \x01(\bR\visRequested\"@\n" +
 	"\x06Permit\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1b\n" +
 	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\"{\n" +

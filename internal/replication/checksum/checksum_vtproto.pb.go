@@ -109,6 +109,7 @@ func (m *Rebuild) CloneVT() *Rebuild {
 	r.ShardId = m.ShardId
 	r.ReplicaId = m.ReplicaId
 	r.IsPoll = m.IsPoll
+	r.IsRequested = m.IsRequested
 	if rhs := m.SourceNodes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -400,6 +401,16 @@ func (m *Rebuild) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRequested {
+		i--
+		if m.IsRequested {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.IsPoll {
 		i--
 		if m.IsPoll {
@@ -653,6 +664,9 @@ func (m *Rebuild) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.SourceNodes)*8)) + len(m.SourceNodes)*8
 	}
 	if m.IsPoll {
+		n += 2
+	}
+	if m.IsRequested {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1305,6 +1319,26 @@ func (m *Rebuild) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsPoll = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRequested", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRequested = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -46,7 +46,8 @@ func (s *Service) serveRebuild(message peer.Message, reply func([]byte)) {
 	}
 	id := shard.ID(request.ShardId)
 	status, _ := s.config.Host.Status(id)
-	if !request.IsPoll && s.rebuilds[id] == nil && status.Config.FindReplica(request.ReplicaId).Node() == s.config.Topology.Self().ID {
+	mayStart := !request.IsPoll && s.config.MayRebuild(id, request.IsRequested)
+	if mayStart && s.rebuilds[id] == nil && status.Config.FindReplica(request.ReplicaId).Node() == s.config.Topology.Self().ID {
 		r := &rebuild{service: s, id: id, deadline: s.config.Loop.Now().Add(startTimeout)}
 		for _, node := range request.SourceNodes {
 			r.sources = append(r.sources, topology.NodeID(node))

@@ -53,6 +53,8 @@ type Config struct {
 	Liveness *liveness.Monitor
 	Host     Host
 	Copier   shard.Copier
+	// MayRebuild is staging.Service.MayRebuild.
+	MayRebuild func(id shard.ID, isRequested bool) bool
 	// Resolve finds a shard's id and leader. It never calls done directly.
 	Resolve func(name string, forceRefresh bool, done func(shard.ID, topology.NodeID, error))
 	Logger  *slog.Logger

@@ -259,6 +259,9 @@ func (h *Host) destroyGroup(g *group) {
 	if g.isSuspect {
 		job.extraWrites = append(job.extraWrites, func(batch storage.Batch) { batch.Delete(shard.EncodeReplicaKey(g.id, shard.SuffixSuspect)) })
 	}
+	if g.IsInitialized() && g.State().Config.IsQuarantined(g.ID()) {
+		job.extraWrites = append(job.extraWrites, h.config.Copier.PrepareArchive(g.State()))
+	}
 	if g.IsInitialized() {
 		job.extraWrites = append(job.extraWrites, h.config.Copier.PrepareRetain(h.findRetainedState(g)))
 	}

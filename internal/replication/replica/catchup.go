@@ -96,6 +96,9 @@ func (r *Replica) processCatchUp() {
 // beginInstall adopts the offered state, which Raft has accepted, and adds it to write.
 func (r *Replica) beginInstall(write *LogWrite) {
 	state := r.catchUp.offer
+	if r.IsInitialized() && (r.catchUp.isRebuild || r.isQuarantined() || state.Config.IsQuarantined(r.id)) {
+		write.ArchivedState = r.state
+	}
 	write.DeleteFrom, write.DeleteTo = r.log.StartIndex()+1, r.lastIndex+1
 	write.Start, write.State, write.IsInstall = &raftlog.Position{Index: state.Index, Term: state.Term}, state, true
 	r.catchUp, r.newestConfig, r.state, r.unapplied = nil, nil, state, nil

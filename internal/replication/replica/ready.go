@@ -49,6 +49,8 @@ type LogWrite struct {
 	// IsInstall reports that State comes from the Copier. The host adds PrepareInstall to the batch, and calls
 	// FinishInstall on the Copier and then on the replica.
 	IsInstall bool
+	// ArchivedState, if set, describes the records that the installation replaces, and is for Copier.PrepareArchive.
+	ArchivedState *shard.State
 
 	isReplacing bool
 	// responses are delivered once the write is durable.

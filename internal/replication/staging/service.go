@@ -58,6 +58,7 @@ type Service struct {
 	transfers map[shard.ID]*transfer
 	// tombstones holds the sweep state of the shards that have one. A change replaces the value.
 	tombstones map[shard.ID]*Tombstones
+	archives   map[uint64]*Archive
 	// bulkCount is the number of transfers with an openBulk.
 	bulkCount    int
 	waiverDigest uint64
@@ -83,13 +84,13 @@ func New(config Config) (*Service, error) {
 	config.MinBulkBytes = cmp.Or(config.MinBulkBytes, DefaultMinBulkBytes)
 	s := &Service{
 		config: config, startTime: config.Loop.Now(),
-		transfers: make(map[shard.ID]*transfer), tombstones: make(map[shard.ID]*Tombstones),
+		transfers: make(map[shard.ID]*transfer), tombstones: make(map[shard.ID]*Tombstones), archives: make(map[uint64]*Archive),
 	}
 	s.scheduler.initialize(s)
 	s.receiver.initialize(s)
 	s.sweeper.initialize(s)
 	s.quota.initialize(s)
-	if err := s.loadProgress(); err != nil {
+	if err := cmp.Or(s.loadProgress(), s.loadArchives()); err != nil {
 		return nil, err
 	}
 	return s, nil

@@ -81,6 +81,9 @@ type transfer struct {
 	// isRetaining and isInstalling are set from the Prepare call until the operation has finished.
 	isRetaining, isInstalling bool
 	onInstalled               func()
+	// openArchive must be complete before the shard's records are replaced or deleted.
+	openArchive       *Archive
+	deletedArchiveIDs []uint64
 	// isBusy reports that a job writes the shard's records. There is at most one, whatever its queue.
 	isBusy bool
 

@@ -53,9 +53,13 @@ func (s *Service) ensureCursor(t *transfer) {
 
 func (s *Service) startJob(t *transfer) {
 	switch {
+	case t.isInstalling && t.onInstalled == nil:
+	case len(t.deletedArchiveIDs) > 0:
+		s.startArchiveDeletion(t)
+	case t.openArchive != nil:
+		s.continueArchive(t)
 	case t.onInstalled != nil:
 		s.continueInstall(t)
-	case t.isInstalling:
 	case t.copy.needsDeletion && t.bulk != nil:
 		s.startBulkDiscard(t)
 	case t.copy.needsDeletion:

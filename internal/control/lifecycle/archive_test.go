@@ -1,0 +1,155 @@
+package lifecycle_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+	"sunkv/internal/testing/virtualcluster"
+)
+
+// createOutvotedShard returns the shard "s", whose only intact replica is in virginia. The other two have the same
+// damaged value, with indexOffset added to its index.
+func (f *fixture) createOutvotedShard(fillerBytes int, indexOffset uint64) shard.ID {
+	id := f.createOutlyingShard("s")
+	f.fillShard("frankfurt", "s", fillerBytes)
+	f.MustRun(f.Node("frankfurt"), "SET", "{s}key", "original")
+	f.RunFor(3 * time.Second)
+	for _, region := range outlyingRegions {
+		engine := f.Node(region).Engine
+		batch := engine.NewBatch()
+		f.requireSuccess(storage.ScanRecords(engine, uint64(id), nil, func(key []byte, record storage.Record) bool {
+			if damaged := bytes.Replace(record.Value, []byte("original"), []byte("modified"), 1); !bytes.Equal(damaged, record.Value) {
+				batch.Put(storage.AppendShardKey(nil, storage.PrefixData, uint64(id), key), storage.Record{Index: record.Index + indexOffset, Value: damaged}.Append(nil))
+			}
+			return true
+		}))
+		f.requireSuccess(batch.Commit(true))
+	}
+	// A node checks its replicas a minute after its start.
+	f.Restart(f.Node("mumbai"))
+	return id
+}
+
+// waitForArchive returns the id of the only archive of "s", once that is complete.
+func (f *fixture) waitForArchive() string {
+	f.t.Helper()
+	f.WaitUntil("virginia has a complete archive", waitTimeout, func() bool {
+		archives := f.Node("virginia").Staging.ListArchives()
+		return len(archives) > 0 && archives[0].IsComplete
+	})
+	f.RunFor(10 * time.Second)
+	copies, err := f.newOperator("tokyo").ListCopies("s")
+	archives := slices.DeleteFunc(copies.Copies, func(held adminapi.Copy) bool { return held.Kind != adminapi.CopyKindArchive })
+	if stats := f.Node("virginia").Stats(false).Archives; err != nil || len(archives) != 1 || archives[0].ArchiveID != stats.ID || stats.ShardName != "s" {
+		f.t.Fatalf("archives = %+v with the error %v and the stats %+v, expected one", archives, err, stats)
+	}
+	return archives[0].ArchiveID
+}
+
+// expectIntactArchive replaces "s" with a backup of its archive.
+func (f *fixture) expectIntactArchive(id shard.ID, archiveID string) {
+	f.t.Helper()
+	operator := f.newOperator("tokyo")
+	file := f.writeBackup(operator.SalvageArchive("s", archiveID))
+	_, err := operator.Drop(adminapi.Drop{Name: "s"})
+	f.requireSuccess(err)
+	f.waitForHolders(id)
+	_, err = restoreBackup(operator, file)
+	f.requireSuccess(err)
+	f.expectReply("tokyo", formatBulk("original"), "GET", "{s}key")
+}
+
+func TestRebuildArchivesTheOnlyIntactReplica(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	id := f.createOutvotedShard(0, 1)
+	archiveID := f.waitForArchive()
+	f.expectReply("virginia", formatBulk("modified"), "GET", "{s}key")
+	f.Restart(f.Node("virginia"))
+	f.RunFor(15 * time.Minute)
+	f.expectIntactArchive(id, archiveID)
+}
+
+func TestArchivingResumesAfterAFailure(t *testing.T) {
+	for name, stopNodes := range map[string]func(*virtualcluster.Cluster, ...*virtualcluster.Node){
+		"crash": (*virtualcluster.Cluster).Kill, "power loss": (*virtualcluster.Cluster).CutPower,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, virtualcluster.Options{})
+			id, node := f.createOutvotedShard(3e6, 1), f.Node("virginia")
+			expected, _ := node.Host.Status(id)
+			f.WaitUntil("the archive is partly written", waitTimeout, func() bool { return node.Stats(false).Archives.SizeBytes > 0 })
+			if node.Staging.ListArchives()[0].IsComplete {
+				t.Fatal("the archive is complete, expected several batches")
+			}
+			stopNodes(f.Cluster, node)
+			f.Boot(node)
+			archiveID := f.waitForArchive()
+			if sizeBytes := node.Stats(false).Archives.SizeBytes; sizeBytes != expected.UserBytes {
+				t.Errorf("the archive has %d bytes, expected %d", sizeBytes, expected.UserBytes)
+			}
+			f.expectIntactArchive(id, archiveID)
+		})
+	}
+}
+
+func TestRemovalArchivesAQuarantinedReplica(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	id, node := f.createOutvotedShard(0, 0), f.Node("virginia")
+	f.RunFor(70 * time.Second)
+	f.ReplaceVoter(id, node, f.Node("tokyo"))
+	archiveID := f.waitForArchive()
+	f.ReplaceVoter(id, f.Node("tokyo"), node)
+	f.expectIntactArchive(id, archiveID)
+}
+
+func TestRecoveryStartsFromAChosenArchive(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.createOutvotedShard(0, 1)
+	archiveID, operator := f.waitForArchive(), f.newOperator("tokyo")
+	f.crashOutlyingVoters()
+	plan, err := operator.PlanRecovery("s", archiveID)
+	f.requireSuccess(err)
+	_, err = operator.Recover(adminapi.Recover{Name: "s", ID: plan.ID, SourceNode: plan.Source.Node, ArchiveID: plan.Source.ArchiveID})
+	f.requireSuccess(err)
+	f.expectReply("tokyo", formatBulk("original"), "GET", "{s}key")
+}
+
+func TestRestrictionDeletesAnArchiveOutsideItsRegions(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	id := f.createOutvotedShard(0, 1)
+	f.waitForArchive()
+	regions := []string{"frankfurt", "mumbai", "tokyo"}
+	f.requireSuccess(f.newOperator("tokyo").Restrict(adminapi.Residency{Name: "s", Regions: regions}))
+	f.ReplaceVoter(id, f.Node("virginia"), f.Node("tokyo"))
+	f.waitForHolders(id, regions...)
+}
+
+func TestDeleteArchiveFreesItsRecordsAndAllowsBackgroundRebuilds(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	id, node, operator := f.createOutvotedShard(0, 1), f.Node("virginia"), f.newOperator("tokyo")
+	archiveID := f.waitForArchive()
+	for _, request := range []adminapi.ArchiveDeletion{{Name: "s"}, {Name: "s", ArchiveID: "1"}, {Name: "other", ArchiveID: archiveID}} {
+		_, err := operator.DeleteArchive(request)
+		f.requireError(err, lifecycle.ErrInvalid, "sunkv shard copies")
+	}
+	if node.Staging.MayRebuild(id, false) || !node.Staging.MayRebuild(id, true) {
+		t.Error("expected a node with an archive to rebuild only on request")
+	}
+	_, err := operator.DeleteArchive(adminapi.ArchiveDeletion{Name: "s", ArchiveID: archiveID})
+	f.requireSuccess(err)
+	f.CutPower(node)
+	f.Boot(node)
+	f.requireSuccess(storage.ScanPrefix(node.Engine, storage.PrefixArchive, uint64(id), nil, nil, func(key []byte, _ storage.Record) bool {
+		t.Errorf("the archived key %q remains", key)
+		return true
+	}))
+	if !node.Staging.MayRebuild(id, false) {
+		t.Errorf("MayRebuild is false with the archives %v", node.Staging.ListArchives())
+	}
+}

@@ -1,0 +1,171 @@
+package staging
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+)
+
+// An archive holds the records of a replica that differed from the others, which may be the only intact ones. It is no
+// base for a copy, and is never evicted.
+
+// These keys are part of the stored format. They continue with the archive's id.
+const (
+	archiveKeyPrefix = string(storage.PrefixNode) + "staging/archive/"
+	archiveKeyLimit  = string(storage.PrefixNode) + "staging/archive0"
+)
+
+func encodeArchiveKey(archiveID uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte(archiveKeyPrefix), archiveID)
+}
+
+// encodeRecordBounds returns the prefix of the archive's records within its shard's range, and the limit of those keys.
+func (a *Archive) encodeRecordBounds() (prefix, limit []byte) {
+	return binary.BigEndian.AppendUint64(nil, a.Id), binary.BigEndian.AppendUint64(nil, a.Id+1)
+}
+
+func (s *Service) loadArchives() error {
+	var decodeErr error
+	err := s.config.Engine.Scan([]byte(archiveKeyPrefix), []byte(archiveKeyLimit), false, func(_, value []byte) bool {
+		archive := &Archive{}
+		if decodeErr = archive.UnmarshalVT(value); decodeErr == nil {
+			s.setArchive(archive)
+		}
+		return decodeErr == nil
+	})
+	if err := cmp.Or(err, decodeErr); err != nil {
+		return fmt.Errorf("load archives: %w", err)
+	}
+	return nil
+}
+
+func (s *Service) setArchive(archive *Archive) {
+	if s.archives[archive.Id] = archive; !archive.IsComplete {
+		s.ensureTransfer(shard.ID(archive.ShardId)).openArchive = archive
+	}
+}
+
+// PrepareArchive implements shard.Copier.
+func (s *Service) PrepareArchive(state *shard.State) func(storage.Batch) {
+	config := state.Config
+	if config.Phase() != shard.Phase_PHASE_SERVING || len(config.GetSettings().GetAllowedRegions()) > 0 && !config.AllowsRegion(s.config.Topology.Self().Region) {
+		return func(storage.Batch) {}
+	}
+	archive := &Archive{
+		Id: s.config.Loop.Rand().Uint64()>>1 + 1, ShardId: config.Id, Name: config.Name, Index: state.Index, IndexOffset: state.TxnIndex() - state.Index,
+		TimestampMs: state.TimestampMs, AllowedRegions: config.GetSettings().GetAllowedRegions(),
+	}
+	s.config.Logger.Warn("archiving the records of a replica that differs", "shard", string(config.Name), "archive", fmt.Sprintf("%016x", archive.Id))
+	s.setArchive(archive)
+	return func(batch storage.Batch) { batch.Put(encodeArchiveKey(archive.Id), peer.Marshal(archive)) }
+}
+
+// continueArchive copies the next batch of records into t.openArchive.
+func (s *Service) continueArchive(t *transfer) {
+	next, engine, deletesSource := t.openArchive.CloneVT(), s.config.Engine, t.copy.needsDeletion
+	s.submitJob(t, eventloop.QueueBulk, func() error {
+		return writeBatch(engine, func(batch storage.Batch) error { return next.addRecords(engine, batch, deletesSource) })
+	}, func() {
+		t.openArchive = nil
+		s.setArchive(next)
+	})
+}
+
+func (a *Archive) addRecords(reader storage.Reader, batch storage.Batch, deletesSource bool) error {
+	prefix, _ := a.encodeRecordBounds()
+	prefix = storage.AppendShardKey(nil, storage.PrefixArchive, a.ShardId, prefix)
+	var engineKey, value, nextKey []byte
+	scannedBytes := 0
+	err := storage.ScanRecords(reader, a.ShardId, a.NextKey, func(key []byte, record storage.Record) bool {
+		if scannedBytes >= mergeBatchBytes {
+			nextKey = bytes.Clone(key)
+			return false
+		}
+		scannedBytes += len(prefix) + len(key) + len(record.Value)
+		if !record.IsTombstone {
+			engineKey, value = append(append(engineKey[:0], prefix...), key...), record.Append(value[:0])
+			batch.Put(engineKey, value)
+			a.SizeBytes += uint64(len(key) + len(record.Value))
+		}
+		if deletesSource {
+			engineKey = storage.AppendShardKey(engineKey[:0], storage.PrefixData, a.ShardId, key)
+			batch.DeleteSized(engineKey, len(record.Value))
+		}
+		return true
+	})
+	a.NextKey, a.IsComplete = nextKey, nextKey == nil
+	batch.Put(encodeArchiveKey(a.Id), peer.Marshal(a))
+	return err
+}
+
+// ListArchives returns this node's archives, including incomplete ones, sorted by id.
+func (s *Service) ListArchives() []*Archive {
+	return slices.SortedFunc(maps.Values(s.archives), func(a, b *Archive) int { return cmp.Compare(a.Id, b.Id) })
+}
+
+// DeleteArchive starts to delete an archive, if it exists. ListArchives and HasRecords report it until that is durable.
+func (s *Service) DeleteArchive(archiveID uint64) {
+	archive := s.archives[archiveID]
+	if archive == nil {
+		return
+	}
+	if t := s.ensureTransfer(shard.ID(archive.ShardId)); !slices.Contains(t.deletedArchiveIDs, archiveID) {
+		t.deletedArchiveIDs = append(t.deletedArchiveIDs, archiveID)
+		s.advance(t)
+	}
+}
+
+func (s *Service) startArchiveDeletion(t *transfer) {
+	archive := s.archives[t.deletedArchiveIDs[0]]
+	if t.openArchive == archive {
+		t.openArchive = nil
+	}
+	s.submitJob(t, eventloop.QueueBulk, func() error {
+		prefix, limit := archive.encodeRecordBounds()
+		batch := s.config.Engine.NewBatch()
+		batch.DeleteRange(storage.AppendShardKey(nil, storage.PrefixArchive, archive.ShardId, prefix), storage.AppendShardKey(nil, storage.PrefixArchive, archive.ShardId, limit))
+		batch.Delete(encodeArchiveKey(archive.Id))
+		storage.RequestPurge(batch, archive.ShardId)
+		return batch.Commit(true)
+	}, func() {
+		t.deletedArchiveIDs = t.deletedArchiveIDs[1:]
+		delete(s.archives, archive.Id)
+	})
+}
+
+// LoadArchiveState is LoadExactState for an archive of shard id. It returns nil unless that is complete in snapshot.
+func LoadArchiveState(snapshot storage.Reader, id shard.ID, archiveID uint64) (*shard.State, error) {
+	archive := &Archive{}
+	value, _, err := snapshot.Get(encodeArchiveKey(archiveID), nil)
+	if err := cmp.Or(err, archive.UnmarshalVT(value)); err != nil || !archive.IsComplete || archive.ShardId != uint64(id) {
+		return nil, err
+	}
+	settings := &shard.Settings{Origin: &shard.Origin{Index: archive.IndexOffset}, AllowedRegions: archive.AllowedRegions}
+	config := &shard.Config{Id: archive.ShardId, Name: archive.Name, Settings: settings}
+	return &shard.State{Index: archive.Index, TimestampMs: archive.TimestampMs, UserBytes: archive.SizeBytes, Config: config}, nil
+}
+
+// ScanArchive is storage.ScanRecords for an archive of shard id.
+func ScanArchive(reader storage.Reader, id shard.ID, archiveID uint64, startKey []byte, visit storage.RecordVisitor) error {
+	prefix, limit := (&Archive{Id: archiveID}).encodeRecordBounds()
+	return storage.ScanPrefix(reader, storage.PrefixArchive, uint64(id), slices.Concat(prefix, startKey), limit, func(key []byte, record storage.Record) bool {
+		return visit(key[len(prefix):], record)
+	})
+}
+
+// MayRebuild reports whether the disk has space for the spool and the archive of the replica of id. Without isRequested,
+// it also requires that the shard has no archive here: a replica that always differs would fill the disk with them.
+func (s *Service) MayRebuild(id shard.ID, isRequested bool) bool {
+	if status, _ := s.host.Status(id); 2*int64(status.UserBytes) > s.config.DiskSpace.ComputeHeadroom(catchUpReserveFactor) {
+		return false
+	}
+	return isRequested || !slices.ContainsFunc(s.ListArchives(), func(archive *Archive) bool { return archive.ShardId == uint64(id) })
+}
