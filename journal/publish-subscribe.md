@@ -88,3 +88,16 @@ Not fixed: a subscriber whose own node stops misses messages until it has subscr
 ## The Go client
 
 `Subscribe` returns go-redis's `PubSub`, with a dialer that chooses the node. An iterator like `TailStream` could not add channels later. The client pings each second and closes a silent connection.
+
+## Lost updates
+
+The test with 10% message loss first allowed `SUBSCRIBE` 2 s, failed, and was wrongly changed to allow a minute. A lost `Update` was repeated only after the outbox's
+timeout of 3 s and its pause of 1 s, by when a client library has given up. The limit is 2 s again. In virtual time:
+
+| Variant | Slowest `SUBSCRIBE` |
+| --- | --- |
+| Before | 9.1 s; 21 of 53 took over 2 s |
+| Repeat awaited changes at the first check 200 ms after the last `Update` | Still over 2 s: an earlier call's timeout paused all later batches for a second |
+| **Also shorten that pause to 200 ms** | 1.71 s of 1,003 |
+
+A fixed timeout for each subscriber was rejected, since it would confirm a large burst of subscriptions on a slow link before they are registered.

@@ -16,6 +16,8 @@ const (
 	checkInterval = 250 * time.Millisecond
 	// renewalInterval is the longest time between two Updates to a directory, however many topics it has.
 	renewalInterval = time.Second
+	// resendTimeout is the time after the last Update from which a check repeats the changes that subscribers wait for.
+	resendTimeout = 200 * time.Millisecond
 	// silenceTimeout is the time without a reply after which new subscribers no longer wait for a directory.
 	silenceTimeout = time.Second
 )
@@ -79,7 +81,7 @@ func newRegistrar(config *Config, local *directory) *registrar {
 	r := &registrar{Config: config, counts: make(map[Topic]int), directories: make(map[topology.NodeID]*remoteDirectory)}
 	r.timer = config.Loop.NewTimer(r.checkDirectories)
 	r.outbox = peer.NewOutbox(peer.OutboxConfig[Topic]{
-		Loop: config.Loop, Network: config.Network, Kind: kindUpdate, Class: peer.ClassPubSub,
+		Loop: config.Loop, Network: config.Network, Kind: kindUpdate, Class: peer.ClassPubSub, RetryDelay: resendTimeout,
 		Encode: r.encodeUpdate, Serve: local.applyUpdate, OnReply: r.handleReply,
 	})
 	return r
@@ -211,9 +213,15 @@ func (r *registrar) checkDirectories() {
 		if target.hasWaiters && (isObsolete || r.isSilent(target)) {
 			target.releaseWaiters()
 		}
-		if isObsolete {
+		switch idleTime := r.Loop.Now().Sub(target.sendTime); {
+		case isObsolete:
 			delete(r.directories, node)
-		} else if r.Loop.Now().Sub(target.sendTime) > renewalInterval-checkInterval {
+		case target.hasWaiters && len(target.changes) > 0 && idleTime > resendTimeout:
+			// The outbox repeats a lost Update only after the client has timed out.
+			for _, topic := range sortTopics(target.changes) {
+				r.outbox.Add(node, topic)
+			}
+		case idleTime > renewalInterval-checkInterval:
 			r.outbox.Add(node, renewalKey)
 		}
 	}

@@ -23,10 +23,9 @@ type fixture struct {
 	t         *testing.T
 	publisher *virtualcluster.Node
 	// channels are in different shards, and the publisher uses them in turn.
-	channels         []pubsub.Topic
-	padding          string
-	subscribeTimeout time.Duration
-	sendTimes        []time.Duration
+	channels  []pubsub.Topic
+	padding   string
+	sendTimes []time.Duration
 	// accepted holds the numbers for which Publish succeeded, and received those that each node has delivered.
 	accepted []int
 	received map[string][]int
@@ -34,7 +33,7 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, linkMbitS float64) *fixture {
-	f := &fixture{t: t, subscribeTimeout: 2 * time.Second, received: make(map[string][]int), Cluster: virtualcluster.Start(t, virtualcluster.Options{
+	f := &fixture{t: t, received: make(map[string][]int), Cluster: virtualcluster.Start(t, virtualcluster.Options{
 		Regions: []string{"tokyo", "frankfurt", "virginia"}, NodesPerRegion: 3, RoundTrip: roundTrip, LinkMbitS: linkMbitS,
 		EnablePlanner: true, ExpectedFailure: membership.ErrRemoved,
 	})}
@@ -54,7 +53,7 @@ func (f *fixture) subscribe(names ...string) {
 		})
 		service.Subscribe(f.channels, f.channels, func() { isDone = true })
 		f.received[name] = nil
-		f.WaitUntil(name+" has subscribed", f.subscribeTimeout, func() bool { return isDone })
+		f.WaitUntil(name+" has subscribed", 2*time.Second, func() bool { return isDone })
 	}
 }
 
@@ -161,8 +160,6 @@ func TestDeliveryResumesAfterFailures(t *testing.T) {
 
 func TestMessageFaultsNeitherRepeatNorReorder(t *testing.T) {
 	f := newFixture(t, 0)
-	// A subscription waits for the retries of a lost Update.
-	f.subscribeTimeout = time.Minute
 	f.SetMessageFaults(virtualtime.MessageFaults{LossRate: 0.1, DuplicateRate: 0.2, ReorderRate: 0.2, ReorderDelay: 300 * time.Millisecond})
 	f.subscribe("tokyo-2", "frankfurt-1", "frankfurt-2")
 	for range 50 {

@@ -20,7 +20,6 @@ const (
 	maxPendingBytes = 16 << 10
 	maxBatchKeys    = 128
 	callTimeout     = 3 * time.Second
-	retryDelay      = time.Second
 )
 
 // OutboxConfig holds an Outbox's dependencies. All callbacks run on the event loop.
@@ -30,6 +29,8 @@ type OutboxConfig[Key comparable] struct {
 	Kind    Kind
 	// Class defaults to ClassReplication.
 	Class Class
+	// RetryDelay is the pause of all batches to a peer after one has failed. It defaults to a second.
+	RetryDelay time.Duration
 	// Encode returns the batch for keys, and the keys that it contains. It leaves out those that are obsolete, and may
 	// reuse the memory of keys.
 	Encode func(to topology.NodeID, keys []Key) (payload []byte, sentKeys []Key)
@@ -119,7 +120,7 @@ func (o *Outbox[Key]) send(target *destination[Key], payload []byte, keys []Key)
 				target.enqueue(key)
 			}
 			target.isScheduled = false
-			target.scheduleFlush(retryDelay)
+			target.scheduleFlush(cmp.Or(o.config.RetryDelay, time.Second))
 			return
 		}
 		if o.config.OnReply != nil {
