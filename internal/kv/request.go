@@ -41,6 +41,8 @@ type Request struct {
 	// BlockFor lets a read whose status is ReadEmpty wait up to this long for a write to Keys. It can return the
 	// empty result earlier, and must be well below the time to Deadline.
 	BlockFor time.Duration
+	// Limiter, unless it is nil, makes TryRead fail for a large read that it does not admit.
+	Limiter LargeReadLimiter
 }
 
 // Response is the outcome of a Request.

@@ -13,3 +13,13 @@ type Prefetcher interface {
 	// Prefetch accesses the records that Apply would. txn lacks the effects of some earlier entries, and is discarded.
 	Prefetch(txn Txn, payload []byte)
 }
+
+// LargeReadBytes is the size of its records and its result together from which a read is large.
+const LargeReadBytes = 512 << 10
+
+// LargeReadLimiter bounds the large reads that run at once, since a read's size is known only while it runs. If a Reader
+// implements it, StateMachine.Read calls it once, before the read exceeds LargeReadBytes by more than one record.
+type LargeReadLimiter interface {
+	// AdmitLargeRead reports whether the read may continue. If not, the read ends early and its result is invalid.
+	AdmitLargeRead() bool
+}

@@ -6,7 +6,10 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"sunkv/internal/redis/server"
 )
 
 const (
@@ -22,6 +25,9 @@ const (
 	// idleCollectorDelay is below the 2 minutes after which the runtime collects although nothing was allocated.
 	idleCollectorDelay = 100 * time.Second
 )
+
+// clientServer is the Redis server of this process, once its node has started.
+var clientServer atomic.Pointer[server.Server]
 
 // collectorTuner sets the trigger of the next garbage collection after each one.
 type collectorTuner struct {
@@ -63,14 +69,25 @@ func (t *collectorTuner) adjustPercent() {
 	defer t.mutex.Unlock()
 	t.adjustGrowth(time.Now())
 	rootBytes := sumRuntimeMetrics("/gc/heap/live:bytes", "/gc/scan/stack:bytes", "/gc/scan/globals:bytes")
-	debug.SetGCPercent(int(max(100, 100*t.growthBytes/max(rootBytes, runtimeMinHeapBytes))))
+	var bufferedBytes int64
+	if running := clientServer.Load(); running != nil {
+		bufferedBytes = running.BufferedBytes()
+	}
+	growthBytes := t.computeGrowth(rootBytes, bufferedBytes)
+	debug.SetGCPercent(int(100 * growthBytes / max(rootBytes, runtimeMinHeapBytes)))
 	debug.SetMemoryLimit(t.configuredLimit)
-	if goalBytes := rootBytes + t.growthBytes; t.growthBytes > rootBytes {
+	if goalBytes := rootBytes + growthBytes; growthBytes > rootBytes {
 		// The next call can be late, and until then the percentage also multiplies any growth of the live heap.
 		t.limitHeap(goalBytes + goalBytes/4)
 	}
 	t.idleTimer.Reset(idleCollectorDelay)
 	runtime.AddCleanup(new(*byte), (*collectorTuner).adjustPercent, t)
+}
+
+// computeGrowth returns the allocation until the next collection. The clients' buffers, which are part of rootBytes, count
+// against it. Otherwise a full memory budget would take twice its size.
+func (t *collectorTuner) computeGrowth(rootBytes, bufferedBytes int64) int64 {
+	return max(max(t.growthBytes, rootBytes)-bufferedBytes, minHeapGrowthBytes)
 }
 
 func (t *collectorTuner) adjustGrowth(now time.Time) {

@@ -39,3 +39,12 @@ func TestHeapGrowthFollowsTheAllocationRate(t *testing.T) {
 		}
 	}
 }
+
+func TestClientBuffersCountAgainstHeapGrowth(t *testing.T) {
+	tuner := &collectorTuner{growthBytes: 512 << 20}
+	for _, test := range []struct{ rootMiB, bufferedMiB, expectedMiB int64 }{{100, 0, 512}, {300, 200, 312}, {600, 512, 128}, {2512, 512, 2000}} {
+		if growthMiB := tuner.computeGrowth(test.rootMiB<<20, test.bufferedMiB<<20) >> 20; growthMiB != test.expectedMiB {
+			t.Errorf("%+v: the growth is %d MiB", test, growthMiB)
+		}
+	}
+}

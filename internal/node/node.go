@@ -196,6 +196,7 @@ func (b *boot) createServices() (err error) {
 	})
 	serverConfig.Executor, serverConfig.Topology, serverConfig.PubSub = b.services.Executor, b.services.Topology, b.services.PubSub
 	b.redisServer = server.NewServer(serverConfig)
+	clientServer.Store(b.redisServer)
 	return nil
 }
 

@@ -1,21 +1,30 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"sync"
+
+	"sunkv/internal/kv"
 )
 
 // maxPooledBytes limits the capacity of a buffer that returns to a pool.
 const maxPooledBytes = 64 << 10
+
+// ErrLargeReadRefused means that the Limiter of a ShardReader has ended its read.
+var ErrLargeReadRefused = errors.New("too many large reads are running")
 
 var shardReaderPool = sync.Pool{New: func() any { return new(ShardReader) }}
 
 // ShardReader is the kv.Reader of one shard's live records. It is as consistent as the Reader below it, and is not
 // safe for concurrent use.
 type ShardReader struct {
+	// Limiter may be nil.
+	Limiter kv.LargeReadLimiter
+
 	reader  Reader
 	shardID uint64
-	// arena holds the keys and values that are in use. It only grows, so earlier slices of it stay valid.
+	// arena holds the keys and values that are in use. It only grows or is replaced, so earlier slices of it stay valid.
 	arena          []byte
 	operationCount int
 	err            error
@@ -50,6 +59,14 @@ func (r *ShardReader) ShardID() uint64 { return r.shardID }
 // OperationCount returns the number of Get and Scan calls.
 func (r *ShardReader) OperationCount() int { return r.operationCount }
 
+// AdmitLargeRead implements kv.LargeReadLimiter. A refusal sets Err.
+func (r *ShardReader) AdmitLargeRead() bool {
+	if r.Limiter != nil && !r.Limiter.AdmitLargeRead() {
+		r.recordError(ErrLargeReadRefused)
+	}
+	return r.err == nil
+}
+
 func (r *ShardReader) recordError(err error) {
 	if err != nil && r.err == nil {
 		r.err = fmt.Errorf("records of shard %x: %w", r.shardID, err)
@@ -57,6 +74,9 @@ func (r *ShardReader) recordError(err error) {
 }
 
 func (r *ShardReader) encodeKey(key []byte) []byte {
+	if len(r.arena) > maxPooledBytes {
+		r.arena = nil // Growing it would copy and retain values that are no longer in use.
+	}
 	start := len(r.arena)
 	r.arena = AppendShardKey(r.arena, PrefixData, r.shardID, key)
 	return r.arena[start:]

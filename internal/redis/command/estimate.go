@@ -23,7 +23,7 @@ func (Machine) MayRunLong(payload []byte) bool {
 }
 
 // Prefetch implements kv.Prefetcher.
-func (m Machine) Prefetch(txn kv.Txn, payload []byte) { m.Apply(txn, payload) }
+func (Machine) Prefetch(txn kv.Txn, payload []byte) { runWrite(txn, payload, true) }
 
 // MayGrow implements kv.WorkEstimator.
 func (Machine) MayGrow(payload []byte) bool {

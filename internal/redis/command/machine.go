@@ -27,10 +27,12 @@ type Machine struct{}
 var _ kv.StateMachine = Machine{}
 
 // Apply implements kv.StateMachine.
-func (Machine) Apply(txn kv.Txn, payload []byte) []byte {
+func (Machine) Apply(txn kv.Txn, payload []byte) []byte { return runWrite(txn, payload, false) }
+
+func runWrite(txn kv.Txn, payload []byte, omitsValues bool) []byte {
 	e := acquireExecution(txn, txn.TimestampMs(), nil)
 	defer e.release()
-	e.txn = txn
+	e.txn, e.omitsValues = txn, omitsValues
 	e.runPayload(payload)
 	return e.reply
 }
@@ -66,11 +68,15 @@ type execution struct {
 	pending *pendingEffects
 
 	reply []byte
+	// omitsValues makes replyBulk append empty strings, because the reply and the writes are discarded.
+	omitsValues bool
 	// replyLimit is the largest length of reply.
 	replyLimit int
 	// accessedBytes counts record bytes, and chargedBytes the rest of the work. See maxWorkBytes.
 	accessedBytes, chargedBytes int
 	scanCount                   int
+	// isLarge reports that checkReadSize has found the request above kv.LargeReadBytes.
+	isLarge bool
 	// scanCache is nil up to uncachedScanCount scans.
 	scanCache *scanCache
 
@@ -84,8 +90,8 @@ var executionPool = sync.Pool{New: func() any { return new(execution) }}
 
 func acquireExecution(reader kv.Reader, now int64, buffer []byte) *execution {
 	e := executionPool.Get().(*execution)
-	e.reader, e.now, e.reply = reader, now, buffer
-	e.status, e.accessedBytes, e.chargedBytes, e.scanCount = kv.ReadDone, 0, 0, 0
+	e.reader, e.now, e.reply, e.omitsValues = reader, now, buffer, false
+	e.status, e.accessedBytes, e.chargedBytes, e.scanCount, e.isLarge = kv.ReadDone, 0, 0, 0, false
 	return e
 }
 
@@ -219,8 +225,11 @@ func (e *execution) replyBoolean(value bool) error {
 }
 
 func (e *execution) replyBulk(value []byte) error {
-	if len(e.reply)+len(value) > e.replyLimit {
+	if e.checkReadSize(); len(e.reply)+len(value) > e.replyLimit {
 		return errReplyTooLarge
+	}
+	if e.omitsValues {
+		e.replyLimit, value = e.replyLimit-len(value), nil
 	}
 	e.reply = resp.AppendBulk(e.reply, value)
 	return nil

@@ -1,5 +1,7 @@
 package command
 
+import "sunkv/internal/kv"
+
 // A request's work is the record bytes that it reads and writes, plus a charge in bytes for each operation. The charges
 // follow the operations' CPU time. Results depend on them, so they are part of the stored format. They count only
 // live records, since replicas remove tombstones at different times; scanCache bounds the cost of those.
@@ -31,6 +33,21 @@ func (e *execution) charge(chargeBytes int) {
 func (e *execution) countAccess(recordBytes, chargeBytes int) {
 	e.accessedBytes += recordBytes
 	e.charge(chargeBytes)
+	e.checkReadSize()
+}
+
+func (e *execution) checkReadSize() {
+	if e.workBytes()+len(e.reply) > kv.LargeReadBytes && !e.isLarge {
+		e.admitLargeRead()
+	}
+}
+
+// admitLargeRead ends a refused read by exhausting both of its limits. It never affects Apply.
+func (e *execution) admitLargeRead() {
+	e.isLarge = true
+	if limiter, isLimited := e.reader.(kv.LargeReadLimiter); isLimited && e.txn == nil && !limiter.AdmitLargeRead() {
+		e.accessedBytes, e.replyLimit = maxWorkBytes+1, 0
+	}
 }
 
 func (e *execution) workBytes() int { return e.accessedBytes + e.chargedBytes }

@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"os"
+	"slices"
 	"time"
 
 	"sunkv/internal/kv"
@@ -28,22 +29,32 @@ func (c *connection) waitForEarlierCommands() {
 }
 
 // readNow executes a read while the pipeline is idle. A draining server abandons a read with BlockFor, and returns an
-// empty response.
+// empty response. The result is reserved until the next flush.
 func (c *connection) readNow(request kv.Request) kv.Response {
-	executor := c.server.config.Executor
+	if c.lacksReplyMemory() {
+		return kv.Response{Err: errNoMemory}
+	}
+	response := c.awaitRead(request)
+	c.noteReservation(response)
+	return response.Response
+}
+
+func (c *connection) awaitRead(request kv.Request) reservedResponse {
 	var abandon <-chan struct{}
+	policy := c.choosePolicy()
 	if request.BlockFor > 0 {
 		abandon = c.server.draining
-	} else if result, ok := executor.TryRead(&request, nil); ok {
-		return kv.Response{Result: result}
+	} else if response, ok := c.server.tryRead(&request, nil, policy, &c.largeRead); ok {
+		return response
 	}
-	responses := make(chan kv.Response, 1)
-	executor.Submit(new(cloneRequest(&request)), func(response kv.Response) { responses <- response })
+	responses := make(chan reservedResponse, 1)
+	c.server.submitRead(new(cloneRequest(&request)), policy, func(response reservedResponse) { responses <- response })
 	select {
 	case response := <-responses:
 		return response
 	case <-abandon:
-		return kv.Response{}
+		go func() { c.server.memory.add(-(<-responses).reservedBytes) }()
+		return reservedResponse{}
 	}
 }
 
@@ -83,11 +94,13 @@ func (c *connection) readBlocking(timeout time.Duration) error {
 	}
 }
 
+// replyWithResult does not copy a result that recycleBuffer will drop. Other connections may share its memory.
 func (c *connection) replyWithResult(result []byte) error {
-	if !c.server.memory.admits(len(result)) {
-		return c.server.newFailure(codeUnavailable, errNoMemory)
+	if len(c.replies) == 0 && len(result) > retainedBufferBytes {
+		c.replies = slices.Clip(result)
+	} else {
+		c.replies = append(c.replies, result...)
 	}
-	c.replies = append(c.replies, result...)
 	return nil
 }
 

@@ -41,8 +41,10 @@ type connection struct {
 	reader   *resp.Reader
 	pipeline *pipeline
 
-	// replies holds the encoded replies that follow those in pipeline.
-	replies []byte
+	// replies holds the encoded replies that follow those in pipeline. The memory budget counts reservedBytes for them.
+	replies       []byte
+	reservedBytes int
+	largeRead     largeReadPermit
 	// request is reused, so that a local read allocates nothing.
 	request kv.Request
 	backlog inputBacklog
@@ -181,10 +183,10 @@ func (c *connection) flush() {
 		c.server.metrics.commands.Add(float64(c.commandCount))
 		c.commandCount = 0
 	}
-	if c.pipeline.flush(c.replies) != nil {
+	if c.pipeline.flush(c.replies, c.reservedBytes) != nil {
 		c.isClosing = true
 	}
-	c.replies = recycleBuffer(c.replies)
+	c.replies, c.reservedBytes = recycleBuffer(c.replies), 0
 	c.request.Payload = recycleBuffer(c.request.Payload)
 	if c.isAuthenticated {
 		c.socket.waitForCapacity()

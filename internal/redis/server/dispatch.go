@@ -61,6 +61,8 @@ func (c *connection) dispatchLocal(words [][]byte) error {
 		return errNoAuth
 	case c.isInSubscribedMode() && !local.runsWhileSubscribed:
 		return newSubscribedModeError(local.Name)
+	case !c.reserveCopy(words):
+		return c.server.newFailure(codeUnavailable, errNoMemory)
 	case !c.transaction.isOpen || local.inBlock == runsInBlock:
 		return local.run(c, words[1:])
 	case local.inBlock == refusedInBlock:
@@ -94,25 +96,43 @@ func (c *connection) refuseUnknown(words [][]byte) error {
 // execute serves a read on this goroutine if it can, and otherwise queues a copy of request.
 func (c *connection) execute(request *kv.Request, allowsTryAgain bool) error {
 	if !request.Write && !c.pipeline.hasRequestFor(request.Shard) {
-		if !c.server.memory.admitsPipelinedRead(c.backlog.refusedReplyBytes) {
+		if c.lacksReplyMemory() {
 			return c.server.newFailure(codeUnavailable, errNoMemory)
 		}
-		if replies, ok := c.server.config.Executor.TryRead(request, c.replies); ok {
-			return c.keepReply(replies)
+		if response, ok := c.server.tryRead(request, c.replies, c.choosePolicy(), &c.largeRead); ok {
+			if c.noteReservation(response); response.Err != nil {
+				return c.server.newFailure(codeUnavailable, response.Err)
+			}
+			c.replies = response.Result
+			return nil
 		}
 	}
 	return c.queueRequest(*request, allowsTryAgain)
 }
 
-// keepReply replaces c.replies by replies, which has one more, if the memory budget allows.
-func (c *connection) keepReply(replies []byte) error {
-	memory, replyBytes := &c.server.memory, len(replies)-len(c.replies)
-	if !memory.admitsPipelinedRead(replyBytes) && (!c.isAlone() || !memory.admits(replyBytes)) {
-		c.backlog.refusedReplyBytes = replyBytes
-		return c.server.newFailure(codeUnavailable, errNoMemory)
+// choosePolicy returns the policy for the reply of a read that this goroutine runs or waits for.
+func (c *connection) choosePolicy() replyPolicy {
+	return replyPolicy{exemptBytes: smallItemBytes, isPipelinedRead: !c.isAlone()}
+}
+
+func (c *connection) lacksReplyMemory() bool {
+	return !c.server.memory.admitsPipelinedRead(c.backlog.refusedReplyBytes)
+}
+
+func (c *connection) noteReservation(response reservedResponse) {
+	c.reservedBytes += response.reservedBytes
+	c.backlog.refusedReplyBytes = response.refusedBytes
+}
+
+// reserveCopy reserves memory, until the next flush, for the copy of words that a local command makes or replies with.
+func (c *connection) reserveCopy(words [][]byte) bool {
+	byteCount := 0
+	for _, word := range words {
+		byteCount += len(word)
 	}
-	c.replies = replies
-	return nil
+	reservedBytes, ok := c.server.memory.reserveReply(byteCount, soleReplyPolicy)
+	c.reservedBytes += reservedBytes
+	return ok
 }
 
 func (c *connection) queueRequest(request kv.Request, allowsTryAgain bool) error {
@@ -140,7 +160,7 @@ func (c *connection) deferReply(byteCount int, onWritten func()) (complete func(
 	p.addOperation(added)
 	p.charge(added, byteCount)
 	return func(reply []byte) {
-		p.complete(completion{operations: []*operation{added}, response: kv.Response{Result: reply}})
+		p.complete(completion{operations: []*operation{added}, response: reservedResponse{Response: kv.Response{Result: reply}}})
 	}
 }
 

@@ -161,15 +161,23 @@ func (p *partition) writeUnsent(target *subscriber) {
 	switch {
 	case target.isDisconnected:
 	case backlogBytes > maxSubscriberBacklogBytes, backlogBytes > scarceSubscriberBacklogBytes && p.server.memory.isScarce(),
-		!p.server.memory.admits(len(p.writeBuffer)):
+		count > 0 && !p.writeMessages(c):
 		target.isDisconnected = true
 		p.server.metrics.slowSubscribers.Inc()
 		c.socket.Close()
-	case count > 0:
+	}
+	p.writeBuffer = recycleBuffer(p.writeBuffer)
+}
+
+// writeMessages reports whether the memory budget admitted writeBuffer.
+func (p *partition) writeMessages(c *connection) bool {
+	reservedBytes, isAdmitted := p.server.memory.reserveReply(len(p.writeBuffer), soleReplyPolicy)
+	if isAdmitted {
 		// The connection's goroutine notices a broken connection by itself.
 		_, _ = c.stream.Write(p.writeBuffer)
 	}
-	p.writeBuffer = recycleBuffer(p.writeBuffer)
+	p.server.memory.add(-reservedBytes)
+	return isAdmitted
 }
 
 func (p *partition) addSubscriptions(target *subscriber, topics []pubsub.Topic, protocol resp.Protocol, commandNumber int) {

@@ -16,29 +16,64 @@ type memoryBudget struct {
 }
 
 // reserve counts byteCount and reports true, unless that would exceed the limit.
-func (b *memoryBudget) reserve(byteCount int) bool {
-	if b.used.Add(int64(byteCount)) > b.limit {
-		b.add(-byteCount)
-		return false
+func (b *memoryBudget) reserve(byteCount int) bool { return b.reserveWithin(byteCount, b.limit) }
+
+func (b *memoryBudget) reserveWithin(byteCount int, limit int64) bool {
+	for used := b.used.Load(); used+int64(byteCount) <= limit; used = b.used.Load() {
+		if b.used.CompareAndSwap(used, used+int64(byteCount)) {
+			return true
+		}
 	}
-	return true
+	return false
 }
 
 // add counts bytes that are already allocated, or releases bytes if byteCount is negative.
-func (b *memoryBudget) add(byteCount int) { b.used.Add(int64(byteCount)) }
+func (b *memoryBudget) add(byteCount int) {
+	if byteCount != 0 {
+		b.used.Add(int64(byteCount))
+	}
+}
 
 func (b *memoryBudget) isExhausted() bool { return b.used.Load() >= b.limit }
 
 // isScarce reports whether connections with unsent replies must wait for their clients before they produce more.
 func (b *memoryBudget) isScarce() bool { return b.used.Load() >= b.limit/2 }
 
-// admits reports whether a request or reply of byteCount bytes may be buffered.
+// admits reports whether a request of byteCount bytes may be buffered.
 func (b *memoryBudget) admits(byteCount int) bool {
 	return byteCount <= smallItemBytes || b.used.Load()+int64(byteCount) <= b.limit
 }
 
-// admitsPipelinedRead is admits for the reply of a read that is not its connection's only unanswered command. It
-// leaves a quarter of the limit, so that clients that do not read their replies lock out no others.
+// replyPolicy decides whether a reply may be buffered.
+type replyPolicy struct {
+	// exemptBytes is the size up to which a reply needs no reservation.
+	exemptBytes int
+	// isPipelinedRead is set for a read that is not its connection's only unanswered command. It leaves a quarter of the
+	// limit, so that clients that do not read their replies lock out no others.
+	isPipelinedRead bool
+}
+
+var (
+	soleReplyPolicy     = replyPolicy{exemptBytes: smallItemBytes}
+	pipelinedReadPolicy = replyPolicy{exemptBytes: smallItemBytes, isPipelinedRead: true}
+)
+
+func (b *memoryBudget) computeLimit(policy replyPolicy) int64 {
+	if policy.isPipelinedRead {
+		return b.limit - b.limit/4
+	}
+	return b.limit
+}
+
+// reserveReply reports whether a reply of byteCount bytes may be buffered. The caller must release reservedBytes.
+func (b *memoryBudget) reserveReply(byteCount int, policy replyPolicy) (reservedBytes int, ok bool) {
+	if byteCount > policy.exemptBytes && b.reserveWithin(byteCount, b.computeLimit(policy)) {
+		return byteCount, true
+	}
+	return 0, byteCount <= policy.exemptBytes
+}
+
+// admitsPipelinedRead predicts reserveReply with pipelinedReadPolicy.
 func (b *memoryBudget) admitsPipelinedRead(byteCount int) bool {
-	return byteCount <= smallItemBytes || b.admits(byteCount+int(b.limit/4))
+	return byteCount <= smallItemBytes || b.used.Load()+int64(byteCount) <= b.computeLimit(pipelinedReadPolicy)
 }

@@ -25,7 +25,9 @@ type operation struct {
 	request          kv.Request
 	// allowsTryAgain is set if the connection had no other unanswered command at the receipt of this one.
 	allowsTryAgain bool
-	reservation    reservation
+	// isFirst is set if the pipeline was empty when the operation was added.
+	isFirst     bool
+	reservation reservation
 	// onWritten, unless it is nil, runs once reply has been written.
 	onWritten func()
 
@@ -72,7 +74,7 @@ type completion struct {
 	queue      *shardQueue
 	operations []*operation
 	asWrite    bool
-	response   kv.Response
+	response   reservedResponse
 }
 
 func newPipeline(server *Server, output io.Writer) *pipeline {
@@ -111,6 +113,7 @@ func (p *pipeline) enqueue(precedingReplies []byte, request kv.Request, reserved
 		p.queues = make(map[string]*shardQueue)
 	}
 	added := &operation{precedingReplies: bytes.Clone(precedingReplies), request: request, reservation: reserved, allowsTryAgain: allowsTryAgain}
+	added.isFirst = len(p.pending) == 0
 	p.hasLaterInput.Store(!allowsTryAgain)
 	p.addOperation(added)
 	queue := p.queues[request.Shard]
@@ -124,7 +127,7 @@ func (p *pipeline) enqueue(precedingReplies []byte, request kv.Request, reserved
 }
 
 func (p *pipeline) addOperation(added *operation) {
-	p.charge(added, operationOverheadBytes+len(added.precedingReplies)+len(added.request.Payload))
+	p.charge(added, operationOverheadBytes+len(added.precedingReplies)+len(added.request.Payload)+len(added.reply))
 	p.pending = append(p.pending, added)
 	p.pendingCount.Store(int32(len(p.pending)))
 }
@@ -135,8 +138,9 @@ func (p *pipeline) charge(charged *operation, byteCount int) {
 	p.server.memory.add(byteCount)
 }
 
-// flush submits queued requests, and sends replies after those of every request.
-func (p *pipeline) flush(replies []byte) error {
+// flush submits queued requests, and sends replies after those of every request. It releases reservedBytes, and may
+// keep replies if recycleBuffer does not.
+func (p *pipeline) flush(replies []byte, reservedBytes int) (err error) {
 	defer p.permit.release()
 	if !p.isIdle() {
 		p.mutex.Lock()
@@ -144,14 +148,18 @@ func (p *pipeline) flush(replies []byte) error {
 		p.advance()
 		p.waitForCapacity()
 		if len(p.pending) > 0 && len(replies) > 0 {
-			p.addOperation(&operation{precedingReplies: bytes.Clone(replies), isDone: true})
-			return nil
+			if cap(replies) <= retainedBufferBytes {
+				replies = bytes.Clone(replies)
+			}
+			p.addOperation(&operation{reply: replies, isDone: true})
+			replies = nil
 		}
 	}
 	if len(replies) == 0 {
+		p.server.memory.add(-reservedBytes)
 		return nil
 	}
-	_, err := p.output.Write(replies)
+	p.server.transferReply(reservedBytes, func() { _, err = p.output.Write(replies) })
 	return err
 }
 
@@ -224,13 +232,11 @@ func (p *pipeline) advance() {
 	doneCount := 0
 	for ; doneCount < len(p.pending) && p.pending[doneCount].isDone; doneCount++ {
 		done := p.pending[doneCount]
-		p.replyBuffer = append(append(p.replyBuffer, done.precedingReplies...), done.reply...)
-		done.reply = nil
-		p.charge(done, -done.chargedBytes)
+		p.takeReplies(done)
 		if done.onWritten != nil {
 			p.writeReplies()
 			done.onWritten()
-		} else if len(p.replyBuffer) >= retainedBufferBytes {
+		} else if len(p.replyBuffer) >= flushBytes {
 			p.writeReplies()
 		}
 	}
@@ -241,6 +247,21 @@ func (p *pipeline) advance() {
 	p.pending = dropFirst(p.pending, doneCount)
 	p.pendingCount.Store(int32(len(p.pending)))
 	p.progress.Broadcast()
+}
+
+// takeReplies moves the replies of done to replyBuffer, or to the socket if they are large, and ends its charge.
+func (p *pipeline) takeReplies(done *operation) {
+	p.replyBuffer = append(p.replyBuffer, done.precedingReplies...)
+	p.pendingBytes -= done.chargedBytes
+	p.server.transferReply(done.chargedBytes, func() {
+		if len(done.reply) < flushBytes {
+			p.replyBuffer = append(p.replyBuffer, done.reply...)
+			return
+		}
+		p.writeReplies()
+		_, _ = p.output.Write(done.reply)
+	})
+	done.reply = nil
 }
 
 func (p *pipeline) writeReplies() {
@@ -260,19 +281,9 @@ func dropFirst(operations []*operation, count int) []*operation {
 	return operations[count:]
 }
 
-// finish records the reply of an operation.
+// finish records the reply of an operation. The caller charges for it.
 func (p *pipeline) finish(finished *operation, reply []byte) {
-	isPipelinedRead := !finished.request.Write && !finished.allowsTryAgain
-	if memory := &p.server.memory; !memory.admits(len(reply)) || isPipelinedRead && !memory.admitsPipelinedRead(len(reply)) {
-		if finished.request.Write {
-			p.fail(finished, errReplyDropped)
-		} else {
-			p.fail(finished, errNoMemory)
-		}
-		return
-	}
 	finished.isDone, finished.reply = true, reply
-	p.charge(finished, len(reply))
 	histogram := p.server.metrics.readSeconds
 	if finished.request.Write {
 		histogram = p.server.metrics.writeSeconds
@@ -286,6 +297,7 @@ func (p *pipeline) fail(failed *operation, cause error) {
 		code = codeTryAgain
 	}
 	p.finish(failed, resp.AppendError(nil, p.server.newFailure(code, cause).Error()))
+	p.charge(failed, len(failed.reply))
 }
 
 // isAtDeadline allows for an executor that gives up slightly early in order to answer by the deadline.

@@ -17,9 +17,6 @@ func (c *connection) runPublish(kind pubsub.Kind, arguments [][]byte) error {
 	if err != nil {
 		return err
 	}
-	if !c.server.memory.admits(len(arguments[1])) {
-		return c.server.newFailure(codeUnavailable, errNoMemory)
-	}
 	// A subscriber that reads after a message sees the writes that were pipelined before it.
 	if c.pipeline.hasRequestFor(topics[0].Shard) {
 		c.waitForEarlierCommands()

@@ -57,12 +57,13 @@ type Config struct {
 
 // Server serves the Redis protocol.
 type Server struct {
-	config    Config
-	memory    memoryBudget
-	metrics   *metrics
-	permits   chan struct{}
-	admission *admission
-	startTime mono.Time
+	config       Config
+	memory       memoryBudget
+	metrics      *metrics
+	permits      chan struct{}
+	replyPermits *replyPermits
+	admission    *admission
+	startTime    mono.Time
 
 	partitions          []*partition
 	subscriptionMemory  memoryBudget
@@ -88,13 +89,14 @@ func NewServer(config Config) *Server {
 	config.MaxBufferBytes = cmp.Or(config.MaxBufferBytes, DefaultMaxBufferBytes)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &Server{
-		config:      config,
-		memory:      memoryBudget{limit: config.MaxBufferBytes},
-		permits:     newPermits(),
-		admission:   newAdmission(config.Clock),
-		startTime:   config.Clock.Now(),
-		draining:    make(chan struct{}),
-		connections: make(map[*connection]struct{}),
+		config:       config,
+		memory:       memoryBudget{limit: config.MaxBufferBytes},
+		permits:      newPermits(),
+		replyPermits: newReplyPermits(),
+		admission:    newAdmission(config.Clock),
+		startTime:    config.Clock.Now(),
+		draining:     make(chan struct{}),
+		connections:  make(map[*connection]struct{}),
 	}
 	s.metrics, s.partitions = newMetrics(s), newPartitions(s)
 	s.subscriptionMemory.limit, s.tails.groups = maxSubscriptionBytes, make(map[string]map[*tail]struct{})

@@ -93,8 +93,35 @@ func (p *pipeline) submit(queue *shardQueue, operations []*operation, asWrite bo
 	}
 	request.Write = asWrite
 	p.server.config.Executor.Submit(request, func(response kv.Response) {
-		p.complete(completion{queue: queue, operations: operations, asWrite: asWrite, response: response})
+		p.complete(completion{queue: queue, operations: operations, asWrite: asWrite, response: p.reserveResult(operations, response)})
 	})
+}
+
+// reserveResult runs on the event loop, so that no result waits for handleCompletions without being counted.
+func (p *pipeline) reserveResult(operations []*operation, response kv.Response) reservedResponse {
+	first, resultBytes := operations[0], len(response.Result)
+	policy := replyPolicy{
+		exemptBytes:     operationOverheadBytes,
+		isPipelinedRead: !first.request.Write && !first.allowsTryAgain && resultBytes > smallItemBytes,
+	}
+	if first.isFirst {
+		policy.exemptBytes = smallItemBytes
+	}
+	if policy.isPipelinedRead && len(operations) > 1 {
+		policy.isPipelinedRead = slices.ContainsFunc(command.SplitResults(response.Result), func(reply []byte) bool { return len(reply) > smallItemBytes })
+	}
+	reserved := p.server.reserveResponse(response, resultBytes, policy)
+	if reserved.refusedBytes > 0 && first.request.Write {
+		reserved.Err = errReplyDropped
+	}
+	return reserved
+}
+
+// chargeResult counts the result of response until the reply of last, which keeps all of it in memory, is written.
+func (p *pipeline) chargeResult(last *operation, response reservedResponse) {
+	last.chargedBytes += response.reservedBytes
+	p.pendingBytes += response.reservedBytes
+	p.charge(last, len(response.Result)-response.reservedBytes)
 }
 
 func (p *pipeline) applyCompletion(completed *completion) {
@@ -105,7 +132,7 @@ func (p *pipeline) applyCompletion(completed *completion) {
 	}
 	if completed.asWrite {
 		queue.writesInFlight--
-		p.server.admission.release(operations[0].reservation, response)
+		p.server.admission.release(operations[0].reservation, response.Response)
 	} else {
 		queue.isReadInFlight = false
 	}
@@ -120,9 +147,11 @@ func (p *pipeline) applyCompletion(completed *completion) {
 		}
 	case len(operations) == 1:
 		p.finish(operations[0], response.Result)
+		p.chargeResult(operations[0], response)
 		return
 	default:
 		replies := command.SplitResults(response.Result)
+		p.chargeResult(operations[max(min(len(replies), len(operations)), 1)-1], response)
 		for ; len(replies) > 0 && len(operations) > 0; replies, operations = replies[1:], operations[1:] {
 			p.finish(operations[0], replies[0])
 		}

@@ -56,8 +56,8 @@ type tailSet struct {
 func (t *tail) start() {
 	if t.server.tails.count.Add(1) > maxTailCount {
 		t.handleResponse(kv.Response{Err: errTooManyTails})
-	} else if result, ok := t.server.config.Executor.TryRead(&t.request, nil); ok {
-		t.handleResponse(kv.Response{Result: result})
+	} else if response, ok := t.server.tryRead(&t.request, nil, soleReplyPolicy, new(largeReadPermit)); ok {
+		t.server.answerTails(response, t)
 	} else {
 		t.submit()
 	}
@@ -91,14 +91,16 @@ func (t *tail) submit() {
 	request := cloneRequest(&t.request)
 	request.Deadline = t.startTime.Add(request.BlockFor + config.Deadline)
 	if request.BlockFor == 0 {
-		config.Executor.Submit(&request, func(response kv.Response) { go t.handleResponse(response) })
+		t.server.submitRead(&request, soleReplyPolicy, func(response reservedResponse) { go t.server.answerTails(response, t) })
 		return
 	}
 	key := string(request.Payload)
 	if isFirst, err := set.joinGroup(key, t); err != nil {
 		t.handleResponse(kv.Response{Err: err})
 	} else if isFirst {
-		config.Executor.Submit(&request, func(response kv.Response) { go set.answerGroup(key, response) })
+		t.server.submitRead(&request, soleReplyPolicy, func(response reservedResponse) {
+			go func() { t.server.answerTails(response, set.takeGroup(key)...) }()
+		})
 	}
 }
 
@@ -115,13 +117,18 @@ func (s *tailSet) joinGroup(key string, member *tail) (isFirst bool, err error) 
 	return isFirst, nil
 }
 
-func (s *tailSet) answerGroup(key string, response kv.Response) {
+func (s *tailSet) takeGroup(key string) []*tail {
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	members := slices.Collect(maps.Keys(s.groups[key]))
 	delete(s.groups, key)
-	s.mutex.Unlock()
+	return members
+}
+
+func (s *Server) answerTails(response reservedResponse, members ...*tail) {
+	defer s.memory.add(-response.reservedBytes)
 	for _, member := range members {
-		member.handleResponse(response)
+		member.handleResponse(response.Response)
 	}
 }
 

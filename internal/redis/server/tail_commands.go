@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"io"
 	"slices"
 	"strconv"
 	"sync"
@@ -94,10 +95,13 @@ func (c *connection) runXTail(arguments [][]byte) error {
 
 // pushTailReply is safe for concurrent use.
 func (c *connection) pushTailReply(protocol resp.Protocol, tag string, reply []byte) {
-	if c.socket.BacklogBytes() > maxBacklogBytes || !c.server.memory.admitsPipelinedRead(len(reply)) {
+	reservedBytes, isAdmitted := c.server.memory.reserveReply(len(reply), pipelinedReadPolicy)
+	if c.socket.BacklogBytes() > maxBacklogBytes || !isAdmitted {
 		reply = c.server.chooseReply(nil, errNoMemory)
 	}
-	_, _ = c.stream.Write(append(resp.AppendBulk(protocol.AppendPush(nil, 3, "xtail"), tag), reply...))
+	c.server.transferReply(reservedBytes, func() {
+		_, _ = c.stream.Write(append(resp.AppendBulk(protocol.AppendPush(nil, 3, "xtail"), tag), reply...))
+	})
 }
 
 func (c *connection) runXUntail(arguments [][]byte) error {
@@ -138,10 +142,12 @@ func (c *connection) splitRead(words [][]byte) ([]*tail, error) {
 
 // mergedRead collects the replies of the shards of one XREAD.
 type mergedRead struct {
-	mutex sync.Mutex
-	// replies is indexed by shard. byteCount is their total size.
-	replies   [][]byte
-	byteCount int
+	server *Server
+	mutex  sync.Mutex
+	// replies is indexed by shard. byteCount is their total size, of which the memory budget counts reservedBytes.
+	replies                  [][]byte
+	byteCount, reservedBytes int
+	isClosed                 bool
 	// hasReply is closed at the first reply.
 	hasReply chan struct{}
 }
@@ -150,18 +156,29 @@ type mergedRead struct {
 func (m *mergedRead) addReply(index int, reply []byte) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.byteCount == 0 {
-		close(m.hasReply)
-	} else if m.byteCount+len(reply) > command.MaxReplyBytes {
+	if m.isClosed || m.byteCount > 0 && m.byteCount+len(reply) > command.MaxReplyBytes {
 		return
 	}
-	m.replies[index], m.byteCount = reply, m.byteCount+len(reply)
+	reservedBytes, isAdmitted := m.server.memory.reserveReply(len(reply), soleReplyPolicy)
+	if !isAdmitted {
+		reply = m.server.chooseReply(nil, errNoMemory)
+	}
+	if m.byteCount == 0 {
+		close(m.hasReply)
+	}
+	m.replies[index], m.byteCount, m.reservedBytes = reply, m.byteCount+len(reply), m.reservedBytes+reservedBytes
+}
+
+// writeReply ends the collection, and writes its result.
+func (m *mergedRead) writeReply(output io.Writer, protocol resp.Protocol) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.isClosed = true
+	m.server.transferReply(m.reservedBytes, func() { _, _ = output.Write(m.encode(protocol)) })
 }
 
 // encode returns a shard's error only if no shard has entries, so that one failed shard does not stop the others.
 func (m *mergedRead) encode(protocol resp.Protocol) []byte {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
 	var streams []byte
 	streamCount, withoutEntries := 0, protocol.AppendNullArray(nil)
 	for _, reply := range m.replies {
@@ -189,7 +206,7 @@ func (c *connection) readAcrossShards(words [][]byte, timeout time.Duration) err
 	}
 	c.waitForEarlierCommands()
 	defer func() { c.receiptTime = c.server.config.Clock.Now() }()
-	merged := &mergedRead{replies: make([][]byte, len(tails)), hasReply: make(chan struct{})}
+	merged := &mergedRead{server: c.server, replies: make([][]byte, len(tails)), hasReply: make(chan struct{})}
 	end := time.After(timeout)
 	var firstReads sync.WaitGroup
 	for index, started := range tails {
@@ -213,6 +230,7 @@ func (c *connection) readAcrossShards(words [][]byte, timeout time.Duration) err
 		case <-end:
 		case <-c.server.draining:
 		}
-		return c.replyWithResult(merged.encode(c.protocol))
+		merged.writeReply(c.stream, c.protocol)
+		return nil
 	}
 }

@@ -15,6 +15,8 @@ const (
 	maxApplyBatchBytes = 1 << 20
 	// maxApplyJobBytes bounds one job of eventloop.QueueApply, so that a backlog is not mistaken for a stalled disk.
 	maxApplyJobBytes = 2 << 20
+	// maxJobResultBytes is the size of its results from which such a job leaves its other tasks to the next one.
+	maxJobResultBytes = 16 << 20
 	// maxJobWaitCount is the number of waits for the disk after which such a job leaves its other tasks to readAheadQueue.
 	maxJobWaitCount = 4
 	// applySlice is the time after which a task starts no further entry, so that shards share the workers.
@@ -89,19 +91,20 @@ func (h *Host) startShortTasks() {
 		for _, job := range skipped {
 			h.queueReadAhead(job)
 		}
+		queue.queued = slices.Insert(queue.queued, 0, jobs[len(applied)+len(skipped):]...)
 		queue.endBatch(jobs)
 		h.noteApplyEnd()
 	})
 }
 
 // applyShortJobs runs on a worker. It reports every applied entry, which tells a slow worker from a stalled one.
-// applied shares the memory of jobs.
+// applied and skipped divide a prefix of jobs, whose memory applied shares.
 func (h *Host) applyShortJobs(jobs []applyJob) (applied, skipped []applyJob, err error) {
 	batch, clock := h.config.Engine.NewIndexedBatch(), h.config.Loop
 	var job applyJob
 	var earlierWaits waitCounter
 	var startTime, deadline mono.Time
-	isWaitingTooOften := false
+	isWaitingTooOften, resultBytes := false, 0
 	mayContinue := func() bool {
 		now := clock.Now()
 		if h.config.Liveness.NoteApplyProgress(); job.wasReadAhead {
@@ -132,6 +135,9 @@ func (h *Host) applyShortJobs(jobs []applyJob) (applied, skipped []applyJob, err
 		}
 		if applied = append(applied, job); !job.wasReadAhead {
 			earlierWaits = earlierWaits.sum(job.waits)
+		}
+		if resultBytes += job.task.ResultBytes(); resultBytes >= maxJobResultBytes {
+			break
 		}
 	}
 	return applied, skipped, batch.Commit(false)

@@ -108,15 +108,14 @@ type Host struct {
 	applier     applier
 	totals      totals
 	maintenance maintenanceQueue
-	// largeReadCount is shared by all meteredReaders.
-	largeReadCount atomic.Int32
+	readMemory  *readMemory
 }
 
 var _ shard.Host = (*Host)(nil)
 
 // New loads the node's replicas and starts them.
 func New(config Config) (*Host, error) {
-	h := &Host{config: config, groups: make(map[shard.ID]*group), orphans: make(map[shard.ID]topology.NodeID)}
+	h := &Host{config: config, readMemory: newReadMemory(), groups: make(map[shard.ID]*group), orphans: make(map[shard.ID]topology.NodeID)}
 	now := config.Loop.Now()
 	h.env = replica.Environment{
 		Host: h, Node: config.Self.ID, Liveness: config.Liveness, Reader: config.Engine, Rand: config.Loop.Rand(),

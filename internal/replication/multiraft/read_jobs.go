@@ -1,11 +1,13 @@
 package multiraft
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/replication/replica"
+	"sunkv/internal/storage"
 )
 
 const (
@@ -27,13 +29,14 @@ func (h *Host) startReads(g *group, added []*replica.Read) {
 	if jobs.queued = append(jobs.queued, added...); len(jobs.queued) == 0 || jobs.runningCount == maxShardReadJobCount {
 		return
 	}
-	reads, finishedCount := jobs.queued, 0
+	reads, finishedCount, memory := jobs.queued, 0, &readJobMemory{readMemory: h.readMemory}
 	jobs.queued = nil
 	jobs.runningCount++
 	h.config.Loop.Submit(eventloop.QueueRead, func() (err error) {
-		finishedCount, err = h.runReads(g, reads)
+		finishedCount, err = h.runReads(g, reads, memory)
 		return err
 	}, func() {
+		memory.releaseResults()
 		for _, read := range reads[:finishedCount] {
 			g.FinishRead(read)
 		}
@@ -44,22 +47,35 @@ func (h *Host) startReads(g *group, added []*replica.Read) {
 	})
 }
 
-// runReads runs on a worker, and finishes a prefix of reads.
-func (h *Host) runReads(g *group, reads []*replica.Read) (finishedCount int, err error) {
-	startTime, resultBytes := h.config.Loop.Now(), 0
-	for now := startTime; finishedCount < len(reads) && now.Sub(startTime) < readJobSlice && resultBytes < readJobResultBytes; now = h.config.Loop.Now() {
+// runReads runs on a worker, and finishes a prefix of reads. That can be empty while earlier results wait for the loop.
+func (h *Host) runReads(g *group, reads []*replica.Read, memory *readJobMemory) (finishedCount int, err error) {
+	now := h.config.Loop.Now()
+	for endTime := now.Add(readJobSlice); finishedCount < len(reads) && now < endTime; now = h.config.Loop.Now() {
+		if memory.resultBytes >= readJobResultBytes || !memory.hasCapacity() {
+			break
+		}
 		read := reads[finishedCount]
+		if read.IsExpired = now > read.Request.Deadline; !read.IsExpired {
+			if isFinished, err := h.runRead(g, read, memory); !isFinished {
+				return finishedCount, err
+			}
+		}
 		finishedCount++
-		if read.IsExpired = now > read.Request.Deadline; read.IsExpired {
-			continue
-		}
-		outcome := h.readSnapshot(g, read.Pending, read.View.TimestampMs, read.Request.Payload, nil)
-		// Records that are being replaced or deleted can look corrupt. FinishRead discards such a result.
-		if view := g.ReadState().View(); outcome.err != nil && view.HasSameRecords(&read.View) {
-			return 0, outcome.err
-		}
-		read.Result, read.Status = outcome.result, outcome.status
-		resultBytes += len(read.Result)
 	}
 	return finishedCount, nil
+}
+
+func (h *Host) runRead(g *group, read *replica.Read, memory *readJobMemory) (isFinished bool, err error) {
+	outcome := h.readSnapshot(g, read.Pending, memory, read.View.TimestampMs, read.Request.Payload, nil)
+	if errors.Is(outcome.err, storage.ErrLargeReadRefused) {
+		memory.endRead(nil)
+		return false, nil
+	}
+	memory.endRead(outcome.result)
+	// Records that are being replaced or deleted can look corrupt. FinishRead discards such a result.
+	if view := g.ReadState().View(); outcome.err != nil && view.HasSameRecords(&read.View) {
+		return false, outcome.err
+	}
+	read.Result, read.Status = outcome.result, outcome.status
+	return true, nil
 }

@@ -15,9 +15,10 @@ type readResult struct {
 	err      error
 }
 
-func (h *Host) readRecords(g *group, pending []kv.PendingWrite, source storage.Reader, timestampMs int64, payload, buffer []byte) readResult {
+func (h *Host) readRecords(g *group, pending []kv.PendingWrite, source storage.Reader, limiter kv.LargeReadLimiter, timestampMs int64, payload, buffer []byte) readResult {
 	reader := storage.NewShardReader(source, uint64(g.id))
 	defer reader.Release()
+	reader.Limiter = limiter
 	var read readResult
 	if len(pending) == 0 {
 		read.result, read.status = g.machine.Read(reader, timestampMs, payload, buffer)
@@ -28,10 +29,10 @@ func (h *Host) readRecords(g *group, pending []kv.PendingWrite, source storage.R
 	return read
 }
 
-func (h *Host) readSnapshot(g *group, pending []kv.PendingWrite, timestampMs int64, payload, buffer []byte) readResult {
+func (h *Host) readSnapshot(g *group, pending []kv.PendingWrite, limiter kv.LargeReadLimiter, timestampMs int64, payload, buffer []byte) readResult {
 	snapshot := h.config.Engine.NewSnapshot()
 	defer snapshot.Close()
-	return h.readRecords(g, pending, snapshot, h.computeTimestamp(h.config.Loop.Now(), timestampMs), payload, buffer)
+	return h.readRecords(g, pending, snapshot, limiter, h.computeTimestamp(h.config.Loop.Now(), timestampMs), payload, buffer)
 }
 
 // computeTimestamp returns the later of the cluster time at now and a shard's last timestamp.
@@ -56,12 +57,10 @@ func (h *Host) TryRead(request *kv.Request, buffer []byte) ([]byte, bool) {
 		defer snapshot.Close()
 		records = snapshot
 	}
-	source := newMeteredReader(records, &h.largeReadCount)
-	defer source.release()
-	read := h.readRecords(g, pending, source, h.computeTimestamp(now, before.TimestampMs), request.Payload, buffer)
+	read := h.readRecords(g, pending, records, request.Limiter, h.computeTimestamp(now, before.TimestampMs), request.Payload, buffer)
 	after := g.ReadState().View()
 	if read.err == nil && len(pending) == 0 && !read.isAtomic && !after.HasSameValues(&before, request.Keys) {
-		read = h.readSnapshot(g, nil, after.TimestampMs, request.Payload, buffer)
+		read = h.readSnapshot(g, nil, request.Limiter, after.TimestampMs, request.Payload, buffer)
 		after = g.ReadState().View()
 	}
 	isFinal := read.status == kv.ReadDone || read.status == kv.ReadEmpty && request.BlockFor == 0

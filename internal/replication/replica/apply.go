@@ -49,13 +49,17 @@ type ApplyTask struct {
 	entries   []*entry
 	sizeBytes int
 	// state is the applied state before Run, and a new one after it.
-	state   *shard.State
-	results []entryResult
-	watches []*watch
+	state       *shard.State
+	results     []entryResult
+	watches     []*watch
+	resultBytes int
 }
 
 // SizeBytes estimates the memory and the work of the task.
 func (t *ApplyTask) SizeBytes() int { return t.sizeBytes }
+
+// ResultBytes returns the size of the results that Run has produced.
+func (t *ApplyTask) ResultBytes() int { return t.resultBytes }
 
 // MayRunLong reports whether the task can take long enough to delay the tasks of other shards.
 func (t *ApplyTask) MayRunLong(machine kv.StateMachine) bool {
@@ -97,7 +101,7 @@ func (t *ApplyTask) Run(batch storage.IndexedBatch, machine kv.StateMachine, may
 		update.AllowKeyScan()
 	}
 	t.results = append(t.results, make([]entryResult, len(t.entries))...)
-	initialBatchBytes, resultBytes := batch.SizeBytes(), 0
+	initialBatchBytes := batch.SizeBytes()
 	for position, entry := range t.entries {
 		update.beginEntry(entry)
 		result := &t.results[position]
@@ -109,8 +113,8 @@ func (t *ApplyTask) Run(batch storage.IndexedBatch, machine kv.StateMachine, may
 		case entry.command.Write != nil:
 			*result = applyWrite(update, machine, entry.command.Write)
 		}
-		resultBytes += t.runWatches(update, machine, entry, maxTaskOutputBytes-resultBytes)
-		if resultBytes += len(result.result); !mayContinue() || batch.SizeBytes()-initialBatchBytes+resultBytes >= maxTaskOutputBytes {
+		t.resultBytes += t.runWatches(update, machine, entry, maxTaskOutputBytes-t.resultBytes)
+		if t.resultBytes += len(result.result); !mayContinue() || batch.SizeBytes()-initialBatchBytes+t.resultBytes >= maxTaskOutputBytes {
 			t.Truncate(position + 1)
 			break
 		}
