@@ -1,5 +1,7 @@
 package server
 
+import "net"
+
 // CountAdmissionWaiters returns the number of connections that wait for admission.
 func CountAdmissionWaiters(s *Server) int { return s.admission.countWaiters() }
 
@@ -11,3 +13,13 @@ func (a *admission) countWaiters() (count int) {
 	}
 	return count
 }
+
+// ConnectPipe returns the client's end of a new connection without kernel buffers.
+func (s *Server) ConnectPipe() net.Conn {
+	clientEnd, serverEnd := net.Pipe()
+	s.startConnection(serverEnd)
+	return clientEnd
+}
+
+// HasPausedConnection reports whether a connection waits for its client because the memory budget is scarce.
+func (s *Server) HasPausedConnection() bool { return s.memory.pausedCount.Load() > 0 }

@@ -112,12 +112,13 @@ func TestConnectionLimit(t *testing.T) {
 func TestMemoryBudget(t *testing.T) {
 	const budget = 4 << 20
 	server := servertest.StartServer(t, server.Config{MaxBufferBytes: budget, Deadline: time.Hour})
-	client, stalledClient := resptest.Dial(t, server.Address), resptest.Dial(t, server.Address)
+	client, stalledClient := resptest.NewClient(t, server.ConnectPipe()), resptest.NewClient(t, server.ConnectPipe())
 	client.Expect("SETRANGE large 999999 x", ":1000000")
-	stalledClient.Send(slices.Repeat([]string{"GET large"}, 500)...)
+	stalledClient.Send(slices.Repeat([]string{"GET large"}, 100)...)
 	testwait.Until(t, "unread replies fill their share of the budget", func() bool {
-		return client.Call("MGET", "large", "large").Matches("-UNAVAILABLE...")
+		return server.HasPausedConnection() && server.BufferedBytes() >= budget/2
 	})
+	client.Expect("MGET large large", "-UNAVAILABLE...")
 	client.Expect("GET large", `"\x00...`)
 	if byteCount := server.BufferedBytes(); byteCount > budget {
 		t.Errorf("%d bytes are buffered, with a budget of %d", byteCount, budget)
