@@ -101,7 +101,8 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Overload](overload.md) | Partly superseded by [write-limiters](write-limiters.md): the set of limiters |
 | [Which limiters a write needs](write-limiters.md) | Current |
 | [Bounding the work of a request](work-bounds.md) | Current |
-| [Memory, disk space, descriptors and signals](resource-limits.md) | Current |
+| [Memory, disk space, descriptors and signals](resource-limits.md) | Partly superseded by [reply-memory](reply-memory.md): the limits on large reads |
+| [A bound on replies that does not depend on timing](reply-memory.md) | Current |
 | [Writes to records that are in no cache](uncached-writes.md) | Current |
 | [CPU time per write](write-cost.md) | Partly superseded by [write-ahead-log](write-ahead-log.md) and [write-limiters](write-limiters.md): the write buffer, prefetching and the hold |
 | [CPU time per operation](cpu-per-operation.md) | Partly superseded by [production-rate](production-rate.md): the figures. Prefetching was removed in 323c214 |
