@@ -187,7 +187,7 @@ func (s *Service) forgetShard(led *ledShard, successor topology.NodeID) {
 	s.releaseLimit(led)
 	s.config.Demand.Unsubscribe(led.subscription)
 	for _, request := range led.stages {
-		s.cancelStage(request)
+		s.withdrawStage(request, "this node no longer leads the shard")
 	}
 	s.ranking.removeShard(&led.ranks)
 	s.schedule.Remove(led.id)

@@ -16,10 +16,11 @@ import (
 const (
 	// readyLifetime is how long a copy that was reported ready is taken to be recent enough for a learner.
 	readyLifetime = 20 * time.Second
-	// A request is repeated in case its receiver has restarted: after half of its slack, or after as long as it has
-	// been waiting, within these bounds.
-	minRequestInterval = 5 * time.Second
-	maxRequestInterval = staging.RequestLifetime / 2
+	// A request is repeated in case its receiver has restarted: after its slack, or else the time that it has been
+	// waiting, over requestIntervalDivisor and within these bounds.
+	requestIntervalDivisor = 8
+	minRequestInterval     = 5 * time.Second
+	maxRequestInterval     = staging.RequestLifetime / 2
 	// maxDeadline keeps a received deadline from overflowing.
 	maxDeadline = 365 * 24 * time.Hour
 )
@@ -32,6 +33,8 @@ type stage struct {
 	// repeatAt is when to send the request again, and readyAt when the copy was reported ready, or 0.
 	repeatAt, readyAt mono.Time
 	createdAt         mono.Time
+	// withdrawAt is 0 while the plan needs the copy.
+	withdrawAt mono.Time
 	// realDeadline and sentReads are the deadline and the expected reads that were sent last.
 	realDeadline mono.Time
 	sentReads    float64
@@ -72,23 +75,23 @@ func (s *Service) updateStages(current *reconcileState) {
 	needed = slices.DeleteFunc(needed, func(added replacement) bool { return config.FindNode(added.node) != nil })
 	led.stages = slices.DeleteFunc(led.stages, func(request *stage) bool {
 		if slices.ContainsFunc(needed, func(added replacement) bool { return added.node == request.node }) {
+			request.withdrawAt = 0
 			return false
 		}
-		// Once there is a learner, its catch-up has taken over the request.
-		if config.FindNode(request.node) == nil {
-			s.cancelStage(request)
+		if config.FindNode(request.node) != nil {
+			// The learner's catch-up has taken over the request.
+			return true
 		}
+		if s.deferWithdrawal(current, request) {
+			request.priority = staging.PriorityForecast
+			needed = append(needed, request.replacement)
+			return false
+		}
+		s.withdrawStage(request, "the plan no longer needs it")
 		return true
 	})
 	for _, added := range needed {
 		s.requestStage(led, added)
-	}
-}
-
-func (s *Service) cancelStage(request *stage) {
-	if request.readyAt == 0 {
-		request.action = StageAction_STAGE_ACTION_CANCEL
-		s.stageRequests.Add(request.node, request)
 	}
 }
 
@@ -107,14 +110,14 @@ func (s *Service) requestStage(led *ledShard, added replacement) {
 		added.expectedReads > 2*request.sentReads || request.isStandby && !added.isStandby || added.isPinned && !request.isPinned
 	request.replacement = added
 	if request.readyAt == 0 && (now >= request.repeatAt || isMoreUrgent) {
-		interval := min(max(slack/2, now.Sub(request.createdAt), minRequestInterval), maxRequestInterval)
-		if slack > urgentSlack {
-			interval = min(interval, max(slack/2, minRequestInterval))
-		}
+		interval := now.Sub(request.createdAt) / requestIntervalDivisor
 		if added.isPinned {
 			// An operator may be waiting, whatever the deadline.
-			interval = min(interval, max(now.Sub(request.createdAt), minRequestInterval))
+			interval = now.Sub(request.createdAt)
+		} else if slack > urgentSlack {
+			interval = slack / requestIntervalDivisor
 		}
+		interval = min(max(interval, minRequestInterval), maxRequestInterval)
 		request.realDeadline, request.sentReads, request.repeatAt = now.Add(slack), added.expectedReads, now.Add(interval)
 		s.stageRequests.Add(added.node, request)
 	}
@@ -123,8 +126,7 @@ func (s *Service) requestStage(led *ledShard, added replacement) {
 	}
 }
 
-// expediteStageRequests repeats every request within minRequestInterval, because a node that failed or suspected this
-// one has dropped them.
+// expediteStageRequests repeats every request within minRequestInterval, because a node that failed has lost them.
 func (s *Service) expediteStageRequests() {
 	repeatAt := s.config.Loop.Now().Add(minRequestInterval)
 	for _, led := range s.shards {
@@ -236,8 +238,8 @@ func (s *Service) announceOutcome(outcome stageOutcome) {
 	}
 }
 
-// expireStageRequesters withdraws the requests that were not repeated, or whose sender has failed. A successor that
-// still needs the copy asks again, and what was copied is kept.
+// expireStageRequesters withdraws the requests that were not repeated, or whose sender is lost. A suspect sender
+// may not know of the suspicion, and its successor usually needs the copy too.
 func (s *Service) expireStageRequesters(hasNewMembers bool) {
 	now := s.config.Loop.Now()
 	if !hasNewMembers && now.Sub(s.requestersExpiredAt) < time.Minute {
@@ -247,7 +249,10 @@ func (s *Service) expireStageRequesters(hasNewMembers bool) {
 	s.expireCopyValues()
 	for _, id := range slices.Sorted(maps.Keys(s.stageRequesters)) {
 		requester := s.stageRequesters[id]
-		if health := s.config.Topology.Health(requester.node); requester.expiresAt < now || health == topology.Suspect || health == topology.Lost {
+		if requester.expiresAt < now || s.config.Topology.Health(requester.node) == topology.Lost {
+			if staged, ok := s.config.Stager.FindCopy(id); ok {
+				s.logWithdrawal(staged.Name, s.self.ID, "no leader has repeated the request")
+			}
 			delete(s.stageRequesters, id)
 			s.config.Stager.CancelStage(id)
 		}
@@ -255,7 +260,7 @@ func (s *Service) expireStageRequesters(hasNewMembers bool) {
 }
 
 func (s *Service) encodeReadyNotices(to topology.NodeID, outcomes []stageOutcome) ([]byte, []stageOutcome) {
-	if health := s.config.Topology.Health(to); health == topology.Suspect || health == topology.Lost {
+	if s.config.Topology.Health(to) == topology.Lost {
 		return nil, nil
 	}
 	batch := &ReadyBatch{}
