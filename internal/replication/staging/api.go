@@ -60,7 +60,7 @@ type Progress struct {
 	// CopiedBytes were received for this request, and RemainingBytes is an estimate.
 	CopiedBytes    uint64
 	RemainingBytes uint64
-	// EstimatedWait is the time until IsReady, including the wait behind other copies.
+	// EstimatedWait is the time until IsReady at the full budget, including the wait behind other copies.
 	EstimatedWait time.Duration
 	// IsLate reports that the copy is expected to miss its deadline.
 	IsLate bool

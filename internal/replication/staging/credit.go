@@ -36,6 +36,9 @@ type creditRequest struct {
 func (s *scheduler) fillClass(class class, link *bandwidth.Link, maySearch bool) (retryAfter time.Duration, candidateCount int) {
 	now := s.service.config.Loop.Now()
 	s.queues[class].ensureRegion(link.Region()).Ascend(func(t *transfer) bool {
+		if s.limitCredit(t, 1) == 0 {
+			return false
+		}
 		s.service.planStripes(t)
 		if request, ok := s.buildCreditRequest(t.findStripe(link), link, maySearch); ok {
 			for retryAfter == 0 && len(s.requests) > 0 && (len(s.requests) == maxLookaheadCount || !t.mayOvertake(s.requests[0].transfer, now)) {
@@ -43,7 +46,7 @@ func (s *scheduler) fillClass(class class, link *bandwidth.Link, maySearch bool)
 			}
 			if s.requests = append(s.requests, request); len(s.requests) == 1 && retryAfter == 0 {
 				// Most rounds find the budget exhausted, and then need not look ahead.
-				_, retryAfter = link.Poll(request.neededBytes, classUrgencies[class])
+				_, retryAfter = link.Poll(s.limitCredit(t, request.neededBytes), classUrgencies[class])
 			}
 		}
 		candidateCount++
@@ -112,14 +115,15 @@ func (s *scheduler) grantNext(class class, link *bandwidth.Link) (retryAfter tim
 	}
 	request, receiver := &s.requests[index], &s.service.receiver
 	t := request.transfer
-	if !s.admitStream(t, link) {
+	allowedBytes := s.limitCredit(t, request.neededBytes)
+	if allowedBytes == 0 || !s.admitStream(t, link) {
 		if t.stream == nil {
 			s.assignedBytes[link] -= t.estimateRemainingBytes()
 		}
 		s.requests = slices.Delete(s.requests, index, index+1)
 		return 0
 	}
-	grantedBytes, retryAfter := request.flow.Reserve(request.neededBytes, classUrgencies[class])
+	grantedBytes, retryAfter := request.flow.Reserve(allowedBytes, classUrgencies[class])
 	if grantedBytes == 0 {
 		return retryAfter
 	}
@@ -127,7 +131,9 @@ func (s *scheduler) grantNext(class class, link *bandwidth.Link) (retryAfter tim
 		s.assignedBytes[link] -= t.estimateRemainingBytes()
 		receiver.openStream(t, request.source, link)
 	}
-	receiver.grantCredit(t.stream, grantedBytes)
+	if receiver.grantCredit(t.stream, grantedBytes); t.isThrottled() {
+		s.throttle.tokens -= float64(grantedBytes)
+	}
 	if request.neededBytes -= grantedBytes; request.neededBytes == 0 {
 		s.requests = slices.Delete(s.requests, index, index+1)
 	}

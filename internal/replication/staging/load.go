@@ -6,7 +6,7 @@ import "time"
 type Load struct {
 	// BytesPerSecond is the whole region's mean bulk budget on a link from another region, or 0 if it is not known yet.
 	BytesPerSecond float64
-	// Backlog is the time until the last queued copy is ready.
+	// Backlog is the time that the queued copies need at the full budget.
 	Backlog time.Duration
 	// DiskUsedShare is the share of the space for replicas that they fill.
 	DiskUsedShare float64
@@ -22,7 +22,7 @@ func (s *Service) MeasureLoad() Load {
 	replicaBytes, headroomBytes := float64(s.host.ReplicaBytes())+1, max(s.config.DiskSpace.ComputeHeadroom(optionalReserveFactor), 0)
 	backlog := s.scheduler.backlog
 	return Load{
-		BytesPerSecond: s.budget.MeanRegionRate(), Backlog: convertSeconds(backlog.EstimatedSeconds),
+		BytesPerSecond: s.budget.MeanRegionRate(), Backlog: convertSeconds(s.scheduler.busySeconds),
 		DiskUsedShare: replicaBytes / (replicaBytes + float64(headroomBytes)), IsDiskBusy: s.scheduler.isOverloaded && backlog.ShardCount > 0,
 	}
 }

@@ -94,6 +94,10 @@ func (s *scheduler) planQueues(now mono.Time) {
 		s.appendToBacklog(t, planned.duration, now)
 		s.countDueCopy(t, max(t.request.Deadline.Sub(now), 0), t.position.finishTime > t.request.Deadline && !t.request.isReady)
 	}
+	s.busySeconds = s.backlog.EstimatedSeconds
+	if rate := s.planThrottle(ordered, now); len(ordered) == len(transfers) && rate < s.backlog.BytesPerSecond {
+		s.backlog.BytesPerSecond, s.backlog.EstimatedSeconds = rate, float64(s.backlog.RemainingBytes)/rate
+	}
 	// A new request is ordered by its deadline, so it goes before the copies that would finish after that.
 	s.queues[classForecast].reorder(ordered, func(t *transfer) float64 { return float64(t.position.finishTime) })
 }
@@ -146,12 +150,23 @@ func convertSeconds(seconds float64) time.Duration {
 // estimateRate returns the user data per second that the links of the transfers' sources can deliver to this node.
 func (s *scheduler) estimateRate(transfers []*transfer) (rate float64) {
 	var regions []string
+	addLink := func(region string) {
+		// A transfer uses one link at a time.
+		if len(regions) < len(transfers) && !slices.Contains(regions, region) {
+			regions = append(regions, region)
+			rate += s.service.budget.Link(region).Rate()
+		}
+	}
+	// The links in use come first, because a node has only an equal share of the others.
+	for _, t := range transfers {
+		if t.stream != nil {
+			addLink(t.stream.link.Region())
+		}
+	}
 	for _, t := range transfers {
 		for _, member := range t.findConfig().Members {
-			// A transfer uses one link at a time.
-			if len(regions) < len(transfers) && !slices.Contains(regions, member.Region) && s.service.isReachable(member) {
-				regions = append(regions, member.Region)
-				rate += s.service.budget.Link(member.Region).Rate()
+			if s.service.isReachable(member) {
+				addLink(member.Region)
 			}
 		}
 	}

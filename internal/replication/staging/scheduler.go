@@ -56,6 +56,9 @@ type queuePosition struct {
 	finishTime mono.Time
 	// expectedReads and density are the value of the Request and the result of computeDensity when the transfer was queued.
 	expectedReads, density float64
+	// targetTime and isOverdue belong to the throttle.
+	targetTime mono.Time
+	isOverdue  bool
 }
 
 // hasStaleOrder reports whether a repeated Request has changed the key. Planning renews the keys of forecast copies.
@@ -85,6 +88,9 @@ type scheduler struct {
 	checkTime, planTime mono.Time
 	backlog             Backlog
 	dueCopies           [dueHourCount]DueCopies
+	// busySeconds is the duration of the backlog without the throttle.
+	busySeconds float64
+	throttle    throttle
 	// isOverloaded is the last answer of Engine.IsOverloaded.
 	isOverloaded, isCheckingDisk bool
 }
@@ -132,6 +138,10 @@ func (s *scheduler) update(t *transfer) {
 		if t.request != nil {
 			t.position.expectedReads = t.request.ExpectedReads
 		}
+		if now := s.service.config.Loop.Now(); t.position.class == classForecast {
+			t.position.targetTime = s.computeTargetTime(t, now)
+			t.position.isOverdue = t.position.targetTime <= now
+		}
 		s.queues[t.position.class].insert(t)
 	}
 	if isQueued {
@@ -175,7 +185,7 @@ func (s *scheduler) runRound() {
 	s.isAwake = true
 	defer func() { s.isAwake = false }()
 	if !slices.ContainsFunc(s.queues[:], func(queue *transferQueue) bool { return queue.all.Len() > 0 }) {
-		s.backlog, s.dueCopies, s.planTime = Backlog{}, [dueHourCount]DueCopies{}, 0
+		s.backlog, s.busySeconds, s.dueCopies, s.planTime = Backlog{}, 0, [dueHourCount]DueCopies{}, 0
 		s.timer.Stop()
 		return
 	}
@@ -190,6 +200,9 @@ func (s *scheduler) runRound() {
 	delay := s.checkTime.Sub(now)
 	for _, link := range service.budget.ListLinks() {
 		delay = min(delay, s.fillLink(link))
+	}
+	if _, retryAfter := s.throttle.pollBytes(service.config.Loop.Now()); retryAfter > 0 {
+		delay = min(delay, retryAfter)
 	}
 	s.timer.Reset(delay)
 }
