@@ -74,6 +74,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A lagging voter copies into a spool](catch-up-spool.md) | Current |
 | [Pacing bulk traffic](link-budget.md) | Partly superseded by [staging-storm](staging-storm.md): the budget's share, and several sources per link |
 | [The staging storm on real processes](staging-storm.md) | Current |
+| [Forecast copies: pauses and pace](copy-deadlines.md) | Current |
 | [Finding changes without a scan](change-index.md) | Current |
 | [Copies as tables, and options for 1.9 TB](ingestion.md) | Current |
 | [Records and engines](storage-engines.md) | Partly superseded by [change-index](change-index.md), [purge](purge.md) and [write-ahead-log](write-ahead-log.md): the layout, deleting a copy, and syncs |
@@ -139,6 +140,6 @@ Figures, package names and test names are those of the entry's time, and older e
 | [What each part gains alone](ablations.md) | Partly superseded by [learner-placement](learner-placement.md): the planner that it measured |
 | [Scale: what broke first](scale.md) | Partly superseded by [cluster-runs](cluster-runs.md) and [region-return](region-return.md): the runs, and the cause of the overload |
 | [Choosing machines for `large` and `full`](cluster-runs.md) | Current |
-| [Real sizes: 300 MB shards on separate machines](real-sizes.md) | Current |
+| [Real sizes: 300 MB shards on separate machines](real-sizes.md) | Partly superseded by [copy-deadlines](copy-deadlines.md): the pauses |
 | [Results of the first release](first-release-results.md) | Partly superseded by [docs/performance](../docs/performance.md): the figures that were measured again |
 | [Runs behind the second release's figures](second-release-runs.md) | Current |
