@@ -44,6 +44,8 @@ const (
 	minRepeatedOverload = 1.015
 	repetitionTolerance = 0.03
 	minRepetitionCount  = 3
+	// peakMemory is the time constant with which a higher offered rate is forgotten.
+	peakMemory = 3 * time.Second
 	// shortfallLifetime is how long a shortfall waits for a late heartbeat to confirm it.
 	shortfallLifetime = time.Second
 	// The budget tries to empty the link's queue in drainDuration plus three round trips. Faster overshoots.
@@ -86,8 +88,8 @@ func (r *rateInterval) observe(rate, maxRatio float64, now mono.Time) {
 // congestion is one period of queueing delay.
 type congestion struct {
 	startTime mono.Time
-	// offeredRate and capacity are the total rate that was asked of the link, and the estimate, at startTime.
-	offeredRate, capacity float64
+	// These are the total rate that was asked of the link, its recent peak, and the estimate, at startTime.
+	offeredRate, peakRate, capacity float64
 	// The delivered rate is within steadyRatio in steady, and within severeRatio in noisy.
 	steady, noisy rateInterval
 	// Each congestion lowers the estimate once and the ceiling once: later rates show the budget, and not the link.
@@ -101,7 +103,7 @@ func (c *congestion) observeRate(delivered float64, now mono.Time) {
 }
 
 func (c *congestion) isSevere(usage *Usage) bool {
-	return usage.SustainedDelayNs >= int64(severeDelay) && c.offeredRate > severeOverload*c.noisy.mean
+	return usage.SustainedDelayNs >= int64(severeDelay) && max(c.offeredRate, c.peakRate) > severeOverload*c.noisy.mean
 }
 
 func computeDeliveredRate(usage *Usage) float64 {
@@ -118,6 +120,7 @@ type estimator struct {
 	ceilingTime mono.Time
 	liveRate    float64
 	offeredRate float64
+	peakRate    float64
 	budget      float64
 	updateTime  mono.Time
 	// The last repetitionCount congestions all delivered about their mean, repeatedRate.
@@ -145,6 +148,7 @@ func (e *estimator) update(usage *Usage, now mono.Time) {
 	} else {
 		delay, e.congestion = 0, nil
 		e.offeredRate = e.liveRate + min(e.budget, float64(usage.RequestedRate))
+		e.observePeakRate(usage, elapsed)
 		e.observeShortfall(usage, now)
 		e.growCapacity(usage, elapsed, now)
 	}
@@ -158,6 +162,15 @@ func (e *estimator) update(usage *Usage, now mono.Time) {
 		share = 0
 	}
 	e.budget = max(share*(e.capacity-liveRate)-drainRate, e.capacity*floorShares[usage.Urgency])
+}
+
+// observePeakRate tracks what waiting copies would still request if the link had not slowed. Their windows lower the
+// requests together with the deliveries, which hides an overload from offeredRate.
+func (e *estimator) observePeakRate(usage *Usage, elapsed time.Duration) {
+	if usage.Urgency == 0 {
+		e.peakRate = 0
+	}
+	e.peakRate = max(min(e.peakRate*math.Exp(-elapsed.Seconds()/peakMemory.Seconds()), e.liveRate+e.budget), e.offeredRate)
 }
 
 // observeLiveRate returns the rate that the budget leaves to live traffic. A queue delivers that traffic late and then in
@@ -194,6 +207,7 @@ func (e *estimator) observeShortfall(usage *Usage, now mono.Time) {
 func (e *estimator) beginCongestion(usage *Usage, now mono.Time) {
 	e.congestion, e.shortfall = cmp.Or(e.shortfall, &congestion{capacity: e.capacity}), nil
 	current := e.congestion
+	current.peakRate = e.peakRate
 	current.offeredRate = max(current.offeredRate, e.offeredRate, e.liveRate+min(e.budget, float64(usage.RequestedRate)))
 	current.observeRate(computeDeliveredRate(usage), now)
 	current.startTime = current.steady.startTime
