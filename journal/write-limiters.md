@@ -42,3 +42,11 @@ The hold did pay on one benchmark. `peers -works SET-16 -duration 10s`, CPU µs 
 clients that await their replies, on a saturated node without network delay, for up to 50 ms per write. At 500 writes a second it never starts.
 A fixed hold would cap 100 such clients at a few thousand writes a second, by calculation. A profile without the hold was flat: no single function offered the difference.
 The last commit with the hold is de047ab.
+
+## Turns at the node's window
+
+Shards polled a full window every 25 ms, so a shard whose write had just ended always took the freed capacity first. With 40 shards that each repeat
+one write of 8 KiB at a window for 16, 16 shards completed 68 writes each in 5 s, and 24 none. One write of 256 KiB could also exclude all small ones.
+
+One queue for all would put a quiet shard behind every busy one. Waking only the first waiter would admit one shard per flush. So quiet and busy shards
+each have a queue and their own share, and a release reserves capacity for as many waiters as fit. A turn covers up to 64 KiB, and at least one write.

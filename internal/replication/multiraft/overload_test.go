@@ -3,11 +3,13 @@ package multiraft_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/node/services"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -92,6 +94,44 @@ func TestHotShardDoesNotStarveItsNeighbor(t *testing.T) {
 			// A link carries 760 of the 4,000 writes within the flood's duration.
 			if successCount := int(duration/(2500*time.Microsecond)) - floodErrorCount; flood.command == "SET" && successCount < 700 {
 				t.Errorf("%d writes of the flood succeeded, expected at least 700", successCount)
+			}
+		})
+	}
+}
+
+func TestShardsTakeTurnsAtAFullWriteWindow(t *testing.T) {
+	for name, load := range map[string]struct{ shardCount, valueBytes, lastValueBytes int }{
+		"small writes":              {40, 8 << 10, 8 << 10},
+		"large writes":              {12, 32 << 10, 32 << 10},
+		"large among small writes":  {40, 8 << 10, 32 << 10},
+		"small among larger writes": {4, 256 << 10, 1 << 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := virtualcluster.Start(t, virtualcluster.Options{Configure: func(config *services.Config) { config.MaxWriteWindowBytes = 32 << 10 }})
+			tokyo, successCounts := c.Node("tokyo"), make([]int, load.shardCount)
+			var repeatWrite func(shard int)
+			repeatWrite = func(shard int) {
+				valueBytes := load.valueBytes
+				if shard == load.shardCount-1 {
+					valueBytes = load.lastValueBytes
+				}
+				tokyo.Executor.Submit(c.NewRequest(tokyo, "SET", fmt.Sprintf("{%d}key", shard), strings.Repeat("x", valueBytes)), func(response kv.Response) {
+					if response.Err == nil {
+						successCounts[shard]++
+					}
+					repeatWrite(shard)
+				})
+			}
+			for shard := range load.shardCount {
+				c.MustRun(tokyo, "SET", fmt.Sprintf("{%d}key", shard), "")
+			}
+			for shard := range load.shardCount {
+				repeatWrite(shard)
+			}
+			c.RunFor(5 * time.Second)
+			if t.Log(successCounts); slices.Min(successCounts) < max(slices.Max(successCounts)/5, 1) {
+				t.Error("expected each shard to complete at least a fifth as many writes as any other")
 			}
 		})
 	}

@@ -39,6 +39,9 @@ func (h *Host) markDirty(g *group) {
 	}
 }
 
+// ScheduleProcess implements replica.Host.
+func (h *Host) ScheduleProcess(id shard.ID) { h.markDirty(h.groups[id]) }
+
 // markBackground processes g soon.
 func (h *Host) markBackground(g *group) {
 	s := &h.scheduler

@@ -38,6 +38,8 @@ type core struct {
 	lastActive      mono.Time
 	isRemoved       bool
 
+	// windowTurn is nil unless the replica waits for the node's write window.
+	windowTurn *windowTurn
 	// output is nil while there is none.
 	output *Output
 	wakeAt mono.Time

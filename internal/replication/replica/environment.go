@@ -19,6 +19,8 @@ type Host interface {
 	QueueResync(id shard.ID, node topology.NodeID, priority ResyncPriority)
 	// MeasureApplyStall returns how long the application of the shard's entries has been unable to make progress.
 	MeasureApplyStall(id shard.ID) time.Duration
+	// ScheduleProcess calls Process of the shard's replica after the current event.
+	ScheduleProcess(id shard.ID)
 	// Fail stops the node after the current event.
 	Fail(err error)
 }

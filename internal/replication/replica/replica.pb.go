@@ -7,13 +7,15 @@
 package replica
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
-	raftlog "sunkv/internal/replication/raftlog"
-	shard "sunkv/internal/shard"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+
+	raftlog "sunkv/internal/replication/raftlog"
+	shard "sunkv/internal/shard"
 )
 
 const (

@@ -7,10 +7,12 @@ package replica
 import (
 	binary "encoding/binary"
 	fmt "fmt"
+	io "io"
+
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	io "io"
+
 	raftlog "sunkv/internal/replication/raftlog"
 	shard "sunkv/internal/shard"
 )

@@ -20,7 +20,7 @@ const (
 	maxShardRequestCount = 8192
 	maxShardWriteBytes   = 16 << 20
 	maxNodeWriteBytes    = 256 << 20
-	// A shard with at most this much pending gets a larger window, so that busy shards do not starve it.
+	// A shard with at most this much pending is quiet: see nodeWindow.
 	reservedWriteBytes = 16 << 10
 )
 
@@ -28,8 +28,9 @@ type proposal struct {
 	write    *shard.Write
 	done     func(shard.Outcome, []byte)
 	deadline mono.Time
-	// index is 0 until the write is in the log.
+	// index is 0, and class nil, until the write is in the log.
 	index uint64
+	class *windowClass
 }
 
 // requests holds what clients wait for. It is nil at an idle replica.

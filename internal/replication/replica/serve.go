@@ -95,6 +95,9 @@ func (r *Replica) abandonRequests(firstIndex uint64) {
 }
 
 func (r *Replica) processRequests() {
+	if r.releaseGrantedTurn() > 0 {
+		r.env.window.grantTurns()
+	}
 	q := r.requests
 	if q == nil {
 		return

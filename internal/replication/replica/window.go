@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"sunkv/internal/platform/mono"
 	"sunkv/internal/shard"
 )
 
@@ -16,11 +15,9 @@ const (
 	writeWindowSlack = 100 * time.Millisecond
 	// maxWindowWait ends a write's wait for the window before its sender repeats it.
 	maxWindowWait = 500 * time.Millisecond
-	// All shards of a node together have nodeWriteWindowCount windows, since they use several links. Shards with at
-	// most reservedWriteBytes pending have twice as many.
-	nodeWriteWindowCount   = 2
-	nodeWindowPollInterval = 25 * time.Millisecond
-	entryOverheadBytes     = 64
+	// All shards of a node together have nodeWriteWindowCount windows, since they use several links.
+	nodeWriteWindowCount = 2
+	entryOverheadBytes   = 64
 	// unlimitedWindowBytes is above what a node admits.
 	unlimitedWindowBytes = 2 * maxNodeWriteBytes
 )
@@ -42,25 +39,42 @@ func (q *requests) limitWindow(windowBytes int) int {
 
 // reserveWriteWindow returns how many queued writes fit the shard's window and the node's, and counts them as proposed.
 func (q *requests) reserveWriteWindow(abandonedIndex uint64) (count int) {
-	windowBytes, nodeLimitFactor := q.limitWindow(minWriteWindowBytes), 1
+	w := &q.env.window
+	class := &w.busy
 	if q.writeBytes <= reservedWriteBytes {
-		nodeLimitFactor = 2
+		class = &w.quiet
 	} else if q.state.Index < abandonedIndex {
 		// Entries that outlasted their proposals still load the link, although no window counts them.
 		return 0
 	}
-	if q.env.window.proposedBytes+q.writeBytes+entryOverheadBytes*len(q.queued) > windowBytes {
+	windowBytes := q.limitWindow(minWriteWindowBytes)
+	if w.sumUsedBytes()+q.writeBytes+entryOverheadBytes*len(q.queued) > windowBytes {
 		windowBytes = q.computeWriteWindow()
 	}
-	nodeLimitBytes := nodeLimitFactor * min(nodeWriteWindowCount*windowBytes, q.env.window.readLimit())
-	for ; count < len(q.queued) && q.proposedBytes < windowBytes; count++ {
-		if q.env.window.proposedBytes >= nodeLimitBytes {
-			q.scheduleWakeup(q.env.Now.Add(nodeWindowPollInterval))
+	linkLimitBytes := nodeWriteWindowCount * windowBytes
+	for grantedBytes := q.releaseGrantedTurn(); count < len(q.queued) && q.proposedBytes < windowBytes; count++ {
+		if grantedBytes <= 0 && (len(class.waiting) > 0 || !w.hasCapacity(class, linkLimitBytes)) {
+			q.requestTurn(class, linkLimitBytes, q.queued[count:])
 			break
 		}
-		q.addProposedBytes(q.queued[count].estimateLinkBytes())
+		p := &q.queued[count]
+		p.class = class
+		q.addProposedBytes(class, p.estimateLinkBytes())
+		grantedBytes -= p.estimateLinkBytes()
 	}
+	w.grantTurns()
 	return count
+}
+
+func (q *requests) requestTurn(class *windowClass, linkLimitBytes int, held []proposal) {
+	if q.windowTurn != nil {
+		return
+	}
+	turn := &windowTurn{replica: q.core, class: class, linkLimitBytes: linkLimitBytes}
+	for ; len(held) > 0 && turn.byteCount < maxWindowTurnBytes; held = held[1:] {
+		turn.byteCount += held[0].estimateLinkBytes()
+	}
+	q.windowTurn, class.waiting = turn, append(class.waiting, turn)
 }
 
 // refuseHeldWrites empties the queue once its oldest write has waited too long for the window. Each write depends on
@@ -71,43 +85,17 @@ func (q *requests) refuseHeldWrites() {
 	}
 }
 
-func (q *requests) addProposedBytes(byteCount int) {
+func (q *requests) addProposedBytes(class *windowClass, byteCount int) {
 	q.proposedBytes += byteCount
-	q.env.window.proposedBytes += byteCount
+	class.usedBytes += byteCount
 }
 
 // releaseWriteWindow ends the reservation of p, whose entry was applied or has timed out.
 func (q *requests) releaseWriteWindow(p *proposal) {
-	if w := &q.env.window; w.proposedBytes >= w.readLimit()/2 {
+	if w := &q.env.window; w.sumUsedBytes() >= w.readLimit()/2 {
 		proposedAt := p.deadline.Add(-proposalTimeout)
 		w.adjustLimit(p.estimateLinkBytes(), proposedAt, q.env.Now, q.findLongestRoundTrip())
 	}
-	q.addProposedBytes(-p.estimateLinkBytes())
-}
-
-const (
-	minNodeLimitBytes     = 1 << 20
-	initialNodeLimitBytes = 8 << 20
-	// maxWriteDelay is the time beyond the round trip from which a write shows a queue.
-	maxWriteDelay = 300 * time.Millisecond
-)
-
-// nodeWindow bounds the writes in flight of all shards of a node by the delay that they cause. That covers a disk or
-// a processor that cannot keep up, and a link whose capacity is unknown or wrong.
-type nodeWindow struct {
-	proposedBytes int
-	// limitBytes is 0 until its first adjustment.
-	limitBytes  int
-	decreasedAt mono.Time
-}
-
-func (w *nodeWindow) readLimit() int { return cmp.Or(w.limitBytes, initialNodeLimitBytes) }
-
-// adjustLimit grows the limit by a quarter per round trip without delay, and shrinks it by a third with one.
-func (w *nodeWindow) adjustLimit(byteCount int, proposedAt, now mono.Time, roundTrip time.Duration) {
-	if now.Sub(proposedAt) < roundTrip+maxWriteDelay {
-		w.limitBytes = min(w.readLimit()+byteCount/4, maxNodeWriteBytes)
-	} else if proposedAt >= w.decreasedAt {
-		w.limitBytes, w.decreasedAt = max(w.readLimit()*2/3, minNodeLimitBytes), now
-	}
+	q.addProposedBytes(p.class, -p.estimateLinkBytes())
+	q.env.window.grantTurns()
 }
