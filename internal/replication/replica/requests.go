@@ -67,7 +67,7 @@ func (q *requests) queueWrite(write *shard.Write, done func(shard.Outcome, []byt
 // messages.
 func (q *requests) proposeQueued(l *leadership) (hasProposed bool) {
 	defer q.refuseHeldWrites()
-	count := q.reserveWriteWindow(l.abandonedIndex)
+	count := q.reserveWriteWindow(l)
 	if count == 0 {
 		return false
 	}

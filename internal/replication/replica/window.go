@@ -38,12 +38,13 @@ func (q *requests) limitWindow(windowBytes int) int {
 }
 
 // reserveWriteWindow returns how many queued writes fit the shard's window and the node's, and counts them as proposed.
-func (q *requests) reserveWriteWindow(abandonedIndex uint64) (count int) {
+func (q *requests) reserveWriteWindow(l *leadership) (count int) {
 	w := &q.env.window
 	class := &w.busy
-	if q.writeBytes <= reservedWriteBytes {
+	// A leader without a lease may be unable to commit, and would then hold the share of quiet shards for proposalTimeout.
+	if q.writeBytes <= reservedWriteBytes && l.leases.hasLease() {
 		class = &w.quiet
-	} else if q.state.Index < abandonedIndex {
+	} else if q.state.Index < l.abandonedIndex {
 		// Entries that outlasted their proposals still load the link, although no window counts them.
 		return 0
 	}
