@@ -8,7 +8,7 @@ which holds 26 records, then 1 - 0.99^26 = 23%.
 
 ## Options
 
-Only the last was built. The others were compared by arithmetic.
+The table is arithmetic. The summaries were [measured later](#the-summary-measured).
 
 | Option | Extra writes | Read for 1% scattered changes |
 | --- | --- | --- |
@@ -47,6 +47,21 @@ Wrong guess: that the lookup of a deleted key stops at its deletion. Pebble goes
 
 The index costs an applied write about 1 to 2 µs: 27.4 (21.4 to 28.0) against 28.9 (27.4 to 29.0) µs with one write per batch, and 11.5 (11.3 to 12.7) against
 13.4 (12.1 to 13.4) µs with 16, on a busy machine and with the earlier write buffer.
+
+## The summary, measured
+
+A prototype (21f22e4, `BenchmarkRangeSummary`) changes 10,000 of a million records of 300 bytes, one per batch, and finds them again in a reopened store. Half of the scattered changes are deletions.
+Range boundaries follow from the key's number, which favors the summary: a real one must look them up and split them. The three runs agree within 1.1 points.
+
+| Share of the shard read | Change index | Summary per 26 records | Per 256 |
+| --- | --- | --- | --- |
+| Appended | 1.1% | 1.0% | 1.0% |
+| Scattered, just flushed | 1.2% | 43% | 97% |
+| Scattered, compacted into the lowest level | 13% | 42% | 96% |
+| Bytes per appending batch | 374 | 357 | 357 |
+
+The time per write, 5 to 10 µs on a busy machine, did not tell them apart. I expected 23% from the finer summary, but a range straddles two blocks. Both summaries miss
+the target of a quarter, and save only 17 bytes per write, so the index stays.
 
 ## Migration
 

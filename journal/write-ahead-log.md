@@ -51,7 +51,8 @@ The longest replay, 400,000 single writes that nearly fill a memtable of 256 MiB
 - **The synced position in each record.** A later record proves that an invalid one was durable. Damage to the very last write of a crashed
   process still looks like a torn tail. It is then a rollback, which peers detect.
 - **Checkpoint records,** with the first needed segment and the flushed position. They reveal a missing oldest segment, and tables that went
-  back alone, as after a [damaged manifest](corrupt-manifest.md). An ingestion is covered by the flush 15 s later.
+  back alone, as after a [damaged manifest](corrupt-manifest.md). An ingestion was covered only by a flush 15 s later, and until then a store opened without
+  its tables but with the batches after it. The log now names one ingested key, which the replay must find.
 
 ## Tests
 

@@ -60,6 +60,9 @@ func (b *bulkBatch) add(key []byte, write bulkWrite) {
 		b.others[string(key)], b.sizeBytes = bulkWrite{bytes.Clone(write.value), write.isDeletion}, b.sizeBytes+memoryOverheadBytes
 		return
 	}
+	if write.isDeletion {
+		b.err = cmp.Or(b.err, fmt.Errorf("a bulk batch deletes the record %x", key))
+	}
 	if b.lastKey = append(b.lastKey[:0], key...); b.firstKey == nil {
 		b.firstKey = bytes.Clone(key)
 	}
@@ -120,16 +123,34 @@ func (b *bulkBatch) ingestTables() error {
 	e := b.engine
 	// A crash must not keep an ingestion without the batches before it.
 	e.writeLog(e.log.End(), true)
-	defer e.reclaimer.scheduleFlush()
 	var statistics pebble.IngestOperationStats
 	err := e.cache.commitRanges([]keyRange{{b.firstKey, computeSuccessor(b.lastKey)}}, func() (err error) {
 		statistics, err = e.db.IngestWithStats(context.Background(), b.paths)
 		return err
 	})
-	if err != nil || statistics.MemtableOverlappingFiles == 0 {
+	if err == nil && statistics.MemtableOverlappingFiles > 0 {
+		err = e.db.Flush() // The tables are queued behind a memtable, and only Pebble's own log would make that durable.
+	}
+	if err != nil || b.lastKey == nil {
 		return err
 	}
-	return e.db.Flush() // The tables are queued behind a memtable, and only Pebble's own log would make that durable.
+	witness := e.newBatch(false)
+	witness.err = witness.batch.LogData(b.lastKey, nil)
+	return witness.Commit(false)
+}
+
+// checkIngestion fails if batch is the one that follows an ingestion in the log, and the record that it names is absent.
+// Pebble takes a damaged record for the end of its manifest, and later batches would describe the lost tables as present.
+func (e *pebbleEngine) checkIngestion(batch *pebble.Batch) error {
+	reader := batch.Reader()
+	kind, key, _, ok, err := reader.Next()
+	if !ok || kind != pebble.InternalKeyKindLogData {
+		return classifyError(err)
+	}
+	if _, found, err := e.pebbleReader.Get(key, nil); found || err != nil {
+		return err
+	}
+	return fmt.Errorf("%w: its tables lack an ingestion that its write-ahead log follows", storage.ErrCorruptStore)
 }
 
 func (b *bulkBatch) Discard() {

@@ -2,7 +2,9 @@ package pebblestore
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"testing"
@@ -126,4 +128,19 @@ func TestIdleStoreFreesTheDeletedHalfOfASplitTable(t *testing.T) {
 		contents, isComplete := readFiles(t, fileSystem)
 		return isComplete && len(contents) < minGarbageLimitBytes
 	})
+}
+
+func TestLogAfterALostIngestionIsRefused(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	engine := openTestStore(t, "store", fileSystem)
+	before := fileSystem.CrashClone(vfs.CrashCloneCfg{})
+	ingestRecords(t, engine, 1, 0, 20, 30)
+	put(t, engine, "installed", "value", true)
+	check(t, engine.Close())
+	mixed := mixDirectories(t, fileSystem, before)
+	for range 2 {
+		if _, err := Open("store", Options{FileSystem: mixed, Logger: slog.New(slog.DiscardHandler)}); !errors.Is(err, storage.ErrCorruptStore) {
+			t.Fatalf("Open returned %v: expected storage.ErrCorruptStore", err)
+		}
+	}
 }

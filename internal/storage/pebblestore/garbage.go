@@ -48,8 +48,6 @@ func (r *reclaimer) freeSpace(ctx context.Context) error {
 	// A flush schedules a round, by which Pebble has estimated the garbage of the new tables.
 	if max(r.unflushedDeletedBytes.Load(), engine.trimmer.countFlushedBytes()) > limitBytes {
 		return FlushLog(engine)
-	} else if r.isFlushDue.Swap(false) {
-		return errors.Join(engine.newBatch(false).Commit(false), engine.db.Flush())
 	}
 	totalBytes := metrics.Table.Garbage.PointDeletionsBytesEstimate + metrics.Table.Garbage.RangeDeletionsBytesEstimate +
 		metrics.Table.BackingTableSize - min(metrics.VirtualSize(), metrics.Table.BackingTableSize)

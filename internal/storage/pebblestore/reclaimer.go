@@ -22,20 +22,12 @@ type reclaimer struct {
 
 	// unflushedDeletedBytes is the size of the values that were deleted since a flush last began.
 	unflushedDeletedBytes atomic.Uint64
-	isFlushDue            atomic.Bool
 	purges                purgeRequests
 	slowScans             slowScans
 }
 
 func newReclaimer() *reclaimer {
 	return &reclaimer{backgroundTask: newBackgroundTask()}
-}
-
-// scheduleFlush follows an ingestion. A damaged manifest could otherwise lose it unnoticed, since a checkpoint reveals only
-// lost flushes.
-func (r *reclaimer) scheduleFlush() {
-	r.isFlushDue.Store(true)
-	r.scheduleRound()
 }
 
 // start runs a round at delay after each call of scheduleRound. A round that fails is reported to onError, and repeated.

@@ -87,6 +87,9 @@ func (e *pebbleEngine) replayLog(flushed wal.Position) error {
 		if err := batch.SetRepr(slices.Clone(writes)); err != nil {
 			return classifyError(err)
 		}
+		if err := e.checkIngestion(batch); err != nil {
+			return err
+		}
 		return applyWrites(batch, end)
 	})
 	for segment := flushed.Segment(); segment <= e.log.End().Segment(); segment++ {
