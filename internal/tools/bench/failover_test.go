@@ -62,3 +62,20 @@ func TestLastElectionDoesNotDependOnTheSampleTime(t *testing.T) {
 		}
 	}
 }
+
+func TestReportCountsFailedReadsAfterAReturn(t *testing.T) {
+	// An hour lasts 10 s. The last 100 reads are spread over the 10 s after the second outage.
+	w := loadTestWorkload(t, 240, mixedDemand, "2027-02-01T12:00:00Z,kill,middle,10,0\n2027-02-02T00:00:00Z,kill,west,10,0\n")
+	report := computeReport(t, w, func(history.Kind, string) (time.Duration, error) { return 0, errors.New("link is full") })
+	if len(report.Returns) != 1 {
+		t.Fatalf("the returns are %+v, expected only that of west", report.Returns)
+	}
+	returned, lateCount := report.Returns[0], int64(0)
+	for _, second := range returned.Seconds[5:] {
+		lateCount += second.FailedReadCount
+	}
+	if expected := (ErrorGroup{"link is full", lateCount, 100 - lateCount}); returned.Target != "west" || lateCount < 30 || lateCount > 70 ||
+		returned.LateFailedReadCount != lateCount || returned.Errors[0] != expected || returned.LastFailedReadMs/1000 != 9 {
+		t.Errorf("the return is %+v, expected about 50 late reads, the last in the tenth second, and the errors %+v", returned, expected)
+	}
+}

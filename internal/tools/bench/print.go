@@ -92,6 +92,7 @@ func (r *Report) Print(output io.Writer) error {
 		fmt.Fprintf(table, "%s\t%s\t%.1f s\t%d\n", span.Shard, span.WriterRegion, span.StartSeconds, span.DurationMs)
 	}
 	r.printFailovers(table)
+	r.printReturns(table)
 	r.printErrors(table)
 	r.printMissingLoad(table)
 	r.printLagWarning(table)

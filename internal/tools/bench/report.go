@@ -127,6 +127,7 @@ type Report struct {
 	// BeforeOutages covers the measured requests that had their reply or their timeout before the first outage.
 	BeforeOutages *Metrics   `json:"before_outages,omitempty"`
 	Failovers     []Failover `json:"failovers,omitempty"`
+	Returns       []Return   `json:"returns,omitempty"`
 	// Shares describes each load process. No metric includes MissingShares, which left no record.
 	Shares        []ShareSummary `json:"shares"`
 	MissingShares []string       `json:"missing_shares,omitempty"`
@@ -249,6 +250,7 @@ func buildReport(w *Workload, observed *clusterRecord, loads []*loadRecord) *Rep
 	if len(w.listOutages(nil)) > 0 {
 		report.BeforeOutages = new(computeMetrics(&merged.BeforeOutages, observed.BeforeOutages))
 		report.Failovers = listFailovers(w, observed, merged.Seconds)
+		report.Returns = listReturns(w.listOutages(observed.FaultDelays), merged)
 	}
 	report.StagingImpact = computeStagingImpact(merged.SingleRegionWrites, observed.StagingSeconds)
 	report.addBreakdowns(w, merged)
@@ -260,19 +262,24 @@ func (r *Report) addBreakdowns(w *Workload, merged *tally) {
 	for index, counts := range merged.Series {
 		r.Series = append(r.Series, SeriesPoint{w.ReplayStart.Add(time.Duration(index) * seriesStep), counts.selectReadCounts()})
 	}
-	r.SlowReadCauses, r.Errors = []SlowReadCause{}, []ErrorGroup{}
+	r.SlowReadCauses, r.Errors = []SlowReadCause{}, listErrorGroups(merged.Errors)
 	for cause, counts := range merged.SlowReadCauses {
 		r.SlowReadCauses = append(r.SlowReadCauses, SlowReadCause{cause, counts[slowReadCounter], counts[slowArrivalReadCounter]})
 	}
 	slices.SortFunc(r.SlowReadCauses, func(a, b SlowReadCause) int {
 		return cmp.Or(cmp.Compare(b.SlowReadCount, a.SlowReadCount), cmp.Compare(a.Cause, b.Cause))
 	})
-	for text, counts := range merged.Errors {
-		r.Errors = append(r.Errors, ErrorGroup{text, counts[errorCounter], counts[faultedCounter]})
+}
+
+func listErrorGroups(countsByText map[string]*counters) []ErrorGroup {
+	groups := []ErrorGroup{}
+	for text, counts := range countsByText {
+		groups = append(groups, ErrorGroup{text, counts[errorCounter], counts[faultedCounter]})
 	}
-	slices.SortFunc(r.Errors, func(a, b ErrorGroup) int {
+	slices.SortFunc(groups, func(a, b ErrorGroup) int {
 		return cmp.Or(cmp.Compare(b.ErrorCount, a.ErrorCount), cmp.Compare(b.FaultedCount, a.FaultedCount), cmp.Compare(a.Text, b.Text))
 	})
+	return groups
 }
 
 func (r *Report) addUnavailability(w *Workload, observed *clusterRecord, loads []*loadRecord) {

@@ -100,6 +100,8 @@ type tally struct {
 	BeforeOutages dayTally
 	// Seconds holds each second of each failover.
 	Seconds map[failoverSecondID]*RequestSummary
+	// Returns is indexed like the outages.
+	Returns map[int]*returnTally
 	// Series covers the warm-up too.
 	Series []counters
 	// SlowReadCauses has the slow read counters of each cause, and Errors the error and faulted counters of each text.
@@ -112,7 +114,7 @@ func newTally(w *Workload) *tally {
 	return &tally{
 		Days: make([]dayTally, w.newDayClock().count), Series: make([]counters, w.newPeriodClock(w.ReplayStart, seriesStep).count),
 		SlowReadCauses: map[string]*counters{}, Errors: map[string]*counters{}, Seconds: map[failoverSecondID]*RequestSummary{},
-		SingleRegionWrites: map[writeBucket]int64{},
+		SingleRegionWrites: map[writeBucket]int64{}, Returns: map[int]*returnTally{},
 	}
 }
 
@@ -130,6 +132,9 @@ func (t *tally) merge(other *tally) {
 	t.BeforeOutages.merge(&other.BeforeOutages)
 	for id, summary := range other.Seconds {
 		findOrAdd(t.Seconds, id).merge(summary)
+	}
+	for index, returned := range other.Returns {
+		t.ensureReturn(index).merge(returned)
 	}
 	for index := range t.Series {
 		t.Series[index].merge(&other.Series[index])
@@ -209,6 +214,7 @@ func (g *generator) tallySamples() *tally {
 		counts := current.count()
 		result.Series[steps.findPeriod(current.scheduled)].merge(&counts)
 		result.addFailoverSample(g.outages, current)
+		result.addReturnSample(g.outages, current)
 		if !current.isMeasured {
 			continue
 		}
