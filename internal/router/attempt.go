@@ -7,6 +7,7 @@ import (
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/liveness"
 	"sunkv/internal/shard"
 )
 
@@ -133,6 +134,9 @@ func (r *Router) receiveReply(message peer.Message) {
 	state, outcome := sent.op.state, shard.Outcome(reply.Outcome)
 	if sent.window != nil && outcome == shard.OutcomeDone {
 		sent.window.observeReply(state, len(message.Payload))
+	}
+	if sent.window != nil && sent.nextHop != sent.target && outcome == shard.OutcomeOverloaded {
+		sent.window.relayRetryAt = r.loop.Now().Add(liveness.HeartbeatInterval)
 	}
 	state.route.AppliedIndex = max(state.route.AppliedIndex, reply.AppliedIndex)
 	if reply.Route != nil {

@@ -71,7 +71,7 @@ type Stats struct {
 	ForwardedWriteCount uint64
 	// RetryCount counts the attempts after the first of each request.
 	RetryCount uint64
-	// RelayCount counts the attempts that were sent through another node, because the leader was unreachable.
+	// RelayCount counts the attempts that were sent through another node, because the direct link was broken or full.
 	RelayCount uint64
 	// OverloadCount counts the requests that a shard's, this node's or a link's limit refused on the event loop.
 	OverloadCount uint64

@@ -74,6 +74,9 @@ func (s *server) receiveAttempt(message peer.Message) {
 	}
 	done := func(outcome shard.Outcome, result []byte) { s.sendReply(address, outcome, result) }
 	switch {
+	case received.RelayTo != 0 && received.Read != nil && s.router.isRelayCongested(topology.NodeID(received.RelayTo)):
+		address.shardID = 0
+		s.sendReply(address, shard.OutcomeOverloaded, nil)
 	case received.RelayTo != 0:
 		if !s.relayAttempt(&received, message) {
 			// Without a route, the reply makes the sender search again.
@@ -128,7 +131,9 @@ func (s *server) sendReply(address replyAddress, outcome shard.Outcome, result [
 func (s *server) relayAttempt(received *Attempt, message peer.Message) bool {
 	target := topology.NodeID(received.RelayTo)
 	received.RelayTo, received.OriginNode, received.OriginBoot = 0, uint64(message.From), uint64(message.FromBoot)
-	return s.router.config.Liveness.IsResponsive(target) && s.router.config.Network.Send(target, message.Class, kindAttempt, peer.Marshal(received))
+	// The relay of a read may share no shard, and so no heartbeats, with its target.
+	isReachable := s.router.config.Liveness.IsResponsive(target) || received.Read != nil && !s.router.isKnownSilent(target)
+	return isReachable && s.router.config.Network.Send(target, message.Class, kindAttempt, peer.Marshal(received))
 }
 
 func (s *server) relayReply(reply *Reply, class peer.Class) {

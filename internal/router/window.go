@@ -17,6 +17,8 @@ const (
 	// overload, in which waiting adds latency and no throughput. A failover or a return ends sooner.
 	burstReadCount   = 512
 	maxBurstDuration = 5 * time.Second
+	// Below minWindowRoundTrip, the time that a read spends in the two nodes dominates.
+	minWindowRoundTrip = 20 * time.Millisecond
 	// readLinkShare is the share of a link's bandwidth-delay product that forwarded reads may occupy.
 	readLinkShare = 0.75
 	// congestionDelay is the rise of a heartbeat's round trip that shows a queue on the link.
@@ -49,6 +51,8 @@ type readWindow struct {
 	// quietBytes is what quiet has sent since the last attempt of busy.
 	quietBytes int
 	isDraining bool
+	// No excess read is relayed through the region before relayRetryAt.
+	relayRetryAt mono.Time
 }
 
 type readQueue struct {
@@ -68,8 +72,12 @@ func (w *readWindow) takeWaiting() *attempt {
 	} else {
 		w.quietBytes += w.estimateBytes(w.quiet.attempts[0].op)
 	}
-	next := queue.attempts[0]
-	queue.attempts[0], queue.attempts = nil, queue.attempts[1:]
+	return queue.takeOldest()
+}
+
+func (q *readQueue) takeOldest() *attempt {
+	next := q.attempts[0]
+	q.attempts[0], q.attempts = nil, q.attempts[1:]
 	next.op.state.waitingReadCount--
 	return next
 }
@@ -90,14 +98,12 @@ func (w *readWindow) estimateBytes(op *operation) int {
 
 // computeMaxWindowBytes returns what the configured capacity of the link to region allows.
 func (r *Router) computeMaxWindowBytes(region string) int {
-	// Below minRoundTrip, the time that a read spends in the two nodes dominates.
-	const minRoundTrip = 20 * time.Millisecond
 	clusterView := r.config.Topology
 	mbitS := clusterView.Settings().LinkMbitS
 	if mbitS <= 0 {
 		return maxWindowBytes
 	}
-	roundTrip := max(clusterView.RoundTrip(clusterView.Self().Region, region), minRoundTrip)
+	roundTrip := max(clusterView.RoundTrip(clusterView.Self().Region, region), minWindowRoundTrip)
 	return int(min(max(readLinkShare*mbitS*1e6/8*roundTrip.Seconds(), minWindowBytes), maxWindowBytes))
 }
 
@@ -183,7 +189,8 @@ func (r *Router) enterWindow(window *readWindow, sent *attempt) {
 	}
 	waitingBytes := len(queue.attempts) * window.estimateBytes(sent.op)
 	isFull := len(queue.attempts) >= burstReadCount && waitingBytes >= 2*window.limitBytes
-	if isFull || now.Sub(queue.waitingSince) >= maxBurstDuration && waitingBytes >= window.limitBytes/2 {
+	isFull = isFull || now.Sub(queue.waitingSince) >= maxBurstDuration && waitingBytes >= window.limitBytes/2
+	if isFull && (queue == &window.busy || !r.relayOldestRead(window, true)) {
 		r.stats.OverloadCount++
 		r.finish(sent.op, kv.Response{Err: errLinkOverloaded})
 		return
@@ -199,7 +206,7 @@ func (r *Router) releaseWindow(window *readWindow, byteCount int) {
 }
 
 func (r *Router) scheduleDrain(window *readWindow) {
-	if !window.isDraining && window.countWaiting() > 0 && window.inFlightBytes < window.limitBytes {
+	if !window.isDraining && window.countWaiting() > 0 {
 		window.isDraining = true
 		r.loop.Defer(func() { r.drainWindow(window) })
 	}
@@ -209,18 +216,25 @@ func (r *Router) drainWindow(window *readWindow) {
 	window.isDraining = false
 	for window.countWaiting() > 0 && window.inFlightBytes < window.limitBytes {
 		sent := window.takeWaiting()
-		op := sent.op
-		switch local, _ := r.findLocalStatus(op.state); {
-		case op.isFinished || op.isWrite:
-		case !op.wasSent && local.HasLease && local.Config.Id == op.state.route.GetShardId():
-			// The lease has arrived while the read was waiting.
-			r.sendRead(op, path{target: r.self, nextHop: r.self})
-		case op.state.route != nil && r.config.Liveness.SilentFor(sent.nextHop) == 0 && r.forwardRead(sent):
-			sent.window, sent.windowBytes = window, window.estimateBytes(op)
-			window.inFlightBytes += sent.windowBytes
-		default:
-			op.wasSent, op.current = true, sent
-			r.retryRead(op)
-		}
+		r.sendWaitingRead(sent, window, window.estimateBytes(sent.op))
+	}
+	for r.relayOldestRead(window, false) {
+	}
+}
+
+// sendWaitingRead charges byteCount to window if the read is still to be forwarded.
+func (r *Router) sendWaitingRead(sent *attempt, window *readWindow, byteCount int) {
+	op := sent.op
+	switch local, _ := r.findLocalStatus(op.state); {
+	case op.isFinished || op.isWrite:
+	case !op.wasSent && local.HasLease && local.Config.Id == op.state.route.GetShardId():
+		// The lease has arrived while the read was waiting.
+		r.sendRead(op, path{target: r.self, nextHop: r.self})
+	case op.state.route != nil && r.config.Liveness.SilentFor(sent.nextHop) == 0 && r.forwardRead(sent):
+		sent.window, sent.windowBytes = window, byteCount
+		window.inFlightBytes += sent.windowBytes
+	default:
+		op.wasSent, op.current = true, sent
+		r.retryRead(op)
 	}
 }

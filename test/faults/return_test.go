@@ -25,6 +25,8 @@ const (
 	peakValueBytes  = 300
 	peakTickCount   = 100
 	returningRegion = "frankfurt"
+	// One in peakPageLength reads returns that many values.
+	peakPageLength = 10
 	// neighborRegion leads the shards of returningRegion while that is down, and has voters of its own shards there.
 	neighborRegion = "virginia"
 )
@@ -87,6 +89,11 @@ func (l *peakLoad) sendWrite(shard *peakShard) {
 
 func (l *peakLoad) sendRead(shard *peakShard) {
 	minReply := fmt.Sprintf("$%d\r\n%08d", peakValueBytes, shard.durableVersion)
+	words := []string{"GET", "{" + shard.name + "}key"}
+	if l.readCount%peakPageLength == 0 {
+		words = append([]string{"MGET"}, slices.Repeat(words[1:], peakPageLength)...)
+		minReply = fmt.Sprintf("*%d\r\n", peakPageLength) + minReply
+	}
 	checkResponse := func(response kv.Response) {
 		if response.Err != nil && !errors.Is(response.Err, kv.ErrUnavailable) || response.Err == nil && string(response.Result) < minReply {
 			l.t.Fatalf("read of shard %s returned %.16q and error %v, expected a retryable error or at least %q", shard.name, response.Result, response.Err, minReply)
@@ -96,7 +103,7 @@ func (l *peakLoad) sendRead(shard *peakShard) {
 		}
 	}
 	l.readCount++
-	request := l.NewRequest(shard.node, "GET", "{"+shard.name+"}key")
+	request := l.NewRequest(shard.node, words...)
 	if result, isLocal := shard.node.Executor.TryRead(request, nil); isLocal {
 		l.localReadCount++
 		checkResponse(kv.Response{Result: result})
@@ -202,11 +209,10 @@ func TestMachineReturnsAtPeak(t *testing.T) {
 		localShare, maxBacklog := load.runSeconds(9)
 		expectAtMost(t, "longest backlog of the link after the "+event, maxBacklog, liveness.SilenceTimeout)
 		expectAtMost(t, "forwarded reads 10 s after the "+event+", as a share of one machine's", (1-localShare)*float64(nodeCount), 0.2)
-		expectAtMost(t, "refused reads in the tenth second after the "+event, load.refusedReadCount, 0)
 		return max(load.lastRefusalAt-startedAt, 0)
 	}
 	failed.Crash()
-	t.Logf("last refused read after the failure: %v", observe("failure"))
+	expectAtMost(t, "last refused read after the failure", observe("failure"), maxOutage)
 	c.Restart(failed)
 	expectAtMost(t, "last refused read after the restart", observe("restart"), maxOutage)
 }

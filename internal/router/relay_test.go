@@ -1,0 +1,47 @@
+package router
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+)
+
+// floodShards reads 1,000 bytes of each of 400 shards in turn at node 5, and returns the calls after the first 3 s.
+func floodShards(f *fixture, readsPerMillisecond int) (calls []*call, maxBacklog time.Duration) {
+	const shardCount, warmUpMs, durationMs = 400, 3000, 12_000
+	f.settings.LinkMbitS = 7
+	for index := range shardCount {
+		f.addShard(strconv.Itoa(index)).resultBytes = 1000
+		f.requireSuccess(f.submitRead(5, strconv.Itoa(index)))
+	}
+	for index := range durationMs * readsPerMillisecond {
+		calls = append(calls, f.submitRead(5, strconv.Itoa(index%shardCount)))
+		f.world.RunFor(time.Millisecond / time.Duration(readsPerMillisecond))
+		for _, region := range []string{"b", "c", "d"} {
+			maxBacklog = max(maxBacklog, f.world.LinkBacklog("a", region), f.world.LinkBacklog(region, "e"))
+		}
+	}
+	return calls[warmUpMs*readsPerMillisecond:], maxBacklog
+}
+
+func TestExcessReadsAreRelayedThroughOtherRegions(t *testing.T) {
+	f := newFixture(t, 7)
+	// 2,000 reads a second need 16 Mbit/s.
+	calls, maxBacklog := floodShards(f, 2)
+	if f.requireSuccess(calls...); maxBacklog > 300*time.Millisecond {
+		t.Fatalf("the longest backlog of a relay's link is %v, expected at most 300 ms", maxBacklog)
+	}
+}
+
+func TestRelayedReadsEndNoNodeLeaseOnASlowLink(t *testing.T) {
+	f := newFixture(t, 7)
+	f.world.SetLinkRate("a", "c", 2)
+	calls, maxBacklog := floodShards(f, 6)
+	f.waitForCalls(calls...)
+	servedCount := len(slices.DeleteFunc(calls, func(read *call) bool { return read.Err != nil }))
+	t.Logf("%d reads were served, with a backlog of %v", servedCount, maxBacklog)
+	if expiredCount := f.routers[1].config.Liveness.ExpiredPromiseCount(); expiredCount > 0 || servedCount < 9*1500 {
+		t.Fatalf("%d node leases expired, expected none, and at least 1,500 reads a second", expiredCount)
+	}
+}
