@@ -78,7 +78,8 @@ func (s *Service) isUsableSource(t *transfer, member *shard.Member) bool {
 		return false
 	}
 	failure := t.failures.find(member.Node())
-	return failure == nil || s.config.Loop.Now() >= failure.retryTime
+	// If the sources that might have the tombstones have fallen silent since, a second refusal starts the full copy.
+	return failure == nil || s.config.Loop.Now() >= failure.retryTime || failure.lacksTombstones && !s.hasUntriedSource(t)
 }
 
 // handleRefusal ends a stream that its source refused, and restarts a copy that no source can continue.
