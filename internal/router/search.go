@@ -43,6 +43,9 @@ type search struct {
 	// firstConfig is the catalog's record, from a lookup until a leader is found.
 	firstConfig      *shard.Config
 	isCatalogPending bool
+	// silentNodes holds the candidates that the last round skipped. One that responds again is probed at once, without
+	// waiting for that round or for the catalog.
+	silentNodes []topology.NodeID
 	// isAbsent records that the last lookup found no shard, so that probes would be in vain. It proves nothing.
 	isAbsent bool
 }
@@ -59,10 +62,13 @@ func (r *Router) continueSearch(state *shardState) {
 	if state.isSystem && state.route == nil {
 		r.consultCatalog(state)
 	}
+	hasReturnedNode := slices.ContainsFunc(search.silentNodes, r.config.Liveness.IsResponsive)
 	switch {
 	case search.isAbsent:
 		r.consultCatalog(state)
-	case search.activeRound != nil, search.isCatalogPending && state.route == nil:
+	case search.activeRound != nil && hasReturnedNode:
+		r.sendProbes(state, search.activeRound, search.silentNodes)
+	case search.activeRound != nil, search.isCatalogPending && state.route == nil && !hasReturnedNode:
 	case now < search.nextRoundAt:
 		r.scheduleCheck(state, search.nextRoundAt)
 	default:
@@ -73,7 +79,7 @@ func (r *Router) continueSearch(state *shardState) {
 	}
 }
 
-// listCandidates returns the nodes that a round asks.
+// listCandidates returns the nodes that a round asks, unless they are silent.
 func (r *Router) listCandidates(state *shardState, isWide bool) []topology.NodeID {
 	clusterView := r.config.Topology
 	nodes := []topology.NodeID{state.route.leaderNode()}
@@ -95,7 +101,7 @@ func (r *Router) listCandidates(state *shardState, isWide bool) []topology.NodeI
 		nodes = append(nodes, r.sampleNodes()...)
 	}
 	slices.Sort(nodes)
-	return slices.DeleteFunc(slices.Compact(nodes), func(node topology.NodeID) bool { return node == 0 || r.isKnownSilent(node) })
+	return slices.DeleteFunc(slices.Compact(nodes), func(node topology.NodeID) bool { return node == 0 })
 }
 
 // nodeSample is a run of sampledNodeCount entries of Topology.Nodes.
@@ -119,12 +125,26 @@ func (r *Router) startRound(state *shardState) {
 	search := &state.search
 	current := &round{startedAt: r.loop.Now(), isWide: state.route == nil || search.failedRoundCount > 0}
 	search.activeRound, search.nextRoundAt = current, current.startedAt.Add(roundInterval)
+	r.sendProbes(state, current, r.listCandidates(state, current.isWide))
+	if current.pendingCount == 0 {
+		r.finishRound(state, current)
+	}
+}
+
+// sendProbes adds nodes to the round current, except for the silent ones, which replace search.silentNodes.
+func (r *Router) sendProbes(state *shardState, current *round, nodes []topology.NodeID) {
+	search := &state.search
 	probe := &Probe{Name: []byte(state.name), MinTerm: state.route.GetTerm() + 1}
 	if state.route.GetGeneration() == 1 {
 		probe.FirstConfig = search.firstConfig
 	}
 	payload := peer.Marshal(probe)
-	for _, node := range r.listCandidates(state, current.isWide) {
+	search.silentNodes = nil
+	for _, node := range nodes {
+		if r.isKnownSilent(node) {
+			search.silentNodes = append(search.silentNodes, node)
+			continue
+		}
 		current.pendingCount++
 		r.probes.Call(node, peer.ClassReplication, payload, r.estimateRoundTrip(node)+probeTimeout, func(reply []byte, err error) {
 			route := &Route{}
@@ -142,9 +162,6 @@ func (r *Router) startRound(state *shardState) {
 				r.finishRound(state, current)
 			}
 		})
-	}
-	if current.pendingCount == 0 {
-		r.finishRound(state, current)
 	}
 }
 
@@ -185,7 +202,7 @@ func (r *Router) finishRound(state *shardState, finished *round) {
 	r.markDirty(state)
 	local, _ := r.findLocalStatus(state)
 	if r.findLeaderPath(state, local).target != 0 || state.usage.count == 0 {
-		search.failedRoundCount = 0
+		search.failedRoundCount, search.silentNodes = 0, nil
 		return
 	}
 	search.failedRoundCount++
