@@ -305,6 +305,7 @@ func (s *sender) handleDeadline() error {
 		return fmt.Errorf("%d bytes were not acknowledged in time", s.unackedBytes)
 	}
 	s.isInGrace = true
-	s.setReadDeadline(time.Now().Add(ackGrace))
+	// If this process was stopped, the acceptor may have been stopped too, and needs a round trip to acknowledge.
+	s.setReadDeadline(time.Now().Add(ackGrace + min(time.Since(s.deadline), baseAckTimeout)))
 	return nil
 }

@@ -63,6 +63,8 @@ type peerState struct {
 	lastNeeded   mono.Time
 	firstContact mono.Time
 	lastResponse mono.Time
+	// silenceStart is lastResponse, or the end of this node's first pause since then.
+	silenceStart mono.Time
 	isResponsive bool
 	isDiskLow    bool
 	roundTrip    time.Duration
@@ -81,6 +83,17 @@ func (s *peerState) isNeeded(now mono.Time) bool {
 	return s.watchCount > 0 || now.Sub(s.lastNeeded) < unwatchedLifetime
 }
 
+// recordRoundTrip takes the round trip of a heartbeat whose response the peer held for heldDuration.
+func (s *peerState) recordRoundTrip(roundTrip, heldDuration time.Duration) {
+	if s.roundTrip = roundTrip; heldDuration > 0 { // The peer's clock may be faster than this node's.
+		s.roundTrip = max(roundTrip-heldDuration, time.Microsecond)
+	}
+	if s.baseRoundTrip == 0 {
+		s.baseRoundTrip = min(s.roundTrip, SilenceTimeout)
+	}
+	s.baseRoundTrip = min(s.roundTrip, s.baseRoundTrip+time.Millisecond)
+}
+
 // Monitor tracks a node's peers. Except for ClusterTime and NoteApplyProgress, its methods must be called on the event loop.
 type Monitor struct {
 	config    Config
@@ -97,13 +110,13 @@ type Monitor struct {
 	// applyProgressAt is when the apply worker last got a job or applied a write, or 0 while it has no job.
 	applyProgressAt     atomic.Int64
 	expiredPromiseCount uint64
-	// observedAt is when the monitor last checked for a pause.
-	observedAt        mono.Time
-	heartbeatTimer    eventloop.Timer
-	expiryTimer       eventloop.Timer
-	nextExpiry        mono.Time
-	roundTripHandlers []func(topology.NodeID, time.Duration)
-	replyHandler      func(topology.NodeID)
+	// observedAt is when the monitor last checked for a pause, and resumedAt when it last found one.
+	observedAt, resumedAt mono.Time
+	heartbeatTimer        eventloop.Timer
+	expiryTimer           eventloop.Timer
+	nextExpiry            mono.Time
+	roundTripHandlers     []func(topology.NodeID, time.Duration)
+	replyHandler          func(topology.NodeID)
 	// idleAt is when this node starts to pair its heartbeats.
 	idleAt mono.Time
 }
@@ -307,14 +320,14 @@ func (m *Monitor) receiveResponse(message peer.Message) {
 		return
 	}
 	sendTime := mono.Time(response.SendTime)
-	state.lastResponse, state.answeredAt, state.roundTrip = now, sendTime, now.Sub(sendTime)
-	if held := time.Duration(response.HeldNanoseconds); held > 0 { // The peer's clock may be faster than this node's.
-		state.roundTrip = max(state.roundTrip-held, time.Microsecond)
+	if sendTime < state.answeredAt {
+		return // An overtaken response must not revive a peer that has failed since.
 	}
-	if state.baseRoundTrip == 0 {
-		state.baseRoundTrip = min(state.roundTrip, SilenceTimeout)
+	// A round trip across this node's own pause would be taken for congestion.
+	if sendTime >= m.FindPauseEnd(now) || state.roundTrip == 0 {
+		state.recordRoundTrip(now.Sub(sendTime), time.Duration(response.HeldNanoseconds))
 	}
-	state.baseRoundTrip = min(state.roundTrip, state.baseRoundTrip+time.Millisecond)
+	state.lastResponse, state.silenceStart, state.answeredAt = now, now, sendTime
 	m.observeClocks(state, &response, now)
 	m.scheduleExpiry(now.Add(SilenceTimeout))
 	isChanged := response.Epoch != 0 && m.extendHeldLease(state, response.Epoch, sendTime, now)
@@ -345,7 +358,7 @@ func (m *Monitor) checkExpiries() {
 	for _, state := range slices.Clone(m.peerOrder) {
 		isChanged := m.expireNodeLeases(state, now)
 		isChanged = m.expireHeldLeases(state, now) || isChanged
-		if silentAt := state.lastResponse.Add(SilenceTimeout); state.isResponsive && now >= silentAt {
+		if silentAt := state.silenceStart.Add(SilenceTimeout); state.isResponsive && now >= silentAt {
 			state.isResponsive, isChanged = false, true
 		} else if state.isResponsive {
 			m.scheduleExpiry(silentAt)

@@ -73,3 +73,23 @@ func TestPauseIsNoApplyStall(t *testing.T) {
 		t.Errorf("a job without progress for %v after the pause is no stall", SilenceTimeout)
 	}
 }
+
+func TestOvertakenResponseDoesNotReviveCrashedPeer(t *testing.T) {
+	world := virtualtime.NewWorld(virtualtime.Config{})
+	_, monitor := startMonitor(world, 1, 2)
+	peerNode, _ := startMonitor(world, 2, 1)
+	var firstResponse *virtualtime.Packet
+	world.SetFilter(func(packet *virtualtime.Packet) bool {
+		if firstResponse == nil && packet.From == 2 && packet.Kind == kindHeartbeatResponse {
+			firstResponse = packet
+		}
+		return true
+	})
+	world.RunFor(time.Second)
+	peerNode.Crash()
+	world.RunFor(time.Second)
+	world.Deliver(firstResponse)
+	if world.RunFor(time.Millisecond); monitor.IsResponsive(2) {
+		t.Error("a response that later ones had overtaken made the crashed peer responsive")
+	}
+}

@@ -9,6 +9,7 @@ import (
 
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/replication/lease"
+	"sunkv/internal/replication/liveness"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
@@ -202,7 +203,9 @@ func (l *leadership) processFollower(peer *peerState) {
 	// An acknowledgement that a holder limits may have been replaced by one that was lost.
 	isAcked := f.ack.Index == l.lastIndex && max(f.stepped, l.commit) == l.lastIndex
 	hasGrant := func() bool { return l.leases.holder.HasVoteGrant(l.leases, peer.Replica, l.term) }
-	if isAcked && f.commit >= l.commit && hasGrant() && !f.needsContact && !f.needsResponse && !l.lacksReaderList(peer) {
+	isCurrent := isAcked && f.commit >= l.commit && !f.needsContact && !f.needsResponse && !l.lacksReaderList(peer)
+	// After a pause of this node, the next response to a node heartbeat usually makes the grants of all shards valid again.
+	if isCurrent && (hasGrant() || !l.pollDeadline(l.env.Liveness.FindPauseEnd(l.env.Now).Add(liveness.SilenceTimeout))) {
 		return
 	}
 	interval := min(resendInterval<<(f.unansweredCount/2), maxContactInterval)
