@@ -98,8 +98,18 @@ func (h *Holder) release(env Environment, grantor Peer, message Message) {
 
 // Release gives up every grant that matches.
 func (h *Holder) Release(env Environment, matches func(grantor Peer, class Class) bool) {
+	h.releaseMatching(env, func(grant heldGrant) bool { return matches(grant.grantor, grant.message.Class) })
+}
+
+// ReleaseVoteGrants gives up the vote grants that are valid. The others end with their node lease and need no message,
+// so the caller must repeat the call when a node lease becomes valid.
+func (h *Holder) ReleaseVoteGrants(env Environment) {
+	h.releaseMatching(env, func(grant heldGrant) bool { return grant.message.Class == VoteGrant && isValid(env, grant, env.Now()) })
+}
+
+func (h *Holder) releaseMatching(env Environment, matches func(heldGrant) bool) {
 	for {
-		index := slices.IndexFunc(h.grants, func(grant heldGrant) bool { return matches(grant.grantor, grant.message.Class) })
+		index := slices.IndexFunc(h.grants, matches)
 		if index < 0 {
 			return
 		}

@@ -41,6 +41,7 @@ func (h *Host) queueCampaign(g *group) {
 		return
 	}
 	if q.isEmpty() {
+		q.nextBatchAt = max(q.nextBatchAt, h.env.Now)
 		q.timer.Reset(q.nextBatchAt.Sub(h.env.Now))
 	}
 	if g.isInCampaignQueue = true; g.IsActive() {
@@ -76,6 +77,8 @@ func (h *Host) permitCampaigns() {
 	h.readClock()
 	q, permittedCount := &h.campaigns, 0
 	batchCount, interval := h.computeCampaignPace()
+	// An iteration of a busy loop spans many intervals. Their batches start together, so that the rate stays the link's.
+	batchCount = min(batchCount*(1+int(max(h.env.Now.Sub(q.nextBatchAt), 0)/interval)), campaignBatchCount)
 	for _, groups := range []*[]*group{&q.active, &q.idle} {
 		for len(*groups) > 0 && permittedCount < batchCount {
 			g := (*groups)[0]

@@ -98,6 +98,9 @@ func (h *Host) processDirty() {
 			s.callbacks = append(s.callbacks, output.Callbacks...)
 			h.env.Recycle(output)
 		}
+		if g.wakeAt == 0 {
+			g.timer = nil // An idle group keeps no timer.
+		}
 		if g.CanDestroy(g.isFenced) && !g.isDestroying {
 			h.destroyGroup(g)
 		}

@@ -30,6 +30,8 @@ const (
 	rankDelay = 200 * time.Millisecond
 	// firstElectionDelay is how long the other voters of a new shard leave the election to its first one.
 	firstElectionDelay = 1500 * time.Millisecond
+	// reelectionDelay is how long the voters of a shard without a waiting request leave the election to its former leader.
+	reelectionDelay = 1500 * time.Millisecond
 )
 
 // campaignPermit is the host's consent to the next campaign of a shard without a waiting request.
@@ -52,7 +54,6 @@ type election struct {
 	electableSince mono.Time
 	termSince      mono.Time
 	campaignAt     mono.Time
-	permit         campaignPermit
 	// firstPermitAt is when the replica could first campaign. Permits are paced, so that can be long after leaderlessSince.
 	firstPermitAt mono.Time
 	lastCampaign  mono.Time
@@ -60,6 +61,7 @@ type election struct {
 	deferUntil    mono.Time
 	// successorUntil is how long the candidate of a handoff is reported as the leader.
 	successorUntil mono.Time
+	permit         campaignPermit
 	// isFirst marks the voter that starts a new shard's first election.
 	isFirst bool
 	// yieldsToFirst marks the other voters of a new shard, while they leave the election to that one.
@@ -68,6 +70,8 @@ type election struct {
 	isFailover bool
 	// predecessor is the last leader that the replica lost, and handoffTerm the term that a handoff made it campaign in.
 	predecessor, handoffTerm uint64
+	// formerLeader is the leader of the current term if its node lease has ended, or 0. After a restart, it is the stored vote.
+	formerLeader uint64
 	// wonAfter is set while the replica leads: the time from electableSince to its victory.
 	wonAfter time.Duration
 }
@@ -102,10 +106,14 @@ func (e *election) recordState(oldTerm, oldLeader uint64) {
 	}
 	if oldLeader != raft.None {
 		e.leaderlessSince, e.campaignAt, e.predecessor = now, now.Add(e.computeRankDelay(oldLeader)), oldLeader
+		// A leader whose node lease is in force has given up on purpose.
+		if former := e.findPeer(oldLeader); former != nil && e.env.Liveness.FindIssuedNodeLease(former.Node) == nil {
+			e.formerLeader = oldLeader
+		}
 	}
 	if e.term != oldTerm {
 		e.termSince, e.campaignAt = now, now.Add(e.drawDuration(minElectionTimeout, maxElectionTimeout))
-		e.isFirst, e.yieldsToFirst, e.successorUntil = false, false, 0
+		e.isFirst, e.yieldsToFirst, e.successorUntil, e.formerLeader = false, false, 0, 0
 	}
 }
 
@@ -133,11 +141,27 @@ func (e *election) findPredecessorNode() topology.NodeID {
 
 func (e *election) computeRankDelay(oldLeader uint64) time.Duration {
 	if slices.ContainsFunc(e.state.Config.GetMembers(), func(member *shard.Member) bool {
-		return member.ReplicaId < e.id && member.ReplicaId != oldLeader && member.IsVoter() && e.env.Liveness.IsResponsive(member.Node())
+		id := member.ReplicaId
+		return (id < e.id || e.isLeaving(e.id)) && id != oldLeader && member.IsVoter() && !e.isLeaving(id) && e.canCampaign(member.Node())
 	}) {
 		return rankDelay
 	}
 	return 0
+}
+
+// isLeaving reports whether the last logged configuration demotes replica. As the leader, it would cause a second election.
+func (e *election) isLeaving(replica uint64) bool {
+	config := e.state.Config
+	for _, entry := range e.unapplied {
+		config = cmp.Or(entry.members, config)
+	}
+	member := config.FindReplica(replica)
+	return !member.IsVoter() || member.Role == shard.Role_ROLE_OUTGOING
+}
+
+// canCampaign reports whether node responds, and rule 17 lets its vote requests pass.
+func (e *election) canCampaign(node topology.NodeID) bool {
+	return e.env.Liveness.IsResponsive(node) && e.env.Liveness.FindIssuedNodeLease(node) != nil
 }
 
 func (e *election) isCampaignDue(hasWaitingRequest bool) bool {
@@ -150,6 +174,9 @@ func (e *election) isCampaignDue(hasWaitingRequest bool) bool {
 	// One voter whose queues are clear is reason enough: the other may be unable to receive.
 	switch {
 	case hasWaitingRequest:
+	case e.yieldsToFormerLeader():
+		e.permit = permitNone
+		return false
 	case !e.hasResponsiveVoter(func(node topology.NodeID) bool { return !e.deferIfCongested(node) }):
 		e.permit = permitReturned
 		return false
@@ -158,6 +185,20 @@ func (e *election) isCampaignDue(hasWaitingRequest bool) bool {
 		return false
 	}
 	return e.hasResponsiveVoter(func(node topology.NodeID) bool { return e.isRetryDue(node, e.lastCampaign, 0) })
+}
+
+// yieldsToFormerLeader reports whether the former leader has returned, and may still be about to campaign. After an
+// outage of all voters, that saves competing campaigns, and a handoff back to it in most shards.
+func (e *election) yieldsToFormerLeader() bool {
+	former := e.findPeer(e.formerLeader)
+	if former == nil || !e.state.Config.FindReplica(former.Replica).IsVoter() {
+		return false
+	}
+	if e.canCampaign(former.Node) {
+		return !e.pollDeadline(max(e.leaderlessSince, e.electableSince).Add(reelectionDelay))
+	}
+	// If the quorum has only just returned, the connection to the former leader may be the next.
+	return e.electableSince > e.leaderlessSince && !e.pollDeadline(e.electableSince.Add(liveness.SilenceTimeout))
 }
 
 // isUnableToLead reports whether node is silent, or has had time to ask for a node lease and has not (rule 16).
@@ -178,12 +219,14 @@ func (e *election) grantPermit() bool {
 }
 
 // recordCampaign uses up the permit, and sets the time of the next attempt (rule 21).
-func (e *election) recordCampaign() {
+func (e *election) recordCampaign(hasWaitingRequest bool) {
 	now := e.env.Now
 	e.firstPermitAt, e.lastCampaign, e.permit = cmp.Or(e.firstPermitAt, now), now, permitNone
-	// After a long time without success, attempts slow down to about one a second.
-	backoff := min(max(now.Sub(max(e.electableSince, e.firstPermitAt))-tieBreakDuration, 0)/4, time.Second)
-	e.campaignAt = now.Add(e.drawDuration(minCampaignInterval, maxCampaignInterval) + backoff)
+	e.campaignAt = now.Add(e.drawDuration(minCampaignInterval, maxCampaignInterval))
+	if !hasWaitingRequest {
+		// After a long time without success, attempts slow down to about one a second.
+		e.campaignAt = e.campaignAt.Add(min(max(now.Sub(max(e.electableSince, e.firstPermitAt))-tieBreakDuration, 0)/4, time.Second))
+	}
 }
 
 // breakTie implements rule 22 for a vote request. It reports whether this replica wins, and so ignores the request.

@@ -104,7 +104,7 @@ func (s *leases) grantRead(reader *peerState) bool {
 func (s *leases) process() {
 	if s.role == raft.StateFollower && s.leader != raft.None && s.state.Term == s.term {
 		// Rule 19. A follower that has missed the successor would otherwise keep following this replica.
-		s.releaseVoteGrants()
+		s.holder.ReleaseVoteGrants(s)
 	}
 	if !s.IsInitialized() {
 		s.holder.Release(s, func(lease.Peer, lease.Class) bool { return s.pollDeadline(s.joinDeadline) })
@@ -122,12 +122,8 @@ func (s *leases) releaseRemovedGrantors() {
 	s.holder.Release(s, func(grantor lease.Peer, _ lease.Class) bool { return s.state.Config.HasRemoved(grantor.Replica) })
 }
 
-func (s *leases) releaseVoteGrants() {
-	s.holder.Release(s, func(_ lease.Peer, class lease.Class) bool { return class == lease.VoteGrant })
-}
-
 func (s *leases) dropVoteGrants() {
-	s.releaseVoteGrants()
+	s.holder.ReleaseVoteGrants(s)
 	s.grantor.Revoke(s, lease.VoteGrant, func(lease.Peer) bool { return true })
 }
 

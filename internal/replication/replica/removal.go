@@ -23,18 +23,27 @@ func (e *election) queryMembership() {
 		// A voter that campaigns learns of its removal from the replies. In a mass failover, inquiries would double the messages.
 		waited = max(waited, tieBreakDuration)
 	}
-	if !e.pollDeadline(max(e.lastInquiry, e.leaderlessSince, e.firstPermitAt).Add(min(max(waited, minInquiryInterval), maxInquiryInterval))) {
+	// A candidate that has asked for this replica's vote still counts it as a member.
+	since := max(e.lastInquiry, e.leaderlessSince, e.firstPermitAt, e.termSince, e.deferUntil)
+	if !e.pollDeadline(since.Add(min(max(waited, minInquiryInterval), maxInquiryInterval))) {
 		return
 	}
 	e.lastInquiry = e.env.Now
 	e.scheduleWakeup(e.env.Now.Add(minInquiryInterval))
 	for _, peer := range e.peers {
-		e.send(peer.Peer, &Message{Kind: Kind_KIND_INQUIRY})
+		e.sendInquiry(peer.Peer)
 	}
 	for _, member := range e.newestConfig.GetMembers() {
 		if member.ReplicaId != e.id && e.findPeer(member.ReplicaId) == nil {
-			e.send(lease.Peer{Replica: member.ReplicaId, Node: member.Node()}, &Message{Kind: Kind_KIND_INQUIRY})
+			e.sendInquiry(lease.Peer{Replica: member.ReplicaId, Node: member.Node()})
 		}
+	}
+}
+
+// sendInquiry skips a silent node. The inquiries of all shards would wait for its next connection, and delay the elections.
+func (e *election) sendInquiry(to lease.Peer) {
+	if e.env.Liveness.SilentFor(to.Node) == 0 {
+		e.send(to, &Message{Kind: Kind_KIND_INQUIRY})
 	}
 }
 

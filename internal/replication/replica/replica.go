@@ -70,7 +70,7 @@ func Load(env *Environment, id shard.ID, stored Stored) (*Replica, error) {
 		env: env, shardID: id, id: stored.HardState.ReplicaId, log: stored.Log, state: stored.State,
 		term: stored.HardState.Term, vote: stored.HardState.Vote,
 	}}
-	r.leases, r.election = leases{core: &r.core, needsEvaluation: true, joinDeadline: env.Now.Add(joinTimeout)}, election{core: &r.core}
+	r.leases, r.election = leases{core: &r.core, needsEvaluation: true, joinDeadline: env.Now.Add(joinTimeout)}, election{core: &r.core, formerLeader: r.vote}
 	if r.state == nil {
 		r.state = &shard.State{}
 	}

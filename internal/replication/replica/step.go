@@ -167,6 +167,9 @@ func (r *Replica) sendRaft(raftMessage *raftpb.Message) {
 	if peer == nil || (kind == Kind_KIND_APPEND || kind == Kind_KIND_PRE_VOTE) && r.env.Liveness.SilentFor(peer.Node) > 0 {
 		return
 	}
+	if kind == Kind_KIND_HEARTBEAT {
+		return // Only the ticks of stepDown make the library send one.
+	}
 	message := r.env.spareMessages.take()
 	*message = Message{
 		Entries: message.Entries, Kind: kind, Term: raftMessage.GetTerm(), Index: raftMessage.GetIndex(),

@@ -78,7 +78,7 @@ func (r *Replica) forgetLeader() {
 
 func (r *Replica) campaign() {
 	e := &r.election
-	e.recordCampaign()
+	e.recordCampaign(r.requests.hasRecentRefusal())
 	switch {
 	case r.env.Host.MeasureApplyStall(r.shardID) >= liveness.SilenceTimeout:
 		// It could not serve, and the term of a lost election would delay the other voters.
@@ -112,6 +112,10 @@ func (r *Replica) stepVoteRequest(from lease.Peer, message *Message) {
 	}
 	wasLeader := r.leadership != nil
 	r.stepRaft(decodeMessage(message))
+	if message.Kind == Kind_KIND_VOTE && r.role == raft.StatePreCandidate && r.vote == from.Replica {
+		// The answers to this replica's own pre-vote would make it depose the candidate that it has just voted for.
+		e.deferUntil = now.Add(deferenceDuration)
+	}
 	if wasLeader && message.IsTransfer && r.vote == from.Replica {
 		// Requests can travel to the successor right behind the vote that elects it.
 		e.successorUntil = now.Add(leaderlessTimeout)
@@ -122,7 +126,11 @@ func (r *Replica) stepPreVoteResponse(message *Message) {
 	if r.env.Now < r.election.deferUntil && !message.Reject {
 		return
 	}
-	r.stepRaft(decodeMessage(message))
+	term := r.term
+	if r.stepRaft(decodeMessage(message)); r.term > term && message.Reject {
+		// Nobody has asked for this replica's vote in that term, so there is no election to wait for.
+		r.election.campaignAt = r.env.Now
+	}
 	r.stepCommitHint(message)
 }
 

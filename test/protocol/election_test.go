@@ -1,0 +1,22 @@
+package protocol
+
+import (
+	"testing"
+	"time"
+
+	"sunkv/internal/replication/liveness"
+	"sunkv/internal/replication/replica"
+)
+
+// The only voter that can win learns from a refused pre-vote that the other one is a term ahead.
+func TestTermOfRefusedPreVoteDoesNotDelayElection(t *testing.T) {
+	f := startFixture(t, shortLinks)
+	term := f.readStatus(f.a).Term
+	messagesOfC := f.drop(f.c, nil)
+	f.inject(f.a, f.c, &replica.Message{Kind: replica.Kind_KIND_TIMEOUT_NOW, Term: term})
+	f.commit(f.a)
+	f.require(f.readStatus(f.c).Term == term+1, "c has term %d, expected %d", f.readStatus(f.c).Term, term+1)
+	f.a.Crash()
+	f.removeFilters(messagesOfC)
+	f.WaitUntil("b leads", liveness.NodeLeaseDuration+300*time.Millisecond, func() bool { return f.readStatus(f.b).IsLeader })
+}
