@@ -66,6 +66,16 @@ func (c *Config) ListVoterNodes(excluded topology.NodeID) []topology.NodeID {
 	return nodes
 }
 
+// ListLearnerNodes returns the nodes of the members that do not vote.
+func (c *Config) ListLearnerNodes() (nodes []topology.NodeID) {
+	for _, member := range c.GetMembers() {
+		if !member.IsVoter() {
+			nodes = append(nodes, member.Node())
+		}
+	}
+	return nodes
+}
+
 // HasRemoved reports whether the replica was a member once and is none now. It never becomes one again.
 func (c *Config) HasRemoved(replicaID uint64) bool {
 	return replicaID < c.GetNextReplicaId() && c.FindReplica(replicaID) == nil

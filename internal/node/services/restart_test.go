@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
-	"sunkv/internal/storage/memstore"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -45,7 +44,8 @@ func TestRebootAfterCleanStopWaitsForNoVoter(t *testing.T) {
 		t.Run(fmt.Sprint(regionCount, " regions"), func(t *testing.T) {
 			c := startRollbackCluster(t, regionCount)
 			c.stopCleanly(c.Nodes...)
-			c.Restart(c.Nodes[1:]...)
+			c.Restart(c.follower)
+			c.bootNodes(c.Nodes[2:]...)
 			c.expectValue(recoveryTimeout, c.third, testShard, "old")
 		})
 	}
@@ -132,22 +132,6 @@ func TestCopyLeftOnEarlierMachineIsDetected(t *testing.T) {
 	if !hasWrite {
 		t.Fatalf("the leader's log lacks the value %q: error %v", "new", err)
 	}
-}
-
-func TestRestoreOfAllButOneDiskWaitsForIntactOne(t *testing.T) {
-	c := startRollbackCluster(t, 4)
-	c.stopCleanly(c.Nodes...)
-	var oldDisks []*memstore.Engine
-	for _, node := range c.Nodes[1:] {
-		oldDisks = append(oldDisks, node.Engine.Clone())
-	}
-	c.bootNodes(c.Nodes...)
-	c.executeWithin(recoveryTimeout, c.leader, testShard, "new")
-	c.Kill(c.Nodes...)
-	for index, node := range c.Nodes[1:] {
-		c.restartOn(node, oldDisks[index])
-	}
-	c.expectRefusal(10 * time.Second)
 }
 
 func TestRollbackWithoutRebootWaits(t *testing.T) {

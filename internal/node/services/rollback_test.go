@@ -452,7 +452,8 @@ func TestRestartIsClearedByVoterThatFailedMeanwhile(t *testing.T) {
 			if regionCount > 4 {
 				// The attestation must survive a restart of all nodes that relay it.
 				c.RunFor(attestationDelay)
-				c.Restart(c.Nodes[2:]...)
+				c.Kill(c.Nodes[2:]...)
+				c.bootNodes(c.Nodes[2:]...)
 			}
 			c.Boot(c.follower)
 			c.expectValue(5*time.Second, c.third, testShard, "new")

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -221,8 +222,8 @@ func (s *Services) createRouter() {
 }
 
 func (s *Services) describeWait(config *shard.Config) string {
-	voters := append(config.ListVoterNodes(0), s.Host.ListVoterNodes(config.ShardID())...)
-	if wait := s.Detector.DescribeWait(voters); wait != "" {
+	members := slices.Concat(config.ListVoterNodes(0), config.ListLearnerNodes(), s.Host.ListVoterNodes(config.ShardID()))
+	if wait := s.Detector.DescribeWait(members); wait != "" {
 		return "node " + s.config.Self.Name + " " + wait
 	}
 	return ""

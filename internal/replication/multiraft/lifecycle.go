@@ -107,7 +107,7 @@ func (h *Host) RecheckDiskVerification() {
 		if g.IsInitialized() && h.config.HasMissedFence != nil && h.config.HasMissedFence(g.State().Config) {
 			return false
 		}
-		if g.isDiskVerified = h.config.Detector.IsDiskVerified(g.ListVoterNodes()); g.isDiskVerified {
+		if g.isDiskVerified = h.config.Detector.IsDiskVerified(g.ListVoterNodes(), g.State().Config.ListLearnerNodes()...); g.isDiskVerified {
 			h.markBackground(g)
 		}
 		return g.isDiskVerified

@@ -59,8 +59,8 @@ func (d *Detector) receiveAttestation(attestation *Attestation, isDirect bool) {
 		d.abandonOldDisk(c.node, attestation.Seen)
 		return
 	}
-	if !c.isVerified && sequence > c.revokedSequence && d.bootKind != bootStale {
-		d.markCleared(c)
+	if !c.isVerified && sequence > c.revokedSequence {
+		d.markVerified(c)
 		d.advanceState()
 	}
 	if isDirect && (sequence > c.revokedSequence || sequence > c.confirmedRevokedSequence && c.revocationSequence == 0) {

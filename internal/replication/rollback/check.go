@@ -35,26 +35,32 @@ func (d *Detector) recordSequence(c *contact, boot topology.BootID, sequence uin
 }
 
 func (d *Detector) receiveCheckPrompt(message peer.Message) {
-	d.sendCheck(d.ensureContact(message.From))
+	d.sendCheck(d.ensureContact(message.From), false)
 }
 
 // needsCheck includes peers that no replica waits for yet, because they may be silent by the time that one does.
 func (d *Detector) needsCheck(c *contact) bool {
 	isOutdated := c.isLossAccepted || c.hasSuccessor || !d.hasSharedWaivers(c) || c.recordedSequence == 0 && d.bootKind != bootFirst
-	return !c.isVerified || isOutdated && d.config.Liveness.IsResponsive(c.node)
+	return !c.isVerified || c.isAwaited() || isOutdated && d.config.Liveness.IsResponsive(c.node)
 }
 
 // requestCheck sends a check unless one is outstanding or has just failed.
 func (d *Detector) requestCheck(c *contact) {
-	if c.pendingCheckCount == 0 && d.config.Loop.Now() >= c.nextCheck {
-		d.sendCheck(c)
+	if d.maySendCheck(c) {
+		d.sendCheck(c, false)
 	}
 }
 
-func (d *Detector) sendCheck(c *contact) {
+func (d *Detector) maySendCheck(c *contact) bool {
+	return c.pendingCheckCount == 0 && d.config.Loop.Now() >= c.nextCheck
+}
+
+func (d *Detector) sendCheck(c *contact, isProbe bool) {
 	c.pendingCheckCount++
 	waiverCount := d.durableWaiverCount
-	request := &CheckRequest{Boots: d.identity.Boots, Sequence: d.writer.durable, Waivers: d.waivers.List[c.sharedWaiverCount:waiverCount]}
+	request := &CheckRequest{
+		Boots: d.identity.Boots, Sequence: d.writer.durable, Waivers: d.waivers.List[c.sharedWaiverCount:waiverCount], MemoryId: d.continuity.MemoryId, IsProbe: isProbe,
+	}
 	d.checkMethod.Call(c.node, peer.ClassLiveness, peer.Marshal(request), checkTimeout, func(payload []byte, err error) {
 		c.pendingCheckCount--
 		var reply CheckReply
@@ -68,7 +74,8 @@ func (d *Detector) sendCheck(c *contact) {
 			c.sharedWaiverCount = max(c.sharedWaiverCount, waiverCount)
 			d.peerFenceSequence = max(d.peerFenceSequence, reply.FenceSequence)
 			c.recordedSequence = max(c.recordedSequence, request.Sequence)
-			d.markCleared(c)
+			d.recordMemoryID(c, reply.MemoryId)
+			d.markChecked(c)
 			d.advanceState()
 		}
 	})
@@ -85,7 +92,7 @@ func (d *Detector) handleFailedCheck(c *contact, err error) {
 	}
 	c.hasCheckTimedOut = true
 	d.checkWithSuccessor(c)
-	if c.isAwaited && !c.hasWarned {
+	if c.isAwaited() && !c.hasWarned {
 		c.hasWarned = true
 		d.config.Logger.Warn("replicas wait for a silent voter to confirm that this node's data directory is current; "+
 			"they resume when it answers, or after `"+acceptCommand+" VOTER`", "voter", d.formatName(c.node))
@@ -111,8 +118,11 @@ func (d *Detector) serveCheck(message peer.Message, reply func([]byte)) {
 		return
 	}
 	c.seenBoot, c.seenSequence, c.seenWriteSequence = message.FromBoot, max(c.seenSequence, request.Sequence), d.markDirty(c)
-	d.afterDurable(c.seenWriteSequence, func() { reply(peer.Marshal(&CheckReply{FenceSequence: d.fenceSequence})) })
-	if d.config.Liveness.SilentFor(c.node) == 0 {
+	d.recordMemoryID(c, request.MemoryId)
+	d.afterDurable(c.seenWriteSequence, func() {
+		reply(peer.Marshal(&CheckReply{FenceSequence: d.fenceSequence, MemoryId: d.continuity.MemoryId}))
+	})
+	if !request.IsProbe && d.config.Liveness.SilentFor(c.node) == 0 {
 		d.openContact(c)
 	}
 }

@@ -44,8 +44,8 @@ type contact struct {
 	recordedSequence uint64
 	// sharedWaiverCount is how many of this node's waivers the peer has stored.
 	sharedWaiverCount int
-	// isAwaited reports that a replica waits for the peer's check.
-	isAwaited bool
+	// isVoterAwaited and isLearnerAwaited report that a replica waits for the check of the peer, which has that role.
+	isVoterAwaited, isLearnerAwaited bool
 	// isLossAccepted is set by an operator's command, until the peer answers a check.
 	isLossAccepted bool
 	// hasSuccessor reports that a disk of the peer runs under another id, until a newer disk answers a check.
@@ -53,12 +53,15 @@ type contact struct {
 	// hasCheckTimedOut reports that the peer has answered no check since one timed out.
 	hasCheckTimedOut, hasWarned bool
 	attestationState
+	confirmationState
 
 	pendingCheckCount  int
 	nextCheck          mono.Time
 	nextCheckPrompt    mono.Time
 	isDirty, isDeleted bool
 }
+
+func (c *contact) isAwaited() bool { return c.isVoterAwaited || c.isLearnerAwaited }
 
 func (c *contact) seenPosition() *Position {
 	return &Position{BootId: uint64(c.seenBoot), Sequence: c.seenSequence}
@@ -84,8 +87,8 @@ func (d *Detector) loadContact(node topology.NodeID, stored *Contact) {
 	c.seenBoot, c.seenSequence = topology.BootID(stored.Seen.GetBootId()), stored.Seen.GetSequence()
 	c.attestedSequence, c.revokedSequence, c.relayed = stored.AttestedSequence, stored.RevokedSequence, stored.Attestations
 	c.sharedWaiverCount = int(stored.SharedWaiverCount)
-	// The witnesses of a stale disk may have been restored with it, and have forgotten that contact opened later.
-	if stored.IsClosed && d.bootKind != bootStale {
+	c.memoryID, c.memorySequence, c.checkedSequence = stored.MemoryId, stored.MemorySequence, stored.CheckedSequence
+	if stored.IsClosed {
 		return
 	}
 	c.phase, c.isVerified = phaseOpen, stored.VerifiedSequence >= d.continuity.ColdBootSequence
@@ -98,6 +101,7 @@ func (d *Detector) encodeContact(c *contact) []byte {
 	stored := &Contact{
 		Seen: c.seenPosition(), IsClosed: c.phase == phaseClosed, NeedsWitnesses: c.phase != phaseOpen, SharedWaiverCount: uint32(c.sharedWaiverCount),
 		AttestedSequence: c.attestedSequence, RevokedSequence: c.revokedSequence, Attestations: c.relayed,
+		MemoryId: c.memoryID, MemorySequence: c.memorySequence, CheckedSequence: c.checkedSequence,
 	}
 	if c.isVerified {
 		stored.VerifiedSequence = d.continuity.ColdBootSequence
@@ -105,10 +109,13 @@ func (d *Detector) encodeContact(c *contact) []byte {
 	return peer.Marshal(stored)
 }
 
-func (d *Detector) markCleared(c *contact) {
+func (d *Detector) markVerified(c *contact) {
 	c.isVerified = true
 	d.markDirty(c)
 }
+
+// isCleared reports whether a replica with a voter on the peer may start without a further check.
+func (d *Detector) isCleared(c *contact) bool { return c.isVerified && !d.isInDoubt(c) }
 
 // ensureExchange reports whether shard messages may pass between this node and the peer. It sends missing waivers.
 func (d *Detector) ensureExchange(c *contact) bool {
@@ -116,7 +123,7 @@ func (d *Detector) ensureExchange(c *contact) bool {
 }
 
 // CloseContacts ends all exchange of shard messages that the next boot could not account for, and calls done once that
-// is durable. After it, a cold boot waits for no voter.
+// is durable. After it, a confirmed cold boot waits for no voter.
 func (d *Detector) CloseContacts(done func()) {
 	d.isStopping = true
 	for _, c := range d.contactOrder {

@@ -27,9 +27,6 @@ const (
 	bootWarm
 	// bootCold may lack any number of writes.
 	bootCold
-	// bootStale is a cold boot that lacks a write which the VolatileStore has recorded. The peers still decide whether
-	// the node keeps its id, because they may all have been restored to the same state.
-	bootStale
 )
 
 func classifyBoot(boots []*Position, store VolatileStore) bootKind {
@@ -40,7 +37,8 @@ func classifyBoot(boots []*Position, store VolatileStore) bootKind {
 	case bootID == 0:
 		return bootCold
 	case !containsPosition(boots, &Position{BootId: bootID, Sequence: sequence}):
-		return bootStale
+		// The peers still decide whether the node keeps its id, because they may all have been restored to the same state.
+		return bootCold
 	case bootID != boots[len(boots)-2].BootId:
 		// The previous boot ran on another machine.
 		return bootCold
@@ -50,12 +48,15 @@ func classifyBoot(boots []*Position, store VolatileStore) bootKind {
 
 // startContinuity voids the stored verifications after a cold boot.
 func (d *Detector) startContinuity() {
+	boot := d.currentBoot()
+	unconfirmed := append(d.continuity.UnconfirmedBoots, &UnconfirmedBoot{Sequence: boot.Sequence, WitnessSets: d.witnesses.stored.Sets, IsWarm: d.bootKind == bootWarm})
 	switch d.bootKind {
 	case bootFirst:
-		d.continuity, d.hasWitnessVerification = &Continuity{HasWitnessVerification: true}, true
-	case bootCold, bootStale:
-		d.continuity = &Continuity{ColdBootSequence: d.writer.durable}
+		d.continuity, d.hasWitnessVerification = &Continuity{HasWitnessVerification: true, MemoryId: boot.BootId}, true
+	case bootCold:
+		d.continuity = &Continuity{ColdBootSequence: boot.Sequence, MemoryId: boot.BootId, UnconfirmedBoots: unconfirmed}
 	case bootWarm:
+		d.continuity.UnconfirmedBoots = unconfirmed
 	}
 	d.writer.isContinuityDirty = true
 }

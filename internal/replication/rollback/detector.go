@@ -4,8 +4,8 @@
 // write. After a cold boot, a replica waits until its other voters and a majority of the node's witnesses have
 // compared the disk with what they have stored. A silent voter is skipped if the disk shows that contact with it was
 // closed, because contact opens only after half of the witnesses have stored a later sequence. It is also skipped if
-// it closed contact itself and left an attestation with its peers, or if an operator accepts the risk, but never
-// after a timeout. docs/internals/rollback.md has the rules.
+// it closed contact itself and left an attestation with its peers. Both rest on witnesses that have not rebooted too.
+// Otherwise only an operator ends the wait, and never a timeout. docs/internals/rollback.md has the rules.
 package rollback
 
 import (
@@ -121,7 +121,7 @@ func New(config Config) (*Detector, error) {
 	if len(d.identity.Boots) == 0 {
 		return nil, errors.New("the store has no node identity: call StartBoot first")
 	}
-	d.writer.prepared = d.identity.Boots[len(d.identity.Boots)-1].Sequence
+	d.writer.prepared = d.currentBoot().Sequence
 	d.writer.durable, d.witnesses.changeSequence = d.writer.prepared, d.writer.prepared
 	d.durableWaiverCount = len(d.waivers.List)
 	d.bootKind = classifyBoot(d.identity.Boots, config.Volatile)
@@ -140,6 +140,8 @@ func New(config Config) (*Detector, error) {
 	d.tickTimer.Reset(0)
 	return d, nil
 }
+
+func (d *Detector) currentBoot() *Position { return d.identity.Boots[len(d.identity.Boots)-1] }
 
 func scanContacts(store Store, visit func(topology.NodeID, *Contact)) error {
 	var decodeErr error
@@ -184,19 +186,26 @@ func (d *Detector) MaySend(node topology.NodeID) bool {
 }
 
 // IsDiskVerified implements shard.RollbackDetector.
-func (d *Detector) IsDiskVerified(voters []topology.NodeID) bool {
+func (d *Detector) IsDiskVerified(voters []topology.NodeID, learners ...topology.NodeID) bool {
 	if d.bootKind == bootFirst {
 		return true
 	}
 	isVerified := d.hasWitnessVerification && !d.identity.IsAbandoned
-	for _, node := range voters {
+	for index, node := range append(slices.Clip(voters), learners...) {
 		if uint64(node) == d.identity.NodeId {
 			continue
 		}
-		if c := d.ensureContact(node); !c.isVerified {
-			c.isAwaited, isVerified = true, false
-			d.requestCheck(c)
+		c := d.ensureContact(node)
+		switch {
+		case index < len(voters) && !d.isCleared(c):
+			c.isVoterAwaited = true
+		case d.isInDoubt(c):
+			c.isLearnerAwaited = true
+		default:
+			continue
 		}
+		isVerified = false
+		d.requestCheck(c)
 	}
 	return isVerified
 }
@@ -207,7 +216,7 @@ func (d *Detector) OnVerification(callback func()) { d.onVerification = callback
 // HasStarted reports whether the witnesses, and every awaited voter that is not silent, have verified this boot.
 func (d *Detector) HasStarted() bool {
 	return d.hasWitnessVerification && !d.identity.IsAbandoned && !slices.ContainsFunc(d.contactOrder, func(c *contact) bool {
-		return c.isAwaited && !d.isSilent(c.node)
+		return c.isAwaited() && !d.isSilent(c.node)
 	})
 }
 
@@ -215,7 +224,7 @@ func (d *Detector) HasStarted() bool {
 func (d *Detector) ListAwaitedNodes() []topology.NodeID {
 	var nodes []topology.NodeID
 	for _, c := range d.contactOrder {
-		if c.isAwaited {
+		if c.isAwaited() {
 			nodes = append(nodes, c.node)
 		}
 	}
@@ -238,6 +247,7 @@ func (d *Detector) handleTick() {
 	d.updateWitnesses()
 	d.closeSilentContacts()
 	d.advanceState()
+	d.probeMembers()
 	d.deleteRetiredContacts()
 	d.requestSync()
 	d.announcePredecessor()
@@ -255,14 +265,21 @@ func (d *Detector) advanceState() {
 		d.hasWitnessVerification, d.continuity.HasWitnessVerification, d.writer.isContinuityDirty = true, true, true
 		mayVerifyMore = true
 	}
+	if d.confirmBoots() {
+		d.writer.isContinuityDirty, mayVerifyMore = true, true
+	}
 	for _, c := range d.contactOrder {
-		isSkippedWitness := c.isLossAccepted && !hadWitnessVerification
-		if d.hasWitnessVerification && (isSkippedWitness || !c.isVerified && (c.isLossAccepted || d.config.Cluster.IsRetired(c.node))) {
-			d.markCleared(c)
+		isAccepted := c.isLossAccepted && (!hadWitnessVerification || !d.isCleared(c))
+		isBlocking := !c.isVerified || c.isAwaited() && d.isInDoubt(c) && d.isConfirmationOverdue()
+		if d.hasWitnessVerification && (isAccepted || isBlocking && d.config.Cluster.IsRetired(c.node)) {
+			d.markChecked(c)
 			skippedNodes = append(skippedNodes, uint64(c.node))
 		}
-		if c.isAwaited && c.isVerified {
-			c.isAwaited, mayVerifyMore = false, true
+		if c.isVoterAwaited && d.isCleared(c) {
+			c.isVoterAwaited, mayVerifyMore = false, true
+		}
+		if c.isLearnerAwaited && !d.isInDoubt(c) {
+			c.isLearnerAwaited, mayVerifyMore = false, true
 		}
 		if d.needsCheck(c) {
 			d.requestCheck(c)
@@ -286,7 +303,9 @@ func (d *Detector) isExcluded(c *contact) bool {
 
 func (d *Detector) deleteRetiredContacts() {
 	d.contactOrder = slices.DeleteFunc(d.contactOrder, func(c *contact) bool {
-		if c.isAwaited || !c.isVerified || !d.config.Cluster.IsRetired(c.node) {
+		// Without its contact, a peer that was cleared for an unconfirmed boot would be in doubt again.
+		holdsClearance := len(d.continuity.UnconfirmedBoots) > 0 && !d.isInDoubt(c)
+		if c.isAwaited() || !c.isVerified || holdsClearance || !d.config.Cluster.IsRetired(c.node) {
 			return false
 		}
 		delete(d.contacts, c.node)

@@ -64,11 +64,11 @@ func (d *Detector) sendPredecessorCheck(c *contact, successor topology.NodeID) {
 		switch {
 		case err != nil || reply.UnmarshalVT(payload) != nil:
 		// A waiver or an attestation may have verified the peer since.
-		case reply.Missing != nil && (!c.isVerified || !d.continuity.HasWitnessVerification):
+		case reply.Missing != nil && (!d.isCleared(c) || !d.continuity.HasWitnessVerification):
 			d.abandonOldDisk(c.node, reply.Missing)
 		default:
 			c.hasSuccessor = true
-			d.markCleared(c)
+			d.markChecked(c)
 			d.advanceState()
 		}
 	})

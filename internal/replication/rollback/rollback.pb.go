@@ -174,8 +174,13 @@ type Contact struct {
 	VerifiedSequence uint64 `protobuf:"varint,7,opt,name=verified_sequence,json=verifiedSequence,proto3" json:"verified_sequence,omitempty"`
 	// The peer has stored this many of Waivers.list.
 	SharedWaiverCount uint32 `protobuf:"varint,8,opt,name=shared_waiver_count,json=sharedWaiverCount,proto3" json:"shared_waiver_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The peer's Continuity.memory_id, and the sequence of the write that first stored it.
+	MemoryId       uint64 `protobuf:"fixed64,9,opt,name=memory_id,json=memoryId,proto3" json:"memory_id,omitempty"`
+	MemorySequence uint64 `protobuf:"varint,10,opt,name=memory_sequence,json=memorySequence,proto3" json:"memory_sequence,omitempty"`
+	// The first sequence of the last boot that the peer itself, or an operator, has cleared.
+	CheckedSequence uint64 `protobuf:"varint,11,opt,name=checked_sequence,json=checkedSequence,proto3" json:"checked_sequence,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Contact) Reset() {
@@ -264,6 +269,27 @@ func (x *Contact) GetSharedWaiverCount() uint32 {
 	return 0
 }
 
+func (x *Contact) GetMemoryId() uint64 {
+	if x != nil {
+		return x.MemoryId
+	}
+	return 0
+}
+
+func (x *Contact) GetMemorySequence() uint64 {
+	if x != nil {
+		return x.MemorySequence
+	}
+	return 0
+}
+
+func (x *Contact) GetCheckedSequence() uint64 {
+	if x != nil {
+		return x.CheckedSequence
+	}
+	return 0
+}
+
 // Continuity is what a warm boot inherits from the boots since the last cold one.
 type Continuity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -271,8 +297,12 @@ type Continuity struct {
 	ColdBootSequence uint64 `protobuf:"varint,1,opt,name=cold_boot_sequence,json=coldBootSequence,proto3" json:"cold_boot_sequence,omitempty"`
 	// Reports that a majority of the witnesses has checked the disk since then.
 	HasWitnessVerification bool `protobuf:"varint,2,opt,name=has_witness_verification,json=hasWitnessVerification,proto3" json:"has_witness_verification,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The id of the last boot that was not warm. The node has lost no write since that one began.
+	MemoryId uint64 `protobuf:"fixed64,3,opt,name=memory_id,json=memoryId,proto3" json:"memory_id,omitempty"`
+	// Oldest first. A cold boot inherits these too.
+	UnconfirmedBoots []*UnconfirmedBoot `protobuf:"bytes,4,rep,name=unconfirmed_boots,json=unconfirmedBoots,proto3" json:"unconfirmed_boots,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Continuity) Reset() {
@@ -319,6 +349,82 @@ func (x *Continuity) GetHasWitnessVerification() bool {
 	return false
 }
 
+func (x *Continuity) GetMemoryId() uint64 {
+	if x != nil {
+		return x.MemoryId
+	}
+	return 0
+}
+
+func (x *Continuity) GetUnconfirmedBoots() []*UnconfirmedBoot {
+	if x != nil {
+		return x.UnconfirmedBoots
+	}
+	return nil
+}
+
+// UnconfirmedBoot is a boot that no quorum of witnesses with continuous memory has checked.
+type UnconfirmedBoot struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first sequence of the boot, and the witnesses that its disk listed.
+	Sequence      uint64        `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	WitnessSets   []*WitnessSet `protobuf:"bytes,2,rep,name=witness_sets,json=witnessSets,proto3" json:"witness_sets,omitempty"`
+	IsWarm        bool          `protobuf:"varint,3,opt,name=is_warm,json=isWarm,proto3" json:"is_warm,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnconfirmedBoot) Reset() {
+	*x = UnconfirmedBoot{}
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnconfirmedBoot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnconfirmedBoot) ProtoMessage() {}
+
+func (x *UnconfirmedBoot) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnconfirmedBoot.ProtoReflect.Descriptor instead.
+func (*UnconfirmedBoot) Descriptor() ([]byte, []int) {
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *UnconfirmedBoot) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *UnconfirmedBoot) GetWitnessSets() []*WitnessSet {
+	if x != nil {
+		return x.WitnessSets
+	}
+	return nil
+}
+
+func (x *UnconfirmedBoot) GetIsWarm() bool {
+	if x != nil {
+		return x.IsWarm
+	}
+	return false
+}
+
 // Waiver states that an operator has accepted the loss of the writes that a node's disk may lack.
 type Waiver struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -335,7 +441,7 @@ type Waiver struct {
 
 func (x *Waiver) Reset() {
 	*x = Waiver{}
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[4]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +453,7 @@ func (x *Waiver) String() string {
 func (*Waiver) ProtoMessage() {}
 
 func (x *Waiver) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[4]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +466,7 @@ func (x *Waiver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiver.ProtoReflect.Descriptor instead.
 func (*Waiver) Descriptor() ([]byte, []int) {
-	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{4}
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Waiver) GetId() uint64 {
@@ -408,7 +514,7 @@ type Waivers struct {
 
 func (x *Waivers) Reset() {
 	*x = Waivers{}
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[5]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +526,7 @@ func (x *Waivers) String() string {
 func (*Waivers) ProtoMessage() {}
 
 func (x *Waivers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[5]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +539,7 @@ func (x *Waivers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waivers.ProtoReflect.Descriptor instead.
 func (*Waivers) Descriptor() ([]byte, []int) {
-	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{5}
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Waivers) GetList() []*Waiver {
@@ -453,7 +559,7 @@ type AcceptRequest struct {
 
 func (x *AcceptRequest) Reset() {
 	*x = AcceptRequest{}
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[6]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +571,7 @@ func (x *AcceptRequest) String() string {
 func (*AcceptRequest) ProtoMessage() {}
 
 func (x *AcceptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[6]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +584,7 @@ func (x *AcceptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptRequest.ProtoReflect.Descriptor instead.
 func (*AcceptRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{6}
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AcceptRequest) GetNames() []string {
@@ -497,7 +603,7 @@ type AcceptReply struct {
 
 func (x *AcceptReply) Reset() {
 	*x = AcceptReply{}
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[7]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +615,7 @@ func (x *AcceptReply) String() string {
 func (*AcceptReply) ProtoMessage() {}
 
 func (x *AcceptReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[7]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +628,7 @@ func (x *AcceptReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptReply.ProtoReflect.Descriptor instead.
 func (*AcceptReply) Descriptor() ([]byte, []int) {
-	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{7}
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AcceptReply) GetIsApplied() bool {
@@ -547,7 +653,7 @@ type Attestation struct {
 
 func (x *Attestation) Reset() {
 	*x = Attestation{}
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[8]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +665,7 @@ func (x *Attestation) String() string {
 func (*Attestation) ProtoMessage() {}
 
 func (x *Attestation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[8]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +678,7 @@ func (x *Attestation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attestation.ProtoReflect.Descriptor instead.
 func (*Attestation) Descriptor() ([]byte, []int) {
-	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{8}
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Attestation) GetAttester() uint64 {
@@ -617,7 +723,7 @@ type Beacon struct {
 
 func (x *Beacon) Reset() {
 	*x = Beacon{}
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[9]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +735,7 @@ func (x *Beacon) String() string {
 func (*Beacon) ProtoMessage() {}
 
 func (x *Beacon) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[9]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +748,7 @@ func (x *Beacon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beacon.ProtoReflect.Descriptor instead.
 func (*Beacon) Descriptor() ([]byte, []int) {
-	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{9}
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Beacon) GetSequence() uint64 {
@@ -675,7 +781,7 @@ type WitnessSet struct {
 
 func (x *WitnessSet) Reset() {
 	*x = WitnessSet{}
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[10]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +793,7 @@ func (x *WitnessSet) String() string {
 func (*WitnessSet) ProtoMessage() {}
 
 func (x *WitnessSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[10]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +806,7 @@ func (x *WitnessSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessSet.ProtoReflect.Descriptor instead.
 func (*WitnessSet) Descriptor() ([]byte, []int) {
-	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{10}
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WitnessSet) GetNodes() []uint64 {
@@ -720,7 +826,7 @@ type Witnesses struct {
 
 func (x *Witnesses) Reset() {
 	*x = Witnesses{}
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[11]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +838,7 @@ func (x *Witnesses) String() string {
 func (*Witnesses) ProtoMessage() {}
 
 func (x *Witnesses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[11]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +851,7 @@ func (x *Witnesses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witnesses.ProtoReflect.Descriptor instead.
 func (*Witnesses) Descriptor() ([]byte, []int) {
-	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{11}
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Witnesses) GetSets() []*WitnessSet {
@@ -764,13 +870,17 @@ type CheckRequest struct {
 	Waivers []*Waiver `protobuf:"bytes,3,rep,name=waivers,proto3" json:"waivers,omitempty"`
 	// If set, the check is addressed to this abandoned id. Only its successor replies, and stores nothing.
 	PredecessorId uint64 `protobuf:"fixed64,4,opt,name=predecessor_id,json=predecessorId,proto3" json:"predecessor_id,omitempty"`
+	// The sender's Continuity.memory_id.
+	MemoryId uint64 `protobuf:"fixed64,5,opt,name=memory_id,json=memoryId,proto3" json:"memory_id,omitempty"`
+	// Reports that no shard message follows, so that the receiver need not open contact.
+	IsProbe       bool `protobuf:"varint,6,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[12]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +892,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[12]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +905,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{12}
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CheckRequest) GetBoots() []*Position {
@@ -826,19 +936,35 @@ func (x *CheckRequest) GetPredecessorId() uint64 {
 	return 0
 }
 
+func (x *CheckRequest) GetMemoryId() uint64 {
+	if x != nil {
+		return x.MemoryId
+	}
+	return 0
+}
+
+func (x *CheckRequest) GetIsProbe() bool {
+	if x != nil {
+		return x.IsProbe
+	}
+	return false
+}
+
 type CheckReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set if the peer has seen a position that the sender's disk does not contain.
 	Missing *Position `protobuf:"bytes,1,opt,name=missing,proto3" json:"missing,omitempty"`
 	// The last lifecycle notice that the peer has stored which fences a shard without its quorum.
 	FenceSequence uint64 `protobuf:"varint,2,opt,name=fence_sequence,json=fenceSequence,proto3" json:"fence_sequence,omitempty"`
+	// The peer's Continuity.memory_id.
+	MemoryId      uint64 `protobuf:"fixed64,3,opt,name=memory_id,json=memoryId,proto3" json:"memory_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckReply) Reset() {
 	*x = CheckReply{}
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[13]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +976,7 @@ func (x *CheckReply) String() string {
 func (*CheckReply) ProtoMessage() {}
 
 func (x *CheckReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[13]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +989,7 @@ func (x *CheckReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReply.ProtoReflect.Descriptor instead.
 func (*CheckReply) Descriptor() ([]byte, []int) {
-	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{13}
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CheckReply) GetMissing() *Position {
@@ -876,6 +1002,13 @@ func (x *CheckReply) GetMissing() *Position {
 func (x *CheckReply) GetFenceSequence() uint64 {
 	if x != nil {
 		return x.FenceSequence
+	}
+	return 0
+}
+
+func (x *CheckReply) GetMemoryId() uint64 {
+	if x != nil {
+		return x.MemoryId
 	}
 	return 0
 }
@@ -893,7 +1026,7 @@ const file_internal_replication_rollback_rollback_proto_rawDesc = "" +
 	"\x05boots\x18\x02 \x03(\v2\x18.sunkv.rollback.PositionR\x05boots\x12!\n" +
 	"\fis_abandoned\x18\x03 \x01(\bR\visAbandoned\x12'\n" +
 	"\x0fpredecessor_ids\x18\x04 \x03(\x06R\x0epredecessorIds\x12V\n" +
-	"\x18predecessor_attestations\x18\x05 \x03(\v2\x1b.sunkv.rollback.AttestationR\x17predecessorAttestations\"\xf3\x02\n" +
+	"\x18predecessor_attestations\x18\x05 \x03(\v2\x1b.sunkv.rollback.AttestationR\x17predecessorAttestations\"\xe4\x03\n" +
 	"\aContact\x12,\n" +
 	"\x04seen\x18\x01 \x01(\v2\x18.sunkv.rollback.PositionR\x04seen\x12\x1b\n" +
 	"\tis_closed\x18\x02 \x01(\bR\bisClosed\x12'\n" +
@@ -902,11 +1035,21 @@ const file_internal_replication_rollback_rollback_proto_rawDesc = "" +
 	"\x10revoked_sequence\x18\x05 \x01(\x04R\x0frevokedSequence\x12?\n" +
 	"\fattestations\x18\x06 \x03(\v2\x1b.sunkv.rollback.AttestationR\fattestations\x12+\n" +
 	"\x11verified_sequence\x18\a \x01(\x04R\x10verifiedSequence\x12.\n" +
-	"\x13shared_waiver_count\x18\b \x01(\rR\x11sharedWaiverCount\"t\n" +
+	"\x13shared_waiver_count\x18\b \x01(\rR\x11sharedWaiverCount\x12\x1b\n" +
+	"\tmemory_id\x18\t \x01(\x06R\bmemoryId\x12'\n" +
+	"\x0fmemory_sequence\x18\n" +
+	" \x01(\x04R\x0ememorySequence\x12)\n" +
+	"\x10checked_sequence\x18\v \x01(\x04R\x0fcheckedSequence\"\xdf\x01\n" +
 	"\n" +
 	"Continuity\x12,\n" +
 	"\x12cold_boot_sequence\x18\x01 \x01(\x04R\x10coldBootSequence\x128\n" +
-	"\x18has_witness_verification\x18\x02 \x01(\bR\x16hasWitnessVerification\"\xab\x01\n" +
+	"\x18has_witness_verification\x18\x02 \x01(\bR\x16hasWitnessVerification\x12\x1b\n" +
+	"\tmemory_id\x18\x03 \x01(\x06R\bmemoryId\x12L\n" +
+	"\x11unconfirmed_boots\x18\x04 \x03(\v2\x1f.sunkv.rollback.UnconfirmedBootR\x10unconfirmedBoots\"\x85\x01\n" +
+	"\x0fUnconfirmedBoot\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12=\n" +
+	"\fwitness_sets\x18\x02 \x03(\v2\x1a.sunkv.rollback.WitnessSetR\vwitnessSets\x12\x17\n" +
+	"\ais_warm\x18\x03 \x01(\bR\x06isWarm\"\xab\x01\n" +
 	"\x06Waiver\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x12.\n" +
@@ -933,16 +1076,19 @@ const file_internal_replication_rollback_rollback_proto_rawDesc = "" +
 	"WitnessSet\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\x06R\x05nodes\";\n" +
 	"\tWitnesses\x12.\n" +
-	"\x04sets\x18\x01 \x03(\v2\x1a.sunkv.rollback.WitnessSetR\x04sets\"\xb3\x01\n" +
+	"\x04sets\x18\x01 \x03(\v2\x1a.sunkv.rollback.WitnessSetR\x04sets\"\xeb\x01\n" +
 	"\fCheckRequest\x12.\n" +
 	"\x05boots\x18\x01 \x03(\v2\x18.sunkv.rollback.PositionR\x05boots\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x120\n" +
 	"\awaivers\x18\x03 \x03(\v2\x16.sunkv.rollback.WaiverR\awaivers\x12%\n" +
-	"\x0epredecessor_id\x18\x04 \x01(\x06R\rpredecessorId\"g\n" +
+	"\x0epredecessor_id\x18\x04 \x01(\x06R\rpredecessorId\x12\x1b\n" +
+	"\tmemory_id\x18\x05 \x01(\x06R\bmemoryId\x12\x19\n" +
+	"\bis_probe\x18\x06 \x01(\bR\aisProbe\"\x84\x01\n" +
 	"\n" +
 	"CheckReply\x122\n" +
 	"\amissing\x18\x01 \x01(\v2\x18.sunkv.rollback.PositionR\amissing\x12%\n" +
-	"\x0efence_sequence\x18\x02 \x01(\x04R\rfenceSequenceB%Z#sunkv/internal/replication/rollbackb\x06proto3"
+	"\x0efence_sequence\x18\x02 \x01(\x04R\rfenceSequence\x12\x1b\n" +
+	"\tmemory_id\x18\x03 \x01(\x06R\bmemoryIdB%Z#sunkv/internal/replication/rollbackb\x06proto3"
 
 var (
 	file_internal_replication_rollback_rollback_proto_rawDescOnce sync.Once
@@ -956,41 +1102,44 @@ func file_internal_replication_rollback_rollback_proto_rawDescGZIP() []byte {
 	return file_internal_replication_rollback_rollback_proto_rawDescData
 }
 
-var file_internal_replication_rollback_rollback_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_replication_rollback_rollback_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_replication_rollback_rollback_proto_goTypes = []any{
-	(*Position)(nil),      // 0: sunkv.rollback.Position
-	(*Identity)(nil),      // 1: sunkv.rollback.Identity
-	(*Contact)(nil),       // 2: sunkv.rollback.Contact
-	(*Continuity)(nil),    // 3: sunkv.rollback.Continuity
-	(*Waiver)(nil),        // 4: sunkv.rollback.Waiver
-	(*Waivers)(nil),       // 5: sunkv.rollback.Waivers
-	(*AcceptRequest)(nil), // 6: sunkv.rollback.AcceptRequest
-	(*AcceptReply)(nil),   // 7: sunkv.rollback.AcceptReply
-	(*Attestation)(nil),   // 8: sunkv.rollback.Attestation
-	(*Beacon)(nil),        // 9: sunkv.rollback.Beacon
-	(*WitnessSet)(nil),    // 10: sunkv.rollback.WitnessSet
-	(*Witnesses)(nil),     // 11: sunkv.rollback.Witnesses
-	(*CheckRequest)(nil),  // 12: sunkv.rollback.CheckRequest
-	(*CheckReply)(nil),    // 13: sunkv.rollback.CheckReply
+	(*Position)(nil),        // 0: sunkv.rollback.Position
+	(*Identity)(nil),        // 1: sunkv.rollback.Identity
+	(*Contact)(nil),         // 2: sunkv.rollback.Contact
+	(*Continuity)(nil),      // 3: sunkv.rollback.Continuity
+	(*UnconfirmedBoot)(nil), // 4: sunkv.rollback.UnconfirmedBoot
+	(*Waiver)(nil),          // 5: sunkv.rollback.Waiver
+	(*Waivers)(nil),         // 6: sunkv.rollback.Waivers
+	(*AcceptRequest)(nil),   // 7: sunkv.rollback.AcceptRequest
+	(*AcceptReply)(nil),     // 8: sunkv.rollback.AcceptReply
+	(*Attestation)(nil),     // 9: sunkv.rollback.Attestation
+	(*Beacon)(nil),          // 10: sunkv.rollback.Beacon
+	(*WitnessSet)(nil),      // 11: sunkv.rollback.WitnessSet
+	(*Witnesses)(nil),       // 12: sunkv.rollback.Witnesses
+	(*CheckRequest)(nil),    // 13: sunkv.rollback.CheckRequest
+	(*CheckReply)(nil),      // 14: sunkv.rollback.CheckReply
 }
 var file_internal_replication_rollback_rollback_proto_depIdxs = []int32{
 	0,  // 0: sunkv.rollback.Identity.boots:type_name -> sunkv.rollback.Position
-	8,  // 1: sunkv.rollback.Identity.predecessor_attestations:type_name -> sunkv.rollback.Attestation
+	9,  // 1: sunkv.rollback.Identity.predecessor_attestations:type_name -> sunkv.rollback.Attestation
 	0,  // 2: sunkv.rollback.Contact.seen:type_name -> sunkv.rollback.Position
-	8,  // 3: sunkv.rollback.Contact.attestations:type_name -> sunkv.rollback.Attestation
-	0,  // 4: sunkv.rollback.Waiver.boots:type_name -> sunkv.rollback.Position
-	4,  // 5: sunkv.rollback.Waivers.list:type_name -> sunkv.rollback.Waiver
-	0,  // 6: sunkv.rollback.Attestation.seen:type_name -> sunkv.rollback.Position
-	8,  // 7: sunkv.rollback.Beacon.attestations:type_name -> sunkv.rollback.Attestation
-	10, // 8: sunkv.rollback.Witnesses.sets:type_name -> sunkv.rollback.WitnessSet
-	0,  // 9: sunkv.rollback.CheckRequest.boots:type_name -> sunkv.rollback.Position
-	4,  // 10: sunkv.rollback.CheckRequest.waivers:type_name -> sunkv.rollback.Waiver
-	0,  // 11: sunkv.rollback.CheckReply.missing:type_name -> sunkv.rollback.Position
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	9,  // 3: sunkv.rollback.Contact.attestations:type_name -> sunkv.rollback.Attestation
+	4,  // 4: sunkv.rollback.Continuity.unconfirmed_boots:type_name -> sunkv.rollback.UnconfirmedBoot
+	11, // 5: sunkv.rollback.UnconfirmedBoot.witness_sets:type_name -> sunkv.rollback.WitnessSet
+	0,  // 6: sunkv.rollback.Waiver.boots:type_name -> sunkv.rollback.Position
+	5,  // 7: sunkv.rollback.Waivers.list:type_name -> sunkv.rollback.Waiver
+	0,  // 8: sunkv.rollback.Attestation.seen:type_name -> sunkv.rollback.Position
+	9,  // 9: sunkv.rollback.Beacon.attestations:type_name -> sunkv.rollback.Attestation
+	11, // 10: sunkv.rollback.Witnesses.sets:type_name -> sunkv.rollback.WitnessSet
+	0,  // 11: sunkv.rollback.CheckRequest.boots:type_name -> sunkv.rollback.Position
+	5,  // 12: sunkv.rollback.CheckRequest.waivers:type_name -> sunkv.rollback.Waiver
+	0,  // 13: sunkv.rollback.CheckReply.missing:type_name -> sunkv.rollback.Position
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_rollback_rollback_proto_init() }
@@ -1004,7 +1153,7 @@ func file_internal_replication_rollback_rollback_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_rollback_rollback_proto_rawDesc), len(file_internal_replication_rollback_rollback_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

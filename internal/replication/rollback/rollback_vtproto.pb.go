@@ -87,6 +87,9 @@ func (m *Contact) CloneVT() *Contact {
 	r.RevokedSequence = m.RevokedSequence
 	r.VerifiedSequence = m.VerifiedSequence
 	r.SharedWaiverCount = m.SharedWaiverCount
+	r.MemoryId = m.MemoryId
+	r.MemorySequence = m.MemorySequence
+	r.CheckedSequence = m.CheckedSequence
 	if rhs := m.Attestations; rhs != nil {
 		tmpContainer := make([]*Attestation, len(rhs))
 		for k, v := range rhs {
@@ -112,6 +115,14 @@ func (m *Continuity) CloneVT() *Continuity {
 	r := new(Continuity)
 	r.ColdBootSequence = m.ColdBootSequence
 	r.HasWitnessVerification = m.HasWitnessVerification
+	r.MemoryId = m.MemoryId
+	if rhs := m.UnconfirmedBoots; rhs != nil {
+		tmpContainer := make([]*UnconfirmedBoot, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.UnconfirmedBoots = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -120,6 +131,31 @@ func (m *Continuity) CloneVT() *Continuity {
 }
 
 func (m *Continuity) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *UnconfirmedBoot) CloneVT() *UnconfirmedBoot {
+	if m == nil {
+		return (*UnconfirmedBoot)(nil)
+	}
+	r := new(UnconfirmedBoot)
+	r.Sequence = m.Sequence
+	r.IsWarm = m.IsWarm
+	if rhs := m.WitnessSets; rhs != nil {
+		tmpContainer := make([]*WitnessSet, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.WitnessSets = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *UnconfirmedBoot) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -315,6 +351,8 @@ func (m *CheckRequest) CloneVT() *CheckRequest {
 	r := new(CheckRequest)
 	r.Sequence = m.Sequence
 	r.PredecessorId = m.PredecessorId
+	r.MemoryId = m.MemoryId
+	r.IsProbe = m.IsProbe
 	if rhs := m.Boots; rhs != nil {
 		tmpContainer := make([]*Position, len(rhs))
 		for k, v := range rhs {
@@ -347,6 +385,7 @@ func (m *CheckReply) CloneVT() *CheckReply {
 	r := new(CheckReply)
 	r.Missing = m.Missing.CloneVT()
 	r.FenceSequence = m.FenceSequence
+	r.MemoryId = m.MemoryId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -514,6 +553,22 @@ func (m *Contact) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CheckedSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckedSequence))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.MemorySequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemorySequence))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.MemoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MemoryId))
+		i--
+		dAtA[i] = 0x49
+	}
 	if m.SharedWaiverCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SharedWaiverCount))
 		i--
@@ -609,6 +664,24 @@ func (m *Continuity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnconfirmedBoots) > 0 {
+		for iNdEx := len(m.UnconfirmedBoots) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.UnconfirmedBoots[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
+	if m.MemoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MemoryId))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.HasWitnessVerification {
 		i--
 		if m.HasWitnessVerification {
@@ -621,6 +694,66 @@ func (m *Continuity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.ColdBootSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ColdBootSequence))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *UnconfirmedBoot) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *UnconfirmedBoot) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *UnconfirmedBoot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsWarm {
+		i--
+		if m.IsWarm {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
+	if len(m.WitnessSets) > 0 {
+		for iNdEx := len(m.WitnessSets) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.WitnessSets[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x12
+		}
+	}
+	if m.Sequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -1064,6 +1197,22 @@ func (m *CheckRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsProbe {
+		i--
+		if m.IsProbe {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.MemoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MemoryId))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.PredecessorId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PredecessorId))
@@ -1131,6 +1280,12 @@ func (m *CheckReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MemoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MemoryId))
+		i--
+		dAtA[i] = 0x19
 	}
 	if m.FenceSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FenceSequence))
@@ -1231,6 +1386,15 @@ func (m *Contact) SizeVT() (n int) {
 	if m.SharedWaiverCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SharedWaiverCount))
 	}
+	if m.MemoryId != 0 {
+		n += 9
+	}
+	if m.MemorySequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MemorySequence))
+	}
+	if m.CheckedSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CheckedSequence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1245,6 +1409,37 @@ func (m *Continuity) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ColdBootSequence))
 	}
 	if m.HasWitnessVerification {
+		n += 2
+	}
+	if m.MemoryId != 0 {
+		n += 9
+	}
+	if len(m.UnconfirmedBoots) > 0 {
+		for _, e := range m.UnconfirmedBoots {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *UnconfirmedBoot) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Sequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
+	}
+	if len(m.WitnessSets) > 0 {
+		for _, e := range m.WitnessSets {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.IsWarm {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1422,6 +1617,12 @@ func (m *CheckRequest) SizeVT() (n int) {
 	if m.PredecessorId != 0 {
 		n += 9
 	}
+	if m.MemoryId != 0 {
+		n += 9
+	}
+	if m.IsProbe {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1438,6 +1639,9 @@ func (m *CheckReply) SizeVT() (n int) {
 	}
 	if m.FenceSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FenceSequence))
+	}
+	if m.MemoryId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1939,6 +2143,54 @@ func (m *Contact) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemoryId", wireType)
+			}
+			m.MemoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MemoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemorySequence", wireType)
+			}
+			m.MemorySequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MemorySequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckedSequence", wireType)
+			}
+			m.CheckedSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CheckedSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2029,6 +2281,174 @@ func (m *Continuity) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasWitnessVerification = bool(v != 0)
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemoryId", wireType)
+			}
+			m.MemoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MemoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedBoots", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnconfirmedBoots = append(m.UnconfirmedBoots, &UnconfirmedBoot{})
+			if err := m.UnconfirmedBoots[len(m.UnconfirmedBoots)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *UnconfirmedBoot) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: UnconfirmedBoot: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: UnconfirmedBoot: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
+			}
+			m.Sequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Sequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessSets", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WitnessSets = append(m.WitnessSets, &WitnessSet{})
+			if err := m.WitnessSets[len(m.WitnessSets)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsWarm", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsWarm = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3062,6 +3482,36 @@ func (m *CheckRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.PredecessorId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemoryId", wireType)
+			}
+			m.MemoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MemoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsProbe", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsProbe = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3168,6 +3618,16 @@ func (m *CheckReply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemoryId", wireType)
+			}
+			m.MemoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MemoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

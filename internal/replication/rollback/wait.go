@@ -19,16 +19,16 @@ type Wait struct {
 	Peer topology.NodeID
 }
 
-// FindWait returns what keeps a replica with these voters out of service. If voters is nil, it considers all replicas.
-func (d *Detector) FindWait(voters []topology.NodeID) Wait {
+// FindWait returns what keeps a replica with these members out of service. If members is nil, it considers all replicas.
+func (d *Detector) FindWait(members []topology.NodeID) Wait {
 	if !d.hasWitnessVerification {
 		return Wait{SilentNodes: d.listBlockingWitnesses(1, d.countBootQuorum)}
 	}
 	var unchecked, unresumed Wait
 	for _, c := range d.contactOrder {
 		switch {
-		case voters != nil && !slices.Contains(voters, c.node):
-		case c.isAwaited && d.isUnresponsive(c):
+		case members != nil && !slices.Contains(members, c.node):
+		case c.isAwaited() && d.isUnresponsive(c):
 			unchecked.SilentNodes = append(unchecked.SilentNodes, c.node)
 		case len(unresumed.SilentNodes) > 0 || c.phase != phaseOpening && c.revocationSequence == 0 || d.isSilent(c.node):
 		case c.revocationSequence != 0:
@@ -44,8 +44,8 @@ func (d *Detector) FindWait(voters []topology.NodeID) Wait {
 }
 
 // DescribeWait explains the result of FindWait to an operator. It returns "" if there is no wait.
-func (d *Detector) DescribeWait(voters []topology.NodeID) string {
-	wait := d.FindWait(voters)
+func (d *Detector) DescribeWait(members []topology.NodeID) string {
+	wait := d.FindWait(members)
 	if len(wait.SilentNodes) == 0 {
 		return ""
 	}

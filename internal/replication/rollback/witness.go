@@ -75,6 +75,9 @@ func (d *Detector) updateWitnesses() {
 	proposed := &WitnessSet{}
 	for _, node := range d.config.Cluster.ListWitnesses() {
 		proposed.Nodes = append(proposed.Nodes, uint64(node))
+		if c := d.ensureContact(node); c.memoryID == 0 {
+			d.requestCheck(c)
+		}
 	}
 	if len(sets) > 1 || len(proposed.Nodes) == 0 || len(sets) == 1 && slices.Equal(sets[0].Nodes, proposed.Nodes) {
 		return

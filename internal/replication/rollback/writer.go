@@ -113,7 +113,7 @@ func (d *Detector) submitSync() {
 func (d *Detector) finishSync(sequence uint64) {
 	w := &d.writer
 	w.durable = max(w.durable, sequence)
-	d.config.Volatile.Store(d.identity.Boots[len(d.identity.Boots)-1].BootId, w.durable)
+	d.config.Volatile.Store(d.currentBoot().BootId, w.durable)
 	for len(w.waiters) > 0 && w.waiters[0].sequence <= w.durable {
 		callback := w.waiters[0].callback
 		w.waiters = w.waiters[1:]
