@@ -47,6 +47,4 @@ type Copier interface {
 	// HasCopy reports whether the Copier holds, writes or is deleting any records of id. If so, the Host does not start
 	// an empty replica from a first configuration, and lets it catch up instead.
 	HasCopy(id ID) bool
-	// SetWaiverDigest reports RollbackDetector.WaiverDigest. A copy that began under another one is no base for a catch-up.
-	SetWaiverDigest(digest uint64)
 }

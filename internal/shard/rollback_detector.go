@@ -31,9 +31,9 @@ type RollbackDetector interface {
 	IsDiskVerified(voters []topology.NodeID, learners ...topology.NodeID) bool
 	// OnVerification sets a callback that runs whenever IsDiskVerified may have become true for more replicas.
 	OnVerification(callback func())
-	// OnWaiver sets a callback for the news that issuer serves without the checks of skippedNodes, so that their shards
-	// may reuse committed indexes. What it submits to eventloop.QueueLog is durable before such an entry can arrive.
-	OnWaiver(callback func(issuer topology.NodeID, skippedNodes []uint64))
-	// WaiverDigest identifies the set of waivers that this node has. It is 0 for the empty set.
-	WaiverDigest() uint64
+	// FindTermEpochs returns zeros unless this node serves without the check of one of nodes. Otherwise own is above the
+	// term epoch of any entry that it has lost, and first is the term epoch of the earliest such waiver of any node.
+	FindTermEpochs(nodes ...topology.NodeID) (first, own uint32)
+	// Abandon restarts the node under a new id. Its replicas become orphans.
+	Abandon(cause error)
 }

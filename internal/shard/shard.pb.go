@@ -213,7 +213,9 @@ type Config struct {
 	MemberIndex uint64 `protobuf:"varint,7,opt,name=member_index,json=memberIndex,proto3" json:"member_index,omitempty"`
 	MemberTerm  uint64 `protobuf:"varint,8,opt,name=member_term,json=memberTerm,proto3" json:"member_term,omitempty"`
 	// The version of the catalog record that created the shard. Of two shards with one name, the higher one is newer.
-	Incarnation   uint64 `protobuf:"varint,9,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation uint64 `protobuf:"varint,9,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Not part of the replicated state. In a message or a tombstone, the term epoch of the history that this belongs to.
+	TermEpoch     uint32 `protobuf:"varint,10,opt,name=term_epoch,json=termEpoch,proto3" json:"term_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,6 +309,13 @@ func (x *Config) GetMemberTerm() uint64 {
 func (x *Config) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Config) GetTermEpoch() uint32 {
+	if x != nil {
+		return x.TermEpoch
 	}
 	return 0
 }
@@ -822,7 +831,7 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x12\x16\n" +
 	"\x06region\x18\x03 \x01(\tR\x06region\x12%\n" +
-	"\x04role\x18\x04 \x01(\x0e2\x11.sunkv.shard.RoleR\x04role\"\xbc\x02\n" +
+	"\x04role\x18\x04 \x01(\x0e2\x11.sunkv.shard.RoleR\x04role\"\xdb\x02\n" +
 	"\x06Config\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1e\n" +
@@ -835,7 +844,10 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\fmember_index\x18\a \x01(\x04R\vmemberIndex\x12\x1f\n" +
 	"\vmember_term\x18\b \x01(\x04R\n" +
 	"memberTerm\x12 \n" +
-	"\vincarnation\x18\t \x01(\x04R\vincarnation\"\xf7\x02\n" +
+	"\vincarnation\x18\t \x01(\x04R\vincarnation\x12\x1d\n" +
+	"\n" +
+	"term_epoch\x18\n" +
+	" \x01(\rR\ttermEpoch\"\xf7\x02\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\freader_nodes\x18\x02 \x03(\x06R\vreaderNodes\x12'\n" +

@@ -52,6 +52,7 @@ func (m *Config) CloneVT() *Config {
 	r.MemberIndex = m.MemberIndex
 	r.MemberTerm = m.MemberTerm
 	r.Incarnation = m.Incarnation
+	r.TermEpoch = m.TermEpoch
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -307,6 +308,11 @@ func (m *Config) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TermEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TermEpoch))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Incarnation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incarnation))
@@ -848,6 +854,9 @@ func (m *Config) SizeVT() (n int) {
 	}
 	if m.Incarnation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Incarnation))
+	}
+	if m.TermEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TermEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1393,6 +1402,25 @@ func (m *Config) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Incarnation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermEpoch", wireType)
+			}
+			m.TermEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TermEpoch |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

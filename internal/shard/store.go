@@ -18,8 +18,6 @@ const (
 	SuffixTombstone = 't'
 	// SuffixRetired marks a shard that was dropped or replaced. No replica of it starts or takes part again.
 	SuffixRetired = 'x'
-	// SuffixSuspect marks a learner that may have applied entries whose loss an operator has accepted.
-	SuffixSuspect = 'w'
 )
 
 // EncodeReplicaKey returns the key of one part of a replica's state.

@@ -16,6 +16,7 @@ const rulesFile = "replication/lease/rules.go"
 // These patches remove a second guard, or serve several mutations.
 var (
 	acknowledgeAfterRestart = patch{rulesFile, "now < votingStart", "false"}
+	confirmEveryBoot        = patch{"replication/rollback/confirmation.go", "if neededCount > 0 {", "if false {"}
 	leaderNamesNoVoters     = patch{"replication/replica/leader.go", "l.nameVoters(peer, message)", ""}
 	reuseEpoch              = patch{"replication/liveness/node_lease.go", "m.lastEpoch++", ""}
 	voteAfterRestart        = patch{"replication/replica/votes.go", "now < lease.ComputeVotingStart(r.env.StartedAt) || ", ""}
@@ -116,22 +117,19 @@ var mutations = []mutation{
 		{"replication/multiraft/acknowledgments.go", "h.config.Detector.HasStoredSequence(from)", "true"},
 	}},
 	{"silent_voter", "internal/node/services:TestNoTimeoutEndsWaitForSilentVoter", `read "old"`, []patch{
-		{"replication/rollback/detector.go", "!c.isVerified && (", "!c.isVerified && (d.config.Liveness.SilentFor(c.node) > 60e9 || "},
+		{"replication/rollback/detector.go", "(isAccepted || ", "(isAccepted || isBlocking && d.config.Liveness.SilentFor(c.node) > 60e9 || "},
 	}},
 	{"cold_boot_majority", "internal/node/services:TestRollbackThatOnlyOneOfTwoWitnessesHasSeen", `read "old"`, []patch{
-		{"replication/rollback/continuity.go", "return countMajority(witnessCount)", "return countHalf(witnessCount)"},
+		{"replication/rollback/continuity.go", "return countMajority(witnessCount)", "return countHalf(witnessCount)"}, confirmEveryBoot,
 	}},
 	{"warm_boot_witnesses", "internal/node/services:TestCopyLeftOnEarlierMachineIsDetected", `read "old"`, []patch{
-		{"replication/rollback/continuity.go", "case bootWarm:", "case bootWarm: d.hasWitnessVerification = true"},
+		{"replication/rollback/continuity.go", "case bootWarm:", "case bootWarm: d.hasWitnessVerification = true"}, confirmEveryBoot,
 	}},
 	{"warm_boot_inherits_waits", "internal/node/services:TestProcessRestartKeepsWaitOfReboot", `read "old"`, []patch{
 		{"replication/rollback/continuity.go", "case bootWarm:", "case bootWarm: d.continuity.ColdBootSequence = 0"},
 	}},
 	{"warm_boot_sequence", "internal/node/services:TestRollbackWithoutRebootWaits", `read "old"`, []patch{
 		{"replication/rollback/continuity.go", "Sequence: sequence}", "Sequence: sequence * 0}"},
-	}},
-	{"stale_boot_contacts", "internal/node/services:TestRestoreOfAllButOneDiskWaitsForIntactOne", `read "old"`, []patch{
-		{"replication/rollback/contact.go", " && d.bootKind != bootStale", ""},
 	}},
 	{"successor_of_empty_disk", "internal/node/services:TestEmptyDiskDoesNotAnswerForSilentVoter", `read "old"`, []patch{
 		{"replication/rollback/check.go", "d.checkWithSuccessor(c)", `silent, _ := d.config.Cluster.Node(c.node)

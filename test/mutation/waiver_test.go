@@ -1,14 +1,43 @@
 package mutation
 
 func init() {
-	const test, wrongReply = "internal/node/services:TestNoLearnerOrCopyServesAWriteWhoseLossWasAccepted", "replicas differ"
-	// journal/independent-check.md explains these rules.
+	const (
+		services, wrongReply, oldValue, newID = "internal/node/services:", "replicas differ", `read "old"`, "changed its node id"
+		copyTest, promotedTest                = services + "TestNoLearnerOrCopyServesAWriteWhoseLossWasAccepted", services + "TestLearnerPromotedByLostEntriesServesNone"
+		divergenceFile, confirmationFile      = "replication/multiraft/divergence.go", "replication/rollback/confirmation.go"
+	)
+	// journal/rollback-confirmation.md and journal/term-epochs.md explain these rules.
 	mutations = append(mutations, []mutation{
-		{"waiver_learner", test, wrongReply, []patch{{"replication/multiraft/waivers.go", "h.setSuspect(true,", "h.setSuspect(false,"}}},
-		{"waiver_restarted_learner", test, wrongReply, []patch{{"replication/multiraft/lifecycle.go", "suspects[id] = true", ""}}},
-		{"waiver_promoted", "internal/node/services:TestSuspectLearnerResumesIfItWasPromoted", "INCR", []patch{
-			{"replication/multiraft/waivers.go", " || message.Kind == replica.Kind_KIND_PROMOTED", ""},
+		{"witness_memory", services + "TestRebootedWitnessesClearNoSilentVoter", oldValue, []patch{{confirmationFile, " && c.memorySequence < boot.Sequence", ""}}},
+		{"witness_memory_attestation", services + "TestRebootedWitnessesConfirmNoAttestation", oldValue, []patch{
+			{"replication/rollback/attestation.go", "d.markVerified(c)", "d.markChecked(c)"},
 		}},
-		{"waiver_copy", test, wrongReply, []patch{{"replication/staging/copier.go", "s.waiverDigest = digest", ""}}},
+		{"witness_memory_learner", services + "TestRebootedWitnessesClearNoSilentLearner", oldValue, []patch{
+			{"replication/multiraft/lifecycle.go", ", g.State().Config.ListLearnerNodes()...", ""},
+		}},
+		{"witness_memory_warm_boot", services + "TestRebootedWitnessesConfirmNoWarmBoot", oldValue, []patch{
+			{"replication/rollback/continuity.go", "d.continuity.UnconfirmedBoots = unconfirmed", ""},
+		}},
+		{"witness_memory_earlier_boot", services + "TestRollingRestartKeepsWaitOfRestore", oldValue, []patch{
+			{"replication/rollback/continuity.go", "UnconfirmedBoots: unconfirmed}", "UnconfirmedBoots: unconfirmed[len(unconfirmed)-1:]}"},
+		}},
+		{"witness_memory_probes", services + "TestNodeThatFailsAfterPowerLossIsNotAwaited", "would wait", []patch{{"replication/rollback/detector.go", "d.probeMembers()", ""}}},
+		{"damaged_log_tail", services + "TestDamageToLastSyncedWriteLosesNothing", "keeps its id", []patch{
+			{"replication/multiraft/acknowledgments.go", "h.config.Detector.HasStoredSequence(from)", "true"},
+		}},
+		{"deferred_vote", services + "TestRollbackOfOneVote", "takes a new node id", []patch{{"replication/multiraft/acknowledgments.go", "(isVote || ", "(!isVote && "}}},
+		{"joining_successor", services + "TestJoiningSuccessorAnswersPeerThatItsDiskLacks", "cannot prove", []patch{
+			{"replication/rollback/predecessor.go", "ListJoiningNodes()", "ListJoiningNodes()[:0]"},
+		}},
+		{"waiver_durable", services + "TestWaiverThatItsIssuerLostChangesNoNodeID", newID, []patch{
+			{"replication/rollback/check.go", ":= d.durableWaiverCount", ":= len(d.waivers.List)"},
+		}},
+		{"waiver_before_beacon", services + "TestBeaconOfLaterBootOfIssuerChangesNoNodeID", newID, []patch{{"replication/rollback/beacon.go", "d.hasSharedWaivers(c)", "true"}}},
+		{"waiver_learner", copyTest, wrongReply, []patch{{divergenceFile, "message.TermEpoch == 0", "true"}}},
+		{"waiver_promoted_learner", promotedTest, wrongReply, []patch{{divergenceFile, "g.MatchSuspect(message)", "g.MatchSuspect(message) || true"}}},
+		{"waiver_full_catch_up", promotedTest, wrongReply, []patch{{"replication/replica/catchup.go", "r.output.CatchUp.BaseIndex = 0", ""}}},
+		{"waiver_voter", services + "TestVoterWithLostEntriesTakesANewNodeID", "has a new node id", []patch{{divergenceFile, "Reject: !isMatch", "Reject: false"}}},
+		{"waiver_copy", copyTest, wrongReply, []patch{{"replication/staging/writer.go", "area.cursor.TermEpoch < t.findTermEpoch()", "false"}}},
+		{"waiver_copy_source", services + "TestNewLearnersCopyNoLostWrite", wrongReply, []patch{{"replication/staging/receiver.go", "pass.MinTermEpoch = cursor.TermEpoch", ""}}},
 	}...)
 }

@@ -43,9 +43,8 @@ func TestRebootAfterCleanStopWaitsForNoVoter(t *testing.T) {
 	for _, regionCount := range []int{4, 5, 6} {
 		t.Run(fmt.Sprint(regionCount, " regions"), func(t *testing.T) {
 			c := startRollbackCluster(t, regionCount)
-			c.stopCleanly(c.Nodes...)
+			c.stopCleanly(c.leader, c.follower)
 			c.Restart(c.follower)
-			c.bootNodes(c.Nodes[2:]...)
 			c.expectValue(recoveryTimeout, c.third, testShard, "old")
 		})
 	}
@@ -189,4 +188,22 @@ func TestSuccessorAnswersForEachAbandonedID(t *testing.T) {
 	}
 	c.Boot(c.leader)
 	c.expectValue(recoveryTimeout, c.third, testShard, "old")
+}
+
+// The follower's old disk lists no peer, so its successor announces itself to none. The catalog cannot admit it either.
+func TestJoiningSuccessorAnswersPeerThatItsDiskLacks(t *testing.T) {
+	c := newTestCluster(t, 1)
+	for _, name := range []string{"a0", "b0", "c0"} {
+		c.addNode(name, "a0", "b0", "c0")
+	}
+	leader, follower, third := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	oldDisk := follower.Engine.Clone()
+	c.initialize(0, 0)
+	c.executeWithin(virtualcluster.RequestTimeout, leader, testShard, "new")
+	c.RunFor(time.Second)
+	c.CutPower(leader, follower)
+	c.restartOn(follower, oldDisk)
+	c.RunFor(3 * time.Second)
+	c.Boot(leader)
+	c.expectValue(recoveryTimeout, third, testShard, "new")
 }

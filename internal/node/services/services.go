@@ -183,7 +183,7 @@ func (s *Services) createHost() (err error) {
 	s.Staging, err = staging.New(staging.Config{
 		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Topology: s.Topology, Liveness: s.Liveness,
 		Logger: config.Logger, DisablePacing: config.DisablePacing, TombstoneLifetime: config.TombstoneLifetime, MinBulkBytes: config.MinBulkBytes,
-		DiskSpace: &s.DiskSpace, MayCopyFrom: s.Detector.ShareWaivers,
+		DiskSpace: &s.DiskSpace,
 	})
 	if err == nil {
 		s.Host, err = multiraft.New(multiraft.Config{

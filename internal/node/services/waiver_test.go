@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"sunkv/internal/node/services"
+	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/rollback"
 	"sunkv/internal/shard"
@@ -21,9 +23,11 @@ type lossFixture struct {
 	leader, follower, third, learner *virtualcluster.Node
 }
 
-func newLossFixture(t *testing.T) *lossFixture {
+func newLossFixture(t *testing.T, configure func(*services.Config)) *lossFixture {
 	t.Parallel()
-	f := &lossFixture{t: t, Cluster: virtualcluster.Start(t, virtualcluster.Options{Settings: `{"repair_after_seconds": 20, "region_repair_after_seconds": 20, "retained_share": 10}`})}
+	f := &lossFixture{t: t, Cluster: virtualcluster.Start(t, virtualcluster.Options{
+		Settings: `{"repair_after_seconds": 20, "region_repair_after_seconds": 20, "retained_share": 10}`, Configure: configure,
+	})}
 	f.leader = f.Node("frankfurt")
 	f.id = f.CreateShard(f.leader, "s")
 	for _, node := range f.Nodes {
@@ -57,10 +61,19 @@ func (f *lossFixture) removeReader() {
 // loseWrite commits {s}lost, and what afterWrite does, on the leader and the follower, and rolls the follower back.
 // Only the leader, which stays down, has seen the follower's later sequences.
 func (f *lossFixture) loseWrite(afterWrite func()) {
+	f.hideFollower()
+	f.rollBackWrite(afterWrite)
+}
+
+// hideFollower isolates the third voter, and lets only the leader hear the follower.
+func (f *lossFixture) hideFollower() {
 	f.SetFilter(func(packet *virtualtime.Packet) bool {
 		return packet.To != f.third.ID() && packet.From != f.third.ID() && (packet.From != f.follower.ID() || packet.To == f.leader.ID())
 	})
 	f.RunFor(4 * time.Second)
+}
+
+func (f *lossFixture) rollBackWrite(afterWrite func()) {
 	oldDisk := f.follower.Engine.Clone()
 	f.MustRun(f.leader, "SET", "{s}lost", "value")
 	f.RunFor(time.Second)
@@ -109,7 +122,7 @@ func TestNoLearnerOrCopyServesAWriteWhoseLossWasAccepted(t *testing.T) {
 	for command, giveUpLeader := range map[string]func(*lossFixture){"accept-loss": (*lossFixture).acceptLoss, "remove": (*lossFixture).removeLeader} {
 		for _, holder := range []string{"learner", "restarted learner", "retained copy"} {
 			t.Run(fmt.Sprint(command, ", ", holder), func(t *testing.T) {
-				f := newLossFixture(t)
+				f := newLossFixture(t, nil)
 				f.loseWrite(func() {
 					if holder == "retained copy" {
 						f.removeReader()
@@ -139,11 +152,11 @@ func TestNoLearnerOrCopyServesAWriteWhoseLossWasAccepted(t *testing.T) {
 
 // The learner has missed its promotion, and the leader cannot commit without it.
 func TestSuspectLearnerResumesIfItWasPromoted(t *testing.T) {
-	f := newLossFixture(t)
+	f := newLossFixture(t, nil)
 	f.SetReaders(f.id)
 	f.RunFor(3 * time.Second)
 	f.SetFilter(func(packet *virtualtime.Packet) bool {
-		return packet.To != f.learner.ID() || packet.Kind < peer.KindBaseMultiraft || packet.Kind >= peer.KindBaseRouter
+		return packet.To != f.learner.ID() || !isShardPacket(packet)
 	})
 	f.requireSuccess(f.leader.Host.SwapVoter(f.id, f.learner.ID(), f.follower.ID()))
 	f.RunFor(2 * time.Second)
@@ -158,7 +171,7 @@ func TestSuspectLearnerResumesIfItWasPromoted(t *testing.T) {
 }
 
 func TestNoTimeoutGivesUpADrainingNode(t *testing.T) {
-	f := newLossFixture(t)
+	f := newLossFixture(t, nil)
 	f.third.RemoveNode(f.leader.Self.Name, f.requireSuccess)
 	f.RunFor(2 * time.Second)
 	f.loseWrite(func() {})
@@ -171,4 +184,60 @@ func TestNoTimeoutGivesUpADrainingNode(t *testing.T) {
 	if reply := f.MustRun(f.third, "GET", "{s}lost"); reply != "$5\r\nvalue\r\n" {
 		t.Fatalf("GET returned %q, expected the acknowledged value", reply)
 	}
+}
+
+// startWaitForLeader makes the follower wait for the leader, although no disk is old.
+func (f *lossFixture) startWaitForLeader() {
+	f.CutPower(f.leader)
+	f.Restart(f.follower)
+	f.RunFor(3 * time.Second)
+}
+
+func (f *lossFixture) expectSameID(node *virtualcluster.Node, oldID topology.NodeID) {
+	f.t.Helper()
+	if f.RunFor(recoveryTimeout); node.ID() != oldID {
+		f.t.Fatalf("%s changed its node id without a rollback", node.Self.Name)
+	}
+}
+
+// The follower's log stalls, so its next boot lacks its waiver. The third voter checks that boot before it hears any other node.
+func TestWaiverThatItsIssuerLostChangesNoNodeID(t *testing.T) {
+	f := newLossFixture(t, nil)
+	thirdID := f.third.ID()
+	f.startWaitForLeader()
+	f.SetFilter(func(packet *virtualtime.Packet) bool { return packet.To != thirdID })
+	f.follower.StallQueue(eventloop.QueueLog, time.Hour)
+	f.follower.Detector.AcceptLoss([]string{f.leader.Self.Name}, nil, func(_ rollback.Acceptance, err error) { f.requireSuccess(err) })
+	f.RunFor(time.Second)
+	f.Restart(f.follower)
+	f.SetFilter(func(packet *virtualtime.Packet) bool { return packet.To != thirdID || packet.From == f.follower.ID() })
+	f.RunFor(2 * time.Second)
+	f.SetFilter(nil)
+	f.expectSameID(f.third, thirdID)
+}
+
+// The new node first hears the issuer in a later boot, by its beacons alone.
+func TestBeaconOfLaterBootOfIssuerChangesNoNodeID(t *testing.T) {
+	const kindBeacon = peer.KindBaseRollback
+	f := newLossFixture(t, nil)
+	joined := f.AddNode("joined", f.follower.Self.Region, f.third.Self.PeerAddress)
+	f.Boot(joined)
+	joinedID := joined.ID()
+	f.SetBlocked(f.follower.ID(), joinedID, true)
+	f.RunFor(10 * time.Second)
+	f.Kill(joined)
+	f.Restart(f.Nodes[:len(f.Nodes)-1]...)
+	f.RunFor(recoveryTimeout)
+	f.follower.Detector.AcceptLoss([]string{"joined"}, nil, func(_ rollback.Acceptance, err error) { f.requireSuccess(err) })
+	if f.RunFor(time.Second); !f.follower.Detector.HasWaivers() {
+		t.Fatal("the follower has issued no waiver")
+	}
+	f.Restart(f.follower)
+	f.RunFor(time.Second)
+	f.UnblockAll()
+	f.SetFilter(func(packet *virtualtime.Packet) bool { return packet.To != joinedID || packet.Kind != kindBeacon+1 })
+	f.Boot(joined)
+	f.RunFor(3 * time.Second)
+	f.SetFilter(nil)
+	f.expectSameID(joined, joinedID)
 }

@@ -164,6 +164,7 @@ func (s *Service) encodeStageRequests(to topology.NodeID, requests []*stage) ([]
 		encoded := &StageBatch_Request{Action: request.action, ShardId: uint64(request.led.id)}
 		if request.action == StageAction_STAGE_ACTION_STAGE {
 			config := status.Config.CloneVT()
+			config.TermEpoch = shard.ComputeTermEpoch(status.Term)
 			config.Settings = &shard.Settings{AllowedRegions: config.GetSettings().GetAllowedRegions()}
 			config.Members = slices.DeleteFunc(config.Members, func(member *shard.Member) bool { return status.Config.IsQuarantined(member.ReplicaId) })
 			config.Members = s.listCopySources(request.led.id, config.Members, to)

@@ -77,8 +77,6 @@ type group struct {
 	longProgressAt atomic.Int64
 
 	isDiskVerified, isDirty, isInBackground, isChanged, isDestroying, isInCampaignQueue, isOrphanRetained bool
-	// isSuspect reports that shard.SuffixSuspect is set.
-	isSuspect bool
 	// isFenced reports that the replica neither sends nor receives messages, for good.
 	isFenced bool
 	// hasMaintenanceBacklog reports that the last maintenance entry reached the bound on its work.
@@ -135,8 +133,6 @@ func New(config Config) (*Host, error) {
 	}
 	config.Network.Handle(kindBatch, h.receiveBatch)
 	config.Liveness.Observe(h)
-	config.Copier.SetWaiverDigest(config.Detector.WaiverDigest())
-	config.Detector.OnWaiver(h.handleWaiver)
 	config.Detector.OnVerification(h.RecheckDiskVerification)
 	config.Loop.Defer(h.RecheckDiskVerification)
 	return h, nil

@@ -21,7 +21,7 @@ func (h *Host) prefetchState(leader topology.NodeID, message *replica.Message) {
 	if !ok || tombstone.ReplicaId >= message.To || !h.config.Detector.IsDiskVerified(message.Config.ListVoterNodes(h.config.Self.ID)) {
 		return
 	}
-	h.config.Copier.CatchUp(shard.CatchUpRequest{Config: message.Config, Leader: leader, MinIndex: message.Index}, func(*shard.State) {})
+	h.config.Copier.CatchUp(shard.CatchUpRequest{Config: message.Config.WithTermEpoch(message.TermEpoch), Leader: leader, MinIndex: message.Index}, func(*shard.State) {})
 	h.config.Loop.NewTimer(func() {
 		if g := h.groups[id]; g == nil || !g.IsCatchingUp() {
 			h.config.Copier.CancelCatchUp(id)

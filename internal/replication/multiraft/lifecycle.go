@@ -16,25 +16,21 @@ import (
 // loadGroups starts a group for every stored hard state.
 func (h *Host) loadGroups() error {
 	var ids []shard.ID
-	suspects := map[shard.ID]bool{}
 	err := h.config.Engine.Scan([]byte{storage.PrefixReplica}, []byte{storage.PrefixReplica + 1}, false, func(key, _ []byte) bool {
-		switch id := shard.ID(binary.BigEndian.Uint64(key[1:])); key[len(key)-1] {
-		case shard.SuffixHardState:
-			ids = append(ids, id)
-		case shard.SuffixSuspect:
-			suspects[id] = true
+		if key[len(key)-1] == shard.SuffixHardState {
+			ids = append(ids, shard.ID(binary.BigEndian.Uint64(key[1:])))
 		}
 		return true
 	})
 	for _, id := range ids {
 		if err == nil {
-			err = h.loadGroup(id, suspects[id])
+			err = h.loadGroup(id)
 		}
 	}
 	return err
 }
 
-func (h *Host) loadGroup(id shard.ID, isSuspect bool) error {
+func (h *Host) loadGroup(id shard.ID) error {
 	stored := replica.Stored{HardState: &raftlog.HardState{}, IsInstalling: h.config.Copier.IsInstalling(id)}
 	start := &raftlog.Position{}
 	var err error
@@ -55,7 +51,7 @@ func (h *Host) loadGroup(id shard.ID, isSuspect bool) error {
 		return err
 	}
 	g := h.addGroup(id, loaded)
-	h.unverified, g.isSuspect = append(h.unverified, g), isSuspect
+	h.unverified = append(h.unverified, g)
 	if isRetired, err := shard.IsRetired(h.config.Engine, id); err != nil {
 		return err
 	} else if isRetired {
@@ -108,6 +104,7 @@ func (h *Host) RecheckDiskVerification() {
 			return false
 		}
 		if g.isDiskVerified = h.config.Detector.IsDiskVerified(g.ListVoterNodes(), g.State().Config.ListLearnerNodes()...); g.isDiskVerified {
+			h.raiseLoadedTermEpoch(g)
 			h.markBackground(g)
 		}
 		return g.isDiskVerified
@@ -164,6 +161,7 @@ func (h *Host) startGroup(id shard.ID, created *replica.Replica, err error) *gro
 	}
 	g := h.addGroup(id, created)
 	g.isDiskVerified = true
+	h.raiseLoadedTermEpoch(g)
 	h.markDirty(g)
 	return g
 }
@@ -181,10 +179,7 @@ func (h *Host) dispatch(from topology.NodeID, message *replica.Message) {
 	g := h.groups[id]
 	h.revokeIfRefused(from, message)
 	switch {
-	case message.To == 0, !h.isVerifiedByVoters(message), g != nil && g.isSuspect && !h.resolveSuspect(g, from, message):
-	case message.Kind == replica.Kind_KIND_PROMOTED:
-	case message.Kind == replica.Kind_KIND_SUSPECT:
-		h.removeSuspect(g, from, message)
+	case message.To == 0, !h.isVerifiedByVoters(message):
 	case message.Kind == replica.Kind_KIND_CREATE:
 		h.CreateShard(message.Config)
 	case message.Kind == replica.Kind_KIND_PREFETCH:
@@ -192,8 +187,7 @@ func (h *Host) dispatch(from topology.NodeID, message *replica.Message) {
 	case g != nil && (!g.isDiskVerified || g.isFenced):
 		h.refuseGrants(from, message)
 	case g != nil && g.ID() == message.To && (!g.IsRemoved() || message.Kind == replica.Kind_KIND_RELEASE_ACK):
-		g.Step(from, message)
-		h.markDirty(g)
+		h.stepGroup(g, from, message)
 	case g != nil && g.ID() >= message.To:
 		h.answerAsRemoved(from, message, g.BuildTombstone())
 	case g != nil:
@@ -233,7 +227,7 @@ func (h *Host) dispatchToAbsent(from topology.NodeID, message *replica.Message) 
 	}
 	created, err := replica.NewUninitialized(&h.env, id, message.To)
 	if g := h.startGroup(id, created, err); g != nil {
-		g.Step(from, message)
+		h.stepGroup(g, from, message)
 	}
 }
 
@@ -256,9 +250,6 @@ func (h *Host) finishInstall(g *group) {
 func (h *Host) destroyGroup(g *group) {
 	g.isDestroying = true
 	job := logJob{group: g, extraWrites: []func(storage.Batch){g.PrepareDestroy()}}
-	if g.isSuspect {
-		job.extraWrites = append(job.extraWrites, func(batch storage.Batch) { batch.Delete(shard.EncodeReplicaKey(g.id, shard.SuffixSuspect)) })
-	}
 	if g.IsInitialized() && g.State().Config.IsQuarantined(g.ID()) {
 		job.extraWrites = append(job.extraWrites, h.config.Copier.PrepareArchive(g.State()))
 	}

@@ -41,7 +41,7 @@ func (h *Host) RetainOrphan(id shard.ID) {
 // findRetainedState returns the argument of shard.Copier.PrepareRetain. Any other orphan is no base for a later copy:
 // if an operator has accepted a loss, its indexes may denote other entries than the shard's.
 func (h *Host) findRetainedState(g *group) *shard.State {
-	if g.isSuspect || g.State().Config.IsQuarantined(g.ID()) || h.orphans[g.id] != 0 && !g.isOrphanRetained {
+	if g.State().Config.IsQuarantined(g.ID()) || h.orphans[g.id] != 0 && !g.isOrphanRetained {
 		return &shard.State{Config: g.State().Config}
 	}
 	return g.State()

@@ -39,8 +39,11 @@ func (r *Replica) stepSnapshotRequest(from lease.Peer, message *Message) {
 			r.catchUp.request = message.CloneVT()
 		}
 		r.ensureOutput().CatchUp = &shard.CatchUpRequest{
-			Config: message.Config, Leader: from.Node, MinIndex: message.Index,
+			Config: message.Config.WithTermEpoch(message.TermEpoch), Leader: from.Node, MinIndex: message.Index,
 			IsInitialized: r.IsInitialized(), BaseIndex: r.state.Index,
+		}
+		if r.appliedTermEpoch() < message.TermEpoch {
+			r.output.CatchUp.BaseIndex = 0
 		}
 	}
 	substitute.Kind = Kind_KIND_HEARTBEAT
@@ -69,14 +72,14 @@ func (r *Replica) processCatchUp() {
 		return
 	}
 	offer, request := r.catchUp.offer, r.catchUp.request
-	if r.leadership != nil || r.IsInitialized() && r.commit >= r.catchUp.minIndex {
+	if r.leadership != nil || r.IsInitialized() && r.commit >= r.catchUp.minIndex || shard.ComputeTermEpoch(r.catchUp.term) < shard.ComputeTermEpoch(r.term) {
 		r.cancelCatchUp()
 		return
 	}
 	if offer == nil {
 		return
 	}
-	if r.learnConfig(offer.Config); r.isRemoved {
+	if r.learnConfig(offer.Config.WithTermEpoch(shard.ComputeTermEpoch(offer.Term))); r.isRemoved {
 		return
 	}
 	isBusy := r.io.pendingWriteCount > 0 || r.io.isApplying || r.countApplicable() > 0

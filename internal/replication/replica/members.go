@@ -228,7 +228,7 @@ func (r *Replica) adoptMembers(old *shard.Config) {
 			r.leadership.startLearner(r.findPeer(member.ReplicaId))
 		}
 	}
-	if r.newestConfig.GetGeneration() <= config.Generation {
+	if !r.isBeyondApplied(r.newestConfig) {
 		r.newestConfig = nil
 	}
 	if config.HasRemoved(r.id) {

@@ -66,6 +66,7 @@ func (c *core) reply(done func(shard.Outcome, []byte), outcome shard.Outcome, re
 
 func (c *core) send(to lease.Peer, message *Message) {
 	message.ShardId, message.From, message.To = uint64(c.shardID), c.id, to.Replica
+	message.TermEpoch = shard.ComputeTermEpoch(c.term)
 	output := c.ensureOutput()
 	output.Messages = append(output.Messages, Envelope{To: to.Node, Message: message})
 }

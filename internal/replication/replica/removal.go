@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"sunkv/internal/platform/peer"
@@ -55,21 +56,33 @@ func (r *Replica) answerMembershipQuery(from lease.Peer) {
 }
 
 func (c *core) sendMembers(to lease.Peer) {
-	c.send(to, &Message{Kind: Kind_KIND_MEMBERS, Config: stripConfig(c.state.Config)})
+	c.send(to, &Message{Kind: Kind_KIND_MEMBERS, Config: stripConfig(c.state.Config, c.appliedTermEpoch())})
 }
 
 // stripConfig returns only the membership of config.
-func stripConfig(config *shard.Config) *shard.Config {
-	return &shard.Config{Generation: config.GetGeneration(), NextReplicaId: config.GetNextReplicaId(), Members: config.GetMembers()}
+func stripConfig(config *shard.Config, termEpoch uint32) *shard.Config {
+	return &shard.Config{Generation: config.GetGeneration(), NextReplicaId: config.GetNextReplicaId(), Members: config.GetMembers(), TermEpoch: termEpoch}
+}
+
+// isNewerConfig orders by term epoch first, because a lost history can have any generation.
+func isNewerConfig(config *shard.Config, termEpoch uint32, generation uint64) bool {
+	return cmp.Or(cmp.Compare(config.GetTermEpoch(), termEpoch), cmp.Compare(config.GetGeneration(), generation)) > 0
+}
+
+func (c *core) isBeyondApplied(config *shard.Config) bool {
+	return isNewerConfig(config, c.appliedTermEpoch(), c.state.Config.GetGeneration())
 }
 
 // learnConfig takes note of a configuration that another replica has applied.
 func (r *Replica) learnConfig(config *shard.Config) {
-	if config.GetGeneration() > max(r.state.Config.GetGeneration(), r.newestConfig.GetGeneration()) {
-		r.newestConfig = config
-		if config.HasRemoved(r.id) {
-			r.Remove()
-		}
+	if !r.isBeyondApplied(config) || !isNewerConfig(config, r.newestConfig.GetTermEpoch(), r.newestConfig.GetGeneration()) {
+		return
+	}
+	r.newestConfig = config
+	// If a lost entry has added this replica, the later history may not have used its id yet, or have given it to another node.
+	isMemberOfEarlierEpoch := config.TermEpoch > r.appliedTermEpoch() && r.state.Config.FindReplica(r.id) != nil
+	if config.HasRemoved(r.id) || isMemberOfEarlierEpoch && config.FindReplica(r.id).Node() != r.env.Node {
+		r.Remove()
 	}
 }
 
@@ -96,11 +109,11 @@ func (r *Replica) CanDestroy(isFenced bool) bool {
 
 // BuildTombstone returns what remains of a removed replica.
 func (c *core) BuildTombstone() *Tombstone {
-	config := c.state.Config
+	config, termEpoch := c.state.Config, c.appliedTermEpoch()
 	if c.newestConfig != nil {
-		config = c.newestConfig
+		config, termEpoch = c.newestConfig, c.newestConfig.TermEpoch
 	}
-	return &Tombstone{ReplicaId: c.id, Config: stripConfig(config)}
+	return &Tombstone{ReplicaId: c.id, Config: stripConfig(config, termEpoch)}
 }
 
 // PrepareDestroy returns the writes that replace the replica's Raft state with a tombstone. Its records stay.

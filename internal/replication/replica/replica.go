@@ -45,6 +45,8 @@ type Replica struct {
 
 	// hasDroppedAppend reports that admitAppend refused the last append.
 	hasDroppedAppend bool
+	// matchedTermEpoch is the argument of the last ClearSuspicion.
+	matchedTermEpoch uint32
 	reported         reportedStatus
 }
 

@@ -59,9 +59,10 @@ const (
 	// Asks the leader for its commit index, on behalf of the waiting reads with the query id in sequence.
 	Kind_KIND_READ_INDEX          Kind = 52
 	Kind_KIND_READ_INDEX_RESPONSE Kind = 53
-	// A learner that may have applied lost entries asks its leader to remove it. The reply, if any, says that it is a voter.
-	Kind_KIND_SUSPECT  Kind = 60
-	Kind_KIND_PROMOTED Kind = 61
+	// A replica whose log is of an earlier term epoch names its last committed entry to the leader. The verdict repeats
+	// index, and has reject set for a voter that has diverged.
+	Kind_KIND_SUSPECT Kind = 60
+	Kind_KIND_VERDICT Kind = 61
 )
 
 // Enum value maps for Kind.
@@ -90,7 +91,7 @@ var (
 		52: "KIND_READ_INDEX",
 		53: "KIND_READ_INDEX_RESPONSE",
 		60: "KIND_SUSPECT",
-		61: "KIND_PROMOTED",
+		61: "KIND_VERDICT",
 	}
 	Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":         0,
@@ -116,7 +117,7 @@ var (
 		"KIND_READ_INDEX":          52,
 		"KIND_READ_INDEX_RESPONSE": 53,
 		"KIND_SUSPECT":             60,
-		"KIND_PROMOTED":            61,
+		"KIND_VERDICT":             61,
 	}
 )
 
@@ -255,7 +256,9 @@ type Message struct {
 	// In an acknowledgement, the replicas that hold a read grant of the sender. From a leader, its reader list.
 	Holders []uint64 `protobuf:"varint,23,rep,packed,name=holders,proto3" json:"holders,omitempty"`
 	// The version of the reader list that a leader's message carries or that a follower has, or 0 for none.
-	ListVersion   uint64 `protobuf:"varint,24,opt,name=list_version,json=listVersion,proto3" json:"list_version,omitempty"`
+	ListVersion uint64 `protobuf:"varint,24,opt,name=list_version,json=listVersion,proto3" json:"list_version,omitempty"`
+	// The term epoch of the sender's term, also in messages without a term.
+	TermEpoch     uint32 `protobuf:"varint,31,opt,name=term_epoch,json=termEpoch,proto3" json:"term_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -458,6 +461,13 @@ func (x *Message) GetListVersion() uint64 {
 	return 0
 }
 
+func (x *Message) GetTermEpoch() uint32 {
+	if x != nil {
+		return x.TermEpoch
+	}
+	return 0
+}
+
 // Batch holds the messages of many shards from one node to another.
 type Batch struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -601,7 +611,7 @@ const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"\x05write\x18\x02 \x01(\v2\x12.sunkv.shard.WriteR\x05write\x121\n" +
 	"\bsettings\x18\x03 \x01(\v2\x15.sunkv.shard.SettingsR\bsettings\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x0e \x01(\x03R\telapsedMs\"\xe9\x05\n" +
+	"elapsed_ms\x18\x0e \x01(\x03R\telapsedMs\"\x88\x06\n" +
 	"\aMessage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -631,7 +641,9 @@ const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"\vvoter_nodes\x18\x16 \x03(\x06R\n" +
 	"voterNodes\x12\x18\n" +
 	"\aholders\x18\x17 \x03(\x04R\aholders\x12!\n" +
-	"\flist_version\x18\x18 \x01(\x04R\vlistVersion\"\xbf\x01\n" +
+	"\flist_version\x18\x18 \x01(\x04R\vlistVersion\x12\x1d\n" +
+	"\n" +
+	"term_epoch\x18\x1f \x01(\rR\ttermEpoch\"\xbf\x01\n" +
 	"\x05Batch\x122\n" +
 	"\bmessages\x18\x01 \x03(\v2\x16.sunkv.replica.MessageR\bmessages\x12)\n" +
 	"\x10durable_sequence\x18\x02 \x01(\x04R\x0fdurableSequence\x12\x1b\n" +
@@ -642,7 +654,7 @@ const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"\tTombstone\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12+\n" +
-	"\x06config\x18\x02 \x01(\v2\x13.sunkv.shard.ConfigR\x06config*\xf4\x03\n" +
+	"\x06config\x18\x02 \x01(\v2\x13.sunkv.shard.ConfigR\x06config*\xf3\x03\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_APPEND\x10\x03\x12\x18\n" +
@@ -667,8 +679,8 @@ const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"\rKIND_PREFETCH\x103\x12\x13\n" +
 	"\x0fKIND_READ_INDEX\x104\x12\x1c\n" +
 	"\x18KIND_READ_INDEX_RESPONSE\x105\x12\x10\n" +
-	"\fKIND_SUSPECT\x10<\x12\x11\n" +
-	"\rKIND_PROMOTED\x10=B$Z\"sunkv/internal/replication/replicab\x06proto3"
+	"\fKIND_SUSPECT\x10<\x12\x10\n" +
+	"\fKIND_VERDICT\x10=B$Z\"sunkv/internal/replication/replicab\x06proto3"
 
 var (
 	file_internal_replication_replica_replica_proto_rawDescOnce sync.Once

@@ -81,6 +81,7 @@ func (m *Message) CloneVT() *Message {
 	r.MemberIndex = m.MemberIndex
 	r.MemberTerm = m.MemberTerm
 	r.ListVersion = m.ListVersion
+	r.TermEpoch = m.TermEpoch
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*raftlog.Entry, len(rhs))
 		for k, v := range rhs {
@@ -287,6 +288,13 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TermEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TermEpoch))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.ListVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ListVersion))
@@ -769,6 +777,9 @@ func (m *Message) SizeVT() (n int) {
 	}
 	if m.ListVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ListVersion))
+	}
+	if m.TermEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TermEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1607,6 +1618,25 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ListVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermEpoch", wireType)
+			}
+			m.TermEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TermEpoch |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -40,7 +40,8 @@ func (r *Replica) Step(node topology.NodeID, message *Message) {
 		r.stepLease(from, message)
 	case message.Kind == Kind_KIND_MEMBERS:
 		r.learnConfig(message.Config)
-	case message.Kind == Kind_KIND_INQUIRY:
+	// A leader or candidate of a lost history must not learn a term of the current one.
+	case message.Kind == Kind_KIND_INQUIRY, message.TermEpoch < r.appliedTermEpoch() && (message.Kind.IsFromLeader() || message.Kind.IsVoteRequest()):
 		r.answerMembershipQuery(from)
 	case r.hasRemoved(message.From):
 		r.sendMembers(from)

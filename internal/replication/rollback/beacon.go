@@ -26,9 +26,11 @@ func (d *Detector) sendBeacons(nodes ...topology.NodeID) {
 		if d.config.Network.QueuedBytes(node, peer.ClassLiveness) >= maxQueuedBeaconBytes {
 			continue
 		}
-		beacon := Beacon{Sequence: d.writer.durable}
-		if c := d.contacts[node]; c != nil {
-			beacon.RevokedSequence = c.confirmedRevokedSequence
+		c := d.ensureContact(node)
+		beacon := Beacon{RevokedSequence: c.confirmedRevokedSequence}
+		// A peer that first heard this boot, and then got the waiver of an earlier one, would take this boot for a lost one.
+		if c.recordedSequence != 0 || d.bootKind == bootFirst || d.hasSharedWaivers(c) {
+			beacon.Sequence = d.writer.durable
 		}
 		for index, attestation := range attestations {
 			if attestation.Subject == uint64(node) || index < min(len(own), maxRelayedCount) {

@@ -91,7 +91,6 @@ type Detector struct {
 	acceptMethod   *peer.Method
 	tickTimer      eventloop.Timer
 	onVerification func()
-	onWaiver       func(issuer topology.NodeID, skippedNodes []uint64)
 	// hasWitnessVerification is set once a quorum of the stored witnesses has verified this boot.
 	hasWitnessVerification bool
 	// durableWaiverCount is the length of the synced prefix of waivers, which is all that checks carry. A peer must get a

@@ -1,6 +1,7 @@
 package rollback
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -28,18 +29,29 @@ func (d *Detector) storeWaiver(waiver *Waiver) {
 		d.durableWaiverCount = waiverCount
 		d.advanceState()
 	})
-	d.onWaiver(topology.NodeID(waiver.NodeId), waiver.SkippedNodes)
 }
 
-// OnWaiver implements shard.RollbackDetector.
-func (d *Detector) OnWaiver(callback func(topology.NodeID, []uint64)) { d.onWaiver = callback }
-
-// WaiverDigest implements shard.RollbackDetector.
-func (d *Detector) WaiverDigest() (digest uint64) {
-	for _, waiver := range d.waivers.List {
-		digest ^= waiver.Id
+// FindTermEpochs implements shard.RollbackDetector. The term epoch of a waiver is its position in this node's list, which
+// holds every waiver that preceded an entry here. A waiver ceases to count for a node that has returned and stored it.
+func (d *Detector) FindTermEpochs(nodes ...topology.NodeID) (first, own uint32) {
+	if !d.HasWaivers() {
+		return 0, 0
 	}
-	return digest
+	for _, node := range nodes {
+		var firstOfNode uint32
+		index := 0
+		if c := d.contacts[node]; c != nil {
+			index = c.sharedWaiverCount
+		}
+		for ; index < len(d.waivers.List); index++ {
+			if waiver, termEpoch := d.waivers.List[index], uint32(index+1); slices.Contains(waiver.SkippedNodes, uint64(node)) {
+				if firstOfNode = cmp.Or(firstOfNode, termEpoch); waiver.NodeId == d.identity.NodeId {
+					first, own = max(first, firstOfNode), max(own, termEpoch)
+				}
+			}
+		}
+	}
+	return first, own
 }
 
 // receiveWaivers stores the waivers that are new, and abandons the node id if one of them voids a write of this node.
@@ -50,7 +62,7 @@ func (d *Detector) receiveWaivers(waivers []*Waiver) {
 		}
 		c := d.contacts[topology.NodeID(waiver.NodeId)]
 		if c != nil && c.hasSeenBeyond(waiver.Boots) && !slices.Contains(waiver.AwaitedNodes, d.identity.NodeId) {
-			if d.config.IsVoterOfLocalReplica(c.node) {
+			if slices.Contains(waiver.SkippedNodes, d.identity.NodeId) || d.config.IsVoterOfLocalReplica(c.node) {
 				d.Abandon(fmt.Errorf("node %s lacks writes that this node has seen, and an operator has accepted their loss", d.formatName(c.node)))
 				return
 			}
@@ -66,7 +78,7 @@ func (d *Detector) hasSharedWaivers(c *contact) bool {
 	return c.sharedWaiverCount >= len(d.waivers.List)
 }
 
-// ShareWaivers sends node the waivers that it lacks, and reports whether it has stored all. Until then, it is no source for a copy.
+// ShareWaivers sends node the waivers that it lacks, and reports whether it has stored all.
 func (d *Detector) ShareWaivers(node topology.NodeID) bool {
 	c := d.ensureContact(node)
 	if !d.hasSharedWaivers(c) {

@@ -29,7 +29,7 @@ func (s *Service) CatchUp(request shard.CatchUpRequest, ready func(*shard.State)
 	isSpoolValid := request.IsInitialized && t.spool.cursor.GetOriginIndex() <= request.BaseIndex
 	if t.currentArea() != previousArea || request.IsInitialized && !isSpoolValid {
 		s.receiver.abandonPass(t)
-	} else if previous != nil && t.catchUp.accepts(previous.state) {
+	} else if previous != nil && previous.Config.TermEpoch >= request.Config.TermEpoch && t.catchUp.accepts(previous.state) {
 		t.catchUp.state = previous.state
 	}
 	if !isSpoolValid && !t.isInstalling {
@@ -126,7 +126,7 @@ func (s *Service) PrepareRetain(state *shard.State) func(storage.Batch) {
 		Name: state.Config.Name, BaseIndex: state.Index, HighIndex: state.Index, SizeBytes: state.UserBytes,
 		IsLoading: state.Config.Phase() == shard.Phase_PHASE_LOADING, IndexOffset: state.TxnIndex() - state.Index,
 		ChangeIndexStart: state.ChangeIndexStart, ChangeIndexBytes: state.ChangeIndexBytes,
-		UpdateTime: s.config.Liveness.ClusterTime().UnixMilli(), WaiverDigest: s.waiverDigest,
+		UpdateTime: s.config.Liveness.ClusterTime().UnixMilli(), TermEpoch: shard.ComputeTermEpoch(state.Term),
 	}
 	if state.Index == 0 || len(state.Config.GetSettings().GetAllowedRegions()) > 0 && !state.Config.AllowsRegion(s.config.Topology.Self().Region) {
 		t.copy.discard()
@@ -149,6 +149,3 @@ func (s *Service) HasCopy(id shard.ID) bool {
 	t := s.transfers[id]
 	return t != nil && t.hasCopy()
 }
-
-// SetWaiverDigest implements shard.Copier. An older copy stays a source for recovery until a leader requests it.
-func (s *Service) SetWaiverDigest(digest uint64) { s.waiverDigest = digest }

@@ -74,7 +74,7 @@ func (s *Service) isTrustedSource(t *transfer, member *shard.Member) bool {
 
 // isUsableSource reports whether a stream from member may be opened now.
 func (s *Service) isUsableSource(t *transfer, member *shard.Member) bool {
-	if !s.isReachable(member) || !s.isTrustedSource(t, member) || s.config.MayCopyFrom != nil && !s.config.MayCopyFrom(member.Node()) {
+	if !s.isReachable(member) || !s.isTrustedSource(t, member) {
 		return false
 	}
 	failure := t.failures.find(member.Node())

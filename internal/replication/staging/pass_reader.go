@@ -135,7 +135,7 @@ func (r *passReader) checkSnapshot() (refusal Refusal, err error) {
 	}
 	r.horizon = tombstones.Horizon
 	switch {
-	case r.state == nil || spool.IsInstalling:
+	case r.state == nil || spool.IsInstalling || shard.ComputeTermEpoch(r.state.Term) < r.pass.MinTermEpoch:
 		return Refusal_REFUSAL_UNAVAILABLE, nil
 	case !r.state.Config.AllowsRegion(r.target.Region) && r.state.Config.FindNode(r.target.ID) == nil:
 		return Refusal_REFUSAL_UNAVAILABLE, nil

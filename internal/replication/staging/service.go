@@ -35,8 +35,6 @@ type Config struct {
 	Engine   storage.Engine
 	Topology topology.Topology
 	Liveness *liveness.Monitor
-	// MayCopyFrom, if set, excludes nodes as sources.
-	MayCopyFrom func(topology.NodeID) bool
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 	// TombstoneLifetime defaults to DefaultTombstoneLifetime.
@@ -60,8 +58,7 @@ type Service struct {
 	tombstones map[shard.ID]*Tombstones
 	archives   map[uint64]*Archive
 	// bulkCount is the number of transfers with an openBulk.
-	bulkCount    int
-	waiverDigest uint64
+	bulkCount int
 
 	scheduler scheduler
 	receiver  receiver
@@ -141,7 +138,7 @@ func (s *Service) Stage(request Request) (Progress, error) {
 	t := s.ensureTransfer(id)
 	isRaised := t.request != nil && t.request.Priority > PriorityDemand && request.Priority <= PriorityDemand
 	t.setRequest(request, s.config.Loop.Now())
-	t.request.needsPass = t.request.needsPass || t.copy.cursor.GetWaiverDigest() != s.waiverDigest
+	t.request.needsPass = t.request.needsPass || t.copy.cursor.GetTermEpoch() < t.findTermEpoch()
 	if t.stream != nil {
 		s.adaptStream(t, isRaised)
 	}

@@ -105,8 +105,8 @@ type Cursor struct {
 	// Those of the Chunk at high_index.
 	IsLoading   bool   `protobuf:"varint,14,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
 	IndexOffset uint64 `protobuf:"varint,15,opt,name=index_offset,json=indexOffset,proto3" json:"index_offset,omitempty"`
-	// The node's shard.RollbackDetector.WaiverDigest when the copy began.
-	WaiverDigest  uint64 `protobuf:"fixed64,20,opt,name=waiver_digest,json=waiverDigest,proto3" json:"waiver_digest,omitempty"`
+	// All records are from the history of this term epoch. That of a later one may lack them.
+	TermEpoch     uint32 `protobuf:"varint,21,opt,name=term_epoch,json=termEpoch,proto3" json:"term_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,9 +239,9 @@ func (x *Cursor) GetIndexOffset() uint64 {
 	return 0
 }
 
-func (x *Cursor) GetWaiverDigest() uint64 {
+func (x *Cursor) GetTermEpoch() uint32 {
 	if x != nil {
-		return x.WaiverDigest
+		return x.TermEpoch
 	}
 	return 0
 }
@@ -336,8 +336,10 @@ type Pass struct {
 	MinIndex   uint64 `protobuf:"varint,4,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
 	NeedsState bool   `protobuf:"varint,5,opt,name=needs_state,json=needsState,proto3" json:"needs_state,omitempty"`
 	// A stripe starts this many bytes of encoded records after start_key, and ends after limit_bytes unless that is 0.
-	SkipBytes     uint64 `protobuf:"varint,6,opt,name=skip_bytes,json=skipBytes,proto3" json:"skip_bytes,omitempty"`
-	LimitBytes    uint64 `protobuf:"varint,7,opt,name=limit_bytes,json=limitBytes,proto3" json:"limit_bytes,omitempty"`
+	SkipBytes  uint64 `protobuf:"varint,6,opt,name=skip_bytes,json=skipBytes,proto3" json:"skip_bytes,omitempty"`
+	LimitBytes uint64 `protobuf:"varint,7,opt,name=limit_bytes,json=limitBytes,proto3" json:"limit_bytes,omitempty"`
+	// The lowest acceptable term epoch of the source's last applied entry.
+	MinTermEpoch  uint32 `protobuf:"varint,15,opt,name=min_term_epoch,json=minTermEpoch,proto3" json:"min_term_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -417,6 +419,13 @@ func (x *Pass) GetSkipBytes() uint64 {
 func (x *Pass) GetLimitBytes() uint64 {
 	if x != nil {
 		return x.LimitBytes
+	}
+	return 0
+}
+
+func (x *Pass) GetMinTermEpoch() uint32 {
+	if x != nil {
+		return x.MinTermEpoch
 	}
 	return 0
 }
@@ -756,7 +765,7 @@ var File_internal_replication_staging_staging_proto protoreflect.FileDescriptor
 
 const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"\n" +
-	"*internal/replication/staging/staging.proto\x12\rsunkv.staging\"\xf9\x03\n" +
+	"*internal/replication/staging/staging.proto\x12\rsunkv.staging\"\xf3\x03\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
@@ -778,8 +787,9 @@ const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"\x12change_index_bytes\x18\f \x01(\x04R\x10changeIndexBytes\x12\x1d\n" +
 	"\n" +
 	"is_loading\x18\x0e \x01(\bR\tisLoading\x12!\n" +
-	"\findex_offset\x18\x0f \x01(\x04R\vindexOffset\x12#\n" +
-	"\rwaiver_digest\x18\x14 \x01(\x06R\fwaiverDigest\"\xa2\x01\n" +
+	"\findex_offset\x18\x0f \x01(\x04R\vindexOffset\x12\x1d\n" +
+	"\n" +
+	"term_epoch\x18\x15 \x01(\rR\ttermEpoch\"\xa2\x01\n" +
 	"\n" +
 	"Tombstones\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\x12\x1f\n" +
@@ -789,7 +799,7 @@ const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"mark_index\x18\x03 \x01(\x04R\tmarkIndex\x12\x1d\n" +
 	"\n" +
 	"mark_count\x18\x04 \x01(\x04R\tmarkCount\x12\x1b\n" +
-	"\tmark_time\x18\x05 \x01(\x03R\bmarkTime\"\xdb\x01\n" +
+	"\tmark_time\x18\x05 \x01(\x03R\bmarkTime\"\x81\x02\n" +
 	"\x04Pass\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -801,7 +811,8 @@ const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"\n" +
 	"skip_bytes\x18\x06 \x01(\x04R\tskipBytes\x12\x1f\n" +
 	"\vlimit_bytes\x18\a \x01(\x04R\n" +
-	"limitBytes\"\xa5\x01\n" +
+	"limitBytes\x12$\n" +
+	"\x0emin_term_epoch\x18\x0f \x01(\rR\fminTermEpoch\"\xa5\x01\n" +
 	"\x04Pull\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\x06R\bstreamId\x12'\n" +
 	"\x04pass\x18\x02 \x01(\v2\x13.sunkv.staging.PassR\x04pass\x12\x14\n" +

@@ -37,7 +37,7 @@ func (m *Cursor) CloneVT() *Cursor {
 	r.ChangeIndexBytes = m.ChangeIndexBytes
 	r.IsLoading = m.IsLoading
 	r.IndexOffset = m.IndexOffset
-	r.WaiverDigest = m.WaiverDigest
+	r.TermEpoch = m.TermEpoch
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -91,6 +91,7 @@ func (m *Pass) CloneVT() *Pass {
 	r.NeedsState = m.NeedsState
 	r.SkipBytes = m.SkipBytes
 	r.LimitBytes = m.LimitBytes
+	r.MinTermEpoch = m.MinTermEpoch
 	if rhs := m.StartKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -231,13 +232,12 @@ func (m *Cursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.WaiverDigest != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WaiverDigest))
+	if m.TermEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TermEpoch))
 		i--
 		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0xa1
+		dAtA[i] = 0xa8
 	}
 	if m.IndexOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IndexOffset))
@@ -413,6 +413,11 @@ func (m *Pass) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MinTermEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinTermEpoch))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.LimitBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LimitBytes))
@@ -782,8 +787,8 @@ func (m *Cursor) SizeVT() (n int) {
 	if m.IndexOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IndexOffset))
 	}
-	if m.WaiverDigest != 0 {
-		n += 10
+	if m.TermEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TermEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -841,6 +846,9 @@ func (m *Pass) SizeVT() (n int) {
 	}
 	if m.LimitBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LimitBytes))
+	}
+	if m.MinTermEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinTermEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1287,16 +1295,25 @@ func (m *Cursor) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 20:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WaiverDigest", wireType)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermEpoch", wireType)
 			}
-			m.WaiverDigest = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
+			m.TermEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TermEpoch |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
-			m.WaiverDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1630,6 +1647,25 @@ func (m *Pass) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LimitBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinTermEpoch", wireType)
+			}
+			m.MinTermEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinTermEpoch |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

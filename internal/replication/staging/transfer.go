@@ -142,6 +142,14 @@ func (t *transfer) findConfig() *shard.Config {
 	return t.request.Config
 }
 
+// findTermEpoch returns the term epoch of the leader for which the current area is filled.
+func (t *transfer) findTermEpoch() uint32 {
+	if t.catchUp != nil {
+		return t.catchUp.Config.TermEpoch
+	}
+	return t.request.Config.TermEpoch
+}
+
 // needsPass reports whether records must be fetched, now or once the area is writable.
 func (t *transfer) needsPass() bool {
 	if t.catchUp != nil {

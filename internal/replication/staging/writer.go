@@ -37,13 +37,13 @@ func (s *Service) advance(t *transfer) {
 // ensureCursor gives the current area a cursor if it has no usable one. It is first stored with the first chunk.
 func (s *Service) ensureCursor(t *transfer) {
 	area := t.currentArea()
-	if area.cursor != nil && area.cursor.WaiverDigest != s.waiverDigest {
+	if area.cursor != nil && area.cursor.TermEpoch < t.findTermEpoch() {
 		s.restartArea(t, "it may hold writes whose loss an operator has accepted")
 	}
 	if area.cursor != nil {
 		return
 	}
-	area.cursor = &Cursor{Name: t.findConfig().Name, WaiverDigest: s.waiverDigest, UpdateTime: s.config.Liveness.ClusterTime().UnixMilli()}
+	area.cursor = &Cursor{Name: t.findConfig().Name, TermEpoch: t.findTermEpoch(), UpdateTime: s.config.Liveness.ClusterTime().UnixMilli()}
 	t.passBytes, t.previousPassBytes = 0, 0
 	if area == &t.spool && !t.needsFullSpool {
 		index := t.catchUp.BaseIndex

@@ -1,0 +1,73 @@
+package multiraft
+
+import (
+	"fmt"
+	"slices"
+
+	"sunkv/internal/replication/replica"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+// A leader that is elected after an accepted loss may lack entries that another replica has applied, which Raft would
+// not notice. Such a leader has a higher term epoch. A replica whose log is of a lower one is suspect, whichever role
+// that log gives it. It takes no entries or grants until the leader has matched its last committed entry.
+
+// raiseLoadedTermEpoch runs before a loaded or recreated replica takes part.
+func (h *Host) raiseLoadedTermEpoch(g *group) {
+	config := g.State().Config
+	first, own := h.config.Detector.FindTermEpochs(append(g.ListVoterNodes(), config.ListLearnerNodes()...)...)
+	if config.FindReplica(g.ID()).IsVoter() {
+		first = own
+	}
+	g.RaiseTermEpoch(first)
+}
+
+// stepGroup hands message to its replica, unless that must be matched first.
+func (h *Host) stepGroup(g *group, from topology.NodeID, message *replica.Message) {
+	for _, node := range message.VoterNodes {
+		first, _ := h.config.Detector.FindTermEpochs(topology.NodeID(node))
+		g.RaiseTermEpoch(first)
+	}
+	switch {
+	case message.Kind == replica.Kind_KIND_SUSPECT:
+		h.judgeSuspect(g, from, message)
+	case message.TermEpoch == 0 || !g.IsSuspect(message.TermEpoch):
+		g.Step(from, message)
+	case message.Kind.IsFromLeader():
+		h.sendReply(from, message, &replica.Message{Kind: replica.Kind_KIND_SUSPECT, Index: g.CommitIndex(), LogTerm: g.CommitTerm()})
+	case message.Kind == replica.Kind_KIND_VERDICT && message.Reject:
+		h.config.Detector.Abandon(fmt.Errorf("the voter of shard %q has applied entries whose loss an operator has accepted", g.name))
+	case message.Kind == replica.Kind_KIND_VERDICT && message.Index == g.CommitIndex():
+		g.ClearSuspicion(message.TermEpoch)
+	case message.Kind == replica.Kind_KIND_GRANT:
+		message.Kind = replica.Kind_KIND_REVOKE
+		fallthrough
+	default:
+		g.Step(from, message)
+	}
+	h.markDirty(g)
+}
+
+// judgeSuspect answers KIND_SUSPECT, or removes its sender. If the leader is busy, its next message causes another.
+func (h *Host) judgeSuspect(g *group, from topology.NodeID, message *replica.Message) {
+	status := g.Status()
+	if !status.IsLeader || status.Config.FindReplica(message.From).Node() != from {
+		return
+	}
+	if isMatch := g.MatchSuspect(message); isMatch || slices.Contains(g.ListVoterNodes(), from) {
+		h.sendReply(from, message, &replica.Message{Kind: replica.Kind_KIND_VERDICT, TermEpoch: shard.ComputeTermEpoch(status.Term), Index: message.Index, Reject: !isMatch})
+		return
+	}
+	settings := status.Config.Settings.CloneVT()
+	if settings != nil {
+		settings.ReaderNodes = slices.DeleteFunc(settings.ReaderNodes, func(node uint64) bool { return node == uint64(from) })
+	}
+	_ = h.Reconfigure(g.id, shard.Change{RemovedLearners: []topology.NodeID{from}, Settings: settings})
+}
+
+func (h *Host) sendReply(to topology.NodeID, request, reply *replica.Message) {
+	reply.ShardId, reply.From, reply.To = request.ShardId, request.To, request.From
+	h.queueMessage(to, reply)
+	h.scheduleFlush()
+}
