@@ -212,10 +212,10 @@ func (d *Detector) IsDiskVerified(voters []topology.NodeID, learners ...topology
 // OnVerification implements shard.RollbackDetector.
 func (d *Detector) OnVerification(callback func()) { d.onVerification = callback }
 
-// HasStarted reports whether the witnesses, and every awaited voter that is not silent, have verified this boot.
+// HasStarted reports whether the witnesses, and every awaited peer that is not unresponsive, have verified this boot.
 func (d *Detector) HasStarted() bool {
 	return d.hasWitnessVerification && !d.identity.IsAbandoned && !slices.ContainsFunc(d.contactOrder, func(c *contact) bool {
-		return c.isAwaited() && !d.isSilent(c.node)
+		return c.isAwaited() && !d.isUnresponsive(c)
 	})
 }
 

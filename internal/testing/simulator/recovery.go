@@ -133,14 +133,14 @@ func (s *simulation) waitsForRollbackCheck(name string, writer *host, healthy []
 			// The detector also waits for the incoming voter of a change that is logged and not yet applied.
 			voters := append(status.Config.ListVoterNodes(0), h.process.services.Host.ListVoterNodes(status.Config.ShardID())...)
 			if string(status.Config.Name) == name {
-				if s.hasWaitingVoter(voters, healthy) {
+				if s.hasWaitingVoter(voters, status.Config.ListLearnerNodes(), healthy) {
 					return true
 				}
 				// Only a shard that has had a leader is certain to be found without the catalog.
 				needsCatalog, hasReplica = needsCatalog && status.AppliedIndex <= 1, true
 			} else if isSystemShard(status.Config) {
-				waitsForCatalog = waitsForCatalog || s.hasWaitingVoter(voters, healthy)
-				waitsForCreation = waitsForCreation || s.hasWaitingVoter(s.readFirstConfig(h, status.Config.ShardID(), name).ListVoterNodes(0), healthy)
+				waitsForCatalog = waitsForCatalog || s.hasWaitingVoter(voters, status.Config.ListLearnerNodes(), healthy)
+				waitsForCreation = waitsForCreation || s.hasWaitingVoter(s.readFirstConfig(h, status.Config.ShardID(), name).ListVoterNodes(0), nil, healthy)
 			}
 		}
 	}
@@ -164,12 +164,13 @@ func (s *simulation) readFirstConfig(h *host, systemShard shard.ID, name string)
 	return config
 }
 
-func (s *simulation) hasWaitingVoter(voters []topology.NodeID, healthy []*host) bool {
-	return slices.ContainsFunc(voters, func(voter topology.NodeID) bool { return s.hasRollbackWait(s.hostsByNode[voter], voters, healthy) })
+func (s *simulation) hasWaitingVoter(voters, learners []topology.NodeID, healthy []*host) bool {
+	members := slices.Concat(voters, learners)
+	return slices.ContainsFunc(voters, func(voter topology.NodeID) bool { return s.hasRollbackWait(s.hostsByNode[voter], members, healthy) })
 }
 
-func (s *simulation) hasRollbackWait(h *host, voters []topology.NodeID, healthy []*host) bool {
-	return slices.Contains(healthy, h) && slices.ContainsFunc(h.process.services.Detector.FindWait(voters).SilentNodes, func(node topology.NodeID) bool {
+func (s *simulation) hasRollbackWait(h *host, members []topology.NodeID, healthy []*host) bool {
+	return slices.Contains(healthy, h) && slices.ContainsFunc(h.process.services.Detector.FindWait(members).SilentNodes, func(node topology.NodeID) bool {
 		return s.plan.PersistentFault == faultLinkCut || !slices.Contains(healthy, s.hostsByNode[node])
 	})
 }
