@@ -22,7 +22,7 @@ func init() {
 			{"replication/rollback/continuity.go", "UnconfirmedBoots: unconfirmed}", "UnconfirmedBoots: unconfirmed[len(unconfirmed)-1:]}"},
 		}},
 		{"witness_memory_probes", services + "TestNodeThatFailsAfterPowerLossIsNotAwaited", "would wait", []patch{{"replication/rollback/detector.go", "d.probeMembers()", ""}}},
-		{"damaged_log_tail", services + "TestDamageToLastSyncedWriteLosesNothing", "keeps its id", []patch{
+		{"damaged_log_tail", services + "TestDamageToLastSyncedWriteLosesNothing", oldValue, []patch{
 			{"replication/multiraft/acknowledgments.go", "h.config.Detector.HasStoredSequence(from)", "true"},
 		}},
 		{"deferred_vote", services + "TestRollbackOfOneVote", "takes a new node id", []patch{{"replication/multiraft/acknowledgments.go", "(isVote || ", "(!isVote && "}}},
@@ -33,11 +33,11 @@ func init() {
 			{"replication/rollback/check.go", ":= d.durableWaiverCount", ":= len(d.waivers.List)"},
 		}},
 		{"waiver_before_beacon", services + "TestBeaconOfLaterBootOfIssuerChangesNoNodeID", newID, []patch{{"replication/rollback/beacon.go", "d.hasSharedWaivers(c)", "true"}}},
-		{"waiver_learner", copyTest, wrongReply, []patch{{divergenceFile, "message.TermEpoch == 0", "true"}}},
-		{"waiver_promoted_learner", promotedTest, wrongReply, []patch{{divergenceFile, "g.MatchSuspect(message)", "g.MatchSuspect(message) || true"}}},
+		{"waiver_learner", copyTest, "still a member", []patch{{divergenceFile, "message.TermEpoch == 0", "true"}}},
+		{"waiver_promoted_learner", promotedTest, "serves no read", []patch{{divergenceFile, "g.MatchSuspect(message)", "g.MatchSuspect(message) || true"}}},
 		{"waiver_full_catch_up", promotedTest, wrongReply, []patch{{"replication/replica/catchup.go", "r.output.CatchUp.BaseIndex = 0", ""}}},
 		{"waiver_voter", services + "TestVoterWithLostEntriesTakesANewNodeID", "has a new node id", []patch{{divergenceFile, "Reject: !isMatch", "Reject: false"}}},
 		{"waiver_copy", copyTest, wrongReply, []patch{{"replication/staging/writer.go", "area.cursor.TermEpoch < t.findTermEpoch()", "false"}}},
-		{"waiver_copy_source", services + "TestNewLearnersCopyNoLostWrite", wrongReply, []patch{{"replication/staging/receiver.go", "pass.MinTermEpoch = cursor.TermEpoch", ""}}},
+		{"waiver_copy_source", services + "TestNewLearnerCopiesNoLostWrite", wrongReply, []patch{{"replication/staging/receiver.go", "pass.MinTermEpoch = cursor.TermEpoch", ""}}},
 	}...)
 }

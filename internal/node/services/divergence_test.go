@@ -2,11 +2,14 @@ package services_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"sunkv/internal/node/services"
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/staging"
+	"sunkv/internal/shard"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
 )
@@ -25,6 +28,14 @@ func (f *lossFixture) waitForPromotion() {
 		status, _ := f.learner.Host.Status(f.id)
 		return status.Config.FindNode(f.learner.ID()).IsVoter() && !status.Config.IsJoint()
 	})
+}
+
+func (f *lossFixture) expectLocalReads() {
+	f.t.Helper()
+	f.expectEqualReplies()
+	if _, isLocal := f.TryRead(f.learner, "GET", "{s}count"); !isLocal {
+		f.t.Errorf("the learner on %s serves no read", f.learner.Self.Name)
+	}
 }
 
 // The learner never hears the restored follower, so it cannot tell from a waiver that anything was lost.
@@ -46,10 +57,7 @@ func TestLearnerPromotedByLostEntriesServesNone(t *testing.T) {
 				if status, _ := f.third.Host.Status(f.id); status.Config.FindNode(f.learner.ID()) == nil {
 					f.addReader()
 				}
-				f.expectEqualReplies()
-				if _, isLocal := f.TryRead(f.learner, "GET", "{s}count"); !isLocal {
-					t.Error("the learner serves no read")
-				}
+				f.expectLocalReads()
 			})
 		}
 	}
@@ -73,24 +81,22 @@ func TestVoterWithLostEntriesTakesANewNodeID(t *testing.T) {
 }
 
 // The diverged learner gets no shard message, so it stays a member and a possible source.
-func TestNewLearnersCopyNoLostWrite(t *testing.T) {
+func TestNewLearnerCopiesNoLostWrite(t *testing.T) {
 	f := newLossFixture(t, nil)
 	diverged := f.learner
-	f.loseWrite(func() {
-		for range 60 {
-			f.MustRun(f.leader, "SET", "{s}lost", "value")
-		}
-	})
+	f.loseWrite(func() {})
 	f.SetFilter(func(packet *virtualtime.Packet) bool { return packet.To != diverged.ID() || !isShardPacket(packet) })
 	f.acceptLoss()
 	f.reuseIndexes()
-	for _, node := range f.Nodes {
-		if _, isMember := node.Host.Status(f.id); !isMember {
-			f.learner = node
-			f.addReader()
-			f.expectEqualReplies()
-		}
-	}
+	status, _ := f.third.Host.Status(f.id)
+	f.learner = f.Nodes[slices.IndexFunc(f.Nodes, func(node *virtualcluster.Node) bool { return status.Config.FindNode(node.ID()) == nil })]
+	sources := status.Config.CloneVT()
+	sources.TermEpoch, sources.Members = shard.ComputeTermEpoch(status.Term), []*shard.Member{sources.FindNode(diverged.ID())}
+	_, err := f.learner.Staging.Stage(staging.Request{Config: sources, Priority: staging.PriorityDemand})
+	f.requireSuccess(err)
+	f.RunFor(3 * time.Second)
+	f.addReader()
+	f.expectLocalReads()
 }
 
 func TestAcceptLossWithoutRollbackKeepsLearner(t *testing.T) {
@@ -98,7 +104,5 @@ func TestAcceptLossWithoutRollbackKeepsLearner(t *testing.T) {
 	f.startWaitForLeader()
 	f.acceptLoss()
 	f.reuseIndexes()
-	if reply, isLocal := f.TryRead(f.learner, "GET", "{s}count"); reply != "$2\r\n10\r\n" {
-		t.Errorf("the learner returned %q under a lease (%t), expected 10", reply, isLocal)
-	}
+	f.expectLocalReads()
 }

@@ -197,13 +197,14 @@ func TestJoiningSuccessorAnswersPeerThatItsDiskLacks(t *testing.T) {
 		c.addNode(name, "a0", "b0", "c0")
 	}
 	leader, follower, third := c.Nodes[0], c.Nodes[1], c.Nodes[2]
-	oldDisk := follower.Engine.Clone()
+	oldID, oldDisk := follower.ID(), follower.Engine.Clone()
 	c.initialize(0, 0)
 	c.executeWithin(virtualcluster.RequestTimeout, leader, testShard, "new")
 	c.RunFor(time.Second)
 	c.CutPower(leader, follower)
+	c.RunFor(time.Second)
 	c.restartOn(follower, oldDisk)
-	c.RunFor(3 * time.Second)
+	c.WaitUntil("the follower has a new node id", recoveryTimeout, func() bool { return follower.ID() != oldID })
 	c.Boot(leader)
 	c.expectValue(recoveryTimeout, third, testShard, "new")
 }
