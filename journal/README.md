@@ -29,7 +29,9 @@ Figures, package names and test names are those of the entry's time, and older e
 | Entry | Status |
 | --- | --- |
 | [Detecting an old disk](old-disks.md) | Partly superseded by [rollback-without-timeouts](rollback-without-timeouts.md) and [erasure](erasure.md): the quorums, the timeout and the deletion of old records |
-| [Rollback detection without timeouts](rollback-without-timeouts.md) | Partly superseded by [independent-check](independent-check.md): learners and copies after an accepted loss |
+| [Rollback detection without timeouts](rollback-without-timeouts.md) | Partly superseded by [rollback-confirmation](rollback-confirmation.md) and [term-epochs](term-epochs.md): restored witnesses, and learners and copies after an accepted loss |
+| [Witnesses that were restored too](rollback-confirmation.md) | Current |
+| [Diverged replicas after an accepted loss](term-epochs.md) | Current |
 | [Node identity, and when data may be deleted](erasure.md) | Partly superseded by [machine-failure](machine-failure.md): the reuse of orphans |
 | [A damaged manifest hid acknowledged writes](corrupt-manifest.md) | Partly superseded by [write-ahead-log](write-ahead-log.md): how a lost flush is detected |
 | [Replica checksums](replica-checksums.md) | Partly superseded by [independent-check](independent-check.md): when a check repairs |

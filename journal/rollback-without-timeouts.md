@@ -1,6 +1,7 @@
 # Rollback detection without timeouts
 
 This supersedes the quorums, the repair timeout and the table "Which waits safety requires" of [old-disks.md](old-disks.md).
+[rollback-confirmation.md](rollback-confirmation.md) and [term-epochs.md](term-epochs.md) close the two gaps that it leaves.
 
 ## Problem
 

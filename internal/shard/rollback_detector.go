@@ -27,7 +27,7 @@ type RollbackDetector interface {
 	MaySend(node topology.NodeID) bool
 	// IsDiskVerified reports whether a replica that was loaded from disk may take part in its shard, whose other voters are
 	// on these nodes. Before it creates a replica, the Host asks with the nodes that it knows of that shard. A true
-	// answer is final for a boot. learners are awaited only if the witnesses may have been restored with this node.
+	// answer is final for a boot. learners are awaited only if a voter or the witnesses may have been restored with this node.
 	IsDiskVerified(voters []topology.NodeID, learners ...topology.NodeID) bool
 	// OnVerification sets a callback that runs whenever IsDiskVerified may have become true for more replicas.
 	OnVerification(callback func())

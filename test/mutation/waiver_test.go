@@ -15,6 +15,7 @@ func init() {
 		{"witness_memory_learner", services + "TestRebootedWitnessesClearNoSilentLearner", oldValue, []patch{
 			{"replication/multiraft/lifecycle.go", ", g.State().Config.ListLearnerNodes()...", ""},
 		}},
+		{"voter_memory", services + "TestRebootedVoterClearsNoSilentLearner", oldValue, []patch{{"replication/rollback/detector.go", " || hasRebootedVoter)", ")"}}},
 		{"witness_memory_warm_boot", services + "TestRebootedWitnessesConfirmNoWarmBoot", oldValue, []patch{
 			{"replication/rollback/continuity.go", "d.continuity.UnconfirmedBoots = unconfirmed", ""},
 		}},

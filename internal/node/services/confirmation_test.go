@@ -175,3 +175,21 @@ func TestRebootAfterEarlierPowerLossIsConfirmed(t *testing.T) {
 		c.executeWithin(recoveryTimeout, c.third, testShard, "new")
 	}
 }
+
+// No witness has seen the writes that the two voters lose, and the third voter lacks them too.
+func TestRebootedVoterClearsNoSilentLearner(t *testing.T) {
+	c := startRollbackCluster(t, 6)
+	learner := c.Nodes[3]
+	c.changeShard(func(id shard.ID) error { return c.leader.Host.AddLearner(id, learner.Self) })
+	c.RunFor(3 * time.Second)
+	c.partition(c.leader, c.follower, learner)
+	restoreDisks := snapshotDisks(c.leader, c.follower)
+	c.executeWithin(recoveryTimeout, c.leader, testShard, "new")
+	c.RunFor(time.Second)
+	c.CutPower(c.leader, c.follower, learner)
+	c.RunFor(time.Second)
+	c.UnblockAll()
+	restoreDisks()
+	c.bootNodes(c.leader, c.follower)
+	c.expectRefusal(10 * time.Second)
+}

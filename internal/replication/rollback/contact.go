@@ -44,8 +44,8 @@ type contact struct {
 	recordedSequence uint64
 	// sharedWaiverCount is how many of this node's waivers the peer has stored.
 	sharedWaiverCount int
-	// isVoterAwaited and isLearnerAwaited report that a replica waits for the check of the peer, which has that role.
-	isVoterAwaited, isLearnerAwaited bool
+	// needsClearance reports that a replica waits for isCleared, and needsConfirmation that one waits until !isInDoubt.
+	needsClearance, needsConfirmation bool
 	// isLossAccepted is set by an operator's command, until the peer answers a check.
 	isLossAccepted bool
 	// hasSuccessor reports that a disk of the peer runs under another id, until a newer disk answers a check.
@@ -61,7 +61,7 @@ type contact struct {
 	isDirty, isDeleted bool
 }
 
-func (c *contact) isAwaited() bool { return c.isVoterAwaited || c.isLearnerAwaited }
+func (c *contact) isAwaited() bool { return c.needsClearance || c.needsConfirmation }
 
 func (c *contact) seenPosition() *Position {
 	return &Position{BootId: uint64(c.seenBoot), Sequence: c.seenSequence}

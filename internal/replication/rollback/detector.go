@@ -190,16 +190,19 @@ func (d *Detector) IsDiskVerified(voters []topology.NodeID, learners ...topology
 		return true
 	}
 	isVerified := d.hasWitnessVerification && !d.identity.IsAbandoned
+	// If another voter may have been restored too, a learner can have the only copy of a write.
+	hasRebootedVoter := false
 	for index, node := range append(slices.Clip(voters), learners...) {
 		if uint64(node) == d.identity.NodeId {
 			continue
 		}
 		c := d.ensureContact(node)
+		hasRebootedVoter = hasRebootedVoter || index < len(voters) && c.memorySequence > d.continuity.ColdBootSequence
 		switch {
-		case index < len(voters) && !d.isCleared(c):
-			c.isVoterAwaited = true
+		case (index < len(voters) || hasRebootedVoter) && !d.isCleared(c):
+			c.needsClearance = true
 		case d.isInDoubt(c):
-			c.isLearnerAwaited = true
+			c.needsConfirmation = true
 		default:
 			continue
 		}
@@ -274,11 +277,11 @@ func (d *Detector) advanceState() {
 			d.markChecked(c)
 			skippedNodes = append(skippedNodes, uint64(c.node))
 		}
-		if c.isVoterAwaited && d.isCleared(c) {
-			c.isVoterAwaited, mayVerifyMore = false, true
+		if c.needsClearance && d.isCleared(c) {
+			c.needsClearance, mayVerifyMore = false, true
 		}
-		if c.isLearnerAwaited && !d.isInDoubt(c) {
-			c.isLearnerAwaited, mayVerifyMore = false, true
+		if c.needsConfirmation && !d.isInDoubt(c) {
+			c.needsConfirmation, mayVerifyMore = false, true
 		}
 		if d.needsCheck(c) {
 			d.requestCheck(c)

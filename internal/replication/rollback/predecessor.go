@@ -68,6 +68,7 @@ func (d *Detector) sendPredecessorCheck(c *contact, successor topology.NodeID) {
 			d.abandonOldDisk(c.node, reply.Missing)
 		default:
 			c.hasSuccessor = true
+			d.recordMemoryID(c, reply.MemoryId)
 			d.markChecked(c)
 			d.advanceState()
 		}
@@ -78,7 +79,7 @@ func (d *Detector) servePredecessorCheck(from topology.NodeID, request *CheckReq
 	if !slices.Contains(d.identity.PredecessorIds, request.PredecessorId) {
 		return
 	}
-	var result CheckReply
+	result := CheckReply{MemoryId: d.continuity.MemoryId}
 	for _, attestation := range d.identity.PredecessorAttestations {
 		if attestation.Attester == request.PredecessorId && attestation.Subject == uint64(from) && !containsPosition(request.Boots, attestation.Seen) {
 			result.Missing = attestation.Seen
