@@ -35,8 +35,6 @@ import (
 const (
 	// connectionDrainTimeout is longer than the deadline of a command.
 	connectionDrainTimeout = 5 * time.Second
-	// forwardingGrace lets peers finish the requests that they forwarded here before the last lease moved.
-	forwardingGrace = 500 * time.Millisecond
 	// workerStopTimeout bounds the wait for disk operations in progress, which a stalled disk never finishes.
 	workerStopTimeout    = 4 * time.Second
 	readinessLogInterval = time.Second
@@ -234,12 +232,12 @@ func (b *boot) drainOnSignal(signal, lifetime context.Context) {
 	if b.services.IsReady() {
 		b.config.Logger.Info("handing off leases")
 		// The timeout matters only if the loop is blocked.
-		handoffs, finishHandoffs := context.WithTimeout(lifetime, controller.DrainTimeout+forwardingGrace)
+		handoffs, finishHandoffs := context.WithTimeout(lifetime, controller.DrainTimeout+services.ForwardingGrace)
 		defer finishHandoffs()
 		b.loop.Post(func() {
-			b.services.Placement.Drain(func() {
+			b.services.Drain(func() {
 				b.config.Logger.Info("handoffs ended", "remaining_leader_count", b.services.Stats(false).LeaderCount)
-				time.AfterFunc(forwardingGrace, finishHandoffs)
+				finishHandoffs()
 			})
 		})
 		<-handoffs.Done()

@@ -21,6 +21,7 @@ const (
 	kindAttempt = peer.KindBaseRouter + iota
 	kindReply
 	kindProbe
+	kindStopNotice
 )
 
 const resolveTimeout = 2500 * time.Millisecond
@@ -109,6 +110,8 @@ type Router struct {
 	// relays maps a node that does not answer this one to a node that it does answer.
 	relays map[topology.NodeID]topology.NodeID
 	sample nodeSample
+	// stopNoticeTimers holds the nodes that have called AnnounceStop.
+	stopNoticeTimers map[topology.NodeID]eventloop.Timer
 }
 
 var _ kv.Executor = (*Router)(nil)
@@ -120,12 +123,13 @@ func New(config Config) *Router {
 		// A random origin keeps a reply to an earlier boot from matching an attempt of this one.
 		lastAttemptID: config.Loop.Rand().Uint64() >> 1,
 		attempts:      make(map[uint64]*attempt), shards: make(map[string]*shardState), windows: make(map[string]*readWindow),
-		relays: make(map[topology.NodeID]topology.NodeID),
+		relays: make(map[topology.NodeID]topology.NodeID), stopNoticeTimers: make(map[topology.NodeID]eventloop.Timer),
 	}
 	r.server = newServer(r)
 	r.probes = peer.NewMethod(config.Loop, config.Network, kindProbe, r.server.receiveProbe)
 	config.Network.Handle(kindAttempt, r.server.receiveAttempt)
 	config.Network.Handle(kindReply, r.receiveReply)
+	config.Network.Handle(kindStopNotice, r.receiveStopNotice)
 	config.Host.Observe(r)
 	config.Liveness.Observe(r)
 	config.Liveness.ObserveRoundTrips(r.observeRoundTrip)
@@ -261,6 +265,9 @@ func (r *Router) isSilent(node topology.NodeID) bool {
 
 // isKnownSilent is isSilent without starting heartbeats.
 func (r *Router) isKnownSilent(node topology.NodeID) bool {
+	if r.isStopping(node) {
+		return true
+	}
 	if r.config.Liveness.IsResponsive(node) {
 		return false
 	}

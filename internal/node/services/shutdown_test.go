@@ -2,16 +2,77 @@ package services_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/shard"
 	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/testing/virtualtime"
+	"sunkv/internal/topology"
 )
 
+// stopGracefully acts as SIGTERM does, and calls done after the exit.
+func stopGracefully(c *virtualcluster.Cluster, node *virtualcluster.Node, done func()) {
+	node.Drain(func() {
+		node.Detector.CloseContacts(func() {
+			c.After(0, func() {
+				c.Kill(node)
+				done()
+			})
+		})
+	})
+}
+
+// expectWritesWithin sends a write to the shard "s" from each of nodes at once.
+func expectWritesWithin(t *testing.T, c *virtualcluster.Cluster, limit time.Duration, nodes ...*virtualcluster.Node) {
+	sendTime := c.Now()
+	for _, node := range nodes {
+		node.Executor.Submit(c.NewRequest(node, "SET", "{s}key", "value"), func(response kv.Response) {
+			if latency := c.Now() - sendTime; response.Err != nil || latency > limit {
+				t.Errorf("a write at %s took %v with the error %v, expected at most %v", node.Self.Name, latency, response.Err, limit)
+			}
+		})
+	}
+	c.RunFor(virtualcluster.RequestTimeout)
+}
+
+func TestCachedRouteToAStoppedNodeCostsNoTimeout(t *testing.T) {
+	const attemptTimeout = 800 * time.Millisecond
+	c := virtualcluster.Start(t, virtualcluster.Options{NodesPerRegion: 2, RoundTrip: 100 * time.Millisecond, EnablePlanner: true, Settings: `{"policy": "static"}`})
+	c.MustRun(c.Nodes[0], "SET", "{s}key", "value")
+	expectWritesWithin(t, c, attemptTimeout, c.Nodes...)
+	leaderID, hasStopped := c.Nodes[0].Topology.SlotOwner(c.Nodes[0].Self.Region, topology.ComputeSlot("s")), false
+	isLeader := func(node *virtualcluster.Node) bool { return node.ID() == leaderID }
+	stopGracefully(c, c.Nodes[slices.IndexFunc(c.Nodes, isLeader)], func() { hasStopped = true })
+	c.WaitUntil("the leader has stopped", time.Minute, func() bool { return hasStopped })
+	expectWritesWithin(t, c, attemptTimeout, slices.DeleteFunc(slices.Clone(c.Nodes), isLeader)...)
+}
+
+// A node that substitutes for a stopped one becomes a learner of leaders with which it has had no contact.
+func TestWritesDoNotWaitForANewReaderWithoutContact(t *testing.T) {
+	c := virtualcluster.Start(t, virtualcluster.Options{Regions: []string{"tokyo", "singapore", "oregon"}, RoundTrip: 100 * time.Millisecond})
+	leader := c.Node("tokyo")
+	id := c.CreateShard(leader, "s")
+	// Contact opens only once the witnesses answer.
+	c.SetFilter(func(packet *virtualtime.Packet) bool {
+		return packet.To != leader.ID() || packet.Kind < peer.KindBaseRollback || packet.Kind >= peer.KindBaseAdmin
+	})
+	reader := c.AddNode("mumbai-1", "mumbai", "oregon-1")
+	c.Boot(reader)
+	c.WaitUntil("the leader hears the new node", time.Minute, func() bool { return reader.IsReady() && leader.Liveness.IsResponsive(reader.ID()) })
+	c.Change(id, func(leader *virtualcluster.Node, config *shard.Config) error {
+		settings := &shard.Settings{Version: config.GetSettings().GetVersion(), ReaderNodes: []uint64{uint64(reader.ID())}}
+		return leader.Host.Reconfigure(id, shard.Change{AddedLearners: []topology.Node{reader.Self}, Settings: settings})
+	})
+	expectWritesWithin(t, c, 200*time.Millisecond, leader)
+}
+
 func TestGracefulRestartFailsNoWriteToANewShard(t *testing.T) {
-	// These are the values of a real node.
-	const commandDeadline, forwardingGrace = 1800 * time.Millisecond, 500 * time.Millisecond
+	// This is the value of a real node.
+	const commandDeadline = 1800 * time.Millisecond
 	for nodesPerRegion := 1; nodesPerRegion <= 2; nodesPerRegion++ {
 		t.Run(fmt.Sprint(nodesPerRegion, " nodes per region"), func(t *testing.T) {
 			t.Parallel()
@@ -20,15 +81,7 @@ func TestGracefulRestartFailsNoWriteToANewShard(t *testing.T) {
 			shardCount := 0
 			for _, stopped := range c.Nodes {
 				startTime := c.Now()
-				stopped.Placement.Drain(func() {
-					c.After(forwardingGrace, func() {
-						stopped.Detector.CloseContacts(func() {
-							t.Logf("%s stops after %v", stopped.Self.Name, c.Now()-startTime)
-							c.After(0, func() { c.Kill(stopped) })
-							c.After(2*time.Second, func() { c.Boot(stopped) })
-						})
-					})
-				})
+				stopGracefully(c, stopped, func() { c.After(2*time.Second, func() { c.Boot(stopped) }) })
 				for range 200 {
 					if node := c.Nodes[c.Rand().IntN(len(c.Nodes))]; node != stopped {
 						shardCount++

@@ -15,6 +15,8 @@ import (
 type Host interface {
 	// IsDelivered reports whether node has processed, or will never receive, what was sent to it up to sentAt.
 	IsDelivered(node topology.NodeID, sentAt mono.Time) bool
+	// MaySend reports whether messages to node leave this node now. They are dropped until contact with it is open.
+	MaySend(node topology.NodeID) bool
 	// QueueResync calls Resync once the link to node has room, unless NotifyPeerChange comes first.
 	QueueResync(id shard.ID, node topology.NodeID, priority ResyncPriority)
 	// MeasureApplyStall returns how long the application of the shard's entries has been unable to make progress.

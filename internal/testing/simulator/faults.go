@@ -248,7 +248,7 @@ func (s *simulation) startDrain(f *fault) {
 				s.startIfAllowed(node.host)
 			}
 		}
-		node.services.Placement.Drain(func() { s.world.After(0, func() { s.endFault(f) }) })
+		node.services.Drain(func() { s.world.After(0, func() { s.endFault(f) }) })
 	}
 }
 
