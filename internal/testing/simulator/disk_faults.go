@@ -94,7 +94,10 @@ func (s *simulation) startSnapshotRestore(*fault) {
 	if s.isLoadSuspended || s.damage.count > 0 || s.plan.MaxDamageCount < 2 {
 		return
 	}
-	s.isLoadSuspended = true
+	if s.isLoadSuspended = true; s.plan.TimeRequestInterval == 0 && s.drawChance(0.7) {
+		s.world.After(drainTime, s.startPartialRestore)
+		return
+	}
 	hosts, spacing := slices.Clone(s.hosts), s.world.RandomDuration(time.Second)
 	snapshots, applyCount := make([]*volume, len(hosts)), 0
 	s.world.After(drainTime, func() { applyCount = s.applyCount })
@@ -112,8 +115,11 @@ func (s *simulation) startSnapshotRestore(*fault) {
 func (s *simulation) restoreSnapshots(hosts []*host, snapshots []*volume) {
 	s.tracef("FAULT restores the snapshots of %v", hosts)
 	s.coverage["snapshot_restore"]++
+	rebootsAll := s.drawChance(0.5)
 	for index, h := range hosts {
-		s.stopIfRunning(h)
+		if s.stopIfRunning(h); rebootsAll {
+			s.cluster.CutPower(h.machine)
+		}
 		h.volume = snapshots[index]
 	}
 	s.damage = damage{hosts: hosts, count: s.plan.MaxDamageCount}

@@ -81,11 +81,22 @@ func (s *simulation) admitDamage(h *host, isRollback bool) bool {
 	s.tracef("FAULT damages the volume of %s, rollback %t", h, isRollback)
 	if s.damage = next; next.hasRollback && len(next.hosts) > 1 {
 		// A leader and its voter can both forget a term in which nothing was applied.
-		maps.DeleteFunc(s.oracle.leaders, func(_ shardPoint, leader topology.NodeID) bool {
-			return slices.Contains(next.hosts, s.hostsByNode[leader])
+		maps.DeleteFunc(s.oracle.leaders, func(term shardPoint, leader topology.NodeID) bool {
+			return slices.Contains(next.hosts, s.hostsByNode[leader]) && s.hasOtherDamagedVoter(term.id, leader)
 		})
 	}
 	return true
+}
+
+// hasOtherDamagedVoter reports whether a node other than leader has been a voter of the shard on a damaged host.
+func (s *simulation) hasOtherDamagedVoter(id shard.ID, leader topology.NodeID) bool {
+	isDamaged := func(node topology.NodeID) bool { return slices.Contains(s.damage.hosts, s.hostsByNode[node]) }
+	for generation, config := range s.oracle.configs {
+		if generation.id == id && slices.ContainsFunc(config.ListVoterNodes(leader), isDamaged) {
+			return true
+		}
+	}
+	return false
 }
 
 // lowerDurableIndexes gives up the entries that no remaining volume is known to have.

@@ -101,10 +101,6 @@ func drawPlan(random *rand.Rand) Plan {
 		// The removal of a silent node takes this long.
 		plan.RepairAfterSeconds = quickRepairSeconds
 	}
-	if plan.MaxWriteWindowBytes > 0 {
-		// A node's window is a multiple of this, and must hold the writes that measure the recovery of all shards.
-		plan.MaxWriteWindowBytes = max(plan.MaxWriteWindowBytes, 256*plan.ShardCount)
-	}
 	minority := (plan.countRemainingRegions() - 1) / 2
 	plan.WrongClockRegionCount = pickFrom(random, minority, minority, plan.RegionCount)
 	return plan
