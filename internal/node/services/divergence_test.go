@@ -30,6 +30,17 @@ func (f *lossFixture) waitForPromotion() {
 	})
 }
 
+// acceptLossWithoutLearner keeps the learner out of the first election. If it won, no write would be lost.
+func (f *lossFixture) acceptLossWithoutLearner() {
+	f.SetFilter(func(packet *virtualtime.Packet) bool {
+		return packet.From != f.learner.ID() && packet.To != f.learner.ID() || !isShardPacket(packet)
+	})
+	f.RunFor(time.Second)
+	f.acceptLoss()
+	f.WaitUntil("the shard has a leader", recoveryTimeout, func() bool { return f.FindLeader(f.id) != nil })
+	f.SetFilter(nil)
+}
+
 func (f *lossFixture) expectLocalReads() {
 	f.t.Helper()
 	f.expectEqualReplies()
@@ -48,7 +59,7 @@ func TestLearnerPromotedByLostEntriesServesNone(t *testing.T) {
 				if isLate {
 					f.Kill(f.learner)
 				}
-				f.acceptLoss()
+				f.acceptLossWithoutLearner()
 				if f.reuseIndexes(); isLate {
 					f.Boot(f.learner)
 					f.RunFor(recoveryTimeout)
@@ -76,7 +87,7 @@ func TestVoterWithLostEntriesTakesANewNodeID(t *testing.T) {
 	})
 	f.RunFor(time.Millisecond)
 	f.rollBackWrite(f.waitForPromotion)
-	f.acceptLoss()
+	f.acceptLossWithoutLearner()
 	f.WaitUntil("the diverged voter has a new node id", 10*time.Second, func() bool { return f.learner.ID() != learnerID })
 }
 
@@ -89,7 +100,7 @@ func TestNewLearnerCopiesNoLostWrite(t *testing.T) {
 	f.acceptLoss()
 	f.reuseIndexes()
 	status, _ := f.third.Host.Status(f.id)
-	f.learner = f.Nodes[slices.IndexFunc(f.Nodes, func(node *virtualcluster.Node) bool { return status.Config.FindNode(node.ID()) == nil })]
+	f.learner = f.findNonMember()
 	sources := status.Config.CloneVT()
 	sources.TermEpoch, sources.Members = shard.ComputeTermEpoch(status.Term), []*shard.Member{sources.FindNode(diverged.ID())}
 	_, err := f.learner.Staging.Stage(staging.Request{Config: sources, Priority: staging.PriorityDemand})
@@ -105,4 +116,63 @@ func TestAcceptLossWithoutRollbackKeepsLearner(t *testing.T) {
 	f.acceptLoss()
 	f.reuseIndexes()
 	f.expectLocalReads()
+}
+
+// Every node returns after the accepted loss, the former leader included.
+func TestAllNodesAgreeAfterLostChangesOfMembers(t *testing.T) {
+	changes := map[string]func(*lossFixture){
+		"learner replaces third":    func(f *lossFixture) { f.promoteLearner(f.third) },
+		"learner replaces follower": func(f *lossFixture) { f.promoteLearner(f.follower) },
+		"follower is removed": func(f *lossFixture) {
+			f.promoteLearner(f.follower)
+			f.RunFor(time.Second)
+			f.requireSuccess(f.leader.Host.RemoveLearner(f.id, f.follower.ID()))
+			f.RunFor(2 * time.Second)
+		},
+		"learner leads": func(f *lossFixture) {
+			f.promoteLearner(f.third)
+			f.RunFor(time.Second)
+			f.requireSuccess(f.leader.Host.TransferLeader(f.id, f.learner.ID()))
+			f.RunFor(2 * time.Second)
+		},
+		"learner is removed": (*lossFixture).removeReader,
+		"learner is added": func(f *lossFixture) {
+			f.learner = f.findNonMember()
+			f.addLearner()
+			f.RunFor(2 * time.Second)
+		},
+	}
+	for name, change := range changes {
+		for _, isLate := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", returns late ", isLate), func(t *testing.T) {
+				f := newLossFixture(t, nil)
+				f.loseWrite(func() {
+					change(f)
+					f.Kill(f.learner)
+				})
+				if f.acceptLossWithoutLearner(); !isLate {
+					f.Boot(f.learner)
+				}
+				if f.reuseIndexes(); isLate {
+					f.Boot(f.learner)
+				}
+				f.Boot(f.leader)
+				f.RunFor(10 * time.Second)
+				for _, f.learner = range f.Nodes {
+					f.expectEqualReplies()
+				}
+				current, _ := f.third.Host.Status(f.id)
+				for _, node := range f.Nodes {
+					if status, hasReplica := node.Host.Status(f.id); hasReplica != (current.Config.FindNode(node.ID()) != nil) || hasReplica && status.AppliedIndex != current.AppliedIndex {
+						t.Errorf("%s has a replica (%t) at index %d, and the shard has the members %v at index %d", node.Self.Name, hasReplica, status.AppliedIndex, current.Config.Members, current.AppliedIndex)
+					}
+				}
+			})
+		}
+	}
+}
+
+func (f *lossFixture) findNonMember() *virtualcluster.Node {
+	status, _ := f.third.Host.Status(f.id)
+	return f.Nodes[slices.IndexFunc(f.Nodes, func(node *virtualcluster.Node) bool { return status.Config.FindNode(node.ID()) == nil })]
 }

@@ -43,10 +43,14 @@ func newLossFixture(t *testing.T, configure func(*services.Config)) *lossFixture
 	return f
 }
 
-func (f *lossFixture) addReader() {
+func (f *lossFixture) addLearner() {
 	f.Change(f.id, func(leader *virtualcluster.Node, _ *shard.Config) error {
 		return leader.Host.AddLearner(f.id, f.learner.Self)
 	})
+}
+
+func (f *lossFixture) addReader() {
+	f.addLearner()
 	f.SetReaders(f.id, f.learner)
 }
 
@@ -137,9 +141,7 @@ func TestNoLearnerOrCopyServesAWriteWhoseLossWasAccepted(t *testing.T) {
 				}
 				f.reuseIndexes()
 				f.expectEqualReplies()
-				if status, _ := f.third.Host.Status(f.id); holder == "retained copy" {
-					f.removeReader() // The first removal was lost too.
-				} else if status.Config.FindNode(f.learner.ID()) != nil {
+				if status, _ := f.third.Host.Status(f.id); status.Config.FindNode(f.learner.ID()) != nil {
 					t.Error("the learner is still a member")
 					f.removeReader()
 				}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"sunkv/internal/platform/peer"
@@ -139,6 +140,9 @@ func (t *Tombstone) Answer(message *Message) *Message {
 		reply.Kind = Kind_KIND_RELEASE_ACK
 	case message.Kind == Kind_KIND_INQUIRY || message.Kind.IsVoteRequest():
 		reply.Kind, reply.Config = Kind_KIND_MEMBERS, t.Config
+	case message.Kind.IsFromLeader() && message.TermEpoch > 0:
+		// A lost entry may have removed this replica. No log has this index, so the leader removes it again.
+		reply.Kind, reply.Index = Kind_KIND_SUSPECT, math.MaxUint64
 	default:
 		return nil
 	}

@@ -40,7 +40,7 @@ func (c *core) CommitTerm() uint64 {
 // MatchSuspect reports whether a leader may replicate to the sender of a KIND_SUSPECT message, and if so contacts it. If
 // the log no longer has the entry, the sender must match a later one or copy all records, and both are safe.
 func (r *Replica) MatchSuspect(message *Message) bool {
-	if term, err := r.log.Term(message.Index); term != message.LogTerm && !errors.Is(err, raft.ErrCompacted) {
+	if term, err := r.log.Term(message.Index); (err != nil || term != message.LogTerm) && !errors.Is(err, raft.ErrCompacted) {
 		return false
 	}
 	r.requestContact(message.From)
