@@ -28,10 +28,14 @@ func (f *fixture) fillShard(sizeBytes int) {
 }
 
 // measureArrival returns the time from the first request in region until its reads are local, beside 2 writes a second.
-func (f *fixture) measureArrival(region string) time.Duration {
+// Besides 100 small reads a second, the region reads values at readShare of a link's rate.
+func (f *fixture) measureArrival(region string, readShare float64) time.Duration {
 	node, start := f.findOwner(region), f.Now()
 	for index := 1; !f.hasLocalRead(region) && f.Now() < start+time.Minute; index++ {
 		node.Executor.Submit(f.NewRequest(node, "GET", "{acme}seed"), func(kv.Response) {})
+		for range int(readShare * arrivalLinkMbitS * 1e6 / 8 / 330 / 100) {
+			node.Executor.Submit(f.NewRequest(node, "GET", "{acme}1"), func(kv.Response) {})
+		}
 		if index%50 == 0 {
 			node.Executor.Submit(f.NewRequest(node, "INCR", "{acme}counter"), func(kv.Response) {})
 		}
@@ -49,12 +53,28 @@ func TestUnannouncedArrivalTakesLittleMoreThanItsCopy(t *testing.T) {
 				f.RunFor(3 * time.Minute)
 				// Three links carry the copy, and bulk traffic gets over 70% of each.
 				limit := time.Second + time.Duration(float64(sizeBytes)*8/(3*0.7*arrivalLinkMbitS*1e6)*float64(time.Second))
-				duration := f.measureArrival(region)
+				duration := f.measureArrival(region, 0)
 				if t.Logf("%07d bytes to %s: %d ms", sizeBytes, region, duration.Milliseconds()); duration > limit {
 					t.Errorf("reads are local after %v: expected at most %v", duration, limit)
 				}
 			})
 		}
+	}
+}
+
+func TestBusyArrivalIsCopiedOverTheLinksWithoutItsReads(t *testing.T) {
+	const sizeBytes = 3_000_000
+	for _, region := range []string{"mumbai", "virginia", "frankfurt"} {
+		t.Run(region, func(t *testing.T) {
+			f := startFixture(t, virtualcluster.Options{Seed: 18, LinkMbitS: arrivalLinkMbitS, NodesPerRegion: 2, Settings: fmt.Sprintf(`{"link_mbit_s": %d}`, arrivalLinkMbitS)})
+			f.fillShard(sizeBytes)
+			f.RunFor(3 * time.Minute)
+			// Two links are free.
+			limit := time.Second/2 + time.Duration(sizeBytes*8*10/(2*7*arrivalLinkMbitS))*time.Microsecond
+			if duration := f.measureArrival(region, 0.8); duration > limit {
+				t.Errorf("reads are local after %v: expected at most %v", duration, limit)
+			}
+		})
 	}
 }
 

@@ -214,7 +214,7 @@ func (s *Service) startStaging(leader topology.NodeID, request *StageBatch_Reque
 	}
 	s.recordCopyValue(config.ShardID(), float64(request.ExpectedReads))
 	progress, err := s.config.Stager.Stage(staging.Request{
-		Config: config, Priority: staging.Priority(min(request.Priority, uint32(staging.PriorityForecast))),
+		Config: config, Leader: leader, Priority: staging.Priority(min(request.Priority, uint32(staging.PriorityForecast))),
 		Deadline:      now.Add(time.Duration(min(request.DeadlineMs, uint64(maxDeadline.Milliseconds()))) * time.Millisecond),
 		ExpectedReads: float64(request.ExpectedReads), SizeBytes: request.SizeBytes, AppliedIndex: request.AppliedIndex,
 		IsStandby: request.IsStandby, IsPinned: request.IsPinned,

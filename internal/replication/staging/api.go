@@ -6,6 +6,7 @@ import (
 
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/shard"
+	"sunkv/internal/topology"
 )
 
 // Priority orders copies on a link. A lower value goes first.
@@ -51,6 +52,8 @@ type Request struct {
 	// IsStandby reports that the copy becomes a voter only hours later, so topology.Settings.MaxCopies may refuse it.
 	// IsPinned exempts it from that limit, as the priorities of repair do.
 	IsStandby, IsPinned bool
+	// Leader is the node that probably serves the reads that wait for the copy, or 0.
+	Leader topology.NodeID
 }
 
 // Progress describes the staging of one shard.

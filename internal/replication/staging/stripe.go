@@ -56,6 +56,10 @@ func (s *Service) planStripes(t *transfer) {
 	if len(stripes) == 0 || !s.quota.admit(t) {
 		return
 	}
+	// The reads that wait for the copy slow the leader's link down, and only the last stripe can be divided again.
+	if index := slices.IndexFunc(stripes, func(part *stripe) bool { return part.source == t.request.Leader }); index >= 0 {
+		stripes = slices.Concat(stripes[:index], stripes[index+1:], stripes[index:index+1])
+	}
 	var skipBytes uint64
 	for index, part := range stripes {
 		sizeBytes := uint64((seconds - part.startSeconds) * part.link.Rate())
@@ -134,6 +138,10 @@ func (r *receiver) collectStripes(t *transfer) {
 		r.stripedBytes -= first.stripe.limitBytes
 		t.stripes = t.stripes[1:]
 	}
+	if len(t.stripes) == 1 && !t.stripes[0].request.avoidsStripes && t.stripes[0].stream.isStraggler() {
+		// The pass resumes in new stripes.
+		r.dropStripes(t, 0)
+	}
 	hasFailed := func(part *transfer) bool {
 		return part.stripe.isOpened && !part.stripe.isComplete && part.stream == nil
 	}
@@ -141,6 +149,11 @@ func (r *receiver) collectStripes(t *transfer) {
 		t.stripes[index].request.avoidsStripes = true
 		r.dropStripes(t, index)
 	}
+}
+
+// isStraggler reports whether the rest of a stream, which may be nil, would take long enough to repay new stripes.
+func (s *incomingStream) isStraggler() bool {
+	return s != nil && float64(s.expectedBytes-s.receivedBytes) > max(minRestripedRoundTrips*s.link.RoundTrip().Seconds()*s.link.Rate(), 3*minStripeBytes)
 }
 
 // dropStripes abandons the stripes of t from firstIndex on.
