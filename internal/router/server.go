@@ -156,7 +156,7 @@ func (s *server) receiveProbe(message peer.Message, reply func([]byte)) {
 		reply(nil)
 		return
 	}
-	if status, hasReplica := s.host.Status(id); hasReplica && knowsLeader(status, probe.MinTerm) || s.delayedProbeCount >= maxDelayedProbeCount {
+	if status, hasReplica := s.host.Status(id); hasReplica && s.knowsLeader(status, probe.MinTerm) || s.delayedProbeCount >= maxDelayedProbeCount {
 		reply(s.encodeRoute(id))
 		return
 	}
@@ -165,14 +165,24 @@ func (s *server) receiveProbe(message peer.Message, reply func([]byte)) {
 	s.delayProbe(id, &delayedProbe{minTerm: probe.MinTerm, reply: reply})
 }
 
-func knowsLeader(status shard.Status, minTerm uint64) bool {
-	return status.IsLeader || status.Leader != 0 && status.Term >= minTerm
+func (s *server) knowsLeader(status shard.Status, minTerm uint64) bool {
+	return !s.isStalledLeader(status) && (status.IsLeader || status.Leader != 0 && status.Term >= minTerm)
+}
+
+// isStalledLeader reports a leader that is about to lose its lease. If it confirmed its role, the searching node would
+// wait for another attempt's timeout instead of for the successor.
+func (s *server) isStalledLeader(status shard.Status) bool {
+	monitor := s.router.config.Liveness
+	return status.IsLeader && (monitor.IsLogStalled() || monitor.IsApplyStalled())
 }
 
 func (s *server) encodeRoute(id shard.ID) []byte {
 	status, hasReplica := s.host.Status(id)
 	if !hasReplica {
 		return nil
+	}
+	if s.isStalledLeader(status) {
+		status.Leader = 0
 	}
 	route := buildRoute(status)
 	route.IsLeaderResponsive = s.router.config.Liveness.IsResponsive(status.Leader)
@@ -194,7 +204,7 @@ func (s *server) delayProbe(id shard.ID, delayed *delayedProbe) {
 // answerProbes answers the delayed probes of id that status satisfies.
 func (s *server) answerProbes(id shard.ID, status shard.Status) {
 	if len(s.delayedProbes[id]) > 0 {
-		s.answerMatchingProbes(id, func(delayed *delayedProbe) bool { return knowsLeader(status, delayed.minTerm) })
+		s.answerMatchingProbes(id, func(delayed *delayedProbe) bool { return s.knowsLeader(status, delayed.minTerm) })
 	}
 }
 
