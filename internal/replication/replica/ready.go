@@ -25,18 +25,18 @@ const (
 
 // storageProgress tracks the work that the replica has handed to its host.
 type storageProgress struct {
-	pendingWriteCount      int
 	storedTerm, storedVote uint64
+	pendingWriteCount      int32
 	// replacingWriteCount is the number of pending writes that replace entries.
-	replacingWriteCount int
+	replacingWriteCount int32
 	isApplying          bool
+	// isInstalling is set from when Raft accepts a snapshot until its records are in place.
+	isInstalling bool
 	// applyLimit is the argument of LimitApply.
 	applyLimit uint64
 	// unbatchedIndex is the last entry that deferApply must not delay. applyDeadline is 0 unless it delays any.
 	unbatchedIndex uint64
 	applyDeadline  mono.Time
-	// isInstalling is set from when Raft accepts a snapshot until its records are in place.
-	isInstalling bool
 	// installCount increases whenever the records change other than by applying entries.
 	installCount uint64
 }

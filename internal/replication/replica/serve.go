@@ -112,7 +112,7 @@ func (r *Replica) processRequests() {
 	if len(q.reads) > 0 {
 		q.processReads(&readInput{view: r.buildView(), hasLease: r.leases.hasLease(), canQueueWrites: r.canQueueWrites()})
 	}
-	if len(q.queued)+len(q.proposed)+len(q.reads) == 0 && !q.hasRecentRefusal() {
+	if len(q.queued)+len(q.proposed)+len(q.reads) == 0 && (r.leader != raft.None || !q.hasRecentRefusal()) {
 		*q = requests{queued: recycleList(q.queued), proposed: recycleList(q.proposed)}
 		r.env.spareRequests.put(q)
 		r.requests = nil
