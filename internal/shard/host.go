@@ -114,6 +114,8 @@ type Host interface {
 	ListShardsWithDeletions() []ID
 	// ReplicaBytes returns the user data in the replicas of user shards, without visiting them.
 	ReplicaBytes() uint64
+	// IsRecovering reports whether this node is isolated, or still has the backlog of an isolation or a pause.
+	IsRecovering() bool
 	Progress(id ID, node topology.NodeID) Progress
 	Observe(observer Observer)
 

@@ -16,6 +16,8 @@ const (
 	recoveryShardCount = 300
 	// electionMessageCount is a pre-vote, a vote, an append, a grant and a heartbeat for two followers, and their answers.
 	electionMessageCount = 20
+	// contactMessageCount is a heartbeat and a grant for two followers, and their answers.
+	contactMessageCount = 8
 )
 
 // startIdleShards returns a cluster in virtual time, and its shards by the index of their leader.
@@ -64,17 +66,43 @@ func expectFormerLeaders(t *testing.T, c *virtualcluster.Cluster, shards [][]*pe
 // TestRecoveryFromFailureOfAllLinks is TestAllLinksFail in virtual time. It also counts the messages to silent nodes,
 // because a real transport delivers the latest of those once it has connected again.
 func TestRecoveryFromFailureOfAllLinks(t *testing.T) {
-	c, shards := startIdleShards(t)
-	messageCount := countMessages(t, c, func() {
-		for _, node := range c.Nodes {
-			c.Isolate(node.ID())
+	for outage, expectedCount := range map[time.Duration]float64{4 * time.Second: contactMessageCount, 20 * time.Second: electionMessageCount} {
+		t.Run(outage.String(), func(t *testing.T) {
+			c, shards := startIdleShards(t)
+			expectRecovery := startWriteWithReader(t, c, shards[0][0].name)
+			messageCount := countMessages(t, c, func() {
+				for _, node := range c.Nodes {
+					c.Isolate(node.ID())
+				}
+				c.RunFor(outage)
+				c.UnblockAll()
+				expectRecovery(maxOutage / 3)
+				c.RunFor(maxOutage * 2 / 3)
+			})
+			expectFormerLeaders(t, c, shards)
+			expectAtMost(t, "messages per shard", float64(messageCount)/recoveryShardCount, 1.2*expectedCount)
+		})
+	}
+}
+
+// startWriteWithReader starts a write to a shard of the first node, which then waits for a reader. expectRecovery
+// requires the write to have succeeded after delay, and the reader to hold its lease.
+func startWriteWithReader(t *testing.T, c *virtualcluster.Cluster, shardName string) (expectRecovery func(delay time.Duration)) {
+	leader := c.Nodes[0]
+	id, _ := leader.Host.FindShard(shardName)
+	status, _ := leader.Host.Status(id)
+	reader := c.Node(status.Config.Members[2].Region)
+	c.SetReaders(id, reader)
+	c.RunFor(time.Second)
+	isWritten := false
+	writeUntilSuccess(c, leader, shardName, func() { isWritten = true })
+	c.RunFor(10 * time.Millisecond)
+	return func(delay time.Duration) {
+		c.RunFor(delay)
+		if status, _ := reader.Host.Status(id); !isWritten || !status.HasLease {
+			t.Errorf("%v after the outage, the write has succeeded: %t, and the reader has its lease: %t; expected both", delay, isWritten, status.HasLease)
 		}
-		c.RunFor(3 * liveness.NodeLeaseDuration)
-		c.UnblockAll()
-		c.RunFor(maxOutage)
-	})
-	expectFormerLeaders(t, c, shards)
-	expectAtMost(t, "messages per shard", float64(messageCount)/recoveryShardCount, 1.2*electionMessageCount)
+	}
 }
 
 func TestRecoveryFromRestartOfAllNodes(t *testing.T) {
@@ -91,18 +119,10 @@ func TestRecoveryFromRestartOfAllNodes(t *testing.T) {
 	expectAtMost(t, "messages per shard", float64(messageCount)/recoveryShardCount, 1.2*electionMessageCount)
 }
 
-// TestRecoveryFromPauseOfAllNodes is TestAllNodesPause in virtual time. The pause begins while a write waits for a reader.
+// TestRecoveryFromPauseOfAllNodes is TestAllNodesPause in virtual time.
 func TestRecoveryFromPauseOfAllNodes(t *testing.T) {
 	c, shards := startIdleShards(t)
-	leader, name := c.Nodes[0], shards[0][0].name
-	id, _ := leader.Host.FindShard(name)
-	status, _ := leader.Host.Status(id)
-	reader := c.Node(status.Config.Members[2].Region)
-	c.SetReaders(id, reader)
-	c.RunFor(time.Second)
-	isWritten := false
-	writeUntilSuccess(c, leader, name, func() { isWritten = true })
-	c.RunFor(10 * time.Millisecond)
+	expectRecovery := startWriteWithReader(t, c, shards[0][0].name)
 	messageCount := countMessages(t, c, func() {
 		for _, node := range c.Nodes {
 			node.Pause()
@@ -111,11 +131,8 @@ func TestRecoveryFromPauseOfAllNodes(t *testing.T) {
 		for _, node := range c.Nodes {
 			node.Resume()
 		}
-		c.RunFor(time.Second)
+		expectRecovery(time.Second)
 	})
-	if status, _ = reader.Host.Status(id); !isWritten || !status.HasLease {
-		t.Errorf("1 s after the pause, the write has succeeded: %t, and the reader has its lease: %t; expected both", isWritten, status.HasLease)
-	}
 	expectFormerLeaders(t, c, shards)
 	expectAtMost(t, "messages per shard", float64(messageCount)/recoveryShardCount, 0.1)
 }

@@ -86,6 +86,11 @@ func (s *Service) tryStep(current *reconcileState, next step) {
 		s.schedule.Add(led.id, remaining)
 		return
 	}
+	if s.config.Host.IsRecovering() {
+		// This node's view of the others' health is wrong, and a step would compete with the requests that have waited.
+		s.schedule.Add(led.id, minRepeatDelay)
+		return
+	}
 	if !s.admitChange(current, next) {
 		return
 	}

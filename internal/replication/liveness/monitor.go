@@ -101,6 +101,7 @@ type Monitor struct {
 	peerOrder []*peerState
 	observers []Observer
 	clock     clusterClock
+	isolation isolation
 	lastEpoch uint64
 	isDiskLow bool
 	// detectorPendingSince is when the rollback detector submitted its unfinished write, or 0.
@@ -117,6 +118,8 @@ type Monitor struct {
 	nextExpiry            mono.Time
 	roundTripHandlers     []func(topology.NodeID, time.Duration)
 	replyHandler          func(topology.NodeID)
+	// recoveryEnd is when IsRecovering ends.
+	recoveryEnd mono.Time
 	// idleAt is when this node starts to pair its heartbeats.
 	idleAt mono.Time
 }
@@ -247,6 +250,7 @@ func (m *Monitor) ensurePeer(node topology.NodeID) *peerState {
 }
 
 func (m *Monitor) notify(node topology.NodeID) {
+	m.updateIsolation()
 	for _, observer := range m.observers {
 		observer.OnPeerChange(node)
 	}

@@ -18,6 +18,7 @@ func (m *Monitor) observePause(now mono.Time) {
 		return
 	}
 	m.resumedAt = now
+	m.recordOutage(pause, now)
 	// The apply worker was paused too. If it has reported progress meanwhile, that value stays.
 	if progressAt := m.applyProgressAt.Load(); progressAt != 0 {
 		m.applyProgressAt.CompareAndSwap(progressAt, min(progressAt+int64(pause), int64(now)))

@@ -26,6 +26,9 @@ type notifier struct {
 	timer  eventloop.Timer
 }
 
+// IsRecovering implements shard.Host.
+func (h *Host) IsRecovering() bool { return h.config.Liveness.IsRecovering() }
+
 // OnPeerChange implements liveness.Observer.
 func (h *Host) OnPeerChange(node topology.NodeID) {
 	h.cancelResync(node)

@@ -173,10 +173,10 @@ func (e *election) isCampaignDue(hasWaitingRequest bool) bool {
 	}
 	// One voter whose queues are clear is reason enough: the other may be unable to receive.
 	switch {
-	case hasWaitingRequest:
-	case e.yieldsToFormerLeader():
+	case e.yieldsToFormerLeader(hasWaitingRequest):
 		e.permit = permitNone
 		return false
+	case hasWaitingRequest:
 	case !e.hasResponsiveVoter(func(node topology.NodeID) bool { return !e.deferIfCongested(node) }):
 		e.permit = permitReturned
 		return false
@@ -187,14 +187,14 @@ func (e *election) isCampaignDue(hasWaitingRequest bool) bool {
 	return e.hasResponsiveVoter(func(node topology.NodeID) bool { return e.isRetryDue(node, e.lastCampaign, 0) })
 }
 
-// yieldsToFormerLeader reports whether the former leader has returned, and may still be about to campaign. After an
+// yieldsToFormerLeader reports whether the former leader has returned, and may still lead or campaign. After an
 // outage of all voters, that saves competing campaigns, and a handoff back to it in most shards.
-func (e *election) yieldsToFormerLeader() bool {
+func (e *election) yieldsToFormerLeader(hasWaitingRequest bool) bool {
 	former := e.findPeer(e.formerLeader)
 	if former == nil || !e.state.Config.FindReplica(former.Replica).IsVoter() {
 		return false
 	}
-	if e.canCampaign(former.Node) {
+	if e.canCampaign(former.Node) && !hasWaitingRequest {
 		return !e.pollDeadline(max(e.leaderlessSince, e.electableSince).Add(reelectionDelay))
 	}
 	// If the quorum has only just returned, the connection to the former leader may be the next.
@@ -240,6 +240,9 @@ func (e *election) breakTie(request *Message) (isWinner bool) {
 	}
 	if request.LogTerm > e.lastTerm || request.LogTerm == e.lastTerm && request.Index >= e.lastIndex {
 		e.deferUntil = e.env.Now.Add(deferenceDuration)
+	} else if e.lastCampaign == 0 && e.termSince == 0 {
+		// The voter for which this one may be waiting rankDelay lacks entries.
+		e.campaignAt = min(e.campaignAt, e.env.Now)
 	}
 	return false
 }

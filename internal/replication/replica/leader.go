@@ -26,8 +26,9 @@ const (
 	idleContactInterval = 1500 * time.Millisecond
 	// maxExtensionCount bounds the repeats of a leader's first append, each of which carries all its entries again.
 	maxExtensionCount = 3
-	// stepDownTimeout is how long a leader stays one without a lease.
-	stepDownTimeout = 2 * time.Second
+	// stepDownTimeout is how long a leader stays one without a lease. isolatedStepDownTimeout applies while its node
+	// reaches no other region: no request could find a successor, and if all links have failed, that saves an election.
+	stepDownTimeout, isolatedStepDownTimeout = 2 * time.Second, 10 * time.Second
 	// applyTimeout is the stall of the apply worker after which a leader steps down, shortly before its lease would end
 	// (rule 16). One that has not served in its term yet has less to lose, and uses firstApplyTimeout.
 	applyTimeout, firstApplyTimeout = 1400 * time.Millisecond, time.Second
@@ -299,7 +300,8 @@ func (l *leadership) isIsolated() bool {
 	if l.leaselessSince == 0 {
 		l.leaselessSince = l.env.Now
 	}
-	return l.pollDeadline(l.leaselessSince.Add(stepDownTimeout)) && !l.hasResponsiveQuorum()
+	deadline := max(l.leaselessSince, l.env.Liveness.FindIsolationEnd(l.env.Now)).Add(stepDownTimeout)
+	return l.pollDeadline(min(deadline, l.leaselessSince.Add(isolatedStepDownTimeout))) && !l.hasResponsiveQuorum()
 }
 
 func (l *leadership) stepDown() {

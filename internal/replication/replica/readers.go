@@ -74,7 +74,9 @@ func (l *leadership) updateGrants() {
 		if !l.pollAckDeadline(peer) {
 			return false
 		}
-		peer.noGrantUntil = l.env.Now.Add(grantPenalty)
+		if !l.env.Liveness.IsIsolated() {
+			peer.noGrantUntil = l.env.Now.Add(grantPenalty)
+		}
 		return true
 	})
 	for _, peer := range l.peers {

@@ -1,0 +1,58 @@
+package liveness
+
+import (
+	"time"
+
+	"sunkv/internal/platform/mono"
+)
+
+// maxRecoveryDuration is about how long a node needs for the requests and the grants that a long outage has left waiting.
+const maxRecoveryDuration = 3 * time.Second
+
+// isolation is a period in which no peer in another region responds, and at least one has fallen silent.
+type isolation struct {
+	isActive           bool
+	startedAt, endedAt mono.Time
+}
+
+// updateIsolation must follow every change of a peer's isResponsive.
+func (m *Monitor) updateIsolation() {
+	hasSilentPeer, hasResponsivePeer := false, false
+	for _, state := range m.peerOrder {
+		if m.config.FindRegion(state.id) != m.config.Self.Region {
+			hasSilentPeer = hasSilentPeer || !state.isResponsive && state.lastResponse != 0
+			hasResponsivePeer = hasResponsivePeer || state.isResponsive
+		}
+	}
+	now, wasActive := m.config.Loop.Now(), m.isolation.isActive
+	m.isolation.isActive = hasSilentPeer && !hasResponsivePeer
+	if wasActive {
+		m.isolation.endedAt = now
+		m.recordOutage(now.Sub(m.isolation.startedAt), now)
+	} else {
+		m.isolation.startedAt = now
+	}
+}
+
+// IsIsolated reports that this node reaches no other region, so that a peer's silence is not the peer's fault.
+func (m *Monitor) IsIsolated() bool { return m.isolation.isActive }
+
+// FindIsolationEnd returns the last time up to now at which IsIsolated was true, or 0.
+func (m *Monitor) FindIsolationEnd(now mono.Time) mono.Time {
+	if m.isolation.isActive {
+		return now
+	}
+	return m.isolation.endedAt
+}
+
+// recordOutage notes a pause or an isolation of this node, which has lasted for duration until now.
+func (m *Monitor) recordOutage(duration time.Duration, now mono.Time) {
+	m.recoveryEnd = max(m.recoveryEnd, now.Add(min(duration, maxRecoveryDuration)))
+}
+
+// IsRecovering reports whether this node is isolated, or still has the backlog of an isolation or a pause.
+func (m *Monitor) IsRecovering() bool {
+	now := m.config.Loop.Now()
+	m.observePause(now)
+	return m.isolation.isActive || now < m.recoveryEnd
+}
