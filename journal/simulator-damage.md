@@ -64,3 +64,19 @@ All of these cost availability. None lost a write or gave a wrong answer.
 
 One seed drew a node window of 4 KiB for 24 shards, less than the writes that measure recovery, and one shard got no share of it for 2 s: shards poll for
 the node's window and are not queued. The smallest window now grows with the number of shards. The unfairness remains.
+
+## A later review of the narrowings
+
+| Narrowing | Verdict |
+| --- | --- |
+| A second rollback needs a third volume with every applied entry | Sound, but together with a restore that allowed no write, it exempted [restored witnesses](rollback-confirmation.md). A new fault restores all hosts but one member after a write. |
+| A salvage's replay is hidden from the oracle | Sound. It also hides live replicas for that time, but their digests and checksums are compared afterwards. |
+| Leaders on damaged hosts are forgotten | Too wide: it excused a forgotten vote if the second damaged host had no voter of that shard. It now needs one. |
+| The operator accepts the loss of ids that no volume has | Sound. It never acts after a rollback combined with other damage, so it excuses no loss. |
+| Join addresses follow their hosts | Sound. An empty disk has no other way to find the cluster. |
+| A node that has not joined is not timed | Sound. It must still be ready in the convergence phase. |
+| The write window grows with the shard count | It hid the starvation above. Shards have since been queued, so the bound is removed. |
+| Bursts go to streams | Sound. The oracle checks their order at every apply, and the limit is the history checker's. |
+
+The new fault occurs in 1.3% of seeds. If rebooted witnesses count again, it loses a write in 1 of seeds 1 to 3,000, so the scripted tests are the stronger guard.
+The test that pinned seed 68710427 no longer failed without its fix. The mutant `deferred_vote` of `TestRollbackOfOneVote` replaces it.

@@ -17,9 +17,8 @@ func newNodeAcceptLossCommand() *cobra.Command {
 Its shards refuse requests meanwhile, and sunkv status names the silent node. This command ends that wait for all shards.
 
 Nothing is lost unless a waiting node really runs on an old copy. In that case the writes that only the silent nodes
-have are lost, and those nodes take new ids and are rebuilt when they return. If a lost entry had made a learner
-a voter, that replica can return lost writes until checksums find it: sunkv shard check does so at once.
-The command does not need the catalog.`,
+and learners have are lost, and the replicas that hold them are rebuilt. Name every silent node, so that none of them
+can serve such writes when it returns. The command does not need the catalog.`,
 		Example: "  sunkv node accept-loss singapore-1",
 		Args:    cobra.MinimumNArgs(1),
 	}

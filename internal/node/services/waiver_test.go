@@ -134,9 +134,8 @@ func TestNoLearnerOrCopyServesAWriteWhoseLossWasAccepted(t *testing.T) {
 				})
 				giveUpLeader(f)
 				if holder == "restarted learner" {
-					f.WaitUntil("the learner has stored the waiver", 5*time.Second, func() bool {
-						return f.follower.Detector.HasWaivers() && f.follower.Detector.ShareWaivers(f.learner.ID())
-					})
+					f.WaitUntil("the learner has the waiver", 5*time.Second, f.learner.Detector.HasWaivers)
+					f.RunFor(10 * time.Millisecond) // The waiver becomes durable.
 					f.Restart(f.learner)
 				}
 				f.reuseIndexes()

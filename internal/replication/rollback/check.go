@@ -94,8 +94,8 @@ func (d *Detector) handleFailedCheck(c *contact, err error) {
 	d.checkWithSuccessor(c)
 	if c.isAwaited() && !c.hasWarned {
 		c.hasWarned = true
-		d.config.Logger.Warn("replicas wait for a silent voter to confirm that this node's data directory is current; "+
-			"they resume when it answers, or after `"+acceptCommand+" VOTER`", "voter", d.formatName(c.node))
+		d.config.Logger.Warn("replicas wait for a silent peer to confirm that this node's data directory is current; "+
+			"they resume when it answers, or after `"+acceptCommand+" NODE`", "node", d.formatName(c.node))
 	}
 }
 

@@ -119,7 +119,7 @@ func (d *Detector) isCleared(c *contact) bool { return c.isVerified && !d.isInDo
 
 // ensureExchange reports whether shard messages may pass between this node and the peer. It sends missing waivers.
 func (d *Detector) ensureExchange(c *contact) bool {
-	return d.ShareWaivers(c.node) && c.phase == phaseOpen && !d.identity.IsAbandoned
+	return d.shareWaivers(c.node) && c.phase == phaseOpen && !d.identity.IsAbandoned
 }
 
 // CloseContacts ends all exchange of shard messages that the next boot could not account for, and calls done once that

@@ -222,7 +222,7 @@ func (d *Detector) HasStarted() bool {
 	})
 }
 
-// ListAwaitedNodes returns the voters whose verification some replica still waits for.
+// ListAwaitedNodes returns the peers whose verification some replica still waits for.
 func (d *Detector) ListAwaitedNodes() []topology.NodeID {
 	var nodes []topology.NodeID
 	for _, c := range d.contactOrder {

@@ -78,8 +78,8 @@ func (d *Detector) hasSharedWaivers(c *contact) bool {
 	return c.sharedWaiverCount >= len(d.waivers.List)
 }
 
-// ShareWaivers sends node the waivers that it lacks, and reports whether it has stored all.
-func (d *Detector) ShareWaivers(node topology.NodeID) bool {
+// shareWaivers sends node the waivers that it lacks, and reports whether it has stored all.
+func (d *Detector) shareWaivers(node topology.NodeID) bool {
 	c := d.ensureContact(node)
 	if !d.hasSharedWaivers(c) {
 		d.requestCheck(c)
