@@ -101,7 +101,6 @@ func (r *receiver) openStream(t *transfer, source topology.NodeID, link *bandwid
 		pass.SkipBytes, pass.LimitBytes, part.isOpened = part.skipBytes, part.limitBytes, true
 		part.parent.linkRate = link.Rate()
 	}
-	t.linkRate = link.Rate()
 	r.lastStreamID++
 	expectedBytes := r.estimateWireBytes(t)
 	t.stream = &incomingStream{
@@ -119,6 +118,7 @@ func computeSlackBytes(link *bandwidth.Link) int {
 
 // grantCredit passes bytes that were reserved on the link to the source.
 func (r *receiver) grantCredit(stream *incomingStream, byteCount int) {
+	stream.transfer.linkRate = stream.link.Rate()
 	stream.reservedBytes += byteCount
 	stream.limit = max(stream.limit, stream.reservedBytes)
 	if stream.reservedBytes >= stream.expectedBytes {

@@ -52,7 +52,7 @@ func (s *Service) planStripes(t *transfer) {
 	}
 	remainingBytes := t.estimateRemainingBytes()
 	totalBytes := min(remainingBytes, subtractSaturating(maxStripedBytes, s.receiver.stripedBytes))
-	stripes, seconds := selectStripes(s.listStripeSources(t), float64(totalBytes))
+	stripes, seconds := selectStripes(s.listStripeSources(t), float64(totalBytes), float64(remainingBytes))
 	if len(stripes) == 0 || !s.quota.admit(t) {
 		return
 	}
@@ -98,8 +98,8 @@ func (s *Service) countBytesAhead(t *transfer, link *bandwidth.Link) (byteCount 
 }
 
 // selectStripes returns the first of stripes, and the time at which they together have delivered totalBytes. It returns
-// none if one source is nearly as fast.
-func selectStripes(stripes []*stripe, totalBytes float64) (selected []*stripe, seconds float64) {
+// none if one source delivers remainingBytes nearly as fast as repeated rounds of stripes.
+func selectStripes(stripes []*stripe, totalBytes, remainingBytes float64) (selected []*stripe, seconds float64) {
 	var totalRate, lateBytes float64
 	for index, part := range stripes {
 		totalRate, lateBytes = totalRate+part.link.Rate(), lateBytes+part.startSeconds*part.link.Rate()
@@ -109,8 +109,13 @@ func selectStripes(stripes []*stripe, totalBytes float64) (selected []*stripe, s
 		}
 		selected, seconds = stripes[:index+1], endSeconds
 	}
+	if selected == nil {
+		return nil, 0
+	}
+	// Between two rounds the links idle, while this node writes one and the sources skip to their parts of the next.
+	stripedSeconds := seconds*remainingBytes/totalBytes + 2*(remainingBytes-totalBytes)/fastLinkRate
 	if slices.ContainsFunc(stripes, func(part *stripe) bool {
-		return part.link.Rate() >= fastLinkRate || seconds > maxStripedTimeShare*(part.startSeconds+totalBytes/part.link.Rate())
+		return part.link.Rate() >= fastLinkRate || stripedSeconds > maxStripedTimeShare*(part.startSeconds+remainingBytes/part.link.Rate())
 	}) {
 		return nil, 0
 	}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"sunkv/internal/testing/virtualtime"
 )
 
 func (n *testNode) requireNoStripes() {
@@ -103,5 +105,19 @@ func TestFirstPassKeepsItsLowestAndHighestIndex(t *testing.T) {
 	}
 	if cursor.BaseIndex != 5 || cursor.HighIndex != 9 || cursor.isExact() {
 		t.Errorf("cursor is %v: expected the base index 5 and the high index 9", cursor)
+	}
+}
+
+func TestLargeUrgentCopyIsNoSlowerThanFromOneSource(t *testing.T) {
+	measureCopy := func(priority Priority) time.Duration {
+		world := virtualtime.Config{LinkMbitS: 400, RoundTrip: func(_, _ string) time.Duration { return 250 * time.Millisecond }}
+		c := newTestCluster(t, clusterOptions{world: world})
+		s, target := c.createShard(1, 1500, 50_000, c.nodes[:3]...), c.nodes[3]
+		target.stage(s.buildRequest(priority))
+		return target.waitUntilReady(s)
+	}
+	single, urgent := measureCopy(PriorityForecast), measureCopy(PriorityDemand)
+	if t.Logf("%v from one source, and %v if urgent", single, urgent); urgent > single {
+		t.Error("the urgent copy is slower")
 	}
 }
