@@ -39,7 +39,7 @@ func isCacheable(key []byte) bool { return len(key) > 0 && key[0] == storage.Pre
 func (c *recordCache) findStripe(hash uint64) *cacheStripe { return &c.stripes[hash%cacheStripeCount] }
 
 // get appends the value of key to buffer. On a miss it reads source, and keeps the result unless a commit interfered.
-func (c *recordCache) get(source pebbleReader, key, buffer []byte) (value []byte, found bool, err error) {
+func (c *recordCache) get(source *shardFilters, key, buffer []byte) (value []byte, found bool, err error) {
 	hash, generation := xxhash.Sum64(key), c.generations.load(key)
 	if value, found, isHit := c.entries.get(hash, generation, key, buffer); isHit {
 		return value, found, nil

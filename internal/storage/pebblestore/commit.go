@@ -27,8 +27,8 @@ func (e *pebbleEngine) commitLocked(b *pebbleBatch) (wal.Position, error) {
 		limit := min(deletion.index+deletion.deletedCount, e.entries.shards[deletion.shardID].findSpilledLimit())
 		b.deleteSpilledEntries(deletion.shardID, deletion.index, limit)
 	}
-	if b.err != nil {
-		return 0, b.err
+	if err := cmp.Or(b.err, e.filters.addBatch(b.batch)); err != nil {
+		return 0, err
 	}
 	header := binary.AppendUvarint(append(make([]byte, 0, 1+binary.MaxVarintLen64), recordBatch), uint64(len(b.entryChanges)))
 	start, end, err := e.log.Append(header, b.entryChanges, b.batch.Repr())

@@ -36,6 +36,8 @@ func Open(directory string, options Options) (storage.Engine, error) {
 	pebbleOptions.EventListener.CompactionEnd = func(pebble.CompactionInfo) { reclaimer.scheduleRound() }
 	pebbleOptions.EventListener.TableStatsLoaded = func(pebble.TableStatsInfo) { reclaimer.scheduleRound() }
 	fs.urgentFlushBytes, engine.fileSystem = pebbleOptions.MemTableSize/2, fs
+	pebbleOptions.Cache = pebble.NewCache(pebbleOptions.CacheSize)
+	defer pebbleOptions.Cache.Unref() // The DB holds its own reference.
 	db, err := pebble.Open(directory, pebbleOptions)
 	if err != nil {
 		return nil, fmt.Errorf("open store %q: %w", directory, classifyError(err))
@@ -44,6 +46,7 @@ func Open(directory string, options Options) (storage.Engine, error) {
 	if engine.cache.entries, err = newCacheTable(options.CacheBytes / recordCacheDivisor); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
+	engine.filters.start(engine, pebbleOptions.EventListener.BackgroundError)
 	if err := engine.recoverWrites(wal.Options{FileSystem: fs.FS, Directory: directory, SegmentBytes: segmentBytes}); err != nil {
 		return nil, errors.Join(fmt.Errorf("open store %q: %w", directory, err), engine.Close())
 	}
@@ -127,6 +130,7 @@ type pebbleEngine struct {
 	directory string
 	options   *pebble.Options
 	cache     recordCache
+	filters   shardFilters
 	// fileSystem is options.FS.
 	fileSystem *bufferingFS
 
@@ -151,7 +155,7 @@ func (e *pebbleEngine) IsOverloaded() bool {
 
 func (e *pebbleEngine) Get(key, buffer []byte) ([]byte, bool, error) {
 	if isCacheable(key) {
-		return e.cache.get(e.pebbleReader, key, buffer)
+		return e.cache.get(&e.filters, key, buffer)
 	}
 	return e.pebbleReader.Get(key, buffer)
 }
@@ -163,6 +167,7 @@ func (e *pebbleEngine) NewSnapshot() storage.Snapshot {
 }
 
 func (e *pebbleEngine) Close() error {
+	e.filters.stop()
 	e.reclaimer.stop()
 	e.trimmer.stop()
 	for snapshot := range e.snapshots.Range {
