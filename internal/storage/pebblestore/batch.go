@@ -84,6 +84,7 @@ func (b *pebbleBatch) SizeBytes() int { return b.batch.Len() + len(b.entryChange
 func (b *pebbleBatch) Commit(sync bool) error {
 	defer b.Discard()
 	b.engine.fileSystem.committedBytes.Add(uint64(b.batch.Len()))
+	b.engine.hold.writtenBytes.Add(uint64(b.batch.Len()))
 	var end wal.Position
 	commitBatch := func() error {
 		return b.engine.cache.commit(b.batch, b.keepValues, func() (err error) {

@@ -19,12 +19,13 @@ type compactionScheduler struct {
 	store pebble.DBForCompaction
 	// granter offers free slots to waiting compactions. That needs a lock of Pebble which its callers may hold.
 	granter      backgroundTask
+	hold         compactionHold
 	mutex        sync.Mutex
 	runningCount int
 }
 
 func newCompactionScheduler() *compactionScheduler {
-	return &compactionScheduler{granter: newBackgroundTask()}
+	return &compactionScheduler{granter: newBackgroundTask(), hold: compactionHold{backgroundTask: newBackgroundTask()}}
 }
 
 func (s *compactionScheduler) Register(_ int, store pebble.DBForCompaction) {
@@ -54,7 +55,7 @@ func (s *compactionScheduler) UpdateGetAllowedWithoutPermission() { s.granter.sc
 func (s *compactionScheduler) acquireSlot() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.runningCount >= s.store.GetAllowedWithoutPermission() {
+	if s.runningCount >= s.store.GetAllowedWithoutPermission() || !s.hold.allowsCompaction(s.runningCount) {
 		return false
 	}
 	s.runningCount++

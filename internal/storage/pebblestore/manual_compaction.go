@@ -60,6 +60,9 @@ func (e *pebbleEngine) compactRange(ctx context.Context, keys keyRange) error {
 
 // compactToLowestLevel repeats the compaction if an automatic one has moved a table below the levels that it covered.
 func (e *pebbleEngine) compactToLowestLevel(ctx context.Context, keys keyRange) error {
+	e.hold.manualCount.Add(1)
+	defer e.hold.manualCount.Add(-1)
+	e.options.Experimental.CompactionScheduler.UpdateGetAllowedWithoutPermission() // Pebble asks for no slot while a compaction waits.
 	for compactedLevel := -1; ; {
 		level, _, err := e.listLowestTables(keys)
 		if err != nil || level <= compactedLevel {

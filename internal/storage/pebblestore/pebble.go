@@ -25,6 +25,8 @@ func Open(directory string, options Options) (storage.Engine, error) {
 		engine: engine, backgroundTask: newBackgroundTask(),
 		maxSegmentCount: uint32(max(maxLogMemTableCount*int64(pebbleOptions.MemTableSize)/segmentBytes, minSegmentLimit)),
 	}
+	scheduler := pebbleOptions.Experimental.CompactionScheduler.(*compactionScheduler)
+	engine.hold = &scheduler.hold
 	fs := newBufferingFS(pebbleOptions.FS)
 	pebbleOptions.FS = fs
 	pebbleOptions.EventListener.FlushBegin = func(info pebble.FlushInfo) {
@@ -32,7 +34,10 @@ func Open(directory string, options Options) (storage.Engine, error) {
 		reclaimer.unflushedDeletedBytes.Store(0)
 	}
 	pebbleOptions.AddEventListener(pebble.EventListener{WriteStallBegin: func(pebble.WriteStallBeginInfo) { fs.committedBytes.Add(fs.urgentFlushBytes) }})
-	pebbleOptions.EventListener.FlushEnd = func(pebble.FlushInfo) { engine.trimmer.scheduleRound() }
+	pebbleOptions.EventListener.FlushEnd = func(pebble.FlushInfo) {
+		engine.trimmer.scheduleRound()
+		engine.hold.scheduleRound()
+	}
 	pebbleOptions.EventListener.CompactionEnd = func(pebble.CompactionInfo) { reclaimer.scheduleRound() }
 	pebbleOptions.EventListener.TableStatsLoaded = func(pebble.TableStatsInfo) { reclaimer.scheduleRound() }
 	fs.urgentFlushBytes, engine.fileSystem = pebbleOptions.MemTableSize/2, fs
@@ -50,6 +55,7 @@ func Open(directory string, options Options) (storage.Engine, error) {
 	if err := engine.recoverWrites(wal.Options{FileSystem: fs.FS, Directory: directory, SegmentBytes: segmentBytes}); err != nil {
 		return nil, errors.Join(fmt.Errorf("open store %q: %w", directory, err), engine.Close())
 	}
+	engine.hold.start(func() int32 { return db.Metrics().Levels[0].Sublevels }, scheduler.granter.scheduleRound)
 	engine.trimmer.start(pebbleOptions.EventListener.BackgroundError)
 	reclaimer.start(engine, cmp.Or(options.ReclaimDelay, defaultReclaimDelay), pebbleOptions.EventListener.BackgroundError)
 	return engine, nil
@@ -130,6 +136,7 @@ type pebbleEngine struct {
 	directory string
 	options   *pebble.Options
 	cache     recordCache
+	hold      *compactionHold
 	filters   shardFilters
 	// fileSystem is options.FS.
 	fileSystem *bufferingFS
@@ -150,7 +157,7 @@ func (e *pebbleEngine) IsOverloaded() bool {
 	// Pebble compacts by the overlap at any one key, which can be far below the number of sublevels. If it runs no
 	// compaction, waiting changes nothing.
 	metrics := e.db.Metrics()
-	return metrics.Levels[0].Sublevels >= overloadSublevelCount && metrics.Compact.NumInProgress > 0
+	return metrics.Levels[0].Sublevels-e.hold.countHeldSublevels() >= overloadSublevelCount && metrics.Compact.NumInProgress > 0
 }
 
 func (e *pebbleEngine) Get(key, buffer []byte) ([]byte, bool, error) {
@@ -168,6 +175,7 @@ func (e *pebbleEngine) NewSnapshot() storage.Snapshot {
 
 func (e *pebbleEngine) Close() error {
 	e.filters.stop()
+	e.hold.stop()
 	e.reclaimer.stop()
 	e.trimmer.stop()
 	for snapshot := range e.snapshots.Range {
