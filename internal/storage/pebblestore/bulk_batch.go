@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -83,13 +82,12 @@ func (b *bulkBatch) appendToTable(key []byte, write bulkWrite) {
 func (b *bulkBatch) createTable() error {
 	engine := b.engine
 	path := engine.options.FS.PathJoin(engine.directory, incomingDirectory, fmt.Sprintf("%d.sst", engine.incomingCount.Add(1)))
-	file, err := engine.options.FS.Create(path, compactionCategory)
+	file, err := engine.options.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: engine.options.BytesPerSync})
 	options := engine.options.MakeWriterOptions(lowestLevel, engine.db.TableFormat())
-	b.table, b.paths = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options), append(b.paths, path)
+	b.table, b.paths = sstable.NewWriter(&incomingTable{file: file}, options), append(b.paths, path)
 	return nil
 }
 

@@ -144,3 +144,13 @@ func TestLogAfterALostIngestionIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestBulkBatchOfSeveralBuffersReachesTheDisk(t *testing.T) {
+	const keyCount, valueBytes = 7, tableBufferBytes/2 + 1
+	engine := openTestStore(t, t.TempDir(), nil)
+	defer engine.Close()
+	ingestRecords(t, engine, 1, 0, keyCount, valueBytes)
+	for number := range keyCount {
+		requireRecord(t, engine, number, valueBytes)
+	}
+}
