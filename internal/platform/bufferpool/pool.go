@@ -3,6 +3,7 @@ package bufferpool
 
 import (
 	"math/bits"
+	"slices"
 	"sync"
 )
 
@@ -32,11 +33,14 @@ func Release(buffer []byte) {
 	}
 }
 
-// Append is append, and releases buffer if it lacks the capacity.
-func Append(buffer, data []byte) []byte {
-	if byteCount := len(buffer) + len(data); byteCount > cap(buffer) && byteCount <= 1<<maxPooledBytesLog2 {
+// Grow is slices.Grow, and releases buffer if a pooled one replaces it.
+func Grow(buffer []byte, addedBytes int) []byte {
+	if byteCount := len(buffer) + addedBytes; byteCount > cap(buffer) && byteCount <= 1<<maxPooledBytesLog2 {
 		defer Release(buffer)
-		buffer = append(Take(byteCount), buffer...)
+		return append(Take(byteCount), buffer...)
 	}
-	return append(buffer, data...)
+	return slices.Grow(buffer, addedBytes)
 }
+
+// Append is append with Grow.
+func Append(buffer, data []byte) []byte { return append(Grow(buffer, len(data)), data...) }

@@ -31,7 +31,7 @@ type frame struct {
 }
 
 func appendFrame(buffer []byte, kind peer.Kind, payload []byte) []byte {
-	buffer = binary.AppendUvarint(buffer, uint64(len(payload)))
+	buffer = binary.AppendUvarint(bufferpool.Grow(buffer, maxLengthBytes+1+len(payload)+checksumBytes), uint64(len(payload)))
 	start := len(buffer)
 	buffer = append(append(buffer, byte(kind)), payload...)
 	return binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(buffer[start:], castagnoli))

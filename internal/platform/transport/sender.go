@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"sunkv/internal/platform/bufferpool"
 	"sunkv/internal/platform/peer"
 )
 
@@ -229,6 +230,7 @@ func (s *sender) writePending(ctx context.Context, connection *dialedConnection)
 			return
 		}
 		if cap(batch) > maxKeptBufferBytes {
+			bufferpool.Release(batch)
 			batch = nil
 		}
 	}

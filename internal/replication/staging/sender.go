@@ -78,7 +78,8 @@ func (s *sender) sendFragment(stream *outgoingStream) int {
 	length := min(int(min(targetBytes, maxFragmentBytes)), len(chunk))
 	fragment := &Fragment{StreamId: stream.id, Offset: stream.sentOffset, Data: chunk[:length], EndsChunk: length == len(chunk)}
 	fragment.EndsStream = fragment.EndsChunk && stream.hasReadAll && len(stream.chunks) == 1
-	if !s.source.config.Network.Send(s.to.ID, peer.ClassBulk, kindFragment, peer.Marshal(fragment)) {
+	s.source.fragmentBuffer = peer.AppendMarshal(s.source.fragmentBuffer[:0], fragment)
+	if !s.source.config.Network.Send(s.to.ID, peer.ClassBulk, kindFragment, s.source.fragmentBuffer) {
 		return 0
 	}
 	s.source.bufferedBytes -= length

@@ -40,6 +40,8 @@ type source struct {
 	streamCount   int
 	bufferedBytes int
 	listedBytes   int
+	// fragmentBuffer holds each encoded fragment until the network has copied it.
+	fragmentBuffer []byte
 	// onServe reports that a pass over a shard is in progress.
 	onServe func(shard.ID)
 }
