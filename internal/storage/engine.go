@@ -86,7 +86,7 @@ type IndexedBatch interface {
 }
 
 // BulkBatch is an atomic group of many new records, which are written to the disk only once and are not held in memory.
-// Its keys under PrefixData must ascend, and be no deletions. It may have a few other keys, in any order.
+// Its keys under PrefixData or PrefixSpool must ascend, and be no deletions. It may have a few other keys, in any order.
 type BulkBatch interface {
 	Writer
 	// Commit is Batch.Commit with sync.

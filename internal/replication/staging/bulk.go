@@ -23,26 +23,24 @@ const (
 	maxBulkCount = 64
 )
 
-// openBulk holds the chunks of a large first pass that the copy's cursor covers in memory, and not yet on disk. The
+// openBulk holds the chunks of a large first pass that the cursor of area covers in memory, and not yet on disk. The
 // cursor is committed with them.
 type openBulk struct {
 	// batch belongs to the shard's job while there is one.
 	batch    storage.BulkBatch
+	area     *area
 	openTime mono.Time
 }
 
 // ensureBulk returns the batch for the next chunk of area, or nil if that chunk gets a batch of its own.
 func (s *Service) ensureBulk(t *transfer, area *area) storage.BulkBatch {
-	if area != &t.copy {
-		return nil
-	}
 	remainingBytes := subtractSaturating(t.shardBytes, area.cursor.SizeBytes)
 	isLarge := min(float64(remainingBytes), t.linkRate*minBulkDuration.Seconds()) >= float64(s.config.MinBulkBytes)
 	if t.bulk == nil && area.cursor.BaseIndex == 0 && isLarge && s.bulkCount < maxBulkCount {
-		t.bulk = &openBulk{batch: s.config.Engine.NewBulkBatch(), openTime: s.config.Loop.Now()}
+		t.bulk = &openBulk{batch: s.config.Engine.NewBulkBatch(), area: area, openTime: s.config.Loop.Now()}
 		s.bulkCount++
 	}
-	if t.bulk == nil {
+	if t.bulk == nil || t.bulk.area != area {
 		return nil
 	}
 	return t.bulk.batch

@@ -60,3 +60,32 @@ func TestFastLinkSkipsOnlyUselessCompression(t *testing.T) {
 		}
 	}
 }
+
+func TestFullSpoolIsIngestedAcrossRestarts(t *testing.T) {
+	phases := map[string]func(*transfer) bool{
+		"copy":  func(t *transfer) bool { return t.bulk != nil && t.spool.cursor.GetSizeBytes() > 600_000 },
+		"merge": func(t *transfer) bool { return t.isInstalling && string(t.spool.cursor.GetNextKey()) > "key004000" },
+	}
+	for name, isInPhase := range phases {
+		t.Run(name, func(t *testing.T) {
+			c, members, _ := startSlowCluster(t, Config{TombstoneLifetime: time.Second, MinBulkBytes: 50_000})
+			s := c.createShard(1, 9000, 300, members...)
+			s.appendEntry("key005000", nil)
+			s.applyAll(members[:2]...)
+			c.waitUntil(time.Minute, "sweep", func() bool {
+				return members[0].countKeys(storage.PrefixTombstone, 1)+members[1].countKeys(storage.PrefixTombstone, 1) == 0
+			})
+			lagging := members[2]
+			lagging.startCatchUp(s, s.lastIndex())
+			c.waitUntil(time.Minute, name, func() bool { return isInPhase(lagging.service.transfers[1]) })
+			if lagging.restart(0); name == "copy" {
+				lagging.catchUp(s)
+			}
+			c.waitUntil(time.Minute, "finished merge", func() bool { return !lagging.service.IsInstalling(1) })
+			s.checkRecords(lagging, s.lastIndex())
+			if keyCount := lagging.countKeys(storage.PrefixSpool, 1); keyCount != 0 || lagging.service.bulkCount != 0 {
+				t.Errorf("%d spooled records and %d bulk batches remain", keyCount, lagging.service.bulkCount)
+			}
+		})
+	}
+}

@@ -68,7 +68,7 @@ func (s *Service) PrepareInstall(id shard.ID) func(storage.Batch) {
 		tombstones = peer.Marshal(s.tombstones[id])
 	}
 	if area == &t.spool {
-		t.spool.cursor = &Cursor{OriginIndex: area.cursor.OriginIndex, IsInstalling: true}
+		t.spool.cursor = &Cursor{OriginIndex: area.cursor.OriginIndex, SizeBytes: area.cursor.SizeBytes, IsInstalling: true}
 		spool = peer.Marshal(t.spool.cursor)
 	}
 	t.copy.cursor, t.catchUp, t.request, t.needsFullSpool, t.isInstalling = nil, nil, nil, false, true
@@ -102,7 +102,7 @@ func (s *Service) continueInstall(t *transfer) {
 	}
 	var next *Cursor
 	s.submitJob(t, eventloop.QueueBulk, func() (err error) {
-		next, err = mergeSpool(s.config.Engine, t.id, cursor)
+		next, err = mergeSpool(s.config.Engine, t.id, cursor, s.config.MinBulkBytes)
 		return err
 	}, func() { t.spool.cursor = next })
 }

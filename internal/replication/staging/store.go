@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 )
@@ -21,8 +20,6 @@ const (
 	// A range is deleted key by key up to maxPointDeletionCount keys and maxPointDeletionBytes.
 	maxPointDeletionCount = 2048
 	maxPointDeletionBytes = 1 << 20
-	// mergeBatchBytes bounds one batch of a spool's merge.
-	mergeBatchBytes = 1 << 20
 )
 
 func encodeProgressKey(id shard.ID, suffix byte) []byte {
@@ -137,37 +134,4 @@ func deleteArea(engine storage.Engine, prefix byte, id shard.ID) error {
 		batch.Delete(encodeProgressKey(id, suffixTombstones))
 		return deleteKeys(engine, batch, id, recordPrefixes...)
 	})
-}
-
-// mergeSpool moves one batch of a spool into the replica's records. It returns the new cursor, or nil after the last.
-func mergeSpool(engine storage.Engine, id shard.ID, cursor *Cursor) (next *Cursor, err error) {
-	err = writeBatch(engine, func(batch storage.Batch) error {
-		var replacedPrefixes []byte
-		if cursor.OriginIndex == 0 {
-			replacedPrefixes = recordPrefixes
-		} else if len(cursor.NextKey) == 0 {
-			replacedPrefixes = []byte{storage.PrefixChanges}
-		}
-		if err := deleteKeys(engine, batch, id, replacedPrefixes...); err != nil {
-			return err
-		}
-		writer, movedBytes := storage.NewRecordWriter(batch, uint64(id)), 0
-		err := storage.ScanPrefix(engine, storage.PrefixSpool, uint64(id), cursor.NextKey, nil, func(key []byte, record storage.Record) bool {
-			if movedBytes >= mergeBatchBytes {
-				// The replica's old records are gone now, so the rest merges like any changes.
-				next = &Cursor{NextKey: bytes.Clone(key), OriginIndex: 1, IsInstalling: true}
-				return false
-			}
-			writer.WriteRecord(key, record, storage.SizeUnknown)
-			movedBytes += storage.ShardPrefixBytes + len(key) + len(record.Value)
-			return true
-		})
-		if err != nil || next != nil {
-			batch.Put(encodeProgressKey(id, suffixSpool), peer.Marshal(next))
-			return err
-		}
-		batch.Delete(encodeProgressKey(id, suffixSpool))
-		return deleteKeys(engine, batch, id, storage.PrefixSpool)
-	})
-	return next, err
 }

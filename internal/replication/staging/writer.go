@@ -60,7 +60,7 @@ func (s *Service) startJob(t *transfer) {
 		s.continueArchive(t)
 	case t.onInstalled != nil:
 		s.continueInstall(t)
-	case t.copy.needsDeletion && t.bulk != nil:
+	case t.bulk != nil && t.bulk.area.needsDeletion:
 		s.startBulkDiscard(t)
 	case t.copy.needsDeletion:
 		delete(s.tombstones, t.id)

@@ -18,7 +18,7 @@ func (e *Engine) NewBulkBatch() storage.BulkBatch {
 
 // Put panics if a record is out of order.
 func (b *bulkBatch) Put(key, value []byte) {
-	if key[0] == storage.PrefixData {
+	if key[0] == storage.PrefixData || key[0] == storage.PrefixSpool {
 		if string(key) <= b.lastKey {
 			panic(fmt.Sprintf("key %x of a bulk batch follows key %x", key, b.lastKey))
 		}

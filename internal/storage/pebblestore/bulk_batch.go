@@ -25,7 +25,7 @@ type bulkBatch struct {
 	// table writes the last of paths. It is nil between tables.
 	table *sstable.Writer
 	paths []string
-	// others holds the writes outside storage.PrefixData.
+	// others holds the writes that are not records.
 	others    map[string]bulkWrite
 	sizeBytes int
 	// firstKey and lastKey bound the records.
@@ -54,7 +54,7 @@ func (b *bulkBatch) DeleteSized(key []byte, _ int) { b.Delete(key) }
 func (b *bulkBatch) SizeBytes() int                { return b.sizeBytes }
 
 func (b *bulkBatch) add(key []byte, write bulkWrite) {
-	if b.sizeBytes += len(key) + len(write.value); !isCacheable(key) {
+	if b.sizeBytes += len(key) + len(write.value); key[0] != storage.PrefixData && key[0] != storage.PrefixSpool {
 		const memoryOverheadBytes = 256
 		b.others[string(key)], b.sizeBytes = bulkWrite{bytes.Clone(write.value), write.isDeletion}, b.sizeBytes+memoryOverheadBytes
 		return

@@ -1,0 +1,64 @@
+package staging
+
+import (
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+)
+
+// mergeBatchBytes bounds an ordinary batch of a spool's merge.
+const mergeBatchBytes = 1 << 20
+
+// mergeSpool moves one batch of a spool into the replica's records. It returns the new cursor, or nil after the last.
+// A full spool is ingested between the batch that deletes the old records and the one that deletes the spool.
+func mergeSpool(engine storage.Engine, id shard.ID, cursor *Cursor, minBulkBytes int) (next *Cursor, err error) {
+	isFirst, isFull := len(cursor.NextKey) == 0, cursor.OriginIndex == 0
+	if isFull && !isFirst && cursor.SizeBytes >= uint64(minBulkBytes) {
+		batch := engine.NewBulkBatch()
+		if next, _, err = copySpooledRecords(engine, batch, id, cursor, bulkSizeFactor*minBulkBytes); err != nil {
+			batch.Discard()
+			return nil, err
+		}
+		return next, batch.Commit()
+	}
+	err = writeBatch(engine, func(batch storage.Batch) (err error) {
+		var replacedPrefixes []byte
+		if isFirst && isFull {
+			replacedPrefixes = recordPrefixes
+		} else if isFirst {
+			replacedPrefixes = []byte{storage.PrefixChanges}
+		}
+		if err := deleteKeys(engine, batch, id, replacedPrefixes...); err != nil {
+			return err
+		}
+		var hasMore bool
+		if next, hasMore, err = copySpooledRecords(engine, batch, id, cursor, mergeBatchBytes); err != nil || hasMore {
+			return err
+		}
+		next = nil
+		batch.Delete(encodeProgressKey(id, suffixSpool))
+		return deleteKeys(engine, batch, id, storage.PrefixSpool)
+	})
+	return next, err
+}
+
+// copySpooledRecords adds about limitBytes of records, and the cursor after them, to batch.
+func copySpooledRecords(reader storage.Reader, batch storage.Writer, id shard.ID, cursor *Cursor, limitBytes int) (next *Cursor, hasMore bool, err error) {
+	writer, initialBytes, replacedBytes := storage.NewRecordWriter(batch, uint64(id)), batch.SizeBytes(), storage.SizeUnknown
+	defer writer.Release()
+	if next = cursor.CloneVT(); cursor.OriginIndex == 0 {
+		replacedBytes = storage.SizeAbsent
+	}
+	err = storage.ScanPrefix(reader, storage.PrefixSpool, uint64(id), cursor.NextKey, nil, func(key []byte, record storage.Record) bool {
+		if hasMore = batch.SizeBytes()-initialBytes >= limitBytes; !hasMore {
+			writer.WriteRecord(key, record, replacedBytes)
+			next.NextKey, next.SizeBytes = append(append(next.NextKey[:0], key...), 0), subtractSaturating(next.SizeBytes, uint64(len(key)+len(record.Value)))
+		}
+		return !hasMore
+	})
+	if !hasMore {
+		next.SizeBytes = 0
+	}
+	batch.Put(encodeProgressKey(id, suffixSpool), peer.Marshal(next))
+	return next, hasMore, err
+}
