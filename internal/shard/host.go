@@ -12,6 +12,7 @@ type Status struct {
 	// Config is the applied configuration and settings. It must not be modified.
 	Config        *Config
 	Term          uint64
+	CommitIndex   uint64
 	AppliedIndex  uint64
 	UserBytes     uint64
 	DeletionCount uint64
@@ -130,7 +131,8 @@ type Host interface {
 	// first lease and for BlockFor; any other wait of over 500 ms ends with OutcomeRedirect.
 	Read(id ID, request *kv.Request, done func(outcome Outcome, result []byte))
 	// Propose replicates write, which nobody may modify afterwards. During a handoff it queues the write, and then
-	// redirects it. done runs within about 3 s, and in proposal order for writes that are applied.
+	// redirects it. done runs within about 3 s, and in proposal order for writes that are applied. A load may end once it
+	// is committed.
 	Propose(id ID, write *Write, done func(outcome Outcome, result []byte))
 
 	// The following methods start one change at the leader. They return ErrBusy, or another error if the change would

@@ -56,7 +56,7 @@ func LoadState(reader storage.Reader, id ID) (*State, error) {
 }
 
 // PutState writes state to batch. Its Config is written only if includeConfig is set.
-func PutState(batch storage.Batch, state *State, includeConfig bool) {
+func PutState(batch storage.Writer, state *State, includeConfig bool) {
 	id := state.Config.ShardID()
 	applied := state.CopyShallow()
 	applied.Config = nil
@@ -91,14 +91,14 @@ func (s *State) ChangeIndex() storage.ChangeIndex {
 }
 
 // BeginWrites returns a writer for the entries that follow s.
-func (s *State) BeginWrites(batch storage.IndexedBatch) *storage.ShardWriter {
+func (s *State) BeginWrites(batch storage.RecordBatch) *storage.ShardWriter {
 	writer := storage.NewShardWriter(batch, s.Config.Id)
 	writer.RecordWriter().TrackChanges(s.ChangeIndex(), s.Index, s.UserBytes)
 	return writer
 }
 
 // FinishWrites adds the effects of writer to s. After an error, batch must be discarded.
-func (s *State) FinishWrites(batch storage.IndexedBatch, writer *storage.ShardWriter) error {
+func (s *State) FinishWrites(batch storage.RecordBatch, writer *storage.ShardWriter) error {
 	s.UserBytes += uint64(writer.ByteDelta())
 	s.DeletionCount += writer.DeletionCount()
 	index, err := writer.RecordWriter().FinishChanges(batch, s.UserBytes)

@@ -77,12 +77,18 @@ type Batch interface {
 	Discard()
 }
 
+// RecordBatch is what a ShardWriter needs of a batch.
+type RecordBatch interface {
+	Reader
+	Writer
+	// SkipCache keeps a commit from caching the written records, so that they evict no others.
+	SkipCache()
+}
+
 // IndexedBatch is a Batch that reads the engine's current state with its own writes on top.
 type IndexedBatch interface {
 	Batch
-	Reader
-	// SkipCache keeps Commit from caching the written records, so that they evict no others.
-	SkipCache()
+	RecordBatch
 }
 
 // BulkBatch is an atomic group of many new records, which are written to the disk only once and are not held in memory.

@@ -20,7 +20,7 @@ type cachedSize struct {
 // may write those records.
 type ShardWriter struct {
 	records       ShardReader
-	batch         IndexedBatch
+	batch         RecordBatch
 	filter        keyFilter
 	index         uint64
 	writer        RecordWriter
@@ -31,7 +31,7 @@ type ShardWriter struct {
 }
 
 // NewShardWriter returns a writer of the records of shardID.
-func NewShardWriter(batch IndexedBatch, shardID uint64) *ShardWriter {
+func NewShardWriter(batch RecordBatch, shardID uint64) *ShardWriter {
 	writer := shardWriterPool.Get().(*ShardWriter)
 	writer.batch, writer.records.reader, writer.records.shardID = batch, batch, shardID
 	writer.writer.batch, writer.writer.shardID = batch, shardID

@@ -23,7 +23,7 @@ type queuedLoad struct {
 	done     func(error)
 }
 
-type appliedLoad struct {
+type committedLoad struct {
 	index     uint64
 	byteCount int
 	deadline  mono.Time
@@ -36,13 +36,13 @@ type loadQueue struct {
 	id      shard.ID
 	timer   eventloop.Timer
 	waiting []queuedLoad
-	// applied holds the loads after releasedIndex, which some member still lacks.
-	applied                     []appliedLoad
-	releasedIndex               uint64
-	proposedBytes, appliedBytes int
+	// committed holds the loads after releasedIndex, which some member still lacks.
+	committed                     []committedLoad
+	releasedIndex                 uint64
+	proposedBytes, committedBytes int
 }
 
-// queueLoad calls done once records are applied, or with shard.ErrBusy before the sender's call times out.
+// queueLoad calls done once records are committed, or with shard.ErrBusy before the sender's call times out.
 func (s *Service) queueLoad(id shard.ID, records []byte, done func(error)) {
 	q := s.loadQueues[id]
 	if q == nil {
@@ -59,7 +59,7 @@ func (q *loadQueue) proposeWaiting() {
 	for len(q.waiting) > 0 {
 		load := q.waiting[0]
 		isExpired := config.Loop.Now() >= load.deadline
-		if !isExpired && (q.proposedBytes >= shard.MaxLoadBytes || q.proposedBytes+q.appliedBytes >= maxUnreplicatedLoadBytes) {
+		if !isExpired && (q.proposedBytes >= shard.MaxLoadBytes || q.proposedBytes+q.committedBytes >= maxUnreplicatedLoadBytes) {
 			q.timer.Reset(replicationPollInterval)
 			return
 		}
@@ -69,7 +69,7 @@ func (q *loadQueue) proposeWaiting() {
 			q.proposeLoad(load)
 		}
 	}
-	if len(q.applied) > 0 {
+	if len(q.committed) > 0 {
 		q.timer.Reset(replicationTimeout)
 	} else if q.proposedBytes == 0 {
 		q.timer.Stop()
@@ -84,8 +84,8 @@ func (q *loadQueue) proposeLoad(load queuedLoad) {
 	config.Host.Propose(q.id, &shard.Write{IsLoad: true, Payload: load.records}, func(outcome shard.Outcome, _ []byte) {
 		if q.proposedBytes -= byteCount; outcome == shard.OutcomeDone {
 			status, _ := config.Host.Status(q.id)
-			q.applied = append(q.applied, appliedLoad{index: status.AppliedIndex, byteCount: byteCount, deadline: config.Loop.Now().Add(replicationTimeout)})
-			q.appliedBytes += byteCount
+			q.committed = append(q.committed, committedLoad{index: status.CommitIndex, byteCount: byteCount, deadline: config.Loop.Now().Add(replicationTimeout)})
+			q.committedBytes += byteCount
 		}
 		q.timer.Reset(0)
 		load.done(convertOutcome(outcome))
@@ -95,14 +95,14 @@ func (q *loadQueue) proposeLoad(load queuedLoad) {
 func (q *loadQueue) releaseReplicated() {
 	config := q.service.config
 	status, _ := config.Host.Status(q.id)
-	for len(q.applied) > 0 {
-		first := q.applied[0]
+	for len(q.committed) > 0 {
+		first := q.committed[0]
 		if status.IsLeader && config.Loop.Now() < first.deadline && slices.ContainsFunc(status.Config.Members, func(member *shard.Member) bool {
 			matchIndex := config.Host.Progress(q.id, member.Node()).MatchIndex
 			return matchIndex >= max(q.releasedIndex, 1) && matchIndex < first.index
 		}) {
 			return
 		}
-		q.applied, q.releasedIndex, q.appliedBytes = q.applied[1:], first.index, q.appliedBytes-first.byteCount
+		q.committed, q.releasedIndex, q.committedBytes = q.committed[1:], first.index, q.committedBytes-first.byteCount
 	}
 }

@@ -71,7 +71,7 @@ type Config struct {
 	MaxLogBytes, MaxWriteWindowBytes int
 	// TombstoneLifetime is staging.Config.TombstoneLifetime.
 	TombstoneLifetime time.Duration
-	// MinBulkBytes is staging.Config.MinBulkBytes.
+	// MinBulkBytes is that of staging.Config and of multiraft.Config.
 	MinBulkBytes int
 	// MeasureDisk is diskspace.Config.Measure.
 	MeasureDisk func() (diskspace.Usage, error)
@@ -191,6 +191,7 @@ func (s *Services) createHost() (err error) {
 			Loop:          config.Loop, Network: config.Network, Engine: config.Engine, Liveness: s.Liveness, Self: config.Self,
 			Copier: s.Staging, Detector: s.Detector, SelectMachine: s.selectMachine, Logger: config.Logger,
 			MaxLogEntryCount: config.MaxLogEntryCount, MaxLogBytes: config.MaxLogBytes, MaxWriteWindowBytes: config.MaxWriteWindowBytes,
+			MinBulkBytes:     cmp.Or(config.MinBulkBytes, staging.DefaultMinBulkBytes),
 			CountRegionNodes: func() int { return len(topology.ListRegionNodes(s.Topology, config.Self.Region)) },
 			HasMissedFence:   func(config *shard.Config) bool { return s.Lifecycle.HasMissedFence(config) },
 		})

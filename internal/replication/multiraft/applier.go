@@ -151,6 +151,10 @@ func (h *Host) startLongTask(job applyJob) {
 		lock := storage.FindShardLock(uint64(job.group.id))
 		lock.RLock()
 		defer lock.RUnlock()
+		if job.task.PrepareIngestion() {
+			job.group.longProgressAt.Store(0) // An ingestion can wait for a flush, and no request waits for it.
+			return job.task.Ingest(h.config.Engine, job.group.machine)
+		}
 		deadline := loop.Now().Add(applySlice)
 		batch := &progressBatch{h.config.Engine.NewIndexedBatch(), loop, &job.group.longProgressAt}
 		if err := job.task.Run(batch, job.group.machine, func() bool { return loop.Now() < deadline }); err != nil {

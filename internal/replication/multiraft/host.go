@@ -47,8 +47,8 @@ type Config struct {
 	// MaxLogEntryCount and MaxLogBytes bound the log that a replica keeps for a lagging member. 0 selects the default.
 	MaxLogEntryCount uint64
 	MaxLogBytes      int
-	// MaxWriteWindowBytes is that of replica.Environment.
-	MaxWriteWindowBytes int
+	// MaxWriteWindowBytes and MinBulkBytes are those of replica.Environment.
+	MaxWriteWindowBytes, MinBulkBytes int
 }
 
 // group is a replica with the host's bookkeeping.
@@ -120,6 +120,7 @@ func New(config Config) (*Host, error) {
 		Now: now, StartedAt: now, ReadLinkMbitS: config.ReadLinkMbitS, MaxWriteWindowBytes: config.MaxWriteWindowBytes,
 		MaxLogEntryCount: cmp.Or(config.MaxLogEntryCount, defaultMaxLogEntryCount),
 		MaxLogBytes:      cmp.Or(config.MaxLogBytes, defaultMaxLogBytes),
+		MinBulkBytes:     config.MinBulkBytes,
 	}
 	h.notifier.timer = config.Loop.NewPriorityTimer(h.continuePeerPass)
 	h.scheduler.timer = config.Loop.NewTimer(h.processBackground)

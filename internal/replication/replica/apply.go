@@ -53,6 +53,9 @@ type ApplyTask struct {
 	results     []entryResult
 	watches     []*watch
 	resultBytes int
+	// minBulkBytes is that of the Environment if the entries are loads that may be ingested, and otherwise 0.
+	minBulkBytes int
+	isIngestion  bool
 }
 
 // SizeBytes estimates the memory and the work of the task.
@@ -91,7 +94,7 @@ func (t *txn) beginEntry(entry *entry) {
 
 // Run adds the entries' effects and the new applied state to batch. It may run on any goroutine. It calls mayContinue
 // after each entry. If that returns false, or the output is large, it leaves the remaining entries to the next task.
-func (t *ApplyTask) Run(batch storage.IndexedBatch, machine kv.StateMachine, mayContinue func() bool) error {
+func (t *ApplyTask) Run(batch storage.RecordBatch, machine kv.StateMachine, mayContinue func() bool) error {
 	oldConfig := t.state.Config
 	t.state = t.state.CopyShallow()
 	t.state.Sessions = slices.Clone(t.state.Sessions)
@@ -114,7 +117,7 @@ func (t *ApplyTask) Run(batch storage.IndexedBatch, machine kv.StateMachine, may
 			*result = applyWrite(update, machine, entry.command.Write)
 		}
 		t.resultBytes += t.runWatches(update, machine, entry, maxTaskOutputBytes-t.resultBytes)
-		if t.resultBytes += len(result.result); !mayContinue() || batch.SizeBytes()-initialBatchBytes+t.resultBytes >= maxTaskOutputBytes {
+		if t.resultBytes += len(result.result); !mayContinue() || !t.isIngestion && batch.SizeBytes()-initialBatchBytes+t.resultBytes >= maxTaskOutputBytes {
 			t.Truncate(position + 1)
 			break
 		}
@@ -201,7 +204,7 @@ func (r *Replica) hasApplyBacklog() bool {
 			backlogBytes += len(entry.write.Payload)
 		}
 	}
-	return r.commit-r.state.Index > maxBacklogCount || backlogBytes > maxBacklogBytes
+	return r.commit-r.state.Index > maxBacklogCount || backlogBytes > maxBacklogBytes+r.computeLoadBacklogLimit()
 }
 
 // admitAppend reports whether a follower takes the entries of message. While its node lags in applying, it takes
@@ -225,12 +228,19 @@ func (r *Replica) countApplicable() int {
 
 func (r *Replica) startApply() {
 	applicableCount := r.limitApplyCount(r.countApplicable())
-	if r.io.isApplying || applicableCount == 0 || r.deferApply(applicableCount) {
+	if r.io.isApplying || applicableCount == 0 {
+		return
+	}
+	loadCount, isDeferred := r.planLoadTask(applicableCount)
+	if isDeferred || r.deferApply(applicableCount) {
 		return
 	}
 	task, count := r.env.spareTasks.take(), 0
 	for ; count < min(applicableCount, maxTaskEntryCount) && task.sizeBytes < maxApplyingBytes; count++ {
 		task.sizeBytes += len(r.unapplied[count].write.Payload) + entryOverheadBytes
+	}
+	if loadCount > 0 {
+		count, task.minBulkBytes = loadCount, r.env.MinBulkBytes // sizeBytes stays, since no other shard waits for this task.
 	}
 	task.entries, task.state = r.unapplied[:count], r.state
 	r.requests.addWatches(task)

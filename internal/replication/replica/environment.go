@@ -43,6 +43,8 @@ type Environment struct {
 	MaxLogBytes      int
 	// MaxWriteWindowBytes, if positive, lowers the write window of each shard, so that a small load reaches it.
 	MaxWriteWindowBytes int
+	// MinBulkBytes is the size from which the loads of a restore are ingested. 0 means never.
+	MinBulkBytes int
 	// ReadLinkMbitS returns the capacity of the links between regions, or 0 if it is unknown.
 	ReadLinkMbitS func() float64
 	// QueuedApplyBytes is the total SizeBytes of the ApplyTasks that are not finished.

@@ -135,7 +135,7 @@ func (r *Replica) ReadState() *ReadState { return &r.readState }
 // Status implements shard.Host.Status.
 func (r *Replica) Status() shard.Status {
 	return shard.Status{
-		Config: r.state.Config, Term: r.term, AppliedIndex: r.state.Index, UserBytes: r.state.UserBytes,
+		Config: r.state.Config, Term: r.term, CommitIndex: r.commit, AppliedIndex: r.state.Index, UserBytes: r.state.UserBytes,
 		DeletionCount: r.state.DeletionCount, Leader: r.findLeaderNode(), IsLeader: r.leadership != nil && !r.isRemoved,
 		HasLease: r.leases.hasLease(), IsChanging: r.isChanging(), IsFailover: r.election.isFailover, Predecessor: r.election.findPredecessorNode(),
 	}
@@ -148,6 +148,7 @@ func (r *Replica) Process() *Output {
 	if !r.isRemoved {
 		r.processCatchUp()
 		if r.leadership != nil {
+			r.finishCommittedLoads()
 			r.leadership.process()
 		}
 		if r.leadership == nil {
