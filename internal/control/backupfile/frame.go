@@ -52,5 +52,6 @@ var (
 type Source interface {
 	Header() *Header
 	// ReadRecords returns some records in the format of shard.AppendRecord, possibly none, or io.EOF after the last.
+	// They are valid until the next call.
 	ReadRecords() ([]byte, error)
 }

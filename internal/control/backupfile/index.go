@@ -98,7 +98,7 @@ func (s scanner) skipRecords() error {
 			return err
 		}
 		s.seek(s.offset + frameHeaderBytes + int64(binary.BigEndian.Uint32(header[1:])))
-		checksum, err := s.readBytes(checksumBytes)
+		checksum, err := s.readBytes(nil, checksumBytes)
 		if err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 
 	"github.com/klauspost/compress/s2"
 
@@ -26,6 +27,8 @@ type Reader struct {
 	verifiedOffset int64
 	// trailerCount is the number of sections in the trailer, if the last call of StartShard read one.
 	trailerCount uint64
+	// frame and records are the memory of the last frame, before and after decompression.
+	frame, records []byte
 }
 
 // NewReader returns a Reader before the first section.
@@ -39,8 +42,8 @@ func (r *Reader) reportDamage(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s (%s)", ErrDamaged, fmt.Sprintf(format, arguments...), location)
 }
 
-func (r *Reader) readBytes(count int) ([]byte, error) {
-	data := make([]byte, count)
+func (r *Reader) readBytes(buffer []byte, count int) ([]byte, error) {
+	data := slices.Grow(buffer[:0], count)[:count]
 	readCount, err := io.ReadFull(r.input, data)
 	r.offset += int64(readCount)
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
@@ -50,7 +53,7 @@ func (r *Reader) readBytes(count int) ([]byte, error) {
 }
 
 func (r *Reader) readFrame() (frameType byte, payload []byte, err error) {
-	header, err := r.readBytes(frameHeaderBytes)
+	header, err := r.readBytes(nil, frameHeaderBytes)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -58,11 +61,11 @@ func (r *Reader) readFrame() (frameType byte, payload []byte, err error) {
 	if length > MaxChunkBytes {
 		return 0, nil, r.reportDamage("a frame has %d bytes, and the limit is %d", length, MaxChunkBytes)
 	}
-	body, err := r.readBytes(int(length) + checksumBytes)
+	body, err := r.readBytes(r.frame, int(length)+checksumBytes)
 	if err != nil {
 		return 0, nil, err
 	}
-	payload = body[:length]
+	r.frame, payload = body, body[:length]
 	r.checksum = crc32.Update(crc32.Update(r.checksum, checksumTable, header), checksumTable, payload)
 	if r.checksum != binary.BigEndian.Uint32(body[length:]) {
 		return 0, nil, r.reportDamage("a checksum does not match")
@@ -75,7 +78,7 @@ func (r *Reader) readFrame() (frameType byte, payload []byte, err error) {
 }
 
 func (r *Reader) readPreamble() error {
-	preamble, err := r.readBytes(len(magic) + 4)
+	preamble, err := r.readBytes(nil, len(magic)+4)
 	if err != nil {
 		return err
 	}
@@ -138,8 +141,8 @@ func (r *Reader) ReadRecords() ([]byte, error) {
 	case frameType != frameRecords:
 		return nil, r.reportDamage("a frame has the unexpected type %q", frameType)
 	}
-	records, err := Decompress(payload)
-	if err == nil {
+	records, err := Decompress(r.records, payload)
+	if r.records = records; err == nil {
 		err = shard.VisitRecords(records, func(key, value []byte) { r.userBytes += uint64(len(key) + len(value)) })
 	}
 	if err != nil {
@@ -148,10 +151,10 @@ func (r *Reader) ReadRecords() ([]byte, error) {
 	return records, nil
 }
 
-// Decompress decodes an S2 block of at most MaxChunkBytes.
-func Decompress(block []byte) ([]byte, error) {
+// Decompress decodes an S2 block of at most MaxChunkBytes, into the memory of buffer if it fits.
+func Decompress(buffer, block []byte) ([]byte, error) {
 	if length, err := s2.DecodedLen(block); err == nil && length > MaxChunkBytes {
 		return nil, fmt.Errorf("a block expands to %d bytes, and the limit is %d", length, MaxChunkBytes)
 	}
-	return s2.Decode(nil, block)
+	return s2.Decode(buffer, block)
 }

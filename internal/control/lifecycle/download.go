@@ -48,7 +48,7 @@ func (d *Download) ReadRecords() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return backupfile.Decompress(block)
+	return backupfile.Decompress(nil, block)
 }
 
 // Close ends the export.
