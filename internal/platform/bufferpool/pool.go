@@ -7,8 +7,8 @@ import (
 	"sync"
 )
 
-// maxPooledBytesLog2 lets the pools hold every chunk of ordinary records.
-const maxPooledBytesLog2 = 21
+// maxPooledBytesLog2 lets the pools hold every chunk of ordinary records, and the send queue of a restore.
+const maxPooledBytesLog2 = 23
 
 // bufferPools[n] holds buffers with a capacity of at least 1<<n. Without them, the garbage of received chunks starts a
 // collection every second, and each delays reads.

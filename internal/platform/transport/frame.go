@@ -15,7 +15,7 @@ const (
 	checksumBytes  = 4
 	maxLengthBytes = 4 // of the uvarint of peer.MaxPayloadBytes
 	// maxPreallocatedBytes limits the memory that a frame's header alone can claim.
-	maxPreallocatedBytes = 1 << 20
+	maxPreallocatedBytes = 2 << 20
 )
 
 var (

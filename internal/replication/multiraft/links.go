@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"sunkv/internal/platform/bufferpool"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/replica"
@@ -100,7 +101,11 @@ func (h *Host) sendBatches() {
 				h.config.Network.Send(l.node, peer.ClassReplication, kindBatch, l.lastBatch)
 			}
 		}
+		for _, batch := range l.fullBatches {
+			bufferpool.Release(batch)
+		}
 		if cap(l.lastBatch) > maxKeptBatchBytes {
+			bufferpool.Release(l.lastBatch)
 			l.lastBatch = nil
 		}
 		l.fullBatches, l.lastBatch, l.needsEcho, l.isPending = nil, l.lastBatch[:0], false, false

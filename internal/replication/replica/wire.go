@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"sunkv/internal/platform/bufferpool"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/raftlog"
 )
@@ -56,8 +57,10 @@ func SplitBatch(batch *Batch, data []byte, messages [][]byte) ([][]byte, error) 
 
 // AppendToBatch appends the encoding of a Batch that holds only m. Concatenated, such encodings form one Batch.
 func (m *Message) AppendToBatch(batch []byte) []byte {
-	batch = protowire.AppendTag(batch, messagesField, protowire.BytesType)
-	return peer.AppendMarshal(protowire.AppendVarint(batch, uint64(m.SizeVT())), m)
+	const framingBytes = 64
+	sizeBytes := m.SizeVT()
+	batch = protowire.AppendTag(bufferpool.Grow(batch, sizeBytes+framingBytes), messagesField, protowire.BytesType)
+	return peer.AppendMarshal(protowire.AppendVarint(batch, uint64(sizeBytes)), m)
 }
 
 // DecodeMessage equals Message.UnmarshalVT, except that the entries share the memory of data.

@@ -35,6 +35,9 @@ func (e *pebbleEngine) newBatch(keepValues bool) *pebbleBatch {
 
 func (e *pebbleEngine) NewBatch() storage.Batch { return e.newBatch(false) }
 
+// maxPooledEntryBytes covers the largest batch of the log writer, which would otherwise grow each one anew.
+const maxPooledEntryBytes = 32 << 20
+
 // entryChangesPool holds pointers to empty buffers for pebbleBatch.entryChanges.
 var entryChangesPool = sync.Pool{New: func() any { return new([]byte) }}
 
@@ -114,7 +117,7 @@ func (b *pebbleBatch) Discard() {
 		_ = b.batch.Close()
 		b.batch = nil
 	}
-	if b.entryChanges != nil && cap(b.entryChanges) <= maxPooledBatchBytes {
+	if b.entryChanges != nil && cap(b.entryChanges) <= maxPooledEntryBytes {
 		entryChangesPool.Put(new(b.entryChanges[:0]))
 	}
 	b.entryChanges = nil
