@@ -127,6 +127,13 @@ func (l *Shard) computeBatchLength() int {
 func (p *preloader) fillShard(ctx context.Context, shard uint32) error {
 	layout := &p.Keyspace[shard]
 	valueCount, laneCount := layout.StringCount+layout.EntryCount, layout.CountLanes()
+	// A node that fills fewer shards at once rewrites less of them in each compaction.
+	shared := p.windows[shard]
+	weight := int64(min(min(laneCount*layout.computeBatchLength(), valueCount)*layout.ValueBytes, int(shared.maxLimit)))
+	if err := shared.senders.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	defer shared.senders.Release(weight)
 	batchSpan := layout.computeBatchLength() * laneCount
 	lanes, ctx := errgroup.WithContext(ctx)
 	for lane := range laneCount {

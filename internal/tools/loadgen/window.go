@@ -3,6 +3,8 @@ package loadgen
 import (
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 // targetPreloadLatency is above the round trips that a shard's creation takes, and well below a node's deadline.
@@ -15,10 +17,12 @@ type window struct {
 	hasCapacity               sync.Cond
 	inFlight, limit, maxLimit float64
 	lastDecrease              time.Time
+	// senders admits shards, by the weight that each can have in flight, until they can fill the window one and a half times.
+	senders *semaphore.Weighted
 }
 
 func newWindow(maxLimit int) *window {
-	w := &window{limit: float64(maxLimit) / 4, maxLimit: float64(maxLimit)}
+	w := &window{limit: float64(maxLimit) / 4, maxLimit: float64(maxLimit), senders: semaphore.NewWeighted(int64(maxLimit + maxLimit/2))}
 	w.hasCapacity.L = &w.mutex
 	return w
 }
