@@ -17,3 +17,12 @@ In virtual time, with the leader 200 ms away and elections at steps of 20 ms, th
 
 The rule covers only writes that have waited for half of their timeout, or a short `--command-deadline` would refuse all of them.
 It costs the writes that would have committed in less than the allowance: those of about 80 ms per failover now need a retry.
+
+## New shards on an added node
+
+On a busy machine, the client libraries' test failed in the same way, with no fault: it wrote to a new shard just after a node had joined.
+An added node owns slots at once, so it is the first leader of new shards, but the restart rule kept it from campaigning for 1.5 s.
+Wrong guess: that the reply to its join request was lost. That came from my script, whose added node the emulator did not route to.
+
+Leading such shards from another region meanwhile would give them a wrong home. Instead the rule now skips the first boot of a node id, which
+cannot have granted anything. A restored snapshot always lists an earlier boot. In virtual time, the slowest of 300 first writes fell from 1.65 s to 0.42 s.

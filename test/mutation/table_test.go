@@ -19,7 +19,7 @@ var (
 	confirmEveryBoot        = patch{"replication/rollback/confirmation.go", "if neededCount > 0 {", "if false {"}
 	leaderNamesNoVoters     = patch{"replication/replica/leader.go", "l.nameVoters(peer, message)", ""}
 	reuseEpoch              = patch{"replication/liveness/node_lease.go", "m.lastEpoch++", ""}
-	voteAfterRestart        = patch{"replication/replica/votes.go", "now < lease.ComputeVotingStart(r.env.StartedAt) || ", ""}
+	voteAfterRestart        = patch{"replication/replica/votes.go", "now < r.env.VotingStart || ", ""}
 )
 
 // The names start with the number of a rule in docs/internals/leases.md. journal/mutations.md explains each schedule.
@@ -30,8 +30,8 @@ var mutations = []mutation{
 	{"2_send_time", "TestDelayedHeartbeatResponseDoesNotExtendLease", staleRead, []patch{{"replication/liveness/node_lease.go", "sendTime.Add(validDuration)", "now.Add(validDuration)"}}},
 	{"2_margin", "TestLeaseExpiresFirstAtExtremeClockRates", staleRead, []patch{{"replication/liveness/monitor.go", "NodeLeaseDuration * 9 / 10", "NodeLeaseDuration"}}},
 	{"3_vote_against_leader", "TestRestartedFollowerDoesNotVoteAgainstItsLeader", staleRead, []patch{voteAfterRestart, acknowledgeAfterRestart}},
-	{"3_campaign", "TestRestartedFollowerDoesNotCampaignAgainstItsLeader", staleRead, []patch{{"replication/replica/election.go", "e.deferUntil, lease.ComputeVotingStart(e.env.StartedAt))", "e.deferUntil)"}}},
-	{"3_timeout_now", "TestRestartedFollowerIgnoresDelayedTransfer", staleRead, []patch{{"replication/replica/step.go", "r.env.Now >= lease.ComputeVotingStart(r.env.StartedAt) && ", ""}}},
+	{"3_campaign", "TestRestartedFollowerDoesNotCampaignAgainstItsLeader", staleRead, []patch{{"replication/replica/election.go", "e.deferUntil, e.env.VotingStart)", "e.deferUntil)"}}},
+	{"3_timeout_now", "TestRestartedFollowerIgnoresDelayedTransfer", staleRead, []patch{{"replication/replica/step.go", "r.env.Now >= r.env.VotingStart && ", ""}}},
 	{"4_last_index", "TestNewLeadersGrantCoversInheritedEntries", staleRead, []patch{{"replication/replica/lease.go", "issuedLease, s.lastIndex, s.lastTerm", "issuedLease, s.commit, s.lastTerm"}}},
 	{"4_later_terms", "TestReadGrantBindsNewLeader", staleRead, []patch{{"replication/replica/votes.go", "\tr.leases.grantor.Probe(", "\tr.leases.grantor = lease.Grantor{}; r.leases.grantor.Probe("}}},
 	{"4_separate_classes", "TestReleaseOfVoteGrantKeepsReadGrant", staleRead, []patch{{rulesFile, "release.Class == g.message.Class && ", ""}}},

@@ -189,7 +189,7 @@ func (s *Services) createHost() (err error) {
 		s.Host, err = multiraft.New(multiraft.Config{
 			ReadLinkMbitS: func() float64 { return s.Topology.Settings().LinkMbitS },
 			Loop:          config.Loop, Network: config.Network, Engine: config.Engine, Liveness: s.Liveness, Self: config.Self,
-			Copier: s.Staging, Detector: s.Detector, SelectMachine: s.selectMachine, Logger: config.Logger,
+			Copier: s.Staging, Detector: s.Detector, IsFirstBoot: s.Detector.IsFirstBoot(), SelectMachine: s.selectMachine, Logger: config.Logger,
 			MaxLogEntryCount: config.MaxLogEntryCount, MaxLogBytes: config.MaxLogBytes, MaxWriteWindowBytes: config.MaxWriteWindowBytes,
 			MinBulkBytes:     cmp.Or(config.MinBulkBytes, staging.DefaultMinBulkBytes),
 			CountRegionNodes: func() int { return len(topology.ListRegionNodes(s.Topology, config.Self.Region)) },

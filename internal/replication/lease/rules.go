@@ -22,8 +22,11 @@ func isValid(env Environment, grant heldGrant, now mono.Time) bool {
 }
 
 // ComputeVotingStart is rule 3, restart. A node that started at startedAt has forgotten its grants, so it neither
-// votes nor campaigns before the node leases of its previous boot have expired.
-func ComputeVotingStart(startedAt mono.Time) mono.Time {
+// votes nor campaigns before the node leases of its previous boot have expired. A new node id has had no grants.
+func ComputeVotingStart(startedAt mono.Time, isFirstBoot bool) mono.Time {
+	if isFirstBoot {
+		return startedAt
+	}
 	return startedAt.Add(liveness.NodeLeaseDuration)
 }
 

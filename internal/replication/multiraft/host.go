@@ -13,6 +13,7 @@ import (
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/lease"
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/replication/replica"
 	"sunkv/internal/shard"
@@ -34,6 +35,8 @@ type Config struct {
 	Self     topology.Node
 	Copier   shard.Copier
 	Detector shard.RollbackDetector
+	// IsFirstBoot reports that no earlier process has had the id of Self.
+	IsFirstBoot bool
 	// SelectMachine returns the state machine of a shard.
 	SelectMachine func(shardName string) kv.StateMachine
 	// ReadLinkMbitS returns the capacity of the links between regions, or 0 if it is unknown.
@@ -118,6 +121,7 @@ func New(config Config) (*Host, error) {
 	h.env = replica.Environment{
 		Host: h, Node: config.Self.ID, Liveness: config.Liveness, Reader: config.Engine, Rand: config.Loop.Rand(),
 		Now: now, StartedAt: now, ReadLinkMbitS: config.ReadLinkMbitS, MaxWriteWindowBytes: config.MaxWriteWindowBytes,
+		VotingStart:      lease.ComputeVotingStart(now, config.IsFirstBoot),
 		MaxLogEntryCount: cmp.Or(config.MaxLogEntryCount, defaultMaxLogEntryCount),
 		MaxLogBytes:      cmp.Or(config.MaxLogBytes, defaultMaxLogBytes),
 		MinBulkBytes:     config.MinBulkBytes,

@@ -18,7 +18,7 @@ type sentAck struct {
 
 // listHolders returns the holders that an acknowledgement must name now. The result is never modified.
 func (s *leases) listHolders() []uint64 {
-	holders := s.grantor.AppendHolders(make([]uint64, 0, maxMemberCount), s.env.Now, lease.ComputeVotingStart(s.env.StartedAt))
+	holders := s.grantor.AppendHolders(make([]uint64, 0, maxMemberCount), s.env.Now, s.env.VotingStart)
 	if slices.Equal(holders, s.lastAck.Holders) {
 		return s.lastAck.Holders
 	}
@@ -40,7 +40,7 @@ func (r *Replica) repeatAck() {
 	if len(last.Holders) == 0 || last.Index <= r.commit || last.term != r.term || r.leader == raft.None {
 		return
 	}
-	r.scheduleWakeup(lease.ComputeVotingStart(r.env.StartedAt))
+	r.scheduleWakeup(r.env.VotingStart)
 	if !isSubset(last.Holders, r.leases.listHolders()) {
 		r.sendRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), To: new(r.leader), Term: new(r.term), Index: new(last.Index)})
 	}

@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"sunkv/internal/platform/mono"
-	"sunkv/internal/replication/lease"
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
@@ -85,7 +84,7 @@ func (e *election) prepareFirst() {
 	e.lastActive = e.env.Now
 	e.isFirst = e.state.Config.Members[0].ReplicaId == e.id
 	if !e.isFirst {
-		e.campaignAt, e.yieldsToFirst = max(e.env.Now, lease.ComputeVotingStart(e.env.StartedAt)).Add(firstElectionDelay), true
+		e.campaignAt, e.yieldsToFirst = max(e.env.Now, e.env.VotingStart).Add(firstElectionDelay), true
 	}
 	for _, peer := range e.peers {
 		e.send(peer.Peer, &Message{Kind: Kind_KIND_CREATE, Config: e.state.Config})
@@ -168,7 +167,7 @@ func (e *election) isCampaignDue(hasWaitingRequest bool) bool {
 	if first := e.state.Config.Members[0]; e.yieldsToFirst && e.isUnableToLead(first.Node()) {
 		e.campaignAt, e.yieldsToFirst = min(e.campaignAt, e.env.Now.Add(e.computeRankDelay(first.ReplicaId))), false
 	}
-	if e.io.isInstalling || e.io.pendingWriteCount > 0 || !e.pollDeadline(max(e.campaignAt, e.deferUntil, lease.ComputeVotingStart(e.env.StartedAt))) {
+	if e.io.isInstalling || e.io.pendingWriteCount > 0 || !e.pollDeadline(max(e.campaignAt, e.deferUntil, e.env.VotingStart)) {
 		return false
 	}
 	// One voter whose queues are clear is reason enough: the other may be unable to receive.

@@ -38,6 +38,8 @@ type Environment struct {
 	Now mono.Time
 	// StartedAt is when the node's process started.
 	StartedAt mono.Time
+	// VotingStart is the result of lease.ComputeVotingStart.
+	VotingStart mono.Time
 	// MaxLogEntryCount and MaxLogBytes bound the log that is kept for a lagging member.
 	MaxLogEntryCount uint64
 	MaxLogBytes      int

@@ -102,7 +102,7 @@ func Load(env *Environment, id shard.ID, stored Stored) (*Replica, error) {
 	if contact := stored.HardState.ContactReplica; contact != 0 && !r.IsInitialized() {
 		r.ensurePeer(lease.Peer{Replica: contact, Node: topology.NodeID(stored.HardState.ContactNode)})
 	}
-	r.election.leaderlessSince = max(env.Now, lease.ComputeVotingStart(r.env.StartedAt))
+	r.election.leaderlessSince = max(env.Now, r.env.VotingStart)
 	return r, nil
 }
 

@@ -95,7 +95,7 @@ func (r *Replica) campaign() {
 func (r *Replica) stepVoteRequest(from lease.Peer, message *Message) {
 	e, now := &r.election, r.env.Now
 	// Rules 3 and 17.
-	if now < lease.ComputeVotingStart(r.env.StartedAt) || r.env.Liveness.FindIssuedNodeLease(from.Node) == nil {
+	if now < r.env.VotingStart || r.env.Liveness.FindIssuedNodeLease(from.Node) == nil {
 		return
 	}
 	r.ensurePeer(from)

@@ -140,6 +140,9 @@ func New(config Config) (*Detector, error) {
 	return d, nil
 }
 
+// IsFirstBoot reports whether StartBoot created the node's id for this boot.
+func (d *Detector) IsFirstBoot() bool { return len(d.identity.Boots) == 1 }
+
 func (d *Detector) currentBoot() *Position { return d.identity.Boots[len(d.identity.Boots)-1] }
 
 func scanContacts(store Store, visit func(topology.NodeID, *Contact)) error {
