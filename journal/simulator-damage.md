@@ -72,7 +72,7 @@ the node's window and are not queued. The smallest window now grows with the num
 | A second rollback needs a third volume with every applied entry | Sound, but together with a restore that allowed no write, it exempted [restored witnesses](rollback-confirmation.md). A new fault restores all hosts but one member after a write. |
 | A salvage's replay is hidden from the oracle | Sound. It also hides live replicas for that time, but their digests and checksums are compared afterwards. |
 | Leaders on damaged hosts are forgotten | Too wide: it excused a forgotten vote if the second damaged host had no voter of that shard. It now needs one. |
-| The operator accepts the loss of ids that no volume has | Sound. It never acts after a rollback combined with other damage, so it excuses no loss. |
+| The operator accepts the loss of ids that no volume has | Sound. It never acts after a rollback combined with other damage, so it excuses no loss. It now uses the arguments that the node reports: with the host's name, it missed an id that was never admitted. |
 | Join addresses follow their hosts | Sound. An empty disk has no other way to find the cluster. |
 | A node that has not joined is not timed | Sound. It must still be ready in the convergence phase. |
 | The write window grows with the shard count | It hid the starvation above. Shards have since been queued, so the bound is removed. |

@@ -27,6 +27,9 @@ An accepted loss without a rollback now keeps its learners, and the retained cop
 The epoch is the waiver's position in the issuer's list. Nodes order concurrent waivers differently, so each new learner would have raised the term again. Only a loaded
 voter therefore uses its own waiver, and other replicas use the first one for that node.
 
+The first version trusted any replica whose *last* entry had the new epoch, or that one leader had matched. Other seeds of the tests showed that the diverged node can win an election.
+If it fails before it commits, the shorter history wins after all. So only a committed entry ends the suspicion, every leader matches again, and a copy from such a leader is never reused.
+
 ## A needless new id
 
 A node could hear a later boot of an issuer by a beacon, get the waiver afterwards, and take that boot for a lost one. A beacon now carries no sequence until the peer has the waivers or has checked the boot.

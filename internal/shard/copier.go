@@ -17,6 +17,8 @@ type CatchUpRequest struct {
 	IsInitialized bool
 	// BaseIndex is 0 if the spool must replace all records of an initialized replica.
 	BaseIndex uint64
+	// DiscardsCopy discards what was copied earlier, and makes Config the only list of sources.
+	DiscardsCopy bool
 }
 
 // Copier moves records into and out of replicas. The records of a shard on a node belong to its initialized replica if

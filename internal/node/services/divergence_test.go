@@ -30,23 +30,41 @@ func (f *lossFixture) waitForPromotion() {
 	})
 }
 
-// acceptLossWithoutLearner keeps the learner out of the first election. If it won, no write would be lost.
-func (f *lossFixture) acceptLossWithoutLearner() {
+func (f *lossFixture) dropShardPackets(node *virtualcluster.Node) {
 	f.SetFilter(func(packet *virtualtime.Packet) bool {
-		return packet.From != f.learner.ID() && packet.To != f.learner.ID() || !isShardPacket(packet)
+		return packet.From != node.ID() && packet.To != node.ID() || !isShardPacket(packet)
 	})
+}
+
+// waitForCommitWithoutLearner ends the filter once the follower and the third voter have committed an entry.
+func (f *lossFixture) waitForCommitWithoutLearner() {
+	before, _ := f.follower.Host.Inspect(f.id)
+	f.WaitUntil("the remaining voters commit an entry", 2*recoveryTimeout, func() bool {
+		status, _ := f.follower.Host.Status(f.id)
+		return status.AppliedIndex > before.LastIndex
+	})
+	f.SetFilter(nil)
+}
+
+// acceptLossWithoutLearner keeps the learner from leading. If it committed an entry first, no write would be lost.
+func (f *lossFixture) acceptLossWithoutLearner() {
+	f.dropShardPackets(f.learner)
 	f.RunFor(time.Second)
 	f.acceptLoss()
-	f.WaitUntil("the shard has a leader", recoveryTimeout, func() bool { return f.FindLeader(f.id) != nil })
-	f.SetFilter(nil)
+	f.waitForCommitWithoutLearner()
 }
 
 func (f *lossFixture) expectLocalReads() {
 	f.t.Helper()
 	f.expectEqualReplies()
-	if _, isLocal := f.TryRead(f.learner, "GET", "{s}count"); !isLocal {
+	// A new learner whose copy was slow gets its next grant only after a penalty.
+	if !f.RunUntil(2*recoveryTimeout, func() bool {
+		_, isLocal := f.TryRead(f.learner, "GET", "{s}count")
+		return isLocal
+	}) {
 		f.t.Errorf("the learner on %s serves no read", f.learner.Self.Name)
 	}
+	f.expectEqualReplies()
 }
 
 // The learner never hears the restored follower, so it cannot tell from a waiver that anything was lost.
@@ -65,12 +83,44 @@ func TestLearnerPromotedByLostEntriesServesNone(t *testing.T) {
 					f.RunFor(recoveryTimeout)
 				}
 				f.expectEqualReplies()
-				if status, _ := f.third.Host.Status(f.id); status.Config.FindNode(f.learner.ID()) == nil {
-					f.addReader()
-				}
+				f.ensureReader()
 				f.expectLocalReads()
 			})
 		}
+	}
+}
+
+// The learner wins an election, and is cut off with an entry of the new term epoch that only it has.
+func TestDeposedLeaderWithLostEntriesServesNone(t *testing.T) {
+	f := newLossFixture(t, nil)
+	f.loseWrite(func() { f.promoteLearner(f.third) })
+	f.dropShardPackets(f.third)
+	f.acceptLoss()
+	f.WaitUntil("the learner leads", recoveryTimeout, func() bool { return f.FindLeader(f.id) == f.learner })
+	f.dropShardPackets(f.learner)
+	f.waitForCommitWithoutLearner()
+	f.reuseIndexes()
+	f.ensureReader()
+	f.expectLocalReads()
+}
+
+// The new leader can commit only after the third voter has copied its records, which are of the earlier term epoch.
+func TestAcceptLossWithVoterBehindTheLog(t *testing.T) {
+	f := newLossFixture(t, func(config *services.Config) { config.MaxLogEntryCount = 4 })
+	f.dropShardPackets(f.third)
+	for range 40 {
+		f.MustRun(f.leader, "INCR", "{s}earlier")
+	}
+	f.startWaitForLeader()
+	f.SetFilter(nil)
+	f.acceptLoss()
+	f.reuseIndexes()
+	f.expectLocalReads()
+}
+
+func (f *lossFixture) ensureReader() {
+	if status, _ := f.third.Host.Status(f.id); status.Config.FindNode(f.learner.ID()) == nil {
+		f.addReader()
 	}
 }
 

@@ -10,8 +10,8 @@ import (
 )
 
 // A leader that is elected after an accepted loss may lack entries that another replica has applied, which Raft would
-// not notice. Such a leader has a higher term epoch. A replica whose log is of a lower one is suspect, whichever role
-// that log gives it. It takes no entries or grants until the leader has matched its last committed entry.
+// not notice. Such a leader has a higher term epoch. A replica whose last committed entry is of a lower one is suspect,
+// whichever role its log gives it. It takes no read grants, and entries only from a leader that has matched that entry.
 
 // raiseLoadedTermEpoch runs before a loaded or recreated replica takes part.
 func (h *Host) raiseLoadedTermEpoch(g *group) {
@@ -34,13 +34,13 @@ func (h *Host) stepGroup(g *group, from topology.NodeID, message *replica.Messag
 		h.judgeSuspect(g, from, message)
 	case message.TermEpoch == 0 || !g.IsSuspect(message.TermEpoch):
 		g.Step(from, message)
-	case message.Kind.IsFromLeader():
+	case message.Kind.IsFromLeader() && message.Term > g.MatchedTerm():
 		h.sendReply(from, message, &replica.Message{Kind: replica.Kind_KIND_SUSPECT, Index: g.CommitIndex(), LogTerm: g.CommitTerm()})
 	case message.Kind == replica.Kind_KIND_VERDICT && message.Reject:
 		h.config.Detector.Abandon(fmt.Errorf("the voter of shard %q has applied entries whose loss an operator has accepted", g.name))
 	case message.Kind == replica.Kind_KIND_VERDICT && message.Index == g.CommitIndex():
-		g.ClearSuspicion(message.TermEpoch)
-	case message.Kind == replica.Kind_KIND_GRANT:
+		g.RecordMatch(message.Term)
+	case message.Kind == replica.Kind_KIND_GRANT && message.IsReadGrant:
 		message.Kind = replica.Kind_KIND_REVOKE
 		fallthrough
 	default:
@@ -56,7 +56,7 @@ func (h *Host) judgeSuspect(g *group, from topology.NodeID, message *replica.Mes
 		return
 	}
 	if isMatch := g.MatchSuspect(message); isMatch || slices.Contains(g.ListVoterNodes(), from) {
-		h.sendReply(from, message, &replica.Message{Kind: replica.Kind_KIND_VERDICT, TermEpoch: shard.ComputeTermEpoch(status.Term), Index: message.Index, Reject: !isMatch})
+		h.sendReply(from, message, &replica.Message{Kind: replica.Kind_KIND_VERDICT, Term: status.Term, TermEpoch: shard.ComputeTermEpoch(status.Term), Index: message.Index, Reject: !isMatch})
 		return
 	}
 	settings := status.Config.Settings.CloneVT()

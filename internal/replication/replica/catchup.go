@@ -39,12 +39,10 @@ func (r *Replica) stepSnapshotRequest(from lease.Peer, message *Message) {
 			r.catchUp.request = message.CloneVT()
 		}
 		r.ensureOutput().CatchUp = &shard.CatchUpRequest{
-			Config: message.Config.WithTermEpoch(message.TermEpoch), Leader: from.Node, MinIndex: message.Index,
+			Config: message.Config, Leader: from.Node, MinIndex: message.Index,
 			IsInitialized: r.IsInitialized(), BaseIndex: r.state.Index,
 		}
-		if r.appliedTermEpoch() < message.TermEpoch {
-			r.output.CatchUp.BaseIndex = 0
-		}
+		r.excludeLostEntries(r.output.CatchUp, message)
 	}
 	substitute.Kind = Kind_KIND_HEARTBEAT
 	r.stepRaft(decodeMessage(substitute))
@@ -72,11 +70,16 @@ func (r *Replica) processCatchUp() {
 		return
 	}
 	offer, request := r.catchUp.offer, r.catchUp.request
-	if r.leadership != nil || r.IsInitialized() && r.commit >= r.catchUp.minIndex || shard.ComputeTermEpoch(r.catchUp.term) < shard.ComputeTermEpoch(r.term) {
+	if r.leadership != nil || r.IsInitialized() && r.commit >= r.catchUp.minIndex {
 		r.cancelCatchUp()
 		return
 	}
 	if offer == nil {
+		return
+	}
+	if r.catchUp.term < r.term && shard.ComputeTermEpoch(offer.Term) < shard.ComputeTermEpoch(r.term) {
+		// The present leader may lack entries of the state that an earlier one asked for.
+		r.cancelCatchUp()
 		return
 	}
 	if r.learnConfig(offer.Config.WithTermEpoch(shard.ComputeTermEpoch(offer.Term))); r.isRemoved {

@@ -316,5 +316,5 @@ func (l *leadership) sendSnapshotRequest(peer *peerState, term uint64) {
 	config := l.state.Config
 	// The state must be within reach of the log, and its configuration must contain the receiver.
 	minIndex := max(l.log.StartIndex(), config.MemberIndex)
-	l.sendToFollower(peer, &Message{Kind: Kind_KIND_SNAPSHOT, Term: term, Index: minIndex, Config: config})
+	l.sendToFollower(peer, &Message{Kind: Kind_KIND_SNAPSHOT, Term: term, Index: minIndex, Config: config.WithTermEpoch(l.appliedTermEpoch())})
 }

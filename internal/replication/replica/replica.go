@@ -45,8 +45,7 @@ type Replica struct {
 
 	// hasDroppedAppend reports that admitAppend refused the last append.
 	hasDroppedAppend bool
-	// matchedTermEpoch is the argument of the last ClearSuspicion.
-	matchedTermEpoch uint32
+	matchedTerm      uint64
 	reported         reportedStatus
 }
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -11,22 +12,44 @@ import (
 
 // RaiseTermEpoch makes the replica a follower in the first term of termEpoch, unless its term is at least that.
 func (r *Replica) RaiseTermEpoch(termEpoch uint32) {
-	if term := uint64(termEpoch) << shard.TermEpochShift; term > r.term && !r.isRemoved {
-		r.stepRaft(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term})
+	r.raiseTerm(uint64(termEpoch) << shard.TermEpochShift)
+}
+
+func (r *Replica) raiseTerm(term uint64) {
+	if term > r.term && !r.isRemoved {
+		r.stepRaft(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: new(term)})
 	}
 }
 
 func (c *core) appliedTermEpoch() uint32 { return shard.ComputeTermEpoch(c.state.Term) }
 
-// IsSuspect reports whether the history of termEpoch may lack entries that this replica holds as committed.
+// IsSuspect reports whether the history of termEpoch may lack entries that this replica holds as committed. That history
+// is settled only by its first committed entry.
 func (r *Replica) IsSuspect(termEpoch uint32) bool {
-	return termEpoch > max(r.matchedTermEpoch, shard.ComputeTermEpoch(r.lastTerm)) && r.IsInitialized()
+	return r.IsInitialized() && termEpoch > shard.ComputeTermEpoch(r.CommitTerm())
 }
 
-// ClearSuspicion records that a leader of termEpoch has matched the entry at CommitIndex.
-func (r *Replica) ClearSuspicion(termEpoch uint32) {
-	r.matchedTermEpoch = termEpoch
-	r.RaiseTermEpoch(termEpoch)
+// RecordMatch records that the leader of term has matched the entry at CommitIndex.
+func (r *Replica) RecordMatch(term uint64) {
+	r.matchedTerm = max(r.matchedTerm, term)
+	r.raiseTerm(term)
+}
+
+// MatchedTerm returns the highest argument of RecordMatch.
+func (r *Replica) MatchedTerm() uint64 { return r.matchedTerm }
+
+// excludeLostEntries keeps the catch-up that message asks for from using records of an earlier term epoch.
+func (r *Replica) excludeLostEntries(request *shard.CatchUpRequest, message *Message) {
+	if r.appliedTermEpoch() < message.TermEpoch {
+		request.BaseIndex = 0
+	}
+	// The leader may need this replica to commit the first entry of its term epoch. Until then, only its own records are safe.
+	if request.DiscardsCopy = message.Config.TermEpoch < message.TermEpoch; request.DiscardsCopy {
+		request.Config = message.Config.CloneVT()
+		request.Config.Members = slices.DeleteFunc(request.Config.Members, func(member *shard.Member) bool {
+			return member.ReplicaId != r.id && member.ReplicaId != message.From
+		})
+	}
 }
 
 // CommitTerm returns the term of the entry at CommitIndex.

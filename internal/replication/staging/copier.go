@@ -27,7 +27,9 @@ func (s *Service) CatchUp(request shard.CatchUpRequest, ready func(*shard.State)
 	previous, previousArea := t.catchUp, t.currentArea()
 	t.catchUp = &catchUp{CatchUpRequest: request, ready: ready}
 	isSpoolValid := request.IsInitialized && t.spool.cursor.GetOriginIndex() <= request.BaseIndex
-	if t.currentArea() != previousArea || request.IsInitialized && !isSpoolValid {
+	if request.DiscardsCopy {
+		s.restartArea(t, "its leader has committed no entry since an operator accepted a loss")
+	} else if t.currentArea() != previousArea || request.IsInitialized && !isSpoolValid {
 		s.receiver.abandonPass(t)
 	} else if previous != nil && previous.Config.TermEpoch >= request.Config.TermEpoch && t.catchUp.accepts(previous.state) {
 		t.catchUp.state = previous.state

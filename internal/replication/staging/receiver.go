@@ -90,10 +90,7 @@ func (r *receiver) estimateWireBytes(t *transfer) int {
 func (r *receiver) openStream(t *transfer, source topology.NodeID, link *bandwidth.Link) {
 	cursor := t.currentArea().cursor
 	pass := &Pass{ShardId: uint64(t.id), BaseIndex: cursor.BaseIndex, StartKey: cursor.NextKey, MinIndex: cursor.HighIndex}
-	// A leader may need this replica to commit the first entry of its term epoch.
-	if t.catchUp == nil || source != t.catchUp.Leader || t.catchUp.Config.TermEpoch != cursor.TermEpoch {
-		pass.MinTermEpoch = cursor.TermEpoch
-	}
+	pass.MinTermEpoch = cursor.TermEpoch
 	if t.catchUp != nil {
 		pass.MinIndex, pass.NeedsState = max(pass.MinIndex, t.catchUp.findMinIndex()), true
 	}

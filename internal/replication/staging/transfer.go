@@ -136,7 +136,7 @@ func (t *transfer) currentArea() *area {
 
 // findConfig returns the newest configuration that names the sources.
 func (t *transfer) findConfig() *shard.Config {
-	if t.request == nil || t.catchUp != nil && t.catchUp.Config.Generation >= t.request.Config.Generation {
+	if t.request == nil || t.catchUp != nil && (t.catchUp.DiscardsCopy || t.catchUp.Config.Generation >= t.request.Config.Generation) {
 		return t.catchUp.Config
 	}
 	return t.request.Config

@@ -1,12 +1,16 @@
 package simulator
 
 import (
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"sunkv/internal/replication/rollback"
 	"sunkv/internal/topology"
 )
+
+var acceptCommandPattern = regexp.MustCompile("`sunkv node accept-loss (.*)`")
 
 // acceptWipedVolumes acts as the operator for the rest of the run: it accepts the loss of a wiped volume once a node
 // reports that it waits for it. That may lose writes only together with a rollback of another host.
@@ -17,12 +21,14 @@ func (s *simulation) acceptWipedVolumes() {
 			continue
 		}
 		node := h.process.services
-		for _, silent := range node.Detector.FindWait(nil).SilentNodes {
+		command := acceptCommandPattern.FindStringSubmatch(node.Detector.DescribeWait(nil))
+		for index, silent := range node.Detector.FindWait(nil).SilentNodes {
 			if s.isVolumeGone(silent) {
 				s.tracef("%s accepts the loss of %s", h, s.formatNode(silent))
 				s.coverage["accepted_loss"]++
 				s.damage.mayHaveLostEntry = true
-				node.Detector.AcceptLoss([]string{s.hostsByNode[silent].name}, node.Topology.Nodes(), func(rollback.Acceptance, error) {})
+				// The reported command gives the id of a node that has never been admitted, since no member knows its name.
+				node.Detector.AcceptLoss(strings.Fields(command[1])[index:index+1], node.Topology.Nodes(), func(rollback.Acceptance, error) {})
 			}
 		}
 	}
