@@ -67,7 +67,7 @@ func (d *frameDecoder) decode(frames []frame, data []byte) ([]frame, error) {
 			return frames, fmt.Errorf("%w: checksum mismatch in a payload of %d bytes", errCorruptFrame, d.payloadLength)
 		}
 		frames = append(frames, frame{kind: peer.Kind(d.body[0]), payload: d.body[1:payloadEnd:payloadEnd], buffer: d.body})
-		*d = frameDecoder{}
+		*d = frameDecoder{usesPool: d.usesPool}
 	}
 	return frames, nil
 }

@@ -63,3 +63,16 @@ func TestFlippedBitNeverYieldsFrame(t *testing.T) {
 		}
 	}
 }
+
+func TestPoolServesEveryFrameOfAConnection(t *testing.T) {
+	encoded := appendFrame(nil, 1, make([]byte, 600))
+	frames, err := (&frameDecoder{usesPool: true}).decode(nil, slices.Repeat(encoded, 3))
+	if err != nil || len(frames) != 3 {
+		t.Fatalf("decode returned %d frames and error %v, expected 3 frames", len(frames), err)
+	}
+	for index, decoded := range frames {
+		if cap(decoded.buffer) < 1024 {
+			t.Errorf("frame %d has a capacity of %d bytes, expected the pool's size class of 1024", index, cap(decoded.buffer))
+		}
+	}
+}
