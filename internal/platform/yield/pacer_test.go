@@ -65,9 +65,30 @@ func TestLatePauseExtendsTheNextSlice(t *testing.T) {
 	}()
 	pacer := Pacer{MinShare: 0.5}
 	testwait.Until(t, "a pause ends although the processor stays busy, and is made up for", func() bool {
-		pacer.sliceStart, pacer.extension = time.Now().Add(-minSlice), 0
-		return pacer.Yield() > 0 && pacer.extension > minSlice
+		pacer.sliceStart, pacer.pauseBudget = time.Now().Add(-minSlice), 0
+		return pacer.Yield() > 0 && pacer.pauseBudget < -minSlice
 	})
+}
+
+func TestNoPauseUntilALatePauseIsMadeUpFor(t *testing.T) {
+	setProcessorCount(t, 1)
+	pacer := Pacer{MinShare: 0.5, pauseBudget: -2 * maxCountedSlice, sliceStart: time.Now().Add(-time.Hour)}
+	if pause := pacer.Yield(); pause != 0 || pacer.pauseBudget != -maxCountedSlice {
+		t.Errorf("after blocking for an hour, pause = %v and pauseBudget = %v, expected 0 and %v", pause, pacer.pauseBudget, -maxCountedSlice)
+	}
+}
+
+func TestBackgroundSpendsItsBudgetWhileTheForegroundLags(t *testing.T) {
+	setProcessorCount(t, 1)
+	defer lagEnd.Store(0)
+	if (&Pacer{MinShare: 0.1, IsForeground: true}).Yield(); lagEnd.Load() == 0 {
+		t.Fatal("a foreground pause long after StartSlice did not set lagEnd")
+	}
+	lagEnd.Add(int64(time.Hour))
+	const budget = 20 * time.Millisecond
+	if pause := (&Pacer{MinShare: 0.5, pauseBudget: budget}).Yield(); pause < budget {
+		t.Errorf("the pause took %v, expected at least the budget of %v", pause, budget)
+	}
 }
 
 func TestExpiredWaitLeavesThePipeUsable(t *testing.T) {

@@ -25,7 +25,7 @@ const (
 	stallThreshold = 100 * time.Millisecond
 	stallGrace     = 10 * time.Millisecond
 	// loopShare is the share of all processors that the loop keeps while it yields to connections.
-	loopShare = 0.1
+	loopShare = 0.2
 	// maxPausedTime bounds the pauses of one iteration, which delay heartbeats.
 	maxPausedTime = 100 * time.Millisecond
 )
@@ -74,7 +74,7 @@ var _ eventloop.Loop = (*Loop)(nil)
 func New(clock mono.Clock) *Loop {
 	var seed [32]byte
 	cryptorand.Read(seed[:])
-	l := &Loop{Clock: clock, random: rand.New(rand.NewChaCha8(seed)), wake: make(chan struct{}, 1), pacer: yield.Pacer{MinShare: loopShare}}
+	l := &Loop{Clock: clock, random: rand.New(rand.NewChaCha8(seed)), wake: make(chan struct{}, 1), pacer: yield.Pacer{MinShare: loopShare, IsForeground: true}}
 	l.alarm = time.AfterFunc(time.Hour, func() {
 		l.hasAlarmFired.Store(true)
 		l.signal()
