@@ -16,7 +16,12 @@ const (
 	// minHeapGrowthBytes is the allocation between two garbage collections of a small heap. With the default of
 	// GOGC=100, a node with little state would collect many times a second, and each cycle delays some requests.
 	minHeapGrowthBytes = 128 << 20
-	maxHeapGrowthBytes = 512 << 20
+	maxHeapGrowthBytes = 2 << 30
+	// maxBurstGrowthBytes replaces that maximum while collections are less than minSteadyInterval apart, or the clients'
+	// buffers exceed maxSteadyBufferedBytes. More memory would then not make collections rare.
+	maxBurstGrowthBytes    = 512 << 20
+	minSteadyInterval      = 5 * time.Second
+	maxSteadyBufferedBytes = 32 << 20
 	// targetCollectionInterval is the time between collections below which the heap may grow by more. On a busy node,
 	// one collection delays all reads for 200 ms or more.
 	targetCollectionInterval = 2 * time.Minute
@@ -41,7 +46,7 @@ type collectorTuner struct {
 }
 
 // TuneGarbageCollector lets the heap of this process grow by its live size between collections, but at least by
-// 128 MiB, however long that takes. While collections are frequent, that minimum rises up to maxGrowthBytes or 512 MiB. It does
+// 128 MiB, however long that takes. While collections are frequent, that minimum rises up to maxGrowthBytes or 2 GiB. It does
 // nothing if GOGC is set.
 func TuneGarbageCollector(maxGrowthBytes int64) {
 	if os.Getenv("GOGC") == "" {
@@ -67,12 +72,12 @@ func sumRuntimeMetrics(names ...string) (sum int64) {
 func (t *collectorTuner) adjustPercent() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.adjustGrowth(time.Now())
 	rootBytes := sumRuntimeMetrics("/gc/heap/live:bytes", "/gc/scan/stack:bytes", "/gc/scan/globals:bytes")
 	var bufferedBytes int64
 	if running := clientServer.Load(); running != nil {
 		bufferedBytes = running.BufferedBytes()
 	}
+	t.adjustGrowth(time.Now(), bufferedBytes)
 	growthBytes := t.computeGrowth(rootBytes, bufferedBytes)
 	debug.SetGCPercent(int(100 * growthBytes / max(rootBytes, runtimeMinHeapBytes)))
 	debug.SetMemoryLimit(t.configuredLimit)
@@ -90,9 +95,13 @@ func (t *collectorTuner) computeGrowth(rootBytes, bufferedBytes int64) int64 {
 	return max(max(t.growthBytes, rootBytes)-bufferedBytes, minHeapGrowthBytes)
 }
 
-func (t *collectorTuner) adjustGrowth(now time.Time) {
-	neededBytes := float64(t.growthBytes) * float64(targetCollectionInterval) / float64(max(now.Sub(t.collectedAt), 1))
-	t.growthBytes, t.collectedAt = max(int64(min(neededBytes, float64(t.maxGrowthBytes))), minHeapGrowthBytes), now
+func (t *collectorTuner) adjustGrowth(now time.Time, bufferedBytes int64) {
+	interval, limitBytes := max(now.Sub(t.collectedAt), 1), t.maxGrowthBytes
+	if interval < minSteadyInterval || bufferedBytes > maxSteadyBufferedBytes {
+		limitBytes = min(limitBytes, maxBurstGrowthBytes)
+	}
+	neededBytes := float64(t.growthBytes) * float64(targetCollectionInterval) / float64(interval)
+	t.growthBytes, t.collectedAt = max(int64(min(neededBytes, float64(limitBytes))), minHeapGrowthBytes), now
 }
 
 // stopPeriodicCollections replaces the percentage by a memory limit with the same goal. Only without a percentage does

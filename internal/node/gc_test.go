@@ -34,8 +34,22 @@ func TestHeapGrowthFollowsTheAllocationRate(t *testing.T) {
 		expectedMiB int64
 	}{{0, 128}, {targetCollectionInterval / 2, 256}, {0, 512}, {2 * targetCollectionInterval, 256}, {time.Hour, 128}} {
 		now = now.Add(step.interval)
-		if tuner.adjustGrowth(now); tuner.growthBytes>>20 != step.expectedMiB {
+		if tuner.adjustGrowth(now, 0); tuner.growthBytes>>20 != step.expectedMiB {
 			t.Errorf("growth after %v = %d MiB, expected %d", step.interval, tuner.growthBytes>>20, step.expectedMiB)
+		}
+	}
+}
+
+func TestOnlySteadyLoadExceedsTheGrowthOfABurst(t *testing.T) {
+	now := time.Now()
+	tuner := &collectorTuner{growthBytes: 512 << 20, maxGrowthBytes: 1 << 30, collectedAt: now}
+	for _, step := range []struct {
+		interval                 time.Duration
+		bufferedMiB, expectedMiB int64
+	}{{time.Second, 0, 512}, {10 * time.Second, 0, 1024}, {10 * time.Second, 100, 512}, {10 * time.Second, 1, 1024}, {time.Second, 0, 512}} {
+		now = now.Add(step.interval)
+		if tuner.adjustGrowth(now, step.bufferedMiB<<20); tuner.growthBytes>>20 != step.expectedMiB {
+			t.Errorf("%+v: the growth is %d MiB", step, tuner.growthBytes>>20)
 		}
 	}
 }
