@@ -4,14 +4,21 @@ package pebblestore
 
 import (
 	"syscall"
+	"time"
 	"unsafe"
+
+	"sunkv/internal/platform/yield"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
 
-// maxDiskReadCount bounds the threads that wait for reads from the disk.
-const maxDiskReadCount = 64
+const (
+	// maxDiskReadCount bounds the threads that wait for reads from the disk.
+	maxDiskReadCount = 64
+	// The delay between the attempts of pollRead doubles from minPollDelay to maxPollDelay.
+	minPollDelay, maxPollDelay = 200 * time.Microsecond, 1600 * time.Microsecond
+)
 
 var diskReadPermits = make(chan struct{}, maxDiskReadCount)
 
@@ -31,9 +38,13 @@ type yieldingReadFile struct {
 
 func (f *yieldingReadFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	if len(buffer) > 0 && offset >= 0 {
-		// An unexpected errno means that the file system cannot tell whether a read would block.
-		byteCount, errno := f.readCached(buffer, offset)
-		if errno == syscall.EAGAIN || errno == 0 && byteCount < len(buffer) {
+		var byteCount int
+		var errno syscall.Errno
+		if !pollRead(yield.HasQueuedGoroutines, func() bool {
+			// An unexpected errno means that the file system cannot tell whether a read would block.
+			byteCount, errno = f.readCached(buffer, offset)
+			return errno != syscall.EAGAIN && (errno != 0 || byteCount == len(buffer))
+		}) {
 			byteCount, errno = f.readDisk(buffer, offset)
 		}
 		if errno == 0 && byteCount == len(buffer) {
@@ -41,6 +52,18 @@ func (f *yieldingReadFile) ReadAt(buffer []byte, offset int64) (int, error) {
 		}
 	}
 	return f.File.ReadAt(buffer, offset) // It reports errors and the end of the file.
+}
+
+// pollRead reports whether tryRead has succeeded. A failed attempt starts the read from the disk, so on a busy node it is
+// repeated after a timer. A blocking call would cost two thread switches, and then queue behind all requests.
+func pollRead(isBusy, tryRead func() bool) bool {
+	for delay := minPollDelay; !tryRead(); delay *= 2 {
+		if delay > maxPollDelay || !isBusy() {
+			return false
+		}
+		time.Sleep(delay)
+	}
+	return true
 }
 
 func (f *yieldingReadFile) readCached(buffer []byte, offset int64) (int, syscall.Errno) {
