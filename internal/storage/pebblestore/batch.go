@@ -19,6 +19,8 @@ type pebbleBatch struct {
 	batch  *pebble.Batch
 	// keepValues puts the written records into the record cache.
 	keepValues bool
+	// spendsCopyCredit is set by NewBatch, whose bytes are mostly those of copies. They can wait, so they are no bulk load.
+	spendsCopyCredit bool
 	// deletedBytes is the size of the deleted values, and purgeKeys holds the keys under storage.PrefixPurge.
 	deletedBytes uint64
 	purgeKeys    []string
@@ -33,7 +35,11 @@ func (e *pebbleEngine) newBatch(keepValues bool) *pebbleBatch {
 	return &pebbleBatch{engine: e, batch: e.db.NewBatch(), keepValues: keepValues}
 }
 
-func (e *pebbleEngine) NewBatch() storage.Batch { return e.newBatch(false) }
+func (e *pebbleEngine) NewBatch() storage.Batch {
+	batch := e.newBatch(false)
+	batch.spendsCopyCredit = true
+	return batch
+}
 
 // maxPooledEntryBytes covers the largest batch of the log writer, which would otherwise grow each one anew.
 const maxPooledEntryBytes = 32 << 20
@@ -87,7 +93,11 @@ func (b *pebbleBatch) SizeBytes() int { return b.batch.Len() + len(b.entryChange
 func (b *pebbleBatch) Commit(sync bool) error {
 	defer b.Discard()
 	b.engine.fileSystem.committedBytes.Add(uint64(b.batch.Len()))
-	b.engine.hold.writtenBytes.Add(uint64(b.batch.Len()))
+	if b.spendsCopyCredit {
+		b.engine.copyCredit.addBytes(-int64(b.batch.Len()))
+	} else {
+		b.engine.hold.writtenBytes.Add(uint64(b.batch.Len()))
+	}
 	var end wal.Position
 	commitBatch := func() error {
 		return b.engine.cache.commit(b.batch, b.keepValues, func() (err error) {

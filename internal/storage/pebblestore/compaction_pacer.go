@@ -8,7 +8,7 @@ import (
 
 // These are the shares of all processors that background work keeps while requests could use them all.
 const (
-	compactionShare       = 0.03
+	compactionShare       = 0.05
 	urgentCompactionShare = 0.1
 	flushShare            = 0.08
 )
@@ -19,11 +19,20 @@ type compactionPacer struct {
 	// isUrgent reports that compactions lag.
 	isUrgent func() bool
 	pacer    yield.Pacer
+	credit   *copyCredit
+	// earnedBytes is what this compaction has added to credit.
+	earnedBytes int64
 }
 
-func (*compactionPacer) Started()                                          {}
-func (*compactionPacer) CumulativeStats(pebble.CompactionGrantHandleStats) {}
-func (p *compactionPacer) Done()                                           { p.onDone() }
+func (*compactionPacer) Started() {}
+func (p *compactionPacer) Done()  { p.onDone() }
+
+// CumulativeStats precedes each call of MeasureCPU.
+func (p *compactionPacer) CumulativeStats(stats pebble.CompactionGrantHandleStats) {
+	earnedBytes := int64(stats.CumWriteBytes / compactedBytesPerCopiedByte)
+	p.credit.addBytes(earnedBytes - p.earnedBytes)
+	p.earnedBytes = earnedBytes
+}
 
 // MeasureCPU is called by the compaction after every few keys.
 func (p *compactionPacer) MeasureCPU(kind pebble.CompactionGoroutineKind) {
@@ -33,5 +42,5 @@ func (p *compactionPacer) MeasureCPU(kind pebble.CompactionGoroutineKind) {
 	if p.pacer.MinShare = compactionShare; p.isUrgent() {
 		p.pacer.MinShare = urgentCompactionShare
 	}
-	p.pacer.Yield()
+	p.credit.recordPause(p.pacer.Yield())
 }
