@@ -1,8 +1,6 @@
 package server
 
 import (
-	"sync/atomic"
-
 	"sunkv/internal/kv"
 )
 
@@ -11,7 +9,7 @@ import (
 // number of permits.
 const (
 	// maxDirectReadCount limits the running calls of TryRead, each of which holds up to kv.LargeReadBytes and one record.
-	// maxLargeReadCount limits those that hold more. Further reads are submitted.
+	// maxLargeReadCount limits those that hold more. Further large reads are submitted.
 	maxDirectReadCount = 64
 	maxLargeReadCount  = 4
 	// maxTransferCount limits the replies above retainedBufferBytes that are being copied to their sockets.
@@ -20,12 +18,15 @@ const (
 
 // replyPermits bounds the replies that the memory budget does not count.
 type replyPermits struct {
-	directReadCount       atomic.Int32
+	directReads           readSemaphore
 	largeReads, transfers chan struct{}
 }
 
 func newReplyPermits() *replyPermits {
-	return &replyPermits{largeReads: make(chan struct{}, maxLargeReadCount), transfers: make(chan struct{}, maxTransferCount)}
+	return &replyPermits{
+		directReads: readSemaphore{released: make(chan struct{})},
+		largeReads:  make(chan struct{}, maxLargeReadCount), transfers: make(chan struct{}, maxTransferCount),
+	}
 }
 
 // largeReadPermit implements kv.LargeReadLimiter for one call of TryRead at a time.
@@ -53,15 +54,15 @@ func (s *Server) reserveResponse(response kv.Response, replyBytes int, policy re
 
 // tryRead is kv.Executor.TryRead within the memory limits. largeRead is scratch space, so that a read allocates nothing.
 func (s *Server) tryRead(request *kv.Request, buffer []byte, policy replyPolicy, largeRead *largeReadPermit) (response reservedResponse, ok bool) {
-	if s.replyPermits.directReadCount.Add(1) <= maxDirectReadCount {
+	if s.replyPermits.directReads.acquire() {
 		largeRead.permits, request.Limiter = s.replyPermits.largeReads, largeRead
 		if response.Result, ok = s.config.Executor.TryRead(request, buffer); ok {
 			response = s.reserveResponse(response.Response, len(response.Result)-len(buffer), policy)
 		}
 		request.Limiter = nil
 		largeRead.release()
+		s.replyPermits.directReads.release()
 	}
-	s.replyPermits.directReadCount.Add(-1)
 	return response, ok
 }
 

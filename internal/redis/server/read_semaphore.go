@@ -1,0 +1,47 @@
+package server
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// readPermitTimeout is the wait for a permit after which the disk counts as stalled.
+const readPermitTimeout = 250 * time.Millisecond
+
+// readSemaphore has maxDirectReadCount permits. A burst of reads from the disk takes them all, and further reads wait:
+// submitting them would multiply their cost just when the node is busiest.
+type readSemaphore struct {
+	heldCount atomic.Int32
+	// released is unbuffered, and passes a permit to the first waiter.
+	released chan struct{}
+	// isStalled is set from a timeout until the next release, so that reads can be forwarded or fail without waiting.
+	isStalled atomic.Bool
+}
+
+// acquire reports whether the caller holds a permit.
+func (s *readSemaphore) acquire() bool {
+	if s.heldCount.Add(1) <= maxDirectReadCount {
+		return true
+	}
+	if s.heldCount.Add(-1); s.isStalled.Load() {
+		return false
+	}
+	select {
+	case <-s.released:
+		return true
+	case <-time.After(readPermitTimeout):
+		s.isStalled.Store(true)
+		return false
+	}
+}
+
+func (s *readSemaphore) release() {
+	if s.isStalled.Load() {
+		s.isStalled.Store(false)
+	}
+	select {
+	case s.released <- struct{}{}:
+	default:
+		s.heldCount.Add(-1)
+	}
+}
