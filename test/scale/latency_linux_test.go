@@ -1,6 +1,7 @@
 package scale
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"os"
@@ -26,6 +27,7 @@ var (
 	loadWindow      = flag.Duration("load", 30*time.Second, "length of the latency measurement")
 	linkMbitS       = flag.Float64("link-mbit-s", 100, "capacity of each link during the latency measurement")
 	loadShare       = flag.Float64("load-share", 0.7, "request rate of the latency measurement, as a share of the peak")
+	loadRate        = flag.Float64("load-rate", 0, "requests per second in place of -load-share, to compare versions")
 	writeShare      = flag.Float64("write-share", 0.05, "share of the requests that are writes")
 	loadSeed        = flag.Uint64("seed", uint64(time.Now().Unix()), "seed of the key choices")
 )
@@ -194,7 +196,7 @@ func (r *latencyRun) reportLatency(result *loadgen.Result) {
 }
 
 // measurePeak returns the requests per second of a closed loop. The server's CPU shows whether it was the limit.
-func (r *latencyRun) measurePeak() float64 {
+func (r *latencyRun) measurePeak(suffix string) float64 {
 	start := time.Now().Add(loadgen.WarmUp)
 	var peak *loadgen.Result
 	var load errgroup.Group
@@ -205,8 +207,8 @@ func (r *latencyRun) measurePeak() float64 {
 	samples, err := r.sampleServer(start, peakWindow)
 	r.check(errors.Join(err, load.Wait()))
 	peakRate := float64(peak.ReadCount+peak.WriteCount) / peakWindow.Seconds()
-	r.ReportMetric(peakRate, "peak-ops/s")
-	r.ReportMetric(computeCPUPercent(samples), "%server-CPU-at-peak")
+	r.ReportMetric(peakRate, "peak-ops/s"+suffix)
+	r.ReportMetric(computeCPUPercent(samples), "%server-CPU-at-peak"+suffix)
 	return peakRate
 }
 
@@ -227,8 +229,8 @@ func measureReadLatency(b *testing.B, cacheMiB int, evictsTables bool) {
 		})
 		b.Cleanup(evictor.Wait)
 	}
-	peakRate := r.measurePeak()
-	r.measureControl(*loadShare*peakRate, "before")
+	rate := cmp.Or(*loadRate, *loadShare*r.measurePeak(""))
+	r.measureControl(rate, "before")
 
 	start := time.Now().Add(loadgen.WarmUp)
 	var samples []metrics
@@ -239,12 +241,14 @@ func measureReadLatency(b *testing.B, cacheMiB int, evictsTables bool) {
 		samples, err = r.sampleServer(start, *loadWindow)
 		return err
 	})
-	result, err := r.served.Measure(b.Context(), start, *loadWindow, *loadShare*peakRate)
+	result, err := r.served.Measure(b.Context(), start, *loadWindow, rate)
 	r.check(errors.Join(err, background.Wait()))
 	r.reportLatency(result)
 	r.reportBackgroundWork(samples)
 	// Writes wait for the new readers, so only this control has the round trips of the measurement.
-	r.measureControl(*loadShare*peakRate, "after")
+	r.measureControl(rate, "after")
+	// The first peak has a smaller store and one replica fewer. Beside this one, the load's share is higher.
+	r.measurePeak("-after-staging")
 }
 
 // BenchmarkReadLatency measures one node's peak throughput, and then its read latency at 70% of that while its shards are
