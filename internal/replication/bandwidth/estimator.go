@@ -15,9 +15,12 @@ const (
 	minCapacity     = 32e3
 	unlimitedRate   = 12.5e9
 	// spareShare is the part of the spare capacity that bulk traffic may use. The rest is headroom.
-	// A measured capacity excludes packet headers, for which a configured one must leave room, so it has measuredSpareShare.
-	spareShare         = 0.83
-	measuredSpareShare = 0.86
+	spareShare = 0.83
+	// A measured capacity excludes packet headers, so its headroom only has to absorb the bursts of live traffic. That
+	// takes liveHeadroomShare of the live rate, within minSpareShare and maxSpareShare.
+	liveHeadroomShare = 0.4
+	minSpareShare     = 0.8
+	maxSpareShare     = 0.86
 	// liveSmoothing is the time constant of the average of live traffic.
 	liveSmoothing = 600 * time.Millisecond
 	// backlogDuration is how long after a saturation the delayed and repeated live traffic still arrives.
@@ -155,7 +158,7 @@ func (e *estimator) update(usage *Usage, now mono.Time) {
 	drainRate := e.capacity * delay.Seconds() / (drainDuration + 3*roundTrip).Seconds()
 	share := spareShare
 	if e.ceilingTime != 0 && e.capacity <= e.ceiling {
-		share = measuredSpareShare
+		share = min(max(1-liveHeadroomShare*e.liveRate/max(e.capacity-e.liveRate, 1), minSpareShare), maxSpareShare)
 	}
 	if e.congestion != nil && e.congestion.hasSetCeiling && e.congestion.isSevere(usage) && e.hasBacklog(now) {
 		// A sender with its own queue drains it only with the rate that the others leave.

@@ -66,6 +66,36 @@ func TestForeignDelayLeavesTheCapacity(t *testing.T) {
 	}
 }
 
+func TestOverloadThatTheWindowsHideSetsTheCeiling(t *testing.T) {
+	e, now := newEstimator(1e6, 0), mono.Time(0)
+	for _, phase := range []struct {
+		bulkRate        float32
+		delay, duration time.Duration
+	}{{800e3, 0, time.Second}, {500e3, 0, 300 * time.Millisecond}, {500e3, 150 * time.Millisecond, 500 * time.Millisecond}} {
+		for range phase.duration / activeInterval {
+			now = now.Add(activeInterval)
+			e.update(&Usage{
+				BulkRate: phase.bulkRate, RequestedRate: phase.bulkRate, Urgency: uint32(UrgencyDemand),
+				RoundTripNs: 70e6, QueueDelayNs: int64(phase.delay), SustainedDelayNs: int64(phase.delay),
+			}, now)
+		}
+	}
+	if e.ceiling != 500e3 {
+		t.Errorf("the ceiling is %v, expected 500000", e.ceiling)
+	}
+}
+
+func TestHeadroomGrowsWithLiveTraffic(t *testing.T) {
+	for liveRate, expectedShare := range map[float64]float64{100e3: maxSpareShare, 500e3: minSpareShare} {
+		e := newEstimator(1e6, 0)
+		e.ceilingTime, e.liveRate = 1, liveRate
+		e.update(&Usage{LiveRate: float32(liveRate)}, mono.Time(time.Minute))
+		if share := e.budget / (1e6 - liveRate); math.Abs(share-expectedShare) > 0.001 {
+			t.Errorf("at a live rate of %v, the share is %v, expected %v", liveRate, share, expectedShare)
+		}
+	}
+}
+
 func TestBudgetIsDividedByUrgency(t *testing.T) {
 	usages, total := []*Usage{{}, {}, {BulkRate: 30}, {}}, &Usage{}
 	for index, urgency := range []Urgency{UrgencyDemand, UrgencyBackground, 0, 0} {
