@@ -1,7 +1,7 @@
 # The staging storm on real processes
 
-**Problem.** The storm passed in virtual time, but had not run on an idle machine or on separate machines. There it went from failing both
-phases to passing four of the last five valid runs. **The final code passed one of two**, so three of three is not shown. The sections are in order of time.
+**Problem.** The storm passed in virtual time, but had not run on an idle machine or on separate machines. There it first failed both
+phases. **The final budget passed two of two runs**, so three of three is not shown. The sections are in order of time.
 
 ## The first tests were too easy
 
@@ -179,3 +179,39 @@ Not built: choosing the share from the observed delay.
 
 With emulated links on an otherwise idle virtual machine with 8 cores, 7974297 passed two of three runs. Bulk used 83% to 88%. Write p99 with and without bulk, on the full and the halved link,
 was 100 / 82 and 104 / 88 ms (fails), 88 / 95 and 90 / 89, and 94 / 85 and 99 / 95. The figures without bulk vary by 16%, so the host was noisy. The old code was not run there.
+
+## Separate machines, fourth attempt
+
+**A halved link sometimes got no ceiling.** The machines' layout in virtual time (five senders with their own queues, one with most writes, 9 Mbit/s, 70 ms) failed badly on 2 of 10 seeds,
+with a p99 of 445 and 796 ms. The windows lower the requests together with the deliveries. So by the first late heartbeat, the offered rate was only 12% above the delivered one, the overload was not severe,
+and the estimate grew into the queue every 3 s. A peak of the offered rate, forgotten over 3 s, now decides that: 0 of 30 seeds fail. Using that peak for mild overloads too doubled the failures of
+`TestStormFindsAQueueAtOneSender`, from 2 to 4 of 60 seeds. Whether this caused the earlier failure without a trace is not known.
+
+**Otherwise the two limits leave a narrow range.** In the worst virtual case, where live traffic is 40% of 4.5 Mbit/s, p99 is 75 ms without bulk. Means of 10 seeds, one change each:
+
+| Change | Used | p99 |
+| --- | --- | --- |
+| None (86%) | 85% | 84.3 ms |
+| 80%; 90% | 79%; 89% | 82.6; 85.4 ms |
+| Fragments of 900; 600 bytes | 85% | 83.4; 82.7 ms, but some seeds recover late. Real headers would cost up to 3.5 points. |
+| The pacer averages live traffic over 3 s | 85% | 84.1 ms |
+| The estimator too | 85% | 94.6 ms |
+| The pacer makes up for no late timer | 85% | 84.4 ms |
+
+The cause is the shaper. Beside bulk, a sender's burst drains at its own share plus the headroom, about 220 kB/s, and without bulk at 410. The other senders cannot yield within a burst.
+Giving most bulk to the sender with most live traffic would help, but only behind such a shaper, and at the other nodes' expense. It was not built.
+
+The headroom is now 40% of the live rate, between 14% and 20% of the spare capacity. All 13 virtual cases pass on seeds 1 to 20, where 1 of 10 seeds failed before. The worst ratio of p99 is 1.14 instead of 1.16,
+and the lowest share 77% instead of 80%. I expected that the machines, with 22% of live traffic, could then take 89%. They cannot, when the host is quiet and the baseline low:
+
+| Highest share | Used | Write p99 with / without bulk | Halved: used, and in the first 5 s | Halved: p99 | Result |
+| --- | --- | --- | --- | --- | --- |
+| 86%, fixed | 82% | 97 / 92 ms | 78%, 79% | 102 / 94 ms | within the limits |
+| 89% | 83% | 93 / 84 ms | 81%, 78% | 100 / 89 ms | passes |
+| 89% | 83% | 89 / 85 ms | 80%, 80% | 100 / 86 ms | **fails** |
+| 86%, chosen | 82% | 94 / 86 ms | 79%, 79% | 98 / 95 ms | passes |
+| 86%, chosen | 82% | 90 / 90 ms | 80%, 80% | 98 / 92 ms | passes |
+
+`near` and `target` had 2 cores. The builds logged the estimator's state. A probe's delay marked the halving, so the measurement began 2.8 s after it. In the first run, the ceiling came after 0.7 s and the full budget
+after 2 s. Two more runs were stopped before any copying. The chosen rows precede one change: a severe overload now sets the ceiling also without live traffic.
+The margin is still thin: 98 ms is 14% above the lowest baseline. The emulated storm was not repeated.

@@ -244,10 +244,10 @@ func (e *estimator) observeCongestion(usage *Usage, now mono.Time) {
 	if rate := current.noisy.mean; current.isSevere(usage) && now.Sub(current.noisy.startTime) >= confirmDuration && rate*severeRatio > e.capacity {
 		// A link delivers no more than its capacity, so the highest mean is the best.
 		if !current.hasSetCeiling || rate > e.ceiling {
-			e.setCeiling(rate, now)
+			e.setCeiling(rate, true, now)
 		}
 	} else if rate := current.steady.mean; !current.hasSetCeiling && now.Sub(current.steady.startTime) >= steadyDuration && rate*steadyRatio > e.capacity {
-		e.setCeiling(rate, now)
+		e.setCeiling(rate, false, now)
 	}
 }
 
@@ -268,10 +268,10 @@ func (e *estimator) countRepetition(delivered float64, now mono.Time) {
 	}
 }
 
-func (e *estimator) setCeiling(steadyRate float64, now mono.Time) {
+func (e *estimator) setCeiling(steadyRate float64, isSevere bool, now mono.Time) {
 	steadyRate, e.congestion.hasSetCeiling = min(steadyRate, e.congestion.capacity), true
 	isProbing := e.congestion.capacity > e.ceiling && (e.ceilingTime != 0 || e.configured == 0)
-	if e.congestion.offeredRate > minOverload*steadyRate || isProbing && steadyRate > 0.97*e.ceiling {
+	if isSevere || e.congestion.offeredRate > minOverload*steadyRate || isProbing && steadyRate > 0.97*e.ceiling {
 		e.ceiling, e.ceilingTime = steadyRate, now
 	} else {
 		// The link delivered about what it was offered, so only repetition lowers the ceiling by much.

@@ -31,6 +31,22 @@ func TestDistantCopyIsThrottledUntilUsersArrive(t *testing.T) {
 	}
 }
 
+func TestThrottledWaveUsesAsManyLinksAsItsDeadlineNeeds(t *testing.T) {
+	c := newTestCluster(t, clusterOptions{world: virtualtime.Config{LinkMbitS: 80}})
+	c.settings.ScenarioClock.DaySeconds = 480
+	target, readyCount := c.nodes[3], 0
+	target.service.OnReady(func(shard.ID) { readyCount++ })
+	for id := range shard.ID(12) {
+		request := c.createShard(id+1, 500, 10_000, c.nodes[:3]...).buildRequest(PriorityForecast)
+		request.Deadline = target.loop.Now().Add(20 * time.Second)
+		target.stage(request)
+	}
+	// The target is 5s. One link would take over 7s, and all three at their budgets about 3s.
+	if elapsed := c.waitUntil(time.Minute, "finished wave", func() bool { return readyCount == 12 }); (elapsed - 5*time.Second).Abs() > time.Second {
+		t.Errorf("the wave took %v, expected about 5s", elapsed)
+	}
+}
+
 // The copies advance at exactly the rate of the throttle, so that they need no records.
 func TestThrottleMeetsDeadlinesAtASteadyRate(t *testing.T) {
 	c := newTestCluster(t, clusterOptions{})
