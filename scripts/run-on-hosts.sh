@@ -5,6 +5,7 @@
 #   run-on-hosts.sh name HOSTS_FILE HOST                 prints the names of the nodes of HOST, separated by commas
 #   run-on-hosts.sh node HOSTS_FILE NAME DATA_DIRECTORY  runs one node; further arguments go to `sunkv node`
 #   run-on-hosts.sh init HOSTS_FILE                      forms the cluster and waits until every node is ready
+#   run-on-hosts.sh wait HOSTS_FILE                      waits until every node is ready
 #   run-on-hosts.sh totals HOSTS_FILE                    prints the sums of the nodes' counters, to follow a preload
 #
 # HOSTS_FILE has one line per node, "REGION HOST [PORT]". PORT is the first of three ports, by default 7000. NAME may
@@ -46,9 +47,11 @@ run_node() {
 		--client-address ":$client_port" --admin-address ":$admin_port" --peer-address ":$peer_port" "${@:3}"
 }
 
+wait_until_ready() { fetch_from_all_nodes /readyz --silent --show-error --retry 120 --retry-connrefused --retry-delay 1 --retry-max-time 120 >/dev/null; }
+
 initialize_cluster() {
 	"$sunkv" init --admin "$(list_nodes | awk 'NR == 1 { print $3 ":" $5 }')" --nodes "$(list_nodes | wc -l | tr -d ' ')" --timeout 5m
-	fetch_from_all_nodes /readyz --retry 120 --retry-delay 1 --retry-max-time 120 >/dev/null
+	wait_until_ready
 }
 
 print_totals() {
@@ -59,12 +62,13 @@ print_totals() {
 			total["leaderless_count"], total["expired_promise_count"] }'
 }
 
-hosts_file=${2:?usage: run-on-hosts.sh manifest|name|node|init|totals HOSTS_FILE}
+hosts_file=${2:?usage: run-on-hosts.sh manifest|name|node|init|wait|totals HOSTS_FILE}
 case $1 in
 manifest) print_manifest ;;
 name) find_nodes "${3:?missing HOST}" | cut -d ' ' -f 1 | paste -s -d , - ;;
 node) run_node "${@:3}" ;;
 init) initialize_cluster ;;
+wait) wait_until_ready ;;
 totals) print_totals ;;
-*) echo "the command is $1: expected manifest, name, node, init or totals" >&2 && exit 2 ;;
+*) echo "the command is $1: expected manifest, name, node, init, wait or totals" >&2 && exit 2 ;;
 esac
