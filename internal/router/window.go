@@ -87,7 +87,7 @@ func (w *readWindow) observeReply(state *shardState, byteCount int) {
 	if state.isQuiet() && state.waitingReadCount == 0 {
 		w.quietReplyBytes += (byteCount - w.quietReplyBytes) / 8
 	}
-	state.replyBytes = cmp.Or(state.replyBytes, max(byteCount, w.quietReplyBytes))
+	state.replyBytes = cmp.Or(state.replyBytes, (byteCount+w.quietReplyBytes)/2)
 	state.replyBytes += (byteCount - state.replyBytes) / 8
 }
 

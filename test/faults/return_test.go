@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/placement/demand"
+	"sunkv/internal/placement/demandcsv"
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/topology"
@@ -23,6 +25,7 @@ const (
 	peakWriteRate   = 130
 	peakLinkMbitS   = 4
 	peakValueBytes  = 300
+	peakDaySeconds  = 720
 	peakTickCount   = 100
 	returningRegion = "frankfurt"
 	// One in peakPageLength reads returns that many values.
@@ -62,6 +65,26 @@ func createPeakLoad(t *testing.T, c *virtualcluster.Cluster, region string, shar
 		load.sendWrite(load.shards[index])
 	}
 	return load
+}
+
+// importHistory gives the shards two weeks of daily sessions around the present time, so that their reports carry forecasts.
+func (l *peakLoad) importHistory(readRate int) {
+	const sessionDuration = 8 * time.Hour
+	node, previousWeight := l.shards[0].node, 0.0
+	history, start := demand.NewImport(node.Topology), node.Liveness.ClusterTime().Add(-sessionDuration/2)
+	for index, shard := range l.shards {
+		share := (l.cumulativeWeights[index] - previousWeight) / l.cumulativeWeights[len(l.shards)-1]
+		readCount := 1 + int64(share*float64(readRate)*peakDaySeconds*sessionDuration.Hours()/24)
+		previousWeight = l.cumulativeWeights[index]
+		for day := -14; day < 0; day++ {
+			history.AddRow(demandcsv.Row{
+				Start: start.AddDate(0, 0, day), Duration: sessionDuration, Shard: shard.name, Region: node.Self.Region, Reads: readCount, Writes: readCount / 20,
+			})
+		}
+	}
+	isImported := false
+	node.Demand.Distribute(history, func(err error) { isImported = err == nil })
+	l.WaitUntil("the history is imported", time.Minute, func() bool { return isImported })
 }
 
 // routeByServingRanges sends each shard's requests to the node that the slot map of source names.
@@ -151,6 +174,7 @@ func TestRegionReturnsAtPeak(t *testing.T) {
 	c := virtualcluster.Start(t, virtualcluster.Options{Seed: *seed, NodesPerRegion: nodeCount, EnablePlanner: true})
 	returning := createPeakLoad(t, c, returningRegion, nodeCount*peakShardCount)
 	neighbor := createPeakLoad(t, c, neighborRegion, nodeCount*peakShardCount)
+	returning.importHistory(nodeCount * peakReadRate)
 	c.RunFor(3 * time.Second)
 	capLinks(t, c, float64(nodeCount*peakLinkMbitS))
 	returning.startRequests(nodeCount*peakReadRate, returning.sendRead)
@@ -217,7 +241,7 @@ func TestMachineReturnsAtPeak(t *testing.T) {
 	expectAtMost(t, "last refused read after the restart", observe("restart"), maxOutage)
 }
 
-// capLinks limits every link to mbitS, tells the cluster, and compresses its day to 720 s.
+// capLinks limits every link to mbitS, tells the cluster, and compresses its day to peakDaySeconds.
 func capLinks(t *testing.T, c *virtualcluster.Cluster, mbitS float64) {
 	first := c.Nodes[0]
 	for _, from := range first.Topology.Regions() {
@@ -228,7 +252,7 @@ func capLinks(t *testing.T, c *virtualcluster.Cluster, mbitS float64) {
 		}
 	}
 	now := first.Liveness.ClusterTime().Format(time.RFC3339Nano)
-	patch := fmt.Appendf(nil, `{"link_mbit_s": %v, "scenario_clock": {"real_origin": %q, "scenario_origin": %q, "day_seconds": 720}}`, mbitS, now, now)
+	patch := fmt.Appendf(nil, `{"link_mbit_s": %v, "scenario_clock": {"real_origin": %q, "scenario_origin": %q, "day_seconds": %d}}`, mbitS, now, now, peakDaySeconds)
 	first.UpdateSettings(patch, func(_ topology.Settings, err error) {
 		if err != nil {
 			t.Errorf("update the settings: %v", err)

@@ -31,9 +31,29 @@ func (s *Service) report(r *record, changes Changes) {
 		s.applyReport(subscription, s.self.Region, s.takeReport(r))
 	} else if r.leader != 0 && r.leader != s.self.ID {
 		s.reports.Add(r.leader, r)
-	} else if !r.isResolving {
-		r.isResolving = true
-		s.unresolved = append(s.unresolved, r)
+	} else {
+		s.queueResolving(r)
+	}
+}
+
+// resolvePhase is how far the search for a record's leader has got.
+type resolvePhase uint8
+
+const (
+	resolveNone resolvePhase = iota
+	resolveQueued
+	resolveQueuedLive
+	resolveRunning
+)
+
+// queueResolving lets live demand precede forecasts, which a node that has restarted reports for all its shards.
+func (s *Service) queueResolving(r *record) {
+	phase, queue := resolveQueued, &s.unresolved
+	if r.unsent.HasLive {
+		phase, queue = resolveQueuedLive, &s.unresolvedLive
+	}
+	if phase > r.resolvePhase {
+		r.resolvePhase, *queue = phase, append(*queue, r)
 		s.resolveLeaders()
 	}
 }
@@ -60,9 +80,21 @@ func computeAge(now, instant time.Time) uint32 {
 }
 
 func (s *Service) resolveLeaders() {
-	for s.resolveCount < maxResolveCount && len(s.unresolved) > 0 {
-		r := s.unresolved[0]
-		s.unresolved = s.unresolved[1:]
+	for s.resolveCount < maxResolveCount && len(s.unresolvedLive)+len(s.unresolved) > 0 {
+		phase, queue := resolveQueued, &s.unresolved
+		if len(s.unresolvedLive) > 0 {
+			phase, queue = resolveQueuedLive, &s.unresolvedLive
+		}
+		r := (*queue)[0]
+		if *queue = (*queue)[1:]; r.resolvePhase != phase {
+			continue
+		}
+		if r.unsent == (Changes{}) {
+			// A subscription has fetched the report.
+			r.resolvePhase = resolveNone
+			continue
+		}
+		r.resolvePhase = resolveRunning
 		s.resolveCount++
 		s.config.ResolveLeader(r.name, func(leader topology.NodeID, err error) {
 			s.config.Loop.Defer(func() { s.finishResolving(r, leader, err) })
@@ -73,7 +105,7 @@ func (s *Service) resolveLeaders() {
 // finishResolving leaves a report that has no receiver unsent. The next leader's subscription fetches it.
 func (s *Service) finishResolving(r *record, leader topology.NodeID, err error) {
 	s.resolveCount--
-	r.isResolving = false
+	r.resolvePhase = resolveNone
 	switch {
 	case errors.Is(err, ErrNoShard) && r.isProvisional:
 		s.deleteRecord(r)

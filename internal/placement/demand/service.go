@@ -61,9 +61,10 @@ type record struct {
 	// leader is 0 while it is unknown.
 	leader topology.NodeID
 	// unsent is what leader has not been told.
-	unsent Changes
-	// isResolving reports that the record waits for ResolveLeader, and isDirty that its model waits to be stored.
-	isResolving, isDirty bool
+	unsent       Changes
+	resolvePhase resolvePhase
+	// isDirty reports that its model waits to be stored.
+	isDirty bool
 	// isPredictionUnacknowledged makes the next report repeat the prediction.
 	isPredictionUnacknowledged bool
 	// isProvisional marks a record that only requests have created, for a shard that may not exist.
@@ -90,11 +91,11 @@ type Service struct {
 	reports *peer.Outbox[*record]
 	// leaders holds the last subscriber of each shard without a record, by the hash of its name. The first report of an
 	// unexpected session thus needs no search for the leader.
-	leaders                  map[uint64]topology.NodeID
-	unresolved               []*record
-	resolveCount             int
-	models                   *peer.Outbox[*record]
-	importMethod, hintMethod *peer.Method
+	leaders                    map[uint64]topology.NodeID
+	unresolved, unresolvedLive []*record
+	resolveCount               int
+	models                     *peer.Outbox[*record]
+	importMethod, hintMethod   *peer.Method
 	// loads holds the last report of any node in each region.
 	loads map[string]receivedLoad
 

@@ -218,3 +218,35 @@ func TestLoadArrivesWithAReportAndItsBacklogExpires(t *testing.T) {
 		t.Errorf("load is %+v: expected that of the report without its backlog", load)
 	}
 }
+
+func TestLiveDemandIsResolvedBeforeQueuedForecasts(t *testing.T) {
+	f := newFixture(t)
+	service := f.services[ownerB]
+	var names []string
+	service.config.ResolveLeader = func(name string, done func(topology.NodeID, error)) {
+		names = append(names, name)
+		f.world.After(100*time.Millisecond, func() { done(0, nil) })
+	}
+	for index := range 10 * maxResolveCount {
+		service.report(service.ensureRecord(fmt.Sprint(index)), Changes{HasPrediction: true})
+	}
+	service.report(service.ensureRecord("500"), Changes{HasLive: true})
+	f.world.RunFor(2 * time.Second)
+	if len(names) != 10*maxResolveCount || names[maxResolveCount] != "500" {
+		t.Fatalf("resolved %v, expected each shard once, and 500 at index %d", names, maxResolveCount)
+	}
+}
+
+func TestReportWithAForecastAnswersASubscription(t *testing.T) {
+	f := newFixture(t)
+	f.world.SetFilter(func(packet *virtualtime.Packet) bool { return packet.Kind != kindSubscriptions || packet.To != ownerB })
+	subscription := f.services[nodeA].Subscribe("acme", func(bool) {})
+	if f.world.RunFor(time.Second); f.services[nodeA].IsComplete(subscription) {
+		t.Fatal("the subscription is complete without an answer of region b")
+	}
+	f.importWorkdays()
+	f.waitUntil("the subscription is complete", time.Minute, func() bool { return f.services[nodeA].IsComplete(subscription) })
+	if !expectsUsersAtNoon(subscription, "b") {
+		t.Fatal("the complete subscription lacks the forecast")
+	}
+}

@@ -155,10 +155,14 @@ func (s *Service) encodeSubscriptions(to topology.NodeID, subscriptions []*Subsc
 	return peer.Marshal(batch), subscriptions
 }
 
+func (s *Subscription) markAnswered(from topology.NodeID) {
+	s.unanswered = slices.DeleteFunc(s.unanswered, func(owner topology.NodeID) bool { return owner == from })
+}
+
 func (s *Service) receiveSubscriptionReply(from topology.NodeID, subscriptions []*Subscription, payload []byte) {
 	s.serveReports(from, payload)
 	for _, subscription := range subscriptions {
-		subscription.unanswered = slices.DeleteFunc(subscription.unanswered, func(owner topology.NodeID) bool { return owner == from })
+		subscription.markAnswered(from)
 		if s.subscriptions[subscription.name] == subscription && s.IsComplete(subscription) {
 			subscription.onChange(false)
 		}
@@ -175,6 +179,10 @@ func (s *Service) serveReports(from topology.NodeID, payload []byte) []byte {
 	reply := &ReportReply{}
 	for index, report := range batch.Reports {
 		if subscription := s.subscriptions[string(report.Shard)]; subscription != nil {
+			if report.Prediction != nil {
+				// It has all that an answer has, which may be queued behind those of thousands of idle shards.
+				subscription.markAnswered(from)
+			}
 			s.applyReport(subscription, sender.Region, report)
 		} else {
 			reply.RejectedIndexes = append(reply.RejectedIndexes, uint32(index))

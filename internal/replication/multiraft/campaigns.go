@@ -18,6 +18,9 @@ const (
 	campaignLinkBytes = 192
 	// minCampaignsPerSecond bounds the effect of a link_mbit_s that is far too low.
 	minCampaignsPerSecond = 100
+	// The shards of a node that has restarted mostly have leaders, whose messages need the link. For slowStartDuration,
+	// its pace is therefore divided by slowStartFactor, except for that many campaigns per election that it has won.
+	slowStartDuration, slowStartFactor = 8 * time.Second, 32
 	// From massElectionCount campaigns and votes within massElectionWindow, the loop does not yield to reads. Those
 	// could otherwise leave it a tenth of the processors while shards have no leader.
 	massElectionCount, massElectionWindow = 256, 2 * time.Second
@@ -31,6 +34,8 @@ type campaignQueue struct {
 	// electionCount is the number of campaigns and votes in the window that ends at windowEnd.
 	electionCount int
 	windowEnd     mono.Time
+	// permitCount counts the permits since the node's start.
+	permitCount int
 }
 
 func (q *campaignQueue) isEmpty() bool { return len(q.active) == 0 && len(q.idle) == 0 }
@@ -67,6 +72,9 @@ func (h *Host) computeCampaignPace() (batchCount int, interval time.Duration) {
 	if bytesPerSecond <= 0 {
 		return campaignBatchCount, campaignInterval
 	}
+	if h.env.Now.Sub(h.env.StartedAt) < slowStartDuration && h.campaigns.permitCount >= slowStartFactor*h.env.FailoverCount {
+		bytesPerSecond /= slowStartFactor
+	}
 	campaignsPerSecond := max(bytesPerSecond/campaignLinkBytes, minCampaignsPerSecond)
 	count := min(math.Ceil(campaignsPerSecond*campaignInterval.Seconds()), campaignBatchCount)
 	return int(count), max(time.Duration(count/campaignsPerSecond*float64(time.Second)), campaignInterval)
@@ -93,6 +101,7 @@ func (h *Host) permitCampaigns() {
 			*groups = nil
 		}
 	}
+	q.permitCount += permittedCount
 	if q.nextBatchAt = h.env.Now.Add(interval); !q.isEmpty() {
 		q.timer.Reset(interval)
 	}
