@@ -18,7 +18,8 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Reads of hot keys](hot-keys.md) | Current |
 | [Heartbeats during long loop iterations](heartbeat-priority.md) | Current |
 | [Mass failover](mass-failover.md) | Current |
-| [A region's return](region-return.md) | Current |
+| [A region's return](region-return.md) | Partly superseded by [relayed-reads](relayed-reads.md): the refusals |
+| [Refused reads after a failure or a return](relayed-reads.md) | Current |
 | [A machine fails at the peak](machine-failure.md) | Current |
 | [Cluster time and the retention of tokens](cluster-time.md) | Current |
 | [Routing](routing.md) | Partly superseded by [missing-shards](missing-shards.md): requests for missing shards |

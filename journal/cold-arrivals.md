@@ -56,3 +56,25 @@ I replayed the shards of `wrong-forecast` with demand outside their home through
 | --- | --- | --- |
 | The shorter copy | 3.10% | 4.42% |
 | Also reserve learners at 0.05, learners kept for a day, and [rates without pauses](copy-prices.md#imports) | 2.20% | 1.67% |
+
+## A busy arrival slows its own copy
+
+`wrong-forecast` 9103 had 6.2% on real processes, and 4.6% in the estimator. Its largest cold arrival is a new team that reads a shard of 2 MB and one region 430 times a second,
+which is 60% of the leader's link. Stripes are sized before the budget knows of those reads, so the copy waited for that stripe beside two idle links. The leader's stripe is now the last,
+and its rest is divided again when the others have ended. Milliseconds until reads are local in mumbai / virginia / frankfurt, in virtual time:
+
+| | Before | After |
+| --- | --- | --- |
+| 3 MB, reads of 80% of a link | 4,940 / 5,060 / 5,500 | 3,310 / 3,360 / 3,350 |
+| 1 MB, the same reads | 1,640 / 1,670 / 2,070 | 1,510 / 1,800 / 2,070 |
+| 3 MB, few reads | 2,680 / 2,720 / 3,030 | 2,640 / 2,710 / 3,030 |
+| 1 MB, few reads | 1,130 / 1,180 / 1,730 | 1,180 / 1,210 / 1,730 |
+
+The estimator assumes three free links, so this alone is unlikely to reach 4% on that seed. Reserve learners for shards of one region would, by its estimates:
+
+| Their share of `NewTeamProbability` | 0 | 0.1 | 0.25 | 0.5 |
+| --- | --- | --- | --- | --- |
+| `wrong-forecast` 9103: slow arrival reads; copies | 4.58%; 3.31 | 4.57%; 3.33 | 2.63%; 3.53 | 2.50%; 3.92 |
+| `standard` 9101: the same | 0.076%; 3.27 | 0.076%; 3.27 | 0.076%; 3.31 | 0.076%; 3.35 |
+
+I rejected them. The weight would be fitted to one shard of one seed, costs 0.2 copies there, and ends the cheap plan for shards with users in one region.
