@@ -23,6 +23,8 @@ have continuous memory again. The list also replaces the special case of a disk 
 - **Warm boots need confirmation too,** by half of the witnesses. Otherwise restored witnesses hide a copy that ran on another machine.
 - **Learners are awaited** after an unconfirmed boot, or if a second voter has rebooted. In both cases a learner can have the only copy.
 - **An unconfirmed node probes all members,** 32 a second. Without that, it could never replace a node that it had not met and that fails a month later.
+- **An id without a name is looked for at all nodes.** In seed 93022152, nodes waited for an id that was abandoned before its admission, and so could not find its successor by name.
+  Asking other nodes was not enough: checks to an id without an address fail at once, so the timeout that starts the search never came.
 
 ## What it costs
 

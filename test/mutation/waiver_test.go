@@ -30,6 +30,7 @@ func init() {
 		{"joining_successor", services + "TestJoiningSuccessorAnswersPeerThatItsDiskLacks", "cannot prove", []patch{
 			{"replication/rollback/predecessor.go", "ListJoiningNodes()", "ListJoiningNodes()[:0]"},
 		}},
+		{"unnamed_predecessor", services + "TestSuccessorAnswersForIDThatWasNeverAdmitted", "has answered", []patch{{"replication/rollback/predecessor.go", "Count = 32", "Count = 0"}}},
 		{"waiver_durable", services + "TestWaiverThatItsIssuerLostChangesNoNodeID", newID, []patch{
 			{"replication/rollback/check.go", ":= d.durableWaiverCount", ":= len(d.waivers.List)"},
 		}},

@@ -208,3 +208,14 @@ func TestJoiningSuccessorAnswersPeerThatItsDiskLacks(t *testing.T) {
 	c.Boot(leader)
 	c.expectValue(recoveryTimeout, third, testShard, "new")
 }
+
+func TestSuccessorAnswersForIDThatWasNeverAdmitted(t *testing.T) {
+	c := startRollbackCluster(t, 3)
+	added := c.addNode("c1", "a0")
+	formerIDs := c.listIDs(added)
+	c.partition(added)
+	added.Detector.Abandon(errors.New("the disk is old"))
+	c.WaitUntil("the successor is ready", 20*time.Second, func() bool { return added.IsReady() })
+	c.Restart(c.Nodes...)
+	c.WaitUntil("the successor has answered", recoveryTimeout, func() bool { return c.leader.Detector.IsDiskVerified(formerIDs) })
+}

@@ -87,7 +87,9 @@ func (d *Detector) abandonOldDisk(observer topology.NodeID, missing *Position) {
 
 func (d *Detector) handleFailedCheck(c *contact, err error) {
 	c.nextCheck = d.config.Loop.Now().Add(checkSpacing)
-	if !errors.Is(err, peer.ErrTimeout) {
+	// A node that is no member has no address, so its checks fail without a timeout.
+	_, isKnown := d.config.Cluster.Node(c.node)
+	if isUnreachable := !isKnown && c.isAwaited() && d.config.Loop.Now().Sub(d.startTime) >= checkTimeout; !isUnreachable && !errors.Is(err, peer.ErrTimeout) {
 		return
 	}
 	c.hasCheckTimedOut = true

@@ -11,6 +11,9 @@ import (
 // that rebooted during the rollback would wait for an id that no longer exists. An empty disk answers for no id,
 // because the disk of that id may be intact.
 
+// successorSampleCount is the mean number of nodes that one timeout makes a node ask about an id without a name.
+const successorSampleCount = 32
+
 // buildSuccessor returns the identity that follows an abandoned one. It has no node id yet.
 func buildSuccessor(store Store, abandoned *Identity) (*Identity, error) {
 	successor := &Identity{PredecessorIds: append(abandoned.PredecessorIds, abandoned.NodeId), PredecessorAttestations: abandoned.PredecessorAttestations}
@@ -24,13 +27,15 @@ func buildSuccessor(store Store, abandoned *Identity) (*Identity, error) {
 
 // checkWithSuccessor sends the check of a silent peer to each member or joining node that now has its name.
 func (d *Detector) checkWithSuccessor(c *contact) {
-	name := d.formatName(c.node)
+	silent, isKnown := d.config.Cluster.Node(c.node)
 	nodes := slices.Clone(d.config.Cluster.Nodes())
 	for _, joining := range d.config.Cluster.ListJoiningNodes() {
 		nodes = append(nodes, joining.Node)
 	}
 	for _, node := range nodes {
-		if node.Name == name && node.ID != c.node {
+		// An id that was never admitted has no known name, so a sample of all nodes is asked.
+		isSampled := !isKnown && c.isAwaited() && d.config.Loop.Rand().IntN(len(nodes)) < successorSampleCount
+		if (node.Name == silent.Name || isSampled) && node.ID != c.node {
 			d.sendPredecessorCheck(c, node.ID)
 		}
 	}
