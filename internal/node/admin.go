@@ -31,6 +31,7 @@ func (b *boot) newAdminServer() *admin.Server {
 	server.Handle("GET /healthz", e.checkHealth)
 	server.Handle("GET /readyz", func(*http.Request) (any, error) { return nil, convertUnreadyCause(e.findRestartBlocker()) })
 	server.Handle("GET /readyz/serving", func(*http.Request) (any, error) { return nil, convertUnreadyCause(e.findUnreadyCause()) })
+	server.Handle("GET /readyz/stop", e.checkStop)
 	server.Handle("GET /v1/stats", e.getStats)
 	server.Handle("GET /v1/status", func(request *http.Request) (any, error) { return e.collectStatus(request.Context()) })
 	server.Handle("GET /v1/overview", e.getOverview)
@@ -60,6 +61,12 @@ func (e endpoints) checkHealth(request *http.Request) (any, error) {
 		return nil, adminapi.Errorf(http.StatusServiceUnavailable, "the event loop has not responded for %v", healthTimeout)
 	}
 	return nil, nil
+}
+
+func (e endpoints) checkStop(request *http.Request) (any, error) {
+	return admin.Await(request.Context(), e.server, func(done func(any, error)) {
+		e.services.RestartGate.CheckStop(func(cause string) { done(nil, convertUnreadyCause(cause)) })
+	})
 }
 
 func convertUnreadyCause(cause string) error {

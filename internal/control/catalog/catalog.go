@@ -43,6 +43,8 @@ type Catalog struct {
 	auditResults map[int]*auditResult
 	// reservedCounts holds the reserved names of each record shard, as of its last sweep by this node.
 	reservedCounts map[int]int
+	// startNoticeExpiries holds the end of each node's last notice from AnnounceStart.
+	startNoticeExpiries map[topology.NodeID]mono.Time
 }
 
 // New returns a Catalog.

@@ -90,7 +90,8 @@ func (c *Catalog) buildFirstConfig(creation Creation, replaced *Record) (*shard.
 }
 
 func (c *Catalog) canLead(node topology.Node) bool {
-	return c.cluster.Health(node.ID) == topology.Live && (c.IsShuttingDown == nil || !c.IsShuttingDown(node.ID))
+	isStarting := c.store.Loop.Now() < c.startNoticeExpiries[node.ID]
+	return c.cluster.Health(node.ID) == topology.Live && !isStarting && (c.IsShuttingDown == nil || !c.IsShuttingDown(node.ID))
 }
 
 // lookUpInstead answers a creation that has no voters. refusal applies only if the shard does not exist.

@@ -15,6 +15,7 @@ import (
 const (
 	kindStart = peer.KindBaseCatalog + iota
 	kindFind
+	kindStartNotice
 )
 
 const (

@@ -49,7 +49,7 @@ func (s *Server) requirePassword(expected string, next http.Handler) http.Handle
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		_, password, _ := request.BasicAuth()
 		hash := sha256.Sum256([]byte(password))
-		if subtle.ConstantTimeCompare(hash[:], expectedHash[:]) != 1 && !slices.Contains([]string{"/healthz", "/readyz", "/readyz/serving"}, request.URL.Path) {
+		if subtle.ConstantTimeCompare(hash[:], expectedHash[:]) != 1 && !slices.Contains([]string{"/healthz", "/readyz", "/readyz/serving", "/readyz/stop"}, request.URL.Path) {
 			writer.Header().Set("WWW-Authenticate", `Basic realm="sunkv"`)
 			s.WriteError(writer, request, adminapi.Errorf(http.StatusUnauthorized, "the admin password is missing or wrong"))
 			return

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
@@ -17,6 +18,8 @@ import (
 const (
 	roundInterval = 250 * time.Millisecond
 	scanTimeout   = 2 * time.Second
+	// maxPauseDuration is how long a scanned node may be suspect without a new pass. In a large cluster, some node always is.
+	maxPauseDuration = 2 * time.Second
 	// maxCallCount bounds the nodes that one round asks.
 	maxCallCount = 64
 	// maxPendingCount bounds Scan.PendingIds.
@@ -42,22 +45,43 @@ type Config struct {
 	ReadVersion func() uint64
 	// FindUnreadyCause returns "" once this node serves clients.
 	FindUnreadyCause func() string
+	// ListWitnesses is that of rollback.Cluster.
+	ListWitnesses func() []topology.NodeID
+	// IsShuttingDown reports whether a node has begun a graceful stop.
+	IsShuttingDown func(topology.NodeID) bool
 }
 
-// Gate opens once every node that is not lost serves, and each shard of the cluster has been seen with a leader and
-// all its voters caught up. It then stays open, so that the failure of one node does not make all others unready.
+// Gate opens once each shard of the cluster has been seen with a leader and all its voters caught up, so that any node
+// may stop. It then stays open, so that the failure of one node does not make all others unready.
 type Gate struct {
 	config Config
 	method *peer.Method
 	timer  eventloop.Timer
+	pass   pass
+	// suspectSince holds when each node that is suspect or lost was first seen so, and failedNodes those of them that
+	// are lost or have exceeded maxPauseDuration.
+	suspectSince map[topology.NodeID]mono.Time
+	failedNodes  map[topology.NodeID]bool
+	cause        atomic.Pointer[string]
+	stopCheck    stopCheck
+}
+
+// pass is one scan of each of several nodes.
+type pass struct {
+	// silentNodes and stoppingNode are those of each request.
+	silentNodes  []uint64
+	stoppingNode topology.NodeID
 	// scans holds the last reply of each node.
 	scans map[topology.NodeID]*Scan
-	cause atomic.Pointer[string]
+}
+
+func (p *pass) isComplete(node topology.Node) bool {
+	return p.scans[node.ID] != nil && p.scans[node.ID].Cause == ""
 }
 
 // NewGate returns a closed Gate, which answers the Gates of other nodes. Call it before the loop runs.
 func NewGate(config Config) *Gate {
-	g := &Gate{config: config, scans: make(map[topology.NodeID]*Scan)}
+	g := &Gate{config: config, pass: pass{scans: make(map[topology.NodeID]*Scan)}}
 	g.method = peer.NewMethod(config.Loop, config.Network, peer.KindBaseReadiness, g.serveScan)
 	g.timer = config.Loop.NewTimer(g.runRound)
 	g.cause.Store(new("checking that every shard has all its voters"))
@@ -75,55 +99,95 @@ func (g *Gate) finishRound(cause string) {
 	if cause != "" {
 		g.timer.Reset(eventloop.AlignDelay(g.config.Loop, roundInterval))
 	} else {
-		g.scans = nil
+		g.pass = pass{}
 	}
 }
 
 func (g *Gate) runRound() {
-	if g.config.FindUnreadyCause() != "" || g.config.Topology.Health(g.config.Topology.Self().ID) == topology.Lost {
+	clusterView := g.config.Topology
+	if g.config.FindUnreadyCause() != "" || clusterView.Health(clusterView.Self().ID) == topology.Lost {
 		g.finishRound(g.Cause())
 		return
 	}
-	var nodes []topology.Node
+	cause := g.updateFailedNodes()
+	nodes := slices.DeleteFunc(slices.Clone(clusterView.Nodes()), func(node topology.Node) bool { return g.failedNodes[node.ID] || g.pass.isComplete(node) })
+	if cause != "" || len(nodes) == 0 {
+		g.finishRound(cause)
+		return
+	}
+	g.scanNodes(&g.pass, nodes, func(cause string) {
+		if cause != "" {
+			g.finishRound(cause)
+		} else {
+			g.runRound()
+		}
+	})
+}
+
+// updateFailedNodes starts the pass again after a failure, because the failed node's shards may have been visited. Their
+// other voters report them, which needs the silent nodes to be in one region. It returns a cause if they are not.
+func (g *Gate) updateFailedNodes() (cause string) {
+	now, previousSince, previousFailed := g.config.Loop.Now(), g.suspectSince, g.failedNodes
+	g.suspectSince, g.failedNodes, g.pass.silentNodes = make(map[topology.NodeID]mono.Time), make(map[topology.NodeID]bool), nil
+	var firstSilent topology.Node
 	for _, node := range g.config.Topology.Nodes() {
-		health, scan := g.config.Topology.Health(node.ID), g.scans[node.ID]
+		health := g.config.Topology.Health(node.ID)
+		if health != topology.Suspect && health != topology.Lost {
+			continue
+		}
+		if g.suspectSince[node.ID] = cmp.Or(previousSince[node.ID], now); health == topology.Suspect && now.Sub(g.suspectSince[node.ID]) < maxPauseDuration {
+			continue
+		}
+		if g.failedNodes[node.ID] = true; !previousFailed[node.ID] {
+			clear(g.pass.scans)
+		}
 		if health == topology.Suspect {
-			g.finishRound(fmt.Sprintf("node %s is silent", node.Name))
-			return
-		}
-		if health != topology.Lost && (scan == nil || scan.Cause != "") && len(nodes) < maxCallCount {
-			nodes = append(nodes, node)
-		}
-	}
-	if len(nodes) == 0 {
-		g.finishRound("")
-	}
-	causes, pendingCount := make([]string, len(nodes)), len(nodes)
-	for index, node := range nodes {
-		g.requestScan(node, func(cause string) {
-			causes[index] = cause
-			if pendingCount--; pendingCount > 0 {
-				return
+			g.pass.silentNodes = append(g.pass.silentNodes, uint64(node.ID))
+			if firstSilent = cmp.Or(firstSilent, node); node.Region != firstSilent.Region {
+				cause = fmt.Sprintf("nodes %s and %s, of different regions, are silent", firstSilent.Name, node.Name)
 			}
-			if firstCause := cmp.Or(causes...); firstCause != "" {
-				g.finishRound(firstCause)
-			} else {
-				g.runRound()
+		}
+	}
+	return cause
+}
+
+// scanNodes advances p at up to maxCallCount of nodes, which must not be empty. done gets "" if those scans are complete.
+func (g *Gate) scanNodes(p *pass, nodes []topology.Node, done func(cause string)) {
+	responsive := slices.DeleteFunc(slices.Clone(nodes), func(node topology.Node) bool { return g.isSilent(node.ID) })
+	if len(responsive) == 0 {
+		done(fmt.Sprintf("node %s is silent", nodes[0].Name))
+		return
+	}
+	pendingCount := min(len(responsive), maxCallCount)
+	causes := make([]string, pendingCount)
+	for index, node := range responsive[:pendingCount] {
+		g.requestScan(p, node, func(cause string) {
+			causes[index] = cause
+			if pendingCount--; pendingCount == 0 {
+				done(cmp.Or(causes...))
 			}
 		})
 	}
 }
 
-func (g *Gate) requestScan(node topology.Node, done func(cause string)) {
-	previous := g.scans[node.ID]
-	request := &Scan{PendingIds: previous.GetPendingIds(), NextId: previous.GetNextId(), HasVisitedAll: previous.GetHasVisitedAll(), Version: g.config.ReadVersion()}
+func (g *Gate) isSilent(node topology.NodeID) bool {
+	health := g.config.Topology.Health(node)
+	return health == topology.Suspect || health == topology.Lost
+}
+
+func (g *Gate) requestScan(p *pass, node topology.Node, done func(cause string)) {
+	previous := p.scans[node.ID]
+	request := &Scan{
+		PendingIds: previous.GetPendingIds(), NextId: previous.GetNextId(), HasVisitedAll: previous.GetHasVisitedAll(), Version: g.config.ReadVersion(),
+		SilentNodes: p.silentNodes, StoppingNode: uint64(p.stoppingNode),
+	}
 	g.method.Call(node.ID, peer.ClassReplication, peer.Marshal(request), scanTimeout, func(payload []byte, err error) {
 		scan := &Scan{}
 		if err != nil || scan.UnmarshalVT(payload) != nil {
 			done(fmt.Sprintf("node %s does not answer", node.Name))
 			return
 		}
-		g.scans[node.ID] = scan
+		p.scans[node.ID] = scan
 		done(scan.Cause)
 	})
 }
@@ -136,7 +200,7 @@ func (g *Gate) serveScan(message peer.Message, reply func([]byte)) {
 	switch name, orphanCount := g.config.Topology.Self().Name, g.config.Host.OrphanCount(); {
 	case g.config.FindUnreadyCause() != "" || g.config.ReadVersion() < scan.Version:
 		scan.Cause = fmt.Sprintf("node %s is starting, or lacks the latest list of members", name)
-	case orphanCount > 0:
+	case orphanCount > 0 && (scan.StoppingNode == 0 || message.From == g.config.Topology.Self().ID):
 		scan.Cause = fmt.Sprintf("node %s holds %d orphaned replicas, whose data no quorum is known to have", name, orphanCount)
 	default:
 		g.advanceScan(&scan)
@@ -147,7 +211,7 @@ func (g *Gate) serveScan(message peer.Message, reply func([]byte)) {
 // advanceScan visits each shard until it is replicated once. With many shards, some are always changing their leader.
 func (g *Gate) advanceScan(scan *Scan) {
 	isReplicated := func(id uint64) bool {
-		cause := g.describeMissingVoter(shard.ID(id))
+		cause := g.describeMissingVoter(scan, shard.ID(id))
 		scan.Cause = cmp.Or(scan.Cause, cause)
 		return cause == ""
 	}
@@ -169,17 +233,19 @@ func (g *Gate) advanceScan(scan *Scan) {
 
 // describeMissingVoter returns "" unless the local replica shows that its shard might not survive another failure.
 // A follower leaves the progress of the voters to the scan of its leader's node.
-func (g *Gate) describeMissingVoter(id shard.ID) string {
+func (g *Gate) describeMissingVoter(scan *Scan, id shard.ID) string {
 	clusterView := g.config.Topology
 	status, _ := g.config.Host.Status(id)
-	if !status.Config.FindNode(clusterView.Self().ID).IsVoter() {
+	self, stopping := clusterView.Self().ID, topology.NodeID(scan.StoppingNode)
+	if !status.Config.FindNode(self).IsVoter() || !status.Config.FindNode(cmp.Or(stopping, self)).IsVoter() {
 		return ""
 	}
 	if status.Leader == 0 {
 		return fmt.Sprintf("shard %q has no leader", status.Config.Name)
 	}
-	for _, voter := range status.Config.ListVoterNodes(clusterView.Self().ID) {
-		if clusterView.Health(voter) == topology.Lost || status.IsLeader && !g.config.Host.Progress(id, voter).IsCaughtUp {
+	for _, voter := range status.Config.ListVoterNodes(stopping) {
+		isAbsent := g.isSilent(voter) || slices.Contains(scan.SilentNodes, uint64(voter)) || stopping != 0 && g.config.IsShuttingDown(voter)
+		if isAbsent || status.IsLeader && voter != self && !g.config.Host.Progress(id, voter).IsCaughtUp {
 			node, _ := clusterView.Node(voter)
 			return fmt.Sprintf("shard %q has yet to rebuild or catch up its voter on node %s", status.Config.Name, node.Name)
 		}

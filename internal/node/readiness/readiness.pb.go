@@ -34,7 +34,11 @@ type Scan struct {
 	// In a request: the version of the cluster state that the receiver must have.
 	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	// In a reply: what the scan waits for, or empty if it is complete.
-	Cause         string `protobuf:"bytes,5,opt,name=cause,proto3" json:"cause,omitempty"`
+	Cause string `protobuf:"bytes,5,opt,name=cause,proto3" json:"cause,omitempty"`
+	// In a request: nodes that the sender does not scan, and whose voters therefore count as missing.
+	SilentNodes []uint64 `protobuf:"fixed64,6,rep,packed,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
+	// In a request, unless it is 0: only shards with a voter on this node count, and that voter need not be caught up.
+	StoppingNode  uint64 `protobuf:"fixed64,7,opt,name=stopping_node,json=stoppingNode,proto3" json:"stopping_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -104,18 +108,34 @@ func (x *Scan) GetCause() string {
 	return ""
 }
 
+func (x *Scan) GetSilentNodes() []uint64 {
+	if x != nil {
+		return x.SilentNodes
+	}
+	return nil
+}
+
+func (x *Scan) GetStoppingNode() uint64 {
+	if x != nil {
+		return x.StoppingNode
+	}
+	return 0
+}
+
 var File_internal_node_readiness_readiness_proto protoreflect.FileDescriptor
 
 const file_internal_node_readiness_readiness_proto_rawDesc = "" +
 	"\n" +
-	"'internal/node/readiness/readiness.proto\x12\x0fsunkv.readiness\"\x98\x01\n" +
+	"'internal/node/readiness/readiness.proto\x12\x0fsunkv.readiness\"\xe0\x01\n" +
 	"\x04Scan\x12\x1f\n" +
 	"\vpending_ids\x18\x01 \x03(\x06R\n" +
 	"pendingIds\x12\x17\n" +
 	"\anext_id\x18\x02 \x01(\x06R\x06nextId\x12&\n" +
 	"\x0fhas_visited_all\x18\x03 \x01(\bR\rhasVisitedAll\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05cause\x18\x05 \x01(\tR\x05causeB\x1fZ\x1dsunkv/internal/node/readinessb\x06proto3"
+	"\x05cause\x18\x05 \x01(\tR\x05cause\x12!\n" +
+	"\fsilent_nodes\x18\x06 \x03(\x06R\vsilentNodes\x12#\n" +
+	"\rstopping_node\x18\a \x01(\x06R\fstoppingNodeB\x1fZ\x1dsunkv/internal/node/readinessb\x06proto3"
 
 var (
 	file_internal_node_readiness_readiness_proto_rawDescOnce sync.Once

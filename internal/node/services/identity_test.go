@@ -172,7 +172,7 @@ func TestRestartGateWaitsForASilentNodeAndThenStaysOpen(t *testing.T) {
 	c.CutPower(silent)
 	c.RunFor(5 * time.Second)
 	c.Restart(node)
-	c.expectClosedRestartGate(node, "node c1 is silent")
+	c.expectClosedRestartGate(node, "its voter on node c1")
 	c.Boot(silent)
 	c.waitForRestartGate(node)
 	c.CutPower(silent)

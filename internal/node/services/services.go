@@ -135,6 +135,7 @@ func New(config Config) (*Services, error) {
 	s.Staging.Start(s.Host)
 	s.Membership.Start(s.Host)
 	s.Catalog.FinishCreations(config.Network, s.Host)
+	s.Catalog.AnnounceStart(config.Network, s.Detector.HasStarted)
 	s.Catalog.StartAudits(config.Network, s.Host)
 	watchQueue(config.Loop, eventloop.QueueLog)
 	watchQueue(config.Loop, eventloop.QueueApply)
@@ -143,6 +144,7 @@ func New(config Config) (*Services, error) {
 	s.updateReadiness()
 	s.RestartGate = readiness.NewGate(readiness.Config{
 		Loop: config.Loop, Network: config.Network, Topology: s.Topology, Host: s.Host, ReadVersion: s.Membership.Version, FindUnreadyCause: s.UnreadyCause,
+		ListWitnesses: s.Membership.ListWitnesses, IsShuttingDown: func(node topology.NodeID) bool { return s.Placement != nil && s.Placement.IsShuttingDown(node) },
 	})
 	return s, nil
 }

@@ -39,6 +39,13 @@ func expectWritesWithin(t *testing.T, c *virtualcluster.Cluster, limit time.Dura
 	c.RunFor(virtualcluster.RequestTimeout)
 }
 
+// dropWitnessReplies keeps node from verifying its disk and from opening a contact.
+func dropWitnessReplies(c *virtualcluster.Cluster, node *virtualcluster.Node) {
+	c.SetFilter(func(packet *virtualtime.Packet) bool {
+		return packet.To != node.ID() || packet.Kind < peer.KindBaseRollback || packet.Kind >= peer.KindBaseAdmin
+	})
+}
+
 func TestCachedRouteToAStoppedNodeCostsNoTimeout(t *testing.T) {
 	const attemptTimeout = 800 * time.Millisecond
 	c := virtualcluster.Start(t, virtualcluster.Options{NodesPerRegion: 2, RoundTrip: 100 * time.Millisecond, EnablePlanner: true, Settings: `{"policy": "static"}`})
@@ -56,10 +63,7 @@ func TestWritesDoNotWaitForANewReaderWithoutContact(t *testing.T) {
 	c := virtualcluster.Start(t, virtualcluster.Options{Regions: []string{"tokyo", "singapore", "oregon"}, RoundTrip: 100 * time.Millisecond})
 	leader := c.Node("tokyo")
 	id := c.CreateShard(leader, "s")
-	// Contact opens only once the witnesses answer.
-	c.SetFilter(func(packet *virtualtime.Packet) bool {
-		return packet.To != leader.ID() || packet.Kind < peer.KindBaseRollback || packet.Kind >= peer.KindBaseAdmin
-	})
+	dropWitnessReplies(c, leader)
 	reader := c.AddNode("mumbai-1", "mumbai", "oregon-1")
 	c.Boot(reader)
 	c.WaitUntil("the leader hears the new node", time.Minute, func() bool { return reader.IsReady() && leader.Liveness.IsResponsive(reader.ID()) })
@@ -68,6 +72,20 @@ func TestWritesDoNotWaitForANewReaderWithoutContact(t *testing.T) {
 		return leader.Host.Reconfigure(id, shard.Change{AddedLearners: []topology.Node{reader.Self}, Settings: settings})
 	})
 	expectWritesWithin(t, c, 200*time.Millisecond, leader)
+}
+
+func TestNodeLeadsNoNewShardUntilItsDiskIsVerified(t *testing.T) {
+	c := virtualcluster.Start(t, virtualcluster.Options{NodesPerRegion: 2, RoundTrip: 100 * time.Millisecond})
+	owner, creator := c.Nodes[0], c.Nodes[1]
+	if owner.Topology.SlotOwner(owner.Self.Region, topology.ComputeSlot("s")) != owner.ID() {
+		owner, creator = creator, owner
+	}
+	c.CutPower(owner)
+	c.RunFor(5 * time.Second)
+	dropWitnessReplies(c, owner)
+	c.Boot(owner)
+	c.WaitUntil("the owner is live", time.Minute, func() bool { return creator.Topology.Health(owner.ID()) == topology.Live })
+	expectWritesWithin(t, c, time.Second, creator)
 }
 
 func TestGracefulRestartFailsNoWriteToANewShard(t *testing.T) {

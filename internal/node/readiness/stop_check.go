@@ -1,0 +1,92 @@
+package readiness
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/topology"
+)
+
+const (
+	// stopCheckTimeout is how long a check waits for shards that are changing their leader.
+	stopCheckTimeout = 2 * time.Second
+	maxWaiterCount   = 64
+)
+
+// stopCheck runs one pass at a time, for the calls of CheckStop that preceded it.
+type stopCheck struct {
+	waiters  []func(cause string)
+	isActive bool
+}
+
+// CheckStop gives done "" if this node may stop now: the other voters of each of its shards are caught up, and a majority
+// of its witnesses could verify its next boot. Unlike Cause, it ignores the failure of any other node.
+func (g *Gate) CheckStop(done func(cause string)) {
+	check := &g.stopCheck
+	if len(check.waiters) == maxWaiterCount {
+		done(fmt.Sprintf("%d checks are waiting, which is the limit", maxWaiterCount))
+		return
+	}
+	if check.waiters = append(check.waiters, done); !check.isActive {
+		g.startStopCheck()
+	}
+}
+
+func (g *Gate) startStopCheck() {
+	waiters := g.stopCheck.waiters
+	if g.stopCheck = (stopCheck{isActive: len(waiters) > 0}); !g.stopCheck.isActive {
+		return
+	}
+	p := &pass{stoppingNode: g.config.Topology.Self().ID, scans: make(map[topology.NodeID]*Scan)}
+	g.continueStopCheck(p, g.config.Loop.Now().Add(stopCheckTimeout), func(cause string) {
+		for _, done := range waiters {
+			done(cause)
+		}
+		g.config.Loop.NewTimer(g.startStopCheck).Reset(roundInterval)
+	})
+}
+
+func (g *Gate) continueStopCheck(p *pass, deadline mono.Time, done func(cause string)) {
+	nodes := slices.DeleteFunc(g.listVoterNodes(), p.isComplete)
+	if cause := g.describeMissingWitnesses(); cause != "" || len(nodes) == 0 {
+		done(cause)
+		return
+	}
+	g.scanNodes(p, nodes, func(cause string) {
+		switch {
+		case cause == "":
+			g.continueStopCheck(p, deadline, done)
+		case g.config.Loop.Now() >= deadline:
+			done(cause)
+		default:
+			g.config.Loop.NewTimer(func() { g.continueStopCheck(p, deadline, done) }).Reset(roundInterval)
+		}
+	})
+}
+
+// listVoterNodes returns this node, and the other voters of the shards in which it votes.
+func (g *Gate) listVoterNodes() []topology.Node {
+	self := g.config.Topology.Self()
+	nodes, isListed := []topology.Node{self}, make(map[topology.NodeID]bool)
+	for _, id := range g.config.Host.ListShards() {
+		status, _ := g.config.Host.Status(id)
+		for _, voter := range status.Config.ListVoterNodes(self.ID) {
+			if !isListed[voter] && status.Config.FindNode(self.ID).IsVoter() {
+				node, _ := g.config.Topology.Node(voter)
+				nodes, isListed[voter] = append(nodes, node), true
+			}
+		}
+	}
+	return nodes
+}
+
+func (g *Gate) describeMissingWitnesses() string {
+	witnesses := g.config.ListWitnesses()
+	responsiveCount := len(slices.DeleteFunc(slices.Clone(witnesses), g.isSilent))
+	if 2*responsiveCount > len(witnesses) {
+		return ""
+	}
+	return fmt.Sprintf("only %d of this node's %d witnesses answer, and its next boot may need a majority", responsiveCount, len(witnesses))
+}
