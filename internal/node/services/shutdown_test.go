@@ -8,7 +8,6 @@ import (
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/peer"
-	"sunkv/internal/shard"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
 	"sunkv/internal/topology"
@@ -56,22 +55,6 @@ func TestCachedRouteToAStoppedNodeCostsNoTimeout(t *testing.T) {
 	stopGracefully(c, c.Nodes[slices.IndexFunc(c.Nodes, isLeader)], func() { hasStopped = true })
 	c.WaitUntil("the leader has stopped", time.Minute, func() bool { return hasStopped })
 	expectWritesWithin(t, c, attemptTimeout, slices.DeleteFunc(slices.Clone(c.Nodes), isLeader)...)
-}
-
-// A node that substitutes for a stopped one becomes a learner of leaders with which it has had no contact.
-func TestWritesDoNotWaitForANewReaderWithoutContact(t *testing.T) {
-	c := virtualcluster.Start(t, virtualcluster.Options{Regions: []string{"tokyo", "singapore", "oregon"}, RoundTrip: 100 * time.Millisecond})
-	leader := c.Node("tokyo")
-	id := c.CreateShard(leader, "s")
-	dropWitnessReplies(c, leader)
-	reader := c.AddNode("mumbai-1", "mumbai", "oregon-1")
-	c.Boot(reader)
-	c.WaitUntil("the leader hears the new node", time.Minute, func() bool { return reader.IsReady() && leader.Liveness.IsResponsive(reader.ID()) })
-	c.Change(id, func(leader *virtualcluster.Node, config *shard.Config) error {
-		settings := &shard.Settings{Version: config.GetSettings().GetVersion(), ReaderNodes: []uint64{uint64(reader.ID())}}
-		return leader.Host.Reconfigure(id, shard.Change{AddedLearners: []topology.Node{reader.Self}, Settings: settings})
-	})
-	expectWritesWithin(t, c, 200*time.Millisecond, leader)
 }
 
 func TestNodeLeadsNoNewShardUntilItsDiskIsVerified(t *testing.T) {

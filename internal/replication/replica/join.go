@@ -83,6 +83,15 @@ func (r *Replica) stepLogTail(request *Message) {
 	}
 }
 
+// skipCommittedEntries makes an append with new entries start at the commit index, because Raft ignores one that starts
+// below it. The append that answers a learner's acknowledgement of its prefetched state does.
+func (c *core) skipCommittedEntries(message *raftpb.Message) {
+	if index := message.GetIndex(); index < c.commit && c.commit-index < uint64(len(message.Entries)) {
+		skippedCount := c.commit - index
+		message.Index, message.LogTerm, message.Entries = new(c.commit), new(message.Entries[skippedCount-1].GetTerm()), message.Entries[skippedCount:]
+	}
+}
+
 // buildOwnSnapshot describes state to Raft, which refuses a snapshot without its receiver. A prefetched state precedes
 // the entry that adds this learner.
 func (c *core) buildOwnSnapshot(state *shard.State) *raftpb.Snapshot {

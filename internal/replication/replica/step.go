@@ -114,6 +114,7 @@ func (r *Replica) stepFromFollower(message *Message) {
 
 // stepAppend steps message unless one of its entries is malformed. Once in the log, that would stop every replica.
 func (r *Replica) stepAppend(message *raftpb.Message) bool {
+	r.skipCommittedEntries(message)
 	received, err := decodeEntries(r.env.received[:0], message.Entries)
 	if err != nil {
 		return false
