@@ -34,6 +34,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Witnesses that were restored too](rollback-confirmation.md) | Current |
 | [Diverged replicas after an accepted loss](term-epochs.md) | Current |
 | [Node identity, and when data may be deleted](erasure.md) | Partly superseded by [machine-failure](machine-failure.md): the reuse of orphans |
+| [Errors during a rolling restart](rolling-restart.md) | Current |
 | [A damaged manifest hid acknowledged writes](corrupt-manifest.md) | Partly superseded by [write-ahead-log](write-ahead-log.md): how a lost flush is detected |
 | [Replica checksums](replica-checksums.md) | Partly superseded by [independent-check](independent-check.md): when a check repairs |
 | [Deleting and replacing a shard everywhere](drop-and-recover.md) | Partly superseded by [catalog-recovery](catalog-recovery.md): the loss of the catalog |

@@ -69,6 +69,29 @@ Without a catalog, nodes with new ids cannot join, so salvage and recovery also 
 Each shard must be seen complete once, not all at one instant: with millions of shards some handoff is always under way. The asking node holds the cursor of each scan,
 with at most 32 pending shards, so a request stays under 300 bytes and the answering node keeps no state.
 
+The gate first needed one instant without a suspect node, in each of its rounds. With 1,000 machines some node is always pausing. It also opened once a node
+that had failed after its scan was declared lost, although that node's shards then had two voters.
+
+| Option | Verdict |
+| --- | --- |
+| Check only the shards of the restarted node | Always opens, but the next node may share a shard with a failed one, which stops that shard. |
+| Ignore every node that was scanned once | A rebuild takes an hour, and a failure during it would go unnoticed. |
+| **Ignore pauses of under 2 s, and scan again after a longer one** (chosen) | A silent node is skipped, and the other voters report its shards. That needs the silent nodes to be in one region. |
+| **Ask the node that stops next** (also chosen: `/readyz/stop`) | While a failed voter exists, some next node is unsafe, so no answer of the previous node can be both safe and useful. This check asks only the voters that share a shard with it. |
+
+## Serving kept data again
+
+After restored snapshots or unmounted volumes, serving again took `accept-loss`, `catalog recover --force`, and one `shard recover` per shard, whose names no command listed.
+
+| Option | Verdict |
+| --- | --- |
+| Recover a shard automatically once the orphans of all its voters answer | The nodes have proof that their disks are old, and the volumes that they replaced may hold acknowledged writes. |
+| Let the current members verify a returned volume, without the discarded witnesses | Loses a write. In `TestReturnedVolumeWaitsForTheTemporaryDirectories` the witnesses answer as in the harmless schedule, and an intact temporary directory has a newer value. Once the wait is ended, the shard serves the old one. |
+| **`sunkv recover`** (chosen) | One plan and one confirmation. Candidates are the names that some node holds and none leads, which needs one message per node and no catalog. Without `--force` it gives up no silent member. |
+
+On real processes, one run each: six snapshots went from 0 of 1 readable shards to a healthy cluster in 16 s, and three unmounted volumes from 92 to 100 of 100 in 11 s.
+A joining node with orphans now counts as its silent predecessor in the catalog's evidence, so snapshots need no `--force`.
+
 ## What remains
 
 An operator who ignores the gate can let repair move two voters of a shard onto temporary directories, and then discard both. With 8 s between restarts, that happened to 1 to 6 of 100 shards.

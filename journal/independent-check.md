@@ -228,3 +228,10 @@ At a8758e5, 1 of 100,100 other seeds failed, without a wrong answer: 116104158 a
 
 500 clients that read no reply kept a node under 1,536 MiB in ten runs at 8edaaa7. One run at a8758e5, beside another cluster, reached 2,556 MiB.
 So that bound does not hold in general. The cause is not known.
+
+## Two test changes, checked later
+
+| Change | Verdict |
+| --- | --- |
+| `TestFullDisk` sends deletions | As strict: it adds load and keeps every assertion. Without them it fails after 5 minutes, because the node refuses growth and stays in service, as it should. With them it passes in 16 s. |
+| Four tests of catalog recovery force it | Needed by the refusal of unreplaced silent nodes, and no assertion was removed. Three first expect that refusal, and fail without it. |

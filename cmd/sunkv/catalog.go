@@ -45,20 +45,32 @@ nodes that wait to join. It first shows the plan, and asks. Run it again if it i
 		if err := confirm("catalog"); err != nil {
 			return err
 		}
-		request := adminapi.RecoverCatalog{IsForced: *isForced}
-		for _, lost := range plan.Shards {
-			request.IDs = append(request.IDs, lost.ID)
-		}
-		ctx, stop := startProgress(command, func(context.Context) string { return "Recovering the catalog" })
-		err := client.Post(ctx, "/v1/catalog/recover", request, &plan)
-		if stop(); err != nil {
-			return fmt.Errorf("the recovery is incomplete, and running it again continues it: %w", err)
+		if err := recoverCatalog(command, client, &plan, *isForced); err != nil {
+			return err
 		}
 		return output.printResult(command, plan, func(writer io.Writer) {
-			fmt.Fprintf(writer, "Recovered %s. Other shards that have lost their quorum need sunkv shard recover.\n", english.Plural(len(plan.Shards), "catalog shard", ""))
+			fmt.Fprintf(writer, "Recovered %s. Other shards that have lost their quorum need sunkv recover.\n", english.Plural(len(plan.Shards), "catalog shard", ""))
 		})
 	})
 	return command
+}
+
+func recoverCatalog(command *cobra.Command, client *adminapi.Client, plan *adminapi.CatalogPlan, isForced bool) error {
+	request := adminapi.RecoverCatalog{IsForced: isForced}
+	for _, lost := range plan.Shards {
+		request.IDs = append(request.IDs, lost.ID)
+	}
+	ctx, stop := startProgress(command, func(context.Context) string { return "Recovering the catalog" })
+	err := client.Post(ctx, "/v1/catalog/recover", request, plan)
+	if stop(); err != nil {
+		return fmt.Errorf("the recovery is incomplete, and running it again continues it: %w", err)
+	}
+	return nil
+}
+
+func printAbsentNodes(output io.Writer, plan adminapi.CatalogPlan) {
+	fmt.Fprintf(output, "No answer from: %s\n", cmp.Or(strings.Join(plan.SilentNodes, ", "), "none"))
+	fmt.Fprintf(output, "Waiting to join: %s\n", cmp.Or(strings.Join(plan.JoiningNodes, ", "), "none"))
 }
 
 func printCatalogPlan(output io.Writer, plan adminapi.CatalogPlan) {
@@ -72,8 +84,7 @@ func printCatalogPlan(output io.Writer, plan adminapi.CatalogPlan) {
 		fmt.Fprintf(table, "%s\t%s\n", lost.Name, cmp.Or(lost.SourceNode, "none"))
 	}
 	table.Flush()
-	fmt.Fprintf(output, "No answer from: %s\n", cmp.Or(strings.Join(plan.SilentNodes, ", "), "none"))
-	fmt.Fprintf(output, "Waiting to join: %s\n", cmp.Or(strings.Join(plan.JoiningNodes, ", "), "none"))
+	printAbsentNodes(output, plan)
 	fmt.Fprint(output, `
 MAY BE LOST: shards, drops and settings that no responding node knows of. Such a shard's name reads as empty until one
 of its nodes returns. A silent node that a waiting one replaces is given up, as by sunkv node accept-loss.

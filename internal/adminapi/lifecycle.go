@@ -115,7 +115,28 @@ type Recover struct {
 	Regions []string `json:"regions"`
 }
 
-// Restored is the reply to POST /v1/restore and POST /v1/shard/recover.
+// ClusterPlan is the reply to GET /v1/recovery.
+type ClusterPlan struct {
+	// ReplacedNodes run on another data directory than one that some node waits for.
+	ReplacedNodes []string    `json:"replaced_nodes"`
+	Catalog       CatalogPlan `json:"catalog"`
+	// ShardNames lists the shards that some node holds and none leads.
+	ShardNames []string `json:"shard_names"`
+}
+
+// IsEmpty reports whether the cluster needs no recovery.
+func (p ClusterPlan) IsEmpty() bool {
+	return len(p.ReplacedNodes)+len(p.Catalog.Shards)+len(p.ShardNames) == 0
+}
+
+// RecoverIfLost is the body of POST /v1/shard/recover-if-lost.
+type RecoverIfLost struct {
+	Name string `json:"name"`
+	// IsForced also recovers a shard with a replica on a silent member.
+	IsForced bool `json:"force"`
+}
+
+// Restored is the reply to POST /v1/restore and to a recovery.
 type Restored struct {
 	Name      string `json:"name"`
 	ID        string `json:"id"`

@@ -14,6 +14,21 @@ import (
 )
 
 func TestCatalogRecoveryAfterTwoOfThreeDisksAreLost(t *testing.T) {
+	checkRecoveryOfTwoLostDisks(t, func(f *fixture) {
+		f.expectOutput("Recovered 17 catalog shards", "catalog", "recover", "--yes")
+		f.expectOutput("Recovered shard", "shard", "recover", "acme", "--yes")
+	})
+}
+
+func TestOneCommandRecoversTheCatalogAndTheShards(t *testing.T) {
+	checkRecoveryOfTwoLostDisks(t, func(f *fixture) {
+		f.expectOutput(`"acme"`, "recover", "--dry-run")
+		f.expectFailure("nothing was changed", "recover")
+		f.expectOutput("Recovered 1 shard ", "recover", "--yes")
+	})
+}
+
+func checkRecoveryOfTwoLostDisks(t *testing.T, runRecovery func(*fixture)) {
 	t.Parallel()
 	directory := t.TempDir()
 	f := startFixture(t, devcluster.Options{Directory: directory, Regions: processcluster.ThreeRegions})
@@ -43,8 +58,7 @@ func TestCatalogRecoveryAfterTwoOfThreeDisksAreLost(t *testing.T) {
 		return f.sumMetric("sunkv_catalog_leaders") == 0 && f.sumMetric("sunkv_joining_nodes") >= 2
 	})
 	f.expectOutput("node_not_admitted", "status")
-	f.expectOutput("Recovered 17 catalog shards", "catalog", "recover", "--yes")
-	f.expectOutput("Recovered shard", "shard", "recover", "acme", "--yes")
+	runRecovery(f)
 	f.client = processcluster.NewRedisClient(t, f.Nodes()[2])
 	f.expectReply("value", "GET", "{acme}key")
 	f.expectReply("<nil>", "GET", "{dropped}key")

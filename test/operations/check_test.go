@@ -64,4 +64,14 @@ func TestCheckReportsAndRepairsReplicasThatDiffer(t *testing.T) {
 	f.expectOutput("replicas_differ", "status")
 	f.expectOutput(": repaired", "shard", "check", "acme", "--keep", f.Nodes()[2].Name)
 	f.expectReply("original", "GET", "{acme}key")
+	f.expectOutput("replicas_archived", "status")
+	var copies adminapi.Copies
+	f.decodeOutput(&copies, "shard", "copies", "acme")
+	archive, path := copies.Copies[len(copies.Copies)-1], filepath.Join(directory, "archive.backup")
+	f.expectOutput("Saved 1 shard", "backup", path, "--shard", "acme", "--archive", archive.ArchiveID)
+	f.expectOutput("Deleted archive", "shard", "delete-archive", "acme", archive.ArchiveID, "--yes")
+	f.expectFailure("holds archive", "shard", "delete-archive", "acme", archive.ArchiveID, "--yes")
+	f.expectOutput("Dropped", "shard", "drop", "acme", "--yes")
+	f.expectOutput("Restored", "restore", path)
+	f.expectReply(archive.Node, "GET", "{acme}key")
 }

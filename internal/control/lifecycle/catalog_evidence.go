@@ -22,6 +22,7 @@ type Membership interface {
 	Version() uint64
 	StoredVersion() uint64
 	IsRetired(topology.NodeID) bool
+	IsReplaced(topology.NodeID) bool
 	EncodeState(baseVersion uint64) []byte
 	AdoptState(encoded []byte)
 	ReplaceClusterShard(successor *shard.Config, joining []topology.Node, isAlive func(topology.NodeID) bool) error
@@ -62,6 +63,7 @@ func (s *Service) serveCatalogQuery(message peer.Message, send func([]byte)) {
 	membership := s.config.Membership
 	membership.AdoptState(query.State)
 	reply := &CatalogReply{StoredVersion: membership.StoredVersion(), State: membership.EncodeState(query.StateVersion), StoredSequence: s.notices.stored.Sequence}
+	reply.HasOrphans = s.config.Host.OrphanCount() > 0
 	if query.RecordShardIndex != 0 && membership.Version() != 0 {
 		reply.Evidence = s.listEvidence(query.RecordShardIndex)
 	}

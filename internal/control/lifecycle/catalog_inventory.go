@@ -49,7 +49,9 @@ func (v *catalogInventory) requireEvidence() error {
 	const advice = "Such a shard would read as empty, and a write could take its name: start silent nodes on their data directories, or pass --force"
 	silentRegions := map[string]bool{}
 	for _, node := range v.silent {
-		silentRegions[node.Region] = true
+		if !v.hasSuccessorWithOrphans(node) {
+			silentRegions[node.Region] = true
+		}
 	}
 	awaitedNames := slices.DeleteFunc(listNodeNames(v.silent), func(name string) bool { return slices.Contains(listNodeNames(v.joining), name) })
 	for _, lost := range v.lostShards {
@@ -65,6 +67,13 @@ func (v *catalogInventory) requireEvidence() error {
 		}
 	}
 	return nil
+}
+
+// hasSuccessorWithOrphans reports whether a joining node runs on a disk of silent, and so knows of its shards.
+func (v *catalogInventory) hasSuccessorWithOrphans(silent topology.Node) bool {
+	return slices.ContainsFunc(v.joining, func(node topology.Node) bool {
+		return node.Name == silent.Name && v.replies[slices.Index(v.nodes, node)].HasOrphans
+	})
 }
 
 func listNodeNames(nodes []topology.Node) []string {

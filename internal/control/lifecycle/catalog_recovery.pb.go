@@ -105,8 +105,10 @@ type CatalogReply struct {
 	StoredSequence uint64          `protobuf:"varint,3,opt,name=stored_sequence,json=storedSequence,proto3" json:"stored_sequence,omitempty"`
 	Notices        []*Notice       `protobuf:"bytes,4,rep,name=notices,proto3" json:"notices,omitempty"`
 	Evidence       []*shard.Config `protobuf:"bytes,5,rep,name=evidence,proto3" json:"evidence,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The node's disk holds replicas of its former id.
+	HasOrphans    bool `protobuf:"varint,6,opt,name=has_orphans,json=hasOrphans,proto3" json:"has_orphans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CatalogReply) Reset() {
@@ -174,6 +176,13 @@ func (x *CatalogReply) GetEvidence() []*shard.Config {
 	return nil
 }
 
+func (x *CatalogReply) GetHasOrphans() bool {
+	if x != nil {
+		return x.HasOrphans
+	}
+	return false
+}
+
 var File_internal_control_lifecycle_catalog_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_control_lifecycle_catalog_recovery_proto_rawDesc = "" +
@@ -183,13 +192,15 @@ const file_internal_control_lifecycle_catalog_recovery_proto_rawDesc = "" +
 	"\rstate_version\x18\x01 \x01(\x04R\fstateVersion\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12%\n" +
 	"\x0efirst_sequence\x18\x03 \x01(\x04R\rfirstSequence\x12,\n" +
-	"\x12record_shard_index\x18\x04 \x01(\rR\x10recordShardIndex\"\xd8\x01\n" +
+	"\x12record_shard_index\x18\x04 \x01(\rR\x10recordShardIndex\"\xf9\x01\n" +
 	"\fCatalogReply\x12%\n" +
 	"\x0estored_version\x18\x01 \x01(\x04R\rstoredVersion\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12'\n" +
 	"\x0fstored_sequence\x18\x03 \x01(\x04R\x0estoredSequence\x121\n" +
 	"\anotices\x18\x04 \x03(\v2\x17.sunkv.lifecycle.NoticeR\anotices\x12/\n" +
-	"\bevidence\x18\x05 \x03(\v2\x13.sunkv.shard.ConfigR\bevidenceB\"Z sunkv/internal/control/lifecycleb\x06proto3"
+	"\bevidence\x18\x05 \x03(\v2\x13.sunkv.shard.ConfigR\bevidence\x12\x1f\n" +
+	"\vhas_orphans\x18\x06 \x01(\bR\n" +
+	"hasOrphansB\"Z sunkv/internal/control/lifecycleb\x06proto3"
 
 var (
 	file_internal_control_lifecycle_catalog_recovery_proto_rawDescOnce sync.Once

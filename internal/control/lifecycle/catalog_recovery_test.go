@@ -243,14 +243,24 @@ func TestCatalogRecoveryAfterAllDisksAreRestoredFromDifferentMoments(t *testing.
 	f.Restart(f.Nodes...)
 	f.RunFor(20 * time.Second)
 	operator := f.newOperator("tokyo")
-	plan, err := f.forceRecovery(operator)
+	clusterPlan, err := operator.PlanClusterRecovery()
+	if f.requireSuccess(err); !slices.Equal(clusterPlan.ShardNames, []string{"other", "s"}) {
+		t.Fatalf("the plan of the cluster = %+v, expected both shards", clusterPlan)
+	}
+	plan, err := recoverCatalog(operator)
 	if f.requireSuccess(err); len(plan.JoiningNodes) < 2 {
 		t.Fatalf("plan = %+v, expected several nodes with a new id", plan)
 	}
-	for _, name := range []string{"s", "other"} {
-		_, err = recoverShard(operator, name)
+	for _, name := range clusterPlan.ShardNames {
+		_, err = operator.RecoverIfLost(adminapi.RecoverIfLost{Name: name})
 		f.requireSuccess(err)
 		f.expectReply("mumbai", formatBulk("seed"), "GET", "{"+name+"}seed")
+	}
+	// The newest snapshots of the shards' voters are those of oregon and virginia.
+	f.expectReply("mumbai", formatBulk("6"), "GET", "{s}count")
+	f.expectReply("mumbai", formatBulk("5"), "GET", "{other}count")
+	if clusterPlan, err = operator.PlanClusterRecovery(); err != nil || !clusterPlan.IsEmpty() {
+		t.Fatalf("the plan of the cluster = %+v with the error %v, expected an empty one", clusterPlan, err)
 	}
 }
 

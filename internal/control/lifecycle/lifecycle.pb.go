@@ -616,10 +616,15 @@ func (x *ReplicaInfo) GetArchiveId() uint64 {
 
 // ShardList lists the shards of which a node holds data.
 type ShardList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Names         [][]byte               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Names [][]byte               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// The shards that it leads in PHASE_SERVING, and those of which it holds a fenced replica.
+	LedNames    [][]byte `protobuf:"bytes,2,rep,name=led_names,json=ledNames,proto3" json:"led_names,omitempty"`
+	FencedNames [][]byte `protobuf:"bytes,3,rep,name=fenced_names,json=fencedNames,proto3" json:"fenced_names,omitempty"`
+	// The nodes for whose former data directory it waits.
+	AwaitedNodeNames []string `protobuf:"bytes,4,rep,name=awaited_node_names,json=awaitedNodeNames,proto3" json:"awaited_node_names,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ShardList) Reset() {
@@ -655,6 +660,27 @@ func (*ShardList) Descriptor() ([]byte, []int) {
 func (x *ShardList) GetNames() [][]byte {
 	if x != nil {
 		return x.Names
+	}
+	return nil
+}
+
+func (x *ShardList) GetLedNames() [][]byte {
+	if x != nil {
+		return x.LedNames
+	}
+	return nil
+}
+
+func (x *ShardList) GetFencedNames() [][]byte {
+	if x != nil {
+		return x.FencedNames
+	}
+	return nil
+}
+
+func (x *ShardList) GetAwaitedNodeNames() []string {
+	if x != nil {
+		return x.AwaitedNodeNames
 	}
 	return nil
 }
@@ -958,9 +984,12 @@ const file_internal_control_lifecycle_lifecycle_proto_rawDesc = "" +
 	" \x01(\bR\bisOrphan\x128\n" +
 	"\barchives\x18\v \x03(\v2\x1c.sunkv.lifecycle.ReplicaInfoR\barchives\x12\x1d\n" +
 	"\n" +
-	"archive_id\x18\f \x01(\x06R\tarchiveId\"!\n" +
+	"archive_id\x18\f \x01(\x06R\tarchiveId\"\x8f\x01\n" +
 	"\tShardList\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\fR\x05names\"\xe9\x01\n" +
+	"\x05names\x18\x01 \x03(\fR\x05names\x12\x1b\n" +
+	"\tled_names\x18\x02 \x03(\fR\bledNames\x12!\n" +
+	"\ffenced_names\x18\x03 \x03(\fR\vfencedNames\x12,\n" +
+	"\x12awaited_node_names\x18\x04 \x03(\tR\x10awaitedNodeNames\"\xe9\x01\n" +
 	"\x04Pull\x12\x1b\n" +
 	"\texport_id\x18\x01 \x01(\x06R\bexportId\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\x06R\ashardId\x12\x1b\n" +

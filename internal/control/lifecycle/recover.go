@@ -12,6 +12,8 @@ import (
 	"sunkv/internal/topology"
 )
 
+var errHasQuorum = fmt.Errorf("%w: a quorum", ErrConflict)
+
 // hasQuorum reports whether the shard with this first configuration serves, or could elect a leader.
 func (v inventory) hasQuorum(first *shard.Config) bool {
 	newest := first
@@ -100,7 +102,7 @@ func (o *Operator) findUnfinishedRecovery(first *shard.Config) (shard.ID, error)
 			return shard.ID(predecessorID), err
 		}
 	}
-	return 0, newError(ErrConflict, "a quorum of shard %q answers, so it needs no recovery: repair rebuilds its other replica", first.Name)
+	return 0, fmt.Errorf("%w of shard %q answers, so it needs no recovery: repair rebuilds its other replica", errHasQuorum, first.Name)
 }
 
 func explainCatalogFailure(err error) error {
@@ -133,7 +135,11 @@ func (o *Operator) Recover(request adminapi.Recover) (adminapi.Restored, error) 
 		return adminapi.Restored{}, newError(ErrConflict, "the plan for shard %q is now id %s from node %s, and not id %.32q from node %.200q: confirm it again",
 			request.Name, plan.lostID.FormatHex(), plan.source.node.Name, request.ID, request.SourceNode)
 	}
-	regions, err := o.chooseRecoveryRegions(plan, request.Regions)
+	return o.runRecovery(plan, request.Regions)
+}
+
+func (o *Operator) runRecovery(plan recovery, requestedRegions []string) (adminapi.Restored, error) {
+	regions, err := o.chooseRecoveryRegions(plan, requestedRegions)
 	if err != nil {
 		return adminapi.Restored{}, err
 	}
@@ -145,7 +151,7 @@ func (o *Operator) Recover(request adminapi.Recover) (adminapi.Restored, error) 
 		return adminapi.Restored{}, err
 	}
 	defer download.Close()
-	return o.loadShard(download, catalog.Creation{Name: request.Name, Settings: &shard.Settings{AllowedRegions: regions, PredecessorId: uint64(plan.lostID)}})
+	return o.loadShard(download, catalog.Creation{Name: string(plan.first.Name), Settings: &shard.Settings{AllowedRegions: regions, PredecessorId: uint64(plan.lostID)}})
 }
 
 // chooseRecoveryRegions returns the allowed regions of the new shard, of which enough must answer for a quorum.

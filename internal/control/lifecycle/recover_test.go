@@ -163,3 +163,20 @@ func TestWithoutTheCatalogOnlySalvageWorks(t *testing.T) {
 	f.requireSuccess(err)
 	f.expectReply("tokyo", formatBulk("seed"), "GET", "{s}seed")
 }
+
+func TestRecoverIfLostGivesUpSilentVotersOnlyIfForced(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.createOutlyingShard("s")
+	operator := f.newOperator("tokyo")
+	for _, name := range []string{"s", "missing"} {
+		if result, err := operator.RecoverIfLost(adminapi.RecoverIfLost{Name: name, IsForced: true}); err != nil || !result.WasComplete {
+			t.Fatalf("the result for shard %q = %+v with the error %v, expected no change", name, result, err)
+		}
+	}
+	f.crashOutlyingVoters()
+	_, err := operator.RecoverIfLost(adminapi.RecoverIfLost{Name: "s"})
+	f.requireError(err, lifecycle.ErrConflict, "frankfurt-1, mumbai-1 may hold newer data")
+	_, err = operator.RecoverIfLost(adminapi.RecoverIfLost{Name: "s", IsForced: true})
+	f.requireSuccess(err)
+	f.expectReply("tokyo", formatBulk("seed"), "GET", "{s}seed")
+}

@@ -6,15 +6,24 @@ import (
 	"slices"
 
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 
 // serveShardList replies with the names of this node's replicas, orphans, copies and archives. 100,000 of them fit in one message.
 func (s *Service) serveShardList(_ peer.Message, reply func([]byte)) {
-	list := &ShardList{}
+	list := &ShardList{AwaitedNodeNames: s.listAwaitedNodeNames()}
 	for _, id := range s.config.Host.ListShards() {
 		status, _ := s.config.Host.Status(id)
 		list.Names = append(list.Names, status.Config.Name)
+		if status.IsLeader && status.HasLease && status.Config.Phase() == shard.Phase_PHASE_SERVING {
+			list.LedNames = append(list.LedNames, status.Config.Name)
+		}
+	}
+	for _, config := range s.config.Host.ListConfigs() {
+		if replica, _ := s.config.Host.Inspect(config.ShardID()); replica.IsFenced && replica.OrphanOf == 0 {
+			list.FencedNames = append(list.FencedNames, config.Name)
+		}
 	}
 	for _, config := range s.listOrphanConfigs() {
 		list.Names = append(list.Names, config.Name)
@@ -36,23 +45,32 @@ func (s *Service) isSilent(node topology.NodeID) bool {
 
 // ListHeldNames returns the sorted names of the shards of which some node that answers holds data. It needs no catalog.
 func (o *Operator) ListHeldNames() ([]string, error) {
-	s, names := o.service, make(map[string]bool)
+	names := make(map[string]bool)
+	err := o.visitShardLists(func(list *ShardList) {
+		for _, name := range list.Names {
+			names[string(name)] = true
+		}
+	})
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(names)), topology.IsSystemShard), err
+}
+
+func (o *Operator) visitShardLists(visit func(*ShardList)) error {
+	s := o.service
 	// A node that is not a member knows no other node's health, so a query finds the nodes that answer.
 	sources, err := o.collectSources(&Query{})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for _, answer := range sources.replicaInfos {
 		node := answer.node
 		list, err := await(o, func(done func(*ShardList, error)) {
 			s.shardLists.Call(node.ID, peer.ClassBulk, nil, pullTimeout, decodeReply(done))
 		})
-		if err != nil && !s.isSilent(node.ID) {
-			return nil, fmt.Errorf("list the shards of node %s: %w", node.Name, err)
-		}
-		for _, name := range list.GetNames() {
-			names[string(name)] = true
+		if err == nil {
+			visit(list)
+		} else if !s.isSilent(node.ID) {
+			return fmt.Errorf("list the shards of node %s: %w", node.Name, err)
 		}
 	}
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(names)), topology.IsSystemShard), nil
+	return nil
 }

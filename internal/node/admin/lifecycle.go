@@ -59,6 +59,10 @@ func AddLifecycleEndpoints(server *Server, service *lifecycle.Service) {
 	e.handleOperation("POST /v1/shard/drop", decodeBody((*lifecycle.Operator).Drop))
 	e.handleOperation("POST /v1/shard/delete-archive", decodeBody((*lifecycle.Operator).DeleteArchive))
 	e.handleOperation("POST /v1/shard/recover", e.limitTransfers(decodeBody((*lifecycle.Operator).Recover)))
+	e.handleOperation("POST /v1/shard/recover-if-lost", e.limitTransfers(decodeBody((*lifecycle.Operator).RecoverIfLost)))
+	e.handleOperation("GET /v1/recovery", func(operator *lifecycle.Operator, _ *http.Request) (any, error) {
+		return operator.PlanClusterRecovery()
+	})
 	e.handleOperation("GET /v1/catalog/recovery", func(operator *lifecycle.Operator, _ *http.Request) (any, error) {
 		return operator.PlanCatalogRecovery()
 	})

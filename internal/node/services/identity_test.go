@@ -2,6 +2,7 @@ package services_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -100,7 +101,8 @@ func TestShardsServeWhenUnmountedVolumesReturn(t *testing.T) {
 			}
 			c.SetFilter(nil)
 			c.expectAllShardsServe()
-			// The witnesses of the last node were the temporary directories, which only an operator can give up.
+			// The witnesses of the last node were the temporary directories, which only an operator can give up:
+			// see TestReturnedVolumeWaitsForTheTemporaryDirectories.
 			a, b := fmt.Sprint("a", position), fmt.Sprint("b", position)
 			if wait := c.Node(fmt.Sprint("c", position)).Stats(false).DiskCheckWait; wait != "" {
 				if err := c.acceptLoss(c.Nodes[0], a, b); err != nil || !strings.Contains(wait, "a former data directory of "+a) {
@@ -112,6 +114,41 @@ func TestShardsServeWhenUnmountedVolumesReturn(t *testing.T) {
 			c.waitForRestartGate(c.Nodes[0])
 		})
 	}
+}
+
+// The last volume gets the same answers from its witnesses as in TestShardsServeWhenUnmountedVolumesReturn, but is an
+// old copy. Had it resumed without the temporary directories, it would have served the old value with the volume of b.
+func TestReturnedVolumeWaitsForTheTemporaryDirectories(t *testing.T) {
+	c := startPopulatedCluster(t)
+	voters := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *virtualcluster.Node) bool { return c.findConfig("s0").FindNode(node.ID()) == nil })
+	volumes, last := []*memstore.Engine{voters[0].Engine, voters[1].Engine, nil}, voters[2]
+	for _, node := range voters[:2] {
+		c.stopCleanly(node)
+		c.restartOn(node, memstore.New())
+		c.RunFor(20 * time.Second)
+		c.blockCopying()
+	}
+	c.stopCleanly(last)
+	volumes[2] = last.Engine.Clone()
+	c.Boot(last)
+	c.partition(voters...)
+	c.executeWithin(15*time.Second, last, "s0", "new")
+	c.CutPower(voters...)
+	c.UnblockAll()
+	for index, node := range voters {
+		c.restartOn(node, volumes[index])
+	}
+	c.RunFor(time.Minute)
+	if value, err := c.execute(voters[1], "s0", ""); err == nil {
+		t.Fatalf("the shard served %q, expected a refusal", value)
+	}
+	if wait := last.Stats(false).DiskCheckWait; !strings.Contains(wait, "a former data directory of "+voters[0].Self.Name) || !strings.Contains(wait, "sunkv recover") {
+		t.Fatalf("the last node reports %q, expected a wait for the temporary directories", wait)
+	}
+	if err := c.acceptLoss(last, voters[0].Self.Name, voters[1].Self.Name); err != nil {
+		t.Fatal(err)
+	}
+	c.expectValue(15*time.Second, voters[1], "s0", "s0")
 }
 
 func TestReplacedNodeCompletesAQuorumWhileItsSuccessorRuns(t *testing.T) {

@@ -331,6 +331,9 @@ func (s *Services) Stats(includeMoves bool) adminapi.Stats {
 	failoverCount, lastFailoverAge := s.Host.CountFailovers()
 	stats.FailoverCount, stats.LastFailoverAgeMs = failoverCount, lastFailoverAge.Milliseconds()
 	stats.DiskCheckWait = s.Detector.DescribeWait(nil)
+	if slices.ContainsFunc(s.Detector.FindWait(nil).SilentNodes, s.Membership.IsReplaced) {
+		stats.DiskCheckWait += "; `sunkv recover` gives up former data directories, and also recovers their shards"
+	}
 	stats.Catalog = s.Catalog.DescribeVoters(s.Host)
 	stats.MissingShardCount, stats.MissingShardName = s.Catalog.CountMissingShards()
 	stats.Checksums, stats.Archives = s.Checksum.Stats(), s.describeArchives()

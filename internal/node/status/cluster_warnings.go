@@ -49,7 +49,7 @@ func (t *clusterTotals) findWarnings() (warnings []adminapi.Warning) {
 	if failedCount > 0 {
 		warnings = append(warnings, adminapi.Warning{Code: "catalog_no_quorum", Message: fmt.Sprintf(
 			"%d of the catalog's %d shards have no quorum, which stops creations and repairs: bring back their nodes, "+
-				"or if those are permanently lost, run sunkv catalog recover", failedCount, len(t.CatalogVoterCounts))})
+				"or if their data directories are lost, run sunkv recover (or only sunkv catalog recover)", failedCount, len(t.CatalogVoterCounts))})
 	}
 	for _, node := range t.JoiningNodes {
 		subject := fmt.Sprintf("node %s at %q ", node.Name, node.PeerAddress)

@@ -54,7 +54,8 @@ var nodeChecks = []nodeCheck{
 		return formatIf(r.NotReadyReason != "" && r.Stats.DiskCheckWait == "", "is not ready: %s", r.NotReadyReason)
 	}},
 	{"shards_leaderless", func(r *adminapi.NodeReport) string {
-		return formatIf(r.Stats.OverdueLeaderCount > 0 && isServing(r), "knows no leader for %d of its shards", r.Stats.OverdueLeaderCount)
+		return formatIf(r.Stats.OverdueLeaderCount > 0 && isServing(r), "knows no leader for %d of its shards: bring back their voters, or see sunkv recover",
+			r.Stats.OverdueLeaderCount)
 	}},
 	{"requests_timing_out", func(r *adminapi.NodeReport) string {
 		return formatIf(r.Timeouts.RequestCount > 0, "has just had %d requests time out, the last for shard %q: %s", r.Timeouts.RequestCount, r.Timeouts.Shard, r.Timeouts.Cause)
@@ -65,7 +66,7 @@ var nodeChecks = []nodeCheck{
 			formatShardCount(r.Stats.DegradedCount))
 	}},
 	{"shards_missing", func(r *adminapi.NodeReport) string {
-		return formatIf(r.Stats.MissingShardCount > 0, "has catalog records of at least %s whose voters are all lost, such as %q: see sunkv shard copies",
+		return formatIf(r.Stats.MissingShardCount > 0, "has catalog records of at least %s whose voters are all lost, such as %q: see sunkv shard copies, and sunkv recover",
 			formatShardCount(r.Stats.MissingShardCount), r.Stats.MissingShardName)
 	}},
 	{"shards_unreachable", func(r *adminapi.NodeReport) string {
@@ -123,7 +124,8 @@ var nodeChecks = []nodeCheck{
 }
 
 func describeOrphans(count int) string {
-	return formatIf(count > 0, "holds %s of its former node id, whose data no quorum is known to have: keep its data directory", english.Plural(count, "replica", ""))
+	return formatIf(count > 0, "holds %s of its former node id, whose data no quorum is known to have: keep its data directory, and if that lasts, see sunkv recover",
+		english.Plural(count, "replica", ""))
 }
 
 func describeDisk(disk adminapi.Resources) string {

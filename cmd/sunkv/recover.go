@@ -1,0 +1,126 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/dustin/go-humanize/english"
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"sunkv/internal/adminapi"
+)
+
+func init() { commandConstructors = append(commandConstructors, newRecoverCommand) }
+
+// maxPrintedNameCount bounds the shards that the text of a plan names.
+const maxPrintedNameCount = 20
+
+type recoverySummary struct {
+	RecoveredCount int `json:"recovered_count"`
+	// FailedShards holds the reason for each shard that is not recovered.
+	FailedShards map[string]string `json:"failed_shards"`
+}
+
+func newRecoverCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "recover",
+		Short: "Serve all remaining data again, after data directories were restored, swapped or lost",
+		Long: `Give up the former data directories that nodes wait for, as sunkv node accept-loss does. Then recover the catalog and
+every shard without a quorum from the newest copy, as sunkv catalog recover and sunkv shard recover do.
+It first shows the plan, and asks. Run it again if it is interrupted.`,
+		Example: "  sunkv recover --dry-run\n  sunkv recover",
+		Args:    cobra.NoArgs,
+	}
+	admin, output, confirm, newGroup := addAdminFlags(command), addOutputFlags(command), addConfirmation(command), addParallelFlag(command)
+	isDryRun := command.Flags().Bool("dry-run", false, "only show the plan")
+	isForced := command.Flags().Bool("force", false, "also continue without silent nodes that no running one replaces; they must be stopped")
+	command.RunE = admin.runWithClient(func(command *cobra.Command, client *adminapi.Client, _ []string) error {
+		var plan adminapi.ClusterPlan
+		group, _, err := newGroup(command.Context())
+		if err := cmp.Or(err, client.Get(command.Context(), "/v1/recovery", &plan)); err != nil {
+			return err
+		}
+		if *isDryRun || plan.IsEmpty() {
+			return output.printResult(command, plan, func(writer io.Writer) { printClusterPlan(writer, plan) })
+		}
+		printClusterPlan(command.ErrOrStderr(), plan)
+		if err := confirm("recover"); err != nil {
+			return err
+		}
+		if len(plan.ReplacedNodes) > 0 {
+			err = client.Post(command.Context(), "/v1/node/accept-loss", adminapi.AcceptLoss{Names: plan.ReplacedNodes}, nil)
+		}
+		if len(plan.Catalog.Shards) > 0 && err == nil {
+			err = recoverCatalog(command, client, &plan.Catalog, *isForced)
+		}
+		if err != nil {
+			return err
+		}
+		summary := recoverShards(command, client, group, plan.ShardNames, *isForced)
+		if err = output.printResult(command, summary, summary.print); len(summary.FailedShards) > 0 {
+			err = fmt.Errorf("%s not recovered", english.Plural(len(summary.FailedShards), "shard is", "shards are"))
+		}
+		return cmp.Or(command.Context().Err(), err)
+	})
+	return command
+}
+
+func recoverShards(command *cobra.Command, client *adminapi.Client, group *errgroup.Group, names []string, isForced bool) recoverySummary {
+	var counter transferCounter
+	var mutex sync.Mutex
+	summary := recoverySummary{FailedShards: map[string]string{}}
+	ctx, stop := startProgress(command, counter.describe("Recovering", len(names)))
+	defer stop()
+	for index := 0; index < len(names) && ctx.Err() == nil; index++ {
+		group.Go(func() error {
+			result, err := recoverIfLost(ctx, client, adminapi.RecoverIfLost{Name: names[index], IsForced: isForced})
+			counter.shardCount.Add(1)
+			counter.byteCount.Add(result.SizeBytes)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil {
+				summary.FailedShards[names[index]] = err.Error()
+			} else if !result.WasComplete {
+				summary.RecoveredCount++
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // The summary holds the errors.
+	return summary
+}
+
+func recoverIfLost(ctx context.Context, client *adminapi.Client, request adminapi.RecoverIfLost) (result adminapi.Restored, err error) {
+	err = retryTemporary(ctx, func() error { return client.Post(ctx, "/v1/shard/recover-if-lost", request, &result) })
+	return result, err
+}
+
+func (s recoverySummary) print(output io.Writer) {
+	for _, name := range slices.Sorted(maps.Keys(s.FailedShards)) {
+		fmt.Fprintf(output, "Not recovered %q: %s\n", name, s.FailedShards[name])
+	}
+	fmt.Fprintf(output, "Recovered %s without a quorum. Follow sunkv status.\n", english.Plural(s.RecoveredCount, "shard", ""))
+}
+
+func printClusterPlan(output io.Writer, plan adminapi.ClusterPlan) {
+	if plan.IsEmpty() {
+		fmt.Fprintln(output, "Every shard that a responding node holds has a leader, so the cluster needs no recovery.")
+		return
+	}
+	fmt.Fprintf(output, "Former data directories to give up: %s\n", cmp.Or(strings.Join(plan.ReplacedNodes, ", "), "none"))
+	fmt.Fprintf(output, "Catalog shards to rebuild: %d\n", len(plan.Catalog.Shards))
+	fmt.Fprintf(output, "Shards without a leader, to recover if they have no quorum: %d %q\n", len(plan.ShardNames), plan.ShardNames[:min(len(plan.ShardNames), maxPrintedNameCount)])
+	printAbsentNodes(output, plan.Catalog)
+	fmt.Fprint(output, `
+MAY BE LOST: every write, shard and drop that only absent data directories have, even if it was acknowledged. If you
+still have such a directory, start its node on it instead. A recovered shard's other copies and archives are deleted.
+The nodes that do not answer must be stopped: behind a partition they would keep accepting writes.
+`)
+}

@@ -1,0 +1,74 @@
+package lifecycle
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+// PlanClusterRecovery returns what keeps data out of service after data directories were replaced. It changes nothing,
+// and needs no catalog.
+func (o *Operator) PlanClusterRecovery() (plan adminapi.ClusterPlan, err error) {
+	if plan.Catalog, err = o.PlanCatalogRecovery(); err != nil {
+		return plan, err
+	}
+	isServing, awaitedNames := make(map[string]bool), make(map[string]bool)
+	err = o.visitShardLists(func(list *ShardList) {
+		for _, name := range slices.Concat(list.Names, list.FencedNames) {
+			if !isServing[string(name)] {
+				isServing[string(name)] = topology.IsSystemShard(string(name))
+			}
+		}
+		for _, name := range list.LedNames {
+			isServing[string(name)] = true
+		}
+		for _, name := range list.AwaitedNodeNames {
+			awaitedNames[name] = true
+		}
+	})
+	maps.DeleteFunc(isServing, func(_ string, isServing bool) bool { return isServing })
+	plan.ShardNames = append([]string{}, slices.Sorted(maps.Keys(isServing))...)
+	plan.ReplacedNodes = append([]string{}, slices.Sorted(maps.Keys(awaitedNames))...)
+	return plan, err
+}
+
+// listAwaitedNodeNames returns the nodes for whose former data directory this one waits.
+func (s *Service) listAwaitedNodeNames() (names []string) {
+	for _, id := range s.config.Detector.FindWait(nil).SilentNodes {
+		if node, _ := s.config.Topology.Node(id); s.config.Membership.IsReplaced(id) && slices.ContainsFunc(s.config.Topology.Nodes(), func(successor topology.Node) bool {
+			return successor.Name == node.Name && !s.isSilent(successor.ID)
+		}) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+// RecoverIfLost is Recover from the newest copy, for a shard that has no quorum. Any other yields WasComplete.
+// Unless it is forced, it gives up no silent member that has a replica, and starts from no archive.
+func (o *Operator) RecoverIfLost(request adminapi.RecoverIfLost) (adminapi.Restored, error) {
+	plan, err := o.planRecovery(request.Name, "")
+	switch silentNames := plan.listSilentMembers(); {
+	case errors.Is(err, errHasQuorum), errors.Is(err, ErrNotFound), errors.Is(err, shard.ErrReserved):
+		return adminapi.Restored{Name: request.Name, WasComplete: true}, nil
+	case err != nil:
+		return adminapi.Restored{}, err
+	case request.IsForced:
+	case len(silentNames) > 0:
+		return adminapi.Restored{}, newError(ErrConflict, "the silent nodes %s may hold newer data: start them, or pass --force if they are stopped permanently", strings.Join(silentNames, ", "))
+	case plan.source.ArchiveId != 0:
+		return adminapi.Restored{}, newError(ErrConflict, "only an archive is left, which may be damaged: pass --force to use it")
+	}
+	return o.runRecovery(plan, nil)
+}
+
+// listSilentMembers returns the silent nodes in the configuration of the source. A copy has none, and yields all of them.
+func (r recovery) listSilentMembers() []string {
+	config := r.source.GetConfig()
+	return listNodeNames(slices.DeleteFunc(slices.Clone(r.inventory.silentNodes), func(node topology.Node) bool { return config != nil && config.FindNode(node.ID) == nil }))
+}
