@@ -167,3 +167,23 @@ func TestRetainedCopyIsNotEvictedWhileItsShardHasNoQuorum(t *testing.T) {
 		})
 	}
 }
+
+func TestRepairStartsFromAnOrphan(t *testing.T) {
+	const shardBytes = 2e6
+	f := newFixture(t, virtualcluster.Options{Regions: catalogRegions, EnablePlanner: true})
+	id, follower := f.CreateShard(f.Node("tokyo"), "s"), f.Node("oregon")
+	f.fillShard("tokyo", "s", shardBytes)
+	f.RunFor(5 * time.Second)
+	disk := follower.Engine.Clone()
+	f.MustRun(f.Node("tokyo"), "SET", "{s}key", lastValue)
+	f.RunFor(2 * time.Second)
+	f.restartOnOldDisk(follower, disk)
+	f.WaitUntil("the new id votes", waitTimeout, func() bool {
+		status, _ := follower.Host.Status(id)
+		return status.Config.FindNode(follower.ID()).IsVoter()
+	})
+	stagedBytes := follower.Staging.Stats().StagedBytes
+	if t.Logf("the repair copied %d bytes", stagedBytes); stagedBytes > shardBytes/100 {
+		t.Errorf("expected at most 1%% of the shard's %v bytes", shardBytes)
+	}
+}
