@@ -49,7 +49,10 @@ func (m *Monitor) sendRound(state *peerState, now mono.Time) {
 	m.sendHeldResponse(state, now)
 	state.invitedAt = 0
 	switch {
-	case !state.isNeeded(now) || m.skipsRound(state, now):
+	case !state.isNeeded(now):
+		// A peer that gets no heartbeat is not silent. It counts as new if it is needed again.
+		state.lastResponse, state.firstContact = 0, now
+	case m.skipsRound(state, now):
 	case now >= m.idleAt && state.isResponsive && m.config.Self.ID < state.id:
 		state.invitedAt = m.sendHeartbeat(state, Role_ROLE_INVITATION)
 	default:

@@ -160,3 +160,17 @@ func TestPairingDoesNotDelayDetectionOfCrash(t *testing.T) {
 		}
 	}
 }
+
+func TestUnwatchedPeerIsNotSilent(t *testing.T) {
+	for _, roundTrip := range testRoundTrips {
+		for delay := time.Duration(0); delay < 3*time.Second; delay += 100 * time.Millisecond {
+			p := startPair(1, roundTrip, true)
+			p.monitors[0].Unwatch(2)
+			p.monitors[1].Unwatch(1)
+			p.world.After(unwatchedLifetime+delay, func() { p.monitors[0].Watch(2) })
+			if p.world.RunUntil(2*unwatchedLifetime, func() bool { return p.monitors[0].SilentFor(2) > 0 || p.monitors[1].SilentFor(1) > 0 }) {
+				t.Fatalf("a running peer counts as silent, with a round trip of %v and a new Watch %v after the last heartbeat", roundTrip, delay)
+			}
+		}
+	}
+}
