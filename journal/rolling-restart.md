@@ -4,7 +4,7 @@
 an election and a commit. That takes up to 1.45 s of the 1.8 s deadline without any fault, so one lost message fails it.
 
 The existing test sent a write every 50 ms, which kept every route fresh. A sweep in virtual time, which is not committed, reproduced it: twelve nodes, each restarted once per seed, and every 200 ms
-up to four readers and writers that race to a new shard. Four causes were found, each by tracing one late request.
+up to four readers and writers that race to a new shard. Five causes were found, each by tracing one late request.
 
 | Cause | Change | Effect |
 | --- | --- | --- |
@@ -12,8 +12,9 @@ up to four readers and writers that race to a new shard. Four causes were found,
 | A substitute gets its read grant before contact with it is open, so the entries are dropped and writes wait for it. | No early grant without contact. | With the first change, seeds 101-160: 26 of 101,348 late, then 3 of 103,526. |
 | A node that restarts answers heartbeats before its disk is verified, and is chosen as a first leader. | It tells its region until then. | Those 3 were of this kind. Its test: 2.41 s, then 0.81 s. |
 | A new reader acknowledges its prefetched state, and then the next entry. A write between the two travels in an append from below its commit index, which Raft drops whole. | The follower skips the committed entries. | A write and a read of an idle shard from a new region, seeds 1-8: at most 1.90 s, then 1.31 s. |
+| Heartbeats end 30 s after two nodes last needed each other, as after a substitution. Each then took the other for silent until its leases expired, and routed around it. | A peer without heartbeats is not silent. | 4 of 160,550 late (seeds 201-260, 301-332), then 0 of 159,523 (401-460, 501-532). The slowest took 1.70 s. |
 
-The last cause needs no restart. I looked for it after a real run with the first two changes had failed one read of 92,191, and first suspected a contact that was closed on the receiving side. That was wrong.
+The fourth cause needs no restart. I looked for it after a real run with the first two changes had failed one read of 92,191, and first suspected a contact that was closed on the receiving side. The traces showed this cause instead. That read's own logs were not kept.
 
 | Other option | Verdict |
 | --- | --- |
