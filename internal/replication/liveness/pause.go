@@ -19,6 +19,11 @@ func (m *Monitor) observePause(now mono.Time) {
 	}
 	m.resumedAt = now
 	m.recordOutage(pause, now)
+	for _, pendingSince := range []*mono.Time{&m.logPendingSince, &m.detectorPendingSince} {
+		if *pendingSince != 0 {
+			*pendingSince = min(pendingSince.Add(pause), now)
+		}
+	}
 	// The apply worker was paused too. If it has reported progress meanwhile, that value stays.
 	if progressAt := m.applyProgressAt.Load(); progressAt != 0 {
 		m.applyProgressAt.CompareAndSwap(progressAt, min(progressAt+int64(pause), int64(now)))
