@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"sunkv/internal/platform/peer"
 	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/testing/virtualtime"
 	"sunkv/internal/topology"
 )
 
@@ -26,4 +28,21 @@ func TestLostNodeRestartsWithoutTheCatalog(t *testing.T) {
 	}
 	c.Boot(lost)
 	c.WaitUntil("the node is ready", 5*time.Second, lost.IsReady)
+}
+
+func TestNodeThatIsDeclaredLostWhileItStartsBecomesReady(t *testing.T) {
+	t.Parallel()
+	c := virtualcluster.Start(t, virtualcluster.Options{NodesPerRegion: 2, Settings: `{"repair_after_seconds": 5}`})
+	lost := c.Node("virginia-2")
+	c.CutPower(lost)
+	c.RunFor(4 * time.Second)
+	// Its neighbors still take it for silent, so they answer its first exchanges without reports.
+	c.SetFilter(func(packet *virtualtime.Packet) bool {
+		return packet.From != lost.ID() || packet.Kind != peer.KindBaseLiveness+1
+	})
+	c.Boot(lost)
+	c.WaitUntil("the node is lost", time.Minute, func() bool { return c.Node("virginia-1").Topology.Health(lost.ID()) == topology.Lost })
+	c.RunFor(time.Second)
+	c.SetFilter(nil)
+	c.WaitUntil("the node is ready", 2*time.Second, lost.IsReady)
 }

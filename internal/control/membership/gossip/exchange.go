@@ -105,7 +105,8 @@ func (s *Service) spreadGossip() {
 }
 
 func (s *Service) selectIdleInterval() time.Duration {
-	if !s.self.IsWorking() {
+	// A node that has just started may have been declared lost before its neighbors sent their reports.
+	if !s.self.IsWorking() || !s.view.Load().HasRoundTrips {
 		return lostGossipInterval
 	}
 	return idleGossipInterval
