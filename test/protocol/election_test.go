@@ -20,3 +20,19 @@ func TestTermOfRefusedPreVoteDoesNotDelayElection(t *testing.T) {
 	f.removeFilters(messagesOfC)
 	f.WaitUntil("b leads", liveness.NodeLeaseDuration+300*time.Millisecond, func() bool { return f.readStatus(f.b).IsLeader })
 }
+
+func TestHandoffSurvivesAPauseOfAllVoters(t *testing.T) {
+	f := startFixture(t, longLinks)
+	term := f.readStatus(f.a).Term
+	f.mustStart(f.a.Host.TransferLeader(f.id, f.b.ID()))
+	f.WaitUntil("b campaigns", recoveryTimeout, func() bool { return f.readStatus(f.b).Term > term })
+	for _, n := range f.Nodes {
+		n.Pause()
+	}
+	f.RunFor(2 * liveness.NodeLeaseDuration)
+	for _, n := range f.Nodes {
+		n.Resume()
+	}
+	f.waitForLeader(f.b)
+	f.require(f.readStatus(f.b).Term == term+1, "needless work: the handoff took %d terms", f.readStatus(f.b).Term-term)
+}

@@ -56,12 +56,6 @@ func (s *leases) IsResendDue(node topology.NodeID, lastSent mono.Time) bool {
 	return true
 }
 
-// skipPause returns when the timeout for the answer to a message of sentAt begins. After a pause of this node, all
-// outstanding answers would otherwise be late.
-func (c *core) skipPause(sentAt mono.Time) mono.Time {
-	return max(sentAt, c.env.Liveness.FindPauseEnd(c.env.Now))
-}
-
 func (s *leases) IsRevokeOverdue(node topology.NodeID, firstSent mono.Time) bool {
 	return s.pollDeadline(s.skipPause(firstSent).Add(queuedRevokeTimeout+s.env.Liveness.BaseRoundTrip(node))) || s.IsProbeOverdue(node, firstSent)
 }

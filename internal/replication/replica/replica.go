@@ -151,6 +151,7 @@ func (r *Replica) Process() *Output {
 			r.leadership.process()
 		}
 		if r.leadership == nil {
+			r.election.extendAfterPause()
 			r.processElection()
 		}
 		r.leases.process()
