@@ -124,6 +124,9 @@ func (s *Service) startFullCopy(t *transfer) {
 func (s *Service) hasUntriedSource(t *transfer) bool {
 	return slices.ContainsFunc(t.findConfig().Members, func(member *shard.Member) bool {
 		failure := t.failures.find(member.Node())
+		if failure != nil && failure.backoff > minBackoff && t.catchUp != nil {
+			return false // A shard's quorum may be waiting, and this source has failed twice.
+		}
 		return s.isReachable(member) && s.isTrustedSource(t, member) && (failure == nil || !failure.lacksTombstones && !failure.isBehind)
 	})
 }

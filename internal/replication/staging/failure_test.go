@@ -27,3 +27,14 @@ func TestSourceThatFallsSilentDoesNotDelayAFullCopy(t *testing.T) {
 	members[2].startCatchUp(s, s.lastIndex())
 	c.waitUntil(maxBackoff*3/4, "full copy", func() bool { return members[2].service.Stats().RestartCount == 1 })
 }
+
+func TestSourceWithoutAReplicaDoesNotDelayAFullCopy(t *testing.T) {
+	c, members, _ := startSlowCluster(t, Config{TombstoneLifetime: time.Second})
+	s := c.createShard(1, 10, 10, members...)
+	s.appendEntry("key000001", nil)
+	s.applyAll(members[0])
+	c.waitUntil(time.Minute, "sweep", func() bool { return members[0].countKeys(storage.PrefixTombstone, 1) == 0 })
+	delete(members[1].replicas, 1)
+	members[2].startCatchUp(s, s.lastIndex())
+	c.waitUntil(maxBackoff/2, "full copy", func() bool { return members[2].service.Stats().RestartCount == 1 })
+}
