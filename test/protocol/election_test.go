@@ -6,6 +6,7 @@ import (
 
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/replication/replica"
+	"sunkv/internal/shard"
 )
 
 // The only voter that can win learns from a refused pre-vote that the other one is a term ahead.
@@ -35,4 +36,21 @@ func TestHandoffSurvivesAPauseOfAllVoters(t *testing.T) {
 	}
 	f.waitForLeader(f.b)
 	f.require(f.readStatus(f.b).Term == term+1, "needless work: the handoff took %d terms", f.readStatus(f.b).Term-term)
+}
+
+// The former leader's replica is deleted while b is paused, so b gets no release of its vote grant.
+func TestFollowerOfRemovedLeaderVotesAfterItsPause(t *testing.T) {
+	f := startFixture(t, shortLinks)
+	f.addLearner(f.d)
+	f.b.Pause()
+	messagesToB := f.drop(nil, f.b)
+	f.TransferLeader(f.id, f.c)
+	f.swapVoter(f.d, f.a)
+	f.Change(f.id, func(leader *node, _ *shard.Config) error { return leader.Host.RemoveLearner(f.id, f.a.ID()) })
+	f.RunFor(2 * recoveryTimeout)
+	f.require(f.readStatus(f.a).Config == nil, "a still has its replica")
+	f.c.Crash()
+	f.removeFilters(messagesToB)
+	f.b.Resume()
+	f.expectRecovery(f.d)
 }

@@ -127,6 +127,14 @@ func (s *leases) dropVoteGrants() {
 	s.grantor.Revoke(s, lease.VoteGrant, func(lease.Peer) bool { return true })
 }
 
+// revokeSupersededVotes implements rule 19 for a candidate's entry of logTerm, which can prove that a later leader has
+// existed. The former one may have been removed while this node was paused, and then sends no further Release.
+func (s *leases) revokeSupersededVotes(logTerm uint64) {
+	if logTerm > s.term {
+		s.grantor.Revoke(s, lease.VoteGrant, func(lease.Peer) bool { return true })
+	}
+}
+
 // evaluate brings the evaluation up to date.
 func (s *leases) evaluate() {
 	input := evaluationInput{holderVersion: s.holder.Version(), appliedIndex: s.state.Index, lastIndex: s.lastIndex}

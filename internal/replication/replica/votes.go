@@ -93,6 +93,7 @@ func (r *Replica) campaign() {
 }
 
 func (r *Replica) stepVoteRequest(from lease.Peer, message *Message) {
+	r.leases.revokeSupersededVotes(message.LogTerm)
 	e, now := &r.election, r.env.Now
 	// Rules 3 and 17.
 	if now < r.env.VotingStart || r.env.Liveness.FindIssuedNodeLease(from.Node) == nil {
