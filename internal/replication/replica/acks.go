@@ -60,10 +60,8 @@ func (l *leadership) awaitAck(peer *peerState) {
 	}
 }
 
-// computeAckDeadline does not count a pause of this node, after which every reader of a busy shard would be late.
 func (l *leadership) computeAckDeadline(peer *peerState) mono.Time {
-	awaitedSince := max(peer.follower.awaitedSince, l.env.Liveness.FindPauseEnd(l.env.Now))
-	return awaitedSince.Add(ackTimeout + peer.follower.appendDelay + l.env.Liveness.BaseRoundTrip(peer.Node))
+	return l.skipPause(peer.follower.awaitedSince).Add(ackTimeout + peer.follower.appendDelay + l.env.Liveness.BaseRoundTrip(peer.Node))
 }
 
 // pollAckDeadline reports whether an acknowledgement of peer is late, and otherwise schedules a wakeup for that time.

@@ -200,10 +200,12 @@ func (e *election) yieldsToFormerLeader(hasWaitingRequest bool) bool {
 	return e.electableSince > e.leaderlessSince && !e.pollDeadline(e.electableSince.Add(liveness.SilenceTimeout))
 }
 
-// isUnableToLead reports whether node is silent, or has had time to ask for a node lease and has not (rule 16).
+// isUnableToLead reports whether node is silent, or has had time to renew its node lease and has not (rule 16).
 func (e *election) isUnableToLead(node topology.NodeID) bool {
 	monitor := e.env.Liveness
-	return monitor.SilentFor(node) > 0 || monitor.FindIssuedNodeLease(node) == nil && e.pollDeadline(e.leaderlessSince.Add(liveness.SilenceTimeout))
+	issuedLease := monitor.FindIssuedNodeLease(node)
+	isRenewed := issuedLease != nil && issuedLease.IsRenewed(e.env.Now)
+	return monitor.SilentFor(node) > 0 || !isRenewed && e.pollDeadline(e.leaderlessSince.Add(liveness.SilenceTimeout))
 }
 
 // grantPermit reports whether the replica still needs the permit that it has requested.
