@@ -17,7 +17,8 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Reads of a changing key at a lease holder](tail-reads.md) | Current |
 | [Reads of hot keys](hot-keys.md) | Current |
 | [Heartbeats during long loop iterations](heartbeat-priority.md) | Current |
-| [Mass failover](mass-failover.md) | Current |
+| [Mass failover](mass-failover.md) | Partly superseded by [mass-recovery](mass-recovery.md): timeouts after a pause |
+| [Recovery of all shards at once](mass-recovery.md) | Current |
 | [A region's return](region-return.md) | Partly superseded by [relayed-reads](relayed-reads.md): the refusals |
 | [Refused reads after a failure or a return](relayed-reads.md) | Current |
 | [A machine fails at the peak](machine-failure.md) | Current |
