@@ -59,9 +59,13 @@ func BenchmarkBulkLoad(b *testing.B) {
 	defer engine.Close()
 	totalBytes, payload := float64(*storeMegabytes)*1e6, make([]byte, loadBatchLength*(loadedValueBytes+30))
 	entryCount := int(totalBytes) / loadedValueBytes / loadBatchLength / *loadedShardCount
+	shardIDs := make([]uint64, *loadedShardCount)
+	for index := range shardIDs {
+		shardIDs[index] = rand.Uint64()
+	}
 	before, startCPUSeconds, startTime := readProcessIO(b), readCPUSeconds(b), time.Now()
 	for index := range entryCount {
-		for shardID := range uint64(*loadedShardCount) {
+		for _, shardID := range shardIDs {
 			loadEntry(b, engine, shardID, index, payload)
 		}
 	}
@@ -72,8 +76,13 @@ func BenchmarkBulkLoad(b *testing.B) {
 	b.ReportMetric((readCPUSeconds(b)-startCPUSeconds)/totalBytes*1e9, "CPU-s/GB")
 	b.ReportMetric(float64(readProcessIO(b).WChar-before.WChar)/totalBytes, "written/byte")
 	b.ReportMetric(float64(readProcessIO(b).RChar-before.RChar)/totalBytes, "read/byte")
+	for level, metrics := range engine.(*pebbleEngine).db.Metrics().Levels {
+		if metrics.TableBytesCompacted > 0 {
+			b.ReportMetric(float64(metrics.TableBytesCompacted)/totalBytes, fmt.Sprintf("level%d-written/byte", level))
+		}
+	}
 	for range 20_000 {
-		shardID, number := rand.Uint64N(uint64(*loadedShardCount)), rand.IntN(entryCount*loadBatchLength)
+		shardID, number := shardIDs[rand.IntN(len(shardIDs))], rand.IntN(entryCount*loadBatchLength)
 		if value, _, err := engine.Get(encodeHashedKey(shardID, number), nil); !bytes.Equal(value, createValue(shardID, number, loadedValueBytes)) {
 			b.Fatalf("record %d of shard %d has the value %x, with error %v", number, shardID, value, err)
 		}

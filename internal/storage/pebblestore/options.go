@@ -76,12 +76,14 @@ func buildPebbleOptions(directory string, options Options) *pebble.Options {
 		},
 	}
 	result.Experimental.L0CompactionConcurrency = urgentSublevelCount
-	result.Experimental.CompactionScheduler = newCompactionScheduler()
+	scheduler := newCompactionScheduler()
+	result.Experimental.CompactionScheduler = scheduler
 	// An ingested table splits the one around it, instead of staying in a higher level.
 	result.Experimental.IngestSplit = func() bool { return true }
 	// A deleted range is cut out of the tables without rewriting them. Unlike DB.Excise, this waits for older snapshots.
 	result.Experimental.EnableDeleteOnlyCompactionExcises = func() bool { return true }
 	result.TargetFileSizes[0] = 8 << 20
+	result.Experimental.SpanPolicyFunc = newPartitionPolicy(int(memTableBytes/result.TargetFileSizes[0]), scheduler.hold.isLoading.Load)
 	for level := range result.Levels {
 		result.Levels[level].BlockSize = 8 << 10
 		result.Levels[level].IndexBlockSize = 8 << 10 // The index of a large store does not fit the cache.
