@@ -46,3 +46,21 @@ func TestNodeThatIsDeclaredLostWhileItStartsBecomesReady(t *testing.T) {
 	c.SetFilter(nil)
 	c.WaitUntil("the node is ready", 2*time.Second, lost.IsReady)
 }
+
+// Each neighbor has a call in flight that the node missed, and makes no other until that times out.
+func TestRestartedNodeDoesNotWaitForItsNeighborsCalls(t *testing.T) {
+	t.Parallel()
+	c := virtualcluster.Start(t, virtualcluster.Options{})
+	node := c.Node("virginia")
+	for downtime := 3 * time.Second; downtime < 5*time.Second; downtime += 400 * time.Millisecond {
+		c.CutPower(node)
+		c.RunFor(downtime)
+		c.Boot(node)
+		startedAt := c.Now()
+		c.WaitUntil("the node is ready", 5*time.Second, node.IsReady)
+		if elapsed := c.Now() - startedAt; elapsed > 500*time.Millisecond {
+			t.Errorf("after a downtime of %v, the node was ready in %v: expected at most 500ms", downtime, elapsed)
+		}
+		c.RunFor(5 * time.Second)
+	}
+}

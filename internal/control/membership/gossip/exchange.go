@@ -162,12 +162,17 @@ func (s *Service) serveGossip(message peer.Message, reply func([]byte)) {
 	if request.UnmarshalVT(message.Payload) != nil {
 		return
 	}
+	n := s.findNeighbor(message.From)
+	isNewBoot := n != nil && n.boot != request.BootId
 	s.receiveGossip(message.From, &request)
 	state := s.layout.State
 	result := &Gossip{Version: state.Version, State: state.Subtract(request.Version), BootId: uint64(s.config.BootID)}
-	if sender := state.FindMember(message.From); sender != nil && !sender.IsWorking() {
-		// A lost node is nobody's neighbor until the catalog has recorded its return, and needs the reports to serve.
-		for _, stored := range s.gossip.reportOrder {
+	// A lost node is nobody's neighbor until the catalog has recorded its return, and needs the reports to serve.
+	sender := state.FindMember(message.From)
+	isLost := sender != nil && !sender.IsWorking()
+	for _, stored := range s.gossip.reportOrder {
+		// A new boot needs the round trips before this node's call to the previous one has timed out.
+		if isLost || isNewBoot && len(stored.RoundTrips) > 0 {
 			result.Reports = append(result.Reports, stored.Report)
 		}
 	}
