@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"sunkv/internal/replication/liveness"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -14,8 +15,13 @@ func TestIsolatedLeaderKeepsItsReaders(t *testing.T) {
 	f.RunFor(5 * time.Second)
 	before, _ := f.Node("tokyo").Host.Status(f.id)
 	for _, node := range f.Nodes {
-		f.Isolate(node.ID())
+		if region := node.Self.Region; region != "tokyo" && region != "frankfurt" {
+			f.Isolate(node.ID())
+		}
 	}
+	// A reader that falls silent before the other peers counts as failed.
+	f.RunFor(2 * liveness.HeartbeatInterval)
+	f.Isolate(f.Node("tokyo").ID())
 	f.RunFor(3 * time.Second)
 	f.UnblockAll()
 	f.RunFor(5 * time.Second)
