@@ -211,9 +211,9 @@ func (r *Replica) hasApplyBacklog() bool {
 // only a repeated append that a commit still waits for. That slows all writers, and starves none.
 func (r *Replica) admitAppend(message *Message) bool {
 	queuedBytes := r.env.QueuedApplyBytes
-	isAwaited := r.hasDroppedAppend && message.Commit < message.Index+uint64(len(message.Entries))
-	r.hasDroppedAppend = r.hasApplyBacklog() || queuedBytes > maxQueuedApplyBytes || queuedBytes > delayQueuedApplyBytes && !isAwaited
-	return !r.hasDroppedAppend
+	isAwaited := r.io.hasDroppedAppend && message.Commit < message.Index+uint64(len(message.Entries))
+	r.io.hasDroppedAppend = r.hasApplyBacklog() || queuedBytes > maxQueuedApplyBytes || queuedBytes > delayQueuedApplyBytes && !isAwaited
+	return !r.io.hasDroppedAppend
 }
 
 // countApplicable returns the number of unapplied entries that are both committed and durable.

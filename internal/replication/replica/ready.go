@@ -32,6 +32,8 @@ type storageProgress struct {
 	isApplying          bool
 	// isInstalling is set from when Raft accepts a snapshot until its records are in place.
 	isInstalling bool
+	// hasDroppedAppend reports that admitAppend refused the last append.
+	hasDroppedAppend bool
 	// applyLimit is the argument of LimitApply.
 	applyLimit uint64
 	// unbatchedIndex is the last entry that deferApply must not delay. applyDeadline is 0 unless it delays any.

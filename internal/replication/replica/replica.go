@@ -32,7 +32,7 @@ const (
 )
 
 // Replica routes events to its parts, each of which sees only the core and the inputs that it is given. It is not safe
-// for concurrent use, except for its ReadState.
+// for concurrent use, except for its ReadState. It fills a size class of the allocator: one more word costs 128 bytes.
 type Replica struct {
 	core
 	leases   leases
@@ -43,10 +43,8 @@ type Replica struct {
 	catchUp    *catchUp
 	readState  ReadState
 
-	// hasDroppedAppend reports that admitAppend refused the last append.
-	hasDroppedAppend bool
-	matchedTerm      uint64
-	reported         reportedStatus
+	matchedTerm uint64
+	reported    reportedStatus
 }
 
 // reportedStatus is what observers were last told.
