@@ -21,7 +21,11 @@ const (
 )
 
 // measurement counts the CPU time of all servers in cpuMicros, and that of the busiest one in busiestCores.
-type measurement struct{ rate, cpuMicros, busiestCores float64 }
+type measurement struct {
+	rate, cpuMicros, busiestCores float64
+	// writeLatency is the median in the production load, and otherwise 0.
+	writeLatency time.Duration
+}
 
 // client runs groups of requests on one connection, and checks what it reads.
 type client struct {

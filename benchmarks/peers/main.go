@@ -114,6 +114,9 @@ func measureSystem(name string, selected []work, results map[string][]measuremen
 			return fmt.Errorf("%s: %w", w.name, err)
 		}
 		fmt.Fprintf(os.Stderr, "%s %s: %.0f ops/s, %.2f µs/op, %.2f cores on the busiest server\n", name, w.name, result.rate, result.cpuMicros, result.busiestCores)
+		if result.writeLatency > 0 {
+			fmt.Fprintf(os.Stderr, "  median write: %v\n", result.writeLatency.Round(time.Microsecond))
+		}
 		results[w.name+"\t"+name] = append(results[w.name+"\t"+name], result)
 	}
 	return nil

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -53,16 +55,23 @@ func measureProduction(store *system) (measurement, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	versions := make([]loadgen.KeyVersions, *keyCount)
 	var operationCount atomic.Int64
+	var latencyMutex sync.Mutex
+	var writeLatencies []time.Duration
 	for stream, rate := range []float64{*readRate, *writeRate} {
 		keys, isWrite := make(chan int), stream == 1
 		go generateArrivals(ctx, rate, rand.New(rand.NewPCG(*seed, uint64(stream))), keys)
 		group.Go(func() error {
 			return runClients(store, productionConnectionCount, func(c *client, _ int) error {
 				for key := range keys {
+					start := time.Now()
 					if err := c.runCheckedRequest(&versions[key], key, isWrite); err != nil {
 						return err
 					}
-					operationCount.Add(1)
+					if operationCount.Add(1); isWrite {
+						latencyMutex.Lock()
+						writeLatencies = append(writeLatencies, time.Since(start))
+						latencyMutex.Unlock()
+					}
 				}
 				return nil
 			})
@@ -72,6 +81,9 @@ func measureProduction(store *system) (measurement, error) {
 	cancel()
 	if err = errors.Join(err, group.Wait()); err == nil && result.rate < minServedShare*(*readRate+*writeRate) {
 		err = fmt.Errorf("%.0f of %.0f requests a second were served", result.rate, *readRate+*writeRate)
+	}
+	if slices.Sort(writeLatencies); len(writeLatencies) > 0 {
+		result.writeLatency = writeLatencies[len(writeLatencies)/2]
 	}
 	return result, err
 }
