@@ -47,14 +47,16 @@ type core struct {
 
 // configSummary holds what every event needs of the applied configuration, whose memory is rarely in the CPU's cache.
 type configSummary struct {
-	phase               shard.Phase
-	isJoint, hasReaders bool
+	phase                              shard.Phase
+	isJoint, hasReaders, isQuarantined bool
 }
 
 // summarizeConfig must follow every change of the applied configuration.
 func (c *core) summarizeConfig() {
 	config := c.state.Config
-	c.summary = configSummary{phase: config.Phase(), isJoint: config.IsJoint(), hasReaders: len(config.GetSettings().GetReaderNodes()) > 0}
+	c.summary = configSummary{
+		phase: config.Phase(), isJoint: config.IsJoint(), hasReaders: len(config.GetSettings().GetReaderNodes()) > 0, isQuarantined: config.IsQuarantined(c.id),
+	}
 	for _, peer := range c.peers {
 		peer.isMember = config.FindReplica(peer.Replica) != nil
 	}
