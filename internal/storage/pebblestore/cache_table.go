@@ -18,12 +18,21 @@ const (
 	// ringBytesPerSlot is the mean entry size below which the index fills before the rings do.
 	ringBytesPerSlot = 96
 	entryAlignment   = 16
-	// An entry is the lengths of its key and value as two uint16, a byte that is 1 if the record exists, its generation
+	// An entry is the lengths of its key and value as two uint16, its entryState, its generation
 	// as a uint32, key and value.
 	entryHeaderBytes = 9
 	// A slot holds the upper bits of a key's hash, and below them its entry's position divided by entryAlignment.
 	slotPositionBits = 48
 	maxPosition      = entryAlignment << slotPositionBits
+)
+
+// entryState tells whether a record exists, or that its entry was deleted and only offers its memory to the next one.
+type entryState = byte
+
+const (
+	entryAbsent entryState = iota
+	entryFound
+	entryDeleted
 )
 
 // slotSet is one cache line of the index. A key can be in any slot of one set. 0 is an empty slot.
@@ -104,11 +113,11 @@ func (t *cacheTable) get(hash uint64, generation uint32, key, buffer []byte) (va
 			continue
 		}
 		entry := t.findEntry(hash, decodePosition(slot))
-		if binary.LittleEndian.Uint32(entry[5:]) != generation {
+		if binary.LittleEndian.Uint32(entry[5:]) != generation || entry[4] == entryDeleted {
 			continue
 		}
 		if body := entry[entryHeaderBytes:]; int(binary.LittleEndian.Uint16(entry)) == len(key) && string(body[:len(key)]) == string(key) {
-			return append(buffer, body[len(key):][:binary.LittleEndian.Uint16(entry[2:])]...), entry[4] == 1, true
+			return append(buffer, body[len(key):][:binary.LittleEndian.Uint16(entry[2:])]...), entry[4] == entryFound, true
 		}
 	}
 	return buffer, false, false
@@ -120,19 +129,31 @@ func (t *cacheTable) set(hash uint64, generation uint32, key, value []byte, foun
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	set, entryBytes := p.findSet(hash), uint64(entryHeaderBytes+len(key)+len(value))
+	position := set.findPosition(hash)
 	if set.deleteTag(hash); set == nil || entryBytes > chunkBytes {
 		return
 	}
-	position := p.allocate(entryBytes, t.ringBytes)
+	// A recent entry is overwritten, so that the versions of a busy key neither evict other keys nor touch new memory.
+	if position < max(p.tail, p.head-t.ringBytes/2) || alignEntry(measureEntry(t.findEntry(hash, position))) < entryBytes {
+		position = p.allocate(entryBytes, t.ringBytes)
+	}
 	entry := t.findEntry(hash, position)
 	binary.LittleEndian.PutUint16(entry, uint16(len(key)))
 	binary.LittleEndian.PutUint16(entry[2:], uint16(len(value)))
 	binary.LittleEndian.PutUint32(entry[5:], generation)
-	if entry[4] = 0; found {
-		entry[4] = 1
+	if entry[4] = entryAbsent; found {
+		entry[4] = entryFound
 	}
 	copy(entry[entryHeaderBytes+copy(entry[entryHeaderBytes:], key):], value)
 	*set.findOldest() = hash>>slotPositionBits<<slotPositionBits | position/entryAlignment
+}
+
+func measureEntry(entry []byte) uint64 {
+	return entryHeaderBytes + uint64(binary.LittleEndian.Uint16(entry)) + uint64(binary.LittleEndian.Uint16(entry[2:]))
+}
+
+func alignEntry(entryBytes uint64) uint64 {
+	return (entryBytes + entryAlignment - 1) / entryAlignment * entryAlignment
 }
 
 // allocate returns the position of entryBytes bytes within one chunk, and evicts the entries that they overlap.
@@ -144,7 +165,7 @@ func (p *partition) allocate(entryBytes, ringBytes uint64) (position uint64) {
 	if position = p.head; position%chunkBytes+entryBytes > chunkBytes {
 		position += chunkBytes - position%chunkBytes
 	}
-	p.head = position + (entryBytes+entryAlignment-1)/entryAlignment*entryAlignment
+	p.head = position + alignEntry(entryBytes)
 	p.tail = max(p.tail, p.head-ringBytes)
 	return position
 }
@@ -157,6 +178,16 @@ func (s *slotSet) findOldest() *uint64 {
 		}
 	}
 	return oldest
+}
+
+// findPosition returns the position in the one slot with the tag of hash, or 0. s may be nil.
+func (s *slotSet) findPosition(hash uint64) uint64 {
+	for index := 0; s != nil && index < len(s); index++ {
+		if s[index] != 0 && hasTag(s[index], hash) {
+			return decodePosition(s[index])
+		}
+	}
+	return 0
 }
 
 // deleteTag reads no entry, so it can also evict another key with the same tag. s may be nil.
@@ -172,7 +203,9 @@ func (t *cacheTable) delete(hash uint64) {
 	p := &t.partitions[hash%partitionCount]
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.findSet(hash).deleteTag(hash)
+	if position := p.findSet(hash).findPosition(hash); position >= p.tail {
+		t.findEntry(hash, position)[4] = entryDeleted
+	}
 }
 
 // close releases the memory. Later lookups miss.

@@ -3,6 +3,7 @@ package pebblestore
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -81,5 +82,28 @@ func TestCacheTableKeepsWhatFits(t *testing.T) {
 	}
 	if err := table.close(); err != nil || countHits(2*keyCount) != 0 {
 		t.Errorf("a closed table has hits, or close failed: %v", err)
+	}
+}
+
+func TestVersionsOfOneKeyEvictNoOtherKey(t *testing.T) {
+	table, err := newCacheTable(0)
+	check(t, err)
+	defer func() { check(t, table.close()) }()
+	// Both hashes select partition 0.
+	const busyHash, otherHash = 1 << slotPositionBits, 2 << slotPositionBits
+	table.set(otherHash, 0, []byte("other"), []byte("value"), true)
+	for version := range chunkBytes {
+		expected := fmt.Append(nil, version)
+		table.delete(busyHash)
+		if _, _, isHit := table.get(busyHash, 0, []byte("busy"), nil); isHit {
+			t.Fatalf("version %d is cached after its deletion", version-1)
+		}
+		table.set(busyHash, 0, []byte("busy"), expected, true)
+		if value, _, _ := table.get(busyHash, 0, []byte("busy"), nil); !bytes.Equal(value, expected) {
+			t.Fatalf("get returned %q, expected %q", value, expected)
+		}
+	}
+	if value, _, _ := table.get(otherHash, 0, []byte("other"), nil); string(value) != "value" {
+		t.Errorf("the other key has the cached value %q", value)
 	}
 }
