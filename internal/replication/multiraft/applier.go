@@ -19,6 +19,8 @@ const (
 	maxJobResultBytes = 16 << 20
 	// maxJobWaitCount is the number of waits for the disk after which such a job leaves its other tasks to readAheadQueue.
 	maxJobWaitCount = 4
+	// maxSharedEntryCount is the most entries of a task that shares a job. All its tasks wait for the slowest.
+	maxSharedEntryCount = 32
 	// applySlice is the time after which a task starts no further entry, so that shards share the workers.
 	applySlice = 5 * time.Millisecond
 )
@@ -30,6 +32,8 @@ type applyJob struct {
 	// waits covers the entries' first execution, which is that of readAheadQueue if wasReadAhead is set.
 	waits        waitCounter
 	wasReadAhead bool
+	// countsWaits is set for a long task of short entries, which are slow only if they wait for the disk.
+	countsWaits bool
 }
 
 // applier applies committed entries. It needs no sync: the log is durable. The short tasks of all groups share batches
@@ -47,18 +51,32 @@ func (h *Host) queueApply(g *group, task *replica.ApplyTask) {
 	a, job := &h.applier, applyJob{group: g, task: task, sizeBytes: task.SizeBytes()}
 	switch {
 	case task.MayRunLong(g.machine):
-		g.longProgressAt.Store(int64(h.env.Now))
-		a.queuedLong = append(a.queuedLong, job)
+		h.queueLongTask(job)
 	case g.readAheadCount > 0:
 		task.Truncate(g.readAheadCount)
 		job.wasReadAhead = true
-		a.short.queued = append(a.short.queued, job)
+		h.queueShortEntries(job)
 	case !g.isCached && (task.EntryCount() >= maxJobWaitCount || a.readAhead.jobCount > 0):
 		h.queueReadAhead(job)
 	default:
-		a.short.queued = append(a.short.queued, job)
+		h.queueShortEntries(job)
 	}
 	h.env.QueuedApplyBytes += job.sizeBytes
+}
+
+// queueShortEntries takes a task whose entries are short, and whose records are expected to be cached.
+func (h *Host) queueShortEntries(job applyJob) {
+	if job.task.EntryCount() > maxSharedEntryCount {
+		job.countsWaits = !job.wasReadAhead
+		h.queueLongTask(job)
+	} else {
+		h.applier.short.queued = append(h.applier.short.queued, job)
+	}
+}
+
+func (h *Host) queueLongTask(job applyJob) {
+	job.group.longProgressAt.Store(int64(h.config.Loop.Now()))
+	h.applier.queuedLong = append(h.applier.queuedLong, job)
 }
 
 func (h *Host) startApply() {
@@ -155,9 +173,17 @@ func (h *Host) startLongTask(job applyJob) {
 			job.group.longProgressAt.Store(0) // An ingestion can wait for a flush, and no request waits for it.
 			return job.task.Ingest(h.config.Engine, job.group.machine)
 		}
-		deadline := loop.Now().Add(applySlice)
+		entryStartTime := loop.Now()
+		deadline := entryStartTime.Add(applySlice)
+		mayContinue := func() bool {
+			now := loop.Now()
+			if job.countsWaits {
+				jobs[0].waits.addEntry(&entryStartTime, now)
+			}
+			return now < deadline
+		}
 		batch := &progressBatch{h.config.Engine.NewIndexedBatch(), loop, &job.group.longProgressAt}
-		if err := job.task.Run(batch, job.group.machine, func() bool { return loop.Now() < deadline }); err != nil {
+		if err := job.task.Run(batch, job.group.machine, mayContinue); err != nil {
 			batch.Discard()
 			return err
 		}

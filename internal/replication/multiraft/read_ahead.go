@@ -111,7 +111,7 @@ func (h *Host) submitReadAheadJob() {
 		h.noteApplyEnd()
 		if t.waits = t.waits.sum(waits); t.waits.entryCount == t.task.EntryCount() {
 			t.wasReadAhead, t.group.readAheadCount = true, t.task.EntryCount()
-			h.applier.short.queued = append(h.applier.short.queued, t.applyJob)
+			h.queueShortEntries(t.applyJob)
 		}
 		h.scheduleFlush()
 	})

@@ -143,3 +143,23 @@ func TestSlowReadsOfOneShardLeaveWorkersFree(t *testing.T) {
 	}
 	c.WaitUntil("all reads have succeeded", time.Second, func() bool { return successCount == readCount })
 }
+
+func TestManyEntriesOfOneShardDelayNoOtherShard(t *testing.T) {
+	const writeCount = 200
+	c, tokyo, _ := startSlowDiskCluster(t)
+	c.MustRun(tokyo, "SET", "{busy}", "0")
+	c.MustRun(tokyo, "SET", "{other}", "0")
+	tokyo.StallQueue(eventloop.QueueLongApply, 500*time.Millisecond)
+	doneCount := 0
+	for range writeCount {
+		tokyo.Executor.Submit(c.NewRequest(tokyo, "INCR", "{busy}"), func(response kv.Response) {
+			if doneCount++; string(response.Result) != fmt.Sprintf(":%d\r\n", doneCount) {
+				t.Fatalf("increment %d returned %q and %v", doneCount, response.Result, response.Err)
+			}
+		})
+	}
+	if c.MustRun(tokyo, "INCR", "{other}"); doneCount > 0 {
+		t.Errorf("%d entries of the busy shard ran on the shared worker", doneCount)
+	}
+	c.WaitUntil("all writes are answered", time.Second, func() bool { return doneCount == writeCount })
+}
