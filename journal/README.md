@@ -114,6 +114,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [CPU time per write](write-cost.md) | Partly superseded by [write-ahead-log](write-ahead-log.md) and [write-limiters](write-limiters.md): the write buffer, prefetching and the hold |
 | [CPU time per operation](cpu-per-operation.md) | Partly superseded by [production-rate](production-rate.md): the figures. Prefetching was removed in 323c214 |
 | [CPU time at the production rate, and at saturation without the hold](production-rate.md) | Current |
+| [Timer slack, asynchronous syncs, and two savings per SET](timer-slack.md) | Current |
 | [The third sync of a write, and SET without the hold](third-sync.md) | Current |
 | [Read latency at 70% of the peak](read-latency.md) | Partly superseded by [read-latency-regression](read-latency-regression.md): the limit of heap growth, and the figures |
 | [What the pauses, the blocking calls and the collector's tuning gain](runtime-ablations.md) | Partly superseded by [read-latency-regression](read-latency-regression.md): heap growth is back, and the figures |

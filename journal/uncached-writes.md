@@ -41,3 +41,15 @@ is not resolved. I raised it to one in 8, since preemptions look like waits.
 
 At 3 GB, three reads per write are 57%, 97% and 92% of what those disks gave with 24 reads at once. **The target of 10% for other shards is met
 in one row of four.** A disk per node was not measured. One command with many uncached keys still reads them one at a time.
+
+## Many entries of one shard
+
+At 30 MB the disk was not the cause. Timing the other shard's task on a busy machine showed a median of 8 ms from its commit to its result, against 0.2 ms when idle.
+It waited for a job with 256 entries of the busy shard, and then shared a job with the next 256. A task of more than 32 entries now gets its own worker, which made that 1 ms.
+
+Alternating runs on an idle machine with 32 cores, where the idle median is 63 ms:
+
+| Data | Writes a second, before | After | Other shard above idle, before | After |
+| --- | --- | --- | --- | --- |
+| 30 MB, 1 shard | 33,600, 36,400, 34,100 | 30,500, 29,400, 36,100 | 19, 18, 20% | 5, 7, 4% |
+| 300 MB, 10 shards | 14,600, 18,200 | 15,200, 17,500 | 8, 11% | 10, 8% |
