@@ -35,14 +35,16 @@ follower, since its held node leases were invalid for one round trip. Timeouts n
 | The first five changes | 3.9, 3.6 | 2.7, 2.5 |
 | Probes | 3.2, 3.3, 3.2, 2.7, 3.2, **5.5**, **5.4**, 2.7, 2.8 | 1.9 to 3.0, and once 4.6 |
 | Leaders stay | 2.2, 2.4 | 2.5, 3.0 |
-| No penalty | 2.2, 2.8 | 2.6, 1.7 |
+| No penalty | 2.2, 2.8, 2.2 | 2.6, 1.7, 2.6 |
 | Steps wait | 2.4, 2.0, 2.4 | 2.5, 2.6, 3.7 |
+| The same with the penalty | 3.4, 2.4, 1.6, 1.8 | 3.0, 2.2, 2.3, 1.3 |
 
-I took the third row for enough, until the two slow runs. It is what an outage of over 10 s still gets. Leaders that never step down would cover that too, but a
+I took the probes for enough, until the two slow runs. It is what an outage of over 10 s still gets. Leaders that never step down would cover that too, but a
 survivor of two lost machines would then report a leader for good.
 
-In `TestAllNodesPause`, writes resumed in 1.8 and 3.7 s before, and in 2.1, 2.2, 1.6, 1.6 and 1.4 s without the revocations. With waiting steps they took 1.1, 1.2, 1.2 and 1.1 s,
-like `0cdcc34`. That is the gain of the waiting steps: after a failure of all links it is within the noise, as is that of the penalty. The latter gives readers their leases back about 2 s earlier.
+In `TestAllNodesPause`, writes resumed in 1.8 and 3.7 s before, and in 2.1, 2.2, 1.6, 1.6, 1.4 and 1.6 s without the revocations. With waiting steps they took 1.1, 1.2, 1.2, 1.1 and 1.0 s,
+like `0cdcc34`. That is the gain of the waiting steps: after a failure of all links it is within the noise, as is that of the penalty. The latter is for readers, whose penalty would outlast a short outage.
+A candidate that timed out on resuming discarded the votes that were about to elect it. Letting it finish cut the longest time without a leader, which includes the pause of 3 s, from 3.9 to 4.7 s to 3.4 s.
 
 In virtual time, `TestRecoveryFrom...` counts messages per idle shard. An election needs 20, and new grants need 8.
 
@@ -52,30 +54,64 @@ In virtual time, `TestRecoveryFrom...` counts messages per idle shard. An electi
 | All nodes pause | 4.0 | 0.05 |
 | All nodes restart | 22.6, and a third of the shards change their leader | 20.0, and none does |
 
+With fresh seeds 9201 to 9203, alternating `0cdcc34` with `7cb3f36` before its last rebase. All runs passed `-bounds`.
+
+| Seconds | `0cdcc34` | Now |
+| --- | --- | --- |
+| `AllLinks`: until writes resume | 3.0, 2.7, 2.5 | 2.6, 2.5, 1.8 |
+| Longest time without a leader | 2.4, 2.1, 2.0 | **3.1, 2.7, 3.0** |
+| `AllNodes`: until writes resume | 1.07, 1.24, 1.10 | 0.96, 1.04, 0.86 |
+| Longest time without a leader | 3.2, 4.1, 3.1 | 3.4, 3.4, 3.4 |
+
+The second row is worse. The slowest shard that I traced was inside a handoff: its former leader resumed, was deposed by the target's term, and kept the third voter bound for 750 ms.
+About half as many more requests get an error after a failure of all links, 6,000 to 7,300 against 4,100 to 4,600. The deadline fell from 2.5 to 1.8 s, which may explain that; I did not check.
+
 Not built: a priority for shards with requests in the receiver, and a slower pace of idle elections. A shorter interval between connection attempts would save up to 0.2 s of the first 0.5 to 0.9 s.
 
 ## A restart with 50,000 replicas
 
 Loading took 2.2 to 2.6 s, and the elections 5.5 s of saturated loops. Then about 30,000 failbacks followed for 9 s, a few hundred of which were always between two leaders. So the
-benchmark saw all shards led only after 16.7 s. A replica now takes its stored vote for the former leader, and no failback remains: 9.2 s. Without the inquiries of replicas that had
+benchmark saw all shards led only after 16.7 s. A replica now takes its stored vote for the former leader, and that run had no failback: 9.2 s. Without the inquiries of replicas that had
 just voted, it was 8.4 s. The benchmark's time until serving includes `/readyz`, which has come to wait for every shard. Its scans take a tenth of the loop meanwhile, which I left.
 
 The heap per replica had three small wastes: the state of a refused request, a timer that had fired, and 16 bytes of padding that put `Replica` into the size class of 1,024 bytes instead of 896.
 
+| `IdleCluster -idle 2s`, one run each on one machine | Serving, s | All led, s | Heap per replica, bytes |
+| --- | --- | --- | --- |
+| `0cdcc34` | 6.4 | 6.4 | 5,758 |
+| `ac33f75` | 9.2 | 16.7 | 6,224 |
+| `ac7ffee` before its rebase | 8.0 | 13.0 | 5,918 |
+| `7cb3f36` before its rebase, in which `Replica` had grown by a word | 6.7 | 9.2 | 6,072 |
+| `87de319` | 6.0 | 6.0 | 5,938 |
+
+The time until all shards are led still varies. I take it for failbacks again: a node that has finished its own elections goes on with those of a slower one.
+
 ## The simulator's tail
 
-I read the traces of 17 seeds that took over 4 s.
+I read the traces of about 30 seeds that took over 4 s. Each change alters every run, so a seed holds only for its build.
 
 | Kind | Cost | Change |
 | --- | --- | --- |
 | A voter's nearest source has swept tombstones, and the other source falls silent (116104158 at `a8758e5`) | 4 s | The first is asked again at once. |
 | The only voter that can win learns of a later term from a refused pre-vote, and waits for an election that nobody holds (223 at `ed5f3ba`) | 1 s | It campaigns at once, and without backoff while a request waits. |
 | A heartbeat response that was 4.7 s late revived a crashed peer, which withdrew the attestation about it (5000792 at `ac33f75`) | Unbounded | Overtaken responses are ignored. |
+| A follower is paused while its leader is removed. It postpones its node lease, so its vote grant outlasts the leader's attempts to release it. | Unbounded | A candidate's entry of a later term revokes the grant. |
+| A node is declared lost just after its start, and no neighbor sends it the round trips that it needs to serve | 10 s | It asks every second until it has them. |
+| Its neighbors' calls to its previous boot have yet to time out | 1 s | Their first reply carries the round trips. |
+| The other source of a full copy answers, but has no replica. That is my reading of one trace, and a scripted test reproduces it. | 4 s | Two failures count as tried. |
 | A leader with a stalled disk confirms its role to probes | 1.5 s | It answers as a replica without a leader does. |
-| Shards that cannot commit fill the node's write window | 1.5 s | See [write-limiters.md](write-limiters.md). |
+| Shards that cannot commit fill the node's write window | 1.5 s | The share for quiet shards needs a lease. |
 | The outgoing voter of a swap wins, and steps down | 0.9 s | It campaigns last. |
 | A voter waits for one that is stalled or lacks entries | 0.2 s | It does not. |
 | A pre-candidate votes for another, and then deposes it | 1 s | It ignores the answers to its own pre-vote. |
+
+| Build | Seeds | Over 4 s | Longest, s |
+| --- | --- | --- | --- |
+| `ac33f75` | 30,000 from 5000001 | 15 | One failure |
+| `7cb3f36` before its rebase | 14,000 from 7000001 | 6 | 4.76, which `547be4b` addresses |
+| `547be4b` before its rebase | 24,000 from 8000001 | 7 | 4.35 |
+
+Three sweeps of builds in between, with 68,000 runs, had two more slow recoveries, each of a new kind. So 24,000 seeds do not show that none is left.
 
 What remains is a sum of necessary steps: 2.1 to 2.4 s until the node lease of a stalled or deaf leader ends, an election over a round trip of 250 ms with syncs of 50 ms, and then either
 a snapshot or the creation of the shard, with a second election. A node whose applies stall can also win an election before it has noticed, which costs 1.2 s.
