@@ -34,7 +34,10 @@ The scheduler of compactions therefore withholds their slots. `BenchmarkBulkLoad
 
 I expected the first rule to match the model. But Pebble used the second and third slot to merge level 0 into itself, which wrote 1.7 bytes per byte.
 
-The preload itself now fills only as many shards per node as its window needs. That changes the tool, and gains nothing for other loads.
+**The scaled runs were wrong too.** At full size, the same load wrote 8.2. Pebble stops growing a compaction of level 0 at 100 to 500 MiB, which no scaled run reaches. Its tables
+overlap in a chain, so I concluded that a compaction spans all keys and takes only a few sublevels. During a load, tables now end at fixed ranges of shard ids, which gave 6.4.
+
+The preload itself now fills only as many shards per node as its window needs. That changes the tool, and gains nothing for other loads. Only the model above measured it.
 
 ## Lookups of absent keys
 
@@ -45,3 +48,20 @@ The preload itself now fills only as many shards per node as its window needs. T
 | **A filter in memory for each shard with many such lookups** | 0.8 to 1.6 bytes per key, from at most a quarter of the block cache. |
 
 A scan builds the filter once the shard's misses have cost about as much as that scan, and again whenever its keys have doubled. Ten seconds without misses free it.
+
+## Results
+
+`go test ./internal/storage/pebblestore -run '^$' -bench BulkLoad -benchtime 1x -timeout 1h -store-mb N -load-cache-mib C` fills 43 shards of one store with strings.
+One run each, with files in memory, on 3 or 4 cores of a busy machine. The last two rows shared their cores.
+
+| GB, cache in MiB | Version | Written per byte | Read per byte | CPU-s per GB | MB/s |
+| --- | --- | --- | --- | --- | --- |
+| 6, 500 | Before (9411cfd) | 10.6 | 28.3 | 146 | 11 |
+| 6, 500 | Filters (2773310) and the first rule | 8.6 | 7.0 | 75 | 26 |
+| 6, 500 | One compaction per 16 sublevels (c53c914) | 8.2 | 6.8 | 74 | 31 |
+| 6, 500 | Fixed ranges, for which the benchmark got random shard ids (e40890b) | 6.4 | 4.9 | 59 | 38 |
+| 12, 500 | e40890b | **7.6** | 6.4 | 65 | 31 |
+| 12, 2,048 | e40890b | 5.8 | 3.8 | 56 | 30 |
+
+So production's cache meets the target at 12 GB, and the small one misses it. A store of 2 TB has two more levels, each of which adds one to two bytes per byte; that was not measured.
+False positives of the filters and lookups before they exist still take 12% of the CPU time, and their scans 8%.

@@ -68,3 +68,16 @@ The chosen sizes read 9.5 KB at 15 GB, and 20.8 KB at 300 MB. Blocks of 4 KiB ne
 
 **A cold arrival** needs no preloading on these disks. For a minute of 5,000 uniform reads a second over 3 GB that no cache of the machine held,
 p99 was 1.6 to 5.2 ms in eight runs. The host may cache the virtual disk, and a disk with fewer than about 7,000 reads a second would not keep up.
+
+## One large shard
+
+Three causes, found on 4 busy cores with one shard of 1.2 GB:
+
+- **Stripes on a link of unknown capacity.** The choice compared only the first 8 MiB with one source. Rounds of stripes then left the links idle so often that their estimates stopped at 37 MB/s, and the copy at
+  55 MB/s, while the sources read 1.1 further bytes per byte to skip to their parts. The choice now covers the whole copy (15cb14a). In virtual time, 75 MB at 250 ms and 400 Mbit/s had taken 2.8 s in stripes and 2.3 s without.
+- **The target waited for the page cache's writeback** every 512 KiB. It now writes one buffer of 1 MiB directly while it fills the next (fe7201b).
+- **Allocation.** Each fragment and each send queue was a new buffer (aed9585), and the receiver used its pool only for a connection's first frame.
+
+The profile is now flat. Memory copies take 12% of the CPU time, in ten places, and the source's one reader is the busiest task. Sending table blocks as they are remains unbuilt.
+
+**A full spool** is ingested too, and so is its merge into the records (be2e913). That was tested, and not timed.

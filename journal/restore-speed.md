@@ -56,3 +56,26 @@ The benchmark also read a shard back with one client, which took longer than the
 
 "Before" is 0d145ca on 32 cores. On 8 it is 90df4ea with debug logging, so those rows include other changes. Every shard was led from its home.
 About 1.4 s of each restore does not depend on its size, so a single shard of 300 MB misses 100 MB/s although each further byte moves at about 110 MB/s.
+
+## Ingesting the loads
+
+A timeline of one shard showed neither the disk nor the processors busy. On these virtual machines the first touch of a page is the expensive step: 2 GB took 5.8 s through the page cache,
+and 0.8 s with direct writes. Each loaded byte touched the log's cache twice, a memtable, a table's cache and several new buffers.
+
+| Option | Verdict |
+| --- | --- |
+| Ingest the records, and store the applied state in a later batch | After a crash between them, the repeated loads find their keys, and the shard's size differs between replicas. |
+| Keep a table open across apply tasks, as staging does | Log truncation, checksums and removal assume that the applied state is stored. |
+| **Collect 16 MiB of committed loads, for up to 2 s, and ingest them with the state** (c2ee755) | The log still has every record. The leader answers a load at its commit, or the write window would stay full. |
+
+Loads that arrive out of order or twice end a table early. Shards below 1 MiB are applied as before. Buffers of the backup's reader, of appends and of log batches are now reused (a38593a, db5383f).
+On 4 busy cores, one shard of 600 MB went from 44 MB/s to 55 with ingestion and the reader, and to 63 with the other buffers, in one run each.
+
+| 32 cores, alternating | ab3cb01 | With these changes | Written per byte and replica |
+| --- | --- | --- | --- |
+| 1 of 300 MB | 27, 77, 58 MB/s | 88, 83, 77 MB/s | 2.9 to 2.1 |
+| 12 of 100 MB | 97, 110, 108 MB/s | 122, 119, 117 MB/s | 2.9 to 2.3 |
+
+One shard of 300 MB still misses the target: even 10 KB take 1.2 s, for the round trips of reserving, creating and opening it. Twelve shards run at about 165 MB/s between start and end, which is
+what the restoring node's window of 64 MiB allows at 0.4 s per load. A larger one would exceed the send queue to one peer. A restored shard has tables of 4 to 16 MiB, so a wholly restored node of 2 TB
+would have over 120,000 until compactions merge them.
