@@ -52,6 +52,11 @@ One run each of the slice, with no violation. Seconds until the last failed read
 | Relays, first version | 31811 | 3.2 | none | 3.5 (0) |
 | Relays, 713c11c | 31812 | 3.8 | none | 4.8 (0) |
 | Also the estimate and the reports, and the slow start that exempted active shards | 31812 | 3.4 | none | 3.9 (0) |
+| The same | 31811 | 3.0 | none | 3.5 (0) |
+| All changes, 1a2b05d | 31813 | 3.2 | none | 4.5 (0) |
+
+**The margin is small, and on real processes the three later changes are not resolved from noise.** Half of the region's reads are local after 5 to 6 s there, against 3 to 4 s in virtual time.
+I did not find why; a real node has 10,000 replicas instead of 8,000, and shares its cores. Each run still refused about 4,000 to 5,000 reads within the first 5 s.
 
 The write ratio of these runs rose from 2.03 to between 2.24 and 2.28. The machine serves more reads and was busier, and the links are fuller; I did not separate the two.
 
