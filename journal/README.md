@@ -118,7 +118,8 @@ Figures, package names and test names are those of the entry's time, and older e
 | [The third sync of a write, and SET without the hold](third-sync.md) | Current |
 | [Read latency at 70% of the peak](read-latency.md) | Partly superseded by [read-latency-regression](read-latency-regression.md): the limit of heap growth, and the figures |
 | [What the pauses, the blocking calls and the collector's tuning gain](runtime-ablations.md) | Partly superseded by [read-latency-regression](read-latency-regression.md): heap growth is back, and the figures |
-| [Why read latency was worse than in the first release](read-latency-regression.md) | Current |
+| [Why read latency was worse than in the first release](read-latency-regression.md) | Partly superseded by [scheduling](scheduling.md): the causes, and the figures |
+| [What slow reads wait for, and why a node collapsed from disk](scheduling.md) | Current |
 | [Clock, event loop and garbage collection](clock-and-event-loop.md) | Current |
 | [CPU time of an idle node](idle-cpu.md) | Current |
 | [Background work during a scenario](background-cpu.md) | Current |
