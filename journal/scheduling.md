@@ -25,7 +25,7 @@ a p99 is noise. The last section has the repeated comparison.
 | Cause | Evidence | Change | Gain alone |
 | --- | --- | --- | --- |
 | A read from the disk gave up its processor, waited for one of 64 permits, and then queued behind all requests. So did the 8 workers that read ahead for writes, and compactions. | A miss spent 1.8 ms in its call and 1.9 ms runnable. In overload, 8 workers then serve fewer writes than arrive. **This caused the timeouts.** | The failed `RWF_NOWAIT` read has already started the I/O, so a busy node repeats it after a timer (93eb379). | Peak on 2 cores: 19,300 to 27,900 and 21,500 to 30,800. Failed requests: 6 to 3,031 in five runs without it, none in three with it. |
-| Copies ran at the link's rate up to 10 sublevels, and then waited for a compaction of up to 284 MB with a share of 3%. It never became urgent, since Pebble's depth omits the files being compacted. Each sublevel adds about 2 µs to a read. | The timeline. **This caused the stalls.** | While compactions pause, copies get a sixth of their output from 4 sublevels on. A small cache has a base level of 64 MiB (1372e51). | @ADMIT@ |
+| Copies ran at the link's rate up to 10 sublevels, and then waited for a compaction of up to 284 MB with a share of 3%. It never became urgent, since Pebble's depth omits the files being compacted. Each sublevel adds about 2 µs to a read. | The timeline. **This caused the stalls.** | While compactions pause, copies get a sixth of their output from 4 sublevels on. A small cache has a base level of 64 MiB (1372e51). | See below. |
 | A new limit of 64 concurrent reads sent the others through the loop. | 53,000 such reads in one run; workers and completions took 1.5 s of a trace of 3 s. | They wait for a permit (3368d22). | 53,000 to 1,100 |
 | The loop got as much spare time as each of a flush, a compaction and a copy, and those took their minimum share even during a burst. | The loop needs 17%, and its minimum was 10%. | Background work waits while the loop lags, and saves up pauses of 0.5 s. The loop keeps 20% (e21f9b1). | Not separated from the next two rows. Together, cached write p99 over its control: 49% to 21% on 2 cores, 34% to 21% on 4. |
 | A collection takes 110 ms of CPU, a quarter of it for 3,000 stacks. The limit of 512 MiB made them twice as frequent as at 0cdcc34. | Cached on 4 cores, over 90% of the slow reads were in the 2 seconds with a collection. | Under steady load the heap may again grow by the cache's size (eac0539). | Two collections in 15 s to one in 18 s. Read p99 16 and 24 ms before; 8.2 to 9.8 after. |

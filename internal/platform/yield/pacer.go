@@ -14,7 +14,7 @@ const (
 	// A computation runs for a slice between two pauses. The runtime preempts it after maxSlice anyway.
 	minSlice, maxSlice = 300 * time.Microsecond, 10 * time.Millisecond
 	// maxCountedSlice excludes the time for which a goroutine was blocked or queued from its share.
-	maxCountedSlice = 3 * time.Millisecond
+	maxCountedSlice = time.Millisecond
 	// maxBacklog is the waiting work at which a pause may end. It exceeds minSlice, so two Pacers do not hold up each other.
 	maxBacklog = 500 * time.Microsecond
 	// A foreground computation lags if it pauses after it has had work for minLag. Other pauses then outlast its own by lagDelay.

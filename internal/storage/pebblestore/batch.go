@@ -19,8 +19,8 @@ type pebbleBatch struct {
 	batch  *pebble.Batch
 	// keepValues puts the written records into the record cache.
 	keepValues bool
-	// spendsCopyCredit is set by NewBatch, whose bytes are mostly those of copies. They can wait, so they are no bulk load.
-	spendsCopyCredit bool
+	// mayBeCopy is set by NewBatch. Copies arrive while a node serves reads, so they must not hold back compactions.
+	mayBeCopy bool
 	// deletedBytes is the size of the deleted values, and purgeKeys holds the keys under storage.PrefixPurge.
 	deletedBytes uint64
 	purgeKeys    []string
@@ -37,7 +37,7 @@ func (e *pebbleEngine) newBatch(keepValues bool) *pebbleBatch {
 
 func (e *pebbleEngine) NewBatch() storage.Batch {
 	batch := e.newBatch(false)
-	batch.spendsCopyCredit = true
+	batch.mayBeCopy = true
 	return batch
 }
 
@@ -93,9 +93,7 @@ func (b *pebbleBatch) SizeBytes() int { return b.batch.Len() + len(b.entryChange
 func (b *pebbleBatch) Commit(sync bool) error {
 	defer b.Discard()
 	b.engine.fileSystem.committedBytes.Add(uint64(b.batch.Len()))
-	if b.spendsCopyCredit {
-		b.engine.copyCredit.addBytes(-int64(b.batch.Len()))
-	} else {
+	if !b.mayBeCopy {
 		b.engine.hold.writtenBytes.Add(uint64(b.batch.Len()))
 	}
 	var end wal.Position

@@ -20,7 +20,6 @@ type compactionScheduler struct {
 	// granter offers free slots to waiting compactions. That needs a lock of Pebble which its callers may hold.
 	granter      backgroundTask
 	hold         compactionHold
-	copyCredit   copyCredit
 	mutex        sync.Mutex
 	runningCount int
 }
@@ -71,7 +70,6 @@ func (s *compactionScheduler) releaseSlot() {
 
 func (s *compactionScheduler) newPacer() *compactionPacer {
 	return &compactionPacer{
-		credit:   &s.copyCredit,
 		isUrgent: func() bool { return s.store.GetAllowedWithoutPermission() > 1 },
 		onDone: func() {
 			s.releaseSlot()

@@ -19,20 +19,11 @@ type compactionPacer struct {
 	// isUrgent reports that compactions lag.
 	isUrgent func() bool
 	pacer    yield.Pacer
-	credit   *copyCredit
-	// earnedBytes is what this compaction has added to credit.
-	earnedBytes int64
 }
 
-func (*compactionPacer) Started() {}
-func (p *compactionPacer) Done()  { p.onDone() }
-
-// CumulativeStats precedes each call of MeasureCPU.
-func (p *compactionPacer) CumulativeStats(stats pebble.CompactionGrantHandleStats) {
-	earnedBytes := int64(stats.CumWriteBytes / compactedBytesPerCopiedByte)
-	p.credit.addBytes(earnedBytes - p.earnedBytes)
-	p.earnedBytes = earnedBytes
-}
+func (*compactionPacer) Started()                                          {}
+func (*compactionPacer) CumulativeStats(pebble.CompactionGrantHandleStats) {}
+func (p *compactionPacer) Done()                                           { p.onDone() }
 
 // MeasureCPU is called by the compaction after every few keys.
 func (p *compactionPacer) MeasureCPU(kind pebble.CompactionGoroutineKind) {
@@ -42,5 +33,5 @@ func (p *compactionPacer) MeasureCPU(kind pebble.CompactionGoroutineKind) {
 	if p.pacer.MinShare = compactionShare; p.isUrgent() {
 		p.pacer.MinShare = urgentCompactionShare
 	}
-	p.credit.recordPause(p.pacer.Yield())
+	p.pacer.Yield()
 }

@@ -19,7 +19,7 @@ const (
 	memTableDivisor                    = 8
 	// The level below level 0 holds baseLevelFactor memtables, and at least minBaseLevelBytes.
 	baseLevelFactor   = 8
-	minBaseLevelBytes = 64 << 20
+	minBaseLevelBytes = 256 << 20
 	// recordCacheDivisor is the inverse of the share of Options.CacheBytes that holds single records.
 	recordCacheDivisor = 4
 	// overloadSublevelCount is the depth of level 0 from which compaction counts as lagging.

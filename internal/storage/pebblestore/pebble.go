@@ -26,7 +26,7 @@ func Open(directory string, options Options) (storage.Engine, error) {
 		maxSegmentCount: uint32(max(maxLogMemTableCount*int64(pebbleOptions.MemTableSize)/segmentBytes, minSegmentLimit)),
 	}
 	scheduler := pebbleOptions.Experimental.CompactionScheduler.(*compactionScheduler)
-	engine.hold, engine.copyCredit = &scheduler.hold, &scheduler.copyCredit
+	engine.hold = &scheduler.hold
 	fs := newBufferingFS(pebbleOptions.FS)
 	pebbleOptions.FS = fs
 	pebbleOptions.EventListener.FlushBegin = func(info pebble.FlushInfo) {
@@ -132,13 +132,12 @@ func (r pebbleReader) reportSlowScan(iterator *pebble.Iterator, keys keyRange, r
 // batch, and is the only place of a Raft log entry until the entry is deleted or its segment is removed.
 type pebbleEngine struct {
 	pebbleReader
-	db         *pebble.DB
-	directory  string
-	options    *pebble.Options
-	cache      recordCache
-	hold       *compactionHold
-	filters    shardFilters
-	copyCredit *copyCredit
+	db        *pebble.DB
+	directory string
+	options   *pebble.Options
+	cache     recordCache
+	hold      *compactionHold
+	filters   shardFilters
 	// fileSystem is options.FS.
 	fileSystem *bufferingFS
 
@@ -158,7 +157,7 @@ func (e *pebbleEngine) IsOverloaded() bool {
 	// Pebble compacts by the overlap at any one key, which can be far below the number of sublevels. If it runs no
 	// compaction, waiting changes nothing.
 	metrics := e.db.Metrics()
-	return e.copyCredit.mustWait(metrics.Levels[0].Sublevels-e.hold.countHeldSublevels()) && metrics.Compact.NumInProgress > 0
+	return metrics.Levels[0].Sublevels-e.hold.countHeldSublevels() >= overloadSublevelCount && metrics.Compact.NumInProgress > 0
 }
 
 func (e *pebbleEngine) Get(key, buffer []byte) ([]byte, bool, error) {
