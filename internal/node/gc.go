@@ -22,6 +22,8 @@ const (
 	maxBurstGrowthBytes    = 512 << 20
 	minSteadyInterval      = 5 * time.Second
 	maxSteadyBufferedBytes = 32 << 20
+	// maxGrowthFactor limits each rise of the growth, because a quiet node's first collection in a burst looks steady.
+	maxGrowthFactor = maxBurstGrowthBytes / minHeapGrowthBytes
 	// targetCollectionInterval is the time between collections below which the heap may grow by more. On a busy node,
 	// one collection delays all reads for 200 ms or more.
 	targetCollectionInterval = 2 * time.Minute
@@ -96,7 +98,7 @@ func (t *collectorTuner) computeGrowth(rootBytes, bufferedBytes int64) int64 {
 }
 
 func (t *collectorTuner) adjustGrowth(now time.Time, bufferedBytes int64) {
-	interval, limitBytes := max(now.Sub(t.collectedAt), 1), t.maxGrowthBytes
+	interval, limitBytes := max(now.Sub(t.collectedAt), 1), min(t.maxGrowthBytes, maxGrowthFactor*t.growthBytes)
 	if interval < minSteadyInterval || bufferedBytes > maxSteadyBufferedBytes {
 		limitBytes = min(limitBytes, maxBurstGrowthBytes)
 	}

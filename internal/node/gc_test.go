@@ -62,3 +62,11 @@ func TestClientBuffersCountAgainstHeapGrowth(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstCollectionOfABurstAllowsNoLargeGrowth(t *testing.T) {
+	now := time.Now()
+	tuner := &collectorTuner{growthBytes: minHeapGrowthBytes, maxGrowthBytes: maxHeapGrowthBytes, collectedAt: now}
+	if tuner.adjustGrowth(now.Add(minSteadyInterval), 0); tuner.growthBytes > maxBurstGrowthBytes {
+		t.Errorf("the growth is %d bytes, expected at most %d", tuner.growthBytes, maxBurstGrowthBytes)
+	}
+}
