@@ -8,7 +8,6 @@ import (
 )
 
 const (
-	largeShardName = "large"
 	// The shard has about 16 MB, so that a node writes its copy as tables.
 	largeKeyCount   = 16_000
 	largeValueBytes = 1000
@@ -18,16 +17,17 @@ const (
 // largeShard has one writer, which repeats each block until it succeeds. Its content is therefore known.
 type largeShard struct {
 	*operator
+	name   string
 	keys   []string
 	values map[string]string
 }
 
-func (p *operator) createLargeShard() *largeShard {
-	s := &largeShard{operator: p, values: map[string]string{}}
-	for index := range largeKeyCount {
-		s.keys = append(s.keys, fmt.Sprintf("{%s}%d", largeShardName, index))
+func (p *operator) createLargeShard(name string, keyCount int) *largeShard {
+	s := &largeShard{operator: p, name: name, values: map[string]string{}}
+	for index := range keyCount {
+		s.keys = append(s.keys, fmt.Sprintf("{%s}%d", name, index))
 	}
-	s.changeKeys(largeKeyCount, 0)
+	s.changeKeys(keyCount, 0)
 	return s
 }
 
@@ -42,7 +42,7 @@ func (s *largeShard) retryCommands(n *node, commands ...[]string) []string {
 // changeKeys overwrites and deletes random keys.
 func (s *largeShard) changeKeys(writeCount, deletionCount int) {
 	var commands [][]string
-	for position, index := range s.random.Perm(largeKeyCount)[:writeCount+deletionCount] {
+	for position, index := range s.random.Perm(len(s.keys))[:writeCount+deletionCount] {
 		key := s.keys[index]
 		if position < deletionCount {
 			delete(s.values, key)
@@ -78,5 +78,5 @@ func (s *largeShard) pinTo(shouldWait bool, nodes ...*node) {
 	for _, n := range nodes[1:] {
 		readers = append(readers, n.Region)
 	}
-	s.retryAdminCommand("shard", "pin", largeShardName, "--leader", nodes[0].Region, "--readers", strings.Join(readers, ","), fmt.Sprint("--wait=", shouldWait))
+	s.retryAdminCommand("shard", "pin", s.name, "--leader", nodes[0].Region, "--readers", strings.Join(readers, ","), fmt.Sprint("--wait=", shouldWait))
 }

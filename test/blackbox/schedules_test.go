@@ -29,6 +29,8 @@ var operatorSchedules = map[string]func(*operator){
 	"commands": (*operator).runNeedlessCommands,
 	"drain":    (*operator).killDuringRemoval,
 	"copy":     (*operator).killDuringCopies,
+	"load":     (*operator).killDuringRestore,
+	"recover":  (*operator).recoverDuringPauses,
 }
 
 // swapDirectories starts two nodes on each other's directory, and then at each other's peer address.
@@ -109,9 +111,10 @@ func (p *operator) runNeedlessCommands() {
 	p.runWhilePaused(paused, func() {
 		p.expectRefusal("restore", backupPath, "--admin", other.AdminAddress)
 		p.expectRefusal("shard", "recover", name, "--yes", "--admin", other.AdminAddress)
+		p.expectRefusal("shard", "delete-archive", name, "0000000000000000", "--yes", "--admin", other.AdminAddress)
 		for _, arguments := range [][]string{
 			{"restore", backupPath, "--cancel"}, {"node", "accept-loss", paused.Name}, {"catalog", "recover", "--yes"},
-			{"shard", "check", name, "--keep", paused.Name}, {"init"},
+			{"shard", "check", name, "--keep", paused.Name}, {"init"}, {"recover", "--yes", "--force"},
 		} {
 			_, err := p.runAdminCommand(other, arguments...)
 			p.logf("%v: %v", arguments, err)
@@ -136,7 +139,7 @@ func (p *operator) killDuringRemoval() {
 // killDuringCopies moves a large shard through all regions twice. The second visit starts from a retained copy, which
 // lacks few changes or many.
 func (p *operator) killDuringCopies() {
-	s := p.createLargeShard()
+	s := p.createLargeShard("large", largeKeyCount)
 	for _, index := range slices.Concat(p.random.Perm(len(p.nodes)), p.random.Perm(len(p.nodes))) {
 		target := p.nodes[index]
 		s.pinTo(false, target)
@@ -202,7 +205,7 @@ func TestUpgradeAfterCrash(t *testing.T) {
 	}
 	newBinary, p := findBinary(t), startOperator(t, *oldBinaryPath)
 	p.runUnderLoad(func() {
-		s := p.createLargeShard()
+		s := p.createLargeShard("large", largeKeyCount)
 		for _, index := range p.random.Perm(len(p.nodes))[:3] {
 			s.pinTo(true, p.nodes[index])
 			s.changeKeys(2000, 3000)

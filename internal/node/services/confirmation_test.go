@@ -9,6 +9,7 @@ import (
 	"sunkv/internal/shard"
 	"sunkv/internal/storage/memstore"
 	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/testing/virtualtime"
 )
 
 // snapshotDisks returns a function that puts the present disks of nodes back.
@@ -192,4 +193,30 @@ func TestRebootedVoterClearsNoSilentLearner(t *testing.T) {
 	restoreDisks()
 	c.bootNodes(c.leader, c.follower)
 	c.expectRefusal(10 * time.Second)
+}
+
+// An entry leaves the leader only after its sync, so the third voter that has it also has the sequence that exposes the leader.
+func TestThirdVoterKeepsWriteThatBothOthersHaveLost(t *testing.T) {
+	c := startRollbackCluster(t, 6)
+	c.partition(c.leader, c.follower, c.third)
+	c.SetFilter(func(packet *virtualtime.Packet) bool {
+		return packet.From != c.follower.ID() || packet.To != c.third.ID()
+	})
+	restoreDisks := snapshotDisks(c.leader, c.follower)
+	c.executeWithin(time.Second, c.leader, testShard, "new")
+	c.CutPower(c.leader, c.follower)
+	c.RunFor(time.Second)
+	c.SetFilter(nil)
+	c.UnblockAll()
+	restoreDisks()
+	c.bootNodes(c.leader, c.follower)
+	// The third voter answers both checks, and fails before any election.
+	c.RunFor(time.Second)
+	c.CutPower(c.third)
+	c.RunFor(5 * time.Second)
+	if value, err := c.execute(c.follower, testShard, ""); err == nil {
+		t.Fatalf("read %q while the only voter with the write is down", value)
+	}
+	c.Boot(c.third)
+	c.expectValue(15*time.Second, c.third, testShard, "new")
 }
