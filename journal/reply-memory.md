@@ -42,3 +42,17 @@ Peak resident MiB of the largest of three nodes after 5 s, one run each, with `G
 The last row is bounded but highest: replies of writes may use the whole budget, and every replica builds them.
 What remains outside the budget grows with the connections (fixed buffers and 16 KiB), the workers (one record each) and the peers (their send queues).
 The garbage on top of it is bounded only by the collector's pacing.
+
+## A regression, and the last runs
+
+Allowing a busy node 2 GiB between collections brought the failure back: 12 of 15 runs of the `MGET` took 1,780 to 2,214 MiB, with under 500 MB live.
+The first collection of the burst came long after the start and before the buffers had filled, so it looked like steady load. The growth now rises at most fourfold
+per collection. A node that has been busy for longer can still hold up to 2 GiB of garbage, whatever its clients do.
+
+At eea7bf3, with four or five clusters and 12 or 24 busy loops on 4 cores:
+
+| Load | `GOMAXPROCS` | Runs within 1,536 MiB | Peak MiB |
+| --- | --- | --- | --- |
+| `GET` of 1 MiB | 32 | 20 of 20 | 676 to 983 |
+| The same | 2 | 20 of 20 | 624 to 1,278 |
+| `MGET` of 7 MiB, 15 local and 5 forwarded | 32 | 20 of 20 | 661 to 949 |
