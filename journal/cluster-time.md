@@ -31,6 +31,18 @@ each other, or enough regions that a minority cannot hold the median (5 of 6, 3 
 | Use the shard's last timestamp | A relative expiry would be early by the shard's idle time, and `MINID` would trim a new entry early. |
 | Refuse only requests that store the current time | Chosen. A block is checked before its first command, and its token is not stored. Expiry is late meanwhile. |
 
+## Delayed responses
+
+On a busy machine, the black-box test once saw two keys expire at least 1.4 s early and one 1.3 s late, with all wall clocks right. Two nodes had just restarted
+with exchanged addresses, so their peers probably queued responses until they could connect. A sample assumed that its response took half of the base round trip, and
+was accepted for 2 s, so such a node adopted a time up to 2 s in the past. In virtual time, a delay in one direction reproduces that.
+
+| Option | Verdict |
+| --- | --- |
+| Discard samples with a long round trip | A restarted node behind a congested link would hold leases without cluster time, and expire nothing. |
+| The middle of the sample's own round trip | The error is still up to 1 s. |
+| Treat a sample as an interval, and move only into it | Chosen. A delay moves a right clock by at most 150 ms. A wrong one starts at the interval's middle, up to 1 s off, until faster samples arrive. |
+
 ## Tokens
 
 Each entry carries the leader's monotonic time since its previous entry, and the shard sums them. A token's timer still fires by cluster time, but

@@ -2,6 +2,7 @@ package liveness
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -10,17 +11,21 @@ import (
 )
 
 const (
-	// clockSampleLifetime counts from the heartbeat that a sample answers, so it also bounds the error of a delayed sample.
+	// clockSampleLifetime counts from the heartbeat that a sample answers, so it also bounds the sample's uncertainty.
 	clockSampleLifetime = 2 * time.Second
+	// maxSymmetricRoundTrip limits the part of a round trip that is assumed to be equal in both directions.
+	maxSymmetricRoundTrip = 300 * time.Millisecond
 	// maxInitialSpread is how far apart the clocks of a bare majority may be and still establish cluster time.
 	maxInitialSpread = 2 * time.Second
 )
 
 // clockSample is a reading of one node's wall clock. An offset is a time in Unix nanoseconds less local monotonic time.
 type clockSample struct {
-	region    string
-	offset    int64
-	expiresAt mono.Time
+	region string
+	offset int64
+	// uncertainty is half of the exchange's queueing delay, which may have been in either direction.
+	uncertainty int64
+	expiresAt   mono.Time
 }
 
 // clusterClock advances with monotonic time, and moves only as far as a majority of all regions requires. A minority
@@ -30,7 +35,7 @@ type clusterClock struct {
 	offset   atomic.Int64
 	isAgreed atomic.Bool
 
-	// Scratch space of updateClock. lows and highs hold the lower and the upper median of each region's nodes.
+	// Scratch space of updateClock. lows and highs hold the bounds that most of each region's nodes support.
 	samples     []clockSample
 	lows, highs []int64
 }
@@ -44,6 +49,10 @@ func (c *clusterClock) adoptOffset(offset int64) {
 	c.isAgreed.Store(true)
 }
 
+func (c *clusterClock) clampOffset(earliest, latest int64) {
+	c.adoptOffset(min(max(c.offset.Load(), earliest), latest))
+}
+
 // computeRegionOffsets fills lows and highs from samples, in ascending order.
 func (c *clusterClock) computeRegionOffsets() {
 	slices.SortFunc(c.samples, func(a, b clockSample) int {
@@ -54,7 +63,14 @@ func (c *clusterClock) computeRegionOffsets() {
 		for end < len(c.samples) && c.samples[end].region == c.samples[start].region {
 			end++
 		}
-		c.lows, c.highs = append(c.lows, c.samples[(start+end-1)/2].offset), append(c.highs, c.samples[(start+end)/2].offset)
+		low, high := int64(math.MaxInt64), int64(math.MinInt64)
+		for _, sample := range c.samples[(start+end-1)/2 : end] {
+			low = min(low, sample.offset-sample.uncertainty)
+		}
+		for _, sample := range c.samples[start : (start+end)/2+1] {
+			high = max(high, sample.offset+sample.uncertainty)
+		}
+		c.lows, c.highs = append(c.lows, low), append(c.highs, high)
 	}
 	slices.Sort(c.lows)
 	slices.Sort(c.highs)
@@ -73,10 +89,8 @@ func (c *clusterClock) applySamples(regionCount int) {
 	earliest, latest := c.lows[heardCount-majority], c.highs[majority-1]
 	canOutvoteMinority := heardCount > 2*(regionCount-majority)
 	switch {
-	case c.isAgreed.Load():
-		c.offset.Store(min(max(c.offset.Load(), earliest), latest))
-	case latest-earliest <= int64(maxInitialSpread):
-		c.adoptOffset(earliest)
+	case c.isAgreed.Load(), latest-earliest <= int64(maxInitialSpread):
+		c.clampOffset(earliest, latest)
 	case canOutvoteMinority:
 		c.adoptOffset(c.lows[(heardCount-1)/2])
 	}
@@ -105,14 +119,22 @@ func (m *Monitor) observeClocks(state *peerState, response *HeartbeatResponse, n
 	if now >= expiresAt {
 		return
 	}
-	readAt := int64(now) - response.HeldNanoseconds - int64(state.baseRoundTrip/2)
-	state.clockSample = clockSample{region: m.config.FindRegion(state.id), offset: response.WallTimeMs*int64(time.Millisecond) - readAt, expiresAt: expiresAt}
+	roundTrip := int64(now.Sub(mono.Time(response.SendTime))) - response.HeldNanoseconds
+	readAt := response.SendTime + roundTrip/2
+	uncertainty := max(roundTrip-int64(min(state.baseRoundTrip, maxSymmetricRoundTrip)), 0) / 2
+	state.clockSample = clockSample{
+		region: m.config.FindRegion(state.id), offset: response.WallTimeMs*int64(time.Millisecond) - readAt, uncertainty: uncertainty, expiresAt: expiresAt,
+	}
 	if m.IsClusterTimeAgreed() {
 		return
 	}
 	// The peer's cluster time does not depend on its own wall clock, so one peer suffices.
 	if response.ClusterTimeMs != 0 {
-		m.clock.adoptOffset(response.ClusterTimeMs*int64(time.Millisecond) - readAt)
+		offset := response.ClusterTimeMs*int64(time.Millisecond) - readAt
+		if ownOffset := m.clock.offset.Load(); ownOffset < offset-roundTrip || ownOffset > offset+roundTrip {
+			uncertainty = 0 // This node's wall clock is wrong, so the middle is the best estimate.
+		}
+		m.clock.clampOffset(offset-uncertainty, offset+uncertainty)
 	}
 	m.updateClock()
 }

@@ -149,3 +149,34 @@ func TestOnlyAMajorityOfRegionsStepsClusterTime(t *testing.T) {
 		c.expectAgreement(8, 0)
 	}
 }
+
+// A peer queues its messages while it cannot connect, as after a change of address.
+func TestDelayedMessagesDoNotMoveClusterTime(t *testing.T) {
+	for _, isInbound := range []bool{true, false} {
+		for runningCount := range 4 {
+			for delay := 500 * time.Millisecond; delay < 3*time.Second; delay += 200 * time.Millisecond {
+				c := newClockCluster(t, 1, 3, 1)
+				indexes := []int{0, 1, 2}
+				c.startNodes(indexes[:runningCount]...)
+				c.world.RunFor(3 * time.Second)
+				const delayedNode = 3
+				c.world.SetFilter(func(packet *virtualtime.Packet) bool {
+					isDelayed := isInbound && packet.To == delayedNode || !isInbound && packet.From == delayedNode
+					if isDelayed {
+						c.world.After(delay, func() { c.world.Deliver(packet) })
+					}
+					return !isDelayed
+				})
+				c.startNodes(indexes[runningCount:]...)
+				agreedCount := 0
+				for range 100 {
+					c.world.RunFor(50 * time.Millisecond)
+					agreedCount = c.checkOffsets(0, 200*time.Millisecond)
+				}
+				if delay < NodeLeaseDuration && agreedCount != len(indexes) {
+					t.Errorf("with a delay of %v, %d nodes have cluster time", delay, agreedCount)
+				}
+			}
+		}
+	}
+}
