@@ -65,3 +65,6 @@ One run each, with files in memory, on 3 or 4 cores of a busy machine. The last 
 
 So production's cache meets the target at 12 GB, and the small one misses it. A store of 2 TB has two more levels, each of which adds one to two bytes per byte; that was not measured.
 False positives of the filters and lookups before they exist still take 12% of the CPU time, and their scans 8%.
+
+On 8 cores of an idle machine with files on disk, 1.5 GB took 32 to 37 s in three runs of e40890b, compactions included, with 29 to 36 CPU-s per GB and 5.4 to 5.6 bytes written per byte.
+The three alternating runs of ab3cb01 were each stopped unfinished after about 58 s.

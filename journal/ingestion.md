@@ -81,3 +81,14 @@ Three causes, found on 4 busy cores with one shard of 1.2 GB:
 The profile is now flat. Memory copies take 12% of the CPU time, in ten places, and the source's one reader is the busiest task. Sending table blocks as they are remains unbuilt.
 
 **A full spool** is ingested too, and so is its merge into the records (be2e913). That was tested, and not timed.
+
+One shard of 1.2 GB of streams, copied after a restart of all nodes over a link of known capacity, on 8 cores of an idle machine, alternately:
+
+| | ab3cb01 | e40890b, which has other changes too |
+| --- | --- | --- |
+| MB/s | 240, 321, 319 | 302, 274, 278 |
+| CPU-s per GB on all nodes | 12.0, 9.0, 9.2 | 7.9, 9.0, 8.9 |
+| On the target | 6.4, 4.8, 4.8 | 3.8, 4.3, 4.3 |
+
+I expected more. The target's CPU time fell by a tenth, and the rate did not rise: its median is 13% lower, within the old range. This machine nearly met both targets before,
+so the misses above may mostly reflect slower machines, on which the new code was not measured.
