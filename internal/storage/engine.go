@@ -95,7 +95,8 @@ type IndexedBatch interface {
 // Its keys under PrefixData or PrefixSpool must ascend, and be no deletions. It may have a few other keys, in any order.
 type BulkBatch interface {
 	Writer
-	// Commit is Batch.Commit with sync.
+	// Commit is Batch.Commit with sync. No batch may delete its records before it returns, because a restart checks
+	// for one of them.
 	Commit() error
 	Discard()
 }
