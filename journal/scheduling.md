@@ -74,3 +74,17 @@ Three alternating pairs on the idle machine, beside one or two other clusters. T
 | --- | --- | --- | --- | --- | --- | --- |
 | Cached, 4 cores | 0cdcc34 | 133, 162, 154 | 19, 26, 7.7 | 388 / 271, 362 / 348, 310 / 347 | 8.6 | 0 |
 | Cached, 4 cores | a52d064 | 131, 147, 166 | 44, 5.4, 12 | 322 / 272, 294 / 294, 309 / 295 | 8.6 | 0 |
+
+**On 4 cores from the cache, writes meet their target. Reads meet theirs in four of six runs, counting those of single changes.** The other cases have no repeated comparison, and miss it:
+
+| Case, one run each | Read p99 ms | Write p99 ms | Staged MB/s | Failed requests |
+| --- | --- | --- | --- | --- |
+| Cached, 2 cores, 47,000 a second | 44 | 337 / 279 | 8.6 | 0 |
+| Disk, 2 cores, before the changes, 13,100 a second | 1,393 | 3,545 / 1,037 | 2.6 | 3,031 |
+| Disk, 2 cores, settings of 7f4d727, 19,100 a second | 70 | 429 / 293 | 8.6 | 0 |
+| The full benchmark of that case at 7f4d727, on a busy machine, 12,500 a second | 150 | 523 / 302 | 8.5 | 0 |
+
+From disk on 4 cores, one run before the changes had 7.8 ms at 22,000 a second. Later variants had 36 to 2,736 ms at 24,000 to 35,000, and the final one was not run.
+
+**The regression at 45,000 cached requests a second on 2 cores is not shown to be gone.** A comparison on the busy machine failed, because peaks were 28,000 to 56,000.
+In that overload, read p99 was 721, 100 and 8,937 ms at 0cdcc34, and 2,279 and 19,186 ms at 7f4d727, the last with 52 failed requests. The loop's larger share takes time from reads.
