@@ -21,6 +21,7 @@ var (
 	nodesPerRegion = flag.Int("nodes-per-region", 0, "nodes in each of the six regions (default: 1 or 2, by test)")
 	requestRate    = flag.Int("request-rate", 200, "recorded requests per second")
 	linkMbitS      = flag.Float64("link-mbit-s", 100, "capacity of each link, except in TestOverload")
+	outageDuration = flag.Duration("outage", 0, "length of a fault of all nodes or links; 0 selects two node leases")
 	assertsBounds  = flag.Bool("bounds", false, "also assert the bounds that depend on speed, which needs a quiet machine")
 	logDirectory   = flag.String("log-directory", "", "`directory` that receives the nodes' logs")
 )

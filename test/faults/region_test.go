@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"flag"
 	"os"
 	"path/filepath"
@@ -67,7 +68,7 @@ func runClusterWideFault(t *testing.T, action string) {
 	for _, region := range f.regions {
 		resumes = append(resumes, f.injectFault(action, region, 0))
 	}
-	time.Sleep(2 * liveness.NodeLeaseDuration)
+	time.Sleep(cmp.Or(*outageDuration, 2*liveness.NodeLeaseDuration))
 	for _, resume := range resumes {
 		resume()
 	}
