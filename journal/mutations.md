@@ -37,6 +37,16 @@ loses its leader releases everything after 750 ms (rule 20), which hides most re
 `log_sync` ends in a lasting outage and not in a reported lost write: after the power cut no write succeeds. `stored_commit_index` survived until the schedule let one
 acknowledgement commit both the wrongly elected leader's first entry and a write; otherwise it applies the inherited swaps and steps down first.
 
+## Mutants that later changes hid
+
+Three mutants began to survive. Their patches are unchanged, and their schedules are stricter.
+
+| Mutant | What hid it | Change of the schedule | Mutant fails |
+| --- | --- | --- | --- |
+| `3_campaign` | A restarted voter without a waiting request leaves the election to its former leader for 1.5 s more. | A write waits at the restarted voter. | 30 of 30 seeds |
+| `log_sync` | One follower still had the entry after the power cut: any other synced batch also makes it durable. | Each follower stops as it sends its acknowledgement. | 30 of 30 |
+| `erasure_orphan_as_base` | A catch-up discards a copy of an earlier term epoch. The new learner differs only if both guards are removed. | The copy is also checked before the catch-up. | 24 of 24 |
+
 ## Rules without a mutant
 
 | Rule | Why |

@@ -143,7 +143,9 @@ func TestRestartedFollowerDoesNotCampaignAgainstItsLeader(t *testing.T) {
 	f.makeLeaderless(f.c)
 	f.drop(nil, f.a)
 	f.drop(f.a, nil)
-	f.Restart(f.b)
+	f.restartAndJoin(f.b)
+	// Without a waiting request, b would leave the election to its former leader until a's lease has expired.
+	f.propose(f.b)
 	f.waitForLeader(f.b)
 	f.commit(f.b)
 }

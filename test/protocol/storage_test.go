@@ -8,6 +8,7 @@ import (
 
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/replica"
 	"sunkv/internal/replication/staging"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
@@ -74,10 +75,22 @@ func TestPowerCutDuringApplyAndTruncation(t *testing.T) {
 
 func TestPowerCutOfAllVotersKeepsAcknowledgedWrite(t *testing.T) {
 	f := startFixture(t, shortLinks)
-	f.commit(f.a)
-	for _, voter := range []*node{f.a, f.b, f.c} {
-		f.Restart(voter)
+	// Each follower stops as it sends its acknowledgement, before a sync of unrelated state can make the entry durable.
+	var acknowledgements []*filter
+	for _, follower := range []*node{f.b, f.c} {
+		acknowledgements = append(acknowledgements, f.drop(follower, f.a, isAppendResponse, func(*replica.Message) bool {
+			f.After(0, follower.Crash)
+			return true
+		}))
 	}
+	write := f.propose(f.a)
+	for _, acknowledgement := range acknowledgements {
+		f.waitForCapture(acknowledgement)
+		f.deliver(acknowledgement)
+	}
+	f.require(isAcknowledged(f.await(write)), "write was not acknowledged: %v", write)
+	f.removeFilters(acknowledgements...)
+	f.Restart(f.a, f.b, f.c)
 	f.expectRecovery(f.d)
 }
 

@@ -125,13 +125,21 @@ func TestOrphanWithLostWritesIsNoBaseForACopy(t *testing.T) {
 		}
 		c.Boot(c.leader)
 		c.RunFor(8 * time.Second)
+		readStoredValue := func() string {
+			reader := storage.NewShardReader(c.leader.Engine, uint64(id))
+			defer reader.Release()
+			value, _ := reader.Get([]byte("value"))
+			return string(value)
+		}
+		// A catch-up also discards a copy of an earlier term epoch, so the last check alone would miss a retained orphan.
+		if copied, _ := c.leader.Staging.FindCopy(id); copied.BaseIndex != 0 && readStoredValue() != "old" {
+			t.Fatalf("replicas differ: the former leader has a copy with %q at index %d, expected %q", readStoredValue(), copied.BaseIndex, "old")
+		}
 		c.Change(id, func(leader *virtualcluster.Node, _ *shard.Config) error {
 			return leader.Host.Reconfigure(id, shard.Change{AddedLearners: []topology.Node{c.leader.Self}})
 		})
 		c.RunFor(3 * time.Second)
-		reader := storage.NewShardReader(c.leader.Engine, uint64(id))
-		defer reader.Release()
-		if value, _ := reader.Get([]byte("value")); string(value) != "old" {
+		if value := readStoredValue(); value != "old" {
 			t.Fatalf("replicas differ: the former leader has %q, expected %q", value, "old")
 		}
 	})
