@@ -65,9 +65,11 @@ type peerState struct {
 	lastResponse mono.Time
 	// silenceStart is lastResponse, or the end of this node's first pause since then.
 	silenceStart mono.Time
-	isResponsive bool
-	isDiskLow    bool
-	roundTrip    time.Duration
+	// responsiveSince is when isResponsive was last set.
+	responsiveSince mono.Time
+	isResponsive    bool
+	isDiskLow       bool
+	roundTrip       time.Duration
 	// baseRoundTrip follows the smallest round trip, and rises slowly if the path changes.
 	baseRoundTrip time.Duration
 	// node leases holds this node's unexpired node leases, one per boot of the peer.
@@ -195,6 +197,14 @@ func (m *Monitor) SilentFor(node topology.NodeID) time.Duration {
 		return 0
 	}
 	return silence
+}
+
+// ResponsiveSince returns the time from which node has responded without a gap, or now if it is not responsive.
+func (m *Monitor) ResponsiveSince(node topology.NodeID, now mono.Time) mono.Time {
+	if !m.IsResponsive(node) || m.peers[node] == nil {
+		return now
+	}
+	return m.peers[node].responsiveSince
 }
 
 // RoundTrip returns the last measured round trip to node, or 0.
@@ -336,7 +346,7 @@ func (m *Monitor) receiveResponse(message peer.Message) {
 	m.scheduleExpiry(now.Add(SilenceTimeout))
 	isChanged := response.Epoch != 0 && m.extendHeldLease(state, response.Epoch, sendTime, now)
 	if !state.isResponsive {
-		state.isResponsive, isChanged = true, true
+		state.isResponsive, state.responsiveSince, isChanged = true, now, true
 		m.sendHeartbeat(state, Role_ROLE_UNPAIRED)
 	}
 	for _, handler := range m.roundTripHandlers {

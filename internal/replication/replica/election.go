@@ -205,7 +205,8 @@ func (e *election) isUnableToLead(node topology.NodeID) bool {
 	monitor := e.env.Liveness
 	issuedLease := monitor.FindIssuedNodeLease(node)
 	isRenewed := issuedLease != nil && issuedLease.IsRenewed(e.env.Now)
-	return monitor.SilentFor(node) > 0 || !isRenewed && e.pollDeadline(e.leaderlessSince.Add(liveness.SilenceTimeout))
+	since := min(e.leaderlessSince, e.skipPause(monitor.ResponsiveSince(node, e.env.Now)))
+	return monitor.SilentFor(node) > 0 || !isRenewed && e.pollDeadline(since.Add(liveness.SilenceTimeout))
 }
 
 // grantPermit reports whether the replica still needs the permit that it has requested.
