@@ -301,7 +301,8 @@ func (l *leadership) isIsolated() bool {
 		l.leaselessSince = l.env.Now
 	}
 	deadline := max(l.leaselessSince, l.env.Liveness.FindIsolationEnd(l.env.Now)).Add(stepDownTimeout)
-	return l.pollDeadline(min(deadline, l.leaselessSince.Add(isolatedStepDownTimeout))) && !l.hasResponsiveQuorum()
+	// If a later configuration exists, the nodes that respond may no longer hold the voters.
+	return l.pollDeadline(min(deadline, l.leaselessSince.Add(isolatedStepDownTimeout))) && (l.newestConfig != nil || !l.hasResponsiveQuorum())
 }
 
 func (l *leadership) stepDown() {

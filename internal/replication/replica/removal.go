@@ -138,7 +138,8 @@ func (t *Tombstone) Answer(message *Message) *Message {
 		reply.Kind = Kind_KIND_RELEASE
 	case message.Kind == Kind_KIND_RELEASE:
 		reply.Kind = Kind_KIND_RELEASE_ACK
-	case message.Kind == Kind_KIND_INQUIRY || message.Kind.IsVoteRequest():
+	// A leader that sends heartbeats here may have missed its successor.
+	case message.Kind == Kind_KIND_INQUIRY || message.Kind.IsVoteRequest(), message.Kind == Kind_KIND_HEARTBEAT && message.TermEpoch <= t.Config.GetTermEpoch():
 		reply.Kind, reply.Config = Kind_KIND_MEMBERS, t.Config
 	case message.Kind.IsFromLeader() && message.TermEpoch > 0:
 		// A lost entry may have removed this replica. No log has this index, so the leader removes it again.

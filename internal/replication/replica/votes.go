@@ -94,6 +94,10 @@ func (r *Replica) campaign() {
 
 func (r *Replica) stepVoteRequest(from lease.Peer, message *Message) {
 	r.leases.revokeSupersededVotes(message.LogTerm)
+	if r.leadership != nil && message.LogTerm > r.term {
+		// Rule 24. A later leader has existed, and may have replaced every voter that could report its term.
+		r.leadership.stepDown()
+	}
 	e, now := &r.election, r.env.Now
 	// Rules 3 and 17.
 	if now < r.env.VotingStart || r.env.Liveness.FindIssuedNodeLease(from.Node) == nil {
