@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"context"
 	"io"
 	"net"
 	"net/http"
@@ -9,7 +10,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/testing/processcluster"
@@ -42,20 +45,36 @@ func TestAlertRules(t *testing.T) {
 	}
 }
 
+// repeatWithoutReading sends commands on one connection to address until ctx ends, and dials again if that fails. Once
+// is not enough: a stalled node answers with short errors, and later closes a connection whose client does not read.
+func repeatWithoutReading(ctx context.Context, address, commands string) {
+	const interval = time.Second
+	for ; ctx.Err() == nil; time.Sleep(interval) {
+		connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err != nil {
+			continue
+		}
+		context.AfterFunc(ctx, func() { connection.Close() })
+		for ; err == nil && ctx.Err() == nil; time.Sleep(interval) {
+			_, err = io.WriteString(connection, commands)
+		}
+		connection.Close()
+	}
+}
+
 func TestStatusNamesExhaustedClientLimits(t *testing.T) {
 	t.Parallel()
 	const maxConnectionCount = 100
 	f := startFixture(t, devcluster.Options{Regions: processcluster.ThreeRegions, NodeFlags: []string{"--max-connections", strconv.Itoa(maxConnectionCount)}})
 	f.runRedis("SET", "{acme}key", strings.Repeat("v", 500_000))
-	var connections []net.Conn
+	ctx, closeConnections := context.WithCancel(t.Context())
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	defer closeConnections()
 	for range maxConnectionCount {
-		connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", f.Nodes()[0].ClientAddress)
-		if err != nil {
-			t.Fatal(err)
-		}
-		connections = append(connections, connection)
-		// The write can fail on a connection beyond the limit.
-		_, _ = io.WriteString(connection, strings.Repeat("*2\r\n$3\r\nGET\r\n$9\r\n{acme}key\r\n", 100))
+		clients.Go(func() {
+			repeatWithoutReading(ctx, f.Nodes()[0].ClientAddress, strings.Repeat("*2\r\n$3\r\nGET\r\n$9\r\n{acme}key\r\n", 100))
+		})
 	}
 	countWarnings := func() int {
 		var status adminapi.Status
@@ -65,8 +84,6 @@ func TestStatusNamesExhaustedClientLimits(t *testing.T) {
 		}))
 	}
 	testwait.Until(t, "both limits are reported", func() bool { return countWarnings() == 2 })
-	for _, connection := range connections {
-		connection.Close()
-	}
+	closeConnections()
 	testwait.Until(t, "both warnings have ended", func() bool { return countWarnings() == 0 })
 }
