@@ -45,3 +45,5 @@ So the notice excludes one step, and the target is at least 90 scenario seconds 
 ends the throttling, as does a missed target. The rate is never below 8 MB/s, so scenarios with slow links are unchanged. Prices still use the backlog at the full budget.
 
 In a fluid model of 1 to 40 copies of 300 MB, 3 GB and 30 GB, with 2 minutes, 1 hour and 12 hours of notice and 30 seeds each, every wave ends within half of its notice or 90 s.
+
+On real machines, the cold wave then had 0.72% of slow arrival reads and a write p99 of 101 ms, but an uneven rate: see [real-sizes.md](real-sizes.md#the-repetition-at-0395596).

@@ -1,7 +1,7 @@
 # Real sizes: 300 MB shards on separate machines
 
 **Problem.** Every scenario had shards of at most a few megabytes, nodes whose data fit their memory, and a day of minutes. That hides
-each cost that grows with a shard's size, and each limit that only a real round trip reaches.
+each cost that grows with a shard's size, and each limit that only a real round trip reaches. [The last section](#the-repetition-at-0395596) has the current figures.
 
 ## Method
 
@@ -108,3 +108,45 @@ The migration takes milliseconds, so each node was stopped with SIGSTOP at anoth
 
 Every node started each time, no deleted key returned, and requests stopped failing within about 5 s of a start. The first run's exit status
 was 1, because its load process joined late and skipped 413 requests. The second also had 76 errors in one later interval of 5 s. Whether a cut hit the background move of tombstones is not known.
+
+## The repetition at 0395596
+
+`scripts/real-sizes.sh` with the fresh seed 73019, on machines like the first ones, which held 10.8 to 15.6 GB each and had 3.4 GiB of memory available. Each wave is one run, with 19,629 arrival
+reads in the cold one. None had an error, an expired lease or a violation. The seed differs from the first runs', and several changes lie between them, so no gain belongs to one change alone.
+
+| Wave | Slow arrival reads | Slow reads | Write p99 with / without staging | Staged |
+| --- | --- | --- | --- | --- |
+| Cold | 0.72% | 0.30% | 101 ms / no such second | 34.1 GB, 28.6 of them within 90 s |
+| Warm | 0.66% | 0.24% | 103 / 104 ms | 569 MB |
+| Warm, disks capped at 3,000 operations a second | 0.63% | 0.23% | 106 / 100 ms | 570 MB |
+
+Forecast copies are now [throttled](copy-deadlines.md), so some node copied in every second of the cold wave. Its baseline is the warm waves' 100 to 104 ms. Its p99 includes 150 s at an eighth of the
+first 90 s' rate; p99 of those 90 s alone was not recorded. After their first 5 s, at most 0.7% of the reads in any 5 s were slow, against 5% to 8% before. The warm waves' p99 with staging rests on 439 writes.
+About 5 GB for quorum partners, due an hour later, were unfinished at the end; pins completed them before the reset. During the replays, only handoffs withdrew copies: four, all of quorum partners.
+
+Of the cold wave's 142 slow arrival reads, 66 waited for a write, 15 were delayed locally, and 61 count as remote. Those are spread over the replay, and the busiest shard has as many in the warm waves, so they are not
+late copies. Their cause was not examined.
+
+The rate was not steady: it rose from 250 to 420 MB/s over the 90 s. Probably partners' copies use the throttle's credit first, because `mayOvertake` compares deadlines and not target times. That is not fixed.
+
+| For a capacity plan | Measured |
+| --- | --- |
+| Disk | 1.08 bytes of records per byte of values. With the retained copies, all files took 289 GB, or 4.0 times the values. |
+| Peak memory of any node | 1.4 GiB in the cold wave, 1.1 in a warm one, 2.2 in the preload |
+| CPU of a node | 0.13 cores without copying, 0.20 in the first minutes after a restart, and then 0.51 while it sends and receives 19 MB/s: 16 CPU-seconds per GB over both ends |
+| The cold wave, all nodes | 34.1 GB sent and 40.0 written. 87 GB were read, against 71 in a warm wave. |
+| A warm wave, all nodes | 1.4% of the copies' size sent. Its first 30 s read 7.1 to 8.3 GB, and wrote 5.6 to 6.8. |
+| The preload, at 4c95fb7 | 11 minutes instead of 22, and 16 nodes ended within 8.5. 74 CPU-seconds per GB of a replica, and 8.9 bytes written per stored byte. One lease expired, and five nodes logged stalled writes. |
+
+The power test ran twice, because the first run's cut during the migration was not delivered. 0cdcc34 wrote the data both times.
+
+| Power cut of all 18 machines | 72 shards | 36 shards |
+| --- | --- | --- |
+| Of 0cdcc34 under load | 1 | 1 |
+| 0 to 500 ms after the new log appeared | | 1, before 9 nodes had finished starting |
+| 10 to 30 s after a start, under load | 2 | 1 |
+| During ingestion | 2, with open tables on all 18 | |
+| Checked operations; violations | 1,904,476; 0 | 890,790; 0 |
+| Shards whose replicas had equal checksums | 90 of 90 | 54 of 54 |
+
+No deleted key returned. After each start, errors ended within two samples of 5 s.
