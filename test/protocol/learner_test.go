@@ -8,6 +8,7 @@ import (
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/replication/replica"
 	"sunkv/internal/shard"
+	"sunkv/internal/topology"
 )
 
 // startWithLearnerReader returns an idle fixture whose learner d holds a read grant of each voter.
@@ -182,4 +183,21 @@ func TestReadGrantIsUnusableWithOtherEntryAtItsIndex(t *testing.T) {
 	}
 	f.RunFor(time.Second)
 	f.Restart(f.d) // This ends the grants, which bind nobody.
+}
+
+// A removed replica stays until its releases are answered, and its node cannot start the next one meanwhile.
+func TestNodeOfRemovedReplicaRefusesGrantsForItsSuccessor(t *testing.T) {
+	f := startFixture(t, shortLinks)
+	f.addLearner(f.d)
+	f.SetReaders(f.id, f.d)
+	f.RunFor(3 * time.Second)
+	f.drop(f.c, f.d, func(message *replica.Message) bool { return message.Kind == replica.Kind_KIND_RELEASE_ACK })
+	f.Change(f.id, func(leader *node, config *shard.Config) error {
+		settings := config.Settings.CloneVT()
+		settings.ReaderNodes = nil
+		return leader.Host.Reconfigure(f.id, shard.Change{RemovedLearners: []topology.NodeID{f.d.ID()}, Settings: settings})
+	})
+	f.RunFor(time.Second)
+	f.startAddingReaders(f.a, f.d)
+	f.runWriter(f.a, 5*time.Second, time.Second)
 }

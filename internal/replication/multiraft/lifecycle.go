@@ -194,6 +194,7 @@ func (h *Host) dispatch(from topology.NodeID, message *replica.Message) {
 		// A node holds one member of a shard, so a later member here proves that this one was removed.
 		g.Remove()
 		h.markDirty(g)
+		h.refuseGrants(from, message)
 	default:
 		h.dispatchToAbsent(from, message)
 	}
