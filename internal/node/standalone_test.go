@@ -45,7 +45,7 @@ func startNodeInDirectory(t *testing.T, dataDirectory, blockLimit, name string, 
 	defer logFile.Close()
 	region, _, _ := strings.Cut(name, "-")
 	command := exec.CommandContext(t.Context(), "sh", "-c", `ulimit -f "$0" && exec "$@"`, blockLimit,
-		processcluster.BuildBinary(t), "node", "--name", name, "--region", region,
+		processcluster.BuildBinary(t), "node", "--name", name, "--region", region, processcluster.SmallCacheFlag,
 		"--data-dir", node.dataDirectory, "--join", strings.Join(joinAddresses, ","), "--log-format", "json",
 		"--client-address", "127.0.0.1:0", "--admin-address", "127.0.0.1:0", "--peer-address", "127.0.0.1:0")
 	command.Stderr = logFile

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/netip"
 	"os/exec"
 	"sync/atomic"
@@ -26,21 +25,12 @@ func TestLibrariesFollowAnAddedAndARemovedNode(t *testing.T) {
 			t.Parallel()
 			cluster := processcluster.StartCluster(t, devcluster.Options{Regions: processcluster.ThreeRegions, NodesPerRegion: 2, DisableEmulator: true})
 			first := cluster.Nodes()[0]
-			port, err := devcluster.FindFreePorts(1)
-			if err != nil {
-				t.Fatal(err)
-			}
+			port := processcluster.ReservePorts(t, 1)
 			formatAddress := func(port int) string { return fmt.Sprint("127.0.0.1:", port) }
-			const adminOffset, peerOffset, proxyOffset = 1, 2, 3
-			// A bound proxy port keeps the clusters of other tests out of the block.
-			reservation, err := net.Listen("tcp", formatAddress(port+proxyOffset))
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer reservation.Close()
+			const adminOffset, peerOffset = 1, 2
 			added := exec.CommandContext(t.Context(), processcluster.BuildBinary(t), "node", "--name", "added", "--region", first.Region, "--data-dir", t.TempDir(),
 				"--client-address", formatAddress(port), "--admin-address", formatAddress(port+adminOffset), "--peer-address", formatAddress(port+peerOffset),
-				"--join", formatAddress(int(netip.MustParseAddrPort(first.ClientAddress).Port())+peerOffset))
+				"--join", formatAddress(int(netip.MustParseAddrPort(first.ClientAddress).Port())+peerOffset), processcluster.SmallCacheFlag)
 			withScript := func(name string, change func()) func() {
 				return func() {
 					runScriptDuring(t, change, "node", "testdata/"+name, library, first.ClientAddress, formatAddress(port))

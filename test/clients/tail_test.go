@@ -98,8 +98,8 @@ func TestBlockedReadsAcrossAHandoffAndARegionFailure(t *testing.T) {
 	waitForReaders(addedCount.Load())
 }
 
+// This test is not parallel. Its goroutines would delay the other clusters' emulated links, which run in this process.
 func TestTenThousandTailsAcrossARegionFailure(t *testing.T) {
-	t.Parallel()
 	const shardCount, streamsPerShard, tailsPerStream, entryCount = 50, 20, 10, 4
 	cluster := processcluster.StartCluster(t, devcluster.Options{Regions: processcluster.ThreeRegions})
 	reader, writer := newSunkvClient(t, cluster, "frankfurt"), newSunkvClient(t, cluster, "frankfurt")

@@ -232,7 +232,10 @@ func (c *comparison) runSteps(stepCount int) {
 	}
 }
 
-func TestMain(m *testing.M) { processcluster.Main(m) }
+func TestMain(m *testing.M) {
+	processcluster.UseSmallCaches()
+	processcluster.Main(m)
+}
 
 func TestRepliesMatchValkeyInMemory(t *testing.T) {
 	t.Parallel()

@@ -62,8 +62,8 @@ func repeatWithoutReading(ctx context.Context, address, commands string) {
 	}
 }
 
+// This test is not parallel, because its load can make the leases of other tests' clusters expire.
 func TestStatusNamesExhaustedClientLimits(t *testing.T) {
-	t.Parallel()
 	const maxConnectionCount = 100
 	f := startFixture(t, devcluster.Options{Regions: processcluster.ThreeRegions, NodeFlags: []string{"--max-connections", strconv.Itoa(maxConnectionCount)}})
 	f.runRedis("SET", "{acme}key", strings.Repeat("v", 500_000))

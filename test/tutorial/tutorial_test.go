@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"sunkv/internal/testing/processcluster"
-	"sunkv/internal/tools/devcluster"
 )
 
 // hangTimeout only turns a hang into a failure.
@@ -33,10 +32,7 @@ func readScript(t *testing.T) (script string) {
 	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(section, -1) {
 		script += match[1]
 	}
-	basePort, err := devcluster.FindFreePorts(4)
-	if err != nil {
-		t.Fatal(err)
-	}
+	basePort := processcluster.ReservePorts(t, 4)
 	return regexp.MustCompile(`\b70\d\d\b`).ReplaceAllStringFunc(strings.ReplaceAll(script, "8080", "7030"), func(port string) string {
 		offset, _ := strconv.Atoi(port[2:])
 		return strconv.Itoa(basePort + offset)

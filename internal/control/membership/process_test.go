@@ -16,7 +16,10 @@ import (
 	"sunkv/internal/tools/devcluster"
 )
 
-func TestMain(m *testing.M) { processcluster.Main(m) }
+func TestMain(m *testing.M) {
+	processcluster.UseSmallCaches()
+	processcluster.Main(m)
+}
 
 const (
 	shardCount = 6

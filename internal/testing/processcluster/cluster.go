@@ -5,27 +5,36 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
 
+	"sunkv/internal/testing/testwait"
 	"sunkv/internal/tools/devcluster"
 )
 
 const failureLogBytes = 3 << 10
 
+// SmallCacheFlag is for the nodes of tests that measure nothing. The default cache assumes that the node or cluster has
+// the machine to itself. Almost every new key then faults in a huge page of its index, and on a busy virtual machine
+// that delays the first writes beyond their deadline.
+const SmallCacheFlag = "--cache-mib=64"
+
 // ThreeRegions is the smallest cluster. As Options.Regions without RTTMillis, it has no delay.
 var ThreeRegions = []string{"tokyo", "frankfurt", "virginia"}
 
 var (
-	prebuiltBinary  = flag.String("binary", "", "`path` of a sunkv executable to test instead of building one")
-	binaryDirectory string
+	prebuiltBinary   = flag.String("binary", "", "`path` of a sunkv executable to test instead of building one")
+	binaryDirectory  string
+	defaultNodeFlags []string
 )
 
 // Main runs a package's tests, and then deletes the binary that they built. Call it from TestMain.
@@ -45,6 +54,9 @@ func LimitParallelTests(testCount int) {
 		panic(err)
 	}
 }
+
+// UseSmallCaches makes StartCluster pass SmallCacheFlag to all nodes. Call it before Main.
+func UseSmallCaches() { defaultNodeFlags = []string{SmallCacheFlag} }
 
 var buildOnce = sync.OnceValues(func() (string, error) {
 	if *prebuiltBinary != "" {
@@ -89,7 +101,7 @@ func RunCommand(t testing.TB, arguments ...string) (string, error) {
 // the cluster, fails the test if a node crashed, and prints the end of each node's log if the test failed.
 func StartCluster(t testing.TB, options devcluster.Options) *devcluster.Cluster {
 	t.Helper()
-	options.Binary = BuildBinary(t)
+	options.Binary, options.NodeFlags = BuildBinary(t), slices.Concat(defaultNodeFlags, options.NodeFlags)
 	if options.Directory == "" {
 		options.Directory = t.TempDir()
 	}
@@ -105,6 +117,25 @@ func StartCluster(t testing.TB, options devcluster.Options) *devcluster.Cluster 
 		}
 	})
 	return cluster
+}
+
+// ReservePorts is devcluster.FindFreePorts for nodes that the test starts itself. It keeps their proxy ports bound, so
+// that no other test's cluster takes the ports of a node that is down.
+func ReservePorts(t testing.TB, nodeCount int) (basePort int) {
+	t.Helper()
+	const portsPerNode, proxyPortOffset = 10, 3
+	testwait.Until(t, "the ports are reserved", func() bool {
+		var err error
+		basePort, err = devcluster.FindFreePorts(nodeCount)
+		for index := 0; index < nodeCount && err == nil; index++ {
+			var listener net.Listener
+			if listener, err = net.Listen("tcp", fmt.Sprint("127.0.0.1:", basePort+index*portsPerNode+proxyPortOffset)); err == nil {
+				t.Cleanup(func() { listener.Close() })
+			}
+		}
+		return err == nil
+	})
+	return basePort
 }
 
 func printLogsOnFailure(t testing.TB, directory string) {
