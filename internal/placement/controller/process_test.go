@@ -71,9 +71,8 @@ func (c processCluster) showShard() (description adminapi.Shard) {
 
 func (c processCluster) createShard() {
 	c.t.Helper()
-	if err := processcluster.NewRedisClient(c.t, c.findNode("tokyo")).Set(c.t.Context(), "{acme}constant", "value", 0).Err(); err != nil {
-		c.t.Fatal(err)
-	}
+	client := processcluster.NewRedisClient(c.t, c.findNode("tokyo"))
+	testwait.Until(c.t, "the shard is created", func() bool { return client.Set(c.t.Context(), "{acme}constant", "value", 0).Err() == nil })
 }
 
 func (c processCluster) countForwardedReads(region string) int64 {
