@@ -235,3 +235,78 @@ So that bound does not hold in general. The cause is not known.
 | --- | --- |
 | `TestFullDisk` sends deletions | As strict: it adds load and keeps every assertion. Without them it fails after 5 minutes, because the node refuses growth and stays in service, as it should. With them it passes in 16 s. |
 | Four tests of catalog recovery force it | Needed by the refusal of unreplaced silent nodes, and no assertion was removed. Three first expect that refusal, and fail without it. |
+
+## Third check
+
+A review of `ac33f75..0395596` found no lost write or wrong answer. These targeted runs, on real processes and a busy machine shortly before `0395596`, found none either.
+
+| Target | Schedule | Result |
+| --- | --- | --- |
+| The filter of absent keys, and ingested loads | `load`, seed 1001: 139 MB are written, saved, and restored under 24 kills. | All values equal in six regions; 264,496 other operations |
+| `sunkv recover`, `shard delete-archive` | `recover` and `commands`, seed 1002: one or two nodes are paused. | It refused each shard without a quorum; 145,444 operations |
+| Archives, ingested spools | By script, twice: a damaged replica of 109 MB is rebuilt, and its node is killed six times. One kill fell inside the merge. | Replica and archive complete |
+| Reply memory | By script: 450 clients pipeline large reads, and 30% of them reset their connection. | All replies right or refused; 0 bytes left in the budget |
+| Two voters lose their last write | Virtual time | The third voter keeps it, since an entry leaves the leader only after its sync. |
+
+### Simulator
+
+No sweep passed whole. None had a wrong answer or a lost write.
+
+| Commit | First seed | Failed |
+| --- | --- | --- |
+| `87de319` | 204,500,000 and 204,600,000 | 1 of 20,000 |
+| `0395596` | 960,000,000 | 2 of 100,000 |
+| `94d0f14` | 970,000,000 | 1 of 100,000 |
+| `3f57cb5` | 980,000,000 | **3 of 100,000** |
+
+| Seed | Cause | State |
+| --- | --- | --- |
+| 204605266, 960045561 | After a catalog election, a new shard's voters gave a stalled first voter 600 ms. | `2ad4f4a` counts from when it became responsive. It has no test of its own. |
+| 960010679 | A leader returned from isolation after one voter was replaced and the other had failed. The removed voter's node counted as a responsive quorum, so it never stepped down, and ignored the candidate. | `94d0f14`. Its two schedules had no write for their whole 11 s before. |
+| 970091284 | A node with an undestroyed replica ignored revocations for the next one. | `3f57cb5`. Its schedule held writes for 2.8 s before. |
+| 980094450 | A catch-up never ends if its nearest source lacks tombstones and then loses its replica: that source is retried without a backoff. | **Open at `3f57cb5`** |
+| 980022882 | A removed replica repeats a release every 450 ms although it is acknowledged. The grantor had run on an empty directory and returned. | **Open**, cause unknown. It also fails at `0395596`. |
+| 980081887 | A first write took over 5 s, across an accepted loss, an election and the match of a new term epoch. | **Open**. It also fails at `0395596`. |
+
+### Real processes
+
+The flags are those of the runs at `8edaaa7`. Each ran alone on a virtual machine with 8 AMD EPYC cores, with seeds 9601 to 9624 at `0395596`, and 9702 to 9724 at `94d0f14`.
+None had a wrong answer or a lost write. None was repeated at `3f57cb5`, which adds one line.
+
+| Test | `0395596` | `94d0f14` |
+| --- | --- | --- |
+| `Random`, 5 minutes | Passed: 7,677 handoffs a minute, 627,002 operations | |
+| `Random`, 3 minutes | Passed: 4,444 and 381,532 | Passed: 4,304 and 386,892 |
+| `RegionIsKilled` | Passed: writes resume in 2.2 and 2.6 s | Passed: 2.3 and 2.4 s |
+| `Wave`; `InsideSteps` | Passed: writes within 3.1 s; 3.2 s | |
+| `TestAllNodes`: writes resume, longest time without a leader | Passed: 1.3, 3.6 s | Passed: 1.5, 3.7 s |
+| `TestAllLinks` | Passed: 2.7, 3.1 s | **Failed: 5.07**, 3.3 s |
+| The same with `-outage 15s`, three seeds | **Two failed:** 4.2, **6.7**; 3.0, 3.0; **7.4**, 3.8 s | |
+| `'Corrupt\|FailedWrite\|Disk'`; `'RecoveryFrom\|AtPeak\|Shed'` | Passed | |
+| `Overload` | Passed: replies within 2.26 s, 262 to 1,159 MiB | |
+| `TestPromises -faults all` | Passed twice: 350,544 and 338,191 operations | Passed: 338,147 |
+| `TestPromises -faults handoff,handoff,lease` | Passed: 163,879 | Passed: 167,896 |
+| `OperatorSchedules -schedules all`; `Upgrade` | Passed: 489,220; 30,136 | |
+| `TestPromises -faults rolling -strict-timing` | Passed: 95,798 | |
+| The same with two nodes per region | Passed: 93,782 | **Failed:** 1 of 94,019 got `UNKNOWN` |
+
+That request recreated a dropped shard while the other node of its region exited. I did not trace it further. Seed 9617 had a write gap of 10 s, during four overlapping faults.
+
+To see whether the fixes slowed `TestAllLinks`, both builds then ran alternately on one machine. Three pairs do not settle it, and both come close to the bound.
+
+| Seed | `0395596` | `94d0f14` |
+| --- | --- | --- |
+| 9707 | 3.0, 3.6 s | 4.0, **5.3** s |
+| 9731 | 2.5, 2.5 s | 2.2, 2.8 s |
+| 9732 | 4.7, 4.2 s | 4.4, 2.7 s |
+
+A timeout above 10 s for isolated leaders would only move the slower recovery to longer outages, so it stays.
+
+### Changed tests
+
+| Change | Verdict |
+| --- | --- |
+| `TestRebootAfterCleanStopWaitsForNoVoter`, `TestRestartIsClearedByVoterThatFailedMeanwhile`, and the simulator's wait for learners | Less availability, by the new rollback rule. Other tests require a refusal in the former states. |
+| `test/operations` repeats a `SET` after `UNKNOWN`; `TestHandoffWaitsUntilTargetHoldsLease` repeats its handoff | Weaker setups within the promises, with the same assertions |
+| `TestForgottenVoteSeed`, `TestOnlyLargeReadsAreLimited`, the test of copy credit, three mutants | Replaced, or removed with their code |
+| All others since `ac33f75` | As strict or stricter |
