@@ -9,7 +9,8 @@ export GOFLAGS="${GOFLAGS:-} -race" CGO_ENABLED=1 GORACE=halt_on_error=1
 # Tests in virtual time run on one goroutine.
 packages=$(go list -f '{{.ImportPath}} {{.Imports}} {{.TestImports}} {{.XTestImports}}' ./client/... ./internal/... |
   awk '/[[ ]sync|errgroup/ && !/testing\/virtual|^sunkv\/internal\/tools\/bench / { print $1 }')
+go test "$@" $packages ./test/operations ./test/blackbox
+# These packages send at a fixed rate, so each runs alone.
 # TestOverload bounds the memory of a node, which the race detector multiplies.
-go test -skip 'AtPeak|^TestOverload$' "$@" $packages ./test/faults ./test/operations ./test/blackbox
-# Its tests send at a fixed rate, so it runs alone.
+go test -skip 'AtPeak|^TestOverload$' -timeout 30m "$@" ./test/faults
 go test "$@" ./internal/tools/bench

@@ -26,8 +26,11 @@ var (
 	logDirectory   = flag.String("log-directory", "", "`directory` that receives the nodes' logs")
 )
 
+// maxClusterCount bounds the default of -parallel.
+var maxClusterCount = 4
+
 func TestMain(m *testing.M) {
-	processcluster.LimitParallelTests(4)
+	processcluster.LimitParallelTests(maxClusterCount)
 	processcluster.Main(m)
 }
 

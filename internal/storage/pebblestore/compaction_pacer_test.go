@@ -10,7 +10,7 @@ func TestLaggingCompactionsKeepALargerShare(t *testing.T) {
 	for allowedCount, expectedShare := range map[int32]float64{1: compactionShare, 2: urgentCompactionShare} {
 		scheduler, store := newCompactionScheduler(), &backloggedStore{}
 		store.allowedCount.Store(allowedCount)
-		scheduler.Register(1, store)
+		scheduler.store = store // Register would start a goroutine that competes for the slots.
 		_, grant := scheduler.TrySchedule()
 		grant.MeasureCPU(pebble.CompactionGoroutinePrimary)
 		if share := grant.(*compactionPacer).pacer.MinShare; share != expectedShare {
