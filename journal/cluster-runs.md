@@ -91,3 +91,25 @@ failure ended within 2.7 s, and the 28,726 after the second within 3.2 s. Elsewh
 **Missed: the returned region should refuse no read after 5 s.** 4,068 of the errors were forwarded reads that exceeded a link's capacity. None fell in the
 30 s after a kill, so they followed a return, and at most 25 s after that of the region. The report does not divide them between the two returns.
 Virtual time had predicted a last refusal at 4.9 s, but charges nothing for starting a process and loading its replicas.
+
+## `large-irregular` with relayed reads
+
+Two runs with seed 52907, on 60 machines of only 2 cores, with the same delays and caps. The preload took about a minute.
+The second run ends at 06:00 and fails tokyo, because waiting for virginia's peak would have cost another 14 core-hours. That is an easier test
+than the one above: tokyo's busiest hour has 78% of virginia's reads. One node was killed at 00:30 for 45 s, and all ten at 03:20 for 35 s.
+
+| | No faults, 0395596 | Faults, 3f57cb5 |
+| --- | --- | --- |
+| Slow arrival reads (target 1.5% without faults) | 0.53% | 1.52% of six hours |
+| Slow reads | 0.27% | 1.03% |
+| Multi-region write ratio, and stored copies | 1.71, 3.32 | 2.04, 3.32 |
+| Errors outside the failed nodes | 0 of 25.9 million | 16 of 6.1 million |
+| Violations in 10,018 checked shards | 0 | 0 |
+| Longest time without a write to a canary | 1.4 s | 2.7 s |
+| Last of 2,829 elections after the node's failure, and of 23,498 after the region's | | 3.0 and 4.8 s |
+| Last refused read after the node's return, and the region's | | none, and 4.0 s |
+
+In the first run, regions without history caused 54% of the slow arrival reads. In the second, no read was refused later than 5 s after a return, but 4,990
+exceeded a link's capacity earlier. All but 125 shards had a leader 3 s after the region's failure, and all but 4 after 4 s.
+
+Not fixed: in its first moments, a restarted node told 16 clients to start three "silent" nodes or run `node accept-loss`, although those were running and had only not answered yet.
