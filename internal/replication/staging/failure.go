@@ -94,6 +94,8 @@ func (s *Service) handleRefusal(t *transfer, refusal *Fragment) {
 		if isRepeated || !s.hasUntriedSource(t) {
 			s.startFullCopy(t)
 		}
+	case Refusal_REFUSAL_UNAVAILABLE:
+		failure.lacksTombstones = false // Otherwise a source that has lost its replica would be retried without a backoff.
 	case Refusal_REFUSAL_BEHIND:
 		failure.isBehind = t.catchUp != nil && refusal.AppliedIndex < t.catchUp.findMinIndex()
 		if slices.ContainsFunc(t.failures.sources, func(other *sourceFailure) bool { return other.lacksTombstones }) && !s.hasUntriedSource(t) {
