@@ -215,3 +215,17 @@ and the lowest share 77% instead of 80%. I expected that the machines, with 22% 
 `near` and `target` had 2 cores. The builds logged the estimator's state. A probe's delay marked the halving, so the measurement began 2.8 s after it. In the first run, the ceiling came after 0.7 s and the full budget
 after 2 s. Two more runs were stopped before any copying. The chosen rows precede one change: a severe overload now sets the ceiling also without live traffic.
 The margin is still thin: 98 ms is 14% above the lowest baseline. The emulated storm was not repeated.
+
+## Separate machines at 0395596
+
+Three runs in a row on the same 18 machines, with all changes of the cap scheduled ahead. As before, a probe detects the unannounced halving within 0.2 s, and the
+measurement starts 2.8 s later. **Two of three passed.** At 9 Mbit/s, copies used 82% to 83% of the spare capacity, and p99 rose by at most 7.2%. At 4.5 Mbit/s:
+
+| Run | Spare capacity used | Write p99 with copies (first 5 s), and without |
+| --- | --- | --- |
+| 1 | 79% | **103.9 (113.9)**, 86.3 ms |
+| 2 | 79% | 94.8 (95.1), 83.7 ms |
+| 3 | 77% | 97.3 (93.9), 85.5 ms |
+
+Both limits are close at once: the passes rose by 14% with at most 4 points of capacity to give up. The failed run was worst just after the halving, which suggests a late
+reaction, but it was not traced.
