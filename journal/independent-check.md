@@ -264,14 +264,14 @@ No sweep passed whole. None had a wrong answer or a lost write.
 | 204605266, 960045561 | After a catalog election, a new shard's voters gave a stalled first voter 600 ms. | `2ad4f4a` counts from when it became responsive. It has no test of its own. |
 | 960010679 | A leader returned from isolation after one voter was replaced and the other had failed. The removed voter's node counted as a responsive quorum, so it never stepped down, and ignored the candidate. | `94d0f14`. Its two schedules had no write for their whole 11 s before. |
 | 970091284 | A node with an undestroyed replica ignored revocations for the next one. | `3f57cb5`. Its schedule held writes for 2.8 s before. |
-| 980094450 | A catch-up never ends if its nearest source lacks tombstones and then loses its replica: that source is retried without a backoff. | **Open at `3f57cb5`** |
+| 980094450 | A catch-up never ended if its nearest source lacked tombstones and then lost its replica: that source was retried without a backoff. | `22bca1a` |
 | 980022882 | A removed replica repeats a release every 450 ms although it is acknowledged. The grantor had run on an empty directory and returned. | **Open**, cause unknown. It also fails at `0395596`. |
 | 980081887 | A first write took over 5 s, across an accepted loss, an election and the match of a new term epoch. | **Open**. It also fails at `0395596`. |
 
 ### Real processes
 
 The flags are those of the runs at `8edaaa7`. Each ran alone on a virtual machine with 8 AMD EPYC cores, with seeds 9601 to 9624 at `0395596`, and 9702 to 9724 at `94d0f14`.
-None had a wrong answer or a lost write. None was repeated at `3f57cb5`, which adds one line.
+None had a wrong answer or a lost write. None was repeated at `3f57cb5` or `22bca1a`, which add three lines.
 
 | Test | `0395596` | `94d0f14` |
 | --- | --- | --- |
@@ -307,6 +307,7 @@ A timeout above 10 s for isolated leaders would only move the slower recovery to
 | Change | Verdict |
 | --- | --- |
 | `TestRebootAfterCleanStopWaitsForNoVoter`, `TestRestartIsClearedByVoterThatFailedMeanwhile`, and the simulator's wait for learners | Less availability, by the new rollback rule. Other tests require a refusal in the former states. |
-| `test/operations` repeats a `SET` after `UNKNOWN`; `TestHandoffWaitsUntilTargetHoldsLease` repeats its handoff | Weaker setups within the promises, with the same assertions |
+| `test/operations` repeats a `SET` or `MSET` after `UNKNOWN`; `TestHandoffWaitsUntilTargetHoldsLease` repeats its handoff | Weaker setups within the promises, with the same assertions |
 | `TestForgottenVoteSeed`, `TestOnlyLargeReadsAreLimited`, the test of copy credit, three mutants | Replaced, or removed with their code |
-| All others since `ac33f75` | As strict or stricter |
+| Functional process tests use 64 MiB caches; two client tests run without the emulator; one setup repeats its first write | Lighter setups, with the same assertions |
+| All others from `ac33f75` to `22bca1a` | As strict or stricter |
