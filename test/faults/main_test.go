@@ -5,6 +5,7 @@ package faults
 import (
 	"cmp"
 	"flag"
+	"runtime"
 	"testing"
 	"time"
 
@@ -26,11 +27,11 @@ var (
 	logDirectory   = flag.String("log-directory", "", "`directory` that receives the nodes' logs")
 )
 
-// maxClusterCount bounds the default of -parallel.
-var maxClusterCount = 4
+// These bound the default of -parallel. With fewer processors, a cluster falls behind its open-loop load.
+const maxClusterCount, processorsPerCluster = 4, 4
 
 func TestMain(m *testing.M) {
-	processcluster.LimitParallelTests(maxClusterCount)
+	processcluster.LimitParallelTests(min(maxClusterCount, max(runtime.GOMAXPROCS(0)/processorsPerCluster, 1)))
 	processcluster.Main(m)
 }
 
