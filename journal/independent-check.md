@@ -257,7 +257,8 @@ No sweep passed whole. None had a wrong answer or a lost write.
 | `87de319` | 204,500,000 and 204,600,000 | 1 of 20,000 |
 | `0395596` | 960,000,000 | 2 of 100,000 |
 | `94d0f14` | 970,000,000 | 1 of 100,000 |
-| `3f57cb5` | 980,000,000 | **3 of 100,000** |
+| `3f57cb5` | 980,000,000 | 3 of 100,000 |
+| `22bca1a` | 991,000,000 | **1 of 66,000** |
 
 | Seed | Cause | State |
 | --- | --- | --- |
@@ -267,6 +268,7 @@ No sweep passed whole. None had a wrong answer or a lost write.
 | 980094450 | A catch-up never ended if its nearest source lacked tombstones and then lost its replica: that source was retried without a backoff. | `22bca1a` |
 | 980022882 | A removed replica repeats a release every 450 ms although it is acknowledged. The grantor had run on an empty directory and returned. | **Open**, cause unknown. It also fails at `0395596`. |
 | 980081887 | A first write took over 5 s, across an accepted loss, an election and the match of a new term epoch. | **Open**. It also fails at `0395596`. |
+| 991051303 | With one node down, the catalog needed 4.5 s after a partition to record a new shard, so its first write took over 5 s. | **Open**, not traced further. It also fails at `0395596`. |
 
 ### Real processes
 
