@@ -14,7 +14,11 @@ func TestCollectionsResumeAfterIdleTime(t *testing.T) {
 	tuner := &collectorTuner{configuredLimit: math.MaxInt64, idleTimer: time.NewTimer(time.Hour)}
 	runtime.GC()
 	tuner.adjustPercent()
-	if debug.SetMemoryLimit(-1) == math.MaxInt64 {
+	// Any collection runs adjustPercent again, which lifts the limit while it holds the mutex.
+	tuner.mutex.Lock()
+	limitBytes := debug.SetMemoryLimit(-1)
+	tuner.mutex.Unlock()
+	if limitBytes == math.MaxInt64 {
 		t.Error("a small heap has a high percentage and no memory limit")
 	}
 	tuner.stopPeriodicCollections()
