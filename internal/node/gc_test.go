@@ -14,13 +14,8 @@ func TestCollectionsResumeAfterIdleTime(t *testing.T) {
 	tuner := &collectorTuner{configuredLimit: math.MaxInt64, idleTimer: time.NewTimer(time.Hour)}
 	runtime.GC()
 	tuner.adjustPercent()
-	// Any collection runs adjustPercent again, which lifts the limit while it holds the mutex.
-	tuner.mutex.Lock()
-	limitBytes := debug.SetMemoryLimit(-1)
-	tuner.mutex.Unlock()
-	if limitBytes == math.MaxInt64 {
-		t.Error("a small heap has a high percentage and no memory limit")
-	}
+	// After each collection, every tuner of this process lifts the limit for a moment.
+	testwait.Until(t, "a small heap with a high percentage has a memory limit", func() bool { return debug.SetMemoryLimit(-1) != math.MaxInt64 })
 	tuner.stopPeriodicCollections()
 	// Only the memory limit can start a collection now, and that collection restores the percentage.
 	var garbage []byte
