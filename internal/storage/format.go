@@ -6,26 +6,31 @@ import (
 	"strconv"
 )
 
-// FormatVersion is the version of the stored format that this program writes. It also opens the one before.
-const FormatVersion = 3
+const (
+	// FormatVersion is the version of the stored format that this program writes.
+	FormatVersion = 4
+	// MinFormatVersion is the oldest version that this program opens.
+	MinFormatVersion = 2
+)
 
 // FormatVersionKey holds the version of a store, in decimal.
 const FormatVersionKey = string(PrefixNode) + "format-version"
 
-// CheckFormat reports whether a store needs MigrateFormat. It fails for a format that this program cannot open.
-func CheckFormat(reader Reader) (needsMigration bool, err error) {
+// CheckFormat returns the version of a store, or MinFormatVersion if it has none. It fails for a format that this
+// program cannot open.
+func CheckFormat(reader Reader) (version int, err error) {
 	stored, found, err := reader.Get([]byte(FormatVersionKey), nil)
-	switch {
-	case err != nil || string(stored) == strconv.Itoa(FormatVersion):
-		return false, err
-	case !found || string(stored) == strconv.Itoa(FormatVersion-1):
-		return true, nil
+	if err != nil || !found {
+		return MinFormatVersion, err
 	}
-	return false, fmt.Errorf("its format version is %q and this program supports only versions %d and %d: "+
-		"run the sunkv that wrote it, and move the data with a backup", stored, FormatVersion-1, FormatVersion)
+	if version, err = strconv.Atoi(string(stored)); err != nil || version < MinFormatVersion || version > FormatVersion {
+		return 0, fmt.Errorf("its format version is %q and this program supports only versions %d to %d: "+
+			"run the sunkv that wrote it, and move the data with a backup", stored, MinFormatVersion, FormatVersion)
+	}
+	return version, nil
 }
 
-// MigrateFormat turns an empty store or one of format 2 into format 3, in one batch and with one seek per shard.
+// MigrateFormat turns an empty store or one of format 2 into FormatVersion, in one batch and with one seek per shard.
 //
 // Format 2 has its tombstones among the records. They stay valid there, so this only marks each shard under
 // PrefixUnmigrated. Its tombstones are moved later, while it serves.
@@ -34,8 +39,14 @@ func MigrateFormat(reader Reader, batch Writer) error {
 	for _, shardID := range shardIDs {
 		batch.Put(AppendShardKey(nil, PrefixUnmigrated, shardID, nil), nil)
 	}
-	batch.Put([]byte(FormatVersionKey), []byte(strconv.Itoa(FormatVersion)))
+	WriteFormatVersion(batch)
 	return err
+}
+
+// WriteFormatVersion stores FormatVersion. Format 3 needs no other migration: format 4 only adds log entries that
+// a program for format 3 would misapply.
+func WriteFormatVersion(batch Writer) {
+	batch.Put([]byte(FormatVersionKey), []byte(strconv.Itoa(FormatVersion)))
 }
 
 // ListShards returns the ids of the shards that have a key under prefix, in order.

@@ -13,7 +13,7 @@ import (
 
 const (
 	// ProtocolVersion is the version of the peer format. Nodes with different versions do not connect.
-	ProtocolVersion = 3
+	ProtocolVersion = 4
 	helloMagic      = "sunkv"
 	// A hello is helloMagic, one byte of version, two bytes of length, and that many bytes of JSON.
 	helloHeaderBytes = len(helloMagic) + 3

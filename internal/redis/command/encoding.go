@@ -17,6 +17,9 @@ const (
 	payloadMaintenance = 4
 	payloadKindMask    = 0x0f
 
+	// payloadFormat4 is absent from the payloads that peer protocols 2 and 3 logged, which keep their effects and
+	// replies for the same reason as with payloadRevised. It implies payloadRevised.
+	payloadFormat4 = 0x10
 	// payloadResumed marks an XREAD that has blocked.
 	payloadResumed = 0x20
 	// payloadRevised is absent from the payloads that peer protocol 2 logged. Another replica may have applied those

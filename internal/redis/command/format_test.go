@@ -15,7 +15,7 @@ import (
 	"sunkv/internal/kv"
 )
 
-var updatesGolden = flag.Bool("update", false, "rewrite testdata/format_revised.txt")
+var updatesGolden = flag.Bool("update", false, "rewrite testdata/format_4.txt")
 
 //go:embed testdata/format.txt
 var legacyFormat string
@@ -42,15 +42,19 @@ var collectionCommands = []string{
 }
 
 // Logs and data directories of earlier releases must stay readable, so a change of this file needs a new format version.
-func TestStoredFormat(t *testing.T) { checkStoredFormat(t, "testdata/format_revised.txt", false) }
+func TestStoredFormat(t *testing.T) { checkStoredFormat(t, "testdata/format_4.txt", 4) }
 
-func TestLegacyPayloadsKeepTheirRecords(t *testing.T) {
-	checkStoredFormat(t, "testdata/format.txt", true)
+func TestFormat3PayloadsKeepTheirRecords(t *testing.T) {
+	checkStoredFormat(t, "testdata/format_revised.txt", 3)
 }
 
-func checkStoredFormat(t *testing.T, path string, isLegacy bool) {
-	h := newHarness(t)
-	h.isLegacy = isLegacy
+func TestLegacyPayloadsKeepTheirRecords(t *testing.T) {
+	checkStoredFormat(t, "testdata/format.txt", 2)
+}
+
+func checkStoredFormat(t *testing.T, path string, formatVersion int) {
+	h, isLegacy := newHarness(t), formatVersion == 2
+	h.isLegacy, h.isFormat3 = isLegacy, formatVersion == 3
 	var lines []string
 	for _, spec := range ListSpecs() {
 		if line := fmt.Sprintf("opcode %d %s", spec.opcode, spec.Name); !isLegacy || strings.Contains(legacyFormat, line+"\n") {
@@ -70,7 +74,7 @@ func checkStoredFormat(t *testing.T, path string, isLegacy bool) {
 		lines = append(lines, fmt.Sprintf("payload %.100q", request.Payload))
 	}
 	actual := strings.Join(append(lines, h.listRecords()...), "\n") + "\n"
-	if *updatesGolden && !isLegacy {
+	if *updatesGolden && formatVersion == 4 {
 		if err := os.WriteFile(path, []byte(actual), 0o644); err != nil {
 			t.Fatal(err)
 		}

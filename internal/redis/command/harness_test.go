@@ -20,8 +20,10 @@ type harness struct {
 	t     testing.TB
 	shard *kvtest.Shard
 	now   int64
-	// isLegacy makes execute clear payloadRevised.
+	// isLegacy makes execute clear payloadRevised and payloadFormat4.
 	isLegacy bool
+	// isFormat3 makes execute clear payloadFormat4.
+	isFormat3 bool
 }
 
 func newHarness(t testing.TB) *harness {
@@ -60,7 +62,9 @@ func (h *harness) encode(text string) kv.Request {
 
 func (h *harness) execute(request kv.Request) []byte {
 	if h.isLegacy {
-		request.Payload[0] &^= payloadRevised
+		request.Payload[0] &^= payloadRevised | payloadFormat4
+	} else if h.isFormat3 {
+		request.Payload[0] &^= payloadFormat4
 	}
 	if !request.Write {
 		if result, status := (Machine{}).Read(h.shard, max(h.now, h.shard.TimestampMs()), request.Payload, nil); status != kv.ReadNeedsWrite {

@@ -60,6 +60,8 @@ type execution struct {
 	inBlock  bool
 	// isLegacy reports that the payload lacks payloadRevised.
 	isLegacy bool
+	// isFormat4 reports that the payload has payloadFormat4.
+	isFormat4 bool
 	// isResumed reports that the payload has payloadResumed.
 	isResumed bool
 	// spec is the running command.
@@ -110,7 +112,7 @@ func (e *execution) runPayload(payload []byte) {
 		return
 	}
 	header, body := payload[0], payload[1:]
-	e.protocol, e.isLegacy = decodeProtocol(header), header&payloadRevised == 0
+	e.protocol, e.isLegacy, e.isFormat4 = decodeProtocol(header), header&payloadRevised == 0, header&payloadFormat4 != 0
 	e.replyLimit = len(e.reply) + MaxReplyBytes
 	e.inBlock, e.isResumed = header&payloadKindMask == payloadBlock, header&payloadResumed != 0
 	switch header & payloadKindMask {
@@ -140,9 +142,9 @@ func decodeProtocol(header byte) resp.Protocol {
 
 func encodeHeader(kind byte, protocol resp.Protocol) byte {
 	if protocol == resp.RESP3 {
-		return kind | payloadRevised | payloadRESP3
+		return kind | payloadRevised | payloadFormat4 | payloadRESP3
 	}
-	return kind | payloadRevised
+	return kind | payloadRevised | payloadFormat4
 }
 
 // runBatch answers at least the first payload of a batch.

@@ -96,7 +96,7 @@ func loadTimers(reader kv.Reader, now int64) []timer {
 
 // PlanMaintenance implements kv.StateMachine. The payload names the keys that the entry may expire.
 func (Machine) PlanMaintenance(reader kv.Reader, now int64) ([]byte, kv.Keys) {
-	payload := []byte{payloadMaintenance | payloadRevised}
+	payload := []byte{payloadMaintenance | payloadRevised | payloadFormat4}
 	var keys kv.Keys
 	for _, next := range loadTimers(reader, now) {
 		if next.kind() == timerExpiry && next.due() <= now {

@@ -179,7 +179,7 @@ func TestEmptySyncedBatchSyncsEarlierOnes(t *testing.T) {
 }
 
 func TestOtherFormatIsRefused(t *testing.T) {
-	for _, version := range []string{fmt.Sprint(storage.FormatVersion - 2), fmt.Sprint(storage.FormatVersion + 1)} {
+	for _, version := range []string{fmt.Sprint(storage.MinFormatVersion - 1), fmt.Sprint(storage.FormatVersion + 1)} {
 		fileSystem := vfs.NewMem()
 		engine := openTestStore(t, "store", fileSystem)
 		put(t, engine, storage.FormatVersionKey, version, true)

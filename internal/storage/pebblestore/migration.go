@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"sunkv/internal/storage"
 	"sunkv/internal/storage/wal"
 )
@@ -13,20 +15,28 @@ import (
 // markerPrefix precedes the consecutive numbers that format 2 put into each of Pebble's write-ahead logs.
 var markerPrefix = append([]byte{storage.PrefixNode}, "log-marker/"...)
 
-// ensureLog returns the salt of the log. It first gives one to an empty store or one of format 2.
+// ensureLog returns the salt of the log. It first migrates an older store, and gives a log to an empty store or one of format 2.
 //
 // That takes one Pebble batch, so a crash leaves a store wholly in either format.
 func (e *pebbleEngine) ensureLog(options wal.Options) (uint32, error) {
-	needsMigration, formatErr := storage.CheckFormat(e)
+	version, formatErr := storage.CheckFormat(e)
 	salt, hasLog, err := e.Get(saltKey, nil)
 	if err = cmp.Or(formatErr, err); err != nil {
 		return 0, err
-	} else if hasLog {
+	} else if hasLog && version == storage.FormatVersion {
 		return binary.BigEndian.Uint32(salt), nil
 	}
 	batch := &pebbleBatch{engine: e, batch: e.db.NewIndexedBatch()}
 	defer batch.Discard()
-	if err = cmp.Or(checkMarkers(e), replayRedoRecords(e, batch)); err == nil && needsMigration {
+	if hasLog {
+		// The version bypasses the log, because every release checks it in the tables before it replays the log.
+		storage.WriteFormatVersion(batch)
+		if err = cmp.Or(batch.err, batch.batch.Commit(pebble.NoSync)); err != nil {
+			return 0, err
+		}
+		return binary.BigEndian.Uint32(salt), e.db.Flush()
+	}
+	if err = cmp.Or(checkMarkers(e), replayRedoRecords(e, batch)); err == nil && version == storage.MinFormatVersion {
 		err = storage.MigrateFormat(pebbleReader{batch.batch, e.reclaimer}, batch)
 	}
 	salt = make([]byte, 4)

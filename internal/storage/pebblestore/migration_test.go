@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 
@@ -106,13 +107,53 @@ func TestMigrationSurvivesACrashAtEveryPoint(t *testing.T) {
 		engine := openTestStore(t, "store", crashed)
 		marked, err := storage.ListShards(engine, storage.PrefixUnmigrated)
 		check(t, err)
-		needsMigration, err := storage.CheckFormat(engine)
+		version, err := storage.CheckFormat(engine)
 		check(t, err)
-		if needsMigration || !slices.Equal(marked, shardIDs) || !maps.Equal(readPrefixes(t, engine, storage.PrefixData, storage.PrefixRedo), expected) {
+		if version != storage.FormatVersion || !slices.Equal(marked, shardIDs) || !maps.Equal(readPrefixes(t, engine, storage.PrefixData, storage.PrefixRedo), expected) {
 			t.Fatalf("after crash %d of %d, shards %v are marked, or the version or the records differ", position, len(crashes), marked)
 		}
 		expectEntries(t, engine, 7, 2, 20)
 		check(t, engine.Close())
+	}
+}
+
+func TestFormat3MigrationSurvivesACrashAtEveryPoint(t *testing.T) {
+	t.Parallel()
+	fileSystem := vfs.NewCrashableMem()
+	engine := openTestStore(t, "store", fileSystem)
+	put(t, engine, storage.FormatVersionKey, "3", true)
+	put(t, engine, "a", "flushed", true)
+	check(t, engine.db.Flush())
+	put(t, engine, "b", "logged", true)
+	fileSystem = fileSystem.CrashClone(vfs.CrashCloneCfg{})
+	check(t, engine.Close())
+
+	var migrated *vfs.MemFS
+	crashes := recordEveryCrash(fileSystem, func(recorded vfs.FS) {
+		engine := openTestStore(t, "store", recorded)
+		migrated = fileSystem.CrashClone(vfs.CrashCloneCfg{})
+		check(t, engine.Close())
+	})
+	for position, crashed := range crashes {
+		engine := openTestStore(t, "store", crashed)
+		version, err := storage.CheckFormat(engine)
+		check(t, err)
+		values := readPrefixes(t, engine, 'a', 'b', storage.PrefixUnmigrated)
+		if version != storage.FormatVersion || !maps.Equal(values, map[string]string{"a": "flushed", "b": "logged"}) {
+			t.Fatalf("after crash %d of %d, the store has version %d and the values %q", position, len(crashes), version, values)
+		}
+		check(t, engine.Close())
+	}
+
+	// An earlier release reads the version from the tables alone.
+	db, err := pebble.Open("store", buildPebbleOptions("store", Options{FileSystem: migrated, Logger: slog.New(slog.DiscardHandler)}))
+	check(t, err)
+	defer db.Close()
+	stored, closer, err := db.Get([]byte(storage.FormatVersionKey))
+	check(t, err)
+	defer closer.Close()
+	if expected := strconv.Itoa(storage.FormatVersion); string(stored) != expected {
+		t.Errorf("the tables have version %s after Open, expected %s", stored, expected)
 	}
 }
 
