@@ -103,15 +103,15 @@ func buildInventory(nodes []topology.Node, replicaInfos []*ReplicaInfo) (result 
 	return result
 }
 
-// findLocalShard returns the id of this node's replica of name, or else of its newest orphan, or else of its copy with
-// the highest index, or else of an archive, or 0.
+// findLocalShard returns the id of this node's replica of name, or else of its newest fenced replica or orphan, or
+// else of its copy with the highest index, or else of an archive, or 0.
 func (s *Service) findLocalShard(name string) shard.ID {
 	id, hasReplica := s.config.Host.FindShard(name)
 	if hasReplica {
 		return id
 	}
 	var newest *shard.Config
-	for _, config := range s.listOrphanConfigs() {
+	for _, config := range slices.Concat(s.config.Host.ListConfigs(), s.listOrphanConfigs()) {
 		if string(config.Name) == name && config.Incarnation >= newest.GetIncarnation() {
 			newest = config
 		}
