@@ -27,6 +27,8 @@ type Options struct {
 	SegmentBytes int64
 	// Salt is random and never changes, so that neither a payload nor another log's segment passes for records.
 	Salt uint32
+	// RewritesAllRecords makes Open write every record again, also those that later records report as synced.
+	RewritesAllRecords bool
 }
 
 // Log is safe for concurrent use. A crash keeps a prefix of its records. After a failed write, every later one fails.

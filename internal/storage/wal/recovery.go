@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 
@@ -29,7 +28,7 @@ func Create(options Options) error {
 }
 
 // Open visits the records of the newest consecutive segments, and passes their range to verify. Only if that succeeds
-// does it change files: it erases a torn tail, and the segments before a gap.
+// does it change files: it erases a torn tail and the segments before a gap, and makes all visited records durable.
 //
 // An invalid record is a torn tail if no later record says that it was synced. Otherwise, and if the newest segment is
 // missing, the error is storage.ErrCorruptStore.
@@ -50,7 +49,13 @@ func (l *Log) recoverRecords(visit Visitor, verify func(start, end Position) err
 		return err
 	}
 	var contents []byte
-	last := s.first + uint32(len(s.files)) - 1
+	last, synced := s.first+uint32(len(s.files))-1, computeStart(s.first)
+	visitRecord := func(next record, position Position) error {
+		if !s.RewritesAllRecords {
+			synced = max(synced, next.synced)
+		}
+		return next.passTo(visit, position)
+	}
 	for segment, isSealed := s.first, true; isSealed; segment++ {
 		if segment > last {
 			return fmt.Errorf("%w: %s is missing", storage.ErrCorruptStore, s.formatPath(segment))
@@ -58,7 +63,7 @@ func (l *Log) recoverRecords(visit Visitor, verify func(start, end Position) err
 		if contents, err = s.read(segment, contents); err != nil {
 			return err
 		}
-		if l.end, isSealed, err = s.visitRecords(segment, contents, visit); err != nil {
+		if l.end, isSealed, err = s.visitRecords(segment, contents, visitRecord); err != nil {
 			return err
 		}
 	}
@@ -78,7 +83,12 @@ func (l *Log) recoverRecords(visit Visitor, verify func(start, end Position) err
 	if err = errors.Join(err, verify(computeStart(s.first), l.end)); err != nil {
 		return err
 	}
-	if err := s.eraseRemains(obsolete, l.end, len(bytes.TrimRight(contents[l.end.offset():], "\x00"))); err != nil {
+	for _, segment := range obsolete {
+		if err := s.FileSystem.Remove(s.formatPath(segment)); err != nil {
+			return err
+		}
+	}
+	if err := s.rewriteTail(synced, l.end, contents); err != nil {
 		return err
 	}
 	l.writer, err = s.openWriter(l.end)
@@ -107,13 +117,13 @@ func (s *segmentSet) openNewest() (obsolete []uint32, err error) {
 }
 
 // visitRecords returns the position of the seal, or of the first invalid record.
-func (o Options) visitRecords(segment uint32, contents []byte, visit Visitor) (end Position, isSealed bool, err error) {
+func (o Options) visitRecords(segment uint32, contents []byte, visit func(record, Position) error) (end Position, isSealed bool, err error) {
 	for end = computeStart(segment); err == nil; {
 		next, isValid := decodeRecord(contents[end.offset():], o.Salt, end)
 		if !isValid || next.isSeal {
 			return end, isValid, nil
 		}
-		err = next.passTo(visit, end)
+		err = visit(next, end)
 		end += Position(headerBytes + len(next.payload))
 	}
 	return end, false, err
@@ -129,17 +139,22 @@ func (o Options) isSyncedBeyond(end Position, contents []byte) bool {
 	return false
 }
 
-// eraseRemains overwrites tornBytes after end, which could otherwise pass for the successors of new records. It also
-// syncs the records, which a killed process may have left in the page cache.
-func (o Options) eraseRemains(obsolete []uint32, end Position, tornBytes int) error {
-	for _, segment := range obsolete {
-		if err := o.FileSystem.Remove(o.formatPath(segment)); err != nil {
+// rewriteTail makes the records from synced to end durable. It overwrites the bytes after end with zeros, since they
+// could otherwise pass for the successors of new records. It uses the memory of buffer.
+//
+// The records may be only in the page cache. A sync alone does not write them, because Linux marks the pages of a failed
+// sync clean.
+func (s *segmentSet) rewriteTail(synced, end Position, buffer []byte) (err error) {
+	for start := synced; start.Segment() <= end.Segment(); start = computeStart(start.Segment() + 1) {
+		if buffer, err = s.read(start.Segment(), buffer); err != nil {
 			return err
 		}
+		if start.Segment() == end.Segment() {
+			clear(buffer[end.offset():])
+		}
+		if err := s.overwriteSegment(start, buffer[start.offset():]); err != nil {
+			return fmt.Errorf("write %s: %w", s.formatPath(start.Segment()), err)
+		}
 	}
-	writer, err := o.openWriter(end)
-	if err != nil {
-		return err
-	}
-	return errors.Join(writer.write(make([]byte, tornBytes), true), writer.close())
+	return nil
 }

@@ -73,6 +73,26 @@ func (o Options) openWriter(end Position) (*segmentWriter, error) {
 	return &segmentWriter{file: file, offset: end.offset(), allocationBytes: o.SegmentBytes/allocationsPerSegment + 1}, nil
 }
 
+// overwriteSegment durably replaces the bytes of a segment from start on with data.
+func (o Options) overwriteSegment(start Position, data []byte) (err error) {
+	file, err := o.FileSystem.OpenReadWrite(o.formatPath(start.Segment()), WriteCategory)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	// The cached pages of a failed sync may describe blocks as initialized that are not, so the write must not reuse them.
+	if err := file.SyncData(); err != nil {
+		return err
+	}
+	evictPages(file)
+	// A large write is cached in large units, which every later sync would rewrite.
+	defer evictPages(file)
+	if _, err := file.WriteAt(data, start.offset()); err != nil {
+		return err
+	}
+	return file.SyncData()
+}
+
 // open adds the segment after the last one.
 func (s *segmentSet) open(segment uint32) error {
 	file, err := s.FileSystem.Open(s.formatPath(segment))
