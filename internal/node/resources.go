@@ -51,6 +51,10 @@ func (c *Config) openStore() (storage.Engine, error) {
 	if err != nil {
 		return nil, err
 	}
+	syscall.Umask(pebblestore.SharedPermissions) // Pebble has no option for the mode of new files.
+	if err := pebblestore.RestrictPermissions(c.DataDirectory); err != nil {
+		return nil, fmt.Errorf("--data-dir: %w", err)
+	}
 	return pebblestore.Open(c.DataDirectory, pebblestore.Options{CacheBytes: int64(c.CacheMiB) << 20, MaxOpenFiles: fileCount / storeFileDivisor, Logger: c.Logger})
 }
 
