@@ -16,6 +16,10 @@ const (
 // FormatVersionKey holds the version of a store, in decimal.
 const FormatVersionKey = string(PrefixNode) + "format-version"
 
+// UnreliableTombstonesKey exists while tombstones above a shard's horizon may have too low an index. A program for format 3
+// could overwrite a tombstone while it moved those of format 2.
+const UnreliableTombstonesKey = string(PrefixNode) + "unreliable-tombstones"
+
 // CheckFormat returns the version of a store, or MinFormatVersion if it has none. It fails for a format that this
 // program cannot open.
 func CheckFormat(reader Reader) (version int, err error) {
@@ -43,8 +47,7 @@ func MigrateFormat(reader Reader, batch Writer) error {
 	return err
 }
 
-// WriteFormatVersion stores FormatVersion. Format 3 needs no other migration: format 4 only adds log entries that
-// a program for format 3 would misapply.
+// WriteFormatVersion stores FormatVersion. Format 4 only adds log entries that a program for format 3 would misapply.
 func WriteFormatVersion(batch Writer) {
 	batch.Put([]byte(FormatVersionKey), []byte(strconv.Itoa(FormatVersion)))
 }

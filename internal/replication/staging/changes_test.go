@@ -106,3 +106,26 @@ func TestTombstonesOfFormat2SurviveACrashAfterEveryBatchOfTheirMigration(t *test
 		}
 	}
 }
+
+func TestRetainedCopyIgnoresUnreliableTombstones(t *testing.T) {
+	c, members, _ := startSlowCluster(t, Config{})
+	source, target := members[0], members[1]
+	s := c.createShard(1, 10, 10, source, target)
+	target.retain(s)
+	s.appendEntry("key000001", nil)
+	s.applyAll(source)
+	batch := source.engine.NewBatch()
+	batch.Put(storage.AppendShardKey(nil, storage.PrefixTombstone, 1, []byte("key000001")), storage.Record{Index: 1, IsTombstone: true}.Append(nil))
+	batch.Put([]byte(storage.UnreliableTombstonesKey), nil)
+	c.check(batch.Commit(true))
+	source.restart(0)
+	target.catchUp(s)
+
+	target.retain(s)
+	s.appendEntry("key000002", nil)
+	s.applyAll(source)
+	source.restart(0)
+	if target.catchUp(s); target.service.Stats().RestartCount != 1 {
+		t.Errorf("the copy started again %d times, expected only its first catch-up to", target.service.Stats().RestartCount)
+	}
+}

@@ -57,8 +57,10 @@ func (s *Service) loadProgress() error {
 	})
 	if err != nil {
 		return fmt.Errorf("load copy progress: %w", err)
+	} else if decodeErr != nil {
+		return decodeErr
 	}
-	return decodeErr
+	return s.expireUnreliableTombstones()
 }
 
 func (s *Service) restoreProgress(key, value []byte) error {

@@ -3,6 +3,7 @@ package staging
 import (
 	"bytes"
 
+	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 )
@@ -50,11 +51,11 @@ func (s *tombstoneSweep) removeKeys(engine storage.Engine) error {
 	return writeBatch(engine, func(batch storage.Batch) error {
 		for _, key := range s.keys {
 			engineKey := storage.AppendShardKey(nil, s.prefix, uint64(s.id), key)
-			value, _, err := engine.Get(engineKey, nil)
+			value, found, err := engine.Get(engineKey, nil)
 			if err != nil {
 				return err
 			}
-			if record, err := storage.DecodeRecord(value); err != nil || !s.matches(record) {
+			if record, err := storage.DecodeRecord(value); !found || err != nil || !s.matches(record) {
 				continue
 			}
 			if batch.DeleteSized(engineKey, len(value)); s.prefix == storage.PrefixData {
@@ -62,5 +63,32 @@ func (s *tombstoneSweep) removeKeys(engine storage.Engine) error {
 			}
 		}
 		return nil
+	})
+}
+
+// expireUnreliableTombstones raises the horizon of each replica and copy with tombstones to its index, if the store has
+// storage.UnreliableTombstonesKey. An older copy elsewhere is then replaced whole, and cannot miss a deletion.
+func (s *Service) expireUnreliableTombstones() error {
+	engine, markKey := s.config.Engine, []byte(storage.UnreliableTombstonesKey)
+	if _, isMarked, err := engine.Get(markKey, nil); err != nil || !isMarked {
+		return err
+	}
+	return writeBatch(engine, func(batch storage.Batch) error {
+		batch.Delete(markKey)
+		shardIDs, err := storage.ListShards(engine, storage.PrefixTombstone)
+		for _, shardID := range shardIDs {
+			id := shard.ID(shardID)
+			state, err := shard.LoadState(engine, id)
+			if err != nil {
+				return err
+			}
+			horizon := max(s.tombstones[id].GetHorizon(), state.GetIndex())
+			if t := s.transfers[id]; t != nil {
+				horizon = max(horizon, t.copy.cursor.GetHighIndex())
+			}
+			s.tombstones[id] = &Tombstones{Horizon: horizon}
+			batch.Put(encodeProgressKey(id, suffixTombstones), peer.Marshal(s.tombstones[id]))
+		}
+		return err
 	})
 }

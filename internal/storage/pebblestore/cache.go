@@ -60,6 +60,9 @@ func (c *recordCache) get(source *shardFilters, key, buffer []byte) (value []byt
 }
 
 func (c *recordCache) store(hash uint64, generation uint32, key, value []byte, found bool) {
+	if !found {
+		value = nil // In a Pebble batch, the value of a sized deletion is its size.
+	}
 	if len(value) <= maxCachedValueBytes && isGenerationStable(generation) {
 		c.entries.set(hash, generation, key, value, found)
 	}

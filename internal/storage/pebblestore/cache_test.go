@@ -133,3 +133,16 @@ func TestRangeDeletionEvictsOnlyItsShardFromTheCache(t *testing.T) {
 		}
 	}
 }
+
+func TestCachedDeletionHasNoValue(t *testing.T) {
+	engine := openTestStore(t, "store", vfs.NewMem())
+	defer engine.Close()
+	key := storage.AppendShardKey(nil, storage.PrefixData, 1, []byte("a"))
+	put(t, engine, string(key), "value", false)
+	batch := engine.NewIndexedBatch()
+	batch.DeleteSized(key, len("value"))
+	check(t, batch.Commit(false))
+	if value, found, err := engine.Get(key, nil); len(value) > 0 || found || err != nil {
+		t.Errorf("Get of a deleted key returned %q, %v, %v, expected no value", value, found, err)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -18,7 +19,7 @@ var markerPrefix = append([]byte{storage.PrefixNode}, "log-marker/"...)
 // ensureLog returns the salt of the log. It first migrates an older store, and gives a log to an empty store or one of format 2.
 //
 // That takes one Pebble batch, so a crash leaves a store wholly in either format.
-func (e *pebbleEngine) ensureLog(options wal.Options) (uint32, error) {
+func (e *pebbleEngine) ensureLog(options *wal.Options) (uint32, error) {
 	version, formatErr := storage.CheckFormat(e)
 	salt, hasLog, err := e.Get(saltKey, nil)
 	if err = cmp.Or(formatErr, err); err != nil {
@@ -29,6 +30,11 @@ func (e *pebbleEngine) ensureLog(options wal.Options) (uint32, error) {
 	batch := &pebbleBatch{engine: e, batch: e.db.NewIndexedBatch()}
 	defer batch.Discard()
 	if hasLog {
+		// A program for format 3 took the records of a failed sync for durable after a restart.
+		options.RewritesAllRecords = true
+		if err := markUnreliableTombstones(e, batch); err != nil {
+			return 0, err
+		}
 		// The version bypasses the log, because every release checks it in the tables before it replays the log.
 		storage.WriteFormatVersion(batch)
 		if err = cmp.Or(batch.err, batch.batch.Commit(pebble.NoSync)); err != nil {
@@ -43,7 +49,7 @@ func (e *pebbleEngine) ensureLog(options wal.Options) (uint32, error) {
 	_, _ = rand.Read(salt) // It never fails.
 	batch.Put(saltKey, salt)
 	if err = cmp.Or(err, batch.err); err == nil {
-		err = wal.Create(options)
+		err = wal.Create(*options)
 	}
 	if err == nil {
 		err = applyWrites(batch.batch, wal.FirstPosition)
@@ -52,6 +58,14 @@ func (e *pebbleEngine) ensureLog(options wal.Options) (uint32, error) {
 		err = e.db.Flush()
 	}
 	return binary.BigEndian.Uint32(salt), err
+}
+
+// markUnreliableTombstones sets storage.UnreliableTombstonesKey in a store of format 3 that once had format 2.
+func markUnreliableTombstones(reader storage.Reader, batch storage.Writer) error {
+	return reader.Scan(markerPrefix, append(slices.Clip(markerPrefix), 0xff), false, func(_, _ []byte) bool {
+		batch.Put([]byte(storage.UnreliableTombstonesKey), nil)
+		return false
+	})
 }
 
 // scanConsecutive visits the values of the keys that consist of prefix and a number. It fails if one is missing before a later one.

@@ -157,6 +157,24 @@ func TestFormat3MigrationSurvivesACrashAtEveryPoint(t *testing.T) {
 	}
 }
 
+func TestOnlyTombstonesThatFormat3MovedAreUnreliable(t *testing.T) {
+	for _, wasFormat2 := range []bool{false, true} {
+		fileSystem := vfs.NewMem()
+		if wasFormat2 {
+			fileSystem = createFormat2Store(t, map[string]string{appendNumber(markerPrefix, 0): ""})
+		}
+		for _, wasFormat3 := range []bool{false, true} {
+			engine := openTestStore(t, "store", fileSystem)
+			_, isMarked, err := engine.Get([]byte(storage.UnreliableTombstonesKey), nil)
+			if check(t, err); isMarked != (wasFormat2 && wasFormat3) {
+				t.Errorf("with wasFormat2 %v and wasFormat3 %v, the presence of the mark is %v", wasFormat2, wasFormat3, isMarked)
+			}
+			put(t, engine, storage.FormatVersionKey, "3", true)
+			check(t, errors.Join(engine.db.Flush(), engine.Close()))
+		}
+	}
+}
+
 // lockedLinkFS holds mutex during Link. MemFS.Link takes its read lock twice, and deadlocks with a concurrent CrashClone.
 type lockedLinkFS struct {
 	vfs.FS

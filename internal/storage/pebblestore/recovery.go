@@ -20,7 +20,7 @@ func (e *pebbleEngine) recoverWrites(options wal.Options) (err error) {
 	if err = e.clearIncomingDirectory(); err != nil {
 		return err
 	}
-	if options.Salt, err = e.ensureLog(options); err != nil {
+	if options.Salt, err = e.ensureLog(&options); err != nil {
 		return err
 	}
 	flushed, err := e.openLog(options)
