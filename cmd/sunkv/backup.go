@@ -22,6 +22,7 @@ import (
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/backupfile"
+	"sunkv/internal/shard"
 )
 
 func init() { commandConstructors = append(commandConstructors, newBackupCommand) }
@@ -38,6 +39,8 @@ type backupSummary struct {
 	MissingShards map[string]string `json:"missing_shards"`
 	// ListingError is why the catalog did not list all shards. Those of which no responding node holds data are then unknown.
 	ListingError string `json:"listing_error,omitempty"`
+	// OutdatedShards names the salvaged shards of which the file to be replaced has a later state.
+	OutdatedShards []string `json:"outdated_shards,omitempty"`
 }
 
 // backupJob downloads shards into one file.
@@ -49,6 +52,8 @@ type backupJob struct {
 	isListed bool
 	newGroup func(context.Context) (*errgroup.Group, context.Context, error)
 	counter  transferCounter
+	// previousOrigins holds, for a salvage, the origin of each shard in the file that it would replace.
+	previousOrigins map[string]*shard.Origin
 
 	// mutex guards writer and summary.
 	mutex   sync.Mutex
@@ -81,6 +86,9 @@ A shard that cannot be read is named in the output and in the file, the others a
 		if err := checkBackupPath(args[0], *overwrites); err != nil {
 			return err
 		}
+		if err := job.loadPreviousOrigins(); err != nil {
+			return err
+		}
 		path, err := backupfile.WriteFile(args[0], func(writer *backupfile.Writer) error { return job.run(command, writer, *shardNames) })
 		if err != nil {
 			return fmt.Errorf("%s was not written: %w", args[0], err)
@@ -108,6 +116,10 @@ func (s backupSummary) checkCompleteness() (err error) {
 	if s.ListingError != "" {
 		err = errors.Join(err, fmt.Errorf("%s lacks any shard of which no responding node holds data: %s", s.File, s.ListingError))
 	}
+	if len(s.OutdatedShards) > 0 {
+		err = errors.Join(err, fmt.Errorf("%s has not replaced the existing file, which has a later state of %s; the first is %q",
+			s.File, english.Plural(len(s.OutdatedShards), "shard", ""), slices.Min(s.OutdatedShards)))
+	}
 	return err
 }
 
@@ -122,20 +134,6 @@ func checkBackupPath(path string, overwrites bool) error {
 		return fmt.Errorf("%s exists: pass --overwrite to replace it", path)
 	}
 	return err
-}
-
-// listNames asks the catalog, and the nodes themselves for a salvage or if the catalog is unavailable.
-func (j *backupJob) listNames(ctx context.Context) (names []string, err error) {
-	if !j.isSalvage {
-		err = visitShards(ctx, j.client, func(shard adminapi.ListedShard) error { names = append(names, shard.Name); return nil })
-		if !adminapi.HasStatus(err, http.StatusServiceUnavailable) {
-			return names, err
-		}
-		j.summary.ListingError = err.Error()
-	}
-	var heldNames []string
-	err = j.client.Get(ctx, "/v1/shards/held", &heldNames)
-	return append(names, heldNames...), err
 }
 
 func (j *backupJob) run(command *cobra.Command, writer *backupfile.Writer, names []string) (err error) {
@@ -181,6 +179,10 @@ func (j *backupJob) saveShard(ctx context.Context, name string) error {
 	case err == nil:
 		j.summary.ShardCount++
 		j.summary.SizeBytes += section.Header.SizeBytes
+		if isEarlierState(section.Header.Origin, j.previousOrigins[name]) {
+			j.summary.OutdatedShards = append(j.summary.OutdatedShards, name)
+			j.writer.MarkIncomplete()
+		}
 		return j.writer.CopySection(spool, section)
 	case isAbsent && j.isListed:
 		j.summary.SkippedShards[name] = err.Error()

@@ -32,7 +32,7 @@ type restoreSummary struct {
 	UnchangedCount int `json:"unchanged_count"`
 	// Refusals holds the reason for each shard that was not restored.
 	Refusals []string `json:"refusals"`
-	// Damage describes each damaged part of the file that has no readable shard name.
+	// Damage describes each damaged part of the file that has no readable shard name, and a failure to list the shards.
 	Damage []string `json:"damage"`
 }
 
@@ -112,7 +112,7 @@ func (s restoreSummary) checkCompleteness() error {
 	case len(s.Refusals) > 0:
 		return fmt.Errorf("%d of %d shards were not restored; the first: %s", len(s.Refusals), s.ShardCount, s.Refusals[0])
 	case len(s.Damage) > 0:
-		return fmt.Errorf("shards whose names are unreadable may be missing: %s", s.Damage[0])
+		return fmt.Errorf("shards whose names are unknown may be missing: %s", s.Damage[0])
 	}
 	return nil
 }
@@ -151,7 +151,7 @@ func (j *restoreJob) selectSections(sections []backupfile.Section, names []strin
 			section.Err = nil
 		}
 		switch {
-		case section.Header == nil:
+		case len(section.Header.GetName()) == 0:
 			if damage = section.Err; len(names) == 0 {
 				j.summary.Damage = append(j.summary.Damage, damage.Error())
 			}

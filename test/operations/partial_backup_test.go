@@ -75,3 +75,17 @@ func TestBackupWithAnUnavailableShardSavesTheOthers(t *testing.T) {
 	f.expectOutput("Dropped", "shard", "drop", "unavailable", "--yes")
 	f.expectReply("<nil>", "GET", "{unavailable}key")
 }
+
+func TestSalvageDoesNotReplaceAFileWithMoreShards(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "nightly.backup")
+	f := startFixture(t, fiveRegions)
+	f.expectOutput("c, d, e", "shard", "create", "unavailable", "--regions", "c,d,e")
+	f.runRedis("SET", "{saved}key", "value")
+	f.expectOutput("Saved 2 shards", "backup", path)
+	for _, region := range []string{"c", "d", "e"} {
+		f.killRegion(region)
+	}
+	f.expectFailure(`lacks 1 shard; the first is "unavailable"`, "backup", path, "--salvage", "--overwrite")
+	f.expectOutput("intact: 2 shards", "restore", path, "--check")
+}

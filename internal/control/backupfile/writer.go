@@ -17,7 +17,7 @@ type Writer struct {
 	output     io.Writer
 	checksum   uint32
 	shardCount uint64
-	// isIncomplete is set by WriteMissing.
+	// isIncomplete is set by WriteMissing and MarkIncomplete.
 	isIncomplete bool
 	// pending precedes the next frame.
 	pending []byte
@@ -80,6 +80,12 @@ func (w *Writer) WriteMissing(name string, cause error) error {
 	}
 	return w.WriteFailure(cause)
 }
+
+// WriteListingFailure records why the backup may lack shards whose names are unknown, in a section with an empty name.
+func (w *Writer) WriteListingFailure(cause error) error { return w.WriteMissing("", cause) }
+
+// MarkIncomplete keeps WriteFile from replacing a file by this backup.
+func (w *Writer) MarkIncomplete() { w.isIncomplete = true }
 
 // WriteTrailer completes the backup.
 func (w *Writer) WriteTrailer() error {

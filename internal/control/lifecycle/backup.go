@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"sunkv/internal/control/backupfile"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
@@ -32,7 +33,12 @@ func (o *Operator) Backup(name string) (*Download, error) {
 	}
 	open := func(id topology.NodeID) (*Download, error) {
 		node, _ := o.service.config.Topology.Node(id)
-		return o.openDownload(node, &Pull{ShardId: leader.Config.Id, MinIndex: leader.AppliedIndex})
+		download, err := o.openDownload(node, &Pull{ShardId: leader.Config.Id, MinIndex: leader.AppliedIndex})
+		if err == nil {
+			// A move since the barrier may have turned the source into a copy.
+			o.addMissingSettings(download.header, leader.Config)
+		}
+		return download, err
 	}
 	var download *Download
 	if nearest := o.findNearestVoter(leader.Config); nearest != 0 && uint64(nearest) != leader.Leader {
@@ -48,6 +54,14 @@ func (o *Operator) Backup(name string) (*Download, error) {
 		return download, nil
 	}
 	return open(topology.NodeID(leader.Leader))
+}
+
+// addMissingSettings completes header from config, because a copy does not record its shard's settings.
+func (o *Operator) addMissingSettings(header *backupfile.Header, config *shard.Config) {
+	if len(header.AllowedRegions) == 0 {
+		header.AllowedRegions = config.GetSettings().GetAllowedRegions()
+	}
+	header.HomeRegion = cmp.Or(header.HomeRegion, o.service.config.FindHomeRegion(config))
 }
 
 // findNearestVoter returns 0 if no voter is live.

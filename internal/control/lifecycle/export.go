@@ -93,9 +93,8 @@ type exportReader struct {
 	snapshot storage.Snapshot
 	// header is nil unless snapshot can be exported.
 	header *backupfile.Header
-	// replayed, if set, holds the effects of the log after baseIndex. It reads the engine and not snapshot.
-	replayed  storage.IndexedBatch
-	baseIndex uint64
+	// replayed, if set, holds the effects of the log on top of snapshot.
+	replayed *storage.Overlay
 
 	nextKey    []byte
 	hasReadAll bool
@@ -125,13 +124,6 @@ func (r *exportReader) readChunk(pull *Pull) (*Chunk, error) {
 	if pull.ShardId != 0 {
 		chunk.Header = r.header
 	}
-	if err != nil || r.replayed == nil {
-		return chunk, err
-	}
-	current, err := shard.LoadState(r.engine, r.id)
-	if current.GetIndex() != r.baseIndex {
-		return &Chunk{Error: "its replica has changed during the export"}, err
-	}
 	return chunk, err
 }
 
@@ -159,10 +151,11 @@ func (r *exportReader) open(pull *Pull) error {
 		return err
 	}
 	if pull.IsSalvage && len(state.Config.Members) > 0 {
-		r.replayed, r.baseIndex = r.engine.NewIndexedBatch(), state.Index
+		baseIndex := state.Index
+		r.replayed = storage.NewOverlay(r.snapshot)
 		if state, err = replica.ReplayLog(r.engine, state, r.replayed, r.machine); err != nil {
 			// The snapshot does not cover the log, which a replica that has advanced may have truncated.
-			if current, loadErr := shard.LoadState(r.engine, r.id); current.GetIndex() != r.baseIndex {
+			if current, loadErr := shard.LoadState(r.engine, r.id); current.GetIndex() != baseIndex {
 				return loadErr
 			}
 			return err
@@ -199,8 +192,5 @@ func (r *exportReader) scanChunk(targetBytes int) (*Chunk, error) {
 func (r *exportReader) close() {
 	if r.snapshot != nil {
 		r.snapshot.Close()
-	}
-	if r.replayed != nil {
-		r.replayed.Discard()
 	}
 }

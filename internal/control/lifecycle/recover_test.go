@@ -153,9 +153,9 @@ func TestWithoutTheCatalogOnlySalvageWorks(t *testing.T) {
 	if _, err := operator.PlanRecovery("s", ""); err == nil || !strings.Contains(err.Error(), "--salvage") {
 		t.Fatalf("error = %v, expected one that recommends --salvage", err)
 	}
-	names, err := operator.ListHeldNames()
-	if f.requireSuccess(err); !slices.Equal(names, []string{"s"}) {
-		t.Fatalf("names = %q, expected the one user shard", names)
+	held, err := operator.ListHeldNames()
+	if f.requireSuccess(err); !slices.Equal(held.Names, []string{"s"}) {
+		t.Fatalf("names = %q, expected the one user shard", held.Names)
 	}
 	file := f.writeBackup(operator.Salvage("s"))
 	f = newFixture(t, virtualcluster.Options{Seed: 2})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	proto "google.golang.org/protobuf/proto"
 
@@ -55,7 +56,7 @@ func (o *Operator) Restore(source backupfile.Source, regions []string) (adminapi
 // loadShard is Restore into the shard that creation describes.
 func (o *Operator) loadShard(source backupfile.Source, creation catalog.Creation) (adminapi.Restored, error) {
 	header := source.Header()
-	name, settings := creation.Name, creation.Settings
+	name, settings, requestedRegions := creation.Name, creation.Settings, creation.Settings.AllowedRegions
 	settings.Phase, settings.Origin = shard.Phase_PHASE_LOADING, header.Origin
 	config, err := o.createShard(creation)
 	if err != nil {
@@ -67,6 +68,10 @@ func (o *Operator) loadShard(source backupfile.Source, creation catalog.Creation
 	leader, err := o.runCommand(name, &Command{ShardId: config.Id, Action: Command_ACTION_BARRIER})
 	if err != nil {
 		return adminapi.Restored{}, err
+	}
+	if regions := leader.Config.Settings.GetAllowedRegions(); creation.OverridesRegions && !slices.Equal(regions, requestedRegions) {
+		return adminapi.Restored{}, newError(ErrConflict, "an earlier run has created shard %q, which has the allowed regions %q and not %q: "+
+			"drop it, or change them with sunkv shard restrict", name, regions, requestedRegions)
 	}
 	result := adminapi.Restored{Name: name, ID: config.ShardID().FormatHex(), SizeBytes: header.SizeBytes, WasComplete: leader.Config.Phase() == shard.Phase_PHASE_SERVING}
 	if result.WasComplete {

@@ -1,11 +1,13 @@
 package lifecycle_test
 
 import (
+	"bytes"
 	"errors"
 	"testing"
 	"time"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/control/backupfile"
 	"sunkv/internal/control/lifecycle"
 	"sunkv/internal/kv"
 	"sunkv/internal/shard"
@@ -75,4 +77,26 @@ func TestRestoreReturnsLeadershipAfterAnElection(t *testing.T) {
 	if status, _ := home.Host.Status(f.findShard("frankfurt", "s")); !status.IsLeader {
 		t.Fatal("the restore returned before frankfurt led the shard")
 	}
+}
+
+func TestContinuedRestoreRefusesOtherRegions(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.CreateShard(f.Node("tokyo"), "s")
+	f.fillShard("tokyo", "s", 500_000)
+	file := f.writeBackup(f.newOperator("tokyo").Backup("s"))
+	f = newFixture(t, virtualcluster.Options{Seed: 2})
+	operator := f.newOperator("tokyo")
+	restoreWithRegions := func(regions []string) error {
+		reader := backupfile.NewReader(bytes.NewReader(file))
+		f.requireSuccess(reader.StartShard())
+		_, err := operator.Restore(reader, regions)
+		return err
+	}
+	_, err := restoreBackup(operator, file[:len(file)/2])
+	f.requireError(err, backupfile.ErrDamaged, "truncated")
+	f.requireError(restoreWithRegions(asianRegions), lifecycle.ErrConflict, "allowed regions")
+	f.requireSuccess(restoreWithRegions([]string{}))
+	f.requireError(restoreWithRegions(asianRegions), lifecycle.ErrConflict, "allowed regions")
+	f.requireSuccess(operator.Restrict(adminapi.Residency{Name: "s", Regions: asianRegions}))
+	f.requireSuccess(restoreWithRegions(asianRegions))
 }

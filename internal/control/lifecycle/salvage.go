@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -17,21 +18,27 @@ func (o *Operator) SalvageArchive(name, archiveID string) (*Download, error) {
 	if err := validateName(name); err != nil {
 		return nil, err
 	}
-	// Without the catalog, the id is 0 and the nodes find the shard by its name.
+	// Without a record in the catalog, the id is 0 and the nodes find the shard by its name.
 	first, catalogErr := o.lookUp(name)
-	if catalogErr == nil && first == nil {
-		return nil, fmt.Errorf("%w: %q", ErrNotFound, name)
+	source, newest, err := o.findSalvageSource(name, archiveID, first.GetId())
+	if predecessorID := cmp.Or(first, newest).GetSettings().GetPredecessorId(); errors.Is(err, ErrConflict) && predecessorID != 0 {
+		source, newest, err = o.findSalvageSource(name, archiveID, predecessorID)
 	}
-	source, err := o.findSalvageSource(name, archiveID, first.GetId())
-	if predecessorID := first.GetSettings().GetPredecessorId(); errors.Is(err, ErrConflict) && predecessorID != 0 {
-		source, err = o.findSalvageSource(name, archiveID, predecessorID)
+	// A recovered catalog can lack a shard that was never dropped.
+	if catalogErr == nil && first == nil && (errors.Is(err, ErrConflict) || source.GetIsRetired()) {
+		return nil, fmt.Errorf("%w: %q", ErrNotFound, name)
 	}
 	if err != nil {
 		return nil, err
 	}
 	download, err := o.openSalvage(source)
-	if err == nil && source.Config == nil && first != nil {
-		// A copy does not record its shard's settings.
+	if err != nil || source.Config != nil {
+		return download, err
+	}
+	if config := cmp.Or(newest, first); config != nil {
+		o.addMissingSettings(download.header, config)
+	}
+	if first != nil {
 		if download.header.AllowedRegions, err = o.findAllowedRegions(first, source); err != nil {
 			download.Close()
 		}
@@ -39,18 +46,19 @@ func (o *Operator) SalvageArchive(name, archiveID string) (*Download, error) {
 	return download, err
 }
 
-// findSalvageSource ignores the shards of this name that a replica shows to be outdated.
-func (o *Operator) findSalvageSource(name, archiveID string, id uint64) (nodeReplicaInfo, error) {
+// findSalvageSource ignores the shards of this name that a replica shows to be outdated. newest is the configuration of
+// that replica, or nil.
+func (o *Operator) findSalvageSource(name, archiveID string, id uint64) (source nodeReplicaInfo, newest *shard.Config, err error) {
 	result, err := o.collectSources(&Query{ShardId: id, Name: []byte(name)})
 	if err != nil {
-		return nodeReplicaInfo{}, err
+		return source, nil, err
 	}
-	var newest *shard.Config
 	for _, replicaInfo := range result.replicaInfos {
 		if replicaInfo.Config != nil && replicaInfo.Config.Incarnation >= newest.GetIncarnation() {
 			newest = replicaInfo.Config
 		}
 	}
 	result.replicaInfos = slices.DeleteFunc(result.replicaInfos, func(replicaInfo nodeReplicaInfo) bool { return newest != nil && replicaInfo.ShardId != newest.Id })
-	return result.findSource(name, archiveID)
+	source, err = result.findSource(name, archiveID)
+	return source, newest, err
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"sunkv/internal/adminapi"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
@@ -43,24 +44,39 @@ func (s *Service) isSilent(node topology.NodeID) bool {
 	return health == topology.Suspect || health == topology.Lost
 }
 
-// ListHeldNames returns the sorted names of the shards of which some node that answers holds data. It needs no catalog.
-func (o *Operator) ListHeldNames() ([]string, error) {
-	names := make(map[string]bool)
-	err := o.visitShardLists(func(list *ShardList) {
-		for _, name := range list.Names {
+// ListHeldNames returns the names of the shards of which some node that answers holds data. It needs no catalog.
+func (o *Operator) ListHeldNames() (adminapi.HeldShards, error) {
+	sources, err := o.collectSources(&Query{})
+	if err != nil {
+		return adminapi.HeldShards{}, err
+	}
+	names, silentRegions := make(map[string]bool), make(map[string]bool)
+	err = o.visitShardListsOf(&sources, func(list *ShardList) {
+		for _, name := range slices.Concat(list.Names, list.FencedNames) {
 			names[string(name)] = true
 		}
 	})
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(names)), topology.IsSystemShard), err
+	held := adminapi.HeldShards{Names: slices.DeleteFunc(slices.Sorted(maps.Keys(names)), topology.IsSystemShard)}
+	for _, node := range sources.silentNodes {
+		held.SilentNodes, silentRegions[node.Region] = append(held.SilentNodes, node.Name), true
+	}
+	// A node that is not a member knows too few regions to tell which nodes are silent.
+	held.IsExhaustive = len(silentRegions) < shard.VoterCount && len(o.service.config.Topology.Regions()) >= shard.VoterCount
+	return held, err
 }
 
 func (o *Operator) visitShardLists(visit func(*ShardList)) error {
-	s := o.service
 	// A node that is not a member knows no other node's health, so a query finds the nodes that answer.
 	sources, err := o.collectSources(&Query{})
 	if err != nil {
 		return err
 	}
+	return o.visitShardListsOf(&sources, visit)
+}
+
+// visitShardListsOf adds each node that has become silent since its answer to sources.silentNodes.
+func (o *Operator) visitShardListsOf(sources *inventory, visit func(*ShardList)) error {
+	s := o.service
 	for _, answer := range sources.replicaInfos {
 		node := answer.node
 		list, err := await(o, func(done func(*ShardList, error)) {
@@ -68,7 +84,9 @@ func (o *Operator) visitShardLists(visit func(*ShardList)) error {
 		})
 		if err == nil {
 			visit(list)
-		} else if !s.isSilent(node.ID) {
+		} else if s.isSilent(node.ID) {
+			sources.silentNodes = append(sources.silentNodes, node)
+		} else {
 			return fmt.Errorf("list the shards of node %s: %w", node.Name, err)
 		}
 	}

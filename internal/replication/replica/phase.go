@@ -44,7 +44,7 @@ func enterPhase(state *shard.State, settings *shard.Settings) bool {
 // ReplayLog applies the stored log entries after state to batch, committed or not, and returns the resulting state.
 // It serves a shard without a quorum, whose survivor cannot learn which entries were acknowledged. The caller reads
 // the records through batch, and never commits it.
-func ReplayLog(reader storage.EntryReader, state *shard.State, batch storage.IndexedBatch, machine kv.StateMachine) (*shard.State, error) {
+func ReplayLog(reader storage.EntryReader, state *shard.State, batch storage.RecordBatch, machine kv.StateMachine) (*shard.State, error) {
 	id, start := state.Config.ShardID(), &raftlog.Position{Index: state.Index, Term: state.Term}
 	log, err := raftlog.LoadLog(reader, id, start, state.Index)
 	if err != nil {

@@ -74,6 +74,14 @@ func (v *View) findWaitIndex(keys kv.Keys) uint64 {
 	return lease.FindWaitIndex(v.appliedIndex, v.visibleLimit, func() uint64 { return v.findLastOverlap(keys) })
 }
 
+// findBarrierIndex returns the last unapplied entry of any kind that another replica may have applied, or 0.
+func (v *View) findBarrierIndex() uint64 {
+	if len(v.unapplied) == 0 {
+		return 0
+	}
+	return lease.FindWaitIndex(v.appliedIndex, v.visibleLimit, func() uint64 { return v.unapplied[len(v.unapplied)-1].index })
+}
+
 func (v *View) findLastOverlap(keys kv.Keys) uint64 {
 	for position := len(v.unapplied) - 1; position >= 0; position-- {
 		if v.unapplied[position].overlaps(keys) {

@@ -94,8 +94,13 @@ func (q *requests) advanceRead(read *Read, input *readInput) {
 	if read.phase == awaitingLease {
 		if input.hasLease {
 			read.phase, read.waitIndex = awaitingIndex, input.view.findWaitIndex(read.Request.Keys)
+			isBarrier := len(read.Request.Payload) == 0
+			if isBarrier {
+				// A barrier has no reply for a tester to compare. Its caller uses the applied index and the settings.
+				read.waitIndex = input.view.findBarrierIndex()
+			}
 			read.queryID = q.queryCommitIndex(read.waitIndex, input)
-			if read.waitIndex != 0 {
+			if read.waitIndex != 0 && !isBarrier {
 				read.Pending, isTestable = input.view.listPendingWrites(read.Request.Keys, read.waitIndex, read.tester)
 			}
 		} else if !input.canQueueWrites || q.role == raft.StateLeader && !q.hasResponsiveQuorum() {

@@ -1,0 +1,91 @@
+package lifecycle_test
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/testing/virtualcluster"
+)
+
+func TestSalvageUnderWritesIsOneState(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{LinkMbitS: 10, Settings: `{"link_mbit_s": 10}`})
+	f.CreateShard(f.Node("tokyo"), "s")
+	f.fillShard("tokyo", "s", 1_000_000)
+	writeCount := 0
+	stop := f.repeatCommand(f.Node("tokyo"), func() []string {
+		value := strconv.Itoa(writeCount)
+		return []string{"MSET", "{s}a", value, "{s}b", value, "{s}y", value, "{s}z", value}
+	}, func(time.Duration) { writeCount++ })
+	f.RunFor(time.Second)
+	countAtStart := writeCount
+	file := f.writeBackup(f.newOperator("virginia").Salvage("s"))
+	if stop(); writeCount < countAtStart+10 {
+		t.Fatalf("only %d writes overlapped the salvage", writeCount-countAtStart)
+	}
+	f = newFixture(t, virtualcluster.Options{Seed: 2})
+	_, err := restoreBackup(f.newOperator("mumbai"), file)
+	f.requireSuccess(err)
+	f.expectReply("mumbai", "*3\r\n"+strings.Repeat(f.runUntilServed("mumbai", "GET", "{s}a"), 3), "MGET", "{s}b", "{s}y", "{s}z")
+}
+
+func TestSalvageWithoutTheCatalogFindsTheSourceOfAnUnfinishedRecovery(t *testing.T) {
+	// singapore holds a replica of the unfinished successor.
+	for _, survivors := range [][]string{{"virginia"}, {"virginia", "singapore"}} {
+		f := newFixture(t, virtualcluster.Options{})
+		f.createOutlyingShard("s")
+		f.fillShard("frankfurt", "s", 500_000)
+		f.RunFor(2 * time.Second)
+		f.crashOutlyingVoters()
+		plan, err := f.newOperator("tokyo").PlanRecovery("s", "")
+		f.requireSuccess(err)
+		_, err = f.newInterruptedOperator("singapore", func() bool {
+			successor, _ := f.Node("singapore").Host.FindShard("s")
+			status, _ := f.Node("singapore").Host.Status(successor)
+			return status.UserBytes > 0
+		}).Recover(adminapi.Recover{Name: "s", ID: plan.ID, SourceNode: plan.Source.Node, Regions: []string{"oregon", "singapore", "tokyo"}})
+		f.requireError(err, errInterrupted, "")
+		for _, node := range f.Nodes {
+			if !slices.Contains(survivors, node.Self.Region) {
+				node.Crash()
+			}
+		}
+		f.RunFor(10 * time.Second)
+		operator := f.newOperator("virginia")
+		held, err := operator.ListHeldNames()
+		if f.requireSuccess(err); !slices.Equal(held.Names, []string{"s"}) || held.IsExhaustive {
+			t.Fatalf("held shards = %+v, expected shard s in a list that is not exhaustive", held)
+		}
+		file := f.writeBackup(operator.Salvage("s"))
+		f = newFixture(t, virtualcluster.Options{Seed: 2})
+		_, err = restoreBackup(f.newOperator("oregon"), file)
+		f.requireSuccess(err)
+		f.expectReply("tokyo", ":2\r\n", "EXISTS", "{s}seed", "{s}filler:499")
+	}
+}
+
+func TestSalvageOmitsADroppedShard(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.CreateShard(f.Node("tokyo"), "s")
+	_, err := f.newOperator("tokyo").Drop(adminapi.Drop{Name: "s"})
+	f.requireSuccess(err)
+	_, err = f.newOperator("tokyo").Salvage("s")
+	f.requireError(err, lifecycle.ErrNotFound, `"s"`)
+}
+
+func TestSalvageSavesAShardThatTheCatalogLacks(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	node := f.Node("tokyo")
+	status, _ := node.Host.Status(f.CreateShard(node, "s"))
+	node.Catalog.Drop(status.Config, node.Now().Add(time.Minute), f.requireSuccess)
+	f.RunFor(2 * time.Second)
+	_, err := f.newOperator("tokyo").ListCopies("s")
+	f.requireError(err, lifecycle.ErrNotFound, `"s"`)
+	if file := f.writeBackup(f.newOperator("tokyo").Salvage("s")); !strings.Contains(string(file), "seed") {
+		t.Fatalf("salvage = %q, expected the shard's key in it", file)
+	}
+}
