@@ -168,7 +168,7 @@ func runWatch(e *execution, keys [][]byte) error {
 		if !current.exists() && current.expiry < e.now+retention && e.requireTxn() {
 			placeholder := object{key: key, version: current.version, expiry: e.now + 2*retention}
 			if placeholder.version == 0 {
-				placeholder.version = e.txn.Index()
+				placeholder.version = e.computeNextVersion(&current)
 			}
 			e.writeObject(&current, &placeholder)
 			current = placeholder

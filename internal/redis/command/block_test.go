@@ -78,6 +78,27 @@ func TestWatchOfAMissingKey(t *testing.T) {
 	h.expectExec(second, "SET k v", "*nil")
 }
 
+func TestWatchDetectsRecreatedKey(t *testing.T) {
+	for _, changes := range [][]string{
+		{"SET k theirs"}, {"DEL k; SET k theirs"}, {"DEL k", "SET k theirs"}, {"DEL k", "WATCH k"}, {"RENAME k other", "RENAME other k"},
+	} {
+		// Format 3 leaves a version ahead of the log index, which a later entry must not repeat.
+		for _, isFormat3 := range []bool{false, true} {
+			for writeCount := 1; writeCount <= 4; writeCount++ {
+				h := newHarness(t)
+				h.isFormat3 = isFormat3
+				h.expect(strings.Repeat("SET k old;", writeCount), "[+OK...")
+				h.isFormat3 = false
+				block := h.watchKey("k")
+				for _, change := range changes {
+					h.execute(h.encode(change))
+				}
+				h.expectExec(block, "SET k mine", "*nil")
+			}
+		}
+	}
+}
+
 func TestWatchedKeyExpires(t *testing.T) {
 	h := newHarness(t)
 	h.expect("SET k v PX 10", "+OK")

@@ -102,7 +102,7 @@ func runHMGet(e *execution, h *hash, fields [][]byte) error {
 			return err
 		}
 	}
-	return nil
+	return e.checkTrailingNulls()
 }
 
 func runHExists(e *execution, h *hash, arguments [][]byte) error {

@@ -80,9 +80,16 @@ func (e *execution) storeObject(previous *object, kind objectType, body []byte, 
 	e.writeObject(previous, &object{key: previous.key, kind: kind, version: e.computeNextVersion(previous), expiry: expiry, body: body})
 }
 
+// versionOffset is above the versions of formats 2 and 3, which can be ahead of the log index.
+const versionOffset = 1 << 48
+
+// computeNextVersion returns a version that the key has not had after any earlier entry, even if it was deleted since.
+// The changes of one entry share it, because WATCH cannot run between them.
 func (e *execution) computeNextVersion(previous *object) uint64 {
-	// Records restored from a backup can have versions above the log index.
-	return max(e.txn.Index(), previous.version+1)
+	if !e.isFormat4 {
+		return max(e.txn.Index(), previous.version+1)
+	}
+	return versionOffset + e.txn.Index()
 }
 
 func (e *execution) writeObject(previous, next *object) {

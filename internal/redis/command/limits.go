@@ -27,6 +27,8 @@ const (
 	// WatchRetention is the least cluster time for which WATCH tracks a missing key. A later EXEC can abort.
 	WatchRetention = 5 * time.Minute
 
+	// maxExemptErrorBytes is the longest error that does not count against MaxReplyBytes.
+	maxExemptErrorBytes = 200
 	// maxScanCount limits the records that one SCAN or HSCAN visits, whatever its COUNT is.
 	maxScanCount = 1000
 )

@@ -5,6 +5,7 @@ package command
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"sync"
 
 	"sunkv/internal/kv"
@@ -64,6 +65,8 @@ type execution struct {
 	isFormat4 bool
 	// isResumed reports that the payload has payloadResumed.
 	isResumed bool
+	// hasRefusedWork reports that a command of the payload was refused at the work limit, perhaps by a prediction.
+	hasRefusedWork bool
 	// spec is the running command.
 	spec *Spec
 	// pending is nil outside ReadBefore.
@@ -113,7 +116,7 @@ func (e *execution) runPayload(payload []byte) {
 	}
 	header, body := payload[0], payload[1:]
 	e.protocol, e.isLegacy, e.isFormat4 = decodeProtocol(header), header&payloadRevised == 0, header&payloadFormat4 != 0
-	e.replyLimit = len(e.reply) + MaxReplyBytes
+	e.replyLimit, e.hasRefusedWork = len(e.reply)+MaxReplyBytes, false
 	e.inBlock, e.isResumed = header&payloadKindMask == payloadBlock, header&payloadResumed != 0
 	switch header & payloadKindMask {
 	case payloadSingle:
@@ -184,7 +187,7 @@ func (e *execution) runCommand(encoded []byte) {
 	switch {
 	case !ok:
 		err = errMalformedPayload
-	case e.exceedsWorkLimit():
+	case e.exceedsWorkLimit() || e.hasRefusedWork:
 		err = errTooMuchWork
 	case !e.spec.Write || e.requireTxn():
 		err = e.spec.run(e, arguments)
@@ -193,8 +196,20 @@ func (e *execution) runCommand(encoded []byte) {
 		// A handler that fails has not reported all that it observed.
 		e.reportConflictIf(true)
 		e.reply = e.reply[:start]
-		e.replyError(err)
+		e.failCommand(err)
 	}
+}
+
+// failCommand appends the error reply of the running command.
+func (e *execution) failCommand(err error) {
+	switch errorBytes := len(err.Error()); {
+	case !e.isFormat4:
+	case errors.Is(err, errTooMuchWork) || errors.Is(err, errTrimTooLarge):
+		e.hasRefusedWork = true
+	case errorBytes > maxExemptErrorBytes && len(e.reply)+errorBytes > e.replyLimit:
+		err = errReplyTooLarge
+	}
+	e.replyError(err)
 }
 
 // requireTxn reports whether e can write. If it cannot, the store repeats the request as a write.
@@ -267,4 +282,12 @@ func (e *execution) replyOptional(value []byte, found bool) error {
 		return e.replyNull()
 	}
 	return e.replyBulk(value)
+}
+
+// checkTrailingNulls returns an error if the nulls at the end of an array have made the reply exceed replyLimit.
+func (e *execution) checkTrailingNulls() error {
+	if e.isFormat4 && len(e.reply) > e.replyLimit {
+		return errReplyTooLarge
+	}
+	return nil
 }

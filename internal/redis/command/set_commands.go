@@ -72,9 +72,15 @@ func runSMove(e *execution, arguments [][]byte) error {
 	return e.replyBoolean(isMember)
 }
 
-// newRandom returns a generator that is the same on every replica.
+// newRandom returns a generator that, in a log entry, is the same on every replica.
 func (e *execution) newRandom(set *hash) *rand.PCG {
-	return rand.NewPCG(e.qualifyVersion(set.object.version), uint64(e.now)<<20+uint64(len(e.reply)))
+	seed := set.object.version
+	if e.txn == nil {
+		seed = rand.Uint64()
+	} else if e.isFormat4 {
+		seed = e.txn.Index()
+	}
+	return rand.NewPCG(e.qualifyVersion(seed), uint64(e.now)<<20+uint64(len(e.reply)))
 }
 
 // sampleMembers returns up to count distinct members in random order. A large set yields those after a random position.

@@ -192,13 +192,15 @@ func (e *execution) findFirstKept(s *stream, count int64) (first streamID, prece
 
 // findLastTrimmed returns the id of the newest entry that deleteOldestEntries is about to delete.
 func (e *execution) findLastTrimmed(s *stream, count int64, firstKept streamID) streamID {
-	switch count {
-	case 1:
+	found := s.last
+	switch {
+	case count == 1:
 		return s.first
-	case s.entryCount:
-		return s.last
+	case count < s.entryCount:
+		found = firstKept.decrement()
+	case !e.isFormat4:
+		return s.last // XDEL may have deleted this entry.
 	}
-	found := firstKept.decrement()
 	e.scanEntries(s, s.first, found, true, func(id streamID, _ []byte) bool {
 		found = id
 		return false

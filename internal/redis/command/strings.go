@@ -44,7 +44,7 @@ func runMGet(e *execution, keys [][]byte) error {
 			return err
 		}
 	}
-	return nil
+	return e.checkTrailingNulls()
 }
 
 // setOptions are the options of SET, GETEX, HSETEX and HGETEX. The string fields hold lowercase keywords.

@@ -26,3 +26,15 @@ func TestTrimDeletesAtMostItsLimit(t *testing.T) {
 	h.isLegacy = true
 	h.expect("XTRIM s MAXLEN ~ 10 LIMIT 50", ":0")
 }
+
+func TestTrimmedErrorIgnoresDeletedLastEntry(t *testing.T) {
+	for isFormat3, expected := range map[bool]string{false: "*nil", true: "-TRIMMED 3-0..."} {
+		for _, threshold := range []string{"MINID 100", "MINID 3", "MAXLEN 0"} {
+			h := newHarness(t)
+			h.isFormat3 = isFormat3
+			h.expect("XADD s 1 f v; XADD s 2 f v; XADD s 3 f v; XDEL s 3; XTRIM s "+threshold, `["1-0" "2-0" "3-0" :1 :2]`)
+			h.expect("XREAD TRIMMED ERROR STREAMS s 2", expected)
+			h.expect("XREAD TRIMMED ERROR STREAMS s 1", "-TRIMMED...")
+		}
+	}
+}
