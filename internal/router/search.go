@@ -235,12 +235,17 @@ func (r *Router) consultCatalog(state *shardState) {
 	}
 	call(state.name, r.loop.Now().Add(catalogTimeout), func(config *shard.Config, err error) {
 		r.loop.Defer(func() {
-			if isDropped := (err == nil || errors.Is(err, shard.ErrReserved)) && config == nil && knownRoute != nil; isDropped && state.route == knownRoute {
+			if isDropped := reportsAbsence(config, err) && knownRoute != nil; isDropped && state.route == knownRoute {
 				r.forgetRoute(state)
 			}
 			r.handleCatalogReply(state, lastSequence, config, err)
 		})
 	})
+}
+
+// reportsAbsence reports whether a reply of the catalog says that the name has no shard.
+func reportsAbsence(config *shard.Config, err error) bool {
+	return config == nil && (err == nil || errors.Is(err, shard.ErrReserved))
 }
 
 // handleCatalogReply handles a call that began after the operations up to lastSequence had arrived.
@@ -249,8 +254,10 @@ func (r *Router) handleCatalogReply(state *shardState, lastSequence uint64, conf
 	search.isCatalogPending, search.isAbsent = false, false
 	r.markDirty(state)
 	switch {
+	case reportsAbsence(config, err) && state.route != nil:
+		// The route arrived during the call, so the shard may be newer than the reply and may have executed operations.
 	case errors.Is(err, shard.ErrReserved):
-		search.isAbsent = state.route == nil
+		search.isAbsent = true
 		for _, op := range slices.Concat(state.writes, state.reads) {
 			if op.sequence <= lastSequence {
 				r.fail(op, shard.ErrReserved)
@@ -267,7 +274,7 @@ func (r *Router) handleCatalogReply(state *shardState, lastSequence uint64, conf
 		}
 		r.adoptFirstConfig(state, config)
 	default:
-		search.isAbsent, search.failedRoundCount = state.route == nil, 0
+		search.isAbsent, search.failedRoundCount = true, 0
 		r.answerMissingShard(state, lastSequence)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/shard"
 	"sunkv/internal/testing/virtualtime"
@@ -39,5 +40,43 @@ func TestStalledLeaderDoesNotEndASearch(t *testing.T) {
 	f.requireSuccess(calls...)
 	if retryCount := f.routers[4].Stats().RetryCount; retryCount != 1 {
 		t.Errorf("the write had %d further attempts, expected only the one at the successor", retryCount)
+	}
+}
+
+// manualCatalog lets a test answer the lookups.
+type manualCatalog struct {
+	Catalog
+	lookups []func(*shard.Config, error)
+}
+
+func (c *manualCatalog) Lookup(_ string, _ mono.Time, done func(*shard.Config, error)) {
+	c.lookups = append(c.lookups, done)
+}
+
+// updateOnlyMachine stores nothing in an empty shard, like SET with XX.
+type updateOnlyMachine struct{ missingKeyMachine }
+
+func (updateOnlyMachine) Apply(kv.Txn, []byte) []byte { return []byte("missing") }
+
+func TestLateAbsenceReplyDoesNotSkipWrites(t *testing.T) {
+	for name, catalogErr := range map[string]error{"missing": nil, "reserved": shard.ErrReserved} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 0)
+			router := f.routers[1]
+			catalog := &manualCatalog{Catalog: router.catalog}
+			router.SetCatalog(catalog)
+			router.config.SelectMachine = func(string) kv.StateMachine { return updateOnlyMachine{} }
+			calls := f.submitWrites(1, "s", "first", "second")
+			if !f.world.RunUntil(time.Second, func() bool { return len(catalog.lookups) > 0 }) {
+				t.Fatal("the router did not look the shard up")
+			}
+			group := f.addShard("s")
+			group.forcedOutcomes = []shard.Outcome{shard.OutcomeDone, shard.OutcomeOverloaded}
+			f.notifyMembers(group)
+			f.requireSuccess(calls[0])
+			catalog.lookups[0](nil, catalogErr)
+			f.requireSuccess(calls[1])
+			f.requireApplied(group, "second")
+		})
 	}
 }
