@@ -25,6 +25,14 @@ func (s *Service) Nodes() []topology.Node { return s.gossip.View().Nodes }
 // Regions implements topology.Topology.
 func (s *Service) Regions() []string { return s.gossip.View().RegionNames }
 
+// CountWorkingNodes returns the number of active and draining nodes in region, whether or not they respond.
+func (s *Service) CountWorkingNodes(region string) int {
+	if members := s.gossip.View().Regions[region]; members != nil {
+		return len(members.Working)
+	}
+	return 0
+}
+
 // SlotOwner implements topology.Topology. An owner can be Suspect, but is never Draining or Lost.
 func (s *Service) SlotOwner(region string, slot uint16) topology.NodeID {
 	return s.gossip.View().Regions[region].FindOwner(slot).NodeID()

@@ -157,7 +157,8 @@ func (s *Services) createMembership() (err error) {
 			node, _ := s.Topology.Node(id)
 			return node.Region
 		},
-		CountRegions: func() int { return len(s.Topology.Regions()) },
+		CountRegions:     func() int { return len(s.Topology.Regions()) },
+		CountRegionNodes: func() int { return s.Membership.CountWorkingNodes(config.Self.Region) },
 	})
 	s.Membership, err = membership.New(membership.Config{
 		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Liveness: s.Liveness, Store: s.store,

@@ -2,7 +2,6 @@ package liveness
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -15,29 +14,60 @@ const (
 	clockSampleLifetime = 2 * time.Second
 	// maxSymmetricRoundTrip limits the part of a round trip that is assumed to be equal in both directions.
 	maxSymmetricRoundTrip = 300 * time.Millisecond
-	// maxInitialSpread is how far apart the clocks of a bare majority may be and still establish cluster time.
+	// maxInitialSpread is how far apart the clocks of a majority may be and still establish cluster time.
 	maxInitialSpread = 2 * time.Second
+	// maxSlewRate exceeds the difference between the rates of two monotonic clocks, which are 0.95 to 1.05.
+	maxSlewRate = 0.125
 )
 
-// clockSample is a reading of one node's wall clock. An offset is a time in Unix nanoseconds less local monotonic time.
-type clockSample struct {
-	region string
-	offset int64
-	// uncertainty is half of the exchange's queueing delay, which may have been in either direction.
-	uncertainty int64
-	expiresAt   mono.Time
+// offsetRange bounds a clock's offset, which is its time in Unix nanoseconds less local monotonic time.
+type offsetRange struct{ low, high int64 }
+
+func newOffsetRange(offset, uncertainty int64) offsetRange {
+	return offsetRange{low: offset - uncertainty, high: offset + uncertainty}
 }
 
-// clusterClock advances with monotonic time, and moves only as far as a majority of all regions requires. A minority
-// therefore cannot move it, whichever regions this node hears.
+func (r offsetRange) clampOffset(offset int64) int64 { return min(max(offset, r.low), r.high) }
+
+// computeMajorityRange returns the highest low and the lowest high that a majority of clockCount clocks supports, unless
+// ranges has too few of them. It reorders ranges.
+func computeMajorityRange(ranges []offsetRange, clockCount int) (supported offsetRange, hasMajority bool) {
+	majority := max(clockCount, len(ranges))/2 + 1 // A removed node or region can still be heard.
+	if len(ranges) < majority {
+		return offsetRange{}, false
+	}
+	slices.SortFunc(ranges, func(a, b offsetRange) int { return cmp.Compare(b.low, a.low) })
+	supported.low = ranges[majority-1].low
+	slices.SortFunc(ranges, func(a, b offsetRange) int { return cmp.Compare(a.high, b.high) })
+	supported.high = ranges[majority-1].high
+	return supported, true
+}
+
+// peerClocks holds the clock readings of a peer's last response. A range is zero if the response lacks it.
+type peerClocks struct {
+	region                  string
+	regionWall, clusterTime offsetRange
+	expiresAt               mono.Time
+}
+
+// regionSample is a range that one node of region has reported.
+type regionSample struct {
+	region string
+	offsetRange
+}
+
+// clusterClock advances with monotonic time. Wall clocks move it only as far as a majority of all regions requires, in
+// each of which a majority of all nodes must agree. A minority therefore cannot move it, whichever nodes this one hears.
 type clusterClock struct {
 	// offset follows this node's wall clock until isAgreed is set.
-	offset   atomic.Int64
-	isAgreed atomic.Bool
+	offset    atomic.Int64
+	isAgreed  atomic.Bool
+	updatedAt mono.Time
+	region    regionClock
 
-	// Scratch space of updateClock. lows and highs hold the bounds that most of each region's nodes support.
-	samples     []clockSample
-	lows, highs []int64
+	// Scratch space of collectRegionRanges.
+	samples []regionSample
+	ranges  []offsetRange
 }
 
 func (c *clusterClock) read(now mono.Time) time.Time {
@@ -49,67 +79,72 @@ func (c *clusterClock) adoptOffset(offset int64) {
 	c.isAgreed.Store(true)
 }
 
-func (c *clusterClock) clampOffset(earliest, latest int64) {
-	c.adoptOffset(min(max(c.offset.Load(), earliest), latest))
-}
-
-// computeRegionOffsets fills lows and highs from samples, in ascending order.
-func (c *clusterClock) computeRegionOffsets() {
-	slices.SortFunc(c.samples, func(a, b clockSample) int {
-		return cmp.Or(cmp.Compare(a.region, b.region), cmp.Compare(a.offset, b.offset))
-	})
-	c.lows, c.highs = c.lows[:0], c.highs[:0]
-	for start, end := 0, 0; start < len(c.samples); start = end {
-		for end < len(c.samples) && c.samples[end].region == c.samples[start].region {
-			end++
+// collectRegionRanges returns one range for each region that is heard: the one that most of its reports support. own is
+// this node's report, or zero. The result is valid until the next call.
+func (m *Monitor) collectRegionRanges(now mono.Time, own offsetRange, selectRange func(*peerClocks) offsetRange) []offsetRange {
+	c := &m.clock
+	c.samples = append(c.samples[:0], regionSample{m.config.Self.Region, own})
+	for _, state := range m.peerOrder {
+		if clocks := &state.clocks; clocks.region != "" && now < clocks.expiresAt {
+			c.samples = append(c.samples, regionSample{clocks.region, selectRange(clocks)})
 		}
-		low, high := int64(math.MaxInt64), int64(math.MinInt64)
-		for _, sample := range c.samples[(start+end-1)/2 : end] {
-			low = min(low, sample.offset-sample.uncertainty)
+	}
+	c.samples = slices.DeleteFunc(c.samples, func(sample regionSample) bool { return sample.offsetRange == offsetRange{} })
+	slices.SortFunc(c.samples, func(a, b regionSample) int { return cmp.Compare(a.region, b.region) })
+	c.ranges = c.ranges[:0]
+	regionCount := 0
+	for index, sample := range c.samples {
+		c.ranges = append(c.ranges, sample.offsetRange)
+		if index+1 == len(c.samples) || c.samples[index+1].region != sample.region {
+			supported, _ := computeMajorityRange(c.ranges[regionCount:], 0)
+			c.ranges = append(c.ranges[:regionCount], supported)
+			regionCount++
 		}
-		for _, sample := range c.samples[start : (start+end)/2+1] {
-			high = max(high, sample.offset+sample.uncertainty)
-		}
-		c.lows, c.highs = append(c.lows, low), append(c.highs, high)
 	}
-	slices.Sort(c.lows)
-	slices.Sort(c.highs)
-}
-
-// applySamples corrects the clock of a cluster of regionCount regions.
-func (c *clusterClock) applySamples(regionCount int) {
-	c.computeRegionOffsets()
-	heardCount := len(c.lows)
-	regionCount = max(regionCount, heardCount) // A removed region can still be a peer.
-	majority := regionCount/2 + 1
-	if heardCount < majority {
-		return
-	}
-	// A majority reads earliest or more, and a majority reads latest or less.
-	earliest, latest := c.lows[heardCount-majority], c.highs[majority-1]
-	canOutvoteMinority := heardCount > 2*(regionCount-majority)
-	switch {
-	case c.isAgreed.Load(), latest-earliest <= int64(maxInitialSpread):
-		c.clampOffset(earliest, latest)
-	case canOutvoteMinority:
-		c.adoptOffset(c.lows[(heardCount-1)/2])
-	}
+	return c.ranges
 }
 
 func (m *Monitor) updateClock() {
 	c, now := &m.clock, m.config.Loop.Now()
-	c.samples = append(c.samples[:0], clockSample{region: m.config.Self.Region, offset: m.config.Loop.WallTime().UnixNano() - int64(now)})
-	if !c.isAgreed.Load() {
-		c.offset.Store(c.samples[0].offset)
+	offset := m.config.Loop.WallTime().UnixNano() - int64(now)
+	var wall offsetRange
+	hasMajority := false
+	// A node that has not joined knows no peer's region, and no count of regions or nodes.
+	if slices.ContainsFunc(m.peerOrder, func(state *peerState) bool { return m.config.FindRegion(state.id) != "" }) {
+		m.updateRegionClock(offset, now)
+		ranges := m.collectRegionRanges(now, c.region.wall, func(clocks *peerClocks) offsetRange { return clocks.regionWall })
+		wall, hasMajority = computeMajorityRange(ranges, m.config.CountRegions())
 	}
-	for _, state := range m.peerOrder {
-		if sample := state.clockSample; sample.region != "" && now < sample.expiresAt {
-			c.samples = append(c.samples, sample)
-		}
+	if c.isAgreed.Load() {
+		offset = m.correctDrift(now)
 	}
-	// A node that has not joined knows no peer's region, and no region count.
-	if len(c.samples) > 1 {
-		c.applySamples(m.config.CountRegions())
+	c.updatedAt = now
+	if hasMajority && (c.isAgreed.Load() || wall.high-wall.low <= int64(maxInitialSpread)) {
+		c.adoptOffset(wall.clampOffset(offset))
+	} else {
+		c.offset.Store(offset)
+	}
+}
+
+// correctDrift returns the offset after a slew towards the cluster time of most regions that are heard. That cancels the
+// rate error of this node's monotonic clock while too few wall clocks are heard, and depends on none of them.
+func (m *Monitor) correctDrift(now mono.Time) int64 {
+	offset := m.clock.offset.Load()
+	ranges := m.collectRegionRanges(now, newOffsetRange(offset, 0), func(clocks *peerClocks) offsetRange { return clocks.clusterTime })
+	supported, _ := computeMajorityRange(ranges, 0)
+	maxSlew := int64(maxSlewRate * float64(now.Sub(m.clock.updatedAt)))
+	return newOffsetRange(offset, maxSlew).clampOffset(supported.clampOffset(offset))
+}
+
+// reportClocks adds this node's clock readings to its response to the peer of state.
+func (m *Monitor) reportClocks(state *peerState, response *HeartbeatResponse, now mono.Time) {
+	response.WallTimeMs, response.ClusterTimeMs = m.config.Loop.WallTime().UnixMilli(), m.ClusterTimeMs(now)
+	wallOffset := response.WallTimeMs*int64(time.Millisecond) - int64(now)
+	if wall := m.clock.region.wall; wall != (offsetRange{}) {
+		response.RegionClock = encodeReading(wall, wallOffset)
+	}
+	if m.config.FindRegion(state.id) == m.config.Self.Region {
+		response.RelayedClocks = m.listRelayedClocks(wallOffset, now)
 	}
 }
 
@@ -121,20 +156,28 @@ func (m *Monitor) observeClocks(state *peerState, response *HeartbeatResponse, n
 	}
 	roundTrip := int64(now.Sub(mono.Time(response.SendTime))) - response.HeldNanoseconds
 	readAt := response.SendTime + roundTrip/2
+	// Half of the exchange's queueing delay, which may have been in either direction.
 	uncertainty := max(roundTrip-int64(min(state.baseRoundTrip, maxSymmetricRoundTrip)), 0) / 2
-	state.clockSample = clockSample{
-		region: m.config.FindRegion(state.id), offset: response.WallTimeMs*int64(time.Millisecond) - readAt, uncertainty: uncertainty, expiresAt: expiresAt,
+	wall := newOffsetRange(response.WallTimeMs*int64(time.Millisecond)-readAt, uncertainty)
+	state.clocks = peerClocks{region: m.config.FindRegion(state.id), regionWall: decodeReading(response.RegionClock, wall), expiresAt: expiresAt}
+	if state.clocks.region == m.config.Self.Region {
+		m.observeRegionClocks(state.id, wall, response)
+	}
+	clusterOffset := response.ClusterTimeMs*int64(time.Millisecond) - readAt
+	if response.ClusterTimeMs != 0 {
+		// Nodes follow each other's cluster time, so any bias would accumulate. This range assumes no symmetry.
+		state.clocks.clusterTime = newOffsetRange(clusterOffset, max(roundTrip, 0)/2+int64(clockTolerance))
 	}
 	if m.IsClusterTimeAgreed() {
 		return
 	}
 	// The peer's cluster time does not depend on its own wall clock, so one peer suffices.
 	if response.ClusterTimeMs != 0 {
-		offset := response.ClusterTimeMs*int64(time.Millisecond) - readAt
-		if ownOffset := m.clock.offset.Load(); ownOffset < offset-roundTrip || ownOffset > offset+roundTrip {
+		ownOffset := m.clock.offset.Load()
+		if ownOffset < clusterOffset-roundTrip || ownOffset > clusterOffset+roundTrip {
 			uncertainty = 0 // This node's wall clock is wrong, so the middle is the best estimate.
 		}
-		m.clock.clampOffset(offset-uncertainty, offset+uncertainty)
+		m.clock.adoptOffset(newOffsetRange(clusterOffset, uncertainty).clampOffset(ownOffset))
 	}
 	m.updateClock()
 }

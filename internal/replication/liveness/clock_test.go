@@ -1,15 +1,17 @@
 package liveness
 
 import (
+	"fmt"
 	"strconv"
 	"testing"
 	"time"
 
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualtime"
 	"sunkv/internal/topology"
 )
 
-// clockCluster is nodes that all watch each other. The node at an index is in the region index % regionCount.
+// clockCluster is nodes that watch each other. The node at an index is in the region index % regionCount.
 type clockCluster struct {
 	t           *testing.T
 	world       *virtualtime.World
@@ -19,6 +21,8 @@ type clockCluster struct {
 	nodes      []*virtualtime.Node
 	monitors   []*Monitor
 	wallErrors []time.Duration
+	// isSparse limits a node's peers to its counterparts and to two neighbors in its region.
+	isSparse bool
 }
 
 func newClockCluster(t *testing.T, seed uint64, regionCount, nodesPerRegion int) *clockCluster {
@@ -41,10 +45,30 @@ func (c *clockCluster) startNodes(indexes ...int) {
 		node.StepWallClock(c.wallErrors[index])
 		c.nodes[index], c.monitors[index] = node, NewMonitor(Config{
 			Loop: node, Network: node, Self: node.Self, BootID: node.Boot, FindRegion: c.findRegion, CountRegions: func() int { return c.regionCount },
+			CountRegionNodes: func() int { return len(c.nodes) / c.regionCount },
 		})
 		for other := range c.nodes {
-			c.monitors[index].Watch(topology.NodeID(other + 1))
+			if !c.isSparse || other/c.regionCount == index/c.regionCount || other == (index+c.regionCount)%len(c.nodes) {
+				c.monitors[index].Watch(topology.NodeID(other + 1))
+			}
 		}
+	}
+}
+
+// listNodes returns the indexes of the first nodeCount nodes in each of the first regionCount regions.
+func (c *clockCluster) listNodes(regionCount, nodeCount int) (indexes []int) {
+	for index := range nodeCount * c.regionCount {
+		if index%c.regionCount < regionCount {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// requireTrueTime runs for duration, and fails the test if any cluster time is ever off by more than tolerance.
+func (c *clockCluster) requireTrueTime(duration, tolerance time.Duration) {
+	for end := c.world.Now() + duration; c.world.Now() < end; c.world.RunFor(50 * time.Millisecond) {
+		c.checkOffsets(0, tolerance)
 	}
 }
 
@@ -119,17 +143,17 @@ func TestStartNeedsAMajorityOrAPeerWithClusterTime(t *testing.T) {
 	for _, wallError := range []time.Duration{-2 * time.Hour, 2 * time.Hour} {
 		c := newClockCluster(t, 1, 6, 1)
 		c.setWallError(wallError, 0, 1)
-		for index := range 4 {
+		for index := range 5 {
 			c.startNodes(index)
 			c.expectAgreement(0, 0)
 		}
-		c.startNodes(4)
-		c.expectAgreement(5, 0)
-		for _, node := range c.nodes[2:5] {
+		c.startNodes(5)
+		c.expectAgreement(6, 0)
+		for _, node := range c.nodes[2:] {
 			node.Crash()
 		}
 		c.startNodes(0)
-		c.expectAgreement(5, 0)
+		c.expectAgreement(6, 0)
 	}
 	c := newClockCluster(t, 1, 3, 1)
 	c.startNodes(0, 1)
@@ -179,4 +203,92 @@ func TestDelayedMessagesDoNotMoveClusterTime(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestHalfOfTheRegionsCannotEstablishClusterTime(t *testing.T) {
+	for _, regionCount := range []int{4, 6} {
+		for _, wallError := range []time.Duration{-2 * time.Hour, 2 * time.Hour} {
+			c := newClockCluster(t, 1, regionCount, 1)
+			c.setWallError(wallError, c.listNodes(regionCount/2, 1)...)
+			for index := range regionCount {
+				c.startNodes(index)
+				c.expectAgreement(0, 0)
+			}
+			c.setWallError(0, 0)
+			c.expectAgreement(regionCount, 0)
+		}
+	}
+}
+
+func TestOnlyAMajorityOfItsNodesSetsARegionsClock(t *testing.T) {
+	for _, nodesPerRegion := range []int{3, 15} {
+		for _, step := range []time.Duration{-time.Hour, time.Hour} {
+			c := newClockCluster(t, 1, 6, nodesPerRegion)
+			c.isSparse = true
+			minority, majority := c.listNodes(6, nodesPerRegion/2), c.listNodes(4, nodesPerRegion/2+1)
+			c.setWallError(step, minority...)
+			c.startNodes(minority...)
+			c.expectAgreement(0, 0)
+			c.startNodes(c.listNodes(6, nodesPerRegion)[len(minority):]...)
+			c.requireTrueTime(10*time.Second, 100*time.Millisecond)
+			c.expectAgreement(len(c.nodes), 0)
+			for _, wallError := range []time.Duration{step, 0} {
+				c.setWallError(wallError, majority...)
+				c.world.RunFor(wallSampleLifetime)
+				c.expectAgreement(len(c.nodes), wallError)
+			}
+		}
+	}
+}
+
+func TestDriftIsCorrectedWhileRegionsAreDown(t *testing.T) {
+	for _, runningCount := range []int{3, 4} {
+		for _, rate := range []float64{0.95, 1.05} {
+			c := newClockCluster(t, 1, 6, 1)
+			c.startNodes(c.listNodes(6, 1)...)
+			c.expectAgreement(6, 0)
+			for _, node := range c.nodes[runningCount:] {
+				node.Crash()
+			}
+			c.nodes[0].SetClockRate(rate)
+			c.setWallError(time.Hour, 1)
+			c.requireTrueTime(5*time.Minute, 200*time.Millisecond)
+		}
+	}
+}
+
+func TestWrongClockStartsBehindADelayedLink(t *testing.T) {
+	knownbug.ExpectFailure(t, "journal/bug-R6.md", func() error {
+		c := newClockCluster(t, 1, 3, 1)
+		c.startNodes(0, 1)
+		c.expectAgreement(2, 0)
+		c.world.SetFilter(func(packet *virtualtime.Packet) bool {
+			if packet.To == 3 {
+				c.world.After(1500*time.Millisecond, func() { c.world.Deliver(packet) })
+			}
+			return packet.To != 3
+		})
+		c.setWallError(time.Hour, 2)
+		c.startNodes(2)
+		c.world.RunFor(10 * time.Second)
+		return c.checkTrueTime(2)
+	})
+}
+
+func TestDriftBetweenTwoRegions(t *testing.T) {
+	knownbug.ExpectFailure(t, "journal/bug-fast_clock_expires_keys_early.md", func() error {
+		c := newClockCluster(t, 1, 3, 1)
+		c.startNodes(0, 1)
+		c.expectAgreement(2, 0)
+		c.nodes[0].SetClockRate(1.05)
+		c.world.RunFor(time.Minute)
+		return c.checkTrueTime(0)
+	})
+}
+
+func (c *clockCluster) checkTrueTime(index int) error {
+	if offset := c.monitors[index].ClusterTime().Sub(c.reference.WallTime()); offset.Abs() > 200*time.Millisecond {
+		return fmt.Errorf("the cluster time of node %d has the offset %v", index, offset)
+	}
+	return nil
 }

@@ -170,9 +170,13 @@ type HeartbeatResponse struct {
 	Epoch uint64 `protobuf:"fixed64,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// How long the sender held this response. It corrects the round trip time, and plays no part in leases.
 	HeldNanoseconds int64 `protobuf:"varint,4,opt,name=held_nanoseconds,json=heldNanoseconds,proto3" json:"held_nanoseconds,omitempty"`
-	// The sender's wall clock and the requested cluster time or 0, in Unix milliseconds, when it received the heartbeat.
+	// The sender's wall clock and its cluster time or 0, in Unix milliseconds, when it received the heartbeat.
 	WallTimeMs    int64 `protobuf:"varint,5,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wall_time_ms,omitempty"`
 	ClusterTimeMs int64 `protobuf:"varint,6,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
+	// The range that a majority of all wall clocks in the sender's region supports, if the sender knows that many.
+	RegionClock *ClockReading `protobuf:"bytes,7,opt,name=region_clock,json=regionClock,proto3" json:"region_clock,omitempty"`
+	// Wall clocks of other nodes of that region, for a receiver in the same region.
+	RelayedClocks []*ClockReading `protobuf:"bytes,8,rep,name=relayed_clocks,json=relayedClocks,proto3" json:"relayed_clocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,6 +253,90 @@ func (x *HeartbeatResponse) GetClusterTimeMs() int64 {
 	return 0
 }
 
+func (x *HeartbeatResponse) GetRegionClock() *ClockReading {
+	if x != nil {
+		return x.RegionClock
+	}
+	return nil
+}
+
+func (x *HeartbeatResponse) GetRelayedClocks() []*ClockReading {
+	if x != nil {
+		return x.RelayedClocks
+	}
+	return nil
+}
+
+// ClockReading is a range of times, in microseconds after HeartbeatResponse.wall_time_ms.
+type ClockReading struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	LowUs  int64                  `protobuf:"zigzag64,1,opt,name=low_us,json=lowUs,proto3" json:"low_us,omitempty"`
+	HighUs int64                  `protobuf:"zigzag64,2,opt,name=high_us,json=highUs,proto3" json:"high_us,omitempty"`
+	// The owner of a relayed clock, and the time until the reading expires.
+	NodeId        uint64 `protobuf:"fixed64,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	LifetimeMs    int64  `protobuf:"varint,4,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockReading) Reset() {
+	*x = ClockReading{}
+	mi := &file_internal_replication_liveness_liveness_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockReading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockReading) ProtoMessage() {}
+
+func (x *ClockReading) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_liveness_liveness_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockReading.ProtoReflect.Descriptor instead.
+func (*ClockReading) Descriptor() ([]byte, []int) {
+	return file_internal_replication_liveness_liveness_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ClockReading) GetLowUs() int64 {
+	if x != nil {
+		return x.LowUs
+	}
+	return 0
+}
+
+func (x *ClockReading) GetHighUs() int64 {
+	if x != nil {
+		return x.HighUs
+	}
+	return 0
+}
+
+func (x *ClockReading) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *ClockReading) GetLifetimeMs() int64 {
+	if x != nil {
+		return x.LifetimeMs
+	}
+	return 0
+}
+
 var File_internal_replication_liveness_liveness_proto protoreflect.FileDescriptor
 
 const file_internal_replication_liveness_liveness_proto_rawDesc = "" +
@@ -261,7 +349,7 @@ const file_internal_replication_liveness_liveness_proto_rawDesc = "" +
 	"\vis_watching\x18\x04 \x01(\bR\n" +
 	"isWatching\x12(\n" +
 	"\x04role\x18\x05 \x01(\x0e2\x14.sunkv.liveness.RoleR\x04role\x12\x1e\n" +
-	"\vis_disk_low\x18\f \x01(\bR\tisDiskLow\"\xd4\x01\n" +
+	"\vis_disk_low\x18\f \x01(\bR\tisDiskLow\"\xda\x02\n" +
 	"\x11HeartbeatResponse\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12\x14\n" +
@@ -269,7 +357,15 @@ const file_internal_replication_liveness_liveness_proto_rawDesc = "" +
 	"\x10held_nanoseconds\x18\x04 \x01(\x03R\x0fheldNanoseconds\x12 \n" +
 	"\fwall_time_ms\x18\x05 \x01(\x03R\n" +
 	"wallTimeMs\x12&\n" +
-	"\x0fcluster_time_ms\x18\x06 \x01(\x03R\rclusterTimeMs*>\n" +
+	"\x0fcluster_time_ms\x18\x06 \x01(\x03R\rclusterTimeMs\x12?\n" +
+	"\fregion_clock\x18\a \x01(\v2\x1c.sunkv.liveness.ClockReadingR\vregionClock\x12C\n" +
+	"\x0erelayed_clocks\x18\b \x03(\v2\x1c.sunkv.liveness.ClockReadingR\rrelayedClocks\"x\n" +
+	"\fClockReading\x12\x15\n" +
+	"\x06low_us\x18\x01 \x01(\x12R\x05lowUs\x12\x17\n" +
+	"\ahigh_us\x18\x02 \x01(\x12R\x06highUs\x12\x17\n" +
+	"\anode_id\x18\x03 \x01(\x06R\x06nodeId\x12\x1f\n" +
+	"\vlifetime_ms\x18\x04 \x01(\x03R\n" +
+	"lifetimeMs*>\n" +
 	"\x04Role\x12\x11\n" +
 	"\rROLE_UNPAIRED\x10\x00\x12\x13\n" +
 	"\x0fROLE_INVITATION\x10\x01\x12\x0e\n" +
@@ -289,19 +385,22 @@ func file_internal_replication_liveness_liveness_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_replication_liveness_liveness_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_replication_liveness_liveness_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_replication_liveness_liveness_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_replication_liveness_liveness_proto_goTypes = []any{
 	(Role)(0),                 // 0: sunkv.liveness.Role
 	(*Heartbeat)(nil),         // 1: sunkv.liveness.Heartbeat
 	(*HeartbeatResponse)(nil), // 2: sunkv.liveness.HeartbeatResponse
+	(*ClockReading)(nil),      // 3: sunkv.liveness.ClockReading
 }
 var file_internal_replication_liveness_liveness_proto_depIdxs = []int32{
 	0, // 0: sunkv.liveness.Heartbeat.role:type_name -> sunkv.liveness.Role
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 1: sunkv.liveness.HeartbeatResponse.region_clock:type_name -> sunkv.liveness.ClockReading
+	3, // 2: sunkv.liveness.HeartbeatResponse.relayed_clocks:type_name -> sunkv.liveness.ClockReading
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_liveness_liveness_proto_init() }
@@ -315,7 +414,7 @@ func file_internal_replication_liveness_liveness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_liveness_liveness_proto_rawDesc), len(file_internal_replication_liveness_liveness_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -52,6 +52,8 @@ type Config struct {
 	FindRegion func(topology.NodeID) string
 	// CountRegions returns the number of regions in the cluster, including unreachable ones.
 	CountRegions func() int
+	// CountRegionNodes returns the number of nodes in the region of Self, including unreachable ones. nil stands for 1.
+	CountRegionNodes func() int
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -75,8 +77,8 @@ type peerState struct {
 	// node leases holds this node's unexpired node leases, one per boot of the peer.
 	issuedLeases []*IssuedNodeLease
 	// heldLeases holds the peer's node leases to this node, oldest first.
-	heldLeases  []*HeldNodeLease
-	clockSample clockSample
+	heldLeases []*HeldNodeLease
+	clocks     peerClocks
 	pairing
 }
 
@@ -310,10 +312,11 @@ func (m *Monitor) receiveHeartbeat(message peer.Message) {
 	if heartbeat.IsWatching {
 		state.lastNeeded = now
 	}
-	response := &HeartbeatResponse{BootId: uint64(message.FromBoot), SendTime: heartbeat.SendTime, WallTimeMs: m.config.Loop.WallTime().UnixMilli()}
+	response := &HeartbeatResponse{BootId: uint64(message.FromBoot), SendTime: heartbeat.SendTime}
 	if heartbeat.NeedsClusterTime {
-		response.ClusterTimeMs = m.ClusterTimeMs(now)
+		m.updateClock() // The sender refuses some requests meanwhile, so it does not wait for the next round.
 	}
+	m.reportClocks(state, response, now)
 	isChanged := false
 	if heartbeat.Renew {
 		response.Epoch, isChanged = m.renewNodeLease(state, message.FromBoot, now)
