@@ -102,7 +102,7 @@ var mutations = []mutation{
 	}},
 	{"disk_guard_leaders_voters", "internal/node/services:TestRolledBackVoterIgnoresDeposedLeaderUntilNewVoterAnswers", `read "old"`, []patch{leaderNamesNoVoters}},
 	{"attestation_position", "internal/node/services:TestAttestationExposesRollback", `read "old"`, []patch{
-		{"replication/rollback/attestation.go", "!containsPosition(d.identity.Boots, attestation.Seen)", "false"},
+		{"replication/rollback/attestation.go", "!d.hasPosition(attestation.Seen)", "false"},
 	}},
 	{"attestation_revocation", "internal/node/services:TestContactResumesOnlyAfterWitnessesHaveStoredRevocation", `read "old"`, []patch{
 		{"replication/rollback/contact.go", " && !c.awaitsRevocation()", ""},

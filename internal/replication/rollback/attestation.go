@@ -55,7 +55,7 @@ func (d *Detector) storeRelayed(c *contact, attestations []*Attestation) {
 // receiveAttestation handles an attestation about this node. If the attester has sent it itself, it requests to open contact.
 func (d *Detector) receiveAttestation(attestation *Attestation, isDirect bool) {
 	c, sequence := d.ensureContact(topology.NodeID(attestation.Attester)), attestation.Sequence
-	if !containsPosition(d.identity.Boots, attestation.Seen) {
+	if !d.hasPosition(attestation.Seen) {
 		d.abandonOldDisk(c.node, attestation.Seen)
 		return
 	}

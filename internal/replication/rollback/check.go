@@ -60,6 +60,7 @@ func (d *Detector) sendCheck(c *contact, isProbe bool) {
 	waiverCount := d.durableWaiverCount
 	request := &CheckRequest{
 		Boots: d.identity.Boots, Sequence: d.writer.durable, Waivers: d.waivers.List[c.sharedWaiverCount:waiverCount], MemoryId: d.continuity.MemoryId, IsProbe: isProbe,
+		ArchivedPosition: c.archivedPosition,
 	}
 	d.checkMethod.Call(c.node, peer.ClassLiveness, peer.Marshal(request), checkTimeout, func(payload []byte, err error) {
 		c.pendingCheckCount--
@@ -67,6 +68,9 @@ func (d *Detector) sendCheck(c *contact, isProbe bool) {
 		switch {
 		case err != nil || reply.UnmarshalVT(payload) != nil:
 			d.handleFailedCheck(c, err)
+		case reply.Missing != nil && d.hasPosition(reply.Missing):
+			c.archivedPosition = reply.Missing
+			d.sendCheck(c, isProbe)
 		case reply.Missing != nil:
 			d.abandonOldDisk(c.node, reply.Missing)
 		default:
@@ -115,7 +119,7 @@ func (d *Detector) serveCheck(message peer.Message, reply func([]byte)) {
 		return
 	}
 	c := d.ensureContact(message.From)
-	if c.hasSeenBeyond(request.Boots) {
+	if c.hasSeenBeyond(request.Boots) && !request.hasArchived(c.seenPosition()) {
 		reply(peer.Marshal(&CheckReply{Missing: c.seenPosition()}))
 		return
 	}
@@ -127,6 +131,11 @@ func (d *Detector) serveCheck(message peer.Message, reply func([]byte)) {
 	if !request.IsProbe && d.config.Liveness.SilentFor(c.node) == 0 {
 		d.openContact(c)
 	}
+}
+
+// hasArchived reports whether the sender has found position in an ArchivedBoot.
+func (r *CheckRequest) hasArchived(position *Position) bool {
+	return position.BootId == r.ArchivedPosition.GetBootId() && position.Sequence <= r.ArchivedPosition.GetSequence()
 }
 
 // SetFenceSequence sets a number that this node reports to each peer whose boot it verifies.

@@ -34,6 +34,8 @@ type contact struct {
 	seenSequence uint64
 	// seenWriteSequence is this node's write that stores seenSequence.
 	seenWriteSequence uint64
+	// archivedPosition is CheckRequest.ArchivedPosition for the checks of the peer and of its successor.
+	archivedPosition *Position
 
 	phase phase
 	// openSequence is the write that entered phaseOpening.

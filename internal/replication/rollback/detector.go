@@ -265,7 +265,7 @@ func (d *Detector) advanceState() {
 		return
 	}
 	mayVerifyMore, hadWitnessVerification := false, d.hasWitnessVerification
-	var skippedNodes []uint64
+	var waiver *Waiver
 	if sets := d.witnesses.stored.Sets; !d.hasWitnessVerification && len(sets) > 0 && d.awaitWitnesses(sets, 1, d.countBootQuorum) {
 		d.hasWitnessVerification, d.continuity.HasWitnessVerification, d.writer.isContinuityDirty = true, true, true
 		mayVerifyMore = true
@@ -277,8 +277,11 @@ func (d *Detector) advanceState() {
 		isAccepted := c.isLossAccepted && (!hadWitnessVerification || !d.isCleared(c))
 		isBlocking := !c.isVerified || c.isAwaited() && d.isInDoubt(c) && d.isConfirmationOverdue()
 		if d.hasWitnessVerification && (isAccepted || isBlocking && d.config.Cluster.IsRetired(c.node)) {
+			if waiver == nil {
+				waiver = &Waiver{Boots: d.listKnownBoots()}
+			}
 			d.markChecked(c)
-			skippedNodes = append(skippedNodes, uint64(c.node))
+			waiver.SkippedNodes = append(waiver.SkippedNodes, uint64(c.node))
 		}
 		if c.needsClearance && d.isCleared(c) {
 			c.needsClearance, mayVerifyMore = false, true
@@ -292,8 +295,8 @@ func (d *Detector) advanceState() {
 		d.advanceContact(c)
 		d.advanceRevocation(c)
 	}
-	if len(skippedNodes) > 0 {
-		d.issueWaiver(skippedNodes)
+	if waiver != nil {
+		d.issueWaiver(waiver)
 	}
 	d.finishWitnessChange()
 	if mayVerifyMore && d.onVerification != nil {

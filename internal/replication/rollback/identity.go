@@ -1,6 +1,7 @@
 package rollback
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -55,10 +56,16 @@ func StartBoot(store Store, boot topology.BootID, random *rand.Rand) (topology.N
 		identity.NodeId = random.Uint64()
 	}
 	start := &Position{BootId: uint64(boot), Sequence: last.Sequence + 1}
-	identity.Boots = append(identity.Boots[max(len(identity.Boots)+1-maxBootCount, 0):], start)
+	boots := append(identity.Boots, start)
+	archivedCount := max(len(boots)-maxBootCount, 0)
+	identity.Boots, identity.FirstRecordedSequence = boots[archivedCount:], cmp.Or(identity.FirstRecordedSequence, boots[0].Sequence)
 	err := store.CommitSynced(func(batch shard.RecordWriter) {
 		for _, key := range obsoleteKeys {
 			batch.Delete(key)
+		}
+		for index, archived := range boots[:archivedCount] {
+			record := &ArchivedBoot{BootId: archived.BootId, FirstSequence: archived.Sequence, EndSequence: boots[index+1].Sequence}
+			batch.Put(encodeArchivedBootKey(archived.Sequence), peer.Marshal(record))
 		}
 		batch.Put([]byte(identityKey), peer.Marshal(identity))
 		batch.Put([]byte(sequenceKey), peer.Marshal(start))
@@ -69,13 +76,10 @@ func StartBoot(store Store, boot topology.BootID, random *rand.Rand) (topology.N
 	return topology.NodeID(identity.NodeId), nil
 }
 
-// containsPosition reports whether a disk with these boots holds every write up to position.
+// containsPosition reports whether boots prove that their disk holds every write up to position.
 func containsPosition(boots []*Position, position *Position) bool {
 	index := slices.IndexFunc(boots, func(start *Position) bool { return start.BootId == position.BootId })
-	if index < 0 {
-		return len(boots) == maxBootCount && position.Sequence < boots[0].Sequence
-	}
-	return index == len(boots)-1 || position.Sequence < boots[index+1].Sequence
+	return index >= 0 && (index == len(boots)-1 || position.Sequence < boots[index+1].Sequence)
 }
 
 func encodeContactKey(node topology.NodeID) []byte {

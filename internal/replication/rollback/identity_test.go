@@ -43,8 +43,8 @@ func TestDiskContainsOnlyItsOwnHistory(t *testing.T) {
 	}
 	expectContains := func(boot, sequence uint64, expected bool) {
 		t.Helper()
-		if containsPosition(identity.Boots, &Position{BootId: boot, Sequence: sequence}) != expected {
-			t.Errorf("containsPosition(boot %d, sequence %d) is not %v", boot, sequence, expected)
+		if isContained, err := containsStoredPosition(engine, identity, &Position{BootId: boot, Sequence: sequence}); err != nil || isContained != expected {
+			t.Errorf("containsStoredPosition(boot %d, sequence %d) is not %v: error %v", boot, sequence, expected, err)
 		}
 	}
 	expectContains(1, 50, true)
@@ -55,9 +55,26 @@ func TestDiskContainsOnlyItsOwnHistory(t *testing.T) {
 		identity = startBoot(t, engine, 3+boot)
 	}
 	expectContains(1, 50, true)
+	expectContains(1, 51, false)
+	expectContains(7777, 20, false)
 	expectContains(7777, 100, false)
 	if len(identity.Boots) != maxBootCount {
 		t.Errorf("the identity lists %d boots", len(identity.Boots))
+	}
+}
+
+func TestBootsThatFormat3DiscardedCountAsContained(t *testing.T) {
+	engine := memstore.New()
+	put(t, engine, identityKey, peer.Marshal(&Identity{NodeId: 1, Boots: []*Position{{BootId: 9, Sequence: 500}}}))
+	put(t, engine, sequenceKey, peer.Marshal(&Position{Sequence: 510}))
+	var identity *Identity
+	for boot := range topology.BootID(2 * maxBootCount) {
+		identity = startBoot(t, engine, 10+boot)
+	}
+	for sequence, expected := range map[uint64]bool{499: true, 500: false, 511: false} {
+		if isContained, err := containsStoredPosition(engine, identity, &Position{BootId: 7777, Sequence: sequence}); err != nil || isContained != expected {
+			t.Errorf("containsStoredPosition of an unknown boot at sequence %d is not %v: error %v", sequence, expected, err)
+		}
 	}
 }
 

@@ -63,11 +63,14 @@ func (d *Detector) receivePredecessor(message peer.Message) {
 }
 
 func (d *Detector) sendPredecessorCheck(c *contact, successor topology.NodeID) {
-	request := &CheckRequest{Boots: d.identity.Boots, PredecessorId: uint64(c.node)}
+	request := &CheckRequest{Boots: d.identity.Boots, PredecessorId: uint64(c.node), ArchivedPosition: c.archivedPosition}
 	d.checkMethod.Call(successor, peer.ClassLiveness, peer.Marshal(request), checkTimeout, func(payload []byte, err error) {
 		var reply CheckReply
 		switch {
 		case err != nil || reply.UnmarshalVT(payload) != nil:
+		case reply.Missing != nil && d.hasPosition(reply.Missing):
+			c.archivedPosition = reply.Missing
+			d.sendPredecessorCheck(c, successor)
 		// A waiver or an attestation may have verified the peer since.
 		case reply.Missing != nil && (!d.isCleared(c) || !d.continuity.HasWitnessVerification):
 			d.abandonOldDisk(c.node, reply.Missing)
@@ -86,7 +89,8 @@ func (d *Detector) servePredecessorCheck(from topology.NodeID, request *CheckReq
 	}
 	result := CheckReply{MemoryId: d.continuity.MemoryId}
 	for _, attestation := range d.identity.PredecessorAttestations {
-		if attestation.Attester == request.PredecessorId && attestation.Subject == uint64(from) && !containsPosition(request.Boots, attestation.Seen) {
+		if attestation.Attester == request.PredecessorId && attestation.Subject == uint64(from) &&
+			!containsPosition(request.Boots, attestation.Seen) && !request.hasArchived(attestation.Seen) {
 			result.Missing = attestation.Seen
 		}
 	}

@@ -86,8 +86,10 @@ type Identity struct {
 	// The ids that this disk has abandoned, and what each had stored about its peers.
 	PredecessorIds          []uint64       `protobuf:"fixed64,4,rep,packed,name=predecessor_ids,json=predecessorIds,proto3" json:"predecessor_ids,omitempty"`
 	PredecessorAttestations []*Attestation `protobuf:"bytes,5,rep,name=predecessor_attestations,json=predecessorAttestations,proto3" json:"predecessor_attestations,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The first sequence of the oldest boot that is listed or archived. Data format 3 discarded earlier boots.
+	FirstRecordedSequence uint64 `protobuf:"varint,6,opt,name=first_recorded_sequence,json=firstRecordedSequence,proto3" json:"first_recorded_sequence,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -155,6 +157,74 @@ func (x *Identity) GetPredecessorAttestations() []*Attestation {
 	return nil
 }
 
+func (x *Identity) GetFirstRecordedSequence() uint64 {
+	if x != nil {
+		return x.FirstRecordedSequence
+	}
+	return 0
+}
+
+// ArchivedBoot is a boot that Identity.boots no longer lists. It made the writes in [first_sequence, end_sequence).
+type ArchivedBoot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BootId        uint64                 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	FirstSequence uint64                 `protobuf:"varint,2,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
+	EndSequence   uint64                 `protobuf:"varint,3,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchivedBoot) Reset() {
+	*x = ArchivedBoot{}
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchivedBoot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchivedBoot) ProtoMessage() {}
+
+func (x *ArchivedBoot) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchivedBoot.ProtoReflect.Descriptor instead.
+func (*ArchivedBoot) Descriptor() ([]byte, []int) {
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ArchivedBoot) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *ArchivedBoot) GetFirstSequence() uint64 {
+	if x != nil {
+		return x.FirstSequence
+	}
+	return 0
+}
+
+func (x *ArchivedBoot) GetEndSequence() uint64 {
+	if x != nil {
+		return x.EndSequence
+	}
+	return 0
+}
+
 // Contact is what a node stores about one peer.
 type Contact struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -185,7 +255,7 @@ type Contact struct {
 
 func (x *Contact) Reset() {
 	*x = Contact{}
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[2]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -197,7 +267,7 @@ func (x *Contact) String() string {
 func (*Contact) ProtoMessage() {}
 
 func (x *Contact) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[2]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -210,7 +280,7 @@ func (x *Contact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contact.ProtoReflect.Descriptor instead.
 func (*Contact) Descriptor() ([]byte, []int) {
-	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{2}
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Contact) GetSeen() *Position {
@@ -307,7 +377,7 @@ type Continuity struct {
 
 func (x *Continuity) Reset() {
 	*x = Continuity{}
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[3]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +389,7 @@ func (x *Continuity) String() string {
 func (*Continuity) ProtoMessage() {}
 
 func (x *Continuity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[3]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +402,7 @@ func (x *Continuity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Continuity.ProtoReflect.Descriptor instead.
 func (*Continuity) Descriptor() ([]byte, []int) {
-	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{3}
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Continuity) GetColdBootSequence() uint64 {
@@ -376,7 +446,7 @@ type UnconfirmedBoot struct {
 
 func (x *UnconfirmedBoot) Reset() {
 	*x = UnconfirmedBoot{}
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[4]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +458,7 @@ func (x *UnconfirmedBoot) String() string {
 func (*UnconfirmedBoot) ProtoMessage() {}
 
 func (x *UnconfirmedBoot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[4]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +471,7 @@ func (x *UnconfirmedBoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnconfirmedBoot.ProtoReflect.Descriptor instead.
 func (*UnconfirmedBoot) Descriptor() ([]byte, []int) {
-	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{4}
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UnconfirmedBoot) GetSequence() uint64 {
@@ -441,7 +511,7 @@ type Waiver struct {
 
 func (x *Waiver) Reset() {
 	*x = Waiver{}
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[5]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +523,7 @@ func (x *Waiver) String() string {
 func (*Waiver) ProtoMessage() {}
 
 func (x *Waiver) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[5]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +536,7 @@ func (x *Waiver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiver.ProtoReflect.Descriptor instead.
 func (*Waiver) Descriptor() ([]byte, []int) {
-	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{5}
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Waiver) GetId() uint64 {
@@ -514,7 +584,7 @@ type Waivers struct {
 
 func (x *Waivers) Reset() {
 	*x = Waivers{}
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[6]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +596,7 @@ func (x *Waivers) String() string {
 func (*Waivers) ProtoMessage() {}
 
 func (x *Waivers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[6]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +609,7 @@ func (x *Waivers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waivers.ProtoReflect.Descriptor instead.
 func (*Waivers) Descriptor() ([]byte, []int) {
-	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{6}
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Waivers) GetList() []*Waiver {
@@ -559,7 +629,7 @@ type AcceptRequest struct {
 
 func (x *AcceptRequest) Reset() {
 	*x = AcceptRequest{}
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[7]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +641,7 @@ func (x *AcceptRequest) String() string {
 func (*AcceptRequest) ProtoMessage() {}
 
 func (x *AcceptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[7]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +654,7 @@ func (x *AcceptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptRequest.ProtoReflect.Descriptor instead.
 func (*AcceptRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{7}
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AcceptRequest) GetNames() []string {
@@ -603,7 +673,7 @@ type AcceptReply struct {
 
 func (x *AcceptReply) Reset() {
 	*x = AcceptReply{}
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[8]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +685,7 @@ func (x *AcceptReply) String() string {
 func (*AcceptReply) ProtoMessage() {}
 
 func (x *AcceptReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[8]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +698,7 @@ func (x *AcceptReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptReply.ProtoReflect.Descriptor instead.
 func (*AcceptReply) Descriptor() ([]byte, []int) {
-	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{8}
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AcceptReply) GetIsApplied() bool {
@@ -653,7 +723,7 @@ type Attestation struct {
 
 func (x *Attestation) Reset() {
 	*x = Attestation{}
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[9]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +735,7 @@ func (x *Attestation) String() string {
 func (*Attestation) ProtoMessage() {}
 
 func (x *Attestation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[9]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +748,7 @@ func (x *Attestation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attestation.ProtoReflect.Descriptor instead.
 func (*Attestation) Descriptor() ([]byte, []int) {
-	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{9}
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Attestation) GetAttester() uint64 {
@@ -723,7 +793,7 @@ type Beacon struct {
 
 func (x *Beacon) Reset() {
 	*x = Beacon{}
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[10]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +805,7 @@ func (x *Beacon) String() string {
 func (*Beacon) ProtoMessage() {}
 
 func (x *Beacon) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[10]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +818,7 @@ func (x *Beacon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beacon.ProtoReflect.Descriptor instead.
 func (*Beacon) Descriptor() ([]byte, []int) {
-	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{10}
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Beacon) GetSequence() uint64 {
@@ -781,7 +851,7 @@ type WitnessSet struct {
 
 func (x *WitnessSet) Reset() {
 	*x = WitnessSet{}
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[11]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +863,7 @@ func (x *WitnessSet) String() string {
 func (*WitnessSet) ProtoMessage() {}
 
 func (x *WitnessSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[11]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +876,7 @@ func (x *WitnessSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessSet.ProtoReflect.Descriptor instead.
 func (*WitnessSet) Descriptor() ([]byte, []int) {
-	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{11}
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WitnessSet) GetNodes() []uint64 {
@@ -826,7 +896,7 @@ type Witnesses struct {
 
 func (x *Witnesses) Reset() {
 	*x = Witnesses{}
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[12]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +908,7 @@ func (x *Witnesses) String() string {
 func (*Witnesses) ProtoMessage() {}
 
 func (x *Witnesses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[12]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +921,7 @@ func (x *Witnesses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witnesses.ProtoReflect.Descriptor instead.
 func (*Witnesses) Descriptor() ([]byte, []int) {
-	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{12}
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Witnesses) GetSets() []*WitnessSet {
@@ -873,14 +943,16 @@ type CheckRequest struct {
 	// The sender's Continuity.memory_id.
 	MemoryId uint64 `protobuf:"fixed64,5,opt,name=memory_id,json=memoryId,proto3" json:"memory_id,omitempty"`
 	// Reports that no shard message follows, so that the receiver need not open contact.
-	IsProbe       bool `protobuf:"varint,6,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsProbe bool `protobuf:"varint,6,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
+	// The CheckReply.missing of an earlier check, which the sender has found in an ArchivedBoot.
+	ArchivedPosition *Position `protobuf:"bytes,7,opt,name=archived_position,json=archivedPosition,proto3" json:"archived_position,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[13]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +964,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[13]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +977,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{13}
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CheckRequest) GetBoots() []*Position {
@@ -950,6 +1022,13 @@ func (x *CheckRequest) GetIsProbe() bool {
 	return false
 }
 
+func (x *CheckRequest) GetArchivedPosition() *Position {
+	if x != nil {
+		return x.ArchivedPosition
+	}
+	return nil
+}
+
 type CheckReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set if the peer has seen a position that the sender's disk does not contain.
@@ -964,7 +1043,7 @@ type CheckReply struct {
 
 func (x *CheckReply) Reset() {
 	*x = CheckReply{}
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[14]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1055,7 @@ func (x *CheckReply) String() string {
 func (*CheckReply) ProtoMessage() {}
 
 func (x *CheckReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[14]
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1068,7 @@ func (x *CheckReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReply.ProtoReflect.Descriptor instead.
 func (*CheckReply) Descriptor() ([]byte, []int) {
-	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{14}
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CheckReply) GetMissing() *Position {
@@ -1020,13 +1099,18 @@ const file_internal_replication_rollback_rollback_proto_rawDesc = "" +
 	",internal/replication/rollback/rollback.proto\x12\x0esunkv.rollback\"?\n" +
 	"\bPosition\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xf7\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xaf\x02\n" +
 	"\bIdentity\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12.\n" +
 	"\x05boots\x18\x02 \x03(\v2\x18.sunkv.rollback.PositionR\x05boots\x12!\n" +
 	"\fis_abandoned\x18\x03 \x01(\bR\visAbandoned\x12'\n" +
 	"\x0fpredecessor_ids\x18\x04 \x03(\x06R\x0epredecessorIds\x12V\n" +
-	"\x18predecessor_attestations\x18\x05 \x03(\v2\x1b.sunkv.rollback.AttestationR\x17predecessorAttestations\"\xe4\x03\n" +
+	"\x18predecessor_attestations\x18\x05 \x03(\v2\x1b.sunkv.rollback.AttestationR\x17predecessorAttestations\x126\n" +
+	"\x17first_recorded_sequence\x18\x06 \x01(\x04R\x15firstRecordedSequence\"q\n" +
+	"\fArchivedBoot\x12\x17\n" +
+	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12%\n" +
+	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12!\n" +
+	"\fend_sequence\x18\x03 \x01(\x04R\vendSequence\"\xe4\x03\n" +
 	"\aContact\x12,\n" +
 	"\x04seen\x18\x01 \x01(\v2\x18.sunkv.rollback.PositionR\x04seen\x12\x1b\n" +
 	"\tis_closed\x18\x02 \x01(\bR\bisClosed\x12'\n" +
@@ -1076,14 +1160,15 @@ const file_internal_replication_rollback_rollback_proto_rawDesc = "" +
 	"WitnessSet\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\x06R\x05nodes\";\n" +
 	"\tWitnesses\x12.\n" +
-	"\x04sets\x18\x01 \x03(\v2\x1a.sunkv.rollback.WitnessSetR\x04sets\"\xeb\x01\n" +
+	"\x04sets\x18\x01 \x03(\v2\x1a.sunkv.rollback.WitnessSetR\x04sets\"\xb2\x02\n" +
 	"\fCheckRequest\x12.\n" +
 	"\x05boots\x18\x01 \x03(\v2\x18.sunkv.rollback.PositionR\x05boots\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x120\n" +
 	"\awaivers\x18\x03 \x03(\v2\x16.sunkv.rollback.WaiverR\awaivers\x12%\n" +
 	"\x0epredecessor_id\x18\x04 \x01(\x06R\rpredecessorId\x12\x1b\n" +
 	"\tmemory_id\x18\x05 \x01(\x06R\bmemoryId\x12\x19\n" +
-	"\bis_probe\x18\x06 \x01(\bR\aisProbe\"\x84\x01\n" +
+	"\bis_probe\x18\x06 \x01(\bR\aisProbe\x12E\n" +
+	"\x11archived_position\x18\a \x01(\v2\x18.sunkv.rollback.PositionR\x10archivedPosition\"\x84\x01\n" +
 	"\n" +
 	"CheckReply\x122\n" +
 	"\amissing\x18\x01 \x01(\v2\x18.sunkv.rollback.PositionR\amissing\x12%\n" +
@@ -1102,44 +1187,46 @@ func file_internal_replication_rollback_rollback_proto_rawDescGZIP() []byte {
 	return file_internal_replication_rollback_rollback_proto_rawDescData
 }
 
-var file_internal_replication_rollback_rollback_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_replication_rollback_rollback_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_replication_rollback_rollback_proto_goTypes = []any{
 	(*Position)(nil),        // 0: sunkv.rollback.Position
 	(*Identity)(nil),        // 1: sunkv.rollback.Identity
-	(*Contact)(nil),         // 2: sunkv.rollback.Contact
-	(*Continuity)(nil),      // 3: sunkv.rollback.Continuity
-	(*UnconfirmedBoot)(nil), // 4: sunkv.rollback.UnconfirmedBoot
-	(*Waiver)(nil),          // 5: sunkv.rollback.Waiver
-	(*Waivers)(nil),         // 6: sunkv.rollback.Waivers
-	(*AcceptRequest)(nil),   // 7: sunkv.rollback.AcceptRequest
-	(*AcceptReply)(nil),     // 8: sunkv.rollback.AcceptReply
-	(*Attestation)(nil),     // 9: sunkv.rollback.Attestation
-	(*Beacon)(nil),          // 10: sunkv.rollback.Beacon
-	(*WitnessSet)(nil),      // 11: sunkv.rollback.WitnessSet
-	(*Witnesses)(nil),       // 12: sunkv.rollback.Witnesses
-	(*CheckRequest)(nil),    // 13: sunkv.rollback.CheckRequest
-	(*CheckReply)(nil),      // 14: sunkv.rollback.CheckReply
+	(*ArchivedBoot)(nil),    // 2: sunkv.rollback.ArchivedBoot
+	(*Contact)(nil),         // 3: sunkv.rollback.Contact
+	(*Continuity)(nil),      // 4: sunkv.rollback.Continuity
+	(*UnconfirmedBoot)(nil), // 5: sunkv.rollback.UnconfirmedBoot
+	(*Waiver)(nil),          // 6: sunkv.rollback.Waiver
+	(*Waivers)(nil),         // 7: sunkv.rollback.Waivers
+	(*AcceptRequest)(nil),   // 8: sunkv.rollback.AcceptRequest
+	(*AcceptReply)(nil),     // 9: sunkv.rollback.AcceptReply
+	(*Attestation)(nil),     // 10: sunkv.rollback.Attestation
+	(*Beacon)(nil),          // 11: sunkv.rollback.Beacon
+	(*WitnessSet)(nil),      // 12: sunkv.rollback.WitnessSet
+	(*Witnesses)(nil),       // 13: sunkv.rollback.Witnesses
+	(*CheckRequest)(nil),    // 14: sunkv.rollback.CheckRequest
+	(*CheckReply)(nil),      // 15: sunkv.rollback.CheckReply
 }
 var file_internal_replication_rollback_rollback_proto_depIdxs = []int32{
 	0,  // 0: sunkv.rollback.Identity.boots:type_name -> sunkv.rollback.Position
-	9,  // 1: sunkv.rollback.Identity.predecessor_attestations:type_name -> sunkv.rollback.Attestation
+	10, // 1: sunkv.rollback.Identity.predecessor_attestations:type_name -> sunkv.rollback.Attestation
 	0,  // 2: sunkv.rollback.Contact.seen:type_name -> sunkv.rollback.Position
-	9,  // 3: sunkv.rollback.Contact.attestations:type_name -> sunkv.rollback.Attestation
-	4,  // 4: sunkv.rollback.Continuity.unconfirmed_boots:type_name -> sunkv.rollback.UnconfirmedBoot
-	11, // 5: sunkv.rollback.UnconfirmedBoot.witness_sets:type_name -> sunkv.rollback.WitnessSet
+	10, // 3: sunkv.rollback.Contact.attestations:type_name -> sunkv.rollback.Attestation
+	5,  // 4: sunkv.rollback.Continuity.unconfirmed_boots:type_name -> sunkv.rollback.UnconfirmedBoot
+	12, // 5: sunkv.rollback.UnconfirmedBoot.witness_sets:type_name -> sunkv.rollback.WitnessSet
 	0,  // 6: sunkv.rollback.Waiver.boots:type_name -> sunkv.rollback.Position
-	5,  // 7: sunkv.rollback.Waivers.list:type_name -> sunkv.rollback.Waiver
+	6,  // 7: sunkv.rollback.Waivers.list:type_name -> sunkv.rollback.Waiver
 	0,  // 8: sunkv.rollback.Attestation.seen:type_name -> sunkv.rollback.Position
-	9,  // 9: sunkv.rollback.Beacon.attestations:type_name -> sunkv.rollback.Attestation
-	11, // 10: sunkv.rollback.Witnesses.sets:type_name -> sunkv.rollback.WitnessSet
+	10, // 9: sunkv.rollback.Beacon.attestations:type_name -> sunkv.rollback.Attestation
+	12, // 10: sunkv.rollback.Witnesses.sets:type_name -> sunkv.rollback.WitnessSet
 	0,  // 11: sunkv.rollback.CheckRequest.boots:type_name -> sunkv.rollback.Position
-	5,  // 12: sunkv.rollback.CheckRequest.waivers:type_name -> sunkv.rollback.Waiver
-	0,  // 13: sunkv.rollback.CheckReply.missing:type_name -> sunkv.rollback.Position
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	6,  // 12: sunkv.rollback.CheckRequest.waivers:type_name -> sunkv.rollback.Waiver
+	0,  // 13: sunkv.rollback.CheckRequest.archived_position:type_name -> sunkv.rollback.Position
+	0,  // 14: sunkv.rollback.CheckReply.missing:type_name -> sunkv.rollback.Position
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_rollback_rollback_proto_init() }
@@ -1153,7 +1240,7 @@ func file_internal_replication_rollback_rollback_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_rollback_rollback_proto_rawDesc), len(file_internal_replication_rollback_rollback_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

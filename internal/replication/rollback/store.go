@@ -6,7 +6,7 @@ import (
 )
 
 // Store persists the Detector's records. It must be the store of the Raft log, whose batches also carry such records:
-// see PrepareSync. It is read only at the start of a boot.
+// see PrepareSync. After the start of a boot, only ArchivedBoot records are read.
 type Store interface {
 	storage.Reader
 	// CommitSynced makes the records of write durable, atomically and after all earlier batches of the Raft log.

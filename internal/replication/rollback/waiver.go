@@ -13,9 +13,10 @@ import (
 // rejoin them. A node therefore exchanges shard messages only with peers that have stored all of its waivers, so a
 // waiver reaches a node before any entry that depends on it does.
 
-// issueWaiver declares this node's disk current, except to the voters that a replica still waits for.
-func (d *Detector) issueWaiver(skippedNodes []uint64) {
-	waiver := &Waiver{NodeId: d.identity.NodeId, Id: d.config.Loop.Rand().Uint64(), Boots: d.identity.Boots, SkippedNodes: skippedNodes}
+// issueWaiver declares this node's disk current, except to the voters that a replica still waits for. The caller
+// sets Boots and SkippedNodes.
+func (d *Detector) issueWaiver(waiver *Waiver) {
+	waiver.NodeId, waiver.Id = d.identity.NodeId, d.config.Loop.Rand().Uint64()
 	for _, node := range d.ListAwaitedNodes() {
 		waiver.AwaitedNodes = append(waiver.AwaitedNodes, uint64(node))
 	}
