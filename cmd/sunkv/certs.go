@@ -23,7 +23,7 @@ func newCertsCommand() *cobra.Command {
 		Short: "Create the certificates and passwords of a secured cluster",
 		Long: `Create a certificate authority, a node certificate and two passwords, in one subdirectory of DIR per role.
 Run it again on the same DIR to renew the node certificate. The authority and the passwords stay, and so do the hosts
-unless --hosts replaces them.`,
+unless --hosts replaces them. The passwords come from DIR/authority, and the command refuses if another copy differs.`,
 		Example: "  sunkv certs ./certs --hosts '*.db.example.com,10.0.1.5'",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -29,7 +30,9 @@ func (b *boot) newAdminServer() *admin.Server {
 	server := admin.NewServer(b.loop, b.config.Logger)
 	e := endpoints{boot: b, server: server}
 	server.Handle("GET /healthz", e.checkHealth)
-	server.Handle("GET /readyz", func(*http.Request) (any, error) { return nil, convertUnreadyCause(e.findRestartBlocker()) })
+	server.Handle("GET /readyz", func(request *http.Request) (any, error) {
+		return nil, convertUnreadyCause(cmp.Or(e.findUnreadyCause(), redactCause(request, e.findRestartBlocker())))
+	})
 	server.Handle("GET /readyz/serving", func(*http.Request) (any, error) { return nil, convertUnreadyCause(e.findUnreadyCause()) })
 	server.Handle("GET /readyz/stop", e.checkStop)
 	server.Handle("GET /v1/stats", e.getStats)
@@ -65,8 +68,16 @@ func (e endpoints) checkHealth(request *http.Request) (any, error) {
 
 func (e endpoints) checkStop(request *http.Request) (any, error) {
 	return admin.Await(request.Context(), e.server, func(done func(any, error)) {
-		e.services.RestartGate.CheckStop(func(cause string) { done(nil, convertUnreadyCause(cause)) })
+		e.services.RestartGate.CheckStop(func(cause string) { done(nil, convertUnreadyCause(redactCause(request, cause))) })
 	})
+}
+
+// redactCause hides why a stop is unsafe from a caller without the admin password, because cause can name a shard.
+func redactCause(request *http.Request, cause string) string {
+	if cause == "" || admin.IsTrusted(request) {
+		return cause
+	}
+	return "stopping a node is not safe yet: send the admin password to see the cause"
 }
 
 func convertUnreadyCause(cause string) error {

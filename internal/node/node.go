@@ -134,7 +134,7 @@ func (b *boot) run(ctx context.Context) (err error) {
 	var servers sync.WaitGroup
 	b.transport.Listen(opened.peer)
 	servers.Go(func() {
-		b.newAdminServer().Serve(lifetime, netutil.LimitListener(opened.admin, b.limits.admin), b.credentials)
+		b.newAdminServer().Serve(lifetime, netutil.LimitListener(opened.admin, b.limits.admin), b.credentials, b.config.AdminAddress, self.AdminAddress)
 	})
 	servers.Go(func() {
 		if err := b.redisServer.Serve(opened.client); err != nil {

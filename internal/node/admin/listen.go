@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -19,22 +20,30 @@ import (
 )
 
 const (
-	readHeaderTimeout = 10 * time.Second
-	idleTimeout       = 2 * time.Minute
-	maxHeaderBytes    = 64 << 10
+	// readTimeout bounds the header of a request, and also its body unless it is trusted.
+	readTimeout    = 10 * time.Second
+	idleTimeout    = 2 * time.Minute
+	maxHeaderBytes = 64 << 10
 )
 
+// untrustedKey marks the context of a health probe without the admin password.
+type untrustedKey struct{}
+
+// IsTrusted reports whether the sender of request has full access.
+func IsTrusted(request *http.Request) bool { return request.Context().Value(untrustedKey{}) == nil }
+
 // Serve answers the requests of listener until ctx ends. With credentials, it requires TLS and the admin password.
-// With nil, anyone who can connect is trusted, except web pages of other origins.
-func (s *Server) Serve(ctx context.Context, listener net.Listener, credentials *certs.Node) {
+// With nil, anyone who can connect is trusted, except web pages of other origins. ownAddresses have the host names
+// that belong to this node.
+func (s *Server) Serve(ctx context.Context, listener net.Listener, credentials *certs.Node, ownAddresses ...string) {
 	handler := http.NewCrossOriginProtection().Handler(s)
 	if credentials != nil {
 		listener, handler = tls.NewListener(listener, credentials.Server), s.requirePassword(credentials.AdminPassword, handler)
-	} else if IsLoopback(listener.Addr().String()) {
-		handler = s.requireLoopbackHost(handler)
+	} else {
+		handler = s.requireOwnHost(ownAddresses, limitStalls(handler))
 	}
 	server := &http.Server{
-		Handler: handler, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		Handler: handler, ReadTimeout: readTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes, DisableGeneralOptionsHandler: true,
 		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
 	}
 	context.AfterFunc(ctx, func() { server.Close() })
@@ -49,24 +58,47 @@ func (s *Server) requirePassword(expected string, next http.Handler) http.Handle
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		_, password, _ := request.BasicAuth()
 		hash := sha256.Sum256([]byte(password))
-		if subtle.ConstantTimeCompare(hash[:], expectedHash[:]) != 1 && !slices.Contains([]string{"/healthz", "/readyz", "/readyz/serving", "/readyz/stop"}, request.URL.Path) {
+		if subtle.ConstantTimeCompare(hash[:], expectedHash[:]) == 1 {
+			limitStalls(next).ServeHTTP(writer, request)
+			return
+		}
+		// The number of connections is limited, so only a trusted caller may keep one.
+		writer.Header().Set("Connection", "close")
+		if !slices.Contains([]string{"/healthz", "/readyz", "/readyz/serving", "/readyz/stop"}, request.URL.Path) {
 			writer.Header().Set("WWW-Authenticate", `Basic realm="sunkv"`)
 			s.WriteError(writer, request, adminapi.Errorf(http.StatusUnauthorized, "the admin password is missing or wrong"))
+			return
+		}
+		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), untrustedKey{}, true)))
+	})
+}
+
+// requireOwnHost prevents DNS rebinding, in which a web page reaches this node under the page's own host name.
+func (s *Server) requireOwnHost(ownAddresses []string, next http.Handler) http.Handler {
+	ownHosts := []string{"localhost"}
+	for _, address := range ownAddresses {
+		if host := extractHost(address); isHostName(host) && !slices.Contains(ownHosts, host) {
+			ownHosts = append(ownHosts, host)
+		}
+	}
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if host := extractHost(request.Host); isHostName(host) && !slices.Contains(ownHosts, host) {
+			s.WriteError(writer, request, adminapi.Errorf(http.StatusForbidden,
+				"the Host header is %.200q: without --certs-dir, expected an IP address or one of %q", request.Host, ownHosts))
 			return
 		}
 		next.ServeHTTP(writer, request)
 	})
 }
 
-// requireLoopbackHost prevents DNS rebinding, in which a web page reaches loopback under its own host name.
-func (s *Server) requireLoopbackHost(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if !IsLoopback(request.Host) {
-			s.WriteError(writer, request, adminapi.Errorf(http.StatusForbidden, "the Host header is %q: expected localhost or a loopback address", request.Host))
-			return
-		}
-		next.ServeHTTP(writer, request)
-	})
+func isHostName(host string) bool {
+	_, err := netip.ParseAddr(host)
+	return err != nil && host != ""
+}
+
+// extractHost returns the host of address (HOST or HOST:PORT) in lower case.
+func extractHost(address string) string {
+	return strings.ToLower((&url.URL{Host: address}).Hostname())
 }
 
 // IsLoopback reports whether the host of address (HOST or HOST:PORT) is localhost or a loopback IP address.

@@ -105,3 +105,37 @@ func TestRenewalKeepsTheHosts(t *testing.T) {
 		t.Errorf("without a previous certificate, the error is %v, expected one that names --hosts", err)
 	}
 }
+
+func TestReplacedPasswordIsNeverOverwritten(t *testing.T) {
+	renew := func(directory string) error { return Generate(directory, nil, time.Hour) }
+	for path, commands := range map[string][]func(string) error{
+		"node/admin-password": {renew}, "admin/admin-password": {renew},
+		"node/client-password": {renew, AddClientPassword, RetireClientPassword}, "client/client-password": {renew, AddClientPassword},
+	} {
+		for _, command := range commands {
+			directory := t.TempDir()
+			if err := errors.Join(renew(directory), os.WriteFile(filepath.Join(directory, path), []byte("new"), 0o600)); err != nil {
+				t.Fatal(err)
+			}
+			err := command(directory)
+			if content, _ := os.ReadFile(filepath.Join(directory, path)); string(content) != "new" || err == nil || !strings.Contains(err.Error(), path) {
+				t.Errorf("%s has %q and the error is %v, expected the new password and a refusal", path, content, err)
+			}
+		}
+	}
+}
+
+// A file that is rewritten in place is empty until the write succeeds, and stays so on a full disk.
+func TestRenewalTruncatesNoFile(t *testing.T) {
+	directory := t.TempDir()
+	generateNode(t, directory)
+	path, linkPath := filepath.Join(directory, NodeDirectory, nodeKeyFile), filepath.Join(directory, "link")
+	expected, err := os.ReadFile(path)
+	if err := errors.Join(err, os.Link(path, linkPath), AddClientPassword(directory)); err != nil {
+		t.Fatal(err)
+	}
+	generateNode(t, directory)
+	if content, err := os.ReadFile(linkPath); err != nil || !slices.Equal(content, expected) {
+		t.Errorf("the previous file was changed in place (read error: %v)", err)
+	}
+}

@@ -18,6 +18,8 @@ import (
 	"regexp"
 	"slices"
 	"time"
+
+	"github.com/google/renameio/v2"
 )
 
 // The subdirectories that Generate writes. Each holds only what its role needs.
@@ -61,6 +63,9 @@ func Generate(directory string, hosts []string, lifetime time.Duration) (err err
 	}
 	files, err := loadOrCreateSecrets(filepath.Join(directory, AuthorityDirectory))
 	if err != nil {
+		return err
+	}
+	if err := checkPasswordCopies(directory, files); err != nil {
 		return err
 	}
 	authority, err := tls.X509KeyPair(files[authorityCertificateFile], files[authorityKeyFile])
@@ -165,7 +170,7 @@ func writeFiles(directory string, files map[string][]byte, names ...string) erro
 		return err
 	}
 	for _, name := range names {
-		if err := os.WriteFile(filepath.Join(directory, name), files[name], 0o600); err != nil {
+		if err := renameio.WriteFile(filepath.Join(directory, name), files[name], 0o600); err != nil {
 			return err
 		}
 	}

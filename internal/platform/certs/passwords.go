@@ -88,6 +88,9 @@ func editClientPasswords(directory string, edit func(content []byte) ([]byte, er
 	if err != nil {
 		return fmt.Errorf("%w: expected a directory that `sunkv certs` wrote", err)
 	}
+	if err := checkPasswordCopies(directory, files); err != nil {
+		return err
+	}
 	content, err := edit(files[clientPasswordFile])
 	if err != nil {
 		return err

@@ -66,6 +66,8 @@ type connection struct {
 	library         clientLibrary
 	subscriptions   subscriptionState
 	tails           taggedTails
+	// authenticationTimer closes the connection. It is nil while isAuthenticated is set.
+	authenticationTimer *time.Timer
 }
 
 func newConnection(server *Server, accepted net.Conn, id int64) *connection {
@@ -86,6 +88,22 @@ func (c *connection) resetSession() {
 	c.stopPushes()
 }
 
+// updateAuthenticationTimer gives a connection stallTimeout in all to authenticate, whatever it sends meanwhile.
+func (c *connection) updateAuthenticationTimer() {
+	if c.isAuthenticated {
+		c.stopAuthenticationTimer()
+	} else if c.authenticationTimer == nil {
+		c.authenticationTimer = time.AfterFunc(stallTimeout, func() { c.socket.Close() })
+	}
+}
+
+func (c *connection) stopAuthenticationTimer() {
+	if c.authenticationTimer != nil {
+		c.authenticationTimer.Stop()
+		c.authenticationTimer = nil
+	}
+}
+
 func (c *connection) stopPushes() {
 	c.unsubscribeAll()
 	c.tails.removeAll()
@@ -95,6 +113,7 @@ func (c *connection) stopPushes() {
 func (c *connection) serve() {
 	defer c.close()
 	for !c.isClosing {
+		c.updateAuthenticationTimer()
 		if c.reader.Buffered() == 0 && c.server.isDraining.Load() && !c.transaction.isOpen {
 			return
 		}
@@ -141,7 +160,7 @@ func (c *connection) classifyReadError(err error) error {
 // whole pipeline.
 func (c *connection) Read(buffer []byte) (int, error) {
 	c.flush()
-	if c.reader.IsEnlarged() || !c.isAuthenticated {
+	if c.reader.IsEnlarged() {
 		c.hasReadDeadline = true
 		c.limitReadTime(stallTimeout)
 	} else if c.hasReadDeadline {
@@ -203,6 +222,7 @@ func recycleBuffer(buffer []byte) []byte {
 }
 
 func (c *connection) close() {
+	defer c.stopAuthenticationTimer()
 	c.stopPushes()
 	c.flush()
 	c.pipeline.waitUntilIdle()

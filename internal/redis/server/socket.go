@@ -10,7 +10,7 @@ const (
 	// maxBacklogBytes is the most unsent reply bytes at which a connection still reads commands. It is large, because
 	// many clients write a whole pipeline before they read.
 	maxBacklogBytes = 64 << 20
-	// stallTimeout closes a connection that transfers no data while it holds budgeted memory or has not authenticated.
+	// stallTimeout closes a connection that transfers no data while it holds budgeted memory, or does not authenticate.
 	stallTimeout = socket.StallTimeout
 )
 
