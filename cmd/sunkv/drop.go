@@ -83,7 +83,7 @@ Acknowledged writes can be lost: the command first says which, and asks. Run it 
 	}
 	confirm := addConfirmation(command)
 	isDryRun := command.Flags().Bool("dry-run", false, "only show the plan")
-	archiveID := command.Flags().String("archive", "", "start from the archive with this `id`, from sunkv shard copies")
+	archiveID := command.Flags().String("archive", "", "start from the archive or the quarantined replica with this `id`, from sunkv shard copies")
 	regions := command.Flags().StringSlice("regions", nil, "allowed `regions` that replace the shard's own")
 	command.RunE = admin.runWithClient(func(command *cobra.Command, client *adminapi.Client, args []string) error {
 		var plan adminapi.RecoveryPlan
@@ -125,6 +125,11 @@ func printRecoveryPlan(output io.Writer, plan adminapi.RecoveryPlan) {
 	source := plan.Source
 	fmt.Fprintf(output, "\nA new shard will start from the %s on %s, which ends at index %d. All other copies and archives are then deleted.\n", formatCopyKind(source), source.Node, source.Index)
 	fmt.Fprintf(output, "MAY BE LOST: every write that it lacks, even if it was acknowledged. Its last change: %s.\n", formatChangeTime(source))
+	for _, held := range plan.Copies.Copies {
+		if held.Kind == adminapi.CopyKindQuarantined && held.ArchiveID != source.ArchiveID {
+			fmt.Fprintf(output, "The quarantined replica on %s may be damaged, and ends at index %d. --archive %s selects it, here and in sunkv backup.\n", held.Node, held.Index, held.ArchiveID)
+		}
+	}
 	fmt.Fprintln(output, "The nodes that do not answer must be stopped. If they still run behind a partition, they keep accepting")
 	fmt.Fprintln(output, "writes, which are lost too. When they return, their data of this shard is deleted.")
 }

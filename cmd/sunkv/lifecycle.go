@@ -95,7 +95,11 @@ func formatChangeTime(held adminapi.Copy) string {
 }
 
 func formatCopyKind(held adminapi.Copy) string {
-	return strings.TrimSpace(held.Kind + " " + held.ArchiveID)
+	kind := strings.TrimSpace(held.Kind + " " + held.ArchiveID)
+	if held.PredecessorID != "" {
+		kind += " of predecessor " + held.PredecessorID
+	}
+	return kind
 }
 
 func printCopies(output io.Writer, copies adminapi.Copies) {

@@ -56,6 +56,8 @@ const (
 	CopyKindOrphan = "orphan"
 	// CopyKindArchive holds the former records of a replica that differed from the others.
 	CopyKindArchive = "archive"
+	// CopyKindQuarantined is a replica whose records may be wrong, according to checksums.
+	CopyKindQuarantined = "quarantined"
 	// CopyKindIncomplete is being staged or deleted, and is not the state of the shard at any one index.
 	CopyKindIncomplete = "incomplete"
 )
@@ -65,8 +67,10 @@ type Copy struct {
 	Node   string `json:"node"`
 	Region string `json:"region"`
 	Kind   string `json:"kind"`
-	// ArchiveID is set for CopyKindArchive.
+	// ArchiveID is set for CopyKindArchive and CopyKindQuarantined. It selects the copy as the source of a backup or a recovery.
 	ArchiveID string `json:"archive_id,omitempty"`
+	// PredecessorID is set if the copy belongs to an earlier shard of the same name, and is the id of that shard.
+	PredecessorID string `json:"predecessor_id,omitempty"`
 	// Index is that of the last log entry in the copy, and ChangedAt the cluster time of its last applied change.
 	Index     uint64    `json:"index"`
 	ChangedAt time.Time `json:"changed_at,omitzero"`
@@ -132,7 +136,7 @@ func (p ClusterPlan) IsEmpty() bool {
 // RecoverIfLost is the body of POST /v1/shard/recover-if-lost.
 type RecoverIfLost struct {
 	Name string `json:"name"`
-	// IsForced also recovers a shard with a replica on a silent member.
+	// IsForced also recovers while a member is silent, or although checksums have found differences.
 	IsForced bool `json:"force"`
 }
 

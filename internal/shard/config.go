@@ -38,6 +38,14 @@ func (c *Config) ShardID() ID { return ID(c.GetId()) }
 // Phase returns the phase in the shard's settings.
 func (c *Config) Phase() Phase { return c.GetSettings().GetPhase() }
 
+// ListPredecessorIDs returns the shards that this one replaces after a recovery, newest first. c may be nil.
+func (c *Config) ListPredecessorIDs() []uint64 {
+	if settings := c.GetSettings(); settings.GetPredecessorId() != 0 {
+		return append([]uint64{settings.PredecessorId}, settings.EarlierPredecessorIds...)
+	}
+	return nil
+}
+
 // FindNode returns the member on node, or nil.
 func (c *Config) FindNode(node topology.NodeID) *Member {
 	return c.findMember(func(member *Member) bool { return member.Node() == node })

@@ -339,8 +339,12 @@ type Settings struct {
 	HasUnannouncedRegions bool `protobuf:"varint,8,opt,name=has_unannounced_regions,json=hasUnannouncedRegions,proto3" json:"has_unannounced_regions,omitempty"`
 	// The ids of the replicas whose records may be wrong, according to checksums. They vote, but serve no request.
 	QuarantinedReplicas []uint64 `protobuf:"varint,9,rep,packed,name=quarantined_replicas,json=quarantinedReplicas,proto3" json:"quarantined_replicas,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The predecessors of predecessor_id that were not deleted yet, newest first. They are deleted with it.
+	EarlierPredecessorIds []uint64 `protobuf:"fixed64,20,rep,packed,name=earlier_predecessor_ids,json=earlierPredecessorIds,proto3" json:"earlier_predecessor_ids,omitempty"`
+	// In PHASE_DROPPED: the cluster time of the drop, in Unix milliseconds.
+	DropTimestampMs int64 `protobuf:"varint,21,opt,name=drop_timestamp_ms,json=dropTimestampMs,proto3" json:"drop_timestamp_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -434,6 +438,20 @@ func (x *Settings) GetQuarantinedReplicas() []uint64 {
 		return x.QuarantinedReplicas
 	}
 	return nil
+}
+
+func (x *Settings) GetEarlierPredecessorIds() []uint64 {
+	if x != nil {
+		return x.EarlierPredecessorIds
+	}
+	return nil
+}
+
+func (x *Settings) GetDropTimestampMs() int64 {
+	if x != nil {
+		return x.DropTimestampMs
+	}
+	return 0
 }
 
 // Origin identifies the state of another shard from which a shard's first records came.
@@ -847,7 +865,7 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\vincarnation\x18\t \x01(\x04R\vincarnation\x12\x1d\n" +
 	"\n" +
 	"term_epoch\x18\n" +
-	" \x01(\rR\ttermEpoch\"\xf7\x02\n" +
+	" \x01(\rR\ttermEpoch\"\xdb\x03\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\freader_nodes\x18\x02 \x03(\x06R\vreaderNodes\x12'\n" +
@@ -857,7 +875,9 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\x06origin\x18\x06 \x01(\v2\x13.sunkv.shard.OriginR\x06origin\x12%\n" +
 	"\x0epredecessor_id\x18\a \x01(\x06R\rpredecessorId\x126\n" +
 	"\x17has_unannounced_regions\x18\b \x01(\bR\x15hasUnannouncedRegions\x121\n" +
-	"\x14quarantined_replicas\x18\t \x03(\x04R\x13quarantinedReplicas\"p\n" +
+	"\x14quarantined_replicas\x18\t \x03(\x04R\x13quarantinedReplicas\x126\n" +
+	"\x17earlier_predecessor_ids\x18\x14 \x03(\x06R\x15earlierPredecessorIds\x12*\n" +
+	"\x11drop_timestamp_ms\x18\x15 \x01(\x03R\x0fdropTimestampMs\"p\n" +
 	"\x06Origin\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

@@ -25,6 +25,8 @@ type Creation struct {
 	OverridesRegions bool
 	// HomeRegion is where the shard is led from. This node's region replaces one that the cluster lacks.
 	HomeRegion string
+	// Voters, if set, is the result of ChooseSuccessorVoters, and replaces HomeRegion.
+	Voters []topology.Node
 }
 
 // Create yields the first configuration of the shard with this name, and records one, led from this node's region, if
@@ -59,6 +61,10 @@ func (c *Catalog) replaceRecord(creation Creation, expected *Record, deadline mo
 	request := &Request{Key: config.Name, Record: &Record{Version: version, Value: peer.Marshal(config)}, IsCreation: true, ShardId: recordShard.Id}
 	c.store.submit(string(recordShard.Name), request, deadline, expectOneRecord(func(stored *Record, err error) {
 		existing, err := decodeLookup(stored, err)
+		if creation.Settings.PredecessorId != 0 && existing == nil && (err == nil || errors.Is(err, shard.ErrReserved)) {
+			done(nil, fmt.Errorf("shard %q was dropped during its recovery", creation.Name))
+			return
+		}
 		isRestore := errors.Is(err, shard.ErrReserved) && config.Phase() == shard.Phase_PHASE_LOADING
 		if isRestore || err == nil && (existing == nil || existing.Id == config.Settings.PredecessorId) {
 			c.replaceRecord(creation, stored, deadline, done)
@@ -80,7 +86,10 @@ func (c *Catalog) buildFirstConfig(creation Creation, replaced *Record) (*shard.
 	if !slices.Contains(c.cluster.Regions(), creation.HomeRegion) {
 		creation.HomeRegion = c.cluster.Self().Region
 	}
-	voters, err := chooseVoters(c.cluster, topology.ComputeSlot(creation.Name), creation.HomeRegion, settings.AllowedRegions)
+	voters := slices.Clone(creation.Voters)
+	if voters == nil {
+		voters, err = chooseVoters(c.cluster, topology.ComputeSlot(creation.Name), creation.HomeRegion, settings.AllowedRegions, nil)
+	}
 	if index := slices.IndexFunc(voters, c.canLead); index > 0 {
 		voters[0], voters[index] = voters[index], voters[0]
 	}

@@ -64,7 +64,7 @@ func ChooseRecoveryVoters(clusterView topology.Topology, name string, responding
 }
 
 // MergeEvidence returns the next version of record if evidence shows it to be outdated, or else nil. evidence is the
-// configuration of a replica, the name and id of a retained copy, or in PHASE_DROPPED that of a dropped shard.
+// configuration of a replica, the name, id and incarnation of a retained copy, or in PHASE_DROPPED that of a dropped shard.
 // It also returns the id of the shard in record, which may have been dropped.
 func MergeEvidence(record *Record, evidence *shard.Config) (next *Record, recordedID shard.ID, err error) {
 	exists, isDropped := len(record.GetValue()) > 0, evidence.Phase() == shard.Phase_PHASE_DROPPED
@@ -80,9 +80,9 @@ func MergeEvidence(record *Record, evidence *shard.Config) (next *Record, record
 	switch isCopy := !isDropped && len(evidence.Members) == 0; {
 	case evidence.Id == recorded.Id && exists && isDropped:
 		merged.Incarnation = max(merged.Incarnation, recorded.Incarnation)
-	case evidence.Id != recorded.Id && !exists && isCopy:
-		// A copy has no incarnation. A drop deletes all copies, so one of another id is newer.
-		merged.Incarnation = recorded.Incarnation + 1
+	case isCopy && evidence.Incarnation == 0 && recorded.Incarnation == 0 && !exists:
+		// A copy from before data format 4 has no incarnation, so it counts only for a name that never had a shard.
+		merged.Incarnation = 1
 	case evidence.Id == recorded.Id || evidence.Incarnation <= recorded.Incarnation:
 		return nil, recorded.ShardID(), nil
 	}

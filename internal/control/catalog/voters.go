@@ -10,9 +10,19 @@ import (
 	"sunkv/internal/topology"
 )
 
+// ChooseSuccessorVoters returns the voters of a recovered shard that is led from this node's region. If too few owners
+// of its slot are live, other nodes from responding replace the failed ones.
+func ChooseSuccessorVoters(clusterView topology.Topology, name string, allowedRegions []string, responding []topology.Node) ([]topology.Node, error) {
+	slot, homeRegion := topology.ComputeSlot(name), clusterView.Self().Region
+	if voters, err := chooseVoters(clusterView, slot, homeRegion, allowedRegions, nil); err == nil {
+		return voters, nil
+	}
+	return chooseVoters(clusterView, slot, homeRegion, allowedRegions, responding)
+}
+
 // chooseVoters returns one node in each of the three live regions nearest to homeRegion, nearest first. If only two
-// regions are live, the third voter is a failed node.
-func chooseVoters(clusterView topology.Topology, slot uint16, homeRegion string, allowedRegions []string) ([]topology.Node, error) {
+// regions are live, the third voter is a failed node. A live node from substitutes replaces a failed owner of slot.
+func chooseVoters(clusterView topology.Topology, slot uint16, homeRegion string, allowedRegions []string, substitutes []topology.Node) ([]topology.Node, error) {
 	regions := slices.DeleteFunc(slices.Clone(clusterView.Regions()), func(region string) bool {
 		return len(allowedRegions) > 0 && !slices.Contains(allowedRegions, region)
 	})
@@ -24,10 +34,14 @@ func chooseVoters(clusterView topology.Topology, slot uint16, homeRegion string,
 	}
 	var live, failed []topology.Node
 	for _, region := range regions {
-		if node := chooseNode(clusterView, region, slot); clusterView.Health(node.ID) == topology.Live {
-			live = append(live, node)
-		} else if node.ID != 0 {
-			failed = append(failed, node)
+		nodes := append([]topology.Node{chooseNode(clusterView, region, slot)}, substitutes...)
+		isLive := func(node topology.Node) bool {
+			return node.Region == region && clusterView.Health(node.ID) == topology.Live
+		}
+		if index := slices.IndexFunc(nodes, isLive); index >= 0 {
+			live = append(live, nodes[index])
+		} else if nodes[0].ID != 0 {
+			failed = append(failed, nodes[0])
 		}
 		if len(live) == shard.VoterCount {
 			break

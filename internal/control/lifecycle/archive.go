@@ -41,14 +41,14 @@ func (v inventory) listArchives() (archives []nodeReplicaInfo) {
 	return archives
 }
 
-// findSource returns the archive with archiveID, or the result of findNewest if archiveID is empty.
+// findSource returns the archive or the quarantined replica with archiveID, or the result of findNewest if archiveID is empty.
 func (v inventory) findSource(name, archiveID string) (nodeReplicaInfo, error) {
 	if archiveID == "" {
 		return v.findNewest(name)
 	}
-	for _, archive := range v.listArchives() {
-		if formatArchiveID(archive.ArchiveId) == archiveID {
-			return archive, nil
+	for _, source := range slices.Concat(v.listArchives(), v.replicaInfos) {
+		if source.describe().ArchiveID == archiveID {
+			return source, nil
 		}
 	}
 	return nodeReplicaInfo{}, newError(ErrInvalid, "no node that answers holds archive %.32q of shard %q: see sunkv shard copies", archiveID, name)
@@ -73,6 +73,9 @@ func (o *Operator) DeleteArchive(request adminapi.ArchiveDeletion) (adminapi.Cop
 	archive, err := result.findSource(request.Name, request.ArchiveID)
 	if err != nil {
 		return adminapi.Copy{}, err
+	}
+	if archive.isQuarantined {
+		return adminapi.Copy{}, newError(ErrConflict, "%s is a quarantined replica of shard %q, expected an archive: run sunkv shard check", request.ArchiveID, request.Name)
 	}
 	if err := o.runStep(func(done func(error)) {
 		payload := binary.AppendUvarint(nil, archive.ArchiveId)

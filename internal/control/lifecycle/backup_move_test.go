@@ -8,6 +8,7 @@ import (
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/staging"
 	"sunkv/internal/shard"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
@@ -88,7 +89,8 @@ func TestBackupFromAVoterThatBecameACopyKeepsTheSettings(t *testing.T) {
 	f.requireSuccess(err)
 	defer download.Close()
 	header := download.Header()
-	if header.Origin.Term != 0 {
+	copied, err := staging.LoadExactState(source.Engine, id)
+	if f.requireSuccess(err); len(copied.Config.Members) > 0 || header.Origin.TimestampMs != copied.TimestampMs {
 		t.Fatal("the source was a replica, so this schedule proves nothing")
 	}
 	if !slices.Equal(header.AllowedRegions, allowed) || header.HomeRegion != "tokyo" {

@@ -47,7 +47,7 @@ func (s *Service) findRecordShardIndex(name string) uint32 {
 func (s *Service) listEvidence(recordShardIndex uint32) []*shard.Config {
 	configs := s.config.Host.ListConfigs()
 	for _, copied := range s.config.Staging.ListCopies() {
-		configs = append(configs, &shard.Config{Id: uint64(copied.ID), Name: []byte(copied.Name)})
+		configs = append(configs, &shard.Config{Id: uint64(copied.ID), Name: []byte(copied.Name), Incarnation: copied.Incarnation})
 	}
 	return slices.DeleteFunc(configs, func(config *shard.Config) bool {
 		name := string(config.Name)

@@ -61,6 +61,8 @@ func (v *catalogInventory) requireEvidence() error {
 			return newError(ErrConflict, "nodes of %d regions do not answer, and may hold all replicas of a shard. %s", len(silentRegions), advice)
 		case lost.source.ReplicaInfo == nil:
 			return newError(ErrConflict, "no copy of the catalog shard %q is left, so absent disks may hold all replicas of a shard. %s", lost.first.Name, advice)
+		case lost.source.mayBeDamaged():
+			return newError(ErrConflict, "the last copy of the catalog shard %q may be damaged, so absent disks may hold all replicas of a shard. %s", lost.first.Name, advice)
 		case len(awaitedNames) > 0:
 			return newError(ErrConflict, "the nodes that do not answer (%s) may hold all replicas of a shard that was created shortly before they failed. %s",
 				strings.Join(awaitedNames, ", "), advice)

@@ -213,8 +213,10 @@ func (o *Operator) rebuildShardRecords(collected *catalogInventory, lost lostSys
 	for _, reply := range replies {
 		evidence = append(evidence, reply.Evidence...)
 	}
-	// Copies have no incarnation, and so count last.
-	slices.SortStableFunc(evidence, func(a, b *shard.Config) int { return cmp.Compare(b.Incarnation, a.Incarnation) })
+	// Copies have no members and no settings, and so count after the replicas of their shard.
+	slices.SortStableFunc(evidence, func(a, b *shard.Config) int {
+		return cmp.Or(cmp.Compare(b.Incarnation, a.Incarnation), cmp.Compare(b.Generation, a.Generation))
+	})
 	for _, config := range evidence {
 		next, _, err := catalog.MergeEvidence(records[string(config.Name)], config)
 		if err != nil {

@@ -50,10 +50,11 @@ func (s *Service) listAwaitedNodeNames() (names []string) {
 }
 
 // RecoverIfLost is Recover from the newest copy, for a shard that has no quorum. Any other yields WasComplete.
-// Unless it is forced, it gives up no silent member that has a replica, and starts from no archive.
+// Unless it is forced, it does not decide between copies that differ, and needs an answer from every member: the lost
+// quorum may have moved a voter to any node, without the source's knowledge.
 func (o *Operator) RecoverIfLost(request adminapi.RecoverIfLost) (adminapi.Restored, error) {
 	plan, err := o.planRecovery(request.Name, "")
-	switch silentNames := plan.listSilentMembers(); {
+	switch silentNames := listNodeNames(plan.inventory.silentNodes); {
 	case errors.Is(err, errHasQuorum), errors.Is(err, ErrNotFound), errors.Is(err, shard.ErrReserved):
 		return adminapi.Restored{Name: request.Name, WasComplete: true}, nil
 	case err != nil:
@@ -61,14 +62,10 @@ func (o *Operator) RecoverIfLost(request adminapi.RecoverIfLost) (adminapi.Resto
 	case request.IsForced:
 	case len(silentNames) > 0:
 		return adminapi.Restored{}, newError(ErrConflict, "the silent nodes %s may hold newer data: start them, or pass --force if they are stopped permanently", strings.Join(silentNames, ", "))
-	case plan.source.ArchiveId != 0:
-		return adminapi.Restored{}, newError(ErrConflict, "only an archive is left, which may be damaged: pass --force to use it")
+	case plan.source.mayBeDamaged():
+		return adminapi.Restored{}, newError(ErrConflict, "only an archive or a quarantined replica is left, which may be damaged: pass --force to use it")
+	case plan.inventory.hasNewerQuarantined(plan.source):
+		return adminapi.Restored{}, newError(ErrConflict, "a quarantined replica is newer than every intact copy: choose with sunkv shard recover, or pass --force to delete it")
 	}
 	return o.runRecovery(plan, nil)
-}
-
-// listSilentMembers returns the silent nodes in the configuration of the source. A copy has none, and yields all of them.
-func (r recovery) listSilentMembers() []string {
-	config := r.source.GetConfig()
-	return listNodeNames(slices.DeleteFunc(slices.Clone(r.inventory.silentNodes), func(node topology.Node) bool { return config != nil && config.FindNode(node.ID) == nil }))
 }

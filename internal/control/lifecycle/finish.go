@@ -112,11 +112,11 @@ func (s *Service) newEraseStep(config *shard.Config) step {
 	}
 }
 
-func (s *Service) listPredecessorSteps(config *shard.Config) []step {
-	if id := config.GetSettings().GetPredecessorId(); id != 0 {
-		return []step{s.newNoticeStep(&Notice{ShardId: id, Retires: true, Purges: true})}
+func (s *Service) listPredecessorSteps(config *shard.Config) (steps []step) {
+	for _, id := range config.ListPredecessorIDs() {
+		steps = append(steps, s.newNoticeStep(&Notice{ShardId: id, Retires: true, Purges: true}))
 	}
-	return nil
+	return steps
 }
 
 // listAnnouncementSteps returns the steps that tell all nodes of the settings in config, and then record that.
@@ -146,7 +146,7 @@ func (s *Service) newClearStep(id shard.ID, announced *shard.Settings) step {
 		}
 		settings := status.Config.Settings.CloneVT()
 		if announced.Phase == shard.Phase_PHASE_SERVING {
-			settings.PredecessorId = 0
+			settings.PredecessorId, settings.EarlierPredecessorIds = 0, nil
 		}
 		if announced.HasUnannouncedRegions && slices.Equal(settings.AllowedRegions, announced.AllowedRegions) {
 			settings.HasUnannouncedRegions = false

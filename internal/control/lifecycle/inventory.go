@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,6 +24,8 @@ type nodeReplicaInfo struct {
 	node topology.Node
 	// isUnlisted reports that node is not in Topology.Nodes.
 	isUnlisted bool
+	// isQuarantined reports a replica whose records may be wrong.
+	isQuarantined bool
 }
 
 // inventory is what all nodes hold of a shard, in the order of Topology.Nodes.
@@ -64,6 +67,7 @@ func (o *Operator) collectSources(query *Query) (inventory, error) {
 			result.replicaInfos = append(result.replicaInfos, replicaInfo)
 		}
 	}
+	result.markQuarantined()
 	result.homeRegion = o.service.config.Topology.Self().Region
 	return result, err
 }
@@ -100,6 +104,7 @@ func buildInventory(nodes []topology.Node, replicaInfos []*ReplicaInfo) (result 
 			result.replicaInfos = append(result.replicaInfos, nodeReplicaInfo{ReplicaInfo: replicaInfos[index], node: node})
 		}
 	}
+	result.markQuarantined()
 	return result
 }
 
@@ -154,6 +159,8 @@ func (s *Service) serveQuery(message peer.Message, reply func([]byte)) {
 	replicaInfo := &ReplicaInfo{
 		ShardId: uint64(id), HasData: hasReplica || s.config.Staging.HasRecords(id) || s.deletions[id].GetPurges(),
 		Config: replica.Config, HasLease: replica.HasLease && !replica.IsFenced, IsOrphan: replica.OrphanOf != 0, Archives: s.describeArchives(id),
+		ReplicaId:   replica.Config.FindNode(cmp.Or(replica.OrphanOf, s.config.Topology.Self().ID)).GetReplicaId(),
+		CommitIndex: max(replica.CommitIndex, replica.AppliedIndex), LoggedSettings: s.config.Host.ComputeLoggedSettings(id),
 	}
 	// The mark is visible on disk before it is durable, and before the replica is fenced.
 	isStoring := s.notices.isStoring
@@ -168,7 +175,7 @@ func (s *Service) serveQuery(message peer.Message, reply func([]byte)) {
 	}, func() {
 		replicaInfo.IsRetired = replicaInfo.IsRetired && !isStoring && !s.notices.isStoring
 		replicaInfo.Index, replicaInfo.TimestampMs, replicaInfo.SizeBytes = state.GetIndex(), state.GetTimestampMs(), state.GetUserBytes()
-		if state.GetConfig().Phase() != shard.Phase_PHASE_SERVING {
+		if cmp.Or(replicaInfo.LoggedSettings, state.GetConfig().GetSettings()).GetPhase() != shard.Phase_PHASE_SERVING {
 			replicaInfo.Index = 0
 		} else if state != nil && replica.Config != nil {
 			replicaInfo.Index, replicaInfo.Term = max(replica.LastIndex, state.Index), replica.LastTerm

@@ -494,10 +494,14 @@ type ReplicaInfo struct {
 	// Set for a replica of a node id that the node has given up.
 	IsOrphan bool `protobuf:"varint,10,opt,name=is_orphan,json=isOrphan,proto3" json:"is_orphan,omitempty"`
 	// The node's archives of the shard. Only they have an archive_id.
-	Archives      []*ReplicaInfo `protobuf:"bytes,11,rep,name=archives,proto3" json:"archives,omitempty"`
-	ArchiveId     uint64         `protobuf:"fixed64,12,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Archives  []*ReplicaInfo `protobuf:"bytes,11,rep,name=archives,proto3" json:"archives,omitempty"`
+	ArchiveId uint64         `protobuf:"fixed64,12,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
+	// Set with config: the replica's id, the last entry that it knows to be committed, and the settings after its whole log.
+	ReplicaId      uint64          `protobuf:"varint,13,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	CommitIndex    uint64          `protobuf:"varint,14,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	LoggedSettings *shard.Settings `protobuf:"bytes,15,opt,name=logged_settings,json=loggedSettings,proto3" json:"logged_settings,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaInfo) Reset() {
@@ -612,6 +616,27 @@ func (x *ReplicaInfo) GetArchiveId() uint64 {
 		return x.ArchiveId
 	}
 	return 0
+}
+
+func (x *ReplicaInfo) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *ReplicaInfo) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *ReplicaInfo) GetLoggedSettings() *shard.Settings {
+	if x != nil {
+		return x.LoggedSettings
+	}
+	return nil
 }
 
 // ShardList lists the shards of which a node holds data.
@@ -967,7 +992,7 @@ const file_internal_control_lifecycle_lifecycle_proto_rawDesc = "" +
 	"\x06leader\x18\x05 \x01(\x06R\x06leader\"6\n" +
 	"\x05Query\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\fR\x04name\"\x8e\x03\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\"\x90\x04\n" +
 	"\vReplicaInfo\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -984,7 +1009,11 @@ const file_internal_control_lifecycle_lifecycle_proto_rawDesc = "" +
 	" \x01(\bR\bisOrphan\x128\n" +
 	"\barchives\x18\v \x03(\v2\x1c.sunkv.lifecycle.ReplicaInfoR\barchives\x12\x1d\n" +
 	"\n" +
-	"archive_id\x18\f \x01(\x06R\tarchiveId\"\x8f\x01\n" +
+	"archive_id\x18\f \x01(\x06R\tarchiveId\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\r \x01(\x04R\treplicaId\x12!\n" +
+	"\fcommit_index\x18\x0e \x01(\x04R\vcommitIndex\x12>\n" +
+	"\x0flogged_settings\x18\x0f \x01(\v2\x15.sunkv.shard.SettingsR\x0eloggedSettings\"\x8f\x01\n" +
 	"\tShardList\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\fR\x05names\x12\x1b\n" +
 	"\tled_names\x18\x02 \x03(\fR\bledNames\x12!\n" +
@@ -1041,7 +1070,8 @@ var file_internal_control_lifecycle_lifecycle_proto_goTypes = []any{
 	(*Permit)(nil),            // 10: sunkv.lifecycle.Permit
 	(shard.Phase)(0),          // 11: sunkv.shard.Phase
 	(*shard.Config)(nil),      // 12: sunkv.shard.Config
-	(*backupfile.Header)(nil), // 13: sunkv.backup.Header
+	(*shard.Settings)(nil),    // 13: sunkv.shard.Settings
+	(*backupfile.Header)(nil), // 14: sunkv.backup.Header
 }
 var file_internal_control_lifecycle_lifecycle_proto_depIdxs = []int32{
 	0,  // 0: sunkv.lifecycle.Command.action:type_name -> sunkv.lifecycle.Command.Action
@@ -1049,12 +1079,13 @@ var file_internal_control_lifecycle_lifecycle_proto_depIdxs = []int32{
 	12, // 2: sunkv.lifecycle.CommandReply.config:type_name -> sunkv.shard.Config
 	12, // 3: sunkv.lifecycle.ReplicaInfo.config:type_name -> sunkv.shard.Config
 	6,  // 4: sunkv.lifecycle.ReplicaInfo.archives:type_name -> sunkv.lifecycle.ReplicaInfo
-	13, // 5: sunkv.lifecycle.Chunk.header:type_name -> sunkv.backup.Header
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	13, // 5: sunkv.lifecycle.ReplicaInfo.logged_settings:type_name -> sunkv.shard.Settings
+	14, // 6: sunkv.lifecycle.Chunk.header:type_name -> sunkv.backup.Header
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_lifecycle_lifecycle_proto_init() }

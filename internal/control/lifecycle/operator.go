@@ -185,7 +185,7 @@ func (o *Operator) List(cursor catalog.Cursor) (shards []*shard.Config, next *ca
 	return result.configs, result.next, err
 }
 
-// ListCopies asks every node what it holds of a shard.
+// ListCopies asks every node what it holds of a shard, and of the predecessors that a drop would delete with it.
 func (o *Operator) ListCopies(name string) (adminapi.Copies, error) {
 	config, err := o.requireShard(name)
 	if errors.Is(err, shard.ErrReserved) {
@@ -194,7 +194,21 @@ func (o *Operator) ListCopies(name string) (adminapi.Copies, error) {
 		return adminapi.Copies{}, err
 	}
 	result, err := o.collectSources(&Query{ShardId: config.Id})
-	return result.describe(config), err
+	if err != nil {
+		return adminapi.Copies{}, err
+	}
+	copies := result.describe(config)
+	for _, id := range result.listRemainingPredecessorIDs(config) {
+		predecessor, err := o.collectSources(&Query{ShardId: id})
+		if err != nil {
+			return adminapi.Copies{}, err
+		}
+		for _, held := range predecessor.describe(config).Copies {
+			held.PredecessorID = shard.ID(id).FormatHex()
+			copies.Copies = append(copies.Copies, held)
+		}
+	}
+	return copies, nil
 }
 
 // describeReservation reports a reserved name as a shard with the id 0 and no copies.
@@ -222,6 +236,8 @@ func (h nodeReplicaInfo) describe() adminapi.Copy {
 	described := adminapi.Copy{Node: h.node.Name, Region: h.node.Region, Kind: adminapi.CopyKindIncomplete, Index: h.Index, SizeBytes: h.SizeBytes}
 	if h.ArchiveId != 0 {
 		described.Kind, described.ArchiveID = adminapi.CopyKindArchive, formatArchiveID(h.ArchiveId)
+	} else if h.isQuarantined {
+		described.Kind, described.ArchiveID = adminapi.CopyKindQuarantined, formatArchiveID(h.ReplicaId)
 	} else if h.IsOrphan {
 		described.Kind = adminapi.CopyKindOrphan
 	} else if h.Config != nil {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/shard"
@@ -31,61 +33,39 @@ func (v inventory) hasQuorum(first *shard.Config) bool {
 		})
 }
 
-// findNewest returns the replicaInfo with the most history that can be exported. An archive may be damaged, so it comes last.
-func (v inventory) findNewest(name string) (nodeReplicaInfo, error) {
-	var replica, copied nodeReplicaInfo
-	for _, replicaInfo := range v.replicaInfos {
-		switch {
-		case replicaInfo.Config.Phase() == shard.Phase_PHASE_DROPPED:
-			return nodeReplicaInfo{}, newError(ErrConflict, "shard %q is being dropped: finish with sunkv shard drop --force", name)
-		case replicaInfo.Index == 0:
-		case replicaInfo.Config == nil && replicaInfo.Index > copied.GetIndex():
-			copied = replicaInfo
-		case replicaInfo.Config != nil && cmp.Or(cmp.Compare(replicaInfo.Term, replica.GetTerm()), cmp.Compare(replicaInfo.Index, replica.GetIndex())) > 0,
-			replicaInfo.Config != nil && replicaInfo.Term == replica.GetTerm() && replicaInfo.Index == replica.GetIndex() && replicaInfo.node.Region == v.homeRegion:
-			// As in an election, a log of a later term wins over a longer one.
-			replica = replicaInfo
-		}
-	}
-	if copied.GetIndex() > replica.GetIndex() {
-		return copied, nil
-	}
-	if replica.ReplicaInfo != nil {
-		return replica, nil
-	}
-	for _, archive := range v.listArchives() {
-		if archive.Index > replica.GetIndex() {
-			replica = archive
-		}
-	}
-	if replica.ReplicaInfo == nil {
-		return replica, newError(ErrConflict, "no node that answers holds a complete copy of shard %q: drop it with --force, and restore a backup", name)
-	}
-	return replica, nil
-}
-
 // recovery is the plan of one recovery.
 type recovery struct {
-	// lostID is the shard without a quorum. first is its first configuration, or that of an unfinished successor.
+	// first is the catalog's record: the shard without a quorum, or the successor that an unfinished recovery has left.
+	first *shard.Config
+	// lostID is the shard of inventory and source: that of first, or else its newest predecessor with complete data.
 	lostID    shard.ID
-	first     *shard.Config
 	inventory inventory
 	source    nodeReplicaInfo
+	// archiveID is the operator's choice of source, if any.
+	archiveID string
+	// isResumable reports that the shard of first has a quorum, and is still loading.
+	isResumable bool
 }
 
 func (o *Operator) planRecovery(name, archiveID string) (plan recovery, err error) {
 	if plan.first, err = o.requireShard(name); err != nil {
 		return plan, explainCatalogFailure(err)
 	}
-	plan.lostID = plan.first.ShardID()
+	plan.lostID, plan.archiveID = plan.first.ShardID(), archiveID
 	if plan.inventory, err = o.collectSources(&Query{ShardId: plan.first.Id}); err != nil {
 		return plan, err
 	}
-	if plan.inventory.hasQuorum(plan.first) {
-		if plan.lostID, err = o.findUnfinishedRecovery(plan.first); err != nil {
+	if plan.isResumable = plan.inventory.hasQuorum(plan.first); plan.isResumable {
+		if err = o.requireUnfinishedRecovery(plan.first); err != nil {
 			return plan, err
 		}
-		if plan.inventory, err = o.collectSources(&Query{ShardId: uint64(plan.lostID)}); err != nil {
+	}
+	for index, id := range plan.first.ListPredecessorIDs() {
+		if isLoading := index == 0 && plan.isResumable; !isLoading && plan.inventory.hasFinishedLoading() {
+			break
+		}
+		plan.lostID = shard.ID(id)
+		if plan.inventory, err = o.collectSources(&Query{ShardId: id}); err != nil {
 			return plan, err
 		}
 	}
@@ -93,15 +73,25 @@ func (o *Operator) planRecovery(name, archiveID string) (plan recovery, err erro
 	return plan, cmp.Or(err, o.requireMajority(plan.inventory))
 }
 
-// findUnfinishedRecovery returns the shard that the one of first, which has a quorum, is still loading from.
-func (o *Operator) findUnfinishedRecovery(first *shard.Config) (shard.ID, error) {
-	if predecessorID := first.GetSettings().GetPredecessorId(); predecessorID != 0 {
+// requireUnfinishedRecovery returns errHasQuorum unless the shard of first, which has a quorum, still loads from a predecessor.
+func (o *Operator) requireUnfinishedRecovery(first *shard.Config) error {
+	if first.GetSettings().GetPredecessorId() != 0 {
 		leader, err := o.runCommand(string(first.Name), &Command{ShardId: first.Id, Action: Command_ACTION_BARRIER})
 		if err != nil || leader.Config.Phase() == shard.Phase_PHASE_LOADING {
-			return shard.ID(predecessorID), err
+			return err
 		}
 	}
-	return 0, fmt.Errorf("%w of shard %q answers, so it needs no recovery: repair rebuilds its other replica", errHasQuorum, first.Name)
+	return fmt.Errorf("%w of shard %q answers, so it needs no recovery: repair rebuilds its other replica", errHasQuorum, first.Name)
+}
+
+// listRemainingPredecessorIDs returns the predecessors of first, unless a replica shows that their deletion is announced.
+func (v inventory) listRemainingPredecessorIDs(first *shard.Config) []uint64 {
+	if slices.ContainsFunc(v.replicaInfos, func(held nodeReplicaInfo) bool {
+		return held.Config.GetId() == first.Id && held.Config.Settings.GetPredecessorId() == 0
+	}) {
+		return nil
+	}
+	return first.ListPredecessorIDs()
 }
 
 func explainCatalogFailure(err error) error {
@@ -137,20 +127,67 @@ func (o *Operator) Recover(request adminapi.Recover) (adminapi.Restored, error) 
 	return o.runRecovery(plan, request.Regions)
 }
 
+// runRecovery validates all that it can before the fence, which is permanent.
 func (o *Operator) runRecovery(plan recovery, requestedRegions []string) (adminapi.Restored, error) {
-	regions, err := o.chooseRecoveryRegions(plan, requestedRegions)
+	creation, err := o.planSuccessor(plan, requestedRegions)
 	if err != nil {
 		return adminapi.Restored{}, err
 	}
-	if err := o.retireShard(&Notice{ShardId: uint64(plan.lostID), Retires: true, IsForced: true}); err != nil {
-		return adminapi.Restored{}, err
+	if settings := plan.first.Settings; plan.isResumable && slices.Equal(settings.AllowedRegions, creation.Settings.AllowedRegions) {
+		download, err := o.openSalvage(plan.source)
+		if err != nil {
+			return adminapi.Restored{}, err
+		}
+		if proto.Equal(download.Header().Origin, settings.Origin) {
+			defer download.Close()
+			creation.Settings.PredecessorId, creation.Settings.EarlierPredecessorIds = settings.PredecessorId, settings.EarlierPredecessorIds
+			return o.loadShard(download, creation)
+		}
+		download.Close()
 	}
-	download, err := o.openSalvage(plan.source)
+	source, err := o.fenceAndSelectSource(plan)
 	if err != nil {
 		return adminapi.Restored{}, err
+	}
+	download, err := o.openSalvage(source)
+	if err != nil {
+		return adminapi.Restored{}, fmt.Errorf("shard %q refuses requests until its recovery is run again: %w", creation.Name, err)
 	}
 	defer download.Close()
-	return o.loadShard(download, catalog.Creation{Name: string(plan.first.Name), Settings: &shard.Settings{AllowedRegions: regions, PredecessorId: uint64(plan.lostID)}})
+	return o.loadShard(download, creation)
+}
+
+// planSuccessor describes the shard that replaces that of plan.first.
+func (o *Operator) planSuccessor(plan recovery, requestedRegions []string) (catalog.Creation, error) {
+	regions, err := o.chooseRecoveryRegions(plan, requestedRegions)
+	if err != nil {
+		return catalog.Creation{}, err
+	}
+	creation := catalog.Creation{Name: string(plan.first.Name), Settings: &shard.Settings{
+		AllowedRegions: regions, PredecessorId: plan.first.Id, EarlierPredecessorIds: plan.inventory.listRemainingPredecessorIDs(plan.first),
+	}}
+	var responding []topology.Node
+	for _, held := range plan.inventory.replicaInfos {
+		responding = append(responding, held.node)
+	}
+	if creation.Voters, err = catalog.ChooseSuccessorVoters(o.service.config.Topology, creation.Name, regions, responding); err != nil {
+		return creation, fmt.Errorf("shard %q is unchanged: %w", creation.Name, err)
+	}
+	return creation, nil
+}
+
+// fenceAndSelectSource stops the shard of plan.first, and plans again: until the fence, a returning voter can bring or
+// commit newer entries, and a concurrent recovery can complete its load.
+func (o *Operator) fenceAndSelectSource(plan recovery) (nodeReplicaInfo, error) {
+	if err := o.retireShard(&Notice{ShardId: plan.first.Id, Retires: true, IsForced: true}); err != nil {
+		return nodeReplicaInfo{}, err
+	}
+	final, err := o.planRecovery(string(plan.first.Name), plan.archiveID)
+	if err == nil && (final.first.Id != plan.first.Id || final.lostID != plan.lostID ||
+		final.source.mayBeDamaged() != plan.source.mayBeDamaged() || compareHistories(final.source.ReplicaInfo, plan.source.ReplicaInfo) < 0) {
+		err = newError(ErrConflict, "the copies of shard %q have changed during its recovery: run the recovery again", plan.first.Name)
+	}
+	return final.source, err
 }
 
 // chooseRecoveryRegions returns the allowed regions of the new shard, of which enough must answer for a quorum.

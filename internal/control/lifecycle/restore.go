@@ -63,6 +63,9 @@ func (o *Operator) loadShard(source backupfile.Source, creation catalog.Creation
 		return adminapi.Restored{}, err
 	}
 	if !proto.Equal(config.Settings.GetOrigin(), header.Origin) {
+		if settings.PredecessorId != 0 {
+			return adminapi.Restored{}, newError(ErrConflict, "another command has replaced shard %q meanwhile: run the recovery again", name)
+		}
 		return adminapi.Restored{}, newError(ErrConflict, "shard %q exists with other data, and is never overwritten: drop it first", name)
 	}
 	leader, err := o.runCommand(name, &Command{ShardId: config.Id, Action: Command_ACTION_BARRIER})

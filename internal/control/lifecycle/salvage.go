@@ -21,8 +21,10 @@ func (o *Operator) SalvageArchive(name, archiveID string) (*Download, error) {
 	// Without a record in the catalog, the id is 0 and the nodes find the shard by its name.
 	first, catalogErr := o.lookUp(name)
 	source, newest, err := o.findSalvageSource(name, archiveID, first.GetId())
-	if predecessorID := cmp.Or(first, newest).GetSettings().GetPredecessorId(); errors.Is(err, ErrConflict) && predecessorID != 0 {
-		source, newest, err = o.findSalvageSource(name, archiveID, predecessorID)
+	for _, predecessorID := range cmp.Or(first, newest).ListPredecessorIDs() {
+		if errors.Is(err, ErrConflict) {
+			source, newest, err = o.findSalvageSource(name, archiveID, predecessorID)
+		}
 	}
 	// A recovered catalog can lack a shard that was never dropped.
 	if catalogErr == nil && first == nil && (errors.Is(err, ErrConflict) || source.GetIsRetired()) {

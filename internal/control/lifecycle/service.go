@@ -55,6 +55,8 @@ type Host interface {
 	Inspect(id shard.ID) (shard.Inspection, bool)
 	// ListConfigs includes replicas that are dropped or fenced.
 	ListConfigs() []*shard.Config
+	// ComputeLoggedSettings returns the settings after the replica's last log entry, or nil without a replica.
+	ComputeLoggedSettings(id shard.ID) *shard.Settings
 	// Fence takes a replica out of service and keeps its data.
 	Fence(id shard.ID)
 	// Purge fences a replica and deletes it.

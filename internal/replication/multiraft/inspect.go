@@ -11,3 +11,11 @@ func (h *Host) ListConfigs() (configs []*shard.Config) {
 	}
 	return configs
 }
+
+// ComputeLoggedSettings is replica.Replica.ComputeLoggedSettings. It returns nil if there is no replica of id.
+func (h *Host) ComputeLoggedSettings(id shard.ID) *shard.Settings {
+	if g := h.groups[id]; g != nil {
+		return g.ComputeLoggedSettings()
+	}
+	return nil
+}

@@ -77,6 +77,10 @@ type Copy struct {
 	SizeBytes uint64
 	// BaseIndex is the Raft index up to which the copy holds every change. It is 0 until the first pass has ended.
 	BaseIndex uint64
+	// Incarnation is that of the shard, or 0 in a copy from before data format 4.
+	Incarnation uint64
+	// IsRecoverable reports that the records are exactly one state of the shard in shard.Phase_PHASE_SERVING.
+	IsRecoverable bool
 	// IsRequested reports that a Request or a catch-up protects the copy from eviction.
 	IsRequested bool
 }

@@ -203,6 +203,7 @@ func (c *Cursor) advance(chunk *Chunk, userBytes uint64) *Cursor {
 	next := c.CloneVT()
 	if next.NextKey = chunk.NextKey; chunk.Index >= c.HighIndex {
 		next.HighIndex, next.IsLoading, next.IndexOffset = chunk.Index, chunk.IsLoading, chunk.IndexOffset
+		next.Term, next.Incarnation = chunk.Term, chunk.Incarnation
 	}
 	if len(c.NextKey) == 0 || chunk.Index < c.PassIndex {
 		next.PassIndex = chunk.Index

@@ -129,6 +129,7 @@ func (s *Service) PrepareRetain(state *shard.State) func(storage.Batch) {
 		IsLoading: state.Config.Phase() == shard.Phase_PHASE_LOADING, IndexOffset: state.TxnIndex() - state.Index,
 		ChangeIndexStart: state.ChangeIndexStart, ChangeIndexBytes: state.ChangeIndexBytes,
 		UpdateTime: s.config.Liveness.ClusterTime().UnixMilli(), TermEpoch: shard.ComputeTermEpoch(state.Term),
+		Term: state.Term, Incarnation: state.Config.Incarnation,
 	}
 	if state.Index == 0 || len(state.Config.GetSettings().GetAllowedRegions()) > 0 && !state.Config.AllowsRegion(s.config.Topology.Self().Region) {
 		t.copy.discard()

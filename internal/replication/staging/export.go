@@ -10,7 +10,8 @@ import (
 func (s *Service) Link(region string) *bandwidth.Link { return s.budget.Link(region) }
 
 // LoadExactState returns the state that the records of id in snapshot are exactly, or nil if there is none. The state
-// of a copy has no Term and no members, and its TimestampMs is the time of the copy's last change.
+// of a copy has no members, and its TimestampMs is the time of the copy's last change. If the copy has stored no term,
+// Term is the start of its term epoch, which no entry has.
 func LoadExactState(snapshot storage.Reader, id shard.ID) (*shard.State, error) {
 	var spool, copied Cursor
 	if err := loadMessage(snapshot, id, suffixSpool, &spool); err != nil || spool.IsInstalling {
@@ -22,11 +23,12 @@ func LoadExactState(snapshot storage.Reader, id shard.ID) (*shard.State, error) 
 	if err := loadMessage(snapshot, id, suffixCopy, &copied); err != nil || copied.BaseIndex == 0 || !copied.isExact() {
 		return nil, err
 	}
-	config := &shard.Config{Id: uint64(id), Name: copied.Name, Settings: &shard.Settings{Origin: &shard.Origin{Index: copied.IndexOffset}}}
+	config := &shard.Config{Id: uint64(id), Name: copied.Name, Incarnation: copied.Incarnation, Settings: &shard.Settings{Origin: &shard.Origin{Index: copied.IndexOffset}}}
 	if copied.IsLoading {
 		config.Settings.Phase = shard.Phase_PHASE_LOADING
 	}
-	return &shard.State{Index: copied.BaseIndex, TimestampMs: copied.UpdateTime, UserBytes: copied.SizeBytes, Config: config}, nil
+	term := max(copied.Term, uint64(copied.TermEpoch)<<shard.TermEpochShift)
+	return &shard.State{Index: copied.BaseIndex, Term: term, TimestampMs: copied.UpdateTime, UserBytes: copied.SizeBytes, Config: config}, nil
 }
 
 // HasRecords reports whether the Service holds, writes or is deleting a copy or a spool of id.

@@ -57,7 +57,10 @@ func (s *Service) ListCopies() []Copy {
 
 func (t *transfer) describeCopy() Copy {
 	cursor := t.copy.cursor
-	return Copy{ID: t.id, Name: string(cursor.Name), SizeBytes: cursor.SizeBytes, BaseIndex: cursor.BaseIndex, IsRequested: t.isRequested()}
+	return Copy{
+		ID: t.id, Name: string(cursor.Name), SizeBytes: cursor.SizeBytes, BaseIndex: cursor.BaseIndex, Incarnation: cursor.Incarnation,
+		IsRecoverable: cursor.BaseIndex > 0 && cursor.isExact() && !cursor.IsLoading, IsRequested: t.isRequested(),
+	}
 }
 
 // expireTransfers drops requests that were not repeated, spools that no catch-up resumed after a restart, and copies

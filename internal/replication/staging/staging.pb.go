@@ -9,12 +9,11 @@
 package staging
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -107,7 +106,10 @@ type Cursor struct {
 	IsLoading   bool   `protobuf:"varint,14,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
 	IndexOffset uint64 `protobuf:"varint,15,opt,name=index_offset,json=indexOffset,proto3" json:"index_offset,omitempty"`
 	// All records are from the history of this term epoch. That of a later one may lack them.
-	TermEpoch     uint32 `protobuf:"varint,21,opt,name=term_epoch,json=termEpoch,proto3" json:"term_epoch,omitempty"`
+	TermEpoch uint32 `protobuf:"varint,21,opt,name=term_epoch,json=termEpoch,proto3" json:"term_epoch,omitempty"`
+	// Those of the Chunk at high_index. Both are 0 in a copy from before data format 4.
+	Term          uint64 `protobuf:"varint,30,opt,name=term,proto3" json:"term,omitempty"`
+	Incarnation   uint64 `protobuf:"varint,31,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,6 +245,20 @@ func (x *Cursor) GetIndexOffset() uint64 {
 func (x *Cursor) GetTermEpoch() uint32 {
 	if x != nil {
 		return x.TermEpoch
+	}
+	return 0
+}
+
+func (x *Cursor) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Cursor) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
 	}
 	return 0
 }
@@ -635,8 +651,11 @@ type Chunk struct {
 	ChangeIndexStart uint64 `protobuf:"varint,10,opt,name=change_index_start,json=changeIndexStart,proto3" json:"change_index_start,omitempty"`
 	IsUncompressed   bool   `protobuf:"varint,11,opt,name=is_uncompressed,json=isUncompressed,proto3" json:"is_uncompressed,omitempty"`
 	// The shard is in PHASE_LOADING at index, and the index of its Origin is index_offset.
-	IsLoading     bool   `protobuf:"varint,14,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
-	IndexOffset   uint64 `protobuf:"varint,15,opt,name=index_offset,json=indexOffset,proto3" json:"index_offset,omitempty"`
+	IsLoading   bool   `protobuf:"varint,14,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
+	IndexOffset uint64 `protobuf:"varint,15,opt,name=index_offset,json=indexOffset,proto3" json:"index_offset,omitempty"`
+	// The term of the entry at index, and the shard's incarnation.
+	Term          uint64 `protobuf:"varint,30,opt,name=term,proto3" json:"term,omitempty"`
+	Incarnation   uint64 `protobuf:"varint,31,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -762,11 +781,25 @@ func (x *Chunk) GetIndexOffset() uint64 {
 	return 0
 }
 
+func (x *Chunk) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Chunk) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 var File_internal_replication_staging_staging_proto protoreflect.FileDescriptor
 
 const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"\n" +
-	"*internal/replication/staging/staging.proto\x12\rsunkv.staging\"\xf3\x03\n" +
+	"*internal/replication/staging/staging.proto\x12\rsunkv.staging\"\xa9\x04\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
@@ -790,7 +823,9 @@ const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"is_loading\x18\x0e \x01(\bR\tisLoading\x12!\n" +
 	"\findex_offset\x18\x0f \x01(\x04R\vindexOffset\x12\x1d\n" +
 	"\n" +
-	"term_epoch\x18\x15 \x01(\rR\ttermEpoch\"\xa2\x01\n" +
+	"term_epoch\x18\x15 \x01(\rR\ttermEpoch\x12\x12\n" +
+	"\x04term\x18\x1e \x01(\x04R\x04term\x12 \n" +
+	"\vincarnation\x18\x1f \x01(\x04R\vincarnation\"\xa2\x01\n" +
 	"\n" +
 	"Tombstones\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\x12\x1f\n" +
@@ -830,7 +865,7 @@ const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"\vends_stream\x18\x05 \x01(\bR\n" +
 	"endsStream\x120\n" +
 	"\arefusal\x18\x06 \x01(\x0e2\x16.sunkv.staging.RefusalR\arefusal\x12#\n" +
-	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\"\x91\x03\n" +
+	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\"\xc7\x03\n" +
 	"\x05Chunk\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -848,7 +883,9 @@ const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"\x0fis_uncompressed\x18\v \x01(\bR\x0eisUncompressed\x12\x1d\n" +
 	"\n" +
 	"is_loading\x18\x0e \x01(\bR\tisLoading\x12!\n" +
-	"\findex_offset\x18\x0f \x01(\x04R\vindexOffset*]\n" +
+	"\findex_offset\x18\x0f \x01(\x04R\vindexOffset\x12\x12\n" +
+	"\x04term\x18\x1e \x01(\x04R\x04term\x12 \n" +
+	"\vincarnation\x18\x1f \x01(\x04R\vincarnation*]\n" +
 	"\aRefusal\x12\x10\n" +
 	"\fREFUSAL_NONE\x10\x00\x12\x17\n" +
 	"\x13REFUSAL_UNAVAILABLE\x10\x01\x12\x12\n" +
