@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"strconv"
 	"strings"
 
 	"github.com/redis/go-redis/v9"
@@ -12,7 +13,8 @@ import (
 var (
 	// ErrUnavailable classifies a command that failed until the retry timeout. It was not applied and never will be.
 	ErrUnavailable = errors.New("sunkv: command was not applied")
-	// ErrOutcomeUnknown classifies a write that failed until the retry timeout, and may have been applied or still be.
+	// ErrOutcomeUnknown classifies a write that failed until the retry timeout, and may have been applied or still be,
+	// by this call or by an earlier one with its token.
 	// Repeating it is safe only with the same token: see WithToken.
 	ErrOutcomeUnknown = errors.New("sunkv: write may have been applied")
 	// ErrTrimmed ends TailStream if entries that it has not yielded were trimmed.
@@ -61,7 +63,8 @@ func classifyError(err error) (kind failureKind, isAmbiguous bool) {
 
 // isLocalError reports whether go-redis could not encode an argument or convert a reply, or the client is closed.
 func isLocalError(err error) bool {
-	return errors.Is(err, redis.ErrClosed) || strings.HasPrefix(err.Error(), "redis: can't ")
+	return errors.Is(err, redis.ErrClosed) || strings.HasPrefix(err.Error(), "redis: can't ") || strings.HasPrefix(err.Error(), "redis: buffer too small") ||
+		errors.As(err, new(*strconv.NumError))
 }
 
 func classifyReply(text string) (kind failureKind, isAmbiguous bool) {

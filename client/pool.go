@@ -21,6 +21,8 @@ func convertOptions(options *Options, address string) *redis.Options {
 		Password:  options.Password,
 		TLSConfig: options.TLS,
 		PoolSize:  1,
+		// Blocks would otherwise get a second connection.
+		PipelinePoolSize: -1,
 		// go-redis must not resend by itself, and the context of each attempt is its only timeout.
 		MaxRetries:               -1,
 		DialerRetries:            1,

@@ -10,8 +10,12 @@ import (
 	"github.com/redis/go-redis/v9"
 )
 
-// sessionCommands change the state of a connection, which the next command would not use.
-var sessionCommands = []string{"multi", "exec", "discard", "watch", "unwatch", "hello", "auth", "reset", "quit"}
+// sessionCommands change the state of a connection, which the next command would not use, or make it receive
+// further replies, which later commands would take for their own.
+var sessionCommands = []string{
+	"multi", "exec", "discard", "watch", "unwatch", "hello", "auth", "reset", "quit",
+	"subscribe", "psubscribe", "ssubscribe", "unsubscribe", "punsubscribe", "sunsubscribe", "xtail", "xuntail",
+}
 
 // runPrepared calls run unless one of commands cannot be sent, and returns their first error.
 func runPrepared(commands []redis.Cmder, run func(prepared []redis.Cmder)) error {
@@ -40,7 +44,7 @@ func runPrepared(commands []redis.Cmder, run func(prepared []redis.Cmder)) error
 // mistaken for a failed connection.
 func prepareCommand(command redis.Cmder) (err error) {
 	if slices.Contains(sessionCommands, command.Name()) {
-		return fmt.Errorf("sunkv: %q needs a dedicated connection; use TxPipelined with Require conditions, or Options", command.Name())
+		return fmt.Errorf("sunkv: %q needs a dedicated connection; use TxPipelined with Require conditions, Subscribe, TailStream or Options", command.Name())
 	}
 	arguments := command.Args()
 	for index, argument := range arguments {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -20,20 +21,24 @@ const (
 	tokenLength = 20
 )
 
+// keylessCommands take arguments, and a node answers them without a shard.
+var keylessCommands = []string{"ping", "echo", "select", "client", "cluster", "command", "info", "pubsub", "publish", "spublish"}
+
 type tokenContextKey struct{}
 
 // WithToken makes the write that is run with the returned context use token instead of a random one. For 10 minutes,
 // the same write with the same token returns the first reply and changes nothing, from any process. A shard refuses a
-// different write with that token.
+// different write with that token. Such a write never returns ErrUnavailable, because an earlier call may have applied it.
 func WithToken(ctx context.Context, token string) context.Context {
 	return context.WithValue(ctx, tokenContextKey{}, token)
 }
 
-func chooseToken(ctx context.Context) string {
-	if token, ok := ctx.Value(tokenContextKey{}).(string); ok {
-		return token
+// chooseToken returns the token of a write, and whether it comes from the caller, who may have used it before.
+func (r *request) chooseToken(ctx context.Context) (token string, isFromCaller bool) {
+	if token, ok := ctx.Value(tokenContextKey{}).(string); ok || r.commands[0].Name() == "once" {
+		return token, true
 	}
-	return rand.Text()[:tokenLength]
+	return rand.Text()[:tokenLength], false
 }
 
 // request is one command, or one block, with what is needed to route and to repeat it.
@@ -55,8 +60,11 @@ type request struct {
 }
 
 func formatArgument(argument any) string {
-	if data, ok := argument.([]byte); ok {
-		return string(data)
+	switch value := argument.(type) {
+	case []byte:
+		return string(value)
+	case *string:
+		return *cmp.Or(value, new(""))
 	}
 	return fmt.Sprint(argument)
 }
@@ -69,13 +77,14 @@ func newRequest(commands ...redis.Cmder) *request {
 		spec, arguments := command.FindSpec([]byte(added.Name())), added.Args()
 		r.isPublish = r.isPublish || isPublish(added)
 		if spec == nil || !spec.AcceptsCount(len(arguments)) {
+			r.addLikelyKey(added)
 			continue
 		}
 		r.isWrite = r.isWrite || spec.Write
 		if spec.FirstKey > 0 {
 			r.addKey(formatArgument(arguments[spec.FirstKey]))
 		} else {
-			r.inspectOptions(spec, arguments)
+			r.inspectOptions(spec, added)
 		}
 	}
 	r.isBlock = r.isBlock || r.isWrite
@@ -88,16 +97,31 @@ func (r *request) addKey(key string) {
 	}
 }
 
-func (r *request) inspectOptions(spec *command.Spec, arguments []any) {
-	words := make([][]byte, len(arguments))
-	for index, argument := range arguments {
-		words[index] = []byte(formatArgument(argument))
-	}
-	keys, _, err := spec.FindKeys(words)
-	if err != nil || len(keys) == 0 {
+// addLikelyKey puts a command that a node will refuse into the block that it must abort: that of its first argument with
+// a hash tag, or else that of the default shard.
+func (r *request) addLikelyKey(invalid redis.Cmder) {
+	arguments := invalid.Args()
+	if len(arguments) < 2 || slices.Contains(keylessCommands, invalid.Name()) {
 		return
 	}
-	r.addKey(string(keys[0]))
+	index := slices.IndexFunc(arguments, func(argument any) bool {
+		return command.FindShardName([]byte(formatArgument(argument))) != command.DefaultShard
+	})
+	r.addKey(formatArgument(arguments[max(index, 1)]))
+}
+
+func (r *request) inspectOptions(spec *command.Spec, added redis.Cmder) {
+	words := make([][]byte, len(added.Args()))
+	for index, argument := range added.Args() {
+		words[index] = []byte(formatArgument(argument))
+	}
+	key, isValid := spec.FindRoutingKey(words)
+	if !isValid {
+		r.addLikelyKey(added)
+		return
+	}
+	r.addKey(key)
+	keys, _, _ := spec.FindKeys(words)
 	r.blockTimeout = spec.BlockTimeout(words)
 	r.dependsOnStart = r.blockTimeout > 0 && slices.ContainsFunc(words[len(words)-len(keys):], func(id []byte) bool {
 		return string(id) == "$" || string(id) == "+"

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"io"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/redis/go-redis/v9"
 
 	"sunkv/client"
+	"sunkv/internal/kv"
 	"sunkv/internal/testing/testwait"
 )
 
@@ -91,5 +93,57 @@ func TestCancellationEndsACommandAndFreesItsConnection(t *testing.T) {
 	}
 	if count := far.requestCount.Load(); count > 0 {
 		t.Errorf("%d requests reached the far region", count)
+	}
+}
+
+func TestRefusedRepeatOfATokenHasAnUnknownOutcome(t *testing.T) {
+	c, near, far := startRegions(t, client.Options{RetryTimeout: 50 * time.Millisecond})
+	ctx := t.Context()
+	for _, write := range []func() error{
+		func() error { return c.Incr(client.WithToken(ctx, "first"), "k").Err() },
+		func() error {
+			block := c.TxPipeline()
+			block.Do(ctx, "once", "k", "second")
+			block.Incr(ctx, "k")
+			_, err := block.Exec(ctx)
+			return err
+		},
+	} {
+		near.failure.Store(nil)
+		far.failure.Store(nil)
+		if err := write(); err != nil {
+			t.Fatal(err)
+		}
+		near.failure.Store(&kv.ErrUnavailable)
+		far.failure.Store(&kv.ErrUnavailable)
+		if err := write(); !errors.Is(err, client.ErrOutcomeUnknown) {
+			t.Errorf("the refused repeat of an applied write returned %v, expected ErrOutcomeUnknown", err)
+		}
+	}
+}
+
+func TestCommandsWithLaterRepliesAreRefused(t *testing.T) {
+	c, _, _ := startRegions(t, client.Options{AttemptTimeout: time.Second, RetryTimeout: time.Millisecond})
+	for _, name := range []any{"subscribe", "PSUBSCRIBE", "ssubscribe", "unsubscribe", "punsubscribe", "sunsubscribe", "xtail", []byte("subscribe"), new("multi")} {
+		if err := c.Do(t.Context(), name, "a", "streams", "b", "0").Err(); err == nil || !strings.Contains(err.Error(), "dedicated connection") {
+			t.Errorf("%v returned %v, expected a refusal", name, err)
+		}
+	}
+}
+
+func TestSmallBufferIsAFinalError(t *testing.T) {
+	c, near, far := startRegions(t, client.Options{RetryTimeout: time.Second})
+	expectResult(t, c.Set(t.Context(), "k", "long value", 0), "OK")
+	err := c.GetToBuffer(t.Context(), "k", make([]byte, 4)).Err()
+	if count := near.requestCount.Load() + far.requestCount.Load(); err == nil || errors.Is(err, client.ErrUnavailable) || count != 2 {
+		t.Errorf("GetToBuffer returned %v after %d attempts, expected a local error after one", err, count-1)
+	}
+}
+
+func TestReadsAndWritesShareTheConnections(t *testing.T) {
+	c, _, _ := startRegions(t, client.Options{PoolSize: 1})
+	expectResult(t, c.Incr(t.Context(), "k"), 1)
+	if info, err := c.Info(t.Context()).Result(); err != nil || !strings.Contains(info, "connected_clients:1\r") {
+		t.Errorf("INFO returned %q, %v, expected one connection", info, err)
 	}
 }

@@ -19,9 +19,9 @@ const (
 
 // runWithRetries repeats r, always with the same token, until a node answers. It leaves the outcome in r's commands.
 func (c *Client) runWithRetries(ctx context.Context, r *request) {
-	var token string
+	token, mayHaveApplied := "", false
 	if r.isWrite {
-		token = chooseToken(ctx)
+		token, mayHaveApplied = r.chooseToken(ctx)
 	}
 	route := c.nodes.newRoute(topology.ComputeSlot(r.shardName()))
 	if r.isPublish {
@@ -29,7 +29,6 @@ func (c *Client) runWithRetries(ctx context.Context, r *request) {
 	}
 	var retryEnd time.Time
 	var cause error
-	mayHaveApplied := false
 	for backoff := minBackoff; ctx.Err() == nil; backoff = min(2*backoff, maxBackoff) {
 		target := route.chooseNode()
 		c.runAttempt(ctx, r, target, token)

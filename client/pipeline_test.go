@@ -1,0 +1,44 @@
+package client_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+
+	"sunkv/client"
+)
+
+func TestPipelineRunsAllCommandsOfAShardInOneBlock(t *testing.T) {
+	c, near, _ := startRegions(t, client.Options{})
+	ctx := t.Context()
+	expectResult(t, c.Set(ctx, "{a}old", 1, 0), "OK")
+	requestCount, pipeline := near.requestCount.Load(), c.Pipeline()
+	before := pipeline.Scan(ctx, 0, "{a}*", 10)
+	pipeline.Del(ctx, "{a}old")
+	pipeline.Do(ctx, "set", new("{a}new"), 1)
+	after := pipeline.Scan(ctx, 0, "{a}*", 10)
+	if _, err := pipeline.Exec(ctx); err != nil || near.requestCount.Load() != requestCount+1 {
+		t.Fatalf("the pipeline took %d requests and returned %v, expected one request", near.requestCount.Load()-requestCount, err)
+	}
+	for expected, scan := range map[string]*redis.ScanCmd{"{a}old": before, "{a}new": after} {
+		if keys, _ := scan.Val(); !slices.Equal(keys, []string{expected}) {
+			t.Errorf("SCAN returned %q, expected %s", keys, expected)
+		}
+	}
+}
+
+func TestInvalidCommandAbortsTheOthersOfItsShard(t *testing.T) {
+	c, _, _ := startRegions(t, client.Options{})
+	ctx := t.Context()
+	for _, invalid := range [][]any{{"sadd", "{a}set"}, {"lpush", "{a}list", 1}, {"xread", "count", "x", "streams", "{a}stream", 0}, {"scan", 0, "match", "{a}*", "count"}} {
+		pipeline := c.Pipeline()
+		pipeline.Do(ctx, invalid...)
+		aborted, other, echo := pipeline.Set(ctx, "{a}key", 1, 0), pipeline.Set(ctx, "{b}key", 1, 0), pipeline.Echo(ctx, "{a}text")
+		if _, err := pipeline.Exec(ctx); err == nil || !redis.IsExecAbortError(aborted.Err()) {
+			t.Errorf("after %q, SET returned %v, expected EXECABORT", invalid, aborted.Err())
+		}
+		expectResult(t, other, "OK")
+		expectResult(t, echo, "{a}text")
+	}
+}

@@ -1,0 +1,15 @@
+# A repeated write reported "not applied" although it was
+
+Status: fixed
+
+**Found by** an independent check of the Go client (a model).
+
+**Symptom.** A `WithToken` repeat of an applied write returned `ErrUnavailable` while the outage lasted.
+
+**Cause.** Each call assumed that its token was new.
+
+**Fix.** A write with the caller's token, from `WithToken` or an explicit `ONCE`, fails with `ErrOutcomeUnknown`.
+
+**Test.** `TestRefusedRepeatOfATokenHasAnUnknownOutcome`.
+
+**Cost.** The first call with such a token also reports an unknown outcome when it was only refused, since the client cannot tell that it is the first.
