@@ -111,5 +111,7 @@ type Engine interface {
 	NewSnapshot() Snapshot
 	// IsOverloaded reports whether compactions lag, so that writes which can wait should. It can block briefly.
 	IsOverloaded() bool
+	// ReclaimSpace starts to free the disk space that the engine uses only for speed. It never blocks.
+	ReclaimSpace()
 	Close() error
 }

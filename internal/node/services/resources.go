@@ -8,7 +8,7 @@ import (
 func (s *Services) watchDiskSpace() {
 	s.DiskSpace.Start(diskspace.Config{
 		Loop: s.config.Loop, Measure: s.config.MeasureDisk, OnChange: s.Liveness.SetDiskLow, Logger: s.config.Logger,
-		CountDataBytes: s.Host.ReplicaBytes,
+		CountDataBytes: s.Host.ReplicaBytes, ReclaimSpace: s.config.Engine.ReclaimSpace,
 	})
 }
 

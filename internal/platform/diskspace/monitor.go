@@ -19,8 +19,10 @@ const (
 	dataReserveDivisor = 20
 	// maxReserveShare limits the reserve of a small disk.
 	maxReserveShare = 0.5
+	// bytesPerInode is a low estimate of the size of a store's files.
+	bytesPerInode = 2 << 20
 
-	// The next measurement is due before writes at maxFillBytesPerSecond can reach the reserve.
+	// The next measurement is due before writes at maxFillBytesPerSecond can reach the reserve. Below it, catch-ups still write.
 	maxFillBytesPerSecond    = 1 << 30
 	minInterval, maxInterval = eventloop.TimerResolution, 2 * time.Second
 )
@@ -29,12 +31,20 @@ const (
 type Usage struct{ AvailableBytes, SizeBytes int64 }
 
 // MeasureDirectory returns the Usage of the file system that holds directory. Like the percentage of df, its size
-// leaves out the free blocks that this process cannot use.
+// leaves out the free blocks that this process cannot use. Space without inodes for its files is not available.
 func MeasureDirectory(directory string) (Usage, error) {
 	var disk unix.Statfs_t
 	err := unix.Statfs(directory, &disk)
-	blockBytes := uint64(disk.Bsize)
-	return Usage{AvailableBytes: int64(disk.Bavail * blockBytes), SizeBytes: int64((disk.Blocks - disk.Bfree + disk.Bavail) * blockBytes)}, err
+	return convertStatistics(&disk), err
+}
+
+func convertStatistics(disk *unix.Statfs_t) Usage {
+	blockBytes := findBlockBytes(disk)
+	availableBytes := disk.Bavail * blockBytes
+	if disk.Files > 0 && disk.Ffree < availableBytes/bytesPerInode { // Files is 0 if inodes are allocated on demand.
+		availableBytes = disk.Ffree * bytesPerInode
+	}
+	return Usage{AvailableBytes: int64(availableBytes), SizeBytes: int64((disk.Blocks - disk.Bfree + disk.Bavail) * blockBytes)}
 }
 
 // Config holds a Monitor's dependencies.
@@ -46,7 +56,9 @@ type Config struct {
 	CountDataBytes func() uint64
 	// OnChange receives each new result of IsLow.
 	OnChange func(isLow bool)
-	Logger   *slog.Logger
+	// ReclaimSpace is called after each measurement below the reserve. It must not block.
+	ReclaimSpace func()
+	Logger       *slog.Logger
 }
 
 // Monitor holds the last measurement. Its methods must be called on the event loop. The zero value has unlimited space.
@@ -85,7 +97,7 @@ func (m *Monitor) recordMeasurement(usage Usage, err error) {
 	m.usage = usage
 	m.reserveBytes = min(baseReserveBytes+int64(m.config.CountDataBytes()/dataReserveDivisor), int64(maxReserveShare*float64(usage.SizeBytes)))
 	headroomBytes := m.ComputeHeadroom(1)
-	for headroomBytes >= 0 && interval > minInterval && interval.Seconds()*maxFillBytesPerSecond > float64(headroomBytes) {
+	for interval > minInterval && interval.Seconds()*maxFillBytesPerSecond > float64(headroomBytes) {
 		interval /= 2
 	}
 	if isLow := headroomBytes < 0; isLow != m.isLow {
@@ -93,6 +105,9 @@ func (m *Monitor) recordMeasurement(usage Usage, err error) {
 		m.config.Logger.Warn("free disk space crossed the reserve, below which this node's shards refuse growth",
 			"is_below", isLow, "available_bytes", usage.AvailableBytes, "reserve_bytes", m.reserveBytes)
 		m.config.OnChange(isLow)
+	}
+	if m.isLow {
+		m.config.ReclaimSpace()
 	}
 }
 

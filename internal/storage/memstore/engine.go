@@ -98,6 +98,9 @@ func (e *Engine) NewSnapshot() storage.Snapshot { return e.currentTree() }
 // IsOverloaded implements storage.Engine.
 func (e *Engine) IsOverloaded() bool { return false }
 
+// ReclaimSpace implements storage.Engine.
+func (e *Engine) ReclaimSpace() {}
+
 // Close implements storage.Engine. The contents stay available for CrashClone.
 func (e *Engine) Close() error { return nil }
 

@@ -92,6 +92,9 @@ func (b *pebbleBatch) SizeBytes() int { return b.batch.Len() + len(b.entryChange
 
 func (b *pebbleBatch) Commit(sync bool) error {
 	defer b.Discard()
+	if len(b.entryChanges) > 0 {
+		b.engine.trimmer.waitForSpace(b.SizeBytes())
+	}
 	b.engine.fileSystem.committedBytes.Add(uint64(b.batch.Len()))
 	if !b.mayBeCopy {
 		b.engine.hold.writtenBytes.Add(uint64(b.batch.Len()))

@@ -31,6 +31,8 @@ type bufferingFS struct {
 	// committedBytes counts the writes after the first memtable of the last flush. From urgentFlushBytes on, that flush lags.
 	committedBytes   atomic.Uint64
 	urgentFlushBytes uint64
+	// checkCompactionSpace ends a compaction by an error.
+	checkCompactionSpace func() error
 }
 
 func newBufferingFS(base vfs.FS) *bufferingFS { return &bufferingFS{FS: base} }
@@ -77,6 +79,8 @@ func (fs *bufferingFS) bufferFile(file vfs.File, category vfs.DiskWriteCategory)
 				pacer.Yield()
 			}
 		}
+	} else {
+		buffered.checkSpace = fs.checkCompactionSpace
 	}
 	return buffered
 }
@@ -87,11 +91,20 @@ type bufferedFile struct {
 	buffer *bufio.Writer
 	// yield is set for a flush, for which Pebble has no other hook.
 	yield func()
+	// checkSpace is set for a compaction, which has written uncheckedBytes since the last call.
+	checkSpace     func() error
+	uncheckedBytes int
 }
 
 func (f *bufferedFile) Write(data []byte) (int, error) {
 	if f.yield != nil {
 		f.yield()
+	}
+	if f.uncheckedBytes += len(data); f.checkSpace != nil && f.uncheckedBytes >= spaceCheckBytes {
+		f.uncheckedBytes = 0
+		if err := f.checkSpace(); err != nil {
+			return 0, err
+		}
 	}
 	return f.buffer.Write(data)
 }

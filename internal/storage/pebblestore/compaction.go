@@ -3,6 +3,7 @@ package pebblestore
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -22,6 +23,8 @@ type compactionScheduler struct {
 	hold         compactionHold
 	mutex        sync.Mutex
 	runningCount int
+	// No compaction starts before resumeTime.
+	resumeTime time.Time
 }
 
 func newCompactionScheduler() *compactionScheduler {
@@ -55,11 +58,18 @@ func (s *compactionScheduler) UpdateGetAllowedWithoutPermission() { s.granter.sc
 func (s *compactionScheduler) acquireSlot() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.runningCount >= s.store.GetAllowedWithoutPermission() || !s.hold.allowsCompaction(s.runningCount) {
+	if s.runningCount >= s.store.GetAllowedWithoutPermission() || !s.hold.allowsCompaction(s.runningCount) || time.Now().Before(s.resumeTime) {
 		return false
 	}
 	s.runningCount++
 	return true
+}
+
+func (s *compactionScheduler) pauseCompactions(duration time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.resumeTime = time.Now().Add(duration)
+	time.AfterFunc(duration, s.granter.scheduleRound)
 }
 
 func (s *compactionScheduler) releaseSlot() {

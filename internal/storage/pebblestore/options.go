@@ -14,7 +14,7 @@ const (
 	// DefaultCacheBytes is the default of Options.CacheBytes.
 	DefaultCacheBytes = 512 << 20
 
-	// A memtable takes the inverse of memTableDivisor of Options.CacheBytes, within these limits.
+	// A memtable takes the inverse of memTableDivisor of Options.CacheBytes, within these limits and that of the log.
 	minMemTableBytes, maxMemTableBytes = 4 << 20, 256 << 20
 	memTableDivisor                    = 8
 	// The level below level 0 holds baseLevelFactor memtables, and at least minBaseLevelBytes.
@@ -48,7 +48,7 @@ type Options struct {
 
 func buildPebbleOptions(directory string, options Options) *pebble.Options {
 	logger := &pebbleLogger{Logger: cmp.Or(options.Logger, slog.Default()).With("store", directory), onFatal: options.OnFatal}
-	memTableBytes := min(max(options.CacheBytes/memTableDivisor, minMemTableBytes), maxMemTableBytes)
+	memTableBytes := min(max(options.CacheBytes/memTableDivisor, minMemTableBytes), maxMemTableBytes, options.computeLogLimit(directory)/maxLogMemTableCount)
 	result := &pebble.Options{
 		FS:                          cmp.Or(options.FileSystem, newDefaultFileSystem()),
 		DisableWAL:                  true,

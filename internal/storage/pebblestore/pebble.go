@@ -22,13 +22,13 @@ func Open(directory string, options Options) (storage.Engine, error) {
 	segmentBytes := cmp.Or(options.LogSegmentBytes, max(int64(pebbleOptions.MemTableSize)/segmentsPerMemTable, minSegmentBytes))
 	engine := &pebbleEngine{directory: directory, options: pebbleOptions, entries: entryIndex{shards: make(map[uint64]shardEntries)}}
 	engine.trimmer = &logTrimmer{
-		engine: engine, backgroundTask: newBackgroundTask(),
+		engine: engine, backgroundTask: newBackgroundTask(), segmentBytes: segmentBytes, limitBytes: options.computeLogLimit(directory),
 		maxSegmentCount: uint32(max(maxLogMemTableCount*int64(pebbleOptions.MemTableSize)/segmentBytes, minSegmentLimit)),
 	}
 	scheduler := pebbleOptions.Experimental.CompactionScheduler.(*compactionScheduler)
 	engine.hold = &scheduler.hold
 	fs := newBufferingFS(pebbleOptions.FS)
-	pebbleOptions.FS = fs
+	pebbleOptions.FS, fs.checkCompactionSpace = fs, func() error { return engine.checkCompactionSpace(scheduler) }
 	pebbleOptions.EventListener.FlushBegin = func(info pebble.FlushInfo) {
 		fs.committedBytes.Store(info.InputBytes - min(info.InputBytes, pebbleOptions.MemTableSize))
 		reclaimer.unflushedDeletedBytes.Store(0)
@@ -154,6 +154,9 @@ type pebbleEngine struct {
 }
 
 func (e *pebbleEngine) IsOverloaded() bool {
+	if e.trimmer.isNearLimit() {
+		return true
+	}
 	// Pebble compacts by the overlap at any one key, which can be far below the number of sublevels. If it runs no
 	// compaction, waiting changes nothing.
 	metrics := e.db.Metrics()

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"sunkv/internal/platform/yield"
 	"sunkv/internal/storage"
@@ -22,6 +23,15 @@ const (
 	minSegmentLimit = 4
 	// maxSpillBatchBytes bounds the time for which a spill delays other commits. An entry counts spillOverheadBytes more.
 	maxSpillBatchBytes, spillOverheadBytes = 128 << 10, 256
+	// The log is flushed from forcedFlushShare of its limit, and after ReclaimSpace from minReclaimedSegmentCount segments.
+	forcedFlushShare         = 0.625
+	minReclaimedSegmentCount = 2
+	// Within marginSegmentCount segments of the limit, Raft entries are appended at nearLimitBytesPerSecond. A batch waits
+	// for at most maxAppendDelay, so that leases do not expire.
+	marginSegmentCount      = 4
+	nearLimitBytesPerSecond = 4 << 20
+	maxAppendDelay          = 500 * time.Millisecond
+	spacePollInterval       = 5 * time.Millisecond
 )
 
 // checkpoint is the log record that lets a restart notice missing segments and tables.
@@ -37,6 +47,10 @@ type checkpoint struct {
 type logTrimmer struct {
 	engine          *pebbleEngine
 	maxSegmentCount uint32
+	// limitBytes is the disk space that the log may take.
+	segmentBytes, limitBytes int64
+	// needsSpace is set by ReclaimSpace until the next round.
+	needsSpace atomic.Bool
 	// forcedFlushSegment is the segment from which the log exceeds maxSegmentCount.
 	forcedFlushSegment atomic.Uint32
 	backgroundTask
@@ -59,8 +73,27 @@ func (t *logTrimmer) start(onError func(error)) {
 
 // noteSegment follows each commit to segment.
 func (t *logTrimmer) noteSegment(segment uint32) {
-	if segment >= t.forcedFlushSegment.Load() {
+	if t.isOversized() {
+		t.engine.fileSystem.committedBytes.Add(t.engine.fileSystem.urgentFlushBytes)
 		t.scheduleRound()
+	} else if segment >= t.forcedFlushSegment.Load() {
+		t.scheduleRound()
+	}
+}
+
+func (t *logTrimmer) isOversized() bool {
+	return float64(t.engine.log.SealedBytes()) >= forcedFlushShare*float64(t.limitBytes)
+}
+
+func (t *logTrimmer) isNearLimit() bool {
+	return t.engine.log.SealedBytes() >= t.limitBytes-marginSegmentCount*t.segmentBytes
+}
+
+// waitForSpace delays a batch of batchBytes while trimming lags.
+func (t *logTrimmer) waitForSpace(batchBytes int) {
+	delay := min(time.Duration(batchBytes)*time.Second/nearLimitBytesPerSecond, maxAppendDelay)
+	for ; delay > 0 && t.isNearLimit(); delay -= spacePollInterval {
+		time.Sleep(min(delay, spacePollInterval))
 	}
 }
 
@@ -80,17 +113,27 @@ func (t *logTrimmer) trimFlushedSegments() error {
 	defer t.mutex.Unlock()
 	last := t.engine.log.End().Segment()
 	// Most entries of the last sealed segment are about to be truncated, so a spill would be wasted.
-	if err := t.trimLocked(max(last-1, min(last, t.engine.entries.findFirstSegment()))); err != nil || last < t.forcedFlushSegment.Load() {
+	if err := t.trimLocked(max(last-1, min(last, t.engine.entries.findFirstSegment()))); err != nil {
 		return err
 	}
-	return t.engine.db.Flush()
+	if t.needsSpace.Swap(false) && t.engine.log.SealedBytes() >= minReclaimedSegmentCount*t.segmentBytes || t.isOversized() {
+		return t.flushLocked()
+	} else if last >= t.forcedFlushSegment.Load() {
+		return t.engine.db.Flush()
+	}
+	return nil
 }
 
 // FlushLog moves all that the write-ahead log of a store holds to its tables, and removes the segments that held it.
 func FlushLog(engine storage.Engine) error {
-	e := engine.(*pebbleEngine)
-	e.trimmer.mutex.Lock()
-	defer e.trimmer.mutex.Unlock()
+	t := engine.(*pebbleEngine).trimmer
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.flushLocked()
+}
+
+func (t *logTrimmer) flushLocked() error {
+	e := t.engine
 	if err := e.log.Seal(); err != nil {
 		return err
 	}
@@ -102,22 +145,33 @@ func FlushLog(engine storage.Engine) error {
 	if err := e.db.Flush(); err != nil {
 		return err
 	}
-	return e.trimmer.trimLocked(last)
+	return t.trimLocked(last)
 }
 
 // trimLocked removes the flushed segments before limit.
 func (t *logTrimmer) trimLocked(limit uint32) error {
-	log := t.engine.log
 	flushed, err := t.engine.readFlushedPosition()
 	if err != nil {
 		return err
 	}
-	next := checkpoint{max(min(limit, flushed.Segment()), t.checkpoint.FirstSegment), flushed}
-	for segment := t.engine.entries.findFirstSegment(); segment < next.FirstSegment; segment = t.engine.entries.findFirstSegment() {
+	limit = max(min(limit, flushed.Segment()), t.checkpoint.FirstSegment)
+	// A spill appends to the log, so each one follows the removal of the segments before it.
+	for segment := t.engine.entries.findFirstSegment(); segment < limit; segment = t.engine.entries.findFirstSegment() {
+		if segment > t.checkpoint.FirstSegment {
+			if err := t.advanceCheckpoint(checkpoint{segment, flushed}); err != nil {
+				return err
+			}
+		}
 		if err := t.engine.spillSegment(segment); err != nil {
 			return err
 		}
 	}
+	return t.advanceCheckpoint(checkpoint{limit, flushed})
+}
+
+// advanceCheckpoint makes next durable, and removes the segments before it.
+func (t *logTrimmer) advanceCheckpoint(next checkpoint) (err error) {
+	log := t.engine.log
 	if next != t.checkpoint {
 		record, _ := binary.Append([]byte{recordCheckpoint}, binary.BigEndian, next) // It fails only for a type without a fixed size.
 		_, end, err := log.Append(record)
@@ -145,7 +199,9 @@ func (e *pebbleEngine) spillSegment(segment uint32) error {
 	var entries []loggedEntry
 	sizeBytes, pacer := 0, yield.Pacer{MinShare: flushShare}
 	collect := func(change entryChange, valueStart wal.Position) (err error) {
-		pacer.Yield()
+		if !e.trimmer.isOversized() {
+			pacer.Yield()
+		}
 		e.entries.mutex.RLock()
 		isLive := change.deletedCount == 0 && e.entries.shards[change.shardID].contains(change.index, valueStart)
 		e.entries.mutex.RUnlock()

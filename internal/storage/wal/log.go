@@ -143,7 +143,7 @@ func (l *Log) sealOrFail(err error) error {
 	defer l.appendMutex.Unlock()
 	if err == nil {
 		records := appendRecord(l.pending, l.segments.Salt, sealLength, l.end, Position(l.synced.Load()))
-		err = errors.Join(l.writeRecords(records, start, true), l.writer.close())
+		err = errors.Join(l.writeRecords(records, start, true), l.writer.close(), l.segments.countSealedBytes(l.end.Segment(), 1))
 		l.writer, l.pending, l.end = next, records[:0], start
 	}
 	l.err = err

@@ -65,6 +65,8 @@ func (l *Log) recoverRecords(visit Visitor, verify func(start, end Position) err
 		}
 		if l.end, isSealed, err = s.visitRecords(segment, contents, visitRecord); err != nil {
 			return err
+		} else if isSealed {
+			s.sealedBytes.Add(int64(len(contents)))
 		}
 	}
 	if s.isSyncedBeyond(l.end, contents) {

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -33,6 +34,8 @@ type segmentSet struct {
 	// first is the number of files[0].
 	first uint32
 	files []vfs.File
+	// sealedBytes is the size of all files but the last.
+	sealedBytes atomic.Int64
 }
 
 func (o Options) formatPath(segment uint32) string {
@@ -114,6 +117,15 @@ func (s *segmentSet) create(segment uint32) (*segmentWriter, error) {
 	return s.openWriter(computeStart(segment))
 }
 
+// countSealedBytes adds sign times the size of a sealed segment to sealedBytes.
+func (s *segmentSet) countSealedBytes(segment uint32, sign int64) error {
+	info, err := s.findFile(segment).Stat()
+	if err == nil {
+		s.sealedBytes.Add(sign * info.Size())
+	}
+	return err
+}
+
 func (s *segmentSet) findFile(segment uint32) vfs.File {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -146,6 +158,9 @@ func (l *Log) FirstSegment() uint32 {
 	return l.segments.first
 }
 
+// SealedBytes returns the size of the files of all sealed segments.
+func (l *Log) SealedBytes() int64 { return l.segments.sealedBytes.Load() }
+
 // EstimateBytesBefore returns the size of the log before position.
 func (l *Log) EstimateBytesBefore(position Position) uint64 {
 	return uint64(int64(position.Segment()-l.FirstSegment())*l.segments.SegmentBytes + position.offset())
@@ -154,6 +169,9 @@ func (l *Log) EstimateBytesBefore(position Position) uint64 {
 // RemoveFirstSegment deletes a sealed segment that nothing reads any more. A crash may bring it back.
 func (l *Log) RemoveFirstSegment() error {
 	s := &l.segments
+	if err := s.countSealedBytes(l.FirstSegment(), -1); err != nil {
+		return err
+	}
 	s.mutex.Lock()
 	file, path := s.files[0], s.formatPath(s.first)
 	s.files, s.first = s.files[1:], s.first+1

@@ -1,0 +1,48 @@
+package pebblestore
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// The write-ahead log takes up to the inverse of logDiskDivisor of the disk, within these limits.
+	minLogLimitBytes, maxLogLimitBytes = 128 << 20, 1 << 30
+	logDiskDivisor                     = 8
+
+	// A compaction ends without a result if the free space falls below reservedSegmentCount segments of the log. It
+	// checks that after each spaceCheckBytes of output, and no compaction starts for compactionPause afterwards.
+	reservedSegmentCount = 4
+	spaceCheckBytes      = 2 << 20
+	compactionPause      = 3 * time.Second
+)
+
+var errCompactionSpace = errors.New("a compaction needs more free disk space, and will be repeated")
+
+// computeLogLimit returns the disk space that the write-ahead log of a store in directory may take.
+func (o Options) computeLogLimit(directory string) int64 {
+	usage, err := cmp.Or(o.FileSystem, vfs.Default).GetDiskUsage(directory)
+	if err != nil { // A file system in memory has no size.
+		return maxLogLimitBytes
+	}
+	return int64(min(max(usage.TotalBytes/logDiskDivisor, minLogLimitBytes), maxLogLimitBytes))
+}
+
+// ReclaimSpace implements storage.Engine.
+func (e *pebbleEngine) ReclaimSpace() {
+	e.trimmer.needsSpace.Store(true)
+	e.trimmer.scheduleRound()
+}
+
+// checkCompactionSpace fails if a compaction is about to fill the disk, after which a write to the log would stop the node.
+func (e *pebbleEngine) checkCompactionSpace(scheduler *compactionScheduler) error {
+	usage, err := e.options.FS.GetDiskUsage(e.directory)
+	if err == nil && usage.AvailBytes < uint64(reservedSegmentCount*e.trimmer.segmentBytes) {
+		scheduler.pauseCompactions(compactionPause)
+		return errCompactionSpace
+	}
+	return nil
+}
