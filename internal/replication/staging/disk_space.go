@@ -1,22 +1,150 @@
 package staging
 
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"sunkv/internal/platform/mono"
+)
+
 // These multiples of the disk's reserve must remain after a transfer. Optional copies stop well before clients' writes
-// are refused. A member may use part of the reserve, since it gets deletions only by catching up.
+// are refused. A voter, or a learner with records, may use part of the reserve, since it gets deletions only by catching up.
 const (
 	catchUpReserveFactor  = 0.5
 	requiredReserveFactor = 1
 	optionalReserveFactor = 1.25
+	// A merge frees as much as it writes, but only through later compactions. Below catchUpReserveFactor it writes one batch
+	// per slowMergeInterval, and below mergeReserveFactor none.
+	mergeReserveFactor = 0.125
+	slowMergeInterval  = 50 * time.Millisecond
 )
+
+const (
+	// maxStallDuration is how long an incomplete area waits for disk space before it is discarded. The next pass then learns
+	// the shard's present size from its first chunk.
+	maxStallDuration = 10 * time.Second
+	// minOverflowBytes exceeds what a pass receives before it knows that size.
+	minOverflowBytes = 32 << 20
+)
+
+// spaceState is what a transfer knows of its need for disk space.
+type spaceState struct {
+	// precedingBytes is the space that smaller catch-ups still need.
+	precedingBytes uint64
+	// stallTime is since when the rest of the transfer has not fit, or 0.
+	stallTime mono.Time
+	// overflowBytes is the most user data with which a pass has stalled. overflowCount counts those beyond minOverflowBytes.
+	overflowBytes, overflowCount uint64
+}
 
 // hasDiskSpace reports whether the rest of t fits on the disk.
 func (s *Service) hasDiskSpace(t *transfer) bool {
-	reserveFactor := optionalReserveFactor
-	if t.catchUp != nil {
-		reserveFactor = catchUpReserveFactor
-	} else if t.isExemptFromQuota() {
-		reserveFactor = requiredReserveFactor
+	disk := s.config.DiskSpace
+	if int64(s.estimateDiskBytes(t)+t.space.precedingBytes) <= disk.ComputeHeadroom(s.findReserveFactor(t)) {
+		return true
 	}
-	return int64(t.estimateRemainingBytes()) <= s.config.DiskSpace.ComputeHeadroom(reserveFactor)
+	// Compression may make a catch-up fit, so it may try in the space that nothing else needs.
+	return t.catchUp != nil && int64(t.estimateOverflowBytes()+t.space.precedingBytes) < disk.ComputeHeadroom(optionalReserveFactor)
+}
+
+func (s *Service) findReserveFactor(t *transfer) float64 {
+	switch {
+	case t.catchUp != nil && (t.catchUp.IsInitialized || t.catchUp.Config.FindNode(s.config.Topology.Self().ID).IsVoter()):
+		return catchUpReserveFactor
+	case t.catchUp != nil || t.isExemptFromQuota():
+		return requiredReserveFactor
+	}
+	return optionalReserveFactor
+}
+
+// estimateDiskBytes returns the space that the rest of the current pass of t needs.
+func (s *Service) estimateDiskBytes(t *transfer) uint64 {
+	cursor := t.currentArea().cursor
+	presentBytes := cursor.GetSizeBytes()
+	if cursor.GetBaseIndex() > 0 {
+		if cursor.BaseIndex == cursor.OriginIndex {
+			status, _ := s.host.Status(t.id)
+			presentBytes = status.UserBytes
+		}
+		presentBytes += t.passBytes
+	}
+	// The shard's growth is a lower bound of its changes, and its size an upper bound.
+	neededBytes := max(subtractSaturating(t.shardBytes, presentBytes), min(t.estimateOverflowBytes(), subtractSaturating(t.shardBytes, t.passBytes)), minPassBytes)
+	if t.catchUp == nil {
+		neededBytes = max(neededBytes, t.estimateRemainingBytes())
+	}
+	// Repeated overflows show that the records take more space than their user data.
+	return neededBytes + neededBytes/4*subtractSaturating(t.space.overflowCount, 1)
+}
+
+// estimateOverflowBytes returns the rest of the current pass, assuming that a pass which has stalled was half complete.
+func (t *transfer) estimateOverflowBytes() uint64 {
+	return subtractSaturating(2*t.space.overflowBytes, t.passBytes)
+}
+
+// allocateDiskSpace gives the free space to the smallest catch-ups, and discards the transfers that have stalled.
+func (s *Service) allocateDiskSpace(transfers []*transfer) {
+	var catchUps []*transfer
+	for _, t := range transfers {
+		if !t.needsPass() || t.isInstalling || t.isRetaining {
+			t.space = spaceState{}
+			continue
+		}
+		s.discardIfStalled(t)
+		if t.space.precedingBytes = 0; t.catchUp != nil && t.shardBytes > 0 {
+			catchUps = append(catchUps, t)
+		}
+	}
+	slices.SortStableFunc(catchUps, func(a, b *transfer) int { return cmp.Compare(s.estimateDiskBytes(a), s.estimateDiskBytes(b)) })
+	var allocatedBytes uint64
+	for _, t := range catchUps {
+		// A catch-up whose sources fail must not hold back the others.
+		if t.space.precedingBytes = allocatedBytes; len(t.failures.sources) == 0 && s.hasDiskSpace(t) {
+			allocatedBytes += s.estimateDiskBytes(t)
+		}
+	}
+}
+
+// discardIfStalled frees the space of a transfer that cannot finish. It would otherwise never receive the deletions that
+// make it fit, and might keep the node below its reserve. An exact copy stays, since a shard can be recovered from it.
+func (s *Service) discardIfStalled(t *transfer) {
+	space, cursor, now := &t.space, t.currentArea().cursor, s.config.Loop.Now()
+	if s.hasDiskSpace(t) || t.catchUp == nil && !s.config.DiskSpace.IsLow() {
+		space.stallTime = 0
+		return
+	}
+	s.config.Engine.ReclaimSpace()
+	if space.stallTime = cmp.Or(space.stallTime, now); now.Sub(space.stallTime) < maxStallDuration {
+		return
+	}
+	if space.stallTime = 0; t.catchUp != nil {
+		t.shardBytes = 0
+	}
+	if cursor != nil && (!cursor.isExact() || t.currentArea() == &t.spool && cursor.BaseIndex > cursor.OriginIndex) {
+		if space.overflowBytes = max(space.overflowBytes, t.passBytes); t.passBytes > minOverflowBytes {
+			space.overflowCount++
+		}
+		s.restartArea(t, "the rest of it does not fit on the disk")
+		s.advance(t)
+	}
+}
+
+// paceLocalCopy calls writeNextBatch, which starts a job that merges a spool or fills an archive, once the disk allows it.
+// Neither can be discarded. The wait counts as a job of t.
+func (s *Service) paceLocalCopy(t *transfer, writeNextBatch func(*transfer)) {
+	if s.config.DiskSpace.ComputeHeadroom(catchUpReserveFactor) >= 0 {
+		writeNextBatch(t)
+		return
+	}
+	t.isBusy = true
+	s.config.Loop.NewTimer(func() {
+		if t.isBusy = false; s.config.DiskSpace.ComputeHeadroom(mergeReserveFactor) >= 0 && !t.isRetaining {
+			writeNextBatch(t)
+		} else {
+			s.advance(t)
+		}
+	}).Reset(slowMergeInterval)
 }
 
 // computeDiskDeficit returns the bytes of unrequested copies that must go to free disk space. It can be negative.

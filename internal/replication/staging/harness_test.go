@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"sunkv/internal/platform/diskspace"
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
@@ -100,6 +101,8 @@ type testNode struct {
 	service  *Service
 	replicas map[shard.ID]*shard.State
 	observer shard.Observer
+	// measureDisk is diskspace.Config.Measure from the next start on.
+	measureDisk func() (diskspace.Usage, error)
 }
 
 func (n *testNode) Self() topology.Node                    { return n.self }
@@ -150,7 +153,10 @@ func (n *testNode) start() {
 	}
 	config := n.cluster.options.service
 	config.Loop, config.Network, config.Engine, config.Topology, config.Liveness = n.loop, n.loop, n.engine, n, n.monitor
-	config.Logger = slog.New(slog.DiscardHandler)
+	config.Logger, config.DiskSpace = slog.New(slog.DiscardHandler), &diskspace.Monitor{}
+	config.DiskSpace.Start(diskspace.Config{
+		Loop: n.loop, Measure: n.measureDisk, CountDataBytes: n.ReplicaBytes, OnChange: func(bool) {}, ReclaimSpace: n.engine.ReclaimSpace, Logger: config.Logger,
+	})
 	var err error
 	n.service, err = New(config)
 	n.cluster.check(err)

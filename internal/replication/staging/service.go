@@ -114,6 +114,7 @@ func (s *Service) runMaintenance() {
 	transfers := s.listTransfers()
 	s.expireTransfers(transfers)
 	s.evictCopies(transfers)
+	s.allocateDiskSpace(transfers)
 	s.quota.enforce(transfers)
 	s.commitOverdueBulks(transfers)
 	s.sweeper.checkShards()

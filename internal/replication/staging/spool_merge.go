@@ -1,6 +1,8 @@
 package staging
 
 import (
+	"bytes"
+
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
@@ -10,7 +12,8 @@ import (
 const mergeBatchBytes = 1 << 20
 
 // mergeSpool moves one batch of a spool into the replica's records. It returns the new cursor, or nil after the last.
-// A full spool is ingested between the batch that deletes the old records and the one that deletes the spool.
+// A full spool is ingested between the batch that deletes the old records and the one that deletes the cursor.
+// The merged part of the spool is deleted with the new cursor or after it, so that its space can be reused.
 func mergeSpool(engine storage.Engine, id shard.ID, cursor *Cursor, minBulkBytes int) (next *Cursor, err error) {
 	isFirst, isFull := len(cursor.NextKey) == 0, cursor.OriginIndex == 0
 	if isFull && !isFirst && cursor.SizeBytes >= uint64(minBulkBytes) {
@@ -19,7 +22,12 @@ func mergeSpool(engine storage.Engine, id shard.ID, cursor *Cursor, minBulkBytes
 			batch.Discard()
 			return nil, err
 		}
-		return next, batch.Commit()
+		if err := batch.Commit(); err != nil {
+			return nil, err
+		}
+		deletion := engine.NewBatch()
+		deleteMergedRecords(deletion, id, cursor, next)
+		return next, deletion.Commit(false)
 	}
 	err = writeBatch(engine, func(batch storage.Batch) (err error) {
 		var replacedPrefixes []byte
@@ -32,14 +40,24 @@ func mergeSpool(engine storage.Engine, id shard.ID, cursor *Cursor, minBulkBytes
 			return err
 		}
 		var hasMore bool
-		if next, hasMore, err = copySpooledRecords(engine, batch, id, cursor, mergeBatchBytes); err != nil || hasMore {
+		if next, hasMore, err = copySpooledRecords(engine, batch, id, cursor, mergeBatchBytes); err != nil {
 			return err
+		} else if hasMore {
+			deleteMergedRecords(batch, id, cursor, next)
+			return nil
 		}
 		next = nil
 		batch.Delete(encodeProgressKey(id, suffixSpool))
 		return deleteKeys(engine, batch, id, storage.PrefixSpool)
 	})
 	return next, err
+}
+
+func deleteMergedRecords(batch storage.Batch, id shard.ID, previous, next *Cursor) {
+	lower, _ := encodeBounds(storage.PrefixSpool, id, previous.NextKey)
+	if upper, _ := encodeBounds(storage.PrefixSpool, id, next.NextKey); !bytes.Equal(lower, upper) {
+		batch.DeleteRange(lower, upper)
+	}
 }
 
 // copySpooledRecords adds about limitBytes of records, and the cursor after them, to batch.

@@ -103,6 +103,7 @@ type transfer struct {
 	needsFullSpool bool
 	failures       sourceFailures
 	position       queuePosition
+	space          spaceState
 	// sourceRegions lists every region that has had a member. It never shrinks, since a stream can outlast its member.
 	sourceRegions []string
 }

@@ -57,7 +57,9 @@ func (s *Service) startJob(t *transfer) {
 	case len(t.deletedArchiveIDs) > 0:
 		s.startArchiveDeletion(t)
 	case t.openArchive != nil:
-		s.continueArchive(t)
+		s.paceLocalCopy(t, s.continueArchive)
+	case t.onInstalled != nil && t.spool.cursor.GetIsInstalling():
+		s.paceLocalCopy(t, s.continueInstall)
 	case t.onInstalled != nil:
 		s.continueInstall(t)
 	case t.bulk != nil && t.bulk.area.needsDeletion:
