@@ -122,8 +122,10 @@ func TestPendingWritesChangeNoAdmittedReply(t *testing.T) {
 				continue
 			}
 			admittedCount++
+			_, reply = cutReadVersion(reply)
 			for subsequence, future := range futures {
-				if expected, expectedStatus := (Machine{}).Read(future, h.now, read.Payload, nil); !bytes.Equal(reply, expected) || status != expectedStatus {
+				expected, expectedStatus := Machine{}.Read(future, h.now, read.Payload, nil)
+				if _, expected = cutReadVersion(expected); !bytes.Equal(reply, expected) || status != expectedStatus {
 					t.Fatalf("stale read: seed %d: %s returned %.200q, and %.200q after subsequence %b of %q", seed, readText, reply, expected, subsequence, writeTexts)
 				}
 			}

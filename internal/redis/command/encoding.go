@@ -32,6 +32,9 @@ const (
 // internalResultMarker starts a result that is meant for this package and not for the client. No reply starts with it.
 const internalResultMarker = 0
 
+// versionedResultMarker starts a result that has a ReadVersion as a chunk, and then a reply or an internal result.
+const versionedResultMarker = 1
+
 func appendChunk[Text string | []byte](buffer []byte, data Text) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(data))), data...)
 }

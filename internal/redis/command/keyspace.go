@@ -138,10 +138,14 @@ func (e *execution) discardElements(current *object) {
 	}
 }
 
-func (e *execution) allocateCollectionID() uint64 {
-	key := []byte{prefixCounter}
-	record, _ := e.getRecord(key)
+func (e *execution) loadLastCollectionID() uint64 {
+	record, _ := e.getRecord([]byte{prefixCounter})
 	id, _ := binary.Uvarint(record)
-	e.putRecord(key, binary.AppendUvarint(nil, id+1))
-	return id + 1
+	return id
+}
+
+func (e *execution) allocateCollectionID() uint64 {
+	id := e.loadLastCollectionID() + 1
+	e.putRecord([]byte{prefixCounter}, binary.AppendUvarint(nil, id))
+	return id
 }

@@ -87,7 +87,7 @@ func runXRead(e *execution, arguments [][]byte) error {
 		return err
 	}
 	start, streamCount := len(e.reply), 0
-	positions := make([]streamID, len(options.keys))
+	positions, keyVersions := make([]streamID, len(options.keys)), make([]uint64, len(options.keys))
 	var typeErr error
 	for index, key := range options.keys {
 		if err := e.checkWork(); err != nil {
@@ -97,6 +97,9 @@ func runXRead(e *execution, arguments [][]byte) error {
 		s, err := e.loadStream(key)
 		if typeErr = cmp.Or(typeErr, err); typeErr != nil && !e.isResumed {
 			return typeErr
+		}
+		if s.object.exists() {
+			keyVersions[index] = s.object.version
 		}
 		if positions[index], err = resolveReadID(&s, options.ids[index]); err != nil {
 			return err
@@ -115,17 +118,21 @@ func runXRead(e *execution, arguments [][]byte) error {
 			streamCount++
 		}
 	}
+	isBlocked := streamCount == 0 && options.blockTimeout != 0 && !e.inBlock
 	switch {
+	case isBlocked:
+		e.replyBlocked(positions)
 	case streamCount > 0 && typeErr != nil:
 		return typeErr
 	case streamCount > 0 && e.protocol == resp.RESP3:
 		e.reply = slices.Insert(e.reply, start, e.protocol.AppendMap(nil, streamCount)...)
 	case streamCount > 0:
 		e.reply = resp.InsertArray(e.reply, start, streamCount)
-	case options.blockTimeout == 0 || e.inBlock:
-		e.reply = e.protocol.AppendNullArray(e.reply)
 	default:
-		e.replyBlocked(positions)
+		e.reply = e.protocol.AppendNullArray(e.reply)
+	}
+	if isBlocked || e.isResumed {
+		e.insertReadVersion(start, keyVersions)
 	}
 	return nil
 }
@@ -161,7 +168,7 @@ func (e *execution) replyBlocked(positions []streamID) {
 // ResumeBlockedRead interprets the result of XREAD BLOCK. If it found no entry, blocked is set, and nextPayload repeats
 // the read with "$" replaced by an id. Repeating that payload on any replica neither skips nor repeats an entry.
 func ResumeBlockedRead(payload, result []byte) (nextPayload []byte, blocked bool) {
-	if len(result) == 0 || result[0] != internalResultMarker {
+	if _, result = cutReadVersion(result); len(result) == 0 || result[0] != internalResultMarker {
 		return nil, false
 	}
 	const headerBytes = 2

@@ -26,6 +26,15 @@ const (
 func (c *connection) waitForEarlierCommands() {
 	c.flush()
 	c.pipeline.waitUntilIdle()
+	c.renewDeadline()
+}
+
+// renewDeadline restarts the deadline of the received commands after a barrier, so that a pipeline with many barriers
+// succeeds. It does not after a timeout, since each barrier could then add a whole deadline.
+func (c *connection) renewDeadline() {
+	if !c.server.isAtDeadline(c.receiptTime.Add(c.server.config.Deadline)) {
+		c.receiptTime = c.server.config.Clock.Now()
+	}
 }
 
 // readNow executes a read while the pipeline is idle. A draining server abandons a read with BlockFor, and returns an
@@ -74,11 +83,12 @@ func (c *connection) readBlocking(timeout time.Duration) error {
 		response := c.readNow(request)
 		now := clock.Now()
 		if response.Err == nil && response.Result != nil {
-			nextPayload, blocked := command.ResumeBlockedRead(request.Payload, response.Result)
-			if !blocked {
-				return c.replyWithResult(response.Result)
+			if _, reply := command.SplitBlockedResult(response.Result); reply != nil {
+				return c.replyWithResult(reply)
 			}
-			request.Payload, lastSuccess = nextPayload, now
+			if lastSuccess = now; isFirst {
+				request.Payload, _ = command.ResumeBlockedRead(request.Payload, response.Result)
+			}
 		}
 		if response.Err != nil && (isFirst || now >= end || now.Sub(lastSuccess) > blockedFailureDeadlines*deadline) {
 			return c.server.newFailure(codeUnavailable, response.Err)

@@ -107,7 +107,7 @@ func (c *connection) execute(request *kv.Request, allowsTryAgain bool) error {
 			return nil
 		}
 	}
-	return c.queueRequest(*request, allowsTryAgain)
+	return c.queueRequest(&operation{request: *request, allowsTryAgain: allowsTryAgain})
 }
 
 // choosePolicy returns the policy for the reply of a read that this goroutine runs or waits for.
@@ -135,23 +135,24 @@ func (c *connection) reserveCopy(words [][]byte) bool {
 	return ok
 }
 
-func (c *connection) queueRequest(request kv.Request, allowsTryAgain bool) error {
-	reserved, err := c.admitRequest(&request)
-	if err != nil {
+// queueRequest adds an operation whose request may share the memory of c.request.
+func (c *connection) queueRequest(added *operation) (err error) {
+	if added.reservation, err = c.admitRequest(&added.request); err != nil {
 		return err
 	}
-	if err := c.pipeline.enqueue(c.replies, c.detachRequest(&request), reserved, allowsTryAgain); err != nil {
-		c.server.admission.release(reserved, kv.Response{Err: err})
+	added.request = c.detachRequest(&added.request)
+	if err := c.pipeline.enqueue(c.replies, added); err != nil {
+		c.server.admission.release(added.reservation, kv.Response{Err: err})
 		return c.server.newFailure(codeUnavailable, err)
 	}
 	c.replies = c.replies[:0]
 	return nil
 }
 
-// deferReply reserves the position of the current command's reply, and counts byteCount as pending. complete supplies
-// the reply from any goroutine. onWritten, unless it is nil, runs between the writes of that reply and of the next.
-func (c *connection) deferReply(byteCount int, onWritten func()) (complete func(reply []byte)) {
-	added := &operation{precedingReplies: bytes.Clone(c.replies), onWritten: onWritten}
+// deferReply reserves the position of the current command's reply, which pipeline.completeReply supplies, and counts
+// byteCount as pending. register runs under the pipeline's mutex.
+func (c *connection) deferReply(byteCount int, register func(added *operation)) {
+	added := &operation{precedingReplies: bytes.Clone(c.replies)}
 	c.replies = c.replies[:0]
 	p := c.pipeline
 	p.mutex.Lock()
@@ -159,9 +160,7 @@ func (c *connection) deferReply(byteCount int, onWritten func()) (complete func(
 	p.waitForCapacity()
 	p.addOperation(added)
 	p.charge(added, byteCount)
-	return func(reply []byte) {
-		p.complete(completion{operations: []*operation{added}, response: reservedResponse{Response: kv.Response{Result: reply}}})
-	}
+	register(added)
 }
 
 func cloneRequest(request *kv.Request) kv.Request {

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"bytes"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"sunkv/internal/kv/kvtest"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/resp"
 	"sunkv/internal/redis/server"
 	"sunkv/internal/redis/server/servertest"
 	"sunkv/internal/testing/resptest"
@@ -59,6 +61,17 @@ func (e *manualExecutor) execute(submissions ...submission) {
 	for _, taken := range submissions {
 		e.store.Submit(taken.request, taken.done)
 	}
+}
+
+// applyCommand runs a write on the store, as a client of another node does.
+func (e *manualExecutor) applyCommand(text string) {
+	e.t.Helper()
+	var request kv.Request
+	words := bytes.Fields([]byte(text))
+	if err := command.FindSpec(words[0]).Encode(&request, resp.RESP2, words); err != nil {
+		e.t.Fatal(err)
+	}
+	e.store.Submit(&request, func(kv.Response) {})
 }
 
 // fixture is one connection to a server whose clock and executor the test drives.

@@ -1,6 +1,9 @@
 package server
 
-import "net"
+import (
+	"net"
+	"sync"
+)
 
 // CountAdmissionWaiters returns the number of connections that wait for admission.
 func CountAdmissionWaiters(s *Server) int { return s.admission.countWaiters() }
@@ -23,3 +26,10 @@ func (s *Server) ConnectPipe() net.Conn {
 
 // HasPausedConnection reports whether a connection waits for its client because the memory budget is scarce.
 func (s *Server) HasPausedConnection() bool { return s.memory.pausedCount.Load() > 0 }
+
+// SuspendPubSub blocks the event loop of Config.PubSub until the first call of resume.
+func (s *Server) SuspendPubSub() (resume func()) {
+	resumed := make(chan struct{})
+	s.config.PubSub.Subscribe(nil, nil, func() { <-resumed })
+	return sync.OnceFunc(func() { close(resumed) })
+}

@@ -22,6 +22,7 @@ const (
 var (
 	errNoMemory      = fmt.Errorf("%w: the node's client buffers are full", kv.ErrUnavailable)
 	errReplyDropped  = fmt.Errorf("%w: the node's client buffers have no capacity for its reply", kv.ErrOutcomeUnknown)
+	errWatchFailed   = fmt.Errorf("%w: a WATCH before this block failed; repeat WATCH and the block", kv.ErrUnavailable)
 	errQueuedTooLong = fmt.Errorf("%w: the deadline passed behind earlier commands of this connection", kv.ErrUnavailable)
 )
 

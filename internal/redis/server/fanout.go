@@ -97,31 +97,39 @@ func (p *partition) queueMessage(message *pubsub.Message) {
 func (p *partition) takeQueue() (messages []*pubsub.Message) {
 	p.queueMutex.Lock()
 	defer p.queueMutex.Unlock()
-	messages, p.queue, p.queueBytes, p.isRunning = p.queue, nil, 0, len(p.queue) > 0
+	messages, p.queue, p.queueBytes = p.queue, nil, 0
 	return messages
 }
 
-// deliverQueue writes the small messages of one batch to each subscriber with one system call.
 func (p *partition) deliverQueue() {
-	for batch := p.takeQueue(); len(batch) > 0; batch = p.takeQueue() {
-		p.mutex.Lock()
-		for _, message := range batch {
-			p.addMessage(pubsub.Topic{Shard: message.Shard, Kind: message.Kind, Name: string(message.Channel)}, message)
-			for _, pattern := range message.Patterns {
-				p.addMessage(pubsub.Topic{Shard: message.Shard, Kind: pubsub.Kind_KIND_PATTERN, Name: string(pattern)}, message)
-			}
-		}
-		for index, target := range p.dirty {
-			if index%writesPerYield == 0 && len(p.dirty) >= writesPerYield && index < maxYieldCount*writesPerYield {
-				yield.ReleaseCPU()
-			}
-			target.isDirty = false
-			p.writeUnsent(target)
-		}
-		clear(p.dirty)
-		p.dirty = p.dirty[:0]
-		p.mutex.Unlock()
+	for isRunning := true; isRunning; {
+		p.deliverBatch()
+		p.queueMutex.Lock()
+		p.isRunning = len(p.queue) > 0
+		isRunning = p.isRunning
+		p.queueMutex.Unlock()
 	}
+}
+
+// deliverBatch empties the queue, and writes its small messages to each subscriber with one system call.
+func (p *partition) deliverBatch() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, message := range p.takeQueue() {
+		p.addMessage(pubsub.Topic{Shard: message.Shard, Kind: message.Kind, Name: string(message.Channel)}, message)
+		for _, pattern := range message.Patterns {
+			p.addMessage(pubsub.Topic{Shard: message.Shard, Kind: pubsub.Kind_KIND_PATTERN, Name: string(pattern)}, message)
+		}
+	}
+	for index, target := range p.dirty {
+		if index%writesPerYield == 0 && len(p.dirty) >= writesPerYield && index < maxYieldCount*writesPerYield {
+			yield.ReleaseCPU()
+		}
+		target.isDirty = false
+		p.writeUnsent(target)
+	}
+	clear(p.dirty)
+	p.dirty = p.dirty[:0]
 }
 
 func (p *partition) addMessage(topic pubsub.Topic, message *pubsub.Message) {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/redis/resp"
 )
 
@@ -28,8 +29,14 @@ type operation struct {
 	// isFirst is set if the pipeline was empty when the operation was added.
 	isFirst     bool
 	reservation reservation
+	// sequence increases with each operation of the pipeline.
+	sequence uint64
+	// onResult, unless it is nil, receives the request's result or error reply, and the client's reply is OK.
+	onResult func(result []byte)
 	// onWritten, unless it is nil, runs once reply has been written.
 	onWritten func()
+	// subscribedQueues holds the queues whose later operations wait for this subscribe command.
+	subscribedQueues []*shardQueue
 
 	isDone bool
 	reply  []byte
@@ -60,6 +67,10 @@ type pipeline struct {
 	// changedQueues may have requests to submit.
 	changedQueues []*shardQueue
 	replyBuffer   []byte
+	lastSequence  uint64
+	// waitingTopicCommands have not started, and unfinishedTopicCommands begins with the first that has no reply.
+	waitingTopicCommands    []*topicCommand
+	unfinishedTopicCommands []*operation
 
 	// completionMutex is separate from mutex because the executor can complete a request within Submit.
 	completionMutex sync.Mutex
@@ -91,7 +102,7 @@ func (p *pipeline) noteInput() {
 	}
 }
 
-// hasRequestFor reports whether an earlier command for shard has no result yet.
+// hasRequestFor reports whether an earlier request or subscription for shard has no result yet.
 func (p *pipeline) hasRequestFor(shard string) bool {
 	if p.isIdle() {
 		return false
@@ -102,33 +113,38 @@ func (p *pipeline) hasRequestFor(shard string) bool {
 }
 
 // enqueue adds a copy of precedingReplies and a request, which the next flush submits. On an error it adds neither.
-func (p *pipeline) enqueue(precedingReplies []byte, request kv.Request, reserved reservation, allowsTryAgain bool) error {
+func (p *pipeline) enqueue(precedingReplies []byte, added *operation) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.waitForCapacity()
-	if !p.server.memory.admits(len(request.Payload)) {
+	if !p.server.memory.admits(len(added.request.Payload)) {
 		return errNoMemory
 	}
-	if p.queues == nil {
-		p.queues = make(map[string]*shardQueue)
-	}
-	added := &operation{precedingReplies: bytes.Clone(precedingReplies), request: request, reservation: reserved, allowsTryAgain: allowsTryAgain}
-	added.isFirst = len(p.pending) == 0
-	p.hasLaterInput.Store(!allowsTryAgain)
+	added.precedingReplies, added.isFirst = bytes.Clone(precedingReplies), len(p.pending) == 0
+	p.hasLaterInput.Store(!added.allowsTryAgain)
 	p.addOperation(added)
-	queue := p.queues[request.Shard]
-	if queue == nil {
-		queue = &shardQueue{shard: request.Shard}
-		p.queues[request.Shard] = queue
-	}
+	queue := p.ensureQueue(added.request.Shard)
 	queue.addOperation(added)
 	p.markChanged(queue)
 	return nil
 }
 
+func (p *pipeline) ensureQueue(shard string) *shardQueue {
+	if p.queues == nil {
+		p.queues = make(map[string]*shardQueue)
+	}
+	queue := p.queues[shard]
+	if queue == nil {
+		queue = &shardQueue{shard: shard}
+		p.queues[shard] = queue
+	}
+	return queue
+}
+
 func (p *pipeline) addOperation(added *operation) {
 	p.charge(added, operationOverheadBytes+len(added.precedingReplies)+len(added.request.Payload)+len(added.reply))
-	p.pending = append(p.pending, added)
+	p.lastSequence++
+	added.sequence, p.pending = p.lastSequence, append(p.pending, added)
 	p.pendingCount.Store(int32(len(p.pending)))
 }
 
@@ -199,6 +215,11 @@ func (p *pipeline) complete(completed completion) {
 	}
 }
 
+// completeReply supplies a deferred reply from any goroutine.
+func (p *pipeline) completeReply(deferred *operation, reply []byte) {
+	p.complete(completion{operations: []*operation{deferred}, response: reservedResponse{Response: kv.Response{Result: reply}}})
+}
+
 // takeCompletions returns a batch that is valid until the next call. After an empty one, the caller must exit.
 func (p *pipeline) takeCompletions() []completion {
 	p.completionMutex.Lock()
@@ -224,10 +245,15 @@ func (p *pipeline) handleCompletions() {
 func (p *pipeline) advance() {
 	for _, queue := range p.changedQueues {
 		queue.isChanged = false
+		queue.subscriptions = dropDone(queue.subscriptions)
 		p.submitReady(queue)
+		if queue.unfinished = dropDone(queue.unfinished); len(queue.unfinished) == 0 {
+			delete(p.queues, queue.shard)
+		}
 	}
 	clear(p.changedQueues)
 	p.changedQueues = p.changedQueues[:0]
+	p.startTopicCommands()
 
 	doneCount := 0
 	for ; doneCount < len(p.pending) && p.pending[doneCount].isDone; doneCount++ {
@@ -281,8 +307,21 @@ func dropFirst(operations []*operation, count int) []*operation {
 	return operations[count:]
 }
 
+// dropDone removes the operations before the first that is not done.
+func dropDone(operations []*operation) []*operation {
+	count := 0
+	for count < len(operations) && operations[count].isDone {
+		count++
+	}
+	return dropFirst(operations, count)
+}
+
 // finish records the reply of an operation. The caller charges for it.
 func (p *pipeline) finish(finished *operation, reply []byte) {
+	if finished.onResult != nil {
+		finished.onResult(reply)
+		reply = resp.AppendOK(nil)
+	}
 	finished.isDone, finished.reply = true, reply
 	histogram := p.server.metrics.readSeconds
 	if finished.request.Write {
@@ -300,7 +339,11 @@ func (p *pipeline) fail(failed *operation, cause error) {
 	p.charge(failed, len(failed.reply))
 }
 
-// isAtDeadline allows for an executor that gives up slightly early in order to answer by the deadline.
 func (p *pipeline) isAtDeadline(checked *operation) bool {
-	return checked.request.Deadline.Sub(p.server.config.Clock.Now()) <= p.server.config.Deadline/10
+	return p.server.isAtDeadline(checked.request.Deadline)
+}
+
+// isAtDeadline allows for an executor that gives up slightly early in order to answer by the deadline.
+func (s *Server) isAtDeadline(deadline mono.Time) bool {
+	return deadline.Sub(s.config.Clock.Now()) <= s.config.Deadline/10
 }

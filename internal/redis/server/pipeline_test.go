@@ -147,7 +147,19 @@ func TestFailedWatchAbortsExec(t *testing.T) {
 	f := newFixture(t)
 	f.client.Send("WATCH k", "MULTI", "SET k v", "EXEC")
 	f.takeSubmission(false).done(kv.Response{Err: kv.ErrUnavailable})
-	f.client.ExpectReplies("-UNAVAILABLE...", "+OK", "+QUEUED", "*nil")
+	f.client.ExpectReplies("-UNAVAILABLE...", "+OK", "+QUEUED", "-UNAVAILABLE...")
+	f.client.Send("WATCH {a}k {b}k", "MULTI", "SET {a}k v", "EXEC")
+	f.client.ExpectReplies("-CROSSSLOT...", "+OK", "+QUEUED", "-EXECABORT...")
+	f.waitUntilReceived()
+}
+
+// Null would tell the client that no block with this token has run.
+func TestOnceBlockAfterRepeatedWatchGetsAnError(t *testing.T) {
+	f := newFixture(t)
+	f.client.Send("WATCH k", "WATCH k", "MULTI", "ONCE k token", "INCR k", "EXEC")
+	f.takeSubmission(false).done(kv.Response{Err: kv.ErrUnavailable})
+	f.execute(f.takeSubmission(false))
+	f.client.ExpectReplies("-UNAVAILABLE...", "+OK", "+OK", "+QUEUED", "+QUEUED", "-UNAVAILABLE...")
 }
 
 // reorderingExecutor takes every liberty of the kv.Executor contract: reads overtake and lag writes and each other.

@@ -17,14 +17,12 @@ func (c *connection) runPublish(kind pubsub.Kind, arguments [][]byte) error {
 	if err != nil {
 		return err
 	}
-	// A subscriber that reads after a message sees the writes that were pipelined before it.
-	if c.pipeline.hasRequestFor(topics[0].Shard) {
-		c.waitForEarlierCommands()
-	}
-	complete := c.deferReply(len(arguments[0])+len(arguments[1]), nil)
-	deadline := c.server.config.Clock.Now().Add(c.server.config.Deadline)
-	c.server.config.PubSub.Publish(c.id, topics[0], bytes.Clone(arguments[1]), deadline, func(subscriberCount int, err error) {
-		complete(c.server.chooseReply(resp.AppendInteger(nil, int64(subscriberCount)), err))
+	payload := bytes.Clone(arguments[1])
+	c.queueTopicCommand(topics, len(arguments[0])+len(payload), func(complete func([]byte)) {
+		deadline := c.server.config.Clock.Now().Add(c.server.config.Deadline)
+		c.server.config.PubSub.Publish(c.id, topics[0], payload, deadline, func(subscriberCount int, err error) {
+			complete(c.server.chooseReply(resp.AppendInteger(nil, int64(subscriberCount)), err))
+		})
 	})
 	return nil
 }
@@ -66,10 +64,15 @@ func (c *connection) replySubscriberCounts(kind pubsub.Kind, names [][]byte) err
 		c.replies = resp.AppendArray(c.replies, 0)
 		return nil
 	}
-	complete, counts, missingCount := c.deferReply(measureTopics(topics), nil), make([]int, len(topics)), len(topics)
+	c.queueTopicCommand(topics, measureTopics(topics), func(complete func([]byte)) { c.server.countSubscribers(topics, complete) })
+	return nil
+}
+
+func (s *Server) countSubscribers(topics []pubsub.Topic, complete func(reply []byte)) {
+	counts, missingCount := make([]int, len(topics)), len(topics)
 	var firstErr error
 	for index, topic := range topics {
-		c.server.config.PubSub.CountSubscribers(topic, func(subscriberCount int, err error) {
+		s.config.PubSub.CountSubscribers(topic, func(subscriberCount int, err error) {
 			counts[index], firstErr = subscriberCount, cmp.Or(firstErr, err)
 			if missingCount--; missingCount > 0 {
 				return
@@ -78,10 +81,9 @@ func (c *connection) replySubscriberCounts(kind pubsub.Kind, names [][]byte) err
 			for index, topic := range topics {
 				reply = resp.AppendInteger(resp.AppendBulk(reply, topic.Name), int64(counts[index]))
 			}
-			complete(c.server.chooseReply(reply, firstErr))
+			complete(s.chooseReply(reply, firstErr))
 		})
 	}
-	return nil
 }
 
 func (c *connection) replyChannels(kind pubsub.Kind, patterns [][]byte) error {
@@ -95,9 +97,10 @@ func (c *connection) replyChannels(kind pubsub.Kind, patterns [][]byte) error {
 	filters[0].Kind = kind
 	// Only one listing of a connection is pending at a time, because the size of its reply is not known.
 	c.waitForEarlierCommands()
-	complete := c.deferReply(0, nil)
-	c.server.config.PubSub.ListChannels(filters[0], func(names []string, err error) {
-		complete(c.server.chooseReply(resp.AppendStrings(nil, names...), err))
+	c.queueTopicCommand(filters, 0, func(complete func([]byte)) {
+		c.server.config.PubSub.ListChannels(filters[0], func(names []string, err error) {
+			complete(c.server.chooseReply(resp.AppendStrings(nil, names...), err))
+		})
 	})
 	return nil
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"sunkv/internal/kv"
 	"sunkv/internal/kv/kvtest"
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/server"
@@ -84,7 +83,8 @@ func TestTailsAtOnePositionShareARequest(t *testing.T) {
 	for _, tag := range []string{"a", "b"} {
 		f.client.Expect("XTAIL "+tag+" BLOCK 0 STREAMS s 0", "+OK")
 	}
-	f.takeSubmission(false).done(kv.Response{Result: []byte("+result\r\n")})
+	f.applyCommand("XADD s 1-0 f v")
+	f.execute(f.takeSubmission(false))
 	f.client.ExpectReplies(`["xtail"...`, `["xtail"...`)
 }
 

@@ -13,6 +13,7 @@ const maxMergedReadBytes = 64 << 10
 // shardQueue orders a connection's requests for one shard. The executor orders writes, so any number of them can be in
 // flight. It does not order reads, so a read is in flight alone. Two rules keep that from costing a round trip per
 // command: consecutive reads share one request, and a read that a write already follows is submitted as a write.
+// A request also waits for the confirmation of the earlier subscriptions in its shard.
 type shardQueue struct {
 	shard string
 	// waiting holds the operations that are not submitted yet.
@@ -21,10 +22,16 @@ type shardQueue struct {
 	writesInFlight    int
 	isReadInFlight    bool
 	isChanged         bool
+	// unfinished holds the requests and subscriptions from the first that is not done, and subscriptions only the latter.
+	unfinished, subscriptions []*operation
+}
+
+func (q *shardQueue) followsSubscription(checked *operation) bool {
+	return len(q.subscriptions) > 0 && q.subscriptions[0].sequence < checked.sequence
 }
 
 func (q *shardQueue) addOperation(added *operation) {
-	q.waiting = append(q.waiting, added)
+	q.waiting, q.unfinished = append(q.waiting, added), append(q.unfinished, added)
 	if added.request.Write {
 		q.waitingWriteCount++
 	}
@@ -43,7 +50,7 @@ func (q *shardQueue) takeOperations(count int) []*operation {
 func (q *shardQueue) countMergeableReads() int {
 	byteCount := 0
 	for index, read := range q.waiting {
-		if byteCount += len(read.request.Payload); byteCount > maxMergedReadBytes {
+		if byteCount += len(read.request.Payload); byteCount > maxMergedReadBytes || q.followsSubscription(read) {
 			return max(index, 1)
 		}
 	}
@@ -59,7 +66,7 @@ func (p *pipeline) markChanged(queue *shardQueue) {
 
 func (p *pipeline) submitReady(queue *shardQueue) {
 	now := p.server.config.Clock.Now()
-	for len(queue.waiting) > 0 && !queue.isReadInFlight {
+	for len(queue.waiting) > 0 && !queue.isReadInFlight && !queue.followsSubscription(queue.waiting[0]) {
 		switch {
 		case queue.waiting[0].request.Deadline <= now:
 			expired := queue.takeOperations(1)[0]
@@ -74,9 +81,6 @@ func (p *pipeline) submitReady(queue *shardQueue) {
 			queue.isReadInFlight = true
 			p.submit(queue, queue.takeOperations(queue.countMergeableReads()), false)
 		}
-	}
-	if queue.writesInFlight == 0 && !queue.isReadInFlight {
-		delete(p.queues, queue.shard)
 	}
 }
 
@@ -128,6 +132,9 @@ func (p *pipeline) applyCompletion(completed *completion) {
 	queue, operations, response := completed.queue, completed.operations, completed.response
 	if queue == nil {
 		operations[0].isDone, operations[0].reply = true, response.Result
+		for _, subscribed := range operations[0].subscribedQueues {
+			p.markChanged(subscribed)
+		}
 		return
 	}
 	if completed.asWrite {

@@ -31,6 +31,8 @@ type subscriptionState struct {
 	topicsByKind [len(topicKinds)]map[pubsub.Topic]struct{}
 	commandCount int
 	subscriber   subscriber
+	// followsTopicCommand is set from a topicCommand until the next call of waitForTopicCommands.
+	followsTopicCommand bool
 }
 
 // countTopics returns the count in a reply about kind. As in Redis, shard channels are counted apart.
@@ -91,6 +93,7 @@ func (c *connection) runSubscribe(kind pubsub.Kind, names [][]byte) error {
 	if !c.server.subscriptionMemory.reserve(measureTopics(topics)) {
 		return command.Errorf("ERR the node's subscriptions exceed the limit of %d bytes, at %d bytes each plus their names", maxSubscriptionBytes, subscriptionOverheadBytes)
 	}
+	c.waitForTopicCommands()
 	state, owner := &c.subscriptions, c.findPartition()
 	if state.topicsByKind[kind] == nil {
 		state.topicsByKind[kind] = make(map[pubsub.Topic]struct{})
@@ -106,9 +109,12 @@ func (c *connection) runSubscribe(kind pubsub.Kind, names [][]byte) error {
 	c.server.subscriptionMemory.add(measureTopics(added) - measureTopics(topics))
 	state.commandCount++
 	commandNumber := state.commandCount
-	complete := c.deferReply(len(reply), func() { owner.confirmSubscriptions(&state.subscriber, commandNumber) })
 	owner.addSubscriptions(&state.subscriber, added, c.protocol, commandNumber)
-	c.server.config.PubSub.Subscribe(added, topics, func() { complete(reply) })
+	c.deferReply(len(reply), func(subscription *operation) {
+		subscription.onWritten = func() { owner.confirmSubscriptions(&state.subscriber, commandNumber) }
+		c.pipeline.addSubscription(subscription, topics)
+		c.server.config.PubSub.Subscribe(added, topics, func() { c.pipeline.completeReply(subscription, reply) })
+	})
 	return nil
 }
 
@@ -117,6 +123,7 @@ func (c *connection) runUnsubscribe(kind pubsub.Kind, names [][]byte) error {
 	if err != nil {
 		return err
 	}
+	c.waitForTopicCommands()
 	subscribed := c.subscriptions.topicsByKind[kind]
 	if len(topics) == 0 {
 		topics = slices.Collect(maps.Keys(subscribed))

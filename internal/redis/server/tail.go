@@ -40,6 +40,8 @@ type tail struct {
 	// interval is 0 until a request has succeeded.
 	interval, pause         time.Duration
 	startTime, failingSince mono.Time
+	// firstVersion is the state that the first request read.
+	firstVersion command.ReadVersion
 	// group is the set that holds the tail while it waits. tailSet.mutex guards it.
 	group map[*tail]struct{}
 }
@@ -54,13 +56,27 @@ type tailSet struct {
 
 // start runs the first request, which never blocks: it resolves "$" to an id.
 func (t *tail) start() {
-	if t.server.tails.count.Add(1) > maxTailCount {
-		t.handleResponse(kv.Response{Err: errTooManyTails})
-	} else if response, ok := t.server.tryRead(&t.request, nil, soleReplyPolicy, new(largeReadPermit)); ok {
-		t.server.answerTails(response, t)
-	} else {
+	if t.register() && !t.tryRead() {
 		t.submit()
 	}
+}
+
+// register counts a new tail. It finishes the tail and returns false if the node has too many.
+func (t *tail) register() bool {
+	if t.server.tails.count.Add(1) > maxTailCount {
+		t.handleFailure(errTooManyTails)
+		return false
+	}
+	return true
+}
+
+// tryRead reports whether it could run the first request on this goroutine.
+func (t *tail) tryRead() bool {
+	response, ok := t.server.tryRead(&t.request, nil, soleReplyPolicy, new(largeReadPermit))
+	if ok {
+		t.answerMembers(response, t)
+	}
+	return ok
 }
 
 // end stops a started tail, and reports whether it was running.
@@ -91,15 +107,15 @@ func (t *tail) submit() {
 	request := cloneRequest(&t.request)
 	request.Deadline = t.startTime.Add(request.BlockFor + config.Deadline)
 	if request.BlockFor == 0 {
-		t.server.submitRead(&request, soleReplyPolicy, func(response reservedResponse) { go t.server.answerTails(response, t) })
+		t.server.submitRead(&request, soleReplyPolicy, func(response reservedResponse) { go t.answerMembers(response, t) })
 		return
 	}
 	key := string(request.Payload)
 	if isFirst, err := set.joinGroup(key, t); err != nil {
-		t.handleResponse(kv.Response{Err: err})
+		t.handleFailure(err)
 	} else if isFirst {
 		t.server.submitRead(&request, soleReplyPolicy, func(response reservedResponse) {
-			go func() { t.server.answerTails(response, set.takeGroup(key)...) }()
+			go func() { t.answerMembers(response, set.takeGroup(key)...) }()
 		})
 	}
 }
@@ -125,41 +141,68 @@ func (s *tailSet) takeGroup(key string) []*tail {
 	return members
 }
 
-func (s *Server) answerTails(response reservedResponse, members ...*tail) {
-	defer s.memory.add(-response.reservedBytes)
+// answerMembers passes on the response to a request of t. Its result can be older than the call of another member,
+// which then reads by itself.
+func (t *tail) answerMembers(response reservedResponse, members ...*tail) {
+	defer t.server.memory.add(-response.reservedBytes)
+	version, reply := command.SplitBlockedResult(response.Result)
 	for _, member := range members {
-		member.handleResponse(response.Response)
+		switch {
+		case response.Err != nil:
+			member.handleFailure(response.Err)
+		case member == t || reply == nil || version.IsAfter(member.firstVersion):
+			member.handleResult(response.Result)
+		default:
+			member.request.BlockFor = 0
+			member.submit()
+		}
 	}
 }
 
-func (t *tail) handleResponse(response kv.Response) {
+func (t *tail) handleFailure(err error) {
 	now := t.server.config.Clock.Now()
-	if response.Err != nil {
-		t.failingSince = cmp.Or(t.failingSince, now)
-		if t.interval == 0 || now.Sub(t.failingSince) > (blockedFailureDeadlines-1)*t.server.config.Deadline {
-			t.finish(t.server.chooseReply(nil, response.Err))
-			return
+	t.failingSince = cmp.Or(t.failingSince, now)
+	if t.interval == 0 || now.Sub(t.failingSince) > (blockedFailureDeadlines-1)*t.server.config.Deadline {
+		t.finish(t.server.chooseReply(nil, err))
+		return
+	}
+	t.updatePause()
+	t.interval, t.request.BlockFor = blockInterval/2, 0
+	time.AfterFunc(minBlockInterval+rand.N(4*minBlockInterval), t.submit)
+}
+
+// updatePause doubles the pause after a wait that has ended early, and clears it after any other wait.
+func (t *tail) updatePause() (hasEndedEarly bool) {
+	switch {
+	case t.request.BlockFor == 0:
+	case t.server.config.Clock.Now().Sub(t.startTime) < blockInterval*3/4:
+		t.pause = max(min(2*t.pause, time.Duration(t.server.tails.count.Load())*pausePerTail, maxTailPause), minBlockInterval)
+		return true
+	default:
+		t.pause = 0
+	}
+	return false
+}
+
+func (t *tail) handleResult(result []byte) {
+	version, reply := command.SplitBlockedResult(result)
+	if reply != nil {
+		t.finish(reply)
+		return
+	}
+	if t.failingSince = 0; t.interval == 0 {
+		t.firstVersion = version
+		t.request.Payload, _ = command.ResumeBlockedRead(t.request.Payload, result)
+		if t.onBlocked != nil {
+			t.onBlocked()
 		}
-		t.interval, t.request.BlockFor = blockInterval/2, 0
-		time.AfterFunc(minBlockInterval+rand.N(4*minBlockInterval), t.submit)
-		return
-	}
-	nextPayload, isBlocked := command.ResumeBlockedRead(t.request.Payload, response.Result)
-	if !isBlocked {
-		t.finish(response.Result)
-		return
-	}
-	if t.interval == 0 && t.onBlocked != nil {
-		t.onBlocked()
 	}
 	pause := t.pause
-	if t.request.BlockFor > 0 && now.Sub(t.startTime) < blockInterval*3/4 {
-		t.pause = max(min(2*t.pause, time.Duration(t.server.tails.count.Load())*pausePerTail, maxTailPause), minBlockInterval)
-	} else {
-		pause, t.pause, t.interval = 0, 0, min(max(2*t.interval, blockInterval), maxTailInterval)
+	if !t.updatePause() {
+		pause, t.interval = t.pause, min(max(2*t.interval, blockInterval), maxTailInterval)
 	}
 	// Tails that start together drift apart.
-	t.request.Payload, t.request.BlockFor = nextPayload, t.interval-rand.N(t.interval/4)
+	t.request.BlockFor = t.interval - rand.N(t.interval/4)
 	if pause == 0 {
 		t.submit()
 	} else {

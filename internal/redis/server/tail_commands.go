@@ -52,6 +52,7 @@ func (t *taggedTails) removeAll() {
 }
 
 // runXTail starts an XREAD that does not block the connection. Its reply or error arrives as a push with the tag.
+// Its first read is ordered like any other, and OK follows it.
 func (c *connection) runXTail(arguments [][]byte) error {
 	tag, tails, protocol := string(arguments[0]), &c.tails, c.protocol
 	added := &taggedTail{tail: tail{server: c.server}}
@@ -80,17 +81,17 @@ func (c *connection) runXTail(arguments [][]byte) error {
 		c.replies = resp.AppendError(resp.AppendBulk(protocol.AppendPush(c.replies, 3, "xtail"), tag), err.Error())
 		return c.replyOK()
 	}
-	if c.pipeline.hasRequestFor(added.request.Shard) {
-		c.waitForEarlierCommands()
-	}
 	tails.mutex.Lock()
 	if tails.removeTail(tag); tails.byTag == nil {
 		tails.byTag = make(map[string]*taggedTail)
 	}
 	tails.byTag[tag] = added
 	tails.mutex.Unlock()
-	added.start()
-	return c.replyOK()
+	if !added.register() || !c.pipeline.hasRequestFor(added.request.Shard) && added.tryRead() {
+		return c.replyOK()
+	}
+	added.request.Deadline = c.receiptTime.Add(c.server.config.Deadline)
+	return c.queueRequest(&operation{request: added.request, onResult: added.handleResult})
 }
 
 // pushTailReply is safe for concurrent use.

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"strings"
+
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/resp"
 )
@@ -12,8 +14,9 @@ type transactionState struct {
 	isOpen bool
 	// hasFailed makes EXEC fail, because a command of the block was refused.
 	hasFailed bool
-	// hasFailedWatch makes EXEC report a conflict, because a key is not watched as the client asked.
-	hasFailedWatch bool
+	// watchErr, unless it is nil, makes EXEC fail, because a key is not watched as the client asked. A conflict would
+	// wrongly imply that no block with the same ONCE token has run.
+	watchErr error
 	// expectsCaching makes the next EXEC fail, so that a client that ignores the refusal of CLIENT CACHING caches nothing.
 	expectsCaching bool
 	reservedBytes  int
@@ -61,7 +64,7 @@ func (c *connection) watchKeys(spec *command.Spec, words [][]byte) error {
 		return command.NewArityError(spec.Name)
 	}
 	if err := c.addWatches(spec, words); err != nil {
-		c.transaction.hasFailedWatch = true
+		c.transaction.watchErr = err
 		c.discardBlock()
 		return err
 	}
@@ -87,7 +90,7 @@ func (c *connection) addWatches(spec *command.Spec, words [][]byte) error {
 func (c *connection) runUnwatch([][]byte) error {
 	if !c.transaction.isOpen {
 		c.discardBlock()
-		c.transaction.hasFailedWatch = false
+		c.transaction.watchErr = nil
 	}
 	return c.replyOK()
 }
@@ -118,8 +121,10 @@ func (c *connection) runExec([][]byte) error {
 		return command.Error("EXECABORT Transaction discarded because of previous errors.")
 	case state.expectsCaching:
 		return command.Error("EXECABORT Transaction discarded because client-side caching is not supported.")
-	case state.hasFailedWatch:
-		c.replies = c.protocol.AppendNullArray(c.replies)
+	case state.watchErr != nil && strings.HasPrefix(state.watchErr.Error(), codeUnavailable):
+		return c.server.newFailure(codeUnavailable, errWatchFailed)
+	case state.watchErr != nil:
+		return command.Errorf("EXECABORT Transaction discarded because WATCH failed: %v", state.watchErr)
 	case request.Shard == "":
 		c.replies, _ = command.Machine{}.Read(nil, 0, request.Payload, c.replies)
 	default:
