@@ -37,6 +37,11 @@ func startStandaloneNode(t *testing.T, name string, joinAddresses ...string) *st
 // startNodeInDirectory passes blockLimit to `ulimit -f`.
 func startNodeInDirectory(t *testing.T, dataDirectory, blockLimit, name string, joinAddresses ...string) *standaloneNode {
 	t.Helper()
+	return startNodeAtAddress(t, "127.0.0.1:0", dataDirectory, blockLimit, name, joinAddresses...)
+}
+
+func startNodeAtAddress(t *testing.T, peerAddress, dataDirectory, blockLimit, name string, joinAddresses ...string) *standaloneNode {
+	t.Helper()
 	node := &standaloneNode{dataDirectory: dataDirectory, logPath: filepath.Join(t.TempDir(), "log"), exitErrors: make(chan error, 1)}
 	logFile, err := os.Create(node.logPath)
 	if err != nil {
@@ -47,7 +52,7 @@ func startNodeInDirectory(t *testing.T, dataDirectory, blockLimit, name string, 
 	command := exec.CommandContext(t.Context(), "sh", "-c", `ulimit -f "$0" && exec "$@"`, blockLimit,
 		processcluster.BuildBinary(t), "node", "--name", name, "--region", region, processcluster.SmallCacheFlag,
 		"--data-dir", node.dataDirectory, "--join", strings.Join(joinAddresses, ","), "--log-format", "json",
-		"--client-address", "127.0.0.1:0", "--admin-address", "127.0.0.1:0", "--peer-address", "127.0.0.1:0")
+		"--client-address", "127.0.0.1:0", "--admin-address", "127.0.0.1:0", "--peer-address", peerAddress)
 	command.Stderr = logFile
 	if err := command.Start(); err != nil {
 		t.Fatal(err)

@@ -30,14 +30,28 @@ func newIngestingFixture(t *testing.T, seed uint64) *fixture {
 			t.Error("nothing was ingested")
 		}
 	})
+	return newCountingFixture(t, seed, &bulkCount)
+}
+
+func newCountingFixture(t *testing.T, seed uint64, bulkCount *int) *fixture {
 	return newFixture(t, virtualcluster.Options{Seed: seed, Configure: func(config *services.Config) {
-		config.MinBulkBytes, config.Engine = 6000, countingEngine{config.Engine, &bulkCount}
+		config.MinBulkBytes, config.Engine = 6000, countingEngine{config.Engine, bulkCount}
 	}})
 }
 
+// Faults can delay loads until each is applied alone. Such a seed must pass too, but does not count toward seedCount.
 func TestIngestingCycleUnderFaults(t *testing.T) {
-	for seed := range *seedCount {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { runCycle(newIngestingFixture(t, seed)) })
+	var uncountedSeedCount uint64
+	for seed := uint64(0); seed < *seedCount+uncountedSeedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			bulkCount := 0
+			if runCycle(newCountingFixture(t, seed, &bulkCount)); bulkCount == 0 {
+				uncountedSeedCount++
+			}
+		})
+		if uncountedSeedCount > *seedCount/4 {
+			t.Fatalf("%d of %d seeds ingested nothing", uncountedSeedCount, seed+1)
+		}
 	}
 }
 

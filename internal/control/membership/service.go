@@ -5,6 +5,7 @@
 package membership
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -147,6 +148,9 @@ func (s *Service) FindUnlistedNodes(done func([]topology.Node)) { s.bootstrap.Fi
 // ListSilentNodes implements rollback.Cluster.
 func (s *Service) ListSilentNodes() []topology.NodeID { return s.gossip.ListSilentNodes() }
 
+// IsHeardByPeer implements rollback.Cluster.
+func (s *Service) IsHeardByPeer(node topology.NodeID) bool { return s.gossip.IsHeardByPeer(node) }
+
 // FindUnreadyCause returns what this node waits for before it can serve clients, or "" if it waits for nothing.
 func (s *Service) FindUnreadyCause() string {
 	switch {
@@ -155,7 +159,7 @@ func (s *Service) FindUnreadyCause() string {
 	case (s.self == nil || s.self.IsUnlisted()) && s.bootstrap.Refusal() != "":
 		return "the cluster refuses this node: " + s.bootstrap.Refusal()
 	case s.layout.State.Version == 0:
-		return errNotJoined.Error()
+		return cmp.Or(s.bootstrap.CheckExistingCluster(), errNotJoined).Error()
 	case s.self == nil || s.self.IsUnlisted():
 		return "waiting for the cluster to admit this node"
 	case !s.HasRoundTrips():
@@ -177,6 +181,11 @@ func (s *Service) ListWitnesses() []topology.NodeID {
 func (s *Service) tick() {
 	s.tickTimer.Reset(eventloop.AlignDelay(s.config.Loop, gossip.TickInterval))
 	s.bootstrap.TryJoin()
+	s.bootstrap.DialLostNodes()
+	if s.layout.State.Version == initVersion {
+		// After a restart, the Host creates no replica until the witnesses in the init record have verified the disk.
+		s.actOnOwnEntry()
+	}
 	s.gossip.Tick()
 	s.maintainState()
 	s.stopIfRemoved()

@@ -22,6 +22,9 @@ const (
 // errRejected marks a handshake that will fail again until a node's identity or configuration changes.
 var errRejected = errors.New("handshake rejected")
 
+// errNoCluster marks a rejection by a node that could form a second cluster unless it is dialed within minListenDuration.
+var errNoCluster = errors.New("belongs to no cluster")
+
 // hello is the first message in each direction. The dialer's frames follow its hello without waiting for the answer,
 // and the acceptor delivers them only if it accepts.
 type hello struct {
@@ -86,6 +89,7 @@ func (t *Transport) checkCluster(remote *hello) error {
 
 // checkDialer decides whether to accept a connection.
 func (t *Transport) checkDialer(dialer *hello) error {
+	t.recordExistingCluster(dialer)
 	if self := t.config.Self; dialer.To != 0 && dialer.To != self.ID {
 		return fmt.Errorf("node %q has id %d, not %d", self.Name, self.ID, dialer.To)
 	}
@@ -103,6 +107,9 @@ func (t *Transport) checkAcceptor(acceptor *hello) error {
 	}
 	if err := t.checkCluster(acceptor); err != nil || acceptor.Rejection == "" {
 		return err
+	}
+	if acceptor.ClusterID == 0 {
+		return fmt.Errorf("%w: %s, and %w", errRejected, acceptor.Rejection, errNoCluster)
 	}
 	return fmt.Errorf("%w: %s", errRejected, acceptor.Rejection)
 }

@@ -151,7 +151,9 @@ func (s *sender) run() {
 		}
 		redialInterval := minRedialInterval
 		if errors.Is(err, errRejected) {
-			redialInterval = rejectedRedialInterval
+			if !errors.Is(err, errNoCluster) {
+				redialInterval = rejectedRedialInterval
+			}
 			s.transport.warn("peer rejected the connection", err, "peer", node.Name, "address", node.PeerAddress)
 		} else {
 			s.transport.config.Logger.Debug("peer connection ended", "peer", node.Name, "class", s.class, "error", err)

@@ -60,6 +60,9 @@ type Transport struct {
 	// traffic maps a region's name to its *regionTraffic.
 	traffic     sync.Map
 	activeBoots activeBoots
+	// existingMember and listenTime serve FindExistingMember.
+	existingMember atomic.Pointer[string]
+	listenTime     time.Time
 
 	// The remaining fields belong to the loop.
 	handlers        [256]func(peer.Message)
@@ -108,6 +111,7 @@ func New(config Config) *Transport {
 
 // Listen accepts peers on listener in the background. Close closes listener.
 func (t *Transport) Listen(listener net.Listener) {
+	t.listenTime = time.Now()
 	t.goroutines.Go(func() {
 		<-t.lifetime.Done()
 		listener.Close()

@@ -33,6 +33,8 @@ type JoinRequest struct {
 	OrphanCount uint32 `protobuf:"varint,3,opt,name=orphan_count,json=orphanCount,proto3" json:"orphan_count,omitempty"`
 	// Another member is admitting the node. The receiver only notes it, for `status` and a recovery of the catalog.
 	IsAnnouncement bool `protobuf:"varint,10,opt,name=is_announcement,json=isAnnouncement,proto3" json:"is_announcement,omitempty"`
+	// Describes a member of a cluster that has dialed the sender while that belonged to none.
+	ExistingMember string `protobuf:"bytes,11,opt,name=existing_member,json=existingMember,proto3" json:"existing_member,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -93,6 +95,13 @@ func (x *JoinRequest) GetIsAnnouncement() bool {
 		return x.IsAnnouncement
 	}
 	return false
+}
+
+func (x *JoinRequest) GetExistingMember() string {
+	if x != nil {
+		return x.ExistingMember
+	}
+	return ""
 }
 
 type JoinReply struct {
@@ -278,7 +287,11 @@ type InitReply struct {
 	Committed     *clusterstate.State `protobuf:"bytes,2,opt,name=committed,proto3" json:"committed,omitempty"`
 	JoinAddresses []string            `protobuf:"bytes,3,rep,name=join_addresses,json=joinAddresses,proto3" json:"join_addresses,omitempty"`
 	// The acceptor, and the nodes that have asked it to join.
-	Candidates    []*clusterstate.Member `protobuf:"bytes,4,rep,name=candidates,proto3" json:"candidates,omitempty"`
+	Candidates []*clusterstate.Member `protobuf:"bytes,4,rep,name=candidates,proto3" json:"candidates,omitempty"`
+	// JoinRequest.existing_member of the acceptor or of one of those nodes.
+	ExistingMember string `protobuf:"bytes,5,opt,name=existing_member,json=existingMember,proto3" json:"existing_member,omitempty"`
+	// How much longer the acceptor must listen before an empty existing_member is conclusive.
+	RetryAfterMs  uint32 `protobuf:"varint,6,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -341,17 +354,32 @@ func (x *InitReply) GetCandidates() []*clusterstate.Member {
 	return nil
 }
 
+func (x *InitReply) GetExistingMember() string {
+	if x != nil {
+		return x.ExistingMember
+	}
+	return ""
+}
+
+func (x *InitReply) GetRetryAfterMs() uint32 {
+	if x != nil {
+		return x.RetryAfterMs
+	}
+	return 0
+}
+
 var File_internal_control_membership_bootstrap_bootstrap_proto protoreflect.FileDescriptor
 
 const file_internal_control_membership_bootstrap_bootstrap_proto_rawDesc = "" +
 	"\n" +
-	"5internal/control/membership/bootstrap/bootstrap.proto\x12\x0fsunkv.bootstrap\x1a;internal/control/membership/clusterstate/clusterstate.proto\"\xa3\x01\n" +
+	"5internal/control/membership/bootstrap/bootstrap.proto\x12\x0fsunkv.bootstrap\x1a;internal/control/membership/clusterstate/clusterstate.proto\"\xcc\x01\n" +
 	"\vJoinRequest\x12.\n" +
 	"\x04node\x18\x01 \x01(\v2\x1a.sunkv.clusterstate.MemberR\x04node\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
 	"\forphan_count\x18\x03 \x01(\rR\vorphanCount\x12'\n" +
 	"\x0fis_announcement\x18\n" +
-	" \x01(\bR\x0eisAnnouncement\"|\n" +
+	" \x01(\bR\x0eisAnnouncement\x12'\n" +
+	"\x0fexisting_member\x18\v \x01(\tR\x0eexistingMember\"|\n" +
 	"\tJoinReply\x12/\n" +
 	"\x05state\x18\x01 \x01(\v2\x19.sunkv.clusterstate.StateR\x05state\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x12$\n" +
@@ -362,14 +390,16 @@ const file_internal_control_membership_bootstrap_bootstrap_proto_rawDesc = "" +
 	"\baccepted\x18\x03 \x01(\v2\x19.sunkv.clusterstate.StateR\baccepted\"\\\n" +
 	"\vInitRequest\x12\x16\n" +
 	"\x06ballot\x18\x01 \x01(\x04R\x06ballot\x125\n" +
-	"\bproposal\x18\x02 \x01(\v2\x19.sunkv.clusterstate.StateR\bproposal\"\xde\x01\n" +
+	"\bproposal\x18\x02 \x01(\v2\x19.sunkv.clusterstate.StateR\bproposal\"\xad\x02\n" +
 	"\tInitReply\x125\n" +
 	"\bacceptor\x18\x01 \x01(\v2\x19.sunkv.bootstrap.AcceptorR\bacceptor\x127\n" +
 	"\tcommitted\x18\x02 \x01(\v2\x19.sunkv.clusterstate.StateR\tcommitted\x12%\n" +
 	"\x0ejoin_addresses\x18\x03 \x03(\tR\rjoinAddresses\x12:\n" +
 	"\n" +
 	"candidates\x18\x04 \x03(\v2\x1a.sunkv.clusterstate.MemberR\n" +
-	"candidatesB-Z+sunkv/internal/control/membership/bootstrapb\x06proto3"
+	"candidates\x12'\n" +
+	"\x0fexisting_member\x18\x05 \x01(\tR\x0eexistingMember\x12$\n" +
+	"\x0eretry_after_ms\x18\x06 \x01(\rR\fretryAfterMsB-Z+sunkv/internal/control/membership/bootstrapb\x06proto3"
 
 var (
 	file_internal_control_membership_bootstrap_bootstrap_proto_rawDescOnce sync.Once

@@ -28,6 +28,7 @@ func (m *JoinRequest) CloneVT() *JoinRequest {
 	r.Version = m.Version
 	r.OrphanCount = m.OrphanCount
 	r.IsAnnouncement = m.IsAnnouncement
+	r.ExistingMember = m.ExistingMember
 	if rhs := m.Node; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterstate.Member }); ok {
 			r.Node = vtpb.CloneVT()
@@ -126,6 +127,8 @@ func (m *InitReply) CloneVT() *InitReply {
 	}
 	r := new(InitReply)
 	r.Acceptor = m.Acceptor.CloneVT()
+	r.ExistingMember = m.ExistingMember
+	r.RetryAfterMs = m.RetryAfterMs
 	if rhs := m.Committed; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterstate.State }); ok {
 			r.Committed = vtpb.CloneVT()
@@ -189,6 +192,13 @@ func (m *JoinRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ExistingMember) > 0 {
+		i -= len(m.ExistingMember)
+		copy(dAtA[i:], m.ExistingMember)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ExistingMember)))
+		i--
+		dAtA[i] = 0x5a
 	}
 	if m.IsAnnouncement {
 		i--
@@ -457,6 +467,18 @@ func (m *InitReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RetryAfterMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryAfterMs))
+		i--
+		dAtA[i] = 0x30
+	}
+	if len(m.ExistingMember) > 0 {
+		i -= len(m.ExistingMember)
+		copy(dAtA[i:], m.ExistingMember)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ExistingMember)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if len(m.Candidates) > 0 {
 		for iNdEx := len(m.Candidates) - 1; iNdEx >= 0; iNdEx-- {
 			if vtmsg, ok := interface{}(m.Candidates[iNdEx]).(interface {
@@ -549,6 +571,10 @@ func (m *JoinRequest) SizeVT() (n int) {
 	}
 	if m.IsAnnouncement {
 		n += 2
+	}
+	l = len(m.ExistingMember)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -667,6 +693,13 @@ func (m *InitReply) SizeVT() (n int) {
 			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.ExistingMember)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RetryAfterMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetryAfterMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -803,6 +836,38 @@ func (m *JoinRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsAnnouncement = bool(v != 0)
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExistingMember", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExistingMember = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1401,6 +1466,57 @@ func (m *InitReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExistingMember", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExistingMember = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetryAfterMs", wireType)
+			}
+			m.RetryAfterMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetryAfterMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

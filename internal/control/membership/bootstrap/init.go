@@ -24,7 +24,10 @@ const (
 	ballotRoundShift = 44
 )
 
-var errPreempted = errors.New("another node is initializing the cluster")
+var (
+	errPreempted   = errors.New("another node is initializing the cluster")
+	errRecentStart = errors.New("a node at a join address has only just started")
+)
 
 // initializer agrees on the init record by single-decree Paxos. A proposer's quorum is itself and every node that it
 // can reach by following join addresses, so two proposers whose join addresses lead to a common node choose one record.
@@ -42,11 +45,14 @@ type ballot struct {
 	acceptors []topology.NodeID
 	addresses map[string]bool
 	// prior is the reply with the highest accepted ballot.
-	prior        *Acceptor
-	candidates   []*clusterstate.Member
-	pendingCount int
-	err          error
-	done         func(error)
+	prior      *Acceptor
+	candidates []*clusterstate.Member
+	// existingMember is that of any reply, and retryDelay the longest InitReply.RetryAfterMs.
+	existingMember string
+	retryDelay     time.Duration
+	pendingCount   int
+	err            error
+	done           func(error)
 }
 
 // Init forms a cluster from the nodes that wait to join, with the default settings changed by the JSON object patch.
@@ -74,6 +80,8 @@ func (s *Service) attemptInit(settings []byte, attemptsLeft int, done func(error
 		switch {
 		case s.layout().State.Version > 0:
 			done(nil)
+		case errors.Is(err, errRecentStart) && attemptsLeft > 1:
+			s.config.Loop.NewTimer(func() { s.attemptInit(settings, attemptsLeft-1, done) }).Reset(b.retryDelay)
 		case errors.Is(err, errPreempted) && attemptsLeft > 1:
 			s.config.Loop.NewTimer(func() { s.attemptInit(settings, attemptsLeft-1, done) }).Reset(time.Duration(random.Int64N(int64(initBackoff))))
 		default:
@@ -98,6 +106,8 @@ func (s *Service) prepareAt(b *ballot, node topology.Node) {
 			b.prior = reply.Acceptor
 		}
 		b.candidates = append(b.candidates, reply.Candidates...)
+		b.existingMember = cmp.Or(b.existingMember, reply.ExistingMember)
+		b.retryDelay = max(b.retryDelay, time.Duration(reply.RetryAfterMs)*time.Millisecond)
 		for _, address := range reply.JoinAddresses {
 			s.prepareAtAddress(b, address)
 		}
@@ -158,7 +168,10 @@ func (s *Service) proposeRecord(b *ballot) {
 	proposal := b.prior.GetAccepted()
 	if proposal == nil {
 		var err error
-		if proposal, err = s.buildInitRecord(b.candidates, b.settings); err != nil {
+		if proposal, err = s.buildInitRecord(b.candidates, b.settings); err == nil && b.retryDelay > 0 {
+			err = errRecentStart
+		}
+		if err = cmp.Or(newExistingClusterError(b.existingMember), err); err != nil {
 			b.done(err)
 			return
 		}
@@ -189,7 +202,11 @@ func (s *Service) serveInit(message peer.Message, reply func([]byte)) {
 		s.initializer.acceptor = acceptor
 	}
 	s.config.StoreMessage(acceptorKey, acceptor, func() {
-		reply(peer.Marshal(&InitReply{Acceptor: acceptor, JoinAddresses: s.config.JoinAddresses, Candidates: s.listCandidates()}))
+		existingMember, remaining := s.findExistingMember()
+		reply(peer.Marshal(&InitReply{
+			Acceptor: acceptor, JoinAddresses: s.config.JoinAddresses, Candidates: s.listCandidates(),
+			ExistingMember: existingMember, RetryAfterMs: uint32(max(remaining, 0).Milliseconds()),
+		}))
 	})
 }
 

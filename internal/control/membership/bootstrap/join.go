@@ -48,6 +48,8 @@ type candidate struct {
 	member      *clusterstate.Member
 	expiresAt   mono.Time
 	orphanCount int
+	// existingMember is that of the last JoinRequest.
+	existingMember string
 }
 
 // ListJoiningNodes returns the nodes that have recently asked this one to join, and are not admitted.
@@ -106,6 +108,7 @@ func (s *Service) askToJoin(address string, done func()) {
 		j.isAdmissionPending = j.isAdmissionPending || isAdmission
 		request, sent := &JoinRequest{Node: clusterstate.NewMember(s.config.Self), Version: s.layout().State.Version}, s.config.Loop.Now()
 		request.OrphanCount, request.IsAnnouncement = uint32(s.config.CountOrphans()), clusterID != 0 && !isAdmission
+		request.ExistingMember, _ = s.findOwnDialer()
 		j.method.Call(node.ID, peer.ClassReplication, peer.Marshal(request), joinTimeout, func(payload []byte, err error) {
 			j.isAdmissionPending = j.isAdmissionPending && !isAdmission
 			done()
@@ -152,7 +155,7 @@ func (s *Service) serveJoin(message peer.Message, reply func([]byte)) {
 	known := s.layout().State.FindMember(node.ID)
 	err := clusterstate.ValidateNode(node)
 	if err == nil && (known == nil || known.IsUnlisted()) {
-		s.addCandidate(node, int(request.OrphanCount))
+		s.addCandidate(node, &request)
 	}
 	switch {
 	case request.IsAnnouncement:
@@ -178,14 +181,16 @@ func (s *Service) computeRetryDelay() time.Duration {
 	return time.Duration(len(s.join.candidates)) * joinIntervalPerCandidate
 }
 
-func (s *Service) addCandidate(node topology.Node, orphanCount int) {
+func (s *Service) addCandidate(node topology.Node, request *JoinRequest) {
 	now := s.config.Loop.Now()
 	s.join.candidates = slices.DeleteFunc(s.join.candidates, func(c *candidate) bool {
 		return c.member.PeerAddress == node.PeerAddress || now >= c.expiresAt
 	})
 	if len(s.join.candidates) < maxCandidateCount {
 		lifetime := maxMissedAttemptCount * max(maxJoinInterval, s.computeRetryDelay())
-		s.join.candidates = append(s.join.candidates, &candidate{member: clusterstate.NewMember(node), expiresAt: now.Add(lifetime), orphanCount: orphanCount})
+		s.join.candidates = append(s.join.candidates, &candidate{
+			member: clusterstate.NewMember(node), expiresAt: now.Add(lifetime), orphanCount: int(request.OrphanCount), existingMember: request.ExistingMember,
+		})
 	}
 }
 

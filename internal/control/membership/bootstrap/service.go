@@ -48,18 +48,27 @@ type Service struct {
 	join        join
 	initializer initializer
 	discovery   discovery
+	// dialedAddresses holds the addresses with an unfinished call of DialLostNodes.
+	dialedAddresses map[string]bool
 }
 
 // New loads the node's stored part in the agreement on the init record.
 func New(config Config) (*Service, error) {
-	s := &Service{config: config}
+	s := &Service{config: config, dialedAddresses: make(map[string]bool)}
 	s.join = join{
 		method:         peer.NewMethod(config.Loop, config.Network, kindJoin, s.serveJoin),
 		askedAddresses: make(map[string]bool),
 		roundTrips:     make(map[string]time.Duration),
 	}
-	s.initializer = initializer{method: peer.NewMethod(config.Loop, config.Network, kindInit, s.serveInit), acceptor: &Acceptor{}}
-	return s, storage.LoadMessage(config.Engine, acceptorKey, s.initializer.acceptor)
+	acceptor, err := LoadAcceptor(config.Engine)
+	s.initializer = initializer{method: peer.NewMethod(config.Loop, config.Network, kindInit, s.serveInit), acceptor: acceptor}
+	return s, err
+}
+
+// LoadAcceptor returns the stored Acceptor, which is empty if there is none.
+func LoadAcceptor(reader storage.Reader) (*Acceptor, error) {
+	acceptor := &Acceptor{}
+	return acceptor, storage.LoadMessage(reader, acceptorKey, acceptor)
 }
 
 // Refusal returns why the cluster refused this node's last request to join, or "".

@@ -46,6 +46,15 @@ func (s *Service) OnPeerChange(node topology.NodeID) {
 // ListSilentNodes returns the nodes that this node or a majority of regions does not hear.
 func (s *Service) ListSilentNodes() []topology.NodeID { return s.health.silentNodes }
 
+// IsHeardByPeer reports whether a responsive peer watches the working node, and does not report it silent.
+func (s *Service) IsHeardByPeer(node topology.NodeID) bool {
+	member := s.layout.State.FindMember(node)
+	return member.IsWorking() && slices.ContainsFunc(s.layout.ListWitnesses(member), func(witness topology.NodeID) bool {
+		report := s.gossip.reports[witness]
+		return report != nil && witness != s.config.Self.ID && s.config.Liveness.IsResponsive(witness) && !slices.Contains(report.SilentNodes, uint64(node))
+	})
+}
+
 // MeasureSilence returns how long a majority of regions has reported node silent, as far as this boot has seen.
 func (s *Service) MeasureSilence(node topology.NodeID) time.Duration {
 	if since, ok := s.health.silentSince[node]; ok {

@@ -1,0 +1,41 @@
+package node_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"sunkv/internal/testing/processcluster"
+	"sunkv/internal/testing/testwait"
+)
+
+// All nodes at join addresses start on empty directories, and init runs at once.
+func TestInitFormsNoSecondCluster(t *testing.T) {
+	t.Parallel()
+	names := []string{"tokyo-1", "frankfurt-1", "virginia-1"}
+	basePort, addresses := processcluster.ReservePorts(t, len(names)), make([]string, len(names))
+	for index := range names {
+		addresses[index] = fmt.Sprint("127.0.0.1:", basePort+index)
+	}
+	startEmptyNodes := func() (nodes []*standaloneNode) {
+		for index, name := range names {
+			nodes = append(nodes, startNodeAtAddress(t, addresses[index], t.TempDir(), "unlimited", name, addresses...))
+		}
+		return nodes
+	}
+	nodes, survivor := startEmptyNodes(), startStandaloneNode(t, "tokyo-2", addresses...)
+	if _, err := processcluster.RunCommand(t, "init", "--nodes", "4", "--admin", nodes[0].AdminAddress); err != nil {
+		t.Fatal(err)
+	}
+	testwait.Until(t, "tokyo-2 is ready", func() bool { return survivor.isReady(t) })
+	for _, node := range nodes {
+		if err := node.process.Kill(); err != nil {
+			t.Fatal(err)
+		}
+		_ = testwait.Receive(t, node.exitErrors) // The error is the signal.
+	}
+	_, err := processcluster.RunCommand(t, "init", "--admin", startEmptyNodes()[0].AdminAddress)
+	if err == nil || !strings.Contains(err.Error(), survivor.PeerAddress) {
+		t.Fatalf("init returned %v, expected an error that names %s", err, survivor.PeerAddress)
+	}
+}

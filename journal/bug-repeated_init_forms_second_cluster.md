@@ -1,0 +1,24 @@
+# A repeated init formed a second cluster
+Status: fixed
+
+**Found by** an independent check of the operator's procedures (a model).
+
+**Symptom.** In a cluster of six, the three nodes at the join addresses started on empty directories, and `/readyz` advised `sunkv init`. That formed a second, healthy cluster
+behind the same addresses, which returned nil for all acknowledged keys.
+
+**Cause.** `init` took the silence of the nodes that join addresses lead to for proof that no cluster exists. The running members dialed those nodes all the time, but the handshake discarded that evidence.
+
+**Fix.** A node without a cluster remembers, until it restarts, a member that has dialed it. It reports that member in its promise, in its requests to join, and in `/readyz`.
+`init` then fails and names the member. Three gaps needed closing too:
+
+- An `init` right after the start could precede the first dial. It now waits until each node at a join address has listened for 1 s.
+- A rejected dial was repeated only after 2 s. A node without a cluster is dialed every 200 ms.
+- Nobody dialed a member that was declared lost. Its witnesses now do.
+
+**Rejected.** Joining the dialer's cluster automatically would let a forgotten cluster capture the nodes of a new one on reused addresses.
+
+**Limit.** If no member runs or can reach the empty nodes, they are in the state of a new cluster, and `init` forms one.
+
+**Test.** `TestInitFormsNoSecondCluster`.
+
+**Cost.** The first `init` takes up to 1 s longer. Each lost member gets four connection attempts a second from each witness (reasoned).
