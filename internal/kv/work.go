@@ -4,8 +4,25 @@ package kv
 type WorkEstimator interface {
 	// MayRunLong reports whether Apply can take long enough for payload to delay other shards. It affects no result.
 	MayRunLong(payload []byte) bool
-	// MayGrow reports whether Apply can store new user data for payload.
-	MayGrow(payload []byte) bool
+	// EstimateGrowth describes what Apply can add to the records for payload.
+	EstimateGrowth(payload []byte) Growth
+}
+
+// Growth describes what a write can add to the records of its shard.
+type Growth struct {
+	// AddsData reports that the write can store new user data, or a copy of some.
+	AddsData bool
+	// AmplifiedBytes bounds the part of that data which the size of the payload does not bound.
+	AmplifiedBytes int
+	// MetadataBytes estimates the records that it can store even without AddsData, such as timers and tokens.
+	MetadataBytes int
+}
+
+// WorkCounter is implemented by a Txn whose shard limits the work of its unapplied entries.
+type WorkCounter interface {
+	// AddWork reports the work of an Apply: the record bytes that it accessed, plus a charge for its processor time. Whether
+	// later entries are applied depends on it, so it must be as deterministic as the effects.
+	AddWork(workBytes int)
 }
 
 // Prefetcher is implemented by a StateMachine whose records can be read before an entry is applied.

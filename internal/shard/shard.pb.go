@@ -610,6 +610,8 @@ type State struct {
 	Config       *Config `protobuf:"bytes,9,opt,name=config,proto3" json:"config,omitempty"`
 	// The sum of the entries' elapsed_ms.
 	ElapsedMs int64 `protobuf:"varint,14,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	// The sum of the work of the entries with a work_limit.
+	WorkBytes uint64 `protobuf:"varint,15,opt,name=work_bytes,json=workBytes,proto3" json:"work_bytes,omitempty"`
 	// The storage.ChangeIndex of this replica. Unlike the other fields, it differs between replicas.
 	ChangeIndexStart uint64 `protobuf:"varint,10,opt,name=change_index_start,json=changeIndexStart,proto3" json:"change_index_start,omitempty"`
 	ChangeIndexBytes uint64 `protobuf:"varint,11,opt,name=change_index_bytes,json=changeIndexBytes,proto3" json:"change_index_bytes,omitempty"`
@@ -713,6 +715,13 @@ func (x *State) GetConfig() *Config {
 func (x *State) GetElapsedMs() int64 {
 	if x != nil {
 		return x.ElapsedMs
+	}
+	return 0
+}
+
+func (x *State) GetWorkBytes() uint64 {
+	if x != nil {
+		return x.WorkBytes
 	}
 	return 0
 }
@@ -887,7 +896,7 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12!\n" +
-	"\ftimestamp_ms\x18\x04 \x01(\x03R\vtimestampMs\"\xc2\x03\n" +
+	"\ftimestamp_ms\x18\x04 \x01(\x03R\vtimestampMs\"\xe1\x03\n" +
 	"\x05State\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -900,7 +909,9 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\revicted_index\x18\b \x01(\x04R\fevictedIndex\x12+\n" +
 	"\x06config\x18\t \x01(\v2\x13.sunkv.shard.ConfigR\x06config\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x0e \x01(\x03R\telapsedMs\x12,\n" +
+	"elapsed_ms\x18\x0e \x01(\x03R\telapsedMs\x12\x1d\n" +
+	"\n" +
+	"work_bytes\x18\x0f \x01(\x04R\tworkBytes\x12,\n" +
 	"\x12change_index_start\x18\n" +
 	" \x01(\x04R\x10changeIndexStart\x12,\n" +
 	"\x12change_index_bytes\x18\v \x01(\x04R\x10changeIndexBytes\"\xf6\x01\n" +

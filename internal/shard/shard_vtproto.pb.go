@@ -177,6 +177,7 @@ func (m *State) CloneVT() *State {
 	r.EvictedIndex = m.EvictedIndex
 	r.Config = m.Config.CloneVT()
 	r.ElapsedMs = m.ElapsedMs
+	r.WorkBytes = m.WorkBytes
 	r.ChangeIndexStart = m.ChangeIndexStart
 	r.ChangeIndexBytes = m.ChangeIndexBytes
 	if rhs := m.Sessions; rhs != nil {
@@ -653,6 +654,11 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WorkBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WorkBytes))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.ElapsedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ElapsedMs))
 		i--
@@ -1027,6 +1033,9 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.ElapsedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ElapsedMs))
+	}
+	if m.WorkBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WorkBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2418,6 +2427,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ElapsedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WorkBytes", wireType)
+			}
+			m.WorkBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WorkBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

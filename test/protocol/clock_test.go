@@ -15,11 +15,11 @@ import (
 	"sunkv/internal/testing/virtualtime"
 )
 
-// expectIncrementOnce runs a block that increments a counter, always with the same token.
-func expectIncrementOnce(t *testing.T, c *virtualcluster.Cluster, node *virtualcluster.Node, expectedCount string) {
+// encodeBlock encodes the commands in texts as one MULTI block for node.
+func encodeBlock(t *testing.T, node *virtualcluster.Node, texts ...string) *kv.Request {
 	t.Helper()
 	var block command.Transaction
-	for _, text := range []string{"ONCE {s}n token", "INCR {s}n"} {
+	for _, text := range texts {
 		words := bytes.Fields([]byte(text))
 		if err := block.AddCommand(command.FindSpec(words[0]), words); err != nil {
 			t.Fatal(err)
@@ -27,9 +27,21 @@ func expectIncrementOnce(t *testing.T, c *virtualcluster.Cluster, node *virtualc
 	}
 	request := block.Finish(resp.RESP2)
 	request.Deadline = node.Now().Add(virtualcluster.RequestTimeout)
+	return &request
+}
+
+func runBlock(t *testing.T, c *virtualcluster.Cluster, node *virtualcluster.Node, texts ...string) *kv.Response {
+	t.Helper()
 	var response *kv.Response
-	node.Executor.Submit(&request, func(received kv.Response) { response = &received })
+	node.Executor.Submit(encodeBlock(t, node, texts...), func(received kv.Response) { response = &received })
 	c.WaitUntil("the block has a response", time.Minute, func() bool { return response != nil })
+	return response
+}
+
+// expectIncrementOnce runs a block that increments a counter, always with the same token.
+func expectIncrementOnce(t *testing.T, c *virtualcluster.Cluster, node *virtualcluster.Node, expectedCount string) {
+	t.Helper()
+	response := runBlock(t, c, node, "ONCE {s}n token", "INCR {s}n")
 	if string(response.Result) != "*2\r\n+OK\r\n:"+expectedCount+"\r\n" {
 		t.Fatalf("the block returned %q and error %v, expected the count %s", response.Result, response.Err, expectedCount)
 	}

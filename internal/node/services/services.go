@@ -152,7 +152,7 @@ func New(config Config) (*Services, error) {
 func (s *Services) createMembership() (err error) {
 	config := s.config
 	s.Liveness = liveness.NewMonitor(liveness.Config{
-		Loop: config.Loop, Network: config.Network, Self: config.Self, BootID: config.BootID, Logger: config.Logger,
+		Loop: config.Loop, Network: config.Network, Self: config.Self, BootID: config.BootID, Logger: config.Logger, DiskSpace: &s.DiskSpace,
 		FindRegion: func(id topology.NodeID) string {
 			node, _ := s.Topology.Node(id)
 			return node.Region

@@ -25,11 +25,6 @@ func (Machine) MayRunLong(payload []byte) bool {
 // Prefetch implements kv.Prefetcher.
 func (Machine) Prefetch(txn kv.Txn, payload []byte) { runWrite(txn, payload, true) }
 
-// MayGrow implements kv.WorkEstimator.
-func (Machine) MayGrow(payload []byte) bool {
-	return containsCommand(payload, func(spec *Spec, _ [][]byte) bool { return spec.Write && !spec.isNonGrowing })
-}
-
 // containsCommand reports whether any valid command of payload matches.
 func containsCommand(payload []byte, matches func(spec *Spec, arguments [][]byte) bool) bool {
 	e := acquireExecution(nil, 0, nil)

@@ -35,6 +35,9 @@ func runWrite(txn kv.Txn, payload []byte, omitsValues bool) []byte {
 	defer e.release()
 	e.txn, e.omitsValues = txn, omitsValues
 	e.runPayload(payload)
+	if counter, countsWork := txn.(kv.WorkCounter); countsWork {
+		counter.AddWork(e.workBytes())
+	}
 	return e.reply
 }
 

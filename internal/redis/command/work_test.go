@@ -212,10 +212,12 @@ func TestMayGrow(t *testing.T) {
 	h := newHarness(t)
 	for text, expected := range map[string]bool{
 		"SET k v": true, "XADD s MAXLEN 1 * f v": true, "DEL k; INCR k": true,
-		"GET k": false, "EXPIRE k 1": false, "ONCE k t; HGETALL h; HDEL h f; XTRIM s MAXLEN 0": false,
+		"GET k": false, "EXPIRE k 1": false, "ONCE k t; HLEN h; HDEL h f; XTRIM s MAXLEN 0": false,
+		"ONCE k t; GETDEL k; ZPOPMIN z 5": false, "HGETALL h; GETEX k EX 1; DEL h": false,
+		"ONCE k t; HGETALL h; HDEL h f": true, "ONCE k t; GETEX k EX 1": true, "ONCE k t; EXPIRE k 1; MGET k": true,
 	} {
-		if actual := (Machine{}).MayGrow(h.encode(text).Payload); actual != expected {
-			t.Errorf("MayGrow(%s) is %t, expected %t", text, actual, expected)
+		if actual := (Machine{}).EstimateGrowth(h.encode(text).Payload).AddsData; actual != expected {
+			t.Errorf("AddsData of %s is %t, expected %t", text, actual, expected)
 		}
 	}
 }

@@ -1,6 +1,33 @@
 package liveness
 
-import "sunkv/internal/topology"
+import (
+	"math"
+
+	"sunkv/internal/topology"
+)
+
+// diskReport is a node's last measurement of its disk. It is zero if the space is unlimited or unknown.
+type diskReport struct{ availableBytes, reserveBytes int64 }
+
+func (m *Monitor) findDiskReport(node topology.NodeID) diskReport {
+	if disk := m.config.DiskSpace; disk != nil && node == m.config.Self.ID {
+		return diskReport{availableBytes: disk.Usage().AvailableBytes, reserveBytes: disk.ReserveBytes()}
+	}
+	if state := m.peers[node]; state != nil && state.isResponsive {
+		return state.disk
+	}
+	return diskReport{}
+}
+
+// ComputeDiskHeadroom returns the available bytes of node, which may be this one, beyond reserveFactor times its
+// reserve. It can be negative, and is math.MaxInt64 for a node that is not responsive.
+func (m *Monitor) ComputeDiskHeadroom(node topology.NodeID, reserveFactor float64) int64 {
+	disk := m.findDiskReport(node)
+	if disk.reserveBytes == 0 {
+		return math.MaxInt64
+	}
+	return disk.availableBytes - int64(reserveFactor*float64(disk.reserveBytes))
+}
 
 // SetDiskLow sets whether heartbeats report that this node's disk is nearly full. It tells the peers at once.
 func (m *Monitor) SetDiskLow(isLow bool) {

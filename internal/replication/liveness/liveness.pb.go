@@ -84,9 +84,12 @@ type Heartbeat struct {
 	IsWatching bool `protobuf:"varint,4,opt,name=is_watching,json=isWatching,proto3" json:"is_watching,omitempty"`
 	Role       Role `protobuf:"varint,5,opt,name=role,proto3,enum=sunkv.liveness.Role" json:"role,omitempty"`
 	// Reports that the sender's disk is nearly full.
-	IsDiskLow     bool `protobuf:"varint,12,opt,name=is_disk_low,json=isDiskLow,proto3" json:"is_disk_low,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDiskLow bool `protobuf:"varint,12,opt,name=is_disk_low,json=isDiskLow,proto3" json:"is_disk_low,omitempty"`
+	// The space that is available to the sender, and its reserve, which is 0 if the space is unlimited.
+	DiskAvailableBytes int64 `protobuf:"varint,13,opt,name=disk_available_bytes,json=diskAvailableBytes,proto3" json:"disk_available_bytes,omitempty"`
+	DiskReserveBytes   int64 `protobuf:"varint,14,opt,name=disk_reserve_bytes,json=diskReserveBytes,proto3" json:"disk_reserve_bytes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -159,6 +162,20 @@ func (x *Heartbeat) GetIsDiskLow() bool {
 		return x.IsDiskLow
 	}
 	return false
+}
+
+func (x *Heartbeat) GetDiskAvailableBytes() int64 {
+	if x != nil {
+		return x.DiskAvailableBytes
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetDiskReserveBytes() int64 {
+	if x != nil {
+		return x.DiskReserveBytes
+	}
+	return 0
 }
 
 type HeartbeatResponse struct {
@@ -341,7 +358,7 @@ var File_internal_replication_liveness_liveness_proto protoreflect.FileDescripto
 
 const file_internal_replication_liveness_liveness_proto_rawDesc = "" +
 	"\n" +
-	",internal/replication/liveness/liveness.proto\x12\x0esunkv.liveness\"\xd7\x01\n" +
+	",internal/replication/liveness/liveness.proto\x12\x0esunkv.liveness\"\xb7\x02\n" +
 	"\tHeartbeat\x12\x1b\n" +
 	"\tsend_time\x18\x01 \x01(\x03R\bsendTime\x12\x14\n" +
 	"\x05renew\x18\x02 \x01(\bR\x05renew\x12,\n" +
@@ -349,7 +366,9 @@ const file_internal_replication_liveness_liveness_proto_rawDesc = "" +
 	"\vis_watching\x18\x04 \x01(\bR\n" +
 	"isWatching\x12(\n" +
 	"\x04role\x18\x05 \x01(\x0e2\x14.sunkv.liveness.RoleR\x04role\x12\x1e\n" +
-	"\vis_disk_low\x18\f \x01(\bR\tisDiskLow\"\xda\x02\n" +
+	"\vis_disk_low\x18\f \x01(\bR\tisDiskLow\x120\n" +
+	"\x14disk_available_bytes\x18\r \x01(\x03R\x12diskAvailableBytes\x12,\n" +
+	"\x12disk_reserve_bytes\x18\x0e \x01(\x03R\x10diskReserveBytes\"\xda\x02\n" +
 	"\x11HeartbeatResponse\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12\x14\n" +

@@ -31,6 +31,8 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.IsWatching = m.IsWatching
 	r.Role = m.Role
 	r.IsDiskLow = m.IsDiskLow
+	r.DiskAvailableBytes = m.DiskAvailableBytes
+	r.DiskReserveBytes = m.DiskReserveBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -121,6 +123,16 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DiskReserveBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskReserveBytes))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.DiskAvailableBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskAvailableBytes))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.IsDiskLow {
 		i--
@@ -340,6 +352,12 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.IsDiskLow {
 		n += 2
 	}
+	if m.DiskAvailableBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskAvailableBytes))
+	}
+	if m.DiskReserveBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskReserveBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -551,6 +569,44 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDiskLow = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskAvailableBytes", wireType)
+			}
+			m.DiskAvailableBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskAvailableBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskReserveBytes", wireType)
+			}
+			m.DiskReserveBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskReserveBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"sunkv/internal/platform/diskspace"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
@@ -54,8 +55,9 @@ type Config struct {
 	CountRegions func() int
 	// CountRegionNodes returns the number of nodes in the region of Self, including unreachable ones. nil stands for 1.
 	CountRegionNodes func() int
-	// Logger may be nil.
-	Logger *slog.Logger
+	// DiskSpace and Logger may be nil.
+	DiskSpace *diskspace.Monitor
+	Logger    *slog.Logger
 }
 
 type peerState struct {
@@ -71,6 +73,7 @@ type peerState struct {
 	responsiveSince mono.Time
 	isResponsive    bool
 	isDiskLow       bool
+	disk            diskReport
 	roundTrip       time.Duration
 	// baseRoundTrip follows the smallest round trip, and rises slowly if the path changes.
 	baseRoundTrip time.Duration
@@ -297,6 +300,8 @@ func (m *Monitor) sendHeartbeat(state *peerState, role Role) mono.Time {
 		Role:             role,
 		NeedsClusterTime: !m.IsClusterTimeAgreed(),
 	}
+	disk := m.findDiskReport(m.config.Self.ID)
+	heartbeat.DiskAvailableBytes, heartbeat.DiskReserveBytes = disk.availableBytes, disk.reserveBytes
 	m.config.Network.Send(state.id, peer.ClassLiveness, kindHeartbeat, peer.Marshal(heartbeat))
 	return mono.Time(heartbeat.SendTime)
 }
@@ -308,7 +313,7 @@ func (m *Monitor) receiveHeartbeat(message peer.Message) {
 	}
 	now := m.config.Loop.Now()
 	state := m.ensurePeer(message.From)
-	state.isDiskLow = heartbeat.IsDiskLow
+	state.isDiskLow, state.disk = heartbeat.IsDiskLow, diskReport{availableBytes: heartbeat.DiskAvailableBytes, reserveBytes: heartbeat.DiskReserveBytes}
 	if heartbeat.IsWatching {
 		state.lastNeeded = now
 	}

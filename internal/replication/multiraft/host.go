@@ -4,10 +4,13 @@ package multiraft
 
 import (
 	"cmp"
+	"encoding/binary"
 	"log/slog"
 	"maps"
 	"slices"
 	"sync/atomic"
+
+	"golang.org/x/time/rate"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/eventloop"
@@ -110,6 +113,8 @@ type Host struct {
 	totals      totals
 	maintenance maintenanceQueue
 	readMemory  *readMemory
+	// metadataLimiter paces kv.Growth.MetadataBytes while a member's disk is far below its reserve.
+	metadataLimiter *rate.Limiter
 }
 
 var _ shard.Host = (*Host)(nil)
@@ -130,7 +135,7 @@ func New(config Config) (*Host, error) {
 	h.scheduler.timer = config.Loop.NewTimer(h.processBackground)
 	h.campaigns.timer = config.Loop.NewTimer(h.permitCampaigns)
 	h.maintenance.timer = config.Loop.NewTimer(h.startQueuedMaintenance)
-	h.scheduler.flush = h.flush
+	h.scheduler.flush, h.metadataLimiter = h.flush, newMetadataLimiter()
 	h.links.byNode = make(map[topology.NodeID]*link)
 	h.totals.ledCountByVoter = make(map[topology.NodeID]int)
 	if err := h.loadGroups(); err != nil {
@@ -203,9 +208,16 @@ func (h *Host) Observe(observer shard.Observer) { h.observers = append(h.observe
 
 // Propose implements shard.Host.
 func (h *Host) Propose(id shard.ID, write *shard.Write, done func(shard.Outcome, []byte)) {
-	if g := h.admitRequest(id, done); g != nil && !h.refuseGrowth(g, write, done) {
-		g.Propose(write, done)
+	g := h.admitRequest(id, done)
+	if g == nil {
+		return
 	}
+	growth := g.estimateGrowth(write)
+	if node := h.findFullMember(g, growth); node != 0 {
+		h.config.Loop.Defer(func() { done(shard.OutcomeDiskFull, binary.AppendUvarint(nil, uint64(node))) })
+		return
+	}
+	g.Propose(write, growth.AmplifiedBytes, done)
 }
 
 // Read implements shard.Host.

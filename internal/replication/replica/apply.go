@@ -22,6 +22,8 @@ const (
 	// maxBacklogCount bounds a follower's committed and unapplied entries, and maxBacklogBytes their payloads.
 	maxBacklogCount = 4 * maxShardRequestCount
 	maxBacklogBytes = maxShardWriteBytes
+	// maxInstallBacklogBytes bounds the log of a follower that installs a state, and applies nothing meanwhile.
+	maxInstallBacklogBytes = 8 * maxBacklogBytes
 	// A node delays appends from delayQueuedApplyBytes, and takes none from maxQueuedApplyBytes. Its own writes wait
 	// behind that queue.
 	delayQueuedApplyBytes, maxQueuedApplyBytes = 8 << 20, 24 << 20
@@ -77,6 +79,7 @@ type txn struct {
 	*storage.ShardWriter
 	state          *shard.State
 	hasClusterTime bool
+	workLimit      uint64
 }
 
 func (t *txn) Index() uint64                       { return t.state.TxnIndex() }
@@ -89,7 +92,7 @@ func (t *txn) SetMaintenanceDue(timestampMs int64) { t.state.MaintenanceDue = ti
 func (t *txn) beginEntry(entry *entry) {
 	t.state.Index, t.state.Term, t.state.TimestampMs = entry.index, entry.term, max(t.state.TimestampMs, entry.command.TimestampMs)
 	t.state.ElapsedMs += entry.command.ElapsedMs
-	t.hasClusterTime = entry.command.TimestampMs != 0
+	t.hasClusterTime, t.workLimit = entry.command.TimestampMs != 0, entry.command.WorkLimit
 }
 
 // Run adds the entries' effects and the new applied state to batch. It may run on any goroutine. It calls mayContinue
@@ -129,6 +132,9 @@ func (t *ApplyTask) Run(batch storage.RecordBatch, machine kv.StateMachine, mayC
 
 func applyWrite(update *txn, machine kv.StateMachine, write *shard.Write) entryResult {
 	outcome := checkPhase(update.state.Config, write.IsLoad)
+	if outcome == shard.OutcomeDone && update.exceedsWorkLimit() {
+		outcome = shard.OutcomeOverloaded
+	}
 	if outcome == shard.OutcomeDone {
 		outcome = advanceSession(update.state, write)
 	}
@@ -198,6 +204,9 @@ func advanceSession(state *shard.State, write *shard.Write) shard.Outcome {
 // hasApplyBacklog reports whether a follower must apply committed entries before it takes more. Unapplied entries stay
 // in memory, and the leader's limits do not bound those of a follower that applies more slowly.
 func (r *Replica) hasApplyBacklog() bool {
+	if r.io.isInstalling && r.log.SizeBytes() > maxInstallBacklogBytes {
+		return true
+	}
 	backlogBytes := 0
 	if r.log.SizeBytes() > maxBacklogBytes {
 		for _, entry := range r.unapplied[:r.countApplicable()] {

@@ -93,6 +93,9 @@ func (r *Replica) appendUnapplied(entries []*raftpb.Entry) (err error) {
 		if !added.mayBeBatched() {
 			r.io.unbatchedIndex = added.index
 		}
+		if added.command.AmplifiedBytes > 0 {
+			r.reserveDiskSpace(added)
+		}
 	}
 	return nil
 }

@@ -60,6 +60,7 @@ type Environment struct {
 	FailoverCount  int
 	LastFailoverAt mono.Time
 
-	window nodeWindow
+	window           nodeWindow
+	diskReservations diskReservations
 	buffers
 }

@@ -90,6 +90,8 @@ type follower struct {
 	// tailIndex is the last entry that sendLogTail has sent, or 0 once Raft has taken over.
 	tailIndex       uint64
 	commit, applied uint64
+	// workBytes is the peer's last reported State.WorkBytes.
+	workBytes uint64
 	// awaitedIndex is the last index as of awaitedSince, or 0 if the peer has acknowledged all entries.
 	awaitedIndex uint64
 	awaitedSince mono.Time
@@ -148,7 +150,7 @@ func (l *leadership) stepResponse(peer *peerState, message *Message) {
 	}
 	// A restarted follower has a lower commit index than before, and no reader list.
 	f.listVersion, f.needsResponse = message.ListVersion, false
-	f.commit, f.applied = message.Commit, message.Commit-min(message.ApplyLag, message.Commit)
+	f.commit, f.applied, f.workBytes = message.Commit, message.Commit-min(message.ApplyLag, message.Commit), message.WorkBytes
 	if message.Kind == Kind_KIND_HEARTBEAT_RESPONSE || message.Reject {
 		if message.Kind == Kind_KIND_HEARTBEAT_RESPONSE && !message.IsCatchingUp {
 			// If Raft waits for a snapshot, the request or the acknowledgement was lost.

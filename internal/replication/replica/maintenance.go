@@ -31,7 +31,7 @@ func (r *Replica) ProposeMaintenance(write *shard.Write, done func(result []byte
 	if l == nil {
 		return
 	}
-	r.Propose(write, func(outcome shard.Outcome, result []byte) {
+	r.Propose(write, 0, func(outcome shard.Outcome, result []byte) {
 		l.isMaintaining, l.lastMaintenance = false, r.env.Now
 		if outcome != shard.OutcomeDone {
 			l.lastMaintenance = r.env.Now.Add(time.Second)

@@ -160,6 +160,7 @@ func (r *Replica) Process() *Output {
 	if r.isRemoved {
 		r.leases.processRemoval()
 	}
+	r.updateDiskReservation()
 	r.publishReadState()
 	r.processRequests()
 	if status := (reportedStatus{r.state.Config, r.findLeaderNode(), r.isChanging()}); status != r.reported {

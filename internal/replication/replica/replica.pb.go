@@ -7,15 +7,13 @@
 package replica
 
 import (
-	reflect "reflect"
-	sync "sync"
-	unsafe "unsafe"
-
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-
+	reflect "reflect"
 	raftlog "sunkv/internal/replication/raftlog"
 	shard "sunkv/internal/shard"
+	sync "sync"
+	unsafe "unsafe"
 )
 
 const (
@@ -157,9 +155,13 @@ type Command struct {
 	Write       *shard.Write    `protobuf:"bytes,2,opt,name=write,proto3" json:"write,omitempty"`
 	Settings    *shard.Settings `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
 	// The leader's monotonic time since its previous write, or since its election.
-	ElapsedMs     int64 `protobuf:"varint,14,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ElapsedMs int64 `protobuf:"varint,14,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	// The write is refused if State.work_bytes exceeds this when its turn comes. With 0, it is neither limited nor counted.
+	WorkLimit uint64 `protobuf:"varint,4,opt,name=work_limit,json=workLimit,proto3" json:"work_limit,omitempty"`
+	// kv.Growth.AmplifiedBytes of the write.
+	AmplifiedBytes uint64 `protobuf:"varint,5,opt,name=amplified_bytes,json=amplifiedBytes,proto3" json:"amplified_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -220,6 +222,20 @@ func (x *Command) GetElapsedMs() int64 {
 	return 0
 }
 
+func (x *Command) GetWorkLimit() uint64 {
+	if x != nil {
+		return x.WorkLimit
+	}
+	return 0
+}
+
+func (x *Command) GetAmplifiedBytes() uint64 {
+	if x != nil {
+		return x.AmplifiedBytes
+	}
+	return 0
+}
+
 // Message goes from one replica of a shard to another.
 type Message struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -257,6 +273,8 @@ type Message struct {
 	Holders []uint64 `protobuf:"varint,23,rep,packed,name=holders,proto3" json:"holders,omitempty"`
 	// The version of the reader list that a leader's message carries or that a follower has, or 0 for none.
 	ListVersion uint64 `protobuf:"varint,24,opt,name=list_version,json=listVersion,proto3" json:"list_version,omitempty"`
+	// The responder's State.work_bytes.
+	WorkBytes uint64 `protobuf:"varint,25,opt,name=work_bytes,json=workBytes,proto3" json:"work_bytes,omitempty"`
 	// The term epoch of the sender's term, also in messages without a term.
 	TermEpoch     uint32 `protobuf:"varint,31,opt,name=term_epoch,json=termEpoch,proto3" json:"term_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -461,6 +479,13 @@ func (x *Message) GetListVersion() uint64 {
 	return 0
 }
 
+func (x *Message) GetWorkBytes() uint64 {
+	if x != nil {
+		return x.WorkBytes
+	}
+	return 0
+}
+
 func (x *Message) GetTermEpoch() uint32 {
 	if x != nil {
 		return x.TermEpoch
@@ -605,13 +630,16 @@ var File_internal_replication_replica_replica_proto protoreflect.FileDescriptor
 
 const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"\n" +
-	"*internal/replication/replica/replica.proto\x12\rsunkv.replica\x1a*internal/replication/raftlog/raftlog.proto\x1a\x1ainternal/shard/shard.proto\"\xa8\x01\n" +
+	"*internal/replication/replica/replica.proto\x12\rsunkv.replica\x1a*internal/replication/raftlog/raftlog.proto\x1a\x1ainternal/shard/shard.proto\"\xf0\x01\n" +
 	"\aCommand\x12!\n" +
 	"\ftimestamp_ms\x18\x01 \x01(\x03R\vtimestampMs\x12(\n" +
 	"\x05write\x18\x02 \x01(\v2\x12.sunkv.shard.WriteR\x05write\x121\n" +
 	"\bsettings\x18\x03 \x01(\v2\x15.sunkv.shard.SettingsR\bsettings\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x0e \x01(\x03R\telapsedMs\"\x88\x06\n" +
+	"elapsed_ms\x18\x0e \x01(\x03R\telapsedMs\x12\x1d\n" +
+	"\n" +
+	"work_limit\x18\x04 \x01(\x04R\tworkLimit\x12'\n" +
+	"\x0famplified_bytes\x18\x05 \x01(\x04R\x0eamplifiedBytes\"\xa7\x06\n" +
 	"\aMessage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -642,6 +670,8 @@ const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"voterNodes\x12\x18\n" +
 	"\aholders\x18\x17 \x03(\x04R\aholders\x12!\n" +
 	"\flist_version\x18\x18 \x01(\x04R\vlistVersion\x12\x1d\n" +
+	"\n" +
+	"work_bytes\x18\x19 \x01(\x04R\tworkBytes\x12\x1d\n" +
 	"\n" +
 	"term_epoch\x18\x1f \x01(\rR\ttermEpoch\"\xbf\x01\n" +
 	"\x05Batch\x122\n" +

@@ -7,12 +7,10 @@ package replica
 import (
 	binary "encoding/binary"
 	fmt "fmt"
-	io "io"
-
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-
+	io "io"
 	raftlog "sunkv/internal/replication/raftlog"
 	shard "sunkv/internal/shard"
 )
@@ -31,6 +29,8 @@ func (m *Command) CloneVT() *Command {
 	r := new(Command)
 	r.TimestampMs = m.TimestampMs
 	r.ElapsedMs = m.ElapsedMs
+	r.WorkLimit = m.WorkLimit
+	r.AmplifiedBytes = m.AmplifiedBytes
 	if rhs := m.Write; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *shard.Write }); ok {
 			r.Write = vtpb.CloneVT()
@@ -81,6 +81,7 @@ func (m *Message) CloneVT() *Message {
 	r.MemberIndex = m.MemberIndex
 	r.MemberTerm = m.MemberTerm
 	r.ListVersion = m.ListVersion
+	r.WorkBytes = m.WorkBytes
 	r.TermEpoch = m.TermEpoch
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*raftlog.Entry, len(rhs))
@@ -207,6 +208,16 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x70
 	}
+	if m.AmplifiedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AmplifiedBytes))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.WorkLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WorkLimit))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Settings != nil {
 		if vtmsg, ok := interface{}(m.Settings).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -295,6 +306,13 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf8
+	}
+	if m.WorkBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WorkBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.ListVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ListVersion))
@@ -673,6 +691,12 @@ func (m *Command) SizeVT() (n int) {
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.WorkLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WorkLimit))
+	}
+	if m.AmplifiedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AmplifiedBytes))
+	}
 	if m.ElapsedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ElapsedMs))
 	}
@@ -777,6 +801,9 @@ func (m *Message) SizeVT() (n int) {
 	}
 	if m.ListVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ListVersion))
+	}
+	if m.WorkBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WorkBytes))
 	}
 	if m.TermEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TermEpoch))
@@ -972,6 +999,44 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WorkLimit", wireType)
+			}
+			m.WorkLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WorkLimit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AmplifiedBytes", wireType)
+			}
+			m.AmplifiedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AmplifiedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedMs", wireType)
@@ -1618,6 +1683,25 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ListVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WorkBytes", wireType)
+			}
+			m.WorkBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WorkBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

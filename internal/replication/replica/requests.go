@@ -25,9 +25,10 @@ const (
 )
 
 type proposal struct {
-	write    *shard.Write
-	done     func(shard.Outcome, []byte)
-	deadline mono.Time
+	write          *shard.Write
+	done           func(shard.Outcome, []byte)
+	deadline       mono.Time
+	amplifiedBytes uint64
 	// index is 0, and class nil, until the write is in the log.
 	index uint64
 	class *windowClass
@@ -50,7 +51,7 @@ func (q *requests) hasRecentRefusal() bool {
 	return q != nil && q.refusedAt != 0 && q.env.Now.Sub(q.refusedAt) < demandDuration
 }
 
-func (q *requests) queueWrite(write *shard.Write, done func(shard.Outcome, []byte)) {
+func (q *requests) queueWrite(write *shard.Write, amplifiedBytes int, done func(shard.Outcome, []byte)) {
 	maxBytes := maxShardWriteBytes
 	if write.IsLoad {
 		maxBytes = shard.MaxLoadBytes
@@ -60,7 +61,7 @@ func (q *requests) queueWrite(write *shard.Write, done func(shard.Outcome, []byt
 		return
 	}
 	q.writeBytes += len(write.Payload)
-	q.queued = append(q.queued, proposal{write: write, done: done, deadline: q.env.Now.Add(proposalTimeout)})
+	q.queued = append(q.queued, proposal{write: write, amplifiedBytes: uint64(amplifiedBytes), done: done, deadline: q.env.Now.Add(proposalTimeout)})
 }
 
 // proposeQueued hands the queued writes that fit the write window to Raft in one step, so that they share their
@@ -76,7 +77,7 @@ func (q *requests) proposeQueued(l *leadership) (hasProposed bool) {
 		// The entry counts against the window for a full timeout, however long it has waited.
 		q.queued[position].deadline = q.env.Now.Add(proposalTimeout)
 	}
-	if q.stepProposals(q.queued[:count], l.takeElapsedMs()) != nil {
+	if q.stepProposals(l, q.queued[:count]) != nil {
 		q.finishProposals(&q.queued, len(q.queued), shard.OutcomeRedirect)
 		return false
 	}
@@ -91,14 +92,14 @@ type proposalBuffer struct {
 	data    []byte
 }
 
-func (q *requests) stepProposals(proposals []proposal, elapsedMs int64) error {
-	buffer, command := &q.env.proposed, &Command{TimestampMs: q.env.Liveness.ClusterTimeMs(q.env.Now), ElapsedMs: elapsedMs}
+func (q *requests) stepProposals(l *leadership, proposals []proposal) error {
+	buffer, command := &q.env.proposed, &Command{TimestampMs: q.env.Liveness.ClusterTimeMs(q.env.Now), ElapsedMs: l.takeElapsedMs()}
 	for position, p := range proposals {
 		if position == len(buffer.entries) {
 			buffer.entries = append(buffer.entries, &raftpb.Entry{})
 		}
 		start := len(buffer.data)
-		command.Write = p.write
+		command.Write, command.AmplifiedBytes, command.WorkLimit = p.write, p.amplifiedBytes, l.computeWorkLimit(&p)
 		buffer.data = peer.AppendMarshal(buffer.data, command)
 		buffer.entries[position].Data, command.ElapsedMs = buffer.data[start:], 0
 	}

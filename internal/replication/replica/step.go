@@ -119,11 +119,16 @@ func (r *Replica) stepAppend(message *raftpb.Message) bool {
 	if err != nil {
 		return false
 	}
-	r.env.received = received
-	r.stepRaft(message)
+	// To the leader, the entries that do not fit are lost.
+	count := r.countFittingEntries(received, message.GetCommit())
+	isStepped := count > 0 || len(received) == 0
+	if isStepped {
+		r.env.received, message.Entries = received[:count], message.Entries[:count]
+		r.stepRaft(message)
+	}
 	clear(received)
 	r.env.received = received[:0]
-	return true
+	return isStepped
 }
 
 // stepRaft steps message. The library's errors only say that a message is of no use.
@@ -187,7 +192,7 @@ func (r *Replica) sendRaft(raftMessage *raftpb.Message) {
 		}
 		return
 	case Kind_KIND_APPEND_RESPONSE, Kind_KIND_HEARTBEAT_RESPONSE:
-		message.Commit, message.ApplyLag = r.commit, r.commit-r.findReadableIndex()
+		message.Commit, message.ApplyLag, message.WorkBytes = r.commit, r.commit-r.findReadableIndex(), r.state.WorkBytes
 		// An earlier leader may have asked for an index that this one cannot reach without this replica.
 		message.IsCatchingUp = r.catchUp != nil && r.catchUp.term == r.term
 		if message.ListVersion = r.leases.list.findVersion(message.Term); kind == Kind_KIND_APPEND_RESPONSE && !message.Reject {

@@ -52,8 +52,8 @@ func (q *requests) reserveWriteWindow(l *leadership) (count int) {
 	if w.sumUsedBytes()+q.writeBytes+entryOverheadBytes*len(q.queued) > windowBytes {
 		windowBytes = q.computeWriteWindow()
 	}
-	linkLimitBytes := nodeWriteWindowCount * windowBytes
-	for grantedBytes := q.releaseGrantedTurn(); count < len(q.queued) && q.proposedBytes < windowBytes; count++ {
+	linkLimitBytes, disk := nodeWriteWindowCount*windowBytes, diskAdmission{}
+	for grantedBytes := q.releaseGrantedTurn(); count < len(q.queued) && q.proposedBytes < windowBytes && l.admitProposal(&disk, &q.queued[count]); count++ {
 		if grantedBytes <= 0 && (len(class.waiting) > 0 || !w.hasCapacity(class, linkLimitBytes)) {
 			q.requestTurn(class, linkLimitBytes, q.queued[count:])
 			break

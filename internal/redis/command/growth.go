@@ -1,0 +1,67 @@
+package command
+
+import "sunkv/internal/kv"
+
+const (
+	// metadataCopyCount bounds the copies of one argument in timers, expiry indexes and placeholders.
+	metadataCopyCount = 2
+	// metadataOverheadBytes covers, for one argument, the rest of those records or a status reply.
+	metadataOverheadBytes = 64
+)
+
+// EstimateGrowth implements kv.WorkEstimator.
+func (Machine) EstimateGrowth(payload []byte) (growth kv.Growth) {
+	storesReply, replyBytes := false, 0
+	containsCommand(payload, func(spec *Spec, arguments [][]byte) bool {
+		growth.AddsData = growth.AddsData || spec.Write && !spec.isNonGrowing
+		growth.AmplifiedBytes += spec.estimateAmplifiedBytes(arguments)
+		if storesReply = storesReply || spec.opcode == opcodeOnce; storesReply {
+			replyBytes += spec.estimateCopiedBytes(arguments)
+			growth.MetadataBytes += metadataOverheadBytes
+		}
+		if spec.storesMetadata() || storesReply && !spec.Write {
+			growth.MetadataBytes += metadataCopyCount*countChunkBytes(arguments) + metadataOverheadBytes*len(arguments)
+		}
+		return false
+	})
+	growth.AddsData = growth.AddsData || replyBytes > 0
+	growth.AmplifiedBytes = min(growth.AmplifiedBytes, maxWorkBytes) + min(replyBytes, MaxReplyBytes)
+	return growth
+}
+
+// estimateAmplifiedBytes bounds the data that a command adds beyond its arguments.
+func (s *Spec) estimateAmplifiedBytes(arguments [][]byte) int {
+	switch s.Name {
+	case "sunionstore", "sinterstore", "sdiffstore", "zunionstore", "zinterstore", "zdiffstore":
+		return maxWorkBytes
+	case "setrange":
+		offset, _ := parseInteger(arguments[1])
+		return int(min(max(offset, 0), MaxValueBytes))
+	}
+	return 0
+}
+
+// estimateCopiedBytes bounds the data in a command's reply, other than data that the command removes from its key.
+func (s *Spec) estimateCopiedBytes(arguments [][]byte) int {
+	switch s.Name {
+	case "get", "getex", "getrange", "hget":
+		return MaxValueBytes
+	case "mget", "hmget", "hgetex":
+		return len(arguments) * MaxValueBytes
+	case "literal":
+		return len(arguments[0])
+	}
+	if s.isScanning && !s.Write {
+		return MaxReplyBytes
+	}
+	return 0
+}
+
+// storesMetadata reports whether a command that adds no data can add a token, a timer, an expiry or a placeholder.
+func (s *Spec) storesMetadata() bool {
+	switch s.Name {
+	case "once", "watch", "expire", "pexpire", "expireat", "pexpireat", "getex", "hexpire", "hpexpire", "hexpireat", "hpexpireat", "hgetex":
+		return true
+	}
+	return false
+}

@@ -1,0 +1,172 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+// An amplified write can store far more than its payload. A replica must apply every committed entry of its log, also
+// after a restart, so a node logs such a write only if its disk has room for it and for all others that are unapplied.
+
+const (
+	// These multiples of the disk's reserve must remain. A follower leaves less, so that it rarely drops an append.
+	leaderReserveFactor, followerReserveFactor = 1, 0.25
+	// storedCopyCount counts a new record in the write-ahead log and in a table.
+	storedCopyCount = 2
+	// maxUncountedAppendBytes is the most committed payload in one append that a follower takes without room for it.
+	// Deletions can reach it only behind the writes that were in flight when its disk filled.
+	maxUncountedAppendBytes = 64 << 10
+	// diskPollInterval is how often a leader checks whether a held write fits.
+	diskPollInterval = 20 * time.Millisecond
+)
+
+// diskReservations holds the reservations of a node's replicas.
+type diskReservations struct {
+	byReplica map[*core]*diskReservation
+	// totalBytes is the sum of their reservedBytes, and followerBytes that of the replicas that do not lead.
+	totalBytes, followerBytes uint64
+}
+
+// diskReservation covers the unapplied amplified entries of one replica.
+type diskReservation struct {
+	entries []*entry
+	bound   growthBound
+	// These are its terms of the sums in diskReservations.
+	reservedBytes, followerBytes uint64
+}
+
+// growthBound summarizes amplified entries.
+type growthBound struct{ sumBytes, maxBytes, maxWorkLimit uint64 }
+
+func (b growthBound) addEntry(amplifiedBytes, workLimit uint64) growthBound {
+	return growthBound{sumBytes: b.sumBytes + amplifiedBytes, maxBytes: max(b.maxBytes, amplifiedBytes), maxWorkLimit: max(b.maxWorkLimit, workLimit)}
+}
+
+// computeBytes returns the most that the entries can add to state. Stored bytes count as work, so only one entry can
+// pass the work limit.
+func (b growthBound) computeBytes(state *shard.State) uint64 {
+	if state.WorkBytes > b.maxWorkLimit {
+		return 0
+	}
+	return min(b.sumBytes, b.maxWorkLimit-state.WorkBytes+b.maxBytes)
+}
+
+// computeDiskBudget returns the record bytes that node can store and still keep reserveFactor times its reserve.
+func (e *Environment) computeDiskBudget(node topology.NodeID, reserveFactor float64) uint64 {
+	return uint64(max(e.Liveness.ComputeDiskHeadroom(node, reserveFactor), 0)) / storedCopyCount
+}
+
+// reserveDiskSpace adds an amplified entry that has entered the log.
+func (c *core) reserveDiskSpace(added *entry) {
+	all := &c.env.diskReservations
+	if all.byReplica == nil {
+		all.byReplica = make(map[*core]*diskReservation)
+	}
+	if all.byReplica[c] == nil {
+		all.byReplica[c] = &diskReservation{}
+	}
+	own := all.byReplica[c]
+	own.entries, own.bound = append(own.entries, added), own.bound.addEntry(added.command.AmplifiedBytes, added.command.WorkLimit)
+	c.updateDiskReservation()
+}
+
+// updateDiskReservation releases the space of the entries that were applied or replaced.
+func (c *core) updateDiskReservation() {
+	all := &c.env.diskReservations
+	own := all.byReplica[c]
+	if own == nil {
+		return
+	}
+	for len(own.entries) > 0 && (c.isRemoved || !c.isUnapplied(own.entries[0])) {
+		own.bound.sumBytes -= own.entries[0].command.AmplifiedBytes
+		own.entries[0], own.entries = nil, own.entries[1:]
+	}
+	all.totalBytes, all.followerBytes = all.totalBytes-own.reservedBytes, all.followerBytes-own.followerBytes
+	if own.reservedBytes, own.followerBytes = own.bound.computeBytes(c.state), 0; c.leader != c.id {
+		own.followerBytes = own.reservedBytes
+	}
+	all.totalBytes, all.followerBytes = all.totalBytes+own.reservedBytes, all.followerBytes+own.followerBytes
+	if len(own.entries) == 0 {
+		delete(all.byReplica, c)
+	}
+}
+
+func (c *core) isUnapplied(logged *entry) bool {
+	return logged.index > c.state.Index && logged.index-c.state.Index <= uint64(len(c.unapplied)) && c.unapplied[logged.index-c.state.Index-1] == logged
+}
+
+// diskAdmission decides which of a replica's next amplified entries fit on its disk.
+type diskAdmission struct {
+	state                   *shard.State
+	bound                   growthBound
+	otherBytes, budgetBytes uint64
+	// isFirst admits one entry whose bound exceeds the budget. Most entries store far less than their bound.
+	isFirst bool
+}
+
+// beginDiskAdmission takes the node's reserved bytes that count against budgetBytes, and those that a first entry waits for.
+func (c *core) beginDiskAdmission(budgetBytes, countedBytes, awaitedBytes uint64) diskAdmission {
+	a := diskAdmission{state: c.state, otherBytes: countedBytes, budgetBytes: budgetBytes, isFirst: awaitedBytes == 0 && budgetBytes > 0}
+	if own := c.env.diskReservations.byReplica[c]; own != nil {
+		a.bound, a.otherBytes = own.bound, countedBytes-min(own.reservedBytes, countedBytes)
+	}
+	return a
+}
+
+// beginLeaderAdmission leaves an equal share of the members' space to every peer of this node, since each may lead other
+// shards there. An entry that the followers cannot take would block the deletions behind it.
+func (l *leadership) beginLeaderAdmission() diskAdmission {
+	budgetBytes := uint64(math.MaxUint64)
+	for _, member := range l.state.Config.Members {
+		budgetBytes = min(budgetBytes, l.env.computeDiskBudget(member.Node(), leaderReserveFactor))
+	}
+	leaderBytes := l.env.diskReservations.totalBytes - l.env.diskReservations.followerBytes
+	return l.beginDiskAdmission(budgetBytes/uint64(l.env.Liveness.PeerCount()+1), leaderBytes, leaderBytes)
+}
+
+func (a *diskAdmission) admitEntry(amplifiedBytes, workLimit uint64) bool {
+	if a.state.WorkBytes > workLimit {
+		return true // It will be refused when its turn comes.
+	}
+	wasFirst := a.isFirst
+	a.bound, a.isFirst = a.bound.addEntry(amplifiedBytes, workLimit), false
+	return wasFirst || a.otherBytes+a.bound.computeBytes(a.state) <= a.budgetBytes
+}
+
+// admitProposal reports whether the disks have room for p. If not, Process runs again soon. admission starts as zero.
+func (l *leadership) admitProposal(admission *diskAdmission, p *proposal) bool {
+	if p.amplifiedBytes == 0 {
+		return true
+	}
+	if admission.state == nil {
+		*admission = l.beginLeaderAdmission()
+	}
+	return admission.admitEntry(p.amplifiedBytes, l.computeWorkLimit(p)) || l.pollDeadline(l.env.Now.Add(diskPollInterval))
+}
+
+// countFittingEntries returns how many of the entries of an append with commitIndex a follower's disk has room for.
+func (c *core) countFittingEntries(received []*entry, commitIndex uint64) int {
+	all, committedBytes := &c.env.diskReservations, uint64(0)
+	// A first entry does not wait for this node's leaders, or two nodes could wait for each other.
+	admission := c.beginDiskAdmission(c.env.computeDiskBudget(c.env.Node, followerReserveFactor), all.totalBytes, all.followerBytes)
+	count := slices.IndexFunc(received, func(next *entry) bool {
+		if c.hasUnappliedEntry(next.index, next.term) {
+			return false
+		}
+		if next.index <= commitIndex {
+			committedBytes += uint64(len(next.write.Payload))
+		}
+		return next.command.AmplifiedBytes > 0 && !admission.admitEntry(next.command.AmplifiedBytes, next.command.WorkLimit)
+	})
+	switch {
+	case committedBytes > max(admission.budgetBytes, maxUncountedAppendBytes):
+		return 0
+	case count < 0:
+		return len(received)
+	}
+	return count
+}

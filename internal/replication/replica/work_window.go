@@ -1,0 +1,36 @@
+package replica
+
+// The work of a write is known only once it is applied, and commit does not wait for that. A window in payload bytes would
+// therefore let a small pipeline commit minutes of work, or gigabytes of records. So the state counts the work of all
+// writes, and each entry carries a limit for that count. Every replica refuses an entry that finds its limit exceeded,
+// which takes no time.
+
+// workWindowBytes bounds the work that is committed ahead of a write and that its leader has not applied yet.
+const workWindowBytes = 128 << 20
+
+// AddWork implements kv.WorkCounter.
+func (t *txn) AddWork(workBytes int) {
+	if t.workLimit != 0 {
+		t.state.WorkBytes += uint64(workBytes)
+	}
+}
+
+func (t *txn) exceedsWorkLimit() bool { return t.workLimit != 0 && t.state.WorkBytes > t.workLimit }
+
+// computeWorkLimit returns Command.WorkLimit for a write that is proposed now. An amplified write also waits for a
+// follower whose backlog might not fit on its disk.
+func (l *leadership) computeWorkLimit(p *proposal) uint64 {
+	if p.write.Session == 0 {
+		return 0 // Maintenance and loads have their own bounds.
+	}
+	limit := l.state.WorkBytes + workWindowBytes
+	if p.amplifiedBytes == 0 {
+		return limit
+	}
+	for _, peer := range l.peers {
+		if workBytes := peer.follower.workBytes; workBytes != 0 && peer.isMember {
+			limit = min(limit, workBytes+l.env.computeDiskBudget(peer.Node, leaderReserveFactor))
+		}
+	}
+	return limit
+}

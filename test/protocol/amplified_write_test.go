@@ -1,0 +1,171 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/node/services"
+	"sunkv/internal/platform/diskspace"
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/testing/virtualcluster"
+)
+
+// smallDiskBytes has a reserve of half its size.
+const smallDiskBytes = 64 << 20
+
+// startSmallDisks starts three nodes whose disks hold their records. It fails the test if one is ever full.
+func startSmallDisks(t *testing.T) *virtualcluster.Cluster {
+	var c *virtualcluster.Cluster
+	// A disk of the documented minimum has room for the writes between two measurements. This one is measured in every round trip.
+	options := longLinks
+	options.Regions = []string{"tokyo", "singapore", "mumbai"}
+	options.Configure = func(config *services.Config) {
+		config.MeasureDisk = func() (diskspace.Usage, error) {
+			usage := diskspace.Usage{AvailableBytes: smallDiskBytes, SizeBytes: smallDiskBytes}
+			if c != nil {
+				usage.AvailableBytes -= int64(c.Node(config.Self.Name).Host.ReplicaBytes())
+			}
+			if usage.AvailableBytes <= 0 {
+				t.Fatalf("the records of %s exceed its disk by %d bytes", config.Self.Name, -usage.AvailableBytes)
+			}
+			return usage, nil
+		}
+	}
+	c = virtualcluster.Start(t, options)
+	return c
+}
+
+// submitPadding submits writeCount small commands that each store 1 MB, and returns the keys of those that succeed.
+func submitPadding(c *virtualcluster.Cluster, client *node, shardName string, writeCount int) (storedKeys *[]string) {
+	storedKeys = new([]string)
+	for index := range writeCount {
+		key := fmt.Sprintf("{%s}%v:%d", shardName, c.Now(), index)
+		client.Executor.Submit(c.NewRequest(client, "SETRANGE", key, "1000000", "x"), func(response kv.Response) {
+			if response.Err == nil {
+				*storedKeys = append(*storedKeys, key)
+			}
+		})
+	}
+	return storedKeys
+}
+
+func TestPipelinedAmplifiedWritesFitOnTheDisk(t *testing.T) {
+	for _, shardCount := range []int{1, 12} {
+		c := startSmallDisks(t)
+		for index := range shardCount {
+			c.CreateShard(c.Nodes[index%3], formatShardName(index))
+		}
+		var storedKeys []*[]string
+		for range 10 {
+			for index := range shardCount {
+				storedKeys = append(storedKeys, submitPadding(c, c.Nodes[index%3], formatShardName(index), 120/shardCount))
+			}
+			c.RunFor(3 * time.Second)
+		}
+		if _, err := c.Run(c.Nodes[0], "SET", "{s0}key", "refused"); !errors.Is(err, kv.ErrUnavailable) {
+			t.Fatalf("with %d shards, SET returned %v, expected the disk to be at its reserve", shardCount, err)
+		}
+		for _, keys := range storedKeys {
+			for _, key := range *keys {
+				c.MustRun(c.Nodes[0], "DEL", key)
+			}
+		}
+		c.RunFor(3 * time.Second)
+		c.MustRun(c.Nodes[0], "SETRANGE", "{s0}key", "1000000", "x")
+	}
+}
+
+func TestReturningFollowerLogsOnlyWhatFits(t *testing.T) {
+	for name, words := range map[string][]string{
+		"amplified": {"SETRANGE", "{s0}key", "1000000", "x"}, "plain": {"SET", "{s0}key", strings.Repeat("x", 128<<10)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, setAvailableBytes := startDiskFixture(t)
+			f.Kill(f.c)
+			setAvailableBytes(f.c, 64<<10)
+			f.MustRun(f.a, words...)
+			f.restartAndJoin(f.c)
+			f.RunFor(recoveryTimeout)
+			f.require(f.readStatus(f.c).UserBytes < 64<<10, "the follower has stored %d bytes, more than its disk has room for", f.readStatus(f.c).UserBytes)
+			setAvailableBytes(f.c, diskBytes)
+		})
+	}
+}
+
+func TestAmplifiedWritesWaitForASlowFollowerWithLittleSpace(t *testing.T) {
+	c := startSmallDisks(t)
+	id := c.CreateShard(c.Nodes[0], "s")
+	c.MustRun(c.Nodes[0], "SET", "{s}key", "value")
+	c.RunFor(time.Second)
+	c.Nodes[2].StallQueue(eventloop.QueueApply, 10*time.Second)
+	storedKeys := submitPadding(c, c.Nodes[0], "s", 30)
+	c.RunFor(3 * time.Second)
+	if status, _ := c.Nodes[0].Host.Status(id); len(*storedKeys) == 0 || len(*storedKeys) == 30 {
+		t.Errorf("%d writes stored %d bytes ahead of the follower, expected some to be refused", len(*storedKeys), status.UserBytes)
+	}
+}
+
+func TestShardCommitsBoundedWork(t *testing.T) {
+	const writeCount = 200
+	c := virtualcluster.Start(t, longLinks)
+	leader := c.Nodes[0]
+	c.CreateShard(leader, "s")
+	c.MustRun(leader, "SET", "{s}large", strings.Repeat("x", 1<<20))
+	// Each block reads 32 MiB, and counts its own execution.
+	texts := append(slices.Repeat([]string{"STRLEN {s}large"}, 32), "INCR {s}count")
+	successCount := 0
+	for index := range writeCount {
+		leader.Executor.Submit(encodeBlock(t, leader, texts...), func(response kv.Response) {
+			if response.Err == nil {
+				successCount++
+			} else if !errors.Is(response.Err, kv.ErrUnavailable) {
+				t.Errorf("write %d returned %v, expected a result or a refusal", index, response.Err)
+			}
+		})
+	}
+	c.RunFor(3 * time.Second)
+	if successCount < 4 || successCount > 32 {
+		t.Errorf("%d writes succeeded, expected about 4 per round trip", successCount)
+	}
+	if reply, expected := c.MustRun(leader, "INCRBY", "{s}count", "0"), fmt.Sprintf(":%d\r\n", successCount); reply != expected {
+		t.Errorf("the count of executions is %q, expected %q", reply, expected)
+	}
+}
+
+func TestNearlyFullDiskRefusesStoredReplies(t *testing.T) {
+	f, setAvailableBytes := startDiskFixture(t)
+	f.MustRun(f.a, "SET", "{s0}key", "value")
+	setAvailableBytes(f.c, lowDiskBytes)
+	response := runBlock(t, f.Cluster, f.a, "ONCE {s0}key first", "GETEX {s0}key EX 60")
+	f.require(errors.Is(response.Err, kv.ErrUnavailable), "a block that stores a copy returned %q and %v, expected a refusal", response.Result, response.Err)
+	response = runBlock(t, f.Cluster, f.a, "ONCE {s0}key second", "GETDEL {s0}key")
+	f.require(strings.Contains(string(response.Result), "value"), "a deletion with a token returned %q and %v", response.Result, response.Err)
+}
+
+func TestMetadataCannotExhaustTheReserve(t *testing.T) {
+	const writeCount = 8
+	names := slices.Repeat([]string{"{s0}" + strings.Repeat("x", 1000)}, 500)
+	for _, prefix := range [][]string{{"WATCH"}, {"HEXPIRE", "{s0}hash", "60", "FIELDS", "500"}} {
+		t.Run(prefix[0], func(t *testing.T) {
+			f, setAvailableBytes := startDiskFixture(t)
+			for _, availableBytes := range []int64{lowDiskBytes, lowDiskBytes / 2} {
+				setAvailableBytes(f.c, availableBytes)
+				refusedCount := 0
+				for index := range writeCount {
+					names := append([]string{fmt.Sprint("{s0}", availableBytes, index)}, names[1:]...)
+					if _, err := f.Run(f.a, slices.Concat(prefix, names)...); err != nil {
+						refusedCount++
+					}
+				}
+				f.require((refusedCount == 0) == (availableBytes == lowDiskBytes), "with %d bytes available, %d writes were refused", availableBytes, refusedCount)
+				response := runBlock(t, f.Cluster, f.a, fmt.Sprint("ONCE {s0}key ", availableBytes), "DEL {s0}key")
+				f.require(response.Err == nil, "a deletion with a token failed: %v", response.Err)
+			}
+		})
+	}
+}
