@@ -24,7 +24,7 @@ type Txn interface {
 	Delete(key []byte)
 	// Index returns the log index of the entry. It increases with every entry of the shard.
 	Index() uint64
-	// TimestampMs returns the entry's cluster time in Unix milliseconds. It never decreases within a shard.
+	// TimestampMs returns the entry's cluster time in Unix milliseconds. Within a shard, only a TimeResetter lowers it.
 	TimestampMs() int64
 	// HasClusterTime reports whether the entry's leader knew cluster time. If not, TimestampMs is that of an earlier entry.
 	HasClusterTime() bool
@@ -62,9 +62,15 @@ type StateMachine interface {
 	// which shares the memory of a log entry that followers may still need.
 	Apply(txn Txn, payload []byte) (result []byte)
 	// Read executes a read and appends the result to buffer. now is the later of the node's cluster time and the
-	// shard's last timestamp, in Unix milliseconds.
+	// shard's last timestamp, in Unix milliseconds. It is the former if that would cause a reset: see TimeResetter.
 	Read(reader Reader, now int64, payload, buffer []byte) (result []byte, status ReadStatus)
 	// PlanMaintenance returns a write of bounded cost that does work due at now, such as expiry. Applying it must
 	// update the maintenance timestamp, and returns an empty result unless it reached its bound.
 	PlanMaintenance(reader Reader, now int64) (payload []byte, keys Keys)
+}
+
+// TimeResetter is implemented by a StateMachine whose shards follow a correction of cluster time into the past.
+type TimeResetter interface {
+	// EncodeTimeReset returns a write to all keys. It is applied at the shard's last timestamp, which then becomes timestampMs.
+	EncodeTimeReset(timestampMs int64) (payload []byte)
 }

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -23,4 +24,20 @@ func TestFollowerWithSlowApplyBoundsTheBytesOfOneShard(t *testing.T) {
 	f.WaitUntil("the follower has applied every write", time.Minute, func() bool {
 		return f.readStatus(f.b).AppliedIndex == f.readStatus(f.a).AppliedIndex
 	})
+}
+
+func TestInstallingFollowerBoundsItsLog(t *testing.T) {
+	const writeCount, writeBytes, maxBacklogCount = 150, 1 << 20, 132
+	f := startFixture(t, limitLog(shortLinks))
+	f.Kill(f.c)
+	f.commitMany(f.a, 4*shortLogEntryCount)
+	f.Restart(f.c)
+	f.WaitUntil("the follower installs a state", time.Minute, func() bool { return f.c.Staging.IsInstalling(f.id) })
+	f.c.StallQueue(eventloop.QueueBulk, stallDuration)
+	for range writeCount {
+		f.MustRun(f.a, "SET", "{s0}padding", strings.Repeat("x", writeBytes))
+	}
+	follower, _ := f.c.Host.Inspect(f.id)
+	backlogCount := follower.LastIndex - follower.AppliedIndex
+	f.require(backlogCount > 100 && backlogCount <= maxBacklogCount, "the follower holds %d unapplied entries, expected 100 to %d", backlogCount, maxBacklogCount)
 }

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -114,5 +115,37 @@ func TestLeaderWithoutClusterTimeRefusesOnlyRelativeExpiry(t *testing.T) {
 	c.RunFor(3 * time.Second)
 	if reply := c.MustRun(tokyo, "EXPIRE", "{s}k", "60"); reply != ":1\r\n" {
 		t.Errorf("with all regions, EXPIRE returned %q, expected 1", reply)
+	}
+}
+
+func TestShardFollowsACorrectionOfAllClocks(t *testing.T) {
+	for _, changesLeader := range []bool{false, true} {
+		c := virtualcluster.Start(t, virtualcluster.Options{})
+		tokyo := c.Node("tokyo")
+		id := c.CreateShard(tokyo, "s")
+		expectReply := func(expected string, words ...string) {
+			t.Helper()
+			if reply := c.MustRun(tokyo, words...); !strings.HasPrefix(reply, expected) {
+				t.Errorf("%q returned %q, expected %q", words, reply, expected)
+			}
+		}
+		c.MustRun(tokyo, "SET", "{s}expired", "v", "EX", "3600")
+		c.MustRun(tokyo, "SET", "{s}late", "v", "EX", "999999")
+		for _, step := range []time.Duration{24 * time.Hour, -24 * time.Hour} {
+			for _, node := range c.Nodes {
+				node.StepWallClock(step)
+			}
+			c.RunFor(5 * time.Second)
+			expectReply(":0", "EXISTS", "{s}expired")
+		}
+		if changesLeader {
+			c.TransferLeader(id, c.Node("singapore"))
+		}
+		expectReply(":9999", "TTL", "{s}late")
+		c.MustRun(tokyo, "SET", "{s}lock", "v", "PX", "1000")
+		c.MustRun(tokyo, "SET", "{s}invite", "v", "EXAT", fmt.Sprint(tokyo.WallTime().Add(time.Hour).Unix()))
+		c.RunFor(2 * time.Second)
+		expectReply(":0", "EXISTS", "{s}lock", "{s}expired")
+		expectReply(":2", "EXISTS", "{s}invite", "{s}late")
 	}
 }

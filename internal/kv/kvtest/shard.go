@@ -70,6 +70,12 @@ func (s *Shard) Apply(machine kv.StateMachine, now int64, payload []byte) []byte
 	return result
 }
 
+// ResetTime applies the entry that lowers the timestamp to now. machine must be a kv.TimeResetter.
+func (s *Shard) ResetTime(machine kv.StateMachine, now int64) {
+	s.Apply(machine, now, machine.(kv.TimeResetter).EncodeTimeReset(now))
+	s.ClockStepMs, s.timestampMs = s.ClockStepMs-(s.timestampMs-now), now
+}
+
 // Maintain applies one entry of maintenance if that is due at now, and reports whether it did.
 func (s *Shard) Maintain(machine kv.StateMachine, now int64) bool {
 	if s.maintenanceDue == 0 || s.maintenanceDue > now {

@@ -33,7 +33,7 @@ const (
 // AlwaysConflicts implements kv.ConflictTester.
 func (Machine) AlwaysConflicts(payload []byte) bool {
 	if len(payload) < 2 || payload[0]&payloadKindMask != payloadSingle {
-		return false
+		return len(payload) > 0 && payload[0]&payloadKindMask == payloadTimeReset
 	}
 	spec := specsByOpcode[payload[1]]
 	return spec != nil && spec.Write && spec.describe == nil && spec.LastKey > 0

@@ -8,6 +8,7 @@ import "encoding/binary"
 //	block        one chunk per command of a MULTI block, version checks of WATCH first
 //	batch        one chunk per payload; the result has each payload's result after a 4-byte length
 //	maintenance  the 8-byte hash of each key that may be expired
+//	time reset   the shard's new timestamp as a varint
 //
 // A chunk is a varint length and that many bytes.
 const (
@@ -15,6 +16,7 @@ const (
 	payloadBlock       = 2
 	payloadBatch       = 3
 	payloadMaintenance = 4
+	payloadTimeReset   = 5
 	payloadKindMask    = 0x0f
 
 	// payloadFormat4 is absent from the payloads that peer protocols 2 and 3 logged, which keep their effects and

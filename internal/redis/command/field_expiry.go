@@ -63,7 +63,7 @@ func (e *execution) requireUnexpired(expiry int64) {
 // expireFields returns current, of typeExpiringHash, without the fields that are due. At least one field remains.
 func (e *execution) expireFields(current object) object {
 	switch body := decodeExpiringHash(current.body); {
-	case e.txn != nil && body.timerDue <= e.now:
+	case e.txn != nil && (body.timerDue <= e.now || e.isFormat4 && body.expiredUpTo > e.now):
 		current, _ = e.purgeFields(current, directPurgeCount)
 	case e.txn != nil:
 	case e.spec.scope == scopeValue || e.spec.scope == scopeVersion:
@@ -78,7 +78,10 @@ func (e *execution) expireFields(current object) object {
 func (e *execution) purgeFields(current object, limit int) (next object, purgedCount int) {
 	h := e.decodeTable(current, typeHash)
 	earlierCount := h.countExpired()
-	h.expiredUpTo = e.now
+	// After a reset of the shard's time, expiredUpTo stays ahead for as long as it hides a field.
+	if e.now > h.expiredUpTo || !e.isFormat4 {
+		h.expiredUpTo = e.now
+	}
 	expiredCount := h.countExpired()
 	h.fieldCount -= expiredCount - earlierCount
 	// At the work limit the list is shorter, and the timer continues the purge.
@@ -88,6 +91,9 @@ func (e *execution) purgeFields(current object, limit int) (next object, purgedC
 		e.getRecord(h.encodeFieldKey(field.name)) // A deletion costs the store a read of the value.
 		e.deleteRecord(h.encodeFieldKey(field.name))
 		h.expiries.deleteMember(field.score, field.name)
+	}
+	if purgedCount == expiredCount {
+		h.expiredUpTo = e.now
 	}
 	next = current
 	if next.kind, next.body = h.flush(); expiredCount > earlierCount {

@@ -69,7 +69,7 @@ func (e *execution) parseFieldExpiry(option string, text []byte) (int64, error) 
 
 // checkExpiryChanges is checkFieldLookups for a command that sets expiry.
 func (h *hash) checkExpiryChanges(fields [][]byte, step int, expiry int64) error {
-	if err := h.checkExpiryLookups(fields, step, expiry); err != nil {
+	if err := cmp.Or(h.checkExpiryVisible(expiry), h.checkExpiryLookups(fields, step, expiry)); err != nil {
 		return err
 	}
 	return h.checkFieldLookups(fields, step)

@@ -130,6 +130,10 @@ func (e *execution) runPayload(payload []byte) {
 		e.runBlock(body)
 	case payloadBatch:
 		e.runBatch(body)
+	case payloadTimeReset:
+		if e.requireTxn() {
+			e.runTimeReset(body)
+		}
 	case payloadMaintenance:
 		if e.requireTxn() && e.runMaintenance(body) {
 			e.reply = resp.AppendOK(e.reply)

@@ -198,6 +198,9 @@ func runXAdd(e *execution, arguments [][]byte) error {
 	if err != nil {
 		return err
 	}
+	if e.isFormat4 && !request.hasMilliseconds && !s.object.exists() {
+		id = e.raiseFirstID(id)
+	}
 	e.addEntry(&s, id, fields)
 	if _, err := e.trimStream(&s, &options); err != nil {
 		e.deleteRecord(appendEntryKey(nil, s.id, id))

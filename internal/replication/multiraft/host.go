@@ -130,6 +130,7 @@ func New(config Config) (*Host, error) {
 		MaxLogEntryCount: cmp.Or(config.MaxLogEntryCount, defaultMaxLogEntryCount),
 		MaxLogBytes:      cmp.Or(config.MaxLogBytes, defaultMaxLogBytes),
 		MinBulkBytes:     config.MinBulkBytes,
+		SelectMachine:    config.SelectMachine,
 	}
 	h.notifier.timer = config.Loop.NewPriorityTimer(h.continuePeerPass)
 	h.scheduler.timer = config.Loop.NewTimer(h.processBackground)

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
+	"sunkv/internal/replication/replica"
 	"sunkv/internal/storage"
 )
 
@@ -35,9 +36,9 @@ func (h *Host) readSnapshot(g *group, pending []kv.PendingWrite, limiter kv.Larg
 	return h.readRecords(g, pending, snapshot, limiter, h.computeTimestamp(h.config.Loop.Now(), timestampMs), payload, buffer)
 }
 
-// computeTimestamp returns the later of the cluster time at now and a shard's last timestamp.
+// computeTimestamp returns the time at now of a shard whose last entry has lastTimestampMs.
 func (h *Host) computeTimestamp(now mono.Time, lastTimestampMs int64) int64 {
-	return max(h.config.Liveness.ClusterTimeMs(now), lastTimestampMs)
+	return replica.ComputeTimestamp(h.config.Liveness.ClusterTimeMs(now), lastTimestampMs)
 }
 
 // TryRead implements shard.Host. Unless writes to its keys are pending, it reads without a snapshot, and checks

@@ -119,6 +119,7 @@ func (t *ApplyTask) Run(batch storage.RecordBatch, machine kv.StateMachine, mayC
 		case entry.command.Write != nil:
 			*result = applyWrite(update, machine, entry.command.Write)
 		}
+		t.state.TimestampMs = entry.command.advanceTimestamp(t.state.TimestampMs)
 		t.resultBytes += t.runWatches(update, machine, entry, maxTaskOutputBytes-t.resultBytes)
 		if t.resultBytes += len(result.result); !mayContinue() || !t.isIngestion && batch.SizeBytes()-initialBatchBytes+t.resultBytes >= maxTaskOutputBytes {
 			t.Truncate(position + 1)

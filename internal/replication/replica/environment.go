@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/shard"
@@ -47,6 +48,8 @@ type Environment struct {
 	MaxWriteWindowBytes int
 	// MinBulkBytes is the size from which the loads of a restore are ingested. 0 means never.
 	MinBulkBytes int
+	// SelectMachine returns the state machine of a shard.
+	SelectMachine func(shardName string) kv.StateMachine
 	// ReadLinkMbitS returns the capacity of the links between regions, or 0 if it is unknown.
 	ReadLinkMbitS func() float64
 	// QueuedApplyBytes is the total SizeBytes of the ApplyTasks that are not finished.

@@ -76,6 +76,8 @@ type leadership struct {
 	lastMaintenance mono.Time
 	// countedUntil is the time up to which this term's entries have counted Command.ElapsedMs.
 	countedUntil mono.Time
+	// lastTimestampMs is the shard's timestamp after the last entry of the log.
+	lastTimestampMs int64
 }
 
 // follower is what a leader knows of a peer in its term.

@@ -314,7 +314,9 @@ func (r *Replica) beginLeadership() {
 	for _, peer := range r.peers {
 		peer.follower, peer.noGrantUntil = &follower{}, 0
 	}
+	r.leadership.lastTimestampMs = r.state.TimestampMs
 	for _, entry := range r.unapplied {
+		r.leadership.lastTimestampMs = entry.command.advanceTimestamp(r.leadership.lastTimestampMs)
 		r.leadership.proposedSettings = cmp.Or(entry.command.Settings, r.leadership.proposedSettings)
 	}
 }

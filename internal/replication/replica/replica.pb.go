@@ -160,8 +160,10 @@ type Command struct {
 	WorkLimit uint64 `protobuf:"varint,4,opt,name=work_limit,json=workLimit,proto3" json:"work_limit,omitempty"`
 	// kv.Growth.AmplifiedBytes of the write.
 	AmplifiedBytes uint64 `protobuf:"varint,5,opt,name=amplified_bytes,json=amplifiedBytes,proto3" json:"amplified_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The write is that of kv.TimeResetter. After it, the shard's timestamp is timestamp_ms.
+	ResetsTime    bool `protobuf:"varint,6,opt,name=resets_time,json=resetsTime,proto3" json:"resets_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -234,6 +236,13 @@ func (x *Command) GetAmplifiedBytes() uint64 {
 		return x.AmplifiedBytes
 	}
 	return 0
+}
+
+func (x *Command) GetResetsTime() bool {
+	if x != nil {
+		return x.ResetsTime
+	}
+	return false
 }
 
 // Message goes from one replica of a shard to another.
@@ -630,7 +639,7 @@ var File_internal_replication_replica_replica_proto protoreflect.FileDescriptor
 
 const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"\n" +
-	"*internal/replication/replica/replica.proto\x12\rsunkv.replica\x1a*internal/replication/raftlog/raftlog.proto\x1a\x1ainternal/shard/shard.proto\"\xf0\x01\n" +
+	"*internal/replication/replica/replica.proto\x12\rsunkv.replica\x1a*internal/replication/raftlog/raftlog.proto\x1a\x1ainternal/shard/shard.proto\"\x91\x02\n" +
 	"\aCommand\x12!\n" +
 	"\ftimestamp_ms\x18\x01 \x01(\x03R\vtimestampMs\x12(\n" +
 	"\x05write\x18\x02 \x01(\v2\x12.sunkv.shard.WriteR\x05write\x121\n" +
@@ -639,7 +648,9 @@ const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"elapsed_ms\x18\x0e \x01(\x03R\telapsedMs\x12\x1d\n" +
 	"\n" +
 	"work_limit\x18\x04 \x01(\x04R\tworkLimit\x12'\n" +
-	"\x0famplified_bytes\x18\x05 \x01(\x04R\x0eamplifiedBytes\"\xa7\x06\n" +
+	"\x0famplified_bytes\x18\x05 \x01(\x04R\x0eamplifiedBytes\x12\x1f\n" +
+	"\vresets_time\x18\x06 \x01(\bR\n" +
+	"resetsTime\"\xa7\x06\n" +
 	"\aMessage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +

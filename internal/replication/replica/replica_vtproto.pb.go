@@ -31,6 +31,7 @@ func (m *Command) CloneVT() *Command {
 	r.ElapsedMs = m.ElapsedMs
 	r.WorkLimit = m.WorkLimit
 	r.AmplifiedBytes = m.AmplifiedBytes
+	r.ResetsTime = m.ResetsTime
 	if rhs := m.Write; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *shard.Write }); ok {
 			r.Write = vtpb.CloneVT()
@@ -207,6 +208,16 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ElapsedMs))
 		i--
 		dAtA[i] = 0x70
+	}
+	if m.ResetsTime {
+		i--
+		if m.ResetsTime {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.AmplifiedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AmplifiedBytes))
@@ -697,6 +708,9 @@ func (m *Command) SizeVT() (n int) {
 	if m.AmplifiedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AmplifiedBytes))
 	}
+	if m.ResetsTime {
+		n += 2
+	}
 	if m.ElapsedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ElapsedMs))
 	}
@@ -1037,6 +1051,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResetsTime", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ResetsTime = bool(v != 0)
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedMs", wireType)

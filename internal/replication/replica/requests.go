@@ -72,12 +72,13 @@ func (q *requests) proposeQueued(l *leadership) (hasProposed bool) {
 	if count == 0 {
 		return false
 	}
+	timestampMs, err := l.prepareTimestamp()
 	for position := range count {
 		q.queued[position].index = q.lastIndex + 1 + uint64(position)
 		// The entry counts against the window for a full timeout, however long it has waited.
 		q.queued[position].deadline = q.env.Now.Add(proposalTimeout)
 	}
-	if q.stepProposals(l, q.queued[:count]) != nil {
+	if err != nil || q.stepProposals(l, q.queued[:count], timestampMs) != nil {
 		q.finishProposals(&q.queued, len(q.queued), shard.OutcomeRedirect)
 		return false
 	}
@@ -92,8 +93,8 @@ type proposalBuffer struct {
 	data    []byte
 }
 
-func (q *requests) stepProposals(l *leadership, proposals []proposal) error {
-	buffer, command := &q.env.proposed, &Command{TimestampMs: q.env.Liveness.ClusterTimeMs(q.env.Now), ElapsedMs: l.takeElapsedMs()}
+func (q *requests) stepProposals(l *leadership, proposals []proposal, timestampMs int64) error {
+	buffer, command := &q.env.proposed, &Command{TimestampMs: timestampMs, ElapsedMs: l.takeElapsedMs()}
 	for position, p := range proposals {
 		if position == len(buffer.entries) {
 			buffer.entries = append(buffer.entries, &raftpb.Entry{})

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 
@@ -109,6 +110,9 @@ type machine struct {
 func (m machine) Apply(txn kv.Txn, payload []byte) []byte {
 	m.simulation.applyCount++
 	write, ok := decodeCommand(payload)
+	if isTimeReset := bytes.HasPrefix(payload, m.EncodeTimeReset(0)[:1]); isTimeReset && txn.ShardID() != uint64(m.simulation.oracle.shardIDs[redisShardName]) {
+		return nil // The other shards hold no records of the Redis state machine.
+	}
 	if !ok {
 		defer m.simulation.observeRedisApply(txn)
 		return m.Machine.Apply(txn, payload)
