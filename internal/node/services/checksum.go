@@ -25,6 +25,9 @@ func (s *Services) createChecksum() {
 			})
 		},
 	})
+	if s.Placement != nil {
+		s.Placement.VerifyLearner = s.Checksum.VerifyLearner
+	}
 }
 
 func (s *Services) describeArchives() (stats adminapi.ArchiveStats) {

@@ -76,6 +76,8 @@ type ledShard struct {
 	stages          []*stage
 	// laggingSince is when each learner that has not caught up was first seen so.
 	laggingSince map[topology.NodeID]mono.Time
+	// verifyingSince is since when the next swap has waited for the checksums of its learner, or 0.
+	verifyingSince mono.Time
 	// nextReplicaID is that of the configuration whose learners have been counted.
 	nextReplicaID uint64
 	// purgedRegions lists the forbidden regions that were told to delete their copy.
@@ -96,6 +98,9 @@ func (l *ledShard) isSystem() bool { return topology.IsSystemShard(l.name) }
 
 // Service is a node's planner and reconciler. Its methods must be called on the event loop.
 type Service struct {
+	// VerifyLearner is checksum.Service.VerifyLearner. It must be set before the event loop runs.
+	VerifyLearner func(id shard.ID, node topology.NodeID, onComplete func()) bool
+
 	config  Config
 	self    topology.Node
 	planner *planner.Planner

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,6 +14,8 @@ import (
 const (
 	// learnerTimeout is how long a learner may take to catch up before it is removed and staged again.
 	learnerTimeout = 2 * time.Minute
+	// maxVerificationWait is how long other steps wait behind a swap whose learner is being verified.
+	maxVerificationWait = 3 * time.Second
 	// urgentSlack is the real time to a deadline below which a step does not wait behind those with more slack.
 	urgentSlack = 10 * time.Second
 	// An urgent learner is added without staging if its shard crosses a link in maxUnstagedDuration, up to
@@ -55,6 +58,12 @@ func (s *Service) chooseStep(current *reconcileState) step {
 		return reconfigure
 	}
 	swap, successor := s.chooseSwap(current), &current.regions[current.plan.Leader]
+	if s.awaitsVerification(current.led, swap) {
+		if swap = (step{}); s.config.Loop.Now().Sub(current.led.verifyingSince) < maxVerificationWait {
+			s.schedule.Add(current.led.id, maxVerificationWait)
+			return step{}
+		}
+	}
 	isTransferDue := successor.voter.Node() != s.self.ID && s.config.Host.Progress(current.led.id, successor.voter.Node()).IsCaughtUp
 	switch {
 	case swap.kind != stepNone && (!swap.hasSlack || !isTransferDue || successor.isLeaving(config)):
@@ -71,6 +80,16 @@ func (s *Service) chooseStep(current *reconcileState) step {
 		return reconfigure
 	}
 	return step{}
+}
+
+// awaitsVerification reports whether the incoming voter of swap has yet to be compared with the present voters.
+func (s *Service) awaitsVerification(led *ledShard, swap step) bool {
+	if swap.kind == stepNone || s.VerifyLearner(led.id, swap.node, func() { s.schedule.Add(led.id, 0) }) {
+		led.verifyingSince = 0
+		return false
+	}
+	led.verifyingSince = cmp.Or(led.verifyingSince, s.config.Loop.Now())
+	return true
 }
 
 // memberChange is what a reconfiguration would do now.

@@ -173,15 +173,30 @@ func (c *check) quarantineAndRepair() {
 	c.updateQuarantine(c.tally.listDifferent(reference), c.tally.listEqual(reference), c.startRepair)
 }
 
+// selectRepair returns the next member to rebuild, and one with the records that it gets. For a learner, a majority
+// without contrary evidence suffices, because its promotion would otherwise wait for an operator.
+func (c *check) selectRepair(isRequested bool) (target, reference *memberSum, err error) {
+	if reference, err = c.selectReference(isRequested); err == nil {
+		return c.tally.listDifferent(reference)[0], reference, nil
+	}
+	if majority, majorityErr := c.selectReference(true); majorityErr == nil {
+		for _, member := range c.tally.listDifferent(majority) {
+			if !member.isVoter {
+				return member, majority, nil
+			}
+		}
+	}
+	return nil, nil, err
+}
+
 // startRepair rebuilds one member at a time, so that the others can commit.
 func (c *check) startRepair() {
 	isRequested := c.service.requested[c.request.Name] == c
-	reference, err := c.selectReference(isRequested)
+	target, reference, err := c.selectRepair(isRequested)
 	if err != nil {
 		c.finish(adminapi.CheckDifferent, err.Error())
 		return
 	}
-	target := c.tally.listDifferent(reference)[0]
 	if slices.Contains(c.report.RebuiltNodes, target.name) {
 		c.finish(adminapi.CheckDifferent, fmt.Sprintf("the replica on %s still differs after an attempt to rebuild it, which needs free disk space of twice its size", target.name))
 		return

@@ -24,7 +24,7 @@ const (
 )
 
 // Range names the live records of a shard from start_key on. They end at end_key if it is set, and after
-// maxRangeBytes in any case.
+// limit_bytes, which defaults to maxRangeBytes, in any case.
 type Range struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	ShardId  uint64                 `protobuf:"fixed64,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
@@ -32,6 +32,7 @@ type Range struct {
 	EndKey   []byte                 `protobuf:"bytes,3,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
 	// The applied index at which to read the records. The leader sets it.
 	Index         uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	LimitBytes    uint64 `protobuf:"varint,5,opt,name=limit_bytes,json=limitBytes,proto3" json:"limit_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,6 +91,13 @@ func (x *Range) GetEndKey() []byte {
 func (x *Range) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *Range) GetLimitBytes() uint64 {
+	if x != nil {
+		return x.LimitBytes
 	}
 	return 0
 }
@@ -457,12 +465,14 @@ var File_internal_replication_checksum_checksum_proto protoreflect.FileDescripto
 
 const file_internal_replication_checksum_checksum_proto_rawDesc = "" +
 	"\n" +
-	",internal/replication/checksum/checksum.proto\x12\x0esunkv.checksum\"n\n" +
+	",internal/replication/checksum/checksum.proto\x12\x0esunkv.checksum\"\x8f\x01\n" +
 	"\x05Range\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x03 \x01(\fR\x06endKey\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\"\x88\x02\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x1f\n" +
+	"\vlimit_bytes\x18\x05 \x01(\x04R\n" +
+	"limitBytes\"\x88\x02\n" +
 	"\x06Digest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x1d\n" +
 	"\n" +

@@ -2,6 +2,7 @@ package checksum
 
 import (
 	"bytes"
+	"cmp"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -16,26 +17,29 @@ import (
 const (
 	// maxRangeBytes bounds the live records of one scan, and so the lifetime of its snapshot.
 	maxRangeBytes = 8 << 20
-	// maxDigestCount bounds the ranges that a node hashes at once.
-	maxDigestCount = 16
+	// maxDigestBytes bounds the ranges that a node hashes at once. Each counts as at least minDigestBytes.
+	maxDigestBytes, minDigestBytes = 512 << 20, 128 << 10
 	// A member has indexTimeout to apply the index of a range, and digestTimeout to answer.
 	indexTimeout  = 3 * time.Second
 	digestTimeout = 10 * time.Second
 )
 
-// serveComparison collects the digests of a range at the leader's last index. No member has applied more when the
-// request arrives, unless it is reordered with the leader's later appends.
 func (s *Service) serveComparison(message peer.Message, reply func([]byte)) {
 	request := &Range{}
 	err := request.UnmarshalVT(message.Payload)
-	id := shard.ID(request.ShardId)
-	leader, _ := s.config.Host.Inspect(id)
+	leader, _ := s.config.Host.Inspect(shard.ID(request.ShardId))
 	if err != nil || !leader.IsLeader {
 		reply(nil)
 		return
 	}
+	s.collectDigests(leader, request, func(comparison *Comparison) { reply(peer.Marshal(comparison)) })
+}
+
+// collectDigests compares a range at the leader's last index. No member has applied more when the request arrives, unless
+// it is reordered with the leader's later appends.
+func (s *Service) collectDigests(leader shard.Inspection, request *Range, done func(*Comparison)) {
 	request.Index = leader.LastIndex
-	members := leader.Config.Members
+	id, members := shard.ID(request.ShardId), leader.Config.Members
 	comparison, pendingCount := &Comparison{Index: request.Index, Digests: make([]*Digest, len(members))}, len(members)
 	for position, member := range members {
 		addDigest := func(encoded []byte) {
@@ -44,7 +48,7 @@ func (s *Service) serveComparison(message peer.Message, reply func([]byte)) {
 			digest.NodeId, digest.ReplicaId, digest.IsVoter = member.NodeId, member.ReplicaId, member.IsVoter()
 			comparison.Digests[position] = digest
 			if pendingCount--; pendingCount == 0 {
-				reply(peer.Marshal(comparison))
+				done(comparison)
 			}
 		}
 		switch {
@@ -64,16 +68,24 @@ func (s *Service) serveDigest(message peer.Message, reply func([]byte)) {
 	}
 }
 
+func (r *Range) findLimitBytes() uint64 { return cmp.Or(r.LimitBytes, maxRangeBytes) }
+
+func (s *Service) estimateRangeBytes(request *Range) uint64 {
+	status, _ := s.config.Host.Status(shard.ID(request.ShardId))
+	return max(min(status.UserBytes, request.findLimitBytes()), minDigestBytes)
+}
+
 // computeDigest calls done once, with an encoded Digest.
 func (s *Service) computeDigest(request *Range, done func([]byte)) {
-	if s.digestCount >= maxDigestCount {
+	rangeBytes := s.estimateRangeBytes(request)
+	if s.digestBytes+rangeBytes > maxDigestBytes {
 		done(nil)
 		return
 	}
-	s.digestCount++
+	s.digestBytes += rangeBytes
 	digest := &Digest{}
 	finish := func() {
-		s.digestCount--
+		s.digestBytes -= rangeBytes
 		done(peer.Marshal(digest))
 	}
 	var timer eventloop.Timer
@@ -107,7 +119,7 @@ func (d *Digest) hashRange(snapshot storage.Reader, request *Range) error {
 			return false
 		case record.IsTombstone:
 			return true
-		case d.SizeBytes >= maxRangeBytes:
+		case d.SizeBytes >= request.findLimitBytes():
 			d.NextKey = bytes.Clone(key)
 			return false
 		}

@@ -102,6 +102,7 @@ func (r *rebuild) acceptPermit() {
 // the planner would hand the shard back to it meanwhile.
 func (s *Service) OnShardChange(id shard.ID) {
 	s.trackQuarantine(id)
+	s.verifier.dropObsolete(id)
 	if r := s.rebuilds[id]; r != nil && r.minIndex == 0 {
 		r.acceptPermit()
 	}

@@ -65,8 +65,9 @@ type Service struct {
 	config                                       Config
 	compare, digest, rebuild, permit, quarantine *peer.Method
 	schedule                                     schedule
-	// digestCount is the number of ranges that this node is hashing.
-	digestCount int
+	verifier                                     verifier
+	// digestBytes is the estimated size of the ranges that this node is hashing.
+	digestBytes uint64
 	rebuilds    map[shard.ID]*rebuild
 	// quarantinedShards holds the local replicas whose shards have a quarantined member.
 	quarantinedShards map[shard.ID]bool
@@ -90,6 +91,7 @@ func New(config Config) *Service {
 	s.rebuild = peer.NewMethod(config.Loop, config.Network, kindRebuild, s.serveRebuild)
 	s.permit = peer.NewMethod(config.Loop, config.Network, kindPermit, s.servePermit)
 	s.quarantine = peer.NewMethod(config.Loop, config.Network, kindQuarantine, s.serveQuarantine)
+	s.verifier = verifier{service: s, byShard: map[shard.ID][]*verification{}}
 	config.Host.Observe(s)
 	s.schedule.start(s)
 	return s

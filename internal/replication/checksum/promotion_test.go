@@ -1,0 +1,68 @@
+package checksum_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/placement/controller"
+	"sunkv/internal/replication/staging"
+	"sunkv/internal/shard"
+	"sunkv/internal/testing/virtualcluster"
+)
+
+// stageFrom gives the outsider a copy of the records of source.
+func (f *fixture) stageFrom(source *virtualcluster.Node) {
+	f.t.Helper()
+	status, _ := source.Host.Status(f.id)
+	config := status.Config.CloneVT()
+	config.Members = []*shard.Member{config.FindNode(source.ID())}
+	if _, err := f.outsider.Staging.Stage(staging.Request{Config: config, SizeBytes: status.UserBytes, AppliedIndex: status.AppliedIndex}); err != nil {
+		f.t.Fatal(err)
+	}
+	f.WaitUntil("the copy is ready", time.Minute, func() bool {
+		progress, _ := f.outsider.Staging.Progress(f.id)
+		return progress.IsReady
+	})
+}
+
+// moveToOutsider pins the leadership to the outsider's region, and a voter to that of reader.
+func (f *fixture) moveToOutsider(reader *virtualcluster.Node) {
+	f.t.Helper()
+	f.outsider.Placement.SetPin("a", &controller.Pin{LeaderRegion: f.outsider.Self.Region, ReaderRegions: []string{reader.Self.Region}}, func(err error) {
+		if err != nil {
+			f.t.Error(err)
+		}
+	})
+	f.WaitUntil("the outsider leads", time.Minute, func() bool { return f.FindLeader(f.id) == f.outsider })
+}
+
+func TestMoveGivesDamageNoSecondVote(t *testing.T) {
+	for index := range shard.VoterCount {
+		t.Run(fmt.Sprint("voter ", index), func(t *testing.T) {
+			f := newFixture(t, virtualcluster.Options{EnablePlanner: true})
+			damaged := f.voters[index]
+			f.replaceValue(damaged, "modified", 0)
+			f.stageFrom(damaged)
+			f.moveToOutsider(damaged)
+			f.RunFor(10 * time.Second)
+			f.expectOriginalValue()
+			f.runCheck("", adminapi.CheckRepaired)
+			f.expectOriginalValue()
+		})
+	}
+}
+
+func TestBusyShardIsComparedWholeBeforeAMove(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{EnablePlanner: true})
+	for number := range 40 {
+		f.MustRun(f.voters[0], "SETRANGE", fmt.Sprint("{a}large", number), fmt.Sprint(900<<10), "x")
+	}
+	status, _ := f.voters[0].Host.Status(f.id)
+	f.startWrites()
+	f.moveToOutsider(f.voters[0])
+	if stats := f.voters[0].Checksum.Stats(); stats.CheckedBytes < status.UserBytes || stats.DifferenceCount > 0 {
+		t.Errorf("the former leader has the statistics %+v, expected a comparison of %d bytes without a difference", stats, status.UserBytes)
+	}
+}

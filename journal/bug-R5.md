@@ -1,0 +1,23 @@
+# A move gave a damaged replica a second vote
+
+Status: fixed
+
+**Found by** the developer of [replica checksums](replica-checksums.md) (a model), who recorded it as a limit.
+
+**Symptom.** A value was damaged on one voter without a change of its length or index. A move copied it to a new voter. The next check then quarantined the intact replica,
+and every node returned the damaged value.
+
+**Cause.** A learner was promoted as soon as it had caught up. Nothing compared its records with those of a member other than its source.
+
+**Fix.** Before each swap, the leader compares the learner with all members that answer, range by range. A majority of the voters must be among them, so each range is
+compared with a replica that it was not copied from. A range without those answers is repeated for as long as it takes. A difference starts a full check, in which learners do not vote.
+That check quarantines the outvoted members and rebuilds an outvoted learner from the majority, with an archive. The move then continues.
+
+**Tests.** `TestMoveGivesDamageNoSecondVote` copies from each damaged voter in turn. Before the fix, `GET` returned the damaged value in all three cases.
+`TestBusyShardIsComparedWholeBeforeAMove` covers several ranges under writes.
+
+**Limits.** A learner serves reads before the comparison, as its source does. If a shard has only two voters and they differ, its repair now finds that, and the shard refuses requests
+until `shard check --keep`. Damage that an earlier release has copied to a second voter still has a majority.
+
+**Cost** (reasoned). Each swap reads the whole shard on every member, and waits one round trip to the farthest member per 32 MiB, plus the reading. That is about 6 minutes for 30 GB.
+One leader compares at most 256 MiB/s. A leadership move or a repair that needs a new voter takes that much longer. Local reads start as early as before.
