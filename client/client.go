@@ -42,7 +42,8 @@ type Options struct {
 	RetryTimeout time.Duration
 	// AttemptTimeout is how long a node may take to answer. It must exceed the nodes' command deadline.
 	AttemptTimeout time.Duration
-	// PoolSize limits the connections to each node. Each command in progress uses one. All tails share one more.
+	// PoolSize limits the connections to each node. Each command in progress uses one. All tails share one more,
+	// and so do the probes of a node that is slow or has a blocked read.
 	PoolSize int
 }
 

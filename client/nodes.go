@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -27,11 +28,20 @@ type node struct {
 	// nextTrial is when a command may try the node again, or nil if the node is not suspect.
 	nextTrial    atomic.Pointer[time.Time]
 	failureCount atomic.Int32
+	// isUnreachable is set from a connection failure until the node answers a probe or a command.
+	isUnreachable     atomic.Bool
+	probeTimeoutCount atomic.Int32
+	// probePool has one connection, so that blocked reads cannot delay a probe.
+	probePool *connectionPool
+	// nodeSet.mutex guards isProbing and nextProbe.
+	isProbing bool
+	nextProbe time.Time
 }
 
 func (n *node) recordSuccess() {
 	n.failureCount.Store(0)
 	n.nextTrial.Store(nil)
+	n.isUnreachable.Store(false)
 }
 
 func (n *node) markSuspect() { n.nextTrial.Store(new(time.Now().Add(suspectInterval))) }
@@ -77,7 +87,8 @@ func newNodeSet(options *Options) *nodeSet {
 func (s *nodeSet) openNode(owner *region, address string) *node {
 	index := slices.IndexFunc(owner.nodes, func(known *node) bool { return known.pool.address == address })
 	if index < 0 {
-		index, owner.nodes = len(owner.nodes), append(owner.nodes, &node{pool: newConnectionPool(s.options, address), region: owner})
+		added := &node{pool: newConnectionPool(s.options, address, s.options.PoolSize), probePool: newConnectionPool(s.options, address, 1), region: owner}
+		index, owner.nodes = len(owner.nodes), append(owner.nodes, added)
 	}
 	return owner.nodes[index]
 }
@@ -89,7 +100,7 @@ func (s *nodeSet) close() (err error) {
 	s.isClosed = true
 	for _, closed := range s.regions {
 		for _, known := range closed.nodes {
-			err = errors.Join(err, known.pool.close())
+			err = errors.Join(err, known.pool.close(), known.probePool.close())
 		}
 	}
 	return err
@@ -101,7 +112,11 @@ func (s *nodeSet) refreshSlots(stale *region, maxAge time.Duration) {
 	if stale.isFetching || s.isClosed || time.Since(stale.fetchTime) < maxAge {
 		return
 	}
-	source := stale.nodes[stale.fetchedCount%len(stale.nodes)]
+	sources := slices.DeleteFunc(slices.Clone(stale.nodes), func(known *node) bool { return known.isUnreachable.Load() })
+	if len(sources) == 0 {
+		return
+	}
+	source := sources[stale.fetchedCount%len(sources)]
 	stale.isFetching = true
 	stale.fetchedCount++
 	s.fetches.Go(func() {
@@ -113,8 +128,14 @@ func (s *nodeSet) refreshSlots(stale *region, maxAge time.Duration) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		stale.isFetching, stale.fetchTime = false, time.Now()
-		if err == nil {
-			stale.slots = slots
+		if err != nil || s.isClosed {
+			return
+		}
+		stale.slots = slots
+		for _, slotRange := range slots {
+			for _, member := range slotRange.Nodes {
+				s.openNode(stale, member.Addr)
+			}
 		}
 	})
 }
@@ -145,17 +166,32 @@ func (r *route) chooseNode() *node {
 	r.set.mutex.Lock()
 	defer r.set.mutex.Unlock()
 	isUntried := func(candidate *node) bool { return !slices.Contains(r.failed, candidate) }
-	if chosen := r.findNode(func(candidate *node) bool { return isUntried(candidate) && candidate.admitCommand() }); chosen != nil {
+	if chosen := r.findNode(func(candidate *node) bool { return isUntried(candidate) && r.set.admitCommand(candidate) }); chosen != nil {
 		return chosen
+	}
+	if chosen := r.findNode(func(candidate *node) bool { return isUntried(candidate) && !candidate.isUnreachable.Load() }); chosen != nil {
+		return chosen
+	}
+	// A node that has refused the request is a better choice than one that does not answer.
+	if index := slices.IndexFunc(r.failed, func(candidate *node) bool { return !candidate.isUnreachable.Load() }); index >= 0 {
+		reachable := r.failed[index]
+		r.failed = nil
+		return cmp.Or(r.findNode(r.set.admitCommand), reachable)
 	}
 	if chosen := r.findNode(isUntried); chosen != nil {
 		return chosen
 	}
 	r.failed = nil
-	if chosen := r.findNode((*node).admitCommand); chosen != nil {
-		return chosen
-	}
 	return r.findNode(isUntried)
+}
+
+// admitCommand is node.admitCommand for a node that answers. It probes any other. The caller holds s.mutex.
+func (s *nodeSet) admitCommand(candidate *node) bool {
+	if candidate.isUnreachable.Load() {
+		s.startProbe(candidate)
+		return false
+	}
+	return candidate.admitCommand()
 }
 
 func (r *route) findNode(isAcceptable func(*node) bool) *node {
@@ -170,7 +206,7 @@ func (r *route) findNode(isAcceptable func(*node) bool) *node {
 	return nil
 }
 
-func (r *route) recordFailure(target *node, kind failureKind) {
+func (r *route) recordFailure(target *node, kind failureKind, err error) {
 	r.set.mutex.Lock()
 	defer r.set.mutex.Unlock()
 	switch kind {
@@ -178,6 +214,7 @@ func (r *route) recordFailure(target *node, kind failureKind) {
 		r.set.refreshSlots(target.region, 0)
 	case connectionFailed:
 		target.markSuspect()
+		target.markUnreachable(isTimeout(err) || slices.ContainsFunc(r.failed, func(other *node) bool { return other.region == target.region }))
 		r.failed = append(r.failed, target)
 		r.set.refreshSlots(target.region, slotMapMinAge)
 	case storeFailed:

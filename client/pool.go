@@ -51,8 +51,8 @@ type connectionPool struct {
 	tails *tailConnection
 }
 
-func newConnectionPool(options *Options, address string) *connectionPool {
-	return &connectionPool{options: options, address: address, semaphore: make(chan struct{}, options.PoolSize), open: make(map[*redis.Client]struct{})}
+func newConnectionPool(options *Options, address string, size int) *connectionPool {
+	return &connectionPool{options: options, address: address, semaphore: make(chan struct{}, size), open: make(map[*redis.Client]struct{})}
 }
 
 // sendRequest makes one attempt, which ends when ctx does. It leaves the outcome in r's commands.

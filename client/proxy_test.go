@@ -24,6 +24,9 @@ type faultyNode struct {
 	lostReplyCount atomic.Int32
 	// isSilent discards all replies.
 	isSilent atomic.Bool
+	// isDisconnecting replaces all replies by a disconnect.
+	isDisconnecting atomic.Bool
+	hasSentSlotMap  atomic.Bool
 	// isStalled delays requests until it is cleared.
 	isStalled atomic.Bool
 	// failure, if set, is the error of every request. With kv.ErrOutcomeUnknown the request is applied.
@@ -67,8 +70,14 @@ func (n *faultyNode) relayConnection(accepted net.Conn) {
 		if _, rest, found := bytes.Cut(buffer[:count], []byte("*")); found && bytes.Contains(rest, []byte("+OK")) && n.lostReplyCount.Add(-1) >= 0 {
 			return
 		}
+		if n.isDisconnecting.Load() {
+			return
+		}
 		if !n.isSilent.Load() {
 			_, _ = accepted.Write(buffer[:count])
+		}
+		if bytes.Contains(buffer[:count], []byte("127.0.0.1")) {
+			n.hasSentSlotMap.Store(true)
 		}
 	}
 }

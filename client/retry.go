@@ -43,7 +43,10 @@ func (c *Client) runWithRetries(ctx context.Context, r *request) {
 		}
 		cause, mayHaveApplied = err, mayHaveApplied || isAmbiguous && (r.isWrite || r.isPublish)
 		if deadline, hasDeadline := ctx.Deadline(); ctx.Err() == nil && (!hasDeadline || time.Now().Before(deadline)) {
-			route.recordFailure(target, kind)
+			route.recordFailure(target, kind, err)
+		} else {
+			// The context may have ended before a working node could answer.
+			c.nodes.probeNode(target)
 		}
 		if r.isPublish && mayHaveApplied {
 			break
@@ -82,7 +85,15 @@ func (c *Client) runAttempt(ctx context.Context, r *request, target *node, token
 	defer cancel()
 	if r.tailArguments != nil {
 		r.sendTail(ctx, target)
-	} else {
-		target.pool.sendRequest(ctx, r, token)
+		return
+	}
+	if timeout > c.options.AttemptTimeout {
+		var cancelWatched context.CancelCauseFunc
+		ctx, cancelWatched = context.WithCancelCause(ctx)
+		go c.nodes.watchNode(ctx, target, cancelWatched)
+	}
+	target.pool.sendRequest(ctx, r, token)
+	if errors.Is(findFirstError(r.commands), context.Canceled) && errors.Is(context.Cause(ctx), errSilentNode) {
+		r.setError(errSilentNode)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
-	"os"
 	"slices"
 	"time"
 
@@ -49,34 +48,14 @@ func (c *Client) dialSubscription(ctx context.Context, network, _ string) (conne
 	route := c.nodes.newRoute(rand.N[uint16](topology.SlotCount))
 	var tried []*node
 	for target := route.chooseNode(); !slices.Contains(tried, target); target = route.chooseNode() {
-		recordFailure := func() { route.recordFailure(target, connectionFailed) }
+		recordFailure := func(err error) { route.recordFailure(target, connectionFailed, err) }
 		if connection, err = dial(ctx, network, target.pool.address); err == nil {
-			return &monitoredConnection{Conn: connection, timeout: pingInterval + c.options.AttemptTimeout, onFailure: recordFailure}, nil
+			return newMonitoredConnection(connection, pingInterval+c.options.AttemptTimeout, recordFailure), nil
 		} else if ctx.Err() != nil {
 			break
 		}
-		recordFailure()
+		recordFailure(err)
 		tried = append(tried, target)
 	}
 	return nil, err
-}
-
-// monitoredConnection closes itself when a Read takes longer than timeout. The read deadline belongs to go-redis.
-type monitoredConnection struct {
-	net.Conn
-	timeout   time.Duration
-	onFailure func()
-}
-
-func (m *monitoredConnection) Read(buffer []byte) (int, error) {
-	timer := time.AfterFunc(m.timeout, func() {
-		m.onFailure()
-		m.Close()
-	})
-	defer timer.Stop()
-	byteCount, err := m.Conn.Read(buffer)
-	if err != nil && !errors.Is(err, net.ErrClosed) && !errors.Is(err, os.ErrDeadlineExceeded) {
-		m.onFailure()
-	}
-	return byteCount, err
 }

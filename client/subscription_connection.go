@@ -1,0 +1,113 @@
+package client
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/resp"
+)
+
+// maxSubscribedNameCount names of the largest size fit into one command.
+const maxSubscribedNameCount = 1000
+
+// monitoredConnection is the connection of a subscription. It closes itself once reads have waited for timeout without
+// data. The read deadline belongs to go-redis.
+//
+// Only Read fails. After a failed Write, go-redis would reconnect without reporting the gap to the receiver.
+type monitoredConnection struct {
+	net.Conn
+	timeout   time.Duration
+	onFailure func(error)
+	// silentTime is how long reads have waited since the last data.
+	silentTime time.Duration
+	commands   *io.PipeWriter
+}
+
+func newMonitoredConnection(connection net.Conn, timeout time.Duration, onFailure func(error)) *monitoredConnection {
+	reader, writer := io.Pipe()
+	m := &monitoredConnection{Conn: connection, timeout: timeout, onFailure: onFailure, commands: writer}
+	go func() { m.fail(m.forwardCommands(bufio.NewReader(reader))) }()
+	return m
+}
+
+func (m *monitoredConnection) fail(err error) {
+	if !errors.Is(err, net.ErrClosed) {
+		m.onFailure(err)
+	}
+	m.Close()
+}
+
+func (m *monitoredConnection) Close() error {
+	m.commands.CloseWithError(net.ErrClosed)
+	return m.Conn.Close()
+}
+
+func (m *monitoredConnection) Read(buffer []byte) (int, error) {
+	start := time.Now()
+	defer time.AfterFunc(m.timeout-m.silentTime, func() { m.fail(os.ErrDeadlineExceeded) }).Stop()
+	byteCount, err := m.Conn.Read(buffer)
+	if m.silentTime += time.Since(start); byteCount > 0 {
+		m.silentTime = 0
+	}
+	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+		m.fail(err)
+	}
+	return byteCount, err
+}
+
+func (m *monitoredConnection) Write(data []byte) (int, error) {
+	_, _ = m.commands.Write(data) // It fails only after Close, which Read reports.
+	return len(data), nil
+}
+
+// SetWriteDeadline does nothing, because forwardCommands limits each write.
+func (*monitoredConnection) SetWriteDeadline(time.Time) error { return nil }
+
+func (m *monitoredConnection) forwardCommands(reader *bufio.Reader) error {
+	for {
+		value, err := readValue(reader)
+		if err != nil {
+			return err
+		}
+		var words []string
+		for _, word := range value.([]any) {
+			words = append(words, word.(string))
+		}
+		for _, part := range splitSubscription(words) {
+			_ = m.Conn.SetWriteDeadline(time.Now().Add(m.timeout)) // If this fails, so does Write.
+			if _, err := m.Conn.Write(resp.AppendStrings(nil, part...)); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// splitSubscription returns commands with the effect of words, in which each invalid name is alone. After a failover,
+// go-redis repeats all names in one command, which a node would refuse for one such name or for its size.
+func splitSubscription(words []string) (parts [][]string) {
+	verb, findShard := words[0], command.FindChannelShard
+	if !strings.HasSuffix(verb, "subscribe") || len(words) <= 2 {
+		return [][]string{words}
+	} else if strings.HasPrefix(verb, "p") {
+		findShard = command.FindPatternShard
+	}
+	var validNames []string
+	for _, name := range words[1:] {
+		if _, err := findShard([]byte(name)); err == nil {
+			validNames = append(validNames, name)
+		} else {
+			parts = append(parts, []string{verb, name})
+		}
+	}
+	for names := range slices.Chunk(validNames, maxSubscribedNameCount) {
+		parts = append(parts, append([]string{verb}, names...))
+	}
+	return parts
+}
