@@ -1,12 +1,18 @@
 package client_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
 	"sunkv/client"
+	"sunkv/internal/kv"
+	"sunkv/internal/kv/kvtest"
+	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/server"
 )
 
 func TestPipelineRunsAllCommandsOfAShardInOneBlock(t *testing.T) {
@@ -40,5 +46,37 @@ func TestInvalidCommandAbortsTheOthersOfItsShard(t *testing.T) {
 		}
 		expectResult(t, other, "OK")
 		expectResult(t, echo, "{a}text")
+	}
+}
+
+// refusingExecutor refuses the requests of one shard.
+type refusingExecutor struct {
+	kv.Executor
+	shardName string
+}
+
+func (e refusingExecutor) Submit(request *kv.Request, done func(kv.Response)) {
+	if request.Shard == e.shardName {
+		done(kv.Response{Err: kv.ErrUnavailable})
+	} else {
+		e.Executor.Submit(request, done)
+	}
+}
+
+func TestPipelineIsUnavailableOnlyIfNoWriteWasApplied(t *testing.T) {
+	node := startFaultyNode(t, refusingExecutor{kvtest.NewExecutor(command.Machine{}), "a"}, server.Config{Deadline: time.Minute})
+	c, err := client.New(client.Options{Regions: [][]string{{node.address}}, RetryTimeout: time.Millisecond, AttemptTimeout: time.Minute})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	for name, isApplied := range map[string]bool{"incr": true, "exists": false} {
+		pipeline := c.Pipeline()
+		refused := pipeline.Incr(t.Context(), "{a}k")
+		pipeline.Do(t.Context(), name, "{b}k")
+		_, err := pipeline.Exec(t.Context())
+		if !errors.Is(refused.Err(), client.ErrUnavailable) || errors.Is(err, client.ErrUnavailable) == isApplied || errors.Is(err, client.ErrOutcomeUnknown) != isApplied {
+			t.Errorf("with %s in another shard, Exec returned %v and the refused command %v", name, err, refused.Err())
+		}
 	}
 }

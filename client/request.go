@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -185,13 +186,21 @@ func (c *Client) runCommand(ctx context.Context, single redis.Cmder) error {
 
 func (c *Client) runPipeline(ctx context.Context, commands []redis.Cmder) error {
 	if len(commands) <= 2 || commands[0].Name() != "multi" || commands[len(commands)-1].Name() != "exec" {
-		return runPrepared(commands, func(prepared []redis.Cmder) { c.runByShard(ctx, prepared) })
+		err := runPrepared(commands, func(prepared []redis.Cmder) { c.runByShard(ctx, prepared) })
+		if errors.Is(err, ErrUnavailable) && slices.ContainsFunc(commands, mayHaveTakenEffect) {
+			return fmt.Errorf("%w: only a part of the pipeline failed with %q", ErrOutcomeUnknown, err.Error())
+		}
+		return err
 	}
 	return runPrepared(commands[1:len(commands)-1], func(prepared []redis.Cmder) {
 		block := newRequest(prepared...)
 		block.isBlock = true
 		c.runWithRetries(ctx, block)
 	})
+}
+
+func mayHaveTakenEffect(finished redis.Cmder) bool {
+	return (isPublish(finished) || newRequest(finished).isWrite) && !errors.Is(finished.Err(), ErrUnavailable)
 }
 
 // runByShard publishes the messages among commands last, in order.

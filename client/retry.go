@@ -29,9 +29,11 @@ func (c *Client) runWithRetries(ctx context.Context, r *request) {
 	}
 	var retryEnd time.Time
 	var cause error
+	start := time.Now()
+	attemptStart := start
 	for backoff := minBackoff; ctx.Err() == nil; backoff = min(2*backoff, maxBackoff) {
 		target := route.chooseNode()
-		c.runAttempt(ctx, r, target, token)
+		c.runAttempt(ctx, r, target, token, attemptStart)
 		kind, isAmbiguous, err := r.findFailure()
 		if kind == noFailure && (!mayHaveApplied || !isRefusedBeforeExecution(r)) {
 			target.recordSuccess()
@@ -58,8 +60,9 @@ func (c *Client) runWithRetries(ctx context.Context, r *request) {
 		case <-ctx.Done():
 		case <-time.After(backoff/2 + rand.N(backoff/2)):
 		}
-		// The wall clock also counts time during which the machine was suspended, and the token may have expired.
-		if now := time.Now(); now.After(retryEnd) || now.Round(0).After(retryEnd.Round(0)) || r.dependsOnStart && kind != redirected {
+		attemptStart = time.Now()
+		mayHaveExpiredToken := r.isWrite && isAfterOnEitherClock(attemptStart, start.Add(maxRetryTimeout))
+		if mayHaveExpiredToken || isAfterOnEitherClock(attemptStart, retryEnd) || r.dependsOnStart && kind != redirected {
 			break
 		}
 	}
@@ -70,18 +73,24 @@ func (c *Client) runWithRetries(ctx context.Context, r *request) {
 	r.setError(fmt.Errorf("%w: %w", class, errors.Join(cause, ctx.Err())))
 }
 
+// isAfterOnEitherClock also compares the wall clock, which counts the time during which the machine was suspended.
+func isAfterOnEitherClock(now, limit time.Time) bool {
+	return now.After(limit) || now.Round(0).After(limit.Round(0))
+}
+
 // isRefusedBeforeExecution reports a final error that says nothing about the outcome of earlier attempts.
 func isRefusedBeforeExecution(r *request) bool {
 	err := findFirstError(r.commands)
 	return err != nil && (errors.Is(err, redis.ErrClosed) || redis.IsAuthError(err))
 }
 
-func (c *Client) runAttempt(ctx context.Context, r *request, target *node, token string) {
+// runAttempt counts its timeout from start, so that it sends nothing after a suspension of the process.
+func (c *Client) runAttempt(ctx context.Context, r *request, target *node, token string, start time.Time) {
 	timeout := c.options.AttemptTimeout
 	if !r.isBlock {
 		timeout += r.blockTimeout
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithDeadline(ctx, start.Add(timeout))
 	defer cancel()
 	if r.tailArguments != nil {
 		r.sendTail(ctx, target)

@@ -12,4 +12,7 @@ Status: fixed
 
 **Test.** `TestRefusedRepeatOfATokenHasAnUnknownOutcome`.
 
+**The same mistake.** `Pipelined` returned `ErrUnavailable` although another shard's block was applied. It now returns `ErrOutcomeUnknown`, and each command
+keeps its own outcome: `TestPipelineIsUnavailableOnlyIfNoWriteWasApplied`.
+
 **Cost.** The first call with such a token also reports an unknown outcome when it was only refused, since the client cannot tell that it is the first.
