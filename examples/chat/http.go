@@ -5,9 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"regexp"
 	"strconv"
+	"unicode/utf8"
 
 	"sunkv/client"
 )
@@ -82,7 +84,12 @@ func checkCursor(cursor string) error {
 }
 
 func decodeBody[Body any](request *http.Request) (body Body, err error) {
-	if err := json.NewDecoder(request.Body).Decode(&body); err != nil {
+	content, err := io.ReadAll(request.Body)
+	if err == nil && !utf8.Valid(content) {
+		// Decoding would triple each invalid byte, and a page of such messages would exceed the limit of a reply.
+		err = errors.New("the body is not valid UTF-8")
+	}
+	if err := cmp.Or(err, json.Unmarshal(content, &body)); err != nil {
 		return body, fmt.Errorf("%w: %w", errBadRequest, err)
 	}
 	return body, nil
@@ -130,18 +137,28 @@ func handleSave(w workspace, _ http.ResponseWriter, request *http.Request) (any,
 }
 
 // handleEvents streams server-sent events. After an error the client reconnects with the id of its last event.
-// If later events were trimmed, a reset event clears that id, and the client must reload its state.
+// If later events were trimmed, a reset event moves that id to the end, and the client must reload its state.
 func handleEvents(w workspace, response http.ResponseWriter, request *http.Request) (any, error) {
 	afterID := cmp.Or(request.Header.Get("Last-Event-ID"), request.FormValue("after"))
 	if err := checkCursor(afterID); err != nil {
 		return nil, err
 	}
 	response.Header().Set("Content-Type", "text/event-stream")
+	if afterID == "" {
+		// The start is fixed before the status is sent, so the stream has every event that follows the status.
+		var err error
+		if afterID, err = w.findLastEventID(request.Context()); err != nil {
+			return nil, err
+		}
+		fmt.Fprintf(response, "id: %s\n\n", afterID)
+	}
 	controller := http.NewResponseController(response)
 	_ = controller.Flush()
-	for event, err := range w.tailEvents(request.Context(), cmp.Or(afterID, "$")) {
+	for event, err := range w.tailEvents(request.Context(), afterID) {
 		if errors.Is(err, client.ErrTrimmed) {
-			fmt.Fprint(response, "id:\nevent: reset\ndata: {}\n\n")
+			if lastID, err := w.findLastEventID(request.Context()); err == nil {
+				fmt.Fprintf(response, "id: %s\nevent: reset\ndata: {}\n\n", lastID)
+			}
 		}
 		if err != nil {
 			break

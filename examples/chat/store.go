@@ -141,6 +141,15 @@ func (w workspace) saveDocument(ctx context.Context, id string, version int64, b
 	})
 }
 
+// findLastEventID returns "0" if there is no event.
+func (w workspace) findLastEventID(ctx context.Context) (string, error) {
+	events, err := w.client.XRevRangeN(ctx, w.formatEventsKey(), "+", "-", 1).Result()
+	if len(events) == 0 {
+		return "0", err
+	}
+	return events[0].ID, err
+}
+
 func (w workspace) tailEvents(ctx context.Context, afterID string) iter.Seq2[redis.XMessage, error] {
 	return w.client.TailStream(ctx, w.formatEventsKey(), afterID)
 }
