@@ -4,22 +4,26 @@ import (
 	"archive/zip"
 	"errors"
 	"flag"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"sunkv/internal/adminapi"
+	"sunkv/internal/storage"
 	"sunkv/internal/testing/processcluster"
 	"sunkv/internal/tools/devcluster"
 )
 
-const (
-	storedClusterPath = "testdata/cluster-v2.zip"
-	storedBackupPath  = "testdata/v1.backup"
-)
+const storedBackupPath = "testdata/v1.backup"
+
+func formatStoredClusterPath(version int) string {
+	return fmt.Sprintf("testdata/cluster-v%d.zip", version)
+}
 
 var (
-	shouldUpdate = flag.Bool("update", false, "rewrite testdata in the current format; never for a format that was released")
-	fourRegions  = []string{"tokyo", "frankfurt", "virginia", "oregon"}
+	updatedVersion = flag.Int("update", 0, "write the data directories of this format `version`, which must be that of -binary; never again once it is released")
+	fourRegions    = []string{"tokyo", "frankfurt", "virginia", "oregon"}
 )
 
 // writeStoredFormats kills the cluster, so that its stores have logs to replay. They also hold a retained copy, a
@@ -28,12 +32,15 @@ func writeStoredFormats(t *testing.T) {
 	directory := t.TempDir()
 	f := startFixture(t, devcluster.Options{Directory: directory, Regions: fourRegions})
 	f.writeSample()
-	f.expectOutput("Saved 3 shards", "backup", storedBackupPath, "--overwrite")
 	f.expectOutput("Dropped", "shard", "drop", "resident", "--yes")
 	f.expectOutput("Restored 1 of 1", "restore", storedBackupPath, "--shard", "resident")
 	f.expectOutput("", "hint", "add", "acme", "--region", "oregon", "--start", "2200-01-01T09:00:00Z", "--end", "2200-01-01T17:00:00Z")
 	f.expectOutput("", "shard", "pin", "acme", "--leader", "tokyo", "--readers", "virginia,frankfurt", "--wait")
 	f.expectOutput("", "shard", "pin", "acme", "--leader", "oregon", "--readers", "tokyo,frankfurt", "--wait")
+	// The replicas have applied different numbers of these entries when they are killed.
+	for index := range 20 {
+		f.runRedis("SET", fmt.Sprint("{unapplied}", index), "value")
+	}
 	f.KillAll()
 	logs, _ := filepath.Glob(filepath.Join(directory, "*.log"))
 	for _, path := range append(logs, filepath.Join(directory, "cluster.json")) {
@@ -41,7 +48,7 @@ func writeStoredFormats(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	file, err := os.Create(storedClusterPath)
+	file, err := os.Create(formatStoredClusterPath(*updatedVersion))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -53,26 +60,32 @@ func writeStoredFormats(t *testing.T) {
 
 func TestStoredFormats(t *testing.T) {
 	t.Parallel()
-	if *shouldUpdate && !t.Run("update", writeStoredFormats) {
+	if *updatedVersion != 0 && !t.Run("update", writeStoredFormats) {
 		return
 	}
-	t.Run("data directories", func(t *testing.T) {
-		archive, err := zip.OpenReader(storedClusterPath)
-		if err != nil {
-			t.Fatal(err)
-		}
-		directory := t.TempDir()
-		if err := errors.Join(os.CopyFS(directory, archive), archive.Close()); err != nil {
-			t.Fatal(err)
-		}
-		f := startFixture(t, devcluster.Options{Directory: directory, Regions: fourRegions})
-		f.checkSample()
-		f.expectOutput("leader oregon, readers frankfurt, tokyo", "shard", "show", "acme")
-		f.expectOutput("2200-01-01T09:00:00Z to 2200-01-01T17:00:00Z", "hint", "list", "acme")
-		f.expectOutput("1 were restored before", "restore", storedBackupPath, "--shard", "resident")
-		f.expectOutput("", "shard", "pin", "acme", "--leader", "virginia", "--wait")
-		f.expectReply("3", "XLEN", "{acme}stream")
-	})
+	for version := storage.MinFormatVersion; version < storage.FormatVersion; version++ {
+		t.Run(fmt.Sprint("data directories of format ", version), func(t *testing.T) {
+			archive, err := zip.OpenReader(formatStoredClusterPath(version))
+			if err != nil {
+				t.Fatal(err)
+			}
+			directory := t.TempDir()
+			if err := errors.Join(os.CopyFS(directory, archive), archive.Close()); err != nil {
+				t.Fatal(err)
+			}
+			f := startFixture(t, devcluster.Options{Directory: directory, Regions: fourRegions})
+			f.checkSample()
+			if version > 2 {
+				f.expectReply("value", "GET", "{unapplied}19")
+				f.expectOutput(": "+string(adminapi.CheckEqual), "shard", "check", "unapplied")
+			}
+			f.expectOutput("leader oregon, readers frankfurt, tokyo", "shard", "show", "acme")
+			f.expectOutput("2200-01-01T09:00:00Z to 2200-01-01T17:00:00Z", "hint", "list", "acme")
+			f.expectOutput("1 were restored before", "restore", storedBackupPath, "--shard", "resident")
+			f.expectOutput("", "shard", "pin", "acme", "--leader", "virginia", "--wait")
+			f.expectReply("3", "XLEN", "{acme}stream")
+		})
+	}
 	t.Run("backup", func(t *testing.T) {
 		f := startFixture(t, devcluster.Options{Regions: processcluster.ThreeRegions})
 		f.expectOutput("Restored 3 of 3", "restore", storedBackupPath)
