@@ -41,6 +41,9 @@ func TestValidate(t *testing.T) {
 }
 
 func TestGCPercentFollowsLiveHeap(t *testing.T) {
+	if !enterOwnProcess(t) {
+		return
+	}
 	t.Setenv("GOGC", "")
 	TuneGarbageCollector(0)
 	collectAndReadPercent := func() uint64 {

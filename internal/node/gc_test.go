@@ -1,7 +1,10 @@
 package node
 
 import (
+	"flag"
 	"math"
+	"os"
+	"os/exec"
 	"runtime"
 	"runtime/debug"
 	"testing"
@@ -10,11 +13,27 @@ import (
 	"sunkv/internal/testing/testwait"
 )
 
+// enterOwnProcess reports whether t is the only test of this process. Otherwise it runs t in such a process, because a
+// tuner changes the collector's settings until its process exits.
+func enterOwnProcess(t *testing.T) bool {
+	pattern := "^" + t.Name() + "$"
+	if flag.Lookup("test.run").Value.String() == pattern {
+		return true
+	}
+	if output, err := exec.Command(os.Args[0], "-test.run", pattern).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	return false
+}
+
 func TestCollectionsResumeAfterIdleTime(t *testing.T) {
+	if !enterOwnProcess(t) {
+		return
+	}
 	tuner := &collectorTuner{configuredLimit: math.MaxInt64, idleTimer: time.NewTimer(time.Hour)}
 	runtime.GC()
 	tuner.adjustPercent()
-	// After each collection, every tuner of this process lifts the limit for a moment.
+	// After each collection, the tuner lifts the limit for a moment.
 	testwait.Until(t, "a small heap with a high percentage has a memory limit", func() bool { return debug.SetMemoryLimit(-1) != math.MaxInt64 })
 	tuner.stopPeriodicCollections()
 	// Only the memory limit can start a collection now, and that collection restores the percentage.
