@@ -44,10 +44,13 @@ func (c ScenarioClock) Speed() float64 {
 	return (24 * time.Hour).Seconds() / c.DaySeconds
 }
 
+// maxScenarioDuration is the time after which a scenario's clock stands still, so that it cannot overflow.
+const maxScenarioDuration = 100 * 365 * 24 * time.Hour
+
 // ToScenarioTime converts a cluster time.
 func (c ScenarioClock) ToScenarioTime(clusterTime time.Time) time.Time {
 	if c.DaySeconds == 0 {
 		return clusterTime
 	}
-	return c.ScenarioOrigin.Add(time.Duration(float64(max(clusterTime.Sub(c.RealOrigin), 0)) * c.Speed()))
+	return c.ScenarioOrigin.Add(time.Duration(min(float64(max(clusterTime.Sub(c.RealOrigin), 0))*c.Speed(), float64(maxScenarioDuration))))
 }

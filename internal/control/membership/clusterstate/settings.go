@@ -52,5 +52,23 @@ func PatchSettings(settings topology.Settings, patch []byte) ([]byte, error) {
 			return nil, fmt.Errorf("%w: %s is %v, but must be from %.0f to %.0f", ErrInvalid, field.name, field.value, field.minimum, field.maximum)
 		}
 	}
+	if err := validateScenarioClock(settings.ScenarioClock); err != nil {
+		return nil, err
+	}
 	return json.Marshal(settings)
+}
+
+func validateScenarioClock(clock topology.ScenarioClock) error {
+	const minYear, maxYear = 1970, 2150
+	if clock.DaySeconds == 0 {
+		return nil
+	}
+	if clock.DaySeconds < 1 {
+		return fmt.Errorf("%w: scenario_clock.day_seconds is %v, but must be 0 for real time, or at least 1", ErrInvalid, clock.DaySeconds)
+	}
+	if realYear, scenarioYear := clock.RealOrigin.Year(), clock.ScenarioOrigin.Year(); min(realYear, scenarioYear) < minYear || max(realYear, scenarioYear) > maxYear {
+		return fmt.Errorf("%w: scenario_clock has real_origin %v and scenario_origin %v, but needs both, in the years %d to %d",
+			ErrInvalid, clock.RealOrigin, clock.ScenarioOrigin, minYear, maxYear)
+	}
+	return nil
 }
