@@ -139,3 +139,14 @@ func TestRenewalTruncatesNoFile(t *testing.T) {
 		t.Errorf("the previous file was changed in place (read error: %v)", err)
 	}
 }
+
+func TestRenewalRefusesAnEmptyPassword(t *testing.T) {
+	directory := t.TempDir()
+	generateNode(t, directory)
+	if err := writeClientPasswords(directory, nil); err != nil {
+		t.Fatal(err)
+	}
+	if err := Generate(directory, nil, time.Hour); err == nil || !strings.Contains(err.Error(), "client-password is empty") {
+		t.Errorf("the renewal returned %v, expected a refusal", err)
+	}
+}

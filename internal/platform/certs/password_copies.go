@@ -18,8 +18,11 @@ var passwordCopies = []struct{ role, name string }{
 // Overwriting that copy could bring back a password that the operator has replaced.
 func checkPasswordCopies(directory string, files map[string][]byte) error {
 	for _, copied := range passwordCopies {
-		path := filepath.Join(directory, copied.role, copied.name)
+		path, authorityPath := filepath.Join(directory, copied.role, copied.name), filepath.Join(directory, AuthorityDirectory, copied.name)
 		expected, isChecked := files[copied.name]
+		if isChecked && len(splitPasswords(expected)) == 0 {
+			return fmt.Errorf("%s is empty: expected a password", authorityPath)
+		}
 		content, err := os.ReadFile(path)
 		if !isChecked || errors.Is(err, fs.ErrNotExist) {
 			continue
@@ -30,7 +33,7 @@ func checkPasswordCopies(directory string, files map[string][]byte) error {
 			expected = selectNewestPassword(expected)
 		}
 		if !slices.Equal(splitPasswords(content), splitPasswords(expected)) {
-			return fmt.Errorf("%s differs from %s, so nothing was changed: write the current password to both", path, filepath.Join(directory, AuthorityDirectory, copied.name))
+			return fmt.Errorf("%s differs from %s, so nothing was changed: write the current password to both", path, authorityPath)
 		}
 	}
 	return nil
