@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/replication/liveness"
+	"sunkv/internal/shard"
 )
 
 // A full link delays a revocation beyond its timeout. Ending the node lease would then add a failover of all other shards.
@@ -51,4 +53,26 @@ func TestGrantThatTheHostRefusedStaysRefused(t *testing.T) {
 	f.RunFor(2 * time.Second)
 	f.deliver(grant)
 	f.RunFor(time.Second)
+}
+
+// The reader d is destroyed while its grantor c is silent. Its last read finishes after c has returned.
+func TestDestroyedReplicaSendsNoRelease(t *testing.T) {
+	f := startFixture(t, shortLinks)
+	f.addLearner(f.d)
+	f.SetReaders(f.id, f.d)
+	f.RunFor(time.Second)
+	f.d.StallQueue(eventloop.QueueRead, stallDuration)
+	read := f.readAtReplica(f.d)
+	f.partition(f.c, f.d)
+	f.startSettingReaders()
+	f.Change(f.id, func(leader *node, _ *shard.Config) error { return leader.Host.RemoveLearner(f.id, f.d.ID()) })
+	f.RunFor(2 * recoveryTimeout)
+	f.UnblockAll()
+	f.RunFor(time.Second)
+	f.d.StallQueue(eventloop.QueueRead, 0)
+	f.await(read)
+	f.RunFor(time.Second)
+	releases := f.record(f.d, f.c, isRelease)
+	f.RunFor(recoveryTimeout)
+	f.require(len(releases.captured) == 0, "the destroyed replica has sent %d releases", len(releases.captured))
 }

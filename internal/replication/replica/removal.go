@@ -118,9 +118,11 @@ func (c *core) BuildTombstone() *Tombstone {
 }
 
 // PrepareDestroy returns the writes that replace the replica's Raft state with a tombstone. Its records stay.
-func (c *core) PrepareDestroy() func(storage.Batch) {
-	id, tombstone := c.shardID, peer.Marshal(c.BuildTombstone())
-	write := raftlog.Write{Shard: id, DeleteFrom: c.log.StartIndex() + 1, DeleteTo: c.lastIndex + 1}
+func (r *Replica) PrepareDestroy() func(storage.Batch) {
+	// A read that finishes later still causes a Process, but no answer to a Release would reach this replica.
+	r.leases.holder = lease.Holder{}
+	id, tombstone := r.shardID, peer.Marshal(r.BuildTombstone())
+	write := raftlog.Write{Shard: id, DeleteFrom: r.log.StartIndex() + 1, DeleteTo: r.lastIndex + 1}
 	return func(batch storage.Batch) {
 		write.AddTo(batch)
 		for _, suffix := range []byte{shard.SuffixApplied, shard.SuffixConfig, shard.SuffixHardState, shard.SuffixLogStart} {
