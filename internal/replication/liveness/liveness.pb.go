@@ -83,6 +83,8 @@ type Heartbeat struct {
 	// Reports that the sender needs the receiver as a peer, and does not merely reciprocate.
 	IsWatching bool `protobuf:"varint,4,opt,name=is_watching,json=isWatching,proto3" json:"is_watching,omitempty"`
 	Role       Role `protobuf:"varint,5,opt,name=role,proto3,enum=sunkv.liveness.Role" json:"role,omitempty"`
+	// The number of regions in which a peer answers the sender slowly. It is the maximum if the sender was just paused.
+	SlowRegionCount uint32 `protobuf:"varint,6,opt,name=slow_region_count,json=slowRegionCount,proto3" json:"slow_region_count,omitempty"`
 	// Reports that the sender's disk is nearly full.
 	IsDiskLow bool `protobuf:"varint,12,opt,name=is_disk_low,json=isDiskLow,proto3" json:"is_disk_low,omitempty"`
 	// The space that is available to the sender, and its reserve, which is 0 if the space is unlimited.
@@ -155,6 +157,13 @@ func (x *Heartbeat) GetRole() Role {
 		return x.Role
 	}
 	return Role_ROLE_UNPAIRED
+}
+
+func (x *Heartbeat) GetSlowRegionCount() uint32 {
+	if x != nil {
+		return x.SlowRegionCount
+	}
+	return 0
 }
 
 func (x *Heartbeat) GetIsDiskLow() bool {
@@ -358,14 +367,15 @@ var File_internal_replication_liveness_liveness_proto protoreflect.FileDescripto
 
 const file_internal_replication_liveness_liveness_proto_rawDesc = "" +
 	"\n" +
-	",internal/replication/liveness/liveness.proto\x12\x0esunkv.liveness\"\xb7\x02\n" +
+	",internal/replication/liveness/liveness.proto\x12\x0esunkv.liveness\"\xe3\x02\n" +
 	"\tHeartbeat\x12\x1b\n" +
 	"\tsend_time\x18\x01 \x01(\x03R\bsendTime\x12\x14\n" +
 	"\x05renew\x18\x02 \x01(\bR\x05renew\x12,\n" +
 	"\x12needs_cluster_time\x18\x03 \x01(\bR\x10needsClusterTime\x12\x1f\n" +
 	"\vis_watching\x18\x04 \x01(\bR\n" +
 	"isWatching\x12(\n" +
-	"\x04role\x18\x05 \x01(\x0e2\x14.sunkv.liveness.RoleR\x04role\x12\x1e\n" +
+	"\x04role\x18\x05 \x01(\x0e2\x14.sunkv.liveness.RoleR\x04role\x12*\n" +
+	"\x11slow_region_count\x18\x06 \x01(\rR\x0fslowRegionCount\x12\x1e\n" +
 	"\vis_disk_low\x18\f \x01(\bR\tisDiskLow\x120\n" +
 	"\x14disk_available_bytes\x18\r \x01(\x03R\x12diskAvailableBytes\x12,\n" +
 	"\x12disk_reserve_bytes\x18\x0e \x01(\x03R\x10diskReserveBytes\"\xda\x02\n" +

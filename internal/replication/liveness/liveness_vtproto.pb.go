@@ -30,6 +30,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.NeedsClusterTime = m.NeedsClusterTime
 	r.IsWatching = m.IsWatching
 	r.Role = m.Role
+	r.SlowRegionCount = m.SlowRegionCount
 	r.IsDiskLow = m.IsDiskLow
 	r.DiskAvailableBytes = m.DiskAvailableBytes
 	r.DiskReserveBytes = m.DiskReserveBytes
@@ -143,6 +144,11 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x60
+	}
+	if m.SlowRegionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlowRegionCount))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Role != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Role))
@@ -349,6 +355,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.Role != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Role))
 	}
+	if m.SlowRegionCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SlowRegionCount))
+	}
 	if m.IsDiskLow {
 		n += 2
 	}
@@ -545,6 +554,25 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Role |= Role(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowRegionCount", wireType)
+			}
+			m.SlowRegionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SlowRegionCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

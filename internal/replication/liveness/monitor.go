@@ -83,6 +83,7 @@ type peerState struct {
 	heldLeases []*HeldNodeLease
 	clocks     peerClocks
 	pairing
+	slowness
 }
 
 // isNeeded reports whether either node watches the other, or did so recently.
@@ -125,6 +126,9 @@ type Monitor struct {
 	nextExpiry            mono.Time
 	roundTripHandlers     []func(topology.NodeID, time.Duration)
 	replyHandler          func(topology.NodeID)
+	// isPauseRepeated describes the last pause, and slowRegionCount is the last round's countSlowRegions.
+	isPauseRepeated bool
+	slowRegionCount uint32
 	// recoveryEnd is when IsRecovering ends.
 	recoveryEnd mono.Time
 	// idleAt is when this node starts to pair its heartbeats.
@@ -283,6 +287,7 @@ func (m *Monitor) sendHeartbeats() {
 		delete(m.peers, state.id)
 		return true
 	})
+	m.slowRegionCount = m.countSlowRegions()
 	for _, state := range m.peerOrder {
 		m.sendRound(state, now)
 	}
@@ -291,10 +296,11 @@ func (m *Monitor) sendHeartbeats() {
 
 // sendHeartbeat returns the send time.
 func (m *Monitor) sendHeartbeat(state *peerState, role Role) mono.Time {
+	now := m.config.Loop.Now()
 	heartbeat := &Heartbeat{
-		SendTime: int64(m.config.Loop.Now()),
-		// Rule 16: a node that cannot hear the peer, or cannot write or apply its log, lets the peer's node lease lapse.
-		Renew:            state.isResponsive && !m.IsLogStalled() && !m.IsApplyStalled(),
+		SendTime: int64(now), SlowRegionCount: m.findSlowRegionCount(now),
+		// Rule 16: a node that cannot hear the peer, cannot write or apply its log, or is slow lets the peer's node lease lapse.
+		Renew:            state.isResponsive && !m.IsLogStalled() && !m.IsApplyStalled() && !m.isSlowerThan(state, now),
 		IsDiskLow:        m.isDiskLow,
 		IsWatching:       state.watchCount > 0,
 		Role:             role,
@@ -314,6 +320,7 @@ func (m *Monitor) receiveHeartbeat(message peer.Message) {
 	now := m.config.Loop.Now()
 	state := m.ensurePeer(message.From)
 	state.isDiskLow, state.disk = heartbeat.IsDiskLow, diskReport{availableBytes: heartbeat.DiskAvailableBytes, reserveBytes: heartbeat.DiskReserveBytes}
+	state.slowRegionCount = heartbeat.SlowRegionCount
 	if heartbeat.IsWatching {
 		state.lastNeeded = now
 	}
@@ -353,6 +360,7 @@ func (m *Monitor) receiveResponse(message peer.Message) {
 	m.observeClocks(state, &response, now)
 	m.scheduleExpiry(now.Add(SilenceTimeout))
 	isChanged := response.Epoch != 0 && m.extendHeldLease(state, response.Epoch, sendTime, now)
+	isChanged = state.updateSlowness(now) || isChanged
 	if !state.isResponsive {
 		state.isResponsive, state.responsiveSince, isChanged = true, now, true
 		m.sendHeartbeat(state, Role_ROLE_UNPAIRED)

@@ -63,12 +63,17 @@ func (l *leadership) isGrantee(peer *peerState) bool {
 	return peer.isMember && (l.isReader(peer.Node) || l.handoff != nil && peer.Replica == l.handoff.target)
 }
 
+// mayGrant excludes a slow grantee. It is caught up whenever the shard is idle, but the next write would wait too long for it.
+func (l *leadership) mayGrant(peer *peerState) bool {
+	return l.isGrantee(peer) && !l.env.Liveness.IsSlow(peer.Node)
+}
+
 // updateGrants implements the leader's part of rules 14, 18 and 19.
 func (l *leadership) updateGrants() {
 	l.leases.grantor.Revoke(l.leases, lease.VoteGrant, func(lease.Peer) bool { return true })
 	l.leases.grantor.Revoke(l.leases, lease.ReadGrant, func(holder lease.Peer) bool {
 		peer := l.findPeer(holder.Replica)
-		if peer == nil || !l.isGrantee(peer) {
+		if peer == nil || !l.mayGrant(peer) {
 			return true
 		}
 		if !l.pollAckDeadline(peer) {
@@ -81,7 +86,7 @@ func (l *leadership) updateGrants() {
 	})
 	for _, peer := range l.peers {
 		f := peer.follower
-		if l.isGrantee(peer) && !f.needsResponse && l.isCaughtUp(peer) && l.leases.grantRead(peer) && f.commit < l.commit {
+		if l.mayGrant(peer) && !f.needsResponse && l.isCaughtUp(peer) && l.leases.grantRead(peer) && f.commit < l.commit {
 			l.sendHeartbeat(peer)
 		}
 	}

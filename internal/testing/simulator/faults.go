@@ -24,6 +24,8 @@ const (
 	faultLinkCut       = "link_cut"
 	faultLogStall      = "log_stall"
 	faultApplyStall    = "apply_stall"
+	faultDelay         = "delay"
+	faultRepeatedPause = "repeated_pause"
 )
 
 // The lease protocol assumes clock rates within these bounds.
@@ -36,6 +38,8 @@ type fault struct {
 	targets []*host
 	// isBlocked reports whether the fault drops the messages from one host to another. It can be nil.
 	isBlocked func(from, to *host) bool
+	// computeDelay returns the delay between the targets and the other hosts. It can be nil.
+	computeDelay func() time.Duration
 	// keepsStopped keeps the targets from starting.
 	keepsStopped bool
 	// interception is set for a fault of single messages.
@@ -71,6 +75,8 @@ func init() {
 		{name: "drain", restartsNodes: true, start: (*simulation).startDrain},
 		{name: faultRemoval, restartsNodes: true, damagesVolumes: true, start: (*simulation).startRemoval},
 		{name: faultPause, start: (*simulation).startPause},
+		{name: faultRepeatedPause, start: (*simulation).startRepeatedPause},
+		{name: faultDelay, start: (*simulation).startDelay},
 		{name: faultIsolate, start: (*simulation).startIsolation},
 		{name: faultLongIsolation, isLong: true, start: (*simulation).startIsolation},
 		{name: faultSplit, start: (*simulation).startSplit},

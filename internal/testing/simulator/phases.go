@@ -104,6 +104,9 @@ func (s *simulation) startPersistentFault() (persistent *fault, healthy []*host)
 		return nil, s.hosts
 	}
 	persistent = s.startFault(findFaultKind(name), s.listRegionHosts(regionIndex))
+	if name == faultDelay {
+		s.runFor(delayRiseDuration)
+	}
 	return persistent, slices.DeleteFunc(slices.Clone(s.hosts), func(h *host) bool { return name != faultLinkCut && persistent.hasTarget(h) })
 }
 

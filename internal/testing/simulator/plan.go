@@ -76,7 +76,8 @@ func drawPlan(random *rand.Rand) Plan {
 
 		FaultPhase:       pickFrom(random, 5*time.Second, 10*time.Second, 20*time.Second),
 		MaxFaultDuration: pickFrom(random, 500*millisecond, 3*time.Second, 3*time.Second, 8*time.Second),
-		PersistentFault:  pickFrom(random, "", faultCrash, faultCrash, faultPause, faultIsolate, faultBlockInbound, faultBlockOutbound, faultLogStall, faultApplyStall, faultLinkCut),
+		PersistentFault: pickFrom(random, "", faultCrash, faultCrash, faultPause, faultIsolate, faultBlockInbound, faultBlockOutbound, faultLogStall, faultApplyStall, faultLinkCut,
+			faultDelay, faultRepeatedPause),
 	}
 	plan.HasSkewedClocks = random.IntN(2) == 0
 	if random.IntN(2) == 0 {

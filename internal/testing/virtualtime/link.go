@@ -67,6 +67,11 @@ type MessageFaults struct {
 // SetMessageFaults replaces the random faults of messages sent from now on.
 func (w *World) SetMessageFaults(faults MessageFaults) { w.faults = faults }
 
+// SetExtraDelay delays each later message by the result of computeDelay, which may be nil. Messages keep their order.
+func (w *World) SetExtraDelay(computeDelay func(from, to topology.NodeID) time.Duration) {
+	w.computeDelay = computeDelay
+}
+
 // SetBlocked starts or ends the loss of all messages that are sent from one node to another, in that direction only.
 func (w *World) SetBlocked(from, to topology.NodeID, isBlocked bool) {
 	if isBlocked {

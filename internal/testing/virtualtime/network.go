@@ -96,7 +96,11 @@ func (n *Node) Send(to topology.NodeID, class peer.Class, kind peer.Kind, payloa
 	if !world.blocked[[2]topology.NodeID{n.Self.ID, to}] {
 		wireBytes := len(payload) + frameOverheadBytes
 		connection.traffic.sentBytes[class] += uint64(wireBytes)
-		connection.lastArrival = max(connection.lastArrival, connection.link.transmit(n.Self.ID, world.now, wireBytes))
+		arrival := connection.link.transmit(n.Self.ID, world.now, wireBytes)
+		if world.computeDelay != nil {
+			arrival += world.computeDelay(n.Self.ID, to)
+		}
+		connection.lastArrival = max(connection.lastArrival, arrival)
 		acknowledgedAt = connection.lastArrival + connection.link.delay
 		if isPassed {
 			world.carry(packet, connection.lastArrival)

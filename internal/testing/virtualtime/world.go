@@ -44,12 +44,13 @@ type World struct {
 	lastSequence uint64
 	fingerprint  uint64
 	// nodes and addresses hold the latest boot of each node.
-	nodes     map[topology.NodeID]*Node
-	addresses map[string]*Node
-	links     map[[2]string]*link
-	blocked   map[[2]topology.NodeID]bool
-	faults    MessageFaults
-	filter    func(*Packet) bool
+	nodes        map[topology.NodeID]*Node
+	addresses    map[string]*Node
+	links        map[[2]string]*link
+	blocked      map[[2]topology.NodeID]bool
+	computeDelay func(from, to topology.NodeID) time.Duration
+	faults       MessageFaults
+	filter       func(*Packet) bool
 
 	lastDelayedArrival time.Duration
 }

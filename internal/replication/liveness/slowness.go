@@ -1,0 +1,82 @@
+package liveness
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/topology"
+)
+
+// A node that is delayed, or paused again and again, still renews its node leases but cannot serve within a client's
+// deadline. It therefore lets them lapse at each peer that is much healthier (rule 16). If all nodes are slow, nothing changes.
+
+const (
+	// A peer is slow once a round trip has taken slowRoundTrip, and none has been below SilenceTimeout for slowDuration.
+	// A forwarded write takes two round trips.
+	slowRoundTrip = 750 * time.Millisecond
+	slowDuration  = 750 * time.Millisecond
+	// A pause counts as repeated if the node has run for less than pauseRepeatInterval since the last one.
+	pauseRepeatInterval = 500 * time.Millisecond
+	// pausedRegionCount is Heartbeat.SlowRegionCount for that long after a pause.
+	pausedRegionCount = math.MaxInt16
+)
+
+// slowness describes the speed of one peer.
+type slowness struct {
+	// slowSince is 0 while the peer answers in time.
+	slowSince mono.Time
+	isSlow    bool
+	// slowRegionCount is that of the peer's last heartbeat.
+	slowRegionCount uint32
+}
+
+// updateSlowness follows a new round trip, and reports whether the peer has ceased to be slow.
+func (s *peerState) updateSlowness(now mono.Time) (hasRecovered bool) {
+	if s.roundTrip < SilenceTimeout {
+		s.slowSince = 0
+	} else if s.roundTrip >= slowRoundTrip && s.slowSince == 0 {
+		s.slowSince = now
+	}
+	wasSlow := s.isSlow
+	s.isSlow = s.slowSince != 0 && now.Sub(s.slowSince) >= slowDuration
+	return wasSlow && !s.isSlow
+}
+
+// IsSlow reports whether the responses of node persistently take too long for a lease. Observers are told when that ends.
+func (m *Monitor) IsSlow(node topology.NodeID) bool {
+	state := m.peers[node]
+	return state != nil && state.isSlow
+}
+
+func (m *Monitor) wasJustPaused(now mono.Time) bool {
+	return m.resumedAt != 0 && now.Sub(m.resumedAt) < pauseRepeatInterval
+}
+
+// countSlowRegions does not wait for slowDuration, so that nodes which become slow together learn that of each other first.
+func (m *Monitor) countSlowRegions() uint32 {
+	var regions []string
+	for _, state := range m.peerOrder {
+		if state.slowSince == 0 || !state.isResponsive {
+			continue
+		}
+		if region := m.config.FindRegion(state.id); !slices.Contains(regions, region) {
+			regions = append(regions, region)
+		}
+	}
+	return uint32(len(regions))
+}
+
+// findSlowRegionCount returns Heartbeat.SlowRegionCount.
+func (m *Monitor) findSlowRegionCount(now mono.Time) uint32 {
+	if m.observePause(now); m.wasJustPaused(now) {
+		return pausedRegionCount
+	}
+	return m.slowRegionCount
+}
+
+// isSlowerThan reports whether this node is slow for the peer of state, and the cause is at this node.
+func (m *Monitor) isSlowerThan(state *peerState, now mono.Time) bool {
+	return m.findSlowRegionCount(now) >= 2*max(state.slowRegionCount, 1) && (state.isSlow || m.isPauseRepeated && m.wasJustPaused(now))
+}

@@ -1,0 +1,100 @@
+package protocol
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"sunkv/internal/topology"
+)
+
+// delayRiseDuration is long enough for a rising delay to leave no gap between heartbeats.
+const delayRiseDuration = 4 * time.Second
+
+// raiseDelay gradually delays the messages that isDelayed selects by up to delay.
+func (f *fixture) raiseDelay(delay time.Duration, isDelayed func(from, to topology.NodeID) bool) {
+	startedAt := f.Now()
+	f.SetExtraDelay(func(from, to topology.NodeID) time.Duration {
+		if from == to || !isDelayed(from, to) && !isDelayed(to, from) {
+			return 0
+		}
+		return time.Duration(float64(delay) * min(float64(f.Now()-startedAt)/float64(delayRiseDuration), 1))
+	})
+	f.t.Cleanup(func() { f.SetExtraDelay(nil) })
+}
+
+// pauseRepeatedly pauses nodes for 0.9 s at a time, until the test ends.
+func (f *fixture) pauseRepeatedly(runDuration time.Duration, nodes ...*node) {
+	const pauseDuration = 900 * time.Millisecond
+	isFinished := false
+	f.t.Cleanup(func() { isFinished = true })
+	var repeat func()
+	repeat = func() {
+		if isFinished {
+			return
+		}
+		for _, n := range nodes {
+			n.Pause()
+			f.After(pauseDuration, n.Resume)
+		}
+		f.After(pauseDuration+runDuration, repeat)
+	}
+	repeat()
+}
+
+func TestDelayedLeaderIsReplaced(t *testing.T) {
+	for _, delay := range []time.Duration{350 * time.Millisecond, 450 * time.Millisecond, 900 * time.Millisecond, 1300 * time.Millisecond} {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			f := startFixture(t, shortLinks)
+			f.raiseDelay(delay, func(from, _ topology.NodeID) bool { return from == f.a.ID() })
+			f.runWriter(f.b, 4*recoveryTimeout, recoveryTimeout)
+			f.runWriter(f.d, 2*recoveryTimeout, recoveryTimeout)
+		})
+	}
+}
+
+func TestRepeatedlyPausedLeaderIsReplaced(t *testing.T) {
+	// With the longest run between its pauses, the leader stays and serves some of the writes.
+	for runDuration, maxGap := range map[time.Duration]time.Duration{
+		30 * time.Millisecond: time.Second, 400 * time.Millisecond: time.Second, 800 * time.Millisecond: recoveryTimeout,
+	} {
+		t.Run(fmt.Sprint(runDuration), func(t *testing.T) {
+			f := startFixture(t, longLinks)
+			f.pauseRepeatedly(runDuration, f.a)
+			f.runWriter(f.b, 4*recoveryTimeout, recoveryTimeout)
+			f.runWriter(f.b, 2*recoveryTimeout, maxGap)
+		})
+	}
+}
+
+func TestDelayedReaderGetsNoGrant(t *testing.T) {
+	for name, delaysAllLinks := range map[string]bool{"all links": true, "link to the leader": false} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, shortLinks)
+			f.SetReaders(f.id, f.c)
+			f.raiseDelay(950*time.Millisecond, func(from, to topology.NodeID) bool { return from == f.c.ID() && (delaysAllLinks || to == f.a.ID()) })
+			f.runWriter(f.a, 3*recoveryTimeout, recoveryTimeout)
+			// The reader catches up while the shard is idle.
+			f.RunFor(3 * recoveryTimeout)
+			f.runWriter(f.a, recoveryTimeout, 500*time.Millisecond)
+			f.SetExtraDelay(nil)
+			f.WaitUntil("the reader holds a lease again", 2*recoveryTimeout, func() bool { return f.hasLocalRead(f.c) })
+		})
+	}
+}
+
+// No other voter would be a better leader.
+func TestLeaderStaysIfAllNodesAreSlow(t *testing.T) {
+	for name, startFault := range map[string]func(*fixture){
+		"delay":  func(f *fixture) { f.raiseDelay(500*time.Millisecond, func(_, _ topology.NodeID) bool { return true }) },
+		"pauses": func(f *fixture) { f.pauseRepeatedly(100*time.Millisecond, f.Nodes...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, shortLinks)
+			issuedLease := f.b.Liveness.FindIssuedNodeLease(f.a.ID())
+			startFault(f)
+			f.RunFor(4 * recoveryTimeout)
+			f.require(!issuedLease.HasEnded(), "the leader's node lease has ended")
+		})
+	}
+}
