@@ -28,12 +28,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "A part of the catalog has no leader, which stops creations and repairs."}
       - alert: SunkvOperationBlocked
-        expr: max by (code) (sunkv_warning{code=~"repair_blocked|drain_blocked|restriction_blocked|pin_blocked|copies_exceed_disk"}) == 1
+        expr: max by (code) (sunkv_warning{code=~"repair_blocked|drain_blocked|restriction_blocked|pin_blocked|removal_blocked|catalog_check_waiting|copies_exceed_disk"}) == 1
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "An operation cannot finish. See {{ $labels.code }} in sunkv status."}
       - alert: SunkvRestoreUnfinished
-        expr: max by (code) (sunkv_warning{code=~"restore_unfinished|names_reserved"}) == 1
+        expr: max by (code) (sunkv_warning{code=~"replicas_fenced|restore_unfinished|names_reserved"}) == 1
         for: 30m
         labels: {severity: warning}
         annotations: {summary: "Shards refuse requests until a restore or a recovery completes them."}

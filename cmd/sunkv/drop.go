@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -61,7 +62,13 @@ Afterwards the name reads as empty, and the next write to it creates a new shard
 		if err := confirm(copies.Name); err != nil {
 			return err
 		}
-		if err := client.Post(command.Context(), "/v1/shard/drop", adminapi.Drop{Name: copies.Name, ID: copies.ID, IsForced: *isForced}, &copies); err != nil {
+		request := adminapi.Drop{Name: copies.Name, ID: copies.ID, IsForced: *isForced}
+		for _, held := range copies.Copies {
+			if held.PredecessorID != "" && !slices.Contains(request.PredecessorIDs, held.PredecessorID) {
+				request.PredecessorIDs = append(request.PredecessorIDs, held.PredecessorID)
+			}
+		}
+		if err := client.Post(command.Context(), "/v1/shard/drop", request, &copies); err != nil {
 			return err
 		}
 		return output.printResult(command, copies, func(writer io.Writer) {
@@ -131,5 +138,5 @@ func printRecoveryPlan(output io.Writer, plan adminapi.RecoveryPlan) {
 		}
 	}
 	fmt.Fprintln(output, "The nodes that do not answer must be stopped. If they still run behind a partition, they keep accepting")
-	fmt.Fprintln(output, "writes, which are lost too. When they return, their data of this shard is deleted.")
+	fmt.Fprintln(output, "writes, which the new shard lacks too. Unless they have, their data of this shard is deleted when they return.")
 }

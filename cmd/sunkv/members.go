@@ -157,6 +157,9 @@ func waitForRemoval(ctx context.Context, output io.Writer, admin *adminFlags, na
 			case node.Name == name && node.Report != nil:
 				hasAnswered = true
 				progress = fmt.Sprintf("%s holds %d replicas", name, node.Report.Stats.ReplicaCount)
+				if wait := node.Report.Lifecycle.RemovalWait; wait != "" {
+					progress += ", and " + wait
+				}
 			case node.Name == name:
 				progress = name + " does not answer, and leaves after the repair delay"
 			case status.Node == name && node.Report != nil:

@@ -91,6 +91,8 @@ type Drop struct {
 	Name string `json:"name"`
 	// ID, if set, must be the shard's, so that a repeated request cannot drop a new shard of the same name.
 	ID string `json:"id"`
+	// PredecessorIDs holds values of Copy.PredecessorID, whose shards are deleted too. The name need not have a shard then.
+	PredecessorIDs []string `json:"predecessor_ids,omitempty"`
 	// IsForced also drops a shard without a quorum.
 	IsForced bool `json:"force"`
 }
@@ -147,4 +149,14 @@ type Restored struct {
 	SizeBytes uint64 `json:"size_bytes"`
 	// WasComplete reports that an earlier run had restored the shard, and that nothing was changed.
 	WasComplete bool `json:"was_complete"`
+}
+
+// LifecycleReport is the part of a NodeReport about recoveries and the node's removal.
+type LifecycleReport struct {
+	// FencedShards have a replica here that a recovery has stopped, and that nothing deletes yet.
+	FencedShards AffectedShards `json:"fenced_shards,omitzero"`
+	// AwaitedNodes are silent, and keep a catalog shard that the node leads from being reconciled after an accepted loss.
+	AwaitedNodes []string `json:"awaited_nodes,omitempty"`
+	// RemovalWait says which copy or archive keeps the draining node in the cluster.
+	RemovalWait string `json:"removal_wait,omitempty"`
 }

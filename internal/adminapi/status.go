@@ -61,8 +61,9 @@ type NodeReport struct {
 	// OversizedCopyCount is the number of required copies to this node that do not fit on its disk.
 	OversizedCopyCount int `json:"oversized_copy_count"`
 	// JoiningNodes holds up to MaxJoiningNodeCount nodes that have recently asked this one to join.
-	JoiningNodes []JoiningNode `json:"joining_nodes,omitempty"`
-	Timeouts     Timeouts      `json:"timeouts,omitzero"`
+	JoiningNodes []JoiningNode   `json:"joining_nodes,omitempty"`
+	Lifecycle    LifecycleReport `json:"lifecycle,omitzero"`
+	Timeouts     Timeouts        `json:"timeouts,omitzero"`
 }
 
 // Timeouts describes requests that have kept timing out for longer than a failover. Shard and Cause are the last one's.

@@ -343,8 +343,10 @@ type Settings struct {
 	EarlierPredecessorIds []uint64 `protobuf:"fixed64,20,rep,packed,name=earlier_predecessor_ids,json=earlierPredecessorIds,proto3" json:"earlier_predecessor_ids,omitempty"`
 	// In PHASE_DROPPED: the cluster time of the drop, in Unix milliseconds.
 	DropTimestampMs int64 `protobuf:"varint,21,opt,name=drop_timestamp_ms,json=dropTimestampMs,proto3" json:"drop_timestamp_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With predecessor_id: the cluster time at which the recovery began, in Unix milliseconds.
+	FenceTimestampMs int64 `protobuf:"varint,22,opt,name=fence_timestamp_ms,json=fenceTimestampMs,proto3" json:"fence_timestamp_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -450,6 +452,13 @@ func (x *Settings) GetEarlierPredecessorIds() []uint64 {
 func (x *Settings) GetDropTimestampMs() int64 {
 	if x != nil {
 		return x.DropTimestampMs
+	}
+	return 0
+}
+
+func (x *Settings) GetFenceTimestampMs() int64 {
+	if x != nil {
+		return x.FenceTimestampMs
 	}
 	return 0
 }
@@ -874,7 +883,7 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\vincarnation\x18\t \x01(\x04R\vincarnation\x12\x1d\n" +
 	"\n" +
 	"term_epoch\x18\n" +
-	" \x01(\rR\ttermEpoch\"\xdb\x03\n" +
+	" \x01(\rR\ttermEpoch\"\x89\x04\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\freader_nodes\x18\x02 \x03(\x06R\vreaderNodes\x12'\n" +
@@ -886,7 +895,8 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\x17has_unannounced_regions\x18\b \x01(\bR\x15hasUnannouncedRegions\x121\n" +
 	"\x14quarantined_replicas\x18\t \x03(\x04R\x13quarantinedReplicas\x126\n" +
 	"\x17earlier_predecessor_ids\x18\x14 \x03(\x06R\x15earlierPredecessorIds\x12*\n" +
-	"\x11drop_timestamp_ms\x18\x15 \x01(\x03R\x0fdropTimestampMs\"p\n" +
+	"\x11drop_timestamp_ms\x18\x15 \x01(\x03R\x0fdropTimestampMs\x12,\n" +
+	"\x12fence_timestamp_ms\x18\x16 \x01(\x03R\x10fenceTimestampMs\"p\n" +
 	"\x06Origin\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

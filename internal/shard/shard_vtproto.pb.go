@@ -87,6 +87,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.PredecessorId = m.PredecessorId
 	r.HasUnannouncedRegions = m.HasUnannouncedRegions
 	r.DropTimestampMs = m.DropTimestampMs
+	r.FenceTimestampMs = m.FenceTimestampMs
 	if rhs := m.ReaderNodes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -413,6 +414,13 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FenceTimestampMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FenceTimestampMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.DropTimestampMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DropTimestampMs))
@@ -939,6 +947,9 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if m.DropTimestampMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DropTimestampMs))
+	}
+	if m.FenceTimestampMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FenceTimestampMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1880,6 +1891,25 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DropTimestampMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceTimestampMs", wireType)
+			}
+			m.FenceTimestampMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FenceTimestampMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

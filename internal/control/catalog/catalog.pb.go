@@ -112,7 +112,15 @@ type Request struct {
 	ReservationKeys [][]byte `protobuf:"bytes,7,rep,name=reservation_keys,json=reservationKeys,proto3" json:"reservation_keys,omitempty"`
 	IsReserved      bool     `protobuf:"varint,8,opt,name=is_reserved,json=isReserved,proto3" json:"is_reserved,omitempty"`
 	// For a write of a record: if not 0, the only shard that may apply it. A recovery gives a system shard a new id.
-	ShardId       uint64 `protobuf:"fixed64,9,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	ShardId uint64 `protobuf:"fixed64,9,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	// The term epoch of the replica that received the request. TermEpochHost sets it.
+	TermEpoch uint32 `protobuf:"varint,10,opt,name=term_epoch,json=termEpoch,proto3" json:"term_epoch,omitempty"`
+	// The request is part of a reconciliation, and so is served before that is complete.
+	IsReconciliation bool `protobuf:"varint,11,opt,name=is_reconciliation,json=isReconciliation,proto3" json:"is_reconciliation,omitempty"`
+	// For a write of a record: if any key from key on exists, the result is the first such record, and nothing is stored.
+	IsAppend bool `protobuf:"varint,12,opt,name=is_append,json=isAppend,proto3" json:"is_append,omitempty"`
+	// For a read: yields the shard's last key in next_key.
+	ReadsLastKey  bool `protobuf:"varint,13,opt,name=reads_last_key,json=readsLastKey,proto3" json:"reads_last_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,6 +218,34 @@ func (x *Request) GetShardId() uint64 {
 	return 0
 }
 
+func (x *Request) GetTermEpoch() uint32 {
+	if x != nil {
+		return x.TermEpoch
+	}
+	return 0
+}
+
+func (x *Request) GetIsReconciliation() bool {
+	if x != nil {
+		return x.IsReconciliation
+	}
+	return false
+}
+
+func (x *Request) GetIsAppend() bool {
+	if x != nil {
+		return x.IsAppend
+	}
+	return false
+}
+
+func (x *Request) GetReadsLastKey() bool {
+	if x != nil {
+		return x.ReadsLastKey
+	}
+	return false
+}
+
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The record of the key after the request, or the listed records in key order.
@@ -220,8 +256,10 @@ type Result struct {
 	Indexes []uint64 `protobuf:"varint,3,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
 	// For listed creations: the number of reserved names in the whole shard.
 	ReservedCount uint64 `protobuf:"varint,4,opt,name=reserved_count,json=reservedCount,proto3" json:"reserved_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The request was refused, because it depends on the absence of a record that an accepted loss may have discarded.
+	IsUnreconciled bool `protobuf:"varint,5,opt,name=is_unreconciled,json=isUnreconciled,proto3" json:"is_unreconciled,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -280,6 +318,13 @@ func (x *Result) GetReservedCount() uint64 {
 		return x.ReservedCount
 	}
 	return 0
+}
+
+func (x *Result) GetIsUnreconciled() bool {
+	if x != nil {
+		return x.IsUnreconciled
+	}
+	return false
 }
 
 // ReplicaRequest asks a node to start its replicas of some shards, or whether it has them.
@@ -383,7 +428,7 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12 \n" +
 	"\vplaceholder\x18\x03 \x01(\fR\vplaceholder\x12\x1f\n" +
 	"\vis_reserved\x18\x04 \x01(\bR\n" +
-	"isReserved\"\xba\x02\n" +
+	"isReserved\"\xc9\x03\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12-\n" +
 	"\x06record\x18\x02 \x01(\v2\x15.sunkv.catalog.RecordR\x06record\x12\x14\n" +
@@ -395,12 +440,19 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\x10reservation_keys\x18\a \x03(\fR\x0freservationKeys\x12\x1f\n" +
 	"\vis_reserved\x18\b \x01(\bR\n" +
 	"isReserved\x12\x19\n" +
-	"\bshard_id\x18\t \x01(\x06R\ashardId\"\x95\x01\n" +
+	"\bshard_id\x18\t \x01(\x06R\ashardId\x12\x1d\n" +
+	"\n" +
+	"term_epoch\x18\n" +
+	" \x01(\rR\ttermEpoch\x12+\n" +
+	"\x11is_reconciliation\x18\v \x01(\bR\x10isReconciliation\x12\x1b\n" +
+	"\tis_append\x18\f \x01(\bR\bisAppend\x12$\n" +
+	"\x0ereads_last_key\x18\r \x01(\bR\freadsLastKey\"\xbe\x01\n" +
 	"\x06Result\x12/\n" +
 	"\arecords\x18\x01 \x03(\v2\x15.sunkv.catalog.RecordR\arecords\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12\x18\n" +
 	"\aindexes\x18\x03 \x03(\x04R\aindexes\x12%\n" +
-	"\x0ereserved_count\x18\x04 \x01(\x04R\rreservedCount\"*\n" +
+	"\x0ereserved_count\x18\x04 \x01(\x04R\rreservedCount\x12'\n" +
+	"\x0fis_unreconciled\x18\x05 \x01(\bR\x0eisUnreconciled\"*\n" +
 	"\x0eReplicaRequest\x12\x18\n" +
 	"\aconfigs\x18\x01 \x03(\fR\aconfigs\"/\n" +
 	"\fReplicaReply\x12\x1f\n" +

@@ -60,6 +60,10 @@ func (m *Request) CloneVT() *Request {
 	r.ConfirmedIndex = m.ConfirmedIndex
 	r.IsReserved = m.IsReserved
 	r.ShardId = m.ShardId
+	r.TermEpoch = m.TermEpoch
+	r.IsReconciliation = m.IsReconciliation
+	r.IsAppend = m.IsAppend
+	r.ReadsLastKey = m.ReadsLastKey
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -91,6 +95,7 @@ func (m *Result) CloneVT() *Result {
 	}
 	r := new(Result)
 	r.ReservedCount = m.ReservedCount
+	r.IsUnreconciled = m.IsUnreconciled
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*Record, len(rhs))
 		for k, v := range rhs {
@@ -257,6 +262,41 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReadsLastKey {
+		i--
+		if m.ReadsLastKey {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.IsAppend {
+		i--
+		if m.IsAppend {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.IsReconciliation {
+		i--
+		if m.IsReconciliation {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.TermEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TermEpoch))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.ShardId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ShardId))
@@ -361,6 +401,16 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsUnreconciled {
+		i--
+		if m.IsUnreconciled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.ReservedCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservedCount))
@@ -559,6 +609,18 @@ func (m *Request) SizeVT() (n int) {
 	if m.ShardId != 0 {
 		n += 9
 	}
+	if m.TermEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TermEpoch))
+	}
+	if m.IsReconciliation {
+		n += 2
+	}
+	if m.IsAppend {
+		n += 2
+	}
+	if m.ReadsLastKey {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -588,6 +650,9 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if m.ReservedCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReservedCount))
+	}
+	if m.IsUnreconciled {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1019,6 +1084,85 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ShardId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermEpoch", wireType)
+			}
+			m.TermEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TermEpoch |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReconciliation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReconciliation = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAppend", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAppend = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadsLastKey", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadsLastKey = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1233,6 +1377,26 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnreconciled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnreconciled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -34,6 +34,18 @@ func (m *Machine) Apply(txn kv.Txn, payload []byte) []byte {
 		return nil
 	}
 	record := readRecord(txn, request.Key)
+	if (request.IsAppend || request.IsCreation && len(record.Value) == 0) && isUnreconciled(txn, &request) {
+		return encodeRefusal()
+	}
+	if request.IsAppend {
+		txn.Scan(request.Key, nil, false, func(_, value []byte) bool {
+			record = decodeRecord(value)
+			return false
+		})
+	}
+	if request.IsCreation && request.TermEpoch != 0 {
+		raiseIncarnation(request.Record, record, request.TermEpoch)
+	}
 	if record.Version < request.Record.Version {
 		updateReservedCount(txn, record.IsReserved, request.Record.IsReserved)
 		record = request.Record
@@ -56,11 +68,14 @@ func (m *Machine) Read(reader kv.Reader, _ int64, payload, buffer []byte) ([]byt
 		return append(buffer, peer.Marshal(listCreations(reader))...), kv.ReadDone
 	}
 	if request.Limit == 0 {
-		return append(buffer, peer.Marshal(&Result{Records: []*Record{readRecord(reader, request.Key)}})...), kv.ReadDone
+		return append(buffer, readKey(reader, &request)...), kv.ReadDone
+	}
+	if isUnreconciled(reader, &request) {
+		return append(buffer, encodeRefusal()...), kv.ReadDone
 	}
 	result := &Result{}
 	reader.Scan(request.Key, nil, false, func(key, value []byte) bool {
-		if bytes.HasPrefix(key, confirmedIndexKey) || bytes.Equal(key, reservedCountKey) {
+		if bytes.HasPrefix(key, confirmedIndexKey) || bytes.Equal(key, reservedCountKey) || string(key) == ReconciledKey {
 			return true
 		}
 		if len(result.Records) == int(min(request.Limit, MaxPageSize)) {
@@ -71,6 +86,23 @@ func (m *Machine) Read(reader kv.Reader, _ int64, payload, buffer []byte) ([]byt
 		return true
 	})
 	return append(buffer, peer.Marshal(result)...), kv.ReadDone
+}
+
+// readKey returns the encoded Result of a read that is no listing.
+func readKey(reader kv.Reader, request *Request) []byte {
+	if request.ReadsLastKey {
+		result := &Result{}
+		reader.Scan(nil, nil, true, func(key, _ []byte) bool {
+			result.NextKey = bytes.Clone(key)
+			return false
+		})
+		return peer.Marshal(result)
+	}
+	record := readRecord(reader, request.Key)
+	if len(record.Value) == 0 && isUnreconciled(reader, request) {
+		return encodeRefusal()
+	}
+	return peer.Marshal(&Result{Records: []*Record{record}})
 }
 
 // PlanMaintenance is never called, because Apply sets no maintenance timestamp.

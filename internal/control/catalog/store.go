@@ -38,6 +38,13 @@ type Store struct {
 	Loop eventloop.Loop
 	// Executor must be set before the loop runs.
 	Executor kv.Executor
+
+	isReconciliation bool
+}
+
+// ForReconciliation returns a Store whose requests are served even if their system shard may have lost records.
+func (s *Store) ForReconciliation() *Store {
+	return &Store{Loop: s.Loop, Executor: s.Executor, isReconciliation: true}
 }
 
 // Get reads a record linearizably.
@@ -54,6 +61,16 @@ func (s *Store) Put(shardName, key string, record *Record, deadline mono.Time, d
 // PutIn is Put for a record that is valid only in this incarnation of a system shard. It fails in any other.
 func (s *Store) PutIn(systemShard *shard.Config, key string, record *Record, deadline mono.Time, done func(*Record, error)) {
 	s.submit(string(systemShard.Name), &Request{Key: []byte(key), Record: record, ShardId: systemShard.Id}, deadline, expectOneRecord(done))
+}
+
+// Append is PutIn for a key that must be the shard's last. If it would not be, done receives the next record.
+func (s *Store) Append(systemShard *shard.Config, key string, record *Record, deadline mono.Time, done func(*Record, error)) {
+	s.submit(string(systemShard.Name), &Request{Key: []byte(key), Record: record, ShardId: systemShard.Id, IsAppend: true}, deadline, expectOneRecord(done))
+}
+
+// GetLastKey reads the highest key of a system shard, linearizably.
+func (s *Store) GetLastKey(shardName string, deadline mono.Time, done func(string, error)) {
+	s.submit(shardName, &Request{ReadsLastKey: true}, deadline, func(result *Result, err error) { done(string(result.NextKey), err) })
 }
 
 // List reads up to MaxPageSize records from startKey on, linearizably.
@@ -75,9 +92,10 @@ func expectOneRecord(done func(*Record, error)) func(*Result, error) {
 }
 
 func (s *Store) submit(shardName string, request *Request, deadline mono.Time, done func(*Result, error)) {
+	request.IsReconciliation = s.isReconciliation
 	keys := kv.Keys{All: true}
 	isReservation := len(request.ReservationKeys) > 0
-	if request.Limit == 0 && !request.ListsCreations && !isReservation {
+	if request.Limit == 0 && !request.ListsCreations && !request.ReadsLastKey && !isReservation {
 		keys = kv.Keys{Hashes: []uint64{kv.HashKey(request.Key)}}
 	}
 	isWrite := request.Record != nil || request.ConfirmedIndex != 0 || isReservation
@@ -86,6 +104,9 @@ func (s *Store) submit(shardName string, request *Request, deadline mono.Time, d
 		result, err := &Result{}, response.Err
 		if err == nil {
 			err = result.UnmarshalVT(response.Result)
+		}
+		if result.IsUnreconciled {
+			err = errUnreconciled
 		}
 		if errors.Is(err, kv.ErrOutcomeUnknown) { // That says nothing about the caller's own request.
 			err = errors.New("a write of its record was not confirmed")

@@ -61,7 +61,8 @@ func (s *Service) serveArchiveDeletion(message peer.Message, reply func([]byte))
 	reply(nil)
 }
 
-// DeleteArchive deletes an archive of any shard, including a system shard, and returns its description.
+// DeleteArchive deletes an archive of any shard, including a system shard, and returns its description. With the id
+// of a superseded shard, it deletes all data of that shard.
 func (o *Operator) DeleteArchive(request adminapi.ArchiveDeletion) (adminapi.Copy, error) {
 	result, err := o.collectSources(&Query{Name: []byte(request.Name)})
 	if err != nil {
@@ -72,6 +73,9 @@ func (o *Operator) DeleteArchive(request adminapi.ArchiveDeletion) (adminapi.Cop
 	}
 	archive, err := result.findSource(request.Name, request.ArchiveID)
 	if err != nil {
+		if id, findErr := o.findNamedID(request.Name, request.ArchiveID); id != 0 && findErr == nil {
+			return adminapi.Copy{PredecessorID: request.ArchiveID}, o.deletePredecessor(request.Name, id)
+		}
 		return adminapi.Copy{}, err
 	}
 	if archive.isQuarantined {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"sunkv/internal/control/catalog"
+	"sunkv/internal/control/membership/clusterstate"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
@@ -25,6 +26,8 @@ type Membership interface {
 	IsReplaced(topology.NodeID) bool
 	EncodeState(baseVersion uint64) []byte
 	AdoptState(encoded []byte)
+	ListSilentNodes() []topology.NodeID
+	ListUnlistedCandidates() []*clusterstate.Member
 	ReplaceClusterShard(successor *shard.Config, joining []topology.Node, isAlive func(topology.NodeID) bool) error
 	ReplaceRecordShards(successors []*shard.Config, done func(error))
 }
@@ -64,6 +67,7 @@ func (s *Service) serveCatalogQuery(message peer.Message, send func([]byte)) {
 	membership.AdoptState(query.State)
 	reply := &CatalogReply{StoredVersion: membership.StoredVersion(), State: membership.EncodeState(query.StateVersion), StoredSequence: s.notices.stored.Sequence}
 	reply.HasOrphans = s.config.Host.OrphanCount() > 0
+	reply.UnreconciledIndexes, reply.WaivedNodes = s.notices.stored.UnreconciledIndexes, s.config.Detector.ListWaivedNodes()
 	if query.RecordShardIndex != 0 && membership.Version() != 0 {
 		reply.Evidence = s.listEvidence(query.RecordShardIndex)
 	}
@@ -86,25 +90,27 @@ func (s *Service) reconcileRecords() {
 	log.isReconciling = true
 	log.reconciliationCount++
 	index, fenceSequence := pending[log.reconciliationCount%len(pending)], log.stored.FenceSequence
-	var steps []step
-	for page := range slices.Chunk(s.listEvidence(index), maxReconciliationCount) {
-		steps = append(steps, func(done func(error)) {
-			runConcurrently(len(page), func(position int, done func(error)) { s.reconcileRecord(index, page[position], done) }, done)
-		})
-	}
-	runSteps(steps, func(err error) {
+	s.mergeEvidence(index, s.listEvidence(index), func(err error) {
 		// A later fence may be that of another rebuild.
 		if log.isReconciling = false; err == nil && !log.isFetching && log.stored.FenceSequence == fenceSequence {
 			position := log.stored.CloneVT()
 			position.UnreconciledIndexes = slices.DeleteFunc(position.UnreconciledIndexes, func(other uint32) bool { return other == index })
 			log.isFetching = true
 			s.storeNotices(position, nil)
+		} else if log.stored.FenceSequence != fenceSequence {
+			s.reconcileRecords()
 		}
 	})
 }
 
+// mergeEvidence calls reconcileRecord for all of evidence.
+func (s *Service) mergeEvidence(recordShardIndex uint32, evidence []*shard.Config, done func(error)) {
+	runInPages(evidence, maxReconciliationCount, func(config *shard.Config, done func(error)) { s.reconcileRecord(recordShardIndex, config, done) }, done)
+}
+
 func (s *Service) reconcileRecord(recordShardIndex uint32, evidence *shard.Config, done func(error)) {
 	recordShard, name := s.config.Membership.SystemShards()[recordShardIndex], string(evidence.Name)
+	store := s.config.Store.ForReconciliation()
 	var merge func(*catalog.Record, error)
 	merge = func(record *catalog.Record, err error) {
 		next, recordedID, mergeErr := catalog.MergeEvidence(record, evidence)
@@ -113,7 +119,7 @@ func (s *Service) reconcileRecord(recordShardIndex uint32, evidence *shard.Confi
 		case err != nil || mergeErr != nil:
 			done(cmp.Or(err, mergeErr))
 		case next != nil:
-			s.config.Store.PutIn(recordShard, name, next, s.computeCatalogDeadline(), merge)
+			store.PutIn(recordShard, name, next, s.computeCatalogDeadline(), merge)
 		case isInService && recordedID != evidence.ShardID():
 			// The name has a newer shard. This one keeps its data, and must not serve beside it.
 			s.config.Host.Fence(evidence.ShardID())
@@ -124,5 +130,5 @@ func (s *Service) reconcileRecord(recordShardIndex uint32, evidence *shard.Confi
 			done(nil)
 		}
 	}
-	s.config.Store.Get(string(recordShard.Name), name, s.computeCatalogDeadline(), merge)
+	store.Get(string(recordShard.Name), name, s.computeCatalogDeadline(), merge)
 }

@@ -115,9 +115,11 @@ func (o *Operator) queryCatalog(nodes []topology.Node, previous []*CatalogReply,
 func (o *Operator) findRespondingNodes() (*catalogInventory, error) {
 	config := o.service.config
 	version, members := config.Membership.Version(), config.Topology.Nodes()
-	unlisted, err := await(o, func(done func([]topology.Node, error)) {
-		config.FindUnlistedNodes(func(nodes []topology.Node) { done(slices.Clone(nodes), nil) })
-	})
+	answers, err := o.collectInventory(&Query{})
+	if err != nil {
+		return nil, err
+	}
+	unlisted, err := o.findUnlistedNodes(answers)
 	if err != nil {
 		return nil, err
 	}

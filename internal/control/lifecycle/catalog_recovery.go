@@ -38,6 +38,11 @@ func (o *Operator) RecoverCatalog(request adminapi.RecoverCatalog) (adminapi.Cat
 	if err := collected.requireEvidence(); err != nil && !request.IsForced {
 		return adminapi.CatalogPlan{}, err
 	}
+	if len(lostShards) > 0 && len(collected.silent) > 0 {
+		if _, err := o.collectBeforeFence(lostShards[0].first); err != nil {
+			return adminapi.CatalogPlan{}, err
+		}
+	}
 	if len(lostShards) > 0 && lostShards[0].index == 0 {
 		err, lostShards = o.recoverClusterShard(collected, lostShards[0]), lostShards[1:]
 	}
@@ -167,7 +172,8 @@ func (o *Operator) recoverRecordShards(collected *catalogInventory, lostShards [
 	if err := o.waitForCatalogUpdates(collected, true); err != nil {
 		return err
 	}
-	drops, err := o.listDroppedShards()
+	drops := make(map[uint32][]*shard.Config)
+	err := o.runStep(func(done func(error)) { s.collectDroppedShards(noticeKeyPrefix, drops, done) })
 	for index := 0; index < len(lostShards) && err == nil; index++ {
 		var records recordSet
 		if records, err = o.rebuildShardRecords(collected, lostShards[index], drops); err == nil {
@@ -177,26 +183,22 @@ func (o *Operator) recoverRecordShards(collected *catalogInventory, lostShards [
 	return err
 }
 
-// listDroppedShards returns the evidence in the notices, by the index of its record shard.
-func (o *Operator) listDroppedShards() (map[uint32][]*shard.Config, error) {
-	s, drops := o.service, make(map[uint32][]*shard.Config)
-	for startKey := noticeKeyPrefix; startKey != ""; {
-		page, err := await(o, func(done func(*catalog.Result, error)) {
-			s.config.Store.List(topology.ClusterShardName, startKey, s.computeCatalogDeadline(), done)
-		})
-		notices, decodeErr := decodeNotices(page.GetRecords())
-		if err := cmp.Or(err, decodeErr); err != nil {
-			return nil, err
-		}
+// collectDroppedShards adds the evidence in the notices from startKey on to drops, by the index of its record shard.
+func (s *Service) collectDroppedShards(startKey string, drops map[uint32][]*shard.Config, done func(error)) {
+	s.config.Store.List(topology.ClusterShardName, startKey, s.computeCatalogDeadline(), func(page *catalog.Result, err error) {
+		notices, decodeErr := decodeNotices(page.Records)
 		for _, notice := range notices {
 			if index := s.findRecordShardIndex(string(notice.DroppedName)); len(notice.DroppedName) > 0 {
 				settings := &shard.Settings{Phase: shard.Phase_PHASE_DROPPED, AllowedRegions: notice.AllowedRegions}
 				drops[index] = append(drops[index], &shard.Config{Id: notice.ShardId, Name: notice.DroppedName, Incarnation: notice.Incarnation, Settings: settings})
 			}
 		}
-		startKey = string(page.NextKey)
-	}
-	return drops, nil
+		if err = cmp.Or(err, decodeErr); err != nil || len(page.NextKey) == 0 {
+			done(err)
+		} else {
+			s.collectDroppedShards(string(page.NextKey), drops, done)
+		}
+	})
 }
 
 // rebuildShardRecords corrects the newest copy of a record shard by all that nodes hold, and by the drops.

@@ -106,7 +106,11 @@ type CatalogReply struct {
 	Notices        []*Notice       `protobuf:"bytes,4,rep,name=notices,proto3" json:"notices,omitempty"`
 	Evidence       []*shard.Config `protobuf:"bytes,5,rep,name=evidence,proto3" json:"evidence,omitempty"`
 	// The node's disk holds replicas of its former id.
-	HasOrphans    bool `protobuf:"varint,6,opt,name=has_orphans,json=hasOrphans,proto3" json:"has_orphans,omitempty"`
+	HasOrphans bool `protobuf:"varint,6,opt,name=has_orphans,json=hasOrphans,proto3" json:"has_orphans,omitempty"`
+	// That of the node's durable Position.
+	UnreconciledIndexes []uint32 `protobuf:"varint,7,rep,packed,name=unreconciled_indexes,json=unreconciledIndexes,proto3" json:"unreconciled_indexes,omitempty"`
+	// The nodes whose loss this one knows an operator to have accepted.
+	WaivedNodes   []uint64 `protobuf:"fixed64,8,rep,packed,name=waived_nodes,json=waivedNodes,proto3" json:"waived_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -183,6 +187,20 @@ func (x *CatalogReply) GetHasOrphans() bool {
 	return false
 }
 
+func (x *CatalogReply) GetUnreconciledIndexes() []uint32 {
+	if x != nil {
+		return x.UnreconciledIndexes
+	}
+	return nil
+}
+
+func (x *CatalogReply) GetWaivedNodes() []uint64 {
+	if x != nil {
+		return x.WaivedNodes
+	}
+	return nil
+}
+
 var File_internal_control_lifecycle_catalog_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_control_lifecycle_catalog_recovery_proto_rawDesc = "" +
@@ -192,7 +210,7 @@ const file_internal_control_lifecycle_catalog_recovery_proto_rawDesc = "" +
 	"\rstate_version\x18\x01 \x01(\x04R\fstateVersion\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12%\n" +
 	"\x0efirst_sequence\x18\x03 \x01(\x04R\rfirstSequence\x12,\n" +
-	"\x12record_shard_index\x18\x04 \x01(\rR\x10recordShardIndex\"\xf9\x01\n" +
+	"\x12record_shard_index\x18\x04 \x01(\rR\x10recordShardIndex\"\xcf\x02\n" +
 	"\fCatalogReply\x12%\n" +
 	"\x0estored_version\x18\x01 \x01(\x04R\rstoredVersion\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12'\n" +
@@ -200,7 +218,9 @@ const file_internal_control_lifecycle_catalog_recovery_proto_rawDesc = "" +
 	"\anotices\x18\x04 \x03(\v2\x17.sunkv.lifecycle.NoticeR\anotices\x12/\n" +
 	"\bevidence\x18\x05 \x03(\v2\x13.sunkv.shard.ConfigR\bevidence\x12\x1f\n" +
 	"\vhas_orphans\x18\x06 \x01(\bR\n" +
-	"hasOrphansB\"Z sunkv/internal/control/lifecycleb\x06proto3"
+	"hasOrphans\x121\n" +
+	"\x14unreconciled_indexes\x18\a \x03(\rR\x13unreconciledIndexes\x12!\n" +
+	"\fwaived_nodes\x18\b \x03(\x06R\vwaivedNodesB\"Z sunkv/internal/control/lifecycleb\x06proto3"
 
 var (
 	file_internal_control_lifecycle_catalog_recovery_proto_rawDescOnce sync.Once

@@ -168,7 +168,11 @@ func (s *Service) setPhase(config *shard.Config, phase shard.Phase) error {
 		s.returnLeadership(config.ShardID(), s.config.Loop.Now().Add(commandTimeout))
 		return nil
 	}
-	return s.updateSettings(config, func(settings *shard.Settings) { settings.Phase = phase })
+	return s.updateSettings(config, func(settings *shard.Settings) {
+		if settings.Phase = phase; phase == shard.Phase_PHASE_DROPPED {
+			settings.DropTimestampMs = s.config.Liveness.ClusterTime().UnixMilli()
+		}
+	})
 }
 
 // returnLeadership hands a loaded shard back to its first voter once that has caught up, until deadline. The load can

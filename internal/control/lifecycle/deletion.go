@@ -41,6 +41,10 @@ func (s *Service) loadDeletions() error {
 // recordDeletion makes notice the pending one of its shard, unless it deletes nothing or is superseded.
 func (s *Service) recordDeletion(batch storage.Batch, notice *Notice) {
 	id := shard.ID(notice.ShardId)
+	if replica, _ := s.config.Host.Inspect(id); notice.FenceTimestampMs != 0 && replica.TimestampMs > notice.FenceTimestampMs {
+		// The replica has served behind a partition since the recovery, so only an operator deletes it.
+		return
+	}
 	pending := s.deletions[id]
 	if notice.Purges || !notice.Retires && !pending.GetPurges() && notice.SettingsVersion >= pending.GetSettingsVersion() {
 		s.deletions[id] = notice

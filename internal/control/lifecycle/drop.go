@@ -10,12 +10,27 @@ import (
 	"sunkv/internal/shard"
 )
 
-// Drop deletes a shard, or releases a reserved name. It returns once every node that answers has deleted its data,
+// Drop is dropShard, and then deletes the predecessors that request lists.
+func (o *Operator) Drop(request adminapi.Drop) (adminapi.Copies, error) {
+	copies, err := o.dropShard(request)
+	if errors.Is(err, ErrNotFound) && len(request.PredecessorIDs) > 0 {
+		copies, err = describeReservation(request.Name), nil
+	}
+	for index := 0; index < len(request.PredecessorIDs) && err == nil; index++ {
+		var id uint64
+		if id, err = o.findNamedID(request.Name, request.PredecessorIDs[index]); id != 0 && err == nil {
+			err = o.deletePredecessor(request.Name, id)
+		}
+	}
+	return copies, err
+}
+
+// dropShard deletes a shard, or releases a reserved name. It returns once every node that answers has deleted its data,
 // and reports the others.
 //
 // The drop is an entry of the shard's log that overlaps every key, so each lease holder has it before it commits, and
 // serves nothing afterwards. The replicas then free the name and tell all nodes: see finishChange.
-func (o *Operator) Drop(request adminapi.Drop) (adminapi.Copies, error) {
+func (o *Operator) dropShard(request adminapi.Drop) (adminapi.Copies, error) {
 	config, err := o.requireShard(request.Name)
 	isReserved := errors.Is(err, shard.ErrReserved)
 	if err != nil && !isReserved {
@@ -35,7 +50,7 @@ func (o *Operator) Drop(request adminapi.Drop) (adminapi.Copies, error) {
 	if err != nil {
 		return adminapi.Copies{}, err
 	}
-	result, err := o.waitForNodes(config.ShardID(), "deleted its data", func(replicaInfo *ReplicaInfo) bool { return replicaInfo.IsRetired && !replicaInfo.HasData })
+	result, err := o.waitForDeletion(config.ShardID())
 	if err != nil {
 		err = fmt.Errorf("shard %q is dropped, and its deletion continues: %w", request.Name, err)
 	}
@@ -59,7 +74,7 @@ func (o *Operator) commitDrop(config *shard.Config) error {
 
 // dropWithoutQuorum retires the shard at every node before it frees the name. The shard's log is not involved.
 func (o *Operator) dropWithoutQuorum(config *shard.Config) error {
-	result, err := o.collectInventory(&Query{ShardId: config.Id})
+	result, err := o.collectBeforeFence(config)
 	if err != nil {
 		return err
 	}
@@ -70,7 +85,7 @@ func (o *Operator) dropWithoutQuorum(config *shard.Config) error {
 		return err
 	}
 	s, notice := o.service, newDropNotice(config)
-	notice.IsForced = true
+	notice.IsForced, notice.DropTimestampMs = true, s.config.Liveness.ClusterTime().UnixMilli()
 	if err := o.retireShard(notice); err != nil {
 		return err
 	}
@@ -112,6 +127,10 @@ func (o *Operator) requireMajority(result inventory) error {
 		return fmt.Errorf("only %d of %d regions answer, and fencing a shard needs a majority: remove the nodes that are permanently lost", len(regions), regionCount)
 	}
 	return nil
+}
+
+func (o *Operator) waitForDeletion(id shard.ID) (inventory, error) {
+	return o.waitForNodes(id, "deleted its data", func(replicaInfo *ReplicaInfo) bool { return replicaInfo.IsRetired && !replicaInfo.HasData })
 }
 
 // waitForNodes returns the first inventory in which every node that answers satisfies isDone.

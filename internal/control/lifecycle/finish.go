@@ -58,6 +58,17 @@ func runConcurrently(count int, start func(index int, done func(error)), done fu
 	finish(nil)
 }
 
+// runInPages runs an action for each of items, pageSize of them at a time, until one fails.
+func runInPages[T any](items []T, pageSize int, start func(item T, done func(error)), done func(error)) {
+	var steps []step
+	for page := range slices.Chunk(items, pageSize) {
+		steps = append(steps, func(done func(error)) {
+			runConcurrently(len(page), func(index int, done func(error)) { start(page[index], done) }, done)
+		})
+	}
+	runSteps(steps, done)
+}
+
 // findUnfinished returns the configuration of id if this node should complete a change that the shard has committed.
 // The shard's own replicas do that, so it does not depend on the operator's connection or node.
 func (s *Service) findUnfinished(id shard.ID) (config *shard.Config, isLeader bool) {
@@ -72,6 +83,7 @@ func (s *Service) findUnfinished(id shard.ID) (config *shard.Config, isLeader bo
 
 // OnShardChange implements shard.Observer.
 func (s *Service) OnShardChange(id shard.ID) {
+	s.updateReconciliation(id)
 	if config, isLeader := s.findUnfinished(id); isLeader {
 		s.unfinished.Add(id, 0)
 	} else if config != nil {
@@ -99,7 +111,10 @@ func (s *Service) finishChange(id shard.ID) {
 }
 
 func newDropNotice(config *shard.Config) *Notice {
-	return &Notice{ShardId: config.Id, Retires: true, Purges: true, DroppedName: config.Name, Incarnation: config.Incarnation, AllowedRegions: config.Settings.GetAllowedRegions()}
+	return &Notice{
+		ShardId: config.Id, Retires: true, Purges: true, DroppedName: config.Name, Incarnation: config.Incarnation,
+		AllowedRegions: config.Settings.GetAllowedRegions(), DropTimestampMs: config.Settings.GetDropTimestampMs(),
+	}
 }
 
 func (s *Service) newNoticeStep(notice *Notice) step {
@@ -114,7 +129,11 @@ func (s *Service) newEraseStep(config *shard.Config) step {
 
 func (s *Service) listPredecessorSteps(config *shard.Config) (steps []step) {
 	for _, id := range config.ListPredecessorIDs() {
-		steps = append(steps, s.newNoticeStep(&Notice{ShardId: id, Retires: true, Purges: true}))
+		notice := &Notice{ShardId: id, Retires: true, Purges: true}
+		if config.Phase() == shard.Phase_PHASE_SERVING {
+			notice.FenceTimestampMs = config.Settings.FenceTimestampMs
+		}
+		steps = append(steps, s.newNoticeStep(notice))
 	}
 	return steps
 }

@@ -54,9 +54,7 @@ func (o *Operator) collectSources(query *Query) (inventory, error) {
 	if err != nil {
 		return result, err
 	}
-	nodes, err := await(o, func(done func([]topology.Node, error)) {
-		o.service.config.FindUnlistedNodes(func(nodes []topology.Node) { done(nodes, nil) })
-	})
+	nodes, err := o.findUnlistedNodes(result)
 	if err != nil {
 		return result, err
 	}
@@ -70,6 +68,28 @@ func (o *Operator) collectSources(query *Query) (inventory, error) {
 	result.markQuarantined()
 	result.homeRegion = o.service.config.Topology.Self().Region
 	return result, err
+}
+
+// findUnlistedNodes returns the running nodes that are not listed members, and that this node or one in members knows of.
+func (o *Operator) findUnlistedNodes(members inventory) ([]topology.Node, error) {
+	config := o.service.config
+	return await(o, func(done func([]topology.Node, error)) {
+		config.FindUnlistedNodes(func(found []topology.Node) {
+			nodes, isKnown := slices.Clone(found), make(map[topology.NodeID]bool)
+			for _, node := range slices.Concat(found, config.Topology.Nodes()) {
+				isKnown[node.ID] = true
+			}
+			for _, answer := range members.replicaInfos {
+				for _, candidate := range answer.UnlistedNodes {
+					if node := candidate.ToNode(); !isKnown[node.ID] {
+						config.Network.AddNode(node)
+						nodes, isKnown[node.ID] = append(nodes, node), true
+					}
+				}
+			}
+			done(nodes, nil)
+		})
+	})
 }
 
 func (s *Service) queryNodes(nodes []topology.Node, query *Query, done func(inventory, error)) {
@@ -161,6 +181,12 @@ func (s *Service) serveQuery(message peer.Message, reply func([]byte)) {
 		Config: replica.Config, HasLease: replica.HasLease && !replica.IsFenced, IsOrphan: replica.OrphanOf != 0, Archives: s.describeArchives(id),
 		ReplicaId:   replica.Config.FindNode(cmp.Or(replica.OrphanOf, s.config.Topology.Self().ID)).GetReplicaId(),
 		CommitIndex: max(replica.CommitIndex, replica.AppliedIndex), LoggedSettings: s.config.Host.ComputeLoggedSettings(id),
+	}
+	if replicaInfo.UnlistedNodes = s.config.Membership.ListUnlistedCandidates(); query.ListsNamedIds {
+		replicaInfo.NamedIds = s.listNamedIDs(string(query.Name))
+	}
+	if query.ListsResponsivePeers {
+		replicaInfo.ResponsivePeers = s.listResponsivePeers()
 	}
 	// The mark is visible on disk before it is durable, and before the replica is fenced.
 	isStoring := s.notices.isStoring

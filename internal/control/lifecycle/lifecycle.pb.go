@@ -13,6 +13,7 @@ import (
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	backupfile "sunkv/internal/control/backupfile"
+	clusterstate "sunkv/internal/control/membership/clusterstate"
 	shard "sunkv/internal/shard"
 	sync "sync"
 	unsafe "unsafe"
@@ -78,7 +79,7 @@ func (Command_Action) EnumDescriptor() ([]byte, []int) {
 	return file_internal_control_lifecycle_lifecycle_proto_rawDescGZIP(), []int{2, 0}
 }
 
-// Notice is an instruction to every node. The catalog numbers notices from 1, with gaps only after its recovery, and never deletes one.
+// Notice is an instruction to every node. The catalog numbers notices from 1, with gaps only after its recovery or an accepted loss, and never deletes one.
 type Notice struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The shard's replica must never take part in it again.
@@ -97,10 +98,16 @@ type Notice struct {
 	Incarnation uint64 `protobuf:"varint,20,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// If it is 0, it follows that of the previous notice.
 	Sequence uint64 `protobuf:"varint,21,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// If not 0, shard_id is the record shard with this index among the system shards, and is being rebuilt.
-	RebuiltIndex  uint32 `protobuf:"varint,22,opt,name=rebuilt_index,json=rebuiltIndex,proto3" json:"rebuilt_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If not 0, shard_id is the record shard with this index among the system shards, and is being rebuilt or reconciled.
+	RebuiltIndex uint32 `protobuf:"varint,22,opt,name=rebuilt_index,json=rebuiltIndex,proto3" json:"rebuilt_index,omitempty"`
+	// If not 0, shard_id is a system shard that is being reconciled, because it has entered this term epoch.
+	TermEpoch uint32 `protobuf:"varint,23,opt,name=term_epoch,json=termEpoch,proto3" json:"term_epoch,omitempty"`
+	// With dropped_name: the cluster time of the drop, in Unix milliseconds. It is 0 before data format 4.
+	DropTimestampMs int64 `protobuf:"varint,24,opt,name=drop_timestamp_ms,json=dropTimestampMs,proto3" json:"drop_timestamp_ms,omitempty"`
+	// With purges, if not 0: a replica that has applied a write with a later timestamp keeps its data.
+	FenceTimestampMs int64 `protobuf:"varint,25,opt,name=fence_timestamp_ms,json=fenceTimestampMs,proto3" json:"fence_timestamp_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Notice) Reset() {
@@ -199,6 +206,27 @@ func (x *Notice) GetSequence() uint64 {
 func (x *Notice) GetRebuiltIndex() uint32 {
 	if x != nil {
 		return x.RebuiltIndex
+	}
+	return 0
+}
+
+func (x *Notice) GetTermEpoch() uint32 {
+	if x != nil {
+		return x.TermEpoch
+	}
+	return 0
+}
+
+func (x *Notice) GetDropTimestampMs() int64 {
+	if x != nil {
+		return x.DropTimestampMs
+	}
+	return 0
+}
+
+func (x *Notice) GetFenceTimestampMs() int64 {
+	if x != nil {
+		return x.FenceTimestampMs
 	}
 	return 0
 }
@@ -425,10 +453,14 @@ func (x *CommandReply) GetLeader() uint64 {
 type Query struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If it is 0, the query is about the node's newest shard of this name.
-	ShardId       uint64 `protobuf:"fixed64,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	Name          []byte `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ShardId uint64 `protobuf:"fixed64,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	Name    []byte `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// Asks for ReplicaInfo.named_ids.
+	ListsNamedIds bool `protobuf:"varint,3,opt,name=lists_named_ids,json=listsNamedIds,proto3" json:"lists_named_ids,omitempty"`
+	// Asks for ReplicaInfo.responsive_peers.
+	ListsResponsivePeers bool `protobuf:"varint,4,opt,name=lists_responsive_peers,json=listsResponsivePeers,proto3" json:"lists_responsive_peers,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Query) Reset() {
@@ -475,6 +507,20 @@ func (x *Query) GetName() []byte {
 	return nil
 }
 
+func (x *Query) GetListsNamedIds() bool {
+	if x != nil {
+		return x.ListsNamedIds
+	}
+	return false
+}
+
+func (x *Query) GetListsResponsivePeers() bool {
+	if x != nil {
+		return x.ListsResponsivePeers
+	}
+	return false
+}
+
 // ReplicaInfo answers a Query.
 type ReplicaInfo struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -500,8 +546,14 @@ type ReplicaInfo struct {
 	ReplicaId      uint64          `protobuf:"varint,13,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	CommitIndex    uint64          `protobuf:"varint,14,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	LoggedSettings *shard.Settings `protobuf:"bytes,15,opt,name=logged_settings,json=loggedSettings,proto3" json:"logged_settings,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The nodes that have recently asked this one to join, and are not listed members.
+	UnlistedNodes []*clusterstate.Member `protobuf:"bytes,16,rep,name=unlisted_nodes,json=unlistedNodes,proto3" json:"unlisted_nodes,omitempty"`
+	// All shards with the name in the Query of which the node holds data that no notice deletes.
+	NamedIds []uint64 `protobuf:"fixed64,17,rep,packed,name=named_ids,json=namedIds,proto3" json:"named_ids,omitempty"`
+	// The nodes that answer this one's heartbeats.
+	ResponsivePeers []uint64 `protobuf:"fixed64,18,rep,packed,name=responsive_peers,json=responsivePeers,proto3" json:"responsive_peers,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplicaInfo) Reset() {
@@ -635,6 +687,27 @@ func (x *ReplicaInfo) GetCommitIndex() uint64 {
 func (x *ReplicaInfo) GetLoggedSettings() *shard.Settings {
 	if x != nil {
 		return x.LoggedSettings
+	}
+	return nil
+}
+
+func (x *ReplicaInfo) GetUnlistedNodes() []*clusterstate.Member {
+	if x != nil {
+		return x.UnlistedNodes
+	}
+	return nil
+}
+
+func (x *ReplicaInfo) GetNamedIds() []uint64 {
+	if x != nil {
+		return x.NamedIds
+	}
+	return nil
+}
+
+func (x *ReplicaInfo) GetResponsivePeers() []uint64 {
+	if x != nil {
+		return x.ResponsivePeers
 	}
 	return nil
 }
@@ -956,7 +1029,7 @@ var File_internal_control_lifecycle_lifecycle_proto protoreflect.FileDescriptor
 
 const file_internal_control_lifecycle_lifecycle_proto_rawDesc = "" +
 	"\n" +
-	"*internal/control/lifecycle/lifecycle.proto\x12\x0fsunkv.lifecycle\x1a(internal/control/backupfile/backup.proto\x1a\x1ainternal/shard/shard.proto\"\xcc\x02\n" +
+	"*internal/control/lifecycle/lifecycle.proto\x12\x0fsunkv.lifecycle\x1a(internal/control/backupfile/backup.proto\x1a;internal/control/membership/clusterstate/clusterstate.proto\x1a\x1ainternal/shard/shard.proto\"\xc5\x03\n" +
 	"\x06Notice\x12\x18\n" +
 	"\aretires\x18\x01 \x01(\bR\aretires\x12\x1b\n" +
 	"\tis_forced\x18\x02 \x01(\bR\bisForced\x12\x16\n" +
@@ -967,7 +1040,11 @@ const file_internal_control_lifecycle_lifecycle_proto_rawDesc = "" +
 	"\x10settings_version\x18\a \x01(\x04R\x0fsettingsVersion\x12 \n" +
 	"\vincarnation\x18\x14 \x01(\x04R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x15 \x01(\x04R\bsequence\x12#\n" +
-	"\rrebuilt_index\x18\x16 \x01(\rR\frebuiltIndex\"\x80\x01\n" +
+	"\rrebuilt_index\x18\x16 \x01(\rR\frebuiltIndex\x12\x1d\n" +
+	"\n" +
+	"term_epoch\x18\x17 \x01(\rR\ttermEpoch\x12*\n" +
+	"\x11drop_timestamp_ms\x18\x18 \x01(\x03R\x0fdropTimestampMs\x12,\n" +
+	"\x12fence_timestamp_ms\x18\x19 \x01(\x03R\x10fenceTimestampMs\"\x80\x01\n" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12%\n" +
 	"\x0efence_sequence\x18\x02 \x01(\x04R\rfenceSequence\x121\n" +
@@ -989,10 +1066,12 @@ const file_internal_control_lifecycle_lifecycle_proto_rawDesc = "" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12+\n" +
 	"\x06config\x18\x03 \x01(\v2\x13.sunkv.shard.ConfigR\x06config\x12#\n" +
 	"\rapplied_index\x18\x04 \x01(\x04R\fappliedIndex\x12\x16\n" +
-	"\x06leader\x18\x05 \x01(\x06R\x06leader\"6\n" +
+	"\x06leader\x18\x05 \x01(\x06R\x06leader\"\x94\x01\n" +
 	"\x05Query\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\fR\x04name\"\x90\x04\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\x12&\n" +
+	"\x0flists_named_ids\x18\x03 \x01(\bR\rlistsNamedIds\x124\n" +
+	"\x16lists_responsive_peers\x18\x04 \x01(\bR\x14listsResponsivePeers\"\x9b\x05\n" +
 	"\vReplicaInfo\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -1013,7 +1092,10 @@ const file_internal_control_lifecycle_lifecycle_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\r \x01(\x04R\treplicaId\x12!\n" +
 	"\fcommit_index\x18\x0e \x01(\x04R\vcommitIndex\x12>\n" +
-	"\x0flogged_settings\x18\x0f \x01(\v2\x15.sunkv.shard.SettingsR\x0eloggedSettings\"\x8f\x01\n" +
+	"\x0flogged_settings\x18\x0f \x01(\v2\x15.sunkv.shard.SettingsR\x0eloggedSettings\x12A\n" +
+	"\x0eunlisted_nodes\x18\x10 \x03(\v2\x1a.sunkv.clusterstate.MemberR\runlistedNodes\x12\x1b\n" +
+	"\tnamed_ids\x18\x11 \x03(\x06R\bnamedIds\x12)\n" +
+	"\x10responsive_peers\x18\x12 \x03(\x06R\x0fresponsivePeers\"\x8f\x01\n" +
 	"\tShardList\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\fR\x05names\x12\x1b\n" +
 	"\tled_names\x18\x02 \x03(\fR\bledNames\x12!\n" +
@@ -1057,21 +1139,22 @@ func file_internal_control_lifecycle_lifecycle_proto_rawDescGZIP() []byte {
 var file_internal_control_lifecycle_lifecycle_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_control_lifecycle_lifecycle_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_control_lifecycle_lifecycle_proto_goTypes = []any{
-	(Command_Action)(0),       // 0: sunkv.lifecycle.Command.Action
-	(*Notice)(nil),            // 1: sunkv.lifecycle.Notice
-	(*Position)(nil),          // 2: sunkv.lifecycle.Position
-	(*Command)(nil),           // 3: sunkv.lifecycle.Command
-	(*CommandReply)(nil),      // 4: sunkv.lifecycle.CommandReply
-	(*Query)(nil),             // 5: sunkv.lifecycle.Query
-	(*ReplicaInfo)(nil),       // 6: sunkv.lifecycle.ReplicaInfo
-	(*ShardList)(nil),         // 7: sunkv.lifecycle.ShardList
-	(*Pull)(nil),              // 8: sunkv.lifecycle.Pull
-	(*Chunk)(nil),             // 9: sunkv.lifecycle.Chunk
-	(*Permit)(nil),            // 10: sunkv.lifecycle.Permit
-	(shard.Phase)(0),          // 11: sunkv.shard.Phase
-	(*shard.Config)(nil),      // 12: sunkv.shard.Config
-	(*shard.Settings)(nil),    // 13: sunkv.shard.Settings
-	(*backupfile.Header)(nil), // 14: sunkv.backup.Header
+	(Command_Action)(0),         // 0: sunkv.lifecycle.Command.Action
+	(*Notice)(nil),              // 1: sunkv.lifecycle.Notice
+	(*Position)(nil),            // 2: sunkv.lifecycle.Position
+	(*Command)(nil),             // 3: sunkv.lifecycle.Command
+	(*CommandReply)(nil),        // 4: sunkv.lifecycle.CommandReply
+	(*Query)(nil),               // 5: sunkv.lifecycle.Query
+	(*ReplicaInfo)(nil),         // 6: sunkv.lifecycle.ReplicaInfo
+	(*ShardList)(nil),           // 7: sunkv.lifecycle.ShardList
+	(*Pull)(nil),                // 8: sunkv.lifecycle.Pull
+	(*Chunk)(nil),               // 9: sunkv.lifecycle.Chunk
+	(*Permit)(nil),              // 10: sunkv.lifecycle.Permit
+	(shard.Phase)(0),            // 11: sunkv.shard.Phase
+	(*shard.Config)(nil),        // 12: sunkv.shard.Config
+	(*shard.Settings)(nil),      // 13: sunkv.shard.Settings
+	(*clusterstate.Member)(nil), // 14: sunkv.clusterstate.Member
+	(*backupfile.Header)(nil),   // 15: sunkv.backup.Header
 }
 var file_internal_control_lifecycle_lifecycle_proto_depIdxs = []int32{
 	0,  // 0: sunkv.lifecycle.Command.action:type_name -> sunkv.lifecycle.Command.Action
@@ -1080,12 +1163,13 @@ var file_internal_control_lifecycle_lifecycle_proto_depIdxs = []int32{
 	12, // 3: sunkv.lifecycle.ReplicaInfo.config:type_name -> sunkv.shard.Config
 	6,  // 4: sunkv.lifecycle.ReplicaInfo.archives:type_name -> sunkv.lifecycle.ReplicaInfo
 	13, // 5: sunkv.lifecycle.ReplicaInfo.logged_settings:type_name -> sunkv.shard.Settings
-	14, // 6: sunkv.lifecycle.Chunk.header:type_name -> sunkv.backup.Header
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	14, // 6: sunkv.lifecycle.ReplicaInfo.unlisted_nodes:type_name -> sunkv.clusterstate.Member
+	15, // 7: sunkv.lifecycle.Chunk.header:type_name -> sunkv.backup.Header
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_lifecycle_lifecycle_proto_init() }

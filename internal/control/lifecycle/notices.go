@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"sunkv/internal/control/catalog"
@@ -45,6 +46,14 @@ type noticeLog struct {
 
 func encodeNoticeKey(sequence uint64) string {
 	return string(binary.BigEndian.AppendUint64([]byte(noticeKeyPrefix), sequence))
+}
+
+// decodeNoticeKey returns 0 for any other key than a notice's.
+func decodeNoticeKey(key string) uint64 {
+	if encoded, isNotice := strings.CutPrefix(key, noticeKeyPrefix); isNotice && len(encoded) == 8 {
+		return binary.BigEndian.Uint64([]byte(encoded))
+	}
+	return 0
 }
 
 func decodeNotices(records []*catalog.Record) ([]*Notice, error) {
@@ -132,9 +141,11 @@ func (s *Service) learnSequence(sequence uint64) {
 func (s *Service) appendNotice(notice *Notice, done func(error)) {
 	clusterShard := s.config.Catalog.FindSystemShard(topology.ClusterShardName)
 	sequence, record := max(s.notices.knownSequence, clusterShard.GetIncarnation())+1, &catalog.Record{Version: 1, Value: peer.Marshal(notice)}
-	s.config.Store.PutIn(cmp.Or(clusterShard, &shard.Config{Name: []byte(topology.ClusterShardName)}), encodeNoticeKey(sequence), record, s.computeCatalogDeadline(), func(stored *catalog.Record, err error) {
-		if err == nil {
-			s.learnSequence(sequence)
+	s.config.Store.Append(cmp.Or(clusterShard, &shard.Config{Name: []byte(topology.ClusterShardName)}), encodeNoticeKey(sequence), record, s.computeCatalogDeadline(), func(stored *catalog.Record, err error) {
+		// Only the notice after a gap needs to be decoded, for its sequence.
+		var next Notice
+		if err = cmp.Or(err, next.UnmarshalVT(stored.GetValue())); err == nil {
+			s.learnSequence(max(sequence, next.Sequence))
 		}
 		if err != nil || bytes.Equal(stored.Value, record.Value) {
 			done(err)
@@ -206,6 +217,6 @@ func (s *Service) applyNotice(notice *Notice) {
 		s.config.Host.Fence(shard.ID(notice.ShardId))
 	}
 	if len(notice.DroppedName) > 0 {
-		s.config.ForgetDemand(string(notice.DroppedName))
+		s.config.ForgetDemand(string(notice.DroppedName), notice.DropTimestampMs)
 	}
 }

@@ -2,7 +2,6 @@ package lifecycle
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -183,32 +182,6 @@ func (o *Operator) List(cursor catalog.Cursor) (shards []*shard.Config, next *ca
 		})
 	})
 	return result.configs, result.next, err
-}
-
-// ListCopies asks every node what it holds of a shard, and of the predecessors that a drop would delete with it.
-func (o *Operator) ListCopies(name string) (adminapi.Copies, error) {
-	config, err := o.requireShard(name)
-	if errors.Is(err, shard.ErrReserved) {
-		return describeReservation(name), nil
-	} else if err != nil {
-		return adminapi.Copies{}, err
-	}
-	result, err := o.collectSources(&Query{ShardId: config.Id})
-	if err != nil {
-		return adminapi.Copies{}, err
-	}
-	copies := result.describe(config)
-	for _, id := range result.listRemainingPredecessorIDs(config) {
-		predecessor, err := o.collectSources(&Query{ShardId: id})
-		if err != nil {
-			return adminapi.Copies{}, err
-		}
-		for _, held := range predecessor.describe(config).Copies {
-			held.PredecessorID = shard.ID(id).FormatHex()
-			copies.Copies = append(copies.Copies, held)
-		}
-	}
-	return copies, nil
 }
 
 // describeReservation reports a reserved name as a shard with the id 0 and no copies.

@@ -52,7 +52,7 @@ func (o *Operator) planRecovery(name, archiveID string) (plan recovery, err erro
 		return plan, explainCatalogFailure(err)
 	}
 	plan.lostID, plan.archiveID = plan.first.ShardID(), archiveID
-	if plan.inventory, err = o.collectSources(&Query{ShardId: plan.first.Id}); err != nil {
+	if plan.inventory, err = o.collectBeforeFence(plan.first); err != nil {
 		return plan, err
 	}
 	if plan.isResumable = plan.inventory.hasQuorum(plan.first); plan.isResumable {
@@ -165,6 +165,7 @@ func (o *Operator) planSuccessor(plan recovery, requestedRegions []string) (cata
 	}
 	creation := catalog.Creation{Name: string(plan.first.Name), Settings: &shard.Settings{
 		AllowedRegions: regions, PredecessorId: plan.first.Id, EarlierPredecessorIds: plan.inventory.listRemainingPredecessorIDs(plan.first),
+		FenceTimestampMs: max(o.service.config.Liveness.ClusterTime().UnixMilli(), plan.source.TimestampMs),
 	}}
 	var responding []topology.Node
 	for _, held := range plan.inventory.replicaInfos {

@@ -26,6 +26,13 @@ func (o *Operator) SalvageArchive(name, archiveID string) (*Download, error) {
 			source, newest, err = o.findSalvageSource(name, archiveID, predecessorID)
 		}
 	}
+	if errors.Is(err, ErrInvalid) {
+		// archiveID may be the id of a superseded shard.
+		if id, findErr := o.findNamedID(name, archiveID); id != 0 && findErr == nil {
+			source, newest, err = o.findSalvageSource(name, "", id)
+			first = cmp.Or(newest, &shard.Config{Id: id})
+		}
+	}
 	// A recovered catalog can lack a shard that was never dropped.
 	if catalogErr == nil && first == nil && (errors.Is(err, ErrConflict) || source.GetIsRetired()) {
 		return nil, fmt.Errorf("%w: %q", ErrNotFound, name)

@@ -83,7 +83,7 @@ func TestSalvageSavesAShardThatTheCatalogLacks(t *testing.T) {
 	status, _ := node.Host.Status(f.CreateShard(node, "s"))
 	node.Catalog.Drop(status.Config, node.Now().Add(time.Minute), f.requireSuccess)
 	f.RunFor(2 * time.Second)
-	_, err := f.newOperator("tokyo").ListCopies("s")
+	_, err := f.newOperator("tokyo").PlanRecovery("s", "")
 	f.requireError(err, lifecycle.ErrNotFound, `"s"`)
 	if file := f.writeBackup(f.newOperator("tokyo").Salvage("s")); !strings.Contains(string(file), "seed") {
 		t.Fatalf("salvage = %q, expected the shard's key in it", file)

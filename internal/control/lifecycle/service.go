@@ -31,6 +31,7 @@ const (
 	kindRedundancyCheck
 	kindCatalogQuery
 	kindArchiveDeletion
+	kindReleaseCheck
 )
 
 const (
@@ -55,6 +56,8 @@ type Host interface {
 	Inspect(id shard.ID) (shard.Inspection, bool)
 	// ListConfigs includes replicas that are dropped or fenced.
 	ListConfigs() []*shard.Config
+	// ListFencedConfigs returns those of the fenced replicas that are not orphans.
+	ListFencedConfigs() []*shard.Config
 	// ComputeLoggedSettings returns the settings after the replica's last log entry, or nil without a replica.
 	ComputeLoggedSettings(id shard.ID) *shard.Settings
 	// Fence takes a replica out of service and keeps its data.
@@ -94,8 +97,8 @@ type Config struct {
 	FindUnlistedNodes func(done func([]topology.Node))
 	// MayLackQuorum reports whether enough nodes have failed for some shard to be without a quorum.
 	MayLackQuorum func() bool
-	// ForgetDemand deletes this node's forecast of a shard.
-	ForgetDemand func(shardName string)
+	// ForgetDemand deletes this node's forecast of a shard, unless that is newer than the drop.
+	ForgetDemand func(shardName string, dropTimestampMs int64)
 }
 
 // Service is a node's part in all lifecycle operations. Its methods must be called on the event loop.
@@ -103,6 +106,10 @@ type Service struct {
 	config Config
 
 	notices noticeLog
+	// reconciliations holds those of the system shards that this node leads.
+	reconciliations map[shard.ID]*reconciliation
+	release         copyRelease
+	redundancy      *redundancyChecker
 	// deletions holds the notices for which this node may still have data to delete.
 	deletions     map[shard.ID]*Notice
 	deletionTimer eventloop.Timer
@@ -122,6 +129,7 @@ func New(config Config) (*Service, error) {
 	s := &Service{
 		config: config, deletions: make(map[shard.ID]*Notice), isFinishing: make(map[shard.ID]bool),
 		exports: make(map[uint64]*export), pacers: make(map[string]*pacer), loadQueues: make(map[shard.ID]*loadQueue),
+		reconciliations: make(map[shard.ID]*reconciliation),
 	}
 	loop, network := config.Loop, config.Network
 	s.commands = peer.NewMethod(loop, network, kindCommand, s.serveCommand)
@@ -134,6 +142,8 @@ func New(config Config) (*Service, error) {
 	s.unfinished = eventloop.NewKeyedTimer(loop, s.finishChange)
 	config.Host.Observe(s)
 	startRedundancyChecker(config)
+	s.redundancy = &redundancyChecker{config: config}
+	s.redundancy.method = peer.NewMethod(loop, network, kindReleaseCheck, s.redundancy.serveCheck)
 	s.FenceReplacedSystemShards()
 	if err := s.loadDeletions(); err != nil {
 		return nil, err

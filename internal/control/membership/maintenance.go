@@ -15,6 +15,8 @@ const (
 	// drainCheckInterval is the time between two scans of the replicas. It is also how long a node waits after it gave
 	// up slots, for replicas that were being created on it under the earlier map.
 	drainCheckInterval = 5 * time.Second
+	// releaseCheckInterval replaces it once a draining node holds only copies and archives.
+	releaseCheckInterval = time.Second
 	// refreshInterval is how often the leader of the cluster shard reads the State. That finds a version whose writer
 	// failed before it could gossip.
 	refreshInterval = 2 * time.Second
@@ -112,6 +114,10 @@ func (s *Service) planOwnChange() func(*clusterstate.Editor) error {
 	}
 	s.maintenance.nextDrainCheck = now.Add(drainCheckInterval)
 	if slices.ContainsFunc(s.host.ListShards(), func(id shard.ID) bool { return isDraining || s.isInEarlierSlot(id) }) {
+		return nil
+	}
+	if isDraining && s.config.ReleaseCopies() > 0 {
+		s.maintenance.nextDrainCheck = now.Add(releaseCheckInterval)
 		return nil
 	}
 	return func(e *clusterstate.Editor) error {

@@ -51,3 +51,8 @@ func (s *Service) ReplaceRecordShards(successors []*shard.Config, done func(erro
 		return nil
 	}, done)
 }
+
+// ListUnlistedCandidates is bootstrap.Service.ListUnlistedCandidates.
+func (s *Service) ListUnlistedCandidates() []*clusterstate.Member {
+	return s.bootstrap.ListUnlistedCandidates()
+}

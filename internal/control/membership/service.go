@@ -59,6 +59,8 @@ type Config struct {
 	Abandon func(cause error)
 	// OrphanReplicas takes the replicas of a removed node out of service, and returns how many are not deleted yet.
 	OrphanReplicas func() (orphanCount int)
+	// ReleaseCopies deletes the redundant copies of a node that leaves, and returns how many copies and archives remain.
+	ReleaseCopies func() (remainingCount int)
 	// OnCatalogRecovery is called after SystemShards has changed.
 	OnCatalogRecovery func()
 	Logger            *slog.Logger
@@ -155,7 +157,7 @@ func (s *Service) IsHeardByPeer(node topology.NodeID) bool { return s.gossip.IsH
 func (s *Service) FindUnreadyCause() string {
 	switch {
 	case s.self.IsRetired():
-		return "this node was removed, and stops once a quorum of each of its shards has the data of its replica"
+		return "this node was removed, and stops once a quorum of each of its shards has the data of its replicas and copies, and it has no archive"
 	case (s.self == nil || s.self.IsUnlisted()) && s.bootstrap.Refusal() != "":
 		return "the cluster refuses this node: " + s.bootstrap.Refusal()
 	case s.layout.State.Version == 0:
@@ -252,7 +254,8 @@ func (s *Service) actOnOwnEntry() {
 }
 
 func (s *Service) stopIfRemoved() {
-	if s.self.GetStatus() == clusterstate.Status_STATUS_REMOVED && s.config.Loop.Now().Sub(s.selfChanged) >= exitDelay && s.config.OrphanReplicas() == 0 {
+	if s.self.GetStatus() == clusterstate.Status_STATUS_REMOVED && s.config.Loop.Now().Sub(s.selfChanged) >= exitDelay && s.config.OrphanReplicas() == 0 &&
+		s.config.ReleaseCopies() == 0 {
 		s.config.Loop.Fail(fmt.Errorf("%w: to add node %q again, empty its data directory", ErrRemoved, s.config.Self.Name))
 	}
 }

@@ -7,7 +7,7 @@ func (s *Services) BuildReport() adminapi.NodeReport {
 	backlog := s.Staging.Backlog()
 	blocked, blockedCopies := s.Placement.SummarizeBlocked()
 	return adminapi.NodeReport{
-		NotReadyReason: s.UnreadyCause(), Stats: s.Stats(false),
+		NotReadyReason: s.UnreadyCause(), Stats: s.Stats(false), Lifecycle: s.Lifecycle.BuildReport(),
 		Staging: adminapi.Backlog{
 			ShardCount: backlog.ShardCount + blockedCopies.Count, RemainingBytes: backlog.RemainingBytes + blockedCopies.Bytes,
 			BlockedShardCount: blockedCopies.Count, LateShardCount: backlog.LateShardCount, FirstLateSeconds: backlog.FirstLateSeconds,

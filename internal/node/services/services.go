@@ -165,6 +165,7 @@ func (s *Services) createMembership() (err error) {
 		Self: config.Self, BootID: config.BootID, JoinAddresses: config.JoinAddresses, RecordShardCount: config.CatalogShardCount,
 		OnCatalogRecovery: func() { s.Lifecycle.FenceReplacedSystemShards() },
 		Abandon:           func(cause error) { s.Detector.Abandon(cause) }, Logger: config.Logger,
+		ReleaseCopies: func() int { return s.Lifecycle.ReleaseCopies() },
 		OrphanReplicas: func() int {
 			s.Host.OrphanReplicas()
 			return s.Host.OrphanCount()
@@ -214,7 +215,7 @@ func (s *Services) createDemand() (err error) {
 
 func (s *Services) createRouter() {
 	config := router.Config{
-		Loop: s.config.Loop, Network: s.config.Network, Host: s.Host, Topology: s.Topology, Liveness: s.Liveness,
+		Loop: s.config.Loop, Network: s.config.Network, Host: catalog.TermEpochHost{Host: s.Host}, Topology: s.Topology, Liveness: s.Liveness,
 		BootID: s.config.BootID, SelectMachine: s.selectMachine, DescribeWait: s.describeWait,
 	}
 	if s.Demand != nil {
@@ -246,7 +247,7 @@ func (s *Services) createPlacement() {
 
 func (s *Services) createLifecycle() (err error) {
 	config := s.config
-	forgetDemand := func(string) {}
+	forgetDemand := func(string, int64) {}
 	if s.Demand != nil {
 		forgetDemand = s.Demand.Forget
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
@@ -61,6 +62,19 @@ var nodeChecks = []nodeCheck{
 		return formatIf(r.Timeouts.RequestCount > 0, "has just had %d requests time out, the last for shard %q: %s", r.Timeouts.RequestCount, r.Timeouts.Shard, r.Timeouts.Cause)
 	}},
 	{"replicas_orphaned", func(r *adminapi.NodeReport) string { return describeOrphans(r.Stats.OrphanCount) }},
+	{"replicas_fenced", func(r *adminapi.NodeReport) string {
+		shards := r.Lifecycle.FencedShards
+		return formatIf(shards.Count > 0, "holds replicas of %s that a recovery has stopped, such as %q: finish with sunkv recover, or if the name has another shard, see sunkv shard copies",
+			formatShardCount(shards.Count), shards.Name)
+	}},
+	{"catalog_check_waiting", func(r *adminapi.NodeReport) string {
+		names := r.Lifecycle.AwaitedNodes
+		return formatIf(len(names) > 0, "refuses unknown shard names, because the catalog may have lost the records of shards on the silent nodes %s: "+
+			"start them, or give up their disks with sunkv node accept-loss or sunkv node remove", strings.Join(names, ", "))
+	}},
+	{"removal_blocked", func(r *adminapi.NodeReport) string {
+		return formatIf(r.Lifecycle.RemovalWait != "", "cannot leave the cluster, because %s", r.Lifecycle.RemovalWait)
+	}},
 	{"shards_degraded", func(r *adminapi.NodeReport) string {
 		return formatIf(r.Stats.DegradedCount > 0, "leads %s with a lost voter: take no other node out of service until that is rebuilt",
 			formatShardCount(r.Stats.DegradedCount))
@@ -124,7 +138,7 @@ var nodeChecks = []nodeCheck{
 }
 
 func describeOrphans(count int) string {
-	return formatIf(count > 0, "holds %s of its former node id, whose data no quorum is known to have: keep its data directory, and if that lasts, see sunkv recover",
+	return formatIf(count > 0, "holds %s of its former node id, whose data no quorum is known to have: keep its data directory, and if that lasts, see sunkv recover and sunkv shard copies",
 		english.Plural(count, "replica", ""))
 }
 

@@ -45,7 +45,7 @@ func TestSeriesEqualsTheSumOfAllPredictions(t *testing.T) {
 	if f.checkForecastSum(service); slices.Max(service.BuildSeries().ActualReads) != 0 {
 		t.Error("the history remains after the clock was set back")
 	}
-	service.Forget("acme")
+	service.Forget("acme", math.MaxInt64)
 	if total := f.checkForecastSum(service); total != 0 || len(service.ListBusiestShards()) != 0 {
 		t.Errorf("a forgotten shard is listed, or has %v reads forecast", total)
 	}

@@ -970,9 +970,11 @@ func (x *ShardHints_Hint) GetReadsPerHour() float64 {
 }
 
 type ModelBatch_Model struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         []byte                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	State         []byte                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard []byte                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	State []byte                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	// The cluster time of the model's creation or last import.
+	TimestampMs   int64 `protobuf:"varint,3,opt,name=timestamp_ms,json=timestampMs,proto3" json:"timestamp_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1019,6 +1021,13 @@ func (x *ModelBatch_Model) GetState() []byte {
 		return x.State
 	}
 	return nil
+}
+
+func (x *ModelBatch_Model) GetTimestampMs() int64 {
+	if x != nil {
+		return x.TimestampMs
+	}
+	return 0
 }
 
 var File_internal_placement_demand_demand_proto protoreflect.FileDescriptor
@@ -1095,13 +1104,14 @@ const file_internal_placement_demand_demand_proto_rawDesc = "" +
 	"\vImportReply\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12!\n" +
 	"\fstored_count\x18\x02 \x01(\rR\vstoredCount\x12#\n" +
-	"\rrefused_count\x18\x03 \x01(\rR\frefusedCount\"y\n" +
+	"\rrefused_count\x18\x03 \x01(\rR\frefusedCount\"\x9c\x01\n" +
 	"\n" +
 	"ModelBatch\x126\n" +
-	"\x06models\x18\x01 \x03(\v2\x1e.sunkv.demand.ModelBatch.ModelR\x06models\x1a3\n" +
+	"\x06models\x18\x01 \x03(\v2\x1e.sunkv.demand.ModelBatch.ModelR\x06models\x1aV\n" +
 	"\x05Model\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\fR\x05shard\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\fR\x05stateB!Z\x1fsunkv/internal/placement/demandb\x06proto3"
+	"\x05state\x18\x02 \x01(\fR\x05state\x12!\n" +
+	"\ftimestamp_ms\x18\x03 \x01(\x03R\vtimestampMsB!Z\x1fsunkv/internal/placement/demandb\x06proto3"
 
 var (
 	file_internal_placement_demand_demand_proto_rawDescOnce sync.Once

@@ -163,6 +163,7 @@ func (s *Service) importRow(row *ImportBatch_Row) error {
 	}
 	duration := min(max(time.Duration(row.Duration)*time.Millisecond, time.Millisecond), demandcsv.MaxRowDuration)
 	r.Model.ImportHistory(&s.region, forecast.Sample{Start: time.UnixMilli(row.Start), Duration: duration, Reads: float64(row.Reads), Writes: float64(row.Writes)})
+	r.timestampMs = s.readTimestampMs()
 	s.finishModelChange(r, historyPredictionDelay)
 	return nil
 }
@@ -182,7 +183,7 @@ func (s *Service) importHints(added *ShardHints, isDryRun bool, newRecordCount i
 	}
 	if !isDryRun {
 		r := s.ensureRecord(string(added.Shard))
-		r.Model = model
+		r.Model, r.timestampMs = model, s.readTimestampMs()
 		s.finishModelChange(r, 0)
 	}
 	return nil

@@ -58,6 +58,8 @@ type Config struct {
 type record struct {
 	Tracker
 	name string
+	// timestampMs is the cluster time of the model's creation or last import, on any node. It is 0 before data format 4.
+	timestampMs int64
 	// leader is 0 while it is unknown.
 	leader topology.NodeID
 	// unsent is what leader has not been told.
@@ -154,9 +156,10 @@ func (s *Service) EstimateReads(shardName string) float64 {
 	return 0
 }
 
-// Forget deletes this node's forecast model of a shard, with its hints.
-func (s *Service) Forget(shardName string) {
-	if r := s.records[shardName]; r != nil {
+// Forget deletes this node's forecast model of a shard, with its hints. It keeps one that was created or imported
+// to from dropTimestampMs on, which belongs to a later shard of that name.
+func (s *Service) Forget(shardName string, dropTimestampMs int64) {
+	if r := s.records[shardName]; r != nil && r.timestampMs < dropTimestampMs {
 		s.deleteRecord(r)
 		s.storeModels(nil)
 	}
@@ -183,6 +186,8 @@ func (s *Service) findTracker(region, shardName string) topology.NodeID {
 	return cmp.Or(clusterView.SlotSubstitute(region, slot), owner)
 }
 
+func (s *Service) readTimestampMs() int64 { return s.config.Clock.ClusterTime().UnixMilli() }
+
 func (s *Service) readPolicy() planner.Policy {
 	return planner.Policy(s.config.Topology.Settings().Policy)
 }
@@ -192,7 +197,7 @@ func (s *Service) ensureRecord(name string) *record {
 	r := s.records[name]
 	if r == nil && len(s.records) < maxRecordCount {
 		hash := xxhash.Sum64String(name)
-		r = &record{name: name, leader: s.leaders[hash], isProvisional: true}
+		r = &record{name: name, leader: s.leaders[hash], isProvisional: true, timestampMs: s.readTimestampMs()}
 		delete(s.leaders, hash)
 		r.isSubstitute = s.findOwner(s.self.Region, name) != s.self.ID && s.findTracker(s.self.Region, name) == s.self.ID
 		s.records[name] = r

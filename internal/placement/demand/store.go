@@ -1,6 +1,7 @@
 package demand
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -19,6 +20,8 @@ const (
 	// The second byte of a key under storage.PrefixForecast. These values are part of the stored format.
 	keyModel  = 'm'
 	keyRegion = 'r'
+	// keyTimestamp sorts after keyModel, so a record is loaded before its timestampMs.
+	keyTimestamp = 't'
 )
 
 // modelStore tracks the models that differ from their stored form.
@@ -30,8 +33,8 @@ type modelStore struct {
 	waiters []func()
 }
 
-func encodeModelKey(name string) []byte {
-	return append([]byte{storage.PrefixForecast, keyModel}, name...)
+func encodeModelKey(kind byte, name string) []byte {
+	return append([]byte{storage.PrefixForecast, kind}, name...)
 }
 
 // loadModels skips a model that it cannot decode, such as one of another format version: it is learned again.
@@ -42,6 +45,10 @@ func (s *Service) loadModels() error {
 		} else if len(key) >= 2 && key[1] == keyModel {
 			if r := (&record{name: string(key[2:])}); r.Model.UnmarshalBinary(value) == nil {
 				s.records[r.name] = r
+			}
+		} else if len(key) >= 2 && key[1] == keyTimestamp {
+			if r := s.records[string(key[2:])]; r != nil {
+				r.timestampMs, _ = binary.Varint(value)
 			}
 		}
 		return true
@@ -75,7 +82,7 @@ func (s *Service) storeModels(done func()) {
 	for index, r := range s.store.dirty[:count] {
 		r.isDirty, write.models[index].name = false, r.name
 		if current := s.records[r.name]; current != nil && !current.isSubstitute {
-			write.models[index].model, write.models[index].exists = current.Model, true
+			write.models[index] = storedModel{name: r.name, model: current.Model, timestampMs: current.timestampMs, exists: true}
 		}
 	}
 	s.store.dirty = s.store.dirty[count:]
@@ -105,9 +112,10 @@ type modelWrite struct {
 }
 
 type storedModel struct {
-	name   string
-	model  forecast.Model
-	exists bool
+	name        string
+	model       forecast.Model
+	timestampMs int64
+	exists      bool
 }
 
 func (w *modelWrite) commit(engine storage.Engine, sync bool) error {
@@ -117,9 +125,11 @@ func (w *modelWrite) commit(engine storage.Engine, sync bool) error {
 	for index := range w.models {
 		if stored := &w.models[index]; stored.exists {
 			value, _ = stored.model.MarshalBinary()
-			batch.Put(encodeModelKey(stored.name), value)
+			batch.Put(encodeModelKey(keyModel, stored.name), value)
+			batch.Put(encodeModelKey(keyTimestamp, stored.name), binary.AppendVarint(nil, stored.timestampMs))
 		} else {
-			batch.Delete(encodeModelKey(stored.name))
+			batch.Delete(encodeModelKey(keyModel, stored.name))
+			batch.Delete(encodeModelKey(keyTimestamp, stored.name))
 		}
 	}
 	return batch.Commit(sync)
@@ -136,7 +146,7 @@ func (s *Service) encodeModels(to topology.NodeID, records []*record) ([]byte, [
 	batch := &ModelBatch{}
 	for _, r := range records {
 		state, _ := r.Model.MarshalBinary() // Encoding forecast state cannot fail.
-		batch.Models = append(batch.Models, &ModelBatch_Model{Shard: []byte(r.name), State: state})
+		batch.Models = append(batch.Models, &ModelBatch_Model{Shard: []byte(r.name), State: state, TimestampMs: r.timestampMs})
 	}
 	return peer.Marshal(batch), records
 }
@@ -160,7 +170,11 @@ func (s *Service) serveModels(_ topology.NodeID, payload []byte) []byte {
 			continue
 		}
 		received.Update(&s.region, now)
+		isNew := s.records[name] == nil
 		if r := s.ensureRecord(name); r != nil {
+			if isNew || r.timestampMs < model.TimestampMs {
+				r.timestampMs = model.TimestampMs
+			}
 			hints := slices.Concat(received.Model.ListHints(now), r.Model.ListHints(now))
 			if sumReads(received.Prediction()) >= sumReads(r.Prediction()) {
 				r.Model = received.Model

@@ -33,3 +33,18 @@ func LoadExactState(snapshot storage.Reader, id shard.ID) (*shard.State, error) 
 
 // HasRecords reports whether the Service holds, writes or is deleting a copy or a spool of id.
 func (s *Service) HasRecords(id shard.ID) bool { return s.transfers[id] != nil }
+
+// ListNamedIDs returns the shards with this name of which the node has a copy or an archive, in no particular order.
+func (s *Service) ListNamedIDs(name string) (ids []uint64) {
+	for id, t := range s.transfers {
+		if string(t.copy.cursor.GetName()) == name {
+			ids = append(ids, uint64(id))
+		}
+	}
+	for _, archive := range s.archives {
+		if string(archive.Name) == name {
+			ids = append(ids, archive.ShardId)
+		}
+	}
+	return ids
+}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"sunkv/internal/control/membership/clusterstate"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/topology"
 )
@@ -80,8 +81,18 @@ func (s *Service) FindUnlistedNodes(done func([]topology.Node)) {
 	}
 }
 
+// ListUnlistedCandidates returns the nodes that have recently asked this one to join, and are not listed members.
+func (s *Service) ListUnlistedCandidates() []*clusterstate.Member {
+	return slices.DeleteFunc(s.listCandidates(), func(candidate *clusterstate.Member) bool { return !s.isUnlisted(candidate.NodeID()) })
+}
+
+func (s *Service) isUnlisted(id topology.NodeID) bool {
+	member := s.layout().State.FindMember(id)
+	return member == nil || member.IsUnlisted()
+}
+
 func (s *Service) addUnlistedNode(node topology.Node) {
-	if member := s.layout().State.FindMember(node.ID); (member == nil || member.IsUnlisted()) && !slices.Contains(s.discovery.nodes, node) {
+	if s.isUnlisted(node.ID) && !slices.Contains(s.discovery.nodes, node) {
 		s.discovery.nodes = append(s.discovery.nodes, node)
 	}
 }

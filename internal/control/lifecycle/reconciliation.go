@@ -1,0 +1,240 @@
+package lifecycle
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+
+	"sunkv/internal/control/catalog"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+var errNodesPending = errors.New("some nodes have not taken part in the reconciliation")
+
+// reconciliation is the work of a system shard's leader after an accepted loss, which may have discarded committed
+// records. Every step is idempotent, and any later leader starts again.
+type reconciliation struct {
+	service *Service
+	store   *catalog.Store
+	// index is that of config in Membership.SystemShards.
+	index     uint32
+	config    *shard.Config
+	termEpoch uint32
+
+	// sequence is at least that of the notice which asks all nodes to check a record shard, or 0 before that is committed.
+	sequence uint64
+	// checkedNodes have checked their shards against the record shard.
+	checkedNodes map[topology.NodeID]bool
+	// silentNodes kept the last attempt from completing.
+	silentNodes []topology.Node
+}
+
+// updateReconciliation starts or ends the reconciliation of shard id, according to this node's role in it.
+func (s *Service) updateReconciliation(id shard.ID) {
+	status, _ := s.config.Host.Status(id)
+	termEpoch := shard.ComputeTermEpoch(status.Term)
+	if !status.IsLeader || termEpoch == 0 {
+		delete(s.reconciliations, id)
+		return
+	}
+	index := slices.IndexFunc(s.config.Membership.SystemShards(), func(first *shard.Config) bool { return bytes.Equal(first.Name, status.Config.Name) })
+	if r := s.reconciliations[id]; index >= 0 && (r == nil || r.termEpoch != termEpoch) {
+		r = &reconciliation{
+			service: s, store: s.config.Store.ForReconciliation(), index: uint32(index), config: status.Config, termEpoch: termEpoch, checkedNodes: make(map[topology.NodeID]bool),
+		}
+		s.reconciliations[id] = r
+		r.runUntilComplete()
+	}
+}
+
+// listReconciliationWaits returns the sorted names of the silent nodes that this node's reconciliations wait for.
+func (s *Service) listReconciliationWaits() (names []string) {
+	for _, r := range s.reconciliations {
+		names = append(names, listNodeNames(r.silentNodes)...)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+func (r *reconciliation) runUntilComplete() {
+	if r.service.reconciliations[r.config.ShardID()] != r {
+		return
+	}
+	r.runAttempt(func(err error) {
+		if err != nil {
+			r.service.runAfter(retryDelay, r.runUntilComplete)
+		}
+	})
+}
+
+func (r *reconciliation) runAttempt(done func(error)) {
+	s, steps := r.service, []step{r.restoreNotices}
+	if r.index != 0 {
+		steps = []step{r.requestChecks, r.requireChecks}
+	}
+	r.store.Get(string(r.config.Name), catalog.ReconciledKey, s.computeCatalogDeadline(), func(record *catalog.Record, err error) {
+		if err != nil || record.Version >= uint64(r.termEpoch) {
+			done(err)
+		} else {
+			runSteps(append(steps, r.newPutStep(catalog.ReconciledKey, &catalog.Record{Version: uint64(r.termEpoch)})), done)
+		}
+	})
+}
+
+func (r *reconciliation) newPutStep(key string, record *catalog.Record) step {
+	return func(done func(error)) {
+		r.store.PutIn(r.config, key, record, r.service.computeCatalogDeadline(), func(_ *catalog.Record, err error) { done(err) })
+	}
+}
+
+// queryMembers yields the members that answer with their replies. It sets silentNodes to the others, except for those
+// whose loss an operator has accepted.
+func (r *reconciliation) queryMembers(done func(responding []topology.Node, replies []*CatalogReply)) {
+	s, members := r.service, r.service.config.Topology.Nodes()
+	waivedNodes := s.config.Detector.ListWaivedNodes()
+	isWaived := func(node topology.Node) bool { return slices.Contains(waivedNodes, uint64(node.ID)) }
+	var responding, silent []topology.Node
+	var replies []*CatalogReply
+	runConcurrently(len(members), func(index int, done func(error)) {
+		node := members[index]
+		if s.isSilent(node.ID) && (isWaived(node) || slices.Contains(s.config.Membership.ListSilentNodes(), node.ID)) {
+			silent = append(silent, node)
+			done(nil)
+			return
+		}
+		s.sendPosition(node.ID)
+		query := &CatalogQuery{StateVersion: s.config.Membership.Version()}
+		s.catalogQueries.Call(node.ID, peer.ClassReplication, peer.Marshal(query), queryTimeout, decodeReply(func(reply *CatalogReply, err error) {
+			if err == nil {
+				responding, replies, waivedNodes = append(responding, node), append(replies, reply), append(waivedNodes, reply.WaivedNodes...)
+			} else {
+				silent = append(silent, node)
+			}
+			done(nil)
+		}))
+	}, func(error) {
+		r.silentNodes = slices.DeleteFunc(silent, isWaived)
+		done(responding, replies)
+	})
+}
+
+func countRegions(nodes []topology.Node) int {
+	regions := make(map[string]bool)
+	for _, node := range nodes {
+		regions[node.Region] = true
+	}
+	return len(regions)
+}
+
+// requestChecks asks all nodes to check their shards, and restores the tombstones meanwhile.
+func (r *reconciliation) requestChecks(done func(error)) {
+	if r.sequence != 0 {
+		done(nil)
+		return
+	}
+	notice := &Notice{ShardId: r.config.Id, IsForced: true, RebuiltIndex: r.index, TermEpoch: r.termEpoch}
+	runSteps([]step{r.service.newNoticeStep(notice), r.restoreTombstones}, func(err error) {
+		if err == nil {
+			r.sequence = r.service.notices.knownSequence
+		}
+		done(err)
+	})
+}
+
+// requireChecks needs every member that was not given up, except for the silent ones of a single region, whose failure
+// must not stop creations.
+func (r *reconciliation) requireChecks(done func(error)) {
+	r.queryMembers(func(responding []topology.Node, replies []*CatalogReply) {
+		for index, reply := range replies {
+			if reply.StoredSequence >= r.sequence && !slices.Contains(reply.UnreconciledIndexes, r.index) {
+				r.checkedNodes[responding[index].ID] = true
+			}
+		}
+		isChecked := func(node topology.Node) bool { return r.checkedNodes[node.ID] }
+		if r.silentNodes = slices.DeleteFunc(r.silentNodes, isChecked); countRegions(r.silentNodes) == 1 {
+			r.silentNodes = nil
+		}
+		if len(r.silentNodes)+len(slices.DeleteFunc(responding, isChecked)) > 0 {
+			done(errNodesPending)
+		} else {
+			done(nil)
+		}
+	})
+}
+
+// restoreTombstones repeats the drops in the notices, because no replica is left to show them.
+func (r *reconciliation) restoreTombstones(done func(error)) {
+	s, drops := r.service, make(map[uint32][]*shard.Config)
+	runSteps([]step{
+		func(done func(error)) { s.collectDroppedShards(noticeKeyPrefix, drops, done) },
+		func(done func(error)) { s.mergeEvidence(r.index, drops[r.index], done) },
+	}, done)
+}
+
+// sequenceGap follows the restored notices, so that no later one has the sequence of one that only silent nodes store.
+const sequenceGap = 1 << 20
+
+// restoreNotices writes back the notices that the cluster shard lacks. A majority of regions has stored each fence.
+func (r *reconciliation) restoreNotices(done func(error)) {
+	s := r.service
+	r.queryMembers(func(responding []topology.Node, replies []*CatalogReply) {
+		if len(replies) == 0 || len(r.silentNodes) > 0 && 2*countRegions(responding) <= len(s.config.Topology.Regions()) {
+			done(errNodesPending)
+			return
+		}
+		r.silentNodes = nil
+		newest := slices.MaxFunc(replies, func(a, b *CatalogReply) int { return cmp.Compare(a.StoredSequence, b.StoredSequence) })
+		r.store.GetLastKey(topology.ClusterShardName, s.computeCatalogDeadline(), func(key string, err error) {
+			if err != nil {
+				done(err)
+			} else {
+				r.copyNotices(responding[slices.Index(replies, newest)].ID, decodeNoticeKey(key), newest.StoredSequence, done)
+			}
+		})
+	})
+}
+
+// copyNotices commits the notices of source after lastSequence, in order and at least up to storedSequence, and then one
+// after sequenceGap.
+func (r *reconciliation) copyNotices(source topology.NodeID, lastSequence, storedSequence uint64, done func(error)) {
+	s := r.service
+	if lastSequence >= storedSequence {
+		r.putNotices([]*Notice{{ShardId: r.config.Id, Sequence: lastSequence + sequenceGap, TermEpoch: r.termEpoch}}, done)
+		return
+	}
+	query := &CatalogQuery{StateVersion: s.config.Membership.Version(), FirstSequence: lastSequence + 1}
+	s.catalogQueries.Call(source, peer.ClassReplication, peer.Marshal(query), pullTimeout, decodeReply(func(reply *CatalogReply, err error) {
+		if err != nil || len(reply.Notices) == 0 {
+			done(cmp.Or(err, errNodesPending))
+			return
+		}
+		runSteps([]step{
+			func(done func(error)) { r.putNotices(reply.Notices, done) },
+			func(done func(error)) {
+				r.copyNotices(source, reply.Notices[len(reply.Notices)-1].Sequence, storedSequence, done)
+			},
+		}, done)
+	}))
+}
+
+// putNotices commits notices, which is not empty, in order and under their own sequences.
+func (r *reconciliation) putNotices(notices []*Notice, done func(error)) {
+	records := make(recordSet)
+	for _, notice := range notices {
+		records.putNotice(notice.Sequence, notice)
+	}
+	var steps []step
+	for _, key := range slices.Sorted(maps.Keys(records)) {
+		steps = append(steps, r.newPutStep(key, records[key]))
+	}
+	runSteps(steps, func(err error) {
+		if err == nil {
+			r.service.learnSequence(notices[len(notices)-1].Sequence)
+		}
+		done(err)
+	})
+}

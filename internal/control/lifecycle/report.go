@@ -1,0 +1,20 @@
+package lifecycle
+
+import (
+	"sunkv/internal/adminapi"
+	"sunkv/internal/topology"
+)
+
+// BuildReport returns the conditions on this node that need an operator.
+func (s *Service) BuildReport() adminapi.LifecycleReport {
+	report := adminapi.LifecycleReport{AwaitedNodes: s.listReconciliationWaits()}
+	if s.config.Topology.Health(s.config.Topology.Self().ID) == topology.Draining {
+		report.RemovalWait = s.describeRemovalWait()
+	}
+	for _, config := range s.config.Host.ListFencedConfigs() {
+		if !s.deletions[config.ShardID()].GetPurges() {
+			report.FencedShards.Count, report.FencedShards.Name = report.FencedShards.Count+1, string(config.Name)
+		}
+	}
+	return report
+}
