@@ -13,6 +13,9 @@ import (
 // BlockForever is the block timeout of XREAD BLOCK 0. It is long enough never to pass, and short enough to add to a time.
 const BlockForever = 100 * 365 * 24 * time.Hour
 
+// commandHeaderBytes is the size of a single command's payload header and opcode.
+const commandHeaderBytes = 2
+
 type xreadOptions struct {
 	limit int64
 	// blockTimeout is 0 without BLOCK.
@@ -171,15 +174,25 @@ func ResumeBlockedRead(payload, result []byte) (nextPayload []byte, blocked bool
 	if _, result = cutReadVersion(result); len(result) == 0 || result[0] != internalResultMarker {
 		return nil, false
 	}
-	const headerBytes = 2
-	arguments, _ := splitChunks(nil, payload[headerBytes:])
+	arguments, _ := splitChunks(nil, payload[commandHeaderBytes:])
 	ids, _ := splitChunks(nil, result[1:])
 	for index, id := range arguments[len(arguments)-len(ids):] {
-		if string(id) == "+" {
+		if string(id) != "$" {
 			ids[index] = id
 		}
 	}
-	nextPayload = appendChunks(slices.Clone(payload[:headerBytes]), arguments[:len(arguments)-len(ids)])
+	nextPayload = appendChunks(slices.Clone(payload[:commandHeaderBytes]), arguments[:len(arguments)-len(ids)])
 	nextPayload[0] |= payloadResumed
 	return appendChunks(nextPayload, ids), true
+}
+
+// ComputeMaxResumedBytes returns an upper bound on the size of what ResumeBlockedRead returns for payload, an XREAD.
+func ComputeMaxResumedBytes(payload []byte) int {
+	byteCount := len(payload)
+	for input := (decoder{data: payload[commandHeaderBytes:]}); input.hasMore(); {
+		if string(input.readChunk()) == "$" {
+			byteCount += maxStreamIDTextBytes
+		}
+	}
+	return byteCount
 }

@@ -39,6 +39,7 @@ func (c *connection) noteRead(byteCount, capacity int) {
 	}
 	b.isDrained = byteCount < capacity
 	c.receiptTime, c.startsBatch = now.Add(-b.delay), true
+	c.socket.notePause(c.server.pauses.findRecentPause(resumedReadWindow))
 }
 
 // computeMaxAdmissionDelay leaves an admitted write the larger part of its deadline. It also limits a client that

@@ -33,12 +33,18 @@ func (c *connection) waitForEarlierCommands() {
 // succeeds. It does not after a timeout, since each barrier could then add a whole deadline.
 func (c *connection) renewDeadline() {
 	if !c.server.isAtDeadline(c.receiptTime.Add(c.server.config.Deadline)) {
-		c.receiptTime = c.server.config.Clock.Now()
+		c.restartDeadline()
 	}
 }
 
-// readNow executes a read while the pipeline is idle. A draining server abandons a read with BlockFor, and returns an
-// empty response. The result is reserved until the next flush.
+// restartDeadline gives the received commands their full deadline, unless they have waited during a pause.
+func (c *connection) restartDeadline() {
+	c.receiptTime = c.server.config.Clock.Now()
+	c.socket.notePause(c.server.pauses.findRecentPause(resumedReadWindow))
+}
+
+// readNow executes a read, whose payload and keys nobody may modify afterwards, while the pipeline is idle. A draining
+// server abandons a read with BlockFor, and returns an empty response. The result is reserved until the next flush.
 func (c *connection) readNow(request kv.Request) kv.Response {
 	if c.lacksReplyMemory() {
 		return kv.Response{Err: errNoMemory}
@@ -57,7 +63,7 @@ func (c *connection) awaitRead(request kv.Request) reservedResponse {
 		return response
 	}
 	responses := make(chan reservedResponse, 1)
-	c.server.submitRead(new(cloneRequest(&request)), policy, func(response reservedResponse) { responses <- response })
+	c.server.submitRead(&request, policy, func(response reservedResponse) { responses <- response })
 	select {
 	case response := <-responses:
 		return response
@@ -70,10 +76,14 @@ func (c *connection) awaitRead(request kv.Request) reservedResponse {
 // readBlocking repeats c.request, an XREAD BLOCK, until it finds an entry or timeout passes. The first request never
 // blocks: it resolves "$" to an id, from which every later request continues.
 func (c *connection) readBlocking(timeout time.Duration) error {
-	request := cloneRequest(&c.request)
+	request := c.detachRequest(&c.request)
 	c.waitForEarlierCommands()
-	// Commands that were pipelined behind this one get their full deadline.
-	defer func() { c.receiptTime = c.server.config.Clock.Now() }()
+	release, err := c.server.reserveWait(command.ComputeMaxResumedBytes(request.Payload), smallItemBytes)
+	if err != nil {
+		return err
+	}
+	defer release()
+	defer c.restartDeadline()
 	clock, deadline := c.server.config.Clock, c.server.config.Deadline
 	lastSuccess := clock.Now()
 	end := lastSuccess.Add(timeout)
@@ -90,14 +100,20 @@ func (c *connection) readBlocking(timeout time.Duration) error {
 				request.Payload, _ = command.ResumeBlockedRead(request.Payload, response.Result)
 			}
 		}
-		if response.Err != nil && (isFirst || now >= end || now.Sub(lastSuccess) > blockedFailureDeadlines*deadline) {
+		if response.Err != nil && (isFirst || now.Sub(lastSuccess) > min(blockInterval, timeout)+blockedFailureDeadlines*deadline) {
 			return c.server.newFailure(codeUnavailable, response.Err)
 		}
-		if now >= end || c.server.isDraining.Load() || !isFirst && c.isDisconnected() {
+		if now >= end && response.Err == nil || c.server.isDraining.Load() || !isFirst && c.isDisconnected() {
 			c.replies = c.protocol.AppendNullArray(c.replies)
 			return nil
 		}
-		if !isFirst {
+		// This releases the reservation of the result.
+		if c.flush(); response.Err != nil {
+			time.Sleep(minBlockInterval - now.Sub(start))
+			request.BlockFor = 0
+			continue
+		}
+		if request.BlockFor > 0 {
 			time.Sleep(min(minBlockInterval-now.Sub(start), end.Sub(now)))
 		}
 		request.BlockFor = min(blockInterval, max(end.Sub(clock.Now()), 0))
@@ -114,10 +130,13 @@ func (c *connection) replyWithResult(result []byte) error {
 	return nil
 }
 
-// isDisconnected buffers any available input, which invalidates the current command's arguments.
+// isDisconnected buffers any available input, which invalidates the current command's arguments. After a disconnect, the
+// connection runs no further command.
 func (c *connection) isDisconnected() bool {
 	c.isProbing = true
 	err := c.reader.Prefetch()
 	c.isProbing = false
-	return err != nil && !errors.Is(err, os.ErrDeadlineExceeded)
+	// Prefetch does not read into a full buffer.
+	c.isClosing = c.isClosing || err != nil && !errors.Is(err, os.ErrDeadlineExceeded) || c.socket.IsClosed()
+	return c.isClosing
 }

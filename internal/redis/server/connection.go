@@ -160,7 +160,7 @@ func (c *connection) classifyReadError(err error) error {
 // whole pipeline.
 func (c *connection) Read(buffer []byte) (int, error) {
 	c.flush()
-	if c.reader.IsEnlarged() {
+	if c.reader.IsEnlarged() || c.transaction.reservedBytes > smallItemBytes {
 		c.hasReadDeadline = true
 		c.limitReadTime(stallTimeout)
 	} else if c.hasReadDeadline {

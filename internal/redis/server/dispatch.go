@@ -33,9 +33,15 @@ func (c *connection) dispatch(words [][]byte) error {
 		}
 		return err
 	}
+	if err := c.checkRedirect(c.request.Shard); err != nil {
+		return err
+	}
 	c.request.Deadline = c.receiptTime.Add(c.server.config.Deadline)
 	if timeout := spec.BlockTimeout(words); timeout > 0 {
 		return c.readBlocking(timeout)
+	}
+	if c.library.assumedMap != nil {
+		return c.executeWithAssumedMap()
 	}
 	if c.slotMap.ranges != nil && !spec.Write {
 		if err := c.findRedirect(); err != nil {
@@ -94,8 +100,12 @@ func (c *connection) refuseUnknown(words [][]byte) error {
 }
 
 // execute serves a read on this goroutine if it can, and otherwise queues a copy of request.
-func (c *connection) execute(request *kv.Request, allowsTryAgain bool) error {
-	if !request.Write && !c.pipeline.hasRequestFor(request.Shard) {
+func (c *connection) execute(request *kv.Request, isAlone bool) error {
+	if request.Write {
+		if err := c.checkPause(); err != nil {
+			return err
+		}
+	} else if !c.pipeline.hasRequestFor(request.Shard) {
 		if c.lacksReplyMemory() {
 			return c.server.newFailure(codeUnavailable, errNoMemory)
 		}
@@ -107,7 +117,8 @@ func (c *connection) execute(request *kv.Request, allowsTryAgain bool) error {
 			return nil
 		}
 	}
-	return c.queueRequest(&operation{request: *request, allowsTryAgain: allowsTryAgain})
+	// ioredis sends later commands while it delays the retry after TRYAGAIN.
+	return c.queueRequest(&operation{request: *request, isAlone: isAlone, allowsTryAgain: isAlone && c.library.name != libraryIoredis})
 }
 
 // choosePolicy returns the policy for the reply of a read that this goroutine runs or waits for.

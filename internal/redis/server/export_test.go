@@ -3,6 +3,7 @@ package server
 import (
 	"net"
 	"sync"
+	"time"
 )
 
 // CountAdmissionWaiters returns the number of connections that wait for admission.
@@ -32,4 +33,18 @@ func (s *Server) SuspendPubSub() (resume func()) {
 	resumed := make(chan struct{})
 	s.config.PubSub.Subscribe(nil, nil, func() { <-resumed })
 	return sync.OnceFunc(func() { close(resumed) })
+}
+
+// ObserveSlotMap does at once what the server does periodically.
+func (s *Server) ObserveSlotMap() { s.observeSlotMap() }
+
+// SimulatePause runs during while no connection can finish a read, and makes that appear to have lasted for duration.
+func (s *Server) SimulatePause(duration time.Duration, during func()) {
+	s.pauses.mutex.Lock()
+	s.pauses.observedAt.Store(new(time.Now().Add(-duration)))
+	during()
+	s.pauses.mutex.Unlock()
+	for s.pauses.findRecentPause(resumedReadWindow) > 0 {
+		time.Sleep(resumedReadWindow)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math/bits"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +27,8 @@ const (
 	// A slot of another node within slotMapFetchDuration is disregarded once minOwnRequestCount own ones follow in a row.
 	slotMapFetchDuration = 3 * time.Second
 	minOwnRequestCount   = 24
+	// announcementDelay and the silence after which a node gets a substitute together exceed minPause.
+	announcementDelay = 700 * time.Millisecond
 )
 
 // clientLibrary is what a connection has revealed of its client.
@@ -34,12 +37,24 @@ type clientLibrary struct {
 	name                      string
 	hasRequestedNotifications bool
 	hasSentClusterInfo        bool
+	// assumedMap is the slot map that ioredis may have fetched on another connection from fetchTime on. It is nil for
+	// other libraries. currentMap is that of checkTime.
+	assumedMap, currentMap *observedSlotMap
+	fetchTime, checkTime   mono.Time
+	// redirect is unsent or recent, or nil.
+	redirect *redirect
 	// ownSlotBits has bit slot%64 set for each requested slot of this node, unless that had all slots.
 	ownSlotBits    uint64
 	hasForeignSlot bool
-	handshakeTime  mono.Time
-	// missingOwnRequestCount counts down from minOwnRequestCount.
-	missingOwnRequestCount int
+	// ownRequestCount counts those requests since the last one for another node's slot, which sets followsForeignSlot.
+	ownRequestCount    int
+	followsForeignSlot bool
+	// isRouted is set for good once a connection of an ioredis Cluster has reached minOwnRequestCount.
+	isRouted bool
+	// pipelinesWithinShard is also set for good. lastShard and lastReceiptTime are of the previous request.
+	pipelinesWithinShard bool
+	lastShard            string
+	lastReceiptTime      mono.Time
 	// acceptsMigrations is read by the goroutine of announceMigrations.
 	acceptsMigrations atomic.Bool
 }
@@ -47,22 +62,30 @@ type clientLibrary struct {
 func (c *connection) noteLibraryName(text []byte) {
 	switch name, _, _ := bytes.Cut(text, []byte("(")); string(name) {
 	case libraryIoredis:
-		c.library.name, c.slotMap = libraryIoredis, fetchedSlotMap{ranges: c.listServingRanges(), checkTime: c.receiptTime, isAssumed: true}
-		c.library.handshakeTime = c.receiptTime
+		l, current := &c.library, c.server.observeSlotMap()
+		l.name, l.assumedMap, l.currentMap, l.fetchTime, l.checkTime = libraryIoredis, current, current, c.receiptTime, c.receiptTime
 	case libraryNodeRedis:
 		c.library.name = libraryNodeRedis
 	}
 }
 
+// isOwnSlot reports whether ranges assigns slot to this node. Without ranges, listServingRanges does.
+func (c *connection) isOwnSlot(ranges []topology.SlotRange, slot uint16) bool {
+	return len(ranges) == 0 || findSlotOwner(ranges, slot).ID == c.server.config.Topology.Self().ID
+}
+
 // noteSlot records a request of a connection whose slot map is assumed.
 func (c *connection) noteSlot(slot uint16) {
-	assumed, self := &c.slotMap, c.server.config.Topology.Self().ID
-	if findSlotOwner(assumed.ranges, slot).ID != self && findSlotOwner(c.listServingRanges(), slot).ID != self {
-		c.library.hasForeignSlot = c.library.hasForeignSlot || c.receiptTime.Sub(c.library.handshakeTime) >= slotMapFetchDuration
-		c.library.ownSlotBits, c.library.missingOwnRequestCount = 0, minOwnRequestCount
-	} else if len(assumed.ranges) > 1 {
-		c.library.ownSlotBits |= 1 << (slot % 64)
-		c.library.missingOwnRequestCount = max(c.library.missingOwnRequestCount-1, 0)
+	switch l := &c.library; {
+	case l.isRouted || l.hasForeignSlot || l.hasRequestedNotifications:
+	case !c.isOwnSlot(l.assumedMap.ranges, slot) && !c.isOwnSlot(c.server.config.Topology.ServingRanges(), slot):
+		// After a change of the map, this connection can be the target of another node's MOVED.
+		l.hasForeignSlot = c.receiptTime.Sub(l.fetchTime) >= slotMapFetchDuration && c.server.observeSlotMap() == l.assumedMap
+		l.ownSlotBits, l.ownRequestCount, l.followsForeignSlot = 0, 0, true
+	case len(l.assumedMap.ranges) > 1:
+		l.ownSlotBits |= 1 << (slot % 64)
+		l.ownRequestCount++
+		l.isRouted = l.ownRequestCount >= minOwnRequestCount && c.isIoredisCluster()
 	}
 }
 
@@ -70,7 +93,7 @@ func (c *connection) noteSlot(slot uint16) {
 // class requests notifications by default. With RESP2, Cluster sends CLUSTER INFO on one of its connections.
 func (c *connection) isIoredisCluster() bool {
 	l := &c.library
-	return !l.hasRequestedNotifications && !l.hasForeignSlot && l.missingOwnRequestCount == 0 &&
+	return !l.hasRequestedNotifications && !l.hasForeignSlot && (!l.followsForeignSlot || l.ownRequestCount >= minOwnRequestCount) &&
 		(c.protocol == resp.RESP3 || l.hasSentClusterInfo || bits.OnesCount64(l.ownSlotBits) >= minRoutedSlotCount)
 }
 
@@ -87,13 +110,17 @@ func (c *connection) runMaintNotifications(arguments [][]byte) error {
 
 // announceMigrations pushes each change of the slot map until Shutdown. A standalone client ignores the push.
 func (s *Server) announceMigrations(announced []topology.SlotRange) {
-	for ticks := time.Tick(slotMapCheckInterval); ; {
+	unchangedAt := time.Now()
+	for ticks := time.Tick(monitorInterval); ; {
 		select {
 		case <-s.draining:
 			return
 		case <-ticks:
 		}
 		current := s.config.Topology.ServingRanges()
+		if !slices.Equal(current, announced) && time.Since(unchangedAt) < monitorInterval+announcementDelay {
+			continue
+		}
 		if push := encodeMigrations(announced, current); push != nil {
 			s.visitConnections(func(c *connection) {
 				if c.library.acceptsMigrations.Load() {
@@ -101,7 +128,7 @@ func (s *Server) announceMigrations(announced []topology.SlotRange) {
 				}
 			})
 		}
-		announced = current
+		announced, unchangedAt = current, time.Now()
 	}
 }
 

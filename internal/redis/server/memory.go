@@ -77,3 +77,24 @@ func (b *memoryBudget) reserveReply(byteCount int, policy replyPolicy) (reserved
 func (b *memoryBudget) admitsPipelinedRead(byteCount int) bool {
 	return byteCount <= smallItemBytes || b.used.Load()+int64(byteCount) <= b.computeLimit(pipelinedReadPolicy)
 }
+
+// waitMemoryDivisor is the inverse of the budget's share for large blocking reads, which can hold it without a time limit.
+const waitMemoryDivisor = 4
+
+// reserveWait counts the requests of a blocking read, unless they fit into exemptBytes, until release is called.
+func (s *Server) reserveWait(byteCount, exemptBytes int) (release func(), err error) {
+	if byteCount <= exemptBytes {
+		return func() {}, nil
+	}
+	if !s.waitMemory.reserve(byteCount) {
+		return nil, s.newFailure(codeUnavailable, errNoMemory)
+	}
+	if !s.memory.reserve(byteCount) {
+		s.waitMemory.add(-byteCount)
+		return nil, s.newFailure(codeUnavailable, errNoMemory)
+	}
+	return func() {
+		s.waitMemory.add(-byteCount)
+		s.memory.add(-byteCount)
+	}, nil
+}

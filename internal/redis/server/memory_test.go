@@ -2,9 +2,11 @@ package server_test
 
 import (
 	"fmt"
+	"io"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"sunkv/internal/kv"
@@ -88,5 +90,20 @@ func TestResultsAreCountedOrDroppedWithinTheirCallback(t *testing.T) {
 			client.Receive()
 		}
 		client.ExpectReplies("-UNAVAILABLE...")
+	}
+}
+
+func TestConnectionThatStallsInALargeBlockIsClosed(t *testing.T) {
+	for commandCount, isKept := range map[int]bool{1: true, 100: false} {
+		synctest.Test(t, func(t *testing.T) {
+			connection := dialVirtualServer(t, server.Config{})
+			if _, err := io.WriteString(connection, "MULTI\n"+strings.Repeat("SET k "+strings.Repeat("v", 1000)+"\n", commandCount)); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(31 * time.Second)
+			if _, err := io.WriteString(connection, "DISCARD\n"); (err == nil) != isKept {
+				t.Errorf("the write after a block of %d commands returned %v, expected success: %t", commandCount, err, isKept)
+			}
+		})
 	}
 }

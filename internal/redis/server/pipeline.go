@@ -24,8 +24,10 @@ type operation struct {
 	// precedingReplies are sent before reply.
 	precedingReplies []byte
 	request          kv.Request
-	// allowsTryAgain is set if the connection had no other unanswered command at the receipt of this one.
-	allowsTryAgain bool
+	// isAlone is set if the connection had no other unanswered command at the receipt of this one. allowsTryAgain implies it.
+	isAlone, allowsTryAgain bool
+	// redirect, unless it is nil or has been cancelled, replaces reply.
+	redirect *redirect
 	// isFirst is set if the pipeline was empty when the operation was added.
 	isFirst     bool
 	reservation reservation
@@ -110,6 +112,13 @@ func (p *pipeline) hasRequestFor(shard string) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.queues[shard] != nil
+}
+
+// hasUnwrittenReplies is the inverse of isIdle, except that it is never true once the client has all replies.
+func (p *pipeline) hasUnwrittenReplies() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.pending) > 0
 }
 
 // enqueue adds a copy of precedingReplies and a request, which the next flush submits. On an error it adds neither.
@@ -277,6 +286,9 @@ func (p *pipeline) advance() {
 
 // takeReplies moves the replies of done to replyBuffer, or to the socket if they are large, and ends its charge.
 func (p *pipeline) takeReplies(done *operation) {
+	if done.redirect != nil && done.redirect.sentAt.CompareAndSwap(0, int64(p.server.config.Clock.Now())) {
+		done.reply = done.redirect.reply
+	}
 	p.replyBuffer = append(p.replyBuffer, done.precedingReplies...)
 	p.pendingBytes -= done.chargedBytes
 	p.server.transferReply(done.chargedBytes, func() {

@@ -113,13 +113,15 @@ func TestIoredisGetsMovedOnlyInClusterMode(t *testing.T) {
 	} {
 		f := newFixture(t)
 		f.servesReads.Store(true)
+		f.executeLaterSubmissions()
 		f.client.Call("CLIENT", "SETINFO", "LIB-NAME", "ioredis")
 		for text := range strings.SplitSeq(handshake, ",") {
 			f.client.Call(strings.Fields(text)...)
 		}
-		f.server.AssignAllSlots(topology.Node{ID: 1 << 40, ClientAddress: "127.0.0.1:1"})
-		f.clock.advance(time.Second)
+		f.changeSlotMap(topology.SlotRange{Last: topology.SlotCount - 1, Node: topology.Node{ID: 1 << 40, ClientAddress: "127.0.0.1:1"}})
 		f.client.Expect("GET {foo}k", expected)
+		f.client.Expect("EXISTS {bar}k", ":0")
+		f.clock.advance(3 * time.Second)
 		f.client.Expect("EXISTS {foo}k", ":0")
 	}
 }
@@ -135,14 +137,14 @@ func TestIoredisGetsMovedAfterAForeignSlotOnlyIfThatWasEarly(t *testing.T) {
 		slot := topology.ComputeSlot("foo")
 		f.server.AssignRanges(topology.SlotRange{Last: slot - 1, Node: other}, topology.SlotRange{First: slot, Last: topology.SlotCount - 1, Node: f.server.Self()})
 		f.client.Call("HELLO", "3")
+		f.executeLaterSubmissions()
 		f.client.Call("CLIENT", "SETINFO", "LIB-NAME", "ioredis")
 		f.clock.advance(test.foreignSlotDelay)
 		f.client.Expect("GET {bar}k", "_nil")
 		for range test.ownRequestCount {
 			f.client.Expect("GET {foo}k", "_nil")
 		}
-		f.server.AssignAllSlots(other)
-		f.clock.advance(time.Second)
+		f.changeSlotMap(topology.SlotRange{Last: topology.SlotCount - 1, Node: other})
 		f.client.Expect("GET {foo}k", test.expected)
 	}
 }

@@ -57,24 +57,28 @@ type Config struct {
 
 // Server serves the Redis protocol.
 type Server struct {
-	config       Config
-	memory       memoryBudget
-	metrics      *metrics
-	permits      chan struct{}
-	replyPermits *replyPermits
-	admission    *admission
-	startTime    mono.Time
+	config Config
+	// waitMemory is the part of memory that blocking reads hold.
+	memory, waitMemory memoryBudget
+	metrics            *metrics
+	permits            chan struct{}
+	replyPermits       *replyPermits
+	admission          *admission
+	startTime          mono.Time
 
 	partitions          []*partition
 	subscriptionMemory  memoryBudget
 	droppedMessageCount atomic.Uint64
 	tails               tailSet
 	startAnnouncer      sync.Once
+	startMonitor        sync.Once
+	pauses              *pauseDetector
+	slotMapObserver     slotMapObserver
 
-	// draining is closed, and isDraining set, when Shutdown begins.
-	draining   chan struct{}
-	isDraining atomic.Bool
-	active     sync.WaitGroup
+	// draining is closed, and isDraining set, when Shutdown begins. drained is closed once all connections have ended.
+	draining, drained chan struct{}
+	isDraining        atomic.Bool
+	active            sync.WaitGroup
 
 	mutex            sync.Mutex
 	listeners        []net.Listener
@@ -91,15 +95,17 @@ func NewServer(config Config) *Server {
 	s := &Server{
 		config:       config,
 		memory:       memoryBudget{limit: config.MaxBufferBytes},
+		waitMemory:   memoryBudget{limit: config.MaxBufferBytes / waitMemoryDivisor},
 		permits:      newPermits(),
 		replyPermits: newReplyPermits(),
 		admission:    newAdmission(config.Clock),
 		startTime:    config.Clock.Now(),
 		draining:     make(chan struct{}),
+		drained:      make(chan struct{}),
 		connections:  make(map[*connection]struct{}),
 	}
-	s.metrics, s.partitions = newMetrics(s), newPartitions(s)
-	s.subscriptionMemory.limit, s.tails.groups = maxSubscriptionBytes, make(map[string]map[*tail]struct{})
+	s.metrics, s.partitions, s.pauses = newMetrics(s), newPartitions(s), newPauseDetector(s.markPausedInput)
+	s.subscriptionMemory.limit, s.tails.groups = maxSubscriptionBytes, make(map[payloadDigest]map[*tail]struct{})
 	config.PubSub.SetHandler(s.deliverMessage)
 	return s
 }
@@ -110,6 +116,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	s.mutex.Lock()
 	s.listeners = append(s.listeners, listener)
 	s.mutex.Unlock()
+	s.startMonitor.Do(func() { go s.runMonitor() })
 	for !s.isDraining.Load() {
 		accepted, err := listener.Accept()
 		switch {
@@ -126,10 +133,24 @@ func (s *Server) Serve(listener net.Listener) error {
 	return nil
 }
 
+// runMonitor observes the time and the slot map until all connections of a draining server have ended.
+func (s *Server) runMonitor() {
+	for ticks := time.Tick(monitorInterval); ; {
+		s.pauses.recordObservation()
+		s.observeSlotMap()
+		select {
+		case <-s.drained:
+			return
+		case <-ticks:
+		}
+	}
+}
+
 func (s *Server) startConnection(accepted net.Conn) {
+	recentPause := s.pauses.findRecentPause(resumedAcceptWindow)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isDraining.Load() {
+	if s.isDraining.Load() || recentPause >= longPause {
 		accepted.Close()
 		return
 	}
@@ -139,6 +160,7 @@ func (s *Server) startConnection(accepted net.Conn) {
 	}
 	s.lastConnectionID++
 	c := newConnection(s, accepted, s.lastConnectionID)
+	c.socket.notePause(recentPause)
 	s.connections[c] = struct{}{}
 	s.active.Go(func() {
 		c.serve()
@@ -163,6 +185,10 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	s.mutex.Lock()
 	if !s.isDraining.Swap(true) {
 		close(s.draining)
+		go func() {
+			s.active.Wait()
+			close(s.drained)
+		}()
 	}
 	for _, listener := range s.listeners {
 		listener.Close()
@@ -170,13 +196,8 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	s.mutex.Unlock()
 	s.visitConnections(func(c *connection) { c.limitReadTime(drainReadTimeout) })
 
-	drained := make(chan struct{})
-	go func() {
-		s.active.Wait()
-		close(drained)
-	}()
 	select {
-	case <-drained:
+	case <-s.drained:
 		return nil
 	case <-ctx.Done():
 		s.visitConnections(func(c *connection) { c.socket.Close() })

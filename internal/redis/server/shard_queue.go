@@ -106,7 +106,7 @@ func (p *pipeline) reserveResult(operations []*operation, response kv.Response) 
 	first, resultBytes := operations[0], len(response.Result)
 	policy := replyPolicy{
 		exemptBytes:     operationOverheadBytes,
-		isPipelinedRead: !first.request.Write && !first.allowsTryAgain && resultBytes > smallItemBytes,
+		isPipelinedRead: !first.request.Write && !first.isAlone && resultBytes > smallItemBytes,
 	}
 	if first.isFirst {
 		policy.exemptBytes = smallItemBytes

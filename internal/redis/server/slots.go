@@ -25,8 +25,6 @@ type fetchedSlotMap struct {
 	// newerRanges is the current map, or nil if it equalled ranges at checkTime.
 	newerRanges []topology.SlotRange
 	checkTime   mono.Time
-	// isAssumed is set if the client may have fetched ranges on another connection.
-	isAssumed bool
 }
 
 func findSlotOwner(ranges []topology.SlotRange, slot uint16) (owner topology.Node) {
@@ -48,14 +46,8 @@ func (c *connection) findRedirect() error {
 			fetched.newerRanges = nil
 		}
 	}
-	mayRedirect := c.isAlone()
-	if fetched.isAssumed && c.request.Shard != command.DefaultShard {
-		c.noteSlot(topology.ComputeSlot(c.request.Shard))
-		// All commands of ioredis for this node share the connection, so under load none is alone.
-		mayRedirect = c.isIoredisCluster() && c.reader.Buffered() == 0
-	}
 	// A redirected command runs after later ones, and on a connection that has not seen WATCH.
-	if fetched.newerRanges == nil || c.request.Shard == command.DefaultShard || !mayRedirect || c.transaction.block.Size() > 0 {
+	if fetched.newerRanges == nil || c.request.Shard == command.DefaultShard || !c.isAlone() || c.transaction.block.Size() > 0 {
 		return nil
 	}
 	slot, self := topology.ComputeSlot(c.request.Shard), clusterView.Self().ID
@@ -63,9 +55,11 @@ func (c *connection) findRedirect() error {
 	if owner.ID == 0 || owner.ID == self || findSlotOwner(fetched.ranges, slot).ID != self {
 		return nil
 	}
-	if fetched.ranges, fetched.newerRanges = fetched.newerRanges, nil; !fetched.isAssumed {
-		fetched.ranges = nil
-	}
+	fetched.ranges, fetched.newerRanges = nil, nil
+	return newMovedError(slot, owner)
+}
+
+func newMovedError(slot uint16, owner topology.Node) error {
 	host, port := splitClientAddress(owner)
 	return command.Errorf("MOVED %d %s:%d", slot, host, port)
 }

@@ -2,6 +2,8 @@ package server
 
 import (
 	"net"
+	"sync/atomic"
+	"time"
 
 	"sunkv/internal/platform/socket"
 )
@@ -18,15 +20,29 @@ const (
 type clientSocket struct {
 	*socket.Socket
 	memory *memoryBudget
+	// inputPause is the duration of a pause of the node during which the current input may have waited, or 0.
+	inputPause atomic.Int64
+	isReading  atomic.Bool
 }
 
 func newSocket(accepted net.Conn, memory *memoryBudget) *clientSocket {
 	return &clientSocket{Socket: socket.New(accepted, memory.add), memory: memory}
 }
 
+func (s *clientSocket) notePause(duration time.Duration) {
+	if int64(duration) > s.inputPause.Load() {
+		s.inputPause.Store(int64(duration))
+	}
+}
+
 // Read lets the commands that it returns be preempted.
 func (s *clientSocket) Read(buffer []byte) (int, error) {
 	defer socket.WakeMonitor()
+	if s.inputPause.Load() != 0 && !s.HasInput() {
+		s.inputPause.Store(0)
+	}
+	s.isReading.Store(true)
+	defer s.isReading.Store(false)
 	return s.Socket.Read(buffer)
 }
 

@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -46,12 +47,14 @@ type tail struct {
 	group map[*tail]struct{}
 }
 
+type payloadDigest = [sha256.Size]byte
+
 // tailSet lets the tails that wait at one position of a stream share one request.
 type tailSet struct {
 	count atomic.Int64
 	mutex sync.Mutex
-	// groups has an entry for the payload of each waiting request, even if all its tails have ended.
-	groups map[string]map[*tail]struct{}
+	// groups has an entry for each waiting request, even if all its tails have ended.
+	groups map[payloadDigest]map[*tail]struct{}
 }
 
 // start runs the first request, which never blocks: it resolves "$" to an id.
@@ -104,13 +107,13 @@ func (t *tail) submit() {
 	}
 	config, set := &t.server.config, &t.server.tails
 	t.startTime = config.Clock.Now()
-	request := cloneRequest(&t.request)
+	request := t.request
 	request.Deadline = t.startTime.Add(request.BlockFor + config.Deadline)
 	if request.BlockFor == 0 {
 		t.server.submitRead(&request, soleReplyPolicy, func(response reservedResponse) { go t.answerMembers(response, t) })
 		return
 	}
-	key := string(request.Payload)
+	key := sha256.Sum256(request.Payload)
 	if isFirst, err := set.joinGroup(key, t); err != nil {
 		t.handleFailure(err)
 	} else if isFirst {
@@ -120,7 +123,7 @@ func (t *tail) submit() {
 	}
 }
 
-func (s *tailSet) joinGroup(key string, member *tail) (isFirst bool, err error) {
+func (s *tailSet) joinGroup(key payloadDigest, member *tail) (isFirst bool, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if isFirst = s.groups[key] == nil; isFirst && len(s.groups) >= maxTailCount {
@@ -133,7 +136,7 @@ func (s *tailSet) joinGroup(key string, member *tail) (isFirst bool, err error) 
 	return isFirst, nil
 }
 
-func (s *tailSet) takeGroup(key string) []*tail {
+func (s *tailSet) takeGroup(key payloadDigest) []*tail {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	members := slices.Collect(maps.Keys(s.groups[key]))

@@ -12,8 +12,12 @@ import (
 	"sunkv/internal/redis/resp"
 )
 
-// maxTailBytes limits the tag and the encoded arguments of one XTAIL.
-const maxTailBytes = 4 << 10
+const (
+	// maxTailBytes limits the tag and the encoded arguments of one XTAIL.
+	maxTailBytes = 4 << 10
+	// smallTailBytes is the size up to which only maxTailCount limits them, and not the memory budget.
+	smallTailBytes = 256
+)
 
 var xreadSpec = command.FindSpec([]byte("xread"))
 
@@ -26,6 +30,7 @@ type taggedTails struct {
 
 type taggedTail struct {
 	tail
+	releaseMemory func()
 	// timer is nil until the read has blocked.
 	timer *time.Timer
 }
@@ -37,6 +42,7 @@ func (t *taggedTails) removeTail(tag string) (existed bool) {
 		return false
 	}
 	delete(t.byTag, tag)
+	removed.releaseMemory()
 	if removed.end(); removed.timer != nil {
 		removed.timer.Stop()
 	}
@@ -76,6 +82,9 @@ func (c *connection) runXTail(arguments [][]byte) error {
 	err := xreadSpec.Encode(&added.request, protocol, arguments)
 	if byteCount := len(tag) + len(added.request.Payload); err == nil && byteCount > maxTailBytes {
 		err = command.Errorf("ERR XTAIL of %d bytes exceeds the limit of %d", byteCount, maxTailBytes)
+	}
+	if err == nil {
+		added.releaseMemory, err = c.server.reserveWait(len(tag)+command.ComputeMaxResumedBytes(added.request.Payload), smallTailBytes)
 	}
 	if err != nil {
 		c.replies = resp.AppendError(resp.AppendBulk(protocol.AppendPush(c.replies, 3, "xtail"), tag), err.Error())
@@ -206,7 +215,16 @@ func (c *connection) readAcrossShards(words [][]byte, timeout time.Duration) err
 		return err
 	}
 	c.waitForEarlierCommands()
-	defer func() { c.receiptTime = c.server.config.Clock.Now() }()
+	byteCount := 0
+	for _, counted := range tails {
+		byteCount += command.ComputeMaxResumedBytes(counted.request.Payload)
+	}
+	release, err := c.server.reserveWait(byteCount, smallItemBytes)
+	if err != nil {
+		return err
+	}
+	defer release()
+	defer c.restartDeadline()
 	merged := &mergedRead{server: c.server, replies: make([][]byte, len(tails)), hasReply: make(chan struct{})}
 	end := time.After(timeout)
 	var firstReads sync.WaitGroup

@@ -77,7 +77,7 @@ func (c *connection) addWatches(spec *command.Spec, words [][]byte) error {
 		return err
 	}
 	c.request.Deadline = c.receiptTime.Add(c.server.config.Deadline)
-	response := c.readNow(c.request)
+	response := c.readNow(c.detachRequest(&c.request))
 	if response.Err != nil {
 		return c.server.newFailure(codeUnavailable, response.Err)
 	}
@@ -128,6 +128,9 @@ func (c *connection) runExec([][]byte) error {
 	case request.Shard == "":
 		c.replies, _ = command.Machine{}.Read(nil, 0, request.Payload, c.replies)
 	default:
+		if err := c.checkRedirect(request.Shard); err != nil {
+			return err
+		}
 		return c.execute(&request, false)
 	}
 	return nil

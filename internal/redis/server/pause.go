@@ -1,0 +1,103 @@
+package server
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"sunkv/internal/kv"
+)
+
+// A write can wait in a socket while the process is paused. Its client may since have sent later writes to another node,
+// or have repeated it there with a token that has expired. The node therefore refuses it.
+const (
+	// monitorInterval is how often an idle server observes the time and the slot map.
+	monitorInterval = 200 * time.Millisecond
+	// minPause is the least time between two observations that counts as a pause. No client learns of a substitute sooner.
+	minPause = time.Second
+	// A longPause closes all connections, since input can also wait in a client's kernel.
+	longPause = time.Minute
+	// resumedReadWindow covers a read that returns while the pause is being recorded, and resumedAcceptWindow the
+	// connections in the listener's queue.
+	resumedReadWindow   = 20 * time.Millisecond
+	resumedAcceptWindow = time.Second
+)
+
+var errWaitedInPause = fmt.Errorf("%w: it may have waited in its socket while the node was paused", kv.ErrUnavailable)
+
+type pause struct {
+	endedAt  time.Time
+	duration time.Duration
+}
+
+// pauseDetector finds gaps in the execution of the process. It is safe for concurrent use.
+type pauseDetector struct {
+	// onPause runs before any call of findRecentPause returns the pause.
+	onPause    func(duration time.Duration)
+	mutex      sync.Mutex
+	observedAt atomic.Pointer[time.Time]
+	last       atomic.Pointer[pause]
+}
+
+func newPauseDetector(onPause func(duration time.Duration)) *pauseDetector {
+	d := &pauseDetector{onPause: onPause}
+	d.last.Store(new(pause))
+	return d
+}
+
+// measureGap also uses the wall clock, because the monotonic one can stand still while a machine is suspended.
+func (d *pauseDetector) measureGap(now time.Time) time.Duration {
+	observedAt := d.observedAt.Load()
+	if observedAt == nil {
+		return monitorInterval
+	}
+	return max(now.Sub(*observedAt), now.Round(0).Sub(*observedAt))
+}
+
+// findRecentPause observes the time. It returns the duration of a pause that has ended within window, or 0.
+func (d *pauseDetector) findRecentPause(window time.Duration) time.Duration {
+	now := time.Now()
+	if d.measureGap(now) >= monitorInterval/2 {
+		d.recordObservation()
+	}
+	if last := d.last.Load(); last.duration > 0 && now.Sub(last.endedAt) < window {
+		return last.duration
+	}
+	return 0
+}
+
+func (d *pauseDetector) recordObservation() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	now := time.Now()
+	if gap := d.measureGap(now); gap >= minPause {
+		d.onPause(gap)
+		d.last.Store(&pause{endedAt: time.Now(), duration: gap})
+	}
+	d.observedAt.Store(&now)
+}
+
+// markPausedInput spares only the connections that wait for input and have none.
+func (s *Server) markPausedInput(duration time.Duration) {
+	s.visitConnections(func(c *connection) {
+		if duration >= longPause || c.socket.HasInput() || !c.socket.isReading.Load() {
+			c.socket.notePause(duration)
+		}
+		if duration >= longPause {
+			c.socket.Close()
+		}
+	})
+}
+
+// checkPause returns the reply to a write that may have waited for longer than its client does.
+func (c *connection) checkPause() error {
+	limit := min(c.server.config.Deadline, longPause)
+	if c.library.isRouted || c.library.acceptsMigrations.Load() {
+		limit = minPause
+	}
+	if time.Duration(c.socket.inputPause.Load()) < limit {
+		return nil
+	}
+	return c.server.newFailure(codeUnavailable, errWaitedInPause)
+}

@@ -1,0 +1,62 @@
+package server_test
+
+import (
+	"testing"
+	"time"
+
+	"sunkv/internal/redis/server"
+	"sunkv/internal/redis/server/servertest"
+	"sunkv/internal/testing/resptest"
+	"sunkv/internal/testing/testwait"
+)
+
+func TestWritesThatWaitedDuringAPauseAreRefused(t *testing.T) {
+	running := servertest.StartServer(t, server.Config{})
+	writer, idle := resptest.Dial(t, running.Address), resptest.Dial(t, running.Address)
+	writer.Expect("PING", "+PONG")
+	idle.Expect("PING", "+PONG")
+	var queued *resptest.Client
+	running.SimulatePause(server.DefaultDeadline, func() {
+		writer.Send("SET k stale", "MULTI", "ONCE k token", "SET k stale", "EXEC", "GET k")
+		queued = resptest.Dial(t, running.Address)
+		queued.Send("SET k stale")
+	})
+	writer.ExpectReplies("-UNAVAILABLE...", "+OK", "+QUEUED", "+QUEUED", "-UNAVAILABLE...", "$nil")
+	queued.ExpectReplies("-UNAVAILABLE...")
+	for _, client := range []*resptest.Client{writer, idle, queued} {
+		client.Expect("SET k fresh", "+OK")
+	}
+}
+
+func TestShortPauseAffectsOnlyClientsThatFollowSubstitutes(t *testing.T) {
+	running := servertest.StartServer(t, server.Config{Deadline: time.Hour})
+	nodeRedis, other := resptest.Dial(t, running.Address), resptest.Dial(t, running.Address)
+	nodeRedis.Call("HELLO", "3")
+	nodeRedis.Expect("CLIENT SETINFO LIB-NAME node-redis", "+OK")
+	nodeRedis.Expect("CLIENT MAINT_NOTIFICATIONS ON", "+OK")
+	other.Expect("PING", "+PONG")
+	running.SimulatePause(time.Second, func() {
+		nodeRedis.Send("SET k v")
+		other.Send("SET k v")
+	})
+	nodeRedis.ExpectReplies("-UNAVAILABLE...")
+	other.ExpectReplies("+OK")
+}
+
+func TestLongPauseClosesAllConnections(t *testing.T) {
+	f := newFixture(t)
+	f.servesReads.Store(true)
+	idle := resptest.Dial(t, f.server.Address)
+	idle.Expect("PING", "+PONG")
+	f.client.Send("XREAD BLOCK 0 STREAMS s 0", "SET k stale")
+	blocked := f.takeSubmission(false)
+	f.server.SimulatePause(time.Hour, func() {
+		f.applyCommand("XADD s 1-0 f v")
+		f.execute(blocked)
+	})
+	testwait.Until(t, "the connections end, or a write is submitted", func() bool { return f.server.ConnectionCount() == 0 || len(f.submissions) > 0 })
+	if len(f.submissions) > 0 {
+		f.execute(f.takeSubmission(true))
+		t.Error("the write behind the blocking read was submitted")
+	}
+}

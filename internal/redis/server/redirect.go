@@ -1,0 +1,135 @@
+package server
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/resp"
+	"sunkv/internal/topology"
+)
+
+// All commands of an ioredis Cluster for one node share a connection, and it repeats a read that gets MOVED after the
+// commands that it has sent meanwhile. So the read runs, and MOVED replaces its reply only if no later command of its shard
+// has arrived by then. Commands of that shard that cross the MOVED are refused.
+//
+// Any change of its map can still reorder a client's unanswered commands, since it sends the later ones on another
+// connection. A client that pipelines within a shard therefore keeps its map for as long as that works.
+
+const redirectCancelled = -1
+
+var errFollowsRedirect = fmt.Errorf("%w: it would overtake an earlier read of this connection that got MOVED", kv.ErrUnavailable)
+
+// redirect is a MOVED for a connection whose slot map is assumed.
+type redirect struct {
+	shard   string
+	reply   []byte
+	slotMap *observedSlotMap
+	// sentAt is 0, and then a mono.Time or redirectCancelled.
+	sentAt atomic.Int64
+}
+
+// observedSlotMap is immutable. Each change of the map makes a new one.
+type observedSlotMap struct {
+	ranges    []topology.SlotRange
+	changedAt mono.Time
+}
+
+type slotMapObserver struct {
+	mutex   sync.Mutex
+	current *observedSlotMap
+}
+
+func (s *Server) observeSlotMap() *observedSlotMap {
+	observer := &s.slotMapObserver
+	observer.mutex.Lock()
+	defer observer.mutex.Unlock()
+	if ranges := s.config.Topology.ServingRanges(); observer.current == nil || !slices.Equal(ranges, observer.current.ranges) {
+		observer.current = &observedSlotMap{ranges: ranges, changedAt: s.config.Clock.Now()}
+	}
+	return observer.current
+}
+
+// checkRedirect precedes each request. It cancels an unsent redirect of shard, and returns an error after a recent one.
+func (c *connection) checkRedirect(shard string) error {
+	c.notePipelining(shard)
+	last := c.library.redirect
+	if last == nil {
+		return nil
+	}
+	if shard == last.shard && last.sentAt.CompareAndSwap(0, redirectCancelled) {
+		c.library.redirect = nil
+		return nil
+	}
+	sentAt := mono.Time(last.sentAt.Load())
+	if sentAt == 0 {
+		return nil
+	}
+	c.library.assumedMap, c.library.fetchTime = last.slotMap, sentAt
+	clusterView := c.server.config.Topology
+	if c.receiptTime.Sub(sentAt) >= slotMapFetchDuration {
+		c.library.redirect = nil
+	} else if shard == last.shard && findSlotOwner(clusterView.ServingRanges(), topology.ComputeSlot(shard)).ID != clusterView.Self().ID {
+		return c.server.newFailure(codeUnavailable, errFollowsRedirect)
+	}
+	return nil
+}
+
+// planRedirect returns a redirect if c.request, a read, shows that an ioredis Cluster has missed a change of the slot map.
+func (c *connection) planRedirect() *redirect {
+	l := &c.library
+	if l.redirect != nil || !c.isIoredisCluster() {
+		return nil
+	}
+	if c.receiptTime.Sub(l.checkTime) >= slotMapCheckInterval || l.currentMap != l.assumedMap {
+		l.checkTime, l.currentMap = c.receiptTime, c.server.observeSlotMap()
+	}
+	// The client fetches the map from any node, so all of them need time to learn of the change.
+	if l.currentMap == l.assumedMap || c.receiptTime.Sub(l.currentMap.changedAt) < slotMapCheckInterval ||
+		c.reader.Buffered() > 0 || c.transaction.block.Size() > 0 {
+		return nil
+	}
+	slot, self := topology.ComputeSlot(c.request.Shard), c.server.config.Topology.Self().ID
+	owner := findSlotOwner(l.currentMap.ranges, slot)
+	if owner.ID == 0 || owner.ID == self || !c.needsRedirect(slot) {
+		return nil
+	}
+	l.redirect = &redirect{shard: c.request.Shard, slotMap: l.currentMap, reply: resp.AppendError(nil, newMovedError(slot, owner).Error())}
+	return l.redirect
+}
+
+// needsRedirect takes a slot that belongs to another node.
+func (c *connection) needsRedirect(slot uint16) bool {
+	l, self := &c.library, c.server.config.Topology.Self().ID
+	if !c.isOwnSlot(l.assumedMap.ranges, slot) {
+		// The client sends the slots of a node whose connection has closed to random nodes.
+		return l.isRouted
+	}
+	isLeaving := !slices.ContainsFunc(l.currentMap.ranges, func(served topology.SlotRange) bool { return served.Node.ID == self })
+	return isLeaving || !l.pipelinesWithinShard
+}
+
+// notePipelining records whether a request for shard has arrived before the reply to an earlier one.
+func (c *connection) notePipelining(shard string) {
+	if l := &c.library; l.assumedMap != nil && !l.pipelinesWithinShard {
+		l.pipelinesWithinShard = c.pipeline.hasRequestFor(shard) || shard == l.lastShard && (c.receiptTime == l.lastReceiptTime && !c.startsBatch || c.pipeline.hasUnwrittenReplies())
+		l.lastShard, l.lastReceiptTime = shard, c.receiptTime
+	}
+}
+
+// executeWithAssumedMap is execute for c.request, a single command of ioredis.
+func (c *connection) executeWithAssumedMap() error {
+	if c.request.Shard != command.DefaultShard {
+		c.noteSlot(topology.ComputeSlot(c.request.Shard))
+		if !c.request.Write {
+			if planned := c.planRedirect(); planned != nil {
+				return c.queueRequest(&operation{request: c.request, isAlone: c.isAlone(), redirect: planned})
+			}
+		}
+	}
+	return c.execute(&c.request, c.isAlone())
+}
