@@ -169,3 +169,24 @@ func TestMetadataCannotExhaustTheReserve(t *testing.T) {
 		})
 	}
 }
+
+// The voter c gets the count of work with a copied state. The fixture compares the replicas' records.
+func TestReplicasSkipTheSameEntries(t *testing.T) {
+	f := startFixture(t, limitLog(longLinks))
+	f.MustRun(f.a, "SET", "{s0}large", strings.Repeat("x", 1<<20))
+	texts, refusedCount := append(slices.Repeat([]string{"STRLEN {s0}large"}, 32), "INCR {s0}count"), 0
+	for _, changeCluster := range []func(){func() { f.Kill(f.c) }, func() { f.Restart(f.c) }, func() { f.TransferLeader(f.id, f.c) }} {
+		changeCluster()
+		f.RunFor(2 * recoveryTimeout)
+		for range 20 {
+			f.b.Executor.Submit(encodeBlock(t, f.b, texts...), func(response kv.Response) {
+				if errors.Is(response.Err, kv.ErrUnavailable) {
+					refusedCount++
+				}
+			})
+		}
+		f.RunFor(recoveryTimeout)
+	}
+	reply := f.MustRun(f.b, "INCRBY", "{s0}count", fmt.Sprint(refusedCount))
+	f.require(refusedCount > 0 && reply == ":60\r\n", "%d refusals and the executions add up to %q, expected 60", refusedCount, reply)
+}

@@ -14,7 +14,7 @@ var _ kv.TimeResetter = Machine{}
 // floorSequenceBits leaves room for the ids that two blocks can generate.
 const floorSequenceBits = 15
 
-const errPurgeIncomplete = Error("TRYAGAIN cluster time was corrected, and the hash takes this expiry only after its expired fields are purged")
+const errPurgeIncomplete = Error("ERR cluster time was corrected, and the hash takes this expiry only after its expired fields are purged")
 
 // EncodeTimeReset implements kv.TimeResetter.
 func (Machine) EncodeTimeReset(timestampMs int64) []byte {

@@ -36,7 +36,7 @@ func TestExpiredFieldsStayExpiredAfterATimeReset(t *testing.T) {
 		h.expect("HLEN h", ":2")
 		h.resetTime(startTimestampMs)
 		if fieldCount > directPurgeCount {
-			h.expect("HEXPIRE h 10 FIELDS 1 new", "-TRYAGAIN...")
+			h.expect("HEXPIRE h 10 FIELDS 1 new", "-ERR cluster time was corrected...")
 		}
 		for index := range fieldCount {
 			h.expect(fmt.Sprint("HEXISTS h ", index), ":0")
