@@ -41,18 +41,19 @@ func (o *Operator) SalvageArchive(name, archiveID string) (*Download, error) {
 		return nil, err
 	}
 	download, err := o.openSalvage(source)
-	if err != nil || source.Config != nil {
-		return download, err
+	if err != nil {
+		return nil, err
 	}
-	if config := cmp.Or(newest, first); config != nil {
+	if config := cmp.Or(newest, first); config != nil && source.Config == nil {
 		o.addMissingSettings(download.header, config)
 	}
 	if first != nil {
-		if download.header.AllowedRegions, err = o.findAllowedRegions(first, source); err != nil {
-			download.Close()
+		// The source may have missed a restriction. Without that part of the catalog, its own regions are the best known.
+		if regions, err := o.findAllowedRegions(first, source); err == nil {
+			download.header.AllowedRegions = regions
 		}
 	}
-	return download, err
+	return download, nil
 }
 
 // findSalvageSource ignores the shards of this name that a replica shows to be outdated. newest is the configuration of

@@ -89,3 +89,21 @@ func TestSalvageSavesAShardThatTheCatalogLacks(t *testing.T) {
 		t.Fatalf("salvage = %q, expected the shard's key in it", file)
 	}
 }
+
+func TestSalvageFromALaggingVoterHasTheCurrentRegions(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.createOutlyingShard("s")
+	f.Kill(f.Node("virginia"))
+	allowed := []string{"frankfurt", "mumbai", "virginia"}
+	f.requireSuccess(f.newOperator("tokyo").Restrict(adminapi.Residency{Name: "s", Regions: allowed}))
+	f.RunFor(5 * time.Second)
+	f.crashOutlyingVoters()
+	f.Boot(f.Node("virginia"))
+	f.RunFor(5 * time.Second)
+	download, err := f.newOperator("tokyo").Salvage("s")
+	f.requireSuccess(err)
+	defer download.Close()
+	if regions := download.Header().AllowedRegions; !slices.Equal(regions, allowed) {
+		t.Fatalf("the salvage has the allowed regions %q, expected %q", regions, allowed)
+	}
+}
