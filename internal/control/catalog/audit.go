@@ -45,7 +45,7 @@ type auditor struct {
 // nodes of three regions are lost or silent.
 func (c *Catalog) StartAudits(network peer.Network, host shard.Host) {
 	a := &auditor{catalog: c, host: host}
-	c.auditResults = make(map[int]*auditResult)
+	c.auditor, c.auditResults = a, make(map[int]*auditResult)
 	a.find = peer.NewMethod(c.store.Loop, network, kindFind, serveReplicaQueries(func(config *shard.Config) bool {
 		status, _ := host.Status(config.ShardID())
 		return status.Config.FindNode(c.cluster.Self().ID).IsVoter()
@@ -70,6 +70,31 @@ func (c *Catalog) sumAudits(hadSilentNodes bool) (shards adminapi.AffectedShards
 		}
 	}
 	return shards
+}
+
+// ListAuditedShards returns the positions in Cluster.SystemShards of the record shards in which this node has found a voter
+// for each record, on a node that is neither lost now nor in silentNodes. It starts the audits that are missing for that.
+func (c *Catalog) ListAuditedShards(silentNodes []uint64) (positions []uint32) {
+	lostNodes := c.cluster.ListLostNodes()
+	for position, config := range c.cluster.SystemShards() {
+		switch result := c.auditResults[position]; {
+		case position == 0 || !isLeader(c.auditor.host, config):
+		case !result.excludesNodes(lostNodes, silentNodes):
+			if c.auditor.current == nil {
+				c.auditor.timer.Reset(0)
+			}
+		case !result.isIncomplete && len(result.suspects) == 0:
+			positions = append(positions, uint32(position))
+		}
+	}
+	return positions
+}
+
+// excludesNodes reports whether r exists, and has counted no voter on one of these nodes.
+func (r *auditResult) excludesNodes(lostNodes []topology.Node, silentNodes []uint64) bool {
+	return r != nil && slices.Equal(r.lostNodes, lostNodes) && !slices.ContainsFunc(silentNodes, func(id uint64) bool {
+		return !slices.ContainsFunc(r.silentNodes, func(node topology.Node) bool { return uint64(node.ID) == id })
+	})
 }
 
 func (a *auditor) continueAudit() {

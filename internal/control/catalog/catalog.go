@@ -41,6 +41,7 @@ type Catalog struct {
 	cluster Cluster
 	// auditResults holds the last audit of each record shard that this node leads, by its index in SystemShards.
 	auditResults map[int]*auditResult
+	auditor      *auditor
 	// reservedCounts holds the reserved names of each record shard, as of its last sweep by this node.
 	reservedCounts map[int]int
 	// startNoticeExpiries holds the end of each node's last notice from AnnounceStart.

@@ -47,6 +47,9 @@ type Config struct {
 	FindUnreadyCause func() string
 	// ListWitnesses is that of rollback.Cluster.
 	ListWitnesses func() []topology.NodeID
+	// Cluster and ListAuditedShards, which is that of catalog.Catalog, find the shards that no scanned node has.
+	Cluster           Cluster
+	ListAuditedShards func(silentNodes []uint64) []uint32
 	// IsShuttingDown reports whether a node has begun a graceful stop.
 	IsShuttingDown func(topology.NodeID) bool
 }
@@ -68,9 +71,10 @@ type Gate struct {
 
 // pass is one scan of each of several nodes.
 type pass struct {
-	// silentNodes and stoppingNode are those of each request.
+	// silentNodes, stoppingNode and needsAudit are those of each request.
 	silentNodes  []uint64
 	stoppingNode topology.NodeID
+	needsAudit   bool
 	// scans holds the last reply of each node.
 	scans map[topology.NodeID]*Scan
 }
@@ -111,6 +115,9 @@ func (g *Gate) runRound() {
 	}
 	cause := g.updateFailedNodes()
 	nodes := slices.DeleteFunc(slices.Clone(clusterView.Nodes()), func(node topology.Node) bool { return g.failedNodes[node.ID] || g.pass.isComplete(node) })
+	if g.pass.needsAudit = g.mayMissShards(); g.pass.needsAudit && cause == "" && len(nodes) == 0 {
+		cause = g.checkAudits()
+	}
 	if cause != "" || len(nodes) == 0 {
 		g.finishRound(cause)
 		return
@@ -179,7 +186,7 @@ func (g *Gate) requestScan(p *pass, node topology.Node, done func(cause string))
 	previous := p.scans[node.ID]
 	request := &Scan{
 		PendingIds: previous.GetPendingIds(), NextId: previous.GetNextId(), HasVisitedAll: previous.GetHasVisitedAll(), Version: g.config.ReadVersion(),
-		SilentNodes: p.silentNodes, StoppingNode: uint64(p.stoppingNode),
+		SilentNodes: p.silentNodes, StoppingNode: uint64(p.stoppingNode), NeedsAudit: p.needsAudit,
 	}
 	g.method.Call(node.ID, peer.ClassReplication, peer.Marshal(request), scanTimeout, func(payload []byte, err error) {
 		scan := &Scan{}
@@ -204,6 +211,9 @@ func (g *Gate) serveScan(message peer.Message, reply func([]byte)) {
 		scan.Cause = fmt.Sprintf("node %s holds %d orphaned replicas, whose data no quorum is known to have", name, orphanCount)
 	default:
 		g.advanceScan(&scan)
+		if scan.NeedsAudit {
+			scan.AuditedShards = g.config.ListAuditedShards(scan.SilentNodes)
+		}
 	}
 	reply(peer.Marshal(&scan))
 }

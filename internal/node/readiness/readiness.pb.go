@@ -38,7 +38,11 @@ type Scan struct {
 	// In a request: nodes that the sender does not scan, and whose voters therefore count as missing.
 	SilentNodes []uint64 `protobuf:"fixed64,6,rep,packed,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
 	// In a request, unless it is 0: only shards with a voter on this node count, and that voter need not be caught up.
-	StoppingNode  uint64 `protobuf:"fixed64,7,opt,name=stopping_node,json=stoppingNode,proto3" json:"stopping_node,omitempty"`
+	StoppingNode uint64 `protobuf:"fixed64,7,opt,name=stopping_node,json=stoppingNode,proto3" json:"stopping_node,omitempty"`
+	// In a request: asks for audited_shards.
+	NeedsAudit bool `protobuf:"varint,8,opt,name=needs_audit,json=needsAudit,proto3" json:"needs_audit,omitempty"`
+	// In a reply: the positions of the record shards in which each record has a voter on a node that is scanned.
+	AuditedShards []uint32 `protobuf:"varint,9,rep,packed,name=audited_shards,json=auditedShards,proto3" json:"audited_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -122,11 +126,25 @@ func (x *Scan) GetStoppingNode() uint64 {
 	return 0
 }
 
+func (x *Scan) GetNeedsAudit() bool {
+	if x != nil {
+		return x.NeedsAudit
+	}
+	return false
+}
+
+func (x *Scan) GetAuditedShards() []uint32 {
+	if x != nil {
+		return x.AuditedShards
+	}
+	return nil
+}
+
 var File_internal_node_readiness_readiness_proto protoreflect.FileDescriptor
 
 const file_internal_node_readiness_readiness_proto_rawDesc = "" +
 	"\n" +
-	"'internal/node/readiness/readiness.proto\x12\x0fsunkv.readiness\"\xe0\x01\n" +
+	"'internal/node/readiness/readiness.proto\x12\x0fsunkv.readiness\"\xa8\x02\n" +
 	"\x04Scan\x12\x1f\n" +
 	"\vpending_ids\x18\x01 \x03(\x06R\n" +
 	"pendingIds\x12\x17\n" +
@@ -135,7 +153,10 @@ const file_internal_node_readiness_readiness_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05cause\x18\x05 \x01(\tR\x05cause\x12!\n" +
 	"\fsilent_nodes\x18\x06 \x03(\x06R\vsilentNodes\x12#\n" +
-	"\rstopping_node\x18\a \x01(\x06R\fstoppingNodeB\x1fZ\x1dsunkv/internal/node/readinessb\x06proto3"
+	"\rstopping_node\x18\a \x01(\x06R\fstoppingNode\x12\x1f\n" +
+	"\vneeds_audit\x18\b \x01(\bR\n" +
+	"needsAudit\x12%\n" +
+	"\x0eaudited_shards\x18\t \x03(\rR\rauditedShardsB\x1fZ\x1dsunkv/internal/node/readinessb\x06proto3"
 
 var (
 	file_internal_node_readiness_readiness_proto_rawDescOnce sync.Once
