@@ -1,0 +1,54 @@
+package services_test
+
+import (
+	"testing"
+	"time"
+
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/storage/memstore"
+	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/testing/virtualtime"
+)
+
+func startUninitializedCluster(t *testing.T) *testCluster {
+	c := newTestCluster(t, 1)
+	for _, name := range []string{"a0", "b0", "c0"} {
+		c.addNode(name, "a0", "b0", "c0")
+	}
+	c.RunFor(time.Second)
+	return c
+}
+
+func TestInitAfterRestart(t *testing.T) {
+	c := startUninitializedCluster(t)
+	c.Restart(c.Nodes...)
+	c.initialize(0, 0)
+	c.executeWithin(recoveryTimeout, c.Nodes[0], testShard, "new")
+}
+
+// Two nodes have accepted the init record, and restart before they learn that it was chosen.
+func TestInitAfterRestartOfAcceptors(t *testing.T) {
+	const kindInit = peer.KindBaseMembership + 2
+	c := startUninitializedCluster(t)
+	c.SetFilter(func(packet *virtualtime.Packet) bool { return packet.Kind == kindInit })
+	c.expectSuccess(func(done func(error)) { c.Nodes[0].Init([]byte(testSettings), done) })
+	c.Restart(c.Nodes...)
+	c.SetFilter(nil)
+	c.initialize(0, 0)
+	c.executeWithin(recoveryTimeout, c.Nodes[0], testShard, "new")
+}
+
+func TestRestartBeforeJoinBlocksNoRepair(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.hasPlanner = true
+	c.initialize(3, 1)
+	c.executeWithin(virtualcluster.RequestTimeout, c.Nodes[0], testShard, "old")
+	node := c.Node("c0")
+	node.JoinAddresses = nil
+	c.restartOn(node, memstore.New())
+	c.RunFor(time.Second)
+	node.JoinAddresses = []string{"a0"}
+	c.Restart(node)
+	node.RestartGate.Start()
+	c.waitForRestartGate(node)
+}
