@@ -15,13 +15,16 @@ func TestTwoOfThreeKilledProcessesServeAgain(t *testing.T) {
 	cluster := processcluster.StartCluster(t, devcluster.Options{Directory: t.TempDir(), Regions: processcluster.ThreeRegions})
 	nodes := cluster.Nodes()
 	setUntilAcknowledged(t, processcluster.NewRedisClient(t, nodes[0]), "{acme}key", "value")
+	client := processcluster.NewRedisClient(t, nodes[1])
+	// A restarted process needs one verified witness, so the third is killed once the second serves again.
 	for index, duration := range []time.Duration{0, time.Second, time.Second} {
 		if err := cluster.StartFault(devcluster.Fault{Action: "kill", Target: nodes[index].Name, Duration: duration}); err != nil {
 			t.Fatal(err)
 		}
+		if index > 0 {
+			setUntilAcknowledged(t, client, "{acme}other", "value")
+		}
 	}
-	client := processcluster.NewRedisClient(t, nodes[1])
-	setUntilAcknowledged(t, client, "{acme}other", "value")
 	expectValue(t, client, "{acme}key", "value")
 
 	if _, err := processcluster.RunCommand(t, "node", "accept-loss", "unknown", "--admin", nodes[1].AdminAddress); err == nil {

@@ -29,6 +29,12 @@ type RollbackDetector interface {
 	// on these nodes. Before it creates a replica, the Host asks with the nodes that it knows of that shard. A true
 	// answer is final for a boot. learners are awaited only if a voter or the witnesses may have been restored with this node.
 	IsDiskVerified(voters []topology.NodeID, learners ...topology.NodeID) bool
+	// NeedsLearnerLog reports whether a replica with these other voters must not elect a leader whose log is behind that of
+	// learner, because this node and one of voters have rebooted together.
+	NeedsLearnerLog(voters []topology.NodeID, learner topology.NodeID) bool
+	// SetUncomparedLearners lists the nodes whose learners may still be ahead of a local replica, and whether a replica waits
+	// for an answer of each. For all other nodes, NeedsLearnerLog is false until the next cold boot.
+	SetUncomparedLearners(isAwaited map[topology.NodeID]bool)
 	// OnVerification sets a callback that runs whenever IsDiskVerified may have become true for more replicas.
 	OnVerification(callback func())
 	// FindTermEpochs returns zeros unless this node serves without the check of one of nodes. Otherwise own is above the

@@ -139,7 +139,7 @@ var mutations = []mutation{
 		{"replication/multiraft/links.go", "h.config.Detector.MaySend(l.node)", "true"},
 	}},
 	{"waiver_abandons", "internal/node/services:TestReplicasAgreeAfterAcceptedLoss", "replicas differ", []patch{
-		{"replication/rollback/waiver.go", "slices.Contains(waiver.SkippedNodes, d.identity.NodeId) || d.config.IsVoterOfLocalReplica(c.node)", "false"},
+		{"replication/rollback/waiver.go", "c.hasSeenBeyond(waiver.Boots)", "false"},
 	}},
 	{"session_sequence", "TestRepeatedAttemptsAcrossHandoffApplyOnce", "duplicated write", []patch{{"replication/replica/apply.go", "if write.Sequence <= lastSequence {", "if false {"}}},
 	{"attempt_duplicate", "internal/router:TestRefusedWriteIsNotAppliedByDuplicate", `applied \["a"\]`, []patch{{"router/server.go", "received.Id <= s.lastWriteAttempts[boot]", "false"}}},

@@ -6,6 +6,7 @@ func init() {
 		copyTest, promotedTest                = services + "TestNoLearnerOrCopyServesAWriteWhoseLossWasAccepted", services + "TestLearnerPromotedByLostEntriesServesNone"
 		divergenceFile, confirmationFile      = "replication/multiraft/divergence.go", "replication/rollback/confirmation.go"
 	)
+	ignoreLearnerLogs := patch{"replication/multiraft/lifecycle.go", " && h.requestLearnerLogs(g)", ""}
 	// journal/rollback-confirmation.md and journal/term-epochs.md explain these rules.
 	mutations = append(mutations, []mutation{
 		{"witness_memory", services + "TestRebootedWitnessesClearNoSilentVoter", oldValue, []patch{{confirmationFile, " && c.memorySequence < boot.Sequence", ""}}},
@@ -13,9 +14,10 @@ func init() {
 			{"replication/rollback/attestation.go", "d.markVerified(c)", "d.markChecked(c)"},
 		}},
 		{"witness_memory_learner", services + "TestRebootedWitnessesClearNoSilentLearner", oldValue, []patch{
-			{"replication/multiraft/lifecycle.go", ", g.State().Config.ListLearnerNodes()...", ""},
+			{"replication/multiraft/lifecycle.go", ", g.State().Config.ListLearnerNodes()...", ""}, ignoreLearnerLogs,
 		}},
-		{"voter_memory", services + "TestRebootedVoterClearsNoSilentLearner", oldValue, []patch{{"replication/rollback/detector.go", " || hasRebootedVoter)", ")"}}},
+		{"voter_memory", services + "TestRebootedVoterClearsNoSilentLearner", oldValue, []patch{{"replication/rollback/detector.go", " || hasRebootedVoter)", ")"}, ignoreLearnerLogs}},
+		{"learner_log", services + "TestVotersFetchEntriesThatOnlyLearnerHas", "the count is", []patch{ignoreLearnerLogs}},
 		{"witness_memory_warm_boot", services + "TestRebootedWitnessesConfirmNoWarmBoot", oldValue, []patch{
 			{"replication/rollback/continuity.go", "d.continuity.UnconfirmedBoots = unconfirmed", ""},
 		}},

@@ -27,10 +27,24 @@ func (v inventory) hasQuorum(first *shard.Config) bool {
 		}
 	}
 	return slices.ContainsFunc(v.replicaInfos, nodeReplicaInfo.GetHasLease) ||
-		newest.HasQuorum(func(member *shard.Member) bool {
+		!v.isLearnerAhead(newest) && newest.HasQuorum(func(member *shard.Member) bool {
 			replicaInfo := v.findReplicaInfo(member.Node())
 			return replicaInfo.GetConfig() != nil && !replicaInfo.IsOrphan
 		})
+}
+
+// isLearnerAhead reports whether a learner of config has committed entries that no responding voter has. Those voters
+// are a quorum only after an undetected rollback, and then elect no leader.
+func (v inventory) isLearnerAhead(config *shard.Config) bool {
+	var lastVoterIndex, learnerCommitIndex uint64
+	for _, member := range config.Members {
+		if replicaInfo := v.findReplicaInfo(member.Node()); member.IsVoter() {
+			lastVoterIndex = max(lastVoterIndex, replicaInfo.GetIndex())
+		} else {
+			learnerCommitIndex = max(learnerCommitIndex, replicaInfo.GetCommitIndex())
+		}
+	}
+	return learnerCommitIndex > lastVoterIndex
 }
 
 // recovery is the plan of one recovery.

@@ -103,7 +103,7 @@ func (c *redundancyChecker) releaseOrphan(id shard.ID, reply *RedundancyCheckRep
 	case reply.HasWholeHistory && !c.config.Detector.HasWaivers() && current.OrphanOf != c.config.Topology.Self().ID:
 		c.config.Host.RetainOrphan(id)
 	default:
-		c.config.Host.Purge(id)
+		c.config.Host.PurgeOrphan(id, reply.TermEpoch)
 	}
 }
 
@@ -138,5 +138,7 @@ func (c *redundancyChecker) serveCheck(message peer.Message, reply func([]byte))
 			member.NodeId != check.OrphanOf && progress.IsCaughtUp && progress.MatchIndex >= min(check.LastIndex, leader.LastIndex)
 	}
 	isRedundant := leader.IsLeader && leader.HasLease && !leader.IsFenced && leader.Config.HasQuorum(hasEntries)
-	reply(peer.Marshal(&RedundancyCheckReply{IsRedundant: isRedundant, HasWholeHistory: !c.config.Detector.HasWaivers()}))
+	reply(peer.Marshal(&RedundancyCheckReply{
+		IsRedundant: isRedundant, HasWholeHistory: !c.config.Detector.HasWaivers(), TermEpoch: shard.ComputeTermEpoch(leader.Term),
+	}))
 }

@@ -90,8 +90,10 @@ type RedundancyCheckReply struct {
 	IsRedundant bool                   `protobuf:"varint,1,opt,name=is_redundant,json=isRedundant,proto3" json:"is_redundant,omitempty"`
 	// The leader knows of no waiver, so its history contains every entry that was ever committed.
 	HasWholeHistory bool `protobuf:"varint,2,opt,name=has_whole_history,json=hasWholeHistory,proto3" json:"has_whole_history,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The term epoch of the leader's term.
+	TermEpoch     uint32 `protobuf:"varint,3,opt,name=term_epoch,json=termEpoch,proto3" json:"term_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RedundancyCheckReply) Reset() {
@@ -138,6 +140,13 @@ func (x *RedundancyCheckReply) GetHasWholeHistory() bool {
 	return false
 }
 
+func (x *RedundancyCheckReply) GetTermEpoch() uint32 {
+	if x != nil {
+		return x.TermEpoch
+	}
+	return 0
+}
+
 var File_internal_control_lifecycle_redundancy_proto protoreflect.FileDescriptor
 
 const file_internal_control_lifecycle_redundancy_proto_rawDesc = "" +
@@ -147,10 +156,12 @@ const file_internal_control_lifecycle_redundancy_proto_rawDesc = "" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x1b\n" +
-	"\torphan_of\x18\x03 \x01(\x06R\borphanOf\"e\n" +
+	"\torphan_of\x18\x03 \x01(\x06R\borphanOf\"\x84\x01\n" +
 	"\x14RedundancyCheckReply\x12!\n" +
 	"\fis_redundant\x18\x01 \x01(\bR\visRedundant\x12*\n" +
-	"\x11has_whole_history\x18\x02 \x01(\bR\x0fhasWholeHistoryB\"Z sunkv/internal/control/lifecycleb\x06proto3"
+	"\x11has_whole_history\x18\x02 \x01(\bR\x0fhasWholeHistory\x12\x1d\n" +
+	"\n" +
+	"term_epoch\x18\x03 \x01(\rR\ttermEpochB\"Z sunkv/internal/control/lifecycleb\x06proto3"
 
 var (
 	file_internal_control_lifecycle_redundancy_proto_rawDescOnce sync.Once

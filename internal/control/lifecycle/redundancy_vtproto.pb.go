@@ -46,6 +46,7 @@ func (m *RedundancyCheckReply) CloneVT() *RedundancyCheckReply {
 	r := new(RedundancyCheckReply)
 	r.IsRedundant = m.IsRedundant
 	r.HasWholeHistory = m.HasWholeHistory
+	r.TermEpoch = m.TermEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -137,6 +138,11 @@ func (m *RedundancyCheckReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TermEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TermEpoch))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.HasWholeHistory {
 		i--
 		if m.HasWholeHistory {
@@ -190,6 +196,9 @@ func (m *RedundancyCheckReply) SizeVT() (n int) {
 	}
 	if m.HasWholeHistory {
 		n += 2
+	}
+	if m.TermEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TermEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -354,6 +363,25 @@ func (m *RedundancyCheckReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasWholeHistory = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermEpoch", wireType)
+			}
+			m.TermEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TermEpoch |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -66,6 +66,8 @@ type Host interface {
 	Purge(id shard.ID)
 	// RetainOrphan deletes an orphan, and keeps its records as a retained copy.
 	RetainOrphan(id shard.ID)
+	// PurgeOrphan deletes an orphan, and archives its records if they precede termEpoch.
+	PurgeOrphan(id shard.ID, termEpoch uint32)
 	// ListOrphans returns the replicas with an Inspection.OrphanOf, sorted.
 	ListOrphans() []shard.ID
 	OrphanCount() int

@@ -101,6 +101,12 @@ func TestRollingRestartPassesAFailedNodeThroughStopChecks(t *testing.T) {
 
 func TestStopCheckWaitsForALaggingVoterOfAnotherLeader(t *testing.T) {
 	c := startPopulatedCluster(t)
+	// As a leader without acknowledgments, c1 would report the other voters as lagging.
+	for _, id := range c.Node("c1").Host.ListShards() {
+		if c.FindLeader(id) == c.Node("c1") {
+			c.TransferLeader(id, c.Node("a1"))
+		}
+	}
 	c.SetFilter(func(packet *virtualtime.Packet) bool {
 		return packet.To != c.Node("c1").ID() || packet.Kind < peer.KindBaseMultiraft || packet.Kind >= peer.KindBaseRouter
 	})

@@ -31,12 +31,43 @@ func (c *testCluster) bootNodes(nodes ...*virtualcluster.Node) {
 
 func TestProcessRestartsWaitForNoVoter(t *testing.T) {
 	runWithRegionCounts(t, func(_ *testing.T, c rollbackCluster) {
-		for range 2 {
-			c.Kill(c.Nodes...)
-			c.bootNodes(c.Nodes[1:]...)
+		for index := range 2 {
+			// One of two witnesses suffices only if it has not restarted too.
+			restarted := c.Nodes[1:]
+			if len(c.Nodes) == 3 {
+				restarted = restarted[index : index+1]
+			}
+			c.Kill(c.leader)
+			c.Kill(restarted...)
+			c.bootNodes(restarted...)
 			c.executeWithin(recoveryTimeout, c.third, testShard, "new")
 		}
 	})
+}
+
+// The leader's node may have recovered the shard meanwhile, and is then the only witness that knows of the fence.
+func TestRestartedWitnessesDoNotVerifyEachOther(t *testing.T) {
+	c := startRollbackCluster(t, 3)
+	c.stopCleanly(c.follower, c.third)
+	c.RunFor(time.Second)
+	c.Kill(c.leader)
+	c.bootNodes(c.follower, c.third)
+	c.expectRefusal(recoveryTimeout)
+	c.expectWaitIsReported(c.third, "`sunkv node accept-loss a0`")
+	c.Boot(c.leader)
+	c.expectValue(recoveryTimeout, c.third, testShard, "old")
+}
+
+func TestRestartedWitnessRelaysFence(t *testing.T) {
+	c := startRollbackCluster(t, 3)
+	c.Kill(c.follower, c.third)
+	c.leader.Detector.SetFenceSequence(7)
+	c.SetBlocked(c.leader.ID(), c.third.ID(), true)
+	c.bootNodes(c.follower, c.third)
+	c.WaitUntil("the third node is verified", recoveryTimeout, c.third.Detector.HasStarted)
+	if sequence := c.third.Detector.PeerFenceSequence(); sequence != 7 {
+		t.Fatalf("the boot was verified with the fence sequence %d, expected 7", sequence)
+	}
 }
 
 func TestRebootAfterCleanStopWaitsForNoVoter(t *testing.T) {

@@ -178,7 +178,7 @@ func (s *Services) createMembership() (err error) {
 	s.Topology, s.Catalog = s.Membership, catalog.New(s.store, s.Membership)
 	s.Detector, err = rollback.New(rollback.Config{
 		Loop: config.Loop, Network: config.Network, Store: rollback.EngineStore{Engine: config.Engine}, Liveness: s.Liveness, Cluster: s.Membership, Logger: config.Logger,
-		Volatile: config.Volatile, IsVoterOfLocalReplica: func(node topology.NodeID) bool { return s.Host.IsVoterOfLocalReplica(node) },
+		Volatile: config.Volatile,
 	})
 	return err
 }

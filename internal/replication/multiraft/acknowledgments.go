@@ -55,8 +55,3 @@ func (h *Host) dispatchRedundantAcks() {
 	w.deferredAcks = w.deferredAcks[count:]
 	handleInChunks(h, redundant, h.dispatchDeferredAck)
 }
-
-// IsVoterOfLocalReplica reports whether node is a voter of a shard that has a replica on this node.
-func (h *Host) IsVoterOfLocalReplica(node topology.NodeID) bool {
-	return slices.ContainsFunc(h.groupOrder, func(g *group) bool { return !g.isFenced && slices.Contains(g.ListVoterNodes(), node) })
-}

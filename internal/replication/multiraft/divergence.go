@@ -30,6 +30,7 @@ func (h *Host) stepGroup(g *group, from topology.NodeID, message *replica.Messag
 		g.RaiseTermEpoch(first)
 	}
 	switch {
+	case !h.admitVoteRequest(g, from, message):
 	case message.Kind == replica.Kind_KIND_SUSPECT:
 		h.judgeSuspect(g, from, message)
 	case message.TermEpoch == 0 || !g.IsSuspect(message.TermEpoch):

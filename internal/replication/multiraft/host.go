@@ -82,7 +82,7 @@ type group struct {
 	// longProgressAt is when the group's long apply task was queued or last read a record, or 0 if it has none.
 	longProgressAt atomic.Int64
 
-	isDiskVerified, isDirty, isInBackground, isChanged, isDestroying, isInCampaignQueue, isOrphanRetained bool
+	isDiskVerified, isDirty, isInBackground, isChanged, isDestroying, isInCampaignQueue, isOrphanRetained, isOrphanArchived bool
 	// isFenced reports that the replica neither sends nor receives messages, for good.
 	isFenced bool
 	// hasMaintenanceBacklog reports that the last maintenance entry reached the bound on its work.
@@ -108,6 +108,7 @@ type Host struct {
 	campaigns   campaignQueue
 	notifier    notifier
 	links       links
+	learnerLogs learnerLogs
 	logWriter   logWriter
 	applier     applier
 	totals      totals
@@ -143,6 +144,7 @@ func New(config Config) (*Host, error) {
 		return nil, err
 	}
 	config.Network.Handle(kindBatch, h.receiveBatch)
+	h.startLearnerLogs()
 	config.Liveness.Observe(h)
 	config.Detector.OnVerification(h.RecheckDiskVerification)
 	config.Loop.Defer(h.RecheckDiskVerification)

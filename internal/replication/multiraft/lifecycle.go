@@ -103,12 +103,14 @@ func (h *Host) RecheckDiskVerification() {
 		if g.IsInitialized() && h.config.HasMissedFence != nil && h.config.HasMissedFence(g.State().Config) {
 			return false
 		}
-		if g.isDiskVerified = h.config.Detector.IsDiskVerified(g.ListVoterNodes(), g.State().Config.ListLearnerNodes()...); g.isDiskVerified {
+		g.isDiskVerified = h.config.Detector.IsDiskVerified(g.ListVoterNodes(), g.State().Config.ListLearnerNodes()...) && h.requestLearnerLogs(g)
+		if g.isDiskVerified {
 			h.raiseLoadedTermEpoch(g)
 			h.markBackground(g)
 		}
 		return g.isDiskVerified
 	})
+	h.updateLearnerLogs()
 }
 
 // findTombstone returns the tombstone of id, which is empty if there is none. If ok is false, no replica of id may
@@ -251,7 +253,7 @@ func (h *Host) finishInstall(g *group) {
 func (h *Host) destroyGroup(g *group) {
 	g.isDestroying = true
 	job := logJob{group: g, extraWrites: []func(storage.Batch){g.PrepareDestroy()}}
-	if g.IsInitialized() && g.State().Config.IsQuarantined(g.ID()) {
+	if g.IsInitialized() && (g.State().Config.IsQuarantined(g.ID()) || g.isOrphanArchived) {
 		job.extraWrites = append(job.extraWrites, h.config.Copier.PrepareArchive(g.State()))
 	}
 	if g.IsInitialized() {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"sunkv/internal/shard"
+	"sunkv/internal/topology"
 )
 
 // An orphan is a replica of a node id that this node has given up. It is fenced, and keeps its records and its log as
@@ -35,6 +36,14 @@ func (h *Host) OrphanCount() int { return len(h.orphans) }
 // RetainOrphan is Purge for an orphan whose applied state is a past state of its shard.
 func (h *Host) RetainOrphan(id shard.ID) {
 	h.groups[id].isOrphanRetained = true
+	h.Purge(id)
+}
+
+// PurgeOrphan is Purge for an orphan of a shard that is now in termEpoch. It archives the records of an earlier term
+// epoch, which may be the last copy of writes whose loss an operator has accepted.
+func (h *Host) PurgeOrphan(id shard.ID, termEpoch uint32) {
+	g := h.groups[id]
+	g.isOrphanArchived = g.IsSuspect(termEpoch) && !topology.IsSystemShard(g.name)
 	h.Purge(id)
 }
 

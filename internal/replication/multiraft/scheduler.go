@@ -150,7 +150,9 @@ func (h *Host) perform(g *group, output *replica.Output) {
 		output.Messages = nil
 	}
 	for _, envelope := range output.Messages {
-		h.queueMessage(envelope.To, envelope.Message)
+		if h.admitVoteRequest(g, h.config.Self.ID, envelope.Message) {
+			h.queueMessage(envelope.To, envelope.Message)
+		}
 	}
 	if output.CancelCatchUp {
 		h.config.Copier.CancelCatchUp(g.id)

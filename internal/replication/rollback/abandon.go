@@ -20,7 +20,11 @@ func (d *Detector) Abandon(cause error) {
 	d.identity.IsAbandoned = true
 	d.config.Logger.Warn("taking a new node id; each replica stays out of service, and is deleted once a quorum of its shard has its data", "cause", cause)
 	encoded := peer.Marshal(d.identity)
+	writeChanges, _ := d.PrepareSync()
 	d.config.Loop.Submit(eventloop.QueueLog, func() error {
-		return d.config.Store.CommitSynced(func(batch shard.RecordWriter) { batch.Put([]byte(identityKey), encoded) })
+		return d.config.Store.CommitSynced(func(batch shard.RecordWriter) {
+			writeChanges(batch)
+			batch.Put([]byte(identityKey), encoded)
+		})
 	}, func() { d.config.Loop.Fail(fmt.Errorf("%w: %w", ErrAbandoned, cause)) })
 }

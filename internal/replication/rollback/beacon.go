@@ -21,13 +21,13 @@ func (d *Detector) sendBeacons(nodes ...topology.NodeID) {
 	own, relayed := d.listAttestations()
 	// The newest go first, so that those about nodes which never return do not use up maxRelayedCount.
 	slices.SortStableFunc(own, func(a, b *Attestation) int { return cmp.Compare(b.Sequence, a.Sequence) })
-	attestations := slices.Concat(own, relayed)
+	attestations, unreachedWitnesses := slices.Concat(own, relayed), d.listUnreachedWitnesses()
 	for _, node := range nodes {
 		if d.config.Network.QueuedBytes(node, peer.ClassLiveness) >= maxQueuedBeaconBytes {
 			continue
 		}
 		c := d.ensureContact(node)
-		beacon := Beacon{RevokedSequence: c.confirmedRevokedSequence}
+		beacon := Beacon{RevokedSequence: c.confirmedRevokedSequence, UnreachedWitnesses: unreachedWitnesses}
 		// A peer that first heard this boot, and then got the waiver of an earlier one, would take this boot for a lost one.
 		if c.recordedSequence != 0 || d.bootKind == bootFirst || d.hasSharedWaivers(c) {
 			beacon.Sequence = d.writer.durable
@@ -55,8 +55,14 @@ func (d *Detector) receiveBeacon(message peer.Message) {
 			others = append(others, attestation)
 		}
 	}
-	if c := d.ensureContact(message.From); d.recordSequence(c, message.FromBoot, beacon.Sequence) {
+	c := d.ensureContact(message.From)
+	if c.lastHeardTick = d.tickCount; d.recordSequence(c, message.FromBoot, beacon.Sequence) {
 		d.storeRelayed(c, others)
 		d.receiveRevocation(c, beacon.RevokedSequence)
+		d.relayPosition(c, beacon.UnreachedWitnesses)
+		if beacon.Sequence != 0 && beacon.Sequence < c.seenSequence {
+			// Only the peer can tell whether the beacon was delayed, or its memory was rolled back with its disk.
+			d.sendSeenPosition(c, c.node)
+		}
 	}
 }

@@ -3,6 +3,7 @@ package rollback
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"sunkv/internal/platform/peer"
@@ -40,7 +41,8 @@ func (d *Detector) receiveCheckPrompt(message peer.Message) {
 
 // needsCheck includes peers that no replica waits for yet, because they may be silent by the time that one does.
 func (d *Detector) needsCheck(c *contact) bool {
-	isOutdated := c.isLossAccepted || c.hasSuccessor || !d.hasSharedWaivers(c) || c.recordedSequence == 0 && d.bootKind != bootFirst
+	isOutdated := c.isLossAccepted || c.hasSuccessor || !d.hasSharedWaivers(c) || c.recordedSequence == 0 && d.bootKind != bootFirst ||
+		!d.hasWitnessVerification && d.isUnverifiedWitness(c)
 	return !c.isVerified || c.isAwaited() || isOutdated && d.config.Liveness.IsResponsive(c.node)
 }
 
@@ -74,10 +76,16 @@ func (d *Detector) sendCheck(c *contact, isProbe bool) {
 		case reply.Missing != nil:
 			d.abandonOldDisk(c.node, reply.Missing)
 		default:
-			c.hasCheckTimedOut, c.isLossAccepted, c.hasSuccessor = false, false, false
+			d.receiveWaivers(reply.Waivers)
+			d.recordMissingPositions(reply.RelayedPositions)
+			c.hasCheckTimedOut, c.isLossAccepted, c.hasSuccessor, c.lastHeardTick = false, false, false, d.tickCount
 			c.sharedWaiverCount = max(c.sharedWaiverCount, waiverCount)
 			d.peerFenceSequence = max(d.peerFenceSequence, reply.FenceSequence)
+			isRepeated := c.recordedSequence != 0
 			c.recordedSequence = max(c.recordedSequence, request.Sequence)
+			if c.isPeerUnverified = reply.IsUnverified; isRepeated && (reply.IsUnverified && !d.hasWitnessVerification || c.needsLog) {
+				c.nextCheck = d.config.Loop.Now().Add(checkSpacing)
+			}
 			d.recordMemoryID(c, reply.MemoryId)
 			d.markChecked(c)
 			d.advanceState()
@@ -98,7 +106,7 @@ func (d *Detector) handleFailedCheck(c *contact, err error) {
 	}
 	c.hasCheckTimedOut = true
 	d.checkWithSuccessor(c)
-	if c.isAwaited() && !c.hasWarned {
+	if c.isAwaited() && !c.hasWarned && d.IsSilenceEstablished(c.node) {
 		c.hasWarned = true
 		d.config.Logger.Warn("replicas wait for a silent peer to confirm that this node's data directory is current; "+
 			"they resume when it answers, or after `"+acceptCommand+" NODE`", "node", d.formatName(c.node))
@@ -119,6 +127,7 @@ func (d *Detector) serveCheck(message peer.Message, reply func([]byte)) {
 		return
 	}
 	c := d.ensureContact(message.From)
+	c.lastHeardTick = d.tickCount
 	if c.hasSeenBeyond(request.Boots) && !request.hasArchived(c.seenPosition()) {
 		reply(peer.Marshal(&CheckReply{Missing: c.seenPosition()}))
 		return
@@ -126,7 +135,11 @@ func (d *Detector) serveCheck(message peer.Message, reply func([]byte)) {
 	c.seenBoot, c.seenSequence, c.seenWriteSequence = message.FromBoot, max(c.seenSequence, request.Sequence), d.markDirty(c)
 	d.recordMemoryID(c, request.MemoryId)
 	d.afterDurable(c.seenWriteSequence, func() {
-		reply(peer.Marshal(&CheckReply{FenceSequence: d.fenceSequence, MemoryId: d.continuity.MemoryId}))
+		reply(peer.Marshal(&CheckReply{
+			FenceSequence: max(d.fenceSequence, d.peerFenceSequence), MemoryId: d.continuity.MemoryId, IsUnverified: !d.hasWitnessVerification,
+			Waivers:          d.waivers.List[c.sharedWaiverCount:d.durableWaiverCount],
+			RelayedPositions: slices.DeleteFunc(slices.Clone(c.relayedPositions), func(relayed *Attestation) bool { return containsPosition(request.Boots, relayed.Seen) }),
+		}))
 	})
 	if !request.IsProbe && d.config.Liveness.SilentFor(c.node) == 0 {
 		d.openContact(c)

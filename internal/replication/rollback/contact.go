@@ -44,6 +44,8 @@ type contact struct {
 	isVerified bool
 	// recordedSequence is the highest sequence of this boot that the peer has stored, or 0 if it has not checked it.
 	recordedSequence uint64
+	// isPeerUnverified is CheckReply.IsUnverified of the peer's last reply.
+	isPeerUnverified bool
 	// sharedWaiverCount is how many of this node's waivers the peer has stored.
 	sharedWaiverCount int
 	// needsClearance reports that a replica waits for isCleared, and needsConfirmation that one waits until !isInDoubt.
@@ -54,8 +56,12 @@ type contact struct {
 	hasSuccessor bool
 	// hasCheckTimedOut reports that the peer has answered no check since one timed out.
 	hasCheckTimedOut, hasWarned bool
+	// lastHeardTick is Detector.tickCount at the last beacon, check or reply to a check from the peer.
+	lastHeardTick int
 	attestationState
 	confirmationState
+	learnerState
+	relayState
 
 	pendingCheckCount  int
 	nextCheck          mono.Time
@@ -63,7 +69,10 @@ type contact struct {
 	isDirty, isDeleted bool
 }
 
-func (c *contact) isAwaited() bool { return c.needsClearance || c.needsConfirmation }
+func (c *contact) isAwaited() bool { return c.needsClearance || c.needsConfirmation || c.needsLog }
+
+// mayClose reports whether no earlier boot still has to wait for the peer.
+func (c *contact) mayClose() bool { return c.isVerified && c.uncomparedSequence == 0 }
 
 func (c *contact) seenPosition() *Position {
 	return &Position{BootId: uint64(c.seenBoot), Sequence: c.seenSequence}
@@ -90,6 +99,7 @@ func (d *Detector) loadContact(node topology.NodeID, stored *Contact) {
 	c.attestedSequence, c.revokedSequence, c.relayed = stored.AttestedSequence, stored.RevokedSequence, stored.Attestations
 	c.sharedWaiverCount = int(stored.SharedWaiverCount)
 	c.memoryID, c.memorySequence, c.checkedSequence = stored.MemoryId, stored.MemorySequence, stored.CheckedSequence
+	c.uncomparedSequence, c.relayedPositions, c.missingPosition = stored.UncomparedSequence, stored.RelayedPositions, stored.MissingPosition
 	if stored.IsClosed {
 		return
 	}
@@ -103,7 +113,8 @@ func (d *Detector) encodeContact(c *contact) []byte {
 	stored := &Contact{
 		Seen: c.seenPosition(), IsClosed: c.phase == phaseClosed, NeedsWitnesses: c.phase != phaseOpen, SharedWaiverCount: uint32(c.sharedWaiverCount),
 		AttestedSequence: c.attestedSequence, RevokedSequence: c.revokedSequence, Attestations: c.relayed,
-		MemoryId: c.memoryID, MemorySequence: c.memorySequence, CheckedSequence: c.checkedSequence,
+		MemoryId: c.memoryID, MemorySequence: c.memorySequence, CheckedSequence: c.checkedSequence, UncomparedSequence: c.uncomparedSequence,
+		RelayedPositions: c.relayedPositions, MissingPosition: c.missingPosition,
 	}
 	if c.isVerified {
 		stored.VerifiedSequence = d.continuity.ColdBootSequence
@@ -129,7 +140,7 @@ func (d *Detector) ensureExchange(c *contact) bool {
 func (d *Detector) CloseContacts(done func()) {
 	d.isStopping = true
 	for _, c := range d.contactOrder {
-		if d.hasWitnessVerification && c.isVerified {
+		if d.hasWitnessVerification && c.mayClose() {
 			c.phase = phaseClosed
 			d.markDirty(c)
 		}
@@ -147,7 +158,7 @@ func (d *Detector) closeSilentContacts() {
 	for _, node := range d.config.Cluster.ListSilentNodes() {
 		c, silence := d.contacts[node], monitor.SilentFor(node)
 		isSilent := !monitor.IsResponsive(node) && (silence == 0 || silence >= closeAfterSilence)
-		if c != nil && isSilent && c.isVerified && c.phase != phaseClosed {
+		if c != nil && isSilent && c.mayClose() && c.phase != phaseClosed {
 			c.phase = phaseClosed
 			d.createAttestation(c, d.markDirty(c))
 		}

@@ -1,5 +1,7 @@
 package rollback
 
+import "slices"
+
 // VolatileStore keeps one Position outside the data directory, where it survives the process but not the machine. A
 // restored disk therefore never brings back an earlier value.
 type VolatileStore interface {
@@ -62,10 +64,15 @@ func (d *Detector) startContinuity() {
 }
 
 // countBootQuorum returns how many of witnessCount witnesses must check this boot. A warm boot only has to rule out a
-// cold boot of a copy of its disk on another machine, which a majority has stored.
+// cold boot of a copy of its disk on another machine, which a majority has stored. But it must also learn of every fence,
+// which only half of them may have stored. A witness whose own boot is verified has learned of those.
 func (d *Detector) countBootQuorum(witnessCount int) int {
-	if d.continuity.HasWitnessVerification {
+	if d.continuity.HasWitnessVerification && !slices.ContainsFunc(d.contactOrder, d.isUnverifiedWitness) {
 		return countHalf(witnessCount)
 	}
 	return countMajority(witnessCount)
+}
+
+func (d *Detector) isUnverifiedWitness(c *contact) bool {
+	return c.isPeerUnverified && slices.ContainsFunc(d.witnesses.stored.Sets, func(set *WitnessSet) bool { return slices.Contains(set.Nodes, uint64(c.node)) })
 }

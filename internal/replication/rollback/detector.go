@@ -34,6 +34,7 @@ const (
 	kindCheckPrompt
 	kindAccept
 	kindPredecessor
+	kindRelayedPosition
 )
 
 // These keys are part of the stored format.
@@ -53,6 +54,8 @@ type Cluster interface {
 	ListWitnesses() []topology.NodeID
 	// ListSilentNodes returns the nodes that this node or a majority of regions does not hear.
 	ListSilentNodes() []topology.NodeID
+	// IsHeardByPeer reports whether a node that answers this one's heartbeats also gets answers from node.
+	IsHeardByPeer(node topology.NodeID) bool
 	// IsRetired reports whether node was removed by an operator, so that it never takes part again.
 	IsRetired(node topology.NodeID) bool
 	// IsReplaced reports whether another node id has taken the name of node.
@@ -68,9 +71,7 @@ type Config struct {
 	Cluster  Cluster
 	// Volatile belongs to this node id on this machine. If it is nil, every restart is a cold boot.
 	Volatile VolatileStore
-	// IsVoterOfLocalReplica reports whether node is a voter of a shard that has a replica on this node.
-	IsVoterOfLocalReplica func(node topology.NodeID) bool
-	Logger                *slog.Logger
+	Logger   *slog.Logger
 }
 
 // Detector implements shard.RollbackDetector. Its methods must be called on the event loop.
@@ -90,6 +91,7 @@ type Detector struct {
 	checkMethod    *peer.Method
 	acceptMethod   *peer.Method
 	tickTimer      eventloop.Timer
+	tickCount      int
 	onVerification func()
 	// hasWitnessVerification is set once a quorum of the stored witnesses has verified this boot.
 	hasWitnessVerification bool
@@ -133,6 +135,7 @@ func New(config Config) (*Detector, error) {
 	config.Network.Handle(kindBeacon, d.receiveBeacon)
 	config.Network.Handle(kindCheckPrompt, d.receiveCheckPrompt)
 	config.Network.Handle(kindPredecessor, d.receivePredecessor)
+	config.Network.Handle(kindRelayedPosition, d.receiveRelayedPosition)
 	config.Liveness.Observe(d)
 	config.Liveness.OnReply(func(node topology.NodeID) { d.sendBeacons(node) })
 	d.tickTimer = config.Loop.NewTimer(d.handleTick)
@@ -249,6 +252,7 @@ func (d *Detector) OnPeerChange(node topology.NodeID) {
 
 func (d *Detector) handleTick() {
 	d.tickTimer.Reset(eventloop.AlignDelay(d.config.Loop, tickInterval))
+	d.tickCount++
 	d.updateWitnesses()
 	d.closeSilentContacts()
 	d.advanceState()
@@ -274,8 +278,8 @@ func (d *Detector) advanceState() {
 		d.writer.isContinuityDirty, mayVerifyMore = true, true
 	}
 	for _, c := range d.contactOrder {
-		isAccepted := c.isLossAccepted && (!hadWitnessVerification || !d.isCleared(c))
-		isBlocking := !c.isVerified || c.isAwaited() && d.isInDoubt(c) && d.isConfirmationOverdue()
+		isAccepted := c.isLossAccepted && (!hadWitnessVerification || !d.isCleared(c) || c.needsLog)
+		isBlocking := !c.isVerified || c.needsLog || c.isAwaited() && d.isInDoubt(c) && d.isConfirmationOverdue()
 		if d.hasWitnessVerification && (isAccepted || isBlocking && d.config.Cluster.IsRetired(c.node)) {
 			if waiver == nil {
 				waiver = &Waiver{Boots: d.listKnownBoots()}
@@ -283,6 +287,11 @@ func (d *Detector) advanceState() {
 			d.markChecked(c)
 			waiver.SkippedNodes = append(waiver.SkippedNodes, uint64(c.node))
 		}
+		if c.uncomparedSequence != 0 && (c.hasSuccessor || slices.Contains(waiver.GetSkippedNodes(), uint64(c.node))) {
+			d.finishComparison(c)
+			mayVerifyMore = true
+		}
+		d.resolveMissingPosition(c)
 		if c.needsClearance && d.isCleared(c) {
 			c.needsClearance, mayVerifyMore = false, true
 		}

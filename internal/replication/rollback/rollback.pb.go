@@ -249,6 +249,12 @@ type Contact struct {
 	MemorySequence uint64 `protobuf:"varint,10,opt,name=memory_sequence,json=memorySequence,proto3" json:"memory_sequence,omitempty"`
 	// The first sequence of the last boot that the peer itself, or an operator, has cleared.
 	CheckedSequence uint64 `protobuf:"varint,11,opt,name=checked_sequence,json=checkedSequence,proto3" json:"checked_sequence,omitempty"`
+	// The first sequence of the earliest cold boot after which a log was not yet compared with a learner on the peer, or 0.
+	UncomparedSequence uint64 `protobuf:"varint,12,opt,name=uncompared_sequence,json=uncomparedSequence,proto3" json:"uncompared_sequence,omitempty"`
+	// The highest position of the peer that each other node has relayed. These have no sequence.
+	RelayedPositions []*Attestation `protobuf:"bytes,13,rep,name=relayed_positions,json=relayedPositions,proto3" json:"relayed_positions,omitempty"`
+	// A position of this node that the peer has relayed, and that this disk lacks.
+	MissingPosition *Position `protobuf:"bytes,14,opt,name=missing_position,json=missingPosition,proto3" json:"missing_position,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -358,6 +364,27 @@ func (x *Contact) GetCheckedSequence() uint64 {
 		return x.CheckedSequence
 	}
 	return 0
+}
+
+func (x *Contact) GetUncomparedSequence() uint64 {
+	if x != nil {
+		return x.UncomparedSequence
+	}
+	return 0
+}
+
+func (x *Contact) GetRelayedPositions() []*Attestation {
+	if x != nil {
+		return x.RelayedPositions
+	}
+	return nil
+}
+
+func (x *Contact) GetMissingPosition() *Position {
+	if x != nil {
+		return x.MissingPosition
+	}
+	return nil
 }
 
 // Continuity is what a warm boot inherits from the boots since the last cold one.
@@ -787,8 +814,10 @@ type Beacon struct {
 	Attestations []*Attestation `protobuf:"bytes,2,rep,name=attestations,proto3" json:"attestations,omitempty"`
 	// The receiver's attestations about the sender are void up to this sequence, on every disk that can pass a check.
 	RevokedSequence uint64 `protobuf:"varint,3,opt,name=revoked_sequence,json=revokedSequence,proto3" json:"revoked_sequence,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The witnesses of the sender to which the receiver should relay its position.
+	UnreachedWitnesses []uint64 `protobuf:"fixed64,4,rep,packed,name=unreached_witnesses,json=unreachedWitnesses,proto3" json:"unreached_witnesses,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Beacon) Reset() {
@@ -840,6 +869,13 @@ func (x *Beacon) GetRevokedSequence() uint64 {
 		return x.RevokedSequence
 	}
 	return 0
+}
+
+func (x *Beacon) GetUnreachedWitnesses() []uint64 {
+	if x != nil {
+		return x.UnreachedWitnesses
+	}
+	return nil
 }
 
 type WitnessSet struct {
@@ -1033,12 +1069,18 @@ type CheckReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set if the peer has seen a position that the sender's disk does not contain.
 	Missing *Position `protobuf:"bytes,1,opt,name=missing,proto3" json:"missing,omitempty"`
-	// The last lifecycle notice that the peer has stored which fences a shard without its quorum.
+	// The last lifecycle notice that the peer knows of which fences a shard without its quorum.
 	FenceSequence uint64 `protobuf:"varint,2,opt,name=fence_sequence,json=fenceSequence,proto3" json:"fence_sequence,omitempty"`
 	// The peer's Continuity.memory_id.
-	MemoryId      uint64 `protobuf:"fixed64,3,opt,name=memory_id,json=memoryId,proto3" json:"memory_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MemoryId uint64 `protobuf:"fixed64,3,opt,name=memory_id,json=memoryId,proto3" json:"memory_id,omitempty"`
+	// Reports that the peer's own witnesses have not verified its boot yet, so that it may not know of a fence.
+	IsUnverified bool `protobuf:"varint,4,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
+	// The peer's waivers that the sender has not confirmed, so that no boot is verified without them.
+	Waivers []*Waiver `protobuf:"bytes,5,rep,name=waivers,proto3" json:"waivers,omitempty"`
+	// The elements of Contact.relayed_positions that the boots of the request do not contain.
+	RelayedPositions []*Attestation `protobuf:"bytes,6,rep,name=relayed_positions,json=relayedPositions,proto3" json:"relayed_positions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CheckReply) Reset() {
@@ -1092,6 +1134,27 @@ func (x *CheckReply) GetMemoryId() uint64 {
 	return 0
 }
 
+func (x *CheckReply) GetIsUnverified() bool {
+	if x != nil {
+		return x.IsUnverified
+	}
+	return false
+}
+
+func (x *CheckReply) GetWaivers() []*Waiver {
+	if x != nil {
+		return x.Waivers
+	}
+	return nil
+}
+
+func (x *CheckReply) GetRelayedPositions() []*Attestation {
+	if x != nil {
+		return x.RelayedPositions
+	}
+	return nil
+}
+
 var File_internal_replication_rollback_rollback_proto protoreflect.FileDescriptor
 
 const file_internal_replication_rollback_rollback_proto_rawDesc = "" +
@@ -1110,7 +1173,7 @@ const file_internal_replication_rollback_rollback_proto_rawDesc = "" +
 	"\fArchivedBoot\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12!\n" +
-	"\fend_sequence\x18\x03 \x01(\x04R\vendSequence\"\xe4\x03\n" +
+	"\fend_sequence\x18\x03 \x01(\x04R\vendSequence\"\xa4\x05\n" +
 	"\aContact\x12,\n" +
 	"\x04seen\x18\x01 \x01(\v2\x18.sunkv.rollback.PositionR\x04seen\x12\x1b\n" +
 	"\tis_closed\x18\x02 \x01(\bR\bisClosed\x12'\n" +
@@ -1123,7 +1186,10 @@ const file_internal_replication_rollback_rollback_proto_rawDesc = "" +
 	"\tmemory_id\x18\t \x01(\x06R\bmemoryId\x12'\n" +
 	"\x0fmemory_sequence\x18\n" +
 	" \x01(\x04R\x0ememorySequence\x12)\n" +
-	"\x10checked_sequence\x18\v \x01(\x04R\x0fcheckedSequence\"\xdf\x01\n" +
+	"\x10checked_sequence\x18\v \x01(\x04R\x0fcheckedSequence\x12/\n" +
+	"\x13uncompared_sequence\x18\f \x01(\x04R\x12uncomparedSequence\x12H\n" +
+	"\x11relayed_positions\x18\r \x03(\v2\x1b.sunkv.rollback.AttestationR\x10relayedPositions\x12C\n" +
+	"\x10missing_position\x18\x0e \x01(\v2\x18.sunkv.rollback.PositionR\x0fmissingPosition\"\xdf\x01\n" +
 	"\n" +
 	"Continuity\x12,\n" +
 	"\x12cold_boot_sequence\x18\x01 \x01(\x04R\x10coldBootSequence\x128\n" +
@@ -1151,11 +1217,12 @@ const file_internal_replication_rollback_rollback_proto_rawDesc = "" +
 	"\battester\x18\x01 \x01(\x06R\battester\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\x06R\asubject\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12,\n" +
-	"\x04seen\x18\x04 \x01(\v2\x18.sunkv.rollback.PositionR\x04seen\"\x90\x01\n" +
+	"\x04seen\x18\x04 \x01(\v2\x18.sunkv.rollback.PositionR\x04seen\"\xc1\x01\n" +
 	"\x06Beacon\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12?\n" +
 	"\fattestations\x18\x02 \x03(\v2\x1b.sunkv.rollback.AttestationR\fattestations\x12)\n" +
-	"\x10revoked_sequence\x18\x03 \x01(\x04R\x0frevokedSequence\"\"\n" +
+	"\x10revoked_sequence\x18\x03 \x01(\x04R\x0frevokedSequence\x12/\n" +
+	"\x13unreached_witnesses\x18\x04 \x03(\x06R\x12unreachedWitnesses\"\"\n" +
 	"\n" +
 	"WitnessSet\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\x06R\x05nodes\";\n" +
@@ -1168,12 +1235,15 @@ const file_internal_replication_rollback_rollback_proto_rawDesc = "" +
 	"\x0epredecessor_id\x18\x04 \x01(\x06R\rpredecessorId\x12\x1b\n" +
 	"\tmemory_id\x18\x05 \x01(\x06R\bmemoryId\x12\x19\n" +
 	"\bis_probe\x18\x06 \x01(\bR\aisProbe\x12E\n" +
-	"\x11archived_position\x18\a \x01(\v2\x18.sunkv.rollback.PositionR\x10archivedPosition\"\x84\x01\n" +
+	"\x11archived_position\x18\a \x01(\v2\x18.sunkv.rollback.PositionR\x10archivedPosition\"\xa5\x02\n" +
 	"\n" +
 	"CheckReply\x122\n" +
 	"\amissing\x18\x01 \x01(\v2\x18.sunkv.rollback.PositionR\amissing\x12%\n" +
 	"\x0efence_sequence\x18\x02 \x01(\x04R\rfenceSequence\x12\x1b\n" +
-	"\tmemory_id\x18\x03 \x01(\x06R\bmemoryIdB%Z#sunkv/internal/replication/rollbackb\x06proto3"
+	"\tmemory_id\x18\x03 \x01(\x06R\bmemoryId\x12#\n" +
+	"\ris_unverified\x18\x04 \x01(\bR\fisUnverified\x120\n" +
+	"\awaivers\x18\x05 \x03(\v2\x16.sunkv.rollback.WaiverR\awaivers\x12H\n" +
+	"\x11relayed_positions\x18\x06 \x03(\v2\x1b.sunkv.rollback.AttestationR\x10relayedPositionsB%Z#sunkv/internal/replication/rollbackb\x06proto3"
 
 var (
 	file_internal_replication_rollback_rollback_proto_rawDescOnce sync.Once
@@ -1211,22 +1281,26 @@ var file_internal_replication_rollback_rollback_proto_depIdxs = []int32{
 	10, // 1: sunkv.rollback.Identity.predecessor_attestations:type_name -> sunkv.rollback.Attestation
 	0,  // 2: sunkv.rollback.Contact.seen:type_name -> sunkv.rollback.Position
 	10, // 3: sunkv.rollback.Contact.attestations:type_name -> sunkv.rollback.Attestation
-	5,  // 4: sunkv.rollback.Continuity.unconfirmed_boots:type_name -> sunkv.rollback.UnconfirmedBoot
-	12, // 5: sunkv.rollback.UnconfirmedBoot.witness_sets:type_name -> sunkv.rollback.WitnessSet
-	0,  // 6: sunkv.rollback.Waiver.boots:type_name -> sunkv.rollback.Position
-	6,  // 7: sunkv.rollback.Waivers.list:type_name -> sunkv.rollback.Waiver
-	0,  // 8: sunkv.rollback.Attestation.seen:type_name -> sunkv.rollback.Position
-	10, // 9: sunkv.rollback.Beacon.attestations:type_name -> sunkv.rollback.Attestation
-	12, // 10: sunkv.rollback.Witnesses.sets:type_name -> sunkv.rollback.WitnessSet
-	0,  // 11: sunkv.rollback.CheckRequest.boots:type_name -> sunkv.rollback.Position
-	6,  // 12: sunkv.rollback.CheckRequest.waivers:type_name -> sunkv.rollback.Waiver
-	0,  // 13: sunkv.rollback.CheckRequest.archived_position:type_name -> sunkv.rollback.Position
-	0,  // 14: sunkv.rollback.CheckReply.missing:type_name -> sunkv.rollback.Position
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	10, // 4: sunkv.rollback.Contact.relayed_positions:type_name -> sunkv.rollback.Attestation
+	0,  // 5: sunkv.rollback.Contact.missing_position:type_name -> sunkv.rollback.Position
+	5,  // 6: sunkv.rollback.Continuity.unconfirmed_boots:type_name -> sunkv.rollback.UnconfirmedBoot
+	12, // 7: sunkv.rollback.UnconfirmedBoot.witness_sets:type_name -> sunkv.rollback.WitnessSet
+	0,  // 8: sunkv.rollback.Waiver.boots:type_name -> sunkv.rollback.Position
+	6,  // 9: sunkv.rollback.Waivers.list:type_name -> sunkv.rollback.Waiver
+	0,  // 10: sunkv.rollback.Attestation.seen:type_name -> sunkv.rollback.Position
+	10, // 11: sunkv.rollback.Beacon.attestations:type_name -> sunkv.rollback.Attestation
+	12, // 12: sunkv.rollback.Witnesses.sets:type_name -> sunkv.rollback.WitnessSet
+	0,  // 13: sunkv.rollback.CheckRequest.boots:type_name -> sunkv.rollback.Position
+	6,  // 14: sunkv.rollback.CheckRequest.waivers:type_name -> sunkv.rollback.Waiver
+	0,  // 15: sunkv.rollback.CheckRequest.archived_position:type_name -> sunkv.rollback.Position
+	0,  // 16: sunkv.rollback.CheckReply.missing:type_name -> sunkv.rollback.Position
+	6,  // 17: sunkv.rollback.CheckReply.waivers:type_name -> sunkv.rollback.Waiver
+	10, // 18: sunkv.rollback.CheckReply.relayed_positions:type_name -> sunkv.rollback.Attestation
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_rollback_rollback_proto_init() }

@@ -4,12 +4,18 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"sunkv/internal/topology"
 )
 
-// acceptCommand calls AcceptLoss with its arguments.
-const acceptCommand = "sunkv node accept-loss"
+const (
+	// acceptCommand calls AcceptLoss with its arguments.
+	acceptCommand = "sunkv node accept-loss"
+	// minSilentTickCount is how long a node must be silent before acceptCommand is advised for it. Unlike time, ticks do
+	// not pass while this node is stalled itself.
+	minSilentTickCount = int(4 * time.Second / tickInterval)
+)
 
 // Wait is a step of a Detector that only the return of a silent node, or AcceptLoss, can complete.
 type Wait struct {
@@ -53,15 +59,28 @@ func (d *Detector) DescribeWait(members []topology.NodeID) string {
 	if wait.Peer != 0 {
 		step = "cannot resume contact with node " + d.formatName(wait.Peer)
 	}
-	names, descriptions := make([]string, len(wait.SilentNodes)), make([]string, len(wait.SilentNodes))
-	for index, node := range wait.SilentNodes {
+	nodes := slices.DeleteFunc(slices.Clone(wait.SilentNodes), func(node topology.NodeID) bool { return !d.IsSilenceEstablished(node) })
+	isEstablished := len(nodes) > 0
+	if !isEstablished {
+		nodes = wait.SilentNodes
+	}
+	names, descriptions := make([]string, len(nodes)), make([]string, len(nodes))
+	for index, node := range nodes {
 		names[index] = d.formatName(node)
 		if descriptions[index] = names[index]; d.config.Cluster.IsReplaced(node) {
 			descriptions[index] = "a former data directory of " + names[index]
 		}
 	}
+	if !isEstablished {
+		return fmt.Sprintf("%s without an answer from %s, which may be running: wait, or check the network between them", step, strings.Join(descriptions, ", "))
+	}
 	return fmt.Sprintf("%s without an answer from %s: start the silent node on its data directory, or run `%s %s` to risk losing the writes that only it has",
 		step, strings.Join(descriptions, ", "), acceptCommand, strings.Join(names, " "))
+}
+
+// IsSilenceEstablished reports whether this boot has not heard node for minSilentTickCount, and no peer hears it either.
+func (d *Detector) IsSilenceEstablished(node topology.NodeID) bool {
+	return d.tickCount-d.ensureContact(node).lastHeardTick >= minSilentTickCount && !d.config.Cluster.IsHeardByPeer(node)
 }
 
 func (d *Detector) formatName(id topology.NodeID) string {

@@ -17,8 +17,13 @@ import (
 // sets Boots and SkippedNodes.
 func (d *Detector) issueWaiver(waiver *Waiver) {
 	waiver.NodeId, waiver.Id = d.identity.NodeId, d.config.Loop.Rand().Uint64()
-	for _, node := range d.ListAwaitedNodes() {
-		waiver.AwaitedNodes = append(waiver.AwaitedNodes, uint64(node))
+	for _, c := range d.contactOrder {
+		if c.isAwaited() {
+			waiver.AwaitedNodes = append(waiver.AwaitedNodes, uint64(c.node))
+		} else if c.missingPosition != nil {
+			c.missingPosition = nil
+			d.markDirty(c)
+		}
 	}
 	d.storeWaiver(waiver)
 }
@@ -55,7 +60,8 @@ func (d *Detector) FindTermEpochs(nodes ...topology.NodeID) (first, own uint32) 
 	return first, own
 }
 
-// receiveWaivers stores the waivers that are new, and abandons the node id if one of them voids a write of this node.
+// receiveWaivers stores the waivers that are new, and abandons the node id if one of them voids a write that this node
+// has seen. Its replicas cannot tell whether that concerns them, because the lost entries may have removed the issuer.
 func (d *Detector) receiveWaivers(waivers []*Waiver) {
 	for _, waiver := range waivers {
 		if len(waiver.Boots) == 0 || slices.ContainsFunc(d.waivers.List, func(stored *Waiver) bool { return stored.Id == waiver.Id }) {
@@ -63,12 +69,15 @@ func (d *Detector) receiveWaivers(waivers []*Waiver) {
 		}
 		c := d.contacts[topology.NodeID(waiver.NodeId)]
 		if c != nil && c.hasSeenBeyond(waiver.Boots) && !slices.Contains(waiver.AwaitedNodes, d.identity.NodeId) {
-			if slices.Contains(waiver.SkippedNodes, d.identity.NodeId) || d.config.IsVoterOfLocalReplica(c.node) {
-				d.Abandon(fmt.Errorf("node %s lacks writes that this node has seen, and an operator has accepted their loss", d.formatName(c.node)))
-				return
-			}
+			// Otherwise the successor of this id would report the waived writes as missing, and the issuer would abandon its id.
 			start := waiver.Boots[len(waiver.Boots)-1]
 			c.seenBoot, c.seenSequence = topology.BootID(start.BootId), start.Sequence
+			d.markDirty(c)
+			d.Abandon(fmt.Errorf("node %s lacks writes that this node has seen, and an operator has accepted their loss", d.formatName(c.node)))
+			return
+		}
+		if c != nil {
+			c.relayedPositions = slices.DeleteFunc(c.relayedPositions, func(relayed *Attestation) bool { return !slices.Contains(waiver.AwaitedNodes, relayed.Attester) })
 			d.markDirty(c)
 		}
 		d.storeWaiver(waiver)

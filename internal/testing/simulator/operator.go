@@ -22,7 +22,8 @@ func (s *simulation) acceptWipedVolumes() {
 		}
 		node := h.process.services
 		command := acceptCommandPattern.FindStringSubmatch(node.Detector.DescribeWait(nil))
-		for index, silent := range node.Detector.FindWait(nil).SilentNodes {
+		advised := slices.DeleteFunc(node.Detector.FindWait(nil).SilentNodes, func(silent topology.NodeID) bool { return !node.Detector.IsSilenceEstablished(silent) })
+		for index, silent := range advised {
 			if s.isVolumeGone(silent) {
 				s.tracef("%s accepts the loss of %s", h, s.formatNode(silent))
 				s.coverage["accepted_loss"]++

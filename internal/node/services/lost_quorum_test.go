@@ -1,0 +1,96 @@
+package services_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"sunkv/internal/testing/knownbug"
+	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/testing/virtualtime"
+)
+
+// acceptLossOfMoves loses the entries that have moved two voters to the nodes unnamed, which silenceNodes makes silent.
+// It accepts the loss of the leader only, and writes the value "later".
+func (c *testCluster) acceptLossOfMoves(silenceNodes func(...*virtualcluster.Node)) (unnamed []*virtualcluster.Node) {
+	t := c.t
+	if err := c.updateSettings(c.Nodes[0], `{"repair_after_seconds": 600, "region_repair_after_seconds": 600}`); err != nil {
+		t.Fatal(err)
+	}
+	c.executeWithin(virtualcluster.RequestTimeout, c.Nodes[0], testShard, "old")
+	c.RunFor(time.Second)
+	id := c.findConfig(testShard).ShardID()
+	leader := c.FindLeader(id)
+	position := slices.Index(c.Nodes, leader)
+	follower, third := c.listRegion("b")[position], c.listRegion("c")[position]
+	unnamed = []*virtualcluster.Node{c.listRegion("b")[1-position], c.listRegion("e")[1-position]}
+	follower.Liveness.Watch(unnamed[1].ID())
+	leader.Liveness.Watch(unnamed[0].ID())
+	c.RunFor(2 * time.Second)
+	writers := c.listIDs(leader, unnamed[0], unnamed[1])
+	c.SetFilter(func(packet *virtualtime.Packet) bool {
+		return packet.To != third.ID() && (packet.From != follower.ID() || slices.Contains(writers, packet.To))
+	})
+	c.RunFor(2 * time.Second)
+	restoreDisks := snapshotDisks(follower)
+	c.executeWithin(recoveryTimeout, leader, testShard, "lost")
+	c.ReplaceVoter(id, third, unnamed[1])
+	c.ReplaceVoter(id, follower, unnamed[0])
+	c.RunFor(time.Second)
+	c.CutPower(leader, follower)
+	silenceNodes(unnamed...)
+	c.RunFor(time.Second)
+	c.SetFilter(nil)
+	restoreDisks()
+	c.Boot(follower)
+	c.RunFor(recoveryTimeout)
+	if err := c.acceptLoss(third, leader.Self.Name); err != nil {
+		t.Fatal(err)
+	}
+	c.executeWithin(2*recoveryTimeout, third, testShard, "later")
+	return unnamed
+}
+
+func TestPartitionedNodesFormNoSecondGroup(t *testing.T) {
+	c := startCluster(t, 6, 2)
+	unnamed := c.acceptLossOfMoves(c.partition)
+	knownbug.ExpectFailure(t, "journal/bug-R3.md", func() error {
+		if value, err := c.execute(unnamed[0], testShard, ""); err == nil && value != "later" {
+			return fmt.Errorf("a partitioned node read %q, expected %q or an error", value, "later")
+		}
+		return nil
+	})
+}
+
+func TestUnnamedNodesFormNoSecondGroup(t *testing.T) {
+	c := startCluster(t, 6, 2)
+	unnamed := c.acceptLossOfMoves(func(nodes ...*virtualcluster.Node) {
+		for _, node := range nodes {
+			node.Crash() // Unlike Kill, this keeps the applied configuration, which omits the issuer.
+		}
+	})
+	c.bootNodes(unnamed...)
+	for end := c.Now() + 4*recoveryTimeout; c.Now() < end; c.RunFor(200 * time.Millisecond) {
+		for _, node := range unnamed {
+			if value, err := c.execute(node, testShard, ""); err == nil && value != "later" {
+				t.Fatalf("replicas differ: %s read %q, expected %q", node.Self.Name, value, "later")
+			}
+		}
+	}
+	c.expectValue(recoveryTimeout, unnamed[0], testShard, "later")
+}
+
+func TestOrphanWithLostWritesIsArchived(t *testing.T) {
+	c := startRollbackCluster(t, 4)
+	c.rollBackUndetected()
+	if err := c.acceptLoss(c.third, "a0"); err != nil {
+		t.Fatal(err)
+	}
+	c.expectValue(recoveryTimeout, c.third, testShard, "old")
+	c.Boot(c.leader)
+	c.RunFor(3 * recoveryTimeout)
+	if stats := c.leader.Stats(false); stats.OrphanCount != 0 || stats.Archives.Count != 1 || stats.Archives.ShardName != testShard {
+		t.Fatalf("the former leader has %d orphans and the archives %+v, expected only one archive of shard %q", stats.OrphanCount, stats.Archives, testShard)
+	}
+}

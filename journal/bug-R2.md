@@ -1,0 +1,24 @@
+# R2: rollbacks that equal a restart
+Status: open
+
+**Found by** the project's own analysis ([rollback-confirmation.md](rollback-confirmation.md)).
+
+**Symptom.** A shard serves without a write that a silent node has, if snapshots restore every node that they list, or if a node's memory goes back with its disk.
+
+**Why no fix exists.** In each case, take a second history in which the nodes simply stop at the moment of the snapshots. The responding nodes have the same disks and memory in both, and get the same messages, so they act alike.
+
+| Case | The second history | Waiting would mean |
+| --- | --- | --- |
+| All listed nodes are restored, and a node that joined later has the write | A power loss from which all nodes return | No cluster ever restarts, because there is no known node to wait for |
+| A listed node got its replica later, and is silent | A power loss with one machine missing | That machine stops all shards, also those that it never held |
+| Memory goes back too, and the only peer that saw the write is silent | A crash or pause of one process during another's failure | No failover, since a resumed process cannot tell that it was reverted |
+
+Clocks do not help: a long outage looks like an old snapshot.
+
+**What was fixed.** A process that resumes from a snapshot of its running machine keeps its boot id, so no check ever ran, even when peers that knew better answered.
+A peer now returns the highest sequence that it has seen when a beacon carries a lower one. A node that has never made that write takes a new id.
+That takes one round trip, in which the node can still vote, and misses a snapshot whose sequence catches up before it reaches a peer.
+
+**Tests.** `TestResumedSnapshotTakesANewNodeID` injects the later beacon; no real virtual machine was reverted. `TestRestoreOfAllListedNodesLosesNothing` and `TestRollbackOfDiskAndMemoryLosesNothing` are expected to fail.
+
+**Workaround.** Restore disks only, never memory, and have every node running when the restored ones start.

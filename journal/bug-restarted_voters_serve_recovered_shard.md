@@ -1,0 +1,20 @@
+# Restarted voters served a recovered shard
+Status: partly fixed
+
+**Found by** an independent check of the operator's procedures (a model).
+
+**Symptom.** Two of three nodes were stopped and replaced, and `sunkv recover` completed. Later both old processes started while the survivor was down. They returned old values, and acknowledged a write that was then deleted.
+
+**Cause.** A fence is stored by at least half of a node's witnesses, and a warm boot needed only half of them too. With two or four witnesses, those halves need not intersect, so the old nodes verified each other.
+
+**Fix.** Half of the witnesses suffice only if their own boots are verified. Otherwise a warm boot needs a majority, like a cold one. A witness also passes on the fence sequence that it has heard of and not stored yet.
+
+**Rejected.** Always requiring a majority would block every process restart in a cluster of three with one node down.
+
+**Open.** Old nodes that are a whole majority of each other's witnesses, or one of which kept running behind a partition, have the same evidence as after an outage of the others, in which they must serve.
+That takes a forced recovery, or one after which the old directories of three or more replaced nodes start again. Never start those.
+
+**Tests.** `TestRestartedWitnessesDoNotVerifyEachOther` and `TestRestartedWitnessRelaysFence`.
+
+**Cost.** In a cluster of three nodes with one down, or of five regions with two down, processes that restart at the same time wait for a silent node or for `node accept-loss`.
+That is the very state of the bug, so `TestProcessRestartsWaitForNoVoter` and `TestTwoOfThreeKilledProcessesServeAgain`, which required service in it, now restart those processes in turn.

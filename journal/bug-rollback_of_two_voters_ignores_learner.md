@@ -1,0 +1,25 @@
+# Two restored voters ignored an intact learner
+Status: fixed
+
+**Found by** the project's own analysis (R1), and shown on processes by an independent check of durability (a model).
+
+**Symptom.** The leader and a follower booted from copies that were a few milliseconds old. Only the leader was detected. The follower and the lagging voter served the old value, and overwrote the write on the learner.
+
+**Cause.** A learner stores the leader's sequence with its entries, but only the leader stores the sequence of the follower's acknowledgment. If both disks go back, no check exposes the follower.
+
+**Fix.** That state equals a power loss before the follower's write, so nobody can detect it. But one action is right in both cases: keep the learner's entries.
+
+- After a cold boot, a replica whose shard has another rebooted voter asks each learner for its last entry before it starts.
+- It sends and answers no vote request for a log that is less up to date. Instead the candidate fetches the entries from the learner, and campaigns again.
+  A more up-to-date log holds every committed entry of the other, so this replaces none.
+- If the learner has truncated the entries that all voters lack, the shard elects no leader until `shard recover`.
+- The duty is stored with the first cold boot that incurred it. Before, a second reboot ended the wait for a silent learner.
+
+**Rejected.** Relaying acknowledgments to learners with the commit index, or comparing only committed entries: the learner may lose power with the entry stored and its commit unknown.
+Taking a new id when a learner is ahead would do so after ordinary power losses.
+
+**Limit.** A learner that the old disks do not list is not asked: see [R2](bug-R2.md).
+
+**Tests.** `TestVotersFetchEntriesThatOnlyLearnerHas`, `TestCandidateFetchesEntriesForVoterBehindLearnerLog`, `TestShardRefusesRequestsIfLearnerHasTruncatedLostEntries` and `TestNoRestartEndsWaitForLearnerLog`.
+
+**Cost** (reasoned). After two voters have rebooted, a shard with learners starts one round trip later per 2,048 such shards. It also waits for a learner that failed while they were down, which an attestation used to clear.
