@@ -21,8 +21,8 @@ const (
 	checksumBytes    = 4
 	// TrailerBytes is the size of a backup beyond its sections.
 	TrailerBytes = int64(len(magic)) + 4 + frameHeaderBytes + 8 + checksumBytes
-	// MaxChunkBytes limits a frame's payload, compressed or not.
-	MaxChunkBytes = 16 << 20
+	// MaxChunkBytes limits a frame's payload, compressed or not. A record of data format 3 can have 28 MiB.
+	MaxChunkBytes = 32 << 20
 )
 
 // The frame types. These values are part of the format.

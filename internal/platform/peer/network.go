@@ -43,8 +43,8 @@ const (
 	KindBasePubSub
 )
 
-// MaxPayloadBytes limits one message.
-const MaxPayloadBytes = 20 << 20
+// MaxPayloadBytes limits one message. A restore sends a record whole, and one of data format 3 can have 28 MiB.
+const MaxPayloadBytes = 36 << 20
 
 // Message is a received message. The handler owns Payload.
 type Message struct {

@@ -74,7 +74,7 @@ func (e *execution) runConditionally(checks, commands [][]byte) {
 		}
 		arguments, _ := e.decodeCommand(encoded)
 		if err := e.checkRequirement(arguments); err != nil {
-			e.replyError(Errorf("EXECABORT REQUIRE failed for key %.128q: %v", arguments[0], err))
+			e.replyError(Errorf("EXECABORT REQUIRE failed for key %.128q: %v", arguments[0], e.convertError(err)))
 			return
 		}
 	}

@@ -47,11 +47,13 @@ func TestRequire(t *testing.T) {
 	}
 }
 
-func (h *harness) watchKey(key string) *Transaction {
+func (h *harness) watchKey(keys ...string) *Transaction {
 	h.t.Helper()
 	block := new(Transaction)
-	if err := block.AddWatches(splitWords(key), h.execute(h.encode("WATCH "+key))); err != nil {
-		h.t.Fatal(err)
+	for _, key := range keys {
+		if err := block.AddWatches(splitWords(key), h.execute(h.encode("WATCH "+key))); err != nil {
+			h.t.Fatal(err)
+		}
 	}
 	return block
 }

@@ -1,6 +1,9 @@
 package command
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+)
 
 // Error is an error reply. Its first word is the error code that clients see.
 type Error string
@@ -23,6 +26,7 @@ const (
 	errNotInteger       = Error("ERR value is not an integer or out of range")
 	errNotFloat         = Error("ERR value is not a valid float")
 	errOverflow         = Error("ERR increment or decrement would overflow")
+	errNoScores         = Error("ERR NOSCORES option can only be used in ZSCAN")
 	errMalformedPayload = Error("ERR malformed request payload; check that all nodes run the same version")
 )
 
@@ -31,6 +35,20 @@ var (
 	errTooMuchWork   = Errorf("ERR request reads and writes more than the limit of %d bytes, including a charge per record; split it", maxWorkBytes)
 	errTrimTooLarge  = Errorf("ERR exact trim scans more than the limit of %d bytes; use ~, or trim in smaller steps", maxWorkBytes)
 )
+
+// legacyErrors holds the texts that payloads without payloadRevised keep, since ONCE stores error replies.
+var legacyErrors = map[error]error{
+	errTooMuchWork: Errorf("ERR request reads and writes more than the limit of %d bytes; split it", maxWorkBytes),
+	errNoScores:    ErrSyntax,
+}
+
+// convertError returns err as the payload's format words it.
+func (e *execution) convertError(err error) error {
+	if e.isLegacy {
+		return cmp.Or(legacyErrors[err], err)
+	}
+	return err
+}
 
 // checkLength returns an error if length, the size of the named item, exceeds limit.
 func checkLength(name string, length, limit int) error {

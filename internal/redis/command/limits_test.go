@@ -2,6 +2,7 @@ package command
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -54,4 +55,42 @@ func TestNullsAndErrorsCountAgainstReplyLimit(t *testing.T) {
 			t.Errorf("block with %s has a reply of %d bytes, expected at most %d", name, len(result), limit)
 		}
 	}
+}
+
+func TestBlockingXReadReturnsTheEntriesThatFit(t *testing.T) {
+	h := newHarness(t)
+	for id := 1; id <= 10; id++ {
+		h.call("XADD a %d f %s; XADD b %[1]d f %[2]s", id, strings.Repeat("x", 1_000_000))
+	}
+	h.call("XADD small 1 f v; XADD trimmed MAXLEN 0 1 f v")
+	for streams, expectedCounts := range map[string][]int{
+		"a missing 0 0": {8}, "a b 0 0": {4, 4}, "a b small 0 0 0": {2, 2, 1},
+		"a a a a a a a b small" + strings.Repeat(" 0", 9): slices.Repeat([]int{1}, 9),
+	} {
+		var counts []int
+		for _, stream := range h.call("XREAD BLOCK 0 COUNT 100 STREAMS %s", streams).Elements {
+			entries := stream.Elements[1].Elements
+			if counts = append(counts, len(entries)); entries[len(entries)-1].Elements[0].Text != fmt.Sprint(len(entries), "-0") {
+				t.Errorf("the read of %s skipped an entry", streams)
+			}
+		}
+		if !slices.Equal(counts, expectedCounts) {
+			t.Errorf("the read of %s returned %v entries, expected %v", streams, counts, expectedCounts)
+		}
+	}
+	h.expect("XREAD BLOCK 0 TRIMMED ERROR STREAMS a trimmed 0 0", "-TRIMMED...")
+	h.expect("XREAD BLOCK 0 STREAMS"+strings.Repeat(" a", 9)+strings.Repeat(" 0", 9), "-ERR reply exceeds...")
+	h.expect("XREAD STREAMS a 0", "-ERR reply exceeds...")
+	h.expect("XREAD BLOCK 0 STREAMS a 0;", "[-ERR reply exceeds...")
+}
+
+// ONCE stores error replies, so their texts are part of the stored format.
+func TestLegacyPayloadsKeepTheirErrorTexts(t *testing.T) {
+	h := newHarness(t)
+	h.isLegacy = true
+	h.call("SET large %s; HSET hash f v", strings.Repeat("x", MaxValueBytes))
+	const expected = "ERR request reads and writes more than the limit of 67108864 bytes; split it"
+	h.expect("ONCE k first; EXISTS"+strings.Repeat(" large", 70), "[+OK -"+expected+"]")
+	h.expectExec(h.watchKey(slices.Repeat([]string{"large"}, 70)...), "ONCE k second; GET k", "-"+expected)
+	h.expect("ONCE k third; HSCAN hash 0 NOSCORES", "[+OK -ERR syntax error]")
 }

@@ -227,7 +227,9 @@ func (e *execution) requireTxn() bool {
 	return e.txn != nil
 }
 
-func (e *execution) replyError(err error) { e.reply = resp.AppendError(e.reply, err.Error()) }
+func (e *execution) replyError(err error) {
+	e.reply = resp.AppendError(e.reply, e.convertError(err).Error())
+}
 
 // The reply methods return an error so that a handler can end with them. Only those that append data can fail.
 

@@ -56,7 +56,7 @@ func parseScanOptions(arguments [][]byte, kind objectType) (options scanOptions,
 	for arguments = arguments[1:]; len(arguments) > 0 && err == nil; {
 		if omitsScores := IsKeyword(arguments[0], "noscores"); omitsScores || IsKeyword(arguments[0], "novalues") {
 			if omitsScores && kind != typeSortedSet {
-				return options, Error("ERR NOSCORES option can only be used in ZSCAN")
+				return options, errNoScores
 			} else if !omitsScores && kind != typeHash {
 				return options, Error("ERR NOVALUES option can only be used in HSCAN")
 			}

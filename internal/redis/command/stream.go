@@ -98,6 +98,11 @@ func (e *execution) findEntry(s *stream, skipCount int64, reverse bool, workLimi
 
 // replyEntries replies with an array of at most limit entries, and returns their number.
 func (e *execution) replyEntries(s *stream, first, last streamID, reverse bool, limit int64) (entryCount int, err error) {
+	return e.replyEntriesWithin(s, first, last, reverse, limit, 0)
+}
+
+// replyEntriesWithin is replyEntries. Unless quotaBytes is 0, the entries after the first end where they would exceed it.
+func (e *execution) replyEntriesWithin(s *stream, first, last streamID, reverse bool, limit int64, quotaBytes int) (entryCount int, err error) {
 	mayGrow := e.mayAppendUpTo(s, last)
 	if mayGrow && (reverse || limit > s.entryCount) {
 		return 0, errConflict
@@ -111,8 +116,12 @@ func (e *execution) replyEntries(s *stream, first, last streamID, reverse bool, 
 		if entryCount == 0 || !reverse {
 			newest = id
 		}
+		entryStart := len(e.reply)
+		if err = e.replyEntry(id, fields); quotaBytes > 0 && entryCount > 0 && (err != nil || len(e.reply)-start > quotaBytes) {
+			e.reply, err = e.reply[:entryStart], nil
+			return false
+		}
 		entryCount++
-		err = e.replyEntry(id, fields)
 		return err == nil && int64(entryCount) < limit
 	})
 	e.reportConflictIf(mayGrow && int64(entryCount) < max(limit, 1))

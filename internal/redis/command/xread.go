@@ -2,6 +2,7 @@ package command
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -23,6 +24,8 @@ type xreadOptions struct {
 	// failsIfTrimmed is the option TRIMMED ERROR.
 	failsIfTrimmed bool
 	keys, ids      [][]byte
+	// quotaBytes is each stream's share of a reply that cannot hold all entries, or 0.
+	quotaBytes int
 }
 
 func parseXRead(arguments [][]byte) (options xreadOptions, err error) {
@@ -89,6 +92,13 @@ func runXRead(e *execution, arguments [][]byte) error {
 	if err != nil {
 		return err
 	}
+	return e.readStreams(options)
+}
+
+// readStreams shortens a reply that is too large only for a blocking read, whose client continues from the last id. Every
+// stream then keeps at least one entry, or a client that repeats "$" would skip entries.
+func (e *execution) readStreams(options xreadOptions) error {
+	mayShorten, isTooLarge := e.isFormat4 && options.blockTimeout != 0 && !e.inBlock && options.quotaBytes == 0, false
 	start, streamCount := len(e.reply), 0
 	positions, keyVersions := make([]streamID, len(options.keys)), make([]uint64, len(options.keys))
 	var typeErr error
@@ -110,9 +120,12 @@ func runXRead(e *execution, arguments [][]byte) error {
 		if options.failsIfTrimmed && positions[index].isBefore(s.lastTrimmed) {
 			return Errorf("TRIMMED %s is the last trimmed id of key %.128q, and is after %s", s.lastTrimmed.appendText(nil), key, positions[index].appendText(nil))
 		}
-		hasEntries, err := e.replyEntriesAfter(&s, positions[index], options.limit)
-		if err != nil {
-			return err
+		hasEntries := positions[index].isBefore(s.last)
+		if !isTooLarge {
+			hasEntries, err = e.replyEntriesAfter(&s, positions[index], &options)
+			if isTooLarge = mayShorten && errors.Is(err, errReplyTooLarge); err != nil && !isTooLarge {
+				return err
+			}
 		}
 		if !hasEntries || string(options.ids[index]) == "+" {
 			e.observeValue(key)
@@ -120,6 +133,10 @@ func runXRead(e *execution, arguments [][]byte) error {
 		if hasEntries {
 			streamCount++
 		}
+	}
+	if isTooLarge {
+		e.reply = e.reply[:start]
+		return e.readStreamsWithinQuota(options, streamCount)
 	}
 	isBlocked := streamCount == 0 && options.blockTimeout != 0 && !e.inBlock
 	switch {
@@ -140,8 +157,20 @@ func runXRead(e *execution, arguments [][]byte) error {
 	return nil
 }
 
+func (e *execution) readStreamsWithinQuota(options xreadOptions, streamCount int) error {
+	start := len(e.reply)
+	options.quotaBytes = MaxReplyBytes / streamCount
+	err := e.readStreams(options)
+	if errors.Is(err, errReplyTooLarge) {
+		// The first entries of some streams exceed their quota.
+		e.reply, options.limit = e.reply[:start], 1
+		return e.readStreams(options)
+	}
+	return err
+}
+
 // replyEntriesAfter appends one stream's part of the reply to XREAD, or nothing if it has no entry after position.
-func (e *execution) replyEntriesAfter(s *stream, position streamID, limit int64) (hasEntries bool, err error) {
+func (e *execution) replyEntriesAfter(s *stream, position streamID, options *xreadOptions) (hasEntries bool, err error) {
 	if !position.isBefore(s.last) {
 		return false, nil
 	}
@@ -150,7 +179,7 @@ func (e *execution) replyEntriesAfter(s *stream, position streamID, limit int64)
 		e.reply = resp.AppendArray(e.reply, 2)
 	}
 	e.reply = resp.AppendBulk(e.reply, s.object.key)
-	entryCount, err := e.replyEntries(s, position.increment(), maxStreamID, false, limit)
+	entryCount, err := e.replyEntriesWithin(s, position.increment(), maxStreamID, false, options.limit, options.quotaBytes)
 	if entryCount == 0 {
 		e.reply = e.reply[:start]
 	}

@@ -1,0 +1,58 @@
+package clients_test
+
+import (
+	"context"
+	"fmt"
+	"os/exec"
+	"testing"
+	"time"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/kv/kvtest"
+	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/server"
+	"sunkv/internal/redis/server/servertest"
+	"sunkv/internal/testing/knownbug"
+	"sunkv/internal/testing/processcluster"
+	"sunkv/internal/testing/resptest"
+	"sunkv/internal/tools/devcluster"
+)
+
+func TestIoredisOptionsKeepOrderAfterANodeStops(t *testing.T) {
+	t.Parallel()
+	processcluster.RequireProgram(t, "node", "--eval", "require('ioredis')")
+	cluster := processcluster.StartCluster(t, devcluster.Options{Regions: processcluster.ThreeRegions, NodesPerRegion: 3, DisableEmulator: true})
+	runScriptDuring(t, func() {
+		if err := cluster.StartFault(devcluster.Fault{Action: "kill", Target: "tokyo-3"}); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(4 * time.Second)
+	}, "node", "testdata/check_write_order.js", listAddresses(cluster, "tokyo")[0])
+}
+
+// silentExecutor applies each write at once, and withholds its response until lifetime ends.
+type silentExecutor struct {
+	*kvtest.Executor
+	lifetime context.Context
+}
+
+func (e silentExecutor) Submit(request *kv.Request, done func(kv.Response)) {
+	e.Executor.Submit(request, func(response kv.Response) { context.AfterFunc(e.lifetime, func() { done(response) }) })
+}
+
+func TestRedisPyOptionsApplyAWriteOnce(t *testing.T) {
+	t.Parallel()
+	processcluster.RequireProgram(t, "python3", "-c", "import redis")
+	address := servertest.StartServer(t, server.Config{Executor: silentExecutor{kvtest.NewExecutor(command.Machine{}), t.Context()}}).Address
+	if output, err := exec.CommandContext(t.Context(), "python3", "testdata/check_redis_py_timeout.py", address).CombinedOutput(); err != nil {
+		t.Fatalf("the script ended with %v:\n%s", err, output)
+	}
+	reader := resptest.Dial(t, address)
+	reader.Expect("MGET {a}standalone {a}transaction", `["1" "1"]`)
+	knownbug.ExpectFailure(t, "journal/bug-redis_py_cluster_pipeline_applies_write_twice.md", func() error {
+		if reply := reader.Call("GET", "{a}plain"); !reply.Matches(`"1"`) {
+			return fmt.Errorf("one INCR in a plain cluster pipeline left the value %s", reply)
+		}
+		return nil
+	})
+}
