@@ -20,3 +20,6 @@ incomplete if the end of its load was logged but not applied.
 
 **Cost.** Two more fields in each chunk and each copy's cursor. A recovery queries all nodes once more, which takes 2 s if one is silent
 (reasoned).
+
+A later check suspected, and `TestRecoveryWaitsForNewestReplicaToMergeItsCatchUp` confirmed, that a replica did not count while it merged a catch-up. If it
+is the newest source, recovery and salvage now fail with a retryable error until the merge ends.

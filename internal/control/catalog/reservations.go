@@ -28,6 +28,17 @@ func updateReservedCount(txn kv.Txn, wasReserved, isReserved bool) {
 	txn.Put(reservedCountKey, peer.Marshal(counter))
 }
 
+// AddReservedCount adds the counter of reserved names to the rebuilt records of a record shard.
+func AddReservedCount(records map[string]*Record) {
+	counter := &Record{}
+	for _, record := range records {
+		if record.IsReserved {
+			counter.Version++
+		}
+	}
+	records[string(reservedCountKey)] = counter
+}
+
 // CountReservedNames returns the reserved names of the record shards that host leads. It lags by up to sweepInterval.
 func (c *Catalog) CountReservedNames(host shard.Host) (total int) {
 	for position, count := range c.reservedCounts {

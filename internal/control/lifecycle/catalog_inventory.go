@@ -199,6 +199,15 @@ func (o *Operator) listVoterCandidates(collected *catalogInventory) []topology.N
 	})
 }
 
+// preferWitnessed leaves out the candidates that can open no new contact, if the others suffice for all voters.
+func (v *catalogInventory) preferWitnessed(candidates []topology.Node) []topology.Node {
+	witnessed := slices.DeleteFunc(slices.Clone(candidates), func(node topology.Node) bool { return v.replies[slices.Index(v.nodes, node)].LacksWitnesses })
+	if countRegions(witnessed) < shard.VoterCount {
+		return candidates
+	}
+	return witnessed
+}
+
 // requireRespondingMajority keeps both sides of a partition from recovering, and lets a restarted node learn of the
 // recovery from its witnesses.
 func (o *Operator) requireRespondingMajority(collected *catalogInventory) error {

@@ -55,7 +55,7 @@ func (o *Operator) RecoverCatalog(request adminapi.RecoverCatalog) (adminapi.Cat
 // buildSuccessor returns the first configuration of the shard that replaces lost.
 func (o *Operator) buildSuccessor(collected *catalogInventory, lost lostSystemShard) (*shard.Config, error) {
 	config, name := o.service.config, string(lost.first.Name)
-	voters, err := catalog.ChooseRecoveryVoters(config.Topology, name, o.listVoterCandidates(collected))
+	voters, err := catalog.ChooseRecoveryVoters(config.Topology, name, collected.preferWitnessed(o.listVoterCandidates(collected)))
 	if err != nil {
 		return nil, newError(ErrConflict, "%v", err)
 	}
@@ -227,6 +227,7 @@ func (o *Operator) rebuildShardRecords(collected *catalogInventory, lost lostSys
 			records[string(config.Name)] = next
 		}
 	}
+	catalog.AddReservedCount(records)
 	return records, nil
 }
 

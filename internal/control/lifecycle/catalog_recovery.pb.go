@@ -110,9 +110,11 @@ type CatalogReply struct {
 	// That of the node's durable Position.
 	UnreconciledIndexes []uint32 `protobuf:"varint,7,rep,packed,name=unreconciled_indexes,json=unreconciledIndexes,proto3" json:"unreconciled_indexes,omitempty"`
 	// The nodes whose loss this one knows an operator to have accepted.
-	WaivedNodes   []uint64 `protobuf:"fixed64,8,rep,packed,name=waived_nodes,json=waivedNodes,proto3" json:"waived_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WaivedNodes []uint64 `protobuf:"fixed64,8,rep,packed,name=waived_nodes,json=waivedNodes,proto3" json:"waived_nodes,omitempty"`
+	// Too few of the node's witnesses respond for it to open contact with another node.
+	LacksWitnesses bool `protobuf:"varint,9,opt,name=lacks_witnesses,json=lacksWitnesses,proto3" json:"lacks_witnesses,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CatalogReply) Reset() {
@@ -201,6 +203,13 @@ func (x *CatalogReply) GetWaivedNodes() []uint64 {
 	return nil
 }
 
+func (x *CatalogReply) GetLacksWitnesses() bool {
+	if x != nil {
+		return x.LacksWitnesses
+	}
+	return false
+}
+
 var File_internal_control_lifecycle_catalog_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_control_lifecycle_catalog_recovery_proto_rawDesc = "" +
@@ -210,7 +219,7 @@ const file_internal_control_lifecycle_catalog_recovery_proto_rawDesc = "" +
 	"\rstate_version\x18\x01 \x01(\x04R\fstateVersion\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12%\n" +
 	"\x0efirst_sequence\x18\x03 \x01(\x04R\rfirstSequence\x12,\n" +
-	"\x12record_shard_index\x18\x04 \x01(\rR\x10recordShardIndex\"\xcf\x02\n" +
+	"\x12record_shard_index\x18\x04 \x01(\rR\x10recordShardIndex\"\xf8\x02\n" +
 	"\fCatalogReply\x12%\n" +
 	"\x0estored_version\x18\x01 \x01(\x04R\rstoredVersion\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12'\n" +
@@ -220,7 +229,8 @@ const file_internal_control_lifecycle_catalog_recovery_proto_rawDesc = "" +
 	"\vhas_orphans\x18\x06 \x01(\bR\n" +
 	"hasOrphans\x121\n" +
 	"\x14unreconciled_indexes\x18\a \x03(\rR\x13unreconciledIndexes\x12!\n" +
-	"\fwaived_nodes\x18\b \x03(\x06R\vwaivedNodesB\"Z sunkv/internal/control/lifecycleb\x06proto3"
+	"\fwaived_nodes\x18\b \x03(\x06R\vwaivedNodes\x12'\n" +
+	"\x0flacks_witnesses\x18\t \x01(\bR\x0elacksWitnessesB\"Z sunkv/internal/control/lifecycleb\x06proto3"
 
 var (
 	file_internal_control_lifecycle_catalog_recovery_proto_rawDescOnce sync.Once

@@ -283,3 +283,38 @@ func TestCatalogRecoveryAdmitsTheReplacementsOfTwoOfThreeNodes(t *testing.T) {
 		f.WaitUntil("every shard has all its voters", 10*time.Second, func() bool { return node.RestartGate.Cause() == "" })
 	}
 }
+
+func TestCatalogRecoveryKeepsCountOfReservedNames(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	names := []string{"first", "second", "third"}
+	f.requireSuccess(f.newOperator("tokyo").SetReserved(adminapi.Reservation{Names: names, IsReserved: true}))
+	f.RunFor(time.Second)
+	f.crashRegions("tokyo", "singapore")
+	_, err := f.forceRecovery(f.newOperator("oregon"))
+	f.requireSuccess(err)
+	f.RunFor(15 * time.Second)
+	reservedCount := 0
+	for _, node := range f.Nodes {
+		if node.IsRunning() {
+			reservedCount += node.Catalog.CountReservedNames(node.Host)
+		}
+	}
+	if reservedCount != len(names) {
+		t.Fatalf("%d names count as reserved, expected %d", reservedCount, len(names))
+	}
+}
+
+func TestCatalogRecoverySelectsNoVoterWithoutWitnesses(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{NodesPerRegion: 2})
+	f.crashRegions("singapore-2", "oregon-2", "mumbai-2")
+	startedAt := f.Now()
+	_, err := confirmRecovery(f.newOperator("tokyo-1"), adminapi.RecoverCatalog{IsForced: true})
+	if f.requireSuccess(err); f.Now()-startedAt > 30*time.Second {
+		t.Errorf("the recovery took %v, expected at most 30s", f.Now()-startedAt)
+	}
+	for _, config := range f.Node("tokyo-1").Membership.SystemShards() {
+		if config.Settings.GetPredecessorId() != 0 && config.FindNode(f.Node("tokyo-2").ID()) != nil {
+			t.Errorf("catalog shard %q has a voter on tokyo-2, which has lost most of its witnesses", config.Name)
+		}
+	}
+}

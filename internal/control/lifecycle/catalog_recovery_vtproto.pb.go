@@ -53,6 +53,7 @@ func (m *CatalogReply) CloneVT() *CatalogReply {
 	r.StoredVersion = m.StoredVersion
 	r.StoredSequence = m.StoredSequence
 	r.HasOrphans = m.HasOrphans
+	r.LacksWitnesses = m.LacksWitnesses
 	if rhs := m.State; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -181,6 +182,16 @@ func (m *CatalogReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LacksWitnesses {
+		i--
+		if m.LacksWitnesses {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if len(m.WaivedNodes) > 0 {
 		for iNdEx := len(m.WaivedNodes) - 1; iNdEx >= 0; iNdEx-- {
@@ -346,6 +357,9 @@ func (m *CatalogReply) SizeVT() (n int) {
 	}
 	if len(m.WaivedNodes) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.WaivedNodes)*8)) + len(m.WaivedNodes)*8
+	}
+	if m.LacksWitnesses {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -818,6 +832,26 @@ func (m *CatalogReply) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field WaivedNodes", wireType)
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksWitnesses", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksWitnesses = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -64,7 +64,7 @@ func (s *Service) runDeletions() {
 	}
 	var completed []*Notice
 	for _, id := range slices.Sorted(maps.Keys(s.deletions)) {
-		if notice := s.deletions[id]; s.advanceDeletion(id, notice) {
+		if notice := s.deletions[id]; s.advanceDeletion(id, notice) && s.advanceForcedDrop(notice) {
 			completed = append(completed, notice)
 		}
 	}

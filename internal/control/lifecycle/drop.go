@@ -113,17 +113,17 @@ func (o *Operator) retireShard(notice *Notice) error {
 		return err
 	}
 	result, err := o.waitForNodes(shard.ID(notice.ShardId), "fenced the shard", (*ReplicaInfo).GetIsRetired)
-	return cmp.Or(err, o.requireMajority(result))
+	return cmp.Or(err, o.service.requireMajority(result))
 }
 
-func (o *Operator) requireMajority(result inventory) error {
+func (s *Service) requireMajority(result inventory) error {
 	var regions []string
 	for _, replicaInfo := range result.replicaInfos {
 		if !replicaInfo.isUnlisted && !slices.Contains(regions, replicaInfo.node.Region) {
 			regions = append(regions, replicaInfo.node.Region)
 		}
 	}
-	if regionCount := len(o.service.config.Topology.Regions()); 2*len(regions) <= regionCount {
+	if regionCount := len(s.config.Topology.Regions()); 2*len(regions) <= regionCount {
 		return fmt.Errorf("only %d of %d regions answer, and fencing a shard needs a majority: remove the nodes that are permanently lost", len(regions), regionCount)
 	}
 	return nil

@@ -203,8 +203,8 @@ func (s *Service) serveQuery(message peer.Message, reply func([]byte)) {
 		replicaInfo.Index, replicaInfo.TimestampMs, replicaInfo.SizeBytes = state.GetIndex(), state.GetTimestampMs(), state.GetUserBytes()
 		if cmp.Or(replicaInfo.LoggedSettings, state.GetConfig().GetSettings()).GetPhase() != shard.Phase_PHASE_SERVING {
 			replicaInfo.Index = 0
-		} else if state != nil && replica.Config != nil {
-			replicaInfo.Index, replicaInfo.Term = max(replica.LastIndex, state.Index), replica.LastTerm
+		} else if replica.Config != nil {
+			replicaInfo.Index, replicaInfo.Term, replicaInfo.IsInstalling = max(replica.LastIndex, state.GetIndex()), replica.LastTerm, state == nil
 		}
 		reply(peer.Marshal(replicaInfo))
 	})

@@ -552,8 +552,10 @@ type ReplicaInfo struct {
 	NamedIds []uint64 `protobuf:"fixed64,17,rep,packed,name=named_ids,json=namedIds,proto3" json:"named_ids,omitempty"`
 	// The nodes that answer this one's heartbeats.
 	ResponsivePeers []uint64 `protobuf:"fixed64,18,rep,packed,name=responsive_peers,json=responsivePeers,proto3" json:"responsive_peers,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The replica has an index, but cannot be exported until it has merged a catch-up.
+	IsInstalling  bool `protobuf:"varint,19,opt,name=is_installing,json=isInstalling,proto3" json:"is_installing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaInfo) Reset() {
@@ -710,6 +712,13 @@ func (x *ReplicaInfo) GetResponsivePeers() []uint64 {
 		return x.ResponsivePeers
 	}
 	return nil
+}
+
+func (x *ReplicaInfo) GetIsInstalling() bool {
+	if x != nil {
+		return x.IsInstalling
+	}
+	return false
 }
 
 // ShardList lists the shards of which a node holds data.
@@ -1071,7 +1080,7 @@ const file_internal_control_lifecycle_lifecycle_proto_rawDesc = "" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12&\n" +
 	"\x0flists_named_ids\x18\x03 \x01(\bR\rlistsNamedIds\x124\n" +
-	"\x16lists_responsive_peers\x18\x04 \x01(\bR\x14listsResponsivePeers\"\x9b\x05\n" +
+	"\x16lists_responsive_peers\x18\x04 \x01(\bR\x14listsResponsivePeers\"\xc0\x05\n" +
 	"\vReplicaInfo\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -1095,7 +1104,8 @@ const file_internal_control_lifecycle_lifecycle_proto_rawDesc = "" +
 	"\x0flogged_settings\x18\x0f \x01(\v2\x15.sunkv.shard.SettingsR\x0eloggedSettings\x12A\n" +
 	"\x0eunlisted_nodes\x18\x10 \x03(\v2\x1a.sunkv.clusterstate.MemberR\runlistedNodes\x12\x1b\n" +
 	"\tnamed_ids\x18\x11 \x03(\x06R\bnamedIds\x12)\n" +
-	"\x10responsive_peers\x18\x12 \x03(\x06R\x0fresponsivePeers\"\x8f\x01\n" +
+	"\x10responsive_peers\x18\x12 \x03(\x06R\x0fresponsivePeers\x12#\n" +
+	"\ris_installing\x18\x13 \x01(\bR\fisInstalling\"\x8f\x01\n" +
 	"\tShardList\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\fR\x05names\x12\x1b\n" +
 	"\tled_names\x18\x02 \x03(\fR\bledNames\x12!\n" +

@@ -180,6 +180,7 @@ func (m *ReplicaInfo) CloneVT() *ReplicaInfo {
 	r.ArchiveId = m.ArchiveId
 	r.ReplicaId = m.ReplicaId
 	r.CommitIndex = m.CommitIndex
+	r.IsInstalling = m.IsInstalling
 	if rhs := m.Config; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *shard.Config }); ok {
 			r.Config = vtpb.CloneVT()
@@ -806,6 +807,18 @@ func (m *ReplicaInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsInstalling {
+		i--
+		if m.IsInstalling {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if len(m.ResponsivePeers) > 0 {
 		for iNdEx := len(m.ResponsivePeers) - 1; iNdEx >= 0; iNdEx-- {
@@ -1527,6 +1540,9 @@ func (m *ReplicaInfo) SizeVT() (n int) {
 	}
 	if len(m.ResponsivePeers) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.ResponsivePeers)*8)) + len(m.ResponsivePeers)*8
+	}
+	if m.IsInstalling {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3126,6 +3142,26 @@ func (m *ReplicaInfo) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ResponsivePeers", wireType)
 			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsInstalling", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsInstalling = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -84,7 +84,7 @@ func (o *Operator) planRecovery(name, archiveID string) (plan recovery, err erro
 		}
 	}
 	plan.source, err = plan.inventory.findSource(name, archiveID)
-	return plan, cmp.Or(err, o.requireMajority(plan.inventory))
+	return plan, cmp.Or(err, o.service.requireMajority(plan.inventory))
 }
 
 // requireUnfinishedRecovery returns errHasQuorum unless the shard of first, which has a quorum, still loads from a predecessor.

@@ -35,12 +35,13 @@ type redundancyChecker struct {
 	copies map[shard.ID]bool
 }
 
-func startRedundancyChecker(config Config) {
+func startRedundancyChecker(config Config) *redundancyChecker {
 	c := &redundancyChecker{config: config, copies: make(map[shard.ID]bool)}
 	c.method = peer.NewMethod(config.Loop, config.Network, kindRedundancyCheck, c.serveCheck)
 	c.timer = config.Loop.NewTimer(c.startRound)
 	config.Host.Observe(c)
 	config.Staging.SetRedundancyCheck(c.isCopyRedundant)
+	return c
 }
 
 // isCopyRedundant needs no message while every shard has a quorum, because a copy holds only committed entries.

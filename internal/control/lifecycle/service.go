@@ -31,7 +31,6 @@ const (
 	kindRedundancyCheck
 	kindCatalogQuery
 	kindArchiveDeletion
-	kindReleaseCheck
 )
 
 const (
@@ -115,6 +114,8 @@ type Service struct {
 	// deletions holds the notices for which this node may still have data to delete.
 	deletions     map[shard.ID]*Notice
 	deletionTimer eventloop.Timer
+	// erasures holds the forced drops whose record is being erased, as false, and those whose record is erased.
+	erasures map[shard.ID]bool
 	// unfinished schedules the shards whose log holds a change that is not announced yet.
 	unfinished  *eventloop.KeyedTimer[shard.ID]
 	isFinishing map[shard.ID]bool
@@ -131,7 +132,7 @@ func New(config Config) (*Service, error) {
 	s := &Service{
 		config: config, deletions: make(map[shard.ID]*Notice), isFinishing: make(map[shard.ID]bool),
 		exports: make(map[uint64]*export), pacers: make(map[string]*pacer), loadQueues: make(map[shard.ID]*loadQueue),
-		reconciliations: make(map[shard.ID]*reconciliation),
+		reconciliations: make(map[shard.ID]*reconciliation), erasures: make(map[shard.ID]bool),
 	}
 	loop, network := config.Loop, config.Network
 	s.commands = peer.NewMethod(loop, network, kindCommand, s.serveCommand)
@@ -143,9 +144,7 @@ func New(config Config) (*Service, error) {
 	s.archiveDeletions = peer.NewMethod(loop, network, kindArchiveDeletion, s.serveArchiveDeletion)
 	s.unfinished = eventloop.NewKeyedTimer(loop, s.finishChange)
 	config.Host.Observe(s)
-	startRedundancyChecker(config)
-	s.redundancy = &redundancyChecker{config: config}
-	s.redundancy.method = peer.NewMethod(loop, network, kindReleaseCheck, s.redundancy.serveCheck)
+	s.redundancy = startRedundancyChecker(config)
 	s.FenceReplacedSystemShards()
 	if err := s.loadDeletions(); err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package lifecycle
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -44,6 +45,8 @@ func compareHistories(a, b *ReplicaInfo) int {
 // computePreference orders equally new sources. Only a replica has the shard's settings.
 func (v inventory) computePreference(source nodeReplicaInfo) int {
 	switch {
+	case source.IsInstalling:
+		return -1
 	case source.Config == nil:
 		return 0
 	case source.node.Region != v.homeRegion:
@@ -88,7 +91,9 @@ func (v inventory) findNewest(name string) (nodeReplicaInfo, error) {
 		}
 	}
 	for _, candidates := range [][]nodeReplicaInfo{intact, quarantined, v.listArchives()} {
-		if source := v.selectNewest(candidates); source.ReplicaInfo != nil {
+		if source := v.selectNewest(candidates); source.GetIsInstalling() {
+			return source, fmt.Errorf("node %s is still merging a catch-up into the newest replica of shard %q: try again", source.node.Name, name)
+		} else if source.ReplicaInfo != nil {
 			return source, nil
 		}
 	}

@@ -2,13 +2,17 @@ package lifecycle_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/lifecycle"
 	"sunkv/internal/kv"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/staging"
 	"sunkv/internal/shard"
+	"sunkv/internal/storage"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -95,4 +99,20 @@ func TestRecoverIfLostWaitsForVoterThatSourceDoesNotList(t *testing.T) {
 	operator := f.newOperator("tokyo")
 	_, err := operator.RecoverIfLost(adminapi.RecoverIfLost{Name: "s"})
 	f.requireError(err, lifecycle.ErrConflict, "oregon-1 may hold newer data")
+}
+
+func TestRecoveryWaitsForNewestReplicaToMergeItsCatchUp(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	id, survivor := f.createOutlyingShard("s"), f.Node("virginia")
+	f.createRetainedCopy(id, f.Node("tokyo"))
+	f.MustRun(f.Node("frankfurt"), "SET", "{s}key", lastValue)
+	f.RunFor(time.Second)
+	f.crashOutlyingVoters()
+	// A merge takes almost no virtual time, so the test stores the cursor that a running one has.
+	batch := survivor.Engine.NewBatch()
+	batch.Put(storage.AppendShardKey(nil, storage.PrefixCopy, uint64(id), []byte{storage.PrefixSpool}), peer.Marshal(&staging.Cursor{IsInstalling: true}))
+	f.requireSuccess(batch.Commit(true))
+	if plan, err := f.newOperator("tokyo").PlanRecovery("s", ""); err == nil || !strings.Contains(err.Error(), "virginia-1 is still merging") {
+		t.Fatalf("source = %+v with the error %v, expected a wait for virginia-1", plan.Source, err)
+	}
 }

@@ -42,6 +42,8 @@ func (o *Operator) completeLoad(leader *CommandReply, iterate recordIterator) er
 		return err
 	}
 	p := &pusher{service: o.service, leader: leader, chunkBytes: chunkBytes}
+	// A recovered shard has no home region to return to, and its first voter may be in a rollback wait.
+	isRecovery := leader.Config.Settings.GetPredecessorId() != 0
 	var chunk []byte
 	flush := func() (err error) {
 		full := chunk
@@ -69,7 +71,7 @@ func (o *Operator) completeLoad(leader *CommandReply, iterate recordIterator) er
 	if err == nil {
 		leader, err = o.runCommand(string(leader.Config.Name), &Command{ShardId: leader.Config.Id, Action: Command_ACTION_SET_PHASE, Phase: shard.Phase_PHASE_SERVING})
 	}
-	if err != nil {
+	if err != nil || isRecovery {
 		return err
 	}
 	return o.runStep(func(done func(error)) {

@@ -15,3 +15,8 @@ func (d *Detector) ListWaivedNodes() (nodes []uint64) {
 	slices.Sort(nodes)
 	return slices.Compact(nodes)
 }
+
+// LacksWitnesses reports that too few witnesses respond, or were waived, for this node to open a contact.
+func (d *Detector) LacksWitnesses() bool {
+	return len(d.witnesses.stored.Sets) > 0 && !d.hasResponsiveWitnesses()
+}
