@@ -104,10 +104,11 @@ func (x *Range) GetLimitBytes() uint64 {
 
 // Digest describes a Range at one member.
 type Digest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	NodeId    uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	ReplicaId uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	IsVoter   bool                   `protobuf:"varint,3,opt,name=is_voter,json=isVoter,proto3" json:"is_voter,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	ReplicaId     uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	IsVoter       bool                   `protobuf:"varint,3,opt,name=is_voter,json=isVoter,proto3" json:"is_voter,omitempty"`
+	IsQuarantined bool                   `protobuf:"varint,10,opt,name=is_quarantined,json=isQuarantined,proto3" json:"is_quarantined,omitempty"`
 	// False if the member could not read the range at its index. The remaining fields are then empty.
 	IsValid  bool   `protobuf:"varint,4,opt,name=is_valid,json=isValid,proto3" json:"is_valid,omitempty"`
 	Checksum uint64 `protobuf:"fixed64,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
@@ -169,6 +170,13 @@ func (x *Digest) GetReplicaId() uint64 {
 func (x *Digest) GetIsVoter() bool {
 	if x != nil {
 		return x.IsVoter
+	}
+	return false
+}
+
+func (x *Digest) GetIsQuarantined() bool {
+	if x != nil {
+		return x.IsQuarantined
 	}
 	return false
 }
@@ -472,12 +480,14 @@ const file_internal_replication_checksum_checksum_proto_rawDesc = "" +
 	"\aend_key\x18\x03 \x01(\fR\x06endKey\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x1f\n" +
 	"\vlimit_bytes\x18\x05 \x01(\x04R\n" +
-	"limitBytes\"\x88\x02\n" +
+	"limitBytes\"\xaf\x02\n" +
 	"\x06Digest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x19\n" +
-	"\bis_voter\x18\x03 \x01(\bR\aisVoter\x12\x19\n" +
+	"\bis_voter\x18\x03 \x01(\bR\aisVoter\x12%\n" +
+	"\x0eis_quarantined\x18\n" +
+	" \x01(\bR\risQuarantined\x12\x19\n" +
 	"\bis_valid\x18\x04 \x01(\bR\aisValid\x12\x1a\n" +
 	"\bchecksum\x18\x05 \x01(\x06R\bchecksum\x12\x1d\n" +
 	"\n" +

@@ -57,6 +57,7 @@ func (m *Digest) CloneVT() *Digest {
 	r.NodeId = m.NodeId
 	r.ReplicaId = m.ReplicaId
 	r.IsVoter = m.IsVoter
+	r.IsQuarantined = m.IsQuarantined
 	r.IsValid = m.IsValid
 	r.Checksum = m.Checksum
 	r.SizeBytes = m.SizeBytes
@@ -264,6 +265,16 @@ func (m *Digest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsQuarantined {
+		i--
+		if m.IsQuarantined {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.UserBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UserBytes))
@@ -633,6 +644,9 @@ func (m *Digest) SizeVT() (n int) {
 	}
 	if m.UserBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UserBytes))
+	}
+	if m.IsQuarantined {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1091,6 +1105,26 @@ func (m *Digest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsQuarantined", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsQuarantined = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -46,6 +46,7 @@ func (s *Service) collectDigests(leader shard.Inspection, request *Range, done f
 			digest := &Digest{}
 			digest.IsValid = digest.UnmarshalVT(encoded) == nil && digest.IsValid
 			digest.NodeId, digest.ReplicaId, digest.IsVoter = member.NodeId, member.ReplicaId, member.IsVoter()
+			digest.IsQuarantined = leader.Config.IsQuarantined(member.ReplicaId)
 			comparison.Digests[position] = digest
 			if pendingCount--; pendingCount == 0 {
 				done(comparison)

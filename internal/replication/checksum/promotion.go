@@ -121,7 +121,7 @@ func (v *verifier) finishRange(current *verification, config *shard.Config, comp
 		return hasAnswered(member) && (digest.Checksum != learner.Checksum || !bytes.Equal(digest.NextKey, learner.NextKey))
 	}
 	switch {
-	case learner == nil || !config.HasQuorum(hasAnswered):
+	case learner == nil || !v.hasEnoughAnswers(config, hasAnswered):
 		v.repeatRange(current, retryInterval)
 	case slices.ContainsFunc(config.Members, isDifferent):
 		// The check quarantines the outvoted members, and rebuilds the learner if it is one of them.
@@ -135,4 +135,22 @@ func (v *verifier) finishRange(current *verification, config *shard.Config, comp
 		current.isComplete = true
 		current.onComplete()
 	}
+}
+
+// hasEnoughAnswers requires a majority of the voters. A quarantined voter counts once all others that are up have answered:
+// a check has preferred them to it, and the shard could otherwise not be repaired after the loss of one of them.
+func (v *verifier) hasEnoughAnswers(config *shard.Config, hasAnswered func(*shard.Member) bool) bool {
+	answerCount, isAnswerDue := 0, false
+	for _, member := range config.Members {
+		switch health := v.service.config.Topology.Health(member.Node()); {
+		case !member.IsVoter() || config.IsQuarantined(member.ReplicaId):
+		case hasAnswered(member):
+			answerCount++
+		case health != topology.Suspect && health != topology.Lost:
+			isAnswerDue = true
+		}
+	}
+	return answerCount > 0 && config.HasQuorum(func(member *shard.Member) bool {
+		return hasAnswered(member) || !isAnswerDue && config.IsQuarantined(member.ReplicaId)
+	})
 }

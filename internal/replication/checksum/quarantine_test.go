@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/node/services"
+	"sunkv/internal/platform/diskspace"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -74,4 +76,38 @@ func TestNewLearnersCopyNoQuarantinedRecords(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestConfirmedVoterServesAndIsCopiedAfterItsPeerIsLost(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{EnablePlanner: true, Settings: `{"policy": "static", "repair_after_seconds": 150, "region_repair_after_seconds": 150}`})
+	f.replaceValue(f.voters[2], "modified", 0)
+	f.Restart(f.voters[2])
+	f.RunFor(90 * time.Second)
+	f.CutPower(f.voters[1])
+	f.RunFor(140 * time.Second)
+	if reply := f.MustRun(f.voters[2], "GET", "{a}key"); !strings.Contains(reply, originalValue) {
+		t.Fatalf("GET returned %q, expected %q", reply, originalValue)
+	}
+	f.WaitUntil("the lost voter is replaced", 2*time.Minute, func() bool {
+		status, _ := f.voters[0].Host.Status(f.id)
+		return status.Config.FindNode(f.voters[1].ID()) == nil
+	})
+	f.runCheck("", adminapi.CheckRepaired)
+}
+
+func TestBackgroundCheckFollowsTheKeptReplica(t *testing.T) {
+	usage := diskspace.Usage{AvailableBytes: 100 << 30, SizeBytes: 100 << 30}
+	f := newFixture(t, virtualcluster.Options{Configure: func(config *services.Config) {
+		config.MeasureDisk = func() (diskspace.Usage, error) { return usage, nil }
+	}})
+	f.replaceValue(f.voters[1], "modified", 0)
+	f.replaceValue(f.voters[2], "modified", 0)
+	usage.AvailableBytes = 900 << 20 // No replica can be rebuilt.
+	f.RunFor(3 * time.Second)
+	f.runCheck(f.voters[0].Self.Name, adminapi.CheckDifferent)
+	usage.AvailableBytes = usage.SizeBytes
+	f.RunFor(3 * time.Minute)
+	f.expectOriginalValue()
+	f.runCheck("", adminapi.CheckRepaired)
+	f.expectRepaired()
 }

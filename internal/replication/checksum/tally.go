@@ -14,6 +14,8 @@ type memberSum struct {
 	name            string
 	node, replicaID uint64
 	isVoter         bool
+	// isQuarantined is as of the last range.
+	isQuarantined bool
 	// isComplete reports that the member has answered for every range so far.
 	isComplete                     bool
 	checksum, sizeBytes, userBytes uint64
@@ -67,7 +69,7 @@ func (t *tally) addRange(comparison *Comparison) {
 			continue
 		}
 		member.checksum = xxhash.Sum64(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, member.checksum), digest.Checksum))
-		member.sizeBytes, member.userBytes = member.sizeBytes+digest.SizeBytes, digest.UserBytes
+		member.sizeBytes, member.userBytes, member.isQuarantined = member.sizeBytes+digest.SizeBytes, digest.UserBytes, digest.IsQuarantined
 		for _, other := range t.members {
 			if otherDigest := comparison.findDigest(other); otherDigest != nil && otherDigest.Checksum != digest.Checksum && otherDigest.IndexSum < digest.IndexSum {
 				member.newerThan[other] = true
@@ -95,6 +97,17 @@ func (t *tally) hasExpectedSize(member *memberSum) bool {
 	return t.firstIndex == t.lastIndex && member.sizeBytes == member.userBytes
 }
 
+// findServingVoter returns a voter that is not quarantined and differs only from quarantined members, or nil.
+func (t *tally) findServingVoter() *memberSum {
+	isServing := func(member *memberSum) bool { return member.isComplete && !member.isQuarantined }
+	for _, member := range t.members {
+		if member.isVoter && isServing(member) && !slices.ContainsFunc(t.listDifferent(member), isServing) {
+			return member
+		}
+	}
+	return nil
+}
+
 // selectReference returns a member whose records may replace those of all others. A majority of the voters is not proof
 // enough, because one of them may have been copied from a damaged one. So evidence for another member overrules it, and
 // without evidence for either side, only a check that an operator has requested follows it.
@@ -104,7 +117,12 @@ func (t *tally) selectReference(isRequested bool) (*memberSum, error) {
 		equalVoters := slices.DeleteFunc(t.listEqual(voter), func(member *memberSum) bool { return !member.isVoter })
 		return voter.isComplete && 2*len(equalVoters) > len(voters)
 	})
-	if position < 0 {
+	// An earlier majority or an operator has decided against the quarantined replicas, so they cannot outvote the others.
+	if serving := t.findServingVoter(); serving != nil && isRequested && (position < 0 || voters[position].checksum != serving.checksum) {
+		return serving, nil
+	} else if serving != nil && position >= 0 && voters[position].checksum != serving.checksum {
+		return nil, fmt.Errorf("%s was kept against the majority", serving.name)
+	} else if position < 0 {
 		return nil, errors.New("no majority of the voters has equal records")
 	}
 	reference := voters[position]
