@@ -45,7 +45,7 @@ const (
 	// An overload of minRepeatedOverload sets the ceiling after minRepetitionCount congestions whose rates agree within
 	// repetitionTolerance.
 	minRepeatedOverload = 1.015
-	repetitionTolerance = 0.03
+	repetitionTolerance = 0.06
 	minRepetitionCount  = 3
 	// peakMemory is the time constant with which a higher offered rate is forgotten.
 	peakMemory = 3 * time.Second
@@ -252,12 +252,15 @@ func (e *estimator) observeCongestion(usage *Usage, now mono.Time) {
 }
 
 // countRepetition finds a slight overload, whose congestion ends before the rate is steady: each time, the link
-// delivers the same rate, which is less than it was offered.
+// delivers the same rate, which is less than it was offered. The last congestion needs no such overload, because the
+// earlier ones have lowered the offered rate toward the capacity.
 func (e *estimator) countRepetition(delivered float64, now mono.Time) {
+	isRepeated := e.repetitionCount > 0 && math.Abs(delivered/e.repeatedRate-1) <= repetitionTolerance
+	needsOverload := !isRepeated || e.repetitionCount != minRepetitionCount-1
 	switch {
-	case e.congestion.offeredRate < minRepeatedOverload*delivered || now.Sub(e.congestion.steady.startTime) < steadyDuration/3:
+	case needsOverload && e.congestion.offeredRate < minRepeatedOverload*delivered || now.Sub(e.congestion.steady.startTime) < steadyDuration/3:
 		e.repetitionCount = 0
-	case e.repetitionCount == 0 || math.Abs(delivered/e.repeatedRate-1) > repetitionTolerance:
+	case !isRepeated:
 		e.repetitionCount, e.repeatedRate = 1, delivered
 	default:
 		e.repetitionCount++
