@@ -91,6 +91,9 @@ type IndexedBatch interface {
 	RecordBatch
 }
 
+// MaxBulkBatchCount bounds the open bulk batches of an Engine, and so their files and memory.
+const MaxBulkBatchCount = 64
+
 // BulkBatch is an atomic group of many new records, which are written to the disk only once and are not held in memory.
 // Its keys under PrefixData or PrefixSpool must ascend, and be no deletions. It may have a few other keys, in any order.
 type BulkBatch interface {

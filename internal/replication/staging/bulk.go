@@ -19,8 +19,6 @@ const (
 	// A link that needs longer than minBulkDuration for Config.MinBulkBytes is scarcer than the disk. Its chunks are
 	// committed one by one.
 	minBulkDuration = 2 * time.Second
-	// maxBulkCount bounds the open bulk batches, and so their files and memory. Further copies use ordinary batches.
-	maxBulkCount = 64
 )
 
 // openBulk holds the chunks of a large first pass that the cursor of area covers in memory, and not yet on disk. The
@@ -36,7 +34,7 @@ type openBulk struct {
 func (s *Service) ensureBulk(t *transfer, area *area) storage.BulkBatch {
 	remainingBytes := subtractSaturating(t.shardBytes, area.cursor.SizeBytes)
 	isLarge := min(float64(remainingBytes), t.linkRate*minBulkDuration.Seconds()) >= float64(s.config.MinBulkBytes)
-	if t.bulk == nil && area.cursor.BaseIndex == 0 && isLarge && s.bulkCount < maxBulkCount {
+	if t.bulk == nil && area.cursor.BaseIndex == 0 && isLarge && s.bulkCount < storage.MaxBulkBatchCount {
 		t.bulk = &openBulk{batch: s.config.Engine.NewBulkBatch(), area: area, openTime: s.config.Loop.Now()}
 		s.bulkCount++
 	}

@@ -8,6 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"sunkv/internal/storage"
 )
 
 const (
@@ -25,13 +27,17 @@ const (
 	// overloadSublevelCount is the depth of level 0 from which compaction counts as lagging.
 	overloadSublevelCount = 10
 	lowestLevel           = 6
+
+	defaultMaxOpenFiles = 1000
+	// nonTableFileCount covers the bulk batches and the segments of the log, including those written during a forced flush.
+	nonTableFileCount = storage.MaxBulkBatchCount + (maxLogMemTableCount+1)*segmentsPerMemTable
 )
 
 // Options configure Open. The zero value is valid.
 type Options struct {
 	// CacheBytes limits the record cache and the block cache, which includes the memtables.
 	CacheBytes int64
-	// MaxOpenFiles defaults to 1,000. A store of 2 TB has up to 60,000 tables.
+	// MaxOpenFiles defaults to 1,000, and holds only from about 180 on. A store of 2 TB has up to 60,000 tables.
 	MaxOpenFiles int
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
@@ -62,7 +68,7 @@ func buildPebbleOptions(directory string, options Options) *pebble.Options {
 		// A write stall expires leases, so this limit is far above the depth at which IsOverloaded slows copying.
 		L0StopWritesThreshold:      200,
 		LBaseMaxBytes:              max(baseLevelFactor*memTableBytes, minBaseLevelBytes),
-		MaxOpenFiles:               options.MaxOpenFiles,
+		MaxOpenFiles:               max(cmp.Or(options.MaxOpenFiles, defaultMaxOpenFiles)-nonTableFileCount, 1),
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		FlushDelayDeleteRange:      10 * time.Second,
 		EventListener: &pebble.EventListener{
