@@ -16,6 +16,8 @@ type Status struct {
 	AppliedIndex  uint64
 	UserBytes     uint64
 	DeletionCount uint64
+	// DeletedKeyBytes is that of the applied State.
+	DeletedKeyBytes uint64
 	// Leader is 0 while no leader is known.
 	Leader   topology.NodeID
 	IsLeader bool

@@ -612,8 +612,10 @@ type State struct {
 	// The size of all keys and values, without tombstones.
 	UserBytes uint64 `protobuf:"varint,5,opt,name=user_bytes,json=userBytes,proto3" json:"user_bytes,omitempty"`
 	// The number of records ever deleted.
-	DeletionCount uint64     `protobuf:"varint,6,opt,name=deletion_count,json=deletionCount,proto3" json:"deletion_count,omitempty"`
-	Sessions      []*Session `protobuf:"bytes,7,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	DeletionCount uint64 `protobuf:"varint,6,opt,name=deletion_count,json=deletionCount,proto3" json:"deletion_count,omitempty"`
+	// The size of their keys, since the replica has had data format 4. It can differ between replicas, and no entry depends on it.
+	DeletedKeyBytes uint64     `protobuf:"varint,24,opt,name=deleted_key_bytes,json=deletedKeyBytes,proto3" json:"deleted_key_bytes,omitempty"`
+	Sessions        []*Session `protobuf:"bytes,7,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	// The highest index of any session that was evicted.
 	EvictedIndex uint64  `protobuf:"varint,8,opt,name=evicted_index,json=evictedIndex,proto3" json:"evicted_index,omitempty"`
 	Config       *Config `protobuf:"bytes,9,opt,name=config,proto3" json:"config,omitempty"`
@@ -696,6 +698,13 @@ func (x *State) GetUserBytes() uint64 {
 func (x *State) GetDeletionCount() uint64 {
 	if x != nil {
 		return x.DeletionCount
+	}
+	return 0
+}
+
+func (x *State) GetDeletedKeyBytes() uint64 {
+	if x != nil {
+		return x.DeletedKeyBytes
 	}
 	return 0
 }
@@ -906,7 +915,7 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12!\n" +
-	"\ftimestamp_ms\x18\x04 \x01(\x03R\vtimestampMs\"\xe1\x03\n" +
+	"\ftimestamp_ms\x18\x04 \x01(\x03R\vtimestampMs\"\x8d\x04\n" +
 	"\x05State\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -914,7 +923,8 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\x0fmaintenance_due\x18\x04 \x01(\x03R\x0emaintenanceDue\x12\x1d\n" +
 	"\n" +
 	"user_bytes\x18\x05 \x01(\x04R\tuserBytes\x12%\n" +
-	"\x0edeletion_count\x18\x06 \x01(\x04R\rdeletionCount\x120\n" +
+	"\x0edeletion_count\x18\x06 \x01(\x04R\rdeletionCount\x12*\n" +
+	"\x11deleted_key_bytes\x18\x18 \x01(\x04R\x0fdeletedKeyBytes\x120\n" +
 	"\bsessions\x18\a \x03(\v2\x14.sunkv.shard.SessionR\bsessions\x12#\n" +
 	"\revicted_index\x18\b \x01(\x04R\fevictedIndex\x12+\n" +
 	"\x06config\x18\t \x01(\v2\x13.sunkv.shard.ConfigR\x06config\x12\x1d\n" +

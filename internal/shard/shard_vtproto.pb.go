@@ -175,6 +175,7 @@ func (m *State) CloneVT() *State {
 	r.MaintenanceDue = m.MaintenanceDue
 	r.UserBytes = m.UserBytes
 	r.DeletionCount = m.DeletionCount
+	r.DeletedKeyBytes = m.DeletedKeyBytes
 	r.EvictedIndex = m.EvictedIndex
 	r.Config = m.Config.CloneVT()
 	r.ElapsedMs = m.ElapsedMs
@@ -662,6 +663,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeletedKeyBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletedKeyBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.WorkBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WorkBytes))
 		i--
@@ -1047,6 +1055,9 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.WorkBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WorkBytes))
+	}
+	if m.DeletedKeyBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeletedKeyBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2476,6 +2487,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WorkBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedKeyBytes", wireType)
+			}
+			m.DeletedKeyBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletedKeyBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -72,7 +72,7 @@ func (s *State) CopyShallow() *State {
 	return &State{
 		Index: s.Index, Term: s.Term, TimestampMs: s.TimestampMs, MaintenanceDue: s.MaintenanceDue, UserBytes: s.UserBytes,
 		DeletionCount: s.DeletionCount, Sessions: s.Sessions, EvictedIndex: s.EvictedIndex, Config: s.Config, ElapsedMs: s.ElapsedMs,
-		ChangeIndexStart: s.ChangeIndexStart, ChangeIndexBytes: s.ChangeIndexBytes, WorkBytes: s.WorkBytes,
+		DeletedKeyBytes: s.DeletedKeyBytes, ChangeIndexStart: s.ChangeIndexStart, ChangeIndexBytes: s.ChangeIndexBytes, WorkBytes: s.WorkBytes,
 	}
 }
 
@@ -101,6 +101,7 @@ func (s *State) BeginWrites(batch storage.RecordBatch) *storage.ShardWriter {
 func (s *State) FinishWrites(batch storage.RecordBatch, writer *storage.ShardWriter) error {
 	s.UserBytes += uint64(writer.ByteDelta())
 	s.DeletionCount += writer.DeletionCount()
+	s.DeletedKeyBytes += writer.DeletedKeyBytes()
 	index, err := writer.RecordWriter().FinishChanges(batch, s.UserBytes)
 	s.ChangeIndexStart, s.ChangeIndexBytes = index.Start, index.SizeBytes
 	return cmp.Or(writer.Err(), err)

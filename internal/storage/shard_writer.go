@@ -19,15 +19,16 @@ type cachedSize struct {
 // ShardWriter reads and writes one shard's records through a batch, as kv.Txn does. While it is in use, nothing else
 // may write those records.
 type ShardWriter struct {
-	records       ShardReader
-	batch         RecordBatch
-	filter        keyFilter
-	index         uint64
-	writer        RecordWriter
-	sizes         [sizeCacheLength]cachedSize
-	nextSlot      int
-	byteDelta     int64
-	deletionCount uint64
+	records         ShardReader
+	batch           RecordBatch
+	filter          keyFilter
+	index           uint64
+	writer          RecordWriter
+	sizes           [sizeCacheLength]cachedSize
+	nextSlot        int
+	byteDelta       int64
+	deletionCount   uint64
+	deletedKeyBytes uint64
 }
 
 // NewShardWriter returns a writer of the records of shardID.
@@ -71,6 +72,9 @@ func (w *ShardWriter) ByteDelta() int64 { return w.byteDelta }
 
 // DeletionCount returns the number of tombstones written since NewShardWriter.
 func (w *ShardWriter) DeletionCount() uint64 { return w.deletionCount }
+
+// DeletedKeyBytes returns the size of the keys of those tombstones.
+func (w *ShardWriter) DeletedKeyBytes() uint64 { return w.deletedKeyBytes }
 
 // ShardID implements kv.Txn.
 func (w *ShardWriter) ShardID() uint64 { return w.records.shardID }
@@ -119,6 +123,7 @@ func (w *ShardWriter) Delete(key []byte) {
 	}
 	w.byteDelta -= int64(len(key) + cached.size)
 	w.deletionCount++
+	w.deletedKeyBytes += uint64(len(key))
 	w.writer.WriteRecord(key, Record{Index: w.index, IsTombstone: true}, cached.size)
 	cached.size = SizeAbsent
 }

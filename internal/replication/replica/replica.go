@@ -133,7 +133,8 @@ func (r *Replica) ReadState() *ReadState { return &r.readState }
 func (r *Replica) Status() shard.Status {
 	return shard.Status{
 		Config: r.state.Config, Term: r.term, CommitIndex: r.commit, AppliedIndex: r.state.Index, UserBytes: r.state.UserBytes,
-		DeletionCount: r.state.DeletionCount, Leader: r.findLeaderNode(), IsLeader: r.leadership != nil && !r.isRemoved,
+		DeletionCount: r.state.DeletionCount, DeletedKeyBytes: r.state.DeletedKeyBytes,
+		Leader: r.findLeaderNode(), IsLeader: r.leadership != nil && !r.isRemoved,
 		HasLease: r.leases.hasLease(), IsChanging: r.isChanging(), IsFailover: r.election.isFailover, Predecessor: r.election.findPredecessorNode(),
 	}
 }

@@ -259,6 +259,26 @@ func TestSweepBoundsTombstonesByVolume(t *testing.T) {
 	}
 }
 
+func TestTombstonesOfLongKeysTakeASmallShareOfTheNode(t *testing.T) {
+	const keyCount, deletionCount = 20_000, 5000
+	for otherRecordCount, expectedCount := range map[int]int{0: 0, 100: deletionCount} {
+		c, sources, _ := startSlowCluster(t, Config{})
+		s := c.createShard(1, 1, 1, sources[0])
+		c.createShard(2, otherRecordCount, 1<<20, sources[0])
+		for index := range keyCount {
+			s.appendEntry(fmt.Sprintf("%01000d", index), []byte{})
+		}
+		for index := range deletionCount {
+			s.appendEntry(fmt.Sprintf("%01000d", index), nil)
+		}
+		s.applyAll(sources[0])
+		c.world.RunFor(time.Minute)
+		if count := sources[0].countKeys(storage.PrefixTombstone, 1); count != expectedCount {
+			t.Errorf("beside a shard of %d MiB, %d tombstones remain, expected %d", otherRecordCount, count, expectedCount)
+		}
+	}
+}
+
 func TestAbandonedStreamExpires(t *testing.T) {
 	c, sources, target := startSlowCluster(t, Config{})
 	c.createShard(1, 1000, 300, sources[0])
@@ -287,4 +307,17 @@ func TestVoterRestartsItsCopyAtOnceIfItsLeaderIsBehindIt(t *testing.T) {
 	target.service.CatchUp(shard.CatchUpRequest{Config: config, Leader: config.Members[1].Node(), MinIndex: 1}, func(*shard.State) { isReady = true })
 	c.waitUntil(2*time.Second, "finished catch-up", func() bool { return isReady })
 	s.checkRecords(target, 1)
+}
+
+func TestPartialCopyOutlastsAChangeOfTheLeader(t *testing.T) {
+	c, sources, target := startSlowCluster(t, Config{})
+	c.settings.RepairAfterSeconds = 0
+	s := c.createShard(1, 1000, 10_000, sources...)
+	target.stage(s.buildRequest(PriorityForecast))
+	c.waitUntil(time.Minute, "partial copy", func() bool { return target.service.Stats().RetainedBytes > 0 })
+	target.service.CancelStage(s.id())
+	if c.world.RunFor(15 * time.Second); target.service.Stats().RetainedBytes == 0 {
+		t.Fatal("the copy was evicted before a new leader could request it")
+	}
+	c.waitUntil(time.Minute, "eviction", func() bool { return target.service.Stats().RetainedBytes == 0 })
 }

@@ -136,7 +136,10 @@ func (n *testNode) RoundTrip(from, to string) time.Duration {
 
 func (n *testNode) Status(id shard.ID) (shard.Status, bool) {
 	state := n.replicas[id]
-	return shard.Status{Config: state.GetConfig(), AppliedIndex: state.GetIndex(), UserBytes: state.GetUserBytes(), DeletionCount: state.GetDeletionCount()}, state != nil
+	return shard.Status{
+		Config: state.GetConfig(), AppliedIndex: state.GetIndex(), UserBytes: state.GetUserBytes(),
+		DeletionCount: state.GetDeletionCount(), DeletedKeyBytes: state.GetDeletedKeyBytes(),
+	}, state != nil
 }
 
 func (n *testNode) start() {

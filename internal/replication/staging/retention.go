@@ -3,9 +3,14 @@ package staging
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"sunkv/internal/shard"
 )
+
+// evictionGrace is how long a copy whose request was withdrawn is evicted only for disk space or for the quota. Every
+// change of the leader withdraws the requests, and the successor repeats them once it knows the shard's demand.
+const evictionGrace = time.Minute
 
 // DeleteCopy withdraws a Request and deletes the copy, unless a catch-up uses it.
 func (s *Service) DeleteCopy(id shard.ID) {
@@ -85,14 +90,15 @@ func (s *Service) expireTransfers(transfers []*transfer) {
 func (s *Service) evictCopies(transfers []*transfer) {
 	var candidates []*transfer
 	var excessBytes float64
+	now, deficitBytes := s.config.Loop.Now(), s.computeDiskDeficit()
 	for _, t := range transfers {
 		excessBytes += float64(t.copy.cursor.GetSizeBytes())
-		if t.copy.cursor != nil && !t.isRequested() {
+		if t.copy.cursor != nil && !t.isRequested() && (now >= t.graceEndTime || deficitBytes > 0) {
 			candidates = append(candidates, t)
 		}
 	}
 	excessBytes -= s.config.Topology.Settings().RetainedShare * float64(s.host.ReplicaBytes())
-	excessBytes = max(excessBytes, s.computeDiskDeficit())
+	excessBytes = max(excessBytes, deficitBytes)
 	if excessBytes <= 0 || s.isEvictionSuspended() {
 		return
 	}

@@ -207,7 +207,7 @@ func (s *Service) OnRefusal(callback func(shard.ID)) { s.onRefusal = callback }
 // CancelStage withdraws a Request. What was copied stays as a retained copy.
 func (s *Service) CancelStage(id shard.ID) {
 	if t := s.transfers[id]; t != nil {
-		t.request = nil
+		t.request, t.graceEndTime = nil, s.config.Loop.Now().Add(evictionGrace)
 		s.advance(t)
 	}
 }

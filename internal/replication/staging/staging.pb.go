@@ -271,9 +271,12 @@ type Tombstones struct {
 	// The shard's deletion count at the horizon.
 	SweptCount uint64 `protobuf:"varint,2,opt,name=swept_count,json=sweptCount,proto3" json:"swept_count,omitempty"`
 	// The next horizon, or 0, with the deletion count and the cluster time in Unix milliseconds at that index.
-	MarkIndex     uint64 `protobuf:"varint,3,opt,name=mark_index,json=markIndex,proto3" json:"mark_index,omitempty"`
-	MarkCount     uint64 `protobuf:"varint,4,opt,name=mark_count,json=markCount,proto3" json:"mark_count,omitempty"`
-	MarkTime      int64  `protobuf:"varint,5,opt,name=mark_time,json=markTime,proto3" json:"mark_time,omitempty"`
+	MarkIndex uint64 `protobuf:"varint,3,opt,name=mark_index,json=markIndex,proto3" json:"mark_index,omitempty"`
+	MarkCount uint64 `protobuf:"varint,4,opt,name=mark_count,json=markCount,proto3" json:"mark_count,omitempty"`
+	MarkTime  int64  `protobuf:"varint,5,opt,name=mark_time,json=markTime,proto3" json:"mark_time,omitempty"`
+	// The shard.State.deleted_key_bytes at the horizon and at mark_index.
+	SweptKeyBytes uint64 `protobuf:"varint,6,opt,name=swept_key_bytes,json=sweptKeyBytes,proto3" json:"swept_key_bytes,omitempty"`
+	MarkKeyBytes  uint64 `protobuf:"varint,7,opt,name=mark_key_bytes,json=markKeyBytes,proto3" json:"mark_key_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +342,20 @@ func (x *Tombstones) GetMarkCount() uint64 {
 func (x *Tombstones) GetMarkTime() int64 {
 	if x != nil {
 		return x.MarkTime
+	}
+	return 0
+}
+
+func (x *Tombstones) GetSweptKeyBytes() uint64 {
+	if x != nil {
+		return x.SweptKeyBytes
+	}
+	return 0
+}
+
+func (x *Tombstones) GetMarkKeyBytes() uint64 {
+	if x != nil {
+		return x.MarkKeyBytes
 	}
 	return 0
 }
@@ -825,7 +842,7 @@ const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"\n" +
 	"term_epoch\x18\x15 \x01(\rR\ttermEpoch\x12\x12\n" +
 	"\x04term\x18\x1e \x01(\x04R\x04term\x12 \n" +
-	"\vincarnation\x18\x1f \x01(\x04R\vincarnation\"\xa2\x01\n" +
+	"\vincarnation\x18\x1f \x01(\x04R\vincarnation\"\xf0\x01\n" +
 	"\n" +
 	"Tombstones\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\x12\x1f\n" +
@@ -835,7 +852,9 @@ const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"mark_index\x18\x03 \x01(\x04R\tmarkIndex\x12\x1d\n" +
 	"\n" +
 	"mark_count\x18\x04 \x01(\x04R\tmarkCount\x12\x1b\n" +
-	"\tmark_time\x18\x05 \x01(\x03R\bmarkTime\"\x81\x02\n" +
+	"\tmark_time\x18\x05 \x01(\x03R\bmarkTime\x12&\n" +
+	"\x0fswept_key_bytes\x18\x06 \x01(\x04R\rsweptKeyBytes\x12$\n" +
+	"\x0emark_key_bytes\x18\a \x01(\x04R\fmarkKeyBytes\"\x81\x02\n" +
 	"\x04Pass\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1d\n" +
 	"\n" +

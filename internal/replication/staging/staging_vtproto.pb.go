@@ -71,6 +71,8 @@ func (m *Tombstones) CloneVT() *Tombstones {
 	r.MarkIndex = m.MarkIndex
 	r.MarkCount = m.MarkCount
 	r.MarkTime = m.MarkTime
+	r.SweptKeyBytes = m.SweptKeyBytes
+	r.MarkKeyBytes = m.MarkKeyBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -373,6 +375,16 @@ func (m *Tombstones) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MarkKeyBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MarkKeyBytes))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.SweptKeyBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SweptKeyBytes))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.MarkTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MarkTime))
@@ -852,6 +864,12 @@ func (m *Tombstones) SizeVT() (n int) {
 	}
 	if m.MarkTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MarkTime))
+	}
+	if m.SweptKeyBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SweptKeyBytes))
+	}
+	if m.MarkKeyBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MarkKeyBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1538,6 +1556,44 @@ func (m *Tombstones) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MarkTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SweptKeyBytes", wireType)
+			}
+			m.SweptKeyBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SweptKeyBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkKeyBytes", wireType)
+			}
+			m.MarkKeyBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MarkKeyBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -13,12 +13,16 @@ import (
 )
 
 // DefaultTombstoneLifetime lets a retained copy outlast a long weekend. A tombstone is kept for one to two lifetimes,
-// unless the shard's tombstones outweigh its data.
+// unless the tombstones of its shard or of its node take too much space.
 const DefaultTombstoneLifetime = 4 * 24 * time.Hour
 
 const (
-	// tombstoneBytes is the assumed size of a tombstone.
-	tombstoneBytes = 48
+	// tombstoneBytes is the assumed size of a tombstone without its key.
+	tombstoneBytes = 32
+	// While a node's tombstones exceed minNodeLimitBytes and the inverse of nodeLimitDivisor of its data, each shard keeps
+	// only that share, or minSharedLimitBytes.
+	nodeLimitDivisor                       = 20
+	minNodeLimitBytes, minSharedLimitBytes = 4 << 20, 4 << 10
 	// minTombstoneLimitBytes is the volume of tombstones that even the smallest shard keeps.
 	minTombstoneLimitBytes = 256 << 10
 	// While a pass was served within passProtection, a shard keeps passLimitFactor times its usual volume.
@@ -40,6 +44,8 @@ type sweeper struct {
 	listTime  mono.Time
 	passTimes map[shard.ID]mono.Time
 	isRunning bool
+	// nodeBytes is the size of the tombstones of the shards of the last list, and checkedBytes of those checked since.
+	nodeBytes, checkedBytes uint64
 	// unmigrated holds the shards that were under storage.PrefixUnmigrated at the start, and may still be.
 	unmigrated map[shard.ID]bool
 }
@@ -54,6 +60,7 @@ func (s *sweeper) checkShards() {
 	now := s.service.config.Loop.Now()
 	if len(s.unchecked) == 0 && now.Sub(s.listTime) >= listInterval {
 		s.unchecked, s.listTime = s.service.host.ListShardsWithDeletions(), now
+		s.nodeBytes, s.checkedBytes = s.checkedBytes, 0
 		maps.DeleteFunc(s.passTimes, func(_ shard.ID, passTime mono.Time) bool { return now.Sub(passTime) > passProtection })
 	}
 	for remaining := checkCount; remaining > 0 && len(s.unchecked) > 0 && !s.isRunning; remaining-- {
@@ -80,10 +87,12 @@ func (s *sweeper) checkShard(id shard.ID) {
 		return
 	}
 	now := s.service.config.Liveness.ClusterTime()
+	sizeBytes := (status.DeletionCount-current.GetSweptCount())*tombstoneBytes + subtractSaturating(status.DeletedKeyBytes, current.GetSweptKeyBytes())
+	s.checkedBytes += sizeBytes
 	if current.GetMarkIndex() == 0 {
 		next := &Tombstones{
-			Horizon: current.GetHorizon(), SweptCount: current.GetSweptCount(),
-			MarkIndex: status.AppliedIndex, MarkCount: status.DeletionCount, MarkTime: now.UnixMilli(),
+			Horizon: current.GetHorizon(), SweptCount: current.GetSweptCount(), SweptKeyBytes: current.GetSweptKeyBytes(),
+			MarkIndex: status.AppliedIndex, MarkCount: status.DeletionCount, MarkKeyBytes: status.DeletedKeyBytes, MarkTime: now.UnixMilli(),
 		}
 		s.storeState(id, next, func() {})
 		return
@@ -92,14 +101,16 @@ func (s *sweeper) checkShard(id shard.ID) {
 	isExpired := now.Sub(time.UnixMilli(current.MarkTime)) > s.service.config.TombstoneLifetime
 	if _, isServing := s.passTimes[id]; isServing {
 		limitBytes, isExpired = passLimitFactor*limitBytes, false
+	} else if max(s.nodeBytes, s.checkedBytes) > max(s.service.host.ReplicaBytes()/nodeLimitDivisor, minNodeLimitBytes) {
+		limitBytes = max(status.UserBytes/nodeLimitDivisor, minSharedLimitBytes)
 	}
-	if isExpired || (status.DeletionCount-current.SweptCount)*tombstoneBytes > limitBytes {
+	if isExpired || sizeBytes > limitBytes {
 		// The horizon is stored first. The mark stays until the sweep ends, so that a restart repeats it.
 		next := current.CloneVT()
 		next.Horizon = max(current.Horizon, current.MarkIndex)
 		s.storeState(id, next, func() {
 			s.runSweep(&tombstoneSweep{id: id, prefix: storage.PrefixTombstone, horizon: next.Horizon}, func() {
-				s.storeState(id, &Tombstones{Horizon: next.Horizon, SweptCount: next.MarkCount}, func() {})
+				s.storeState(id, &Tombstones{Horizon: next.Horizon, SweptCount: next.MarkCount, SweptKeyBytes: next.MarkKeyBytes}, func() {})
 			})
 		})
 	}

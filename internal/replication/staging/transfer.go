@@ -78,6 +78,8 @@ type transfer struct {
 	copy, spool area
 	request     *stageRequest
 	catchUp     *catchUp
+	// graceEndTime is when evictionGrace ends after the last withdrawal of a request.
+	graceEndTime mono.Time
 	// isRetaining and isInstalling are set from the Prepare call until the operation has finished.
 	isRetaining, isInstalling bool
 	onInstalled               func()
