@@ -8,7 +8,6 @@ Status: fixed
 **Cause.** A node created its first replicas once, when it adopted the init record. On any boot but the first, the host ignores that until the witnesses have verified the disk, and those are known only from that record.
 
 **Fix.** The creation is repeated on each tick until the catalog's first write. That also covers a crash between accepting the record and storing the replicas.
-A node that has accepted no record now restarts with a [new id](bug-restart_before_join_blocks_repair.md).
 
 **Tests.** `TestInitAfterRestart` and `TestInitAfterRestartOfAcceptors`.
 

@@ -7,13 +7,15 @@ Status: fixed
 
 **Cause.** A boot is confirmed by the witnesses that its disk lists, and this disk listed none. So the id doubted for ever each peer that had not checked it.
 
-**Fix.** A disk that lists no witnesses, and whose id is neither in its cluster state nor in an init record that it has accepted, takes a new id at the next start.
+**Fix.** A member's entry records the boot that asked for its first admission. That boot and all earlier ones count as confirmed, because the id had acknowledged nothing when they began.
 
-**Rejected.** Treating that boot as a first one under the same id loses writes: the disk may be a snapshot from before the join, and would elect a lagging voter unchecked.
+**Rejected.** Treating every boot without witnesses as a first one loses writes: the disk may be a snapshot from before the join, and would elect a lagging voter unchecked.
 
-**Limit.** A node that crashes after it has stored its admission or an init record, and before it stores its witnesses a tick later, keeps its id, since it may have replicas.
-It waits for members that were already silent then, until `node accept-loss`.
+**Failed attempt.** Such a disk first took a new id. But a node that crashes between its admission and learning of it may already be a voter of new shards.
+Its crash then cost them a voter, and simulator seed 771011010 missed the 5 s bound.
 
-**Test.** `TestRestartBeforeJoinBlocksNoRepair`.
+**Limit.** A node that crashes between its admission and storing its witnesses is in the state of such a snapshot. It waits for members that stay silent, until `node accept-loss`.
 
-**Cost** (reasoned). A node that restarts between its admission and learning of it leaves a replaced id in the list of members.
+**Tests.** `TestRestartBeforeJoinBlocksNoRepair`, and `TestSnapshotFromBeforeJoinIsNotConfirmed` for the other direction.
+
+**Cost.** Nine bytes per member in the cluster state.

@@ -30,7 +30,7 @@ func (s *Service) ReplaceClusterShard(successor *shard.Config, joining []topolog
 	e := clusterstate.NewEditor(s.layout)
 	e.Next.Version = successor.Incarnation
 	for _, node := range joining {
-		if err := e.AdmitNode(node, isAlive); err != nil && successor.FindNode(node.ID) != nil {
+		if err := e.AdmitBoot(node, s.bootstrap.FindCandidateBootID(node.ID), isAlive); err != nil && successor.FindNode(node.ID) != nil {
 			return err
 		}
 	}

@@ -107,7 +107,7 @@ func New(config Config) (*Service, error) {
 		Loop: config.Loop, Network: config.Network, Liveness: config.Liveness, Self: config.Self, BootID: config.BootID, AdoptState: s.mergeState,
 	})
 	s.bootstrap, err = bootstrap.New(bootstrap.Config{
-		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Gossip: s.gossip, Self: config.Self,
+		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Gossip: s.gossip, Self: config.Self, BootID: config.BootID,
 		JoinAddresses: config.JoinAddresses, RecordShardCount: config.RecordShardCount,
 		AdoptState: s.mergeState, SubmitUpdate: s.submitUpdate, StoreMessage: s.storeMessage, Logger: config.Logger,
 		CountOrphans: func() int { return s.host.OrphanCount() },
@@ -171,6 +171,9 @@ func (s *Service) FindUnreadyCause() string {
 	}
 	return ""
 }
+
+// AdmittedBootID implements rollback.Cluster.
+func (s *Service) AdmittedBootID() uint64 { return s.self.GetAdmittedBootId() }
 
 // ListWitnesses implements rollback.Cluster.
 func (s *Service) ListWitnesses() []topology.NodeID {

@@ -52,3 +52,23 @@ func TestRestartBeforeJoinBlocksNoRepair(t *testing.T) {
 	node.RestartGate.Start()
 	c.waitForRestartGate(node)
 }
+
+// The restored node's witnesses have never heard it, so their checks pass.
+func TestSnapshotFromBeforeJoinIsNotConfirmed(t *testing.T) {
+	c := startCluster(t, 4, 1)
+	added, silent := c.addNode("d1", "a0"), c.Node("d0")
+	id, restoreDisks := added.ID(), snapshotDisks(added)
+	c.SetFilter(func(packet *virtualtime.Packet) bool {
+		return packet.From != id || packet.Kind >= peer.KindBaseMembership && packet.Kind < peer.KindBaseStaging
+	})
+	c.WaitUntil("the node is admitted", recoveryTimeout, func() bool { return added.Membership.AdmittedBootID() != 0 })
+	c.CutPower(added, silent)
+	c.RunFor(time.Second)
+	c.SetFilter(nil)
+	restoreDisks()
+	c.Boot(added)
+	c.WaitUntil("the node is ready", 2*recoveryTimeout, added.IsReady)
+	if isVerified := added.Detector.IsDiskVerified(c.listIDs(silent)); isVerified || added.ID() != id {
+		t.Fatalf("the node has id %x and skips a silent voter (%t), expected id %x and a wait", added.ID(), isVerified, id)
+	}
+}

@@ -43,7 +43,7 @@ var ErrRestart = rollback.ErrAbandoned
 
 // StartBoot durably records a boot and returns the node's id. Call it before creating the network and before New.
 func StartBoot(engine storage.Engine, boot topology.BootID, random *rand.Rand) (topology.NodeID, error) {
-	return rollback.StartBoot(rollback.EngineStore{Engine: engine}, boot, random, membership.IsStoredMember)
+	return rollback.StartBoot(rollback.EngineStore{Engine: engine}, boot, random)
 }
 
 // Config holds a Services's environment and options.

@@ -61,7 +61,10 @@ func (d *Detector) isConfirmed(boot *UnconfirmedBoot) bool {
 			return false
 		}
 	}
-	return len(boot.WitnessSets) > 0
+	// A disk without witnesses may be a snapshot from before the join, unless the id was admitted only after this boot began.
+	return len(boot.WitnessSets) > 0 || slices.ContainsFunc(d.identity.Boots, func(start *Position) bool {
+		return start.Sequence >= boot.Sequence && start.BootId == d.config.Cluster.AdmittedBootID()
+	})
 }
 
 // isConfirmationOverdue reports whether a boot is unconfirmed although its witnesses have had time to answer.

@@ -52,6 +52,8 @@ type Cluster interface {
 	ListJoiningNodes() []adminapi.JoiningNode
 	// ListWitnesses returns the nodes, in different regions, that should store this node's sequence.
 	ListWitnesses() []topology.NodeID
+	// AdmittedBootID returns a boot of this node that began before its id was first admitted, or 0.
+	AdmittedBootID() uint64
 	// ListSilentNodes returns the nodes that this node or a majority of regions does not hear.
 	ListSilentNodes() []topology.NodeID
 	// IsHeardByPeer reports whether a node that answers this one's heartbeats also gets answers from node.

@@ -30,10 +30,7 @@ const (
 // StartBoot durably records the start of a boot, and returns the node's id. It must return before the node sends any
 // message or loads any replica. On an empty disk, and on one that an earlier boot abandoned, the id is new.
 // The replicas of an abandoned id stay on the disk, and the Host loads them as orphans.
-//
-// An id is also abandoned if the disk lists no witnesses and isMember is false for it. No check could confirm such a disk,
-// which may be a snapshot from before the node joined.
-func StartBoot(store Store, boot topology.BootID, random *rand.Rand, isMember func(storage.Reader, topology.NodeID) (bool, error)) (topology.NodeID, error) {
+func StartBoot(store Store, boot topology.BootID, random *rand.Rand) (topology.NodeID, error) {
 	identity := &Identity{}
 	if err := storage.LoadMessage(store, identityKey, identity); err != nil {
 		return 0, err
@@ -41,15 +38,6 @@ func StartBoot(store Store, boot topology.BootID, random *rand.Rand, isMember fu
 	last := &Position{}
 	if err := storage.LoadMessage(store, sequenceKey, last); err != nil {
 		return 0, err
-	}
-	if _, hasWitnesses, err := store.Get([]byte(witnessesKey), nil); err != nil {
-		return 0, err
-	} else if identity.NodeId != 0 && !hasWitnesses {
-		hasJoined, err := isMember(store, topology.NodeID(identity.NodeId))
-		if err != nil {
-			return 0, err
-		}
-		identity.IsAbandoned = identity.IsAbandoned || !hasJoined
 	}
 	var obsoleteKeys [][]byte
 	if identity.IsAbandoned {

@@ -13,7 +13,7 @@ import (
 func startBoot(t *testing.T, engine storage.Engine, boot topology.BootID) *Identity {
 	t.Helper()
 	identity := &Identity{}
-	id, err := StartBoot(EngineStore{engine}, boot, rand.New(rand.NewPCG(uint64(boot), 0)), func(storage.Reader, topology.NodeID) (bool, error) { return true, nil })
+	id, err := StartBoot(EngineStore{engine}, boot, rand.New(rand.NewPCG(uint64(boot), 0)))
 	if err == nil {
 		err = storage.LoadMessage(engine, identityKey, identity)
 	}

@@ -217,7 +217,7 @@ func (s *Service) buildInitRecord(candidates []*clusterstate.Member, settings []
 	})
 	e := clusterstate.NewEditor(s.layout())
 	for _, member := range slices.CompactFunc(candidates, func(a, b *clusterstate.Member) bool { return a.Id == b.Id }) {
-		if err := e.AdmitNode(member.ToNode(), s.config.Gossip.IsAlive); err != nil {
+		if err := e.AdmitBoot(member.ToNode(), member.AdmittedBootId, s.config.Gossip.IsAlive); err != nil {
 			return nil, err
 		}
 	}

@@ -106,7 +106,7 @@ func (s *Service) askToJoin(address string, done func()) {
 			return
 		}
 		j.isAdmissionPending = j.isAdmissionPending || isAdmission
-		request, sent := &JoinRequest{Node: clusterstate.NewMember(s.config.Self), Version: s.layout().State.Version}, s.config.Loop.Now()
+		request, sent := &JoinRequest{Node: s.describeSelf(), Version: s.layout().State.Version}, s.config.Loop.Now()
 		request.OrphanCount, request.IsAnnouncement = uint32(s.config.CountOrphans()), clusterID != 0 && !isAdmission
 		request.ExistingMember, _ = s.findOwnDialer()
 		j.method.Call(node.ID, peer.ClassReplication, peer.Marshal(request), joinTimeout, func(payload []byte, err error) {
@@ -163,7 +163,9 @@ func (s *Service) serveJoin(message peer.Message, reply func([]byte)) {
 	case err != nil, s.layout().State.Version == 0, known.IsRetired(), !known.IsUnlisted() && known.ToNode() == node:
 		answer(err)
 	default:
-		edit := func(e *clusterstate.Editor) error { return e.AdmitNode(node, s.config.Gossip.IsAlive) }
+		edit := func(e *clusterstate.Editor) error {
+			return e.AdmitBoot(node, request.Node.AdmittedBootId, s.config.Gossip.IsAlive)
+		}
 		// The trial keeps a node that is refused on every attempt from writing to the catalog each time.
 		if err := edit(clusterstate.NewEditor(s.layout())); err != nil {
 			answer(err)
@@ -189,13 +191,33 @@ func (s *Service) addCandidate(node topology.Node, request *JoinRequest) {
 	if len(s.join.candidates) < maxCandidateCount {
 		lifetime := maxMissedAttemptCount * max(maxJoinInterval, s.computeRetryDelay())
 		s.join.candidates = append(s.join.candidates, &candidate{
-			member: clusterstate.NewMember(node), expiresAt: now.Add(lifetime), orphanCount: int(request.OrphanCount), existingMember: request.ExistingMember,
+			member: describeCandidate(node, request.Node.AdmittedBootId), expiresAt: now.Add(lifetime), orphanCount: int(request.OrphanCount), existingMember: request.ExistingMember,
 		})
 	}
 }
 
+// FindCandidateBootID returns the boot in which id last asked this node to join, or 0.
+func (s *Service) FindCandidateBootID(id topology.NodeID) uint64 {
+	for _, c := range s.join.candidates {
+		if c.member.NodeID() == id {
+			return c.member.AdmittedBootId
+		}
+	}
+	return 0
+}
+
+func describeCandidate(node topology.Node, bootID uint64) *clusterstate.Member {
+	member := clusterstate.NewMember(node)
+	member.AdmittedBootId = bootID
+	return member
+}
+
+func (s *Service) describeSelf() *clusterstate.Member {
+	return describeCandidate(s.config.Self, uint64(s.config.BootID))
+}
+
 func (s *Service) listCandidates() []*clusterstate.Member {
-	members := []*clusterstate.Member{clusterstate.NewMember(s.config.Self)}
+	members := []*clusterstate.Member{s.describeSelf()}
 	for _, c := range s.join.candidates {
 		if s.config.Loop.Now() < c.expiresAt {
 			members = append(members, c.member)

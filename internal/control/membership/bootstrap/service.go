@@ -28,6 +28,7 @@ type Config struct {
 	Engine  storage.Engine
 	Gossip  *gossip.Service
 	Self    topology.Node
+	BootID  topology.BootID
 	// JoinAddresses and RecordShardCount are those of membership.Config.
 	JoinAddresses    []string
 	RecordShardCount int

@@ -52,6 +52,7 @@ func (m *Member) CloneVT() *Member {
 	r.Position = m.Position
 	r.Status = m.Status
 	r.Version = m.Version
+	r.AdmittedBootId = m.AdmittedBootId
 	if rhs := m.EarlierSlots; rhs != nil {
 		tmpContainer := make([]*SlotSpan, len(rhs))
 		for k, v := range rhs {
@@ -208,6 +209,12 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AdmittedBootId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AdmittedBootId))
+		i--
+		dAtA[i] = 0x59
 	}
 	if m.Version != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
@@ -480,6 +487,9 @@ func (m *Member) SizeVT() (n int) {
 	}
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
+	}
+	if m.AdmittedBootId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -925,6 +935,16 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdmittedBootId", wireType)
+			}
+			m.AdmittedBootId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AdmittedBootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -78,7 +78,7 @@ func (e *Editor) AdmitNode(node topology.Node, isAlive func(topology.NodeID) boo
 		return fmt.Errorf("%w: the name %q belongs to the node at %s", ErrInvalid, node.Name, predecessor.PeerAddress)
 	}
 	member := NewMember(node)
-	member.Version = e.Next.Version
+	member.Version, member.AdmittedBootId = e.Next.Version, existing.GetAdmittedBootId()
 	if isListed {
 		member.Position, member.Status, member.EarlierSlots = existing.Position, existing.Status, existing.EarlierSlots
 	} else if member.Position = e.choosePosition(node.Region, predecessor); member.Position == topology.MaxPositionCount {
@@ -89,6 +89,16 @@ func (e *Editor) AdmitNode(node topology.Node, isAlive func(topology.NodeID) boo
 	}
 	e.Next.putMember(member)
 	return nil
+}
+
+// AdmitBoot is AdmitNode, and records bootID if the id of node is new.
+func (e *Editor) AdmitBoot(node topology.Node, bootID uint64, isAlive func(topology.NodeID) bool) error {
+	isNew := e.Next.FindMember(node.ID) == nil
+	err := e.AdmitNode(node, isAlive)
+	if err == nil && isNew {
+		e.EditMember(node.ID).AdmittedBootId = bootID
+	}
+	return err
 }
 
 // findNameHolder returns the listed member with the name of node and another id, or nil.
