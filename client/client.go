@@ -86,6 +86,7 @@ type Client struct {
 	tailStarts chan struct{}
 	// publishSlot selects the one node that gets all messages, which keeps them in order.
 	publishSlot uint16
+	publisher   publisher
 }
 
 // New returns a client. It connects when a command needs a connection.

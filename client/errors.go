@@ -63,8 +63,13 @@ func classifyError(err error) (kind failureKind, isAmbiguous bool) {
 
 // isLocalError reports whether go-redis could not encode an argument or convert a reply, or the client is closed.
 func isLocalError(err error) bool {
-	return errors.Is(err, redis.ErrClosed) || strings.HasPrefix(err.Error(), "redis: can't ") || strings.HasPrefix(err.Error(), "redis: buffer too small") ||
-		errors.As(err, new(*strconv.NumError))
+	return errors.Is(err, redis.ErrClosed) || strings.HasPrefix(err.Error(), "redis: can't ") || isConversionError(err)
+}
+
+// isConversionError reports whether go-redis could not convert a reply. It then discards the later replies of the block.
+func isConversionError(err error) bool {
+	return err != nil && (strings.HasPrefix(err.Error(), "redis: can't parse") || strings.HasPrefix(err.Error(), "redis: buffer too small") ||
+		errors.As(err, new(*strconv.NumError)))
 }
 
 func classifyReply(text string) (kind failureKind, isAmbiguous bool) {

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/redis/go-redis/v9"
 
 	"sunkv/client"
+	"sunkv/internal/kv"
 	"sunkv/internal/kv/kvtest"
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/server"
@@ -165,5 +167,54 @@ func TestFailoverKeepsEveryValidSubscription(t *testing.T) {
 	testwait.Until(t, "the far node has the pattern and a channel", func() bool { return far.publishMessage(t, fmt.Sprintf("{a}%01000d", 7)) == 2 })
 	if message := testwait.Receive(t, messages); message.Payload != "message" {
 		t.Errorf("received %v, expected the published message", message)
+	}
+}
+
+func TestCommandsWithShortContextsLeaveAnIsolatedRegionAndReturn(t *testing.T) {
+	t.Parallel()
+	store := kvtest.NewExecutor(command.Machine{})
+	isolated := &isolatedExecutor{Executor: store}
+	near, far := startFaultyNode(t, isolated, server.Config{Deadline: time.Minute}), startFaultyNode(t, store, server.Config{Deadline: time.Minute})
+	c := openClient(t, []string{near.address}, []string{far.address})
+	isolated.isIsolated.Store(true)
+	testwait.Until(t, "a write succeeds", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), isolatedRefusalDelay/4)
+		defer cancel()
+		return c.Set(ctx, "k", 1, 0).Err() == nil
+	})
+	isolated.isIsolated.Store(false)
+	testwait.Until(t, "the near region serves again", func() bool {
+		requestCount := far.requestCount.Load()
+		expectResult(t, c.Get(t.Context(), "k"), "1")
+		return far.requestCount.Load() == requestCount
+	})
+}
+
+const isolatedRefusalDelay = time.Second
+
+// isolatedExecutor refuses each request after isolatedRefusalDelay, while isIsolated is set.
+type isolatedExecutor struct {
+	kv.Executor
+	isIsolated atomic.Bool
+}
+
+func (e *isolatedExecutor) Submit(request *kv.Request, done func(kv.Response)) {
+	if e.isIsolated.Load() {
+		time.AfterFunc(isolatedRefusalDelay, func() { done(kv.Response{Err: kv.ErrUnavailable}) })
+	} else {
+		e.Executor.Submit(request, done)
+	}
+}
+
+func TestPublisherWaitsBeforeItUsesAnotherNode(t *testing.T) {
+	t.Parallel()
+	c, nearNodes, _ := startLargeRegion(t, 1)
+	start := time.Now()
+	expectResult(t, c.Publish(t.Context(), "news", 1), 0)
+	nearNodes[0].isDisconnecting.Store(true)
+	expectResult(t, c.Exists(t.Context(), "k"), 0)
+	expectResult(t, c.Publish(t.Context(), "news", 2), 0)
+	if elapsed := time.Since(start); elapsed < time.Second {
+		t.Errorf("two nodes accepted messages within %v, expected at least 1s", elapsed)
 	}
 }

@@ -42,6 +42,7 @@ func (n *node) recordSuccess() {
 	n.failureCount.Store(0)
 	n.nextTrial.Store(nil)
 	n.isUnreachable.Store(false)
+	n.region.lastAnswerNanos.Store(time.Now().UnixNano())
 }
 
 func (n *node) markSuspect() { n.nextTrial.Store(new(time.Now().Add(suspectInterval))) }
@@ -60,6 +61,12 @@ type region struct {
 	fetchTime    time.Time
 	isFetching   bool
 	fetchedCount int
+	// lastAnswerNanos is the Unix time of the last successful command. It needs no lock.
+	lastAnswerNanos atomic.Int64
+}
+
+func (r *region) listReachableNodes() []*node {
+	return slices.DeleteFunc(slices.Clone(r.nodes), func(known *node) bool { return known.isUnreachable.Load() })
 }
 
 // nodeSet holds the connection pools and slot maps of all regions.
@@ -67,9 +74,12 @@ type nodeSet struct {
 	options *Options
 	fetches sync.WaitGroup
 
-	mutex    sync.Mutex
-	regions  []*region
-	isClosed bool
+	mutex       sync.Mutex
+	regions     []*region
+	isClosed    bool
+	regionProbe regionProbe
+	// regionFailureTime is when all nodes of a region were last marked unreachable.
+	regionFailureTime time.Time
 }
 
 func newNodeSet(options *Options) *nodeSet {
@@ -112,7 +122,7 @@ func (s *nodeSet) refreshSlots(stale *region, maxAge time.Duration) {
 	if stale.isFetching || s.isClosed || time.Since(stale.fetchTime) < maxAge {
 		return
 	}
-	sources := slices.DeleteFunc(slices.Clone(stale.nodes), func(known *node) bool { return known.isUnreachable.Load() })
+	sources := stale.listReachableNodes()
 	if len(sources) == 0 {
 		return
 	}
@@ -165,6 +175,9 @@ func (s *nodeSet) newRoute(slot uint16) *route { return &route{set: s, slot: slo
 func (r *route) chooseNode() *node {
 	r.set.mutex.Lock()
 	defer r.set.mutex.Unlock()
+	if probe := &r.set.regionProbe; probe.firstIndex > 0 {
+		r.set.startRegionProbe(probe.key)
+	}
 	isUntried := func(candidate *node) bool { return !slices.Contains(r.failed, candidate) }
 	if chosen := r.findNode(func(candidate *node) bool { return isUntried(candidate) && r.set.admitCommand(candidate) }); chosen != nil {
 		return chosen
@@ -195,7 +208,8 @@ func (s *nodeSet) admitCommand(candidate *node) bool {
 }
 
 func (r *route) findNode(isAcceptable func(*node) bool) *node {
-	for _, searched := range r.set.regions {
+	for offset := range r.set.regions {
+		searched := r.set.regions[(r.set.regionProbe.firstIndex+offset)%len(r.set.regions)]
 		if owner := r.set.findSlotOwner(searched, r.slot); owner != nil && isAcceptable(owner) {
 			return owner
 		}
@@ -214,7 +228,7 @@ func (r *route) recordFailure(target *node, kind failureKind, err error) {
 		r.set.refreshSlots(target.region, 0)
 	case connectionFailed:
 		target.markSuspect()
-		target.markUnreachable(isTimeout(err) || slices.ContainsFunc(r.failed, func(other *node) bool { return other.region == target.region }))
+		r.set.markUnreachable(target, err, slices.ContainsFunc(r.failed, func(other *node) bool { return other.region == target.region }))
 		r.failed = append(r.failed, target)
 		r.set.refreshSlots(target.region, slotMapMinAge)
 	case storeFailed:

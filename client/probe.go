@@ -16,15 +16,29 @@ func isTimeout(err error) bool {
 	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded)
 }
 
-// markUnreachable keeps commands from n until it answers. With includesRegion, the same holds for the other nodes of
-// its region, so that one timeout reveals the failure of all. The caller holds nodeSet.mutex.
-func (n *node) markUnreachable(includesRegion bool) {
-	if wasUnreachable := n.isUnreachable.Swap(true); includesRegion && !wasUnreachable {
-		for _, other := range n.region.nodes {
-			other.isUnreachable.Store(true)
-			other.nextProbe = time.Time{}
-		}
+// markUnreachable keeps commands from target, which has failed with err, until it answers. The same holds for its whole
+// region after a timeout while no other node there has answered, or if a request has failed there before. The caller
+// holds s.mutex.
+func (s *nodeSet) markUnreachable(target *node, err error, isSecondFailure bool) {
+	isRegionSilent := isTimeout(err) && time.Since(time.Unix(0, target.region.lastAnswerNanos.Load())) > s.options.AttemptTimeout/2
+	if wasUnreachable := target.isUnreachable.Swap(true); wasUnreachable || !isRegionSilent && !isSecondFailure {
+		return
 	}
+	s.regionFailureTime = time.Now()
+	for _, other := range target.region.nodes {
+		other.isUnreachable.Store(true)
+		other.nextProbe = time.Time{}
+		s.startProbe(other)
+	}
+}
+
+// waitForProbes gives the working nodes of a region that was just marked unreachable the time to answer.
+func (s *nodeSet) waitForProbes(ctx context.Context) {
+	const localProbeTime = 200 * time.Millisecond
+	s.mutex.Lock()
+	end := s.regionFailureTime.Add(localProbeTime)
+	s.mutex.Unlock()
+	sleepWithContext(ctx, time.Until(end))
 }
 
 // startProbe sends PING to target in the background, unless it has just done so. The caller holds s.mutex.
@@ -43,17 +57,19 @@ func (s *nodeSet) startProbe(target *node) {
 		target.isProbing, target.nextProbe = false, time.Now().Add(pingInterval/2)
 		if _, isReply := errors.AsType[redis.Error](ping.Err()); isReply || ping.Err() == nil {
 			target.isUnreachable.Store(false)
-		} else if target.markUnreachable(isTimeout(ping.Err())); isTimeout(ping.Err()) {
+		} else if s.markUnreachable(target, ping.Err(), false); isTimeout(ping.Err()) {
 			target.probeTimeoutCount.Add(1)
 		}
 	})
 }
 
-// probeNode is startProbe for a caller without s.mutex.
-func (s *nodeSet) probeNode(target *node) {
+// probeAfterCancellation finds out why target has not answered r.
+func (s *nodeSet) probeAfterCancellation(target *node, r *request) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.startProbe(target)
+	if s.startProbe(target); r.hasKey {
+		s.startRegionProbe(r.key)
+	}
 }
 
 // watchNode probes target until ctx ends, and calls cancel with errSilentNode if a probe times out.
@@ -61,7 +77,9 @@ func (s *nodeSet) watchNode(ctx context.Context, target *node, cancel context.Ca
 	for ticks, timeoutCount := time.Tick(pingInterval), target.probeTimeoutCount.Load(); target.probeTimeoutCount.Load() == timeoutCount; {
 		select {
 		case <-ticks:
-			s.probeNode(target)
+			s.mutex.Lock()
+			s.startProbe(target)
+			s.mutex.Unlock()
 		case <-ctx.Done():
 			return
 		}

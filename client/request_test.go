@@ -147,3 +147,15 @@ func TestReadsAndWritesShareTheConnections(t *testing.T) {
 		t.Errorf("INFO returned %q, %v, expected one connection", info, err)
 	}
 }
+
+func TestUnreadableReplyOfAnAppliedBlockHasAnUnknownOutcome(t *testing.T) {
+	c, _, _ := startRegions(t, client.Options{})
+	block := c.TxPipeline()
+	block.Set(t.Context(), "{a}text", "long value", 0)
+	block.GetToBuffer(t.Context(), "{a}text", make([]byte, 4))
+	increment := block.Incr(t.Context(), "{a}count")
+	if _, err := block.Exec(t.Context()); !errors.Is(err, client.ErrOutcomeUnknown) || !errors.Is(increment.Err(), client.ErrOutcomeUnknown) {
+		t.Errorf("the block returned %v and its INCR %v, expected ErrOutcomeUnknown", err, increment.Err())
+	}
+	expectResult(t, c.Get(t.Context(), "{a}count"), "1")
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -32,9 +33,21 @@ func (c *Client) runWithRetries(ctx context.Context, r *request) {
 	start := time.Now()
 	attemptStart := start
 	for backoff := minBackoff; ctx.Err() == nil; backoff = min(2*backoff, maxBackoff) {
-		target := route.chooseNode()
+		var target *node
+		if !r.isPublish {
+			target = route.chooseNode()
+		} else if target, attemptStart = c.publisher.chooseNode(ctx, route), time.Now(); ctx.Err() != nil {
+			break
+		}
 		c.runAttempt(ctx, r, target, token, attemptStart)
 		kind, isAmbiguous, err := r.findFailure()
+		if r.isPublish && (kind == noFailure || isAmbiguous) {
+			c.publisher.recordAttempt(target)
+		}
+		if index := slices.IndexFunc(r.commands, func(sent redis.Cmder) bool { return isConversionError(sent.Err()) }); index >= 0 && r.isWrite {
+			cause, mayHaveApplied = r.commands[index].Err(), true
+			break
+		}
 		if kind == noFailure && (!mayHaveApplied || !isRefusedBeforeExecution(r)) {
 			target.recordSuccess()
 			return
@@ -48,7 +61,7 @@ func (c *Client) runWithRetries(ctx context.Context, r *request) {
 			route.recordFailure(target, kind, err)
 		} else {
 			// The context may have ended before a working node could answer.
-			c.nodes.probeNode(target)
+			c.nodes.probeAfterCancellation(target, r)
 		}
 		if r.isPublish && mayHaveApplied {
 			break
@@ -56,10 +69,7 @@ func (c *Client) runWithRetries(ctx context.Context, r *request) {
 		if retryEnd.IsZero() {
 			retryEnd = time.Now().Add(c.options.RetryTimeout)
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(backoff/2 + rand.N(backoff/2)):
-		}
+		sleepWithContext(ctx, backoff/2+rand.N(backoff/2))
 		attemptStart = time.Now()
 		mayHaveExpiredToken := r.isWrite && isAfterOnEitherClock(attemptStart, start.Add(maxRetryTimeout))
 		if mayHaveExpiredToken || isAfterOnEitherClock(attemptStart, retryEnd) || r.dependsOnStart && kind != redirected {
@@ -71,6 +81,15 @@ func (c *Client) runWithRetries(ctx context.Context, r *request) {
 		class = ErrOutcomeUnknown
 	}
 	r.setError(fmt.Errorf("%w: %w", class, errors.Join(cause, ctx.Err())))
+}
+
+func sleepWithContext(ctx context.Context, duration time.Duration) {
+	if duration > 0 {
+		select {
+		case <-ctx.Done():
+		case <-time.After(duration):
+		}
+	}
 }
 
 // isAfterOnEitherClock also compares the wall clock, which counts the time during which the machine was suspended.

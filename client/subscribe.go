@@ -45,6 +45,8 @@ func startPings(subscription *redis.PubSub) *redis.PubSub {
 // dialSubscription connects to the nearest node that accepts a connection.
 func (c *Client) dialSubscription(ctx context.Context, network, _ string) (connection net.Conn, err error) {
 	dial := redis.NewDialer(&redis.Options{TLSConfig: c.options.TLS, DialTimeout: c.options.AttemptTimeout})
+	// A subscription stays at its node, so it must not leave a region whose probes are pending.
+	c.nodes.waitForProbes(ctx)
 	route := c.nodes.newRoute(rand.N[uint16](topology.SlotCount))
 	var tried []*node
 	for target := route.chooseNode(); !slices.Contains(tried, target); target = route.chooseNode() {

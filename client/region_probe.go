@@ -1,0 +1,59 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+)
+
+// regionProbe fails over for commands whose contexts end before a node can refuse them. The nodes of an isolated region
+// answer PING, so it reads a key instead. nodeSet.mutex guards it.
+type regionProbe struct {
+	// firstIndex is the index of the region that routes try first. Those before it have refused to read key.
+	firstIndex int
+	key        string
+	isRunning  bool
+	nextStart  time.Time
+}
+
+// startRegionProbe updates s.regionProbe in the background, unless it has just done so. The caller holds s.mutex.
+func (s *nodeSet) startRegionProbe(key string) {
+	if s.regionProbe.isRunning || s.isClosed || len(s.regions) == 1 || time.Now().Before(s.regionProbe.nextStart) {
+		return
+	}
+	s.regionProbe.isRunning = true
+	s.fetches.Go(func() {
+		canRead := func(tested *region) bool { return s.canReadKey(tested, key) }
+		index := slices.IndexFunc(s.regions, canRead)
+		// The shard itself may have been unavailable until now.
+		if index <= 0 || canRead(s.regions[0]) {
+			index = 0
+		}
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.regionProbe = regionProbe{firstIndex: index, key: key, nextStart: time.Now().Add(pingInterval)}
+	})
+}
+
+func (s *nodeSet) canReadKey(tested *region, key string) bool {
+	s.mutex.Lock()
+	nodes := tested.listReachableNodes()
+	for _, known := range tested.nodes {
+		// No route visits the nodes before firstIndex.
+		if known.isUnreachable.Load() {
+			s.startProbe(known)
+		}
+	}
+	s.mutex.Unlock()
+	if len(nodes) == 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), s.options.AttemptTimeout)
+	defer cancel()
+	read := newRequest(redis.NewIntCmd(ctx, "exists", key))
+	nodes[0].pool.sendRequest(ctx, read, "")
+	kind, _, _ := read.findFailure()
+	return kind != storeFailed && kind != connectionFailed
+}
