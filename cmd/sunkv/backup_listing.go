@@ -67,5 +67,8 @@ func (j *backupJob) loadPreviousOrigins() error {
 // isEarlierState reports whether origin precedes other, which may be nil. Indexes continue through a restore or a
 // recovery, and start again after a drop.
 func isEarlierState(origin, other *shard.Origin) bool {
-	return origin.Index < other.GetIndex() && (origin.ShardId == other.ShardId || origin.TimestampMs <= other.TimestampMs)
+	if origin.ShardId == other.GetShardId() || origin.TimestampMs == other.GetTimestampMs() {
+		return origin.Index < other.GetIndex()
+	}
+	return origin.TimestampMs < other.GetTimestampMs()
 }

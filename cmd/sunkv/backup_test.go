@@ -92,3 +92,10 @@ func TestIncompleteBackupKeepsTheFile(t *testing.T) {
 		}
 	}
 }
+
+func TestDroppedShardIsEarlierThanItsSuccessor(t *testing.T) {
+	dropped, successor := &shard.Origin{ShardId: 1, Index: 900, TimestampMs: 1000}, &shard.Origin{ShardId: 2, Index: 5, TimestampMs: 2000}
+	if !isEarlierState(dropped, successor) || isEarlierState(successor, dropped) {
+		t.Error("expected the timestamps to order two shards of one name")
+	}
+}
