@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -148,5 +149,20 @@ func TestRenewalRefusesAnEmptyPassword(t *testing.T) {
 	}
 	if err := Generate(directory, nil, time.Hour); err == nil || !strings.Contains(err.Error(), "client-password is empty") {
 		t.Errorf("the renewal returned %v, expected a refusal", err)
+	}
+}
+
+func TestRenewalKeepsTheOwner(t *testing.T) {
+	const otherID = 12345
+	directory := t.TempDir()
+	generateNode(t, directory)
+	path := filepath.Join(directory, NodeDirectory, nodeKeyFile)
+	if err := os.Chown(path, otherID, otherID); err != nil {
+		t.Skipf("only root can give a file to another user: %v", err)
+	}
+	generateNode(t, directory)
+	var status syscall.Stat_t
+	if err := syscall.Stat(path, &status); err != nil || status.Uid != otherID || status.Gid != otherID {
+		t.Errorf("the owner is %d:%d (error %v), expected %d:%[4]d", status.Uid, status.Gid, err, otherID)
 	}
 }

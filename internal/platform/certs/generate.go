@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -170,9 +171,26 @@ func writeFiles(directory string, files map[string][]byte, names ...string) erro
 		return err
 	}
 	for _, name := range names {
-		if err := renameio.WriteFile(filepath.Join(directory, name), files[name], 0o600); err != nil {
+		if err := replaceFile(filepath.Join(directory, name), files[name]); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// replaceFile writes content atomically. An existing file keeps its owner and its mode.
+func replaceFile(path string, content []byte) error {
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o600), renameio.WithExistingPermissions())
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }() // It only deletes the temporary file after another error.
+	var previous syscall.Stat_t
+	if _, err = file.Write(content); err == nil && syscall.Stat(path, &previous) == nil {
+		err = file.Chown(int(previous.Uid), int(previous.Gid))
+	}
+	if err != nil {
+		return err
+	}
+	return file.CloseAtomicallyReplace()
 }
