@@ -41,6 +41,9 @@ type Request struct {
 	// BlockFor lets a read whose status is ReadEmpty wait up to this long for a write to Keys. It can return the
 	// empty result earlier, and must be well below the time to Deadline.
 	BlockFor time.Duration
+	// WaitID, unless it is 0, is random and identifies the consecutive requests of one blocked read. They must have the
+	// same keys and payload, which nobody may modify. A result can then be from any time since the first of them.
+	WaitID uint64
 	// Limiter, unless it is nil, makes TryRead fail for a large read that it does not admit.
 	Limiter LargeReadLimiter
 }
@@ -72,4 +75,10 @@ type Executor interface {
 	// within Submit, and must not block. Writes to one shard take effect in the order of their Submit calls, each at
 	// most once. Reads are not ordered with writes that are still in flight.
 	Submit(request *Request, done func(Response))
+}
+
+// ReadCanceler is implemented by an Executor that can end a blocked read early.
+type ReadCanceler interface {
+	// CancelRead makes a submitted read fail soon, unless it has ended. It neither blocks nor calls done itself.
+	CancelRead(request *Request)
 }

@@ -87,7 +87,7 @@ func (r *Router) forwardRead(sent *attempt) bool {
 	request := sent.op.request
 	r.stats.ForwardedReadCount++
 	return r.forward(sent, peer.ClassRead, &Attempt{Read: &Read{
-		KeyHashes: request.Keys.Hashes, AllKeys: request.Keys.All, Payload: request.Payload,
+		KeyHashes: request.Keys.Hashes, AllKeys: request.Keys.All, Payload: request.Payload, WaitId: request.WaitID,
 		TimeoutMs: uint32(max(sent.op.deadline.Sub(r.loop.Now()).Milliseconds(), 0)), BlockForMs: uint32(request.BlockFor.Milliseconds()),
 	}})
 }

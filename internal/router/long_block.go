@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"sunkv/internal/kv"
 	"sunkv/internal/topology"
 )
 
@@ -12,7 +13,23 @@ import (
 // longer wait ends with an error at the first sign of that, and its caller repeats it.
 const maxUnwatchedBlock = 2 * time.Second
 
-var errBlockInterrupted = errors.New("a replica of the shard failed or changed while the read was blocked")
+var (
+	errBlockInterrupted = errors.New("a replica of the shard failed or changed while the read was blocked")
+	errReadCanceled     = errors.New("the read was canceled")
+)
+
+var _ kv.ReadCanceler = (*Router)(nil)
+
+// CancelRead implements kv.ReadCanceler. The replica keeps the read until its BlockFor ends.
+func (r *Router) CancelRead(request *kv.Request) {
+	r.loop.Post(func() {
+		if state := r.shards[request.Shard]; state != nil {
+			if index := slices.IndexFunc(state.reads, func(op *operation) bool { return op.request == request }); index >= 0 {
+				r.fail(state.reads[index], errReadCanceled)
+			}
+		}
+	})
+}
 
 func (op *operation) isLongBlock() bool { return op.request.BlockFor > maxUnwatchedBlock }
 

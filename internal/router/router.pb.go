@@ -162,6 +162,7 @@ type Read struct {
 	Payload       []byte                 `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
 	TimeoutMs     uint32                 `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	BlockForMs    uint32                 `protobuf:"varint,5,opt,name=block_for_ms,json=blockForMs,proto3" json:"block_for_ms,omitempty"`
+	WaitId        uint64                 `protobuf:"fixed64,6,opt,name=wait_id,json=waitId,proto3" json:"wait_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -227,6 +228,13 @@ func (x *Read) GetTimeoutMs() uint32 {
 func (x *Read) GetBlockForMs() uint32 {
 	if x != nil {
 		return x.BlockForMs
+	}
+	return 0
+}
+
+func (x *Read) GetWaitId() uint64 {
+	if x != nil {
+		return x.WaitId
 	}
 	return 0
 }
@@ -506,7 +514,7 @@ const file_internal_router_router_proto_rawDesc = "" +
 	"\n" +
 	"wait_cause\x18\n" +
 	" \x01(\tR\twaitCause\x12 \n" +
-	"\vincarnation\x18\x0f \x01(\x04R\vincarnation\"\x9b\x01\n" +
+	"\vincarnation\x18\x0f \x01(\x04R\vincarnation\"\xb4\x01\n" +
 	"\x04Read\x12\x1d\n" +
 	"\n" +
 	"key_hashes\x18\x01 \x03(\x06R\tkeyHashes\x12\x19\n" +
@@ -515,7 +523,8 @@ const file_internal_router_router_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\x12 \n" +
 	"\fblock_for_ms\x18\x05 \x01(\rR\n" +
-	"blockForMs\"\x88\x02\n" +
+	"blockForMs\x12\x17\n" +
+	"\await_id\x18\x06 \x01(\x06R\x06waitId\"\x88\x02\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\x06R\ashardId\x12#\n" +

@@ -64,6 +64,7 @@ func (m *Read) CloneVT() *Read {
 	r.AllKeys = m.AllKeys
 	r.TimeoutMs = m.TimeoutMs
 	r.BlockForMs = m.BlockForMs
+	r.WaitId = m.WaitId
 	if rhs := m.KeyHashes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -304,6 +305,12 @@ func (m *Read) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WaitId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WaitId))
+		i--
+		dAtA[i] = 0x31
 	}
 	if m.BlockForMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BlockForMs))
@@ -648,6 +655,9 @@ func (m *Read) SizeVT() (n int) {
 	}
 	if m.BlockForMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BlockForMs))
+	}
+	if m.WaitId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1247,6 +1257,16 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitId", wireType)
+			}
+			m.WaitId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WaitId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -103,7 +103,7 @@ func (s *server) executeRead(id shard.ID, read *Read, done func(shard.Outcome, [
 	s.host.Read(id, &kv.Request{
 		Shard: string(status.Config.Name), Keys: kv.Keys{Hashes: read.KeyHashes, All: read.AllKeys}, Payload: read.Payload,
 		Deadline: s.router.loop.Now().Add(time.Duration(read.TimeoutMs) * time.Millisecond),
-		BlockFor: time.Duration(read.BlockForMs) * time.Millisecond,
+		BlockFor: time.Duration(read.BlockForMs) * time.Millisecond, WaitID: read.WaitId,
 	}, done)
 }
 

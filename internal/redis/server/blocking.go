@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"time"
@@ -98,6 +99,7 @@ func (c *connection) readBlocking(timeout time.Duration) error {
 			}
 			if lastSuccess = now; isFirst {
 				request.Payload, _ = command.ResumeBlockedRead(request.Payload, response.Result)
+				request.WaitID = rand.Uint64()
 			}
 		}
 		if response.Err != nil && (isFirst || now.Sub(lastSuccess) > min(blockInterval, timeout)+blockedFailureDeadlines*deadline) {

@@ -13,6 +13,7 @@ import (
 	"sunkv/internal/redis/resp"
 	"sunkv/internal/redis/server"
 	"sunkv/internal/redis/server/servertest"
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/resptest"
 	"sunkv/internal/testing/testwait"
 )
@@ -74,4 +75,35 @@ func TestBlockedReadRetriesFailureAtItsTimeout(t *testing.T) {
 	f.clock.advance(2*time.Second + server.DefaultDeadline)
 	interrupted.done(kv.Response{Err: kv.ErrUnavailable})
 	f.client.ExpectReplies("*nil")
+}
+
+func TestRenewalsShareOneWaitID(t *testing.T) {
+	for _, text := range []string{"XREAD BLOCK 0 STREAMS s $", "XTAIL tag BLOCK 0 STREAMS s $"} {
+		f := newFixture(t)
+		f.servesReads.Store(true)
+		f.client.Send(text)
+		first := f.takeSubmission(false)
+		first.request.BlockFor = 0
+		f.execute(first)
+		if renewal := f.takeSubmission(false); renewal.request.WaitID != first.request.WaitID || first.request.WaitID == 0 {
+			t.Errorf("the requests of %s have the WaitIDs %d and %d", text, first.request.WaitID, renewal.request.WaitID)
+		}
+	}
+}
+
+func TestBlockedReadSeesEntryThatIsDeletedDuringAFailover(t *testing.T) {
+	f := newFixture(t)
+	f.servesReads.Store(true)
+	f.client.Send("XREAD BLOCK 0 STREAMS s $")
+	interrupted := f.takeSubmission(false)
+	for _, text := range []string{"XADD s 1-0 f v", "XDEL s 1-0", "XADD s 2-0 f v"} {
+		f.applyCommand(text)
+	}
+	interrupted.done(kv.Response{Err: kv.ErrUnavailable})
+	knownbug.ExpectFailure(t, "journal/bug-R7.md", func() error {
+		if reply := f.client.Receive(); !reply.Matches(`[["s" [["1-0"...`) {
+			return fmt.Errorf("the read returned %s, expected entry 1-0", reply)
+		}
+		return nil
+	})
 }

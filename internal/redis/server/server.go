@@ -69,7 +69,7 @@ type Server struct {
 	partitions          []*partition
 	subscriptionMemory  memoryBudget
 	droppedMessageCount atomic.Uint64
-	tails               tailSet
+	tails               *tailSet
 	startAnnouncer      sync.Once
 	startMonitor        sync.Once
 	pauses              *pauseDetector
@@ -105,7 +105,7 @@ func NewServer(config Config) *Server {
 		connections:  make(map[*connection]struct{}),
 	}
 	s.metrics, s.partitions, s.pauses = newMetrics(s), newPartitions(s), newPauseDetector(s.markPausedInput)
-	s.subscriptionMemory.limit, s.tails.groups = maxSubscriptionBytes, make(map[payloadDigest]map[*tail]struct{})
+	s.subscriptionMemory.limit, s.tails = maxSubscriptionBytes, newTailSet(config.Executor)
 	config.PubSub.SetHandler(s.deliverMessage)
 	return s
 }

@@ -2,12 +2,8 @@ package server
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"fmt"
-	"maps"
 	"math/rand/v2"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -43,18 +39,9 @@ type tail struct {
 	startTime, failingSince mono.Time
 	// firstVersion is the state that the first request read.
 	firstVersion command.ReadVersion
-	// group is the set that holds the tail while it waits. tailSet.mutex guards it.
-	group map[*tail]struct{}
-}
-
-type payloadDigest = [sha256.Size]byte
-
-// tailSet lets the tails that wait at one position of a stream share one request.
-type tailSet struct {
-	count atomic.Int64
-	mutex sync.Mutex
-	// groups has an entry for each waiting request, even if all its tails have ended.
-	groups map[payloadDigest]map[*tail]struct{}
+	waitID       uint64
+	// group holds the tail while it waits. tailSet.mutex guards it.
+	group *tailGroup
 }
 
 // start runs the first request, which never blocks: it resolves "$" to an id.
@@ -87,11 +74,8 @@ func (t *tail) end() bool {
 	if t.isEnded.Swap(true) {
 		return false
 	}
-	set := &t.server.tails
-	set.count.Add(-1)
-	set.mutex.Lock()
-	defer set.mutex.Unlock()
-	delete(t.group, t)
+	t.server.tails.count.Add(-1)
+	t.server.tails.leaveGroup(t)
 	return true
 }
 
@@ -105,7 +89,7 @@ func (t *tail) submit() {
 	if t.isEnded.Load() {
 		return
 	}
-	config, set := &t.server.config, &t.server.tails
+	config, set := &t.server.config, t.server.tails
 	t.startTime = config.Clock.Now()
 	request := t.request
 	request.Deadline = t.startTime.Add(request.BlockFor + config.Deadline)
@@ -113,35 +97,14 @@ func (t *tail) submit() {
 		t.server.submitRead(&request, soleReplyPolicy, func(response reservedResponse) { go t.answerMembers(response, t) })
 		return
 	}
-	key := sha256.Sum256(request.Payload)
-	if isFirst, err := set.joinGroup(key, t); err != nil {
+	request.WaitID = t.waitID
+	if created, err := set.joinGroup(&request, t); err != nil {
 		t.handleFailure(err)
-	} else if isFirst {
+	} else if created != nil {
 		t.server.submitRead(&request, soleReplyPolicy, func(response reservedResponse) {
-			go func() { t.answerMembers(response, set.takeGroup(key)...) }()
+			go func() { t.answerMembers(response, set.takeMembers(created, t)...) }()
 		})
 	}
-}
-
-func (s *tailSet) joinGroup(key payloadDigest, member *tail) (isFirst bool, err error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if isFirst = s.groups[key] == nil; isFirst && len(s.groups) >= maxTailCount {
-		return false, errTooManyTails
-	} else if isFirst {
-		s.groups[key] = make(map[*tail]struct{})
-	}
-	member.group = s.groups[key]
-	member.group[member] = struct{}{}
-	return isFirst, nil
-}
-
-func (s *tailSet) takeGroup(key payloadDigest) []*tail {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	members := slices.Collect(maps.Keys(s.groups[key]))
-	delete(s.groups, key)
-	return members
 }
 
 // answerMembers passes on the response to a request of t. Its result can be older than the call of another member,
@@ -194,7 +157,7 @@ func (t *tail) handleResult(result []byte) {
 		return
 	}
 	if t.failingSince = 0; t.interval == 0 {
-		t.firstVersion = version
+		t.firstVersion, t.waitID = version, rand.Uint64()
 		t.request.Payload, _ = command.ResumeBlockedRead(t.request.Payload, result)
 		if t.onBlocked != nil {
 			t.onBlocked()

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/redis/server"
+	"sunkv/internal/redis/server/servertest"
 	"sunkv/internal/testing/resptest"
 	"sunkv/internal/testing/testwait"
 )
@@ -103,4 +105,38 @@ func TestTailSurvivesSeparateInterruptions(t *testing.T) {
 	f.applyCommand("XADD s 1-0 f v")
 	f.executeLaterSubmissions()
 	f.client.ExpectReplies(formatTailPush("1-0"))
+}
+
+// cancelingExecutor is a manualExecutor that implements kv.ReadCanceler.
+type cancelingExecutor struct {
+	*manualExecutor
+	canceled chan *kv.Request
+}
+
+func (e cancelingExecutor) CancelRead(request *kv.Request) { e.canceled <- request }
+
+func TestEndedTailsDoNotHoldTheWaitLimit(t *testing.T) {
+	const maxTailCount = 50_000
+	executor := cancelingExecutor{newFixture(t).manualExecutor, make(chan *kv.Request, maxTailCount)}
+	executor.servesReads.Store(true)
+	client := resptest.Dial(t, servertest.StartServer(t, server.Config{Executor: executor}).Address)
+	commands := make([]string, maxTailCount)
+	for index := range commands {
+		commands[index] = fmt.Sprintf("XTAIL %d BLOCK 0 STREAMS s%[1]d 0", index)
+	}
+	client.Send(commands...)
+	client.ExpectReplies(slices.Repeat([]string{"+OK"}, maxTailCount)...)
+	ended := executor.takeSubmission(false)
+	client.Expect("XUNTAIL 0", ":1")
+	client.Expect("XTAIL tag BLOCK 0 STREAMS s 0", "+OK")
+	if len(executor.canceled) != 1 || <-executor.canceled != ended.request {
+		t.Fatal("expected the cancellation of exactly the ended tail's request")
+	}
+	ended.done(kv.Response{Err: kv.ErrUnavailable})
+	for range maxTailCount - 1 {
+		executor.takeSubmission(false)
+	}
+	executor.applyCommand("XADD s 1-0 f v")
+	executor.execute(executor.takeSubmission(false))
+	client.ExpectReplies(formatTailPush("1-0"))
 }

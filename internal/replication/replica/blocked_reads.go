@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"sunkv/internal/kv"
-	"sunkv/internal/shard"
 )
 
 // A blocked read is repeated within the ApplyTask, after each entry that overlaps it, so that it sees an entry even if
@@ -65,12 +64,12 @@ func (t *ApplyTask) runWatches(update *txn, machine kv.StateMachine, applied *en
 	return resultBytes
 }
 
-func (c *core) finishWatches(watches []*watch) {
+func (r *Replica) finishWatches(watches []*watch) {
 	for _, w := range watches {
 		for _, read := range w.reads {
 			read.isWatched, read.isStale = false, read.isStale || w.isEnded
 			if read.phase == blocked && w.result != nil {
-				c.endRead(read, shard.OutcomeDone, w.result)
+				r.requests.completeBlockedRead(read, w.result)
 			}
 		}
 	}

@@ -26,6 +26,8 @@ const (
 	running
 	// blocked reads have an empty result, and wait for a write to their keys.
 	blocked
+	// retained reads have a result, and wait for their renewal.
+	retained
 	finished
 )
 
@@ -55,6 +57,8 @@ type Read struct {
 	isStale bool
 	// isWatched reports that the running ApplyTask repeats the read.
 	isWatched bool
+	// awaitsRenewal reports that done has been called.
+	awaitsRenewal bool
 }
 
 func (c *core) endRead(read *Read, outcome shard.Outcome, result []byte) {
@@ -80,9 +84,11 @@ func (q *requests) processReads(input *readInput) {
 }
 
 func (q *requests) advanceRead(read *Read, input *readInput) {
-	if read.phase == blocked {
+	if read.awaitsRenewal {
+		q.pollRenewal(read)
+	} else if read.phase == blocked {
 		if q.isRemoved || q.pollDeadline(read.blockUntil) {
-			q.endRead(read, shard.OutcomeEmpty, read.Result)
+			q.expireBlockedRead(read)
 		} else if read.isStale {
 			read.phase, read.since = awaitingLease, q.env.Now
 		}

@@ -42,6 +42,8 @@ type requests struct {
 	// writeBytes covers both lists, and proposedBytes is what the second takes on a link.
 	writeBytes, proposedBytes int
 	reads                     []*Read
+	// retainedBytes is the size of the results of the retained reads.
+	retainedBytes int
 	// refusedAt is when a request last found no leader.
 	refusedAt mono.Time
 }

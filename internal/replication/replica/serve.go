@@ -49,6 +49,9 @@ func (r *Replica) Propose(write *shard.Write, amplifiedBytes int, done func(shar
 // Read implements shard.Host.Read. tester may be nil.
 func (r *Replica) Read(request *kv.Request, tester kv.ConflictTester, done func(shard.Outcome, []byte)) {
 	q := r.ensureRequests()
+	if request.WaitID != 0 && r.renewRead(request, done) {
+		return
+	}
 	if len(q.reads) >= maxShardRequestCount {
 		r.reply(done, shard.OutcomeOverloaded, nil)
 		return

@@ -1,0 +1,98 @@
+package server
+
+import (
+	"crypto/sha256"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"sunkv/internal/kv"
+)
+
+type payloadDigest = [sha256.Size]byte
+
+// tailGroup is one waiting request, and the tails that share it.
+type tailGroup struct {
+	key     payloadDigest
+	request *kv.Request
+	members map[*tail]struct{}
+}
+
+// tailSet lets the tails that wait at one position of a stream share one request.
+type tailSet struct {
+	count atomic.Int64
+	// canceler is nil if the executor cannot cancel a request.
+	canceler kv.ReadCanceler
+
+	mutex  sync.Mutex
+	groups map[payloadDigest]*tailGroup
+	// unused holds the groups whose tails have all ended. A client that repeats its wait joins one again.
+	unused map[*tailGroup]struct{}
+}
+
+func newTailSet(executor kv.Executor) *tailSet {
+	canceler, _ := executor.(kv.ReadCanceler)
+	return &tailSet{canceler: canceler, groups: make(map[payloadDigest]*tailGroup), unused: make(map[*tailGroup]struct{})}
+}
+
+// joinGroup returns a group if it is new, so that the caller must submit request.
+func (s *tailSet) joinGroup(request *kv.Request, member *tail) (created *tailGroup, err error) {
+	key := sha256.Sum256(request.Payload)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if member.isEnded.Load() {
+		return nil, nil
+	}
+	if s.groups[key] == nil {
+		if len(s.groups) >= maxTailCount && !s.cancelUnusedGroup() {
+			return nil, errTooManyTails
+		}
+		created = &tailGroup{key: key, request: request, members: make(map[*tail]struct{})}
+		s.groups[key] = created
+	}
+	member.group = s.groups[key]
+	member.group.members[member] = struct{}{}
+	delete(s.unused, member.group)
+	return created, nil
+}
+
+func (s *tailSet) cancelUnusedGroup() (found bool) {
+	if s.canceler == nil {
+		return false
+	}
+	for group := range s.unused {
+		s.removeGroup(group)
+		s.canceler.CancelRead(group.request)
+		return true
+	}
+	return false
+}
+
+func (s *tailSet) removeGroup(group *tailGroup) {
+	if delete(s.unused, group); s.groups[group.key] == group {
+		delete(s.groups, group.key)
+	}
+}
+
+func (s *tailSet) leaveGroup(member *tail) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if group := member.group; group != nil && s.groups[group.key] == group {
+		if delete(group.members, member); len(group.members) == 0 {
+			s.unused[group] = struct{}{}
+		}
+	}
+}
+
+// takeMembers ends a group. Its submitter comes first, so that its next request continues the same wait.
+func (s *tailSet) takeMembers(group *tailGroup, submitter *tail) []*tail {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.removeGroup(group)
+	members := slices.Collect(maps.Keys(group.members))
+	if index := slices.Index(members, submitter); index > 0 {
+		members[0], members[index] = submitter, members[0]
+	}
+	return members
+}

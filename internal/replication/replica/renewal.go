@@ -1,0 +1,79 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/shard"
+)
+
+// A blocked read with a kv.Request.WaitID stays watched after its empty reply, until the next request continues it.
+// Otherwise it would miss an entry that is added and deleted between the two.
+const (
+	renewalTimeout = 2 * time.Second
+	// minRenewedBlock keeps frequent short waits from filling maxShardRequestCount.
+	minRenewedBlock = time.Second
+	// maxRetainedBytes limits a replica's results that wait for a renewal.
+	maxRetainedBytes = 2 << 20
+)
+
+// expireBlockedRead replies with the empty result.
+func (q *requests) expireBlockedRead(read *Read) {
+	q.endRead(read, shard.OutcomeEmpty, read.Result)
+	if read.Request.WaitID != 0 && read.Request.BlockFor >= minRenewedBlock {
+		read.phase, read.awaitsRenewal, read.blockUntil = blocked, true, q.env.Now.Add(renewalTimeout)
+		q.pollRenewal(read)
+	}
+}
+
+func (q *requests) pollRenewal(read *Read) {
+	if q.isRemoved || q.pollDeadline(read.blockUntil) || read.phase == blocked && read.isStale {
+		q.discardUnrenewed(read)
+	}
+}
+
+func (q *requests) discardUnrenewed(read *Read) {
+	if read.phase == retained {
+		q.retainedBytes -= len(read.Result)
+	}
+	read.phase, read.awaitsRenewal = finished, false
+}
+
+// completeBlockedRead replies with result, or keeps it for the renewal.
+func (q *requests) completeBlockedRead(read *Read, result []byte) {
+	switch {
+	case !read.awaitsRenewal:
+		q.endRead(read, shard.OutcomeDone, result)
+	case q.retainedBytes+len(result) > maxRetainedBytes:
+		q.discardUnrenewed(read)
+	default:
+		read.phase, read.Result = retained, result
+		q.retainedBytes += len(result)
+	}
+}
+
+// renewRead reports whether request has continued an earlier read.
+func (r *Replica) renewRead(request *kv.Request, done func(shard.Outcome, []byte)) bool {
+	q := r.requests
+	index := slices.IndexFunc(q.reads, func(read *Read) bool { return read.awaitsRenewal && read.Request.WaitID == request.WaitID })
+	if index < 0 {
+		return false
+	}
+	read := q.reads[index]
+	switch {
+	case r.checkRequest(false) != shard.OutcomeDone:
+	case read.phase == retained:
+		r.reply(done, shard.OutcomeDone, read.Result)
+		q.discardUnrenewed(read)
+		return true
+	case r.leases.hasLease() && r.state.Index >= read.waitIndex:
+		// If the pending writes are not applied by the next renewal, that starts anew and can be redirected.
+		view := r.buildView()
+		read.Request, read.done, read.waitIndex = request, done, view.findWaitIndex(request.Keys)
+		read.awaitsRenewal, read.blockUntil = false, r.env.Now.Add(request.BlockFor)
+		return true
+	}
+	q.discardUnrenewed(read)
+	return false
+}
