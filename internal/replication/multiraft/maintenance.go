@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"math"
 	"time"
 
 	"sunkv/internal/platform/eventloop"
@@ -12,12 +13,24 @@ import (
 // maintenanceSpacing separates the starts of two shards' maintenance on one node.
 const maintenanceSpacing = 5 * time.Millisecond
 
+// The removal of a record writes its key up to four times, and frees space only after a sweep and a compaction. Below a
+// member's disk reserve, a node's maintenance therefore removes in reclaimDuration only as many bytes of keys as that member
+// has beyond half its reserve, and at least minRemovalBytesPerSecond.
+const (
+	reclaimDuration          = 100 * time.Second
+	minRemovalBytesPerSecond = 128 << 10
+	// removalOverheadBytes is what a stored key takes beyond its own size.
+	removalOverheadBytes = 16
+)
+
 // maintenanceQueue paces the shards whose maintenance is due. Each entry reads cold records on every replica, so
 // thousands at once would hold up the writes behind them for seconds.
 type maintenanceQueue struct {
 	groups    []*group
 	nextStart mono.Time
 	timer     eventloop.Timer
+	// nextRemovalTime is when the removals on nearly full disks are back within their rate.
+	nextRemovalTime mono.Time
 }
 
 // queueMaintenance lets a shard with a backlog skip the queue, or it could fall behind its clients without bound.
@@ -47,6 +60,30 @@ func (h *Host) startQueuedMaintenance() {
 	}
 }
 
+// computeRemovalRate returns the bytes of keys per second that maintenance may remove, or 0 if that is unlimited.
+func (h *Host) computeRemovalRate(g *group) float64 {
+	var headroomBytes int64 = math.MaxInt64
+	for _, member := range g.counted.config.GetMembers() {
+		if h.config.Liveness.IsDiskLow(member.Node()) {
+			headroomBytes = min(headroomBytes, h.config.Liveness.ComputeDiskHeadroom(member.Node(), metadataReserveFactor))
+		}
+	}
+	if headroomBytes == math.MaxInt64 {
+		return 0
+	}
+	return max(float64(headroomBytes)/reclaimDuration.Seconds(), minRemovalBytesPerSecond)
+}
+
+// paceRemovals delays the next maintenance of g for the records that it has lost since the state previous.
+func (h *Host) paceRemovals(g *group, previous shard.Status) {
+	status, q := g.Status(), &h.maintenance
+	if bytesPerSecond := h.computeRemovalRate(g); bytesPerSecond > 0 && status.Term == previous.Term {
+		removedBytes := status.DeletedKeyBytes - previous.DeletedKeyBytes + removalOverheadBytes*(status.DeletionCount-previous.DeletionCount)
+		q.nextRemovalTime = max(q.nextRemovalTime, h.env.Now).Add(time.Duration(float64(removedBytes) / bytesPerSecond * float64(time.Second)))
+		g.DelayMaintenance(q.nextRemovalTime)
+	}
+}
+
 func (h *Host) planMaintenance(g *group) {
 	timestampMs, write := g.State().TimestampMs, &shard.Write{}
 	h.config.Loop.Submit(eventloop.QueueRead, func() error {
@@ -59,8 +96,11 @@ func (h *Host) planMaintenance(g *group) {
 		return reader.Err()
 	}, func() {
 		h.readClock()
+		previous := g.Status()
 		g.ProposeMaintenance(write, func(result []byte) {
-			g.hasMaintenanceBacklog = len(result) > 0
+			if g.hasMaintenanceBacklog = len(result) > 0; g.hasMaintenanceBacklog {
+				h.paceRemovals(g, previous)
+			}
 			h.markDirty(g)
 		})
 		h.markDirty(g)

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/node/services"
+	"sunkv/internal/platform/diskspace"
 	"sunkv/internal/shard"
 	"sunkv/internal/testing/virtualcluster"
 )
@@ -52,4 +54,33 @@ func TestSimultaneousExpiryIsPacedUnlessAShardHasABacklog(t *testing.T) {
 		t.Errorf("the shard with %d expired keys has %d bytes after 1s, expected about %d", backlogKeyCount, status.UserBytes, baseline.UserBytes)
 	}
 	c.WaitUntil("all shards have deleted their key", 5*time.Second, func() bool { return countMaintained() == shardCount })
+}
+
+func TestRemovalOfDeletedMembersIsPacedOnANearlyFullDisk(t *testing.T) {
+	const memberCount, memberBytes = 8000, 1000
+	usage := diskspace.Usage{AvailableBytes: 1 << 30, SizeBytes: 1 << 30}
+	c := virtualcluster.Start(t, virtualcluster.Options{Configure: func(config *services.Config) {
+		config.MeasureDisk = func() (diskspace.Usage, error) { return usage, nil }
+	}})
+	tokyo := c.Node("tokyo")
+	id := c.CreateShard(tokyo, "a")
+	for first := 0; first < memberCount; first += 500 {
+		command := []string{"SADD", "{a}set"}
+		for offset := range 500 {
+			command = append(command, fmt.Sprintf("%0*d", memberBytes, first+offset))
+		}
+		c.MustRun(tokyo, command...)
+	}
+	countUserBytes := func() uint64 {
+		status, _ := tokyo.Host.Status(id)
+		return status.UserBytes
+	}
+	usage.AvailableBytes = 200 << 20
+	c.RunFor(3 * time.Second)
+	c.MustRun(tokyo, "DEL", "{a}set")
+	c.RunFor(10 * time.Second)
+	if userBytes := countUserBytes(); userBytes < memberCount*memberBytes/2 {
+		t.Errorf("the shard has %d bytes after 10s, expected over half of %d", userBytes, memberCount*memberBytes)
+	}
+	c.WaitUntil("all members are removed", 2*time.Minute, func() bool { return countUserBytes() < memberBytes })
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/shard"
 )
 
@@ -38,6 +39,13 @@ func (r *Replica) ProposeMaintenance(write *shard.Write, done func(result []byte
 		}
 		done(result)
 	})
+}
+
+// DelayMaintenance keeps a leader from planning maintenance before resumeTime.
+func (r *Replica) DelayMaintenance(resumeTime mono.Time) {
+	if l := r.leadership; l != nil {
+		l.lastMaintenance = max(l.lastMaintenance, resumeTime)
+	}
 }
 
 // takeElapsedMs returns the time of this term that no entry has counted yet. Every entry of an earlier term was proposed

@@ -10,12 +10,14 @@ import (
 type backgroundTask struct {
 	// wakeups holds a value while a round is due.
 	wakeups chan struct{}
-	cancel  context.CancelFunc
-	worker  sync.WaitGroup
+	// delayEnds takes a value only during the delay before a round, which that ends.
+	delayEnds chan struct{}
+	cancel    context.CancelFunc
+	worker    sync.WaitGroup
 }
 
 func newBackgroundTask() backgroundTask {
-	return backgroundTask{wakeups: make(chan struct{}, 1), cancel: func() {}}
+	return backgroundTask{wakeups: make(chan struct{}, 1), delayEnds: make(chan struct{}), cancel: func() {}}
 }
 
 // scheduleRound never blocks.
@@ -32,10 +34,28 @@ func (t *backgroundTask) runRounds(delay time.Duration, runRound func(context.Co
 	t.cancel = cancel
 	t.scheduleRound()
 	t.worker.Go(func() {
-		for receive(ctx, t.wakeups) && receive(ctx, time.After(delay)) {
+		for receive(ctx, t.wakeups) && t.waitForDelay(ctx, delay) {
 			runRound(ctx)
 		}
 	})
+}
+
+// waitForDelay returns false if ctx ends first.
+func (t *backgroundTask) waitForDelay(ctx context.Context, delay time.Duration) bool {
+	select {
+	case <-time.After(delay):
+	case <-t.delayEnds:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// endDelay starts a scheduled round now. It never blocks.
+func (t *backgroundTask) endDelay() {
+	select {
+	case t.delayEnds <- struct{}{}:
+	default:
+	}
 }
 
 func (t *backgroundTask) stop() {

@@ -23,13 +23,15 @@ type compactionHold struct {
 	writtenBytes atomic.Uint64
 	// manualCount is the number of unfinished manual compactions, which suspend the hold.
 	manualCount atomic.Int32
+	// needsSpace is set by ReclaimSpace, and suspends the hold for the rest of a sample.
+	needsSpace atomic.Bool
 	// limit is the number of compactions that may run while isLoading.
 	limit     atomic.Int32
 	isLoading atomic.Bool
 }
 
 func (h *compactionHold) allowsCompaction(runningCount int) bool {
-	return !h.isLoading.Load() || runningCount < int(h.limit.Load()) || h.manualCount.Load() > 0
+	return !h.isLoading.Load() || runningCount < int(h.limit.Load()) || h.manualCount.Load() > 0 || h.needsSpace.Load()
 }
 
 // countHeldSublevels returns the depth of level 0 that does not show a lag of compactions.
@@ -45,6 +47,7 @@ func (h *compactionHold) start(countSublevels func() int32, onChange func()) {
 	h.runRounds(0, func(ctx context.Context) {
 		defer onChange()
 		for isLoading := true; isLoading; h.isLoading.Store(isLoading) {
+			h.needsSpace.Store(false)
 			startBytes, startTime := h.writtenBytes.Load(), time.Now()
 			for time.Since(startTime) < loadSampleDuration && receive(ctx, time.After(holdPollInterval)) {
 				h.limit.Store(countSublevels() / loadSublevelCount)

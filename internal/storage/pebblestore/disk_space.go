@@ -35,6 +35,8 @@ func (o Options) computeLogLimit(directory string) int64 {
 func (e *pebbleEngine) ReclaimSpace() {
 	e.trimmer.needsSpace.Store(true)
 	e.trimmer.scheduleRound()
+	e.hold.needsSpace.Store(true)
+	e.reclaimer.endDelay()
 }
 
 // checkCompactionSpace fails if a compaction is about to fill the disk, after which a write to the log would stop the node.

@@ -9,6 +9,7 @@ import (
 )
 
 // maxCompactionBytes bounds the tables of the lowest level in one manual compaction, and so its temporary disk space.
+// On a small disk, a quarter of the limit of the log does.
 const maxCompactionBytes = 256 << 20
 
 // keyRange is the range [lower, upper).
@@ -45,7 +46,7 @@ func (e *pebbleEngine) compactRange(ctx context.Context, keys keyRange) error {
 		}
 		part, sizeBytes := keys, uint64(0)
 		for _, table := range tables {
-			if sizeBytes += table.Size; sizeBytes > maxCompactionBytes && bytes.Compare(table.Smallest.UserKey, keys.lower) > 0 {
+			if sizeBytes += table.Size; sizeBytes > min(maxCompactionBytes, uint64(e.trimmer.limitBytes/4)) && bytes.Compare(table.Smallest.UserKey, keys.lower) > 0 {
 				part.upper = table.Smallest.UserKey
 				break
 			}
