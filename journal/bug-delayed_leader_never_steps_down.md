@@ -5,10 +5,10 @@ Status: fixed
 - **Found by** an independent check of slow nodes (a model).
 - **Symptom.** The delay of the leader's node rose to 0.9 s each way within 4 s. No write succeeded for as long as that lasted, although the other voters were healthy.
 - **Cause.** Responsiveness measures the gap between responses and not their age. The node kept renewing the node leases that bound its followers' votes.
-- **Fix.** A peer is slow once a round trip has taken 750 ms, and none has been below 600 ms for the next 750 ms. Heartbeats carry the number of regions with such a peer. A node asks
+- **Fix.** A peer is slow once a round trip has taken 750 ms, and none has been below 600 ms for the next 500 ms. Heartbeats carry the number of regions with such a peer. A node asks
   for no renewal from a slow peer whose number is at most half of its own. Its leases then lapse as after a crash. No lease ends early, so safety is unaffected.
-  If only one link is slow, or all are, nothing changes.
+  The peer draws the same conclusion: it refuses the renewals that are still on their way, and its router avoids the node. If only one link is slow, or all are, nothing changes.
 - **Rejected.** Stepping down after 2 s without a lease: in a mass failover it deposes leaders that only wait for their grants.
-- **Test.** `TestDelayedLeaderIsReplaced` and `TestLeaderStaysIfAllNodesAreSlow` in `test/protocol`. The simulator has the new faults `delay` and `repeated_pause`,
+- **Test.** `TestDelayedLeaderIsReplaced`, `TestRouterAvoidsADegradedLeader` and `TestLeaderStaysIfAllNodesAreSlow` in `test/protocol`. The simulator has the new faults `delay` and `repeated_pause`,
   with which 3 of its first 400 seeds failed before the fix.
 - **Cost** (reasoned). A node whose links to two or more regions stay congested beyond 750 ms for about 2 s now loses its leaderships and leases.

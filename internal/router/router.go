@@ -252,7 +252,7 @@ func (r *Router) OnPeerChange(node topology.NodeID) {
 	}
 }
 
-// isSilent reports whether node has stopped answering heartbeats. Forwarding alone starts no heartbeats, or the leader
+// isSilent reports whether node is degraded or has stopped answering heartbeats. Forwarding alone starts no heartbeats, or the leader
 // of a catalog shard would exchange them with every node. They start when a node is reported silent or a message to it
 // times out, and continue while it is unreachable.
 func (r *Router) isSilent(node topology.NodeID) bool {
@@ -265,7 +265,7 @@ func (r *Router) isSilent(node topology.NodeID) bool {
 
 // isKnownSilent is isSilent without starting heartbeats.
 func (r *Router) isKnownSilent(node topology.NodeID) bool {
-	if r.isStopping(node) {
+	if r.isStopping(node) || r.config.Liveness.IsDegraded(node) {
 		return true
 	}
 	if r.config.Liveness.IsResponsive(node) {

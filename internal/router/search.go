@@ -178,7 +178,7 @@ func (r *Router) handleProbeReply(state *shardState, current *round, from topolo
 	if leader == 0 || received.Leader != route.Leader || received.Term != route.Term || current.startedAt < state.leaderSuspectedAt {
 		return
 	}
-	isUnreachable := !r.config.Liveness.IsResponsive(leader) && (state.leaderSuspectedAt != 0 || r.isSilent(leader))
+	isUnreachable := !r.config.Liveness.IsResponsive(leader) && (state.leaderSuspectedAt != 0 || r.isSilent(leader)) || r.config.Liveness.IsDegraded(leader)
 	switch {
 	case from == leader && !r.isSilent(leader):
 	case from != leader && from != r.self && received.IsLeaderResponsive && isUnreachable:

@@ -98,3 +98,12 @@ func TestLeaderStaysIfAllNodesAreSlow(t *testing.T) {
 		})
 	}
 }
+
+// The router of d remembers a as the leader, and has no replica that would tell it of the successor.
+func TestRouterAvoidsADegradedLeader(t *testing.T) {
+	f := startFixture(t, shortLinks)
+	f.await(f.write(f.d, 0))
+	f.raiseDelay(900*time.Millisecond, func(from, _ topology.NodeID) bool { return from == f.a.ID() })
+	f.RunFor(2 * recoveryTimeout)
+	f.runWriter(f.d, recoveryTimeout, 500*time.Millisecond)
+}

@@ -31,6 +31,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.IsWatching = m.IsWatching
 	r.Role = m.Role
 	r.SlowRegionCount = m.SlowRegionCount
+	r.IsPausingRepeatedly = m.IsPausingRepeatedly
 	r.IsDiskLow = m.IsDiskLow
 	r.DiskAvailableBytes = m.DiskAvailableBytes
 	r.DiskReserveBytes = m.DiskReserveBytes
@@ -144,6 +145,16 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x60
+	}
+	if m.IsPausingRepeatedly {
+		i--
+		if m.IsPausingRepeatedly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.SlowRegionCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlowRegionCount))
@@ -357,6 +368,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.SlowRegionCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SlowRegionCount))
+	}
+	if m.IsPausingRepeatedly {
+		n += 2
 	}
 	if m.IsDiskLow {
 		n += 2
@@ -577,6 +591,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPausingRepeatedly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPausingRepeatedly = bool(v != 0)
 		case 12:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskLow", wireType)

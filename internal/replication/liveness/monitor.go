@@ -298,7 +298,7 @@ func (m *Monitor) sendHeartbeats() {
 func (m *Monitor) sendHeartbeat(state *peerState, role Role) mono.Time {
 	now := m.config.Loop.Now()
 	heartbeat := &Heartbeat{
-		SendTime: int64(now), SlowRegionCount: m.findSlowRegionCount(now),
+		SendTime: int64(now), SlowRegionCount: m.findSlowRegionCount(now), IsPausingRepeatedly: m.isPausingRepeatedly(now),
 		// Rule 16: a node that cannot hear the peer, cannot write or apply its log, or is slow lets the peer's node lease lapse.
 		Renew:            state.isResponsive && !m.IsLogStalled() && !m.IsApplyStalled() && !m.isSlowerThan(state, now),
 		IsDiskLow:        m.isDiskLow,
@@ -320,7 +320,7 @@ func (m *Monitor) receiveHeartbeat(message peer.Message) {
 	now := m.config.Loop.Now()
 	state := m.ensurePeer(message.From)
 	state.isDiskLow, state.disk = heartbeat.IsDiskLow, diskReport{availableBytes: heartbeat.DiskAvailableBytes, reserveBytes: heartbeat.DiskReserveBytes}
-	state.slowRegionCount = heartbeat.SlowRegionCount
+	state.slowRegionCount, state.isPausingRepeatedly = heartbeat.SlowRegionCount, heartbeat.IsPausingRepeatedly
 	if heartbeat.IsWatching {
 		state.lastNeeded = now
 	}
@@ -330,7 +330,7 @@ func (m *Monitor) receiveHeartbeat(message peer.Message) {
 	}
 	m.reportClocks(state, response, now)
 	isChanged := false
-	if heartbeat.Renew {
+	if heartbeat.Renew && !m.IsDegraded(message.From) {
 		response.Epoch, isChanged = m.renewNodeLease(state, message.FromBoot, now)
 	}
 	m.respond(state, heartbeat.Role, response, response.Epoch != 0 && !isChanged, now)

@@ -16,7 +16,7 @@ const (
 	// A peer is slow once a round trip has taken slowRoundTrip, and none has been below SilenceTimeout for slowDuration.
 	// A forwarded write takes two round trips.
 	slowRoundTrip = 750 * time.Millisecond
-	slowDuration  = 750 * time.Millisecond
+	slowDuration  = 500 * time.Millisecond
 	// A pause counts as repeated if the node has run for less than pauseRepeatInterval since the last one.
 	pauseRepeatInterval = 500 * time.Millisecond
 	// pausedRegionCount is Heartbeat.SlowRegionCount for that long after a pause.
@@ -28,8 +28,9 @@ type slowness struct {
 	// slowSince is 0 while the peer answers in time.
 	slowSince mono.Time
 	isSlow    bool
-	// slowRegionCount is that of the peer's last heartbeat.
-	slowRegionCount uint32
+	// These are from the peer's last heartbeat.
+	slowRegionCount     uint32
+	isPausingRepeatedly bool
 }
 
 // updateSlowness follows a new round trip, and reports whether the peer has ceased to be slow.
@@ -52,6 +53,10 @@ func (m *Monitor) IsSlow(node topology.NodeID) bool {
 
 func (m *Monitor) wasJustPaused(now mono.Time) bool {
 	return m.resumedAt != 0 && now.Sub(m.resumedAt) < pauseRepeatInterval
+}
+
+func (m *Monitor) isPausingRepeatedly(now mono.Time) bool {
+	return m.isPauseRepeated && m.wasJustPaused(now)
 }
 
 // countSlowRegions does not wait for slowDuration, so that nodes which become slow together learn that of each other first.
@@ -78,5 +83,15 @@ func (m *Monitor) findSlowRegionCount(now mono.Time) uint32 {
 
 // isSlowerThan reports whether this node is slow for the peer of state, and the cause is at this node.
 func (m *Monitor) isSlowerThan(state *peerState, now mono.Time) bool {
-	return m.findSlowRegionCount(now) >= 2*max(state.slowRegionCount, 1) && (state.isSlow || m.isPauseRepeated && m.wasJustPaused(now))
+	return isMuchSlower(m.findSlowRegionCount(now), state.slowRegionCount) && (state.isSlow || m.isPausingRepeatedly(now))
+}
+
+// IsDegraded reports whether node is slow for this one, and the cause is at node. Its delayed renewals are then refused.
+func (m *Monitor) IsDegraded(node topology.NodeID) bool {
+	state := m.peers[node]
+	return state != nil && (state.isSlow || state.isPausingRepeatedly) && isMuchSlower(state.slowRegionCount, m.findSlowRegionCount(m.config.Loop.Now()))
+}
+
+func isMuchSlower(slowRegionCount, otherCount uint32) bool {
+	return slowRegionCount >= 2*max(otherCount, 1)
 }

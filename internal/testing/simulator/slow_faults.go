@@ -35,8 +35,7 @@ func (s *simulation) startRepeatedPause(f *fault) {
 	var repeat func()
 	repeat = func() {
 		if slices.Contains(s.faults, f) {
-			pause := s.startFault(findFaultKind(faultPause), f.targets)
-			f.undo = func() { s.endFault(pause) }
+			s.startPause(f)
 			s.world.After(pauseDuration, f.undo)
 			s.world.After(pauseDuration+runDuration, repeat)
 		}
