@@ -80,6 +80,7 @@ func (s *Service) planShard(led *ledShard, status shard.Status) *reconcileState 
 	}
 	s.describeMembers(current)
 	s.describeRegions(current)
+	s.preferRegionsWithSpace(current)
 	s.describeRecentHolders(current)
 	s.planner.SetTuning(tuning)
 	s.computePlan(current)
@@ -142,7 +143,9 @@ func (s *Service) describeRegions(current *reconcileState) {
 			continue
 		}
 		input.Eligible = input.Eligible.With(region)
-		members.isTargetLive = regionHealth == topology.Live && s.readHealth(members.target) == topology.Live
+		// A pin has no alternative, so its copy waits at the target, which reports the lack of space.
+		isPinned := input.Pin != nil && input.Pin.Readers.With(input.Pin.Leader).Has(region)
+		members.isTargetLive = regionHealth == topology.Live && s.readHealth(members.target) == topology.Live && (isPinned || s.acceptsReplica(config, members.target))
 		isAvailable := members.isTargetLive
 		if voter := members.voter.Node(); voter != 0 {
 			// A leader cannot replace itself.

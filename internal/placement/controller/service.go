@@ -56,6 +56,8 @@ type Config struct {
 	// ListPeers returns the nodes that share a shard with this one.
 	ListPeers     func() []topology.NodeID
 	ResolveLeader demand.LeaderResolver
+	// ComputeDiskHeadroom is liveness.Monitor.ComputeDiskHeadroom.
+	ComputeDiskHeadroom func(node topology.NodeID, reserveFactor float64) int64
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -105,6 +107,8 @@ type Service struct {
 	self    topology.Node
 	planner *planner.Planner
 	view    clusterView
+	// fullNodes holds the nodes that a plan has avoided because they are below their disk reserve.
+	fullNodes map[topology.NodeID]bool
 
 	shards   map[shard.ID]*ledShard
 	schedule *eventloop.KeyedTimer[shard.ID]

@@ -145,6 +145,9 @@ func (s *Service) hasSlack(added replacement) bool {
 
 // canSkipStaging reports whether users are waiting for a learner that can fetch what it lacks in about a round trip.
 func (s *Service) canSkipStaging(current *reconcileState, added replacement) bool {
+	if !s.acceptsReplica(current.status.Config, added.node) {
+		return false
+	}
 	node, _ := s.config.Topology.Node(added.node)
 	// Under a limit, the copy may have been evicted.
 	hasCopy := current.input.CopyBudget == planner.CopiesUnlimited && slices.Contains(current.led.state.CopyRegions, node.Region)

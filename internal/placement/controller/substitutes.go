@@ -49,7 +49,7 @@ func (s *Service) planSubstitutes(current *reconcileState) {
 		}
 		node := s.config.Topology.SlotSubstitute(s.view.regions[region], current.led.slot)
 		member := config.FindNode(node)
-		if node == 0 || member.IsVoter() || s.readHealth(node) != topology.Live {
+		if node == 0 || member.IsVoter() || s.readHealth(node) != topology.Live || !s.acceptsReplica(config, node) {
 			continue
 		}
 		added := replacement{
