@@ -16,6 +16,7 @@ const rulesFile = "replication/lease/rules.go"
 // These patches remove a second guard, or serve several mutations.
 var (
 	acknowledgeAfterRestart = patch{rulesFile, "now < votingStart", "false"}
+	relayNoPosition         = patch{"replication/rollback/beacon.go", "d.relayPosition(c, beacon.UnreachedWitnesses)", ""}
 	confirmEveryBoot        = patch{"replication/rollback/confirmation.go", "if neededCount > 0 {", "if false {"}
 	leaderNamesNoVoters     = patch{"replication/replica/leader.go", "l.nameVoters(peer, message)", ""}
 	reuseEpoch              = patch{"replication/liveness/node_lease.go", "m.lastEpoch++", ""}
@@ -105,10 +106,10 @@ var mutations = []mutation{
 		{"replication/rollback/attestation.go", "!d.hasPosition(attestation.Seen)", "false"},
 	}},
 	{"attestation_revocation", "internal/node/services:TestContactResumesOnlyAfterWitnessesHaveStoredRevocation", `read "old"`, []patch{
-		{"replication/rollback/contact.go", " && !c.awaitsRevocation()", ""},
+		{"replication/rollback/contact.go", " && !c.awaitsRevocation()", ""}, relayNoPosition,
 	}},
 	{"attestation_witnesses", "internal/node/services:TestContactResumesOnlyAfterWitnessesHaveStoredRevocation", `read "old"`, []patch{
-		{"replication/rollback/attestation.go", "d.awaitWitnesses(d.witnesses.stored.Sets, c.revocationSequence, countHalf)", "true"},
+		{"replication/rollback/attestation.go", "d.awaitWitnesses(d.witnesses.stored.Sets, c.revocationSequence, countHalf)", "true"}, relayNoPosition,
 	}},
 	{"attestation_void", "internal/node/services:TestRevokedAttestationClearsNoRestart", `read "old"`, []patch{
 		{"replication/rollback/attestation.go", "!c.isVerified && sequence > c.revokedSequence", "!c.isVerified"},

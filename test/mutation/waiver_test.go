@@ -17,6 +17,7 @@ func init() {
 			{"replication/multiraft/lifecycle.go", ", g.State().Config.ListLearnerNodes()...", ""}, ignoreLearnerLogs,
 		}},
 		{"voter_memory", services + "TestRebootedVoterClearsNoSilentLearner", oldValue, []patch{{"replication/rollback/detector.go", " || hasRebootedVoter)", ")"}, ignoreLearnerLogs}},
+		{"relayed_position", services + "TestRollbackOfPartitionedFollowerIsDetected", "the count is", []patch{relayNoPosition}},
 		{"learner_log", services + "TestVotersFetchEntriesThatOnlyLearnerHas", "the count is", []patch{ignoreLearnerLogs}},
 		{"witness_memory_warm_boot", services + "TestRebootedWitnessesConfirmNoWarmBoot", oldValue, []patch{
 			{"replication/rollback/continuity.go", "d.continuity.UnconfirmedBoots = unconfirmed", ""},
