@@ -60,6 +60,14 @@ func (h *Host) startLearnerLogs() {
 	network.Handle(kindLogHint, h.receiveLogHint)
 }
 
+// ListLearnerNodes is ListVoterNodes for the learners, whose logs the replica may wait for.
+func (h *Host) ListLearnerNodes(id shard.ID) []topology.NodeID {
+	if g := h.findGroup(id); g != nil {
+		return g.ListLearnerNodes()
+	}
+	return nil
+}
+
 // requestLearnerLogs reports whether all learners that g must await have answered, and queues a query for the others.
 func (h *Host) requestLearnerLogs(g *group) (isComplete bool) {
 	l, isComplete := &h.learnerLogs, true

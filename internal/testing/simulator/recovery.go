@@ -130,16 +130,17 @@ func (s *simulation) waitsForRollbackCheck(name string, writer *host, healthy []
 	var needsCatalog, waitsForCatalog, hasReplica, waitsForCreation = true, false, false, false
 	for _, h := range healthy {
 		for _, status := range h.process.listStatuses() {
-			// The detector also waits for the incoming voter of a change that is logged and not yet applied.
+			// The detector also waits for the incoming voter or learner of a change that is logged and not yet applied.
 			voters := append(status.Config.ListVoterNodes(0), h.process.services.Host.ListVoterNodes(status.Config.ShardID())...)
+			learners := h.process.services.Host.ListLearnerNodes(status.Config.ShardID())
 			if string(status.Config.Name) == name {
-				if s.hasWaitingVoter(voters, status.Config.ListLearnerNodes(), healthy) {
+				if s.hasWaitingVoter(voters, learners, healthy) {
 					return true
 				}
 				// Only a shard that has had a leader is certain to be found without the catalog.
 				needsCatalog, hasReplica = needsCatalog && status.AppliedIndex <= 1, true
 			} else if isSystemShard(status.Config) {
-				waitsForCatalog = waitsForCatalog || s.hasWaitingVoter(voters, status.Config.ListLearnerNodes(), healthy)
+				waitsForCatalog = waitsForCatalog || s.hasWaitingVoter(voters, learners, healthy)
 				waitsForCreation = waitsForCreation || s.hasWaitingVoter(s.readFirstConfig(h, status.Config.ShardID(), name).ListVoterNodes(0), nil, healthy)
 			}
 		}
