@@ -12,6 +12,14 @@ func (s *Socket) HasInput() bool { return s.pollEvents(unix.POLLIN) }
 // IsClosed reports whether either end has closed the connection, even if input is unread. It is false without a descriptor.
 func (s *Socket) IsClosed() bool { return s.pollEvents(pollPeerClosed) }
 
+// CountInputBytes returns the unread bytes in the kernel. It is safe for concurrent use, and returns 0 on an error.
+func (s *Socket) CountInputBytes() (byteCount int) {
+	if s.raw != nil {
+		_ = s.raw.Control(func(descriptor uintptr) { byteCount, _ = unix.IoctlGetInt(int(descriptor), ioctlInputBytes) })
+	}
+	return byteCount
+}
+
 // pollEvents reports whether one of events, or a failure, has occurred.
 func (s *Socket) pollEvents(events int16) bool {
 	if s.raw == nil {

@@ -2,4 +2,7 @@ package socket
 
 import "golang.org/x/sys/unix"
 
-const pollPeerClosed = unix.POLLRDHUP
+const (
+	pollPeerClosed  = unix.POLLRDHUP
+	ioctlInputBytes = unix.SIOCINQ
+)

@@ -78,6 +78,14 @@ func (r *Reader) Buffered() int { return r.end - r.position }
 // IsEnlarged reports whether the Reader holds reserved memory.
 func (r *Reader) IsEnlarged() bool { return len(r.buffer) > len(r.base) }
 
+// RetainedBytes returns the reserved memory that the Reader keeps for the input after the last command.
+func (r *Reader) RetainedBytes() int {
+	if r.Buffered() <= len(r.base) {
+		return 0
+	}
+	return len(r.buffer)
+}
+
 // Close releases reserved memory and discards buffered input.
 func (r *Reader) Close() {
 	r.start, r.position, r.end = 0, 0, 0

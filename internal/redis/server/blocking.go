@@ -79,7 +79,7 @@ func (c *connection) awaitRead(request kv.Request) reservedResponse {
 func (c *connection) readBlocking(timeout time.Duration) error {
 	request := c.detachRequest(&c.request)
 	c.waitForEarlierCommands()
-	release, err := c.server.reserveWait(command.ComputeMaxResumedBytes(request.Payload), smallItemBytes)
+	release, err := c.reserveBlockingRead(command.ComputeMaxResumedBytes(request.Payload))
 	if err != nil {
 		return err
 	}

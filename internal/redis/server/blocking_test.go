@@ -107,3 +107,14 @@ func TestBlockedReadSeesEntryThatIsDeletedDuringAFailover(t *testing.T) {
 		return nil
 	})
 }
+
+func TestBlockedReadCannotHoldManyWatchedKeys(t *testing.T) {
+	client := resptest.Dial(t, servertest.StartServer(t, server.Config{MaxBufferBytes: 2 << 20}).Address)
+	for range 6 {
+		client.Expect("WATCH"+strings.Repeat(" "+strings.Repeat("k", 1000), 100), "+OK")
+	}
+	client.Expect("XREAD BLOCK 1 STREAMS s $", "-UNAVAILABLE...")
+	client.Expect("XREAD BLOCK 1 STREAMS {a}s {b}s $ $", "-UNAVAILABLE...")
+	client.Expect("UNWATCH", "+OK")
+	client.Expect("XREAD BLOCK 1 STREAMS s $", "*nil")
+}

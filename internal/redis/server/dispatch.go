@@ -36,6 +36,7 @@ func (c *connection) dispatch(words [][]byte) error {
 	if err := c.checkRedirect(c.request.Shard); err != nil {
 		return err
 	}
+	c.waitForDelayedTopicCommand(c.request.Shard)
 	c.request.Deadline = c.receiptTime.Add(c.server.config.Deadline)
 	if timeout := spec.BlockTimeout(words); timeout > 0 {
 		return c.readBlocking(timeout)

@@ -48,3 +48,8 @@ func (s *Server) SimulatePause(duration time.Duration, during func()) {
 		time.Sleep(resumedReadWindow)
 	}
 }
+
+// WaitForPipelines returns once each connection's pipeline has finished its current step.
+func (s *Server) WaitForPipelines() {
+	s.visitConnections(func(c *connection) { c.pipeline.hasUnwrittenReplies() })
+}

@@ -98,3 +98,21 @@ func (s *Server) reserveWait(byteCount, exemptBytes int) (release func(), err er
 		s.memory.add(-byteCount)
 	}, nil
 }
+
+// reserveBlockingRead is reserveWait for a read that stops its connection. The connection's other reservations then have no
+// stall timeout either, so they count against the same share.
+func (c *connection) reserveBlockingRead(byteCount int) (release func(), err error) {
+	s, heldBytes := c.server, c.transaction.reservedBytes+c.reader.RetainedBytes()
+	releaseWait, err := s.reserveWait(byteCount, smallItemBytes)
+	if err != nil || heldBytes <= smallItemBytes {
+		return releaseWait, err
+	}
+	if !s.waitMemory.reserve(heldBytes) {
+		releaseWait()
+		return nil, s.newFailure(codeUnavailable, errNoMemory)
+	}
+	return func() {
+		releaseWait()
+		s.waitMemory.add(-heldBytes)
+	}, nil
+}

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -83,5 +84,23 @@ func TestPipelinedWatchBlocksGetTheirOwnDeadlines(t *testing.T) {
 			}
 		}
 		f.client.ExpectReplies("+OK", "+OK", "+QUEUED", "[+OK]")
+	}
+}
+
+func TestRequestWaitsForPublishThatAnotherShardDelays(t *testing.T) {
+	for _, later := range [][]string{{"SET {near}k v"}, {"MULTI", "SET {near}k v", "EXEC"}, {"XTAIL tag BLOCK 0 STREAMS {near}s $"}} {
+		f := newFixture(t)
+		f.client.Send(slices.Concat([]string{"SET {far}k v", "PUBLISH {far}c m", "PUBLISH {near}c m", "SET {other}k v"}, later, []string{"PING"})...)
+		far := f.takeSubmission(true)
+		f.execute(f.takeSubmission(true))
+		// The pipeline submits all ready requests together.
+		f.server.WaitForPipelines()
+		if len(f.submissions) > 0 {
+			t.Errorf("%v was submitted before the earlier PUBLISH of its shard", later)
+		}
+		f.execute(far)
+		f.executeLaterSubmissions()
+		f.client.ExpectReplies("+OK", ":0", ":0", "+OK", "+OK")
+		testwait.Until(t, "the last reply arrives", func() bool { return f.client.Receive().Matches("+PONG") })
 	}
 }

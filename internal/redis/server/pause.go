@@ -18,10 +18,10 @@ const (
 	minPause = time.Second
 	// A longPause closes all connections, since input can also wait in a client's kernel.
 	longPause = time.Minute
-	// resumedReadWindow covers a read that returns while the pause is being recorded, and resumedAcceptWindow the
-	// connections in the listener's queue.
-	resumedReadWindow   = 20 * time.Millisecond
-	resumedAcceptWindow = time.Second
+	// resumedReadWindow covers a read that returns while the pause is being recorded, and resumedQueueWindow the
+	// connections in the listener's queue and the input in a client's kernel.
+	resumedReadWindow  = 20 * time.Millisecond
+	resumedQueueWindow = time.Second
 )
 
 var errWaitedInPause = fmt.Errorf("%w: it may have waited in its socket while the node was paused", kv.ErrUnavailable)
@@ -78,6 +78,31 @@ func (d *pauseDetector) recordObservation() {
 	d.observedAt.Store(&now)
 }
 
+// pausedInput describes the input of one connection that may have waited during a pause.
+type pausedInput struct {
+	pause
+	// endOffset is the connection's byte count after what its kernel buffer held.
+	endOffset int64
+}
+
+func (s *clientSocket) notePause(duration time.Duration) {
+	if duration == 0 {
+		return
+	}
+	if earlier := s.pausedInput.Load(); earlier != nil {
+		duration = max(duration, earlier.duration)
+	}
+	s.pausedInput.Store(&pausedInput{pause{time.Now(), duration}, int64(s.CountInputBytes()) + s.readBytes.Load()})
+}
+
+// updatePausedInput precedes a read. The socket of a busy connection may never be empty.
+func (s *clientSocket) updatePausedInput() {
+	if input := s.pausedInput.Load(); input != nil &&
+		(!s.HasInput() || s.readBytes.Load() >= input.endOffset && time.Since(input.endedAt) >= resumedQueueWindow) {
+		s.pausedInput.CompareAndSwap(input, nil)
+	}
+}
+
 // markPausedInput spares only the connections that wait for input and have none.
 func (s *Server) markPausedInput(duration time.Duration) {
 	s.visitConnections(func(c *connection) {
@@ -96,7 +121,7 @@ func (c *connection) checkPause() error {
 	if c.library.isRouted || c.library.acceptsMigrations.Load() {
 		limit = minPause
 	}
-	if time.Duration(c.socket.inputPause.Load()) < limit {
+	if input := c.socket.pausedInput.Load(); input == nil || input.duration < limit {
 		return nil
 	}
 	return c.server.newFailure(codeUnavailable, errWaitedInPause)

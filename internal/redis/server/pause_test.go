@@ -60,3 +60,23 @@ func TestLongPauseClosesAllConnections(t *testing.T) {
 		t.Error("the write behind the blocking read was submitted")
 	}
 }
+
+func TestConnectionThatIsNeverDrainedRecoversFromAPause(t *testing.T) {
+	f := newFixture(t)
+	f.client.Send("WATCH k")
+	watch := f.takeSubmission(false)
+	f.server.SimulatePause(server.DefaultDeadline, func() {})
+	isWrite := false
+	for deadline := time.Now().Add(20 * time.Second); !isWrite && time.Now().Before(deadline); isWrite = watch.request.Write {
+		// The next input arrives while the connection waits for WATCH.
+		f.client.Send("UNWATCH", "SET k v", "WATCH k")
+		time.Sleep(20 * time.Millisecond)
+		f.execute(watch)
+		watch = testwait.Receive(t, f.submissions)
+	}
+	f.execute(watch)
+	if !isWrite {
+		t.Fatal("the connection still refuses writes")
+	}
+	f.execute(f.takeSubmission(false))
+}

@@ -73,6 +73,8 @@ type pipeline struct {
 	// waitingTopicCommands have not started, and unfinishedTopicCommands begins with the first that has no reply.
 	waitingTopicCommands    []*topicCommand
 	unfinishedTopicCommands []*operation
+	// delayedTopicCommands holds each shard's last waiting topic command that follows one of another shard.
+	delayedTopicCommands map[string]*topicCommand
 
 	// completionMutex is separate from mutex because the executor can complete a request within Submit.
 	completionMutex sync.Mutex

@@ -147,7 +147,7 @@ func (s *Server) runMonitor() {
 }
 
 func (s *Server) startConnection(accepted net.Conn) {
-	recentPause := s.pauses.findRecentPause(resumedAcceptWindow)
+	recentPause := s.pauses.findRecentPause(resumedQueueWindow)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isDraining.Load() || recentPause >= longPause {

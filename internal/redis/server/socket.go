@@ -3,7 +3,6 @@ package server
 import (
 	"net"
 	"sync/atomic"
-	"time"
 
 	"sunkv/internal/platform/socket"
 )
@@ -20,30 +19,25 @@ const (
 type clientSocket struct {
 	*socket.Socket
 	memory *memoryBudget
-	// inputPause is the duration of a pause of the node during which the current input may have waited, or 0.
-	inputPause atomic.Int64
-	isReading  atomic.Bool
+	// pausedInput is nil unless the current input may have waited during a pause of the node.
+	pausedInput atomic.Pointer[pausedInput]
+	readBytes   atomic.Int64
+	isReading   atomic.Bool
 }
 
 func newSocket(accepted net.Conn, memory *memoryBudget) *clientSocket {
 	return &clientSocket{Socket: socket.New(accepted, memory.add), memory: memory}
 }
 
-func (s *clientSocket) notePause(duration time.Duration) {
-	if int64(duration) > s.inputPause.Load() {
-		s.inputPause.Store(int64(duration))
-	}
-}
-
 // Read lets the commands that it returns be preempted.
 func (s *clientSocket) Read(buffer []byte) (int, error) {
 	defer socket.WakeMonitor()
-	if s.inputPause.Load() != 0 && !s.HasInput() {
-		s.inputPause.Store(0)
-	}
+	s.updatePausedInput()
 	s.isReading.Store(true)
 	defer s.isReading.Store(false)
-	return s.Socket.Read(buffer)
+	byteCount, err := s.Socket.Read(buffer)
+	s.readBytes.Add(int64(byteCount))
+	return byteCount, err
 }
 
 // waitForCapacity blocks while the backlog exceeds its limit, or while there is one and the memory budget is scarce.

@@ -90,6 +90,7 @@ func (c *connection) runXTail(arguments [][]byte) error {
 		c.replies = resp.AppendError(resp.AppendBulk(protocol.AppendPush(c.replies, 3, "xtail"), tag), err.Error())
 		return c.replyOK()
 	}
+	c.waitForDelayedTopicCommand(added.request.Shard)
 	tails.mutex.Lock()
 	if tails.removeTail(tag); tails.byTag == nil {
 		tails.byTag = make(map[string]*taggedTail)
@@ -219,7 +220,7 @@ func (c *connection) readAcrossShards(words [][]byte, timeout time.Duration) err
 	for _, counted := range tails {
 		byteCount += command.ComputeMaxResumedBytes(counted.request.Payload)
 	}
-	release, err := c.server.reserveWait(byteCount, smallItemBytes)
+	release, err := c.reserveBlockingRead(byteCount)
 	if err != nil {
 		return err
 	}

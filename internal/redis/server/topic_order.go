@@ -9,6 +9,8 @@ type topicCommand struct {
 	// topics omits those whose shards are known to be ready.
 	topics []pubsub.Topic
 	start  func(complete func(reply []byte))
+	// shard is that of the first topic.
+	shard string
 }
 
 // queueTopicCommand adds the current command as a topicCommand, and counts byteCount as pending. start must not block.
@@ -16,10 +18,36 @@ func (c *connection) queueTopicCommand(topics []pubsub.Topic, byteCount int, sta
 	p := c.pipeline
 	c.subscriptions.followsTopicCommand = true
 	c.deferReply(byteCount, func(added *operation) {
-		p.waitingTopicCommands = append(p.waitingTopicCommands, &topicCommand{operation: added, topics: topics, start: start})
-		p.unfinishedTopicCommands = append(p.unfinishedTopicCommands, added)
-		p.startTopicCommands()
+		p.addTopicCommand(&topicCommand{operation: added, topics: topics, start: start, shard: topics[0].Shard})
 	})
+}
+
+func (p *pipeline) addTopicCommand(added *topicCommand) {
+	if count := len(p.waitingTopicCommands); count > 0 && p.waitingTopicCommands[count-1].shard != added.shard {
+		if p.delayedTopicCommands == nil {
+			p.delayedTopicCommands = make(map[string]*topicCommand)
+		}
+		p.delayedTopicCommands[added.shard] = added
+	}
+	p.waitingTopicCommands = append(p.waitingTopicCommands, added)
+	p.unfinishedTopicCommands = append(p.unfinishedTopicCommands, added.operation)
+	p.startTopicCommands()
+}
+
+// waitForDelayedTopicCommand precedes a request. A topic command that waits only for its own shard needs no such wait: it
+// starts when the earlier requests are answered, which is no later than the answer to this one.
+func (c *connection) waitForDelayedTopicCommand(shard string) {
+	p := c.pipeline
+	if !c.subscriptions.followsTopicCommand || p.isIdle() {
+		return
+	}
+	p.mutex.Lock()
+	isDelayed := p.delayedTopicCommands[shard] != nil
+	p.waitWhile(func() bool { return p.delayedTopicCommands[shard] != nil })
+	p.mutex.Unlock()
+	if isDelayed {
+		c.renewDeadline()
+	}
 }
 
 func (p *pipeline) startTopicCommands() {
@@ -27,6 +55,10 @@ func (p *pipeline) startTopicCommands() {
 		next := p.waitingTopicCommands[0]
 		p.waitingTopicCommands[0], p.waitingTopicCommands = nil, p.waitingTopicCommands[1:]
 		next.start(func(reply []byte) { p.completeReply(next.operation, reply) })
+		if p.delayedTopicCommands[next.shard] == next {
+			delete(p.delayedTopicCommands, next.shard)
+			p.progress.Broadcast()
+		}
 	}
 	if len(p.unfinishedTopicCommands) > 0 && p.unfinishedTopicCommands[0].isDone {
 		p.unfinishedTopicCommands = dropDone(p.unfinishedTopicCommands)

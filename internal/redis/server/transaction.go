@@ -115,6 +115,7 @@ func (c *connection) runExec([][]byte) error {
 	state := c.transaction
 	c.resetTransaction()
 	request := state.block.Finish(c.protocol)
+	c.waitForDelayedTopicCommand(request.Shard)
 	request.Deadline = c.receiptTime.Add(c.server.config.Deadline)
 	switch {
 	case state.hasFailed:
