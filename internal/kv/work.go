@@ -16,6 +16,8 @@ type Growth struct {
 	AmplifiedBytes int
 	// MetadataBytes estimates the records that it can store even without AddsData, such as timers and tokens.
 	MetadataBytes int
+	// RewrittenBytes bounds the data that it can write again without AddsData. Only a compaction frees the old version.
+	RewrittenBytes int
 }
 
 // WorkCounter is implemented by a Txn whose shard limits the work of its unapplied entries.

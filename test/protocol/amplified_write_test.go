@@ -12,6 +12,8 @@ import (
 	"sunkv/internal/node/services"
 	"sunkv/internal/platform/diskspace"
 	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/redis/command"
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -141,6 +143,8 @@ func TestNearlyFullDiskRefusesStoredReplies(t *testing.T) {
 	f, setAvailableBytes := startDiskFixture(t)
 	f.MustRun(f.a, "SET", "{s0}key", "value")
 	setAvailableBytes(f.c, lowDiskBytes)
+	growth := command.Machine{}.EstimateGrowth(encodeBlock(t, f.a, "ONCE {s0}key token", "SET {s0}key default NX GET").Payload)
+	f.require(growth.AmplifiedBytes == command.MaxValueBytes, "the stored reply of SET with GET counts as %d bytes", growth.AmplifiedBytes)
 	response := runBlock(t, f.Cluster, f.a, "ONCE {s0}key first", "GETEX {s0}key EX 60")
 	f.require(errors.Is(response.Err, kv.ErrUnavailable), "a block that stores a copy returned %q and %v, expected a refusal", response.Result, response.Err)
 	response = runBlock(t, f.Cluster, f.a, "ONCE {s0}key second", "GETDEL {s0}key")
@@ -189,4 +193,64 @@ func TestReplicasSkipTheSameEntries(t *testing.T) {
 	}
 	reply := f.MustRun(f.b, "INCRBY", "{s0}count", fmt.Sprint(refusedCount))
 	f.require(refusedCount > 0 && reply == ":60\r\n", "%d refusals and the executions add up to %q, expected 60", refusedCount, reply)
+}
+
+func TestFullFollowerReachesDeletions(t *testing.T) {
+	f, setAvailableBytes := startDiskFixture(t)
+	f.Kill(f.c)
+	setAvailableBytes(f.c, 100<<20)
+	f.MustRun(f.a, "SETRANGE", "{s0}text", "1", "x")
+	f.MustRun(f.a, "SUNIONSTORE", "{s0}copy", "{s0}set")
+	f.MustRun(f.a, "SET", "{s0}text", strings.Repeat("x", 128<<10))
+	f.restartAndJoin(f.c)
+	f.MustRun(f.a, "DEL", "{s0}text")
+	f.WaitUntil("the follower has applied the deletion", recoveryTimeout, func() bool { return f.readStatus(f.c).AppliedIndex == f.readStatus(f.a).AppliedIndex })
+}
+
+func TestAmplifiedWritesDoNotWaitForACatchUp(t *testing.T) {
+	f, setAvailableBytes := startDiskFixture(t)
+	f.MustRun(f.a, "SET", "{s0}large", strings.Repeat("x", 1<<20))
+	setAvailableBytes(f.c, 2<<30+100<<20)
+	f.Kill(f.c)
+	for range 4 * shortLogEntryCount {
+		runBlock(t, f.Cluster, f.a, append(slices.Repeat([]string{"STRLEN {s0}large"}, 4), "INCR {s0}count")...)
+	}
+	f.dropCopies(f.c)
+	f.restartAndJoin(f.c)
+	f.RunFor(recoveryTimeout)
+	f.MustRun(f.a, "SETRANGE", "{s0}text", "1", "x")
+}
+
+func TestRewritesCannotExhaustTheReserve(t *testing.T) {
+	f, setAvailableBytes := startDiskFixture(t)
+	for _, limit := range []struct{ availableBytes, maxSuccessCount int64 }{{lowDiskBytes, 64}, {lowDiskBytes / 2, 4}} {
+		setAvailableBytes(f.c, limit.availableBytes)
+		var successCount int64
+		for index := range 200 {
+			words := [][]string{{"EXPIRE", "{s0}key", "60"}, {"PERSIST", "{s0}key"}, {"GETEX", "{s0}key", "EX", "60"}}[index%3]
+			f.a.Executor.Submit(f.NewRequest(f.a, words...), func(response kv.Response) {
+				if response.Err == nil {
+					successCount++
+				}
+			})
+		}
+		f.RunFor(3 * time.Second)
+		f.require(successCount > 0 && successCount <= limit.maxSuccessCount, "%d writes that may rewrite 1 MiB succeeded, expected 1 to %d", successCount, limit.maxSuccessCount)
+	}
+}
+
+func TestFullFollowerSkipsDeletedBacklog(t *testing.T) {
+	f, setAvailableBytes := startDiskFixture(t)
+	defer setAvailableBytes(f.c, diskBytes)
+	knownbug.ExpectFailure(t, "journal/bug-full_follower_never_gets_deletions.md", func() error {
+		f.Kill(f.c)
+		setAvailableBytes(f.c, 64<<10)
+		f.MustRun(f.a, "SETRANGE", "{s0}key", "1000000", "x")
+		f.MustRun(f.a, "DEL", "{s0}key")
+		f.restartAndJoin(f.c)
+		if !f.RunUntil(4*recoveryTimeout, func() bool { return f.readStatus(f.c).AppliedIndex == f.readStatus(f.a).AppliedIndex }) {
+			return errors.New("the follower lags, although the shard's records would fit on its disk")
+		}
+		return nil
+	})
 }

@@ -1,6 +1,10 @@
 package command
 
-import "sunkv/internal/kv"
+import (
+	"slices"
+
+	"sunkv/internal/kv"
+)
 
 const (
 	// metadataCopyCount bounds the copies of one argument in timers, expiry indexes and placeholders.
@@ -19,6 +23,7 @@ func (Machine) EstimateGrowth(payload []byte) (growth kv.Growth) {
 			replyBytes += spec.estimateCopiedBytes(arguments)
 			growth.MetadataBytes += metadataOverheadBytes
 		}
+		growth.RewrittenBytes += spec.estimateRewrittenBytes(arguments, storesReply)
 		if spec.storesMetadata() || storesReply && !spec.Write {
 			growth.MetadataBytes += metadataCopyCount*countChunkBytes(arguments) + metadataOverheadBytes*len(arguments)
 		}
@@ -26,6 +31,7 @@ func (Machine) EstimateGrowth(payload []byte) (growth kv.Growth) {
 	})
 	growth.AddsData = growth.AddsData || replyBytes > 0
 	growth.AmplifiedBytes = min(growth.AmplifiedBytes, maxWorkBytes) + min(replyBytes, MaxReplyBytes)
+	growth.RewrittenBytes = min(growth.RewrittenBytes, maxWorkBytes/2)
 	return growth
 }
 
@@ -41,13 +47,17 @@ func (s *Spec) estimateAmplifiedBytes(arguments [][]byte) int {
 	return 0
 }
 
-// estimateCopiedBytes bounds the data in a command's reply, other than data that the command removes from its key.
+// estimateCopiedBytes bounds the data in a command's reply, unless the command is a deletion.
 func (s *Spec) estimateCopiedBytes(arguments [][]byte) int {
 	switch s.Name {
-	case "get", "getex", "getrange", "hget":
+	case "get", "getex", "getrange", "getset", "hget":
 		return MaxValueBytes
 	case "mget", "hmget", "hgetex":
 		return len(arguments) * MaxValueBytes
+	case "set":
+		if slices.ContainsFunc(arguments[2:], func(option []byte) bool { return IsKeyword(option, "get") }) {
+			return MaxValueBytes
+		}
 	case "literal":
 		return len(arguments[0])
 	}
@@ -55,6 +65,26 @@ func (s *Spec) estimateCopiedBytes(arguments [][]byte) int {
 		return MaxReplyBytes
 	}
 	return 0
+}
+
+// estimateRewrittenBytes bounds the data that a command stores again: a string with its expiry, or what it deletes with its reply.
+func (s *Spec) estimateRewrittenBytes(arguments [][]byte, storesReply bool) int {
+	deletedBytes := 0
+	switch s.Name {
+	case "expire", "pexpire", "expireat", "pexpireat", "persist", "getex":
+		return MaxValueBytes
+	case "getdel":
+		deletedBytes = MaxValueBytes
+	case "hgetdel":
+		deletedBytes = len(arguments[3:]) * MaxValueBytes
+	case "spop", "zpopmin", "zpopmax":
+		count, _ := parseInteger(arguments[len(arguments)-1])
+		deletedBytes = int(min(max(count, 1), MaxReplyBytes)) * MaxKeyBytes
+	}
+	if !storesReply {
+		return 0
+	}
+	return min(deletedBytes, MaxReplyBytes)
 }
 
 // storesMetadata reports whether a command that adds no data can add a token, a timer, an expiry or a placeholder.

@@ -116,6 +116,7 @@ func (e *execution) deleteObject(current *object) {
 
 // unlinkObject deletes a key and leaves its elements alone.
 func (e *execution) unlinkObject(current *object) {
+	e.retireStreamIDs(current)
 	e.moveExpiryTimer(current.key, current.computeTimerDue(), 0)
 	e.keyScratch = appendObjectKey(e.keyScratch[:0], current.key)
 	e.deleteRecord(e.keyScratch)
@@ -130,6 +131,7 @@ func (e *execution) discardElements(current *object) {
 	lower := appendCollectionPrefix(nil, id)
 	upper := computePrefixEnd(lower)
 	if current.kind == typeStream {
+		e.retireStreamIDs(current)
 		lower = appendEntryKey(nil, id, decodeStream(*current).first)
 	}
 	e.scheduleGarbage(lower, upper)

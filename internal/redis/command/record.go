@@ -15,7 +15,7 @@ import (
 //	e id m position member  the score of a member of a scoreIndex
 //	e id n node             a node of a rankTree
 //	e id milliseconds seq   the fields and values of a stream entry, as chunks
-//	f                       the lowest milliseconds of a new stream's generated id, after a reset of the shard's time
+//	f                       the lowest milliseconds of a new stream's generated id
 //	k position key          an object: its type, version, expiry and body
 //	m                       the key of the first timer that maintenance has not passed
 //	o token                 the fingerprint and the reply of a block with ONCE

@@ -26,7 +26,7 @@ func (e *execution) runTimeReset(body []byte) {
 	input := decoder{data: body}
 	firstDue := int64(input.readUvarint()) + 1
 	for _, next := range loadTimers(e.reader, e.now+1) {
-		if next.kind() == timerGarbage && next.due() > firstDue {
+		if next.kind() == timerGarbage && next.due() > firstDue && next.name()[0] != prefixIDFloor {
 			e.deleteRecord(next.key)
 			e.addTimer(firstDue, timerGarbage, next.name(), next.value)
 		}
@@ -35,17 +35,37 @@ func (e *execution) runTimeReset(body []byte) {
 	if cursor, _ := e.getRecord(cursorKey); bytes.Compare(cursor, firstTimerKey) > 0 {
 		e.putRecord(cursorKey, firstTimerKey)
 	}
-	e.putRecord([]byte{prefixIDFloor}, binary.AppendUvarint(nil, max(e.loadIDFloor(), uint64(e.now)+1)))
+	e.raiseIDFloor(uint64(e.now) + 1)
 }
 
-// loadIDFloor returns a timestamp after all that the shard had before a reset, or 0.
+// raiseIDFloor also schedules the deletion of its record for when milliseconds has passed.
+func (e *execution) raiseIDFloor(milliseconds uint64) {
+	key, previous := []byte{prefixIDFloor}, e.loadIDFloor()
+	if milliseconds <= previous {
+		return
+	}
+	if previous != 0 {
+		e.deleteRecord(encodeTimerKey(int64(previous)+1, timerGarbage, key))
+	}
+	e.putRecord(key, binary.AppendUvarint(nil, milliseconds))
+	e.addTimer(int64(milliseconds)+1, timerGarbage, key, computePrefixEnd(key))
+}
+
+// retireStreamIDs precedes the removal of current from its key. The timestamp may not advance before a stream takes its place.
+func (e *execution) retireStreamIDs(current *object) {
+	if e.isFormat4 && current.kind == typeStream && decodeStream(*current).last.milliseconds == uint64(e.now) {
+		e.raiseIDFloor(uint64(e.now))
+	}
+}
+
+// loadIDFloor returns the latest timestamp that a deleted stream may have used and that may not have passed, or 0.
 func (e *execution) loadIDFloor() uint64 {
 	record, _ := e.getRecord([]byte{prefixIDFloor})
 	milliseconds, _ := binary.Uvarint(record)
 	return milliseconds
 }
 
-// raiseFirstID returns the generated id of a new stream's first entry. After a reset, that exceeds the generated ids of
+// raiseFirstID returns the generated id of a new stream's first entry. That exceeds the generated ids of
 // any deleted stream, since a reader may resume from one of those.
 func (e *execution) raiseFirstID(id streamID) streamID {
 	if milliseconds := e.loadIDFloor(); id.milliseconds <= milliseconds {

@@ -22,9 +22,11 @@ func TestTimersRunAfterATimeReset(t *testing.T) {
 	h.resetTime(startTimestampMs)
 	h.expect("SET lock v PX 1000; EXISTS expired", "[+OK :0]")
 	h.runMaintenanceFor(3 * time.Second)
-	if records := h.listRecords(); len(records) != 1 {
-		t.Errorf("%d records remain, expected only the floor of stream ids", len(records))
+	if records := h.listRecords(); len(records) != 2 {
+		t.Errorf("%d records remain, expected only the floor of stream ids and its timer", len(records))
 	}
+	h.finishMaintenance()
+	h.expectNoRecords()
 }
 
 func TestExpiredFieldsStayExpiredAfterATimeReset(t *testing.T) {
@@ -76,5 +78,18 @@ func TestStreamIDsIncreaseAcrossTimeResets(t *testing.T) {
 	}
 	if expected := (streamID{uint64(h.now), 1}); last != expected {
 		t.Errorf("once time has passed the floor, the id is %v, expected %v", last, expected)
+	}
+}
+
+func TestStreamIDsIncreaseWhileTimeStandsStill(t *testing.T) {
+	h := newHarness(t)
+	var last streamID
+	for _, removal := range []string{"DEL s", "RENAME s other", "SET s v; DEL s", "DEL s"} {
+		id, _ := parseStreamID([]byte(h.call("XADD s * f v").Text), 0)
+		if !last.isBefore(id) {
+			t.Fatalf("XADD returned the id %v, expected one above %v", id, last)
+		}
+		last = id
+		h.call("%s", removal)
 	}
 }

@@ -18,8 +18,15 @@ const (
 	metadataBurstBytes     = 4 << 20
 )
 
-func newMetadataLimiter() *rate.Limiter {
-	return rate.NewLimiter(metadataBytesPerSecond, metadataBurstBytes)
+// rewriteBytesPerSecond paces kv.Growth.RewrittenBytes below the reserve, so that no burst passes metadataReserveFactor by far.
+// Below that, they count as metadata.
+const rewriteBytesPerSecond, rewriteBurstBytes = 128 << 20, 32 << 20
+
+// growthLimiters pace the writes that a node's leaders admit while a member's disk is nearly full.
+type growthLimiters struct{ metadata, rewrites *rate.Limiter }
+
+func newGrowthLimiters() growthLimiters {
+	return growthLimiters{metadata: rate.NewLimiter(metadataBytesPerSecond, metadataBurstBytes), rewrites: rate.NewLimiter(rewriteBytesPerSecond, rewriteBurstBytes)}
 }
 
 func (g *group) estimateGrowth(write *shard.Write) kv.Growth {
@@ -32,14 +39,14 @@ func (g *group) estimateGrowth(write *shard.Write) kv.Growth {
 
 // findFullMember returns the node of a member whose disk is too full for growth, or 0 if the leader of g admits it.
 func (h *Host) findFullMember(g *group, growth kv.Growth) topology.NodeID {
-	monitor := h.config.Liveness
+	monitor, now := h.config.Liveness, time.Unix(0, int64(h.env.Now))
 	for _, member := range g.counted.config.GetMembers() {
 		switch node := member.Node(); {
 		case !g.counted.isLeader || !monitor.IsDiskLow(node):
-		case growth.AddsData:
+		case growth.AddsData, !h.limiters.rewrites.AllowN(now, growth.RewrittenBytes):
 			return node
 		case monitor.ComputeDiskHeadroom(node, metadataReserveFactor) >= 0:
-		case h.metadataLimiter.AllowN(time.Unix(0, int64(h.env.Now)), growth.MetadataBytes):
+		case h.limiters.metadata.AllowN(now, growth.MetadataBytes+growth.RewrittenBytes):
 			return 0
 		default:
 			return node

@@ -10,8 +10,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"golang.org/x/time/rate"
-
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
@@ -114,8 +112,7 @@ type Host struct {
 	totals      totals
 	maintenance maintenanceQueue
 	readMemory  *readMemory
-	// metadataLimiter paces kv.Growth.MetadataBytes while a member's disk is far below its reserve.
-	metadataLimiter *rate.Limiter
+	limiters    growthLimiters
 }
 
 var _ shard.Host = (*Host)(nil)
@@ -137,7 +134,7 @@ func New(config Config) (*Host, error) {
 	h.scheduler.timer = config.Loop.NewTimer(h.processBackground)
 	h.campaigns.timer = config.Loop.NewTimer(h.permitCampaigns)
 	h.maintenance.timer = config.Loop.NewTimer(h.startQueuedMaintenance)
-	h.scheduler.flush, h.metadataLimiter = h.flush, newMetadataLimiter()
+	h.scheduler.flush, h.limiters = h.flush, newGrowthLimiters()
 	h.links.byNode = make(map[topology.NodeID]*link)
 	h.totals.ledCountByVoter = make(map[topology.NodeID]int)
 	if err := h.loadGroups(); err != nil {

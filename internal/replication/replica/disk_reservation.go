@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -29,6 +30,8 @@ type diskReservations struct {
 	byReplica map[*core]*diskReservation
 	// totalBytes is the sum of their reservedBytes, and followerBytes that of the replicas that do not lead.
 	totalBytes, followerBytes uint64
+	// floorBudget is half of the budget that was left when the disk was first found below followerReserveFactor, or 0.
+	floorBudget uint64
 }
 
 // diskReservation covers the unapplied amplified entries of one replica.
@@ -58,6 +61,19 @@ func (b growthBound) computeBytes(state *shard.State) uint64 {
 // computeDiskBudget returns the record bytes that node can store and still keep reserveFactor times its reserve.
 func (e *Environment) computeDiskBudget(node topology.NodeID, reserveFactor float64) uint64 {
 	return uint64(max(e.Liveness.ComputeDiskHeadroom(node, reserveFactor), 0)) / storedCopyCount
+}
+
+// computeFollowerBudget lets followers below followerReserveFactor use half of the space that they found, once. They get
+// deletions only behind the writes that they have missed.
+func (e *Environment) computeFollowerBudget() uint64 {
+	all := &e.diskReservations
+	if budgetBytes := e.computeDiskBudget(e.Node, followerReserveFactor); budgetBytes > 0 {
+		all.floorBudget = 0
+		return budgetBytes
+	}
+	budgetBytes := e.computeDiskBudget(e.Node, 0)
+	all.floorBudget = cmp.Or(all.floorBudget, budgetBytes/2)
+	return budgetBytes - min(all.floorBudget, budgetBytes)
 }
 
 // reserveDiskSpace adds an amplified entry that has entered the log.
@@ -152,7 +168,7 @@ func (l *leadership) admitProposal(admission *diskAdmission, p *proposal) bool {
 func (c *core) countFittingEntries(received []*entry, commitIndex uint64) int {
 	all, committedBytes := &c.env.diskReservations, uint64(0)
 	// A first entry does not wait for this node's leaders, or two nodes could wait for each other.
-	admission := c.beginDiskAdmission(c.env.computeDiskBudget(c.env.Node, followerReserveFactor), all.totalBytes, all.followerBytes)
+	admission := c.beginDiskAdmission(c.env.computeFollowerBudget(), all.totalBytes, all.followerBytes)
 	count := slices.IndexFunc(received, func(next *entry) bool {
 		if c.hasUnappliedEntry(next.index, next.term) {
 			return false
@@ -160,7 +176,11 @@ func (c *core) countFittingEntries(received []*entry, commitIndex uint64) int {
 		if next.index <= commitIndex {
 			committedBytes += uint64(len(next.write.Payload))
 		}
-		return next.command.AmplifiedBytes > 0 && !admission.admitEntry(next.command.AmplifiedBytes, next.command.WorkLimit)
+		amplifiedBytes := next.command.AmplifiedBytes
+		if all.floorBudget != 0 && int64(amplifiedBytes) > c.env.Liveness.ComputeDiskHeadroom(c.env.Node, 0) {
+			return true
+		}
+		return amplifiedBytes > 0 && !admission.admitEntry(amplifiedBytes, next.command.WorkLimit)
 	})
 	switch {
 	case committedBytes > max(admission.budgetBytes, maxUncountedAppendBytes):

@@ -78,6 +78,8 @@ type leadership struct {
 	countedUntil mono.Time
 	// lastTimestampMs is the shard's timestamp after the last entry of the log.
 	lastTimestampMs int64
+	// resetIndex is the last entry with Command.ResetsTime that may be unapplied.
+	resetIndex uint64
 }
 
 // follower is what a leader knows of a peer in its term.

@@ -317,6 +317,9 @@ func (r *Replica) beginLeadership() {
 	r.leadership.lastTimestampMs = r.state.TimestampMs
 	for _, entry := range r.unapplied {
 		r.leadership.lastTimestampMs = entry.command.advanceTimestamp(r.leadership.lastTimestampMs)
+		if entry.command.ResetsTime {
+			r.leadership.resetIndex = entry.index
+		}
 		r.leadership.proposedSettings = cmp.Or(entry.command.Settings, r.leadership.proposedSettings)
 	}
 }

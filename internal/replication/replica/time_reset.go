@@ -29,6 +29,10 @@ func (x *Command) advanceTimestamp(timestampMs int64) int64 {
 // prepareTimestamp returns Command.TimestampMs for the writes that are proposed next. If cluster time has been corrected
 // into the past, it first proposes a reset.
 func (l *leadership) prepareTimestamp() (clusterTimeMs int64, err error) {
+	if l.resetIndex <= l.state.Index {
+		// The end of a restore raises the timestamp to that of the shard's origin.
+		l.lastTimestampMs = max(l.lastTimestampMs, l.state.TimestampMs)
+	}
 	clusterTimeMs = l.env.Liveness.ClusterTimeMs(l.env.Now)
 	if ComputeTimestamp(clusterTimeMs, l.lastTimestampMs) < l.lastTimestampMs {
 		if resetter, canReset := l.env.SelectMachine(string(l.state.Config.Name)).(kv.TimeResetter); canReset {
@@ -37,7 +41,7 @@ func (l *leadership) prepareTimestamp() (clusterTimeMs int64, err error) {
 				return 0, err
 			}
 			l.driver.drainReady()
-			l.lastTimestampMs = clusterTimeMs
+			l.lastTimestampMs, l.resetIndex = clusterTimeMs, l.lastIndex
 		}
 	}
 	l.lastTimestampMs = max(l.lastTimestampMs, clusterTimeMs)

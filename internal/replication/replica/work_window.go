@@ -18,7 +18,7 @@ func (t *txn) AddWork(workBytes int) {
 func (t *txn) exceedsWorkLimit() bool { return t.workLimit != 0 && t.state.WorkBytes > t.workLimit }
 
 // computeWorkLimit returns Command.WorkLimit for a write that is proposed now. An amplified write also waits for a
-// follower whose backlog might not fit on its disk.
+// follower whose backlog might not fit on its disk, unless that copies or installs a state.
 func (l *leadership) computeWorkLimit(p *proposal) uint64 {
 	if p.write.Session == 0 {
 		return 0 // Maintenance and loads have their own bounds.
@@ -28,8 +28,8 @@ func (l *leadership) computeWorkLimit(p *proposal) uint64 {
 		return limit
 	}
 	for _, peer := range l.peers {
-		if workBytes := peer.follower.workBytes; workBytes != 0 && peer.isMember {
-			limit = min(limit, workBytes+l.env.computeDiskBudget(peer.Node, leaderReserveFactor))
+		if f := peer.follower; f.applied != 0 && peer.isMember && l.isCaughtUp(peer) {
+			limit = min(limit, f.workBytes+l.env.computeDiskBudget(peer.Node, leaderReserveFactor))
 		}
 	}
 	return limit
