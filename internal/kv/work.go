@@ -16,7 +16,7 @@ type Growth struct {
 	AmplifiedBytes int
 	// MetadataBytes estimates the records that it can store even without AddsData, such as timers and tokens.
 	MetadataBytes int
-	// RewrittenBytes bounds the data that it can write again without AddsData. Only a compaction frees the old version.
+	// RewrittenBytes bounds the data that it can write again. Only a compaction frees the old version.
 	RewrittenBytes int
 }
 

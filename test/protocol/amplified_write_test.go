@@ -254,3 +254,24 @@ func TestFullFollowerSkipsDeletedBacklog(t *testing.T) {
 		return nil
 	})
 }
+
+func TestShardsShareTheSpaceForRewrites(t *testing.T) {
+	const shardCount, writeCount = 6, 40
+	c, successCount := startSmallDisks(t), 0
+	client := c.Nodes[0]
+	for index := range shardCount {
+		c.CreateShard(client, formatShardName(index))
+		c.MustRun(client, "SET", formatStreamKey(index), strings.Repeat("x", 1<<20))
+	}
+	c.RunFor(time.Second)
+	for index := range shardCount * writeCount {
+		client.Executor.Submit(c.NewRequest(client, "EXPIRE", formatStreamKey(index%shardCount), "60"), func(response kv.Response) {
+			if response.Err == nil {
+				successCount++
+			}
+		})
+	}
+	if c.RunFor(longLinks.RoundTrip * 3 / 2); successCount < shardCount || successCount<<20 > smallDiskBytes/2 {
+		t.Errorf("one round trip has rewritten %d MiB, expected some of each shard and at most half of the disk", successCount)
+	}
+}

@@ -67,11 +67,11 @@ func (s *Spec) estimateCopiedBytes(arguments [][]byte) int {
 	return 0
 }
 
-// estimateRewrittenBytes bounds the data that a command stores again: a string with its expiry, or what it deletes with its reply.
+// estimateRewrittenBytes bounds the data that a command stores again: a whole string, or what it deletes with its reply.
 func (s *Spec) estimateRewrittenBytes(arguments [][]byte, storesReply bool) int {
 	deletedBytes := 0
 	switch s.Name {
-	case "expire", "pexpire", "expireat", "pexpireat", "persist", "getex":
+	case "expire", "pexpire", "expireat", "pexpireat", "persist", "getex", "append", "setrange", "rename", "renamenx":
 		return MaxValueBytes
 	case "getdel":
 		deletedBytes = MaxValueBytes

@@ -217,7 +217,7 @@ func (h *Host) Propose(id shard.ID, write *shard.Write, done func(shard.Outcome,
 		h.config.Loop.Defer(func() { done(shard.OutcomeDiskFull, binary.AppendUvarint(nil, uint64(node))) })
 		return
 	}
-	g.Propose(write, growth.AmplifiedBytes, done)
+	g.Propose(write, growth, done)
 }
 
 // Read implements shard.Host.

@@ -133,15 +133,19 @@ func (c *core) beginDiskAdmission(budgetBytes, countedBytes, awaitedBytes uint64
 	return a
 }
 
-// beginLeaderAdmission leaves an equal share of the members' space to every peer of this node, since each may lead other
+// computeDiskShare leaves an equal share of the members' space to every peer of this node, since each may lead other
 // shards there. An entry that the followers cannot take would block the deletions behind it.
-func (l *leadership) beginLeaderAdmission() diskAdmission {
+func (l *leadership) computeDiskShare(reserveFactor float64) uint64 {
 	budgetBytes := uint64(math.MaxUint64)
 	for _, member := range l.state.Config.Members {
-		budgetBytes = min(budgetBytes, l.env.computeDiskBudget(member.Node(), leaderReserveFactor))
+		budgetBytes = min(budgetBytes, l.env.computeDiskBudget(member.Node(), reserveFactor))
 	}
+	return budgetBytes / uint64(l.env.Liveness.PeerCount()+1)
+}
+
+func (l *leadership) beginLeaderAdmission() diskAdmission {
 	leaderBytes := l.env.diskReservations.totalBytes - l.env.diskReservations.followerBytes
-	return l.beginDiskAdmission(budgetBytes/uint64(l.env.Liveness.PeerCount()+1), leaderBytes, leaderBytes)
+	return l.beginDiskAdmission(l.computeDiskShare(leaderReserveFactor), leaderBytes, leaderBytes)
 }
 
 func (a *diskAdmission) admitEntry(amplifiedBytes, workLimit uint64) bool {

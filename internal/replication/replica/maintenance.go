@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/shard"
 )
@@ -32,7 +33,7 @@ func (r *Replica) ProposeMaintenance(write *shard.Write, done func(result []byte
 	if l == nil {
 		return
 	}
-	r.Propose(write, 0, func(outcome shard.Outcome, result []byte) {
+	r.Propose(write, kv.Growth{}, func(outcome shard.Outcome, result []byte) {
 		l.isMaintaining, l.lastMaintenance = false, r.env.Now
 		if outcome != shard.OutcomeDone {
 			l.lastMaintenance = r.env.Now.Add(time.Second)

@@ -23,6 +23,8 @@ const (
 // Within a class, shards that do not fit take turns in the order of their arrival.
 type nodeWindow struct {
 	quiet, busy windowClass
+	// activeShardCount is the number of shards with proposals in flight.
+	activeShardCount int
 	// limitBytes is 0 until its first adjustment.
 	limitBytes  int
 	decreasedAt mono.Time

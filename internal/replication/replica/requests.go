@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
@@ -29,6 +30,7 @@ type proposal struct {
 	done           func(shard.Outcome, []byte)
 	deadline       mono.Time
 	amplifiedBytes uint64
+	mayRewrite     bool
 	// index is 0, and class nil, until the write is in the log.
 	index uint64
 	class *windowClass
@@ -53,7 +55,7 @@ func (q *requests) hasRecentRefusal() bool {
 	return q != nil && q.refusedAt != 0 && q.env.Now.Sub(q.refusedAt) < demandDuration
 }
 
-func (q *requests) queueWrite(write *shard.Write, amplifiedBytes int, done func(shard.Outcome, []byte)) {
+func (q *requests) queueWrite(write *shard.Write, growth kv.Growth, done func(shard.Outcome, []byte)) {
 	maxBytes := maxShardWriteBytes
 	if write.IsLoad {
 		maxBytes = shard.MaxLoadBytes
@@ -63,7 +65,9 @@ func (q *requests) queueWrite(write *shard.Write, amplifiedBytes int, done func(
 		return
 	}
 	q.writeBytes += len(write.Payload)
-	q.queued = append(q.queued, proposal{write: write, amplifiedBytes: uint64(amplifiedBytes), done: done, deadline: q.env.Now.Add(proposalTimeout)})
+	q.queued = append(q.queued, proposal{
+		write: write, done: done, deadline: q.env.Now.Add(proposalTimeout), amplifiedBytes: uint64(growth.AmplifiedBytes), mayRewrite: growth.RewrittenBytes > 0,
+	})
 }
 
 // proposeQueued hands the queued writes that fit the write window to Raft in one step, so that they share their

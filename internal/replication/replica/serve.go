@@ -31,8 +31,8 @@ func (r *Replica) canQueueWrites() bool {
 // hasQueuedWrites reports whether a proposed write is not in the log yet.
 func (r *Replica) hasQueuedWrites() bool { return r.requests != nil && len(r.requests.queued) > 0 }
 
-// Propose implements shard.Host.Propose. amplifiedBytes is that of the write's kv.Growth.
-func (r *Replica) Propose(write *shard.Write, amplifiedBytes int, done func(shard.Outcome, []byte)) {
+// Propose implements shard.Host.Propose.
+func (r *Replica) Propose(write *shard.Write, growth kv.Growth, done func(shard.Outcome, []byte)) {
 	// A leader that is cut off refuses, because the outcome of an entry in its log would be unknown.
 	if !r.canQueueWrites() || r.leadership != nil && !r.leases.hasLease() && !r.hasResponsiveQuorum() {
 		r.RecordDemand()
@@ -43,7 +43,7 @@ func (r *Replica) Propose(write *shard.Write, amplifiedBytes int, done func(shar
 		r.reply(done, outcome, nil)
 		return
 	}
-	r.ensureRequests().queueWrite(write, amplifiedBytes, done)
+	r.ensureRequests().queueWrite(write, growth, done)
 }
 
 // Read implements shard.Host.Read. tester may be nil.

@@ -87,6 +87,7 @@ func (q *requests) refuseHeldWrites() {
 }
 
 func (q *requests) addProposedBytes(class *windowClass, byteCount int) {
+	q.env.window.activeShardCount += min(q.proposedBytes+byteCount, 1) - min(q.proposedBytes, 1)
 	q.proposedBytes += byteCount
 	class.usedBytes += byteCount
 }

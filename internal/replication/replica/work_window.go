@@ -8,6 +8,9 @@ package replica
 // workWindowBytes bounds the work that is committed ahead of a write and that its leader has not applied yet.
 const workWindowBytes = 128 << 20
 
+// minRewriteWindowBytes is the least to which a lack of disk space lowers that window.
+const minRewriteWindowBytes = 2 << 20
+
 // AddWork implements kv.WorkCounter.
 func (t *txn) AddWork(workBytes int) {
 	if t.workLimit != 0 {
@@ -17,19 +20,26 @@ func (t *txn) AddWork(workBytes int) {
 
 func (t *txn) exceedsWorkLimit() bool { return t.workLimit != 0 && t.state.WorkBytes > t.workLimit }
 
-// computeWorkLimit returns Command.WorkLimit for a write that is proposed now. An amplified write also waits for a
-// follower whose backlog might not fit on its disk, unless that copies or installs a state.
+// computeWorkLimit returns Command.WorkLimit for a write that is proposed now. One that can store more than it carries
+// also waits for a follower whose backlog might not fit on its disk, unless that copies or installs a state.
 func (l *leadership) computeWorkLimit(p *proposal) uint64 {
 	if p.write.Session == 0 {
 		return 0 // Maintenance and loads have their own bounds.
 	}
-	limit := l.state.WorkBytes + workWindowBytes
-	if p.amplifiedBytes == 0 {
+	limit, reserveFactor := l.state.WorkBytes+workWindowBytes, followerReserveFactor
+	if p.amplifiedBytes > 0 {
+		reserveFactor = leaderReserveFactor
+	} else if !p.mayRewrite {
 		return limit
+	}
+	if p.mayRewrite {
+		// Such writes are common and mostly small, so they share the space by their real work instead of reserving their bounds.
+		shareBytes := l.computeDiskShare(followerReserveFactor) / uint64(max(l.env.window.activeShardCount, 1))
+		limit = min(limit, l.state.WorkBytes+max(shareBytes, minRewriteWindowBytes))
 	}
 	for _, peer := range l.peers {
 		if f := peer.follower; f.applied != 0 && peer.isMember && l.isCaughtUp(peer) {
-			limit = min(limit, f.workBytes+l.env.computeDiskBudget(peer.Node, leaderReserveFactor))
+			limit = min(limit, f.workBytes+max(l.env.computeDiskBudget(peer.Node, reserveFactor), minRewriteWindowBytes))
 		}
 	}
 	return limit
