@@ -64,7 +64,7 @@ restored is named and stays reserved, the others are restored, and the exit stat
 	shardNames := command.Flags().StringArray("shard", nil, "`name` of a shard to restore; repeatable (default: all)")
 	regions := command.Flags().StringSlice("regions", nil, "allowed `regions` that replace those of each restored shard; '' allows any")
 	onlyChecks := command.Flags().Bool("check", false, "only verify the file, which needs no cluster")
-	cancels := command.Flags().Bool("cancel", false, "release the names that a restore of FILE has not reached, which then read as empty")
+	cancels := command.Flags().Bool("cancel", false, "drop the shards that a restore of FILE has not completed, and release their names, which then read as empty")
 	command.MarkFlagsMutuallyExclusive("check", "cancel")
 	command.RunE = admin.runWithClient(func(command *cobra.Command, client *adminapi.Client, args []string) (err error) {
 		if job.client = client; command.Flags().Changed("regions") {
@@ -82,7 +82,7 @@ restored is named and stays reserved, the others are restored, and the exit stat
 		case err != nil:
 			return err
 		case *cancels:
-			return job.setReserved(command.Context(), sections, false)
+			return job.cancel(command.Context(), sections)
 		case !*onlyChecks:
 			if err := job.run(command, sections); err != nil {
 				return fmt.Errorf("the restore is incomplete, and running it again continues it: %w", err)

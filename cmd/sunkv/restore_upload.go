@@ -37,6 +37,25 @@ func (j *restoreJob) setReserved(ctx context.Context, sections []backupfile.Sect
 	return group.Wait()
 }
 
+// cancel releases the reserved names of sections, and drops their unfinished shards.
+func (j *restoreJob) cancel(ctx context.Context, sections []backupfile.Section) error {
+	group, _, err := j.newGroup(ctx)
+	if err := cmp.Or(err, j.setReserved(ctx, sections, false)); err != nil {
+		return err
+	}
+	for page := range slices.Chunk(sections, adminapi.MaxBatchShardCount) {
+		var request []adminapi.CanceledShard
+		for _, section := range page {
+			header := section.Header
+			request = append(request, adminapi.CanceledShard{Name: string(header.Name), OriginID: header.Origin.ShardId, OriginIndex: header.Origin.Index})
+		}
+		group.Go(func() error {
+			return retryTemporary(ctx, func() error { return j.client.Post(ctx, "/v1/restore/cancel", request, nil) })
+		})
+	}
+	return group.Wait()
+}
+
 func (j *restoreJob) run(command *cobra.Command, sections []backupfile.Section) error {
 	ctx, stop := startProgress(command, j.counter.describe("Restoring", len(sections)))
 	defer stop()

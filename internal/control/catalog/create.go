@@ -65,6 +65,10 @@ func (c *Catalog) replaceRecord(creation Creation, expected *Record, deadline mo
 			done(nil, fmt.Errorf("shard %q was dropped during its recovery", creation.Name))
 			return
 		}
+		if expected.IsReserved && existing == nil && err == nil {
+			done(nil, fmt.Errorf("the restore of shard %q was canceled", creation.Name))
+			return
+		}
 		isRestore := errors.Is(err, shard.ErrReserved) && config.Phase() == shard.Phase_PHASE_LOADING
 		if isRestore || err == nil && (existing == nil || existing.Id == config.Settings.PredecessorId) {
 			c.replaceRecord(creation, stored, deadline, done)

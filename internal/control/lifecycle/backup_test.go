@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -210,5 +211,40 @@ func TestTransfersLeaveTheLinkToLiveTraffic(t *testing.T) {
 		if maxLatency > roundTrip+50*time.Millisecond {
 			t.Errorf("slowest read during the %s = %v, expected about the round trip of %v", name, maxLatency, roundTrip)
 		}
+	}
+}
+
+func TestBackupPacesLargeValues(t *testing.T) {
+	const roundTrip = 60 * time.Millisecond
+	f := newFixture(t, virtualcluster.Options{LinkMbitS: 5, Settings: `{"link_mbit_s": 5}`})
+	f.CreateShard(f.Node("tokyo"), "s")
+	value := make([]byte, 1<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value) // It never fails.
+	keys := []string{"{s}a", "{s}b", "{s}c"}
+	for _, key := range keys {
+		for part := range slices.Chunk(value, 128<<10) {
+			f.MustRun(f.Node("tokyo"), "APPEND", key, string(part))
+		}
+	}
+	f.CreateShard(f.Node("singapore"), "live")
+	f.MustRun(f.Node("mumbai"), "GET", "{live}seed")
+	// The backup has to fetch lost parts of a value again.
+	chunkCount := 0
+	f.SetFilter(func(message *virtualtime.Packet) bool {
+		if message.Class == peer.ClassBulk && len(message.Payload) > 1000 {
+			chunkCount++
+			return chunkCount%150 != 0
+		}
+		return true
+	})
+	var file []byte
+	if _, maxLatency := f.measureTransfer(func() { file = f.writeBackup(f.newOperator("mumbai").Backup("s")) }); maxLatency > roundTrip+50*time.Millisecond {
+		t.Errorf("slowest read during the backup = %v, expected about the round trip of %v", maxLatency, roundTrip)
+	}
+	f = newFixture(t, virtualcluster.Options{Seed: 2})
+	_, err := restoreBackup(f.newOperator("tokyo"), file)
+	f.requireSuccess(err)
+	for _, key := range keys {
+		f.expectReply("tokyo", formatBulk(string(value)), "GET", key)
 	}
 }

@@ -114,6 +114,10 @@ func (s *Service) executeCommand(command *Command, reply func(error)) {
 		reply(shard.ErrBusy)
 	case command.Action == Command_ACTION_SET_PHASE:
 		reply(s.setPhase(status.Config, command.Phase))
+	case command.Action == Command_ACTION_CANCEL_LOAD && status.Config.Phase() == shard.Phase_PHASE_SERVING:
+		reply(nil)
+	case command.Action == Command_ACTION_CANCEL_LOAD:
+		reply(s.setPhase(status.Config, shard.Phase_PHASE_DROPPED))
 	case command.Action == Command_ACTION_SET_REGIONS:
 		reply(s.setRegions(status.Config, command.AllowedRegions))
 	}

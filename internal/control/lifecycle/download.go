@@ -43,12 +43,17 @@ func (o *Operator) openDownload(node topology.Node, first *Pull) (*Download, err
 func (d *Download) Header() *backupfile.Header { return d.header }
 
 // ReadRecords implements backupfile.Source.
-func (d *Download) ReadRecords() ([]byte, error) {
-	block, err := await(d.operator, d.puller.takeBlock)
-	if err != nil {
-		return nil, err
+func (d *Download) ReadRecords() (records []byte, err error) {
+	for {
+		chunk, err := await(d.operator, d.puller.takeBlock)
+		if err != nil {
+			return nil, err
+		}
+		part, err := backupfile.Decompress(nil, chunk.Records)
+		if records = append(records, part...); err != nil || chunk.NextOffset == 0 {
+			return records, err
+		}
 	}
-	return backupfile.Decompress(nil, block)
 }
 
 // Close ends the export.
@@ -61,15 +66,16 @@ type puller struct {
 	node     topology.Node
 	exportID uint64
 
-	// blocks holds the received records before nextKey.
-	blocks  [][]byte
-	nextKey []byte
+	// blocks holds the received records before nextOffset in the record of nextKey.
+	blocks     []*Chunk
+	nextKey    []byte
+	nextOffset uint32
 	// err is io.EOF once the last chunk has arrived.
 	err                                    error
 	pendingCount, receivedCount, seekCount int
 	needsSeek                              bool
 	// consumer, if set, waits for the next block.
-	consumer func([]byte, error)
+	consumer func(*Chunk, error)
 }
 
 func (p *puller) call(pull *Pull, done func(*Chunk, error)) {
@@ -116,10 +122,10 @@ func (p *puller) receiveChunk(chunk *Chunk, err error) {
 	case p.err != nil:
 	case chunk.Error != "":
 		p.err = p.describeFailure(chunk.Error)
-	case err != nil || len(chunk.Records) == 0 || !bytes.Equal(chunk.StartKey, p.nextKey):
+	case err != nil || len(chunk.Records) == 0 || !bytes.Equal(chunk.StartKey, p.nextKey) || chunk.StartOffset != p.nextOffset:
 		p.needsSeek = true
 	default:
-		p.blocks, p.nextKey, p.seekCount = append(p.blocks, chunk.Records), chunk.NextKey, 0
+		p.blocks, p.nextKey, p.nextOffset, p.seekCount = append(p.blocks, chunk), chunk.NextKey, chunk.NextOffset, 0
 		if p.receivedCount++; len(chunk.NextKey) == 0 {
 			p.err = io.EOF
 		}
@@ -127,7 +133,7 @@ func (p *puller) receiveChunk(chunk *Chunk, err error) {
 	p.advance()
 }
 
-func (p *puller) takeBlock(done func([]byte, error)) {
+func (p *puller) takeBlock(done func(*Chunk, error)) {
 	p.consumer = done
 	p.advance()
 }
@@ -138,7 +144,7 @@ func (p *puller) advance() {
 			p.err = p.describeFailure(peer.ErrTimeout)
 		} else {
 			p.needsSeek, p.receivedCount = false, 0
-			p.sendPull(&Pull{SeekKey: p.nextKey}, p.receiveChunk)
+			p.sendPull(&Pull{SeekKey: p.nextKey, SeekOffset: p.nextOffset}, p.receiveChunk)
 		}
 	}
 	if consumer := p.consumer; consumer != nil && len(p.blocks) > 0 {

@@ -45,7 +45,7 @@ func (o *Operator) dropShard(request adminapi.Drop) (adminapi.Copies, error) {
 	if request.IsForced {
 		err = o.dropWithoutQuorum(config)
 	} else {
-		err = o.commitDrop(config)
+		err = o.commitDrop(config, Command_ACTION_SET_PHASE)
 	}
 	if err != nil {
 		return adminapi.Copies{}, err
@@ -58,11 +58,14 @@ func (o *Operator) dropShard(request adminapi.Drop) (adminapi.Copies, error) {
 }
 
 // commitDrop takes the catalog's record as the proof of completion, because a dropped shard answers nothing.
-func (o *Operator) commitDrop(config *shard.Config) error {
+func (o *Operator) commitDrop(config *shard.Config, action Command_Action) error {
 	name := string(config.Name)
-	command := &Command{ShardId: config.Id, Action: Command_ACTION_SET_PHASE, Phase: shard.Phase_PHASE_DROPPED}
+	command := &Command{ShardId: config.Id, Action: action, Phase: shard.Phase_PHASE_DROPPED}
 	return o.poll(commandTimeout, func() (string, error) {
-		_, commandErr := await(o, func(done func(*CommandReply, error)) { o.service.sendCommand(name, command, true, done) })
+		reply, commandErr := await(o, func(done func(*CommandReply, error)) { o.service.sendCommand(name, command, true, done) })
+		if action == Command_ACTION_CANCEL_LOAD && commandErr == nil && reply.Config.Phase() == shard.Phase_PHASE_SERVING {
+			return "", nil
+		}
 		current, err := o.lookUp(name)
 		if err == nil && current.GetId() != config.Id {
 			return "", nil
@@ -79,7 +82,7 @@ func (o *Operator) dropWithoutQuorum(config *shard.Config) error {
 		return err
 	}
 	if result.hasQuorum(config) {
-		return o.commitDrop(config)
+		return o.commitDrop(config, Command_ACTION_SET_PHASE)
 	}
 	if config, err = o.updateAllowedRegions(config, result); err != nil {
 		return err

@@ -96,7 +96,10 @@ type exportReader struct {
 	// replayed, if set, holds the effects of the log on top of snapshot.
 	replayed *storage.Overlay
 
-	nextKey    []byte
+	nextKey []byte
+	// nextOffset bytes of the encoded record of nextKey were sent. unsent, if not empty, holds the others.
+	nextOffset uint32
+	unsent     []byte
 	hasReadAll bool
 }
 
@@ -115,7 +118,7 @@ func (r *exportReader) readChunk(pull *Pull) (*Chunk, error) {
 		return &Chunk{Error: fmt.Sprintf("it holds no complete state of the shard from index %d on", pull.MinIndex)}, nil
 	}
 	if pull.SeekKey != nil {
-		r.nextKey, r.hasReadAll = pull.SeekKey, false
+		r.nextKey, r.nextOffset, r.unsent, r.hasReadAll = pull.SeekKey, pull.SeekOffset, nil, false
 	}
 	if r.hasReadAll {
 		return &Chunk{}, nil
@@ -171,22 +174,40 @@ func (r *exportReader) open(pull *Pull) error {
 	return nil
 }
 
-func (r *exportReader) scanChunk(targetBytes int) (*Chunk, error) {
-	chunk := &Chunk{StartKey: r.nextKey}
+// scanChunk returns at most twice targetBytes, because the receiver has reserved the link for no more.
+func (r *exportReader) scanChunk(targetBytes int) (chunk *Chunk, err error) {
+	chunk = &Chunk{StartKey: r.nextKey, StartOffset: r.nextOffset}
 	var records []byte
+	if len(r.unsent) > targetBytes {
+		records, r.unsent = r.unsent[:targetBytes], r.unsent[targetBytes:]
+		chunk.NextKey, chunk.NextOffset = r.nextKey, r.nextOffset+uint32(targetBytes)
+	} else {
+		records, r.unsent, err = r.collectRecords(chunk, targetBytes)
+	}
+	chunk.Records, r.nextKey, r.nextOffset, r.hasReadAll = s2.Encode(nil, records), chunk.NextKey, chunk.NextOffset, len(chunk.NextKey) == 0
+	return chunk, err
+}
+
+// collectRecords reads from the start of chunk, and sets its end. A chunk that starts within a record has no other one.
+func (r *exportReader) collectRecords(chunk *Chunk, targetBytes int) (records, unsent []byte, err error) {
 	scanCount := 0
-	err := r.scanRecords(func(key []byte, record storage.Record) bool {
-		if scanCount++; len(records) >= targetBytes || scanCount > maxScanCount {
+	err = r.scanRecords(func(key []byte, record storage.Record) bool {
+		if scanCount++; len(records) >= targetBytes || scanCount > maxScanCount || chunk.StartOffset > 0 && scanCount > 1 {
 			chunk.NextKey = bytes.Clone(key)
 			return false
 		}
-		if !record.IsTombstone {
-			records = shard.AppendRecord(records, key, record.Value)
+		if record.IsTombstone {
+			return true
 		}
-		return true
+		start := len(records)
+		records = shard.AppendRecord(records, key, record.Value)
+		if records = records[min(int(chunk.StartOffset), len(records)):]; len(records) > 2*targetBytes {
+			chunk.NextKey, chunk.NextOffset = bytes.Clone(key), chunk.StartOffset+uint32(targetBytes-start)
+			records, unsent = records[:targetBytes], records[targetBytes:]
+		}
+		return unsent == nil
 	})
-	chunk.Records, r.nextKey, r.hasReadAll = s2.Encode(nil, records), chunk.NextKey, len(chunk.NextKey) == 0
-	return chunk, err
+	return records, unsent, err
 }
 
 func (r *exportReader) close() {

@@ -34,6 +34,8 @@ const (
 	Command_ACTION_SET_PHASE   Command_Action = 1
 	Command_ACTION_SET_REGIONS Command_Action = 2
 	Command_ACTION_LOAD        Command_Action = 3
+	// Drops the shard unless it serves.
+	Command_ACTION_CANCEL_LOAD Command_Action = 4
 )
 
 // Enum value maps for Command_Action.
@@ -43,12 +45,14 @@ var (
 		1: "ACTION_SET_PHASE",
 		2: "ACTION_SET_REGIONS",
 		3: "ACTION_LOAD",
+		4: "ACTION_CANCEL_LOAD",
 	}
 	Command_Action_value = map[string]int32{
 		"ACTION_BARRIER":     0,
 		"ACTION_SET_PHASE":   1,
 		"ACTION_SET_REGIONS": 2,
 		"ACTION_LOAD":        3,
+		"ACTION_CANCEL_LOAD": 4,
 	}
 )
 
@@ -802,7 +806,8 @@ type Pull struct {
 	// Exports a replica with its whole log applied, or a copy.
 	IsSalvage bool `protobuf:"varint,4,opt,name=is_salvage,json=isSalvage,proto3" json:"is_salvage,omitempty"`
 	// If present, the export continues from here.
-	SeekKey []byte `protobuf:"bytes,5,opt,name=seek_key,json=seekKey,proto3,oneof" json:"seek_key,omitempty"`
+	SeekKey    []byte `protobuf:"bytes,5,opt,name=seek_key,json=seekKey,proto3,oneof" json:"seek_key,omitempty"`
+	SeekOffset uint32 `protobuf:"varint,8,opt,name=seek_offset,json=seekOffset,proto3" json:"seek_offset,omitempty"`
 	// The size of the chunk before compression, or 0 to end the export.
 	TargetBytes uint32 `protobuf:"varint,6,opt,name=target_bytes,json=targetBytes,proto3" json:"target_bytes,omitempty"`
 	// If not 0, the archive to export.
@@ -876,6 +881,13 @@ func (x *Pull) GetSeekKey() []byte {
 	return nil
 }
 
+func (x *Pull) GetSeekOffset() uint32 {
+	if x != nil {
+		return x.SeekOffset
+	}
+	return 0
+}
+
 func (x *Pull) GetTargetBytes() uint32 {
 	if x != nil {
 		return x.TargetBytes
@@ -901,7 +913,10 @@ type Chunk struct {
 	// Empty in the last chunk.
 	NextKey []byte `protobuf:"bytes,4,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
 	// An S2 block of records in the format of shard.AppendRecord. It is empty if the last chunk was sent already.
-	Records       []byte `protobuf:"bytes,5,opt,name=records,proto3" json:"records,omitempty"`
+	Records []byte `protobuf:"bytes,5,opt,name=records,proto3" json:"records,omitempty"`
+	// A large record spans several chunks. These count its encoded bytes before this chunk, and before the next.
+	StartOffset   uint32 `protobuf:"varint,6,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
+	NextOffset    uint32 `protobuf:"varint,7,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -969,6 +984,20 @@ func (x *Chunk) GetRecords() []byte {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *Chunk) GetStartOffset() uint32 {
+	if x != nil {
+		return x.StartOffset
+	}
+	return 0
+}
+
+func (x *Chunk) GetNextOffset() uint32 {
+	if x != nil {
+		return x.NextOffset
+	}
+	return 0
 }
 
 // Permit asks a node for bulk budget on the link from a region. In the reply, byte_count is the chunk size that suits
@@ -1057,18 +1086,19 @@ const file_internal_control_lifecycle_lifecycle_proto_rawDesc = "" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12%\n" +
 	"\x0efence_sequence\x18\x02 \x01(\x04R\rfenceSequence\x121\n" +
-	"\x14unreconciled_indexes\x18\x14 \x03(\rR\x13unreconciledIndexes\"\xa7\x02\n" +
+	"\x14unreconciled_indexes\x18\x14 \x03(\rR\x13unreconciledIndexes\"\xbf\x02\n" +
 	"\aCommand\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x127\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x1f.sunkv.lifecycle.Command.ActionR\x06action\x12(\n" +
 	"\x05phase\x18\x03 \x01(\x0e2\x12.sunkv.shard.PhaseR\x05phase\x12'\n" +
 	"\x0fallowed_regions\x18\x04 \x03(\tR\x0eallowedRegions\x12\x18\n" +
-	"\arecords\x18\x05 \x01(\fR\arecords\"[\n" +
+	"\arecords\x18\x05 \x01(\fR\arecords\"s\n" +
 	"\x06Action\x12\x12\n" +
 	"\x0eACTION_BARRIER\x10\x00\x12\x14\n" +
 	"\x10ACTION_SET_PHASE\x10\x01\x12\x16\n" +
 	"\x12ACTION_SET_REGIONS\x10\x02\x12\x0f\n" +
-	"\vACTION_LOAD\x10\x03\"\xaf\x01\n" +
+	"\vACTION_LOAD\x10\x03\x12\x16\n" +
+	"\x12ACTION_CANCEL_LOAD\x10\x04\"\xaf\x01\n" +
 	"\fCommandReply\x12\x1f\n" +
 	"\vneeds_retry\x18\x01 \x01(\bR\n" +
 	"needsRetry\x12\x14\n" +
@@ -1110,24 +1140,29 @@ const file_internal_control_lifecycle_lifecycle_proto_rawDesc = "" +
 	"\x05names\x18\x01 \x03(\fR\x05names\x12\x1b\n" +
 	"\tled_names\x18\x02 \x03(\fR\bledNames\x12!\n" +
 	"\ffenced_names\x18\x03 \x03(\fR\vfencedNames\x12,\n" +
-	"\x12awaited_node_names\x18\x04 \x03(\tR\x10awaitedNodeNames\"\xe9\x01\n" +
+	"\x12awaited_node_names\x18\x04 \x03(\tR\x10awaitedNodeNames\"\x8a\x02\n" +
 	"\x04Pull\x12\x1b\n" +
 	"\texport_id\x18\x01 \x01(\x06R\bexportId\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\x06R\ashardId\x12\x1b\n" +
 	"\tmin_index\x18\x03 \x01(\x04R\bminIndex\x12\x1d\n" +
 	"\n" +
 	"is_salvage\x18\x04 \x01(\bR\tisSalvage\x12\x1e\n" +
-	"\bseek_key\x18\x05 \x01(\fH\x00R\aseekKey\x88\x01\x01\x12!\n" +
+	"\bseek_key\x18\x05 \x01(\fH\x00R\aseekKey\x88\x01\x01\x12\x1f\n" +
+	"\vseek_offset\x18\b \x01(\rR\n" +
+	"seekOffset\x12!\n" +
 	"\ftarget_bytes\x18\x06 \x01(\rR\vtargetBytes\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\a \x01(\x06R\tarchiveIdB\v\n" +
-	"\t_seek_key\"\x9d\x01\n" +
+	"\t_seek_key\"\xe1\x01\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12,\n" +
 	"\x06header\x18\x02 \x01(\v2\x14.sunkv.backup.HeaderR\x06header\x12\x1b\n" +
 	"\tstart_key\x18\x03 \x01(\fR\bstartKey\x12\x19\n" +
 	"\bnext_key\x18\x04 \x01(\fR\anextKey\x12\x18\n" +
-	"\arecords\x18\x05 \x01(\fR\arecords\"d\n" +
+	"\arecords\x18\x05 \x01(\fR\arecords\x12!\n" +
+	"\fstart_offset\x18\x06 \x01(\rR\vstartOffset\x12\x1f\n" +
+	"\vnext_offset\x18\a \x01(\rR\n" +
+	"nextOffset\"d\n" +
 	"\x06Permit\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1d\n" +
 	"\n" +

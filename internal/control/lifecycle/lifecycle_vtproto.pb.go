@@ -291,6 +291,7 @@ func (m *Pull) CloneVT() *Pull {
 	r.ShardId = m.ShardId
 	r.MinIndex = m.MinIndex
 	r.IsSalvage = m.IsSalvage
+	r.SeekOffset = m.SeekOffset
 	r.TargetBytes = m.TargetBytes
 	r.ArchiveId = m.ArchiveId
 	if rhs := m.SeekKey; rhs != nil {
@@ -315,6 +316,8 @@ func (m *Chunk) CloneVT() *Chunk {
 	}
 	r := new(Chunk)
 	r.Error = m.Error
+	r.StartOffset = m.StartOffset
+	r.NextOffset = m.NextOffset
 	if rhs := m.Header; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *backupfile.Header }); ok {
 			r.Header = vtpb.CloneVT()
@@ -1108,6 +1111,11 @@ func (m *Pull) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SeekOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SeekOffset))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.ArchiveId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ArchiveId))
@@ -1185,6 +1193,16 @@ func (m *Chunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NextOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextOffset))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.StartOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartOffset))
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.Records) > 0 {
 		i -= len(m.Records)
@@ -1610,6 +1628,9 @@ func (m *Pull) SizeVT() (n int) {
 	if m.ArchiveId != 0 {
 		n += 9
 	}
+	if m.SeekOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SeekOffset))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1645,6 +1666,12 @@ func (m *Chunk) SizeVT() (n int) {
 	l = len(m.Records)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StartOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartOffset))
+	}
+	if m.NextOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3514,6 +3541,25 @@ func (m *Pull) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ArchiveId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeekOffset", wireType)
+			}
+			m.SeekOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SeekOffset |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3743,6 +3789,44 @@ func (m *Chunk) UnmarshalVT(dAtA []byte) error {
 				m.Records = []byte{}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartOffset", wireType)
+			}
+			m.StartOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartOffset |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextOffset", wireType)
+			}
+			m.NextOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextOffset |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -83,6 +83,24 @@ func (o *Operator) loadShard(source backupfile.Source, creation catalog.Creation
 	return result, o.completeLoad(leader, func(visit func(key, value []byte) error) error { return visitSource(source, visit) })
 }
 
+// CancelRestore drops the shard of request if its restore is unfinished, and otherwise changes nothing.
+func (o *Operator) CancelRestore(request adminapi.CanceledShard) error {
+	first, err := o.requireShard(request.Name)
+	if errors.Is(err, ErrNotFound) || errors.Is(err, shard.ErrReserved) || err == nil && first.Phase() != shard.Phase_PHASE_LOADING {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if origin := first.Settings.Origin; first.Settings.PredecessorId == 0 && origin.GetShardId() == request.OriginID && origin.GetIndex() == request.OriginIndex {
+		return o.commitDrop(first, Command_ACTION_CANCEL_LOAD)
+	}
+	leader, err := o.runCommand(request.Name, &Command{ShardId: first.Id, Action: Command_ACTION_BARRIER})
+	if err == nil && leader.Config.Phase() == shard.Phase_PHASE_LOADING {
+		err = newError(ErrConflict, "shard %q is being loaded from another backup, or by a recovery: finish or cancel that", request.Name)
+	}
+	return err
+}
+
 // classifyReservation makes shard.ErrReserved an ErrConflict, and returns any other error unchanged.
 func classifyReservation(err error) error {
 	if errors.Is(err, shard.ErrReserved) {

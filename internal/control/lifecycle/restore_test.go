@@ -8,6 +8,7 @@ import (
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/backupfile"
+	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/lifecycle"
 	"sunkv/internal/kv"
 	"sunkv/internal/shard"
@@ -99,4 +100,39 @@ func TestContinuedRestoreRefusesOtherRegions(t *testing.T) {
 	f.requireError(restoreWithRegions(asianRegions), lifecycle.ErrConflict, "allowed regions")
 	f.requireSuccess(operator.Restrict(adminapi.Residency{Name: "s", Regions: asianRegions}))
 	f.requireSuccess(restoreWithRegions(asianRegions))
+}
+
+func TestCancelDropsOnlyAnUnfinishedShardOfTheSameBackup(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.CreateShard(f.Node("tokyo"), "s")
+	f.fillShard("tokyo", "s", 500_000)
+	download, err := f.newOperator("tokyo").Backup("s")
+	file := f.writeBackup(download, err)
+	origin := download.Header().Origin
+	f = newFixture(t, virtualcluster.Options{Seed: 2})
+	operator, request := f.newOperator("tokyo"), adminapi.CanceledShard{Name: "s", OriginID: origin.ShardId, OriginIndex: origin.Index}
+	_, err = restoreBackup(operator, file[:len(file)/2])
+	f.requireError(err, backupfile.ErrDamaged, "truncated")
+	f.requireError(operator.CancelRestore(adminapi.CanceledShard{Name: "s", OriginID: origin.ShardId}), lifecycle.ErrConflict, "another backup")
+	f.requireSuccess(operator.CancelRestore(request))
+	f.expectReply("mumbai", nilReply, "GET", "{s}seed")
+	_, err = restoreBackup(operator, file)
+	f.requireSuccess(errors.Join(err, operator.CancelRestore(request)))
+	f.expectReply("mumbai", formatBulk("seed"), "GET", "{s}seed")
+}
+
+func TestReleaseOfANameEndsItsCreationInFlight(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	operator, node := f.newOperator("tokyo"), f.Node("frankfurt")
+	f.requireSuccess(operator.SetReserved(adminapi.Reservation{Names: []string{"s"}, IsReserved: true}))
+	f.expectReserved("frankfurt", "s")
+	// The creation has read the reservation, and writes the record only after the release.
+	node.Catalog.CreateWith(catalog.Creation{Name: "s", Settings: &shard.Settings{Phase: shard.Phase_PHASE_LOADING}}, node.Now().Add(time.Minute), func(*shard.Config, error) {})
+	f.RunFor(10 * time.Millisecond)
+	node.Pause()
+	f.RunFor(500 * time.Millisecond)
+	f.requireSuccess(operator.SetReserved(adminapi.Reservation{Names: []string{"s"}}))
+	node.Resume()
+	f.RunFor(10 * time.Second)
+	f.expectReply("tokyo", nilReply, "GET", "{s}seed")
 }

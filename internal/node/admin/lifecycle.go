@@ -70,6 +70,7 @@ func AddLifecycleEndpoints(server *Server, service *lifecycle.Service) {
 	e.handleOperation("POST /v1/restore/reserve", decodeBody(func(operator *lifecycle.Operator, body adminapi.Reservation) (any, error) {
 		return nil, operator.SetReserved(body)
 	}))
+	e.handleOperation("POST /v1/restore/cancel", e.limitTransfers(decodeBody(cancelRestores)))
 	e.handleOperation("POST /v1/restore/batch", e.limitTransfers(restoreBatch))
 	e.handleOperation("POST /v1/restore", e.limitTransfers(restoreShard))
 	server.HandleHTTP("GET /v1/backup", http.HandlerFunc(e.streamBackup))

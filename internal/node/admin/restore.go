@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/backupfile"
 	"sunkv/internal/control/lifecycle"
@@ -66,4 +68,15 @@ func restoreBatch(operator *lifecycle.Operator, request *http.Request) (any, err
 	}
 	group.Wait()
 	return results, nil
+}
+
+func cancelRestores(operator *lifecycle.Operator, shards []adminapi.CanceledShard) (any, error) {
+	if len(shards) > adminapi.MaxBatchShardCount {
+		return nil, adminapi.Errorf(http.StatusBadRequest, "the request has %d shards: expected at most %d", len(shards), adminapi.MaxBatchShardCount)
+	}
+	var group errgroup.Group
+	for _, canceled := range shards {
+		group.Go(func() error { return operator.CancelRestore(canceled) })
+	}
+	return nil, group.Wait()
 }
