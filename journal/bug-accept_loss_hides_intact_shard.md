@@ -27,3 +27,6 @@ create a second shard of the name.
 because one failure during a reconciliation stopped all creations. The silent members of a single region are now skipped. So a shard whose other two
 voters were given up or rolled back, and whose third is silent, still reads as empty until that node returns. Its data is kept.
 `TestKnownBugAcceptedLossHidesShardOfOneSilentNode` shows it. The workaround is to start every intact node before `accept-loss`.
+
+**Sweep.** Of the 20,000 seeds from 1600000001 at 0639958, none lost a write or gave a wrong answer, and 12 missed the 5 s bound. Eleven of those run no
+reconciliation, and all 12 also fail without the refusals.

@@ -26,6 +26,7 @@ type Membership interface {
 	IsReplaced(topology.NodeID) bool
 	EncodeState(baseVersion uint64) []byte
 	AdoptState(encoded []byte)
+	ListLostNodes() []topology.Node
 	ListSilentNodes() []topology.NodeID
 	ListUnlistedCandidates() []*clusterstate.Member
 	ReplaceClusterShard(successor *shard.Config, joining []topology.Node, isAlive func(topology.NodeID) bool) error

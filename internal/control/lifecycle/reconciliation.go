@@ -92,11 +92,13 @@ func (r *reconciliation) newPutStep(key string, record *catalog.Record) step {
 }
 
 // queryMembers yields the members that answer with their replies. It sets silentNodes to the others, except for those
-// whose loss an operator has accepted.
+// whose loss an operator has accepted, and those that this disk knew to be lost, which have received no shard since.
 func (r *reconciliation) queryMembers(done func(responding []topology.Node, replies []*CatalogReply)) {
 	s, members := r.service, r.service.config.Topology.Nodes()
 	waivedNodes := s.config.Detector.ListWaivedNodes()
-	isWaived := func(node topology.Node) bool { return slices.Contains(waivedNodes, uint64(node.ID)) }
+	isWaived := func(node topology.Node) bool {
+		return slices.Contains(waivedNodes, uint64(node.ID)) || s.config.Topology.Health(node.ID) == topology.Lost && slices.Contains(s.lostAtStart, node)
+	}
 	var responding, silent []topology.Node
 	var replies []*CatalogReply
 	runConcurrently(len(members), func(index int, done func(error)) {

@@ -10,6 +10,7 @@ import (
 	"sunkv/internal/replication/rollback"
 	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/topology"
 )
 
 // dataRegions hold no voter of a system shard.
@@ -150,4 +151,18 @@ func TestKnownBugAcceptedLossHidesShardOfOneSilentNode(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestReconciliationSkipsMembersThatWereLostEarlier(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{NodesPerRegion: 2, Settings: `{"repair_after_seconds": 10, "region_repair_after_seconds": 10}`})
+	for _, name := range []string{"frankfurt-2", "mumbai-2"} {
+		f.Node(name).Crash()
+		f.WaitUntil(name+" is lost", waitTimeout, func() bool { return f.Node("oregon").Topology.Health(f.Node(name).ID()) == topology.Lost })
+	}
+	f.RunFor(10 * time.Second)
+	f.CutPower(f.Node("tokyo-1"))
+	f.Restart(slices.DeleteFunc(slices.Clone(f.Nodes), func(node *virtualcluster.Node) bool { return !node.IsRunning() })...)
+	f.acceptLoss("tokyo-1")
+	f.RunFor(15 * time.Second)
+	f.expectListing("oregon")
 }

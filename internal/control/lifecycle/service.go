@@ -107,6 +107,8 @@ type Service struct {
 	config Config
 
 	notices noticeLog
+	// lostAtStart holds the nodes that the cluster state on this node's disk listed as lost when it started.
+	lostAtStart []topology.Node
 	// reconciliations holds those of the system shards that this node leads.
 	reconciliations map[shard.ID]*reconciliation
 	release         copyRelease
@@ -132,7 +134,7 @@ func New(config Config) (*Service, error) {
 	s := &Service{
 		config: config, deletions: make(map[shard.ID]*Notice), isFinishing: make(map[shard.ID]bool),
 		exports: make(map[uint64]*export), pacers: make(map[string]*pacer), loadQueues: make(map[shard.ID]*loadQueue),
-		reconciliations: make(map[shard.ID]*reconciliation), erasures: make(map[shard.ID]bool),
+		reconciliations: make(map[shard.ID]*reconciliation), erasures: make(map[shard.ID]bool), lostAtStart: config.Membership.ListLostNodes(),
 	}
 	loop, network := config.Loop, config.Network
 	s.commands = peer.NewMethod(loop, network, kindCommand, s.serveCommand)
