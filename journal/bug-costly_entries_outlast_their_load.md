@@ -8,6 +8,7 @@ Status: fixed
 - **Fix.** The shard's state sums the work of its writes, in the units of the limit on one request's work. The leader logs each write with a limit for that sum, 128 MiB above
   what it has applied. Every replica skips an entry that finds its limit exceeded, without advancing its session, and the router repeats or refuses the write.
   The log of a follower that installs a state, and so applies nothing, is now bounded too, at 128 MiB.
+- **Failed attempt.** Treating a skipped entry as congestion shed writes after 550 ms, so 1,000 pipelined `DEL`s of 500 kB values partly failed on an idle cluster.
 - **Rejected.** A few entries in flight for commands that may run long: that would hold every small `ZPOPMIN` or `ZREMRANGEBYSCORE` to a few per round trip. A window that follows
   measured time: cheap commands would open it for costly ones.
 - **Test.** `TestShardCommitsBoundedWork` and `TestInstallingFollowerBoundsItsLog` in `test/protocol`. On real processes, the next write succeeded within 0.1 s.

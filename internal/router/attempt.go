@@ -160,9 +160,11 @@ func (r *Router) handleOutcome(sent *attempt, outcome shard.Outcome, result []by
 	}
 	op.unanswered = slices.Delete(op.unanswered, index, index+1)
 	r.forgetAttempt(sent)
-	if outcome == shard.OutcomeOverloaded && op.isWrite {
+	// A pipeline gets through the work window in several round trips, so its rest is shed only near the deadline.
+	isTooLate := outcome == shard.OutcomeWorkExceeded && op.deadline.Sub(r.loop.Now()) < minBurstTimeLeft
+	if outcome == shard.OutcomeOverloaded && op.isWrite || isTooLate {
 		r.noteCongestion(op.state, errReplicaOverloaded)
-	} else if outcome == shard.OutcomeOverloaded {
+	} else if outcome == shard.OutcomeOverloaded || outcome == shard.OutcomeWorkExceeded {
 		op.state.lastError = errReplicaOverloaded
 	}
 	switch {

@@ -81,6 +81,8 @@ const (
 	// OutcomeDiskFull refuses a write's attempt: it can enlarge the shard, and a member's disk is nearly full. The result
 	// is that member's node id, as a varint.
 	OutcomeDiskFull
+	// OutcomeWorkExceeded refuses a write's attempt: too much work was committed ahead of it. That work is done by now.
+	OutcomeWorkExceeded
 	// OutcomeLoading refuses the attempt: the shard is being restored or recovered.
 	OutcomeLoading
 )

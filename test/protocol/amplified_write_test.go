@@ -275,3 +275,15 @@ func TestShardsShareTheSpaceForRewrites(t *testing.T) {
 		t.Errorf("one round trip has rewritten %d MiB, expected some of each shard and at most half of the disk", successCount)
 	}
 }
+
+func TestPipelineOfSeveralWorkWindowsSucceeds(t *testing.T) {
+	f := startFixture(t, longLinks)
+	f.MustRun(f.a, "SET", "{s0}large", strings.Repeat("x", 1<<20))
+	texts := append(slices.Repeat([]string{"STRLEN {s0}large"}, 32), "INCR {s0}count")
+	for range 28 {
+		f.a.Executor.Submit(encodeBlock(t, f.a, texts...), func(kv.Response) {})
+	}
+	f.RunFor(recoveryTimeout)
+	reply := f.MustRun(f.a, "INCRBY", "{s0}count", "0")
+	f.require(reply == ":28\r\n", "the count of executions is %q, expected 28", reply)
+}

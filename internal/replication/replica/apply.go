@@ -134,7 +134,7 @@ func (t *ApplyTask) Run(batch storage.RecordBatch, machine kv.StateMachine, mayC
 func applyWrite(update *txn, machine kv.StateMachine, write *shard.Write) entryResult {
 	outcome := checkPhase(update.state.Config, write.IsLoad)
 	if outcome == shard.OutcomeDone && update.exceedsWorkLimit() {
-		outcome = shard.OutcomeOverloaded
+		outcome = shard.OutcomeWorkExceeded
 	}
 	if outcome == shard.OutcomeDone {
 		outcome = advanceSession(update.state, write)
