@@ -105,6 +105,10 @@ func TestRestoreKeepsTypesExpiryStreamOrderAndResidency(t *testing.T) {
 	f.MustRun(f.Node("oregon"), "XADD", "{s}stream", "*", "text", "second")
 	f.expectReply("oregon", entries, "XRANGE", "{s}stream", "-", "+", "COUNT", "1")
 	f.expectReply("oregon", ":2\r\n", "XLEN", "{s}stream")
+	// Maintenance deletes the floor of stream ids well before the key.
+	for f.MustRun(f.Node("tokyo"), "TTL", "{s}expiring") != ":2\r\n" && f.Now() < time.Minute {
+		f.RunFor(500 * time.Millisecond)
+	}
 	before, _ := f.Node("tokyo").Host.Status(id)
 	f.WaitUntil("maintenance deletes the expired key without a read", waitTimeout, func() bool {
 		status, _ := f.Node("tokyo").Host.Status(id)
