@@ -16,6 +16,7 @@ them. Since 50749f6 could name a wrong position, the first start on its data wri
 
 **Tests.** `TestRecoveredRecordsSurviveALaterPowerLoss` models the page cache, fails random syncs (those of recovery too), and opens the disk's contents after
 every record. It failed before the fix. `TestRewriteOfAllRecordsClosesEarlierGaps` covers the upgrade.
+The first version stored format 4 before that rewrite, so a kill in between skipped it: see `TestFormat3StaysUntilItsLogIsRewritten`.
 
 **Rejected.** Copying the last segment to a new file needs up to 32 MiB of free space, just when the disk may be full. Eviction alone is only advice to the kernel.
 

@@ -11,7 +11,7 @@ Below the reserve, where catch-ups still write, the free space was measured only
 
 **Fix.**
 - Each batch of a merge deletes the part of the spool that its cursor has passed. After an ingested batch, a later batch does.
-- Only compactions free that space. So below half the reserve a merge writes one batch per 50 ms, and below an eighth it waits. An archive is filled the same way.
+- Near the reserve, the merge [frees that space itself](bug-paused_merge_never_resumes.md). Below half the reserve a merge writes one batch per 50 ms, and below an eighth it waits. An archive is filled the same way.
   An installing spool is never discarded, since its state is acknowledged.
 - The free space is measured every 125 ms below the reserve. It is counted in `Frsize` units, and limited by the free inodes.
 - A compaction that would leave less than four log segments of space ends without a result and is repeated later. Before, it stopped the node.

@@ -116,5 +116,8 @@ type Engine interface {
 	IsOverloaded() bool
 	// ReclaimSpace starts to free the disk space that the engine uses only for speed. It never blocks.
 	ReclaimSpace()
+	// FreeRange frees the disk space of the deleted range [lower, upper) now, without a compaction. Open snapshots may lose
+	// its keys, and no batch may write to it meanwhile.
+	FreeRange(lower, upper []byte) error
 	Close() error
 }

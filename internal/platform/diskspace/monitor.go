@@ -19,8 +19,8 @@ const (
 	dataReserveDivisor = 20
 	// maxReserveShare limits the reserve of a small disk.
 	maxReserveShare = 0.5
-	// bytesPerInode is a low estimate of the size of a store's files.
-	bytesPerInode = 2 << 20
+	// bytesPerInode is the typical size of a store's files. The full reserve thus includes 128 inodes.
+	bytesPerInode = 16 << 20
 
 	// The next measurement is due before writes at maxFillBytesPerSecond can reach the reserve. Below it, catch-ups still write.
 	maxFillBytesPerSecond    = 1 << 30

@@ -2,6 +2,7 @@ package staging
 
 import (
 	"fmt"
+	"math"
 
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"
@@ -98,13 +99,18 @@ func (s *Service) continueInstall(t *transfer) {
 	cursor := t.spool.cursor
 	if !cursor.GetIsInstalling() {
 		s.config.Loop.Defer(t.onInstalled)
-		t.onInstalled, t.isInstalling = nil, false
+		t.onInstalled, t.isInstalling, t.merge = nil, false, mergeState{}
 		s.config.Loop.Defer(func() { s.advance(t) })
 		return
 	}
 	var next *Cursor
+	minBulkBytes := s.config.MinBulkBytes
+	if s.computeDiskDeficit() > 0 {
+		minBulkBytes = math.MaxInt // A bulk batch is too large a step for paceLocalCopy.
+	}
+	t.merge.unfreedBatchCount++
 	s.submitJob(t, eventloop.QueueBulk, func() (err error) {
-		next, err = mergeSpool(s.config.Engine, t.id, cursor, s.config.MinBulkBytes)
+		next, err = mergeSpool(s.config.Engine, t.id, cursor, minBulkBytes)
 		return err
 	}, func() { t.spool.cursor = next })
 }

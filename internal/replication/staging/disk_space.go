@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
 )
 
@@ -14,10 +15,11 @@ const (
 	catchUpReserveFactor  = 0.5
 	requiredReserveFactor = 1
 	optionalReserveFactor = 1.25
-	// A merge frees as much as it writes, but only through later compactions. Below catchUpReserveFactor it writes one batch
-	// per slowMergeInterval, and below mergeReserveFactor none.
-	mergeReserveFactor = 0.125
-	slowMergeInterval  = 50 * time.Millisecond
+	// Below optionalReserveFactor, a merge frees the merged part of its spool after each maxUnfreedBatchCount batches. Below
+	// catchUpReserveFactor it writes one batch per slowMergeInterval, and below mergeReserveFactor none.
+	maxUnfreedBatchCount = 16
+	mergeReserveFactor   = 0.125
+	slowMergeInterval    = 50 * time.Millisecond
 )
 
 const (
@@ -127,6 +129,24 @@ func (s *Service) discardIfStalled(t *transfer) {
 		}
 		s.restartArea(t, "the rest of it does not fit on the disk")
 		s.advance(t)
+	}
+}
+
+// mergeState describes the part of an installing spool that is merged, and may still take disk space.
+type mergeState struct {
+	unfreedBatchCount int
+	// hasFreed is false while that may include batches from before a restart.
+	hasFreed bool
+}
+
+// continueMerge does not rely on compactions to free the spool, since they need space themselves.
+func (s *Service) continueMerge(t *transfer) {
+	isPaused := s.config.DiskSpace.ComputeHeadroom(mergeReserveFactor) < 0
+	isDue := t.merge.unfreedBatchCount >= maxUnfreedBatchCount || isPaused && (t.merge.unfreedBatchCount > 0 || !t.merge.hasFreed)
+	if cursor := t.spool.cursor; isDue && s.computeDiskDeficit() > 0 {
+		s.submitJob(t, eventloop.QueueBulk, func() error { return freeMergedRecords(s.config.Engine, t.id, cursor) }, func() { t.merge = mergeState{hasFreed: true} })
+	} else {
+		s.paceLocalCopy(t, s.continueInstall)
 	}
 }
 

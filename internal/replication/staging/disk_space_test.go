@@ -11,6 +11,7 @@ import (
 	"sunkv/internal/platform/diskspace"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
+	"sunkv/internal/testing/virtualtime"
 )
 
 // The small disk holds diskRecordCount values of diskValueBytes. Half of it is the reserve.
@@ -82,6 +83,46 @@ func TestMergeFreesItsSpool(t *testing.T) {
 		})
 		d.requireFreeRecords(250)
 	}
+}
+
+// uncompactedEngine keeps the disk space of merged records until FreeRange covers them.
+type uncompactedEngine struct {
+	storage.Engine
+	freedKey []byte
+}
+
+func (e *uncompactedEngine) FreeRange(_, upper []byte) error {
+	e.freedKey = upper[storage.ShardPrefixBytes:]
+	return nil
+}
+
+func TestMergeFinishesWithoutCompactions(t *testing.T) {
+	const diskBytes, recordBytes = 128 << 20, 1 << 20
+	c := newTestCluster(t, clusterOptions{world: virtualtime.Config{LinkMbitS: 400}})
+	source, node := c.nodes[0], c.nodes[1]
+	engine := &uncompactedEngine{}
+	node.measureDisk = func() (diskspace.Usage, error) {
+		recordCount := node.countKeys(storage.PrefixData, 1) + node.countKeys(storage.PrefixSpool, 1)
+		err := storage.ScanRecords(node.engine, 1, engine.freedKey, func([]byte, storage.Record) bool { recordCount++; return true })
+		return diskspace.Usage{SizeBytes: diskBytes, AvailableBytes: diskBytes - int64(recordCount)*recordBytes}, err
+	}
+	node.restart(0)
+	engine.Engine, node.service.config.Engine = node.engine, engine
+	s, value := c.createShard(1, 1, 1, source, node), c.generateValue(recordBytes)
+	for number := range 90 {
+		s.appendEntry(fmt.Sprintf("key%06d", number), value)
+	}
+	s.applyAll(source)
+	isDone := node.startCatchUp(s, s.lastIndex())
+	c.waitUntil(time.Minute, "finished catch-up", func() bool {
+		if !node.service.IsInstalling(1) {
+			return *isDone
+		}
+		if usage, _ := node.measureDisk(); usage.AvailableBytes < 0 {
+			t.Fatal("the merge has filled the disk")
+		}
+		return false
+	})
 }
 
 func TestMergePausesOnAFullDisk(t *testing.T) {

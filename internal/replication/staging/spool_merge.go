@@ -60,6 +60,16 @@ func deleteMergedRecords(batch storage.Batch, id shard.ID, previous, next *Curso
 	}
 }
 
+// freeMergedRecords frees the disk space of a spool before cursor.
+func freeMergedRecords(engine storage.Engine, id shard.ID, cursor *Cursor) error {
+	if len(cursor.NextKey) == 0 {
+		return nil
+	}
+	lower, _ := encodeBounds(storage.PrefixSpool, id, nil)
+	upper, _ := encodeBounds(storage.PrefixSpool, id, cursor.NextKey)
+	return engine.FreeRange(lower, upper)
+}
+
 // copySpooledRecords adds about limitBytes of records, and the cursor after them, to batch.
 func copySpooledRecords(reader storage.Reader, batch storage.Writer, id shard.ID, cursor *Cursor, limitBytes int) (next *Cursor, hasMore bool, err error) {
 	writer, initialBytes, replacedBytes := storage.NewRecordWriter(batch, uint64(id)), batch.SizeBytes(), storage.SizeUnknown

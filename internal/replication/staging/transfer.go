@@ -106,6 +106,7 @@ type transfer struct {
 	failures       sourceFailures
 	position       queuePosition
 	space          spaceState
+	merge          mergeState
 	// sourceRegions lists every region that has had a member. It never shrinks, since a stream can outlast its member.
 	sourceRegions []string
 }

@@ -59,7 +59,7 @@ func (s *Service) startJob(t *transfer) {
 	case t.openArchive != nil:
 		s.paceLocalCopy(t, s.continueArchive)
 	case t.onInstalled != nil && t.spool.cursor.GetIsInstalling():
-		s.paceLocalCopy(t, s.continueInstall)
+		s.continueMerge(t)
 	case t.onInstalled != nil:
 		s.continueInstall(t)
 	case t.bulk != nil && t.bulk.area.needsDeletion:

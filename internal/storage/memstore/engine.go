@@ -101,6 +101,9 @@ func (e *Engine) IsOverloaded() bool { return false }
 // ReclaimSpace implements storage.Engine.
 func (e *Engine) ReclaimSpace() {}
 
+// FreeRange implements storage.Engine.
+func (e *Engine) FreeRange(_, _ []byte) error { return nil }
+
 // Close implements storage.Engine. The contents stay available for CrashClone.
 func (e *Engine) Close() error { return nil }
 

@@ -2,9 +2,11 @@ package pebblestore
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -37,6 +39,15 @@ func (e *pebbleEngine) ReclaimSpace() {
 	e.trimmer.scheduleRound()
 	e.hold.needsSpace.Store(true)
 	e.reclaimer.endDelay()
+}
+
+// FreeRange implements storage.Engine.
+func (e *pebbleEngine) FreeRange(lower, upper []byte) error {
+	// An excision bypasses the log, so the tables must first hold the batch that deleted the range.
+	if err := e.db.Flush(); err != nil {
+		return err
+	}
+	return classifyError(e.db.Excise(context.Background(), pebble.KeyRange{Start: lower, End: upper}))
 }
 
 // checkCompactionSpace fails if a compaction is about to fill the disk, after which a write to the log would stop the node.

@@ -1,6 +1,7 @@
 package pebblestore
 
 import (
+	"errors"
 	"io/fs"
 	"log/slog"
 	"math"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -103,5 +105,31 @@ func TestCompactionLeavesTheLastSpaceToTheLog(t *testing.T) {
 	check(t, engine.compactRange(t.Context(), allKeys))
 	if recordCount := len(readPrefixes(t, engine, storage.PrefixData)); recordCount != keyCount {
 		t.Errorf("the store has %d records, expected %d", recordCount, keyCount)
+	}
+}
+
+func TestFreeRangeNeedsNoCompactionAndKeepsEarlierBatches(t *testing.T) {
+	const keyCount, valueBytes = 64, 16 << 10
+	fileSystem := vfs.NewCrashableMem()
+	engine := openTestStore(t, "store", fileSystem)
+	defer engine.Close()
+	engine.options.Experimental.CompactionScheduler.(*compactionScheduler).pauseCompactions(time.Hour)
+	spool := engine.NewBulkBatch()
+	for number := range keyCount {
+		spool.Put(encodeNumberedKey(storage.PrefixSpool, 1, number), createValue(1, number, valueBytes))
+	}
+	check(t, spool.Commit())
+	lower, upper := []byte{storage.PrefixSpool}, []byte{storage.PrefixSpool + 1}
+	batch := engine.NewBatch()
+	batch.Put([]byte("a"), []byte("merged"))
+	batch.DeleteRange(lower, upper)
+	check(t, errors.Join(batch.Commit(false), engine.FreeRange(lower, upper)))
+	if sizeBytes := engine.db.Metrics().Total().TablesSize; sizeBytes > valueBytes {
+		t.Errorf("the tables have %d bytes, expected at most %d", sizeBytes, valueBytes)
+	}
+	restarted := openTestStore(t, "store", fileSystem.CrashClone(vfs.CrashCloneCfg{}))
+	defer restarted.Close()
+	if values := readPrefixes(t, restarted, 'a', storage.PrefixSpool); len(values) != 1 || values["a"] != "merged" {
+		t.Errorf("after a crash, the store has %d keys, expected only the merged one", len(values))
 	}
 }

@@ -16,32 +16,18 @@ import (
 // markerPrefix precedes the consecutive numbers that format 2 put into each of Pebble's write-ahead logs.
 var markerPrefix = append([]byte{storage.PrefixNode}, "log-marker/"...)
 
-// ensureLog returns the salt of the log. It first migrates an older store, and gives a log to an empty store or one of format 2.
+// ensureLog returns the salt of the log. It first gives one to an empty store or one of format 2.
 //
 // That takes one Pebble batch, so a crash leaves a store wholly in either format.
-func (e *pebbleEngine) ensureLog(options *wal.Options) (uint32, error) {
-	version, formatErr := storage.CheckFormat(e)
+func (e *pebbleEngine) ensureLog(options wal.Options, version int) (uint32, error) {
 	salt, hasLog, err := e.Get(saltKey, nil)
-	if err = cmp.Or(formatErr, err); err != nil {
+	if err != nil {
 		return 0, err
-	} else if hasLog && version == storage.FormatVersion {
+	} else if hasLog {
 		return binary.BigEndian.Uint32(salt), nil
 	}
 	batch := &pebbleBatch{engine: e, batch: e.db.NewIndexedBatch()}
 	defer batch.Discard()
-	if hasLog {
-		// A program for format 3 took the records of a failed sync for durable after a restart.
-		options.RewritesAllRecords = true
-		if err := markUnreliableTombstones(e, batch); err != nil {
-			return 0, err
-		}
-		// The version bypasses the log, because every release checks it in the tables before it replays the log.
-		storage.WriteFormatVersion(batch)
-		if err = cmp.Or(batch.err, batch.batch.Commit(pebble.NoSync)); err != nil {
-			return 0, err
-		}
-		return binary.BigEndian.Uint32(salt), e.db.Flush()
-	}
 	if err = cmp.Or(checkMarkers(e), replayRedoRecords(e, batch)); err == nil && version == storage.MinFormatVersion {
 		err = storage.MigrateFormat(pebbleReader{batch.batch, e.reclaimer}, batch)
 	}
@@ -49,7 +35,7 @@ func (e *pebbleEngine) ensureLog(options *wal.Options) (uint32, error) {
 	_, _ = rand.Read(salt) // It never fails.
 	batch.Put(saltKey, salt)
 	if err = cmp.Or(err, batch.err); err == nil {
-		err = wal.Create(*options)
+		err = wal.Create(options)
 	}
 	if err == nil {
 		err = applyWrites(batch.batch, wal.FirstPosition)
@@ -58,6 +44,20 @@ func (e *pebbleEngine) ensureLog(options *wal.Options) (uint32, error) {
 		err = e.db.Flush()
 	}
 	return binary.BigEndian.Uint32(salt), err
+}
+
+// migrateFormat3 bypasses the log, because every release checks the version in the tables before it replays the log.
+func (e *pebbleEngine) migrateFormat3() error {
+	batch := e.newBatch(false)
+	defer batch.Discard()
+	storage.WriteFormatVersion(batch)
+	if err := markUnreliableTombstones(e, batch); err != nil || batch.err != nil {
+		return cmp.Or(err, batch.err)
+	}
+	if err := batch.batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	return e.db.Flush()
 }
 
 // markUnreliableTombstones sets storage.UnreliableTombstonesKey in a store of format 3 that once had format 2.

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 
@@ -154,6 +155,28 @@ func TestFormat3MigrationSurvivesACrashAtEveryPoint(t *testing.T) {
 	defer closer.Close()
 	if expected := strconv.Itoa(storage.FormatVersion); string(stored) != expected {
 		t.Errorf("the tables have version %s after Open, expected %s", stored, expected)
+	}
+}
+
+func TestFormat3StaysUntilItsLogIsRewritten(t *testing.T) {
+	fileSystem, logger := vfs.NewMem(), slog.New(slog.DiscardHandler)
+	engine := openTestStore(t, "store", fileSystem)
+	put(t, engine, storage.FormatVersionKey, "3", true)
+	check(t, errors.Join(engine.db.Flush(), engine.Close()))
+	failLogWrites := errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(operation.Path, ".wal") {
+			return errorfs.ErrInjected
+		}
+		return nil
+	})
+	if _, err := Open("store", Options{FileSystem: errorfs.Wrap(fileSystem, failLogWrites), Logger: logger}); !errors.Is(err, errorfs.ErrInjected) {
+		t.Fatalf("Open returned %v, expected the injected error", err)
+	}
+	db, err := pebble.Open("store", buildPebbleOptions("store", Options{FileSystem: fileSystem, Logger: logger}))
+	check(t, err)
+	defer db.Close()
+	if version, err := storage.CheckFormat(pebbleReader{source: db}); version != 3 {
+		t.Errorf("the tables have version %d with error %v, expected 3", version, err)
 	}
 }
 

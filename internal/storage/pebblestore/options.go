@@ -54,7 +54,8 @@ type Options struct {
 
 func buildPebbleOptions(directory string, options Options) *pebble.Options {
 	logger := &pebbleLogger{Logger: cmp.Or(options.Logger, slog.Default()).With("store", directory), onFatal: options.OnFatal}
-	memTableBytes := min(max(options.CacheBytes/memTableDivisor, minMemTableBytes), maxMemTableBytes, options.computeLogLimit(directory)/maxLogMemTableCount)
+	logLimitBytes := options.computeLogLimit(directory)
+	memTableBytes := min(max(options.CacheBytes/memTableDivisor, minMemTableBytes), maxMemTableBytes, logLimitBytes/maxLogMemTableCount)
 	result := &pebble.Options{
 		FS:                          cmp.Or(options.FileSystem, newDefaultFileSystem()),
 		DisableWAL:                  true,
@@ -98,5 +99,12 @@ func buildPebbleOptions(directory string, options Options) *pebble.Options {
 	result.Levels[lowestLevel].FilterPolicy = pebble.NoFilterPolicy // Pebble reads no filter there.
 	result.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	result.EnsureDefaults()
+	if logLimitBytes < maxLogLimitBytes {
+		// The compactions of a small disk must fit in a part of its reserve.
+		result.LBaseMaxBytes = min(result.LBaseMaxBytes, logLimitBytes/2)
+		for level, sizeBytes := range result.TargetFileSizes {
+			result.TargetFileSizes[level] = min(sizeBytes, logLimitBytes/8)
+		}
+	}
 	return result
 }

@@ -20,10 +20,20 @@ func (e *pebbleEngine) recoverWrites(options wal.Options) (err error) {
 	if err = e.clearIncomingDirectory(); err != nil {
 		return err
 	}
-	if options.Salt, err = e.ensureLog(&options); err != nil {
+	version, err := storage.CheckFormat(e)
+	if err != nil {
 		return err
 	}
+	if options.Salt, err = e.ensureLog(options, version); err != nil {
+		return err
+	}
+	// A program for format 3 took the records of a failed sync for durable after a restart.
+	isFormat3 := version == 3
+	options.RewritesAllRecords = isFormat3
 	flushed, err := e.openLog(options)
+	if err == nil && isFormat3 {
+		err = e.migrateFormat3()
+	}
 	if err != nil {
 		return err
 	}
