@@ -14,6 +14,8 @@ type Growth struct {
 	AddsData bool
 	// AmplifiedBytes bounds the part of that data which the size of the payload does not bound.
 	AmplifiedBytes int
+	// ShardSizeFactor, unless it is 0, also bounds AmplifiedBytes, as a multiple of the size of the shard's records and pending payloads.
+	ShardSizeFactor int
 	// MetadataBytes estimates the records that it can store even without AddsData, such as timers and tokens.
 	MetadataBytes int
 	// RewrittenBytes bounds the data that it can write again. Only a compaction frees the old version.

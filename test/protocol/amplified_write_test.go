@@ -287,3 +287,69 @@ func TestPipelineOfSeveralWorkWindowsSucceeds(t *testing.T) {
 	reply := f.MustRun(f.a, "INCRBY", "{s0}count", "0")
 	f.require(reply == ":28\r\n", "the count of executions is %q, expected 28", reply)
 }
+
+func TestShardsTakeTurnsAtTheDiskBudget(t *testing.T) {
+	c := startSmallDisks(t)
+	client := c.Nodes[0]
+	c.CreateShard(client, "busy")
+	c.CreateShard(client, "quiet")
+	var repeatWrite func(kv.Response)
+	repeatWrite = func(kv.Response) {
+		client.Executor.Submit(c.NewRequest(client, "SETRANGE", "{busy}key", "300000", ""), repeatWrite)
+	}
+	for range 20 {
+		repeatWrite(kv.Response{})
+		c.RunFor(13 * time.Millisecond)
+	}
+	for range 10 {
+		c.MustRun(client, "SETRANGE", "{quiet}key", "1000000", "")
+	}
+}
+
+func TestStoresOfASmallShardReserveLittleSpace(t *testing.T) {
+	c, successCount := startSmallDisks(t), 0
+	client := c.Nodes[0]
+	c.CreateShard(client, "s")
+	c.MustRun(client, "SADD", "{s}set", "member")
+	for range 20 {
+		client.Executor.Submit(c.NewRequest(client, "SUNIONSTORE", "{s}copy", "{s}set"), func(response kv.Response) {
+			if response.Err == nil {
+				successCount++
+			}
+		})
+	}
+	if c.RunFor(time.Second); successCount != 20 {
+		t.Errorf("%d writes succeeded within 1s, expected 20", successCount)
+	}
+}
+
+// prefetchCounter counts the entries that are read ahead.
+type prefetchCounter struct {
+	command.Machine
+	callCount int
+}
+
+func (m *prefetchCounter) Prefetch(txn kv.Txn, payload []byte) {
+	m.callCount++
+	m.Machine.Prefetch(txn, payload)
+}
+
+func TestReadAheadOmitsSkippedEntries(t *testing.T) {
+	machine, options := &prefetchCounter{}, longLinks
+	options.Configure = func(config *services.Config) { config.Machine = machine }
+	c := virtualcluster.Start(t, options)
+	leader := c.Nodes[0]
+	status, _ := leader.Host.Status(c.CreateShard(leader, "s"))
+	c.MustRun(leader, "SET", "{s}large", strings.Repeat("x", 1<<20))
+	follower := c.Node(status.Config.Members[1].Region)
+	c.RunFor(2 * time.Second)
+	c.Kill(follower) // After its restart, it reads its first task ahead.
+	for range 200 {
+		leader.Executor.Submit(encodeBlock(t, leader, append(slices.Repeat([]string{"STRLEN {s}large"}, 32), "INCR {s}count")...), func(kv.Response) {})
+	}
+	c.RunFor(3 * time.Second)
+	c.Restart(follower)
+	if c.RunFor(recoveryTimeout); machine.callCount == 0 || machine.callCount > 20 {
+		t.Errorf("%d entries were read ahead, expected 1 to 20", machine.callCount)
+	}
+}

@@ -107,3 +107,10 @@ func TestRouterAvoidsADegradedLeader(t *testing.T) {
 	f.RunFor(2 * recoveryTimeout)
 	f.runWriter(f.d, recoveryTimeout, 500*time.Millisecond)
 }
+
+func TestSlowLeaderStaysWhileAVoterIsDown(t *testing.T) {
+	f := startFixture(t, shortLinks)
+	f.Kill(f.c)
+	f.raiseDelay(400*time.Millisecond, func(from, _ topology.NodeID) bool { return from == f.a.ID() })
+	f.runWriter(f.a, 4*recoveryTimeout, recoveryTimeout)
+}

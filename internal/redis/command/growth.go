@@ -11,14 +11,20 @@ const (
 	metadataCopyCount = 2
 	// metadataOverheadBytes covers, for one argument, the rest of those records or a status reply.
 	metadataOverheadBytes = 64
+	// storeSizeFactor bounds the records of a stored member relative to its shortest encoding. A STORE command stores each
+	// distinct member of the shard at most once.
+	storeSizeFactor = 64
 )
 
 // EstimateGrowth implements kv.WorkEstimator.
 func (Machine) EstimateGrowth(payload []byte) (growth kv.Growth) {
-	storesReply, replyBytes := false, 0
+	storesReply, replyBytes, storeCount := false, 0, 0
 	containsCommand(payload, func(spec *Spec, arguments [][]byte) bool {
 		growth.AddsData = growth.AddsData || spec.Write && !spec.isNonGrowing
-		growth.AmplifiedBytes += spec.estimateAmplifiedBytes(arguments)
+		amplifiedBytes := spec.estimateAmplifiedBytes(arguments)
+		if growth.AmplifiedBytes += amplifiedBytes; amplifiedBytes == maxWorkBytes {
+			storeCount++
+		}
 		if storesReply = storesReply || spec.opcode == opcodeOnce; storesReply {
 			replyBytes += spec.estimateCopiedBytes(arguments)
 			growth.MetadataBytes += metadataOverheadBytes
@@ -30,6 +36,9 @@ func (Machine) EstimateGrowth(payload []byte) (growth kv.Growth) {
 		return false
 	})
 	growth.AddsData = growth.AddsData || replyBytes > 0
+	if replyBytes == 0 && growth.AmplifiedBytes == storeCount*maxWorkBytes {
+		growth.ShardSizeFactor = storeCount * storeSizeFactor
+	}
 	growth.AmplifiedBytes = min(growth.AmplifiedBytes, maxWorkBytes) + min(replyBytes, MaxReplyBytes)
 	growth.RewrittenBytes = min(growth.RewrittenBytes, maxWorkBytes/2)
 	return growth

@@ -87,6 +87,8 @@ type Heartbeat struct {
 	SlowRegionCount uint32 `protobuf:"varint,6,opt,name=slow_region_count,json=slowRegionCount,proto3" json:"slow_region_count,omitempty"`
 	// Reports that the sender was just paused twice in a row.
 	IsPausingRepeatedly bool `protobuf:"varint,7,opt,name=is_pausing_repeatedly,json=isPausingRepeatedly,proto3" json:"is_pausing_repeatedly,omitempty"`
+	// Reports that a peer of the sender in a third region is silent, so that a quorum may depend on the receiver.
+	NeedsReceiver bool `protobuf:"varint,8,opt,name=needs_receiver,json=needsReceiver,proto3" json:"needs_receiver,omitempty"`
 	// Reports that the sender's disk is nearly full.
 	IsDiskLow bool `protobuf:"varint,12,opt,name=is_disk_low,json=isDiskLow,proto3" json:"is_disk_low,omitempty"`
 	// The space that is available to the sender, and its reserve, which is 0 if the space is unlimited.
@@ -171,6 +173,13 @@ func (x *Heartbeat) GetSlowRegionCount() uint32 {
 func (x *Heartbeat) GetIsPausingRepeatedly() bool {
 	if x != nil {
 		return x.IsPausingRepeatedly
+	}
+	return false
+}
+
+func (x *Heartbeat) GetNeedsReceiver() bool {
+	if x != nil {
+		return x.NeedsReceiver
 	}
 	return false
 }
@@ -376,7 +385,7 @@ var File_internal_replication_liveness_liveness_proto protoreflect.FileDescripto
 
 const file_internal_replication_liveness_liveness_proto_rawDesc = "" +
 	"\n" +
-	",internal/replication/liveness/liveness.proto\x12\x0esunkv.liveness\"\x97\x03\n" +
+	",internal/replication/liveness/liveness.proto\x12\x0esunkv.liveness\"\xbe\x03\n" +
 	"\tHeartbeat\x12\x1b\n" +
 	"\tsend_time\x18\x01 \x01(\x03R\bsendTime\x12\x14\n" +
 	"\x05renew\x18\x02 \x01(\bR\x05renew\x12,\n" +
@@ -385,7 +394,8 @@ const file_internal_replication_liveness_liveness_proto_rawDesc = "" +
 	"isWatching\x12(\n" +
 	"\x04role\x18\x05 \x01(\x0e2\x14.sunkv.liveness.RoleR\x04role\x12*\n" +
 	"\x11slow_region_count\x18\x06 \x01(\rR\x0fslowRegionCount\x122\n" +
-	"\x15is_pausing_repeatedly\x18\a \x01(\bR\x13isPausingRepeatedly\x12\x1e\n" +
+	"\x15is_pausing_repeatedly\x18\a \x01(\bR\x13isPausingRepeatedly\x12%\n" +
+	"\x0eneeds_receiver\x18\b \x01(\bR\rneedsReceiver\x12\x1e\n" +
 	"\vis_disk_low\x18\f \x01(\bR\tisDiskLow\x120\n" +
 	"\x14disk_available_bytes\x18\r \x01(\x03R\x12diskAvailableBytes\x12,\n" +
 	"\x12disk_reserve_bytes\x18\x0e \x01(\x03R\x10diskReserveBytes\"\xda\x02\n" +

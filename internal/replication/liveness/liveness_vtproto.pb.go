@@ -32,6 +32,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.Role = m.Role
 	r.SlowRegionCount = m.SlowRegionCount
 	r.IsPausingRepeatedly = m.IsPausingRepeatedly
+	r.NeedsReceiver = m.NeedsReceiver
 	r.IsDiskLow = m.IsDiskLow
 	r.DiskAvailableBytes = m.DiskAvailableBytes
 	r.DiskReserveBytes = m.DiskReserveBytes
@@ -145,6 +146,16 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x60
+	}
+	if m.NeedsReceiver {
+		i--
+		if m.NeedsReceiver {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.IsPausingRepeatedly {
 		i--
@@ -370,6 +381,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SlowRegionCount))
 	}
 	if m.IsPausingRepeatedly {
+		n += 2
+	}
+	if m.NeedsReceiver {
 		n += 2
 	}
 	if m.IsDiskLow {
@@ -611,6 +625,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsPausingRepeatedly = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsReceiver", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsReceiver = bool(v != 0)
 		case 12:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskLow", wireType)

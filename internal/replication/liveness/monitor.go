@@ -126,9 +126,11 @@ type Monitor struct {
 	nextExpiry            mono.Time
 	roundTripHandlers     []func(topology.NodeID, time.Duration)
 	replyHandler          func(topology.NodeID)
-	// isPauseRepeated describes the last pause, and slowRegionCount is the last round's countSlowRegions.
+	// isPauseRepeated describes the last pause, and slowRegionCount is from the last round's classifyRegions.
 	isPauseRepeated bool
 	slowRegionCount uint32
+	// silentRegions holds the regions of the watched peers that were silent in that round.
+	silentRegions []string
 	// recoveryEnd is when IsRecovering ends.
 	recoveryEnd mono.Time
 	// idleAt is when this node starts to pair its heartbeats.
@@ -287,7 +289,7 @@ func (m *Monitor) sendHeartbeats() {
 		delete(m.peers, state.id)
 		return true
 	})
-	m.slowRegionCount = m.countSlowRegions()
+	m.classifyRegions()
 	for _, state := range m.peerOrder {
 		m.sendRound(state, now)
 	}
@@ -298,7 +300,7 @@ func (m *Monitor) sendHeartbeats() {
 func (m *Monitor) sendHeartbeat(state *peerState, role Role) mono.Time {
 	now := m.config.Loop.Now()
 	heartbeat := &Heartbeat{
-		SendTime: int64(now), SlowRegionCount: m.findSlowRegionCount(now), IsPausingRepeatedly: m.isPausingRepeatedly(now),
+		SendTime: int64(now), SlowRegionCount: m.findSlowRegionCount(now), IsPausingRepeatedly: m.isPausingRepeatedly(now), NeedsReceiver: m.mayNeedForQuorum(state.id),
 		// Rule 16: a node that cannot hear the peer, cannot write or apply its log, or is slow lets the peer's node lease lapse.
 		Renew:            state.isResponsive && !m.IsLogStalled() && !m.IsApplyStalled() && !m.isSlowerThan(state, now),
 		IsDiskLow:        m.isDiskLow,
@@ -320,7 +322,7 @@ func (m *Monitor) receiveHeartbeat(message peer.Message) {
 	now := m.config.Loop.Now()
 	state := m.ensurePeer(message.From)
 	state.isDiskLow, state.disk = heartbeat.IsDiskLow, diskReport{availableBytes: heartbeat.DiskAvailableBytes, reserveBytes: heartbeat.DiskReserveBytes}
-	state.slowRegionCount, state.isPausingRepeatedly = heartbeat.SlowRegionCount, heartbeat.IsPausingRepeatedly
+	state.slowRegionCount, state.isPausingRepeatedly, state.needsThisNode = heartbeat.SlowRegionCount, heartbeat.IsPausingRepeatedly, heartbeat.NeedsReceiver
 	if heartbeat.IsWatching {
 		state.lastNeeded = now
 	}

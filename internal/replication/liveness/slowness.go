@@ -29,8 +29,8 @@ type slowness struct {
 	slowSince mono.Time
 	isSlow    bool
 	// These are from the peer's last heartbeat.
-	slowRegionCount     uint32
-	isPausingRepeatedly bool
+	slowRegionCount                    uint32
+	isPausingRepeatedly, needsThisNode bool
 }
 
 // updateSlowness follows a new round trip, and reports whether the peer has ceased to be slow.
@@ -59,18 +59,28 @@ func (m *Monitor) isPausingRepeatedly(now mono.Time) bool {
 	return m.isPauseRepeated && m.wasJustPaused(now)
 }
 
-// countSlowRegions does not wait for slowDuration, so that nodes which become slow together learn that of each other first.
-func (m *Monitor) countSlowRegions() uint32 {
-	var regions []string
+// classifyRegions does not wait for slowDuration, so that nodes which become slow together learn that of each other first.
+func (m *Monitor) classifyRegions() {
+	m.slowRegionCount = uint32(len(m.listPeerRegions(func(state *peerState) bool { return state.slowSince != 0 && state.isResponsive })))
+	m.silentRegions = m.listPeerRegions(func(state *peerState) bool { return state.watchCount > 0 && m.SilentFor(state.id) > 0 })
+}
+
+func (m *Monitor) listPeerRegions(matches func(*peerState) bool) (regions []string) {
 	for _, state := range m.peerOrder {
-		if state.slowSince == 0 || !state.isResponsive {
+		if !matches(state) {
 			continue
 		}
 		if region := m.config.FindRegion(state.id); !slices.Contains(regions, region) {
 			regions = append(regions, region)
 		}
 	}
-	return uint32(len(regions))
+	return regions
+}
+
+// mayNeedForQuorum reports whether node and this one may be the last two voters of a shard. If node has the longer log,
+// no other leader can be elected.
+func (m *Monitor) mayNeedForQuorum(node topology.NodeID) bool {
+	return slices.ContainsFunc(m.silentRegions, func(region string) bool { return region != m.config.Self.Region && region != m.config.FindRegion(node) })
 }
 
 // findSlowRegionCount returns Heartbeat.SlowRegionCount.
@@ -83,13 +93,14 @@ func (m *Monitor) findSlowRegionCount(now mono.Time) uint32 {
 
 // isSlowerThan reports whether this node is slow for the peer of state, and the cause is at this node.
 func (m *Monitor) isSlowerThan(state *peerState, now mono.Time) bool {
-	return isMuchSlower(m.findSlowRegionCount(now), state.slowRegionCount) && (state.isSlow || m.isPausingRepeatedly(now))
+	return isMuchSlower(m.findSlowRegionCount(now), state.slowRegionCount) && (state.isSlow || m.isPausingRepeatedly(now)) && !state.needsThisNode
 }
 
 // IsDegraded reports whether node is slow for this one, and the cause is at node. Its delayed renewals are then refused.
 func (m *Monitor) IsDegraded(node topology.NodeID) bool {
 	state := m.peers[node]
-	return state != nil && (state.isSlow || state.isPausingRepeatedly) && isMuchSlower(state.slowRegionCount, m.findSlowRegionCount(m.config.Loop.Now()))
+	return state != nil && (state.isSlow || state.isPausingRepeatedly) && !m.mayNeedForQuorum(node) &&
+		isMuchSlower(state.slowRegionCount, m.findSlowRegionCount(m.config.Loop.Now()))
 }
 
 func isMuchSlower(slowRegionCount, otherCount uint32) bool {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -58,6 +59,8 @@ type ApplyTask struct {
 	// minBulkBytes is that of the Environment if the entries are loads that may be ingested, and otherwise 0.
 	minBulkBytes int
 	isIngestion  bool
+	// readAheadWorkBytes is the work of the calls of ReadAhead.
+	readAheadWorkBytes atomic.Uint64
 }
 
 // SizeBytes estimates the memory and the work of the task.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
@@ -32,6 +33,9 @@ type diskReservations struct {
 	totalBytes, followerBytes uint64
 	// floorBudget is half of the budget that was left when the disk was first found below followerReserveFactor, or 0.
 	floorBudget uint64
+	// waiting holds the leaders whose next write did not fit, oldest first, and polledAt the last attempt of each.
+	waiting  []*core
+	polledAt map[*core]mono.Time
 }
 
 // diskReservation covers the unapplied amplified entries of one replica.
@@ -165,7 +169,46 @@ func (l *leadership) admitProposal(admission *diskAdmission, p *proposal) bool {
 	if admission.state == nil {
 		*admission = l.beginLeaderAdmission()
 	}
-	return admission.admitEntry(p.amplifiedBytes, l.computeWorkLimit(p)) || l.pollDeadline(l.env.Now.Add(diskPollInterval))
+	all := &l.env.diskReservations
+	first := all.findFirstWaiting(l.env.Now)
+	if first != nil && first != l.core || !admission.admitEntry(p.amplifiedBytes, l.computeWorkLimit(p)) {
+		all.addWaiting(l.core)
+		l.scheduleWakeup(l.env.Now.Add(diskPollInterval))
+		return false
+	}
+	if first != nil {
+		// A turn is one write, so that no shard starves another.
+		all.removeFirstWaiting()
+		if next := all.findFirstWaiting(l.env.Now); next != nil {
+			l.env.Host.ScheduleProcess(next.shardID)
+		}
+	}
+	return true
+}
+
+func (r *diskReservations) addWaiting(leader *core) {
+	if r.polledAt == nil {
+		r.polledAt = make(map[*core]mono.Time)
+	}
+	if _, isWaiting := r.polledAt[leader]; !isWaiting {
+		r.waiting = append(r.waiting, leader)
+	}
+	r.polledAt[leader] = leader.env.Now
+}
+
+func (r *diskReservations) removeFirstWaiting() {
+	delete(r.polledAt, r.waiting[0])
+	r.waiting[0], r.waiting = nil, r.waiting[1:]
+}
+
+// findFirstWaiting returns the leader whose turn is next, or nil. It forgets those that have stopped polling.
+func (r *diskReservations) findFirstWaiting(now mono.Time) *core {
+	for ; len(r.waiting) > 0; r.removeFirstWaiting() {
+		if first := r.waiting[0]; !first.isRemoved && now.Sub(r.polledAt[first]) < 4*diskPollInterval {
+			return first
+		}
+	}
+	return nil
 }
 
 // countFittingEntries returns how many of the entries of an append with commitIndex a follower's disk has room for.

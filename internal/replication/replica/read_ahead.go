@@ -19,6 +19,10 @@ func (t *ApplyTask) ReadAhead(position int, engine storage.Engine, machine kv.St
 	if !canPrefetch || entry.command.Write == nil || entry.write.IsLoad {
 		return
 	}
+	// Run will probably skip the entry.
+	if limit := entry.command.WorkLimit; limit != 0 && t.state.WorkBytes+t.readAheadWorkBytes.Load() > limit {
+		return
+	}
 	batch, state := engine.NewIndexedBatch(), t.state.CopyShallow()
 	defer batch.Discard()
 	update := &txn{ShardWriter: state.BeginWrites(batch), state: state}
@@ -26,4 +30,5 @@ func (t *ApplyTask) ReadAhead(position int, engine storage.Engine, machine kv.St
 	update.beginEntry(entry)
 	update.SetIndex(state.Index)
 	prefetcher.Prefetch(update, entry.write.Payload)
+	t.readAheadWorkBytes.Add(state.WorkBytes - t.state.WorkBytes)
 }

@@ -65,6 +65,9 @@ func (q *requests) queueWrite(write *shard.Write, growth kv.Growth, done func(sh
 		return
 	}
 	q.writeBytes += len(write.Payload)
+	if growth.ShardSizeFactor != 0 {
+		growth.AmplifiedBytes = min(growth.AmplifiedBytes, growth.ShardSizeFactor*(int(q.state.UserBytes)+q.log.SizeBytes()+q.writeBytes))
+	}
 	q.queued = append(q.queued, proposal{
 		write: write, done: done, deadline: q.env.Now.Add(proposalTimeout), amplifiedBytes: uint64(growth.AmplifiedBytes), mayRewrite: growth.RewrittenBytes > 0,
 	})
