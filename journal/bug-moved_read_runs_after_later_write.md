@@ -17,7 +17,8 @@ A connection that has pipelined two commands of one shard therefore gets `MOVED`
 **Rejected.** Redirecting the later commands too, as Valkey does: ioredis sends new commands to the new node after the first `MOVED`, so they would pass the redirected writes.
 Redirecting only a read that is alone: a busy client would never follow a change.
 
-**Not covered.** Unanswered commands at such a change, or at one that another connection or `slotsRefreshInterval` causes. A client process that sends on the old connection for over 3 s without reading. Libraries that fetch the map on a connection and also share it between callers; none is in the guide.
+**Not covered.** Unanswered commands at such a change, or at one that another connection or `slotsRefreshInterval` causes. `PUBLISH`, `WATCH` and `XTAIL` are not refused: they change no data, and ioredis sends `PUBLISH` to any node.
+A client process that sends on the old connection for over 3 s without reading. Libraries that fetch the map on a connection and also share it between callers; none is in the guide.
 
 **Tests.** `TestIoredisGetsNoMovedBeforeALaterCommandOfTheShard`, `TestCommandsThatCrossAMovedAreRefused`, `TestIoredisThatPipelinesWithinAShardLeavesOnlyARemovedNode`.
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/shard"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -41,6 +42,28 @@ func TestRenewalSeesEntryThatWasDeletedSinceThePreviousRequest(t *testing.T) {
 			if response := runBlockedRead(c, reader, test.waitID); response.Err != nil || strings.Contains(string(response.Result), "transient") != test.expectsEntry {
 				t.Errorf("%+v in %s: the read returned %q and error %v", test, region, response.Result, response.Err)
 			}
+		}
+	}
+}
+
+func TestUnrenewedReadsDoNotFillTheReplica(t *testing.T) {
+	const maxShardRequestCount = 8192
+	c := virtualcluster.Start(t, virtualcluster.Options{})
+	leader := c.Node("tokyo")
+	id := c.CreateShard(leader, "acme")
+	emptyCount := 0
+	for round := 1; round <= 2; round++ {
+		for index := range maxShardRequestCount {
+			request := c.NewRequest(leader, "XREAD", "BLOCK", "0", "STREAMS", "{acme}events", "0")
+			request.WaitID, request.BlockFor = uint64(round*maxShardRequestCount+index), time.Second
+			leader.Host.Read(id, request, func(outcome shard.Outcome, _ []byte) {
+				if outcome == shard.OutcomeEmpty {
+					emptyCount++
+				}
+			})
+		}
+		if c.RunFor(1500 * time.Millisecond); emptyCount != round*maxShardRequestCount {
+			t.Fatalf("%d reads have an empty result after round %d, expected %d", emptyCount, round, round*maxShardRequestCount)
 		}
 	}
 }

@@ -175,6 +175,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		c.hasReadDeadline = true
 		c.limitReadTime(probeTimeout)
 	}
+	c.socket.hasBufferedCommands = c.isProbing && c.reader.Buffered() > 0
 	byteCount, err := c.stream.Read(buffer)
 	c.noteRead(byteCount, len(buffer))
 	if byteCount > 0 {

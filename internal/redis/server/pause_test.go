@@ -80,3 +80,12 @@ func TestConnectionThatIsNeverDrainedRecoversFromAPause(t *testing.T) {
 	}
 	f.execute(f.takeSubmission(false))
 }
+
+func TestWriteBehindABlockedReadIsRefusedAfterAPause(t *testing.T) {
+	running := servertest.StartServer(t, server.Config{})
+	client := resptest.Dial(t, running.Address)
+	client.Expect("PING", "+PONG")
+	// The read checks for a disconnect after 2 s.
+	running.SimulatePause(server.DefaultDeadline, func() { client.Send("XREAD BLOCK 2300 STREAMS s $", "SET k stale") })
+	client.ExpectReplies("*nil", "-UNAVAILABLE...")
+}

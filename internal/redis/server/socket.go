@@ -23,6 +23,8 @@ type clientSocket struct {
 	pausedInput atomic.Pointer[pausedInput]
 	readBytes   atomic.Int64
 	isReading   atomic.Bool
+	// hasBufferedCommands keeps pausedInput during a read that precedes the commands of earlier input.
+	hasBufferedCommands bool
 }
 
 func newSocket(accepted net.Conn, memory *memoryBudget) *clientSocket {
@@ -32,7 +34,9 @@ func newSocket(accepted net.Conn, memory *memoryBudget) *clientSocket {
 // Read lets the commands that it returns be preempted.
 func (s *clientSocket) Read(buffer []byte) (int, error) {
 	defer socket.WakeMonitor()
-	s.updatePausedInput()
+	if !s.hasBufferedCommands {
+		s.updatePausedInput()
+	}
 	s.isReading.Store(true)
 	defer s.isReading.Store(false)
 	byteCount, err := s.Socket.Read(buffer)

@@ -12,7 +12,7 @@ import (
 // Otherwise it would miss an entry that is added and deleted between the two.
 const (
 	renewalTimeout = 2 * time.Second
-	// minRenewedBlock keeps frequent short waits from filling maxShardRequestCount.
+	// minRenewedBlock excludes short waits, which are frequent and never renewed.
 	minRenewedBlock = time.Second
 	// maxRetainedBytes limits a replica's results that wait for a renewal.
 	maxRetainedBytes = 2 << 20
@@ -38,6 +38,16 @@ func (q *requests) discardUnrenewed(read *Read) {
 		q.retainedBytes -= len(read.Result)
 	}
 	read.phase, read.awaitsRenewal = finished, false
+}
+
+// evictAnsweredRead removes the oldest read that has had its reply, and reports whether there was one.
+func (q *requests) evictAnsweredRead() bool {
+	index := slices.IndexFunc(q.reads, func(read *Read) bool { return read.awaitsRenewal || read.phase == finished })
+	if index >= 0 {
+		q.discardUnrenewed(q.reads[index])
+		q.reads = slices.Delete(q.reads, index, index+1)
+	}
+	return index >= 0
 }
 
 // completeBlockedRead replies with result, or keeps it for the renewal.

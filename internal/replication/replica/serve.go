@@ -52,7 +52,7 @@ func (r *Replica) Read(request *kv.Request, tester kv.ConflictTester, done func(
 	if request.WaitID != 0 && r.renewRead(request, done) {
 		return
 	}
-	if len(q.reads) >= maxShardRequestCount {
+	if len(q.reads) >= maxShardRequestCount && !q.evictAnsweredRead() {
 		r.reply(done, shard.OutcomeOverloaded, nil)
 		return
 	}
