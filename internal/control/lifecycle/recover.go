@@ -179,7 +179,7 @@ func (o *Operator) planSuccessor(plan recovery, requestedRegions []string) (cata
 	}
 	creation := catalog.Creation{Name: string(plan.first.Name), Settings: &shard.Settings{
 		AllowedRegions: regions, PredecessorId: plan.first.Id, EarlierPredecessorIds: plan.inventory.listRemainingPredecessorIDs(plan.first),
-		FenceTimestampMs: max(o.service.config.Liveness.ClusterTime().UnixMilli(), plan.source.TimestampMs),
+		FenceTimestampMs: o.service.config.Liveness.ClusterTime().UnixMilli(),
 	}}
 	var responding []topology.Node
 	for _, held := range plan.inventory.replicaInfos {
