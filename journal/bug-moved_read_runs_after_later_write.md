@@ -1,6 +1,6 @@
 # A redirected read ran after a later write
 
-Status: fixed
+Status: partly fixed
 
 **Found by.** An independent check of the client libraries (a model).
 
