@@ -16,6 +16,8 @@ And nothing made a waiver arrive before the node's boot was verified.
 - An orphan of an earlier term epoch than its shard's is archived when it is released. `sunkv backup --archive` reads it.
 
 **Failed attempt.** At first the new id answered checks for the old one with the waived position, so the issuer gave up its own id, and the shard lost its quorum. That position is now discarded with the id.
+A removed node also archived every shard after a loss was accepted without any rollback, and so never exited, as an independent check (a model) showed.
+A node that keeps its id after the waivers now archives nothing (`TestRemovedNodeArchivesNothingIfNoWriteWasLost`).
 
 **Rejected.** Refusing the command until all silent nodes are named would force the operator to give up nodes that will return, and has no other effect any more.
 

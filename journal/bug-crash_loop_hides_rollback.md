@@ -10,7 +10,7 @@ Status: fixed
 below the oldest listed one for a boot that the list had dropped. Checks, attestations, waivers and the classification of a boot all used it.
 
 **Fix.** No boot is forgotten. One that leaves the list becomes an `ArchivedBoot` record, and an unknown boot is never contained. If a peer names a position that the check's
-list lacks, the node looks it up, and either repeats the check with that position or takes a new id. A waiver also lists the archived boots that peers checked last.
+list lacks, the node looks it up, and either repeats the check with that position or takes a new id. A waiver also lists the archived boots that peers checked last, and the first boot, which needs no check.
 Boots that data format 3 had already discarded still count as contained, below a sequence that never rises again.
 
 **Rejected.** Validating flags before the boot is recorded closes one trigger only. Merging boots that no peer saw is impossible, because a disk cannot know which those are.

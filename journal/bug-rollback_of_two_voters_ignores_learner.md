@@ -18,6 +18,10 @@ Status: fixed
 **Rejected.** Relaying acknowledgments to learners with the commit index, or comparing only committed entries: the learner may lose power with the entry stored and its commit unknown.
 Taking a new id when a learner is ahead would do so after ordinary power losses.
 
+**Failed attempts.** The first version fetched entries without the commit index. A candidate then counted votes in a configuration that was several changes old, and simulator seed 1416001579
+elected two leaders in one term (`TestFetchedEntriesCarryCommitIndex`). It also took any new memory id of another voter for a joint reboot, and so waited needlessly for a stopped learner,
+as an independent check (a model) showed. Now that voter must also report that its disk may lack this node's sequence (`TestSeparateRebootsWaitForNoLearner`).
+
 **Limit.** A learner that the old disks do not list is not asked: see [R2](bug-R2.md).
 
 **Tests.** `TestVotersFetchEntriesThatOnlyLearnerHas`, `TestCandidateFetchesEntriesForVoterBehindLearnerLog`, `TestShardRefusesRequestsIfLearnerHasTruncatedLostEntries` and `TestNoRestartEndsWaitForLearnerLog`.

@@ -103,6 +103,9 @@ func (c *redundancyChecker) releaseOrphan(id shard.ID, reply *RedundancyCheckRep
 		// An earlier round may have deleted the orphan, and a new replica may exist by now.
 	case reply.HasWholeHistory && !c.config.Detector.HasWaivers() && current.OrphanOf != c.config.Topology.Self().ID:
 		c.config.Host.RetainOrphan(id)
+	case current.OrphanOf == c.config.Topology.Self().ID && c.config.Detector.HasWaivers():
+		// A node that keeps its id after the waivers has seen no write that they void.
+		c.config.Host.Purge(id)
 	default:
 		c.config.Host.PurgeOrphan(id, reply.TermEpoch)
 	}

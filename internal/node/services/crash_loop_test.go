@@ -67,3 +67,23 @@ func TestWaiverAfterCrashLoopChangesNoNodeID(t *testing.T) {
 		t.Error("a node id changed without a rollback")
 	}
 }
+
+// The silent node is no witness of the issuer, so it has heard the issuer's first boot without a check.
+func TestWaiverAfterCrashLoopListsFirstBoot(t *testing.T) {
+	c := startCluster(t, 4, 2)
+	issuer, silent := c.Node("d0"), c.Node("c1")
+	silentID := silent.ID()
+	issuer.Liveness.Watch(silentID)
+	c.RunFor(2 * time.Second)
+	c.CutPower(issuer, silent)
+	c.recordFailedStarts(issuer.Engine)
+	c.Boot(issuer)
+	c.RunFor(3 * time.Second)
+	if err := c.acceptLoss(issuer, "c1"); err != nil || !issuer.Detector.HasWaivers() {
+		t.Fatalf("accept-loss has issued no waiver: error %v", err)
+	}
+	c.Boot(silent)
+	if c.RunFor(recoveryTimeout); silent.ID() != silentID {
+		t.Error("a node id changed without a rollback")
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"sunkv/internal/node/services"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/rollback"
+	"sunkv/internal/shard"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
 )
@@ -182,4 +183,44 @@ func TestRelayedPositionIsVoidAfterAcceptedLoss(t *testing.T) {
 	f.RunFor(recoveryTimeout)
 	f.Restart(f.follower)
 	f.expectSameID(f.follower, followerID)
+}
+
+// A candidate that lacked the commit of earlier membership entries would count votes in an obsolete configuration.
+func TestFetchedEntriesCarryCommitIndex(t *testing.T) {
+	f := newLossFixture(t, nil)
+	f.SetReaders(f.id)
+	f.dropShardPackets(f.third)
+	added := f.findNonMember()
+	f.Change(f.id, func(leader *virtualcluster.Node, _ *shard.Config) error {
+		return leader.Host.AddLearner(f.id, added.Self)
+	})
+	afterFirstChange, _ := f.leader.Host.Status(f.id)
+	f.Change(f.id, func(leader *virtualcluster.Node, _ *shard.Config) error {
+		return leader.Host.RemoveLearner(f.id, added.ID())
+	})
+	f.RunFor(time.Second)
+	f.SetFilter(func(packet *virtualtime.Packet) bool { return packet.Kind != peer.KindBaseMultiraft })
+	f.Restart(f.leader, f.follower, f.third)
+	var fetched shard.Inspection
+	f.WaitUntil("the third voter has fetched both changes", 2*recoveryTimeout, func() bool {
+		fetched, _ = f.third.Host.Inspect(f.id)
+		return fetched.LastIndex > afterFirstChange.CommitIndex
+	})
+	if fetched.CommitIndex < afterFirstChange.CommitIndex {
+		t.Fatalf("the commit index is %d, expected at least %d", fetched.CommitIndex, afterFirstChange.CommitIndex)
+	}
+}
+
+// The third voter has closed contact with the follower before its reboot, so it cannot have lost an acknowledgment of it.
+func TestSeparateRebootsWaitForNoLearner(t *testing.T) {
+	f := newLossFixture(t, nil)
+	f.CutPower(f.follower)
+	f.RunFor(2 * attestationDelay)
+	f.Restart(f.third)
+	f.RunFor(2 * attestationDelay)
+	f.Kill(f.learner)
+	f.Boot(f.follower)
+	f.RunFor(attestationDelay)
+	f.Kill(f.leader)
+	f.expectCount("0")
 }

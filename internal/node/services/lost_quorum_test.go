@@ -9,6 +9,7 @@ import (
 	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
+	"sunkv/internal/topology"
 )
 
 // acceptLossOfMoves loses the entries that have moved two voters to the nodes unnamed, which silenceNodes makes silent.
@@ -93,4 +94,22 @@ func TestOrphanWithLostWritesIsArchived(t *testing.T) {
 	if stats := c.leader.Stats(false); stats.OrphanCount != 0 || stats.Archives.Count != 1 || stats.Archives.ShardName != testShard {
 		t.Fatalf("the former leader has %d orphans and the archives %+v, expected only one archive of shard %q", stats.OrphanCount, stats.Archives, testShard)
 	}
+}
+
+func TestRemovedNodeArchivesNothingIfNoWriteWasLost(t *testing.T) {
+	c := startRollbackCluster(t, 4)
+	if err := c.updateSettings(c.leader, testSettings); err != nil {
+		t.Fatal(err)
+	}
+	c.RunFor(time.Second)
+	c.CutPower(c.Nodes...)
+	c.bootNodes(c.Nodes[1:]...)
+	c.RunFor(3 * time.Second)
+	if err := c.acceptLoss(c.third, "a0"); err != nil {
+		t.Fatal(err)
+	}
+	c.waitForHealth(c.leader.ID(), topology.Lost, time.Minute)
+	c.expectSuccess(func(done func(error)) { c.third.RemoveNode("a0", done) })
+	c.Boot(c.leader)
+	c.WaitUntil("the removed node has exited", 30*time.Second, func() bool { return c.leader.Failure != nil })
 }

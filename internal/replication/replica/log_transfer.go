@@ -44,7 +44,7 @@ func (c *core) ListLearnerNodes() []topology.NodeID {
 // ReadLogSuffix returns the next entries for the replica whose last entry and commit index are those of query. It
 // returns nil if the log has none, or has truncated them.
 func (r *Replica) ReadLogSuffix(query *Message) *Message {
-	suffix, maxBytes := &Message{Index: query.Index, LogTerm: query.LogTerm}, uint64(maxApplyingBytes)
+	suffix, maxBytes := &Message{Index: query.Index, LogTerm: query.LogTerm, Commit: r.commit}, uint64(maxApplyingBytes)
 	if term, err := r.log.Term(query.Index); err != nil || term != query.LogTerm {
 		// The entries must reach the first one that differs, or the next query would be the same.
 		suffix.Index = max(query.Commit, r.log.StartIndex())
@@ -61,8 +61,9 @@ func (r *Replica) ReadLogSuffix(query *Message) *Message {
 	return suffix
 }
 
-// AppendLogSuffix appends the result of ReadLogSuffix of a log that ends with sourceLast, unless a leader is known. It
-// commits nothing. A more up-to-date log has every committed entry that this one has, so no such entry is replaced.
+// AppendLogSuffix appends the result of ReadLogSuffix of a log that ends with sourceLast, unless a leader is known.
+// A more up-to-date log has every committed entry that this one has, so no such entry is replaced. The source's commit
+// index comes with the entries, because a candidate must know all membership entries but the last to be committed.
 func (r *Replica) AppendLogSuffix(suffix *Message, sourceLast EntryID) {
 	last := EntryID{Term: r.lastTerm, Index: r.lastIndex}
 	if r.leader != raft.None || r.isRemoved || r.io.isInstalling || r.catchUp != nil || !r.IsInitialized() || !last.Precedes(sourceLast) {
@@ -75,6 +76,7 @@ func (r *Replica) AppendLogSuffix(suffix *Message, sourceLast EntryID) {
 	saved := r.election
 	r.stepAppend(decodeMessage(&Message{
 		Kind: Kind_KIND_APPEND, From: absentReplica, To: r.id, Term: r.term, Index: suffix.Index, LogTerm: suffix.LogTerm, Entries: suffix.Entries,
+		Commit: suffix.Commit,
 	}))
 	r.forgetLeader()
 	r.election = saved

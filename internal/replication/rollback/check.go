@@ -62,7 +62,7 @@ func (d *Detector) sendCheck(c *contact, isProbe bool) {
 	waiverCount := d.durableWaiverCount
 	request := &CheckRequest{
 		Boots: d.identity.Boots, Sequence: d.writer.durable, Waivers: d.waivers.List[c.sharedWaiverCount:waiverCount], MemoryId: d.continuity.MemoryId, IsProbe: isProbe,
-		ArchivedPosition: c.archivedPosition,
+		ArchivedPosition: c.archivedPosition, IsUncleared: !d.isCleared(c),
 	}
 	d.checkMethod.Call(c.node, peer.ClassLiveness, peer.Marshal(request), checkTimeout, func(payload []byte, err error) {
 		c.pendingCheckCount--
@@ -87,6 +87,7 @@ func (d *Detector) sendCheck(c *contact, isProbe bool) {
 				c.nextCheck = d.config.Loop.Now().Add(checkSpacing)
 			}
 			d.recordMemoryID(c, reply.MemoryId)
+			d.recordUncleared(c, reply.IsUncleared)
 			d.markChecked(c)
 			d.advanceState()
 		}
@@ -134,9 +135,10 @@ func (d *Detector) serveCheck(message peer.Message, reply func([]byte)) {
 	}
 	c.seenBoot, c.seenSequence, c.seenWriteSequence = message.FromBoot, max(c.seenSequence, request.Sequence), d.markDirty(c)
 	d.recordMemoryID(c, request.MemoryId)
+	d.recordUncleared(c, request.IsUncleared)
 	d.afterDurable(c.seenWriteSequence, func() {
 		reply(peer.Marshal(&CheckReply{
-			FenceSequence: max(d.fenceSequence, d.peerFenceSequence), MemoryId: d.continuity.MemoryId, IsUnverified: !d.hasWitnessVerification,
+			FenceSequence: max(d.fenceSequence, d.peerFenceSequence), MemoryId: d.continuity.MemoryId, IsUnverified: !d.hasWitnessVerification, IsUncleared: !d.isCleared(c),
 			Waivers:          d.waivers.List[c.sharedWaiverCount:d.durableWaiverCount],
 			RelayedPositions: slices.DeleteFunc(slices.Clone(c.relayedPositions), func(relayed *Attestation) bool { return containsPosition(request.Boots, relayed.Seen) }),
 		}))

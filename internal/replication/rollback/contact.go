@@ -100,6 +100,7 @@ func (d *Detector) loadContact(node topology.NodeID, stored *Contact) {
 	c.sharedWaiverCount = int(stored.SharedWaiverCount)
 	c.memoryID, c.memorySequence, c.checkedSequence = stored.MemoryId, stored.MemorySequence, stored.CheckedSequence
 	c.uncomparedSequence, c.relayedPositions, c.missingPosition = stored.UncomparedSequence, stored.RelayedPositions, stored.MissingPosition
+	c.unclearedSequence = stored.UnclearedSequence
 	if stored.IsClosed {
 		return
 	}
@@ -114,7 +115,7 @@ func (d *Detector) encodeContact(c *contact) []byte {
 		Seen: c.seenPosition(), IsClosed: c.phase == phaseClosed, NeedsWitnesses: c.phase != phaseOpen, SharedWaiverCount: uint32(c.sharedWaiverCount),
 		AttestedSequence: c.attestedSequence, RevokedSequence: c.revokedSequence, Attestations: c.relayed,
 		MemoryId: c.memoryID, MemorySequence: c.memorySequence, CheckedSequence: c.checkedSequence, UncomparedSequence: c.uncomparedSequence,
-		RelayedPositions: c.relayedPositions, MissingPosition: c.missingPosition,
+		RelayedPositions: c.relayedPositions, MissingPosition: c.missingPosition, UnclearedSequence: c.unclearedSequence,
 	}
 	if c.isVerified {
 		stored.VerifiedSequence = d.continuity.ColdBootSequence

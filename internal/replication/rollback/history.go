@@ -67,8 +67,12 @@ func (d *Detector) failRead(err error) {
 // a boot id begins each gap.
 func (d *Detector) listKnownBoots() []*Position {
 	bootIDs := make(map[uint64]uint64)
+	sequences := []uint64{d.identity.FirstRecordedSequence} // Peers accept a first boot without a check.
 	for _, c := range d.contactOrder {
-		if boot, err := findArchivedBoot(d.config.Store, c.checkedSequence); err != nil {
+		sequences = append(sequences, c.checkedSequence)
+	}
+	for _, sequence := range sequences {
+		if boot, err := findArchivedBoot(d.config.Store, sequence); err != nil {
 			d.failRead(err)
 		} else if boot != nil {
 			bootIDs[boot.FirstSequence] = boot.BootId

@@ -14,6 +14,16 @@ type learnerState struct {
 	uncomparedSequence uint64
 	// needsLog reports that a replica waits for the peer's log.
 	needsLog bool
+	// unclearedSequence is Contact.UnclearedSequence.
+	unclearedSequence uint64
+}
+
+// recordUncleared stores that the peer may have lost acknowledgments of this node. A peer that had closed contact before
+// a confirmed reboot has lost none.
+func (d *Detector) recordUncleared(c *contact, isUncleared bool) {
+	if isUncleared {
+		c.unclearedSequence = d.markDirty(c)
+	}
 }
 
 // NeedsLearnerLog implements shard.RollbackDetector. A silent learner is skipped like a silent voter: if contact with
@@ -24,7 +34,8 @@ func (d *Detector) NeedsLearnerLog(voters []topology.NodeID, learner topology.No
 		return false
 	}
 	return slices.ContainsFunc(voters, func(voter topology.NodeID) bool {
-		return voter != learner && d.ensureContact(voter).memorySequence > c.uncomparedSequence
+		other := d.ensureContact(voter)
+		return voter != learner && min(other.memorySequence, other.unclearedSequence) > c.uncomparedSequence
 	})
 }
 

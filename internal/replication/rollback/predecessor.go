@@ -77,6 +77,7 @@ func (d *Detector) sendPredecessorCheck(c *contact, successor topology.NodeID) {
 		default:
 			c.hasSuccessor = true
 			d.recordMemoryID(c, reply.MemoryId)
+			d.recordUncleared(c, true)
 			d.markChecked(c)
 			d.advanceState()
 		}

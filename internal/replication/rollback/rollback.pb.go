@@ -255,8 +255,10 @@ type Contact struct {
 	RelayedPositions []*Attestation `protobuf:"bytes,13,rep,name=relayed_positions,json=relayedPositions,proto3" json:"relayed_positions,omitempty"`
 	// A position of this node that the peer has relayed, and that this disk lacks.
 	MissingPosition *Position `protobuf:"bytes,14,opt,name=missing_position,json=missingPosition,proto3" json:"missing_position,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sequence of the write that followed the last check or reply of the peer with is_uncleared.
+	UnclearedSequence uint64 `protobuf:"varint,15,opt,name=uncleared_sequence,json=unclearedSequence,proto3" json:"uncleared_sequence,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Contact) Reset() {
@@ -385,6 +387,13 @@ func (x *Contact) GetMissingPosition() *Position {
 		return x.MissingPosition
 	}
 	return nil
+}
+
+func (x *Contact) GetUnclearedSequence() uint64 {
+	if x != nil {
+		return x.UnclearedSequence
+	}
+	return 0
 }
 
 // Continuity is what a warm boot inherits from the boots since the last cold one.
@@ -982,8 +991,10 @@ type CheckRequest struct {
 	IsProbe bool `protobuf:"varint,6,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
 	// The CheckReply.missing of an earlier check, which the sender has found in an ArchivedBoot.
 	ArchivedPosition *Position `protobuf:"bytes,7,opt,name=archived_position,json=archivedPosition,proto3" json:"archived_position,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Reports that the sender's disk may lack a sequence of the receiver, whose check it therefore needs.
+	IsUncleared   bool `protobuf:"varint,8,opt,name=is_uncleared,json=isUncleared,proto3" json:"is_uncleared,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckRequest) Reset() {
@@ -1065,6 +1076,13 @@ func (x *CheckRequest) GetArchivedPosition() *Position {
 	return nil
 }
 
+func (x *CheckRequest) GetIsUncleared() bool {
+	if x != nil {
+		return x.IsUncleared
+	}
+	return false
+}
+
 type CheckReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set if the peer has seen a position that the sender's disk does not contain.
@@ -1079,8 +1097,10 @@ type CheckReply struct {
 	Waivers []*Waiver `protobuf:"bytes,5,rep,name=waivers,proto3" json:"waivers,omitempty"`
 	// The elements of Contact.relayed_positions that the boots of the request do not contain.
 	RelayedPositions []*Attestation `protobuf:"bytes,6,rep,name=relayed_positions,json=relayedPositions,proto3" json:"relayed_positions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in CheckRequest.
+	IsUncleared   bool `protobuf:"varint,7,opt,name=is_uncleared,json=isUncleared,proto3" json:"is_uncleared,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckReply) Reset() {
@@ -1155,6 +1175,13 @@ func (x *CheckReply) GetRelayedPositions() []*Attestation {
 	return nil
 }
 
+func (x *CheckReply) GetIsUncleared() bool {
+	if x != nil {
+		return x.IsUncleared
+	}
+	return false
+}
+
 var File_internal_replication_rollback_rollback_proto protoreflect.FileDescriptor
 
 const file_internal_replication_rollback_rollback_proto_rawDesc = "" +
@@ -1173,7 +1200,7 @@ const file_internal_replication_rollback_rollback_proto_rawDesc = "" +
 	"\fArchivedBoot\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12!\n" +
-	"\fend_sequence\x18\x03 \x01(\x04R\vendSequence\"\xa4\x05\n" +
+	"\fend_sequence\x18\x03 \x01(\x04R\vendSequence\"\xd3\x05\n" +
 	"\aContact\x12,\n" +
 	"\x04seen\x18\x01 \x01(\v2\x18.sunkv.rollback.PositionR\x04seen\x12\x1b\n" +
 	"\tis_closed\x18\x02 \x01(\bR\bisClosed\x12'\n" +
@@ -1189,7 +1216,8 @@ const file_internal_replication_rollback_rollback_proto_rawDesc = "" +
 	"\x10checked_sequence\x18\v \x01(\x04R\x0fcheckedSequence\x12/\n" +
 	"\x13uncompared_sequence\x18\f \x01(\x04R\x12uncomparedSequence\x12H\n" +
 	"\x11relayed_positions\x18\r \x03(\v2\x1b.sunkv.rollback.AttestationR\x10relayedPositions\x12C\n" +
-	"\x10missing_position\x18\x0e \x01(\v2\x18.sunkv.rollback.PositionR\x0fmissingPosition\"\xdf\x01\n" +
+	"\x10missing_position\x18\x0e \x01(\v2\x18.sunkv.rollback.PositionR\x0fmissingPosition\x12-\n" +
+	"\x12uncleared_sequence\x18\x0f \x01(\x04R\x11unclearedSequence\"\xdf\x01\n" +
 	"\n" +
 	"Continuity\x12,\n" +
 	"\x12cold_boot_sequence\x18\x01 \x01(\x04R\x10coldBootSequence\x128\n" +
@@ -1227,7 +1255,7 @@ const file_internal_replication_rollback_rollback_proto_rawDesc = "" +
 	"WitnessSet\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\x06R\x05nodes\";\n" +
 	"\tWitnesses\x12.\n" +
-	"\x04sets\x18\x01 \x03(\v2\x1a.sunkv.rollback.WitnessSetR\x04sets\"\xb2\x02\n" +
+	"\x04sets\x18\x01 \x03(\v2\x1a.sunkv.rollback.WitnessSetR\x04sets\"\xd5\x02\n" +
 	"\fCheckRequest\x12.\n" +
 	"\x05boots\x18\x01 \x03(\v2\x18.sunkv.rollback.PositionR\x05boots\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x120\n" +
@@ -1235,7 +1263,8 @@ const file_internal_replication_rollback_rollback_proto_rawDesc = "" +
 	"\x0epredecessor_id\x18\x04 \x01(\x06R\rpredecessorId\x12\x1b\n" +
 	"\tmemory_id\x18\x05 \x01(\x06R\bmemoryId\x12\x19\n" +
 	"\bis_probe\x18\x06 \x01(\bR\aisProbe\x12E\n" +
-	"\x11archived_position\x18\a \x01(\v2\x18.sunkv.rollback.PositionR\x10archivedPosition\"\xa5\x02\n" +
+	"\x11archived_position\x18\a \x01(\v2\x18.sunkv.rollback.PositionR\x10archivedPosition\x12!\n" +
+	"\fis_uncleared\x18\b \x01(\bR\visUncleared\"\xc8\x02\n" +
 	"\n" +
 	"CheckReply\x122\n" +
 	"\amissing\x18\x01 \x01(\v2\x18.sunkv.rollback.PositionR\amissing\x12%\n" +
@@ -1243,7 +1272,8 @@ const file_internal_replication_rollback_rollback_proto_rawDesc = "" +
 	"\tmemory_id\x18\x03 \x01(\x06R\bmemoryId\x12#\n" +
 	"\ris_unverified\x18\x04 \x01(\bR\fisUnverified\x120\n" +
 	"\awaivers\x18\x05 \x03(\v2\x16.sunkv.rollback.WaiverR\awaivers\x12H\n" +
-	"\x11relayed_positions\x18\x06 \x03(\v2\x1b.sunkv.rollback.AttestationR\x10relayedPositionsB%Z#sunkv/internal/replication/rollbackb\x06proto3"
+	"\x11relayed_positions\x18\x06 \x03(\v2\x1b.sunkv.rollback.AttestationR\x10relayedPositions\x12!\n" +
+	"\fis_uncleared\x18\a \x01(\bR\visUnclearedB%Z#sunkv/internal/replication/rollbackb\x06proto3"
 
 var (
 	file_internal_replication_rollback_rollback_proto_rawDescOnce sync.Once

@@ -112,6 +112,7 @@ func (m *Contact) CloneVT() *Contact {
 	r.CheckedSequence = m.CheckedSequence
 	r.UncomparedSequence = m.UncomparedSequence
 	r.MissingPosition = m.MissingPosition.CloneVT()
+	r.UnclearedSequence = m.UnclearedSequence
 	if rhs := m.Attestations; rhs != nil {
 		tmpContainer := make([]*Attestation, len(rhs))
 		for k, v := range rhs {
@@ -388,6 +389,7 @@ func (m *CheckRequest) CloneVT() *CheckRequest {
 	r.MemoryId = m.MemoryId
 	r.IsProbe = m.IsProbe
 	r.ArchivedPosition = m.ArchivedPosition.CloneVT()
+	r.IsUncleared = m.IsUncleared
 	if rhs := m.Boots; rhs != nil {
 		tmpContainer := make([]*Position, len(rhs))
 		for k, v := range rhs {
@@ -422,6 +424,7 @@ func (m *CheckReply) CloneVT() *CheckReply {
 	r.FenceSequence = m.FenceSequence
 	r.MemoryId = m.MemoryId
 	r.IsUnverified = m.IsUnverified
+	r.IsUncleared = m.IsUncleared
 	if rhs := m.Waivers; rhs != nil {
 		tmpContainer := make([]*Waiver, len(rhs))
 		for k, v := range rhs {
@@ -656,6 +659,11 @@ func (m *Contact) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnclearedSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnclearedSequence))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.MissingPosition != nil {
 		size, err := m.MissingPosition.MarshalToSizedBufferVT(dAtA[:i])
@@ -1337,6 +1345,16 @@ func (m *CheckRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsUncleared {
+		i--
+		if m.IsUncleared {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.ArchivedPosition != nil {
 		size, err := m.ArchivedPosition.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1430,6 +1448,16 @@ func (m *CheckReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsUncleared {
+		i--
+		if m.IsUncleared {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.RelayedPositions) > 0 {
 		for iNdEx := len(m.RelayedPositions) - 1; iNdEx >= 0; iNdEx-- {
@@ -1613,6 +1641,9 @@ func (m *Contact) SizeVT() (n int) {
 	if m.MissingPosition != nil {
 		l = m.MissingPosition.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnclearedSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnclearedSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1849,6 +1880,9 @@ func (m *CheckRequest) SizeVT() (n int) {
 		l = m.ArchivedPosition.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsUncleared {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1883,6 +1917,9 @@ func (m *CheckReply) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsUncleared {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2639,6 +2676,25 @@ func (m *Contact) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnclearedSequence", wireType)
+			}
+			m.UnclearedSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnclearedSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4048,6 +4104,26 @@ func (m *CheckRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUncleared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUncleared = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4252,6 +4328,26 @@ func (m *CheckReply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUncleared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUncleared = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
