@@ -159,6 +159,10 @@ type Update struct {
 	Sequence      uint64          `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Registrations []*Registration `protobuf:"bytes,2,rep,name=registrations,proto3" json:"registrations,omitempty"`
 	Boot          uint64          `protobuf:"fixed64,3,opt,name=boot,proto3" json:"boot,omitempty"`
+	// Increases when the sender has discarded its state of the directory. The earlier registrations are then obsolete.
+	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Set while the directory may lack confirmed subscriptions of the sender.
+	IsPartial     bool `protobuf:"varint,5,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,12 +218,28 @@ func (x *Update) GetBoot() uint64 {
 	return 0
 }
 
+func (x *Update) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Update) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
+}
+
 type UpdateReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Changes whenever the directory has lost the sender's registrations.
 	Session uint64 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
 	// The sequence of the Update, or 0 if it was ignored because a later one had arrived.
-	Sequence      uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The boot of the directory's node.
+	Boot          uint64 `protobuf:"fixed64,3,opt,name=boot,proto3" json:"boot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,21 +288,191 @@ func (x *UpdateReply) GetSequence() uint64 {
 	return 0
 }
 
-// Query asks a directory for the registrations that a message to a topic would reach.
+func (x *UpdateReply) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+// Poll asks a node whether the directory of the sender's boot has all its registrations.
+type Poll struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Boot          uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Poll) Reset() {
+	*x = Poll{}
+	mi := &file_internal_pubsub_pubsub_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Poll) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Poll) ProtoMessage() {}
+
+func (x *Poll) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pubsub_pubsub_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Poll.ProtoReflect.Descriptor instead.
+func (*Poll) Descriptor() ([]byte, []int) {
+	return file_internal_pubsub_pubsub_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Poll) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+type PollReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsRegistered  bool                   `protobuf:"varint,1,opt,name=is_registered,json=isRegistered,proto3" json:"is_registered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PollReply) Reset() {
+	*x = PollReply{}
+	mi := &file_internal_pubsub_pubsub_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PollReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PollReply) ProtoMessage() {}
+
+func (x *PollReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pubsub_pubsub_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PollReply.ProtoReflect.Descriptor instead.
+func (*PollReply) Descriptor() ([]byte, []int) {
+	return file_internal_pubsub_pubsub_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PollReply) GetIsRegistered() bool {
+	if x != nil {
+		return x.IsRegistered
+	}
+	return false
+}
+
+// Envelope carries another message of this file through a node of a third region.
+type Envelope struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Source      uint64                 `protobuf:"fixed64,1,opt,name=source,proto3" json:"source,omitempty"`
+	Destination uint64                 `protobuf:"fixed64,2,opt,name=destination,proto3" json:"destination,omitempty"`
+	// The peer.Kind of payload.
+	Kind          uint32 `protobuf:"varint,3,opt,name=kind,proto3" json:"kind,omitempty"`
+	Payload       []byte `protobuf:"bytes,4,opt,name=payload,proto3" json:"payload,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Envelope) Reset() {
+	*x = Envelope{}
+	mi := &file_internal_pubsub_pubsub_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Envelope) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Envelope) ProtoMessage() {}
+
+func (x *Envelope) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pubsub_pubsub_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
+func (*Envelope) Descriptor() ([]byte, []int) {
+	return file_internal_pubsub_pubsub_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Envelope) GetSource() uint64 {
+	if x != nil {
+		return x.Source
+	}
+	return 0
+}
+
+func (x *Envelope) GetDestination() uint64 {
+	if x != nil {
+		return x.Destination
+	}
+	return 0
+}
+
+func (x *Envelope) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *Envelope) GetPayload() []byte {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
+}
+
+// Query asks a directory for the registrations of a topic.
 type Query struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Kind  Kind                   `protobuf:"varint,2,opt,name=kind,proto3,enum=sunkv.pubsub.Kind" json:"kind,omitempty"`
 	Name  []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	// Asks instead for the registrations of each topic of kind that matches the pattern in name.
-	IsListing     bool `protobuf:"varint,4,opt,name=is_listing,json=isListing,proto3" json:"is_listing,omitempty"`
+	IsListing bool `protobuf:"varint,4,opt,name=is_listing,json=isListing,proto3" json:"is_listing,omitempty"`
+	// Asks also for the registrations of the patterns that match name.
+	IncludesPatterns bool `protobuf:"varint,5,opt,name=includes_patterns,json=includesPatterns,proto3" json:"includes_patterns,omitempty"`
+	// Set if an earlier attempt found no complete directory.
+	IsRetry       bool `protobuf:"varint,6,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_internal_pubsub_pubsub_proto_msgTypes[3]
+	mi := &file_internal_pubsub_pubsub_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -294,7 +484,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pubsub_pubsub_proto_msgTypes[3]
+	mi := &file_internal_pubsub_pubsub_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -307,7 +497,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_internal_pubsub_pubsub_proto_rawDescGZIP(), []int{3}
+	return file_internal_pubsub_pubsub_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Query) GetShard() string {
@@ -338,17 +528,35 @@ func (x *Query) GetIsListing() bool {
 	return false
 }
 
+func (x *Query) GetIncludesPatterns() bool {
+	if x != nil {
+		return x.IncludesPatterns
+	}
+	return false
+}
+
+func (x *Query) GetIsRetry() bool {
+	if x != nil {
+		return x.IsRetry
+	}
+	return false
+}
+
 type QueryReply struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Registrations    []*Registration        `protobuf:"bytes,1,rep,name=registrations,proto3" json:"registrations,omitempty"`
 	ExceedsWorkLimit bool                   `protobuf:"varint,2,opt,name=exceeds_work_limit,json=exceedsWorkLimit,proto3" json:"exceeds_work_limit,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The directory's node has just started, and may lack registrations.
+	IsIncomplete bool `protobuf:"varint,3,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	// The query waited too long behind others, and did not run.
+	IsOverloaded  bool `protobuf:"varint,4,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QueryReply) Reset() {
 	*x = QueryReply{}
-	mi := &file_internal_pubsub_pubsub_proto_msgTypes[4]
+	mi := &file_internal_pubsub_pubsub_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -360,7 +568,7 @@ func (x *QueryReply) String() string {
 func (*QueryReply) ProtoMessage() {}
 
 func (x *QueryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pubsub_pubsub_proto_msgTypes[4]
+	mi := &file_internal_pubsub_pubsub_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -373,7 +581,7 @@ func (x *QueryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryReply.ProtoReflect.Descriptor instead.
 func (*QueryReply) Descriptor() ([]byte, []int) {
-	return file_internal_pubsub_pubsub_proto_rawDescGZIP(), []int{4}
+	return file_internal_pubsub_pubsub_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *QueryReply) GetRegistrations() []*Registration {
@@ -386,6 +594,20 @@ func (x *QueryReply) GetRegistrations() []*Registration {
 func (x *QueryReply) GetExceedsWorkLimit() bool {
 	if x != nil {
 		return x.ExceedsWorkLimit
+	}
+	return false
+}
+
+func (x *QueryReply) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
+}
+
+func (x *QueryReply) GetIsOverloaded() bool {
+	if x != nil {
+		return x.IsOverloaded
 	}
 	return false
 }
@@ -410,7 +632,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_internal_pubsub_pubsub_proto_msgTypes[5]
+	mi := &file_internal_pubsub_pubsub_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +644,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pubsub_pubsub_proto_msgTypes[5]
+	mi := &file_internal_pubsub_pubsub_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +657,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_internal_pubsub_pubsub_proto_rawDescGZIP(), []int{5}
+	return file_internal_pubsub_pubsub_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Message) GetOriginBoot() uint64 {
@@ -504,24 +726,43 @@ const file_internal_pubsub_pubsub_proto_rawDesc = "" +
 	"\x04kind\x18\x02 \x01(\x0e2\x12.sunkv.pubsub.KindR\x04kind\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x12)\n" +
 	"\x10subscriber_count\x18\x04 \x01(\rR\x0fsubscriberCount\x12\x12\n" +
-	"\x04node\x18\x05 \x01(\x06R\x04node\"z\n" +
+	"\x04node\x18\x05 \x01(\x06R\x04node\"\xb9\x01\n" +
 	"\x06Update\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12@\n" +
 	"\rregistrations\x18\x02 \x03(\v2\x1a.sunkv.pubsub.RegistrationR\rregistrations\x12\x12\n" +
-	"\x04boot\x18\x03 \x01(\x06R\x04boot\"C\n" +
+	"\x04boot\x18\x03 \x01(\x06R\x04boot\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\x04R\n" +
+	"generation\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\x05 \x01(\bR\tisPartial\"W\n" +
 	"\vUpdateReply\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"x\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +
+	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\x1a\n" +
+	"\x04Poll\x12\x12\n" +
+	"\x04boot\x18\x01 \x01(\x06R\x04boot\"0\n" +
+	"\tPollReply\x12#\n" +
+	"\ris_registered\x18\x01 \x01(\bR\fisRegistered\"r\n" +
+	"\bEnvelope\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\x06R\x06source\x12 \n" +
+	"\vdestination\x18\x02 \x01(\x06R\vdestination\x12\x12\n" +
+	"\x04kind\x18\x03 \x01(\rR\x04kind\x12\x18\n" +
+	"\apayload\x18\x04 \x01(\fR\apayload\"\xc0\x01\n" +
 	"\x05Query\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12&\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x12.sunkv.pubsub.KindR\x04kind\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
-	"is_listing\x18\x04 \x01(\bR\tisListing\"|\n" +
+	"is_listing\x18\x04 \x01(\bR\tisListing\x12+\n" +
+	"\x11includes_patterns\x18\x05 \x01(\bR\x10includesPatterns\x12\x19\n" +
+	"\bis_retry\x18\x06 \x01(\bR\aisRetry\"\xc6\x01\n" +
 	"\n" +
 	"QueryReply\x12@\n" +
 	"\rregistrations\x18\x01 \x03(\v2\x1a.sunkv.pubsub.RegistrationR\rregistrations\x12,\n" +
-	"\x12exceeds_work_limit\x18\x02 \x01(\bR\x10exceedsWorkLimit\"\xee\x01\n" +
+	"\x12exceeds_work_limit\x18\x02 \x01(\bR\x10exceedsWorkLimit\x12#\n" +
+	"\ris_incomplete\x18\x03 \x01(\bR\fisIncomplete\x12#\n" +
+	"\ris_overloaded\x18\x04 \x01(\bR\fisOverloaded\"\xee\x01\n" +
 	"\aMessage\x12\x1f\n" +
 	"\vorigin_boot\x18\x01 \x01(\x06R\n" +
 	"originBoot\x12\x1a\n" +
@@ -550,15 +791,18 @@ func file_internal_pubsub_pubsub_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pubsub_pubsub_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_pubsub_pubsub_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_pubsub_pubsub_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_pubsub_pubsub_proto_goTypes = []any{
 	(Kind)(0),            // 0: sunkv.pubsub.Kind
 	(*Registration)(nil), // 1: sunkv.pubsub.Registration
 	(*Update)(nil),       // 2: sunkv.pubsub.Update
 	(*UpdateReply)(nil),  // 3: sunkv.pubsub.UpdateReply
-	(*Query)(nil),        // 4: sunkv.pubsub.Query
-	(*QueryReply)(nil),   // 5: sunkv.pubsub.QueryReply
-	(*Message)(nil),      // 6: sunkv.pubsub.Message
+	(*Poll)(nil),         // 4: sunkv.pubsub.Poll
+	(*PollReply)(nil),    // 5: sunkv.pubsub.PollReply
+	(*Envelope)(nil),     // 6: sunkv.pubsub.Envelope
+	(*Query)(nil),        // 7: sunkv.pubsub.Query
+	(*QueryReply)(nil),   // 8: sunkv.pubsub.QueryReply
+	(*Message)(nil),      // 9: sunkv.pubsub.Message
 }
 var file_internal_pubsub_pubsub_proto_depIdxs = []int32{
 	0, // 0: sunkv.pubsub.Registration.kind:type_name -> sunkv.pubsub.Kind
@@ -584,7 +828,7 @@ func file_internal_pubsub_pubsub_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pubsub_pubsub_proto_rawDesc), len(file_internal_pubsub_pubsub_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4,28 +4,19 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/google/btree"
+
 	"sunkv/internal/platform/eventloop"
-	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/topology"
 )
 
-const (
-	checkInterval = 250 * time.Millisecond
-	// renewalInterval is the longest time between two Updates to a directory, however many topics it has.
-	renewalInterval = time.Second
-	// resendTimeout is the time after the last Update from which a check repeats the changes that subscribers wait for.
-	resendTimeout = 200 * time.Millisecond
-	// silenceTimeout is the time without a reply after which new subscribers no longer wait for a directory.
-	silenceTimeout = time.Second
-)
+const checkInterval = 250 * time.Millisecond
 
-// renewalKey is the outbox key that causes an Update without naming a topic.
-var renewalKey Topic
-
-// waiter is a call of Subscribe that waits for acknowledgements.
+// waiter is a call that waits for acknowledgements.
 type waiter struct {
 	missingCount int
 	done         func()
@@ -37,60 +28,119 @@ func (w *waiter) acknowledge() {
 	}
 }
 
-// pendingChange is a subscriber count that a directory has not acknowledged.
-type pendingChange struct {
-	// minSequence is the first Update that can contain the count.
-	minSequence uint64
-	waiters     []*waiter
+// countChange is the unprocessed part of a call of Subscribe or Unsubscribe.
+type countChange struct {
+	changed, awaited []Topic
+	difference       int
+	// directories holds those of the awaited topics that have been processed.
+	directories []*remoteDirectory
+	done        func()
 }
 
-func (c *pendingChange) releaseWaiters() {
-	for _, released := range c.waiters {
-		released.acknowledge()
-	}
-	c.waiters = nil
+// slotState holds this node's subscribed topics of one slot. It exists only while there are some.
+type slotState struct {
+	topics *btree.BTreeG[Topic]
+	// directories get the slot's changes. It includes those from which the slot is still being removed.
+	directories []*remoteDirectory
+	// epoch is the registrar's epoch at the last assignment of directories.
+	epoch uint64
 }
 
-// remoteDirectory is this node's state in one directory, which can be its own.
-type remoteDirectory struct {
-	session uint64
-	// topics holds the subscriber counts that the directory should have.
-	topics map[Topic]int
-	// changes holds each topic's changes in ascending order of minSequence.
-	changes map[Topic][]*pendingChange
-	// hasWaiters is set if changes may have waiters.
-	hasWaiters bool
-	sendTime   mono.Time
-	// unansweredSince is when the first Update after the last reply was sent, or 0.
-	unansweredSince mono.Time
-}
-
-// registrar keeps the subscriber counts of this node registered in the directories of all regions.
+// registrar keeps the subscriber counts of this node registered in the directories of all regions. Each of its
+// callbacks handles a bounded number of topics.
 type registrar struct {
 	*Config
-	outbox       *peer.Outbox[Topic]
+	updates      *peer.Method
 	timer        eventloop.Timer
 	isScheduled  bool
 	counts       map[Topic]int
+	slots        map[uint16]*slotState
 	directories  map[topology.NodeID]*remoteDirectory
+	flushes      *eventloop.KeyedTimer[*remoteDirectory]
 	lastSequence uint64
+
+	changes    []*countChange
+	changeTask *eventloop.Task
+
 	viewSequence uint64
+	// epoch increases whenever the directories of a slot may have changed. staleSlots have not been reviewed since.
+	epoch          uint64
+	staleSlots     []uint16
+	assignmentTask *eventloop.Task
 }
 
 func newRegistrar(config *Config, local *directory) *registrar {
-	r := &registrar{Config: config, counts: make(map[Topic]int), directories: make(map[topology.NodeID]*remoteDirectory)}
+	r := &registrar{
+		Config: config, counts: make(map[Topic]int), slots: make(map[uint16]*slotState),
+		directories: make(map[topology.NodeID]*remoteDirectory), epoch: 1,
+	}
 	r.timer = config.Loop.NewTimer(r.checkDirectories)
-	r.outbox = peer.NewOutbox(peer.OutboxConfig[Topic]{
-		Loop: config.Loop, Network: config.Network, Kind: kindUpdate, Class: peer.ClassPubSub, RetryDelay: resendTimeout,
-		Encode: r.encodeUpdate, Serve: local.applyUpdate, OnReply: r.handleReply,
-	})
+	r.updates = peer.NewMethod(config.Loop, config.Network, kindUpdate, local.applyUpdate)
+	r.flushes = eventloop.NewKeyedTimer(config.Loop, (*remoteDirectory).flush)
+	r.changeTask = eventloop.NewTask(config.Loop, r.applyChanges)
+	r.assignmentTask = eventloop.NewTask(config.Loop, r.assignStaleSlots)
 	return r
 }
 
-func sortTopics[Value any](topics map[Topic]Value) []Topic {
-	return slices.SortedFunc(maps.Keys(topics), func(a, b Topic) int {
-		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Shard, b.Shard))
-	})
+func isTopicLess(a, b Topic) bool {
+	return cmp.Or(strings.Compare(a.Name, b.Name), cmp.Compare(a.Kind, b.Kind), strings.Compare(a.Shard, b.Shard)) < 0
+}
+
+func (r *registrar) submitChange(change *countChange) {
+	if len(change.changed)+len(change.awaited) == 0 {
+		change.done()
+		return
+	}
+	r.changes = append(r.changes, change)
+	r.changeTask.Schedule()
+}
+
+func (r *registrar) applyChanges() (hasMoreWork bool) {
+	r.pollView()
+	for count := 0; count < itemsPerStep && len(r.changes) > 0; count++ {
+		switch change := r.changes[0]; {
+		case len(change.changed) > 0:
+			r.changeCount(change.changed[0], change.difference)
+			change.changed = change.changed[1:]
+		case len(change.awaited) > 0:
+			for _, target := range r.assignSlot(topology.ComputeSlot(change.awaited[0].Shard)) {
+				if !slices.Contains(change.directories, target) {
+					change.directories = append(change.directories, target)
+				}
+			}
+			change.awaited = change.awaited[1:]
+		default:
+			added := &waiter{missingCount: 1, done: popFront(&r.changes).done}
+			for _, target := range change.directories {
+				target.addWaiter(added)
+			}
+			added.acknowledge()
+		}
+	}
+	r.scheduleCheck()
+	return len(r.changes) > 0
+}
+
+func (r *registrar) changeCount(topic Topic, difference int) {
+	slot := topology.ComputeSlot(topic.Shard)
+	if r.slots[slot] == nil {
+		r.slots[slot] = &slotState{topics: btree.NewG(treeDegree, isTopicLess)}
+	}
+	topics, directories := r.slots[slot].topics, r.assignSlot(slot)
+	if r.counts[topic] += difference; r.counts[topic] > 0 {
+		topics.ReplaceOrInsert(topic)
+	} else {
+		delete(r.counts, topic)
+		topics.Delete(topic)
+	}
+	for _, target := range directories {
+		if target.queueChange(topic); topics.Len() == 0 {
+			delete(target.slots, slot)
+		}
+	}
+	if topics.Len() == 0 {
+		delete(r.slots, slot)
+	}
 }
 
 func (r *registrar) listDirectoryNodes(slot uint16) (nodes []topology.NodeID) {
@@ -100,98 +150,77 @@ func (r *registrar) listDirectoryNodes(slot uint16) (nodes []topology.NodeID) {
 	return nodes
 }
 
-func (r *registrar) changeCounts(topics []Topic, difference int) {
-	for _, topic := range topics {
-		if r.counts[topic] += difference; r.counts[topic] == 0 {
-			delete(r.counts, topic)
+// assignSlot moves the registrations of slot to the directories of the current epoch, and returns slotState.directories.
+func (r *registrar) assignSlot(slot uint16) []*remoteDirectory {
+	state := r.slots[slot]
+	if state == nil {
+		return nil
+	}
+	if state.epoch == r.epoch {
+		return state.directories
+	}
+	state.epoch, state.directories = r.epoch, slices.DeleteFunc(state.directories, (*remoteDirectory).isDiscarded)
+	nodes := r.listDirectoryNodes(slot)
+	for _, node := range nodes {
+		if r.directories[node] == nil {
+			r.directories[node] = newRemoteDirectory(r, node)
 		}
-		for _, node := range r.listDirectoryNodes(topology.ComputeSlot(topic.Shard)) {
-			r.queueChange(node, topic, true)
+		if !slices.Contains(state.directories, r.directories[node]) {
+			state.directories = append(state.directories, r.directories[node])
 		}
 	}
-	r.scheduleCheck()
+	for _, target := range state.directories {
+		// A suspect directory keeps its slots, so that a short silence causes no transfer.
+		if isAssigned := slices.Contains(nodes, target.node); isAssigned || r.Topology.Health(target.node) != topology.Suspect {
+			target.setAssignment(slot, isAssigned)
+		}
+	}
+	return state.directories
 }
 
-// queueChange sends node the subscriber count of topic if isAssigned is set, and otherwise 0.
-func (r *registrar) queueChange(node topology.NodeID, topic Topic, isAssigned bool) {
+func (r *registrar) pollView() {
+	if sequence := r.ReadViewSequence(); sequence != r.viewSequence {
+		r.viewSequence = sequence
+		r.invalidateAssignments()
+	}
+}
+
+func (r *registrar) invalidateAssignments() {
+	// The review resumes where an unfinished one was, so that frequent changes starve no slot.
+	slots, index := slices.Sorted(maps.Keys(r.slots)), 0
+	if len(r.staleSlots) > 0 {
+		index, _ = slices.BinarySearch(slots, r.staleSlots[0])
+	}
+	r.epoch, r.staleSlots = r.epoch+1, slices.Concat(slots[index:], slots[:index])
+	if len(slots) > 0 {
+		r.assignmentTask.Schedule()
+	}
+}
+
+func (r *registrar) assignStaleSlots() (hasMoreWork bool) {
+	for range min(len(r.staleSlots), itemsPerStep) {
+		r.assignSlot(popFront(&r.staleSlots))
+	}
+	return len(r.staleSlots) > 0
+}
+
+// verifyRegistration reports whether boot of node has all its registrations from this node, and will get later ones.
+func (r *registrar) verifyRegistration(node topology.NodeID, boot topology.BootID) bool {
+	r.pollView()
 	target := r.directories[node]
-	if target == nil {
-		target = &remoteDirectory{topics: make(map[Topic]int), changes: make(map[Topic][]*pendingChange)}
-		r.directories[node] = target
+	if target != nil && target.boot != boot {
+		target.sendUpdate(new(updateBatch))
+		return false
 	}
-	if isAssigned && r.counts[topic] > 0 {
-		target.topics[topic] = r.counts[topic]
-	} else {
-		delete(target.topics, topic)
-	}
-	if changes := target.changes[topic]; len(changes) > 0 && len(changes[len(changes)-1].waiters) == 0 {
-		changes[len(changes)-1].minSequence = r.lastSequence + 1
-	} else {
-		target.changes[topic] = append(changes, &pendingChange{minSequence: r.lastSequence + 1})
-	}
-	r.outbox.Add(node, topic)
+	return r.isWorking(node) && len(r.staleSlots) == 0 && (target == nil || !target.isPartial())
 }
 
-func (r *registrar) waitForRegistration(topics []Topic, done func()) {
-	added := &waiter{missingCount: 1, done: done}
-	for _, topic := range topics {
-		for _, node := range r.listDirectoryNodes(topology.ComputeSlot(topic.Shard)) {
-			if target := r.directories[node]; target != nil && len(target.changes[topic]) > 0 && !r.isSilent(target) {
-				last := target.changes[topic][len(target.changes[topic])-1]
-				last.waiters, target.hasWaiters = append(last.waiters, added), true
-				added.missingCount++
-			}
-		}
+// countPendingBytes returns the size of the Updates that node has not acknowledged.
+func (r *registrar) countPendingBytes(node topology.NodeID) int {
+	if target := r.directories[node]; target != nil {
+		return target.pendingBytes
 	}
-	added.acknowledge()
-}
-
-func (r *registrar) isSilent(target *remoteDirectory) bool {
-	return target.unansweredSince != 0 && r.Loop.Now().Sub(target.unansweredSince) >= silenceTimeout
-}
-
-func (r *registrar) encodeUpdate(node topology.NodeID, topics []Topic) (payload []byte, sentTopics []Topic) {
-	target := r.directories[node]
-	if target == nil {
-		return nil, nil
-	}
-	r.lastSequence++
-	update := &Update{Sequence: r.lastSequence, Boot: uint64(r.BootID)}
-	for _, topic := range topics {
-		if topic != renewalKey {
-			update.Registrations = append(update.Registrations, &Registration{
-				Shard: topic.Shard, Kind: topic.Kind, Name: []byte(topic.Name), SubscriberCount: uint32(target.topics[topic]),
-			})
-		}
-	}
-	target.sendTime = r.Loop.Now()
-	target.unansweredSince = cmp.Or(target.unansweredSince, target.sendTime)
-	return peer.Marshal(update), topics
-}
-
-func (r *registrar) handleReply(node topology.NodeID, topics []Topic, payload []byte) {
-	var reply UpdateReply
-	target := r.directories[node]
-	if target == nil || reply.UnmarshalVT(payload) != nil {
-		return
-	}
-	if target.session != 0 && target.session != reply.Session {
-		for _, topic := range sortTopics(target.topics) {
-			r.queueChange(node, topic, true)
-		}
-	}
-	target.session, target.unansweredSince = reply.Session, 0
-	for _, topic := range topics {
-		changes := target.changes[topic]
-		for ; len(changes) > 0 && changes[0].minSequence <= reply.Sequence; changes = changes[1:] {
-			changes[0].releaseWaiters()
-		}
-		if len(changes) == 0 {
-			delete(target.changes, topic)
-		} else if target.changes[topic] = changes; reply.Sequence == 0 {
-			r.outbox.Add(node, topic)
-		}
-	}
+	return 0
 }
 
 func (r *registrar) scheduleCheck() {
@@ -202,71 +231,24 @@ func (r *registrar) scheduleCheck() {
 }
 
 func (r *registrar) checkDirectories() {
-	if sequence := r.ReadViewSequence(); sequence != r.viewSequence {
-		r.viewSequence = sequence
-		r.reassignTopics()
-	}
+	r.pollView()
+	hasExpiredSession := false
 	for _, node := range slices.Sorted(maps.Keys(r.directories)) {
 		target := r.directories[node]
-		// A directory that gets no Update ends the session, which completes the pending removals.
-		isObsolete := len(target.topics) == 0 && (len(target.changes) == 0 || r.Topology.Health(node) == topology.Lost)
-		if target.hasWaiters && (isObsolete || r.isSilent(target)) {
-			target.releaseWaiters()
-		}
-		switch idleTime := r.Loop.Now().Sub(target.sendTime); {
-		case isObsolete:
+		// The directory ends the session when it gets no Update, or one of the next generation.
+		if isExpired := target.isSilentFor(sessionTimeout); isExpired || target.isUnused() {
+			hasExpiredSession = hasExpiredSession || isExpired
 			delete(r.directories, node)
-		case target.hasWaiters && len(target.changes) > 0 && idleTime > resendTimeout:
-			// The outbox repeats a lost Update only after the client has timed out.
-			for _, topic := range sortTopics(target.changes) {
-				r.outbox.Add(node, topic)
-			}
-		case idleTime > renewalInterval-checkInterval:
-			r.outbox.Add(node, renewalKey)
+		} else {
+			target.renewSession()
 		}
+		if len(target.waiters) > 0 {
+			r.flushes.Add(target, 0)
+		}
+	}
+	if hasExpiredSession {
+		r.invalidateAssignments()
 	}
 	r.isScheduled = false
 	r.scheduleCheck()
-}
-
-func (d *remoteDirectory) releaseWaiters() {
-	d.hasWaiters = false
-	for _, topic := range sortTopics(d.changes) {
-		for _, change := range d.changes[topic] {
-			change.releaseWaiters()
-		}
-	}
-}
-
-// reassignTopics moves the registrations to the directories of the current topology.
-func (r *registrar) reassignTopics() {
-	nodesBySlot := make(map[uint16][]topology.NodeID)
-	listNodes := func(topic Topic) []topology.NodeID {
-		slot := topology.ComputeSlot(topic.Shard)
-		if nodesBySlot[slot] == nil {
-			nodesBySlot[slot] = r.listDirectoryNodes(slot)
-		}
-		return nodesBySlot[slot]
-	}
-	changedNodes := make(map[Topic][]topology.NodeID)
-	for node, target := range r.directories {
-		for topic := range target.topics {
-			if r.counts[topic] == 0 || !slices.Contains(listNodes(topic), node) {
-				changedNodes[topic] = append(changedNodes[topic], node)
-			}
-		}
-	}
-	for topic, subscriberCount := range r.counts {
-		for _, node := range listNodes(topic) {
-			if target := r.directories[node]; target == nil || target.topics[topic] != subscriberCount {
-				changedNodes[topic] = append(changedNodes[topic], node)
-			}
-		}
-	}
-	for _, topic := range sortTopics(changedNodes) {
-		slices.Sort(changedNodes[topic])
-		for _, node := range changedNodes[topic] {
-			r.queueChange(node, topic, slices.Contains(listNodes(topic), node))
-		}
-	}
 }

@@ -46,15 +46,19 @@ func (n *stopNotices) announceStop(done func()) {
 	replies.acknowledge()
 }
 
+func (n *stopNotices) isStopping(node topology.NodeID) bool { return n.Loop.Now() < n.expiries[node] }
+
 func (n *stopNotices) canRelay(node topology.NodeID) bool {
-	return n.Topology.Health(node) == topology.Live && n.Loop.Now() >= n.expiries[node]
+	return n.isWorking(node) && n.Topology.Health(node) != topology.Draining && !n.isStopping(node)
 }
 
 // relay is the node through which this one sends to another region.
 type relay struct {
-	node     topology.NodeID
+	node topology.NodeID
+	// nextHop is node or its forwarder.
+	nextHop  topology.NodeID
 	sendTime mono.Time
-	// startTime is when the messages through the previous relay have arrived. Receivers discard a message that a
+	// startTime is when the messages on the previous path have arrived. Receivers discard a message that a
 	// later one has passed, so nothing is sent earlier.
 	startTime mono.Time
 }
@@ -65,16 +69,22 @@ func (s *sender) chooseRelay(target topology.Node) *relay {
 	if current == nil {
 		current = new(relay)
 		s.relays[target.Region] = current
-	} else if s.notices.canRelay(current.node) {
-		return current
 	}
-	chosen, candidates := target.ID, s.listSlotNodes(target.Region, topology.ComputeSlot(s.Topology.Self().Name))
-	if index := slices.IndexFunc(candidates, s.notices.canRelay); index >= 0 {
-		chosen = candidates[index]
+	chosen := current.node
+	if chosen == 0 || !s.notices.canRelay(chosen) {
+		chosen = target.ID
+		candidates := s.listSlotNodes(target.Region, topology.ComputeSlot(s.Topology.Self().Name))
+		for _, node := range topology.ListRegionNodes(s.Topology, target.Region) {
+			candidates = append(candidates, node.ID)
+		}
+		if index := slices.IndexFunc(candidates, s.notices.canRelay); index >= 0 {
+			chosen = candidates[index]
+		}
 	}
-	if chosen != current.node && current.sendTime != 0 {
-		current.startTime = current.sendTime.Add(max(s.Topology.RoundTrip(s.Topology.Self().Region, target.Region), minSampleInterval))
+	nextHop := s.routes.findNextHop(chosen)
+	if (chosen != current.node || nextHop != current.nextHop) && current.sendTime != 0 {
+		current.startTime = max(current.startTime, current.sendTime.Add(max(s.routes.computeRoundTrip(current.nextHop, target.Region), minSampleInterval)))
 	}
-	current.node = chosen
+	current.node, current.nextHop = chosen, nextHop
 	return current
 }

@@ -42,7 +42,8 @@ type hop struct {
 // sender sends the messages of this node's publishers.
 type sender struct {
 	*Config
-	directory    *directory
+	querier      *querier
+	registrar    *registrar
 	droppedCount *atomic.Uint64
 	// queues holds each publisher's unsent messages. The callers of Publish bound it.
 	queues       map[int64][]*publication
@@ -53,9 +54,9 @@ type sender struct {
 	lastSequence uint64
 }
 
-func newSender(config *Config, local *directory, droppedCount *atomic.Uint64) *sender {
+func newSender(config *Config, queries *querier, registrations *registrar, droppedCount *atomic.Uint64) *sender {
 	s := &sender{
-		Config: config, directory: local, droppedCount: droppedCount,
+		Config: config, querier: queries, registrar: registrations, droppedCount: droppedCount,
 		queues: make(map[int64][]*publication), windows: make(map[topology.NodeID]*window),
 		notices: newStopNotices(config), relays: make(map[string]*relay),
 	}
@@ -65,7 +66,9 @@ func newSender(config *Config, local *directory, droppedCount *atomic.Uint64) *s
 
 func (s *sender) publish(publisherID int64, added *publication) {
 	s.queues[publisherID] = append(s.queues[publisherID], added)
-	s.directory.query(added.channel, false, func(found []*Registration, err error) {
+	query := newQuery(added.channel)
+	query.IncludesPatterns = added.channel.Kind == Kind_KIND_CHANNEL
+	s.querier.runQuery(query, added.deadline, func(found []*Registration, err error) {
 		added.isResolved, added.registrations, added.err = true, found, err
 		if s.queues[publisherID][0] == added {
 			s.drainQueue(publisherID)
@@ -101,10 +104,10 @@ func (s *sender) listHops(registrations []*Registration) (hops []hop) {
 	slices.Sort(targets)
 	self := s.Topology.Self()
 	for _, target := range slices.Compact(targets) {
-		member, _ := s.Topology.Node(topology.NodeID(target))
+		member, isKnown := s.Topology.Node(topology.NodeID(target))
 		index := slices.IndexFunc(hops, func(other hop) bool { return other.region == member.Region })
-		if member.Region == self.Region {
-			hops = append(hops, hop{node: member.ID, region: member.Region, targets: []uint64{target}})
+		if member.Region == self.Region || !isKnown {
+			hops = append(hops, hop{node: topology.NodeID(target), region: member.Region, targets: []uint64{target}})
 		} else if index >= 0 {
 			hops[index].targets = append(hops[index].targets, target)
 		} else {
@@ -132,7 +135,7 @@ func (s *sender) sendMessage(sent *publication, hops []hop) {
 		if next.relay != nil {
 			next.relay.sendTime = s.Loop.Now()
 		}
-		if w, payload := s.windows[next.node], peer.Marshal(message); w.fullSince == 0 && s.Network.Send(next.node, peer.ClassPubSub, kindMessage, payload) {
+		if w, payload := s.windows[s.routes.findNextHop(next.node)], peer.Marshal(message); !w.isFull && s.Network.Send(next.node, peer.ClassPubSub, kindMessage, payload) {
 			w.sampleBytes += len(payload)
 		} else {
 			s.droppedCount.Add(1)

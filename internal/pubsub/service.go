@@ -21,6 +21,14 @@ const (
 	kindQuery
 	kindMessage
 	kindStopNotice
+	kindEnvelope
+	kindPoll
+)
+
+const (
+	// itemsPerStep bounds the topics, slots or waiters that one step of a long operation handles.
+	itemsPerStep = 256
+	treeDegree   = 16
 )
 
 // Topic is a channel or a pattern.
@@ -42,15 +50,21 @@ type Config struct {
 	BootID   topology.BootID
 	// ReadViewSequence returns a number that changes whenever Topology does.
 	ReadViewSequence func() uint64
+	// IsInitialBoot reports whether this boot has been a member since the cluster was initialized, and so has missed no
+	// registration.
+	IsInitialBoot func() bool
 	// MatchPattern reports whether text matches pattern, and how many bytes it examined.
 	MatchPattern func(pattern, text []byte) (isMatch bool, stepCount int)
+
+	// routes is set by New, and also replaces Network.
+	routes *routedNetwork
 }
 
 // Service is one node's part of publish and subscribe. Its methods are safe for concurrent use, and the calls of one
 // goroutine take effect in order. Callbacks run on the event loop, and must not block.
 type Service struct {
 	loop      eventloop.Loop
-	directory *directory
+	querier   *querier
 	registrar *registrar
 	sender    *sender
 	receiver  *receiver
@@ -69,10 +83,15 @@ func (l seededLoop) Rand() *rand.Rand { return l.random }
 // New returns a Service. Without subscriptions, it runs no timer and sends nothing.
 func New(config Config) *Service {
 	config.Loop = seededLoop{Loop: config.Loop, random: rand.New(rand.NewPCG(uint64(config.BootID), 0))}
-	s := &Service{loop: config.Loop, directory: newDirectory(&config)}
-	s.registrar = newRegistrar(&config, s.directory)
+	s := &Service{loop: config.Loop}
+	config.routes = newRoutedNetwork(&config, &s.droppedCount)
+	config.Network = config.routes
+	local := newDirectory(&config)
+	s.registrar = newRegistrar(&config, local)
+	s.querier = newQuerier(&config, local, newRecovery(&config, local, s.registrar))
 	s.receiver = newReceiver(&config, &s.droppedCount)
-	s.sender = newSender(&config, s.directory, &s.droppedCount)
+	s.sender = newSender(&config, s.querier, s.registrar, &s.droppedCount)
+	config.routes.isStopping = s.sender.notices.isStopping
 	return s
 }
 
@@ -85,14 +104,13 @@ func (s *Service) SetHandler(deliver func(*Message)) {
 // awaited, so that a later message from any region reaches them.
 func (s *Service) Subscribe(added, awaited []Topic, done func()) {
 	s.loop.Post(func() {
-		s.registrar.changeCounts(added, 1)
-		s.registrar.waitForRegistration(awaited, done)
+		s.registrar.submitChange(&countChange{changed: added, awaited: awaited, difference: 1, done: done})
 	})
 }
 
 // Unsubscribe removes one subscriber from each of topics.
 func (s *Service) Unsubscribe(topics []Topic) {
-	s.loop.Post(func() { s.registrar.changeCounts(topics, -1) })
+	s.loop.Post(func() { s.registrar.submitChange(&countChange{changed: topics, difference: -1, done: func() {}}) })
 }
 
 // Publish sends payload to the subscribers of channel, after the earlier messages with the same publisherID. After an
@@ -106,8 +124,8 @@ func (s *Service) Publish(publisherID int64, channel Topic, payload []byte, dead
 // CountSubscribers yields the subscribers of channel in all regions, without those of patterns.
 func (s *Service) CountSubscribers(channel Topic, done func(subscriberCount int, err error)) {
 	s.loop.Post(func() {
-		s.directory.query(channel, false, func(found []*Registration, err error) {
-			done(sumSubscribers(slices.DeleteFunc(found, func(r *Registration) bool { return r.Kind != channel.Kind })), err)
+		s.querier.runQuery(newQuery(channel), s.loop.Now().Add(queryRetryTimeout), func(found []*Registration, err error) {
+			done(sumSubscribers(found), err)
 		})
 	})
 }
@@ -115,7 +133,9 @@ func (s *Service) CountSubscribers(channel Topic, done func(subscriberCount int,
 // ListChannels yields the sorted names of the subscribed topics of filter's shard and kind that match filter.Name.
 func (s *Service) ListChannels(filter Topic, done func(names []string, err error)) {
 	s.loop.Post(func() {
-		s.directory.query(filter, true, func(found []*Registration, err error) {
+		query := newQuery(filter)
+		query.IsListing = true
+		s.querier.runQuery(query, s.loop.Now().Add(queryRetryTimeout), func(found []*Registration, err error) {
 			names := make([]string, len(found))
 			for index, registration := range found {
 				names[index] = string(registration.Name)
@@ -141,9 +161,10 @@ func sumSubscribers(registrations []*Registration) (subscriberCount int) {
 	return subscriberCount
 }
 
+// isWorking reports whether node runs and is reachable, directly or through a forwarder.
 func (c *Config) isWorking(node topology.NodeID) bool {
 	health := c.Topology.Health(node)
-	return health == topology.Live || health == topology.Draining || node == c.Topology.Self().ID
+	return health == topology.Live || health == topology.Draining || node == c.Topology.Self().ID || c.routes.findNextHop(node) != node
 }
 
 // listSlotNodes returns the working nodes among the owner of slot in region, its substitute and its earlier owners.

@@ -1,7 +1,6 @@
 package pubsub
 
 import (
-	"cmp"
 	"time"
 
 	"sunkv/internal/platform/mono"
@@ -14,8 +13,6 @@ const (
 	burstBytes = 256 << 10
 	// minSampleInterval stands in for a shorter round trip, and covers the delay of acknowledgements.
 	minSampleInterval = 50 * time.Millisecond
-	// stallTimeout is how long publishers wait for a full window. Later messages then skip that node.
-	stallTimeout = time.Second
 )
 
 // window limits the bytes in flight to one node, so that a flood of messages leaves a link's queue short.
@@ -24,8 +21,7 @@ type window struct {
 	// sampleBytes were in flight at sampleTime, or have been sent since.
 	sampleBytes int
 	sampleTime  mono.Time
-	// fullSince is 0 while the window is open.
-	fullSince mono.Time
+	isFull      bool
 }
 
 // updateLimit allows half of a link whose capacity is known, and otherwise 1.5 times what the last round trip delivered.
@@ -42,12 +38,16 @@ func (w *window) updateLimit(now mono.Time, queuedBytes int, roundTrip time.Dura
 	w.limitBytes, w.sampleBytes, w.sampleTime = min(max(int(limit), minWindowBytes), maxWindowBytes), queuedBytes, now
 }
 
-// mustWait reports whether the window to next is full and has not stalled, or next is a relay that cannot be used yet.
+// mustWait reports whether the window to next is full, or next is a relay that cannot be used yet. A message skips
+// a node with a full window only if the topology reports that node as failed.
 func (s *sender) mustWait(next hop) bool {
-	now, queuedBytes, w := s.Loop.Now(), s.Network.QueuedBytes(next.node, peer.ClassPubSub), s.windows[next.node]
+	// Registrations have a limit of their own, and must not fill the window.
+	queuedBytes := max(s.Network.QueuedBytes(next.node, peer.ClassPubSub)-s.registrar.countPendingBytes(next.node), 0)
+	nextHop := s.routes.findNextHop(next.node)
+	now, w := s.Loop.Now(), s.windows[nextHop]
 	if w == nil {
 		w = &window{limitBytes: burstBytes}
-		s.windows[next.node] = w
+		s.windows[nextHop] = w
 	}
 	if home := s.Topology.Self().Region; next.region == home {
 		w.limitBytes = maxWindowBytes
@@ -57,10 +57,6 @@ func (s *sender) mustWait(next hop) bool {
 	if next.relay != nil && now < next.relay.startTime {
 		return true
 	}
-	if queuedBytes < w.limitBytes {
-		w.fullSince = 0
-		return false
-	}
-	w.fullSince = cmp.Or(w.fullSince, now)
-	return now.Sub(w.fullSince) < stallTimeout
+	w.isFull = queuedBytes >= w.limitBytes
+	return w.isFull && s.isWorking(next.node)
 }

@@ -99,6 +99,11 @@ func (s *Service) ClusterID() uint64 { return s.gossip.View().State.ClusterId }
 // Version increases with every change of the members, the slot map or the settings. It is safe for concurrent use.
 func (s *Service) Version() uint64 { return s.gossip.View().State.Version }
 
+// IsInitialMember reports whether this node's entry is that of the init record. It is safe for concurrent use.
+func (s *Service) IsInitialMember() bool {
+	return s.gossip.View().State.FindMember(s.config.Self.ID).GetVersion() == initVersion
+}
+
 // ViewSequence increases whenever a method of topology.Topology may have another result. It is safe for concurrent use.
 func (s *Service) ViewSequence() uint64 { return s.gossip.View().Sequence }
 

@@ -128,9 +128,11 @@ func New(config Config) (*Services, error) {
 		return nil, err
 	}
 	s.createChecksum()
+	isUninitialized := s.Membership.Version() == 0
 	s.PubSub = pubsub.New(pubsub.Config{
 		Loop: config.Loop, Network: config.Network, Topology: s.Topology, BootID: config.BootID,
 		ReadViewSequence: s.Membership.ViewSequence, MatchPattern: command.MatchGlob,
+		IsInitialBoot: func() bool { return isUninitialized && s.Membership.IsInitialMember() },
 	})
 	s.Staging.Start(s.Host)
 	s.Membership.Start(s.Host)

@@ -46,7 +46,7 @@ func (s *Server) startPubSub(t testing.TB) *pubsub.Service {
 	loop := systemloop.New(mono.NewSystemClock())
 	service := pubsub.New(pubsub.Config{
 		Loop: loop, Network: loopback{loop: loop, handlers: make(map[peer.Kind]func(peer.Message))}, Topology: singleNode{s}, BootID: 1,
-		ReadViewSequence: func() uint64 { return 0 }, MatchPattern: command.MatchGlob,
+		ReadViewSequence: func() uint64 { return 0 }, IsInitialBoot: func() bool { return true }, MatchPattern: command.MatchGlob,
 	})
 	ctx, stop := context.WithCancel(context.Background())
 	t.Cleanup(stop)

@@ -1,0 +1,88 @@
+package pubsub_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/testing/virtualtime"
+)
+
+func TestSlowLinkDeliversEveryAcceptedMessage(t *testing.T) {
+	f := newFixture(t, 0)
+	f.subscribe("frankfurt-1")
+	f.expectDelivery(24)
+	// Only the large message is slow. Heartbeats pass it, as they do on their own connection.
+	f.SetFilter(func(packet *virtualtime.Packet) bool {
+		if packet.Class != peer.ClassPubSub {
+			f.After(time.Millisecond, func() { f.Deliver(packet) })
+		}
+		return packet.Class == peer.ClassPubSub
+	})
+	f.SetLinkRate("tokyo", "frankfurt", 5)
+	f.padding = strings.Repeat(" ", 1_000_000)
+	f.publishNext()
+	f.padding = ""
+	if f.publish(100, 20*time.Millisecond); len(f.accepted) != 125 || !slices.Equal(f.received["frankfurt-1"], f.accepted) {
+		t.Errorf("%d of 125 messages were accepted and %d received", len(f.accepted), len(f.received["frankfurt-1"]))
+	}
+}
+
+func TestMessagesBypassACutLink(t *testing.T) {
+	for name, isSymmetric := range map[string]bool{"both directions": true, "one direction": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 0)
+			f.subscribe("frankfurt-1")
+			for _, from := range f.Nodes {
+				for _, to := range f.Nodes {
+					if from.Description.Region == "tokyo" && to.Description.Region == "frankfurt" {
+						f.SetBlocked(from.ID(), to.ID(), true)
+						f.SetBlocked(to.ID(), from.ID(), isSymmetric)
+					}
+				}
+			}
+			f.RunFor(3 * time.Second)
+			f.expectDelivery(24)
+			f.RunFor(20 * time.Second)
+			f.subscribe("frankfurt-2")
+			f.expectSubscriberCount(2)
+			f.accepted, f.sendTimes, f.maxDelay, f.received = nil, nil, 0, map[string][]int{"frankfurt-1": nil, "frankfurt-2": nil}
+			f.expectNoLoss(4*time.Second, func(elapsed time.Duration) {
+				if elapsed == time.Second {
+					f.UnblockAll()
+				}
+			})
+		})
+	}
+}
+
+func TestSubscriptionAtRestartedNodePrecedesGossip(t *testing.T) {
+	f := newFixture(t, 0)
+	f.RunFor(time.Minute)
+	restarted := f.Node("frankfurt-2")
+	f.Kill(restarted)
+	f.RunFor(4 * time.Second)
+	f.Restart(restarted)
+	f.SetFilter(func(packet *virtualtime.Packet) bool {
+		return packet.From != restarted.ID() || packet.Class == peer.ClassPubSub
+	})
+	f.subscribe("frankfurt-2")
+	f.expectDelivery(24)
+}
+
+func TestPublisherInRestartedRegionReachesSubscribers(t *testing.T) {
+	for _, downtime := range []time.Duration{0, 4 * time.Second, 15 * time.Second} {
+		t.Run(downtime.String(), func(t *testing.T) {
+			f := newFixture(t, 0)
+			f.subscribe("frankfurt-1", "virginia-2")
+			region := slices.DeleteFunc(slices.Clone(f.Nodes), func(node *virtualcluster.Node) bool { return node.Description.Region != "tokyo" })
+			f.Kill(region...)
+			f.RunFor(downtime)
+			f.Restart(region...)
+			f.expectDelivery(24)
+		})
+	}
+}

@@ -1,0 +1,163 @@
+package pubsub
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/topology"
+)
+
+const (
+	queryTimeout = time.Second
+	// maxQueueTime is how long a query may wait in the queryScheduler. Its refusal then arrives within queryTimeout.
+	maxQueueTime = 900 * time.Millisecond
+	// secondReplyTimeout is how long a query that has one directory's reply waits for those of the others.
+	secondReplyTimeout = 100 * time.Millisecond
+	// A query that found only incomplete directories is repeated after queryRetryDelay. One without a deadline of its
+	// own is repeated for queryRetryTimeout.
+	queryRetryDelay   = 10 * time.Millisecond
+	queryRetryTimeout = 1500 * time.Millisecond
+)
+
+var (
+	errNoDirectory = fmt.Errorf("%w: no node with the shard's subscriptions replied", kv.ErrUnavailable)
+	errTooMuchWork = fmt.Errorf("%w: matching the shard's subscriptions examines more than the limit of %d bytes", kv.ErrUnavailable, maxQueryWork)
+	errOverloaded  = fmt.Errorf("%w: matching the shard's subscriptions for earlier commands took more than %v", kv.ErrUnavailable, maxQueueTime)
+	errIncomplete  = fmt.Errorf("%w: a node that has just started is still receiving the shard's subscriptions", kv.ErrUnavailable)
+)
+
+// querier sends queries to the directories of this region, and serves those for this node's directory.
+type querier struct {
+	*Config
+	local     *directory
+	recovery  *recovery
+	calls     *peer.Method
+	scheduler *queryScheduler
+	retries   *eventloop.KeyedTimer[*pendingQuery]
+}
+
+// pendingQuery is one attempt of a query.
+type pendingQuery struct {
+	request      *Query
+	deadline     mono.Time
+	done         func([]*Registration, error)
+	timer        eventloop.Timer
+	missingCount int
+	found        []*Registration
+	err          error
+	isRetryable  bool
+	isFinished   bool
+}
+
+func newQuerier(config *Config, local *directory, startup *recovery) *querier {
+	q := &querier{Config: config, local: local, recovery: startup, scheduler: newQueryScheduler(config.Loop)}
+	q.retries = eventloop.NewKeyedTimer(config.Loop, func(failed *pendingQuery) {
+		failed.request.IsRetry = true
+		q.runQuery(failed.request, failed.deadline, failed.done)
+	})
+	q.calls = peer.NewMethod(config.Loop, config.Network, kindQuery, func(request peer.Message, reply func([]byte)) {
+		if query := new(Query); query.UnmarshalVT(request.Payload) == nil {
+			q.serveQuery(query, func(result *QueryReply) { reply(peer.Marshal(result)) })
+		}
+	})
+	return q
+}
+
+func newQuery(topic Topic) *Query {
+	return &Query{Shard: topic.Shard, Kind: topic.Kind, Name: []byte(topic.Name)}
+}
+
+func (q *querier) serveQuery(query *Query, reply func(*QueryReply)) {
+	isComplete := q.recovery.checkCompletion()
+	if !isComplete && query.IsRetry {
+		q.recovery.startPolling()
+		reply(&QueryReply{IsIncomplete: true})
+		return
+	}
+	deadline := q.Loop.Now().Add(maxQueueTime)
+	q.scheduler.submitQuery(query.Shard, func() int {
+		if q.Loop.Now() > deadline {
+			reply(&QueryReply{IsOverloaded: true})
+			return 0
+		}
+		result, work := q.local.answerQuery(query)
+		result.IsIncomplete = !isComplete
+		reply(result)
+		return work
+	})
+}
+
+// runQuery yields the sorted union of the replies of this region's directories of request.Shard. One of them may lack
+// registrations, because it has just started or taken over the slot. If all have just started, it waits until deadline.
+func (q *querier) runQuery(request *Query, deadline mono.Time, done func([]*Registration, error)) {
+	self := q.Topology.Self()
+	nodes := q.listSlotNodes(self.Region, topology.ComputeSlot(request.Shard))
+	pending := &pendingQuery{request: request, deadline: deadline, missingCount: len(nodes), err: errNoDirectory, done: done}
+	if len(nodes) == 0 {
+		q.finishQuery(pending)
+	}
+	for _, node := range nodes {
+		if node == self.ID {
+			q.serveQuery(request, func(reply *QueryReply) { q.addReply(pending, reply) })
+			continue
+		}
+		q.calls.Call(node, peer.ClassReplication, peer.Marshal(request), queryTimeout, func(payload []byte, err error) {
+			reply := new(QueryReply)
+			if err != nil || reply.UnmarshalVT(payload) != nil {
+				reply = nil
+			}
+			q.addReply(pending, reply)
+		})
+	}
+}
+
+// addReply takes a nil reply for a call that failed.
+func (q *querier) addReply(pending *pendingQuery, reply *QueryReply) {
+	if pending.missingCount--; pending.isFinished {
+		return
+	}
+	pending.found = append(pending.found, reply.GetRegistrations()...)
+	switch {
+	case reply.GetExceedsWorkLimit():
+		pending.err, pending.missingCount, pending.isRetryable = errTooMuchWork, 0, false
+	case reply == nil || pending.err == nil:
+	case reply.IsOverloaded:
+		pending.err, pending.isRetryable = errOverloaded, false
+	case reply.IsIncomplete:
+		pending.err, pending.isRetryable = errIncomplete, true
+	default:
+		pending.err = nil
+	}
+	if pending.missingCount == 0 {
+		q.finishQuery(pending)
+	} else if (pending.err == nil || pending.isRetryable) && pending.timer == nil {
+		pending.timer = q.Loop.NewTimer(func() { q.finishQuery(pending) })
+		pending.timer.Reset(secondReplyTimeout)
+	}
+}
+
+func (q *querier) finishQuery(pending *pendingQuery) {
+	if pending.isFinished = true; pending.timer != nil {
+		pending.timer.Stop()
+	}
+	switch {
+	case pending.err == nil:
+		slices.SortStableFunc(pending.found, compareRegistrations)
+		pending.done(slices.CompactFunc(pending.found, func(a, b *Registration) bool { return compareRegistrations(a, b) == 0 }), nil)
+	case pending.isRetryable && q.Loop.Now().Add(queryRetryDelay) < pending.deadline:
+		q.retries.Add(pending, queryRetryDelay)
+	default:
+		pending.done(nil, pending.err)
+	}
+}
+
+func compareRegistrations(a, b *Registration) int {
+	return cmp.Or(cmp.Compare(a.Kind, b.Kind), bytes.Compare(a.Name, b.Name), cmp.Compare(a.Node, b.Node))
+}
