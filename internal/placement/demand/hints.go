@@ -6,9 +6,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/google/btree"
+
 	"sunkv/internal/adminapi"
 	"sunkv/internal/placement/demandcsv"
 	"sunkv/internal/placement/forecast"
+	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/topology"
 )
@@ -70,10 +73,12 @@ func describeHint(shardName, region string, hint forecast.Hint) adminapi.Hint {
 	return adminapi.Hint{Shard: shardName, Region: region, Start: time.Unix(hint.Start, 0).UTC(), End: time.Unix(hint.End, 0).UTC(), ReadsPerHour: hint.ReadsPerHour}
 }
 
+func compareListedHints(a, b adminapi.Hint) int {
+	return cmp.Or(a.Start.Compare(b.Start), cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Region, b.Region), a.End.Compare(b.End))
+}
+
 func keepEarliestHints(hints []adminapi.Hint, count uint32) []adminapi.Hint {
-	slices.SortFunc(hints, func(a, b adminapi.Hint) int {
-		return cmp.Or(a.Start.Compare(b.Start), cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Region, b.Region), a.End.Compare(b.End))
-	})
+	slices.SortFunc(hints, compareListedHints)
 	return hints[:min(len(hints), int(count))]
 }
 
@@ -131,33 +136,50 @@ func (s *Service) serveHintQuery(request peer.Message, reply func([]byte)) {
 	}
 	matches := func(hint forecast.Hint) bool { return query.Start == nil || *query.Start == hint.Start }
 	result, now := &HintReply{}, s.config.Clock.Now()
-	var listed []adminapi.Hint
-	visit := func(r *record) {
-		for _, hint := range r.Model.ListHints(now) {
-			if matches(hint) {
-				listed, result.TotalCount = append(listed, describeHint(r.name, "", hint)), result.TotalCount+1
+	listed := btree.NewG(treeDegree, func(a, b adminapi.Hint) bool { return compareListedHints(a, b) < 0 })
+	visit := func(r *record) (hintCount int) {
+		hints := r.Model.ListHints(now)
+		for _, hint := range hints {
+			if !matches(hint) {
+				continue
+			}
+			result.TotalCount++
+			described := describeHint(r.name, "", hint)
+			if listed.Len() < int(query.MaxListedCount) {
+				listed.ReplaceOrInsert(described)
+			} else if last, exists := listed.Max(); exists && compareListedHints(described, last) < 0 {
+				listed.DeleteMax()
+				listed.ReplaceOrInsert(described)
 			}
 		}
-		if len(listed) > 2*int(query.MaxListedCount) {
-			listed = keepEarliestHints(listed, query.MaxListedCount)
+		return len(hints)
+	}
+	sendResult := func() {
+		for hint := range listed.Ascend {
+			result.Hints = appendHint(result.Hints, hint.Shard, forecast.Hint{Start: hint.Start.Unix(), End: hint.End.Unix(), ReadsPerHour: hint.ReadsPerHour})
 		}
+		reply(peer.Marshal(result))
+	}
+	if len(query.Shard) == 0 {
+		var cursor string
+		eventloop.NewTask(s.config.Loop, func() bool {
+			hasMoreRecords := s.scanRecords(&cursor, visit)
+			if !hasMoreRecords {
+				sendResult()
+			}
+			return hasMoreRecords
+		}).Schedule()
+		return
 	}
 	named := s.records[string(query.Shard)]
-	if len(query.Shard) == 0 {
-		for _, r := range s.records {
-			visit(r)
-		}
-	} else if named != nil {
+	if named != nil {
 		visit(named)
 	}
-	for _, hint := range keepEarliestHints(listed, query.MaxListedCount) {
-		result.Hints = appendHint(result.Hints, hint.Shard, forecast.Hint{Start: hint.Start.Unix(), End: hint.End.Unix(), ReadsPerHour: hint.ReadsPerHour})
-	}
 	if !query.IsRemoval || named == nil {
-		reply(peer.Marshal(result))
+		sendResult()
 		return
 	}
 	named.Model.RemoveHints(matches)
 	s.finishModelChange(named, 0)
-	s.storeModels(func() { reply(peer.Marshal(result)) })
+	s.storeModels(sendResult)
 }

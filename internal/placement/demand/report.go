@@ -30,7 +30,7 @@ func (s *Service) report(r *record, changes Changes) {
 		r.leader, r.isProvisional = s.self.ID, false
 		s.applyReport(subscription, s.self.Region, s.takeReport(r))
 	} else if r.leader != 0 && r.leader != s.self.ID {
-		s.reports.Add(r.leader, r)
+		s.reports.Add(r.leader, recordVersion{record: r})
 	} else {
 		s.queueResolving(r)
 	}
@@ -102,12 +102,13 @@ func (s *Service) resolveLeaders() {
 	}
 }
 
-// finishResolving leaves a report that has no receiver unsent. The next leader's subscription fetches it.
+// finishResolving leaves a report that has no receiver unsent. The next leader's subscription fetches it. The search
+// for the receiver of a prediction is repeated too, because the leader may only have been unreachable.
 func (s *Service) finishResolving(r *record, leader topology.NodeID, err error) {
 	s.resolveCount--
 	r.resolvePhase = resolveNone
 	switch {
-	case errors.Is(err, ErrNoShard) && r.isProvisional:
+	case errors.Is(err, ErrNoShard) && (r.isProvisional || r.isEmpty(s.config.Clock.Now())):
 		s.deleteRecord(r)
 	case err == nil && leader != s.self.ID && leader != 0:
 		if r.leader == 0 || r.leader == s.self.ID {
@@ -115,39 +116,48 @@ func (s *Service) finishResolving(r *record, leader topology.NodeID, err error) 
 		}
 		r.isProvisional = false
 		s.report(r, Changes{})
+	case !errors.Is(err, ErrNoShard) && r.unsent.HasPrediction && s.records[r.name] == r:
+		s.updates.Add(r, failoverDelay)
 	}
 	s.resolveLeaders()
 }
 
 // encodeReports keeps a record's prediction unsent until the leader has acknowledged it.
-func (s *Service) encodeReports(to topology.NodeID, records []*record) ([]byte, []*record) {
+func (s *Service) encodeReports(to topology.NodeID, versions []recordVersion) ([]byte, []recordVersion) {
 	isLive := s.config.Topology.Health(to) == topology.Live || s.config.Topology.Health(to) == topology.Draining
-	records = slices.DeleteFunc(records, func(r *record) bool {
+	versions = slices.DeleteFunc(versions, func(version recordVersion) bool {
+		r := version.record
 		if r.leader == to && !isLive && s.records[r.name] == r {
-			r.leader = 0
+			r.leader, r.unsent.HasPrediction = 0, r.unsent.HasPrediction || r.isPredictionUnacknowledged
 			s.updates.Add(r, failoverDelay)
 		}
 		return r.leader != to || s.records[r.name] != r
 	})
 	batch := s.createReportBatch()
-	for _, r := range records {
+	for index, version := range versions {
+		r := version.record
+		if r.unsent.HasPrediction {
+			r.predictionRevision++
+		}
+		versions[index].revision = r.predictionRevision
 		r.unsent.HasPrediction = r.unsent.HasPrediction || r.isPredictionUnacknowledged
 		r.isPredictionUnacknowledged = r.unsent.HasPrediction
 		batch.Reports = append(batch.Reports, s.takeReport(r))
 	}
-	return peer.Marshal(batch), records
+	return peer.Marshal(batch), versions
 }
 
-func (s *Service) receiveReportReply(to topology.NodeID, records []*record, payload []byte) {
+func (s *Service) receiveReportReply(to topology.NodeID, versions []recordVersion, payload []byte) {
 	var reply ReportReply
 	if reply.UnmarshalVT(payload) != nil {
 		return
 	}
-	for index, r := range records {
+	for index, version := range versions {
+		r := version.record
 		if !slices.Contains(reply.RejectedIndexes, uint32(index)) {
-			r.isPredictionUnacknowledged = false
+			r.isPredictionUnacknowledged = r.isPredictionUnacknowledged && version.revision != r.predictionRevision
 		} else if r.leader == to && s.records[r.name] == r {
-			r.leader, r.unsent.HasLive = 0, true
+			r.leader, r.unsent = 0, Changes{HasLive: true, HasPrediction: r.unsent.HasPrediction || r.isPredictionUnacknowledged}
 			s.updates.Add(r, rejectionDelay)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/google/btree"
 
 	"sunkv/internal/placement/forecast"
 	"sunkv/internal/placement/planner"
@@ -35,6 +36,8 @@ const (
 
 // maxRecordCount bounds the shards whose demand one node tracks.
 const maxRecordCount = 1 << 20
+
+const treeDegree = 16
 
 // ErrNoShard is the error of a LeaderResolver for a shard that does not exist.
 var ErrNoShard = errors.New("shard does not exist")
@@ -60,6 +63,8 @@ type record struct {
 	name string
 	// timestampMs is the cluster time of the model's creation or last import, on any node. It is 0 before data format 4.
 	timestampMs int64
+	// revision counts the calls of finishModelChange, and predictionRevision the predictions that were sent.
+	revision, predictionRevision uint32
 	// leader is 0 while it is unknown.
 	leader topology.NodeID
 	// unsent is what leader has not been told.
@@ -75,6 +80,12 @@ type record struct {
 	isSubstitute bool
 }
 
+// recordVersion identifies the model or prediction in a batch, so that the reply acknowledges no later one.
+type recordVersion struct {
+	record   *record
+	revision uint32
+}
+
 // Service is a node's demand service. Except for ObserveRequest, its methods must be called on the event loop.
 type Service struct {
 	config Config
@@ -88,15 +99,20 @@ type Service struct {
 	updates *eventloop.KeyedTimer[*record]
 	store   modelStore
 
+	// recordNames holds the keys of records.
+	recordNames      *btree.BTreeG[string]
+	rescheduleTask   *eventloop.Task
+	rescheduleCursor string
+
 	activity activity
 
-	reports *peer.Outbox[*record]
+	reports *peer.Outbox[recordVersion]
 	// leaders holds the last subscriber of each shard without a record, by the hash of its name. The first report of an
 	// unexpected session thus needs no search for the leader.
 	leaders                    map[uint64]topology.NodeID
 	unresolved, unresolvedLive []*record
 	resolveCount               int
-	models                     *peer.Outbox[*record]
+	models                     *peer.Outbox[recordVersion]
 	importMethod, hintMethod   *peer.Method
 	// loads holds the last report of any node in each region.
 	loads map[string]receivedLoad
@@ -114,22 +130,25 @@ func New(config Config) (*Service, error) {
 		records: make(map[string]*record), subscriptions: make(map[string]*Subscription), loads: make(map[string]receivedLoad),
 		silentOwners: make(map[topology.NodeID]bool),
 		leaders:      make(map[uint64]topology.NodeID),
+		recordNames:  btree.NewOrderedG[string](treeDegree),
 	}
 	loop, network := config.Loop, config.Network
 	s.localTimer = loop.NewTimer(s.collectPeriodically)
 	s.forwardedTimer = loop.NewTimer(func() { s.counter.hasForwarded.Store(false); s.collectCounts() })
 	s.store.timer = loop.NewTimer(func() { s.storeModels(nil) })
 	s.updates = eventloop.NewKeyedTimer(loop, func(r *record) { s.updateRecord(r, config.Clock.Now()) })
+	s.rescheduleTask = eventloop.NewTask(loop, s.rescheduleRecords)
 	network.Handle(kindCounts, s.receiveCounts)
-	s.reports = peer.NewOutbox(peer.OutboxConfig[*record]{
+	s.reports = peer.NewOutbox(peer.OutboxConfig[recordVersion]{
 		Loop: loop, Network: network, Kind: kindReports, Encode: s.encodeReports, Serve: s.serveReports, OnReply: s.receiveReportReply,
 	})
 	s.subscriptionBatches = peer.NewOutbox(peer.OutboxConfig[*Subscription]{
 		Loop: loop, Network: network, Kind: kindSubscriptions,
 		Encode: s.encodeSubscriptions, Serve: s.serveSubscriptions, OnReply: s.receiveSubscriptionReply,
 	})
-	s.models = peer.NewOutbox(peer.OutboxConfig[*record]{
+	s.models = peer.NewOutbox(peer.OutboxConfig[recordVersion]{
 		Loop: loop, Network: network, Kind: kindModels, Encode: s.encodeModels, Serve: s.serveModels, OnReply: s.receiveModelReply,
+		DelayReply: s.storeModels,
 	})
 	s.importMethod = peer.NewMethod(loop, network, kindImport, s.serveImport)
 	s.hintMethod = peer.NewMethod(loop, network, kindHints, s.serveHintQuery)
@@ -139,8 +158,8 @@ func New(config Config) (*Service, error) {
 // Reschedule reviews every record and subscription. Call it after the scenario's clock or the slot map has changed,
 // and once at the start.
 func (s *Service) Reschedule() {
-	for _, name := range slices.Sorted(maps.Keys(s.records)) {
-		s.updates.Add(s.records[name], 0)
+	if s.rescheduleCursor = ""; s.rescheduleRecords() {
+		s.rescheduleTask.Schedule()
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.subscriptions)) {
 		s.RequestReports(s.subscriptions[name])
@@ -200,14 +219,25 @@ func (s *Service) ensureRecord(name string) *record {
 		r = &record{name: name, leader: s.leaders[hash], isProvisional: true, timestampMs: s.readTimestampMs()}
 		delete(s.leaders, hash)
 		r.isSubstitute = s.findOwner(s.self.Region, name) != s.self.ID && s.findTracker(s.self.Region, name) == s.self.ID
-		s.records[name] = r
+		s.insertRecord(r)
 	}
 	return r
+}
+
+func (s *Service) insertRecord(r *record) {
+	s.records[r.name] = r
+	s.recordNames.ReplaceOrInsert(r.name)
+}
+
+// isEmpty reports whether the record has no history, hint, prediction or live demand.
+func (r *record) isEmpty(now time.Time) bool {
+	return r.Model.IsExpired(now) && r.Prediction().IsEmpty() && r.Live(now).RequestCount == 0
 }
 
 func (s *Service) deleteRecord(r *record) {
 	if s.records[r.name] == r {
 		delete(s.records, r.name)
+		s.recordNames.Delete(r.name)
 		s.updates.Remove(r)
 		s.activity.removeRecord(r)
 		s.markDirty(r)
@@ -229,9 +259,14 @@ func (s *Service) updateRecord(r *record, now time.Time) {
 	if changes.HasLive {
 		s.markDirty(r)
 	}
-	if r.Model.IsExpired(now) && r.Prediction().IsEmpty() && r.Live(now).RequestCount == 0 {
-		s.deleteRecord(r)
-		return
+	if r.isEmpty(now) {
+		// The leader keeps the previous prediction until it has received the empty one.
+		if !changes.HasPrediction && !r.unsent.HasPrediction && !r.isPredictionUnacknowledged {
+			s.deleteRecord(r)
+			return
+		}
+		r.unsent.HasPrediction = r.unsent.HasPrediction || r.isPredictionUnacknowledged
+		s.updates.Add(r, failoverDelay)
 	}
 	s.updates.Add(r, s.config.Clock.ComputeRealDelay(r.NextUpdate()))
 	switch owner := s.findOwner(s.self.Region, r.name); {
@@ -243,7 +278,7 @@ func (s *Service) updateRecord(r *record, now time.Time) {
 		s.deleteRecord(r)
 		return
 	default:
-		s.models.Add(owner, r)
+		s.models.Add(owner, recordVersion{r, r.revision})
 		return
 	}
 	policy := s.readPolicy()

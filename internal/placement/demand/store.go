@@ -44,7 +44,7 @@ func (s *Service) loadModels() error {
 			_ = s.region.UnmarshalBinary(value)
 		} else if len(key) >= 2 && key[1] == keyModel {
 			if r := (&record{name: string(key[2:])}); r.Model.UnmarshalBinary(value) == nil {
-				s.records[r.name] = r
+				s.insertRecord(r)
 			}
 		} else if len(key) >= 2 && key[1] == keyTimestamp {
 			if r := s.records[string(key[2:])]; r != nil {
@@ -135,20 +135,22 @@ func (w *modelWrite) commit(engine storage.Engine, sync bool) error {
 	return batch.Commit(sync)
 }
 
-func (s *Service) encodeModels(to topology.NodeID, records []*record) ([]byte, []*record) {
+func (s *Service) encodeModels(to topology.NodeID, versions []recordVersion) ([]byte, []recordVersion) {
 	isLive := s.config.Topology.Health(to) == topology.Live
-	records = slices.DeleteFunc(records, func(r *record) bool {
+	versions = slices.DeleteFunc(versions, func(version recordVersion) bool {
+		r := version.record
 		if !isLive && s.records[r.name] == r {
 			s.updates.Add(r, storeDelay)
 		}
-		return !isLive || s.records[r.name] != r || s.findOwner(s.self.Region, r.name) != to
+		return !isLive || s.records[r.name] != r || r.revision != version.revision || s.findOwner(s.self.Region, r.name) != to
 	})
 	batch := &ModelBatch{}
-	for _, r := range records {
+	for _, version := range versions {
+		r := version.record
 		state, _ := r.Model.MarshalBinary() // Encoding forecast state cannot fail.
 		batch.Models = append(batch.Models, &ModelBatch_Model{Shard: []byte(r.name), State: state, TimestampMs: r.timestampMs})
 	}
-	return peer.Marshal(batch), records
+	return peer.Marshal(batch), versions
 }
 
 // serveModels adopts the models of slots that this node has taken over. It keeps a model of its own that predicts more,
@@ -181,30 +183,36 @@ func (s *Service) serveModels(_ topology.NodeID, payload []byte) []byte {
 			}
 			r.Model.AddHints(now, hints...)
 			s.finishModelChange(r, 0)
+		} else {
+			reply.RejectedIndexes = append(reply.RejectedIndexes, uint32(index))
 		}
 	}
 	return peer.Marshal(reply)
 }
 
-func (s *Service) receiveModelReply(to topology.NodeID, records []*record, payload []byte) {
+func (s *Service) receiveModelReply(to topology.NodeID, versions []recordVersion, payload []byte) {
 	var reply ReportReply
 	if reply.UnmarshalVT(payload) != nil {
 		return
 	}
-	for index, r := range records {
+	for index, version := range versions {
+		r := version.record
 		if slices.Contains(reply.RejectedIndexes, uint32(index)) {
 			if s.records[r.name] == r {
 				s.updates.Add(r, storeDelay)
 			}
-		} else if s.findOwner(s.self.Region, r.name) == to {
+		} else if s.findOwner(s.self.Region, r.name) == to && r.revision == version.revision {
 			s.deleteRecord(r)
 		}
 	}
+	// Without a durable deletion, a restart would send hints again that have been removed since.
+	s.storeModels(func() {})
 }
 
 // finishModelChange stores a model that was changed from outside, and predicts from it after delay.
 func (s *Service) finishModelChange(r *record, delay time.Duration) {
 	r.isProvisional, r.isSubstitute = false, false
+	r.revision++
 	r.InvalidatePrediction()
 	s.markDirty(r)
 	s.updates.Add(r, delay)

@@ -36,6 +36,8 @@ type OutboxConfig[Key comparable] struct {
 	Encode func(to topology.NodeID, keys []Key) (payload []byte, sentKeys []Key)
 	// Serve handles a batch at the receiver, and returns the reply. It must tolerate any payload and duplicates.
 	Serve func(from topology.NodeID, payload []byte) []byte
+	// DelayReply, if set, runs after Serve. The reply waits until it calls send.
+	DelayReply func(send func())
 	// OnReply, if set, receives the reply to a batch. The keys of an unanswered batch are queued again.
 	OnReply func(to topology.NodeID, sentKeys []Key, reply []byte)
 }
@@ -60,7 +62,11 @@ type Outbox[Key comparable] struct {
 // NewOutbox registers the handler of config.Kind.
 func NewOutbox[Key comparable](config OutboxConfig[Key]) *Outbox[Key] {
 	method := NewMethod(config.Loop, config.Network, config.Kind, func(request Message, reply func([]byte)) {
-		reply(config.Serve(request.From, request.Payload))
+		if payload := config.Serve(request.From, request.Payload); config.DelayReply == nil {
+			reply(payload)
+		} else {
+			config.DelayReply(func() { reply(payload) })
+		}
 	})
 	return &Outbox[Key]{config: config, method: method, destinations: make(map[topology.NodeID]*destination[Key])}
 }
