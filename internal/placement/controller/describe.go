@@ -135,8 +135,10 @@ func (s *Service) describeConfig(current *reconcileState, description *adminapi.
 	description.ID, description.IsLoading = config.ShardID().FormatHex(), config.Phase() == shard.Phase_PHASE_LOADING
 	description.AllowedRegions = append([]string{}, config.GetSettings().GetAllowedRegions()...)
 	for _, member := range config.Members {
+		// A new learner gets its grant before it has the shard's state, and acknowledges no entry until then.
+		progress := s.config.Host.Progress(current.led.id, member.Node())
 		if member.Region != s.self.Region && !slices.Contains(description.ReaderRegions, member.Region) &&
-			config.IsReader(member.Node()) && s.config.Host.Progress(current.led.id, member.Node()).HasGrant {
+			config.IsReader(member.Node()) && progress.HasGrant && progress.MatchIndex > 0 {
 			description.ReaderRegions = append(description.ReaderRegions, member.Region)
 		}
 		if !member.IsVoter() {

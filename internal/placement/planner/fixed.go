@@ -44,6 +44,10 @@ func (p *Planner) planHolders(leader int, readers RegionSet) Plan {
 	} else if !servingVoters.Has(input.Leader) && servingVoters != 0 {
 		plan.Leader = p.findNearest(input.Leader, servingVoters)
 	}
+	if input.Readers.Has(leader) && readers.Without(plan.Leader).Len() < MaxReaderCount {
+		// The next leader keeps its read lease while it is not a voter.
+		readers = readers.With(leader)
+	}
 	plan.Readers = (readers & input.Available).Without(plan.Leader)
 	return plan
 }

@@ -271,6 +271,11 @@ func (p *Planner) ComputePlan(input *Input) Plan {
 		plan = p.planFixed(input.Home, 0)
 	case input.Policy == StaticReaders:
 		plan = p.planFixed(input.Home, p.findRegularRegions())
+		allowance = moveAllowance{MaxSwapCount - input.SwapCount, MaxLearnerChangeCount - input.LearnerChangeCount}
+		if (input.Available &^ input.Voters).Has(input.Home) {
+			// The return to the home region ranks first, and no forecast causes it.
+			allowance = moveAllowance{max(allowance.swapCount, 1), max(allowance.learnerCount, 1)}
+		}
 	default:
 		plan = p.planFromDemand()
 		allowance = moveAllowance{min(MaxSwapCount-input.SwapCount, shard.VoterCount-input.BurstSwapCount), MaxLearnerChangeCount - input.LearnerChangeCount}

@@ -1,0 +1,15 @@
+# A pin revoked the read lease of the region that was to lead
+
+Status: fixed
+
+**Found by.** An independent check of placement and hints (a model).
+
+**Symptom.** A learner with a lease read remotely after it was pinned as the leader: for 1 s, or for as long as a voter was down.
+
+**Cause.** Until it was a voter, the plan had it neither as the leader nor as a reader.
+
+**Fix.** It keeps its lease until it leads, unless the plan already has five other readers.
+
+**Test.** `TestPinnedLeaderKeepsItsReadLeaseUntilItLeads`.
+
+**Cost.** Writes keep waiting for that region meanwhile, as they did before the pin.
