@@ -12,6 +12,10 @@ import (
 // voters, which saves two replicas.
 func (p *Planner) planFixed(leader int, readers RegionSet) Plan {
 	plan := p.planHolders(leader, readers)
+	if readers.Has(p.input.Leader) {
+		// Nodes measure different round trips. If each could choose itself for removal, two could hand off to each other for ever.
+		p.requireVoter(p.input.Leader, 0, -1)
+	}
 	for _, group := range []RegionSet{readers & p.input.Voters, readers &^ p.input.Voters} {
 		for group = group.Without(leader); group != 0; {
 			nearest := p.findNearest(max(leader, 0), group)

@@ -26,3 +26,14 @@ func TestStaticReadersObeysTheMoveLimits(t *testing.T) {
 		t.Errorf("plan at both limits is %+v, expected only a voter in the home region", plan)
 	}
 }
+
+// Each node has its own round trips, so two voters can each take themselves for the farthest from the pinned leader.
+func TestVoterAmongThePinnedReadersMakesTheSwapItself(t *testing.T) {
+	input := newInput(10)
+	input.Pin = &Pin{Leader: frankfurt, Readers: input.Voters}
+	for input.Leader = range input.Voters.All() {
+		if plan := computePlan(input); plan.Leader != input.Leader || !plan.Voters.Has(input.Leader) || !plan.Voters.Has(frankfurt) {
+			t.Errorf("the plan of region %d is %+v, expected it to lead until frankfurt is a voter", input.Leader, plan)
+		}
+	}
+}
