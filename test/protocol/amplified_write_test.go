@@ -112,9 +112,20 @@ func TestAmplifiedWritesWaitForASlowFollowerWithLittleSpace(t *testing.T) {
 	}
 }
 
+// limitWork lets a few blocks reach the work window.
+func limitWork(options virtualcluster.Options) virtualcluster.Options {
+	configure := options.Configure
+	options.Configure = func(config *services.Config) {
+		if config.MaxWorkWindowBytes = 128 << 20; configure != nil {
+			configure(config)
+		}
+	}
+	return options
+}
+
 func TestShardCommitsBoundedWork(t *testing.T) {
 	const writeCount = 200
-	c := virtualcluster.Start(t, longLinks)
+	c := virtualcluster.Start(t, limitWork(longLinks))
 	leader := c.Nodes[0]
 	c.CreateShard(leader, "s")
 	c.MustRun(leader, "SET", "{s}large", strings.Repeat("x", 1<<20))
@@ -176,7 +187,7 @@ func TestMetadataCannotExhaustTheReserve(t *testing.T) {
 
 // The voter c gets the count of work with a copied state. The fixture compares the replicas' records.
 func TestReplicasSkipTheSameEntries(t *testing.T) {
-	f := startFixture(t, limitLog(longLinks))
+	f := startFixture(t, limitWork(limitLog(longLinks)))
 	f.MustRun(f.a, "SET", "{s0}large", strings.Repeat("x", 1<<20))
 	texts, refusedCount := append(slices.Repeat([]string{"STRLEN {s0}large"}, 32), "INCR {s0}count"), 0
 	for _, changeCluster := range []func(){func() { f.Kill(f.c) }, func() { f.Restart(f.c) }, func() { f.TransferLeader(f.id, f.c) }} {
@@ -277,7 +288,7 @@ func TestShardsShareTheSpaceForRewrites(t *testing.T) {
 }
 
 func TestPipelineOfSeveralWorkWindowsSucceeds(t *testing.T) {
-	f := startFixture(t, longLinks)
+	f := startFixture(t, limitWork(longLinks))
 	f.MustRun(f.a, "SET", "{s0}large", strings.Repeat("x", 1<<20))
 	texts := append(slices.Repeat([]string{"STRLEN {s0}large"}, 32), "INCR {s0}count")
 	for range 28 {
@@ -337,7 +348,7 @@ func (m *prefetchCounter) Prefetch(txn kv.Txn, payload []byte) {
 func TestReadAheadOmitsSkippedEntries(t *testing.T) {
 	machine, options := &prefetchCounter{}, longLinks
 	options.Configure = func(config *services.Config) { config.Machine = machine }
-	c := virtualcluster.Start(t, options)
+	c := virtualcluster.Start(t, limitWork(options))
 	leader := c.Nodes[0]
 	status, _ := leader.Host.Status(c.CreateShard(leader, "s"))
 	c.MustRun(leader, "SET", "{s}large", strings.Repeat("x", 1<<20))

@@ -1,10 +1,12 @@
 package protocol
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/topology"
 )
 
@@ -113,4 +115,16 @@ func TestSlowLeaderStaysWhileAVoterIsDown(t *testing.T) {
 	f.Kill(f.c)
 	f.raiseDelay(400*time.Millisecond, func(from, _ topology.NodeID) bool { return from == f.a.ID() })
 	f.runWriter(f.a, 4*recoveryTimeout, recoveryTimeout)
+}
+
+func TestDelayedLeaderIsReplacedWhileAnotherNodeIsDown(t *testing.T) {
+	f := startFixture(t, shortLinks)
+	knownbug.ExpectFailure(t, "journal/bug-delayed_leader_never_steps_down.md", func() error {
+		f.Kill(f.e)
+		f.raiseDelay(900*time.Millisecond, func(from, _ topology.NodeID) bool { return from == f.a.ID() })
+		if f.RunFor(3 * recoveryTimeout); f.FindLeader(f.id) == f.a {
+			return errors.New("the delayed node still leads, although the shard's other voters are healthy")
+		}
+		return nil
+	})
 }

@@ -66,9 +66,10 @@ type Config struct {
 	DisablePacing bool
 	// CatalogShardCount is membership.Config.RecordShardCount.
 	CatalogShardCount int
-	// MaxLogEntryCount, MaxLogBytes and MaxWriteWindowBytes are those of multiraft.Config.
+	// These four limits are those of multiraft.Config.
 	MaxLogEntryCount                 uint64
 	MaxLogBytes, MaxWriteWindowBytes int
+	MaxWorkWindowBytes               uint64
 	// TombstoneLifetime is staging.Config.TombstoneLifetime.
 	TombstoneLifetime time.Duration
 	// MinBulkBytes is that of staging.Config and of multiraft.Config.
@@ -198,9 +199,10 @@ func (s *Services) createHost() (err error) {
 			Loop:          config.Loop, Network: config.Network, Engine: config.Engine, Liveness: s.Liveness, Self: config.Self,
 			Copier: s.Staging, Detector: s.Detector, IsFirstBoot: s.Detector.IsFirstBoot(), SelectMachine: s.selectMachine, Logger: config.Logger,
 			MaxLogEntryCount: config.MaxLogEntryCount, MaxLogBytes: config.MaxLogBytes, MaxWriteWindowBytes: config.MaxWriteWindowBytes,
-			MinBulkBytes:     cmp.Or(config.MinBulkBytes, staging.DefaultMinBulkBytes),
-			CountRegionNodes: func() int { return len(topology.ListRegionNodes(s.Topology, config.Self.Region)) },
-			HasMissedFence:   func(config *shard.Config) bool { return s.Lifecycle.HasMissedFence(config) },
+			MaxWorkWindowBytes: config.MaxWorkWindowBytes,
+			MinBulkBytes:       cmp.Or(config.MinBulkBytes, staging.DefaultMinBulkBytes),
+			CountRegionNodes:   func() int { return len(topology.ListRegionNodes(s.Topology, config.Self.Region)) },
+			HasMissedFence:     func(config *shard.Config) bool { return s.Lifecycle.HasMissedFence(config) },
 		})
 	}
 	return err

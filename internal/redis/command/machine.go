@@ -36,7 +36,7 @@ func runWrite(txn kv.Txn, payload []byte, omitsValues bool) []byte {
 	e.txn, e.omitsValues = txn, omitsValues
 	e.runPayload(payload)
 	if counter, countsWork := txn.(kv.WorkCounter); countsWork {
-		counter.AddWork(e.workBytes())
+		counter.AddWork(e.accessedBytes + backlogChargeFactor*e.chargedBytes)
 	}
 	return e.reply
 }

@@ -12,6 +12,9 @@ const (
 	// maxWorkBytes limits a request's work. A command that has begun to write finishes, and later commands fail.
 	maxWorkBytes = 64 << 20
 
+	// backlogChargeFactor weights the charges in the work of a shard's backlog, since copying large records is fast.
+	backlogChargeFactor = 4
+
 	// pointChargeBytes is for a lookup, a write or a deletion.
 	pointChargeBytes = 256
 	// memberChargeBytes is paid in advance for each member that a command is going to store or delete.

@@ -46,7 +46,7 @@ func (h *Host) findFullMember(g *group, growth kv.Growth) topology.NodeID {
 		case growth.AddsData, !h.limiters.rewrites.AllowN(now, growth.RewrittenBytes):
 			return node
 		case monitor.ComputeDiskHeadroom(node, metadataReserveFactor) >= 0:
-		case h.limiters.metadata.AllowN(now, growth.MetadataBytes+growth.RewrittenBytes):
+		case h.limiters.metadata.AllowN(now, min(growth.MetadataBytes+growth.RewrittenBytes, metadataBurstBytes)):
 			return 0
 		default:
 			return node

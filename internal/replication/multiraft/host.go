@@ -51,8 +51,9 @@ type Config struct {
 	// MaxLogEntryCount and MaxLogBytes bound the log that a replica keeps for a lagging member. 0 selects the default.
 	MaxLogEntryCount uint64
 	MaxLogBytes      int
-	// MaxWriteWindowBytes and MinBulkBytes are those of replica.Environment.
+	// These limits are those of replica.Environment.
 	MaxWriteWindowBytes, MinBulkBytes int
+	MaxWorkWindowBytes                uint64
 }
 
 // group is a replica with the host's bookkeeping.
@@ -124,11 +125,12 @@ func New(config Config) (*Host, error) {
 	h.env = replica.Environment{
 		Host: h, Node: config.Self.ID, Liveness: config.Liveness, Reader: config.Engine, Rand: config.Loop.Rand(),
 		Now: now, StartedAt: now, ReadLinkMbitS: config.ReadLinkMbitS, MaxWriteWindowBytes: config.MaxWriteWindowBytes,
-		VotingStart:      lease.ComputeVotingStart(now, config.IsFirstBoot),
-		MaxLogEntryCount: cmp.Or(config.MaxLogEntryCount, defaultMaxLogEntryCount),
-		MaxLogBytes:      cmp.Or(config.MaxLogBytes, defaultMaxLogBytes),
-		MinBulkBytes:     config.MinBulkBytes,
-		SelectMachine:    config.SelectMachine,
+		VotingStart:        lease.ComputeVotingStart(now, config.IsFirstBoot),
+		MaxLogEntryCount:   cmp.Or(config.MaxLogEntryCount, defaultMaxLogEntryCount),
+		MaxLogBytes:        cmp.Or(config.MaxLogBytes, defaultMaxLogBytes),
+		MinBulkBytes:       config.MinBulkBytes,
+		MaxWorkWindowBytes: config.MaxWorkWindowBytes,
+		SelectMachine:      config.SelectMachine,
 	}
 	h.notifier.timer = config.Loop.NewPriorityTimer(h.continuePeerPass)
 	h.scheduler.timer = config.Loop.NewTimer(h.processBackground)

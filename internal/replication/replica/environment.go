@@ -46,6 +46,8 @@ type Environment struct {
 	MaxLogBytes      int
 	// MaxWriteWindowBytes, if positive, lowers the write window of each shard, so that a small load reaches it.
 	MaxWriteWindowBytes int
+	// MaxWorkWindowBytes, unless it is 0, replaces workWindowBytes for the same purpose.
+	MaxWorkWindowBytes uint64
 	// MinBulkBytes is the size from which the loads of a restore are ingested. 0 means never.
 	MinBulkBytes int
 	// SelectMachine returns the state machine of a shard.

@@ -1,12 +1,14 @@
 package replica
 
+import "cmp"
+
 // The work of a write is known only once it is applied, and commit does not wait for that. A window in payload bytes would
 // therefore let a small pipeline commit minutes of work, or gigabytes of records. So the state counts the work of all
 // writes, and each entry carries a limit for that count. Every replica refuses an entry that finds its limit exceeded,
 // which takes no time.
 
 // workWindowBytes bounds the work that is committed ahead of a write and that its leader has not applied yet.
-const workWindowBytes = 128 << 20
+const workWindowBytes = 512 << 20
 
 // minRewriteWindowBytes is the least to which a lack of disk space lowers that window.
 const minRewriteWindowBytes = 2 << 20
@@ -26,7 +28,7 @@ func (l *leadership) computeWorkLimit(p *proposal) uint64 {
 	if p.write.Session == 0 {
 		return 0 // Maintenance and loads have their own bounds.
 	}
-	limit, reserveFactor := l.state.WorkBytes+workWindowBytes, followerReserveFactor
+	limit, reserveFactor := l.state.WorkBytes+cmp.Or(l.env.MaxWorkWindowBytes, workWindowBytes), followerReserveFactor
 	if p.amplifiedBytes > 0 {
 		reserveFactor = leaderReserveFactor
 	} else if !p.mayRewrite {
