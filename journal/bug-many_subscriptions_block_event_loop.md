@@ -11,7 +11,7 @@ Status: fixed
 **Fix.** Topics are kept by slot, and a change of the topology compares only each slot's directories. A slot is transferred with a cursor, as fast as its directory acknowledges. Commands, waiters and ended sessions are handled 256 items at a time.
 A suspect directory keeps its slots. After 10 s its state is discarded whole, and a generation number makes it start anew.
 
-**Test.** `TestManySubscriptionsAreHandledInBoundedSteps`. On real processes, the slowest write now takes 0.1 s.
+**Test.** `TestManySubscriptionsAreHandledInBoundedSteps`. `TestDirectoriesConvergeAfterRandomChangesAndFaults` checks the new registrar under faults. On real processes, the slowest write now takes 0.1 s.
 
 **Cost.** New fields in peer messages. Up to 128 KiB of registrations are in flight to a directory, instead of 16 KiB. A subscription waits for all earlier changes to its directories.
 One callback still sorts the slots in use, of which there are at most 16,384.
