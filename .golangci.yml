@@ -9,3 +9,4 @@ formatters:
   enable: [gofmt]
 run:
   allow-parallel-runners: true
+  build-tags: [knownbugs]

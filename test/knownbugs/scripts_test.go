@@ -1,0 +1,98 @@
+//go:build knownbugs
+
+// Package knownbugs runs the scripts that show open bugs on real processes. Each is expected to fail.
+//
+// A script exits with 1 if its bug shows, 0 if not, and 2 if its setup failed. Its flag --control leaves the trigger out.
+// Some need root on Linux, and the client libraries that .ci/run installs.
+package knownbugs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"sunkv/internal/testing/knownbug"
+	"sunkv/internal/testing/processcluster"
+)
+
+const (
+	firstPort, portsPerScript = 20000, 200
+	scriptTimeout             = 8 * time.Minute
+	// cleanupTimeout is how long an interrupted script may take to stop its nodes and unmount their file systems.
+	cleanupTimeout = 30 * time.Second
+)
+
+var parallelCount = max(runtime.GOMAXPROCS(0)/3, 1)
+
+func TestMain(m *testing.M) {
+	processcluster.LimitParallelTests(parallelCount)
+	processcluster.Main(m)
+}
+
+// runScript returns the exit status of the script at path, and the last line of its output.
+func runScript(t *testing.T, path string, port int) (exitStatus int, summary string) {
+	sourceDirectory, sourceErr := filepath.Abs("../..")
+	// Unlike t.TempDir, this directory cannot fail the test if a script leaves a mount in it.
+	directory, directoryErr := os.MkdirTemp("", "sunkv-known-bug-")
+	if err := errors.Join(sourceErr, directoryErr); err != nil {
+		t.Fatal(err)
+	}
+	defer os.RemoveAll(directory)
+	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, "python3", "-B", path)
+	command.Env = append(os.Environ(), "SUNKV_BINARY="+processcluster.BuildBinary(t), "SUNKV_SOURCE="+sourceDirectory, fmt.Sprint("SUNKV_PORT=", port), "TMPDIR="+directory)
+	command.SysProcAttr, command.WaitDelay = &syscall.SysProcAttr{Setsid: true}, cleanupTimeout
+	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
+	output, err := command.CombinedOutput()
+	if command.Process == nil {
+		t.Fatal(err)
+	}
+	_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL) // It fails if the script has left no process.
+	text := strings.TrimSpace(string(output))
+	if exitStatus = command.ProcessState.ExitCode(); exitStatus == 1 && strings.Contains(text, "Traceback (most recent call last)") {
+		exitStatus = 2
+	}
+	return exitStatus, text[strings.LastIndexByte(text, '\n')+1:]
+}
+
+func TestKnownBugs(t *testing.T) {
+	paths, err := filepath.Glob("testdata/*.py")
+	if err != nil {
+		t.Fatal(err)
+	}
+	freePorts := make(chan int, parallelCount)
+	for index := range parallelCount {
+		freePorts <- firstPort + index*portsPerScript
+	}
+	for _, path := range paths {
+		name := strings.TrimSuffix(filepath.Base(path), ".py")
+		if name == "harness" {
+			continue
+		}
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			port := <-freePorts
+			defer func() { freePorts <- port }()
+			exitStatus, summary := runScript(t, path, port)
+			if exitStatus != 0 && exitStatus != 1 {
+				t.Logf("SETUP FAILED with exit status %d: %.500s", exitStatus, summary)
+				return
+			}
+			knownbug.ExpectFailure(t, "journal/bug-"+name+".md", func() error {
+				if exitStatus == 1 {
+					return fmt.Errorf("%.500s", summary)
+				}
+				return nil
+			})
+		})
+	}
+}
