@@ -14,7 +14,7 @@ import (
 const (
 	// monitorInterval is how often an idle server observes the time and the slot map.
 	monitorInterval = 200 * time.Millisecond
-	// minPause is the least time between two observations that counts as a pause. No client learns of a substitute sooner.
+	// minPause is the least time between two observations that counts as a pause. No MOVED or push names a substitute sooner.
 	minPause = time.Second
 	// A longPause closes all connections, since input can also wait in a client's kernel.
 	longPause = time.Minute
@@ -118,7 +118,7 @@ func (s *Server) markPausedInput(duration time.Duration) {
 // checkPause returns the reply to a write that may have waited for longer than its client does.
 func (c *connection) checkPause() error {
 	limit := min(c.server.config.Deadline, longPause)
-	if c.library.isRouted || c.library.acceptsMigrations.Load() {
+	if c.library.isRouted || c.library.name == libraryIoredis && c.isIoredisCluster() || c.library.acceptsMigrations.Load() {
 		limit = minPause
 	}
 	if input := c.socket.pausedInput.Load(); input == nil || input.duration < limit {

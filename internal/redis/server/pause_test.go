@@ -89,3 +89,10 @@ func TestWriteBehindABlockedReadIsRefusedAfterAPause(t *testing.T) {
 	running.SimulatePause(server.DefaultDeadline, func() { client.Send("XREAD BLOCK 2300 STREAMS s $", "SET k stale") })
 	client.ExpectReplies("*nil", "-UNAVAILABLE...")
 }
+
+func TestShortPauseAffectsAnIoredisClusterWithFewRequests(t *testing.T) {
+	f := newIoredisFixture(t, 1)
+	f.executeLaterSubmissions()
+	f.server.SimulatePause(time.Second, func() { f.client.Send("SET {foo}k v") })
+	f.client.ExpectReplies("-UNAVAILABLE...")
+}
