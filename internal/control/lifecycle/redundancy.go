@@ -119,6 +119,11 @@ func (c *redundancyChecker) sendCheck(name string, check *RedundancyCheck, done 
 		}
 		c.method.Call(location.Leader, peer.ClassReplication, peer.Marshal(check), queryTimeout, decodeReply(func(reply *RedundancyCheckReply, err error) {
 			reply.IsRedundant = reply.IsRedundant && err == nil
+			// A removed node learns only from the waivers whether its replicas may hold lost writes.
+			if reply.IsRedundant && !reply.HasWholeHistory && check.OrphanOf == uint64(c.config.Topology.Self().ID) && !c.config.Detector.HasWaivers() {
+				c.config.Detector.RequestWaivers(location.Leader)
+				reply.IsRedundant = false
+			}
 			done(reply)
 		}))
 	})

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"sunkv/internal/platform/peer"
 	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
@@ -110,6 +111,9 @@ func TestRemovedNodeArchivesNothingIfNoWriteWasLost(t *testing.T) {
 	}
 	c.waitForHealth(c.leader.ID(), topology.Lost, time.Minute)
 	c.expectSuccess(func(done func(error)) { c.third.RemoveNode("a0", done) })
+	// The node learns of its removal before it gets the waivers.
+	c.SetFilter(func(packet *virtualtime.Packet) bool { return packet.Kind != peer.KindBaseRollback+1 })
+	c.After(3*time.Second, func() { c.SetFilter(nil) })
 	c.Boot(c.leader)
 	c.WaitUntil("the removed node has exited", 30*time.Second, func() bool { return c.leader.Failure != nil })
 }

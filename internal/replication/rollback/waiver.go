@@ -97,5 +97,8 @@ func (d *Detector) shareWaivers(node topology.NodeID) bool {
 	return d.hasSharedWaivers(c)
 }
 
+// RequestWaivers sends node a check, whose reply carries its waivers.
+func (d *Detector) RequestWaivers(node topology.NodeID) { d.requestCheck(d.ensureContact(node)) }
+
 // HasWaivers reports whether any log on this node may have reused the index of a committed entry.
 func (d *Detector) HasWaivers() bool { return len(d.waivers.List) > 0 }
