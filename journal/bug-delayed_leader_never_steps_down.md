@@ -1,6 +1,6 @@
 # A delayed leader kept its role
 
-Status: fixed
+Status: partly fixed
 
 - **Found by** an independent check of slow nodes (a model).
 - **Symptom.** The delay of the leader's node rose to 0.9 s each way within 4 s. No write succeeded for as long as that lasted, although the other voters were healthy.
@@ -12,3 +12,13 @@ Status: fixed
 - **Test.** `TestDelayedLeaderIsReplaced`, `TestRouterAvoidsADegradedLeader` and `TestLeaderStaysIfAllNodesAreSlow` in `test/protocol`. The simulator has the new faults `delay` and `repeated_pause`,
   with which 3 of its first 400 seeds failed before the fix.
 - **Cost** (reasoned). A node whose links to two or more regions stay congested beyond 750 ms for about 2 s now loses its leaderships and leases.
+- **Still open.** A slow leader stays while [a peer in a third region is silent](bug-degraded_voter_stops_last_quorum.md), which
+  `TestDelayedLeaderIsReplacedWhileAnotherNodeIsDown` shows. A few simulator seeds also still miss the bound of 5 s.
+
+## Simulator sweeps
+
+| Commit | First of 20,000 seeds | Result |
+| --- | --- | --- |
+| `437322f` | 1414000000 | 15 missed the bound, which led to the peer's refusal and the router's avoidance. In 1414014373, a learner that was paused during its removal kept following its removed leader; that is not fixed. |
+| `4eefe1f` | 1416000000 | Stopped after about 18,500. 6 missed the bound. 1416001579 had two leaders in one term, with a cause in rollback detection that `0dbdba6` addresses. |
+| `fc411ed` | 1417000000 | 10 missed the bound: 6 under a persistent `delay`, and 4 first writes under other faults, which were not traced. No wrong answer. |

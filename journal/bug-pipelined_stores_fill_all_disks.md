@@ -13,6 +13,7 @@ Status: fixed
 - **Failed attempt.** At first each leader could use its whole disk. Three leaders together then logged more than the followers could take, and those entries blocked deletions.
 - **Rejected.** Pausing apply near a full disk: it also blocks the deletions behind the entry.
 - **Test.** `test/protocol/amplified_write_test.go`: `TestPipelinedAmplifiedWritesFitOnTheDisk`, `TestReturningFollowerLogsOnlyWhatFits` and `TestAmplifiedWritesWaitForASlowFollowerWithLittleSpace`.
-- **Cost** (reasoned). A `*STORE` counts as 128 MiB of disk until it is applied, so a node with a few GiB free runs about one per round trip. With hundreds of GiB it runs hundreds.
+  On real disks of 1 GiB and of 5 GiB, six shards were also filled to the reserve, restarted and emptied. No node exited, and writes resumed.
+- **Cost** (reasoned). A `*STORE` counts as up to 128 MiB of disk until it is applied, so a node with a few GiB free runs about one per round trip. With hundreds of GiB it runs hundreds.
   A follower whose missed writes do not fit stays behind until space is freed. Log entries get two fields (data format 4), and heartbeats carry the free space.
   Entries that an earlier version has committed carry no bound, and still need the space.
