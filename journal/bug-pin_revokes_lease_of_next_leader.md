@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** It keeps its lease until it leads, unless the plan already has five other readers.
 
-**Test.** `TestPinnedLeaderKeepsItsReadLeaseUntilItLeads`.
+**Test.** `TestPinnedLeaderKeepsItsReadLeaseUntilItLeads`. The 20,000 simulator seeds from 918300000 on passed at `97351c5`.
 
 **Cost.** Writes keep waiting for that region meanwhile, as they did before the pin.
