@@ -26,4 +26,12 @@ as an independent check (a model) showed. Now that voter must also report that i
 
 **Tests.** `TestVotersFetchEntriesThatOnlyLearnerHas`, `TestCandidateFetchesEntriesForVoterBehindLearnerLog`, `TestShardRefusesRequestsIfLearnerHasTruncatedLostEntries` and `TestNoRestartEndsWaitForLearnerLog`.
 
+**Simulator.** These sweeps cover all changes to rollback detection. They found no lost write or wrong answer. Each failure is a first write that took over 5 s.
+
+| Commit | 20,000 seeds from | Failures |
+| --- | --- | --- |
+| de2fe5e | 771200000 | 18: 15 under a persistent delay or repeated pauses, two waits for a learner that was only logged, which now count as rollback waits, and one creation without any restart |
+| e17b2b6 | 771300000 | 5, all under a persistent delay or repeated pauses |
+| 0dbdba6, as applied to 692588d | 771400000 | 5, all under a persistent delay: 771400761, 771401712, 771404850, 771410440 and 771418994 |
+
 **Cost** (reasoned). After two voters have rebooted, a shard with learners starts one round trip later per 2,048 such shards. It also waits for a learner that failed while they were down, which an attestation used to clear.
