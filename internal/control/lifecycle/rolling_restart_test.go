@@ -1,0 +1,42 @@
+package lifecycle_test
+
+import (
+	"cmp"
+	"fmt"
+	"testing"
+	"time"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/kv"
+	"sunkv/internal/redis/server"
+	"sunkv/internal/testing/knownbug"
+	"sunkv/internal/testing/virtualcluster"
+)
+
+// The writer has a route to each dropped shard that it creates again. Without the stop, all its writes succeed.
+func TestGracefulStopFailsNoCreation(t *testing.T) {
+	const shardCount = 40
+	f := newFixture(t, virtualcluster.Options{NodesPerRegion: 2, EnablePlanner: true, Settings: `{"policy": "static"}`})
+	home, writer, stopped := f.Node("oregon"), f.Node("singapore-1"), f.Node("singapore-2")
+	for index := range shardCount {
+		key := fmt.Sprintf("{%d}key", index)
+		f.MustRun(home, "SET", key, "value")
+		f.MustRun(writer, "SET", key, "value")
+		_, err := f.newOperator(home.Self.Name).Drop(adminapi.Drop{Name: fmt.Sprint(index)})
+		f.requireSuccess(err)
+	}
+	var failures []error
+	for index := range shardCount {
+		if index == shardCount/2 {
+			stopped.Drain(func() { stopped.Detector.CloseContacts(func() { f.After(0, stopped.Crash) }) })
+		}
+		request := f.NewRequest(writer, "SET", fmt.Sprintf("{%d}key", index), "value")
+		request.Deadline = writer.Now().Add(server.DefaultDeadline)
+		writer.Executor.Submit(request, func(response kv.Response) {
+			failures = append(failures, response.Err)
+		})
+		f.RunFor(50 * time.Millisecond)
+	}
+	f.RunFor(virtualcluster.RequestTimeout)
+	knownbug.ExpectFailure(t, "journal/bug-R20.md", func() error { return cmp.Or(failures...) })
+}

@@ -1,0 +1,14 @@
+# R31: flaky and missing tests
+
+Status: partly fixed
+
+**Found by** the project's own review of its tests (a model), recorded in [staging-storm.md](staging-storm.md).
+
+**Symptom.** There are four parts.
+
+| Part | State |
+| --- | --- |
+| `TestGCPercentFollowsLiveHeap` left its tuner running, which changed the settings under later tests. | Fixed in `cd1233a`: each such test has its own process. |
+| `TestStormFindsAQueueAtOneSender` failed on some seeds. | [Partly fixed](bug-storm_queue_at_one_sender.md) in the product: 1 of 300 seeds fails, instead of 10 of 100. |
+| `2ad4f4a`, which ends the wait for a stalled first voter, has no test. | Open, not attempted |
+| The simulator omits drop, restore, recovery, residency and archives. | Open, not attempted. Only scripted tests cover them. |

@@ -1,0 +1,82 @@
+package faults
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/testing/knownbug"
+	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/topology"
+)
+
+// checkWritesResume writes to each of shardNames at once, from writers in turn. It returns an error if one takes over maxOutage.
+func checkWritesResume(c *virtualcluster.Cluster, writers []*virtualcluster.Node, shardNames []string) error {
+	start, pendingCount := c.Now(), len(shardNames)
+	for index, name := range shardNames {
+		writeUntilSuccess(c, writers[index%len(writers)], name, func() { pendingCount-- })
+	}
+	c.RunUntil(2*maxOutage, func() bool { return pendingCount == 0 })
+	if elapsed := c.Now() - start; elapsed > maxOutage {
+		return fmt.Errorf("%d of %d writes succeeded in %v, expected all within %v", len(shardNames)-pendingCount, len(shardNames), elapsed, maxOutage)
+	}
+	return nil
+}
+
+func (l *peakLoad) sampleShardNames(count int) (names []string) {
+	for range count {
+		names = append(names, l.shards[l.Rand().IntN(len(l.shards))].name)
+	}
+	return names
+}
+
+func TestWritesResumeAfterLongFailureOfLinksAtPeak(t *testing.T) {
+	const capacityMbitS, writeRate, outage = 1, 100, 15 * time.Second
+	c := virtualcluster.Start(t, virtualcluster.Options{Seed: *seed, EnablePlanner: true})
+	load := createPeakLoad(t, c, returningRegion, 1500)
+	c.RunFor(15 * time.Second)
+	capLinks(t, c, capacityMbitS)
+	load.startRequests(writeRate, load.sendWrite)
+	c.RunFor(3 * time.Second)
+	for _, node := range c.Nodes {
+		c.Isolate(node.ID())
+	}
+	c.RunFor(outage)
+	c.UnblockAll()
+	knownbug.ExpectFailure(t, "journal/bug-R9.md", func() error { return checkWritesResume(c, c.Nodes, load.sampleShardNames(50)) })
+}
+
+func TestFailoverAtPeakWithUnknownLinkCapacity(t *testing.T) {
+	const capacityMbitS = 0.6
+	c := virtualcluster.Start(t, virtualcluster.Options{Seed: *seed, EnablePlanner: true})
+	load := createPeakLoad(t, c, c.Nodes[0].Self.Region, 2000)
+	c.RunFor(15 * time.Second)
+	for _, from := range c.Nodes {
+		for _, to := range c.Nodes {
+			if from != to {
+				c.SetLinkRate(from.Self.Region, to.Self.Region, capacityMbitS)
+			}
+		}
+	}
+	c.RunFor(3 * time.Second)
+	c.Kill(c.Nodes[0])
+	knownbug.ExpectFailure(t, "journal/bug-R15.md", func() error { return checkWritesResume(c, c.Nodes[1:], load.sampleShardNames(50)) })
+}
+
+func TestFirstWriteAfterRestartWithStalledCatalogLeader(t *testing.T) {
+	c := virtualcluster.Start(t, virtualcluster.Options{Seed: *seed, RoundTrip: 250 * time.Millisecond})
+	leaderIndex := slices.IndexFunc(c.Nodes, func(node *virtualcluster.Node) bool {
+		id, _ := node.Host.FindShard(topology.SystemShardPrefix + "catalog-0")
+		return c.FindLeader(id) == node
+	})
+	c.Restart(c.Nodes...)
+	c.Nodes[leaderIndex].StallQueue(eventloop.QueueApply, time.Minute)
+	var shardNames []string
+	for index := range 20 {
+		shardNames = append(shardNames, fmt.Sprint("new", index))
+	}
+	writers := slices.Delete(slices.Clone(c.Nodes), leaderIndex, leaderIndex+1)
+	knownbug.ExpectFailure(t, "journal/bug-R11.md", func() error { return checkWritesResume(c, writers, shardNames) })
+}
