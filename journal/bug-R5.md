@@ -21,3 +21,7 @@ until `shard check --keep`. Damage that an earlier release has copied to a secon
 
 **Cost** (reasoned). Each swap reads the whole shard on every member, and waits one round trip to the farthest member per 32 MiB, plus the reading. That is about 6 minutes for 30 GB.
 One leader compares at most 256 MiB/s. A leadership move or a repair that needs a new voter takes that much longer. Local reads start as early as before.
+
+**Sweep.** The seeds 517300000 to 517319999 ran at c244a22, which has this fix and those for disk space. None showed a loss or a wrong answer. Six missed the 5 s bound:
+517303255, 517304316, 517315199 and 517319323 with a delayed node, 517309215 with repeated pauses, and 517306440 while a restarted voter waited for a witness.
+Only the last one was traced.

@@ -3,6 +3,7 @@ package staging
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"flag"
 	"fmt"
 	"math"
@@ -12,6 +13,7 @@ import (
 
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualtime"
 )
 
@@ -29,6 +31,8 @@ const (
 const stormLiveShare = 0.2
 
 type stormOptions struct {
+	// seed defaults to -storm.seed.
+	seed      uint64
 	linkMbitS float64
 	roundTrip time.Duration
 	// duration is the length of the second measurement at each capacity. Minutes include a probe for more capacity.
@@ -71,7 +75,7 @@ type stormResult struct {
 func startStorm(t *testing.T, options stormOptions) *storm {
 	s := &storm{testCluster: newTestCluster(t, clusterOptions{
 		world: virtualtime.Config{
-			Seed: *stormSeed, LinkMbitS: options.linkMbitS, HasQueuePerSender: options.hasQueuePerSender,
+			Seed: cmp.Or(options.seed, *stormSeed), LinkMbitS: options.linkMbitS, HasQueuePerSender: options.hasQueuePerSender,
 			RoundTrip: func(_, _ string) time.Duration { return options.roundTrip },
 		},
 		regions: []string{"a", "b", "c"}, nodesPerRegion: cmp.Or(options.nodesPerRegion, 3),
@@ -240,15 +244,26 @@ func TestSmallFinalPassesLeaveTheSharesAlone(t *testing.T) {
 
 // Only the sender of the live traffic exceeds its fair share of the slower link, so the other heartbeats are on time.
 func TestStormFindsAQueueAtOneSender(t *testing.T) {
-	s := startStorm(t, stormOptions{linkMbitS: 12, roundTrip: 100 * time.Millisecond, nodesPerRegion: 5, hasOneWriter: true, hasQueuePerSender: true})
+	if err := checkQueueAtOneSender(t, *stormSeed); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestStormCanFindTheQueueOfOneSenderLate(t *testing.T) {
+	knownbug.ExpectFailure(t, "journal/bug-storm_queue_at_one_sender.md", func() error { return checkQueueAtOneSender(t, 277) })
+}
+
+func checkQueueAtOneSender(t *testing.T, seed uint64) error {
+	s := startStorm(t, stormOptions{seed: seed, linkMbitS: 12, roundTrip: 100 * time.Millisecond, nodesPerRegion: 5, hasOneWriter: true, hasQueuePerSender: true})
 	s.queueCopies()
 	s.world.RunFor(3 * time.Second)
 	s.world.SetLinkRate("a", "b", 9.5)
 	s.world.RunFor(15 * time.Second)
 	result := s.measure(15*time.Second, 9.5)
 	if t.Logf("the result is %+v", result); result.spareShare < 0.75 || result.p99 > 117*time.Millisecond {
-		t.Error("expected 75% of the spare capacity, and a p99 of at most 117ms")
+		return errors.New("expected 75% of the spare capacity, and a p99 of at most 117ms")
 	}
+	return nil
 }
 
 func TestStormRecoversLostCapacity(t *testing.T) {
