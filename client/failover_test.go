@@ -218,3 +218,29 @@ func TestPublisherWaitsBeforeItUsesAnotherNode(t *testing.T) {
 		t.Errorf("two nodes accepted messages within %v, expected at least 1s", elapsed)
 	}
 }
+
+func TestPublisherFollowsWritesOutOfAnIsolatedRegion(t *testing.T) {
+	t.Parallel()
+	c, nearNodes, far := startLargeRegion(t, 1)
+	if _, err := openClient(t, []string{far.address}).Subscribe(t.Context(), "news").Receive(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	nearNodes[0].failure.Store(&kv.ErrUnavailable)
+	testwait.Until(t, "a message reaches the far region", func() bool {
+		expectResult(t, c.Set(t.Context(), "k", 1, 0), "OK")
+		return c.Publish(t.Context(), "news", 1).Val() == 1
+	})
+}
+
+func TestUnavailableShardSendsNoCommandBackToAnIsolatedRegion(t *testing.T) {
+	t.Parallel()
+	store := refusingExecutor{kvtest.NewExecutor(command.Machine{}), "down"}
+	near, far := startFaultyNode(t, store, server.Config{Deadline: time.Minute}), startFaultyNode(t, store, server.Config{Deadline: time.Minute})
+	c := openClient(t, []string{near.address}, []string{far.address})
+	near.failure.Store(&kv.ErrUnavailable)
+	for _, key := range []string{"{up}k", "{down}k"} {
+		if index := c.ProbeRegions(key); index != 1 {
+			t.Errorf("after a probe of %s, routes start at region %d, expected 1", key, index)
+		}
+	}
+}

@@ -63,8 +63,8 @@ func (s *nodeSet) startProbe(target *node) {
 	})
 }
 
-// probeAfterCancellation finds out why target has not answered r.
-func (s *nodeSet) probeAfterCancellation(target *node, r *request) {
+// probeAfterFailure finds out why target has not served r.
+func (s *nodeSet) probeAfterFailure(target *node, r *request) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.startProbe(target); r.hasKey {

@@ -8,8 +8,8 @@ import (
 	"github.com/redis/go-redis/v9"
 )
 
-// regionProbe fails over for commands whose contexts end before a node can refuse them. The nodes of an isolated region
-// answer PING, so it reads a key instead. nodeSet.mutex guards it.
+// regionProbe fails over for PUBLISH, and for commands whose contexts end before a node can refuse them. The nodes of an
+// isolated region answer PING, so it reads a key instead. nodeSet.mutex guards it.
 type regionProbe struct {
 	// firstIndex is the index of the region that routes try first. Those before it have refused to read key.
 	firstIndex int
@@ -28,12 +28,16 @@ func (s *nodeSet) startRegionProbe(key string) {
 		canRead := func(tested *region) bool { return s.canReadKey(tested, key) }
 		index := slices.IndexFunc(s.regions, canRead)
 		// The shard itself may have been unavailable until now.
-		if index <= 0 || canRead(s.regions[0]) {
+		if index > 0 && canRead(s.regions[0]) {
 			index = 0
 		}
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.regionProbe = regionProbe{firstIndex: index, key: key, nextStart: time.Now().Add(pingInterval)}
+		// A shard that no region can read says nothing about the regions.
+		if previous := s.regionProbe; index < 0 && key != previous.key {
+			index, key = previous.firstIndex, previous.key
+		}
+		s.regionProbe = regionProbe{firstIndex: max(index, 0), key: key, nextStart: time.Now().Add(pingInterval)}
 	})
 }
 

@@ -57,11 +57,14 @@ func (c *Client) runWithRetries(ctx context.Context, r *request) {
 			break
 		}
 		cause, mayHaveApplied = err, mayHaveApplied || isAmbiguous && (r.isWrite || r.isPublish)
-		if deadline, hasDeadline := ctx.Deadline(); ctx.Err() == nil && (!hasDeadline || time.Now().Before(deadline)) {
+		// The context may have ended before a working node could answer.
+		deadline, hasDeadline := ctx.Deadline()
+		hasEnded := ctx.Err() != nil || hasDeadline && !time.Now().Before(deadline)
+		if !hasEnded {
 			route.recordFailure(target, kind, err)
-		} else {
-			// The context may have ended before a working node could answer.
-			c.nodes.probeAfterCancellation(target, r)
+		}
+		if hasEnded || kind == storeFailed {
+			c.nodes.probeAfterFailure(target, r)
 		}
 		if r.isPublish && mayHaveApplied {
 			break

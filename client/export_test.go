@@ -1,0 +1,13 @@
+package client
+
+import "time"
+
+// ProbeRegions runs one region probe, and returns the index of the region that routes then try first.
+func (c *Client) ProbeRegions(key string) int {
+	c.nodes.mutex.Lock()
+	c.nodes.regionProbe.nextStart = time.Time{}
+	c.nodes.startRegionProbe(key)
+	c.nodes.mutex.Unlock()
+	c.nodes.fetches.Wait()
+	return c.nodes.regionProbe.firstIndex
+}
