@@ -3,6 +3,7 @@ package pebblestore
 import (
 	"cmp"
 	"log/slog"
+	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -31,6 +32,8 @@ const (
 	defaultMaxOpenFiles = 1000
 	// nonTableFileCount covers the bulk batches and the segments of the log, including those written during a forced flush.
 	nonTableFileCount = storage.MaxBulkBatchCount + (maxLogMemTableCount+1)*segmentsPerMemTable
+	// Pebble's table cache has a part for each processor, which rounds its capacity up and can exceed that by one.
+	excessTablesPerProcessor = 2
 )
 
 // Options configure Open. The zero value is valid.
@@ -69,7 +72,7 @@ func buildPebbleOptions(directory string, options Options) *pebble.Options {
 		// A write stall expires leases, so this limit is far above the depth at which IsOverloaded slows copying.
 		L0StopWritesThreshold:      200,
 		LBaseMaxBytes:              max(baseLevelFactor*memTableBytes, minBaseLevelBytes),
-		MaxOpenFiles:               max(cmp.Or(options.MaxOpenFiles, defaultMaxOpenFiles)-nonTableFileCount, 1),
+		MaxOpenFiles:               max(cmp.Or(options.MaxOpenFiles, defaultMaxOpenFiles)-nonTableFileCount-excessTablesPerProcessor*runtime.GOMAXPROCS(0), 1),
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		FlushDelayDeleteRange:      10 * time.Second,
 		EventListener: &pebble.EventListener{
