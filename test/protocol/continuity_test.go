@@ -140,6 +140,8 @@ func TestIdleShardRenewsReadGrantsAfterInterruption(t *testing.T) {
 		f.RunFor(recoveryTimeout)
 	}
 	f.expectSilence()
+	// A new leader would send its own reader list.
+	f.dropCampaigns(f.b, f.c)
 	f.a.Crash()
 	f.RunFor(liveness.NodeLeaseDuration)
 	f.require(f.hasLocalRead(f.d), "outage: the learner lacks the grant of a restarted follower")
