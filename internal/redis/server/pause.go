@@ -22,6 +22,8 @@ const (
 	// connections in the listener's queue and the input in a client's kernel.
 	resumedReadWindow  = 20 * time.Millisecond
 	resumedQueueWindow = time.Second
+	// minFullBufferBytes is the unread input from which flow control may keep further input in the client's kernel.
+	minFullBufferBytes = 32 << 10
 )
 
 var errWaitedInPause = fmt.Errorf("%w: it may have waited in its socket while the node was paused", kv.ErrUnavailable)
@@ -80,9 +82,13 @@ func (d *pauseDetector) recordObservation() {
 
 // pausedInput describes the input of one connection that may have waited during a pause.
 type pausedInput struct {
-	pause
-	// endOffset is the connection's byte count after what its kernel buffer held.
-	endOffset int64
+	duration time.Duration
+	// windowStart is the end of the pause, or the last time after it that the kernel buffer may have been full.
+	windowStart time.Time
+	// endOffset is the connection's byte count after what its kernel buffer held at the end of the pause. Once
+	// hasArrived is set, it includes the input from the client's kernel.
+	endOffset  int64
+	hasArrived bool
 }
 
 func (s *clientSocket) notePause(duration time.Duration) {
@@ -92,14 +98,27 @@ func (s *clientSocket) notePause(duration time.Duration) {
 	if earlier := s.pausedInput.Load(); earlier != nil {
 		duration = max(duration, earlier.duration)
 	}
-	s.pausedInput.Store(&pausedInput{pause{time.Now(), duration}, int64(s.CountInputBytes()) + s.readBytes.Load()})
+	s.pausedInput.Store(&pausedInput{duration: duration, windowStart: time.Now(), endOffset: int64(s.CountInputBytes()) + s.readBytes.Load()})
 }
 
 // updatePausedInput precedes a read. The socket of a busy connection may never be empty.
 func (s *clientSocket) updatePausedInput() {
-	if input := s.pausedInput.Load(); input != nil &&
-		(!s.HasInput() || s.readBytes.Load() >= input.endOffset && time.Since(input.endedAt) >= resumedQueueWindow) {
+	input := s.pausedInput.Load()
+	if input == nil {
+		return
+	}
+	updated, offset, unreadBytes := *input, s.readBytes.Load(), int64(s.CountInputBytes())
+	switch {
+	case input.hasArrived:
+	case unreadBytes >= minFullBufferBytes && offset < input.endOffset+maxInputBacklogBytes:
+		updated.windowStart = time.Now()
+	case time.Since(input.windowStart) >= resumedQueueWindow:
+		updated.endOffset, updated.hasArrived = offset+unreadBytes, true
+	}
+	if !s.HasInput() || updated.hasArrived && offset >= updated.endOffset {
 		s.pausedInput.CompareAndSwap(input, nil)
+	} else {
+		s.pausedInput.CompareAndSwap(input, &updated)
 	}
 }
 

@@ -1,6 +1,8 @@
 package server_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -88,6 +90,21 @@ func TestWriteBehindABlockedReadIsRefusedAfterAPause(t *testing.T) {
 	// The read checks for a disconnect after 2 s.
 	running.SimulatePause(server.DefaultDeadline, func() { client.Send("XREAD BLOCK 2300 STREAMS s $", "SET k stale") })
 	client.ExpectReplies("*nil", "-UNAVAILABLE...")
+}
+
+func TestInputBehindAFullReceiveBufferIsRefusedAfterAPause(t *testing.T) {
+	f := newFixture(t)
+	f.client.Send("WATCH k")
+	watch := f.takeSubmission(false)
+	writes := slices.Repeat([]string{"SET k " + strings.Repeat("x", 1000)}, 40)
+	f.server.SimulatePause(server.DefaultDeadline, func() { f.client.Send(writes...) })
+	// These writes represent the input in the client's kernel. The connection reads nothing for over 1 s.
+	f.client.Send(writes[:20]...)
+	time.Sleep(1100 * time.Millisecond)
+	f.executeLaterSubmissions()
+	f.execute(watch)
+	f.client.ExpectReplies("+OK")
+	f.client.ExpectReplies(slices.Repeat([]string{"-UNAVAILABLE..."}, 60)...)
 }
 
 func TestShortPauseAffectsAnIoredisClusterWithFewRequests(t *testing.T) {
