@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** Its `XREAD BLOCK COUNT 100` exceeded the reply limit, and the adapter repeated the same read without end.
 
 **Fix.** A blocking read that does not fit is repeated with an equal share of the limit for each stream that has entries, and then with one entry each. It checks `TRIMMED` for all streams first.
-No stream is left out, since a client that repeats `$` would skip its entries.
+No stream is left out, since a client that repeats `$` would skip its entries. [A later fix](bug-blocking_read_of_many_streams_never_advances.md) makes an exception for explicit ids.
 
 **Rejected.** Shortening a read without `BLOCK`, or in a block: its caller may take the reply for the whole stream, and delete it.
 

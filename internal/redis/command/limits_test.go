@@ -65,7 +65,8 @@ func TestBlockingXReadReturnsTheEntriesThatFit(t *testing.T) {
 	h.call("XADD small 1 f v; XADD trimmed MAXLEN 0 1 f v")
 	for streams, expectedCounts := range map[string][]int{
 		"a missing 0 0": {8}, "a b 0 0": {4, 4}, "a b small 0 0 0": {2, 2, 1},
-		"a a a a a a a b small" + strings.Repeat(" 0", 9): slices.Repeat([]int{1}, 9),
+		"a a a a a a a b small" + strings.Repeat(" 0", 9):    slices.Repeat([]int{1}, 9),
+		"a a a a a a a a b small" + strings.Repeat(" 0", 10): slices.Repeat([]int{1}, 8),
 	} {
 		var counts []int
 		for _, stream := range h.call("XREAD BLOCK 0 COUNT 100 STREAMS %s", streams).Elements {
@@ -79,9 +80,20 @@ func TestBlockingXReadReturnsTheEntriesThatFit(t *testing.T) {
 		}
 	}
 	h.expect("XREAD BLOCK 0 TRIMMED ERROR STREAMS a trimmed 0 0", "-TRIMMED...")
-	h.expect("XREAD BLOCK 0 STREAMS"+strings.Repeat(" a", 9)+strings.Repeat(" 0", 9), "-ERR reply exceeds...")
+	h.expect("XREAD BLOCK 0 STREAMS"+strings.Repeat(" a", 9)+strings.Repeat(" 0", 8)+" +", "-ERR reply exceeds...")
+	h.expect("XREAD BLOCK 0 TRIMMED ERROR STREAMS"+strings.Repeat(" a", 9)+" trimmed"+strings.Repeat(" 0", 10), "-TRIMMED...")
 	h.expect("XREAD STREAMS a 0", "-ERR reply exceeds...")
 	h.expect("XREAD BLOCK 0 STREAMS a 0;", "[-ERR reply exceeds...")
+}
+
+func TestResumedXReadOmitsNoStream(t *testing.T) {
+	h := newHarness(t)
+	request := h.encode("XREAD BLOCK 0 STREAMS" + strings.Repeat(" a", 9) + strings.Repeat(" $", 9))
+	request.Payload, _ = ResumeBlockedRead(request.Payload, h.execute(request))
+	h.call("XADD a 1 f %s", strings.Repeat("x", 1_000_000))
+	if _, reply := SplitBlockedResult(h.execute(request)); !h.decode(reply).Matches("-ERR reply exceeds...") {
+		t.Errorf("the read returned %.80q, expected the error for the reply limit", reply)
+	}
 }
 
 // ONCE stores error replies, so their texts are part of the stored format.

@@ -26,6 +26,8 @@ type xreadOptions struct {
 	keys, ids      [][]byte
 	// quotaBytes is each stream's share of a reply that cannot hold all entries, or 0.
 	quotaBytes int
+	// mayOmitStreams ends the reply before the first stream that does not fit.
+	mayOmitStreams bool
 }
 
 func parseXRead(arguments [][]byte) (options xreadOptions, err error) {
@@ -95,8 +97,7 @@ func runXRead(e *execution, arguments [][]byte) error {
 	return e.readStreams(options)
 }
 
-// readStreams shortens a reply that is too large only for a blocking read, whose client continues from the last id. Every
-// stream then keeps at least one entry, or a client that repeats "$" would skip entries.
+// readStreams shortens a reply that is too large only for a blocking read, whose client continues from the last id.
 func (e *execution) readStreams(options xreadOptions) error {
 	mayShorten, isTooLarge := e.isFormat4 && options.blockTimeout != 0 && !e.inBlock && options.quotaBytes == 0, false
 	start, streamCount := len(e.reply), 0
@@ -122,7 +123,12 @@ func (e *execution) readStreams(options xreadOptions) error {
 		}
 		hasEntries := positions[index].isBefore(s.last)
 		if !isTooLarge {
+			streamStart := len(e.reply)
 			hasEntries, err = e.replyEntriesAfter(&s, positions[index], &options)
+			if options.mayOmitStreams && streamCount > 0 && errors.Is(err, errReplyTooLarge) {
+				e.reply = e.reply[:streamStart]
+				break
+			}
 			if isTooLarge = mayShorten && errors.Is(err, errReplyTooLarge); err != nil && !isTooLarge {
 				return err
 			}
@@ -157,6 +163,8 @@ func (e *execution) readStreams(options xreadOptions) error {
 	return nil
 }
 
+// readStreamsWithinQuota omits streams only if one entry of each does not fit, and the client has named their ids. A
+// client that repeats "+", or the "$" that a resumed read has replaced, would skip the entries of an omitted stream.
 func (e *execution) readStreamsWithinQuota(options xreadOptions, streamCount int) error {
 	start := len(e.reply)
 	options.quotaBytes = MaxReplyBytes / streamCount
@@ -164,6 +172,7 @@ func (e *execution) readStreamsWithinQuota(options xreadOptions, streamCount int
 	if errors.Is(err, errReplyTooLarge) {
 		// The first entries of some streams exceed their quota.
 		e.reply, options.limit = e.reply[:start], 1
+		options.mayOmitStreams = !e.isResumed && !slices.ContainsFunc(options.ids, func(id []byte) bool { return string(id) == "+" })
 		return e.readStreams(options)
 	}
 	return err
