@@ -9,4 +9,5 @@ Status: open
 **Cause.** Those tests need an idle machine, root or an older binary, and CI runs several packages at once.
 
 **Fix.** `scripts/test-bounds.sh` now runs them in one command. CI does not call it, so the gap remains. The script has never run whole, because the machine was busy:
-each of its commands was only seen to start. Expect it to fail on [R9](bug-R9.md) and sometimes [R20](bug-R20.md).
+all its commands accept their flags, and each fault command was seen to start. `TestStalledDisk`, `TestOperatorSchedules` and `TestUpgradeAfterCrash` passed whole.
+Expect it to fail on [R9](bug-R9.md) and sometimes [R20](bug-R20.md).
