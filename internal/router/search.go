@@ -211,7 +211,9 @@ func (r *Router) finishRound(state *shardState, finished *round) {
 	mayBeUnstarted := state.route.GetGeneration() == 1 && state.route.Leader == 0 && search.firstConfig == nil
 	// A replica that has missed the drop of its shard still answers, and never names a leader.
 	mayBeDropped := search.failedRoundCount%roundsPerLookup == 0
-	if mayBeUnstarted || mayBeDropped || finished.isWide && !finished.hasReplica {
+	// The catalog is asked beside the wide round, because a creation after that round would miss its deadline.
+	mayBeMissing := !finished.hasReplica && (finished.isWide || !state.isSystem)
+	if mayBeUnstarted || mayBeDropped || mayBeMissing {
 		r.consultCatalog(state)
 	}
 }

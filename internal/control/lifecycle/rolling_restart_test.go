@@ -13,11 +13,22 @@ import (
 	"sunkv/internal/testing/virtualcluster"
 )
 
-// The writer has a route to each dropped shard that it creates again. Without the stop, all its writes succeed.
+func TestFirstWriteAfterDropMeetsItsDeadline(t *testing.T) {
+	if err := recreateDroppedShards(t, false); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestGracefulStopFailsNoCreation(t *testing.T) {
+	knownbug.ExpectFailure(t, "journal/bug-R20.md", func() error { return recreateDroppedShards(t, true) })
+}
+
+// recreateDroppedShards writes to dropped shards from a distant node that has routes to them, and returns the first error.
+// If stopsNeighbor is set, the other node of its region stops gracefully meanwhile.
+func recreateDroppedShards(t *testing.T, stopsNeighbor bool) error {
 	const shardCount = 40
 	f := newFixture(t, virtualcluster.Options{NodesPerRegion: 2, EnablePlanner: true, Settings: `{"policy": "static"}`})
-	home, writer, stopped := f.Node("oregon"), f.Node("singapore-1"), f.Node("singapore-2")
+	home, writer, stopped := f.Node("oregon"), f.Node("mumbai-1"), f.Node("mumbai-2")
 	for index := range shardCount {
 		key := fmt.Sprintf("{%d}key", index)
 		f.MustRun(home, "SET", key, "value")
@@ -27,7 +38,7 @@ func TestGracefulStopFailsNoCreation(t *testing.T) {
 	}
 	var failures []error
 	for index := range shardCount {
-		if index == shardCount/2 {
+		if index == shardCount/2 && stopsNeighbor {
 			stopped.Drain(func() { stopped.Detector.CloseContacts(func() { f.After(0, stopped.Crash) }) })
 		}
 		request := f.NewRequest(writer, "SET", fmt.Sprintf("{%d}key", index), "value")
@@ -38,5 +49,5 @@ func TestGracefulStopFailsNoCreation(t *testing.T) {
 		f.RunFor(50 * time.Millisecond)
 	}
 	f.RunFor(virtualcluster.RequestTimeout)
-	knownbug.ExpectFailure(t, "journal/bug-R20.md", func() error { return cmp.Or(failures...) })
+	return cmp.Or(failures...)
 }
