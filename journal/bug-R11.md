@@ -15,3 +15,7 @@ Of the 4,000 seeds from 1535000001 at `27c542e`, 2 missed the bound; whether tho
 **Fix.** The linked entry has earlier improvements. No fix of the remainder has been attempted.
 
 **Workaround.** Retry, or create shards in advance with `sunkv shard create`.
+
+**Latest sweep.** At `3dcec1c`, 10 of the 20,000 seeds from 1900000001 failed, and none showed a lost write or a wrong answer. Nine missed the bound and were not traced: 1900002599, 1900004524,
+1900006763, 1900007791, 1900011588, 1900014065, 1900016512, 1900018933 and 1900019481. The simulator now also leaves nodes [delayed or pausing](bug-delayed_leader_never_steps_down.md), which
+caused most such misses in earlier sweeps. The tenth is described under [R3](bug-R3.md).

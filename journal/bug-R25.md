@@ -16,3 +16,6 @@ Without a poll, a directory is complete after 30 s, once no node reports an unfi
 **Test.** `TestPublisherInRestartedRegionReachesSubscribers`. On real processes, 80 of 80 messages arrived right after four restarts, against none before.
 
 **Cost.** New peer messages. The first `PUBLISH` after such a restart waits for a few round trips, or for 1 s if a node is down. A node transfers about 3,000 subscriptions per round trip, so with 500,000 on a node 200 ms away, the region refuses `PUBLISH` for about 30 s (reasoned).
+
+**Leads, from reading the code.** After a node was isolated or paused for over 10 s, its subscribers miss messages until all are registered again. A cut link, together with a failed slot owner behind it,
+can leave subscriptions unregistered in that region.

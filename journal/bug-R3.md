@@ -27,3 +27,6 @@ The archive lacks entries that the orphan had not applied, and a diverged learne
 **Tests.** `TestUnnamedNodesFormNoSecondGroup` and `TestOrphanWithLostWritesIsArchived`. `TestPartitionedNodesFormNoSecondGroup` shows the open part.
 
 **Cost** (reasoned). Unnamed silent nodes that heard the lost writes rebuild their replicas, as named ones did. Archives take disk space until `shard delete-archive`.
+
+**Not traced.** In simulator seed 1900009017 at `3dcec1c`, a node is emptied and then rolled back, and the operator accepts the loss of its former directory. An intact node that was down, and was not named,
+takes a new id when it returns. The simulator reports that as a failure and ends the run. Whether the rule or the check is wrong is unknown.
