@@ -187,6 +187,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Change limit cuts shutdown handoffs](bug-change_limit_cuts_shutdown_handoffs.md) | Current |
 | [Changed addresses never spread](bug-changed_addresses_never_spread.md) | Current |
 | [Cut link keeps unreachable leader](bug-cut_link_keeps_unreachable_leader.md) | Current |
+| [Cut link loses messages of third region](bug-cut_link_loses_messages_of_third_region.md) | Current |
 | [A delayed leader kept its role](bug-delayed_leader_never_steps_down.md) | Current |
 | [A drop deletes nothing for minutes while other notices are pending](bug-drop_starves_behind_restrictions.md) | Current |
 | [Failed counterparts are never lost](bug-failed_counterparts_are_never_lost.md) | Current |
