@@ -153,6 +153,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Results of the first release](first-release-results.md) | Partly superseded by [docs/performance](../docs/performance.md): the figures that were measured again |
 | [Runs behind the second release's figures](second-release-runs.md) | Superseded by [final-runs](final-runs.md) |
 | [Runs behind the figures of `0395596`](final-runs.md) | Current |
+| [What the fixes after `50749f6` cost together](fix-costs.md) | Current |
 
 ## Open bugs
 
