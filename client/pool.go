@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"net"
 	"sync"
 	"time"
 
@@ -75,10 +76,11 @@ func (p *connectionPool) sendRequest(ctx context.Context, r *request, token stri
 	stopWatching := context.AfterFunc(ctx, func() { _ = connection.Close() })
 	r.send(ctx, connection, token)
 	isOpen := stopWatching()
-	if !isOpen && errors.Is(findFirstError(r.commands), redis.ErrClosed) {
+	kind, _, cause := r.findFailure()
+	// Callers tell a timeout from a connection that the node has closed.
+	if !isOpen && (errors.Is(findFirstError(r.commands), redis.ErrClosed) || errors.Is(cause, net.ErrClosed)) {
 		r.setError(ctx.Err())
 	}
-	kind, _, _ := r.findFailure()
 	p.releaseConnection(connection, isOpen && kind != connectionFailed)
 }
 
