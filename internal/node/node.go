@@ -33,8 +33,6 @@ import (
 )
 
 const (
-	// connectionDrainTimeout is longer than the deadline of a command.
-	connectionDrainTimeout = 5 * time.Second
 	// workerStopTimeout bounds the wait for disk operations in progress, which a stalled disk never finishes.
 	workerStopTimeout    = 4 * time.Second
 	readinessLogInterval = time.Second
@@ -229,10 +227,11 @@ func (b *boot) drainOnSignal(signal, lifetime context.Context) {
 	defer b.loop.Fail(nil)
 	defer b.closeContacts(lifetime)
 	b.isDraining.Store(true)
+	start := time.Now()
 	if b.services.IsReady() {
 		b.config.Logger.Info("handing off leases")
 		// The timeout matters only if the loop is blocked.
-		handoffs, finishHandoffs := context.WithTimeout(lifetime, controller.DrainTimeout+services.ForwardingGrace)
+		handoffs, finishHandoffs := context.WithTimeout(lifetime, maxHandoffTime)
 		defer finishHandoffs()
 		b.loop.Post(func() {
 			b.services.Drain(func() {
@@ -244,7 +243,7 @@ func (b *boot) drainOnSignal(signal, lifetime context.Context) {
 		defer b.stopRelaying(lifetime)
 	}
 	b.config.Logger.Info("closing client connections", "connection_count", b.redisServer.ConnectionCount())
-	ctx, cancel := context.WithTimeout(lifetime, connectionDrainTimeout)
+	ctx, cancel := context.WithTimeout(lifetime, computeConnectionDrainTimeout(time.Since(start)))
 	defer cancel()
 	if err := b.redisServer.Shutdown(ctx); err != nil {
 		b.config.Logger.Warn("some clients were disconnected before their replies", "error", err)

@@ -1,0 +1,18 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"sunkv/internal/pubsub"
+	"sunkv/internal/redis/server"
+)
+
+func TestShutdownStepsFitInto20Seconds(t *testing.T) {
+	for _, handoffTime := range []time.Duration{0, maxHandoffTime / 2, maxHandoffTime} {
+		timeout := computeConnectionDrainTimeout(handoffTime)
+		if total := handoffTime + timeout + pubsub.StopNoticeTimeout + closeContactsTimeout; total >= 20*time.Second || timeout <= server.DefaultDeadline {
+			t.Errorf("after handoffs of %v, connections get %v and all steps %v, expected over %v and under 20s", handoffTime, timeout, total, server.DefaultDeadline)
+		}
+	}
+}
