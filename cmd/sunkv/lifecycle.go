@@ -143,7 +143,8 @@ func newShardRestrictCommand(admin *adminFlags, output *outputFlags) *cobra.Comm
 		Use:   "restrict NAME --regions REGIONS",
 		Short: "Set the regions that may hold a shard's replicas and copies",
 		Long: `Set the regions that may hold a shard's replicas and copies. The shard moves out of all others, and their copies are
-deleted, also on a node that is down now. That continues if this command is interrupted.`,
+deleted once a quorum has their data, also on a node that is down now. That continues if this command is interrupted.
+An archive stays until sunkv shard delete-archive, and makes --wait fail.`,
 		Example: "  sunkv shard restrict acme --regions tokyo,singapore,mumbai --wait\n  sunkv shard restrict acme --any",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -175,19 +176,29 @@ func waitForResidency(ctx context.Context, output io.Writer, client *adminapi.Cl
 		if err := retryTemporary(ctx, func() (err error) { copies, err = fetchCopies(ctx, client, request.Name); return err }); err != nil {
 			return "", err
 		}
-		var nodes []string
-		for _, held := range copies.Copies {
-			if !slices.Contains(request.Regions, held.Region) {
-				nodes = append(nodes, held.Node)
-			}
-		}
-		if len(nodes) > 0 {
-			progress = "data is still on " + strings.Join(nodes, ", ")
-		}
-		return progress, nil
+		return describeResidencyWait(copies, request.Regions)
 	})
 	if err == nil {
 		printPendingDeletions(output, copies.SilentNodes)
 	}
 	return err
+}
+
+// describeResidencyWait names the nodes with data outside regions. It fails if only archives remain there, which no wait deletes.
+func describeResidencyWait(copies adminapi.Copies, regions []string) (progress string, err error) {
+	var nodes []string
+	for _, held := range copies.Copies {
+		switch {
+		case slices.Contains(regions, held.Region):
+		case held.Kind == adminapi.CopyKindArchive:
+			err = fmt.Errorf("shard %q has moved, but its archive %s stays on node %s, because it may be the only intact copy: "+
+				"save it with sunkv backup --archive, and run sunkv shard delete-archive", copies.Name, held.ArchiveID, held.Node)
+		default:
+			nodes = append(nodes, held.Node)
+		}
+	}
+	if len(nodes) > 0 {
+		return "data is still on " + strings.Join(nodes, ", "), nil
+	}
+	return "", err
 }

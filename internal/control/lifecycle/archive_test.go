@@ -120,13 +120,15 @@ func TestRecoveryStartsFromAChosenArchive(t *testing.T) {
 	f.expectReply("tokyo", formatBulk("original"), "GET", "{s}key")
 }
 
-func TestRestrictionDeletesAnArchiveOutsideItsRegions(t *testing.T) {
+func TestRestrictionCompletesAfterDeletionOfArchive(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{})
 	id := f.createOutvotedShard(0, 1)
-	f.waitForArchive()
+	archiveID := f.waitForArchive()
 	regions := []string{"frankfurt", "mumbai", "tokyo"}
 	f.requireSuccess(f.newOperator("tokyo").Restrict(adminapi.Residency{Name: "s", Regions: regions}))
 	f.ReplaceVoter(id, f.Node("virginia"), f.Node("tokyo"))
+	_, err := f.newOperator("tokyo").DeleteArchive(adminapi.ArchiveDeletion{Name: "s", ArchiveID: archiveID})
+	f.requireSuccess(err)
 	f.waitForHolders(id, regions...)
 }
 

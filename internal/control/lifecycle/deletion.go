@@ -89,6 +89,10 @@ func (s *Service) advanceDeletion(id shard.ID, notice *Notice) (isComplete bool)
 		}
 		return false
 	}
+	if !notice.Purges {
+		s.config.Staging.ExcludeCopy(id)
+		return !s.config.Staging.HasRecords(id) && len(s.describeArchives(id)) == 0
+	}
 	for _, archive := range s.describeArchives(id) {
 		s.config.Staging.DeleteArchive(archive.ArchiveId)
 	}

@@ -1,7 +1,6 @@
 package lifecycle
 
 import (
-	"fmt"
 	"slices"
 
 	"sunkv/internal/replication/staging"
@@ -38,11 +37,10 @@ func (s *Service) ReleaseCopies() (remainingCount int) {
 // describeRemovalWait returns why ReleaseCopies cannot finish, or "".
 func (s *Service) describeRemovalWait() string {
 	if archives := s.config.Staging.ListArchives(); len(archives) > 0 {
-		return fmt.Sprintf("archive %s of shard %q may be the only intact copy: save it with sunkv backup --archive, and run sunkv shard delete-archive",
-			formatArchiveID(archives[0].Id), archives[0].Name)
+		return describeArchiveWait(archives[0])
 	}
 	if name := s.release.unconfirmedName; name != "" {
-		return fmt.Sprintf("no quorum is known to have the data of its retained copy of shard %q: see sunkv shard copies, and bring back the voters or recover the shard", name)
+		return describeCopyWait(name)
 	}
 	return ""
 }

@@ -21,7 +21,7 @@ const (
 )
 
 // redundancyChecker deletes an orphaned replica, and lets staging evict a copy, once the shard's leader has confirmed
-// that a quorum has that data. Otherwise only a notice deletes them: a shard that cannot be found keeps its data.
+// that a quorum has that data. Otherwise only the notice of a drop or a recovery deletes them: a shard that cannot be found keeps its data.
 type redundancyChecker struct {
 	config Config
 	method *peer.Method
@@ -33,10 +33,12 @@ type redundancyChecker struct {
 	pendingCount int
 	// copies holds the copies that are being checked, as false, and those confirmed within confirmationLifetime.
 	copies map[shard.ID]bool
+	// failedCheckCounts holds the consecutive failed checks of each excluded copy.
+	failedCheckCounts map[shard.ID]int
 }
 
 func startRedundancyChecker(config Config) *redundancyChecker {
-	c := &redundancyChecker{config: config, copies: make(map[shard.ID]bool)}
+	c := &redundancyChecker{config: config, copies: make(map[shard.ID]bool), failedCheckCounts: make(map[shard.ID]int)}
 	c.method = peer.NewMethod(config.Loop, config.Network, kindRedundancyCheck, c.serveCheck)
 	c.timer = config.Loop.NewTimer(c.startRound)
 	config.Host.Observe(c)
@@ -45,15 +47,20 @@ func startRedundancyChecker(config Config) *redundancyChecker {
 }
 
 // isCopyRedundant needs no message while every shard has a quorum, because a copy holds only committed entries.
+// An excluded copy always needs one: it is also deleted just after a start, when this node knows of no failure yet.
 func (c *redundancyChecker) isCopyRedundant(copied staging.Copy) bool {
 	isConfirmed, isKnown := c.copies[copied.ID]
-	if isConfirmed || !c.config.MayLackQuorum() {
+	if isConfirmed || !copied.IsExcluded && !c.config.MayLackQuorum() {
 		return true
 	}
 	if !isKnown && len(c.copies) < maxCopyCount {
 		c.copies[copied.ID] = false
 		c.sendCheck(copied.Name, &RedundancyCheck{ShardId: uint64(copied.ID), LastIndex: copied.BaseIndex}, func(reply *RedundancyCheckReply) {
-			c.copies[copied.ID] = reply.IsRedundant
+			if c.copies[copied.ID] = reply.IsRedundant; reply.IsRedundant {
+				delete(c.failedCheckCounts, copied.ID)
+			} else if copied.IsExcluded {
+				c.failedCheckCounts[copied.ID]++
+			}
 			c.config.Loop.NewTimer(func() { delete(c.copies, copied.ID) }).Reset(confirmationLifetime)
 		})
 	}

@@ -42,10 +42,12 @@ func isServing(r *adminapi.NodeReport) bool {
 }
 
 func newBlockedCheck(code string, operation adminapi.Operation) nodeCheck {
-	return nodeCheck{code, func(r *adminapi.NodeReport) string {
-		shards := r.Blocked[operation]
-		return formatIf(shards.Count > 0, "leads %s with an unfinished %s, such as %q: %s", formatShardCount(shards.Count), operation, shards.Name, shards.Cause)
-	}}
+	return nodeCheck{code, func(r *adminapi.NodeReport) string { return describeBlocked(r, operation) }}
+}
+
+func describeBlocked(r *adminapi.NodeReport, operation adminapi.Operation) string {
+	shards := r.Blocked[operation]
+	return formatIf(shards.Count > 0, "leads %s with an unfinished %s, such as %q: %s", formatShardCount(shards.Count), operation, shards.Name, shards.Cause)
 }
 
 // nodeChecks is the one source of a node's warnings and of their metric.
@@ -99,7 +101,12 @@ var nodeChecks = []nodeCheck{
 	}},
 	newBlockedCheck("repair_blocked", adminapi.OperationRepair),
 	newBlockedCheck("drain_blocked", adminapi.OperationDrain),
-	newBlockedCheck("restriction_blocked", adminapi.OperationRestriction),
+	{"restriction_blocked", func(r *adminapi.NodeReport) string {
+		if shards := r.Lifecycle.ExcludedShards; shards.Count > 0 {
+			return fmt.Sprintf("holds data of %s outside the allowed regions, because %s", formatShardCount(shards.Count), shards.Cause)
+		}
+		return describeBlocked(r, adminapi.OperationRestriction)
+	}},
 	newBlockedCheck("pin_blocked", adminapi.OperationPin),
 	newBlockedCheck("restore_unfinished", adminapi.OperationRestore),
 	{"names_reserved", func(r *adminapi.NodeReport) string {

@@ -37,7 +37,7 @@ type Stager interface {
 	OnReady(func(shard.ID))
 	OnRefusal(func(shard.ID))
 	CancelStage(shard.ID)
-	DeleteCopy(shard.ID)
+	ExcludeCopy(shard.ID)
 	FindCopy(shard.ID) (staging.Copy, bool)
 	SetUsefulness(func(staging.Copy) float64)
 }

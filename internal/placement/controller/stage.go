@@ -201,7 +201,7 @@ func (s *Service) serveStageRequests(from topology.NodeID, payload []byte) []byt
 				s.config.Stager.CancelStage(id)
 			}
 		case StageAction_STAGE_ACTION_DELETE:
-			s.config.Stager.DeleteCopy(id)
+			s.config.Stager.ExcludeCopy(id)
 		}
 	}
 	return peer.Marshal(ready)

@@ -83,6 +83,8 @@ type Copy struct {
 	IsRecoverable bool
 	// IsRequested reports that a Request or a catch-up protects the copy from eviction.
 	IsRequested bool
+	// IsExcluded reports that the shard does not allow this region, so that the copy stays only while it may be the last one.
+	IsExcluded bool
 }
 
 // Backlog summarizes this node's unfinished copies.

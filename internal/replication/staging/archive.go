@@ -56,7 +56,7 @@ func (s *Service) setArchive(archive *Archive) {
 // PrepareArchive implements shard.Copier.
 func (s *Service) PrepareArchive(state *shard.State) func(storage.Batch) {
 	config := state.Config
-	if config.Phase() != shard.Phase_PHASE_SERVING || len(config.GetSettings().GetAllowedRegions()) > 0 && !config.AllowsRegion(s.config.Topology.Self().Region) {
+	if config.Phase() != shard.Phase_PHASE_SERVING {
 		return func(storage.Batch) {}
 	}
 	archive := &Archive{

@@ -136,8 +136,9 @@ func (s *Service) PrepareRetain(state *shard.State) func(storage.Batch) {
 		ChangeIndexStart: state.ChangeIndexStart, ChangeIndexBytes: state.ChangeIndexBytes,
 		UpdateTime: s.config.Liveness.ClusterTime().UnixMilli(), TermEpoch: shard.ComputeTermEpoch(state.Term),
 		Term: state.Term, Incarnation: state.Config.Incarnation,
+		IsExcluded: len(state.Config.GetSettings().GetAllowedRegions()) > 0 && !state.Config.AllowsRegion(s.config.Topology.Self().Region),
 	}
-	if state.Index == 0 || len(state.Config.GetSettings().GetAllowedRegions()) > 0 && !state.Config.AllowsRegion(s.config.Topology.Self().Region) {
+	if state.Index == 0 {
 		t.copy.discard()
 	}
 	// An empty value makes a restart repeat the deletion.

@@ -25,6 +25,19 @@ func (s *Service) DeleteCopy(id shard.ID) {
 	s.advance(t)
 }
 
+// ExcludeCopy is DeleteCopy for a shard that does not allow this region. A complete copy stays until the redundancy check passes.
+func (s *Service) ExcludeCopy(id shard.ID) {
+	t := s.transfers[id]
+	if t == nil {
+		return
+	}
+	if t.request, t.isExcluded = nil, true; s.mayEvict(t) {
+		s.DeleteCopy(id)
+	} else {
+		s.advance(t)
+	}
+}
+
 // SetUsefulness sets the function that values a copy, as expected reads. The least useful per byte is evicted first.
 // Among equals, and without a function, the copy that was updated longest ago is.
 func (s *Service) SetUsefulness(computeUsefulness func(Copy) float64) {
@@ -64,12 +77,12 @@ func (t *transfer) describeCopy() Copy {
 	cursor := t.copy.cursor
 	return Copy{
 		ID: t.id, Name: string(cursor.Name), SizeBytes: cursor.SizeBytes, BaseIndex: cursor.BaseIndex, Incarnation: cursor.Incarnation,
-		IsRecoverable: cursor.BaseIndex > 0 && cursor.isExact() && !cursor.IsLoading, IsRequested: t.isRequested(),
+		IsRecoverable: cursor.BaseIndex > 0 && cursor.isExact() && !cursor.IsLoading, IsRequested: t.isRequested(), IsExcluded: t.isExcluded || cursor.IsExcluded,
 	}
 }
 
 // expireTransfers drops requests that were not repeated, spools that no catch-up resumed after a restart, and copies
-// that are older than any tombstone.
+// that are excluded or older than any tombstone.
 func (s *Service) expireTransfers(transfers []*transfer) {
 	now := s.config.Loop.Now()
 	oldestTime := s.config.Liveness.ClusterTime().Add(-2 * s.config.TombstoneLifetime).UnixMilli()
@@ -78,6 +91,8 @@ func (s *Service) expireTransfers(transfers []*transfer) {
 		case t.request != nil && now.Sub(t.request.renewalTime) > RequestLifetime:
 			s.CancelStage(t.id)
 		case t.isRequested() || t.isInstalling:
+		case t.copy.cursor != nil && (t.isExcluded || t.copy.cursor.IsExcluded):
+			s.ExcludeCopy(t.id)
 		case t.spool.cursor != nil && now.Sub(s.startTime) > RequestLifetime:
 			s.CancelCatchUp(t.id)
 		case t.copy.cursor != nil && t.copy.cursor.UpdateTime < oldestTime && s.config.Liveness.IsClusterTimeAgreed() && s.mayEvict(t):

@@ -127,7 +127,7 @@ func (s *Service) Stage(request Request) (Progress, error) {
 		return Progress{}, fmt.Errorf("stage shard %x: request has no Config, or an unknown Priority %d", id, request.Priority)
 	}
 	if region := s.config.Topology.Self().Region; !request.Config.AllowsRegion(region) {
-		s.DeleteCopy(id)
+		s.ExcludeCopy(id)
 		return Progress{}, fmt.Errorf("stage shard %q in %s: %w", request.Config.Name, region, ErrRegionNotAllowed)
 	}
 	if isRetired, err := shard.IsRetired(s.config.Engine, id); isRetired || err != nil {

@@ -108,8 +108,10 @@ type Cursor struct {
 	// All records are from the history of this term epoch. That of a later one may lack them.
 	TermEpoch uint32 `protobuf:"varint,21,opt,name=term_epoch,json=termEpoch,proto3" json:"term_epoch,omitempty"`
 	// Those of the Chunk at high_index. Both are 0 in a copy from before data format 4.
-	Term          uint64 `protobuf:"varint,30,opt,name=term,proto3" json:"term,omitempty"`
-	Incarnation   uint64 `protobuf:"varint,31,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Term        uint64 `protobuf:"varint,30,opt,name=term,proto3" json:"term,omitempty"`
+	Incarnation uint64 `protobuf:"varint,31,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The copy is that of a replica whose settings did not allow this region.
+	IsExcluded    bool `protobuf:"varint,32,opt,name=is_excluded,json=isExcluded,proto3" json:"is_excluded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +263,13 @@ func (x *Cursor) GetIncarnation() uint64 {
 		return x.Incarnation
 	}
 	return 0
+}
+
+func (x *Cursor) GetIsExcluded() bool {
+	if x != nil {
+		return x.IsExcluded
+	}
+	return false
 }
 
 // Tombstones is the stored state of a shard's tombstone sweeps on one node.
@@ -816,7 +825,7 @@ var File_internal_replication_staging_staging_proto protoreflect.FileDescriptor
 
 const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"\n" +
-	"*internal/replication/staging/staging.proto\x12\rsunkv.staging\"\xa9\x04\n" +
+	"*internal/replication/staging/staging.proto\x12\rsunkv.staging\"\xca\x04\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
@@ -842,7 +851,9 @@ const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"\n" +
 	"term_epoch\x18\x15 \x01(\rR\ttermEpoch\x12\x12\n" +
 	"\x04term\x18\x1e \x01(\x04R\x04term\x12 \n" +
-	"\vincarnation\x18\x1f \x01(\x04R\vincarnation\"\xf0\x01\n" +
+	"\vincarnation\x18\x1f \x01(\x04R\vincarnation\x12\x1f\n" +
+	"\vis_excluded\x18  \x01(\bR\n" +
+	"isExcluded\"\xf0\x01\n" +
 	"\n" +
 	"Tombstones\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\x12\x1f\n" +

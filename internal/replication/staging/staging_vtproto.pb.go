@@ -40,6 +40,7 @@ func (m *Cursor) CloneVT() *Cursor {
 	r.TermEpoch = m.TermEpoch
 	r.Term = m.Term
 	r.Incarnation = m.Incarnation
+	r.IsExcluded = m.IsExcluded
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -237,6 +238,18 @@ func (m *Cursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsExcluded {
+		i--
+		if m.IsExcluded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Incarnation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incarnation))
@@ -840,6 +853,9 @@ func (m *Cursor) SizeVT() (n int) {
 	if m.Incarnation != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Incarnation))
 	}
+	if m.IsExcluded {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1414,6 +1430,26 @@ func (m *Cursor) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExcluded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExcluded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

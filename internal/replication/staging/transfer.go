@@ -80,6 +80,8 @@ type transfer struct {
 	catchUp     *catchUp
 	// graceEndTime is when evictionGrace ends after the last withdrawal of a request.
 	graceEndTime mono.Time
+	// isExcluded is set by ExcludeCopy.
+	isExcluded bool
 	// isRetaining and isInstalling are set from the Prepare call until the operation has finished.
 	isRetaining, isInstalling bool
 	onInstalled               func()

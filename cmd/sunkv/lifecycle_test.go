@@ -1,0 +1,21 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"sunkv/internal/adminapi"
+)
+
+func TestResidencyWaitFailsOnceOnlyAnArchiveRemains(t *testing.T) {
+	copies := adminapi.Copies{Name: "s", Copies: []adminapi.Copy{
+		{Node: "tokyo-1", Region: "tokyo", Kind: adminapi.CopyKindArchive, ArchiveID: "00ab"},
+		{Node: "oregon-1", Region: "oregon", Kind: adminapi.CopyKindReplica},
+	}}
+	if progress, err := describeResidencyWait(copies, []string{"mumbai"}); err != nil || !strings.Contains(progress, "oregon-1") {
+		t.Errorf("with a replica outside the regions: %q and %v, expected a wait for oregon-1", progress, err)
+	}
+	if _, err := describeResidencyWait(copies, []string{"oregon"}); err == nil || !strings.Contains(err.Error(), "00ab") {
+		t.Errorf("with only an archive outside the regions: %v, expected an error with its id", err)
+	}
+}
