@@ -99,7 +99,7 @@ func New(options Options) (*Client, error) {
 	}
 	c := &Client{facade: newConnection(&options, options.Regions[0][0]), options: options, tailStarts: make(chan struct{}, max(options.PoolSize/2, 1))}
 	c.Cmdable, c.nodes = c.facade, newNodeSet(&c.options)
-	c.publishSlot = rand.N[uint16](topology.SlotCount)
+	c.publishSlot, c.publisher.id = rand.N[uint16](topology.SlotCount), rand.Uint64()|1
 	c.facade.AddHook(interceptor{c})
 	subscriberOptions := convertOptions(&options, options.Regions[0][0])
 	subscriberOptions.Dialer, subscriberOptions.DialTimeout, subscriberOptions.Protocol = c.dialSubscription, options.RetryTimeout+options.AttemptTimeout, 2

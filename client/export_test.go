@@ -11,3 +11,6 @@ func (c *Client) ProbeRegions(key string) int {
 	c.nodes.fetches.Wait()
 	return c.nodes.regionProbe.firstIndex
 }
+
+// GetPublisherID returns the id that the client sends in CLIENT PUBLISHER.
+func (c *Client) GetPublisherID() uint64 { return c.publisher.id }

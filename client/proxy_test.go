@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net"
 	"sync/atomic"
@@ -22,6 +23,8 @@ type faultyNode struct {
 
 	// lostReplyCount is how many of the next replies to EXEC are replaced by a disconnect.
 	lostReplyCount atomic.Int32
+	// fullWindowCount is how many of the next replies of 1 are replaced by kv.ErrPublishWindowFull.
+	fullWindowCount atomic.Int32
 	// isSilent discards all replies.
 	isSilent atomic.Bool
 	// isDisconnecting replaces all replies by a disconnect.
@@ -73,8 +76,12 @@ func (n *faultyNode) relayConnection(accepted net.Conn) {
 		if n.isDisconnecting.Load() {
 			return
 		}
+		replies := buffer[:count]
+		if bytes.HasSuffix(replies, []byte(":1\r\n")) && n.fullWindowCount.Add(-1) >= 0 {
+			replies = fmt.Appendf(nil, "%s-UNAVAILABLE %v\r\n", bytes.TrimSuffix(replies, []byte(":1\r\n")), kv.ErrPublishWindowFull)
+		}
 		if !n.isSilent.Load() {
-			_, _ = accepted.Write(buffer[:count])
+			_, _ = accepted.Write(replies)
 		}
 		if bytes.Contains(buffer[:count], []byte("127.0.0.1")) {
 			n.hasSentSlotMap.Store(true)

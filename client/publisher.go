@@ -5,27 +5,39 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/redis/go-redis/v9"
 )
 
-// publishSwitchDelay is how long the messages that one node has accepted may take to reach all subscribers.
+// publishSwitchDelay is how long the messages that one node has accepted may take to reach all subscribers. Later ones
+// are discarded if a message of the next epoch has overtaken them.
 const publishSwitchDelay = time.Second
 
 // publisher keeps a client's messages in order. A node orders only its own, and replies before they have arrived.
 type publisher struct {
+	// id is random and constant.
+	id    uint64
 	mutex sync.Mutex
+	// epoch counts the changes of node.
+	epoch uint64
 	// node gets the messages from startTime on.
 	node                   *node
 	startTime, lastReplyAt time.Time
 }
 
-// chooseNode returns the node for the next message, once that cannot overtake an earlier one or ctx has ended.
-func (p *publisher) chooseNode(ctx context.Context, messageRoute *route) *node {
+// chooseNode returns the node for message and sets its epoch. After a change of node, it first waits for
+// publishSwitchDelay or the end of ctx.
+func (p *publisher) chooseNode(ctx context.Context, message *request, messageRoute *route) *node {
 	candidate := messageRoute.chooseNode()
 	p.mutex.Lock()
 	isUsable := p.node != nil && !p.node.isUnreachable.Load() && !slices.Contains(messageRoute.failed, p.node)
 	if candidate != p.node && (!isUsable || candidate.region != p.node.region) {
+		if p.node != nil {
+			p.epoch++
+		}
 		p.node, p.startTime = candidate, p.lastReplyAt.Add(publishSwitchDelay)
 	}
+	message.publisherID, message.publisherEpoch = p.id, p.epoch
 	chosen, delay := p.node, time.Until(p.startTime)
 	p.mutex.Unlock()
 	sleepWithContext(ctx, delay)
@@ -39,4 +51,12 @@ func (p *publisher) recordAttempt(source *node) {
 	if p.lastReplyAt = time.Now(); source != p.node {
 		p.startTime = p.lastReplyAt.Add(publishSwitchDelay)
 	}
+}
+
+// sendMessage repeats CLIENT PUBLISHER before each message, because go-redis may have replaced the connection.
+func (r *request) sendMessage(ctx context.Context, target *redis.Client) {
+	pipeline := target.Pipeline()
+	pipeline.Do(ctx, "client", "publisher", r.publisherID, r.publisherEpoch)
+	_ = pipeline.Process(ctx, r.commands[0])
+	_, _ = pipeline.Exec(ctx) // The command holds its own error.
 }

@@ -49,6 +49,8 @@ type request struct {
 	isWrite  bool
 	// isPublish is set for PUBLISH and SPUBLISH, which have no token and are not repeated once they may have run.
 	isPublish bool
+	// These are the arguments of CLIENT PUBLISHER for the current attempt.
+	publisherID, publisherEpoch uint64
 	// key is the first key, if hasKey is set.
 	key    string
 	hasKey bool
@@ -134,6 +136,10 @@ func (r *request) shardName() string { return command.FindShardName([]byte(r.key
 // send makes one attempt, and leaves the outcome in each command.
 func (r *request) send(ctx context.Context, target *redis.Client, token string) {
 	r.setError(nil)
+	if !r.isBlock && r.isPublish {
+		r.sendMessage(ctx, target)
+		return
+	}
 	if !r.isBlock {
 		r.setError(target.Process(ctx, r.commands[0]))
 		return

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/redis/go-redis/v9"
 
+	"sunkv/internal/kv"
 	"sunkv/internal/topology"
 )
 
@@ -36,7 +38,7 @@ func (c *Client) runWithRetries(ctx context.Context, r *request) {
 		var target *node
 		if !r.isPublish {
 			target = route.chooseNode()
-		} else if target, attemptStart = c.publisher.chooseNode(ctx, route), time.Now(); ctx.Err() != nil {
+		} else if target, attemptStart = c.publisher.chooseNode(ctx, r, route), time.Now(); ctx.Err() != nil {
 			break
 		}
 		c.runAttempt(ctx, r, target, token, attemptStart)
@@ -60,10 +62,12 @@ func (c *Client) runWithRetries(ctx context.Context, r *request) {
 		// The context may have ended before a working node could answer.
 		deadline, hasDeadline := ctx.Deadline()
 		hasEnded := ctx.Err() != nil || hasDeadline && !time.Now().Before(deadline)
-		if !hasEnded {
+		// At another node, the message would overtake the queued ones, which would then be discarded.
+		keepsNode := r.isPublish && strings.HasSuffix(err.Error(), kv.ErrPublishWindowFull.Error())
+		if !hasEnded && !keepsNode {
 			route.recordFailure(target, kind, err)
 		}
-		if hasEnded || kind == storeFailed {
+		if hasEnded || kind == storeFailed && !keepsNode {
 			c.nodes.probeAfterFailure(target, r)
 		}
 		if r.isPublish && mayHaveApplied {

@@ -1,19 +1,17 @@
-# Cut link loses messages of third region
+# A cut link lost the messages of a third region
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the promises on real processes (a model).
 
-**Trigger.** tokyo/frankfurt is cut, with 6 nodes in tokyo and 3 each in frankfurt and oregon. With equal regions of 3 nodes, it takes two cut links to
-frankfurt (`--two-links`).
+**Symptom.** With tokyo/frankfurt cut and 6 nodes in tokyo, or with two cut links to frankfurt, `SUBSCRIBE` in oregon was confirmed. `PUBLISH` in frankfurt then
+replied 0 for 30 of 90 channels, and those messages never arrived.
 
-**Symptom.** 10 s into the cut, `SUBSCRIBE` in oregon is confirmed. `PUBLISH` in frankfurt replies 0 for 30 of 90 channels, and those messages never arrive.
-Control (no cut): 0 of 90.
+**Cause.** Two reports make a node Suspect at every node that is not its heartbeat peer, even if both reporters are behind a cut. Oregon's own path was not
+broken, so it used no forwarder, and omitted those directories.
 
-**Cause (from the code).** `findSuspects` (internal/control/membership/gossip/health.go) makes a node Suspect on `reporterCount >= 2` at every node that is not
-its heartbeat peer, even if both reporters are behind the same cut. `listForwarders` (internal/pubsub/routing.go) returns nil because oregon's own path is not
-broken, so `isWorking` is false. The registrar omits those directories, and confirms the subscription.
+**Fix.** Publish and subscribe treat a Suspect node as working unless this node, its region or a majority of regions does not hear it.
 
-**Proposed fix, not checked.** In `isWorking`, accept a node that is Suspect only through other regions' broken paths, and send to it directly.
+**Test.** `TestCutLinksOfOtherRegionsLoseNoMessage` failed before the fix.
 
-**Test.** `test/knownbugs/testdata/cut_link_loses_messages_of_third_region.py`, which is expected to fail. No fix has been attempted.
+**Cost.** Reasoned: until a majority of regions reports a node that has really failed, a query that includes its directory waits 100 ms.

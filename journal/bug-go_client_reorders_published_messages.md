@@ -1,6 +1,6 @@
 # One publisher's messages arrived out of order
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent check of the Go client (a model).
 
@@ -8,9 +8,15 @@ Status: partly fixed
 
 **Cause.** A node replies to `PUBLISH` when it has queued the message, and orders only its own messages. The client chose a node for each message.
 
-**Fix.** The client keeps its node while that works and no nearer region does, and waits one second before it uses another. Messages that a link holds for
-longer can still be overtaken. An exact fix needs a publisher id and a sequence in each message, and has not been attempted.
+**Fix.** The client keeps its node while that works and no nearer region does, and waits one second before it uses another. With each message it sends `CLIENT
+PUBLISHER id epoch`, where the epoch counts its changes of node. A subscriber's node discards a message that one of a later epoch has overtaken. A full link no
+longer makes the client change its node.
 
-**Test.** `TestPublisherWaitsBeforeItUsesAnotherNode`. `test/knownbugs` shows the remaining case, on a link of 10 kbit/s.
+**Test.** `TestPublisherWaitsBeforeItUsesAnotherNode`, `TestMessagesStayInOrderWhenTheClientChangesItsNode`, `TestLateMessageFromThePreviousNodeIsDiscarded` and
+`TestPublisherKeepsItsNodeOnAFullLink` each failed without their part of the fix.
 
-**Cost.** `Publish` waits up to a second at each change of its node.
+**Failed and rejected attempts.** The wait alone left inversions on a link of 10 kbit/s. A sequence number per message would discard the concurrent messages of
+one client, which use several connections.
+
+**Cost.** `Publish` waits up to a second at each change of its node, and messages that a link holds for longer than that can be lost. It sends about 60 more
+bytes. A node remembers the epochs of at least the last 131,072 clients that changed their node.

@@ -142,7 +142,7 @@ func (c nodeCollector) sampleCluster(s *samples) {
 		labels := []string{"region", region, "peer_region", region}
 		s.add(gauge, "region_live", "Whether most nodes of a region answer.", convertBool(clusterView.RegionHealth(region) == topology.Live), labels...)
 		s.add(gauge, "round_trip_seconds", "Smallest recent round trip to a region.", clusterView.RoundTrip(c.self.Region, region).Seconds(), labels...)
-		for class := range peer.ClassCount {
+		for class := range peer.MeteredClassCount {
 			sentBytes, receivedBytes := c.transport.Traffic(region, class)
 			labels := append([]string{"class", status.ClassNames[class]}, labels...)
 			s.add(counter, "peer_sent_bytes_total", "Bytes sent to the nodes of a region.", float64(sentBytes), labels...)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/pubsub"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
 )
@@ -67,7 +68,7 @@ func TestSubscriptionAtRestartedNodePrecedesGossip(t *testing.T) {
 	f.RunFor(4 * time.Second)
 	f.Restart(restarted)
 	f.SetFilter(func(packet *virtualtime.Packet) bool {
-		return packet.From != restarted.ID() || packet.Class == peer.ClassPubSub
+		return packet.From != restarted.ID() || packet.Class.GetMeteredClass() == peer.ClassPubSub
 	})
 	f.subscribe("frankfurt-2")
 	f.expectDelivery(24)
@@ -84,5 +85,38 @@ func TestPublisherInRestartedRegionReachesSubscribers(t *testing.T) {
 			f.Restart(region...)
 			f.expectDelivery(24)
 		})
+	}
+}
+
+func TestSubscriptionPassesALargeMessage(t *testing.T) {
+	f := newFixture(t, 0)
+	f.subscribe("frankfurt-1")
+	f.SetClassRate("tokyo", "frankfurt", 2)
+	f.padding = strings.Repeat(" ", 1_000_000)
+	f.publishNext()
+	f.RunFor(10 * time.Millisecond)
+	startTime := f.Now()
+	if f.subscribe("tokyo-1"); f.Now()-startTime > 2*roundTrip {
+		t.Errorf("the subscription took %v, expected at most %v", f.Now()-startTime, 2*roundTrip)
+	}
+	f.publisher = f.Node("frankfurt-2")
+	f.expectSubscriberCount(2)
+}
+
+func TestMessagesStayInOrderWhenTheClientChangesItsNode(t *testing.T) {
+	f := newFixture(t, 0)
+	f.subscribe("tokyo-2", "frankfurt-1")
+	f.source.ClientID = 7
+	f.publishNext()
+	f.source.ClientID = 8
+	f.publishNext()
+	f.RunFor(10 * time.Millisecond)
+	f.publisher, f.source = f.Node("frankfurt-2"), pubsub.Publisher{ClientID: 7, ClientEpoch: 1}
+	f.publish(2, time.Millisecond)
+	// In frankfurt, message 0 arrives after the later ones of its client.
+	for name, expected := range map[string][]int{"tokyo-2": {0, 1, 2, 3}, "frankfurt-1": {2, 3, 1}} {
+		if !slices.Equal(f.received[name], expected) {
+			t.Errorf("%s received %v, expected %v", name, f.received[name], expected)
+		}
 	}
 }

@@ -624,8 +624,11 @@ type Message struct {
 	Kind    Kind     `protobuf:"varint,5,opt,name=kind,proto3,enum=sunkv.pubsub.Kind" json:"kind,omitempty"`
 	Channel []byte   `protobuf:"bytes,6,opt,name=channel,proto3" json:"channel,omitempty"`
 	// The registered patterns that match channel.
-	Patterns      [][]byte `protobuf:"bytes,7,rep,name=patterns,proto3" json:"patterns,omitempty"`
-	Payload       []byte   `protobuf:"bytes,8,opt,name=payload,proto3" json:"payload,omitempty"`
+	Patterns [][]byte `protobuf:"bytes,7,rep,name=patterns,proto3" json:"patterns,omitempty"`
+	Payload  []byte   `protobuf:"bytes,8,opt,name=payload,proto3" json:"payload,omitempty"`
+	// Those of Publisher.
+	ClientId      uint64 `protobuf:"fixed64,9,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	ClientEpoch   uint64 `protobuf:"varint,10,opt,name=client_epoch,json=clientEpoch,proto3" json:"client_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -716,6 +719,20 @@ func (x *Message) GetPayload() []byte {
 	return nil
 }
 
+func (x *Message) GetClientId() uint64 {
+	if x != nil {
+		return x.ClientId
+	}
+	return 0
+}
+
+func (x *Message) GetClientEpoch() uint64 {
+	if x != nil {
+		return x.ClientEpoch
+	}
+	return 0
+}
+
 var File_internal_pubsub_pubsub_proto protoreflect.FileDescriptor
 
 const file_internal_pubsub_pubsub_proto_rawDesc = "" +
@@ -762,7 +779,7 @@ const file_internal_pubsub_pubsub_proto_rawDesc = "" +
 	"\rregistrations\x18\x01 \x03(\v2\x1a.sunkv.pubsub.RegistrationR\rregistrations\x12,\n" +
 	"\x12exceeds_work_limit\x18\x02 \x01(\bR\x10exceedsWorkLimit\x12#\n" +
 	"\ris_incomplete\x18\x03 \x01(\bR\fisIncomplete\x12#\n" +
-	"\ris_overloaded\x18\x04 \x01(\bR\fisOverloaded\"\xee\x01\n" +
+	"\ris_overloaded\x18\x04 \x01(\bR\fisOverloaded\"\xae\x02\n" +
 	"\aMessage\x12\x1f\n" +
 	"\vorigin_boot\x18\x01 \x01(\x06R\n" +
 	"originBoot\x12\x1a\n" +
@@ -772,7 +789,10 @@ const file_internal_pubsub_pubsub_proto_rawDesc = "" +
 	"\x04kind\x18\x05 \x01(\x0e2\x12.sunkv.pubsub.KindR\x04kind\x12\x18\n" +
 	"\achannel\x18\x06 \x01(\fR\achannel\x12\x1a\n" +
 	"\bpatterns\x18\a \x03(\fR\bpatterns\x12\x18\n" +
-	"\apayload\x18\b \x01(\fR\apayload*B\n" +
+	"\apayload\x18\b \x01(\fR\apayload\x12\x1b\n" +
+	"\tclient_id\x18\t \x01(\x06R\bclientId\x12!\n" +
+	"\fclient_epoch\x18\n" +
+	" \x01(\x04R\vclientEpoch*B\n" +
 	"\x04Kind\x12\x10\n" +
 	"\fKIND_CHANNEL\x10\x00\x12\x16\n" +
 	"\x12KIND_SHARD_CHANNEL\x10\x01\x12\x10\n" +

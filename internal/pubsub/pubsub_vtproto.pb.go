@@ -210,6 +210,8 @@ func (m *Message) CloneVT() *Message {
 	r.Sequence = m.Sequence
 	r.Shard = m.Shard
 	r.Kind = m.Kind
+	r.ClientId = m.ClientId
+	r.ClientEpoch = m.ClientEpoch
 	if rhs := m.Targets; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -755,6 +757,17 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClientEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClientEpoch))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.ClientId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClientId))
+		i--
+		dAtA[i] = 0x49
+	}
 	if len(m.Payload) > 0 {
 		i -= len(m.Payload)
 		copy(dAtA[i:], m.Payload)
@@ -1026,6 +1039,12 @@ func (m *Message) SizeVT() (n int) {
 	l = len(m.Payload)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ClientId != 0 {
+		n += 9
+	}
+	if m.ClientEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClientEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2297,6 +2316,35 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				m.Payload = []byte{}
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClientId", wireType)
+			}
+			m.ClientId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClientId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClientEpoch", wireType)
+			}
+			m.ClientEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClientEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

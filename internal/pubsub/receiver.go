@@ -7,6 +7,9 @@ import (
 	"sunkv/internal/topology"
 )
 
+// clientEpochCapacity is the least number of clients whose epoch a receiver remembers.
+const clientEpochCapacity = 1 << 17
+
 // receiver delivers messages to this node's subscribers, and relays them to other nodes of its region.
 type receiver struct {
 	*Config
@@ -15,6 +18,9 @@ type receiver struct {
 	// lastSequences holds the last delivered sequence of each origin boot. Entries are never removed, because a
 	// duplicate can arrive after any delay.
 	lastSequences map[uint64]uint64
+	// clientEpochs holds the last delivered epoch of each client that has changed its node. It replaces
+	// previousClientEpochs at clientEpochCapacity entries.
+	clientEpochs, previousClientEpochs map[uint64]uint64
 }
 
 func newReceiver(config *Config, droppedCount *atomic.Uint64) *receiver {
@@ -40,10 +46,24 @@ func (r *receiver) receiveMessage(received peer.Message) {
 	if !isTarget {
 		return
 	}
-	if message.Sequence <= r.lastSequences[message.OriginBoot] {
+	if message.Sequence <= r.lastSequences[message.OriginBoot] || !r.advanceClientEpoch(message.ClientId, message.ClientEpoch) {
 		r.droppedCount.Add(1)
 		return
 	}
 	r.lastSequences[message.OriginBoot] = message.Sequence
 	r.deliver(message)
+}
+
+// advanceClientEpoch records epoch, and returns false if clientID has a later one.
+func (r *receiver) advanceClientEpoch(clientID, epoch uint64) bool {
+	if epoch < max(r.clientEpochs[clientID], r.previousClientEpochs[clientID]) {
+		return false
+	}
+	if clientID != 0 && epoch > r.clientEpochs[clientID] {
+		if r.clientEpochs == nil || len(r.clientEpochs) >= clientEpochCapacity {
+			r.previousClientEpochs, r.clientEpochs = r.clientEpochs, make(map[uint64]uint64)
+		}
+		r.clientEpochs[clientID] = epoch
+	}
+	return true
 }

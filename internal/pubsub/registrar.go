@@ -215,14 +215,6 @@ func (r *registrar) verifyRegistration(node topology.NodeID, boot topology.BootI
 	return r.isWorking(node) && len(r.staleSlots) == 0 && (target == nil || !target.isPartial())
 }
 
-// countPendingBytes returns the size of the Updates that node has not acknowledged.
-func (r *registrar) countPendingBytes(node topology.NodeID) int {
-	if target := r.directories[node]; target != nil {
-		return target.pendingBytes
-	}
-	return 0
-}
-
 func (r *registrar) scheduleCheck() {
 	if !r.isScheduled && len(r.counts)+len(r.directories) > 0 {
 		r.isScheduled = true

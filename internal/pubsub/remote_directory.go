@@ -219,7 +219,7 @@ func (d *remoteDirectory) sendUpdate(batch *updateBatch) {
 	}
 	d.sendTime = r.Loop.Now()
 	d.unansweredSince, batch.sendTime, batch.sequence = cmp.Or(d.unansweredSince, d.sendTime), d.sendTime, sequence
-	r.updates.Call(d.node, peer.ClassPubSub, peer.Marshal(update), callTimeout, func(payload []byte, err error) {
+	r.updates.Call(d.node, peer.ClassSubscription, peer.Marshal(update), callTimeout, func(payload []byte, err error) {
 		if reply := new(UpdateReply); err == nil && !d.isDiscarded() && reply.UnmarshalVT(payload) == nil {
 			d.handleReply(batch, sequence, reply)
 		}
@@ -253,7 +253,7 @@ func (d *remoteDirectory) renewSession() {
 	if !r.isWorking(d.node) {
 		timeout = renewalInterval
 	}
-	if r.Network.QueuedBytes(d.node, peer.ClassPubSub) < minWindowBytes {
+	if r.Network.QueuedBytes(d.node, peer.ClassSubscription) < minWindowBytes {
 		sentBytes := 0
 		for _, batch := range d.batches {
 			if !batch.isAcknowledged && now.Sub(batch.sendTime) > timeout && sentBytes < maxBatchBytes {
@@ -262,7 +262,7 @@ func (d *remoteDirectory) renewSession() {
 			}
 		}
 	} else if d.unansweredSince != 0 && r.isWorking(d.node) && !d.isSilentFor(silenceTimeout) {
-		// The Updates wait behind a backlog. If the connection fails, QueuedBytes falls to 0.
+		// The Updates wait behind earlier ones. If the connection fails, QueuedBytes falls to 0.
 		d.unansweredSince = now
 	}
 	if now.Sub(d.sendTime) > renewalInterval-checkInterval {

@@ -18,7 +18,9 @@ type routedNetwork struct {
 	isStopping   func(topology.NodeID) bool
 	handlers     map[peer.Kind]func(peer.Message)
 	// forwarders caches the results of listForwarders for the view with viewSequence.
-	forwarders   map[topology.NodeID][]topology.NodeID
+	forwarders map[topology.NodeID][]topology.NodeID
+	// cutRegions holds the FromRegion of each broken path to a node in that view.
+	cutRegions   map[topology.NodeID][]string
 	viewSequence uint64
 }
 
@@ -66,15 +68,39 @@ func (n *routedNetwork) receiveEnvelope(received peer.Message) {
 	}
 }
 
+func (n *routedNetwork) pollView() {
+	sequence := n.config.ReadViewSequence()
+	if sequence == n.viewSequence {
+		return
+	}
+	n.viewSequence, n.cutRegions = sequence, make(map[topology.NodeID][]string)
+	clear(n.forwarders)
+	for _, broken := range n.config.Topology.BrokenPaths() {
+		n.cutRegions[broken.To] = append(n.cutRegions[broken.To], broken.FromRegion)
+	}
+}
+
+// isSuspectOnlyElsewhere reports whether node is Suspect only through the reports of a minority of other regions. Those
+// say nothing about the path from this region.
+func (n *routedNetwork) isSuspectOnlyElsewhere(node topology.NodeID) bool {
+	view := n.config.Topology
+	member, isKnown := view.Node(node)
+	if !isKnown || view.Health(node) != topology.Suspect {
+		return false
+	}
+	n.pollView()
+	home, cutRegions := view.Self().Region, n.cutRegions[node]
+	// A report about a node of the reporter's own region yields no broken path.
+	isReportedAtHome := slices.Contains(cutRegions, home) || member.Region == home && len(cutRegions) == 0
+	return !isReportedAtHome && !slices.Contains(n.config.ListSilentNodes(), node)
+}
+
 // findNextHop returns the forwarder for destination, or destination if it needs or has none.
 func (n *routedNetwork) findNextHop(destination topology.NodeID) topology.NodeID {
 	if n.config.Topology.Health(destination) != topology.Suspect {
 		return destination
 	}
-	if sequence := n.config.ReadViewSequence(); sequence != n.viewSequence {
-		n.viewSequence = sequence
-		clear(n.forwarders)
-	}
+	n.pollView()
 	forwarders, isCached := n.forwarders[destination]
 	if !isCached {
 		forwarders = n.listForwarders(destination)
@@ -89,9 +115,7 @@ func (n *routedNetwork) findNextHop(destination topology.NodeID) topology.NodeID
 // listForwarders returns live nodes of the regions that hear destination, in ascending order of the path's round trip.
 func (n *routedNetwork) listForwarders(destination topology.NodeID) (forwarders []topology.NodeID) {
 	view := n.config.Topology
-	isBroken := func(region string) bool {
-		return slices.Contains(view.BrokenPaths(), topology.BrokenPath{FromRegion: region, To: destination})
-	}
+	isBroken := func(region string) bool { return slices.Contains(n.cutRegions[destination], region) }
 	if !isBroken(view.Self().Region) {
 		return nil
 	}

@@ -80,14 +80,14 @@ func TestPatternMatchingYieldsToOtherShardsAndExpires(t *testing.T) {
 	f.subscribeTopics(createPatterns("{acme}*:%d"))
 	deadline, acceptedCount, refusedCount, isOtherDone := f.publisher.Now().Add(2*time.Second), 0, 0, false
 	for range messageCount {
-		f.publisher.PubSub.Publish(1, pubsub.Topic{Shard: "acme", Name: "{acme}user:7"}, nil, deadline, func(subscriberCount int, err error) {
+		f.publisher.PubSub.Publish(pubsub.Publisher{ConnectionID: 1}, pubsub.Topic{Shard: "acme", Name: "{acme}user:7"}, nil, deadline, func(subscriberCount int, err error) {
 			if errors.Is(err, kv.ErrUnavailable) {
 				refusedCount++
 			}
 			acceptedCount += subscriberCount
 		})
 	}
-	f.publisher.PubSub.Publish(2, pubsub.Topic{Shard: "other", Name: "{other}news"}, nil, deadline, func(_ int, err error) { isOtherDone = err == nil })
+	f.publisher.PubSub.Publish(pubsub.Publisher{ConnectionID: 2}, pubsub.Topic{Shard: "other", Name: "{other}news"}, nil, deadline, func(_ int, err error) { isOtherDone = err == nil })
 	if f.WaitUntil("the other shard's message is accepted", time.Second, func() bool { return isOtherDone }); acceptedCount > 10 {
 		t.Fatalf("%d messages of acme ran before that of another shard, expected at most 10", acceptedCount)
 	}
@@ -120,7 +120,7 @@ func TestPatternIndexAgreesWithMatchGlob(t *testing.T) {
 				expected++
 			}
 		}
-		f.publisher.PubSub.Publish(1, pubsub.Topic{Shard: "acme", Name: channel}, nil, f.publisher.Now().Add(time.Second), func(count int, _ error) { actual = count })
+		f.publisher.PubSub.Publish(pubsub.Publisher{ConnectionID: 1}, pubsub.Topic{Shard: "acme", Name: channel}, nil, f.publisher.Now().Add(time.Second), func(count int, _ error) { actual = count })
 		if f.RunFor(time.Millisecond); actual != expected {
 			t.Fatalf("channel %q has %d subscribers, expected %d", channel, actual, expected)
 		}

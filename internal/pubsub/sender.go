@@ -2,7 +2,6 @@ package pubsub
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -16,13 +15,12 @@ import (
 
 const windowPollInterval = 2 * time.Millisecond
 
-var errLinkFull = fmt.Errorf("%w: published messages exceed the capacity of a link", kv.ErrUnavailable)
-
 type publication struct {
-	channel  Topic
-	payload  []byte
-	deadline mono.Time
-	done     func(subscriberCount int, err error)
+	publisher Publisher
+	channel   Topic
+	payload   []byte
+	deadline  mono.Time
+	done      func(subscriberCount int, err error)
 
 	// isResolved is set once the query has yielded registrations or err.
 	isResolved    bool
@@ -43,7 +41,6 @@ type hop struct {
 type sender struct {
 	*Config
 	querier      *querier
-	registrar    *registrar
 	droppedCount *atomic.Uint64
 	// queues holds each publisher's unsent messages. The callers of Publish bound it.
 	queues       map[int64][]*publication
@@ -54,9 +51,9 @@ type sender struct {
 	lastSequence uint64
 }
 
-func newSender(config *Config, queries *querier, registrations *registrar, droppedCount *atomic.Uint64) *sender {
+func newSender(config *Config, queries *querier, droppedCount *atomic.Uint64) *sender {
 	s := &sender{
-		Config: config, querier: queries, registrar: registrations, droppedCount: droppedCount,
+		Config: config, querier: queries, droppedCount: droppedCount,
 		queues: make(map[int64][]*publication), windows: make(map[topology.NodeID]*window),
 		notices: newStopNotices(config), relays: make(map[string]*relay),
 	}
@@ -84,7 +81,7 @@ func (s *sender) drainQueue(publisherID int64) {
 			s.sendMessage(next, hops)
 			next.done(sumSubscribers(next.registrations), next.err)
 		} else if s.Loop.Now() >= next.deadline {
-			next.done(0, errLinkFull)
+			next.done(0, kv.ErrPublishWindowFull)
 		} else {
 			s.retries.Add(publisherID, windowPollInterval)
 			break
@@ -121,7 +118,7 @@ func (s *sender) listHops(registrations []*Registration) (hops []hop) {
 func (s *sender) sendMessage(sent *publication, hops []hop) {
 	s.lastSequence++
 	message := &Message{
-		OriginBoot: uint64(s.BootID), Sequence: s.lastSequence,
+		OriginBoot: uint64(s.BootID), Sequence: s.lastSequence, ClientId: sent.publisher.ClientID, ClientEpoch: sent.publisher.ClientEpoch,
 		Shard: sent.channel.Shard, Kind: sent.channel.Kind, Channel: []byte(sent.channel.Name), Payload: sent.payload,
 	}
 	for _, registration := range sent.registrations {

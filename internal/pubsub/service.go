@@ -42,6 +42,15 @@ func (r *Registration) toTopic() Topic {
 	return Topic{Shard: r.Shard, Kind: r.Kind, Name: string(r.Name)}
 }
 
+// Publisher identifies the source of a message.
+type Publisher struct {
+	// ConnectionID is unique within this node.
+	ConnectionID int64
+	// ClientID is random, or 0 for none. ClientEpoch increases whenever that client changes its node. A message that one
+	// of a later epoch has overtaken is discarded.
+	ClientID, ClientEpoch uint64
+}
+
 // Config holds a Service's dependencies.
 type Config struct {
 	Loop     eventloop.Loop
@@ -50,6 +59,8 @@ type Config struct {
 	BootID   topology.BootID
 	// ReadViewSequence returns a number that changes whenever Topology does.
 	ReadViewSequence func() uint64
+	// ListSilentNodes returns the nodes that this node or a majority of regions does not hear.
+	ListSilentNodes func() []topology.NodeID
 	// IsInitialBoot reports whether this boot has been a member since the cluster was initialized, and so has missed no
 	// registration.
 	IsInitialBoot func() bool
@@ -90,7 +101,7 @@ func New(config Config) *Service {
 	s.registrar = newRegistrar(&config, local)
 	s.querier = newQuerier(&config, local, newRecovery(&config, local, s.registrar))
 	s.receiver = newReceiver(&config, &s.droppedCount)
-	s.sender = newSender(&config, s.querier, s.registrar, &s.droppedCount)
+	s.sender = newSender(&config, s.querier, &s.droppedCount)
 	config.routes.isStopping = s.sender.notices.isStopping
 	return s
 }
@@ -113,11 +124,11 @@ func (s *Service) Unsubscribe(topics []Topic) {
 	s.loop.Post(func() { s.registrar.submitChange(&countChange{changed: topics, difference: -1, done: func() {}}) })
 }
 
-// Publish sends payload to the subscribers of channel, after the earlier messages with the same publisherID. After an
+// Publish sends payload to the subscribers of channel, after the earlier messages of the same connection. After an
 // error, which wraps kv.ErrUnavailable, no subscriber gets it.
-func (s *Service) Publish(publisherID int64, channel Topic, payload []byte, deadline mono.Time, done func(subscriberCount int, err error)) {
+func (s *Service) Publish(publisher Publisher, channel Topic, payload []byte, deadline mono.Time, done func(subscriberCount int, err error)) {
 	s.loop.Post(func() {
-		s.sender.publish(publisherID, &publication{channel: channel, payload: payload, deadline: deadline, done: done})
+		s.sender.publish(publisher.ConnectionID, &publication{publisher: publisher, channel: channel, payload: payload, deadline: deadline, done: done})
 	})
 }
 
@@ -164,7 +175,8 @@ func sumSubscribers(registrations []*Registration) (subscriberCount int) {
 // isWorking reports whether node runs and is reachable, directly or through a forwarder.
 func (c *Config) isWorking(node topology.NodeID) bool {
 	health := c.Topology.Health(node)
-	return health == topology.Live || health == topology.Draining || node == c.Topology.Self().ID || c.routes.findNextHop(node) != node
+	return health == topology.Live || health == topology.Draining || node == c.Topology.Self().ID ||
+		c.routes.findNextHop(node) != node || c.routes.isSuspectOnlyElsewhere(node)
 }
 
 // listSlotNodes returns the working nodes among the owner of slot in region, its substitute and its earlier owners.

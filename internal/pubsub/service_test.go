@@ -22,6 +22,7 @@ type fixture struct {
 	*virtualcluster.Cluster
 	t         *testing.T
 	publisher *virtualcluster.Node
+	source    pubsub.Publisher
 	// channels are in different shards, and the publisher uses them in turn.
 	channels  []pubsub.Topic
 	padding   string
@@ -32,9 +33,9 @@ type fixture struct {
 	maxDelay time.Duration
 }
 
-func newFixture(t *testing.T, linkMbitS float64) *fixture {
+func newFixture(t *testing.T, linkMbitS float64, extraRegions ...string) *fixture {
 	f := &fixture{t: t, received: make(map[string][]int), Cluster: virtualcluster.Start(t, virtualcluster.Options{
-		Regions: []string{"tokyo", "frankfurt", "virginia"}, NodesPerRegion: 3, RoundTrip: roundTrip, LinkMbitS: linkMbitS,
+		Regions: append([]string{"tokyo", "frankfurt", "virginia"}, extraRegions...), NodesPerRegion: 3, RoundTrip: roundTrip, LinkMbitS: linkMbitS,
 		EnablePlanner: true, ExpectedFailure: membership.ErrRemoved,
 	})}
 	f.publisher = f.Node("tokyo-1")
@@ -60,7 +61,7 @@ func (f *fixture) subscribe(names ...string) {
 func (f *fixture) publishNext() {
 	number := len(f.sendTimes)
 	f.sendTimes = append(f.sendTimes, f.Now())
-	f.publisher.PubSub.Publish(1, f.channels[number%len(f.channels)], fmt.Append(nil, number, f.padding), f.publisher.Now().Add(2*time.Second),
+	f.publisher.PubSub.Publish(f.source, f.channels[number%len(f.channels)], fmt.Append(nil, number, f.padding), f.publisher.Now().Add(2*time.Second),
 		func(_ int, err error) {
 			if err == nil {
 				f.accepted = append(f.accepted, number)

@@ -41,8 +41,7 @@ func (w *window) updateLimit(now mono.Time, queuedBytes int, roundTrip time.Dura
 // mustWait reports whether the window to next is full, or next is a relay that cannot be used yet. A message skips
 // a node with a full window only if the topology reports that node as failed.
 func (s *sender) mustWait(next hop) bool {
-	// Registrations have a limit of their own, and must not fill the window.
-	queuedBytes := max(s.Network.QueuedBytes(next.node, peer.ClassPubSub)-s.registrar.countPendingBytes(next.node), 0)
+	queuedBytes := s.Network.QueuedBytes(next.node, peer.ClassPubSub)
 	nextHop := s.routes.findNextHop(next.node)
 	now, w := s.Loop.Now(), s.windows[nextHop]
 	if w == nil {

@@ -25,7 +25,7 @@ const (
 )
 
 // ClassNames names each peer.Class in reports and metrics.
-var ClassNames = [peer.ClassCount]string{"liveness", "replication", "read", "bulk", "pubsub"}
+var ClassNames = [peer.MeteredClassCount]string{"liveness", "replication", "read", "bulk", "pubsub"}
 
 // HealthNames names each topology.Health in reports and metrics.
 var HealthNames = map[topology.Health]string{topology.Live: "live", topology.Suspect: "suspect", topology.Draining: "draining", topology.Lost: "lost"}

@@ -13,7 +13,7 @@ type trafficMeter struct {
 	config    Config
 	timer     eventloop.Timer
 	sampledAt mono.Time
-	sentBytes map[string][peer.ClassCount]uint64
+	sentBytes map[string][peer.MeteredClassCount]uint64
 	// sentMbitS is replaced and never modified, because reports refer to it.
 	sentMbitS    map[string]adminapi.ClassRates
 	requests     demand.RequestTotals
@@ -21,7 +21,7 @@ type trafficMeter struct {
 }
 
 func startTrafficMeter(config Config) *trafficMeter {
-	meter := &trafficMeter{config: config, sampledAt: config.Loop.Now(), sentBytes: map[string][peer.ClassCount]uint64{}}
+	meter := &trafficMeter{config: config, sampledAt: config.Loop.Now(), sentBytes: map[string][peer.MeteredClassCount]uint64{}}
 	meter.timer = config.Loop.NewTimer(meter.takeSample)
 	meter.timer.Reset(trafficSamplePeriod)
 	return meter
@@ -34,9 +34,9 @@ func (m *trafficMeter) takeSample() {
 		if region == m.config.Topology.Self().Region {
 			continue
 		}
-		var current [peer.ClassCount]uint64
+		var current [peer.MeteredClassCount]uint64
 		rates := adminapi.ClassRates{}
-		for class := range peer.ClassCount {
+		for class := range peer.MeteredClassCount {
 			current[class], _ = m.config.Network.Traffic(region, class)
 			rates[ClassNames[class]] = float64(current[class]-m.sentBytes[region][class]) * 8 / 1e6 / now.Sub(m.sampledAt).Seconds()
 		}

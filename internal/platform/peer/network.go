@@ -16,11 +16,24 @@ const (
 	ClassRead
 	// ClassBulk carries copies and imports.
 	ClassBulk
-	// ClassPubSub carries published messages and subscriptions.
+	// ClassPubSub carries published messages.
 	ClassPubSub
+	// ClassSubscription carries subscriptions, which must not wait behind a large message.
+	ClassSubscription
 	// ClassCount is the number of classes.
 	ClassCount
 )
+
+// MeteredClassCount is the number of classes that Traffic distinguishes.
+const MeteredClassCount = ClassPubSub + 1
+
+// GetMeteredClass returns the class as which Traffic counts c.
+func (c Class) GetMeteredClass() Class {
+	if c == ClassSubscription {
+		return ClassPubSub
+	}
+	return c
+}
 
 // Kind selects the handler of a message. Kinds are part of the peer format: never renumber one.
 type Kind uint8
@@ -69,7 +82,8 @@ type Network interface {
 	// QueuedBytes returns the bytes that were sent to a node in class and that it is not yet known to have received.
 	// It falls to 0 when a connection fails.
 	QueuedBytes(to topology.NodeID, class Class) int
-	// Traffic returns the total bytes on the wire to and from the nodes of region in class.
+	// Traffic returns the total bytes on the wire to and from the nodes of region in a class below MeteredClassCount,
+	// and 0 for any other.
 	Traffic(region string, class Class) (sentBytes, receivedBytes uint64)
 	// AddNode records or updates a node's address. Nodes that connect to this one are recorded too.
 	AddNode(node topology.Node)

@@ -109,7 +109,7 @@ func (r *receiver) answerHello() (helloBytes int, err error) {
 		return 0, err
 	}
 	writtenBytes, err := r.connection.Write(answer.encode())
-	r.counters = r.transport.findCounters(r.dialer.Node.Region, r.dialer.Class)
+	r.counters = r.transport.findCounters(r.dialer.Node.Region, r.dialer.Class.GetMeteredClass())
 	r.counters.sent.Add(uint64(writtenBytes))
 	_ = r.connection.SetDeadline(time.Time{})
 	return helloBytes, err

@@ -62,7 +62,7 @@ type sender struct {
 func newSender(transport *Transport, remote *remote, class peer.Class) *sender {
 	return &sender{
 		transport: transport, remote: remote, class: class,
-		counters: transport.findCounters(remote.node.Load().Region, class), wakeWriter: make(chan struct{}, 1),
+		counters: transport.findCounters(remote.node.Load().Region, class.GetMeteredClass()), wakeWriter: make(chan struct{}, 1),
 	}
 }
 

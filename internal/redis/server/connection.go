@@ -9,6 +9,7 @@ import (
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
+	"sunkv/internal/pubsub"
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/resp"
 )
@@ -65,6 +66,7 @@ type connection struct {
 	slotMap         fetchedSlotMap
 	library         clientLibrary
 	subscriptions   subscriptionState
+	publisher       pubsub.Publisher
 	tails           taggedTails
 	// authenticationTimer closes the connection. It is nil while isAuthenticated is set.
 	authenticationTimer *time.Timer
@@ -84,6 +86,7 @@ func newConnection(server *Server, accepted net.Conn, id int64) *connection {
 
 func (c *connection) resetSession() {
 	c.protocol, c.name, c.isAuthenticated = resp.RESP2, "", c.server.config.CheckPassword == nil
+	c.publisher = pubsub.Publisher{ConnectionID: c.id}
 	c.resetTransaction()
 	c.stopPushes()
 }

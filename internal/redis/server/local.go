@@ -243,6 +243,8 @@ func (c *connection) runClient(arguments [][]byte) error {
 			c.noteLibraryName(arguments[2])
 		}
 		return c.replyOK()
+	case isSubcommand(arguments, "publisher", 2):
+		return c.setPublisher(arguments[1], arguments[2])
 	case command.IsKeyword(subcommand, "maint_notifications"):
 		return c.runMaintNotifications(arguments)
 	case command.IsKeyword(subcommand, "tracking"):

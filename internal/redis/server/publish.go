@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"cmp"
+	"strconv"
 
 	"sunkv/internal/pubsub"
 	"sunkv/internal/redis/command"
@@ -17,14 +18,25 @@ func (c *connection) runPublish(kind pubsub.Kind, arguments [][]byte) error {
 	if err != nil {
 		return err
 	}
-	payload := bytes.Clone(arguments[1])
+	payload, publisher := bytes.Clone(arguments[1]), c.publisher
 	c.queueTopicCommand(topics, len(arguments[0])+len(payload), func(complete func([]byte)) {
 		deadline := c.server.config.Clock.Now().Add(c.server.config.Deadline)
-		c.server.config.PubSub.Publish(c.id, topics[0], payload, deadline, func(subscriberCount int, err error) {
+		c.server.config.PubSub.Publish(publisher, topics[0], payload, deadline, func(subscriberCount int, err error) {
 			complete(c.server.chooseReply(resp.AppendInteger(nil, int64(subscriberCount)), err))
 		})
 	})
 	return nil
+}
+
+// setPublisher runs CLIENT PUBLISHER.
+func (c *connection) setPublisher(idText, epochText []byte) error {
+	id, idErr := strconv.ParseUint(string(idText), 10, 64)
+	epoch, epochErr := strconv.ParseUint(string(epochText), 10, 64)
+	if idErr != nil || epochErr != nil {
+		return command.Errorf("ERR publisher id %.32q and epoch %.32q must be unsigned 64-bit integers", idText, epochText)
+	}
+	c.publisher.ClientID, c.publisher.ClientEpoch = id, epoch
+	return c.replyOK()
 }
 
 // chooseReply returns reply, or the UNAVAILABLE error for err if that is not nil.

@@ -1,6 +1,7 @@
 package virtualtime
 
 import (
+	"slices"
 	"time"
 
 	"sunkv/internal/platform/peer"
@@ -15,6 +16,8 @@ type link struct {
 	mbitS     float64
 	busyUntil time.Duration
 	shaper    *distributedShaper
+	// classLinks, if set, replaces the queue by one for each peer.Class.
+	classLinks []link
 }
 
 // transmit queues byteCount bytes of sender at now, and returns when they arrive.
@@ -48,6 +51,13 @@ func (w *World) ensureLink(from, to string) *link {
 
 // SetLinkRate sets the capacity from one region to another. 0 is unlimited.
 func (w *World) SetLinkRate(from, to string, mbitS float64) { w.ensureLink(from, to).mbitS = mbitS }
+
+// SetClassRate gives each class its own queue of mbitS from one region to another. That models connections whose packets
+// interleave, so that a large message delays only its own class. LinkBacklog omits these queues.
+func (w *World) SetClassRate(from, to string, mbitS float64) {
+	shared := w.ensureLink(from, to)
+	shared.classLinks = slices.Repeat([]link{{delay: shared.delay, mbitS: mbitS}}, int(peer.ClassCount))
+}
 
 // LinkBacklog returns how long a message from one region to another would now wait in the link's longest queue.
 func (w *World) LinkBacklog(from, to string) time.Duration {

@@ -32,6 +32,8 @@ type queuedMessage struct {
 type sendQueue struct {
 	messages  []queuedMessage
 	byteCount int
+	// lastArrival replaces that of the connection on a link with classLinks.
+	lastArrival time.Duration
 }
 
 func (q *sendQueue) countBytes(now time.Duration) int {
@@ -95,15 +97,19 @@ func (n *Node) Send(to topology.NodeID, class peer.Class, kind peer.Kind, payloa
 	acknowledgedAt := world.now + connectionTimeout
 	if !world.blocked[[2]topology.NodeID{n.Self.ID, to}] {
 		wireBytes := len(payload) + frameOverheadBytes
-		connection.traffic.sentBytes[class] += uint64(wireBytes)
-		arrival := connection.link.transmit(n.Self.ID, world.now, wireBytes)
+		connection.traffic.sentBytes[class.GetMeteredClass()] += uint64(wireBytes)
+		path, lastArrival := connection.link, &connection.lastArrival
+		if path.classLinks != nil {
+			path, lastArrival = &path.classLinks[class], &queue.lastArrival
+		}
+		arrival := path.transmit(n.Self.ID, world.now, wireBytes)
 		if world.computeDelay != nil {
 			arrival += world.computeDelay(n.Self.ID, to)
 		}
-		connection.lastArrival = max(connection.lastArrival, arrival)
-		acknowledgedAt = connection.lastArrival + connection.link.delay
+		*lastArrival = max(*lastArrival, arrival)
+		acknowledgedAt = *lastArrival + connection.link.delay
 		if isPassed {
-			world.carry(packet, connection.lastArrival)
+			world.carry(packet, *lastArrival)
 		}
 	}
 	queue.messages = append(queue.messages, queuedMessage{acknowledgedAt: acknowledgedAt, byteCount: len(payload)})
@@ -116,7 +122,7 @@ func (n *Node) receive(packet *Packet) {
 	if n.clusterID != 0 && sender.clusterID != 0 && n.clusterID != sender.clusterID {
 		return
 	}
-	n.ensureConnection(sender.Self).traffic.receivedBytes[packet.Class] += uint64(len(packet.Payload) + frameOverheadBytes)
+	n.ensureConnection(sender.Self).traffic.receivedBytes[packet.Class.GetMeteredClass()] += uint64(len(packet.Payload) + frameOverheadBytes)
 	if handler := n.handlers[packet.Kind]; handler != nil {
 		handler(peer.Message{From: packet.From, FromBoot: sender.Boot, Class: packet.Class, Payload: bytes.Clone(packet.Payload)})
 	}
