@@ -8,6 +8,11 @@ Status: partly fixed
 - **Fix.** A node also slews, by at most 12.5% of the elapsed time, towards the cluster time of most regions that it hears. Its peers' wall clocks play no part in that, so a
   minority of them still moves nothing. The slew begins beyond half a round trip plus 50 ms, so that nodes which follow each other accumulate no bias.
 - **Rejected.** Slewing towards the wall clocks that are heard: two wrong regions would drag a node that hears no others without bound.
-- **Still open.** If only two regions reach each other and most of one's monotonic clocks drift, neither can tell which is right. The error then grows by up to 5% of the outage.
-- **Test.** `TestDriftIsCorrectedWhileRegionsAreDown` in `internal/replication/liveness`, with a fast and a slow clock. `TestDriftBetweenTwoRegions` shows the open part.
+- **Between two regions** there is no majority. Each node therefore sums the corrections that its monotonic clock has needed, and its drift from its own wall clock. Beyond 250 ms
+  within about 10 minutes, it counts as drifting, and follows the other region. That covers a clock that drifted before the outage, and a monotonic clock that drifts alone.
+- **Still open.** Both clocks of a region change their rate together while only two regions reach each other. The error then grows by up to 5% of the outage.
+  No rule can correct that: a run in which A speeds up by 5% and one in which B slows down by as much differ only in the scale of real time, which no node observes.
+  Following the slower region is no remedy: in the second run, relative expiries would be stored too early. Refusing all that depends on time would stop a shard that has a quorum.
+- **Test.** `TestDriftIsCorrectedWhileRegionsAreDown`, `TestKnownDriftIsCorrectedBetweenTwoRegions` and `TestDriftOfOnlyTheMonotonicClockIsCorrectedBetweenTwoRegions` in
+  `internal/replication/liveness`. `TestDriftBetweenTwoRegions` shows the open part.
 - **Cost.** Every heartbeat response carries cluster time, in 7 bytes.

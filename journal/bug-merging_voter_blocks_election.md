@@ -1,18 +1,19 @@
-# Merging voter blocks election
+# A voter that merged a large catch-up blocked the election
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the promises on real processes (a model).
 
-**Trigger.** A voter returns after 6 GB of changes in one shard, and `/readyz` answers 200. It acknowledges one write while the third voter restarts. The leader
-then crashes.
+**Symptom.** A voter returned after 6 GB of changes, and acknowledged one write while the third voter restarted. After the leader crashed, the first write took
+14 to 17 s.
 
-**Symptom.** Two voters run and reach each other, and the first write succeeds after 14.2 and 17.4 s.
+**Cause.** A voter did not campaign while it installed a state. Its log was the longer one, so the other voter could not win either.
 
-**Cause.** `isCampaignDue` (internal/replication/replica/election.go:170) is false while the voter installs. Its log is the longer one, so the other voter
-cannot win either.
+**Fix.** It campaigns after 1 s without a leader, or as soon as a candidate lacks its entries. As the leader it accepts no write, and hands off once another
+voter has its log (rule 31). A voter that needs records from before the installed state still waits for the merge, since no other copy is running.
 
-**Proposed fix, not checked.** Acknowledge the installed state only after the merge, which also fixes `/readyz`; or let an installing voter win, replicate its
-log, and hand off.
+**Test.** `TestInstallingVoterWithTheLongestLogHandsOff` in `test/protocol`.
 
-**Test.** `test/knownbugs/testdata/merging_voter_blocks_election.py`, which is expected to fail. No fix has been attempted.
+**Failed and rejected attempts.** Acknowledging only after the merge would stall writes whenever the third voter is down.
+
+**Cost.** Reasoned: such a failover takes a second election, about two round trips.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sunkv/internal/platform/mono"
+	"sunkv/internal/topology"
 )
 
 const (
@@ -14,6 +15,8 @@ const (
 	clockSampleLifetime = 2 * time.Second
 	// maxSymmetricRoundTrip limits the part of a round trip that is assumed to be equal in both directions.
 	maxSymmetricRoundTrip = 300 * time.Millisecond
+	// maxPreciseRoundTrip is the longest round trip whose sample needs no confirmation by the local wall clock.
+	maxPreciseRoundTrip = maxSymmetricRoundTrip + 2*clockTolerance
 	// maxInitialSpread is how far apart the clocks of a majority may be and still establish cluster time.
 	maxInitialSpread = 2 * time.Second
 	// maxSlewRate exceeds the difference between the rates of two monotonic clocks, which are 0.95 to 1.05.
@@ -28,6 +31,11 @@ func newOffsetRange(offset, uncertainty int64) offsetRange {
 }
 
 func (r offsetRange) clampOffset(offset int64) int64 { return min(max(offset, r.low), r.high) }
+
+// admitsOffset reports whether offset is at most clockTolerance outside the range.
+func (r offsetRange) admitsOffset(offset int64) bool {
+	return time.Duration(r.clampOffset(offset)-offset).Abs() <= clockTolerance
+}
 
 // computeMajorityRange returns the highest low and the lowest high that a majority of clockCount clocks supports, unless
 // ranges has too few of them. It reorders ranges.
@@ -48,6 +56,7 @@ type peerClocks struct {
 	region                  string
 	regionWall, clusterTime offsetRange
 	expiresAt               mono.Time
+	isDrifting              bool
 }
 
 // regionSample is a range that one node of region has reported.
@@ -62,8 +71,10 @@ type clusterClock struct {
 	// offset follows this node's wall clock until isAgreed is set.
 	offset    atomic.Int64
 	isAgreed  atomic.Bool
+	isPrecise bool
 	updatedAt mono.Time
 	region    regionClock
+	drift     driftDetector
 
 	// Scratch space of collectRegionRanges.
 	samples []regionSample
@@ -106,39 +117,51 @@ func (m *Monitor) collectRegionRanges(now mono.Time, own offsetRange, selectRang
 
 func (m *Monitor) updateClock() {
 	c, now := &m.clock, m.config.Loop.Now()
-	offset := m.config.Loop.WallTime().UnixNano() - int64(now)
+	wallOffset := m.config.Loop.WallTime().UnixNano() - int64(now)
 	var wall offsetRange
 	hasMajority := false
 	// A node that has not joined knows no peer's region, and no count of regions or nodes.
 	if slices.ContainsFunc(m.peerOrder, func(state *peerState) bool { return m.config.FindRegion(state.id) != "" }) {
-		m.updateRegionClock(offset, now)
+		m.updateRegionClock(wallOffset, now)
 		ranges := m.collectRegionRanges(now, c.region.wall, func(clocks *peerClocks) offsetRange { return clocks.regionWall })
 		wall, hasMajority = computeMajorityRange(ranges, m.config.CountRegions())
 	}
-	if c.isAgreed.Load() {
-		offset = m.correctDrift(now)
+	spread, elapsed := time.Duration(wall.high-wall.low), now.Sub(c.updatedAt)
+	isPrecise := hasMajority && spread <= 2*clockTolerance
+	switch {
+	case c.isAgreed.Load():
+		offset := m.correctDrift(now, elapsed)
+		if hasMajority {
+			offset = wall.clampOffset(offset)
+		}
+		c.drift.recordCorrection(offset-c.offset.Swap(offset), wallOffset, elapsed, isPrecise)
+	case isPrecise, hasMajority && spread <= maxInitialSpread && wall.admitsOffset(wallOffset):
+		c.adoptOffset(wall.clampOffset(wallOffset))
+	default:
+		c.offset.Store(wallOffset)
 	}
-	c.updatedAt = now
-	if hasMajority && (c.isAgreed.Load() || wall.high-wall.low <= int64(maxInitialSpread)) {
-		c.adoptOffset(wall.clampOffset(offset))
-	} else {
-		c.offset.Store(offset)
+	c.updatedAt, c.drift.wallOffset = now, wallOffset
+	if isPrecise {
+		m.markClockPrecise()
 	}
 }
 
-// correctDrift returns the offset after a slew towards the cluster time of most regions that are heard. That cancels the
-// rate error of this node's monotonic clock while too few wall clocks are heard, and depends on none of them.
-func (m *Monitor) correctDrift(now mono.Time) int64 {
-	offset := m.clock.offset.Load()
-	ranges := m.collectRegionRanges(now, newOffsetRange(offset, 0), func(clocks *peerClocks) offsetRange { return clocks.clusterTime })
-	supported, _ := computeMajorityRange(ranges, 0)
-	maxSlew := int64(maxSlewRate * float64(now.Sub(m.clock.updatedAt)))
-	return newOffsetRange(offset, maxSlew).clampOffset(supported.clampOffset(offset))
+func (m *Monitor) markClockPrecise() {
+	if m.clock.isPrecise {
+		return
+	}
+	m.clock.isPrecise = true
+	for _, state := range m.peerOrder {
+		if state.hasPreciseTime {
+			m.config.Loop.Defer(func() { m.notify(state.id) })
+		}
+	}
 }
 
 // reportClocks adds this node's clock readings to its response to the peer of state.
 func (m *Monitor) reportClocks(state *peerState, response *HeartbeatResponse, now mono.Time) {
 	response.WallTimeMs, response.ClusterTimeMs = m.config.Loop.WallTime().UnixMilli(), m.ClusterTimeMs(now)
+	response.IsClusterTimePrecise, response.IsDrifting = m.clock.isPrecise, m.clock.drift.isDrifting()
 	wallOffset := response.WallTimeMs*int64(time.Millisecond) - int64(now)
 	if wall := m.clock.region.wall; wall != (offsetRange{}) {
 		response.RegionClock = encodeReading(wall, wallOffset)
@@ -159,7 +182,9 @@ func (m *Monitor) observeClocks(state *peerState, response *HeartbeatResponse, n
 	// Half of the exchange's queueing delay, which may have been in either direction.
 	uncertainty := max(roundTrip-int64(min(state.baseRoundTrip, maxSymmetricRoundTrip)), 0) / 2
 	wall := newOffsetRange(response.WallTimeMs*int64(time.Millisecond)-readAt, uncertainty)
-	state.clocks = peerClocks{region: m.config.FindRegion(state.id), regionWall: decodeReading(response.RegionClock, wall), expiresAt: expiresAt}
+	state.clocks = peerClocks{
+		region: m.config.FindRegion(state.id), regionWall: decodeReading(response.RegionClock, wall), expiresAt: expiresAt, isDrifting: response.IsDrifting,
+	}
 	if state.clocks.region == m.config.Self.Region {
 		m.observeRegionClocks(state.id, wall, response)
 	}
@@ -168,18 +193,29 @@ func (m *Monitor) observeClocks(state *peerState, response *HeartbeatResponse, n
 		// Nodes follow each other's cluster time, so any bias would accumulate. This range assumes no symmetry.
 		state.clocks.clusterTime = newOffsetRange(clusterOffset, max(roundTrip, 0)/2+int64(clockTolerance))
 	}
-	if m.IsClusterTimeAgreed() {
-		return
+	if response.IsClusterTimePrecise && !m.clock.isPrecise || response.ClusterTimeMs != 0 && !m.IsClusterTimeAgreed() {
+		m.adoptPeerTime(clusterOffset, uncertainty, time.Duration(roundTrip), response.IsClusterTimePrecise)
 	}
-	// The peer's cluster time does not depend on its own wall clock, so one peer suffices.
-	if response.ClusterTimeMs != 0 {
-		ownOffset := m.clock.offset.Load()
-		if ownOffset < clusterOffset-roundTrip || ownOffset > clusterOffset+roundTrip {
-			uncertainty = 0 // This node's wall clock is wrong, so the middle is the best estimate.
-		}
+	if !m.IsClusterTimeAgreed() {
+		m.updateClock()
+	}
+}
+
+// adoptPeerTime starts this node's clock from one sample of a peer's cluster time, which does not depend on that peer's
+// wall clock. clusterOffset is wrong by up to half of roundTrip, so a slow sample can only confirm the local wall clock.
+func (m *Monitor) adoptPeerTime(clusterOffset, uncertainty int64, roundTrip time.Duration, isPeerPrecise bool) {
+	ownOffset, isFast := m.clock.offset.Load(), roundTrip <= maxPreciseRoundTrip
+	switch {
+	case newOffsetRange(clusterOffset, int64(roundTrip)/2).admitsOffset(ownOffset):
 		m.clock.adoptOffset(newOffsetRange(clusterOffset, uncertainty).clampOffset(ownOffset))
+	case isFast:
+		m.clock.adoptOffset(clusterOffset)
 	}
-	m.updateClock()
+	// A distant region never gets a fast sample.
+	isSymmetric := roundTrip < slowRoundTrip && newOffsetRange(clusterOffset, 0).admitsOffset(ownOffset)
+	if isPeerPrecise && (isFast || isSymmetric) {
+		m.markClockPrecise()
+	}
 }
 
 // ClusterTime returns the time that a majority of regions supports, or this node's wall clock unless
@@ -198,3 +234,13 @@ func (m *Monitor) ClusterTimeMs(now mono.Time) int64 {
 // IsClusterTimeAgreed reports whether this node has learned cluster time since it started, from a peer that knows it or
 // from the wall clocks of a majority of regions. It is safe for concurrent use.
 func (m *Monitor) IsClusterTimeAgreed() bool { return m.clock.isAgreed.Load() }
+
+// IsClusterTimePrecise reports whether a sample without much delay has confirmed the cluster time of node since it started.
+// node is this one or a peer. Until then, an error of its wall clock can remain in its cluster time, up to the delay.
+func (m *Monitor) IsClusterTimePrecise(node topology.NodeID) bool {
+	if node == m.config.Self.ID {
+		return m.clock.isPrecise
+	}
+	state := m.peers[node]
+	return state != nil && state.hasPreciseTime
+}

@@ -258,23 +258,80 @@ func TestDriftIsCorrectedWhileRegionsAreDown(t *testing.T) {
 }
 
 func TestWrongClockStartsBehindADelayedLink(t *testing.T) {
-	knownbug.ExpectFailure(t, "journal/bug-R6.md", func() error {
-		c := newClockCluster(t, 1, 3, 1)
-		c.startNodes(0, 1)
-		c.expectAgreement(2, 0)
-		c.world.SetFilter(func(packet *virtualtime.Packet) bool {
-			if packet.To == 3 {
-				c.world.After(1500*time.Millisecond, func() { c.world.Deliver(packet) })
+	const delayedIndex, delayedNode = 2, 3
+	for _, isInbound := range []bool{true, false} {
+		for _, delay := range []time.Duration{500 * time.Millisecond, 1500 * time.Millisecond} {
+			for _, wallError := range []time.Duration{-time.Hour, -750 * time.Millisecond, -450 * time.Millisecond, 450 * time.Millisecond, 750 * time.Millisecond, time.Hour} {
+				c := newClockCluster(t, 1, 3, 1)
+				c.startNodes(0, 1)
+				c.expectAgreement(2, 0)
+				c.world.SetExtraDelay(func(from, to topology.NodeID) time.Duration {
+					if isInbound && to == delayedNode || !isInbound && from == delayedNode {
+						return delay
+					}
+					return 0
+				})
+				c.setWallError(wallError, delayedIndex)
+				c.startNodes(delayedIndex)
+				c.world.RunFor(10 * time.Second)
+				monitor := c.monitors[delayedIndex]
+				if err := c.checkTrueTime(delayedIndex); err != nil && (monitor.IsClusterTimePrecise(delayedNode) || wallError.Abs() > maxInitialSpread && monitor.IsClusterTimeAgreed()) {
+					t.Fatalf("with a delay of %v (inbound: %t) and a wall error of %v: %v", delay, isInbound, wallError, err)
+				}
+				c.world.SetExtraDelay(nil)
+				if c.expectAgreement(3, 0); !monitor.IsClusterTimePrecise(delayedNode) {
+					t.Fatal("cluster time is not precise after the delay has ended")
+				}
 			}
-			return packet.To != 3
-		})
-		c.setWallError(time.Hour, 2)
-		c.startNodes(2)
-		c.world.RunFor(10 * time.Second)
-		return c.checkTrueTime(2)
-	})
+		}
+	}
 }
 
+func TestRightClockIsPreciseInADistantRegion(t *testing.T) {
+	c := newClockCluster(t, 1, 3, 1)
+	c.startNodes(0, 1)
+	c.expectAgreement(2, 0)
+	c.world.SetExtraDelay(func(_, _ topology.NodeID) time.Duration { return 250 * time.Millisecond })
+	c.startNodes(2)
+	if c.expectAgreement(3, 0); !c.monitors[2].IsClusterTimePrecise(3) {
+		t.Fatal("cluster time is not precise with a symmetric round trip of 600 ms")
+	}
+}
+
+func TestKnownDriftIsCorrectedBetweenTwoRegions(t *testing.T) {
+	for _, regionCount := range []int{3, 6} {
+		for _, rate := range []float64{0.95, 1.01, 1.05} {
+			c := newClockCluster(t, 1, regionCount, 1)
+			c.startNodes(c.listNodes(regionCount, 1)...)
+			c.nodes[0].SetClockRate(rate)
+			c.world.RunFor(time.Minute)
+			for _, node := range c.nodes[2:] {
+				node.Crash()
+			}
+			c.requireTrueTime(5*time.Minute, 200*time.Millisecond)
+		}
+	}
+}
+
+func TestDriftOfOnlyTheMonotonicClockIsCorrectedBetweenTwoRegions(t *testing.T) {
+	const interval = 100 * time.Millisecond
+	for _, rate := range []float64{0.95, 1.05} {
+		c := newClockCluster(t, 1, 6, 1)
+		c.startNodes(c.listNodes(6, 1)...)
+		c.expectAgreement(6, 0)
+		for _, node := range c.nodes[2:] {
+			node.Crash()
+		}
+		c.world.RunFor(wallSampleLifetime)
+		c.nodes[0].SetClockRate(rate)
+		for range time.Minute / interval {
+			c.requireTrueTime(interval, maxDrift+clockTolerance)
+			c.nodes[0].StepWallClock(time.Duration((1 - rate) * float64(interval)))
+		}
+	}
+}
+
+// Both clocks of a node change their rate during the outage. The other node could just as well have become slow.
 func TestDriftBetweenTwoRegions(t *testing.T) {
 	knownbug.ExpectFailure(t, "journal/bug-fast_clock_expires_keys_early.md", func() error {
 		c := newClockCluster(t, 1, 3, 1)

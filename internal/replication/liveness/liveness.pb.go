@@ -221,6 +221,10 @@ type HeartbeatResponse struct {
 	RegionClock *ClockReading `protobuf:"bytes,7,opt,name=region_clock,json=regionClock,proto3" json:"region_clock,omitempty"`
 	// Wall clocks of other nodes of that region, for a receiver in the same region.
 	RelayedClocks []*ClockReading `protobuf:"bytes,8,rep,name=relayed_clocks,json=relayedClocks,proto3" json:"relayed_clocks,omitempty"`
+	// The sender's Monitor.IsClusterTimePrecise.
+	IsClusterTimePrecise bool `protobuf:"varint,9,opt,name=is_cluster_time_precise,json=isClusterTimePrecise,proto3" json:"is_cluster_time_precise,omitempty"`
+	// Reports that the sender's monotonic clock has recently run at a wrong rate.
+	IsDrifting    bool `protobuf:"varint,10,opt,name=is_drifting,json=isDrifting,proto3" json:"is_drifting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,6 +315,20 @@ func (x *HeartbeatResponse) GetRelayedClocks() []*ClockReading {
 	return nil
 }
 
+func (x *HeartbeatResponse) GetIsClusterTimePrecise() bool {
+	if x != nil {
+		return x.IsClusterTimePrecise
+	}
+	return false
+}
+
+func (x *HeartbeatResponse) GetIsDrifting() bool {
+	if x != nil {
+		return x.IsDrifting
+	}
+	return false
+}
+
 // ClockReading is a range of times, in microseconds after HeartbeatResponse.wall_time_ms.
 type ClockReading struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -398,7 +416,7 @@ const file_internal_replication_liveness_liveness_proto_rawDesc = "" +
 	"\x0eneeds_receiver\x18\b \x01(\bR\rneedsReceiver\x12\x1e\n" +
 	"\vis_disk_low\x18\f \x01(\bR\tisDiskLow\x120\n" +
 	"\x14disk_available_bytes\x18\r \x01(\x03R\x12diskAvailableBytes\x12,\n" +
-	"\x12disk_reserve_bytes\x18\x0e \x01(\x03R\x10diskReserveBytes\"\xda\x02\n" +
+	"\x12disk_reserve_bytes\x18\x0e \x01(\x03R\x10diskReserveBytes\"\xb2\x03\n" +
 	"\x11HeartbeatResponse\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12\x14\n" +
@@ -408,7 +426,11 @@ const file_internal_replication_liveness_liveness_proto_rawDesc = "" +
 	"wallTimeMs\x12&\n" +
 	"\x0fcluster_time_ms\x18\x06 \x01(\x03R\rclusterTimeMs\x12?\n" +
 	"\fregion_clock\x18\a \x01(\v2\x1c.sunkv.liveness.ClockReadingR\vregionClock\x12C\n" +
-	"\x0erelayed_clocks\x18\b \x03(\v2\x1c.sunkv.liveness.ClockReadingR\rrelayedClocks\"x\n" +
+	"\x0erelayed_clocks\x18\b \x03(\v2\x1c.sunkv.liveness.ClockReadingR\rrelayedClocks\x125\n" +
+	"\x17is_cluster_time_precise\x18\t \x01(\bR\x14isClusterTimePrecise\x12\x1f\n" +
+	"\vis_drifting\x18\n" +
+	" \x01(\bR\n" +
+	"isDrifting\"x\n" +
 	"\fClockReading\x12\x15\n" +
 	"\x06low_us\x18\x01 \x01(\x12R\x05lowUs\x12\x17\n" +
 	"\ahigh_us\x18\x02 \x01(\x12R\x06highUs\x12\x17\n" +

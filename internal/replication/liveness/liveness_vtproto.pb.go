@@ -59,6 +59,8 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.WallTimeMs = m.WallTimeMs
 	r.ClusterTimeMs = m.ClusterTimeMs
 	r.RegionClock = m.RegionClock.CloneVT()
+	r.IsClusterTimePrecise = m.IsClusterTimePrecise
+	r.IsDrifting = m.IsDrifting
 	if rhs := m.RelayedClocks; rhs != nil {
 		tmpContainer := make([]*ClockReading, len(rhs))
 		for k, v := range rhs {
@@ -244,6 +246,26 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDrifting {
+		i--
+		if m.IsDrifting {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.IsClusterTimePrecise {
+		i--
+		if m.IsClusterTimePrecise {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if len(m.RelayedClocks) > 0 {
 		for iNdEx := len(m.RelayedClocks) - 1; iNdEx >= 0; iNdEx-- {
@@ -432,6 +454,12 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsClusterTimePrecise {
+		n += 2
+	}
+	if m.IsDrifting {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -920,6 +948,46 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsClusterTimePrecise", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsClusterTimePrecise = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDrifting", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDrifting = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

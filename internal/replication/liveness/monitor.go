@@ -82,6 +82,8 @@ type peerState struct {
 	// heldLeases holds the peer's node leases to this node, oldest first.
 	heldLeases []*HeldNodeLease
 	clocks     peerClocks
+	// hasPreciseTime is from the last response, however late that was.
+	hasPreciseTime bool
 	pairing
 	slowness
 }
@@ -363,6 +365,9 @@ func (m *Monitor) receiveResponse(message peer.Message) {
 	m.scheduleExpiry(now.Add(SilenceTimeout))
 	isChanged := response.Epoch != 0 && m.extendHeldLease(state, response.Epoch, sendTime, now)
 	isChanged = state.updateSlowness(now) || isChanged
+	if state.hasPreciseTime != response.IsClusterTimePrecise {
+		state.hasPreciseTime, isChanged = response.IsClusterTimePrecise, isChanged || !m.clock.isPrecise
+	}
 	if !state.isResponsive {
 		state.isResponsive, state.responsiveSince, isChanged = true, now, true
 		m.sendHeartbeat(state, Role_ROLE_UNPAIRED)

@@ -65,6 +65,8 @@ type election struct {
 	isFirst bool
 	// yieldsToFirst marks the other voters of a new shard, while they leave the election to that one.
 	yieldsToFirst bool
+	// hasLongerLog reports that a candidate has lacked entries of this replica.
+	hasLongerLog bool
 	// isFailover is shard.Status.IsFailover.
 	isFailover bool
 	// predecessor is the last leader that the replica lost, and handoffTerm the term that a handoff made it campaign in.
@@ -167,7 +169,11 @@ func (e *election) isCampaignDue(hasWaitingRequest bool) bool {
 	if first := e.state.Config.Members[0]; e.yieldsToFirst && e.isUnableToLead(first.Node()) {
 		e.campaignAt, e.yieldsToFirst = min(e.campaignAt, e.env.Now.Add(e.computeRankDelay(first.ReplicaId))), false
 	}
-	if e.io.isInstalling || e.io.pendingWriteCount > 0 || !e.pollDeadline(max(e.campaignAt, e.deferUntil, e.env.VotingStart)) {
+	if e.isUnableToServe() && !e.hasLongerLog && !e.pollDeadline(max(e.leaderlessSince, e.electableSince).Add(interimCampaignDelay)) {
+		e.permit = permitNone
+		return false
+	}
+	if e.io.pendingWriteCount > 0 || !e.pollDeadline(max(e.campaignAt, e.deferUntil, e.env.VotingStart)) {
 		return false
 	}
 	// One voter whose queues are clear is reason enough: the other may be unable to receive.
@@ -242,7 +248,7 @@ func (e *election) breakTie(request *Message) (isWinner bool) {
 	}
 	if request.LogTerm > e.lastTerm || request.LogTerm == e.lastTerm && request.Index >= e.lastIndex {
 		e.deferUntil = e.env.Now.Add(deferenceDuration)
-	} else if e.lastCampaign == 0 && e.termSince == 0 {
+	} else if e.hasLongerLog = true; e.lastCampaign == 0 && e.termSince == 0 {
 		// The voter for which this one may be waiting rankDelay lacks entries.
 		e.campaignAt = min(e.campaignAt, e.env.Now)
 	}

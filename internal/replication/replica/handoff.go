@@ -40,7 +40,7 @@ func (r *Replica) TransferLeader(node topology.NodeID) error {
 	if r.state.Config.IsQuarantined(member.ReplicaId) && !r.isQuarantined() {
 		return fmt.Errorf("the replica on node %x is quarantined, because its checksum differs", node)
 	}
-	if !r.Progress(node).IsCaughtUp {
+	if !r.Progress(node).IsCaughtUp || r.hasLessPreciseTime(node) {
 		return shard.ErrBusy
 	}
 	r.leadership.handoff = &handoff{target: member.ReplicaId, minApplied: r.commit, deadline: r.env.Now.Add(preparationTimeout)}
@@ -94,6 +94,11 @@ func (l *leadership) processHandoff() {
 	if !hasGrant || !l.leases.grantor.MayVoteFor(h.target) || !l.leases.holder.HasVoteGrant(l.leases, h.target, l.term) {
 		return
 	}
+	l.startTransfer(target)
+}
+
+func (l *leadership) startTransfer(target *peerState) {
+	h := l.handoff
 	h.isTransferring, h.deadline = true, l.env.Now.Add(transferTimeout)
 	l.scheduleWakeup(h.deadline)
 	l.raw.TransferLeader(h.target)

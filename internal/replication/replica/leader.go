@@ -129,6 +129,7 @@ func (l *leadership) process() {
 	}
 	l.driver.proposeQueued()
 	l.processHandoff()
+	l.handOffIfUnableToServe()
 	l.updateGrants()
 	l.stepWithheldAcks()
 	replicatedIndex := cmp.Or(l.prefetchIndex, l.commit)

@@ -162,7 +162,7 @@ func (s *leases) evaluate() {
 
 // findLease returns the lease as of the last evaluation.
 func (s *leases) findLease() lease.Lease {
-	if s.isRemoved {
+	if s.isRemoved || s.lacksPreciseTime() {
 		return nil
 	}
 	return s.evaluation.FindLease(s.io.isInstalling)

@@ -83,7 +83,7 @@ func (r *Replica) FinishRead(read *Read) {
 
 // proposeQueued appends the queued writes to the leader's log, unless a handoff holds them back.
 func (r *Replica) proposeQueued() {
-	if l := r.leadership; r.hasQueuedWrites() && !l.isTransferring() && r.requests.proposeQueued(l) {
+	if l := r.leadership; r.hasQueuedWrites() && !l.isTransferring() && !r.isUnableToServe() && r.requests.proposeQueued(l) {
 		r.drainReady()
 		l.extendFirstAppend()
 	}

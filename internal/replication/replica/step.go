@@ -62,7 +62,7 @@ func (r *Replica) Step(node topology.NodeID, message *Message) {
 		r.stepRaft(decodeMessage(message))
 	case message.Kind == Kind_KIND_TIMEOUT_NOW:
 		// Rule 3.
-		if r.env.Now >= r.env.VotingStart && !r.io.isInstalling && message.Index <= r.lastIndex {
+		if r.env.Now >= r.env.VotingStart && !r.isUnableToServe() && message.Index <= r.lastIndex {
 			r.election.handoffTerm = message.Term + 1
 			r.stepRaft(decodeMessage(message))
 		}

@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"time"
+
+	"sunkv/internal/topology"
+)
+
+// A voter that cannot serve may have the longest log, so that no other can win an election. It then leads only until
+// another voter has that log (rule 31).
+
+// interimCampaignDelay is how long such a voter leaves the election to the others, unless one of them proves to lack entries.
+const interimCampaignDelay = time.Second
+
+// isUnableToServe reports whether requests must go to another voter.
+func (c *core) isUnableToServe() bool { return c.io.isInstalling || c.lacksPreciseTime() }
+
+// lacksPreciseTime reports whether keys could expire early or late at this replica, and not at another voter.
+func (c *core) lacksPreciseTime() bool {
+	monitor := c.env.Liveness
+	return !monitor.IsClusterTimePrecise(c.env.Node) &&
+		c.hasResponsiveVoter(func(node topology.NodeID) bool {
+			return monitor.IsClusterTimePrecise(node) && !monitor.IsDegraded(node)
+		})
+}
+
+// hasLessPreciseTime reports whether a replica on node would leave the requests to this one.
+func (c *core) hasLessPreciseTime(node topology.NodeID) bool {
+	return c.env.Liveness.IsClusterTimePrecise(c.env.Node) && !c.env.Liveness.IsClusterTimePrecise(node)
+}
+
+// handOffIfUnableToServe skips the preparation of a handoff, since no request continues meanwhile.
+func (l *leadership) handOffIfUnableToServe() {
+	if l.isTransferring() || !l.isUnableToServe() {
+		return
+	}
+	for _, peer := range l.peers {
+		isEligible := l.state.Config.FindReplica(peer.Replica).IsVoter() && l.isCaughtUp(peer) && !l.hasLessPreciseTime(peer.Node) &&
+			(l.io.isInstalling || l.env.Liveness.IsClusterTimePrecise(peer.Node))
+		switch {
+		case !isEligible:
+		case peer.follower.applied < l.findLastMemberIndex():
+			// Raft refuses to campaign before that, and a voter that installs a state reports 0.
+			peer.follower.needsContact = peer.follower.needsContact || l.isRetryDue(peer.Node, peer.follower.lastSent, deliveryPollInterval)
+		default:
+			l.handoff = &handoff{target: peer.Replica}
+			l.startTransfer(peer)
+			return
+		}
+	}
+}
+
+// findLastMemberIndex returns the last logged entry that has set the members.
+func (c *core) findLastMemberIndex() uint64 {
+	index := max(c.state.Config.MemberIndex, initialIndex)
+	for _, entry := range c.unapplied {
+		if entry.members != nil {
+			index = entry.index
+		}
+	}
+	return index
+}
