@@ -11,4 +11,4 @@ Status: partly fixed
 | `TestGCPercentFollowsLiveHeap` left its tuner running, which changed the settings under later tests. | Fixed in `cd1233a`: each such test has its own process. |
 | `TestStormFindsAQueueAtOneSender` failed on some seeds. | [Partly fixed](bug-storm_queue_at_one_sender.md) in the product: 1 of 300 seeds fails, instead of 10 of 100. |
 | `2ad4f4a`, which ends the wait for a stalled first voter, had no test. | Fixed: `TestStalledFirstVoterDelaysNewShardNoMoreThanCrashedOne` fails without that change, at 933 ms against 334 ms. |
-| The simulator omits drop, restore, recovery, residency and archives. | Open, not attempted. Only scripted tests cover them. |
+| The simulator omits drop, restore, recovery, residency and archives. | Fixed by a second seeded test, `TestRandomOperations`, with fewer kinds of fault. Seeds 0 to 899 pass, and it fails if an export omits a record. |

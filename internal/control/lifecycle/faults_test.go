@@ -16,7 +16,7 @@ import (
 	"sunkv/internal/testing/virtualtime"
 )
 
-var seedCount = flag.Uint64("seed-count", 12, "number of seeds of TestCycleUnderFaults")
+var seedCount = flag.Uint64("seed-count", 12, "number of seeds of TestCycleUnderFaults and TestRandomOperations")
 
 // startFaults loses, duplicates and reorders messages, and restarts or pauses a node other than the first every few
 // seconds, until stop is called.
