@@ -57,3 +57,22 @@ func TestInvalidUTF8IsRefused(t *testing.T) {
 		t.Errorf("the status is %d, expected 400", response.StatusCode)
 	}
 }
+
+func TestReaderOfAnEmptyWorkspaceLearnsOfLaterTrimming(t *testing.T) {
+	workspaceURL, httpClient := startChat(t)
+	readFirstEvent := func(url string) (event string) {
+		response, err := httpClient.Get(url)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer response.Body.Close()
+		for lines := bufio.NewScanner(response.Body); lines.Scan() && lines.Text() != ""; {
+			event += lines.Text()
+		}
+		return event
+	}
+	startID := strings.TrimPrefix(readFirstEvent(workspaceURL+"empty/events"), "id: ")
+	if event := readFirstEvent(workspaceURL + "/events?after=" + startID); !strings.Contains(event, "event: reset") {
+		t.Errorf("the first event after %q is %q, expected a reset", startID, event)
+	}
+}

@@ -141,11 +141,11 @@ func (w workspace) saveDocument(ctx context.Context, id string, version int64, b
 	})
 }
 
-// findLastEventID returns "0" if there is no event.
+// findLastEventID returns "0-1" if there is no event. A tail from "0" would skip trimmed events without an error.
 func (w workspace) findLastEventID(ctx context.Context) (string, error) {
 	events, err := w.client.XRevRangeN(ctx, w.formatEventsKey(), "+", "-", 1).Result()
 	if len(events) == 0 {
-		return "0", err
+		return "0-1", err
 	}
 	return events[0].ID, err
 }
