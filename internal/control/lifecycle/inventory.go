@@ -200,7 +200,8 @@ func (s *Service) serveQuery(message peer.Message, reply func([]byte)) {
 		return err
 	}, func() {
 		replicaInfo.IsRetired = replicaInfo.IsRetired && !isStoring && !s.notices.isStoring
-		replicaInfo.Index, replicaInfo.TimestampMs, replicaInfo.SizeBytes = state.GetIndex(), state.GetTimestampMs(), state.GetUserBytes()
+		replicaInfo.Index, replicaInfo.Term = state.GetIndex(), state.GetTerm()
+		replicaInfo.TimestampMs, replicaInfo.SizeBytes = state.GetTimestampMs(), state.GetUserBytes()
 		if cmp.Or(replicaInfo.LoggedSettings, state.GetConfig().GetSettings()).GetPhase() != shard.Phase_PHASE_SERVING {
 			replicaInfo.Index = 0
 		} else if replica.Config != nil {

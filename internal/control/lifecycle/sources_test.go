@@ -116,3 +116,27 @@ func TestRecoveryWaitsForNewestReplicaToMergeItsCatchUp(t *testing.T) {
 		t.Fatalf("source = %+v with the error %v, expected a wait for virginia-1", plan.Source, err)
 	}
 }
+
+func TestRecoveryPrefersNewerCopyAfterAcceptedLoss(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	id := f.createOutlyingShard("s")
+	f.CutPower(f.Node("frankfurt"), f.Node("mumbai"))
+	f.Boot(f.Node("frankfurt"))
+	f.acceptLoss("mumbai-1")
+	f.WaitUntil("the shard is led in a new term epoch", waitTimeout, func() bool {
+		status, _ := f.Node("virginia").Host.Status(id)
+		return status.Leader != 0 && shard.ComputeTermEpoch(status.Term) > 0
+	})
+	f.Boot(f.Node("mumbai"))
+	f.RunFor(20 * time.Second)
+	f.crashRegions("virginia")
+	f.runUntilServed("frankfurt", "SET", "{s}key", lastValue)
+	f.createRetainedCopy(id, f.Node("tokyo"))
+	f.crashOutlyingVoters()
+	f.Boot(f.Node("virginia"))
+	f.RunFor(10 * time.Second)
+	f.expectSalvagedLastValue("oregon")
+	_, err := recoverShard(f.newOperator("oregon"), "s")
+	f.requireSuccess(err)
+	f.expectReply("oregon", formatBulk(lastValue), "GET", "{s}key")
+}
