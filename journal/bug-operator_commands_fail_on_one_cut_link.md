@@ -1,19 +1,17 @@
-# With one cut link, backup and drop fail for shards that the same node serves
+# With one cut link, backup and drop failed for shards that the same node served
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the promises on real processes (a model).
 
-**Trigger.** `partition tokyo/virginia`, a shard led from tokyo, and `--admin` in virginia. A `SET` at virginia to such a shard succeeds through a relay.
+**Symptom.** With the link between the `--admin` node and a shard's leader cut, `backup` reported the shard as missing, and `shard drop` failed.
 
-**Symptom.** `backup` reports the shard as missing and exits with 1. `shard drop` fails too.
+**Cause.** Operator commands called the leader directly.
 
-**Cause.** internal/control/lifecycle/command.go:70 calls `location.Leader` directly. `Router.Resolve` (internal/router/router.go:202) does not return the relay
-that it found.
+**Fix.** `peer.NewRelayNetwork` sends a message through a third region while gossip reports its path as broken. Lifecycle commands, backup chunks, permits,
+redundancy checks, pins, shard descriptions, checks, imports and hint listings use it. Inventories and `status` still report such a node as silent, and
+`delete-archive` needs a direct path to its node.
 
-**Same mistake (from the code).** Restore, `shard create` and `shard restrict` use `sendCommand` too. The fallback of backup.go:50 pulls directly from the
-leader.
+**Test.** `TestCommandsAreRelayedAroundCutLink`, with a cut in both directions and in one.
 
-**Proposed fix, not checked.** Relay commands through `findLeaderPath`'s next hop, or let any member forward them.
-
-**Test.** `test/knownbugs/testdata/operator_commands_fail_on_one_cut_link.py`, which is expected to fail. No fix has been attempted.
+**Cost.** Four new message kinds. Relayed chunks are paced by the budget of the direct link, and not by those of the links that they cross.

@@ -1,20 +1,19 @@
-# Stale replica blocks readyz
+# A returning replica never learned of its removal
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the promises on real processes (a model).
 
-**Trigger.** A region is lost and repaired. While it is away, the two other former voters of a shard get new disks one at a time (the script), or are replaced
-by add and `node remove` (seen too). The region returns. Its old replica stays a voter without a leader: `/readyz` is 503 (`shard "s" has no leader`) on it and
-on another node that restarts later, `status` says `shards_leaderless ... see sunkv recover`, and `recover` says that nothing needs recovery. The shard itself
-serves. A random schedule of documented procedures under load also reached this state, with 10 shards. Removing the returned node ended it.
+**Symptom.** A node returned after its replica had been repaired away and its two former peers had been replaced. The replica stayed without a leader, kept
+`/readyz` at 503 on every restarted node, and kept its data in a region that a restriction excluded.
 
-**Cause.** A replica learns of its removal only from members of its own stored configuration or their tombstones (`multiraft/lifecycle.go:236`). Those ids are
-gone. Nothing asks the shard's current leader, although the router on the same node finds it.
+**Cause.** A replica asked only the members of its own stored configuration.
 
-**Same mistake.** From the code, a stale learner would stay too.
+**Fix.** After 8 to 16 s without a leader, the node resolves the shard's name. If that yields the same shard id, it asks the leader for its replica id, and
+sends the usual inquiry there. Only the reply decides about a removal, by the existing rules for generations and term epochs. The records stay as a retained
+copy.
 
-**Proposed fix, not checked.** A replica that has had no leader for some time resolves the shard, as the redundancy checker does for orphans, and removes itself
-if a later configuration omits it.
+**Test.** `TestReturningReplicaLearnsOfRemovalAfterItsPeersWereReplaced`, for a voter and a learner.
 
-**Test.** `test/knownbugs/testdata/stale_replica_blocks_readyz.py`, which is expected to fail. No fix has been attempted.
+**Cost.** Up to 32 concurrent searches on a node with leaderless replicas. They clear about 50 stale replicas a second (reasoned). A failed search no longer
+counts toward `requests_timing_out`.

@@ -22,7 +22,7 @@ type timeoutSeries struct {
 
 // failWithTimeout fails op, whose deadline has passed.
 func (r *Router) failWithTimeout(op *operation, cause error) {
-	if series, now := &r.timeouts, r.config.Loop.Now(); !topology.IsSystemShard(op.request.Shard) {
+	if series, now := &r.timeouts, r.config.Loop.Now(); !op.isResolve && !topology.IsSystemShard(op.request.Shard) {
 		if series.count == 0 || now.Sub(series.lastAt) > timeoutSeriesSpan {
 			*series = timeoutSeries{firstAt: now}
 		}

@@ -30,3 +30,12 @@ func VisitRecords(records []byte, visit func(key, value []byte)) error {
 	}
 	return nil
 }
+
+// MergeFragment returns a copy of value in which fragment ends at the offset end. Missing bytes before it are zero, so
+// the fragments of one value may be merged in any order, and more than once.
+func MergeFragment(value, fragment []byte, end int) []byte {
+	merged := make([]byte, max(len(value), end))
+	copy(merged, value)
+	copy(merged[max(end-len(fragment), 0):], fragment)
+	return merged
+}

@@ -775,7 +775,9 @@ type Write struct {
 	AllKeys   bool     `protobuf:"varint,6,opt,name=all_keys,json=allKeys,proto3" json:"all_keys,omitempty"`
 	Payload   []byte   `protobuf:"bytes,7,opt,name=payload,proto3" json:"payload,omitempty"`
 	// The payload holds records to store as they are, in the format of AppendRecord.
-	IsLoad        bool `protobuf:"varint,15,opt,name=is_load,json=isLoad,proto3" json:"is_load,omitempty"`
+	IsLoad bool `protobuf:"varint,15,opt,name=is_load,json=isLoad,proto3" json:"is_load,omitempty"`
+	// With is_load, if not 0: the payload's value is only a part of the record's, and ends at this offset in it.
+	FragmentEnd   uint32 `protobuf:"varint,16,opt,name=fragment_end,json=fragmentEnd,proto3" json:"fragment_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -866,6 +868,13 @@ func (x *Write) GetIsLoad() bool {
 	return false
 }
 
+func (x *Write) GetFragmentEnd() uint32 {
+	if x != nil {
+		return x.FragmentEnd
+	}
+	return 0
+}
+
 var File_internal_shard_shard_proto protoreflect.FileDescriptor
 
 const file_internal_shard_shard_proto_rawDesc = "" +
@@ -934,7 +943,7 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"work_bytes\x18\x0f \x01(\x04R\tworkBytes\x12,\n" +
 	"\x12change_index_start\x18\n" +
 	" \x01(\x04R\x10changeIndexStart\x12,\n" +
-	"\x12change_index_bytes\x18\v \x01(\x04R\x10changeIndexBytes\"\xf6\x01\n" +
+	"\x12change_index_bytes\x18\v \x01(\x04R\x10changeIndexBytes\"\x99\x02\n" +
 	"\x05Write\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12+\n" +
@@ -945,7 +954,8 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"key_hashes\x18\x05 \x03(\x06R\tkeyHashes\x12\x19\n" +
 	"\ball_keys\x18\x06 \x01(\bR\aallKeys\x12\x18\n" +
 	"\apayload\x18\a \x01(\fR\apayload\x12\x17\n" +
-	"\ais_load\x18\x0f \x01(\bR\x06isLoad*N\n" +
+	"\ais_load\x18\x0f \x01(\bR\x06isLoad\x12!\n" +
+	"\ffragment_end\x18\x10 \x01(\rR\vfragmentEnd*N\n" +
 	"\x04Role\x12\x0e\n" +
 	"\n" +
 	"ROLE_VOTER\x10\x00\x12\x10\n" +

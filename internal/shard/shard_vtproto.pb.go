@@ -211,6 +211,7 @@ func (m *Write) CloneVT() *Write {
 	r.BaseIndex = m.BaseIndex
 	r.AllKeys = m.AllKeys
 	r.IsLoad = m.IsLoad
+	r.FragmentEnd = m.FragmentEnd
 	if rhs := m.KeyHashes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -780,6 +781,13 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FragmentEnd != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FragmentEnd))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.IsLoad {
 		i--
 		if m.IsLoad {
@@ -1093,6 +1101,9 @@ func (m *Write) SizeVT() (n int) {
 	}
 	if m.IsLoad {
 		n += 2
+	}
+	if m.FragmentEnd != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FragmentEnd))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2754,6 +2765,25 @@ func (m *Write) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLoad = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FragmentEnd", wireType)
+			}
+			m.FragmentEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FragmentEnd |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3,6 +3,7 @@
 package catalog
 
 import (
+	"errors"
 	"fmt"
 
 	"sunkv/internal/kv"
@@ -83,6 +84,9 @@ func (c *Catalog) Drop(dropped *shard.Config, deadline mono.Time, done func(erro
 	})
 }
 
+// ErrInvalidCursor classifies a Cursor that no page has returned.
+var ErrInvalidCursor = errors.New("the cursor is not that of a page")
+
 // Cursor is a position in the listing of all shards. Its zero value is the start.
 type Cursor struct {
 	RecordShard int    `json:"record_shard"`
@@ -95,7 +99,10 @@ type Cursor struct {
 func (c *Catalog) List(cursor Cursor, limit int, deadline mono.Time, done func([]*shard.Config, *Cursor, error)) {
 	recordShardCount := len(c.cluster.SystemShards()) - 1
 	if cursor.RecordShard < 0 || cursor.RecordShard >= recordShardCount {
-		err := fmt.Errorf("cursor names record shard %d, but this node knows %d", cursor.RecordShard, max(recordShardCount, 0))
+		err := errNotJoined
+		if recordShardCount > 0 {
+			err = fmt.Errorf("%w: it names record shard %d, expected 0 to %d", ErrInvalidCursor, cursor.RecordShard, recordShardCount-1)
+		}
 		c.store.Loop.Defer(func() { done(nil, nil, err) })
 		return
 	}

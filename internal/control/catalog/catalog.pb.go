@@ -117,7 +117,7 @@ type Request struct {
 	TermEpoch uint32 `protobuf:"varint,10,opt,name=term_epoch,json=termEpoch,proto3" json:"term_epoch,omitempty"`
 	// The request is part of a reconciliation, and so is served before that is complete.
 	IsReconciliation bool `protobuf:"varint,11,opt,name=is_reconciliation,json=isReconciliation,proto3" json:"is_reconciliation,omitempty"`
-	// For a write of a record: if any key from key on exists, the result is the first such record, and nothing is stored.
+	// For a write of a record: key ends with a big-endian sequence of 8 bytes, which is raised above that of the shard's last key.
 	IsAppend bool `protobuf:"varint,12,opt,name=is_append,json=isAppend,proto3" json:"is_append,omitempty"`
 	// For a read: yields the shard's last key in next_key.
 	ReadsLastKey  bool `protobuf:"varint,13,opt,name=reads_last_key,json=readsLastKey,proto3" json:"reads_last_key,omitempty"`
@@ -250,7 +250,7 @@ type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The record of the key after the request, or the listed records in key order.
 	Records []*Record `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
-	// Where a listing continues. It is empty after the last record.
+	// Where a listing continues. It is empty after the last record. For an append, the key of its record.
 	NextKey []byte `protobuf:"bytes,2,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
 	// For listed creations: the index of each.
 	Indexes []uint64 `protobuf:"varint,3,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`

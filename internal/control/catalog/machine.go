@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"encoding/binary"
 	"sync/atomic"
 
 	"sunkv/internal/kv"
@@ -38,10 +39,7 @@ func (m *Machine) Apply(txn kv.Txn, payload []byte) []byte {
 		return encodeRefusal()
 	}
 	if request.IsAppend {
-		txn.Scan(request.Key, nil, false, func(_, value []byte) bool {
-			record = decodeRecord(value)
-			return false
-		})
+		return applyAppend(txn, &request)
 	}
 	if request.IsCreation && request.TermEpoch != 0 {
 		raiseIncarnation(request.Record, record, request.TermEpoch)
@@ -55,6 +53,26 @@ func (m *Machine) Apply(txn kv.Txn, payload []byte) []byte {
 		}
 	}
 	return peer.Marshal(&Result{Records: []*Record{record}})
+}
+
+// applyAppend assigns the sequence, so that concurrent appends do not compete for one.
+func applyAppend(txn kv.Txn, request *Request) []byte {
+	const sequenceBytes = 8
+	if len(request.Key) < sequenceBytes {
+		return nil
+	}
+	key := bytes.Clone(request.Key)
+	prefix, sequence := request.Key[:len(key)-sequenceBytes], key[len(key)-sequenceBytes:]
+	txn.Scan(request.Key, nil, true, func(storedKey, _ []byte) bool {
+		storedSequence, hasPrefix := bytes.CutPrefix(storedKey, prefix)
+		if !hasPrefix || len(storedSequence) != sequenceBytes {
+			return true
+		}
+		binary.BigEndian.PutUint64(sequence, binary.BigEndian.Uint64(storedSequence)+1)
+		return false
+	})
+	txn.Put(key, peer.Marshal(request.Record))
+	return peer.Marshal(&Result{Records: []*Record{request.Record}, NextKey: key})
 }
 
 // Read returns one record, or a page of records.

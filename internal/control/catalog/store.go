@@ -63,9 +63,12 @@ func (s *Store) PutIn(systemShard *shard.Config, key string, record *Record, dea
 	s.submit(string(systemShard.Name), &Request{Key: []byte(key), Record: record, ShardId: systemShard.Id}, deadline, expectOneRecord(done))
 }
 
-// Append is PutIn for a key that must be the shard's last. If it would not be, done receives the next record.
-func (s *Store) Append(systemShard *shard.Config, key string, record *Record, deadline mono.Time, done func(*Record, error)) {
-	s.submit(string(systemShard.Name), &Request{Key: []byte(key), Record: record, ShardId: systemShard.Id, IsAppend: true}, deadline, expectOneRecord(done))
+// Append is PutIn for a series of keys that end with a big-endian sequence of 8 bytes. It stores record under minKey, or
+// else after the last key of the series, and gives done that key. Unlike other requests, a repetition stores it again.
+func (s *Store) Append(systemShard *shard.Config, minKey string, record *Record, deadline mono.Time, done func(key string, err error)) {
+	s.submit(string(systemShard.Name), &Request{Key: []byte(minKey), Record: record, ShardId: systemShard.Id, IsAppend: true}, deadline, func(result *Result, err error) {
+		expectOneRecord(func(_ *Record, err error) { done(string(result.NextKey), err) })(result, err)
+	})
 }
 
 // GetLastKey reads the highest key of a system shard, linearizably.
@@ -95,7 +98,7 @@ func (s *Store) submit(shardName string, request *Request, deadline mono.Time, d
 	request.IsReconciliation = s.isReconciliation
 	keys := kv.Keys{All: true}
 	isReservation := len(request.ReservationKeys) > 0
-	if request.Limit == 0 && !request.ListsCreations && !request.ReadsLastKey && !isReservation {
+	if request.Limit == 0 && !request.ListsCreations && !request.ReadsLastKey && !request.IsAppend && !isReservation {
 		keys = kv.Keys{Hashes: []uint64{kv.HashKey(request.Key)}}
 	}
 	isWrite := request.Record != nil || request.ConfirmedIndex != 0 || isReservation

@@ -109,7 +109,7 @@ func (s *Service) executeCommand(command *Command, reply func(error)) {
 	case command.Action == Command_ACTION_BARRIER:
 		s.runBarrier(id, reply)
 	case command.Action == Command_ACTION_LOAD:
-		s.acceptLoad(status.Config, command.Records, reply)
+		s.acceptLoad(status.Config, &shard.Write{IsLoad: true, Payload: command.Records, FragmentEnd: command.FragmentEnd}, reply)
 	case status.IsChanging:
 		reply(shard.ErrBusy)
 	case command.Action == Command_ACTION_SET_PHASE:
@@ -151,13 +151,17 @@ func (s *Service) runBarrier(id shard.ID, done func(error)) {
 	s.config.Host.Read(id, request, func(outcome shard.Outcome, _ []byte) { done(convertOutcome(outcome)) })
 }
 
-func (s *Service) acceptLoad(config *shard.Config, records []byte, done func(error)) {
-	if err := shard.VisitRecords(records, func(_, _ []byte) {}); err != nil || config.Phase() != shard.Phase_PHASE_LOADING {
+func (s *Service) acceptLoad(config *shard.Config, load *shard.Write, done func(error)) {
+	if load.FragmentEnd > peer.MaxPayloadBytes {
+		done(fmt.Errorf("a fragment ends at byte %d of its record, expected at most %d", load.FragmentEnd, peer.MaxPayloadBytes))
+		return
+	}
+	if err := shard.VisitRecords(load.Payload, func(_, _ []byte) {}); err != nil || config.Phase() != shard.Phase_PHASE_LOADING {
 		// A concurrent restore of the same Origin may have completed the shard.
 		done(err)
 		return
 	}
-	s.queueLoad(config.ShardID(), records, done)
+	s.queueLoad(config.ShardID(), load, done)
 }
 
 // updateSettings proposes a change, and returns shard.ErrBusy so that the sender asks again for its result.

@@ -306,8 +306,10 @@ type Command struct {
 	Phase          shard.Phase            `protobuf:"varint,3,opt,name=phase,proto3,enum=sunkv.shard.Phase" json:"phase,omitempty"`
 	AllowedRegions []string               `protobuf:"bytes,4,rep,name=allowed_regions,json=allowedRegions,proto3" json:"allowed_regions,omitempty"`
 	Records        []byte                 `protobuf:"bytes,5,opt,name=records,proto3" json:"records,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// That of shard.Write.
+	FragmentEnd   uint32 `protobuf:"varint,6,opt,name=fragment_end,json=fragmentEnd,proto3" json:"fragment_end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -373,6 +375,13 @@ func (x *Command) GetRecords() []byte {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *Command) GetFragmentEnd() uint32 {
+	if x != nil {
+		return x.FragmentEnd
+	}
+	return 0
 }
 
 type CommandReply struct {
@@ -1086,13 +1095,14 @@ const file_internal_control_lifecycle_lifecycle_proto_rawDesc = "" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12%\n" +
 	"\x0efence_sequence\x18\x02 \x01(\x04R\rfenceSequence\x121\n" +
-	"\x14unreconciled_indexes\x18\x14 \x03(\rR\x13unreconciledIndexes\"\xbf\x02\n" +
+	"\x14unreconciled_indexes\x18\x14 \x03(\rR\x13unreconciledIndexes\"\xe2\x02\n" +
 	"\aCommand\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x127\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x1f.sunkv.lifecycle.Command.ActionR\x06action\x12(\n" +
 	"\x05phase\x18\x03 \x01(\x0e2\x12.sunkv.shard.PhaseR\x05phase\x12'\n" +
 	"\x0fallowed_regions\x18\x04 \x03(\tR\x0eallowedRegions\x12\x18\n" +
-	"\arecords\x18\x05 \x01(\fR\arecords\"s\n" +
+	"\arecords\x18\x05 \x01(\fR\arecords\x12!\n" +
+	"\ffragment_end\x18\x06 \x01(\rR\vfragmentEnd\"s\n" +
 	"\x06Action\x12\x12\n" +
 	"\x0eACTION_BARRIER\x10\x00\x12\x14\n" +
 	"\x10ACTION_SET_PHASE\x10\x01\x12\x16\n" +

@@ -91,6 +91,7 @@ func (m *Command) CloneVT() *Command {
 	r.ShardId = m.ShardId
 	r.Action = m.Action
 	r.Phase = m.Phase
+	r.FragmentEnd = m.FragmentEnd
 	if rhs := m.AllowedRegions; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -596,6 +597,11 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FragmentEnd != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FragmentEnd))
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.Records) > 0 {
 		i -= len(m.Records)
@@ -1412,6 +1418,9 @@ func (m *Command) SizeVT() (n int) {
 	l = len(m.Records)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FragmentEnd != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FragmentEnd))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2325,6 +2334,25 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Records = []byte{}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FragmentEnd", wireType)
+			}
+			m.FragmentEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FragmentEnd |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -18,7 +18,7 @@ const (
 )
 
 type queuedLoad struct {
-	records  []byte
+	write    *shard.Write
 	deadline mono.Time
 	done     func(error)
 }
@@ -42,14 +42,14 @@ type loadQueue struct {
 	proposedBytes, committedBytes int
 }
 
-// queueLoad calls done once records are committed, or with shard.ErrBusy before the sender's call times out.
-func (s *Service) queueLoad(id shard.ID, records []byte, done func(error)) {
+// queueLoad calls done once write is committed, or with shard.ErrBusy before the sender's call times out.
+func (s *Service) queueLoad(id shard.ID, write *shard.Write, done func(error)) {
 	q := s.loadQueues[id]
 	if q == nil {
 		q = &loadQueue{service: s, id: id}
 		q.timer, s.loadQueues[id] = s.config.Loop.NewTimer(q.proposeWaiting), q
 	}
-	q.waiting = append(q.waiting, queuedLoad{records: records, deadline: s.config.Loop.Now().Add(commandCallTimeout - time.Second), done: done})
+	q.waiting = append(q.waiting, queuedLoad{write: write, deadline: s.config.Loop.Now().Add(commandCallTimeout - time.Second), done: done})
 	q.timer.Reset(0)
 }
 
@@ -79,9 +79,9 @@ func (q *loadQueue) proposeWaiting() {
 
 // proposeLoad needs no session: a shard loads one Origin, so storing a record again changes nothing.
 func (q *loadQueue) proposeLoad(load queuedLoad) {
-	config, byteCount := q.service.config, len(load.records)+1
+	config, byteCount := q.service.config, len(load.write.Payload)+1
 	q.proposedBytes += byteCount
-	config.Host.Propose(q.id, &shard.Write{IsLoad: true, Payload: load.records}, func(outcome shard.Outcome, _ []byte) {
+	config.Host.Propose(q.id, load.write, func(outcome shard.Outcome, _ []byte) {
 		if q.proposedBytes -= byteCount; outcome == shard.OutcomeDone {
 			status, _ := config.Host.Status(q.id)
 			q.committed = append(q.committed, committedLoad{index: status.CommitIndex, byteCount: byteCount, deadline: config.Loop.Now().Add(replicationTimeout)})

@@ -141,17 +141,9 @@ func (s *Service) learnSequence(sequence uint64) {
 func (s *Service) appendNotice(notice *Notice, done func(error)) {
 	clusterShard := s.config.Catalog.FindSystemShard(topology.ClusterShardName)
 	sequence, record := max(s.notices.knownSequence, clusterShard.GetIncarnation())+1, &catalog.Record{Version: 1, Value: peer.Marshal(notice)}
-	s.config.Store.Append(cmp.Or(clusterShard, &shard.Config{Name: []byte(topology.ClusterShardName)}), encodeNoticeKey(sequence), record, s.computeCatalogDeadline(), func(stored *catalog.Record, err error) {
-		// Only the notice after a gap needs to be decoded, for its sequence.
-		var next Notice
-		if err = cmp.Or(err, next.UnmarshalVT(stored.GetValue())); err == nil {
-			s.learnSequence(max(sequence, next.Sequence))
-		}
-		if err != nil || bytes.Equal(stored.Value, record.Value) {
-			done(err)
-		} else {
-			s.appendNotice(notice, done)
-		}
+	s.config.Store.Append(cmp.Or(clusterShard, &shard.Config{Name: []byte(topology.ClusterShardName)}), encodeNoticeKey(sequence), record, s.computeCatalogDeadline(), func(key string, err error) {
+		s.learnSequence(decodeNoticeKey(key))
+		done(err)
 	})
 }
 

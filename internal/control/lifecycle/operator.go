@@ -2,6 +2,7 @@ package lifecycle
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -136,7 +137,7 @@ func (o *Operator) normalizeRegions(regions []string) ([]string, error) {
 }
 
 // Create creates an empty shard, in the allowed regions of request or else in those of the name's dropped shard. If
-// the shard exists, it must have the requested allowed regions.
+// the shard exists, it must have the requested allowed regions, if request has any.
 func (o *Operator) Create(request adminapi.Residency) error {
 	regions, err := o.normalizeRegions(request.Regions)
 	if err := cmp.Or(validateName(request.Name), err); err != nil {
@@ -145,15 +146,12 @@ func (o *Operator) Create(request adminapi.Residency) error {
 	config, err := o.lookUp(request.Name)
 	if err == nil && config == nil {
 		config, err = o.createShard(catalog.Creation{Name: request.Name, Settings: &shard.Settings{AllowedRegions: regions}, OverridesRegions: len(regions) > 0})
-		if len(regions) == 0 {
-			regions = config.GetSettings().GetAllowedRegions()
-		}
 	}
 	if err != nil {
 		return err
 	}
 	leader, err := o.runCommand(request.Name, &Command{ShardId: config.Id})
-	if current := leader.GetConfig().GetSettings().GetAllowedRegions(); err == nil && !slices.Equal(current, regions) {
+	if current := leader.GetConfig().GetSettings().GetAllowedRegions(); err == nil && len(regions) > 0 && !slices.Equal(current, regions) {
 		return newError(ErrConflict, "shard %q exists with the allowed regions %q: change them with sunkv shard restrict", request.Name, current)
 	}
 	return err
@@ -181,6 +179,9 @@ func (o *Operator) List(cursor catalog.Cursor) (shards []*shard.Config, next *ca
 			done(page{configs, next}, err)
 		})
 	})
+	if errors.Is(err, catalog.ErrInvalidCursor) {
+		err = newError(ErrInvalid, "%v", err)
+	}
 	return result.configs, result.next, err
 }
 

@@ -37,9 +37,9 @@ type redundancyChecker struct {
 	failedCheckCounts map[shard.ID]int
 }
 
-func startRedundancyChecker(config Config) *redundancyChecker {
+func startRedundancyChecker(config Config, network peer.Network) *redundancyChecker {
 	c := &redundancyChecker{config: config, copies: make(map[shard.ID]bool), failedCheckCounts: make(map[shard.ID]int)}
-	c.method = peer.NewMethod(config.Loop, config.Network, kindRedundancyCheck, c.serveCheck)
+	c.method = peer.NewMethod(config.Loop, network, kindRedundancyCheck, c.serveCheck)
 	c.timer = config.Loop.NewTimer(c.startRound)
 	config.Host.Observe(c)
 	config.Staging.SetRedundancyCheck(c.isCopyRedundant)

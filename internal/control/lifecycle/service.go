@@ -31,6 +31,7 @@ const (
 	kindRedundancyCheck
 	kindCatalogQuery
 	kindArchiveDeletion
+	kindRelay
 )
 
 const (
@@ -59,6 +60,8 @@ type Host interface {
 	ListFencedConfigs() []*shard.Config
 	// ComputeLoggedSettings returns the settings after the replica's last log entry, or nil without a replica.
 	ComputeLoggedSettings(id shard.ID) *shard.Settings
+	// QueryMembership makes a replica ask the one with replicaID on node whether it is still a member.
+	QueryMembership(id shard.ID, node topology.NodeID, replicaID uint64)
 	// Fence takes a replica out of service and keeps its data.
 	Fence(id shard.ID)
 	// Purge fences a replica and deletes it.
@@ -137,16 +140,19 @@ func New(config Config) (*Service, error) {
 		reconciliations: make(map[shard.ID]*reconciliation), erasures: make(map[shard.ID]bool), lostAtStart: config.Membership.ListLostNodes(),
 	}
 	loop, network := config.Loop, config.Network
-	s.commands = peer.NewMethod(loop, network, kindCommand, s.serveCommand)
+	// A node that answers a query counts as reachable in a recovery, so queries are not relayed.
+	relayNetwork := peer.NewRelayNetwork(network, config.Topology, kindRelay)
+	s.commands = peer.NewMethod(loop, relayNetwork, kindCommand, s.serveCommand)
 	s.queries = peer.NewMethod(loop, network, kindQuery, s.serveQuery)
 	s.shardLists = peer.NewMethod(loop, network, kindShardList, s.serveShardList)
-	s.pulls = peer.NewMethod(loop, network, kindPull, s.servePull)
-	s.permits = peer.NewMethod(loop, network, kindPermit, s.servePermit)
+	s.pulls = peer.NewMethod(loop, relayNetwork, kindPull, s.servePull)
+	s.permits = peer.NewMethod(loop, relayNetwork, kindPermit, s.servePermit)
 	s.catalogQueries = peer.NewMethod(loop, network, kindCatalogQuery, s.serveCatalogQuery)
 	s.archiveDeletions = peer.NewMethod(loop, network, kindArchiveDeletion, s.serveArchiveDeletion)
 	s.unfinished = eventloop.NewKeyedTimer(loop, s.finishChange)
 	config.Host.Observe(s)
-	s.redundancy = startRedundancyChecker(config)
+	s.redundancy = startRedundancyChecker(config, relayNetwork)
+	startLeaderSearcher(s)
 	s.FenceReplacedSystemShards()
 	if err := s.loadDeletions(); err != nil {
 		return nil, err

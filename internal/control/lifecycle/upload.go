@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"slices"
 
 	"sunkv/internal/control/backupfile"
 	"sunkv/internal/platform/mono"
@@ -12,8 +13,13 @@ import (
 	"sunkv/internal/topology"
 )
 
-// maxLoadCount bounds the chunks of one shard that are in flight.
-const maxLoadCount = 256
+const (
+	// maxLoadCount bounds the chunks of one shard that are in flight.
+	maxLoadCount = 256
+	// A value is sent in fragments of chunksPerFragment chunks, because all shards' appends wait behind one entry on a link.
+	// Each fragment rewrites the record, so there are at most maxFragmentCount.
+	chunksPerFragment, maxFragmentCount = 8, 64
+)
 
 // recordIterator calls visit for each record, until that fails.
 type recordIterator func(visit func(key, value []byte) error) error
@@ -45,13 +51,19 @@ func (o *Operator) completeLoad(leader *CommandReply, iterate recordIterator) er
 	// A recovered shard has no home region to return to, and its first voter may be in a rollback wait.
 	isRecovery := leader.Config.Settings.GetPredecessorId() != 0
 	var chunk []byte
-	flush := func() (err error) {
-		full := chunk
-		chunk = nil
-		chunkBytes, err = await(o, func(done func(int, error)) { p.push(full, done) })
+	push := func(load *Command) (err error) {
+		chunkBytes, err = await(o, func(done func(int, error)) { p.push(load, done) })
 		return err
 	}
+	flush := func() error {
+		full := chunk
+		chunk = nil
+		return push(&Command{Records: full})
+	}
 	err = iterate(func(key, value []byte) (err error) {
+		if fragmentBytes := max(chunksPerFragment*chunkBytes, len(value)/maxFragmentCount+1, len(key)); len(value) > fragmentBytes {
+			return pushFragments(key, value, fragmentBytes, push)
+		}
 		if len(chunk) >= chunkBytes {
 			err = flush()
 			chunk = make([]byte, 0, chunkBytes+chunkBytes/16)
@@ -77,6 +89,17 @@ func (o *Operator) completeLoad(leader *CommandReply, iterate recordIterator) er
 	return o.runStep(func(done func(error)) {
 		o.service.waitForHomeLeader(leader, o.service.config.Loop.Now().Add(commandTimeout), done)
 	})
+}
+
+func pushFragments(key, value []byte, fragmentBytes int, push func(*Command) error) error {
+	end := 0
+	for fragment := range slices.Chunk(value, fragmentBytes) {
+		end += len(fragment)
+		if err := push(&Command{Records: shard.AppendRecord(nil, key, fragment), FragmentEnd: uint32(end)}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // waitForHomeLeader waits for returnLeadership while the first voter's node is live, until deadline. The shard serves
@@ -113,18 +136,18 @@ type pusher struct {
 	isComplete bool
 }
 
-func (p *pusher) push(records []byte, done func(chunkBytes int, err error)) {
-	weight := 1 + len(records)*chunkWeight/p.chunkBytes
-	p.service.loadWindow.acquire(weight, func() { p.startLoad(records, weight, done) })
+func (p *pusher) push(load *Command, done func(chunkBytes int, err error)) {
+	weight := 1 + len(load.Records)*chunkWeight/p.chunkBytes
+	p.service.loadWindow.acquire(weight, func() { p.startLoad(load, weight, done) })
 }
 
-func (p *pusher) startLoad(records []byte, weight int, done func(chunkBytes int, err error)) {
-	p.pendingCount, p.pendingBytes, p.producer = p.pendingCount+1, p.pendingBytes+len(records), done
+func (p *pusher) startLoad(load *Command, weight int, done func(chunkBytes int, err error)) {
+	p.pendingCount, p.pendingBytes, p.producer = p.pendingCount+1, p.pendingBytes+len(load.Records), done
 	config := p.leader.Config
-	p.acquirePermits(len(records), func() {
-		command := &Command{ShardId: config.Id, Action: Command_ACTION_LOAD, Records: records}
-		p.service.runCommand(string(config.Name), command, commandTimeout, func(reply *CommandReply, err error) {
-			p.pendingCount, p.pendingBytes, p.err = p.pendingCount-1, p.pendingBytes-len(records), cmp.Or(p.err, err)
+	p.acquirePermits(len(load.Records), func() {
+		load.ShardId, load.Action = config.Id, Command_ACTION_LOAD
+		p.service.runCommand(string(config.Name), load, commandTimeout, func(reply *CommandReply, err error) {
+			p.pendingCount, p.pendingBytes, p.err = p.pendingCount-1, p.pendingBytes-len(load.Records), cmp.Or(p.err, err)
 			if err == nil {
 				p.leader = reply
 			}

@@ -29,6 +29,7 @@ const (
 	kindCommand
 	kindShardReport
 	kindDrain
+	kindRelay
 )
 
 // Stager is the part of staging.Service that placement uses.
@@ -150,8 +151,9 @@ func New(config Config) *Service {
 	s.readyNotices = peer.NewOutbox(peer.OutboxConfig[stageOutcome]{
 		Loop: loop, Network: network, Kind: kindReady, Encode: s.encodeReadyNotices, Serve: s.serveReadyNotices,
 	})
-	s.commandMethod = peer.NewMethod(loop, network, kindCommand, s.serveCommand)
-	s.shardReportMethod = peer.NewMethod(loop, network, kindShardReport, s.serveShardReport)
+	relayNetwork := peer.NewRelayNetwork(network, config.Topology, kindRelay)
+	s.commandMethod = peer.NewMethod(loop, relayNetwork, kindCommand, s.serveCommand)
+	s.shardReportMethod = peer.NewMethod(loop, relayNetwork, kindShardReport, s.serveShardReport)
 	network.Handle(kindDrain, s.receiveDrainNotice)
 	config.Stager.OnReady(func(id shard.ID) { s.announceOutcome(stageOutcome{id: id}) })
 	config.Stager.OnRefusal(func(id shard.ID) { s.announceOutcome(stageOutcome{id: id, isRefused: true}) })

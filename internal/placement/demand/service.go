@@ -32,6 +32,7 @@ const (
 	kindImport
 	kindModels
 	kindHints
+	kindRelay
 )
 
 // maxRecordCount bounds the shards whose demand one node tracks.
@@ -150,8 +151,9 @@ func New(config Config) (*Service, error) {
 		Loop: loop, Network: network, Kind: kindModels, Encode: s.encodeModels, Serve: s.serveModels, OnReply: s.receiveModelReply,
 		DelayReply: s.storeModels,
 	})
-	s.importMethod = peer.NewMethod(loop, network, kindImport, s.serveImport)
-	s.hintMethod = peer.NewMethod(loop, network, kindHints, s.serveHintQuery)
+	relayNetwork := peer.NewRelayNetwork(network, config.Topology, kindRelay)
+	s.importMethod = peer.NewMethod(loop, relayNetwork, kindImport, s.serveImport)
+	s.hintMethod = peer.NewMethod(loop, relayNetwork, kindHints, s.serveHintQuery)
 	return s, s.loadModels()
 }
 

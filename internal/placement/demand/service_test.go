@@ -50,6 +50,7 @@ func (t fixtureTopology) Regions() []string                                 { re
 func (t fixtureTopology) SlotOwner(region string, _ uint16) topology.NodeID { return t.owners[region] }
 func (t fixtureTopology) Health(topology.NodeID) topology.Health            { return topology.Live }
 func (t fixtureTopology) Settings() topology.Settings                       { return t.settings }
+func (fixtureTopology) BrokenPaths() []topology.BrokenPath                  { return nil }
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{

@@ -26,6 +26,7 @@ const (
 	kindRebuild
 	kindPermit
 	kindQuarantine
+	kindRelay
 )
 
 // maxRequestedCount bounds the operators' checks that run, and maxReportCount those whose reports are kept.
@@ -86,7 +87,7 @@ func New(config Config) *Service {
 		config: config, rebuilds: map[shard.ID]*rebuild{}, requested: map[string]*check{}, divergent: map[string]bool{},
 		quarantinedShards: map[shard.ID]bool{}, pendingHandoffs: map[shard.ID]bool{},
 	}
-	s.compare = peer.NewMethod(config.Loop, config.Network, kindCompare, s.serveComparison)
+	s.compare = peer.NewMethod(config.Loop, peer.NewRelayNetwork(config.Network, config.Topology, kindRelay), kindCompare, s.serveComparison)
 	s.digest = peer.NewMethod(config.Loop, config.Network, kindDigest, s.serveDigest)
 	s.rebuild = peer.NewMethod(config.Loop, config.Network, kindRebuild, s.serveRebuild)
 	s.permit = peer.NewMethod(config.Loop, config.Network, kindPermit, s.servePermit)

@@ -146,6 +146,10 @@ func applyWrite(update *txn, machine kv.StateMachine, write *shard.Write) entryR
 		return entryResult{outcome: outcome}
 	}
 	update.SetIndex(update.state.Index)
+	if write.IsLoad && write.FragmentEnd != 0 {
+		applyFragment(update, write)
+		return entryResult{}
+	}
 	if write.IsLoad {
 		// The proposer has validated the payload, and every replica would stop at the same record.
 		update.LoadRecords(func(visit func(key, value []byte)) { _ = shard.VisitRecords(write.Payload, visit) })

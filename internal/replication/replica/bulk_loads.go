@@ -100,3 +100,11 @@ func (t *ApplyTask) Ingest(engine storage.Engine, machine kv.StateMachine) error
 	}
 	return batch.Commit()
 }
+
+// applyFragment applies a load with shard.Write.FragmentEnd, whose payload the proposer has validated.
+func applyFragment(update *txn, write *shard.Write) {
+	_ = shard.VisitRecords(write.Payload, func(key, fragment []byte) {
+		value, _ := update.Get(key)
+		update.Put(key, shard.MergeFragment(value, fragment, int(write.FragmentEnd)))
+	})
+}
