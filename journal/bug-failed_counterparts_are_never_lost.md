@@ -1,20 +1,18 @@
-# Failed counterparts are never lost
+# Counterparts that failed together were never declared lost
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the promises on real processes (a model).
 
-**Trigger.** In three regions of two nodes, the three -2 nodes fail together (they hold the same shards, so their faults correlate). `}cluster` keeps all
-voters, and `sunkv recover --force` succeeds. With `--repair-after 3s`, 45 s later the health is still `live` for two of the dead nodes and `suspect` for the
-third. They keep their slots, so 10 of 20 first writes fail. `node remove` prints "does not answer, and leaves after the repair delay" and does not return
-(stopped after 20 s).
+**Symptom.** In three regions of two nodes, the three second nodes failed together. They stayed `live` or `suspect` and kept their slots, so half of all new
+shards failed, and `node remove` never returned.
 
-**Cause.** `membership/gossip/health.go` `findSuspects` needs reports from a majority of regions, and only neighbors report. A node's only neighbors in other
-regions are its counterparts (`clusterstate/layout.go` `ListNeighbors`), which are replaced only once they are lost.
+**Cause.** A node is lost once a majority of regions reports it silent. Only its neighbors reported it, and those in other regions had failed too.
 
-**Same mistake (from the code).** Three counterparts in four regions, or four in six; a region that is down counts as one of them.
+**Fix.** A node also watches the neighbors of the suspects that directly precede it in the ring of its region. It starts after 2 to 4 s, and reports a silence
+of 4 s.
 
-**Proposed fix, not checked.** Let a node watch the counterparts of a silent ring neighbor, or let the leader of `}cluster` ask one live node per region to
-probe every reported node.
+**Test.** `TestCounterpartsThatFailTogetherAreDeclaredLost`, in three, four and six regions.
 
-**Test.** `test/knownbugs/testdata/failed_counterparts_are_never_lost.py`, which is expected to fail. No fix has been attempted.
+**Cost.** While a node is suspect, one node of its region has up to twice its heartbeat peers (reasoned). Nodes that fail together are lost up to 8 s later than
+a single one.

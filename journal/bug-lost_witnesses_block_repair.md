@@ -1,22 +1,24 @@
-# Lost witnesses block repair
+# Two failed witnesses blocked repair
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the promises on real processes (a model).
 
-**Trigger.** Four regions of two nodes; two counterparts (mumbai-2 and frankfurt-2) fail together. The catalog and all shards keep their quorums, and both are
-declared lost. 140 s later, 12 shards are still degraded. `status`: `node tokyo-2 cannot resume contact with node mumbai-1 without an answer from frankfurt-2,
-mumbai-2`, with the advice `accept-loss ... to risk losing the writes`.
+**Symptom.** In four regions of two nodes, two counterparts failed together and were declared lost. Every shard kept its quorum, but 12 were still degraded
+after 140 s, and `status` advised `node accept-loss`.
 
-**Cause.** `rollback/witness.go`: the surviving counterparts have one of three witnesses. `advanceContact` (contact.go) and `finishWitnessChange` both need half
-of the old set, and lost nodes are not excluded, so the new witnesses never take over and no new contact opens.
+**Cause.** With three or four regions, a node had three witnesses. Opening a contact and changing the witnesses both need half of them.
 
-**Same mistake.** In three regions of two nodes, after two counterparts fail (the manual's "Two lost machines"), `recover --yes --force` took 204 s instead of
-20 s (1 run to its end; 6 others were interrupted at 60 or 120 s), and left the survivor in `disk_check_waiting`. `acceptReplacedDisks`
-(catalog_recovery.go:121) gives up only nodes whose name a joining node takes. After one such interrupt, with both nodes back on intact disks, 3 of 20 shards
-refused requests until another `recover`.
+**Fix.** A node has five witnesses wherever that takes at most two nodes of any region: its counterparts, the next node of its region, and the nodes after its
+counterparts. They all exchange heartbeats with it. The quorums are unchanged, and so is the [safety argument](rollback-without-timeouts.md), which holds for
+any set. An upgraded node reaches the new set by the ordinary change: it needs quorums of both sets until half of the old one has stored the change.
 
-**Proposed fix, not checked.** Let the committed cluster state stand in for the old set in a change of witnesses (an old disk must then read the catalog or the
-new set before it is confirmed). At least make `recover --force` accept the loss of the silent nodes.
+**Test.** `TestContactOpensAfterTwoCounterpartsAreLost`, `TestRebootIsVerifiedWithoutTwoWitnessesOrOneRegion`, and for the upgrade
+`TestThreeStoredWitnessesAreDroppedOnlyAfterTheyStoreTheChange`.
 
-**Test.** `test/knownbugs/testdata/lost_witnesses_block_repair.py`, which is expected to fail. No fix has been attempted.
+**Failed and rejected attempts.** Excluding lost witnesses was rejected by reasoning: they may only be partitioned, and would later confirm a restored disk that
+lacks the contacts opened without them.
+
+**Cost.** Up to four more heartbeat peers per node in three or four regions (reasoned). Three failed witnesses still block a node's restart and new contacts. In
+three regions that now includes the loss of one region together with the node after a counterpart, which three witnesses survived. No quorum system survives
+both that and any two failures, since the remaining nodes would be disjoint.

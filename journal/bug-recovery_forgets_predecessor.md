@@ -1,6 +1,6 @@
 # A repeated recovery denied that a copy exists
 
-Status: partly fixed
+Status: fixed
 
 **Found by.** An independent check of recovery (a model), on real processes.
 
@@ -16,7 +16,15 @@ error first advises starting the silent nodes.
 
 **Cost.** As in the linked entry.
 
-**What remains.** Nothing is lost, but the original schedule now ends in a rollback wait. Of the surviving node's five witnesses, two are
-down and one has lost its disk, so it cannot open contact with the replacement, the only other live node in the allowed regions. The error
-names the ways out: start a silent node, or run `node accept-loss`. `shard recover` must not waive those witnesses by itself: they are a
-majority, which could later confirm a rolled-back disk of that node for all its shards.
+**A second cause.** The schedule then ended in a rollback wait. Of the surviving node's five witnesses, two were down and one had lost its disk, so it could not open
+contact with the replacement, the only other live node in the allowed regions.
+
+**Its fix.** A successor now substitutes for the witness that it replaced, but only to open contact with that successor. The replaced disk may be intact, and could confirm a rollback
+together with the two others. So a cold boot that was confirmed without a spare witness stores which ones it needed, and skips no silent successor of those. Any other majority
+includes a witness that stored the opening. A member's entry records its predecessor.
+
+**Rejected by reasoning.** Letting `shard recover` waive the three witnesses, or the successor substitute for every contact, would let them confirm a restored disk for all its shards.
+
+**Its tests.** `TestRecoveryUsesSuccessorOfThirdFailedWitness`, and `TestReplacedWitnessClearsNoSuccessor` with the mutant `substituted_witness`.
+
+**Its cost.** Nine bytes per successor in the cluster state. After such a boot, a replica waits for a successor that failed before it ever checked the node.

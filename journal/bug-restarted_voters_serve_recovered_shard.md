@@ -1,5 +1,5 @@
 # Restarted voters served a recovered shard
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent check of the operator's procedures (a model).
 
@@ -11,10 +11,11 @@ Status: partly fixed
 
 **Rejected.** Always requiring a majority would block every process restart in a cluster of three with one node down.
 
-**Open.** Old nodes that are a whole majority of each other's witnesses, or one of which kept running behind a partition, have the same evidence as after an outage of the others, in which they must serve.
-That takes a forced recovery, or one after which the old directories of three or more replaced nodes start again. Never start those.
+**A variant.** The four replaced nodes of two regions were a majority of each other's witnesses, and knew no address of their successors. Once a cluster has had a recovery, each successor now dials
+its predecessors' last addresses four times a second, until another node answers there, and sends them the fence sequence. A boot waits 1.25 s for that if a witness is silent and all others have just restarted.
+Old nodes that neither a survivor nor a successor reaches in that time are behind a partition, which is [R4](bug-R4.md).
 
-**Tests.** `TestRestartedWitnessesDoNotVerifyEachOther` and `TestRestartedWitnessRelaysFence`.
+**Tests.** `TestRestartedWitnessesDoNotVerifyEachOther`, `TestRestartedWitnessRelaysFence` and `TestReplacedNodesServeNoRecoveredShard`.
 
-**Cost.** In a cluster of three nodes with one down, or of five regions with two down, processes that restart at the same time wait for a silent node or for `node accept-loss`.
+**Cost.** A restart of all nodes but some takes 1.25 s longer. In a cluster of three nodes with one down, or of five regions with two down, processes that restart at the same time wait for a silent node or for `node accept-loss`.
 That is the very state of the bug, so `TestProcessRestartsWaitForNoVoter` and `TestTwoOfThreeKilledProcessesServeAgain`, which required service in it, now restart those processes in turn.

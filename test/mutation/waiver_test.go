@@ -9,6 +9,7 @@ func init() {
 	ignoreLearnerLogs := patch{"replication/multiraft/lifecycle.go", " && h.requestLearnerLogs(g)", ""}
 	// journal/rollback-confirmation.md and journal/term-epochs.md explain these rules.
 	mutations = append(mutations, []mutation{
+		{"substituted_witness", services + "TestReplacedWitnessClearsNoSuccessor", "skips the silent successor", []patch{{confirmationFile, " || d.maySucceedRequiredWitness(c)", ""}}},
 		{"witness_memory", services + "TestRebootedWitnessesClearNoSilentVoter", oldValue, []patch{{confirmationFile, " && c.memorySequence < boot.Sequence", ""}}},
 		{"witness_memory_attestation", services + "TestRebootedWitnessesConfirmNoAttestation", oldValue, []patch{
 			{"replication/rollback/attestation.go", "d.markVerified(c)", "d.markChecked(c)"},

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"slices"
 	"time"
 
 	"sunkv/internal/control/membership/clusterstate"
@@ -137,4 +138,15 @@ func (s *Service) IsReplaced(id topology.NodeID) bool {
 // this node gets no failure reports.
 func (s *Service) MayLackQuorum() bool {
 	return !s.self.IsWorking() || s.gossip.View().FailedRegionCount >= 2
+}
+
+// ListPredecessors implements rollback.Cluster.
+func (s *Service) ListPredecessors(id topology.NodeID) (nodes []topology.NodeID) {
+	state := s.layout.State
+	for {
+		if id = topology.NodeID(state.FindMember(id).GetPredecessorId()); id == 0 || slices.Contains(nodes, id) {
+			return nodes
+		}
+		nodes = append(nodes, id)
+	}
 }

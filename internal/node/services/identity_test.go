@@ -131,9 +131,11 @@ func TestReturnedVolumeWaitsForTheTemporaryDirectories(t *testing.T) {
 	c.stopCleanly(last)
 	volumes[2] = last.Engine.Clone()
 	c.Boot(last)
-	c.partition(voters...)
+	// With the other node of its region, the temporary directories are a majority of the last node's witnesses.
+	neighbor := c.listWitnesses(last)[2]
+	c.partition(append(voters, neighbor)...)
 	c.executeWithin(15*time.Second, last, "s0", "new")
-	c.CutPower(voters...)
+	c.CutPower(append(voters, neighbor)...)
 	c.UnblockAll()
 	for index, node := range voters {
 		c.restartOn(node, volumes[index])
@@ -145,7 +147,7 @@ func TestReturnedVolumeWaitsForTheTemporaryDirectories(t *testing.T) {
 	if wait := last.Stats(false).DiskCheckWait; !strings.Contains(wait, "a former data directory of "+voters[0].Self.Name) || !strings.Contains(wait, "sunkv recover") {
 		t.Fatalf("the last node reports %q, expected a wait for the temporary directories", wait)
 	}
-	if err := c.acceptLoss(last, voters[0].Self.Name, voters[1].Self.Name); err != nil {
+	if err := c.acceptLoss(last, voters[0].Self.Name, voters[1].Self.Name, neighbor.Self.Name); err != nil {
 		t.Fatal(err)
 	}
 	c.expectValue(15*time.Second, voters[1], "s0", "s0")

@@ -152,9 +152,3 @@ func (d *Detector) serveCheck(message peer.Message, reply func([]byte)) {
 func (r *CheckRequest) hasArchived(position *Position) bool {
 	return position.BootId == r.ArchivedPosition.GetBootId() && position.Sequence <= r.ArchivedPosition.GetSequence()
 }
-
-// SetFenceSequence sets a number that this node reports to each peer whose boot it verifies.
-func (d *Detector) SetFenceSequence(sequence uint64) { d.fenceSequence = sequence }
-
-// PeerFenceSequence returns the highest such number that peers have reported. It rises before their verification counts.
-func (d *Detector) PeerFenceSequence() uint64 { return d.peerFenceSequence }

@@ -19,6 +19,8 @@ type confirmationState struct {
 	memoryID, memorySequence uint64
 	// checkedSequence is the first sequence of the last boot that the peer itself, or an operator, has cleared.
 	checkedSequence uint64
+	// requiredSequence is Contact.RequiredSequence, and loadedRequiredSequence its value when this boot began.
+	requiredSequence, loadedRequiredSequence uint64
 }
 
 func (d *Detector) recordMemoryID(c *contact, memoryID uint64) {
@@ -33,16 +35,23 @@ func (d *Detector) markChecked(c *contact) {
 	d.markVerified(c)
 }
 
-// isInDoubt reports whether an unconfirmed boot may lack a write that the peer has.
+// isInDoubt reports whether the witnesses cannot rule out that the disk lacks a write which the peer has.
 func (d *Detector) isInDoubt(c *contact) bool {
 	boots := d.continuity.UnconfirmedBoots
-	return len(boots) > 0 && c.checkedSequence < boots[len(boots)-1].Sequence
+	return len(boots) > 0 && c.checkedSequence < boots[len(boots)-1].Sequence || d.maySucceedRequiredWitness(c)
 }
 
 // confirmBoots reports whether it has confirmed any boot.
 func (d *Detector) confirmBoots() bool {
 	count := len(d.continuity.UnconfirmedBoots)
-	d.continuity.UnconfirmedBoots = slices.DeleteFunc(d.continuity.UnconfirmedBoots, d.isConfirmed)
+	d.continuity.UnconfirmedBoots = slices.DeleteFunc(d.continuity.UnconfirmedBoots, func(boot *UnconfirmedBoot) bool {
+		isConfirmed := d.isConfirmed(boot)
+		if isConfirmed && !boot.IsWarm {
+			d.minimalQuorumBoots = append(d.minimalQuorumBoots, boot)
+		}
+		return isConfirmed
+	})
+	d.updateRequiredWitnesses()
 	return len(d.continuity.UnconfirmedBoots) < count
 }
 
@@ -52,11 +61,7 @@ func (d *Detector) isConfirmed(boot *UnconfirmedBoot) bool {
 		if boot.IsWarm {
 			neededCount = countHalf(len(set.Nodes))
 		}
-		for _, node := range set.Nodes {
-			if c := d.contacts[topology.NodeID(node)]; c != nil && c.recordedSequence != 0 && c.memorySequence < boot.Sequence {
-				neededCount--
-			}
-		}
+		neededCount -= len(d.listConfirmingWitnesses(boot, set))
 		if neededCount > 0 {
 			return false
 		}
@@ -67,14 +72,24 @@ func (d *Detector) isConfirmed(boot *UnconfirmedBoot) bool {
 	})
 }
 
-// isConfirmationOverdue reports whether a boot is unconfirmed although its witnesses have had time to answer.
+// listConfirmingWitnesses returns the nodes of set that have checked the disk, and whose memory is older than boot.
+func (d *Detector) listConfirmingWitnesses(boot *UnconfirmedBoot, set *WitnessSet) (nodes []topology.NodeID) {
+	for _, node := range set.Nodes {
+		if c := d.contacts[topology.NodeID(node)]; c != nil && c.recordedSequence != 0 && c.memorySequence < boot.Sequence {
+			nodes = append(nodes, c.node)
+		}
+	}
+	return nodes
+}
+
+// isConfirmationOverdue reports whether the witnesses have had time to confirm this boot.
 func (d *Detector) isConfirmationOverdue() bool {
-	return len(d.continuity.UnconfirmedBoots) > 0 && d.hasWitnessVerification && d.config.Loop.Now().Sub(d.startTime) >= checkTimeout
+	return d.hasWitnessVerification && d.config.Loop.Now().Sub(d.startTime) >= checkTimeout
 }
 
 // probeMembers asks all members for a check while they answer. Otherwise this node could not replace one that fails later.
 func (d *Detector) probeMembers() {
-	if !d.isConfirmationOverdue() {
+	if len(d.continuity.UnconfirmedBoots) == 0 || !d.isConfirmationOverdue() {
 		return
 	}
 	probeCount, silentNodes := 0, d.config.Cluster.ListSilentNodes()

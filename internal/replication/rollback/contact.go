@@ -54,6 +54,8 @@ type contact struct {
 	isLossAccepted bool
 	// hasSuccessor reports that a disk of the peer runs under another id, until a newer disk answers a check.
 	hasSuccessor bool
+	// hasVoidedPosition is Contact.HasVoidedPosition.
+	hasVoidedPosition bool
 	// hasCheckTimedOut reports that the peer has answered no check since one timed out.
 	hasCheckTimedOut, hasWarned bool
 	// lastHeardTick is Detector.tickCount at the last beacon, check or reply to a check from the peer.
@@ -100,7 +102,7 @@ func (d *Detector) loadContact(node topology.NodeID, stored *Contact) {
 	c.sharedWaiverCount = int(stored.SharedWaiverCount)
 	c.memoryID, c.memorySequence, c.checkedSequence = stored.MemoryId, stored.MemorySequence, stored.CheckedSequence
 	c.uncomparedSequence, c.relayedPositions, c.missingPosition = stored.UncomparedSequence, stored.RelayedPositions, stored.MissingPosition
-	c.unclearedSequence = stored.UnclearedSequence
+	c.unclearedSequence, c.requiredSequence, c.loadedRequiredSequence = stored.UnclearedSequence, stored.RequiredSequence, stored.RequiredSequence
 	if stored.IsClosed {
 		return
 	}
@@ -116,6 +118,7 @@ func (d *Detector) encodeContact(c *contact) []byte {
 		AttestedSequence: c.attestedSequence, RevokedSequence: c.revokedSequence, Attestations: c.relayed,
 		MemoryId: c.memoryID, MemorySequence: c.memorySequence, CheckedSequence: c.checkedSequence, UncomparedSequence: c.uncomparedSequence,
 		RelayedPositions: c.relayedPositions, MissingPosition: c.missingPosition, UnclearedSequence: c.unclearedSequence,
+		RequiredSequence: c.requiredSequence, HasVoidedPosition: c.hasVoidedPosition,
 	}
 	if c.isVerified {
 		stored.VerifiedSequence = d.continuity.ColdBootSequence
@@ -182,7 +185,7 @@ func (d *Detector) advanceContact(c *contact) {
 	if c.phase != phaseOpening || d.writer.durable < c.openSequence {
 		return
 	}
-	if d.awaitWitnesses(d.witnesses.stored.Sets, c.openSequence, countHalf) && !c.awaitsRevocation() {
+	if d.awaitWitnesses(d.listOpeningSets(c), c.openSequence, countHalf) && !c.awaitsRevocation() {
 		c.phase, c.attestedSequence = phaseOpen, 0
 		d.markDirty(c)
 	}

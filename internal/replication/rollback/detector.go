@@ -35,6 +35,7 @@ const (
 	kindAccept
 	kindPredecessor
 	kindRelayedPosition
+	kindFenceAnnouncement
 )
 
 // These keys are part of the stored format.
@@ -50,7 +51,7 @@ type Cluster interface {
 	Node(id topology.NodeID) (topology.Node, bool)
 	// ListJoiningNodes returns the nodes that have asked this one to join, and are not admitted.
 	ListJoiningNodes() []adminapi.JoiningNode
-	// ListWitnesses returns the nodes, in different regions, that should store this node's sequence.
+	// ListWitnesses returns the nodes that should store this node's sequence.
 	ListWitnesses() []topology.NodeID
 	// AdmittedBootID returns a boot of this node that began before its id was first admitted, or 0.
 	AdmittedBootID() uint64
@@ -62,6 +63,8 @@ type Cluster interface {
 	IsRetired(node topology.NodeID) bool
 	// IsReplaced reports whether another node id has taken the name of node.
 	IsReplaced(node topology.NodeID) bool
+	// ListPredecessors returns the id that node replaced when it was first admitted, the one that this id replaced, and so on.
+	ListPredecessors(node topology.NodeID) []topology.NodeID
 }
 
 // Config holds a Detector's dependencies.
@@ -102,6 +105,10 @@ type Detector struct {
 	durableWaiverCount int
 	// isStopping is set by CloseContacts.
 	isStopping bool
+	// minimalQuorumBoots holds the cold boots that this process has confirmed without a spare witness.
+	minimalQuorumBoots []*UnconfirmedBoot
+	// skippedPredecessors holds the replaced ids that announceFence is dialing, or whose address has another node.
+	skippedPredecessors map[topology.NodeID]bool
 }
 
 var _ shard.RollbackDetector = (*Detector)(nil)
@@ -113,7 +120,7 @@ func New(config Config) (*Detector, error) {
 	}
 	d := &Detector{
 		config: config, identity: &Identity{}, continuity: &Continuity{}, waivers: &Waivers{}, witnesses: witnesses{stored: &Witnesses{}},
-		startTime: config.Loop.Now(), contacts: make(map[topology.NodeID]*contact),
+		startTime: config.Loop.Now(), contacts: make(map[topology.NodeID]*contact), skippedPredecessors: make(map[topology.NodeID]bool),
 	}
 	if err := errors.Join(
 		storage.LoadMessage(config.Store, identityKey, d.identity), storage.LoadMessage(config.Store, witnessesKey, d.witnesses.stored),
@@ -138,6 +145,7 @@ func New(config Config) (*Detector, error) {
 	config.Network.Handle(kindCheckPrompt, d.receiveCheckPrompt)
 	config.Network.Handle(kindPredecessor, d.receivePredecessor)
 	config.Network.Handle(kindRelayedPosition, d.receiveRelayedPosition)
+	config.Network.Handle(kindFenceAnnouncement, d.receiveFenceAnnouncement)
 	config.Liveness.Observe(d)
 	config.Liveness.OnReply(func(node topology.NodeID) { d.sendBeacons(node) })
 	d.tickTimer = config.Loop.NewTimer(d.handleTick)
@@ -262,6 +270,7 @@ func (d *Detector) handleTick() {
 	d.deleteRetiredContacts()
 	d.requestSync()
 	d.announcePredecessor()
+	d.announceFence()
 	d.sendBeacons(slices.DeleteFunc(d.config.Liveness.Peers(), d.config.Liveness.IsReplying)...)
 }
 
@@ -272,7 +281,7 @@ func (d *Detector) advanceState() {
 	}
 	mayVerifyMore, hadWitnessVerification := false, d.hasWitnessVerification
 	var waiver *Waiver
-	if sets := d.witnesses.stored.Sets; !d.hasWitnessVerification && len(sets) > 0 && d.awaitWitnesses(sets, 1, d.countBootQuorum) {
+	if sets := d.witnesses.stored.Sets; !d.hasWitnessVerification && len(sets) > 0 && d.awaitWitnesses(sets, 1, d.countBootQuorum) && !d.awaitsFenceAnnouncement() {
 		d.hasWitnessVerification, d.continuity.HasWitnessVerification, d.writer.isContinuityDirty = true, true, true
 		mayVerifyMore = true
 	}
@@ -323,7 +332,7 @@ func (d *Detector) isExcluded(c *contact) bool {
 func (d *Detector) deleteRetiredContacts() {
 	d.contactOrder = slices.DeleteFunc(d.contactOrder, func(c *contact) bool {
 		// Without its contact, a peer that was cleared for an unconfirmed boot would be in doubt again.
-		holdsClearance := len(d.continuity.UnconfirmedBoots) > 0 && !d.isInDoubt(c)
+		holdsClearance := len(d.continuity.UnconfirmedBoots) > 0 && !d.isInDoubt(c) || c.requiredSequence != 0
 		if c.isAwaited() || !c.isVerified || holdsClearance || !d.config.Cluster.IsRetired(c.node) {
 			return false
 		}

@@ -19,7 +19,9 @@ func buildSuccessor(store Store, abandoned *Identity) (*Identity, error) {
 	successor := &Identity{PredecessorIds: append(abandoned.PredecessorIds, abandoned.NodeId), PredecessorAttestations: abandoned.PredecessorAttestations}
 	err := scanContacts(store, func(node topology.NodeID, stored *Contact) {
 		if stored.Seen.GetBootId() != 0 {
-			successor.PredecessorAttestations = append(successor.PredecessorAttestations, &Attestation{Attester: abandoned.NodeId, Subject: uint64(node), Seen: stored.Seen})
+			successor.PredecessorAttestations = append(successor.PredecessorAttestations, &Attestation{
+				Attester: abandoned.NodeId, Subject: uint64(node), Seen: stored.Seen, HasVoidedPosition: stored.HasVoidedPosition,
+			})
 		}
 	})
 	return successor, err
@@ -74,6 +76,10 @@ func (d *Detector) sendPredecessorCheck(c *contact, successor topology.NodeID) {
 		// A waiver or an attestation may have verified the peer since.
 		case reply.Missing != nil && (!d.isCleared(c) || !d.continuity.HasWitnessVerification):
 			d.abandonOldDisk(c.node, reply.Missing)
+		case reply.HasVoidedPosition && !d.isCleared(c):
+			// The peer's orphans may have writes that this disk lacks, and no operator has given up that peer.
+			c.hasSuccessor = true
+			d.advanceState()
 		default:
 			c.hasSuccessor = true
 			d.recordMemoryID(c, reply.MemoryId)
@@ -90,8 +96,10 @@ func (d *Detector) servePredecessorCheck(from topology.NodeID, request *CheckReq
 	}
 	result := CheckReply{MemoryId: d.continuity.MemoryId}
 	for _, attestation := range d.identity.PredecessorAttestations {
-		if attestation.Attester == request.PredecessorId && attestation.Subject == uint64(from) &&
-			!containsPosition(request.Boots, attestation.Seen) && !request.hasArchived(attestation.Seen) {
+		if attestation.Attester != request.PredecessorId || attestation.Subject != uint64(from) {
+			continue
+		}
+		if result.HasVoidedPosition = attestation.HasVoidedPosition; !containsPosition(request.Boots, attestation.Seen) && !request.hasArchived(attestation.Seen) {
 			result.Missing = attestation.Seen
 		}
 	}

@@ -257,6 +257,10 @@ type Contact struct {
 	MissingPosition *Position `protobuf:"bytes,14,opt,name=missing_position,json=missingPosition,proto3" json:"missing_position,omitempty"`
 	// The sequence of the write that followed the last check or reply of the peer with is_uncleared.
 	UnclearedSequence uint64 `protobuf:"varint,15,opt,name=uncleared_sequence,json=unclearedSequence,proto3" json:"uncleared_sequence,omitempty"`
+	// The first sequence of the last cold boot whose confirmation needed the peer as a witness, or 0.
+	RequiredSequence uint64 `protobuf:"varint,16,opt,name=required_sequence,json=requiredSequence,proto3" json:"required_sequence,omitempty"`
+	// Reports that a waiver of the peer has voided a later position than seen, without naming this node.
+	HasVoidedPosition bool `protobuf:"varint,17,opt,name=has_voided_position,json=hasVoidedPosition,proto3" json:"has_voided_position,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -394,6 +398,20 @@ func (x *Contact) GetUnclearedSequence() uint64 {
 		return x.UnclearedSequence
 	}
 	return 0
+}
+
+func (x *Contact) GetRequiredSequence() uint64 {
+	if x != nil {
+		return x.RequiredSequence
+	}
+	return 0
+}
+
+func (x *Contact) GetHasVoidedPosition() bool {
+	if x != nil {
+		return x.HasVoidedPosition
+	}
+	return false
 }
 
 // Continuity is what a warm boot inherits from the boots since the last cold one.
@@ -751,10 +769,12 @@ type Attestation struct {
 	Attester uint64                 `protobuf:"fixed64,1,opt,name=attester,proto3" json:"attester,omitempty"`
 	Subject  uint64                 `protobuf:"fixed64,2,opt,name=subject,proto3" json:"subject,omitempty"`
 	// The attester's write that closed contact.
-	Sequence      uint64    `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Seen          *Position `protobuf:"bytes,4,opt,name=seen,proto3" json:"seen,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sequence uint64    `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Seen     *Position `protobuf:"bytes,4,opt,name=seen,proto3" json:"seen,omitempty"`
+	// That of Contact. It is set only in Identity.predecessor_attestations.
+	HasVoidedPosition bool `protobuf:"varint,5,opt,name=has_voided_position,json=hasVoidedPosition,proto3" json:"has_voided_position,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Attestation) Reset() {
@@ -813,6 +833,13 @@ func (x *Attestation) GetSeen() *Position {
 		return x.Seen
 	}
 	return nil
+}
+
+func (x *Attestation) GetHasVoidedPosition() bool {
+	if x != nil {
+		return x.HasVoidedPosition
+	}
+	return false
 }
 
 type Beacon struct {
@@ -1098,9 +1125,11 @@ type CheckReply struct {
 	// The elements of Contact.relayed_positions that the boots of the request do not contain.
 	RelayedPositions []*Attestation `protobuf:"bytes,6,rep,name=relayed_positions,json=relayedPositions,proto3" json:"relayed_positions,omitempty"`
 	// As in CheckRequest.
-	IsUncleared   bool `protobuf:"varint,7,opt,name=is_uncleared,json=isUncleared,proto3" json:"is_uncleared,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsUncleared bool `protobuf:"varint,7,opt,name=is_uncleared,json=isUncleared,proto3" json:"is_uncleared,omitempty"`
+	// The Contact.has_voided_position of the abandoned id that the check was addressed to.
+	HasVoidedPosition bool `protobuf:"varint,8,opt,name=has_voided_position,json=hasVoidedPosition,proto3" json:"has_voided_position,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CheckReply) Reset() {
@@ -1182,6 +1211,59 @@ func (x *CheckReply) GetIsUncleared() bool {
 	return false
 }
 
+func (x *CheckReply) GetHasVoidedPosition() bool {
+	if x != nil {
+		return x.HasVoidedPosition
+	}
+	return false
+}
+
+// FenceAnnouncement is what a node sends to a running process of an id that it has replaced.
+type FenceAnnouncement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in CheckReply.
+	FenceSequence uint64 `protobuf:"varint,1,opt,name=fence_sequence,json=fenceSequence,proto3" json:"fence_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceAnnouncement) Reset() {
+	*x = FenceAnnouncement{}
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceAnnouncement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceAnnouncement) ProtoMessage() {}
+
+func (x *FenceAnnouncement) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_rollback_rollback_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceAnnouncement.ProtoReflect.Descriptor instead.
+func (*FenceAnnouncement) Descriptor() ([]byte, []int) {
+	return file_internal_replication_rollback_rollback_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *FenceAnnouncement) GetFenceSequence() uint64 {
+	if x != nil {
+		return x.FenceSequence
+	}
+	return 0
+}
+
 var File_internal_replication_rollback_rollback_proto protoreflect.FileDescriptor
 
 const file_internal_replication_rollback_rollback_proto_rawDesc = "" +
@@ -1200,7 +1282,7 @@ const file_internal_replication_rollback_rollback_proto_rawDesc = "" +
 	"\fArchivedBoot\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12!\n" +
-	"\fend_sequence\x18\x03 \x01(\x04R\vendSequence\"\xd3\x05\n" +
+	"\fend_sequence\x18\x03 \x01(\x04R\vendSequence\"\xb0\x06\n" +
 	"\aContact\x12,\n" +
 	"\x04seen\x18\x01 \x01(\v2\x18.sunkv.rollback.PositionR\x04seen\x12\x1b\n" +
 	"\tis_closed\x18\x02 \x01(\bR\bisClosed\x12'\n" +
@@ -1217,7 +1299,9 @@ const file_internal_replication_rollback_rollback_proto_rawDesc = "" +
 	"\x13uncompared_sequence\x18\f \x01(\x04R\x12uncomparedSequence\x12H\n" +
 	"\x11relayed_positions\x18\r \x03(\v2\x1b.sunkv.rollback.AttestationR\x10relayedPositions\x12C\n" +
 	"\x10missing_position\x18\x0e \x01(\v2\x18.sunkv.rollback.PositionR\x0fmissingPosition\x12-\n" +
-	"\x12uncleared_sequence\x18\x0f \x01(\x04R\x11unclearedSequence\"\xdf\x01\n" +
+	"\x12uncleared_sequence\x18\x0f \x01(\x04R\x11unclearedSequence\x12+\n" +
+	"\x11required_sequence\x18\x10 \x01(\x04R\x10requiredSequence\x12.\n" +
+	"\x13has_voided_position\x18\x11 \x01(\bR\x11hasVoidedPosition\"\xdf\x01\n" +
 	"\n" +
 	"Continuity\x12,\n" +
 	"\x12cold_boot_sequence\x18\x01 \x01(\x04R\x10coldBootSequence\x128\n" +
@@ -1240,12 +1324,13 @@ const file_internal_replication_rollback_rollback_proto_rawDesc = "" +
 	"\x05names\x18\x01 \x03(\tR\x05names\",\n" +
 	"\vAcceptReply\x12\x1d\n" +
 	"\n" +
-	"is_applied\x18\x01 \x01(\bR\tisApplied\"\x8d\x01\n" +
+	"is_applied\x18\x01 \x01(\bR\tisApplied\"\xbd\x01\n" +
 	"\vAttestation\x12\x1a\n" +
 	"\battester\x18\x01 \x01(\x06R\battester\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\x06R\asubject\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12,\n" +
-	"\x04seen\x18\x04 \x01(\v2\x18.sunkv.rollback.PositionR\x04seen\"\xc1\x01\n" +
+	"\x04seen\x18\x04 \x01(\v2\x18.sunkv.rollback.PositionR\x04seen\x12.\n" +
+	"\x13has_voided_position\x18\x05 \x01(\bR\x11hasVoidedPosition\"\xc1\x01\n" +
 	"\x06Beacon\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12?\n" +
 	"\fattestations\x18\x02 \x03(\v2\x1b.sunkv.rollback.AttestationR\fattestations\x12)\n" +
@@ -1264,7 +1349,7 @@ const file_internal_replication_rollback_rollback_proto_rawDesc = "" +
 	"\tmemory_id\x18\x05 \x01(\x06R\bmemoryId\x12\x19\n" +
 	"\bis_probe\x18\x06 \x01(\bR\aisProbe\x12E\n" +
 	"\x11archived_position\x18\a \x01(\v2\x18.sunkv.rollback.PositionR\x10archivedPosition\x12!\n" +
-	"\fis_uncleared\x18\b \x01(\bR\visUncleared\"\xc8\x02\n" +
+	"\fis_uncleared\x18\b \x01(\bR\visUncleared\"\xf8\x02\n" +
 	"\n" +
 	"CheckReply\x122\n" +
 	"\amissing\x18\x01 \x01(\v2\x18.sunkv.rollback.PositionR\amissing\x12%\n" +
@@ -1273,7 +1358,10 @@ const file_internal_replication_rollback_rollback_proto_rawDesc = "" +
 	"\ris_unverified\x18\x04 \x01(\bR\fisUnverified\x120\n" +
 	"\awaivers\x18\x05 \x03(\v2\x16.sunkv.rollback.WaiverR\awaivers\x12H\n" +
 	"\x11relayed_positions\x18\x06 \x03(\v2\x1b.sunkv.rollback.AttestationR\x10relayedPositions\x12!\n" +
-	"\fis_uncleared\x18\a \x01(\bR\visUnclearedB%Z#sunkv/internal/replication/rollbackb\x06proto3"
+	"\fis_uncleared\x18\a \x01(\bR\visUncleared\x12.\n" +
+	"\x13has_voided_position\x18\b \x01(\bR\x11hasVoidedPosition\":\n" +
+	"\x11FenceAnnouncement\x12%\n" +
+	"\x0efence_sequence\x18\x01 \x01(\x04R\rfenceSequenceB%Z#sunkv/internal/replication/rollbackb\x06proto3"
 
 var (
 	file_internal_replication_rollback_rollback_proto_rawDescOnce sync.Once
@@ -1287,24 +1375,25 @@ func file_internal_replication_rollback_rollback_proto_rawDescGZIP() []byte {
 	return file_internal_replication_rollback_rollback_proto_rawDescData
 }
 
-var file_internal_replication_rollback_rollback_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_replication_rollback_rollback_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_replication_rollback_rollback_proto_goTypes = []any{
-	(*Position)(nil),        // 0: sunkv.rollback.Position
-	(*Identity)(nil),        // 1: sunkv.rollback.Identity
-	(*ArchivedBoot)(nil),    // 2: sunkv.rollback.ArchivedBoot
-	(*Contact)(nil),         // 3: sunkv.rollback.Contact
-	(*Continuity)(nil),      // 4: sunkv.rollback.Continuity
-	(*UnconfirmedBoot)(nil), // 5: sunkv.rollback.UnconfirmedBoot
-	(*Waiver)(nil),          // 6: sunkv.rollback.Waiver
-	(*Waivers)(nil),         // 7: sunkv.rollback.Waivers
-	(*AcceptRequest)(nil),   // 8: sunkv.rollback.AcceptRequest
-	(*AcceptReply)(nil),     // 9: sunkv.rollback.AcceptReply
-	(*Attestation)(nil),     // 10: sunkv.rollback.Attestation
-	(*Beacon)(nil),          // 11: sunkv.rollback.Beacon
-	(*WitnessSet)(nil),      // 12: sunkv.rollback.WitnessSet
-	(*Witnesses)(nil),       // 13: sunkv.rollback.Witnesses
-	(*CheckRequest)(nil),    // 14: sunkv.rollback.CheckRequest
-	(*CheckReply)(nil),      // 15: sunkv.rollback.CheckReply
+	(*Position)(nil),          // 0: sunkv.rollback.Position
+	(*Identity)(nil),          // 1: sunkv.rollback.Identity
+	(*ArchivedBoot)(nil),      // 2: sunkv.rollback.ArchivedBoot
+	(*Contact)(nil),           // 3: sunkv.rollback.Contact
+	(*Continuity)(nil),        // 4: sunkv.rollback.Continuity
+	(*UnconfirmedBoot)(nil),   // 5: sunkv.rollback.UnconfirmedBoot
+	(*Waiver)(nil),            // 6: sunkv.rollback.Waiver
+	(*Waivers)(nil),           // 7: sunkv.rollback.Waivers
+	(*AcceptRequest)(nil),     // 8: sunkv.rollback.AcceptRequest
+	(*AcceptReply)(nil),       // 9: sunkv.rollback.AcceptReply
+	(*Attestation)(nil),       // 10: sunkv.rollback.Attestation
+	(*Beacon)(nil),            // 11: sunkv.rollback.Beacon
+	(*WitnessSet)(nil),        // 12: sunkv.rollback.WitnessSet
+	(*Witnesses)(nil),         // 13: sunkv.rollback.Witnesses
+	(*CheckRequest)(nil),      // 14: sunkv.rollback.CheckRequest
+	(*CheckReply)(nil),        // 15: sunkv.rollback.CheckReply
+	(*FenceAnnouncement)(nil), // 16: sunkv.rollback.FenceAnnouncement
 }
 var file_internal_replication_rollback_rollback_proto_depIdxs = []int32{
 	0,  // 0: sunkv.rollback.Identity.boots:type_name -> sunkv.rollback.Position
@@ -1344,7 +1433,7 @@ func file_internal_replication_rollback_rollback_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_rollback_rollback_proto_rawDesc), len(file_internal_replication_rollback_rollback_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -113,6 +113,8 @@ func (m *Contact) CloneVT() *Contact {
 	r.UncomparedSequence = m.UncomparedSequence
 	r.MissingPosition = m.MissingPosition.CloneVT()
 	r.UnclearedSequence = m.UnclearedSequence
+	r.RequiredSequence = m.RequiredSequence
+	r.HasVoidedPosition = m.HasVoidedPosition
 	if rhs := m.Attestations; rhs != nil {
 		tmpContainer := make([]*Attestation, len(rhs))
 		for k, v := range rhs {
@@ -294,6 +296,7 @@ func (m *Attestation) CloneVT() *Attestation {
 	r.Subject = m.Subject
 	r.Sequence = m.Sequence
 	r.Seen = m.Seen.CloneVT()
+	r.HasVoidedPosition = m.HasVoidedPosition
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -425,6 +428,7 @@ func (m *CheckReply) CloneVT() *CheckReply {
 	r.MemoryId = m.MemoryId
 	r.IsUnverified = m.IsUnverified
 	r.IsUncleared = m.IsUncleared
+	r.HasVoidedPosition = m.HasVoidedPosition
 	if rhs := m.Waivers; rhs != nil {
 		tmpContainer := make([]*Waiver, len(rhs))
 		for k, v := range rhs {
@@ -447,6 +451,23 @@ func (m *CheckReply) CloneVT() *CheckReply {
 }
 
 func (m *CheckReply) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *FenceAnnouncement) CloneVT() *FenceAnnouncement {
+	if m == nil {
+		return (*FenceAnnouncement)(nil)
+	}
+	r := new(FenceAnnouncement)
+	r.FenceSequence = m.FenceSequence
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *FenceAnnouncement) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -659,6 +680,25 @@ func (m *Contact) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasVoidedPosition {
+		i--
+		if m.HasVoidedPosition {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.RequiredSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredSequence))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.UnclearedSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnclearedSequence))
@@ -1134,6 +1174,16 @@ func (m *Attestation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasVoidedPosition {
+		i--
+		if m.HasVoidedPosition {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Seen != nil {
 		size, err := m.Seen.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1449,6 +1499,16 @@ func (m *CheckReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasVoidedPosition {
+		i--
+		if m.HasVoidedPosition {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.IsUncleared {
 		i--
 		if m.IsUncleared {
@@ -1513,6 +1573,44 @@ func (m *CheckReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *FenceAnnouncement) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *FenceAnnouncement) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *FenceAnnouncement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FenceSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FenceSequence))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -1644,6 +1742,12 @@ func (m *Contact) SizeVT() (n int) {
 	}
 	if m.UnclearedSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnclearedSequence))
+	}
+	if m.RequiredSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequiredSequence))
+	}
+	if m.HasVoidedPosition {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1788,6 +1892,9 @@ func (m *Attestation) SizeVT() (n int) {
 		l = m.Seen.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HasVoidedPosition {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1920,6 +2027,22 @@ func (m *CheckReply) SizeVT() (n int) {
 	}
 	if m.IsUncleared {
 		n += 2
+	}
+	if m.HasVoidedPosition {
+		n += 2
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *FenceAnnouncement) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.FenceSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FenceSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2695,6 +2818,45 @@ func (m *Contact) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredSequence", wireType)
+			}
+			m.RequiredSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequiredSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasVoidedPosition", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasVoidedPosition = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3527,6 +3689,26 @@ func (m *Attestation) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasVoidedPosition", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasVoidedPosition = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4348,6 +4530,96 @@ func (m *CheckReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUncleared = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasVoidedPosition", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasVoidedPosition = bool(v != 0)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *FenceAnnouncement) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: FenceAnnouncement: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: FenceAnnouncement: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceSequence", wireType)
+			}
+			m.FenceSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FenceSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

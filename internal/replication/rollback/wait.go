@@ -28,7 +28,7 @@ type Wait struct {
 // FindWait returns what keeps a replica with these members out of service. If members is nil, it considers all replicas.
 func (d *Detector) FindWait(members []topology.NodeID) Wait {
 	if !d.hasWitnessVerification {
-		return Wait{SilentNodes: d.listBlockingWitnesses(1, d.countBootQuorum)}
+		return Wait{SilentNodes: d.listBlockingWitnesses(d.witnesses.stored.Sets, 1, d.countBootQuorum)}
 	}
 	var unchecked, unresumed Wait
 	for _, c := range d.contactOrder {
@@ -38,9 +38,9 @@ func (d *Detector) FindWait(members []topology.NodeID) Wait {
 			unchecked.SilentNodes = append(unchecked.SilentNodes, c.node)
 		case len(unresumed.SilentNodes) > 0 || c.phase != phaseOpening && c.revocationSequence == 0 || d.isSilent(c.node):
 		case c.revocationSequence != 0:
-			unresumed = Wait{SilentNodes: d.listBlockingWitnesses(c.revocationSequence, countHalf), Peer: c.node}
+			unresumed = Wait{SilentNodes: d.listBlockingWitnesses(d.witnesses.stored.Sets, c.revocationSequence, countHalf), Peer: c.node}
 		default:
-			unresumed = Wait{SilentNodes: d.listBlockingWitnesses(c.openSequence, countHalf), Peer: c.node}
+			unresumed = Wait{SilentNodes: d.listBlockingWitnesses(d.listOpeningSets(c), c.openSequence, countHalf), Peer: c.node}
 		}
 	}
 	if len(unchecked.SilentNodes) > 0 {
@@ -91,8 +91,8 @@ func (d *Detector) formatName(id topology.NodeID) string {
 }
 
 // listBlockingWitnesses returns the silent witnesses of a set whose other members are too few to store sequence.
-func (d *Detector) listBlockingWitnesses(sequence uint64, countQuorum func(int) int) []topology.NodeID {
-	for _, set := range d.witnesses.stored.Sets {
+func (d *Detector) listBlockingWitnesses(sets []*WitnessSet, sequence uint64, countQuorum func(int) int) []topology.NodeID {
+	for _, set := range sets {
 		var silent []topology.NodeID
 		missing, neededCount := d.listMissingWitnesses(set, sequence, countQuorum)
 		for _, c := range missing {

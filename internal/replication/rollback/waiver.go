@@ -2,6 +2,7 @@ package rollback
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -12,6 +13,9 @@ import (
 // rolled back, its shards reuse log indexes at which an absent node has applied other entries. That node must not
 // rejoin them. A node therefore exchanges shard messages only with peers that have stored all of its waivers, so a
 // waiver reaches a node before any entry that depends on it does.
+
+// ErrVoidedWrites is the cause with which a waiver makes a node abandon its id.
+var ErrVoidedWrites = errors.New("lacks writes that this node has seen, and an operator has accepted their loss")
 
 // issueWaiver declares this node's disk current, except to the voters that a replica still waits for. The caller
 // sets Boots and SkippedNodes.
@@ -72,8 +76,9 @@ func (d *Detector) receiveWaivers(waivers []*Waiver) {
 			// Otherwise the successor of this id would report the waived writes as missing, and the issuer would abandon its id.
 			start := waiver.Boots[len(waiver.Boots)-1]
 			c.seenBoot, c.seenSequence = topology.BootID(start.BootId), start.Sequence
+			c.hasVoidedPosition = !slices.Contains(waiver.SkippedNodes, d.identity.NodeId)
 			d.markDirty(c)
-			d.Abandon(fmt.Errorf("node %s lacks writes that this node has seen, and an operator has accepted their loss", d.formatName(c.node)))
+			d.Abandon(fmt.Errorf("node %s %w", d.formatName(c.node), ErrVoidedWrites))
 			return
 		}
 		if c != nil {

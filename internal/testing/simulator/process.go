@@ -10,6 +10,7 @@ import (
 	"sunkv/internal/control/membership"
 	"sunkv/internal/node/services"
 	"sunkv/internal/platform/diskspace"
+	"sunkv/internal/replication/rollback"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/testing/virtualcluster"
@@ -160,6 +161,11 @@ func (s *simulation) closeEngine(h *host) {
 func (s *simulation) handleNodeFailure(node *virtualtime.Node, err error) {
 	h := s.hostsByNode[node.Self.ID]
 	isRemoved := errors.Is(err, membership.ErrRemoved)
+	if errors.Is(err, rollback.ErrVoidedWrites) && s.damage.hasRollback && s.coverage["accepted_loss"] > 0 && !slices.Contains(s.damage.hosts, h) {
+		// The node has seen a write that was really rolled back. Its replicas become orphans, which can cost a shard its quorum.
+		s.coverage["voided_write"]++
+		s.damage.hosts = append(s.damage.hosts, h)
+	}
 	if !isRemoved && !errors.Is(err, services.ErrRestart) || !slices.Contains(s.damage.hosts, h) {
 		s.failf("%s failed: %v", h.name, err)
 		return

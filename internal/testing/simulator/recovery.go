@@ -36,7 +36,9 @@ func (s *simulation) chooseOverlap() {
 	}
 	s.injectsFaults = false
 	s.endFaults(nil)
-	s.runFor(3 * time.Second)
+	if s.runFor(3 * time.Second); len(s.damage.hosts) > 1 {
+		return
+	}
 	s.waitUntil(convergenceTimeout, func() error { return errors.Join(s.checkNodesVerified(), s.checkDisksConfirmed()) })
 	s.isRecovering = true
 	if !hasThreeRegions && s.damage.count == 0 && s.drawChance(0.5) {

@@ -124,10 +124,13 @@ func (s *simulation) runPhases() {
 	}()
 	s.tracef("plan %+v", s.plan)
 	s.runInOrder(s.formCluster, s.injectFaults)
+	if len(s.damage.hosts) <= 1 {
+		s.runInOrder(s.chooseOverlap)
+	}
 	if len(s.damage.hosts) > 1 {
 		s.runInOrder(s.checkDurability)
 	} else {
-		s.runInOrder(s.chooseOverlap, s.checkRecovery, s.checkConvergence, s.checkHistory)
+		s.runInOrder(s.checkRecovery, s.checkConvergence, s.checkHistory)
 	}
 	if s.err != nil && s.trace != nil {
 		s.traceReplicas()

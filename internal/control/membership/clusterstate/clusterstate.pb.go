@@ -154,8 +154,10 @@ type Member struct {
 	Version uint64 `protobuf:"varint,10,opt,name=version,proto3" json:"version,omitempty"`
 	// A boot of the node that began before its id was first admitted, or 0 if none is known.
 	AdmittedBootId uint64 `protobuf:"fixed64,11,opt,name=admitted_boot_id,json=admittedBootId,proto3" json:"admitted_boot_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The id that this one replaced when it was first admitted, or 0.
+	PredecessorId uint64 `protobuf:"fixed64,12,opt,name=predecessor_id,json=predecessorId,proto3" json:"predecessor_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
@@ -261,6 +263,13 @@ func (x *Member) GetVersion() uint64 {
 func (x *Member) GetAdmittedBootId() uint64 {
 	if x != nil {
 		return x.AdmittedBootId
+	}
+	return 0
+}
+
+func (x *Member) GetPredecessorId() uint64 {
+	if x != nil {
+		return x.PredecessorId
 	}
 	return 0
 }
@@ -432,7 +441,7 @@ const file_internal_control_membership_clusterstate_clusterstate_proto_rawDesc =
 	";internal/control/membership/clusterstate/clusterstate.proto\x12\x12sunkv.clusterstate\"4\n" +
 	"\bSlotSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\rR\x04last\"\x8a\x03\n" +
+	"\x04last\x18\x02 \x01(\rR\x04last\"\xb1\x03\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -445,7 +454,8 @@ const file_internal_control_membership_clusterstate_clusterstate_proto_rawDesc =
 	"\rearlier_slots\x18\t \x03(\v2\x1c.sunkv.clusterstate.SlotSpanR\fearlierSlots\x12\x18\n" +
 	"\aversion\x18\n" +
 	" \x01(\x04R\aversion\x12(\n" +
-	"\x10admitted_boot_id\x18\v \x01(\x06R\x0eadmittedBootId\"\xd1\x02\n" +
+	"\x10admitted_boot_id\x18\v \x01(\x06R\x0eadmittedBootId\x12%\n" +
+	"\x0epredecessor_id\x18\f \x01(\x06R\rpredecessorId\"\xd1\x02\n" +
 	"\x05State\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +

@@ -53,6 +53,7 @@ func (m *Member) CloneVT() *Member {
 	r.Status = m.Status
 	r.Version = m.Version
 	r.AdmittedBootId = m.AdmittedBootId
+	r.PredecessorId = m.PredecessorId
 	if rhs := m.EarlierSlots; rhs != nil {
 		tmpContainer := make([]*SlotSpan, len(rhs))
 		for k, v := range rhs {
@@ -209,6 +210,12 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PredecessorId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PredecessorId))
+		i--
+		dAtA[i] = 0x61
 	}
 	if m.AdmittedBootId != 0 {
 		i -= 8
@@ -489,6 +496,9 @@ func (m *Member) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
 	}
 	if m.AdmittedBootId != 0 {
+		n += 9
+	}
+	if m.PredecessorId != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -944,6 +954,16 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.AdmittedBootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PredecessorId", wireType)
+			}
+			m.PredecessorId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PredecessorId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

@@ -79,6 +79,9 @@ func (e *Editor) AdmitNode(node topology.Node, isAlive func(topology.NodeID) boo
 	}
 	member := NewMember(node)
 	member.Version, member.AdmittedBootId = e.Next.Version, existing.GetAdmittedBootId()
+	if member.PredecessorId = existing.GetPredecessorId(); existing == nil {
+		member.PredecessorId = predecessor.GetId()
+	}
 	if isListed {
 		member.Position, member.Status, member.EarlierSlots = existing.Position, existing.Status, existing.EarlierSlots
 	} else if member.Position = e.choosePosition(node.Region, predecessor); member.Position == topology.MaxPositionCount {

@@ -160,16 +160,6 @@ func (r *Region) FindCounterpart(home *Region, homePosition uint32) *Member {
 	return nil
 }
 
-// ListWitnesses returns the counterpart of self in each other region. With only two of those, it adds the next node of
-// its own region if there is one, so that a quorum of the witnesses survives the loss of a region.
-func (l *Layout) ListWitnesses(self *Member) []topology.NodeID {
-	witnesses := l.ListCounterparts(self)
-	if ringNeighbors := l.listRingNeighbors(self); len(witnesses) < 3 && len(ringNeighbors) > 0 {
-		witnesses = append(witnesses, ringNeighbors[0])
-	}
-	return witnesses
-}
-
 func (l *Layout) ListCounterparts(self *Member) []topology.NodeID {
 	var counterparts []topology.NodeID
 	for _, name := range l.RegionNames {
@@ -215,10 +205,9 @@ func (l *Layout) ListNeighbors(self *Member) []topology.NodeID {
 	if self == nil || self.IsUnlisted() {
 		return nil
 	}
-	neighbors := append(l.ListCounterparts(self), l.listRingNeighbors(self)...)
-	home := l.Regions[self.Region]
+	neighbors := append(l.ListWitnesses(self), l.listRingNeighbors(self)...)
 	for _, member := range l.State.Members {
-		if member.IsWorking() && member.Region != self.Region && home.FindCounterpart(l.Regions[member.Region], member.Position) == self {
+		if member.IsWorking() && member.Region != self.Region && l.isRemoteWitness(self, member) {
 			neighbors = append(neighbors, member.NodeID())
 		}
 	}

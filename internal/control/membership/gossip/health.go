@@ -88,6 +88,7 @@ func (s *Service) observeNeighbors() {
 			report.SilentNodes = append(report.SilentNodes, uint64(n.id))
 		}
 	}
+	report.SilentNodes = append(report.SilentNodes, s.listSilentExtraWatches()...)
 	if !slices.Equal(report.SilentNodes, previous.SilentNodes) || !areSimilar(report.RoundTrips, previous.RoundTrips) {
 		s.health.burstRefillTime = min(max(s.health.burstRefillTime, now).Add(interval), now.Add(2*ownReportBurstCount*interval))
 		s.storeReport(&storedReport{Report: report})

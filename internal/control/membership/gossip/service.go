@@ -38,9 +38,10 @@ type Service struct {
 	// self is nil until this node id is a member.
 	self *clusterstate.Member
 
-	gossip     gossip
-	health     health
-	roundTrips roundTrips
+	gossip       gossip
+	health       health
+	roundTrips   roundTrips
+	extraWatches extraWatches
 }
 
 // New returns a Service. Call SetLayout before any other method.
@@ -71,6 +72,7 @@ func (s *Service) SetLayout(next *clusterstate.Layout) {
 
 // Tick renews this node's report, and starts the exchanges that are due.
 func (s *Service) Tick() {
+	s.updateExtraWatches()
 	s.observeNeighbors()
 	for _, n := range s.gossip.neighbors {
 		n.reportExchangeCount = max(n.reportExchangeCount-1, 0)
