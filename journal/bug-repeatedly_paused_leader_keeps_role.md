@@ -1,6 +1,6 @@
 # A leader that was paused again and again kept its role
 
-Status: partly fixed
+Status: fixed
 
 - **Found by** an independent check of slow nodes (a model).
 - **Symptom.** The leader's process was stopped for 0.9 s at a time, and ran for 30 ms in between. No write succeeded, and no election began.
@@ -9,4 +9,4 @@ Status: partly fixed
   [rule for delayed nodes](bug-delayed_leader_never_steps_down.md).
 - **Test.** `TestRepeatedlyPausedLeaderIsReplaced` and `TestLeaderStaysIfAllNodesAreSlow` in `test/protocol`. On real processes, writes resumed after about 3 s.
 - **Cost** (reasoned). Two pauses of about 0.8 s or more in quick succession now cause a failover, even if no third follows.
-- **Still open.** The same cases as for a [delayed leader](bug-delayed_leader_never_steps_down.md).
+- **With another node down**, the leader [steps down](bug-delayed_leader_never_steps_down.md#with-another-node-down) after its third pause.

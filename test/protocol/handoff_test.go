@@ -63,11 +63,7 @@ func TestHandoffWaitsUntilTargetHoldsLease(t *testing.T) {
 	f.commit(f.a)
 	vote := f.record(f.b, f.a, isVote)
 	f.mustStart(f.a.Host.TransferLeader(f.id, f.b.ID()))
-	// Depending on the phase of the heartbeats, the stall outlasts one preparation. Placement then repeats the handoff.
-	f.WaitUntil("the target campaigns", recoveryTimeout, func() bool {
-		_ = f.a.Host.TransferLeader(f.id, f.b.ID()) // It is refused while a handoff runs.
-		return len(vote.captured) > 0
-	})
+	f.waitForCapture(vote)
 	f.RunUntil(2*time.Second, func() bool {
 		f.require(f.readStatus(f.b).HasLease, "outage: the target has no lease at %v", f.Now())
 		return false

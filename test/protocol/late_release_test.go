@@ -76,3 +76,18 @@ func TestDestroyedReplicaSendsNoRelease(t *testing.T) {
 	f.RunFor(recoveryTimeout)
 	f.require(len(releases.captured) == 0, "the destroyed replica has sent %d releases", len(releases.captured))
 }
+
+// The removed leader a stops repeating its Release to the silent learner d, whose pause keeps the node lease in force.
+func TestPausedLearnerLearnsOfItsRemovalWithItsLeader(t *testing.T) {
+	f := startFixture(t, shortLinks)
+	f.addLearner(f.d)
+	f.d.Pause()
+	lost := f.drop(nil, f.d)
+	f.Change(f.id, func(leader *node, _ *shard.Config) error { return leader.Host.RemoveLearner(f.id, f.d.ID()) })
+	f.TransferLeader(f.id, f.b)
+	f.ReplaceVoter(f.id, f.a, f.e)
+	f.RunFor(recoveryTimeout)
+	f.removeFilters(lost)
+	f.d.Resume()
+	f.WaitUntil("the removed learner has deleted its replica", time.Minute, func() bool { return f.readStatus(f.d).Config == nil })
+}

@@ -46,6 +46,28 @@ func TestLongBlockNoticesAWriteAfterItsReplicaLosesItsRole(t *testing.T) {
 	}
 }
 
+// The node of the client hears all members, so only the replica can notice the failure.
+func TestLongBlockEndsWhenItsReplicaLosesItsLease(t *testing.T) {
+	c := virtualcluster.Start(t, virtualcluster.Options{})
+	leader, reader := c.Node("tokyo"), c.Node("virginia")
+	id := c.CreateShard(leader, "acme")
+	c.Change(id, func(leader *virtualcluster.Node, _ *shard.Config) error {
+		return leader.Host.AddLearner(id, reader.Self)
+	})
+	c.SetReaders(id, reader)
+	client, hasEnded := c.Node("frankfurt"), false
+	c.MustRun(client, "GET", "{acme}seed")
+	startLongBlock(c, client, func() { hasEnded = true })
+	if c.RunFor(recoveryTimeout); hasEnded {
+		t.Fatal("the read ended without a failure")
+	}
+	c.SetBlocked(leader.ID(), reader.ID(), true)
+	c.SetBlocked(reader.ID(), leader.ID(), true)
+	c.RunFor(recoveryTimeout)
+	c.MustRun(leader, "XADD", "{acme}events", "*", "f", "v")
+	c.WaitUntil("the read has ended", time.Second, func() bool { return hasEnded })
+}
+
 func startLongBlock(c *virtualcluster.Cluster, node *virtualcluster.Node, done func()) {
 	request := c.NewRequest(node, "XREAD", "BLOCK", "0", "STREAMS", "{acme}events", "0")
 	request.BlockFor, request.Deadline = time.Minute, request.Deadline.Add(time.Minute)

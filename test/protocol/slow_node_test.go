@@ -1,12 +1,10 @@
 package protocol
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
-	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/topology"
 )
 
@@ -117,14 +115,29 @@ func TestSlowLeaderStaysWhileAVoterIsDown(t *testing.T) {
 	f.runWriter(f.a, 4*recoveryTimeout, recoveryTimeout)
 }
 
-func TestDelayedLeaderIsReplacedWhileAnotherNodeIsDown(t *testing.T) {
+func TestSlowLeaderIsReplacedWhileAnotherNodeIsDown(t *testing.T) {
+	for name, startFault := range map[string]func(*fixture){
+		"delay": func(f *fixture) {
+			f.raiseDelay(900*time.Millisecond, func(from, _ topology.NodeID) bool { return from == f.a.ID() })
+		},
+		"pauses": func(f *fixture) { f.pauseRepeatedly(30*time.Millisecond, f.a) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, shortLinks)
+			f.Kill(f.e)
+			startFault(f)
+			f.runWriter(f.b, 3*recoveryTimeout, recoveryTimeout)
+			f.runWriter(f.b, 2*recoveryTimeout, 500*time.Millisecond)
+			f.require(f.FindLeader(f.id) != f.a, "the slow node still leads, although the shard's other voters are healthy")
+		})
+	}
+}
+
+func TestSlowLeaderStaysWhileTheOtherVotersCannotReachEachOther(t *testing.T) {
 	f := startFixture(t, shortLinks)
-	knownbug.ExpectFailure(t, "journal/bug-delayed_leader_never_steps_down.md", func() error {
-		f.Kill(f.e)
-		f.raiseDelay(900*time.Millisecond, func(from, _ topology.NodeID) bool { return from == f.a.ID() })
-		if f.RunFor(3 * recoveryTimeout); f.FindLeader(f.id) == f.a {
-			return errors.New("the delayed node still leads, although the shard's other voters are healthy")
-		}
-		return nil
-	})
+	term := f.readStatus(f.a).Term
+	f.partition(f.b, f.c)
+	f.raiseDelay(400*time.Millisecond, func(from, _ topology.NodeID) bool { return from == f.a.ID() })
+	f.runWriter(f.a, 4*recoveryTimeout, recoveryTimeout)
+	f.require(f.readStatus(f.a).Term == term, "needless work: an election has taken place")
 }

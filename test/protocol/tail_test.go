@@ -44,6 +44,8 @@ func (l latencies) computeSlowShare() float64 {
 // b is the nearest holder of a's shard. Every commit waits for the farthest one.
 func TestTailReadWaitsAtMostOneRoundTripToTheLeader(t *testing.T) {
 	const duration, slack = 20 * time.Second, 5 * time.Millisecond
+	// The leader and the holder each sync the entry for up to 2 ms, after one sync that is in progress. An apply takes 0.2 ms.
+	const maxStorageDelay = 2 * (2*2*time.Millisecond + 200*time.Microsecond)
 	for _, writesPerSecond := range []time.Duration{1, 5, 50} {
 		t.Run(fmt.Sprintf("%d writes per second", writesPerSecond), func(t *testing.T) {
 			f := startFixture(t, virtualcluster.Options{})
@@ -59,7 +61,7 @@ func TestTailReadWaitsAtMostOneRoundTripToTheLeader(t *testing.T) {
 				reads.findPercentile(50), reads.findPercentile(99), reads.findPercentile(100), writes.findPercentile(50), writes.findPercentile(99), len(messages.captured), len(writes))
 			nearRoundTrip, farRoundTrip := findRoundTrip(f.a, f.b), findRoundTrip(f.a, far)
 			f.require(reads.findPercentile(100) <= nearRoundTrip+slack, "outage: a read waited longer than forwarding it would take, which is %v", nearRoundTrip)
-			f.require(writes.findPercentile(100) <= farRoundTrip+2*slack, "a write took longer than the round trip to the farthest holder, which is %v", farRoundTrip)
+			f.require(writes.findPercentile(100) <= farRoundTrip+maxStorageDelay, "a write took longer than the round trip to the farthest holder, which is %v", farRoundTrip)
 			maxSlowShare := 1.25 * float64(len(writes)) * (nearRoundTrip + slack).Seconds() / duration.Seconds()
 			f.require(reads.computeSlowShare() <= maxSlowShare, "needless work: over %.1f%% of the reads waited", 100*maxSlowShare)
 		})

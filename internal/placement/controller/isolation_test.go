@@ -8,20 +8,22 @@ import (
 	"sunkv/internal/testing/virtualcluster"
 )
 
+// The phase of the heartbeats decides which peer falls silent first.
 func TestIsolatedLeaderKeepsItsReaders(t *testing.T) {
+	for phase := time.Duration(0); phase < liveness.HeartbeatInterval; phase += 25 * time.Millisecond {
+		t.Run(phase.String(), func(t *testing.T) { checkIsolatedLeader(t, phase) })
+	}
+}
+
+func checkIsolatedLeader(t *testing.T, phase time.Duration) {
 	f := startFixture(t, virtualcluster.Options{Seed: 1})
 	f.pin("tokyo", "frankfurt")
 	f.waitForPlacement(10*time.Second, "tokyo [frankfurt] [frankfurt singapore tokyo]")
-	f.RunFor(5 * time.Second)
+	f.RunFor(5*time.Second + phase)
 	before, _ := f.Node("tokyo").Host.Status(f.id)
 	for _, node := range f.Nodes {
-		if region := node.Self.Region; region != "tokyo" && region != "frankfurt" {
-			f.Isolate(node.ID())
-		}
+		f.Isolate(node.ID())
 	}
-	// A reader that falls silent before the other peers counts as failed.
-	f.RunFor(2 * liveness.HeartbeatInterval)
-	f.Isolate(f.Node("tokyo").ID())
 	f.RunFor(3 * time.Second)
 	f.UnblockAll()
 	f.RunFor(5 * time.Second)

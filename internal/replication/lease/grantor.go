@@ -129,6 +129,10 @@ func (g *Grantor) Resend(env Environment) {
 	g.grants = slices.DeleteFunc(g.grants, func(grant issuedGrant) bool { return !grant.isBinding() })
 	for index := range g.grants {
 		grant := &g.grants[index]
+		if resumedAt := grant.issuedLease.ResumedAt; grant.lastSent < resumedAt && grant.message.Class == VoteGrant && env.IsConfirmationDue(resumedAt) {
+			// A leader that was removed during the pause has stopped repeating its Release.
+			grant.isAcked = false
+		}
 		if grant.isAcked && !grant.isRevoked {
 			continue
 		}

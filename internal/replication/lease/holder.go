@@ -101,10 +101,12 @@ func (h *Holder) Release(env Environment, matches func(grantor Peer, class Class
 	h.releaseMatching(env, func(grant heldGrant) bool { return matches(grant.grantor, grant.message.Class) })
 }
 
-// ReleaseVoteGrants gives up the vote grants that are valid. The others end with their node lease and need no message,
-// so the caller must repeat the call when a node lease becomes valid.
+// ReleaseVoteGrants gives up the vote grants that are valid or from a delayed node. The others end with their node lease and
+// need no message, so the caller must repeat the call when a node lease becomes valid.
 func (h *Holder) ReleaseVoteGrants(env Environment) {
-	h.releaseMatching(env, func(grant heldGrant) bool { return grant.message.Class == VoteGrant && isValid(env, grant, env.Now()) })
+	h.releaseMatching(env, func(grant heldGrant) bool {
+		return grant.message.Class == VoteGrant && (isValid(env, grant, env.Now()) || env.IsDelayed(grant.grantor.Node))
+	})
 }
 
 func (h *Holder) releaseMatching(env Environment, matches func(heldGrant) bool) {

@@ -64,6 +64,10 @@ type Environment interface {
 	IsRevokeOverdue(node topology.NodeID, firstSent mono.Time) bool
 	// IsProbeOverdue is the same for a probe, which is never overdue while it is queued.
 	IsProbeOverdue(node topology.NodeID, firstSent mono.Time) bool
+	// IsConfirmationDue is the same for a vote grant whose node lease has outlasted a pause until resumedAt.
+	IsConfirmationDue(resumedAt mono.Time) bool
+	// IsDelayed reports whether the responses of node can be too late to prove a node lease that is in force.
+	IsDelayed(node topology.NodeID) bool
 	FindHeldNodeLease(node topology.NodeID, epoch uint64) *liveness.HeldNodeLease
 	IsEpochOver(node topology.NodeID, epoch uint64, knownAt mono.Time) bool
 }

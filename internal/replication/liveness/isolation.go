@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"slices"
 	"time"
 
 	"sunkv/internal/platform/mono"
@@ -13,19 +14,24 @@ const maxRecoveryDuration = 3 * time.Second
 type isolation struct {
 	isActive           bool
 	startedAt, endedAt mono.Time
+	// failedBy is the latest time at which a silent peer in another region can have failed, or 0.
+	failedBy mono.Time
 }
 
 // updateIsolation must follow every change of a peer's isResponsive.
 func (m *Monitor) updateIsolation() {
-	hasSilentPeer, hasResponsivePeer := false, false
+	hasResponsivePeer := false
+	m.isolation.failedBy = 0
 	for _, state := range m.peerOrder {
 		if m.config.FindRegion(state.id) != m.config.Self.Region {
-			hasSilentPeer = hasSilentPeer || !state.isResponsive && state.lastResponse != 0
+			if !state.isResponsive && state.lastResponse != 0 {
+				m.isolation.failedBy = max(m.isolation.failedBy, state.lastResponse.Add(HeartbeatInterval))
+			}
 			hasResponsivePeer = hasResponsivePeer || state.isResponsive
 		}
 	}
 	now, wasActive := m.config.Loop.Now(), m.isolation.isActive
-	m.isolation.isActive = hasSilentPeer && !hasResponsivePeer
+	m.isolation.isActive = m.isolation.failedBy != 0 && !hasResponsivePeer
 	if wasActive {
 		m.isolation.endedAt = now
 		m.recordOutage(now.Sub(m.isolation.startedAt), now)
@@ -50,9 +56,17 @@ func (m *Monitor) recordOutage(duration time.Duration, now mono.Time) {
 	m.recoveryEnd = max(m.recoveryEnd, now.Add(min(duration, maxRecoveryDuration)))
 }
 
-// IsRecovering reports whether this node is isolated, or still has the backlog of an isolation or a pause.
+// IsRecovering reports whether this node may be isolated, or still has the backlog of an isolation or a pause.
 func (m *Monitor) IsRecovering() bool {
 	now := m.config.Loop.Now()
 	m.observePause(now)
-	return m.isolation.isActive || now < m.recoveryEnd
+	return m.isolation.isActive || now < m.recoveryEnd || m.mayBeIsolated()
+}
+
+// mayBeIsolated reports whether no other region has answered a heartbeat that was sent after the last failure of a peer.
+// When all links fail at once, the peers still fall silent one by one.
+func (m *Monitor) mayBeIsolated() bool {
+	return m.isolation.failedBy != 0 && !slices.ContainsFunc(m.peerOrder, func(state *peerState) bool {
+		return state.answeredAt > m.isolation.failedBy && m.config.FindRegion(state.id) != m.config.Self.Region
+	})
 }

@@ -89,6 +89,12 @@ type Heartbeat struct {
 	IsPausingRepeatedly bool `protobuf:"varint,7,opt,name=is_pausing_repeatedly,json=isPausingRepeatedly,proto3" json:"is_pausing_repeatedly,omitempty"`
 	// Reports that a peer of the sender in a third region is silent, so that a quorum may depend on the receiver.
 	NeedsReceiver bool `protobuf:"varint,8,opt,name=needs_receiver,json=needsReceiver,proto3" json:"needs_receiver,omitempty"`
+	// The number of regions with a silent peer of the sender.
+	SilentRegionCount uint32 `protobuf:"varint,9,opt,name=silent_region_count,json=silentRegionCount,proto3" json:"silent_region_count,omitempty"`
+	// Those peers, if the receiver has reported a slow region.
+	SilentNodes []uint64 `protobuf:"fixed64,10,rep,packed,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
+	// Reports that the sender finds itself much slower than one of its peers.
+	IsImpaired bool `protobuf:"varint,11,opt,name=is_impaired,json=isImpaired,proto3" json:"is_impaired,omitempty"`
 	// Reports that the sender's disk is nearly full.
 	IsDiskLow bool `protobuf:"varint,12,opt,name=is_disk_low,json=isDiskLow,proto3" json:"is_disk_low,omitempty"`
 	// The space that is available to the sender, and its reserve, which is 0 if the space is unlimited.
@@ -180,6 +186,27 @@ func (x *Heartbeat) GetIsPausingRepeatedly() bool {
 func (x *Heartbeat) GetNeedsReceiver() bool {
 	if x != nil {
 		return x.NeedsReceiver
+	}
+	return false
+}
+
+func (x *Heartbeat) GetSilentRegionCount() uint32 {
+	if x != nil {
+		return x.SilentRegionCount
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetSilentNodes() []uint64 {
+	if x != nil {
+		return x.SilentNodes
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetIsImpaired() bool {
+	if x != nil {
+		return x.IsImpaired
 	}
 	return false
 }
@@ -403,7 +430,7 @@ var File_internal_replication_liveness_liveness_proto protoreflect.FileDescripto
 
 const file_internal_replication_liveness_liveness_proto_rawDesc = "" +
 	"\n" +
-	",internal/replication/liveness/liveness.proto\x12\x0esunkv.liveness\"\xbe\x03\n" +
+	",internal/replication/liveness/liveness.proto\x12\x0esunkv.liveness\"\xb2\x04\n" +
 	"\tHeartbeat\x12\x1b\n" +
 	"\tsend_time\x18\x01 \x01(\x03R\bsendTime\x12\x14\n" +
 	"\x05renew\x18\x02 \x01(\bR\x05renew\x12,\n" +
@@ -413,7 +440,12 @@ const file_internal_replication_liveness_liveness_proto_rawDesc = "" +
 	"\x04role\x18\x05 \x01(\x0e2\x14.sunkv.liveness.RoleR\x04role\x12*\n" +
 	"\x11slow_region_count\x18\x06 \x01(\rR\x0fslowRegionCount\x122\n" +
 	"\x15is_pausing_repeatedly\x18\a \x01(\bR\x13isPausingRepeatedly\x12%\n" +
-	"\x0eneeds_receiver\x18\b \x01(\bR\rneedsReceiver\x12\x1e\n" +
+	"\x0eneeds_receiver\x18\b \x01(\bR\rneedsReceiver\x12.\n" +
+	"\x13silent_region_count\x18\t \x01(\rR\x11silentRegionCount\x12!\n" +
+	"\fsilent_nodes\x18\n" +
+	" \x03(\x06R\vsilentNodes\x12\x1f\n" +
+	"\vis_impaired\x18\v \x01(\bR\n" +
+	"isImpaired\x12\x1e\n" +
 	"\vis_disk_low\x18\f \x01(\bR\tisDiskLow\x120\n" +
 	"\x14disk_available_bytes\x18\r \x01(\x03R\x12diskAvailableBytes\x12,\n" +
 	"\x12disk_reserve_bytes\x18\x0e \x01(\x03R\x10diskReserveBytes\"\xb2\x03\n" +

@@ -79,6 +79,8 @@ type peerState struct {
 	baseRoundTrip time.Duration
 	// node leases holds this node's unexpired node leases, one per boot of the peer.
 	issuedLeases []*IssuedNodeLease
+	// lastIssuedLease is the newest of them, also once it has ended.
+	lastIssuedLease *IssuedNodeLease
 	// heldLeases holds the peer's node leases to this node, oldest first.
 	heldLeases []*HeldNodeLease
 	clocks     peerClocks
@@ -131,7 +133,9 @@ type Monitor struct {
 	// isPauseRepeated describes the last pause, and slowRegionCount is from the last round's classifyRegions.
 	isPauseRepeated bool
 	slowRegionCount uint32
-	// silentRegions holds the regions of the watched peers that were silent in that round.
+	isImpaired      bool
+	// silentNodes holds the watched peers that were silent in that round, and silentRegions their regions.
+	silentNodes   []uint64
 	silentRegions []string
 	// recoveryEnd is when IsRecovering ends.
 	recoveryEnd mono.Time
@@ -292,6 +296,7 @@ func (m *Monitor) sendHeartbeats() {
 		return true
 	})
 	m.classifyRegions()
+	m.compareWithPeers(now)
 	for _, state := range m.peerOrder {
 		m.sendRound(state, now)
 	}
@@ -302,14 +307,15 @@ func (m *Monitor) sendHeartbeats() {
 func (m *Monitor) sendHeartbeat(state *peerState, role Role) mono.Time {
 	now := m.config.Loop.Now()
 	heartbeat := &Heartbeat{
-		SendTime: int64(now), SlowRegionCount: m.findSlowRegionCount(now), IsPausingRepeatedly: m.isPausingRepeatedly(now), NeedsReceiver: m.mayNeedForQuorum(state.id),
+		SendTime: int64(now),
 		// Rule 16: a node that cannot hear the peer, cannot write or apply its log, or is slow lets the peer's node lease lapse.
-		Renew:            state.isResponsive && !m.IsLogStalled() && !m.IsApplyStalled() && !m.isSlowerThan(state, now),
+		Renew:            state.isResponsive && !m.IsLogStalled() && !m.IsApplyStalled() && (state.needsThisNode || !m.isSlowerThan(state, now)),
 		IsDiskLow:        m.isDiskLow,
 		IsWatching:       state.watchCount > 0,
 		Role:             role,
 		NeedsClusterTime: !m.IsClusterTimeAgreed(),
 	}
+	m.reportSlowness(state, heartbeat, now)
 	disk := m.findDiskReport(m.config.Self.ID)
 	heartbeat.DiskAvailableBytes, heartbeat.DiskReserveBytes = disk.availableBytes, disk.reserveBytes
 	m.config.Network.Send(state.id, peer.ClassLiveness, kindHeartbeat, peer.Marshal(heartbeat))
@@ -324,7 +330,9 @@ func (m *Monitor) receiveHeartbeat(message peer.Message) {
 	now := m.config.Loop.Now()
 	state := m.ensurePeer(message.From)
 	state.isDiskLow, state.disk = heartbeat.IsDiskLow, diskReport{availableBytes: heartbeat.DiskAvailableBytes, reserveBytes: heartbeat.DiskReserveBytes}
-	state.slowRegionCount, state.isPausingRepeatedly, state.needsThisNode = heartbeat.SlowRegionCount, heartbeat.IsPausingRepeatedly, heartbeat.NeedsReceiver
+	isChanged := state.isPersistentlyFaster && !slices.Equal(state.silentNodes, heartbeat.SilentNodes)
+	state.recordHeartbeat(&heartbeat)
+	isChanged = m.updateImpairment(state) || isChanged
 	if heartbeat.IsWatching {
 		state.lastNeeded = now
 	}
@@ -333,13 +341,13 @@ func (m *Monitor) receiveHeartbeat(message peer.Message) {
 		m.updateClock() // The sender refuses some requests meanwhile, so it does not wait for the next round.
 	}
 	m.reportClocks(state, response, now)
-	isChanged := false
+	isLeaseChanged := false
 	if heartbeat.Renew && !m.IsDegraded(message.From) {
-		response.Epoch, isChanged = m.renewNodeLease(state, message.FromBoot, now)
+		response.Epoch, isLeaseChanged = m.renewNodeLease(state, message.FromBoot, now)
 	}
-	m.respond(state, heartbeat.Role, response, response.Epoch != 0 && !isChanged, now)
+	m.respond(state, heartbeat.Role, response, response.Epoch != 0 && !isLeaseChanged, now)
 	m.sendReply(state, heartbeat.Role, now)
-	if isChanged {
+	if isChanged || isLeaseChanged {
 		m.notify(message.From)
 	}
 }

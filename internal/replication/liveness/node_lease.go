@@ -15,8 +15,10 @@ const maxHeldLeaseCount = 4
 type IssuedNodeLease struct {
 	Epoch uint64
 	Boot  topology.BootID
-	// Since is when the epoch began. That boot of the peer is at least as old.
+	// Since is when that boot of the peer first renewed. It is at least as old.
 	Since mono.Time
+	// ResumedAt is the last renewal that only a pause of this node has kept in time, or 0.
+	ResumedAt mono.Time
 
 	until mono.Time
 	// postponedUntil replaces an earlier until after a pause of this node.
@@ -102,11 +104,18 @@ func (m *Monitor) renewNodeLease(state *peerState, boot topology.BootID, now mon
 	if index < 0 {
 		m.lastEpoch++
 		index, isChanged = len(state.issuedLeases), true
-		state.issuedLeases = append(state.issuedLeases, &IssuedNodeLease{Epoch: m.lastEpoch, Boot: boot, Since: now})
+		added := &IssuedNodeLease{Epoch: m.lastEpoch, Boot: boot, Since: now}
+		if last := state.lastIssuedLease; last != nil && last.Boot == boot {
+			added.Since = last.Since
+		}
+		state.issuedLeases, state.lastIssuedLease = append(state.issuedLeases, added), added
 	}
 	issuedLease := state.issuedLeases[index]
 	if issuedLease.declineCount > 0 {
 		return 0, isChanged
+	}
+	if issuedLease.until != 0 && now >= issuedLease.until {
+		issuedLease.ResumedAt, isChanged = now, true
 	}
 	issuedLease.until = now.Add(NodeLeaseDuration)
 	m.scheduleExpiry(issuedLease.until)

@@ -160,16 +160,16 @@ func (e *election) isLeaving(replica uint64) bool {
 	return !member.IsVoter() || member.Role == shard.Role_ROLE_OUTGOING
 }
 
-// canCampaign reports whether node responds, and rule 17 lets its vote requests pass.
+// canCampaign reports whether node responds in time, and rule 17 lets its vote requests pass.
 func (e *election) canCampaign(node topology.NodeID) bool {
-	return e.env.Liveness.IsResponsive(node) && e.env.Liveness.FindIssuedNodeLease(node) != nil
+	return e.env.Liveness.IsResponsive(node) && !e.env.Liveness.IsImpaired(node) && e.env.Liveness.FindIssuedNodeLease(node) != nil
 }
 
 func (e *election) isCampaignDue(hasWaitingRequest bool) bool {
 	if first := e.state.Config.Members[0]; e.yieldsToFirst && e.isUnableToLead(first.Node()) {
 		e.campaignAt, e.yieldsToFirst = min(e.campaignAt, e.env.Now.Add(e.computeRankDelay(first.ReplicaId))), false
 	}
-	if e.isUnableToServe() && !e.hasLongerLog && !e.pollDeadline(max(e.leaderlessSince, e.electableSince).Add(interimCampaignDelay)) {
+	if e.yieldsToOtherVoters() {
 		e.permit = permitNone
 		return false
 	}
@@ -192,6 +192,15 @@ func (e *election) isCampaignDue(hasWaitingRequest bool) bool {
 	return e.hasResponsiveVoter(func(node topology.NodeID) bool { return e.isRetryDue(node, e.lastCampaign, 0) })
 }
 
+// yieldsToOtherVoters reports whether this replica would be a poor leader, and another may still win.
+func (e *election) yieldsToOtherVoters() bool {
+	since := max(e.leaderlessSince, e.electableSince)
+	if e.hasFasterQuorum(func(*peerState) bool { return true }) {
+		return !e.pollDeadline(max(since, e.termSince).Add(tieBreakDuration))
+	}
+	return e.isUnableToServe() && !e.hasLongerLog && !e.pollDeadline(since.Add(interimCampaignDelay))
+}
+
 // yieldsToFormerLeader reports whether the former leader has returned, and may still lead or campaign. After an
 // outage of all voters, that saves competing campaigns, and a handoff back to it in most shards.
 func (e *election) yieldsToFormerLeader(hasWaitingRequest bool) bool {
@@ -206,13 +215,13 @@ func (e *election) yieldsToFormerLeader(hasWaitingRequest bool) bool {
 	return e.electableSince > e.leaderlessSince && !e.pollDeadline(e.electableSince.Add(liveness.SilenceTimeout))
 }
 
-// isUnableToLead reports whether node is silent, or has had time to renew its node lease and has not (rule 16).
+// isUnableToLead reports whether node is silent or impaired, or has had time to renew its node lease and has not (rule 16).
 func (e *election) isUnableToLead(node topology.NodeID) bool {
 	monitor := e.env.Liveness
 	issuedLease := monitor.FindIssuedNodeLease(node)
 	isRenewed := issuedLease != nil && issuedLease.IsRenewed(e.env.Now)
 	since := min(e.leaderlessSince, e.skipPause(monitor.ResponsiveSince(node, e.env.Now)))
-	return monitor.SilentFor(node) > 0 || !isRenewed && e.pollDeadline(since.Add(liveness.SilenceTimeout))
+	return monitor.SilentFor(node) > 0 || monitor.IsImpaired(node) || !isRenewed && e.pollDeadline(since.Add(liveness.SilenceTimeout))
 }
 
 // grantPermit reports whether the replica still needs the permit that it has requested.

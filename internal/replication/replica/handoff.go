@@ -40,7 +40,7 @@ func (r *Replica) TransferLeader(node topology.NodeID) error {
 	if r.state.Config.IsQuarantined(member.ReplicaId) && !r.isQuarantined() {
 		return fmt.Errorf("the replica on node %x is quarantined, because its checksum differs", node)
 	}
-	if !r.Progress(node).IsCaughtUp || r.hasLessPreciseTime(node) {
+	if !r.Progress(node).IsCaughtUp || r.hasLessPreciseTime(node) || r.env.Liveness.IsImpaired(node) {
 		return shard.ErrBusy
 	}
 	r.leadership.handoff = &handoff{target: member.ReplicaId, minApplied: r.commit, deadline: r.env.Now.Add(preparationTimeout)}

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 
@@ -59,4 +60,20 @@ func (c *core) findLastMemberIndex() uint64 {
 		}
 	}
 	return index
+}
+
+// hasFasterQuorum reports whether this node is impaired, and other voters that isEligible accepts can do without it (rule 16).
+func (c *core) hasFasterQuorum(isEligible func(*peerState) bool) bool {
+	if !c.env.Liveness.IsImpaired(c.env.Node) {
+		return false
+	}
+	partners := c.state.Config.ListVoterNodes(c.env.Node)
+	return c.state.Config.HasQuorum(func(member *shard.Member) bool {
+		return c.env.Liveness.CanTakeOver(member.Node(), partners) && isEligible(c.findPeer(member.ReplicaId))
+	})
+}
+
+// isTooSlow counts only the voters that have answered in this term, since the replica on a responsive node can be out of service.
+func (l *leadership) isTooSlow() bool {
+	return l.hasFasterQuorum(func(peer *peerState) bool { return peer.follower.ack.Index != 0 })
 }

@@ -141,7 +141,7 @@ func (l *leadership) process() {
 	}
 	l.replicatedIndex = max(l.replicatedIndex, replicatedIndex)
 	l.scheduleMaintenance()
-	if l.isUnableToApply() || l.isIsolated() {
+	if l.isUnableToApply() || l.isIsolated() || l.isTooSlow() {
 		l.stepDown()
 	}
 }

@@ -18,6 +18,8 @@ const (
 	// queuedRevokeTimeout replaces it while the Revoke is still queued behind other messages. Ending the node lease
 	// then would add the work of every other shard to that queue.
 	queuedRevokeTimeout = 1200 * time.Millisecond
+	// After a long pause, vote grants are confirmed within one to two times confirmationDelay, behind the node's backlog.
+	confirmationDelay = 10 * time.Second
 )
 
 // leases holds the grants of a replica in both directions, and implements lease.Environment for them.
@@ -62,6 +64,14 @@ func (s *leases) IsRevokeOverdue(node topology.NodeID, firstSent mono.Time) bool
 
 func (s *leases) IsProbeOverdue(node topology.NodeID, firstSent mono.Time) bool {
 	return s.isRetryDue(node, s.skipPause(firstSent), revokeTimeout)
+}
+
+func (s *leases) IsConfirmationDue(resumedAt mono.Time) bool {
+	return s.pollDeadline(resumedAt.Add(confirmationDelay + time.Duration(uint64(s.shardID)%uint64(confirmationDelay))))
+}
+
+func (s *leases) IsDelayed(node topology.NodeID) bool {
+	return s.env.Liveness.IsResponsive(node) && s.env.Liveness.RoundTrip(node) >= liveness.SilenceTimeout
 }
 
 func (s *leases) FindHeldNodeLease(node topology.NodeID, epoch uint64) *liveness.HeldNodeLease {

@@ -87,7 +87,8 @@ func (q *requests) advanceRead(read *Read, input *readInput) {
 	if read.awaitsRenewal {
 		q.pollRenewal(read)
 	} else if read.phase == blocked {
-		if q.isRemoved || q.pollDeadline(read.blockUntil) {
+		// Without a lease, entries can commit that never arrive here.
+		if q.isRemoved || !input.hasLease || q.pollDeadline(read.blockUntil) {
 			q.expireBlockedRead(read)
 		} else if read.isStale {
 			read.phase, read.since = awaitingLease, q.env.Now
