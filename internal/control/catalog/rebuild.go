@@ -80,6 +80,9 @@ func MergeEvidence(record *Record, evidence *shard.Config) (next *Record, record
 	switch isCopy := !isDropped && len(evidence.Members) == 0; {
 	case evidence.Id == recorded.Id && exists && isDropped:
 		merged.Incarnation = max(merged.Incarnation, recorded.Incarnation)
+	case isDropped && exists && evidence.Settings.DropTimestampMs == 0:
+		// Before data format 4, a shard that followed an accepted loss could get a lower incarnation than a dropped one.
+		return nil, recorded.ShardID(), nil
 	case isCopy && evidence.Incarnation == 0 && recorded.Incarnation == 0 && !exists:
 		// A copy from before data format 4 has no incarnation, so it counts only for a name that never had a shard.
 		merged.Incarnation = 1

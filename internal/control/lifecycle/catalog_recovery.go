@@ -189,7 +189,7 @@ func (s *Service) collectDroppedShards(startKey string, drops map[uint32][]*shar
 		notices, decodeErr := decodeNotices(page.Records)
 		for _, notice := range notices {
 			if index := s.findRecordShardIndex(string(notice.DroppedName)); len(notice.DroppedName) > 0 {
-				settings := &shard.Settings{Phase: shard.Phase_PHASE_DROPPED, AllowedRegions: notice.AllowedRegions}
+				settings := &shard.Settings{Phase: shard.Phase_PHASE_DROPPED, AllowedRegions: notice.AllowedRegions, DropTimestampMs: notice.DropTimestampMs}
 				drops[index] = append(drops[index], &shard.Config{Id: notice.ShardId, Name: notice.DroppedName, Incarnation: notice.Incarnation, Settings: settings})
 			}
 		}
