@@ -1,16 +1,22 @@
 # R19: a new shard that loses two disks blocks its name
 
-Status: open
+Status: partly fixed
 
 **Found by** the project's own black-box tests (a model), recorded in [independent-check.md](independent-check.md).
 
-**Symptom.** If a creation is interrupted, and two of the shard's voters lose their disks within about 10 s, requests to its name fail for good. `status` has no warning
-for a shard without a copy. No acknowledged write is lost.
+**Symptom.** If two voters of a new shard lost their disks before it had started, requests to its name failed, and `status` could have no warning.
 
-**Cause.** The catalog has recorded the voters, but starts their missing replicas only in its next sweep. Afterwards nothing proves that the lost disks had acknowledged no write.
+**Cause.** The catalog removed a creation from its queue once two voters were lost, even if the third had not started. No replica then reported the shard, and
+`sunkv recover` did not find it.
 
-**Test.** `TestNameIsUsableAfterNewShardLosesTwoDisks` in `internal/node/services` is expected to fail. It checks the name, and not `status`.
+**Fix.** A creation stays queued until all voters that are not lost have started. `status` then reports `shards_leaderless`, and `sunkv recover` makes the name
+usable. [`/readyz` waits for such shards](bug-readyz_misses_shards_in_creation.md), so the documented disk replacement no longer causes this. The name still
+refuses requests until the recovery, as any shard with two lost disks does.
 
-**Fix.** None has been attempted.
+**Test.** `TestNewShardWithTwoLostDisksIsReportedAndRecovered`. `TestNameIsUsableAfterNewShardLosesTwoDisks` in `internal/node/services` runs no recovery, and
+is expected to fail.
 
-**Workaround.** After a crash of all nodes, wait 20 s before replacing a disk. `sunkv shard drop --force` frees the name.
+**Failed and rejected attempts.** Freeing the name automatically is unsound. In one case of the new test the two lost voters acknowledged a write, and in the
+other they did not. In both, the catalog has only the first record and the third voter has nothing, so an automatic empty shard would hide that write.
+
+**Cost.** A silent third voter holds its queue until it returns or is lost.

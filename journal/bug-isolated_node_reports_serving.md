@@ -1,17 +1,15 @@
-# Isolated node reports serving
+# An isolated node reported that it served
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the promises on real processes (a model).
 
-**Trigger.** A node loses all peer traffic, while its client and admin ports stay reachable.
+**Symptom.** A node without peer traffic failed every command, but `/readyz/serving` answered 200 and `sunkv_ready` was 1.
 
-**Symptom.** After 45 s, every command at it gets `TRYAGAIN`, while another region serves. `/readyz/serving` answers 200, so a load balancer keeps using it.
-`sunkv_ready` is 1, so the expression of `SunkvNodeDown` is false.
+**Cause.** Both checked only the stored membership.
 
-**Cause (from the code).** `FindUnreadyCause` (internal/control/membership/service.go) checks only the stored membership. `reachesMostRegions` exists in
-maintenance.go, and the probe does not use it.
+**Fix.** Both also fail once all peers in other regions have been silent for 5 s, or the event loop does not answer for 5 s.
 
-**Proposed fix, not checked.** Answer 503 once the node has reached no other region for some seconds.
+**Test.** `TestOnlyNodesWithoutOtherRegionsReportIsolation` covers the condition. The probe itself was checked on real processes.
 
-**Test.** `test/knownbugs/testdata/isolated_node_reports_serving.py`, which is expected to fail. No fix has been attempted.
+**Cost.** The probe runs one callback on the event loop. A node that reaches only one other region still answers 200, since it may serve some shards.

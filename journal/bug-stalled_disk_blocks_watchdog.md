@@ -1,22 +1,16 @@
-# Stalled disk blocks watchdog
+# A stalled disk blocked the watchdog
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the promises on real processes (a model).
 
-**Trigger.** A node's disk stalls for reads and writes (a loop device whose backing server is paused; the project's `fsfreeze` test stalls only writes). Its
-tables are not in the page cache. A client of another region creates a shard with a voter there.
+**Symptom.** A disk stalled for reads and writes. After 60 s its node still accepted clients, answered none, and had logged nothing.
 
-**Symptom.** 60 s later the node has neither stopped nor logged anything. It accepts connections, and a `SET` gets no reply within 12 s. `/healthz` fails. Other
-regions fail over normally.
+**Cause.** The event loop reads tombstones and log entries itself, and was blocked in such a read. The watchdog was a timer of that loop.
 
-**Cause (from a goroutine dump).** `Host.dispatch` -> `CreateShard` -> `findTombstone` (internal/replication/multiraft/lifecycle.go:119) -> `shard.IsRetired` ->
-`pread`, while it holds the event loop. `watchQueue` (internal/node/services/watchdog.go:21) is a timer of that loop, so it never fires.
+**Fix.** A second watchdog runs outside the loop. After 30 s without a callback, the node closes its ports and exits with status 1. The reads remain on the
+loop.
 
-**Other places that read the store on the loop.** `dispatchToAbsent`, `prefetchState`, `HasStarted`, `staging.Service.Stage` and `checkNoReplica`,
-`raftlog.Log.Entries`.
+**Test.** `TestOnlyLastingBlockOfEventLoopStopsNode` covers the watchdog. The exit was checked on real processes with a stalled loop device.
 
-**Proposed fix, not checked.** Run the watchdog on a goroutine of its own, and let it exit the process when the loop makes no progress for 30 s. Keep tombstones
-and retired marks in memory.
-
-**Test.** `test/knownbugs/testdata/stalled_disk_blocks_watchdog.py`, which is expected to fail. No fix has been attempted.
+**Cost.** One callback every 2 s.

@@ -33,7 +33,7 @@ func (b *boot) newAdminServer() *admin.Server {
 	server.Handle("GET /readyz", func(request *http.Request) (any, error) {
 		return nil, convertUnreadyCause(cmp.Or(e.findUnreadyCause(), redactCause(request, e.findRestartBlocker())))
 	})
-	server.Handle("GET /readyz/serving", func(*http.Request) (any, error) { return nil, convertUnreadyCause(e.findUnreadyCause()) })
+	server.Handle("GET /readyz/serving", e.checkServing)
 	server.Handle("GET /readyz/stop", e.checkStop)
 	server.Handle("GET /v1/stats", e.getStats)
 	server.Handle("GET /v1/status", func(request *http.Request) (any, error) { return e.collectStatus(request.Context()) })
@@ -58,12 +58,22 @@ func (b *boot) newAdminServer() *admin.Server {
 }
 
 func (e endpoints) checkHealth(request *http.Request) (any, error) {
+	return nil, e.runProbe(request, func() string { return "" })
+}
+
+func (e endpoints) checkServing(request *http.Request) (any, error) {
+	return nil, e.runProbe(request, e.findServingBlocker)
+}
+
+// runProbe fails unless findCause, which runs on the event loop, returns "" within healthTimeout.
+func (e endpoints) runProbe(request *http.Request, findCause func() string) error {
 	ctx, cancel := context.WithTimeout(request.Context(), healthTimeout)
 	defer cancel()
-	if _, err := admin.Call(ctx, e.server, func() bool { return true }); err != nil {
-		return nil, adminapi.Errorf(http.StatusServiceUnavailable, "the event loop has not responded for %v", healthTimeout)
+	cause, err := admin.Call(ctx, e.server, findCause)
+	if err != nil {
+		return adminapi.Errorf(http.StatusServiceUnavailable, "the event loop has not responded for %v", healthTimeout)
 	}
-	return nil, nil
+	return convertUnreadyCause(cause)
 }
 
 func (e endpoints) checkStop(request *http.Request) (any, error) {

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"net/http"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -57,12 +58,14 @@ func (nodeCollector) Describe(chan<- *prometheus.Desc) {}
 func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 	ctx, cancel := context.WithTimeout(context.Background(), healthTimeout)
 	defer cancel()
+	var isServing atomic.Bool
 	collected, err := admin.Call(ctx, c.server, func() (collected samples) {
 		c.sampleShards(&collected)
 		c.sampleRequests(&collected)
+		isServing.Store(c.findServingBlocker() == "")
 		return collected
 	})
-	collected.add(gauge, "ready", "Whether the node serves clients.", convertBool(err == nil && c.findUnreadyCause() == ""))
+	collected.add(gauge, "ready", "Whether the node serves clients.", convertBool(err == nil && isServing.Load()))
 	c.sampleProcess(&collected)
 	c.sampleCluster(&collected)
 	for _, metric := range collected {

@@ -2,6 +2,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,7 +59,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	for {
 		err = (&boot{config: &config, credentials: credentials, engine: engine}).run(ctx)
-		if errors.Is(err, errDiskStalled) {
+		if errors.Is(err, errDiskStalled) || errors.Is(err, errLoopBlocked) {
 			return err
 		}
 		if !errors.Is(err, services.ErrRestart) {
@@ -123,7 +124,11 @@ func (b *boot) run(ctx context.Context) (err error) {
 		return err
 	}
 	b.self, b.loop = self, systemloop.New(b.config.Clock)
-	defer func() { err = errors.Join(err, b.stopServices()) }()
+	defer func() {
+		if !errors.Is(err, errLoopBlocked) {
+			err = errors.Join(err, b.stopServices())
+		}
+	}()
 	if err := b.createServices(); err != nil {
 		return err
 	}
@@ -145,8 +150,10 @@ func (b *boot) run(ctx context.Context) (err error) {
 	servers.Go(func() { b.logReadiness(lifetime) })
 	servers.Go(func() { b.maintainClientAccess(lifetime) })
 
-	err = b.loop.Run(lifetime)
-	endLifetime()
+	err = runWithWatchdog(lifetime, b.loop)
+	if endLifetime(); errors.Is(err, errLoopBlocked) {
+		return err // Stopping a server or a service can wait for the loop.
+	}
 	_ = b.redisServer.Shutdown(lifetime) // lifetime has ended, so this closes the remaining connections at once.
 	servers.Wait()
 	return err
@@ -288,6 +295,11 @@ func (b *boot) findUnreadyCause() string {
 		return "the node has just restarted, and cannot take over leases yet"
 	}
 	return cause
+}
+
+// findServingBlocker returns "" while a load balancer should use this node. It must be called on the event loop.
+func (b *boot) findServingBlocker() string {
+	return cmp.Or(b.findUnreadyCause(), b.services.DescribeIsolation())
 }
 
 // findRestartBlocker returns "" once this node serves, and another one may stop. It is safe for concurrent use.

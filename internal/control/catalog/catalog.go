@@ -43,6 +43,10 @@ type Catalog struct {
 	// auditResults holds the last audit of each record shard that this node leads, by its index in SystemShards.
 	auditResults map[int]*auditResult
 	auditor      *auditor
+	// startMethod asks a first voter to start its replicas.
+	startMethod *peer.Method
+	// pendingCreations holds the first configurations whose record this node is writing.
+	pendingCreations map[*shard.Config]struct{}
 	// reservedCounts holds the reserved names of each record shard, as of its last sweep by this node.
 	reservedCounts map[int]int
 	// startNoticeExpiries holds the end of each node's last notice from AnnounceStart.
@@ -50,7 +54,9 @@ type Catalog struct {
 }
 
 // New returns a Catalog.
-func New(store *Store, cluster Cluster) *Catalog { return &Catalog{store: store, cluster: cluster} }
+func New(store *Store, cluster Cluster) *Catalog {
+	return &Catalog{store: store, cluster: cluster, pendingCreations: make(map[*shard.Config]struct{})}
+}
 
 // Lookup yields the first configuration of the shard with this name, or nil if it does not exist. It is linearizable.
 // A reserved name yields shard.ErrReserved.

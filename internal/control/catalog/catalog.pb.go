@@ -120,9 +120,11 @@ type Request struct {
 	// For a write of a record: key ends with a big-endian sequence of 8 bytes, which is raised above that of the shard's last key.
 	IsAppend bool `protobuf:"varint,12,opt,name=is_append,json=isAppend,proto3" json:"is_append,omitempty"`
 	// For a read: yields the shard's last key in next_key.
-	ReadsLastKey  bool `protobuf:"varint,13,opt,name=reads_last_key,json=readsLastKey,proto3" json:"reads_last_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReadsLastKey bool `protobuf:"varint,13,opt,name=reads_last_key,json=readsLastKey,proto3" json:"reads_last_key,omitempty"`
+	// With lists_creations: omits the creations before this index.
+	FirstCreationIndex uint64 `protobuf:"varint,14,opt,name=first_creation_index,json=firstCreationIndex,proto3" json:"first_creation_index,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -244,6 +246,13 @@ func (x *Request) GetReadsLastKey() bool {
 		return x.ReadsLastKey
 	}
 	return false
+}
+
+func (x *Request) GetFirstCreationIndex() uint64 {
+	if x != nil {
+		return x.FirstCreationIndex
+	}
+	return 0
 }
 
 type Result struct {
@@ -428,7 +437,7 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12 \n" +
 	"\vplaceholder\x18\x03 \x01(\fR\vplaceholder\x12\x1f\n" +
 	"\vis_reserved\x18\x04 \x01(\bR\n" +
-	"isReserved\"\xc9\x03\n" +
+	"isReserved\"\xfb\x03\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12-\n" +
 	"\x06record\x18\x02 \x01(\v2\x15.sunkv.catalog.RecordR\x06record\x12\x14\n" +
@@ -446,7 +455,8 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	" \x01(\rR\ttermEpoch\x12+\n" +
 	"\x11is_reconciliation\x18\v \x01(\bR\x10isReconciliation\x12\x1b\n" +
 	"\tis_append\x18\f \x01(\bR\bisAppend\x12$\n" +
-	"\x0ereads_last_key\x18\r \x01(\bR\freadsLastKey\"\xbe\x01\n" +
+	"\x0ereads_last_key\x18\r \x01(\bR\freadsLastKey\x120\n" +
+	"\x14first_creation_index\x18\x0e \x01(\x04R\x12firstCreationIndex\"\xbe\x01\n" +
 	"\x06Result\x12/\n" +
 	"\arecords\x18\x01 \x03(\v2\x15.sunkv.catalog.RecordR\arecords\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12\x18\n" +

@@ -64,6 +64,7 @@ func (m *Request) CloneVT() *Request {
 	r.IsReconciliation = m.IsReconciliation
 	r.IsAppend = m.IsAppend
 	r.ReadsLastKey = m.ReadsLastKey
+	r.FirstCreationIndex = m.FirstCreationIndex
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -261,6 +262,11 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstCreationIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstCreationIndex))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.ReadsLastKey {
 		i--
@@ -620,6 +626,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.ReadsLastKey {
 		n += 2
+	}
+	if m.FirstCreationIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstCreationIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1163,6 +1172,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReadsLastKey = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstCreationIndex", wireType)
+			}
+			m.FirstCreationIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstCreationIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -59,7 +59,9 @@ func (c *Catalog) replaceRecord(creation Creation, expected *Record, deadline mo
 	version := expected.Version + 1
 	config.Incarnation = recordShard.Incarnation + version
 	request := &Request{Key: config.Name, Record: &Record{Version: version, Value: peer.Marshal(config)}, IsCreation: true, ShardId: recordShard.Id}
+	c.pendingCreations[config] = struct{}{}
 	c.store.submit(string(recordShard.Name), request, deadline, expectOneRecord(func(stored *Record, err error) {
+		delete(c.pendingCreations, config)
 		existing, err := decodeLookup(stored, err)
 		if creation.Settings.PredecessorId != 0 && existing == nil && (err == nil || errors.Is(err, shard.ErrReserved)) {
 			done(nil, fmt.Errorf("shard %q was dropped during its recovery", creation.Name))

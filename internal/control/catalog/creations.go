@@ -35,17 +35,17 @@ func encodeCreationKey(index uint64) []byte {
 	return binary.BigEndian.AppendUint64(bytes.Clone(confirmedIndexKey), index)
 }
 
-// scanCreations visits the queue up to lastIndex. It starts after the deleted keys, which a scan would step over.
-func scanCreations(reader kv.Reader, lastIndex uint64, visit func(index uint64, name []byte) bool) {
-	firstIndex := readRecord(reader, confirmedIndexKey).Version + 1
+// scanCreations visits the queue from firstIndex to lastIndex. It starts after the deleted keys, which a scan would step over.
+func scanCreations(reader kv.Reader, firstIndex, lastIndex uint64, visit func(index uint64, name []byte) bool) {
+	firstIndex = max(firstIndex, readRecord(reader, confirmedIndexKey).Version+1)
 	reader.Scan(encodeCreationKey(firstIndex), append(encodeCreationKey(lastIndex), 0), false, func(key, name []byte) bool {
 		return visit(binary.BigEndian.Uint64(key[len(confirmedIndexKey):]), name)
 	})
 }
 
-func listCreations(reader kv.Reader) *Result {
+func listCreations(reader kv.Reader, firstIndex uint64) *Result {
 	result, names := &Result{ReservedCount: readRecord(reader, reservedCountKey).Version}, [][]byte(nil)
-	scanCreations(reader, ^uint64(0), func(index uint64, name []byte) bool {
+	scanCreations(reader, firstIndex, ^uint64(0), func(index uint64, name []byte) bool {
 		result.Indexes, names = append(result.Indexes, index), append(names, bytes.Clone(name))
 		return len(names) < sweepPageSize
 	})
@@ -57,7 +57,7 @@ func listCreations(reader kv.Reader) *Result {
 
 func dequeueCreations(txn kv.Txn, lastIndex uint64) {
 	var indexes []uint64
-	scanCreations(txn, lastIndex, func(index uint64, _ []byte) bool {
+	scanCreations(txn, 0, lastIndex, func(index uint64, _ []byte) bool {
 		indexes = append(indexes, index)
 		return len(indexes) < sweepPageSize
 	})
@@ -81,7 +81,7 @@ type Host interface {
 func (c *Catalog) FinishCreations(network peer.Network, host Host) {
 	f := &finisher{catalog: c, host: host}
 	c.reservedCounts = make(map[int]int)
-	f.start = peer.NewMethod(c.store.Loop, network, kindStart, serveReplicaQueries(f.startReplica))
+	c.startMethod = peer.NewMethod(c.store.Loop, network, kindStart, serveReplicaQueries(f.startReplica))
 	f.timer = c.store.Loop.NewTimer(func() { f.sweep(1, sweepInterval) })
 	f.timer.Reset(sweepInterval)
 }
@@ -89,7 +89,6 @@ func (c *Catalog) FinishCreations(network peer.Network, host Host) {
 type finisher struct {
 	catalog *Catalog
 	host    Host
-	start   *peer.Method
 	timer   eventloop.Timer
 }
 
@@ -139,7 +138,7 @@ func (f *finisher) sweep(position int, delay time.Duration) {
 }
 
 // askVoters asks the first voters of records to start. done gets the number of leading records that need nothing more:
-// a majority of their voters has started, or is lost.
+// a majority of their voters has started, or all that are not lost. Those then report that the shard has no quorum.
 func (f *finisher) askVoters(records []*Record, done func(finishedCount int)) {
 	var queries replicaQueries
 	lostCounts := make([]int, len(records))
@@ -153,9 +152,9 @@ func (f *finisher) askVoters(records []*Record, done func(finishedCount int)) {
 			}
 		}
 	}
-	queries.run(f.start, records, func(startedCounts []int, _ bool) {
+	queries.run(f.catalog.startMethod, records, func(startedCounts []int, _ bool) {
 		count := 0
-		for count < len(records) && max(startedCounts[count], lostCounts[count]) > shard.VoterCount/2 {
+		for count < len(records) && startedCounts[count] >= min(shard.VoterCount/2+1, shard.VoterCount-lostCounts[count]) {
 			count++
 		}
 		done(count)

@@ -83,7 +83,7 @@ func (m *Machine) Read(reader kv.Reader, _ int64, payload, buffer []byte) ([]byt
 		return buffer, kv.ReadDone
 	}
 	if request.ListsCreations {
-		return append(buffer, peer.Marshal(listCreations(reader))...), kv.ReadDone
+		return append(buffer, peer.Marshal(listCreations(reader, request.FirstCreationIndex))...), kv.ReadDone
 	}
 	if request.Limit == 0 {
 		return append(buffer, readKey(reader, &request)...), kv.ReadDone

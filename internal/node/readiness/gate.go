@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"sunkv/internal/control/catalog"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
@@ -47,9 +48,11 @@ type Config struct {
 	FindUnreadyCause func() string
 	// ListWitnesses is that of rollback.Cluster.
 	ListWitnesses func() []topology.NodeID
-	// Cluster and ListAuditedShards, which is that of catalog.Catalog, find the shards that no scanned node has.
-	Cluster           Cluster
-	ListAuditedShards func(silentNodes []uint64) []uint32
+	// Cluster and Catalog find the shards that no scanned node has.
+	Cluster Cluster
+	Catalog *catalog.Catalog
+	// IsInstalling is that of shard.Copier.
+	IsInstalling func(shard.ID) bool
 	// IsShuttingDown reports whether a node has begun a graceful stop.
 	IsShuttingDown func(topology.NodeID) bool
 }
@@ -71,7 +74,8 @@ type Gate struct {
 
 // pass is one scan of each of several nodes.
 type pass struct {
-	// silentNodes, stoppingNode and needsAudit are those of each request.
+	// phase, silentNodes, stoppingNode and needsAudit are those of each request.
+	phase        Scan_Phase
 	silentNodes  []uint64
 	stoppingNode topology.NodeID
 	needsAudit   bool
@@ -81,6 +85,10 @@ type pass struct {
 
 func (p *pass) isComplete(node topology.Node) bool {
 	return p.scans[node.ID] != nil && p.scans[node.ID].Cause == ""
+}
+
+func (p *pass) buildRequest() *Scan {
+	return &Scan{Phase: p.phase, SilentNodes: p.silentNodes, StoppingNode: uint64(p.stoppingNode), NeedsAudit: p.needsAudit}
 }
 
 // NewGate returns a closed Gate, which answers the Gates of other nodes. Call it before the loop runs.
@@ -114,11 +122,12 @@ func (g *Gate) runRound() {
 		return
 	}
 	cause := g.updateFailedNodes()
+	g.skipCreationsIfSafe(&g.pass)
 	nodes := slices.DeleteFunc(slices.Clone(clusterView.Nodes()), func(node topology.Node) bool { return g.failedNodes[node.ID] || g.pass.isComplete(node) })
-	if g.pass.needsAudit = g.mayMissShards(); g.pass.needsAudit && cause == "" && len(nodes) == 0 {
+	if g.pass.needsAudit = g.pass.phase == Scan_PHASE_REPLICAS && g.mayMissShards(); g.pass.needsAudit && cause == "" && len(nodes) == 0 {
 		cause = g.checkAudits()
 	}
-	if cause != "" || len(nodes) == 0 {
+	if cause != "" || len(nodes) == 0 && g.pass.phase == Scan_PHASE_APPLY {
 		g.finishRound(cause)
 		return
 	}
@@ -146,7 +155,7 @@ func (g *Gate) updateFailedNodes() (cause string) {
 			continue
 		}
 		if g.failedNodes[node.ID] = true; !previousFailed[node.ID] {
-			clear(g.pass.scans)
+			g.pass.restart()
 		}
 		if health == topology.Suspect {
 			g.pass.silentNodes = append(g.pass.silentNodes, uint64(node.ID))
@@ -158,8 +167,12 @@ func (g *Gate) updateFailedNodes() (cause string) {
 	return cause
 }
 
-// scanNodes advances p at up to maxCallCount of nodes, which must not be empty. done gets "" if those scans are complete.
+// scanNodes advances p at up to maxCallCount of nodes, or to its next phase if nodes is empty. done gets "" if that is complete.
 func (g *Gate) scanNodes(p *pass, nodes []topology.Node, done func(cause string)) {
+	if len(nodes) == 0 {
+		g.advancePhase(p, done)
+		return
+	}
 	responsive := slices.DeleteFunc(slices.Clone(nodes), func(node topology.Node) bool { return g.isSilent(node.ID) })
 	if len(responsive) == 0 {
 		done(fmt.Sprintf("node %s is silent", nodes[0].Name))
@@ -170,9 +183,14 @@ func (g *Gate) scanNodes(p *pass, nodes []topology.Node, done func(cause string)
 	for index, node := range responsive[:pendingCount] {
 		g.requestScan(p, node, func(cause string) {
 			causes[index] = cause
-			if pendingCount--; pendingCount == 0 {
-				done(cmp.Or(causes...))
+			if pendingCount--; pendingCount > 0 {
+				return
 			}
+			if p.phase == Scan_PHASE_APPLY && slices.ContainsFunc(responsive, func(node topology.Node) bool { return p.scans[node.ID].GetCause() != "" }) {
+				// That voter may refuse appends meanwhile, so its leader must be asked again.
+				p.restart()
+			}
+			done(cmp.Or(causes...))
 		})
 	}
 }
@@ -183,11 +201,9 @@ func (g *Gate) isSilent(node topology.NodeID) bool {
 }
 
 func (g *Gate) requestScan(p *pass, node topology.Node, done func(cause string)) {
-	previous := p.scans[node.ID]
-	request := &Scan{
-		PendingIds: previous.GetPendingIds(), NextId: previous.GetNextId(), HasVisitedAll: previous.GetHasVisitedAll(), Version: g.config.ReadVersion(),
-		SilentNodes: p.silentNodes, StoppingNode: uint64(p.stoppingNode), NeedsAudit: p.needsAudit,
-	}
+	previous, request := p.scans[node.ID], p.buildRequest()
+	request.PendingIds, request.NextId, request.HasVisitedAll = previous.GetPendingIds(), previous.GetNextId(), previous.GetHasVisitedAll()
+	request.Version = g.config.ReadVersion()
 	g.method.Call(node.ID, peer.ClassReplication, peer.Marshal(request), scanTimeout, func(payload []byte, err error) {
 		scan := &Scan{}
 		if err != nil || scan.UnmarshalVT(payload) != nil {
@@ -209,10 +225,14 @@ func (g *Gate) serveScan(message peer.Message, reply func([]byte)) {
 		scan.Cause = fmt.Sprintf("node %s is starting, or lacks the latest list of members", name)
 	case orphanCount > 0 && (scan.StoppingNode == 0 || message.From == g.config.Topology.Self().ID):
 		scan.Cause = fmt.Sprintf("node %s holds %d orphaned replicas, whose data no quorum is known to have", name, orphanCount)
+	case scan.Phase == Scan_PHASE_CREATIONS:
+		scan.Cause = g.describePendingCreation(&scan)
+	case scan.Phase == Scan_PHASE_APPLY:
+		scan.Cause = g.describeApplyBacklog(&scan)
 	default:
 		g.advanceScan(&scan)
 		if scan.NeedsAudit {
-			scan.AuditedShards = g.config.ListAuditedShards(scan.SilentNodes)
+			scan.AuditedShards = g.config.Catalog.ListAuditedShards(scan.SilentNodes)
 		}
 	}
 	reply(peer.Marshal(&scan))
@@ -247,18 +267,27 @@ func (g *Gate) describeMissingVoter(scan *Scan, id shard.ID) string {
 	clusterView := g.config.Topology
 	status, _ := g.config.Host.Status(id)
 	self, stopping := clusterView.Self().ID, topology.NodeID(scan.StoppingNode)
-	if !status.Config.FindNode(self).IsVoter() || !status.Config.FindNode(cmp.Or(stopping, self)).IsVoter() {
+	if !g.concernsScan(scan, status.Config) {
 		return ""
 	}
 	if status.Leader == 0 {
 		return fmt.Sprintf("shard %q has no leader", status.Config.Name)
 	}
 	for _, voter := range status.Config.ListVoterNodes(stopping) {
-		isAbsent := g.isSilent(voter) || slices.Contains(scan.SilentNodes, uint64(voter)) || stopping != 0 && g.config.IsShuttingDown(voter)
-		if isAbsent || status.IsLeader && voter != self && !g.config.Host.Progress(id, voter).IsCaughtUp {
+		if g.isAbsent(scan, voter) || status.IsLeader && voter != self && !g.config.Host.Progress(id, voter).IsCaughtUp {
 			node, _ := clusterView.Node(voter)
 			return fmt.Sprintf("shard %q has yet to rebuild or catch up its voter on node %s", status.Config.Name, node.Name)
 		}
 	}
 	return ""
+}
+
+// concernsScan reports whether this node, and the stopping node if scan has one, are voters in config.
+func (g *Gate) concernsScan(scan *Scan, config *shard.Config) bool {
+	self := g.config.Topology.Self().ID
+	return config.FindNode(self).IsVoter() && config.FindNode(cmp.Or(topology.NodeID(scan.StoppingNode), self)).IsVoter()
+}
+
+func (g *Gate) isAbsent(scan *Scan, voter topology.NodeID) bool {
+	return g.isSilent(voter) || slices.Contains(scan.SilentNodes, uint64(voter)) || scan.StoppingNode != 0 && g.config.IsShuttingDown(voter)
 }

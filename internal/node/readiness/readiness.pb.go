@@ -23,9 +23,63 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// A pass completes each phase at all nodes before it begins the next.
+type Scan_Phase int32
+
+const (
+	// The records that the node is writing. The catalog's queues of creations follow them.
+	Scan_PHASE_CREATIONS Scan_Phase = 0
+	// The leaders, and what the voters have acknowledged.
+	Scan_PHASE_REPLICAS Scan_Phase = 1
+	// What the voters have applied. A voter acknowledges a catch-up before it merges that.
+	Scan_PHASE_APPLY Scan_Phase = 2
+)
+
+// Enum value maps for Scan_Phase.
+var (
+	Scan_Phase_name = map[int32]string{
+		0: "PHASE_CREATIONS",
+		1: "PHASE_REPLICAS",
+		2: "PHASE_APPLY",
+	}
+	Scan_Phase_value = map[string]int32{
+		"PHASE_CREATIONS": 0,
+		"PHASE_REPLICAS":  1,
+		"PHASE_APPLY":     2,
+	}
+)
+
+func (x Scan_Phase) Enum() *Scan_Phase {
+	p := new(Scan_Phase)
+	*p = x
+	return p
+}
+
+func (x Scan_Phase) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Scan_Phase) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_node_readiness_readiness_proto_enumTypes[0].Descriptor()
+}
+
+func (Scan_Phase) Type() protoreflect.EnumType {
+	return &file_internal_node_readiness_readiness_proto_enumTypes[0]
+}
+
+func (x Scan_Phase) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Scan_Phase.Descriptor instead.
+func (Scan_Phase) EnumDescriptor() ([]byte, []int) {
+	return file_internal_node_readiness_readiness_proto_rawDescGZIP(), []int{0, 0}
+}
+
 // Scan is the progress of one pass over a node's replicas. A request holds the reply to the previous one.
 type Scan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	Phase Scan_Phase             `protobuf:"varint,10,opt,name=phase,proto3,enum=sunkv.readiness.Scan_Phase" json:"phase,omitempty"`
 	// The shards that have not been seen with all their voters yet.
 	PendingIds []uint64 `protobuf:"fixed64,1,rep,packed,name=pending_ids,json=pendingIds,proto3" json:"pending_ids,omitempty"`
 	// The lowest shard id that has not been visited, unless has_visited_all is set.
@@ -75,6 +129,13 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
 	return file_internal_node_readiness_readiness_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Scan) GetPhase() Scan_Phase {
+	if x != nil {
+		return x.Phase
+	}
+	return Scan_PHASE_CREATIONS
 }
 
 func (x *Scan) GetPendingIds() []uint64 {
@@ -144,8 +205,10 @@ var File_internal_node_readiness_readiness_proto protoreflect.FileDescriptor
 
 const file_internal_node_readiness_readiness_proto_rawDesc = "" +
 	"\n" +
-	"'internal/node/readiness/readiness.proto\x12\x0fsunkv.readiness\"\xa8\x02\n" +
-	"\x04Scan\x12\x1f\n" +
+	"'internal/node/readiness/readiness.proto\x12\x0fsunkv.readiness\"\x9e\x03\n" +
+	"\x04Scan\x121\n" +
+	"\x05phase\x18\n" +
+	" \x01(\x0e2\x1b.sunkv.readiness.Scan.PhaseR\x05phase\x12\x1f\n" +
 	"\vpending_ids\x18\x01 \x03(\x06R\n" +
 	"pendingIds\x12\x17\n" +
 	"\anext_id\x18\x02 \x01(\x06R\x06nextId\x12&\n" +
@@ -156,7 +219,11 @@ const file_internal_node_readiness_readiness_proto_rawDesc = "" +
 	"\rstopping_node\x18\a \x01(\x06R\fstoppingNode\x12\x1f\n" +
 	"\vneeds_audit\x18\b \x01(\bR\n" +
 	"needsAudit\x12%\n" +
-	"\x0eaudited_shards\x18\t \x03(\rR\rauditedShardsB\x1fZ\x1dsunkv/internal/node/readinessb\x06proto3"
+	"\x0eaudited_shards\x18\t \x03(\rR\rauditedShards\"A\n" +
+	"\x05Phase\x12\x13\n" +
+	"\x0fPHASE_CREATIONS\x10\x00\x12\x12\n" +
+	"\x0ePHASE_REPLICAS\x10\x01\x12\x0f\n" +
+	"\vPHASE_APPLY\x10\x02B\x1fZ\x1dsunkv/internal/node/readinessb\x06proto3"
 
 var (
 	file_internal_node_readiness_readiness_proto_rawDescOnce sync.Once
@@ -170,16 +237,19 @@ func file_internal_node_readiness_readiness_proto_rawDescGZIP() []byte {
 	return file_internal_node_readiness_readiness_proto_rawDescData
 }
 
+var file_internal_node_readiness_readiness_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_node_readiness_readiness_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
 var file_internal_node_readiness_readiness_proto_goTypes = []any{
-	(*Scan)(nil), // 0: sunkv.readiness.Scan
+	(Scan_Phase)(0), // 0: sunkv.readiness.Scan.Phase
+	(*Scan)(nil),    // 1: sunkv.readiness.Scan
 }
 var file_internal_node_readiness_readiness_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	0, // 0: sunkv.readiness.Scan.phase:type_name -> sunkv.readiness.Scan.Phase
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_readiness_readiness_proto_init() }
@@ -192,13 +262,14 @@ func file_internal_node_readiness_readiness_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_readiness_readiness_proto_rawDesc), len(file_internal_node_readiness_readiness_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   1,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_node_readiness_readiness_proto_goTypes,
 		DependencyIndexes: file_internal_node_readiness_readiness_proto_depIdxs,
+		EnumInfos:         file_internal_node_readiness_readiness_proto_enumTypes,
 		MessageInfos:      file_internal_node_readiness_readiness_proto_msgTypes,
 	}.Build()
 	File_internal_node_readiness_readiness_proto = out.File

@@ -49,8 +49,13 @@ func (g *Gate) startStopCheck() {
 }
 
 func (g *Gate) continueStopCheck(p *pass, deadline mono.Time, done func(cause string)) {
+	g.skipCreationsIfSafe(p)
 	nodes := slices.DeleteFunc(g.listVoterNodes(), p.isComplete)
-	if cause := g.describeMissingWitnesses(); cause != "" || len(nodes) == 0 {
+	if p.phase == Scan_PHASE_CREATIONS {
+		// The next phase names the shards that a silent node concerns.
+		nodes = slices.DeleteFunc(nodes, func(node topology.Node) bool { return g.isSilent(node.ID) })
+	}
+	if cause := g.describeMissingWitnesses(); cause != "" || len(nodes) == 0 && p.phase == Scan_PHASE_APPLY {
 		done(cause)
 		return
 	}

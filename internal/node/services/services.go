@@ -147,7 +147,7 @@ func New(config Config) (*Services, error) {
 	s.updateReadiness()
 	s.RestartGate = readiness.NewGate(readiness.Config{
 		Loop: config.Loop, Network: config.Network, Topology: s.Topology, Host: s.Host, ReadVersion: s.Membership.Version, FindUnreadyCause: s.UnreadyCause,
-		Cluster: s.Membership, ListAuditedShards: s.Catalog.ListAuditedShards,
+		Cluster: s.Membership, Catalog: s.Catalog, IsInstalling: s.Staging.IsInstalling,
 		ListWitnesses: s.Membership.ListWitnesses, IsShuttingDown: func(node topology.NodeID) bool { return s.Placement != nil && s.Placement.IsShuttingDown(node) },
 	})
 	return s, nil
