@@ -1,15 +1,15 @@
-# R17: a lost reply delays a tail by 30 s
+# R17: a lost reply delayed a tail by 30 s
 
-Status: open
+Status: fixed
 
 **Found by** the project's own analysis (a model), recorded in [shared-tails.md](shared-tails.md).
 
-**Symptom.** An idle `XTAIL` or `TailStream` gets an entry up to 30 s late. No entry is skipped.
+**Symptom.** An idle `XTAIL` or `TailStream` got an entry up to 30 s late.
 
-**Cause.** A forwarded read waits for up to 30 s. The router ends that wait early only if a member's liveness changes, so it misses a reply that is lost while heartbeats continue.
+**Cause.** A forwarded read waits for up to 30 s, and the router did not notice a lost attempt or reply while heartbeats continued.
 
-**Test.** `TestLongBlockedReadNoticesLostReply` in `test/protocol` is expected to fail: 29.1 s.
+**Fix.** Every 2 s, a node lists its long waits to each node at which they wait. That node refuses those that it does not have, and their tails read again.
 
-**Fix.** None has been attempted.
+**Test.** `TestLongBlockedReadNoticesLostReply`.
 
-**Workaround.** `XREAD BLOCK` renews its read every 2 s.
+**Cost.** One message per 2 s and node with such waits, of one or two bytes per wait (reasoned). Peer protocol 4.

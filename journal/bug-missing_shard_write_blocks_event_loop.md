@@ -1,21 +1,17 @@
-# One valid block for a missing shard freezes the whole node for 30 s
+# One block for a missing shard stopped a node for 30 s
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the promises on real processes (a model).
 
-**Trigger.** `MULTI; 16 x ZADD {missing}z XX 5e-324 "" ... (32,000 pairs); EXEC`, within all limits, for a shard that does not exist. The node's event loop
-stops for 2 x 16 s. Writes to other shards at this node get no reply at all for 16 s (not even an error at 1.8 s), and succeed after about 33 s. Repeatable at
-will at every node.
+**Symptom.** During a block of `ZADD XX` with 512,000 subnormal scores, writes to other shards got no reply.
 
-**Cause.** (1) internal/router/missing.go:32 `applyToMissingShard` runs Machine.Apply on the event loop, twice (needsCreation and answerMissingShard), and
-needsCreation does so for every queued write; `readMissingShard` does the same for reads. (2) internal/redis/command/score.go:27 `parseScore` is not charged as
-work, and strconv.ParseFloat takes its slow path (about 15 us) for subnormal numbers; ZADD parses each score twice (validate, addScores).
+**Cause.** The router ran requests for a missing shard on the event loop, and writes repeatedly. Parsing a subnormal score takes about 15 µs, and did not count
+as work.
 
-**Same mistake.** On an existing shard, the same block occupies that shard on every replica for about 16 s; WEIGHTS of ZUNION/ZINTER and score bounds use
-parseScore too.
+**Fix.** Each request runs once on the empty shard, and on a worker if the waiting payloads exceed 2 KiB. In format 4, subnormal scores and those with excess
+digits count as work by their exponent.
 
-**Proposed fix, not checked.** Run payloads for which MayRunLong is true off the event loop (or create the shard for them), apply once, and charge parseScore
-(validate must check the work too).
+**Test.** `TestLargeRequestsForAMissingShardRunOnAWorker`, `TestSlowScoresCountAgainstTheWorkLimit`.
 
-**Test.** `test/knownbugs/testdata/missing_shard_write_blocks_event_loop.py`, which is expected to fail. No fix has been attempted.
+**Cost.** A request holds at most about 3,500 subnormal scores. A large first write waits for a worker (not measured).

@@ -71,7 +71,9 @@ func (r *Router) sendRead(op *operation, holder path) bool {
 		r.config.Host.Read(shard.ID(op.state.route.ShardId), op.request, r.startLocalAttempt(op))
 		return true
 	}
-	r.limitUnwatchedBlock(op, holder.target)
+	if r.limitUnwatchedBlock(op, holder.target); op.isLongBlock() {
+		r.scheduleBlockCheck()
+	}
 	sent := &attempt{op: op, path: holder}
 	// A blocking read is mostly not on the link, and the catalog must stay reachable through an overload.
 	if op.request.BlockFor == 0 && !op.state.isSystem {

@@ -1,51 +1,12 @@
 package router
 
 import (
-	"errors"
 	"slices"
 	"time"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/shard"
 )
-
-// errShardModified is the panic with which emptyShard ends a call of Apply.
-var errShardModified = errors.New("the write modifies the shard")
-
-// emptyShard is the kv.Txn of a shard that does not exist. It cannot read its own writes, so the first one aborts.
-type emptyShard struct{ timestampMs int64 }
-
-func (emptyShard) ShardID() uint64                                      { return 0 }
-func (emptyShard) Get([]byte) ([]byte, bool)                            { return nil, false }
-func (emptyShard) Scan([]byte, []byte, bool, func([]byte, []byte) bool) {}
-func (emptyShard) Put(_, _ []byte)                                      { panic(errShardModified) }
-func (emptyShard) Insert(_, _ []byte)                                   { panic(errShardModified) }
-func (emptyShard) Delete([]byte)                                        {}
-func (emptyShard) Index() uint64                                        { return 1 }
-func (s emptyShard) TimestampMs() int64                                 { return s.timestampMs }
-func (emptyShard) ElapsedMs() int64                                     { return 0 }
-func (s emptyShard) HasClusterTime() bool                               { return s.timestampMs != 0 }
-func (emptyShard) MaintenanceDue() int64                                { return 0 }
-func (emptyShard) SetMaintenanceDue(int64)                              {}
-
-// applyToMissingShard returns the result of a write on an empty shard, unless it would store a record.
-func (r *Router) applyToMissingShard(op *operation) (result []byte, needsShard bool) {
-	defer func() {
-		cause := recover()
-		if needsShard = cause != nil; needsShard && cause != any(errShardModified) {
-			panic(cause)
-		}
-	}()
-	return r.config.SelectMachine(op.state.name).Apply(emptyShard{timestampMs: r.config.Liveness.ClusterTimeMs(r.loop.Now())}, op.request.Payload), false
-}
-
-// needsCreation reports whether a waiting write would store a record in a missing shard.
-func (r *Router) needsCreation(state *shardState) bool {
-	return slices.ContainsFunc(state.writes, func(op *operation) bool {
-		_, needsShard := r.applyToMissingShard(op)
-		return needsShard
-	})
-}
 
 // checkAbsence asks the catalog beside the first round of probes, if this node's own replica can answer. Only the
 // answer that the shard is missing counts, so existing shards do not depend on the catalog.
@@ -67,15 +28,25 @@ func (r *Router) checkAbsence(state *shardState) {
 // answerMissingShard answers the operations up to lastSequence, which arrived before a lookup that found no shard.
 // Writes keep their order, so none passes one that needs the shard.
 func (r *Router) answerMissingShard(state *shardState, lastSequence uint64) {
-	for len(state.writes) > 0 && state.writes[0].sequence <= lastSequence && !state.writes[0].mayHaveApplied() {
-		result, needsShard := r.applyToMissingShard(state.writes[0])
-		if needsShard {
+	state.search.isCatalogPending = true
+	r.runOnEmptyShard(state, slices.Concat(state.writes, state.unsentReads), func() {
+		state.search.isCatalogPending = false
+		if r.markDirty(state); state.route == nil {
+			r.finishDryRuns(state, lastSequence)
+		}
+	})
+}
+
+func (r *Router) finishDryRuns(state *shardState, lastSequence uint64) {
+	for len(state.writes) > 0 {
+		op := state.writes[0]
+		if op.sequence > lastSequence || op.mayHaveApplied() || op.dryRun == nil || op.needsShard() {
 			break
 		}
-		r.finish(state.writes[0], kv.Response{Result: result})
+		r.finish(op, kv.Response{Result: op.dryRun.result})
 	}
 	for _, op := range slices.Clone(state.unsentReads) {
-		if op.sequence <= lastSequence && !op.isFinished && !op.isWrite && op.emptyResponse == nil {
+		if op.sequence <= lastSequence && !op.isFinished && !op.isWrite && op.emptyResponse == nil && (op.isResolve || op.dryRun != nil) {
 			r.readMissingShard(op)
 		}
 	}
@@ -88,8 +59,7 @@ func (r *Router) readMissingShard(op *operation) {
 		r.finish(op, kv.Response{Err: ErrShardNotFound})
 		return
 	}
-	now := r.config.Liveness.ClusterTime().UnixMilli()
-	result, status := r.config.SelectMachine(op.state.name).Read(emptyShard{}, now, op.request.Payload, nil)
+	result, status := op.dryRun.result, op.dryRun.status
 	switch {
 	case status == kv.ReadNeedsWrite:
 		r.convertToWrite(op)

@@ -12,6 +12,8 @@ import (
 // usage measures a set of operations.
 type usage struct {
 	count, byteCount int
+	// waitCount and waitBytes are the part of the reads with a BlockFor.
+	waitCount, waitBytes int
 }
 
 var (
@@ -20,11 +22,14 @@ var (
 	// From busyNodeUsage on, a shard is held to busyShardLimit, which leaves the rest of nodeLimit to the other shards.
 	busyNodeUsage  = usage{count: nodeLimit.count / 2, byteCount: nodeLimit.byteCount / 2}
 	busyShardLimit = usage{count: 64, byteCount: 256 << 10}
+	// Reads with a BlockFor count only against waitLimit, since the write that ends them must be admitted.
+	waitLimit = nodeLimit
 )
 
 var (
 	errNodeOverloaded  = fmt.Errorf("%w: too many requests are pending on this node", kv.ErrUnavailable)
 	errShardOverloaded = fmt.Errorf("%w: too many requests are pending for this shard", kv.ErrUnavailable)
+	errTooManyWaits    = fmt.Errorf("%w: too many blocked reads are pending on this node", kv.ErrUnavailable)
 	errLinkOverloaded  = fmt.Errorf("%w: forwarded reads exceed the capacity of the link", kv.ErrUnavailable)
 
 	errNoLeader          = errors.New("the shard had no reachable leader or lease holder before the deadline")
@@ -45,11 +50,23 @@ func (u *usage) add(op *operation) {
 	op.byteCount = len(op.request.Payload) + 8*len(op.request.Keys.Hashes)
 	u.count++
 	u.byteCount += op.byteCount
+	if op.request.BlockFor > 0 {
+		u.waitCount++
+		u.waitBytes += op.byteCount
+	}
 }
 
 func (u *usage) remove(op *operation) {
 	u.count--
 	u.byteCount -= op.byteCount
+	if op.request.BlockFor > 0 {
+		u.waitCount--
+		u.waitBytes -= op.byteCount
+	}
+}
+
+func (u *usage) splitWaits() (waits, others usage) {
+	return usage{count: u.waitCount, byteCount: u.waitBytes}, usage{count: u.count - u.waitCount, byteCount: u.byteCount - u.waitBytes}
 }
 
 // operation is a request from Submit until its done callback.
@@ -86,6 +103,8 @@ type operation struct {
 	confirmAfter mono.Time
 	// emptyResponse is the answer of a blocking read of a missing shard, which it returns at its deadline.
 	emptyResponse *kv.Response
+	// dryRun is nil until the operation has run on an empty shard.
+	dryRun *dryRun
 }
 
 // mayHaveApplied reports whether any attempt of a write was not definitely refused.
@@ -93,7 +112,7 @@ func (op *operation) mayHaveApplied() bool { return op.isUncertain || len(op.una
 
 // admit adds op to its shard, or refuses it.
 func (r *Router) admit(state *shardState, op *operation) {
-	if err := r.checkLimits(state); err != nil {
+	if err := r.checkLimits(state, op); err != nil {
 		r.stats.OverloadCount++
 		op.done(kv.Response{Err: err, IsCongested: true})
 		return
@@ -112,12 +131,17 @@ func (r *Router) admit(state *shardState, op *operation) {
 	r.scheduleCheck(state, op.deadline.Add(-checkGranularity))
 }
 
-func (r *Router) checkLimits(state *shardState) error {
-	isNodeBusy := !state.isSystem && !r.usage.isBelow(busyNodeUsage)
+func (r *Router) checkLimits(state *shardState, op *operation) error {
+	waits, nodeUsage := r.usage.splitWaits()
+	_, shardUsage := state.usage.splitWaits()
+	isNodeBusy := !state.isSystem && !nodeUsage.isBelow(busyNodeUsage)
 	switch {
-	case isNodeBusy && !r.usage.isBelow(nodeLimit):
+	case op.request.BlockFor > 0 && !waits.isBelow(waitLimit):
+		return errTooManyWaits
+	case op.request.BlockFor > 0:
+	case isNodeBusy && !nodeUsage.isBelow(nodeLimit):
 		return errNodeOverloaded
-	case !state.usage.isBelow(shardLimit), isNodeBusy && !state.usage.isBelow(busyShardLimit):
+	case !shardUsage.isBelow(shardLimit), isNodeBusy && !shardUsage.isBelow(busyShardLimit):
 		return errShardOverloaded
 	}
 	return nil
@@ -204,6 +228,6 @@ func (r *Router) expire(op *operation) {
 // convertToWrite resubmits a read whose status was kv.ReadNeedsWrite.
 func (r *Router) convertToWrite(op *operation) {
 	r.dequeue(op)
-	op.isWrite = true
+	op.isWrite, op.dryRun = true, nil
 	r.enqueue(op)
 }

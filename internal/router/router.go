@@ -99,6 +99,9 @@ type Router struct {
 	// attempts holds the unanswered remote attempts of unfinished operations.
 	attempts map[uint64]*attempt
 	usage    usage
+	// blockCheckTimer calls checkLongBlocks.
+	blockCheckTimer       eventloop.Timer
+	isBlockCheckScheduled bool
 
 	shards map[string]*shardState
 	// recency orders the values of shards, least recently used first.
@@ -125,7 +128,7 @@ func New(config Config) *Router {
 		attempts:      make(map[uint64]*attempt), shards: make(map[string]*shardState), windows: make(map[string]*readWindow),
 		relays: make(map[topology.NodeID]topology.NodeID), stopNoticeTimers: make(map[topology.NodeID]eventloop.Timer),
 	}
-	r.server = newServer(r)
+	r.server, r.blockCheckTimer = newServer(r), config.Loop.NewTimer(r.checkLongBlocks)
 	r.probes = peer.NewMethod(config.Loop, config.Network, kindProbe, r.server.receiveProbe)
 	config.Network.Handle(kindAttempt, r.server.receiveAttempt)
 	config.Network.Handle(kindReply, r.receiveReply)

@@ -253,10 +253,12 @@ type Attempt struct {
 	// If set, the sender cannot reach this node, and the receiver passes the attempt on to it.
 	RelayTo uint64 `protobuf:"fixed64,6,opt,name=relay_to,json=relayTo,proto3" json:"relay_to,omitempty"`
 	// The original sender of an attempt that was passed on.
-	OriginNode    uint64 `protobuf:"fixed64,7,opt,name=origin_node,json=originNode,proto3" json:"origin_node,omitempty"`
-	OriginBoot    uint64 `protobuf:"fixed64,8,opt,name=origin_boot,json=originBoot,proto3" json:"origin_boot,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OriginNode uint64 `protobuf:"fixed64,7,opt,name=origin_node,json=originNode,proto3" json:"origin_node,omitempty"`
+	OriginBoot uint64 `protobuf:"fixed64,8,opt,name=origin_boot,json=originBoot,proto3" json:"origin_boot,omitempty"`
+	// Set instead of id, shard_id, write and read: the ascending ids of long blocked reads, each less its predecessor.
+	BlockedIdDeltas []uint64 `protobuf:"varint,15,rep,packed,name=blocked_id_deltas,json=blockedIdDeltas,proto3" json:"blocked_id_deltas,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Attempt) Reset() {
@@ -343,6 +345,13 @@ func (x *Attempt) GetOriginBoot() uint64 {
 		return x.OriginBoot
 	}
 	return 0
+}
+
+func (x *Attempt) GetBlockedIdDeltas() []uint64 {
+	if x != nil {
+		return x.BlockedIdDeltas
+	}
+	return nil
 }
 
 type Reply struct {
@@ -524,7 +533,7 @@ const file_internal_router_router_proto_rawDesc = "" +
 	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\x12 \n" +
 	"\fblock_for_ms\x18\x05 \x01(\rR\n" +
 	"blockForMs\x12\x17\n" +
-	"\await_id\x18\x06 \x01(\x06R\x06waitId\"\x88\x02\n" +
+	"\await_id\x18\x06 \x01(\x06R\x06waitId\"\xb4\x02\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\x06R\ashardId\x12#\n" +
@@ -535,7 +544,8 @@ const file_internal_router_router_proto_rawDesc = "" +
 	"\vorigin_node\x18\a \x01(\x06R\n" +
 	"originNode\x12\x1f\n" +
 	"\vorigin_boot\x18\b \x01(\x06R\n" +
-	"originBoot\"\xb4\x01\n" +
+	"originBoot\x12*\n" +
+	"\x11blocked_id_deltas\x18\x0f \x03(\x04R\x0fblockedIdDeltas\"\xb4\x01\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\rR\aoutcome\x12\x16\n" +

@@ -230,9 +230,13 @@ func (r *Router) consultCatalog(state *shardState) {
 		return
 	}
 	state.search.isCatalogPending = true
+	r.runOnEmptyShard(state, state.writes, func() { r.callCatalog(state) })
+}
+
+func (r *Router) callCatalog(state *shardState) {
 	lastSequence, knownRoute := r.lastSequence, state.route
 	call := r.catalog.Lookup
-	if r.needsCreation(state) {
+	if slices.ContainsFunc(state.writes, (*operation).needsShard) {
 		call = r.catalog.Create
 	}
 	call(state.name, r.loop.Now().Add(catalogTimeout), func(config *shard.Config, err error) {

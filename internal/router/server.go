@@ -33,11 +33,13 @@ type server struct {
 	lastWriteAttempts map[topology.BootID]uint64
 	delayedProbes     map[shard.ID][]*delayedProbe
 	delayedProbeCount int
+	// longBlocks holds the unanswered reads whose BlockFor exceeds maxUnwatchedBlock.
+	longBlocks map[attemptKey]struct{}
 }
 
 func newServer(router *Router) *server {
 	return &server{
-		router: router, host: router.config.Host,
+		router: router, host: router.config.Host, longBlocks: make(map[attemptKey]struct{}),
 		lastWriteAttempts: make(map[topology.BootID]uint64), delayedProbes: make(map[shard.ID][]*delayedProbe),
 	}
 }
@@ -54,7 +56,7 @@ type replyAddress struct {
 
 func (s *server) receiveAttempt(message peer.Message) {
 	var received Attempt
-	if received.UnmarshalVT(message.Payload) != nil || (received.Write == nil) == (received.Read == nil) {
+	if received.UnmarshalVT(message.Payload) != nil || (received.Write == nil) == (received.Read == nil && received.BlockedIdDeltas == nil) {
 		return
 	}
 	boot := message.FromBoot
@@ -86,11 +88,13 @@ func (s *server) receiveAttempt(message peer.Message) {
 	case received.Write != nil:
 		received.Write.Session = uint64(boot)
 		s.host.Propose(shard.ID(received.ShardId), received.Write, done)
+	case received.Read == nil:
+		s.refuseUnknownBlocks(boot, address, received.BlockedIdDeltas)
 	case s.router.isLinkFull(message.From, peer.ClassRead, true):
 		// Earlier results were much larger than the sender expected.
 		done(shard.OutcomeOverloaded, nil)
 	default:
-		s.executeRead(shard.ID(received.ShardId), received.Read, done)
+		s.executeRead(shard.ID(received.ShardId), received.Read, s.trackLongBlock(attemptKey{boot, received.Id}, received.Read, done))
 	}
 }
 
@@ -132,7 +136,7 @@ func (s *server) relayAttempt(received *Attempt, message peer.Message) bool {
 	target := topology.NodeID(received.RelayTo)
 	received.RelayTo, received.OriginNode, received.OriginBoot = 0, uint64(message.From), uint64(message.FromBoot)
 	// The relay of a read may share no shard, and so no heartbeats, with its target.
-	isReachable := s.router.config.Liveness.IsResponsive(target) || received.Read != nil && !s.router.isKnownSilent(target)
+	isReachable := s.router.config.Liveness.IsResponsive(target) || received.Write == nil && !s.router.isKnownSilent(target)
 	return isReachable && s.router.config.Network.Send(target, message.Class, kindAttempt, peer.Marshal(received))
 }
 

@@ -181,7 +181,7 @@ func (r *Router) observeRoundTrip(node topology.NodeID, roundTrip time.Duration)
 func (r *Router) enterWindow(window *readWindow, sent *attempt) {
 	now, queue := r.loop.Now(), &window.busy
 	waitingCount := sent.op.state.waitingReadCount
-	if own := (usage{waitingCount, waitingCount * window.estimateBytes(sent.op)}); own.isBelow(quietReadUsage) {
+	if own := (usage{count: waitingCount, byteCount: waitingCount * window.estimateBytes(sent.op)}); own.isBelow(quietReadUsage) {
 		queue = &window.quiet
 	}
 	if len(queue.attempts) == 0 {

@@ -1,14 +1,12 @@
 package protocol
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
-	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
 )
@@ -34,11 +32,8 @@ func TestLongBlockedReadNoticesLostReply(t *testing.T) {
 	})
 	c.After(time.Second, func() { c.SetFilter(nil) })
 	c.MustRun(leader, "XADD", "{s}events", "*", "type", "posted")
-	knownbug.ExpectFailure(t, "journal/bug-R17.md", func() error {
-		start := c.Now()
-		if c.RunUntil(2*blockDuration, func() bool { return hasResponse }); c.Now()-start > maxDelay {
-			return fmt.Errorf("the read ended %v after XADD, expected at most %v", c.Now()-start, maxDelay)
-		}
-		return nil
-	})
+	start := c.Now()
+	if c.RunUntil(2*blockDuration, func() bool { return hasResponse }); c.Now()-start > maxDelay {
+		t.Errorf("the read ended %v after XADD, expected at most %v", c.Now()-start, maxDelay)
+	}
 }
