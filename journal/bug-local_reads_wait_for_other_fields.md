@@ -1,18 +1,19 @@
-# Local reads wait for other fields
+# Local reads waited for writes to other fields
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the promises on real processes (a model).
 
-**Trigger.** No fault. tokyo keeps incrementing another field and adding an existing member. frankfurt reads with its lease.
+**Symptom.** `REQUIRE FIELD`, `HKEYS`, `HSCAN`, `SSCAN`, `SINTER` and `SCAN` took 148 to 219 ms at a lease holder, where `HGET` took 0.1 ms.
 
-**Symptom.** A read-only block with `REQUIRE FIELD`, `HKEYS`, `HSCAN MATCH`, `SSCAN MATCH`, `SINTER` and `SCAN` take a median of 148 to 219 ms, while `HGET` in
-the same run takes 0.1 ms, which rules out the busy machine; 2 of 2 runs. Control (writes to other keys, without `SCAN`): 0.1 ms.
+**Cause.** They conflicted with every pending write to their key, and `SCAN` with every one to the shard.
 
-**Cause.** These commands have the default `scopeValue` (internal/redis/command/table.go), and `runScan` (scan.go) conflicts with every write to the shard. The
-reference exempts only ranks and ranges of a sorted set.
+**Fix.** `REQUIRE FIELD` observes only its field. The others, and the other set operations, conflict only if a name can appear, disappear or change its
+position, or a returned value can change. A write of a string still counts as such a change for `SCAN`.
 
-**Proposed fix, not checked.** Give `REQUIRE FIELD` and `HKEYS` an element scope, and list the other exceptions in the reference; the script must then omit
-those.
+**Test.** `TestReadWaitsOnlyForWritesThatCanChangeItsReply`, and these commands in `TestPendingWritesChangeNoAdmittedReply`.
 
-**Test.** `test/knownbugs/testdata/local_reads_wait_for_other_fields.py`, which is expected to fail. No fix has been attempted.
+**Failed and rejected attempts.** The property test refused two drafts: a field's expiry reorders an inline hash, and the key at `SCAN`'s next cursor can
+expire.
+
+**Cost.** One lookup per pending name.

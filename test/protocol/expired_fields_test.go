@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -32,10 +31,7 @@ func TestHashIsReadableAfterManyFieldsExpire(t *testing.T) {
 	if reply := c.MustRun(node, "HLEN", "{s}hash"); reply != ":1\r\n" {
 		t.Fatalf("HLEN = %q after the expiry, expected 1", reply)
 	}
-	knownbug.ExpectFailure(t, "journal/bug-R24.md", func() error {
-		if reply := c.MustRun(node, "HGETALL", "{s}hash"); reply != "*2\r\n$4\r\nlive\r\n$5\r\nvalue\r\n" {
-			return fmt.Errorf("HGETALL = %.200q, expected the live field", reply)
-		}
-		return nil
-	})
+	if reply := c.MustRun(node, "HGETALL", "{s}hash"); reply != "*2\r\n$4\r\nlive\r\n$5\r\nvalue\r\n" {
+		t.Errorf("HGETALL = %.200q, expected the live field", reply)
+	}
 }

@@ -90,6 +90,9 @@ type requirement struct {
 	field, value           []byte
 }
 
+// requireFieldSpec is the running command while a condition on a field is checked.
+var requireFieldSpec = (&Spec{}).withElementScope(typeHash)
+
 func parseRequirement(arguments [][]byte) (parsed requirement, err error) {
 	rest := arguments[1:]
 	if len(rest) > 2 && IsKeyword(rest[0], "field") {
@@ -116,6 +119,7 @@ func (e *execution) checkRequirement(arguments [][]byte) error {
 	var found bool
 	subject := "the key"
 	if condition.hasField {
+		e.spec = requireFieldSpec
 		h, err := e.loadHash(arguments[0])
 		if err != nil {
 			return Error("the key is not a hash")

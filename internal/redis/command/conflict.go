@@ -28,6 +28,8 @@ const (
 	scopeExpiry
 	// scopeElements is what the handler passes to the observe methods.
 	scopeElements
+	// scopeNames is the names of the elements and their order, and what the handler passes to the observe methods.
+	scopeNames
 )
 
 // AlwaysConflicts implements kv.ConflictTester.
@@ -96,6 +98,42 @@ func (e *execution) observeObject(loaded *object) {
 		e.reportConflictIf(changesExistence || effects.changesExpiry)
 	case scopeElements:
 		e.reportConflictIf(changesValue && effects.kind != e.spec.elementKind)
+	case scopeNames:
+		if changesValue {
+			e.observeTable(loaded, effects)
+		}
+	}
+}
+
+// observeTable records that the reply depends on the names in a hash or a set, whose order changes when it stops being inline.
+func (e *execution) observeTable(loaded *object, effects *keyEffects) {
+	kind := e.spec.elementKind
+	if e.reportConflictIf(kind != effects.kind || loaded.exists() && loaded.kind.String() != kind.String()); e.hasConflict() {
+		return
+	}
+	h := e.decodeTable(*loaded, kind)
+	e.reportConflictIf(loaded.kind == typeInlineHash && (effects.setsFieldExpiry || len(loaded.body)+effects.countGrowthBytes() > maxInlineHashBytes))
+	e.observeNames(loaded.key, h.hasField)
+}
+
+// observeKeyNames records that the reply depends on which keys exist. The running command must have scopeExistence.
+func (e *execution) observeKeyNames() {
+	if e.pending == nil {
+		return
+	}
+	for key := range e.pending.byKey {
+		if e.reportConflictIf(e.exceedsWorkLimit()); e.hasConflict() {
+			return
+		}
+		e.loadObject([]byte(key))
+	}
+}
+
+// observeScannedKey records that the reply depends on a key not having expired.
+func (e *execution) observeScannedKey(key, record []byte) {
+	if e.pending != nil {
+		scanned := decodeObject(key, record)
+		e.reportConflictIf(scanned.isExpired(e.pending.horizonMs))
 	}
 }
 

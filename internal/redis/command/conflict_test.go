@@ -30,6 +30,8 @@ var (
 		"XRANGE stream -|id +|id", "XRANGE stream -|id +|id COUNT number", "XREVRANGE stream +|id|id -|id COUNT number", "XLEN stream",
 		"XREAD COUNT number STREAMS stream id|id|$|+", "XREAD COUNT 1 TRIMMED ERROR STREAMS stream stream id id", "XREAD BLOCK 1 STREAMS stream id|$",
 		"HGET|HEXISTS|HSTRLEN hash name", "HMGET hash name name", "HLEN|HLEN|HGETALL|HKEYS|HVALS hash", "HSCAN hash 0",
+		"HSCAN hash 0 MATCH name COUNT 1|9", "HSCAN hash 0 NOVALUES", "SSCAN set 0 MATCH name", "SINTER|SUNION|SDIFF set set", "SINTERCARD 2 set key",
+		"SCAN 0 SHARD default COUNT 1|9 TYPE set|zset|string", "REQUIRE hash FIELD name EQ number",
 		"GET|EXISTS|TYPE|PTTL|STRLEN key", "MGET|EXISTS key key", "SCAN 0 SHARD default", "WATCH key", "REQUIRE hash FIELD name ABSENT",
 		"HPTTL hash FIELDS 1 name", "SISMEMBER|SMISMEMBER set name", "SCARD|SMEMBERS|SINTER set", "ZSCORE|ZMSCORE|ZRANK zset name", "ZCARD zset", "XINFO STREAM stream",
 	}
@@ -148,7 +150,7 @@ func newHotKeyHarness(t testing.TB) *harness {
 	for index := range 1000 {
 		h.call("XADD x %d f v", index+1)
 	}
-	h.call("HSET h title x count 1; EXPIRE h 60; SET k v")
+	h.call("HSET h title x count 1; EXPIRE h 60; SET k v; SADD s a")
 	return h
 }
 
@@ -170,6 +172,10 @@ func TestReadWaitsOnlyForWritesThatCanChangeItsReply(t *testing.T) {
 		{"HINCRBY h count 1", "HMGET h title other; HLEN h; HEXISTS h count", "HGET h count"},
 		{"HSET h new 1", "HGET h title", "HLEN h"},
 		{"REQUIRE h FIELD title EQ x; SET k w", "HGETALL h", "GET k"},
+		{"HINCRBY h count 1", "REQUIRE h FIELD title EQ x; HKEYS h; HSCAN h 0 MATCH title; HSCAN h 0 NOVALUES", "REQUIRE h FIELD count EQ 1; GET k"},
+		{"HINCRBY h count 1", "SCAN 0 SHARD default", "HSCAN h 0"},
+		{"HSET h new 1", "SCAN 0 SHARD default", "HKEYS h"},
+		{"HSET new f v; SADD s a", "SSCAN s 0; SINTER s s; SUNION s s; SDIFF s s; SINTERCARD 1 s", "SCAN 0 SHARD default"},
 		{"EXPIRE k 60", "GET k", "WATCH k"},
 	} {
 		pending := h.repeatPendingWrite(test.write, 3)

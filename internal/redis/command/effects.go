@@ -1,6 +1,7 @@
 package command
 
 import (
+	"encoding/binary"
 	"math"
 
 	"sunkv/internal/kv"
@@ -28,6 +29,9 @@ type keyEffects struct {
 
 	elements        map[string]elementEffect
 	deletesElements bool
+	// maxValueBytes bounds the length of the values that are put into a hash.
+	maxValueBytes   int
+	setsFieldExpiry bool
 
 	appendCount int64
 	deletedIDs  []streamID
@@ -107,6 +111,9 @@ func (k *keyEffects) addElements(kind objectType, effect elementEffect, names []
 		if known := k.elements[string(names[index])]; known|effect != known {
 			k.elements[string(names[index])] = known | effect
 		}
+		if step == 2 && index+1 < len(names) {
+			k.maxValueBytes = max(k.maxValueBytes, len(names[index+1]))
+		}
 	}
 	k.deletesElements = k.deletesElements || effect&elementDeleted != 0
 }
@@ -116,6 +123,19 @@ func describeElements(kind objectType, effect elementEffect, step int) effectDes
 	return func(_ *execution, effects *keyEffects, names [][]byte) {
 		effects.addElements(kind, effect, names, step)
 	}
+}
+
+// describeIncrement is for a command that stores a sum of at most resultBytes in a field.
+func describeIncrement(resultBytes int) effectDescriber {
+	return func(_ *execution, effects *keyEffects, pair [][]byte) {
+		effects.addElements(typeHash, elementPut, pair, 2)
+		effects.maxValueBytes = max(effects.maxValueBytes, resultBytes)
+	}
+}
+
+// countGrowthBytes bounds what new values of existing fields add to an inline hash.
+func (k *keyEffects) countGrowthBytes() int {
+	return len(k.elements) * (k.maxValueBytes + binary.MaxVarintLen16)
 }
 
 func describeExpire(option string) effectDescriber {

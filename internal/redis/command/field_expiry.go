@@ -66,7 +66,7 @@ func (e *execution) expireFields(current object) object {
 	case e.txn != nil && (body.timerDue <= e.now || e.isFormat4 && body.expiredUpTo > e.now):
 		current, _ = e.purgeFields(current, directPurgeCount)
 	case e.txn != nil:
-	case e.spec.scope == scopeValue || e.spec.scope == scopeVersion:
+	case e.spec.scope == scopeValue || e.spec.scope == scopeVersion || e.spec.scope == scopeNames:
 		e.requireUnexpired(body.nextExpiry)
 	default:
 		e.requireUnexpired(body.lastExpiry)

@@ -267,6 +267,7 @@ func describeHExpire(option string) effectDescriber {
 	return func(e *execution, effects *keyEffects, arguments [][]byte) {
 		_, fields, _ := cutFields(arguments[1:], 1)
 		effects.addElements(typeHash, e.describeFieldExpiry(option, arguments[0]), fields, 1)
+		effects.setsFieldExpiry = true
 	}
 }
 
@@ -281,5 +282,6 @@ func describeFieldOptions(keywords []string, step int) effectDescriber {
 	return func(e *execution, effects *keyEffects, arguments [][]byte) {
 		options, fields, _ := parseFieldOptions(arguments, keywords, step)
 		effects.addElements(typeHash, e.describeFieldExpiry(options.expiryOption, options.expiryArgument), fields, step)
+		effects.setsFieldExpiry = true
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"sunkv/internal/kv"
@@ -74,4 +75,20 @@ func TestOnlyALogEntryExpiresAField(t *testing.T) {
 			t.Errorf("%s has the status %d, expected %d", text, status, expected)
 		}
 	}
+}
+
+func TestExpiredFieldsDoNotCountAgainstTheWorkLimit(t *testing.T) {
+	h := newHarness(t)
+	h.addNumbered("HSET h", "kept%d v", 1500)
+	h.addNumbered("HSETEX h PX 100000 FIELDS 1000", "late%d v", 2000)
+	expected := h.call("HGETALL h").String()
+	h.addNumbered("HSETEX h PX 10 FIELDS 1000", "small%d v", 3000)
+	for index := range 100 {
+		h.call("HSETEX h PX 20 FIELDS 1 large%d %s", index, strings.Repeat("v", MaxValueBytes))
+	}
+	h.now += 20
+	h.expect("HGETALL h", expected)
+	h.expect("HGETALL h", expected)
+	h.isFormat3 = true
+	h.expect("HGETALL h", "-"+errTooMuchWork.Error())
 }

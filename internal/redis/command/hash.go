@@ -177,11 +177,14 @@ func (h *hash) visitFields(visit func(field, value []byte) error) (err error) {
 		}
 		return err
 	}
+	if h.e.hasConflict() {
+		return errConflict
+	} else if h.needsSkippingScan() {
+		return h.visitLiveFields(visit)
+	}
 	isExpired, err := h.listExpired()
 	if err != nil {
 		return err
-	} else if h.e.hasConflict() {
-		return errConflict
 	}
 	prefix := appendCollectionPrefix(nil, h.id)
 	h.e.scanRecords(prefix, computePrefixEnd(prefix), false, func(key, value []byte) bool {

@@ -20,6 +20,9 @@ const (
 	batchResultBytes = 1 << 20
 	// batchChargeBytes has the same effect on the charges for operations.
 	batchChargeBytes = 4 << 20
+	// These replace both outside the log, where each further batch can cost a round trip between regions.
+	readBatchResultBytes = 4 << 20
+	readBatchWorkBytes   = maxWorkBytes / 2
 )
 
 // Machine is the kv.StateMachine of clients' shards. Its results are RESP replies.
@@ -36,7 +39,7 @@ func runWrite(txn kv.Txn, payload []byte, omitsValues bool) []byte {
 	e.txn, e.omitsValues = txn, omitsValues
 	e.runPayload(payload)
 	if counter, countsWork := txn.(kv.WorkCounter); countsWork {
-		counter.AddWork(e.accessedBytes + backlogChargeFactor*e.chargedBytes)
+		counter.AddWork(e.accessedBytes + e.skippedBytes + backlogChargeFactor*e.chargedBytes)
 	}
 	return e.reply
 }
@@ -83,6 +86,8 @@ type execution struct {
 	// accessedBytes counts record bytes, and chargedBytes the rest of the work. See maxWorkBytes.
 	accessedBytes, chargedBytes int
 	scanCount                   int
+	// skippedBytes is the work of passing expired fields, in skippingScanCount calls of visitLiveFields.
+	skippedBytes, skippingScanCount int
 	// isLarge reports that checkReadSize has found the request above kv.LargeReadBytes.
 	isLarge bool
 	// scanCache is nil up to uncachedScanCount scans.
@@ -100,6 +105,7 @@ func acquireExecution(reader kv.Reader, now int64, buffer []byte) *execution {
 	e := executionPool.Get().(*execution)
 	e.reader, e.now, e.reply, e.omitsValues = reader, now, buffer, false
 	e.status, e.accessedBytes, e.chargedBytes, e.scanCount, e.isLarge = kv.ReadDone, 0, 0, 0, false
+	e.skippedBytes, e.skippingScanCount = 0, 0
 	return e
 }
 
@@ -159,7 +165,10 @@ func encodeHeader(kind byte, protocol resp.Protocol) byte {
 
 // runBatch answers at least the first payload of a batch.
 func (e *execution) runBatch(body []byte) {
-	limit := len(e.reply) + batchResultBytes
+	limit, earlierWorkBytes := len(e.reply)+batchResultBytes, 0
+	if e.txn == nil {
+		limit = len(e.reply) + readBatchResultBytes
+	}
 	for input := (decoder{data: body}); input.hasMore() && len(e.reply) < limit; {
 		payload := input.readChunk()
 		if len(payload) > 0 && payload[0]&payloadKindMask == payloadBatch {
@@ -169,9 +178,17 @@ func (e *execution) runBatch(body []byte) {
 		start := len(e.reply)
 		e.runPayload(payload)
 		binary.BigEndian.PutUint32(e.reply[start-4:], uint32(len(e.reply)-start))
-		if e.accessedBytes > batchResultBytes || e.chargedBytes > batchChargeBytes {
+		if e.txn != nil {
+			if e.accessedBytes > batchResultBytes || e.chargedBytes > batchChargeBytes {
+				return
+			}
+			continue
+		}
+		if earlierWorkBytes += e.workBytes(); earlierWorkBytes > readBatchWorkBytes || e.skippingScanCount > 0 {
 			return
 		}
+		// Each read has the whole work limit.
+		e.accessedBytes, e.chargedBytes = 0, 0
 	}
 }
 

@@ -28,13 +28,14 @@ func toLower(character byte) byte {
 	return character
 }
 
+const maxIntegerBytes = len("-9223372036854775808")
+
 // parseInteger accepts only the canonical decimal form of an int64: no plus sign, spaces or leading zeros.
 func parseInteger(text []byte) (int64, error) {
-	const maxLength = len("-9223372036854775808")
-	if len(text) > maxLength {
+	if len(text) > maxIntegerBytes {
 		return 0, errNotInteger
 	}
-	var canonical [maxLength]byte
+	var canonical [maxIntegerBytes]byte
 	value, err := strconv.ParseInt(string(text), 10, 64)
 	if err != nil || string(strconv.AppendInt(canonical[:0], value, 10)) != string(text) {
 		return 0, errNotInteger

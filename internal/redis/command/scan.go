@@ -153,10 +153,11 @@ func runScan(e *execution, arguments [][]byte) error {
 	if err != nil {
 		return err
 	}
-	e.reportConflictIf(true)
+	e.observeKeyNames()
 	var keys, expiredKeys [][]byte
 	cursor := e.scanPage([]byte{prefixObject}, &options, func(key, record []byte) {
 		current := decodeObject(key, record)
+		e.observeScannedKey(key, record)
 		switch {
 		case !current.exists() || !e.matchesPattern(&options, key):
 		case current.isExpired(e.now):
@@ -165,6 +166,9 @@ func runScan(e *execution, arguments [][]byte) error {
 			keys = append(keys, bytes.Clone(key))
 		}
 	})
+	if e.pending != nil && cursor != 0 {
+		e.scanPage([]byte{prefixObject}, &scanOptions{cursor: uint64(cursor), count: 1}, e.observeScannedKey)
+	}
 	for _, key := range expiredKeys {
 		e.loadObject(key)
 	}
@@ -200,6 +204,7 @@ func (e *execution) scanTable(arguments [][]byte, kind objectType) error {
 			return
 		}
 		if items = append(items, bytes.Clone(field)); itemsPerField == 2 {
+			e.observeElement(arguments[0], field)
 			items = append(items, bytes.Clone(value))
 		}
 	}

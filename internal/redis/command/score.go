@@ -36,6 +36,16 @@ func parseScore(text []byte) (value float64, ok bool) {
 	return value, err == nil && !math.IsNaN(value)
 }
 
+// parseChargedScore is parseScore. It charges for the numbers that strconv converts with arbitrary precision.
+func (e *execution) parseChargedScore(text []byte) (value float64, ok bool) {
+	const maxShortScoreBytes, minNormalExponent = len("-1.2345678901234567e-308"), -1021
+	value, ok = parseScore(text)
+	if _, exponent := math.Frexp(value); e.isFormat4 && (len(text) > maxShortScoreBytes || exponent <= minNormalExponent) {
+		e.charge(max(exponent, -exponent) * (scoreExponentChargeBytes + len(text)/maxShortScoreBytes))
+	}
+	return value, ok
+}
+
 // appendScoreText appends the shortest digits that identify value, in the notation that Valkey chooses.
 func appendScoreText(buffer []byte, value float64) []byte {
 	switch {

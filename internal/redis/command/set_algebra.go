@@ -236,16 +236,18 @@ func runSInterCard(e *execution, arguments [][]byte) error {
 	return e.replyInteger(min(int64(len(members)), cmp.Or(limit, math.MaxInt64)))
 }
 
-func parseAlgebraOptions(options [][]byte, operands []operand, operation setOperation) (aggregate aggregator, hasScores bool, err error) {
+func (e *execution) parseAlgebraOptions(options [][]byte, operands []operand, operation setOperation) (aggregate aggregator, hasScores bool, err error) {
 	for aggregate = sumScores; len(options) > 0; options = options[1:] {
 		switch name := options[0]; {
 		case IsKeyword(name, "withscores"):
 			hasScores = true
 		case operation != operationDifference && IsKeyword(name, "weights") && len(options) > len(operands):
 			for index := range operands {
-				weight, ok := parseScore(options[1])
+				weight, ok := e.parseChargedScore(options[1])
 				if !ok {
 					return nil, false, Error("ERR weight value is not a float")
+				} else if err := e.checkWork(); err != nil {
+					return nil, false, err
 				}
 				operands[index].weight, options = weight, options[1:]
 			}
@@ -268,7 +270,7 @@ func (e *execution) combineSortedSets(operation setOperation, arguments [][]byte
 	if err != nil {
 		return nil, false, err
 	}
-	aggregate, hasScores, err := parseAlgebraOptions(options, operands, operation)
+	aggregate, hasScores, err := e.parseAlgebraOptions(options, operands, operation)
 	if err != nil {
 		return nil, false, err
 	} else if hasScores && e.spec.Write {

@@ -45,7 +45,7 @@ func parseZAddOptions(arguments [][]byte) (options zaddOptions, pairs [][]byte) 
 	return options, nil
 }
 
-func (o zaddOptions) validate(pairs [][]byte) error {
+func (o zaddOptions) validate(e *execution, pairs [][]byte) error {
 	switch {
 	case len(pairs) == 0 || len(pairs)%2 != 0:
 		return ErrSyntax
@@ -57,8 +57,10 @@ func (o zaddOptions) validate(pairs [][]byte) error {
 		return Error("ERR INCR option supports a single increment-element pair")
 	}
 	for pair := range slices.Chunk(pairs, 2) {
-		if _, ok := parseScore(pair[0]); !ok {
+		if _, ok := e.parseChargedScore(pair[0]); !ok {
 			return errNotFloat
+		} else if err := e.checkWork(); err != nil {
+			return err
 		}
 	}
 	return checkNames("member", pairs[1:], 2)
@@ -114,7 +116,7 @@ func runZIncrBy(e *execution, arguments [][]byte) error {
 }
 
 func (e *execution) addScores(key []byte, pairs [][]byte, options zaddOptions) error {
-	if err := options.validate(pairs); err != nil {
+	if err := options.validate(e, pairs); err != nil {
 		return err
 	}
 	z, err := e.loadSortedSet(key)

@@ -26,7 +26,7 @@ type Spec struct {
 	hasKeyCount bool
 	// describe is nil for a write that may change its keys in any way.
 	describe effectDescriber
-	// scope is that of a read, and elementKind the type that it expects with scopeElements.
+	// scope is that of a read, and elementKind the type that it expects with scopeElements and scopeNames.
 	scope       readScope
 	elementKind objectType
 }
@@ -106,12 +106,17 @@ func (s *Spec) withElementScope(kind objectType) *Spec {
 	return s
 }
 
+func (s *Spec) withNameScope(kind objectType) *Spec {
+	s.scope, s.elementKind = scopeNames, kind
+	return s
+}
+
 // publicSpecs lists the commands that clients can send. Opcodes are stored in the log: never change or reuse one.
 var publicSpecs = []*Spec{
 	newWriteSpec(opcodeOnce, "once", 3, oneKey, runCondition).markNonGrowing(),
 	newReadSpec(opcodeRequire, "require", -3, oneKey, runCondition),
 	newReadSpec(opcodeWatch, "watch", -2, allKeys, runWatch).withScope(scopeVersion),
-	newReadSpec(opcodeScan, "scan", -2, noFixedKey, runScan).markScanning(),
+	newReadSpec(opcodeScan, "scan", -2, noFixedKey, runScan).markScanning().withScope(scopeExistence),
 	newReadSpec(opcodeXRead, "xread", -4, noFixedKey, runXRead).markScanning().withElementScope(typeStream),
 
 	newWriteSpec(16, "del", -2, allKeys, runDel).markNonGrowing(),
@@ -158,15 +163,15 @@ var publicSpecs = []*Spec{
 	newReadSpec(83, "hget", 3, oneKey, newHashHandler(runHGet)).withElementScope(typeHash),
 	newReadSpec(84, "hmget", -3, oneKey, newHashHandler(runHMGet)).withElementScope(typeHash),
 	newReadSpec(85, "hgetall", 2, oneKey, newHashHandler(runHGetAll)).markScanning(),
-	newReadSpec(86, "hkeys", 2, oneKey, newHashHandler(runHKeys)).markScanning(),
+	newReadSpec(86, "hkeys", 2, oneKey, newHashHandler(runHKeys)).markScanning().withNameScope(typeHash),
 	newReadSpec(87, "hvals", 2, oneKey, newHashHandler(runHVals)).markScanning(),
 	newReadSpec(88, "hlen", 2, oneKey, newHashHandler(runHLen)).withElementScope(typeHash),
 	newReadSpec(89, "hexists", 3, oneKey, newHashHandler(runHExists)).withElementScope(typeHash),
 	newReadSpec(90, "hstrlen", 3, oneKey, newHashHandler(runHStrLen)).withElementScope(typeHash),
 	newWriteSpec(91, "hdel", -3, oneKey, newHashHandler(runHDel)).markNonGrowing().withEffects(describeElements(typeHash, elementDeleted, 1)),
-	newWriteSpec(92, "hincrby", 4, oneKey, runHIncrBy).withEffects(describeElements(typeHash, elementPut, 2)),
-	newWriteSpec(93, "hincrbyfloat", 4, oneKey, runHIncrByFloat).withEffects(describeElements(typeHash, elementPut, 2)),
-	newReadSpec(94, "hscan", -3, oneKey, runHScan).markScanning(),
+	newWriteSpec(92, "hincrby", 4, oneKey, runHIncrBy).withEffects(describeIncrement(maxIntegerBytes)),
+	newWriteSpec(93, "hincrbyfloat", 4, oneKey, runHIncrByFloat).withEffects(describeIncrement(maxFloatBytes)),
+	newReadSpec(94, "hscan", -3, oneKey, runHScan).markScanning().withNameScope(typeHash),
 	newWriteSpec(95, "hexpire", -6, oneKey, newHExpireHandler("ex")).markNonGrowing().withEffects(describeHExpire("ex")),
 	newWriteSpec(96, "hpexpire", -6, oneKey, newHExpireHandler("px")).markNonGrowing().withEffects(describeHExpire("px")),
 	newWriteSpec(97, "hexpireat", -6, oneKey, newHExpireHandler("exat")).markNonGrowing().withEffects(describeHExpire("exat")),
@@ -194,17 +199,17 @@ var publicSpecs = []*Spec{
 	newReadSpec(131, "smismember", -3, oneKey, newSetHandler(runSMIsMember)).withElementScope(typeSet),
 	newReadSpec(132, "scard", 2, oneKey, newSetHandler(runHLen)).withElementScope(typeSet),
 	newReadSpec(133, "smembers", 2, oneKey, newSetHandler(runSMembers)).markScanning().withElementScope(typeSet),
-	newReadSpec(134, "sscan", -3, oneKey, runSScan).markScanning(),
+	newReadSpec(134, "sscan", -3, oneKey, runSScan).markScanning().withNameScope(typeSet),
 	newWriteSpec(135, "smove", 4, twoKeys, runSMove),
 	newWriteSpec(136, "spop", -2, oneKey, runSPop).markScanning().markNonGrowing(),
 	newReadSpec(137, "srandmember", -2, oneKey, runSRandMember).markScanning().withScope(scopeVersion),
-	newReadSpec(138, "sunion", -2, allKeys, newSetAlgebraHandler(operationUnion)).markScanning(),
-	newReadSpec(139, "sinter", -2, allKeys, newSetAlgebraHandler(operationIntersection)).markScanning(),
-	newReadSpec(140, "sdiff", -2, allKeys, newSetAlgebraHandler(operationDifference)).markScanning(),
+	newReadSpec(138, "sunion", -2, allKeys, newSetAlgebraHandler(operationUnion)).markScanning().withNameScope(typeSet),
+	newReadSpec(139, "sinter", -2, allKeys, newSetAlgebraHandler(operationIntersection)).markScanning().withNameScope(typeSet),
+	newReadSpec(140, "sdiff", -2, allKeys, newSetAlgebraHandler(operationDifference)).markScanning().withNameScope(typeSet),
 	newWriteSpec(141, "sunionstore", -3, allKeys, newSetStoreHandler(operationUnion)).markScanning(),
 	newWriteSpec(142, "sinterstore", -3, allKeys, newSetStoreHandler(operationIntersection)).markScanning(),
 	newWriteSpec(143, "sdiffstore", -3, allKeys, newSetStoreHandler(operationDifference)).markScanning(),
-	newReadSpec(opcodeSInterCard, "sintercard", -3, noFixedKey, runSInterCard).markScanning().markKeyCount(),
+	newReadSpec(opcodeSInterCard, "sintercard", -3, noFixedKey, runSInterCard).markScanning().markKeyCount().withNameScope(typeSet),
 
 	newWriteSpec(160, "zadd", -4, oneKey, runZAdd).withEffects(describeZAdd),
 	newWriteSpec(161, "zincrby", 4, oneKey, runZIncrBy).withEffects(describeZAdd),

@@ -17,6 +17,12 @@ type Transaction struct {
 // Size returns the number of bytes collected.
 func (t *Transaction) Size() int { return len(t.request.Payload) }
 
+// Shard returns the shard of the keys collected, or "".
+func (t *Transaction) Shard() string { return t.request.Shard }
+
+// HasWatches reports whether a key is watched.
+func (t *Transaction) HasWatches() bool { return t.watchCount > 0 }
+
 // AddWatches makes the block conditional on the result of WATCH for keys.
 func (t *Transaction) AddWatches(keys [][]byte, result []byte) error {
 	if len(result) == 0 || result[0] != internalResultMarker {
@@ -101,4 +107,17 @@ func (t *Transaction) Finish(protocol resp.Protocol) kv.Request {
 	t.reserveHeader()
 	t.request.Payload[0] = encodeHeader(payloadBlock, protocol)
 	return t.request
+}
+
+// HasToken reports whether payload is a block with a ONCE token.
+func HasToken(payload []byte) bool {
+	if len(payload) == 0 || payload[0]&payloadKindMask != payloadBlock {
+		return false
+	}
+	for input := (decoder{data: payload[1:]}); input.hasMore(); {
+		if encoded := input.readChunk(); len(encoded) > 0 && encoded[0] != opcodeCheckVersion {
+			return encoded[0] == opcodeOnce
+		}
+	}
+	return false
 }

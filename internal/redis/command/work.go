@@ -24,6 +24,8 @@ const (
 	stepChargeBytes = 64
 	// floatDigitChargeBytes is for each character of a float, and each unit of its binary exponent.
 	floatDigitChargeBytes = 32
+	// scoreExponentChargeBytes is for each unit of the binary exponent of a subnormal score, or of one with excess digits.
+	scoreExponentChargeBytes = 16
 )
 
 // charge adds to the request's work. Legacy entries paid only for record bytes.

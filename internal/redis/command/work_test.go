@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"sunkv/internal/kv"
+
 	"pgregory.net/rapid"
 
 	"sunkv/internal/kv/kvtest"
@@ -219,5 +221,28 @@ func TestMayGrow(t *testing.T) {
 		if actual := (Machine{}).EstimateGrowth(h.encode(text).Payload).AddsData; actual != expected {
 			t.Errorf("AddsData of %s is %t, expected %t", text, actual, expected)
 		}
+	}
+}
+
+func TestSlowScoresCountAgainstTheWorkLimit(t *testing.T) {
+	h := newHarness(t)
+	h.expect("ZADD z XX"+strings.Repeat(" 5e-300 m", 5000), ":0")
+	for _, text := range []string{
+		"ZADD z XX" + strings.Repeat(" 5e-324 m", 5000),
+		"ZUNIONSTORE z 5000" + strings.Repeat(" a", 5000) + " WEIGHTS" + strings.Repeat(" 5e-324", 5000),
+	} {
+		h.isFormat3 = false
+		h.expect(text, "-"+errTooMuchWork.Error())
+		h.isFormat3 = true
+		h.expect(text, ":0")
+	}
+}
+
+func TestMergedReadWithSmallRepliesCoversLargeRecords(t *testing.T) {
+	h := newHarness(t)
+	h.call("SETRANGE k 199999 v")
+	reads := slices.Repeat([]*kv.Request{new(h.encode("GETRANGE k 0 79"))}, 1000)
+	if count := len(SplitResults(h.execute(*MergeReads(reads)))); count < 100 || count == len(reads) {
+		t.Errorf("the batch answered %d of %d reads, expected at least 100 and not all", count, len(reads))
 	}
 }
