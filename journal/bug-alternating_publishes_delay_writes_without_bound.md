@@ -1,6 +1,6 @@
 # Writes and messages that alternate between shards are delayed without bound
 
-Status: open
+Status: partly fixed
 
 **Found by.** An independent check of the fixes in the Redis server (a model).
 
@@ -8,6 +8,15 @@ Status: open
 
 **Cause.** Three ordering rules form a chain: a message follows the commit of its shard's earlier writes, it follows its publisher's earlier messages, and
 [a write follows a message of its shard that another shard delays](bug-later_write_overtakes_publish.md). The connection therefore completes about two pairs per commit, and each wait restarts the deadline.
+
+**Fix.** The connection measures each shard's write latency. A write does not wait if the message's own shard is expected to delay it as long as all others do, within 50 ms, and none of their writes is overdue.
+The slowest write of that load then took 0.6 s.
+
+**What remains.** Shards whose latencies differ by more keep the chain, because the order requires the faster one to wait.
+
+**Test.** `TestWritesAndMessagesAlternateBetweenShardsOfEqualLatency`.
+
+**Cost.** If one shard suddenly slows, the writes of one round trip can become visible before an earlier message of their shard.
 
 **Rejected.** These designs were reasoned about, and not built.
 

@@ -1,23 +1,19 @@
-# Ioredis cluster gets shard messages twice
+# An ioredis Cluster got shard messages twice
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the promises on real processes (a model).
 
-**Trigger.** An ioredis 6.2 `Cluster` with the documented options and `shardedSubscribers`, which also reads keys. A node is added to its region. No fault. A
-node that is paused for a while and returns had the same effect in a load run.
+**Symptom.** After a node was added, each `SPUBLISH` on a moved channel was delivered twice, without end.
 
-**Symptom.** 20 s later, each `SPUBLISH` on the 10 moved channels of 20 is delivered twice; 3 of 3 runs. Control (no added node): once each. In the load run the
-duplicates lasted until its end, 60 s later.
+**Cause.** `ClusterSubscriberGroup._resubscribe` subscribes at the new owner, and relies on the previous one to end the subscription, as Valkey does. sunkv kept
+it.
 
-**Cause.** Valkey sends `sunsubscribe` and ends the shard subscriptions of a slot that moves. ioredis relies on that: `ClusterSubscriberGroup._resubscribe`
-subscribes at the new owner and never unsubscribes at the old one. sunkv keeps the old subscription (internal/redis/server/subscribe.go:86 has no link to the
-slot map), so both nodes deliver.
+**Fix.** On a connection named `ioredis-cluster(ssubscriber)`, a node ends the subscriptions of foreign slots 400 to 600 ms after it sees a change, and pushes
+`sunsubscribe`, which makes the client fetch the map. The new owner starts none in the first second. If the client has not repeated its other subscriptions
+after 2 s, it has fetched an outdated map, and the node closes the connection so that it subscribes anew. The two subscriptions can still overlap briefly if the
+nodes see the change over 400 ms apart (reasoned).
 
-**Same mistake (from the code).** node-redis drops its listeners without `SUNSUBSCRIBE`, so `SPUBLISH` and `SHARDNUMSUB` count too many, and messages are sent
-twice.
+**Test.** `TestShardSubscriptionOfIoredisEndsWhenItsSlotMoves`.
 
-**Proposed fix, not checked.** On connections of a cluster client (ioredis names them `ioredis-cluster(ssubscriber)`), end the shard subscriptions of slots that
-leave the node, with the `sunsubscribe` push. Standalone connections must keep theirs.
-
-**Test.** `test/knownbugs/testdata/ioredis_cluster_gets_shard_messages_twice.py`, which is expected to fail. No fix has been attempted.
+**Cost.** A moved channel misses about half a second of messages, where Valkey misses a round trip. Each such connection wakes five times a second.

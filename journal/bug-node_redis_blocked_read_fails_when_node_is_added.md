@@ -1,19 +1,16 @@
-# Node redis blocked read fails when node is added
+# Adding a node failed the blocked reads of node-redis
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the promises on real processes (a model).
 
-**Trigger.** No fault. node-redis 6.4 cluster clients with default options wait in `XREAD BLOCK 0`. A node joins their region.
+**Symptom.** 8 of 8 calls of `XREAD BLOCK 0` failed with a timeout of 5,000 ms.
 
-**Symptom.** 8 of 8 reads fail with `Command timed out after 5000ms waiting for a reply`, although only a third of the slots move; 3 of 3 runs. Control (no
-added node): 0.
+**Cause.** After `SMIGRATED`, `#handleSmigrated` waits 5 s for all unanswered commands of each source node, and then fails them.
 
-**Cause.** The `SMIGRATED` push (internal/redis/server/libraries.go:98-102). For each entry, node-redis pauses the source node's connection, waits 5 s for its
-commands in flight, fails them, and resets the connection (`#handleSmigrated`). `readBlocking` keeps waiting meanwhile. The same push follows every return of a
-restarted node.
+**Fix.** For some seconds after a push that names it as a source, a node ends the blocked reads of node-redis with null, as a shutdown does. It spares a
+connection that has used a foreign slot, which is standalone.
 
-**Proposed fix, not checked.** When the push is written, end that connection's blocked read with null, as a shutdown does; or hold the push until the
-connection's read has returned.
+**Test.** `TestBlockedReadOfNodeRedisEndsAfterAMigration`.
 
-**Test.** `test/knownbugs/testdata/node_redis_blocked_read_fails_when_node_is_added.py`, which is expected to fail. No fix has been attempted.
+**Cost.** Such a read returns null before its timeout, also with `BLOCK 0`, and also for a standalone client that has used only the node's own slots.

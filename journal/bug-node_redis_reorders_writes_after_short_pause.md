@@ -1,19 +1,24 @@
 # A resumed node overwrote later writes of node-redis
 
-Status: partly fixed
+Status: fixed
 
-**Found by.** An independent check of the client libraries (a model).
+**Found by** an independent check of the client libraries (a model).
 
 **Symptom.** One of a region's two nodes was paused for 3 s. Two `SET`s of a cluster client both got `OK`, and the earlier one remained.
 
-**Cause.** The other node announced itself as the substitute, so the second `SET` went there. The resumed node then ran the first.
+**Cause.** The other node announced itself as the substitute, so the second `SET` went there. The resumed node then ran the first, which had waited in its
+socket or in the network.
 
-**Fix.** The node [refuses writes that waited during a pause](bug-resumed_node_replays_acknowledged_write.md). For node-redis and an ioredis `Cluster`, which follow substitutes, that applies from 1 s on,
-and no `MOVED` or push names a substitute sooner. [`CLUSTER SLOTS` does](bug-slot_map_names_substitute_before_pause_limit.md).
+**Fix.** The node [refuses writes that waited during a pause](bug-resumed_node_replays_acknowledged_write.md). After a pause of 1 s, or when it hears no other
+node, it also fences the connections that have used only its own slots. It closes those of node-redis, which reconnects. ioredis half-closes the connection to a
+node without slots, so its next write is refused if a FIN follows within 20 ms. [The general case of two connections](bug-moved_read_runs_after_later_write.md)
+remains, and includes a connection that has sent no key with a hash tag.
 
-**What remains.** Two connections have no common order. If the network delays a write, or its node still forwards it, while the client changes its slot map, a later write can pass it.
-Await a write before sending one that must follow it, put both in one block, or use a standalone client.
+**Test.** `TestShortPauseAffectsOnlyClientsThatFollowSubstitutes`, `TestUnreachableNodeClosesClusterConnectionsOfNodeRedis`,
+`TestResumedNodeRefusesWritesThatIoredisHasAbandoned`.
 
-**Test.** `TestShortPauseAffectsOnlyClientsThatFollowSubstitutes`.
+**Failed and rejected attempts.** The push `MOVING` would replace the connection without an error. By the source of node-redis, it needs an address, which
+replaces the one that the application configured.
 
-**Cost.** Those clients get `UNAVAILABLE` for the writes that arrive during a stall of 0.8 to 1 s or more. node-redis learns of a change after 0.8 to 1 s instead of 0 to 1 s.
+**Cost.** Writes that arrive during such a pause get `UNAVAILABLE`. A standalone node-redis client whose keys all happen to be in the node's slots is
+disconnected too.

@@ -11,7 +11,8 @@ That list includes `TimeoutError` and `ConnectionError`, and the step ignores `r
 
 **Fix.** A node now [refuses writes that waited during a pause](bug-resumed_node_replays_acknowledged_write.md), which ends the case that was found.
 
-**What remains.** If the first attempt is applied and its reply is lost, the write is still applied twice. A node cannot tell the resend from a new command.
+**What remains.** If the first attempt is applied and its reply is lost, the write is still applied twice. No node can prevent that. The resend passes the original `c.args` on a new connection, possibly to another node,
+and neither carries an id. Its bytes equal those of a second client that sends the same `INCR`, which must be applied. The loop over `attempt` depends on no option and no reply.
 The guide now says to use `pipeline(transaction=True)` or a standalone client.
 
 **Test.** `TestRedisPyOptionsApplyAWriteOnce` checks both, and shows the plain pipeline as an expected failure.

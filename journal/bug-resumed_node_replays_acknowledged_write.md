@@ -11,6 +11,8 @@ Status: fixed
 **Fix.** The Redis server finds gaps in its own execution, on the monotonic and the wall clock, before it handles any input. After a gap longer than the command deadline, it refuses the writes that waited
 in its sockets, its buffers and its listener's queue. After a minute or more, it also closes all connections, because input can wait in a client's kernel. Reads are unaffected.
 
+A block with `ONCE` is refused only from 10 s on, unless its client follows substitutes. Its token makes a repeat harmless, and is stored for 30 s longer than promised: `TestShortPauseRefusesOnlyWritesWithoutAToken`.
+
 **Not covered.** A delay of over 10 minutes outside the node, such as in a paused proxy, and a suspension during which both clocks stand still. The retention of tokens remains the limit there.
 
 **Tests.** `TestWritesThatWaitedDuringAPauseAreRefused`, `TestLongPauseClosesAllConnections`.

@@ -1,17 +1,18 @@
-# Socket io loses rooms with braces
+# Socket.IO lost the broadcasts to rooms with braces
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the promises on real processes (a model).
 
-**Trigger.** `io.to("{acme}general").emit(...)`, with the room's user at another server.
+**Symptom.** `io.to("{acme}general").emit(...)` delivered 0 of 10 events to another server.
 
-**Symptom.** 0 of 10 events; 2 of 2 runs. Control (room `acme-general`): 10 of 10.
+**Cause.** The Redis adapter subscribes to `socket.io#/#*`, which covers the shard `default`, and publishes to `socket.io#/#{acme}general#`, which is in `acme`.
 
-**Cause.** The adapter subscribes to `socket.io#/#*`, which covers the shard `default`, and publishes to `socket.io#/#{acme}general#`, which is in `acme`
-(internal/redis/command/channel.go).
+**Fix.** A channel of the form `prefix#/...#` with a tag after its prefix is published in both shards. Only patterns can match it in `default`.
 
-**Proposed fix, not checked.** State in the guide that room names must have no braces, or that the adapter needs a tagged prefix (`key: "{socket.io}"`, not
-run). Or also match the patterns without a tag for every channel.
+**Test.** `TestRoomWithBracesReachesThePatternOfItsNamespace`.
 
-**Test.** `test/knownbugs/testdata/socket_io_loses_rooms_with_braces.py`, which is expected to fail. No fix has been attempted.
+**Failed and rejected attempts.** Matching all channels against the patterns of `default` would send every `PUBLISH` of a region to the two directories of that
+shard.
+
+**Cost.** A second query for such channels. If one copy is sent and the other finds a full link, `PUBLISH` counts only the first.

@@ -1,13 +1,19 @@
-# A Socket.IO server exits during a failover
+# A Socket.IO server exited during a failover
 
-Status: open
+Status: partly fixed
 
-**Found by.** An independent check of the client libraries (a model).
+**Found by** an independent check of the client libraries (a model).
 
-**Symptom.** With the Streams adapter and `connectionStateRecovery`, a server's process exited with `UNKNOWN write may have been applied` when another region was killed.
+**Symptom.** With the Streams adapter and `connectionStateRecovery`, a server's process exited with `UNKNOWN write may have been applied` when another region
+was killed.
 
-**Cause.** The adapter's `persistSession` ignores the promise of its `SET`, and Node.js exits at an unhandled rejection. A failover takes longer than a command's deadline.
+**Cause.** The adapter's `persistSession` ignores the promise of its `SET`, and Node.js exits at an unhandled rejection. A failover takes longer than a
+command's deadline.
 
-**Why it is open.** The error is true, and withholding it would break the deadline on which other libraries rely. The defect is the adapter's.
+**Fix.** A `SET` of ioredis or node-redis whose key contains `sio:session:` has a deadline of 8 s. Neither library has a reply timeout by default. A longer
+outage, another `sessionKeyPrefix` or a failed `PUBLISH` still needs a handler for `unhandledRejection`: the adapter offers no reply that reports a failure
+without ending the process.
 
-**Workaround.** A handler for `unhandledRejection`, as the guide now says.
+**Test.** `TestSessionWriteOutlastsAFailover`.
+
+**Cost.** During a failover, the later replies of that connection wait too.

@@ -1,36 +1,20 @@
 package server_test
 
 import (
-	"context"
 	"io"
 	"net"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"sunkv/internal/platform/mono"
-	"sunkv/internal/pubsub"
 	"sunkv/internal/redis/server"
 	"sunkv/internal/redis/server/servertest"
-	"sunkv/internal/testing/pipelistener"
-	"sunkv/internal/testing/virtualtime"
-	"sunkv/internal/topology"
 )
 
 // dialVirtualServer starts a server within synctest.Test, and returns a connection whose replies are discarded.
 func dialVirtualServer(t *testing.T, config server.Config) net.Conn {
-	listener, clusterView := pipelistener.New(), &servertest.Server{}
-	clusterView.AssignRanges()
-	node := virtualtime.NewWorld(virtualtime.Config{}).StartNode(topology.Node{ID: 1})
-	config.Clock, config.Topology = mono.NewSystemClock(), clusterView
-	config.PubSub = pubsub.New(pubsub.Config{Loop: node, Network: node, Topology: clusterView})
-	started := server.NewServer(config)
-	go func() { _ = started.Serve(listener) }()
-	connection := listener.Dial()
-	t.Cleanup(func() {
-		connection.Close()
-		_ = started.Shutdown(context.Background())
-	})
+	connection := startVirtualServer(t, config).listener.Dial()
+	t.Cleanup(func() { connection.Close() })
 	go func() { _, _ = io.Copy(io.Discard, connection) }()
 	return connection
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"crypto/sha256"
 	"errors"
 	"math/rand/v2"
 	"os"
@@ -60,7 +61,7 @@ func (c *connection) awaitRead(request kv.Request) reservedResponse {
 	policy := c.choosePolicy()
 	if request.BlockFor > 0 {
 		abandon = c.server.draining
-	} else if response, ok := c.server.tryRead(&request, nil, policy, &c.largeRead); ok {
+	} else if response, ok := c.server.tryReadWithTimeout(request, policy); ok {
 		return response
 	}
 	responses := make(chan reservedResponse, 1)
@@ -78,6 +79,8 @@ func (c *connection) awaitRead(request kv.Request) reservedResponse {
 // blocks: it resolves "$" to an id, from which every later request continues.
 func (c *connection) readBlocking(timeout time.Duration) error {
 	request := c.detachRequest(&c.request)
+	digest := sha256.Sum256(request.Payload)
+	polledPayload := c.takePoll(digest)
 	c.waitForEarlierCommands()
 	release, err := c.reserveBlockingRead(command.ComputeMaxResumedBytes(request.Payload))
 	if err != nil {
@@ -91,7 +94,7 @@ func (c *connection) readBlocking(timeout time.Duration) error {
 	for isFirst := true; ; isFirst = false {
 		start := clock.Now()
 		request.Deadline = start.Add(request.BlockFor + deadline)
-		response := c.readNow(request)
+		response := c.readSincePoll(request, polledPayload)
 		now := clock.Now()
 		if response.Err == nil && response.Result != nil {
 			if _, reply := command.SplitBlockedResult(response.Result); reply != nil {
@@ -99,13 +102,18 @@ func (c *connection) readBlocking(timeout time.Duration) error {
 			}
 			if lastSuccess = now; isFirst {
 				request.Payload, _ = command.ResumeBlockedRead(request.Payload, response.Result)
-				request.WaitID = rand.Uint64()
+				request.WaitID, polledPayload = rand.Uint64(), nil
 			}
 		}
 		if response.Err != nil && (isFirst || now.Sub(lastSuccess) > min(blockInterval, timeout)+blockedFailureDeadlines*deadline) {
+			if !isFirst {
+				polledPayload = request.Payload
+			}
+			c.recordPoll(digest, polledPayload)
 			return c.server.newFailure(codeUnavailable, response.Err)
 		}
-		if now >= end && response.Err == nil || c.server.isDraining.Load() || !isFirst && c.isDisconnected() {
+		if now >= end && response.Err == nil || c.server.isDraining.Load() || !isFirst && (c.isAwaitedByMigration() || c.isDisconnected()) {
+			c.recordPoll(digest, request.Payload)
 			c.replies = c.protocol.AppendNullArray(c.replies)
 			return nil
 		}
@@ -118,7 +126,9 @@ func (c *connection) readBlocking(timeout time.Duration) error {
 		if request.BlockFor > 0 {
 			time.Sleep(min(minBlockInterval-now.Sub(start), end.Sub(now)))
 		}
-		request.BlockFor = min(blockInterval, max(end.Sub(clock.Now()), 0))
+		if request.BlockFor = min(blockInterval, max(end.Sub(clock.Now()), 0)); c.isAwaitedByMigration() {
+			request.BlockFor = min(request.BlockFor, migrationBlockInterval)
+		}
 	}
 }
 
@@ -135,10 +145,15 @@ func (c *connection) replyWithResult(result []byte) error {
 // isDisconnected buffers any available input, which invalidates the current command's arguments. After a disconnect, the
 // connection runs no further command.
 func (c *connection) isDisconnected() bool {
-	c.isProbing = true
+	c.awaitInput(probeTimeout)
+	return c.isClosing
+}
+
+// awaitInput buffers the input that arrives within timeout, and sets isClosing after a disconnect.
+func (c *connection) awaitInput(timeout time.Duration) {
+	c.inputTimeout = timeout
 	err := c.reader.Prefetch()
-	c.isProbing = false
+	c.inputTimeout = 0
 	// Prefetch does not read into a full buffer.
 	c.isClosing = c.isClosing || err != nil && !errors.Is(err, os.ErrDeadlineExceeded) || c.socket.IsClosed()
-	return c.isClosing
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"sunkv/internal/kv"
@@ -45,7 +46,11 @@ type connection struct {
 	// replies holds the encoded replies that follow those in pipeline. The memory budget counts reservedBytes for them.
 	replies       []byte
 	reservedBytes int
-	largeRead     largeReadPermit
+	directRead    atomic.Pointer[directRead]
+	// hasStalledRead is set while an earlier goroutine of the connection is still in a direct read.
+	hasStalledRead atomic.Bool
+	// submitTime is that of the last flush by submitOverdueRequests.
+	submitTime mono.Time
 	// request is reused, so that a local read allocates nothing.
 	request kv.Request
 	backlog inputBacklog
@@ -56,8 +61,8 @@ type connection struct {
 	startsBatch     bool
 	hasReadDeadline bool
 	isClosing       bool
-	// isProbing makes Read return at once if there is no input.
-	isProbing bool
+	// inputTimeout, unless it is 0, limits the wait of Read.
+	inputTimeout time.Duration
 
 	protocol        resp.Protocol
 	isAuthenticated bool
@@ -80,6 +85,7 @@ func newConnection(server *Server, accepted net.Conn, id int64) *connection {
 	}
 	c.reader = resp.NewReader(c, commandLimits, c)
 	c.pipeline = newPipeline(server, c.stream)
+	c.directRead.Store(new(directRead))
 	c.resetSession()
 	return c
 }
@@ -113,10 +119,20 @@ func (c *connection) stopPushes() {
 	c.library.acceptsMigrations.Store(false)
 }
 
+// run defers nothing, because its goroutine can exit in readDirectly while the connection continues.
+func (c *connection) run() {
+	c.serve()
+	c.close()
+	c.server.removeConnection(c)
+}
+
 func (c *connection) serve() {
-	defer c.close()
 	for !c.isClosing {
-		c.updateAuthenticationTimer()
+		if c.updateAuthenticationTimer(); c.isShardSubscriber() && !c.transaction.isOpen && c.transaction.reservedBytes == 0 {
+			if c.followSlotMap(); c.isClosing {
+				return
+			}
+		}
 		if c.reader.Buffered() == 0 && c.server.isDraining.Load() && !c.transaction.isOpen {
 			return
 		}
@@ -174,11 +190,11 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	if c.server.isDraining.Load() {
 		c.limitReadTime(drainReadTimeout)
 	}
-	if c.isProbing {
+	if c.inputTimeout > 0 {
 		c.hasReadDeadline = true
-		c.limitReadTime(probeTimeout)
+		c.limitReadTime(c.inputTimeout)
 	}
-	c.socket.hasBufferedCommands = c.isProbing && c.reader.Buffered() > 0
+	c.socket.hasBufferedCommands = c.inputTimeout > 0 && c.reader.Buffered() > 0
 	byteCount, err := c.stream.Read(buffer)
 	c.noteRead(byteCount, len(buffer))
 	if byteCount > 0 {

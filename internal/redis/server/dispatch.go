@@ -23,7 +23,11 @@ func (c *connection) dispatch(words [][]byte) error {
 	case c.isInSubscribedMode():
 		return newSubscribedModeError(spec.Name)
 	case c.transaction.isOpen:
-		return c.queueInBlock(c.transaction.block.AddCommand(spec, words))
+		err := c.transaction.block.AddCommand(spec, words)
+		if err == nil {
+			err = c.redirectBatch(c.transaction.block.Shard(), true)
+		}
+		return c.queueInBlock(err)
 	case spec.IsWatch():
 		return c.watchKeys(spec, words)
 	}
@@ -33,11 +37,15 @@ func (c *connection) dispatch(words [][]byte) error {
 		}
 		return err
 	}
+	if err := c.redirectBatch(c.request.Shard, spec.Write); err != nil {
+		return err
+	}
 	if err := c.checkRedirect(c.request.Shard); err != nil {
 		return err
 	}
+	c.waitForPreviousOwner(c.request.Shard)
 	c.waitForDelayedTopicCommand(c.request.Shard)
-	c.request.Deadline = c.receiptTime.Add(c.server.config.Deadline)
+	c.request.Deadline = c.receiptTime.Add(c.chooseDeadline(spec, words))
 	if timeout := spec.BlockTimeout(words); timeout > 0 {
 		return c.readBlocking(timeout)
 	}
@@ -103,14 +111,18 @@ func (c *connection) refuseUnknown(words [][]byte) error {
 // execute serves a read on this goroutine if it can, and otherwise queues a copy of request.
 func (c *connection) execute(request *kv.Request, isAlone bool) error {
 	if request.Write {
-		if err := c.checkPause(); err != nil {
+		if err := c.checkFence(); err != nil {
+			return err
+		}
+		if err := c.checkPause(request); err != nil {
 			return err
 		}
 	} else if !c.pipeline.hasRequestFor(request.Shard) {
 		if c.lacksReplyMemory() {
 			return c.server.newFailure(codeUnavailable, errNoMemory)
 		}
-		if response, ok := c.server.tryRead(request, c.replies, c.choosePolicy(), &c.largeRead); ok {
+		c.submitOverdueRequests()
+		if response, ok := c.readDirectly(request); ok {
 			if c.noteReservation(response); response.Err != nil {
 				return c.server.newFailure(codeUnavailable, response.Err)
 			}

@@ -53,3 +53,12 @@ func (s *Server) SimulatePause(duration time.Duration, during func()) {
 func (s *Server) WaitForPipelines() {
 	s.visitConnections(func(c *connection) { c.pipeline.hasUnwrittenReplies() })
 }
+
+// FenceConnections does what follows a pause, without marking any input as paused.
+func (s *Server) FenceConnections() { s.visitConnections((*connection).fence) }
+
+// HasHalfClosedConnection reports whether a client's FIN has arrived.
+func (s *Server) HasHalfClosedConnection() (found bool) {
+	s.visitConnections(func(c *connection) { found = found || c.socket.IsClosed() })
+	return found
+}

@@ -29,6 +29,10 @@ const (
 	minOwnRequestCount   = 24
 	// announcementDelay and the silence after which a node gets a substitute together exceed minPause.
 	announcementDelay = 700 * time.Millisecond
+	// For each source of a push in turn, node-redis waits 5 s for the unanswered commands, and then fails them. A source
+	// therefore ends blocked reads after migrationBlockInterval, for migrationDuration plus that time for each source.
+	migrationBlockInterval = 250 * time.Millisecond
+	migrationDuration      = 2 * blockInterval
 )
 
 // clientLibrary is what a connection has revealed of its client.
@@ -57,6 +61,9 @@ type clientLibrary struct {
 	lastReceiptTime      mono.Time
 	// acceptsMigrations is read by the goroutine of announceMigrations.
 	acceptsMigrations atomic.Bool
+	slotChange        slotChangeState
+	lastPoll          streamPoll
+	batch             inputBatch
 }
 
 func (c *connection) noteLibraryName(text []byte) {
@@ -122,6 +129,9 @@ func (s *Server) announceMigrations(announced []topology.SlotRange) {
 			continue
 		}
 		if push := encodeMigrations(announced, current); push != nil {
+			if hasLostSlots(s.config.Topology.Self().ID, announced, current) {
+				s.migrationEnd.Store(int64(s.config.Clock.Now().Add(migrationDuration + time.Duration(len(listServingNodes(announced)))*migrationBlockInterval)))
+			}
 			s.visitConnections(func(c *connection) {
 				if c.library.acceptsMigrations.Load() {
 					_, _ = c.stream.Write(push)
@@ -137,13 +147,25 @@ func (s *Server) announceMigrations(announced []topology.SlotRange) {
 func encodeMigrations(before, after []topology.SlotRange) []byte {
 	var entries []byte
 	entryCount, digest := 0, crc32.NewIEEE()
+	visitMigrations(before, after, func(source, target topology.Node, first, last uint16) {
+		entries = resp.AppendStrings(entries, source.ClientAddress, target.ClientAddress, fmt.Sprintf("%d-%d", first, last))
+		entryCount++
+		fmt.Fprintln(digest, source.ID, target.ID, first, last)
+	})
+	if entryCount == 0 {
+		return nil
+	}
+	header := resp.AppendInteger(resp.RESP3.AppendPush(nil, 3, "SMIGRATED"), int64(digest.Sum32()))
+	return append(resp.AppendArray(header, entryCount), entries...)
+}
+
+// visitMigrations calls visit for each range of slots that has another address in after than in before.
+func visitMigrations(before, after []topology.SlotRange, visit func(source, target topology.Node, first, last uint16)) {
 	for len(before) > 0 && len(after) > 0 {
 		source, target := before[0], after[0]
 		first, last := max(source.First, target.First), min(source.Last, target.Last)
 		if source.Node.ClientAddress != target.Node.ClientAddress {
-			entries = resp.AppendStrings(entries, source.Node.ClientAddress, target.Node.ClientAddress, fmt.Sprintf("%d-%d", first, last))
-			entryCount++
-			fmt.Fprintln(digest, source.Node.ID, target.Node.ID, first, last)
+			visit(source.Node, target.Node, first, last)
 		}
 		if source.Last == last {
 			before = before[1:]
@@ -152,9 +174,14 @@ func encodeMigrations(before, after []topology.SlotRange) []byte {
 			after = after[1:]
 		}
 	}
-	if entryCount == 0 {
-		return nil
-	}
-	header := resp.AppendInteger(resp.RESP3.AppendPush(nil, 3, "SMIGRATED"), int64(digest.Sum32()))
-	return append(resp.AppendArray(header, entryCount), entries...)
+}
+
+func hasLostSlots(node topology.NodeID, before, after []topology.SlotRange) (hasLost bool) {
+	visitMigrations(before, after, func(source, _ topology.Node, _, _ uint16) { hasLost = hasLost || source.ID == node })
+	return hasLost
+}
+
+// isAwaitedByMigration reports whether node-redis may be waiting for this connection's replies after a push.
+func (c *connection) isAwaitedByMigration() bool {
+	return c.library.acceptsMigrations.Load() && c.mayFollowSlotMap() && c.server.config.Clock.Now() < mono.Time(c.server.migrationEnd.Load())
 }

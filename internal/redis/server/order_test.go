@@ -104,3 +104,16 @@ func TestRequestWaitsForPublishThatAnotherShardDelays(t *testing.T) {
 		testwait.Until(t, "the last reply arrives", func() bool { return f.client.Receive().Matches("+PONG") })
 	}
 }
+
+func TestWritesAndMessagesAlternateBetweenShardsOfEqualLatency(t *testing.T) {
+	f := newFixture(t)
+	pairs := []string{"SET {a}k v", "PUBLISH {a}c m", "SET {b}k v", "PUBLISH {b}c m"}
+	f.client.Send(slices.Repeat(pairs, 10)...)
+	initial := []submission{f.takeSubmission(true), f.takeSubmission(true), f.takeSubmission(true)}
+	f.clock.advance(300 * time.Millisecond)
+	f.execute(initial...)
+	// Each shard's latency is now known, so the remaining writes need no further reply.
+	for range 17 {
+		defer f.execute(f.takeSubmission(true))
+	}
+}

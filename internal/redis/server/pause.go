@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/redis/command"
 )
 
 // A write can wait in a socket while the process is paused. Its client may since have sent later writes to another node,
@@ -16,6 +17,9 @@ const (
 	monitorInterval = 200 * time.Millisecond
 	// minPause is the least time between two observations that counts as a pause. No MOVED or push names a substitute sooner.
 	minPause = time.Second
+	// maxTokenPause is the pause from which a block with a ONCE token is refused too. A token outlives its documented retention by
+	// more than that.
+	maxTokenPause = 10 * time.Second
 	// A longPause closes all connections, since input can also wait in a client's kernel.
 	longPause = time.Minute
 	// resumedReadWindow covers a read that returns while the pause is being recorded, and resumedQueueWindow the
@@ -128,19 +132,27 @@ func (s *Server) markPausedInput(duration time.Duration) {
 		if duration >= longPause || c.socket.HasInput() || !c.socket.isReading.Load() {
 			c.socket.notePause(duration)
 		}
-		if duration >= longPause {
+		if c.fence(); duration >= longPause {
 			c.socket.Close()
 		}
 	})
 }
 
-// checkPause returns the reply to a write that may have waited for longer than its client does.
-func (c *connection) checkPause() error {
+// checkPause returns the reply to a write that may have waited for longer than its client does. A token makes a repeat
+// harmless, but does not order the write before the later ones that a cluster client has sent to a substitute.
+func (c *connection) checkPause(request *kv.Request) error {
+	input := c.socket.pausedInput.Load()
+	if input == nil {
+		return nil
+	}
 	limit := min(c.server.config.Deadline, longPause)
+	if command.HasToken(request.Payload) {
+		limit = max(limit, maxTokenPause)
+	}
 	if c.library.isRouted || c.library.name == libraryIoredis && c.isIoredisCluster() || c.library.acceptsMigrations.Load() {
 		limit = minPause
 	}
-	if input := c.socket.pausedInput.Load(); input == nil || input.duration < limit {
+	if input.duration < limit {
 		return nil
 	}
 	return c.server.newFailure(codeUnavailable, errWaitedInPause)

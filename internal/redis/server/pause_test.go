@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"sunkv/internal/redis/server"
@@ -18,7 +19,7 @@ func TestWritesThatWaitedDuringAPauseAreRefused(t *testing.T) {
 	writer.Expect("PING", "+PONG")
 	idle.Expect("PING", "+PONG")
 	var queued *resptest.Client
-	running.SimulatePause(server.DefaultDeadline, func() {
+	running.SimulatePause(10*time.Second, func() {
 		writer.Send("SET k stale", "MULTI", "ONCE k token", "SET k stale", "EXEC", "GET k")
 		queued = resptest.Dial(t, running.Address)
 		queued.Send("SET k stale")
@@ -112,4 +113,15 @@ func TestShortPauseAffectsAnIoredisClusterWithFewRequests(t *testing.T) {
 	f.executeLaterSubmissions()
 	f.server.SimulatePause(time.Second, func() { f.client.Send("SET {foo}k v") })
 	f.client.ExpectReplies("-UNAVAILABLE...")
+}
+
+func TestShortPauseRefusesOnlyWritesWithoutAToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startVirtualServer(t, server.Config{})
+		client := s.dial("")
+		client.Send("XREAD BLOCK 100 STREAMS s $", "SET k stale", "MULTI", "ONCE k token", "INCR k", "EXEC")
+		synctest.Wait()
+		s.SimulatePause(server.DefaultDeadline, func() {})
+		client.ExpectReplies("_nil", "-UNAVAILABLE...", "+OK", "+QUEUED", "+QUEUED", "[+OK :1]")
+	})
 }

@@ -31,6 +31,8 @@ type operation struct {
 	// isFirst is set if the pipeline was empty when the operation was added.
 	isFirst     bool
 	reservation reservation
+	// submitTime is 0 until the request is submitted as a write.
+	submitTime mono.Time
 	// sequence increases with each operation of the pipeline.
 	sequence uint64
 	// onResult, unless it is nil, receives the request's result or error reply, and the client's reply is OK.
@@ -75,6 +77,8 @@ type pipeline struct {
 	unfinishedTopicCommands []*operation
 	// delayedTopicCommands holds each shard's last waiting topic command that follows one of another shard.
 	delayedTopicCommands map[string]*topicCommand
+	// writeLatencies holds each shard's last write that completed while topic commands waited.
+	writeLatencies map[string]latencySample
 
 	// completionMutex is separate from mutex because the executor can complete a request within Submit.
 	completionMutex sync.Mutex
@@ -341,7 +345,7 @@ func (p *pipeline) finish(finished *operation, reply []byte) {
 	if finished.request.Write {
 		histogram = p.server.metrics.writeSeconds
 	}
-	histogram.Observe((p.server.config.Deadline - finished.request.Deadline.Sub(p.server.config.Clock.Now())).Seconds())
+	histogram.Observe(max(p.server.config.Deadline-finished.request.Deadline.Sub(p.server.config.Clock.Now()), 0).Seconds())
 }
 
 func (p *pipeline) fail(failed *operation, cause error) {

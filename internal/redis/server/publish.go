@@ -21,7 +21,7 @@ func (c *connection) runPublish(kind pubsub.Kind, arguments [][]byte) error {
 	payload, publisher := bytes.Clone(arguments[1]), c.publisher
 	c.queueTopicCommand(topics, len(arguments[0])+len(payload), func(complete func([]byte)) {
 		deadline := c.server.config.Clock.Now().Add(c.server.config.Deadline)
-		c.server.config.PubSub.Publish(publisher, topics[0], payload, deadline, func(subscriberCount int, err error) {
+		c.server.publish(publisher, topics[0], payload, deadline, func(subscriberCount int, err error) {
 			complete(c.server.chooseReply(resp.AppendInteger(nil, int64(subscriberCount)), err))
 		})
 	})

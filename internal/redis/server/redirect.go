@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -22,7 +23,7 @@ import (
 
 const redirectCancelled = -1
 
-var errFollowsRedirect = fmt.Errorf("%w: it would overtake an earlier read of this connection that got MOVED", kv.ErrUnavailable)
+var errFollowsRedirect = fmt.Errorf("%w: it would overtake an earlier command of this connection that got MOVED", kv.ErrUnavailable)
 
 // redirect is a MOVED for a connection whose slot map is assumed.
 type redirect struct {
@@ -35,23 +36,26 @@ type redirect struct {
 
 // observedSlotMap is immutable. Each change of the map makes a new one.
 type observedSlotMap struct {
-	ranges    []topology.SlotRange
-	changedAt mono.Time
+	ranges, previousRanges []topology.SlotRange
+	changedAt              mono.Time
 }
 
 type slotMapObserver struct {
 	mutex   sync.Mutex
-	current *observedSlotMap
+	current atomic.Pointer[observedSlotMap]
 }
 
 func (s *Server) observeSlotMap() *observedSlotMap {
 	observer := &s.slotMapObserver
 	observer.mutex.Lock()
 	defer observer.mutex.Unlock()
-	if ranges := s.config.Topology.ServingRanges(); observer.current == nil || !slices.Equal(ranges, observer.current.ranges) {
-		observer.current = &observedSlotMap{ranges: ranges, changedAt: s.config.Clock.Now()}
+	ranges, previous := s.config.Topology.ServingRanges(), observer.current.Load()
+	if previous == nil {
+		observer.current.Store(&observedSlotMap{ranges: ranges, changedAt: s.config.Clock.Now()})
+	} else if !slices.Equal(ranges, previous.ranges) {
+		observer.current.Store(&observedSlotMap{ranges: ranges, previousRanges: previous.ranges, changedAt: s.config.Clock.Now()})
 	}
-	return observer.current
+	return observer.current.Load()
 }
 
 // checkRedirect precedes each request. It cancels an unsent redirect of shard, and returns an error after a recent one.
@@ -79,27 +83,85 @@ func (c *connection) checkRedirect(shard string) error {
 	return nil
 }
 
-// planRedirect returns a redirect if c.request, a read, shows that an ioredis Cluster has missed a change of the slot map.
-func (c *connection) planRedirect() *redirect {
+// findNewOwner returns the other node that serves slot, if a request for it shows that an ioredis Cluster has missed a change
+// of the slot map.
+func (c *connection) findNewOwner(slot uint16) (owner topology.Node, found bool) {
 	l := &c.library
 	if l.redirect != nil || !c.isIoredisCluster() {
-		return nil
+		return owner, false
 	}
 	if c.receiptTime.Sub(l.checkTime) >= slotMapCheckInterval || l.currentMap != l.assumedMap {
 		l.checkTime, l.currentMap = c.receiptTime, c.server.observeSlotMap()
 	}
 	// The client fetches the map from any node, so all of them need time to learn of the change.
-	if l.currentMap == l.assumedMap || c.receiptTime.Sub(l.currentMap.changedAt) < slotMapCheckInterval ||
-		c.reader.Buffered() > 0 || c.transaction.block.Size() > 0 {
-		return nil
+	if l.currentMap == l.assumedMap || c.receiptTime.Sub(l.currentMap.changedAt) < slotMapCheckInterval {
+		return owner, false
 	}
-	slot, self := topology.ComputeSlot(c.request.Shard), c.server.config.Topology.Self().ID
-	owner := findSlotOwner(l.currentMap.ranges, slot)
-	if owner.ID == 0 || owner.ID == self || !c.needsRedirect(slot) {
+	owner = findSlotOwner(l.currentMap.ranges, slot)
+	return owner, owner.ID != 0 && owner.ID != c.server.config.Topology.Self().ID && c.needsRedirect(slot)
+}
+
+// planRedirect returns the redirect of c.request, a read, or nil.
+func (c *connection) planRedirect() *redirect {
+	l, slot := &c.library, topology.ComputeSlot(c.request.Shard)
+	owner, found := c.findNewOwner(slot)
+	if !found || c.reader.Buffered() > 0 || c.transaction.block.Size() > 0 {
 		return nil
 	}
 	l.redirect = &redirect{shard: c.request.Shard, slotMap: l.currentMap, reply: resp.AppendError(nil, newMovedError(slot, owner).Error())}
 	return l.redirect
+}
+
+// inputBatch describes the commands of an ioredis Cluster that have arrived together. It repeats a pipeline or a block only if
+// all its writes get the same MOVED.
+type inputBatch struct {
+	// hasForeignSlot is set by the first command whose slot is another node's in the assumed map.
+	hasForeignSlot bool
+	// movedErr, unless it is nil, is the reply to the commands whose slot is another node's in staleMap.
+	movedErr error
+	staleMap *observedSlotMap
+	// isComplete is set once a read has emptied the socket.
+	isComplete bool
+}
+
+// redirectBatch returns MOVED for the writes that an ioredis Cluster has sent to a random node, because their node has stopped.
+// It would continue with that until a read gets MOVED.
+func (c *connection) redirectBatch(shard string, isWrite bool) error {
+	l, batch := &c.library, &c.library.batch
+	if !l.isRouted || shard == "" || shard == command.DefaultShard {
+		return nil
+	}
+	slot := topology.ComputeSlot(shard)
+	if c.isOwnSlot(cmp.Or(batch.staleMap, l.assumedMap).ranges, slot) {
+		return nil
+	}
+	if batch.hasForeignSlot {
+		return batch.movedErr
+	}
+	batch.hasForeignSlot = true
+	// A repeated block would lose its WATCH.
+	if !isWrite || c.pipeline.hasRequestFor(shard) || c.transaction.followsWatch() {
+		return nil
+	}
+	target, found := c.findNewOwner(slot)
+	if !found {
+		return nil
+	}
+	// A later write may be on its way to the new owner. At the stopped node, the repeat fails instead of following it.
+	if stopped := findSlotOwner(l.assumedMap.ranges, slot); l.pipelinesWithinShard && !servesSlots(l.currentMap.ranges, stopped.ID) {
+		target = stopped
+	}
+	batch.movedErr, batch.staleMap = newMovedError(slot, target), l.assumedMap
+	l.assumedMap, l.fetchTime = l.currentMap, c.receiptTime
+	if servesSlots(l.currentMap.ranges, target.ID) {
+		l.redirect = &redirect{shard: shard, slotMap: l.currentMap}
+		l.redirect.sentAt.Store(int64(c.receiptTime))
+	}
+	return batch.movedErr
+}
+
+func servesSlots(ranges []topology.SlotRange, node topology.NodeID) bool {
+	return slices.ContainsFunc(ranges, func(served topology.SlotRange) bool { return served.Node.ID == node })
 }
 
 // needsRedirect takes a slot that belongs to another node.
@@ -109,8 +171,7 @@ func (c *connection) needsRedirect(slot uint16) bool {
 		// The client sends the slots of a node whose connection has closed to random nodes.
 		return l.isRouted
 	}
-	isLeaving := !slices.ContainsFunc(l.currentMap.ranges, func(served topology.SlotRange) bool { return served.Node.ID == self })
-	return isLeaving || !l.pipelinesWithinShard
+	return !servesSlots(l.currentMap.ranges, self) || !l.pipelinesWithinShard
 }
 
 // notePipelining records whether a request for shard has arrived before the reply to an earlier one.

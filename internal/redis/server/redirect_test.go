@@ -21,10 +21,14 @@ func (f *fixture) changeSlotMap(ranges ...topology.SlotRange) {
 	f.clock.advance(time.Second)
 }
 
-// assignOwners calls changeSlotMap with one range for the shard bar, and one for the shard foo.
-func (f *fixture) assignOwners(barOwner, fooOwner topology.Node) {
+// splitSlots returns one range for the shard bar, and one for the shard foo.
+func splitSlots(barOwner, fooOwner topology.Node) []topology.SlotRange {
 	slot := topology.ComputeSlot("foo")
-	f.changeSlotMap(topology.SlotRange{Last: slot - 1, Node: barOwner}, topology.SlotRange{First: slot, Last: topology.SlotCount - 1, Node: fooOwner})
+	return []topology.SlotRange{{Last: slot - 1, Node: barOwner}, {First: slot, Last: topology.SlotCount - 1, Node: fooOwner}}
+}
+
+func (f *fixture) assignOwners(barOwner, fooOwner topology.Node) {
+	f.changeSlotMap(splitSlots(barOwner, fooOwner)...)
 }
 
 // newIoredisFixture returns an old connection of an ioredis Cluster that has sent readCount reads of the shard foo.

@@ -74,6 +74,8 @@ type Server struct {
 	startMonitor        sync.Once
 	pauses              *pauseDetector
 	slotMapObserver     slotMapObserver
+	// migrationEnd is the mono.Time until which node-redis may be handling a push that names this node as a source.
+	migrationEnd atomic.Int64
 
 	// draining is closed, and isDraining set, when Shutdown begins. drained is closed once all connections have ended.
 	draining, drained chan struct{}
@@ -133,11 +135,18 @@ func (s *Server) Serve(listener net.Listener) error {
 	return nil
 }
 
-// runMonitor observes the time and the slot map until all connections of a draining server have ended.
+// runMonitor observes the time, the slot map and the direct reads until all connections of a draining server have ended.
 func (s *Server) runMonitor() {
+	wasIsolated := false
 	for ticks := time.Tick(monitorInterval); ; {
 		s.pauses.recordObservation()
-		s.observeSlotMap()
+		isIsolated := s.isIsolated(s.observeSlotMap())
+		if isIsolated && !wasIsolated {
+			s.visitConnections((*connection).fence)
+		}
+		if wasIsolated = isIsolated; s.replyPermits.directReads.heldCount.Load() > 0 {
+			s.visitConnections((*connection).checkDirectRead)
+		}
 		select {
 		case <-s.drained:
 			return
@@ -162,12 +171,15 @@ func (s *Server) startConnection(accepted net.Conn) {
 	c := newConnection(s, accepted, s.lastConnectionID)
 	c.socket.notePause(recentPause)
 	s.connections[c] = struct{}{}
-	s.active.Go(func() {
-		c.serve()
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		delete(s.connections, c)
-	})
+	s.active.Add(1)
+	go c.run()
+}
+
+func (s *Server) removeConnection(c *connection) {
+	defer s.active.Done()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.connections, c)
 }
 
 // refuseConnection closes a connection without blocking. It spends no TLS handshake on the explanation.

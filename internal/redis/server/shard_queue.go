@@ -74,6 +74,7 @@ func (p *pipeline) submitReady(queue *shardQueue) {
 			p.fail(expired, errQueuedTooLong)
 		case queue.waitingWriteCount > 0:
 			queue.writesInFlight++
+			queue.waiting[0].submitTime = now
 			p.submit(queue, queue.takeOperations(1), true)
 		case queue.writesInFlight > 0:
 			return
@@ -139,6 +140,7 @@ func (p *pipeline) applyCompletion(completed *completion) {
 	}
 	if completed.asWrite {
 		queue.writesInFlight--
+		p.recordWriteLatency(operations[0], response.Err)
 		p.server.admission.release(operations[0].reservation, response.Response)
 	} else {
 		queue.isReadInFlight = false

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"io"
 	"net"
 	"sync/atomic"
 
@@ -23,6 +24,8 @@ type clientSocket struct {
 	pausedInput atomic.Pointer[pausedInput]
 	readBytes   atomic.Int64
 	isReading   atomic.Bool
+	// isFenced refuses all writes, and ends the connection once it has no input.
+	isFenced atomic.Bool
 	// hasBufferedCommands keeps pausedInput during a read that precedes the commands of earlier input.
 	hasBufferedCommands bool
 }
@@ -34,6 +37,9 @@ func newSocket(accepted net.Conn, memory *memoryBudget) *clientSocket {
 // Read lets the commands that it returns be preempted.
 func (s *clientSocket) Read(buffer []byte) (int, error) {
 	defer socket.WakeMonitor()
+	if s.isFenced.Load() && !s.HasInput() {
+		return 0, io.EOF
+	}
 	if !s.hasBufferedCommands {
 		s.updatePausedInput()
 	}

@@ -28,9 +28,10 @@ var topicKinds = [...]struct {
 
 // subscriptionState holds a connection's subscriptions. Except for subscriber, it belongs to the connection's goroutine.
 type subscriptionState struct {
-	topicsByKind [len(topicKinds)]map[pubsub.Topic]struct{}
-	commandCount int
-	subscriber   subscriber
+	topicsByKind    [len(topicKinds)]map[pubsub.Topic]struct{}
+	commandCount    int
+	subscriber      subscriber
+	shardSubscriber shardSubscriberState
 	// followsTopicCommand is set from a topicCommand until the next call of waitForTopicCommands.
 	followsTopicCommand bool
 }
@@ -93,7 +94,9 @@ func (c *connection) runSubscribe(kind pubsub.Kind, names [][]byte) error {
 	if !c.server.subscriptionMemory.reserve(measureTopics(topics)) {
 		return command.Errorf("ERR the node's subscriptions exceed the limit of %d bytes, at %d bytes each plus their names", maxSubscriptionBytes, subscriptionOverheadBytes)
 	}
-	c.waitForTopicCommands()
+	if c.waitForTopicCommands(); c.isShardSubscriber() {
+		c.prepareShardSubscription(topics[0])
+	}
 	state, owner := &c.subscriptions, c.findPartition()
 	if state.topicsByKind[kind] == nil {
 		state.topicsByKind[kind] = make(map[pubsub.Topic]struct{})

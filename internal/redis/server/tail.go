@@ -19,7 +19,7 @@ const (
 	// tails, which bounds their total rate, and up to maxTailPause.
 	pausePerTail = 400 * time.Microsecond
 	maxTailPause = 4 * time.Second
-	// maxTailCount limits a node's tails, and also their waiting requests. It is below the load that makes a router busy.
+	// maxTailCount limits a node's tails, and also their waiting requests.
 	maxTailCount = 50_000
 )
 
@@ -60,9 +60,9 @@ func (t *tail) register() bool {
 	return true
 }
 
-// tryRead reports whether it could run the first request on this goroutine.
+// tryRead reports whether it could run the first request without submitting it.
 func (t *tail) tryRead() bool {
-	response, ok := t.server.tryRead(&t.request, nil, soleReplyPolicy, new(largeReadPermit))
+	response, ok := t.server.tryReadWithTimeout(t.request, soleReplyPolicy)
 	if ok {
 		t.answerMembers(response, t)
 	}

@@ -1,6 +1,19 @@
 package server
 
-import "sunkv/internal/pubsub"
+import (
+	"slices"
+	"time"
+
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/pubsub"
+)
+
+const (
+	// latencyTolerance is the difference up to which the writes of two shards count as completing together.
+	latencyTolerance = 50 * time.Millisecond
+	// maxLatencyCount limits pipeline.writeLatencies.
+	maxLatencyCount = 256
+)
 
 // topicCommand is a PUBLISH or a query of subscribers. It starts once the earlier requests and subscriptions in the shards
 // of its topics are done, and the earlier topic commands have started. Its connection continues meanwhile.
@@ -43,11 +56,58 @@ func (c *connection) waitForDelayedTopicCommand(shard string) {
 	}
 	p.mutex.Lock()
 	isDelayed := p.delayedTopicCommands[shard] != nil
-	p.waitWhile(func() bool { return p.delayedTopicCommands[shard] != nil })
+	p.waitWhile(func() bool { return p.isDelayedByOtherShard(p.delayedTopicCommands[shard]) })
 	p.mutex.Unlock()
 	if isDelayed {
 		c.renewDeadline()
 	}
+}
+
+// isDelayedByOtherShard reports whether delayed, which may be nil, can be expected to start later than its own shard allows.
+func (p *pipeline) isDelayedByOtherShard(delayed *topicCommand) bool {
+	if delayed == nil {
+		return false
+	}
+	ownDelay, isKnown := p.estimateDelay(p.queues[delayed.shard], delayed)
+	if !isKnown || ownDelay <= 0 {
+		return true
+	}
+	for _, queue := range p.queues {
+		if delay, isKnown := p.estimateDelay(queue, delayed); !isKnown || delay > ownDelay+latencyTolerance {
+			return true
+		}
+	}
+	return false
+}
+
+// estimateDelay returns the time until the operations of queue that precede delayed are done. queue may be nil.
+func (p *pipeline) estimateDelay(queue *shardQueue, delayed *topicCommand) (delay time.Duration, isKnown bool) {
+	if queue == nil {
+		return 0, true
+	}
+	for _, last := range slices.Backward(queue.unfinished) {
+		if last.sequence < delayed.operation.sequence {
+			now, first := p.server.config.Clock.Now(), queue.unfinished[0]
+			sample, isMeasured := p.writeLatencies[queue.shard]
+			latency, isRecent := sample.endTime.Sub(sample.startTime), now.Sub(sample.endTime) < p.server.config.Deadline
+			isOnTime := first.submitTime != 0 && last.submitTime != 0 && now.Sub(first.submitTime) <= latency+latencyTolerance
+			return latency - now.Sub(last.submitTime), isMeasured && isRecent && isOnTime
+		}
+	}
+	return 0, true
+}
+
+type latencySample struct{ startTime, endTime mono.Time }
+
+func (p *pipeline) recordWriteLatency(write *operation, err error) {
+	if err != nil || len(p.waitingTopicCommands) == 0 {
+		delete(p.writeLatencies, write.request.Shard)
+		return
+	}
+	if p.writeLatencies == nil || len(p.writeLatencies) >= maxLatencyCount {
+		p.writeLatencies = make(map[string]latencySample)
+	}
+	p.writeLatencies[write.request.Shard] = latencySample{write.submitTime, p.server.config.Clock.Now()}
 }
 
 func (p *pipeline) startTopicCommands() {

@@ -5,6 +5,7 @@ import (
 
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/resp"
+	"sunkv/internal/topology"
 )
 
 // transactionState is a connection's state from WATCH or MULTI to EXEC.
@@ -21,6 +22,8 @@ type transactionState struct {
 	expectsCaching bool
 	reservedBytes  int
 }
+
+func (t *transactionState) followsWatch() bool { return t.block.HasWatches() || t.watchErr != nil }
 
 func (c *connection) resetTransaction() {
 	c.server.memory.add(-c.transaction.reservedBytes)
@@ -116,7 +119,6 @@ func (c *connection) runExec([][]byte) error {
 	c.resetTransaction()
 	request := state.block.Finish(c.protocol)
 	c.waitForDelayedTopicCommand(request.Shard)
-	request.Deadline = c.receiptTime.Add(c.server.config.Deadline)
 	switch {
 	case state.hasFailed:
 		return command.Error("EXECABORT Transaction discarded because of previous errors.")
@@ -132,6 +134,10 @@ func (c *connection) runExec([][]byte) error {
 		if err := c.checkRedirect(request.Shard); err != nil {
 			return err
 		}
+		if c.waitForPreviousOwner(request.Shard); c.library.assumedMap != nil && request.Shard != command.DefaultShard {
+			c.noteSlot(topology.ComputeSlot(request.Shard))
+		}
+		request.Deadline = c.receiptTime.Add(c.server.config.Deadline)
 		return c.execute(&request, false)
 	}
 	return nil

@@ -20,6 +20,8 @@ type Server struct {
 	*server.Server
 	topology.Topology
 	Address string
+	// IsIsolated makes all regions appear silent.
+	IsIsolated atomic.Bool
 
 	self   topology.Node
 	ranges atomic.Pointer[[]topology.SlotRange]
@@ -73,6 +75,17 @@ func (s *Server) Self() topology.Node { return s.self }
 
 // ServingRanges implements topology.Topology.
 func (s *Server) ServingRanges() []topology.SlotRange { return *s.ranges.Load() }
+
+// Regions implements topology.Topology.
+func (s *Server) Regions() []string { return []string{"singapore", "tokyo"} }
+
+// RegionHealth implements topology.Topology.
+func (s *Server) RegionHealth(string) topology.Health {
+	if s.IsIsolated.Load() {
+		return topology.Suspect
+	}
+	return topology.Live
+}
 
 // AcceptPassword returns a server.Config.CheckPassword for one password.
 func AcceptPassword(expected string) func([]byte) bool {

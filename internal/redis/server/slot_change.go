@@ -1,0 +1,129 @@
+package server
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/redis/command"
+	"sunkv/internal/topology"
+)
+
+// The cluster clients of ioredis and node-redis send a slot's next command to its new node while earlier ones are still on
+// their way to the old node. The new node therefore delays the first such command. An old node that was paused or
+// isolated cannot finish within that delay, and fences its connections instead.
+const (
+	// slotChangeDelay and the silence after which a node gets a substitute together exceed minPause.
+	slotChangeDelay = 700 * time.Millisecond
+	// slotChangeWindow is how long after a change a new connection may belong to a client that has followed it.
+	slotChangeWindow = 10 * time.Second
+	// halfCloseDelay is how long a client's FIN may take to follow its retransmitted input.
+	halfCloseDelay = 20 * time.Millisecond
+)
+
+var errFenced = fmt.Errorf("%w: the client may have replaced this connection while the node was unreachable", kv.ErrUnavailable)
+
+// slotChangeState is the part of a clientLibrary that orders its commands across changes of the slot map.
+type slotChangeState struct {
+	// settledMap is the map whose slots need no delay, or nil before the first request.
+	settledMap *observedSlotMap
+	// hasDelayedForeignSlot is set from the delay of a slot that is another node's until the next change of settledMap.
+	hasDelayedForeignSlot bool
+	// isStandalone is set by a request for another node's slot while the map is stable.
+	isStandalone bool
+	// mayRouteBySlot is set from a request for an own slot, while the map names several nodes, until isStandalone.
+	mayRouteBySlot atomic.Bool
+	// needsHalfCloseCheck is set from a call of fence until the next write of ioredis.
+	needsHalfCloseCheck atomic.Bool
+}
+
+// mayFollowSlotMap reports whether the connection can belong to the cluster client of ioredis or node-redis.
+func (c *connection) mayFollowSlotMap() bool {
+	l := &c.library
+	return l.isRouted || !l.slotChange.isStandalone && (l.name == libraryNodeRedis || l.name == libraryIoredis && !l.hasRequestedNotifications)
+}
+
+// measureStableDuration returns the time since the slot map of this node or, after a pause, of the others last changed.
+func (s *Server) measureStableDuration(current *observedSlotMap) time.Duration {
+	return min(s.config.Clock.Now().Sub(current.changedAt), time.Since(s.pauses.last.Load().endedAt))
+}
+
+// waitForPreviousOwner precedes each request for shard.
+func (c *connection) waitForPreviousOwner(shard string) {
+	if !c.mayFollowSlotMap() {
+		return
+	}
+	s, state, slot := c.server, &c.library.slotChange, topology.ComputeSlot(shard)
+	current, isOwn := s.slotMapObserver.current.Load(), c.isOwnSlot(s.config.Topology.ServingRanges(), slot)
+	if current == nil || state.settledMap == nil || c.isOwnSlot(current.ranges, slot) != isOwn {
+		current = s.observeSlotMap()
+	}
+	// A client routes a key without a hash tag by its whole name.
+	hasSlot := shard != command.DefaultShard
+	if hasSlot && len(current.ranges) > 1 {
+		state.isStandalone = !isOwn && !c.library.isRouted && s.measureStableDuration(current) >= slotChangeWindow
+		state.mayRouteBySlot.Store(!state.isStandalone)
+	}
+	switch {
+	case state.settledMap == nil:
+		if state.settledMap = current; len(current.ranges) > 1 && s.measureStableDuration(current) < slotChangeWindow {
+			c.delayInput(slotChangeDelay)
+			c.restartDeadline()
+		}
+	case current != state.settledMap && (!hasSlot || isOwn && !c.isOwnSlot(current.previousRanges, slot) || isOwn && !c.isOwnSlot(state.settledMap.ranges, slot)):
+		state.settledMap, state.hasDelayedForeignSlot = current, false
+		c.delayInput(slotChangeDelay)
+	case hasSlot && !isOwn && c.library.isRouted && !state.hasDelayedForeignSlot && !c.isOwnSlot(state.settledMap.ranges, slot):
+		// The client has learned of a change from another node.
+		state.hasDelayedForeignSlot = true
+		c.delayInput(slotChangeDelay)
+	}
+}
+
+// delayInput submits the queued requests, and returns once duration has passed since the receipt of the current command.
+func (c *connection) delayInput(duration time.Duration) {
+	_ = c.pipeline.flush(nil, 0)
+	time.Sleep(duration - c.server.config.Clock.Now().Sub(c.receiptTime))
+	c.socket.notePause(c.server.pauses.findRecentPause(resumedReadWindow))
+}
+
+// isIsolated reports whether this node hears neither the other nodes of its region nor another region.
+func (s *Server) isIsolated(current *observedSlotMap) bool {
+	clusterView := s.config.Topology
+	return len(current.previousRanges) > 1 &&
+		!slices.ContainsFunc(current.ranges, func(served topology.SlotRange) bool { return served.Node.ID != clusterView.Self().ID }) &&
+		!slices.ContainsFunc(clusterView.Regions(), func(region string) bool {
+			return region != clusterView.Self().Region && clusterView.RegionHealth(region) == topology.Live
+		})
+}
+
+// fence follows a time in which the other nodes may have named a substitute. It is safe for concurrent use.
+//
+// node-redis keeps its old connection for 5 s, and reconnects if that ends. ioredis half-closes it at once, and would use
+// random nodes if this one closed a connection that it still needs.
+func (c *connection) fence() {
+	switch state := &c.library.slotChange; {
+	case !state.mayRouteBySlot.Load():
+	case c.library.acceptsMigrations.Load():
+		c.socket.isFenced.Store(true)
+		c.limitReadTime(drainReadTimeout)
+	default:
+		state.needsHalfCloseCheck.Store(true)
+	}
+}
+
+// checkFence returns the reply to a write of a connection that its client may have replaced.
+func (c *connection) checkFence() error {
+	if check := &c.library.slotChange.needsHalfCloseCheck; check.Load() {
+		check.Store(false)
+		if c.delayInput(halfCloseDelay); c.socket.IsClosed() {
+			c.socket.isFenced.Store(true)
+		}
+	}
+	if c.socket.isFenced.Load() {
+		return c.server.newFailure(codeUnavailable, errFenced)
+	}
+	return nil
+}

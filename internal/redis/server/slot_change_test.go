@@ -1,0 +1,173 @@
+package server_test
+
+import (
+	"context"
+	"net"
+	"runtime"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"sunkv/internal/kv/kvtest"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/pubsub"
+	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/server"
+	"sunkv/internal/redis/server/servertest"
+	"sunkv/internal/testing/pipelistener"
+	"sunkv/internal/testing/resptest"
+	"sunkv/internal/testing/testwait"
+	"sunkv/internal/testing/virtualtime"
+	"sunkv/internal/topology"
+)
+
+// virtualServer runs within synctest.Test.
+type virtualServer struct {
+	*servertest.Server
+	t        *testing.T
+	listener *pipelistener.Listener
+}
+
+// startVirtualServer starts a server that owns the slot of the shard foo, and not that of bar.
+func startVirtualServer(t *testing.T, config server.Config) *virtualServer {
+	s := &virtualServer{Server: &servertest.Server{}, t: t, listener: pipelistener.New()}
+	s.assignOwners(secondNode, s.Self())
+	node := virtualtime.NewWorld(virtualtime.Config{}).StartNode(topology.Node{ID: 1})
+	config.Clock, config.Topology = mono.NewSystemClock(), s
+	config.PubSub = pubsub.New(pubsub.Config{Loop: node, Network: node, Topology: s})
+	if config.Executor == nil {
+		config.Executor = kvtest.NewExecutor(command.Machine{})
+	}
+	s.Server.Server = server.NewServer(config)
+	go func() { _ = s.Serve(s.listener) }()
+	t.Cleanup(func() { _ = s.Shutdown(context.Background()) })
+	time.Sleep(time.Minute)
+	return s
+}
+
+func (s *virtualServer) assignOwners(barOwner, fooOwner topology.Node) {
+	s.AssignRanges(splitSlots(barOwner, fooOwner)...)
+}
+
+// dial sends the handshake of the cluster client of library, unless that is empty.
+func (s *virtualServer) dial(library string) *resptest.Client {
+	client := resptest.NewClient(s.t, s.listener.Dial())
+	if client.Call("HELLO", "3"); library != "" {
+		client.Expect("CLIENT SETINFO LIB-NAME "+library, "+OK")
+	}
+	if library == "node-redis" {
+		client.Expect("CLIENT MAINT_NOTIFICATIONS ON", "+OK")
+	}
+	return client
+}
+
+func TestNewOwnerWaitsForCommandsAtThePreviousOwner(t *testing.T) {
+	for _, isNewConnection := range []bool{false, true} {
+		for _, commands := range [][]string{{"SET {bar}k second"}, {"MULTI", "SET {bar}k second", "EXEC"}} {
+			synctest.Test(t, func(t *testing.T) {
+				s := startVirtualServer(t, server.Config{})
+				client, previousOwner := s.dial("ioredis"), s.dial("")
+				client.Expect("SET {foo}k v", "+OK")
+				if s.assignOwners(s.Self(), secondNode); isNewConnection {
+					client = s.dial("ioredis")
+				}
+				client.Send(commands...)
+				time.Sleep(600 * time.Millisecond)
+				previousOwner.Expect("SET {bar}k first", "+OK")
+				for range commands {
+					client.Receive()
+				}
+				start := time.Now()
+				if client.Expect("GET {bar}k", `"second"`); time.Since(start) > 0 {
+					t.Errorf("the next command waited for %v", time.Since(start))
+				}
+			})
+		}
+	}
+}
+
+func TestUnreachableNodeClosesClusterConnectionsOfNodeRedis(t *testing.T) {
+	for _, isIsolated := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := startVirtualServer(t, server.Config{})
+			cluster, standalone := s.dial("node-redis"), s.dial("node-redis")
+			cluster.Expect("SET {foo}k v", "+OK")
+			standalone.Expect("SET {bar}k v", "+OK")
+			standalone.Expect("SET {foo}k v", "+OK")
+			if synctest.Wait(); isIsolated {
+				s.IsIsolated.Store(true)
+				s.AssignAllSlots(s.Self())
+			} else {
+				s.SimulatePause(time.Second, func() {})
+			}
+			time.Sleep(400 * time.Millisecond)
+			expectClosed(t, cluster)
+			standalone.Expect("SET {foo}k v", "+OK")
+		})
+	}
+}
+
+func TestResumedNodeRefusesWritesThatIoredisHasAbandoned(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("the test needs POLLRDHUP")
+	}
+	f := newIoredisFixture(t, 1)
+	f.servesReads.Store(false)
+	f.server.FenceConnections()
+	f.client.Send("WATCH {foo}k", "SET {foo}k stale")
+	watch := f.takeSubmission(false)
+	if err := f.client.Conn.(*net.TCPConn).CloseWrite(); err != nil {
+		t.Fatal(err)
+	}
+	testwait.Until(t, "the FIN arrives", f.server.HasHalfClosedConnection)
+	f.executeLaterSubmissions()
+	f.execute(watch)
+	f.client.ExpectReplies("+OK", "-UNAVAILABLE...")
+}
+
+func TestIoredisThatOnlyWritesGetsMovedForSlotOfStoppedNode(t *testing.T) {
+	const moved = "-MOVED 5061 127.0.0.1:3"
+	for _, test := range []struct {
+		pipelineLength    int
+		commands, replies []string
+	}{
+		{1, []string{"SET {bar}k v"}, []string{moved}},
+		{1, []string{"MULTI", "ONCE {bar}k token", "SET {bar}k v", "EXEC"}, []string{"+OK", moved, moved, "-EXECABORT..."}},
+		{2, []string{"SET {bar}k v", "SET {bar}k w"}, slices.Repeat([]string{"-MOVED 5061 127.0.0.1:2"}, 2)},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := startVirtualServer(t, server.Config{})
+			client := s.dial("ioredis")
+			for range 30 {
+				client.Send(slices.Repeat([]string{"SET {foo}k v"}, test.pipelineLength)...)
+				client.ExpectReplies(slices.Repeat([]string{"+OK"}, test.pipelineLength)...)
+			}
+			s.assignOwners(thirdNode, s.Self())
+			time.Sleep(2 * time.Second)
+			client.Send(test.commands...)
+			client.ExpectReplies(test.replies...)
+			time.Sleep(4 * time.Second)
+			client.Expect("SETNX {bar}k v", ":1")
+		})
+	}
+}
+
+func TestBlockedReadOfNodeRedisEndsAfterAMigration(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startVirtualServer(t, server.Config{})
+		cluster, standalone := s.dial("node-redis"), s.dial("node-redis")
+		cluster.Send("XREAD BLOCK 0 STREAMS {foo}s 0")
+		standalone.Send("XREAD BLOCK 0 STREAMS {bar}s 0")
+		synctest.Wait()
+		s.assignOwners(secondNode, thirdNode)
+		cluster.ExpectReplies(`>["SMIGRATED"...`)
+		start := time.Now()
+		if cluster.ExpectReplies("_nil"); time.Since(start) > 3*time.Second {
+			t.Errorf("the read ended %v after the push", time.Since(start))
+		}
+		time.Sleep(10 * time.Second)
+		s.dial("").Expect("XADD {bar}s 1-0 f v", `"1-0"`)
+		standalone.ExpectReplies(`>["SMIGRATED"...`, `{"{bar}s"...`)
+	})
+}
