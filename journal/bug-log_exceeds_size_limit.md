@@ -13,6 +13,7 @@ copies pause and Raft entries are appended at 4 MiB/s. The same run now peaks at
 
 **Test.** `TestSpillGrowsTheLogByOneSegment` failed before the fix.
 
-**Limit.** One batch waits for at most 500 ms, so that leases survive. The log can therefore still pass its limit while a flush makes no progress for many seconds.
+**A stalled flush.** That throttle alone let the log pass its limit while a flush made no progress. Within two segments of the limit, appends now wait for the flush, and the node
+loses its leases as with a stalled disk. `TestLogStaysWithinItsLimitWhileAFlushStalls` failed before that.
 
 **Cost** (reasoned). One more sync per spilled segment. Writes that outrun flushes or spills are slowed earlier.

@@ -53,6 +53,8 @@ type Options struct {
 	ReclaimDelay time.Duration
 	// LogSegmentBytes is the size of a segment of the write-ahead log. It defaults to an eighth of a memtable, or 8 MiB.
 	LogSegmentBytes int64
+	// LogLimitBytes, unless it is 0, replaces the limit of the write-ahead log that follows from the size of the disk.
+	LogLimitBytes int64
 }
 
 func buildPebbleOptions(directory string, options Options) *pebble.Options {

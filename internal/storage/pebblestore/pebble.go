@@ -22,7 +22,7 @@ func Open(directory string, options Options) (storage.Engine, error) {
 	segmentBytes := cmp.Or(options.LogSegmentBytes, max(int64(pebbleOptions.MemTableSize)/segmentsPerMemTable, minSegmentBytes))
 	engine := &pebbleEngine{directory: directory, options: pebbleOptions, entries: entryIndex{shards: make(map[uint64]shardEntries)}}
 	engine.trimmer = &logTrimmer{
-		engine: engine, backgroundTask: newBackgroundTask(), segmentBytes: segmentBytes, limitBytes: options.computeLogLimit(directory),
+		engine: engine, backgroundTask: newBackgroundTask(), segmentBytes: segmentBytes, limitBytes: cmp.Or(options.LogLimitBytes, options.computeLogLimit(directory)),
 		maxSegmentCount: uint32(max(maxLogMemTableCount*int64(pebbleOptions.MemTableSize)/segmentBytes, minSegmentLimit)),
 	}
 	scheduler := pebbleOptions.Experimental.CompactionScheduler.(*compactionScheduler)

@@ -32,6 +32,8 @@ const (
 	nearLimitBytesPerSecond = 4 << 20
 	maxAppendDelay          = 500 * time.Millisecond
 	spacePollInterval       = 5 * time.Millisecond
+	// Within fullSegmentCount segments of the limit, none are appended. That leaves the open segment, and one for a spill.
+	fullSegmentCount = 2
 )
 
 // checkpoint is the log record that lets a restart notice missing segments and tables.
@@ -89,11 +91,22 @@ func (t *logTrimmer) isNearLimit() bool {
 	return t.engine.log.SealedBytes() >= t.limitBytes-marginSegmentCount*t.segmentBytes
 }
 
-// waitForSpace delays a batch of batchBytes while trimming lags.
+// isFull implies isOversized, so the next round flushes.
+func (t *logTrimmer) isFull() bool {
+	return t.isOversized() && t.engine.log.SealedBytes() >= t.limitBytes-fullSegmentCount*t.segmentBytes
+}
+
+// waitForSpace delays a batch of batchBytes while trimming lags. A full log blocks it, as a stalled disk would.
 func (t *logTrimmer) waitForSpace(batchBytes int) {
 	delay := min(time.Duration(batchBytes)*time.Second/nearLimitBytesPerSecond, maxAppendDelay)
 	for ; delay > 0 && t.isNearLimit(); delay -= spacePollInterval {
 		time.Sleep(min(delay, spacePollInterval))
+	}
+	for waited := time.Duration(0); t.isFull(); waited += spacePollInterval {
+		if waited%maxAppendDelay == 0 {
+			t.scheduleRound()
+		}
+		time.Sleep(spacePollInterval)
 	}
 }
 
