@@ -30,7 +30,7 @@ func TestLibrariesFollowAnAddedAndARemovedNode(t *testing.T) {
 			const adminOffset, peerOffset = 1, 2
 			added := exec.CommandContext(t.Context(), processcluster.BuildBinary(t), "node", "--name", "added", "--region", first.Region, "--data-dir", t.TempDir(),
 				"--client-address", formatAddress(port), "--admin-address", formatAddress(port+adminOffset), "--peer-address", formatAddress(port+peerOffset),
-				"--join", formatAddress(int(netip.MustParseAddrPort(first.ClientAddress).Port())+peerOffset), processcluster.SmallCacheFlag)
+				"--join", formatAddress(int(netip.MustParseAddrPort(first.ClientAddress).Port())+peerOffset))
 			withScript := func(name string, change func()) func() {
 				return func() {
 					runScriptDuring(t, change, "node", "testdata/"+name, library, first.ClientAddress, formatAddress(port))

@@ -18,6 +18,8 @@ const (
 	// ringBytesPerSlot is the mean entry size below which the index fills before the rings do.
 	ringBytesPerSlot = 96
 	entryAlignment   = 16
+	// setsPerPage is the number of slotSets in 4 KiB.
+	setsPerPage = 64
 	// An entry is the lengths of its key and value as two uint16, its entryState, its generation
 	// as a uint32, key and value.
 	entryHeaderBytes = 9
@@ -45,13 +47,18 @@ type partition struct {
 	sets []slotSet
 	// The entries from position tail up to head are intact. tail is positive, so that an empty slot is never live.
 	tail, head uint64
+	// allocationCount counts the calls of allocate.
+	allocationCount int
 }
 
 // cacheTable is a concurrent hash table of bounded size, outside the garbage-collected heap. It evicts the oldest
 // entries first. A lookup touches one cache line of the index, and then the entry.
 type cacheTable struct {
 	mapping []byte
-	rings   []byte
+	// rings and index are the two parts of mapping.
+	rings, index []byte
+	// collapse runs collapseHugePages on index.
+	collapse sync.WaitGroup
 	// ringBytes is the size of each partition's ring.
 	ringBytes  uint64
 	partitions [partitionCount]partition
@@ -69,8 +76,10 @@ func newCacheTable(totalBytes int64) (*cacheTable, error) {
 	if err != nil {
 		return nil, fmt.Errorf("map a record cache of %d bytes: %w", totalBytes, err)
 	}
-	adviseHugePages(mapping)
-	table := &cacheTable{mapping: mapping, rings: mapping[:allRingBytes], ringBytes: uint64(ringBytes)}
+	table := &cacheTable{mapping: mapping, rings: mapping[:allRingBytes], index: mapping[allRingBytes:], ringBytes: uint64(ringBytes)}
+	adviseHugePages(table.rings)
+	// The index is addressed by hash, so nearly every early key would fault in a huge page of its own.
+	adviseSmallPages(table.index)
 	sets := unsafe.Slice((*slotSet)(unsafe.Pointer(&mapping[allRingBytes])), partitionCount*setCount)
 	for index := range table.partitions {
 		p := &table.partitions[index]
@@ -136,6 +145,10 @@ func (t *cacheTable) set(hash uint64, generation uint32, key, value []byte, foun
 	// A recent entry is overwritten, so that the versions of a busy key neither evict other keys nor touch new memory.
 	if position < max(p.tail, p.head-t.ringBytes/2) || alignEntry(measureEntry(t.findEntry(hash, position))) < entryBytes {
 		position = p.allocate(entryBytes, t.ringBytes)
+		// Most small pages of the index are resident by then.
+		if p.allocationCount++; p == &t.partitions[0] && p.allocationCount == max(len(p.sets)/setsPerPage, 1) {
+			t.collapse.Go(func() { collapseHugePages(t.index) })
+		}
 	}
 	entry := t.findEntry(hash, position)
 	binary.LittleEndian.PutUint16(entry, uint16(len(key)))
@@ -216,6 +229,7 @@ func (t *cacheTable) close() error {
 		p.sets = nil
 		p.mutex.Unlock()
 	}
+	t.collapse.Wait()
 	mapping := t.mapping
 	t.mapping = nil
 	return unix.Munmap(mapping)

@@ -1,3 +1,7 @@
 package pebblestore
 
 func adviseHugePages([]byte) {}
+
+func adviseSmallPages([]byte) {}
+
+func collapseHugePages([]byte) {}

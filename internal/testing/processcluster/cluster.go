@@ -24,8 +24,7 @@ import (
 const failureLogBytes = 3 << 10
 
 // SmallCacheFlag is for the nodes of tests that measure nothing. The default cache assumes that the node or cluster has
-// the machine to itself. Almost every new key then faults in a huge page of its index, and on a busy virtual machine
-// that delays the first writes beyond their deadline.
+// the machine to itself, and the tests run many clusters at once.
 const SmallCacheFlag = "--cache-mib=64"
 
 // ThreeRegions is the smallest cluster. As Options.Regions without RTTMillis, it has no delay.
