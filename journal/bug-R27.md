@@ -8,8 +8,9 @@ Status: open
 
 - Notices, waivers and replica tombstones are never deleted, so they grow with drops, accepted losses and removed replicas.
 - A throttled wave of copies rose from 250 to 420 MB/s instead of being steady. Probably `mayOvertake` causes it: it compares deadlines, and not target times.
-- `readSemaphore.acquire` misses a release between its check and its wait. If no other follows, the read waits 250 ms.
+- `readSemaphore.acquire` missed a release between its check and its wait. If no other followed, the read waited 250 ms. This is fixed: the semaphore counts its waiters.
+  `TestWaitingReadMissesNoRelease` failed before that.
 
-**Test.** `TestTombstoneOfDroppedShardIsCollected` in `internal/control/lifecycle` is expected to fail, an hour after a drop that all nodes have seen. The two delays have no test.
+**Test.** `TestTombstoneOfDroppedShardIsCollected` in `internal/control/lifecycle` is expected to fail, an hour after a drop that all nodes have seen. The wave of copies has no test.
 
 **Fix.** None has been attempted. A tombstone keeps a late message from [starting a replica again](catalog-creation.md), so a timeout alone cannot collect it.

@@ -11,6 +11,7 @@ const readPermitTimeout = 250 * time.Millisecond
 // readSemaphore has maxDirectReadCount permits. A burst of reads from the disk takes them all, and further reads wait:
 // submitting them would multiply their cost just when the node is busiest.
 type readSemaphore struct {
+	// heldCount includes the waiters, so that no release misses one.
 	heldCount atomic.Int32
 	// released is unbuffered, and passes a permit to the first waiter.
 	released chan struct{}
@@ -23,25 +24,28 @@ func (s *readSemaphore) acquire() bool {
 	if s.heldCount.Add(1) <= maxDirectReadCount {
 		return true
 	}
-	if s.heldCount.Add(-1); s.isStalled.Load() {
-		return false
+	if !s.isStalled.Load() {
+		select {
+		case <-s.released:
+			return true
+		case <-time.After(readPermitTimeout):
+			s.isStalled.Store(true)
+		}
 	}
-	select {
-	case <-s.released:
-		return true
-	case <-time.After(readPermitTimeout):
-		s.isStalled.Store(true)
-		return false
+	for count := s.heldCount.Load(); count > maxDirectReadCount; count = s.heldCount.Load() {
+		if s.heldCount.CompareAndSwap(count, count-1) {
+			return false
+		}
 	}
+	<-s.released // A release has already counted on this waiter.
+	return true
 }
 
 func (s *readSemaphore) release() {
 	if s.isStalled.Load() {
 		s.isStalled.Store(false)
 	}
-	select {
-	case s.released <- struct{}{}:
-	default:
-		s.heldCount.Add(-1)
+	if s.heldCount.Add(-1) >= maxDirectReadCount {
+		s.released <- struct{}{}
 	}
 }

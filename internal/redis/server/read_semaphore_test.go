@@ -1,6 +1,9 @@
 package server
 
 import (
+	"runtime"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,6 +29,32 @@ func TestReadsWaitForAPermitUnlessTheDiskIsStalled(t *testing.T) {
 			checkAcquire(false, 0)
 			semaphore.release()
 			checkAcquire(true, 0)
+		}
+	})
+}
+
+func TestWaitingReadMissesNoRelease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		semaphore, startTime := &newReplyPermits().directReads, time.Now()
+		for range maxDirectReadCount - 1 {
+			semaphore.acquire()
+		}
+		for round := range 20_000 {
+			var readers sync.WaitGroup
+			var readyCount atomic.Int32
+			for range 2 {
+				readers.Go(func() {
+					for readyCount.Add(1); readyCount.Load() < 2; {
+						runtime.Gosched()
+					}
+					if semaphore.acquire() {
+						semaphore.release()
+					}
+				})
+			}
+			if readers.Wait(); time.Since(startTime) != 0 {
+				t.Fatalf("in round %d, a read waited %v for a free permit", round, time.Since(startTime))
+			}
 		}
 	})
 }
