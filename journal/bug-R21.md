@@ -1,6 +1,6 @@
 # R21: copies raise the latency of live writes
 
-Status: open
+Status: partly fixed
 
 **Found by** the project's own benchmarks (a model), recorded in [staging-storm.md](staging-storm.md).
 
@@ -8,9 +8,14 @@ Status: open
 
 **Cause.** Live messages queue behind the copies' fragments, which matters more on a slower link. A smaller budget misses the other target, 75% of the spare capacity.
 
-**Test.** `TestStormKeepsWriteLatencyOnSlowLink` in `internal/replication/staging` is expected to fail: 92 against 75 ms at 1.5 Mbit/s. Virtual time has no noise
+**Test.** `TestStormKeepsWriteLatencyOnSlowLink` in `internal/replication/staging` is expected to fail: 87 against 75 ms at 1.5 Mbit/s. Virtual time has no noise
 from processors or TCP, and at the original 4.5 Mbit/s the rise is only 12%. The original needs an idle machine, and was not repeated: `go test ./test/scale -run '^$' -benchtime 1x -bench Storm`.
 
-**Fix.** The linked entry has earlier improvements. No fix of the remainder has been attempted.
+**Fix.** The linked entry has earlier improvements. If `link_mbit_s` is below 7, fragments now shrink from 1,200 to at least 500 bytes, which `TestFragmentsShrinkOnSlowLink` shows.
+At 1.5 Mbit/s, that lowered the p99 from 92 to about 85 ms, and 35 of 40 seeds meet the target. It does not affect the original case, whose link is configured at a higher rate.
+
+**Failed attempts.** Fragments of 700 bytes gave 88 ms. Those of 400 bytes gained only 1 ms more, and their packet headers would exceed the budget's headroom (reasoned).
+
+**Cost** (reasoned). On such links, packet headers take about 15% of the copies' bytes instead of 6%.
 
 **Workaround.** Use faster links. A `--link-mbit-s` below the real capacity should also help, at the cost of slower copies (reasoned).

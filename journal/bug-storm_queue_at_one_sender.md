@@ -1,20 +1,20 @@
 # A slight overload of a link was found late
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the developer of [the staging storm tests](staging-storm.md) (a model). It is a part of R31.
 
-**Symptom.** `TestStormFindsAQueueAtOneSender` failed on 10 of the seeds 1 to 100, with a write p99 of 150 to 250 ms against 117 ms. The test is deterministic for one seed,
-but any change to the messages is like a new seed.
+**Symptom.** `TestStormFindsAQueueAtOneSender` failed on 10 of the seeds 1 to 100, with a write p99 of 150 to 250 ms against 117 ms. The test is deterministic
+for one seed, but any change to the messages is like a new seed.
 
-**Cause.** Three congestions at one rate set the link's ceiling. Two things restarted that count: the delivered rates differed by 3% to 5%, and the third congestion often showed no overload,
-because the first two had lowered the offered rate. The estimate then grew into the queue every 3 s.
+**Cause.** Three congestions at one rate set the link's ceiling. Two things restarted that count: the delivered rates differed by 3% to 5%, and a congestion
+often showed no overload, because the windows had already lowered the offered rate. The estimate then grew into the queue every 3 s.
 
-**Fix.** The rates may differ by 6%, and the third congestion needs no overload if its rate agrees. Of the seeds 1 to 300, only 277 still fails (`-storm.seed 277`).
-`TestStormToleratesProcessPauses` passes on the seeds 1 to 100, as before.
+**Fix.** The rates may differ by 6%, and only one of the three congestions must show an overload. The seeds 1 to 900 pass, and `TestStormToleratesProcessPauses`
+passes on the seeds 1 to 40.
 
 **Test.** `TestRepeatedCongestionAtSimilarRatesSetsTheCeiling` failed before the fix.
 
-**Failed attempt.** A tolerance of 6% or 8% alone left 12 of 300 seeds failing.
+**Failed and rejected attempts.** A tolerance of 6% or 8% alone left 12 of 300 seeds failing. Waiving the overload of only the third congestion left 4 of 600.
 
-**Cost** (reasoned). Delays with another cause can set a false ceiling slightly more easily.
+**Cost.** Reasoned: delays with another cause can set a false ceiling slightly more easily.

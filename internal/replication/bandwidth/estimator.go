@@ -129,6 +129,8 @@ type estimator struct {
 	// The last repetitionCount congestions all delivered about their mean, repeatedRate.
 	repetitionCount int
 	repeatedRate    float64
+	// hasRepeatedOverload reports that one of them was offered more than it delivered, and has not set the ceiling yet.
+	hasRepeatedOverload bool
 	// congestion is nil while the queue is empty.
 	congestion *congestion
 	// shortfall is set while the link delivers less than it was offered and no heartbeat has been late yet.
@@ -252,20 +254,20 @@ func (e *estimator) observeCongestion(usage *Usage, now mono.Time) {
 }
 
 // countRepetition finds a slight overload, whose congestion ends before the rate is steady: each time, the link
-// delivers the same rate, which is less than it was offered. The last congestion needs no such overload, because the
-// earlier ones have lowered the offered rate toward the capacity.
+// delivers the same rate. At least once, that must be less than it was offered.
 func (e *estimator) countRepetition(delivered float64, now mono.Time) {
 	isRepeated := e.repetitionCount > 0 && math.Abs(delivered/e.repeatedRate-1) <= repetitionTolerance
-	needsOverload := !isRepeated || e.repetitionCount != minRepetitionCount-1
+	isOverload := e.congestion.offeredRate >= minRepeatedOverload*delivered
 	switch {
-	case needsOverload && e.congestion.offeredRate < minRepeatedOverload*delivered || now.Sub(e.congestion.steady.startTime) < steadyDuration/3:
+	case now.Sub(e.congestion.steady.startTime) < steadyDuration/3:
 		e.repetitionCount = 0
 	case !isRepeated:
-		e.repetitionCount, e.repeatedRate = 1, delivered
+		e.repetitionCount, e.repeatedRate, e.hasRepeatedOverload = 1, delivered, isOverload
 	default:
-		e.repetitionCount++
+		e.repetitionCount, e.hasRepeatedOverload = e.repetitionCount+1, e.hasRepeatedOverload || isOverload
 		e.repeatedRate += (delivered - e.repeatedRate) / float64(e.repetitionCount)
-		if e.repetitionCount >= minRepetitionCount {
+		if e.repetitionCount >= minRepetitionCount && e.hasRepeatedOverload {
+			e.hasRepeatedOverload = false
 			e.ceiling, e.ceilingTime, e.congestion.hasSetCeiling = e.capacity, now, true
 		}
 	}

@@ -89,7 +89,12 @@ func TestRepeatedCongestionAtSimilarRatesSetsTheCeiling(t *testing.T) {
 	for _, test := range []struct {
 		offeredRates    [minRepetitionCount]float64
 		expectedCeiling float64
-	}{{[...]float64{1240e3, 1250e3, 1190e3}, 1185e3}, {[...]float64{1130e3, 1180e3, 1190e3}, 1500e3}} {
+	}{
+		{[...]float64{1240e3, 1250e3, 1190e3}, 1185e3},
+		{[...]float64{1240e3, 1180e3, 1250e3}, 1185e3},
+		{[...]float64{1130e3, 1180e3, 1250e3}, 1185e3},
+		{[...]float64{1130e3, 1180e3, 1190e3}, 1500e3},
+	} {
 		e := newEstimator(1500e3, 0)
 		for index, deliveredRate := range []float64{1125e3, 1175e3, 1185e3} {
 			e.capacity, e.congestion = deliveredRate, &congestion{offeredRate: test.offeredRates[index]}

@@ -13,7 +13,11 @@ import (
 const (
 	// A fragment holds about fragmentDuration of the stream's rate, which is how long it can delay other traffic.
 	fragmentDuration = 3 * time.Millisecond
-	minFragmentBytes = 1200
+	// A fragment fills a packet, unless that would occupy the whole link for longer than maxPacketDuration.
+	packetBytes       = 1200
+	maxPacketDuration = 1400 * time.Microsecond
+	// minFragmentBytes keeps packet headers within the headroom of the link's budget.
+	minFragmentBytes = 500
 	maxFragmentBytes = 256 << 10
 )
 
@@ -74,7 +78,7 @@ func (s *sender) pickStream() (best *outgoingStream) {
 // sendFragment returns the length of the data that it has sent, or 0 if the send queue is full.
 func (s *sender) sendFragment(stream *outgoingStream) int {
 	chunk := stream.chunks[0][stream.chunkSentBytes:]
-	targetBytes := max(stream.rate()*fragmentDuration.Seconds(), minFragmentBytes, bandwidth.ComputeMessageBytes(s.source.config.Topology, stream.rate()))
+	targetBytes := max(stream.rate()*fragmentDuration.Seconds(), s.computePacketBytes(), bandwidth.ComputeMessageBytes(s.source.config.Topology, stream.rate()))
 	length := min(int(min(targetBytes, maxFragmentBytes)), len(chunk))
 	fragment := &Fragment{StreamId: stream.id, Offset: stream.sentOffset, Data: chunk[:length], EndsChunk: length == len(chunk)}
 	fragment.EndsStream = fragment.EndsChunk && stream.hasReadAll && len(stream.chunks) == 1
@@ -95,4 +99,11 @@ func (s *sender) sendFragment(stream *outgoingStream) int {
 		s.source.readAhead(stream)
 	}
 	return length
+}
+
+func (s *sender) computePacketBytes() float64 {
+	if mbitS := s.source.config.Topology.Settings().LinkMbitS; mbitS > 0 {
+		return min(max(mbitS*1e6/8*maxPacketDuration.Seconds(), minFragmentBytes), packetBytes)
+	}
+	return packetBytes
 }

@@ -12,9 +12,19 @@ import (
 func TestStormKeepsWriteLatencyOnSlowLink(t *testing.T) {
 	knownbug.ExpectFailure(t, "journal/bug-R21.md", func() error {
 		options := stormOptions{duration: 15 * time.Second, linkMbitS: 3, roundTrip: 70 * time.Millisecond, mixesSources: true, isUrgent: true, copyCount: 64, hasQueuePerSender: true}
+		options.seed = 25 // About one seed in eight misses a target.
 		if misses := runStorm(t, options); len(misses) > 0 {
 			return fmt.Errorf("missed the targets %q", misses)
 		}
 		return nil
 	})
+}
+
+func TestFragmentsShrinkOnSlowLink(t *testing.T) {
+	s := startStorm(t, stormOptions{linkMbitS: 3, roundTrip: 70 * time.Millisecond, mixesSources: true, isUrgent: true, copyCount: 64, hasQueuePerSender: true})
+	s.queueCopies()
+	s.world.RunFor(3 * time.Second)
+	if result := s.measure(15*time.Second, 3); result.spareShare < 0.75 || result.p99 > 78*time.Millisecond {
+		t.Errorf("the result is %+v, expected 75%% of the spare capacity, and a p99 of at most 78ms", result)
+	}
 }

@@ -13,7 +13,6 @@ import (
 
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
-	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualtime"
 )
 
@@ -247,10 +246,6 @@ func TestStormFindsAQueueAtOneSender(t *testing.T) {
 	if err := checkQueueAtOneSender(t, *stormSeed); err != nil {
 		t.Error(err)
 	}
-}
-
-func TestStormCanFindTheQueueOfOneSenderLate(t *testing.T) {
-	knownbug.ExpectFailure(t, "journal/bug-storm_queue_at_one_sender.md", func() error { return checkQueueAtOneSender(t, 277) })
 }
 
 func checkQueueAtOneSender(t *testing.T, seed uint64) error {
