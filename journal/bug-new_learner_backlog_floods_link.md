@@ -1,19 +1,21 @@
-# New learner backlog floods link
+# A new learner's backlog flooded its link
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the promises on real processes (a model).
 
-**Trigger.** Links of 10 Mbit/s, with the correct `link_mbit_s`. A 15 MB shard that takes 3.9 Mbit/s of writes returns to an outdated retained copy in
-frankfurt.
+**Symptom.** On links of 10 Mbit/s, a shard with 3.9 Mbit/s of writes got a learner. When its pass ended, the link was blocked for seconds: writes of another
+shard got `UNKNOWN`, and its reader lost its lease.
 
-**Symptom.** The pass is paced and harmless. When it ends, the leader sends all entries since its snapshot at once. The link tokyo/frankfurt is blocked for
-seconds: writes of an unrelated shard get UNKNOWN or take over a second, and that shard's reader in frankfurt loses its lease. A first copy of a 30 MB shard
-showed it too.
+**Cause.** Raft sent all entries since the snapshot at once, outside the bulk budget and the write window.
 
-**Cause.** After a catch-up, Raft sends up to `maxInflightBytes` (internal/replication/replica/replica.go) in the replication class, outside the bulk budget and
-the write window. The pacing of resync.go applies only to a follower that has been silent (`pauseIfSilent`).
+**Fix.** If `link_mbit_s` is set, a backlog of more than a write window is sent in appends of 32 KiB. All shards share one pacer per peer. It starts at half of
+the capacity, grows while echoes are timely, and shrinks when one is 100 ms late. The other shard's writes now peak at 0.7 s against 0.3 s, and its reader keeps
+its lease.
 
-**Proposed fix, not checked.** Set `resync.isPaused` for a follower that installs a state, so that its backlog goes through the resync queue.
+**Test.** `TestBacklogOfNewLearnerDoesNotFillTheLink` failed before the fix.
 
-**Test.** `test/knownbugs/testdata/new_learner_backlog_floods_link.py`, which is expected to fail. No fix has been attempted.
+**Failed and rejected attempts.** A pacer that followed the heartbeats still gave writes of 2 s on real processes, because heartbeats do not wait in the
+connection that has the backlog. The resync queue was rejected by calculation: its rounds use a third of this link, which is less than the writes.
+
+**Cost.** Reasoned: a large backlog takes a few seconds longer, and more if `link_mbit_s` is far too low. Without that setting, nothing is paced.

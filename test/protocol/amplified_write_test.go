@@ -13,7 +13,6 @@ import (
 	"sunkv/internal/platform/diskspace"
 	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/redis/command"
-	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -253,17 +252,31 @@ func TestRewritesCannotExhaustTheReserve(t *testing.T) {
 func TestFullFollowerSkipsDeletedBacklog(t *testing.T) {
 	f, setAvailableBytes := startDiskFixture(t)
 	defer setAvailableBytes(f.c, diskBytes)
-	knownbug.ExpectFailure(t, "journal/bug-full_follower_never_gets_deletions.md", func() error {
-		f.Kill(f.c)
-		setAvailableBytes(f.c, 64<<10)
-		f.MustRun(f.a, "SETRANGE", "{s0}key", "1000000", "x")
-		f.MustRun(f.a, "DEL", "{s0}key")
-		f.restartAndJoin(f.c)
-		if !f.RunUntil(4*recoveryTimeout, func() bool { return f.readStatus(f.c).AppliedIndex == f.readStatus(f.a).AppliedIndex }) {
-			return errors.New("the follower lags, although the shard's records would fit on its disk")
-		}
-		return nil
-	})
+	f.Kill(f.c)
+	setAvailableBytes(f.c, 64<<10)
+	f.MustRun(f.a, "SETRANGE", "{s0}key", "1000000", "x")
+	f.MustRun(f.a, "DEL", "{s0}key")
+	f.restartAndJoin(f.c)
+	f.WaitUntil("the follower has caught up", 4*recoveryTimeout, func() bool { return f.readStatus(f.c).AppliedIndex == f.readStatus(f.a).AppliedIndex })
+}
+
+func TestFullFollowerCopiesTheStateOnlyOnceItHasShrunk(t *testing.T) {
+	f, setAvailableBytes := startDiskFixture(t)
+	defer setAvailableBytes(f.c, diskBytes)
+	f.MustRun(f.a, "SETRANGE", "{s0}old", "1000", "x")
+	f.RunFor(2 * recoveryTimeout)
+	f.Kill(f.c)
+	setAvailableBytes(f.c, 512<<10)
+	f.MustRun(f.a, "SETRANGE", "{s0}key", "1000000", "x")
+	f.restartAndJoin(f.c)
+	f.RunFor(6 * recoveryTimeout)
+	f.require(f.readStatus(f.c).UserBytes < 512<<10, "the follower stores %d bytes, which exceeds its free space", f.readStatus(f.c).UserBytes)
+	f.MustRun(f.a, "DEL", "{s0}key", "{s0}old")
+	f.WaitUntil("the follower has caught up", 4*recoveryTimeout, func() bool { return f.readStatus(f.c).AppliedIndex == f.readStatus(f.a).AppliedIndex })
+	f.Kill(f.b)
+	f.RunFor(recoveryTimeout)
+	f.MustRun(f.a, "DEL", "{s0}seed")
+	f.require(!f.c.Staging.IsInstalling(f.id), "the follower has not merged its spool")
 }
 
 func TestShardsShareTheSpaceForRewrites(t *testing.T) {

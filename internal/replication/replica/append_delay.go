@@ -19,7 +19,9 @@ const (
 
 type delayedAppend struct {
 	message *Message
+	// sendAt is 0 for a paced append until that is the first of its queue.
 	sendAt  mono.Time
+	isPaced bool
 }
 
 // computeAppendDelay returns how long a new entry for peer can wait without delaying its commit.
@@ -54,6 +56,10 @@ func (l *leadership) delayAppend(peer *peerState, message *Message) bool {
 		}
 		return false
 	}
+	if last := len(f.delayed) - 1; last >= 0 && f.delayed[last].isPaced || l.isBacklog(peer, message) {
+		l.queueBacklog(peer, message)
+		return true
+	}
 	if f.appendDelay = l.computeAppendDelay(peer); f.appendDelay == 0 && len(f.delayed) == 0 {
 		return false
 	}
@@ -64,7 +70,7 @@ func (l *leadership) delayAppend(peer *peerState, message *Message) bool {
 
 func (l *leadership) sendDelayedAppends(peer *peerState) {
 	f := peer.follower
-	for len(f.delayed) > 0 && (l.handoff != nil || l.pollDeadline(f.delayed[0].sendAt)) {
+	for len(f.delayed) > 0 && l.pollAppend(peer, &f.delayed[0]) {
 		message := f.delayed[0].message
 		message.Commit = l.commit
 		l.sendToFollower(peer, message)
@@ -72,4 +78,12 @@ func (l *leadership) sendDelayedAppends(peer *peerState) {
 			f.delayed = nil
 		}
 	}
+}
+
+// pollAppend reports whether first is due, and otherwise schedules a wakeup for that time.
+func (l *leadership) pollAppend(peer *peerState, first *delayedAppend) bool {
+	if first.sendAt == 0 {
+		first.sendAt = l.env.reserveBacklogTime(peer.Node, first.message.SizeVT())
+	}
+	return l.handoff != nil && !first.isPaced || l.pollDeadline(first.sendAt)
 }

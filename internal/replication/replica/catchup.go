@@ -27,6 +27,9 @@ func (r *Replica) stepSnapshotRequest(from lease.Peer, message *Message) {
 	if message.Config.ShardID() != r.shardID || message.Config.FindReplica(r.id) == nil {
 		return
 	}
+	if r.needsState() && len(message.Entries) == 0 {
+		message.Index = max(message.Index, r.io.unfitting.Index)
+	}
 	substitute := &Message{Kind: Kind_KIND_APPEND, From: message.From, To: r.id, Term: message.Term}
 	if r.commit >= message.Index && r.IsInitialized() {
 		// An append at index 0 makes Raft acknowledge its commit index.

@@ -24,6 +24,8 @@ const (
 	maxUncountedAppendBytes = 64 << 10
 	// diskPollInterval is how often a leader checks whether a held write fits.
 	diskPollInterval = 20 * time.Millisecond
+	// unfittingEntryTimeout is how long a follower waits for room for a committed entry before it copies the state instead.
+	unfittingEntryTimeout = 5 * time.Second
 )
 
 // diskReservations holds the reservations of a node's replicas.
@@ -231,9 +233,18 @@ func (c *core) countFittingEntries(received []*entry, commitIndex uint64) int {
 	})
 	switch {
 	case committedBytes > max(admission.budgetBytes, maxUncountedAppendBytes):
-		return 0
+		count = 0
 	case count < 0:
 		return len(received)
 	}
+	if refused := (EntryID{Term: c.term, Index: received[count].index}); refused.Index <= commitIndex && c.io.unfitting != refused {
+		c.io.unfitting, c.io.unfittingSince = refused, c.env.Now
+	}
 	return count
+}
+
+// needsState reports whether the follower has long been stuck at an entry that does not fit. The shard's present state may
+// fit, because later entries have deleted records.
+func (c *core) needsState() bool {
+	return c.io.unfitting.Term == c.term && c.io.unfitting.Index > c.commit && c.env.Now.Sub(c.io.unfittingSince) >= unfittingEntryTimeout
 }

@@ -67,5 +67,6 @@ type Environment struct {
 
 	window           nodeWindow
 	diskReservations diskReservations
+	backlogPacers    map[topology.NodeID]*backlogPacer
 	buffers
 }

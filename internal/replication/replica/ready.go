@@ -34,6 +34,10 @@ type storageProgress struct {
 	isInstalling bool
 	// hasDroppedAppend reports that admitAppend refused the last append.
 	hasDroppedAppend bool
+	// unfitting holds the index of the last committed entry that the disk had no room for, first at unfittingSince, and
+	// the term of the leader that sent it.
+	unfitting      EntryID
+	unfittingSince mono.Time
 	// applyLimit is the argument of LimitApply.
 	applyLimit uint64
 	// unbatchedIndex is the last entry that deferApply must not delay. applyDeadline is 0 unless it delays any.

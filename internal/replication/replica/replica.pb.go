@@ -285,7 +285,9 @@ type Message struct {
 	// The responder's State.work_bytes.
 	WorkBytes uint64 `protobuf:"varint,25,opt,name=work_bytes,json=workBytes,proto3" json:"work_bytes,omitempty"`
 	// The term epoch of the sender's term, also in messages without a term.
-	TermEpoch     uint32 `protobuf:"varint,31,opt,name=term_epoch,json=termEpoch,proto3" json:"term_epoch,omitempty"`
+	TermEpoch uint32 `protobuf:"varint,31,opt,name=term_epoch,json=termEpoch,proto3" json:"term_epoch,omitempty"`
+	// The responder's disk has no room for its next committed entry, so it asks for a KIND_SNAPSHOT.
+	NeedsState    bool `protobuf:"varint,40,opt,name=needs_state,json=needsState,proto3" json:"needs_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -502,6 +504,13 @@ func (x *Message) GetTermEpoch() uint32 {
 	return 0
 }
 
+func (x *Message) GetNeedsState() bool {
+	if x != nil {
+		return x.NeedsState
+	}
+	return false
+}
+
 // Batch holds the messages of many shards from one node to another.
 type Batch struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -650,7 +659,7 @@ const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"work_limit\x18\x04 \x01(\x04R\tworkLimit\x12'\n" +
 	"\x0famplified_bytes\x18\x05 \x01(\x04R\x0eamplifiedBytes\x12\x1f\n" +
 	"\vresets_time\x18\x06 \x01(\bR\n" +
-	"resetsTime\"\xa7\x06\n" +
+	"resetsTime\"\xc8\x06\n" +
 	"\aMessage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -684,7 +693,9 @@ const file_internal_replication_replica_replica_proto_rawDesc = "" +
 	"\n" +
 	"work_bytes\x18\x19 \x01(\x04R\tworkBytes\x12\x1d\n" +
 	"\n" +
-	"term_epoch\x18\x1f \x01(\rR\ttermEpoch\"\xbf\x01\n" +
+	"term_epoch\x18\x1f \x01(\rR\ttermEpoch\x12\x1f\n" +
+	"\vneeds_state\x18( \x01(\bR\n" +
+	"needsState\"\xbf\x01\n" +
 	"\x05Batch\x122\n" +
 	"\bmessages\x18\x01 \x03(\v2\x16.sunkv.replica.MessageR\bmessages\x12)\n" +
 	"\x10durable_sequence\x18\x02 \x01(\x04R\x0fdurableSequence\x12\x1b\n" +

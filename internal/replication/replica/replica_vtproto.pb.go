@@ -84,6 +84,7 @@ func (m *Message) CloneVT() *Message {
 	r.ListVersion = m.ListVersion
 	r.WorkBytes = m.WorkBytes
 	r.TermEpoch = m.TermEpoch
+	r.NeedsState = m.NeedsState
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*raftlog.Entry, len(rhs))
 		for k, v := range rhs {
@@ -310,6 +311,18 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NeedsState {
+		i--
+		if m.NeedsState {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.TermEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TermEpoch))
@@ -821,6 +834,9 @@ func (m *Message) SizeVT() (n int) {
 	}
 	if m.TermEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TermEpoch))
+	}
+	if m.NeedsState {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1759,6 +1775,26 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsState", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsState = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -105,6 +105,9 @@ func (r *Replica) stepFromLeader(from lease.Peer, message *Message) {
 
 func (r *Replica) stepFromFollower(message *Message) {
 	if peer := r.findPeer(message.From); r.leadership != nil && message.Term == r.term && peer != nil {
+		if message.NeedsState && !message.IsCatchingUp && peer.isMember {
+			r.leadership.sendSnapshotRequest(peer, r.term)
+		}
 		r.leadership.stepResponse(peer, message)
 	} else if message.Term > r.term {
 		// A response of another term only matters for its term. An acknowledgement never bypasses rule 6.
@@ -194,7 +197,7 @@ func (r *Replica) sendRaft(raftMessage *raftpb.Message) {
 	case Kind_KIND_APPEND_RESPONSE, Kind_KIND_HEARTBEAT_RESPONSE:
 		message.Commit, message.ApplyLag, message.WorkBytes = r.commit, r.commit-r.findReadableIndex(), r.state.WorkBytes
 		// An earlier leader may have asked for an index that this one cannot reach without this replica.
-		message.IsCatchingUp = r.catchUp != nil && r.catchUp.term == r.term
+		message.IsCatchingUp, message.NeedsState = r.catchUp != nil && r.catchUp.term == r.term, r.needsState()
 		if message.ListVersion = r.leases.list.findVersion(message.Term); kind == Kind_KIND_APPEND_RESPONSE && !message.Reject {
 			r.leases.nameHolders(message)
 		}

@@ -25,16 +25,16 @@ const (
 func (p *proposal) estimateLinkBytes() int { return len(p.write.Payload) + entryOverheadBytes }
 
 // computeWriteWindow returns the bytes in flight with which this shard alone fills the link to its farthest peer.
-func (q *requests) computeWriteWindow() int {
-	mbitS := q.env.ReadLinkMbitS()
+func (c *core) computeWriteWindow() int {
+	mbitS := c.env.ReadLinkMbitS()
 	if mbitS <= 0 {
-		return q.limitWindow(unlimitedWindowBytes)
+		return c.limitWindow(unlimitedWindowBytes)
 	}
-	return q.limitWindow(int(min(max(mbitS*1e6/8*(q.findLongestRoundTrip()+writeWindowSlack).Seconds(), minWriteWindowBytes), unlimitedWindowBytes)))
+	return c.limitWindow(int(min(max(mbitS*1e6/8*(c.findLongestRoundTrip()+writeWindowSlack).Seconds(), minWriteWindowBytes), unlimitedWindowBytes)))
 }
 
-func (q *requests) limitWindow(windowBytes int) int {
-	return min(windowBytes, cmp.Or(q.env.MaxWriteWindowBytes, unlimitedWindowBytes))
+func (c *core) limitWindow(windowBytes int) int {
+	return min(windowBytes, cmp.Or(c.env.MaxWriteWindowBytes, unlimitedWindowBytes))
 }
 
 // reserveWriteWindow returns how many queued writes fit the shard's window and the node's, and counts them as proposed.

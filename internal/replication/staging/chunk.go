@@ -201,6 +201,7 @@ func (c *Cursor) checkContinues(id shard.ID, chunk *Chunk) error {
 // advance returns the cursor after chunk, whose live records have userBytes.
 func (c *Cursor) advance(chunk *Chunk, userBytes uint64) *Cursor {
 	next := c.CloneVT()
+	next.WrittenBytes += uint64(max(len(chunk.Records), 1))
 	if next.NextKey = chunk.NextKey; chunk.Index >= c.HighIndex {
 		next.HighIndex, next.IsLoading, next.IndexOffset = chunk.Index, chunk.IsLoading, chunk.IndexOffset
 		next.Term, next.Incarnation = chunk.Term, chunk.Incarnation

@@ -71,7 +71,7 @@ func (s *Service) PrepareInstall(id shard.ID) func(storage.Batch) {
 		tombstones = peer.Marshal(s.tombstones[id])
 	}
 	if area == &t.spool {
-		t.spool.cursor = &Cursor{OriginIndex: area.cursor.OriginIndex, SizeBytes: area.cursor.SizeBytes, IsInstalling: true}
+		t.spool.cursor = &Cursor{OriginIndex: area.cursor.OriginIndex, SizeBytes: area.cursor.SizeBytes, WrittenBytes: area.cursor.WrittenBytes, IsInstalling: true}
 		spool = peer.Marshal(t.spool.cursor)
 	}
 	t.copy.cursor, t.catchUp, t.request, t.needsFullSpool, t.isInstalling = nil, nil, nil, false, true

@@ -28,6 +28,8 @@ const (
 	maxStallDuration = 10 * time.Second
 	// minOverflowBytes exceeds what a pass receives before it knows that size.
 	minOverflowBytes = 32 << 20
+	// A spool is small if it takes at most the inverse of smallSpoolDivisor of the available space.
+	smallSpoolDivisor = 8
 )
 
 // spaceState is what a transfer knows of its need for disk space.
@@ -38,6 +40,8 @@ type spaceState struct {
 	stallTime mono.Time
 	// overflowBytes is the most user data with which a pass has stalled. overflowCount counts those beyond minOverflowBytes.
 	overflowBytes, overflowCount uint64
+	// isRefusedBelowReserve is set for maxStallDuration once a pass has ceased to satisfy fitsBelowReserve.
+	isRefusedBelowReserve bool
 }
 
 // hasDiskSpace reports whether the rest of t fits on the disk.
@@ -46,8 +50,32 @@ func (s *Service) hasDiskSpace(t *transfer) bool {
 	if int64(s.estimateDiskBytes(t)+t.space.precedingBytes) <= disk.ComputeHeadroom(s.findReserveFactor(t)) {
 		return true
 	}
+	if s.fitsBelowReserve(t) {
+		// One pass at a time uses that space.
+		return t.stream != nil || len(s.receiver.streams) == 0
+	}
 	// Compression may make a catch-up fit, so it may try in the space that nothing else needs.
 	return t.catchUp != nil && int64(t.estimateOverflowBytes()+t.space.precedingBytes) < disk.ComputeHeadroom(optionalReserveFactor)
+}
+
+// fitsBelowReserve reports whether the disk is below catchUpReserveFactor, and t is a small catch-up of a replica whose shard
+// has not grown. Such a replica may have no other way to get deletions.
+func (s *Service) fitsBelowReserve(t *transfer) bool {
+	if t.currentArea() != &t.spool || t.space.isRefusedBelowReserve || s.config.DiskSpace.ComputeHeadroom(catchUpReserveFactor) >= minPassBytes {
+		return false
+	}
+	status, _ := s.host.Status(t.id)
+	return t.shardBytes <= status.UserBytes && s.isSmallSpool(t.spool.cursor)
+}
+
+func (s *Service) isSmallSpool(cursor *Cursor) bool {
+	return int64(cursor.GetWrittenBytes()) <= s.config.DiskSpace.ComputeHeadroom(0)/smallSpoolDivisor
+}
+
+// canWriteLocalCopy reports whether the disk has room for the next batch of a merge or an archive.
+func (s *Service) canWriteLocalCopy(t *transfer) bool {
+	return s.config.DiskSpace.ComputeHeadroom(mergeReserveFactor) >= 0 ||
+		t.openArchive == nil && t.spool.cursor.GetWrittenBytes() > 0 && s.isSmallSpool(t.spool.cursor)
 }
 
 func (s *Service) findReserveFactor(t *transfer) float64 {
@@ -121,7 +149,7 @@ func (s *Service) discardIfStalled(t *transfer) {
 		return
 	}
 	if space.stallTime = 0; t.catchUp != nil {
-		t.shardBytes = 0
+		t.shardBytes, space.isRefusedBelowReserve = 0, false
 	}
 	if cursor != nil && (!cursor.isExact() || t.currentArea() == &t.spool && cursor.BaseIndex > cursor.OriginIndex) {
 		if space.overflowBytes = max(space.overflowBytes, t.passBytes); t.passBytes > minOverflowBytes {
@@ -141,7 +169,7 @@ type mergeState struct {
 
 // continueMerge does not rely on compactions to free the spool, since they need space themselves.
 func (s *Service) continueMerge(t *transfer) {
-	isPaused := s.config.DiskSpace.ComputeHeadroom(mergeReserveFactor) < 0
+	isPaused := !s.canWriteLocalCopy(t)
 	isDue := t.merge.unfreedBatchCount >= maxUnfreedBatchCount || isPaused && (t.merge.unfreedBatchCount > 0 || !t.merge.hasFreed)
 	if cursor := t.spool.cursor; isDue && s.computeDiskDeficit() > 0 {
 		s.submitJob(t, eventloop.QueueBulk, func() error { return freeMergedRecords(s.config.Engine, t.id, cursor) }, func() { t.merge = mergeState{hasFreed: true} })
@@ -159,7 +187,7 @@ func (s *Service) paceLocalCopy(t *transfer, writeNextBatch func(*transfer)) {
 	}
 	t.isBusy = true
 	s.config.Loop.NewTimer(func() {
-		if t.isBusy = false; s.config.DiskSpace.ComputeHeadroom(mergeReserveFactor) >= 0 && !t.isRetaining {
+		if t.isBusy = false; s.canWriteLocalCopy(t) && !t.isRetaining {
 			writeNextBatch(t)
 		} else {
 			s.advance(t)

@@ -111,7 +111,9 @@ type Cursor struct {
 	Term        uint64 `protobuf:"varint,30,opt,name=term,proto3" json:"term,omitempty"`
 	Incarnation uint64 `protobuf:"varint,31,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The copy is that of a replica whose settings did not allow this region.
-	IsExcluded    bool `protobuf:"varint,32,opt,name=is_excluded,json=isExcluded,proto3" json:"is_excluded,omitempty"`
+	IsExcluded bool `protobuf:"varint,32,opt,name=is_excluded,json=isExcluded,proto3" json:"is_excluded,omitempty"`
+	// The encoded records of all chunks so far, including tombstones. It is 0 in a spool from before data format 4.
+	WrittenBytes  uint64 `protobuf:"varint,40,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,6 +272,13 @@ func (x *Cursor) GetIsExcluded() bool {
 		return x.IsExcluded
 	}
 	return false
+}
+
+func (x *Cursor) GetWrittenBytes() uint64 {
+	if x != nil {
+		return x.WrittenBytes
+	}
+	return 0
 }
 
 // Tombstones is the stored state of a shard's tombstone sweeps on one node.
@@ -825,7 +834,7 @@ var File_internal_replication_staging_staging_proto protoreflect.FileDescriptor
 
 const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"\n" +
-	"*internal/replication/staging/staging.proto\x12\rsunkv.staging\"\xca\x04\n" +
+	"*internal/replication/staging/staging.proto\x12\rsunkv.staging\"\xef\x04\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
@@ -853,7 +862,8 @@ const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"\x04term\x18\x1e \x01(\x04R\x04term\x12 \n" +
 	"\vincarnation\x18\x1f \x01(\x04R\vincarnation\x12\x1f\n" +
 	"\vis_excluded\x18  \x01(\bR\n" +
-	"isExcluded\"\xf0\x01\n" +
+	"isExcluded\x12#\n" +
+	"\rwritten_bytes\x18( \x01(\x04R\fwrittenBytes\"\xf0\x01\n" +
 	"\n" +
 	"Tombstones\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\x12\x1f\n" +

@@ -41,6 +41,7 @@ func (m *Cursor) CloneVT() *Cursor {
 	r.Term = m.Term
 	r.Incarnation = m.Incarnation
 	r.IsExcluded = m.IsExcluded
+	r.WrittenBytes = m.WrittenBytes
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -238,6 +239,13 @@ func (m *Cursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WrittenBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WrittenBytes))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.IsExcluded {
 		i--
@@ -856,6 +864,9 @@ func (m *Cursor) SizeVT() (n int) {
 	if m.IsExcluded {
 		n += 3
 	}
+	if m.WrittenBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WrittenBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1450,6 +1461,25 @@ func (m *Cursor) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsExcluded = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WrittenBytes", wireType)
+			}
+			m.WrittenBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WrittenBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -125,7 +125,13 @@ func (s *Service) finishChunkWrite(t *transfer, area *area, write *chunkWrite) {
 		}
 		return
 	}
+	wasBelowReserve := s.fitsBelowReserve(t)
 	area.cursor, t.shardBytes, t.failures = write.next, write.shardBytes, sourceFailures{}
+	if wasBelowReserve && !s.fitsBelowReserve(t) {
+		t.space.isRefusedBelowReserve = true
+		s.restartArea(t, "it does not fit on the nearly full disk")
+		return
+	}
 	t.passBytes += write.userBytes
 	s.receiver.recordCompression(len(write.encoded), write.userBytes)
 	if t.request != nil {
