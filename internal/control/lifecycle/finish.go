@@ -121,9 +121,24 @@ func (s *Service) newNoticeStep(notice *Notice) step {
 	return func(done func(error)) { s.appendNotice(notice, done) }
 }
 
+// newEraseStep first purges the predecessors in the record. A serving shard's own settings no longer list them, although
+// a replica that was written to after its fence stays.
 func (s *Service) newEraseStep(config *shard.Config) step {
+	eraseRecord := func(done func(error)) { s.config.Catalog.Drop(config, s.computeCatalogDeadline(), done) }
+	if config.Settings.GetOrigin() == nil {
+		return eraseRecord
+	}
 	return func(done func(error)) {
-		s.config.Catalog.Drop(config, s.computeCatalogDeadline(), done)
+		s.config.Catalog.Lookup(string(config.Name), s.computeCatalogDeadline(), func(first *shard.Config, err error) {
+			switch {
+			case first.GetId() == config.Id:
+				runSteps(append(s.listPredecessorSteps(first), eraseRecord), done)
+			case errors.Is(err, shard.ErrReserved):
+				done(nil)
+			default:
+				done(err)
+			}
+		})
 	}
 }
 

@@ -1,6 +1,7 @@
 package lifecycle_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -77,4 +78,45 @@ func TestSourceOfUnfinishedRecoveryIsReportedAndKept(t *testing.T) {
 	}
 	_, err := f.newOperator("tokyo").DeleteArchive(adminapi.ArchiveDeletion{Name: "s", ArchiveID: id.FormatHex()})
 	f.requireError(err, lifecycle.ErrConflict, "unfinished recovery")
+}
+
+func TestDropDeletesSupersededReplicasOfSilentNodes(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	id, err := f.writeAcrossRecovery()
+	f.requireSuccess(err)
+	f.crashOutlyingVoters()
+	f.dropShard("tokyo", "s")
+	for _, region := range outlyingRegions {
+		f.Boot(f.Node(region))
+	}
+	f.waitForHolders(id)
+}
+
+func TestRestartGateKeepsSourceOfUnfinishedRecovery(t *testing.T) {
+	for name, interruptRecovery := range map[string]func(f *fixture){
+		"while loading": func(f *fixture) { f.interruptRecovery() },
+		"after the fence": func(f *fixture) {
+			_, err := recoverShard(f.newInterruptedOperator("tokyo", func() bool { return len(f.Node("virginia").Host.ListFencedConfigs()) > 0 }), "s")
+			f.requireError(err, errInterrupted, "")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, virtualcluster.Options{})
+			f.createOutlyingShard("s")
+			f.fillShard("frankfurt", "s", 500_000)
+			f.crashOutlyingVoters()
+			interruptRecovery(f)
+			for _, region := range outlyingRegions {
+				f.eraseDisk(region)
+			}
+			gate := f.Node("mumbai").RestartGate
+			gate.Start()
+			if f.RunFor(20 * time.Second); !strings.Contains(gate.Cause(), "recover") {
+				t.Fatalf("the gate waits for %q, expected the recovery", gate.Cause())
+			}
+			_, err := recoverShard(f.newOperator("tokyo"), "s")
+			f.requireSuccess(err)
+			f.WaitUntil("the gate is open", waitTimeout, func() bool { return gate.Cause() == "" })
+		})
+	}
 }

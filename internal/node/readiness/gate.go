@@ -34,6 +34,8 @@ type Host interface {
 	Progress(id shard.ID, node topology.NodeID) shard.Progress
 	// OrphanCount returns the number of replicas that are out of service, and whose data no quorum is known to have.
 	OrphanCount() int
+	// ListFencedConfigs returns the configurations of the replicas that a recovery or a drop has stopped.
+	ListFencedConfigs() []*shard.Config
 }
 
 // Config holds a Gate's dependencies.
@@ -231,6 +233,9 @@ func (g *Gate) serveScan(message peer.Message, reply func([]byte)) {
 		scan.Cause = g.describeApplyBacklog(&scan)
 	default:
 		g.advanceScan(&scan)
+		if scan.Cause == "" && scan.StoppingNode == 0 {
+			scan.Cause = g.describeUnfinishedRecovery(message.From)
+		}
 		if scan.NeedsAudit {
 			scan.AuditedShards = g.config.Catalog.ListAuditedShards(scan.SilentNodes)
 		}
