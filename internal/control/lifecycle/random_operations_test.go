@@ -186,10 +186,27 @@ func (s *operationSchedule) checkShard() (err error) {
 	return err
 }
 
+// deleteExcludedArchives follows the warning about each archive that a restriction has kept.
+func (s *operationSchedule) deleteExcludedArchives(id shard.ID) {
+	for _, node := range s.Nodes {
+		for _, archive := range node.Staging.ListArchives() {
+			if archive.ShardId != uint64(id) || !s.isExcluded(node.Self.Region) {
+				continue
+			}
+			if node.Lifecycle.BuildReport().ExcludedShards.Count == 0 {
+				s.t.Errorf("%s reports no excluded shard, expected that of its archive", node.Self.Name)
+			}
+			_, err := s.newOperator(node.Self.Name).DeleteArchive(adminapi.ArchiveDeletion{Name: "s", ArchiveID: fmt.Sprintf("%016x", archive.Id)})
+			s.requireSuccess(err)
+		}
+	}
+}
+
 func (s *operationSchedule) expectFinalState() {
 	s.RunFor(20 * time.Second)
 	s.pauseRequests()
 	id, _ := s.waitForConfig()
+	s.deleteExcludedArchives(id)
 	for elapsed := time.Duration(0); slices.ContainsFunc(s.listHolders(id), s.isExcluded); elapsed += time.Second {
 		if s.RunFor(time.Second); elapsed > waitTimeout {
 			s.t.Fatalf("regions with data = %q, expected only %q", s.listHolders(id), s.allowedRegions)
