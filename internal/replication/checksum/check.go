@@ -170,7 +170,12 @@ func (c *check) quarantineAndRepair() {
 		c.updateQuarantine(c.tally.members, nil, c.startRepair)
 		return
 	}
-	c.updateQuarantine(c.tally.listDifferent(reference), c.tally.listEqual(reference), c.startRepair)
+	quarantined := c.tally.listDifferent(reference)
+	if reference.name == c.request.KeepNode {
+		// A member that was not compared could later complete a majority against the kept one.
+		quarantined = append(quarantined, c.tally.listMembers(func(member *memberSum) bool { return !member.isComplete })...)
+	}
+	c.updateQuarantine(quarantined, c.tally.listEqual(reference), c.startRepair)
 }
 
 // selectRepair returns the next member to rebuild, and one with the records that it gets. For a learner, a majority

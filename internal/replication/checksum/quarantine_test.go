@@ -111,3 +111,18 @@ func TestBackgroundCheckFollowsTheKeptReplica(t *testing.T) {
 	f.runCheck("", adminapi.CheckRepaired)
 	f.expectRepaired()
 }
+
+func TestReturningVoterDoesNotOutvoteTheKeptReplica(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.replaceValue(f.voters[1], "modified", 0)
+	f.replaceValue(f.voters[2], "modified", 0)
+	f.Kill(f.voters[2])
+	f.runCheck(f.voters[0].Self.Name, adminapi.CheckDifferent)
+	f.Boot(f.voters[2])
+	for range 18 {
+		f.RunFor(10 * time.Second)
+		f.expectOriginalValue()
+	}
+	f.runCheck("", adminapi.CheckRepaired)
+	f.expectRepaired()
+}
