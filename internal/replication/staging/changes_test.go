@@ -129,3 +129,17 @@ func TestRetainedCopyIgnoresUnreliableTombstones(t *testing.T) {
 		t.Errorf("the copy started again %d times, expected only its first catch-up to", target.service.Stats().RestartCount)
 	}
 }
+
+func TestCopyFromBeforeFormat4IsReplacedWhole(t *testing.T) {
+	c, members, _ := startSlowCluster(t, Config{})
+	source, target := members[0], members[1]
+	s := c.createShard(1, 10, 10, source, target)
+	target.replicas[1].Term = 0
+	target.retain(s)
+	batch := target.engine.NewBatch()
+	batch.Put(storage.AppendShardKey(nil, storage.PrefixData, 1, []byte("deleted")), storage.Record{Index: 1, Value: []byte("value")}.Append(nil))
+	c.check(batch.Commit(true))
+	target.restart(0)
+	target.catchUp(s)
+	s.checkRecords(target, s.lastIndex())
+}

@@ -206,7 +206,7 @@ func TestStageRefusals(t *testing.T) {
 		t.Errorf("Stage in a forbidden region returned %v", err)
 	}
 	for _, source := range sources {
-		source.replicas[1] = &shard.State{Config: s.config}
+		source.replicas[1] = &shard.State{Config: s.config, Term: 1}
 		s.applyAll(source)
 	}
 	target.stage(staleRequest)

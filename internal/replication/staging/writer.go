@@ -39,6 +39,8 @@ func (s *Service) ensureCursor(t *transfer) {
 	area := t.currentArea()
 	if area.cursor != nil && area.cursor.TermEpoch < t.findTermEpoch() {
 		s.restartArea(t, "it may hold writes whose loss an operator has accepted")
+	} else if area == &t.copy && area.cursor.GetHighIndex() > 0 && area.cursor.Term == 0 {
+		s.restartArea(t, "it is from before data format 4, and may hold deleted keys")
 	}
 	if area.cursor != nil {
 		return
