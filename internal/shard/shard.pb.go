@@ -345,8 +345,11 @@ type Settings struct {
 	DropTimestampMs int64 `protobuf:"varint,21,opt,name=drop_timestamp_ms,json=dropTimestampMs,proto3" json:"drop_timestamp_ms,omitempty"`
 	// With predecessor_id: the cluster time at which the recovery began, in Unix milliseconds.
 	FenceTimestampMs int64 `protobuf:"varint,22,opt,name=fence_timestamp_ms,json=fenceTimestampMs,proto3" json:"fence_timestamp_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set while allowed_regions are those that a restore chose. A drop before its end gives the name inherited_regions again.
+	HasRestoredRegions bool     `protobuf:"varint,40,opt,name=has_restored_regions,json=hasRestoredRegions,proto3" json:"has_restored_regions,omitempty"`
+	InheritedRegions   []string `protobuf:"bytes,41,rep,name=inherited_regions,json=inheritedRegions,proto3" json:"inherited_regions,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -461,6 +464,20 @@ func (x *Settings) GetFenceTimestampMs() int64 {
 		return x.FenceTimestampMs
 	}
 	return 0
+}
+
+func (x *Settings) GetHasRestoredRegions() bool {
+	if x != nil {
+		return x.HasRestoredRegions
+	}
+	return false
+}
+
+func (x *Settings) GetInheritedRegions() []string {
+	if x != nil {
+		return x.InheritedRegions
+	}
+	return nil
 }
 
 // Origin identifies the state of another shard from which a shard's first records came.
@@ -901,7 +918,7 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\vincarnation\x18\t \x01(\x04R\vincarnation\x12\x1d\n" +
 	"\n" +
 	"term_epoch\x18\n" +
-	" \x01(\rR\ttermEpoch\"\x89\x04\n" +
+	" \x01(\rR\ttermEpoch\"\xe8\x04\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\freader_nodes\x18\x02 \x03(\x06R\vreaderNodes\x12'\n" +
@@ -914,7 +931,9 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\x14quarantined_replicas\x18\t \x03(\x04R\x13quarantinedReplicas\x126\n" +
 	"\x17earlier_predecessor_ids\x18\x14 \x03(\x06R\x15earlierPredecessorIds\x12*\n" +
 	"\x11drop_timestamp_ms\x18\x15 \x01(\x03R\x0fdropTimestampMs\x12,\n" +
-	"\x12fence_timestamp_ms\x18\x16 \x01(\x03R\x10fenceTimestampMs\"p\n" +
+	"\x12fence_timestamp_ms\x18\x16 \x01(\x03R\x10fenceTimestampMs\x120\n" +
+	"\x14has_restored_regions\x18( \x01(\bR\x12hasRestoredRegions\x12+\n" +
+	"\x11inherited_regions\x18) \x03(\tR\x10inheritedRegions\"p\n" +
 	"\x06Origin\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

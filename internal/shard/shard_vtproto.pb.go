@@ -88,6 +88,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.HasUnannouncedRegions = m.HasUnannouncedRegions
 	r.DropTimestampMs = m.DropTimestampMs
 	r.FenceTimestampMs = m.FenceTimestampMs
+	r.HasRestoredRegions = m.HasRestoredRegions
 	if rhs := m.ReaderNodes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -112,6 +113,11 @@ func (m *Settings) CloneVT() *Settings {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.EarlierPredecessorIds = tmpContainer
+	}
+	if rhs := m.InheritedRegions; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.InheritedRegions = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -416,6 +422,29 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.InheritedRegions) > 0 {
+		for iNdEx := len(m.InheritedRegions) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.InheritedRegions[iNdEx])
+			copy(dAtA[i:], m.InheritedRegions[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.InheritedRegions[iNdEx])))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xca
+		}
+	}
+	if m.HasRestoredRegions {
+		i--
+		if m.HasRestoredRegions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.FenceTimestampMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FenceTimestampMs))
@@ -966,6 +995,15 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if m.FenceTimestampMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FenceTimestampMs))
+	}
+	if m.HasRestoredRegions {
+		n += 3
+	}
+	if len(m.InheritedRegions) > 0 {
+		for _, s := range m.InheritedRegions {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1936,6 +1974,58 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRestoredRegions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRestoredRegions = bool(v != 0)
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedRegions", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InheritedRegions = append(m.InheritedRegions, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -86,8 +86,12 @@ func (c *Catalog) buildFirstConfig(creation Creation, replaced *Record) (*shard.
 		return nil, err
 	}
 	settings := creation.Settings.CloneVT()
-	if inherited := dropped.GetSettings().GetAllowedRegions(); len(inherited) > 0 && !creation.OverridesRegions {
+	inherited := dropped.GetSettings().GetAllowedRegions()
+	if len(inherited) > 0 && !creation.OverridesRegions {
 		settings.AllowedRegions = inherited
+	}
+	if settings.Phase == shard.Phase_PHASE_LOADING && settings.PredecessorId == 0 {
+		settings.HasRestoredRegions, settings.InheritedRegions = true, inherited
 	}
 	if !slices.Contains(c.cluster.Regions(), creation.HomeRegion) {
 		creation.HomeRegion = c.cluster.Self().Region

@@ -179,7 +179,11 @@ func (s *Service) setPhase(config *shard.Config, phase shard.Phase) error {
 	return s.updateSettings(config, func(settings *shard.Settings) {
 		if settings.Phase = phase; phase == shard.Phase_PHASE_DROPPED {
 			settings.DropTimestampMs = s.config.Liveness.ClusterTime().UnixMilli()
+			if settings.HasRestoredRegions {
+				settings.AllowedRegions = settings.InheritedRegions
+			}
 		}
+		settings.HasRestoredRegions, settings.InheritedRegions = false, nil
 	})
 }
 
@@ -203,6 +207,6 @@ func (s *Service) setRegions(config *shard.Config, regions []string) error {
 		}
 	}
 	return s.updateSettings(config, func(settings *shard.Settings) {
-		settings.AllowedRegions, settings.HasUnannouncedRegions = regions, true
+		settings.AllowedRegions, settings.HasUnannouncedRegions, settings.HasRestoredRegions = regions, true, false
 	})
 }

@@ -136,3 +136,29 @@ func TestReleaseOfANameEndsItsCreationInFlight(t *testing.T) {
 	f.RunFor(10 * time.Second)
 	f.expectReply("tokyo", nilReply, "GET", "{s}seed")
 }
+
+func TestCanceledRestoreLeavesTheRegionsOfItsNameUnchanged(t *testing.T) {
+	for _, inherited := range [][]string{nil, {"frankfurt", "mumbai", "tokyo"}} {
+		f := newFixture(t, virtualcluster.Options{})
+		f.requireSuccess(f.newOperator("tokyo").Create(adminapi.Residency{Name: "s", Regions: asianRegions}))
+		f.fillShard("tokyo", "s", 500_000)
+		download, err := f.newOperator("tokyo").Backup("s")
+		file, origin := f.writeBackup(download, err), download.Header().Origin
+		f = newFixture(t, virtualcluster.Options{Seed: 2})
+		operator, expected := f.newOperator("tokyo"), asianRegions
+		if inherited != nil {
+			expected = inherited
+			f.requireSuccess(operator.Create(adminapi.Residency{Name: "s", Regions: inherited}))
+			_, err = operator.Drop(adminapi.Drop{Name: "s"})
+			f.requireSuccess(err)
+		}
+		reader := backupfile.NewReader(bytes.NewReader(file[:len(file)/2]))
+		f.requireSuccess(reader.StartShard())
+		_, err = operator.Restore(reader, westernRegions)
+		f.requireError(err, backupfile.ErrDamaged, "truncated")
+		f.requireSuccess(operator.CancelRestore(adminapi.CanceledShard{Name: "s", OriginID: origin.ShardId, OriginIndex: origin.Index}))
+		_, err = restoreBackup(operator, file)
+		f.requireSuccess(err)
+		f.waitForHolders(f.findShard("tokyo", "s"), expected...)
+	}
+}
