@@ -1,18 +1,17 @@
 # Changed addresses never spread
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the promises on real processes (a model).
 
-**Trigger.** Three regions of two nodes stop cleanly, and all start at new addresses. `--join` names three running nodes in three regions, which are not the
-voters of `}cluster`. After 90 s, 10 of 20 shards are unreadable. `status` gets a report from each -1 node, yet advises `node accept-loss` for them. `recover
---force` fails and changes nothing. With the voters of `}cluster` as join nodes (nine nodes), the same move was done in 6 s, but an operator is not told which
-nodes those are.
+**Symptom.** All six nodes started at new addresses, and `--join` named no voter of the cluster shard. Half of the shards stayed unreadable.
 
-**Cause.** `membership/bootstrap/join.go:136` (`serveJoin`) spreads a new address only by a write to `}cluster`, whose voters dial only each other's old
-addresses. The join nodes know every new address and do not pass them on.
+**Cause.** A new address spread only by a write to the cluster shard, whose voters dialed only each other's old addresses.
 
-**Proposed fix, not checked.** Put the addresses that a node has seen in handshakes into the `JoinReply` (or gossip) as hints for `Network.AddNode`. The id in
-the handshake keeps that safe.
+**Fix.** Both sides of each request to join tell each other which members they have found at new addresses. The receiver dials those, trusts only the id in the
+handshake, and passes them on. Any `--join` lists that connect all nodes now suffice.
 
-**Test.** `test/knownbugs/testdata/changed_addresses_never_spread.py`, which is expected to fail. No fix has been attempted.
+**Test.** `TestAllAddressesChangeAtOnce`, with one join node and with a chain.
+
+**Cost.** Until the catalog has the addresses, up to one handshake per pair of nodes every 5 s (reasoned; not run with more than six nodes). One new kind of
+message.

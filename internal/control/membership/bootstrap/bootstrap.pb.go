@@ -166,6 +166,51 @@ func (x *JoinReply) GetRetryAfterMs() uint32 {
 	return 0
 }
 
+// MovedNodes lists members that run at another address than that of the State.
+type MovedNodes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         []*clusterstate.Member `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MovedNodes) Reset() {
+	*x = MovedNodes{}
+	mi := &file_internal_control_membership_bootstrap_bootstrap_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MovedNodes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MovedNodes) ProtoMessage() {}
+
+func (x *MovedNodes) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_membership_bootstrap_bootstrap_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MovedNodes.ProtoReflect.Descriptor instead.
+func (*MovedNodes) Descriptor() ([]byte, []int) {
+	return file_internal_control_membership_bootstrap_bootstrap_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *MovedNodes) GetNodes() []*clusterstate.Member {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
 // Acceptor is a node's durable part in the agreement on the init record.
 type Acceptor struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -178,7 +223,7 @@ type Acceptor struct {
 
 func (x *Acceptor) Reset() {
 	*x = Acceptor{}
-	mi := &file_internal_control_membership_bootstrap_bootstrap_proto_msgTypes[2]
+	mi := &file_internal_control_membership_bootstrap_bootstrap_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -190,7 +235,7 @@ func (x *Acceptor) String() string {
 func (*Acceptor) ProtoMessage() {}
 
 func (x *Acceptor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_membership_bootstrap_bootstrap_proto_msgTypes[2]
+	mi := &file_internal_control_membership_bootstrap_bootstrap_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -203,7 +248,7 @@ func (x *Acceptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acceptor.ProtoReflect.Descriptor instead.
 func (*Acceptor) Descriptor() ([]byte, []int) {
-	return file_internal_control_membership_bootstrap_bootstrap_proto_rawDescGZIP(), []int{2}
+	return file_internal_control_membership_bootstrap_bootstrap_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Acceptor) GetPromisedBallot() uint64 {
@@ -238,7 +283,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_internal_control_membership_bootstrap_bootstrap_proto_msgTypes[3]
+	mi := &file_internal_control_membership_bootstrap_bootstrap_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +295,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_membership_bootstrap_bootstrap_proto_msgTypes[3]
+	mi := &file_internal_control_membership_bootstrap_bootstrap_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +308,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_membership_bootstrap_bootstrap_proto_rawDescGZIP(), []int{3}
+	return file_internal_control_membership_bootstrap_bootstrap_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *InitRequest) GetBallot() uint64 {
@@ -298,7 +343,7 @@ type InitReply struct {
 
 func (x *InitReply) Reset() {
 	*x = InitReply{}
-	mi := &file_internal_control_membership_bootstrap_bootstrap_proto_msgTypes[4]
+	mi := &file_internal_control_membership_bootstrap_bootstrap_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +355,7 @@ func (x *InitReply) String() string {
 func (*InitReply) ProtoMessage() {}
 
 func (x *InitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_membership_bootstrap_bootstrap_proto_msgTypes[4]
+	mi := &file_internal_control_membership_bootstrap_bootstrap_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +368,7 @@ func (x *InitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitReply.ProtoReflect.Descriptor instead.
 func (*InitReply) Descriptor() ([]byte, []int) {
-	return file_internal_control_membership_bootstrap_bootstrap_proto_rawDescGZIP(), []int{4}
+	return file_internal_control_membership_bootstrap_bootstrap_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *InitReply) GetAcceptor() *Acceptor {
@@ -383,7 +428,10 @@ const file_internal_control_membership_bootstrap_bootstrap_proto_rawDesc = "" +
 	"\tJoinReply\x12/\n" +
 	"\x05state\x18\x01 \x01(\v2\x19.sunkv.clusterstate.StateR\x05state\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x12$\n" +
-	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"\x93\x01\n" +
+	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\">\n" +
+	"\n" +
+	"MovedNodes\x120\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x1a.sunkv.clusterstate.MemberR\x05nodes\"\x93\x01\n" +
 	"\bAcceptor\x12'\n" +
 	"\x0fpromised_ballot\x18\x01 \x01(\x04R\x0epromisedBallot\x12'\n" +
 	"\x0faccepted_ballot\x18\x02 \x01(\x04R\x0eacceptedBallot\x125\n" +
@@ -413,29 +461,31 @@ func file_internal_control_membership_bootstrap_bootstrap_proto_rawDescGZIP() []
 	return file_internal_control_membership_bootstrap_bootstrap_proto_rawDescData
 }
 
-var file_internal_control_membership_bootstrap_bootstrap_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_control_membership_bootstrap_bootstrap_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_control_membership_bootstrap_bootstrap_proto_goTypes = []any{
 	(*JoinRequest)(nil),         // 0: sunkv.bootstrap.JoinRequest
 	(*JoinReply)(nil),           // 1: sunkv.bootstrap.JoinReply
-	(*Acceptor)(nil),            // 2: sunkv.bootstrap.Acceptor
-	(*InitRequest)(nil),         // 3: sunkv.bootstrap.InitRequest
-	(*InitReply)(nil),           // 4: sunkv.bootstrap.InitReply
-	(*clusterstate.Member)(nil), // 5: sunkv.clusterstate.Member
-	(*clusterstate.State)(nil),  // 6: sunkv.clusterstate.State
+	(*MovedNodes)(nil),          // 2: sunkv.bootstrap.MovedNodes
+	(*Acceptor)(nil),            // 3: sunkv.bootstrap.Acceptor
+	(*InitRequest)(nil),         // 4: sunkv.bootstrap.InitRequest
+	(*InitReply)(nil),           // 5: sunkv.bootstrap.InitReply
+	(*clusterstate.Member)(nil), // 6: sunkv.clusterstate.Member
+	(*clusterstate.State)(nil),  // 7: sunkv.clusterstate.State
 }
 var file_internal_control_membership_bootstrap_bootstrap_proto_depIdxs = []int32{
-	5, // 0: sunkv.bootstrap.JoinRequest.node:type_name -> sunkv.clusterstate.Member
-	6, // 1: sunkv.bootstrap.JoinReply.state:type_name -> sunkv.clusterstate.State
-	6, // 2: sunkv.bootstrap.Acceptor.accepted:type_name -> sunkv.clusterstate.State
-	6, // 3: sunkv.bootstrap.InitRequest.proposal:type_name -> sunkv.clusterstate.State
-	2, // 4: sunkv.bootstrap.InitReply.acceptor:type_name -> sunkv.bootstrap.Acceptor
-	6, // 5: sunkv.bootstrap.InitReply.committed:type_name -> sunkv.clusterstate.State
-	5, // 6: sunkv.bootstrap.InitReply.candidates:type_name -> sunkv.clusterstate.Member
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	6, // 0: sunkv.bootstrap.JoinRequest.node:type_name -> sunkv.clusterstate.Member
+	7, // 1: sunkv.bootstrap.JoinReply.state:type_name -> sunkv.clusterstate.State
+	6, // 2: sunkv.bootstrap.MovedNodes.nodes:type_name -> sunkv.clusterstate.Member
+	7, // 3: sunkv.bootstrap.Acceptor.accepted:type_name -> sunkv.clusterstate.State
+	7, // 4: sunkv.bootstrap.InitRequest.proposal:type_name -> sunkv.clusterstate.State
+	3, // 5: sunkv.bootstrap.InitReply.acceptor:type_name -> sunkv.bootstrap.Acceptor
+	7, // 6: sunkv.bootstrap.InitReply.committed:type_name -> sunkv.clusterstate.State
+	6, // 7: sunkv.bootstrap.InitReply.candidates:type_name -> sunkv.clusterstate.Member
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_membership_bootstrap_bootstrap_proto_init() }
@@ -449,7 +499,7 @@ func file_internal_control_membership_bootstrap_bootstrap_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_membership_bootstrap_bootstrap_proto_rawDesc), len(file_internal_control_membership_bootstrap_bootstrap_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

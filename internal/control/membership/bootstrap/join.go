@@ -105,6 +105,8 @@ func (s *Service) askToJoin(address string, done func()) {
 			done()
 			return
 		}
+		s.recordAddress(node)
+		s.sendMovedNodes(node.ID)
 		j.isAdmissionPending = j.isAdmissionPending || isAdmission
 		request, sent := &JoinRequest{Node: s.describeSelf(), Version: s.layout().State.Version}, s.config.Loop.Now()
 		request.OrphanCount, request.IsAnnouncement = uint32(s.config.CountOrphans()), clusterID != 0 && !isAdmission
@@ -156,6 +158,10 @@ func (s *Service) serveJoin(message peer.Message, reply func([]byte)) {
 	err := clusterstate.ValidateNode(node)
 	if err == nil && (known == nil || known.IsUnlisted()) {
 		s.addCandidate(node, &request)
+	}
+	if err == nil {
+		s.recordAddress(node)
+		s.sendMovedNodes(node.ID)
 	}
 	switch {
 	case request.IsAnnouncement:

@@ -16,6 +16,7 @@ import (
 const (
 	kindJoin = peer.KindBaseMembership + 1 + iota // Package gossip uses the first kind.
 	kindInit
+	kindMovedNodes
 )
 
 // acceptorKey is part of the stored format.
@@ -49,8 +50,10 @@ type Service struct {
 	join        join
 	initializer initializer
 	discovery   discovery
-	// dialedAddresses holds the addresses with an unfinished call of DialLostNodes.
+	// dialedAddresses holds the addresses with an unfinished call of DialLostNodes or receiveMovedNodes.
 	dialedAddresses map[string]bool
+	// movedNodes holds the members that were recently found at another address than that of the State, oldest first.
+	movedNodes []movedNode
 }
 
 // New loads the node's stored part in the agreement on the init record.
@@ -61,6 +64,7 @@ func New(config Config) (*Service, error) {
 		askedAddresses: make(map[string]bool),
 		roundTrips:     make(map[string]time.Duration),
 	}
+	config.Network.Handle(kindMovedNodes, s.receiveMovedNodes)
 	acceptor, err := LoadAcceptor(config.Engine)
 	s.initializer = initializer{method: peer.NewMethod(config.Loop, config.Network, kindInit, s.serveInit), acceptor: acceptor}
 	return s, err
