@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"syscall"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/topology"
 )
 
 const progressPollInterval = 500 * time.Millisecond
@@ -119,10 +121,14 @@ Removing a node that does not answer gives up its disk, as sunkv node accept-los
 			return err
 		}
 		ctx, name := command.Context(), arguments[0]
+		id, err := findRemovalTarget(ctx, client, name)
+		if err != nil {
+			return err
+		}
 		if err := client.Post(ctx, "/v1/node/remove", adminapi.RemoveNode{Name: name}, nil); err != nil || *skipsWait {
 			return err
 		}
-		if err := waitForRemoval(ctx, command.ErrOrStderr(), admin, name); errors.Is(err, errLostWhileDraining) {
+		if err := waitForRemoval(ctx, command.ErrOrStderr(), admin, name, id); errors.Is(err, errLostWhileDraining) || errors.Is(err, errRemovalCancelled) {
 			return fmt.Errorf("node %s %w", name, err)
 		} else if err != nil {
 			return fmt.Errorf("the removal of %s continues, and sunkv node list shows it: %w", name, err)
@@ -133,11 +139,29 @@ Removing a node that does not answer gives up its disk, as sunkv node accept-los
 	return command
 }
 
-var errLostWhileDraining = errors.New("failed before its replicas had moved, and was not removed: start it, or repeat this command to give up its disk")
+var (
+	errLostWhileDraining = errors.New("failed before its replicas had moved, and was not removed: start it, or repeat this command to give up its disk")
+	errRemovalCancelled  = errors.New("failed or took a new node id before its replicas had moved, and is an active member again: repeat this command to remove it")
+)
+
+// findRemovalTarget returns the id of the member with this name, or 0. It fails if that member runs under another name.
+func findRemovalTarget(ctx context.Context, client *adminapi.Client, name string) (topology.NodeID, error) {
+	var status adminapi.Status
+	err := client.Get(ctx, "/v1/status", &status)
+	index := slices.IndexFunc(status.Nodes, func(node adminapi.NodeStatus) bool { return node.Name == name })
+	if err != nil || index < 0 {
+		return 0, err
+	}
+	if report := status.Nodes[index].Report; report != nil && report.Stats.Node != name {
+		return 0, fmt.Errorf("the data directory of node %s is used by the process named %s: first start each node on its own directory", name, report.Stats.Node)
+	}
+	return status.Nodes[index].ID, nil
+}
 
 // waitForRemoval polls the member list. If admin names the node that leaves, it changes admin to another member.
-func waitForRemoval(ctx context.Context, output io.Writer, admin *adminFlags, name string) error {
-	hasAnswered := false
+func waitForRemoval(ctx context.Context, output io.Writer, admin *adminFlags, name string, id topology.NodeID) error {
+	// The node at informedAddress is known to have heard of the removal.
+	hasAnswered, informedAddress := false, admin.address
 	return pollWithProgress(ctx, output, func() (string, error) {
 		client, err := admin.newClient()
 		if err != nil {
@@ -147,9 +171,14 @@ func waitForRemoval(ctx context.Context, output io.Writer, admin *adminFlags, na
 		if err := client.Get(ctx, "/v1/status", &status); err != nil {
 			return "", err
 		}
-		progress := ""
+		progress, address := "", admin.address
 		for _, node := range status.Nodes {
+			if node.ID == id && node.Health == "draining" {
+				informedAddress = address
+			}
 			switch {
+			case node.Name == name && (node.ID != id || node.Health == "live" && address == informedAddress):
+				return "", errRemovalCancelled
 			case node.Name == name && node.Health == "lost" && hasAnswered:
 				return "", errLostWhileDraining
 			case node.Name == name && node.Health == "lost":
