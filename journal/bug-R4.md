@@ -23,7 +23,7 @@ shard creation for good.
 
 The new shard still lacks those writes, and the two sides answer differently during the partition. The workaround is to stop the silent nodes first.
 
-**Test.** `TestFenceIsRefusedWhileAnotherNodeHearsSilentVoters` and `TestRecoveryKeepsReplicasWithWritesAfterFence`. Two expected failures show the rest:
+**Test.** `TestFenceIsRefusedWhileAnotherNodeHearsSilentVoters`, `TestRecoveryKeepsReplicasWithWritesAfterFence` and `TestFenceIgnoresFutureTimeOfSource`. Two expected failures show the rest:
 `TestKnownBugPartitionedVotersAcknowledgeWritesAfterRecovery` and `TestKnownBugForcedCatalogRecoveryHidesShardOfSilentNodes`.
 
 **Cost.** A recovery must run at a node that reaches every running member. One more field in a shard's settings and in a notice.

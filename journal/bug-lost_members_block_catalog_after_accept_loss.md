@@ -10,9 +10,8 @@ failed until their loss was accepted too.
 
 **Cause.** The reconciliation waited for lost members as for any silent one.
 
-**Fix.** It skips a lost member that the leader's disk already listed as lost at its start. A record that this disk lacks is normally
-younger than that, and a lost node receives no new shard. If the leader lagged, or restarted again after the declaration, a shard that only
-such members know reads as empty until one returns. A member that was declared lost later is still awaited, and `status` names it.
+**Fix.** It skips a lost member that the leader's disk already listed as lost at its start, and that was lost while the given-up voter was still heard. Every discarded record is
+younger than that, and a lost node receives no new shard. A member that was declared lost later is still awaited, and `status` names it.
 
 **Test.** `TestReconciliationSkipsMembersThatWereLostEarlier`.
 

@@ -1,16 +1,19 @@
-# Replaced witnesses block returning node
+# Replaced witnesses blocked a returning node
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the promises on real processes (a model).
 
-**Trigger.** Three regions of two nodes. tokyo-2 stops cleanly, and is lost and repaired. singapore-2 and mumbai-2 get new disks one at a time, gated by
-`/readyz/stop` and `/readyz`. tokyo-2 starts again (warm boot).
+**Symptom.** While a node was stopped, two others got new disks as the manual says. The returning node then waited for their former directories.
 
-**Cause.** `rollback/detector.go` `isExcluded` ignores replaced ids, and `advanceState` verifies a boot only against the stored witness sets.
-`membership/maintenance.go` `planOwnChange` makes the node active without verification.
+**Cause.** A boot is verified by the witnesses that its disk lists, and two of the three no longer existed.
 
-**Proposed fix, not checked.** If a quorum of the stored witnesses is replaced, take a new id. The replicas then become orphans, which is safe and needs no
-operator.
+**Fix.** With [five witnesses](bug-lost_witnesses_block_repair.md), two replacements leave a quorum. If more were replaced, the node takes a new id once the
+cluster shard, and each shard of which it has a replica, has a leader whose quorum has that replica's entries without it. A node that some shard needs keeps its
+id and waits.
 
-**Test.** `test/knownbugs/testdata/replaced_witnesses_block_returning_node.py`, which is expected to fail. No fix has been attempted.
+**Test.** `TestNodeReturnsAfterMostWitnessesWereReplaced`, and `TestUnverifiableNodeKeepsIDThatAShardNeeds` for the other direction.
+
+**Failed and rejected attempts.** Ignoring replaced witnesses was rejected by reasoning: their disks may be intact, and would later confirm a rollback.
+
+**Cost.** Such a node is ready about 5 s later (reasoned), and its replicas are rebuilt from its orphans.

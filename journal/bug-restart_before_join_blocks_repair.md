@@ -14,8 +14,9 @@ Status: fixed
 **Failed attempt.** Such a disk first took a new id. But a node that crashes between its admission and learning of it may already be a voter of new shards.
 Its crash then cost them a voter, and simulator seed 771011010 missed the 5 s bound.
 
-**Limit.** A node that crashes between its admission and storing its witnesses is in the state of such a snapshot. It waits for members that stay silent, until `node accept-loss`.
+**A kill just after the admission.** A node that crashes between its admission and storing its witnesses is in the state of such a snapshot. It takes a new id once it waits for a node that is lost or replaced,
+and each of its shards [has a quorum without it](bug-replaced_witnesses_block_returning_node.md). That delays its repair by about 5 s.
 
-**Tests.** `TestRestartBeforeJoinBlocksNoRepair`, and `TestSnapshotFromBeforeJoinIsNotConfirmed` for the other direction.
+**Tests.** `TestRestartBeforeJoinBlocksNoRepair`, `TestKillBeforeWitnessesAreStoredBlocksNoRepair`, and `TestSnapshotFromBeforeJoinIsNotConfirmed` for the other direction.
 
 **Cost.** Nine bytes per member in the cluster state.

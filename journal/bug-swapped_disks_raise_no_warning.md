@@ -1,16 +1,16 @@
-# Swapped disks raise no warning
+# Swapped data directories raised no warning
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the promises on real processes (a model).
 
-**Trigger.** mumbai-1 and mumbai-2 start on each other's directories. Both answer `/readyz` 200 and `status` is healthy; only the log says `the cluster refuses
-this node`. `node remove mumbai-2` then stops the process that runs as `--name mumbai-1`, so "erase its directory afterwards" would erase the node that has just
-received all of the region's replicas. Reads stayed right in a run with swaps in three regions.
+**Symptom.** Two nodes ran on each other's directories. `status` was healthy, and `node remove` of one stopped the other process.
 
-**Cause.** `clusterstate/edit.go` `AdmitNode` refuses both renames, each because of the other, so the stored names and addresses stay swapped.
-`membership/service.go` `FindUnreadyCause` and `bootstrap/join.go` `ListJoiningNodes` report a refusal only for unlisted ids.
+**Cause.** The cluster refused both changes of name, but a refusal was reported only for a node that was not a member.
 
-**Proposed fix, not checked.** Raise `node_not_admitted` for a listed node whose update is refused, or refuse to start under a name that another listed id has.
+**Fix.** Such a node is not ready, and its cause names the directory's owner, so `status` reports `node_not_ready`. `node remove` refuses a member whose process
+has another name.
 
-**Test.** `test/knownbugs/testdata/swapped_disks_raise_no_warning.py`, which is expected to fail. No fix has been attempted.
+**Test.** `TestNodesOnSwappedDisksAreNotReady` and `TestNodeRemoveFailsUnlessItsTargetDrains`.
+
+**Cost.** The two nodes are not ready until they restart on their own directories. Their replicas keep working.

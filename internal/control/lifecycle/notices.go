@@ -85,6 +85,7 @@ func (s *Service) startNoticeLog() error {
 		return err
 	}
 	s.config.Detector.SetFenceSequence(log.stored.FenceSequence)
+	s.config.Detector.RaiseNoticeSequence(log.stored.Sequence)
 	s.config.Network.Handle(kindPosition, s.receivePosition)
 	log.knownSequence, log.gossipTimer = log.stored.Sequence, s.config.Loop.NewTimer(s.gossipPosition)
 	log.gossipTimer.Reset(eventloop.AlignDelay(s.config.Loop, gossipInterval))
@@ -100,7 +101,7 @@ func (s *Service) HasMissedFence(config *shard.Config) bool {
 		// The missed notices are read from this shard, unless a recovery has replaced it.
 		return catalog.IsFromLaterEpoch(sequence, config)
 	}
-	return sequence > stored.Sequence ||
+	return sequence > stored.Sequence || s.awaitsDropCheck(config) ||
 		len(stored.UnreconciledIndexes) > 0 && !topology.IsSystemShard(name) && slices.Contains(stored.UnreconciledIndexes, s.findRecordShardIndex(name))
 }
 
@@ -113,6 +114,7 @@ func (s *Service) gossipPosition() {
 	}
 	s.fetchNotices()
 	s.reconcileRecords()
+	s.abandonUnverifiableID()
 }
 
 func (s *Service) sendPosition(to topology.NodeID) {
@@ -191,6 +193,7 @@ func (s *Service) storeNotices(position *Position, notices []*Notice) {
 		log.stored, log.knownSequence = position, max(log.knownSequence, position.Sequence)
 		log.isFetching, log.isStoring = false, false
 		s.config.Detector.SetFenceSequence(position.FenceSequence)
+		s.config.Detector.RaiseNoticeSequence(position.Sequence)
 		for _, notice := range notices {
 			s.applyNotice(notice)
 		}

@@ -15,6 +15,13 @@ import (
 
 var errNodesPending = errors.New("some nodes have not taken part in the reconciliation")
 
+// VersionedMembership adds what a reconciliation needs of membership.Service.
+type VersionedMembership interface {
+	Membership
+	FindMemberVersion(topology.NodeID) uint64
+	SkipVersions(done func(error))
+}
+
 // reconciliation is the work of a system shard's leader after an accepted loss, which may have discarded committed
 // records. Every step is idempotent, and any later leader starts again.
 type reconciliation struct {
@@ -29,6 +36,9 @@ type reconciliation struct {
 	sequence uint64
 	// checkedNodes have checked their shards against the record shard.
 	checkedNodes map[topology.NodeID]bool
+	// intactStateVersion is a version of the cluster state that is older than every record which may be lost.
+	intactStateVersion uint64
+	isComplete         bool
 	// silentNodes kept the last attempt from completing.
 	silentNodes []topology.Node
 }
@@ -60,19 +70,24 @@ func (s *Service) listReconciliationWaits() (names []string) {
 	return slices.Compact(names)
 }
 
+// IsReconciling reports whether this node leads a system shard, or holds back a replica, that an accepted loss has left to be checked.
+func (s *Service) IsReconciling() bool {
+	return s.dropChecks.isRunning || slices.ContainsFunc(slices.Collect(maps.Values(s.reconciliations)), func(r *reconciliation) bool { return !r.isComplete })
+}
+
 func (r *reconciliation) runUntilComplete() {
 	if r.service.reconciliations[r.config.ShardID()] != r {
 		return
 	}
 	r.runAttempt(func(err error) {
-		if err != nil {
+		if r.isComplete = err == nil; !r.isComplete {
 			r.service.runAfter(retryDelay, r.runUntilComplete)
 		}
 	})
 }
 
 func (r *reconciliation) runAttempt(done func(error)) {
-	s, steps := r.service, []step{r.restoreNotices}
+	s, steps := r.service, []step{r.restoreNotices, r.service.config.Membership.SkipVersions}
 	if r.index != 0 {
 		steps = []step{r.requestChecks, r.requireChecks}
 	}
@@ -80,6 +95,7 @@ func (r *reconciliation) runAttempt(done func(error)) {
 		if err != nil || record.Version >= uint64(r.termEpoch) {
 			done(err)
 		} else {
+			r.intactStateVersion = s.config.Detector.FindIntactStateVersion(r.config.ListVoterNodes(0), uint32(record.Version))
 			runSteps(append(steps, r.newPutStep(catalog.ReconciledKey, &catalog.Record{Version: uint64(r.termEpoch)})), done)
 		}
 	})
@@ -92,12 +108,13 @@ func (r *reconciliation) newPutStep(key string, record *catalog.Record) step {
 }
 
 // queryMembers yields the members that answer with their replies. It sets silentNodes to the others, except for those
-// whose loss an operator has accepted, and those that this disk knew to be lost, which have received no shard since.
+// whose loss an operator has accepted, and those that were lost before any record that may be missing, since they have received no shard since.
 func (r *reconciliation) queryMembers(done func(responding []topology.Node, replies []*CatalogReply)) {
 	s, members := r.service, r.service.config.Topology.Nodes()
 	waivedNodes := s.config.Detector.ListWaivedNodes()
 	isWaived := func(node topology.Node) bool {
-		return slices.Contains(waivedNodes, uint64(node.ID)) || s.config.Topology.Health(node.ID) == topology.Lost && slices.Contains(s.lostAtStart, node)
+		return slices.Contains(waivedNodes, uint64(node.ID)) ||
+			s.config.Topology.Health(node.ID) == topology.Lost && slices.Contains(s.lostAtStart, node) && s.config.Membership.FindMemberVersion(node.ID) <= r.intactStateVersion
 	}
 	var responding, silent []topology.Node
 	var replies []*CatalogReply
@@ -112,6 +129,7 @@ func (r *reconciliation) queryMembers(done func(responding []topology.Node, repl
 		query := &CatalogQuery{StateVersion: s.config.Membership.Version()}
 		s.catalogQueries.Call(node.ID, peer.ClassReplication, peer.Marshal(query), queryTimeout, decodeReply(func(reply *CatalogReply, err error) {
 			if err == nil {
+				s.config.Membership.AdoptState(reply.State)
 				responding, replies, waivedNodes = append(responding, node), append(replies, reply), append(waivedNodes, reply.WaivedNodes...)
 			} else {
 				silent = append(silent, node)
@@ -147,8 +165,8 @@ func (r *reconciliation) requestChecks(done func(error)) {
 	})
 }
 
-// requireChecks needs every member that was not given up, except for the silent ones of a single region, whose failure
-// must not stop creations.
+// requireChecks needs every member that was not given up. Any of them may have the only replica of a shard, or one
+// that has missed the fence of a forced drop.
 func (r *reconciliation) requireChecks(done func(error)) {
 	r.queryMembers(func(responding []topology.Node, replies []*CatalogReply) {
 		for index, reply := range replies {
@@ -157,9 +175,7 @@ func (r *reconciliation) requireChecks(done func(error)) {
 			}
 		}
 		isChecked := func(node topology.Node) bool { return r.checkedNodes[node.ID] }
-		if r.silentNodes = slices.DeleteFunc(r.silentNodes, isChecked); countRegions(r.silentNodes) == 1 {
-			r.silentNodes = nil
-		}
+		r.silentNodes = slices.DeleteFunc(r.silentNodes, isChecked)
 		if len(r.silentNodes)+len(slices.DeleteFunc(responding, isChecked)) > 0 {
 			done(errNodesPending)
 		} else {
@@ -215,12 +231,31 @@ func (r *reconciliation) copyNotices(source topology.NodeID, lastSequence, store
 			return
 		}
 		runSteps([]step{
+			func(done func(error)) { runInPages(reply.Notices, maxQueriedShardCount, s.voidDiscardedDrop, done) },
 			func(done func(error)) { r.putNotices(reply.Notices, done) },
 			func(done func(error)) {
 				r.copyNotices(source, reply.Notices[len(reply.Notices)-1].Sequence, storedSequence, done)
 			},
 		}, done)
 	}))
+}
+
+// voidDiscardedDrop removes the effects of notice if it is a drop from before data format 4, and its shard has continued
+// in a new term epoch. Those formats had no drop checks, so that shard may have acknowledged later writes.
+func (s *Service) voidDiscardedDrop(notice *Notice, done func(error)) {
+	if len(notice.DroppedName) == 0 || notice.DropTimestampMs != 0 {
+		done(nil)
+		return
+	}
+	s.collectInventory(&Query{ShardId: notice.ShardId}, func(result inventory, err error) {
+		if slices.ContainsFunc(result.replicaInfos, func(held nodeReplicaInfo) bool { return !held.IsRetired && shard.ComputeTermEpoch(held.Term) > 0 }) {
+			*notice = Notice{ShardId: notice.ShardId, Sequence: notice.Sequence}
+		} else if countRegions(result.silentNodes) > shard.VoterCount/2 {
+			// The silent nodes may be the quorum of such a shard.
+			notice.Purges = false
+		}
+		done(err)
+	})
 }
 
 // putNotices commits notices, which is not empty, in order and under their own sequences.

@@ -88,7 +88,7 @@ type Config struct {
 	Store      *catalog.Store
 	Catalog    *catalog.Catalog
 	Host       Host
-	Membership Membership
+	Membership VersionedMembership
 	Router     *router.Router
 	Staging    *staging.Service
 	// Machine is the state machine of clients' shards.
@@ -114,8 +114,11 @@ type Service struct {
 	lostAtStart []topology.Node
 	// reconciliations holds those of the system shards that this node leads.
 	reconciliations map[shard.ID]*reconciliation
-	release         copyRelease
-	redundancy      *redundancyChecker
+	dropChecks      dropChecks
+	// isCheckingAbandonment is set while abandonUnverifiableID waits for leaders.
+	isCheckingAbandonment bool
+	release               copyRelease
+	redundancy            *redundancyChecker
 	// deletions holds the notices for which this node may still have data to delete.
 	deletions     map[shard.ID]*Notice
 	deletionTimer eventloop.Timer
@@ -138,6 +141,7 @@ func New(config Config) (*Service, error) {
 		config: config, deletions: make(map[shard.ID]*Notice), isFinishing: make(map[shard.ID]bool),
 		exports: make(map[uint64]*export), pacers: make(map[string]*pacer), loadQueues: make(map[shard.ID]*loadQueue),
 		reconciliations: make(map[shard.ID]*reconciliation), erasures: make(map[shard.ID]bool), lostAtStart: config.Membership.ListLostNodes(),
+		dropChecks: dropChecks{isComplete: make(map[shard.ID]bool)},
 	}
 	loop, network := config.Loop, config.Network
 	// A node that answers a query counts as reachable in a recovery, so queries are not relayed.

@@ -56,3 +56,21 @@ func (s *Service) ReplaceRecordShards(successors []*shard.Config, done func(erro
 func (s *Service) ListUnlistedCandidates() []*clusterstate.Member {
 	return s.bootstrap.ListUnlistedCandidates()
 }
+
+// versionGap exceeds the number of versions of the State that an accepted loss can discard.
+const versionGap = 1 << 20
+
+// SkipVersions commits this node's State under a version that prevails over those which only silent nodes know, and
+// which every node takes whole. After an accepted loss, two different States could otherwise have one version.
+func (s *Service) SkipVersions(done func(error)) {
+	s.submitUpdate(func(e *clusterstate.Editor) error {
+		e.Next.Version += versionGap
+		e.Next.RecoveryVersion = e.Next.Version
+		return nil
+	}, done)
+}
+
+// FindMemberVersion returns the version of the State in which the entry of id last changed, or 0 if it has none.
+func (s *Service) FindMemberVersion(id topology.NodeID) uint64 {
+	return s.layout.State.FindMember(id).GetVersion()
+}

@@ -160,6 +160,8 @@ func (s *Service) FindUnreadyCause() string {
 		return "this node was removed, and stops once a quorum of each of its shards has the data of its replicas and copies, and it has no archive"
 	case (s.self == nil || s.self.IsUnlisted()) && s.bootstrap.Refusal() != "":
 		return "the cluster refuses this node: " + s.bootstrap.Refusal()
+	case s.self != nil && s.self.Name != s.config.Self.Name && s.bootstrap.Refusal() != "":
+		return fmt.Sprintf("this process has the name %q, but runs on the data directory of node %q: %s", s.config.Self.Name, s.self.Name, s.bootstrap.Refusal())
 	case s.layout.State.Version == 0:
 		return cmp.Or(s.bootstrap.CheckExistingCluster(), errNotJoined).Error()
 	case s.self == nil || s.self.IsUnlisted():
@@ -228,7 +230,7 @@ func (s *Service) setLayout(next *clusterstate.Layout) {
 		s.config.Network.SetClusterID(next.State.ClusterId)
 	}
 	for _, member := range next.State.Members {
-		if member.Version > previousVersion && !member.IsRetired() && member.NodeID() != s.config.Self.ID {
+		if max(member.Version, next.State.RecoveryVersion) > previousVersion && !member.IsRetired() && member.NodeID() != s.config.Self.ID {
 			s.config.Network.AddNode(member.ToNode())
 		}
 	}

@@ -57,6 +57,9 @@ func (d *Detector) receiveBeacon(message peer.Message) {
 	}
 	c := d.ensureContact(message.From)
 	if c.lastHeardTick = d.tickCount; d.recordSequence(c, message.FromBoot, beacon.Sequence) {
+		if d.isCleared(c) {
+			c.heardStateVersion = d.config.Cluster.Version()
+		}
 		d.storeRelayed(c, others)
 		d.receiveRevocation(c, beacon.RevokedSequence)
 		d.relayPosition(c, beacon.UnreachedWitnesses)

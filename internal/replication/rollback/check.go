@@ -81,6 +81,7 @@ func (d *Detector) sendCheck(c *contact, isProbe bool) {
 			c.hasCheckTimedOut, c.isLossAccepted, c.hasSuccessor, c.lastHeardTick = false, false, false, d.tickCount
 			c.sharedWaiverCount = max(c.sharedWaiverCount, waiverCount)
 			d.peerFenceSequence = max(d.peerFenceSequence, reply.FenceSequence)
+			d.RaiseNoticeSequence(reply.NoticeSequence)
 			isRepeated := c.recordedSequence != 0
 			c.recordedSequence = max(c.recordedSequence, request.Sequence)
 			if c.isPeerUnverified = reply.IsUnverified; isRepeated && (reply.IsUnverified && !d.hasWitnessVerification || c.needsLog) {
@@ -139,7 +140,7 @@ func (d *Detector) serveCheck(message peer.Message, reply func([]byte)) {
 	d.afterDurable(c.seenWriteSequence, func() {
 		reply(peer.Marshal(&CheckReply{
 			FenceSequence: max(d.fenceSequence, d.peerFenceSequence), MemoryId: d.continuity.MemoryId, IsUnverified: !d.hasWitnessVerification, IsUncleared: !d.isCleared(c),
-			Waivers:          d.waivers.List[c.sharedWaiverCount:d.durableWaiverCount],
+			Waivers: d.waivers.List[c.sharedWaiverCount:d.durableWaiverCount], NoticeSequence: d.noticeSequence,
 			RelayedPositions: slices.DeleteFunc(slices.Clone(c.relayedPositions), func(relayed *Attestation) bool { return containsPosition(request.Boots, relayed.Seen) }),
 		}))
 	})

@@ -56,6 +56,8 @@ type contact struct {
 	hasSuccessor bool
 	// hasVoidedPosition is Contact.HasVoidedPosition.
 	hasVoidedPosition bool
+	// heardStateVersion is Contact.HeardStateVersion.
+	heardStateVersion uint64
 	// hasCheckTimedOut reports that the peer has answered no check since one timed out.
 	hasCheckTimedOut, hasWarned bool
 	// lastHeardTick is Detector.tickCount at the last beacon, check or reply to a check from the peer.
@@ -99,7 +101,7 @@ func (d *Detector) loadContact(node topology.NodeID, stored *Contact) {
 	c := d.ensureContact(node)
 	c.seenBoot, c.seenSequence = topology.BootID(stored.Seen.GetBootId()), stored.Seen.GetSequence()
 	c.attestedSequence, c.revokedSequence, c.relayed = stored.AttestedSequence, stored.RevokedSequence, stored.Attestations
-	c.sharedWaiverCount = int(stored.SharedWaiverCount)
+	c.sharedWaiverCount, c.heardStateVersion = int(stored.SharedWaiverCount), stored.HeardStateVersion
 	c.memoryID, c.memorySequence, c.checkedSequence = stored.MemoryId, stored.MemorySequence, stored.CheckedSequence
 	c.uncomparedSequence, c.relayedPositions, c.missingPosition = stored.UncomparedSequence, stored.RelayedPositions, stored.MissingPosition
 	c.unclearedSequence, c.requiredSequence, c.loadedRequiredSequence = stored.UnclearedSequence, stored.RequiredSequence, stored.RequiredSequence
@@ -118,7 +120,7 @@ func (d *Detector) encodeContact(c *contact) []byte {
 		AttestedSequence: c.attestedSequence, RevokedSequence: c.revokedSequence, Attestations: c.relayed,
 		MemoryId: c.memoryID, MemorySequence: c.memorySequence, CheckedSequence: c.checkedSequence, UncomparedSequence: c.uncomparedSequence,
 		RelayedPositions: c.relayedPositions, MissingPosition: c.missingPosition, UnclearedSequence: c.unclearedSequence,
-		RequiredSequence: c.requiredSequence, HasVoidedPosition: c.hasVoidedPosition,
+		RequiredSequence: c.requiredSequence, HasVoidedPosition: c.hasVoidedPosition, HeardStateVersion: c.heardStateVersion,
 	}
 	if c.isVerified {
 		stored.VerifiedSequence = d.continuity.ColdBootSequence

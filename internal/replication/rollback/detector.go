@@ -49,6 +49,8 @@ type Cluster interface {
 	// Nodes and Node are those of topology.Topology.
 	Nodes() []topology.Node
 	Node(id topology.NodeID) (topology.Node, bool)
+	// Version is that of the cluster state.
+	Version() uint64
 	// ListJoiningNodes returns the nodes that have asked this one to join, and are not admitted.
 	ListJoiningNodes() []adminapi.JoiningNode
 	// ListWitnesses returns the nodes that should store this node's sequence.
@@ -82,6 +84,7 @@ type Config struct {
 // Detector implements shard.RollbackDetector. Its methods must be called on the event loop.
 type Detector struct {
 	fenceSequence, peerFenceSequence uint64
+	noticeSequence                   uint64
 
 	config         Config
 	identity       *Identity
@@ -267,6 +270,7 @@ func (d *Detector) handleTick() {
 	d.closeSilentContacts()
 	d.advanceState()
 	d.probeMembers()
+	d.probeWaivedNodes()
 	d.deleteRetiredContacts()
 	d.requestSync()
 	d.announcePredecessor()
@@ -297,6 +301,7 @@ func (d *Detector) advanceState() {
 			}
 			d.markChecked(c)
 			waiver.SkippedNodes = append(waiver.SkippedNodes, uint64(c.node))
+			waiver.HeardStateVersions = append(waiver.HeardStateVersions, c.heardStateVersion)
 		}
 		if c.uncomparedSequence != 0 && (c.hasSuccessor || slices.Contains(waiver.GetSkippedNodes(), uint64(c.node))) {
 			d.finishComparison(c)

@@ -19,6 +19,14 @@ func (d *Detector) SetFenceSequence(sequence uint64) { d.fenceSequence = sequenc
 // PeerFenceSequence returns the highest such number that peers have reported. It rises before their verification counts.
 func (d *Detector) PeerFenceSequence() uint64 { return d.peerFenceSequence }
 
+// RaiseNoticeSequence raises NoticeSequence to at least sequence.
+func (d *Detector) RaiseNoticeSequence(sequence uint64) {
+	d.noticeSequence = max(d.noticeSequence, sequence)
+}
+
+// NoticeSequence is the highest argument of RaiseNoticeSequence here, and at the peers when they answered a check.
+func (d *Detector) NoticeSequence() uint64 { return d.noticeSequence }
+
 // announceFence sends the fence sequence to each id that this node has replaced, if it runs at its last address.
 func (d *Detector) announceFence() {
 	if d.fenceSequence == 0 {

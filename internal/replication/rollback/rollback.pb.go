@@ -261,6 +261,8 @@ type Contact struct {
 	RequiredSequence uint64 `protobuf:"varint,16,opt,name=required_sequence,json=requiredSequence,proto3" json:"required_sequence,omitempty"`
 	// Reports that a waiver of the peer has voided a later position than seen, without naming this node.
 	HasVoidedPosition bool `protobuf:"varint,17,opt,name=has_voided_position,json=hasVoidedPosition,proto3" json:"has_voided_position,omitempty"`
+	// The version of this node's cluster state at the last beacon of the cleared peer, or 0 if that is unknown.
+	HeardStateVersion uint64 `protobuf:"varint,18,opt,name=heard_state_version,json=heardStateVersion,proto3" json:"heard_state_version,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -414,6 +416,13 @@ func (x *Contact) GetHasVoidedPosition() bool {
 	return false
 }
 
+func (x *Contact) GetHeardStateVersion() uint64 {
+	if x != nil {
+		return x.HeardStateVersion
+	}
+	return 0
+}
+
 // Continuity is what a warm boot inherits from the boots since the last cold one.
 type Continuity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -558,9 +567,11 @@ type Waiver struct {
 	// The voters whose writes the operator has not given up.
 	AwaitedNodes []uint64 `protobuf:"fixed64,4,rep,packed,name=awaited_nodes,json=awaitedNodes,proto3" json:"awaited_nodes,omitempty"`
 	// The nodes that the operator has given up.
-	SkippedNodes  []uint64 `protobuf:"fixed64,5,rep,packed,name=skipped_nodes,json=skippedNodes,proto3" json:"skipped_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SkippedNodes []uint64 `protobuf:"fixed64,5,rep,packed,name=skipped_nodes,json=skippedNodes,proto3" json:"skipped_nodes,omitempty"`
+	// The Contact.heard_state_version of each of those. It is empty before data format 4.
+	HeardStateVersions []uint64 `protobuf:"varint,6,rep,packed,name=heard_state_versions,json=heardStateVersions,proto3" json:"heard_state_versions,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Waiver) Reset() {
@@ -624,6 +635,13 @@ func (x *Waiver) GetAwaitedNodes() []uint64 {
 func (x *Waiver) GetSkippedNodes() []uint64 {
 	if x != nil {
 		return x.SkippedNodes
+	}
+	return nil
+}
+
+func (x *Waiver) GetHeardStateVersions() []uint64 {
+	if x != nil {
+		return x.HeardStateVersions
 	}
 	return nil
 }
@@ -1128,8 +1146,10 @@ type CheckReply struct {
 	IsUncleared bool `protobuf:"varint,7,opt,name=is_uncleared,json=isUncleared,proto3" json:"is_uncleared,omitempty"`
 	// The Contact.has_voided_position of the abandoned id that the check was addressed to.
 	HasVoidedPosition bool `protobuf:"varint,8,opt,name=has_voided_position,json=hasVoidedPosition,proto3" json:"has_voided_position,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The last lifecycle notice of any kind that the peer knows of.
+	NoticeSequence uint64 `protobuf:"varint,9,opt,name=notice_sequence,json=noticeSequence,proto3" json:"notice_sequence,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CheckReply) Reset() {
@@ -1218,6 +1238,13 @@ func (x *CheckReply) GetHasVoidedPosition() bool {
 	return false
 }
 
+func (x *CheckReply) GetNoticeSequence() uint64 {
+	if x != nil {
+		return x.NoticeSequence
+	}
+	return 0
+}
+
 // FenceAnnouncement is what a node sends to a running process of an id that it has replaced.
 type FenceAnnouncement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1282,7 +1309,7 @@ const file_internal_replication_rollback_rollback_proto_rawDesc = "" +
 	"\fArchivedBoot\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12!\n" +
-	"\fend_sequence\x18\x03 \x01(\x04R\vendSequence\"\xb0\x06\n" +
+	"\fend_sequence\x18\x03 \x01(\x04R\vendSequence\"\xe0\x06\n" +
 	"\aContact\x12,\n" +
 	"\x04seen\x18\x01 \x01(\v2\x18.sunkv.rollback.PositionR\x04seen\x12\x1b\n" +
 	"\tis_closed\x18\x02 \x01(\bR\bisClosed\x12'\n" +
@@ -1301,7 +1328,8 @@ const file_internal_replication_rollback_rollback_proto_rawDesc = "" +
 	"\x10missing_position\x18\x0e \x01(\v2\x18.sunkv.rollback.PositionR\x0fmissingPosition\x12-\n" +
 	"\x12uncleared_sequence\x18\x0f \x01(\x04R\x11unclearedSequence\x12+\n" +
 	"\x11required_sequence\x18\x10 \x01(\x04R\x10requiredSequence\x12.\n" +
-	"\x13has_voided_position\x18\x11 \x01(\bR\x11hasVoidedPosition\"\xdf\x01\n" +
+	"\x13has_voided_position\x18\x11 \x01(\bR\x11hasVoidedPosition\x12.\n" +
+	"\x13heard_state_version\x18\x12 \x01(\x04R\x11heardStateVersion\"\xdf\x01\n" +
 	"\n" +
 	"Continuity\x12,\n" +
 	"\x12cold_boot_sequence\x18\x01 \x01(\x04R\x10coldBootSequence\x128\n" +
@@ -1311,13 +1339,14 @@ const file_internal_replication_rollback_rollback_proto_rawDesc = "" +
 	"\x0fUnconfirmedBoot\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12=\n" +
 	"\fwitness_sets\x18\x02 \x03(\v2\x1a.sunkv.rollback.WitnessSetR\vwitnessSets\x12\x17\n" +
-	"\ais_warm\x18\x03 \x01(\bR\x06isWarm\"\xab\x01\n" +
+	"\ais_warm\x18\x03 \x01(\bR\x06isWarm\"\xdd\x01\n" +
 	"\x06Waiver\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x12.\n" +
 	"\x05boots\x18\x03 \x03(\v2\x18.sunkv.rollback.PositionR\x05boots\x12#\n" +
 	"\rawaited_nodes\x18\x04 \x03(\x06R\fawaitedNodes\x12#\n" +
-	"\rskipped_nodes\x18\x05 \x03(\x06R\fskippedNodes\"5\n" +
+	"\rskipped_nodes\x18\x05 \x03(\x06R\fskippedNodes\x120\n" +
+	"\x14heard_state_versions\x18\x06 \x03(\x04R\x12heardStateVersions\"5\n" +
 	"\aWaivers\x12*\n" +
 	"\x04list\x18\x01 \x03(\v2\x16.sunkv.rollback.WaiverR\x04list\"%\n" +
 	"\rAcceptRequest\x12\x14\n" +
@@ -1349,7 +1378,7 @@ const file_internal_replication_rollback_rollback_proto_rawDesc = "" +
 	"\tmemory_id\x18\x05 \x01(\x06R\bmemoryId\x12\x19\n" +
 	"\bis_probe\x18\x06 \x01(\bR\aisProbe\x12E\n" +
 	"\x11archived_position\x18\a \x01(\v2\x18.sunkv.rollback.PositionR\x10archivedPosition\x12!\n" +
-	"\fis_uncleared\x18\b \x01(\bR\visUncleared\"\xf8\x02\n" +
+	"\fis_uncleared\x18\b \x01(\bR\visUncleared\"\xa1\x03\n" +
 	"\n" +
 	"CheckReply\x122\n" +
 	"\amissing\x18\x01 \x01(\v2\x18.sunkv.rollback.PositionR\amissing\x12%\n" +
@@ -1359,7 +1388,8 @@ const file_internal_replication_rollback_rollback_proto_rawDesc = "" +
 	"\awaivers\x18\x05 \x03(\v2\x16.sunkv.rollback.WaiverR\awaivers\x12H\n" +
 	"\x11relayed_positions\x18\x06 \x03(\v2\x1b.sunkv.rollback.AttestationR\x10relayedPositions\x12!\n" +
 	"\fis_uncleared\x18\a \x01(\bR\visUncleared\x12.\n" +
-	"\x13has_voided_position\x18\b \x01(\bR\x11hasVoidedPosition\":\n" +
+	"\x13has_voided_position\x18\b \x01(\bR\x11hasVoidedPosition\x12'\n" +
+	"\x0fnotice_sequence\x18\t \x01(\x04R\x0enoticeSequence\":\n" +
 	"\x11FenceAnnouncement\x12%\n" +
 	"\x0efence_sequence\x18\x01 \x01(\x04R\rfenceSequenceB%Z#sunkv/internal/replication/rollbackb\x06proto3"
 

@@ -115,6 +115,7 @@ func (m *Contact) CloneVT() *Contact {
 	r.UnclearedSequence = m.UnclearedSequence
 	r.RequiredSequence = m.RequiredSequence
 	r.HasVoidedPosition = m.HasVoidedPosition
+	r.HeardStateVersion = m.HeardStateVersion
 	if rhs := m.Attestations; rhs != nil {
 		tmpContainer := make([]*Attestation, len(rhs))
 		for k, v := range rhs {
@@ -214,6 +215,11 @@ func (m *Waiver) CloneVT() *Waiver {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.SkippedNodes = tmpContainer
+	}
+	if rhs := m.HeardStateVersions; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.HeardStateVersions = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -429,6 +435,7 @@ func (m *CheckReply) CloneVT() *CheckReply {
 	r.IsUnverified = m.IsUnverified
 	r.IsUncleared = m.IsUncleared
 	r.HasVoidedPosition = m.HasVoidedPosition
+	r.NoticeSequence = m.NoticeSequence
 	if rhs := m.Waivers; rhs != nil {
 		tmpContainer := make([]*Waiver, len(rhs))
 		for k, v := range rhs {
@@ -680,6 +687,13 @@ func (m *Contact) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HeardStateVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeardStateVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.HasVoidedPosition {
 		i--
@@ -968,6 +982,26 @@ func (m *Waiver) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.HeardStateVersions) > 0 {
+		var pksize2 int
+		for _, num := range m.HeardStateVersions {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.HeardStateVersions {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x32
 	}
 	if len(m.SkippedNodes) > 0 {
 		for iNdEx := len(m.SkippedNodes) - 1; iNdEx >= 0; iNdEx-- {
@@ -1499,6 +1533,11 @@ func (m *CheckReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NoticeSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NoticeSequence))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.HasVoidedPosition {
 		i--
 		if m.HasVoidedPosition {
@@ -1749,6 +1788,9 @@ func (m *Contact) SizeVT() (n int) {
 	if m.HasVoidedPosition {
 		n += 3
 	}
+	if m.HeardStateVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeardStateVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1823,6 +1865,13 @@ func (m *Waiver) SizeVT() (n int) {
 	}
 	if len(m.SkippedNodes) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.SkippedNodes)*8)) + len(m.SkippedNodes)*8
+	}
+	if len(m.HeardStateVersions) > 0 {
+		l = 0
+		for _, e := range m.HeardStateVersions {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2030,6 +2079,9 @@ func (m *CheckReply) SizeVT() (n int) {
 	}
 	if m.HasVoidedPosition {
 		n += 2
+	}
+	if m.NoticeSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NoticeSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2857,6 +2909,25 @@ func (m *Contact) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasVoidedPosition = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardStateVersion", wireType)
+			}
+			m.HeardStateVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeardStateVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3323,6 +3394,82 @@ func (m *Waiver) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SkippedNodes", wireType)
+			}
+		case 6:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.HeardStateVersions = append(m.HeardStateVersions, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.HeardStateVersions) == 0 {
+					m.HeardStateVersions = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.HeardStateVersions = append(m.HeardStateVersions, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardStateVersions", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -4550,6 +4697,25 @@ func (m *CheckReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasVoidedPosition = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoticeSequence", wireType)
+			}
+			m.NoticeSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NoticeSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

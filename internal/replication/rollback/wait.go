@@ -113,3 +113,16 @@ func (d *Detector) isUnresponsive(c *contact) bool { return c.hasCheckTimedOut |
 func (d *Detector) isSilent(node topology.NodeID) bool {
 	return d.config.Liveness.SilentFor(node) > 0 || slices.Contains(d.config.Cluster.ListSilentNodes(), node)
 }
+
+// IsUnverifiable reports whether this id needs a silent witness that was replaced, or waits for a node that isLost accepts
+// because it stopped before it had stored any witnesses.
+func (d *Detector) IsUnverifiable(isLost func(topology.NodeID) bool) bool {
+	if d.hasWitnessVerification {
+		return slices.ContainsFunc(d.continuity.UnconfirmedBoots, func(boot *UnconfirmedBoot) bool { return len(boot.WitnessSets) == 0 }) &&
+			slices.ContainsFunc(d.contactOrder, func(c *contact) bool { return c.isAwaited() && isLost(c.node) && d.IsSilenceEstablished(c.node) })
+	}
+	return slices.ContainsFunc(d.witnesses.stored.Sets, func(set *WitnessSet) bool {
+		missing, neededCount := d.listMissingWitnesses(set, 1, d.countBootQuorum)
+		return len(slices.DeleteFunc(missing, func(c *contact) bool { return d.config.Cluster.IsReplaced(c.node) && d.IsSilenceEstablished(c.node) })) < neededCount
+	})
+}

@@ -61,6 +61,16 @@ func (s *simulation) checkDisksConfirmed() error {
 	return nil
 }
 
+// checkCatalogReconciled returns nil if no accepted loss remains to be checked, which needs every member.
+func (s *simulation) checkCatalogReconciled() error {
+	for _, h := range s.hosts {
+		if h.process.IsRunning() && h.process.services.Lifecycle.IsReconciling() {
+			return fmt.Errorf("catalog is not reconciled at %s", h)
+		}
+	}
+	return nil
+}
+
 func (s *simulation) injectFaults() {
 	s.isActive, s.allowsRestarts = true, true
 	s.repeat(s.plan.RequestInterval, s.issueRandomRequests)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"sunkv/internal/control/lifecycle"
 	"sunkv/internal/control/membership"
 	"sunkv/internal/node/services"
 	"sunkv/internal/platform/diskspace"
@@ -161,9 +162,10 @@ func (s *simulation) closeEngine(h *host) {
 func (s *simulation) handleNodeFailure(node *virtualtime.Node, err error) {
 	h := s.hostsByNode[node.Self.ID]
 	isRemoved := errors.Is(err, membership.ErrRemoved)
-	if errors.Is(err, rollback.ErrVoidedWrites) && s.damage.hasRollback && s.coverage["accepted_loss"] > 0 && !slices.Contains(s.damage.hosts, h) {
-		// The node has seen a write that was really rolled back. Its replicas become orphans, which can cost a shard its quorum.
-		s.coverage["voided_write"]++
+	hasSeenRollback := errors.Is(err, rollback.ErrVoidedWrites) && s.damage.hasRollback && s.coverage["accepted_loss"] > 0
+	if (hasSeenRollback || errors.Is(err, lifecycle.ErrUnverifiableID) && s.damage.count > 0) && !slices.Contains(s.damage.hosts, h) {
+		// The intact replicas become orphans, so that a further fault can cost a shard its quorum.
+		s.coverage["abandoned_intact_disk"]++
 		s.damage.hosts = append(s.damage.hosts, h)
 	}
 	if !isRemoved && !errors.Is(err, services.ErrRestart) || !slices.Contains(s.damage.hosts, h) {

@@ -39,7 +39,9 @@ func (s *simulation) chooseOverlap() {
 	if s.runFor(3 * time.Second); len(s.damage.hosts) > 1 {
 		return
 	}
-	s.waitUntil(convergenceTimeout, func() error { return errors.Join(s.checkNodesVerified(), s.checkDisksConfirmed()) })
+	s.waitUntil(convergenceTimeout, func() error {
+		return errors.Join(s.checkNodesVerified(), s.checkDisksConfirmed(), s.checkCatalogReconciled())
+	})
 	s.isRecovering = true
 	if !hasThreeRegions && s.damage.count == 0 && s.drawChance(0.5) {
 		s.coverage["restart_during_persistent_fault"]++

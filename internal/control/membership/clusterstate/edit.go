@@ -77,6 +77,11 @@ func (e *Editor) AdmitNode(node topology.Node, isAlive func(topology.NodeID) boo
 	if predecessor != nil && (isListed || predecessor.PeerAddress != node.PeerAddress && isAlive(predecessor.NodeID())) {
 		return fmt.Errorf("%w: the name %q belongs to the node at %s", ErrInvalid, node.Name, predecessor.PeerAddress)
 	}
+	if predecessor != nil {
+		if err := e.requireRemainingRegions(predecessor, node.Region); err != nil {
+			return err
+		}
+	}
 	member := NewMember(node)
 	member.Version, member.AdmittedBootId = e.Next.Version, existing.GetAdmittedBootId()
 	if member.PredecessorId = existing.GetPredecessorId(); existing == nil {
@@ -150,10 +155,30 @@ func (e *Editor) RemoveNode(name string) error {
 		return fmt.Errorf("%w: no node is named %q", ErrInvalid, name)
 	case IsActive(target) && len(otherRegions) < shard.VoterCount:
 		return fmt.Errorf("%w: removing node %q would leave %d regions, and a shard needs %d", ErrInvalid, name, len(otherRegions), shard.VoterCount)
+	case target.Status == Status_STATUS_LOST:
+		if err := e.requireRemainingRegions(target); err != nil {
+			return err
+		}
 	}
 	e.ChangeStatus(target.NodeID(), Status_STATUS_ACTIVE, Status_STATUS_DRAINING)
 	e.ChangeStatus(target.NodeID(), Status_STATUS_LOST, Status_STATUS_REMOVED)
 	return nil
+}
+
+// requireRemainingRegions returns an ErrInvalid if leaving is the last member of its region that is not draining, and the
+// other regions, including lost ones and addedRegions, are too few for the voters of a new shard.
+func (e *Editor) requireRemainingRegions(leaving *Member, addedRegions ...string) error {
+	regions := addedRegions
+	for _, member := range e.Next.Members {
+		if member != leaving && !member.IsUnlisted() && member.Status != Status_STATUS_DRAINING && !slices.Contains(regions, member.Region) {
+			regions = append(regions, member.Region)
+		}
+	}
+	if len(regions) >= shard.VoterCount || slices.Contains(regions, leaving.Region) {
+		return nil
+	}
+	return fmt.Errorf("%w: giving up node %q would leave %d regions, and a shard needs %d: first start a node in region %q or in a new one",
+		ErrInvalid, leaving.Name, len(regions), shard.VoterCount, leaving.Region)
 }
 
 // BuildState records which slots each node has given up, and returns the next version.

@@ -1,0 +1,46 @@
+package lifecycle
+
+import (
+	"errors"
+
+	"sunkv/internal/shard"
+	"sunkv/internal/topology"
+)
+
+var (
+	// ErrUnverifiableID is the cause with which a node abandons an id that no shard needs.
+	ErrUnverifiableID = errors.New("only lost nodes could verify the data directory, and each of its shards has a quorum without it")
+
+	errNotRedundant = errors.New("no leader has confirmed a quorum without this node")
+)
+
+// abandonUnverifiableID gives up an id that waits for lost nodes, once the leader of each of its shards has a quorum without
+// it. Unlike an accepted loss, that risks no write: a new id needs no verification, and the replicas stay as orphans.
+func (s *Service) abandonUnverifiableID() {
+	config := s.config
+	if s.isCheckingAbandonment || !config.Detector.IsUnverifiable(func(node topology.NodeID) bool { return config.Topology.Health(node) == topology.Lost }) {
+		return
+	}
+	s.isCheckingAbandonment = true
+	// The cluster shard must admit the new id.
+	shards := append(config.Host.ListConfigs(), config.Membership.SystemShards()[0])
+	runInPages(shards, maxRedundancyCheckCount, func(held *shard.Config, done func(error)) {
+		replica, _ := config.Host.Inspect(held.ShardID())
+		if replica.IsFenced {
+			done(nil)
+			return
+		}
+		check := &RedundancyCheck{ShardId: held.Id, LastIndex: replica.LastIndex, OrphanOf: uint64(config.Topology.Self().ID)}
+		s.redundancy.sendCheck(string(held.Name), check, func(reply *RedundancyCheckReply) {
+			if current, _ := config.Host.Status(held.ShardID()); reply.IsRedundant && !current.IsLeader {
+				done(nil)
+			} else {
+				done(errNotRedundant)
+			}
+		})
+	}, func(err error) {
+		if s.isCheckingAbandonment = false; err == nil {
+			config.Detector.Abandon(ErrUnverifiableID)
+		}
+	})
+}

@@ -1,0 +1,105 @@
+package services_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"sunkv/internal/control/membership/clusterstate"
+	"sunkv/internal/storage/memstore"
+	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/topology"
+)
+
+func TestLastNodeOfThirdRegionStaysListed(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	lost := c.Node("c0")
+	c.CutPower(lost)
+	c.waitForHealth(lost.ID(), topology.Lost, time.Minute)
+	if err := c.await(func(done func(error)) { c.Nodes[0].RemoveNode("c0", done) }); !errors.Is(err, clusterstate.ErrInvalid) {
+		t.Errorf("removing the lost node returned %v, expected ErrInvalid", err)
+	}
+	misplaced := c.AddNode("c0", "a", "a0")
+	c.Boot(misplaced)
+	if c.RunFor(recoveryTimeout); !strings.Contains(misplaced.UnreadyCause(), "would leave 2 regions") {
+		t.Errorf("a successor in another region reports %q, expected a refusal", misplaced.UnreadyCause())
+	}
+	c.Kill(misplaced)
+	c.executeWithin(recoveryTimeout, c.Nodes[0], testShard, "new")
+	c.WaitUntil("a node of a fourth region is ready", 4*recoveryTimeout, c.addNode("d0", "a0").IsReady)
+	c.expectSuccess(func(done func(error)) { c.Nodes[0].RemoveNode("c0", done) })
+}
+
+func TestNodesOnSwappedDisksAreNotReady(t *testing.T) {
+	c := startCluster(t, 3, 2)
+	swapped := c.listRegion("c")
+	for _, expectsReady := range []bool{false, true} {
+		c.CutPower(swapped...)
+		swapped[0].Engine, swapped[1].Engine = swapped[1].Engine, swapped[0].Engine
+		c.bootNodes(swapped...)
+		c.RunFor(recoveryTimeout)
+		if cause := swapped[0].UnreadyCause(); expectsReady != (cause == "") || !expectsReady && !strings.Contains(cause, `data directory of node "c1"`) {
+			t.Fatalf("unready cause = %q, expected readiness %t", cause, expectsReady)
+		}
+	}
+}
+
+func TestNodeReturnsAfterMostWitnessesWereReplaced(t *testing.T) {
+	c := startPopulatedCluster(t)
+	if err := c.updateSettings(c.Nodes[0], testSettings); err != nil {
+		t.Fatal(err)
+	}
+	returning := c.Node("a1")
+	c.stopCleanly(returning)
+	c.waitForHealth(returning.ID(), topology.Lost, time.Minute)
+	c.RunFor(4 * recoveryTimeout) // Its replicas are rebuilt.
+	for _, name := range []string{"b1", "c1", "b0"} {
+		c.restartOn(c.Node(name), memstore.New())
+		c.Node(name).RestartGate.Start()
+		c.waitForRestartGate(c.Node(name))
+	}
+	c.Boot(returning)
+	c.WaitUntil("the returning node is ready", 4*recoveryTimeout, func() bool { return returning.IsReady() })
+	c.expectAllShardsServe()
+}
+
+func TestUnverifiableNodeKeepsIDThatAShardNeeds(t *testing.T) {
+	c := startCluster(t, 6, 1)
+	returning := c.Node("f0")
+	c.executeWithin(virtualcluster.RequestTimeout, returning, testShard, "old")
+	c.RunFor(time.Second)
+	id := returning.ID()
+	c.stopCleanly(returning)
+	for _, name := range []string{"e0", "d0", "c0"} {
+		c.restartOn(c.Node(name), memstore.New())
+		c.RunFor(recoveryTimeout)
+	}
+	c.Boot(returning)
+	c.RunFor(6 * recoveryTimeout)
+	if isUnverifiable := returning.Detector.IsUnverifiable(returning.Membership.IsReplaced); !isUnverifiable || returning.ID() != id {
+		t.Fatalf("the last voter has id %x and is unverifiable (%t), expected id %x and a wait", returning.ID(), isUnverifiable, id)
+	}
+}
+
+func TestKillBeforeWitnessesAreStoredBlocksNoRepair(t *testing.T) {
+	for delay := 100 * time.Millisecond; delay <= time.Second; delay += 150 * time.Millisecond {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			c := newTestCluster(t, 1)
+			c.hasPlanner = true
+			c.initialize(3, 1)
+			c.executeWithin(virtualcluster.RequestTimeout, c.Nodes[0], testShard, "old")
+			node := c.Node("c0")
+			c.restartOn(node, memstore.New())
+			c.RunFor(delay)
+			c.Kill(node)
+			c.RunFor(time.Second)
+			c.Boot(node)
+			c.RunFor(3 * recoveryTimeout)
+			node.RestartGate.Start()
+			c.waitForRestartGate(node)
+			c.expectValue(recoveryTimeout, node, testShard, "old")
+		})
+	}
+}
