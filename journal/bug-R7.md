@@ -12,7 +12,7 @@ Status: partly fixed
 A replica without a lease, or one that has stopped applying, starts anew, so that the read can still leave it.
 
 **What remains.** No replica watches between the first read and the first wait, while a read changes replicas, or before its shard exists. The same holds for one renewal of shared tails when their submitter ends,
-and beyond 8,192 reads or 2 MiB of kept results per replica. Closing those gaps needs a history of deleted entries. Programs that need every entry must not delete it before their readers have it; `TRIMMED ERROR` detects trims.
+and beyond 2 MiB of kept results per replica. Closing those gaps needs a history of deleted entries. Programs that need every entry must not delete it before their readers have it; `TRIMMED ERROR` detects trims.
 
 **Rejected.** Overlapping requests: they would count twice against a replica's 8,192 reads.
 

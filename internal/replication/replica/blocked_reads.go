@@ -25,8 +25,11 @@ type watch struct {
 
 // addWatches gives task the blocked reads that overlap its entries. q may be nil.
 func (q *requests) addWatches(task *ApplyTask) {
-	if q == nil || len(q.reads) == 0 {
+	if q == nil || len(q.reads)+q.countIdleReads() == 0 {
 		return
+	}
+	for _, applied := range task.entries {
+		q.resumeOverlappingReads(applied)
 	}
 	byPayload := make(map[string]*watch)
 	for _, read := range q.reads {

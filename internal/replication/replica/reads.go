@@ -59,6 +59,10 @@ type Read struct {
 	isWatched bool
 	// awaitsRenewal reports that done has been called.
 	awaitsRenewal bool
+	// isPlain reports that the request has no BlockFor.
+	isPlain bool
+	// idleSequence orders the items of idleReads.
+	idleSequence uint64
 }
 
 func (c *core) endRead(read *Read, outcome shard.Outcome, result []byte) {
@@ -77,10 +81,20 @@ type readInput struct {
 }
 
 func (q *requests) processReads(input *readInput) {
+	if q.isRemoved || !input.hasLease {
+		q.resumeAllReads()
+	}
+	q.resumeDueReads()
 	for _, read := range q.reads {
 		q.advanceRead(read, input)
 	}
-	q.reads = slices.DeleteFunc(q.reads, func(read *Read) bool { return read.phase == finished })
+	maySuspend := input.hasLease && len(q.reads) >= minIndexedReadCount
+	q.reads = slices.DeleteFunc(q.reads, func(read *Read) bool {
+		if read.phase == finished && read.isPlain {
+			q.plainReadCount--
+		}
+		return read.phase == finished || maySuspend && q.suspendRead(read)
+	})
 }
 
 func (q *requests) advanceRead(read *Read, input *readInput) {

@@ -40,16 +40,6 @@ func (q *requests) discardUnrenewed(read *Read) {
 	read.phase, read.awaitsRenewal = finished, false
 }
 
-// evictAnsweredRead removes the oldest read that has had its reply, and reports whether there was one.
-func (q *requests) evictAnsweredRead() bool {
-	index := slices.IndexFunc(q.reads, func(read *Read) bool { return read.awaitsRenewal || read.phase == finished })
-	if index >= 0 {
-		q.discardUnrenewed(q.reads[index])
-		q.reads = slices.Delete(q.reads, index, index+1)
-	}
-	return index >= 0
-}
-
 // completeBlockedRead replies with result, or keeps it for the renewal.
 func (q *requests) completeBlockedRead(read *Read, result []byte) {
 	switch {
@@ -66,6 +56,9 @@ func (q *requests) completeBlockedRead(read *Read, result []byte) {
 // renewRead reports whether request has continued an earlier read.
 func (r *Replica) renewRead(request *kv.Request, done func(shard.Outcome, []byte)) bool {
 	q := r.requests
+	if q.idle != nil {
+		q.resumeMatchingReads(q.idle.byWaitID, request.WaitID)
+	}
 	index := slices.IndexFunc(q.reads, func(read *Read) bool { return read.awaitsRenewal && read.Request.WaitID == request.WaitID })
 	if index < 0 {
 		return false

@@ -44,6 +44,9 @@ type requests struct {
 	// writeBytes covers both lists, and proposedBytes is what the second takes on a link.
 	writeBytes, proposedBytes int
 	reads                     []*Read
+	// idle holds further blocked reads, or is nil. plainReadCount counts the reads without a BlockFor.
+	idle           *idleReads
+	plainReadCount int
 	// retainedBytes is the size of the results of the retained reads.
 	retainedBytes int
 	// refusedAt is when a request last found no leader.
@@ -152,6 +155,7 @@ func (q *requests) finishEntry(entry *entry, result entryResult) {
 		q.finishProposal(q.proposed[0], result.outcome, result.result)
 		q.proposed = dropProposals(q.proposed, 1)
 	}
+	q.resumeOverlappingReads(entry)
 	for _, read := range q.reads {
 		isRepeated := read.isWatched && read.phase == blocked
 		read.isStale = read.isStale || read.Request.BlockFor > 0 && !isRepeated && entry.overlaps(read.Request.Keys)
@@ -166,6 +170,7 @@ func (q *requests) abandon(firstIndex uint64) {
 		q.finishProposals(&abandoned, len(abandoned), shard.OutcomeUnknown)
 		q.proposed = q.proposed[:position]
 	}
+	q.resumeAllReads()
 	for _, read := range q.reads {
 		if read.isStale = true; read.phase == awaitingIndex {
 			read.phase = awaitingLease

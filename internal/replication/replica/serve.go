@@ -52,12 +52,14 @@ func (r *Replica) Read(request *kv.Request, tester kv.ConflictTester, done func(
 	if request.WaitID != 0 && r.renewRead(request, done) {
 		return
 	}
-	if len(q.reads) >= maxShardRequestCount && !q.evictAnsweredRead() {
+	if !q.admitRead(request) {
 		r.reply(done, shard.OutcomeOverloaded, nil)
 		return
 	}
 	r.RecordDemand()
-	q.reads = append(q.reads, &Read{Request: request, tester: tester, done: done, since: r.env.Now, blockUntil: r.env.Now.Add(request.BlockFor)})
+	q.reads = append(q.reads, &Read{
+		Request: request, tester: tester, done: done, since: r.env.Now, blockUntil: r.env.Now.Add(request.BlockFor), isPlain: request.BlockFor <= 0,
+	})
 }
 
 // FinishRead reports that the host has run read on a consistent snapshot.
@@ -89,7 +91,9 @@ func (r *Replica) proposeQueued() {
 	}
 }
 
-func (r *Replica) hasWaitingReads() bool { return r.requests != nil && len(r.requests.reads) > 0 }
+func (r *Replica) hasWaitingReads() bool {
+	return r.requests != nil && len(r.requests.reads)+r.requests.countIdleReads() > 0
+}
 
 func (r *Replica) abandonRequests(firstIndex uint64) {
 	if r.requests != nil {
@@ -112,10 +116,10 @@ func (r *Replica) processRequests() {
 	if expiredIndex, l := q.expireProposals(&q.proposed, shard.OutcomeUnknown), r.leadership; l != nil {
 		l.abandonedIndex = max(l.abandonedIndex, expiredIndex)
 	}
-	if len(q.reads) > 0 {
+	if r.hasWaitingReads() {
 		q.processReads(&readInput{view: r.buildView(), hasLease: r.leases.hasLease(), canQueueWrites: r.canQueueWrites()})
 	}
-	if len(q.queued)+len(q.proposed)+len(q.reads) == 0 && (r.leader != raft.None || !q.hasRecentRefusal()) {
+	if len(q.queued)+len(q.proposed) == 0 && !r.hasWaitingReads() && (r.leader != raft.None || !q.hasRecentRefusal()) {
 		*q = requests{queued: recycleList(q.queued), proposed: recycleList(q.proposed)}
 		r.env.spareRequests.put(q)
 		r.requests = nil

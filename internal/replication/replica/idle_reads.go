@@ -1,0 +1,138 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/google/btree"
+
+	"sunkv/internal/kv"
+)
+
+const (
+	// maxBlockedReadCount limits the reads with a BlockFor, of all nodes together.
+	maxBlockedReadCount = 1 << 19
+	// minIndexedReadCount is the length of requests.reads from which its blocked reads move to idleReads.
+	minIndexedReadCount = 32
+	idleTreeDegree      = 16
+)
+
+// idleReads indexes blocked reads, so that an event visits only those that it affects. Each returns to requests.reads before
+// anything else changes it.
+type idleReads struct {
+	byDeadline *btree.BTreeG[*Read]
+	// byKey has an item for each key hash of a read, and byWaitID one for each read that awaits its renewal.
+	byKey, byWaitID *btree.BTreeG[keyedRead]
+	lastSequence    uint64
+}
+
+type keyedRead struct {
+	key, sequence uint64
+	read          *Read
+}
+
+func newIdleReads() *idleReads {
+	isLess := func(a, b keyedRead) bool { return a.key < b.key || a.key == b.key && a.sequence < b.sequence }
+	return &idleReads{
+		byKey: btree.NewG(idleTreeDegree, isLess), byWaitID: btree.NewG(idleTreeDegree, isLess),
+		byDeadline: btree.NewG(idleTreeDegree, func(a, b *Read) bool {
+			return cmp.Or(cmp.Compare(a.blockUntil, b.blockUntil), cmp.Compare(a.idleSequence, b.idleSequence)) < 0
+		}),
+	}
+}
+
+func (q *requests) countIdleReads() int {
+	if q.idle == nil {
+		return 0
+	}
+	return q.idle.byDeadline.Len()
+}
+
+// suspendRead adds read to q.idle if only an entry or its deadline can end it. The caller then removes it from q.reads.
+func (q *requests) suspendRead(read *Read) bool {
+	if read.phase != blocked || read.isStale || read.isWatched || read.Request.Keys.All {
+		return false
+	}
+	if q.idle == nil {
+		q.idle = newIdleReads()
+	}
+	q.idle.lastSequence++
+	read.idleSequence = q.idle.lastSequence
+	q.idle.byDeadline.ReplaceOrInsert(read)
+	for _, hash := range read.Request.Keys.Hashes {
+		q.idle.byKey.ReplaceOrInsert(keyedRead{hash, read.idleSequence, read})
+	}
+	if read.awaitsRenewal {
+		q.idle.byWaitID.ReplaceOrInsert(keyedRead{read.Request.WaitID, read.idleSequence, read})
+	}
+	return true
+}
+
+func (q *requests) resumeRead(read *Read) {
+	q.idle.byDeadline.Delete(read)
+	q.idle.byWaitID.Delete(keyedRead{key: read.Request.WaitID, sequence: read.idleSequence})
+	for _, hash := range read.Request.Keys.Hashes {
+		q.idle.byKey.Delete(keyedRead{key: hash, sequence: read.idleSequence})
+	}
+	q.reads = append(q.reads, read)
+}
+
+func (q *requests) resumeMatchingReads(index *btree.BTreeG[keyedRead], key uint64) {
+	var matching []*Read
+	index.AscendGreaterOrEqual(keyedRead{key: key}, func(item keyedRead) bool {
+		if item.key == key {
+			matching = append(matching, item.read)
+		}
+		return item.key == key
+	})
+	for _, read := range matching {
+		q.resumeRead(read)
+	}
+}
+
+func (q *requests) resumeAllReads() {
+	if q.idle != nil {
+		q.reads = slices.Grow(q.reads, q.countIdleReads())
+		q.idle.byDeadline.Ascend(func(read *Read) bool {
+			q.reads = append(q.reads, read)
+			return true
+		})
+		q.idle = nil
+	}
+}
+
+// resumeDueReads also schedules a wakeup for the first read that is not due.
+func (q *requests) resumeDueReads() {
+	for q.countIdleReads() > 0 {
+		first, _ := q.idle.byDeadline.Min()
+		if !q.pollDeadline(first.blockUntil) {
+			return
+		}
+		q.resumeRead(first)
+	}
+}
+
+func (q *requests) resumeOverlappingReads(overlapping *entry) {
+	if q.countIdleReads() == 0 {
+		return
+	}
+	if overlapping.overlaps(kv.Keys{}) {
+		q.resumeAllReads()
+		return
+	}
+	for _, hash := range overlapping.command.Write.GetKeyHashes() {
+		q.resumeMatchingReads(q.idle.byKey, hash)
+	}
+}
+
+// admitRead counts a new read against the limit of its kind.
+func (q *requests) admitRead(request *kv.Request) bool {
+	if request.BlockFor > 0 {
+		return len(q.reads)+q.countIdleReads() < maxBlockedReadCount
+	}
+	if q.plainReadCount >= maxShardRequestCount {
+		return false
+	}
+	q.plainReadCount++
+	return true
+}
