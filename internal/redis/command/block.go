@@ -23,18 +23,23 @@ func (e *execution) runBlock(body []byte) {
 		return
 	}
 	checks, commands := chunks[:checkCount], chunks[checkCount:]
+	checksWatchMark := len(commands) > 0 && commands[len(commands)-1][0] == opcodeCheckWatchMark
+	if checksWatchMark {
+		commands = commands[:len(commands)-1]
+	}
+	canRun := func() bool { return e.requireClusterTime(commands...) && (!checksWatchMark || e.requireNoWatchMark()) }
 	if len(commands) == 0 || commands[0][0] != opcodeOnce {
-		if e.requireClusterTime(commands...) {
+		if canRun() {
 			e.runConditionally(checks, commands)
 		}
 	} else if e.requireTxn() {
-		e.runOnce(checks, commands)
+		e.runOnce(checks, commands, canRun)
 	}
 }
 
 // runOnce returns the stored reply of the block's token, or runs the block and stores its reply. It also stores a
 // failed condition: otherwise a delayed duplicate could succeed after the client was told that the block failed.
-func (e *execution) runOnce(checks, commands [][]byte) {
+func (e *execution) runOnce(checks, commands [][]byte, canRun func() bool) {
 	arguments, _ := e.decodeCommand(commands[0])
 	token := arguments[1]
 	tokenKey := encodeTokenKey(token)
@@ -47,7 +52,7 @@ func (e *execution) runOnce(checks, commands [][]byte) {
 		}
 		return
 	}
-	if !e.requireClusterTime(commands...) {
+	if !canRun() {
 		return
 	}
 	start := len(e.reply)

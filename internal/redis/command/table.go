@@ -44,15 +44,17 @@ func (s *Spec) IsWatch() bool { return s.opcode == opcodeWatch }
 
 // Opcodes that code outside the table refers to.
 const (
-	opcodeOnce         = 1
-	opcodeRequire      = 2
-	opcodeWatch        = 3
-	opcodeCheckVersion = 4
-	opcodeLiteral      = 5
-	opcodeScan         = 6
-	opcodeXRead        = 7
-	opcodeXAdd         = 112
-	opcodeSInterCard   = 144
+	opcodeOnce           = 1
+	opcodeRequire        = 2
+	opcodeWatch          = 3
+	opcodeCheckVersion   = 4
+	opcodeLiteral        = 5
+	opcodeScan           = 6
+	opcodeXRead          = 7
+	opcodeMarkWatch      = 8
+	opcodeCheckWatchMark = 9
+	opcodeXAdd           = 112
+	opcodeSInterCard     = 144
 )
 
 // keyLayout is FirstKey, LastKey and KeyStep.
@@ -244,6 +246,8 @@ var publicSpecs = []*Spec{
 var internalSpecs = []*Spec{
 	newReadSpec(opcodeCheckVersion, "check version", 3, oneKey, runCondition).withScope(scopeVersion),
 	newReadSpec(opcodeLiteral, "literal", 2, noFixedKey, runLiteral),
+	newWriteSpec(opcodeMarkWatch, "mark watch", 1, noFixedKey, runMarkWatch).markNonGrowing(),
+	newReadSpec(opcodeCheckWatchMark, "check watch mark", 1, noFixedKey, runCondition),
 }
 
 var specsByOpcode, specsByName = indexSpecs()

@@ -146,6 +146,8 @@ func (c *connection) replyWithResult(result []byte) error {
 // connection runs no further command.
 func (c *connection) isDisconnected() bool {
 	c.awaitInput(probeTimeout)
+	// Prefetch does not read into a full buffer.
+	c.isClosing = c.isClosing || c.socket.IsClosed()
 	return c.isClosing
 }
 
@@ -154,6 +156,5 @@ func (c *connection) awaitInput(timeout time.Duration) {
 	c.inputTimeout = timeout
 	err := c.reader.Prefetch()
 	c.inputTimeout = 0
-	// Prefetch does not read into a full buffer.
-	c.isClosing = c.isClosing || err != nil && !errors.Is(err, os.ErrDeadlineExceeded) || c.socket.IsClosed()
+	c.isClosing = c.isClosing || err != nil && !errors.Is(err, os.ErrDeadlineExceeded)
 }

@@ -128,12 +128,13 @@ func (c *connection) run() {
 
 func (c *connection) serve() {
 	for !c.isClosing {
-		if c.updateAuthenticationTimer(); c.isShardSubscriber() && !c.transaction.isOpen && c.transaction.reservedBytes == 0 {
-			if c.followSlotMap(); c.isClosing {
-				return
-			}
+		c.updateAuthenticationTimer()
+		if c.transaction.reservedBytes > smallItemBytes && c.transaction.block.HasWatches() && c.reader.Buffered() == 0 {
+			c.expireIdleWatches()
+		} else if c.isShardSubscriber() && !c.transaction.isOpen {
+			c.followSlotMap()
 		}
-		if c.reader.Buffered() == 0 && c.server.isDraining.Load() && !c.transaction.isOpen {
+		if c.isClosing || c.reader.Buffered() == 0 && c.server.isDraining.Load() && !c.transaction.isOpen {
 			return
 		}
 		words, err := c.reader.ReadCommand()
@@ -186,13 +187,13 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		c.hasReadDeadline = false
 		_ = c.socket.SetReadDeadline(time.Time{})
 	}
-	// This follows the other changes of the deadline, which can overwrite that of Shutdown.
-	if c.server.isDraining.Load() {
-		c.limitReadTime(drainReadTimeout)
-	}
 	if c.inputTimeout > 0 {
 		c.hasReadDeadline = true
 		c.limitReadTime(c.inputTimeout)
+	}
+	// This follows the other changes of the deadline, which can overwrite that of Shutdown.
+	if c.server.isDraining.Load() {
+		c.limitReadTime(drainReadTimeout)
 	}
 	c.socket.hasBufferedCommands = c.inputTimeout > 0 && c.reader.Buffered() > 0
 	byteCount, err := c.stream.Read(buffer)

@@ -37,13 +37,13 @@ func (c *connection) dispatch(words [][]byte) error {
 		}
 		return err
 	}
+	c.waitForPreviousOwner(c.request.Shard)
 	if err := c.redirectBatch(c.request.Shard, spec.Write); err != nil {
 		return err
 	}
 	if err := c.checkRedirect(c.request.Shard); err != nil {
 		return err
 	}
-	c.waitForPreviousOwner(c.request.Shard)
 	c.waitForDelayedTopicCommand(c.request.Shard)
 	c.request.Deadline = c.receiptTime.Add(c.chooseDeadline(spec, words))
 	if timeout := spec.BlockTimeout(words); timeout > 0 {

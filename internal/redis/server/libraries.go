@@ -89,7 +89,7 @@ func (c *connection) noteSlot(slot uint16) {
 		// After a change of the map, this connection can be the target of another node's MOVED.
 		l.hasForeignSlot = c.receiptTime.Sub(l.fetchTime) >= slotMapFetchDuration && c.server.observeSlotMap() == l.assumedMap
 		l.ownSlotBits, l.ownRequestCount, l.followsForeignSlot = 0, 0, true
-	case len(l.assumedMap.ranges) > 1:
+	case c.isOwnSlot(l.assumedMap.ranges, slot) && hasSeveralNodes(l.assumedMap.ranges) && hasSeveralNodes(c.server.config.Topology.ServingRanges()):
 		l.ownSlotBits |= 1 << (slot % 64)
 		l.ownRequestCount++
 		l.isRouted = l.ownRequestCount >= minOwnRequestCount && c.isIoredisCluster()
@@ -128,7 +128,7 @@ func (s *Server) announceMigrations(announced []topology.SlotRange) {
 		if !slices.Equal(current, announced) && time.Since(unchangedAt) < monitorInterval+announcementDelay {
 			continue
 		}
-		if push := encodeMigrations(announced, current); push != nil {
+		if push := encodeMigrations(announced, current, s.config.ReadSilenceDigest()); push != nil {
 			if hasLostSlots(s.config.Topology.Self().ID, announced, current) {
 				s.migrationEnd.Store(int64(s.config.Clock.Now().Add(migrationDuration + time.Duration(len(listServingNodes(announced)))*migrationBlockInterval)))
 			}
@@ -144,9 +144,11 @@ func (s *Server) announceMigrations(announced []topology.SlotRange) {
 
 // encodeMigrations returns the SMIGRATED push for a change of the slot map, or nil if no slot has another address.
 // Every node sends the whole change under the same id, because node-redis fails if it applies two parts concurrently.
-func encodeMigrations(before, after []topology.SlotRange) []byte {
+// It ignores an id that it has seen, so silenceDigest distinguishes the repeats of a change.
+func encodeMigrations(before, after []topology.SlotRange, silenceDigest uint64) []byte {
 	var entries []byte
 	entryCount, digest := 0, crc32.NewIEEE()
+	fmt.Fprintln(digest, silenceDigest)
 	visitMigrations(before, after, func(source, target topology.Node, first, last uint16) {
 		entries = resp.AppendStrings(entries, source.ClientAddress, target.ClientAddress, fmt.Sprintf("%d-%d", first, last))
 		entryCount++

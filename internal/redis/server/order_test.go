@@ -117,3 +117,14 @@ func TestWritesAndMessagesAlternateBetweenShardsOfEqualLatency(t *testing.T) {
 		defer f.execute(f.takeSubmission(true))
 	}
 }
+
+func TestSubscriptionDoesNotWaitForPublishOfAnotherChannel(t *testing.T) {
+	f := newFixture(t)
+	f.client.Call("HELLO", "3")
+	resume := f.server.SuspendPubSub()
+	defer resume()
+	f.client.Send("SUBSCRIBE first", "PUBLISH presence m", "SUBSCRIBE second")
+	f.waitUntilReceived()
+	resume()
+	f.client.ExpectReplies(`>["subscribe" "first" :1]`, ":0", `>["subscribe" "second" :2]`, "+OK")
+}

@@ -42,8 +42,8 @@ type operation struct {
 	// subscribedQueues holds the queues whose later operations wait for this subscribe command.
 	subscribedQueues []*shardQueue
 
-	isDone bool
-	reply  []byte
+	isDone, isRepliesOnly bool
+	reply                 []byte
 	// chargedBytes is what the operation counts against the memory limits.
 	chargedBytes int
 }
@@ -67,7 +67,9 @@ type pipeline struct {
 	progress     sync.Cond
 	pending      []*operation
 	pendingBytes int
-	queues       map[string]*shardQueue
+	// pendingTailCount counts the pending operations with an onResult.
+	pendingTailCount int
+	queues           map[string]*shardQueue
 	// changedQueues may have requests to submit.
 	changedQueues []*shardQueue
 	replyBuffer   []byte
@@ -158,6 +160,9 @@ func (p *pipeline) ensureQueue(shard string) *shardQueue {
 
 func (p *pipeline) addOperation(added *operation) {
 	p.charge(added, operationOverheadBytes+len(added.precedingReplies)+len(added.request.Payload)+len(added.reply))
+	if added.onResult != nil {
+		p.pendingTailCount++
+	}
 	p.lastSequence++
 	added.sequence, p.pending = p.lastSequence, append(p.pending, added)
 	p.pendingCount.Store(int32(len(p.pending)))
@@ -179,10 +184,7 @@ func (p *pipeline) flush(replies []byte, reservedBytes int) (err error) {
 		p.advance()
 		p.waitForCapacity()
 		if len(p.pending) > 0 && len(replies) > 0 {
-			if cap(replies) <= retainedBufferBytes {
-				replies = bytes.Clone(replies)
-			}
-			p.addOperation(&operation{reply: replies, isDone: true})
+			p.addReplies(replies)
 			replies = nil
 		}
 	}
@@ -194,10 +196,26 @@ func (p *pipeline) flush(replies []byte, reservedBytes int) (err error) {
 	return err
 }
 
+// addReplies queues replies behind the pending operations.
+func (p *pipeline) addReplies(replies []byte) {
+	if last := p.pending[len(p.pending)-1]; last.isRepliesOnly && len(last.reply)+len(replies) <= operationOverheadBytes {
+		last.reply = append(last.reply, replies...)
+		p.charge(last, len(replies))
+		return
+	}
+	if cap(replies) <= retainedBufferBytes {
+		replies = bytes.Clone(replies)
+	}
+	p.addOperation(&operation{reply: replies, isDone: true, isRepliesOnly: true})
+}
+
 // waitForCapacity waits until the pipeline is within its limits. While the memory budget is exhausted, it must be empty.
 func (p *pipeline) waitForCapacity() {
 	p.waitWhile(func() bool {
-		return len(p.pending) >= maxPendingOperations || p.pendingBytes >= maxPendingBytes || p.server.memory.isExhausted()
+		// The first reads of tails have their own limit, since all tails of a client can share one connection.
+		tailCount := min(p.pendingTailCount, maxTailCount)
+		return len(p.pending)-tailCount >= maxPendingOperations || p.pendingBytes-tailCount*(operationOverheadBytes+smallTailBytes) >= maxPendingBytes ||
+			p.server.memory.isExhausted()
 	})
 }
 
@@ -296,7 +314,9 @@ func (p *pipeline) takeReplies(done *operation) {
 		done.reply = done.redirect.reply
 	}
 	p.replyBuffer = append(p.replyBuffer, done.precedingReplies...)
-	p.pendingBytes -= done.chargedBytes
+	if p.pendingBytes -= done.chargedBytes; done.onResult != nil {
+		p.pendingTailCount--
+	}
 	p.server.transferReply(done.chargedBytes, func() {
 		if len(done.reply) < flushBytes {
 			p.replyBuffer = append(p.replyBuffer, done.reply...)

@@ -109,6 +109,7 @@ func (c *connection) replyChannels(kind pubsub.Kind, patterns [][]byte) error {
 	filters[0].Kind = kind
 	// Only one listing of a connection is pending at a time, because the size of its reply is not known.
 	c.waitForEarlierCommands()
+	c.subscriptions.followsListing = true
 	c.queueTopicCommand(filters, 0, func(complete func([]byte)) {
 		c.server.config.PubSub.ListChannels(filters[0], func(names []string, err error) {
 			complete(c.server.chooseReply(resp.AppendStrings(nil, names...), err))

@@ -30,6 +30,8 @@ type redirect struct {
 	shard   string
 	reply   []byte
 	slotMap *observedSlotMap
+	// isMisrouted reports that the client has chosen this node at random, and can do so again after it has followed the redirect.
+	isMisrouted bool
 	// sentAt is 0, and then a mono.Time or redirectCancelled.
 	sentAt atomic.Int64
 }
@@ -75,7 +77,7 @@ func (c *connection) checkRedirect(shard string) error {
 	}
 	c.library.assumedMap, c.library.fetchTime = last.slotMap, sentAt
 	clusterView := c.server.config.Topology
-	if c.receiptTime.Sub(sentAt) >= slotMapFetchDuration {
+	if c.receiptTime.Sub(sentAt) >= slotMapFetchDuration || last.isMisrouted && !c.library.pipelinesWithinShard {
 		c.library.redirect = nil
 	} else if shard == last.shard && findSlotOwner(clusterView.ServingRanges(), topology.ComputeSlot(shard)).ID != clusterView.Self().ID {
 		return c.server.newFailure(codeUnavailable, errFollowsRedirect)
@@ -108,7 +110,10 @@ func (c *connection) planRedirect() *redirect {
 	if !found || c.reader.Buffered() > 0 || c.transaction.block.Size() > 0 {
 		return nil
 	}
-	l.redirect = &redirect{shard: c.request.Shard, slotMap: l.currentMap, reply: resp.AppendError(nil, newMovedError(slot, owner).Error())}
+	l.redirect = &redirect{
+		shard: c.request.Shard, slotMap: l.currentMap, isMisrouted: !c.isOwnSlot(l.assumedMap.ranges, slot),
+		reply: resp.AppendError(nil, newMovedError(slot, owner).Error()),
+	}
 	return l.redirect
 }
 
@@ -154,10 +159,14 @@ func (c *connection) redirectBatch(shard string, isWrite bool) error {
 	batch.movedErr, batch.staleMap = newMovedError(slot, target), l.assumedMap
 	l.assumedMap, l.fetchTime = l.currentMap, c.receiptTime
 	if servesSlots(l.currentMap.ranges, target.ID) {
-		l.redirect = &redirect{shard: shard, slotMap: l.currentMap}
+		l.redirect = &redirect{shard: shard, slotMap: l.currentMap, isMisrouted: true}
 		l.redirect.sentAt.Store(int64(c.receiptTime))
 	}
 	return batch.movedErr
+}
+
+func hasSeveralNodes(ranges []topology.SlotRange) bool {
+	return slices.ContainsFunc(ranges, func(served topology.SlotRange) bool { return served.Node.ID != ranges[0].Node.ID })
 }
 
 func servesSlots(ranges []topology.SlotRange, node topology.NodeID) bool {

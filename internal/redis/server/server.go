@@ -49,6 +49,8 @@ type Config struct {
 	MaxConnections int
 	// MaxBufferBytes limits the large commands, pending requests and unsent replies of all connections together.
 	MaxBufferBytes int64
+	// ReadSilenceDigest, unless it is nil, returns a number that is equal at the region's nodes, and new for each failure of one.
+	ReadSilenceDigest func() uint64
 	// Version is the product's version, reported by HELLO and INFO.
 	Version    string
 	Logger     *slog.Logger
@@ -76,6 +78,7 @@ type Server struct {
 	slotMapObserver     slotMapObserver
 	// migrationEnd is the mono.Time until which node-redis may be handling a push that names this node as a source.
 	migrationEnd atomic.Int64
+	watchMarks   watchMarks
 
 	// draining is closed, and isDraining set, when Shutdown begins. drained is closed once all connections have ended.
 	draining, drained chan struct{}
@@ -94,6 +97,9 @@ func NewServer(config Config) *Server {
 	config.MaxConnections = cmp.Or(config.MaxConnections, DefaultMaxConnections)
 	config.MaxBufferBytes = cmp.Or(config.MaxBufferBytes, DefaultMaxBufferBytes)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.ReadSilenceDigest == nil {
+		config.ReadSilenceDigest = func() uint64 { return 0 }
+	}
 	s := &Server{
 		config:       config,
 		memory:       memoryBudget{limit: config.MaxBufferBytes},

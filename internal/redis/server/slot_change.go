@@ -1,12 +1,14 @@
 package server
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/redis/command"
 	"sunkv/internal/topology"
 )
@@ -31,6 +33,11 @@ type slotChangeState struct {
 	settledMap *observedSlotMap
 	// hasDelayedForeignSlot is set from the delay of a slot that is another node's until the next change of settledMap.
 	hasDelayedForeignSlot bool
+	// isMisrouted reports that the current request of an ioredis Cluster is for a slot that was another node's all along.
+	isMisrouted bool
+	// checkedShards holds the hashes of the shards with a WATCH or a block in the lostWatchWindow that ends at lostWatchEnd.
+	checkedShards map[uint64]struct{}
+	lostWatchEnd  mono.Time
 	// isStandalone is set by a request for another node's slot while the map is stable.
 	isStandalone bool
 	// mayRouteBySlot is set from a request for an own slot, while the map names several nodes, until isStandalone.
@@ -62,22 +69,33 @@ func (c *connection) waitForPreviousOwner(shard string) {
 	}
 	// A client routes a key without a hash tag by its whole name.
 	hasSlot := shard != command.DefaultShard
-	if hasSlot && len(current.ranges) > 1 {
+	if hasSlot && hasSeveralNodes(current.ranges) {
 		state.isStandalone = !isOwn && !c.library.isRouted && s.measureStableDuration(current) >= slotChangeWindow
 		state.mayRouteBySlot.Store(!state.isStandalone)
 	}
+	state.isMisrouted = hasSlot && !isOwn && c.library.isRouted && !c.isOwnSlot(cmp.Or(state.settledMap, current).ranges, slot) &&
+		!c.isOwnSlot(c.library.assumedMap.ranges, slot)
 	switch {
 	case state.settledMap == nil:
-		if state.settledMap = current; len(current.ranges) > 1 && s.measureStableDuration(current) < slotChangeWindow {
+		if state.settledMap = current; current.previousRanges == nil && !hasSeveralNodes(current.ranges) {
+			return
+		}
+		stableDuration := s.measureStableDuration(current)
+		if stableDuration < lostWatchWindow {
+			c.suspectLostWatches()
+		}
+		if stableDuration < slotChangeWindow {
 			c.delayInput(slotChangeDelay)
 			c.restartDeadline()
 		}
 	case current != state.settledMap && (!hasSlot || isOwn && !c.isOwnSlot(current.previousRanges, slot) || isOwn && !c.isOwnSlot(state.settledMap.ranges, slot)):
 		state.settledMap, state.hasDelayedForeignSlot = current, false
+		c.suspectLostWatches()
 		c.delayInput(slotChangeDelay)
-	case hasSlot && !isOwn && c.library.isRouted && !state.hasDelayedForeignSlot && !c.isOwnSlot(state.settledMap.ranges, slot):
-		// The client has learned of a change from another node.
+	case state.isMisrouted && !state.hasDelayedForeignSlot:
+		// The client may have learned of a change from another node.
 		state.hasDelayedForeignSlot = true
+		c.suspectLostWatches()
 		c.delayInput(slotChangeDelay)
 	}
 }
@@ -92,7 +110,7 @@ func (c *connection) delayInput(duration time.Duration) {
 // isIsolated reports whether this node hears neither the other nodes of its region nor another region.
 func (s *Server) isIsolated(current *observedSlotMap) bool {
 	clusterView := s.config.Topology
-	return len(current.previousRanges) > 1 &&
+	return hasSeveralNodes(current.previousRanges) &&
 		!slices.ContainsFunc(current.ranges, func(served topology.SlotRange) bool { return served.Node.ID != clusterView.Self().ID }) &&
 		!slices.ContainsFunc(clusterView.Regions(), func(region string) bool {
 			return region != clusterView.Self().Region && clusterView.RegionHealth(region) == topology.Live

@@ -2,9 +2,12 @@ package server_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"runtime"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -116,6 +119,7 @@ func TestResumedNodeRefusesWritesThatIoredisHasAbandoned(t *testing.T) {
 	f.servesReads.Store(false)
 	f.server.FenceConnections()
 	f.client.Send("WATCH {foo}k", "SET {foo}k stale")
+	f.execute(f.takeSubmission(true))
 	watch := f.takeSubmission(false)
 	if err := f.client.Conn.(*net.TCPConn).CloseWrite(); err != nil {
 		t.Fatal(err)
@@ -169,5 +173,87 @@ func TestBlockedReadOfNodeRedisEndsAfterAMigration(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		s.dial("").Expect("XADD {bar}s 1-0 f v", `"1-0"`)
 		standalone.ExpectReplies(`>["SMIGRATED"...`, `{"{bar}s"...`)
+	})
+}
+
+func TestRepeatedMigrationHasANewID(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var silenceDigest atomic.Uint64
+		s := startVirtualServer(t, server.Config{ReadSilenceDigest: silenceDigest.Load})
+		client, ids := s.dial("node-redis"), make(map[string]bool)
+		for range 2 {
+			silenceDigest.Add(1)
+			for _, owner := range []topology.Node{thirdNode, secondNode} {
+				s.assignOwners(owner, s.Self())
+				ids[client.Receive().Elements[1].Text] = true
+			}
+		}
+		if len(ids) != 4 {
+			t.Errorf("4 pushes have the ids %v", ids)
+		}
+	})
+}
+
+func TestBlockThatMayHaveLostItsWatchIsRefused(t *testing.T) {
+	for _, isNewConnection := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			config := server.Config{Executor: kvtest.NewExecutor(command.Machine{})}
+			previousOwner, s := startVirtualServer(t, config), startVirtualServer(t, config)
+			s.assignOwners(s.Self(), secondNode)
+			time.Sleep(2 * time.Minute)
+			client := s.dial("ioredis")
+			client.Expect("GET {bar}k", "_nil")
+			previousOwner.dial("ioredis").Expect("WATCH {foo}k", "+OK")
+			if s.AssignAllSlots(s.Self()); isNewConnection {
+				client = s.dial("ioredis")
+			}
+			for _, step := range [][2]string{{"{foo}k", "-UNAVAILABLE..."}, {"{foo}k", "[+OK :1]"}, {"{bar}k", "[+OK :1]"}} {
+				client.Send("MULTI", "ONCE "+step[0]+" token", "INCR "+step[0], "EXEC")
+				client.ExpectReplies("+OK", "+QUEUED", "+QUEUED", step[1])
+			}
+		})
+	}
+}
+
+func TestIdleConnectionWithManyWatchesFailsItsBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startVirtualServer(t, server.Config{})
+		client := s.dial("")
+		client.Expect("WATCH"+strings.Repeat(" "+strings.Repeat("k", 1000), 20), "+OK")
+		if time.Sleep(31 * time.Second); s.BufferedBytes() != 0 {
+			t.Errorf("the connection still holds %d bytes", s.BufferedBytes())
+		}
+		client.Send("MULTI", "SET k v", "EXEC")
+		client.ExpectReplies("+OK", "+QUEUED", "-EXECABORT...")
+	})
+}
+
+func TestSubstituteDoesNotMistakeStandaloneIoredisForACluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startVirtualServer(t, server.Config{})
+		client := s.dial("ioredis")
+		client.Call("HELLO", "2")
+		for _, barOwner := range []topology.Node{s.Self(), secondNode} {
+			s.assignOwners(barOwner, s.Self())
+			time.Sleep(2 * time.Second)
+			for index := range 200 {
+				client.Expect(fmt.Sprintf("GET {team%d}k", index), "$nil")
+			}
+		}
+	})
+}
+
+func TestAwaitedCommandMayReturnAfterAMovedToAStoppedNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startVirtualServer(t, server.Config{})
+		client := s.dial("ioredis")
+		for range 30 {
+			client.Expect("GET {foo}k", "_nil")
+		}
+		s.assignOwners(thirdNode, s.Self())
+		time.Sleep(2 * time.Second)
+		client.Expect("GET {bar}k", "-MOVED...")
+		time.Sleep(time.Millisecond)
+		client.Expect("GET {bar}k", "_nil")
 	})
 }

@@ -32,8 +32,10 @@ type subscriptionState struct {
 	commandCount    int
 	subscriber      subscriber
 	shardSubscriber shardSubscriberState
-	// followsTopicCommand is set from a topicCommand until the next call of waitForTopicCommands.
-	followsTopicCommand bool
+	// usedTopics holds the hashes of the topics of all topic commands since waitForTopicCommands last waited, and of their shards.
+	usedTopics map[uint64]struct{}
+	// followsListing is set if one of those commands lists channels.
+	followsListing bool
 }
 
 // countTopics returns the count in a reply about kind. As in Redis, shard channels are counted apart.
@@ -94,7 +96,7 @@ func (c *connection) runSubscribe(kind pubsub.Kind, names [][]byte) error {
 	if !c.server.subscriptionMemory.reserve(measureTopics(topics)) {
 		return command.Errorf("ERR the node's subscriptions exceed the limit of %d bytes, at %d bytes each plus their names", maxSubscriptionBytes, subscriptionOverheadBytes)
 	}
-	if c.waitForTopicCommands(); c.isShardSubscriber() {
+	if c.waitForTopicCommands(topics); c.isShardSubscriber() {
 		c.prepareShardSubscription(topics[0])
 	}
 	state, owner := &c.subscriptions, c.findPartition()
@@ -126,12 +128,11 @@ func (c *connection) runUnsubscribe(kind pubsub.Kind, names [][]byte) error {
 	if err != nil {
 		return err
 	}
-	c.waitForTopicCommands()
 	subscribed := c.subscriptions.topicsByKind[kind]
 	if len(topics) == 0 {
 		topics = slices.Collect(maps.Keys(subscribed))
 	}
-	if len(topics) == 0 {
+	if c.waitForTopicCommands(topics); len(topics) == 0 {
 		c.replies = c.protocol.AppendNull(c.protocol.AppendPush(c.replies, 3, topicKinds[kind].prefix+"unsubscribe"))
 		c.replies = resp.AppendInteger(c.replies, int64(c.subscriptions.countTopics(kind)))
 	}

@@ -140,3 +140,19 @@ func TestEndedTailsDoNotHoldTheWaitLimit(t *testing.T) {
 	executor.execute(executor.takeSubmission(false))
 	client.ExpectReplies(formatTailPush("1-0"))
 }
+
+func TestTailsOfAnUnavailableShardDoNotStopTheirConnection(t *testing.T) {
+	f := newFixture(t)
+	var commands []string
+	for index := range 5000 {
+		commands = append(commands, fmt.Sprintf("XTAIL %d BLOCK 0 STREAMS {failed}s 0", index))
+	}
+	f.client.Send(append(commands, "GET {healthy}k")...)
+	stalled, healthy := f.takeSubmission(false), f.takeSubmission(false)
+	if healthy.request.Shard != "healthy" {
+		t.Errorf("the second request is for the shard %s", healthy.request.Shard)
+	}
+	f.clock.advance(time.Minute)
+	stalled.done(kv.Response{Err: kv.ErrUnavailable})
+	f.execute(healthy)
+}

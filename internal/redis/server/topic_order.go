@@ -1,6 +1,7 @@
 package server
 
 import (
+	"hash/maphash"
 	"slices"
 	"time"
 
@@ -13,6 +14,8 @@ const (
 	latencyTolerance = 50 * time.Millisecond
 	// maxLatencyCount limits pipeline.writeLatencies.
 	maxLatencyCount = 256
+	// From maxUsedTopicCount on, subscriptionState.usedTopics stands for all topics.
+	maxUsedTopicCount = 512
 )
 
 // topicCommand is a PUBLISH or a query of subscribers. It starts once the earlier requests and subscriptions in the shards
@@ -29,7 +32,7 @@ type topicCommand struct {
 // queueTopicCommand adds the current command as a topicCommand, and counts byteCount as pending. start must not block.
 func (c *connection) queueTopicCommand(topics []pubsub.Topic, byteCount int, start func(complete func(reply []byte))) {
 	p := c.pipeline
-	c.subscriptions.followsTopicCommand = true
+	c.subscriptions.noteUsedTopics(topics)
 	c.deferReply(byteCount, func(added *operation) {
 		p.addTopicCommand(&topicCommand{operation: added, topics: topics, start: start, shard: topics[0].Shard})
 	})
@@ -51,7 +54,7 @@ func (p *pipeline) addTopicCommand(added *topicCommand) {
 // starts when the earlier requests are answered, which is no later than the answer to this one.
 func (c *connection) waitForDelayedTopicCommand(shard string) {
 	p := c.pipeline
-	if !c.subscriptions.followsTopicCommand || p.isIdle() {
+	if c.subscriptions.usedTopics == nil || p.isIdle() {
 		return
 	}
 	p.mutex.Lock()
@@ -146,13 +149,36 @@ func (p *pipeline) addSubscription(subscription *operation, topics []pubsub.Topi
 	}
 }
 
-// waitForTopicCommands precedes a change of the connection's subscriptions. It returns once the earlier topic commands
-// are done, and the connection's partition has handled their messages.
-func (c *connection) waitForTopicCommands() {
-	if !c.subscriptions.followsTopicCommand {
+// hashTopic returns one hash for all patterns of a shard.
+func hashTopic(topic pubsub.Topic) uint64 {
+	if topic.Kind == pubsub.Kind_KIND_PATTERN {
+		topic.Name = ""
+	}
+	return maphash.Comparable(nameSeed, topic)
+}
+
+func (s *subscriptionState) noteUsedTopics(topics []pubsub.Topic) {
+	if s.usedTopics == nil {
+		s.usedTopics = make(map[uint64]struct{})
+	}
+	for index := 0; index < len(topics) && len(s.usedTopics) < maxUsedTopicCount; index++ {
+		s.usedTopics[hashTopic(topics[index])] = struct{}{}
+		s.usedTopics[hashTopic(pubsub.Topic{Shard: topics[index].Shard, Kind: pubsub.Kind_KIND_PATTERN})] = struct{}{}
+	}
+}
+
+func (s *subscriptionState) mayHaveUsed(topic pubsub.Topic) bool {
+	_, found := s.usedTopics[hashTopic(topic)]
+	return found || len(s.usedTopics) >= maxUsedTopicCount
+}
+
+// waitForTopicCommands precedes a change of the connection's subscriptions to topics. If that can affect an earlier topic command,
+// it returns once all of those are done, and the connection's partition has handled their messages.
+func (c *connection) waitForTopicCommands(topics []pubsub.Topic) {
+	if !c.subscriptions.followsListing && !slices.ContainsFunc(topics, c.subscriptions.mayHaveUsed) {
 		return
 	}
-	c.subscriptions.followsTopicCommand = false
+	c.subscriptions.usedTopics, c.subscriptions.followsListing = nil, false
 	c.flush()
 	p := c.pipeline
 	p.mutex.Lock()

@@ -79,6 +79,9 @@ func (c *connection) addWatches(spec *command.Spec, words [][]byte) error {
 	if err := spec.Encode(&c.request, c.protocol, words); err != nil {
 		return err
 	}
+	if err := c.markWatch(c.request.Shard); err != nil {
+		return err
+	}
 	c.request.Deadline = c.receiptTime.Add(c.server.config.Deadline)
 	response := c.readNow(c.detachRequest(&c.request))
 	if response.Err != nil {
@@ -136,6 +139,9 @@ func (c *connection) runExec([][]byte) error {
 		}
 		if c.waitForPreviousOwner(request.Shard); c.library.assumedMap != nil && request.Shard != command.DefaultShard {
 			c.noteSlot(topology.ComputeSlot(request.Shard))
+		}
+		if request.Write && !state.block.HasWatches() && c.mayHaveLostWatch(request.Shard) {
+			command.RequireNoWatchMark(&request)
 		}
 		request.Deadline = c.receiptTime.Add(c.server.config.Deadline)
 		return c.execute(&request, false)

@@ -23,6 +23,8 @@ type View struct {
 	FailedRegionCount int
 	// HasRoundTrips stays set once every live region has reported its round trips.
 	HasRoundTrips bool
+	// SilenceDigest is new each time that a node of this region becomes silent. The nodes of the region soon agree on it.
+	SilenceDigest uint64
 	// Sequence increases with each View.
 	Sequence uint64
 
@@ -56,7 +58,8 @@ func (s *Service) publishView() {
 	}
 	next.roundTrips, next.BrokenPaths = maps.Clone(s.roundTrips.matrix), s.health.brokenPaths
 	next.HasRoundTrips = previous != nil && previous.HasRoundTrips || s.isMatrixComplete(next.RegionHealth)
-	isSameHealth := previous != nil && previous.Layout == next.Layout && maps.Equal(previous.Suspects, next.Suspects) &&
+	next.SilenceDigest = s.computeSilenceDigest(next.Suspects)
+	isSameHealth := previous != nil && previous.SilenceDigest == next.SilenceDigest && previous.Layout == next.Layout && maps.Equal(previous.Suspects, next.Suspects) &&
 		slices.Equal(previous.BrokenPaths, next.BrokenPaths)
 	if isSameHealth && previous.HasRoundTrips == next.HasRoundTrips && maps.Equal(previous.roundTrips, next.roundTrips) {
 		return
@@ -66,6 +69,17 @@ func (s *Service) publishView() {
 		next.Sequence = previous.Sequence + 1
 	}
 	s.view.Store(next)
+}
+
+func (s *Service) computeSilenceDigest(suspects map[topology.NodeID]bool) (digest uint64) {
+	if home := s.layout.Regions[s.config.Self.Region]; home != nil {
+		for _, member := range home.Working {
+			if !suspects[member.NodeID()] {
+				digest += uint64(member.NodeID()) + s.findReport(member.NodeID()).SilenceId
+			}
+		}
+	}
+	return digest
 }
 
 func assessHealth(r *clusterstate.Region, suspects map[topology.NodeID]bool) topology.Health {

@@ -1,0 +1,100 @@
+package server
+
+import (
+	"hash/maphash"
+	"sync"
+	"time"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/redis/command"
+)
+
+const (
+	// lostWatchWindow is how long after a connection's first command for a gained slot its blocks may have lost a WATCH.
+	lostWatchWindow = time.Minute
+	// watchMarkInterval is how often a node renews a shard's mark: see command.NewWatchMark.
+	watchMarkInterval = command.WatchMarkLifetime / 2
+	// These limit watchMarks.shards and slotChangeState.checkedShards.
+	maxWatchMarkCount    = 1 << 16
+	maxCheckedShardCount = 1 << 10
+)
+
+var nameSeed = maphash.MakeSeed()
+
+// watchMarks holds the shards that this node has marked since startTime.
+type watchMarks struct {
+	mutex     sync.Mutex
+	shards    map[string]struct{}
+	startTime mono.Time
+}
+
+func (m *watchMarks) contains(shard string, now mono.Time) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.shards == nil || len(m.shards) >= maxWatchMarkCount || now.Sub(m.startTime) >= watchMarkInterval {
+		m.shards, m.startTime = make(map[string]struct{}), now
+	}
+	_, found := m.shards[shard]
+	return found
+}
+
+func (m *watchMarks) add(shard string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.shards[shard] = struct{}{}
+}
+
+// markWatch precedes a WATCH in shard, while the pipeline is idle.
+func (c *connection) markWatch(shard string) error {
+	if c.waitForPreviousOwner(shard); !c.mayFollowSlotMap() {
+		return nil
+	}
+	if c.library.slotChange.noteCheckedShard(shard); c.server.watchMarks.contains(shard, c.receiptTime) {
+		return nil
+	}
+	request, responses := command.NewWatchMark(shard), make(chan kv.Response, 1)
+	request.Deadline = c.receiptTime.Add(c.server.config.Deadline)
+	c.server.config.Executor.Submit(&request, func(response kv.Response) { responses <- response })
+	if response := <-responses; response.Err != nil {
+		return c.server.newFailure(codeUnavailable, response.Err)
+	}
+	c.server.watchMarks.add(shard)
+	c.renewDeadline()
+	return nil
+}
+
+// suspectLostWatches starts a lostWatchWindow.
+func (c *connection) suspectLostWatches() {
+	state := &c.library.slotChange
+	state.lostWatchEnd, state.checkedShards = c.receiptTime.Add(lostWatchWindow), make(map[uint64]struct{})
+}
+
+// noteCheckedShard reports whether this is the first WATCH or block for shard since suspectLostWatches.
+func (s *slotChangeState) noteCheckedShard(shard string) (isFirst bool) {
+	hash := maphash.String(nameSeed, shard)
+	_, found := s.checkedShards[hash]
+	if s.checkedShards != nil && len(s.checkedShards) < maxCheckedShardCount {
+		s.checkedShards[hash] = struct{}{}
+	}
+	return !found
+}
+
+// mayHaveLostWatch precedes a block for shard without a WATCH.
+func (c *connection) mayHaveLostWatch(shard string) bool {
+	state := &c.library.slotChange
+	if c.receiptTime >= state.lostWatchEnd {
+		state.checkedShards = nil
+		return false
+	}
+	return state.noteCheckedShard(shard) || state.isMisrouted
+}
+
+// expireIdleWatches frees many watched keys after stallTimeout without input. Closing the connection would let ioredis send
+// the block on a new one.
+func (c *connection) expireIdleWatches() {
+	if c.awaitInput(stallTimeout); c.reader.Buffered() == 0 {
+		c.discardBlock()
+		c.transaction.watchErr = command.Errorf("ERR the connection sent nothing for %v with over %d bytes of watched keys", stallTimeout, smallItemBytes)
+	}
+}
