@@ -9,9 +9,11 @@ the old directory had the only complete copy.
 
 **Cause.** The gate accepted the voters of the loading successor, and did not see fenced replicas.
 
-**Fix.** The gate of a node whose name has had another data directory stays closed while any node has a loading successor or a fenced replica of a shard that
-was not dropped.
+**Fix.** The gate of a node whose name has had another data directory stays closed while any node has a loading successor, or a fenced replica of a shard that
+the catalog still lists.
 
-**Test.** `TestRestartGateKeepsSourceOfUnfinishedRecovery`.
+**Test.** `TestRestartGateKeepsSourceOfUnfinishedRecovery` and `TestRestartGateIgnoresSupersededShard`.
 
-**Cost.** A superseded shard keeps such a node's `/readyz` at 503 after a restart, until an operator deletes it.
+**Failed and rejected attempts.** Waiting for every fenced replica kept the nodes that returned with a superseded shard unready.
+
+**Cost.** An unfinished recovery keeps such a node's `/readyz` at 503 after any restart.

@@ -120,3 +120,13 @@ func TestRestartGateKeepsSourceOfUnfinishedRecovery(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartGateIgnoresSupersededShard(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	_, err := f.writeAcrossRecovery()
+	f.requireSuccess(err)
+	f.eraseDisk("virginia")
+	gate := f.Node("virginia").RestartGate
+	gate.Start()
+	f.WaitUntil("the gate is open", waitTimeout, func() bool { return gate.Cause() == "" })
+}

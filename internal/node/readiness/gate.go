@@ -233,14 +233,18 @@ func (g *Gate) serveScan(message peer.Message, reply func([]byte)) {
 		scan.Cause = g.describeApplyBacklog(&scan)
 	default:
 		g.advanceScan(&scan)
-		if scan.Cause == "" && scan.StoppingNode == 0 {
-			scan.Cause = g.describeUnfinishedRecovery(message.From)
-		}
 		if scan.NeedsAudit {
 			scan.AuditedShards = g.config.Catalog.ListAuditedShards(scan.SilentNodes)
 		}
 	}
-	reply(peer.Marshal(&scan))
+	if scan.Cause != "" || scan.Phase != Scan_PHASE_REPLICAS || scan.StoppingNode != 0 {
+		reply(peer.Marshal(&scan))
+		return
+	}
+	g.checkRecoveries(message.From, func(cause string) {
+		scan.Cause = cause
+		reply(peer.Marshal(&scan))
+	})
 }
 
 // advanceScan visits each shard until it is replicated once. With many shards, some are always changing their leader.

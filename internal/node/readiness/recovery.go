@@ -1,6 +1,7 @@
 package readiness
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -8,24 +9,36 @@ import (
 	"sunkv/internal/topology"
 )
 
-// describeUnfinishedRecovery returns "" unless a local replica shows a recovery whose source may be in a former data
+// checkRecoveries gives done "" unless a local replica shows an unfinished recovery, whose source may be in a former data
 // directory of the node with askerID.
-func (g *Gate) describeUnfinishedRecovery(askerID topology.NodeID) string {
+func (g *Gate) checkRecoveries(askerID topology.NodeID, done func(cause string)) {
 	asker, _ := g.config.Topology.Node(askerID)
 	if !slices.ContainsFunc(g.config.Cluster.ListLostNodes(), func(lost topology.Node) bool { return lost.Name == asker.Name }) {
-		return ""
+		done("")
+		return
 	}
-	configs := g.config.Host.ListFencedConfigs()
+	var unfinished *shard.Config
 	for _, id := range g.config.Host.ListShards() {
 		if status, _ := g.config.Host.Status(id); status.Config.Phase() == shard.Phase_PHASE_LOADING && status.Config.Settings.PredecessorId != 0 {
-			configs = append(configs, status.Config)
+			unfinished = status.Config
 		}
 	}
-	for _, config := range configs {
-		if config.Phase() != shard.Phase_PHASE_DROPPED && !topology.IsSystemShard(string(config.Name)) {
-			return fmt.Sprintf("the former data directory of node %s may hold the newest copy of shard %q, whose recovery is unfinished or has left a predecessor: "+
-				"see sunkv shard copies", asker.Name, config.Name)
+	fencedConfigs := g.config.Host.ListFencedConfigs()
+	pendingCount := len(fencedConfigs) + 1
+	finishLookup := func() {
+		if pendingCount--; pendingCount == 0 && unfinished == nil {
+			done("")
+		} else if pendingCount == 0 {
+			done(fmt.Sprintf("the former data directory of node %s may hold the newest copy of shard %q: finish its recovery", asker.Name, unfinished.Name))
 		}
 	}
-	return ""
+	for _, fenced := range fencedConfigs {
+		g.config.Catalog.Lookup(string(fenced.Name), g.config.Loop.Now().Add(scanTimeout/2), func(current *shard.Config, err error) {
+			if current.GetId() == fenced.Id || err != nil && !errors.Is(err, shard.ErrReserved) {
+				unfinished = fenced
+			}
+			finishLookup()
+		})
+	}
+	finishLookup()
 }
