@@ -41,7 +41,8 @@ func (s *scheduler) fillClass(class class, link *bandwidth.Link, maySearch bool)
 		}
 		s.service.planStripes(t)
 		if request, ok := s.buildCreditRequest(t.findStripe(link), link, maySearch); ok {
-			for retryAfter == 0 && len(s.requests) > 0 && (len(s.requests) == maxLookaheadCount || !t.mayOvertake(s.requests[0].transfer, now)) {
+			for retryAfter == 0 && len(s.requests) > 0 && (len(s.requests) == maxLookaheadCount || !t.mayOvertake(s.requests[0].transfer, now) ||
+				s.raisesThrottledRate(t, s.requests[0].transfer, now)) {
 				retryAfter = s.grantNext(class, link)
 			}
 			if s.requests = append(s.requests, request); len(s.requests) == 1 && retryAfter == 0 {

@@ -198,7 +198,7 @@ func (s *scheduler) runRound() {
 		s.planQueues(now)
 	}
 	delay := s.checkTime.Sub(now)
-	for _, link := range service.budget.ListLinks() {
+	for _, link := range s.orderLinks() {
 		delay = min(delay, s.fillLink(link))
 	}
 	if _, retryAfter := s.throttle.pollBytes(service.config.Loop.Now()); retryAfter > 0 {

@@ -1,10 +1,13 @@
 package staging
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"sunkv/internal/platform/mono"
+	"sunkv/internal/replication/bandwidth"
 )
 
 const (
@@ -45,6 +48,12 @@ func (t *throttle) pollBytes(now mono.Time) (byteCount int, retryAfter time.Dura
 // isThrottled reports whether t is a forecast copy that is not overdue, and precedes none that is.
 func (t *transfer) isThrottled() bool {
 	return t.position.class == classForecast && !t.position.isOverdue
+}
+
+// raisesThrottledRate reports whether t would take tokens that first needs for a much earlier target time.
+func (s *scheduler) raisesThrottledRate(t, first *transfer, now mono.Time) bool {
+	return t.isThrottled() && s.throttle.rate > minThrottledRate &&
+		t.position.targetTime.Sub(now).Seconds() > throttleMargin*first.position.targetTime.Sub(now).Seconds()
 }
 
 // limitCredit returns how much of neededBytes the throttle allows t now.
@@ -88,4 +97,19 @@ func (s *scheduler) planThrottle(transfers []*transfer, now mono.Time) float64 {
 		return math.Inf(1)
 	}
 	return s.throttle.rate / compression
+}
+
+// orderLinks sorts the links by the target time of their first forecast transfer, because they share the throttle's tokens.
+func (s *scheduler) orderLinks() []*bandwidth.Link {
+	links, queue := s.service.budget.ListLinks(), s.queues[classForecast]
+	if queue.all.Len() == 0 {
+		return links
+	}
+	findTargetTime := func(link *bandwidth.Link) mono.Time {
+		if first, exists := queue.ensureRegion(link.Region()).Min(); exists && first.isThrottled() {
+			return first.position.targetTime
+		}
+		return 0
+	}
+	return slices.SortedStableFunc(slices.Values(links), func(a, b *bandwidth.Link) int { return cmp.Compare(findTargetTime(a), findTargetTime(b)) })
 }
