@@ -1,16 +1,24 @@
 # R27: records that are never collected, and two small delays
 
-Status: open
+Status: partly fixed
 
 **Found by** the project's own reviews (a model), recorded in [drop-and-recover.md](drop-and-recover.md) and [real-sizes.md](real-sizes.md).
 
-**Symptom.** There are three separate defects.
+## Fixed
 
-- Notices, waivers and replica tombstones are never deleted, so they grow with drops, accepted losses and removed replicas.
-- A throttled wave of copies rose from 250 to 420 MB/s instead of being steady. Probably `mayOvertake` causes it: it compares deadlines, and not target times.
-- `readSemaphore.acquire` missed a release between its check and its wait. If no other followed, the read waited 250 ms. This is fixed: the semaphore counts its waiters.
+- **A throttled wave of copies rose from 250 to 420 MB/s.** Copies with distant target times took the throttle's tokens, by overtaking on a link, or because their link was
+  filled first. They no longer overtake while a target time sets the rate, and links are filled in order of target time. `TestDistantCopiesDoNotRaiseTheRateOfAThrottledWave`
+  rose from 7 to 33 MB/s before, and stays below 13. The wave of real size was not run again. Forbidding the overtaking at every rate failed `TestOnlySimilarCopiesShareALink`.
+- **`readSemaphore.acquire` missed a release** between its check and its wait. If no other followed, the read waited 250 ms. The semaphore now counts its waiters.
   `TestWaitingReadMissesNoRelease` failed before that.
+- **A dropped or recovered shard left a tombstone for each replica.** The purge now deletes it, because the retired mark refuses the same messages.
+  `TestTombstoneOfDroppedShardIsCollected` failed before that.
 
-**Test.** `TestTombstoneOfDroppedShardIsCollected` in `internal/control/lifecycle` is expected to fail, an hour after a drop that all nodes have seen. The wave of copies has no test.
+## Open
 
-**Fix.** None has been attempted. A tombstone keeps a late message from [starting a replica again](catalog-creation.md), so a timeout alone cannot collect it.
+Notices, retired marks, waivers, and the tombstones of existing shards (at most one per node and shard) are never deleted. A drop leaves about 100 bytes on each node.
+`TestTombstoneOfDroppedShardIsCollected/notice` in `internal/control/lifecycle` is expected to fail.
+
+**Failed attempt.** A prototype withheld each drop notice 10 minutes after all nodes had stored it. `TestRestoredDiskLearnsOfDropThatAllNodesHadStored` then failed: a disk
+that was restored from an earlier snapshot kept the dropped data for good. A missing catalog record cannot replace the notice, because a lost record looks the same, and its
+shard must be kept. A snapshot can have any age, so no acknowledgement or timeout is sufficient. Collecting waivers was not attempted.

@@ -109,6 +109,10 @@ func (s *Service) forgetDeletions(completed []*Notice) {
 		if s.excludesNode(notice) {
 			storage.RequestPurge(batch, notice.ShardId)
 		}
+		if notice.Purges && notice.Retires {
+			// The retired mark refuses every message that the tombstone would.
+			batch.Delete(shard.EncodeReplicaKey(shard.ID(notice.ShardId), shard.SuffixTombstone))
+		}
 	}
 	s.config.Loop.Submit(eventloop.QueueBulk, func() error { return batch.Commit(true) }, func() {
 		for _, notice := range completed {
