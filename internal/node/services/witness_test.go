@@ -40,6 +40,23 @@ func TestRebootIsVerifiedWithoutTwoWitnessesOrOneRegion(t *testing.T) {
 	}
 }
 
+func TestRebootInFourRegionsIsVerifiedWithoutOneRegionAndAnyNode(t *testing.T) {
+	c := startCluster(t, 4, 2)
+	if err := c.updateSettings(c.Nodes[0], `{"region_repair_after_seconds": 600}`); err != nil {
+		t.Fatal(err)
+	}
+	node := c.Node("a1")
+	c.CutPower(c.listRegion("b")...)
+	for _, name := range []string{"a0", "c0", "c1", "d0", "d1"} {
+		c.CutPower(c.Node(name))
+		c.RunFor(attestationDelay)
+		c.Restart(node)
+		c.WaitUntil("the node has started without "+name, recoveryTimeout, node.Detector.HasStarted)
+		c.Boot(c.Node(name))
+		c.RunFor(attestationDelay)
+	}
+}
+
 func TestContactOpensAfterTwoCounterpartsAreLost(t *testing.T) {
 	c := startCluster(t, 4, 2)
 	node := c.Node("a1")

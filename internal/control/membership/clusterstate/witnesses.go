@@ -6,11 +6,12 @@ import (
 	"sunkv/internal/topology"
 )
 
-// A majority of minWitnessCount witnesses survives the failure of one node, and of fullWitnessCount that of any two.
-const minWitnessCount, fullWitnessCount = 3, 5
+// A majority of minWitnessCount witnesses survives the failure of one node, of fullWitnessCount that of any two, and of
+// maxWitnessCount that of a region and one more node.
+const minWitnessCount, fullWitnessCount, maxWitnessCount = 3, 5, 7
 
-// ListWitnesses returns the counterpart of self in each other region. It completes them to fullWitnessCount if that takes
-// at most two nodes of any region, so that a majority survives the loss of a region, and otherwise to minWitnessCount.
+// ListWitnesses returns the counterpart of self in each other region. If those are fewer than fullWitnessCount, it
+// completes them to the highest of the three counts that takes at most two nodes of any region.
 func (l *Layout) ListWitnesses(self *Member) []topology.NodeID {
 	counterparts := l.ListCounterparts(self)
 	if len(counterparts) >= fullWitnessCount {
@@ -23,8 +24,13 @@ func (l *Layout) ListWitnesses(self *Member) []topology.NodeID {
 	if len(counterparts) < fullWitnessCount-1 {
 		remote = l.listSecondCounterparts(self)
 	}
-	if witnesses := slices.Concat(counterparts, firstLocal, remote, local[len(firstLocal):min(len(local), 2)]); len(witnesses) >= fullWitnessCount {
-		return witnesses[:fullWitnessCount]
+	if witnesses := slices.Concat(counterparts, firstLocal, remote); len(witnesses) == maxWitnessCount {
+		return witnesses
+	}
+	// A node often fails together with those of its region, so they are chosen last.
+	remote = remote[:min(len(remote), fullWitnessCount-len(counterparts))]
+	if localCount := fullWitnessCount - len(counterparts) - len(remote); localCount <= min(len(local), 2) {
+		return slices.Concat(counterparts, local[:localCount], remote)
 	}
 	if len(counterparts) < minWitnessCount {
 		return append(counterparts, firstLocal...)
