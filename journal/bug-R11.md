@@ -1,21 +1,25 @@
-# R11: a first write takes over 5 s
+# R11: a first write took over 5 s
 
-Status: open
+Status: fixed
 
 **Found by** the project's own simulator sweeps (a model), recorded in [independent-check.md](independent-check.md).
 
-**Symptom.** The write that creates a shard misses the 5 s bound if it coincides with a failover of the catalog.
+**Symptom.** The write that creates a shard missed the 5 s bound if it coincided with a failover of the catalog. At `3dcec1c`, 9 of the 20,000 seeds from 1900000001 missed the bound, all with a node that was
+[delayed or pausing](bug-delayed_leader_never_steps_down.md).
 
-**Cause.** The steps add up: the end of a node lease, the catalog's election, its write, and the new shard's election.
+**Causes and fixes.** The necessary steps leave little room: the end of a node lease, the catalog's election, its write, and the new shard's election. Traces showed these needless waits.
 
-**Test.** `TestFirstWriteAfterRestartWithStalledCatalogLeader` in `test/faults` is expected to fail: 5.3 s with round trips of 250 ms. That includes the
-disk checks after a power loss of all nodes; without the power loss it takes up to 4.2 s. The original seeds, 980081887 and 991051303, now pass, because each change to the messages alters a seed's run.
-Of the 4,000 seeds from 1535000001 at `27c542e`, 2 missed the bound; whether those were first writes was not traced.
+| Wait | Fix |
+| --- | --- |
+| A leader whose applies stall stepped down, and its followers began with a pre-vote. | It names a successor, which skips that. |
+| Its pending writes waited for their timeout. | They end at once, and the router repeats them. |
+| A call of the catalog timed out just before its reply. | After a failure, the next call has 5 s. |
+| An attempt at a slow leader ran into its timeout, although a successor existed. | The router keeps probing while the leader is impaired. |
+| A round of probes waited for a slow node. | [It does not](bug-delayed_node_fails_first_writes.md). |
+| A slow node counted as healthy for one heartbeat, got a new node lease, and bound its followers again. | It stays impaired for 1.5 s, unless it answers in time. |
+| A voter could copy its state from the slow node. | It prefers any other member. |
+| After an accepted loss, a new shard's raised term delayed its first election by 0.9 s. | It does not. |
 
-**Fix.** The linked entry has earlier improvements. No fix of the remainder has been attempted.
+**Test.** `TestFirstWriteAfterRestartWithStalledCatalogLeader` in `test/faults` takes 4.9 s instead of 5.3 to 5.7 s, with round trips of 250 ms and a power loss of all nodes.
 
-**Workaround.** Retry, or create shards in advance with `sunkv shard create`.
-
-**Latest sweep.** At `3dcec1c`, 10 of the 20,000 seeds from 1900000001 failed, and none showed a lost write or a wrong answer. Nine missed the bound and were not traced: 1900002599, 1900004524,
-1900006763, 1900007791, 1900011588, 1900014065, 1900016512, 1900018933 and 1900019481. The simulator now also leaves nodes [delayed or pausing](bug-delayed_leader_never_steps_down.md), which
-caused most such misses in earlier sweeps. The tenth is described under [R3](bug-R3.md).
+**Cost** (reasoned). While a leader is impaired, each node with a request probes the shard's members about twice a second.

@@ -1,17 +1,17 @@
-# R15: mass failover collapses on slow links
+# R15: mass failover collapsed on slow links
 
-Status: open
+Status: fixed
 
 **Found by** the project's own fault tests (a model), recorded in [mass-failover.md](mass-failover.md).
 
-**Symptom.** After a region with thousands of leaders fails, writes take over 5 s to resume, or elections keep restarting. After a restart with 50,000 replicas,
-all shards were led only after 16.4 s.
+**Symptom.** After a region with thousands of leaders failed, writes took over 5 s to resume, or elections kept restarting.
 
-**Cause.** Elections are paced by `link_mbit_s`. If it is absent or far too high, the link's queue outlasts the election timeout. With it, 4,000 leaders on 0.6 Mbit/s are still too many.
+**Cause.** Only `link_mbit_s` paced the elections. If it was absent or far too high, the link's queue outlasted the election timeout.
 
-**Test.** `TestFailoverAtPeakWithUnknownLinkCapacity` in `test/faults` is expected to fail: with 2,000 leaders on 0.6 Mbit/s, 26 of 50 writes succeed within 10 s.
-The restart has no such test, and was not measured again: `go test ./test/scale -run '^$' -benchtime 1x -bench IdleCluster -idle 2s`.
+**Fix.** Campaigns also start in rounds, the first of which has 256. A round ends when the voters have echoed its pre-votes. The next has half to four times as
+many, aiming at a queue of 100 ms. Shards with a waiting request bypass that.
 
-**Fix.** The linked entry has earlier improvements. No fix of the remainder has been attempted.
+**Test.** `TestFailoverAtPeakWithUnknownLinkCapacity` in `test/faults`: with 2,000 leaders on 0.6 Mbit/s, writes resume in 3.3 s. Before, 26 of 50 succeeded
+within 10 s. The [restart with 50,000 replicas](mass-recovery.md#a-restart-with-50000-replicas) was not measured again.
 
-**Workaround.** Set `--link-mbit-s` to the links' real capacity.
+**Cost.** Reasoned: on fast links, 20,000 idle shards need about three more round trips.

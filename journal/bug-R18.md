@@ -1,27 +1,24 @@
-# R18: long write gaps and a hung pin
+# R18: a split during a voter swap stops the shard
 
-Status: open
+Status: partly fixed
 
 **Found by** the project's own black-box tests (a model), recorded in [independent-check.md](independent-check.md).
 
-**Symptom.** Under `-faults all`, some shards acknowledge no write for 5 to 11 s. Once, `shard pin --wait` did not return for 120 s.
+**Symptom.** Under `-faults all`, a shard acknowledged no write for the 8 s of a split between two halves of the regions. Once, `shard pin --wait` did not return for 120 s; that has not recurred.
 
-**Cause.** Probably a split that begins during a voter swap: the joint configuration needs two quorums, which can be on different sides.
-In one run with two gaps, seven replicas were joint 4 s into the split; in one without a gap, none was. The shards were not identified. The pin was never traced.
+**Cause.** A build that logged each configuration showed it in four runs. A swap from the voters A, B, C to A, B, D needs both majorities, and the split had A and C on one side and B and D on the other.
+In three runs the swap was under way when the split began. In the fourth, the leader started it 160 ms later, before any heartbeat had revealed the split.
 
-**Test.** Both original commands ran once at `27c542e`, on a busy machine:
+**No regression.** With round trips of 100 ms in virtual time, a split stops the shard if it begins from 400 ms before a swap to 200 ms after its start, at `50749f6` too.
+The schedule of seed 41 probably hits that period now because a learner's checksum is compared first.
 
-```sh
-go test ./test/blackbox -v -timeout 20m -run TestPromises -seed 41 -duration 240s -faults all -shards 4 -nodes-per-region 2 -destroy-region
-go test ./test/blackbox -v -timeout 20m -run OperatorSchedules -seed 6 -schedules all
-```
+**Fix.** A swap starts only once its incoming voter has echoed a message of the last round trip and 120 ms. That removes most of the first 400 ms.
 
-The first logged a gap of 8.8 s during a one-way split of 7.7 s between two halves of the regions, although one half has two of any three voters. The split began 2.5 s after a node's restart.
-Two gaps of over 9 s coincided with faults of four nodes, so those shards may have had no quorum. The second command passed, and no pin hung.
+**Still open.** A split that begins within about two round trips of a swap stops that shard until it ends. No protocol avoids this. Before the swap only A and C may serve alone, and after it only B and D.
+Some last message across the split entitles B and D. A and C cannot tell whether it arrived, so they must have stopped before they sent it. If it is lost, neither side serves.
 
-The script `R18.py` in `test/knownbugs` runs the first 30 s of that schedule, and is expected to fail. The schedule had a gap in 7 of 7 runs, and in 0 of 5 with `50749f6`.
-With a `-move-interval` of 300 ms or 1 s, neither build had one. So the difference may only be in the timing of the swaps, but a regression is not excluded.
+**Test.** `TestNoSwapStartsInAnUndetectedSplit` in `internal/placement/controller`. `TestSplitDuringAVoterSwap` in `test/protocol` is expected to fail.
 
-**Fix.** None has been attempted.
+**Cost** (reasoned). A swap over an idle link starts one round trip later, and over a congested one up to 1 s later.
 
-**Workaround.** Retry. Interrupt and repeat a pin that does not return.
+**Workaround.** Restore a link between the two sides.

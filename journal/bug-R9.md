@@ -1,20 +1,22 @@
-# R9: writes resume late after all links fail
+# R9: writes resumed late after all links failed
 
-Status: open
+Status: fixed
 
-**Found by** the project's own fault tests (a model), recorded in [mass-recovery.md](mass-recovery.md) and [independent-check.md](independent-check.md).
+**Found by** the project's own fault tests (a model), recorded in [mass-recovery.md](mass-recovery.md).
 
-**Symptom.** After all links between regions fail for 15 s under load, writes resume in up to 7.4 s, against 5 s. After a short outage they took up to 5.07 s.
+**Symptom.** After all links between regions failed for 15 s under load, writes resumed in up to 7.4 s, against 5 s. After a short outage they took up to 5.07
+s.
 
-**Cause.** Leaders step down after 10 s of isolation, so all shards hold elections at once. Requests wait behind that work.
+**Cause.** Leaders stepped down after 10 s of isolation, so all shards held elections at once. Those and the waiting writes filled the links until node leases
+ended, which caused more elections.
 
-**Test.** `TestWritesResumeAfterLongFailureOfLinksAtPeak` in `test/faults` is expected to fail: 6.7 s with 1,500 shards on 1 Mbit/s. It showed on 3 of 4 other seeds.
-In its virtual time only the links are limited, whereas the original runs were limited by processors. Those need an idle machine, and were not repeated:
+**Fix.** An isolated leader keeps its term for any time. After 10 s it is suspended: it reports no leader and contacts nobody until a quorum responds. A long
+outage then needs new grants, which are paced, and no election.
 
-```sh
-go test ./test/faults -parallel 1 -bounds -run TestAllLinks -shard-count 10000 -link-mbit-s 9 -request-rate 6000 -outage 15s
-```
+**Test.** `TestWritesResumeAfterLongFailureOfLinksAtPeak` in `test/faults`: 2.9 to 4.3 s over 8 seeds, against 6.7 s. In its virtual time only the links are
+limited. The original runs were limited by processors, need an idle machine, and were not repeated.
 
-**Fix.** The linked entry has earlier improvements. No fix of the remainder has been attempted.
+**Failed and rejected attempts.** Three changes were built and dropped, since 6 to 9.6 s remained: pacing the inherited entries of new leaders, not repeating a
+leader's first appends, and a smaller write window on slow links.
 
-**Workaround.** Retry. Leave spare capacity on links and processors.
+**Cost.** Reasoned: a node that returns from a long isolation sends one heartbeat per former follower, from which it learns of its successors.

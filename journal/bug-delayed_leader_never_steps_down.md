@@ -22,7 +22,7 @@ A node lease covers all shards, so it must stay while [a peer in a third region 
 - **Related causes**, from traces of the simulator. A former leader released only the vote grants that it could prove valid, which is none beyond a round trip of 1.35 s.
   A silent region hid a slow one from the comparison. Voters waited for a slow node to campaign first.
 - **Test.** `TestSlowLeaderIsReplacedWhileAnotherNodeIsDown` and `TestSlowLeaderStaysWhileTheOtherVotersCannotReachEachOther` in `test/protocol`.
-- **Cost** (reasoned). Heartbeats to a slow node carry 8 bytes per silent peer.
+- **Cost** (reasoned). Heartbeats carry 8 bytes per silent or slow peer.
 
 ## Simulator sweeps
 

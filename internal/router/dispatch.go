@@ -52,7 +52,9 @@ func (r *Router) advance(state *shardState) {
 		r.sendWrites(state, leader)
 	}
 	needsProbe := len(state.unsentReads) > 0 && r.sendReads(state, leader, r.findReaderPath(state, local, leader))
-	if needsProbe || leader.target == 0 && len(state.writes) > 0 {
+	// An impaired leader is about to be replaced, and the other members report that long before an attempt times out.
+	expectsSuccessor := leader.target != r.self && state.usage.count > 0 && r.config.Liveness.IsImpaired(leader.target)
+	if needsProbe || expectsSuccessor || leader.target == 0 && len(state.writes) > 0 {
 		r.continueSearch(state)
 	}
 }
@@ -97,6 +99,9 @@ func (r *Router) sendReads(state *shardState, leader, reader path) (needsProbe b
 		chosen := reader
 		if op.prefersLeader || op.isResolve {
 			chosen = leader
+		}
+		if chosen.nextHop != chosen.target && r.config.Liveness.IsResponsive(chosen.target) {
+			chosen.nextHop = chosen.target // A relay takes the delay of a degraded leader for congestion, and refuses reads.
 		}
 		switch {
 		case op.isFinished || op.isWrite || op.emptyResponse != nil:

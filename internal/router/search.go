@@ -14,8 +14,9 @@ import (
 
 const (
 	// probeTimeout is how long a probe may take beyond its round trip.
-	probeTimeout   = maxProbeDelay + 200*time.Millisecond
-	catalogTimeout = 2 * time.Second
+	probeTimeout = maxProbeDelay + 200*time.Millisecond
+	// A call of the catalog that times out loses its attempt, so after a failure the timeout outlasts a failover.
+	catalogTimeout, catalogRetryTimeout = 2 * time.Second, 5 * time.Second
 	// roundInterval is the least time between the starts of two rounds of one shard.
 	roundInterval = 50 * time.Millisecond
 	// sampledNodeCount is the number of random nodes that a round asks when all likely ones have failed.
@@ -41,8 +42,8 @@ type search struct {
 	// hasReplica is that of the last failed round.
 	hasReplica bool
 	// firstConfig is the catalog's record, from a lookup until a leader is found.
-	firstConfig      *shard.Config
-	isCatalogPending bool
+	firstConfig                        *shard.Config
+	isCatalogPending, hasCatalogFailed bool
 	// silentNodes holds the candidates that the last round skipped. One that responds again is probed at once, without
 	// waiting for that round or for the catalog.
 	silentNodes []topology.NodeID
@@ -52,7 +53,7 @@ type search struct {
 
 type round struct {
 	startedAt    mono.Time
-	pendingCount int
+	pendingNodes []topology.NodeID
 	isWide       bool
 	hasReplica   bool
 }
@@ -61,6 +62,9 @@ func (r *Router) continueSearch(state *shardState) {
 	search, now := &state.search, r.loop.Now()
 	if state.isSystem && state.route == nil {
 		r.consultCatalog(state)
+	}
+	if search.activeRound != nil && !r.awaitsTimelyReply(search.activeRound) {
+		r.finishRound(state, search.activeRound)
 	}
 	hasReturnedNode := slices.ContainsFunc(search.silentNodes, r.config.Liveness.IsResponsive)
 	switch {
@@ -126,7 +130,7 @@ func (r *Router) startRound(state *shardState) {
 	current := &round{startedAt: r.loop.Now(), isWide: state.route == nil || search.failedRoundCount > 0}
 	search.activeRound, search.nextRoundAt = current, current.startedAt.Add(roundInterval)
 	r.sendProbes(state, current, r.listCandidates(state, current.isWide))
-	if current.pendingCount == 0 {
+	if len(current.pendingNodes) == 0 {
 		r.finishRound(state, current)
 	}
 }
@@ -145,7 +149,7 @@ func (r *Router) sendProbes(state *shardState, current *round, nodes []topology.
 			search.silentNodes = append(search.silentNodes, node)
 			continue
 		}
-		current.pendingCount++
+		current.pendingNodes = append(current.pendingNodes, node)
 		r.probes.Call(node, peer.ClassReplication, payload, r.estimateRoundTrip(node)+probeTimeout, func(reply []byte, err error) {
 			route := &Route{}
 			if err != nil && node == state.route.leaderNode() {
@@ -158,11 +162,19 @@ func (r *Router) sendProbes(state *shardState, current *round, nodes []topology.
 				// The leader has no replica any more. A call of Resolve makes no attempt that would reveal that.
 				r.markLeaderSuspect(state)
 			}
-			if current.pendingCount--; current.pendingCount == 0 {
+			current.pendingNodes = slices.DeleteFunc(current.pendingNodes, func(pending topology.NodeID) bool { return pending == node })
+			if !r.awaitsTimelyReply(current) {
 				r.finishRound(state, current)
 			}
 		})
 	}
+}
+
+// awaitsTimelyReply is false once a round waits only for nodes that are silent or impaired. Their late replies still count.
+func (r *Router) awaitsTimelyReply(current *round) bool {
+	return slices.ContainsFunc(current.pendingNodes, func(node topology.NodeID) bool {
+		return node == r.self || !r.isKnownSilent(node) && !r.config.Liveness.IsImpaired(node)
+	})
 }
 
 func (r *Router) handleProbeReply(state *shardState, current *round, from topology.NodeID, received *Route) {
@@ -239,7 +251,11 @@ func (r *Router) callCatalog(state *shardState) {
 	if slices.ContainsFunc(state.writes, (*operation).needsShard) {
 		call = r.catalog.Create
 	}
-	call(state.name, r.loop.Now().Add(catalogTimeout), func(config *shard.Config, err error) {
+	timeout := catalogTimeout
+	if state.search.hasCatalogFailed {
+		timeout = catalogRetryTimeout
+	}
+	call(state.name, r.loop.Now().Add(timeout), func(config *shard.Config, err error) {
 		r.loop.Defer(func() {
 			if isDropped := reportsAbsence(config, err) && knownRoute != nil; isDropped && state.route == knownRoute {
 				r.forgetRoute(state)
@@ -257,7 +273,7 @@ func reportsAbsence(config *shard.Config, err error) bool {
 // handleCatalogReply handles a call that began after the operations up to lastSequence had arrived.
 func (r *Router) handleCatalogReply(state *shardState, lastSequence uint64, config *shard.Config, err error) {
 	search := &state.search
-	search.isCatalogPending, search.isAbsent = false, false
+	search.isCatalogPending, search.isAbsent, search.hasCatalogFailed = false, false, err != nil
 	r.markDirty(state)
 	switch {
 	case reportsAbsence(config, err) && state.route != nil:

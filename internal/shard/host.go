@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/topology"
 )
 
@@ -49,6 +50,8 @@ const MaxLoadBytes = 32 << 20
 type Progress struct {
 	// IsCaughtUp reports that the member's node is responsive, and that it follows the log and lags by little.
 	IsCaughtUp bool
+	// CanLead also excludes a member that is too slow for a handoff, or lacks precise cluster time.
+	CanLead bool
 	// HasGrant reports that the member has acknowledged this leader's read grant.
 	HasGrant bool
 	// MatchIndex is the last entry that the member has acknowledged to this leader.
@@ -121,6 +124,8 @@ type Host interface {
 	ReplicaBytes() uint64
 	// IsRecovering reports whether this node is isolated, or still has the backlog of an isolation or a pause.
 	IsRecovering() bool
+	// ConfirmLink reports whether node has echoed a message that was sent at sentAt or later. If not, it asks for an echo.
+	ConfirmLink(node topology.NodeID, sentAt mono.Time) bool
 	Progress(id ID, node topology.NodeID) Progress
 	Observe(observer Observer)
 

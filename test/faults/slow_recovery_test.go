@@ -7,22 +7,22 @@ import (
 	"time"
 
 	"sunkv/internal/platform/eventloop"
-	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/topology"
 )
 
-// checkWritesResume writes to each of shardNames at once, from writers in turn. It returns an error if one takes over maxOutage.
-func checkWritesResume(c *virtualcluster.Cluster, writers []*virtualcluster.Node, shardNames []string) error {
+// expectWritesResume writes to each of shardNames at once, from writers in turn. It fails the test if one takes over maxOutage.
+func expectWritesResume(t *testing.T, c *virtualcluster.Cluster, writers []*virtualcluster.Node, shardNames []string) {
+	t.Helper()
 	start, pendingCount := c.Now(), len(shardNames)
 	for index, name := range shardNames {
 		writeUntilSuccess(c, writers[index%len(writers)], name, func() { pendingCount-- })
 	}
 	c.RunUntil(2*maxOutage, func() bool { return pendingCount == 0 })
 	if elapsed := c.Now() - start; elapsed > maxOutage {
-		return fmt.Errorf("%d of %d writes succeeded in %v, expected all within %v", len(shardNames)-pendingCount, len(shardNames), elapsed, maxOutage)
+		t.Errorf("%d of %d writes succeeded in %v, expected all within %v", len(shardNames)-pendingCount, len(shardNames), elapsed, maxOutage)
 	}
-	return nil
+	t.Logf("the writes took %v", c.Now()-start)
 }
 
 func (l *peakLoad) sampleShardNames(count int) (names []string) {
@@ -45,7 +45,7 @@ func TestWritesResumeAfterLongFailureOfLinksAtPeak(t *testing.T) {
 	}
 	c.RunFor(outage)
 	c.UnblockAll()
-	knownbug.ExpectFailure(t, "journal/bug-R9.md", func() error { return checkWritesResume(c, c.Nodes, load.sampleShardNames(50)) })
+	expectWritesResume(t, c, c.Nodes, load.sampleShardNames(50))
 }
 
 func TestFailoverAtPeakWithUnknownLinkCapacity(t *testing.T) {
@@ -62,7 +62,7 @@ func TestFailoverAtPeakWithUnknownLinkCapacity(t *testing.T) {
 	}
 	c.RunFor(3 * time.Second)
 	c.Kill(c.Nodes[0])
-	knownbug.ExpectFailure(t, "journal/bug-R15.md", func() error { return checkWritesResume(c, c.Nodes[1:], load.sampleShardNames(50)) })
+	expectWritesResume(t, c, c.Nodes[1:], load.sampleShardNames(50))
 }
 
 func TestFirstWriteAfterRestartWithStalledCatalogLeader(t *testing.T) {
@@ -78,5 +78,5 @@ func TestFirstWriteAfterRestartWithStalledCatalogLeader(t *testing.T) {
 		shardNames = append(shardNames, fmt.Sprint("new", index))
 	}
 	writers := slices.Delete(slices.Clone(c.Nodes), leaderIndex, leaderIndex+1)
-	knownbug.ExpectFailure(t, "journal/bug-R11.md", func() error { return checkWritesResume(c, writers, shardNames) })
+	expectWritesResume(t, c, writers, shardNames)
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/tools/history"
 	"sunkv/internal/topology"
 )
 
@@ -140,4 +142,44 @@ func TestSlowLeaderStaysWhileTheOtherVotersCannotReachEachOther(t *testing.T) {
 	f.raiseDelay(400*time.Millisecond, func(from, _ topology.NodeID) bool { return from == f.a.ID() })
 	f.runWriter(f.a, 4*recoveryTimeout, recoveryTimeout)
 	f.require(f.readStatus(f.a).Term == term, "needless work: an election has taken place")
+}
+
+// The leader counts five slow regions, and each other voter four.
+func TestDelayedLeaderIsReplacedWhileOtherNodesAreDelayed(t *testing.T) {
+	f := startFixture(t, shortLinks)
+	f.raiseDelay(900*time.Millisecond, func(from, _ topology.NodeID) bool { return from != f.b.ID() && from != f.c.ID() })
+	f.runWriter(f.b, 3*recoveryTimeout, recoveryTimeout)
+	f.runWriter(f.b, 2*recoveryTimeout, 500*time.Millisecond)
+}
+
+func TestReaderWithoutALeaseReadsABusyKeyOfASlowLeader(t *testing.T) {
+	const clientTimeout = 1800 * time.Millisecond
+	f := startFixture(t, virtualcluster.Options{})
+	for _, n := range f.Nodes {
+		if f.readStatus(n).Config == nil {
+			f.addLearner(n)
+		}
+	}
+	f.SetReaders(f.id, f.Nodes...)
+	f.raiseDelay(305*time.Millisecond, func(from, _ topology.NodeID) bool { return from == f.a.ID() })
+	f.startAtRandom(200*time.Millisecond, time.Minute, func() *history.Operation { return f.write(f.a, 0) })
+	f.RunFor(2 * recoveryTimeout)
+	far := f.Node("frankfurt")
+	for range 10 {
+		read, request := f.beginRead(far, 0, 1)
+		request.Deadline = far.Now().Add(clientTimeout)
+		f.require(isAcknowledged(f.await(f.submit(far, read, request))), "outage: the read failed: %v", read)
+	}
+}
+
+func TestRouterFindsTheSuccessorOfADelayedLeaderAtOnce(t *testing.T) {
+	f := startFixture(t, shortLinks)
+	f.await(f.write(f.d, 0))
+	f.Kill(f.e)
+	f.raiseDelay(900*time.Millisecond, func(from, _ topology.NodeID) bool { return from == f.a.ID() })
+	f.WaitUntil("the leader steps down", 2*recoveryTimeout, func() bool { return !f.readStatus(f.a).IsLeader })
+	write := f.write(f.d, 0)
+	f.WaitUntil("a successor leads", recoveryTimeout, func() bool { return f.FindLeader(f.id) != nil })
+	f.RunFor(300 * time.Millisecond)
+	f.require(isAcknowledged(write), "outage: the write still waits for the former leader")
 }

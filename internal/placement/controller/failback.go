@@ -39,6 +39,27 @@ func (s *Service) computePlan(current *reconcileState) {
 	current.plan.IgnoresLeaderDemand = current.plan.IgnoresLeaderDemand && !isDue
 	s.avoidBrokenPaths(current)
 	s.applyHoldDown(current)
+	s.avoidUnviableSuccessor(current)
+}
+
+// avoidUnviableSuccessor lets a leader that must leave hand off to any voter, if the planned one cannot lead.
+func (s *Service) avoidUnviableSuccessor(current *reconcileState) {
+	input := &current.input
+	findProgress := func(region int) shard.Progress {
+		return s.config.Host.Progress(current.led.id, current.regions[region].voter.Node())
+	}
+	if input.Available.Has(input.Leader) {
+		return
+	}
+	if planned := findProgress(current.plan.Leader); !planned.IsCaughtUp || planned.CanLead {
+		return
+	}
+	for region := range (input.Voters & input.Available).All() {
+		if findProgress(region).CanLead {
+			current.overrideLeader(region)
+			return
+		}
+	}
 }
 
 // applyHoldDown gives a flapping node a read lease instead of the leadership. Its next outage then needs no election.

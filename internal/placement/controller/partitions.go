@@ -7,6 +7,7 @@ import (
 
 	"sunkv/internal/placement/planner"
 	"sunkv/internal/platform/mono"
+	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
 
@@ -48,9 +49,12 @@ func (s *Service) avoidBrokenPaths(current *reconcileState) {
 		return s.view.brokenPaths[topology.BrokenPath{FromRegion: s.view.regions[from], To: current.regions[to].target}].isConfirmed
 	}
 	var partitioned planner.RegionSet
-	for region := range input.Members().All() {
+	for region := range s.view.regions {
+		hasUsers := estimatePresentReads(input, region) > 0 || input.Now.Sub(input.Regions[region].Live.LastRequest) < presentWindow ||
+			input.Pin != nil && input.Pin.Readers.With(input.Pin.Leader).Has(region)
 		for voter := range input.Voters.All() {
-			if (isBroken(voter, region) || isBroken(region, voter)) && estimatePresentReads(input, region) > 0 {
+			// A new leader does not know the users yet, and must not hand back meanwhile.
+			if (isBroken(voter, region) || isBroken(region, voter)) && (hasUsers || input.IsHeld && voter != input.Leader) {
 				partitioned = partitioned.With(voter)
 			}
 		}
@@ -63,4 +67,17 @@ func (s *Service) avoidBrokenPaths(current *reconcileState) {
 		}
 		current.overrideLeader(leader)
 	}
+}
+
+// awaitsLinkConfirmation reports whether a swap must wait for proof that the link to its incoming voter still works. In a split
+// that no heartbeat has revealed yet, the old voters would commit a joint configuration that has a quorum on neither side.
+func (s *Service) awaitsLinkConfirmation(led *ledShard, incoming *shard.Member) bool {
+	// On a congested link every echo is late, and after maxWait a split has shown as silence.
+	const maxEchoAge, maxWait = busyRetryDelay + 20*time.Millisecond, time.Second
+	now := s.config.Loop.Now()
+	sentAt := now.Add(-maxEchoAge - s.config.Topology.RoundTrip(s.self.Region, incoming.Region))
+	if led.confirmingSince = cmp.Or(led.confirmingSince, now); s.config.Host.ConfirmLink(incoming.Node(), sentAt) || now.Sub(led.confirmingSince) >= maxWait {
+		led.confirmingSince = 0
+	}
+	return led.confirmingSince != 0
 }

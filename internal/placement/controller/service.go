@@ -81,6 +81,8 @@ type ledShard struct {
 	laggingSince map[topology.NodeID]mono.Time
 	// verifyingSince is since when the next swap has waited for the checksums of its learner, or 0.
 	verifyingSince mono.Time
+	// confirmingSince is the same for the echo of awaitsLinkConfirmation.
+	confirmingSince mono.Time
 	// nextReplicaID is that of the configuration whose learners have been counted.
 	nextReplicaID uint64
 	// purgedRegions lists the forbidden regions that were told to delete their copy.

@@ -64,7 +64,7 @@ func (s *Service) chooseStep(current *reconcileState) step {
 			return step{}
 		}
 	}
-	isTransferDue := successor.voter.Node() != s.self.ID && s.config.Host.Progress(current.led.id, successor.voter.Node()).IsCaughtUp
+	isTransferDue := successor.voter.Node() != s.self.ID && s.config.Host.Progress(current.led.id, successor.voter.Node()).CanLead
 	switch {
 	case swap.kind != stepNone && (!swap.hasSlack || !isTransferDue || successor.isLeaving(config)):
 		return swap
@@ -227,6 +227,9 @@ func (s *Service) startStep(current *reconcileState, next step) error {
 	case stepTransfer:
 		return host.TransferLeader(led.id, next.node)
 	case stepSwap:
+		if s.awaitsLinkConfirmation(led, config.FindNode(next.node)) {
+			return shard.ErrBusy
+		}
 		return host.SwapVoter(led.id, next.node, next.outgoing)
 	case stepNone:
 	}

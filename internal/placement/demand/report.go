@@ -124,7 +124,8 @@ func (s *Service) finishResolving(r *record, leader topology.NodeID, err error) 
 
 // encodeReports keeps a record's prediction unsent until the leader has acknowledged it.
 func (s *Service) encodeReports(to topology.NodeID, versions []recordVersion) ([]byte, []recordVersion) {
-	isLive := s.config.Topology.Health(to) == topology.Live || s.config.Topology.Health(to) == topology.Draining
+	isRelayed := slices.Contains(s.config.Topology.BrokenPaths(), topology.BrokenPath{FromRegion: s.self.Region, To: to})
+	isLive := isRelayed || s.config.Topology.Health(to) == topology.Live || s.config.Topology.Health(to) == topology.Draining
 	versions = slices.DeleteFunc(versions, func(version recordVersion) bool {
 		r := version.record
 		if r.leader == to && !isLive && s.records[r.name] == r {

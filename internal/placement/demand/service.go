@@ -140,8 +140,9 @@ func New(config Config) (*Service, error) {
 	s.updates = eventloop.NewKeyedTimer(loop, func(r *record) { s.updateRecord(r, config.Clock.Now()) })
 	s.rescheduleTask = eventloop.NewTask(loop, s.rescheduleRecords)
 	network.Handle(kindCounts, s.receiveCounts)
+	relayNetwork := peer.NewRelayNetwork(network, config.Topology, kindRelay)
 	s.reports = peer.NewOutbox(peer.OutboxConfig[recordVersion]{
-		Loop: loop, Network: network, Kind: kindReports, Encode: s.encodeReports, Serve: s.serveReports, OnReply: s.receiveReportReply,
+		Loop: loop, Network: relayNetwork, Kind: kindReports, Encode: s.encodeReports, Serve: s.serveReports, OnReply: s.receiveReportReply,
 	})
 	s.subscriptionBatches = peer.NewOutbox(peer.OutboxConfig[*Subscription]{
 		Loop: loop, Network: network, Kind: kindSubscriptions,
@@ -151,7 +152,6 @@ func New(config Config) (*Service, error) {
 		Loop: loop, Network: network, Kind: kindModels, Encode: s.encodeModels, Serve: s.serveModels, OnReply: s.receiveModelReply,
 		DelayReply: s.storeModels,
 	})
-	relayNetwork := peer.NewRelayNetwork(network, config.Topology, kindRelay)
 	s.importMethod = peer.NewMethod(loop, relayNetwork, kindImport, s.serveImport)
 	s.hintMethod = peer.NewMethod(loop, relayNetwork, kindHints, s.serveHintQuery)
 	return s, s.loadModels()

@@ -91,8 +91,8 @@ type Heartbeat struct {
 	NeedsReceiver bool `protobuf:"varint,8,opt,name=needs_receiver,json=needsReceiver,proto3" json:"needs_receiver,omitempty"`
 	// The number of regions with a silent peer of the sender.
 	SilentRegionCount uint32 `protobuf:"varint,9,opt,name=silent_region_count,json=silentRegionCount,proto3" json:"silent_region_count,omitempty"`
-	// Those peers, if the receiver has reported a slow region.
-	SilentNodes []uint64 `protobuf:"fixed64,10,rep,packed,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
+	// The sender's peers that are silent or slow.
+	UnhealthyNodes []uint64 `protobuf:"fixed64,10,rep,packed,name=unhealthy_nodes,json=unhealthyNodes,proto3" json:"unhealthy_nodes,omitempty"`
 	// Reports that the sender finds itself much slower than one of its peers.
 	IsImpaired bool `protobuf:"varint,11,opt,name=is_impaired,json=isImpaired,proto3" json:"is_impaired,omitempty"`
 	// Reports that the sender's disk is nearly full.
@@ -197,9 +197,9 @@ func (x *Heartbeat) GetSilentRegionCount() uint32 {
 	return 0
 }
 
-func (x *Heartbeat) GetSilentNodes() []uint64 {
+func (x *Heartbeat) GetUnhealthyNodes() []uint64 {
 	if x != nil {
-		return x.SilentNodes
+		return x.UnhealthyNodes
 	}
 	return nil
 }
@@ -430,7 +430,7 @@ var File_internal_replication_liveness_liveness_proto protoreflect.FileDescripto
 
 const file_internal_replication_liveness_liveness_proto_rawDesc = "" +
 	"\n" +
-	",internal/replication/liveness/liveness.proto\x12\x0esunkv.liveness\"\xb2\x04\n" +
+	",internal/replication/liveness/liveness.proto\x12\x0esunkv.liveness\"\xb8\x04\n" +
 	"\tHeartbeat\x12\x1b\n" +
 	"\tsend_time\x18\x01 \x01(\x03R\bsendTime\x12\x14\n" +
 	"\x05renew\x18\x02 \x01(\bR\x05renew\x12,\n" +
@@ -441,9 +441,9 @@ const file_internal_replication_liveness_liveness_proto_rawDesc = "" +
 	"\x11slow_region_count\x18\x06 \x01(\rR\x0fslowRegionCount\x122\n" +
 	"\x15is_pausing_repeatedly\x18\a \x01(\bR\x13isPausingRepeatedly\x12%\n" +
 	"\x0eneeds_receiver\x18\b \x01(\bR\rneedsReceiver\x12.\n" +
-	"\x13silent_region_count\x18\t \x01(\rR\x11silentRegionCount\x12!\n" +
-	"\fsilent_nodes\x18\n" +
-	" \x03(\x06R\vsilentNodes\x12\x1f\n" +
+	"\x13silent_region_count\x18\t \x01(\rR\x11silentRegionCount\x12'\n" +
+	"\x0funhealthy_nodes\x18\n" +
+	" \x03(\x06R\x0eunhealthyNodes\x12\x1f\n" +
 	"\vis_impaired\x18\v \x01(\bR\n" +
 	"isImpaired\x12\x1e\n" +
 	"\vis_disk_low\x18\f \x01(\bR\tisDiskLow\x120\n" +

@@ -38,10 +38,10 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.IsDiskLow = m.IsDiskLow
 	r.DiskAvailableBytes = m.DiskAvailableBytes
 	r.DiskReserveBytes = m.DiskReserveBytes
-	if rhs := m.SilentNodes; rhs != nil {
+	if rhs := m.UnhealthyNodes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
-		r.SilentNodes = tmpContainer
+		r.UnhealthyNodes = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -166,12 +166,12 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x58
 	}
-	if len(m.SilentNodes) > 0 {
-		for iNdEx := len(m.SilentNodes) - 1; iNdEx >= 0; iNdEx-- {
+	if len(m.UnhealthyNodes) > 0 {
+		for iNdEx := len(m.UnhealthyNodes) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SilentNodes[iNdEx]))
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UnhealthyNodes[iNdEx]))
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SilentNodes)*8))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnhealthyNodes)*8))
 		i--
 		dAtA[i] = 0x52
 	}
@@ -442,8 +442,8 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.SilentRegionCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SilentRegionCount))
 	}
-	if len(m.SilentNodes) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.SilentNodes)*8)) + len(m.SilentNodes)*8
+	if len(m.UnhealthyNodes) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.UnhealthyNodes)*8)) + len(m.UnhealthyNodes)*8
 	}
 	if m.IsImpaired {
 		n += 2
@@ -740,7 +740,7 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 				iNdEx += 8
-				m.SilentNodes = append(m.SilentNodes, v)
+				m.UnhealthyNodes = append(m.UnhealthyNodes, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -769,8 +769,8 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.SilentNodes) == 0 {
-					m.SilentNodes = make([]uint64, 0, elementCount)
+				if elementCount != 0 && len(m.UnhealthyNodes) == 0 {
+					m.UnhealthyNodes = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -779,10 +779,10 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 					}
 					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 					iNdEx += 8
-					m.SilentNodes = append(m.SilentNodes, v)
+					m.UnhealthyNodes = append(m.UnhealthyNodes, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field SilentNodes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UnhealthyNodes", wireType)
 			}
 		case 11:
 			if wireType != 0 {

@@ -134,9 +134,9 @@ type Monitor struct {
 	isPauseRepeated bool
 	slowRegionCount uint32
 	isImpaired      bool
-	// silentNodes holds the watched peers that were silent in that round, and silentRegions their regions.
-	silentNodes   []uint64
-	silentRegions []string
+	// unhealthyNodes holds the peers that were silent or slow in that round, and silentRegions the regions of the former.
+	unhealthyNodes []uint64
+	silentRegions  []string
 	// recoveryEnd is when IsRecovering ends.
 	recoveryEnd mono.Time
 	// idleAt is when this node starts to pair its heartbeats.
@@ -309,9 +309,10 @@ func (m *Monitor) sendHeartbeat(state *peerState, role Role) mono.Time {
 	heartbeat := &Heartbeat{
 		SendTime: int64(now),
 		// Rule 16: a node that cannot hear the peer, cannot write or apply its log, or is slow lets the peer's node lease lapse.
-		Renew:            state.isResponsive && !m.IsLogStalled() && !m.IsApplyStalled() && (state.needsThisNode || !m.isSlowerThan(state, now)),
-		IsDiskLow:        m.isDiskLow,
-		IsWatching:       state.watchCount > 0,
+		Renew:     state.isResponsive && !m.IsLogStalled() && !m.IsApplyStalled() && (state.needsThisNode || !m.isSlowerThan(state, now)),
+		IsDiskLow: m.isDiskLow,
+		// Only heartbeats of the peer tell whether a delay or a silence is its fault.
+		IsWatching:       state.watchCount > 0 || state.slowSince != 0 || !state.isResponsive,
 		Role:             role,
 		NeedsClusterTime: !m.IsClusterTimeAgreed(),
 	}
@@ -330,7 +331,7 @@ func (m *Monitor) receiveHeartbeat(message peer.Message) {
 	now := m.config.Loop.Now()
 	state := m.ensurePeer(message.From)
 	state.isDiskLow, state.disk = heartbeat.IsDiskLow, diskReport{availableBytes: heartbeat.DiskAvailableBytes, reserveBytes: heartbeat.DiskReserveBytes}
-	isChanged := state.isPersistentlyFaster && !slices.Equal(state.silentNodes, heartbeat.SilentNodes)
+	isChanged := state.isLagging && !slices.Equal(state.unhealthyNodes, heartbeat.UnhealthyNodes)
 	state.recordHeartbeat(&heartbeat)
 	isChanged = m.updateImpairment(state) || isChanged
 	if heartbeat.IsWatching {

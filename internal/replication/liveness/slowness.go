@@ -20,7 +20,7 @@ const (
 	slowDuration  = 500 * time.Millisecond
 	// A pause counts as repeated if the node has run for less than pauseRepeatInterval since the last one.
 	pauseRepeatInterval = 500 * time.Millisecond
-	// A node's leaders step down once it has been slower than other voters for minImpairment, which is about when its node
+	// A node's leaders step down once it has been slow for other voters for minImpairment, which is about when its node
 	// leases would end. A third pause in a row has the same effect.
 	minImpairment = NodeLeaseDuration - HeartbeatInterval
 	// pausedRegionCount is Heartbeat.SlowRegionCount for that long after a pause.
@@ -35,12 +35,14 @@ type slowness struct {
 	// These are from the peer's last heartbeat.
 	regionCounts                                          regionCounts
 	isPausingRepeatedly, needsThisNode, reportsImpairment bool
-	silentNodes                                           []uint64
-	// fasterSince is when the peer became much faster than this node, or 0. isPersistentlyFaster follows after a delay.
-	fasterSince          mono.Time
-	isPersistentlyFaster bool
+	unhealthyNodes                                        []uint64
+	// laggingSince is when isLaggingFor became true, or 0. isLagging follows after minImpairment.
+	laggingSince mono.Time
+	isLagging    bool
 	// wasImpaired and wasDegraded are what observers were last told.
 	wasImpaired, wasDegraded bool
+	// The peer counts as impaired until impairedUntil, unless it answers in time. Its counts vary as its own peers fall silent.
+	impairedUntil mono.Time
 }
 
 // regionCounts counts the regions in which a peer of one node is slow or silent.
@@ -52,7 +54,7 @@ func (c regionCounts) isMuchSlowerThan(other regionCounts) bool {
 }
 
 func (s *slowness) recordHeartbeat(heartbeat *Heartbeat) {
-	s.regionCounts, s.silentNodes = regionCounts{heartbeat.SlowRegionCount, heartbeat.SilentRegionCount}, heartbeat.SilentNodes
+	s.regionCounts, s.unhealthyNodes = regionCounts{heartbeat.SlowRegionCount, heartbeat.SilentRegionCount}, heartbeat.UnhealthyNodes
 	s.isPausingRepeatedly, s.needsThisNode, s.reportsImpairment = heartbeat.IsPausingRepeatedly, heartbeat.NeedsReceiver, heartbeat.IsImpaired
 }
 
@@ -61,9 +63,7 @@ func (m *Monitor) reportSlowness(state *peerState, heartbeat *Heartbeat, now mon
 	counts := m.countRegions(now)
 	heartbeat.SlowRegionCount, heartbeat.SilentRegionCount = counts.slow, counts.silent
 	heartbeat.IsPausingRepeatedly, heartbeat.NeedsReceiver, heartbeat.IsImpaired = m.isPausingRepeatedly(now), m.mayNeedForQuorum(state.id), m.isImpaired
-	if state.regionCounts.slow > 0 {
-		heartbeat.SilentNodes = m.silentNodes
-	}
+	heartbeat.UnhealthyNodes = m.unhealthyNodes
 }
 
 // updateSlowness follows a new round trip, and reports whether the peer has ceased to be slow.
@@ -94,15 +94,16 @@ func (m *Monitor) isPausingRepeatedly(now mono.Time) bool {
 
 // classifyRegions does not wait for slowDuration, so that nodes which become slow together learn that of each other first.
 func (m *Monitor) classifyRegions() {
-	m.slowRegionCount = uint32(len(m.listPeerRegions(func(state *peerState) bool { return state.slowSince != 0 && state.isResponsive })))
-	m.silentNodes = m.silentNodes[:0]
-	m.silentRegions = m.listPeerRegions(func(state *peerState) bool {
-		isSilent := state.watchCount > 0 && m.SilentFor(state.id) > 0
-		if isSilent {
-			m.silentNodes = append(m.silentNodes, uint64(state.id))
+	isSlow := func(state *peerState) bool { return state.slowSince != 0 && state.isResponsive }
+	isSilent := func(state *peerState) bool { return state.watchCount > 0 && m.SilentFor(state.id) > 0 }
+	m.slowRegionCount = uint32(len(m.listPeerRegions(isSlow)))
+	m.silentRegions = m.listPeerRegions(isSilent)
+	m.unhealthyNodes = m.unhealthyNodes[:0]
+	for _, state := range m.peerOrder {
+		if isSlow(state) || isSilent(state) {
+			m.unhealthyNodes = append(m.unhealthyNodes, uint64(state.id))
 		}
-		return isSilent
-	})
+	}
 }
 
 // compareWithPeers follows classifyRegions.
@@ -113,19 +114,27 @@ func (m *Monitor) compareWithPeers(now mono.Time) {
 	}
 	m.isImpaired = slices.ContainsFunc(m.peerOrder, func(state *peerState) bool { return state.isResponsive && m.isSlowerThan(state, now) })
 	for _, state := range m.peerOrder {
-		if state.fasterSince = cmp.Or(state.fasterSince, now); !m.isSlowerThan(state, now) {
-			state.fasterSince = 0
+		if state.laggingSince = cmp.Or(state.laggingSince, now); !m.isLaggingFor(state, now) {
+			state.laggingSince = 0
 		}
-		wasFaster := state.isPersistentlyFaster
-		state.isPersistentlyFaster = state.fasterSince != 0 && now.Sub(state.fasterSince) >= minDuration
-		if m.updateImpairment(state) || state.isPersistentlyFaster != wasFaster {
+		wasLagging := state.isLagging
+		state.isLagging = state.laggingSince != 0 && now.Sub(state.laggingSince) >= minDuration
+		if m.updateImpairment(state) || state.isLagging != wasLagging {
 			m.notify(state.id)
 		}
 	}
 }
 
+// isLaggingFor reports whether the exchange with the peer of state is slow, unless that peer was just paused.
+func (m *Monitor) isLaggingFor(state *peerState, now mono.Time) bool {
+	return (state.isSlow || m.isPausingRepeatedly(now)) && state.regionCounts.slow != pausedRegionCount
+}
+
 // updateImpairment reports whether IsImpaired or IsDegraded has changed for the peer of state.
 func (m *Monitor) updateImpairment(state *peerState) (isChanged bool) {
+	if now := m.config.Loop.Now(); m.isMuchSlowerPeer(state, now) {
+		state.impairedUntil = now.Add(NodeLeaseDuration)
+	}
 	isImpaired, isDegraded := m.IsImpaired(state.id), m.IsDegraded(state.id)
 	isChanged = isImpaired != state.wasImpaired || isDegraded != state.wasDegraded
 	state.wasImpaired, state.wasDegraded = isImpaired, isDegraded
@@ -169,9 +178,14 @@ func (m *Monitor) IsImpaired(node topology.NodeID) bool {
 	if state == nil {
 		return node == m.config.Self.ID && m.isImpaired
 	}
+	now := m.config.Loop.Now()
+	return m.isMuchSlowerPeer(state, now) || now < state.impairedUntil && (state.slowSince != 0 || !state.isResponsive)
+}
+
+func (m *Monitor) isMuchSlowerPeer(state *peerState, now mono.Time) bool {
 	// The report of a new peer arrives long before this node's own measurement.
 	isSlow := state.isSlow || state.isPausingRepeatedly || state.reportsImpairment && (state.slowSince != 0 || !state.isResponsive)
-	return isSlow && state.regionCounts.isMuchSlowerThan(m.countRegions(m.config.Loop.Now()))
+	return isSlow && state.regionCounts.isMuchSlowerThan(m.countRegions(now))
 }
 
 // IsDegraded is IsImpaired for a peer that no quorum can depend on. Its delayed renewals are refused.
@@ -179,9 +193,22 @@ func (m *Monitor) IsDegraded(node topology.NodeID) bool {
 	return node != m.config.Self.ID && m.IsImpaired(node) && !m.mayNeedForQuorum(node)
 }
 
-// CanTakeOver reports whether node has persistently been much faster than this one, and hears all other nodes of partners.
-func (m *Monitor) CanTakeOver(node topology.NodeID, partners []topology.NodeID) bool {
+// CanTakeOver reports whether the exchange with node has persistently been slow, although node reaches all partners in time.
+func (m *Monitor) CanTakeOver(node topology.NodeID, partners ...topology.NodeID) bool {
 	state := m.peers[node]
-	return state != nil && state.isResponsive && state.isPersistentlyFaster && (!state.needsThisNode || len(state.silentNodes) > 0) &&
-		!slices.ContainsFunc(partners, func(partner topology.NodeID) bool { return slices.Contains(state.silentNodes, uint64(partner)) })
+	return state != nil && state.isResponsive && state.isLagging &&
+		!slices.ContainsFunc(partners, func(partner topology.NodeID) bool { return m.IsUnhealthyFor(node, partner) })
+}
+
+// IsUnhealthyFor reports whether observer, which is this node or a peer, finds node silent or slow.
+func (m *Monitor) IsUnhealthyFor(observer, node topology.NodeID) bool {
+	if state := m.peers[observer]; state != nil {
+		return slices.Contains(state.unhealthyNodes, uint64(node))
+	}
+	return observer == m.config.Self.ID && slices.Contains(m.unhealthyNodes, uint64(node))
+}
+
+// MayBeLagging is false unless CanTakeOver can be true for some node. It needs no lookup.
+func (m *Monitor) MayBeLagging(now mono.Time) bool {
+	return m.slowRegionCount > 0 || m.isPausingRepeatedly(now)
 }

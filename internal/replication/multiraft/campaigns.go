@@ -36,6 +36,7 @@ type campaignQueue struct {
 	windowEnd     mono.Time
 	// permitCount counts the permits since the node's start.
 	permitCount int
+	window      campaignWindow
 }
 
 func (q *campaignQueue) isEmpty() bool { return len(q.active) == 0 && len(q.idle) == 0 }
@@ -86,13 +87,14 @@ func (h *Host) permitCampaigns() {
 	q, permittedCount := &h.campaigns, 0
 	batchCount, interval := h.computeCampaignPace()
 	// An iteration of a busy loop spans many intervals. Their batches start together, so that the rate stays the link's.
-	batchCount = min(batchCount*(1+int(max(h.env.Now.Sub(q.nextBatchAt), 0)/interval)), campaignBatchCount)
+	batchCount = min(batchCount*(1+int(max(h.env.Now.Sub(q.nextBatchAt), 0)/interval)), campaignBatchCount, h.countFreeCampaigns())
 	for _, groups := range []*[]*group{&q.active, &q.idle} {
 		for len(*groups) > 0 && permittedCount < batchCount {
 			g := (*groups)[0]
 			*groups, g.isInCampaignQueue = (*groups)[1:], false
 			if g.PermitCampaign() {
 				permittedCount++
+				q.window.usedCount, q.window.lastPermitAt = q.window.usedCount+1, h.env.Now
 				h.countElection()
 				h.markDirty(g)
 			}

@@ -63,6 +63,9 @@ func (h *Host) markPending(l *link) {
 
 // queueMessage encodes and recycles message.
 func (h *Host) queueMessage(to topology.NodeID, message *replica.Message) {
+	if message.Kind == replica.Kind_KIND_PRE_VOTE {
+		h.recordPreVote(to)
+	}
 	l := h.ensureLink(to)
 	if len(l.lastBatch) >= maxBatchBytes {
 		l.fullBatches, l.lastBatch = append(l.fullBatches, l.lastBatch), nil
@@ -88,6 +91,13 @@ func (h *Host) IsDelivered(node topology.NodeID, sentAt mono.Time) bool {
 		h.markPending(l)
 	}
 	return false
+}
+
+// ConfirmLink implements shard.Host.
+func (h *Host) ConfirmLink(node topology.NodeID, sentAt mono.Time) bool {
+	h.readClock()
+	h.scheduleFlush()
+	return h.IsDelivered(node, sentAt)
 }
 
 func (h *Host) sendBatches() {

@@ -17,6 +17,8 @@ const (
 	// they wait.
 	preparationTimeout = 3 * time.Second
 	transferTimeout    = 1500 * time.Millisecond
+	// maxTransferRoundTrip leaves time for the syncs of a transfer.
+	maxTransferRoundTrip = transferTimeout - 250*time.Millisecond
 )
 
 // handoff is a leader transfer that keeps the leases of the target and of all readers (rule 25).
@@ -40,11 +42,23 @@ func (r *Replica) TransferLeader(node topology.NodeID) error {
 	if r.state.Config.IsQuarantined(member.ReplicaId) && !r.isQuarantined() {
 		return fmt.Errorf("the replica on node %x is quarantined, because its checksum differs", node)
 	}
-	if !r.Progress(node).IsCaughtUp || r.hasLessPreciseTime(node) || r.env.Liveness.IsImpaired(node) {
+	if !r.Progress(node).CanLead {
 		return shard.ErrBusy
 	}
 	r.leadership.handoff = &handoff{target: member.ReplicaId, minApplied: r.commit, deadline: r.env.Now.Add(preparationTimeout)}
 	return nil
+}
+
+// isViableSuccessor reports whether the voter on node can win within transferTimeout, and would keep the leadership.
+func (c *core) isViableSuccessor(node topology.NodeID) bool {
+	monitor := c.env.Liveness
+	if c.hasLessPreciseTime(node) || monitor.IsImpaired(node) {
+		return false
+	}
+	return !monitor.IsSlow(node) || monitor.RoundTrip(node) < maxTransferRoundTrip &&
+		c.state.Config.HasQuorum(func(member *shard.Member) bool {
+			return member.ReplicaId != c.id && !monitor.IsUnhealthyFor(node, member.Node())
+		})
 }
 
 // IsHandingOff reports whether the replica leads, and has begun a handoff.
@@ -91,7 +105,9 @@ func (l *leadership) processHandoff() {
 	if l.leases.evaluate(); l.isReader(l.env.Node) && !l.leases.evaluation.HasReadLease {
 		return
 	}
-	if !hasGrant || !l.leases.grantor.MayVoteFor(h.target) || !l.leases.holder.HasVoteGrant(l.leases, h.target, l.term) {
+	// A slow target gets no read grant (rule 14), so it has no lease until it has won.
+	hasLease := hasGrant && l.leases.holder.HasVoteGrant(l.leases, h.target, l.term)
+	if !hasLease && !l.env.Liveness.IsSlow(target.Node) || !l.leases.grantor.MayVoteFor(h.target) {
 		return
 	}
 	l.startTransfer(target)

@@ -62,14 +62,14 @@ func (c *core) findLastMemberIndex() uint64 {
 	return index
 }
 
-// hasFasterQuorum reports whether this node is impaired, and other voters that isEligible accepts can do without it (rule 16).
+// hasFasterQuorum reports whether this node is slow for other voters that isEligible accepts, which can do without it (rule 16).
 func (c *core) hasFasterQuorum(isEligible func(*peerState) bool) bool {
-	if !c.env.Liveness.IsImpaired(c.env.Node) {
+	if !c.env.Liveness.MayBeLagging(c.env.Now) {
 		return false
 	}
 	partners := c.state.Config.ListVoterNodes(c.env.Node)
 	return c.state.Config.HasQuorum(func(member *shard.Member) bool {
-		return c.env.Liveness.CanTakeOver(member.Node(), partners) && isEligible(c.findPeer(member.ReplicaId))
+		return c.env.Liveness.CanTakeOver(member.Node(), partners...) && isEligible(c.findPeer(member.ReplicaId))
 	})
 }
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -26,9 +27,6 @@ const (
 	idleContactInterval = 1500 * time.Millisecond
 	// maxExtensionCount bounds the repeats of a leader's first append, each of which carries all its entries again.
 	maxExtensionCount = 3
-	// stepDownTimeout is how long a leader stays one without a lease. isolatedStepDownTimeout applies while its node
-	// reaches no other region: no request could find a successor, and if all links have failed, that saves an election.
-	stepDownTimeout, isolatedStepDownTimeout = 2 * time.Second, 10 * time.Second
 	// applyTimeout is the stall of the apply worker after which a leader steps down, shortly before its lease would end
 	// (rule 16). One that has not served in its term yet has less to lose, and uses firstApplyTimeout.
 	applyTimeout, firstApplyTimeout = 1400 * time.Millisecond, time.Second
@@ -43,6 +41,7 @@ type driver interface {
 	submitLogWrite(write *LogWrite)
 	proposeQueued()
 	hasWaitingReads() bool
+	abandonRequests(firstIndex uint64)
 }
 
 // leadership is one term as the leader: it tracks the followers, grants to readers and hands off.
@@ -72,6 +71,7 @@ type leadership struct {
 	isRepairing bool
 	// leaselessSince is 0 while the leader holds a lease.
 	leaselessSince  mono.Time
+	isSuspended     bool
 	isMaintaining   bool
 	lastMaintenance mono.Time
 	// countedUntil is the time up to which this term's entries have counted Command.ElapsedMs.
@@ -124,6 +124,15 @@ func (l *leadership) extendFirstAppend() {
 }
 
 func (l *leadership) process() {
+	if !l.isSuspended || l.hasResponsiveQuorum() {
+		l.replicateLog()
+	}
+	if l.isUnableToApply() || l.isIsolated() || l.isTooSlow() {
+		l.resignLeadership()
+	}
+}
+
+func (l *leadership) replicateLog() {
 	if l.changeIndex <= l.state.Index {
 		l.finishChange()
 	}
@@ -141,15 +150,13 @@ func (l *leadership) process() {
 	}
 	l.replicatedIndex = max(l.replicatedIndex, replicatedIndex)
 	l.scheduleMaintenance()
-	if l.isUnableToApply() || l.isIsolated() || l.isTooSlow() {
-		l.stepDown()
-	}
 }
 
 // stepResponse handles a follower's response of the current term.
 func (l *leadership) stepResponse(peer *peerState, message *Message) {
 	f := peer.follower
 	f.resync.hasAnswered = f.resync.hasAnswered || message.Kind == Kind_KIND_HEARTBEAT_RESPONSE
+	l.isSuspended = l.isSuspended && !l.hasResponsiveQuorum()
 	if !message.IsCatchingUp {
 		f.unansweredCount = 0
 	}
@@ -226,7 +233,7 @@ func (l *leadership) processFollower(peer *peerState) {
 	case !l.isRetryDue(peer.Node, f.lastSent, interval):
 	case f.resync.isPaused || !hasGrant():
 		l.requestResync(peer)
-	case !l.deferIfCongested(peer.Node):
+	case l.handoff != nil || !l.deferIfCongested(peer.Node):
 		l.contactFollower(peer)
 		l.scheduleWakeup(l.env.Now.Add(resendInterval))
 	}
@@ -298,18 +305,17 @@ func (l *leadership) isUnableToApply() bool {
 	return l.pollDeadline(l.env.Now.Add(timeout - l.env.Host.MeasureApplyStall(l.shardID)))
 }
 
-// isIsolated reports whether the leader has had no lease for stepDownTimeout, and cannot reach a quorum.
-func (l *leadership) isIsolated() bool {
-	if l.leases.evaluate(); l.leases.hasLease() {
-		l.leaselessSince = 0
-		return false
+// resignLeadership steps down. Under a lease no other leader exists, so a voter with the whole log may skip the pre-vote.
+func (l *leadership) resignLeadership() {
+	index := slices.IndexFunc(l.peers, func(peer *peerState) bool {
+		return l.state.Config.FindReplica(peer.Replica).GetRole() == shard.Role_ROLE_VOTER && peer.isMember &&
+			peer.follower.ack.Index == l.lastIndex && l.isCaughtUp(peer) && l.isViableSuccessor(peer.Node)
+	})
+	hasLease := l.leases.hasLease()
+	if l.stepDown(); index >= 0 && hasLease {
+		l.send(l.peers[index].Peer, &Message{Kind: Kind_KIND_TIMEOUT_NOW, Term: l.term, Index: l.lastIndex, Reject: true})
+		l.driver.abandonRequests(0) // Their senders repeat them at the successor, instead of waiting for a timeout.
 	}
-	if l.leaselessSince == 0 {
-		l.leaselessSince = l.env.Now
-	}
-	deadline := max(l.leaselessSince, l.env.Liveness.FindIsolationEnd(l.env.Now)).Add(stepDownTimeout)
-	// If a later configuration exists, the nodes that respond may no longer hold the voters.
-	return l.pollDeadline(min(deadline, l.leaselessSince.Add(isolatedStepDownTimeout))) && (l.newestConfig != nil || !l.hasResponsiveQuorum())
 }
 
 func (l *leadership) stepDown() {

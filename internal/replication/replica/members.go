@@ -250,5 +250,6 @@ func (r *Replica) Progress(node topology.NodeID) shard.Progress {
 		return shard.Progress{}
 	}
 	_, hasGrant := r.leases.grantor.FindAcknowledged(peer.Replica)
-	return shard.Progress{IsCaughtUp: r.leadership.isCaughtUp(peer), HasGrant: hasGrant, MatchIndex: peer.follower.ack.Index}
+	isCaughtUp := r.leadership.isCaughtUp(peer)
+	return shard.Progress{IsCaughtUp: isCaughtUp, CanLead: isCaughtUp && r.isViableSuccessor(node), HasGrant: hasGrant, MatchIndex: peer.follower.ack.Index}
 }

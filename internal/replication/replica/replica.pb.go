@@ -263,9 +263,10 @@ type Message struct {
 	ApplyLag uint64 `protobuf:"varint,10,opt,name=apply_lag,json=applyLag,proto3" json:"apply_lag,omitempty"`
 	// How far the index that all members have stored is below the leader's commit.
 	ReplicationLag uint64 `protobuf:"varint,11,opt,name=replication_lag,json=replicationLag,proto3" json:"replication_lag,omitempty"`
-	Reject         bool   `protobuf:"varint,12,opt,name=reject,proto3" json:"reject,omitempty"`
-	Epoch          uint64 `protobuf:"fixed64,13,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Sequence       uint64 `protobuf:"varint,14,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// In KIND_TIMEOUT_NOW, it reports that the sender has stepped down.
+	Reject   bool   `protobuf:"varint,12,opt,name=reject,proto3" json:"reject,omitempty"`
+	Epoch    uint64 `protobuf:"fixed64,13,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Sequence uint64 `protobuf:"varint,14,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Selects lease.ReadGrant.
 	IsReadGrant  bool          `protobuf:"varint,15,opt,name=is_read_grant,json=isReadGrant,proto3" json:"is_read_grant,omitempty"`
 	RejectHint   uint64        `protobuf:"varint,16,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`

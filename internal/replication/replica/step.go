@@ -63,8 +63,7 @@ func (r *Replica) Step(node topology.NodeID, message *Message) {
 	case message.Kind == Kind_KIND_TIMEOUT_NOW:
 		// Rule 3.
 		if r.env.Now >= r.env.VotingStart && !r.isUnableToServe() && message.Index <= r.lastIndex {
-			r.election.handoffTerm = message.Term + 1
-			r.stepRaft(decodeMessage(message))
+			r.stepTimeoutNow(message)
 		}
 	}
 }

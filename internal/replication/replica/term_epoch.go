@@ -12,7 +12,10 @@ import (
 
 // RaiseTermEpoch makes the replica a follower in the first term of termEpoch, unless its term is at least that.
 func (r *Replica) RaiseTermEpoch(termEpoch uint32) {
-	r.raiseTerm(uint64(termEpoch) << shard.TermEpochShift)
+	saved := r.election
+	if r.raiseTerm(uint64(termEpoch) << shard.TermEpochShift); saved.isFirst || saved.yieldsToFirst {
+		r.election = saved // A new shard has no election to wait for.
+	}
 }
 
 func (r *Replica) raiseTerm(term uint64) {

@@ -11,7 +11,7 @@ import (
 
 // IsLeaderOverdue reports whether the replica has known no leader for longer than a handoff takes.
 func (r *Replica) IsLeaderOverdue() bool {
-	return r.election.leaderlessSince != 0 && r.env.Now.Sub(r.election.leaderlessSince) >= leaderlessTimeout
+	return r.isSuspendedLeader() || r.election.leaderlessSince != 0 && r.env.Now.Sub(r.election.leaderlessSince) >= leaderlessTimeout
 }
 
 // ElectionDuration returns how long a leader had known no leader, while a quorum was responsive, before it won.
@@ -90,6 +90,16 @@ func (r *Replica) campaign() {
 		r.drainReady()
 	}
 	r.scheduleWakeup(e.campaignAt)
+}
+
+// stepTimeoutNow campaigns without a pre-vote. message.Reject reports that its sender has stepped down instead of handing off.
+func (r *Replica) stepTimeoutNow(message *Message) {
+	if !message.Reject {
+		r.election.handoffTerm = message.Term + 1
+	}
+	if !message.Reject || r.env.Host.MeasureApplyStall(r.shardID) < liveness.SilenceTimeout {
+		r.stepRaft(decodeMessage(message))
+	}
 }
 
 func (r *Replica) stepVoteRequest(from lease.Peer, message *Message) {

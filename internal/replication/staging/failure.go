@@ -77,6 +77,12 @@ func (s *Service) isUsableSource(t *transfer, member *shard.Member) bool {
 	if !s.isReachable(member) || !s.isTrustedSource(t, member) {
 		return false
 	}
+	isImpaired := func(member *shard.Member) bool { return s.config.Liveness.IsImpaired(member.Node()) }
+	if isImpaired(member) && slices.ContainsFunc(t.findConfig().GetMembers(), func(other *shard.Member) bool {
+		return !isImpaired(other) && t.failures.find(other.Node()) == nil && s.isUsableSource(t, other)
+	}) {
+		return false
+	}
 	failure := t.failures.find(member.Node())
 	// If the sources that might have the tombstones have fallen silent since, a second refusal starts the full copy.
 	return failure == nil || s.config.Loop.Now() >= failure.retryTime || failure.lacksTombstones && !s.hasUntriedSource(t)
