@@ -14,11 +14,13 @@ const (
 	// storeSizeFactor bounds the records of a stored member relative to its shortest encoding. A STORE command stores each
 	// distinct member of the shard at most once.
 	storeSizeFactor = 64
+	// replySizeFactor bounds the reply for an element relative to its shortest encoding.
+	replySizeFactor = 16
 )
 
 // EstimateGrowth implements kv.WorkEstimator.
 func (Machine) EstimateGrowth(payload []byte) (growth kv.Growth) {
-	storesReply, replyBytes, storeCount := false, 0, 0
+	storesReply, repeatsMembers, replyBytes, storeCount, readCount := false, false, 0, 0, 0
 	containsCommand(payload, func(spec *Spec, arguments [][]byte) bool {
 		growth.AddsData = growth.AddsData || spec.Write && !spec.isNonGrowing
 		amplifiedBytes := spec.estimateAmplifiedBytes(arguments)
@@ -26,7 +28,10 @@ func (Machine) EstimateGrowth(payload []byte) (growth kv.Growth) {
 			storeCount++
 		}
 		if storesReply = storesReply || spec.opcode == opcodeOnce; storesReply {
-			replyBytes += spec.estimateCopiedBytes(arguments)
+			if copiedBytes := spec.estimateCopiedBytes(arguments); copiedBytes > 0 {
+				replyBytes, readCount = replyBytes+copiedBytes, readCount+spec.countMaxRepetitions(arguments)
+			}
+			repeatsMembers = repeatsMembers || spec.Name == "srandmember"
 			growth.MetadataBytes += metadataOverheadBytes
 		}
 		growth.RewrittenBytes += spec.estimateRewrittenBytes(arguments, storesReply)
@@ -36,8 +41,8 @@ func (Machine) EstimateGrowth(payload []byte) (growth kv.Growth) {
 		return false
 	})
 	growth.AddsData = growth.AddsData || replyBytes > 0
-	if replyBytes == 0 && growth.AmplifiedBytes == storeCount*maxWorkBytes {
-		growth.ShardSizeFactor = storeCount * storeSizeFactor
+	if !repeatsMembers && growth.AmplifiedBytes == storeCount*maxWorkBytes {
+		growth.ShardSizeFactor = storeCount*storeSizeFactor + readCount*replySizeFactor
 	}
 	growth.AmplifiedBytes = min(growth.AmplifiedBytes, maxWorkBytes) + min(replyBytes, MaxReplyBytes)
 	growth.RewrittenBytes = min(growth.RewrittenBytes, maxWorkBytes/2)
@@ -74,6 +79,15 @@ func (s *Spec) estimateCopiedBytes(arguments [][]byte) int {
 		return MaxReplyBytes
 	}
 	return 0
+}
+
+// countMaxRepetitions bounds how often a reply contains one element, for any command but SRANDMEMBER.
+func (s *Spec) countMaxRepetitions(arguments [][]byte) int {
+	switch s.Name {
+	case "mget", "hmget", "hgetex", "xread":
+		return len(arguments)
+	}
+	return 1
 }
 
 // estimateRewrittenBytes bounds the data that a command stores again: a whole string, or what it deletes with its reply.

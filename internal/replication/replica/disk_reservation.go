@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"sunkv/internal/platform/mono"
+	"sunkv/internal/kv"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
@@ -35,9 +35,9 @@ type diskReservations struct {
 	totalBytes, followerBytes uint64
 	// floorBudget is half of the budget that was left when the disk was first found below followerReserveFactor, or 0.
 	floorBudget uint64
-	// waiting holds the leaders whose next write did not fit, oldest first, and polledAt the last attempt of each.
-	waiting  []*core
-	polledAt map[*core]mono.Time
+	// leaderBytes is that of the leaders with a member on each node.
+	leaderBytes map[topology.NodeID]uint64
+	queue       diskQueue
 }
 
 // diskReservation covers the unapplied amplified entries of one replica.
@@ -46,6 +46,7 @@ type diskReservation struct {
 	bound   growthBound
 	// These are its terms of the sums in diskReservations.
 	reservedBytes, followerBytes uint64
+	countedMembers               []*shard.Member
 }
 
 // growthBound summarizes amplified entries.
@@ -82,11 +83,28 @@ func (e *Environment) computeFollowerBudget() uint64 {
 	return budgetBytes - min(all.floorBudget, budgetBytes)
 }
 
+// boundAmplifiedBytes returns what a write with growth can add, if it is queued next.
+func (q *requests) boundAmplifiedBytes(growth kv.Growth) int {
+	if len(q.queued)+len(q.unapplied) == 0 {
+		q.paddingBytes = 0
+	}
+	if growth.ShardSizeFactor == 0 {
+		q.paddingBytes = min(q.paddingBytes+growth.AmplifiedBytes, math.MaxInt32)
+		return growth.AmplifiedBytes
+	}
+	sizeBytes := int(q.state.UserBytes) + q.log.SizeBytes() + q.writeBytes + q.paddingBytes
+	if own := q.env.diskReservations.byReplica[q.core]; own != nil && (len(q.proposed) == 0 || own.entries[0].index < q.proposed[0].index) {
+		// paddingBytes may omit the entries that have no proposal.
+		sizeBytes += int(own.bound.sumBytes)
+	}
+	return min(growth.AmplifiedBytes, growth.ShardSizeFactor*min(sizeBytes, growth.AmplifiedBytes))
+}
+
 // reserveDiskSpace adds an amplified entry that has entered the log.
 func (c *core) reserveDiskSpace(added *entry) {
 	all := &c.env.diskReservations
 	if all.byReplica == nil {
-		all.byReplica = make(map[*core]*diskReservation)
+		all.byReplica, all.leaderBytes = make(map[*core]*diskReservation), make(map[topology.NodeID]uint64)
 	}
 	if all.byReplica[c] == nil {
 		all.byReplica[c] = &diskReservation{}
@@ -108,8 +126,14 @@ func (c *core) updateDiskReservation() {
 		own.entries[0], own.entries = nil, own.entries[1:]
 	}
 	all.totalBytes, all.followerBytes = all.totalBytes-own.reservedBytes, all.followerBytes-own.followerBytes
-	if own.reservedBytes, own.followerBytes = own.bound.computeBytes(c.state), 0; c.leader != c.id {
-		own.followerBytes = own.reservedBytes
+	for _, member := range own.countedMembers {
+		all.leaderBytes[member.Node()] -= own.reservedBytes
+	}
+	if own.reservedBytes, own.followerBytes, own.countedMembers = own.bound.computeBytes(c.state), 0, c.state.Config.GetMembers(); c.leader != c.id {
+		own.followerBytes, own.countedMembers = own.reservedBytes, nil
+	}
+	for _, member := range own.countedMembers {
+		all.leaderBytes[member.Node()] += own.reservedBytes
 	}
 	all.totalBytes, all.followerBytes = all.totalBytes+own.reservedBytes, all.followerBytes+own.followerBytes
 	if len(own.entries) == 0 {
@@ -128,6 +152,8 @@ type diskAdmission struct {
 	otherBytes, budgetBytes uint64
 	// isFirst admits one entry whose bound exceeds the budget. Most entries store far less than their bound.
 	isFirst bool
+	// node has the disk, at a leader.
+	node topology.NodeID
 }
 
 // beginDiskAdmission takes the node's reserved bytes that count against budgetBytes, and those that a first entry waits for.
@@ -139,19 +165,31 @@ func (c *core) beginDiskAdmission(budgetBytes, countedBytes, awaitedBytes uint64
 	return a
 }
 
-// computeDiskShare leaves an equal share of the members' space to every peer of this node, since each may lead other
+// computeNodeDiskShare leaves an equal share of node's space to every peer of this node, since each may lead other
 // shards there. An entry that the followers cannot take would block the deletions behind it.
+func (e *Environment) computeNodeDiskShare(node topology.NodeID, reserveFactor float64) uint64 {
+	return e.computeDiskBudget(node, reserveFactor) / uint64(e.Liveness.PeerCount()+1)
+}
+
+// computeDiskShare returns the smallest share among the members.
 func (l *leadership) computeDiskShare(reserveFactor float64) uint64 {
 	budgetBytes := uint64(math.MaxUint64)
 	for _, member := range l.state.Config.Members {
-		budgetBytes = min(budgetBytes, l.env.computeDiskBudget(member.Node(), reserveFactor))
+		budgetBytes = min(budgetBytes, l.env.computeNodeDiskShare(member.Node(), reserveFactor))
 	}
-	return budgetBytes / uint64(l.env.Liveness.PeerCount()+1)
+	return budgetBytes
 }
 
+// beginLeaderAdmission takes the member's disk with the least unreserved share.
 func (l *leadership) beginLeaderAdmission() diskAdmission {
-	leaderBytes := l.env.diskReservations.totalBytes - l.env.diskReservations.followerBytes
-	return l.beginDiskAdmission(l.computeDiskShare(leaderReserveFactor), leaderBytes, leaderBytes)
+	leaderBytes := l.env.diskReservations.leaderBytes
+	computeFreeBytes := func(member *shard.Member) int64 {
+		return int64(l.env.computeNodeDiskShare(member.Node(), leaderReserveFactor)) - int64(leaderBytes[member.Node()])
+	}
+	node := slices.MinFunc(l.state.Config.Members, func(a, b *shard.Member) int { return cmp.Compare(computeFreeBytes(a), computeFreeBytes(b)) }).Node()
+	admission := l.beginDiskAdmission(l.env.computeNodeDiskShare(node, leaderReserveFactor), leaderBytes[node], leaderBytes[node])
+	admission.node = node
+	return admission
 }
 
 func (a *diskAdmission) admitEntry(amplifiedBytes, workLimit uint64) bool {
@@ -171,46 +209,23 @@ func (l *leadership) admitProposal(admission *diskAdmission, p *proposal) bool {
 	if admission.state == nil {
 		*admission = l.beginLeaderAdmission()
 	}
-	all := &l.env.diskReservations
-	first := all.findFirstWaiting(l.env.Now)
-	if first != nil && first != l.core || !admission.admitEntry(p.amplifiedBytes, l.computeWorkLimit(p)) {
-		all.addWaiting(l.core)
+	queue, node := &l.env.diskReservations.queue, admission.node
+	earlier := queue.findEarlierWaiter(l.core)
+	if earlier != nil {
+		node = earlier.node
+	}
+	if earlier != nil || !admission.admitEntry(p.amplifiedBytes, l.computeWorkLimit(p)) {
+		queue.addWaiter(l.core, node)
 		l.scheduleWakeup(l.env.Now.Add(diskPollInterval))
 		return false
 	}
-	if first != nil {
-		// A turn is one write, so that no shard starves another.
-		all.removeFirstWaiting()
-		if next := all.findFirstWaiting(l.env.Now); next != nil {
-			l.env.Host.ScheduleProcess(next.shardID)
+	// A turn is one write, so that no shard starves another.
+	if queue.removeWaiter(l.core) {
+		if next := queue.findEarlierWaiter(l.core); next != nil {
+			l.env.Host.ScheduleProcess(next.leader.shardID)
 		}
 	}
 	return true
-}
-
-func (r *diskReservations) addWaiting(leader *core) {
-	if r.polledAt == nil {
-		r.polledAt = make(map[*core]mono.Time)
-	}
-	if _, isWaiting := r.polledAt[leader]; !isWaiting {
-		r.waiting = append(r.waiting, leader)
-	}
-	r.polledAt[leader] = leader.env.Now
-}
-
-func (r *diskReservations) removeFirstWaiting() {
-	delete(r.polledAt, r.waiting[0])
-	r.waiting[0], r.waiting = nil, r.waiting[1:]
-}
-
-// findFirstWaiting returns the leader whose turn is next, or nil. It forgets those that have stopped polling.
-func (r *diskReservations) findFirstWaiting(now mono.Time) *core {
-	for ; len(r.waiting) > 0; r.removeFirstWaiting() {
-		if first := r.waiting[0]; !first.isRemoved && now.Sub(r.polledAt[first]) < 4*diskPollInterval {
-			return first
-		}
-	}
-	return nil
 }
 
 // countFittingEntries returns how many of the entries of an append with commitIndex a follower's disk has room for.

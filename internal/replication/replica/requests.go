@@ -49,6 +49,8 @@ type requests struct {
 	plainReadCount int
 	// retainedBytes is the size of the results of the retained reads.
 	retainedBytes int
+	// paddingBytes sums the growth without a kv.Growth.ShardSizeFactor since no write was last pending.
+	paddingBytes int
 	// refusedAt is when a request last found no leader.
 	refusedAt mono.Time
 }
@@ -68,9 +70,7 @@ func (q *requests) queueWrite(write *shard.Write, growth kv.Growth, done func(sh
 		return
 	}
 	q.writeBytes += len(write.Payload)
-	if growth.ShardSizeFactor != 0 {
-		growth.AmplifiedBytes = min(growth.AmplifiedBytes, growth.ShardSizeFactor*(int(q.state.UserBytes)+q.log.SizeBytes()+q.writeBytes))
-	}
+	growth.AmplifiedBytes = q.boundAmplifiedBytes(growth)
 	q.queued = append(q.queued, proposal{
 		write: write, done: done, deadline: q.env.Now.Add(proposalTimeout), amplifiedBytes: uint64(growth.AmplifiedBytes), mayRewrite: growth.RewrittenBytes > 0,
 	})
