@@ -212,6 +212,7 @@ func (s *Service) applyNotice(notice *Notice) {
 		s.config.Host.Fence(shard.ID(notice.ShardId))
 	}
 	if len(notice.DroppedName) > 0 {
+		s.config.Router.ForgetDroppedShard(string(notice.DroppedName), shard.ID(notice.ShardId))
 		s.config.ForgetDemand(string(notice.DroppedName), notice.DropTimestampMs)
 	}
 }

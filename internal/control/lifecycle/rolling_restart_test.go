@@ -9,7 +9,6 @@ import (
 	"sunkv/internal/adminapi"
 	"sunkv/internal/kv"
 	"sunkv/internal/redis/server"
-	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -20,7 +19,9 @@ func TestFirstWriteAfterDropMeetsItsDeadline(t *testing.T) {
 }
 
 func TestGracefulStopFailsNoCreation(t *testing.T) {
-	knownbug.ExpectFailure(t, "journal/bug-R20.md", func() error { return recreateDroppedShards(t, true) })
+	if err := recreateDroppedShards(t, true); err != nil {
+		t.Error(err)
+	}
 }
 
 // recreateDroppedShards writes to dropped shards from a distant node that has routes to them, and returns the first error.
