@@ -1,19 +1,16 @@
-# Max copies ignores existing learners
+# `max_copies` ignored existing learners
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the promises on real processes (a model).
 
-**Trigger.** 36 shards of 2 MB are read in all six regions. The operator then sets `--max-copies 3.6`.
+**Symptom.** Shards were read in six regions. After `--max-copies 3.6`, the cluster stayed at 6 times the data.
 
-**Symptom.** The cluster stays at 6.0 times the data, and `status` says healthy. No learner is removed. None is pinned, under repair or small (1 MiB). With the
-limit set before the reads, one run reached 4.76, probably because demoted voters stay as learners without an admission.
+**Cause.** The quota limited only admissions and evicted only copies. It missed earlier learners, demoted voters, and learners that had grown.
 
-**Cause.** `quota.enforce` (internal/replication/staging/quota.go) evicts only copies, and limits only new admissions. Nothing tells a leader that a node's
-learners exceed its quota, and `chooseLearners` (internal/placement/planner/learners.go) keeps every lease holder. By the code, learners that were added while
-small and then grew escape too.
+**Fix.** A node keeps the learners with the most reads per byte that fit its quota, and asks the leaders of the others to remove them. A leader stores that for
+a minute, after which a new learner needs an admission. Pins, incoming voters, learners of up to 1 MiB and one oversized shard stay exempt.
 
-**Proposed fix, not checked.** Report the excess to the leaders, which remove the learners with the fewest reads per byte. Otherwise document the exception and
-warn in `status`.
+**Test.** `TestMaxCopiesRemovesExistingLearners`.
 
-**Test.** `test/knownbugs/testdata/max_copies_ignores_existing_learners.py`, which is expected to fail. No fix has been attempted.
+**Cost.** Reads of the evicted shards become remote. The placement state has a new field.

@@ -1,18 +1,16 @@
-# Member limit blocks catalog repair
+# The member limit blocked the repair of the catalog
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the promises on real processes (a model).
 
-**Trigger.** 12 regions of one node; one catalog voter's disk is replaced. All 16 record shards stay degraded, `/readyz` is 503 after 90 s, and `repair_blocked`
-is not raised. The log repeats `placement step was refused ... a shard has at most 12 members, not 13`.
+**Symptom.** In 12 regions, all record shards stayed degraded after a disk replacement, and `/readyz` stayed at 503.
 
-**Cause.** `replica/members.go:15` (`maxMemberCount = 12`), `controller/catalog_readers.go` (a learner in every region), and `controller/steps.go`
-`planMemberChange`, which adds all learners in one step without regard to the limit. A refusal is retried after 30 s and is not counted for `repair_blocked`.
+**Cause.** Each had a member in every region. The step that added the replacement exceeded the limit of 12 members, and was refused each time.
 
-**Same mistake in six regions (1 of 2 runs).** Growing from one to three nodes per region, 0.7 s apart and with 50 to 170 ms round trips, logged 16 such
-refusals. One record shard was still refused about 35 s later; it had settled after 70 s.
+**Fix.** A plan keeps only the learners that fit beside the voters, their replacements, and learners that wait for a successor. The others are removed in the
+same step, and return once there is room. That applies to user shards too.
 
-**Proposed fix, not checked.** Cap the additions of a step at the free positions, repair first; cap the catalog's learners.
+**Test.** `TestCatalogIsRepairedInMoreRegionsThanItHasMembers`.
 
-**Test.** `test/knownbugs/testdata/member_limit_blocks_catalog_repair.py`, which is expected to fail. No fix has been attempted.
+**Cost.** Beyond 12 regions, or during a repair in 12, some regions ask another region whether a shard is missing.

@@ -19,6 +19,9 @@ func (id ID) FormatHex() string { return fmt.Sprintf("%016x", uint64(id)) }
 // VoterCount is the number of voters in each half of a configuration.
 const VoterCount = 3
 
+// MaxMemberCount allows two replicas in each of six regions.
+const MaxMemberCount = 12
+
 // ErrReserved refuses a request for a name that has no shard yet, and belongs to a restore.
 var ErrReserved = errors.New("the shard has not been restored yet")
 

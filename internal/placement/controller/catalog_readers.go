@@ -22,4 +22,5 @@ func (s *Service) planCatalogReaders(current *reconcileState) {
 			current.learners = append(current.learners, replacement{node: target, priority: staging.PriorityDemand, deadline: input.Now})
 		}
 	}
+	s.limitLearners(current)
 }

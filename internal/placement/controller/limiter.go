@@ -2,8 +2,10 @@ package controller
 
 import (
 	"math"
+	"slices"
 
 	"sunkv/internal/placement/planner"
+	"sunkv/internal/topology"
 )
 
 const (
@@ -13,7 +15,11 @@ const (
 	// Priority slackPriority is that of a step with slack. Any other is higher by 1 for each doubling of the reads that
 	// wait for the step.
 	slackPriority = 0
-	priorityCount = 32
+	// Priority shutdownPriority is that of a step that takes a lease from a node that is shutting down. DrainTimeout bounds
+	// their time, so their limit is at least minShutdownChangeCount.
+	shutdownPriority       = 32
+	minShutdownChangeCount = 256
+	priorityCount          = shutdownPriority + 1
 )
 
 // changeLimiter bounds a node's concurrent changes.
@@ -29,6 +35,9 @@ func (l *changeLimiter) findLimit(priority int) int {
 	if priority == slackPriority {
 		return min(l.maxChangeCount, maxSlackChangeCount)
 	}
+	if priority == shutdownPriority {
+		return max(l.maxChangeCount, minShutdownChangeCount)
+	}
 	return l.maxChangeCount
 }
 
@@ -40,12 +49,15 @@ func computePriority(input *planner.Input, next step) int {
 	for region := range (input.Eligible &^ input.Readers).Without(input.Leader).All() {
 		remoteReadsPerHour += estimatePresentReads(input, region)
 	}
-	return int(min(math.Log2(2+remoteReadsPerHour), priorityCount-1))
+	return int(min(math.Log2(2+remoteReadsPerHour), shutdownPriority-1))
 }
 
 // admitChange reports whether the node has room for another change. If not, the shard is checked again once it has.
 func (s *Service) admitChange(current *reconcileState, next step) bool {
 	led, priority := current.led, computePriority(&current.input, next)
+	if s.drain.isShuttingDown || slices.ContainsFunc(current.status.Config.GetSettings().GetReaderNodes(), func(node uint64) bool { return s.IsShuttingDown(topology.NodeID(node)) }) {
+		priority = shutdownPriority
+	}
 	if s.limiter.changeCount < s.limiter.findLimit(priority) {
 		return true
 	}

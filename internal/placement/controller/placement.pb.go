@@ -116,7 +116,7 @@ func (x Command_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Command_Action.Descriptor instead.
 func (Command_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_placement_controller_placement_proto_rawDescGZIP(), []int{6, 0}
+	return file_internal_placement_controller_placement_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // State is the content of shard.Settings.placement. Its times are minutes since the Unix epoch on the scenario's clock.
@@ -140,7 +140,8 @@ type State struct {
 	// The regions that held a lease within the last day.
 	RecentHolders []*RecentHolder `protobuf:"bytes,9,rep,name=recent_holders,json=recentHolders,proto3" json:"recent_holders,omitempty"`
 	// The region that lost the leadership through a failure or a restart, until leadership returns or is planned elsewhere.
-	FailbackRegion string `protobuf:"bytes,12,opt,name=failback_region,json=failbackRegion,proto3" json:"failback_region,omitempty"`
+	FailbackRegion string      `protobuf:"bytes,12,opt,name=failback_region,json=failbackRegion,proto3" json:"failback_region,omitempty"`
+	Evictions      []*Eviction `protobuf:"bytes,20,rep,name=evictions,proto3" json:"evictions,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -259,6 +260,67 @@ func (x *State) GetFailbackRegion() string {
 	return ""
 }
 
+func (x *State) GetEvictions() []*Eviction {
+	if x != nil {
+		return x.Evictions
+	}
+	return nil
+}
+
+// Eviction is a node's recent request to remove its learner, which exceeds its quota under max_copies.
+type Eviction struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  uint64                 `protobuf:"fixed64,1,opt,name=node,proto3" json:"node,omitempty"`
+	// The cluster time of the request, in Unix milliseconds.
+	TimestampMs   int64 `protobuf:"varint,2,opt,name=timestamp_ms,json=timestampMs,proto3" json:"timestamp_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Eviction) Reset() {
+	*x = Eviction{}
+	mi := &file_internal_placement_controller_placement_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Eviction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Eviction) ProtoMessage() {}
+
+func (x *Eviction) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_controller_placement_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Eviction.ProtoReflect.Descriptor instead.
+func (*Eviction) Descriptor() ([]byte, []int) {
+	return file_internal_placement_controller_placement_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Eviction) GetNode() uint64 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *Eviction) GetTimestampMs() int64 {
+	if x != nil {
+		return x.TimestampMs
+	}
+	return 0
+}
+
 type RecentHolder struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Region string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
@@ -270,7 +332,7 @@ type RecentHolder struct {
 
 func (x *RecentHolder) Reset() {
 	*x = RecentHolder{}
-	mi := &file_internal_placement_controller_placement_proto_msgTypes[1]
+	mi := &file_internal_placement_controller_placement_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -282,7 +344,7 @@ func (x *RecentHolder) String() string {
 func (*RecentHolder) ProtoMessage() {}
 
 func (x *RecentHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_controller_placement_proto_msgTypes[1]
+	mi := &file_internal_placement_controller_placement_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -295,7 +357,7 @@ func (x *RecentHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentHolder.ProtoReflect.Descriptor instead.
 func (*RecentHolder) Descriptor() ([]byte, []int) {
-	return file_internal_placement_controller_placement_proto_rawDescGZIP(), []int{1}
+	return file_internal_placement_controller_placement_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RecentHolder) GetRegion() string {
@@ -323,7 +385,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_placement_controller_placement_proto_msgTypes[2]
+	mi := &file_internal_placement_controller_placement_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -335,7 +397,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_controller_placement_proto_msgTypes[2]
+	mi := &file_internal_placement_controller_placement_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -348,7 +410,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_placement_controller_placement_proto_rawDescGZIP(), []int{2}
+	return file_internal_placement_controller_placement_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Refusal) GetMinute() uint32 {
@@ -375,7 +437,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_internal_placement_controller_placement_proto_msgTypes[3]
+	mi := &file_internal_placement_controller_placement_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +449,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_controller_placement_proto_msgTypes[3]
+	mi := &file_internal_placement_controller_placement_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +462,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_internal_placement_controller_placement_proto_rawDescGZIP(), []int{3}
+	return file_internal_placement_controller_placement_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Pin) GetLeaderRegion() string {
@@ -427,7 +489,7 @@ type StageBatch struct {
 
 func (x *StageBatch) Reset() {
 	*x = StageBatch{}
-	mi := &file_internal_placement_controller_placement_proto_msgTypes[4]
+	mi := &file_internal_placement_controller_placement_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +501,7 @@ func (x *StageBatch) String() string {
 func (*StageBatch) ProtoMessage() {}
 
 func (x *StageBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_controller_placement_proto_msgTypes[4]
+	mi := &file_internal_placement_controller_placement_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +514,7 @@ func (x *StageBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageBatch.ProtoReflect.Descriptor instead.
 func (*StageBatch) Descriptor() ([]byte, []int) {
-	return file_internal_placement_controller_placement_proto_rawDescGZIP(), []int{4}
+	return file_internal_placement_controller_placement_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StageBatch) GetRequests() []*StageBatch_Request {
@@ -466,7 +528,7 @@ func (x *StageBatch) GetRequests() []*StageBatch_Request {
 type ReadyBatch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	ShardIds []uint64               `protobuf:"fixed64,1,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
-	// The shards whose standby copies the sender has no room for.
+	// The shards whose standby copies or learners the sender has no room for.
 	RefusedShardIds []uint64 `protobuf:"fixed64,2,rep,packed,name=refused_shard_ids,json=refusedShardIds,proto3" json:"refused_shard_ids,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -474,7 +536,7 @@ type ReadyBatch struct {
 
 func (x *ReadyBatch) Reset() {
 	*x = ReadyBatch{}
-	mi := &file_internal_placement_controller_placement_proto_msgTypes[5]
+	mi := &file_internal_placement_controller_placement_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +548,7 @@ func (x *ReadyBatch) String() string {
 func (*ReadyBatch) ProtoMessage() {}
 
 func (x *ReadyBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_controller_placement_proto_msgTypes[5]
+	mi := &file_internal_placement_controller_placement_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +561,7 @@ func (x *ReadyBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadyBatch.ProtoReflect.Descriptor instead.
 func (*ReadyBatch) Descriptor() ([]byte, []int) {
-	return file_internal_placement_controller_placement_proto_rawDescGZIP(), []int{5}
+	return file_internal_placement_controller_placement_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadyBatch) GetShardIds() []uint64 {
@@ -528,7 +590,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_placement_controller_placement_proto_msgTypes[6]
+	mi := &file_internal_placement_controller_placement_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +602,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_controller_placement_proto_msgTypes[6]
+	mi := &file_internal_placement_controller_placement_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +615,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_placement_controller_placement_proto_rawDescGZIP(), []int{6}
+	return file_internal_placement_controller_placement_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Command) GetShard() []byte {
@@ -591,7 +653,7 @@ type CommandReply struct {
 
 func (x *CommandReply) Reset() {
 	*x = CommandReply{}
-	mi := &file_internal_placement_controller_placement_proto_msgTypes[7]
+	mi := &file_internal_placement_controller_placement_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +665,7 @@ func (x *CommandReply) String() string {
 func (*CommandReply) ProtoMessage() {}
 
 func (x *CommandReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_controller_placement_proto_msgTypes[7]
+	mi := &file_internal_placement_controller_placement_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +678,7 @@ func (x *CommandReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandReply.ProtoReflect.Descriptor instead.
 func (*CommandReply) Descriptor() ([]byte, []int) {
-	return file_internal_placement_controller_placement_proto_rawDescGZIP(), []int{7}
+	return file_internal_placement_controller_placement_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CommandReply) GetNeedsRetry() bool {
@@ -660,7 +722,7 @@ type StageBatch_Request struct {
 
 func (x *StageBatch_Request) Reset() {
 	*x = StageBatch_Request{}
-	mi := &file_internal_placement_controller_placement_proto_msgTypes[8]
+	mi := &file_internal_placement_controller_placement_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +734,7 @@ func (x *StageBatch_Request) String() string {
 func (*StageBatch_Request) ProtoMessage() {}
 
 func (x *StageBatch_Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_controller_placement_proto_msgTypes[8]
+	mi := &file_internal_placement_controller_placement_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +747,7 @@ func (x *StageBatch_Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageBatch_Request.ProtoReflect.Descriptor instead.
 func (*StageBatch_Request) Descriptor() ([]byte, []int) {
-	return file_internal_placement_controller_placement_proto_rawDescGZIP(), []int{4, 0}
+	return file_internal_placement_controller_placement_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *StageBatch_Request) GetAction() StageAction {
@@ -762,7 +824,7 @@ var File_internal_placement_controller_placement_proto protoreflect.FileDescript
 
 const file_internal_placement_controller_placement_proto_rawDesc = "" +
 	"\n" +
-	"-internal/placement/controller/placement.proto\x12\x0fsunkv.placement\"\xfd\x03\n" +
+	"-internal/placement/controller/placement.proto\x12\x0fsunkv.placement\"\xb6\x04\n" +
 	"\x05State\x12\x1f\n" +
 	"\vhome_region\x18\x01 \x01(\tR\n" +
 	"homeRegion\x12&\n" +
@@ -777,7 +839,11 @@ const file_internal_placement_controller_placement_proto_rawDesc = "" +
 	"\fcopy_regions\x18\a \x03(\tR\vcopyRegions\x122\n" +
 	"\arefusal\x18\b \x01(\v2\x18.sunkv.placement.RefusalR\arefusal\x12D\n" +
 	"\x0erecent_holders\x18\t \x03(\v2\x1d.sunkv.placement.RecentHolderR\rrecentHolders\x12'\n" +
-	"\x0ffailback_region\x18\f \x01(\tR\x0efailbackRegion\">\n" +
+	"\x0ffailback_region\x18\f \x01(\tR\x0efailbackRegion\x127\n" +
+	"\tevictions\x18\x14 \x03(\v2\x19.sunkv.placement.EvictionR\tevictions\"A\n" +
+	"\bEviction\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\x06R\x04node\x12!\n" +
+	"\ftimestamp_ms\x18\x02 \x01(\x03R\vtimestampMs\">\n" +
 	"\fRecentHolder\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x16\n" +
 	"\x06minute\x18\x02 \x01(\rR\x06minute\"@\n" +
@@ -840,33 +906,35 @@ func file_internal_placement_controller_placement_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_placement_controller_placement_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_placement_controller_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_placement_controller_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_placement_controller_placement_proto_goTypes = []any{
 	(StageAction)(0),           // 0: sunkv.placement.StageAction
 	(Command_Action)(0),        // 1: sunkv.placement.Command.Action
 	(*State)(nil),              // 2: sunkv.placement.State
-	(*RecentHolder)(nil),       // 3: sunkv.placement.RecentHolder
-	(*Refusal)(nil),            // 4: sunkv.placement.Refusal
-	(*Pin)(nil),                // 5: sunkv.placement.Pin
-	(*StageBatch)(nil),         // 6: sunkv.placement.StageBatch
-	(*ReadyBatch)(nil),         // 7: sunkv.placement.ReadyBatch
-	(*Command)(nil),            // 8: sunkv.placement.Command
-	(*CommandReply)(nil),       // 9: sunkv.placement.CommandReply
-	(*StageBatch_Request)(nil), // 10: sunkv.placement.StageBatch.Request
+	(*Eviction)(nil),           // 3: sunkv.placement.Eviction
+	(*RecentHolder)(nil),       // 4: sunkv.placement.RecentHolder
+	(*Refusal)(nil),            // 5: sunkv.placement.Refusal
+	(*Pin)(nil),                // 6: sunkv.placement.Pin
+	(*StageBatch)(nil),         // 7: sunkv.placement.StageBatch
+	(*ReadyBatch)(nil),         // 8: sunkv.placement.ReadyBatch
+	(*Command)(nil),            // 9: sunkv.placement.Command
+	(*CommandReply)(nil),       // 10: sunkv.placement.CommandReply
+	(*StageBatch_Request)(nil), // 11: sunkv.placement.StageBatch.Request
 }
 var file_internal_placement_controller_placement_proto_depIdxs = []int32{
-	5,  // 0: sunkv.placement.State.pin:type_name -> sunkv.placement.Pin
-	4,  // 1: sunkv.placement.State.refusal:type_name -> sunkv.placement.Refusal
-	3,  // 2: sunkv.placement.State.recent_holders:type_name -> sunkv.placement.RecentHolder
-	10, // 3: sunkv.placement.StageBatch.requests:type_name -> sunkv.placement.StageBatch.Request
-	1,  // 4: sunkv.placement.Command.action:type_name -> sunkv.placement.Command.Action
-	5,  // 5: sunkv.placement.Command.pin:type_name -> sunkv.placement.Pin
-	0,  // 6: sunkv.placement.StageBatch.Request.action:type_name -> sunkv.placement.StageAction
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	6,  // 0: sunkv.placement.State.pin:type_name -> sunkv.placement.Pin
+	5,  // 1: sunkv.placement.State.refusal:type_name -> sunkv.placement.Refusal
+	4,  // 2: sunkv.placement.State.recent_holders:type_name -> sunkv.placement.RecentHolder
+	3,  // 3: sunkv.placement.State.evictions:type_name -> sunkv.placement.Eviction
+	11, // 4: sunkv.placement.StageBatch.requests:type_name -> sunkv.placement.StageBatch.Request
+	1,  // 5: sunkv.placement.Command.action:type_name -> sunkv.placement.Command.Action
+	6,  // 6: sunkv.placement.Command.pin:type_name -> sunkv.placement.Pin
+	0,  // 7: sunkv.placement.StageBatch.Request.action:type_name -> sunkv.placement.StageAction
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_placement_controller_placement_proto_init() }
@@ -880,7 +948,7 @@ func file_internal_placement_controller_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_placement_controller_placement_proto_rawDesc), len(file_internal_placement_controller_placement_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

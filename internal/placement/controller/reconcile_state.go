@@ -86,6 +86,8 @@ func (s *Service) planShard(led *ledShard, status shard.Status) *reconcileState 
 	s.computePlan(current)
 	s.listReplacements(current)
 	s.planSubstitutes(current)
+	s.omitEvictedLearners(current)
+	s.limitLearners(current)
 	return current
 }
 

@@ -237,6 +237,9 @@ func (s *Service) announceOutcome(outcome stageOutcome) {
 		delete(s.stageRequesters, outcome.id)
 		s.readyNotices.Add(requester.node, outcome)
 	}
+	if status, _ := s.config.Host.Status(outcome.id); outcome.isRefused && status.Leader != 0 {
+		s.readyNotices.Add(status.Leader, outcome)
+	}
 }
 
 // expireStageRequesters withdraws the requests that were not repeated, or whose sender is lost. A suspect sender
@@ -291,6 +294,9 @@ func (s *Service) serveReadyNotices(from topology.NodeID, payload []byte) []byte
 	for _, id := range batch.RefusedShardIds {
 		if led := s.shards[shard.ID(id)]; led != nil && led.findStage(from) != nil {
 			s.recordRefusal(led, sender.Region)
+			s.schedule.Add(led.id, 0)
+		} else if status, _ := s.config.Host.Status(shard.ID(id)); led != nil && led.state != nil && status.Config.FindNode(from) != nil {
+			s.recordEviction(led, from)
 			s.schedule.Add(led.id, 0)
 		}
 	}

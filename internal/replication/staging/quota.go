@@ -1,6 +1,7 @@
 package staging
 
 import (
+	"cmp"
 	"slices"
 
 	"sunkv/internal/shard"
@@ -15,7 +16,7 @@ const idleQuotaShare = 0.8
 type quota struct {
 	service *Service
 	// learners holds the replicas of user shards on this node that are not voters.
-	learners map[shard.ID]struct{}
+	learners map[shard.ID]*learnerTimes
 	// limitBytes is as of the last round. freeBytes is what that round left of it, less the admissions since.
 	limitBytes, freeBytes float64
 	// blocked is the most urgent copy that admit has refused. No other takes its capacity, and the next round evicts for it.
@@ -23,13 +24,13 @@ type quota struct {
 }
 
 func (q *quota) initialize(service *Service) {
-	q.service, q.learners = service, make(map[shard.ID]struct{})
+	q.service, q.learners = service, make(map[shard.ID]*learnerTimes)
 }
 
 // OnShardChange implements shard.Observer.
 func (q *quota) OnShardChange(id shard.ID) {
 	if status, ok := q.service.host.Status(id); ok && !isSystemShard(status.Config.Name) && !status.Config.FindNode(q.service.config.Topology.Self().ID).IsVoter() {
-		q.learners[id] = struct{}{}
+		q.learners[id] = cmp.Or(q.learners[id], &learnerTimes{addedAt: q.service.config.Loop.Now()})
 	} else {
 		delete(q.learners, id)
 	}
@@ -114,7 +115,9 @@ func (q *quota) enforce(transfers []*transfer) {
 	s := q.service
 	learnerBytes := q.sumLearnerBytes()
 	q.limitBytes = (s.config.Topology.Settings().MaxCopies/shard.VoterCount - 1) * max(float64(s.host.ReplicaBytes())-learnerBytes, 0)
-	q.freeBytes = q.limitBytes - learnerBytes
+	if q.freeBytes = q.limitBytes - learnerBytes; q.freeBytes < 0 && s.onRefusal != nil && !s.isEvictionSuspended() {
+		q.refuseExcessLearners()
+	}
 	var idle []*transfer
 	var idleBytes float64
 	for _, t := range transfers {

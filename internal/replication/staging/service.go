@@ -201,7 +201,8 @@ func (s *Service) Progress(id shard.ID) (Progress, bool) {
 // OnReady sets a callback that runs, deferred, when a requested copy becomes ready.
 func (s *Service) OnReady(callback func(shard.ID)) { s.onReady = callback }
 
-// OnRefusal sets a callback that runs, deferred, when a standby Request is dropped and its copy deleted for lack of capacity.
+// OnRefusal sets a callback that runs, deferred, when a standby Request is dropped and its copy deleted for lack of capacity,
+// or when a learner exceeds the quota.
 func (s *Service) OnRefusal(callback func(shard.ID)) { s.onRefusal = callback }
 
 // CancelStage withdraws a Request. What was copied stays as a retained copy.
