@@ -21,7 +21,7 @@ const (
 	// An urgent learner is added without staging if its shard crosses a link in maxUnstagedDuration, up to
 	// maxUnstagedBytes, or if it has a retained copy, up to maxUnstagedRetainedBytes.
 	maxUnstagedDuration      = 250 * time.Millisecond
-	maxUnstagedBytes         = 1 << 20
+	maxUnstagedBytes         = staging.MaxExemptLearnerBytes
 	maxUnstagedRetainedBytes = 16 << 20
 	maxBacklogDivisor        = 3
 )
