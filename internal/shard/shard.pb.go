@@ -348,8 +348,10 @@ type Settings struct {
 	// Set while allowed_regions are those that a restore chose. A drop before its end gives the name inherited_regions again.
 	HasRestoredRegions bool     `protobuf:"varint,40,opt,name=has_restored_regions,json=hasRestoredRegions,proto3" json:"has_restored_regions,omitempty"`
 	InheritedRegions   []string `protobuf:"bytes,41,rep,name=inherited_regions,json=inheritedRegions,proto3" json:"inherited_regions,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The id of the replica whose records an operator has chosen, until no replica is quarantined.
+	KeptReplica   uint64 `protobuf:"varint,42,opt,name=kept_replica,json=keptReplica,proto3" json:"kept_replica,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -478,6 +480,13 @@ func (x *Settings) GetInheritedRegions() []string {
 		return x.InheritedRegions
 	}
 	return nil
+}
+
+func (x *Settings) GetKeptReplica() uint64 {
+	if x != nil {
+		return x.KeptReplica
+	}
+	return 0
 }
 
 // Origin identifies the state of another shard from which a shard's first records came.
@@ -918,7 +927,7 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\vincarnation\x18\t \x01(\x04R\vincarnation\x12\x1d\n" +
 	"\n" +
 	"term_epoch\x18\n" +
-	" \x01(\rR\ttermEpoch\"\xe8\x04\n" +
+	" \x01(\rR\ttermEpoch\"\x8b\x05\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\freader_nodes\x18\x02 \x03(\x06R\vreaderNodes\x12'\n" +
@@ -933,7 +942,8 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\x11drop_timestamp_ms\x18\x15 \x01(\x03R\x0fdropTimestampMs\x12,\n" +
 	"\x12fence_timestamp_ms\x18\x16 \x01(\x03R\x10fenceTimestampMs\x120\n" +
 	"\x14has_restored_regions\x18( \x01(\bR\x12hasRestoredRegions\x12+\n" +
-	"\x11inherited_regions\x18) \x03(\tR\x10inheritedRegions\"p\n" +
+	"\x11inherited_regions\x18) \x03(\tR\x10inheritedRegions\x12!\n" +
+	"\fkept_replica\x18* \x01(\x04R\vkeptReplica\"p\n" +
 	"\x06Origin\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

@@ -89,6 +89,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.DropTimestampMs = m.DropTimestampMs
 	r.FenceTimestampMs = m.FenceTimestampMs
 	r.HasRestoredRegions = m.HasRestoredRegions
+	r.KeptReplica = m.KeptReplica
 	if rhs := m.ReaderNodes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -422,6 +423,13 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeptReplica != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptReplica))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
 	}
 	if len(m.InheritedRegions) > 0 {
 		for iNdEx := len(m.InheritedRegions) - 1; iNdEx >= 0; iNdEx-- {
@@ -1004,6 +1012,9 @@ func (m *Settings) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.KeptReplica != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptReplica))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2026,6 +2037,25 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 			}
 			m.InheritedRegions = append(m.InheritedRegions, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptReplica", wireType)
+			}
+			m.KeptReplica = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptReplica |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -129,6 +129,8 @@ func (c *check) finishPass() {
 	})
 	complete := t.listMembers(func(member *memberSum) bool { return member.isComplete })
 	switch {
+	case t.keptReplicaID != 0 && len(t.listKeptMembers()) == 0 && c.findRequestedMember() == nil:
+		c.finish(adminapi.CheckIncomplete, "the replica that --keep has chosen is unreachable, lags or has moved: start its node, or choose another")
 	case t.hasDifference():
 		if !s.divergent[c.request.Name] {
 			s.divergent[c.request.Name] = true
@@ -148,12 +150,22 @@ func (c *check) finishPass() {
 	}
 }
 
+// findRequestedMember returns the complete member on the node to keep, or nil.
+func (c *check) findRequestedMember() *memberSum {
+	for _, member := range c.tally.members {
+		if member.isComplete && member.name == c.request.KeepNode {
+			return member
+		}
+	}
+	return nil
+}
+
 func (c *check) selectReference(followsMajority bool) (*memberSum, error) {
 	if c.request.KeepNode == "" {
 		return c.tally.selectReference(followsMajority)
 	}
-	if kept := c.tally.listMembers(func(member *memberSum) bool { return member.isComplete && member.name == c.request.KeepNode }); len(kept) > 0 {
-		return kept[0], nil
+	if kept := c.findRequestedMember(); kept != nil {
+		return kept, nil
 	}
 	return nil, fmt.Errorf("the node to keep, %q, has no replica that answered", c.request.KeepNode)
 }

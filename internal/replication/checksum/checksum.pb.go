@@ -225,9 +225,11 @@ func (x *Digest) GetUserBytes() uint64 {
 
 // Comparison holds a Digest for every member, or none if the sender does not lead.
 type Comparison struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Digests       []*Digest              `protobuf:"bytes,2,rep,name=digests,proto3" json:"digests,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Index   uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Digests []*Digest              `protobuf:"bytes,2,rep,name=digests,proto3" json:"digests,omitempty"`
+	// That of shard.Settings.
+	KeptReplica   uint64 `protobuf:"varint,3,opt,name=kept_replica,json=keptReplica,proto3" json:"kept_replica,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +276,13 @@ func (x *Comparison) GetDigests() []*Digest {
 		return x.Digests
 	}
 	return nil
+}
+
+func (x *Comparison) GetKeptReplica() uint64 {
+	if x != nil {
+		return x.KeptReplica
+	}
+	return 0
 }
 
 // Rebuild asks a node to replace the records of its replica with a copy from the source nodes.
@@ -414,8 +423,10 @@ type Quarantine struct {
 	ShardId          uint64                 `protobuf:"fixed64,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	AddedReplicas    []uint64               `protobuf:"varint,2,rep,packed,name=added_replicas,json=addedReplicas,proto3" json:"added_replicas,omitempty"`
 	ReleasedReplicas []uint64               `protobuf:"varint,3,rep,packed,name=released_replicas,json=releasedReplicas,proto3" json:"released_replicas,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Replaces that of shard.Settings, unless it is 0.
+	KeptReplica   uint64 `protobuf:"varint,4,opt,name=kept_replica,json=keptReplica,proto3" json:"kept_replica,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Quarantine) Reset() {
@@ -469,6 +480,13 @@ func (x *Quarantine) GetReleasedReplicas() []uint64 {
 	return nil
 }
 
+func (x *Quarantine) GetKeptReplica() uint64 {
+	if x != nil {
+		return x.KeptReplica
+	}
+	return 0
+}
+
 var File_internal_replication_checksum_checksum_proto protoreflect.FileDescriptor
 
 const file_internal_replication_checksum_checksum_proto_rawDesc = "" +
@@ -495,11 +513,12 @@ const file_internal_replication_checksum_checksum_proto_rawDesc = "" +
 	"\tindex_sum\x18\a \x01(\x04R\bindexSum\x12\x19\n" +
 	"\bnext_key\x18\b \x01(\fR\anextKey\x12\x1d\n" +
 	"\n" +
-	"user_bytes\x18\t \x01(\x04R\tuserBytes\"T\n" +
+	"user_bytes\x18\t \x01(\x04R\tuserBytes\"w\n" +
 	"\n" +
 	"Comparison\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
-	"\adigests\x18\x02 \x03(\v2\x16.sunkv.checksum.DigestR\adigests\"\xa2\x01\n" +
+	"\adigests\x18\x02 \x03(\v2\x16.sunkv.checksum.DigestR\adigests\x12!\n" +
+	"\fkept_replica\x18\x03 \x01(\x04R\vkeptReplica\"\xa2\x01\n" +
 	"\aRebuild\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -509,12 +528,13 @@ const file_internal_replication_checksum_checksum_proto_rawDesc = "" +
 	"\fis_requested\x18\x05 \x01(\bR\visRequested\"@\n" +
 	"\x06Permit\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1b\n" +
-	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\"{\n" +
+	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\"\x9e\x01\n" +
 	"\n" +
 	"Quarantine\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12%\n" +
 	"\x0eadded_replicas\x18\x02 \x03(\x04R\raddedReplicas\x12+\n" +
-	"\x11released_replicas\x18\x03 \x03(\x04R\x10releasedReplicasB%Z#sunkv/internal/replication/checksumb\x06proto3"
+	"\x11released_replicas\x18\x03 \x03(\x04R\x10releasedReplicas\x12!\n" +
+	"\fkept_replica\x18\x04 \x01(\x04R\vkeptReplicaB%Z#sunkv/internal/replication/checksumb\x06proto3"
 
 var (
 	file_internal_replication_checksum_checksum_proto_rawDescOnce sync.Once

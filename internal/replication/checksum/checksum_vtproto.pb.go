@@ -85,6 +85,7 @@ func (m *Comparison) CloneVT() *Comparison {
 	}
 	r := new(Comparison)
 	r.Index = m.Index
+	r.KeptReplica = m.KeptReplica
 	if rhs := m.Digests; rhs != nil {
 		tmpContainer := make([]*Digest, len(rhs))
 		for k, v := range rhs {
@@ -152,6 +153,7 @@ func (m *Quarantine) CloneVT() *Quarantine {
 	}
 	r := new(Quarantine)
 	r.ShardId = m.ShardId
+	r.KeptReplica = m.KeptReplica
 	if rhs := m.AddedReplicas; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -368,6 +370,11 @@ func (m *Comparison) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeptReplica != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptReplica))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Digests) > 0 {
 		for iNdEx := len(m.Digests) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Digests[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -535,6 +542,11 @@ func (m *Quarantine) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeptReplica != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptReplica))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.ReleasedReplicas) > 0 {
 		var pksize2 int
 		for _, num := range m.ReleasedReplicas {
@@ -667,6 +679,9 @@ func (m *Comparison) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.KeptReplica != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeptReplica))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -734,6 +749,9 @@ func (m *Quarantine) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.KeptReplica != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeptReplica))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1229,6 +1247,25 @@ func (m *Comparison) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptReplica", wireType)
+			}
+			m.KeptReplica = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptReplica |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1693,6 +1730,25 @@ func (m *Quarantine) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedReplicas", wireType)
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptReplica", wireType)
+			}
+			m.KeptReplica = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptReplica |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

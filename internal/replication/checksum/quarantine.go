@@ -14,6 +14,9 @@ import (
 func (c *check) updateQuarantine(added, released []*memberSum, done func()) {
 	s := c.service
 	request := &Quarantine{ShardId: uint64(c.id), AddedReplicas: listReplicaIDs(added), ReleasedReplicas: listReplicaIDs(released)}
+	if kept := c.findRequestedMember(); kept != nil {
+		request.KeptReplica = kept.replicaID
+	}
 	deadline := s.config.Loop.Now().Add(maxAttemptCount * retryInterval)
 	var sendRequest func(isRetry bool)
 	receiveReply := func(reply []byte, _ error) {
@@ -59,9 +62,13 @@ func (s *Service) serveQuarantine(message peer.Message, reply func([]byte)) {
 	})
 	slices.Sort(ids)
 	ids = slices.Compact(ids)
-	isApplied := slices.Equal(ids, settings.QuarantinedReplicas)
+	keptID := cmp.Or(request.KeptReplica, settings.KeptReplica)
+	if len(ids) == 0 {
+		keptID = 0
+	}
+	isApplied := slices.Equal(ids, settings.QuarantinedReplicas) && keptID == settings.KeptReplica
 	if !isApplied {
-		settings.QuarantinedReplicas = ids
+		settings.QuarantinedReplicas, settings.KeptReplica = ids, keptID
 		// If the leader is busy, the next request tries again.
 		_ = s.config.Host.UpdateSettings(status.Config.ShardID(), settings)
 	}

@@ -10,6 +10,7 @@ import (
 	"sunkv/internal/adminapi"
 	"sunkv/internal/node/services"
 	"sunkv/internal/platform/diskspace"
+	"sunkv/internal/shard"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -123,6 +124,42 @@ func TestReturningVoterDoesNotOutvoteTheKeptReplica(t *testing.T) {
 		f.RunFor(10 * time.Second)
 		f.expectOriginalValue()
 	}
+	f.runCheck("", adminapi.CheckRepaired)
+	f.expectRepaired()
+}
+
+func TestQuarantinedVotersDoNotOutvoteAKeptLearner(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.Change(f.id, func(leader *virtualcluster.Node, _ *shard.Config) error {
+		return leader.Host.AddLearner(f.id, f.outsider.Self)
+	})
+	f.RunFor(5 * time.Second)
+	f.replaceValue(f.voters[0], "modified", 0)
+	f.replaceValue(f.voters[1], "modified", 0)
+	f.Kill(f.voters[2])
+	f.runCheck(f.outsider.Self.Name, adminapi.CheckDifferent)
+	for index := range 24 {
+		if index == 12 {
+			f.Kill(f.outsider)
+			f.Boot(f.voters[2])
+		}
+		f.RunFor(15 * time.Second)
+		if reply, _ := f.Run(f.voters[0], "GET", "{a}key"); strings.Contains(reply, "modified") {
+			t.Fatalf("read %d returned %q, expected the kept value or an error", index, reply)
+		}
+	}
+	f.Boot(f.outsider)
+	f.RunFor(10 * time.Second)
+	f.runCheck("", adminapi.CheckRepaired)
+	f.expectOriginalValue()
+}
+
+func TestCheckRepairsAcrossACutLink(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.replaceValue(f.voters[0], "modified", 0)
+	f.SetBlocked(f.outsider.ID(), f.voters[0].ID(), true)
+	f.SetBlocked(f.voters[0].ID(), f.outsider.ID(), true)
+	f.RunFor(10 * time.Second)
 	f.runCheck("", adminapi.CheckRepaired)
 	f.expectRepaired()
 }

@@ -87,11 +87,12 @@ func New(config Config) *Service {
 		config: config, rebuilds: map[shard.ID]*rebuild{}, requested: map[string]*check{}, divergent: map[string]bool{},
 		quarantinedShards: map[shard.ID]bool{}, pendingHandoffs: map[shard.ID]bool{},
 	}
-	s.compare = peer.NewMethod(config.Loop, peer.NewRelayNetwork(config.Network, config.Topology, kindRelay), kindCompare, s.serveComparison)
+	relayNetwork := peer.NewRelayNetwork(config.Network, config.Topology, kindRelay)
+	s.compare = peer.NewMethod(config.Loop, relayNetwork, kindCompare, s.serveComparison)
 	s.digest = peer.NewMethod(config.Loop, config.Network, kindDigest, s.serveDigest)
-	s.rebuild = peer.NewMethod(config.Loop, config.Network, kindRebuild, s.serveRebuild)
+	s.rebuild = peer.NewMethod(config.Loop, relayNetwork, kindRebuild, s.serveRebuild)
 	s.permit = peer.NewMethod(config.Loop, config.Network, kindPermit, s.servePermit)
-	s.quarantine = peer.NewMethod(config.Loop, config.Network, kindQuarantine, s.serveQuarantine)
+	s.quarantine = peer.NewMethod(config.Loop, relayNetwork, kindQuarantine, s.serveQuarantine)
 	s.verifier = verifier{service: s, byShard: map[shard.ID][]*verification{}}
 	config.Host.Observe(s)
 	s.schedule.start(s)

@@ -28,6 +28,8 @@ type tally struct {
 	members []*memberSum
 	// firstIndex and lastIndex are the indexes of the first and the last range.
 	firstIndex, lastIndex uint64
+	// keptReplicaID is that of shard.Settings, as of the last range.
+	keptReplicaID uint64
 }
 
 func newTally(first *Comparison, findNodeName func(uint64) string) *tally {
@@ -61,7 +63,7 @@ func (t *tally) lacksDigest(comparison *Comparison) bool {
 }
 
 func (t *tally) addRange(comparison *Comparison) {
-	t.lastIndex = comparison.Index
+	t.lastIndex, t.keptReplicaID = comparison.Index, comparison.KeptReplica
 	for _, member := range t.members {
 		digest := comparison.findDigest(member)
 		if digest == nil {
@@ -108,10 +110,23 @@ func (t *tally) findServingVoter() *memberSum {
 	return nil
 }
 
+// listKeptMembers returns the complete members that had the records which an operator chose, when they were last compared.
+func (t *tally) listKeptMembers() []*memberSum {
+	return t.listMembers(func(member *memberSum) bool {
+		return t.keptReplicaID != 0 && member.isComplete && (member.replicaID == t.keptReplicaID || !member.isQuarantined)
+	})
+}
+
 // selectReference returns a member whose records may replace those of all others. A majority of the voters is not proof
 // enough, because one of them may have been copied from a damaged one. So evidence for another member overrules it, and
 // without evidence for either side, only a check that an operator has requested follows it.
 func (t *tally) selectReference(isRequested bool) (*memberSum, error) {
+	if kept := t.listKeptMembers(); len(kept) > 0 && !slices.ContainsFunc(kept, func(member *memberSum) bool { return member.checksum != kept[0].checksum }) {
+		if !isRequested {
+			return nil, fmt.Errorf("%s was kept, and its repair is unfinished", kept[0].name)
+		}
+		return kept[0], nil
+	}
 	voters := t.listMembers(func(member *memberSum) bool { return member.isVoter })
 	position := slices.IndexFunc(voters, func(voter *memberSum) bool {
 		equalVoters := slices.DeleteFunc(t.listEqual(voter), func(member *memberSum) bool { return !member.isVoter })
