@@ -18,7 +18,8 @@ Status: fixed
 | A round of probes waited for a slow node. | [It does not](bug-delayed_node_fails_first_writes.md). |
 | A slow node counted as healthy for one heartbeat, got a new node lease, and bound its followers again. | It stays impaired for 1.5 s, unless it answers in time. |
 | A voter could copy its state from the slow node. | It prefers any other member. |
-| After an accepted loss, a new shard's raised term delayed its first election by 0.9 s. | It does not. |
+| A voter with a short log won pre-votes from the slow node, and its lost elections delayed the other voter. | Once refused, it ignores that node's pre-votes. |
+| After an accepted loss, a raised term delayed the election by 0.9 s, and a matched replica waited a round trip for its leader. | Neither waits. |
 
 **Test.** `TestFirstWriteAfterRestartWithStalledCatalogLeader` in `test/faults` takes 4.9 s instead of 5.3 to 5.7 s, with round trips of 250 ms and a power loss of all nodes.
 

@@ -52,6 +52,8 @@ type Progress struct {
 	IsCaughtUp bool
 	// CanLead also excludes a member that is too slow for a handoff, or lacks precise cluster time.
 	CanLead bool
+	// HasSlowLink reports that the member is slow for this leader, although another voter reaches both in time.
+	HasSlowLink bool
 	// HasGrant reports that the member has acknowledged this leader's read grant.
 	HasGrant bool
 	// MatchIndex is the last entry that the member has acknowledged to this leader.

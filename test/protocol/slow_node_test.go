@@ -123,6 +123,10 @@ func TestSlowLeaderIsReplacedWhileAnotherNodeIsDown(t *testing.T) {
 			f.raiseDelay(900*time.Millisecond, func(from, _ topology.NodeID) bool { return from == f.a.ID() })
 		},
 		"pauses": func(f *fixture) { f.pauseRepeatedly(30*time.Millisecond, f.a) },
+		"delay and a cut link": func(f *fixture) {
+			f.partition(f.a, f.c)
+			f.raiseDelay(900*time.Millisecond, func(from, _ topology.NodeID) bool { return from == f.a.ID() })
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t, shortLinks)

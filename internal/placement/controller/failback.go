@@ -42,20 +42,19 @@ func (s *Service) computePlan(current *reconcileState) {
 	s.avoidUnviableSuccessor(current)
 }
 
-// avoidUnviableSuccessor lets a leader that must leave hand off to any voter, if the planned one cannot lead.
+// avoidUnviableSuccessor hands off through the third voter if the link to the planned one is slow, since writes would miss
+// their deadline in a direct handoff. A leader that must leave also does that if the planned one cannot lead.
 func (s *Service) avoidUnviableSuccessor(current *reconcileState) {
 	input := &current.input
 	findProgress := func(region int) shard.Progress {
 		return s.config.Host.Progress(current.led.id, current.regions[region].voter.Node())
 	}
-	if input.Available.Has(input.Leader) {
-		return
-	}
-	if planned := findProgress(current.plan.Leader); !planned.IsCaughtUp || planned.CanLead {
+	planned := findProgress(current.plan.Leader)
+	if !planned.IsCaughtUp || !planned.HasSlowLink && (planned.CanLead || input.Available.Has(input.Leader)) {
 		return
 	}
 	for region := range (input.Voters & input.Available).All() {
-		if findProgress(region).CanLead {
+		if region != current.plan.Leader && findProgress(region).CanLead {
 			current.overrideLeader(region)
 			return
 		}

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"sunkv/internal/kv"
+	"sunkv/internal/placement/controller"
 	"sunkv/internal/shard"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/topology"
@@ -53,11 +55,32 @@ func TestHandoffCrossesASlowLink(t *testing.T) {
 	f := startFixture(t, virtualcluster.Options{Seed: 1, Regions: []string{"tokyo", "singapore", "mumbai"}})
 	singapore := f.Node("singapore")
 	f.delayLink(f.Node("tokyo"), singapore, 750*time.Millisecond)
+	f.repeat(100*time.Millisecond, func() bool {
+		request := f.NewRequest(singapore, "INCR", "{acme}counter")
+		request.Deadline = singapore.Now().Add(1800 * time.Millisecond)
+		singapore.Executor.Submit(request, func(response kv.Response) {
+			if response.Err != nil {
+				t.Errorf("a write failed at %v: %v", f.Now(), response.Err)
+			}
+		})
+		return true
+	})
 	f.pin("singapore")
 	f.WaitUntil("singapore leads", 10*time.Second, func() bool { return f.FindLeader(f.id) == singapore })
 	if f.RunUntil(time.Minute, func() bool { return f.FindLeader(f.id) != singapore }) {
 		t.Fatal("singapore has lost the leadership")
 	}
+}
+
+func TestHandoffCrossesASlowLinkWithoutAThirdVoter(t *testing.T) {
+	f := startFixture(t, virtualcluster.Options{Seed: 1, Regions: []string{"tokyo", "singapore", "mumbai"}})
+	tokyo, singapore := f.Node("tokyo"), f.Node("singapore")
+	f.Kill(f.Node("mumbai"))
+	f.delayLink(tokyo, singapore, 750*time.Millisecond)
+	f.mustAwait(func(done func(error)) {
+		tokyo.Placement.SetPin("acme", &controller.Pin{LeaderRegion: "singapore"}, done)
+	})
+	f.WaitUntil("singapore leads", 10*time.Second, func() bool { return f.FindLeader(f.id) == singapore })
 }
 
 func TestStoppingLeaderAvoidsAVoterBehindASlowLink(t *testing.T) {

@@ -65,8 +65,8 @@ type election struct {
 	isFirst bool
 	// yieldsToFirst marks the other voters of a new shard, while they leave the election to that one.
 	yieldsToFirst bool
-	// hasLongerLog reports that a candidate has lacked entries of this replica.
-	hasLongerLog bool
+	// hasLongerLog reports that a candidate has lacked entries of this replica, and wasRefused that a voter has refused its pre-vote.
+	hasLongerLog, wasRefused bool
 	// isFailover is shard.Status.IsFailover.
 	isFailover bool
 	// predecessor is the last leader that the replica lost, and handoffTerm the term that a handoff made it campaign in.
@@ -112,7 +112,8 @@ func (e *election) recordState(oldTerm, oldLeader uint64) {
 			e.formerLeader = oldLeader
 		}
 	}
-	if e.term != oldTerm {
+	// Nobody campaigns in the first term of a term epoch, so it has no election to wait for.
+	if e.term != oldTerm && e.term%(1<<shard.TermEpochShift) != 0 {
 		e.termSince, e.campaignAt = now, now.Add(e.drawDuration(minElectionTimeout, maxElectionTimeout))
 		e.isFirst, e.yieldsToFirst, e.successorUntil, e.formerLeader = false, false, 0, 0
 	}

@@ -55,9 +55,10 @@ func (c *core) isViableSuccessor(node topology.NodeID) bool {
 	if c.hasLessPreciseTime(node) || monitor.IsImpaired(node) {
 		return false
 	}
+	// A slow node steps down if this one and another voter can do without it.
 	return !monitor.IsSlow(node) || monitor.RoundTrip(node) < maxTransferRoundTrip &&
-		c.state.Config.HasQuorum(func(member *shard.Member) bool {
-			return member.ReplicaId != c.id && !monitor.IsUnhealthyFor(node, member.Node())
+		!c.hasResponsiveVoter(func(other topology.NodeID) bool {
+			return monitor.IsUnhealthyFor(node, other) && !monitor.IsSlow(other)
 		})
 }
 

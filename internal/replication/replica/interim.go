@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
+	"sunkv/internal/replication/liveness"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
@@ -67,9 +69,12 @@ func (c *core) hasFasterQuorum(isEligible func(*peerState) bool) bool {
 	if !c.env.Liveness.MayBeLagging(c.env.Now) {
 		return false
 	}
-	partners := c.state.Config.ListVoterNodes(c.env.Node)
-	return c.state.Config.HasQuorum(func(member *shard.Member) bool {
-		return c.env.Liveness.CanTakeOver(member.Node(), partners...) && isEligible(c.findPeer(member.ReplicaId))
+	monitor, partners := c.env.Liveness, c.state.Config.ListVoterNodes(c.env.Node)
+	canTakeOver := func(node topology.NodeID) bool { return monitor.CanTakeOver(node, partners...) }
+	return slices.ContainsFunc(partners, canTakeOver) && c.state.Config.HasQuorum(func(member *shard.Member) bool {
+		// After this long, the voter that can take over would have reported a failed node too.
+		isCutOff := monitor.SilentFor(member.Node()) > 0 && c.pollDeadline(c.env.Now.Add(liveness.NodeLeaseDuration-monitor.SilentFor(member.Node())))
+		return (isCutOff || canTakeOver(member.Node())) && isEligible(c.findPeer(member.ReplicaId))
 	})
 }
 

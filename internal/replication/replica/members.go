@@ -251,5 +251,12 @@ func (r *Replica) Progress(node topology.NodeID) shard.Progress {
 	}
 	_, hasGrant := r.leases.grantor.FindAcknowledged(peer.Replica)
 	isCaughtUp := r.leadership.isCaughtUp(peer)
-	return shard.Progress{IsCaughtUp: isCaughtUp, CanLead: isCaughtUp && r.isViableSuccessor(node), HasGrant: hasGrant, MatchIndex: peer.follower.ack.Index}
+	monitor := r.env.Liveness
+	hasSlowLink := monitor.IsSlow(node) && !monitor.IsImpaired(node) &&
+		r.hasResponsiveVoter(func(other topology.NodeID) bool {
+			return !monitor.IsSlow(other) && !monitor.IsUnhealthyFor(node, other)
+		})
+	return shard.Progress{
+		IsCaughtUp: isCaughtUp, CanLead: isCaughtUp && r.isViableSuccessor(node), HasSlowLink: hasSlowLink, HasGrant: hasGrant, MatchIndex: peer.follower.ack.Index,
+	}
 }

@@ -12,10 +12,7 @@ import (
 
 // RaiseTermEpoch makes the replica a follower in the first term of termEpoch, unless its term is at least that.
 func (r *Replica) RaiseTermEpoch(termEpoch uint32) {
-	saved := r.election
-	if r.raiseTerm(uint64(termEpoch) << shard.TermEpochShift); saved.isFirst || saved.yieldsToFirst {
-		r.election = saved // A new shard has no election to wait for.
-	}
+	r.raiseTerm(uint64(termEpoch) << shard.TermEpochShift)
 }
 
 func (r *Replica) raiseTerm(term uint64) {
@@ -69,6 +66,8 @@ func (r *Replica) MatchSuspect(message *Message) bool {
 	if term, err := r.log.Term(message.Index); (err != nil || term != message.LogTerm) && !errors.Is(err, raft.ErrCompacted) {
 		return false
 	}
-	r.requestContact(message.From)
+	if peer := r.findPeer(message.From); peer != nil && r.leadership != nil {
+		r.leadership.sendHeartbeat(peer)
+	}
 	return true
 }

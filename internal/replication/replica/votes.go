@@ -138,9 +138,13 @@ func (r *Replica) stepVoteRequest(from lease.Peer, message *Message) {
 }
 
 func (r *Replica) stepPreVoteResponse(message *Message) {
-	if r.env.Now < r.election.deferUntil && !message.Reject {
+	e, voter := &r.election, r.findPeer(message.From)
+	// The vote of an impaired node would arrive after the election timeout, and each attempt would delay the voter that can win.
+	isFutile := e.wasRefused && e.isInTieBreak(r.env.Now) && voter != nil && r.env.Liveness.IsImpaired(voter.Node)
+	if (r.env.Now < e.deferUntil || isFutile) && !message.Reject {
 		return
 	}
+	e.wasRefused = e.wasRefused || message.Reject && message.Term <= r.term
 	term := r.term
 	if r.stepRaft(decodeMessage(message)); r.term > term && message.Reject {
 		// Nobody has asked for this replica's vote in that term, so there is no election to wait for.
