@@ -120,3 +120,19 @@ func TestMessagesStayInOrderWhenTheClientChangesItsNode(t *testing.T) {
 		}
 	}
 }
+
+func TestMessageInTransitPrecedesANewSubscription(t *testing.T) {
+	f := newFixture(t, 0)
+	f.subscribe("frankfurt-1", "frankfurt-2", "frankfurt-3")
+	f.publishNext()
+	f.RunFor(roundTrip / 4)
+	service, isConfirmed := f.Node("frankfurt-2").PubSub, false
+	updateSequence := service.ReadUpdateSequence()
+	var actual []bool
+	service.SetHandler(func(message *pubsub.Message) { actual = append(actual, message.FollowsSubscription(updateSequence)) })
+	service.Subscribe(f.channels, f.channels, func() { isConfirmed = true })
+	f.WaitUntil("the subscription is confirmed", time.Second, func() bool { return isConfirmed })
+	if f.publish(1, 0); !slices.Equal(actual, []bool{false, true}) {
+		t.Errorf("FollowsSubscription returned %v for the messages before and after it, expected false and true", actual)
+	}
+}

@@ -107,8 +107,9 @@ func (d *directory) answerQuery(query *Query) (reply *QueryReply, work int) {
 		}
 		if isMatch && d.isActive(entry.session) {
 			work += topicWork + len(name)
-			reply.Registrations = append(reply.Registrations,
-				&Registration{Kind: entry.Kind, Name: name, SubscriberCount: entry.subscriberCount, Node: uint64(entry.session.node)})
+			reply.Registrations = append(reply.Registrations, &Registration{
+				Kind: entry.Kind, Name: name, SubscriberCount: entry.subscriberCount, Node: uint64(entry.session.node), UpdateSequence: entry.session.lastSequence,
+			})
 		}
 		return work <= maxQueryWork
 	}

@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"sunkv/internal/testing/knownbug"
 )
 
 // This is TestFloodIsRefusedAndDoesNotFillTheLink with the same messages from three nodes.
@@ -21,10 +19,7 @@ func TestFloodFromSeveralNodesDoesNotFillTheLink(t *testing.T) {
 		f.RunFor(time.Millisecond)
 		maxBacklog = max(maxBacklog, f.LinkBacklog("tokyo", "frankfurt"))
 	}
-	knownbug.ExpectFailure(t, "journal/bug-R23.md", func() error {
-		if maxBacklog > roundTrip {
-			return fmt.Errorf("the link's backlog reached %v, expected at most %v", maxBacklog, roundTrip)
-		}
-		return nil
-	})
+	if maxBacklog > roundTrip {
+		t.Errorf("the link's backlog reached %v, expected at most %v", maxBacklog, roundTrip)
+	}
 }

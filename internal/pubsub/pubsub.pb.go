@@ -81,10 +81,11 @@ type Registration struct {
 	Kind            Kind                   `protobuf:"varint,2,opt,name=kind,proto3,enum=sunkv.pubsub.Kind" json:"kind,omitempty"`
 	Name            []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	SubscriberCount uint32                 `protobuf:"varint,4,opt,name=subscriber_count,json=subscriberCount,proto3" json:"subscriber_count,omitempty"`
-	// Set only in a QueryReply.
-	Node          uint64 `protobuf:"fixed64,5,opt,name=node,proto3" json:"node,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set only in a QueryReply: the node, and the sequence of its last Update that the directory has applied.
+	Node           uint64 `protobuf:"fixed64,5,opt,name=node,proto3" json:"node,omitempty"`
+	UpdateSequence uint64 `protobuf:"varint,6,opt,name=update_sequence,json=updateSequence,proto3" json:"update_sequence,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Registration) Reset() {
@@ -148,6 +149,13 @@ func (x *Registration) GetSubscriberCount() uint32 {
 func (x *Registration) GetNode() uint64 {
 	if x != nil {
 		return x.Node
+	}
+	return 0
+}
+
+func (x *Registration) GetUpdateSequence() uint64 {
+	if x != nil {
+		return x.UpdateSequence
 	}
 	return 0
 }
@@ -627,10 +635,12 @@ type Message struct {
 	Patterns [][]byte `protobuf:"bytes,7,rep,name=patterns,proto3" json:"patterns,omitempty"`
 	Payload  []byte   `protobuf:"bytes,8,opt,name=payload,proto3" json:"payload,omitempty"`
 	// Those of Publisher.
-	ClientId      uint64 `protobuf:"fixed64,9,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
-	ClientEpoch   uint64 `protobuf:"varint,10,opt,name=client_epoch,json=clientEpoch,proto3" json:"client_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClientId    uint64 `protobuf:"fixed64,9,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	ClientEpoch uint64 `protobuf:"varint,10,opt,name=client_epoch,json=clientEpoch,proto3" json:"client_epoch,omitempty"`
+	// The Registration.update_sequence of each of targets. Subscriptions made after that Update do not get the message.
+	UpdateSequences []uint64 `protobuf:"varint,11,rep,packed,name=update_sequences,json=updateSequences,proto3" json:"update_sequences,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
@@ -733,17 +743,25 @@ func (x *Message) GetClientEpoch() uint64 {
 	return 0
 }
 
+func (x *Message) GetUpdateSequences() []uint64 {
+	if x != nil {
+		return x.UpdateSequences
+	}
+	return nil
+}
+
 var File_internal_pubsub_pubsub_proto protoreflect.FileDescriptor
 
 const file_internal_pubsub_pubsub_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/pubsub/pubsub.proto\x12\fsunkv.pubsub\"\x9f\x01\n" +
+	"\x1cinternal/pubsub/pubsub.proto\x12\fsunkv.pubsub\"\xc8\x01\n" +
 	"\fRegistration\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12&\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x12.sunkv.pubsub.KindR\x04kind\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x12)\n" +
 	"\x10subscriber_count\x18\x04 \x01(\rR\x0fsubscriberCount\x12\x12\n" +
-	"\x04node\x18\x05 \x01(\x06R\x04node\"\xb9\x01\n" +
+	"\x04node\x18\x05 \x01(\x06R\x04node\x12'\n" +
+	"\x0fupdate_sequence\x18\x06 \x01(\x04R\x0eupdateSequence\"\xb9\x01\n" +
 	"\x06Update\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12@\n" +
 	"\rregistrations\x18\x02 \x03(\v2\x1a.sunkv.pubsub.RegistrationR\rregistrations\x12\x12\n" +
@@ -779,7 +797,7 @@ const file_internal_pubsub_pubsub_proto_rawDesc = "" +
 	"\rregistrations\x18\x01 \x03(\v2\x1a.sunkv.pubsub.RegistrationR\rregistrations\x12,\n" +
 	"\x12exceeds_work_limit\x18\x02 \x01(\bR\x10exceedsWorkLimit\x12#\n" +
 	"\ris_incomplete\x18\x03 \x01(\bR\fisIncomplete\x12#\n" +
-	"\ris_overloaded\x18\x04 \x01(\bR\fisOverloaded\"\xae\x02\n" +
+	"\ris_overloaded\x18\x04 \x01(\bR\fisOverloaded\"\xd9\x02\n" +
 	"\aMessage\x12\x1f\n" +
 	"\vorigin_boot\x18\x01 \x01(\x06R\n" +
 	"originBoot\x12\x1a\n" +
@@ -792,7 +810,8 @@ const file_internal_pubsub_pubsub_proto_rawDesc = "" +
 	"\apayload\x18\b \x01(\fR\apayload\x12\x1b\n" +
 	"\tclient_id\x18\t \x01(\x06R\bclientId\x12!\n" +
 	"\fclient_epoch\x18\n" +
-	" \x01(\x04R\vclientEpoch*B\n" +
+	" \x01(\x04R\vclientEpoch\x12)\n" +
+	"\x10update_sequences\x18\v \x03(\x04R\x0fupdateSequences*B\n" +
 	"\x04Kind\x12\x10\n" +
 	"\fKIND_CHANNEL\x10\x00\x12\x16\n" +
 	"\x12KIND_SHARD_CHANNEL\x10\x01\x12\x10\n" +

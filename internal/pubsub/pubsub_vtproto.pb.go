@@ -29,6 +29,7 @@ func (m *Registration) CloneVT() *Registration {
 	r.Kind = m.Kind
 	r.SubscriberCount = m.SubscriberCount
 	r.Node = m.Node
+	r.UpdateSequence = m.UpdateSequence
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -236,6 +237,11 @@ func (m *Message) CloneVT() *Message {
 		copy(tmpBytes, rhs)
 		r.Payload = tmpBytes
 	}
+	if rhs := m.UpdateSequences; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UpdateSequences = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -276,6 +282,11 @@ func (m *Registration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UpdateSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UpdateSequence))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Node != 0 {
 		i -= 8
@@ -757,6 +768,26 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UpdateSequences) > 0 {
+		var pksize2 int
+		for _, num := range m.UpdateSequences {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.UpdateSequences {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x5a
+	}
 	if m.ClientEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClientEpoch))
 		i--
@@ -848,6 +879,9 @@ func (m *Registration) SizeVT() (n int) {
 	}
 	if m.Node != 0 {
 		n += 9
+	}
+	if m.UpdateSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UpdateSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1046,6 +1080,13 @@ func (m *Message) SizeVT() (n int) {
 	if m.ClientEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClientEpoch))
 	}
+	if len(m.UpdateSequences) > 0 {
+		l = 0
+		for _, e := range m.UpdateSequences {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1193,6 +1234,25 @@ func (m *Registration) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Node = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UpdateSequence", wireType)
+			}
+			m.UpdateSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UpdateSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2344,6 +2404,82 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 11:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.UpdateSequences = append(m.UpdateSequences, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.UpdateSequences) == 0 {
+					m.UpdateSequences = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.UpdateSequences = append(m.UpdateSequences, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field UpdateSequences", wireType)
 			}
 		default:
 			iNdEx = preIndex

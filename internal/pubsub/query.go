@@ -150,6 +150,11 @@ func (q *querier) finishQuery(pending *pendingQuery) {
 	switch {
 	case pending.err == nil:
 		slices.SortStableFunc(pending.found, compareRegistrations)
+		for index := len(pending.found) - 1; index > 0; index-- {
+			if kept, duplicate := pending.found[index-1], pending.found[index]; compareRegistrations(kept, duplicate) == 0 {
+				kept.UpdateSequence = max(kept.UpdateSequence, duplicate.UpdateSequence)
+			}
+		}
 		pending.done(slices.CompactFunc(pending.found, func(a, b *Registration) bool { return compareRegistrations(a, b) == 0 }), nil)
 	case pending.isRetryable && q.Loop.Now().Add(queryRetryDelay) < pending.deadline:
 		q.retries.Add(pending, queryRetryDelay)

@@ -31,19 +31,19 @@ func newReceiver(config *Config, droppedCount *atomic.Uint64) *receiver {
 
 func (r *receiver) receiveMessage(received peer.Message) {
 	message := new(Message)
-	if message.UnmarshalVT(received.Payload) != nil {
+	if message.UnmarshalVT(received.Payload) != nil || len(message.UpdateSequences) != len(message.Targets) {
 		return
 	}
-	isTarget := false
-	for _, target := range message.Targets {
-		message.Targets = []uint64{target}
+	ownIndex, updateSequences := -1, message.UpdateSequences
+	for index, target := range message.Targets {
+		message.Targets, message.UpdateSequences = []uint64{target}, updateSequences[index:index+1]
 		if topology.NodeID(target) == r.Topology.Self().ID {
-			isTarget = true
+			ownIndex = index
 		} else if !r.Network.Send(topology.NodeID(target), peer.ClassPubSub, kindMessage, peer.Marshal(message)) {
 			r.droppedCount.Add(1)
 		}
 	}
-	if !isTarget {
+	if ownIndex < 0 {
 		return
 	}
 	if message.Sequence <= r.lastSequences[message.OriginBoot] || !r.advanceClientEpoch(message.ClientId, message.ClientEpoch) {
@@ -51,6 +51,7 @@ func (r *receiver) receiveMessage(received peer.Message) {
 		return
 	}
 	r.lastSequences[message.OriginBoot] = message.Sequence
+	message.UpdateSequences = updateSequences[ownIndex : ownIndex+1]
 	r.deliver(message)
 }
 
@@ -66,4 +67,10 @@ func (r *receiver) advanceClientEpoch(clientID, epoch uint64) bool {
 		r.clientEpochs[clientID] = epoch
 	}
 	return true
+}
+
+// FollowsSubscription reports whether a delivered message was published after ReadUpdateSequence returned updateSequence.
+// A subscriber that has come from another node may have got an earlier one there.
+func (m *Message) FollowsSubscription(updateSequence uint64) bool {
+	return m.UpdateSequences[0] > updateSequence
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/google/btree"
@@ -57,7 +58,7 @@ type registrar struct {
 	slots        map[uint16]*slotState
 	directories  map[topology.NodeID]*remoteDirectory
 	flushes      *eventloop.KeyedTimer[*remoteDirectory]
-	lastSequence uint64
+	lastSequence atomic.Uint64
 
 	changes    []*countChange
 	changeTask *eventloop.Task

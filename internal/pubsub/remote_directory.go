@@ -86,8 +86,7 @@ type remoteDirectory struct {
 }
 
 func newRemoteDirectory(r *registrar, node topology.NodeID) *remoteDirectory {
-	r.lastSequence++
-	return &remoteDirectory{registrar: r, node: node, generation: r.lastSequence, slots: make(map[uint16]bool), transferCursors: make(map[uint16]Topic)}
+	return &remoteDirectory{registrar: r, node: node, generation: r.lastSequence.Add(1), slots: make(map[uint16]bool), transferCursors: make(map[uint16]Topic)}
 }
 
 func (d *remoteDirectory) isDiscarded() bool { return d.registrar.directories[d.node] != d }
@@ -207,8 +206,7 @@ func (d *remoteDirectory) continueTransfer(slot uint16, batch *updateBatch) (isF
 
 func (d *remoteDirectory) sendUpdate(batch *updateBatch) {
 	r := d.registrar
-	r.lastSequence++
-	sequence := r.lastSequence
+	sequence := r.lastSequence.Add(1)
 	update := &Update{Sequence: sequence, Boot: uint64(r.BootID), Generation: d.generation, IsPartial: d.isPartial()}
 	for _, topic := range batch.topics {
 		registration := &Registration{Shard: topic.Shard, Kind: topic.Kind, Name: []byte(topic.Name)}

@@ -47,6 +47,7 @@ type sender struct {
 	retries      *eventloop.KeyedTimer[int64]
 	windows      map[topology.NodeID]*window
 	notices      *stopNotices
+	linkUsers    *linkUsers
 	relays       map[string]*relay
 	lastSequence uint64
 }
@@ -55,7 +56,7 @@ func newSender(config *Config, queries *querier, droppedCount *atomic.Uint64) *s
 	s := &sender{
 		Config: config, querier: queries, droppedCount: droppedCount,
 		queues: make(map[int64][]*publication), windows: make(map[topology.NodeID]*window),
-		notices: newStopNotices(config), relays: make(map[string]*relay),
+		notices: newStopNotices(config), linkUsers: newLinkUsers(config), relays: make(map[string]*relay),
 	}
 	s.retries = eventloop.NewKeyedTimer(config.Loop, s.drainQueue)
 	return s
@@ -121,14 +122,19 @@ func (s *sender) sendMessage(sent *publication, hops []hop) {
 		OriginBoot: uint64(s.BootID), Sequence: s.lastSequence, ClientId: sent.publisher.ClientID, ClientEpoch: sent.publisher.ClientEpoch,
 		Shard: sent.channel.Shard, Kind: sent.channel.Kind, Channel: []byte(sent.channel.Name), Payload: sent.payload,
 	}
+	updateSequences := make(map[uint64]uint64)
 	for _, registration := range sent.registrations {
+		updateSequences[registration.Node] = max(updateSequences[registration.Node], registration.UpdateSequence)
 		if registration.Kind == Kind_KIND_PATTERN {
 			message.Patterns = append(message.Patterns, registration.Name)
 		}
 	}
 	message.Patterns = slices.CompactFunc(message.Patterns, bytes.Equal)
 	for _, next := range hops {
-		message.Targets = next.targets
+		message.Targets, message.UpdateSequences = next.targets, message.UpdateSequences[:0]
+		for _, target := range next.targets {
+			message.UpdateSequences = append(message.UpdateSequences, updateSequences[target])
+		}
 		if next.relay != nil {
 			next.relay.sendTime = s.Loop.Now()
 		}

@@ -23,6 +23,7 @@ const (
 	kindStopNotice
 	kindEnvelope
 	kindPoll
+	kindUsageNotice
 )
 
 const (
@@ -118,6 +119,9 @@ func (s *Service) Subscribe(added, awaited []Topic, done func()) {
 		s.registrar.submitChange(&countChange{changed: added, awaited: awaited, difference: 1, done: done})
 	})
 }
+
+// ReadUpdateSequence returns the argument of Message.FollowsSubscription for a subscription. Call it before Subscribe.
+func (s *Service) ReadUpdateSequence() uint64 { return s.registrar.lastSequence.Load() }
 
 // Unsubscribe removes one subscriber from each of topics.
 func (s *Service) Unsubscribe(topics []Topic) {

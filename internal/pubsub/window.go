@@ -13,11 +13,14 @@ const (
 	burstBytes = 256 << 10
 	// minSampleInterval stands in for a shorter round trip, and covers the delay of acknowledgements.
 	minSampleInterval = 50 * time.Millisecond
+	// The nodes that share a link use it in bursts, so their samples span sharedSampleFactor round trips.
+	sharedSampleFactor = 4
 )
 
 // window limits the bytes in flight to one node, so that a flood of messages leaves a link's queue short.
 type window struct {
-	limitBytes int
+	// The limit is this node's share of regionBytes, or measuredBytes if that is more.
+	regionBytes, measuredBytes int
 	// sampleBytes were in flight at sampleTime, or have been sent since.
 	sampleBytes int
 	sampleTime  mono.Time
@@ -25,17 +28,17 @@ type window struct {
 }
 
 // updateLimit allows half of a link whose capacity is known, and otherwise 1.5 times what the last round trip delivered.
-func (w *window) updateLimit(now mono.Time, queuedBytes int, roundTrip time.Duration, linkMbitS float64) {
+func (w *window) updateLimit(now mono.Time, queuedBytes int, roundTrip time.Duration, linkMbitS float64, isShared bool) {
 	roundTrip = max(roundTrip, minSampleInterval)
 	elapsed := now.Sub(w.sampleTime)
-	if elapsed < roundTrip {
+	if elapsed < roundTrip || isShared && elapsed < sharedSampleFactor*roundTrip {
 		return
 	}
-	limit := max(1.5*float64(w.sampleBytes-queuedBytes)*roundTrip.Seconds()/elapsed.Seconds(), burstBytes)
+	w.regionBytes, w.measuredBytes = burstBytes, int(1.5*float64(w.sampleBytes-queuedBytes)*roundTrip.Seconds()/elapsed.Seconds())
 	if linkMbitS > 0 {
-		limit = linkMbitS * 1e6 / 8 / 2 * roundTrip.Seconds()
+		w.regionBytes, w.measuredBytes = int(linkMbitS*1e6/8/2*roundTrip.Seconds()), 0
 	}
-	w.limitBytes, w.sampleBytes, w.sampleTime = min(max(int(limit), minWindowBytes), maxWindowBytes), queuedBytes, now
+	w.sampleBytes, w.sampleTime = queuedBytes, now
 }
 
 // mustWait reports whether the window to next is full, or next is a relay that cannot be used yet. A message skips
@@ -45,17 +48,22 @@ func (s *sender) mustWait(next hop) bool {
 	nextHop := s.routes.findNextHop(next.node)
 	now, w := s.Loop.Now(), s.windows[nextHop]
 	if w == nil {
-		w = &window{limitBytes: burstBytes}
+		w = &window{regionBytes: burstBytes}
 		s.windows[nextHop] = w
 	}
-	if home := s.Topology.Self().Region; next.region == home {
-		w.limitBytes = maxWindowBytes
-	} else {
-		w.updateLimit(now, queuedBytes, s.Topology.RoundTrip(home, next.region), s.Topology.Settings().LinkMbitS)
+	limitBytes := maxWindowBytes
+	if home := s.Topology.Self().Region; next.region != home {
+		userCount := s.linkUsers.countUsers(next.region, queuedBytes)
+		w.updateLimit(now, queuedBytes, s.Topology.RoundTrip(home, next.region), s.Topology.Settings().LinkMbitS, userCount > 1)
+		shareCount := userCount
+		if userCount > 1 {
+			shareCount++ // Each node can exceed its share by one message.
+		}
+		limitBytes = min(max(w.regionBytes/shareCount, w.measuredBytes, minWindowBytes), maxWindowBytes)
 	}
 	if next.relay != nil && now < next.relay.startTime {
 		return true
 	}
-	w.isFull = queuedBytes >= w.limitBytes
+	w.isFull = queuedBytes >= limitBytes
 	return w.isFull && s.isWorking(next.node)
 }

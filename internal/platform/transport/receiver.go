@@ -22,6 +22,8 @@ const (
 	ackDelay          = 200 * time.Millisecond
 	livenessAckDelay  = 300 * time.Millisecond
 	ackThresholdBytes = 128 << 10
+	// pubSubAckThresholdBytes replaces that for published messages, whose window starts below it.
+	pubSubAckThresholdBytes = 8 << 10
 	// keepaliveInterval separates the empty acknowledgements of a receiver that waits for the loop.
 	keepaliveInterval = 250 * time.Millisecond
 	// maxPostedReads bounds the reads of a connection that wait for the loop. TCP then slows the sender.
@@ -225,7 +227,8 @@ func (r *receiver) recordReceived(byteCount int) {
 	}
 	isLiveness := r.dialer.Class == peer.ClassLiveness
 	switch {
-	case r.unackedBytes >= ackThresholdBytes, isLiveness && now.Sub(r.lastAckTime) >= livenessAckDelay:
+	case r.unackedBytes >= ackThresholdBytes, isLiveness && now.Sub(r.lastAckTime) >= livenessAckDelay,
+		r.dialer.Class == peer.ClassPubSub && r.unackedBytes >= pubSubAckThresholdBytes:
 		r.ackTimer.Stop()
 		r.writeAck()
 	case r.unackedBytes == byteCount && !isLiveness:

@@ -35,6 +35,12 @@ type subscriber struct {
 	isDisconnected  bool
 }
 
+// subscriptionStart holds the number of the command that made a subscription, and pubsub.Service.ReadUpdateSequence at that time.
+type subscriptionStart struct {
+	commandNumber  int
+	updateSequence uint64
+}
+
 type unsentMessage struct {
 	// data is shared between subscribers.
 	data          []byte
@@ -47,9 +53,8 @@ type partition struct {
 	server *Server
 
 	// mutex is held while messages are written, so none follows the reply to an unsubscribe command.
-	mutex sync.Mutex
-	// subscriptions holds the number of the command that made each subscription.
-	subscriptions map[pubsub.Topic]map[*subscriber]int
+	mutex         sync.Mutex
+	subscriptions map[pubsub.Topic]map[*subscriber]subscriptionStart
 	dirty         []*subscriber
 	writeBuffer   []byte
 
@@ -65,7 +70,7 @@ type partition struct {
 func newPartitions(server *Server) []*partition {
 	partitions := make([]*partition, runtime.GOMAXPROCS(0))
 	for index := range partitions {
-		partitions[index] = &partition{server: server, subscriptions: make(map[pubsub.Topic]map[*subscriber]int), shardCounts: make(map[string]int)}
+		partitions[index] = &partition{server: server, subscriptions: make(map[pubsub.Topic]map[*subscriber]subscriptionStart), shardCounts: make(map[string]int)}
 	}
 	return partitions
 }
@@ -134,12 +139,15 @@ func (p *partition) deliverBatch() {
 
 func (p *partition) addMessage(topic pubsub.Topic, message *pubsub.Message) {
 	var encoded [resp.RESP3 + 1][]byte
-	for target, commandNumber := range p.subscriptions[topic] {
+	for target, start := range p.subscriptions[topic] {
+		if !message.FollowsSubscription(start.updateSequence) {
+			continue
+		}
 		if encoded[target.protocol] == nil {
 			encoded[target.protocol] = encodeMessage(target.protocol, topic, message)
 		}
 		data := encoded[target.protocol]
-		target.unsent = append(target.unsent, unsentMessage{data: data, commandNumber: commandNumber})
+		target.unsent = append(target.unsent, unsentMessage{data: data, commandNumber: start.commandNumber})
 		if target.unsentBytes += len(data); target.unsentBytes >= flushBytes {
 			p.writeUnsent(target)
 		} else if !target.isDirty {
@@ -194,10 +202,10 @@ func (p *partition) addSubscriptions(target *subscriber, topics []pubsub.Topic, 
 	target.protocol = protocol
 	for _, topic := range topics {
 		if p.subscriptions[topic] == nil {
-			p.subscriptions[topic] = make(map[*subscriber]int)
+			p.subscriptions[topic] = make(map[*subscriber]subscriptionStart)
 			p.changeShardCount(topic.Shard, 1)
 		}
-		p.subscriptions[topic][target] = commandNumber
+		p.subscriptions[topic][target] = subscriptionStart{commandNumber: commandNumber, updateSequence: p.server.config.PubSub.ReadUpdateSequence()}
 	}
 }
 
