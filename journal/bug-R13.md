@@ -12,6 +12,7 @@ Status: open
 It served `MGET`s at 70% of its peak, and no writes, while 100 MB were pinned to it, and in a second run also from it. Read p99 rose from 0.08 to 0.19 s, and from 0.09 to 0.13 s.
 The copies' progress was not measured. The original needs 8 cores of its own, and was not repeated: `go test ./test/scale -run '^$' -benchtime 1x -bench ReadLatency/disk`.
 
-**Fix.** The linked entry has earlier improvements. No fix of the remainder has been attempted.
+**Fix.** The linked entry has earlier improvements. No fix of the remainder has been attempted. A bisection needs an idle machine and many runs
+of each commit, because the older one fails in a third of its runs too.
 
 **Workaround.** Raise `--cache-mib`, or lower the load of each node.

@@ -1,6 +1,6 @@
 # R23: overload spreads to other shards
 
-Status: open
+Status: partly fixed
 
 **Found by** the project's own overload tests (a model), recorded in [overload.md](overload.md) and [publish-subscribe.md](publish-subscribe.md).
 
@@ -12,9 +12,19 @@ Status: open
 | A disk is saturated | Node leases expire. | A log write is one sync, which shows no progress. |
 | 16 shards run the [costliest blocks](work-bounds.md) | Other shards' long tasks wait for up to one block. | They share the workers. |
 
-**Test.** `TestFloodFromSeveralNodesDoesNotFillTheLink` in `internal/pubsub` is expected to fail: three nodes queue 246 ms on the link, where one stays below 100 ms.
-The other two cases have no test, and were not tried again.
+**Fix of the first case.** A node with 32 KiB of messages in flight to a region tells the nodes of its own, which then divide the window. Each keeps at least 64 KiB, so
+many flooding nodes can still fill a slow link.
 
-**Fix.** None has been attempted.
+**Test.** `TestFloodFromSeveralNodesDoesNotFillTheLink` in `internal/pubsub` failed before the fix, with 246 ms on the link against a limit of 100 ms.
 
-**Workaround.** Limit the rate of publishers and of costly blocks. Disks of 100 MiB/s let no lease expire.
+**Failed attempt.** A fixed share for each node of the region left 197 ms, and delayed one node's burst of 200 kB by two round trips.
+
+**Cost.** One notice per second from a flooding node to each node of its region. Published messages are acknowledged after 8 KiB instead of 128 KiB.
+
+**Fix of the second case.** A synced batch has what the disk last wrote in 300 ms, from 1 to 8 MiB, instead of always 8 MiB (`TestLogBatchFollowsTheRateOfTheDisk`).
+
+**Fix of the third case.** Shards whose last long task took 100 ms leave 2 of the 16 workers to the others (`TestCostlyShardsLeaveAWorkerToOthers`). Costly blocks thus lose up to an eighth of their rate.
+
+**Still open.** The second and third fixes have only unit tests, and the original runs were not repeated. Leases can still expire if a disk slows down suddenly, or if flushes leave the log under 2 MiB/s.
+
+**Workaround.** Disks of 100 MiB/s let no lease expire.

@@ -23,6 +23,9 @@ const (
 	maxSharedEntryCount = 32
 	// applySlice is the time after which a task starts no further entry, so that shards share the workers.
 	applySlice = 5 * time.Millisecond
+	// A group whose last long task took costlyTaskTime leaves reservedWorkerCount workers to the other groups.
+	costlyTaskTime      = 100 * time.Millisecond
+	reservedWorkerCount = 2
 )
 
 type applyJob struct {
@@ -45,6 +48,8 @@ type applier struct {
 	queuedLong []applyJob
 	// longStartTimes holds the start of each running long task, oldest first.
 	longStartTimes []mono.Time
+	// costlyCount is the number of those whose group isCostly.
+	costlyCount int
 }
 
 func (h *Host) queueApply(g *group, task *replica.ApplyTask) {
@@ -84,12 +89,28 @@ func (h *Host) startApply() {
 	if !a.short.isBusy && len(a.short.queued) > 0 {
 		h.startShortTasks()
 	}
-	count := min(len(a.queuedLong), eventloop.LongApplyWorkerCount-len(a.longStartTimes))
-	for _, job := range a.queuedLong[:count] {
+	for len(a.longStartTimes) < eventloop.LongApplyWorkerCount {
+		job, isFound := a.takeLongJob()
+		if !isFound {
+			return
+		}
 		h.startLongTask(job)
 	}
-	clear(a.queuedLong[:count])
-	a.queuedLong = a.queuedLong[count:]
+}
+
+// takeLongJob removes the oldest of queuedLong that may have a free worker.
+func (a *applier) takeLongJob() (job applyJob, isFound bool) {
+	admitsCostly := a.costlyCount < eventloop.LongApplyWorkerCount-reservedWorkerCount
+	index := slices.IndexFunc(a.queuedLong, func(queued applyJob) bool { return admitsCostly || !queued.group.isCostly })
+	if index < 0 {
+		return job, false
+	}
+	if job = a.queuedLong[index]; job.group.isCostly {
+		a.costlyCount++
+	}
+	copy(a.queuedLong[1:], a.queuedLong[:index])
+	a.queuedLong[0], a.queuedLong = applyJob{}, a.queuedLong[1:]
+	return job, true
 }
 
 func (h *Host) startShortTasks() {
@@ -191,6 +212,10 @@ func (h *Host) startLongTask(job applyJob) {
 	}, func() {
 		index := slices.Index(a.longStartTimes, startTime)
 		a.longStartTimes = slices.Delete(a.longStartTimes, index, index+1)
+		if job.group.isCostly {
+			a.costlyCount--
+		}
+		job.group.isCostly = loop.Now().Sub(startTime) >= costlyTaskTime
 		job.group.longProgressAt.Store(0)
 		h.finishApplyJobs(jobs)
 	})

@@ -80,6 +80,8 @@ type group struct {
 	readAheadCount int
 	// longProgressAt is when the group's long apply task was queued or last read a record, or 0 if it has none.
 	longProgressAt atomic.Int64
+	// isCostly reports that its last long task took costlyTaskTime.
+	isCostly bool
 
 	isDiskVerified, isDirty, isInBackground, isChanged, isDestroying, isInCampaignQueue, isOrphanRetained, isOrphanArchived bool
 	// isFenced reports that the replica neither sends nor receives messages, for good.

@@ -4,13 +4,15 @@ import (
 	"time"
 
 	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/replication/liveness"
 	"sunkv/internal/replication/replica"
 	"sunkv/internal/storage"
 )
 
 const (
-	// maxLogBatchBytes bounds one synced batch, so that a backlog is not mistaken for a stalled disk.
-	maxLogBatchBytes = 8 << 20
+	// Within these sizes, a synced batch should take targetLogBatchTime, so that a backlog is not mistaken for a stalled disk.
+	minLogBatchBytes, maxLogBatchBytes = 1 << 20, 8 << 20
+	targetLogBatchTime                 = liveness.SilenceTimeout / 2
 	// A node is busy for busyDuration after a sync that serves minBusyJobCount writes and acknowledgments.
 	minBusyJobCount = 32
 	busyDuration    = 100 * time.Millisecond
@@ -45,6 +47,8 @@ type logWriter struct {
 	jobQueue[logJob]
 	// deferredAcks are dispatched after the next batch.
 	deferredAcks []deferredAck
+	// measuredBytes is what the disk writes in targetLogBatchTime, or 0 before the first large batch.
+	measuredBytes int
 }
 
 func (h *Host) queueLogWrite(g *group, write *replica.LogWrite) {
@@ -59,16 +63,23 @@ func (h *Host) queueLogWrite(g *group, write *replica.LogWrite) {
 }
 
 // takeBatch removes the jobs of the next batch from the queue.
-func (w *logWriter) takeBatch() []logJob {
-	count, sizeBytes := 0, 0
-	for ; count < len(w.queued) && sizeBytes < maxLogBatchBytes; count++ {
+func (w *logWriter) takeBatch() (jobs []logJob, sizeBytes int) {
+	count, limitBytes := 0, min(max(w.measuredBytes, minLogBatchBytes), maxLogBatchBytes)
+	for ; count < len(w.queued) && sizeBytes < limitBytes; count++ {
 		if write := w.queued[count].write; write != nil {
 			for _, entry := range write.Entries {
 				sizeBytes += len(entry.Data)
 			}
 		}
 	}
-	return w.beginBatch(count)
+	return w.beginBatch(count), sizeBytes
+}
+
+// recordBatch ignores a small batch, whose duration shows the disk's latency and not its rate.
+func (w *logWriter) recordBatch(sizeBytes int, duration time.Duration) {
+	if sizeBytes >= minLogBatchBytes {
+		w.measuredBytes = int(float64(sizeBytes) * targetLogBatchTime.Seconds() / max(duration, time.Millisecond).Seconds())
+	}
 }
 
 func (h *Host) startLogWrite() {
@@ -76,7 +87,8 @@ func (h *Host) startLogWrite() {
 	if w.isBusy || len(w.queued) == 0 && len(w.deferredAcks) == 0 {
 		return
 	}
-	jobs, acks := w.takeBatch(), w.deferredAcks
+	jobs, sizeBytes := w.takeBatch()
+	acks, startTime := w.deferredAcks, h.env.Now
 	w.deferredAcks = nil
 	if len(jobs)+len(acks) >= minBusyJobCount {
 		h.env.BusyUntil = h.env.Now.Add(busyDuration)
@@ -97,6 +109,7 @@ func (h *Host) startLogWrite() {
 		return batch.Commit(true)
 	}, func() {
 		h.config.Liveness.SetLogPendingSince(0)
+		w.recordBatch(sizeBytes, h.config.Loop.Now().Sub(startTime))
 		onDurable()
 		h.finishLogJobs(jobs)
 		handleInChunks(h, acks, h.dispatchDeferredAck)

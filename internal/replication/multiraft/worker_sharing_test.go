@@ -1,0 +1,42 @@
+package multiraft
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/replication/liveness"
+	"sunkv/internal/replication/raftlog"
+	"sunkv/internal/replication/replica"
+)
+
+func TestLogBatchFollowsTheRateOfTheDisk(t *testing.T) {
+	job := logJob{write: &replica.LogWrite{Write: raftlog.Write{Entries: []*raftpb.Entry{{Data: make([]byte, 64<<10)}}}}}
+	for bytesPerSecond, minExpectedBytes := range map[int]int{4 << 20: minLogBatchBytes, 400 << 20: maxLogBatchBytes} {
+		var w logWriter
+		w.queued = slices.Repeat([]logJob{job}, 1000)
+		for index := range 4 {
+			_, sizeBytes := w.takeBatch()
+			duration := time.Duration(sizeBytes) * time.Second / time.Duration(bytesPerSecond)
+			if w.recordBatch(sizeBytes, duration); duration >= liveness.SilenceTimeout || index > 0 && sizeBytes < minExpectedBytes {
+				t.Errorf("at %d bytes per second, batch %d has %d bytes and takes %v", bytesPerSecond, index, sizeBytes, duration)
+			}
+		}
+	}
+}
+
+func TestCostlyShardsLeaveAWorkerToOthers(t *testing.T) {
+	var a applier
+	for index := range 2*eventloop.LongApplyWorkerCount + 1 {
+		a.queuedLong = append(a.queuedLong, applyJob{group: &group{isCostly: index < 2*eventloop.LongApplyWorkerCount}})
+	}
+	for range eventloop.LongApplyWorkerCount {
+		if job, isFound := a.takeLongJob(); isFound && !job.group.isCostly {
+			return
+		}
+	}
+	t.Errorf("costly shards took all %d workers", eventloop.LongApplyWorkerCount)
+}
