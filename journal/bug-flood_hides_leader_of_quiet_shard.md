@@ -1,15 +1,16 @@
-# Flood hides leader of quiet shard
+# A flood hid the leader of a quiet shard
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the promises on real processes (a model).
 
-**Trigger.** No fault. Links have 3 Mbit/s, and `link_mbit_s` is 3. Eight shards in tokyo each get pipelines of four 50 kB values.
+**Symptom.** On links of 3 Mbit/s, eight shards got pipelines of 50 kB values. A quiet shard of the same leader refused every write from another region with
+`TRYAGAIN`.
 
-**Symptom.** A quiet shard that tokyo leads refuses every write from singapore with `TRYAGAIN ... no reachable leader` (14 of 14, 22 of 22), and in one run its
-reads too. Tokyo's own succeed.
+**Cause.** The smallest write window was 256 KiB per shard and twice that per node, which is 1.4 s of that link. Probes timed out behind it.
 
-**Cause (suspected, not confirmed).** `minWriteWindowBytes` (internal/replication/replica/window.go) permits 512 KiB per node in flight, which is 1.4 s of queue
-here. The router's probes use the same class, `ClassReplication`, and time out (internal/router/search.go), so the suspected leader is never confirmed.
+**Fix.** The smallest window is 32 KiB. The catalog's shards are exempt from the node's window, because with a smaller one a flood stopped all creations.
 
-**Test.** `test/knownbugs/testdata/flood_hides_leader_of_quiet_shard.py`, which is expected to fail. No fix has been attempted.
+**Test.** `TestFloodOnSlowLinksLeavesQuietShardWritable` failed before the fix.
+
+**Cost.** Reasoned: if `link_mbit_s` is below about 20 and below the real capacity, pipelined writes are slower.

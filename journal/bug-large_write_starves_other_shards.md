@@ -1,20 +1,20 @@
-# Large write starves other shards
+# A large write starved other shards
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the promises on real processes (a model).
 
-**Trigger.** Links of 10 Mbit/s. One client in frankfurt sends one MSET of 3 MB (within the 4 MiB limit) to a shard led by tokyo, and repeats it after each
-error. It never succeeds (0 of 16 in the exploratory run).
+**Symptom.** On links of 10 Mbit/s, a repeated `MSET` of 3 MB never succeeded, and 57% to 88% of the small writes to another shard failed.
 
-**Symptom.** one-byte SETs from frankfurt to another shard fail in 57% to 88% of attempts (last error: UNKNOWN), with gaps of 8 to 18 s without a success. With
-the large writer at the leader instead (one run), 40% to 50% of the other shard's writes got an error, with gaps of 2.6 s.
+**Cause.** The router admitted a write that needed longer on its links than its deadline allowed, and all shards shared one queue to each peer.
 
-**Cause.** internal/router/window.go, isLinkFull, looks only at the bytes already queued, so it admits a write that needs 2.4 s on the link and cannot meet its
-1.8 s deadline. All shards share one unfragmented ClassReplication queue per peer, which also carries the probes that clear `leaderSuspectedAt`.
-`reserveWriteWindow` (internal/replication/replica/window.go) likewise admits one write of any size.
+**Fix.** The router refuses a write unapplied if its transfers at `link_mbit_s` exceed its deadline, and no longer repeats one that is still in transit. A log
+entry that occupies a link for 250 ms uses a connection of its own, and its shard's later messages follow it there. None of the small writes fails now, beside
+writes of 3 MB, 2 MB at the leader, or 0.9 MB.
 
-**Proposed fix, not checked.** Refuse a write whose transfer time at link_mbit_s exceeds its deadline, and send large messages in fragments or on their own
-connection.
+**Test.** `TestWriteThatCannotCrossItsLinksInTimeIsRefused` and `TestLargeEntryDelaysNoOtherShard` failed before the fix.
 
-**Test.** `test/knownbugs/testdata/large_write_starves_other_shards.py`, which is expected to fail. No fix has been attempted.
+**Failed and rejected attempts.** The refusal alone left gaps of 5.5 s beside writes of 2 MB at the leader.
+
+**Cost.** If `link_mbit_s` is below about 40 and below the real capacity, some large writes are refused that would have succeeded. Without that setting, nothing
+changes. A forwarded write still shares the queue to its leader, which it can occupy for up to half of its deadline.

@@ -1,18 +1,17 @@
-# No relay through non member
+# A node without a replica was never a relay
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the promises on real processes (a model).
 
-**Trigger.** Voters tokyo (leader), singapore, oregon; the client is in mumbai. Cut mumbai/tokyo, mumbai/singapore and tokyo/oregon. mumbai also reaches
-frankfurt and virginia, which both reach the leader.
+**Symptom.** With voters in tokyo (the leader), singapore and oregon, and mumbai/tokyo, mumbai/singapore and tokyo/oregon cut, every write at mumbai got
+`TRYAGAIN`.
 
-**Symptom.** Every write at mumbai gets TRYAGAIN for as long as the cuts last (60 s observed). Random link cuts found it first, where reads failed too.
+**Cause.** Only a member that heard the leader could relay.
 
-**Cause.** internal/router/search.go:184 accepts as a relay only a member of the shard that hears the leader (`IsLeaderResponsive`), and relays have one hop. A
-probed node without a replica answers nil. Placement does not move the leader either: `avoidBrokenPaths` (internal/placement/controller/partitions.go) looks
-only at members' regions with reads.
+**Fix.** After a failed round, a member that only other regions hear is probed through the slot's owners there. The first to return the leader's reply becomes
+the relay. That needs no cached route. The write now succeeds 3.3 s after the cuts.
 
-**Proposed fix, not checked.** Let any responsive node that hears the leader relay, or hand off to a voter that reaches all voters.
+**Test.** `TestNodeWithoutReplicaRelaysAroundCutLinks` failed before the fix.
 
-**Test.** `test/knownbugs/testdata/no_relay_through_non_member.py`, which is expected to fail. No fix has been attempted.
+**Cost.** Reasoned: up to one more probe per region and cut member in each failed round. A relay still has one hop, so some node must reach both ends.

@@ -1,16 +1,16 @@
-# Slow link gets no write relay
+# Writes used a slow link although a relay was faster
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the promises on real processes (a model).
 
-**Trigger.** The shard is pinned to tokyo, and only the link tokyo/singapore is delayed, by 0.95 s each way. With `--unpinned`, there is no pin, and
-tokyo/mumbai is delayed by 0.35 s each way too.
+**Symptom.** With only tokyo/singapore delayed, by 0.95 s each way, every write from singapore to a shard pinned to tokyo got `UNKNOWN`.
 
-**Symptom.** Every write from singapore gets `UNKNOWN` for as long as the delay lasts (14 of 14 in 25 s, 22 of 22 in 40 s). Reads succeed. Without a pin and
-with only one slow link, leadership moved to mumbai, and writes resumed.
+**Cause.** The router relayed only around a silent or degraded leader, and one slow link makes it neither.
 
-**Cause (from the code).** `handleProbeReply` (internal/router/search.go) chooses a relay only for a leader that is unresponsive or `IsDegraded`. That needs two
-slow regions. The router does not consult `IsSlow`.
+**Fix.** While the leader is slow, the router [probes it through other regions](bug-no_relay_through_non_member.md) once a second. It uses a relay that takes
+under two thirds of the direct round trip, until the link recovers.
 
-**Test.** `test/knownbugs/testdata/slow_link_gets_no_write_relay.py`, which is expected to fail. No fix has been attempted.
+**Test.** `TestRequestsBypassOneSlowLink` failed before the fix.
+
+**Cost.** Reasoned: one probe per region, second and slow leader node. Writes can still fail until the link is known to be slow.

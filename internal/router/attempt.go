@@ -62,7 +62,11 @@ func (r *Router) sendWrite(op *operation, leader path, write *shard.Write) bool 
 		return false
 	}
 	r.stats.ForwardedWriteCount++
-	return r.forward(&attempt{op: op, path: leader}, peer.ClassReplication, &Attempt{Write: write})
+	return r.forward(&attempt{op: op, path: leader}, peer.ClassReplication, &Attempt{Write: write, WriteTimeoutMs: r.computeTimeoutMs(op)})
+}
+
+func (r *Router) computeTimeoutMs(op *operation) uint32 {
+	return uint32(max(op.deadline.Sub(r.loop.Now()).Milliseconds(), 0))
 }
 
 // sendRead returns false if the read still needs an attempt.
@@ -90,7 +94,7 @@ func (r *Router) forwardRead(sent *attempt) bool {
 	r.stats.ForwardedReadCount++
 	return r.forward(sent, peer.ClassRead, &Attempt{Read: &Read{
 		KeyHashes: request.Keys.Hashes, AllKeys: request.Keys.All, Payload: request.Payload, WaitId: request.WaitID,
-		TimeoutMs: uint32(max(sent.op.deadline.Sub(r.loop.Now()).Milliseconds(), 0)), BlockForMs: uint32(request.BlockFor.Milliseconds()),
+		TimeoutMs: r.computeTimeoutMs(sent.op), BlockForMs: uint32(request.BlockFor.Milliseconds()),
 	}})
 }
 
@@ -107,6 +111,9 @@ func (r *Router) forward(sent *attempt, class peer.Class, message *Attempt) bool
 		return false
 	}
 	sent.id, sent.timeoutAt = message.Id, r.loop.Now().Add(r.estimatePathRoundTrip(sent.path)+attemptTimeout+op.request.BlockFor)
+	if op.isWrite && r.isLargeWrite(op) {
+		sent.timeoutAt = sent.timeoutAt.Add(r.estimateWriteTransferTime(op, sent.path))
+	}
 	r.attempts[sent.id] = sent
 	r.recordAttempt(sent)
 	r.scheduleCheck(op.state, sent.timeoutAt)

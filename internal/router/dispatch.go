@@ -100,7 +100,7 @@ func (r *Router) sendReads(state *shardState, leader, reader path) (needsProbe b
 		if op.prefersLeader || op.isResolve {
 			chosen = leader
 		}
-		if chosen.nextHop != chosen.target && r.config.Liveness.IsResponsive(chosen.target) {
+		if chosen.nextHop != chosen.target && r.config.Liveness.IsResponsive(chosen.target) && r.config.Liveness.IsDegraded(chosen.target) {
 			chosen.nextHop = chosen.target // A relay takes the delay of a degraded leader for congestion, and refuses reads.
 		}
 		switch {

@@ -205,6 +205,8 @@ func (s *fakeServices) SlotOwner(region string, _ uint16) topology.NodeID {
 	return topology.NodeID(region[0]-'a') + 1
 }
 
+func (*fakeServices) BrokenPaths() []topology.BrokenPath { return nil }
+
 func (*fakeServices) FindRecordShardID(string) shard.ID { return 0 }
 
 func (s *fakeServices) Lookup(name string, _ mono.Time, done func(*shard.Config, error)) {

@@ -11,6 +11,7 @@ const commitAllowance = 150 * time.Millisecond
 // refuseLateWrites fails the oldest unsent writes that have waited for over half of their timeout, and whose reply
 // from leader would miss their deadline. A refusal is safe to retry, whereas an unknown outcome is not.
 func (r *Router) refuseLateWrites(state *shardState, leader path) {
+	r.refuseOversizedWrites(state, leader)
 	now := r.loop.Now()
 	for index := state.sentWriteCount; index < len(state.writes); {
 		op := state.writes[index]

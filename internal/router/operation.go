@@ -84,6 +84,8 @@ type operation struct {
 	isResolve  bool
 	isFinished bool
 	wasSent    bool
+	// isUncounted is set while observeDemand waits for a route.
+	isUncounted bool
 
 	// current is the attempt whose refusal or timeout causes the next one, or nil.
 	current *attempt
@@ -152,7 +154,9 @@ func (r *Router) enqueue(op *operation) {
 	r.lastSequence++
 	op.sequence = r.lastSequence
 	if op.isWrite {
-		state.writes = append(state.writes, op)
+		if state.writes = append(state.writes, op); r.isLargeWrite(op) {
+			state.lastLargeWrite = op.sequence
+		}
 	} else {
 		op.readIndex = len(state.reads)
 		state.reads = append(state.reads, op)

@@ -29,6 +29,8 @@ type shardState struct {
 	writes         []*operation
 	sentWriteCount int
 	congestion     congestion
+	// lastLargeWrite is the last sequence for which isLargeWrite held.
+	lastLargeWrite uint64
 	// writePath is the way that those took.
 	writePath path
 	reads     []*operation
@@ -175,6 +177,11 @@ func (r *Router) mergeRoute(state *shardState, received *Route) {
 	}
 	if state.route == nil {
 		state.route, state.search.isAbsent = &Route{ShardId: received.ShardId, Incarnation: received.Incarnation}, false
+		for _, op := range slices.Concat(state.writes, state.reads) {
+			if op.isUncounted {
+				r.observeDemand(state, op)
+			}
+		}
 	}
 	route := state.route
 	if route.ShardId != received.ShardId {
@@ -222,12 +229,14 @@ func (r *Router) findLeaderPath(state *shardState, local shard.Status) path {
 		return path{}
 	}
 	isSilent := r.isSilent(leader)
-	if relay := r.relays[leader]; relay != 0 && !r.isSilent(relay) {
+	if relay := r.relays[leader]; relay != 0 && !r.isSilent(relay) && (isSilent || !r.config.Liveness.IsSlow(relay)) {
+		r.startHeartbeats(leader) // They end the use of the relay.
 		return path{target: leader, nextHop: relay}
 	}
 	if isSilent {
 		return path{}
 	}
+	r.searchBypass(state, leader)
 	return path{target: leader, nextHop: leader}
 }
 

@@ -110,9 +110,11 @@ type Router struct {
 	activeShards []*shardState
 	dirtyShards  []*shardState
 	windows      map[string]*readWindow
-	// relays maps a node that does not answer this one to a node that it does answer.
+	// relays maps a node that is silent or slow for this one to a node that it answers.
 	relays map[topology.NodeID]topology.NodeID
-	sample nodeSample
+	// bypassSearchTimes holds when searchBypass may next run for a node.
+	bypassSearchTimes map[topology.NodeID]mono.Time
+	sample            nodeSample
 	// stopNoticeTimers holds the nodes that have called AnnounceStop.
 	stopNoticeTimers map[topology.NodeID]eventloop.Timer
 }
@@ -127,6 +129,7 @@ func New(config Config) *Router {
 		lastAttemptID: config.Loop.Rand().Uint64() >> 1,
 		attempts:      make(map[uint64]*attempt), shards: make(map[string]*shardState), windows: make(map[string]*readWindow),
 		relays: make(map[topology.NodeID]topology.NodeID), stopNoticeTimers: make(map[topology.NodeID]eventloop.Timer),
+		bypassSearchTimes: make(map[topology.NodeID]mono.Time),
 	}
 	r.server, r.blockCheckTimer = newServer(r), config.Loop.NewTimer(r.checkLongBlocks)
 	r.probes = peer.NewMethod(config.Loop, config.Network, kindProbe, r.server.receiveProbe)
@@ -179,17 +182,26 @@ func (r *Router) drainInbox() {
 	}
 	for _, op := range operations {
 		state := r.ensureShard(op.request.Shard)
-		if r.config.Demand != nil && !state.isSystem {
-			status, _ := r.findLocalStatus(state)
-			r.config.Demand.ObserveRequest(state.name, op.isWrite, status.IsLeader || !op.isWrite && status.HasLease)
-			if !op.isWrite && status.HasLease && !status.IsLeader && op.request.BlockFor == 0 {
-				r.config.Demand.ObserveWait(state.name)
-			}
-		}
+		r.observeDemand(state, op)
 		r.admit(state, op)
 	}
 	clear(operations)
 	r.spareInbox = operations[:0]
+}
+
+// observeDemand counts op once its shard is known to exist. Each counted name takes kilobytes of memory.
+func (r *Router) observeDemand(state *shardState, op *operation) {
+	if r.config.Demand == nil || state.isSystem {
+		return
+	}
+	status, hasReplica := r.findLocalStatus(state)
+	if op.isUncounted = state.route == nil && !hasReplica; op.isUncounted {
+		return
+	}
+	r.config.Demand.ObserveRequest(state.name, op.isWrite, status.IsLeader || !op.isWrite && status.HasLease)
+	if !op.isWrite && status.HasLease && !status.IsLeader && op.request.BlockFor == 0 {
+		r.config.Demand.ObserveWait(state.name)
+	}
 }
 
 // Location says where a shard was last known to be.
@@ -245,7 +257,7 @@ func (r *Router) OnShardChange(id shard.ID) {
 
 // OnPeerChange implements liveness.Observer.
 func (r *Router) OnPeerChange(node topology.NodeID) {
-	if r.config.Liveness.IsResponsive(node) {
+	if r.config.Liveness.IsResponsive(node) && !r.config.Liveness.IsSlow(node) {
 		delete(r.relays, node)
 	}
 	r.interruptLongBlocks(node)

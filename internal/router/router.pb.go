@@ -255,6 +255,8 @@ type Attempt struct {
 	// The original sender of an attempt that was passed on.
 	OriginNode uint64 `protobuf:"fixed64,7,opt,name=origin_node,json=originNode,proto3" json:"origin_node,omitempty"`
 	OriginBoot uint64 `protobuf:"fixed64,8,opt,name=origin_boot,json=originBoot,proto3" json:"origin_boot,omitempty"`
+	// The time to the deadline of write.
+	WriteTimeoutMs uint32 `protobuf:"varint,9,opt,name=write_timeout_ms,json=writeTimeoutMs,proto3" json:"write_timeout_ms,omitempty"`
 	// Set instead of id, shard_id, write and read: the ascending ids of long blocked reads, each less its predecessor.
 	BlockedIdDeltas []uint64 `protobuf:"varint,15,rep,packed,name=blocked_id_deltas,json=blockedIdDeltas,proto3" json:"blocked_id_deltas,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -343,6 +345,13 @@ func (x *Attempt) GetOriginNode() uint64 {
 func (x *Attempt) GetOriginBoot() uint64 {
 	if x != nil {
 		return x.OriginBoot
+	}
+	return 0
+}
+
+func (x *Attempt) GetWriteTimeoutMs() uint32 {
+	if x != nil {
+		return x.WriteTimeoutMs
 	}
 	return 0
 }
@@ -447,7 +456,9 @@ type Probe struct {
 	Name    []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	MinTerm uint64                 `protobuf:"varint,2,opt,name=min_term,json=minTerm,proto3" json:"min_term,omitempty"`
 	// A committed first configuration, whose replica the receiver starts unless it exists or has existed.
-	FirstConfig   *shard.Config `protobuf:"bytes,3,opt,name=first_config,json=firstConfig,proto3" json:"first_config,omitempty"`
+	FirstConfig *shard.Config `protobuf:"bytes,3,opt,name=first_config,json=firstConfig,proto3" json:"first_config,omitempty"`
+	// If set, the receiver passes the probe on to this node and returns its reply, unless that node is silent or slow.
+	RelayTo       uint64 `protobuf:"fixed64,4,opt,name=relay_to,json=relayTo,proto3" json:"relay_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -503,6 +514,13 @@ func (x *Probe) GetFirstConfig() *shard.Config {
 	return nil
 }
 
+func (x *Probe) GetRelayTo() uint64 {
+	if x != nil {
+		return x.RelayTo
+	}
+	return 0
+}
+
 var File_internal_router_router_proto protoreflect.FileDescriptor
 
 const file_internal_router_router_proto_rawDesc = "" +
@@ -533,7 +551,7 @@ const file_internal_router_router_proto_rawDesc = "" +
 	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\x12 \n" +
 	"\fblock_for_ms\x18\x05 \x01(\rR\n" +
 	"blockForMs\x12\x17\n" +
-	"\await_id\x18\x06 \x01(\x06R\x06waitId\"\xb4\x02\n" +
+	"\await_id\x18\x06 \x01(\x06R\x06waitId\"\xde\x02\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\x06R\ashardId\x12#\n" +
@@ -544,7 +562,8 @@ const file_internal_router_router_proto_rawDesc = "" +
 	"\vorigin_node\x18\a \x01(\x06R\n" +
 	"originNode\x12\x1f\n" +
 	"\vorigin_boot\x18\b \x01(\x06R\n" +
-	"originBoot\x12*\n" +
+	"originBoot\x12(\n" +
+	"\x10write_timeout_ms\x18\t \x01(\rR\x0ewriteTimeoutMs\x12*\n" +
 	"\x11blocked_id_deltas\x18\x0f \x03(\x04R\x0fblockedIdDeltas\"\xb4\x01\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
@@ -552,11 +571,12 @@ const file_internal_router_router_proto_rawDesc = "" +
 	"\x06result\x18\x03 \x01(\fR\x06result\x12#\n" +
 	"\rapplied_index\x18\x04 \x01(\x04R\fappliedIndex\x12)\n" +
 	"\x05route\x18\x05 \x01(\v2\x13.sunkv.router.RouteR\x05route\x12\x19\n" +
-	"\brelay_to\x18\x06 \x01(\x06R\arelayTo\"n\n" +
+	"\brelay_to\x18\x06 \x01(\x06R\arelayTo\"\x89\x01\n" +
 	"\x05Probe\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x19\n" +
 	"\bmin_term\x18\x02 \x01(\x04R\aminTerm\x126\n" +
-	"\ffirst_config\x18\x03 \x01(\v2\x13.sunkv.shard.ConfigR\vfirstConfigB\x17Z\x15sunkv/internal/routerb\x06proto3"
+	"\ffirst_config\x18\x03 \x01(\v2\x13.sunkv.shard.ConfigR\vfirstConfig\x12\x19\n" +
+	"\brelay_to\x18\x04 \x01(\x06R\arelayToB\x17Z\x15sunkv/internal/routerb\x06proto3"
 
 var (
 	file_internal_router_router_proto_rawDescOnce sync.Once

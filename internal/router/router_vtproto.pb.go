@@ -98,6 +98,7 @@ func (m *Attempt) CloneVT() *Attempt {
 	r.RelayTo = m.RelayTo
 	r.OriginNode = m.OriginNode
 	r.OriginBoot = m.OriginBoot
+	r.WriteTimeoutMs = m.WriteTimeoutMs
 	if rhs := m.Write; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *shard.Write }); ok {
 			r.Write = vtpb.CloneVT()
@@ -153,6 +154,7 @@ func (m *Probe) CloneVT() *Probe {
 	}
 	r := new(Probe)
 	r.MinTerm = m.MinTerm
+	r.RelayTo = m.RelayTo
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -406,6 +408,11 @@ func (m *Attempt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
+	if m.WriteTimeoutMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteTimeoutMs))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.OriginBoot != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OriginBoot))
@@ -578,6 +585,12 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RelayTo != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RelayTo))
+		i--
+		dAtA[i] = 0x21
+	}
 	if m.FirstConfig != nil {
 		if vtmsg, ok := interface{}(m.FirstConfig).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -726,6 +739,9 @@ func (m *Attempt) SizeVT() (n int) {
 	if m.OriginBoot != 0 {
 		n += 9
 	}
+	if m.WriteTimeoutMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteTimeoutMs))
+	}
 	if len(m.BlockedIdDeltas) > 0 {
 		l = 0
 		for _, e := range m.BlockedIdDeltas {
@@ -789,6 +805,9 @@ func (m *Probe) SizeVT() (n int) {
 			l = proto.Size(m.FirstConfig)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RelayTo != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1499,6 +1518,25 @@ func (m *Attempt) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OriginBoot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteTimeoutMs", wireType)
+			}
+			m.WriteTimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteTimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType == 0 {
 				var v uint64
@@ -1902,6 +1940,16 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayTo", wireType)
+			}
+			m.RelayTo = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RelayTo = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -219,6 +219,7 @@ func (r *Router) finishRound(state *shardState, finished *round) {
 	}
 	search.failedRoundCount++
 	search.hasReplica = finished.hasReplica
+	r.probeCutMembers(state)
 	// A group that never had a leader may lack replicas, if its creator crashed.
 	mayBeUnstarted := state.route.GetGeneration() == 1 && state.route.Leader == 0 && search.firstConfig == nil
 	// A replica that has missed the drop of its shard still answers, and never names a leader.

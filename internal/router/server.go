@@ -6,6 +6,7 @@ import (
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
@@ -52,6 +53,8 @@ type replyAddress struct {
 	relayTo      uint64
 	shardID      shard.ID
 	routeVersion uint64
+	// deadline is that of a write.
+	deadline mono.Time
 }
 
 func (s *server) receiveAttempt(message peer.Message) {
@@ -73,6 +76,7 @@ func (s *server) receiveAttempt(message peer.Message) {
 	address := replyAddress{
 		to: message.From, class: message.Class, id: received.Id, relayTo: received.OriginNode,
 		shardID: shard.ID(received.ShardId), routeVersion: received.RouteVersion,
+		deadline: s.router.loop.Now().Add(time.Duration(received.WriteTimeoutMs) * time.Millisecond),
 	}
 	done := func(outcome shard.Outcome, result []byte) { s.sendReply(address, outcome, result) }
 	switch {
@@ -116,6 +120,13 @@ func (s *server) sendReply(address replyAddress, outcome shard.Outcome, result [
 	if address.class == peer.ClassRead && len(result) > maxSmallResultBytes && s.router.isLinkFull(address.to, peer.ClassRead, false) {
 		outcome, result = shard.OutcomeOverloaded, nil
 	}
+	if address.class == peer.ClassReplication && outcome == shard.OutcomeDone {
+		if class, isTimely := s.chooseResultClass(address, len(result)); isTimely {
+			address.class = class
+		} else {
+			outcome, result = shard.OutcomeResultLost, nil
+		}
+	}
 	reply := &Reply{Id: address.id, Outcome: uint32(outcome), Result: result, RelayTo: address.relayTo}
 	if status, hasReplica := s.host.Status(address.shardID); hasReplica {
 		reply.AppliedIndex = status.AppliedIndex
@@ -135,8 +146,11 @@ func (s *server) sendReply(address replyAddress, outcome shard.Outcome, result [
 func (s *server) relayAttempt(received *Attempt, message peer.Message) bool {
 	target := topology.NodeID(received.RelayTo)
 	received.RelayTo, received.OriginNode, received.OriginBoot = 0, uint64(message.From), uint64(message.FromBoot)
-	// The relay of a read may share no shard, and so no heartbeats, with its target.
-	isReachable := s.router.config.Liveness.IsResponsive(target) || received.Write == nil && !s.router.isKnownSilent(target)
+	// A relay may share no shard, and so no heartbeats, with its target.
+	if received.Write != nil {
+		s.router.startHeartbeats(target)
+	}
+	isReachable := s.router.config.Liveness.IsResponsive(target) || !s.router.isKnownSilent(target)
 	return isReachable && s.router.config.Network.Send(target, message.Class, kindAttempt, peer.Marshal(received))
 }
 
@@ -149,6 +163,10 @@ func (s *server) relayReply(reply *Reply, class peer.Class) {
 func (s *server) receiveProbe(message peer.Message, reply func([]byte)) {
 	var probe Probe
 	if probe.UnmarshalVT(message.Payload) != nil {
+		return
+	}
+	if probe.RelayTo != 0 {
+		s.relayProbe(&probe, reply)
 		return
 	}
 	id, isExpected := s.host.FindShard(string(probe.Name))

@@ -1,14 +1,17 @@
 package protocol
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/shard"
 	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/testing/virtualtime"
 )
 
 // startSlowLinks returns a cluster whose links have mbitS, which link_mbit_s states.
@@ -46,5 +49,92 @@ func TestBacklogOfNewLearnerDoesNotFillTheLink(t *testing.T) {
 	})
 	if maxBacklog > 500*time.Millisecond {
 		t.Errorf("the link's backlog reached %v, expected at most 500ms", maxBacklog)
+	}
+}
+
+// expectTimelyWrites sends small writes to the shard "quiet" for duration.
+func expectTimelyWrites(t *testing.T, c *virtualcluster.Cluster, client *node, duration, maxLatency time.Duration) {
+	t.Helper()
+	for endTime := c.Now() + duration; c.Now() < endTime; c.RunFor(50 * time.Millisecond) {
+		startTime := c.Now()
+		if c.MustRun(client, "SET", "{quiet}key", "1"); c.Now()-startTime > maxLatency {
+			t.Fatalf("a write took %v, expected at most %v", c.Now()-startTime, maxLatency)
+		}
+	}
+}
+
+func TestLargeResultsOfWritesDelayNoOtherShard(t *testing.T) {
+	c := startSlowLinks(t, 20)
+	leader, client := c.Node("tokyo"), c.Node("singapore")
+	c.CreateShard(leader, "quiet")
+	c.MustRun(leader, "SET", "{large}key", generateValue(c, 200_000))
+	c.MustRun(client, "GETEX", "{large}key")
+	c.SetClassRate("tokyo", "singapore", 20)
+	successCount := 0
+	for range 100 {
+		request := c.NewRequest(client, "GET", "{large}key")
+		request.Write = true // The Redis server does this for a read that a write follows.
+		client.Executor.Submit(request, func(response kv.Response) {
+			if response.Err == nil {
+				successCount++
+			}
+		})
+	}
+	expectTimelyWrites(t, c, client, 3*time.Second, 500*time.Millisecond)
+	if c.MustRun(client, "GETEX", "{large}key"); successCount < 20 {
+		t.Errorf("%d results arrived, expected at least 20", successCount)
+	}
+}
+
+func TestWriteThatCannotCrossItsLinksInTimeIsRefused(t *testing.T) {
+	c := startSlowLinks(t, 10)
+	leader, client, value := c.Node("tokyo"), c.Node("frankfurt"), generateValue(c, 1_000_000)
+	c.CreateShard(leader, "quiet")
+	c.CreateShard(leader, "large")
+	for _, sender := range []*node{client, leader} {
+		_, err := c.Run(sender, "MSET", "{large}1", value, "{large}2", value, "{large}3", value, "{large}4", value)
+		if !errors.Is(err, kv.ErrUnavailable) || !strings.Contains(err.Error(), "link_mbit_s 10") {
+			t.Fatalf("MSET at %s returned %v, expected a refusal that names link_mbit_s", sender.Self.Name, err)
+		}
+		expectTimelyWrites(t, c, client, time.Second, time.Second)
+		c.MustRun(sender, "SET", "{large}1", value)
+	}
+}
+
+func TestFloodOnSlowLinksLeavesQuietShardWritable(t *testing.T) {
+	c := startSlowLinks(t, 3)
+	leader := c.Node("tokyo")
+	id := c.CreateShard(leader, "quiet")
+	for index := range 8 {
+		c.CreateShard(leader, formatShardName(index))
+	}
+	for index := range 8 {
+		startLoad(c, leader, 100*time.Millisecond, "SET", formatStreamKey(index), generateValue(c, 50_000))
+	}
+	c.RunFor(time.Second)
+	expectTimelyWrites(t, c, c.Node("singapore"), 10*time.Second, 1800*time.Millisecond)
+	if status, _ := leader.Host.Status(id); !status.IsLeader {
+		t.Error("the flood has deposed the leader of the quiet shard")
+	}
+}
+
+func TestLargeEntryDelaysNoOtherShard(t *testing.T) {
+	c := startSlowLinks(t, 10)
+	leader, value := c.Node("tokyo"), generateValue(c, 1_000_000)
+	c.CreateShard(leader, "quiet")
+	c.CreateShard(leader, "large")
+	for _, other := range c.Nodes[1:] {
+		c.SetClassRate("tokyo", other.Self.Region, 10)
+	}
+	isDone, appendCount := false, 0
+	c.SetFilter(func(packet *virtualtime.Packet) bool {
+		if len(packet.Payload) > len(value) {
+			appendCount++
+		}
+		return true
+	})
+	leader.Executor.Submit(c.NewRequest(leader, "MSET", "{large}1", value, "{large}2", value), func(response kv.Response) { isDone = response.Err == nil })
+	if expectTimelyWrites(t, c, leader, 4*time.Second, 200*time.Millisecond); !isDone || appendCount != 2 {
+		t.Errorf("the large write succeeded: %v, and was sent %d times, expected once to each of 2 followers", isDone, appendCount)
 	}
 }

@@ -20,6 +20,8 @@ const (
 	ClassPubSub
 	// ClassSubscription carries subscriptions, which must not wait behind a large message.
 	ClassSubscription
+	// ClassLargeWrite carries the log entries, and the results of forwarded writes, that would delay ClassReplication.
+	ClassLargeWrite
 	// ClassCount is the number of classes.
 	ClassCount
 )
@@ -29,10 +31,14 @@ const MeteredClassCount = ClassPubSub + 1
 
 // GetMeteredClass returns the class as which Traffic counts c.
 func (c Class) GetMeteredClass() Class {
-	if c == ClassSubscription {
+	switch c {
+	case ClassSubscription:
 		return ClassPubSub
+	case ClassLargeWrite:
+		return ClassReplication
+	default:
+		return c
 	}
-	return c
 }
 
 // Kind selects the handler of a message. Kinds are part of the peer format: never renumber one.

@@ -30,7 +30,7 @@ const defaultIdleTimeout = 5 * time.Minute
 // maxQueuedBytes is, per peer and class, the value of QueuedBytes from which Send refuses messages.
 var maxQueuedBytes = [peer.ClassCount]int{
 	peer.ClassLiveness: 256 << 10, peer.ClassReplication: 64 << 20, peer.ClassRead: 32 << 20, peer.ClassBulk: 64 << 20, peer.ClassPubSub: 32 << 20,
-	peer.ClassSubscription: 32 << 20,
+	peer.ClassSubscription: 32 << 20, peer.ClassLargeWrite: 64 << 20,
 }
 
 // Config configures a Transport.

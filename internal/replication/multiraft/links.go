@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -35,6 +36,7 @@ type link struct {
 	// resync is nil until a follower on node has asked for a turn since the last liveness event.
 	resync   *resyncQueue
 	refusals []refusal
+	large    largeEntryQueue
 }
 
 type links struct {
@@ -67,12 +69,14 @@ func (h *Host) queueMessage(to topology.NodeID, message *replica.Message) {
 		h.recordPreVote(to)
 	}
 	l := h.ensureLink(to)
+	defer h.env.RecycleMessage(message)
+	if h.markPending(l); h.queueLargeEntry(l, message) {
+		return
+	}
 	if len(l.lastBatch) >= maxBatchBytes {
 		l.fullBatches, l.lastBatch = append(l.fullBatches, l.lastBatch), nil
 	}
 	l.lastBatch = message.AppendToBatch(l.lastBatch)
-	h.env.RecycleMessage(message)
-	h.markPending(l)
 }
 
 // encodeTime returns the milliseconds from this host's start to t, rounded up.
@@ -111,6 +115,7 @@ func (h *Host) sendBatches() {
 				h.config.Network.Send(l.node, peer.ClassReplication, kindBatch, l.lastBatch)
 			}
 		}
+		h.sendLargeEntries(l, header.DurableSequence)
 		for _, batch := range l.fullBatches {
 			bufferpool.Release(batch)
 		}
@@ -136,7 +141,7 @@ func (h *Host) receiveBatch(message peer.Message) {
 	}
 	h.readClock()
 	l := h.ensureLink(message.From)
-	l.peerTime = batch.SendTime
+	l.peerTime = cmp.Or(batch.SendTime, l.peerTime)
 	// An echo from the future belongs to an earlier boot of this node.
 	if batch.EchoTime <= h.encodeTime(h.env.Now) {
 		l.echoedTime = max(l.echoedTime, batch.EchoTime)

@@ -5,12 +5,13 @@ import (
 	"time"
 
 	"sunkv/internal/shard"
+	"sunkv/internal/topology"
 )
 
 // All shards of a node share one queue to each peer. The write window keeps a shard's excess writes at its leader,
 // where they delay no other shard.
 const (
-	minWriteWindowBytes = 256 << 10
+	minWriteWindowBytes = 32 << 10
 	// writeWindowSlack is the time that a write spends on disks and in queues, beyond its round trip.
 	writeWindowSlack = 100 * time.Millisecond
 	// maxWindowWait ends a write's wait for the window before its sender repeats it.
@@ -54,7 +55,8 @@ func (q *requests) reserveWriteWindow(l *leadership) (count int) {
 	}
 	linkLimitBytes, disk := nodeWriteWindowCount*windowBytes, diskAdmission{}
 	for grantedBytes := q.releaseGrantedTurn(); count < len(q.queued) && q.proposedBytes < windowBytes && l.admitProposal(&disk, &q.queued[count]); count++ {
-		if grantedBytes <= 0 && (len(class.waiting) > 0 || !w.hasCapacity(class, linkLimitBytes)) {
+		// The catalog must stay writable through an overload.
+		if grantedBytes <= 0 && (len(class.waiting) > 0 || !w.hasCapacity(class, linkLimitBytes)) && !topology.IsSystemShard(string(q.state.Config.Name)) {
 			q.requestTurn(class, linkLimitBytes, q.queued[count:])
 			break
 		}

@@ -1,0 +1,83 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/topology"
+)
+
+// If the link to a member is cut or slow, it is probed through the slot's owners in other regions, which need no replica.
+// The first of them to return the leader's reply becomes its relay.
+
+// bypassSearchInterval separates the searches for a relay to a slow node, which may be in vain if all links are congested.
+const bypassSearchInterval = time.Second
+
+func (r *Router) isPathBroken(region string, node topology.NodeID) bool {
+	return slices.Contains(r.config.Topology.BrokenPaths(), topology.BrokenPath{FromRegion: region, To: node})
+}
+
+// probeCutMembers follows a failed round, and probes the members that only other regions hear.
+func (r *Router) probeCutMembers(state *shardState) {
+	for _, node := range state.search.silentNodes {
+		isMember := node == state.route.leaderNode() || slices.Contains(state.route.GetMembers(), uint64(node))
+		if isMember && r.isPathBroken(r.config.Topology.Self().Region, node) {
+			r.sendRelayedProbes(state, node)
+		}
+	}
+}
+
+// searchBypass looks for a relay to leader if that is slow. Attempts use the direct link meanwhile.
+func (r *Router) searchBypass(state *shardState, leader topology.NodeID) {
+	if r.config.Liveness.IsSlow(leader) && r.loop.Now() >= r.bypassSearchTimes[leader] {
+		r.bypassSearchTimes[leader] = r.loop.Now().Add(bypassSearchInterval)
+		r.sendRelayedProbes(state, leader)
+	}
+}
+
+func (r *Router) canRelay(node topology.NodeID) bool {
+	return node != 0 && node != r.self && !r.isKnownSilent(node) && !r.config.Liveness.IsSlow(node)
+}
+
+func (r *Router) listRelayCandidates(state *shardState, target topology.NodeID) (relays []topology.NodeID) {
+	for _, region := range r.config.Topology.Regions() {
+		if owner := r.config.Topology.SlotOwner(region, topology.ComputeSlot(state.name)); owner != target && r.canRelay(owner) && !r.isPathBroken(region, target) {
+			relays = append(relays, owner)
+		}
+	}
+	return relays
+}
+
+func (r *Router) sendRelayedProbes(state *shardState, target topology.NodeID) {
+	payload, startedAt, monitor := peer.Marshal(&Probe{Name: []byte(state.name), RelayTo: uint64(target)}), r.loop.Now(), r.config.Liveness
+	for _, relay := range r.listRelayCandidates(state, target) {
+		timeout := r.estimatePathRoundTrip(path{target: target, nextHop: relay}) + probeTimeout
+		r.probes.Call(relay, peer.ClassReplication, payload, timeout, func(reply []byte, err error) {
+			received := &Route{}
+			if err != nil || received.UnmarshalVT(reply) != nil || received.ShardId == 0 || received.ShardId != state.route.GetShardId() {
+				return
+			}
+			r.mergeRoute(state, received)
+			isLeader := received.leaderNode() == target && state.route.leaderNode() == target && received.Term == state.route.Term
+			isFaster := !monitor.IsResponsive(target) || monitor.IsSlow(target) && r.loop.Now().Sub(startedAt) < monitor.RoundTrip(target)*2/3
+			if !isLeader || !isFaster || startedAt < state.leaderSuspectedAt {
+				return
+			}
+			if !r.canRelay(r.relays[target]) || state.leaderSuspectedAt != 0 {
+				r.relays[target] = relay
+			}
+			state.leaderSuspectedAt, state.search.confirmedAt = 0, max(state.search.confirmedAt, startedAt)
+		})
+	}
+}
+
+func (s *server) relayProbe(probe *Probe, reply func([]byte)) {
+	r, target := s.router, topology.NodeID(probe.RelayTo)
+	if r.isSilent(target) || r.config.Liveness.IsSlow(target) {
+		reply(nil)
+		return
+	}
+	probe.RelayTo = 0
+	r.probes.Call(target, peer.ClassReplication, peer.Marshal(probe), r.estimateRoundTrip(target)+probeTimeout, func(route []byte, _ error) { reply(route) })
+}
