@@ -2,12 +2,14 @@ package lifecycle_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/membership"
 	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/topology"
 )
 
 // expectBlockedRemoval starts the removal of node, and expects it to stop only after release has run.
@@ -47,4 +49,24 @@ func TestRemovalWaitsForDeletionOfArchive(t *testing.T) {
 		_, err := f.newOperator("tokyo").DeleteArchive(adminapi.ArchiveDeletion{Name: "s", ArchiveID: archiveID})
 		f.requireSuccess(err)
 	})
+}
+
+func TestRemovedNodeWithArchiveIsReported(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{Settings: `{"repair_after_seconds": 5, "region_repair_after_seconds": 5}`, ExpectedFailure: membership.ErrRemoved})
+	id, holder, admin := f.createOutlyingShard("s"), f.Node("virginia"), f.Node("tokyo")
+	f.quarantineReplica(id, holder)
+	f.ReplaceVoter(id, holder, admin)
+	archiveID := f.waitForArchive()
+	f.crashRegions("virginia")
+	f.WaitUntil("the node is lost", waitTimeout, func() bool { return admin.Topology.Health(holder.ID()) == topology.Lost })
+	admin.RemoveNode(holder.Self.Name, f.requireSuccess)
+	f.RunFor(5 * time.Second)
+	f.Boot(holder)
+	f.RunFor(time.Minute)
+	if nodes := admin.Membership.ListJoiningNodes(); len(nodes) != 1 || !strings.Contains(nodes[0].Cause, "archive") {
+		t.Fatalf("running nodes that are not members = %+v, expected the one with the archive", nodes)
+	}
+	_, err := f.newOperator("tokyo").DeleteArchive(adminapi.ArchiveDeletion{Name: "s", ArchiveID: archiveID})
+	f.requireSuccess(err)
+	f.WaitUntil("the removed node stops", waitTimeout, func() bool { return errors.Is(holder.Failure, membership.ErrRemoved) })
 }

@@ -75,6 +75,8 @@ type Service struct {
 	// self is nil until this node id is a member.
 	self      *clusterstate.Member
 	tickTimer eventloop.Timer
+	// remainingCopyCount is the last result of Config.ReleaseCopies since this node was removed.
+	remainingCopyCount int
 	// selfChanged is when self last changed or was loaded.
 	selfChanged   mono.Time
 	isStoring     bool
@@ -110,7 +112,7 @@ func New(config Config) (*Service, error) {
 		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Gossip: s.gossip, Self: config.Self, BootID: config.BootID,
 		JoinAddresses: config.JoinAddresses, RecordShardCount: config.RecordShardCount,
 		AdoptState: s.mergeState, SubmitUpdate: s.submitUpdate, StoreMessage: s.storeMessage, Logger: config.Logger,
-		CountOrphans: func() int { return s.host.OrphanCount() },
+		CountOrphans: func() int { return s.host.OrphanCount() }, CountRemainingCopies: func() int { return s.remainingCopyCount },
 	})
 	if err != nil {
 		return nil, err
@@ -259,8 +261,10 @@ func (s *Service) actOnOwnEntry() {
 }
 
 func (s *Service) stopIfRemoved() {
-	if s.self.GetStatus() == clusterstate.Status_STATUS_REMOVED && s.config.Loop.Now().Sub(s.selfChanged) >= exitDelay && s.config.OrphanReplicas() == 0 &&
-		s.config.ReleaseCopies() == 0 {
+	if s.self.GetStatus() == clusterstate.Status_STATUS_REMOVED && s.config.Loop.Now().Sub(s.selfChanged) >= exitDelay && s.config.OrphanReplicas() == 0 {
+		if s.remainingCopyCount = s.config.ReleaseCopies(); s.remainingCopyCount > 0 {
+			return
+		}
 		s.config.Loop.Fail(fmt.Errorf("%w: to add node %q again, empty its data directory", ErrRemoved, s.config.Self.Name))
 	}
 }

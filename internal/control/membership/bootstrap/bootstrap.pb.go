@@ -31,6 +31,8 @@ type JoinRequest struct {
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// The number of orphaned replicas at the sender.
 	OrphanCount uint32 `protobuf:"varint,3,opt,name=orphan_count,json=orphanCount,proto3" json:"orphan_count,omitempty"`
+	// The number of copies and archives that keep the sender running after its removal.
+	RemainingCopyCount uint32 `protobuf:"varint,20,opt,name=remaining_copy_count,json=remainingCopyCount,proto3" json:"remaining_copy_count,omitempty"`
 	// Another member is admitting the node. The receiver only notes it, for `status` and a recovery of the catalog.
 	IsAnnouncement bool `protobuf:"varint,10,opt,name=is_announcement,json=isAnnouncement,proto3" json:"is_announcement,omitempty"`
 	// Describes a member of a cluster that has dialed the sender while that belonged to none.
@@ -86,6 +88,13 @@ func (x *JoinRequest) GetVersion() uint64 {
 func (x *JoinRequest) GetOrphanCount() uint32 {
 	if x != nil {
 		return x.OrphanCount
+	}
+	return 0
+}
+
+func (x *JoinRequest) GetRemainingCopyCount() uint32 {
+	if x != nil {
+		return x.RemainingCopyCount
 	}
 	return 0
 }
@@ -417,11 +426,12 @@ var File_internal_control_membership_bootstrap_bootstrap_proto protoreflect.File
 
 const file_internal_control_membership_bootstrap_bootstrap_proto_rawDesc = "" +
 	"\n" +
-	"5internal/control/membership/bootstrap/bootstrap.proto\x12\x0fsunkv.bootstrap\x1a;internal/control/membership/clusterstate/clusterstate.proto\"\xcc\x01\n" +
+	"5internal/control/membership/bootstrap/bootstrap.proto\x12\x0fsunkv.bootstrap\x1a;internal/control/membership/clusterstate/clusterstate.proto\"\xfe\x01\n" +
 	"\vJoinRequest\x12.\n" +
 	"\x04node\x18\x01 \x01(\v2\x1a.sunkv.clusterstate.MemberR\x04node\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
-	"\forphan_count\x18\x03 \x01(\rR\vorphanCount\x12'\n" +
+	"\forphan_count\x18\x03 \x01(\rR\vorphanCount\x120\n" +
+	"\x14remaining_copy_count\x18\x14 \x01(\rR\x12remainingCopyCount\x12'\n" +
 	"\x0fis_announcement\x18\n" +
 	" \x01(\bR\x0eisAnnouncement\x12'\n" +
 	"\x0fexisting_member\x18\v \x01(\tR\x0eexistingMember\"|\n" +

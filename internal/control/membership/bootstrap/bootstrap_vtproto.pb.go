@@ -27,6 +27,7 @@ func (m *JoinRequest) CloneVT() *JoinRequest {
 	r := new(JoinRequest)
 	r.Version = m.Version
 	r.OrphanCount = m.OrphanCount
+	r.RemainingCopyCount = m.RemainingCopyCount
 	r.IsAnnouncement = m.IsAnnouncement
 	r.ExistingMember = m.ExistingMember
 	if rhs := m.Node; rhs != nil {
@@ -219,6 +220,13 @@ func (m *JoinRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RemainingCopyCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemainingCopyCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.ExistingMember) > 0 {
 		i -= len(m.ExistingMember)
@@ -660,6 +668,9 @@ func (m *JoinRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RemainingCopyCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RemainingCopyCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -974,6 +985,25 @@ func (m *JoinRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ExistingMember = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemainingCopyCount", wireType)
+			}
+			m.RemainingCopyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemainingCopyCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

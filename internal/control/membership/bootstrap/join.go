@@ -2,6 +2,7 @@ package bootstrap
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -48,21 +49,30 @@ type candidate struct {
 	member      *clusterstate.Member
 	expiresAt   mono.Time
 	orphanCount int
-	// existingMember is that of the last JoinRequest.
-	existingMember string
+	// remainingCopyCount and existingMember are those of the last JoinRequest.
+	remainingCopyCount uint32
+	existingMember     string
+}
+
+func (c *candidate) describeRemoval() string {
+	if c.remainingCopyCount == 0 {
+		return "it was removed"
+	}
+	return fmt.Sprintf("it was removed, and stays for archives or copies that may be the last ones (%d): keep its data directory, "+
+		"and see its /v1/stats and sunkv shard copies", c.remainingCopyCount)
 }
 
 // ListJoiningNodes returns the nodes that have recently asked this one to join, and are not admitted.
 func (s *Service) ListJoiningNodes() (nodes []adminapi.JoiningNode) {
 	for _, c := range s.join.candidates {
 		known := s.layout().State.FindMember(c.member.NodeID())
-		// A removed node without orphans is about to exit.
-		if s.config.Loop.Now() >= c.expiresAt || known != nil && !known.IsUnlisted() || known.IsRetired() && c.orphanCount == 0 {
+		// A removed node without orphans and copies is about to exit.
+		if s.config.Loop.Now() >= c.expiresAt || known != nil && !known.IsUnlisted() || known.IsRetired() && c.orphanCount == 0 && c.remainingCopyCount == 0 {
 			continue
 		}
 		node := adminapi.JoiningNode{Node: c.member.ToNode(), OrphanCount: c.orphanCount, Cause: "the catalog has not committed its admission"}
 		if known.IsRetired() {
-			node.Cause = "it was removed"
+			node.Cause = c.describeRemoval()
 		} else if err := clusterstate.NewEditor(s.layout()).AdmitNode(node.Node, s.config.Gossip.IsAlive); err != nil {
 			node.Cause = err.Error()
 		}
@@ -110,6 +120,7 @@ func (s *Service) askToJoin(address string, done func()) {
 		j.isAdmissionPending = j.isAdmissionPending || isAdmission
 		request, sent := &JoinRequest{Node: s.describeSelf(), Version: s.layout().State.Version}, s.config.Loop.Now()
 		request.OrphanCount, request.IsAnnouncement = uint32(s.config.CountOrphans()), clusterID != 0 && !isAdmission
+		request.RemainingCopyCount = uint32(s.config.CountRemainingCopies())
 		request.ExistingMember, _ = s.findOwnDialer()
 		j.method.Call(node.ID, peer.ClassReplication, peer.Marshal(request), joinTimeout, func(payload []byte, err error) {
 			j.isAdmissionPending = j.isAdmissionPending && !isAdmission
@@ -198,6 +209,7 @@ func (s *Service) addCandidate(node topology.Node, request *JoinRequest) {
 		lifetime := maxMissedAttemptCount * max(maxJoinInterval, s.computeRetryDelay())
 		s.join.candidates = append(s.join.candidates, &candidate{
 			member: describeCandidate(node, request.Node.AdmittedBootId), expiresAt: now.Add(lifetime), orphanCount: int(request.OrphanCount), existingMember: request.ExistingMember,
+			remainingCopyCount: request.RemainingCopyCount,
 		})
 	}
 }

@@ -41,7 +41,9 @@ type Config struct {
 	StoreMessage func(key string, message interface{ MarshalVT() ([]byte, error) }, done func())
 	// CountOrphans returns the number of orphaned replicas on this node.
 	CountOrphans func() int
-	Logger       *slog.Logger
+	// CountRemainingCopies returns the value of JoinRequest.RemainingCopyCount.
+	CountRemainingCopies func() int
+	Logger               *slog.Logger
 }
 
 // Service is a node's part in forming and joining a cluster. Its methods must be called on the event loop.
