@@ -12,8 +12,7 @@ import (
 	"sunkv/internal/topology"
 )
 
-// maxMemberCount allows two replicas in each of six regions.
-const maxMemberCount = 12
+const maxMemberCount = shard.MaxMemberCount
 
 // validateMembers checks that next may follow current. The leader calls it before it proposes, and every replica
 // before it applies.
