@@ -19,3 +19,4 @@ A timeout only delays the wrong answer. A third synchronous copy of each sequenc
 **Test.** `TestIntactVotersServeWithoutSilentNode` is expected to fail.
 
 **Workaround.** If no disk was restored and no recovery ran, `node accept-loss` loses nothing. Two nodes per region avoid the last two states.
+More witnesses do not change the first two, in which none has evidence that it could have kept.

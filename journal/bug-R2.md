@@ -13,6 +13,8 @@ Status: open
 | A listed node got its replica later, and is silent | A power loss with one machine missing | That machine stops all shards, also those that it never held |
 | Memory goes back too, and the only peer that saw the write is silent | A crash or pause of one process during another's failure | No failover, since a resumed process cannot tell that it was reverted |
 
+A second review (a model) confirmed the first and third cases. The second is a choice: waiting is possible, but would stop shards whose voters are all intact and running.
+
 Clocks do not help: a long outage looks like an old snapshot.
 
 **What was fixed.** A process that resumes from a snapshot of its running machine keeps its boot id, so no check ever ran, even when peers that knew better answered.

@@ -21,4 +21,7 @@ Notices, retired marks, waivers, and the tombstones of existing shards (at most 
 
 **Failed attempt.** A prototype withheld each drop notice 10 minutes after all nodes had stored it. `TestRestoredDiskLearnsOfDropThatAllNodesHadStored` then failed: a disk
 that was restored from an earlier snapshot kept the dropped data for good. A missing catalog record cannot replace the notice, because a lost record looks the same, and its
-shard must be kept. A snapshot can have any age, so no acknowledgement or timeout is sufficient. Collecting waivers was not attempted.
+shard must be kept. A snapshot can have any age, so no acknowledgement or timeout is sufficient.
+
+**Failed attempt for waivers.** A prototype emptied each waiver once all members had stored it. `TestFormerDirectoryGetsWaiverThatAllMembersHadStored` then failed: the given-up directory returned,
+found no waiver, and made the issuer abandon its id. Such a directory can return at any time. A waiver's position is also its term epoch, so the list cannot shrink. Each accepted loss adds at most one waiver per node.

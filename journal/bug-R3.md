@@ -13,6 +13,8 @@ And nothing made a waiver arrive before the node's boot was verified.
 
 - Every node that has seen a write which the issuer lacks takes a new id, named or not, unless the issuer still waits for it.
 - The reply to a check carries the waivers that the booting node lacks, as it does the fence sequence.
+- Nodes that never heard the issuer also formed a second group. A boot that learns of a waiver now holds back each replica that a move has added, and asks the slot owners for a leader in a later
+  term epoch. If that does not list the replica, the replica is deleted, or the node takes a new id if the two histories are certain to differ.
 - An orphan of an earlier term epoch than its shard's is archived when it is released. `sunkv backup --archive` reads it.
 
 **Failed attempt.** At first the new id answered checks for the old one with the waived position, so the issuer gave up its own id, and the shard lost its quorum. That position is now discarded with the id.
@@ -21,12 +23,14 @@ A node that keeps its id after the waivers now archives nothing (`TestRemovedNod
 
 **Rejected.** Refusing the command until all silent nodes are named would force the operator to give up nodes that will return, and has no other effect any more.
 
-**Open.** A quorum that keeps running behind a partition gets no waiver, and cannot tell that partition from any other. The same holds for nodes that never heard the issuer, so name all silent nodes.
+**Open.** A quorum that keeps running behind a partition gets no waiver, and cannot tell that partition from any other. Nodes that never heard the issuer
+also serve if the shard has no leader at their first boot after the waiver, or if they restart during that check.
 The archive lacks entries that the orphan had not applied, and a diverged learner is removed without one.
 
-**Tests.** `TestUnnamedNodesFormNoSecondGroup` and `TestOrphanWithLostWritesIsArchived`. `TestPartitionedNodesFormNoSecondGroup` shows the open part.
+**Tests.** `TestUnnamedNodesFormNoSecondGroup`, `TestNodesThatNeverHeardIssuerFormNoSecondGroup` and `TestOrphanWithLostWritesIsArchived`. `TestPartitionedNodesFormNoSecondGroup` shows the open part.
 
 **Cost** (reasoned). Unnamed silent nodes that heard the lost writes rebuild their replicas, as named ones did. Archives take disk space until `shard delete-archive`.
+The first boot after a missed waiver starts its moved replicas one round trip later for every 256 of them.
 
 **A loss that the first rule caused.** In simulator seed 1900009017 at `3dcec1c`, an intact node that was down, and was not named, took a new id when it returned. It had seen writes that the issuer really
 lacked, so the rule applied: the node cannot tell whether they changed its configurations. The simulator now permits that after a real rollback, and then requires every write to be served or salvaged. The seed passes so at that commit.

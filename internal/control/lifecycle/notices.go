@@ -97,6 +97,9 @@ func (s *Service) HasMissedFence(config *shard.Config) bool {
 	sequence := s.config.Detector.PeerFenceSequence()
 	s.learnSequence(sequence)
 	stored, name := s.notices.stored, string(config.Name)
+	if s.awaitsForkCheck(config) {
+		return true
+	}
 	if name == topology.ClusterShardName {
 		// The missed notices are read from this shard, unless a recovery has replaced it.
 		return catalog.IsFromLaterEpoch(sequence, config)

@@ -72,7 +72,8 @@ func (s *Service) listReconciliationWaits() (names []string) {
 
 // IsReconciling reports whether this node leads a system shard, or holds back a replica, that an accepted loss has left to be checked.
 func (s *Service) IsReconciling() bool {
-	return s.dropChecks.isRunning || slices.ContainsFunc(slices.Collect(maps.Values(s.reconciliations)), func(r *reconciliation) bool { return !r.isComplete })
+	return s.dropChecks.isRunning || s.forkChecks.isRunning ||
+		slices.ContainsFunc(slices.Collect(maps.Values(s.reconciliations)), func(r *reconciliation) bool { return !r.isComplete })
 }
 
 func (r *reconciliation) runUntilComplete() {

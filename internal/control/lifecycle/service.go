@@ -113,8 +113,8 @@ type Service struct {
 	// lostAtStart holds the nodes that the cluster state on this node's disk listed as lost when it started.
 	lostAtStart []topology.Node
 	// reconciliations holds those of the system shards that this node leads.
-	reconciliations map[shard.ID]*reconciliation
-	dropChecks      dropChecks
+	reconciliations        map[shard.ID]*reconciliation
+	dropChecks, forkChecks *replicaChecks
 	// isCheckingAbandonment is set while abandonUnverifiableID waits for leaders.
 	isCheckingAbandonment bool
 	release               copyRelease
@@ -141,8 +141,8 @@ func New(config Config) (*Service, error) {
 		config: config, deletions: make(map[shard.ID]*Notice), isFinishing: make(map[shard.ID]bool),
 		exports: make(map[uint64]*export), pacers: make(map[string]*pacer), loadQueues: make(map[shard.ID]*loadQueue),
 		reconciliations: make(map[shard.ID]*reconciliation), erasures: make(map[shard.ID]bool), lostAtStart: config.Membership.ListLostNodes(),
-		dropChecks: dropChecks{isComplete: make(map[shard.ID]bool)},
 	}
+	s.dropChecks, s.forkChecks = newReplicaChecks(s, s.checkForDrop), newReplicaChecks(s, s.checkForFork)
 	loop, network := config.Loop, config.Network
 	// A node that answers a query counts as reachable in a recovery, so queries are not relayed.
 	relayNetwork := peer.NewRelayNetwork(network, config.Topology, kindRelay)

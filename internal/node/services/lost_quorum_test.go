@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/shard"
 	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
@@ -14,8 +15,8 @@ import (
 )
 
 // acceptLossOfMoves loses the entries that have moved two voters to the nodes unnamed, which silenceNodes makes silent.
-// It accepts the loss of the leader only, and writes the value "later".
-func (c *testCluster) acceptLossOfMoves(silenceNodes func(...*virtualcluster.Node)) (unnamed []*virtualcluster.Node) {
+// It accepts the loss of the leader only, and writes the value "later". hearsIssuer lets the unnamed nodes see the lost writes.
+func (c *testCluster) acceptLossOfMoves(hearsIssuer bool, silenceNodes func(...*virtualcluster.Node)) (unnamed []*virtualcluster.Node) {
 	t := c.t
 	if err := c.updateSettings(c.Nodes[0], `{"repair_after_seconds": 600, "region_repair_after_seconds": 600}`); err != nil {
 		t.Fatal(err)
@@ -31,6 +32,9 @@ func (c *testCluster) acceptLossOfMoves(silenceNodes func(...*virtualcluster.Nod
 	leader.Liveness.Watch(unnamed[0].ID())
 	c.RunFor(2 * time.Second)
 	writers := c.listIDs(leader, unnamed[0], unnamed[1])
+	if !hearsIssuer {
+		writers = writers[:1]
+	}
 	c.SetFilter(func(packet *virtualtime.Packet) bool {
 		return packet.To != third.ID() && (packet.From != follower.ID() || slices.Contains(writers, packet.To))
 	})
@@ -56,7 +60,7 @@ func (c *testCluster) acceptLossOfMoves(silenceNodes func(...*virtualcluster.Nod
 
 func TestPartitionedNodesFormNoSecondGroup(t *testing.T) {
 	c := startCluster(t, 6, 2)
-	unnamed := c.acceptLossOfMoves(c.partition)
+	unnamed := c.acceptLossOfMoves(true, c.partition)
 	knownbug.ExpectFailure(t, "journal/bug-R3.md", func() error {
 		if value, err := c.execute(unnamed[0], testShard, ""); err == nil && value != "later" {
 			return fmt.Errorf("a partitioned node read %q, expected %q or an error", value, "later")
@@ -65,13 +69,31 @@ func TestPartitionedNodesFormNoSecondGroup(t *testing.T) {
 	})
 }
 
-func TestUnnamedNodesFormNoSecondGroup(t *testing.T) {
+func TestUnnamedNodesFormNoSecondGroup(t *testing.T) { expectNoSecondGroup(t, true, 0) }
+
+func TestNodesThatNeverHeardIssuerFormNoSecondGroup(t *testing.T) {
+	for _, changeCount := range []int{0, 10} {
+		t.Run(fmt.Sprint(changeCount, " changes"), func(t *testing.T) { expectNoSecondGroup(t, false, changeCount) })
+	}
+}
+
+// expectNoSecondGroup adds and removes a learner changeCount times before the unnamed nodes return, which reuses their replica ids.
+func expectNoSecondGroup(t *testing.T, hearsIssuer bool, changeCount int) {
 	c := startCluster(t, 6, 2)
-	unnamed := c.acceptLossOfMoves(func(nodes ...*virtualcluster.Node) {
+	unnamed := c.acceptLossOfMoves(hearsIssuer, func(nodes ...*virtualcluster.Node) {
 		for _, node := range nodes {
 			node.Crash() // Unlike Kill, this keeps the applied configuration, which omits the issuer.
 		}
 	})
+	id, learner := c.findConfig(testShard).ShardID(), c.Node("d0")
+	for range changeCount {
+		c.Change(id, func(leader *virtualcluster.Node, _ *shard.Config) error {
+			return leader.Host.AddLearner(id, learner.Self)
+		})
+		c.Change(id, func(leader *virtualcluster.Node, _ *shard.Config) error {
+			return leader.Host.RemoveLearner(id, learner.ID())
+		})
+	}
 	c.bootNodes(unnamed...)
 	for end := c.Now() + 4*recoveryTimeout; c.Now() < end; c.RunFor(200 * time.Millisecond) {
 		for _, node := range unnamed {

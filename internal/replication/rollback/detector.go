@@ -106,6 +106,8 @@ type Detector struct {
 	// durableWaiverCount is the length of the synced prefix of waivers, which is all that checks carry. A peer must get a
 	// waiver before it checks a later boot of the issuer, or it would take that boot for a lost one.
 	durableWaiverCount int
+	// hasMissedWaivers is set by a waiver that arrives before hasWitnessVerification.
+	hasMissedWaivers bool
 	// isStopping is set by CloseContacts.
 	isStopping bool
 	// minimalQuorumBoots holds the cold boots that this process has confirmed without a spare witness.

@@ -85,6 +85,7 @@ func (d *Detector) receiveWaivers(waivers []*Waiver) {
 			c.relayedPositions = slices.DeleteFunc(c.relayedPositions, func(relayed *Attestation) bool { return !slices.Contains(waiver.AwaitedNodes, relayed.Attester) })
 			d.markDirty(c)
 		}
+		d.hasMissedWaivers = d.hasMissedWaivers || !d.hasWitnessVerification
 		d.storeWaiver(waiver)
 	}
 }
@@ -107,3 +108,6 @@ func (d *Detector) RequestWaivers(node topology.NodeID) { d.requestCheck(d.ensur
 
 // HasWaivers reports whether any log on this node may have reused the index of a committed entry.
 func (d *Detector) HasWaivers() bool { return len(d.waivers.List) > 0 }
+
+// HasMissedWaivers reports whether this boot has learned of a waiver before its witnesses had verified it.
+func (d *Detector) HasMissedWaivers() bool { return d.hasMissedWaivers }
