@@ -1,14 +1,17 @@
 package node
 
 import (
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"sunkv/internal/platform/heaplimit"
 	"sunkv/internal/redis/server"
 )
 
@@ -27,6 +30,9 @@ const (
 	// targetCollectionInterval is the time between collections below which the heap may grow by more. On a busy node,
 	// one collection delays all reads for 200 ms or more.
 	targetCollectionInterval = 2 * time.Minute
+	// Collections less than maxRapidInterval apart limit the heap by the least of their last rapidSampleCount results.
+	maxRapidInterval = 2 * time.Second
+	rapidSampleCount = 8
 	// runtimeMinHeapBytes is the heap size that the runtime assumes when the live heap is smaller.
 	runtimeMinHeapBytes = 4 << 20
 	// idleCollectorDelay is below the 2 minutes after which the runtime collects although nothing was allocated.
@@ -45,6 +51,8 @@ type collectorTuner struct {
 	// growthBytes is the least allocation from the collection at collectedAt to the next.
 	growthBytes, maxGrowthBytes int64
 	collectedAt                 time.Time
+	// rapidSamples holds the live bytes, without the clients' buffers, after each of the last rapid collections.
+	rapidSamples []int64
 }
 
 // TuneGarbageCollector lets the heap of this process grow by its live size between collections, but at least by
@@ -79,16 +87,32 @@ func (t *collectorTuner) adjustPercent() {
 	if running := clientServer.Load(); running != nil {
 		bufferedBytes = running.BufferedBytes()
 	}
+	limitBytes := t.computeRapidLimit(time.Since(t.collectedAt), rootBytes, bufferedBytes)
 	t.adjustGrowth(time.Now(), bufferedBytes)
 	growthBytes := t.computeGrowth(rootBytes, bufferedBytes)
 	debug.SetGCPercent(int(100 * growthBytes / max(rootBytes, runtimeMinHeapBytes)))
 	debug.SetMemoryLimit(t.configuredLimit)
 	if goalBytes := rootBytes + growthBytes; growthBytes > rootBytes {
 		// The next call can be late, and until then the percentage also multiplies any growth of the live heap.
-		t.limitHeap(goalBytes + goalBytes/4)
+		limitBytes = min(limitBytes, goalBytes+goalBytes/4)
+	}
+	if heaplimit.SetLimit(limitBytes); limitBytes != math.MaxInt64 {
+		t.limitHeap(limitBytes)
 	}
 	t.idleTimer.Reset(idleCollectorDelay)
 	runtime.AddCleanup(new(*byte), (*collectorTuner).adjustPercent, t)
+}
+
+// computeRapidLimit returns a limit for the heap, or math.MaxInt64. A collection counts all that is allocated meanwhile as live.
+// With large values, that would raise each goal, and the next collection's result with it.
+func (t *collectorTuner) computeRapidLimit(interval time.Duration, rootBytes, bufferedBytes int64) int64 {
+	if interval >= maxRapidInterval {
+		t.rapidSamples = append(t.rapidSamples[:0], max(rootBytes-bufferedBytes, 0))
+		return math.MaxInt64
+	}
+	t.rapidSamples = append(t.rapidSamples[max(len(t.rapidSamples)+1-rapidSampleCount, 0):], max(rootBytes-bufferedBytes, 0))
+	liveBytes := slices.Min(t.rapidSamples)
+	return bufferedBytes + liveBytes + max(liveBytes, t.computeGrowth(0, bufferedBytes)+minHeapGrowthBytes)
 }
 
 // computeGrowth returns the allocation until the next collection. The clients' buffers, which are part of rootBytes, count

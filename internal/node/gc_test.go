@@ -88,3 +88,19 @@ func TestFirstCollectionOfABurstAllowsNoLargeGrowth(t *testing.T) {
 		t.Errorf("the growth is %d bytes, expected at most %d", tuner.growthBytes, maxBurstGrowthBytes)
 	}
 }
+
+func TestRapidCollectionsDoNotRaiseTheHeapLimit(t *testing.T) {
+	tuner := &collectorTuner{growthBytes: minHeapGrowthBytes}
+	for _, rootMiB := range []int64{300, 500, 900} {
+		if limitMiB := tuner.computeRapidLimit(time.Second, rootMiB<<20, 200<<20) >> 20; limitMiB != 556 {
+			t.Errorf("the limit is %d MiB after a collection of %d MiB, expected 556", limitMiB, rootMiB)
+		}
+	}
+	var limitBytes int64
+	for range rapidSampleCount {
+		limitBytes = tuner.computeRapidLimit(time.Second, 1<<30, 0)
+	}
+	if limitBytes != 2<<30 {
+		t.Errorf("the limit is %d bytes after the live heap has stayed at 1 GiB, expected twice that", limitBytes)
+	}
+}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"sunkv/internal/redis/command"
-	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/processcluster"
 	"sunkv/internal/testing/resptest"
 	"sunkv/internal/tools/devcluster"
@@ -26,14 +25,11 @@ func TestUnreadRepliesOfWritesStayWithinTheMemoryBound(t *testing.T) {
 		block := "MULTI\nINCR" + tag + "count\nMGET" + strings.Repeat(tag+"key", 7) + "\nEXEC\n"
 		resptest.Dial(t, f.listClientAddresses(sourceRegion)[0]).SendRaw([]byte(strings.Repeat(block, 100)))
 	}
-	knownbug.ExpectFailure(t, "journal/bug-R22.md", func() error {
-		for end := time.Now().Add(8 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-			for _, node := range f.nodes {
-				if residentMiB := f.readResidentMiB(node); residentMiB > boundMiB {
-					return fmt.Errorf("node %s has %.0f MiB resident, expected at most %d", node.Name, residentMiB, boundMiB)
-				}
+	for end := time.Now().Add(8 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		for _, node := range f.nodes {
+			if residentMiB := f.readResidentMiB(node); residentMiB > boundMiB {
+				t.Fatalf("node %s has %.0f MiB resident, expected at most %d", node.Name, residentMiB, boundMiB)
 			}
 		}
-		return nil
-	})
+	}
 }

@@ -6,9 +6,11 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"sync"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/platform/heaplimit"
 	"sunkv/internal/redis/resp"
 )
 
@@ -16,6 +18,8 @@ const (
 	// retainedScratchBytes and retainedArgumentCount limit what a pooled execution keeps.
 	retainedScratchBytes  = 64 << 10
 	retainedArgumentCount = 256
+	// maxBulkFrameBytes covers the length and the line ends of a bulk string.
+	maxBulkFrameBytes = 16
 	// batchResultBytes is the result size from which a batch leaves its remaining payloads unanswered.
 	batchResultBytes = 1 << 20
 	// batchChargeBytes has the same effect on the charges for operations.
@@ -273,6 +277,13 @@ func (e *execution) replyBulk(value []byte) error {
 	}
 	if e.omitsValues {
 		e.replyLimit, value = e.replyLimit-len(value), nil
+	}
+	if neededBytes := len(value) + maxBulkFrameBytes; len(e.reply) > retainedScratchBytes && neededBytes > cap(e.reply)-len(e.reply) {
+		if e.txn != nil && len(e.reply)+neededBytes > 2*MaxValueBytes {
+			heaplimit.WaitForCapacity()
+		}
+		// append would grow a large reply by only a quarter.
+		e.reply = slices.Grow(e.reply, max(neededBytes, min(len(e.reply), e.replyLimit-len(e.reply))))
 	}
 	e.reply = resp.AppendBulk(e.reply, value)
 	return nil

@@ -47,10 +47,12 @@ func (e *execution) checkReadSize() {
 	}
 }
 
-// admitLargeRead ends a refused read by exhausting both of its limits. It never affects Apply.
+// admitLargeRead ends a refused read by exhausting both of its limits. It also ends a prefetch, whose workers would
+// copy large records faster than the collector frees them. It never affects Apply.
 func (e *execution) admitLargeRead() {
 	e.isLarge = true
-	if limiter, isLimited := e.reader.(kv.LargeReadLimiter); isLimited && e.txn == nil && !limiter.AdmitLargeRead() {
+	limiter, isLimited := e.reader.(kv.LargeReadLimiter)
+	if e.omitsValues || isLimited && e.txn == nil && !limiter.AdmitLargeRead() {
 		e.accessedBytes, e.replyLimit = maxWorkBytes+1, 0
 	}
 }

@@ -6,6 +6,8 @@ import "sunkv/internal/shard"
 const (
 	maxCachedResultCount = 1 << 17
 	maxCachedResultBytes = 16 << 20
+	// A result above maxCopiedResultBytes is shared with its receiver, which must not modify it.
+	maxCopiedResultBytes = 64 << 10
 )
 
 type writeID struct{ session, sequence uint64 }
@@ -16,6 +18,9 @@ type resultGeneration struct {
 	// ends holds the offset in data at which each result ends.
 	ends []int
 	data []byte
+	// shared holds the results that are not in data, by their position.
+	shared      map[int][]byte
+	sharedBytes int
 	// positions indexes the first indexedCount results.
 	positions    map[writeID]int
 	indexedCount int
@@ -26,10 +31,17 @@ type ResultCache struct{ current, previous resultGeneration }
 
 func (c *ResultCache) add(write *shard.Write, result []byte) {
 	g := &c.current
-	if len(g.ids) >= maxCachedResultCount || len(g.data) >= maxCachedResultBytes {
+	if len(g.ids) >= maxCachedResultCount || len(g.data)+g.sharedBytes >= maxCachedResultBytes {
 		c.previous, c.current = c.current, resultGeneration{ids: c.previous.ids[:0], ends: c.previous.ends[:0], data: make([]byte, 0, len(g.data))}
 	}
-	g.data = append(g.data, result...)
+	if len(result) <= maxCopiedResultBytes {
+		g.data = append(g.data, result...)
+	} else {
+		if g.shared == nil {
+			g.shared = make(map[int][]byte)
+		}
+		g.shared[len(g.ids)], g.sharedBytes = result[:len(result):len(result)], g.sharedBytes+len(result)
+	}
 	g.ids, g.ends = append(g.ids, writeID{write.Session, write.Sequence}), append(g.ends, len(g.data))
 }
 
@@ -51,6 +63,9 @@ func (g *resultGeneration) find(id writeID) (result []byte, found bool) {
 	position, found := g.positions[id]
 	if !found {
 		return nil, false
+	}
+	if shared := g.shared[position]; shared != nil {
+		return shared, true
 	}
 	start, end := 0, g.ends[position]
 	if position > 0 {
