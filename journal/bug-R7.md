@@ -14,7 +14,10 @@ A replica without a lease, or one that has stopped applying, starts anew, so tha
 **What remains.** No replica watches between the first read and the first wait, while a read changes replicas, or before its shard exists. The same holds for one renewal of shared tails when their submitter ends,
 and beyond 2 MiB of kept results per replica. Closing those gaps needs a history of deleted entries. Programs that need every entry must not delete it before their readers have it; `TRIMMED ERROR` detects trims.
 
-**Rejected.** Overlapping requests: they would count twice against a replica's 8,192 reads.
+No such history was built: every `XDEL`, trim and `DEL` would have to keep its entries, and tails could no longer share a request. With explicit ids, the reply equals Valkey's to a call that
+arrives at the end of the gap, since the renewal is that same call. It is therefore a delay, which no client of `XREAD BLOCK` can tell from a slow network. Only the `OK` of `XTAIL` reveals it.
+
+**Rejected.** Overlapping requests: they would count twice against a replica's limit.
 
 **Tests.** `TestRenewalSeesEntryThatWasDeletedSinceThePreviousRequest`, `TestRenewalsShareOneWaitID`. `TestBlockedReadSeesEntryThatIsDeletedDuringAFailover` shows the rest as an expected failure.
 

@@ -1,6 +1,6 @@
 # Pipelined remote reads timed out
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent check of the promises on real processes (a model).
 
@@ -8,9 +8,11 @@ Status: fixed
 
 **Cause.** A merged read ended after 1 MiB of records or replies, and the rest took another round trip.
 
-**Fix.** Outside the log, it ends after 32 MiB of work or 4 MiB of replies, and each of its commands has the whole work limit. A pipeline that needs more such
-round trips than fit the deadline still gets errors.
+**Fix.** Outside the log, it may do 32 MiB of work, and each of its commands has the whole work limit. The 1 MiB of replies remains, so a pipeline with more MiB
+than round trips fit the deadline still gets errors. Use shorter pipelines, or a block.
 
 **Test.** `TestMergedReadWithSmallRepliesCoversLargeRecords`.
 
-**Cost.** A merged read can occupy a worker and a link for longer (not measured).
+**Failed and rejected attempts.** 4 MiB of replies [blocked slow links](bug-merged_remote_reads_fail_other_shards.md).
+
+**Cost.** A merged read can occupy a worker for longer (not measured).

@@ -24,9 +24,8 @@ const (
 	batchResultBytes = 1 << 20
 	// batchChargeBytes has the same effect on the charges for operations.
 	batchChargeBytes = 4 << 20
-	// These replace both outside the log, where each further batch can cost a round trip between regions.
-	readBatchResultBytes = 4 << 20
-	readBatchWorkBytes   = maxWorkBytes / 2
+	// readBatchWorkBytes limits the work instead outside the log, where each further batch can cost a round trip between regions.
+	readBatchWorkBytes = maxWorkBytes / 2
 )
 
 // Machine is the kv.StateMachine of clients' shards. Its results are RESP replies.
@@ -170,9 +169,6 @@ func encodeHeader(kind byte, protocol resp.Protocol) byte {
 // runBatch answers at least the first payload of a batch.
 func (e *execution) runBatch(body []byte) {
 	limit, earlierWorkBytes := len(e.reply)+batchResultBytes, 0
-	if e.txn == nil {
-		limit = len(e.reply) + readBatchResultBytes
-	}
 	for input := (decoder{data: body}); input.hasMore() && len(e.reply) < limit; {
 		payload := input.readChunk()
 		if len(payload) > 0 && payload[0]&payloadKindMask == payloadBatch {

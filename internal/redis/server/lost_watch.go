@@ -8,6 +8,7 @@ import (
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/redis/command"
+	"sunkv/internal/topology"
 )
 
 const (
@@ -50,7 +51,13 @@ func (c *connection) markWatch(shard string) error {
 	if c.waitForPreviousOwner(shard); !c.mayFollowSlotMap() {
 		return nil
 	}
-	if c.library.slotChange.noteCheckedShard(shard); c.server.watchMarks.contains(shard, c.receiptTime) {
+	if state := &c.library.slotChange; shard == command.DefaultShard {
+		// Its keys have many slots, so this WATCH does not show that the client has changed its map.
+		delete(state.checkedShards, maphash.String(nameSeed, shard))
+	} else {
+		state.noteCheckedShard(shard)
+	}
+	if c.server.watchMarks.contains(shard, c.receiptTime) {
 		return nil
 	}
 	request, responses := command.NewWatchMark(shard), make(chan kv.Response, 1)
@@ -64,6 +71,17 @@ func (c *connection) markWatch(shard string) error {
 	return nil
 }
 
+// redirectWatch returns MOVED for a WATCH that an ioredis Cluster has sent to a random node. Its block may reach the slot's owner,
+// which checks only a connection's first one.
+func (c *connection) redirectWatch(shard string) error {
+	if !c.library.slotChange.isMisrouted {
+		return nil
+	}
+	c.suspectLostWatches()
+	slot := topology.ComputeSlot(shard)
+	return newMovedError(slot, findSlotOwner(c.listServingRanges(), slot))
+}
+
 // suspectLostWatches starts a lostWatchWindow.
 func (c *connection) suspectLostWatches() {
 	state := &c.library.slotChange
@@ -74,7 +92,10 @@ func (c *connection) suspectLostWatches() {
 func (s *slotChangeState) noteCheckedShard(shard string) (isFirst bool) {
 	hash := maphash.String(nameSeed, shard)
 	_, found := s.checkedShards[hash]
-	if s.checkedShards != nil && len(s.checkedShards) < maxCheckedShardCount {
+	if s.checkedShards != nil && !found {
+		if len(s.checkedShards) >= maxCheckedShardCount {
+			clear(s.checkedShards)
+		}
 		s.checkedShards[hash] = struct{}{}
 	}
 	return !found

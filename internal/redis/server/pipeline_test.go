@@ -3,7 +3,6 @@ package server_test
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -231,10 +230,10 @@ func TestMergedReadsWithLargeRepliesAreAllAnswered(t *testing.T) {
 	f := newFixture(t)
 	f.client.Send("SETRANGE k 600000 x")
 	f.execute(f.takeSubmission(true))
-	f.client.Send(append(slices.Repeat([]string{"GET k"}, 8), "STRLEN k")...)
+	f.client.Send("GET k", "GET k", "GET k", "STRLEN k")
 	f.execute(f.takeSubmission(false))
 	f.execute(f.takeSubmission(false))
-	f.client.ExpectReplies(slices.Concat([]string{":600001"}, slices.Repeat([]string{`"\x00...`}, 8), []string{":600001"})...)
+	f.client.ExpectReplies(":600001", `"\x00...`, `"\x00...`, `"\x00...`, ":600001")
 }
 
 // Many clients write a whole pipeline before they read, so neither side's socket buffer may block the server's reads.

@@ -257,3 +257,48 @@ func TestAwaitedCommandMayReturnAfterAMovedToAStoppedNode(t *testing.T) {
 		client.Expect("GET {bar}k", "_nil")
 	})
 }
+
+func expectBlockReply(client *resptest.Client, key, expected string) {
+	client.Send("MULTI", "SET "+key+" v", "EXEC")
+	client.ExpectReplies("+OK", "+QUEUED", expected)
+}
+
+func TestRandomNodeAcceptsNeitherWatchNorItsBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := startVirtualServer(t, server.Config{}).dial("ioredis")
+		for range 30 {
+			client.Expect("GET {foo}k", "_nil")
+		}
+		client.Expect("WATCH {bar}k", "-MOVED 5061 127.0.0.1:2")
+		for range 2 {
+			expectBlockReply(client, "{foo}k", "[+OK]")
+			expectBlockReply(client, "{bar}k", "-UNAVAILABLE...")
+		}
+	})
+}
+
+func TestWatchWithoutAHashTagDoesNotEndTheCheck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startVirtualServer(t, server.Config{})
+		client := s.dial("ioredis")
+		s.AssignAllSlots(s.Self())
+		client.Expect("WATCH k", "+OK")
+		for _, expected := range []string{"[+OK]", "-UNAVAILABLE...", "[+OK]"} {
+			expectBlockReply(client, "k", expected)
+		}
+	})
+}
+
+func TestRefusedBlockSucceedsAfterBlocksInManyShards(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startVirtualServer(t, server.Config{})
+		s.dial("ioredis").Expect("WATCH {foo}k", "+OK")
+		s.AssignAllSlots(s.Self())
+		client := s.dial("ioredis")
+		for index := range 1100 {
+			expectBlockReply(client, fmt.Sprintf("{%d}k", index), "[+OK]")
+		}
+		expectBlockReply(client, "{foo}k", "-UNAVAILABLE...")
+		expectBlockReply(client, "{foo}k", "[+OK]")
+	})
+}

@@ -67,8 +67,11 @@ func (c *connection) watchKeys(spec *command.Spec, words [][]byte) error {
 		return command.NewArityError(spec.Name)
 	}
 	if err := c.addWatches(spec, words); err != nil {
-		c.transaction.watchErr = err
-		c.discardBlock()
+		// After MOVED, this connection's next block is not that of this WATCH.
+		if !strings.HasPrefix(err.Error(), "MOVED") {
+			c.transaction.watchErr = err
+			c.discardBlock()
+		}
 		return err
 	}
 	return c.replyOK()
@@ -80,6 +83,9 @@ func (c *connection) addWatches(spec *command.Spec, words [][]byte) error {
 		return err
 	}
 	if err := c.markWatch(c.request.Shard); err != nil {
+		return err
+	}
+	if err := c.redirectWatch(c.request.Shard); err != nil {
 		return err
 	}
 	c.request.Deadline = c.receiptTime.Add(c.server.config.Deadline)
