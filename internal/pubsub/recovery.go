@@ -22,6 +22,7 @@ const (
 type recovery struct {
 	*Config
 	local                    *directory
+	registrar                *registrar
 	polls                    *peer.Method
 	timer                    eventloop.Timer
 	startTime, pollStartTime mono.Time
@@ -31,7 +32,7 @@ type recovery struct {
 }
 
 func newRecovery(config *Config, local *directory, registrations *registrar) *recovery {
-	r := &recovery{Config: config, local: local, startTime: config.Loop.Now()}
+	r := &recovery{Config: config, local: local, registrar: registrations, startTime: config.Loop.Now()}
 	r.timer = config.Loop.NewTimer(r.pollNodes)
 	r.polls = peer.NewMethod(config.Loop, config.Network, kindPoll, func(request peer.Message, reply func([]byte)) {
 		if poll := new(Poll); poll.UnmarshalVT(request.Payload) == nil {
