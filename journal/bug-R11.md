@@ -22,5 +22,7 @@ Status: fixed
 | After an accepted loss, a raised term delayed the election by 0.9 s, and a matched replica waited a round trip for its leader. | Neither waits. |
 
 **Test.** `TestFirstWriteAfterRestartWithStalledCatalogLeader` in `test/faults` takes 4.9 s instead of 5.3 to 5.7 s, with round trips of 250 ms and a power loss of all nodes.
+The single waits have schedules in `test/protocol`: `TestRouterFindsTheSuccessorOfADelayedLeaderAtOnce`, `TestVoterWithShortLogStartsNoElectionWithAnImpairedVoter`,
+`TestVoterCopiesNoStateFromAnImpairedNode` and `TestNewTermEpochDelaysNoElection`. `TestPeerStaysImpairedThroughAGapInItsResponses` is in `internal/replication/liveness`.
 
 **Cost** (reasoned). While a leader is impaired, each node with a request probes the shard's members about twice a second.

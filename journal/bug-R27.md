@@ -25,3 +25,6 @@ shard must be kept. A snapshot can have any age, so no acknowledgement or timeou
 
 **Failed attempt for waivers.** A prototype emptied each waiver once all members had stored it. `TestFormerDirectoryGetsWaiverThatAllMembersHadStored` then failed: the given-up directory returned,
 found no waiver, and made the issuer abandon its id. Such a directory can return at any time. A waiver's position is also its term epoch, so the list cannot shrink. Each accepted loss adds at most one waiver per node.
+
+A tombstone of an existing shard cannot expire either. Three former voters that never heard of each other's removal are a quorum of an old configuration. If one of them returns with its replica,
+its vote request recreates the others without a state, and they elect it. Only the tombstones refuse that, and such a node can return at any time.

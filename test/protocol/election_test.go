@@ -54,3 +54,16 @@ func TestFollowerOfRemovedLeaderVotesAfterItsPause(t *testing.T) {
 	f.b.Resume()
 	f.expectRecovery(f.d)
 }
+
+func TestNewTermEpochDelaysNoElection(t *testing.T) {
+	f := startFixture(t, shortLinks)
+	campaigns := f.drop(nil, nil, isPreVote)
+	f.Kill(f.a)
+	f.RunFor(2 * time.Second)
+	for _, pair := range [][2]*node{{f.b, f.c}, {f.c, f.b}} {
+		f.inject(pair[0], pair[1], &replica.Message{Kind: replica.Kind_KIND_HEARTBEAT_RESPONSE, Term: 1 << shard.TermEpochShift})
+	}
+	f.RunFor(20 * time.Millisecond)
+	f.removeFilters(campaigns)
+	f.WaitUntil("a voter leads", 600*time.Millisecond, func() bool { return f.FindLeader(f.id) != nil })
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"sunkv/internal/replication/replica"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/tools/history"
 	"sunkv/internal/topology"
@@ -186,4 +187,41 @@ func TestRouterFindsTheSuccessorOfADelayedLeaderAtOnce(t *testing.T) {
 	f.WaitUntil("a successor leads", recoveryTimeout, func() bool { return f.FindLeader(f.id) != nil })
 	f.RunFor(300 * time.Millisecond)
 	f.require(isAcknowledged(write), "outage: the write still waits for the former leader")
+}
+
+// impairNode delays n by 0.9 s each way, and waits until observer has noticed.
+func (f *fixture) impairNode(n, observer *node) {
+	f.t.Helper()
+	f.raiseDelay(900*time.Millisecond, func(from, _ topology.NodeID) bool { return from == n.ID() })
+	f.RunFor(2 * delayRiseDuration)
+	f.require(observer.Liveness.IsImpaired(n.ID()), "the delayed node does not count as impaired")
+}
+
+func TestVoterWithShortLogStartsNoElectionWithAnImpairedVoter(t *testing.T) {
+	f := startFixture(t, shortLinks)
+	f.impairNode(f.c, f.b)
+	f.drop(f.a, nil, isAppend)
+	f.propose(f.a)
+	f.RunFor(100 * time.Millisecond)
+	f.dropCampaigns(f.a, f.c)
+	f.inject(f.b, f.a, &replica.Message{Kind: replica.Kind_KIND_HEARTBEAT_RESPONSE, Term: f.readStatus(f.a).Term + 1})
+	votes := f.record(f.b, nil, isVote)
+	f.waitForFollower(f.b, nil)
+	f.RunFor(3 * time.Second)
+	f.require(len(votes.captured) == 0, "needless work: a voter that lacks an entry has raised the term")
+}
+
+func TestVoterCopiesNoStateFromAnImpairedNode(t *testing.T) {
+	f := startFixture(t, limitLog(virtualcluster.Options{}))
+	f.ReplaceVoter(f.id, f.c, f.Node("mumbai"))
+	behind, nearest := f.Node("mumbai"), f.b
+	messages := f.drop(f.a, behind)
+	f.commitMany(f.a, 4*shortLogEntryCount)
+	f.impairNode(nearest, behind)
+	// After a restart, the voter has not measured the round trip to that node yet.
+	f.Kill(behind)
+	f.Boot(behind)
+	f.removeFilters(messages)
+	f.waitForCapture(f.record(f.a, behind, isSnapshotRequest))
+	f.WaitUntil("the voter has the leader's state", time.Second, func() bool { return f.readStatus(behind).AppliedIndex == f.readStatus(f.a).AppliedIndex })
 }

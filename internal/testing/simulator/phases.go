@@ -63,8 +63,12 @@ func (s *simulation) checkDisksConfirmed() error {
 
 // checkCatalogReconciled returns nil if no accepted loss remains to be checked, which needs every member.
 func (s *simulation) checkCatalogReconciled() error {
+	// A reconciliation starts only with the first leader of a term epoch.
+	awaitsLeader := func(status shard.Status) bool {
+		return isSystemShard(status.Config) && status.Leader == 0 && shard.ComputeTermEpoch(status.Term) > 0
+	}
 	for _, h := range s.hosts {
-		if h.process.IsRunning() && h.process.services.Lifecycle.IsReconciling() {
+		if h.process.IsRunning() && (h.process.services.Lifecycle.IsReconciling() || slices.ContainsFunc(h.process.listStatuses(), awaitsLeader)) {
 			return fmt.Errorf("catalog is not reconciled at %s", h)
 		}
 	}
