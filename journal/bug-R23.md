@@ -16,6 +16,7 @@ Status: partly fixed
 many flooding nodes can still fill a slow link.
 
 **Test.** `TestFloodFromSeveralNodesDoesNotFillTheLink` in `internal/pubsub` failed before the fix, with 246 ms on the link against a limit of 100 ms.
+`TestFloodFromSeveralNodesDoesNotFillASlowLink` has half of that capacity, and is expected to fail.
 
 **Failed attempt.** A fixed share for each node of the region left 197 ms, and delayed one node's burst of 200 kB by two round trips.
 

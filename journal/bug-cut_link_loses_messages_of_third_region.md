@@ -10,7 +10,7 @@ replied 0 for 30 of 90 channels, and those messages never arrived.
 **Cause.** Two reports make a node Suspect at every node that is not its heartbeat peer, even if both reporters are behind a cut. Oregon's own path was not
 broken, so it used no forwarder, and omitted those directories.
 
-**Fix.** Publish and subscribe treat a Suspect node as working unless this node, its region or a majority of regions does not hear it.
+**Fix.** Publish and subscribe treat a Suspect node as working if only other regions report it. A [later fix](bug-four_cut_links_lose_messages_on_intact_link.md) extends that to a majority of regions.
 
 **Test.** `TestCutLinksOfOtherRegionsLoseNoMessage` failed before the fix.
 

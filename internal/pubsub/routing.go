@@ -6,11 +6,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/topology"
 )
 
-// routedNetwork is a peer.Network that bypasses a topology.BrokenPath through a forwarder: a node of a third region.
+// routeLifetime bounds the age of cached routes, since a report can change without changing the view.
+const routeLifetime = 100 * time.Millisecond
+
+// routedNetwork is a peer.Network that bypasses a cut link through a forwarder: a node of a third region.
 type routedNetwork struct {
 	peer.Network
 	config       *Config
@@ -19,9 +23,10 @@ type routedNetwork struct {
 	handlers     map[peer.Kind]func(peer.Message)
 	// forwarders caches the results of listForwarders for the view with viewSequence.
 	forwarders map[topology.NodeID][]topology.NodeID
-	// cutRegions holds the FromRegion of each broken path to a node in that view.
+	// cutRegions holds the result of Config.FindCutRegions. Both are valid until expiryTime.
 	cutRegions   map[topology.NodeID][]string
 	viewSequence uint64
+	expiryTime   mono.Time
 }
 
 func newRoutedNetwork(config *Config, droppedCount *atomic.Uint64) *routedNetwork {
@@ -69,38 +74,25 @@ func (n *routedNetwork) receiveEnvelope(received peer.Message) {
 }
 
 func (n *routedNetwork) pollView() {
-	sequence := n.config.ReadViewSequence()
-	if sequence == n.viewSequence {
-		return
-	}
-	n.viewSequence, n.cutRegions = sequence, make(map[topology.NodeID][]string)
-	clear(n.forwarders)
-	for _, broken := range n.config.Topology.BrokenPaths() {
-		n.cutRegions[broken.To] = append(n.cutRegions[broken.To], broken.FromRegion)
+	if sequence, now := n.config.ReadViewSequence(), n.config.Loop.Now(); sequence != n.viewSequence || now >= n.expiryTime {
+		n.viewSequence, n.expiryTime, n.cutRegions = sequence, now.Add(routeLifetime), n.config.FindCutRegions()
+		clear(n.forwarders)
 	}
 }
 
-// isSuspectOnlyElsewhere reports whether node is Suspect only through the reports of a minority of other regions. Those
-// say nothing about the path from this region.
+// isSuspectOnlyElsewhere reports whether node is Suspect only through the reports of other regions. Those say nothing about
+// the path from this region.
 func (n *routedNetwork) isSuspectOnlyElsewhere(node topology.NodeID) bool {
-	view := n.config.Topology
-	member, isKnown := view.Node(node)
-	if !isKnown || view.Health(node) != topology.Suspect {
-		return false
-	}
 	n.pollView()
-	home, cutRegions := view.Self().Region, n.cutRegions[node]
-	// A report about a node of the reporter's own region yields no broken path.
-	isReportedAtHome := slices.Contains(cutRegions, home) || member.Region == home && len(cutRegions) == 0
-	return !isReportedAtHome && !slices.Contains(n.config.ListSilentNodes(), node)
+	cutRegions, isReachable := n.cutRegions[node]
+	return isReachable && n.config.Topology.Health(node) == topology.Suspect && !slices.Contains(cutRegions, n.config.Topology.Self().Region)
 }
 
 // findNextHop returns the forwarder for destination, or destination if it needs or has none.
 func (n *routedNetwork) findNextHop(destination topology.NodeID) topology.NodeID {
-	if n.config.Topology.Health(destination) != topology.Suspect {
+	if n.pollView(); len(n.cutRegions[destination]) == 0 {
 		return destination
 	}
-	n.pollView()
 	forwarders, isCached := n.forwarders[destination]
 	if !isCached {
 		forwarders = n.listForwarders(destination)
@@ -116,17 +108,19 @@ func (n *routedNetwork) findNextHop(destination topology.NodeID) topology.NodeID
 func (n *routedNetwork) listForwarders(destination topology.NodeID) (forwarders []topology.NodeID) {
 	view := n.config.Topology
 	isBroken := func(region string) bool { return slices.Contains(n.cutRegions[destination], region) }
-	if !isBroken(view.Self().Region) {
+	target, _ := view.Node(destination)
+	if !isBroken(view.Self().Region) || target.Region == view.Self().Region || view.Health(destination) == topology.Lost {
 		return nil
 	}
-	target, _ := view.Node(destination)
 	slot := topology.ComputeSlot(view.Self().Name)
 	for _, region := range view.Regions() {
 		if region != target.Region && !isBroken(region) {
 			forwarders = append(forwarders, view.SlotOwner(region, slot), view.SlotSubstitute(region, slot))
 		}
 	}
-	forwarders = slices.DeleteFunc(forwarders, func(node topology.NodeID) bool { return view.Health(node) != topology.Live })
+	forwarders = slices.DeleteFunc(forwarders, func(node topology.NodeID) bool {
+		return view.Health(node) != topology.Live && !n.isSuspectOnlyElsewhere(node) || slices.Contains(n.cutRegions[node], view.Self().Region)
+	})
 	slices.SortStableFunc(forwarders, func(a, b topology.NodeID) int {
 		return cmp.Compare(n.computeRoundTrip(a, target.Region), n.computeRoundTrip(b, target.Region))
 	})

@@ -60,8 +60,8 @@ type Config struct {
 	BootID   topology.BootID
 	// ReadViewSequence returns a number that changes whenever Topology does.
 	ReadViewSequence func() uint64
-	// ListSilentNodes returns the nodes that this node or a majority of regions does not hear.
-	ListSilentNodes func() []topology.NodeID
+	// FindCutRegions maps each node that is silent for some nodes, but reachable through others, to the regions of the former.
+	FindCutRegions func() map[topology.NodeID][]string
 	// IsInitialBoot reports whether this boot has been a member since the cluster was initialized, and so has missed no
 	// registration.
 	IsInitialBoot func() bool

@@ -150,3 +150,6 @@ func (s *Service) ListPredecessors(id topology.NodeID) (nodes []topology.NodeID)
 		nodes = append(nodes, id)
 	}
 }
+
+// FindCutRegions is gossip.Service.FindCutRegions. It must be called on the event loop.
+func (s *Service) FindCutRegions() map[topology.NodeID][]string { return s.gossip.FindCutRegions() }

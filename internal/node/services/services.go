@@ -132,7 +132,7 @@ func New(config Config) (*Services, error) {
 	isUninitialized := s.Membership.Version() == 0
 	s.PubSub = pubsub.New(pubsub.Config{
 		Loop: config.Loop, Network: config.Network, Topology: s.Topology, BootID: config.BootID,
-		ReadViewSequence: s.Membership.ViewSequence, ListSilentNodes: s.Membership.ListSilentNodes, MatchPattern: command.MatchGlob,
+		ReadViewSequence: s.Membership.ViewSequence, FindCutRegions: s.Membership.FindCutRegions, MatchPattern: command.MatchGlob,
 		IsInitialBoot: func() bool { return isUninitialized && s.Membership.IsInitialMember() },
 	})
 	s.Staging.Start(s.Host)

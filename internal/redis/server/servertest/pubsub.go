@@ -47,6 +47,7 @@ func (s *Server) startPubSub(t testing.TB) *pubsub.Service {
 	service := pubsub.New(pubsub.Config{
 		Loop: loop, Network: loopback{loop: loop, handlers: make(map[peer.Kind]func(peer.Message))}, Topology: singleNode{s}, BootID: 1,
 		ReadViewSequence: func() uint64 { return 0 }, IsInitialBoot: func() bool { return true }, MatchPattern: command.MatchGlob,
+		FindCutRegions: func() map[topology.NodeID][]string { return nil },
 	})
 	ctx, stop := context.WithCancel(context.Background())
 	t.Cleanup(stop)
