@@ -158,7 +158,7 @@ func TestDelayedLeaderIsReplacedWhileOtherNodesAreDelayed(t *testing.T) {
 }
 
 func TestReaderWithoutALeaseReadsABusyKeyOfASlowLeader(t *testing.T) {
-	const clientTimeout = 1800 * time.Millisecond
+	const clientTimeout, writeDuration = 1800 * time.Millisecond, 30 * time.Second
 	f := startFixture(t, virtualcluster.Options{})
 	for _, n := range f.Nodes {
 		if f.readStatus(n).Config == nil {
@@ -167,7 +167,8 @@ func TestReaderWithoutALeaseReadsABusyKeyOfASlowLeader(t *testing.T) {
 	}
 	f.SetReaders(f.id, f.Nodes...)
 	f.raiseDelay(305*time.Millisecond, func(from, _ topology.NodeID) bool { return from == f.a.ID() })
-	f.startAtRandom(200*time.Millisecond, time.Minute, func() *history.Operation { return f.write(f.a, 0) })
+	writesEnd := f.Now() + writeDuration
+	f.startAtRandom(200*time.Millisecond, writeDuration, func() *history.Operation { return f.write(f.a, 0) })
 	f.RunFor(2 * recoveryTimeout)
 	far := f.Node("frankfurt")
 	for range 10 {
@@ -175,6 +176,7 @@ func TestReaderWithoutALeaseReadsABusyKeyOfASlowLeader(t *testing.T) {
 		request.Deadline = far.Now().Add(clientTimeout)
 		f.require(isAcknowledged(f.await(f.submit(far, read, request))), "outage: the read failed: %v", read)
 	}
+	f.RunFor(writesEnd - f.Now()) // The final read must follow every write.
 }
 
 func TestRouterFindsTheSuccessorOfADelayedLeaderAtOnce(t *testing.T) {
