@@ -155,7 +155,7 @@ func TestNodeMissingAfterPowerLossBlocksOnlyItsShards(t *testing.T) {
 
 // No witness can confirm these boots, and most pairs of nodes have never exchanged a message.
 func TestNodeThatFailsAfterPowerLossIsNotAwaited(t *testing.T) {
-	c := startCluster(t, 4, 3)
+	c := startCluster(t, 4, 8)
 	c.Restart(c.Nodes...)
 	c.RunFor(recoveryTimeout)
 	for _, node := range c.Nodes {
