@@ -9,8 +9,9 @@ import (
 	"sunkv/internal/redis/resp"
 )
 
-// maxDeclaredKeys is the most key hashes in a request. A request with more keys declares the whole shard.
-const maxDeclaredKeys = 128
+// maxDeclaredKeys is the most key hashes in a read, and maxDeclaredWriteKeyCount in a write. A request with more keys declares
+// the whole shard. For a write that repeats every blocked read, which only a very large one is worth.
+const maxDeclaredKeys, maxDeclaredWriteKeyCount = 128, 16384
 
 // FindKeys returns the arguments from the first key to the last, and the distance between keys. words starts with the
 // command's name, and satisfies its arity.
@@ -80,14 +81,15 @@ func declareKey(request *kv.Request, key []byte) error {
 	if err := checkLength("key", len(key), MaxKeyBytes); err != nil {
 		return err
 	}
-	declareHash(&request.Keys, kv.HashKey(key))
+	declareHash(request, kv.HashKey(key))
 	return declareShard(request, findHashTag(key))
 }
 
-func declareHash(keys *kv.Keys, hash uint64) {
-	switch {
-	case keys.All || slices.Contains(keys.Hashes, hash):
-	case len(keys.Hashes) == maxDeclaredKeys:
+// declareHash keeps duplicates beyond maxDeclaredKeys, where the search for them would take quadratic time.
+func declareHash(request *kv.Request, hash uint64) {
+	switch keys := &request.Keys; {
+	case keys.All || len(keys.Hashes) <= maxDeclaredKeys && slices.Contains(keys.Hashes, hash):
+	case len(keys.Hashes) == maxDeclaredKeys && !request.Write, len(keys.Hashes) == maxDeclaredWriteKeyCount:
 		*keys = kv.Keys{All: true}
 	default:
 		keys.Hashes = append(keys.Hashes, hash)
@@ -115,7 +117,7 @@ func MergeReads(reads []*kv.Request) *kv.Request {
 			merged.Keys = read.Keys
 		}
 		for _, hash := range read.Keys.Hashes {
-			declareHash(&merged.Keys, hash)
+			declareHash(merged, hash)
 		}
 	}
 	return merged
