@@ -63,9 +63,9 @@ func (s *simulation) checkDisksConfirmed() error {
 
 // checkCatalogReconciled returns nil if no accepted loss remains to be checked, which needs every member.
 func (s *simulation) checkCatalogReconciled() error {
-	// A reconciliation starts only with the first leader of a term epoch.
+	// A reconciliation starts only with the first leader after an accepted loss.
 	awaitsLeader := func(status shard.Status) bool {
-		return isSystemShard(status.Config) && status.Leader == 0 && shard.ComputeTermEpoch(status.Term) > 0
+		return isSystemShard(status.Config) && status.Leader == 0 && s.coverage["accepted_loss"] > 0
 	}
 	for _, h := range s.hosts {
 		if h.process.IsRunning() && (h.process.services.Lifecycle.IsReconciling() || slices.ContainsFunc(h.process.listStatuses(), awaitsLeader)) {
