@@ -63,9 +63,13 @@ func (s *simulation) checkDisksConfirmed() error {
 
 // checkCatalogReconciled returns nil if no accepted loss remains to be checked, which needs every member.
 func (s *simulation) checkCatalogReconciled() error {
-	// A reconciliation starts only with the first leader after an accepted loss.
+	// A reconciliation starts only after the waiver has spread, and the catalog has elected a leader in its term epoch.
+	const waiverDelay = 3 * time.Second
+	if s.lossAcceptedAt != 0 && s.world.Now() < s.lossAcceptedAt+waiverDelay {
+		return fmt.Errorf("a loss was accepted within the last %v", waiverDelay)
+	}
 	awaitsLeader := func(status shard.Status) bool {
-		return isSystemShard(status.Config) && status.Leader == 0 && s.coverage["accepted_loss"] > 0
+		return isSystemShard(status.Config) && status.Leader == 0 && s.lossAcceptedAt != 0
 	}
 	for _, h := range s.hosts {
 		if h.process.IsRunning() && (h.process.services.Lifecycle.IsReconciling() || slices.ContainsFunc(h.process.listStatuses(), awaitsLeader)) {

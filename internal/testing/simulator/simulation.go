@@ -61,6 +61,8 @@ type simulation struct {
 	injectsFaults  bool
 	allowsRestarts bool
 	damage         damage
+	// lossAcceptedAt is when the operator last accepted a loss, or 0.
+	lossAcceptedAt time.Duration
 	// highestIndexes holds each shard's highest applied index, and durableIndexes one that no damage justifies losing.
 	highestIndexes, durableIndexes map[shard.ID]uint64
 	// isRecovering keeps a removed host from joining again, which counts as a restart.
