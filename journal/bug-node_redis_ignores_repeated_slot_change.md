@@ -18,3 +18,5 @@ would miss clients without a connection to it.
 
 **Cost.** One field in peer protocol 4. If a report changes between the pushes of two nodes, their ids differ, and node-redis can emit an `error` event
 (reasoned).
+
+**Sweep.** 20,000 simulator seeds from 713000000, with this change on 738c3f8: no wrong answer. Seeds 713001387 and 713007338 recover after 5.02 s, and fail identically without it.

@@ -29,16 +29,20 @@ func TestShardWithManyBlockedReadsServesAllRequests(t *testing.T) {
 	}
 	c.RunFor(time.Second)
 	// Each entry is trimmed by the next write.
-	addEntry := func(key string) {
-		leader.Executor.Submit(c.NewRequest(leader, "XADD", key, "1-0", "f", "v"), func(kv.Response) {})
+	addEntry := func(key string, declaresAllKeys bool) {
+		request := c.NewRequest(leader, "XADD", key, "1-0", "f", "v")
+		if declaresAllKeys {
+			request.Keys = kv.Keys{All: true}
+		}
+		leader.Executor.Submit(request, func(kv.Response) {})
 		c.MustRun(leader, "XTRIM", key, "MAXLEN", "0")
 	}
-	addEntry("{s}7")
+	addEntry("{s}7", true)
 	if c.RunFor(time.Second); len(responses) != 1 || responses[7].Result == nil || responses[7].Empty {
 		t.Fatalf("%d reads have ended after one XADD, and its reader got %+v", len(responses), responses[7])
 	}
 	c.WaitUntil("all reads time out", blockDuration, func() bool { return len(responses) == readCount })
-	addEntry("{s}8")
+	addEntry("{s}8", false)
 	submitRead(8)
 	if c.RunFor(time.Second); responses[8].Empty {
 		t.Error("the renewal has missed the entry since its previous request")

@@ -24,6 +24,8 @@ type idleReads struct {
 	// byKey has an item for each key hash of a read, and byWaitID one for each read that awaits its renewal.
 	byKey, byWaitID *btree.BTreeG[keyedRead]
 	lastSequence    uint64
+	// wakeLister is nil until the tester of a read has implemented it.
+	wakeLister kv.WakeLister
 }
 
 type keyedRead struct {
@@ -55,6 +57,9 @@ func (q *requests) suspendRead(read *Read) bool {
 	}
 	if q.idle == nil {
 		q.idle = newIdleReads()
+	}
+	if lister, ok := read.tester.(kv.WakeLister); ok {
+		q.idle.wakeLister = lister
 	}
 	q.idle.lastSequence++
 	read.idleSequence = q.idle.lastSequence
@@ -116,11 +121,15 @@ func (q *requests) resumeOverlappingReads(overlapping *entry) {
 	if q.countIdleReads() == 0 {
 		return
 	}
-	if overlapping.overlaps(kv.Keys{}) {
+	write := overlapping.command.Write
+	hashes := write.GetKeyHashes()
+	if write.GetAllKeys() && !write.IsLoad && q.idle.wakeLister != nil {
+		hashes = q.idle.wakeLister.ListWokenKeys(write.Payload)
+	} else if overlapping.overlaps(kv.Keys{}) {
 		q.resumeAllReads()
 		return
 	}
-	for _, hash := range overlapping.command.Write.GetKeyHashes() {
+	for _, hash := range hashes {
 		q.resumeMatchingReads(q.idle.byKey, hash)
 	}
 }
