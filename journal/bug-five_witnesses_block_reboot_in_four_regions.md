@@ -8,9 +8,12 @@ Status: fixed
 
 **Cause.** Those two regions held three of the [five witnesses](bug-lost_witnesses_block_repair.md).
 
-**Fix.** In four regions, a node has two witnesses in each other region and one in its own. A majority of those seven survives a region and any further node.
-Smaller clusters choose the own region last.
+**Fix.** In four regions, a node has no witness in its own. It has two in each other region, and its counterparts count twice. If only two other regions have a
+second node, it has five equal witnesses, and otherwise three.
 
-**Test.** `TestRebootInFourRegionsIsVerifiedWithoutOneRegionAndAnyNode`.
+**Test.** `TestRebootInFourRegionsIsConfirmed`.
 
-**Cost.** Two more witnesses, and up to four more heartbeat peers, in four regions (reasoned).
+**Failed and rejected attempts.** Seven equal witnesses [failed without the second nodes](bug-failed_second_nodes_block_restart_of_first_nodes.md), and left
+[uneven regions](bug-uneven_regions_still_block_reboot.md) unchanged.
+
+**Cost.** A node with three witnesses still waits if two of them fail.

@@ -9,7 +9,7 @@ after 140 s, and `status` advised `node accept-loss`.
 
 **Cause.** With three or four regions, a node had three witnesses. Opening a contact and changing the witnesses both need half of them.
 
-**Fix.** A node has five witnesses, [or seven in four regions](bug-five_witnesses_block_reboot_in_four_regions.md),
+**Fix.** A node has five witnesses, [or six in four regions](bug-five_witnesses_block_reboot_in_four_regions.md),
 wherever that takes at most two nodes of any region: its counterparts, the next node of its region, and the nodes after its
 counterparts. They all exchange heartbeats with it. The quorums are unchanged, and so is the [safety argument](rollback-without-timeouts.md), which holds for
 any set. An upgraded node reaches the new set by the ordinary change: it needs quorums of both sets until half of the old one has stored the change.

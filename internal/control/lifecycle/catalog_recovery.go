@@ -124,7 +124,8 @@ func (o *Operator) recoverClusterShard(collected *catalogInventory, lost lostSys
 // acceptReplacedDisks gives up the silent members whose names joining nodes take. Without half of its old witnesses, a
 // survivor could otherwise exchange no shard messages with the new nodes.
 func (o *Operator) acceptReplacedDisks(collected *catalogInventory) error {
-	names := slices.DeleteFunc(listNodeNames(collected.silent), func(name string) bool { return !slices.Contains(listNodeNames(collected.joining), name) })
+	absent := slices.DeleteFunc(slices.Clone(collected.silent), collected.hasSuccessorWithOrphans)
+	names := slices.DeleteFunc(listNodeNames(absent), func(name string) bool { return !slices.Contains(listNodeNames(collected.joining), name) })
 	return o.runStep(func(done func(error)) {
 		// The only error is that no node knows those members as peers.
 		o.service.config.Detector.AcceptLoss(names, collected.nodes, func(rollback.Acceptance, error) { done(nil) })

@@ -37,9 +37,13 @@ func (o *Operator) PlanClusterRecovery() (plan adminapi.ClusterPlan, err error) 
 	return plan, err
 }
 
-// listAwaitedNodeNames returns the nodes for whose former data directory this one waits.
+// listAwaitedNodeNames returns the nodes for whose former data directory this one waits. It omits a directory that
+// runs under a new id, because its orphans may be the newest sources.
 func (s *Service) listAwaitedNodeNames() (names []string) {
 	for _, id := range s.config.Detector.FindWait(nil).SilentNodes {
+		if s.config.Detector.HasSuccessor(id) {
+			continue
+		}
 		if node, _ := s.config.Topology.Node(id); s.config.Membership.IsReplaced(id) && slices.ContainsFunc(s.config.Topology.Nodes(), func(successor topology.Node) bool {
 			return successor.Name == node.Name && !s.isSilent(successor.ID)
 		}) {

@@ -153,3 +153,16 @@ func (s *Service) ListPredecessors(id topology.NodeID) (nodes []topology.NodeID)
 
 // FindCutRegions is gossip.Service.FindCutRegions. It must be called on the event loop.
 func (s *Service) FindCutRegions() map[topology.NodeID][]string { return s.gossip.FindCutRegions() }
+
+// ListFormerIDs implements rollback.Cluster.
+func (s *Service) ListFormerIDs() (nodes []topology.NodeID) {
+	for _, member := range s.layout.State.Members {
+		if member.Status == clusterstate.Status_STATUS_REPLACED && member.Name == s.config.Self.Name && member != s.self {
+			nodes = append(nodes, member.NodeID())
+		}
+	}
+	return nodes
+}
+
+// HasOrphans implements rollback.Cluster.
+func (s *Service) HasOrphans() bool { return s.host.OrphanCount() > 0 }

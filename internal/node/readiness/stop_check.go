@@ -89,9 +89,10 @@ func (g *Gate) listVoterNodes() []topology.Node {
 
 func (g *Gate) describeMissingWitnesses() string {
 	witnesses := g.config.ListWitnesses()
-	responsiveCount := len(slices.DeleteFunc(slices.Clone(witnesses), g.isSilent))
-	if 2*responsiveCount > len(witnesses) {
+	if 2*len(slices.DeleteFunc(slices.Clone(witnesses), g.isSilent)) > len(witnesses) {
 		return ""
 	}
+	witnesses = slices.Compact(slices.Sorted(slices.Values(witnesses)))
+	responsiveCount := len(slices.DeleteFunc(slices.Clone(witnesses), g.isSilent))
 	return fmt.Sprintf("only %d of this node's %d witnesses answer, and its next boot may need a majority", responsiveCount, len(witnesses))
 }

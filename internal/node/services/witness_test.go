@@ -3,13 +3,16 @@ package services_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"sunkv/internal/control/membership/clusterstate"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/replication/rollback"
 	"sunkv/internal/storage"
 	"sunkv/internal/storage/memstore"
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
 	"sunkv/internal/topology"
@@ -40,21 +43,68 @@ func TestRebootIsVerifiedWithoutTwoWitnessesOrOneRegion(t *testing.T) {
 	}
 }
 
-func TestRebootInFourRegionsIsVerifiedWithoutOneRegionAndAnyNode(t *testing.T) {
-	c := startCluster(t, 4, 2)
-	if err := c.updateSettings(c.Nodes[0], `{"region_repair_after_seconds": 600}`); err != nil {
+func TestRebootInFourRegionsIsConfirmed(t *testing.T) {
+	for _, test := range []struct{ secondNodes, failedNodes string }{
+		{"a1 b1 c1 d1", "b0 b1 a1"}, {"a1 b1 c1 d1", "b0 b1 c1"}, {"a1 b1 c1 d1", "a1 b1 c1 d1"}, {"a1 b1 c1", "b0 b1 a1"}, {"a1 b1", "b0 b1 a1"},
+	} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			c := newTestCluster(t, 1)
+			for name := range strings.FieldsSeq("a0 b0 c0 d0 " + test.secondNodes) {
+				c.addNode(name, "a0", "b0", "c0")
+			}
+			c.initialize(0, 0)
+			for name := range strings.FieldsSeq(test.failedNodes) {
+				c.CutPower(c.Node(name))
+			}
+			c.RunFor(attestationDelay)
+			node := c.Node("a0")
+			c.stopCleanly(node)
+			c.Restart(node)
+			c.WaitUntil("the node skips a silent voter", recoveryTimeout, func() bool { return node.Detector.IsDiskVerified(c.listIDs(c.Node("b0"))) })
+		})
+	}
+}
+
+func TestKnownBugRestartWaitsForSecondNodesOfThreeRegions(t *testing.T) {
+	c := startCluster(t, 3, 2)
+	node := c.Node("a0")
+	c.Kill(node, c.Node("a1"), c.Node("b1"), c.Node("c1"))
+	c.Boot(node)
+	knownbug.ExpectFailure(t, "journal/bug-failed_second_nodes_block_restart_of_first_nodes.md", func() error {
+		if !c.RunUntil(recoveryTimeout, node.Detector.HasStarted) {
+			return fmt.Errorf("the node %s", node.Detector.DescribeWait(nil))
+		}
+		return nil
+	})
+}
+
+func TestNodeIsHeardByPeerThatHasMadeNoReport(t *testing.T) {
+	c := startCluster(t, 6, 2)
+	for _, position := range []string{"0", "1"} {
+		if observer, subject := c.Node("a"+position), c.Node("b"+position); !observer.Membership.IsHeardByPeer(subject.ID()) {
+			t.Errorf("%s knows no peer that hears %s", observer.Self.Name, subject.Self.Name)
+		}
+	}
+}
+
+// A member that data format 3 admitted has no predecessor_id.
+func TestSuccessorWithoutRecordedPredecessorAnnouncesFence(t *testing.T) {
+	c := startCluster(t, 4, 1)
+	replaced, successor := c.Node("d0"), c.AddNode("d0", "d", "a0")
+	c.Kill(replaced)
+	successor.Description.PeerAddress += ":2"
+	c.Boot(successor)
+	c.WaitUntil("the successor is ready", 4*recoveryTimeout, successor.IsReady)
+	state := &clusterstate.State{}
+	if err := state.UnmarshalVT(successor.Membership.EncodeState(0)); err != nil {
 		t.Fatal(err)
 	}
-	node := c.Node("a1")
-	c.CutPower(c.listRegion("b")...)
-	for _, name := range []string{"a0", "c0", "c1", "d0", "d1"} {
-		c.CutPower(c.Node(name))
-		c.RunFor(attestationDelay)
-		c.Restart(node)
-		c.WaitUntil("the node has started without "+name, recoveryTimeout, node.Detector.HasStarted)
-		c.Boot(c.Node(name))
-		c.RunFor(attestationDelay)
-	}
+	state.Version, state.FindMember(successor.ID()).PredecessorId = state.Version+1, 0
+	c.Kill(c.Nodes[:3]...)
+	successor.Membership.AdoptState(peer.Marshal(state))
+	successor.Detector.SetFenceSequence(7)
+	c.Boot(replaced)
+	c.WaitUntil("the replaced node knows of the fence", recoveryTimeout, func() bool { return replaced.Detector.PeerFenceSequence() == 7 })
 }
 
 func TestContactOpensAfterTwoCounterpartsAreLost(t *testing.T) {

@@ -65,6 +65,10 @@ type Cluster interface {
 	IsRetired(node topology.NodeID) bool
 	// IsReplaced reports whether another node id has taken the name of node.
 	IsReplaced(node topology.NodeID) bool
+	// ListFormerIDs returns the other replaced ids with this node's name.
+	ListFormerIDs() []topology.NodeID
+	// HasOrphans reports whether this node still holds a replica of an id that it has abandoned.
+	HasOrphans() bool
 	// ListPredecessors returns the id that node replaced when it was first admitted, the one that this id replaced, and so on.
 	ListPredecessors(node topology.NodeID) []topology.NodeID
 }

@@ -32,8 +32,8 @@ func (d *Detector) announceFence() {
 	if d.fenceSequence == 0 {
 		return
 	}
-	for _, id := range d.config.Cluster.ListPredecessors(topology.NodeID(d.identity.NodeId)) {
-		if d.skippedPredecessors[id] || !d.config.Cluster.IsReplaced(id) {
+	for _, id := range d.config.Cluster.ListFormerIDs() {
+		if d.skippedPredecessors[id] {
 			continue
 		}
 		d.skippedPredecessors[id] = true

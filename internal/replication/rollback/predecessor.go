@@ -27,6 +27,9 @@ func buildSuccessor(store Store, abandoned *Identity) (*Identity, error) {
 	return successor, err
 }
 
+// HasSuccessor reports whether a disk of node has answered a check under another id.
+func (d *Detector) HasSuccessor(node topology.NodeID) bool { return d.ensureContact(node).hasSuccessor }
+
 // checkWithSuccessor sends the check of a silent peer to each member or joining node that now has its name.
 func (d *Detector) checkWithSuccessor(c *contact) {
 	silent, isKnown := d.config.Cluster.Node(c.node)
@@ -99,7 +102,8 @@ func (d *Detector) servePredecessorCheck(from topology.NodeID, request *CheckReq
 		if attestation.Attester != request.PredecessorId || attestation.Subject != uint64(from) {
 			continue
 		}
-		if result.HasVoidedPosition = attestation.HasVoidedPosition; !containsPosition(request.Boots, attestation.Seen) && !request.hasArchived(attestation.Seen) {
+		result.HasVoidedPosition = attestation.HasVoidedPosition && d.config.Cluster.HasOrphans()
+		if !containsPosition(request.Boots, attestation.Seen) && !request.hasArchived(attestation.Seen) {
 			result.Missing = attestation.Seen
 		}
 	}

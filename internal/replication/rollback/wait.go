@@ -101,7 +101,13 @@ func (d *Detector) listBlockingWitnesses(sets []*WitnessSet, sequence uint64, co
 			}
 		}
 		if len(missing)-len(silent) < neededCount {
-			return silent
+			var distinct []topology.NodeID
+			for _, node := range silent {
+				if !slices.Contains(distinct, node) {
+					distinct = append(distinct, node)
+				}
+			}
+			return distinct
 		}
 	}
 	return nil

@@ -6,34 +6,28 @@ import (
 	"sunkv/internal/topology"
 )
 
-// A majority of minWitnessCount witnesses survives the failure of one node, of fullWitnessCount that of any two, and of
-// maxWitnessCount that of a region and one more node.
-const minWitnessCount, fullWitnessCount, maxWitnessCount = 3, 5, 7
+// A majority of minWitnessCount witnesses survives the failure of one node, and of fullWitnessCount that of any two.
+const minWitnessCount, fullWitnessCount = 3, 5
 
-// ListWitnesses returns the counterpart of self in each other region. If those are fewer than fullWitnessCount, it
-// completes them to the highest of the three counts that takes at most two nodes of any region.
+// ListWitnesses returns the counterpart of self in each other region. If those are fewer than fullWitnessCount, it adds
+// nodes where a majority still survives the loss of a region. A node that is listed twice counts twice in a quorum.
 func (l *Layout) ListWitnesses(self *Member) []topology.NodeID {
 	counterparts := l.ListCounterparts(self)
 	if len(counterparts) >= fullWitnessCount {
 		return counterparts
 	}
-	local := l.listRingNeighbors(self)
-	firstLocal := local[:min(len(local), 1)]
-	var remote []topology.NodeID
-	// Half of four counterparts survive the loss of two regions, which a second node in one of those would prevent.
-	if len(counterparts) < fullWitnessCount-1 {
-		remote = l.listSecondCounterparts(self)
-	}
-	if witnesses := slices.Concat(counterparts, firstLocal, remote); len(witnesses) == maxWitnessCount {
-		return witnesses
-	}
-	// A node often fails together with those of its region, so they are chosen last.
-	remote = remote[:min(len(remote), fullWitnessCount-len(counterparts))]
-	if localCount := fullWitnessCount - len(counterparts) - len(remote); localCount <= min(len(local), 2) {
-		return slices.Concat(counterparts, local[:localCount], remote)
-	}
-	if len(counterparts) < minWitnessCount {
-		return append(counterparts, firstLocal...)
+	local, remote := l.listRingNeighbors(self), l.listSecondCounterparts(self)
+	missingCount := fullWitnessCount - len(counterparts) - len(remote)
+	switch {
+	case len(counterparts) < minWitnessCount && missingCount <= min(len(local), 2):
+		return slices.Concat(counterparts, local[:missingCount], remote)
+	case len(counterparts) != minWitnessCount:
+		return append(counterparts, local[:min(len(local), 1)]...)
+	case missingCount < 0:
+		// The three counterparts alone stay a majority, and so does any one of them with the other three nodes.
+		return slices.Concat(counterparts, remote, counterparts)
+	case missingCount == 0:
+		return append(counterparts, remote...)
 	}
 	return counterparts
 }

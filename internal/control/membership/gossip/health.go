@@ -51,7 +51,8 @@ func (s *Service) IsHeardByPeer(node topology.NodeID) bool {
 	member := s.layout.State.FindMember(node)
 	return member.IsWorking() && slices.ContainsFunc(s.layout.ListWitnesses(member), func(witness topology.NodeID) bool {
 		report := s.gossip.reports[witness]
-		return report != nil && witness != s.config.Self.ID && s.config.Liveness.IsResponsive(witness) && !slices.Contains(report.SilentNodes, uint64(node))
+		// A node that has always heard all its neighbors may have made no report. Only a working node gets every report.
+		return (report != nil || s.self.IsWorking()) && witness != s.config.Self.ID && s.config.Liveness.IsResponsive(witness) && !slices.Contains(s.findReport(witness).SilentNodes, uint64(node))
 	})
 }
 
