@@ -1,16 +1,23 @@
-# R14: a flood of writes starves the creation of shards
+# R14: a flood of writes starved the creation of shards
 
-Status: open
+Status: fixed
 
 **Found by** the project's own cluster runs (a model), recorded in [cluster-runs.md](cluster-runs.md) and [scale.md](scale.md).
 
-**Symptom.** Creation fell from 600 to 15 shards a second while other shards were filled. On an older build with 480 starved nodes, a catalog shard timed out for 2 minutes.
+**Symptom.** Creation fell from 600 to 15 shards a second while other shards were filled. In virtual time, 1,000 shards that flooded a link of 2 Mbit/s left 0
+to 20 creations in 5 s, instead of 140.
 
-**Cause.** Not traced. A creation needs several round trips in sequence, each of which presumably queues behind the flood.
+**Cause.** The link held 2 to 4 s of queue, which a creation crosses four times, and which also cost the node its leases. The node's window allowed four times
+what fills a link, and delay never shrank it below 1 MiB. Forwarded writes of quiet shards could queue 1 MiB more. A new shard's first write then waited for its
+turn behind all flooded shards.
 
-**Test.** `TestCreationKeepsItsRateAtPeak` in `test/faults` is expected to fail: 20 creations in 5 s instead of 140, while 1,000 shards flood a link of 2 Mbit/s
-in virtual time. It showed on 2 of 4 other seeds. A smaller flood from 200 shards left 60. The catalog's timeout was not reproduced.
+**Fix.** Delay now shrinks the node's window down to what fills one link. Forwarded writes of quiet shards have a window of their own, and those of busy shards
+stop at 64 KiB instead of 256 on slow links. The first write of a new shard, up to 1 KiB, needs no turn.
 
-**Fix.** None has been attempted.
+**Test.** `TestCreationKeepsItsRateAtPeak` now has 40 creations on each of 12 seeds, where it requires 35, and twice as many of the flood's writes succeed. The
+run on real machines, and the catalog's timeout on an older build with 480 nodes, were not repeated. Links without `link_mbit_s` get only the exemption.
 
-**Workaround.** Create all shards before a bulk load, or limit its rate.
+**Failed and rejected attempts.** Each change alone left 0 to 20 creations. A fixed smaller window worked, but would limit a node that uses several links.
+Limiting only the quiet shards' share did not work.
+
+**Cost.** With many quiet shards whose commits take over 200 ms, forwarded writes no longer fill a link (reasoned).

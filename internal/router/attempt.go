@@ -25,6 +25,8 @@ type attempt struct {
 	// window holds windowBytes for the attempt, if it is set.
 	window      *readWindow
 	windowBytes int
+	// quietWriteBytes is the attempt's part of Router.quietWriteBytes.
+	quietWriteBytes int
 }
 
 func (r *Router) recordAttempt(sent *attempt) {
@@ -39,6 +41,7 @@ func (r *Router) forgetAttempt(sent *attempt) {
 	if sent.id != 0 {
 		delete(r.attempts, sent.id)
 	}
+	r.addQuietWriteBytes(sent, -sent.quietWriteBytes)
 	if sent.window != nil {
 		r.releaseWindow(sent.window, sent.windowBytes)
 	}
@@ -57,12 +60,18 @@ func (r *Router) sendWrite(op *operation, leader path, write *shard.Write) bool 
 		r.config.Host.Propose(shard.ID(op.state.route.ShardId), write, r.startLocalAttempt(op))
 		return true
 	}
-	if !op.state.isSystem && r.isLinkFull(leader.nextHop, peer.ClassReplication, op.state.isQuiet()) {
+	isQuiet := op.state.isQuiet()
+	if !op.state.isSystem && (r.isLinkFull(leader.nextHop, peer.ClassReplication, isQuiet) || isQuiet && r.isQuietWindowFull(leader.nextHop)) {
 		r.noteCongestion(op.state, errLinkFull)
 		return false
 	}
 	r.stats.ForwardedWriteCount++
-	return r.forward(&attempt{op: op, path: leader}, peer.ClassReplication, &Attempt{Write: write, WriteTimeoutMs: r.computeTimeoutMs(op)})
+	sent := &attempt{op: op, path: leader}
+	isSent := r.forward(sent, peer.ClassReplication, &Attempt{Write: write, WriteTimeoutMs: r.computeTimeoutMs(op)})
+	if isSent && isQuiet {
+		r.addQuietWriteBytes(sent, len(write.Payload)+attemptOverheadBytes)
+	}
+	return isSent
 }
 
 func (r *Router) computeTimeoutMs(op *operation) uint32 {

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -35,10 +34,7 @@ func TestCreationKeepsItsRateAtPeak(t *testing.T) {
 	idleCount := countCreations(c, c.Node(returningRegion))
 	load.startRequests(10_000, load.sendWrite)
 	c.RunFor(3 * time.Second)
-	knownbug.ExpectFailure(t, "journal/bug-R14.md", func() error {
-		if floodedCount := countCreations(c, c.Node(returningRegion)); floodedCount < idleCount/4 {
-			return fmt.Errorf("%d shards were created during the flood and %d before it, expected at least a quarter", floodedCount, idleCount)
-		}
-		return nil
-	})
+	if floodedCount := countCreations(c, c.Node(returningRegion)); floodedCount < idleCount/4 {
+		t.Errorf("%d shards were created during the flood and %d before it, expected at least a quarter", floodedCount, idleCount)
+	}
 }

@@ -12,6 +12,8 @@ const (
 	initialNodeLimitBytes = 8 << 20
 	// maxWriteDelay is the time beyond the round trip from which a write shows a queue.
 	maxWriteDelay = 300 * time.Millisecond
+	// maxLinkDelay replaces it on a link that is slower than any disk. A creation crosses that queue four times.
+	maxLinkDelay = 150 * time.Millisecond
 	// maxWindowTurnBytes is the size from which a shard's turn includes no further write.
 	maxWindowTurnBytes = 64 << 10
 )
@@ -84,11 +86,20 @@ func (c *core) releaseGrantedTurn() (byteCount int) {
 	return turn.byteCount
 }
 
-// adjustLimit grows the limit by a quarter per round trip without delay, and shrinks it by a third with one.
-func (w *nodeWindow) adjustLimit(byteCount int, proposedAt, now mono.Time, roundTrip time.Duration) {
-	if now.Sub(proposedAt) < roundTrip+maxWriteDelay {
+// adjustLimit grows the limit by a quarter per round trip without delay, and shrinks it by a third with one. At its minimum,
+// both classes together still have windowBytes, which fills a link.
+func (w *nodeWindow) adjustLimit(byteCount, windowBytes int, proposedAt, now mono.Time, roundTrip time.Duration) {
+	effectiveBytes := min(w.readLimit(), nodeWriteWindowCount*windowBytes)
+	if w.sumUsedBytes() < effectiveBytes/2 {
+		return
+	}
+	maxDelay := maxWriteDelay
+	if nodeWriteWindowCount*windowBytes < minNodeLimitBytes {
+		maxDelay = maxLinkDelay
+	}
+	if now.Sub(proposedAt) < roundTrip+maxDelay {
 		w.limitBytes = min(w.readLimit()+byteCount/4, maxNodeWriteBytes)
 	} else if proposedAt >= w.decreasedAt {
-		w.limitBytes, w.decreasedAt = max(w.readLimit()*2/3, minNodeLimitBytes), now
+		w.limitBytes, w.decreasedAt = max(effectiveBytes*2/3, min(minNodeLimitBytes, windowBytes/2)), now
 	}
 }

@@ -19,6 +19,8 @@ const (
 	// All shards of a node together have nodeWriteWindowCount windows, since they use several links.
 	nodeWriteWindowCount = 2
 	entryOverheadBytes   = 64
+	// maxExemptWriteBytes is about what the creation of a shard sends on a link anyway.
+	maxExemptWriteBytes = 1 << 10
 	// unlimitedWindowBytes is above what a node admits.
 	unlimitedWindowBytes = 2 * maxNodeWriteBytes
 )
@@ -55,8 +57,7 @@ func (q *requests) reserveWriteWindow(l *leadership) (count int) {
 	}
 	linkLimitBytes, disk := nodeWriteWindowCount*windowBytes, diskAdmission{}
 	for grantedBytes := q.releaseGrantedTurn(); count < len(q.queued) && q.proposedBytes < windowBytes && l.admitProposal(&disk, &q.queued[count]); count++ {
-		// The catalog must stay writable through an overload.
-		if grantedBytes <= 0 && (len(class.waiting) > 0 || !w.hasCapacity(class, linkLimitBytes)) && !topology.IsSystemShard(string(q.state.Config.Name)) {
+		if grantedBytes <= 0 && (len(class.waiting) > 0 || !w.hasCapacity(class, linkLimitBytes)) && !q.isExemptFromNodeWindow() {
 			q.requestTurn(class, linkLimitBytes, q.queued[count:])
 			break
 		}
@@ -67,6 +68,12 @@ func (q *requests) reserveWriteWindow(l *leadership) (count int) {
 	}
 	w.grantTurns()
 	return count
+}
+
+// isExemptFromNodeWindow keeps shards creatable through an overload. A creation leaves its first write no time for a turn.
+func (q *requests) isExemptFromNodeWindow() bool {
+	isNew := q.state.UserBytes == 0 && q.state.DeletionCount == 0
+	return isNew && q.writeBytes <= maxExemptWriteBytes || topology.IsSystemShard(string(q.state.Config.Name))
 }
 
 func (q *requests) requestTurn(class *windowClass, linkLimitBytes int, held []proposal) {
@@ -96,9 +103,9 @@ func (q *requests) addProposedBytes(class *windowClass, byteCount int) {
 
 // releaseWriteWindow ends the reservation of p, whose entry was applied or has timed out.
 func (q *requests) releaseWriteWindow(p *proposal) {
-	if w := &q.env.window; w.sumUsedBytes() >= w.readLimit()/2 {
+	if w := &q.env.window; w.sumUsedBytes() >= min(w.readLimit()/2, minWriteWindowBytes) {
 		proposedAt := p.deadline.Add(-proposalTimeout)
-		w.adjustLimit(p.estimateLinkBytes(), proposedAt, q.env.Now, q.findLongestRoundTrip())
+		w.adjustLimit(p.estimateLinkBytes(), q.computeWriteWindow(), proposedAt, q.env.Now, q.findLongestRoundTrip())
 	}
 	q.addProposedBytes(p.class, -p.estimateLinkBytes())
 	q.env.window.grantTurns()
