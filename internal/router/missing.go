@@ -6,12 +6,16 @@ import (
 
 	"sunkv/internal/kv"
 	"sunkv/internal/shard"
+	"sunkv/internal/topology"
 )
 
-// checkAbsence asks the catalog beside the first round of probes, if this node's own replica can answer. Only the
+// checkAbsence asks the catalog beside the first round of probes, if a reader in this region can answer. Only the
 // answer that the shard is missing counts, so existing shards do not depend on the catalog.
 func (r *Router) checkAbsence(state *shardState) {
-	if status, _ := r.config.Host.Status(r.catalog.FindRecordShardID(state.name)); !status.HasLease {
+	clusterView, recordShardID := r.config.Topology, r.catalog.FindRecordShardID(state.name)
+	status, hasReplica := r.config.Host.Status(recordShardID)
+	isOnNeighbor := recordShardID != 0 && !hasReplica && len(topology.ListRegionNodes(clusterView, clusterView.Self().Region)) > 1
+	if !status.HasLease && !isOnNeighbor {
 		return
 	}
 	lastSequence := r.lastSequence

@@ -3,6 +3,7 @@ package lifecycle_test
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -51,4 +52,15 @@ func recreateDroppedShards(t *testing.T, stopsNeighbor bool) error {
 	}
 	f.RunFor(virtualcluster.RequestTimeout)
 	return cmp.Or(failures...)
+}
+
+// A competing creation in a distant region and a graceful stop can add 0.9s together.
+func TestCreationAtAnyNodeLeavesTimeForGracefulStop(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{NodesPerRegion: 2, EnablePlanner: true, Settings: `{"policy": "static"}`})
+	for index, node := range slices.Repeat(f.Nodes, 4) {
+		startTime := f.Now()
+		if f.MustRun(node, "SET", fmt.Sprintf("{%d}key", index), "value"); f.Now()-startTime > 800*time.Millisecond {
+			t.Errorf("a creation at %s took %v, expected at most 800ms", node.Self.Name, f.Now()-startTime)
+		}
+	}
 }
