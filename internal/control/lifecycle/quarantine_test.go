@@ -1,7 +1,9 @@
 package lifecycle_test
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"sunkv/internal/control/lifecycle"
 	"sunkv/internal/shard"
@@ -16,4 +18,19 @@ func TestBackupReadsNoQuarantinedReplica(t *testing.T) {
 	})
 	_, err := f.newOperator("singapore").Backup("s")
 	f.requireError(err, lifecycle.ErrConflict, "run sunkv shard check")
+}
+
+func TestProbesCountNoQuarantinedVoter(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.quarantineReplica(f.createOutlyingShard("s"), f.Node("virginia"))
+	causes := make(map[string]string)
+	for _, region := range []string{"frankfurt", "virginia"} {
+		f.Node(region).RestartGate.CheckStop(func(cause string) { causes[region] = cause })
+	}
+	gate := f.Node("tokyo").RestartGate
+	gate.Start()
+	f.RunFor(5 * time.Second)
+	if !strings.Contains(gate.Cause(), "quarantined") || !strings.Contains(causes["frankfurt"], "quarantined") || len(causes) != 2 || causes["virginia"] != "" {
+		t.Errorf("the gate waits for %q and the stop checks for %q, expected that only the quarantined voter may stop", gate.Cause(), causes)
+	}
 }

@@ -287,6 +287,10 @@ func (g *Gate) describeMissingVoter(scan *Scan, id shard.ID) string {
 			node, _ := clusterView.Node(voter)
 			return fmt.Sprintf("shard %q has yet to rebuild or catch up its voter on node %s", status.Config.Name, node.Name)
 		}
+		if status.Config.IsQuarantined(status.Config.FindNode(voter).ReplicaId) {
+			node, _ := clusterView.Node(voter)
+			return fmt.Sprintf("shard %q has a quarantined voter on node %s: run sunkv shard check", status.Config.Name, node.Name)
+		}
 	}
 	return ""
 }
