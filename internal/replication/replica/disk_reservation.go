@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
@@ -19,9 +20,11 @@ const (
 	leaderReserveFactor, followerReserveFactor = 1, 0.25
 	// storedCopyCount counts a new record in the write-ahead log and in a table.
 	storedCopyCount = 2
-	// maxUncountedAppendBytes is the most committed payload in one append that a follower takes without room for it.
+	// maxUncountedAppendBytes is the most committed payload in the last append of a backlog that a follower takes without room for it.
 	// Deletions can reach it only behind the writes that were in flight when its disk filled.
 	maxUncountedAppendBytes = 64 << 10
+	// A follower counts a backlog against its budget for one to two backlogChargeIntervals, until its measurements include it.
+	backlogChargeInterval = 3 * time.Second
 	// diskPollInterval is how often a leader checks whether a held write fits.
 	diskPollInterval = 20 * time.Millisecond
 	// unfittingEntryTimeout is how long a follower waits for room for a committed entry before it copies the state instead.
@@ -35,6 +38,9 @@ type diskReservations struct {
 	totalBytes, followerBytes uint64
 	// floorBudget is half of the budget that was left when the disk was first found below followerReserveFactor, or 0.
 	floorBudget uint64
+	// backlogBytes holds the committed payload that followers took in the interval that ends at backlogIntervalEnd, and in the one before.
+	backlogBytes       [2]uint64
+	backlogIntervalEnd mono.Time
 	// leaderBytes is that of the leaders with a member on each node.
 	leaderBytes map[topology.NodeID]uint64
 	queue       diskQueue
@@ -246,8 +252,9 @@ func (c *core) countFittingEntries(received []*entry, commitIndex uint64) int {
 		}
 		return amplifiedBytes > 0 && !admission.admitEntry(amplifiedBytes, next.command.WorkLimit)
 	})
+	isUncounted := committedBytes == 0 || committedBytes <= maxUncountedAppendBytes && received[len(received)-1].index >= commitIndex
 	switch {
-	case committedBytes > max(admission.budgetBytes, maxUncountedAppendBytes):
+	case !isUncounted && !all.chargeBacklog(committedBytes, admission.budgetBytes, c.env.Now):
 		count = 0
 	case count < 0:
 		return len(received)
@@ -256,6 +263,21 @@ func (c *core) countFittingEntries(received []*entry, commitIndex uint64) int {
 		c.io.unfitting, c.io.unfittingSince = refused, c.env.Now
 	}
 	return count
+}
+
+// chargeBacklog reports whether byteCount fits into budgetBytes beside the recent backlog of all followers, and if so adds it.
+func (r *diskReservations) chargeBacklog(byteCount, budgetBytes uint64, now mono.Time) bool {
+	if now >= r.backlogIntervalEnd {
+		if r.backlogBytes = [2]uint64{0, r.backlogBytes[0]}; now.Sub(r.backlogIntervalEnd) >= backlogChargeInterval {
+			r.backlogBytes[1] = 0
+		}
+		r.backlogIntervalEnd = now.Add(backlogChargeInterval)
+	}
+	if r.backlogBytes[0]+r.backlogBytes[1]+byteCount > budgetBytes {
+		return false
+	}
+	r.backlogBytes[0] += byteCount
+	return true
 }
 
 // needsState reports whether the follower has long been stuck at an entry that does not fit. The shard's present state may

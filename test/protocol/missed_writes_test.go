@@ -1,0 +1,44 @@
+package protocol
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"sunkv/internal/node/services"
+	"sunkv/internal/platform/diskspace"
+	"sunkv/internal/testing/virtualcluster"
+)
+
+func TestMissedWritesShareOneReadingOfTheFreeSpace(t *testing.T) {
+	const availableBytes = 2 << 20
+	t.Parallel()
+	usedBytes, options := map[string]int64{}, shortLinks
+	options.Configure = func(config *services.Config) {
+		config.MeasureDisk = func() (diskspace.Usage, error) {
+			return diskspace.Usage{AvailableBytes: diskBytes - usedBytes[config.Self.Name], SizeBytes: diskBytes}, nil
+		}
+	}
+	c := virtualcluster.Start(t, options)
+	leader := c.Nodes[0]
+	id := c.CreateShard(leader, "acme")
+	status, _ := leader.Host.Status(id)
+	follower := c.Node(status.Config.Members[2].Region)
+	c.Kill(follower)
+	for index := range 40 {
+		c.MustRun(leader, "SET", fmt.Sprint("{acme}", index), strings.Repeat("x", 100_000))
+	}
+	usedBytes[follower.Self.Name] = diskBytes - availableBytes
+	c.Restart(follower)
+	readUserBytes := func() uint64 {
+		status, _ := follower.Host.Status(id)
+		return status.UserBytes
+	}
+	c.WaitUntil("the follower takes missed writes", 2*recoveryTimeout, func() bool { return readUserBytes() > 100_000 })
+	if c.RunFor(2 * time.Second); readUserBytes() > availableBytes/2 {
+		t.Errorf("the follower took %d bytes, with %d available", readUserBytes(), availableBytes)
+	}
+	clear(usedBytes)
+	c.WaitUntil("the follower has caught up", 4*recoveryTimeout, func() bool { return readUserBytes() > 4_000_000 })
+}
