@@ -139,7 +139,14 @@ func (c *check) finishPass() {
 		}
 		c.quarantineAndRepair()
 	case len(missing) > 0:
-		c.finish(adminapi.CheckIncomplete, fmt.Sprintf("the replica on %s is unreachable, lags or has moved", missing[0].name))
+		reportMissing := func() {
+			c.finish(adminapi.CheckIncomplete, fmt.Sprintf("the replica on %s is unreachable, lags or has moved", missing[0].name))
+		}
+		if kept := c.findRequestedMember(); kept != nil && kept.isQuarantined {
+			c.updateQuarantine(t.members, complete, reportMissing)
+		} else {
+			reportMissing()
+		}
 	case len(c.report.RebuiltNodes) > 0:
 		s.config.Logger.Warn("rebuilt replicas that differed", "shard", c.request.Name, "nodes", c.report.RebuiltNodes)
 		delete(s.divergent, c.request.Name)

@@ -115,11 +115,7 @@ func TestBackgroundCheckFollowsTheKeptReplica(t *testing.T) {
 
 func TestReturningVoterDoesNotOutvoteTheKeptReplica(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{})
-	f.replaceValue(f.voters[1], "modified", 0)
-	f.replaceValue(f.voters[2], "modified", 0)
-	f.Kill(f.voters[2])
-	f.runCheck(f.voters[0].Self.Name, adminapi.CheckDifferent)
-	f.Boot(f.voters[2])
+	f.keepFirstVoter()
 	for range 18 {
 		f.RunFor(10 * time.Second)
 		f.expectOriginalValue()
@@ -162,4 +158,37 @@ func TestCheckRepairsAcrossACutLink(t *testing.T) {
 	f.RunFor(10 * time.Second)
 	f.runCheck("", adminapi.CheckRepaired)
 	f.expectRepaired()
+}
+
+// keepFirstVoter leaves the other two voters running, damaged and quarantined.
+func (f *fixture) keepFirstVoter() {
+	f.replaceValue(f.voters[1], "modified", 0)
+	f.replaceValue(f.voters[2], "modified", 0)
+	f.Kill(f.voters[2])
+	f.runCheck(f.voters[0].Self.Name, adminapi.CheckDifferent)
+	f.Boot(f.voters[2])
+	f.RunFor(10 * time.Second)
+}
+
+func TestNewLearnerDoesNotOverruleTheKeptReplica(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.keepFirstVoter()
+	f.Change(f.id, func(leader *virtualcluster.Node, _ *shard.Config) error {
+		return leader.Host.AddLearner(f.id, f.outsider.Self)
+	})
+	f.RunFor(5 * time.Second)
+	f.replaceValue(f.outsider, "modified", 0)
+	f.runCheck("", adminapi.CheckRepaired)
+	f.expectOriginalValue()
+}
+
+func TestKeepReplacesALostKeptReplica(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.keepFirstVoter()
+	f.CutPower(f.voters[0])
+	f.RunFor(10 * time.Second)
+	f.runCheck(f.voters[1].Self.Name, adminapi.CheckIncomplete)
+	if reply := f.MustRun(f.outsider, "GET", "{a}key"); !strings.Contains(reply, "modified") {
+		t.Errorf("GET returned %q, expected the value of the newly kept replica", reply)
+	}
 }

@@ -111,9 +111,10 @@ func (t *tally) findServingVoter() *memberSum {
 }
 
 // listKeptMembers returns the complete members that had the records which an operator chose, when they were last compared.
+// A new learner has not been compared.
 func (t *tally) listKeptMembers() []*memberSum {
 	return t.listMembers(func(member *memberSum) bool {
-		return t.keptReplicaID != 0 && member.isComplete && (member.replicaID == t.keptReplicaID || !member.isQuarantined)
+		return t.keptReplicaID != 0 && member.isComplete && (member.replicaID == t.keptReplicaID || member.isVoter && !member.isQuarantined)
 	})
 }
 
