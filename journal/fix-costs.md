@@ -13,4 +13,14 @@ go run ./benchmarks/throughput -address 127.0.0.1:7000 -write-share 0 -duration 
 | `SET` | 13,343; 16,338; 17,428 | 15,804; 17,212; 18,898 |
 
 No request failed, and both medians lie within the earlier range. These runs do not cover moves, costly commands or publish and subscribe, where most of the fixes' costs are.
-`small-irregular` has not been compared.
+
+`50749f6` and `222c6be` then replayed `small-irregular` (seed 731904) in the same way, with `GOMAXPROCS=3 sunkv bench SCENARIO`. Other tenants of the host delayed the second run of each.
+
+| Metric | `50749f6` | `222c6be` |
+| --- | --- | --- |
+| Slow arrival reads, % | 0.63; 2.28; 0.75 | 0.59; 0.95; 0.62 |
+| All slow reads, % | 0.15; 1.79; 0.18 | 0.20; 0.30; 0.17 |
+| Write ratio | 1.24; 1.34; 1.27 | 1.26; 1.28; 1.24 |
+| Traffic between regions, MB | 482; 475; 483 | 484; 489; 490 |
+
+No request failed, and no answer was wrong. Only the traffic lies above the earlier range, by about 1%.
