@@ -34,6 +34,31 @@ type damage struct {
 	// mayHaveLostEntry reports that several hosts were damaged while no other volume had applied some entry, or
 	// that the operator has accepted a loss.
 	mayHaveLostEntry bool
+	// orphanedHosts have taken a new node id on an intact volume.
+	orphanedHosts []*host
+}
+
+// mayLackQuorum reports whether several hosts are damaged, or an orphaned host has cost some shard its quorum.
+func (s *simulation) mayLackQuorum() bool {
+	return len(s.damage.hosts) > 1 || len(s.damage.orphanedHosts) > 0 && len(s.damage.hosts) > 0 && !s.hasQuorumsWithout(s.damage.hosts)
+}
+
+// hasQuorumsWithout reports whether the newest configuration of each shard has a quorum of current node ids outside hosts.
+func (s *simulation) hasQuorumsWithout(hosts []*host) bool {
+	newest := make(map[shard.ID]*shard.Config)
+	for point, config := range s.oracle.configs {
+		if config.Generation >= newest[point.id].GetGeneration() {
+			newest[point.id] = config
+		}
+	}
+	for _, config := range newest {
+		if !config.HasQuorum(func(member *shard.Member) bool {
+			return !s.isLostMember(member) && !slices.Contains(hosts, s.hostsByNode[member.Node()])
+		}) {
+			return false
+		}
+	}
+	return true
 }
 
 func (s *simulation) observeAppliedIndex(id shard.ID, index uint64) {

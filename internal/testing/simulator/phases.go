@@ -118,7 +118,7 @@ func (s *simulation) startPersistentFault() (persistent *fault, healthy []*host)
 			name = ""
 		}
 	}
-	if name == "" {
+	if name == "" || len(s.damage.orphanedHosts) > 0 && (name == faultLinkCut || !s.hasQuorumsWithout(s.listRegionHosts(regionIndex))) {
 		return nil, s.hosts
 	}
 	persistent = s.startFault(findFaultKind(name), s.listRegionHosts(regionIndex))

@@ -165,11 +165,9 @@ func (s *simulation) handleNodeFailure(node *virtualtime.Node, err error) {
 	hasSeenRollback := errors.Is(err, rollback.ErrVoidedWrites) && s.damage.hasRollback && s.coverage["accepted_loss"] > 0
 	mayHaveLostNode := s.damage.count > 0 || s.plan.RepairAfterSeconds == quickRepairSeconds
 	if (hasSeenRollback || errors.Is(err, lifecycle.ErrUnverifiableID) && mayHaveLostNode) && !slices.Contains(s.damage.hosts, h) {
-		// The intact replicas become orphans, so that a further fault can cost a shard its quorum.
 		s.coverage["abandoned_intact_disk"]++
-		s.damage.hosts, s.damage.count = append(s.damage.hosts, h), max(s.damage.count, 1)
-	}
-	if !isRemoved && !errors.Is(err, services.ErrRestart) || !slices.Contains(s.damage.hosts, h) {
+		s.damage.orphanedHosts = append(s.damage.orphanedHosts, h)
+	} else if !isRemoved && !errors.Is(err, services.ErrRestart) || !slices.Contains(s.damage.hosts, h) {
 		s.failf("%s failed: %v", h.name, err)
 		return
 	}

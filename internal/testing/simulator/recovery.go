@@ -36,7 +36,7 @@ func (s *simulation) chooseOverlap() {
 	}
 	s.injectsFaults = false
 	s.endFaults(nil)
-	if s.runFor(3 * time.Second); len(s.damage.hosts) > 1 {
+	if s.runFor(3 * time.Second); s.mayLackQuorum() {
 		return
 	}
 	s.waitUntil(convergenceTimeout, func() error {

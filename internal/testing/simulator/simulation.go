@@ -126,10 +126,10 @@ func (s *simulation) runPhases() {
 	}()
 	s.tracef("plan %+v", s.plan)
 	s.runInOrder(s.formCluster, s.injectFaults)
-	if len(s.damage.hosts) <= 1 {
+	if !s.mayLackQuorum() {
 		s.runInOrder(s.chooseOverlap)
 	}
-	if len(s.damage.hosts) > 1 {
+	if s.mayLackQuorum() {
 		s.runInOrder(s.checkDurability)
 	} else {
 		s.runInOrder(s.checkRecovery, s.checkConvergence, s.checkHistory)
