@@ -42,6 +42,8 @@ type noticeLog struct {
 	reconciliationCount   int
 	gossipCount           int
 	gossipTimer           eventloop.Timer
+	// lateFenceCount counts the consecutive calls of enforceLateFence that found such a fence.
+	lateFenceCount int
 }
 
 func encodeNoticeKey(sequence uint64) string {
@@ -118,6 +120,7 @@ func (s *Service) gossipPosition() {
 	s.fetchNotices()
 	s.reconcileRecords()
 	s.abandonUnverifiableID()
+	s.enforceLateFence()
 }
 
 func (s *Service) sendPosition(to topology.NodeID) {

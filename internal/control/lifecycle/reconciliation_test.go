@@ -143,6 +143,15 @@ func TestAcceptedLossHidesNoShardOfOneSilentNode(t *testing.T) {
 	f.expectNoEmptyRead()
 }
 
+func TestAcceptedLossHidesNoShardOfNodeThatFailsDuringReconciliation(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.rollBackCatalog(f.createShardOnMumbai)
+	f.acceptLoss("tokyo-1")
+	f.waitForCatalogLeaders()
+	f.crashRegions("mumbai")
+	f.expectNoEmptyRead()
+}
+
 func TestReconciliationSkipsMembersThatWereLostEarlier(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{NodesPerRegion: 2, Settings: `{"repair_after_seconds": 10, "region_repair_after_seconds": 10}`})
 	for _, name := range []string{"frankfurt-2", "mumbai-2"} {

@@ -7,10 +7,16 @@ import (
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/testing/virtualtime"
 )
 
-// The replaced nodes are a majority of each other's witnesses, and start again while the surviving region is down.
-func TestReplacedNodesServeNoRecoveredShard(t *testing.T) {
+func TestReplacedNodesServeNoRecoveredShard(t *testing.T) { expectReplacedNodesRefuse(t, false) }
+
+func TestReplacedNodesStopServingAfterPartition(t *testing.T) { expectReplacedNodesRefuse(t, true) }
+
+// expectReplacedNodesRefuse restarts replaced nodes that are a majority of each other's witnesses, while the surviving
+// region is down. With startsPartitioned, their successors reach them only after their replicas have started.
+func expectReplacedNodesRefuse(t *testing.T, startsPartitioned bool) {
 	f := newFixture(t, virtualcluster.Options{Regions: []string{"tokyo", "singapore", "mumbai"}, NodesPerRegion: 2})
 	f.CreateShard(f.Node("tokyo"), "s")
 	survivors, replaced := f.Nodes[:2], slices.Clone(f.Nodes[2:])
@@ -29,6 +35,13 @@ func TestReplacedNodesServeNoRecoveredShard(t *testing.T) {
 	f.Kill(survivors...)
 	for _, node := range replaced {
 		f.Boot(node)
+	}
+	if startsPartitioned {
+		isReplaced := f.Nodes[len(f.Nodes)-1].Membership.IsReplaced
+		f.SetFilter(func(packet *virtualtime.Packet) bool { return isReplaced(packet.From) == isReplaced(packet.To) })
+		f.RunFor(5 * time.Second)
+		f.SetFilter(nil)
+		f.RunFor(4 * time.Second)
 	}
 	for deadline := f.Now() + 10*time.Second; f.Now() < deadline; f.RunFor(100 * time.Millisecond) {
 		if reply, err := f.Run(replaced[0], "GET", "{s}seed"); err == nil && reply != formatBulk(lastValue) {

@@ -112,6 +112,8 @@ type Detector struct {
 	durableWaiverCount int
 	// hasMissedWaivers is set by a waiver that arrives before hasWitnessVerification.
 	hasMissedWaivers bool
+	// verifiedFenceSequence is peerFenceSequence when hasWitnessVerification was set, and announcedFenceSequence that of a successor.
+	verifiedFenceSequence, announcedFenceSequence uint64
 	// isStopping is set by CloseContacts.
 	isStopping bool
 	// minimalQuorumBoots holds the cold boots that this process has confirmed without a spare witness.
@@ -293,6 +295,7 @@ func (d *Detector) advanceState() {
 	var waiver *Waiver
 	if sets := d.witnesses.stored.Sets; !d.hasWitnessVerification && len(sets) > 0 && d.awaitWitnesses(sets, 1, d.countBootQuorum) && !d.awaitsFenceAnnouncement() {
 		d.hasWitnessVerification, d.continuity.HasWitnessVerification, d.writer.isContinuityDirty = true, true, true
+		d.verifiedFenceSequence = d.peerFenceSequence
 		mayVerifyMore = true
 	}
 	if d.confirmBoots() {

@@ -50,7 +50,14 @@ func (d *Detector) receiveFenceAnnouncement(message peer.Message) {
 	var announcement FenceAnnouncement
 	if announcement.UnmarshalVT(message.Payload) == nil {
 		d.peerFenceSequence = max(d.peerFenceSequence, announcement.FenceSequence)
+		d.announcedFenceSequence = max(d.announcedFenceSequence, announcement.FenceSequence)
 	}
+}
+
+// HasLateFence reports whether a successor has announced a fence that this node has not stored, and did not know of when
+// its replicas started.
+func (d *Detector) HasLateFence() bool {
+	return d.hasWitnessVerification && d.announcedFenceSequence > max(d.verifiedFenceSequence, d.fenceSequence)
 }
 
 // awaitsFenceAnnouncement reports, during fenceAnnouncementTickCount, that some witness has not answered, and that all
