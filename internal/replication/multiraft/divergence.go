@@ -53,7 +53,7 @@ func (h *Host) stepGroup(g *group, from topology.NodeID, message *replica.Messag
 // judgeSuspect answers KIND_SUSPECT, or removes its sender. If the leader is busy, its next message causes another.
 func (h *Host) judgeSuspect(g *group, from topology.NodeID, message *replica.Message) {
 	status := g.Status()
-	if !status.IsLeader || status.Config.FindReplica(message.From).Node() != from {
+	if !status.IsLeader && !g.IsSuspendedLeader() || status.Config.FindReplica(message.From).Node() != from {
 		return
 	}
 	if isMatch := g.MatchSuspect(message); isMatch || slices.Contains(g.ListVoterNodes(), from) {

@@ -1,6 +1,10 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"sunkv/internal/shard"
+)
 
 const (
 	// stepDownTimeout is how long a leader stays one without a lease and a responsive quorum.
@@ -20,6 +24,11 @@ func (l *leadership) isIsolated() bool {
 		l.leaselessSince = l.env.Now
 	}
 	monitor, suspensionAt := l.env.Liveness, l.leaselessSince.Add(suspensionTimeout)
+	// A voter that cannot answer may be waiting for something that only a reported leader does.
+	l.isSuspended = l.isSuspended && !l.state.Config.HasQuorum(func(member *shard.Member) bool {
+		node := member.Node()
+		return node == l.env.Node || monitor.IsResponsive(node) && l.pollDeadline(monitor.ResponsiveSince(node, l.env.Now).Add(suspensionTimeout))
+	})
 	deadline := max(l.leaselessSince, monitor.FindIsolationEnd(l.env.Now)).Add(stepDownTimeout)
 	// If a later configuration exists, the nodes that respond may no longer hold the voters.
 	if !l.pollDeadline(min(deadline, suspensionAt)) || l.newestConfig == nil && l.hasResponsiveQuorum() {
@@ -33,4 +42,5 @@ func (l *leadership) isIsolated() bool {
 	return false
 }
 
-func (r *Replica) isSuspendedLeader() bool { return r.leadership != nil && r.leadership.isSuspended }
+// IsSuspendedLeader reports whether the replica leads, although its Status denies that.
+func (r *Replica) IsSuspendedLeader() bool { return r.leadership != nil && r.leadership.isSuspended }

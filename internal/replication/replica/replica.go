@@ -134,7 +134,7 @@ func (r *Replica) Status() shard.Status {
 	return shard.Status{
 		Config: r.state.Config, Term: r.term, CommitIndex: r.commit, AppliedIndex: r.state.Index, UserBytes: r.state.UserBytes,
 		DeletionCount: r.state.DeletionCount, DeletedKeyBytes: r.state.DeletedKeyBytes,
-		Leader: r.findLeaderNode(), IsLeader: r.leadership != nil && !r.isRemoved && !r.isSuspendedLeader(),
+		Leader: r.findLeaderNode(), IsLeader: r.leadership != nil && !r.isRemoved && !r.IsSuspendedLeader(),
 		HasLease: r.leases.hasLease(), IsChanging: r.isChanging(), IsFailover: r.election.isFailover, Predecessor: r.election.findPredecessorNode(),
 	}
 }
@@ -181,7 +181,7 @@ func (r *Replica) findLeaderNode() topology.NodeID {
 	if leader == raft.None && r.env.Now < r.election.successorUntil {
 		leader = r.vote
 	}
-	if r.isRemoved || r.isSuspendedLeader() {
+	if r.isRemoved || r.IsSuspendedLeader() {
 		return 0
 	}
 	if leader == r.id {

@@ -11,7 +11,7 @@ import (
 
 // IsLeaderOverdue reports whether the replica has known no leader for longer than a handoff takes.
 func (r *Replica) IsLeaderOverdue() bool {
-	return r.isSuspendedLeader() || r.election.leaderlessSince != 0 && r.env.Now.Sub(r.election.leaderlessSince) >= leaderlessTimeout
+	return r.IsSuspendedLeader() || r.election.leaderlessSince != 0 && r.env.Now.Sub(r.election.leaderlessSince) >= leaderlessTimeout
 }
 
 // ElectionDuration returns how long a leader had known no leader, while a quorum was responsive, before it won.
