@@ -135,7 +135,7 @@ func (m *Monitor) updateClock() {
 			offset = wall.clampOffset(offset)
 		}
 		c.drift.recordCorrection(offset-c.offset.Swap(offset), wallOffset, elapsed, isPrecise)
-	case isPrecise, hasMajority && spread <= maxInitialSpread && wall.admitsOffset(wallOffset):
+	case isPrecise, hasMajority && spread <= maxInitialSpread && (wall.admitsOffset(wallOffset) || !m.hasPrecisePeer()):
 		c.adoptOffset(wall.clampOffset(wallOffset))
 	default:
 		c.offset.Store(wallOffset)
@@ -144,6 +144,10 @@ func (m *Monitor) updateClock() {
 	if isPrecise {
 		m.markClockPrecise()
 	}
+}
+
+func (m *Monitor) hasPrecisePeer() bool {
+	return slices.ContainsFunc(m.peerOrder, func(state *peerState) bool { return state.hasPreciseTime && state.isResponsive })
 }
 
 func (m *Monitor) markClockPrecise() {

@@ -349,3 +349,18 @@ func (c *clockCluster) checkTrueTime(index int) error {
 	}
 	return nil
 }
+
+// Only the node with the wrong clock hears the others, whose clocks are up to 1 s apart.
+func TestWrongClockTakesAnImpreciseMajorityInAColdStart(t *testing.T) {
+	c := newClockCluster(t, 1, 4, 1)
+	c.setWallError(time.Hour, 0)
+	c.setWallError(time.Second, 1)
+	c.world.SetBlocked(2, 3, true)
+	c.world.SetBlocked(2, 4, true)
+	c.world.SetBlocked(3, 4, true)
+	c.startNodes(0, 1, 2, 3)
+	c.world.RunFor(3 * time.Second)
+	if agreedCount := c.checkOffsets(0, maxInitialSpread); agreedCount != 4 {
+		t.Fatalf("%d nodes have cluster time, expected 4", agreedCount)
+	}
+}
