@@ -16,6 +16,9 @@ to a voter with precise time: it holds no lease, takes no handoff, and leads onl
 
 **Test.** `TestWrongClockStartsBehindADelayedLink` in `internal/replication/liveness`, and `TestWrongClockBehindADelayedLinkChangesNoExpiry` in `test/protocol`.
 
+**Regression of the first version.** A wrong clock also refused an imprecise majority when no peer knew better, so a cold start could end without cluster time (seed 2014305490 at `7b3cc16`).
+`TestWrongClockTakesAnImpreciseMajorityInAColdStart` covers that fix.
+
 **Cost.** Reasoned: a node that starts behind such a delay forwards its requests until the delay ends. So does the node of a region that is over 400 ms from all
 others, until its wall clock is within 50 ms. Half of a round trip remains the accuracy of cluster time: 200 ms, or 425 ms if a wall clock is wrong by just half
 of the asymmetry. If no healthy voter of a shard has precise time, it serves as after a cold start.

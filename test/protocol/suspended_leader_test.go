@@ -36,3 +36,15 @@ func TestSuspensionEndsWithoutAnAnswerOnceAQuorumIsResponsive(t *testing.T) {
 	f.suspendLeader(f.a)
 	f.WaitUntil("the leader reports its role", 3*recoveryTimeout, func() bool { return f.readStatus(f.a).IsLeader })
 }
+
+func TestExpiredKeyIsDeletedAfterASuspension(t *testing.T) {
+	f := startFixture(t, shortLinks)
+	f.MustRun(f.a, "SET", "{s0}lock", "value", "EX", "5")
+	deletionCount := f.readStatus(f.a).DeletionCount
+	f.dropCampaigns(f.b, f.c)
+	messages := f.drop(f.a, nil)
+	f.suspendLeader(f.a)
+	f.RunFor(2 * time.Second)
+	f.removeFilters(messages)
+	f.WaitUntil("the expired key is deleted", recoveryTimeout, func() bool { return f.readStatus(f.a).DeletionCount > deletionCount })
+}

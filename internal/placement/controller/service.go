@@ -176,6 +176,7 @@ func (s *Service) OnShardChange(id shard.ID) {
 			// Whether the handoff succeeded is known once there is a leader again.
 			s.releaseLimit(led)
 			s.config.Demand.Unsubscribe(led.subscription)
+			led.subscription = nil // A suspended leader resumes in the same term.
 			return
 		}
 		s.forgetShard(led, status.Leader)

@@ -55,7 +55,7 @@ func (h *Host) startQueuedMaintenance() {
 		q.timer.Reset(maintenanceSpacing)
 	}
 	// A former leader may be replacing or deleting its records by now.
-	if g.Status().IsLeader {
+	if g.Status().IsLeader || g.IsSuspendedLeader() {
 		h.planMaintenance(g)
 	}
 }
