@@ -19,6 +19,7 @@ Status: fixed
 | A slow node counted as healthy for one heartbeat, got a new node lease, and bound its followers again. | It stays impaired for 1.5 s, unless it answers in time. |
 | A voter could copy its state from the slow node. | It prefers any other member. |
 | A voter with a short log won pre-votes from the slow node, and its lost elections delayed the other voter. | Once refused, it ignores that node's pre-votes. |
+| A late commit hint ended an election that its receiver was about to win (`TestCommitHintEndsNoElection`). | A candidate ignores it until its timeout. |
 | After an accepted loss, a raised term delayed the election by 0.9 s, and a matched replica waited a round trip for its leader. | Neither waits. |
 
 **Test.** `TestFirstWriteAfterRestartWithStalledCatalogLeader` in `test/faults` takes 4.9 s instead of 5.3 to 5.7 s, with round trips of 250 ms and a power loss of all nodes.

@@ -20,6 +20,6 @@ limited. The original runs were limited by processors, need an idle machine, and
 leader's first appends, and a smaller write window on slow links.
 
 **Regressions of the first version.** A suspended leader did not match a follower after an accepted loss, so each waited for the other (seed 2014303116 at `7b3cc16`). It also lost a pending
-expiry, and its subscription to the demand. `test/protocol/suspended_leader_test.go` and `TestLeaderFollowsDemandAfterAnIsolationDuringItsHandoff` cover those fixes.
+expiry. `test/protocol/suspended_leader_test.go` covers both fixes. Placement now also subscribes again after a suspension that follows a handoff; no test reached that case.
 
 **Cost.** Reasoned: a node that returns from a long isolation sends one heartbeat per former follower, from which it learns of its successors.

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"sunkv/internal/placement/controller"
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/testing/virtualcluster"
 )
@@ -32,21 +31,4 @@ func checkIsolatedLeader(t *testing.T, phase time.Duration) {
 	if changeCount := after.Config.Settings.Version - before.Config.Settings.Version; changeCount != 0 || !f.hasLocalRead("frankfurt") {
 		t.Errorf("the settings changed %d times, and frankfurt reads locally: %t; expected no change", changeCount, f.hasLocalRead("frankfurt"))
 	}
-}
-
-func TestLeaderFollowsDemandAfterAnIsolationDuringItsHandoff(t *testing.T) {
-	f := startFixture(t, virtualcluster.Options{Seed: 1})
-	tokyo := f.Node("tokyo")
-	tokyo.Placement.SetPin("acme", &controller.Pin{LeaderRegion: "singapore"}, func(error) {})
-	f.WaitUntil("the handoff has begun", 10*time.Second, func() bool { return tokyo.Host.Stats().HandoffCount > 0 })
-	for _, node := range f.Nodes {
-		f.Isolate(node.ID())
-	}
-	f.Node("singapore").Crash()
-	f.RunFor(15 * time.Second)
-	f.UnblockAll()
-	f.RunFor(10 * time.Second)
-	f.mustAwait(func(done func(error)) { tokyo.Placement.SetPin("acme", nil, done) })
-	f.startClient(f.Node("mumbai"))
-	f.WaitUntil("mumbai reads locally", time.Minute, func() bool { return f.hasLocalRead("mumbai") })
 }

@@ -156,6 +156,9 @@ func (r *Replica) stepPreVoteResponse(message *Message) {
 // stepCommitHint implements rule 23. A candidate may count on a voter that has applied its own demotion, and the
 // replica with the longest log may not know that it has become a voter.
 func (r *Replica) stepCommitHint(message *Message) {
+	if r.role == raft.StateCandidate && r.env.Now < r.election.campaignAt {
+		return // The hint would end an election that is under way, and the next pre-vote brings it again.
+	}
 	hintIndex := message.MemberIndex
 	if r.leader == raft.None && hintIndex > r.commit && r.hasUnappliedEntry(hintIndex, message.MemberTerm) {
 		saved := r.election
