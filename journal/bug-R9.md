@@ -14,7 +14,8 @@ ended, which caused more elections.
 outage then needs new grants, which are paced, and no election.
 
 **Test.** `TestWritesResumeAfterLongFailureOfLinksAtPeak` in `test/faults`: 2.9 to 4.3 s over 8 seeds, against 6.7 s. In its virtual time only the links are
-limited. The original runs were limited by processors, need an idle machine, and were not repeated.
+limited. The unchanged `TestAllLinksFail` with `-bounds -shard-count 10000 -link-mbit-s 9 -request-rate 6000` passed at `e757c78` on 8 idle cores, with the seeds 77101 to 77105 and
+both outages. Writes resumed in 1.6 to 2.1 s.
 
 **Failed and rejected attempts.** Three changes were built and dropped, since 6 to 9.6 s remained: pacing the inherited entries of new leaders, not repeating a
 leader's first appends, and a smaller write window on slow links.
