@@ -9,11 +9,10 @@ Status: fixed
 **Cause.** `ClusterSubscriberGroup._resubscribe` subscribes at the new owner, and relies on the previous one to end the subscription, as Valkey does. sunkv kept
 it.
 
-**Fix.** On a connection named `ioredis-cluster(ssubscriber)`, a node ends the subscriptions of foreign slots 400 to 600 ms after it sees a change, and pushes
-`sunsubscribe`, which makes the client fetch the map. The new owner starts none in the first second. If the client has not repeated its other subscriptions
-after 2 s, it has fetched an outdated map, and the node closes the connection so that it subscribes anew. The two subscriptions can still overlap briefly if the
-nodes see the change over 400 ms apart (reasoned).
+**Fix.** On a connection named `ioredis-cluster(ssubscriber)`, a node ends the subscriptions of foreign slots 2.5 s after it sees a change, and pushes
+`sunsubscribe`, which makes the client fetch the map. Until then, [each message selects one of the two owners](bug-ioredis_cluster_misses_shard_messages_when_node_is_added.md).
+If the client has not repeated its other subscriptions after 2 s more, it has fetched an outdated map, and the node closes the connection so that it subscribes anew.
 
 **Test.** `TestShardSubscriptionOfIoredisEndsWhenItsSlotMoves`.
 
-**Cost.** A moved channel misses about half a second of messages, where Valkey misses a round trip. Each such connection wakes five times a second.
+**Cost.** Each such connection wakes five times a second.

@@ -639,8 +639,10 @@ type Message struct {
 	ClientEpoch uint64 `protobuf:"varint,10,opt,name=client_epoch,json=clientEpoch,proto3" json:"client_epoch,omitempty"`
 	// The Registration.update_sequence of each of targets. Subscriptions made after that Update do not get the message.
 	UpdateSequences []uint64 `protobuf:"varint,11,rep,packed,name=update_sequences,json=updateSequences,proto3" json:"update_sequences,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set for KIND_SHARD_CHANNEL by the first node of the receiver's region that has the message.
+	NodeFilter    *NodeFilter `protobuf:"bytes,12,opt,name=node_filter,json=nodeFilter,proto3" json:"node_filter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
@@ -750,6 +752,67 @@ func (x *Message) GetUpdateSequences() []uint64 {
 	return nil
 }
 
+func (x *Message) GetNodeFilter() *NodeFilter {
+	if x != nil {
+		return x.NodeFilter
+	}
+	return nil
+}
+
+// NodeFilter selects the node that delivers a message to a client with the same subscription at two nodes of a region.
+type NodeFilter struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  uint64                 `protobuf:"fixed64,1,opt,name=node,proto3" json:"node,omitempty"`
+	// Selects every node except node.
+	IsInverted    bool `protobuf:"varint,2,opt,name=is_inverted,json=isInverted,proto3" json:"is_inverted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeFilter) Reset() {
+	*x = NodeFilter{}
+	mi := &file_internal_pubsub_pubsub_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeFilter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeFilter) ProtoMessage() {}
+
+func (x *NodeFilter) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pubsub_pubsub_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeFilter.ProtoReflect.Descriptor instead.
+func (*NodeFilter) Descriptor() ([]byte, []int) {
+	return file_internal_pubsub_pubsub_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *NodeFilter) GetNode() uint64 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *NodeFilter) GetIsInverted() bool {
+	if x != nil {
+		return x.IsInverted
+	}
+	return false
+}
+
 var File_internal_pubsub_pubsub_proto protoreflect.FileDescriptor
 
 const file_internal_pubsub_pubsub_proto_rawDesc = "" +
@@ -797,7 +860,7 @@ const file_internal_pubsub_pubsub_proto_rawDesc = "" +
 	"\rregistrations\x18\x01 \x03(\v2\x1a.sunkv.pubsub.RegistrationR\rregistrations\x12,\n" +
 	"\x12exceeds_work_limit\x18\x02 \x01(\bR\x10exceedsWorkLimit\x12#\n" +
 	"\ris_incomplete\x18\x03 \x01(\bR\fisIncomplete\x12#\n" +
-	"\ris_overloaded\x18\x04 \x01(\bR\fisOverloaded\"\xd9\x02\n" +
+	"\ris_overloaded\x18\x04 \x01(\bR\fisOverloaded\"\x94\x03\n" +
 	"\aMessage\x12\x1f\n" +
 	"\vorigin_boot\x18\x01 \x01(\x06R\n" +
 	"originBoot\x12\x1a\n" +
@@ -811,7 +874,14 @@ const file_internal_pubsub_pubsub_proto_rawDesc = "" +
 	"\tclient_id\x18\t \x01(\x06R\bclientId\x12!\n" +
 	"\fclient_epoch\x18\n" +
 	" \x01(\x04R\vclientEpoch\x12)\n" +
-	"\x10update_sequences\x18\v \x03(\x04R\x0fupdateSequences*B\n" +
+	"\x10update_sequences\x18\v \x03(\x04R\x0fupdateSequences\x129\n" +
+	"\vnode_filter\x18\f \x01(\v2\x18.sunkv.pubsub.NodeFilterR\n" +
+	"nodeFilter\"A\n" +
+	"\n" +
+	"NodeFilter\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\x06R\x04node\x12\x1f\n" +
+	"\vis_inverted\x18\x02 \x01(\bR\n" +
+	"isInverted*B\n" +
 	"\x04Kind\x12\x10\n" +
 	"\fKIND_CHANNEL\x10\x00\x12\x16\n" +
 	"\x12KIND_SHARD_CHANNEL\x10\x01\x12\x10\n" +
@@ -830,7 +900,7 @@ func file_internal_pubsub_pubsub_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pubsub_pubsub_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_pubsub_pubsub_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_pubsub_pubsub_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_pubsub_pubsub_proto_goTypes = []any{
 	(Kind)(0),            // 0: sunkv.pubsub.Kind
 	(*Registration)(nil), // 1: sunkv.pubsub.Registration
@@ -842,18 +912,20 @@ var file_internal_pubsub_pubsub_proto_goTypes = []any{
 	(*Query)(nil),        // 7: sunkv.pubsub.Query
 	(*QueryReply)(nil),   // 8: sunkv.pubsub.QueryReply
 	(*Message)(nil),      // 9: sunkv.pubsub.Message
+	(*NodeFilter)(nil),   // 10: sunkv.pubsub.NodeFilter
 }
 var file_internal_pubsub_pubsub_proto_depIdxs = []int32{
-	0, // 0: sunkv.pubsub.Registration.kind:type_name -> sunkv.pubsub.Kind
-	1, // 1: sunkv.pubsub.Update.registrations:type_name -> sunkv.pubsub.Registration
-	0, // 2: sunkv.pubsub.Query.kind:type_name -> sunkv.pubsub.Kind
-	1, // 3: sunkv.pubsub.QueryReply.registrations:type_name -> sunkv.pubsub.Registration
-	0, // 4: sunkv.pubsub.Message.kind:type_name -> sunkv.pubsub.Kind
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	0,  // 0: sunkv.pubsub.Registration.kind:type_name -> sunkv.pubsub.Kind
+	1,  // 1: sunkv.pubsub.Update.registrations:type_name -> sunkv.pubsub.Registration
+	0,  // 2: sunkv.pubsub.Query.kind:type_name -> sunkv.pubsub.Kind
+	1,  // 3: sunkv.pubsub.QueryReply.registrations:type_name -> sunkv.pubsub.Registration
+	0,  // 4: sunkv.pubsub.Message.kind:type_name -> sunkv.pubsub.Kind
+	10, // 5: sunkv.pubsub.Message.node_filter:type_name -> sunkv.pubsub.NodeFilter
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_pubsub_pubsub_proto_init() }
@@ -867,7 +939,7 @@ func file_internal_pubsub_pubsub_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pubsub_pubsub_proto_rawDesc), len(file_internal_pubsub_pubsub_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

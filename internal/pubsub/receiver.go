@@ -34,6 +34,7 @@ func (r *receiver) receiveMessage(received peer.Message) {
 	if message.UnmarshalVT(received.Payload) != nil || len(message.UpdateSequences) != len(message.Targets) {
 		return
 	}
+	message.NodeFilter = r.findNodeFilter(message)
 	ownIndex, updateSequences := -1, message.UpdateSequences
 	for index, target := range message.Targets {
 		message.Targets, message.UpdateSequences = []uint64{target}, updateSequences[index:index+1]

@@ -33,9 +33,17 @@ func (w *waiter) acknowledge() {
 type countChange struct {
 	changed, awaited []Topic
 	difference       int
-	// directories holds those of the awaited topics that have been processed.
+	// directories holds those of the topics that have been processed.
 	directories []*remoteDirectory
 	done        func()
+}
+
+func (c *countChange) addDirectories(directories []*remoteDirectory) {
+	for _, target := range directories {
+		if !slices.Contains(c.directories, target) {
+			c.directories = append(c.directories, target)
+		}
+	}
 }
 
 // slotState holds this node's subscribed topics of one slot. It exists only while there are some.
@@ -101,14 +109,10 @@ func (r *registrar) applyChanges() (hasMoreWork bool) {
 	for count := 0; count < itemsPerStep && len(r.changes) > 0; count++ {
 		switch change := r.changes[0]; {
 		case len(change.changed) > 0:
-			r.changeCount(change.changed[0], change.difference)
+			change.addDirectories(r.changeCount(change.changed[0], change.difference))
 			change.changed = change.changed[1:]
 		case len(change.awaited) > 0:
-			for _, target := range r.assignSlot(topology.ComputeSlot(change.awaited[0].Shard)) {
-				if !slices.Contains(change.directories, target) {
-					change.directories = append(change.directories, target)
-				}
-			}
+			change.addDirectories(r.assignSlot(topology.ComputeSlot(change.awaited[0].Shard)))
 			change.awaited = change.awaited[1:]
 		default:
 			added := &waiter{missingCount: 1, done: popFront(&r.changes).done}
@@ -122,7 +126,8 @@ func (r *registrar) applyChanges() (hasMoreWork bool) {
 	return len(r.changes) > 0
 }
 
-func (r *registrar) changeCount(topic Topic, difference int) {
+// changeCount returns the directories that get the change.
+func (r *registrar) changeCount(topic Topic, difference int) []*remoteDirectory {
 	slot := topology.ComputeSlot(topic.Shard)
 	if r.slots[slot] == nil {
 		r.slots[slot] = &slotState{topics: btree.NewG(treeDegree, isTopicLess)}
@@ -142,6 +147,7 @@ func (r *registrar) changeCount(topic Topic, difference int) {
 	if topics.Len() == 0 {
 		delete(r.slots, slot)
 	}
+	return directories
 }
 
 func (r *registrar) listDirectoryNodes(slot uint16) (nodes []topology.NodeID) {

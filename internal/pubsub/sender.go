@@ -130,7 +130,11 @@ func (s *sender) sendMessage(sent *publication, hops []hop) {
 		}
 	}
 	message.Patterns = slices.CompactFunc(message.Patterns, bytes.Equal)
+	localFilter := s.findNodeFilter(message)
 	for _, next := range hops {
+		if message.NodeFilter = nil; next.relay == nil {
+			message.NodeFilter = localFilter
+		}
 		message.Targets, message.UpdateSequences = next.targets, message.UpdateSequences[:0]
 		for _, target := range next.targets {
 			message.UpdateSequences = append(message.UpdateSequences, updateSequences[target])

@@ -70,6 +70,8 @@ type Config struct {
 
 	// routes is set by New, and also replaces Network.
 	routes *routedNetwork
+	// chooseNodeFilter is nil until SetNodeFilterSource.
+	chooseNodeFilter func(shardChannel []byte) *NodeFilter
 }
 
 // Service is one node's part of publish and subscribe. Its methods are safe for concurrent use, and the calls of one
@@ -112,6 +114,19 @@ func (s *Service) SetHandler(deliver func(*Message)) {
 	s.loop.Post(func() { s.receiver.deliver = deliver })
 }
 
+// SetNodeFilterSource sets the function that returns Message.NodeFilter for this node's region.
+func (s *Service) SetNodeFilterSource(choose func(shardChannel []byte) *NodeFilter) {
+	s.loop.Post(func() { s.receiver.chooseNodeFilter = choose })
+}
+
+// findNodeFilter returns the NodeFilter of message in this node's region, or nil if it needs none.
+func (c *Config) findNodeFilter(message *Message) *NodeFilter {
+	if message.NodeFilter != nil || message.Kind != Kind_KIND_SHARD_CHANNEL || c.chooseNodeFilter == nil {
+		return message.NodeFilter
+	}
+	return c.chooseNodeFilter(message.Channel)
+}
+
 // Subscribe adds one subscriber to each of added. done runs once every responsive directory has the registrations of
 // awaited, so that a later message from any region reaches them.
 func (s *Service) Subscribe(added, awaited []Topic, done func()) {
@@ -124,8 +139,11 @@ func (s *Service) Subscribe(added, awaited []Topic, done func()) {
 func (s *Service) ReadUpdateSequence() uint64 { return s.registrar.lastSequence.Load() }
 
 // Unsubscribe removes one subscriber from each of topics.
-func (s *Service) Unsubscribe(topics []Topic) {
-	s.loop.Post(func() { s.registrar.submitChange(&countChange{changed: topics, difference: -1, done: func() {}}) })
+func (s *Service) Unsubscribe(topics []Topic) { s.UnsubscribeAndConfirm(topics, func() {}) }
+
+// UnsubscribeAndConfirm is Unsubscribe. done runs once no responsive directory counts those subscribers.
+func (s *Service) UnsubscribeAndConfirm(topics []Topic, done func()) {
+	s.loop.Post(func() { s.registrar.submitChange(&countChange{changed: topics, difference: -1, done: done}) })
 }
 
 // Publish sends payload to the subscribers of channel, after the earlier messages of the same connection. After an

@@ -24,7 +24,8 @@ func (c *connection) dispatch(words [][]byte) error {
 		return newSubscribedModeError(spec.Name)
 	case c.transaction.isOpen:
 		err := c.transaction.block.AddCommand(spec, words)
-		if err == nil {
+		if err == nil && c.library.name == libraryIoredis {
+			c.transaction.recordSlot(spec, words)
 			err = c.redirectBatch(c.transaction.block.Shard(), true)
 		}
 		return c.queueInBlock(err)

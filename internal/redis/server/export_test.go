@@ -1,9 +1,12 @@
 package server
 
 import (
+	"math"
 	"net"
 	"sync"
 	"time"
+
+	"sunkv/internal/pubsub"
 )
 
 // CountAdmissionWaiters returns the number of connections that wait for admission.
@@ -61,4 +64,15 @@ func (s *Server) FenceConnections() { s.visitConnections((*connection).fence) }
 func (s *Server) HasHalfClosedConnection() (found bool) {
 	s.visitConnections(func(c *connection) { found = found || c.socket.IsClosed() })
 	return found
+}
+
+// RelayShardMessage delivers a message to the subscribers of targets, with the filter that s chooses.
+func (s *Server) RelayShardMessage(shard, channel, payload string, targets ...*Server) {
+	message := &pubsub.Message{
+		Shard: shard, Kind: pubsub.Kind_KIND_SHARD_CHANNEL, Channel: []byte(channel), Payload: []byte(payload),
+		UpdateSequences: []uint64{math.MaxUint64}, NodeFilter: s.chooseNodeFilter([]byte(channel)),
+	}
+	for _, target := range targets {
+		target.deliverMessage(message)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/yield"
 	"sunkv/internal/pubsub"
 	"sunkv/internal/redis/resp"
@@ -33,12 +34,15 @@ type subscriber struct {
 	confirmedNumber int
 	isDirty         bool
 	isDisconnected  bool
+	// usesNodeFilter is set for a shard subscriber of an ioredis Cluster.
+	usesNodeFilter bool
 }
 
 // subscriptionStart holds the number of the command that made a subscription, and pubsub.Service.ReadUpdateSequence at that time.
 type subscriptionStart struct {
 	commandNumber  int
 	updateSequence uint64
+	time           mono.Time
 }
 
 type unsentMessage struct {
@@ -140,7 +144,7 @@ func (p *partition) deliverBatch() {
 func (p *partition) addMessage(topic pubsub.Topic, message *pubsub.Message) {
 	var encoded [resp.RESP3 + 1][]byte
 	for target, start := range p.subscriptions[topic] {
-		if !message.FollowsSubscription(start.updateSequence) {
+		if !message.FollowsSubscription(start.updateSequence) || target.usesNodeFilter && p.server.isDeliveredByOtherNode(message, start.time) {
 			continue
 		}
 		if encoded[target.protocol] == nil {
@@ -199,13 +203,15 @@ func (p *partition) writeMessages(c *connection) bool {
 func (p *partition) addSubscriptions(target *subscriber, topics []pubsub.Topic, protocol resp.Protocol, commandNumber int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	target.protocol = protocol
+	target.protocol, target.usesNodeFilter = protocol, target.connection.isShardSubscriber()
 	for _, topic := range topics {
 		if p.subscriptions[topic] == nil {
 			p.subscriptions[topic] = make(map[*subscriber]subscriptionStart)
 			p.changeShardCount(topic.Shard, 1)
 		}
-		p.subscriptions[topic][target] = subscriptionStart{commandNumber: commandNumber, updateSequence: p.server.config.PubSub.ReadUpdateSequence()}
+		p.subscriptions[topic][target] = subscriptionStart{
+			commandNumber: commandNumber, updateSequence: p.server.config.PubSub.ReadUpdateSequence(), time: p.server.config.Clock.Now(),
+		}
 	}
 }
 

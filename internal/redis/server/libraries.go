@@ -62,6 +62,7 @@ type clientLibrary struct {
 	// acceptsMigrations is read by the goroutine of announceMigrations.
 	acceptsMigrations atomic.Bool
 	slotChange        slotChangeState
+	randomRouting     randomRoutingState
 	lastPoll          streamPoll
 	batch             inputBatch
 }
@@ -71,6 +72,7 @@ func (c *connection) noteLibraryName(text []byte) {
 	case libraryIoredis:
 		l, current := &c.library, c.server.observeSlotMap()
 		l.name, l.assumedMap, l.currentMap, l.fetchTime, l.checkTime = libraryIoredis, current, current, c.receiptTime, c.receiptTime
+		l.randomRouting.handshakeTime = c.receiptTime
 	case libraryNodeRedis:
 		c.library.name = libraryNodeRedis
 	}

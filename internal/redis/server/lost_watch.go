@@ -8,7 +8,6 @@ import (
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/redis/command"
-	"sunkv/internal/topology"
 )
 
 const (
@@ -73,12 +72,13 @@ func (c *connection) markWatch(shard string) error {
 
 // redirectWatch returns MOVED for a WATCH that an ioredis Cluster has sent to a random node. Its block may reach the slot's owner,
 // which checks only a connection's first one.
-func (c *connection) redirectWatch(shard string) error {
-	if !c.library.slotChange.isMisrouted {
+func (c *connection) redirectWatch(firstKey []byte) error {
+	slot := computeClientSlot(firstKey)
+	if !c.detectRandomRouting(slot) {
 		return nil
 	}
 	c.suspectLostWatches()
-	slot := topology.ComputeSlot(shard)
+	c.library.randomRouting.recordRedirect(c.server.config.Clock.Now())
 	return newMovedError(slot, findSlotOwner(c.listServingRanges(), slot))
 }
 
@@ -108,7 +108,7 @@ func (c *connection) mayHaveLostWatch(shard string) bool {
 		state.checkedShards = nil
 		return false
 	}
-	return state.noteCheckedShard(shard) || state.isMisrouted
+	return state.noteCheckedShard(shard)
 }
 
 // expireIdleWatches frees many watched keys after stallTimeout without input. Closing the connection would let ioredis send

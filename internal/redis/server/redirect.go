@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
@@ -45,6 +46,10 @@ type observedSlotMap struct {
 type slotMapObserver struct {
 	mutex   sync.Mutex
 	current atomic.Pointer[observedSlotMap]
+	// delayed is the last value that current has kept for cutoverDelay.
+	delayed atomic.Pointer[observedSlotMap]
+	// stopTimes holds for each slot the last mono.Time at which its node left the map, or 0.
+	stopTimes [topology.SlotCount]atomic.Int64
 }
 
 func (s *Server) observeSlotMap() *observedSlotMap {
@@ -52,12 +57,21 @@ func (s *Server) observeSlotMap() *observedSlotMap {
 	observer.mutex.Lock()
 	defer observer.mutex.Unlock()
 	ranges, previous := s.config.Topology.ServingRanges(), observer.current.Load()
-	if previous == nil {
-		observer.current.Store(&observedSlotMap{ranges: ranges, changedAt: s.config.Clock.Now()})
-	} else if !slices.Equal(ranges, previous.ranges) {
-		observer.current.Store(&observedSlotMap{ranges: ranges, previousRanges: previous.ranges, changedAt: s.config.Clock.Now()})
+	if previous != nil && slices.Equal(ranges, previous.ranges) {
+		return previous
 	}
-	return observer.current.Load()
+	changed := &observedSlotMap{ranges: ranges, changedAt: s.config.Clock.Now()}
+	if previous != nil {
+		changed.previousRanges = previous.ranges
+		observer.recordStops(previous.ranges, ranges, changed.changedAt)
+	}
+	observer.current.Store(changed)
+	time.AfterFunc(cutoverDelay, func() {
+		if observer.current.Load() == changed {
+			observer.delayed.Store(changed)
+		}
+	})
+	return changed
 }
 
 // checkRedirect precedes each request. It cancels an unsent redirect of shard, and returns an error after a recent one.

@@ -115,6 +115,7 @@ func NewServer(config Config) *Server {
 	s.metrics, s.partitions, s.pauses = newMetrics(s), newPartitions(s), newPauseDetector(s.markPausedInput)
 	s.subscriptionMemory.limit, s.tails = maxSubscriptionBytes, newTailSet(config.Executor)
 	config.PubSub.SetHandler(s.deliverMessage)
+	config.PubSub.SetNodeFilterSource(s.chooseNodeFilter)
 	return s
 }
 

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -33,8 +32,6 @@ type slotChangeState struct {
 	settledMap *observedSlotMap
 	// hasDelayedForeignSlot is set from the delay of a slot that is another node's until the next change of settledMap.
 	hasDelayedForeignSlot bool
-	// isMisrouted reports that the current request of an ioredis Cluster is for a slot that was another node's all along.
-	isMisrouted bool
 	// checkedShards holds the hashes of the shards with a WATCH or a block in the lostWatchWindow that ends at lostWatchEnd.
 	checkedShards map[uint64]struct{}
 	lostWatchEnd  mono.Time
@@ -59,7 +56,10 @@ func (s *Server) measureStableDuration(current *observedSlotMap) time.Duration {
 
 // waitForPreviousOwner precedes each request for shard.
 func (c *connection) waitForPreviousOwner(shard string) {
-	if !c.mayFollowSlotMap() {
+	// A client routes a key without a hash tag by its whole name.
+	hasSlot := shard != command.DefaultShard
+	isMisrouted := hasSlot && c.library.name == libraryIoredis && c.detectRandomRouting(topology.ComputeSlot(shard))
+	if !isMisrouted && !c.mayFollowSlotMap() {
 		return
 	}
 	s, state, slot := c.server, &c.library.slotChange, topology.ComputeSlot(shard)
@@ -67,14 +67,11 @@ func (c *connection) waitForPreviousOwner(shard string) {
 	if current == nil || state.settledMap == nil || c.isOwnSlot(current.ranges, slot) != isOwn {
 		current = s.observeSlotMap()
 	}
-	// A client routes a key without a hash tag by its whole name.
-	hasSlot := shard != command.DefaultShard
 	if hasSlot && hasSeveralNodes(current.ranges) {
-		state.isStandalone = !isOwn && !c.library.isRouted && s.measureStableDuration(current) >= slotChangeWindow
+		state.isStandalone = !isOwn && !isMisrouted && !c.library.isRouted && s.measureStableDuration(current) >= slotChangeWindow &&
+			c.library.randomRouting.measureDetectionDelay(c.receiptTime) == 0
 		state.mayRouteBySlot.Store(!state.isStandalone)
 	}
-	state.isMisrouted = hasSlot && !isOwn && c.library.isRouted && !c.isOwnSlot(cmp.Or(state.settledMap, current).ranges, slot) &&
-		!c.isOwnSlot(c.library.assumedMap.ranges, slot)
 	switch {
 	case state.settledMap == nil:
 		if state.settledMap = current; current.previousRanges == nil && !hasSeveralNodes(current.ranges) {
@@ -92,7 +89,7 @@ func (c *connection) waitForPreviousOwner(shard string) {
 		state.settledMap, state.hasDelayedForeignSlot = current, false
 		c.suspectLostWatches()
 		c.delayInput(slotChangeDelay)
-	case state.isMisrouted && !state.hasDelayedForeignSlot:
+	case isMisrouted && c.library.isRouted && !state.hasDelayedForeignSlot:
 		// The client may have learned of a change from another node.
 		state.hasDelayedForeignSlot = true
 		c.suspectLostWatches()

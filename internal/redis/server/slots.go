@@ -106,7 +106,7 @@ func (c *connection) runCluster(arguments [][]byte) error {
 	case isSubcommand(arguments, "myid", 0):
 		c.replies = resp.AppendBulk(c.replies, formatNodeID(c.server.config.Topology.Self().ID))
 	case isSubcommand(arguments, "keyslot", 1):
-		c.replies = resp.AppendInteger(c.replies, int64(topology.ComputeSlot(string(command.FindSlotName(arguments[1])))))
+		c.replies = resp.AppendInteger(c.replies, int64(computeClientSlot(arguments[1])))
 	default:
 		return newSubcommandError("cluster", arguments)
 	}

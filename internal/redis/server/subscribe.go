@@ -3,6 +3,7 @@ package server
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"sunkv/internal/pubsub"
 	"sunkv/internal/redis/command"
@@ -93,12 +94,15 @@ func (c *connection) runSubscribe(kind pubsub.Kind, names [][]byte) error {
 	if err != nil {
 		return err
 	}
+	minDelay, err := c.prepareShardSubscription(topics[0])
+	if err != nil {
+		return err
+	}
 	if !c.server.subscriptionMemory.reserve(measureTopics(topics)) {
 		return command.Errorf("ERR the node's subscriptions exceed the limit of %d bytes, at %d bytes each plus their names", maxSubscriptionBytes, subscriptionOverheadBytes)
 	}
-	if c.waitForTopicCommands(topics); c.isShardSubscriber() {
-		c.prepareShardSubscription(topics[0])
-	}
+	c.waitForTopicCommands(topics)
+	confirmationTime := time.Now().Add(minDelay)
 	state, owner := &c.subscriptions, c.findPartition()
 	if state.topicsByKind[kind] == nil {
 		state.topicsByKind[kind] = make(map[pubsub.Topic]struct{})
@@ -118,7 +122,14 @@ func (c *connection) runSubscribe(kind pubsub.Kind, names [][]byte) error {
 	c.deferReply(len(reply), func(subscription *operation) {
 		subscription.onWritten = func() { owner.confirmSubscriptions(&state.subscriber, commandNumber) }
 		c.pipeline.addSubscription(subscription, topics)
-		c.server.config.PubSub.Subscribe(added, topics, func() { c.pipeline.completeReply(subscription, reply) })
+		c.server.config.PubSub.Subscribe(added, topics, func() {
+			confirm := func() { c.pipeline.completeReply(subscription, reply) }
+			if delay := time.Until(confirmationTime); delay > 0 {
+				time.AfterFunc(delay, confirm)
+			} else {
+				confirm()
+			}
+		})
 	})
 	return nil
 }
@@ -137,28 +148,49 @@ func (c *connection) runUnsubscribe(kind pubsub.Kind, names [][]byte) error {
 		c.replies = resp.AppendInteger(c.replies, int64(c.subscriptions.countTopics(kind)))
 	}
 	var removed []pubsub.Topic
+	var reply []byte
 	for _, topic := range topics {
 		if _, exists := subscribed[topic]; exists {
 			delete(subscribed, topic)
 			removed = append(removed, topic)
 		}
-		c.replies = c.appendConfirmation(c.replies, "unsubscribe", topic)
+		reply = c.appendConfirmation(reply, "unsubscribe", topic)
 	}
-	c.releaseTopics(removed)
+	c.replyAfterRelease(removed, reply)
 	return nil
+}
+
+// replyAfterRelease is releaseTopics, and sends reply once no region counts the subscriptions.
+func (c *connection) replyAfterRelease(topics []pubsub.Topic, reply []byte) {
+	if len(topics) == 0 {
+		c.replies = append(c.replies, reply...)
+		return
+	}
+	c.stopDelivery(topics)
+	c.deferReply(len(reply), func(release *operation) {
+		c.pipeline.addSubscription(release, topics)
+		c.server.config.PubSub.UnsubscribeAndConfirm(topics, func() { c.pipeline.completeReply(release, reply) })
+	})
+}
+
+func (c *connection) stopDelivery(topics []pubsub.Topic) {
+	c.findPartition().removeSubscriptions(&c.subscriptions.subscriber, topics)
+	c.server.subscriptionMemory.add(-measureTopics(topics))
 }
 
 func (c *connection) releaseTopics(topics []pubsub.Topic) {
 	if len(topics) > 0 {
-		c.findPartition().removeSubscriptions(&c.subscriptions.subscriber, topics)
+		c.stopDelivery(topics)
 		c.server.config.PubSub.Unsubscribe(topics)
-		c.server.subscriptionMemory.add(-measureTopics(topics))
 	}
 }
 
-func (c *connection) unsubscribeAll() {
-	for _, subscribed := range c.subscriptions.topicsByKind {
-		c.releaseTopics(slices.Collect(maps.Keys(subscribed)))
+func (c *connection) unsubscribeAll() { c.releaseTopics(c.subscriptions.takeTopics()) }
+
+func (s *subscriptionState) takeTopics() (topics []pubsub.Topic) {
+	for _, subscribed := range s.topicsByKind {
+		topics = slices.AppendSeq(topics, maps.Keys(subscribed))
 		clear(subscribed)
 	}
+	return topics
 }

@@ -21,6 +21,19 @@ type transactionState struct {
 	// expectsCaching makes the next EXEC fail, so that a client that ignores the refusal of CLIENT CACHING caches nothing.
 	expectsCaching bool
 	reservedBytes  int
+	// slot is that of the first written key in a block of ioredis, if hasSlot is set.
+	slot    uint16
+	hasSlot bool
+}
+
+// recordSlot takes a valid command of the block. ioredis does not route by the keys of ONCE and REQUIRE.
+func (t *transactionState) recordSlot(spec *command.Spec, words [][]byte) {
+	if t.hasSlot || !spec.Write || spec.Name == "once" {
+		return
+	}
+	if keys, _, _ := spec.FindKeys(words); len(keys) > 0 {
+		t.slot, t.hasSlot = computeClientSlot(keys[0]), true
+	}
 }
 
 func (t *transactionState) followsWatch() bool { return t.block.HasWatches() || t.watchErr != nil }
@@ -82,10 +95,11 @@ func (c *connection) addWatches(spec *command.Spec, words [][]byte) error {
 	if err := spec.Encode(&c.request, c.protocol, words); err != nil {
 		return err
 	}
+	c.awaitStopDetection(computeClientSlot(words[1]))
 	if err := c.markWatch(c.request.Shard); err != nil {
 		return err
 	}
-	if err := c.redirectWatch(c.request.Shard); err != nil {
+	if err := c.redirectWatch(words[1]); err != nil {
 		return err
 	}
 	c.request.Deadline = c.receiptTime.Add(c.server.config.Deadline)
@@ -143,10 +157,13 @@ func (c *connection) runExec([][]byte) error {
 		if err := c.checkRedirect(request.Shard); err != nil {
 			return err
 		}
+		if state.hasSlot {
+			c.awaitStopDetection(state.slot)
+		}
 		if c.waitForPreviousOwner(request.Shard); c.library.assumedMap != nil && request.Shard != command.DefaultShard {
 			c.noteSlot(topology.ComputeSlot(request.Shard))
 		}
-		if request.Write && !state.block.HasWatches() && c.mayHaveLostWatch(request.Shard) {
+		if request.Write && !state.block.HasWatches() && (c.mayHaveLostWatch(request.Shard) || state.hasSlot && c.detectRandomRouting(state.slot)) {
 			command.RequireNoWatchMark(&request)
 		}
 		request.Deadline = c.receiptTime.Add(c.server.config.Deadline)

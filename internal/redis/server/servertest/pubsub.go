@@ -42,7 +42,8 @@ func (singleNode) EarlierOwners(string, uint16) []topology.NodeID { return nil }
 func (singleNode) Health(topology.NodeID) topology.Health         { return topology.Live }
 func (singleNode) Settings() topology.Settings                    { return topology.Settings{} }
 
-func (s *Server) startPubSub(t testing.TB) *pubsub.Service {
+// StartPubSub returns the service of a cluster whose only node is s.
+func (s *Server) StartPubSub(t testing.TB) *pubsub.Service {
 	loop := systemloop.New(mono.NewSystemClock())
 	service := pubsub.New(pubsub.Config{
 		Loop: loop, Network: loopback{loop: loop, handlers: make(map[peer.Kind]func(peer.Message))}, Topology: singleNode{s}, BootID: 1,

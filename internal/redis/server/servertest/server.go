@@ -29,6 +29,14 @@ type Server struct {
 
 var lastNodeID atomic.Uint64
 
+// NewTopology returns a Server that has a new node id and all slots, and whose embedded server.Server is nil.
+func NewTopology(address string) *Server {
+	s := &Server{Address: address}
+	s.self = topology.Node{ID: topology.NodeID(lastNodeID.Add(1)), Name: "tokyo-1", Region: "tokyo", ClientAddress: s.Address}
+	s.AssignAllSlots(s.self)
+	return s
+}
+
 // StartServer serves on a free loopback port until the end of the test. It sets config.Topology, and gives Executor
 // and Clock defaults.
 func StartServer(t testing.TB, config server.Config) *Server {
@@ -37,16 +45,14 @@ func StartServer(t testing.TB, config server.Config) *Server {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &Server{Address: listener.Addr().String()}
-	s.self = topology.Node{ID: topology.NodeID(lastNodeID.Add(1)), Name: "tokyo-1", Region: "tokyo", ClientAddress: s.Address}
-	s.AssignAllSlots(s.self)
+	s := NewTopology(listener.Addr().String())
 	if config.Executor == nil {
 		config.Executor = kvtest.NewExecutor(command.Machine{})
 	}
 	if config.Clock == nil {
 		config.Clock = mono.NewSystemClock()
 	}
-	config.Topology, config.PubSub = s, s.startPubSub(t)
+	config.Topology, config.PubSub = s, s.StartPubSub(t)
 	s.Server = server.NewServer(config)
 	served := make(chan error, 1)
 	go func() { served <- s.Serve(listener) }()
