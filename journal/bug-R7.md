@@ -14,8 +14,29 @@ A replica without a lease, or one that has stopped applying, starts anew, so tha
 **What remains.** No replica watches between the first read and the first wait, while a read changes replicas, or before its shard exists. The same holds for one renewal of shared tails when their submitter ends,
 and beyond 2 MiB of kept results per replica. Closing those gaps needs a history of deleted entries. Programs that need every entry must not delete it before their readers have it; `TRIMMED ERROR` detects trims.
 
-No such history was built: every `XDEL`, trim and `DEL` would have to keep its entries, and tails could no longer share a request. With explicit ids, the reply equals Valkey's to a call that
-arrives at the end of the gap, since the renewal is that same call. It is therefore a delay, which no client of `XREAD BLOCK` can tell from a slow network. Only the `OK` of `XTAIL` reveals it.
+**The remaining behavior is linearizable.** Each request of a blocked read is a linearizable read within the client's call, and changes nothing. Take any history, and order its other operations as the shard did.
+
+- A reply with entries, to explicit ids, is the result of one request at one state of the shard. Place the call at that state. Valkey gives the same reply at once to a call that arrives there,
+  and the missed entry was deleted before it.
+- A null reply follows a first read that found no entry. Place the call and its timeout at that read.
+- With `$`, the first read finds the last id, as Valkey does when the call arrives. The rest is a call with that explicit id.
+
+No reply therefore has an entry that was deleted before the call, or skips one that existed at the state that it reports. Two observations outside linearizability still differ from Valkey: by the client's clock, an entry can
+live and end within the timeout of a null reply, and it can do so after the `OK` of `XTAIL`.
+
+**Failed attempt.** A history in memory was built and run: after each write, a replica kept a copy of the added entries for 10 s, and a resumed read that found nothing returned the oldest one after its id. Seven cases ran in virtual time, each with a failed wait.
+
+| Case | Any entry of the key | Only those of the current stream |
+| --- | --- | --- |
+| `XADD` and `XDEL`, or `XTRIM`, in the gap | Found | Found |
+| `XADD` and `DEL` in the gap | Found | Missed |
+| `RENAME` to the key and `XDEL` in the gap | Missed | Missed |
+| The history is empty, as after a restart or a copy | Missed | Missed |
+| `XADD` and `DEL` before the call, from `$` | **Returned the deleted entry** | Null |
+| `XADD` and `XDEL` before the call, from `0` | **Returned the deleted entry** | **Returned the deleted entry** |
+
+The last rows are stale reads, which are worse than the bug. To exclude them, each request must carry the state of its own first read, so tails could no longer share a request. A move to a new replica would still miss the entry,
+unless the history were replicated, which writes each entry twice. The attempt was discarded.
 
 **Rejected.** Overlapping requests: they would count twice against a replica's limit.
 

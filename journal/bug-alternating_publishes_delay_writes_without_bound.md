@@ -26,3 +26,5 @@ The slowest write of that load then took 0.6 s.
 - Waiting in the shard's queue under the original deadline bounds the delay, but keeps the rate. [Pipelined writes would fail on an idle cluster again](bug-pipelined_publish_fails_later_writes.md).
 
 **Workaround.** Publish on a separate connection after the write's reply, or use one connection per shard.
+
+**Expected failure.** `test/knownbugs/testdata/alternating_publishes_delay_writes_without_bound.py` shows the remainder with a client in tokyo, and shards led by tokyo and frankfurt.

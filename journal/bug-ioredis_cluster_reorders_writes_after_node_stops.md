@@ -21,3 +21,7 @@ within a shard, the `MOVED` of a write names the stopped node: it then fetches t
 
 **What remains.** The client picks random nodes for about 2 s, until that `MOVED`. It continues if it had sent too few requests, or lost a connection without a change of the map. In `handleError`, every reply that makes it
 fetch the map also makes it resend that command, after later ones. [The guide](../docs/guide/clients.md#cluster-clients-and-order) has tested options that prevent the random choice.
+
+**Expected failure.** `test/knownbugs/testdata/ioredis_cluster_reorders_writes_after_node_stops.py` shows the remainder with ioredis 6.2.0, resending off, otherwise default options, and a client that has sent
+few commands. A node could recognize such a client sooner, [as it does for `WATCH`](bug-ioredis_cluster_loses_watch_in_planned_restart.md), which would shorten the interval. It could not end it: a `Cluster` with RESP2
+sends the same bytes as two standalone clients, whose writes any node must run.

@@ -25,3 +25,5 @@ they pass the redirected ones.
 `getInfoFromNode` in ioredis 6.2 replaces `slots` without regard to unanswered commands, and `#handleSmigrated` in node-redis 6.4 unpauses the destination before it awaits those of the source.
 Their connections carry no client id and no sequence number, so the new owner receives the same bytes as from an unrelated client. Only refusing every foreign slot would keep the order,
 and that fails standalone clients and the commands of each planned change. Await each command, use one block, or use a standalone client.
+
+**Expected failure.** `test/knownbugs/testdata/moved_read_runs_after_later_write.py` shows the remainder with ioredis 6.2.0, [all the guide's options](../docs/guide/clients.md#cluster-clients-and-order), and 1.5 s of delay to the previous owner.

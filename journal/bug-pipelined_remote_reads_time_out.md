@@ -16,3 +16,5 @@ than round trips fit the deadline still gets errors. Use shorter pipelines, or a
 **Failed and rejected attempts.** 4 MiB of replies [blocked slow links](bug-merged_remote_reads_fail_other_shards.md).
 
 **Cost.** A merged read can occupy a worker for longer (not measured).
+
+**Expected failure.** `test/knownbugs/testdata/pipelined_remote_reads_time_out.py` shows the remainder with 100 pipelined reads of 200 KB.

@@ -17,3 +17,7 @@ without ending the process.
 **Test.** `TestSessionWriteOutlastsAFailover`.
 
 **Cost.** During a failover, the later replies of that connection wait too.
+
+**Expected failure.** `test/knownbugs/testdata/socket_io_server_exits_in_failover.py` shows the remainder with the Streams adapter 0.3.1, `connectionStateRecovery`, a standalone ioredis 6.2.0, and two of three regions killed.
+`persistSession` in its `dist/adapter.js` discards the promise of `SET`, and `broadcast` in `dist/index.js` of the Redis adapter 8.3.0 that of `publish`. Without a quorum, a node has three choices. An error rejects the promise.
+`OK` acknowledges a write that is not saved. Silence blocks the connection's later replies for the whole outage, although each command has a deadline.
