@@ -20,7 +20,7 @@ slots, or 3 s after its first `MOVED`. In the second after its first foreign slo
 only foreign slots are the stopped node's. Its `WATCH` then fails for 3 s, and until then so do its other blocks in shards where a cluster client uses `WATCH`.
 
 **What remains.** A client with fewer than 24 such commands per node still loses its `WATCH` with `protocol: 2`, after a lost
-connection without a stop, or if it first connects to a node over 10 minutes after the stop.
+connection without a stop, or if it first connects to a node over 10 minutes after the stop. After a lost connection, [so can one with few distinct slots](bug-standalone_ioredis_cannot_watch.md).
 `test/knownbugs/testdata/ioredis_cluster_loses_watch_in_planned_restart.py` shows the first case, with ioredis 6.2.0 and resending off.
 
 In that version, `ConnectionPool.createRedisFromOptions` makes an ordinary standalone `Redis` for each node. Its only difference on the wire is `maintNotifications: "disabled"`,

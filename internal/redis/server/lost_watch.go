@@ -74,7 +74,7 @@ func (c *connection) markWatch(shard string) error {
 // which checks only a connection's first one.
 func (c *connection) redirectWatch(firstKey []byte) error {
 	slot := computeClientSlot(firstKey)
-	if !c.detectRandomRouting(slot) {
+	if !c.detectRandomRouting(slot) || c.mayBeMisclassified(slot) && !c.library.randomRouting.hasRandomBlock {
 		return nil
 	}
 	c.suspectLostWatches()

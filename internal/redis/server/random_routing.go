@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"math/bits"
 	"time"
 
 	"sunkv/internal/platform/mono"
@@ -26,6 +27,8 @@ type randomRoutingState struct {
 	unexplainedTime mono.Time
 	// stopTime is that of the last stop that explains a request, and redirectTime that of the first MOVED since then, or earlier.
 	stopTime, redirectTime mono.Time
+	// hasRandomBlock is set from a block for which detectRandomBlock returned true until the next MOVED.
+	hasRandomBlock bool
 }
 
 // recordStops sets the stop time of the slots in previous whose node is not in current.
@@ -46,14 +49,17 @@ func (c *connection) detectRandomRouting(slot uint16) bool {
 		c.isOwnSlot(l.assumedMap.ranges, slot) || c.isOwnSlot(cmp.Or(l.slotChange.settledMap, l.assumedMap).ranges, slot) {
 		return false
 	}
-	// With RESP2, a standalone client has the same handshake as a Cluster.
-	if l.isRouted || c.protocol != resp.RESP3 {
-		return l.isRouted
+	if l.isRouted {
+		// A client that has lost one of two nodes has no choice.
+		return !c.mayBeMisclassified(slot) || len(listServingNodes(c.listServingRanges())) > 2
 	}
-	c.server.observeSlotMap()
-	stopTime := mono.Time(c.server.slotMapObserver.stopTimes[slot].Load())
+	// With RESP2, a standalone client has the same handshake as a Cluster.
+	if c.protocol != resp.RESP3 {
+		return false
+	}
+	stopTime := c.findStopTime(slot)
 	switch {
-	case stopTime == 0 || state.handshakeTime.Sub(stopTime) > maxConnectDelay:
+	case stopTime == 0:
 		state.unexplainedTime = cmp.Or(state.unexplainedTime, c.receiptTime)
 		return false
 	case state.unexplainedTime > stopTime || state.unexplainedTime != 0 && stopTime.Sub(state.unexplainedTime) > slotMapFetchDuration:
@@ -64,6 +70,28 @@ func (c *connection) detectRandomRouting(slot uint16) bool {
 	}
 	state.stopTime = max(state.stopTime, stopTime)
 	return true
+}
+
+// findStopTime returns the time of the last stop of a node with slot that the client may have noticed, or 0.
+func (c *connection) findStopTime(slot uint16) mono.Time {
+	c.server.observeSlotMap()
+	stopTime := mono.Time(c.server.slotMapObserver.stopTimes[slot].Load())
+	if c.library.randomRouting.handshakeTime.Sub(stopTime) > maxConnectDelay {
+		return 0
+	}
+	return stopTime
+}
+
+// mayBeMisclassified reports whether isRouted rests on few distinct slots, and no stop explains a request for slot, a foreign one.
+func (c *connection) mayBeMisclassified(slot uint16) bool {
+	return c.library.isRouted && bits.OnesCount64(c.library.ownSlotBits) < minRoutedSlotCount && c.findStopTime(slot) == 0
+}
+
+// detectRandomBlock is detectRandomRouting for a block without a WATCH.
+func (c *connection) detectRandomBlock(slot uint16) bool {
+	isRandom := c.detectRandomRouting(slot)
+	c.library.randomRouting.hasRandomBlock = c.library.randomRouting.hasRandomBlock || isRandom
+	return isRandom
 }
 
 // awaitStopDetection precedes a WATCH or a block for slot. A client notices a crash before this node does.
@@ -88,7 +116,7 @@ func (s *randomRoutingState) measureDetectionDelay(now mono.Time) time.Duration 
 
 // recordRedirect follows a MOVED for a request for which detectRandomRouting has returned true.
 func (s *randomRoutingState) recordRedirect(now mono.Time) {
-	if s.redirectTime < s.stopTime {
+	if s.hasRandomBlock = false; s.redirectTime < s.stopTime {
 		s.redirectTime = now
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sunkv/internal/redis/server"
+	"sunkv/internal/topology"
 )
 
 func TestClusterWithFewCommandsKeepsItsWatchAfterAStop(t *testing.T) {
@@ -58,6 +59,31 @@ func TestClusterKeepsItsWatchBeforeACrashIsDetected(t *testing.T) {
 			} else {
 				client.Expect("WATCH bar", "-MOVED 5061 127.0.0.1:3")
 			}
+		})
+	}
+}
+
+func TestIoredisWithFewSlotsMayWatchAtAnyNodeWithoutAStop(t *testing.T) {
+	for _, hasThirdNode := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := startVirtualServer(t, server.Config{})
+			if ranges := splitSlots(secondNode, s.Self()); hasThirdNode {
+				ranges[0].First = 1
+				s.AssignRanges(topology.SlotRange{Node: thirdNode}, ranges[0], ranges[1])
+			}
+			client := s.dial("ioredis")
+			for range 30 {
+				client.Expect("GET {foo}k", "_nil")
+			}
+			client.Expect("WATCH {bar}k", "+OK")
+			if expectBlockReply(client, "{bar}k", "[+OK]"); hasThirdNode {
+				// The WATCH of this block may be at the third node.
+				expectBlockReply(client, "{bar}k", "-UNAVAILABLE...")
+				client.Expect("WATCH {bar}k", "-MOVED 5061 127.0.0.1:2")
+			} else {
+				expectBlockReply(client, "{bar}k", "[+OK]")
+			}
+			client.Expect("WATCH {bar}k", "+OK")
 		})
 	}
 }

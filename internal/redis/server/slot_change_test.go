@@ -265,11 +265,13 @@ func expectBlockReply(client *resptest.Client, key, expected string) {
 
 func TestRandomNodeAcceptsNeitherWatchNorItsBlock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		client := startVirtualServer(t, server.Config{}).dial("ioredis")
+		s := startVirtualServer(t, server.Config{})
+		client := s.dial("ioredis")
 		for range 30 {
 			client.Expect("GET {foo}k", "_nil")
 		}
-		client.Expect("WATCH {bar}k", "-MOVED 5061 127.0.0.1:2")
+		s.assignOwners(thirdNode, s.Self())
+		client.Expect("WATCH {bar}k", "-MOVED 5061 127.0.0.1:3")
 		for range 2 {
 			expectBlockReply(client, "{foo}k", "[+OK]")
 			expectBlockReply(client, "{bar}k", "-UNAVAILABLE...")

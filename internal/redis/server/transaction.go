@@ -163,7 +163,7 @@ func (c *connection) runExec([][]byte) error {
 		if c.waitForPreviousOwner(request.Shard); c.library.assumedMap != nil && request.Shard != command.DefaultShard {
 			c.noteSlot(topology.ComputeSlot(request.Shard))
 		}
-		if request.Write && !state.block.HasWatches() && (c.mayHaveLostWatch(request.Shard) || state.hasSlot && c.detectRandomRouting(state.slot)) {
+		if request.Write && !state.block.HasWatches() && (state.hasSlot && c.detectRandomBlock(state.slot) || c.mayHaveLostWatch(request.Shard)) {
 			command.RequireNoWatchMark(&request)
 		}
 		request.Deadline = c.receiptTime.Add(c.server.config.Deadline)
