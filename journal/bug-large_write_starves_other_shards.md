@@ -18,3 +18,6 @@ writes of 3 MB, 2 MB at the leader, or 0.9 MB.
 
 **Cost.** If `link_mbit_s` is below about 40 and below the real capacity, some large writes are refused that would have succeeded. Without that setting, nothing
 changes. A forwarded write still shares the queue to its leader, which it can occupy for up to half of its deadline.
+
+**Simulation.** The 20,000 seeds from 1718100000, on a0c46eb with the change of 98f48f1, found no wrong result. Seeds 1718100421 and 1718102085 missed the recovery bound of 5 s,
+through a late election beside a delayed node. The simulator's entries are too small for the separate connection, so 750 seeds from 1719000000 ran with a threshold of 90 bytes, and passed.

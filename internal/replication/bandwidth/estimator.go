@@ -260,7 +260,7 @@ func (e *estimator) countRepetition(delivered float64, now mono.Time) {
 	isOverload := e.congestion.offeredRate >= minRepeatedOverload*delivered
 	switch {
 	case now.Sub(e.congestion.steady.startTime) < steadyDuration/3:
-		e.repetitionCount = 0
+		// An unsteady rate is no evidence either way.
 	case !isRepeated:
 		e.repetitionCount, e.repeatedRate, e.hasRepeatedOverload = 1, delivered, isOverload
 	default:

@@ -248,6 +248,18 @@ func TestStormFindsAQueueAtOneSender(t *testing.T) {
 	}
 }
 
+// With these seeds, an unsteady congestion, or one without an overload, has delayed the ceiling.
+func TestStormFindsAQueueAtOneSenderWithRegressionSeeds(t *testing.T) {
+	for _, seed := range []uint64{204, 277, 324, 404, 410, 450} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if err := checkQueueAtOneSender(t, seed); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
 func checkQueueAtOneSender(t *testing.T, seed uint64) error {
 	s := startStorm(t, stormOptions{seed: seed, linkMbitS: 12, roundTrip: 100 * time.Millisecond, nodesPerRegion: 5, hasOneWriter: true, hasQueuePerSender: true})
 	s.queueCopies()
