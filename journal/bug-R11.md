@@ -27,3 +27,16 @@ The single waits have schedules in `test/protocol`: `TestRouterFindsTheSuccessor
 `TestVoterCopiesNoStateFromAnImpairedNode` and `TestNewTermEpochDelaysNoElection`. `TestPeerStaysImpairedThroughAGapInItsResponses` is in `internal/replication/liveness`.
 
 **Cost** (reasoned). While a leader is impaired, each node with a request probes the shard's members about twice a second.
+
+## Simulator sweeps
+
+| Commit | First of 20,000 seeds | Result |
+| --- | --- | --- |
+| `fe79334` | 2014000001 | Run only up to the recovery, and without the Pebble seeds. 2 missed the bound. |
+| `834d158` before its rebase | 2014100001 | Stopped after over 10,000. 3 missed the bound. |
+| `84698d8` | 2014200001 | Stopped after over 12,000. 5 missed the bound, because the persistent fault began before the catalog was reconciled; the simulator now waits for that. In 2014205163 an intact node took a new id. 2014212135 was never reconciled, and was not traced. |
+| `7b3cc16` | 2014300001 | None missed the bound. 2 failed on regressions of [R6](bug-R6.md) and [R9](bug-R9.md), which are fixed. |
+| `bdfe3be` before its rebase | 2014400001 | 1 missed the bound, and no other failed. |
+
+That last seed, 2014419041, is not fixed. After an accepted loss and a failover of the catalog, a new shard's first election, which skips the pre-vote, sent no request and timed out after 0.9 s.
+Starting with a pre-vote in a raised term epoch would probably avoid that, and was not tried.

@@ -18,6 +18,7 @@ The schedule of seed 41 probably hits that period now because a learner's checks
 Some last message across the split entitles B and D. A and C cannot tell whether it arrived, so they must have stopped before they sent it. If it is lost, neither side serves.
 
 **Test.** `TestNoSwapStartsInAnUndetectedSplit` in `internal/placement/controller`. `TestSplitDuringAVoterSwap` in `test/protocol` is expected to fail.
+With the fix, the schedule of seed 41 had a gap in 1 of 2 runs.
 
 **Cost** (reasoned). A swap over an idle link starts one round trip later, and over a congested one up to 1 s later.
 
