@@ -44,4 +44,4 @@ unless the history were replicated, which writes each entry twice. The attempt w
 
 On real processes, 4 of 40 reads in a remote region missed such an entry with 50749f6 (one run), and none in three runs with the fix.
 
-**Cost.** A wait of a second or more that is not renewed holds its entry at the replica for 2 s longer. A renewal searches the replica's reads (not measured). Peer protocol 4.
+**Cost.** A wait of a second or more that is not renewed holds its entry at the replica for 2 s longer. Peer protocol 4.

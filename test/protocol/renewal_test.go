@@ -67,3 +67,23 @@ func TestUnrenewedReadsDoNotFillTheReplica(t *testing.T) {
 		}
 	}
 }
+
+func TestRenewalSeesDeletedEntryBesideManyOtherReads(t *testing.T) {
+	c := virtualcluster.Start(t, virtualcluster.Options{})
+	leader := c.Node("tokyo")
+	id := c.CreateShard(leader, "acme")
+	for range 100 {
+		request := c.NewRequest(leader, "XREAD", "BLOCK", "0", "STREAMS", "{acme}other", "0")
+		request.BlockFor = 30 * time.Second
+		leader.Host.Read(id, request, func(shard.Outcome, []byte) {})
+	}
+	for range 3 {
+		runBlockedRead(c, leader, 1)
+		c.RunFor(100 * time.Millisecond)
+	}
+	c.MustRun(leader, "XADD", "{acme}events", "1-0", "f", "transient")
+	c.MustRun(leader, "XDEL", "{acme}events", "1-0")
+	if response := runBlockedRead(c, leader, 1); !strings.Contains(string(response.Result), "transient") {
+		t.Errorf("the read returned %q and error %v, expected the deleted entry", response.Result, response.Err)
+	}
+}

@@ -21,9 +21,9 @@ const (
 // anything else changes it.
 type idleReads struct {
 	byDeadline *btree.BTreeG[*Read]
-	// byKey has an item for each key hash of a read, and byWaitID one for each read that awaits its renewal.
-	byKey, byWaitID *btree.BTreeG[keyedRead]
-	lastSequence    uint64
+	// byKey has an item for each key hash of a read.
+	byKey        *btree.BTreeG[keyedRead]
+	lastSequence uint64
 	// wakeLister is nil until the tester of a read has implemented it.
 	wakeLister kv.WakeLister
 }
@@ -36,7 +36,7 @@ type keyedRead struct {
 func newIdleReads() *idleReads {
 	isLess := func(a, b keyedRead) bool { return a.key < b.key || a.key == b.key && a.sequence < b.sequence }
 	return &idleReads{
-		byKey: btree.NewG(idleTreeDegree, isLess), byWaitID: btree.NewG(idleTreeDegree, isLess),
+		byKey: btree.NewG(idleTreeDegree, isLess),
 		byDeadline: btree.NewG(idleTreeDegree, func(a, b *Read) bool {
 			return cmp.Or(cmp.Compare(a.blockUntil, b.blockUntil), cmp.Compare(a.idleSequence, b.idleSequence)) < 0
 		}),
@@ -67,24 +67,28 @@ func (q *requests) suspendRead(read *Read) bool {
 	for _, hash := range read.Request.Keys.Hashes {
 		q.idle.byKey.ReplaceOrInsert(keyedRead{hash, read.idleSequence, read})
 	}
-	if read.awaitsRenewal {
-		q.idle.byWaitID.ReplaceOrInsert(keyedRead{read.Request.WaitID, read.idleSequence, read})
-	}
 	return true
+}
+
+func (q *requests) isSuspendedRead(read *Read) bool {
+	if q.idle == nil {
+		return false
+	}
+	found, _ := q.idle.byDeadline.Get(read)
+	return found == read
 }
 
 func (q *requests) resumeRead(read *Read) {
 	q.idle.byDeadline.Delete(read)
-	q.idle.byWaitID.Delete(keyedRead{key: read.Request.WaitID, sequence: read.idleSequence})
 	for _, hash := range read.Request.Keys.Hashes {
 		q.idle.byKey.Delete(keyedRead{key: hash, sequence: read.idleSequence})
 	}
 	q.reads = append(q.reads, read)
 }
 
-func (q *requests) resumeMatchingReads(index *btree.BTreeG[keyedRead], key uint64) {
+func (q *requests) resumeMatchingReads(key uint64) {
 	var matching []*Read
-	index.AscendGreaterOrEqual(keyedRead{key: key}, func(item keyedRead) bool {
+	q.idle.byKey.AscendGreaterOrEqual(keyedRead{key: key}, func(item keyedRead) bool {
 		if item.key == key {
 			matching = append(matching, item.read)
 		}
@@ -130,7 +134,7 @@ func (q *requests) resumeOverlappingReads(overlapping *entry) {
 		return
 	}
 	for _, hash := range hashes {
-		q.resumeMatchingReads(q.idle.byKey, hash)
+		q.resumeMatchingReads(hash)
 	}
 }
 

@@ -23,6 +23,10 @@ func (q *requests) expireBlockedRead(read *Read) {
 	q.endRead(read, shard.OutcomeEmpty, read.Result)
 	if read.Request.WaitID != 0 && read.Request.BlockFor >= minRenewedBlock {
 		read.phase, read.awaitsRenewal, read.blockUntil = blocked, true, q.env.Now.Add(renewalTimeout)
+		if q.renewableReads == nil {
+			q.renewableReads = make(map[uint64][]*Read)
+		}
+		q.renewableReads[read.Request.WaitID] = append(q.renewableReads[read.Request.WaitID], read)
 		q.pollRenewal(read)
 	}
 }
@@ -37,7 +41,18 @@ func (q *requests) discardUnrenewed(read *Read) {
 	if read.phase == retained {
 		q.retainedBytes -= len(read.Result)
 	}
-	read.phase, read.awaitsRenewal = finished, false
+	read.phase = finished
+	q.endRenewalWait(read)
+}
+
+func (q *requests) endRenewalWait(read *Read) {
+	waitID := read.Request.WaitID
+	read.awaitsRenewal = false
+	if others := slices.DeleteFunc(q.renewableReads[waitID], func(other *Read) bool { return other == read }); len(others) > 0 {
+		q.renewableReads[waitID] = others
+	} else if delete(q.renewableReads, waitID); len(q.renewableReads) == 0 {
+		q.renewableReads = nil
+	}
 }
 
 // completeBlockedRead replies with result, or keeps it for the renewal.
@@ -56,14 +71,13 @@ func (q *requests) completeBlockedRead(read *Read, result []byte) {
 // renewRead reports whether request has continued an earlier read.
 func (r *Replica) renewRead(request *kv.Request, done func(shard.Outcome, []byte)) bool {
 	q := r.requests
-	if q.idle != nil {
-		q.resumeMatchingReads(q.idle.byWaitID, request.WaitID)
-	}
-	index := slices.IndexFunc(q.reads, func(read *Read) bool { return read.awaitsRenewal && read.Request.WaitID == request.WaitID })
-	if index < 0 {
+	if len(q.renewableReads[request.WaitID]) == 0 {
 		return false
 	}
-	read := q.reads[index]
+	read := q.renewableReads[request.WaitID][0]
+	if q.isSuspendedRead(read) {
+		q.resumeRead(read)
+	}
 	switch {
 	case r.checkRequest(false) != shard.OutcomeDone:
 	case read.phase == retained:
@@ -74,7 +88,8 @@ func (r *Replica) renewRead(request *kv.Request, done func(shard.Outcome, []byte
 		// If the pending writes are not applied by the next renewal, that starts anew and can be redirected.
 		view := r.buildView()
 		read.Request, read.done, read.waitIndex = request, done, view.findWaitIndex(request.Keys)
-		read.awaitsRenewal, read.blockUntil = false, r.env.Now.Add(request.BlockFor)
+		read.blockUntil = r.env.Now.Add(request.BlockFor)
+		q.endRenewalWait(read)
 		return true
 	}
 	q.discardUnrenewed(read)

@@ -47,6 +47,8 @@ type requests struct {
 	// idle holds further blocked reads, or is nil. plainReadCount counts the reads without a BlockFor.
 	idle           *idleReads
 	plainReadCount int
+	// renewableReads holds the reads that await their renewal, by WaitID. It is nil if there is none.
+	renewableReads map[uint64][]*Read
 	// retainedBytes is the size of the results of the retained reads.
 	retainedBytes int
 	// paddingBytes sums the growth without a kv.Growth.ShardSizeFactor since no write was last pending.
