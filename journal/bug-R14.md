@@ -11,11 +11,11 @@ to 20 creations in 5 s, instead of 140.
 what fills a link, and delay never shrank it below 1 MiB. Forwarded writes of quiet shards could queue 1 MiB more. A new shard's first write then waited for its
 turn behind all flooded shards.
 
-**Fix.** Delay now shrinks the node's window down to what fills one link. Forwarded writes of quiet shards have a window of their own, and those of busy shards
-stop at 64 KiB instead of 256 on slow links. The first write of a new shard, up to 1 KiB, needs no turn.
+**Fix.** Delay now shrinks the node's window down to what fills one link. Forwarded writes of quiet shards have a window of their own, and so have those of busy shards on links below about 7 Mbit/s. The first write of a new shard, up to 1 KiB, needs no turn.
 
 **Test.** `TestCreationKeepsItsRateAtPeak` now has 40 creations on each of 12 seeds, where it requires 35, and twice as many of the flood's writes succeed. The
 run on real machines, and the catalog's timeout on an older build with 480 nodes, were not repeated. Links without `link_mbit_s` get only the exemption.
+Of the 20,000 simulator seeds from 1856160001, at `e757c78`, none showed a loss or a wrong answer. 1856174397 and 1856178123 ended with an unreconciled catalog, and pass at `65d070b`.
 
 **Failed and rejected attempts.** Each change alone left 0 to 20 creations. A fixed smaller window worked, but would limit a node that uses several links.
 Limiting only the quiet shards' share did not work.

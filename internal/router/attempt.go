@@ -25,8 +25,8 @@ type attempt struct {
 	// window holds windowBytes for the attempt, if it is set.
 	window      *readWindow
 	windowBytes int
-	// quietWriteBytes is the attempt's part of Router.quietWriteBytes.
-	quietWriteBytes int
+	// writeBytes is the attempt's part of Router.writeBytes.
+	writeBytes writeBytes
 }
 
 func (r *Router) recordAttempt(sent *attempt) {
@@ -41,7 +41,10 @@ func (r *Router) forgetAttempt(sent *attempt) {
 	if sent.id != 0 {
 		delete(r.attempts, sent.id)
 	}
-	r.addQuietWriteBytes(sent, -sent.quietWriteBytes)
+	if sent.writeBytes.total > 0 {
+		r.addWriteBytes(sent, -1)
+		sent.writeBytes = writeBytes{}
+	}
 	if sent.window != nil {
 		r.releaseWindow(sent.window, sent.windowBytes)
 	}
@@ -61,15 +64,18 @@ func (r *Router) sendWrite(op *operation, leader path, write *shard.Write) bool 
 		return true
 	}
 	isQuiet := op.state.isQuiet()
-	if !op.state.isSystem && (r.isLinkFull(leader.nextHop, peer.ClassReplication, isQuiet) || isQuiet && r.isQuietWindowFull(leader.nextHop)) {
+	if !op.state.isSystem && (r.isLinkFull(leader.nextHop, peer.ClassReplication, isQuiet) || r.isWriteWindowFull(leader.nextHop, isQuiet)) {
 		r.noteCongestion(op.state, errLinkFull)
 		return false
 	}
 	r.stats.ForwardedWriteCount++
 	sent := &attempt{op: op, path: leader}
 	isSent := r.forward(sent, peer.ClassReplication, &Attempt{Write: write, WriteTimeoutMs: r.computeTimeoutMs(op)})
-	if isSent && isQuiet {
-		r.addQuietWriteBytes(sent, len(write.Payload)+attemptOverheadBytes)
+	if isSent {
+		if sent.writeBytes.total = len(write.Payload) + attemptOverheadBytes; isQuiet {
+			sent.writeBytes.quiet = sent.writeBytes.total
+		}
+		r.addWriteBytes(sent, 1)
 	}
 	return isSent
 }

@@ -114,10 +114,13 @@ func (r *Router) computeInitialWindowBytes(region string) int {
 	return max(r.computeMaxWindowBytes(region)/max(nodeCount, 1), minWindowBytes)
 }
 
+// minQueuedBytes exceeds what the transport delivers before it acknowledges, and still counts as queued.
+const minQueuedBytes = 256 << 10
+
 // isLinkFull reports whether so much of class is queued for a node of another region that more would only wait.
 func (r *Router) isLinkFull(node topology.NodeID, class peer.Class, isQuiet bool) bool {
 	// Beyond maxQueuedBytes, encoding a backlog would occupy the loop for longer than a heartbeat interval.
-	const minQueuedBytes, maxQueuedBytes = 2 * minWindowBytes, 12 << 20
+	const maxQueuedBytes = 12 << 20
 	queuedBytes := r.config.Network.QueuedBytes(node, class)
 	if isQuiet {
 		queuedBytes /= quietLinkFactor
