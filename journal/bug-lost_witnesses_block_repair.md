@@ -37,3 +37,5 @@ both that and any two failures, since the remaining nodes would be disjoint.
 All but the second ran on the commit before its last rebase, so their seeds may not repeat.
 
 **Upgrade.** Real clusters of three and of four regions with two nodes each were upgraded from `0cdcc34` and from `50749f6`. They then served through two failures and a restart, and detected a disk from before the upgrade.
+
+**Last sweep.** All 20,000 seeds from 2560000001 passed at `4f79337`.

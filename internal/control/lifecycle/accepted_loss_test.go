@@ -10,6 +10,7 @@ import (
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/lifecycle"
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/storage"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
 	"sunkv/internal/topology"
@@ -82,6 +83,34 @@ func TestAcceptedLossRevivesNoDroppedShard(t *testing.T) {
 		t.Fatal("the dropped shard has a leader")
 	}
 	f.expectFirstReply("oregon", formatBulk(lastValue), "GET", "{s}seed")
+}
+
+func TestAcceptedLossRecreatesNoVoterOfDroppedShard(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	restored, lagging := f.Node("singapore"), f.Node("oregon")
+	id := f.CreateShard(f.Node("tokyo"), "s")
+	f.rollBackCatalog(func() {
+		f.dropShard("tokyo", "s")
+		f.createOutlyingShard("s")
+		f.runUntilServed("frankfurt", "SET", "{s}seed", lastValue)
+	})
+	// Without its records, the restored disk is that of a voter which had not received the shard yet.
+	f.CutPower(restored)
+	batch := restored.Engine.NewBatch()
+	for _, prefix := range append([]byte{storage.PrefixReplica}, storage.ShardPrefixes...) {
+		lower, upper := storage.AppendShardKey(nil, prefix, uint64(id), nil), storage.AppendShardLimit(nil, prefix, uint64(id))
+		f.requireSuccess(restored.Engine.Scan(lower, upper, false, func(key, _ []byte) bool {
+			batch.Delete(slices.Clone(key))
+			return true
+		}))
+	}
+	f.requireSuccess(batch.Commit(true))
+	f.Boot(restored)
+	f.acceptLoss("tokyo-1")
+	if f.RunUntil(10*time.Second, func() bool { return f.FindLeader(id) != nil }) {
+		t.Fatal("the dropped shard has a leader")
+	}
+	f.expectFirstReply(lagging.Self.Name, formatBulk(lastValue), "GET", "{s}seed")
 }
 
 // Data format 3 let a shard continue after the loss of its drop, whose notice has no timestamp.

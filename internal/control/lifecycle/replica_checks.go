@@ -69,6 +69,17 @@ func (s *Service) awaitsDropCheck(config *shard.Config) bool {
 	return !s.dropChecks.ensureCheck(config) || s.notices.knownSequence > s.notices.stored.Sequence
 }
 
+// MayHaveLostDrop implements multiraft.Config.MayHaveLostDrop. It holds while this node has waived one of voters, and has
+// not read all notices, one of which may retire the shard.
+func (s *Service) MayHaveLostDrop(id shard.ID, voters []topology.NodeID) bool {
+	_, termEpoch := s.config.Detector.FindTermEpochs(voters...)
+	if termEpoch == 0 || slices.ContainsFunc(s.config.Membership.SystemShards(), func(first *shard.Config) bool { return first.ShardID() == id }) {
+		return false
+	}
+	s.learnSequence(s.config.Detector.NoticeSequence())
+	return s.notices.knownSequence > s.notices.stored.Sequence
+}
+
 // checkForDrop fences the replica with config, or adds a notice, if its record shows a drop or a later shard.
 func (s *Service) checkForDrop(config *shard.Config, done func(error)) {
 	s.reconcileRecord(s.findRecordShardIndex(string(config.Name)), config, done)

@@ -203,6 +203,7 @@ func (s *Services) createHost() (err error) {
 			MinBulkBytes:       cmp.Or(config.MinBulkBytes, staging.DefaultMinBulkBytes),
 			CountRegionNodes:   func() int { return len(topology.ListRegionNodes(s.Topology, config.Self.Region)) },
 			HasMissedFence:     func(config *shard.Config) bool { return s.Lifecycle.HasMissedFence(config) },
+			MayHaveLostDrop:    func(id shard.ID, voters []topology.NodeID) bool { return s.Lifecycle.MayHaveLostDrop(id, voters) },
 		})
 	}
 	return err

@@ -48,6 +48,8 @@ type Config struct {
 	// HasMissedFence, if set, reports that a shard may have been replaced while this node was down. Its replica stays out
 	// of service meanwhile. Call RecheckDiskVerification when it has become false.
 	HasMissedFence func(*shard.Config) bool
+	// MayHaveLostDrop, if set, reports that no replica of a shard with these voters may be created yet.
+	MayHaveLostDrop func(id shard.ID, voters []topology.NodeID) bool
 	// MaxLogEntryCount and MaxLogBytes bound the log that a replica keeps for a lagging member. 0 selects the default.
 	MaxLogEntryCount uint64
 	MaxLogBytes      int

@@ -141,10 +141,19 @@ func (h *Host) CreateShard(config *shard.Config) {
 	if tombstone, ok := h.findTombstone(id); !ok || tombstone.ReplicaId >= member.ReplicaId {
 		return
 	}
-	if h.config.Detector.IsDiskVerified(config.ListVoterNodes(h.config.Self.ID)) {
+	if h.config.Detector.IsDiskVerified(config.ListVoterNodes(h.config.Self.ID)) && !h.mayHaveLostDrop(id, config, nil) {
 		created, err := replica.Create(&h.env, config)
 		h.startGroup(id, created, err)
 	}
+}
+
+// mayHaveLostDrop is Config.MayHaveLostDrop for namedVoters and the voters of config, which may be nil.
+func (h *Host) mayHaveLostDrop(id shard.ID, config *shard.Config, namedVoters []uint64) bool {
+	voters := config.ListVoterNodes(0)
+	for _, node := range namedVoters {
+		voters = append(voters, topology.NodeID(node))
+	}
+	return h.config.MayHaveLostDrop != nil && h.config.MayHaveLostDrop(id, voters)
 }
 
 // HasStarted reports whether this node has, or has had, a replica of id.
@@ -225,6 +234,10 @@ func (h *Host) dispatchToAbsent(from topology.NodeID, message *replica.Message) 
 	isExpected := message.Kind.IsFromLeader() || message.Kind.IsVoteRequest() || message.Kind == replica.Kind_KIND_GRANT && message.IsReadGrant
 	voters := append(message.Config.ListVoterNodes(h.config.Self.ID), from)
 	if !isExpected || h.config.Liveness.FindIssuedNodeLease(from) == nil || !h.config.Detector.IsDiskVerified(voters) {
+		h.refuseGrants(from, message)
+		return
+	}
+	if h.mayHaveLostDrop(id, message.Config, message.VoterNodes) {
 		h.refuseGrants(from, message)
 		return
 	}
