@@ -78,6 +78,19 @@ func TestKnownBugRestartWaitsForSecondNodesOfThreeRegions(t *testing.T) {
 	})
 }
 
+func TestKnownBugRestartWaitsForRegionAndCounterpartInFourRegions(t *testing.T) {
+	c := startCluster(t, 4, 2)
+	node := c.Node("a0")
+	c.Kill(node, c.Node("b0"), c.Node("b1"), c.Node("c0"))
+	c.Boot(node)
+	knownbug.ExpectFailure(t, "journal/bug-weighted_witnesses_block_restart.md", func() error {
+		if !c.RunUntil(recoveryTimeout, node.Detector.HasStarted) {
+			return fmt.Errorf("the node %s", node.Detector.DescribeWait(nil))
+		}
+		return nil
+	})
+}
+
 func TestNodeIsHeardByPeerThatHasMadeNoReport(t *testing.T) {
 	c := startCluster(t, 6, 2)
 	for _, position := range []string{"0", "1"} {

@@ -1,0 +1,19 @@
+# In four regions, a restart waits without one region and one counterpart
+
+Status: open
+
+**Found by** an independent check of the fixes (a model), on real processes.
+
+**Symptom.** With one of four regions and one more node down, that node's counterparts refuse requests after a restart. The workaround is to start one of the
+silent nodes, or to run `node accept-loss`.
+
+**Cause.** Counterparts count twice, so the three responding witnesses have four of nine votes. The releases waited there too.
+
+**Fix.** None. No quorum rule other than weights was tried.
+
+**Test.** `TestKnownBugRestartWaitsForRegionAndCounterpartInFourRegions` is expected to fail.
+
+**Failed and rejected attempts.** Seven equal witnesses survived this case, but [not the failure of all second
+nodes](bug-failed_second_nodes_block_restart_of_first_nodes.md), which the releases survive.
+
+**Cost.** None.
