@@ -1,16 +1,15 @@
-# A forwarded pipeline was partly refused on an idle link
+# A forwarded pipeline was refused on an idle slow link
 
 Status: fixed
 
-**Found by** an independent check of the promises on real processes (a model).
+**Found by** an independent check of overload (a model).
 
-**Symptom.** On links of 10 Mbit/s, up to 104 of 600 pipelined writes were refused as an overload. The first fix of [R14](bug-R14.md) caused this, and no
-release had it.
+**Symptom.** On links of 10 Mbit/s, 41 to 104 of 600 pipelined `SET`s of 1,000 bytes got `UNAVAILABLE`.
 
-**Cause.** That fix lowered the smallest queue limit to 64 KiB. The transport counts up to 128 KiB of delivered bytes as queued, so the link idled.
+**Cause.** The router's smallest queue limit had been lowered to 64 KiB, but received bytes were acknowledged only after 128 KiB or 200 ms, so the link idled.
 
-**Fix.** The limit is 256 KiB again. Slower links are bounded by the unanswered writes instead, which replies release at once.
+**Fix.** The replication and read classes are acknowledged after 16 KiB.
 
-**Test.** `TestForwardedPipelineIsNotRefusedOnIdleLink`.
+**Test.** `TestAcknowledgementPrecedesTheSmallestQueueLimit` failed before the fix.
 
-**Cost.** Below about 7 Mbit/s, forwarded writes whose commits take over 200 ms do not fill the link (reasoned).
+**Cost.** Reasoned: up to one small write per 16 KiB received. Throughput was not measured.

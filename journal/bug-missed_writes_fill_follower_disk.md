@@ -8,7 +8,8 @@ Status: fixed
 
 **Cause.** Each append was compared alone with the same measurement of the free space. Appends of up to 64 KiB were not compared at all.
 
-**Fix.** All followers of a node count the backlog that they took in the last 3 to 6 s against the budget. Only the last append of a backlog is exempt. A
+**Fix.** All followers of a node count the backlog that they took in the last 3 to 6 s against the budget. The last append of a backlog has a
+[larger budget](bug-small_backlogs_fill_follower_disk.md). A
 follower whose backlog does not fit [copies the state](bug-full_follower_never_gets_deletions.md) once that does.
 
 **Test.** `TestMissedWritesShareOneReadingOfTheFreeSpace` failed before the fix.

@@ -42,3 +42,28 @@ func TestMissedWritesShareOneReadingOfTheFreeSpace(t *testing.T) {
 	clear(usedBytes)
 	c.WaitUntil("the follower has caught up", 4*recoveryTimeout, func() bool { return readUserBytes() > 4_000_000 })
 }
+
+func TestSmallBacklogsOfManyShardsShareTheFreeSpace(t *testing.T) {
+	const shardCount, availableBytes = 30, 1 << 20
+	f, setAvailableBytes := startDiskFixture(t)
+	defer setAvailableBytes(f.c, diskBytes)
+	writeShards := func(value string) {
+		for index := range shardCount {
+			f.MustRun(f.a, "SET", fmt.Sprintf("{small%d}key", index), value)
+		}
+	}
+	writeShards("x")
+	f.RunFor(2 * time.Second)
+	f.Kill(f.c)
+	writeShards(strings.Repeat("x", 60_000))
+	setAvailableBytes(f.c, availableBytes)
+	f.restartAndJoin(f.c)
+	f.RunFor(3 * time.Second)
+	var userBytes uint64
+	for index := range shardCount {
+		id, _ := f.c.Host.FindShard(fmt.Sprint("small", index))
+		status, _ := f.c.Host.Status(id)
+		userBytes += status.UserBytes
+	}
+	f.require(userBytes > 60_000 && userBytes <= availableBytes/2, "the follower took %d bytes, with %d available", userBytes, availableBytes)
+}

@@ -24,6 +24,8 @@ const (
 	ackThresholdBytes = 128 << 10
 	// pubSubAckThresholdBytes replaces that for published messages, whose window starts below it.
 	pubSubAckThresholdBytes = 8 << 10
+	// requestAckThresholdBytes replaces it for forwarded requests, whose queue limit can be below it too.
+	requestAckThresholdBytes = 16 << 10
 	// keepaliveInterval separates the empty acknowledgements of a receiver that waits for the loop.
 	keepaliveInterval = 250 * time.Millisecond
 	// maxPostedReads bounds the reads of a connection that wait for the loop. TCP then slows the sender.
@@ -228,7 +230,8 @@ func (r *receiver) recordReceived(byteCount int) {
 	isLiveness := r.dialer.Class == peer.ClassLiveness
 	switch {
 	case r.unackedBytes >= ackThresholdBytes, isLiveness && now.Sub(r.lastAckTime) >= livenessAckDelay,
-		r.dialer.Class == peer.ClassPubSub && r.unackedBytes >= pubSubAckThresholdBytes:
+		r.dialer.Class == peer.ClassPubSub && r.unackedBytes >= pubSubAckThresholdBytes,
+		(r.dialer.Class == peer.ClassReplication || r.dialer.Class == peer.ClassRead) && r.unackedBytes >= requestAckThresholdBytes:
 		r.ackTimer.Stop()
 		r.writeAck()
 	case r.unackedBytes == byteCount && !isLiveness:

@@ -20,7 +20,7 @@ const (
 	leaderReserveFactor, followerReserveFactor = 1, 0.25
 	// storedCopyCount counts a new record in the write-ahead log and in a table.
 	storedCopyCount = 2
-	// maxUncountedAppendBytes is the most committed payload in the last append of a backlog that a follower takes without room for it.
+	// maxUncountedAppendBytes is the most committed payload in the last append of a backlog that a follower takes beyond its budget.
 	// Deletions can reach it only behind the writes that were in flight when its disk filled.
 	maxUncountedAppendBytes = 64 << 10
 	// A follower counts a backlog against its budget for one to two backlogChargeIntervals, until its measurements include it.
@@ -252,9 +252,14 @@ func (c *core) countFittingEntries(received []*entry, commitIndex uint64) int {
 		}
 		return amplifiedBytes > 0 && !admission.admitEntry(amplifiedBytes, next.command.WorkLimit)
 	})
-	isUncounted := committedBytes == 0 || committedBytes <= maxUncountedAppendBytes && received[len(received)-1].index >= commitIndex
+	budgetBytes := admission.budgetBytes
+	if committedBytes > 0 && committedBytes <= maxUncountedAppendBytes && received[len(received)-1].index >= commitIndex {
+		// All such appends together leave half of floorBudget.
+		totalBudget := c.env.computeDiskBudget(c.env.Node, 0)
+		budgetBytes = max(budgetBytes, (totalBudget-min(all.floorBudget/2, totalBudget))/4)
+	}
 	switch {
-	case !isUncounted && !all.chargeBacklog(committedBytes, admission.budgetBytes, c.env.Now):
+	case committedBytes > 0 && !all.chargeBacklog(committedBytes, budgetBytes, c.env.Now):
 		count = 0
 	case count < 0:
 		return len(received)
