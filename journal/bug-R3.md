@@ -36,4 +36,4 @@ The first boot after a missed waiver starts its moved replicas one round trip la
 lacked, so the rule applied: the node cannot tell whether they changed its configurations. The simulator now permits that after a real rollback, and keeps all its checks unless a shard has thereby lost its quorum, whose writes must then be salvaged. The seed passes so at that commit.
 
 But the trace showed that the new id then cleared the issuer's disk for the old one. For a shard that the restored disk lacked, the issuer and a lagging voter elected a leader without a write that the unnamed voter had.
-The successor of an unnamed node now clears nothing while it has orphans, so such a shard waits for `shard recover`, which reads the orphan, or for `accept-loss` of that node. `TestWaiverForAnotherNodeLosesNoWriteOfUnnamedVoter` read the old value before. No release had this bug.
+The successor of an unnamed node now clears nothing, so such a shard waits for `shard recover`, which reads the orphan, or for `accept-loss` of that node. `TestWaiverForAnotherNodeLosesNoWriteOfUnnamedVoter` read the old value before. No release had this bug.

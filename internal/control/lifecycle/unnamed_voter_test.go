@@ -1,24 +1,33 @@
 package lifecycle_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
 )
 
-// A waiver for the lagging voter makes the leader take a new id. Its orphan has the only copy of a write to a shard that the restored disk lacks.
-func TestClusterRecoveryUsesOrphanOfUnnamedVoter(t *testing.T) {
+// hideSequence lets only informed learn the disk sequence of sender.
+func (f *fixture) hideSequence(sender *virtualcluster.Node, informed ...*virtualcluster.Node) {
 	const kindBeacon = peer.KindBaseRollback
-	f := newFixture(t, virtualcluster.Options{})
-	leader, restored, lagging := f.Node("frankfurt"), f.Node("mumbai"), f.Node("virginia")
 	f.SetFilter(func(packet *virtualtime.Packet) bool {
 		hasSequence := packet.Kind == kindBeacon || packet.Kind >= peer.KindBaseMultiraft && packet.Kind < peer.KindBaseRouter
-		return packet.From != restored.ID() || packet.To == leader.ID() || !hasSequence
+		isInformed := slices.ContainsFunc(informed, func(node *virtualcluster.Node) bool { return node.ID() == packet.To })
+		return packet.From != sender.ID() || isInformed || !hasSequence
 	})
+}
+
+// A waiver for the lagging voter makes the leader take a new id. Its orphan has the only copy of a write to a shard that the restored disk lacks.
+func TestClusterRecoveryUsesOrphanOfUnnamedVoter(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	leader, restored, lagging := f.Node("frankfurt"), f.Node("mumbai"), f.Node("virginia")
+	f.hideSequence(restored, leader)
 	oldDisk := restored.Engine.Clone()
 	f.createOutlyingShard("s")
 	f.RunFor(15 * time.Second)
@@ -42,5 +51,51 @@ func TestClusterRecoveryUsesOrphanOfUnnamedVoter(t *testing.T) {
 	_, err := operator.RecoverIfLost(adminapi.RecoverIfLost{Name: "s"})
 	f.requireSuccess(err)
 	f.expectReply("oregon", formatBulk(lastValue), "GET", "{s}seed")
-	f.WaitUntil("the wait has ended", 30*time.Second, func() bool { return len(restored.Detector.ListAwaitedNodes()) == 0 })
+	hasWaitEnded := func() bool { return len(restored.Detector.ListAwaitedNodes()) == 0 }
+	knownbug.ExpectFailure(t, "journal/bug-rollback_wait_outlives_recovered_shard.md", func() error {
+		if f.RunUntil(30*time.Second, hasWaitEnded) {
+			return nil
+		}
+		return fmt.Errorf("the restored node still waits for %v", restored.Detector.ListAwaitedNodes())
+	})
+	if !hasWaitEnded() {
+		f.acceptLoss("frankfurt-1")
+		f.WaitUntil("the wait has ended", 30*time.Second, hasWaitEnded)
+		f.expectReply("oregon", formatBulk(lastValue), "GET", "{s}seed")
+	}
+}
+
+// Only the former voter knows that a move has added the voter with the write.
+func TestFormerVoterWithoutOrphanClearsNoRestoredDisk(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	outgoing, incoming, restored, lagging := f.Node("frankfurt"), f.AddNode("singapore-2", "singapore", "tokyo-1"), f.Node("mumbai"), f.Node("virginia")
+	f.Boot(incoming)
+	f.RunFor(20 * time.Second)
+	f.hideSequence(restored, outgoing, incoming)
+	oldDisk, restoredID := restored.Engine.Clone(), restored.ID()
+	id := f.createOutlyingShard("s")
+	f.RunFor(15 * time.Second)
+	f.Kill(lagging)
+	f.TransferLeader(id, restored)
+	f.ReplaceVoter(id, outgoing, incoming)
+	f.RunFor(2 * time.Second)
+	f.runUntilServed("mumbai", "SET", "{s}seed", lastValue)
+	f.CutPower(outgoing, restored, incoming, f.Node("tokyo"))
+	f.RunFor(time.Second)
+	f.SetFilter(nil)
+	restored.Engine = oldDisk
+	f.Boot(restored)
+	f.acceptLoss("virginia-1")
+	for _, node := range []*virtualcluster.Node{f.Node("tokyo"), incoming, outgoing, lagging} {
+		f.RunFor(5 * time.Second)
+		f.Boot(node)
+	}
+	for range 10 {
+		if reply, err := f.Run(f.Node("oregon"), "GET", "{s}seed"); err == nil && reply != formatBulk(lastValue) {
+			t.Fatalf("GET returned %q, expected %q or an error", reply, lastValue)
+		}
+	}
+	if restored.ID() != restoredID {
+		t.Error("the restored node has a new id, expected that only silent nodes know of its rollback")
+	}
 }

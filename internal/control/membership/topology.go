@@ -163,6 +163,3 @@ func (s *Service) ListFormerIDs() (nodes []topology.NodeID) {
 	}
 	return nodes
 }
-
-// HasOrphans implements rollback.Cluster.
-func (s *Service) HasOrphans() bool { return s.host.OrphanCount() > 0 }

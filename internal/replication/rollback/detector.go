@@ -67,8 +67,6 @@ type Cluster interface {
 	IsReplaced(node topology.NodeID) bool
 	// ListFormerIDs returns the other replaced ids with this node's name.
 	ListFormerIDs() []topology.NodeID
-	// HasOrphans reports whether this node still holds a replica of an id that it has abandoned.
-	HasOrphans() bool
 	// ListPredecessors returns the id that node replaced when it was first admitted, the one that this id replaced, and so on.
 	ListPredecessors(node topology.NodeID) []topology.NodeID
 }

@@ -102,7 +102,8 @@ func (d *Detector) servePredecessorCheck(from topology.NodeID, request *CheckReq
 		if attestation.Attester != request.PredecessorId || attestation.Subject != uint64(from) {
 			continue
 		}
-		result.HasVoidedPosition = attestation.HasVoidedPosition && d.config.Cluster.HasOrphans()
+		// This also holds without orphans: the predecessor may have moved its vote to a node that from does not know.
+		result.HasVoidedPosition = attestation.HasVoidedPosition
 		if !containsPosition(request.Boots, attestation.Seen) && !request.hasArchived(attestation.Seen) {
 			result.Missing = attestation.Seen
 		}
