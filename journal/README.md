@@ -163,6 +163,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [R3: unnamed nodes served writes whose loss was accepted](bug-R3.md) | Current |
 | [Unreachable voters outlive a recovery](bug-R4.md) | Current |
 | [A blocked read missed an entry that was added and deleted between two renewals](bug-R7.md) | Current |
+| [R11: a first write took over 5 s](bug-R11.md) | Current |
 | [R12: two intact voters wait for a silent node](bug-R12.md) | Current |
 | [R13: copies stall and reads take seconds beyond the cache](bug-R13.md) | Current |
 | [R18: a split during a voter swap stops the shard](bug-R18.md) | Current |
@@ -179,9 +180,11 @@ Figures, package names and test names are those of the entry's time, and older e
 | [An ioredis Cluster reordered writes after a node stopped](bug-ioredis_cluster_reorders_writes_after_node_stops.md) | Current |
 | [A redirected read ran after a later write](bug-moved_read_runs_after_later_write.md) | Current |
 | [Pipelined remote reads timed out](bug-pipelined_remote_reads_time_out.md) | Current |
-| [PUBLISH counted a subscriber that had just left](bug-publish_overtakes_unsubscribe.md) | Current |
 | [redis-py's cluster pipeline applies a write twice](bug-redis_py_cluster_pipeline_applies_write_twice.md) | Current |
+| [A rollback wait outlives the recovery of its shard](bug-rollback_wait_outlives_recovered_shard.md) | Current |
 | [A Socket.IO server exited during a failover](bug-socket_io_server_exits_in_failover.md) | Current |
+| [A standalone ioredis client got MOVED for WATCH](bug-standalone_ioredis_cannot_watch.md) | Current |
+| [In four regions, a restart waits without one region and one counterpart](bug-weighted_witnesses_block_restart.md) | Current |
 
 ## Closed bugs
 
@@ -193,7 +196,6 @@ Figures, package names and test names are those of the entry's time, and older e
 | [R8: accept-loss was advised for running nodes](bug-R8.md) | Current |
 | [R9: writes resumed late after all links failed](bug-R9.md) | Current |
 | [A destroyed replica repeated a lease release forever](bug-R10.md) | Current |
-| [R11: a first write took over 5 s](bug-R11.md) | Current |
 | [R14: a flood of writes starved the creation of shards](bug-R14.md) | Current |
 | [R15: mass failover collapsed on slow links](bug-R15.md) | Current |
 | [R16: a new node with the default cache stalled replies](bug-R16.md) | Current |
@@ -251,6 +253,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A drop missed superseded replicas on nodes that were down](bug-drop_misses_superseded_replica.md) | Current |
 | [A drop deleted nothing for minutes while other notices were pending](bug-drop_starves_behind_restrictions.md) | Current |
 | [A dropped shard served after an accepted loss](bug-dropped_shard_serves_after_accepted_loss.md) | Current |
+| [A dropped shard served with a recreated voter](bug-dropped_shard_serves_with_recreated_voter.md) | Current |
 | [Ended tails counted against the node's limit](bug-ended_tails_hold_wait_limit.md) | Current |
 | [EXPIRE filled a disk below its reserve](bug-expire_fills_disk_below_reserve.md) | Current |
 | [Expired blocked reads filled their replica's limit](bug-expired_blocked_reads_fill_read_limit.md) | Current |
@@ -263,6 +266,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [The first write after a drop timed out in a distant region](bug-first_write_after_drop_times_out.md) | Current |
 | [Five witnesses blocked a reboot in four regions](bug-five_witnesses_block_reboot_in_four_regions.md) | Current |
 | [A flood hid the leader of a quiet shard](bug-flood_hides_leader_of_quiet_shard.md) | Current |
+| [A forwarded pipeline was refused on an idle slow link](bug-forwarded_pipeline_is_refused_on_idle_link.md) | Current |
 | [Four cut links lost the messages on the fifth](bug-four_cut_links_lose_messages_on_intact_link.md) | Current |
 | [A follower on a full disk never got deletions](bug-full_follower_never_gets_deletions.md) | Current |
 | [A blocked `XRead` stayed at a paused node](bug-go_client_blocked_xread_never_fails_over.md) | Current |
@@ -296,13 +300,16 @@ Figures, package names and test names are those of the entry's time, and older e
 | [An ioredis Cluster got shard messages twice](bug-ioredis_cluster_gets_shard_messages_twice.md) | Current |
 | [A cluster client lost the WATCH of a key without a hash tag](bug-ioredis_cluster_loses_watch_of_untagged_key.md) | Current |
 | [A cluster client lost its WATCH when a node was added](bug-ioredis_cluster_loses_watch_when_node_is_added.md) | Current |
+| [An ioredis Cluster missed shard messages when a node was added](bug-ioredis_cluster_misses_shard_messages_when_node_is_added.md) | Current |
 | [ioredis repeated a write after a later one](bug-ioredis_cluster_reorders_writes_after_tryagain.md) | Current |
 | [A quiet ioredis client's write survived a pause](bug-ioredis_quiet_cluster_write_survives_pause.md) | Current |
 | [An isolated node reported that it served](bug-isolated_node_reports_serving.md) | Current |
+| [`--keep` cannot replace a kept replica that is lost](bug-keep_cannot_replace_lost_kept_replica.md) | Current |
 | [A voter's catch-up blocked amplified writes](bug-lagging_voter_blocks_amplified_writes.md) | Current |
 | [The results of one pipeline blocked a link](bug-large_write_replies_block_link.md) | Current |
 | [A large write starved other shards](bug-large_write_starves_other_shards.md) | Current |
 | [A late reply of the catalog skipped writes inside a pipeline](bug-late_catalog_reply_skips_pipelined_writes.md) | Current |
+| [A late fence announcement had no effect](bug-late_fence_announcement_is_ignored.md) | Current |
 | [A write overtook a PUBLISH that another shard delayed](bug-later_write_overtakes_publish.md) | Current |
 | [Local reads waited for writes to other fields](bug-local_reads_wait_for_other_fields.md) | Current |
 | [The write-ahead log alone used up the disk reserve](bug-log_alone_exhausts_disk_reserve.md) | Current |
@@ -311,6 +318,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Long-lost members blocked the catalog after an accepted loss](bug-lost_members_block_catalog_after_accept_loss.md) | Current |
 | [Two failed witnesses blocked repair](bug-lost_witnesses_block_repair.md) | Current |
 | [A node with many subscriptions stopped when another node restarted](bug-many_subscriptions_block_event_loop.md) | Current |
+| [A short failover ended tens of thousands of waits](bug-many_tails_fail_in_failover.md) | Current |
 | [`max_copies` ignored existing learners](bug-max_copies_ignores_existing_learners.md) | Current |
 | [The member limit blocked the repair of the catalog](bug-member_limit_blocks_catalog_repair.md) | Current |
 | [One pipeline of remote reads failed the reads of other shards](bug-merged_remote_reads_fail_other_shards.md) | Current |
@@ -319,6 +327,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Reads of missing shards kept memory](bug-missing_names_keep_memory.md) | Current |
 | [One block for a missing shard stopped a node for 30 s](bug-missing_shard_write_blocks_event_loop.md) | Current |
 | [A new learner's backlog flooded its link](bug-new_learner_backlog_floods_link.md) | Current |
+| [A new learner reverses `--keep`](bug-new_learner_reverses_keep.md) | Current |
 | [A node without a replica was never a relay](bug-no_relay_through_non_member.md) | Current |
 | [Adding a node failed the blocked reads of node-redis](bug-node_redis_blocked_read_fails_when_node_is_added.md) | Current |
 | [node-redis ignored a node's second failure](bug-node_redis_ignores_repeated_slot_change.md) | Current |
@@ -345,6 +354,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A small pipeline filled the disks of all replicas](bug-pipelined_stores_fill_all_disks.md) | Current |
 | [The probes allowed the stop of the last serving voter](bug-probes_allow_stop_of_last_serving_voter.md) | Current |
 | [PUBLISH discarded accepted messages on a slow link](bug-publish_drops_accepted_messages_on_slow_link.md) | Current |
+| [PUBLISH counted a subscriber that had just left](bug-publish_overtakes_unsubscribe.md) | Current |
 | [Messages were lost for as long as one link was cut](bug-published_messages_lost_while_one_link_is_cut.md) | Current |
 | [Reading ahead executed entries that the work limit skips](bug-read_ahead_executes_skipped_entries.md) | Current |
 | [Reads added a learner on a full disk](bug-reads_add_learner_on_full_disk.md) | Current |
@@ -388,7 +398,6 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A returning voter reverses `shard check --keep`](bug-returning_voter_reverses_keep.md) | Current |
 | [A reused notice sequence hid a drop](bug-reused_notice_sequence_hides_drop.md) | Current |
 | [Two restored voters ignored an intact learner](bug-rollback_of_two_voters_ignores_learner.md) | Current |
-| [A rollback wait outlived the recovery of its shard](bug-rollback_wait_outlives_recovered_shard.md) | Current |
 | [A salvage under writes overflowed a node's stack](bug-salvage_crashes_node.md) | Current |
 | [A salvage from a lagging voter omitted a restriction](bug-salvage_ignores_restriction.md) | Current |
 | [A salvage omitted the source of an unfinished recovery](bug-salvage_omits_fenced_shard.md) | Current |
@@ -407,6 +416,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Writes used a slow link although a relay was faster](bug-slow_link_gets_no_write_relay.md) | Current |
 | [Reads of a busy key failed behind a slow leader](bug-slow_reader_cannot_read_written_key.md) | Current |
 | [One pipeline of slow reads blocked a node's large writes](bug-slow_reads_hold_input_permit.md) | Current |
+| [Small backlogs of many shards filled a follower's disk](bug-small_backlogs_fill_follower_disk.md) | Current |
 | [A small disk starves shards that have no replica on it](bug-small_disk_starves_unrelated_shard.md) | Current |
 | [Small `ONCE` blocks with a read are refused on empty disks](bug-small_once_blocks_with_read_are_refused.md) | Current |
 | [Socket.IO lost the broadcasts to rooms with braces](bug-socket_io_loses_rooms_with_braces.md) | Current |
@@ -429,6 +439,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A connection that subscribed and published got ever later replies](bug-subscribe_and_publish_delay_connection_without_bound.md) | Current |
 | [A subscription waited behind a published message](bug-subscribe_waits_behind_published_message.md) | Current |
 | [A burst of subscriptions stalled its node](bug-subscription_burst_stalls_node.md) | Current |
+| [A former voter clears a restored disk, and a write is lost](bug-successor_without_orphans_clears_rolled_back_disk.md) | Current |
 | [A suspended application applied a write twice](bug-suspended_go_client_applies_write_twice.md) | Current |
 | [Swapped data directories raised no warning](bug-swapped_disks_raise_no_warning.md) | Current |
 | [A tail failed at its second interruption](bug-tail_fails_at_second_interruption.md) | Current |

@@ -1,6 +1,6 @@
 # R11: a first write took over 5 s
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the project's own simulator sweeps (a model), recorded in [independent-check.md](independent-check.md).
 
