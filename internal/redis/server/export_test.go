@@ -76,3 +76,13 @@ func (s *Server) RelayShardMessage(shard, channel, payload string, targets ...*S
 		target.deliverMessage(message)
 	}
 }
+
+// CountWaitingTopicCommands returns the number of topic commands that have not started.
+func (s *Server) CountWaitingTopicCommands() (count int) {
+	s.visitConnections(func(c *connection) {
+		c.pipeline.mutex.Lock()
+		defer c.pipeline.mutex.Unlock()
+		count += len(c.pipeline.waitingTopicCommands)
+	})
+	return count
+}

@@ -79,6 +79,9 @@ type pipeline struct {
 	unfinishedTopicCommands []*operation
 	// delayedTopicCommands holds each shard's last waiting topic command that follows one of another shard.
 	delayedTopicCommands map[string]*topicCommand
+	// releases holds the last unsubscription by hashTopic among pendingReleases.
+	releases        map[uint64]*operation
+	pendingReleases []pendingRelease
 	// writeLatencies holds each shard's last write that completed while topic commands waited.
 	writeLatencies map[string]latencySample
 

@@ -46,7 +46,7 @@ type observedSlotMap struct {
 type slotMapObserver struct {
 	mutex   sync.Mutex
 	current atomic.Pointer[observedSlotMap]
-	// delayed is the last value that current has kept for cutoverDelay.
+	// delayed is the value that current had cutoverDelay ago.
 	delayed atomic.Pointer[observedSlotMap]
 	// stopTimes holds for each slot the last mono.Time at which its node left the map, or 0.
 	stopTimes [topology.SlotCount]atomic.Int64
@@ -67,7 +67,9 @@ func (s *Server) observeSlotMap() *observedSlotMap {
 	}
 	observer.current.Store(changed)
 	time.AfterFunc(cutoverDelay, func() {
-		if observer.current.Load() == changed {
+		observer.mutex.Lock()
+		defer observer.mutex.Unlock()
+		if delayed := observer.delayed.Load(); delayed == nil || delayed.changedAt <= changed.changedAt && delayed != observer.current.Load() {
 			observer.delayed.Store(changed)
 		}
 	})

@@ -150,3 +150,26 @@ func TestNodeThatHadAllSlotsConfirmsAShardSubscriptionAfterTheCutover(t *testing
 		client.ExpectReplies(`>["smessage" "{foo}c" "first"]`)
 	})
 }
+
+func TestLaterChangesDoNotPostponeACutover(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		relay, owner := startPubSubServer(t, servertest.NewTopology("")), startPubSubServer(t, servertest.NewTopology(""))
+		time.Sleep(time.Minute)
+		for changeIndex := range uint16(4) {
+			ranges := splitSlots(relay.Self(), owner.Self())
+			ranges[0].Last, ranges[1].First = ranges[0].Last-changeIndex, ranges[1].First-changeIndex
+			time.AfterFunc(time.Duration(changeIndex)*time.Second, func() {
+				relay.AssignRanges(ranges...)
+				owner.AssignRanges(ranges...)
+			})
+		}
+		time.Sleep(time.Millisecond)
+		client := owner.dialShardSubscriber()
+		client.Call("SSUBSCRIBE", "{foo}c")
+		for _, payload := range []string{"first", "second"} {
+			relay.RelayShardMessage("foo", "{foo}c", payload, owner.Server.Server)
+			time.Sleep(10 * time.Second)
+		}
+		client.ExpectReplies(`>["smessage" "{foo}c" "first"]`, `>["smessage" "{foo}c" "second"]`)
+	})
+}

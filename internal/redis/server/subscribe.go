@@ -168,7 +168,7 @@ func (c *connection) replyAfterRelease(topics []pubsub.Topic, reply []byte) {
 	}
 	c.stopDelivery(topics)
 	c.deferReply(len(reply), func(release *operation) {
-		c.pipeline.addSubscription(release, topics)
+		c.pipeline.addRelease(release, topics)
 		c.server.config.PubSub.UnsubscribeAndConfirm(topics, func() { c.pipeline.completeReply(release, reply) })
 	})
 }

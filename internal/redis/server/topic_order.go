@@ -27,6 +27,8 @@ type topicCommand struct {
 	start  func(complete func(reply []byte))
 	// shard is that of the first topic.
 	shard string
+	// releases holds the earlier unsubscriptions that can change its result.
+	releases []*operation
 }
 
 // queueTopicCommand adds the current command as a topicCommand, and counts byteCount as pending. start must not block.
@@ -34,7 +36,7 @@ func (c *connection) queueTopicCommand(topics []pubsub.Topic, byteCount int, sta
 	p := c.pipeline
 	c.subscriptions.noteUsedTopics(topics)
 	c.deferReply(byteCount, func(added *operation) {
-		p.addTopicCommand(&topicCommand{operation: added, topics: topics, start: start, shard: topics[0].Shard})
+		p.addTopicCommand(&topicCommand{operation: added, topics: topics, start: start, shard: topics[0].Shard, releases: p.listReleases(topics)})
 	})
 }
 
@@ -114,6 +116,7 @@ func (p *pipeline) recordWriteLatency(write *operation, err error) {
 }
 
 func (p *pipeline) startTopicCommands() {
+	p.dropDoneReleases()
 	for len(p.waitingTopicCommands) > 0 && p.canStart(p.waitingTopicCommands[0]) {
 		next := p.waitingTopicCommands[0]
 		p.waitingTopicCommands[0], p.waitingTopicCommands = nil, p.waitingTopicCommands[1:]
@@ -135,7 +138,51 @@ func (p *pipeline) canStart(next *topicCommand) bool {
 			return false
 		}
 	}
-	return true
+	next.releases = dropDone(next.releases)
+	return len(next.releases) == 0
+}
+
+// addRelease makes the later topic commands that can count topics wait until release is done.
+func (p *pipeline) addRelease(release *operation, topics []pubsub.Topic) {
+	if p.releases == nil {
+		p.releases = make(map[uint64]*operation)
+	}
+	added := pendingRelease{operation: release}
+	for _, topic := range topics {
+		hash := hashTopic(topic)
+		p.releases[hash], added.hashes = release, append(added.hashes, hash)
+	}
+	p.pendingReleases = append(p.pendingReleases, added)
+}
+
+// pendingRelease is an unsubscription with its keys in pipeline.releases.
+type pendingRelease struct {
+	operation *operation
+	hashes    []uint64
+}
+
+func (p *pipeline) dropDoneReleases() {
+	for ; len(p.pendingReleases) > 0 && p.pendingReleases[0].operation.isDone; p.pendingReleases = p.pendingReleases[1:] {
+		for _, hash := range p.pendingReleases[0].hashes {
+			if p.releases[hash] == p.pendingReleases[0].operation {
+				delete(p.releases, hash)
+			}
+		}
+	}
+	if len(p.pendingReleases) == 0 {
+		p.releases, p.pendingReleases = nil, nil
+	}
+}
+
+func (p *pipeline) listReleases(topics []pubsub.Topic) (releases []*operation) {
+	for index := 0; index < len(topics) && len(p.releases) > 0; index++ {
+		for _, counted := range []pubsub.Topic{topics[index], {Shard: topics[index].Shard, Kind: pubsub.Kind_KIND_PATTERN}} {
+			if release := p.releases[hashTopic(counted)]; release != nil {
+				releases = append(releases, release)
+			}
+		}
+	}
+	return releases
 }
 
 // addSubscription makes the later commands in the shards of topics wait until subscription is done.

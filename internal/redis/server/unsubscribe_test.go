@@ -28,3 +28,27 @@ func TestEndOfASubscriptionIsConfirmedAfterItsDirectoriesKnowIt(t *testing.T) {
 		})
 	}
 }
+
+func TestPublishWaitsOnlyForTheEndOfASubscriptionThatItCounts(t *testing.T) {
+	for text, expectedCount := range map[string]int{"UNSUBSCRIBE other": 0, "UNSUBSCRIBE c": 1, "PUNSUBSCRIBE c*": 1} {
+		synctest.Test(t, func(t *testing.T) {
+			s := startPubSubServer(t, servertest.NewTopology(""))
+			client := s.dial("")
+			client.Call("SUBSCRIBE", "c")
+			client.Call("SUBSCRIBE", "other")
+			client.Call("PSUBSCRIBE", "c*")
+			resume := s.SuspendPubSub()
+			client.Send(text, "PUBLISH c message")
+			time.Sleep(100 * time.Millisecond)
+			if count := s.CountWaitingTopicCommands(); count != expectedCount {
+				t.Errorf("%d commands wait for %s, expected %d", count, text, expectedCount)
+			}
+			resume()
+			for reply := client.Receive(); !reply.Matches(":1"); reply = client.Receive() {
+				if reply.Matches(":2") && expectedCount == 0 {
+					break
+				}
+			}
+		})
+	}
+}
