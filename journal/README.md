@@ -176,14 +176,17 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Writes and messages that alternate between shards are delayed without bound](bug-alternating_publishes_delay_writes_without_bound.md) | Current |
 | [Without each region's second node, no first node can restart](bug-failed_second_nodes_block_restart_of_first_nodes.md) | Current |
 | [A fast clock expired keys early while regions were down](bug-fast_clock_expires_keys_early.md) | Current |
+| [An ioredis `Cluster` loses its `WATCH` if a crashed node restarts at once](bug-ioredis_cluster_loses_watch_after_fast_restart.md) | Current |
 | [An ioredis Cluster's blocks ran without their WATCH while a node was stopped](bug-ioredis_cluster_loses_watch_in_planned_restart.md) | Current |
 | [An ioredis Cluster reordered writes after a node stopped](bug-ioredis_cluster_reorders_writes_after_node_stops.md) | Current |
+| [One later write fails part of a forwarded pipeline on a slow link](bug-later_write_fails_forwarded_pipeline.md) | Current |
 | [A redirected read ran after a later write](bug-moved_read_runs_after_later_write.md) | Current |
 | [Pipelined remote reads timed out](bug-pipelined_remote_reads_time_out.md) | Current |
 | [redis-py's cluster pipeline applies a write twice](bug-redis_py_cluster_pipeline_applies_write_twice.md) | Current |
 | [A rollback wait outlives the recovery of its shard](bug-rollback_wait_outlives_recovered_shard.md) | Current |
 | [A Socket.IO server exited during a failover](bug-socket_io_server_exits_in_failover.md) | Current |
 | [A standalone ioredis client got MOVED for WATCH](bug-standalone_ioredis_cannot_watch.md) | Current |
+| [An ioredis `Cluster` gets shard messages twice if a node stops just after a join](bug-stop_after_join_repeats_shard_messages.md) | Current |
 | [In four regions, a restart waits without one region and one counterpart](bug-weighted_witnesses_block_restart.md) | Current |
 
 ## Closed bugs
@@ -353,6 +356,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A pipelined PUBLISH made later writes fail](bug-pipelined_publish_fails_later_writes.md) | Current |
 | [A small pipeline filled the disks of all replicas](bug-pipelined_stores_fill_all_disks.md) | Current |
 | [The probes allowed the stop of the last serving voter](bug-probes_allow_stop_of_last_serving_voter.md) | Current |
+| [A connection that publishes and unsubscribes gets ever later replies](bug-publish_and_unsubscribe_delay_connection_without_bound.md) | Current |
 | [PUBLISH discarded accepted messages on a slow link](bug-publish_drops_accepted_messages_on_slow_link.md) | Current |
 | [PUBLISH counted a subscriber that had just left](bug-publish_overtakes_unsubscribe.md) | Current |
 | [Messages were lost for as long as one link was cut](bug-published_messages_lost_while_one_link_is_cut.md) | Current |
@@ -439,6 +443,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A connection that subscribed and published got ever later replies](bug-subscribe_and_publish_delay_connection_without_bound.md) | Current |
 | [A subscription waited behind a published message](bug-subscribe_waits_behind_published_message.md) | Current |
 | [A burst of subscriptions stalled its node](bug-subscription_burst_stalls_node.md) | Current |
+| [An ioredis `Cluster` misses shard messages while several nodes join](bug-successive_joins_lose_shard_messages.md) | Current |
 | [A former voter clears a restored disk, and a write is lost](bug-successor_without_orphans_clears_rolled_back_disk.md) | Current |
 | [A suspended application applied a write twice](bug-suspended_go_client_applies_write_twice.md) | Current |
 | [Swapped data directories raised no warning](bug-swapped_disks_raise_no_warning.md) | Current |

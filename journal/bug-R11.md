@@ -37,6 +37,7 @@ The single waits have schedules in `test/protocol`: `TestRouterFindsTheSuccessor
 | `84698d8` | 2014200001 | Stopped after over 12,000. 5 missed the bound, because the persistent fault began before the catalog was reconciled; the simulator now waits for that. In 2014205163 an intact node took a new id. 2014212135 was never reconciled, and was not traced. |
 | `7b3cc16` | 2014300001 | None missed the bound. 2 failed on regressions of [R6](bug-R6.md) and [R9](bug-R9.md), which are fixed. |
 | `bdfe3be` before its rebase | 2014400001 | 1 missed the bound, and no other failed. |
+| `3660818` | 3100000001 | All passed. |
 
 That last seed, 2014419041, is not fixed. After an accepted loss and a failover of the catalog, a new shard's first election, which skips the pre-vote, sent no request and timed out after 0.9 s.
 Starting with a pre-vote in a raised term epoch would probably avoid that, and was not tried.

@@ -24,3 +24,6 @@ No request failed, and both medians lie within the earlier range. These runs do 
 | Traffic between regions, MB | 482; 475; 483 | 484; 489; 490 |
 
 No request failed, and no answer was wrong. Only the traffic lies above the earlier range, by about 1%.
+
+At `3660818`, returning a 300 MB shard to a retained copy after 3 MB of changes made all nodes read 1,253 MB from files and sockets, against a target of 30 MB.
+The [comparison before a promotion](bug-R5.md), which reads the shard on four members, accounts for that amount (reasoned).
