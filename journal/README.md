@@ -174,6 +174,8 @@ Figures, package names and test names are those of the entry's time, and older e
 | [R29: CI does not assert the 5 s bound on real processes](bug-R29.md) | Current |
 | [R30: tests were made lighter after they failed](bug-R30.md) | Current |
 | [Writes and messages that alternate between shards are delayed without bound](bug-alternating_publishes_delay_writes_without_bound.md) | Current |
+| [A catalog recovery replayed a drop that an accepted loss had discarded](bug-catalog_recovery_replays_discarded_drop.md) | Current |
+| [A dropped shard served because its drop had no notice](bug-dropped_shard_serves_without_notice.md) | Current |
 | [Without each region's second node, no first node can restart](bug-failed_second_nodes_block_restart_of_first_nodes.md) | Current |
 | [A fast clock expired keys early while regions were down](bug-fast_clock_expires_keys_early.md) | Current |
 | [An ioredis `Cluster` loses its `WATCH` if a crashed node restarts at once](bug-ioredis_cluster_loses_watch_after_fast_restart.md) | Current |

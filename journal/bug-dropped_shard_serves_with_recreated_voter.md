@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** Only stored replicas waited for the notices. The lagging voter made the restored node create its replica again.
 
-**Fix.** A node that has waived one of a shard's voters creates no replica of it until it has read all notices. Unlike a stored replica, it does not compare the
-record, so a drop that was interrupted between freeing the name and its notice is not covered (reasoned).
+**Fix.** A node that has waived one of a shard's voters creates no replica of it until it has read all notices. A [later fix](bug-dropped_shard_serves_without_notice.md)
+covers a drop that was interrupted before its notice.
 
 **Test.** `TestAcceptedLossRecreatesNoVoterOfDroppedShard`.
 

@@ -10,6 +10,7 @@ import (
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/lifecycle"
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
@@ -85,6 +86,21 @@ func TestAcceptedLossRevivesNoDroppedShard(t *testing.T) {
 	f.expectFirstReply("oregon", formatBulk(lastValue), "GET", "{s}seed")
 }
 
+// eraseStoredReplica restarts node on the disk of a voter which had not received shard id yet.
+func (f *fixture) eraseStoredReplica(node *virtualcluster.Node, id shard.ID) {
+	f.CutPower(node)
+	batch := node.Engine.NewBatch()
+	for _, prefix := range append([]byte{storage.PrefixReplica}, storage.ShardPrefixes...) {
+		lower, upper := storage.AppendShardKey(nil, prefix, uint64(id), nil), storage.AppendShardLimit(nil, prefix, uint64(id))
+		f.requireSuccess(node.Engine.Scan(lower, upper, false, func(key, _ []byte) bool {
+			batch.Delete(slices.Clone(key))
+			return true
+		}))
+	}
+	f.requireSuccess(batch.Commit(true))
+	f.Boot(node)
+}
+
 func TestAcceptedLossRecreatesNoVoterOfDroppedShard(t *testing.T) {
 	f := newFixture(t, virtualcluster.Options{})
 	restored, lagging := f.Node("singapore"), f.Node("oregon")
@@ -94,18 +110,7 @@ func TestAcceptedLossRecreatesNoVoterOfDroppedShard(t *testing.T) {
 		f.createOutlyingShard("s")
 		f.runUntilServed("frankfurt", "SET", "{s}seed", lastValue)
 	})
-	// Without its records, the restored disk is that of a voter which had not received the shard yet.
-	f.CutPower(restored)
-	batch := restored.Engine.NewBatch()
-	for _, prefix := range append([]byte{storage.PrefixReplica}, storage.ShardPrefixes...) {
-		lower, upper := storage.AppendShardKey(nil, prefix, uint64(id), nil), storage.AppendShardLimit(nil, prefix, uint64(id))
-		f.requireSuccess(restored.Engine.Scan(lower, upper, false, func(key, _ []byte) bool {
-			batch.Delete(slices.Clone(key))
-			return true
-		}))
-	}
-	f.requireSuccess(batch.Commit(true))
-	f.Boot(restored)
+	f.eraseStoredReplica(restored, id)
 	f.acceptLoss("tokyo-1")
 	if f.RunUntil(10*time.Second, func() bool { return f.FindLeader(id) != nil }) {
 		t.Fatal("the dropped shard has a leader")
@@ -113,9 +118,9 @@ func TestAcceptedLossRecreatesNoVoterOfDroppedShard(t *testing.T) {
 	f.expectFirstReply(lagging.Self.Name, formatBulk(lastValue), "GET", "{s}seed")
 }
 
-// Data format 3 let a shard continue after the loss of its drop, whose notice has no timestamp.
-func TestRestoredDropOfFormat3DeletesNoContinuedShard(t *testing.T) {
-	f := newFixture(t, virtualcluster.Options{})
+// discardDropOfFormat3 leaves a drop of "s" only in the notices that dataRegions store. Data format 3 let a shard
+// continue after the loss of its drop, whose notice has no timestamp.
+func (f *fixture) discardDropOfFormat3() {
 	id := f.CreateShard(f.Node("tokyo"), "s")
 	f.createOutlyingShard("other")
 	f.waiveNodeAndRestartIt("tokyo")
@@ -129,7 +134,38 @@ func TestRestoredDropOfFormat3DeletesNoContinuedShard(t *testing.T) {
 	})
 	f.acceptLoss("tokyo-1")
 	f.RunFor(20 * time.Second)
+}
+
+func TestRestoredDropOfFormat3DeletesNoContinuedShard(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.discardDropOfFormat3()
 	f.expectReply("oregon", formatBulk("seed"), "GET", "{s}seed")
+}
+
+func TestCatalogRecoveryReplaysNoDiscardedDropOfFormat3(t *testing.T) {
+	for name, hasCopy := range map[string]bool{"with a copy of the cluster shard": true, "without a copy": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, virtualcluster.Options{})
+			f.discardDropOfFormat3()
+			if f.crashRegions("singapore"); !hasCopy {
+				f.deleteReplicaAndCopy(f.Node("oregon"), f.Node("oregon").Membership.SystemShards()[0].ShardID())
+			}
+			operator := f.newOperator("frankfurt")
+			_, err := f.forceRecovery(operator)
+			f.requireSuccess(err)
+			f.RunFor(10 * time.Second)
+			_, err = recoverShard(operator, "s")
+			f.requireSuccess(err)
+			f.expectReply("oregon", formatBulk("seed"), "GET", "{s}seed")
+		})
+	}
+}
+
+func (f *fixture) deleteReplicaAndCopy(node *virtualcluster.Node, id shard.ID) {
+	node.Host.Purge(id)
+	f.RunFor(time.Second)
+	node.Staging.DeleteCopy(id)
+	f.RunFor(time.Second)
 }
 
 // Only tokyo and mumbai hear of the lost version, and mumbai hears nothing of the rollback.

@@ -106,25 +106,35 @@ func (s *Service) reconcileRecords() {
 
 // mergeEvidence calls reconcileRecord for all of evidence.
 func (s *Service) mergeEvidence(recordShardIndex uint32, evidence []*shard.Config, done func(error)) {
-	runInPages(evidence, maxReconciliationCount, func(config *shard.Config, done func(error)) { s.reconcileRecord(recordShardIndex, config, done) }, done)
+	runInPages(evidence, maxReconciliationCount, func(config *shard.Config, done func(error)) { s.reconcileRecord(recordShardIndex, config, false, done) }, done)
 }
 
-func (s *Service) reconcileRecord(recordShardIndex uint32, evidence *shard.Config, done func(error)) {
+// retireSuperseded fences a shard whose name has a newer one. It keeps its data.
+func (s *Service) retireSuperseded(id shard.ID, done func(error)) {
+	s.config.Host.Fence(id)
+	s.appendNotice(&Notice{ShardId: uint64(id), Retires: true, IsForced: true}, done)
+}
+
+// reconcileRecord merges evidence into its record, and retires the older of the two shards. With mayServe, the shard of
+// evidence counts as in service even if this node has no state of it.
+func (s *Service) reconcileRecord(recordShardIndex uint32, evidence *shard.Config, mayServe bool, done func(error)) {
 	recordShard, name := s.config.Membership.SystemShards()[recordShardIndex], string(evidence.Name)
 	store := s.config.Store.ForReconciliation()
 	var merge func(*catalog.Record, error)
 	merge = func(record *catalog.Record, err error) {
 		next, recordedID, mergeErr := catalog.MergeEvidence(record, evidence)
 		_, isInService := s.config.Host.Status(evidence.ShardID())
-		switch {
+		putRecord := func(func(error)) { store.PutIn(recordShard, name, next, s.computeCatalogDeadline(), merge) }
+		switch isInService = isInService || mayServe; {
 		case err != nil || mergeErr != nil:
 			done(cmp.Or(err, mergeErr))
+		case next != nil && len(record.Value) > 0 && recordedID != evidence.ShardID():
+			// The nodes of the recorded shard may have finished their own checks.
+			runSteps([]step{func(done func(error)) { s.retireSuperseded(recordedID, done) }, putRecord}, done)
 		case next != nil:
-			store.PutIn(recordShard, name, next, s.computeCatalogDeadline(), merge)
+			putRecord(done)
 		case isInService && recordedID != evidence.ShardID():
-			// The name has a newer shard. This one keeps its data, and must not serve beside it.
-			s.config.Host.Fence(evidence.ShardID())
-			s.appendNotice(&Notice{ShardId: evidence.Id, Retires: true, IsForced: true}, done)
+			s.retireSuperseded(evidence.ShardID(), done)
 		case isInService && len(record.Value) == 0:
 			s.appendNotice(&Notice{ShardId: evidence.Id, Retires: true, Purges: true}, done)
 		default:

@@ -145,9 +145,14 @@ func (o *Operator) rebuildClusterRecords(collected *catalogInventory, lost lostS
 		if err != nil || len(replies[0].Notices) == 0 {
 			return records, err
 		}
-		for _, notice := range replies[0].Notices {
+		notices := replies[0].Notices
+		query.FirstSequence = notices[len(notices)-1].Sequence + 1
+		notices = slices.DeleteFunc(notices, records.hasDrop)
+		if err := o.runStep(func(done func(error)) { o.service.voidDiscardedDrops(notices, collected.nodes, collected.silent, done) }); err != nil {
+			return nil, err
+		}
+		for _, notice := range notices {
 			records.putNotice(notice.Sequence, notice)
-			query.FirstSequence = notice.Sequence + 1
 		}
 	}
 }
@@ -234,6 +239,12 @@ func (o *Operator) rebuildShardRecords(collected *catalogInventory, lost lostSys
 
 // recordSet is the content of a system shard, by key.
 type recordSet map[string]*catalog.Record
+
+// hasDrop reports whether notice is a drop from before data format 4 that r has, possibly as voidDiscardedDrop has changed it.
+func (r recordSet) hasDrop(notice *Notice) bool {
+	recorded := &Notice{}
+	return notice.isDropBeforeFormat4() && recorded.UnmarshalVT(r[encodeNoticeKey(notice.Sequence)].GetValue()) == nil && recorded.ShardId == notice.ShardId
+}
 
 func (r recordSet) putNotice(sequence uint64, notice *Notice) {
 	notice.Sequence = sequence

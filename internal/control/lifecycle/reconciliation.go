@@ -232,7 +232,7 @@ func (r *reconciliation) copyNotices(source topology.NodeID, lastSequence, store
 			return
 		}
 		runSteps([]step{
-			func(done func(error)) { runInPages(reply.Notices, maxQueriedShardCount, s.voidDiscardedDrop, done) },
+			func(done func(error)) { s.voidDiscardedDrops(reply.Notices, s.config.Topology.Nodes(), nil, done) },
 			func(done func(error)) { r.putNotices(reply.Notices, done) },
 			func(done func(error)) {
 				r.copyNotices(source, reply.Notices[len(reply.Notices)-1].Sequence, storedSequence, done)
@@ -241,17 +241,24 @@ func (r *reconciliation) copyNotices(source topology.NodeID, lastSequence, store
 	}))
 }
 
+func (n *Notice) isDropBeforeFormat4() bool { return len(n.DroppedName) > 0 && n.DropTimestampMs == 0 }
+
+// voidDiscardedDrops calls voidDiscardedDrop for each of notices.
+func (s *Service) voidDiscardedDrops(notices []*Notice, queriedNodes, silentNodes []topology.Node, done func(error)) {
+	runInPages(notices, maxQueriedShardCount, func(notice *Notice, done func(error)) { s.voidDiscardedDrop(notice, queriedNodes, silentNodes, done) }, done)
+}
+
 // voidDiscardedDrop removes the effects of notice if it is a drop from before data format 4, and its shard has continued
 // in a new term epoch. Those formats had no drop checks, so that shard may have acknowledged later writes.
-func (s *Service) voidDiscardedDrop(notice *Notice, done func(error)) {
-	if len(notice.DroppedName) == 0 || notice.DropTimestampMs != 0 {
+func (s *Service) voidDiscardedDrop(notice *Notice, queriedNodes, silentNodes []topology.Node, done func(error)) {
+	if !notice.isDropBeforeFormat4() {
 		done(nil)
 		return
 	}
-	s.collectInventory(&Query{ShardId: notice.ShardId}, func(result inventory, err error) {
+	s.queryNodes(queriedNodes, &Query{ShardId: notice.ShardId}, func(result inventory, err error) {
 		if slices.ContainsFunc(result.replicaInfos, func(held nodeReplicaInfo) bool { return !held.IsRetired && shard.ComputeTermEpoch(held.Term) > 0 }) {
 			*notice = Notice{ShardId: notice.ShardId, Sequence: notice.Sequence}
-		} else if countRegions(result.silentNodes) > shard.VoterCount/2 {
+		} else if countRegions(slices.Concat(silentNodes, result.silentNodes)) > shard.VoterCount/2 {
 			// The silent nodes may be the quorum of such a shard.
 			notice.Purges = false
 		}

@@ -1,6 +1,8 @@
 package lifecycle
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -9,7 +11,10 @@ import (
 	"sunkv/internal/topology"
 )
 
-// replicaChecks holds back stored replicas after an accepted loss, until runCheck has succeeded for each.
+// errCheckCanceled ends a check until the next call of ensureCheck.
+var errCheckCanceled = errors.New("the candidate has not reported the configuration of its shard")
+
+// replicaChecks holds back replicas after an accepted loss, until runCheck has succeeded for each.
 type replicaChecks struct {
 	service  *Service
 	runCheck func(config *shard.Config, done func(error))
@@ -44,7 +49,9 @@ func (c *replicaChecks) runQueue() {
 	c.queue = nil
 	runInPages(configs, maxReconciliationCount, func(config *shard.Config, done func(error)) {
 		c.runCheck(config, func(err error) {
-			if c.isComplete[config.ShardID()] = err == nil; err != nil {
+			if c.isComplete[config.ShardID()] = err == nil; errors.Is(err, errCheckCanceled) {
+				delete(c.isComplete, config.ShardID())
+			} else if err != nil {
 				c.queue = append(c.queue, config)
 			}
 			done(nil)
@@ -57,9 +64,9 @@ func (c *replicaChecks) runQueue() {
 
 // awaitsDropCheck reports whether the replica with config must wait for the notices and for its record in the catalog,
 // because this node's waiver would put it into a new term epoch. Its lost entries may include a drop.
-func (s *Service) awaitsDropCheck(config *shard.Config) bool {
-	_, termEpoch := s.config.Detector.FindTermEpochs(append(config.ListVoterNodes(0), config.ListLearnerNodes()...)...)
-	if termEpoch == 0 || topology.IsSystemShard(string(config.Name)) {
+func (s *Service) awaitsDropCheck(config *shard.Config, namedVoters ...topology.NodeID) bool {
+	_, termEpoch := s.config.Detector.FindTermEpochs(slices.Concat(config.ListVoterNodes(0), config.ListLearnerNodes(), namedVoters)...)
+	if termEpoch == 0 || topology.IsSystemShard(string(config.Name)) || s.isSystemShard(config.ShardID()) {
 		return false
 	}
 	if replica, _ := s.config.Host.Inspect(config.ShardID()); shard.ComputeTermEpoch(replica.LastTerm) >= termEpoch {
@@ -69,20 +76,70 @@ func (s *Service) awaitsDropCheck(config *shard.Config) bool {
 	return !s.dropChecks.ensureCheck(config) || s.notices.knownSequence > s.notices.stored.Sequence
 }
 
+// MayJoinElection implements multiraft.Config.MayJoinElection.
+func (s *Service) MayJoinElection(id shard.ID, candidate topology.NodeID, namedVoters []topology.NodeID) bool {
+	if !s.config.Detector.HasWaivers() {
+		return true
+	}
+	replica, _ := s.config.Host.Inspect(id)
+	return !s.awaitsDropCheck(cmp.Or(replica.Config, &shard.Config{Id: uint64(id), Members: []*shard.Member{{NodeId: uint64(candidate)}}}), namedVoters...)
+}
+
 // MayHaveLostDrop implements multiraft.Config.MayHaveLostDrop. It holds while this node has waived one of voters, and has
 // not read all notices, one of which may retire the shard.
 func (s *Service) MayHaveLostDrop(id shard.ID, voters []topology.NodeID) bool {
 	_, termEpoch := s.config.Detector.FindTermEpochs(voters...)
-	if termEpoch == 0 || slices.ContainsFunc(s.config.Membership.SystemShards(), func(first *shard.Config) bool { return first.ShardID() == id }) {
+	if termEpoch == 0 || s.isSystemShard(id) {
 		return false
 	}
 	s.learnSequence(s.config.Detector.NoticeSequence())
 	return s.notices.knownSequence > s.notices.stored.Sequence
 }
 
-// checkForDrop fences the replica with config, or adds a notice, if its record shows a drop or a later shard.
+func (s *Service) isSystemShard(id shard.ID) bool {
+	return slices.ContainsFunc(s.config.Membership.SystemShards(), func(first *shard.Config) bool { return first.ShardID() == id })
+}
+
+// checkForDrop retires the shard of config if its record, or a replica at an owner of its slot, shows a drop or a later shard.
+// The record alone does not suffice, because the accepted loss may include it. A config without a name has a candidate as its only member.
 func (s *Service) checkForDrop(config *shard.Config, done func(error)) {
-	s.reconcileRecord(s.findRecordShardIndex(string(config.Name)), config, done)
+	if len(config.Name) == 0 {
+		s.checkCandidateForDrop(config.Id, config.Members[0].Node(), done)
+		return
+	}
+	steps := []step{
+		func(done func(error)) {
+			s.reconcileRecord(s.findRecordShardIndex(string(config.Name)), config, true, done)
+		},
+		func(done func(error)) { s.checkForLaterShard(config, done) },
+	}
+	runConcurrently(len(steps), func(index int, done func(error)) { steps[index](done) }, done)
+}
+
+// checkCandidateForDrop is checkForDrop for the configuration of shard id at the node candidate.
+func (s *Service) checkCandidateForDrop(id uint64, candidate topology.NodeID, done func(error)) {
+	s.queryNodes([]topology.Node{{ID: candidate}}, &Query{ShardId: id}, func(result inventory, _ error) {
+		if config := result.findReplicaInfo(candidate).GetConfig(); len(config.GetName()) > 0 && !topology.IsSystemShard(string(config.Name)) {
+			s.checkForDrop(config, done)
+		} else {
+			done(errCheckCanceled)
+		}
+	})
+}
+
+func (s *Service) checkForLaterShard(config *shard.Config, done func(error)) {
+	owners := slices.DeleteFunc(s.listResponsiveOwners(string(config.Name)), func(node topology.Node) bool {
+		return s.isSilent(node.ID) || s.config.Membership.IsRetired(node.ID)
+	})
+	s.queryNodes(owners, &Query{Name: config.Name}, func(result inventory, err error) {
+		if slices.ContainsFunc(result.replicaInfos, func(other nodeReplicaInfo) bool {
+			return other.ShardId != config.Id && !other.IsRetired && other.Config.GetIncarnation() > config.Incarnation
+		}) {
+			s.retireSuperseded(config.ShardID(), done)
+		} else {
+			done(err)
+		}
+	})
 }
 
 // awaitsForkCheck reports whether the replica with config must wait for checkForFork, because a loss was accepted while

@@ -204,6 +204,9 @@ func (s *Services) createHost() (err error) {
 			CountRegionNodes:   func() int { return len(topology.ListRegionNodes(s.Topology, config.Self.Region)) },
 			HasMissedFence:     func(config *shard.Config) bool { return s.Lifecycle.HasMissedFence(config) },
 			MayHaveLostDrop:    func(id shard.ID, voters []topology.NodeID) bool { return s.Lifecycle.MayHaveLostDrop(id, voters) },
+			MayJoinElection: func(id shard.ID, candidate topology.NodeID, namedVoters []topology.NodeID) bool {
+				return s.Lifecycle.MayJoinElection(id, candidate, namedVoters)
+			},
 		})
 	}
 	return err

@@ -50,6 +50,8 @@ type Config struct {
 	HasMissedFence func(*shard.Config) bool
 	// MayHaveLostDrop, if set, reports that no replica of a shard with these voters may be created yet.
 	MayHaveLostDrop func(id shard.ID, voters []topology.NodeID) bool
+	// MayJoinElection, if set, is false while this node may neither vote for candidate nor campaign, because the shard may have been dropped.
+	MayJoinElection func(id shard.ID, candidate topology.NodeID, namedVoters []topology.NodeID) bool
 	// MaxLogEntryCount and MaxLogBytes bound the log that a replica keeps for a lagging member. 0 selects the default.
 	MaxLogEntryCount uint64
 	MaxLogBytes      int

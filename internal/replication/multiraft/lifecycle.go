@@ -143,17 +143,26 @@ func (h *Host) CreateShard(config *shard.Config) {
 	}
 	if h.config.Detector.IsDiskVerified(config.ListVoterNodes(h.config.Self.ID)) && !h.mayHaveLostDrop(id, config, nil) {
 		created, err := replica.Create(&h.env, config)
-		h.startGroup(id, created, err)
+		if g := h.startGroup(id, created, err); g != nil && !h.mayJoinElection(id, h.config.Self.ID, nil) {
+			g.isDiskVerified, h.unverified = false, append(h.unverified, g)
+		}
 	}
 }
 
 // mayHaveLostDrop is Config.MayHaveLostDrop for namedVoters and the voters of config, which may be nil.
 func (h *Host) mayHaveLostDrop(id shard.ID, config *shard.Config, namedVoters []uint64) bool {
-	voters := config.ListVoterNodes(0)
-	for _, node := range namedVoters {
-		voters = append(voters, topology.NodeID(node))
+	return h.config.MayHaveLostDrop != nil && h.config.MayHaveLostDrop(id, appendNodeIDs(config.ListVoterNodes(0), namedVoters))
+}
+
+func (h *Host) mayJoinElection(id shard.ID, candidate topology.NodeID, namedVoters []uint64) bool {
+	return h.config.MayJoinElection == nil || h.config.MayJoinElection(id, candidate, appendNodeIDs(nil, namedVoters))
+}
+
+func appendNodeIDs(nodes []topology.NodeID, ids []uint64) []topology.NodeID {
+	for _, id := range ids {
+		nodes = append(nodes, topology.NodeID(id))
 	}
-	return h.config.MayHaveLostDrop != nil && h.config.MayHaveLostDrop(id, voters)
+	return nodes
 }
 
 // HasStarted reports whether this node has, or has had, a replica of id.
@@ -195,7 +204,7 @@ func (h *Host) dispatch(from topology.NodeID, message *replica.Message) {
 		h.CreateShard(message.Config)
 	case message.Kind == replica.Kind_KIND_PREFETCH:
 		h.prefetchState(from, message)
-	case g != nil && (!g.isDiskVerified || g.isFenced):
+	case g != nil && (!g.isDiskVerified || g.isFenced), g != nil && message.Kind.IsVoteRequest() && !h.mayJoinElection(id, from, message.VoterNodes):
 		h.refuseGrants(from, message)
 	case g != nil && g.ID() == message.To && (!g.IsRemoved() || message.Kind == replica.Kind_KIND_RELEASE_ACK):
 		h.stepGroup(g, from, message)
@@ -237,7 +246,7 @@ func (h *Host) dispatchToAbsent(from topology.NodeID, message *replica.Message) 
 		h.refuseGrants(from, message)
 		return
 	}
-	if h.mayHaveLostDrop(id, message.Config, message.VoterNodes) {
+	if h.mayHaveLostDrop(id, message.Config, message.VoterNodes) || message.Kind.IsVoteRequest() && !h.mayJoinElection(id, from, message.VoterNodes) {
 		h.refuseGrants(from, message)
 		return
 	}
