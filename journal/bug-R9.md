@@ -21,6 +21,6 @@ both outages. Writes resumed in 1.6 to 2.1 s.
 leader's first appends, and a smaller write window on slow links.
 
 **Regressions of the first version.** A suspended leader did not match a follower after an accepted loss, so each waited for the other (seed 2014303116 at `7b3cc16`). It also lost a pending
-expiry. `test/protocol/suspended_leader_test.go` covers both fixes. Placement now also subscribes again after a suspension that follows a handoff; no test reached that case.
+expiry. `test/protocol/suspended_leader_test.go` covers both fixes. Placement now also subscribes again after a suspension that follows a handoff (`TestLeaderFollowsDemandAfterSuspensionDuringHandoff`).
 
 **Cost.** Reasoned: a node that returns from a long isolation sends one heartbeat per former follower, from which it learns of its successors.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"sunkv/internal/placement/controller"
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/testing/virtualcluster"
 )
@@ -31,4 +32,29 @@ func checkIsolatedLeader(t *testing.T, phase time.Duration) {
 	if changeCount := after.Config.Settings.Version - before.Config.Settings.Version; changeCount != 0 || !f.hasLocalRead("frankfurt") {
 		t.Errorf("the settings changed %d times, and frankfurt reads locally: %t; expected no change", changeCount, f.hasLocalRead("frankfurt"))
 	}
+}
+
+func TestLeaderFollowsDemandAfterSuspensionDuringHandoff(t *testing.T) {
+	f := startFixture(t, virtualcluster.Options{Seed: 1})
+	tokyo, singapore := f.Node("tokyo"), f.Node("singapore")
+	// A lagging learner keeps the handoff the shard's last step until the suspension.
+	f.pin("tokyo", "singapore", "oregon", "frankfurt")
+	f.RunFor(15 * time.Second)
+	tokyo.Placement.SetPin("acme", &controller.Pin{LeaderRegion: "singapore", ReaderRegions: []string{"tokyo", "oregon", "frankfurt"}}, func(error) {})
+	f.WaitUntil("the handoff has begun", 10*time.Second, func() bool { return tokyo.Host.Stats().HandoffCount > 0 })
+	before, _ := tokyo.Host.Status(f.id)
+	for _, node := range f.Nodes {
+		f.Isolate(node.ID())
+	}
+	singapore.Crash()
+	f.RunFor(15 * time.Second)
+	suspended, _ := tokyo.Host.Status(f.id)
+	f.UnblockAll()
+	f.RunFor(10 * time.Second)
+	if resumed, _ := tokyo.Host.Status(f.id); suspended.IsLeader || !resumed.IsLeader || resumed.Term != before.Term {
+		t.Fatalf("status = %+v during the isolation and %+v after it, expected a suspension within term %d", suspended, resumed, before.Term)
+	}
+	f.mustAwait(func(done func(error)) { tokyo.Placement.SetPin("acme", nil, done) })
+	f.startClient(f.Node("mumbai"))
+	f.WaitUntil("mumbai reads locally", time.Minute, func() bool { return f.hasLocalRead("mumbai") })
 }
