@@ -166,31 +166,53 @@ func issueCertificate(template *x509.Certificate, issuer *tls.Certificate) (cert
 		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), errors.Join(certificateErr, keyErr)
 }
 
+// writeFiles replaces no file unless it has prepared all, because a certificate must match its key.
 func writeFiles(directory string, files map[string][]byte, names ...string) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
+	var prepared []*renameio.PendingFile
 	for _, name := range names {
-		if err := replaceFile(filepath.Join(directory, name), files[name]); err != nil {
+		path := filepath.Join(directory, name)
+		file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), renameio.WithPermissions(0o600), renameio.WithExistingPermissions())
+		if err != nil {
+			return err
+		}
+		defer func() { _ = file.Cleanup() }() // It only deletes the temporary file after another error.
+		if _, err := file.Write(files[name]); err != nil {
+			return err
+		}
+		if err := copyOwner(path, file); err != nil {
+			return err
+		}
+		prepared = append(prepared, file)
+	}
+	for _, file := range prepared {
+		if err := file.CloseAtomicallyReplace(); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// replaceFile writes content atomically. An existing file keeps its owner and its mode.
-func replaceFile(path string, content []byte) error {
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o600), renameio.WithExistingPermissions())
+// copyOwner gives replacement the owner of the file at path, if that exists. A group that this process cannot assign, such
+// as one that its user namespace does not map, is an error only if it has other permissions than all other users.
+func copyOwner(path string, replacement *renameio.PendingFile) error {
+	var previous, created syscall.Stat_t
+	err := errors.Join(syscall.Stat(path, &previous), syscall.Stat(replacement.Name(), &created))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err == nil && created.Uid != previous.Uid {
+		err = replacement.Chown(int(previous.Uid), -1)
+	}
+	if err == nil {
+		if groupErr := replacement.Chown(-1, int(previous.Gid)); previous.Mode&syscall.S_IRWXG>>3 != previous.Mode&syscall.S_IRWXO {
+			err = groupErr
+		}
+	}
 	if err != nil {
-		return err
+		return fmt.Errorf("cannot keep the owner %d:%d of %s: run as a user who can assign it, or change it: %w", previous.Uid, previous.Gid, path, err)
 	}
-	defer func() { _ = file.Cleanup() }() // It only deletes the temporary file after another error.
-	var previous syscall.Stat_t
-	if _, err = file.Write(content); err == nil && syscall.Stat(path, &previous) == nil {
-		err = file.Chown(int(previous.Uid), int(previous.Gid))
-	}
-	if err != nil {
-		return err
-	}
-	return file.CloseAtomicallyReplace()
+	return nil
 }
