@@ -222,7 +222,7 @@ func (c *check) startRepair() {
 		return
 	}
 	if slices.Contains(c.report.RebuiltNodes, target.name) {
-		c.finish(adminapi.CheckDifferent, fmt.Sprintf("the replica on %s still differs after an attempt to rebuild it, which needs free disk space of twice its size", target.name))
+		c.finish(adminapi.CheckDifferent, fmt.Sprintf("the replica on %s still differs after an attempt to rebuild it, which needs %s", target.name, c.describeRebuildRequirement(target, isRequested)))
 		return
 	}
 	c.report.RebuiltNodes = append(c.report.RebuiltNodes, target.name)
@@ -231,6 +231,17 @@ func (c *check) startRepair() {
 		request.SourceNodes = append(request.SourceNodes, source.node)
 	}
 	c.awaitRebuild(topology.NodeID(target.node), request)
+}
+
+// describeRebuildRequirement returns what a failed rebuild of target may have lacked.
+func (c *check) describeRebuildRequirement(target *memberSum, isRequested bool) string {
+	if absent := c.tally.listMembers(func(member *memberSum) bool { return member.isVoter && !member.isComplete }); target.isVoter && len(absent) > 0 {
+		return fmt.Sprintf("both other voters: the one on %s is unreachable or lags", absent[0].name)
+	}
+	if isRequested {
+		return "free disk space of twice its size"
+	}
+	return "free disk space of twice its size, and sunkv shard check if that node already has an archive of the shard"
 }
 
 func (c *check) awaitRebuild(node topology.NodeID, request *Rebuild) {

@@ -302,3 +302,17 @@ func TestLeaderChecksShardWhenItIsDue(t *testing.T) {
 	f.RunFor(3 * time.Minute)
 	f.expectRepaired()
 }
+
+func TestBlockedRebuildNamesTheAbsentVoter(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.replaceValue(f.voters[1], "modified", 0)
+	f.voters[2].Crash()
+	f.RunFor(5 * time.Second)
+	report := f.runCheck(f.voters[0].Self.Name, adminapi.CheckDifferent)
+	if !strings.Contains(report.Reason, f.voters[2].Self.Name) || strings.Contains(report.Reason, "disk space") {
+		t.Errorf("the reason is %q, expected it to name %s", report.Reason, f.voters[2].Self.Name)
+	}
+	f.Restart(f.voters[2])
+	f.RunFor(5 * time.Second)
+	f.runCheck(f.voters[0].Self.Name, adminapi.CheckRepaired)
+}
