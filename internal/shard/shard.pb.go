@@ -494,9 +494,12 @@ type Origin struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	ShardId uint64                 `protobuf:"fixed64,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	// The kv.Txn index of that state. The new shard's indexes continue from it.
-	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	TimestampMs   int64  `protobuf:"varint,4,opt,name=timestamp_ms,json=timestampMs,proto3" json:"timestamp_ms,omitempty"`
+	Index       uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Term        uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	TimestampMs int64  `protobuf:"varint,4,opt,name=timestamp_ms,json=timestampMs,proto3" json:"timestamp_ms,omitempty"`
+	// If not 0, the records came from the archive or the quarantined replica with this id, and may differ from any others
+	// of that state.
+	ArchiveId     uint64 `protobuf:"fixed64,5,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -555,6 +558,13 @@ func (x *Origin) GetTerm() uint64 {
 func (x *Origin) GetTimestampMs() int64 {
 	if x != nil {
 		return x.TimestampMs
+	}
+	return 0
+}
+
+func (x *Origin) GetArchiveId() uint64 {
+	if x != nil {
+		return x.ArchiveId
 	}
 	return 0
 }
@@ -943,12 +953,14 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\x12fence_timestamp_ms\x18\x16 \x01(\x03R\x10fenceTimestampMs\x120\n" +
 	"\x14has_restored_regions\x18( \x01(\bR\x12hasRestoredRegions\x12+\n" +
 	"\x11inherited_regions\x18) \x03(\tR\x10inheritedRegions\x12!\n" +
-	"\fkept_replica\x18* \x01(\x04R\vkeptReplica\"p\n" +
+	"\fkept_replica\x18* \x01(\x04R\vkeptReplica\"\x8f\x01\n" +
 	"\x06Origin\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12!\n" +
-	"\ftimestamp_ms\x18\x04 \x01(\x03R\vtimestampMs\"n\n" +
+	"\ftimestamp_ms\x18\x04 \x01(\x03R\vtimestampMs\x12\x1d\n" +
+	"\n" +
+	"archive_id\x18\x05 \x01(\x06R\tarchiveId\"n\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +

@@ -140,6 +140,7 @@ func (m *Origin) CloneVT() *Origin {
 	r.Index = m.Index
 	r.Term = m.Term
 	r.TimestampMs = m.TimestampMs
+	r.ArchiveId = m.ArchiveId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -593,6 +594,12 @@ func (m *Origin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ArchiveId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ArchiveId))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.TimestampMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimestampMs))
 		i--
@@ -1037,6 +1044,9 @@ func (m *Origin) SizeVT() (n int) {
 	}
 	if m.TimestampMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimestampMs))
+	}
+	if m.ArchiveId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2174,6 +2184,16 @@ func (m *Origin) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchiveId", wireType)
+			}
+			m.ArchiveId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ArchiveId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

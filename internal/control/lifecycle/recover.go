@@ -2,6 +2,7 @@ package lifecycle
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -70,7 +71,10 @@ func (o *Operator) planRecovery(name, archiveID string) (plan recovery, err erro
 		return plan, err
 	}
 	if plan.isResumable = plan.inventory.hasQuorum(plan.first); plan.isResumable {
-		if err = o.requireUnfinishedRecovery(plan.first); err != nil {
+		if err = o.requireUnfinishedRecovery(plan.first); errors.Is(err, errHasQuorum) && archiveID != "" {
+			return plan, fmt.Errorf("%w of shard %q answers, and a recovery would delete its later writes. To go back to archive %.32q, save it with "+
+				"sunkv backup --archive, stop the clients, drop the shard, and restore that file. For a quarantined replica, use sunkv shard check --keep", errHasQuorum, name, archiveID)
+		} else if err != nil {
 			return plan, err
 		}
 	}
@@ -241,5 +245,9 @@ func (o *Operator) findAllowedRegions(first *shard.Config, source nodeReplicaInf
 }
 
 func (o *Operator) openSalvage(source nodeReplicaInfo) (*Download, error) {
-	return o.openDownload(source.node, &Pull{ShardId: source.ShardId, IsSalvage: true, ArchiveId: source.ArchiveId})
+	download, err := o.openDownload(source.node, &Pull{ShardId: source.ShardId, IsSalvage: true, ArchiveId: source.ArchiveId})
+	if err == nil && source.mayBeDamaged() {
+		download.header.Origin.ArchiveId = cmp.Or(source.ArchiveId, source.ReplicaId)
+	}
+	return download, err
 }
