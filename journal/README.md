@@ -174,7 +174,11 @@ Figures, package names and test names are those of the entry's time, and older e
 | [R29: CI does not assert the 5 s bound on real processes](bug-R29.md) | Current |
 | [R30: tests were made lighter after they failed](bug-R30.md) | Current |
 | [Writes and messages that alternate between shards are delayed without bound](bug-alternating_publishes_delay_writes_without_bound.md) | Current |
+| [A blocked rebuild was blamed on disk space](bug-blocked_rebuild_blames_disk_space.md) | Current |
+| [A catalog recovery ignored an old copy of a name that was once dropped](bug-catalog_recovery_ignores_copy_of_format_3.md) | Current |
 | [A catalog recovery replayed a drop that an accepted loss had discarded](bug-catalog_recovery_replays_discarded_drop.md) | Current |
+| [`sunkv certs` failed in a user namespace that does not map its group](bug-certs_fails_with_unmapped_group.md) | Current |
+| [Concurrent recoveries left fenced replicas of the cluster shard](bug-concurrent_recoveries_leave_fenced_replicas.md) | Current |
 | [A dropped shard served because its drop had no notice](bug-dropped_shard_serves_without_notice.md) | Current |
 | [Without each region's second node, no first node can restart](bug-failed_second_nodes_block_restart_of_first_nodes.md) | Current |
 | [A fast clock expired keys early while regions were down](bug-fast_clock_expires_keys_early.md) | Current |
@@ -184,7 +188,9 @@ Figures, package names and test names are those of the entry's time, and older e
 | [One later write fails part of a forwarded pipeline on a slow link](bug-later_write_fails_forwarded_pipeline.md) | Current |
 | [A redirected read ran after a later write](bug-moved_read_runs_after_later_write.md) | Current |
 | [Pipelined remote reads timed out](bug-pipelined_remote_reads_time_out.md) | Current |
+| [The refusal of `shard recover --archive` gave wrong advice](bug-recover_from_archive_gives_wrong_advice.md) | Current |
 | [redis-py's cluster pipeline applies a write twice](bug-redis_py_cluster_pipeline_applies_write_twice.md) | Current |
+| [A resumed load mixed a quarantined and an intact replica](bug-resumed_load_mixes_quarantined_replica.md) | Current |
 | [A rollback wait outlives the recovery of its shard](bug-rollback_wait_outlives_recovered_shard.md) | Current |
 | [A Socket.IO server exited during a failover](bug-socket_io_server_exits_in_failover.md) | Current |
 | [A standalone ioredis client got MOVED for WATCH](bug-standalone_ioredis_cannot_watch.md) | Current |

@@ -63,18 +63,30 @@ func ChooseRecoveryVoters(clusterView topology.Topology, name string, responding
 	return voters, nil
 }
 
+// decodeRecordedShard returns the shard in record, which may have been dropped.
+func decodeRecordedShard(record *Record) (*shard.Config, error) {
+	recorded, err := unmarshalConfig(slices.Concat(record.GetValue(), record.GetPlaceholder()))
+	// A drop in stored format 2 left only the version, one above the incarnation.
+	return cmp.Or(recorded, &shard.Config{Incarnation: max(record.GetVersion(), 1) - 1}), err
+}
+
+// InferCopyIncarnation returns an incarnation for a copy from before data format 4 whose shard no notice has dropped, or 0.
+// That shard follows a dropped one in record, unless the latter followed a recovery of the catalog, which can omit a shard.
+func InferCopyIncarnation(record *Record) uint64 {
+	if recorded, err := decodeRecordedShard(record); err == nil && len(record.GetValue()) == 0 && recorded.Incarnation < recordShardStep {
+		return recorded.Incarnation + 1
+	}
+	return 0
+}
+
 // MergeEvidence returns the next version of record if evidence shows it to be outdated, or else nil. evidence is the
 // configuration of a replica, the name, id and incarnation of a retained copy, or in PHASE_DROPPED that of a dropped shard.
 // It also returns the id of the shard in record, which may have been dropped.
 func MergeEvidence(record *Record, evidence *shard.Config) (next *Record, recordedID shard.ID, err error) {
 	exists, isDropped := len(record.GetValue()) > 0, evidence.Phase() == shard.Phase_PHASE_DROPPED
-	recorded, err := unmarshalConfig(slices.Concat(record.GetValue(), record.GetPlaceholder()))
+	recorded, err := decodeRecordedShard(record)
 	if err != nil {
 		return nil, 0, err
-	}
-	if recorded == nil {
-		// A drop in stored format 2 left only the version, one above the incarnation.
-		recorded = &shard.Config{Incarnation: max(record.GetVersion(), 1) - 1}
 	}
 	merged := evidence.CloneVT()
 	switch isCopy := !isDropped && len(evidence.Members) == 0; {

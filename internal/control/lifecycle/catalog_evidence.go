@@ -39,7 +39,17 @@ func (s *Service) FenceReplacedSystemShards() {
 	for _, config := range s.config.Host.ListConfigs() {
 		if name := string(config.Name); topology.IsSystemShard(name) && config.Incarnation < s.config.Catalog.FindSystemShard(name).GetIncarnation() {
 			s.config.Host.Fence(config.ShardID())
+			s.config.Loop.Defer(func() { s.purgeIfLoading(config.ShardID()) })
 		}
+	}
+}
+
+// purgeIfLoading deletes a replaced system shard's replica that can be no source. If a concurrent recovery has prevailed
+// over the one that created it, no notice names it.
+func (s *Service) purgeIfLoading(id shard.ID) {
+	if s.config.Host.ComputeLoggedSettings(id).GetPhase() == shard.Phase_PHASE_LOADING && s.deletions[id] == nil {
+		s.deletions[id] = &Notice{ShardId: uint64(id), Purges: true}
+		s.deletionTimer.Reset(0)
 	}
 }
 

@@ -225,7 +225,12 @@ func (o *Operator) rebuildShardRecords(collected *catalogInventory, lost lostSys
 	slices.SortStableFunc(evidence, func(a, b *shard.Config) int {
 		return cmp.Or(cmp.Compare(b.Incarnation, a.Incarnation), cmp.Compare(b.Generation, a.Generation))
 	})
+	mergedIDs := make(map[uint64]bool)
 	for _, config := range evidence {
+		if config.Incarnation == 0 && config.Settings == nil && len(config.Members) == 0 && !mergedIDs[config.Id] {
+			config.Incarnation = catalog.InferCopyIncarnation(records[string(config.Name)])
+		}
+		mergedIDs[config.Id] = true
 		next, _, err := catalog.MergeEvidence(records[string(config.Name)], config)
 		if err != nil {
 			return nil, err

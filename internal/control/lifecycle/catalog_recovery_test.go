@@ -12,7 +12,9 @@ import (
 	"sunkv/internal/control/catalog"
 	"sunkv/internal/control/lifecycle"
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/staging"
 	"sunkv/internal/shard"
+	"sunkv/internal/storage"
 	"sunkv/internal/storage/memstore"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
@@ -317,4 +319,28 @@ func TestCatalogRecoverySelectsNoVoterWithoutWitnesses(t *testing.T) {
 			t.Errorf("catalog shard %q has a voter on tokyo-2, which has lost most of its witnesses", config.Name)
 		}
 	}
+}
+
+func TestCatalogRecoveryFindsCopyOfFormat3AfterDropOfItsName(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.CreateShard(f.Node("tokyo"), "s")
+	f.dropShard("tokyo", "s")
+	id, holder := f.CreateShard(f.Node("tokyo"), "s"), f.Node("mumbai")
+	f.createRetainedCopy(id, holder)
+	key, cursor := storage.AppendShardKey(nil, storage.PrefixCopy, uint64(id), []byte{storage.PrefixData}), &staging.Cursor{}
+	f.requireSuccess(storage.LoadMessage(holder.Engine, string(key), cursor))
+	cursor.Incarnation, cursor.Term = 0, 0
+	batch := holder.Engine.NewBatch()
+	batch.Put(key, peer.Marshal(cursor))
+	f.requireSuccess(batch.Commit(true))
+	f.Restart(holder)
+	f.RunFor(5 * time.Second)
+	f.crashRegions(catalogRegions...)
+	f.replaceDisks(catalogRegions...)
+	operator := f.newOperator("virginia")
+	_, err := f.forceRecovery(operator)
+	f.requireSuccess(err)
+	_, err = recoverShard(operator, "s")
+	f.requireSuccess(err)
+	f.expectReply("virginia", formatBulk("seed"), "GET", "{s}seed")
 }
