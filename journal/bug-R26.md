@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** ioredis sends a slot's whole range to the target until it has fetched the map. On a connection older than 3 s, one such foreign slot counted as proof of a standalone client.
 
-**Fix.** A foreign slot is no such proof while the connection has missed a change of the map. After 24 requests in a row for the node's own slots, the connection stays recognized for good.
+**Fix.** A foreign slot is no such proof while the connection has missed a change of the map. A connection that has [announced its role](bug-ioredis_cluster_loses_watch_in_planned_restart.md), or has used 24 distinct slots of the node, stays recognized for good.
 
 **Test.** `TestTargetOfAMovedFollowsLaterChanges`.
 

@@ -6,24 +6,28 @@ Status: partly fixed
 
 **Symptom.** Counters summed to 2,832 after 2,848 acknowledged increments.
 
-**Cause.** The client sent `WATCH` and `MULTI` to [random nodes](bug-ioredis_cluster_reorders_writes_after_node_stops.md). At the substitute, [the check for a
+**Cause.** The client sent `WATCH` and `MULTI` to random nodes. At the substitute, [the check for a
 lost `WATCH`](bug-ioredis_cluster_loses_watch_when_node_is_added.md) covered only the first block.
 
-**Fix.** A node that does not serve the slot answers such a `WATCH` with `MOVED`, and checks every such block, also for keys without a hash tag. Both therefore
-succeed only at the substitute. A node recognizes a `Cluster` after 24 commands with hash tags. With RESP3, the default, it needs none: a connection that has
-not requested notifications is suspected for the slots of a node that stopped during its life or up to 10 minutes before. That ends if it uses other foreign
-slots, or 3 s after its first `MOVED`. In the second after its first foreign slot, a `WATCH` or a block for such a slot waits, so that the node can notice a crash.
+**Fix.** With [one master in its map](bug-ioredis_cluster_reorders_writes_after_node_stops.md), the client sends both to one node. That map also identifies its connections, in either protocol:
+they send `READONLY` to a replica, `READWRITE` to one that becomes the master, and `CLUSTER INFO` to the first master. On such a connection, a `WATCH` for a foreign slot gets `MOVED`, and each
+shard's first block for a foreign slot is checked, since its `WATCH` may have been on the lost connection. A fetch of the map renews that check.
 
-**Tests.** `TestRandomNodeAcceptsNeitherWatchNorItsBlock`, `TestClusterWithFewCommandsKeepsItsWatchAfterAStop`, `TestClusterKeepsItsWatchBeforeACrashIsDetected`, `TestStandaloneIoredisMayWatchAfterAStop`.
+A connection that a `MOVED` opens starts as a master's, and sends none of these. It gets the check of first blocks if it has RESP3 without notifications, or if its host fetches the map within 3 s.
 
-**Cost.** Until the stop is noticed, that `WATCH` fails. A standalone client with `maintNotifications: "disabled"`, against the guide, can wait for that second once per connection. It is suspected too if its
-only foreign slots are the stopped node's. Its `WATCH` then fails for 3 s, and until then so do its other blocks in shards where a cluster client uses `WATCH`.
+**Tests.** `TestIoredisClusterKeepsWatchAndOrderAfterALostConnection`, `TestMasterRefusesBlockWhoseWatchWasOnALostConnection`, `TestEachFetchOfTheMapRenewsTheCheckAtTheMaster`, `TestRandomNodeAcceptsNeitherWatchNorItsBlock`.
+On real processes, 108 clients with six sets of options lost no increment and reordered no command in four runs of nine restarts.
 
-**What remains.** A client with fewer than 24 such commands per node still loses its `WATCH` with `protocol: 2`, after a lost
-connection without a stop, or if it first connects to a node over 10 minutes after the stop. After a lost connection, [so can one with few distinct slots](bug-standalone_ioredis_cannot_watch.md).
-`test/knownbugs/testdata/ioredis_cluster_loses_watch_in_planned_restart.py` shows the first case, with ioredis 6.2.0 and resending off.
+**Failed attempts.** Inferring a `Cluster` from 24 commands and from the times of stops [missed fast restarts](bug-ioredis_cluster_loses_watch_after_fast_restart.md) and RESP2, and
+[refused standalone clients](bug-standalone_ioredis_cannot_watch.md). With a renewal at every fetch from the host, which can be another client's, one client's blocks failed for 36 s. Such a fetch now counts once a minute.
 
-In that version, `ConnectionPool.createRedisFromOptions` makes an ordinary standalone `Redis` for each node. Its only difference on the wire is `maintNotifications: "disabled"`,
-and `getMaintNotificationsHandshakeCommand` sends nothing with RESP2 anyway. `tryConnection` chooses a node for each command anew, and keeps no record of a `WATCH`.
-The two nodes therefore receive the same bytes as from two standalone clients, of which one abandons a `WATCH` and the other sends a block that never had one. That block
-must succeed at any node. Use [the guide's options](../docs/guide/clients.md#cluster-clients-and-order), `REQUIRE`, or a standalone client.
+**Cost.** Until a stop is noticed, a `WATCH` for that node fails. In a shard where a cluster client uses `WATCH`, a block that had none can be refused once per renewal.
+
+**What remains.** A `WATCH` whose connection closes before its block is lost if the master does not check that block:
+
+- With `protocol: 2` and `enableReadyCheck: false`, the first master gets the same bytes as from a standalone client: `createRedisFromOptions` makes an ordinary `Redis`, and `getHandshakeCommands` adds
+  nothing for a master. Only a refusal of every standalone client's first block would cover it. `test/knownbugs/testdata/ioredis_cluster_loses_watch_in_planned_restart.py` shows this case.
+- Reasoned: with RESP2 after a `MOVED`, if a proxy gives the client's connections different addresses; and at a second loss of the same node, if the client has kept its master
+  and that has not renewed the check.
+
+Valkey loses the `WATCH` of every closed connection. Use `REQUIRE`, or leave those options at their defaults.

@@ -37,9 +37,11 @@ func TestShardWithManyBlockedReadsServesAllRequests(t *testing.T) {
 		leader.Executor.Submit(request, func(kv.Response) {})
 		c.MustRun(leader, "XTRIM", key, "MAXLEN", "0")
 	}
-	addEntry("{s}7", true)
-	if c.RunFor(time.Second); len(responses) != 1 || responses[7].Result == nil || responses[7].Empty {
-		t.Fatalf("%d reads have ended after one XADD, and its reader got %+v", len(responses), responses[7])
+	for index, declaresAllKeys := range []bool{false, true} {
+		addEntry(fmt.Sprint("{s}", index), declaresAllKeys)
+		if c.RunFor(time.Second); len(responses) != index+1 || responses[index].Result == nil || responses[index].Empty {
+			t.Fatalf("%d reads have ended after XADD %d, and its reader got %+v", len(responses), index+1, responses[index])
+		}
 	}
 	c.WaitUntil("all reads time out", blockDuration, func() bool { return len(responses) == readCount })
 	addEntry("{s}8", false)

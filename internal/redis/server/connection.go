@@ -86,6 +86,7 @@ func newConnection(server *Server, accepted net.Conn, id int64) *connection {
 	c.reader = resp.NewReader(c, commandLimits, c)
 	c.pipeline = newPipeline(server, c.stream)
 	c.directRead.Store(new(directRead))
+	c.library.randomRouting = server.newRandomRoutingState(accepted.RemoteAddr())
 	c.resetSession()
 	return c
 }

@@ -28,7 +28,7 @@ func (c *connection) dispatch(words [][]byte) error {
 			c.transaction.recordSlot(spec, words)
 			err = c.redirectBatch(c.transaction.block.Shard(), true)
 		}
-		return c.queueInBlock(err)
+		return c.queueInBlock(c.translateCrossSlotError(err))
 	case spec.IsWatch():
 		return c.watchKeys(spec, words)
 	}

@@ -53,8 +53,8 @@ type clientLibrary struct {
 	// ownRequestCount counts those requests since the last one for another node's slot, which sets followsForeignSlot.
 	ownRequestCount    int
 	followsForeignSlot bool
-	// isRouted is set for good once a connection of an ioredis Cluster has reached minOwnRequestCount.
-	isRouted bool
+	// hasManyOwnSlots is set for good once ownSlotBits has reached minRoutedSlotCount.
+	hasManyOwnSlots bool
 	// pipelinesWithinShard is also set for good. lastShard and lastReceiptTime are of the previous request.
 	pipelinesWithinShard bool
 	lastShard            string
@@ -72,7 +72,6 @@ func (c *connection) noteLibraryName(text []byte) {
 	case libraryIoredis:
 		l, current := &c.library, c.server.observeSlotMap()
 		l.name, l.assumedMap, l.currentMap, l.fetchTime, l.checkTime = libraryIoredis, current, current, c.receiptTime, c.receiptTime
-		l.randomRouting.handshakeTime = c.receiptTime
 	case libraryNodeRedis:
 		c.library.name = libraryNodeRedis
 	}
@@ -86,7 +85,7 @@ func (c *connection) isOwnSlot(ranges []topology.SlotRange, slot uint16) bool {
 // noteSlot records a request of a connection whose slot map is assumed.
 func (c *connection) noteSlot(slot uint16) {
 	switch l := &c.library; {
-	case l.isRouted || l.hasForeignSlot || l.hasRequestedNotifications:
+	case c.isRouted() || l.hasForeignSlot || l.hasRequestedNotifications:
 	case !c.isOwnSlot(l.assumedMap.ranges, slot) && !c.isOwnSlot(c.server.config.Topology.ServingRanges(), slot):
 		// After a change of the map, this connection can be the target of another node's MOVED.
 		l.hasForeignSlot = c.receiptTime.Sub(l.fetchTime) >= slotMapFetchDuration && c.server.observeSlotMap() == l.assumedMap
@@ -94,7 +93,7 @@ func (c *connection) noteSlot(slot uint16) {
 	case c.isOwnSlot(l.assumedMap.ranges, slot) && hasSeveralNodes(l.assumedMap.ranges) && hasSeveralNodes(c.server.config.Topology.ServingRanges()):
 		l.ownSlotBits |= 1 << (slot % 64)
 		l.ownRequestCount++
-		l.isRouted = l.ownRequestCount >= minOwnRequestCount && c.isIoredisCluster()
+		l.hasManyOwnSlots = bits.OnesCount64(l.ownSlotBits) >= minRoutedSlotCount
 	}
 }
 
@@ -102,8 +101,8 @@ func (c *connection) noteSlot(slot uint16) {
 // class requests notifications by default. With RESP2, Cluster sends CLUSTER INFO on one of its connections.
 func (c *connection) isIoredisCluster() bool {
 	l := &c.library
-	return !l.hasRequestedNotifications && !l.hasForeignSlot && (!l.followsForeignSlot || l.ownRequestCount >= minOwnRequestCount) &&
-		(c.protocol == resp.RESP3 || l.hasSentClusterInfo || bits.OnesCount64(l.ownSlotBits) >= minRoutedSlotCount)
+	return c.isRouted() || !l.hasRequestedNotifications && !l.hasForeignSlot && (!l.followsForeignSlot || l.ownRequestCount >= minOwnRequestCount) &&
+		(c.protocol == resp.RESP3 || l.hasSentClusterInfo)
 }
 
 // runMaintNotifications accepts only node-redis. Other libraries learn of a new slot map through MOVED.

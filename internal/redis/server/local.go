@@ -57,8 +57,8 @@ func init() {
 	add("command", -1, refusedInBlock, (*connection).runCommand)
 	add("info", -1, refusedInBlock, (*connection).runInfo)
 	// Every read is linearizable, which satisfies clients that ask for either mode.
-	add("readonly", 1, queuedInBlock, (*connection).runNothing)
-	add("readwrite", 1, queuedInBlock, (*connection).runNothing)
+	add("readonly", 1, queuedInBlock, (*connection).runReadOnly)
+	add("readwrite", 1, queuedInBlock, (*connection).runReadWrite)
 	add("multi", 1, refusedInBlock, (*connection).runMulti)
 	add("exec", 1, runsInBlock, (*connection).runExec)
 	add("discard", 1, runsInBlock, (*connection).runDiscard)
@@ -92,8 +92,6 @@ func (c *connection) replyOK() error {
 func newSubcommandError(name string, arguments [][]byte) error {
 	return command.Errorf("ERR unknown subcommand or wrong number of arguments for '%s %.128s'", name, arguments[0])
 }
-
-func (c *connection) runNothing([][]byte) error { return c.replyOK() }
 
 func (c *connection) runPing(arguments [][]byte) error {
 	switch {
@@ -242,6 +240,8 @@ func (c *connection) runClient(arguments [][]byte) error {
 	case isSubcommand(arguments, "setinfo", 2):
 		if command.IsKeyword(arguments[1], "lib-name") {
 			c.noteLibraryName(arguments[2])
+		} else if command.IsKeyword(arguments[1], "lib-ver") {
+			c.recordLibraryVersion(arguments[2])
 		}
 		return c.replyOK()
 	case isSubcommand(arguments, "publisher", 2):

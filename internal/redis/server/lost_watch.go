@@ -1,7 +1,9 @@
 package server
 
 import (
+	"fmt"
 	"hash/maphash"
+	"strings"
 	"sync"
 	"time"
 
@@ -15,12 +17,16 @@ const (
 	lostWatchWindow = time.Minute
 	// watchMarkInterval is how often a node renews a shard's mark: see command.NewWatchMark.
 	watchMarkInterval = command.WatchMarkLifetime / 2
-	// These limit watchMarks.shards and slotChangeState.checkedShards.
+	// These limit watchMarks.shards and a shardSet.
 	maxWatchMarkCount    = 1 << 16
 	maxCheckedShardCount = 1 << 10
 )
 
-var nameSeed = maphash.MakeSeed()
+var (
+	nameSeed = maphash.MakeSeed()
+
+	errLeftoverWatch = fmt.Errorf("%w: this connection still watched another shard from before a change of the slot map", kv.ErrUnavailable)
+)
 
 // watchMarks holds the shards that this node has marked since startTime.
 type watchMarks struct {
@@ -74,34 +80,64 @@ func (c *connection) markWatch(shard string) error {
 // which checks only a connection's first one.
 func (c *connection) redirectWatch(firstKey []byte) error {
 	slot := computeClientSlot(firstKey)
-	if !c.detectRandomRouting(slot) || c.mayBeMisclassified(slot) && !c.library.randomRouting.hasRandomBlock {
+	if !c.detectRandomRouting(slot) {
 		return nil
 	}
 	c.suspectLostWatches()
-	c.library.randomRouting.recordRedirect(c.server.config.Clock.Now())
+	c.library.randomRouting.foreignShards = nil
 	return newMovedError(slot, findSlotOwner(c.listServingRanges(), slot))
 }
 
 // suspectLostWatches starts a lostWatchWindow.
 func (c *connection) suspectLostWatches() {
 	state := &c.library.slotChange
-	state.lostWatchEnd, state.checkedShards = c.receiptTime.Add(lostWatchWindow), make(map[uint64]struct{})
+	state.lostWatchEnd, state.checkedShards = c.receiptTime.Add(lostWatchWindow), make(shardSet)
 }
 
 // noteCheckedShard reports whether this is the first WATCH or block for shard since suspectLostWatches.
 func (s *slotChangeState) noteCheckedShard(shard string) (isFirst bool) {
-	hash := maphash.String(nameSeed, shard)
-	_, found := s.checkedShards[hash]
-	if s.checkedShards != nil && !found {
-		if len(s.checkedShards) >= maxCheckedShardCount {
-			clear(s.checkedShards)
+	return s.checkedShards.add(maphash.String(nameSeed, shard))
+}
+
+// shardSet holds hashes of shards. It is emptied when it is full, and a nil one stays empty.
+type shardSet map[uint64]struct{}
+
+func (s shardSet) add(hash uint64) (isNew bool) {
+	_, found := s[hash]
+	if s != nil && !found {
+		if len(s) >= maxCheckedShardCount {
+			clear(s)
 		}
-		s.checkedShards[hash] = struct{}{}
+		s[hash] = struct{}{}
 	}
 	return !found
 }
 
-// mayHaveLostWatch precedes a block for shard without a WATCH.
+// needsWatchMarkCheck reports whether a block that writes to shard may have its WATCH on another connection. It records the
+// block, so that a retry passes. The block's own watches can be left over from one that went to another node.
+func (c *connection) needsWatchMarkCheck(shard string, state *transactionState) bool {
+	// Without roles, nothing shows that the client has fetched the map and lost another connection.
+	isRerouted := state.hasSlot && (c.recordForeignShard(shard, state.slot) || c.library.randomRouting.role == roleUnknown && c.detectRandomRouting(state.slot))
+	return (!state.block.HasWatches() || c.hasMapChangedSinceWatch(state)) && c.mayHaveLostWatch(shard) || isRerouted
+}
+
+func (c *connection) hasMapChangedSinceWatch(state *transactionState) bool {
+	return state.watchMap != nil && state.watchMap != c.server.slotMapObserver.current.Load()
+}
+
+// translateCrossSlotError returns UNAVAILABLE for a CROSSSLOT that leftover watches may have caused, and otherwise err.
+func (c *connection) translateCrossSlotError(err error) error {
+	state := &c.transaction
+	if err == nil || state.watchMap == nil || !state.block.HasWatches() || !strings.HasPrefix(err.Error(), "CROSSSLOT") {
+		return err
+	}
+	if c.hasMapChangedSinceWatch(state) || c.isRouted() && !c.isOwnSlot(c.server.config.Topology.ServingRanges(), state.watchSlot) {
+		return c.server.newFailure(codeUnavailable, errLeftoverWatch)
+	}
+	return err
+}
+
+// mayHaveLostWatch reports whether a block is the first for shard in a lostWatchWindow.
 func (c *connection) mayHaveLostWatch(shard string) bool {
 	state := &c.library.slotChange
 	if c.receiptTime >= state.lostWatchEnd {

@@ -149,7 +149,7 @@ func (c *connection) checkPause(request *kv.Request) error {
 	if command.HasToken(request.Payload) {
 		limit = max(limit, maxTokenPause)
 	}
-	if c.library.isRouted || c.library.name == libraryIoredis && c.isIoredisCluster() || c.library.acceptsMigrations.Load() {
+	if c.library.name == libraryIoredis && c.isIoredisCluster() || c.library.acceptsMigrations.Load() {
 		limit = minPause
 	}
 	if input.duration < limit {

@@ -1,122 +1,163 @@
 package server
 
 import (
+	"bytes"
 	"cmp"
-	"math/bits"
-	"time"
+	"hash/maphash"
+	"net"
+	"strconv"
+	"strings"
+	"sync/atomic"
 
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/redis/resp"
 	"sunkv/internal/topology"
 )
 
-// An ioredis Cluster sends each command for a stopped node to a random one, until MOVED makes it fetch the map. Its WATCH and its
-// block must then succeed at the same node only.
+// An ioredis Cluster sends each command for a node whose connection has closed to a random master, until it fetches the map. Its
+// map therefore has one master, the node that answers. Each other range has a master without a host, which ioredis skips, and its
+// node as a replica. The client still routes by slot, and it announces each connection's role with READONLY or READWRITE.
+//
+// Only a connection that starts as a master's sends neither. The client's first one sends CLUSTER INFO by default, and one that
+// follows a MOVED is opened just before a fetch of the map.
 
 const (
-	// maxConnectDelay is how long after a node's stop a new connection may belong to a client that has lost that node.
-	maxConnectDelay = 10 * time.Minute
-	// stopDetectionDelay exceeds the silence after which a node gets a substitute.
-	stopDetectionDelay = time.Second
+	refresherName = "ioredis-cluster(refresher)"
+	// minRoleVersion is the first major version of ioredis that gets a map with one master.
+	minRoleVersion = 6
+	// hostBucketCount is the size of mapFetchLog.lastByHost.
+	hostBucketCount = 1 << 12
 )
 
-// randomRoutingState is the part of a clientLibrary that distinguishes such a client from a standalone one before isRouted is set.
+// connectionRole is the role of this node in the client's map.
+type connectionRole uint8
+
+const (
+	roleUnknown connectionRole = iota
+	roleMaster
+	roleReplica
+)
+
+// mapFetch is a fetch of the map by a client for which this node was a master already.
+type mapFetch struct {
+	// nextTime is the mono.Time of the next such fetch from the same host, or 0.
+	nextTime atomic.Int64
+}
+
+// mapFetchLog holds the last mapFetch by hash of the client's host, and the mono.Time of the last of all.
+type mapFetchLog struct {
+	lastByHost [hostBucketCount]atomic.Pointer[mapFetch]
+	lastTime   atomic.Int64
+}
+
+// randomRoutingState is the part of a clientLibrary that distinguishes an ioredis Cluster from a standalone client.
 type randomRoutingState struct {
-	handshakeTime mono.Time
-	// unexplainedTime is that of the first request for a foreign slot whose node was not known to have stopped, or 0.
-	unexplainedTime mono.Time
-	// stopTime is that of the last stop that explains a request, and redirectTime that of the first MOVED since then, or earlier.
-	stopTime, redirectTime mono.Time
-	// hasRandomBlock is set from a block for which detectRandomBlock returned true until the next MOVED.
-	hasRandomBlock bool
+	supportsRoles         bool
+	role                  connectionRole
+	acceptTime, checkTime mono.Time
+	// lastFetch is the host's element of mapFetchLog.lastByHost. acceptFetch was its value at acceptTime, and checkedFetch
+	// at checkTime, when foreignShards was last emptied.
+	lastFetch                 *atomic.Pointer[mapFetch]
+	acceptFetch, checkedFetch *mapFetch
+	foreignShards             shardSet
 }
 
-// recordStops sets the stop time of the slots in previous whose node is not in current.
-func (o *slotMapObserver) recordStops(previous, current []topology.SlotRange, now mono.Time) {
-	for _, served := range previous {
-		if !servesSlots(current, served.Node.ID) {
-			for slot := served.First; slot <= served.Last; slot++ {
-				o.stopTimes[slot].Store(int64(now))
-			}
-		}
+func (s *Server) newRandomRoutingState(clientAddress net.Addr) randomRoutingState {
+	host, _, _ := net.SplitHostPort(clientAddress.String())
+	lastFetch := &s.mapFetches.lastByHost[maphash.String(nameSeed, host)%hostBucketCount]
+	lastFetch.CompareAndSwap(nil, new(mapFetch))
+	return randomRoutingState{acceptTime: s.config.Clock.Now(), lastFetch: lastFetch, acceptFetch: lastFetch.Load()}
+}
+
+func (c *connection) recordLibraryVersion(version []byte) {
+	majorText, _, _ := bytes.Cut(version, []byte("."))
+	major, _ := strconv.Atoi(string(majorText))
+	c.library.randomRouting.supportsRoles = major >= minRoleVersion
+}
+
+func (c *connection) runReadOnly([][]byte) error {
+	c.setRole(roleReplica)
+	return c.replyOK()
+}
+
+func (c *connection) runReadWrite([][]byte) error {
+	c.setRole(roleMaster)
+	return c.replyOK()
+}
+
+func (c *connection) setRole(role connectionRole) {
+	c.library.randomRouting.role, c.library.randomRouting.foreignShards = role, nil
+}
+
+// recordClusterInfo recognizes the ready check of a Cluster, which follows its first fetch of the map and precedes any request.
+func (c *connection) recordClusterInfo() {
+	l, fetchTime := &c.library, mono.Time(c.server.mapFetches.lastTime.Load())
+	l.hasSentClusterInfo = true
+	if l.randomRouting.role == roleUnknown && l.lastShard == "" && fetchTime != 0 && c.receiptTime.Sub(fetchTime) < slotMapFetchDuration {
+		c.setRole(roleMaster)
 	}
 }
 
-// detectRandomRouting reports whether an ioredis Cluster may have chosen this node at random for a request with slot.
-func (c *connection) detectRandomRouting(slot uint16) bool {
-	l, state := &c.library, &c.library.randomRouting
-	if l.name != libraryIoredis || l.hasRequestedNotifications || c.isOwnSlot(c.server.config.Topology.ServingRanges(), slot) ||
-		c.isOwnSlot(l.assumedMap.ranges, slot) || c.isOwnSlot(cmp.Or(l.slotChange.settledMap, l.assumedMap).ranges, slot) {
-		return false
-	}
-	if l.isRouted {
-		// A client that has lost one of two nodes has no choice.
-		return !c.mayBeMisclassified(slot) || len(listServingNodes(c.listServingRanges())) > 2
-	}
-	// With RESP2, a standalone client has the same handshake as a Cluster.
-	if c.protocol != resp.RESP3 {
-		return false
-	}
-	stopTime := c.findStopTime(slot)
+// chooseSoleMaster returns the only master in the reply to CLUSTER SLOTS, or 0 if all nodes of ranges are masters.
+func (c *connection) chooseSoleMaster(ranges []topology.SlotRange) topology.NodeID {
+	state, self := &c.library.randomRouting, c.server.config.Topology.Self().ID
 	switch {
-	case stopTime == 0:
-		state.unexplainedTime = cmp.Or(state.unexplainedTime, c.receiptTime)
-		return false
-	case state.unexplainedTime > stopTime || state.unexplainedTime != 0 && stopTime.Sub(state.unexplainedTime) > slotMapFetchDuration:
-		// A client notices a stop only shortly before this node does.
-		return false
-	case state.redirectTime >= stopTime && c.receiptTime.Sub(state.redirectTime) > slotMapFetchDuration:
-		return false
-	}
-	state.stopTime = max(state.stopTime, stopTime)
-	return true
-}
-
-// findStopTime returns the time of the last stop of a node with slot that the client may have noticed, or 0.
-func (c *connection) findStopTime(slot uint16) mono.Time {
-	c.server.observeSlotMap()
-	stopTime := mono.Time(c.server.slotMapObserver.stopTimes[slot].Load())
-	if c.library.randomRouting.handshakeTime.Sub(stopTime) > maxConnectDelay {
+	case !c.mayHaveRole() || !strings.HasPrefix(c.name, refresherName):
 		return 0
+	case !servesSlots(ranges, self):
+		return ranges[0].Node.ID
+	case state.role != roleReplica:
+		// The temporary connection has the options of the client's other one, whose role does not change.
+		state.lastFetch.Swap(new(mapFetch)).nextTime.Store(int64(c.receiptTime))
+		c.server.mapFetches.lastTime.Store(int64(c.receiptTime))
 	}
-	return stopTime
+	return self
 }
 
-// mayBeMisclassified reports whether isRouted rests on few distinct slots, and no stop explains a request for slot, a foreign one.
-func (c *connection) mayBeMisclassified(slot uint16) bool {
-	return c.library.isRouted && bits.OnesCount64(c.library.ownSlotBits) < minRoutedSlotCount && c.findStopTime(slot) == 0
+// mayHaveRole reports whether the handshake can be that of a Cluster whose map has one master.
+func (c *connection) mayHaveRole() bool {
+	return c.library.randomRouting.supportsRoles && c.library.name == libraryIoredis && !c.library.hasRequestedNotifications
 }
 
-// detectRandomBlock is detectRandomRouting for a block without a WATCH.
-func (c *connection) detectRandomBlock(slot uint16) bool {
-	isRandom := c.detectRandomRouting(slot)
-	c.library.randomRouting.hasRandomBlock = c.library.randomRouting.hasRandomBlock || isRandom
-	return isRandom
+// isRouted reports whether the connection is known to belong to an ioredis Cluster.
+func (c *connection) isRouted() bool {
+	return c.library.hasManyOwnSlots || c.library.randomRouting.role != roleUnknown && c.mayHaveRole()
 }
 
-// awaitStopDetection precedes a WATCH or a block for slot. A client notices a crash before this node does.
-func (c *connection) awaitStopDetection(slot uint16) {
-	if c.detectRandomRouting(slot) {
-		return
+// mayBeUnannouncedMaster reports whether a connection without a role can be that of a Cluster to its master.
+func (c *connection) mayBeUnannouncedMaster() bool {
+	if !c.mayHaveRole() {
+		return false
 	}
-	delay := c.library.randomRouting.measureDetectionDelay(c.server.config.Clock.Now())
-	if delay > 0 && !c.isOwnSlot(c.server.config.Topology.ServingRanges(), slot) {
-		c.delayInput(c.library.randomRouting.measureDetectionDelay(c.receiptTime))
-		c.restartDeadline()
+	// With RESP3, a standalone client requests notifications by default. With RESP2, its handshake is the same as a master's.
+	if c.protocol == resp.RESP3 {
+		return c.server.mapFetches.lastTime.Load() != 0
 	}
+	state := &c.library.randomRouting
+	fetchTime := mono.Time(state.acceptFetch.nextTime.Load())
+	return fetchTime != 0 && fetchTime.Sub(state.acceptTime) < slotMapFetchDuration
 }
 
-// measureDetectionDelay returns the time until this node would know of a crash that explains the request of unexplainedTime.
-func (s *randomRoutingState) measureDetectionDelay(now mono.Time) time.Duration {
-	if s.unexplainedTime == 0 {
-		return 0
-	}
-	return max(stopDetectionDelay-now.Sub(s.unexplainedTime), 0)
+// detectRandomRouting reports whether an ioredis Cluster has sent a request with slot to this node instead of the one in its map.
+func (c *connection) detectRandomRouting(slot uint16) bool {
+	l := &c.library
+	return c.isRouted() && !c.isOwnSlot(c.server.config.Topology.ServingRanges(), slot) &&
+		!c.isOwnSlot(l.assumedMap.ranges, slot) && !c.isOwnSlot(cmp.Or(l.slotChange.settledMap, l.assumedMap).ranges, slot)
 }
 
-// recordRedirect follows a MOVED for a request for which detectRandomRouting has returned true.
-func (s *randomRoutingState) recordRedirect(now mono.Time) {
-	if s.hasRandomBlock = false; s.redirectTime < s.stopTime {
-		s.redirectTime = now
+// recordForeignShard precedes a WATCH or a block. It reports whether that is a Cluster's first for shard at another node's slot
+// since it may have fetched the map, and so may have been connected to that node.
+func (c *connection) recordForeignShard(shard string, slot uint16) (isFirst bool) {
+	state, ranges := &c.library.randomRouting, c.server.config.Topology.ServingRanges()
+	if !c.isRouted() && !c.mayBeUnannouncedMaster() || c.isOwnSlot(ranges, slot) {
+		return false
 	}
+	// The fetch can be that of another client on the host, so it counts once per lostWatchWindow.
+	lastFetch := state.lastFetch.Load()
+	if state.foreignShards == nil || c.isRouted() && state.checkedFetch != lastFetch && c.receiptTime.Sub(state.checkTime) >= lostWatchWindow {
+		state.checkedFetch, state.checkTime, state.foreignShards = lastFetch, c.receiptTime, make(shardSet)
+	}
+	// The shard default has slots at every node.
+	owners := [...]topology.NodeID{findSlotOwner(ranges, slot).ID, findSlotOwner(c.library.assumedMap.ranges, slot).ID}
+	return state.foreignShards.add(maphash.String(nameSeed, shard) ^ maphash.Comparable(nameSeed, owners))
 }

@@ -6,84 +6,151 @@ import (
 	"time"
 
 	"sunkv/internal/redis/server"
-	"sunkv/internal/topology"
+	"sunkv/internal/redis/server/servertest"
+	"sunkv/internal/testing/resptest"
 )
 
-func TestClusterWithFewCommandsKeepsItsWatchAfterAStop(t *testing.T) {
+// dialIoredis sends handshake, and then the name of ioredis 6.2.
+func (s *virtualServer) dialIoredis(handshake ...string) *resptest.Client {
+	client := resptest.NewClient(s.t, s.listener.Dial())
+	for _, text := range append(handshake, "CLIENT SETINFO LIB-VER 6.2.0", "CLIENT SETINFO LIB-NAME ioredis") {
+		client.Send(text)
+		client.Receive()
+	}
+	return client
+}
+
+func (s *virtualServer) dialRefresher() *resptest.Client {
+	return s.dialIoredis("CLIENT SETNAME ioredis-cluster(refresher)")
+}
+
+func TestOnlyIoredisClusterGetsAMapWithOneMaster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startPubSubServer(t, servertest.NewTopology("127.0.0.1:1"))
+		s.assignOwners(secondNode, s.Self())
+		ranges := s.dialRefresher().Call("CLUSTER", "SLOTS").Elements
+		if foreign := ranges[0].Elements; len(foreign) != 4 || !foreign[2].Matches(`["" :0...`) || !foreign[3].Matches(`["127.0.0.1" :2...`) || len(ranges[1].Elements) != 3 {
+			t.Errorf("the ranges are %v, expected the other node as a replica only", ranges)
+		}
+		oldVersion := s.dialRefresher()
+		oldVersion.Expect("CLIENT SETINFO LIB-VER 5.11.1", "+OK")
+		for _, client := range []*resptest.Client{oldVersion, s.dialIoredis(), s.dial("node-redis")} {
+			client.Expect("CLUSTER SLOTS", `[[:0 :12181 ["127.0.0.1" :2...`)
+		}
+	})
+}
+
+func TestMasterRefusesBlockWhoseWatchWasOnALostConnection(t *testing.T) {
 	for _, key := range []string{"{bar}k", "bar"} {
-		for _, isNewConnection := range []bool{false, true} {
+		for announcement, watchReply := range map[string]string{"CLUSTER INFO": "-MOVED 5061...", "READWRITE": "-MOVED 5061...", "HELLO 3": "+OK", "HELLO 2": "+OK"} {
+			for _, hasSubstitute := range []bool{false, true} {
+				synctest.Test(t, func(t *testing.T) {
+					s := startVirtualServer(t, server.Config{})
+					s.dialRefresher().Call("CLUSTER", "SLOTS")
+					client := s.dialIoredis(announcement)
+					if announcement == "HELLO 2" {
+						// The client opens this connection after a MOVED, and then fetches the map.
+						s.dialRefresher().Call("CLUSTER", "SLOTS")
+					}
+					if hasSubstitute {
+						s.assignOwners(thirdNode, s.Self())
+					}
+					time.Sleep(20 * time.Minute)
+					s.dial("node-redis").Expect("WATCH k", "+OK")
+					s.dialIoredis("READONLY").Call("WATCH", "{bar}k")
+					client.Call("GET", key)
+					time.Sleep(2 * time.Minute)
+					expectBlockReply(client, key, "-UNAVAILABLE...")
+					expectBlockReply(client, key, "[+OK]")
+					client.Expect("WATCH "+key, watchReply)
+				})
+			}
+		}
+	}
+}
+
+func TestEachFetchOfTheMapRenewsTheCheckAtTheMaster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startVirtualServer(t, server.Config{})
+		client := s.dialIoredis("READWRITE")
+		s.dial("node-redis").Expect("WATCH bar", "+OK")
+		for _, fetchMap := range []func(){func() {}, func() { s.dialRefresher().Call("CLUSTER", "SLOTS") }, func() { client.Call("READWRITE") }} {
+			time.Sleep(time.Minute)
+			fetchMap()
+			expectBlockReply(client, "bar", "-UNAVAILABLE...")
+			expectBlockReply(client, "bar", "[+OK]")
+		}
+	})
+}
+
+func TestMasterRunsTheWritesForAStoppedNodeInOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startVirtualServer(t, server.Config{})
+		client := s.dialIoredis("READWRITE")
+		s.assignOwners(thirdNode, s.Self())
+		time.Sleep(2 * time.Second)
+		client.Send("INCR {bar}k", "INCR {bar}k")
+		client.ExpectReplies(":1", ":2")
+	})
+}
+
+func TestStandaloneIoredisMayWatchAtAnyNode(t *testing.T) {
+	for _, test := range []struct {
+		handshake        []string
+		hasClusterClient bool
+	}{{[]string{"HELLO 3"}, false}, {nil, true}, {[]string{"CLUSTER INFO"}, true}, {[]string{"HELLO 3", "READONLY", "CLIENT MAINT_NOTIFICATIONS ON"}, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			s := startVirtualServer(t, server.Config{})
+			if test.hasClusterClient {
+				s.dialRefresher().Call("CLUSTER", "SLOTS")
+			}
+			s.dialIoredis("READONLY").Call("WATCH", "{bar}k")
+			time.Sleep(4 * time.Second)
+			client := s.dialIoredis(test.handshake...)
+			for range 30 {
+				client.Expect("EXISTS {foo}k", ":0")
+			}
+			for range 2 {
+				expectBlockReply(client, "{bar}k", "[+OK]")
+				client.Expect("WATCH {bar}k", "+OK")
+				expectBlockReply(client, "{bar}k", "[+OK]")
+				expectBlockReply(client, "{bar}k", "[+OK]")
+				s.assignOwners(thirdNode, s.Self())
+			}
+		})
+	}
+}
+
+func TestLeftoverWatchOfAnotherShardCausesARetryableError(t *testing.T) {
+	for _, isBlock := range []bool{false, true} {
+		for hasMoved, expected := range map[bool]string{false: "-CROSSSLOT...", true: "-UNAVAILABLE..."} {
 			synctest.Test(t, func(t *testing.T) {
 				s := startVirtualServer(t, server.Config{})
-				client := s.dial("ioredis")
-				s.assignOwners(thirdNode, s.Self())
-				s.dial("node-redis").Expect("WATCH "+key, "+OK")
-				if time.Sleep(2 * time.Minute); isNewConnection {
-					client = s.dial("ioredis")
+				s.AssignAllSlots(s.Self())
+				client := s.dialIoredis("READONLY")
+				if client.Expect("WATCH {bar}k", "+OK"); hasMoved {
+					s.assignOwners(secondNode, s.Self())
 				}
-				for range 2 {
-					expectBlockReply(client, key, "-UNAVAILABLE...")
+				if time.Sleep(time.Second); !isBlock {
+					client.Expect("WATCH {foo}k", expected)
+					return
 				}
-				client.Expect("WATCH "+key, "-MOVED 5061 127.0.0.1:3")
-				// Only a standalone client ignores MOVED.
-				time.Sleep(4 * time.Second)
-				client.Expect("WATCH "+key, "+OK")
+				client.Send("MULTI", "SET {foo}k v", "EXEC")
+				client.ExpectReplies("+OK", expected, "-EXECABORT...")
+				expectBlockReply(client, "{foo}k", "[+OK]")
 			})
 		}
 	}
 }
 
-func TestStandaloneIoredisMayWatchAfterAStop(t *testing.T) {
-	for _, evidence := range []string{"GET {bar}k", "HELLO 2", "CLIENT MAINT_NOTIFICATIONS ON"} {
-		synctest.Test(t, func(t *testing.T) {
-			s := startVirtualServer(t, server.Config{})
-			client := s.dial("ioredis")
-			client.Send(evidence)
-			client.Receive()
-			time.Sleep(4 * time.Second)
-			s.assignOwners(thirdNode, s.Self())
-			client.Expect("WATCH {bar}k", "+OK")
-			expectBlockReply(client, "{bar}k", "[+OK]")
-		})
-	}
-}
-
-func TestClusterKeepsItsWatchBeforeACrashIsDetected(t *testing.T) {
-	for _, isBlock := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			s := startVirtualServer(t, server.Config{})
-			client := s.dial("ioredis")
-			s.dial("node-redis").Expect("WATCH bar", "+OK")
-			time.AfterFunc(900*time.Millisecond, func() { s.assignOwners(thirdNode, s.Self()) })
-			if isBlock {
-				expectBlockReply(client, "bar", "-UNAVAILABLE...")
-			} else {
-				client.Expect("WATCH bar", "-MOVED 5061 127.0.0.1:3")
-			}
-		})
-	}
-}
-
-func TestIoredisWithFewSlotsMayWatchAtAnyNodeWithoutAStop(t *testing.T) {
-	for _, hasThirdNode := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			s := startVirtualServer(t, server.Config{})
-			if ranges := splitSlots(secondNode, s.Self()); hasThirdNode {
-				ranges[0].First = 1
-				s.AssignRanges(topology.SlotRange{Node: thirdNode}, ranges[0], ranges[1])
-			}
-			client := s.dial("ioredis")
-			for range 30 {
-				client.Expect("GET {foo}k", "_nil")
-			}
-			client.Expect("WATCH {bar}k", "+OK")
-			if expectBlockReply(client, "{bar}k", "[+OK]"); hasThirdNode {
-				// The WATCH of this block may be at the third node.
-				expectBlockReply(client, "{bar}k", "-UNAVAILABLE...")
-				client.Expect("WATCH {bar}k", "-MOVED 5061 127.0.0.1:2")
-			} else {
-				expectBlockReply(client, "{bar}k", "[+OK]")
-			}
-			client.Expect("WATCH {bar}k", "+OK")
-		})
-	}
+func TestLeftoverWatchDoesNotHideALostOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startVirtualServer(t, server.Config{})
+		client := s.dialIoredis("READONLY")
+		client.Expect("WATCH {foo}leftover", "+OK")
+		s.assignOwners(s.Self(), secondNode)
+		time.Sleep(time.Second)
+		s.assignOwners(secondNode, s.Self())
+		expectBlockReply(client, "{foo}k", "-UNAVAILABLE...")
+	})
 }

@@ -41,6 +41,8 @@ type redirect struct {
 type observedSlotMap struct {
 	ranges, previousRanges []topology.SlotRange
 	changedAt              mono.Time
+	// overlapEnd is the time until which a client can have one shard subscription at both this node and another, or 0.
+	overlapEnd mono.Time
 }
 
 type slotMapObserver struct {
@@ -48,8 +50,6 @@ type slotMapObserver struct {
 	current atomic.Pointer[observedSlotMap]
 	// delayed is the value that current had cutoverDelay ago.
 	delayed atomic.Pointer[observedSlotMap]
-	// stopTimes holds for each slot the last mono.Time at which its node left the map, or 0.
-	stopTimes [topology.SlotCount]atomic.Int64
 }
 
 func (s *Server) observeSlotMap() *observedSlotMap {
@@ -63,8 +63,8 @@ func (s *Server) observeSlotMap() *observedSlotMap {
 	changed := &observedSlotMap{ranges: ranges, changedAt: s.config.Clock.Now()}
 	if previous != nil {
 		changed.previousRanges = previous.ranges
-		observer.recordStops(previous.ranges, ranges, changed.changedAt)
 	}
+	changed.overlapEnd = s.computeOverlapEnd(previous, changed)
 	observer.current.Store(changed)
 	time.AfterFunc(cutoverDelay, func() {
 		observer.mutex.Lock()
@@ -146,10 +146,10 @@ type inputBatch struct {
 }
 
 // redirectBatch returns MOVED for the writes that an ioredis Cluster has sent to a random node, because their node has stopped.
-// It would continue with that until a read gets MOVED.
+// It would continue with that until a read gets MOVED. A sole master gets all those writes, so they keep their order.
 func (c *connection) redirectBatch(shard string, isWrite bool) error {
 	l, batch := &c.library, &c.library.batch
-	if !l.isRouted || shard == "" || shard == command.DefaultShard {
+	if !c.isRouted() || l.randomRouting.role != roleUnknown || shard == "" || shard == command.DefaultShard {
 		return nil
 	}
 	slot := topology.ComputeSlot(shard)
@@ -194,7 +194,7 @@ func (c *connection) needsRedirect(slot uint16) bool {
 	l, self := &c.library, c.server.config.Topology.Self().ID
 	if !c.isOwnSlot(l.assumedMap.ranges, slot) {
 		// The client sends the slots of a node whose connection has closed to random nodes.
-		return l.isRouted
+		return c.isRouted()
 	}
 	return !servesSlots(l.currentMap.ranges, self) || !l.pipelinesWithinShard
 }

@@ -79,6 +79,7 @@ type Server struct {
 	// migrationEnd is the mono.Time until which node-redis may be handling a push that names this node as a source.
 	migrationEnd atomic.Int64
 	watchMarks   watchMarks
+	mapFetches   mapFetchLog
 
 	// draining is closed, and isDraining set, when Shutdown begins. drained is closed once all connections have ended.
 	draining, drained chan struct{}

@@ -118,9 +118,17 @@ func (c *connection) prepareShardSubscription(topic pubsub.Topic) (time.Duration
 // mayOverlapSubscriptions reports whether a client can have one shard subscription at both this node and another.
 func (s *Server) mayOverlapSubscriptions() bool {
 	current := s.slotMapObserver.current.Load()
-	// The client itself disconnects from a node that has no slots.
-	return current != nil && s.config.Clock.Now().Sub(current.changedAt) < filterDuration && hasSeveralNodes(current.ranges) &&
-		!slices.ContainsFunc(current.previousRanges, func(served topology.SlotRange) bool { return !servesSlots(current.ranges, served.Node.ID) })
+	return current != nil && s.config.Clock.Now() < current.overlapEnd
+}
+
+// computeOverlapEnd returns the overlapEnd of changed. previous is nil for the first map.
+func (s *Server) computeOverlapEnd(previous, changed *observedSlotMap) mono.Time {
+	// The client itself disconnects from a node that has no slots. At the other nodes, an earlier overlap continues.
+	hasRemovedNode := slices.ContainsFunc(changed.previousRanges, func(served topology.SlotRange) bool { return !servesSlots(changed.ranges, served.Node.ID) })
+	if !hasSeveralNodes(changed.ranges) || hasRemovedNode && (changed.changedAt >= previous.overlapEnd || !servesSlots(changed.ranges, s.config.Topology.Self().ID)) {
+		return 0
+	}
+	return changed.changedAt.Add(filterDuration)
 }
 
 // chooseNodeFilter returns the filter of a message for this region. It runs on the event loop.

@@ -15,6 +15,7 @@ import (
 	"sunkv/internal/redis/server/servertest"
 	"sunkv/internal/testing/pipelistener"
 	"sunkv/internal/testing/resptest"
+	"sunkv/internal/topology"
 )
 
 // startPubSubServer starts a virtualServer whose subscriptions work.
@@ -171,5 +172,31 @@ func TestLaterChangesDoNotPostponeACutover(t *testing.T) {
 			time.Sleep(10 * time.Second)
 		}
 		client.ExpectReplies(`>["smessage" "{foo}c" "first"]`, `>["smessage" "{foo}c" "second"]`)
+	})
+}
+
+func TestStopAfterAJoinKeepsTheFilterAtThePreviousOwner(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startPubSubServer(t, servertest.NewTopology(""))
+		s.assignOwners(secondNode, s.Self())
+		client := s.dialShardSubscriber()
+		client.Call("SSUBSCRIBE", "{foo}c")
+		time.Sleep(time.Minute)
+		for _, firstOwner := range []topology.Node{secondNode, s.Self()} {
+			ranges := splitSlots(s.Self(), thirdNode)
+			ranges[0].First = 1
+			s.AssignRanges(topology.SlotRange{Node: firstOwner}, ranges[0], ranges[1])
+			time.Sleep(500 * time.Millisecond)
+		}
+		for _, payload := range []string{"before", "after"} {
+			s.RelayShardMessage("foo", "{foo}c", payload, s.Server.Server)
+			time.Sleep(time.Second)
+		}
+		// thirdNode delivers the message after the cutover.
+		for _, expected := range []string{`>["smessage" "{foo}c" "before"]`, `>["sunsubscribe" "{foo}c" :0]`} {
+			if reply := skipMapNotices(client); !reply.Matches(expected) {
+				t.Errorf("the subscriber got %s, expected %s", reply, expected)
+			}
+		}
 	})
 }

@@ -33,7 +33,7 @@ type slotChangeState struct {
 	// hasDelayedForeignSlot is set from the delay of a slot that is another node's until the next change of settledMap.
 	hasDelayedForeignSlot bool
 	// checkedShards holds the hashes of the shards with a WATCH or a block in the lostWatchWindow that ends at lostWatchEnd.
-	checkedShards map[uint64]struct{}
+	checkedShards shardSet
 	lostWatchEnd  mono.Time
 	// isStandalone is set by a request for another node's slot while the map is stable.
 	isStandalone bool
@@ -46,7 +46,7 @@ type slotChangeState struct {
 // mayFollowSlotMap reports whether the connection can belong to the cluster client of ioredis or node-redis.
 func (c *connection) mayFollowSlotMap() bool {
 	l := &c.library
-	return l.isRouted || !l.slotChange.isStandalone && (l.name == libraryNodeRedis || l.name == libraryIoredis && !l.hasRequestedNotifications)
+	return c.isRouted() || !l.slotChange.isStandalone && (l.name == libraryNodeRedis || l.name == libraryIoredis && !l.hasRequestedNotifications)
 }
 
 // measureStableDuration returns the time since the slot map of this node or, after a pause, of the others last changed.
@@ -56,20 +56,18 @@ func (s *Server) measureStableDuration(current *observedSlotMap) time.Duration {
 
 // waitForPreviousOwner precedes each request for shard.
 func (c *connection) waitForPreviousOwner(shard string) {
-	// A client routes a key without a hash tag by its whole name.
-	hasSlot := shard != command.DefaultShard
-	isMisrouted := hasSlot && c.library.name == libraryIoredis && c.detectRandomRouting(topology.ComputeSlot(shard))
-	if !isMisrouted && !c.mayFollowSlotMap() {
+	if !c.mayFollowSlotMap() {
 		return
 	}
+	// A client routes a key without a hash tag by its whole name.
+	hasSlot := shard != command.DefaultShard
 	s, state, slot := c.server, &c.library.slotChange, topology.ComputeSlot(shard)
 	current, isOwn := s.slotMapObserver.current.Load(), c.isOwnSlot(s.config.Topology.ServingRanges(), slot)
 	if current == nil || state.settledMap == nil || c.isOwnSlot(current.ranges, slot) != isOwn {
 		current = s.observeSlotMap()
 	}
 	if hasSlot && hasSeveralNodes(current.ranges) {
-		state.isStandalone = !isOwn && !isMisrouted && !c.library.isRouted && s.measureStableDuration(current) >= slotChangeWindow &&
-			c.library.randomRouting.measureDetectionDelay(c.receiptTime) == 0
+		state.isStandalone = !isOwn && !c.isRouted() && !c.mayBeUnannouncedMaster() && s.measureStableDuration(current) >= slotChangeWindow
 		state.mayRouteBySlot.Store(!state.isStandalone)
 	}
 	switch {
@@ -89,7 +87,7 @@ func (c *connection) waitForPreviousOwner(shard string) {
 		state.settledMap, state.hasDelayedForeignSlot = current, false
 		c.suspectLostWatches()
 		c.delayInput(slotChangeDelay)
-	case isMisrouted && c.library.isRouted && !state.hasDelayedForeignSlot:
+	case hasSlot && c.detectRandomRouting(slot) && !state.hasDelayedForeignSlot:
 		// The client may have learned of a change from another node.
 		state.hasDelayedForeignSlot = true
 		c.suspectLostWatches()

@@ -65,6 +65,17 @@ func (s *virtualServer) dial(library string) *resptest.Client {
 	return client
 }
 
+// dialWithoutRole returns a connection of an ioredis Cluster that only its many slots of this node identify.
+func (s *virtualServer) dialWithoutRole() *resptest.Client {
+	client := s.dial("ioredis")
+	for index := range 400 {
+		if shard := fmt.Sprint("team", index); topology.ComputeSlot(shard) >= topology.ComputeSlot("foo") {
+			client.Expect("GET {"+shard+"}k", "_nil")
+		}
+	}
+	return client
+}
+
 func TestNewOwnerWaitsForCommandsAtThePreviousOwner(t *testing.T) {
 	for _, isNewConnection := range []bool{false, true} {
 		for _, commands := range [][]string{{"SET {bar}k second"}, {"MULTI", "SET {bar}k second", "EXEC"}} {
@@ -142,7 +153,7 @@ func TestIoredisThatOnlyWritesGetsMovedForSlotOfStoppedNode(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			s := startVirtualServer(t, server.Config{})
-			client := s.dial("ioredis")
+			client := s.dialWithoutRole()
 			for range 30 {
 				client.Send(slices.Repeat([]string{"SET {foo}k v"}, test.pipelineLength)...)
 				client.ExpectReplies(slices.Repeat([]string{"+OK"}, test.pipelineLength)...)
@@ -246,10 +257,7 @@ func TestSubstituteDoesNotMistakeStandaloneIoredisForACluster(t *testing.T) {
 func TestAwaitedCommandMayReturnAfterAMovedToAStoppedNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := startVirtualServer(t, server.Config{})
-		client := s.dial("ioredis")
-		for range 30 {
-			client.Expect("GET {foo}k", "_nil")
-		}
+		client := s.dialWithoutRole()
 		s.assignOwners(thirdNode, s.Self())
 		time.Sleep(2 * time.Second)
 		client.Expect("GET {bar}k", "-MOVED...")
@@ -264,19 +272,19 @@ func expectBlockReply(client *resptest.Client, key, expected string) {
 }
 
 func TestRandomNodeAcceptsNeitherWatchNorItsBlock(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := startVirtualServer(t, server.Config{})
-		client := s.dial("ioredis")
-		for range 30 {
-			client.Expect("GET {foo}k", "_nil")
-		}
-		s.assignOwners(thirdNode, s.Self())
-		client.Expect("WATCH {bar}k", "-MOVED 5061 127.0.0.1:3")
-		for range 2 {
-			expectBlockReply(client, "{foo}k", "[+OK]")
-			expectBlockReply(client, "{bar}k", "-UNAVAILABLE...")
-		}
-	})
+	// With secondNode, the client has lost only its connection.
+	for _, owner := range []topology.Node{secondNode, thirdNode} {
+		synctest.Test(t, func(t *testing.T) {
+			s := startVirtualServer(t, server.Config{})
+			client := s.dialWithoutRole()
+			s.assignOwners(owner, s.Self())
+			client.Expect("WATCH {bar}k", "-MOVED 5061 "+owner.ClientAddress)
+			for range 2 {
+				expectBlockReply(client, "{foo}k", "[+OK]")
+				expectBlockReply(client, "{bar}k", "-UNAVAILABLE...")
+			}
+		})
+	}
 }
 
 func TestWatchWithoutAHashTagDoesNotEndTheCheck(t *testing.T) {

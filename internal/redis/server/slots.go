@@ -99,7 +99,7 @@ func (c *connection) runCluster(arguments [][]byte) error {
 	case isSubcommand(arguments, "nodes", 0):
 		c.replyNodes(c.listServingRanges())
 	case isSubcommand(arguments, "info", 0):
-		c.library.hasSentClusterInfo = true
+		c.recordClusterInfo()
 		return c.replyLines(fmt.Sprintf("cluster_state:ok\ncluster_slots_assigned:%[1]d\ncluster_slots_ok:%[1]d\n"+
 			"cluster_slots_pfail:0\ncluster_slots_fail:0\ncluster_known_nodes:%[2]d\ncluster_size:%[2]d\n",
 			topology.SlotCount, len(listServingNodes(c.listServingRanges()))))
@@ -115,12 +115,18 @@ func (c *connection) runCluster(arguments [][]byte) error {
 
 func (c *connection) replySlots(ranges []topology.SlotRange) {
 	c.slotMap = fetchedSlotMap{ranges: ranges, checkTime: c.receiptTime}
-	reply := resp.AppendArray(c.replies, len(ranges))
+	reply, master := resp.AppendArray(c.replies, len(ranges)), c.chooseSoleMaster(ranges)
 	for _, slotRange := range ranges {
-		host, port := splitClientAddress(slotRange.Node)
-		reply = resp.AppendInteger(resp.AppendInteger(resp.AppendArray(reply, 3), int64(slotRange.First)), int64(slotRange.Last))
-		reply = resp.AppendInteger(resp.AppendBulk(resp.AppendArray(reply, 3), host), int64(port))
-		reply = resp.AppendBulk(reply, formatNodeID(slotRange.Node.ID))
+		nodes := []topology.Node{{}, slotRange.Node}
+		if master == 0 || master == slotRange.Node.ID {
+			nodes = nodes[1:]
+		}
+		reply = resp.AppendInteger(resp.AppendInteger(resp.AppendArray(reply, 2+len(nodes)), int64(slotRange.First)), int64(slotRange.Last))
+		for _, node := range nodes {
+			host, port := splitClientAddress(node)
+			reply = resp.AppendInteger(resp.AppendBulk(resp.AppendArray(reply, 3), host), int64(port))
+			reply = resp.AppendBulk(reply, formatNodeID(node.ID))
+		}
 	}
 	c.replies = reply
 }

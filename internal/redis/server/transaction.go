@@ -24,6 +24,9 @@ type transactionState struct {
 	// slot is that of the first written key in a block of ioredis, if hasSlot is set.
 	slot    uint16
 	hasSlot bool
+	// watchMap is the slot map at the last WATCH of a possible cluster client, or nil. watchSlot is that of its first key.
+	watchMap  *observedSlotMap
+	watchSlot uint16
 }
 
 // recordSlot takes a valid command of the block. ioredis does not route by the keys of ONCE and REQUIRE.
@@ -95,20 +98,23 @@ func (c *connection) addWatches(spec *command.Spec, words [][]byte) error {
 	if err := spec.Encode(&c.request, c.protocol, words); err != nil {
 		return err
 	}
-	c.awaitStopDetection(computeClientSlot(words[1]))
 	if err := c.markWatch(c.request.Shard); err != nil {
 		return err
 	}
 	if err := c.redirectWatch(words[1]); err != nil {
 		return err
 	}
+	c.recordForeignShard(c.request.Shard, computeClientSlot(words[1]))
 	c.request.Deadline = c.receiptTime.Add(c.server.config.Deadline)
 	response := c.readNow(c.detachRequest(&c.request))
 	if response.Err != nil {
 		return c.server.newFailure(codeUnavailable, response.Err)
 	}
 	if err := c.transaction.block.AddWatches(words[1:], response.Result); err != nil {
-		return err
+		return c.translateCrossSlotError(err)
+	}
+	if c.mayFollowSlotMap() {
+		c.transaction.watchMap, c.transaction.watchSlot = c.server.slotMapObserver.current.Load(), computeClientSlot(words[1])
 	}
 	return c.reserveBlockMemory()
 }
@@ -157,13 +163,10 @@ func (c *connection) runExec([][]byte) error {
 		if err := c.checkRedirect(request.Shard); err != nil {
 			return err
 		}
-		if state.hasSlot {
-			c.awaitStopDetection(state.slot)
-		}
 		if c.waitForPreviousOwner(request.Shard); c.library.assumedMap != nil && request.Shard != command.DefaultShard {
 			c.noteSlot(topology.ComputeSlot(request.Shard))
 		}
-		if request.Write && !state.block.HasWatches() && (state.hasSlot && c.detectRandomBlock(state.slot) || c.mayHaveLostWatch(request.Shard)) {
+		if request.Write && c.needsWatchMarkCheck(request.Shard, &state) {
 			command.RequireNoWatchMark(&request)
 		}
 		request.Deadline = c.receiptTime.Add(c.server.config.Deadline)

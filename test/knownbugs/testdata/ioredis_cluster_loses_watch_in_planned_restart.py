@@ -1,11 +1,10 @@
-"""The blocks of an ioredis Cluster that uses RESP2 run without their WATCH while a node is stopped, and overwrite other writes.
+"""The block of an ioredis Cluster with RESP2 and no ready check runs without its WATCH, and overwrites another write.
 
-Trigger: new clients with `protocol: 2` increment counters through WATCH, GET and MULTI after one of three nodes has got SIGTERM.
-Cause: ioredis sends WATCH and MULTI to random nodes, which cannot distinguish its connections from those of standalone clients.
+Trigger: a node gets SIGTERM between the WATCH and the MULTI of clients with `protocol: 2` and `enableReadyCheck: false`.
+Cause: ioredis sends the block to its master, which cannot distinguish that connection from a standalone client's.
 --control stops no node. Needs node and NODE_PATH with ioredis.
 """
 
-import json
 import signal
 import subprocess
 import sys
@@ -16,33 +15,16 @@ import harness
 NODE_PROGRAM = """
 const Redis = require("ioredis");
 const { once } = require("node:events");
-const { setTimeout: sleep } = require("node:timers/promises");
 const [port, ...keys] = process.argv.slice(1);
-const options = { retryDelayOnFailover: 0, redisOptions: { protocol: 2, autoResendUnfulfilledCommands: false, socketTimeout: 5000 } };
-const result = { acknowledgedCount: 0, errorCount: 0 };
-async function incrementCounter(client, key) {
-  for (const deadline = Date.now() + 6000; Date.now() < deadline; ) {
-    try {
-      await client.watch(key);
-      const value = Number(await client.get(key));
-      await sleep(20 + 30 * Math.random());
-      if (await client.multi().set(key, value + 1).exec()) result.acknowledgedCount++;
-    } catch {
-      result.errorCount++;
-      await sleep(20);
-    }
-  }
-}
+const options = { enableReadyCheck: false, retryDelayOnFailover: 0, redisOptions: { protocol: 2, autoResendUnfulfilledCommands: false } };
 (async () => {
-  const clients = [...keys, ...keys, ...keys].map(() => new Redis.Cluster([`redis://127.0.0.1:${port}`], options).on("error", () => {}));
-  for (const client of clients) {
-    await client.ping();
-    await Promise.all(client.nodes().map((node) => node.ping()));
-  }
+  const clients = keys.map(() => new Redis.Cluster([`redis://127.0.0.1:${port}`], options).on("error", () => {}));
+  await Promise.all(clients.map((client) => once(client, "ready")));
+  await Promise.all(clients.map((client, index) => Promise.all([...keys.map((key) => client.get(key)), client.watch(keys[index])])));
   console.log(clients.every((client) => client.nodes().length === 3) ? "ready" : "incomplete slot map");
   await once(process.stdin, "data");
-  await Promise.all(clients.map((client, index) => incrementCounter(client, keys[index % keys.length])));
-  console.log(JSON.stringify(result));
+  await Promise.all(clients.map((client) => Promise.race([once(client, "-node"), new Promise((resolve) => setTimeout(resolve, 10000))])));
+  await Promise.allSettled(clients.map((client, index) => client.multi().set(keys[index], "stale").exec()));
   process.exit(0);
 })();
 """
@@ -50,21 +32,22 @@ async function incrementCounter(client, key) {
 
 def run_case(is_control: bool) -> tuple[bool, str]:
     with harness.start_process_cluster(3, 3) as cluster:
-        client, keys = cluster.create_client("singapore"), [f"{{team{index}}}counter" for index in range(16)]
-        assert all(client.retry_command("SET", key, 0) == "OK" for key in keys)
+        client, keys = cluster.create_client("singapore"), [f"{{team{index}}}key" for index in range(16)]
+        assert all(client.retry_command("SET", key, "old") == "OK" for key in keys)
+        # For a minute after a change of the slot map, nodes check the first blocks of every new connection.
+        time.sleep(62)
         program = subprocess.Popen(["node", "-e", NODE_PROGRAM, str(cluster.get_port("tokyo")), *keys], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         try:
             assert program.stdout.readline() == "ready\n"
+            assert all(client.retry_command("SET", key, "new") == "OK" for key in keys)
+            print(file=program.stdin, flush=True)
             if not is_control:
                 cluster.stop_nodes("tokyo-2", signal_number=signal.SIGTERM)
-            time.sleep(0.1)
-            result = json.loads(program.communicate("\n", timeout=30)[0])
+            assert program.wait(30) == 0
         finally:
             program.kill()
-        total = sum(int(client.retry_command("GET", key)) for key in keys)
-    expected = result["acknowledgedCount"]
-    assert expected > 0
-    return total >= expected, f"expected a sum of at least {expected} acknowledged increments; got {total}, with {result['errorCount']} errors"
+        stale_count = sum(client.retry_command("GET", key) == "stale" for key in keys)
+    return stale_count == 0, f"expected all {len(keys)} blocks to fail after a change of their watched keys; {stale_count} ran"
 
 
 if __name__ == "__main__":
