@@ -182,9 +182,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A dropped shard served because its drop had no notice](bug-dropped_shard_serves_without_notice.md) | Current |
 | [Without each region's second node, no first node can restart](bug-failed_second_nodes_block_restart_of_first_nodes.md) | Current |
 | [A fast clock expired keys early while regions were down](bug-fast_clock_expires_keys_early.md) | Current |
-| [An ioredis `Cluster` loses its `WATCH` if a crashed node restarts at once](bug-ioredis_cluster_loses_watch_after_fast_restart.md) | Current |
 | [An ioredis Cluster's blocks ran without their WATCH while a node was stopped](bug-ioredis_cluster_loses_watch_in_planned_restart.md) | Current |
-| [An ioredis Cluster reordered writes after a node stopped](bug-ioredis_cluster_reorders_writes_after_node_stops.md) | Current |
 | [One later write fails part of a forwarded pipeline on a slow link](bug-later_write_fails_forwarded_pipeline.md) | Current |
 | [A redirected read ran after a later write](bug-moved_read_runs_after_later_write.md) | Current |
 | [Pipelined remote reads timed out](bug-pipelined_remote_reads_time_out.md) | Current |
@@ -193,8 +191,6 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A resumed load mixed a quarantined and an intact replica](bug-resumed_load_mixes_quarantined_replica.md) | Current |
 | [A rollback wait outlives the recovery of its shard](bug-rollback_wait_outlives_recovered_shard.md) | Current |
 | [A Socket.IO server exited during a failover](bug-socket_io_server_exits_in_failover.md) | Current |
-| [A standalone ioredis client got MOVED for WATCH](bug-standalone_ioredis_cannot_watch.md) | Current |
-| [An ioredis `Cluster` gets shard messages twice if a node stops just after a join](bug-stop_after_join_repeats_shard_messages.md) | Current |
 | [In four regions, a restart waits without one region and one counterpart](bug-weighted_witnesses_block_restart.md) | Current |
 
 ## Closed bugs
@@ -309,9 +305,11 @@ Figures, package names and test names are those of the entry's time, and older e
 | [An invalid cursor got status 503](bug-invalid_cursor_is_retryable.md) | Current |
 | [Nodes refused an ioredis Cluster's awaited commands during a rolling restart](bug-ioredis_cluster_awaited_commands_refused_after_moved.md) | Current |
 | [An ioredis Cluster got shard messages twice](bug-ioredis_cluster_gets_shard_messages_twice.md) | Current |
+| [An ioredis `Cluster` loses its `WATCH` if a crashed node restarts at once](bug-ioredis_cluster_loses_watch_after_fast_restart.md) | Current |
 | [A cluster client lost the WATCH of a key without a hash tag](bug-ioredis_cluster_loses_watch_of_untagged_key.md) | Current |
 | [A cluster client lost its WATCH when a node was added](bug-ioredis_cluster_loses_watch_when_node_is_added.md) | Current |
 | [An ioredis Cluster missed shard messages when a node was added](bug-ioredis_cluster_misses_shard_messages_when_node_is_added.md) | Current |
+| [An ioredis Cluster reordered writes after a node stopped](bug-ioredis_cluster_reorders_writes_after_node_stops.md) | Current |
 | [ioredis repeated a write after a later one](bug-ioredis_cluster_reorders_writes_after_tryagain.md) | Current |
 | [A quiet ioredis client's write survived a pause](bug-ioredis_quiet_cluster_write_survives_pause.md) | Current |
 | [An isolated node reported that it served](bug-isolated_node_reports_serving.md) | Current |
@@ -322,6 +320,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A late reply of the catalog skipped writes inside a pipeline](bug-late_catalog_reply_skips_pipelined_writes.md) | Current |
 | [A late fence announcement had no effect](bug-late_fence_announcement_is_ignored.md) | Current |
 | [A write overtook a PUBLISH that another shard delayed](bug-later_write_overtakes_publish.md) | Current |
+| [A leftover WATCH caused CROSSSLOT after a slot change](bug-leftover_watch_causes_crossslot.md) | Current |
 | [Local reads waited for writes to other fields](bug-local_reads_wait_for_other_fields.md) | Current |
 | [The write-ahead log alone used up the disk reserve](bug-log_alone_exhausts_disk_reserve.md) | Current |
 | [The write-ahead log reached twice its limit](bug-log_exceeds_size_limit.md) | Current |
@@ -443,9 +442,11 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A read from a stalled disk ignored its deadline](bug-stalled_disk_read_ignores_deadline.md) | Current |
 | [Stalled requests without a password blocked the admin port](bug-stalled_requests_block_admin_port.md) | Current |
 | [A spool that did not fit kept its node below the reserve](bug-stalled_spool_blocks_writes.md) | Current |
+| [A standalone ioredis client got MOVED for WATCH](bug-standalone_ioredis_cannot_watch.md) | Current |
 | [A standalone ioredis client got MOVED after another node's restart](bug-standalone_ioredis_gets_moved_after_peer_restart.md) | Current |
 | [The policy static-readers ignored the daily move limits](bug-static_readers_exceeds_move_limits.md) | Current |
 | [`status` omitted a removed node that stayed for its archive](bug-status_omits_removed_node.md) | Current |
+| [An ioredis `Cluster` gets shard messages twice if a node stops just after a join](bug-stop_after_join_repeats_shard_messages.md) | Current |
 | [Stored replies of SET with GET filled all disks](bug-stored_set_replies_fill_all_disks.md) | Current |
 | [A slight overload of a link was found late](bug-storm_queue_at_one_sender.md) | Current |
 | [A connection that subscribed and published got ever later replies](bug-subscribe_and_publish_delay_connection_without_bound.md) | Current |

@@ -21,7 +21,7 @@ they pass the redirected ones.
 
 **Cost.** That delay. A `Cluster` that pipelines within shards uses an added node only with `slotsRefreshInterval`. Commands that cross a `MOVED` fail.
 
-**What remains.** A command that takes over 700 ms longer than its successor, or a client that connects to the new owner over 10 s after the change. Neither library lets a node see the order:
+**What remains.** A command that takes over 700 ms longer than its successor, or a client that connects to the new owner over 10 s after the change, or again after a lost connection. Neither library lets a node see the order:
 `getInfoFromNode` in ioredis 6.2 replaces `slots` without regard to unanswered commands, and `#handleSmigrated` in node-redis 6.4 unpauses the destination before it awaits those of the source.
 Their connections carry no client id and no sequence number, so the new owner receives the same bytes as from an unrelated client. Only refusing every foreign slot would keep the order,
 and that fails standalone clients and the commands of each planned change. Await each command, use one block, or use a standalone client.
