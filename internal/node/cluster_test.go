@@ -23,10 +23,7 @@ import (
 	"sunkv/internal/tools/devcluster"
 )
 
-func TestMain(m *testing.M) {
-	processcluster.UseSmallCaches()
-	processcluster.Main(m)
-}
+func TestMain(m *testing.M) { processcluster.Main(m) }
 
 func setUntilAcknowledged(t *testing.T, client *redis.Client, key, value string) {
 	t.Helper()

@@ -16,7 +16,7 @@ import (
 func startAndKillNode(t *testing.T, dataDirectory string) {
 	t.Helper()
 	command := exec.CommandContext(t.Context(), "sh", "-c", `umask 0 && exec "$0" "$@"`,
-		processcluster.BuildBinary(t), "node", "--region", "tokyo", "--data-dir", dataDirectory, "--log-format", "json", "--cache-mib", "64",
+		processcluster.BuildBinary(t), "node", "--region", "tokyo", "--data-dir", dataDirectory, "--log-format", "json",
 		"--client-address", "127.0.0.1:0", "--admin-address", "127.0.0.1:0", "--peer-address", "127.0.0.1:0")
 	log, err := command.StderrPipe()
 	if err = errors.Join(err, command.Start()); err != nil {

@@ -18,7 +18,7 @@ import (
 func startPipedCluster(t *testing.T) (first *standaloneNode, command *exec.Cmd, closeLog func() error) {
 	t.Parallel()
 	command = exec.CommandContext(t.Context(), "sh", "-c", `ulimit -n 256 && exec "$0" "$@"`,
-		processcluster.BuildBinary(t), "node", "--region", "tokyo", "--data-dir", t.TempDir(), "--log-format", "json", "--cache-mib", "64",
+		processcluster.BuildBinary(t), "node", "--region", "tokyo", "--data-dir", t.TempDir(), "--log-format", "json",
 		"--client-address", "127.0.0.1:0", "--admin-address", "127.0.0.1:0", "--peer-address", "127.0.0.1:0")
 	log, err := command.StderrPipe()
 	if err == nil {

@@ -50,7 +50,7 @@ func startNodeAtAddress(t *testing.T, peerAddress, dataDirectory, blockLimit, na
 	defer logFile.Close()
 	region, _, _ := strings.Cut(name, "-")
 	command := exec.CommandContext(t.Context(), "sh", "-c", `ulimit -f "$0" && exec "$@"`, blockLimit,
-		processcluster.BuildBinary(t), "node", "--name", name, "--region", region, processcluster.SmallCacheFlag,
+		processcluster.BuildBinary(t), "node", "--name", name, "--region", region,
 		"--data-dir", node.dataDirectory, "--join", strings.Join(joinAddresses, ","), "--log-format", "json",
 		"--client-address", "127.0.0.1:0", "--admin-address", "127.0.0.1:0", "--peer-address", peerAddress)
 	command.Stderr = logFile

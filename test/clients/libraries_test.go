@@ -35,7 +35,7 @@ func (s *session) handOff(t *testing.T) {
 
 func TestClientsAcrossAHandoff(t *testing.T) {
 	t.Parallel()
-	cluster := processcluster.StartCluster(t, devcluster.Options{Regions: processcluster.ThreeRegions, NodesPerRegion: 2, DisableEmulator: true})
+	cluster := processcluster.StartCluster(t, devcluster.Options{Regions: processcluster.ThreeRegions, NodesPerRegion: 2})
 	for name, run := range map[string]func(*testing.T, *session){
 		"go-redis":         runGoRedis,
 		"ioredis":          runIoredis,

@@ -13,10 +13,7 @@ import (
 	"sunkv/internal/tools/devcluster"
 )
 
-func TestMain(m *testing.M) {
-	processcluster.UseSmallCaches()
-	processcluster.Main(m)
-}
+func TestMain(m *testing.M) { processcluster.Main(m) }
 
 // listAddresses returns the client addresses of a region's nodes.
 func listAddresses(cluster *devcluster.Cluster, region string) (addresses []string) {

@@ -21,7 +21,7 @@ import (
 func TestIoredisOptionsKeepOrderAfterANodeStops(t *testing.T) {
 	t.Parallel()
 	processcluster.RequireProgram(t, "node", "--eval", "require('ioredis')")
-	cluster := processcluster.StartCluster(t, devcluster.Options{Regions: processcluster.ThreeRegions, NodesPerRegion: 3, DisableEmulator: true})
+	cluster := processcluster.StartCluster(t, devcluster.Options{Regions: processcluster.ThreeRegions, NodesPerRegion: 3})
 	runScriptDuring(t, func() {
 		if err := cluster.StartFault(devcluster.Fault{Action: "kill", Target: "tokyo-3"}); err != nil {
 			t.Fatal(err)

@@ -12,7 +12,7 @@ func TestSocketIOAdaptersDeliverBetweenRegionsAcrossAHandoff(t *testing.T) {
 	t.Parallel()
 	processcluster.RequireProgram(t, "node", "--eval",
 		"['ioredis', 'redis', 'socket.io', 'socket.io-client', '@socket.io/redis-adapter', '@socket.io/redis-streams-adapter'].map(require)")
-	cluster := processcluster.StartCluster(t, devcluster.Options{Regions: processcluster.ThreeRegions, NodesPerRegion: 2, DisableEmulator: true})
+	cluster := processcluster.StartCluster(t, devcluster.Options{Regions: processcluster.ThreeRegions, NodesPerRegion: 2})
 	if err := newSunkvClient(t, cluster, "tokyo").Set(t.Context(), "key", "value", 0).Err(); err != nil {
 		t.Fatal(err)
 	}

@@ -24,10 +24,7 @@ import (
 
 var screenshotDirectory = flag.String("screenshots", "", "absolute path of a `directory` for a screenshot of each checked state")
 
-func TestMain(m *testing.M) {
-	processcluster.UseSmallCaches()
-	processcluster.Main(m)
-}
+func TestMain(m *testing.M) { processcluster.Main(m) }
 
 func requireBrowser(t *testing.T) {
 	processcluster.RequireProgram(t, "chromium", "--version")

@@ -232,10 +232,7 @@ func (c *comparison) runSteps(stepCount int) {
 	}
 }
 
-func TestMain(m *testing.M) {
-	processcluster.UseSmallCaches()
-	processcluster.Main(m)
-}
+func TestMain(m *testing.M) { processcluster.Main(m) }
 
 func TestRepliesMatchValkeyInMemory(t *testing.T) {
 	t.Parallel()

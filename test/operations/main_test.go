@@ -15,10 +15,7 @@ import (
 	"sunkv/internal/tools/devcluster"
 )
 
-func TestMain(m *testing.M) {
-	processcluster.UseSmallCaches()
-	processcluster.Main(m)
-}
+func TestMain(m *testing.M) { processcluster.Main(m) }
 
 // fixture is a cluster without delays, which the test reaches through its first node.
 type fixture struct {
@@ -66,13 +63,11 @@ func (f *fixture) decodeOutput(result any, arguments ...string) {
 }
 
 // runRedis returns the reply to a command as text, and repeats the command while it gets a retryable refusal.
-// It also repeats a SET or MSET whose outcome is unknown, which a node may answer during any failure.
 func (f *fixture) runRedis(words ...any) (text string) {
 	f.t.Helper()
 	testwait.Until(f.t, fmt.Sprintf("%.40q is served", words), func() bool {
 		reply, err := f.client.Do(f.t.Context(), words...).Result()
-		isRetryable := redis.HasErrorPrefix(err, "TRYAGAIN") || redis.HasErrorPrefix(err, "UNAVAILABLE") ||
-			redis.HasErrorPrefix(err, "UNKNOWN") && (words[0] == "SET" || words[0] == "MSET")
+		isRetryable := redis.HasErrorPrefix(err, "TRYAGAIN") || redis.HasErrorPrefix(err, "UNAVAILABLE")
 		if err != nil && !isRetryable && !errors.Is(err, redis.Nil) {
 			f.t.Fatalf("%.40q: %v", words, err)
 		}

@@ -16,10 +16,7 @@ import (
 	"sunkv/internal/tools/devcluster"
 )
 
-func TestMain(m *testing.M) {
-	processcluster.UseSmallCaches()
-	processcluster.Main(m)
-}
+func TestMain(m *testing.M) { processcluster.Main(m) }
 
 const (
 	shardCount = 6

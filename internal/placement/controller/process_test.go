@@ -32,10 +32,7 @@ import (
 
 var latencyShare = flag.Float64("latency-share", 0.1, "share of the real round trips that the test of pinned handoffs uses")
 
-func TestMain(m *testing.M) {
-	processcluster.UseSmallCaches()
-	processcluster.Main(m)
-}
+func TestMain(m *testing.M) { processcluster.Main(m) }
 
 // processCluster is a cluster of real processes.
 type processCluster struct {

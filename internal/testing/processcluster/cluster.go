@@ -10,7 +10,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -23,17 +22,12 @@ import (
 
 const failureLogBytes = 3 << 10
 
-// SmallCacheFlag is for the nodes of tests that measure nothing. The default cache assumes that the node or cluster has
-// the machine to itself, and the tests run many clusters at once.
-const SmallCacheFlag = "--cache-mib=64"
-
 // ThreeRegions is the smallest cluster. As Options.Regions without RTTMillis, it has no delay.
 var ThreeRegions = []string{"tokyo", "frankfurt", "virginia"}
 
 var (
-	prebuiltBinary   = flag.String("binary", "", "`path` of a sunkv executable to test instead of building one")
-	binaryDirectory  string
-	defaultNodeFlags []string
+	prebuiltBinary  = flag.String("binary", "", "`path` of a sunkv executable to test instead of building one")
+	binaryDirectory string
 )
 
 // Main runs a package's tests, and then deletes the binary that they built. Call it from TestMain.
@@ -53,9 +47,6 @@ func LimitParallelTests(testCount int) {
 		panic(err)
 	}
 }
-
-// UseSmallCaches makes StartCluster pass SmallCacheFlag to all nodes. Call it before Main.
-func UseSmallCaches() { defaultNodeFlags = []string{SmallCacheFlag} }
 
 var buildOnce = sync.OnceValues(func() (string, error) {
 	if *prebuiltBinary != "" {
@@ -100,7 +91,7 @@ func RunCommand(t testing.TB, arguments ...string) (string, error) {
 // the cluster, fails the test if a node crashed, and prints the end of each node's log if the test failed.
 func StartCluster(t testing.TB, options devcluster.Options) *devcluster.Cluster {
 	t.Helper()
-	options.Binary, options.NodeFlags = BuildBinary(t), slices.Concat(defaultNodeFlags, options.NodeFlags)
+	options.Binary = BuildBinary(t)
 	if options.Directory == "" {
 		options.Directory = t.TempDir()
 	}

@@ -17,10 +17,7 @@ import (
 	"sunkv/internal/tools/devcluster"
 )
 
-func TestMain(m *testing.M) {
-	processcluster.UseSmallCaches()
-	processcluster.Main(m)
-}
+func TestMain(m *testing.M) { processcluster.Main(m) }
 
 func injectFault(t *testing.T, cluster *devcluster.Cluster, fault devcluster.Fault) (undo func()) {
 	t.Helper()
