@@ -114,6 +114,9 @@ type Engine interface {
 	NewSnapshot() Snapshot
 	// IsOverloaded reports whether compactions lag, so that writes which can wait should. It can block briefly.
 	IsOverloaded() bool
+	// ComputeCopyRateLimit returns the bytes per second beyond which such writes would now delay reads, or 0 if there is
+	// no limit. It can block briefly.
+	ComputeCopyRateLimit() float64
 	// ReclaimSpace starts to free the disk space that the engine uses only for speed. It never blocks.
 	ReclaimSpace()
 	// FreeRange frees the disk space of the deleted range [lower, upper) now, without a compaction. Open snapshots may lose

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"sunkv/internal/adminapi"
+	"sunkv/internal/redis/server"
 	"sunkv/internal/testing/processcluster"
 	"sunkv/internal/tools/devcluster"
 	"sunkv/internal/tools/loadgen"
@@ -193,6 +194,9 @@ func (r *latencyRun) reportLatency(result *loadgen.Result) {
 	}
 	r.ReportMetric(result.ComputeWriteMillis(99), "write-p99-ms")
 	r.ReportMetric(float64(result.ErrorCount), "errors")
+	if millis := result.ComputeReadMillis(99); millis > float64(server.DefaultDeadline.Milliseconds()) {
+		r.Errorf("read p99 is %.0f ms, expected at most the command deadline of %v", millis, server.DefaultDeadline)
+	}
 }
 
 // measurePeak returns the requests per second of a closed loop. The server's CPU shows whether it was the limit.

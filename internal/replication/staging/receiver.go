@@ -109,18 +109,24 @@ func (r *receiver) openStream(t *transfer, source topology.NodeID, link *bandwid
 	r.service.config.Liveness.Watch(source)
 }
 
-func computeSlackBytes(link *bandwidth.Link) int {
-	return int(min(max(link.Rate()*slackDuration.Seconds(), minSlackBytes), maxSlackBytes))
+func (r *receiver) computeSlackBytes(stream *incomingStream) int {
+	rate := stream.link.Rate()
+	if limit := &r.service.scheduler.diskLimit; limit.appliesTo(stream.transfer) {
+		rate = min(rate, limit.rate)
+	}
+	return int(min(max(rate*slackDuration.Seconds(), minSlackBytes), maxSlackBytes))
 }
 
 // grantCredit passes bytes that were reserved on the link to the source.
 func (r *receiver) grantCredit(stream *incomingStream, byteCount int) {
 	stream.transfer.linkRate = stream.link.Rate()
 	stream.reservedBytes += byteCount
+	previousLimit := stream.limit
 	stream.limit = max(stream.limit, stream.reservedBytes)
 	if stream.reservedBytes >= stream.expectedBytes {
-		stream.limit = max(stream.limit, stream.reservedBytes+computeSlackBytes(stream.link))
+		stream.limit = max(stream.limit, stream.reservedBytes+r.computeSlackBytes(stream))
 	}
+	r.service.scheduler.diskLimit.recordGrant(stream, stream.limit-previousLimit, r.service.config.Loop.Now())
 	r.sendPull(stream, false)
 }
 
@@ -150,6 +156,7 @@ func (r *receiver) closeStream(t *transfer, notifySource bool) {
 	delete(r.streams, stream.id)
 	r.linkCounts[stream.link]--
 	stream.flow.Cancel(stream.reservedBytes - stream.receivedBytes)
+	r.service.scheduler.diskLimit.chargeBytes(t, stream.receivedBytes-stream.limit)
 	r.service.config.Liveness.Unwatch(stream.source)
 	if notifySource {
 		r.service.config.Network.Send(stream.source, peer.ClassReplication, kindPull, peer.Marshal(&Pull{StreamId: stream.id}))

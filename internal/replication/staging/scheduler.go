@@ -91,13 +91,14 @@ type scheduler struct {
 	// busySeconds is the duration of the backlog without the throttle.
 	busySeconds float64
 	throttle    throttle
+	diskLimit   diskLimit
 	// isOverloaded is the last answer of Engine.IsOverloaded.
 	isOverloaded, isCheckingDisk bool
 }
 
 func (s *scheduler) initialize(service *Service) {
 	s.service, s.repairLeads, s.assignedBytes = service, make(map[*bandwidth.Link]int), make(map[*bandwidth.Link]uint64)
-	s.searchTimes = make(map[*bandwidth.Link]mono.Time)
+	s.searchTimes, s.diskLimit.grantTimes = make(map[*bandwidth.Link]mono.Time), make(map[*bandwidth.Link]mono.Time)
 	s.timer = service.config.Loop.NewTimer(s.runRound)
 	for index := range s.queues {
 		s.queues[index] = newTransferQueue()
@@ -198,25 +199,29 @@ func (s *scheduler) runRound() {
 		s.planQueues(now)
 	}
 	delay := s.checkTime.Sub(now)
-	for _, link := range s.orderLinks() {
+	for _, link := range s.diskLimit.orderLinks(s.orderLinks()) {
 		delay = min(delay, s.fillLink(link))
 	}
 	if _, retryAfter := s.throttle.pollBytes(service.config.Loop.Now()); retryAfter > 0 {
+		delay = min(delay, retryAfter)
+	}
+	if _, retryAfter := s.diskLimit.pollBytes(service.config.Loop.Now()); retryAfter > 0 {
 		delay = min(delay, retryAfter)
 	}
 	s.timer.Reset(delay)
 }
 
 func (s *scheduler) checkDisk() {
-	if s.isCheckingDisk || s.service.receiver.unwrittenBytes == 0 && !s.isOverloaded {
+	if s.isCheckingDisk || s.service.receiver.unwrittenBytes == 0 && !s.diskLimit.needsCheck && !s.isOverloaded {
 		return
 	}
-	s.isCheckingDisk = true
+	s.isCheckingDisk, s.diskLimit.needsCheck = true, false
 	var isOverloaded bool
+	var rateLimit float64
 	s.service.config.Loop.Submit(eventloop.QueueScan, func() error {
-		isOverloaded = s.service.config.Engine.IsOverloaded()
+		isOverloaded, rateLimit = s.service.config.Engine.IsOverloaded(), s.service.config.Engine.ComputeCopyRateLimit()
 		return nil
-	}, func() { s.isOverloaded, s.isCheckingDisk = isOverloaded, false })
+	}, func() { s.isOverloaded, s.diskLimit.rate, s.isCheckingDisk = isOverloaded, rateLimit, false })
 }
 
 // fillLink spends the link's available budget, and returns when to look again.

@@ -29,14 +29,21 @@ const (
 // link delays the requests of both nodes. See journal/copy-deadlines.md.
 type throttle struct {
 	// rate is in bytes on the wire per second.
-	rate       float64
+	rate float64
+	tokenBucket
+}
+
+type tokenBucket struct {
 	tokens     float64
 	refillTime mono.Time
 }
 
 // pollBytes returns the credit that throttled transfers may get at now. If that is 0, retryAfter says when to ask again.
 func (t *throttle) pollBytes(now mono.Time) (byteCount int, retryAfter time.Duration) {
-	rate := max(t.rate, minThrottledRate)
+	return t.pollAtRate(now, max(t.rate, minThrottledRate))
+}
+
+func (t *tokenBucket) pollAtRate(now mono.Time, rate float64) (byteCount int, retryAfter time.Duration) {
 	grantBytes := rate * throttleInterval.Seconds()
 	t.tokens, t.refillTime = min(t.tokens+rate*now.Sub(t.refillTime).Seconds(), 2*grantBytes), now
 	if t.tokens < grantBytes {
@@ -56,8 +63,12 @@ func (s *scheduler) raisesThrottledRate(t, first *transfer, now mono.Time) bool 
 		t.position.targetTime.Sub(now).Seconds() > throttleMargin*first.position.targetTime.Sub(now).Seconds()
 }
 
-// limitCredit returns how much of neededBytes the throttle allows t now.
+// limitCredit returns how much of neededBytes the throttle and the diskLimit allow t now.
 func (s *scheduler) limitCredit(t *transfer, neededBytes int) int {
+	if s.diskLimit.appliesTo(t) {
+		byteCount, _ := s.diskLimit.pollBytes(s.service.config.Loop.Now())
+		neededBytes = min(neededBytes, byteCount)
+	}
 	if !t.isThrottled() {
 		return neededBytes
 	}

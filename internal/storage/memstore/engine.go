@@ -98,6 +98,9 @@ func (e *Engine) NewSnapshot() storage.Snapshot { return e.currentTree() }
 // IsOverloaded implements storage.Engine.
 func (e *Engine) IsOverloaded() bool { return false }
 
+// ComputeCopyRateLimit implements storage.Engine.
+func (e *Engine) ComputeCopyRateLimit() float64 { return 0 }
+
 // ReclaimSpace implements storage.Engine.
 func (e *Engine) ReclaimSpace() {}
 

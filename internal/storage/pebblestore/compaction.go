@@ -21,6 +21,7 @@ type compactionScheduler struct {
 	// granter offers free slots to waiting compactions. That needs a lock of Pebble which its callers may hold.
 	granter      backgroundTask
 	hold         compactionHold
+	readPressure readPressure
 	mutex        sync.Mutex
 	runningCount int
 	// No compaction starts before resumeTime.
@@ -80,7 +81,8 @@ func (s *compactionScheduler) releaseSlot() {
 
 func (s *compactionScheduler) newPacer() *compactionPacer {
 	return &compactionPacer{
-		isUrgent: func() bool { return s.store.GetAllowedWithoutPermission() > 1 },
+		pauseNanos: &s.readPressure.pauseNanos,
+		isUrgent:   func() bool { return s.store.GetAllowedWithoutPermission() > 1 },
 		onDone: func() {
 			s.releaseSlot()
 			s.granter.scheduleRound()

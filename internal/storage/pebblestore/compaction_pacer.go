@@ -1,6 +1,8 @@
 package pebblestore
 
 import (
+	"sync/atomic"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"sunkv/internal/platform/yield"
@@ -19,6 +21,8 @@ type compactionPacer struct {
 	// isUrgent reports that compactions lag.
 	isUrgent func() bool
 	pacer    yield.Pacer
+	// pauseNanos sums the pauses of all compactions.
+	pauseNanos *atomic.Int64
 }
 
 func (*compactionPacer) Started()                                          {}
@@ -33,5 +37,5 @@ func (p *compactionPacer) MeasureCPU(kind pebble.CompactionGoroutineKind) {
 	if p.pacer.MinShare = compactionShare; p.isUrgent() {
 		p.pacer.MinShare = urgentCompactionShare
 	}
-	p.pacer.Yield()
+	p.pauseNanos.Add(int64(p.pacer.Yield()))
 }

@@ -26,7 +26,7 @@ func Open(directory string, options Options) (storage.Engine, error) {
 		maxSegmentCount: uint32(max(maxLogMemTableCount*int64(pebbleOptions.MemTableSize)/segmentBytes, minSegmentLimit)),
 	}
 	scheduler := pebbleOptions.Experimental.CompactionScheduler.(*compactionScheduler)
-	engine.hold = &scheduler.hold
+	engine.hold, engine.readPressure = &scheduler.hold, &scheduler.readPressure
 	fs := newBufferingFS(pebbleOptions.FS)
 	pebbleOptions.FS, fs.checkCompactionSpace = fs, func() error { return engine.checkCompactionSpace(scheduler) }
 	pebbleOptions.EventListener.FlushBegin = func(info pebble.FlushInfo) {
@@ -138,6 +138,8 @@ type pebbleEngine struct {
 	cache     recordCache
 	hold      *compactionHold
 	filters   shardFilters
+	// readPressure belongs to the compactionScheduler, like hold.
+	readPressure *readPressure
 	// fileSystem is options.FS.
 	fileSystem *bufferingFS
 
@@ -154,13 +156,15 @@ type pebbleEngine struct {
 }
 
 func (e *pebbleEngine) IsOverloaded() bool {
-	if e.trimmer.isNearLimit() {
-		return true
-	}
+	return e.trimmer.isNearLimit() || e.isCompactingAtDepth(overloadSublevelCount)
+}
+
+// isCompactingAtDepth reports whether a compaction runs while level 0 has at least sublevelCount sublevels.
+func (e *pebbleEngine) isCompactingAtDepth(sublevelCount int32) bool {
 	// Pebble compacts by the overlap at any one key, which can be far below the number of sublevels. If it runs no
 	// compaction, waiting changes nothing.
 	metrics := e.db.Metrics()
-	return metrics.Levels[0].Sublevels-e.hold.countHeldSublevels() >= overloadSublevelCount && metrics.Compact.NumInProgress > 0
+	return metrics.Levels[0].Sublevels-e.hold.countHeldSublevels() >= sublevelCount && metrics.Compact.NumInProgress > 0
 }
 
 func (e *pebbleEngine) Get(key, buffer []byte) ([]byte, bool, error) {

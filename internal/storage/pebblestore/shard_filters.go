@@ -93,6 +93,7 @@ func (s *shardFilters) findFilter(key []byte) *shardFilter {
 func (s *shardFilters) Get(key, buffer []byte) (value []byte, found bool, err error) {
 	filter := s.findFilter(key)
 	if value = buffer; filter == nil || !filter.isComplete.Load() || filter.generation != s.engine.cache.generations.load(key) || filter.mayContain(xxhash.Sum64(key)) {
+		s.engine.readPressure.lookupCount.Add(1)
 		value, found, err = s.engine.pebbleReader.Get(key, buffer)
 	}
 	if !found && len(key) >= storage.ShardPrefixBytes && s.missCount.Add(1)%missSampleInterval == 0 {
