@@ -165,7 +165,6 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A blocked read missed an entry that was added and deleted between two renewals](bug-R7.md) | Current |
 | [R11: a first write took over 5 s](bug-R11.md) | Current |
 | [R12: two intact voters wait for a silent node](bug-R12.md) | Current |
-| [R13: copies stall and reads take seconds beyond the cache](bug-R13.md) | Current |
 | [R18: a split during a voter swap stops the shard](bug-R18.md) | Current |
 | [R19: a new shard that loses two disks blocks its name](bug-R19.md) | Current |
 | [R21: copies raise the latency of live writes](bug-R21.md) | Current |
@@ -203,6 +202,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [R8: accept-loss was advised for running nodes](bug-R8.md) | Current |
 | [R9: writes resumed late after all links failed](bug-R9.md) | Current |
 | [A destroyed replica repeated a lease release forever](bug-R10.md) | Current |
+| [R13: copies stalled and reads took seconds beyond the cache](bug-R13.md) | Current |
 | [R14: a flood of writes starved the creation of shards](bug-R14.md) | Current |
 | [R15: mass failover collapsed on slow links](bug-R15.md) | Current |
 | [R16: a new node with the default cache stalled replies](bug-R16.md) | Current |

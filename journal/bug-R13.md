@@ -1,18 +1,40 @@
-# R13: copies stall and reads take seconds beyond the cache
+# R13: copies stalled and reads took seconds beyond the cache
 
-Status: open
+Status: fixed
 
 **Found by** the project's own benchmarks (a model), recorded in [scheduling.md](scheduling.md).
 
-**Symptom.** On a node at 70% of its peak whose data exceeds its cache, copies stall and reads take seconds: in 4 of 4 runs at `50749f6`, against 1 of 3 at `0cdcc34`.
+**Symptom.** On a node at 70% of its peak whose data exceeded its cache, copies stopped for up to 12 s at a time, and reads took seconds.
 
-**Cause.** Never bisected. Copies deepen level 0, compactions get a small share of a busy node, and each read then searches more tables.
+**Cause.** Copies ran at the link's rate until level 0 had 10 sublevels, and then not at all. Samples of Pebble's metrics at each second, and CPU profiles, showed a feedback loop:
 
-**Test.** None runs in CI, because a smaller form did not show it. A node had one core, a cache of 64 MiB and 100 MB of values, and its tables were evicted from the page cache.
-It served `MGET`s at 70% of its peak, and no writes, while 100 MB were pinned to it, and in a second run also from it. Read p99 rose from 0.08 to 0.19 s, and from 0.09 to 0.13 s.
-The copies' progress was not measured. The original needs 8 cores of its own, and was not repeated: `go test ./test/scale -run '^$' -benchtime 1x -bench ReadLatency/disk`.
+| One run at `96809ea`, on 2 cores | Before the copies | During a stall |
+| --- | --- | --- |
+| Sublevels | 1 | 10 to 14 |
+| Hits in the block cache per second | 60,000 | 135,000 to 320,000 |
+| CPU, of about 180% at the peak | 143% | 174% |
+| Of that, compactions | 0 | 9% |
 
-**Fix.** The linked entry has earlier improvements. No fix of the remainder has been attempted. A bisection needs an idle machine and many runs
-of each commit, because the older one fails in a third of its runs too.
+The deeper level 0 took the node's spare time, so compactions got only their minimum, and needed 9 to 12 s to make room. Requests queued meanwhile.
+`0cdcc34` was run once: its peak was lower, so 70% of it left more time. The commits between were not bisected.
 
-**Workaround.** Raise `--cache-mib`, or lower the load of each node.
+**Fix.** The store limits copies to 0.5 MB/s per processor while three things hold: level 0 has 4 sublevels, many reads miss the record cache, and compactions pause for requests.
+Afterwards the limit doubles every 2 s, and ends after 12 s. Links take turns, and final passes are exempt.
+
+`go test ./test/scale -run '^$' -benchtime 1x -bench ReadLatency/disk`, on 8 cores of a busy machine with a shared disk:
+
+| Version | Peak, thousands a second | Read p99, ms | Seconds of 30 with copies | Copied, MB/s |
+| --- | --- | --- | --- | --- |
+| `0cdcc34` | 22 | 133, with 421 failed requests | At least 27 | 4.5 |
+| `96809ea` | 28, 25, 26 | 7,336, 1,221, 2,064 | 11, 20, 15 | 3.0, 7.0, 5.3 |
+| Fixed | 25, 27, 23, 24 | 116, 269, 234, 23 | At least 27 | 2.4, 1.9, 1.7, 2.1 |
+
+At 90% of its peak, one run of a draft still queued reads for 3.7 s, although its copies advanced. The target of 10 ms at 70% is still missed.
+
+**Failed attempts.** A first limit ended as soon as level 0 was shallow, and did not count the slack of a stream. Copies ran at 3.4 and 7.6 MB/s, and p99 was 594 and 659 ms.
+Charging the slack on arrival stopped all copies for 19 s in virtual time, so it is now charged with the credit.
+
+**Test.** `TestCopiesAdvanceSteadilyAtTheEnginesRateLimit` fails if staging ignores the limit, and `TestUncachedReadsLimitCopiesBeforeLevel0StopsThem` covers the store's side.
+The benchmark failed in 4 of 4 runs before. It now also fails if read p99 exceeds the command deadline, and `scripts/test-bounds.sh` runs it.
+
+**Cost.** On such a node, copies and repairs run at about 2 MB/s instead of 3 to 7. Forecast copies are planned without the limit, and can be late.

@@ -25,4 +25,5 @@ run_tests blackbox 'TestPromises' -strict-timing -faults rolling -duration 120s 
 # These two also take away quorums on purpose, so -strict-timing does not apply.
 run_tests blackbox 'TestOperatorSchedules' -schedules all
 run_tests blackbox 'TestUpgradeAfterCrash' -old-binary "$old_binary"
+run_tests scale '^$' -bench ReadLatency/disk -benchtime 1x
 exit "$exit_status"

@@ -23,6 +23,7 @@ func TestLibrariesFollowAnAddedAndARemovedNode(t *testing.T) {
 	for _, library := range []string{"ioredis", "node-redis"} {
 		t.Run(library, func(t *testing.T) {
 			t.Parallel()
+			// The emulator refuses connections to a node that it has not started.
 			cluster := processcluster.StartCluster(t, devcluster.Options{Regions: processcluster.ThreeRegions, NodesPerRegion: 2, DisableEmulator: true})
 			first := cluster.Nodes()[0]
 			port := processcluster.ReservePorts(t, 1)
