@@ -349,9 +349,11 @@ type Settings struct {
 	HasRestoredRegions bool     `protobuf:"varint,40,opt,name=has_restored_regions,json=hasRestoredRegions,proto3" json:"has_restored_regions,omitempty"`
 	InheritedRegions   []string `protobuf:"bytes,41,rep,name=inherited_regions,json=inheritedRegions,proto3" json:"inherited_regions,omitempty"`
 	// The id of the replica whose records an operator has chosen, until no replica is quarantined.
-	KeptReplica   uint64 `protobuf:"varint,42,opt,name=kept_replica,json=keptReplica,proto3" json:"kept_replica,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeptReplica uint64 `protobuf:"varint,42,opt,name=kept_replica,json=keptReplica,proto3" json:"kept_replica,omitempty"`
+	// Increases with every change of quarantined_replicas or kept_replica. Checksums and copies of an earlier one are outdated.
+	QuarantineVersion uint64 `protobuf:"varint,43,opt,name=quarantine_version,json=quarantineVersion,proto3" json:"quarantine_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -485,6 +487,13 @@ func (x *Settings) GetInheritedRegions() []string {
 func (x *Settings) GetKeptReplica() uint64 {
 	if x != nil {
 		return x.KeptReplica
+	}
+	return 0
+}
+
+func (x *Settings) GetQuarantineVersion() uint64 {
+	if x != nil {
+		return x.QuarantineVersion
 	}
 	return 0
 }
@@ -937,7 +946,7 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\vincarnation\x18\t \x01(\x04R\vincarnation\x12\x1d\n" +
 	"\n" +
 	"term_epoch\x18\n" +
-	" \x01(\rR\ttermEpoch\"\x8b\x05\n" +
+	" \x01(\rR\ttermEpoch\"\xba\x05\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\freader_nodes\x18\x02 \x03(\x06R\vreaderNodes\x12'\n" +
@@ -953,7 +962,8 @@ const file_internal_shard_shard_proto_rawDesc = "" +
 	"\x12fence_timestamp_ms\x18\x16 \x01(\x03R\x10fenceTimestampMs\x120\n" +
 	"\x14has_restored_regions\x18( \x01(\bR\x12hasRestoredRegions\x12+\n" +
 	"\x11inherited_regions\x18) \x03(\tR\x10inheritedRegions\x12!\n" +
-	"\fkept_replica\x18* \x01(\x04R\vkeptReplica\"\x8f\x01\n" +
+	"\fkept_replica\x18* \x01(\x04R\vkeptReplica\x12-\n" +
+	"\x12quarantine_version\x18+ \x01(\x04R\x11quarantineVersion\"\x8f\x01\n" +
 	"\x06Origin\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

@@ -90,6 +90,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.FenceTimestampMs = m.FenceTimestampMs
 	r.HasRestoredRegions = m.HasRestoredRegions
 	r.KeptReplica = m.KeptReplica
+	r.QuarantineVersion = m.QuarantineVersion
 	if rhs := m.ReaderNodes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -424,6 +425,13 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.QuarantineVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuarantineVersion))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.KeptReplica != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptReplica))
@@ -1022,6 +1030,9 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if m.KeptReplica != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptReplica))
+	}
+	if m.QuarantineVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuarantineVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2062,6 +2073,25 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KeptReplica |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuarantineVersion", wireType)
+			}
+			m.QuarantineVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuarantineVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -165,7 +165,7 @@ func (s *Service) encodeStageRequests(to topology.NodeID, requests []*stage) ([]
 		if request.action == StageAction_STAGE_ACTION_STAGE {
 			config := status.Config.CloneVT()
 			config.TermEpoch = shard.ComputeTermEpoch(status.Term)
-			config.Settings = &shard.Settings{AllowedRegions: config.GetSettings().GetAllowedRegions()}
+			config.Settings = &shard.Settings{AllowedRegions: config.GetSettings().GetAllowedRegions(), QuarantineVersion: config.GetSettings().GetQuarantineVersion()}
 			config.Members = slices.DeleteFunc(config.Members, func(member *shard.Member) bool { return status.Config.IsQuarantined(member.ReplicaId) })
 			config.Members = s.listCopySources(request.led.id, config.Members, to)
 			encoded = &StageBatch_Request{

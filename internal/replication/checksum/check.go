@@ -81,6 +81,11 @@ func (c *check) receiveRange(request *Range, attempt int, comparison *Comparison
 	if c.tally == nil && len(valid) > 0 {
 		c.id, c.tally = shard.ID(request.ShardId), newTally(comparison, s.findNodeName)
 	}
+	if len(valid) > 0 && comparison.QuarantineVersion != c.tally.quarantineVersion {
+		// Another check may have rebuilt members since the earlier ranges.
+		c.startPass()
+		return
+	}
 	if attempt < maxAttemptCount && (len(valid) == 0 || c.tally.lacksDigest(comparison)) {
 		s.runAfter(retryInterval, func() { c.compareRange(request, attempt+1) })
 		return

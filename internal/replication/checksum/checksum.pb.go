@@ -228,10 +228,11 @@ type Comparison struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Index   uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Digests []*Digest              `protobuf:"bytes,2,rep,name=digests,proto3" json:"digests,omitempty"`
-	// That of shard.Settings.
-	KeptReplica   uint64 `protobuf:"varint,3,opt,name=kept_replica,json=keptReplica,proto3" json:"kept_replica,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Those of shard.Settings.
+	KeptReplica       uint64 `protobuf:"varint,3,opt,name=kept_replica,json=keptReplica,proto3" json:"kept_replica,omitempty"`
+	QuarantineVersion uint64 `protobuf:"varint,4,opt,name=quarantine_version,json=quarantineVersion,proto3" json:"quarantine_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Comparison) Reset() {
@@ -281,6 +282,13 @@ func (x *Comparison) GetDigests() []*Digest {
 func (x *Comparison) GetKeptReplica() uint64 {
 	if x != nil {
 		return x.KeptReplica
+	}
+	return 0
+}
+
+func (x *Comparison) GetQuarantineVersion() uint64 {
+	if x != nil {
+		return x.QuarantineVersion
 	}
 	return 0
 }
@@ -424,7 +432,9 @@ type Quarantine struct {
 	AddedReplicas    []uint64               `protobuf:"varint,2,rep,packed,name=added_replicas,json=addedReplicas,proto3" json:"added_replicas,omitempty"`
 	ReleasedReplicas []uint64               `protobuf:"varint,3,rep,packed,name=released_replicas,json=releasedReplicas,proto3" json:"released_replicas,omitempty"`
 	// Replaces that of shard.Settings, unless it is 0.
-	KeptReplica   uint64 `protobuf:"varint,4,opt,name=kept_replica,json=keptReplica,proto3" json:"kept_replica,omitempty"`
+	KeptReplica uint64 `protobuf:"varint,4,opt,name=kept_replica,json=keptReplica,proto3" json:"kept_replica,omitempty"`
+	// The change applies only on top of this shard.Settings.quarantine_version.
+	BaseVersion   uint64 `protobuf:"varint,5,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -487,6 +497,66 @@ func (x *Quarantine) GetKeptReplica() uint64 {
 	return 0
 }
 
+func (x *Quarantine) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
+}
+
+// QuarantineReply is empty if the request must be repeated.
+type QuarantineReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsApplied     bool                   `protobuf:"varint,1,opt,name=is_applied,json=isApplied,proto3" json:"is_applied,omitempty"`
+	IsOutdated    bool                   `protobuf:"varint,2,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuarantineReply) Reset() {
+	*x = QuarantineReply{}
+	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuarantineReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuarantineReply) ProtoMessage() {}
+
+func (x *QuarantineReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuarantineReply.ProtoReflect.Descriptor instead.
+func (*QuarantineReply) Descriptor() ([]byte, []int) {
+	return file_internal_replication_checksum_checksum_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *QuarantineReply) GetIsApplied() bool {
+	if x != nil {
+		return x.IsApplied
+	}
+	return false
+}
+
+func (x *QuarantineReply) GetIsOutdated() bool {
+	if x != nil {
+		return x.IsOutdated
+	}
+	return false
+}
+
 var File_internal_replication_checksum_checksum_proto protoreflect.FileDescriptor
 
 const file_internal_replication_checksum_checksum_proto_rawDesc = "" +
@@ -513,12 +583,13 @@ const file_internal_replication_checksum_checksum_proto_rawDesc = "" +
 	"\tindex_sum\x18\a \x01(\x04R\bindexSum\x12\x19\n" +
 	"\bnext_key\x18\b \x01(\fR\anextKey\x12\x1d\n" +
 	"\n" +
-	"user_bytes\x18\t \x01(\x04R\tuserBytes\"w\n" +
+	"user_bytes\x18\t \x01(\x04R\tuserBytes\"\xa6\x01\n" +
 	"\n" +
 	"Comparison\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
 	"\adigests\x18\x02 \x03(\v2\x16.sunkv.checksum.DigestR\adigests\x12!\n" +
-	"\fkept_replica\x18\x03 \x01(\x04R\vkeptReplica\"\xa2\x01\n" +
+	"\fkept_replica\x18\x03 \x01(\x04R\vkeptReplica\x12-\n" +
+	"\x12quarantine_version\x18\x04 \x01(\x04R\x11quarantineVersion\"\xa2\x01\n" +
 	"\aRebuild\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -528,13 +599,19 @@ const file_internal_replication_checksum_checksum_proto_rawDesc = "" +
 	"\fis_requested\x18\x05 \x01(\bR\visRequested\"@\n" +
 	"\x06Permit\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1b\n" +
-	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\"\x9e\x01\n" +
+	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\"\xc1\x01\n" +
 	"\n" +
 	"Quarantine\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12%\n" +
 	"\x0eadded_replicas\x18\x02 \x03(\x04R\raddedReplicas\x12+\n" +
 	"\x11released_replicas\x18\x03 \x03(\x04R\x10releasedReplicas\x12!\n" +
-	"\fkept_replica\x18\x04 \x01(\x04R\vkeptReplicaB%Z#sunkv/internal/replication/checksumb\x06proto3"
+	"\fkept_replica\x18\x04 \x01(\x04R\vkeptReplica\x12!\n" +
+	"\fbase_version\x18\x05 \x01(\x04R\vbaseVersion\"Q\n" +
+	"\x0fQuarantineReply\x12\x1d\n" +
+	"\n" +
+	"is_applied\x18\x01 \x01(\bR\tisApplied\x12\x1f\n" +
+	"\vis_outdated\x18\x02 \x01(\bR\n" +
+	"isOutdatedB%Z#sunkv/internal/replication/checksumb\x06proto3"
 
 var (
 	file_internal_replication_checksum_checksum_proto_rawDescOnce sync.Once
@@ -548,14 +625,15 @@ func file_internal_replication_checksum_checksum_proto_rawDescGZIP() []byte {
 	return file_internal_replication_checksum_checksum_proto_rawDescData
 }
 
-var file_internal_replication_checksum_checksum_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_replication_checksum_checksum_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_replication_checksum_checksum_proto_goTypes = []any{
-	(*Range)(nil),      // 0: sunkv.checksum.Range
-	(*Digest)(nil),     // 1: sunkv.checksum.Digest
-	(*Comparison)(nil), // 2: sunkv.checksum.Comparison
-	(*Rebuild)(nil),    // 3: sunkv.checksum.Rebuild
-	(*Permit)(nil),     // 4: sunkv.checksum.Permit
-	(*Quarantine)(nil), // 5: sunkv.checksum.Quarantine
+	(*Range)(nil),           // 0: sunkv.checksum.Range
+	(*Digest)(nil),          // 1: sunkv.checksum.Digest
+	(*Comparison)(nil),      // 2: sunkv.checksum.Comparison
+	(*Rebuild)(nil),         // 3: sunkv.checksum.Rebuild
+	(*Permit)(nil),          // 4: sunkv.checksum.Permit
+	(*Quarantine)(nil),      // 5: sunkv.checksum.Quarantine
+	(*QuarantineReply)(nil), // 6: sunkv.checksum.QuarantineReply
 }
 var file_internal_replication_checksum_checksum_proto_depIdxs = []int32{
 	1, // 0: sunkv.checksum.Comparison.digests:type_name -> sunkv.checksum.Digest
@@ -577,7 +655,7 @@ func file_internal_replication_checksum_checksum_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_checksum_checksum_proto_rawDesc), len(file_internal_replication_checksum_checksum_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -41,7 +41,7 @@ func (s *Service) collectDigests(leader shard.Inspection, request *Range, done f
 	request.Index = leader.LastIndex
 	id, members := shard.ID(request.ShardId), leader.Config.Members
 	comparison, pendingCount := &Comparison{Index: request.Index, Digests: make([]*Digest, len(members))}, len(members)
-	comparison.KeptReplica = leader.Config.GetSettings().GetKeptReplica()
+	comparison.KeptReplica, comparison.QuarantineVersion = leader.Config.GetSettings().GetKeptReplica(), leader.Config.GetSettings().GetQuarantineVersion()
 	for position, member := range members {
 		addDigest := func(encoded []byte) {
 			digest := &Digest{}

@@ -10,19 +10,24 @@ import (
 )
 
 // updateQuarantine stops the members of added from serving, lets those of released serve, and then calls done. If no
-// leader confirms that within maxAttemptCount retry intervals, the next pass repeats it.
+// leader confirms that within maxAttemptCount retry intervals, the next pass repeats it. If the quarantine has changed since
+// the pass began, another pass replaces done.
 func (c *check) updateQuarantine(added, released []*memberSum, done func()) {
 	s := c.service
-	request := &Quarantine{ShardId: uint64(c.id), AddedReplicas: listReplicaIDs(added), ReleasedReplicas: listReplicaIDs(released)}
+	request := &Quarantine{ShardId: uint64(c.id), AddedReplicas: listReplicaIDs(added), ReleasedReplicas: listReplicaIDs(released), BaseVersion: c.tally.quarantineVersion}
 	if kept := c.findRequestedMember(); kept != nil {
 		request.KeptReplica = kept.replicaID
 	}
 	deadline := s.config.Loop.Now().Add(maxAttemptCount * retryInterval)
 	var sendRequest func(isRetry bool)
-	receiveReply := func(reply []byte, _ error) {
-		if decodeBool(reply) || s.config.Loop.Now() >= deadline {
+	receiveReply := func(encoded []byte, _ error) {
+		reply := &QuarantineReply{}
+		switch isValid := reply.UnmarshalVT(encoded) == nil; {
+		case isValid && reply.IsOutdated:
+			c.startPass()
+		case isValid && reply.IsApplied || s.config.Loop.Now() >= deadline:
 			done()
-		} else {
+		default:
 			s.runAfter(permitInterval, func() { sendRequest(true) })
 		}
 	}
@@ -45,7 +50,7 @@ func listReplicaIDs(members []*memberSum) (ids []uint64) {
 	return ids
 }
 
-// serveQuarantine replies whether this node leads the shard and has applied the change.
+// serveQuarantine replies with a QuarantineReply.
 func (s *Service) serveQuarantine(message peer.Message, reply func([]byte)) {
 	request := &Quarantine{}
 	if request.UnmarshalVT(message.Payload) != nil {
@@ -53,7 +58,7 @@ func (s *Service) serveQuarantine(message peer.Message, reply func([]byte)) {
 	}
 	status, _ := s.config.Host.Status(shard.ID(request.ShardId))
 	if !status.IsLeader {
-		reply(encodeBool(false))
+		reply(nil)
 		return
 	}
 	settings := cmp.Or(status.Config.Settings.CloneVT(), &shard.Settings{})
@@ -67,12 +72,13 @@ func (s *Service) serveQuarantine(message peer.Message, reply func([]byte)) {
 		keptID = 0
 	}
 	isApplied := slices.Equal(ids, settings.QuarantinedReplicas) && keptID == settings.KeptReplica
-	if !isApplied {
-		settings.QuarantinedReplicas, settings.KeptReplica = ids, keptID
+	isOutdated := !isApplied && settings.QuarantineVersion > request.BaseVersion
+	if !isApplied && settings.QuarantineVersion == request.BaseVersion {
+		settings.QuarantinedReplicas, settings.KeptReplica, settings.QuarantineVersion = ids, keptID, request.BaseVersion+1
 		// If the leader is busy, the next request tries again.
 		_ = s.config.Host.UpdateSettings(status.Config.ShardID(), settings)
 	}
-	reply(encodeBool(isApplied))
+	reply(peer.Marshal(&QuarantineReply{IsApplied: isApplied, IsOutdated: isOutdated}))
 }
 
 // trackQuarantine follows a change of a local replica. The end of a quarantine ends this node's warning, whichever node

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"sunkv/internal/adminapi"
 	"sunkv/internal/shard"
 )
 
@@ -26,4 +27,9 @@ func TestEveryShardIsDueOncePerPeriod(t *testing.T) {
 			t.Errorf("shard %x was due %d times in one period", id, dueCount)
 		}
 	}
+}
+
+// StartSlowCheck starts a background check that pauses for about a minute after its first range.
+func StartSlowCheck(service *Service, name string, done func()) {
+	service.startCheck(adminapi.CheckRequest{Name: name}, maxRangeBytes/60, done)
 }

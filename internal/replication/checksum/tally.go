@@ -28,12 +28,12 @@ type tally struct {
 	members []*memberSum
 	// firstIndex and lastIndex are the indexes of the first and the last range.
 	firstIndex, lastIndex uint64
-	// keptReplicaID is that of shard.Settings, as of the last range.
-	keptReplicaID uint64
+	// keptReplicaID and quarantineVersion are those of shard.Settings, and the same in all ranges.
+	keptReplicaID, quarantineVersion uint64
 }
 
 func newTally(first *Comparison, findNodeName func(uint64) string) *tally {
-	t := &tally{firstIndex: first.Index}
+	t := &tally{firstIndex: first.Index, keptReplicaID: first.KeptReplica, quarantineVersion: first.QuarantineVersion}
 	for _, digest := range first.Digests {
 		t.members = append(t.members, &memberSum{
 			name: findNodeName(digest.NodeId), node: digest.NodeId, replicaID: digest.ReplicaId, isVoter: digest.IsVoter,
@@ -63,7 +63,7 @@ func (t *tally) lacksDigest(comparison *Comparison) bool {
 }
 
 func (t *tally) addRange(comparison *Comparison) {
-	t.lastIndex, t.keptReplicaID = comparison.Index, comparison.KeptReplica
+	t.lastIndex = comparison.Index
 	for _, member := range t.members {
 		digest := comparison.findDigest(member)
 		if digest == nil {

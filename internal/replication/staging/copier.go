@@ -32,7 +32,7 @@ func (s *Service) CatchUp(request shard.CatchUpRequest, ready func(*shard.State)
 		s.restartArea(t, "its leader has committed no entry since an operator accepted a loss")
 	} else if t.currentArea() != previousArea || request.IsInitialized && !isSpoolValid {
 		s.receiver.abandonPass(t)
-	} else if previous != nil && previous.Config.TermEpoch >= request.Config.TermEpoch && t.catchUp.accepts(previous.state) {
+	} else if previous != nil && previous.Config.TermEpoch >= request.Config.TermEpoch && !t.precedesQuarantine() && t.catchUp.accepts(previous.state) {
 		t.catchUp.state = previous.state
 	}
 	if !isSpoolValid && !t.isInstalling {
@@ -135,7 +135,7 @@ func (s *Service) PrepareRetain(state *shard.State) func(storage.Batch) {
 		IsLoading: state.Config.Phase() == shard.Phase_PHASE_LOADING, IndexOffset: state.TxnIndex() - state.Index,
 		ChangeIndexStart: state.ChangeIndexStart, ChangeIndexBytes: state.ChangeIndexBytes,
 		UpdateTime: s.config.Liveness.ClusterTime().UnixMilli(), TermEpoch: shard.ComputeTermEpoch(state.Term),
-		Term: state.Term, Incarnation: state.Config.Incarnation,
+		Term: state.Term, Incarnation: state.Config.Incarnation, TimestampMs: state.TimestampMs, QuarantineVersion: state.Config.GetSettings().GetQuarantineVersion(),
 		IsExcluded: len(state.Config.GetSettings().GetAllowedRegions()) > 0 && !state.Config.AllowsRegion(s.config.Topology.Self().Region),
 	}
 	if state.Index == 0 {

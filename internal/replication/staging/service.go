@@ -139,7 +139,7 @@ func (s *Service) Stage(request Request) (Progress, error) {
 	t := s.ensureTransfer(id)
 	isRaised := t.request != nil && t.request.Priority > PriorityDemand && request.Priority <= PriorityDemand
 	t.setRequest(request, s.config.Loop.Now())
-	t.request.needsPass = t.request.needsPass || t.copy.cursor.GetTermEpoch() < t.findTermEpoch()
+	t.request.needsPass = t.request.needsPass || t.copy.cursor.GetTermEpoch() < t.findTermEpoch() || t.precedesQuarantine()
 	if t.stream != nil {
 		s.adaptStream(t, isRaised)
 	}

@@ -113,7 +113,11 @@ type Cursor struct {
 	// The copy is that of a replica whose settings did not allow this region.
 	IsExcluded bool `protobuf:"varint,32,opt,name=is_excluded,json=isExcluded,proto3" json:"is_excluded,omitempty"`
 	// The encoded records of all chunks so far, including tombstones. It is 0 in a spool from before data format 4.
-	WrittenBytes  uint64 `protobuf:"varint,40,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
+	WrittenBytes uint64 `protobuf:"varint,40,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
+	// That of shard.Settings when the copy began.
+	QuarantineVersion uint64 `protobuf:"varint,41,opt,name=quarantine_version,json=quarantineVersion,proto3" json:"quarantine_version,omitempty"`
+	// That of the Chunk at high_index, or 0 in a copy from before data format 4.
+	TimestampMs   int64 `protobuf:"varint,42,opt,name=timestamp_ms,json=timestampMs,proto3" json:"timestamp_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +281,20 @@ func (x *Cursor) GetIsExcluded() bool {
 func (x *Cursor) GetWrittenBytes() uint64 {
 	if x != nil {
 		return x.WrittenBytes
+	}
+	return 0
+}
+
+func (x *Cursor) GetQuarantineVersion() uint64 {
+	if x != nil {
+		return x.QuarantineVersion
+	}
+	return 0
+}
+
+func (x *Cursor) GetTimestampMs() int64 {
+	if x != nil {
+		return x.TimestampMs
 	}
 	return 0
 }
@@ -689,8 +707,10 @@ type Chunk struct {
 	IsLoading   bool   `protobuf:"varint,14,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
 	IndexOffset uint64 `protobuf:"varint,15,opt,name=index_offset,json=indexOffset,proto3" json:"index_offset,omitempty"`
 	// The term of the entry at index, and the shard's incarnation.
-	Term          uint64 `protobuf:"varint,30,opt,name=term,proto3" json:"term,omitempty"`
-	Incarnation   uint64 `protobuf:"varint,31,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Term        uint64 `protobuf:"varint,30,opt,name=term,proto3" json:"term,omitempty"`
+	Incarnation uint64 `protobuf:"varint,31,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// That of the shard.State at index.
+	TimestampMs   int64 `protobuf:"varint,42,opt,name=timestamp_ms,json=timestampMs,proto3" json:"timestamp_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -830,11 +850,18 @@ func (x *Chunk) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *Chunk) GetTimestampMs() int64 {
+	if x != nil {
+		return x.TimestampMs
+	}
+	return 0
+}
+
 var File_internal_replication_staging_staging_proto protoreflect.FileDescriptor
 
 const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"\n" +
-	"*internal/replication/staging/staging.proto\x12\rsunkv.staging\"\xef\x04\n" +
+	"*internal/replication/staging/staging.proto\x12\rsunkv.staging\"\xc1\x05\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
@@ -863,7 +890,9 @@ const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"\vincarnation\x18\x1f \x01(\x04R\vincarnation\x12\x1f\n" +
 	"\vis_excluded\x18  \x01(\bR\n" +
 	"isExcluded\x12#\n" +
-	"\rwritten_bytes\x18( \x01(\x04R\fwrittenBytes\"\xf0\x01\n" +
+	"\rwritten_bytes\x18( \x01(\x04R\fwrittenBytes\x12-\n" +
+	"\x12quarantine_version\x18) \x01(\x04R\x11quarantineVersion\x12!\n" +
+	"\ftimestamp_ms\x18* \x01(\x03R\vtimestampMs\"\xf0\x01\n" +
 	"\n" +
 	"Tombstones\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\x12\x1f\n" +
@@ -905,7 +934,7 @@ const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"\vends_stream\x18\x05 \x01(\bR\n" +
 	"endsStream\x120\n" +
 	"\arefusal\x18\x06 \x01(\x0e2\x16.sunkv.staging.RefusalR\arefusal\x12#\n" +
-	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\"\xc7\x03\n" +
+	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\"\xea\x03\n" +
 	"\x05Chunk\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -925,7 +954,8 @@ const file_internal_replication_staging_staging_proto_rawDesc = "" +
 	"is_loading\x18\x0e \x01(\bR\tisLoading\x12!\n" +
 	"\findex_offset\x18\x0f \x01(\x04R\vindexOffset\x12\x12\n" +
 	"\x04term\x18\x1e \x01(\x04R\x04term\x12 \n" +
-	"\vincarnation\x18\x1f \x01(\x04R\vincarnation*]\n" +
+	"\vincarnation\x18\x1f \x01(\x04R\vincarnation\x12!\n" +
+	"\ftimestamp_ms\x18* \x01(\x03R\vtimestampMs*]\n" +
 	"\aRefusal\x12\x10\n" +
 	"\fREFUSAL_NONE\x10\x00\x12\x17\n" +
 	"\x13REFUSAL_UNAVAILABLE\x10\x01\x12\x12\n" +

@@ -42,6 +42,8 @@ func (m *Cursor) CloneVT() *Cursor {
 	r.Incarnation = m.Incarnation
 	r.IsExcluded = m.IsExcluded
 	r.WrittenBytes = m.WrittenBytes
+	r.QuarantineVersion = m.QuarantineVersion
+	r.TimestampMs = m.TimestampMs
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -179,6 +181,7 @@ func (m *Chunk) CloneVT() *Chunk {
 	r.IndexOffset = m.IndexOffset
 	r.Term = m.Term
 	r.Incarnation = m.Incarnation
+	r.TimestampMs = m.TimestampMs
 	if rhs := m.StartKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -239,6 +242,20 @@ func (m *Cursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TimestampMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimestampMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.QuarantineVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuarantineVersion))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.WrittenBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WrittenBytes))
@@ -701,6 +718,13 @@ func (m *Chunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimestampMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimestampMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.Incarnation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incarnation))
 		i--
@@ -866,6 +890,12 @@ func (m *Cursor) SizeVT() (n int) {
 	}
 	if m.WrittenBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WrittenBytes))
+	}
+	if m.QuarantineVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuarantineVersion))
+	}
+	if m.TimestampMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimestampMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1052,6 +1082,9 @@ func (m *Chunk) SizeVT() (n int) {
 	}
 	if m.Incarnation != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Incarnation))
+	}
+	if m.TimestampMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimestampMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1476,6 +1509,44 @@ func (m *Cursor) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WrittenBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuarantineVersion", wireType)
+			}
+			m.QuarantineVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuarantineVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimestampMs", wireType)
+			}
+			m.TimestampMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimestampMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2625,6 +2696,25 @@ func (m *Chunk) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Incarnation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimestampMs", wireType)
+			}
+			m.TimestampMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimestampMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -156,6 +156,22 @@ func (t *transfer) findTermEpoch() uint32 {
 	return t.request.Config.TermEpoch
 }
 
+// findQuarantineVersion returns the highest shard.Settings.QuarantineVersion in the requests for t.
+func (t *transfer) findQuarantineVersion() (version uint64) {
+	if t.catchUp != nil {
+		version = t.catchUp.Config.GetSettings().GetQuarantineVersion()
+	}
+	if t.request != nil {
+		version = max(version, t.request.Config.GetSettings().GetQuarantineVersion())
+	}
+	return version
+}
+
+// precedesQuarantine reports whether the copy may have records of a replica that a check has rejected since.
+func (t *transfer) precedesQuarantine() bool {
+	return t.currentArea() == &t.copy && t.copy.cursor != nil && t.copy.cursor.QuarantineVersion < t.findQuarantineVersion()
+}
+
 // needsPass reports whether records must be fetched, now or once the area is writable.
 func (t *transfer) needsPass() bool {
 	if t.catchUp != nil {

@@ -42,10 +42,13 @@ func (s *Service) ensureCursor(t *transfer) {
 	} else if area == &t.copy && area.cursor.GetHighIndex() > 0 && area.cursor.Term == 0 {
 		s.restartArea(t, "it is from before data format 4, and may hold deleted keys")
 	}
+	if t.precedesQuarantine() {
+		s.restartArea(t, "replicas of its shard have differed since it began")
+	}
 	if area.cursor != nil {
 		return
 	}
-	area.cursor = &Cursor{Name: t.findConfig().Name, TermEpoch: t.findTermEpoch(), UpdateTime: s.config.Liveness.ClusterTime().UnixMilli()}
+	area.cursor = &Cursor{Name: t.findConfig().Name, TermEpoch: t.findTermEpoch(), QuarantineVersion: t.findQuarantineVersion(), UpdateTime: s.config.Liveness.ClusterTime().UnixMilli()}
 	t.passBytes, t.previousPassBytes = 0, 0
 	if area == &t.spool && !t.needsFullSpool {
 		index := t.catchUp.BaseIndex
