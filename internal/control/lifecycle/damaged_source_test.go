@@ -86,3 +86,16 @@ func TestRecoveryFromArchiveNamesAlternativeWhileQuorumServes(t *testing.T) {
 	f.requireError(err, lifecycle.ErrConflict, "sunkv backup --archive")
 	f.expectIntactArchive(id, archiveID)
 }
+
+func TestArchiveCanBeSavedDuringUnfinishedRecovery(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.createOutvotedShard(500_000, 1)
+	archiveID, operator := f.waitForArchive(), f.newOperator("tokyo")
+	f.crashOutlyingVoters()
+	f.interruptRecovery()
+	file := f.writeBackup(operator.SalvageArchive("s", archiveID))
+	f.dropShard("tokyo", "s")
+	_, err := restoreBackup(operator, file)
+	f.requireSuccess(err)
+	f.expectReply("tokyo", formatBulk("original"), "GET", "{s}key")
+}

@@ -22,15 +22,20 @@ func (o *Operator) SalvageArchive(name, archiveID string) (*Download, error) {
 	first, catalogErr := o.lookUp(name)
 	source, newest, err := o.findSalvageSource(name, archiveID, first.GetId())
 	for _, predecessorID := range cmp.Or(first, newest).ListPredecessorIDs() {
-		if errors.Is(err, ErrConflict) {
+		if errors.Is(err, ErrConflict) || errors.Is(err, ErrInvalid) {
 			source, newest, err = o.findSalvageSource(name, archiveID, predecessorID)
 		}
 	}
 	if errors.Is(err, ErrInvalid) {
-		// archiveID may be the id of a superseded shard.
-		if id, findErr := o.findNamedID(name, archiveID); id != 0 && findErr == nil {
-			source, newest, err = o.findSalvageSource(name, "", id)
-			first = cmp.Or(newest, &shard.Config{Id: id})
+		// archiveID may be the id of a superseded shard, or of one of its archives.
+		_, ids, _ := o.collectNamed(&shard.Config{Name: []byte(name)})
+		for index := 0; index < len(ids) && errors.Is(err, ErrInvalid); index++ {
+			sourceID := archiveID
+			if shard.ID(ids[index]).FormatHex() == archiveID {
+				sourceID = ""
+			}
+			source, newest, err = o.findSalvageSource(name, sourceID, ids[index])
+			first = cmp.Or(newest, &shard.Config{Id: ids[index]})
 		}
 	}
 	// A recovered catalog can lack a shard that was never dropped.
