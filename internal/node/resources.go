@@ -74,6 +74,12 @@ func (c *Config) measureDisk() (diskspace.Usage, error) {
 	return diskspace.MeasureDirectory(c.DataDirectory)
 }
 
+// isBelowMinReserve measures the disk now, and compares it with the reserve of a node without data.
+func (c *Config) isBelowMinReserve() bool {
+	usage, err := c.measureDisk()
+	return err == nil && usage.AvailableBytes < usage.ComputeReserveBytes(0)
+}
+
 // addProcessResources adds the resources of the process to those of its services.
 func (b *boot) addProcessResources(stats adminapi.Stats) adminapi.Stats {
 	resources := &stats.Resources

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -18,21 +19,24 @@ import (
 const (
 	// maxImportBytes limits the body of one import, which is spooled to a temporary file.
 	maxImportBytes = 16 << 30
+	// spoolStepBytes of that file are written between two measurements of the disk.
+	spoolStepBytes = 1 << 20
 	// maxHistoryLead is how far in the future a row of history may start, which allows for a wrong clock.
 	maxHistoryLead = time.Hour
 )
 
 // demandEndpoints serves history and hints.
 type demandEndpoints struct {
-	server  *Server
-	service *demand.Service
-	clock   topology.Clock
+	server    *Server
+	service   *demand.Service
+	clock     topology.Clock
+	isDiskLow func() bool
 }
 
 // AddDemandEndpoints adds POST /v1/demand and POST /v1/hints, whose bodies are plain or gzipped CSV, and GET and
 // DELETE /v1/hints.
-func AddDemandEndpoints(server *Server, service *demand.Service, clock topology.Clock) {
-	e := demandEndpoints{server, service, clock}
+func AddDemandEndpoints(server *Server, service *demand.Service, clock topology.Clock, isDiskLow func() bool) {
+	e := demandEndpoints{server, service, clock, isDiskLow}
 	for pattern, serve := range map[string]func(*http.Request) (any, error){
 		"POST /v1/demand": e.importHistory, "POST /v1/hints": e.importHints, "GET /v1/hints": e.queryHints, "DELETE /v1/hints": e.queryHints,
 	} {
@@ -62,9 +66,9 @@ func (e demandEndpoints) importHistory(request *http.Request) (any, error) {
 	if err := os.Remove(spool.Name()); err != nil {
 		return nil, fmt.Errorf("unlink the temporary file of the import: %w", err)
 	}
-	size, err := io.Copy(spool, http.MaxBytesReader(nil, request.Body, maxImportBytes))
+	size, err := e.spoolBody(spool, http.MaxBytesReader(nil, request.Body, maxImportBytes))
 	if err != nil {
-		return nil, adminapi.Errorf(http.StatusBadRequest, "nothing was imported: receive the body: %v", err)
+		return nil, err
 	}
 	constraints, rowCount := e.createConstraints(), 0
 	for _, err := range demandcsv.ReadRowsWith(io.NewSectionReader(spool, 0, size), constraints) {
@@ -75,6 +79,21 @@ func (e demandEndpoints) importHistory(request *http.Request) (any, error) {
 	var total demand.ImportResult
 	err = e.distributeHistory(request.Context(), demandcsv.ReadRowsWith(io.NewSectionReader(spool, 0, size), constraints), &total)
 	return adminapi.Imported{RowCount: rowCount}, convertImportResult(total, rowCount, err)
+}
+
+// spoolBody stops at the disk reserve, because spool can be on the data directory's file system.
+func (e demandEndpoints) spoolBody(spool io.Writer, body io.Reader) (sizeBytes int64, err error) {
+	for {
+		copiedBytes, err := io.CopyN(spool, body, spoolStepBytes)
+		switch sizeBytes += copiedBytes; {
+		case errors.Is(err, io.EOF):
+			return sizeBytes, nil
+		case err != nil:
+			return 0, adminapi.Errorf(http.StatusBadRequest, "nothing was imported: receive the body: %v", err)
+		case e.isDiskLow():
+			return 0, adminapi.Errorf(http.StatusConflict, "nothing was imported: the node is below its disk reserve after %d bytes of the body: compress or split the file, or use another node", sizeBytes)
+		}
+	}
 }
 
 func convertImportResult(total demand.ImportResult, rowCount int, err error) error {

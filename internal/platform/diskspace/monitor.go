@@ -30,6 +30,11 @@ const (
 // Usage describes a file system.
 type Usage struct{ AvailableBytes, SizeBytes int64 }
 
+// ComputeReserveBytes returns the reserve of a node that stores dataBytes on this file system.
+func (u Usage) ComputeReserveBytes(dataBytes uint64) int64 {
+	return min(baseReserveBytes+int64(dataBytes/dataReserveDivisor), int64(maxReserveShare*float64(u.SizeBytes)))
+}
+
 // MeasureDirectory returns the Usage of the file system that holds directory. Like the percentage of df, its size
 // leaves out the free blocks that this process cannot use. Space without inodes for its files is not available.
 func MeasureDirectory(directory string) (Usage, error) {
@@ -95,7 +100,7 @@ func (m *Monitor) recordMeasurement(usage Usage, err error) {
 		return
 	}
 	m.usage = usage
-	m.reserveBytes = min(baseReserveBytes+int64(m.config.CountDataBytes()/dataReserveDivisor), int64(maxReserveShare*float64(usage.SizeBytes)))
+	m.reserveBytes = usage.ComputeReserveBytes(m.config.CountDataBytes())
 	headroomBytes := m.ComputeHeadroom(1)
 	for interval > minInterval && interval.Seconds()*maxFillBytesPerSecond > float64(headroomBytes) {
 		interval /= 2
