@@ -181,15 +181,20 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A dropped shard served because its drop had no notice](bug-dropped_shard_serves_without_notice.md) | Current |
 | [Without each region's second node, no first node can restart](bug-failed_second_nodes_block_restart_of_first_nodes.md) | Current |
 | [A fast clock expired keys early while regions were down](bug-fast_clock_expires_keys_early.md) | Current |
+| [A large import filled the disk](bug-import_passes_disk_reserve.md) | Current |
 | [An ioredis Cluster's blocks ran without their WATCH while a node was stopped](bug-ioredis_cluster_loses_watch_in_planned_restart.md) | Current |
 | [One later write fails part of a forwarded pipeline on a slow link](bug-later_write_fails_forwarded_pipeline.md) | Current |
 | [A redirected read ran after a later write](bug-moved_read_runs_after_later_write.md) | Current |
+| [A node that took a new id never erased dropped data](bug-open_snapshot_stops_purges.md) | Current |
 | [Pipelined remote reads timed out](bug-pipelined_remote_reads_time_out.md) | Current |
 | [The refusal of `shard recover --archive` gave wrong advice](bug-recover_from_archive_gives_wrong_advice.md) | Current |
 | [redis-py's cluster pipeline applies a write twice](bug-redis_py_cluster_pipeline_applies_write_twice.md) | Current |
+| [A rejected replica returned as a reader](bug-rejected_replica_returns_as_reader.md) | Current |
 | [A resumed load mixed a quarantined and an intact replica](bug-resumed_load_mixes_quarantined_replica.md) | Current |
 | [A rollback wait outlives the recovery of its shard](bug-rollback_wait_outlives_recovered_shard.md) | Current |
 | [A Socket.IO server exited during a failover](bug-socket_io_server_exits_in_failover.md) | Current |
+| [An outdated check quarantined a repaired shard](bug-stale_check_quarantines_repaired_shard.md) | Current |
+| [An unfinished recovery hid an archive](bug-unfinished_recovery_hides_archive.md) | Current |
 | [In four regions, a restart waits without one region and one counterpart](bug-weighted_witnesses_block_restart.md) | Current |
 
 ## Closed bugs

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** a review of the fixes (a model), and reproduced in virtual time.
+**Found by** a review of the fixes (a model), and by an independent check of the operator's tools (a model) on real processes.
 
 **Symptom.** A recovery from a quarantined replica was interrupted, and repeated from an intact one. The shard then served a deleted key that only the first had.
 Likewise, `restore` of an intact backup reported a shard as complete that held the records of the damaged one.

@@ -218,6 +218,9 @@ func (b *boot) stopServices() error {
 	}()
 	select {
 	case <-stopped:
+		if b.services != nil {
+			b.services.Snapshots.CloseSnapshots()
+		}
 		return nil
 	case <-time.After(workerStopTimeout):
 		return errDiskStalled

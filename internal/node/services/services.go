@@ -83,6 +83,9 @@ type Config struct {
 // Services is the services of one node. Its methods must be called on the event loop unless their comments say otherwise,
 // and a done callback runs there.
 type Services struct {
+	// Snapshots must be closed once the loop has stopped, or the engine never purges deleted data again.
+	Snapshots *storage.SnapshotTracker
+
 	Executor   kv.Executor
 	Topology   topology.Topology
 	Liveness   *liveness.Monitor
@@ -117,7 +120,7 @@ func New(config Config) (*Services, error) {
 	if config.Machine == nil {
 		config.Machine = command.Machine{}
 	}
-	s := &Services{config: config, store: &catalog.Store{Loop: config.Loop}}
+	s := &Services{Snapshots: &storage.SnapshotTracker{Engine: config.Engine}, config: config, store: &catalog.Store{Loop: config.Loop}}
 	for _, create := range []func() error{s.createMembership, s.createHost, s.createDemand} {
 		if err := create(); err != nil {
 			return nil, err
@@ -189,7 +192,7 @@ func (s *Services) createMembership() (err error) {
 func (s *Services) createHost() (err error) {
 	config := s.config
 	s.Staging, err = staging.New(staging.Config{
-		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Topology: s.Topology, Liveness: s.Liveness,
+		Loop: config.Loop, Network: config.Network, Engine: s.Snapshots, Topology: s.Topology, Liveness: s.Liveness,
 		Logger: config.Logger, DisablePacing: config.DisablePacing, TombstoneLifetime: config.TombstoneLifetime, MinBulkBytes: config.MinBulkBytes,
 		DiskSpace: &s.DiskSpace,
 	})
@@ -261,7 +264,7 @@ func (s *Services) createLifecycle() (err error) {
 		forgetDemand = s.Demand.Forget
 	}
 	s.Lifecycle, err = lifecycle.New(lifecycle.Config{
-		Loop: config.Loop, Network: config.Network, Engine: config.Engine, Topology: s.Topology, Liveness: s.Liveness, Detector: s.Detector,
+		Loop: config.Loop, Network: config.Network, Engine: s.Snapshots, Topology: s.Topology, Liveness: s.Liveness, Detector: s.Detector,
 		Store: s.store, Catalog: s.Catalog, Host: s.Host, Router: s.Router, Staging: s.Staging, Machine: config.Machine, Membership: s.Membership,
 		FindHomeRegion:    func(config *shard.Config) string { return controller.DecodeState(config).HomeRegion },
 		ListPinnedRegions: controller.ListPinnedRegions, ForgetDemand: forgetDemand, FindUnlistedNodes: s.Membership.FindUnlistedNodes,
