@@ -173,28 +173,15 @@ Figures, package names and test names are those of the entry's time, and older e
 | [R29: CI does not assert the 5 s bound on real processes](bug-R29.md) | Current |
 | [R30: tests were made lighter after they failed](bug-R30.md) | Current |
 | [Writes and messages that alternate between shards are delayed without bound](bug-alternating_publishes_delay_writes_without_bound.md) | Current |
-| [A blocked rebuild was blamed on disk space](bug-blocked_rebuild_blames_disk_space.md) | Current |
-| [A catalog recovery ignored an old copy of a name that was once dropped](bug-catalog_recovery_ignores_copy_of_format_3.md) | Current |
-| [A catalog recovery replayed a drop that an accepted loss had discarded](bug-catalog_recovery_replays_discarded_drop.md) | Current |
-| [`sunkv certs` failed in a user namespace that does not map its group](bug-certs_fails_with_unmapped_group.md) | Current |
-| [Concurrent recoveries left fenced replicas of the cluster shard](bug-concurrent_recoveries_leave_fenced_replicas.md) | Current |
-| [A dropped shard served because its drop had no notice](bug-dropped_shard_serves_without_notice.md) | Current |
 | [Without each region's second node, no first node can restart](bug-failed_second_nodes_block_restart_of_first_nodes.md) | Current |
 | [A fast clock expired keys early while regions were down](bug-fast_clock_expires_keys_early.md) | Current |
-| [A large import filled the disk](bug-import_passes_disk_reserve.md) | Current |
 | [An ioredis Cluster's blocks ran without their WATCH while a node was stopped](bug-ioredis_cluster_loses_watch_in_planned_restart.md) | Current |
 | [One later write fails part of a forwarded pipeline on a slow link](bug-later_write_fails_forwarded_pipeline.md) | Current |
 | [A redirected read ran after a later write](bug-moved_read_runs_after_later_write.md) | Current |
-| [A node that took a new id never erased dropped data](bug-open_snapshot_stops_purges.md) | Current |
 | [Pipelined remote reads timed out](bug-pipelined_remote_reads_time_out.md) | Current |
-| [The refusal of `shard recover --archive` gave wrong advice](bug-recover_from_archive_gives_wrong_advice.md) | Current |
 | [redis-py's cluster pipeline applies a write twice](bug-redis_py_cluster_pipeline_applies_write_twice.md) | Current |
-| [A rejected replica returned as a reader](bug-rejected_replica_returns_as_reader.md) | Current |
-| [A resumed load mixed a quarantined and an intact replica](bug-resumed_load_mixes_quarantined_replica.md) | Current |
 | [A rollback wait outlives the recovery of its shard](bug-rollback_wait_outlives_recovered_shard.md) | Current |
 | [A Socket.IO server exited during a failover](bug-socket_io_server_exits_in_failover.md) | Current |
-| [An outdated check quarantined a repaired shard](bug-stale_check_quarantines_repaired_shard.md) | Current |
-| [An unfinished recovery hid an archive](bug-unfinished_recovery_hides_archive.md) | Current |
 | [In four regions, a restart waits without one region and one counterpart](bug-weighted_witnesses_block_restart.md) | Current |
 
 ## Closed bugs
@@ -233,12 +220,16 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A blocked read outlasted the refusal of paused input](bug-blocked_read_outlasts_pause_window.md) | Current |
 | [A blocked read kept the memory of its watched keys](bug-blocked_read_with_watch_keeps_buffer_budget.md) | Current |
 | [Blocked reads took gigabytes outside the buffer budget](bug-blocked_reads_bypass_buffer_budget.md) | Current |
+| [A blocked rebuild was blamed on disk space](bug-blocked_rebuild_blames_disk_space.md) | Current |
 | [A blocking read of many streams failed at every attempt](bug-blocking_read_of_many_streams_never_advances.md) | Current |
 | [A busy connection refused writes without end after a pause](bug-busy_connection_refuses_writes_after_pause.md) | Current |
 | [STORE commands of busy shards starved other shards](bug-busy_stores_starve_other_shards.md) | Current |
 | [A canceled restore decides the regions of the next one](bug-cancelled_restore_keeps_its_regions.md) | Current |
 | [A catalog recovery lost the count of reserved names](bug-catalog_recovery_hides_reserved_names.md) | Current |
+| [A catalog recovery ignored an old copy of a name that was once dropped](bug-catalog_recovery_ignores_copy_of_format_3.md) | Current |
+| [A catalog recovery replayed a drop that an accepted loss had discarded](bug-catalog_recovery_replays_discarded_drop.md) | Current |
 | [A catalog recovery selected a voter that could not take part](bug-catalog_recovery_selects_waiting_voter.md) | Current |
+| [`sunkv certs` failed in a user namespace that does not map its group](bug-certs_fails_with_unmapped_group.md) | Current |
 | [A low change limit cut the handoffs of a shutdown](bug-change_limit_cuts_shutdown_handoffs.md) | Current |
 | [Changed addresses never spread](bug-changed_addresses_never_spread.md) | Current |
 | [The chat event stream missed a post that followed its 200](bug-chat_event_stream_misses_later_post.md) | Current |
@@ -249,6 +240,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A repeated check forgot which replica was confirmed](bug-check_quarantines_confirmed_voter.md) | Current |
 | [A cold start adopted the time of half of the regions](bug-cold_start_adopts_time_of_half_the_regions.md) | Current |
 | [Commands overtook an earlier SUBSCRIBE](bug-commands_overtake_subscribe.md) | Current |
+| [Concurrent recoveries left fenced replicas of the cluster shard](bug-concurrent_recoveries_leave_fenced_replicas.md) | Current |
 | [A restarted node confirmed a subscription that got no messages](bug-confirmed_subscription_misses_messages_after_restart.md) | Current |
 | [One pipeline of costly commands stopped its shard's writes for minutes](bug-costly_entries_outlast_their_load.md) | Current |
 | [Pipelined SUNIONSTORE commands blocked a shard for minutes](bug-costly_writes_block_shard_for_minutes.md) | Current |
@@ -266,6 +258,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A drop deleted nothing for minutes while other notices were pending](bug-drop_starves_behind_restrictions.md) | Current |
 | [A dropped shard served after an accepted loss](bug-dropped_shard_serves_after_accepted_loss.md) | Current |
 | [A dropped shard served with a recreated voter](bug-dropped_shard_serves_with_recreated_voter.md) | Current |
+| [A dropped shard served because its drop had no notice](bug-dropped_shard_serves_without_notice.md) | Current |
 | [Ended tails counted against the node's limit](bug-ended_tails_hold_wait_limit.md) | Current |
 | [EXPIRE filled a disk below its reserve](bug-expire_fills_disk_below_reserve.md) | Current |
 | [Expired blocked reads filled their replica's limit](bug-expired_blocked_reads_fill_read_limit.md) | Current |
@@ -304,6 +297,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Listing hints blocked the event loop](bug-hint_list_blocks_event_loop.md) | Current |
 | [Idle stream waits blocked their shard](bug-idle_stream_waits_block_shard.md) | Current |
 | [ioredis overwrote a write after its idle connection was closed](bug-idle_watch_is_closed_and_ioredis_overwrites.md) | Current |
+| [A large import filled the disk](bug-import_passes_disk_reserve.md) | Current |
 | [Init hung after a restart](bug-init_hangs_after_restart.md) | Current |
 | [With `--insecure`, the admin API allowed DNS rebinding](bug-insecure_admin_allows_dns_rebinding.md) | Current |
 | [An interrupted forced drop blocked its name](bug-interrupted_forced_drop_blocks_name.md) | Current |
@@ -354,6 +348,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [`ONCE` blocks with a collection read are refused](bug-once_blocks_with_reads_are_refused.md) | Current |
 | [Stored replies and other metadata passed the disk reserve](bug-once_replies_bypass_disk_reserve.md) | Current |
 | [The store's budget of open files left some out](bug-open_file_budget.md) | Current |
+| [A node that took a new id never erased dropped data](bug-open_snapshot_stops_purges.md) | Current |
 | [With one cut link, backup and drop failed for shards that the same node served](bug-operator_commands_fail_on_one_cut_link.md) | Current |
 | [An oversized reply of ONCE broke the backups of its shard](bug-oversized_once_reply_breaks_backup.md) | Current |
 | [A partition hid a follower's rollback](bug-partitioned_follower_hides_rollback.md) | Current |
@@ -380,6 +375,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [`/readyz` released the source of an unfinished recovery](bug-readyz_releases_recovery_source.md) | Current |
 | [A rebooted voter waited for a stopped learner](bug-rebooted_voter_waits_for_stopped_learner.md) | Current |
 | [`sunkv recover` discarded the orphan of an unnamed voter](bug-recover_discards_orphan_of_unnamed_voter.md) | Current |
+| [The refusal of `shard recover --archive` gave wrong advice](bug-recover_from_archive_gives_wrong_advice.md) | Current |
 | [Recovery missed nodes that had asked another member to join](bug-recover_misses_joining_nodes.md) | Current |
 | [`sunkv recover` gave up a silent voter without `--force`](bug-recover_without_force_skips_silent_voter.md) | Current |
 | [A repeated recovery denied that a copy exists](bug-recovery_forgets_predecessor.md) | Current |
@@ -387,6 +383,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Recovery preferred an uncommitted log to a committed copy](bug-recovery_prefers_uncommitted_log.md) | Current |
 | [Recovery built on a quarantined replica](bug-recovery_reads_quarantined_replica.md) | Current |
 | [A recreated stream repeated its ids after a small correction](bug-recreated_stream_repeats_ids_after_small_correction.md) | Current |
+| [A rejected replica returned as a reader](bug-rejected_replica_returns_as_reader.md) | Current |
 | [Removing a lost node left two regions](bug-remove_lost_node_leaves_two_regions.md) | Current |
 | [A removed hint stayed in force](bug-removed_hint_stays_in_force.md) | Current |
 | [A removed node archived every shard](bug-removed_node_archives_every_shard.md) | Current |
@@ -408,6 +405,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A restored shard kept a future time](bug-restored_shard_keeps_future_time.md) | Current |
 | [A restriction deleted the last copy of a write](bug-restrict_deletes_last_copy.md) | Current |
 | [A returning node kept its replica of a restricted shard](bug-restriction_misses_returning_replica.md) | Current |
+| [A resumed load mixed a quarantined and an intact replica](bug-resumed_load_mixes_quarantined_replica.md) | Current |
 | [A resumed node applied writes that their clients had repeated elsewhere](bug-resumed_node_replays_acknowledged_write.md) | Current |
 | [An interrupted recovery could not use a newer copy](bug-resumed_recovery_refuses_newer_copy.md) | Current |
 | [A retained copy revived a dropped name](bug-retained_copy_revives_dropped_name.md) | Current |
@@ -440,6 +438,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A stream consumer that fell 8 MiB behind never continued](bug-socket_io_streams_adapter_stops_at_reply_limit.md) | Current |
 | [The merge of a spool filled the disk](bug-spool_merge_fills_disk.md) | Current |
 | [SRANDMEMBER repeated its reply within a millisecond](bug-srandmember_repeats_within_millisecond.md) | Current |
+| [An outdated check quarantined a repaired shard](bug-stale_check_quarantines_repaired_shard.md) | Current |
 | [A returning replica never learned of its removal](bug-stale_replica_blocks_readyz.md) | Current |
 | [Connections that stalled inside MULTI kept the buffer budget](bug-stalled_blocks_hold_buffer_budget.md) | Current |
 | [Stalled blocks kept the client buffers](bug-stalled_blocks_keep_buffer_budget.md) | Current |
@@ -459,6 +458,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A burst of subscriptions stalled its node](bug-subscription_burst_stalls_node.md) | Current |
 | [An ioredis `Cluster` misses shard messages while several nodes join](bug-successive_joins_lose_shard_messages.md) | Current |
 | [A former voter clears a restored disk, and a write is lost](bug-successor_without_orphans_clears_rolled_back_disk.md) | Current |
+| [A suspected leader behind a slow link got no relay](bug-suspected_slow_leader_gets_no_relay.md) | Current |
 | [A suspended application applied a write twice](bug-suspended_go_client_applies_write_twice.md) | Current |
 | [Swapped data directories raised no warning](bug-swapped_disks_raise_no_warning.md) | Current |
 | [A tail failed at its second interruption](bug-tail_fails_at_second_interruption.md) | Current |
@@ -471,6 +471,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [An unavailable shard sent the Go client back to an isolated region](bug-unavailable_shard_returns_go_client_to_isolated_region.md) | Current |
 | [A voter that had never been checked counted as rebooted](bug-unchecked_voter_counts_as_rebooted.md) | Current |
 | [Four regions of unequal size blocked a reboot](bug-uneven_regions_still_block_reboot.md) | Current |
+| [An unfinished recovery hid an archive](bug-unfinished_recovery_hides_archive.md) | Current |
 | [A restart left the seal of a segment unsynced](bug-unsynced_seal_prevents_restart.md) | Current |
 | [The upgrade applied an old drop to a live shard](bug-upgrade_applies_old_drop_to_live_shard.md) | Current |
 | [An upgrade changed an error reply that ONCE stores](bug-upgrade_changes_stored_once_reply.md) | Current |

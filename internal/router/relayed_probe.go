@@ -36,6 +36,13 @@ func (r *Router) searchBypass(state *shardState, leader topology.NodeID) {
 	}
 }
 
+// probeSlowLeader accompanies each round, whose direct probe may never return in time. An impaired leader is slow for relays too.
+func (r *Router) probeSlowLeader(state *shardState) {
+	if leader := state.route.leaderNode(); r.config.Liveness.IsSlow(leader) && !r.config.Liveness.IsImpaired(leader) {
+		r.sendRelayedProbes(state, leader)
+	}
+}
+
 func (r *Router) canRelay(node topology.NodeID) bool {
 	return node != 0 && node != r.self && !r.isKnownSilent(node) && !r.config.Liveness.IsSlow(node)
 }

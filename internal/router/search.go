@@ -130,6 +130,7 @@ func (r *Router) startRound(state *shardState) {
 	current := &round{startedAt: r.loop.Now(), isWide: state.route == nil || search.failedRoundCount > 0}
 	search.activeRound, search.nextRoundAt = current, current.startedAt.Add(roundInterval)
 	r.sendProbes(state, current, r.listCandidates(state, current.isWide))
+	r.probeSlowLeader(state)
 	if len(current.pendingNodes) == 0 {
 		r.finishRound(state, current)
 	}

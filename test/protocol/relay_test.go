@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"sunkv/internal/platform/peer"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/topology"
 )
@@ -57,6 +58,30 @@ func TestRequestsBypassOneSlowLink(t *testing.T) {
 			relayCount := client.Router.Stats().RelayCount
 			f.MustRun(client, "SET", "{quiet}key", "1")
 			f.require(client.Router.Stats().RelayCount == relayCount, "a write was relayed after the link had recovered")
+		})
+	}
+}
+
+// One attempt times out, so the leader is suspected. No direct probe returns in time to end that.
+func TestSuspectedLeaderIsConfirmedAroundOneSlowLink(t *testing.T) {
+	for name, isMember := range map[string]bool{"member": true, "no member": false} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, shortLinks)
+			f.CreateShard(f.a, "quiet")
+			client := f.d
+			if isMember {
+				client = f.b
+			}
+			f.raiseDelay(1400*time.Millisecond, func(from, to topology.NodeID) bool { return from == f.a.ID() && to == client.ID() })
+			for endTime := f.Now() + 2*recoveryTimeout; f.Now() < endTime; {
+				_, _ = f.Run(client, "SET", "{quiet}key", "1") // It can fail until the link is known to be slow.
+			}
+			lostAttempts := f.dropPackets(client, nil, peer.KindBaseRouter)
+			_, err := f.Run(client, "SET", "{quiet}key", "1")
+			f.require(err != nil, "a write succeeded although its attempts were dropped")
+			f.removeFilters(lostAttempts)
+			f.MustRun(client, "SET", "{quiet}key", "1")
+			expectTimelyWrites(t, f.Cluster, client, recoveryTimeout, 200*time.Millisecond)
 		})
 	}
 }
