@@ -10,6 +10,9 @@ func init() {
 	// journal/rollback-confirmation.md and journal/term-epochs.md explain these rules.
 	mutations = append(mutations, []mutation{
 		{"substituted_witness", services + "TestReplacedWitnessClearsNoSuccessor", "skips the silent successor", []patch{{confirmationFile, " || d.maySucceedRequiredWitness(c)", ""}}},
+		{"substituted_witness_votes", services + "TestWeightedWitnessClearsNoSuccessorThatHadItsVotes", "skips the silent successor", []patch{
+			{"replication/rollback/substitution.go", "voteCounts[node]++", "voteCounts[node] = 1"},
+		}},
 		{"witness_memory", services + "TestRebootedWitnessesClearNoSilentVoter", oldValue, []patch{{confirmationFile, " && c.memorySequence < boot.Sequence", ""}}},
 		{"witness_memory_attestation", services + "TestRebootedWitnessesConfirmNoAttestation", oldValue, []patch{
 			{"replication/rollback/attestation.go", "d.markVerified(c)", "d.markChecked(c)"},

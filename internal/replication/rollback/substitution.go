@@ -18,15 +18,37 @@ func (d *Detector) listOpeningSets(c *contact) []*WitnessSet {
 	sets := d.witnesses.stored.Sets
 	for _, predecessor := range d.config.Cluster.ListPredecessors(c.node) {
 		for setIndex, set := range sets {
-			index := slices.Index(set.Nodes, uint64(predecessor))
-			if index >= 0 && len(set.Nodes) >= minSubstitutionSetSize && !slices.Contains(set.Nodes, uint64(c.node)) {
+			if slices.Contains(set.Nodes, uint64(predecessor)) && len(set.Nodes) >= minSubstitutionSetSize && !slices.Contains(set.Nodes, uint64(c.node)) {
 				sets = slices.Clone(sets)
-				sets[setIndex] = set.CloneVT()
-				sets[setIndex].Nodes[index] = uint64(c.node)
+				sets[setIndex] = replaceWitness(set, predecessor, c.node)
 			}
 		}
 	}
 	return sets
+}
+
+// replaceWitness returns a copy of set in which successor has every vote of predecessor.
+func replaceWitness(set *WitnessSet, predecessor, successor topology.NodeID) *WitnessSet {
+	replaced := set.CloneVT()
+	for index, node := range set.Nodes {
+		if node == uint64(predecessor) {
+			replaced.Nodes[index] = uint64(successor)
+		}
+	}
+	return replaced
+}
+
+// listRequiredWitnesses returns each witness without whose votes the confirming ones are no majority of set.
+func (d *Detector) listRequiredWitnesses(boot *UnconfirmedBoot, set *WitnessSet) []topology.NodeID {
+	if len(set.Nodes) < minSubstitutionSetSize {
+		return nil
+	}
+	votes, voteCounts := d.listConfirmingWitnesses(boot, set), make(map[topology.NodeID]int)
+	for _, node := range votes {
+		voteCounts[node]++
+	}
+	spareCount := len(votes) - countMajority(len(set.Nodes))
+	return slices.DeleteFunc(votes, func(node topology.NodeID) bool { return voteCounts[node] <= spareCount })
 }
 
 // updateRequiredWitnesses derives each contact's requiredSequence from minimalQuorumBoots.
@@ -38,11 +60,8 @@ func (d *Detector) updateRequiredWitnesses() {
 	d.minimalQuorumBoots = slices.DeleteFunc(d.minimalQuorumBoots, func(boot *UnconfirmedBoot) bool {
 		hasSpareWitness := true
 		for _, set := range boot.WitnessSets {
-			if nodes := d.listConfirmingWitnesses(boot, set); len(set.Nodes) >= minSubstitutionSetSize && len(nodes) <= countMajority(len(set.Nodes)) {
-				hasSpareWitness = false
-				for _, node := range nodes {
-					sequences[node] = max(sequences[node], boot.Sequence)
-				}
+			for _, node := range d.listRequiredWitnesses(boot, set) {
+				hasSpareWitness, sequences[node] = false, max(sequences[node], boot.Sequence)
 			}
 		}
 		return hasSpareWitness
