@@ -1,14 +1,12 @@
 package lifecycle_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/platform/peer"
-	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
 )
@@ -44,24 +42,20 @@ func TestClusterRecoveryUsesOrphanOfUnnamedVoter(t *testing.T) {
 		f.Boot(node)
 	}
 	f.WaitUntil("the restored node waits for the leader's former id", waitTimeout, func() bool { return len(restored.Detector.FindWait(nil).SilentNodes) > 0 })
-	operator := f.newOperator("oregon")
+	awaitedIDs, operator := restored.Detector.ListAwaitedNodes(), f.newOperator("oregon")
 	if plan, err := operator.PlanClusterRecovery(); err != nil || len(plan.ReplacedNodes) > 0 {
 		t.Errorf("plan = %+v with the error %v, expected one that gives up no directory", plan, err)
 	}
 	_, err := operator.RecoverIfLost(adminapi.RecoverIfLost{Name: "s"})
 	f.requireSuccess(err)
 	f.expectReply("oregon", formatBulk(lastValue), "GET", "{s}seed")
-	hasWaitEnded := func() bool { return len(restored.Detector.ListAwaitedNodes()) == 0 }
-	knownbug.ExpectFailure(t, "journal/bug-rollback_wait_outlives_recovered_shard.md", func() error {
-		if f.RunUntil(30*time.Second, hasWaitEnded) {
-			return nil
-		}
-		return fmt.Errorf("the restored node still waits for %v", restored.Detector.ListAwaitedNodes())
-	})
-	if !hasWaitEnded() {
-		f.acceptLoss("frankfurt-1")
-		f.WaitUntil("the wait has ended", 30*time.Second, hasWaitEnded)
-		f.expectReply("oregon", formatBulk(lastValue), "GET", "{s}seed")
+	f.WaitUntil("the wait has ended", 30*time.Second, func() bool { return len(restored.Detector.ListAwaitedNodes()) == 0 })
+	if f.RunFor(20 * time.Second); restored.Detector.DescribeWait(nil) != "" {
+		t.Errorf("the restored node %s", restored.Detector.DescribeWait(nil))
+	}
+	f.expectReply("oregon", formatBulk(lastValue), "GET", "{s}seed")
+	if restored.Detector.IsDiskVerified(awaitedIDs) {
+		t.Errorf("a replica with a voter on the former id %x could start", awaitedIDs)
 	}
 }
 

@@ -112,6 +112,8 @@ type Detector struct {
 	hasMissedWaivers bool
 	// verifiedFenceSequence is peerFenceSequence when hasWitnessVerification was set, and announcedFenceSequence that of a successor.
 	verifiedFenceSequence, announcedFenceSequence uint64
+	// waitResetTick is the tickCount at which resetWaitsForAbandonedIDs runs.
+	waitResetTick int
 	// isStopping is set by CloseContacts.
 	isStopping bool
 	// minimalQuorumBoots holds the cold boots that this process has confirmed without a spare witness.
@@ -274,6 +276,7 @@ func (d *Detector) handleTick() {
 	d.tickCount++
 	d.updateWitnesses()
 	d.closeSilentContacts()
+	d.resetWaitsForAbandonedIDs()
 	d.advanceState()
 	d.probeMembers()
 	d.probeWaivedNodes()

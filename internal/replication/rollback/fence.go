@@ -14,7 +14,12 @@ import (
 const fenceAnnouncementTickCount = int(1250 * time.Millisecond / tickInterval)
 
 // SetFenceSequence sets a number that this node reports to each peer whose boot it verifies.
-func (d *Detector) SetFenceSequence(sequence uint64) { d.fenceSequence = sequence }
+func (d *Detector) SetFenceSequence(sequence uint64) {
+	if sequence > d.fenceSequence {
+		d.waitResetTick = d.tickCount + waitResetTickCount
+	}
+	d.fenceSequence = sequence
+}
 
 // PeerFenceSequence returns the highest such number that peers have reported. It rises before their verification counts.
 func (d *Detector) PeerFenceSequence() uint64 { return d.peerFenceSequence }

@@ -15,6 +15,8 @@ const (
 	// minSilentTickCount is how long a node must be silent before acceptCommand is advised for it. Unlike time, ticks do
 	// not pass while this node is stalled itself.
 	minSilentTickCount = int(4 * time.Second / tickInterval)
+	// waitResetTickCount is how long after a fence the messages of the fenced replicas may still arrive.
+	waitResetTickCount = int(3 * time.Second / tickInterval)
 )
 
 // Wait is a step of a Detector that only the return of a silent node, or AcceptLoss, can complete.
@@ -47,6 +49,20 @@ func (d *Detector) FindWait(members []topology.NodeID) Wait {
 		return unchecked
 	}
 	return unresumed
+}
+
+// resetWaitsForAbandonedIDs forgets which abandoned ids are awaited, because a fence may have retired the shards that waited.
+// It clears no peer: a loaded replica renews its wait at once, and any other shard with its next message.
+func (d *Detector) resetWaitsForAbandonedIDs() {
+	if d.tickCount != d.waitResetTick || d.onVerification == nil {
+		return
+	}
+	for _, c := range slices.Clone(d.contactOrder) {
+		if c.hasSuccessor && c.isAwaited() {
+			c.needsClearance, c.needsConfirmation = false, false
+			d.onVerification()
+		}
+	}
 }
 
 // DescribeWait explains the result of FindWait to an operator. It returns "" if there is no wait.
