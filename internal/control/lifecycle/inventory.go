@@ -201,6 +201,9 @@ func (s *Service) serveQuery(message peer.Message, reply func([]byte)) {
 	}, func() {
 		replicaInfo.IsRetired = replicaInfo.IsRetired && !isStoring && !s.notices.isStoring
 		replicaInfo.Index, replicaInfo.Term = state.GetIndex(), state.GetTerm()
+		if replica.Config != nil && state.GetConfig().GetGeneration() == replica.Config.Generation && state.GetIndex() <= replica.CommitIndex {
+			replicaInfo.ConfigTermEpoch = shard.ComputeTermEpoch(state.GetTerm())
+		}
 		replicaInfo.TimestampMs, replicaInfo.SizeBytes = state.GetTimestampMs(), state.GetUserBytes()
 		if cmp.Or(replicaInfo.LoggedSettings, state.GetConfig().GetSettings()).GetPhase() != shard.Phase_PHASE_SERVING {
 			replicaInfo.Index = 0

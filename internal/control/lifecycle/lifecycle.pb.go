@@ -566,9 +566,11 @@ type ReplicaInfo struct {
 	// The nodes that answer this one's heartbeats.
 	ResponsivePeers []uint64 `protobuf:"fixed64,18,rep,packed,name=responsive_peers,json=responsivePeers,proto3" json:"responsive_peers,omitempty"`
 	// The replica has an index, but cannot be exported until it has merged a catch-up.
-	IsInstalling  bool `protobuf:"varint,19,opt,name=is_installing,json=isInstalling,proto3" json:"is_installing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsInstalling bool `protobuf:"varint,19,opt,name=is_installing,json=isInstalling,proto3" json:"is_installing,omitempty"`
+	// The term epoch of an applied entry at which the replica had the members of config, or 0.
+	ConfigTermEpoch uint32 `protobuf:"varint,20,opt,name=config_term_epoch,json=configTermEpoch,proto3" json:"config_term_epoch,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplicaInfo) Reset() {
@@ -732,6 +734,13 @@ func (x *ReplicaInfo) GetIsInstalling() bool {
 		return x.IsInstalling
 	}
 	return false
+}
+
+func (x *ReplicaInfo) GetConfigTermEpoch() uint32 {
+	if x != nil {
+		return x.ConfigTermEpoch
+	}
+	return 0
 }
 
 // ShardList lists the shards of which a node holds data.
@@ -1120,7 +1129,7 @@ const file_internal_control_lifecycle_lifecycle_proto_rawDesc = "" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12&\n" +
 	"\x0flists_named_ids\x18\x03 \x01(\bR\rlistsNamedIds\x124\n" +
-	"\x16lists_responsive_peers\x18\x04 \x01(\bR\x14listsResponsivePeers\"\xc0\x05\n" +
+	"\x16lists_responsive_peers\x18\x04 \x01(\bR\x14listsResponsivePeers\"\xec\x05\n" +
 	"\vReplicaInfo\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -1145,7 +1154,8 @@ const file_internal_control_lifecycle_lifecycle_proto_rawDesc = "" +
 	"\x0eunlisted_nodes\x18\x10 \x03(\v2\x1a.sunkv.clusterstate.MemberR\runlistedNodes\x12\x1b\n" +
 	"\tnamed_ids\x18\x11 \x03(\x06R\bnamedIds\x12)\n" +
 	"\x10responsive_peers\x18\x12 \x03(\x06R\x0fresponsivePeers\x12#\n" +
-	"\ris_installing\x18\x13 \x01(\bR\fisInstalling\"\x8f\x01\n" +
+	"\ris_installing\x18\x13 \x01(\bR\fisInstalling\x12*\n" +
+	"\x11config_term_epoch\x18\x14 \x01(\rR\x0fconfigTermEpoch\"\x8f\x01\n" +
 	"\tShardList\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\fR\x05names\x12\x1b\n" +
 	"\tled_names\x18\x02 \x03(\fR\bledNames\x12!\n" +

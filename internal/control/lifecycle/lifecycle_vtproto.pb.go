@@ -182,6 +182,7 @@ func (m *ReplicaInfo) CloneVT() *ReplicaInfo {
 	r.ReplicaId = m.ReplicaId
 	r.CommitIndex = m.CommitIndex
 	r.IsInstalling = m.IsInstalling
+	r.ConfigTermEpoch = m.ConfigTermEpoch
 	if rhs := m.Config; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *shard.Config }); ok {
 			r.Config = vtpb.CloneVT()
@@ -816,6 +817,13 @@ func (m *ReplicaInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ConfigTermEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigTermEpoch))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.IsInstalling {
 		i--
@@ -1570,6 +1578,9 @@ func (m *ReplicaInfo) SizeVT() (n int) {
 	}
 	if m.IsInstalling {
 		n += 3
+	}
+	if m.ConfigTermEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfigTermEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3217,6 +3228,25 @@ func (m *ReplicaInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsInstalling = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfigTermEpoch", wireType)
+			}
+			m.ConfigTermEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfigTermEpoch |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -99,7 +99,7 @@ func (s *Service) HasMissedFence(config *shard.Config) bool {
 	sequence := s.config.Detector.PeerFenceSequence()
 	s.learnSequence(sequence)
 	stored, name := s.notices.stored, string(config.Name)
-	if s.awaitsForkCheck(config) {
+	if s.forks.holdsReplica(config) {
 		return true
 	}
 	if name == topology.ClusterShardName {
@@ -121,6 +121,7 @@ func (s *Service) gossipPosition() {
 	s.reconcileRecords()
 	s.abandonUnverifiableID()
 	s.enforceLateFence()
+	s.forks.continueScan()
 }
 
 func (s *Service) sendPosition(to topology.NodeID) {

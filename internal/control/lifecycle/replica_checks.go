@@ -3,10 +3,8 @@ package lifecycle
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 
-	"sunkv/internal/replication/rollback"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
@@ -142,40 +140,7 @@ func (s *Service) checkForLaterShard(config *shard.Config, done func(error)) {
 	})
 }
 
-// awaitsForkCheck reports whether the replica with config must wait for checkForFork, because a loss was accepted while
-// this node was down. Only replicas that lost entries have added can form a second group.
-func (s *Service) awaitsForkCheck(config *shard.Config) bool {
-	return s.config.Detector.HasMissedWaivers() && config.FindNode(s.config.Topology.Self().ID).GetReplicaId() > shard.VoterCount && !s.forkChecks.ensureCheck(config)
-}
-
-// checkForFork gives up the replica with config if its shard has a leader in a later term epoch that does not list it.
-func (s *Service) checkForFork(config *shard.Config, done func(error)) {
-	self := s.config.Topology.Self().ID
-	s.queryNodes(s.listResponsiveOwners(string(config.Name)), &Query{ShardId: config.Id}, func(result inventory, err error) {
-		own, _ := s.config.Host.Inspect(config.ShardID())
-		replicaID := config.FindNode(self).ReplicaId
-		for _, other := range result.replicaInfos {
-			switch {
-			case !other.HasLease || shard.ComputeTermEpoch(other.Term) <= shard.ComputeTermEpoch(own.LastTerm) || other.Config.FindNode(self).GetReplicaId() == replicaID:
-			case other.Config.HasRemoved(replicaID) && other.Config.Generation > config.Generation:
-				s.config.Host.Purge(config.ShardID())
-			default:
-				s.config.Detector.Abandon(fmt.Errorf("shard %q at node %s %w", config.Name, other.node.Name, rollback.ErrVoidedWrites))
-			}
-		}
-		done(err)
-	})
-}
-
-// listResponsiveOwners returns the current and earlier owners of the slot of name that are not known to be silent.
-func (s *Service) listResponsiveOwners(name string) (nodes []topology.Node) {
-	view, slot := s.config.Topology, topology.ComputeSlot(name)
-	for _, region := range view.Regions() {
-		for _, id := range append(view.EarlierOwners(region, slot), view.SlotOwner(region, slot)) {
-			if node, isKnown := view.Node(id); isKnown && !slices.Contains(s.config.Membership.ListSilentNodes(), id) {
-				nodes = append(nodes, node)
-			}
-		}
-	}
-	return nodes
+// listResponsiveOwners returns those of listOwners that are not known to be silent.
+func (s *Service) listResponsiveOwners(name string) []topology.Node {
+	return slices.DeleteFunc(s.listOwners(name), func(node topology.Node) bool { return slices.Contains(s.config.Membership.ListSilentNodes(), node.ID) })
 }

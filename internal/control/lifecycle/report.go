@@ -16,7 +16,7 @@ const minFailedCheckCount = 3
 
 // BuildReport returns the conditions on this node that need an operator.
 func (s *Service) BuildReport() adminapi.LifecycleReport {
-	report := adminapi.LifecycleReport{AwaitedNodes: s.listReconciliationWaits(), ExcludedShards: s.summarizeExcludedShards()}
+	report := adminapi.LifecycleReport{AwaitedNodes: s.listReconciliationWaits(), ForkCheckNodes: s.forks.listAwaitedNames(), ExcludedShards: s.summarizeExcludedShards()}
 	if s.config.Topology.Health(s.config.Topology.Self().ID) == topology.Draining {
 		report.RemovalWait = s.describeRemovalWait()
 	}
@@ -26,6 +26,14 @@ func (s *Service) BuildReport() adminapi.LifecycleReport {
 		}
 	}
 	return report
+}
+
+// ListUnreconciledShards returns the system shards that this node leads, and has not finished reconciling.
+func (s *Service) ListUnreconciledShards() []*shard.Config {
+	return slices.DeleteFunc(slices.Clone(s.config.Membership.SystemShards()), func(first *shard.Config) bool {
+		r := s.reconciliations[first.ShardID()]
+		return r == nil || r.isComplete
+	})
 }
 
 // summarizeExcludedShards returns the value of adminapi.LifecycleReport.ExcludedShards.

@@ -68,7 +68,7 @@ type Host interface {
 	Purge(id shard.ID)
 	// RetainOrphan deletes an orphan, and keeps its records as a retained copy.
 	RetainOrphan(id shard.ID)
-	// PurgeOrphan deletes an orphan, and archives its records if they precede termEpoch.
+	// PurgeOrphan deletes an orphan or a replica of a lost history, and archives its records if they precede termEpoch.
 	PurgeOrphan(id shard.ID, termEpoch uint32)
 	// ListOrphans returns the replicas with an Inspection.OrphanOf, sorted.
 	ListOrphans() []shard.ID
@@ -115,6 +115,7 @@ type Service struct {
 	// reconciliations holds those of the system shards that this node leads.
 	reconciliations        map[shard.ID]*reconciliation
 	dropChecks, forkChecks *replicaChecks
+	forks                  *forkChecker
 	// isCheckingAbandonment is set while abandonUnverifiableID waits for leaders.
 	isCheckingAbandonment bool
 	release               copyRelease
@@ -142,7 +143,11 @@ func New(config Config) (*Service, error) {
 		exports: make(map[uint64]*export), pacers: make(map[string]*pacer), loadQueues: make(map[shard.ID]*loadQueue),
 		reconciliations: make(map[shard.ID]*reconciliation), erasures: make(map[shard.ID]bool), lostAtStart: config.Membership.ListLostNodes(),
 	}
-	s.dropChecks, s.forkChecks = newReplicaChecks(s, s.checkForDrop), newReplicaChecks(s, s.checkForFork)
+	s.forks = &forkChecker{service: s, silentOwners: make(map[shard.ID][]topology.Node)}
+	if err := s.forks.loadCheckedWaiver(); err != nil {
+		return nil, err
+	}
+	s.dropChecks, s.forkChecks = newReplicaChecks(s, s.checkForDrop), newReplicaChecks(s, s.forks.checkHeldReplica)
 	loop, network := config.Loop, config.Network
 	// A node that answers a query counts as reachable in a recovery, so queries are not relayed.
 	relayNetwork := peer.NewRelayNetwork(network, config.Topology, kindRelay)

@@ -80,11 +80,7 @@ func TestNodesThatNeverHeardIssuerFormNoSecondGroup(t *testing.T) {
 // expectNoSecondGroup adds and removes a learner changeCount times before the unnamed nodes return, which reuses their replica ids.
 func expectNoSecondGroup(t *testing.T, hearsIssuer bool, changeCount int) {
 	c := startCluster(t, 6, 2)
-	unnamed := c.acceptLossOfMoves(hearsIssuer, func(nodes ...*virtualcluster.Node) {
-		for _, node := range nodes {
-			node.Crash() // Unlike Kill, this keeps the applied configuration, which omits the issuer.
-		}
-	})
+	unnamed := c.acceptLossOfMoves(hearsIssuer, crashNodes)
 	id, learner := c.findConfig(testShard).ShardID(), c.Node("d0")
 	for range changeCount {
 		c.Change(id, func(leader *virtualcluster.Node, _ *shard.Config) error {
@@ -95,14 +91,26 @@ func expectNoSecondGroup(t *testing.T, hearsIssuer bool, changeCount int) {
 		})
 	}
 	c.bootNodes(unnamed...)
-	for end := c.Now() + 4*recoveryTimeout; c.Now() < end; c.RunFor(200 * time.Millisecond) {
-		for _, node := range unnamed {
+	c.expectNoLostValue(4*recoveryTimeout, unnamed)
+	c.expectValue(recoveryTimeout, unnamed[0], testShard, "later")
+}
+
+// Unlike Kill, crashNodes keeps the applied configuration, which omits the issuer.
+func crashNodes(nodes ...*virtualcluster.Node) {
+	for _, node := range nodes {
+		node.Crash()
+	}
+}
+
+func (c *testCluster) expectNoLostValue(duration time.Duration, nodes []*virtualcluster.Node) {
+	c.t.Helper()
+	for end := c.Now() + duration; c.Now() < end; c.RunFor(200 * time.Millisecond) {
+		for _, node := range nodes {
 			if value, err := c.execute(node, testShard, ""); err == nil && value != "later" {
-				t.Fatalf("replicas differ: %s read %q, expected %q", node.Self.Name, value, "later")
+				c.t.Fatalf("replicas differ: %s read %q, expected %q", node.Self.Name, value, "later")
 			}
 		}
 	}
-	c.expectValue(recoveryTimeout, unnamed[0], testShard, "later")
 }
 
 func TestOrphanWithLostWritesIsArchived(t *testing.T) {

@@ -74,6 +74,11 @@ var nodeChecks = []nodeCheck{
 		return formatIf(len(names) > 0, "refuses unknown shard names, because the catalog may have lost the records of shards on the silent nodes %s: "+
 			"start them, or give up their disks with sunkv node accept-loss or sunkv node remove", strings.Join(names, ", "))
 	}},
+	{"fork_check_waiting", func(r *adminapi.NodeReport) string {
+		names := r.Lifecycle.ForkCheckNodes
+		return formatIf(len(names) > 0, "holds back replicas after an accepted loss, because their shards may have continued on the silent nodes %s: "+
+			"start them, or give up their disks with sunkv node accept-loss or sunkv node remove", strings.Join(names, ", "))
+	}},
 	{"removal_blocked", func(r *adminapi.NodeReport) string {
 		return formatIf(r.Lifecycle.RemovalWait != "", "cannot leave the cluster, because %s", r.Lifecycle.RemovalWait)
 	}},

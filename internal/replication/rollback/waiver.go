@@ -111,3 +111,11 @@ func (d *Detector) HasWaivers() bool { return len(d.waivers.List) > 0 }
 
 // HasMissedWaivers reports whether this boot has learned of a waiver before its witnesses had verified it.
 func (d *Detector) HasMissedWaivers() bool { return d.hasMissedWaivers }
+
+// LastWaiverID returns the id of the waiver that this node has received or issued last, or 0.
+func (d *Detector) LastWaiverID() uint64 {
+	if !d.HasWaivers() {
+		return 0
+	}
+	return d.waivers.List[len(d.waivers.List)-1].Id
+}

@@ -1,0 +1,143 @@
+package lifecycle
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"sunkv/internal/platform/eventloop"
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/replication/rollback"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+	"sunkv/internal/topology"
+)
+
+// checkedWaiverKey is part of the stored format. Its rollback.Waivers lists only the waiver id of the last complete scan.
+const checkedWaiverKey = localKeyPrefix + "checked-waiver"
+
+var errForkNotExcluded = errors.New("the shard may have a second group")
+
+// forkChecker finds the replicas that only entries whose loss was accepted have added, and that may form a second group.
+// It scans all moved replicas after each waiver. A boot that has missed a waiver, or follows an incomplete scan, also holds them back.
+type forkChecker struct {
+	service *Service
+	// waiverID is the waiver that started the last scan, and uncheckedIDs the rest of that scan.
+	waiverID     uint64
+	uncheckedIDs []shard.ID
+	// isBusy is set while a page is being checked, or waiverID stored.
+	isBusy             bool
+	hasInterruptedScan bool
+	// silentOwners holds the nodes that each held replica waits for.
+	silentOwners map[shard.ID][]topology.Node
+}
+
+// loadCheckedWaiver counts the waivers of a store without checkedWaiverKey as checked.
+func (c *forkChecker) loadCheckedWaiver() error {
+	config, checked := c.service.config, &rollback.Waivers{}
+	c.waiverID = config.Detector.LastWaiverID()
+	if err := storage.LoadMessage(config.Engine, checkedWaiverKey, checked); err != nil {
+		return err
+	}
+	if len(checked.List) == 0 {
+		return c.storeCheckedWaiver(c.waiverID)
+	}
+	c.hasInterruptedScan, c.waiverID = checked.List[0].Id != c.waiverID, checked.List[0].Id
+	return nil
+}
+
+func (c *forkChecker) storeCheckedWaiver(id uint64) error {
+	batch := c.service.config.Engine.NewBatch()
+	batch.Put([]byte(checkedWaiverKey), peer.Marshal(&rollback.Waivers{List: []*rollback.Waiver{{Id: id}}}))
+	return batch.Commit(true)
+}
+
+// isMovedReplica reports whether an entry has added this node to config.
+func (c *forkChecker) isMovedReplica(config *shard.Config) bool {
+	return config.FindNode(c.service.config.Topology.Self().ID).GetReplicaId() > shard.VoterCount
+}
+
+// holdsReplica reports whether the loaded replica with config must wait for checkHeldReplica.
+func (c *forkChecker) holdsReplica(config *shard.Config) bool {
+	return (c.hasInterruptedScan || c.service.config.Detector.HasMissedWaivers()) && c.isMovedReplica(config) && !c.service.forkChecks.ensureCheck(config)
+}
+
+func (c *forkChecker) checkHeldReplica(config *shard.Config, done func(error)) {
+	id, host := config.ShardID(), c.service.config.Host
+	c.service.collectForkEvidence(id, func(evidence forkEvidence) {
+		delete(c.silentOwners, id)
+		switch {
+		case evidence.hasRemovedReplica():
+			host.Purge(id)
+		case evidence.laterReplica != nil:
+			c.service.config.Detector.Abandon(fmt.Errorf("shard %q at node %s %w", config.Name, evidence.laterReplica.node.Name, rollback.ErrVoidedWrites))
+		case evidence.isListedByLeaseHolder:
+		case evidence.mayHaveLaterLeader || len(evidence.silentQuorum) > 0:
+			c.silentOwners[id] = evidence.silentQuorum
+			for _, node := range evidence.silentQuorum {
+				// AcceptLoss applies only to a node with which the Detector has a contact.
+				c.service.config.Detector.RequestWaivers(node.ID)
+			}
+			done(errForkNotExcluded)
+			return
+		}
+		done(nil)
+	})
+}
+
+// listAwaitedNames returns the value of adminapi.LifecycleReport.ForkCheckNodes.
+func (c *forkChecker) listAwaitedNames() []string {
+	nodes := make(map[topology.NodeID]string)
+	for _, owners := range c.silentOwners {
+		for _, node := range owners {
+			nodes[node.ID] = node.Name
+		}
+	}
+	maps.DeleteFunc(nodes, func(id topology.NodeID, _ string) bool { return !c.service.config.Detector.IsSilenceEstablished(id) })
+	return slices.Sorted(maps.Values(nodes))
+}
+
+// continueScan checks pages of uncheckedIDs until one yields no result. gossipPosition repeats it.
+func (c *forkChecker) continueScan() {
+	config := c.service.config
+	lastWaiverID := config.Detector.LastWaiverID()
+	if c.isBusy || lastWaiverID == c.waiverID && len(c.uncheckedIDs) == 0 {
+		return
+	}
+	if lastWaiverID != c.waiverID {
+		c.waiverID, c.uncheckedIDs = lastWaiverID, nil
+		for _, held := range config.Host.ListConfigs() {
+			if c.isMovedReplica(held) {
+				c.uncheckedIDs = append(c.uncheckedIDs, held.ShardID())
+			}
+		}
+	}
+	previousCount := len(c.uncheckedIDs)
+	page := c.uncheckedIDs[:min(previousCount, maxReconciliationCount)]
+	c.isBusy, c.uncheckedIDs = true, c.uncheckedIDs[len(page):]
+	runConcurrently(len(page), func(index int, done func(error)) { c.checkRunningReplica(page[index], done) }, func(error) {
+		if waiverID := c.waiverID; len(c.uncheckedIDs) == 0 {
+			config.Loop.Submit(eventloop.QueueBulk, func() error { return c.storeCheckedWaiver(waiverID) }, func() { c.isBusy = false })
+		} else if c.isBusy = false; len(c.uncheckedIDs) < previousCount {
+			c.service.runAfter(retryDelay, c.continueScan)
+		}
+	})
+}
+
+// checkRunningReplica adds id to uncheckedIDs again, unless no other group of the shard can exist.
+func (c *forkChecker) checkRunningReplica(id shard.ID, done func(error)) {
+	c.service.collectForkEvidence(id, func(evidence forkEvidence) {
+		later := evidence.laterReplica
+		if evidence.hasRemovedReplica() {
+			c.service.config.Host.QueryMembership(id, later.node.ID, later.ReplicaId)
+		} else if later != nil {
+			// A new node id would also take this node's votes from its other shards.
+			c.service.config.Host.PurgeOrphan(id, later.ConfigTermEpoch)
+		}
+		if later != nil || evidence.mayHaveOtherQuorum || len(evidence.silentQuorum) > 0 {
+			c.uncheckedIDs = append(c.uncheckedIDs, id)
+		}
+		done(nil)
+	})
+}
