@@ -56,6 +56,9 @@ func (d *Detector) receiveBeacon(message peer.Message) {
 		}
 	}
 	c := d.ensureContact(message.From)
+	if beacon.Sequence != 0 && beacon.Sequence == c.seenSequence && c.lastHeardTick != d.tickCount {
+		c.stalledTickCount++
+	}
 	if c.lastHeardTick = d.tickCount; d.recordSequence(c, message.FromBoot, beacon.Sequence) {
 		if d.isCleared(c) {
 			c.heardStateVersion = d.config.Cluster.Version()

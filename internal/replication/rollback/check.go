@@ -13,6 +13,8 @@ import (
 const (
 	// checkTimeout is how long a check may take before it is repeated.
 	checkTimeout = time.Second
+	// checkReplyTimeout is how long its reply still counts, which a slow link or disk can delay beyond checkTimeout.
+	checkReplyTimeout = 30 * time.Second
 	// checkSpacing is the least time between two failed checks of one peer, and between two prompts for one.
 	checkSpacing = 200 * time.Millisecond
 	// maxPendingReplyCount bounds the checks that wait for a stalled disk.
@@ -31,6 +33,7 @@ func (d *Detector) recordSequence(c *contact, boot topology.BootID, sequence uin
 	}
 	if sequence > c.seenSequence {
 		c.seenBoot, c.seenSequence, c.seenWriteSequence = boot, sequence, d.markDirty(c)
+		d.resetStallCount(c)
 	}
 	return true
 }
@@ -64,10 +67,22 @@ func (d *Detector) sendCheck(c *contact, isProbe bool) {
 		Boots: d.identity.Boots, Sequence: d.writer.durable, Waivers: d.waivers.List[c.sharedWaiverCount:waiverCount], MemoryId: d.continuity.MemoryId, IsProbe: isProbe,
 		ArchivedPosition: c.archivedPosition, IsUncleared: !d.isCleared(c),
 	}
-	d.checkMethod.Call(c.node, peer.ClassLiveness, peer.Marshal(request), checkTimeout, func(payload []byte, err error) {
+	isOverdue := false
+	retryTimer := d.config.Loop.NewTimer(func() {
+		isOverdue = true
 		c.pendingCheckCount--
+		d.handleFailedCheck(c, peer.ErrTimeout)
+	})
+	retryTimer.Reset(checkTimeout)
+	d.checkMethod.Call(c.node, peer.ClassLiveness, peer.Marshal(request), checkReplyTimeout, func(payload []byte, err error) {
+		if !isOverdue {
+			retryTimer.Stop()
+			c.pendingCheckCount--
+		}
 		var reply CheckReply
 		switch {
+		case isOverdue && (err != nil || waiverCount < len(d.waivers.List)):
+			// A waiver since the request may have voided the position that the reply reports as missing.
 		case err != nil || reply.UnmarshalVT(payload) != nil:
 			d.handleFailedCheck(c, err)
 		case reply.Missing != nil && d.hasPosition(reply.Missing):

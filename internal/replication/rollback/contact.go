@@ -11,6 +11,8 @@ import (
 const (
 	// closeAfterSilence is how long a peer is silent before contact with it is closed.
 	closeAfterSilence = 1150 * time.Millisecond
+	// maxStalledTickCount is the same for a peer that answers heartbeats, but syncs no write and so answers no check.
+	maxStalledTickCount = int(3 * time.Second / tickInterval)
 	// gossipDelay is how long a new boot takes to learn which nodes are silent.
 	gossipDelay = 10 * time.Second
 )
@@ -62,6 +64,8 @@ type contact struct {
 	hasCheckTimedOut, hasWarned bool
 	// lastHeardTick is Detector.tickCount at the last beacon, check or reply to a check from the peer.
 	lastHeardTick int
+	// stalledTickCount is the number of ticks in which a beacon has repeated seenSequence.
+	stalledTickCount int
 	attestationState
 	confirmationState
 	learnerState
@@ -154,8 +158,8 @@ func (d *Detector) CloseContacts(done func()) {
 	d.afterDurable(d.writer.prepared+1, done)
 }
 
-// closeSilentContacts lets the next boot skip the peers that are silent now. An isolated node closes nothing, because
-// opening needs witnesses that may not return together with the peer.
+// closeSilentContacts lets the next boot skip the peers that are silent or stalled now. An isolated node closes nothing,
+// because opening needs witnesses that may not return together with the peer.
 func (d *Detector) closeSilentContacts() {
 	if !d.hasWitnessVerification || !d.hasResponsiveWitnesses() {
 		return
@@ -164,16 +168,37 @@ func (d *Detector) closeSilentContacts() {
 	for _, node := range d.config.Cluster.ListSilentNodes() {
 		c, silence := d.contacts[node], monitor.SilentFor(node)
 		isSilent := !monitor.IsResponsive(node) && (silence == 0 || silence >= closeAfterSilence)
-		if c != nil && isSilent && c.mayClose() && c.phase != phaseClosed {
-			c.phase = phaseClosed
-			d.createAttestation(c, d.markDirty(c))
+		if c != nil && isSilent {
+			d.closeContact(c)
 		}
+	}
+	for _, c := range d.contactOrder {
+		if c.isStalled() && !monitor.IsLogStalled() {
+			d.closeContact(c)
+		}
+	}
+}
+
+func (d *Detector) closeContact(c *contact) {
+	if c.mayClose() && c.phase != phaseClosed {
+		c.phase = phaseClosed
+		d.createAttestation(c, d.markDirty(c))
+	}
+}
+
+func (c *contact) isStalled() bool { return c.stalledTickCount >= maxStalledTickCount }
+
+// resetStallCount runs when the peer's sequence advances, and reopens a contact that its stall has closed.
+func (d *Detector) resetStallCount(c *contact) {
+	wasStalled := c.isStalled()
+	if c.stalledTickCount = 0; wasStalled {
+		d.openContact(c)
 	}
 }
 
 // openContact starts to open contact with a peer, if it is closed.
 func (d *Detector) openContact(c *contact) {
-	if c.phase != phaseClosed || d.isStopping || d.config.Cluster.IsRetired(c.node) {
+	if c.phase != phaseClosed || c.isStalled() || d.isStopping || d.config.Cluster.IsRetired(c.node) {
 		return
 	}
 	c.phase, c.openSequence = phaseOpening, d.markDirty(c)

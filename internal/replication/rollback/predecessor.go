@@ -69,7 +69,7 @@ func (d *Detector) receivePredecessor(message peer.Message) {
 
 func (d *Detector) sendPredecessorCheck(c *contact, successor topology.NodeID) {
 	request := &CheckRequest{Boots: d.identity.Boots, PredecessorId: uint64(c.node), ArchivedPosition: c.archivedPosition}
-	d.checkMethod.Call(successor, peer.ClassLiveness, peer.Marshal(request), checkTimeout, func(payload []byte, err error) {
+	d.checkMethod.Call(successor, peer.ClassLiveness, peer.Marshal(request), checkReplyTimeout, func(payload []byte, err error) {
 		var reply CheckReply
 		switch {
 		case err != nil || reply.UnmarshalVT(payload) != nil:
