@@ -27,7 +27,7 @@ func (s *simulation) acceptWipedVolumes() {
 			if s.isVolumeGone(silent) {
 				s.tracef("%s accepts the loss of %s", h, s.formatNode(silent))
 				s.coverage["accepted_loss"]++
-				s.damage.mayHaveLostEntry, s.lossAcceptedAt = true, s.world.Now()
+				s.damage.mayHaveLostEntry = true
 				// The reported command gives the id of a node that has never been admitted, since no member knows its name.
 				node.Detector.AcceptLoss(strings.Fields(command[1])[index:index+1], node.Topology.Nodes(), func(rollback.Acceptance, error) {})
 			}

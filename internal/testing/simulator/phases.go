@@ -63,16 +63,8 @@ func (s *simulation) checkDisksConfirmed() error {
 
 // checkCatalogReconciled returns nil if no accepted loss remains to be checked, which needs every member.
 func (s *simulation) checkCatalogReconciled() error {
-	// A reconciliation starts only after the waiver has spread, and the catalog has elected a leader in its term epoch.
-	const waiverDelay = 3 * time.Second
-	if s.lossAcceptedAt != 0 && s.world.Now() < s.lossAcceptedAt+waiverDelay {
-		return fmt.Errorf("a loss was accepted within the last %v", waiverDelay)
-	}
-	awaitsLeader := func(status shard.Status) bool {
-		return isSystemShard(status.Config) && status.Leader == 0 && s.lossAcceptedAt != 0
-	}
 	for _, h := range s.hosts {
-		if h.process.IsRunning() && (h.process.services.Lifecycle.IsReconciling() || slices.ContainsFunc(h.process.listStatuses(), awaitsLeader)) {
+		if h.process.IsRunning() && h.process.services.Lifecycle.IsReconciling() {
 			return fmt.Errorf("catalog is not reconciled at %s", h)
 		}
 	}
@@ -120,6 +112,10 @@ func (s *simulation) startPersistentFault() (persistent *fault, healthy []*host)
 	}
 	if name == "" || len(s.damage.orphanedHosts) > 0 && (name == faultLinkCut || !s.hasQuorumsWithout(s.listRegionHosts(regionIndex))) {
 		return nil, s.hosts
+	}
+	if s.checkCatalogReconciled() != nil {
+		s.coverage["fault_during_reconciliation"]++
+		s.uncheckedNodes = append(s.uncheckedNodes, s.listLearnersOfHeldReplicas()...)
 	}
 	persistent = s.startFault(findFaultKind(name), s.listRegionHosts(regionIndex))
 	if name == faultDelay {
@@ -180,7 +176,7 @@ func (s *simulation) checkConvergence() {
 		if s.world.Now()-s.lastBatchTime < idleDuration {
 			return fmt.Errorf("idle groups are not silent: %q", s.formatRecentBatches())
 		}
-		return errors.Join(s.checkNodesVerified(), s.checkReplicasAgree())
+		return errors.Join(s.checkNodesVerified(), s.checkReplicasAgree(), s.checkCatalogReconciled())
 	})
 	for _, h := range s.hosts {
 		s.verifyReplicas(h.process)

@@ -7,16 +7,15 @@ import (
 	"slices"
 	"time"
 
-	"sunkv/internal/control/lifecycle"
 	"sunkv/internal/control/membership"
 	"sunkv/internal/node/services"
 	"sunkv/internal/platform/diskspace"
-	"sunkv/internal/replication/rollback"
 	"sunkv/internal/shard"
 	"sunkv/internal/storage"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
 	"sunkv/internal/tools/history"
+	"sunkv/internal/topology"
 )
 
 // host is a simulated machine. It outlives its processes and its disks.
@@ -33,6 +32,8 @@ type host struct {
 	wallStep  time.Duration
 	// lastResume is when the last pause ended.
 	lastResume time.Duration
+	// unwitnessedID is the last node id that restarted before it had stored any witnesses, or 0.
+	unwitnessedID topology.NodeID
 }
 
 func (h *host) String() string { return h.name }
@@ -120,6 +121,11 @@ func (s *simulation) startProcess(h *host) {
 // configureBoot runs before the services of a boot start.
 func (s *simulation) configureBoot(config *services.Config) {
 	h := s.hosts[slices.IndexFunc(s.hosts, func(h *host) bool { return h.name == config.Self.Name })]
+	if isNewID := s.hostsByNode[config.Self.ID] == nil; isNewID && s.isRecovering {
+		s.uncheckedNodes = append(s.uncheckedNodes, config.Self.ID)
+	} else if !isNewID && len(s.loadWitnessSets(h)) == 0 {
+		h.unwitnessedID = config.Self.ID
+	}
 	s.hostsByNode[config.Self.ID], h.volume.nodeIDs = h, append(h.volume.nodeIDs, config.Self.ID)
 	h.machine.SetClockRate(h.clockRate)
 	h.machine.StepWallClock(h.wallStep)
@@ -162,9 +168,7 @@ func (s *simulation) closeEngine(h *host) {
 func (s *simulation) handleNodeFailure(node *virtualtime.Node, err error) {
 	h := s.hostsByNode[node.Self.ID]
 	isRemoved := errors.Is(err, membership.ErrRemoved)
-	hasSeenRollback := errors.Is(err, rollback.ErrVoidedWrites) && s.damage.hasRollback && s.coverage["accepted_loss"] > 0
-	mayHaveLostNode := s.damage.count > 0 || s.plan.RepairAfterSeconds == quickRepairSeconds
-	if (hasSeenRollback || errors.Is(err, lifecycle.ErrUnverifiableID) && mayHaveLostNode) && !slices.Contains(s.damage.hosts, h) {
+	if !slices.Contains(s.damage.hosts, h) && s.mayAbandonIntactVolume(h, err) {
 		s.coverage["abandoned_intact_disk"]++
 		s.damage.orphanedHosts = append(s.damage.orphanedHosts, h)
 	} else if !isRemoved && !errors.Is(err, services.ErrRestart) || !slices.Contains(s.damage.hosts, h) {

@@ -39,9 +39,7 @@ func (s *simulation) chooseOverlap() {
 	if s.runFor(3 * time.Second); s.mayLackQuorum() {
 		return
 	}
-	s.waitUntil(convergenceTimeout, func() error {
-		return errors.Join(s.checkNodesVerified(), s.checkDisksConfirmed(), s.checkCatalogReconciled())
-	})
+	s.waitUntil(convergenceTimeout, func() error { return errors.Join(s.checkNodesVerified(), s.checkDisksConfirmed()) })
 	s.isRecovering = true
 	if !hasThreeRegions && s.damage.count == 0 && s.drawChance(0.5) {
 		s.coverage["restart_during_persistent_fault"]++
@@ -59,12 +57,12 @@ type recovery struct {
 	hasSucceeded bool
 	// isAbandoned is set when awaitWrites has given up, so that a later success is not timed.
 	isAbandoned bool
-	// startedAt is when the faults ended, or when the shard last waited for the rollback detector.
+	// startedAt is when the faults ended, or when the shard last waited for the rollback detector or a reconciliation.
 	startedAt time.Duration
 }
 
 // awaitWrites requires each shard to accept a write from one of healthy within maxRecoveryTime. It returns false if it
-// gave up on a shard that waits for the rollback detector.
+// gave up on a shard that waits for the rollback detector or a reconciliation.
 func (s *simulation) awaitWrites(healthy []*host) bool {
 	const pollInterval = 20 * time.Millisecond
 	// A delayed heartbeat renews a node lease, so the fault that delayed it lasts until it has arrived.
@@ -83,7 +81,7 @@ func (s *simulation) awaitWrites(healthy []*host) bool {
 			if r.hasSucceeded {
 				continue
 			}
-			if pendingCount++; s.allowsRollbackWaits && s.waitsForRollbackCheck(name, r.writer, healthy) {
+			if pendingCount++; s.waitsForRollbackCheck(name, r.writer, healthy) || s.waitsForReconciliation(name, healthy) {
 				r.startedAt = max(r.startedAt, now)
 				waitingCount++
 			}
@@ -128,6 +126,9 @@ func (s *simulation) checkRecoveryTime(r *recovery, shardName string) {
 
 // waitsForRollbackCheck reports whether a write to the shard depends on a rollback detector that waits for a node with the persistent fault.
 func (s *simulation) waitsForRollbackCheck(name string, writer *host, healthy []*host) bool {
+	if !s.allowsRollbackWaits && len(s.uncheckedNodes) == 0 {
+		return false
+	}
 	if !writer.process.isServing() {
 		return s.hasRollbackWait(writer, nil, healthy)
 	}
@@ -153,6 +154,27 @@ func (s *simulation) waitsForRollbackCheck(name string, writer *host, healthy []
 	return needsCatalog && waitsForCatalog || !hasReplica && waitsForCreation
 }
 
+// waitsForReconciliation reports whether name is unknown to the catalog, whose reconciliation needs the nodes with the persistent fault.
+func (s *simulation) waitsForReconciliation(name string, healthy []*host) bool {
+	return len(s.faults) > 0 && slices.ContainsFunc(healthy, func(h *host) bool {
+		return slices.ContainsFunc(h.process.services.Lifecycle.ListUnreconciledShards(), func(first *shard.Config) bool {
+			return string(first.Name) != topology.ClusterShardName && len(s.readFirstConfig(h, first.ShardID(), name).Members) == 0
+		})
+	})
+}
+
+// listLearnersOfHeldReplicas returns the learners of the leaderless replicas on nodes that are checking an accepted loss.
+func (s *simulation) listLearnersOfHeldReplicas() (learners []topology.NodeID) {
+	for _, h := range s.hosts {
+		for _, status := range h.process.listStatuses() {
+			if node := h.process.services; status.Leader == 0 && node.Lifecycle.IsReconciling() {
+				learners = append(learners, node.Host.ListLearnerNodes(status.Config.ShardID())...)
+			}
+		}
+	}
+	return learners
+}
+
 func (p *process) isMember() bool {
 	_, isListed := p.services.Topology.Node(p.Self.ID)
 	return isListed
@@ -176,6 +198,7 @@ func (s *simulation) hasWaitingVoter(voters, learners []topology.NodeID, healthy
 
 func (s *simulation) hasRollbackWait(h *host, members []topology.NodeID, healthy []*host) bool {
 	return slices.Contains(healthy, h) && slices.ContainsFunc(h.process.services.Detector.FindWait(members).SilentNodes, func(node topology.NodeID) bool {
-		return s.plan.PersistentFault == faultLinkCut || !slices.Contains(healthy, s.hostsByNode[node])
+		hasFault := s.plan.PersistentFault == faultLinkCut || !slices.Contains(healthy, s.hostsByNode[node])
+		return hasFault && (s.allowsRollbackWaits || slices.Contains(s.uncheckedNodes, node))
 	})
 }

@@ -61,14 +61,15 @@ type simulation struct {
 	injectsFaults  bool
 	allowsRestarts bool
 	damage         damage
-	// lossAcceptedAt is when the operator last accepted a loss, or 0.
-	lossAcceptedAt time.Duration
 	// highestIndexes holds each shard's highest applied index, and durableIndexes one that no damage justifies losing.
 	highestIndexes, durableIndexes map[shard.ID]uint64
 	// isRecovering keeps a removed host from joining again, which counts as a restart.
 	isRecovering bool
 	// allowsRollbackWaits stops the recovery clock of a shard while the rollback detector reports a wait for the persistent fault.
 	allowsRollbackWaits bool
+	// uncheckedNodes may be awaited even without allowsRollbackWaits, because checkDisksConfirmed could not cover them: the
+	// ids that began after it, and the learners of replicas that an accepted loss held back until the persistent fault.
+	uncheckedNodes []topology.NodeID
 	// isActive keeps the random requests, changes and faults going.
 	isActive bool
 	// isSalvaging hides applied writes from the oracle, because a salvage also applies entries that never committed.

@@ -1,0 +1,39 @@
+package simulator
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/replication/rollback"
+	"sunkv/internal/storage"
+	"sunkv/internal/topology"
+)
+
+// mayAbandonIntactVolume reports whether the events of this run justify the cause with which the undamaged h gives up its node id.
+func (s *simulation) mayAbandonIntactVolume(h *host, cause error) bool {
+	switch {
+	case errors.Is(cause, rollback.ErrVoidedWrites):
+		return s.damage.hasRollback && s.coverage["accepted_loss"] > 0 && slices.ContainsFunc(s.damage.hosts, func(issuer *host) bool {
+			return strings.Contains(cause.Error(), fmt.Sprintf("node %s %v", issuer, rollback.ErrVoidedWrites))
+		})
+	case !errors.Is(cause, lifecycle.ErrUnverifiableID):
+		return false
+	case h.unwitnessedID == h.process.Self.ID:
+		return s.damage.count > 0 || s.plan.RepairAfterSeconds == quickRepairSeconds
+	}
+	return slices.ContainsFunc(s.loadWitnessSets(h), func(set *rollback.WitnessSet) bool {
+		undamaged := slices.DeleteFunc(slices.Clone(set.Nodes), func(node uint64) bool {
+			return slices.Contains(slices.Concat(s.damage.hosts, s.damage.orphanedHosts), s.hostsByNode[topology.NodeID(node)])
+		})
+		return 2*len(undamaged) <= len(set.Nodes)
+	})
+}
+
+func (s *simulation) loadWitnessSets(h *host) []*rollback.WitnessSet {
+	stored := &rollback.Witnesses{}
+	s.require(storage.LoadMessage(h.engine, string(storage.PrefixNode)+"guard/witnesses", stored))
+	return stored.Sets
+}
