@@ -2,6 +2,7 @@ package services_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"sunkv/internal/replication/rollback"
 	"sunkv/internal/shard"
 	"sunkv/internal/testing/knownbug"
+	"sunkv/internal/testing/virtualcluster"
 )
 
 // The injected beacon stands for one that the process sent before its machine was reverted to a running snapshot.
@@ -59,4 +61,53 @@ func TestRestoreOfAllListedNodesLosesNothing(t *testing.T) {
 	restoreDisks()
 	c.bootNodes(c.leader, c.follower, c.third)
 	c.expectUndetectedRollback()
+}
+
+// restoreAllButNewLearner restores and reboots all nodes but one, which has become a learner after the snapshots, and is no
+// witness of a voter. If isSilent, that node loses power. It returns a voter.
+func (c *testCluster) restoreAllButNewLearner(isSilent bool) *virtualcluster.Node {
+	c.executeWithin(recoveryTimeout, c.Nodes[0], testShard, "old")
+	c.RunFor(time.Second)
+	id, voters := c.findConfig(testShard).ShardID(), c.listRunningVoters()
+	region := c.listRegion("d")
+	learner := region[(slices.Index(c.Nodes, voters[0])+len(region)/2)%len(region)]
+	restored := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *virtualcluster.Node) bool { return node == learner })
+	restoreDisks := snapshotDisks(restored...)
+	c.Change(id, func(leader *virtualcluster.Node, _ *shard.Config) error { return leader.Host.AddLearner(id, learner.Self) })
+	c.executeWithin(recoveryTimeout, voters[0], testShard, "new")
+	c.RunFor(3 * time.Second)
+	if c.CutPower(restored...); isSilent {
+		c.CutPower(learner)
+	}
+	c.RunFor(time.Second)
+	restoreDisks()
+	c.bootNodes(restored...)
+	return voters[2]
+}
+
+// findOldRead returns an error if a read at node succeeds with another value than "new".
+func (c *testCluster) findOldRead(node *virtualcluster.Node) error {
+	for end := c.Now() + 3*recoveryTimeout; c.Now() < end; c.RunFor(100 * time.Millisecond) {
+		if value, err := c.execute(node, testShard, ""); err == nil && value != "new" {
+			return fmt.Errorf("read %q, expected %q or an error", value, "new")
+		}
+	}
+	return nil
+}
+
+func TestRestoreWithoutSilentNewLearnerLosesNothing(t *testing.T) {
+	c := startCluster(t, 6, 2)
+	voter := c.restoreAllButNewLearner(true)
+	knownbug.ExpectFailure(t, "journal/bug-R2.md", func() error { return c.findOldRead(voter) })
+}
+
+func TestRestoreWithoutRunningNewLearnerLosesNothing(t *testing.T) {
+	for _, nodesPerRegion := range []int{2, 8} {
+		t.Run(fmt.Sprint(nodesPerRegion), func(t *testing.T) {
+			c := startCluster(t, 6, nodesPerRegion)
+			if err := c.findOldRead(c.restoreAllButNewLearner(false)); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
 }

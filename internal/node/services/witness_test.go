@@ -91,6 +91,18 @@ func TestKnownBugRestartWaitsForRegionAndCounterpartInFourRegions(t *testing.T) 
 	})
 }
 
+// Exactly those nodes respond that are silent in the two tests above.
+func TestRestartNeedsOnlyTheComplementOfEachKnownWait(t *testing.T) {
+	for regionCount, failedNames := range map[int]string{3: "a0 b0 c0", 4: "a0 a1 c1 d0 d1"} {
+		c := startCluster(t, regionCount, 2)
+		for name := range strings.FieldsSeq(failedNames) {
+			c.Kill(c.Node(name))
+		}
+		c.Boot(c.Node("a0"))
+		c.WaitUntil(fmt.Sprintf("a0 has started in %d regions", regionCount), recoveryTimeout, c.Node("a0").Detector.HasStarted)
+	}
+}
+
 func TestNodeIsHeardByPeerThatHasMadeNoReport(t *testing.T) {
 	c := startCluster(t, 6, 2)
 	for _, position := range []string{"0", "1"} {
