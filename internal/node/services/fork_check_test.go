@@ -18,7 +18,9 @@ func isNoReplicaQuery(packet *virtualtime.Packet) bool {
 // listRunningVoters returns the running voters in the configuration at the leader of testShard.
 func (c *testCluster) listRunningVoters() []*virtualcluster.Node {
 	config := c.findConfig(testShard)
-	return slices.DeleteFunc(slices.Clone(c.Nodes), func(node *virtualcluster.Node) bool { return !node.IsRunning() || !config.FindNode(node.ID()).IsVoter() })
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(node *virtualcluster.Node) bool {
+		return !node.IsRunning() || !config.FindNode(node.ID()).IsVoter()
+	})
 }
 
 func TestInconclusiveForkCheckStartsNoSecondGroup(t *testing.T) {

@@ -73,7 +73,9 @@ func (c *testCluster) restoreAllButNewLearner(isSilent bool) *virtualcluster.Nod
 	learner := region[(slices.Index(c.Nodes, voters[0])+len(region)/2)%len(region)]
 	restored := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *virtualcluster.Node) bool { return node == learner })
 	restoreDisks := snapshotDisks(restored...)
-	c.Change(id, func(leader *virtualcluster.Node, _ *shard.Config) error { return leader.Host.AddLearner(id, learner.Self) })
+	c.Change(id, func(leader *virtualcluster.Node, _ *shard.Config) error {
+		return leader.Host.AddLearner(id, learner.Self)
+	})
 	c.executeWithin(recoveryTimeout, voters[0], testShard, "new")
 	c.RunFor(3 * time.Second)
 	if c.CutPower(restored...); isSilent {
