@@ -34,10 +34,20 @@ The single waits have schedules in `test/protocol`: `TestRouterFindsTheSuccessor
 | --- | --- | --- |
 | `fe79334` | 2014000001 | Run only up to the recovery, and without the Pebble seeds. 2 missed the bound. |
 | `834d158` before its rebase | 2014100001 | Stopped after over 10,000. 3 missed the bound. |
-| `84698d8` | 2014200001 | Stopped after over 12,000. 5 missed the bound, because the persistent fault began before the catalog was reconciled; the simulator now waits for that. In 2014205163 an intact node took a new id. 2014212135 was never reconciled, and was not traced. |
+| `84698d8` | 2014200001 | Stopped after over 12,000. 5 missed the bound, because the persistent fault began before the catalog was reconciled. In 2014205163 an intact node took a new id, and 2014212135 was never reconciled; see below. |
 | `7b3cc16` | 2014300001 | None missed the bound. 2 failed on regressions of [R6](bug-R6.md) and [R9](bug-R9.md), which are fixed. |
 | `bdfe3be` before its rebase | 2014400001 | 1 missed the bound, and no other failed. |
 | `3660818` | 3100000001 | All passed. |
 
 That last seed, 2014419041, is not fixed. After an accepted loss and a failover of the catalog, a new shard's first election, which skips the pre-vote, sent no request and timed out after 0.9 s.
 Starting with a pre-vote in a raised term epoch would probably avoid that, and was not tried.
+
+## The simulator's strictness
+
+After the sweep at `84698d8`, the persistent fault waited for the reconciliation, and any run with damage or quick repair tolerated an intact node's new id. Both are undone.
+
+- The fault overlaps the reconciliation again, with all safety checks, and the reconciliation must complete once the fault ends. The 5 s bound applies except to the documented waits:
+  a name that the unreconciled catalog lacks, a failed learner whose log a held replica has not compared, and a failed node id that began after the disks were confirmed.
+- An intact node may take a new id only if the issuer of the waiver was really rolled back, if half of its stored witnesses were damaged, or if it
+  [restarted before it had stored any](bug-restart_before_join_blocks_repair.md). The node of 2014205163 had stopped just after its admission.
+- In 2014212135, a suspended leader ignored a suspect follower. The seed passes at `84698d8` with only the later fix for that applied (`TestSuspendedLeaderMatchesASuspectFollower`).

@@ -15,6 +15,7 @@ And nothing made a waiver arrive before the node's boot was verified.
 - The reply to a check carries the waivers that the booting node lacks, as it does the fence sequence.
 - Nodes that never heard the issuer also formed a second group. A boot that learns of a waiver now holds back each replica that a move has added, and asks the slot owners for a leader in a later
   term epoch. If that does not list the replica, the replica is deleted, or the node takes a new id if the two histories are certain to differ.
+- That check [needs a conclusive answer](bug-inconclusive_fork_check_starts_second_group.md), survives a restart, and also ends a second group after its partition.
 - An orphan of an earlier term epoch than its shard's is archived when it is released. `sunkv backup --archive` reads it.
 
 **Failed attempt.** At first the new id answered checks for the old one with the waived position, so the issuer gave up its own id, and the shard lost its quorum. That position is now discarded with the id.
@@ -23,8 +24,9 @@ A node that keeps its id after the waivers now archives nothing (`TestRemovedNod
 
 **Rejected.** Refusing the command until all silent nodes are named would force the operator to give up nodes that will return, and has no other effect any more.
 
-**Open.** A quorum that keeps running behind a partition gets no waiver, and cannot tell that partition from any other. Nodes that never heard the issuer
-also serve if the shard has no leader at their first boot after the waiver, or if they restart during that check.
+**Open.** A quorum that keeps running behind a partition gets no waiver, and cannot tell that partition from any other. Stopping it
+[was tried](bug-R4.md), and stops shards in ordinary partitions. Running nodes that never heard the issuer serve until their scan finds the other group, about 2 s after they reach it.
+The scan misses a group that has no replica on a current or earlier owner of its slot.
 The archive lacks entries that the orphan had not applied, and a diverged learner is removed without one.
 
 **Tests.** `TestUnnamedNodesFormNoSecondGroup`, `TestNodesThatNeverHeardIssuerFormNoSecondGroup` and `TestOrphanWithLostWritesIsArchived`. `TestPartitionedNodesFormNoSecondGroup` shows the open part.

@@ -14,6 +14,9 @@ shard whose quorum is in a minority of regions. The same holds for replaced data
 majority of each other's witnesses. For the catalog, a name that only lost disks knew cannot be told from one that was never used, and refusing both would end
 shard creation for good.
 
+**Failed attempt.** That lease was implemented: a node exchanged shard messages only while half of its witnesses responded. The partitioned voters then acknowledged nothing.
+But over 20 tests of `internal/node/services` failed, such as `TestRollbackThatOnlyLeaderHasSeen`, most because two voters that reach each other accepted no write.
+
 **What is fixed.** That argument covers less than the product did.
 
 - It needs a total partition, but the commands treated a node as silent if only the `--admin` node did not reach it, or if it answered late.

@@ -13,5 +13,6 @@ start one failed node, or to run `node remove` or `node accept-loss` for all of 
 witnesses alone, since those sets are disjoint. The second is needed after two failures, and the first only after three.
 
 **Test.** `TestRebootInFourRegionsIsConfirmed`. `TestKnownBugRestartWaitsForSecondNodesOfThreeRegions` is expected to fail.
+`TestRestartNeedsOnlyTheComplementOfEachKnownWait` requires the disjoint set to suffice.
 
 **Cost.** In four regions, a node waits without one region and a further counterpart, as it did in the releases.

@@ -13,6 +13,8 @@ Status: partly fixed
 - **Still open.** Both clocks of a region change their rate together while only two regions reach each other. The error then grows by up to 5% of the outage.
   No rule can correct that: a run in which A speeds up by 5% and one in which B slows down by as much differ only in the scale of real time, which no node observes.
   Following the slower region is no remedy: in the second run, relative expiries would be stored too early. Refusing all that depends on time would stop a shard that has a quorum.
+- **Failed attempts.** Both remaining rules were implemented, and run for a minute. Following the slower region was right when A sped up, but put both regions 3 s behind when B slowed down.
+  Following the mean put both 1.2 to 1.8 s off in either run. Today the region with the right clock stays right.
 - **Test.** `TestDriftIsCorrectedWhileRegionsAreDown`, `TestKnownDriftIsCorrectedBetweenTwoRegions` and `TestDriftOfOnlyTheMonotonicClockIsCorrectedBetweenTwoRegions` in
   `internal/replication/liveness`. `TestDriftBetweenTwoRegions` shows the open part.
 - **Cost.** Every heartbeat response carries cluster time, in 7 bytes.

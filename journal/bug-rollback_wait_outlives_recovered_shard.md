@@ -1,6 +1,6 @@
 # A rollback wait outlives the recovery of its shard
 
-Status: open
+Status: fixed
 
 **Found by** an independent check of the fixes (a model), on real processes.
 
@@ -9,10 +9,11 @@ had this bug.
 
 **Cause.** The successor of an unnamed node never clears the issuer of the waiver. It cannot know which shards the restored disk lacks.
 
-**Fix.** None. Once `sunkv recover` finds nothing to do, `node accept-loss` of the awaited node ends the wait.
+**Fix.** The report, and not the doubt, was obsolete. 3 s after it stores a fence, a node forgets which abandoned ids are awaited. Those stay uncleared,
+so a loaded replica that needs one waits again at once, and a shard that the disk lacks with its next message.
 
-**Test.** `TestClusterRecoveryUsesOrphanOfUnnamedVoter` has the expected failure, and checks the workaround.
+**Test.** `TestClusterRecoveryUsesOrphanOfUnnamedVoter` failed before. It also checks that the former id stays uncleared.
 
 **Failed and rejected attempts.** Clearing the issuer once no orphan is left [lost a write](bug-successor_without_orphans_clears_rolled_back_disk.md).
 
-**Cost.** None.
+**Cost.** Another shard's wait can be missing from `status` until its next campaign. The node keeps sending a check a second to the former id.

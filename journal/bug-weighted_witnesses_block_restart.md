@@ -9,11 +9,13 @@ silent nodes, or to run `node accept-loss`.
 
 **Cause.** Counterparts count twice, so the three responding witnesses have four of nine votes. The releases waited there too.
 
-**Fix.** None. No quorum rule other than weights was tried.
+**Fix.** None exists that does not move the wait. The responding nodes are exactly those that are silent when the other remote region fails with the second nodes of the remaining two,
+and the node serves then, as it did in the releases. If both disjoint sets sufficed, one could store a contact or a fence, and the other confirm a disk without it.
 
 **Test.** `TestKnownBugRestartWaitsForRegionAndCounterpartInFourRegions` is expected to fail.
 
 **Failed and rejected attempts.** Seven equal witnesses survived this case, but [not the failure of all second
 nodes](bug-failed_second_nodes_block_restart_of_first_nodes.md), which the releases survive.
+Seven witnesses with three votes for each counterpart and two for the others survived both, but failed `TestRestartNeedsOnlyTheComplementOfEachKnownWait`.
 
 **Cost.** None.
