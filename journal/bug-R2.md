@@ -20,7 +20,7 @@ and the silent node had become a learner after the snapshots.
 
 | Rule | The old value is read | Test that then fails |
 | --- | --- | --- |
-| Wait for every member | Never | `TestNodeMissingAfterPowerLossBlocksOnlyItsShards`: after a plain power loss with one machine missing, all 20 shards without a replica on it have no leader, although their three voters run. |
+| Wait for every member | Never | `TestNodeMissingAfterPowerLossBlocksOnlyItsShards`: after a plain power loss with one machine missing, all 20 shards without a replica on it have no leader, although their three voters run. Two tests of `internal/control/lifecycle` also fail, because the catalog stays down. |
 | Wait only for the owners of the shard's slot | If the learner is no owner, as after a repair | The same, for 8 of the 20. With one node per region, every node owns every slot. |
 | Send beacons to all members in turn, and wait for all that respond | Unless some responding node was not restored | `TestLoadPerNodeInRegionsOfUnequalSize`: an idle node exchanges messages with all 95 others, where the limit is 56. |
 

@@ -25,7 +25,7 @@ A node that keeps its id after the waivers now archives nothing (`TestRemovedNod
 **Rejected.** Refusing the command until all silent nodes are named would force the operator to give up nodes that will return, and has no other effect any more.
 
 **Open.** A quorum that keeps running behind a partition gets no waiver, and cannot tell that partition from any other. Stopping it
-[was tried](bug-R4.md), and stops shards in ordinary partitions. Running nodes that never heard the issuer serve until their scan finds the other group, about 2 s after they reach it.
+[was tried](bug-R4.md), and stops shards in ordinary partitions. Running nodes that never heard the issuer serve until their scan finds the other group, within 3 s of reaching it in the test.
 The scan misses a group that has no replica on a current or earlier owner of its slot.
 The archive lacks entries that the orphan had not applied, and a diverged learner is removed without one.
 

@@ -15,7 +15,7 @@ majority of each other's witnesses. For the catalog, a name that only lost disks
 shard creation for good.
 
 **Failed attempt.** That lease was implemented: a node exchanged shard messages only while half of its witnesses responded. The partitioned voters then acknowledged nothing.
-But over 20 tests of `internal/node/services` failed, such as `TestRollbackThatOnlyLeaderHasSeen`, most because two voters that reach each other accepted no write.
+But over 30 tests of `internal/node/services` failed, such as `TestRollbackThatOnlyLeaderHasSeen`, most because two voters that reach each other accepted no write.
 
 **What is fixed.** That argument covers less than the product did.
 

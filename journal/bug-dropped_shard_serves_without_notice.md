@@ -21,4 +21,4 @@ candidate for the name. The check also asks the slot owners for a later shard of
 **Cost.** One query to each slot owner per affected shard. While a given-up node is absent, the first write of a new shard that lists it takes one more round trip: 1.0 s instead of 0.84 s in
 `TestFirstWriteSucceedsWhileGivenUpVoterIsAbsent`.
 
-**Limit.** If the record is lost too and all nodes of the later shard are silent without being named, the old shard serves until one returns. That is [R3](bug-R3.md).
+A [later fix](bug-unanswered_drop_check_revives_shard.md) covers a lost record while all nodes of the later shard are silent.

@@ -9,7 +9,7 @@ silent nodes, or to run `node accept-loss`.
 
 **Cause.** Counterparts count twice, so the three responding witnesses have four of nine votes. The releases waited there too.
 
-**Fix.** None exists that does not move the wait. The responding nodes are exactly those that are silent when the other remote region fails with the second nodes of the remaining two,
+**Fix.** None exists that does not move the wait. The responding nodes are exactly those that are silent when a region fails with the second nodes of two others,
 and the node serves then, as it did in the releases. If both disjoint sets sufficed, one could store a contact or a fence, and the other confirm a disk without it.
 
 **Test.** `TestKnownBugRestartWaitsForRegionAndCounterpartInFourRegions` is expected to fail.

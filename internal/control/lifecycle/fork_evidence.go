@@ -18,7 +18,7 @@ type forkEvidence struct {
 	// mayHaveOtherQuorum reports a configuration without the replica, of which a quorum exists or is silent.
 	// mayHaveLaterLeader adds that it has had a leader in a term epoch in which the replica has not taken part.
 	mayHaveOtherQuorum, mayHaveLaterLeader bool
-	// silentQuorum holds the owners that have not answered and were not given up, if they suffice for a quorum.
+	// silentQuorum is the result of findSilentQuorum.
 	silentQuorum []topology.Node
 }
 
@@ -41,12 +41,12 @@ func (s *Service) collectForkEvidence(id shard.ID, done func(forkEvidence)) {
 }
 
 func (s *Service) buildForkEvidence(own shard.Inspection, member *shard.Member, result inventory) forkEvidence {
-	evidence, waivedNodes := forkEvidence{config: own.Config, replicaID: member.ReplicaId}, s.config.Detector.ListWaivedNodes()
+	evidence := forkEvidence{config: own.Config, replicaID: member.ReplicaId, silentQuorum: s.findSilentQuorum(string(own.Config.Name), result)}
 	mayHaveReplica := func(node topology.NodeID) bool {
 		if answer := result.findReplicaInfo(node); answer != nil {
 			return answer.Config != nil && !answer.IsOrphan
 		}
-		return !slices.Contains(waivedNodes, uint64(node)) && !s.config.Membership.IsRetired(node) && !s.config.Membership.IsReplaced(node)
+		return !s.isExcludedNode(node)
 	}
 	for _, other := range result.replicaInfos {
 		switch {
@@ -60,13 +60,22 @@ func (s *Service) buildForkEvidence(own shard.Inspection, member *shard.Member, 
 			evidence.mayHaveLaterLeader = evidence.mayHaveLaterLeader || shard.ComputeTermEpoch(other.Term) > shard.ComputeTermEpoch(own.Term)
 		}
 	}
-	silentOwners := slices.DeleteFunc(s.listOwners(string(own.Config.Name)), func(node topology.Node) bool {
-		return node.ID == member.Node() || result.findReplicaInfo(node.ID) != nil || !mayHaveReplica(node.ID)
-	})
-	if countRegions(silentOwners) > shard.VoterCount/2 {
-		evidence.silentQuorum = silentOwners
-	}
 	return evidence
+}
+
+func (s *Service) isExcludedNode(node topology.NodeID) bool {
+	return slices.Contains(s.config.Detector.ListWaivedNodes(), uint64(node)) || s.config.Membership.IsRetired(node) || s.config.Membership.IsReplaced(node)
+}
+
+// findSilentQuorum returns the other owners of the slot of name that have no answer in result and were not given up, if they suffice for a quorum.
+func (s *Service) findSilentQuorum(name string, result inventory) []topology.Node {
+	silentOwners := slices.DeleteFunc(s.listOwners(name), func(node topology.Node) bool {
+		return node.ID == s.config.Topology.Self().ID || result.findReplicaInfo(node.ID) != nil || s.isExcludedNode(node.ID)
+	})
+	if countRegions(silentOwners) <= shard.VoterCount/2 {
+		return nil
+	}
+	return silentOwners
 }
 
 // listOwners returns the current and earlier owners of the slot of name.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"sunkv/internal/control/catalog"
 	"sunkv/internal/shard"
 	"sunkv/internal/topology"
 )
@@ -134,8 +135,24 @@ func (s *Service) checkForLaterShard(config *shard.Config, done func(error)) {
 			return other.ShardId != config.Id && !other.IsRetired && other.Config.GetIncarnation() > config.Incarnation
 		}) {
 			s.retireSuperseded(config.ShardID(), done)
+		} else if len(s.findSilentQuorum(string(config.Name), result)) > 0 {
+			s.checkReconciledRecord(config, done)
 		} else {
 			done(err)
+		}
+	})
+}
+
+// checkReconciledRecord is reconcileRecord, but fails while the record shard may lack a later shard of the name in config.
+func (s *Service) checkReconciledRecord(config *shard.Config, done func(error)) {
+	index := s.findRecordShardIndex(string(config.Name))
+	// No shard has this name, and an unreconciled record shard refuses the read of a missing record.
+	const missingKey = topology.SystemShardPrefix + "missing"
+	s.config.Store.Get(string(s.config.Membership.SystemShards()[index].Name), missingKey, s.computeCatalogDeadline(), func(_ *catalog.Record, err error) {
+		if err != nil {
+			done(err)
+		} else {
+			s.reconcileRecord(index, config, true, done)
 		}
 	})
 }

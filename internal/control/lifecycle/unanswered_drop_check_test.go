@@ -1,0 +1,31 @@
+package lifecycle_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"sunkv/internal/platform/peer"
+	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/testing/virtualtime"
+)
+
+// The accepted loss includes the drop and the record of the later shard, whose nodes get no query or notice.
+func TestUnansweredDropCheckRevivesNoShard(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	id := f.CreateShard(f.Node("tokyo"), "s")
+	f.rollBackCatalog(f.replaceShardWithoutNotice)
+	f.SetFilter(func(packet *virtualtime.Packet) bool {
+		const kindCount = 16
+		isRequest := packet.Kind >= peer.KindBaseLifecycle && packet.Kind < peer.KindBaseLifecycle+kindCount || bytes.Contains(packet.Payload, []byte("~notice/"))
+		return !isRequest || !slices.ContainsFunc(dataRegions, func(region string) bool { return f.Node(region).ID() == packet.To })
+	})
+	f.acceptLoss("tokyo-1")
+	if f.RunUntil(20*time.Second, func() bool { return f.FindLeader(id) != nil }) {
+		t.Error("the dropped shard has a leader")
+	}
+	f.SetFilter(nil)
+	f.RunFor(20 * time.Second)
+	f.expectFirstReply("oregon", formatBulk(lastValue), "GET", "{s}seed")
+}
