@@ -180,7 +180,6 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A redirected read ran after a later write](bug-moved_read_runs_after_later_write.md) | Current |
 | [Pipelined remote reads timed out](bug-pipelined_remote_reads_time_out.md) | Current |
 | [redis-py's cluster pipeline applies a write twice](bug-redis_py_cluster_pipeline_applies_write_twice.md) | Current |
-| [A rollback wait outlives the recovery of its shard](bug-rollback_wait_outlives_recovered_shard.md) | Current |
 | [A Socket.IO server exited during a failover](bug-socket_io_server_exits_in_failover.md) | Current |
 | [In four regions, a restart waits without one region and one counterpart](bug-weighted_witnesses_block_restart.md) | Current |
 
@@ -484,3 +483,9 @@ Figures, package names and test names are those of the entry's time, and older e
 | [WATCH missed a key that was deleted and created again](bug-watch_misses_recreated_key.md) | Current |
 | [Writes of many keys stalled beside idle tails](bug-write_of_many_keys_stalls_beside_idle_tails.md) | Current |
 | [XTAIL took effect after its reply and after later commands](bug-xtail_takes_effect_after_later_write.md) | Current |
+| [A rollback wait outlives the recovery of its shard](bug-rollback_wait_outlives_recovered_shard.md) | Current |
+| [An inconclusive fork check started a second group](bug-inconclusive_fork_check_starts_second_group.md) | Current |
+| [An unanswered drop check revived a dropped shard](bug-unanswered_drop_check_revives_shard.md) | Current |
+| [A successor had only one vote of a weighted witness](bug-successor_has_one_vote_of_weighted_witness.md) | Current |
+| [A delayed voter never resumed contact](bug-delayed_voter_never_resumes_contact.md) | Current |
+| [A stalled disk kept its contacts open](bug-stalled_disk_keeps_contact_open.md) | Current |
