@@ -1,6 +1,6 @@
 # R11: a first write took over 5 s
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the project's own simulator sweeps (a model), recorded in [independent-check.md](independent-check.md).
 
@@ -21,10 +21,12 @@ Status: partly fixed
 | A voter with a short log won pre-votes from the slow node, and its lost elections delayed the other voter. | Once refused, it ignores that node's pre-votes. |
 | A late commit hint ended an election that its receiver was about to win (`TestCommitHintEndsNoElection`). | A candidate ignores it until its timeout. |
 | After an accepted loss, a raised term delayed the election by 0.9 s, and a matched replica waited a round trip for its leader. | Neither waits. |
+| A new shard's first vote requests were dropped, because no peer had stored the accepted loss yet, and the election timed out after 0.9 s. | It starts once they can be sent. |
+| Its followers then asked the leader to match their log, for two round trips. | A replica that has committed only the initial entry needs no match. |
 
 **Test.** `TestFirstWriteAfterRestartWithStalledCatalogLeader` in `test/faults` takes 4.9 s instead of 5.3 to 5.7 s, with round trips of 250 ms and a power loss of all nodes.
 The single waits have schedules in `test/protocol`: `TestRouterFindsTheSuccessorOfADelayedLeaderAtOnce`, `TestVoterWithShortLogStartsNoElectionWithAnImpairedVoter`,
-`TestVoterCopiesNoStateFromAnImpairedNode` and `TestNewTermEpochDelaysNoElection`. `TestPeerStaysImpairedThroughAGapInItsResponses` is in `internal/replication/liveness`.
+`TestVoterCopiesNoStateFromAnImpairedNode`, `TestFirstElectionDuringAnAcceptedLossNeedsNoTimeout` and `TestNewTermEpochDelaysNoElection`. `TestPeerStaysImpairedThroughAGapInItsResponses` is in `internal/replication/liveness`.
 
 **Cost** (reasoned). While a leader is impaired, each node with a request probes the shard's members about twice a second.
 
@@ -39,8 +41,8 @@ The single waits have schedules in `test/protocol`: `TestRouterFindsTheSuccessor
 | `bdfe3be` before its rebase | 2014400001 | 1 missed the bound, and no other failed. |
 | `3660818` | 3100000001 | All passed. |
 
-That last seed, 2014419041, is not fixed. After an accepted loss and a failover of the catalog, a new shard's first election, which skips the pre-vote, sent no request and timed out after 0.9 s.
-Starting with a pre-vote in a raised term epoch would probably avoid that, and was not tried.
+The failed seed of `bdfe3be`, 2014419041, showed the last two waits above, and recovers after 4.9 s with both fixes applied to that commit.
+Starting with a pre-vote instead was tried, and still missed the bound. Longer round trips or a later `accept-loss` leave the steps less time.
 
 ## The simulator's strictness
 

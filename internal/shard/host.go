@@ -52,6 +52,8 @@ type Progress struct {
 	IsCaughtUp bool
 	// CanLead also excludes a member that is too slow for a handoff, or lacks precise cluster time.
 	CanLead bool
+	// IsFlapping reports that the member's node has recently been silent or slow more than once.
+	IsFlapping bool
 	// HasSlowLink reports that the member is slow for this leader, although another voter reaches both in time.
 	HasSlowLink bool
 	// HasGrant reports that the member has acknowledged this leader's read grant.

@@ -6,6 +6,7 @@ import (
 
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/replication/replica"
+	"sunkv/internal/replication/rollback"
 	"sunkv/internal/shard"
 )
 
@@ -66,4 +67,33 @@ func TestNewTermEpochDelaysNoElection(t *testing.T) {
 	f.RunFor(20 * time.Millisecond)
 	f.removeFilters(campaigns)
 	f.WaitUntil("a voter leads", 600*time.Millisecond, func() bool { return f.FindLeader(f.id) != nil })
+}
+
+// Until its peers have stored the waiver, the first voter's shard messages are dropped.
+func TestFirstElectionDuringAnAcceptedLossNeedsNoTimeout(t *testing.T) {
+	f := startFixture(t, shortLinks)
+	f.CutPower(f.Nodes...)
+	for _, n := range f.Nodes {
+		if n != f.c {
+			f.Boot(n)
+		}
+	}
+	f.RunFor(3 * recoveryTimeout)
+	f.a.Detector.AcceptLoss([]string{f.c.Self.Name}, f.a.Topology.Nodes(), func(_ rollback.Acceptance, err error) { f.mustStart(err) })
+	state, err := shard.LoadState(f.a.Engine, f.id)
+	f.require(err == nil, "load the state: %v", err)
+	config := &shard.Config{Id: uint64(f.id) + 1, Name: []byte("created"), Generation: 1, NextReplicaId: state.Config.NextReplicaId, Members: state.Config.Members}
+	f.WaitUntil("the first voter starts", recoveryTimeout, func() bool {
+		f.a.Host.CreateShard(config)
+		return f.a.Host.HasStarted(config.ShardID())
+	})
+	f.require(!f.a.Detector.MaySend(f.b.ID()), "the waiver was shared before the first voter started")
+	queries := f.addFilter(&filter{selectsOtherShards: true, conditions: []condition{
+		hasKind(replica.Kind_KIND_SUSPECT), func(message *replica.Message) bool { return message.ShardId == config.Id },
+	}})
+	f.WaitUntil("the new shard serves", 600*time.Millisecond, func() bool {
+		status, _ := f.a.Host.Status(config.ShardID())
+		return status.HasLease
+	})
+	f.require(len(queries.captured) == 0, "needless work: a follower without entries has asked for a match")
 }

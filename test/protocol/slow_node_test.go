@@ -28,7 +28,10 @@ func (f *fixture) raiseDelay(delay time.Duration, isDelayed func(from, to topolo
 
 // pauseRepeatedly pauses nodes for 0.9 s at a time, until the test ends.
 func (f *fixture) pauseRepeatedly(runDuration time.Duration, nodes ...*node) {
-	const pauseDuration = 900 * time.Millisecond
+	f.startPauseCycle(900*time.Millisecond, runDuration, nodes...)
+}
+
+func (f *fixture) startPauseCycle(pauseDuration, runDuration time.Duration, nodes ...*node) {
 	isFinished := false
 	f.t.Cleanup(func() { isFinished = true })
 	var repeat func()

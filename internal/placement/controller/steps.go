@@ -64,7 +64,7 @@ func (s *Service) chooseStep(current *reconcileState) step {
 			return step{}
 		}
 	}
-	isTransferDue := successor.voter.Node() != s.self.ID && s.config.Host.Progress(current.led.id, successor.voter.Node()).CanLead
+	isTransferDue := s.isTransferDue(current, successor.voter.Node())
 	switch {
 	case swap.kind != stepNone && (!swap.hasSlack || !isTransferDue || successor.isLeaving(config)):
 		return swap
@@ -80,6 +80,14 @@ func (s *Service) chooseStep(current *reconcileState) step {
 		return reconfigure
 	}
 	return step{}
+}
+
+// isTransferDue reports whether the voter on successor should take over now. Unless the leader must leave, neither a pin
+// nor a failback hands the shard to a flapping node, whose next fault would stop its writes again.
+func (s *Service) isTransferDue(current *reconcileState, successor topology.NodeID) bool {
+	progress, input := s.config.Host.Progress(current.led.id, successor), &current.input
+	isDeferred := progress.IsFlapping && (input.Pin != nil || current.isFailback) && input.Available.Has(input.Leader)
+	return successor != s.self.ID && progress.CanLead && !isDeferred
 }
 
 // awaitsVerification reports whether the incoming voter of swap has yet to be compared with the present voters.

@@ -10,8 +10,11 @@ import (
 	"sunkv/internal/adminapi"
 	"sunkv/internal/node/services"
 	"sunkv/internal/platform/diskspace"
+	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
+	"sunkv/internal/storage"
 	"sunkv/internal/testing/virtualcluster"
+	"sunkv/internal/testing/virtualtime"
 )
 
 // expectOriginalValue checks the replies to a read and to a write at every node.
@@ -190,5 +193,30 @@ func TestKeepReplacesALostKeptReplica(t *testing.T) {
 	f.runCheck(f.voters[1].Self.Name, adminapi.CheckIncomplete)
 	if reply := f.MustRun(f.outsider, "GET", "{a}key"); !strings.Contains(reply, "modified") {
 		t.Errorf("GET returned %q, expected the value of the newly kept replica", reply)
+	}
+}
+
+func TestRunningCopyLeavesASourceThatIsQuarantined(t *testing.T) {
+	for index := range shard.VoterCount {
+		t.Run(fmt.Sprint("voter ", index), func(t *testing.T) {
+			f := newFixture(t, virtualcluster.Options{})
+			expected := f.listChecksums()[0]
+			f.replaceValue(f.voters[index], "modified", 0)
+			f.SetFilter(func(packet *virtualtime.Packet) bool { return packet.Class != peer.ClassBulk })
+			f.Change(f.id, func(leader *virtualcluster.Node, _ *shard.Config) error {
+				return leader.Host.AddLearner(f.id, f.outsider.Self)
+			})
+			f.Change(f.id, func(leader *virtualcluster.Node, config *shard.Config) error {
+				settings := config.Settings.CloneVT()
+				settings.QuarantinedReplicas = []uint64{config.FindNode(f.voters[index].ID()).ReplicaId}
+				return leader.Host.UpdateSettings(f.id, settings)
+			})
+			f.RunFor(time.Second)
+			f.SetFilter(nil)
+			f.RunFor(30 * time.Second)
+			if actual, err := storage.ComputeChecksum(f.outsider.Engine, uint64(f.id)); err != nil || actual != expected {
+				t.Errorf("the new learner has the checksum %x (error %v), expected %x", actual, err, expected)
+			}
+		})
 	}
 }

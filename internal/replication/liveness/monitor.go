@@ -88,6 +88,7 @@ type peerState struct {
 	hasPreciseTime bool
 	pairing
 	slowness
+	stability
 }
 
 // isNeeded reports whether either node watches the other, or did so recently.
@@ -130,8 +131,8 @@ type Monitor struct {
 	nextExpiry            mono.Time
 	roundTripHandlers     []func(topology.NodeID, time.Duration)
 	replyHandler          func(topology.NodeID)
-	// isPauseRepeated describes the last pause, and slowRegionCount is from the last round's classifyRegions.
-	isPauseRepeated bool
+	// pauseCount is the length of the last series of pauses, and slowRegionCount is from the last round's classifyRegions.
+	pauseCount      int
 	slowRegionCount uint32
 	isImpaired      bool
 	// unhealthyNodes holds the peers that were silent or slow in that round, and silentRegions the regions of the former.
@@ -309,7 +310,7 @@ func (m *Monitor) sendHeartbeat(state *peerState, role Role) mono.Time {
 	heartbeat := &Heartbeat{
 		SendTime: int64(now),
 		// Rule 16: a node that cannot hear the peer, cannot write or apply its log, or is slow lets the peer's node lease lapse.
-		Renew:     state.isResponsive && !m.IsLogStalled() && !m.IsApplyStalled() && (state.needsThisNode || !m.isSlowerThan(state, now)),
+		Renew:     state.isResponsive && !m.IsLogStalled() && !m.IsApplyStalled() && !m.withholdsRenewal(state, now),
 		IsDiskLow: m.isDiskLow,
 		// Only heartbeats of the peer tell whether a delay or a silence is its fault.
 		IsWatching:       state.watchCount > 0 || state.slowSince != 0 || !state.isResponsive,
@@ -381,6 +382,7 @@ func (m *Monitor) receiveResponse(message peer.Message) {
 		state.isResponsive, state.responsiveSince, isChanged = true, now, true
 		m.sendHeartbeat(state, Role_ROLE_UNPAIRED)
 	}
+	state.updateStability(now)
 	for _, handler := range m.roundTripHandlers {
 		handler(message.From, state.roundTrip)
 	}
@@ -406,6 +408,7 @@ func (m *Monitor) checkExpiries() {
 		isChanged = m.expireHeldLeases(state, now) || isChanged
 		if silentAt := state.silenceStart.Add(SilenceTimeout); state.isResponsive && now >= silentAt {
 			state.isResponsive, isChanged = false, true
+			state.updateStability(now)
 		} else if state.isResponsive {
 			m.scheduleExpiry(silentAt)
 		}

@@ -17,7 +17,7 @@ func (m *Monitor) observePause(now mono.Time) {
 	if m.observedAt = max(m.observedAt, now); pause < SilenceTimeout {
 		return
 	}
-	m.isPauseRepeated, m.resumedAt = m.wasJustPaused(now.Add(-pause)), now
+	m.recordPause(pause, now)
 	m.recordOutage(pause, now)
 	for _, pendingSince := range []*mono.Time{&m.logPendingSince, &m.detectorPendingSince} {
 		if *pendingSince != 0 {

@@ -18,7 +18,7 @@ const (
 	// A forwarded write takes two round trips.
 	slowRoundTrip = 750 * time.Millisecond
 	slowDuration  = 500 * time.Millisecond
-	// A pause counts as repeated if the node has run for less than pauseRepeatInterval since the last one.
+	// A pause counts as repeated if it is longer than the run before it. It marks the node for pauseRepeatInterval.
 	pauseRepeatInterval = 500 * time.Millisecond
 	// A node's leaders step down once it has been slow for other voters for minImpairment, which is about when its node
 	// leases would end. A third pause in a row has the same effect.
@@ -89,7 +89,22 @@ func (m *Monitor) wasJustPaused(now mono.Time) bool {
 }
 
 func (m *Monitor) isPausingRepeatedly(now mono.Time) bool {
-	return m.isPauseRepeated && m.wasJustPaused(now)
+	return m.pauseCount > 1 && m.wasJustPaused(now)
+}
+
+// recordPause follows a pause of this node that has ended at now.
+func (m *Monitor) recordPause(pause time.Duration, now mono.Time) {
+	if runDuration := now.Sub(m.resumedAt) - pause; runDuration >= min(pause, NodeLeaseDuration) {
+		m.pauseCount = 0
+	}
+	m.pauseCount, m.resumedAt = m.pauseCount+1, now
+}
+
+// withholdsRenewal reports whether this node is too slow to keep the node lease of the peer of state. If that peer may need
+// it for a quorum, the lease lapses only once in a series of pauses. A leader's release cannot replace that: after a long
+// silence, the peer drops the first shard messages of each resumption.
+func (m *Monitor) withholdsRenewal(state *peerState, now mono.Time) bool {
+	return m.isSlowerThan(state, now) && (!state.needsThisNode || m.pauseCount == 2 && m.wasJustPaused(now))
 }
 
 // classifyRegions does not wait for slowDuration, so that nodes which become slow together learn that of each other first.

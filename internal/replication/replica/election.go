@@ -161,16 +161,17 @@ func (e *election) isLeaving(replica uint64) bool {
 	return !member.IsVoter() || member.Role == shard.Role_ROLE_OUTGOING
 }
 
-// canCampaign reports whether node responds in time, and rule 17 lets its vote requests pass.
+// canCampaign reports whether node responds in time, rule 17 lets its vote requests pass, and its replica is not quarantined.
 func (e *election) canCampaign(node topology.NodeID) bool {
-	return e.env.Liveness.IsResponsive(node) && !e.env.Liveness.IsImpaired(node) && e.env.Liveness.FindIssuedNodeLease(node) != nil
+	return e.env.Liveness.IsResponsive(node) && !e.env.Liveness.IsImpaired(node) && e.env.Liveness.FindIssuedNodeLease(node) != nil &&
+		!e.state.Config.IsNodeQuarantined(node)
 }
 
 func (e *election) isCampaignDue(hasWaitingRequest bool) bool {
 	if first := e.state.Config.Members[0]; e.yieldsToFirst && e.isUnableToLead(first.Node()) {
 		e.campaignAt, e.yieldsToFirst = min(e.campaignAt, e.env.Now.Add(e.computeRankDelay(first.ReplicaId))), false
 	}
-	if e.yieldsToOtherVoters() {
+	if e.yieldsToOtherVoters() || e.awaitsSharedWaiver() {
 		e.permit = permitNone
 		return false
 	}
@@ -193,13 +194,23 @@ func (e *election) isCampaignDue(hasWaitingRequest bool) bool {
 	return e.hasResponsiveVoter(func(node topology.NodeID) bool { return e.isRetryDue(node, e.lastCampaign, 0) })
 }
 
+// awaitsSharedWaiver reports whether the host would drop the requests of a new shard's first election, because no voter
+// has stored an accepted loss yet. That election has no pre-vote, and so would be repeated only after its timeout.
+func (e *election) awaitsSharedWaiver() bool {
+	if !e.isFirst || shard.ComputeTermEpoch(e.term) == 0 || e.hasResponsiveVoter(e.env.Host.MaySend) {
+		return false
+	}
+	e.scheduleWakeup(e.env.Now.Add(deliveryPollInterval))
+	return true
+}
+
 // yieldsToOtherVoters reports whether this replica would be a poor leader, and another may still win.
 func (e *election) yieldsToOtherVoters() bool {
 	since := max(e.leaderlessSince, e.electableSince)
 	if e.hasFasterQuorum(func(*peerState) bool { return true }) {
 		return !e.pollDeadline(max(since, e.termSince).Add(tieBreakDuration))
 	}
-	return e.isUnableToServe() && !e.hasLongerLog && !e.pollDeadline(since.Add(interimCampaignDelay))
+	return (e.isUnableToServe() || e.isQuarantined()) && !e.hasLongerLog && !e.pollDeadline(since.Add(interimCampaignDelay))
 }
 
 // yieldsToFormerLeader reports whether the former leader has returned, and may still lead or campaign. After an

@@ -39,7 +39,7 @@ func (r *Replica) TransferLeader(node topology.NodeID) error {
 	if !member.IsVoter() || member.ReplicaId == r.id {
 		return fmt.Errorf("node %x holds no voter of the shard, or its leader", node)
 	}
-	if r.state.Config.IsQuarantined(member.ReplicaId) && !r.isQuarantined() {
+	if r.isQuarantinedSuccessor(node) {
 		return fmt.Errorf("the replica on node %x is quarantined, because its checksum differs", node)
 	}
 	if !r.Progress(node).CanLead {
@@ -52,7 +52,7 @@ func (r *Replica) TransferLeader(node topology.NodeID) error {
 // isViableSuccessor reports whether the voter on node can win within transferTimeout, and would keep the leadership.
 func (c *core) isViableSuccessor(node topology.NodeID) bool {
 	monitor := c.env.Liveness
-	if c.hasLessPreciseTime(node) || monitor.IsImpaired(node) {
+	if c.hasLessPreciseTime(node) || monitor.IsImpaired(node) || c.isQuarantinedSuccessor(node) {
 		return false
 	}
 	// A slow node steps down if this one and another voter can do without it.
@@ -60,6 +60,11 @@ func (c *core) isViableSuccessor(node topology.NodeID) bool {
 		!c.hasResponsiveVoter(func(other topology.NodeID) bool {
 			return monitor.IsUnhealthyFor(node, other) && !monitor.IsSlow(other)
 		})
+}
+
+// isQuarantinedSuccessor reports whether the voter on node is quarantined, and this replica is not.
+func (c *core) isQuarantinedSuccessor(node topology.NodeID) bool {
+	return c.state.Config.IsNodeQuarantined(node) && !c.isQuarantined()
 }
 
 // IsHandingOff reports whether the replica leads, and has begun a handoff.

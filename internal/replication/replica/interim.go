@@ -39,7 +39,7 @@ func (l *leadership) handOffIfUnableToServe() {
 	}
 	for _, peer := range l.peers {
 		isEligible := l.state.Config.FindReplica(peer.Replica).IsVoter() && l.isCaughtUp(peer) && !l.hasLessPreciseTime(peer.Node) &&
-			(l.io.isInstalling || l.env.Liveness.IsClusterTimePrecise(peer.Node))
+			!l.isQuarantinedSuccessor(peer.Node) && (l.io.isInstalling || l.env.Liveness.IsClusterTimePrecise(peer.Node))
 		switch {
 		case !isEligible:
 		case peer.follower.applied < l.findLastMemberIndex():

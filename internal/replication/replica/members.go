@@ -256,6 +256,7 @@ func (r *Replica) Progress(node topology.NodeID) shard.Progress {
 			return !monitor.IsSlow(other) && !monitor.IsUnhealthyFor(node, other)
 		})
 	return shard.Progress{
-		IsCaughtUp: isCaughtUp, CanLead: isCaughtUp && r.isViableSuccessor(node), HasSlowLink: hasSlowLink, HasGrant: hasGrant, MatchIndex: peer.follower.ack.Index,
+		IsCaughtUp: isCaughtUp, CanLead: isCaughtUp && r.isViableSuccessor(node), IsFlapping: monitor.IsFlapping(node, r.env.Now),
+		HasSlowLink: hasSlowLink, HasGrant: hasGrant, MatchIndex: peer.follower.ack.Index,
 	}
 }

@@ -35,8 +35,10 @@ func (r *Replica) RecordMatch(term uint64) {
 	r.raiseTerm(term)
 }
 
-// MatchedTerm returns the highest argument of RecordMatch.
-func (r *Replica) MatchedTerm() uint64 { return r.matchedTerm }
+// NeedsMatch reports whether a suspect replica must ask the leader of term first. All histories share the initial entry.
+func (r *Replica) NeedsMatch(term uint64) bool {
+	return term > r.matchedTerm && r.commit > initialIndex
+}
 
 // excludeLostEntries keeps the catch-up that message asks for from using records of an earlier term epoch.
 func (r *Replica) excludeLostEntries(request *shard.CatchUpRequest, message *Message) {

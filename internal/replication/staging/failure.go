@@ -66,10 +66,8 @@ func (s *Service) isReachable(member *shard.Member) bool {
 	return health == topology.Live || health == topology.Draining || s.config.Liveness.IsResponsive(node)
 }
 
-// isTrustedSource reports whether a copy from member cannot bring quarantined records into service.
 func (s *Service) isTrustedSource(t *transfer, member *shard.Member) bool {
-	config := t.findConfig()
-	return !config.IsQuarantined(member.ReplicaId) || config.IsQuarantined(config.FindNode(s.config.Topology.Self().ID).GetReplicaId())
+	return t.findConfig().IsTrustedSource(member.Node(), s.config.Topology.Self().ID)
 }
 
 // isUsableSource reports whether a stream from member may be opened now.

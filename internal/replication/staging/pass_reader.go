@@ -21,6 +21,7 @@ const (
 // passReader reads the chunks of one pass, on a worker.
 type passReader struct {
 	engine storage.Engine
+	self   topology.NodeID
 	target topology.Node
 	// pass is advanced by each chunk.
 	pass *Pass
@@ -139,6 +140,9 @@ func (r *passReader) checkSnapshot() (refusal Refusal, err error) {
 	case r.state == nil || spool.IsInstalling || shard.ComputeTermEpoch(r.state.Term) < r.pass.MinTermEpoch:
 		return Refusal_REFUSAL_UNAVAILABLE, nil
 	case !r.state.Config.AllowsRegion(r.target.Region) && r.state.Config.FindNode(r.target.ID) == nil:
+		return Refusal_REFUSAL_UNAVAILABLE, nil
+	case !r.state.Config.IsTrustedSource(r.self, r.target.ID):
+		// The target's configuration is as old as its copy.
 		return Refusal_REFUSAL_UNAVAILABLE, nil
 	case r.state.Index < r.pass.MinIndex:
 		return Refusal_REFUSAL_BEHIND, nil

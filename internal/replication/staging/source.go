@@ -134,7 +134,7 @@ func (s *source) openStream(target topology.Node, pull *Pull) *outgoingStream {
 	}
 	stream := &outgoingStream{
 		id: pull.StreamId, sender: s.senders[target.ID], openTime: s.config.Loop.Now(),
-		reader: &passReader{engine: s.config.Engine, target: target, pass: pull.Pass},
+		reader: &passReader{engine: s.config.Engine, self: s.config.Topology.Self().ID, target: target, pass: pull.Pass},
 	}
 	stream.timer = s.config.Loop.NewTimer(func() {
 		if s.config.Loop.Now().Sub(stream.activeTime) >= outgoingTimeout {

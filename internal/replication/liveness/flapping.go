@@ -1,0 +1,34 @@
+package liveness
+
+import (
+	"time"
+
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/topology"
+)
+
+// stableDuration is how long a peer must answer in time for its next silence or delay to count as the first.
+const stableDuration = 5 * time.Second
+
+// stability records the changes between a peer's timely answers and its silence or delay.
+type stability struct {
+	// healthySince is 0 while the peer is silent or slow.
+	healthySince          mono.Time
+	hasFailed, isFlapping bool
+}
+
+// updateStability must follow every change of isResponsive or isSlow.
+func (s *peerState) updateStability(now mono.Time) {
+	switch isHealthy := s.isResponsive && !s.isSlow; {
+	case isHealthy && s.healthySince == 0:
+		s.healthySince = now
+	case !isHealthy && s.healthySince != 0:
+		s.stability = stability{hasFailed: true, isFlapping: s.hasFailed && now.Sub(s.healthySince) < stableDuration}
+	}
+}
+
+// IsFlapping reports whether node was silent or slow twice within stableDuration, and has not been healthy for that long since.
+func (m *Monitor) IsFlapping(node topology.NodeID, now mono.Time) bool {
+	state := m.peers[node]
+	return state != nil && state.isFlapping && (state.healthySince == 0 || now.Sub(state.healthySince) < stableDuration)
+}
