@@ -10,8 +10,10 @@ const (
 	// minCongestedTimeLeft is the time to its deadline that a congested write needs for another attempt. It covers the
 	// leader's queue and a commit across the farthest regions.
 	minCongestedTimeLeft = 1250 * time.Millisecond
-	// minBurstTimeLeft replaces it for the first attempt of a write with no younger write to make room for.
+	// minBurstTimeLeft replaces it for the first attempt of a write with few younger writes to make room for.
 	minBurstTimeLeft = minCongestedTimeLeft / 2
+	// Under a steady load, over one in burstDivisor of a shard's pending writes have minCongestedTimeLeft.
+	burstDivisor = 4
 )
 
 // congestion is the last time that a write of a shard found a full queue.
@@ -45,7 +47,8 @@ func (r *Router) shedWrites(state *shardState) {
 }
 
 func (op *operation) hasTimeForAttempt(now mono.Time) bool {
-	if youngest := op.state.writes[len(op.state.writes)-1]; !op.wasSent && youngest.deadline.Sub(now) < minCongestedTimeLeft {
+	writes := op.state.writes
+	if isBurst := writes[len(writes)-1-len(writes)/burstDivisor].deadline.Sub(now) < minCongestedTimeLeft; isBurst && !op.wasSent {
 		return op.deadline.Sub(now) >= minBurstTimeLeft
 	}
 	return op.deadline.Sub(now) >= minCongestedTimeLeft

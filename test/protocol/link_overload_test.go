@@ -138,3 +138,26 @@ func TestLargeEntryDelaysNoOtherShard(t *testing.T) {
 		t.Errorf("the large write succeeded: %v, and was sent %d times, expected once to each of 2 followers", isDone, appendCount)
 	}
 }
+
+func TestLaterWritesFailNoForwardedPipeline(t *testing.T) {
+	c := startSlowLinks(t, 5)
+	client := c.Node("singapore")
+	c.CreateShard(c.Node("tokyo"), "acme")
+	c.MustRun(client, "SET", "{acme}small", "1")
+	const writeCount = 480
+	successCount := 0
+	for index := range writeCount {
+		request := c.NewRequest(client, "SET", fmt.Sprint("{acme}", index), generateValue(c, 1000))
+		request.Deadline = client.Now().Add(1800 * time.Millisecond)
+		client.Executor.Submit(request, func(response kv.Response) {
+			if response.Err == nil {
+				successCount++
+			}
+		})
+	}
+	c.RunFor(300 * time.Millisecond)
+	startLoad(c, client, 50*time.Millisecond, "SET", "{acme}small", "1")
+	if c.RunFor(2 * time.Second); successCount != writeCount {
+		t.Errorf("%d writes of the pipeline succeeded, expected %d", successCount, writeCount)
+	}
+}

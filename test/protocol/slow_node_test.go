@@ -230,3 +230,15 @@ func TestVoterCopiesNoStateFromAnImpairedNode(t *testing.T) {
 	f.waitForCapture(f.record(f.a, behind, isSnapshotRequest))
 	f.WaitUntil("the voter has the leader's state", time.Second, func() bool { return f.readStatus(behind).AppliedIndex == f.readStatus(f.a).AppliedIndex })
 }
+
+func TestVotersElectALeaderAcrossADelayedLink(t *testing.T) {
+	for _, delay := range []time.Duration{450 * time.Millisecond, 550 * time.Millisecond} {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			f := startFixture(t, shortLinks)
+			f.raiseDelay(delay, func(from, to topology.NodeID) bool { return from == f.b.ID() && to == f.c.ID() })
+			f.RunFor(2 * delayRiseDuration)
+			f.Kill(f.a)
+			f.expectRecovery(f.b)
+		})
+	}
+}

@@ -100,8 +100,10 @@ type Heartbeat struct {
 	// The space that is available to the sender, and its reserve, which is 0 if the space is unlimited.
 	DiskAvailableBytes int64 `protobuf:"varint,13,opt,name=disk_available_bytes,json=diskAvailableBytes,proto3" json:"disk_available_bytes,omitempty"`
 	DiskReserveBytes   int64 `protobuf:"varint,14,opt,name=disk_reserve_bytes,json=diskReserveBytes,proto3" json:"disk_reserve_bytes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The sender's Monitor.FindSyncLatency.
+	SyncLatencyMs uint32 `protobuf:"varint,15,opt,name=sync_latency_ms,json=syncLatencyMs,proto3" json:"sync_latency_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -228,6 +230,13 @@ func (x *Heartbeat) GetDiskAvailableBytes() int64 {
 func (x *Heartbeat) GetDiskReserveBytes() int64 {
 	if x != nil {
 		return x.DiskReserveBytes
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetSyncLatencyMs() uint32 {
+	if x != nil {
+		return x.SyncLatencyMs
 	}
 	return 0
 }
@@ -430,7 +439,7 @@ var File_internal_replication_liveness_liveness_proto protoreflect.FileDescripto
 
 const file_internal_replication_liveness_liveness_proto_rawDesc = "" +
 	"\n" +
-	",internal/replication/liveness/liveness.proto\x12\x0esunkv.liveness\"\xb8\x04\n" +
+	",internal/replication/liveness/liveness.proto\x12\x0esunkv.liveness\"\xe0\x04\n" +
 	"\tHeartbeat\x12\x1b\n" +
 	"\tsend_time\x18\x01 \x01(\x03R\bsendTime\x12\x14\n" +
 	"\x05renew\x18\x02 \x01(\bR\x05renew\x12,\n" +
@@ -448,7 +457,8 @@ const file_internal_replication_liveness_liveness_proto_rawDesc = "" +
 	"isImpaired\x12\x1e\n" +
 	"\vis_disk_low\x18\f \x01(\bR\tisDiskLow\x120\n" +
 	"\x14disk_available_bytes\x18\r \x01(\x03R\x12diskAvailableBytes\x12,\n" +
-	"\x12disk_reserve_bytes\x18\x0e \x01(\x03R\x10diskReserveBytes\"\xb2\x03\n" +
+	"\x12disk_reserve_bytes\x18\x0e \x01(\x03R\x10diskReserveBytes\x12&\n" +
+	"\x0fsync_latency_ms\x18\x0f \x01(\rR\rsyncLatencyMs\"\xb2\x03\n" +
 	"\x11HeartbeatResponse\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12\x14\n" +

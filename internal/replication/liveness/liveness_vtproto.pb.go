@@ -38,6 +38,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.IsDiskLow = m.IsDiskLow
 	r.DiskAvailableBytes = m.DiskAvailableBytes
 	r.DiskReserveBytes = m.DiskReserveBytes
+	r.SyncLatencyMs = m.SyncLatencyMs
 	if rhs := m.UnhealthyNodes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -135,6 +136,11 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SyncLatencyMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncLatencyMs))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.DiskReserveBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskReserveBytes))
@@ -456,6 +462,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.DiskReserveBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskReserveBytes))
+	}
+	if m.SyncLatencyMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SyncLatencyMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -858,6 +867,25 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DiskReserveBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncLatencyMs", wireType)
+			}
+			m.SyncLatencyMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SyncLatencyMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -89,6 +89,8 @@ type peerState struct {
 	pairing
 	slowness
 	stability
+	// syncLatency is from the peer's last heartbeat.
+	syncLatency time.Duration
 }
 
 // isNeeded reports whether either node watches the other, or did so recently.
@@ -131,6 +133,7 @@ type Monitor struct {
 	nextExpiry            mono.Time
 	roundTripHandlers     []func(topology.NodeID, time.Duration)
 	replyHandler          func(topology.NodeID)
+	syncHistory           syncHistory
 	// pauseCount is the length of the last series of pauses, and slowRegionCount is from the last round's classifyRegions.
 	pauseCount      int
 	slowRegionCount uint32
@@ -318,6 +321,7 @@ func (m *Monitor) sendHeartbeat(state *peerState, role Role) mono.Time {
 		NeedsClusterTime: !m.IsClusterTimeAgreed(),
 	}
 	m.reportSlowness(state, heartbeat, now)
+	heartbeat.SyncLatencyMs = uint32(m.FindSyncLatency(m.config.Self.ID, now).Milliseconds())
 	disk := m.findDiskReport(m.config.Self.ID)
 	heartbeat.DiskAvailableBytes, heartbeat.DiskReserveBytes = disk.availableBytes, disk.reserveBytes
 	m.config.Network.Send(state.id, peer.ClassLiveness, kindHeartbeat, peer.Marshal(heartbeat))
@@ -334,6 +338,7 @@ func (m *Monitor) receiveHeartbeat(message peer.Message) {
 	state.isDiskLow, state.disk = heartbeat.IsDiskLow, diskReport{availableBytes: heartbeat.DiskAvailableBytes, reserveBytes: heartbeat.DiskReserveBytes}
 	isChanged := state.isLagging && !slices.Equal(state.unhealthyNodes, heartbeat.UnhealthyNodes)
 	state.recordHeartbeat(&heartbeat)
+	state.syncLatency = time.Duration(heartbeat.SyncLatencyMs) * time.Millisecond
 	isChanged = m.updateImpairment(state) || isChanged
 	if heartbeat.IsWatching {
 		state.lastNeeded = now

@@ -109,7 +109,10 @@ func (h *Host) startLogWrite() {
 		return batch.Commit(true)
 	}, func() {
 		h.config.Liveness.SetLogPendingSince(0)
-		w.recordBatch(sizeBytes, h.config.Loop.Now().Sub(startTime))
+		now := h.config.Loop.Now()
+		if w.recordBatch(sizeBytes, now.Sub(startTime)); sizeBytes < minLogBatchBytes {
+			h.config.Liveness.RecordSyncLatency(now.Sub(startTime), now)
+		}
 		onDurable()
 		h.finishLogJobs(jobs)
 		handleInChunks(h, acks, h.dispatchDeferredAck)

@@ -22,6 +22,9 @@ const (
 	maxCampaignInterval = 250 * time.Millisecond
 	minElectionTimeout  = 750 * time.Millisecond
 	maxElectionTimeout  = time.Second
+	// The timeout grows by the time that a vote needs beyond usualVoteDuration, up to maxTimeoutExtension.
+	usualVoteDuration   = 500 * time.Millisecond
+	maxTimeoutExtension = 2 * time.Second
 	// tieBreakDuration and deferenceDuration are the periods of rule 22.
 	tieBreakDuration  = 4 * time.Second
 	deferenceDuration = 500 * time.Millisecond
@@ -114,9 +117,23 @@ func (e *election) recordState(oldTerm, oldLeader uint64) {
 	}
 	// Nobody campaigns in the first term of a term epoch, so it has no election to wait for.
 	if e.term != oldTerm && e.term%(1<<shard.TermEpochShift) != 0 {
-		e.termSince, e.campaignAt = now, now.Add(e.drawDuration(minElectionTimeout, maxElectionTimeout))
+		e.termSince, e.campaignAt = now, now.Add(e.drawDuration(minElectionTimeout, maxElectionTimeout)+e.computeTimeoutExtension())
 		e.isFirst, e.yieldsToFirst, e.successorUntil, e.formerLeader = false, false, 0, 0
 	}
+}
+
+// computeTimeoutExtension allows for the vote of the fastest responsive voter. It needs a round trip and three syncs, each
+// of which can wait for another.
+func (e *election) computeTimeoutExtension() time.Duration {
+	monitor := e.env.Liveness
+	var shortest time.Duration
+	for _, peer := range e.peers {
+		if e.state.Config.FindReplica(peer.Replica).IsVoter() && monitor.IsResponsive(peer.Node) {
+			duration := monitor.RoundTrip(peer.Node) + 6*max(monitor.FindSyncLatency(e.env.Node, e.env.Now), monitor.FindSyncLatency(peer.Node, e.env.Now))
+			shortest = min(cmp.Or(shortest, duration), duration)
+		}
+	}
+	return min(max(shortest-usualVoteDuration, 0), maxTimeoutExtension)
 }
 
 func (e *election) recordElected() {
@@ -161,10 +178,10 @@ func (e *election) isLeaving(replica uint64) bool {
 	return !member.IsVoter() || member.Role == shard.Role_ROLE_OUTGOING
 }
 
-// canCampaign reports whether node responds in time, rule 17 lets its vote requests pass, and its replica is not quarantined.
+// canCampaign reports whether node responds and syncs in time, rule 17 lets its vote requests pass, and its replica is not quarantined.
 func (e *election) canCampaign(node topology.NodeID) bool {
 	return e.env.Liveness.IsResponsive(node) && !e.env.Liveness.IsImpaired(node) && e.env.Liveness.FindIssuedNodeLease(node) != nil &&
-		!e.state.Config.IsNodeQuarantined(node)
+		!e.state.Config.IsNodeQuarantined(node) && !e.env.Liveness.HasSlowerSyncs(node, e.env.Node, e.env.Now)
 }
 
 func (e *election) isCampaignDue(hasWaitingRequest bool) bool {
@@ -207,7 +224,7 @@ func (e *election) awaitsSharedWaiver() bool {
 // yieldsToOtherVoters reports whether this replica would be a poor leader, and another may still win.
 func (e *election) yieldsToOtherVoters() bool {
 	since := max(e.leaderlessSince, e.electableSince)
-	if e.hasFasterQuorum(func(*peerState) bool { return true }) {
+	if acceptAll := func(*peerState) bool { return true }; e.hasFasterQuorum(acceptAll) || e.hasQuorumWithFasterDisks(acceptAll) {
 		return !e.pollDeadline(max(since, e.termSince).Add(tieBreakDuration))
 	}
 	return (e.isUnableToServe() || e.isQuarantined()) && !e.hasLongerLog && !e.pollDeadline(since.Add(interimCampaignDelay))

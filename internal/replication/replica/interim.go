@@ -80,5 +80,6 @@ func (c *core) hasFasterQuorum(isEligible func(*peerState) bool) bool {
 
 // isTooSlow counts only the voters that have answered in this term, since the replica on a responsive node can be out of service.
 func (l *leadership) isTooSlow() bool {
-	return l.hasFasterQuorum(func(peer *peerState) bool { return peer.follower.ack.Index != 0 })
+	hasAnswered := func(peer *peerState) bool { return peer.follower.ack.Index != 0 }
+	return l.hasFasterQuorum(hasAnswered) || l.env.Liveness.HasSlowSyncs() && l.hasQuorumWithFasterDisks(hasAnswered)
 }

@@ -20,6 +20,7 @@ type worker struct {
 	// jobs holds the unfinished jobs of an ordered queue. Only the first is scheduled.
 	jobs         []*job
 	stalledUntil time.Duration
+	extraLatency time.Duration
 }
 
 func isOrdered(queue eventloop.Queue) bool { return queue <= eventloop.QueueBulk }
@@ -46,9 +47,14 @@ func (n *Node) StallQueue(queue eventloop.Queue, duration time.Duration) {
 	}
 }
 
+// SetQueueLatency makes each later job of queue take latency longer.
+func (n *Node) SetQueueLatency(queue eventloop.Queue, latency time.Duration) {
+	n.workers[queue].extraLatency = latency
+}
+
 func (j *job) scheduleStep() {
 	world := j.node.world
-	world.schedule(world.now+1+world.RandomDuration(world.config.MaxWorkLatency[j.queue]/2), j.node, j.onEvent)
+	world.schedule(world.now+1+j.node.workers[j.queue].extraLatency/2+world.RandomDuration(world.config.MaxWorkLatency[j.queue]/2), j.node, j.onEvent)
 }
 
 func (j *job) advance() {

@@ -1,0 +1,64 @@
+package liveness
+
+import (
+	"cmp"
+	"time"
+
+	"sunkv/internal/platform/mono"
+	"sunkv/internal/topology"
+)
+
+const (
+	// A write waits for up to four log batches of its leader, so with slowSyncLatency it nearly misses its deadline.
+	slowSyncLatency = 400 * time.Millisecond
+	// syncLatencyRatio is how many times faster another disk must be to count as better.
+	syncLatencyRatio = 4
+	// syncLatencyUnit keeps the latency of a healthy disk out of heartbeats.
+	syncLatencyUnit = 25 * time.Millisecond
+	// syncLatencyLifetime is how long a measurement holds on a node that writes no further batch.
+	syncLatencyLifetime = 10 * time.Second
+)
+
+// syncHistory describes the last small log batches of this node.
+type syncHistory struct {
+	last, previous time.Duration
+	measuredAt     mono.Time
+	// slowSince is when the series of batches with slowSyncLatency began, or 0.
+	slowSince mono.Time
+}
+
+// RecordSyncLatency follows a log batch that is too small for its duration to depend on the rate of the disk.
+func (m *Monitor) RecordSyncLatency(duration time.Duration, now mono.Time) {
+	h := &m.syncHistory
+	if now.Sub(h.measuredAt) > syncLatencyLifetime {
+		*h = syncHistory{}
+	}
+	h.last, h.previous, h.measuredAt = duration, h.last, now
+	if h.slowSince = cmp.Or(h.slowSince, now.Add(-duration)); duration < slowSyncLatency {
+		h.slowSince = 0
+	}
+}
+
+// FindSyncLatency returns the shorter duration of the last two small log batches of node, or 0. node can be this node.
+func (m *Monitor) FindSyncLatency(node topology.NodeID, now mono.Time) time.Duration {
+	if h := &m.syncHistory; node == m.config.Self.ID && now.Sub(h.measuredAt) <= syncLatencyLifetime {
+		return min(h.last, h.previous).Truncate(syncLatencyUnit)
+	}
+	if state := m.peers[node]; state != nil {
+		return state.syncLatency
+	}
+	return 0
+}
+
+// HasSlowSyncs reports whether this node's log has persistently been too slow for a leader.
+func (m *Monitor) HasSlowSyncs() bool {
+	h := &m.syncHistory
+	return h.slowSince != 0 && h.measuredAt.Sub(h.slowSince) >= minImpairment
+}
+
+// HasSlowerSyncs reports whether the disk of node makes it a much worse leader than other. Its threshold is below that
+// of HasSlowSyncs, because a node has fewer batches to wait for once it has stepped down.
+func (m *Monitor) HasSlowerSyncs(node, other topology.NodeID, now mono.Time) bool {
+	latency := m.FindSyncLatency(node, now)
+	return latency >= slowSyncLatency/2 && latency >= syncLatencyRatio*m.FindSyncLatency(other, now)
+}
