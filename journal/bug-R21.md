@@ -15,6 +15,8 @@ from processors or TCP, and at the original 4.5 Mbit/s the rise is only 12%. The
 At 1.5 Mbit/s, that lowered the p99 from 92 to about 85 ms, and 35 of 40 seeds meet the target. It does not affect the original case, whose link is configured at a higher rate.
 
 **Failed attempts.** Fragments of 700 bytes gave 88 ms. Those of 400 bytes gained only 1 ms more, and their packet headers would exceed the budget's headroom (reasoned).
+A share of 80% instead of 83%, and at least 78% of a measured capacity, left 3 of the 40 seeds failing instead of 5, and real links have no such margin above 75%.
+A pacer that yields to a burst for 100 instead of 50 ms, and makes up for 1 instead of 4 ms of a late timer, left 8.
 
 **Cost** (reasoned). On such links, packet headers take about 15% of the copies' bytes instead of 6%.
 

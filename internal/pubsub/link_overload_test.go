@@ -7,29 +7,44 @@ import (
 	"time"
 
 	"sunkv/internal/testing/knownbug"
+	"sunkv/internal/topology"
 )
 
 // This is TestFloodIsRefusedAndDoesNotFillTheLink with the same messages from three nodes.
 func TestFloodFromSeveralNodesDoesNotFillTheLink(t *testing.T) {
-	if err := checkFloodFromSeveralNodes(t, 20); err != nil {
+	if err := newFixture(t, 20).checkFloodFromSeveralNodes(0); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestFloodFromSeveralNodesDoesNotFillASlowLink(t *testing.T) {
-	knownbug.ExpectFailure(t, "journal/bug-R23.md", func() error { return checkFloodFromSeveralNodes(t, 10) })
+	knownbug.ExpectFailure(t, "journal/bug-R23.md", func() error { return newFixture(t, 10).checkFloodFromSeveralNodes(0) })
 }
 
-func checkFloodFromSeveralNodes(t *testing.T, linkMbitS float64) error {
-	f := newFixture(t, linkMbitS)
+func TestLastingFloodFromSeveralNodesDoesNotFillASlowLinkOfKnownCapacity(t *testing.T) {
+	f := newFixture(t, 3)
+	f.publisher.UpdateSettings([]byte(`{"link_mbit_s": 3}`), func(_ topology.Settings, err error) {
+		if err != nil {
+			t.Error(err)
+		}
+	})
+	f.RunFor(3 * time.Second)
+	if err := f.checkFloodFromSeveralNodes(1000); err != nil {
+		t.Error(err)
+	}
+}
+
+// checkFloodFromSeveralNodes ignores the backlog during the first warmupCount messages.
+func (f *fixture) checkFloodFromSeveralNodes(warmupCount int) error {
 	f.padding = strings.Repeat(" ", 10_000)
 	f.subscribe("frankfurt-1")
 	var maxBacklog time.Duration
-	for index := range 2000 {
+	for index := range warmupCount + 2000 {
 		f.publisher = f.Node(fmt.Sprint("tokyo-", 1+index%3))
 		f.publishNext()
-		f.RunFor(time.Millisecond)
-		maxBacklog = max(maxBacklog, f.LinkBacklog("tokyo", "frankfurt"))
+		if f.RunFor(time.Millisecond); index >= warmupCount {
+			maxBacklog = max(maxBacklog, f.LinkBacklog("tokyo", "frankfurt"))
+		}
 	}
 	if maxBacklog > roundTrip {
 		return fmt.Errorf("the link's backlog reached %v, expected at most %v", maxBacklog, roundTrip)

@@ -43,7 +43,9 @@ func (u *linkUsers) recordNotice(region string, node topology.NodeID) {
 // countUsers returns the number of nodes that use the link to region, on which this one has queuedBytes. It is at least 1.
 func (u *linkUsers) countUsers(region string, queuedBytes int) int {
 	self, now := u.Topology.Self(), u.Loop.Now()
-	if queuedBytes >= usageNoticeBytes && now.Sub(u.noticeTimes[region][self.ID]) >= usageNoticeInterval {
+	// A share of the window can be below usageNoticeBytes.
+	isUser := queuedBytes >= usageNoticeBytes || queuedBytes >= minSharedWindowBytes && len(u.noticeTimes[region]) > 1
+	if isUser && now.Sub(u.noticeTimes[region][self.ID]) >= usageNoticeInterval {
 		u.recordNotice(region, self.ID)
 		maps.DeleteFunc(u.noticeTimes[region], func(_ topology.NodeID, noticeTime mono.Time) bool { return now.Sub(noticeTime) > 2*usageNoticeInterval })
 		for _, node := range topology.ListRegionNodes(u.Topology, self.Region) {

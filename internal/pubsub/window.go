@@ -9,6 +9,8 @@ import (
 
 const (
 	minWindowBytes, maxWindowBytes = 64 << 10, 8 << 20
+	// minSharedWindowBytes replaces minWindowBytes on a shared link. It exceeds what the transport delivers before it acknowledges.
+	minSharedWindowBytes = 12 << 10
 	// burstBytes pass at once on an idle link of unknown capacity.
 	burstBytes = 256 << 10
 	// minSampleInterval stands in for a shorter round trip, and covers the delay of acknowledgements.
@@ -55,11 +57,11 @@ func (s *sender) mustWait(next hop) bool {
 	if home := s.Topology.Self().Region; next.region != home {
 		userCount := s.linkUsers.countUsers(next.region, queuedBytes)
 		w.updateLimit(now, queuedBytes, s.Topology.RoundTrip(home, next.region), s.Topology.Settings().LinkMbitS, userCount > 1)
-		shareCount := userCount
+		shareBytes := max(w.regionBytes, minWindowBytes)
 		if userCount > 1 {
-			shareCount++ // Each node can exceed its share by one message.
+			shareBytes = max(shareBytes/(userCount+1), minSharedWindowBytes) // Each node can exceed its share by one message.
 		}
-		limitBytes = min(max(w.regionBytes/shareCount, w.measuredBytes, minWindowBytes), maxWindowBytes)
+		limitBytes = min(max(shareBytes, w.measuredBytes), maxWindowBytes)
 	}
 	if next.relay != nil && now < next.relay.startTime {
 		return true

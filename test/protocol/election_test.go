@@ -4,10 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"sunkv/internal/kv"
+	"sunkv/internal/platform/eventloop"
 	"sunkv/internal/replication/liveness"
 	"sunkv/internal/replication/replica"
 	"sunkv/internal/replication/rollback"
 	"sunkv/internal/shard"
+	"sunkv/internal/testing/virtualcluster"
 )
 
 // The only voter that can win learns from a refused pre-vote that the other one is a term ahead.
@@ -71,28 +74,37 @@ func TestNewTermEpochDelaysNoElection(t *testing.T) {
 
 // Until its peers have stored the waiver, the first voter's shard messages are dropped.
 func TestFirstElectionDuringAnAcceptedLossNeedsNoTimeout(t *testing.T) {
-	f := startFixture(t, shortLinks)
-	f.CutPower(f.Nodes...)
-	for _, n := range f.Nodes {
-		if n != f.c {
-			f.Boot(n)
-		}
-	}
-	f.RunFor(3 * recoveryTimeout)
-	f.a.Detector.AcceptLoss([]string{f.c.Self.Name}, f.a.Topology.Nodes(), func(_ rollback.Acceptance, err error) { f.mustStart(err) })
-	state, err := shard.LoadState(f.a.Engine, f.id)
-	f.require(err == nil, "load the state: %v", err)
-	config := &shard.Config{Id: uint64(f.id) + 1, Name: []byte("created"), Generation: 1, NextReplicaId: state.Config.NextReplicaId, Members: state.Config.Members}
-	f.WaitUntil("the first voter starts", recoveryTimeout, func() bool {
-		f.a.Host.CreateShard(config)
-		return f.a.Host.HasStarted(config.ShardID())
+	f := startFixture(t, virtualcluster.Options{})
+	first, second, lost := f.Node("frankfurt"), f.Node("virginia"), f.Node("mumbai")
+	f.CreateShard(first, "earlier")
+	// The catalog records the shard, and none of its replicas reaches a disk.
+	first.StallQueue(eventloop.QueueLog, stallDuration)
+	batches := []*filter{f.dropPackets(nil, second, kindBatch), f.dropPackets(nil, lost, kindBatch)}
+	first.Executor.Submit(f.NewRequest(first, "SET", "{created}key", "value"), func(kv.Response) {})
+	var id shard.ID
+	f.WaitUntil("the first voter starts", recoveryTimeout, func() (exists bool) {
+		id, exists = first.Host.FindShard("created")
+		return exists
 	})
-	f.require(!f.a.Detector.MaySend(f.b.ID()), "the waiver was shared before the first voter started")
-	queries := f.addFilter(&filter{selectsOtherShards: true, conditions: []condition{
-		hasKind(replica.Kind_KIND_SUSPECT), func(message *replica.Message) bool { return message.ShardId == config.Id },
-	}})
-	f.WaitUntil("the new shard serves", 600*time.Millisecond, func() bool {
-		status, _ := f.a.Host.Status(config.ShardID())
+	initial, _ := first.Host.Status(id)
+	f.CutPower(first, lost)
+	f.removeFilters(batches...)
+	isCreated := func(message *replica.Message) bool { return shard.ID(message.ShardId) == id }
+	f.addFilter(&filter{from: second, selectsOtherShards: true, isDropping: true, conditions: []condition{isCreated, isPreVote}})
+	queries := f.addFilter(&filter{selectsOtherShards: true, conditions: []condition{isCreated, hasKind(replica.Kind_KIND_SUSPECT)}})
+	f.Boot(first)
+	f.RunFor(3 * recoveryTimeout)
+	f.require(!first.Host.HasStarted(id), "the first voter has started before the loss was accepted")
+	startLoad(f.Cluster, first, writeInterval, "SET", "{created}key", "value")
+	f.RunFor(time.Second)
+	second.StallQueue(eventloop.QueueLog, 300*time.Millisecond)
+	first.Detector.AcceptLoss([]string{lost.Self.Name}, first.Topology.Nodes(), func(_ rollback.Acceptance, err error) { f.mustStart(err) })
+	f.WaitUntil("the first voter starts again", recoveryTimeout, func() bool {
+		first.Host.CreateShard(initial.Config) // A router's retry can come at any instant.
+		return first.Host.HasStarted(id)
+	})
+	f.WaitUntil("the new shard serves", time.Second, func() bool {
+		status, _ := first.Host.Status(id)
 		return status.HasLease
 	})
 	f.require(len(queries.captured) == 0, "needless work: a follower without entries has asked for a match")

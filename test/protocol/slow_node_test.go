@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sunkv/internal/replication/replica"
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/tools/history"
 	"sunkv/internal/topology"
@@ -231,14 +232,31 @@ func TestVoterCopiesNoStateFromAnImpairedNode(t *testing.T) {
 	f.WaitUntil("the voter has the leader's state", time.Second, func() bool { return f.readStatus(behind).AppliedIndex == f.readStatus(f.a).AppliedIndex })
 }
 
+// startFailoverAcrossDelayedLink delays the link between b and c by delay each way, and kills a.
+func startFailoverAcrossDelayedLink(t *testing.T, delay time.Duration) *fixture {
+	f := startFixture(t, shortLinks)
+	f.raiseDelay(delay, func(from, to topology.NodeID) bool { return from == f.b.ID() && to == f.c.ID() })
+	f.RunFor(2 * delayRiseDuration)
+	f.Kill(f.a)
+	return f
+}
+
 func TestVotersElectALeaderAcrossADelayedLink(t *testing.T) {
 	for _, delay := range []time.Duration{450 * time.Millisecond, 550 * time.Millisecond} {
 		t.Run(fmt.Sprint(delay), func(t *testing.T) {
-			f := startFixture(t, shortLinks)
-			f.raiseDelay(delay, func(from, to topology.NodeID) bool { return from == f.b.ID() && to == f.c.ID() })
-			f.RunFor(2 * delayRiseDuration)
-			f.Kill(f.a)
+			f := startFailoverAcrossDelayedLink(t, delay)
 			f.expectRecovery(f.b)
 		})
 	}
+}
+
+func TestFailoverAcrossADelayedLinkIsTimely(t *testing.T) {
+	f := startFailoverAcrossDelayedLink(t, 620*time.Millisecond)
+	gap := f.runWriter(f.b, 4*recoveryTimeout, 2*recoveryTimeout)
+	knownbug.ExpectFailure(t, "journal/bug-delayed_voter_elects_no_leader.md", func() error {
+		if gap > recoveryTimeout {
+			return fmt.Errorf("no write was acknowledged for %v, expected at most %v", gap, recoveryTimeout)
+		}
+		return nil
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"sunkv/internal/placement/controller"
 	"sunkv/internal/replication/staging"
 	"sunkv/internal/shard"
+	"sunkv/internal/testing/knownbug"
 	"sunkv/internal/testing/virtualcluster"
 )
 
@@ -27,10 +28,14 @@ func (f *fixture) stageFrom(source *virtualcluster.Node) {
 	})
 }
 
-// moveToOutsider pins the leadership to the outsider's region, and a voter to that of reader.
-func (f *fixture) moveToOutsider(reader *virtualcluster.Node) {
+// moveToOutsider pins the leadership to the outsider's region, and voters to those of readers.
+func (f *fixture) moveToOutsider(readers ...*virtualcluster.Node) {
 	f.t.Helper()
-	f.outsider.Placement.SetPin("a", &controller.Pin{LeaderRegion: f.outsider.Self.Region, ReaderRegions: []string{reader.Self.Region}}, func(err error) {
+	pin := &controller.Pin{LeaderRegion: f.outsider.Self.Region}
+	for _, reader := range readers {
+		pin.ReaderRegions = append(pin.ReaderRegions, reader.Self.Region)
+	}
+	f.outsider.Placement.SetPin("a", pin, func(err error) {
 		if err != nil {
 			f.t.Error(err)
 		}
@@ -65,4 +70,28 @@ func TestBusyShardIsComparedWholeBeforeAMove(t *testing.T) {
 	if stats := f.voters[0].Checksum.Stats(); stats.CheckedBytes < status.UserBytes || stats.DifferenceCount > 0 {
 		t.Errorf("the former leader has the statistics %+v, expected a comparison of %d bytes without a difference", stats, status.UserBytes)
 	}
+}
+
+func TestReturnOfAVoterReadsOnlyTheChanges(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{EnablePlanner: true, Settings: `{"policy": "static", "retained_share": 1000000}`})
+	f.addLargeValues()
+	former := f.voters[1]
+	f.moveToOutsider(f.voters[0], f.voters[2])
+	f.WaitUntil("the former voter has a retained copy", time.Minute, func() bool {
+		_, hasCopy := former.Staging.FindCopy(f.id)
+		return hasCopy
+	})
+	f.MustRun(f.outsider, "SET", "{a}added", "value")
+	f.moveToOutsider(f.voters[0], former)
+	f.WaitUntil("the former voter has returned", time.Minute, func() bool {
+		status, _ := former.Host.Status(f.id)
+		return status.Config.FindNode(former.ID()).IsVoter()
+	})
+	const maxBytes = 1 << 20
+	knownbug.ExpectFailure(t, "journal/bug-promotion_reads_whole_shard.md", func() error {
+		if checkedBytes := f.outsider.Checksum.Stats().CheckedBytes; checkedBytes > maxBytes {
+			return fmt.Errorf("each member read %d bytes after one small write, expected at most %d", checkedBytes, maxBytes)
+		}
+		return nil
+	})
 }

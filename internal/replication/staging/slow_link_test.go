@@ -12,9 +12,11 @@ import (
 func TestStormKeepsWriteLatencyOnSlowLink(t *testing.T) {
 	knownbug.ExpectFailure(t, "journal/bug-R21.md", func() error {
 		options := stormOptions{duration: 15 * time.Second, linkMbitS: 3, roundTrip: 70 * time.Millisecond, mixesSources: true, isUrgent: true, copyCount: 64, hasQueuePerSender: true}
-		options.seed = 25 // About one seed in eight misses a target.
-		if misses := runStorm(t, options); len(misses) > 0 {
-			return fmt.Errorf("missed the targets %q", misses)
+		// About one seed in eight misses a target.
+		for options.seed = 1; options.seed <= 40; options.seed++ {
+			if misses := runStorm(t, options); len(misses) > 0 {
+				return fmt.Errorf("seed %d missed the targets %q", options.seed, misses)
+			}
 		}
 		return nil
 	})
