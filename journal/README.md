@@ -163,7 +163,6 @@ Figures, package names and test names are those of the entry's time, and older e
 | [R3: unnamed nodes served writes whose loss was accepted](bug-R3.md) | Current |
 | [Unreachable voters outlive a recovery](bug-R4.md) | Current |
 | [A blocked read missed an entry that was added and deleted between two renewals](bug-R7.md) | Current |
-| [R11: a first write took over 5 s](bug-R11.md) | Current |
 | [R12: two intact voters wait for a silent node](bug-R12.md) | Current |
 | [R18: a split during a voter swap stops the shard](bug-R18.md) | Current |
 | [R19: a new shard that loses two disks blocks its name](bug-R19.md) | Current |
@@ -173,12 +172,13 @@ Figures, package names and test names are those of the entry's time, and older e
 | [R29: CI does not assert the 5 s bound on real processes](bug-R29.md) | Current |
 | [R30: tests were made lighter after they failed](bug-R30.md) | Current |
 | [Writes and messages that alternate between shards are delayed without bound](bug-alternating_publishes_delay_writes_without_bound.md) | Current |
+| [Voters with a slow link or slow disks elected no leader](bug-delayed_voter_elects_no_leader.md) | Current |
 | [Without each region's second node, no first node can restart](bug-failed_second_nodes_block_restart_of_first_nodes.md) | Current |
 | [A fast clock expired keys early while regions were down](bug-fast_clock_expires_keys_early.md) | Current |
 | [An ioredis Cluster's blocks ran without their WATCH while a node was stopped](bug-ioredis_cluster_loses_watch_in_planned_restart.md) | Current |
-| [One later write fails part of a forwarded pipeline on a slow link](bug-later_write_fails_forwarded_pipeline.md) | Current |
 | [A redirected read ran after a later write](bug-moved_read_runs_after_later_write.md) | Current |
 | [Pipelined remote reads timed out](bug-pipelined_remote_reads_time_out.md) | Current |
+| [The return of a voter reads the whole shard on every member](bug-promotion_reads_whole_shard.md) | Current |
 | [redis-py's cluster pipeline applies a write twice](bug-redis_py_cluster_pipeline_applies_write_twice.md) | Current |
 | [A Socket.IO server exited during a failover](bug-socket_io_server_exits_in_failover.md) | Current |
 | [In four regions, a restart waits without one region and one counterpart](bug-weighted_witnesses_block_restart.md) | Current |
@@ -193,6 +193,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [R8: accept-loss was advised for running nodes](bug-R8.md) | Current |
 | [R9: writes resumed late after all links failed](bug-R9.md) | Current |
 | [A destroyed replica repeated a lease release forever](bug-R10.md) | Current |
+| [R11: a first write took over 5 s](bug-R11.md) | Current |
 | [R13: copies stalled and reads took seconds beyond the cache](bug-R13.md) | Current |
 | [R14: a flood of writes starved the creation of shards](bug-R14.md) | Current |
 | [R15: mass failover collapsed on slow links](bug-R15.md) | Current |
@@ -252,6 +253,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [First writes waited for a delayed node](bug-delayed_node_fails_first_writes.md) | Current |
 | [First writes waited for a delayed node while another was down](bug-delayed_node_fails_first_writes_while_another_is_down.md) | Current |
 | [A delayed reader made every write fail](bug-delayed_reader_blocks_writes.md) | Current |
+| [A delayed voter never resumed contact](bug-delayed_voter_never_resumes_contact.md) | Current |
 | [Deleting large sets filled a nearly full disk](bug-deleted_members_fill_disk.md) | Current |
 | [A drop missed superseded replicas on nodes that were down](bug-drop_misses_superseded_replica.md) | Current |
 | [A drop deleted nothing for minutes while other notices were pending](bug-drop_starves_behind_restrictions.md) | Current |
@@ -297,6 +299,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Idle stream waits blocked their shard](bug-idle_stream_waits_block_shard.md) | Current |
 | [ioredis overwrote a write after its idle connection was closed](bug-idle_watch_is_closed_and_ioredis_overwrites.md) | Current |
 | [A large import filled the disk](bug-import_passes_disk_reserve.md) | Current |
+| [An inconclusive fork check started a second group](bug-inconclusive_fork_check_starts_second_group.md) | Current |
 | [Init hung after a restart](bug-init_hangs_after_restart.md) | Current |
 | [With `--insecure`, the admin API allowed DNS rebinding](bug-insecure_admin_allows_dns_rebinding.md) | Current |
 | [An interrupted forced drop blocked its name](bug-interrupted_forced_drop_blocks_name.md) | Current |
@@ -317,6 +320,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A large write starved other shards](bug-large_write_starves_other_shards.md) | Current |
 | [A late reply of the catalog skipped writes inside a pipeline](bug-late_catalog_reply_skips_pipelined_writes.md) | Current |
 | [A late fence announcement had no effect](bug-late_fence_announcement_is_ignored.md) | Current |
+| [One later write fails part of a forwarded pipeline on a slow link](bug-later_write_fails_forwarded_pipeline.md) | Current |
 | [A write overtook a PUBLISH that another shard delayed](bug-later_write_overtakes_publish.md) | Current |
 | [A leftover WATCH caused CROSSSLOT after a slot change](bug-leftover_watch_causes_crossslot.md) | Current |
 | [Local reads waited for writes to other fields](bug-local_reads_wait_for_other_fields.md) | Current |
@@ -355,6 +359,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A paused learner never learned of its removal](bug-paused_learner_misses_removal.md) | Current |
 | [A merge that had paused for disk space never resumed](bug-paused_merge_never_resumes.md) | Current |
 | [A paused node published an outdated message](bug-paused_node_publishes_outdated_message.md) | Current |
+| [A leader with long repeated pauses stopped writes, and a pin gave it the shard again](bug-pausing_leader_stops_writes_repeatedly.md) | Current |
 | [A peer's failure put a node with many subscriptions into a livelock](bug-peer_restart_stalls_subscriber_node.md) | Current |
 | [A pin revoked the read lease of the region that was to lead](bug-pin_revokes_lease_of_next_leader.md) | Current |
 | [Two voters handed a pinned shard to each other for ever](bug-pin_transfers_leadership_forever.md) | Current |
@@ -366,6 +371,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [PUBLISH discarded accepted messages on a slow link](bug-publish_drops_accepted_messages_on_slow_link.md) | Current |
 | [PUBLISH counted a subscriber that had just left](bug-publish_overtakes_unsubscribe.md) | Current |
 | [Messages were lost for as long as one link was cut](bug-published_messages_lost_while_one_link_is_cut.md) | Current |
+| [A quarantined replica became the leader, or the source of a running copy](bug-quarantined_replica_leads_or_is_copied.md) | Current |
 | [Reading ahead executed entries that the work limit skips](bug-read_ahead_executes_skipped_entries.md) | Current |
 | [Reads added a learner on a full disk](bug-reads_add_learner_on_full_disk.md) | Current |
 | [`/readyz` ignored a voter that still merged its spool](bug-readyz_ignores_spool_merge.md) | Current |
@@ -411,6 +417,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A returning voter reverses `shard check --keep`](bug-returning_voter_reverses_keep.md) | Current |
 | [A reused notice sequence hid a drop](bug-reused_notice_sequence_hides_drop.md) | Current |
 | [Two restored voters ignored an intact learner](bug-rollback_of_two_voters_ignores_learner.md) | Current |
+| [A rollback wait outlives the recovery of its shard](bug-rollback_wait_outlives_recovered_shard.md) | Current |
 | [A salvage under writes overflowed a node's stack](bug-salvage_crashes_node.md) | Current |
 | [A salvage from a lagging voter omitted a restriction](bug-salvage_ignores_restriction.md) | Current |
 | [A salvage omitted the source of an unfinished recovery](bug-salvage_omits_fenced_shard.md) | Current |
@@ -423,6 +430,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A shared tail returned an entry that its client had seen deleted](bug-shared_tail_returns_deleted_entry.md) | Current |
 | [A shutdown can take longer than 20 s](bug-shutdown_exceeds_20_seconds.md) | Current |
 | [A pause of 0.8 s reordered the writes of an ioredis Cluster](bug-slot_map_names_substitute_before_pause_limit.md) | Current |
+| [A leader with a slow disk kept its role](bug-slow_disk_leader_keeps_role.md) | Current |
 | [A slow leader with one cut link kept its role](bug-slow_leader_with_cut_link_keeps_role.md) | Current |
 | [No handoff crossed a slow link](bug-slow_link_blocks_handoff.md) | Current |
 | [One slow link turned a graceful stop into a failover](bug-slow_link_fails_graceful_stop.md) | Current |
@@ -442,6 +450,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Connections that stalled inside MULTI kept the buffer budget](bug-stalled_blocks_hold_buffer_budget.md) | Current |
 | [Stalled blocks kept the client buffers](bug-stalled_blocks_keep_buffer_budget.md) | Current |
 | [A stalled disk blocked the watchdog](bug-stalled_disk_blocks_watchdog.md) | Current |
+| [A stalled disk kept its contacts open](bug-stalled_disk_keeps_contact_open.md) | Current |
 | [A read from a stalled disk ignored its deadline](bug-stalled_disk_read_ignores_deadline.md) | Current |
 | [Stalled requests without a password blocked the admin port](bug-stalled_requests_block_admin_port.md) | Current |
 | [A spool that did not fit kept its node below the reserve](bug-stalled_spool_blocks_writes.md) | Current |
@@ -456,6 +465,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A subscription waited behind a published message](bug-subscribe_waits_behind_published_message.md) | Current |
 | [A burst of subscriptions stalled its node](bug-subscription_burst_stalls_node.md) | Current |
 | [An ioredis `Cluster` misses shard messages while several nodes join](bug-successive_joins_lose_shard_messages.md) | Current |
+| [A successor had only one vote of a weighted witness](bug-successor_has_one_vote_of_weighted_witness.md) | Current |
 | [A former voter clears a restored disk, and a write is lost](bug-successor_without_orphans_clears_rolled_back_disk.md) | Current |
 | [A suspected leader behind a slow link got no relay](bug-suspected_slow_leader_gets_no_relay.md) | Current |
 | [A suspended application applied a write twice](bug-suspended_go_client_applies_write_twice.md) | Current |
@@ -466,6 +476,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Tombstones kept deleted members on the disk](bug-tombstones_keep_deleted_members.md) | Current |
 | [A false TRIMMED error after XDEL and a trim](bug-trimmed_error_names_deleted_entry.md) | Current |
 | [Two silent witnesses stopped shards with a quorum](bug-two_silent_witnesses_stop_quorum.md) | Current |
+| [An unanswered drop check revived a dropped shard](bug-unanswered_drop_check_revives_shard.md) | Current |
 | [The tails of an unavailable shard delayed those of healthy ones](bug-unavailable_shard_delays_other_tails.md) | Current |
 | [An unavailable shard sent the Go client back to an isolated region](bug-unavailable_shard_returns_go_client_to_isolated_region.md) | Current |
 | [A voter that had never been checked counted as rebooted](bug-unchecked_voter_counts_as_rebooted.md) | Current |
@@ -483,9 +494,3 @@ Figures, package names and test names are those of the entry's time, and older e
 | [WATCH missed a key that was deleted and created again](bug-watch_misses_recreated_key.md) | Current |
 | [Writes of many keys stalled beside idle tails](bug-write_of_many_keys_stalls_beside_idle_tails.md) | Current |
 | [XTAIL took effect after its reply and after later commands](bug-xtail_takes_effect_after_later_write.md) | Current |
-| [A rollback wait outlives the recovery of its shard](bug-rollback_wait_outlives_recovered_shard.md) | Current |
-| [An inconclusive fork check started a second group](bug-inconclusive_fork_check_starts_second_group.md) | Current |
-| [An unanswered drop check revived a dropped shard](bug-unanswered_drop_check_revives_shard.md) | Current |
-| [A successor had only one vote of a weighted witness](bug-successor_has_one_vote_of_weighted_witness.md) | Current |
-| [A delayed voter never resumed contact](bug-delayed_voter_never_resumes_contact.md) | Current |
-| [A stalled disk kept its contacts open](bug-stalled_disk_keeps_contact_open.md) | Current |
