@@ -244,3 +244,26 @@ func TestUnavailableShardSendsNoCommandBackToAnIsolatedRegion(t *testing.T) {
 		}
 	}
 }
+
+func TestProbeStaysInARegionWhoseFirstNodeIsDown(t *testing.T) {
+	t.Parallel()
+	c, nearNodes, _ := startLargeRegion(t, 2)
+	nearNodes[0].isDisconnecting.Store(true)
+	if index := c.ProbeRegions("k"); index != 0 {
+		t.Errorf("routes start at region %d, expected 0", index)
+	}
+}
+
+func TestSubscriptionLeavesAnIsolatedRegion(t *testing.T) {
+	t.Parallel()
+	c, nearNodes, far := startLargeRegion(t, 1)
+	events := c.Subscribe(t.Context(), "news").ChannelWithSubscriptions()
+	testwait.Receive(t, events)
+	nearNodes[0].failure.Store(&kv.ErrUnavailable)
+	if event, ok := testwait.Receive(t, events).(*redis.Subscription); !ok {
+		t.Fatalf("received %v, expected a new confirmation", event)
+	}
+	if count := far.publishMessage(t, "news"); count != 1 {
+		t.Errorf("the far region has %d subscribers, expected 1", count)
+	}
+}

@@ -8,7 +8,10 @@ import (
 	"github.com/redis/go-redis/v9"
 )
 
-// regionProbe fails over for PUBLISH, and for commands whose contexts end before a node can refuse them. The nodes of an
+// isolationProbeKey is in a shard that need not exist, so that reading it moves no replica.
+const isolationProbeKey = "{sunkv-client-probe}"
+
+// regionProbe fails over for PUBLISH, for subscriptions, and for commands whose contexts end before a node can refuse them. The nodes of an
 // isolated region answer PING, so it reads a key instead. nodeSet.mutex guards it.
 type regionProbe struct {
 	// firstIndex is the index of the region that routes try first. Those before it have refused to read key.
@@ -51,13 +54,49 @@ func (s *nodeSet) canReadKey(tested *region, key string) bool {
 		}
 	}
 	s.mutex.Unlock()
-	if len(nodes) == 0 {
-		return false
+	probeRoute := s.newRoute(0)
+	for _, target := range nodes {
+		if target.isUnreachable.Load() {
+			continue
+		}
+		kind, err := s.readKey(target, key)
+		if kind != connectionFailed {
+			return kind != storeFailed
+		}
+		probeRoute.recordFailure(target, kind, err)
+		// A failure can mark the whole region, until its working nodes have answered.
+		s.waitForProbes(context.Background())
 	}
+	return false
+}
+
+func (s *nodeSet) readKey(target *node, key string) (failureKind, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), s.options.AttemptTimeout)
 	defer cancel()
 	read := newRequest(redis.NewIntCmd(ctx, "exists", key))
-	nodes[0].pool.sendRequest(ctx, read, "")
-	kind, _, _ := read.findFailure()
-	return kind != storeFailed && kind != connectionFailed
+	target.pool.sendRequest(ctx, read, "")
+	kind, _, err := read.findFailure()
+	return kind, err
+}
+
+// watchRegion probes the regions until ctx ends, and calls onIsolated once routes have skipped watched for isolationTickCount ticks.
+func (s *nodeSet) watchRegion(ctx context.Context, watched *region, onIsolated func()) {
+	// One probe can fail while a region's working nodes are marked unreachable.
+	const isolationTickCount = 3
+	for skippedCount := 0; skippedCount < isolationTickCount; {
+		if sleepWithContext(ctx, pingInterval); ctx.Err() != nil {
+			return
+		}
+		s.mutex.Lock()
+		if skippedCount++; slices.Index(s.regions, watched) >= s.regionProbe.firstIndex {
+			skippedCount = 0
+		}
+		key := isolationProbeKey
+		if s.regionProbe.firstIndex > 0 {
+			key = s.regionProbe.key
+		}
+		s.startRegionProbe(key)
+		s.mutex.Unlock()
+	}
+	onIsolated()
 }

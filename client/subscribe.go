@@ -13,7 +13,7 @@ import (
 	"sunkv/internal/topology"
 )
 
-// Subscribe returns a go-redis subscription with a connection of its own. If its node stops or becomes silent, it
+// Subscribe returns a go-redis subscription with a connection of its own. If its node stops, or becomes silent or isolated, it
 // subscribes again at another node or region. Messages published meanwhile are lost: the Receive methods then return
 // an error, and ChannelWithSubscriptions yields the new confirmations. Receive also yields a redis.Pong every second.
 func (c *Client) Subscribe(ctx context.Context, channels ...string) *redis.PubSub {
@@ -52,7 +52,10 @@ func (c *Client) dialSubscription(ctx context.Context, network, _ string) (conne
 	for target := route.chooseNode(); !slices.Contains(tried, target); target = route.chooseNode() {
 		recordFailure := func(err error) { route.recordFailure(target, connectionFailed, err) }
 		if connection, err = dial(ctx, network, target.pool.address); err == nil {
-			return newMonitoredConnection(connection, pingInterval+c.options.AttemptTimeout, recordFailure), nil
+			lifetime, cancel := context.WithCancel(context.Background())
+			monitored := newMonitoredConnection(connection, pingInterval+c.options.AttemptTimeout, recordFailure, cancel)
+			go c.nodes.watchRegion(lifetime, target.region, func() { monitored.Close() })
+			return monitored, nil
 		} else if ctx.Err() != nil {
 			break
 		}

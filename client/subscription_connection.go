@@ -28,11 +28,12 @@ type monitoredConnection struct {
 	// silentTime is how long reads have waited since the last data.
 	silentTime time.Duration
 	commands   *io.PipeWriter
+	onClose    func()
 }
 
-func newMonitoredConnection(connection net.Conn, timeout time.Duration, onFailure func(error)) *monitoredConnection {
+func newMonitoredConnection(connection net.Conn, timeout time.Duration, onFailure func(error), onClose func()) *monitoredConnection {
 	reader, writer := io.Pipe()
-	m := &monitoredConnection{Conn: connection, timeout: timeout, onFailure: onFailure, commands: writer}
+	m := &monitoredConnection{Conn: connection, timeout: timeout, onFailure: onFailure, commands: writer, onClose: onClose}
 	go func() { m.fail(m.forwardCommands(bufio.NewReader(reader))) }()
 	return m
 }
@@ -45,6 +46,7 @@ func (m *monitoredConnection) fail(err error) {
 }
 
 func (m *monitoredConnection) Close() error {
+	m.onClose()
 	m.commands.CloseWithError(net.ErrClosed)
 	return m.Conn.Close()
 }

@@ -6,7 +6,7 @@ import "encoding/binary"
 //
 //	single       a command: its opcode, then each argument as a chunk
 //	block        one chunk per command of a MULTI block, version checks of WATCH first
-//	batch        one chunk per payload; the result has each payload's result after a 4-byte length
+//	batch        with payloadFormat4 a varint limit of the result, then one chunk per payload; the result has each payload's result after a 4-byte length
 //	maintenance  the 8-byte hash of each key that may be expired
 //	time reset   the shard's new timestamp as a varint
 //

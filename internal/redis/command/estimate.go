@@ -41,7 +41,8 @@ func containsCommand(payload []byte, matches func(spec *Spec, arguments [][]byte
 		return kind == payloadSingle && matchesCommand(body) || kind == payloadBlock && containsChunk(body, matchesCommand)
 	}
 	if len(payload) > 0 && payload[0]&payloadKindMask == payloadBatch {
-		return containsChunk(payload[1:], matchesPayload)
+		_, chunks := splitBatch(payload)
+		return containsChunk(chunks, matchesPayload)
 	}
 	return matchesPayload(payload)
 }

@@ -94,7 +94,8 @@ func FuzzMachine(f *testing.F) {
 	for _, text := range append(slices.Concat(sampleCommands, collectionCommands), "XTRIM {a}stream MINID 5", "HSCAN {a}large 0 MATCH [a-f]*", "INCRBYFLOAT {a}count 1e3") {
 		request, _ := encodeRequest(text)
 		f.Add(request.Payload)
-		f.Add(MergeReads([]*kv.Request{&request, &request}).Payload)
+		f.Add(MergeReads([]*kv.Request{&request, &request}, 0).Payload)
+		f.Add(MergeReads([]*kv.Request{&request, &request}, 2<<20).Payload)
 	}
 	f.Add([]byte{payloadMaintenance})
 	f.Fuzz(func(t *testing.T, payload []byte) {

@@ -20,8 +20,8 @@ const (
 	retainedArgumentCount = 256
 	// maxBulkFrameBytes covers the length and the line ends of a bulk string.
 	maxBulkFrameBytes = 16
-	// batchResultBytes is the result size from which a batch leaves its remaining payloads unanswered.
-	batchResultBytes = 1 << 20
+	// batchResultBytes is the result size from which a batch leaves its remaining payloads unanswered. A read can raise it.
+	batchResultBytes, maxBatchResultBytes = 1 << 20, 8 << 20
 	// batchChargeBytes has the same effect on the charges for operations.
 	batchChargeBytes = 4 << 20
 	// readBatchWorkBytes limits the work instead outside the log, where each further batch can cost a round trip between regions.
@@ -138,7 +138,7 @@ func (e *execution) runPayload(payload []byte) {
 	case payloadBlock:
 		e.runBlock(body)
 	case payloadBatch:
-		e.runBatch(body)
+		e.runBatch(splitBatch(payload))
 	case payloadTimeReset:
 		if e.requireTxn() {
 			e.runTimeReset(body)
@@ -167,8 +167,11 @@ func encodeHeader(kind byte, protocol resp.Protocol) byte {
 }
 
 // runBatch answers at least the first payload of a batch.
-func (e *execution) runBatch(body []byte) {
-	limit, earlierWorkBytes := len(e.reply)+batchResultBytes, 0
+func (e *execution) runBatch(resultBytes int, body []byte) {
+	if e.txn != nil {
+		resultBytes = batchResultBytes
+	}
+	limit, earlierWorkBytes := len(e.reply)+resultBytes, 0
 	for input := (decoder{data: body}); input.hasMore() && len(e.reply) < limit; {
 		payload := input.readChunk()
 		if len(payload) > 0 && payload[0]&payloadKindMask == payloadBatch {

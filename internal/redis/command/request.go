@@ -108,9 +108,13 @@ func declareShard(request *kv.Request, tag []byte) error {
 	return nil
 }
 
-// MergeReads returns one read that answers reads of the same shard in order, from one consistent view.
-func MergeReads(reads []*kv.Request) *kv.Request {
+// MergeReads returns one read that answers reads of the same shard in order, from one consistent view. It ends
+// at resultBytes of replies, but no earlier than at batchResultBytes, and no later than at maxBatchResultBytes.
+func MergeReads(reads []*kv.Request, resultBytes int) *kv.Request {
 	merged := &kv.Request{Shard: reads[0].Shard, Deadline: reads[0].Deadline, Payload: []byte{payloadBatch}}
+	if resultBytes > batchResultBytes {
+		merged.Payload = binary.AppendUvarint([]byte{payloadBatch | payloadRevised | payloadFormat4}, uint64(resultBytes))
+	}
 	for _, read := range reads {
 		merged.Payload = appendChunk(merged.Payload, read.Payload)
 		if read.Keys.All {
@@ -121,6 +125,16 @@ func MergeReads(reads []*kv.Request) *kv.Request {
 		}
 	}
 	return merged
+}
+
+// splitBatch returns the limit of a batch's result outside the log, and its chunks.
+func splitBatch(payload []byte) (resultBytes int, chunks []byte) {
+	if payload[0]&payloadFormat4 == 0 {
+		return batchResultBytes, payload[1:]
+	}
+	input := decoder{data: payload[1:]}
+	resultBytes = int(max(min(input.readUvarint(), maxBatchResultBytes), batchResultBytes))
+	return resultBytes, input.data
 }
 
 // SplitResults returns the replies in the result of MergeReads. If they are large, only the first reads are answered.

@@ -242,7 +242,7 @@ func TestMergedReadWithSmallRepliesCoversLargeRecords(t *testing.T) {
 	h := newHarness(t)
 	h.call("SETRANGE k 199999 v")
 	reads := slices.Repeat([]*kv.Request{new(h.encode("GETRANGE k 0 79"))}, 1000)
-	if count := len(SplitResults(h.execute(*MergeReads(reads)))); count < 100 || count == len(reads) {
+	if count := len(SplitResults(h.execute(*MergeReads(reads, 0)))); count < 100 || count == len(reads) {
 		t.Errorf("the batch answered %d of %d reads, expected at least 100 and not all", count, len(reads))
 	}
 }

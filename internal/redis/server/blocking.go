@@ -80,7 +80,7 @@ func (c *connection) awaitRead(request kv.Request) reservedResponse {
 func (c *connection) readBlocking(timeout time.Duration) error {
 	request := c.detachRequest(&c.request)
 	digest := sha256.Sum256(request.Payload)
-	polledPayload := c.takePoll(digest)
+	polledPayload := c.takePoll(digest, 1)[0]
 	c.waitForEarlierCommands()
 	release, err := c.reserveBlockingRead(command.ComputeMaxResumedBytes(request.Payload))
 	if err != nil {

@@ -45,10 +45,13 @@ func (c *connection) dispatch(words [][]byte) error {
 	if err := c.checkRedirect(c.request.Shard); err != nil {
 		return err
 	}
-	c.waitForDelayedTopicCommand(c.request.Shard)
 	c.request.Deadline = c.receiptTime.Add(c.chooseDeadline(spec, words))
 	if timeout := spec.BlockTimeout(words); timeout > 0 {
 		return c.readBlocking(timeout)
+	}
+	if c.isAdapterSessionWrite(spec, words) {
+		c.executeSessionWrite()
+		return nil
 	}
 	if c.library.assumedMap != nil {
 		return c.executeWithAssumedMap()
@@ -112,10 +115,7 @@ func (c *connection) refuseUnknown(words [][]byte) error {
 // execute serves a read on this goroutine if it can, and otherwise queues a copy of request.
 func (c *connection) execute(request *kv.Request, isAlone bool) error {
 	if request.Write {
-		if err := c.checkFence(); err != nil {
-			return err
-		}
-		if err := c.checkPause(request); err != nil {
+		if err := c.checkWrite(request); err != nil {
 			return err
 		}
 	} else if !c.pipeline.hasRequestFor(request.Shard) {
@@ -133,6 +133,14 @@ func (c *connection) execute(request *kv.Request, isAlone bool) error {
 	}
 	// ioredis sends later commands while it delays the retry after TRYAGAIN.
 	return c.queueRequest(&operation{request: *request, isAlone: isAlone, allowsTryAgain: isAlone && c.library.name != libraryIoredis})
+}
+
+// checkWrite returns the reply to a write that its client may have abandoned.
+func (c *connection) checkWrite(request *kv.Request) error {
+	if err := c.checkFence(); err != nil {
+		return err
+	}
+	return c.checkPause(request)
 }
 
 // choosePolicy returns the policy for the reply of a read that this goroutine runs or waits for.

@@ -151,7 +151,6 @@ func (c *connection) mayHaveLostWatch(shard string) bool {
 // the block on a new one.
 func (c *connection) expireIdleWatches() {
 	if c.awaitInput(stallTimeout); c.reader.Buffered() == 0 {
-		c.discardBlock()
-		c.transaction.watchErr = command.Errorf("ERR the connection sent nothing for %v with over %d bytes of watched keys", stallTimeout, smallItemBytes)
+		c.discardWatches(command.Errorf("ERR the connection sent nothing for %v with over %d bytes of watched keys", stallTimeout, smallItemBytes))
 	}
 }

@@ -5,9 +5,11 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
+	"sunkv/internal/pubsub"
 	"sunkv/internal/redis/resp"
 )
 
@@ -26,6 +28,8 @@ type operation struct {
 	request          kv.Request
 	// isAlone is set if the connection had no other unanswered command at the receipt of this one. allowsTryAgain implies it.
 	isAlone, allowsTryAgain bool
+	// hasSimpleFailure selects encodeSimpleFailure.
+	hasSimpleFailure bool
 	// redirect, unless it is nil or has been cancelled, replaces reply.
 	redirect *redirect
 	// isFirst is set if the pipeline was empty when the operation was added.
@@ -41,6 +45,11 @@ type operation struct {
 	onWritten func()
 	// subscribedQueues holds the queues whose later operations wait for this subscribe command.
 	subscribedQueues []*shardQueue
+	// releaseSequence is that of an unsubscription whose reply this confirmation waits for until holdEnd, or 0.
+	releaseSequence uint64
+	holdEnd         mono.Time
+	// delayedCommand is the shard's element of pipeline.delayedTopicCommands when the request was added.
+	delayedCommand *topicCommand
 
 	isDone, isRepliesOnly bool
 	reply                 []byte
@@ -77,13 +86,21 @@ type pipeline struct {
 	// waitingTopicCommands have not started, and unfinishedTopicCommands begins with the first that has no reply.
 	waitingTopicCommands    []*topicCommand
 	unfinishedTopicCommands []*operation
-	// delayedTopicCommands holds each shard's last waiting topic command that follows one of another shard.
+	// delayedTopicCommands holds each shard's last waiting topic command that has releases, or follows one of another shard.
 	delayedTopicCommands map[string]*topicCommand
 	// releases holds the last unsubscription by hashTopic among pendingReleases.
 	releases        map[uint64]*operation
 	pendingReleases []pendingRelease
 	// writeLatencies holds each shard's last write that completed while topic commands waited.
 	writeLatencies map[string]latencySample
+	// heldQueues wait for a topic command. predictedSequence is that of the last one that a request has passed.
+	heldQueues        []*shardQueue
+	predictedSequence uint64
+	// wakeTime is when wakeTimer fires, or 0.
+	wakeTime  mono.Time
+	wakeTimer *time.Timer
+	// unconfirmedTopics holds the subscribe commands whose replies are unwritten, by the topics that they add.
+	unconfirmedTopics map[pubsub.Topic]*operation
 
 	// completionMutex is separate from mutex because the executor can complete a request within Submit.
 	completionMutex sync.Mutex
@@ -115,14 +132,14 @@ func (p *pipeline) noteInput() {
 	}
 }
 
-// hasRequestFor reports whether an earlier request or subscription for shard has no result yet.
+// hasRequestFor reports whether an earlier request, subscription or delayed topic command for shard has no result yet.
 func (p *pipeline) hasRequestFor(shard string) bool {
 	if p.isIdle() {
 		return false
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.queues[shard] != nil
+	return p.queues[shard] != nil || p.delayedTopicCommands[shard] != nil
 }
 
 // hasUnwrittenReplies is the inverse of isIdle, except that it is never true once the client has all replies.
@@ -141,6 +158,7 @@ func (p *pipeline) enqueue(precedingReplies []byte, added *operation) error {
 		return errNoMemory
 	}
 	added.precedingReplies, added.isFirst = bytes.Clone(precedingReplies), len(p.pending) == 0
+	added.delayedCommand = p.delayedTopicCommands[added.request.Shard]
 	p.hasLaterInput.Store(!added.allowsTryAgain)
 	p.addOperation(added)
 	queue := p.ensureQueue(added.request.Shard)
@@ -277,8 +295,10 @@ func (p *pipeline) handleCompletions() {
 	}
 }
 
-// advance submits every request that may run, and writes the replies that are next in order.
-func (p *pipeline) advance() {
+// startReadyCommands submits requests and starts topic commands. It reports whether that may have released a held request.
+func (p *pipeline) startReadyCommands() bool {
+	waitingCount, predictedSequence := len(p.waitingTopicCommands), p.predictedSequence
+	p.markHeldQueues()
 	for _, queue := range p.changedQueues {
 		queue.isChanged = false
 		queue.subscriptions = dropDone(queue.subscriptions)
@@ -290,10 +310,20 @@ func (p *pipeline) advance() {
 	clear(p.changedQueues)
 	p.changedQueues = p.changedQueues[:0]
 	p.startTopicCommands()
+	return len(p.heldQueues) > 0 && (len(p.waitingTopicCommands) < waitingCount || p.predictedSequence > predictedSequence)
+}
 
+// advance submits every request that may run, and writes the replies that are next in order.
+func (p *pipeline) advance() {
+	for hasProgress := true; hasProgress; {
+		hasProgress = p.startReadyCommands()
+	}
 	doneCount := 0
-	for ; doneCount < len(p.pending) && p.pending[doneCount].isDone; doneCount++ {
-		done := p.pending[doneCount]
+	for doneCount < len(p.pending) && p.pending[doneCount].isDone {
+		doneCount++
+	}
+	doneCount = p.holdConfirmations(doneCount)
+	for _, done := range p.pending[:doneCount] {
 		p.takeReplies(done)
 		if done.onWritten != nil {
 			p.writeReplies()
@@ -376,7 +406,11 @@ func (p *pipeline) fail(failed *operation, cause error) {
 	if code == codeUnavailable && failed.allowsTryAgain && !p.hasLaterInput.Load() && p.isAtDeadline(failed) {
 		code = codeTryAgain
 	}
-	p.finish(failed, resp.AppendError(nil, p.server.newFailure(code, cause).Error()))
+	if err := p.server.newFailure(code, cause); failed.hasSimpleFailure {
+		p.finish(failed, encodeSimpleFailure(err))
+	} else {
+		p.finish(failed, resp.AppendError(nil, err.Error()))
+	}
 	p.charge(failed, len(failed.reply))
 }
 

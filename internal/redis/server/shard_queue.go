@@ -2,13 +2,19 @@ package server
 
 import (
 	"slices"
+	"time"
 
 	"sunkv/internal/kv"
+	"sunkv/internal/platform/mono"
 	"sunkv/internal/redis/command"
 )
 
-// maxMergedReadBytes limits the payloads that share one read request.
-const maxMergedReadBytes = 64 << 10
+const (
+	// maxMergedReadBytes limits the payloads that share one read request.
+	maxMergedReadBytes = 64 << 10
+	// maxMergedReadTime limits the growth of their results, which delay other shards' reads on the same link.
+	maxMergedReadTime = 600 * time.Millisecond
+)
 
 // shardQueue orders a connection's requests for one shard. The executor orders writes, so any number of them can be in
 // flight. It does not order reads, so a read is in flight alone. Two rules keep that from costing a round trip per
@@ -21,7 +27,10 @@ type shardQueue struct {
 	waitingWriteCount int
 	writesInFlight    int
 	isReadInFlight    bool
-	isChanged         bool
+	isChanged, isHeld bool
+	// readTime is when the last read was submitted. resultBytes is the argument of command.MergeReads for the next.
+	readTime    mono.Time
+	resultBytes int
 	// unfinished holds the requests and subscriptions from the first that is not done, and subscriptions only the latter.
 	unfinished, subscriptions []*operation
 }
@@ -50,7 +59,7 @@ func (q *shardQueue) takeOperations(count int) []*operation {
 func (q *shardQueue) countMergeableReads() int {
 	byteCount := 0
 	for index, read := range q.waiting {
-		if byteCount += len(read.request.Payload); byteCount > maxMergedReadBytes || q.followsSubscription(read) {
+		if byteCount += len(read.request.Payload); byteCount > maxMergedReadBytes || q.followsSubscription(read) || read.followsDelayedCommand() {
 			return max(index, 1)
 		}
 	}
@@ -68,10 +77,13 @@ func (p *pipeline) submitReady(queue *shardQueue) {
 	now := p.server.config.Clock.Now()
 	for len(queue.waiting) > 0 && !queue.isReadInFlight && !queue.followsSubscription(queue.waiting[0]) {
 		switch {
-		case queue.waiting[0].request.Deadline <= now:
+		// So late, a write would end with an unknown outcome.
+		case queue.waiting[0].request.Deadline <= now, queue.waiting[0].delayedCommand != nil && p.isAtDeadline(queue.waiting[0]):
 			expired := queue.takeOperations(1)[0]
 			p.server.admission.release(expired.reservation, kv.Response{Err: errQueuedTooLong})
 			p.fail(expired, errQueuedTooLong)
+		case p.updateHold(queue, now):
+			return
 		case queue.waitingWriteCount > 0:
 			queue.writesInFlight++
 			queue.waiting[0].submitTime = now
@@ -79,7 +91,7 @@ func (p *pipeline) submitReady(queue *shardQueue) {
 		case queue.writesInFlight > 0:
 			return
 		default:
-			queue.isReadInFlight = true
+			queue.isReadInFlight, queue.readTime = true, now
 			p.submit(queue, queue.takeOperations(queue.countMergeableReads()), false)
 		}
 	}
@@ -94,7 +106,7 @@ func (p *pipeline) submit(queue *shardQueue, operations []*operation, asWrite bo
 		for index, read := range operations {
 			reads[index] = &read.request
 		}
-		request = command.MergeReads(reads)
+		request = command.MergeReads(reads, queue.resultBytes)
 	}
 	request.Write = asWrite
 	p.server.config.Executor.Submit(request, func(response kv.Response) {
@@ -143,7 +155,7 @@ func (p *pipeline) applyCompletion(completed *completion) {
 		p.recordWriteLatency(operations[0], response.Err)
 		p.server.admission.release(operations[0].reservation, response.Response)
 	} else {
-		queue.isReadInFlight = false
+		queue.isReadInFlight, queue.resultBytes = false, 0
 	}
 	p.markChanged(queue)
 	switch {
@@ -161,9 +173,23 @@ func (p *pipeline) applyCompletion(completed *completion) {
 	default:
 		replies := command.SplitResults(response.Result)
 		p.chargeResult(operations[max(min(len(replies), len(operations)), 1)-1], response)
+		if count := len(replies); count > 0 && count < len(operations) {
+			now, remainingCount := p.server.config.Clock.Now(), len(operations)-count+len(queue.waiting)
+			queue.resultBytes = chooseResultBytes(len(response.Result), float64(remainingCount)/float64(count), now.Sub(queue.readTime), operations[count].request.Deadline.Sub(now))
+		}
 		for ; len(replies) > 0 && len(operations) > 0; replies, operations = replies[1:], operations[1:] {
 			p.finish(operations[0], replies[0])
 		}
 	}
 	queue.waiting = slices.Insert(queue.waiting, 0, operations...)
+}
+
+// chooseResultBytes returns the size of the merged read after one that took elapsed for lastBytes, and left remainingRatio times
+// as much. It grows only to finish in half of timeLeft, and takes at most maxMergedReadTime even if all of elapsed was transfer.
+func chooseResultBytes(lastBytes int, remainingRatio float64, elapsed, timeLeft time.Duration) int {
+	if elapsed <= 0 || timeLeft <= 0 {
+		return 0
+	}
+	neededGrowth := remainingRatio * elapsed.Seconds() / (timeLeft.Seconds() / 2)
+	return int(float64(lastBytes) * min(neededGrowth, min(maxMergedReadTime, timeLeft).Seconds()/elapsed.Seconds()))
 }

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"sunkv/internal/kv"
 	"sunkv/internal/kv/kvtest"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/redis/command"
@@ -20,9 +21,13 @@ import (
 
 // startPubSubServer starts a virtualServer whose subscriptions work.
 func startPubSubServer(t *testing.T, node *servertest.Server) *virtualServer {
+	return startServerWithExecutor(t, node, kvtest.NewExecutor(command.Machine{}))
+}
+
+func startServerWithExecutor(t *testing.T, node *servertest.Server, executor kv.Executor) *virtualServer {
 	s := &virtualServer{Server: node, t: t, listener: pipelistener.New()}
 	node.Server = server.NewServer(server.Config{
-		Clock: mono.NewSystemClock(), Topology: node, PubSub: node.StartPubSub(t), Executor: kvtest.NewExecutor(command.Machine{}),
+		Clock: mono.NewSystemClock(), Topology: node, PubSub: node.StartPubSub(t), Executor: executor,
 	})
 	go func() { _ = s.Serve(s.listener) }()
 	t.Cleanup(func() { _ = s.Shutdown(context.Background()) })

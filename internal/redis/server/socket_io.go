@@ -10,6 +10,7 @@ import (
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/pubsub"
 	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/resp"
 )
 
 // Socket.IO's adapters, which use ioredis or node-redis, assume a server that is near and never fails a command.
@@ -18,6 +19,8 @@ const (
 	// its process. sessionWriteDeadline therefore outlasts a failover.
 	sessionKeyPrefix     = "sio:session:"
 	sessionWriteDeadline = 8 * time.Second
+	// sessionValuePrefix starts the adapter's encoding of a session: Base64 of a MessagePack map whose first of four keys is "sid".
+	sessionValuePrefix = "hKNzaWS0"
 	// maxPollGap is the time after an empty XREAD BLOCK within which the same command continues it. It is shorter than a commit
 	// between regions, so the client cannot have completed a write meanwhile.
 	maxPollGap = 50 * time.Millisecond
@@ -25,35 +28,63 @@ const (
 
 // chooseDeadline returns the time limit of a valid single command.
 func (c *connection) chooseDeadline(spec *command.Spec, words [][]byte) time.Duration {
-	if c.library.name != "" && spec.Name == "set" && bytes.Contains(words[1], []byte(sessionKeyPrefix)) {
+	if c.library.name != "" && spec.Name == "set" && bytes.Contains(words[1], []byte(sessionKeyPrefix)) || c.isAdapterSessionWrite(spec, words) {
 		return max(c.server.config.Deadline, sessionWriteDeadline)
 	}
 	return c.server.config.Deadline
 }
 
+// isAdapterSessionWrite reports whether a valid command is the SET of the adapter's persistSession, whose reply nobody reads.
+func (c *connection) isAdapterSessionWrite(spec *command.Spec, words [][]byte) bool {
+	return c.library.name != "" && spec.Name == "set" && len(words) == 5 && command.IsKeyword(words[3], "px") &&
+		bytes.HasPrefix(words[2], []byte(sessionValuePrefix))
+}
+
+// executeSessionWrite is execute for such a command. It reports a failure as a simple string, which is neither OK nor an error.
+func (c *connection) executeSessionWrite() {
+	err := c.checkWrite(&c.request)
+	if err == nil {
+		err = c.queueRequest(&operation{request: c.request, isAlone: c.isAlone(), hasSimpleFailure: true})
+	}
+	if err != nil {
+		c.replies = append(c.replies, encodeSimpleFailure(err)...)
+	}
+}
+
+func encodeSimpleFailure(err error) []byte {
+	reply := resp.AppendError(nil, err.Error())
+	reply[0] = '+'
+	return reply
+}
+
 // streamPoll is an XREAD BLOCK that has returned no entry. The Streams adapter repeats it from "$" until its first entry, and
 // would miss those of one round trip to the lease holder each time.
 type streamPoll struct {
-	digest         payloadDigest
-	resumedPayload []byte
-	endedAt        mono.Time
+	digest payloadDigest
+	// resumedPayloads has one element per shard, which is nil if no read of it has succeeded.
+	resumedPayloads [][]byte
+	endedAt         mono.Time
 }
 
-// recordPoll takes the digest of a read that ends without an entry, and its payload with "$" resolved.
-func (c *connection) recordPoll(digest payloadDigest, resumedPayload []byte) {
-	if c.library.name != "" && len(resumedPayload) <= smallItemBytes {
-		c.library.lastPoll = streamPoll{digest: digest, resumedPayload: resumedPayload, endedAt: c.server.config.Clock.Now()}
+// recordPoll takes the digest of a read that ends without an entry, and its payloads with "$" resolved.
+func (c *connection) recordPoll(digest payloadDigest, resumedPayloads ...[]byte) {
+	byteCount := 0
+	for _, payload := range resumedPayloads {
+		byteCount += len(payload)
+	}
+	if c.library.name != "" && byteCount <= smallItemBytes {
+		c.library.lastPoll = streamPoll{digest: digest, resumedPayloads: resumedPayloads, endedAt: c.server.config.Clock.Now()}
 	}
 }
 
-// takePoll returns the resumed payload of the read that the current XREAD BLOCK repeats at once, or nil.
-func (c *connection) takePoll(digest payloadDigest) []byte {
+// takePoll returns the resumed payloads of the read that the current XREAD BLOCK repeats at once, or shardCount nils.
+func (c *connection) takePoll(digest payloadDigest, shardCount int) [][]byte {
 	last := c.library.lastPoll
 	c.library.lastPoll = streamPoll{}
 	if last.digest == digest && c.receiptTime.Sub(last.endedAt) < maxPollGap && c.isAlone() {
-		return last.resumedPayload
+		return last.resumedPayloads
 	}
-	return nil
+	return make([][]byte, shardCount)
 }
 
 // readSincePoll is readNow for an XREAD BLOCK. If that resolves "$" to other ids than polledPayload has, it returns the

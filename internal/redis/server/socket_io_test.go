@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"sunkv/internal/kv"
 	"sunkv/internal/redis/server"
 	"sunkv/internal/testing/resptest"
 )
@@ -55,4 +56,28 @@ func TestRoomWithBracesReachesThePatternOfItsNamespace(t *testing.T) {
 	f.client.Expect("PUBLISH socket.io#/#{acme}general# event", ":2")
 	adapter.ExpectReplies(`["pmessage" "socket.io*" "socket.io#/#{acme}general#" "event"]`)
 	exact.ExpectReplies(`["message" "socket.io#/#{acme}general#" "event"]`)
+}
+
+func TestRepeatedPollOfSeveralShardsMissesNoEntry(t *testing.T) {
+	const poll = "XREAD BLOCK 5000 STREAMS {foo}idle {bar}s $ $"
+	for gap, expected := range map[time.Duration]string{time.Millisecond: `{"{bar}s" [["1-0"...`, 50 * time.Millisecond: "_nil"} {
+		synctest.Test(t, func(t *testing.T) {
+			s := startVirtualServer(t, server.Config{})
+			client := s.dial("node-redis")
+			client.Expect(poll, "_nil")
+			s.dial("").Expect("XADD {bar}s 1-0 f v", `"1-0"`)
+			time.Sleep(gap)
+			client.Expect(poll, expected)
+		})
+	}
+}
+
+func TestOnlyTheAdaptersSessionWriteFailsWithoutAnError(t *testing.T) {
+	f := newFixture(t)
+	f.client.Expect("CLIENT SETINFO LIB-NAME ioredis", "+OK")
+	for arguments, expected := range map[string]string{"prefix:1 hKNzaWS0YWJj": "+UNKNOWN...", "sio:session:1 other": "-UNKNOWN..."} {
+		f.client.Send("SET " + arguments + " PX 120000")
+		f.takeSubmission(true).done(kv.Response{Err: kv.ErrOutcomeUnknown})
+		f.client.ExpectReplies(expected)
+	}
 }

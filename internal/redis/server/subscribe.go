@@ -33,8 +33,8 @@ type subscriptionState struct {
 	commandCount    int
 	subscriber      subscriber
 	shardSubscriber shardSubscriberState
-	// usedTopics holds the hashes of the topics of all topic commands since waitForTopicCommands last waited, and of their shards.
-	usedTopics map[uint64]struct{}
+	// usedTopics holds the sequence of the last topic command or deferred release, by the hashes of its topics and of their shards.
+	usedTopics map[uint64]uint64
 	// followsListing is set if one of those commands lists channels.
 	followsListing bool
 }
@@ -120,7 +120,12 @@ func (c *connection) runSubscribe(kind pubsub.Kind, names [][]byte) error {
 	commandNumber := state.commandCount
 	owner.addSubscriptions(&state.subscriber, added, c.protocol, commandNumber)
 	c.deferReply(len(reply), func(subscription *operation) {
-		subscription.onWritten = func() { owner.confirmSubscriptions(&state.subscriber, commandNumber) }
+		subscription.holdEnd = c.receiptTime.Add(c.server.config.Deadline * 3 / 4)
+		c.pipeline.addUnconfirmedTopics(subscription, added)
+		subscription.onWritten = func() {
+			c.pipeline.removeUnconfirmedTopics(subscription, added)
+			owner.confirmSubscriptions(&state.subscriber, commandNumber)
+		}
 		c.pipeline.addSubscription(subscription, topics)
 		c.server.config.PubSub.Subscribe(added, topics, func() {
 			confirm := func() { c.pipeline.completeReply(subscription, reply) }
@@ -143,7 +148,7 @@ func (c *connection) runUnsubscribe(kind pubsub.Kind, names [][]byte) error {
 	if len(topics) == 0 {
 		topics = slices.Collect(maps.Keys(subscribed))
 	}
-	if c.waitForTopicCommands(topics); len(topics) == 0 {
+	if len(topics) == 0 {
 		c.replies = c.protocol.AppendNull(c.protocol.AppendPush(c.replies, 3, topicKinds[kind].prefix+"unsubscribe"))
 		c.replies = resp.AppendInteger(c.replies, int64(c.subscriptions.countTopics(kind)))
 	}
@@ -166,11 +171,22 @@ func (c *connection) replyAfterRelease(topics []pubsub.Topic, reply []byte) {
 		c.replies = append(c.replies, reply...)
 		return
 	}
-	c.stopDelivery(topics)
-	c.deferReply(len(reply), func(release *operation) {
-		c.pipeline.addRelease(release, topics)
+	var release *operation
+	unsubscribe := func() {
+		c.stopDelivery(topics)
 		c.server.config.PubSub.UnsubscribeAndConfirm(topics, func() { c.pipeline.completeReply(release, reply) })
+	}
+	isDeferred := c.subscriptions.findLastUse(topics) != 0
+	c.deferReply(len(reply), func(added *operation) {
+		release = added
+		c.pipeline.addRelease(release, topics)
+		if c.pipeline.pairWithConfirmations(release, topics); isDeferred {
+			c.deferRelease(topics, release.sequence, unsubscribe)
+		}
 	})
+	if !isDeferred {
+		unsubscribe()
+	}
 }
 
 func (c *connection) stopDelivery(topics []pubsub.Topic) {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"math/rand/v2"
@@ -33,6 +34,9 @@ type tail struct {
 	onBlocked func()
 	onReply   func(reply []byte)
 	isEnded   atomic.Bool
+	// polledPayload, unless it is nil, is that of a streamPoll, whose entries come first. It is replaced before onBlocked.
+	// resolvedPayload is that of request with "$" resolved by the first result.
+	polledPayload, resolvedPayload []byte
 
 	// interval is 0 until a request has succeeded.
 	interval, pause         time.Duration
@@ -158,7 +162,15 @@ func (t *tail) handleResult(result []byte) {
 	}
 	if t.failingSince = 0; t.interval == 0 {
 		t.firstVersion, t.waitID = version, rand.Uint64()
-		t.request.Payload, _ = command.ResumeBlockedRead(t.request.Payload, result)
+		if t.resolvedPayload == nil {
+			t.resolvedPayload, _ = command.ResumeBlockedRead(t.request.Payload, result)
+			if t.polledPayload != nil && !bytes.Equal(t.polledPayload, t.resolvedPayload) {
+				t.request.Payload = t.polledPayload
+				t.submit()
+				return
+			}
+		}
+		t.request.Payload, t.polledPayload = t.resolvedPayload, t.resolvedPayload
 		if t.onBlocked != nil {
 			t.onBlocked()
 		}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"io"
 	"slices"
 	"strconv"
@@ -90,7 +91,6 @@ func (c *connection) runXTail(arguments [][]byte) error {
 		c.replies = resp.AppendError(resp.AppendBulk(protocol.AppendPush(c.replies, 3, "xtail"), tag), err.Error())
 		return c.replyOK()
 	}
-	c.waitForDelayedTopicCommand(added.request.Shard)
 	tails.mutex.Lock()
 	if tails.removeTail(tag); tails.byTag == nil {
 		tails.byTag = make(map[string]*taggedTail)
@@ -215,11 +215,14 @@ func (c *connection) readAcrossShards(words [][]byte, timeout time.Duration) err
 	if err != nil {
 		return err
 	}
-	c.waitForEarlierCommands()
-	byteCount := 0
+	byteCount, hash := 0, sha256.New()
 	for _, counted := range tails {
 		byteCount += command.ComputeMaxResumedBytes(counted.request.Payload)
+		hash.Write(resp.AppendBulk(nil, counted.request.Payload))
 	}
+	digest := payloadDigest(hash.Sum(nil))
+	polledPayloads := c.takePoll(digest, len(tails))
+	c.waitForEarlierCommands()
 	release, err := c.reserveBlockingRead(byteCount)
 	if err != nil {
 		return err
@@ -231,7 +234,7 @@ func (c *connection) readAcrossShards(words [][]byte, timeout time.Duration) err
 	var firstReads sync.WaitGroup
 	for index, started := range tails {
 		firstReads.Add(1)
-		started.onBlocked = sync.OnceFunc(firstReads.Done)
+		started.polledPayload, started.onBlocked = polledPayloads[index], sync.OnceFunc(firstReads.Done)
 		started.onReply = func(reply []byte) {
 			merged.addReply(index, reply)
 			started.onBlocked()
@@ -250,7 +253,12 @@ func (c *connection) readAcrossShards(words [][]byte, timeout time.Duration) err
 		case <-end:
 		case <-c.server.draining:
 		}
-		merged.writeReply(c.stream, c.protocol)
+		if merged.writeReply(c.stream, c.protocol); !slices.ContainsFunc(merged.replies, func(reply []byte) bool { return len(reply) > 0 && reply[0] != '-' }) {
+			for index, ended := range tails {
+				polledPayloads[index] = ended.polledPayload
+			}
+			c.recordPoll(digest, polledPayloads...)
+		}
 		return nil
 	}
 }

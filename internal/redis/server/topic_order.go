@@ -2,21 +2,14 @@ package server
 
 import (
 	"hash/maphash"
+	"math"
 	"slices"
-	"time"
 
-	"sunkv/internal/platform/mono"
 	"sunkv/internal/pubsub"
 )
 
-const (
-	// latencyTolerance is the difference up to which the writes of two shards count as completing together.
-	latencyTolerance = 50 * time.Millisecond
-	// maxLatencyCount limits pipeline.writeLatencies.
-	maxLatencyCount = 256
-	// From maxUsedTopicCount on, subscriptionState.usedTopics stands for all topics.
-	maxUsedTopicCount = 512
-)
+// From maxUsedTopicCount on, subscriptionState.usedTopics stands for all topics.
+const maxUsedTopicCount = 512
 
 // topicCommand is a PUBLISH or a query of subscribers. It starts once the earlier requests and subscriptions in the shards
 // of its topics are done, and the earlier topic commands have started. Its connection continues meanwhile.
@@ -25,23 +18,37 @@ type topicCommand struct {
 	// topics omits those whose shards are known to be ready.
 	topics []pubsub.Topic
 	start  func(complete func(reply []byte))
-	// shard is that of the first topic.
+	// shard is that of all topics, or "" if they have several.
 	shard string
 	// releases holds the earlier unsubscriptions that can change its result.
 	releases []*operation
+	// lastWithReleases is the last command up to this one that had releases, or nil.
+	lastWithReleases *topicCommand
+	isStarted        bool
 }
 
 // queueTopicCommand adds the current command as a topicCommand, and counts byteCount as pending. start must not block.
 func (c *connection) queueTopicCommand(topics []pubsub.Topic, byteCount int, start func(complete func(reply []byte))) {
-	p := c.pipeline
-	c.subscriptions.noteUsedTopics(topics)
+	p, shard := c.pipeline, topics[0].Shard
+	if slices.ContainsFunc(topics, func(topic pubsub.Topic) bool { return topic.Shard != shard }) {
+		shard = ""
+	}
 	c.deferReply(byteCount, func(added *operation) {
-		p.addTopicCommand(&topicCommand{operation: added, topics: topics, start: start, shard: topics[0].Shard, releases: p.listReleases(topics)})
+		c.subscriptions.noteUsedTopics(topics, added.sequence)
+		p.addTopicCommand(&topicCommand{operation: added, topics: topics, start: start, shard: shard, releases: p.listReleases(topics)})
 	})
 }
 
 func (p *pipeline) addTopicCommand(added *topicCommand) {
-	if count := len(p.waitingTopicCommands); count > 0 && p.waitingTopicCommands[count-1].shard != added.shard {
+	isDelayed := false
+	if count := len(p.waitingTopicCommands); count > 0 {
+		previous := p.waitingTopicCommands[count-1]
+		added.lastWithReleases, isDelayed = previous.lastWithReleases, previous.shard != added.shard
+	}
+	if len(added.releases) > 0 {
+		added.lastWithReleases, isDelayed = added, true
+	}
+	if isDelayed {
 		if p.delayedTopicCommands == nil {
 			p.delayedTopicCommands = make(map[string]*topicCommand)
 		}
@@ -52,78 +59,14 @@ func (p *pipeline) addTopicCommand(added *topicCommand) {
 	p.startTopicCommands()
 }
 
-// waitForDelayedTopicCommand precedes a request. A topic command that waits only for its own shard needs no such wait: it
-// starts when the earlier requests are answered, which is no later than the answer to this one.
-func (c *connection) waitForDelayedTopicCommand(shard string) {
-	p := c.pipeline
-	if c.subscriptions.usedTopics == nil || p.isIdle() {
-		return
-	}
-	p.mutex.Lock()
-	isDelayed := p.delayedTopicCommands[shard] != nil
-	p.waitWhile(func() bool { return p.isDelayedByOtherShard(p.delayedTopicCommands[shard]) })
-	p.mutex.Unlock()
-	if isDelayed {
-		c.renewDeadline()
-	}
-}
-
-// isDelayedByOtherShard reports whether delayed, which may be nil, can be expected to start later than its own shard allows.
-func (p *pipeline) isDelayedByOtherShard(delayed *topicCommand) bool {
-	if delayed == nil {
-		return false
-	}
-	ownDelay, isKnown := p.estimateDelay(p.queues[delayed.shard], delayed)
-	if !isKnown || ownDelay <= 0 {
-		return true
-	}
-	for _, queue := range p.queues {
-		if delay, isKnown := p.estimateDelay(queue, delayed); !isKnown || delay > ownDelay+latencyTolerance {
-			return true
-		}
-	}
-	return false
-}
-
-// estimateDelay returns the time until the operations of queue that precede delayed are done. queue may be nil.
-func (p *pipeline) estimateDelay(queue *shardQueue, delayed *topicCommand) (delay time.Duration, isKnown bool) {
-	if queue == nil {
-		return 0, true
-	}
-	for _, last := range slices.Backward(queue.unfinished) {
-		if last.sequence < delayed.operation.sequence {
-			now, first := p.server.config.Clock.Now(), queue.unfinished[0]
-			sample, isMeasured := p.writeLatencies[queue.shard]
-			latency, isRecent := sample.endTime.Sub(sample.startTime), now.Sub(sample.endTime) < p.server.config.Deadline
-			isOnTime := first.submitTime != 0 && last.submitTime != 0 && now.Sub(first.submitTime) <= latency+latencyTolerance
-			return latency - now.Sub(last.submitTime), isMeasured && isRecent && isOnTime
-		}
-	}
-	return 0, true
-}
-
-type latencySample struct{ startTime, endTime mono.Time }
-
-func (p *pipeline) recordWriteLatency(write *operation, err error) {
-	if err != nil || len(p.waitingTopicCommands) == 0 {
-		delete(p.writeLatencies, write.request.Shard)
-		return
-	}
-	if p.writeLatencies == nil || len(p.writeLatencies) >= maxLatencyCount {
-		p.writeLatencies = make(map[string]latencySample)
-	}
-	p.writeLatencies[write.request.Shard] = latencySample{write.submitTime, p.server.config.Clock.Now()}
-}
-
 func (p *pipeline) startTopicCommands() {
 	p.dropDoneReleases()
 	for len(p.waitingTopicCommands) > 0 && p.canStart(p.waitingTopicCommands[0]) {
 		next := p.waitingTopicCommands[0]
 		p.waitingTopicCommands[0], p.waitingTopicCommands = nil, p.waitingTopicCommands[1:]
 		next.start(func(reply []byte) { p.completeReply(next.operation, reply) })
-		if p.delayedTopicCommands[next.shard] == next {
+		if next.isStarted = true; p.delayedTopicCommands[next.shard] == next {
 			delete(p.delayedTopicCommands, next.shard)
-			p.progress.Broadcast()
 		}
 	}
 	if len(p.unfinishedTopicCommands) > 0 && p.unfinishedTopicCommands[0].isDone {
@@ -204,32 +147,63 @@ func hashTopic(topic pubsub.Topic) uint64 {
 	return maphash.Comparable(nameSeed, topic)
 }
 
-func (s *subscriptionState) noteUsedTopics(topics []pubsub.Topic) {
+func (s *subscriptionState) noteUsedTopics(topics []pubsub.Topic, sequence uint64) {
 	if s.usedTopics == nil {
-		s.usedTopics = make(map[uint64]struct{})
+		s.usedTopics = make(map[uint64]uint64)
 	}
 	for index := 0; index < len(topics) && len(s.usedTopics) < maxUsedTopicCount; index++ {
-		s.usedTopics[hashTopic(topics[index])] = struct{}{}
-		s.usedTopics[hashTopic(pubsub.Topic{Shard: topics[index].Shard, Kind: pubsub.Kind_KIND_PATTERN})] = struct{}{}
+		s.usedTopics[hashTopic(topics[index])] = sequence
+		s.usedTopics[hashTopic(pubsub.Topic{Shard: topics[index].Shard, Kind: pubsub.Kind_KIND_PATTERN})] = sequence
 	}
 }
 
-func (s *subscriptionState) mayHaveUsed(topic pubsub.Topic) bool {
-	_, found := s.usedTopics[hashTopic(topic)]
-	return found || len(s.usedTopics) >= maxUsedTopicCount
+// findLastUse returns the sequence of the last topic command that a change of the subscriptions to topics can affect.
+// That is 0 if there is none, and math.MaxUint64 if it is not known.
+func (s *subscriptionState) findLastUse(topics []pubsub.Topic) (sequence uint64) {
+	if s.followsListing || len(s.usedTopics) >= maxUsedTopicCount {
+		return math.MaxUint64
+	}
+	for _, topic := range topics {
+		sequence = max(sequence, s.usedTopics[hashTopic(topic)])
+	}
+	return sequence
 }
 
-// waitForTopicCommands precedes a change of the connection's subscriptions to topics. If that can affect an earlier topic command,
-// it returns once all of those are done, and the connection's partition has handled their messages.
+// waitForTopicCommands precedes a subscription to topics, and returns once that can affect no earlier topic command.
 func (c *connection) waitForTopicCommands(topics []pubsub.Topic) {
-	if !c.subscriptions.followsListing && !slices.ContainsFunc(topics, c.subscriptions.mayHaveUsed) {
+	sequence := c.subscriptions.findLastUse(topics)
+	if sequence == 0 {
 		return
 	}
-	c.subscriptions.usedTopics, c.subscriptions.followsListing = nil, false
+	if sequence == math.MaxUint64 {
+		c.subscriptions.usedTopics, c.subscriptions.followsListing = nil, false
+	}
 	c.flush()
+	c.waitForDelivery(sequence)
+	c.renewDeadline()
+}
+
+// deferRelease runs release on another goroutine once the topic commands before sequence are done. A later subscription to
+// topics waits for that. The caller holds the pipeline's mutex.
+func (c *connection) deferRelease(topics []pubsub.Topic, sequence uint64, release func()) {
+	p, barrier := c.pipeline, &operation{sequence: sequence}
+	p.unfinishedTopicCommands = append(p.unfinishedTopicCommands, barrier)
+	c.subscriptions.noteUsedTopics(topics, sequence)
+	go func() {
+		c.waitForDelivery(sequence - 1)
+		release()
+		p.completeReply(barrier, nil)
+	}()
+}
+
+// waitForDelivery returns once the topic commands up to sequence are done, and the connection's partition has handled their
+// messages. It is safe for concurrent use.
+func (c *connection) waitForDelivery(sequence uint64) {
 	p := c.pipeline
 	p.mutex.Lock()
-	p.waitWhile(func() bool { return len(p.unfinishedTopicCommands) > 0 })
+	for len(p.unfinishedTopicCommands) > 0 && p.unfinishedTopicCommands[0].sequence <= sequence {
+		p.progress.Wait()
+	}
 	p.mutex.Unlock()
 	// The event loop runs this callback after the messages that the node has sent to itself.
 	delivered := make(chan struct{})
@@ -239,5 +213,4 @@ func (c *connection) waitForTopicCommands(topics []pubsub.Topic) {
 	case <-c.server.draining:
 	}
 	c.findPartition().deliverBatch()
-	c.renewDeadline()
 }

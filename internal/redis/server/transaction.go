@@ -1,12 +1,17 @@
 package server
 
 import (
+	"hash/maphash"
+	"slices"
 	"strings"
 
 	"sunkv/internal/redis/command"
 	"sunkv/internal/redis/resp"
 	"sunkv/internal/topology"
 )
+
+// maxFailedShardCount limits transactionState.failedShards.
+const maxFailedShardCount = 128
 
 // transactionState is a connection's state from WATCH or MULTI to EXEC.
 type transactionState struct {
@@ -18,6 +23,9 @@ type transactionState struct {
 	// watchErr, unless it is nil, makes EXEC fail, because a key is not watched as the client asked. A conflict would
 	// wrongly imply that no block with the same ONCE token has run.
 	watchErr error
+	// failedShards, unless it is nil, holds the hashes of the only shards to which watchErr applies. Libraries return a
+	// connection to their pool without UNWATCH if its first WATCH has failed.
+	failedShards []uint64
 	// expectsCaching makes the next EXEC fail, so that a client that ignores the refusal of CLIENT CACHING caches nothing.
 	expectsCaching bool
 	reservedBytes  int
@@ -82,15 +90,25 @@ func (c *connection) watchKeys(spec *command.Spec, words [][]byte) error {
 	if !spec.AcceptsCount(len(words)) {
 		return command.NewArityError(spec.Name)
 	}
+	state, isFirst := &c.transaction, !c.transaction.followsWatch()
 	if err := c.addWatches(spec, words); err != nil {
 		// After MOVED, this connection's next block is not that of this WATCH.
 		if !strings.HasPrefix(err.Error(), "MOVED") {
-			c.transaction.watchErr = err
-			c.discardBlock()
+			if c.discardWatches(err); isFirst && len(words) <= maxFailedShardCount {
+				for _, key := range words[1:] {
+					state.failedShards = append(state.failedShards, maphash.String(nameSeed, command.FindShardName(key)))
+				}
+			}
 		}
 		return err
 	}
 	return c.replyOK()
+}
+
+// discardWatches frees the watched keys, and makes the next EXEC fail unless err is nil.
+func (c *connection) discardWatches(err error) {
+	c.discardBlock()
+	c.transaction.watchErr, c.transaction.failedShards = err, nil
 }
 
 func (c *connection) addWatches(spec *command.Spec, words [][]byte) error {
@@ -121,8 +139,7 @@ func (c *connection) addWatches(spec *command.Spec, words [][]byte) error {
 
 func (c *connection) runUnwatch([][]byte) error {
 	if !c.transaction.isOpen {
-		c.discardBlock()
-		c.transaction.watchErr = nil
+		c.discardWatches(nil)
 	}
 	return c.replyOK()
 }
@@ -147,7 +164,9 @@ func (c *connection) runExec([][]byte) error {
 	state := c.transaction
 	c.resetTransaction()
 	request := state.block.Finish(c.protocol)
-	c.waitForDelayedTopicCommand(request.Shard)
+	if state.failedShards != nil && request.Shard != "" && !slices.Contains(state.failedShards, maphash.String(nameSeed, request.Shard)) {
+		state.watchErr = nil
+	}
 	switch {
 	case state.hasFailed:
 		return command.Error("EXECABORT Transaction discarded because of previous errors.")

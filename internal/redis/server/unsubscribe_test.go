@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"sunkv/internal/kv"
 	"sunkv/internal/redis/server/servertest"
 )
 
@@ -48,6 +49,59 @@ func TestPublishWaitsOnlyForTheEndOfASubscriptionThatItCounts(t *testing.T) {
 				if reply.Matches(":2") && expectedCount == 0 {
 					break
 				}
+			}
+		})
+	}
+}
+
+func TestWriteWaitsForPublishThatAnUnsubscriptionDelays(t *testing.T) {
+	for _, text := range []string{"UNSUBSCRIBE c", "PUNSUBSCRIBE c*"} {
+		synctest.Test(t, func(t *testing.T) {
+			s := startPubSubServer(t, servertest.NewTopology(""))
+			client, reader := s.dial(""), s.dial("")
+			client.Call("SUBSCRIBE", "c")
+			client.Call("PSUBSCRIBE", "c*")
+			resume := s.SuspendPubSub()
+			defer resume()
+			client.Send(text, "PUBLISH c message", "SET k v")
+			time.Sleep(100 * time.Millisecond)
+			reader.Expect("GET k", "_nil")
+			resume()
+			time.Sleep(100 * time.Millisecond)
+			reader.Expect("GET k", `"v"`)
+		})
+	}
+}
+
+func TestUnsubscriptionAfterAPublishDoesNotStopItsConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startPubSubServer(t, servertest.NewTopology(""))
+		client, other := s.dial(""), s.dial("")
+		client.Call("SUBSCRIBE", "c")
+		resume := s.SuspendPubSub()
+		defer resume()
+		client.Send("PUBLISH c left", "UNSUBSCRIBE c", "SET {other}k v", "SUBSCRIBE c")
+		time.Sleep(100 * time.Millisecond)
+		other.Expect("GET {other}k", `"v"`)
+		resume()
+		if first, second := client.Receive(), client.Receive(); !first.Matches(`>["message"...`) && !second.Matches(`>["message"...`) {
+			t.Errorf("received %s and %s, expected the message before the end of its subscription", first, second)
+		}
+		client.ExpectReplies(`>["unsubscribe" "c" :0]`, "+OK", `>["subscribe" "c" :1]`)
+		other.Expect("PUBLISH c later", ":1")
+		client.ExpectReplies(`>["message" "c" "later"]`)
+	})
+}
+
+func TestEarlyUnsubscriptionIsConfirmedWithItsSubscription(t *testing.T) {
+	for latency, expectedGap := range map[time.Duration]time.Duration{time.Second: 0, 1500 * time.Millisecond: 150 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			client := startDelayedServer(t, func(*kv.Request, kv.Response) time.Duration { return latency }).dial("node-redis")
+			client.Send("SUBSCRIBE c", "SET k v", "PUBSUB NUMSUB c", "UNSUBSCRIBE c")
+			client.ExpectReplies(`>["subscribe" "c" :1]`)
+			start := time.Now()
+			if client.ExpectReplies("+OK", `["c" :1]`, `>["unsubscribe" "c" :0]`); time.Since(start).Round(50*time.Millisecond) != expectedGap {
+				t.Errorf("the confirmations are %v apart, expected %v", time.Since(start), expectedGap)
 			}
 		})
 	}

@@ -1,0 +1,112 @@
+package server_test
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"sunkv/internal/kv"
+	"sunkv/internal/kv/kvtest"
+	"sunkv/internal/redis/command"
+	"sunkv/internal/redis/server"
+	"sunkv/internal/redis/server/servertest"
+)
+
+// delayedExecutor runs each request at once, and delays its response.
+type delayedExecutor struct {
+	*kvtest.Executor
+	computeLatency func(*kv.Request, kv.Response) time.Duration
+}
+
+func (delayedExecutor) TryRead(*kv.Request, []byte) ([]byte, bool) { return nil, false }
+
+func (e delayedExecutor) Submit(request *kv.Request, done func(kv.Response)) {
+	e.Executor.Submit(request, func(response kv.Response) {
+		time.AfterFunc(e.computeLatency(request, response), func() { done(response) })
+	})
+}
+
+func startDelayedServer(t *testing.T, computeLatency func(*kv.Request, kv.Response) time.Duration) *virtualServer {
+	return startServerWithExecutor(t, servertest.NewTopology(""), delayedExecutor{kvtest.NewExecutor(command.Machine{}), computeLatency})
+}
+
+var alternatingPairs = []string{"INCR {far}k", "PUBLISH {far}c m", "INCR {near}k", "PUBLISH {near}c m"}
+
+func TestWritesAndMessagesAlternateBetweenShardsOfUnequalLatency(t *testing.T) {
+	const roundCount = 40
+	for _, interval := range []time.Duration{0, 5 * time.Millisecond, 50 * time.Millisecond, 150 * time.Millisecond} {
+		for _, nearLatency := range []time.Duration{5 * time.Millisecond, 70 * time.Millisecond, 200 * time.Millisecond} {
+			synctest.Test(t, func(t *testing.T) {
+				latencies := map[string]time.Duration{"near": nearLatency, "far": 330 * time.Millisecond}
+				commitTimes := map[string]chan time.Time{"near": make(chan time.Time, roundCount), "far": make(chan time.Time, roundCount)}
+				s := startDelayedServer(t, func(request *kv.Request, _ kv.Response) time.Duration {
+					commitTimes[request.Shard] <- time.Now().Add(latencies[request.Shard])
+					return latencies[request.Shard]
+				})
+				client, subscriber := s.dial(""), s.dial("")
+				subscriber.Call("SUBSCRIBE", "{far}c")
+				subscriber.Call("SUBSCRIBE", "{near}c")
+				start := time.Now()
+				go func() {
+					for range roundCount {
+						client.Send(alternatingPairs...)
+						time.Sleep(interval)
+					}
+				}()
+				var messageTimes []time.Time
+				shards := slices.Repeat([]string{"far", "near"}, roundCount)
+				for index, shard := range shards {
+					subscriber.ExpectReplies(`>["message" "{` + shard + `}c" "m"]`)
+					messageTimes = append(messageTimes, time.Now())
+					if latency := time.Since(start) - time.Duration(index/2)*interval; latency > server.DefaultDeadline && !t.Failed() {
+						t.Errorf("interval %v, near latency %v: message %d took %v", interval, nearLatency, index, latency)
+					}
+				}
+				for index, shard := range shards {
+					client.ExpectReplies(":...", ":1")
+					if commitTime := <-commitTimes[shard]; index >= 2 && messageTimes[index-2].Sub(commitTime) > 55*time.Millisecond {
+						t.Fatalf("interval %v, near latency %v: write %d overtook its shard's message by %v", interval, nearLatency, index, messageTimes[index-2].Sub(commitTime))
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestHeldWriteIsRefusedByItsDeadline(t *testing.T) {
+	for _, delaying := range []string{"PUBLISH {far}c m", "PUBSUB NUMSUB {near}c {far}c"} {
+		synctest.Test(t, func(t *testing.T) {
+			s := startDelayedServer(t, func(*kv.Request, kv.Response) time.Duration { return server.DefaultDeadline - time.Millisecond })
+			client := s.dial("")
+			client.Send("SET {far}k v", delaying, "PUBLISH {near}c m", "SET {near}k v")
+			client.ExpectReplies("+OK", "...", ":0", "-UNAVAILABLE...")
+			client.Expect("GET {near}k", "_nil")
+		})
+	}
+}
+
+func TestMergedReadsGrowOnlyOnAFastLink(t *testing.T) {
+	const readCount, valueBytes = 100, 200_000
+	for mbitS, isFast := range map[int]bool{10: false, 20: false, 1000: true} {
+		synctest.Test(t, func(t *testing.T) {
+			var largestBytes atomic.Int64
+			client := startDelayedServer(t, func(_ *kv.Request, response kv.Response) time.Duration {
+				largestBytes.Store(max(largestBytes.Load(), int64(len(response.Result))))
+				return 230*time.Millisecond + time.Duration(8*len(response.Result)/mbitS)*time.Microsecond
+			}).dial("")
+			client.Expect("SETRANGE k 199999 x", ":200000")
+			client.Send(slices.Repeat([]string{"GET k"}, readCount)...)
+			errorCount := 0
+			for range readCount {
+				if len(client.Receive().Text) != valueBytes {
+					errorCount++
+				}
+			}
+			if hasGrown := largestBytes.Load() > 1<<20+valueBytes; hasGrown != isFast || (errorCount == 0) != isFast {
+				t.Errorf("at %d Mbit/s, %d reads failed, and the largest result had %d bytes", mbitS, errorCount, largestBytes.Load())
+			}
+		})
+	}
+}
