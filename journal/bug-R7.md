@@ -38,7 +38,8 @@ live and end within the timeout of a null reply, and it can do so after the `OK`
 The last rows are stale reads, which are worse than the bug. To exclude them, each request must carry the state of its own first read, so tails could no longer share a request. A move to a new replica would still miss the entry,
 unless the history were replicated, which writes each entry twice. The attempt was discarded.
 
-**Rejected.** Overlapping requests: they would count twice against a replica's limit.
+**Rejected.** Overlapping requests: they would count twice against a replica's limit. A watch that starts with the first read would only shorten the first gap,
+since an entry can also live and end while that read is on its way to the replica. No design is left that needs no replicated history.
 
 **Tests.** `TestRenewalSeesEntryThatWasDeletedSinceThePreviousRequest`, `TestRenewalsShareOneWaitID`. `TestBlockedReadSeesEntryThatIsDeletedDuringAFailover` shows the rest as an expected failure.
 

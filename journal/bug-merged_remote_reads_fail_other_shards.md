@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** [A fix](bug-pipelined_remote_reads_time_out.md) had raised the replies of a merged read to 4 MiB, which took longer than the deadline.
 
-**Fix.** The limit is 1 MiB again.
+**Fix.** The limit is 1 MiB again, and grows only where that arrives quickly.
 
 **Test.** `TestMergedReadsWithLargeRepliesAreAllAnswered`.
 
-**Cost.** A connection again reads only 1 MiB of replies per round trip and shard.
+**Cost.** On a slow link, a connection reads only 1 MiB of replies per round trip and shard.

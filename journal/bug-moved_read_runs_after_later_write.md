@@ -26,4 +26,8 @@ they pass the redirected ones.
 Their connections carry no client id and no sequence number, so the new owner receives the same bytes as from an unrelated client. Only refusing every foreign slot would keep the order,
 and that fails standalone clients and the commands of each planned change. Await each command, use one block, or use a standalone client.
 
+Nodes can now [identify an ioredis `Cluster`](bug-ioredis_cluster_loses_watch_in_planned_restart.md), so a fixed cutover was considered again, and not built: the old owner would refuse such a client's
+moved slots from some time on, and the new one would wait for that time and a deadline more. With a refresh every second, that wait is 2.8 s at every planned change, which exceeds the deadline of the waiting command.
+A client without `slotsRefreshInterval` would fail until a `MOVED`, whose repeat reorders the command. A node-redis cluster still has the handshake of a standalone client.
+
 **Expected failure.** `test/knownbugs/testdata/moved_read_runs_after_later_write.py` shows the remainder with ioredis 6.2.0, [all the guide's options](../docs/guide/clients.md#cluster-clients-and-order), and 1.5 s of delay to the previous owner.

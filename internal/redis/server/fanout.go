@@ -61,6 +61,8 @@ type partition struct {
 	subscriptions map[pubsub.Topic]map[*subscriber]subscriptionStart
 	dirty         []*subscriber
 	writeBuffer   []byte
+	// resumeTime is the result of findRecentResumeTime for the current batch.
+	resumeTime mono.Time
 
 	// queueMutex is separate from mutex because the event loop takes it.
 	queueMutex sync.Mutex
@@ -124,7 +126,9 @@ func (p *partition) deliverQueue() {
 func (p *partition) deliverBatch() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, message := range p.takeQueue() {
+	messages := p.takeQueue()
+	p.resumeTime = p.server.findRecentResumeTime()
+	for _, message := range messages {
 		p.addMessage(pubsub.Topic{Shard: message.Shard, Kind: message.Kind, Name: string(message.Channel)}, message)
 		for _, pattern := range message.Patterns {
 			p.addMessage(pubsub.Topic{Shard: message.Shard, Kind: pubsub.Kind_KIND_PATTERN, Name: string(pattern)}, message)
@@ -144,6 +148,10 @@ func (p *partition) deliverBatch() {
 func (p *partition) addMessage(topic pubsub.Topic, message *pubsub.Message) {
 	var encoded [resp.RESP3 + 1][]byte
 	for target, start := range p.subscriptions[topic] {
+		if start.time < p.resumeTime && topic.Kind != pubsub.Kind_KIND_SHARD_CHANNEL && target.connection.library.acceptsMigrations.Load() {
+			p.server.droppedMessageCount.Add(1)
+			continue
+		}
 		if !message.FollowsSubscription(start.updateSequence) || target.usesNodeFilter && p.server.isDeliveredByOtherNode(message, start.time) {
 			continue
 		}

@@ -125,7 +125,11 @@ func (s *Server) announceMigrations(announced []topology.SlotRange) {
 			return
 		case <-ticks:
 		}
-		current := s.config.Topology.ServingRanges()
+		observed := s.observeSlotMap()
+		current := observed.ranges
+		if s.isIsolated(observed) {
+			current = announced
+		}
 		if !slices.Equal(current, announced) && time.Since(unchangedAt) < monitorInterval+announcementDelay {
 			continue
 		}

@@ -20,6 +20,8 @@ const (
 	slotChangeDelay = 700 * time.Millisecond
 	// slotChangeWindow is how long after a change a new connection may belong to a client that has followed it.
 	slotChangeWindow = 10 * time.Second
+	// resubscribeDuration is how long after a pause node-redis may have its subscriptions at both this node and another.
+	resubscribeDuration = time.Second
 	// halfCloseDelay is how long a client's FIN may take to follow its retransmitted input.
 	halfCloseDelay = 20 * time.Millisecond
 )
@@ -125,6 +127,17 @@ func (c *connection) fence() {
 	default:
 		state.needsHalfCloseCheck.Store(true)
 	}
+}
+
+// findRecentResumeTime returns the end of a pause within resubscribeDuration, if another node can have named a substitute, or 0.
+func (s *Server) findRecentResumeTime() mono.Time {
+	if s.pauses.findRecentPause(resubscribeDuration) == 0 {
+		return 0
+	}
+	if current := s.observeSlotMap(); !hasSeveralNodes(current.ranges) && !hasSeveralNodes(current.previousRanges) {
+		return 0
+	}
+	return s.config.Clock.Now().Add(-time.Since(s.pauses.last.Load().endedAt))
 }
 
 // checkFence returns the reply to a write of a connection that its client may have replaced.

@@ -82,6 +82,23 @@ func (c *connection) listServingRanges() []topology.SlotRange {
 	return []topology.SlotRange{{Last: topology.SlotCount - 1, Node: clusterView.Self()}}
 }
 
+// listAnnouncedRanges is listServingRanges for a client. An isolated node has all slots in its own map, and would become
+// the client's only node. It names the nodes that it has heard last instead.
+func (c *connection) listAnnouncedRanges() []topology.SlotRange {
+	current, self := c.server.observeSlotMap(), c.server.config.Topology.Self().ID
+	if !c.server.isIsolated(current) {
+		return c.listServingRanges()
+	}
+	ranges := slices.Clone(current.previousRanges)
+	others := slices.DeleteFunc(listServingNodes(ranges), func(node topology.Node) bool { return node.ID == self })
+	for index := range ranges {
+		if ranges[index].Node.ID == self {
+			ranges[index].Node = others[index%len(others)]
+		}
+	}
+	return ranges
+}
+
 // listServingNodes returns the distinct nodes of ranges, in order.
 func listServingNodes(ranges []topology.SlotRange) (nodes []topology.Node) {
 	for _, slotRange := range ranges {
@@ -95,9 +112,9 @@ func listServingNodes(ranges []topology.SlotRange) (nodes []topology.Node) {
 func (c *connection) runCluster(arguments [][]byte) error {
 	switch {
 	case isSubcommand(arguments, "slots", 0):
-		c.replySlots(c.listServingRanges())
+		c.replySlots(c.listAnnouncedRanges())
 	case isSubcommand(arguments, "nodes", 0):
-		c.replyNodes(c.listServingRanges())
+		c.replyNodes(c.listAnnouncedRanges())
 	case isSubcommand(arguments, "info", 0):
 		c.recordClusterInfo()
 		return c.replyLines(fmt.Sprintf("cluster_state:ok\ncluster_slots_assigned:%[1]d\ncluster_slots_ok:%[1]d\n"+
