@@ -171,15 +171,16 @@ Figures, package names and test names are those of the entry's time, and older e
 | [R27: records that are never collected, and two small delays](bug-R27.md) | Current |
 | [R29: CI does not assert the 5 s bound on real processes](bug-R29.md) | Current |
 | [R30: tests were made lighter after they failed](bug-R30.md) | Current |
-| [Writes and messages that alternate between shards are delayed without bound](bug-alternating_publishes_delay_writes_without_bound.md) | Current |
 | [Voters with a slow link or slow disks elected no leader](bug-delayed_voter_elects_no_leader.md) | Current |
 | [Without each region's second node, no first node can restart](bug-failed_second_nodes_block_restart_of_first_nodes.md) | Current |
 | [A fast clock expired keys early while regions were down](bug-fast_clock_expires_keys_early.md) | Current |
+| [A go-redis ClusterClient stays at a silent node for a minute](bug-go_redis_cluster_stays_at_silent_node.md) | Current |
 | [An ioredis Cluster's blocks ran without their WATCH while a node was stopped](bug-ioredis_cluster_loses_watch_in_planned_restart.md) | Current |
 | [A redirected read ran after a later write](bug-moved_read_runs_after_later_write.md) | Current |
-| [Pipelined remote reads timed out](bug-pipelined_remote_reads_time_out.md) | Current |
+| [A node-redis cluster misses shard messages when their slot moves](bug-node_redis_cluster_misses_shard_messages_when_node_returns.md) | Current |
 | [The return of a voter reads the whole shard on every member](bug-promotion_reads_whole_shard.md) | Current |
 | [redis-py's cluster pipeline applies a write twice](bug-redis_py_cluster_pipeline_applies_write_twice.md) | Current |
+| [Socket.IO lost a room that a user left and joined again at once](bug-socket_io_loses_room_after_quick_rejoin.md) | Current |
 | [A Socket.IO server exited during a failover](bug-socket_io_server_exits_in_failover.md) | Current |
 | [In four regions, a restart waits without one region and one counterpart](bug-weighted_witnesses_block_restart.md) | Current |
 
@@ -207,6 +208,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [R28: all nodes share one key](bug-R28.md) | Current |
 | [R31: flaky and missing tests](bug-R31.md) | Current |
 | [An accepted loss hid an intact shard](bug-accept_loss_hides_intact_shard.md) | Current |
+| [Writes and messages that alternate between shards are delayed without bound](bug-alternating_publishes_delay_writes_without_bound.md) | Current |
 | [A background check reverses `--keep` of a learner](bug-background_check_reverses_kept_learner.md) | Current |
 | [A backup during a move omitted the shard's regions](bug-backup_during_move_loses_allowed_regions.md) | Current |
 | [A backup of large values delayed live writes](bug-backup_of_large_values_delays_writes.md) | Current |
@@ -266,6 +268,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Counterparts that failed together were never declared lost](bug-failed_counterparts_are_never_lost.md) | Current |
 | [A failed recovery left an intact shard fenced](bug-failed_recovery_leaves_shard_fenced.md) | Current |
 | [A failed renewal erased the client password](bug-failed_renewal_erases_client_password.md) | Current |
+| [A failed WATCH aborted an unrelated block on a pooled connection](bug-failed_watch_aborts_unrelated_pooled_block.md) | Current |
 | [A failed WATCH hid the stored reply of ONCE](bug-failed_watch_hides_once_reply.md) | Current |
 | [No command showed or deleted a superseded shard](bug-fenced_replica_becomes_permanent_orphan.md) | Current |
 | [Wrong clocks on a few nodes moved cluster time](bug-few_wrong_nodes_move_cluster_time.md) | Current |
@@ -279,6 +282,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [After `Do("subscribe")`, commands got the replies of others](bug-go_client_do_subscribe_shifts_replies.md) | Current |
 | [The Go client did not try its region's other nodes](bug-go_client_ignores_discovered_nodes.md) | Current |
 | [One node's timeout moved publishers away from a working node](bug-go_client_leaves_healthy_node_after_other_timeout.md) | Current |
+| [The Go client left a healthy region after a canceled call](bug-go_client_leaves_healthy_region_after_cancel.md) | Current |
 | [The Go client never left a silent region](bug-go_client_never_leaves_silent_region.md) | Current |
 | [The Go client opened twice `PoolSize` connections](bug-go_client_opens_twice_pool_size.md) | Current |
 | [`Scan` in a pipeline missed that pipeline's writes](bug-go_client_pipeline_runs_scan_out_of_order.md) | Current |
@@ -293,6 +297,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A subscription lost messages without an error](bug-go_subscription_fails_over_without_error.md) | Current |
 | [A subscription lost all its channels at a failover](bug-go_subscription_loses_all_channels_at_failover.md) | Current |
 | [A subscription got messages twice after a failover](bug-go_subscription_repeats_messages_after_failover.md) | Current |
+| [A Go subscription stayed in an isolated region](bug-go_subscription_stays_in_isolated_region.md) | Current |
 | [A handoff discarded partial copies](bug-handoff_discards_partial_copies.md) | Current |
 | [A hint that was added during a partition had no effect](bug-hint_added_in_partition_is_ignored.md) | Current |
 | [Listing hints blocked the event loop](bug-hint_list_blocks_event_loop.md) | Current |
@@ -313,6 +318,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [An ioredis Cluster reordered writes after a node stopped](bug-ioredis_cluster_reorders_writes_after_node_stops.md) | Current |
 | [ioredis repeated a write after a later one](bug-ioredis_cluster_reorders_writes_after_tryagain.md) | Current |
 | [A quiet ioredis client's write survived a pause](bug-ioredis_quiet_cluster_write_survives_pause.md) | Current |
+| [An isolated node became the only node of cluster clients](bug-isolated_node_captures_cluster_clients.md) | Current |
 | [An isolated node reported that it served](bug-isolated_node_reports_serving.md) | Current |
 | [`--keep` cannot replace a kept replica that is lost](bug-keep_cannot_replace_lost_kept_replica.md) | Current |
 | [A voter's catch-up blocked amplified writes](bug-lagging_voter_blocks_amplified_writes.md) | Current |
@@ -342,6 +348,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A new learner reverses `--keep`](bug-new_learner_reverses_keep.md) | Current |
 | [A node without a replica was never a relay](bug-no_relay_through_non_member.md) | Current |
 | [Adding a node failed the blocked reads of node-redis](bug-node_redis_blocked_read_fails_when_node_is_added.md) | Current |
+| [A node-redis cluster got messages twice after a pause of its node](bug-node_redis_cluster_gets_messages_twice_after_pause.md) | Current |
 | [node-redis ignored a node's second failure](bug-node_redis_ignores_repeated_slot_change.md) | Current |
 | [A resumed node overwrote later writes of node-redis](bug-node_redis_reorders_writes_after_short_pause.md) | Current |
 | [A removed node exited with the only intact archive](bug-node_remove_discards_archive.md) | Current |
@@ -365,7 +372,9 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Two voters handed a pinned shard to each other for ever](bug-pin_transfers_leadership_forever.md) | Current |
 | [shard pin --wait returned before a reader had the shard](bug-pin_wait_returns_before_copy.md) | Current |
 | [A pipelined PUBLISH made later writes fail](bug-pipelined_publish_fails_later_writes.md) | Current |
+| [Pipelined remote reads timed out](bug-pipelined_remote_reads_time_out.md) | Current |
 | [A small pipeline filled the disks of all replicas](bug-pipelined_stores_fill_all_disks.md) | Current |
+| [A polling loop over several shards missed entries](bug-poll_across_shards_misses_entries.md) | Current |
 | [The probes allowed the stop of the last serving voter](bug-probes_allow_stop_of_last_serving_voter.md) | Current |
 | [A connection that publishes and unsubscribes gets ever later replies](bug-publish_and_unsubscribe_delay_connection_without_bound.md) | Current |
 | [PUBLISH discarded accepted messages on a slow link](bug-publish_drops_accepted_messages_on_slow_link.md) | Current |
@@ -418,6 +427,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A reused notice sequence hid a drop](bug-reused_notice_sequence_hides_drop.md) | Current |
 | [Two restored voters ignored an intact learner](bug-rollback_of_two_voters_ignores_learner.md) | Current |
 | [A rollback wait outlives the recovery of its shard](bug-rollback_wait_outlives_recovered_shard.md) | Current |
+| [A connection that published to its rooms before leaving them got ever later replies](bug-room_changes_delay_connection_without_bound.md) | Current |
 | [A salvage under writes overflowed a node's stack](bug-salvage_crashes_node.md) | Current |
 | [A salvage from a lagging voter omitted a restriction](bug-salvage_ignores_restriction.md) | Current |
 | [A salvage omitted the source of an unfinished recovery](bug-salvage_omits_fenced_shard.md) | Current |
@@ -493,4 +503,5 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A shard refused every retry of a block for a minute](bug-watch_mark_refuses_blocks_for_a_minute.md) | Current |
 | [WATCH missed a key that was deleted and created again](bug-watch_misses_recreated_key.md) | Current |
 | [Writes of many keys stalled beside idle tails](bug-write_of_many_keys_stalls_beside_idle_tails.md) | Current |
+| [A write overtook a PUBLISH that waited for an unsubscription](bug-write_overtakes_publish_after_unsubscribe.md) | Current |
 | [XTAIL took effect after its reply and after later commands](bug-xtail_takes_effect_after_later_write.md) | Current |
