@@ -1,6 +1,6 @@
 # A move gave a damaged replica a second vote
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the developer of [replica checksums](replica-checksums.md) (a model), who recorded it as a limit.
 
@@ -18,6 +18,10 @@ That check quarantines the outvoted members and rebuilds an outvoted learner fro
 
 **Limits.** A learner serves reads before the comparison, as its source does. If a shard has only two voters and they differ, its repair now finds that, and the shard refuses requests
 until `shard check --keep`. Damage that an earlier release has copied to a second voter still has a majority.
+
+**Still open.** A voter that the log no longer reaches copies the changed records from one member, and nothing compares them. If one of them is damaged there, the next check quarantines the intact voter.
+`TestCatchUpGivesDamageNoSecondVote` shows that in virtual time, and is expected to fail. No fix has been attempted. The catch-up cannot wait for a comparison, because the third voter may be down.
+The voter would need a stored mark that keeps it out of a check's majority until it has been compared.
 
 **Cost** (reasoned). Each swap reads the whole shard on every member, and waits one round trip to the farthest member per 32 MiB, plus the reading. That is about 6 minutes for 30 GB.
 One leader compares at most 256 MiB/s. A leadership move or a repair that needs a new voter takes that much longer. Local reads start as early as before.
