@@ -21,10 +21,12 @@ type replicaChecks struct {
 	isComplete map[shard.ID]bool
 	queue      []*shard.Config
 	isRunning  bool
+	// passedTermEpochs holds the term epoch for which each shard has also read the notices that were known after its check.
+	passedTermEpochs map[shard.ID]uint32
 }
 
 func newReplicaChecks(service *Service, runCheck func(*shard.Config, func(error))) *replicaChecks {
-	return &replicaChecks{service: service, runCheck: runCheck, isComplete: make(map[shard.ID]bool)}
+	return &replicaChecks{service: service, runCheck: runCheck, isComplete: make(map[shard.ID]bool), passedTermEpochs: make(map[shard.ID]uint32)}
 }
 
 // ensureCheck reports whether the check of config has succeeded, and queues it on the first call.
@@ -72,7 +74,11 @@ func (s *Service) awaitsDropCheck(config *shard.Config, namedVoters ...topology.
 		return false
 	}
 	s.learnSequence(s.config.Detector.NoticeSequence())
-	return !s.dropChecks.ensureCheck(config) || s.notices.knownSequence > s.notices.stored.Sequence
+	// A later notice does not revoke the result, since each ignored vote request would cost an election timeout.
+	if s.dropChecks.ensureCheck(config) && s.notices.knownSequence <= s.notices.stored.Sequence {
+		s.dropChecks.passedTermEpochs[config.ShardID()] = termEpoch
+	}
+	return s.dropChecks.passedTermEpochs[config.ShardID()] < termEpoch
 }
 
 // MayJoinElection implements multiraft.Config.MayJoinElection.

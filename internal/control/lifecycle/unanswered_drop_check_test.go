@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"sunkv/internal/control/lifecycle"
 	"sunkv/internal/platform/peer"
+	"sunkv/internal/shard"
 	"sunkv/internal/testing/virtualcluster"
 	"sunkv/internal/testing/virtualtime"
 )
@@ -28,4 +30,24 @@ func TestUnansweredDropCheckRevivesNoShard(t *testing.T) {
 	f.SetFilter(nil)
 	f.RunFor(20 * time.Second)
 	f.expectFirstReply("oregon", formatBulk(lastValue), "GET", "{s}seed")
+}
+
+func TestNoticeAfterDropCheckDelaysNoElection(t *testing.T) {
+	const kindPosition = peer.KindBaseLifecycle
+	f := newFixture(t, virtualcluster.Options{Regions: catalogRegions})
+	id, first, second := f.CreateShard(f.Node("tokyo"), "s"), f.Node("singapore"), f.Node("oregon")
+	f.CutPower(f.Nodes...)
+	f.Restart(first, second)
+	f.acceptLoss("tokyo-1")
+	f.WaitUntil("both voters have passed the check", waitTimeout, func() bool {
+		return !slices.ContainsFunc([]*virtualcluster.Node{first, second}, func(node *virtualcluster.Node) bool {
+			status, _ := node.Host.Status(id)
+			return shard.ComputeTermEpoch(status.Term) == 0
+		})
+	})
+	// This position stands for a notice whose read takes longer than the election.
+	position := peer.Marshal(&lifecycle.Position{Sequence: 1 << 40})
+	first.Send(second.ID(), peer.ClassLiveness, kindPosition, position)
+	second.Send(first.ID(), peer.ClassLiveness, kindPosition, position)
+	f.WaitUntil("the shard has a leader", 3*time.Second, func() bool { return f.FindLeader(id) != nil })
 }
