@@ -9,8 +9,10 @@ export GOFLAGS="${GOFLAGS:-} -race" CGO_ENABLED=1 GORACE=halt_on_error=1
 # Tests in virtual time run on one goroutine.
 packages=$(go list -f '{{.ImportPath}} {{.Imports}} {{.TestImports}} {{.XTestImports}}' ./client/... ./internal/... |
   awk '/[[ ]sync|errgroup/ && !/testing\/virtual|^sunkv\/internal\/tools\/bench / { print $1 }')
-go test "$@" $packages ./test/operations ./test/blackbox
+go test -count=1 "$@" $packages ./test/operations ./test/blackbox
 # These packages send at a fixed rate, so each runs alone.
-# TestOverload bounds the memory of a node, which the race detector multiplies.
-go test -skip 'AtPeak|^TestOverload$' -timeout 30m "$@" ./test/faults
-go test "$@" ./internal/tools/bench
+# The AtPeak tests are in virtual time, and take minutes under the race detector. test-bounds.sh runs them with it.
+go test -count=1 -skip 'AtPeak|^TestOverload$' -timeout 30m "$@" ./test/faults
+# The race detector's shadow memory is twice that of the program. The run without it asserts the real bound.
+go test -count=1 -run '^TestOverload$' -timeout 30m "$@" ./test/faults -memory-factor 3
+go test -count=1 "$@" ./internal/tools/bench

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"flag"
 	"fmt"
 	"io"
 	"net/http"
@@ -26,6 +27,8 @@ const (
 	maxResidentMiB  = 2048
 	floodLinkMbitS  = 20
 )
+
+var memoryFactor = flag.Float64("memory-factor", 1, "multiplier of the memory bound of TestOverload, for a build with the race detector")
 
 var residentBytesPattern = regexp.MustCompile(`(?m)^process_resident_memory_bytes (\S+)$`)
 
@@ -72,7 +75,7 @@ func TestOverload(t *testing.T) {
 			expectAtMost(t, "flood requests whose connection failed", flooded.counts["disconnect"], 0)
 			expectTimedBound(t, "flood requests that timed out", flooded.counts["timeout"], 0)
 			expectTimedBound(t, "slowest reply to the flood", flooded.maxLatency, maxReplyLatency)
-			expectAtMost(t, "peak resident MiB of a node", peakMiB, maxResidentMiB)
+			expectAtMost(t, "peak resident MiB of a node", peakMiB, *memoryFactor*maxResidentMiB)
 			expectTimedBound(t, "expired promises", after.ExpiredPromiseCount-before.ExpiredPromiseCount, 0)
 			if load.shardCount == 1 {
 				expectTimedBound(t, "failed requests to other shards", f.outcomes.countFailures(), 0)
