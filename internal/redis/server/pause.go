@@ -35,6 +35,19 @@ var errWaitedInPause = fmt.Errorf("%w: it may have waited in its socket while th
 type pause struct {
 	endedAt  time.Time
 	duration time.Duration
+	// runDuration is how long the process has run between an earlier pause that had duration, and this one.
+	runDuration time.Duration
+}
+
+// mergePause returns the pause of gap that ended at now. It keeps the longer duration of p while connections from that
+// pause may still be in the listener's queue.
+func (p *pause) mergePause(gap time.Duration, now time.Time) *pause {
+	if p.duration > gap {
+		if runDuration := p.runDuration + now.Sub(p.endedAt) - gap; runDuration < resumedQueueWindow {
+			return &pause{endedAt: time.Now(), duration: p.duration, runDuration: runDuration}
+		}
+	}
+	return &pause{endedAt: time.Now(), duration: gap}
 }
 
 // pauseDetector finds gaps in the execution of the process. It is safe for concurrent use.
@@ -79,7 +92,7 @@ func (d *pauseDetector) recordObservation() {
 	now := time.Now()
 	if gap := d.measureGap(now); gap >= minPause {
 		d.onPause(gap)
-		d.last.Store(&pause{endedAt: time.Now(), duration: gap})
+		d.last.Store(d.last.Load().mergePause(gap, now))
 	}
 	d.observedAt.Store(&now)
 }
