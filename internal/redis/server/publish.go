@@ -58,6 +58,11 @@ func (c *connection) runPubSub(arguments [][]byte) error {
 	case command.IsKeyword(subcommand, "shardchannels") && len(operands) <= 1:
 		return c.replyChannels(pubsub.Kind_KIND_SHARD_CHANNEL, operands)
 	case isSubcommand(arguments, "numpat", 0):
+		if sequence := c.subscriptions.deferredSequence; sequence != 0 {
+			c.flush()
+			c.waitForDelivery(sequence)
+			c.renewDeadline()
+		}
 		c.replies = resp.AppendInteger(c.replies, int64(c.server.countPatterns()))
 		return nil
 	}

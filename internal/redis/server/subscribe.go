@@ -37,6 +37,8 @@ type subscriptionState struct {
 	usedTopics map[uint64]uint64
 	// followsListing is set if one of those commands lists channels.
 	followsListing bool
+	// deferredSequence is that of the last deferred release, or 0.
+	deferredSequence uint64
 }
 
 // countTopics returns the count in a reply about kind. As in Redis, shard channels are counted apart.

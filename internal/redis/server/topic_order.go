@@ -189,6 +189,7 @@ func (c *connection) deferRelease(topics []pubsub.Topic, sequence uint64, releas
 	p, barrier := c.pipeline, &operation{sequence: sequence}
 	p.unfinishedTopicCommands = append(p.unfinishedTopicCommands, barrier)
 	c.subscriptions.noteUsedTopics(topics, sequence)
+	c.subscriptions.deferredSequence = sequence
 	go func() {
 		c.waitForDelivery(sequence - 1)
 		release()

@@ -1,6 +1,9 @@
 package server_test
 
 import (
+	"math/rand/v2"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -104,5 +107,41 @@ func TestEarlyUnsubscriptionIsConfirmedWithItsSubscription(t *testing.T) {
 				t.Errorf("the confirmations are %v apart, expected %v", time.Since(start), expectedGap)
 			}
 		})
+	}
+}
+
+// A random pipeline must get the replies of the same commands in turn.
+func TestPipelinedTopicCommandsMatchSequentialOnes(t *testing.T) {
+	templates := []string{
+		"SUBSCRIBE {S}c", "UNSUBSCRIBE {S}c", "PSUBSCRIBE {S}*", "PUNSUBSCRIBE {S}*", "PUBLISH {S}c m", "PUBLISH {S}other m",
+		"PUBSUB NUMSUB {S}c {far}c", "PUBSUB NUMPAT", "INCR {S}k", "GET {S}k",
+	}
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		commands := make([]string, 40)
+		for index := range commands {
+			commands[index] = strings.ReplaceAll(templates[random.IntN(len(templates))], "{S}", []string{"{near}", "{far}"}[random.IntN(2)])
+		}
+		var replies, messages [2][]string
+		for index, pipelineLength := range []int{1, len(commands)} {
+			synctest.Test(t, func(t *testing.T) {
+				latencies := map[string]time.Duration{"near": 5 * time.Millisecond, "far": 70 * time.Millisecond}
+				client := startDelayedServer(t, func(request *kv.Request, _ kv.Response) time.Duration { return latencies[request.Shard] }).dial("")
+				// The last write lets all messages arrive.
+				for _, batch := range append(slices.Collect(slices.Chunk(commands, pipelineLength)), []string{"INCR {far}k"}) {
+					client.Send(batch...)
+					for count := len(replies[index]) + len(batch); len(replies[index]) < count; {
+						if reply := client.Receive().String(); strings.Contains(reply, "message") {
+							messages[index] = append(messages[index], reply)
+						} else {
+							replies[index] = append(replies[index], reply)
+						}
+					}
+				}
+			})
+		}
+		if !slices.Equal(replies[0], replies[1]) || !slices.Equal(messages[0], messages[1]) {
+			t.Fatalf("seed %d: %q\ngot %v and %v\nexpected %v and %v", seed, commands, replies[1], messages[1], replies[0], messages[0])
+		}
 	}
 }
