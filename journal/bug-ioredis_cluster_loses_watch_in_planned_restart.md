@@ -16,7 +16,7 @@ shard's first block for a foreign slot is checked, since its `WATCH` may have be
 A connection that a `MOVED` opens starts as a master's, and sends none of these. It gets the check of first blocks if it has RESP3 without notifications, or if its host fetches the map within 3 s.
 
 **Tests.** `TestIoredisClusterKeepsWatchAndOrderAfterALostConnection`, `TestMasterRefusesBlockWhoseWatchWasOnALostConnection`, `TestEachFetchOfTheMapRenewsTheCheckAtTheMaster`, `TestRandomNodeAcceptsNeitherWatchNorItsBlock`.
-On real processes, 108 clients with six sets of options lost no increment and reordered no command in four runs of nine restarts.
+On real processes, 108 clients with six sets of options lost no increment and reordered no command in four runs of nine restarts. Before, they lost 602 and reordered 5,754 (one run).
 
 **Failed attempts.** Inferring a `Cluster` from 24 commands and from the times of stops [missed fast restarts](bug-ioredis_cluster_loses_watch_after_fast_restart.md) and RESP2, and
 [refused standalone clients](bug-standalone_ioredis_cannot_watch.md). With a renewal at every fetch from the host, which can be another client's, one client's blocks failed for 36 s. Such a fetch now counts once a minute.

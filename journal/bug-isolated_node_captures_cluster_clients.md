@@ -8,8 +8,10 @@ Status: fixed
 
 **Cause.** A node that hears no other has all slots in its map. It gave that map to clients, which then forgot the other nodes.
 
-**Fix.** While it hears no other region either, it pushes no migration, and its `CLUSTER SLOTS` and `CLUSTER NODES` name only the nodes that it has heard last.
+**Fix.** While no peer responds, it pushes no migration, and its `CLUSTER SLOTS` and `CLUSTER NODES` name only the nodes that it has heard last.
 
 **Test.** `TestIsolatedNodeDoesNotAnnounceAllSlots`.
+
+**Failed attempt.** Requiring all other regions to be suspect missed regions of seven nodes, of which a node watches only a few.
 
 **Cost.** If all other nodes have really failed, cluster clients cannot publish at the last one.

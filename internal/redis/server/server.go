@@ -51,6 +51,8 @@ type Config struct {
 	MaxBufferBytes int64
 	// ReadSilenceDigest, unless it is nil, returns a number that is equal at the region's nodes, and new for each failure of one.
 	ReadSilenceDigest func() uint64
+	// HasNoResponsivePeer, unless it is nil, reports that this node is cut from all others. It is called concurrently.
+	HasNoResponsivePeer func() bool
 	// Version is the product's version, reported by HELLO and INFO.
 	Version    string
 	Logger     *slog.Logger

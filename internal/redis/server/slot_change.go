@@ -106,6 +106,10 @@ func (c *connection) delayInput(duration time.Duration) {
 
 // isIsolated reports whether this node hears neither the other nodes of its region nor another region.
 func (s *Server) isIsolated(current *observedSlotMap) bool {
+	if s.config.HasNoResponsivePeer != nil && s.config.HasNoResponsivePeer() && !hasSeveralNodes(current.ranges) {
+		// A node watches too few nodes of a large region to find that suspect.
+		return hasSeveralNodes(current.previousRanges)
+	}
 	clusterView := s.config.Topology
 	return hasSeveralNodes(current.previousRanges) &&
 		!slices.ContainsFunc(current.ranges, func(served topology.SlotRange) bool { return served.Node.ID != clusterView.Self().ID }) &&

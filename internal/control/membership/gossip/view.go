@@ -25,6 +25,8 @@ type View struct {
 	HasRoundTrips bool
 	// SilenceDigest is new each time that a node of this region becomes silent. The nodes of the region soon agree on it.
 	SilenceDigest uint64
+	// HasNoResponsivePeer is set if some node is suspect, and no peer responds. Suspects then lacks the nodes that are not peers.
+	HasNoResponsivePeer bool
 	// Sequence increases with each View.
 	Sequence uint64
 
@@ -59,8 +61,9 @@ func (s *Service) publishView() {
 	next.roundTrips, next.BrokenPaths = maps.Clone(s.roundTrips.matrix), s.health.brokenPaths
 	next.HasRoundTrips = previous != nil && previous.HasRoundTrips || s.isMatrixComplete(next.RegionHealth)
 	next.SilenceDigest = s.computeSilenceDigest(next.Suspects)
+	next.HasNoResponsivePeer = len(next.Suspects) > 0 && !slices.ContainsFunc(s.config.Liveness.Peers(), s.config.Liveness.IsResponsive)
 	isSameHealth := previous != nil && previous.SilenceDigest == next.SilenceDigest && previous.Layout == next.Layout && maps.Equal(previous.Suspects, next.Suspects) &&
-		slices.Equal(previous.BrokenPaths, next.BrokenPaths)
+		slices.Equal(previous.BrokenPaths, next.BrokenPaths) && previous.HasNoResponsivePeer == next.HasNoResponsivePeer
 	if isSameHealth && previous.HasRoundTrips == next.HasRoundTrips && maps.Equal(previous.roundTrips, next.roundTrips) {
 		return
 	}
