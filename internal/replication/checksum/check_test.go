@@ -316,3 +316,14 @@ func TestBlockedRebuildNamesTheAbsentVoter(t *testing.T) {
 	f.RunFor(5 * time.Second)
 	f.runCheck(f.voters[0].Self.Name, adminapi.CheckRepaired)
 }
+
+func TestRepeatedRequestFollowsTheRunningCheck(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.replaceValue(f.voters[1], "modified", 0)
+	f.startCheck("")
+	var err error
+	f.outsider.Checksum.StartCheck(adminapi.CheckRequest{Name: "a", KeepNode: f.voters[1].Self.Name}, func(startErr error) { err = startErr })
+	if f.runCheck("", adminapi.CheckRepaired); err == nil {
+		t.Error("a check with another node to keep was accepted, expected a refusal")
+	}
+}

@@ -100,8 +100,13 @@ func New(config Config) *Service {
 }
 
 // StartCheck checks and repairs a shard now. done runs once the shard is found, and FindReport then has the progress.
+// A request that equals a running one starts no second check.
 func (s *Service) StartCheck(request adminapi.CheckRequest, done func(error)) {
 	s.config.Resolve(request.Name, true, func(_ shard.ID, _ topology.NodeID, err error) {
+		if running := s.requested[request.Name]; running != nil && running.request == request && running.report.Result == adminapi.CheckRunning {
+			done(nil)
+			return
+		}
 		if err == nil {
 			err = s.admitRequest(request.Name)
 		}
@@ -119,7 +124,7 @@ func (s *Service) admitRequest(name string) error {
 	maps.DeleteFunc(running, func(_ string, c *check) bool { return c.report.Result != adminapi.CheckRunning })
 	switch {
 	case running[name] != nil:
-		return errors.New("a check of it is already running")
+		return errors.New("a check of it is already running, with another value of --keep")
 	case len(running) >= maxRequestedCount:
 		return fmt.Errorf("this node is running %d checks, which is the limit", len(running))
 	case len(s.requested) >= maxReportCount:
