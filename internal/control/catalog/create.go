@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"sunkv/internal/kv"
 	"sunkv/internal/platform/mono"
 	"sunkv/internal/platform/peer"
 	"sunkv/internal/shard"
@@ -89,6 +90,11 @@ func (c *Catalog) buildFirstConfig(creation Creation, replaced *Record) (*shard.
 	inherited := dropped.GetSettings().GetAllowedRegions()
 	if len(inherited) > 0 && !creation.OverridesRegions {
 		settings.AllowedRegions = inherited
+		regions := c.cluster.Regions()
+		if remaining := slices.DeleteFunc(slices.Clone(inherited), func(region string) bool { return !slices.Contains(regions, region) }); len(remaining) < shard.VoterCount {
+			return nil, fmt.Errorf("%w: the name inherits the allowed regions %q of its dropped shard, of which only %q have nodes: choose others with sunkv shard create --regions, or restore --regions",
+				kv.ErrUnavailable, inherited, remaining)
+		}
 	}
 	if settings.Phase == shard.Phase_PHASE_LOADING && settings.PredecessorId == 0 {
 		settings.HasRestoredRegions, settings.InheritedRegions = true, inherited

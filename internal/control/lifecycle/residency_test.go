@@ -8,6 +8,7 @@ import (
 
 	"sunkv/internal/adminapi"
 	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/kv"
 	"sunkv/internal/placement/controller"
 	"sunkv/internal/shard"
 	"sunkv/internal/testing/virtualcluster"
@@ -129,4 +130,16 @@ func TestSuccessorOfADroppedShardKeepsItsRegions(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestCreationNamesInheritedRegionsThatWereRemoved(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{EnablePlanner: true})
+	operator, tokyo := f.newOperator("tokyo"), f.Node("tokyo")
+	f.requireSuccess(operator.Create(adminapi.Residency{Name: "s", Regions: []string{"tokyo", "singapore", "mumbai"}}))
+	f.dropShard("tokyo", "s")
+	tokyo.RemoveNode("mumbai-1", f.requireSuccess)
+	f.WaitUntil("mumbai is removed", waitTimeout, func() bool { return len(tokyo.Topology.Regions()) == 5 })
+	f.requireError(operator.Create(adminapi.Residency{Name: "s"}), kv.ErrUnavailable, "sunkv shard create --regions")
+	f.requireSuccess(operator.Create(adminapi.Residency{Name: "s", Regions: catalogRegions}))
+	f.expectReply("tokyo", ":1\r\n", "INCR", "{s}count")
 }
