@@ -88,6 +88,9 @@ func newShardCopiesCommand(admin *adminFlags, output *outputFlags) *cobra.Comman
 }
 
 func formatChangeTime(held adminapi.Copy) string {
+	if held.ChangedAt.IsZero() && held.Kind == adminapi.CopyKindRetained {
+		return "unknown"
+	}
 	if held.ChangedAt.IsZero() {
 		return "never"
 	}

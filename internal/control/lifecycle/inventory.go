@@ -205,6 +205,9 @@ func (s *Service) serveQuery(message peer.Message, reply func([]byte)) {
 			replicaInfo.ConfigTermEpoch = shard.ComputeTermEpoch(state.GetTerm())
 		}
 		replicaInfo.TimestampMs, replicaInfo.SizeBytes = state.GetTimestampMs(), state.GetUserBytes()
+		if !hasReplica && replicaInfo.Term%(1<<shard.TermEpochShift) == 0 {
+			replicaInfo.TimestampMs = 0 // A copy from before data format 4 has not stored the time of its last write.
+		}
 		if cmp.Or(replicaInfo.LoggedSettings, state.GetConfig().GetSettings()).GetPhase() != shard.Phase_PHASE_SERVING {
 			replicaInfo.Index = 0
 		} else if replica.Config != nil {

@@ -140,3 +140,18 @@ func TestRecoveryPrefersNewerCopyAfterAcceptedLoss(t *testing.T) {
 	f.requireSuccess(err)
 	f.expectReply("oregon", formatBulk(lastValue), "GET", "{s}key")
 }
+
+func TestRetainedCopyReportsTimeOfItsLastWrite(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	id := f.createOutlyingShard("s")
+	f.RunFor(time.Minute)
+	f.createRetainedCopy(id, f.Node("tokyo"))
+	leader, _ := f.Node("frankfurt").Host.Inspect(id)
+	_, err := f.Node("oregon").Staging.Stage(staging.Request{Config: leader.Config})
+	f.requireSuccess(err)
+	f.RunFor(5 * time.Second)
+	copies, err := f.newOperator("tokyo").ListCopies("s")
+	if f.requireSuccess(err); len(copies.Copies) != 5 || slices.ContainsFunc(copies.Copies, func(held adminapi.Copy) bool { return held.ChangedAt.UnixMilli() != leader.TimestampMs }) {
+		t.Errorf("copies = %+v, expected five that last changed at %v", copies.Copies, time.UnixMilli(leader.TimestampMs).UTC())
+	}
+}

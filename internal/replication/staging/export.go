@@ -10,7 +10,7 @@ import (
 func (s *Service) Link(region string) *bandwidth.Link { return s.budget.Link(region) }
 
 // LoadExactState returns the state that the records of id in snapshot are exactly, or nil if there is none. The state
-// of a copy has no members, and its TimestampMs is the time of the copy's last change. If the copy has stored no term,
+// of a copy has no members, and if it has stored no term, TimestampMs is only an upper bound, and
 // Term is the start of its term epoch, which no entry has.
 func LoadExactState(snapshot storage.Reader, id shard.ID) (*shard.State, error) {
 	var spool, copied Cursor
@@ -28,7 +28,10 @@ func LoadExactState(snapshot storage.Reader, id shard.ID) (*shard.State, error) 
 		config.Settings.Phase = shard.Phase_PHASE_LOADING
 	}
 	term := max(copied.Term, uint64(copied.TermEpoch)<<shard.TermEpochShift)
-	return &shard.State{Index: copied.BaseIndex, Term: term, TimestampMs: copied.UpdateTime, UserBytes: copied.SizeBytes, Config: config}, nil
+	if copied.Term == 0 {
+		copied.TimestampMs = copied.UpdateTime
+	}
+	return &shard.State{Index: copied.BaseIndex, Term: term, TimestampMs: copied.TimestampMs, UserBytes: copied.SizeBytes, Config: config}, nil
 }
 
 // HasRecords reports whether the Service holds, writes or is deleting a copy or a spool of id.

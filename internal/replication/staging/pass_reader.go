@@ -67,7 +67,7 @@ func (r *passReader) readChunk(targetBytes int, now mono.Time) (readResult, erro
 		ShardId: r.pass.ShardId, BaseIndex: r.pass.BaseIndex, StartKey: r.pass.StartKey,
 		Index: r.state.Index, Horizon: r.horizon, UserBytes: r.state.UserBytes, ChangeIndexStart: r.state.ChangeIndexStart,
 		IsLoading: r.state.Config.Phase() == shard.Phase_PHASE_LOADING, IndexOffset: r.state.TxnIndex() - r.state.Index,
-		Term: r.state.Term, Incarnation: r.state.Config.Incarnation,
+		Term: r.state.Term, Incarnation: r.state.Config.Incarnation, TimestampMs: r.state.TimestampMs,
 	}
 	if isFound, err := r.skipRecords(chunk); err != nil || !isFound {
 		return readResult{refusal: Refusal_REFUSAL_UNAVAILABLE}, err
