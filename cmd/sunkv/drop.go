@@ -109,6 +109,10 @@ Acknowledged writes can be lost: the command first says which, and asks. Run it 
 			return err
 		}
 		return output.printResult(command, result, func(writer io.Writer) {
+			if result.IsReserved {
+				printRenewedReservation(writer, result.Name)
+				return
+			}
 			fmt.Fprintf(writer, "Recovered shard %q with %s. Its new id is %s.\n", result.Name, humanize.Bytes(result.SizeBytes), result.ID)
 		})
 	})
@@ -130,6 +134,11 @@ func printRecoveryPlan(output io.Writer, plan adminapi.RecoveryPlan) {
 	fmt.Fprintf(output, "Shard %q (id %s) has no quorum. What remains of it:\n", plan.Name, plan.ID)
 	printCopies(output, plan.Copies)
 	source := plan.Source
+	if source.Node == "" {
+		fmt.Fprintln(output, "\nNo node that answers has finished its restore. Those replicas will be deleted, and the name reserved for another restore.")
+		fmt.Fprintln(output, "MAY BE LOST: every write since, if the other voters had finished it. The nodes that do not answer must be stopped.")
+		return
+	}
 	fmt.Fprintf(output, "\nA new shard will start from the %s on %s, which ends at index %d. All other copies and archives are then deleted.\n", formatCopyKind(source), source.Node, source.Index)
 	fmt.Fprintf(output, "MAY BE LOST: every write that it lacks, even if it was acknowledged. Its last change: %s.\n", formatChangeTime(source))
 	for _, held := range plan.Copies.Copies {

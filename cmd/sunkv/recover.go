@@ -26,6 +26,8 @@ type recoverySummary struct {
 	RecoveredCount int `json:"recovered_count"`
 	// FailedShards holds the reason for each shard that is not recovered.
 	FailedShards map[string]string `json:"failed_shards"`
+	// ReservedNames are those of the shards whose restore must be repeated.
+	ReservedNames []string `json:"reserved_names,omitempty"`
 }
 
 func newRecoverCommand() *cobra.Command {
@@ -85,15 +87,19 @@ func recoverShards(command *cobra.Command, client *adminapi.Client, group *errgr
 			counter.byteCount.Add(result.SizeBytes)
 			mutex.Lock()
 			defer mutex.Unlock()
-			if err != nil {
+			switch {
+			case err != nil:
 				summary.FailedShards[names[index]] = err.Error()
-			} else if !result.WasComplete {
+			case result.IsReserved:
+				summary.ReservedNames = append(summary.ReservedNames, result.Name)
+			case !result.WasComplete:
 				summary.RecoveredCount++
 			}
 			return nil
 		})
 	}
 	_ = group.Wait() // The summary holds the errors.
+	slices.Sort(summary.ReservedNames)
 	return summary
 }
 
@@ -106,7 +112,14 @@ func (s recoverySummary) print(output io.Writer) {
 	for _, name := range slices.Sorted(maps.Keys(s.FailedShards)) {
 		fmt.Fprintf(output, "Not recovered %q: %s\n", name, s.FailedShards[name])
 	}
+	for _, name := range s.ReservedNames {
+		printRenewedReservation(output, name)
+	}
 	fmt.Fprintf(output, "Recovered %s without a quorum. Follow sunkv status.\n", english.Plural(s.RecoveredCount, "shard", ""))
+}
+
+func printRenewedReservation(output io.Writer, name string) {
+	fmt.Fprintf(output, "Shard %q was half restored. Its name is reserved again: repeat sunkv restore.\n", name)
 }
 
 func printClusterPlan(output io.Writer, plan adminapi.ClusterPlan) {

@@ -149,6 +149,8 @@ type Restored struct {
 	SizeBytes uint64 `json:"size_bytes"`
 	// WasComplete reports that an earlier run had restored the shard, and that nothing was changed.
 	WasComplete bool `json:"was_complete"`
+	// IsReserved reports that a recovery found only an unfinished restore, and has reserved the name for its repetition.
+	IsReserved bool `json:"is_reserved,omitempty"`
 }
 
 // LifecycleReport is the part of a NodeReport about recoveries and the node's removal.

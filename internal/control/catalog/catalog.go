@@ -69,6 +69,15 @@ func (c *Catalog) Lookup(name string, deadline mono.Time, done func(*shard.Confi
 // Drop erases the record of a shard unless its name has another by now, so that Create gives the name a new shard, in
 // the allowed regions of dropped. The caller must first have stopped that shard permanently.
 func (c *Catalog) Drop(dropped *shard.Config, deadline mono.Time, done func(error)) {
+	c.eraseRecord(dropped, false, deadline, done)
+}
+
+// DropAndReserve is Drop, and reserves the name in the same write.
+func (c *Catalog) DropAndReserve(dropped *shard.Config, deadline mono.Time, done func(error)) {
+	c.eraseRecord(dropped, true, deadline, done)
+}
+
+func (c *Catalog) eraseRecord(dropped *shard.Config, isReserved bool, deadline mono.Time, done func(error)) {
 	name := string(dropped.Name)
 	recordShard, ok := c.findRecordShard(name, func(_ *shard.Config, err error) {
 		if err == nil {
@@ -85,7 +94,7 @@ func (c *Catalog) Drop(dropped *shard.Config, deadline mono.Time, done func(erro
 			done(err)
 			return
 		}
-		tombstone := &Record{Version: record.Version + 1, Placeholder: encodePlaceholder(dropped)}
+		tombstone := &Record{Version: record.Version + 1, Placeholder: encodePlaceholder(dropped), IsReserved: isReserved}
 		c.store.PutIn(recordShard, name, tombstone, deadline, func(_ *Record, err error) { done(err) })
 	})
 }

@@ -41,7 +41,8 @@ func (s *Service) loadDeletions() error {
 // recordDeletion makes notice the pending one of its shard, unless it deletes nothing or is superseded.
 func (s *Service) recordDeletion(batch storage.Batch, notice *Notice) {
 	id := shard.ID(notice.ShardId)
-	if replica, _ := s.config.Host.Inspect(id); notice.FenceTimestampMs != 0 && replica.TimestampMs > notice.FenceTimestampMs {
+	if replica, _ := s.config.Host.Inspect(id); notice.FenceTimestampMs != 0 && replica.TimestampMs > notice.FenceTimestampMs &&
+		s.config.Host.ComputeLoggedSettings(id).GetPhase() != shard.Phase_PHASE_LOADING {
 		// The replica has served behind a partition since the recovery, so only an operator deletes it.
 		return
 	}

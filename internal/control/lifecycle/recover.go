@@ -87,7 +87,11 @@ func (o *Operator) planRecovery(name, archiveID string) (plan recovery, err erro
 			return plan, err
 		}
 	}
-	plan.source, err = plan.inventory.findSource(name, archiveID)
+	if plan.isUnfinishedRestore() {
+		plan.source.ReplicaInfo = &ReplicaInfo{}
+	} else {
+		plan.source, err = plan.inventory.findSource(name, archiveID)
+	}
 	return plan, cmp.Or(err, o.service.requireMajority(plan.inventory))
 }
 
@@ -147,10 +151,23 @@ func (o *Operator) Recover(request adminapi.Recover) (adminapi.Restored, error) 
 
 // runRecovery validates all that it can before the fence, which is permanent.
 func (o *Operator) runRecovery(plan recovery, requestedRegions []string) (adminapi.Restored, error) {
+	if plan.isUnfinishedRestore() {
+		return o.resetRestore(plan)
+	}
 	creation, err := o.planSuccessor(plan, requestedRegions)
 	if err != nil {
 		return adminapi.Restored{}, err
 	}
+	var result adminapi.Restored
+	if err = o.admitRecovery(&plan, creation.Voters); err == nil {
+		result, err = o.loadSuccessor(plan, creation)
+	}
+	o.releaseRecovery(&plan, err == nil)
+	return result, err
+}
+
+// loadSuccessor continues the successor of an unfinished recovery, or fences the shard of plan and creates one.
+func (o *Operator) loadSuccessor(plan recovery, creation catalog.Creation) (adminapi.Restored, error) {
 	if settings := plan.first.Settings; plan.isResumable && slices.Equal(settings.AllowedRegions, creation.Settings.AllowedRegions) {
 		download, err := o.openSalvage(plan.source)
 		if err != nil {
@@ -202,7 +219,7 @@ func (o *Operator) fenceAndSelectSource(plan recovery) (nodeReplicaInfo, error) 
 		return nodeReplicaInfo{}, err
 	}
 	final, err := o.planRecovery(string(plan.first.Name), plan.archiveID)
-	if err == nil && (final.first.Id != plan.first.Id || final.lostID != plan.lostID ||
+	if err == nil && (final.first.Id != plan.first.Id || final.lostID != plan.lostID || final.isUnfinishedRestore() != plan.isUnfinishedRestore() ||
 		final.source.mayBeDamaged() != plan.source.mayBeDamaged() || compareHistories(final.source.ReplicaInfo, plan.source.ReplicaInfo) < 0) {
 		err = newError(ErrConflict, "the copies of shard %q have changed during its recovery: run the recovery again", plan.first.Name)
 	}

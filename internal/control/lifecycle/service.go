@@ -130,6 +130,7 @@ type Service struct {
 	isFinishing map[shard.ID]bool
 	exports     map[uint64]*export
 	loadWindow  loadWindow
+	recoveries  recoveryAdmission
 	loadQueues  map[shard.ID]*loadQueue
 	pacers      map[string]*pacer
 

@@ -1,0 +1,48 @@
+package lifecycle_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/node/services"
+	"sunkv/internal/platform/diskspace"
+	"sunkv/internal/storage"
+	"sunkv/internal/testing/virtualcluster"
+)
+
+func TestParallelRecoveriesShareTheFreeDiskSpace(t *testing.T) {
+	// Half of such a small disk is its reserve, which leaves room for two successors.
+	const shardCount, shardBytes = 6, 2_000_000
+	const diskBytes = 2 * (shardCount + 2.5) * shardBytes
+	f := newFixture(t, virtualcluster.Options{Settings: `{"link_mbit_s": 20}`, Configure: func(config *services.Config) {
+		if engine := config.Engine; config.Self.Region == "virginia" {
+			config.MeasureDisk = func() (diskspace.Usage, error) {
+				usage := diskspace.Usage{AvailableBytes: diskBytes, SizeBytes: diskBytes}
+				err := engine.Scan([]byte{storage.PrefixData}, []byte{storage.PrefixData + 1}, false, func(_, value []byte) bool {
+					usage.AvailableBytes -= int64(len(value))
+					return true
+				})
+				return usage, err
+			}
+		}
+	}})
+	for index := range shardCount {
+		f.createOutlyingShard(fmt.Sprint(index))
+		f.fillShard("frankfurt", fmt.Sprint(index), shardBytes)
+	}
+	f.RunFor(5 * time.Second)
+	f.crashOutlyingVoters()
+	startedCount := 0
+	f.runConcurrentOperations(slices.Repeat([]string{"virginia"}, shardCount), 0, func(operator *lifecycle.Operator) {
+		startedCount++
+		if _, err := recoverShard(operator, fmt.Sprint(startedCount-1)); err != nil {
+			t.Error(err)
+		}
+	})
+	for index := range shardCount {
+		f.expectReply("virginia", ":1000\r\n", "STRLEN", fmt.Sprintf("{%d}filler:1999", index))
+	}
+}
