@@ -154,6 +154,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Runs behind the second release's figures](second-release-runs.md) | Superseded by [final-runs](final-runs.md) |
 | [Runs behind the figures of `0395596`](final-runs.md) | Current |
 | [What the fixes after `50749f6` cost together](fix-costs.md) | Current |
+| [Leads from the checks of `50749f6`](unreproduced-leads.md) | Current |
 
 ## Open bugs
 
@@ -177,6 +178,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A fast clock expired keys early while regions were down](bug-fast_clock_expires_keys_early.md) | Current |
 | [A go-redis ClusterClient stays at a silent node for a minute](bug-go_redis_cluster_stays_at_silent_node.md) | Current |
 | [An ioredis Cluster's blocks ran without their WATCH while a node was stopped](bug-ioredis_cluster_loses_watch_in_planned_restart.md) | Current |
+| [Maintenance falls behind a hot shard](bug-maintenance_falls_behind_hot_shard.md) | Current |
 | [A redirected read ran after a later write](bug-moved_read_runs_after_later_write.md) | Current |
 | [A node-redis cluster misses shard messages when their slot moves](bug-node_redis_cluster_misses_shard_messages_when_node_returns.md) | Current |
 | [The return of a voter reads the whole shard on every member](bug-promotion_reads_whole_shard.md) | Current |
@@ -259,6 +261,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [Deleting large sets filled a nearly full disk](bug-deleted_members_fill_disk.md) | Current |
 | [A drop missed superseded replicas on nodes that were down](bug-drop_misses_superseded_replica.md) | Current |
 | [A drop deleted nothing for minutes while other notices were pending](bug-drop_starves_behind_restrictions.md) | Current |
+| [A dropped name kept a removed region without saying so](bug-dropped_name_keeps_removed_region.md) | Current |
 | [A dropped shard served after an accepted loss](bug-dropped_shard_serves_after_accepted_loss.md) | Current |
 | [A dropped shard served with a recreated voter](bug-dropped_shard_serves_with_recreated_voter.md) | Current |
 | [A dropped shard served because its drop had no notice](bug-dropped_shard_serves_without_notice.md) | Current |
@@ -307,6 +310,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [An inconclusive fork check started a second group](bug-inconclusive_fork_check_starts_second_group.md) | Current |
 | [Init hung after a restart](bug-init_hangs_after_restart.md) | Current |
 | [With `--insecure`, the admin API allowed DNS rebinding](bug-insecure_admin_allows_dns_rebinding.md) | Current |
+| [An interrupted check could not be repeated](bug-interrupted_check_cannot_be_repeated.md) | Current |
 | [An interrupted forced drop blocked its name](bug-interrupted_forced_drop_blocks_name.md) | Current |
 | [An invalid cursor got status 503](bug-invalid_cursor_is_retryable.md) | Current |
 | [Nodes refused an ioredis Cluster's awaited commands during a rolling restart](bug-ioredis_cluster_awaited_commands_refused_after_moved.md) | Current |
@@ -361,6 +365,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A node that took a new id never erased dropped data](bug-open_snapshot_stops_purges.md) | Current |
 | [With one cut link, backup and drop failed for shards that the same node served](bug-operator_commands_fail_on_one_cut_link.md) | Current |
 | [An oversized reply of ONCE broke the backups of its shard](bug-oversized_once_reply_breaks_backup.md) | Current |
+| [Parallel recoveries exhausted a disk](bug-parallel_recovery_exhausts_disk.md) | Current |
 | [A partition hid a follower's rollback](bug-partitioned_follower_hides_rollback.md) | Current |
 | [Pattern matching blocked the event loop](bug-pattern_matching_blocks_event_loop.md) | Current |
 | [A paused learner never learned of its removal](bug-paused_learner_misses_removal.md) | Current |
@@ -394,6 +399,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [`sunkv recover` gave up a silent voter without `--force`](bug-recover_without_force_skips_silent_voter.md) | Current |
 | [A repeated recovery denied that a copy exists](bug-recovery_forgets_predecessor.md) | Current |
 | [After an accepted loss, a recovery ignored the newest copy](bug-recovery_ignores_copy_after_accepted_loss.md) | Current |
+| [A recovery plan misdated a retained copy](bug-recovery_plan_misdates_retained_copy.md) | Current |
 | [Recovery preferred an uncommitted log to a committed copy](bug-recovery_prefers_uncommitted_log.md) | Current |
 | [Recovery built on a quarantined replica](bug-recovery_reads_quarantined_replica.md) | Current |
 | [A recreated stream repeated its ids after a small correction](bug-recreated_stream_repeats_ids_after_small_correction.md) | Current |
@@ -414,6 +420,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A restart took the records of a failed sync for durable](bug-restart_trusts_failed_sync.md) | Current |
 | [Restarted voters served a recovered shard](bug-restarted_voters_serve_recovered_shard.md) | Current |
 | [`restore --cancel` left most names unavailable](bug-restore_cancel_leaves_names_unavailable.md) | Current |
+| [A half-restored shard without a quorum could not be restored](bug-restore_cannot_continue_after_lost_quorum.md) | Current |
 | [A continued restore ignored `--regions`](bug-restore_ignores_regions_when_continued.md) | Current |
 | [On a slow link, a restore of large values timed out, and live writes failed](bug-restore_of_large_values_times_out.md) | Current |
 | [A restored shard kept a future time](bug-restored_shard_keeps_future_time.md) | Current |

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** The error names the inherited regions and `shard create --regions`. The name still refuses writes until then, because only an operator may change where its data is stored.
 
-**Test.** `TestCreationNamesInheritedRegionsThatWereRemoved`.
+**Test.** `TestCreationNamesInheritedRegionsThatWereRemoved` failed before the fix.
 
 **Cost.** None.
