@@ -351,6 +351,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A new learner's backlog flooded its link](bug-new_learner_backlog_floods_link.md) | Current |
 | [A new learner reverses `--keep`](bug-new_learner_reverses_keep.md) | Current |
 | [A node without a replica was never a relay](bug-no_relay_through_non_member.md) | Current |
+| [A region that was two relays from the leader could not write](bug-no_relay_through_two_voters.md) | Current |
 | [Adding a node failed the blocked reads of node-redis](bug-node_redis_blocked_read_fails_when_node_is_added.md) | Current |
 | [A node-redis cluster got messages twice after a pause of its node](bug-node_redis_cluster_gets_messages_twice_after_pause.md) | Current |
 | [node-redis ignored a node's second failure](bug-node_redis_ignores_repeated_slot_change.md) | Current |

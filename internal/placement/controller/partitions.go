@@ -40,6 +40,7 @@ func (s *Service) pollBrokenPaths() (isChanged bool) {
 }
 
 // avoidBrokenPaths replaces a planned leader that cannot reach a region with users by a voter that reaches them all.
+// Above all, every region must be within one relay of the leader, because a request passes no more.
 func (s *Service) avoidBrokenPaths(current *reconcileState) {
 	if len(s.view.brokenPaths) == 0 {
 		return
@@ -48,18 +49,32 @@ func (s *Service) avoidBrokenPaths(current *reconcileState) {
 	isBroken := func(from, to int) bool {
 		return s.view.brokenPaths[topology.BrokenPath{FromRegion: s.view.regions[from], To: current.regions[to].target}].isConfirmed
 	}
-	var partitioned planner.RegionSet
+	isCut := func(first, second int) bool { return isBroken(first, second) || isBroken(second, first) }
+	// A region that only this node cannot hear is unavailable, but can relay for others.
+	relays := slices.DeleteFunc(slices.Collect(input.Eligible.All()), func(region int) bool {
+		return !input.Available.Has(region) && !isBroken(input.Leader, region)
+	})
+	var partitioned, unreachable planner.RegionSet
 	for region := range s.view.regions {
 		hasUsers := estimatePresentReads(input, region) > 0 || input.Now.Sub(input.Regions[region].Live.LastRequest) < presentWindow ||
 			input.Pin != nil && input.Pin.Readers.With(input.Pin.Leader).Has(region)
 		for voter := range input.Voters.All() {
 			// A new leader does not know the users yet, and must not hand back meanwhile.
-			if (isBroken(voter, region) || isBroken(region, voter)) && (hasUsers || input.IsHeld && voter != input.Leader) {
+			if isCut(voter, region) && (hasUsers || input.IsHeld && voter != input.Leader) {
 				partitioned = partitioned.With(voter)
+			}
+			if isCut(voter, region) && !slices.ContainsFunc(relays, func(relay int) bool { return !isCut(region, relay) && !isCut(relay, voter) }) {
+				unreachable = unreachable.With(voter)
 			}
 		}
 	}
-	if candidates := input.Voters & input.Available &^ partitioned; partitioned.Has(plan.Leader) && candidates != 0 {
+	candidates, mustLeave := input.Voters&input.Available, false
+	for _, avoided := range []planner.RegionSet{unreachable, partitioned} {
+		if candidates&^avoided != 0 {
+			candidates, mustLeave = candidates&^avoided, mustLeave || avoided.Has(plan.Leader)
+		}
+	}
+	if mustLeave {
 		leader := input.Leader
 		if !candidates.Has(leader) {
 			roundTrips := input.RoundTripMs[plan.Leader]

@@ -115,3 +115,30 @@ func TestNoSwapStartsInAnUndetectedSplit(t *testing.T) {
 	f.RunFor(5 * time.Second)
 	f.MustRun(tokyo, "SET", "{acme}key", "value")
 }
+
+// The links form the chain frankfurt, mumbai, singapore, tokyo, and a request can pass only one relay.
+func TestLeaderMovesWithinOneRelayOfItsUsers(t *testing.T) {
+	for name, hasEarlierUsers := range map[string]bool{"earlier users": true, "new users": false} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, virtualcluster.Options{Seed: 1, Regions: []string{"tokyo", "singapore", "mumbai", "frankfurt"}})
+			tokyo, frankfurt := f.Node("tokyo"), f.Node("frankfurt")
+			f.pin("tokyo", "singapore", "mumbai")
+			if hasEarlierUsers {
+				f.MustRun(frankfurt, "SET", "{acme}key", "value")
+			}
+			f.RunFor(2 * time.Second)
+			for _, link := range [][2]*virtualcluster.Node{{tokyo, f.Node("mumbai")}, {tokyo, frankfurt}, {f.Node("singapore"), frankfurt}} {
+				f.SetBlocked(link[0].ID(), link[1].ID(), true)
+				f.SetBlocked(link[1].ID(), link[0].ID(), true)
+			}
+			for endTime := f.Now() + 5*time.Second; f.Now() < endTime; {
+				_, _ = f.Run(frankfurt, "SET", "{acme}key", "value") // It fails until the leader has moved.
+			}
+			for endTime := f.Now() + 2*time.Minute; f.Now() < endTime; {
+				for _, client := range f.Nodes {
+					f.MustRun(client, "SET", "{acme}key", "value")
+				}
+			}
+		})
+	}
+}
