@@ -38,6 +38,9 @@ func (e endpoints) acceptLoss(request *http.Request) (any, error) {
 	if err := admin.DecodeJSON(request, &body); err != nil {
 		return nil, err
 	}
+	if len(e.services.Topology.Nodes()) == 0 {
+		return nil, adminapi.Errorf(http.StatusConflict, "this node has not joined the cluster: pass --admin of one that has")
+	}
 	return admin.Await(request.Context(), e.server, func(done func(adminapi.Acceptance, error)) {
 		e.services.Detector.AcceptLoss(body.Names, e.services.Topology.Nodes(), func(acceptance rollback.Acceptance, err error) {
 			if err != nil {

@@ -35,3 +35,11 @@ func TestTwoOfThreeKilledProcessesServeAgain(t *testing.T) {
 		return err == nil && strings.Contains(output, nodes[1].Name)
 	})
 }
+
+func TestAcceptLossAtUnjoinedNodeNamesTheCause(t *testing.T) {
+	t.Parallel()
+	node := startStandaloneNode(t, "tokyo-1")
+	if _, err := processcluster.RunCommand(t, "node", "accept-loss", "tokyo-1", "--admin", node.AdminAddress); err == nil || !strings.Contains(err.Error(), "has not joined") {
+		t.Errorf("accept-loss gave %v, expected an error that the node has not joined", err)
+	}
+}
