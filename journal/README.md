@@ -173,7 +173,6 @@ Figures, package names and test names are those of the entry's time, and older e
 | [R27: records that are never collected, and two small delays](bug-R27.md) | Current |
 | [R29: CI does not assert the 5 s bound on real processes](bug-R29.md) | Current |
 | [R30: tests were made lighter after they failed](bug-R30.md) | Current |
-| [`accept-loss` at a replacement node denied the silent peer](bug-accept_loss_at_replacement_denies_silent_peer.md) | Current |
 | [Voters with a slow link or slow disks elected no leader](bug-delayed_voter_elects_no_leader.md) | Current |
 | [Without each region's second node, no first node can restart](bug-failed_second_nodes_block_restart_of_first_nodes.md) | Current |
 | [A fast clock expired keys early while regions were down](bug-fast_clock_expires_keys_early.md) | Current |
@@ -210,6 +209,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [An ioredis Cluster could keep a stale slot map](bug-R26.md) | Current |
 | [R28: all nodes share one key](bug-R28.md) | Current |
 | [R31: flaky and missing tests](bug-R31.md) | Current |
+| [`accept-loss` at a replacement node denied the silent peer](bug-accept_loss_at_replacement_denies_silent_peer.md) | Current |
 | [An accepted loss hid an intact shard](bug-accept_loss_hides_intact_shard.md) | Current |
 | [Writes and messages that alternate between shards are delayed without bound](bug-alternating_publishes_delay_writes_without_bound.md) | Current |
 | [A background check reverses `--keep` of a learner](bug-background_check_reverses_kept_learner.md) | Current |
@@ -397,6 +397,7 @@ Figures, package names and test names are those of the entry's time, and older e
 | [A rebooted voter waited for a stopped learner](bug-rebooted_voter_waits_for_stopped_learner.md) | Current |
 | [`sunkv recover` discarded the orphan of an unnamed voter](bug-recover_discards_orphan_of_unnamed_voter.md) | Current |
 | [The refusal of `shard recover --archive` gave wrong advice](bug-recover_from_archive_gives_wrong_advice.md) | Current |
+| [`sunkv recover` left replaced witnesses in force](bug-recover_leaves_replaced_witnesses.md) | Current |
 | [Recovery missed nodes that had asked another member to join](bug-recover_misses_joining_nodes.md) | Current |
 | [`sunkv recover` gave up a silent voter without `--force`](bug-recover_without_force_skips_silent_voter.md) | Current |
 | [A repeated recovery denied that a copy exists](bug-recovery_forgets_predecessor.md) | Current |

@@ -53,3 +53,13 @@ After the sweep at `84698d8`, the persistent fault waited for the reconciliation
 - An intact node may take a new id only if the issuer of the waiver was really rolled back, if half of its stored witnesses were damaged, or if it
   [restarted before it had stored any](bug-restart_before_join_blocks_repair.md). The node of 2014205163 had stopped just after its admission.
 - In 2014212135, a suspended leader ignored a suspect follower. The seed passes at `84698d8` with only the later fix for that applied (`TestSuspendedLeaderMatchesASuspectFollower`).
+- The overlap exposed one more wait. A voter ignored vote requests while it read a reconciliation's notices, although its drop check had passed. That result now stands (`TestNoticeAfterDropCheckDelaysNoElection`).
+
+Under 1% of the ordinary seeds have the overlap. Two patched plans therefore focused on wiped disks with crashes, and on rollbacks. No run lost a write or gave a wrong answer.
+
+| Commit, before its rebase | Plan | First seed | Seeds | Result |
+| --- | --- | --- | --- | --- |
+| `eb26c2e` | Wipes | 4800000001 | 2,000 | 2 missed the bound. Both pass with only that fix applied. |
+| `eb26c2e` | Rollbacks | 4900000001 | 1,000 | All passed, with 1,294 rollbacks. |
+| `17e3004` | Wipes | 5100000001 | 6,000 | All passed, with 1,897 overlaps. The slowest took 4.9 s. |
+| `17e3004` | Rollbacks | 5200000001 | 500 | All passed, with 661 rollbacks. |

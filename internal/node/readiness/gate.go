@@ -50,6 +50,8 @@ type Config struct {
 	FindUnreadyCause func() string
 	// ListWitnesses is that of rollback.Cluster.
 	ListWitnesses func() []topology.NodeID
+	// LacksWitnesses is that of rollback.Detector, whose disk can still list earlier witnesses.
+	LacksWitnesses func() bool
 	// Cluster and Catalog find the shards that no scanned node has.
 	Cluster Cluster
 	Catalog *catalog.Catalog

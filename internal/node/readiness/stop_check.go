@@ -90,6 +90,9 @@ func (g *Gate) listVoterNodes() []topology.Node {
 func (g *Gate) describeMissingWitnesses() string {
 	witnesses := g.config.ListWitnesses()
 	if 2*len(slices.DeleteFunc(slices.Clone(witnesses), g.isSilent)) > len(witnesses) {
+		if g.config.LacksWitnesses() {
+			return "too few of the earlier witnesses that this node's disk lists answer, and its next boot needs them: see sunkv status"
+		}
 		return ""
 	}
 	witnesses = slices.Compact(slices.Sorted(slices.Values(witnesses)))

@@ -151,7 +151,8 @@ func New(config Config) (*Services, error) {
 	s.RestartGate = readiness.NewGate(readiness.Config{
 		Loop: config.Loop, Network: config.Network, Topology: s.Topology, Host: s.Host, ReadVersion: s.Membership.Version, FindUnreadyCause: s.UnreadyCause,
 		Cluster: s.Membership, Catalog: s.Catalog, IsInstalling: s.Staging.IsInstalling,
-		ListWitnesses: s.Membership.ListWitnesses, IsShuttingDown: func(node topology.NodeID) bool { return s.Placement != nil && s.Placement.IsShuttingDown(node) },
+		ListWitnesses: s.Membership.ListWitnesses, LacksWitnesses: s.Detector.LacksWitnesses,
+		IsShuttingDown: func(node topology.NodeID) bool { return s.Placement != nil && s.Placement.IsShuttingDown(node) },
 	})
 	return s, nil
 }

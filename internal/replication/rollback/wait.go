@@ -25,6 +25,8 @@ type Wait struct {
 	SilentNodes []topology.NodeID
 	// Peer is the node with which contact cannot resume, or 0 if this boot cannot be verified.
 	Peer topology.NodeID
+	// IsWitnessChange reports that no replica waits yet, but that the next boot or contact would.
+	IsWitnessChange bool
 }
 
 // FindWait returns what keeps a replica with these members out of service. If members is nil, it considers all replicas.
@@ -48,7 +50,22 @@ func (d *Detector) FindWait(members []topology.NodeID) Wait {
 	if len(unchecked.SilentNodes) > 0 {
 		return unchecked
 	}
+	if members == nil && len(unresumed.SilentNodes) == 0 && d.isWitnessChangeBlocked() {
+		return Wait{SilentNodes: d.listBlockingWitnesses(d.witnesses.stored.Sets[:1], d.witnesses.changeSequence, countHalf), IsWitnessChange: true}
+	}
 	return unresumed
+}
+
+// isWitnessChangeBlocked reports whether the first stored set cannot be dropped without a replaced node, although a successor on its disk has had time to answer.
+func (d *Detector) isWitnessChangeBlocked() bool {
+	w := &d.witnesses
+	return len(w.stored.Sets) > 1 && d.tickCount-w.changeTick >= minSilentTickCount && d.needsReplacedWitness(w.stored.Sets[0], w.changeSequence, countHalf)
+}
+
+// needsReplacedWitness reports whether no quorum of set can store sequence without a silent node that was replaced.
+func (d *Detector) needsReplacedWitness(set *WitnessSet, sequence uint64, countQuorum func(int) int) bool {
+	missing, neededCount := d.listMissingWitnesses(set, sequence, countQuorum)
+	return len(slices.DeleteFunc(missing, func(c *contact) bool { return d.config.Cluster.IsReplaced(c.node) && d.IsSilenceEstablished(c.node) })) < neededCount
 }
 
 // resetWaitsForAbandonedIDs forgets which abandoned ids are awaited, because a fence may have retired the shards that waited.
@@ -74,6 +91,8 @@ func (d *Detector) DescribeWait(members []topology.NodeID) string {
 	step := "has restarted, and cannot prove that its data directory is current"
 	if wait.Peer != 0 {
 		step = "cannot resume contact with node " + d.formatName(wait.Peer)
+	} else if wait.IsWitnessChange {
+		step = "cannot change its witnesses, which its next restart needs,"
 	}
 	nodes := slices.DeleteFunc(slices.Clone(wait.SilentNodes), func(node topology.NodeID) bool { return !d.IsSilenceEstablished(node) })
 	isEstablished := len(nodes) > 0
@@ -143,8 +162,5 @@ func (d *Detector) IsUnverifiable(isLost func(topology.NodeID) bool) bool {
 		return slices.ContainsFunc(d.continuity.UnconfirmedBoots, func(boot *UnconfirmedBoot) bool { return len(boot.WitnessSets) == 0 }) &&
 			slices.ContainsFunc(d.contactOrder, func(c *contact) bool { return c.isAwaited() && isLost(c.node) && d.IsSilenceEstablished(c.node) })
 	}
-	return slices.ContainsFunc(d.witnesses.stored.Sets, func(set *WitnessSet) bool {
-		missing, neededCount := d.listMissingWitnesses(set, 1, d.countBootQuorum)
-		return len(slices.DeleteFunc(missing, func(c *contact) bool { return d.config.Cluster.IsReplaced(c.node) && d.IsSilenceEstablished(c.node) })) < neededCount
-	})
+	return slices.ContainsFunc(d.witnesses.stored.Sets, func(set *WitnessSet) bool { return d.needsReplacedWitness(set, 1, d.countBootQuorum) })
 }

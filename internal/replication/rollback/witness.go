@@ -13,6 +13,8 @@ type witnesses struct {
 	// changeSequence is the write that added the second set. The first set is dropped once it has stored that write,
 	// so that every disk that lists only the first set is known to be old.
 	changeSequence uint64
+	// changeTick is the Detector.tickCount of that write, or 0 if an earlier boot made it.
+	changeTick int
 }
 
 // countMajority returns how many of witnessCount witnesses must verify a cold boot. The node itself is not counted,
@@ -82,7 +84,7 @@ func (d *Detector) updateWitnesses() {
 	if len(sets) > 1 || len(proposed.Nodes) == 0 || len(sets) == 1 && slices.Equal(sets[0].Nodes, proposed.Nodes) {
 		return
 	}
-	d.witnesses = witnesses{stored: &Witnesses{Sets: append(sets, proposed)}, isDirty: true, changeSequence: d.writer.prepared + 1}
+	d.witnesses = witnesses{stored: &Witnesses{Sets: append(sets, proposed)}, isDirty: true, changeSequence: d.writer.prepared + 1, changeTick: d.tickCount}
 	d.requestSync()
 }
 
