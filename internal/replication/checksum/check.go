@@ -133,6 +133,9 @@ func (c *check) finishPass() {
 		return !member.isComplete && (member.isVoter || s.divergent[c.request.Name])
 	})
 	complete := t.listMembers(func(member *memberSum) bool { return member.isComplete })
+	if !t.hasDifference() {
+		c.verifyEqualMembers()
+	}
 	switch {
 	case t.keptReplicaID != 0 && len(t.listKeptMembers()) == 0 && c.findRequestedMember() == nil:
 		c.finish(adminapi.CheckIncomplete, "the replica that --keep has chosen is unreachable, lags or has moved: start its node, or choose another")

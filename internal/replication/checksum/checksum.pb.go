@@ -118,7 +118,9 @@ type Digest struct {
 	// Where the next range starts, or empty after the last one.
 	NextKey []byte `protobuf:"bytes,8,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
 	// The size of the whole shard, according to the member's applied state.
-	UserBytes     uint64 `protobuf:"varint,9,opt,name=user_bytes,json=userBytes,proto3" json:"user_bytes,omitempty"`
+	UserBytes uint64 `protobuf:"varint,9,opt,name=user_bytes,json=userBytes,proto3" json:"user_bytes,omitempty"`
+	// The member's staging.Service.IsUnverified.
+	IsUnverified  bool `protobuf:"varint,11,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +225,13 @@ func (x *Digest) GetUserBytes() uint64 {
 	return 0
 }
 
+func (x *Digest) GetIsUnverified() bool {
+	if x != nil {
+		return x.IsUnverified
+	}
+	return false
+}
+
 // Comparison holds a Digest for every member, or none if the sender does not lead.
 type Comparison struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -293,6 +302,59 @@ func (x *Comparison) GetQuarantineVersion() uint64 {
 	return 0
 }
 
+// Verified tells a member that all its records have equaled those of independent ones, in ranges from first_index on.
+type Verified struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ShardId       uint64                 `protobuf:"fixed64,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	FirstIndex    uint64                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Verified) Reset() {
+	*x = Verified{}
+	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Verified) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Verified) ProtoMessage() {}
+
+func (x *Verified) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Verified.ProtoReflect.Descriptor instead.
+func (*Verified) Descriptor() ([]byte, []int) {
+	return file_internal_replication_checksum_checksum_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Verified) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *Verified) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
 // Rebuild asks a node to replace the records of its replica with a copy from the source nodes.
 type Rebuild struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -309,7 +371,7 @@ type Rebuild struct {
 
 func (x *Rebuild) Reset() {
 	*x = Rebuild{}
-	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[3]
+	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +383,7 @@ func (x *Rebuild) String() string {
 func (*Rebuild) ProtoMessage() {}
 
 func (x *Rebuild) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[3]
+	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +396,7 @@ func (x *Rebuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebuild.ProtoReflect.Descriptor instead.
 func (*Rebuild) Descriptor() ([]byte, []int) {
-	return file_internal_replication_checksum_checksum_proto_rawDescGZIP(), []int{3}
+	return file_internal_replication_checksum_checksum_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Rebuild) GetShardId() uint64 {
@@ -383,7 +445,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[4]
+	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -395,7 +457,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[4]
+	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -408,7 +470,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_internal_replication_checksum_checksum_proto_rawDescGZIP(), []int{4}
+	return file_internal_replication_checksum_checksum_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Permit) GetShardId() uint64 {
@@ -441,7 +503,7 @@ type Quarantine struct {
 
 func (x *Quarantine) Reset() {
 	*x = Quarantine{}
-	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[5]
+	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +515,7 @@ func (x *Quarantine) String() string {
 func (*Quarantine) ProtoMessage() {}
 
 func (x *Quarantine) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[5]
+	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +528,7 @@ func (x *Quarantine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quarantine.ProtoReflect.Descriptor instead.
 func (*Quarantine) Descriptor() ([]byte, []int) {
-	return file_internal_replication_checksum_checksum_proto_rawDescGZIP(), []int{5}
+	return file_internal_replication_checksum_checksum_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Quarantine) GetShardId() uint64 {
@@ -515,7 +577,7 @@ type QuarantineReply struct {
 
 func (x *QuarantineReply) Reset() {
 	*x = QuarantineReply{}
-	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[6]
+	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +589,7 @@ func (x *QuarantineReply) String() string {
 func (*QuarantineReply) ProtoMessage() {}
 
 func (x *QuarantineReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[6]
+	mi := &file_internal_replication_checksum_checksum_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +602,7 @@ func (x *QuarantineReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuarantineReply.ProtoReflect.Descriptor instead.
 func (*QuarantineReply) Descriptor() ([]byte, []int) {
-	return file_internal_replication_checksum_checksum_proto_rawDescGZIP(), []int{6}
+	return file_internal_replication_checksum_checksum_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *QuarantineReply) GetIsApplied() bool {
@@ -568,7 +630,7 @@ const file_internal_replication_checksum_checksum_proto_rawDesc = "" +
 	"\aend_key\x18\x03 \x01(\fR\x06endKey\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x1f\n" +
 	"\vlimit_bytes\x18\x05 \x01(\x04R\n" +
-	"limitBytes\"\xaf\x02\n" +
+	"limitBytes\"\xd4\x02\n" +
 	"\x06Digest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x1d\n" +
 	"\n" +
@@ -583,13 +645,18 @@ const file_internal_replication_checksum_checksum_proto_rawDesc = "" +
 	"\tindex_sum\x18\a \x01(\x04R\bindexSum\x12\x19\n" +
 	"\bnext_key\x18\b \x01(\fR\anextKey\x12\x1d\n" +
 	"\n" +
-	"user_bytes\x18\t \x01(\x04R\tuserBytes\"\xa6\x01\n" +
+	"user_bytes\x18\t \x01(\x04R\tuserBytes\x12#\n" +
+	"\ris_unverified\x18\v \x01(\bR\fisUnverified\"\xa6\x01\n" +
 	"\n" +
 	"Comparison\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
 	"\adigests\x18\x02 \x03(\v2\x16.sunkv.checksum.DigestR\adigests\x12!\n" +
 	"\fkept_replica\x18\x03 \x01(\x04R\vkeptReplica\x12-\n" +
-	"\x12quarantine_version\x18\x04 \x01(\x04R\x11quarantineVersion\"\xa2\x01\n" +
+	"\x12quarantine_version\x18\x04 \x01(\x04R\x11quarantineVersion\"F\n" +
+	"\bVerified\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1f\n" +
+	"\vfirst_index\x18\x02 \x01(\x04R\n" +
+	"firstIndex\"\xa2\x01\n" +
 	"\aRebuild\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x06R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -625,15 +692,16 @@ func file_internal_replication_checksum_checksum_proto_rawDescGZIP() []byte {
 	return file_internal_replication_checksum_checksum_proto_rawDescData
 }
 
-var file_internal_replication_checksum_checksum_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_replication_checksum_checksum_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_replication_checksum_checksum_proto_goTypes = []any{
 	(*Range)(nil),           // 0: sunkv.checksum.Range
 	(*Digest)(nil),          // 1: sunkv.checksum.Digest
 	(*Comparison)(nil),      // 2: sunkv.checksum.Comparison
-	(*Rebuild)(nil),         // 3: sunkv.checksum.Rebuild
-	(*Permit)(nil),          // 4: sunkv.checksum.Permit
-	(*Quarantine)(nil),      // 5: sunkv.checksum.Quarantine
-	(*QuarantineReply)(nil), // 6: sunkv.checksum.QuarantineReply
+	(*Verified)(nil),        // 3: sunkv.checksum.Verified
+	(*Rebuild)(nil),         // 4: sunkv.checksum.Rebuild
+	(*Permit)(nil),          // 5: sunkv.checksum.Permit
+	(*Quarantine)(nil),      // 6: sunkv.checksum.Quarantine
+	(*QuarantineReply)(nil), // 7: sunkv.checksum.QuarantineReply
 }
 var file_internal_replication_checksum_checksum_proto_depIdxs = []int32{
 	1, // 0: sunkv.checksum.Comparison.digests:type_name -> sunkv.checksum.Digest
@@ -655,7 +723,7 @@ func file_internal_replication_checksum_checksum_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_checksum_checksum_proto_rawDesc), len(file_internal_replication_checksum_checksum_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -93,6 +93,7 @@ func (s *Service) computeDigest(request *Range, done func([]byte)) {
 	var timer eventloop.Timer
 	cancel := s.config.Host.CallAtIndex(shard.ID(request.ShardId), request.Index, func() {
 		timer.Stop()
+		digest.IsUnverified = s.config.Copier.IsUnverified(shard.ID(request.ShardId))
 		snapshot := s.config.Engine.NewSnapshot()
 		s.config.Loop.Submit(eventloop.QueueScan, func() error {
 			defer snapshot.Close()

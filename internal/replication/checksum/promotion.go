@@ -2,6 +2,7 @@ package checksum
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,9 +24,13 @@ type verification struct {
 	id              shard.ID
 	term, replicaID uint64
 	// next is the first range that has not been found equal.
-	next       *Range
-	isComplete bool
-	onComplete func()
+	next *Range
+	// firstIndex is that of the first equal range. lacksIndependence reports that in some range, the learner and the
+	// voters that answered may have had their records from one source.
+	firstIndex        uint64
+	lacksIndependence bool
+	isComplete        bool
+	onComplete        func()
 }
 
 // verifier runs the verifications of a node at a common rate.
@@ -126,15 +131,26 @@ func (v *verifier) finishRange(current *verification, config *shard.Config, comp
 	case slices.ContainsFunc(config.Members, isDifferent):
 		// The check quarantines the outvoted members, and rebuilds the learner if it is one of them.
 		s.startCheck(adminapi.CheckRequest{Name: string(config.Name)}, requestedBytesPerSecond, func() { v.repeatRange(current, retryInterval) })
-	case len(learner.NextKey) > 0:
-		s.stats.CheckedBytes += learner.SizeBytes
+	default:
+		current.firstIndex = cmp.Or(current.firstIndex, comparison.Index)
+		current.lacksIndependence = current.lacksIndependence || !comparison.hasIndependentVoters(config, hasAnswered)
+		v.acceptRange(current, learner)
+	}
+}
+
+// acceptRange continues or completes a verification after a range without a difference.
+func (v *verifier) acceptRange(current *verification, learner *Digest) {
+	v.service.stats.CheckedBytes += learner.SizeBytes
+	if len(learner.NextKey) > 0 {
 		current.next = &Range{ShardId: uint64(current.id), StartKey: learner.NextKey, LimitBytes: verificationRangeBytes}
 		v.enqueueAt(0, current)
-	default:
-		s.stats.CheckedBytes += learner.SizeBytes
-		current.isComplete = true
-		current.onComplete()
+		return
 	}
+	if learner.IsUnverified && !current.lacksIndependence {
+		v.service.sendVerified(topology.NodeID(learner.NodeId), current.id, current.firstIndex)
+	}
+	current.isComplete = true
+	current.onComplete()
 }
 
 // hasEnoughAnswers requires a majority of the voters. A quarantined voter counts once all others that are up have answered:
@@ -142,11 +158,11 @@ func (v *verifier) finishRange(current *verification, config *shard.Config, comp
 func (v *verifier) hasEnoughAnswers(config *shard.Config, hasAnswered func(*shard.Member) bool) bool {
 	answerCount, isAnswerDue := 0, false
 	for _, member := range config.Members {
-		switch health := v.service.config.Topology.Health(member.Node()); {
+		switch {
 		case !member.IsVoter() || config.IsQuarantined(member.ReplicaId):
 		case hasAnswered(member):
 			answerCount++
-		case health != topology.Suspect && health != topology.Lost:
+		case !v.service.isNodeDown(member.Node()):
 			isAnswerDue = true
 		}
 	}

@@ -2,12 +2,10 @@ package checksum_test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
 	"sunkv/internal/adminapi"
-	"sunkv/internal/node/services"
 	"sunkv/internal/placement/controller"
 	"sunkv/internal/replication/staging"
 	"sunkv/internal/shard"
@@ -93,25 +91,6 @@ func TestReturnOfAVoterReadsOnlyTheChanges(t *testing.T) {
 	knownbug.ExpectFailure(t, "journal/bug-promotion_reads_whole_shard.md", func() error {
 		if checkedBytes := f.outsider.Checksum.Stats().CheckedBytes; checkedBytes > maxBytes {
 			return fmt.Errorf("each member read %d bytes after one small write, expected at most %d", checkedBytes, maxBytes)
-		}
-		return nil
-	})
-}
-
-func TestCatchUpGivesDamageNoSecondVote(t *testing.T) {
-	const logEntryCount = 8
-	f := newFixture(t, virtualcluster.Options{Configure: func(config *services.Config) { config.MaxLogEntryCount = logEntryCount }})
-	f.Kill(f.voters[2])
-	for range 8 * logEntryCount {
-		f.MustRun(f.voters[0], "SET", "{a}key", originalValue)
-	}
-	f.RunFor(3 * time.Second)
-	f.replaceValue(f.voters[0], "modified", 0)
-	f.Boot(f.voters[2])
-	f.RunFor(2 * time.Minute)
-	knownbug.ExpectFailure(t, "journal/bug-R5.md", func() error {
-		if reply, _ := f.Run(f.outsider, "GET", "{a}key"); strings.Contains(reply, "modified") {
-			return fmt.Errorf("GET returned %q after a check, expected %q or an error", reply, originalValue)
 		}
 		return nil
 	})

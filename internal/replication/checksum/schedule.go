@@ -66,7 +66,8 @@ func (s *schedule) queueDueShards() {
 	config, previous := s.service.config, s.cursor
 	s.cursor = s.computeCursor()
 	s.timer.Reset(scanInterval)
-	for _, id := range config.Host.ListShards() {
+	ids := config.Host.ListShards()
+	for _, id := range ids {
 		status, _ := config.Host.Status(id)
 		if status.IsLeader && (isDue(id, previous, s.cursor) || len(status.Config.Settings.GetQuarantinedReplicas()) > 0) {
 			s.enqueue(string(status.Config.Name))
@@ -75,7 +76,20 @@ func (s *schedule) queueDueShards() {
 	for _, name := range slices.Sorted(maps.Keys(s.service.divergent)) {
 		s.enqueue(name)
 	}
+	s.queueUnverifiedShards(slices.DeleteFunc(ids, func(id shard.ID) bool { return !s.service.needsVerification(id) }))
 	s.startNextCheck()
+}
+
+// queueUnverifiedShards leaves half of the queue to other shards. Its order is random, since some checks can keep failing.
+func (s *schedule) queueUnverifiedShards(ids []shard.ID) {
+	config := s.service.config
+	for _, index := range config.Loop.Rand().Perm(len(ids)) {
+		if len(s.queue) >= maxQueueLength/2 {
+			return
+		}
+		status, _ := config.Host.Status(ids[index])
+		s.enqueue(string(status.Config.Name))
+	}
 }
 
 func (s *schedule) enqueue(name string) {

@@ -27,6 +27,7 @@ const (
 	kindPermit
 	kindQuarantine
 	kindRelay
+	kindVerified
 )
 
 // maxRequestedCount bounds the operators' checks that run, and maxReportCount those whose reports are kept.
@@ -45,6 +46,13 @@ type Host interface {
 	CancelRebuild(id shard.ID)
 }
 
+// Copier is the part of staging.Service that the Service uses.
+type Copier interface {
+	IsInstalling(id shard.ID) bool
+	IsUnverified(id shard.ID) bool
+	MarkVerified(id shard.ID, firstIndex uint64)
+}
+
 // Config holds a Service's dependencies.
 type Config struct {
 	Loop     eventloop.Loop
@@ -53,7 +61,7 @@ type Config struct {
 	Topology topology.Topology
 	Liveness *liveness.Monitor
 	Host     Host
-	Copier   shard.Copier
+	Copier   Copier
 	// MayRebuild is staging.Service.MayRebuild.
 	MayRebuild func(id shard.ID, isRequested bool) bool
 	// Resolve finds a shard's id and leader. It never calls done directly.
@@ -65,6 +73,7 @@ type Config struct {
 type Service struct {
 	config                                       Config
 	compare, digest, rebuild, permit, quarantine *peer.Method
+	verified                                     *peer.Method
 	schedule                                     schedule
 	verifier                                     verifier
 	// digestBytes is the estimated size of the ranges that this node is hashing.
@@ -93,6 +102,7 @@ func New(config Config) *Service {
 	s.rebuild = peer.NewMethod(config.Loop, relayNetwork, kindRebuild, s.serveRebuild)
 	s.permit = peer.NewMethod(config.Loop, config.Network, kindPermit, s.servePermit)
 	s.quarantine = peer.NewMethod(config.Loop, relayNetwork, kindQuarantine, s.serveQuarantine)
+	s.verified = peer.NewMethod(config.Loop, relayNetwork, kindVerified, s.serveVerified)
 	s.verifier = verifier{service: s, byShard: map[shard.ID][]*verification{}}
 	config.Host.Observe(s)
 	s.schedule.start(s)

@@ -16,6 +16,8 @@ type memberSum struct {
 	isVoter         bool
 	// isQuarantined is as of the last range.
 	isQuarantined bool
+	// isUnverified is set if it was in any range.
+	isUnverified bool
 	// isComplete reports that the member has answered for every range so far.
 	isComplete                     bool
 	checksum, sizeBytes, userBytes uint64
@@ -72,6 +74,7 @@ func (t *tally) addRange(comparison *Comparison) {
 		}
 		member.checksum = xxhash.Sum64(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, member.checksum), digest.Checksum))
 		member.sizeBytes, member.userBytes, member.isQuarantined = member.sizeBytes+digest.SizeBytes, digest.UserBytes, digest.IsQuarantined
+		member.isUnverified = member.isUnverified || digest.IsUnverified
 		for _, other := range t.members {
 			if otherDigest := comparison.findDigest(other); otherDigest != nil && otherDigest.Checksum != digest.Checksum && otherDigest.IndexSum < digest.IndexSum {
 				member.newerThan[other] = true
@@ -148,6 +151,8 @@ func (t *tally) selectReference(isRequested bool) (*memberSum, error) {
 			return nil, fmt.Errorf("the records on %s have the expected size, and those of the majority do not", member.name)
 		case isMemberWhole == isReferenceWhole && member.newerThan[reference]:
 			return nil, fmt.Errorf("%s has newer records than the majority", member.name)
+		case !t.isOutvotedIndependently(member, reference):
+			return nil, fmt.Errorf("%s differs from a majority in which a voter has copied records, and may have copied damage", member.name)
 		case isMemberWhole == isReferenceWhole && !reference.newerThan[member] && !isRequested:
 			return nil, fmt.Errorf("%s differs from the majority, and neither sizes nor indexes show which is damaged", member.name)
 		}

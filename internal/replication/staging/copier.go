@@ -64,7 +64,8 @@ func (s *Service) PrepareInstall(id shard.ID) func(storage.Batch) {
 		s.config.Loop.Fail(fmt.Errorf("install shard %x: its catch-up is not ready", id))
 		return func(storage.Batch) {}
 	}
-	area := t.currentArea()
+	area, index := t.currentArea(), t.catchUp.state.Index
+	s.unverifiedIndexes[id] = index
 	var tombstones, spool []byte
 	if area.cursor.Horizon > s.tombstones[id].GetHorizon() {
 		s.tombstones[id] = &Tombstones{Horizon: area.cursor.Horizon}
@@ -78,6 +79,7 @@ func (s *Service) PrepareInstall(id shard.ID) func(storage.Batch) {
 	s.advance(t)
 	return func(batch storage.Batch) {
 		batch.Delete(encodeProgressKey(id, suffixCopy))
+		putUnverifiedIndex(batch, id, index)
 		if tombstones != nil {
 			batch.Put(encodeProgressKey(id, suffixTombstones), tombstones)
 		}
@@ -143,7 +145,11 @@ func (s *Service) PrepareRetain(state *shard.State) func(storage.Batch) {
 	}
 	// An empty value makes a restart repeat the deletion.
 	encoded := peer.Marshal(t.copy.cursor)
-	return func(batch storage.Batch) { batch.Put(encodeProgressKey(id, suffixCopy), encoded) }
+	delete(s.unverifiedIndexes, id)
+	return func(batch storage.Batch) {
+		batch.Put(encodeProgressKey(id, suffixCopy), encoded)
+		batch.Delete(encodeProgressKey(id, suffixUnverified))
+	}
 }
 
 // FinishRetain implements shard.Copier.

@@ -57,6 +57,8 @@ type Service struct {
 	// tombstones holds the sweep state of the shards that have one. A change replaces the value.
 	tombstones map[shard.ID]*Tombstones
 	archives   map[uint64]*Archive
+	// unverifiedIndexes holds the index of the last installation of each unverified replica.
+	unverifiedIndexes map[shard.ID]uint64
 	// bulkCount is the number of transfers with an openBulk.
 	bulkCount int
 
@@ -82,6 +84,7 @@ func New(config Config) (*Service, error) {
 	s := &Service{
 		config: config, startTime: config.Loop.Now(),
 		transfers: make(map[shard.ID]*transfer), tombstones: make(map[shard.ID]*Tombstones), archives: make(map[uint64]*Archive),
+		unverifiedIndexes: make(map[shard.ID]uint64),
 	}
 	s.scheduler.initialize(s)
 	s.receiver.initialize(s)

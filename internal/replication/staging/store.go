@@ -14,6 +14,7 @@ const (
 	suffixCopy       = storage.PrefixData
 	suffixSpool      = storage.PrefixSpool
 	suffixTombstones = 't'
+	suffixUnverified = 'v'
 )
 
 const (
@@ -72,6 +73,8 @@ func (s *Service) restoreProgress(key, value []byte) error {
 	case suffixTombstones:
 		s.tombstones[id] = &Tombstones{}
 		return s.tombstones[id].UnmarshalVT(value)
+	case suffixUnverified:
+		return s.restoreUnverifiedIndex(id, value)
 	case suffixCopy:
 		t := s.ensureTransfer(id)
 		if t.copy.cursor = cursor; len(value) == 0 {
