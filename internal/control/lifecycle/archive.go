@@ -41,13 +41,16 @@ func (v inventory) listArchives() (archives []nodeReplicaInfo) {
 	return archives
 }
 
-// findSource returns the archive or the quarantined replica with archiveID, or the result of findNewest if archiveID is empty.
+// findSource returns the archive or the replica with archiveID, or the result of findNewest if archiveID is empty.
 func (v inventory) findSource(name, archiveID string) (nodeReplicaInfo, error) {
 	if archiveID == "" {
 		return v.findNewest(name)
 	}
 	for _, source := range slices.Concat(v.listArchives(), v.replicaInfos) {
 		if source.describe().ArchiveID == archiveID {
+			return source, nil
+		}
+		if source.isSelected = source.Index > 0 && formatArchiveID(source.ReplicaId) == archiveID; source.isSelected {
 			return source, nil
 		}
 	}
@@ -77,6 +80,9 @@ func (o *Operator) DeleteArchive(request adminapi.ArchiveDeletion) (adminapi.Cop
 			return adminapi.Copy{PredecessorID: request.ArchiveID}, o.deletePredecessor(request.Name, id)
 		}
 		return adminapi.Copy{}, err
+	}
+	if archive.isSelected {
+		return adminapi.Copy{}, newError(ErrInvalid, "%s is a replica of shard %q, expected an archive: see sunkv shard copies", request.ArchiveID, request.Name)
 	}
 	if archive.isQuarantined {
 		return adminapi.Copy{}, newError(ErrConflict, "%s is a quarantined replica of shard %q, expected an archive: run sunkv shard check", request.ArchiveID, request.Name)

@@ -47,7 +47,7 @@ func (s *Service) servePull(message peer.Message, reply func([]byte)) {
 	e := s.exports[pull.ExportId]
 	if e == nil && pull.ShardId != 0 && len(s.exports) < maxExportCount {
 		e = &export{id: pull.ExportId, reader: &exportReader{engine: s.config.Engine, machine: s.config.Machine, findHomeRegion: s.config.FindHomeRegion, id: shard.ID(pull.ShardId)}}
-		e.reader.archiveID = pull.ArchiveId
+		e.reader.archiveID, e.reader.needsChecksums = pull.ArchiveId, pull.NeedsChecksums
 		e.timer, s.exports[e.id] = s.config.Loop.NewTimer(func() { s.queuePull(e, &Pull{}, func([]byte) {}) }), e
 	}
 	if e == nil {
@@ -89,6 +89,7 @@ type exportReader struct {
 	findHomeRegion func(*shard.Config) string
 	id             shard.ID
 	archiveID      uint64
+	needsChecksums bool
 
 	snapshot storage.Snapshot
 	// header is nil unless snapshot can be exported.
@@ -176,6 +177,9 @@ func (r *exportReader) open(pull *Pull) error {
 
 // scanChunk returns at most twice targetBytes, because the receiver has reserved the link for no more.
 func (r *exportReader) scanChunk(targetBytes int) (chunk *Chunk, err error) {
+	if r.needsChecksums {
+		return r.hashChunk()
+	}
 	chunk = &Chunk{StartKey: r.nextKey, StartOffset: r.nextOffset}
 	var records []byte
 	if len(r.unsent) > targetBytes {

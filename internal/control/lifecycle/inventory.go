@@ -26,6 +26,8 @@ type nodeReplicaInfo struct {
 	isUnlisted bool
 	// isQuarantined reports a replica whose records may be wrong.
 	isQuarantined bool
+	// isSelected reports a replica that an operator has named by its id.
+	isSelected bool
 }
 
 // inventory is what all nodes hold of a shard, in the order of Topology.Nodes.

@@ -829,9 +829,11 @@ type Pull struct {
 	// The size of the chunk before compression, or 0 to end the export.
 	TargetBytes uint32 `protobuf:"varint,6,opt,name=target_bytes,json=targetBytes,proto3" json:"target_bytes,omitempty"`
 	// If not 0, the archive to export.
-	ArchiveId     uint64 `protobuf:"fixed64,7,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ArchiveId uint64 `protobuf:"fixed64,7,opt,name=archive_id,json=archiveId,proto3" json:"archive_id,omitempty"`
+	// In place of its records, each Chunk holds the sum of their hashes as a varint.
+	NeedsChecksums bool `protobuf:"varint,9,opt,name=needs_checksums,json=needsChecksums,proto3" json:"needs_checksums,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Pull) Reset() {
@@ -918,6 +920,13 @@ func (x *Pull) GetArchiveId() uint64 {
 		return x.ArchiveId
 	}
 	return 0
+}
+
+func (x *Pull) GetNeedsChecksums() bool {
+	if x != nil {
+		return x.NeedsChecksums
+	}
+	return false
 }
 
 // Chunk answers a Pull with the records in [start_key, next_key).
@@ -1160,7 +1169,7 @@ const file_internal_control_lifecycle_lifecycle_proto_rawDesc = "" +
 	"\x05names\x18\x01 \x03(\fR\x05names\x12\x1b\n" +
 	"\tled_names\x18\x02 \x03(\fR\bledNames\x12!\n" +
 	"\ffenced_names\x18\x03 \x03(\fR\vfencedNames\x12,\n" +
-	"\x12awaited_node_names\x18\x04 \x03(\tR\x10awaitedNodeNames\"\x8a\x02\n" +
+	"\x12awaited_node_names\x18\x04 \x03(\tR\x10awaitedNodeNames\"\xb3\x02\n" +
 	"\x04Pull\x12\x1b\n" +
 	"\texport_id\x18\x01 \x01(\x06R\bexportId\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\x06R\ashardId\x12\x1b\n" +
@@ -1172,7 +1181,8 @@ const file_internal_control_lifecycle_lifecycle_proto_rawDesc = "" +
 	"seekOffset\x12!\n" +
 	"\ftarget_bytes\x18\x06 \x01(\rR\vtargetBytes\x12\x1d\n" +
 	"\n" +
-	"archive_id\x18\a \x01(\x06R\tarchiveIdB\v\n" +
+	"archive_id\x18\a \x01(\x06R\tarchiveId\x12'\n" +
+	"\x0fneeds_checksums\x18\t \x01(\bR\x0eneedsChecksumsB\v\n" +
 	"\t_seek_key\"\xe1\x01\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12,\n" +

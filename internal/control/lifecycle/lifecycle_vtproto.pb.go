@@ -296,6 +296,7 @@ func (m *Pull) CloneVT() *Pull {
 	r.SeekOffset = m.SeekOffset
 	r.TargetBytes = m.TargetBytes
 	r.ArchiveId = m.ArchiveId
+	r.NeedsChecksums = m.NeedsChecksums
 	if rhs := m.SeekKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1125,6 +1126,16 @@ func (m *Pull) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NeedsChecksums {
+		i--
+		if m.NeedsChecksums {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.SeekOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SeekOffset))
 		i--
@@ -1650,6 +1661,9 @@ func (m *Pull) SizeVT() (n int) {
 	}
 	if m.SeekOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SeekOffset))
+	}
+	if m.NeedsChecksums {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3618,6 +3632,26 @@ func (m *Pull) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsChecksums", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsChecksums = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -219,6 +219,9 @@ func (h nodeReplicaInfo) describe() adminapi.Copy {
 	} else if h.Index > 0 {
 		described.Kind = adminapi.CopyKindRetained
 	}
+	if h.isSelected {
+		described.ArchiveID = formatArchiveID(h.ReplicaId)
+	}
 	if h.TimestampMs != 0 {
 		described.ChangedAt = time.UnixMilli(h.TimestampMs).UTC()
 	}

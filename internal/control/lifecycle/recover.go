@@ -155,6 +155,9 @@ func (o *Operator) runRecovery(plan recovery, requestedRegions []string) (admina
 		return o.resetRestore(plan)
 	}
 	creation, err := o.planSuccessor(plan, requestedRegions)
+	if err == nil {
+		err = o.requireEqualSources(plan)
+	}
 	if err != nil {
 		return adminapi.Restored{}, err
 	}

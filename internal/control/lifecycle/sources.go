@@ -22,8 +22,10 @@ func (v inventory) markQuarantined() {
 	}
 }
 
-// mayBeDamaged reports whether checksums have found a difference in these records.
-func (h nodeReplicaInfo) mayBeDamaged() bool { return h.isQuarantined || h.GetArchiveId() != 0 }
+// mayBeDamaged reports whether these records may differ from others of the same state.
+func (h nodeReplicaInfo) mayBeDamaged() bool {
+	return h.isQuarantined || h.isSelected || h.GetArchiveId() != 0
+}
 
 // compareHistories is positive if a holds a later state of the shard than b. As in an election, a later term wins over
 // a higher index.

@@ -1,0 +1,96 @@
+package lifecycle
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/klauspost/compress/s2"
+
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+)
+
+// checksumRangeBytes is the size of the records that one Chunk covers with Pull.NeedsChecksums.
+const checksumRangeBytes = 1 << 20
+
+// requireEqualSources compares the source of plan with the other replicas that end at the same entry. A recovery gives
+// any damage of its source to all new voters, and deletes those replicas.
+func (o *Operator) requireEqualSources(plan recovery) error {
+	if plan.source.mayBeDamaged() {
+		return nil
+	}
+	candidates := []nodeReplicaInfo{plan.source}
+	for _, held := range plan.inventory.replicaInfos {
+		if held.node.ID != plan.source.node.ID && held.ReplicaId != 0 && !held.mayBeDamaged() && !held.IsInstalling &&
+			held.Term == plan.source.Term && held.Index == plan.source.Index {
+			candidates = append(candidates, held)
+		}
+	}
+	if len(candidates) == 1 {
+		return nil
+	}
+	var expected exportChecksum
+	for index, held := range candidates {
+		switch actual, err := o.fetchChecksum(held); {
+		case err != nil:
+			return fmt.Errorf("compare the newest replicas of shard %q: %w", plan.first.Name, err)
+		case index == 0:
+			expected = actual
+		case actual.index != expected.index:
+			return newError(ErrConflict, "a replica of shard %q has advanced during the comparison: run the recovery again", plan.first.Name)
+		case actual.sum != expected.sum:
+			return newError(ErrConflict, "two replicas of shard %q differ at index %d, so one is damaged: choose with sunkv shard recover --archive %s for node %s, "+
+				"or --archive %s for node %s. sunkv backup --archive saves either", plan.first.Name, held.Index,
+				formatArchiveID(plan.source.ReplicaId), plan.source.node.Name, formatArchiveID(held.ReplicaId), held.node.Name)
+		}
+	}
+	return nil
+}
+
+// exportChecksum is the sum of the hashes of all live records at index.
+type exportChecksum struct{ index, sum uint64 }
+
+func (o *Operator) fetchChecksum(source nodeReplicaInfo) (exportChecksum, error) {
+	download, err := o.openDownload(source.node, &Pull{ShardId: source.ShardId, IsSalvage: true, NeedsChecksums: true})
+	if err != nil {
+		return exportChecksum{}, err
+	}
+	defer download.Close()
+	result := exportChecksum{index: download.Header().Origin.Index}
+	for {
+		switch encoded, err := download.ReadRecords(); {
+		case errors.Is(err, io.EOF):
+			return result, nil
+		case err != nil:
+			return result, err
+		default:
+			sum, _ := binary.Uvarint(encoded)
+			result.sum += sum
+		}
+	}
+}
+
+// hashChunk adds up the hashes of the next records. A total does not depend on the ends of chunks, which tombstones move.
+func (r *exportReader) hashChunk() (*Chunk, error) {
+	chunk := &Chunk{StartKey: r.nextKey}
+	var sum uint64
+	var encoded []byte
+	scanCount, sizeBytes := 0, 0
+	err := r.scanRecords(func(key []byte, record storage.Record) bool {
+		if scanCount++; sizeBytes >= checksumRangeBytes || scanCount > maxScanCount {
+			chunk.NextKey = bytes.Clone(key)
+			return false
+		}
+		if !record.IsTombstone {
+			encoded = shard.AppendRecord(encoded[:0], key, record.Value)
+			sum, sizeBytes = sum+xxhash.Sum64(encoded), sizeBytes+len(encoded)
+		}
+		return true
+	})
+	chunk.Records, r.nextKey, r.hasReadAll = s2.Encode(nil, binary.AppendUvarint(nil, sum)), chunk.NextKey, len(chunk.NextKey) == 0
+	return chunk, err
+}

@@ -1,0 +1,72 @@
+package lifecycle_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"regexp"
+	"testing"
+	"time"
+
+	"sunkv/internal/adminapi"
+	"sunkv/internal/control/lifecycle"
+	"sunkv/internal/shard"
+	"sunkv/internal/storage"
+	"sunkv/internal/testing/virtualcluster"
+)
+
+// createTwoSurvivors leaves a voter in virginia and a learner in tokyo, whose checksums need several chunks.
+func (f *fixture) createTwoSurvivors() shard.ID {
+	id := f.createOutlyingShard("s")
+	for number := range 6 {
+		f.runUntilServed("frankfurt", "SETRANGE", fmt.Sprint("{s}large", number), fmt.Sprint(600<<10), "x")
+	}
+	f.runUntilServed("frankfurt", "SET", "{s}value", "original")
+	f.Change(id, func(leader *virtualcluster.Node, _ *shard.Config) error {
+		return leader.Host.AddLearner(id, f.Node("tokyo").Self)
+	})
+	f.RunFor(10 * time.Second)
+	f.crashOutlyingVoters()
+	return id
+}
+
+func (f *fixture) damageValue(id shard.ID, node *virtualcluster.Node) {
+	batch := node.Engine.NewIndexedBatch()
+	writer := storage.NewShardWriter(batch, uint64(id))
+	err := storage.ScanRecords(node.Engine, uint64(id), nil, func(key []byte, record storage.Record) bool {
+		if bytes.Contains(record.Value, []byte("original")) {
+			writer.SetIndex(record.Index)
+			writer.Put(key, bytes.ReplaceAll(record.Value, []byte("original"), []byte("modified")))
+		}
+		return true
+	})
+	f.requireSuccess(errors.Join(err, writer.Err(), batch.Commit(true)))
+}
+
+func TestRecoveryAcceptsEqualReplicas(t *testing.T) {
+	f := newFixture(t, virtualcluster.Options{})
+	f.createTwoSurvivors()
+	_, err := recoverShard(f.newOperator("oregon"), "s")
+	f.requireSuccess(err)
+	f.expectReply("oregon", formatBulk("original"), "GET", "{s}value")
+}
+
+func TestRecoveryDoesNotChooseBetweenReplicasThatDiffer(t *testing.T) {
+	for damaged, intact := range map[string]string{"tokyo": "virginia-1", "virginia": "tokyo-1"} {
+		t.Run(damaged, func(t *testing.T) {
+			f := newFixture(t, virtualcluster.Options{})
+			f.damageValue(f.createTwoSurvivors(), f.Node(damaged))
+			operator := f.newOperator("oregon")
+			_, err := recoverShard(operator, "s")
+			f.requireError(err, lifecycle.ErrConflict, "for node "+intact)
+			intactID := regexp.MustCompile(`--archive (\w+) for node ` + intact).FindStringSubmatch(err.Error())[1]
+			_, err = operator.DeleteArchive(adminapi.ArchiveDeletion{Name: "s", ArchiveID: intactID})
+			f.requireError(err, lifecycle.ErrInvalid, "expected an archive")
+			plan, err := operator.PlanRecovery("s", intactID)
+			f.requireSuccess(err)
+			_, err = operator.Recover(adminapi.Recover{Name: "s", ID: plan.ID, SourceNode: plan.Source.Node, ArchiveID: plan.Source.ArchiveID})
+			f.requireSuccess(err)
+			f.expectReply("oregon", formatBulk("original"), "GET", "{s}value")
+		})
+	}
+}
